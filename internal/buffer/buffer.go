@@ -1,0 +1,57 @@
+// Package buffer provides pooled, reference-counted byte buffers, so that one
+// payload can wait in several send queues without a copy or an allocation.
+package buffer
+
+import (
+	"math/bits"
+	"sync"
+	"sync/atomic"
+)
+
+// Capacities are powers of two from 1<<minSizeClass bytes.
+const minSizeClass = 9
+
+var pools [bits.UintSize]sync.Pool
+
+// Buffer is a byte slice with a reference count. A reference that is never
+// released is safe: the garbage collector reclaims the buffer.
+type Buffer struct {
+	Bytes      []byte
+	references atomic.Int32
+	storage    []byte
+}
+
+// Get returns a buffer of length bytes with one reference and arbitrary contents.
+func Get(length int) *Buffer {
+	sizeClass := getSizeClass(length)
+	b, ok := pools[sizeClass].Get().(*Buffer)
+	if !ok {
+		b = &Buffer{storage: make([]byte, 1<<sizeClass)}
+	}
+	b.Bytes = b.storage[:length]
+	b.references.Store(1)
+	return b
+}
+
+// Retain adds a reference and returns b.
+func (b *Buffer) Retain() *Buffer {
+	b.references.Add(1)
+	return b
+}
+
+// Release drops a reference. It does nothing on a nil buffer.
+func (b *Buffer) Release() {
+	if b == nil {
+		return
+	}
+	switch remaining := b.references.Add(-1); {
+	case remaining == 0:
+		pools[getSizeClass(len(b.storage))].Put(b)
+	case remaining < 0:
+		panic("buffer: Release without a reference")
+	}
+}
+
+func getSizeClass(length int) int {
+	return max(minSizeClass, bits.Len(uint(max(length, 1)-1)))
+}
