@@ -1,0 +1,69 @@
+package handoff
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+)
+
+const recordFormatVersion = 1
+
+// DecodeMessage parses a message and checks what the Machine relies on.
+func DecodeMessage(data []byte) (*Message, error) {
+	message := &Message{}
+	if err := proto.Unmarshal(data, message); err != nil {
+		return nil, fmt.Errorf("decode handoff message: %w", err)
+	}
+	if message.VmId == 0 || message.AttemptId == 0 {
+		return nil, fmt.Errorf("handoff message %s has no vm_id or attempt_id", message.Kind)
+	}
+	assignment := message.Assignment
+	if message.Kind == Kind_KIND_PREPARE &&
+		(assignment.GetSpec().GetId() != message.VmId || assignment.GetAttemptId() != message.AttemptId) {
+		return nil, fmt.Errorf("the assignment of attempt %016x names another VM or attempt", message.AttemptId)
+	}
+	return message, nil
+}
+
+// DecodeRecord parses a saved record and checks what the Machine relies on.
+func DecodeRecord(data []byte) (*Record, error) {
+	record := &Record{}
+	if err := proto.Unmarshal(data, record); err != nil {
+		return nil, fmt.Errorf("decode VM record: %w", err)
+	}
+	if record.FormatVersion != recordFormatVersion {
+		return nil, fmt.Errorf("VM record has format version %d, expected %d", record.FormatVersion, recordFormatVersion)
+	}
+	if !record.isConsistent() {
+		return nil, errors.New("VM record has fields that contradict its state")
+	}
+	return record, nil
+}
+
+func (r *Record) isConsistent() bool {
+	for _, outcome := range r.Outcomes {
+		if outcome.Source == nil || outcome.Message == nil {
+			return false
+		}
+	}
+	if r.Outgoing != nil && (r.Outgoing.Destination == nil || r.IsStopping) {
+		return false
+	}
+	switch r.State {
+	case stateRunning:
+		return true
+	case stateReleased:
+		return r.Outgoing != nil
+	case stateIncoming, stateLoaded:
+		return r.Source != nil && r.Outgoing == nil && !r.IsStopping
+	case stateNoCopy, stateStarting:
+		return r.Outgoing == nil && !r.IsStopping
+	}
+	return false
+}
+
+// IsAdoptable reports whether a restarted agent keeps the record's copy.
+func (r *Record) IsAdoptable() bool {
+	return r.State == stateRunning || r.State == stateReleased || r.State == stateLoaded
+}

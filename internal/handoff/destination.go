@@ -1,0 +1,127 @@
+package handoff
+
+import (
+	"fmt"
+	"slices"
+
+	"drainless/internal/testhook"
+)
+
+func (m *Machine) handlePrepare(peerName string, message *Message) *Message {
+	attemptID := message.AttemptId
+	if attemptID == m.record.AttemptId && m.record.State != stateNoCopy {
+		return nil
+	}
+	if err := m.admitAssignment(message.Assignment); err != nil {
+		return m.newFailureMessage(Kind_KIND_REFUSED, attemptID, err)
+	}
+	source := &Peer{Name: peerName, Address: message.SourceAddress}
+	m.createCopy(message.Assignment, source, func(_ []string, err error) {
+		if err != nil {
+			m.abortIncoming(err)
+			return
+		}
+		m.copy.isReady = true
+		m.environment.Send(source, m.newMessage(Kind_KIND_READY, attemptID))
+	})
+	return nil
+}
+
+func (m *Machine) handleSourceMessage(peerName string, message *Message) *Message {
+	attemptID := message.AttemptId
+	isCurrent := m.record.AttemptId == attemptID && m.record.Source.GetName() == peerName
+	isIncoming := isCurrent && m.record.State == stateIncoming
+	isLoaded := isCurrent && m.record.State == stateLoaded
+	outcomeIndex := slices.IndexFunc(m.record.Outcomes, func(outcome *Outcome) bool {
+		return outcome.Message.AttemptId == attemptID && outcome.Source.Name == peerName
+	})
+
+	switch message.Kind {
+	case Kind_KIND_STATE:
+		if isIncoming && m.copy.isReady && !m.copy.isLoading {
+			m.loadState(message.Disks)
+		}
+	case Kind_KIND_COMMIT:
+		switch {
+		case isLoaded:
+			m.takeCopy()
+		case outcomeIndex >= 0:
+			testhook.MarkBranch("handoff.repeated_commit")
+			return m.record.Outcomes[outcomeIndex].Message
+		default:
+			return m.newMessage(Kind_KIND_UNKNOWN, attemptID)
+		}
+	case Kind_KIND_ABORT:
+		if isIncoming || isLoaded {
+			m.dropPausedCopy(fmt.Sprintf("%s aborted the attempt", peerName))
+		}
+	case Kind_KIND_ACKNOWLEDGE:
+		if outcomeIndex >= 0 {
+			m.record.Outcomes = slices.Delete(m.record.Outcomes, outcomeIndex, outcomeIndex+1)
+			m.saveRecord()
+			m.reportCopy()
+		}
+	}
+	return nil
+}
+
+// FailIncoming ends an attempt whose stream failed or whose store became
+// unreachable. A loaded copy stays, because its source may have released the VM.
+func (m *Machine) FailIncoming(attemptID uint64, cause error) {
+	if m.record.AttemptId == attemptID && m.record.State == stateIncoming {
+		m.abortIncoming(cause)
+	}
+}
+
+func (m *Machine) loadState(disks []*DiskState) {
+	loading := m.copy
+	loading.isLoading = true
+	loading.LoadState(disks, func(err error) {
+		switch {
+		case m.copy != loading:
+		case err != nil:
+			m.abortIncoming(fmt.Errorf("load the VM's state: %w", err))
+		default:
+			m.record.State = stateLoaded
+			m.saveRecord()
+			m.environment.Send(m.record.Source, m.newMessage(Kind_KIND_LOADED, m.record.AttemptId))
+			m.scheduleRetry()
+		}
+	})
+}
+
+// takeCopy accepts Commit. Running waits for the guest's first step, so that the
+// source can time the whole pause.
+func (m *Machine) takeCopy() {
+	outcome := m.addOutcome(m.newMessage(Kind_KIND_RUNNING, m.record.AttemptId))
+	m.record.State = stateRunning
+	m.saveRecord()
+	m.resumeGuest(func() { m.environment.Send(outcome.Source, outcome.Message) })
+}
+
+// abortIncoming drops an incoming or loaded copy for good and tells its source.
+func (m *Machine) abortIncoming(cause error) {
+	source := m.record.Source
+	message := m.newFailureMessage(Kind_KIND_REFUSED, m.record.AttemptId, cause)
+	if m.record.State == stateLoaded {
+		testhook.MarkBranch("handoff.abort_loaded")
+		message.Kind = Kind_KIND_ABORTED
+		m.addOutcome(message)
+	}
+	m.dropPausedCopy(cause.Error())
+	m.environment.Send(source, message)
+}
+
+func (m *Machine) addOutcome(message *Message) *Outcome {
+	outcome := &Outcome{Source: m.record.Source, Message: message}
+	m.record.Outcomes = append(m.record.Outcomes, outcome)
+	m.scheduleRetry()
+	return outcome
+}
+
+func (m *Machine) newFailureMessage(kind Kind, attemptID uint64, cause error) *Message {
+	message := m.newMessage(kind, attemptID)
+	message.Reason = cause.Error()
+	message.HighestGrantNumber = getHighestGrantNumber(cause)
+	return message
+}

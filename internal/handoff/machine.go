@@ -1,0 +1,312 @@
+// Package handoff decides who may run a VM. It holds the state machine that a
+// host keeps for each VM, with no I/O of its own.
+//
+//	source                              destination
+//	running  -- Prepare ------------->  incoming
+//	         == memory =============>
+//	         <------------- Ready --
+//	(pause)  -- last memory, State -->  loaded
+//	released <------------ Loaded --
+//	         -- Commit -------------->  running
+//	no copy  <----------- Running --
+//	         -- Acknowledge --------->
+//
+// Invariants:
+//   - Every state is saved before anything that depends on it is sent or done.
+//   - A guest runs only in state running. A destination enters that state only on
+//     Commit, and a released source only on Aborted. No timer enters it.
+//   - A grant creates at most one copy on a host, because creation raises the
+//     grant floor. A repeated Prepare therefore cannot bring back an old copy.
+//   - Between the pause and the resume nothing is reported to the controller,
+//     unless the exchange has stalled for retryInterval.
+package handoff
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	apiv1 "drainless/api/v1"
+)
+
+// The states of a copy.
+const (
+	stateNoCopy   = apiv1.CopyState_COPY_STATE_UNSPECIFIED
+	stateStarting = apiv1.CopyState_COPY_STATE_STARTING
+	stateRunning  = apiv1.CopyState_COPY_STATE_RUNNING
+	stateReleased = apiv1.CopyState_COPY_STATE_RELEASED
+	stateIncoming = apiv1.CopyState_COPY_STATE_INCOMING
+	stateLoaded   = apiv1.CopyState_COPY_STATE_LOADED
+)
+
+// retryInterval is the time between repetitions of an unanswered message.
+const retryInterval = 250 * time.Millisecond
+
+// Config is what a Machine knows about its host.
+type Config struct {
+	Host   string
+	BootID uint64
+	// MaxPause is the pause deadline of attempts that do not set their own.
+	MaxPause time.Duration
+}
+
+// Machine is the state of one VM on one host. It is not safe for concurrent use.
+type Machine struct {
+	config      Config
+	environment Environment
+	record      *Record
+
+	// The remaining fields are lost in a crash. copy is nil in stateNoCopy, and
+	// attempt is nil without record.Outgoing.
+	copy             *copyState
+	attempt          *attemptState
+	isRetryScheduled bool
+}
+
+// copyState is the volatile state of the current copy. A callback compares its
+// copyState with Machine.copy to detect that the copy has since been dropped.
+type copyState struct {
+	Copy
+	coldStart  *coldStartState
+	isReady    bool
+	isLoading  bool
+	isResuming bool
+	// isReplaying is set from a rollback until its replays have completed.
+	isReplaying bool
+	resumeTime  time.Time
+	stopWaiters []func()
+}
+
+// NewMachine returns the machine of a VM that this boot of the host has not seen.
+func NewMachine(config Config, environment Environment, vmID uint64) *Machine {
+	record := &Record{FormatVersion: recordFormatVersion, VmId: vmID}
+	return &Machine{config: config, environment: environment, record: record}
+}
+
+// Restore continues from the record of a crashed agent. adopted is the copy
+// that the record names if record.IsAdoptable, and otherwise nil: the caller
+// destroys every other copy.
+func (m *Machine) Restore(record *Record, adopted Copy) {
+	m.record = record
+	if adopted != nil {
+		m.copy = &copyState{Copy: adopted}
+	}
+	if record.Outgoing != nil {
+		m.attempt = &attemptState{}
+	}
+	const reason = "the agent restarted"
+	switch record.State {
+	case stateStarting, stateIncoming:
+		m.clearCopy(reason)
+		m.saveRecord()
+	case stateRunning:
+		switch {
+		case record.IsStopping:
+			m.destroyRunningCopy(false)
+		case record.Outgoing != nil:
+			m.failAttempt(reason)
+		default:
+			m.resumeAfterSuspend(func() {})
+		}
+	}
+	m.retryMessages()
+}
+
+// HandleMessage processes a message from the authenticated host peerName. It
+// returns the immediate answer, if any, which goes back on the same connection.
+// The caller has verified the grants of a Prepare.
+func (m *Machine) HandleMessage(peerName string, message *Message) *Message {
+	switch message.Kind {
+	case Kind_KIND_PREPARE:
+		return m.handlePrepare(peerName, message)
+	case Kind_KIND_STATE, Kind_KIND_COMMIT, Kind_KIND_ABORT, Kind_KIND_ACKNOWLEDGE:
+		return m.handleSourceMessage(peerName, message)
+	case Kind_KIND_READY, Kind_KIND_REFUSED, Kind_KIND_LOADED, Kind_KIND_RUNNING, Kind_KIND_ABORTED, Kind_KIND_UNKNOWN:
+		return m.handleDestinationMessage(peerName, message)
+	}
+	return nil
+}
+
+// GetCopy returns the current copy, or nil.
+func (m *Machine) GetCopy() Copy {
+	if m.copy == nil {
+		return nil
+	}
+	return m.copy.Copy
+}
+
+// createCopy records and creates a copy, then registers its grant. registered
+// runs only if the copy is still current, and with the first error of either step.
+func (m *Machine) createCopy(assignment *apiv1.Assignment, source *Peer, registered func(knownHosts []string, err error)) {
+	m.record.State = stateStarting
+	if source != nil {
+		m.record.State = stateIncoming
+	}
+	m.record.GrantFloor = assignment.GrantNumber + 1
+	m.record.GrantNumber = assignment.GrantNumber
+	m.record.AttemptId = assignment.AttemptId
+	m.record.Source = source
+	m.record.EndReason, m.record.HasEndedHere = "", false
+	m.saveRecord()
+
+	created := &copyState{}
+	m.copy = created
+	finish := func(knownHosts []string, err error) {
+		if m.copy == created {
+			registered(knownHosts, err)
+		}
+	}
+	created.Copy = m.environment.CreateCopy(assignment, source != nil, func(err error) {
+		if err != nil || m.copy != created {
+			finish(nil, err)
+			return
+		}
+		created.RegisterGrant(finish)
+	})
+	m.reportCopy()
+}
+
+// admitAssignment makes room for the copy of assignment, or says why it cannot.
+func (m *Machine) admitAssignment(assignment *apiv1.Assignment) error {
+	switch {
+	case assignment.BootId != m.config.BootID:
+		return fmt.Errorf("the grant is for boot %016x of %s, which is now boot %016x",
+			assignment.BootId, m.config.Host, m.config.BootID)
+	case assignment.GrantNumber < m.record.GrantFloor:
+		return &StaleGrantError{HighestGrantNumber: m.record.GrantFloor - 1}
+	case m.record.State == stateRunning || m.record.State == stateReleased:
+		return m.newCopyExistsError()
+	}
+	m.abortUnstartedCopy(fmt.Errorf("superseded by grant %d", assignment.GrantNumber))
+	return nil
+}
+
+func (m *Machine) newCopyExistsError() error {
+	if m.record.State == stateReleased {
+		return fmt.Errorf("the VM is paused on %s, in doubt about its handoff to %s",
+			m.config.Host, m.record.Outgoing.Destination.Name)
+	}
+	return fmt.Errorf("the VM is running on %s under grant %d", m.config.Host, m.record.GrantNumber)
+}
+
+// abortUnstartedCopy drops the copy if it has never had the right to run.
+func (m *Machine) abortUnstartedCopy(cause error) {
+	switch m.record.State {
+	case stateStarting:
+		m.failColdStart(cause)
+	case stateIncoming, stateLoaded:
+		m.abortIncoming(cause)
+	}
+}
+
+// dropPausedCopy saves that the copy is gone and destroys it in the background.
+// That order is safe only for a paused copy: without a record nothing resumes it.
+func (m *Machine) dropPausedCopy(reason string) {
+	dropped := m.copy
+	m.clearCopy(reason)
+	m.saveRecord()
+	dropped.Destroy(false, func() {})
+	m.reportCopy()
+}
+
+func (m *Machine) clearCopy(reason string) {
+	m.copy = nil
+	m.record.State = stateNoCopy
+	m.record.Source = nil
+	m.record.IsHeld, m.record.HoldNs, m.record.IsStopping = false, 0, false
+	m.record.EndReason = reason
+}
+
+// resumeGuest resumes a copy whose saved state is running. done runs if the
+// guest has stepped and the copy is still current.
+func (m *Machine) resumeGuest(done func()) {
+	resumed := m.copy
+	resumed.isResuming = true
+	resumed.Resume(func(err error) {
+		resumed.isResuming = false
+		switch {
+		case m.copy != resumed || m.record.IsStopping:
+		case err != nil:
+			m.stopRunningCopy(fmt.Sprintf("the guest could not resume: %v", err), false, func() {})
+		default:
+			resumed.resumeTime = m.environment.Now()
+			done()
+			m.reportCopy()
+			m.wakeTransfer()
+		}
+	})
+}
+
+// resumeAfterSuspend resumes the guest on the host where its queues were
+// suspended. The next pause waits for the replays, or repeated attempts would
+// starve the disks.
+func (m *Machine) resumeAfterSuspend(done func()) {
+	resumed := m.copy
+	resumed.isReplaying = true
+	m.resumeGuest(func() {
+		done()
+		resumed.NotifyReplayed(func() {
+			resumed.isReplaying = false
+			m.wakeTransfer()
+		})
+	})
+}
+
+func (m *Machine) saveRecord() { m.environment.SaveRecord(m.record) }
+
+func (m *Machine) newMessage(kind Kind, attemptID uint64) *Message {
+	return &Message{Kind: kind, VmId: m.record.VmId, AttemptId: attemptID}
+}
+
+// scheduleRetry arranges for retryMessages to run.
+func (m *Machine) scheduleRetry() {
+	if m.isRetryScheduled {
+		return
+	}
+	m.isRetryScheduled = true
+	m.environment.Schedule(retryInterval, func() {
+		m.isRetryScheduled = false
+		m.retryMessages()
+	})
+}
+
+// retryMessages repeats every message that still needs an answer.
+func (m *Machine) retryMessages() {
+	isWaiting := m.record.State == stateReleased || m.record.State == stateLoaded
+	if !isWaiting && len(m.record.Outcomes) == 0 {
+		return
+	}
+	m.scheduleRetry()
+	for _, outcome := range m.record.Outcomes {
+		m.environment.Send(outcome.Source, outcome.Message)
+	}
+	switch m.record.State {
+	case stateReleased:
+		m.retryCommit()
+	case stateLoaded:
+		m.environment.Send(m.record.Source, m.newMessage(Kind_KIND_LOADED, m.record.AttemptId))
+	}
+}
+
+// AcknowledgeResult forgets a result that the controller has stored.
+func (m *Machine) AcknowledgeResult(attemptID uint64) {
+	if index := m.findResult(attemptID); index >= 0 {
+		m.record.Results = slices.Delete(m.record.Results, index, index+1)
+		m.saveRecord()
+	}
+}
+
+func (m *Machine) findResult(attemptID uint64) int {
+	return slices.IndexFunc(m.record.Results, func(result *apiv1.AttemptResult) bool {
+		return result.AttemptId == attemptID
+	})
+}
+
+// getHighestGrantNumber returns the number that err asks the next grant to exceed, or 0.
+func getHighestGrantNumber(err error) uint32 {
+	if stale, ok := errors.AsType[*StaleGrantError](err); ok {
+		return stale.HighestGrantNumber
+	}
+	return 0
+}

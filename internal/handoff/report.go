@@ -1,0 +1,50 @@
+package handoff
+
+import (
+	"fmt"
+	"slices"
+
+	apiv1 "drainless/api/v1"
+)
+
+// GetReport returns the VM's state for the controller.
+func (m *Machine) GetReport() *apiv1.CopyReport {
+	record := m.record
+	report := &apiv1.CopyReport{
+		VmId:         record.VmId,
+		State:        record.State,
+		GrantNumber:  record.GrantNumber,
+		AttemptId:    record.AttemptId,
+		IsHeld:       record.IsHeld,
+		HoldNs:       record.HoldNs,
+		Reason:       record.EndReason,
+		HasEndedHere: record.HasEndedHere,
+	}
+	for _, outcome := range record.Outcomes {
+		if !slices.Contains(report.UnacknowledgedPeers, outcome.Source.Name) {
+			report.UnacknowledgedPeers = append(report.UnacknowledgedPeers, outcome.Source.Name)
+		}
+	}
+	if record.Outgoing != nil {
+		report.OutgoingAttemptId = record.Outgoing.AttemptId
+		report.OutgoingPhase = m.attempt.phase
+		if m.attempt.transfer != nil {
+			report.OutgoingSentBytes = m.attempt.transfer.GetMetrics().SentBytes
+		}
+	}
+	switch {
+	case record.State == stateLoaded:
+		report.Reason = fmt.Sprintf("waiting for Commit or Abort from %s", record.Source.Name)
+	case report.OutgoingPhase == apiv1.HandoffPhase_HANDOFF_PHASE_UNRESOLVABLE:
+		report.Reason = fmt.Sprintf("%s has no record of the attempt, and may have run the VM before it lost power",
+			record.Outgoing.Destination.Name)
+	case record.State == stateReleased:
+		report.Reason = fmt.Sprintf("%s has not answered Commit", record.Outgoing.Destination.Name)
+	}
+	return report
+}
+
+// GetResults returns the results that the controller has not acknowledged.
+func (m *Machine) GetResults() []*apiv1.AttemptResult { return slices.Clone(m.record.Results) }
+
+func (m *Machine) reportCopy() { m.environment.ReportCopy(m.GetReport()) }
