@@ -1,0 +1,82 @@
+package fault
+
+import (
+	"slices"
+	"sync"
+
+	apiv1 "drainless/api/v1"
+)
+
+// Phase is a position in a handoff at which a subscriber can inject a fault.
+type Phase string
+
+// The phases, with the names that scenario files use.
+const (
+	PhasePrepare Phase = "prepare"
+	PhasePrecopy Phase = "precopy"
+	PhasePaused  Phase = "paused"
+	PhaseCommit  Phase = "commit"
+	PhaseReplay  Phase = "replay"
+)
+
+// Phases lists the phases in the order of a handoff.
+var Phases = []Phase{PhasePrepare, PhasePrecopy, PhasePaused, PhaseCommit, PhaseReplay}
+
+// PhaseEvent reports that an attempt has reached a phase.
+type PhaseEvent struct {
+	Phase       Phase
+	VMName      string
+	AttemptID   uint64
+	Source      string
+	Destination string
+}
+
+// ReachPhase returns at once unless event.Phase is subscribed. Otherwise it
+// blocks until the subscriber has answered or disconnected.
+func (i *Injector) ReachPhase(event PhaseEvent) {
+	if i == nil {
+		return
+	}
+	if subscriber := i.subscriber.Load(); subscriber != nil && slices.Contains(subscriber.phases, string(event.Phase)) {
+		subscriber.waitForAnswer(event)
+	}
+}
+
+// phaseSubscriber is the daemon's side of one WatchPhases stream.
+type phaseSubscriber struct {
+	phases []string
+	stream apiv1.FaultService_WatchPhasesServer
+
+	// mutex also serializes stream.Send.
+	mutex       sync.Mutex
+	lastEventID uint64
+	answers     map[uint64]chan struct{}
+}
+
+func (s *phaseSubscriber) waitForAnswer(event PhaseEvent) {
+	answer := make(chan struct{})
+	s.mutex.Lock()
+	s.lastEventID++
+	s.answers[s.lastEventID] = answer
+	err := s.stream.Send(&apiv1.FaultPhaseEvent{
+		EventId: s.lastEventID, Phase: string(event.Phase), VmName: event.VMName,
+		AttemptId: event.AttemptID, Source: event.Source, Destination: event.Destination,
+	})
+	s.mutex.Unlock()
+	if err != nil {
+		return
+	}
+	select {
+	case <-answer:
+	case <-s.stream.Context().Done():
+	}
+}
+
+func (s *phaseSubscriber) recordAnswer(eventID uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if answer, ok := s.answers[eventID]; ok {
+		close(answer)
+		delete(s.answers, eventID)
+	}
+}
