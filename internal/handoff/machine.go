@@ -41,7 +41,7 @@ const (
 )
 
 // retryInterval is the time between repetitions of an unanswered message.
-const retryInterval = 250 * time.Millisecond
+const retryInterval = 500 * time.Millisecond
 
 // Config is what a Machine knows about its host.
 type Config struct {
