@@ -1,0 +1,219 @@
+// Package wire defines the messages of the store protocol, their binary codec,
+// and the interfaces through which a transport drives the protocol's state
+// machines. docs/store.md describes the protocol.
+//
+// Every request is self-contained: it names its grant, configuration and seal,
+// so a replica can process the requests of one connection in any order.
+package wire
+
+import (
+	"fmt"
+	"time"
+
+	"drainless/internal/buffer"
+	"drainless/internal/vdisk"
+)
+
+// ProtocolName and ProtocolVersion belong in the preamble of a connection.
+const (
+	ProtocolName    = "drainless-store"
+	ProtocolVersion = 1
+)
+
+// MaxFrameBytes bounds the header and payload of one encoded message.
+const MaxFrameBytes = vdisk.MaxDataBlocks*vdisk.BlockBytes + 512<<10
+
+// Kind is the type of a request. Its reply has the same Kind and FlagReply.
+type Kind uint8
+
+const (
+	// KindPing probes a link. The reply has no other field.
+	KindPing Kind = iota + 1
+
+	// KindRegister registers the grant. The reply has Body.State.
+	KindRegister
+	// KindQuery returns Body.State and changes nothing.
+	KindQuery
+	// KindFence carries only the epoch, the seal and the watermark.
+	KindFence
+	// KindCollect is the first step of recovery. It raises the fence, and the
+	// reply has Body.State and, in Body.Ranges, the blocks with unsettled writes.
+	KindCollect
+	// KindRead returns Blocks, and Data if the request has FlagData.
+	KindRead
+	// KindWrite stores Data. Blocks has its checksums.
+	KindWrite
+	// KindZero is a write without a payload.
+	KindZero
+
+	// KindWitness reports the sender's Position to a peer. The reply has the
+	// Position that the peer remembers of the sender.
+	KindWitness
+	// KindCompare exchanges Body.State and returns Body.Digests from FirstBlock on.
+	KindCompare
+	// KindPullSettled returns the settled versions of a range that are higher
+	// than those in the request's Body.Extents.
+	KindPullSettled
+	// KindPullUnsettled returns the unsettled writes from Body.Cursor and
+	// FirstBlock up to Body.Limit.
+	KindPullUnsettled
+
+	kindEnd
+)
+
+var kindNames = [kindEnd]string{
+	KindPing: "ping", KindRegister: "register", KindQuery: "query", KindFence: "fence",
+	KindCollect: "collect", KindRead: "read", KindWrite: "write", KindZero: "zero",
+	KindWitness: "witness", KindCompare: "compare", KindPullSettled: "pull-settled",
+	KindPullUnsettled: "pull-unsettled",
+}
+
+func (k Kind) String() string {
+	if k == 0 || k >= kindEnd {
+		return fmt.Sprintf("kind %d", uint8(k))
+	}
+	return kindNames[k]
+}
+
+// IsData reports whether the kind is a read or write of a host. Every queue
+// serves the other kinds first.
+func (k Kind) IsData() bool { return k >= KindRead && k <= KindZero }
+
+// IsFromHost reports whether hosts send the kind. These are the requests to
+// which injected storage latency applies.
+func (k Kind) IsFromHost() bool { return k >= KindRegister && k <= KindZero }
+
+// Status is the outcome of a request.
+type Status uint8
+
+const (
+	// StatusOK counts towards a quorum.
+	StatusOK Status = iota
+	// StatusFenced rejects the request's epoch. Body.State has the fence.
+	StatusFenced
+	// StatusGrantTooLow rejects a registration. Body.State has the known grants.
+	StatusGrantTooLow
+	// StatusStaleConfig rejects the request's configuration. Body.Config has the
+	// newer one.
+	StatusStaleConfig
+	// StatusUnavailable means that the replica cannot vote now, because it is
+	// rebuilding, unconfirmed after a restart, full or missing a seal. The sender
+	// repeats the request later.
+	StatusUnavailable
+	// StatusDenied rejects a request with invalid tokens or bounds, or for a
+	// deleted disk. Body.Reason has the cause.
+	StatusDenied
+
+	statusEnd
+)
+
+// Flags modify a message.
+type Flags uint8
+
+const (
+	// FlagReply marks a reply.
+	FlagReply Flags = 1 << iota
+	// FlagData asks a read for the payload, and marks the reply that honors it.
+	FlagData
+	// FlagRecovery marks the requests of a recovery that has not made its seal yet.
+	FlagRecovery
+	// FlagMore marks a repair reply that stopped at a size limit. FirstBlock and
+	// Body.Cursor tell where to continue.
+	FlagMore
+
+	flagsEnd
+)
+
+// Position identifies the durable contents of a node's disk at one instant.
+// The zero Position is unknown.
+type Position struct {
+	Incarnation uint64
+	// Boot has the boot count in the high 32 bits and a random value in the low
+	// 32 bits, which tells two boots of one copied disk apart.
+	Boot uint64
+	Log  uint64
+}
+
+// Context is the part of a request that rarely changes. It is immutable, and
+// the codec sends each Context once per connection.
+type Context struct {
+	// Grant is the host's token. It is empty between replicas.
+	Grant []byte
+	// Config is the token of the segment's configuration.
+	Config []byte
+	Seal   Seal
+}
+
+// Message is a request or a reply. A Message owns one reference to Data and to
+// the storage of Blocks.
+type Message struct {
+	Kind   Kind
+	Status Status
+	Flags  Flags
+
+	// The reply repeats the fields from Attachment to Epoch.
+	Attachment    uint32
+	ID            uint64
+	Disk          vdisk.ID
+	Segment       uint32
+	ConfigVersion uint32
+	Epoch         vdisk.Epoch
+
+	// Sequence and Epoch are the version of a write.
+	Sequence  uint64
+	Watermark vdisk.Version
+	// FirstBlock counts from the start of the segment.
+	FirstBlock uint64
+	BlockCount uint32
+	// Position is, in a host's request, what the host remembers of the node, and
+	// in the reply, the durable position that the reply depends on.
+	Position Position
+
+	Context *Context
+	Blocks  BlockTable
+	Data    *buffer.Buffer
+	// Body is nil in reads, writes and their successful replies. It is immutable.
+	Body *Body
+
+	// Delay is not transmitted. A node sets it to the time for which storage
+	// latency held the request. A read that was slow returns its payload
+	// unasked, because a second round trip would cost more than the bytes.
+	Delay time.Duration
+}
+
+// IsReply reports whether the message answers a request.
+func (m *Message) IsReply() bool { return m.Flags&FlagReply != 0 }
+
+// NewReply returns the reply to m, without a payload.
+func (m *Message) NewReply(status Status) Message {
+	return Message{
+		Kind: m.Kind, Status: status, Flags: FlagReply,
+		Attachment: m.Attachment, ID: m.ID, Disk: m.Disk, Segment: m.Segment,
+		ConfigVersion: m.ConfigVersion, Epoch: m.Epoch,
+	}
+}
+
+// GetPayloadBytes returns the length of Data.
+func (m *Message) GetPayloadBytes() int {
+	if m.Data == nil {
+		return 0
+	}
+	return len(m.Data.Bytes)
+}
+
+// Clone returns a copy that owns its own references.
+func (m *Message) Clone() Message {
+	clone := *m
+	clone.Blocks = m.Blocks.Retain()
+	if m.Data != nil {
+		m.Data.Retain()
+	}
+	return clone
+}
+
+// Release drops the message's references. A second call does nothing.
+func (m *Message) Release() {
+	m.Blocks.Release()
+	m.Data.Release()
+	m.Data = nil
+}
