@@ -1,0 +1,207 @@
+// Package guestmem gives bounds-checked access to guest memory by guest
+// physical address, and records writes in a dirty log. It requires a
+// little-endian host.
+package guestmem
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"runtime"
+
+	"golang.org/x/sys/unix"
+)
+
+// PageBytes is the granularity of the dirty log.
+const PageBytes = 4096
+
+// Region is one contiguous range of guest memory.
+type Region struct {
+	GuestAddress uint64
+	SizeBytes    uint64
+	// UserAddress is the address of the region in the front end's process.
+	UserAddress uint64
+	// FileOffset is the offset of the region in its file.
+	FileOffset uint64
+}
+
+type mappedRegion struct {
+	Region
+	bytes []byte
+}
+
+// Memory is an immutable table of regions, with an optional dirty log.
+type Memory struct {
+	regions  []mappedRegion
+	mappings [][]byte
+	dirtyLog *DirtyLog
+}
+
+// Wrap returns memory with one region whose guest and user addresses start at
+// 0. bytes must be 4-byte aligned.
+func Wrap(bytes []byte) *Memory {
+	return &Memory{regions: []mappedRegion{{Region{SizeBytes: uint64(len(bytes))}, bytes}}}
+}
+
+// Map maps regions[i] from fds[i]. The caller keeps ownership of the descriptors.
+func Map(regions []Region, fds []int) (*Memory, error) {
+	if len(regions) != len(fds) {
+		return nil, fmt.Errorf("%d memory regions have %d file descriptors", len(regions), len(fds))
+	}
+	memory := &Memory{}
+	for index, region := range regions {
+		if err := memory.mapRegion(region, fds[index]); err != nil {
+			return nil, errors.Join(fmt.Errorf("memory region %d: %w", index, err), memory.Close())
+		}
+	}
+	return memory, nil
+}
+
+func (m *Memory) mapRegion(region Region, fd int) error {
+	if max(region.GuestAddress, region.UserAddress) > math.MaxUint64-region.SizeBytes {
+		return fmt.Errorf("size %d overflows the address space", region.SizeBytes)
+	}
+	for _, other := range m.regions {
+		if region.GuestAddress < other.GuestAddress+other.SizeBytes && other.GuestAddress < region.GuestAddress+region.SizeBytes {
+			return fmt.Errorf("guest address %#x overlaps the region at %#x", region.GuestAddress, other.GuestAddress)
+		}
+	}
+	mapping, err := mapFile(fd, region.FileOffset, region.SizeBytes)
+	if err != nil {
+		return err
+	}
+	m.mappings = append(m.mappings, mapping)
+	m.regions = append(m.regions, mappedRegion{region, mapping[region.FileOffset:]})
+	return nil
+}
+
+// mapFile maps the first offset+sizeBytes bytes of a file. Mapping from 0
+// satisfies the offset alignment of every page size.
+func mapFile(fd int, offset, sizeBytes uint64) ([]byte, error) {
+	var status unix.Stat_t
+	if err := unix.Fstat(fd, &status); err != nil {
+		return nil, fmt.Errorf("fstat: %w", err)
+	}
+	fileBytes := uint64(status.Size)
+	if sizeBytes == 0 || sizeBytes > fileBytes || offset > fileBytes-sizeBytes {
+		return nil, fmt.Errorf("offset %d and size %d are not a range of a file of %d bytes", offset, sizeBytes, fileBytes)
+	}
+	mapping, err := unix.Mmap(fd, 0, int(offset+sizeBytes), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_NORESERVE)
+	if err != nil {
+		return nil, fmt.Errorf("mmap of %d bytes: %w", offset+sizeBytes, err)
+	}
+	return mapping, nil
+}
+
+// Close unmaps the regions that Map mapped, which invalidates all views of them.
+func (m *Memory) Close() error {
+	var err error
+	for _, mapping := range m.mappings {
+		err = errors.Join(err, unix.Munmap(mapping))
+	}
+	m.regions, m.mappings = nil, nil
+	return err
+}
+
+// WithDirtyLog returns a view of the same regions whose writes are recorded in
+// dirtyLog. It fails unless dirtyLog covers every region.
+func (m *Memory) WithDirtyLog(dirtyLog *DirtyLog) (*Memory, error) {
+	for _, region := range m.regions {
+		if end := region.GuestAddress + region.SizeBytes; end > dirtyLog.getCoveredBytes() {
+			return nil, fmt.Errorf("the dirty log covers %d bytes, but guest memory ends at %d", dirtyLog.getCoveredBytes(), end)
+		}
+	}
+	return &Memory{regions: m.regions, dirtyLog: dirtyLog}, nil
+}
+
+// TranslateUserAddress converts a front-end virtual address to a guest address.
+func (m *Memory) TranslateUserAddress(userAddress uint64) (uint64, error) {
+	for _, region := range m.regions {
+		if offset := userAddress - region.UserAddress; offset < region.SizeBytes {
+			return region.GuestAddress + offset, nil
+		}
+	}
+	return 0, fmt.Errorf("user address %#x is outside guest memory", userAddress)
+}
+
+// getPrefix returns the part of a non-empty range that is in its first region.
+func (m *Memory) getPrefix(address, length uint64) ([]byte, error) {
+	for index := range m.regions {
+		region := &m.regions[index]
+		if offset := address - region.GuestAddress; offset < region.SizeBytes {
+			end := offset + min(length, region.SizeBytes-offset)
+			return region.bytes[offset:end:end], nil
+		}
+	}
+	return nil, fmt.Errorf("guest address %#x is outside guest memory", address)
+}
+
+// GetSlice returns a range that lies within one region. A caller that writes to
+// the slice calls MarkDirty afterwards.
+func (m *Memory) GetSlice(address, length uint64) ([]byte, error) {
+	bytes, err := m.getPrefix(address, length)
+	if err == nil && uint64(len(bytes)) != length {
+		return nil, fmt.Errorf("%d bytes at guest address %#x exceed their memory region", length, address)
+	}
+	return bytes, err
+}
+
+// CheckRange returns an error unless the whole range is guest memory.
+func (m *Memory) CheckRange(address, length uint64) error {
+	for length > 0 {
+		bytes, err := m.getPrefix(address, length)
+		if err != nil {
+			return err
+		}
+		address += uint64(len(bytes))
+		length -= uint64(len(bytes))
+	}
+	return nil
+}
+
+// Read fills destination from address. The range may span regions.
+func (m *Memory) Read(address uint64, destination []byte) error {
+	for len(destination) > 0 {
+		bytes, err := m.getPrefix(address, uint64(len(destination)))
+		if err != nil {
+			return err
+		}
+		destination = destination[copy(destination, bytes):]
+		address += uint64(len(bytes))
+	}
+	return nil
+}
+
+// Write copies source to address and marks the range dirty. The range may span regions.
+func (m *Memory) Write(address uint64, source []byte) error {
+	for len(source) > 0 {
+		bytes, err := m.getPrefix(address, uint64(len(source)))
+		if err != nil {
+			return err
+		}
+		source = source[copy(bytes, source):]
+		m.MarkDirty(address, uint64(len(bytes)))
+		address += uint64(len(bytes))
+	}
+	return nil
+}
+
+// MarkDirty records a finished write to a valid range, if there is a dirty log.
+func (m *Memory) MarkDirty(address, length uint64) {
+	if m.dirtyLog != nil {
+		m.dirtyLog.Mark(address, length)
+	}
+}
+
+// Prefault reads one byte of each page of bytes, so that a later access takes
+// no page fault.
+func Prefault(bytes []byte) {
+	if len(bytes) == 0 {
+		return
+	}
+	sum := bytes[len(bytes)-1]
+	for offset := 0; offset < len(bytes); offset += PageBytes {
+		sum += bytes[offset]
+	}
+	runtime.KeepAlive(sum)
+}
