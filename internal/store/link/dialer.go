@@ -1,0 +1,123 @@
+package link
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"drainless/internal/pki"
+	"drainless/internal/store/wire"
+	"drainless/internal/transport"
+)
+
+const (
+	// connectTimeout covers the TCP and TLS handshakes and the preambles. It is
+	// above the silence limit because thousands of links may connect at once.
+	connectTimeout = 5 * time.Second
+	minRedialDelay = 5 * time.Millisecond
+	maxRedialDelay = 250 * time.Millisecond
+)
+
+// Dialer keeps outgoing links to store nodes connected. It is safe for concurrent use.
+type Dialer struct {
+	transport *transport.Transport
+	logger    *slog.Logger
+	ctx       context.Context
+	cancel    context.CancelFunc
+	// mutex orders Dial before or after Close.
+	mutex sync.Mutex
+	links sync.WaitGroup
+}
+
+// NewDialer returns a Dialer. A nil logger selects the default one.
+func NewDialer(nodeTransport *transport.Transport, logger *slog.Logger) *Dialer {
+	d := &Dialer{transport: nodeTransport, logger: cmp.Or(logger, slog.Default())}
+	d.ctx, d.cancel = context.WithCancel(context.Background())
+	return d
+}
+
+// Dial implements wire.Dialer.
+func (d *Dialer) Dial(node, address string, endpoint wire.Endpoint) wire.Link {
+	ctx, cancel := context.WithCancel(d.ctx)
+	l := &outgoingLink{dialer: d, node: node, address: address, endpoint: endpoint, wakeSignal: make(chan struct{}, 1), cancel: cancel}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if ctx.Err() == nil {
+		d.links.Go(func() { l.maintain(ctx) })
+	}
+	return l
+}
+
+// Close ends every link, and returns once no endpoint will be called again.
+func (d *Dialer) Close() {
+	d.mutex.Lock()
+	d.cancel()
+	d.mutex.Unlock()
+	d.links.Wait()
+}
+
+type outgoingLink struct {
+	dialer        *Dialer
+	node, address string
+	endpoint      wire.Endpoint
+	// wakeSignal is shared by the successive connections.
+	wakeSignal chan struct{}
+	cancel     context.CancelFunc
+}
+
+func (l *outgoingLink) Wake()  { signalWake(l.wakeSignal) }
+func (l *outgoingLink) Close() { l.cancel() }
+
+// maintain connects and reconnects until ctx ends.
+func (l *outgoingLink) maintain(ctx context.Context) {
+	logger := l.dialer.logger.With("store", l.node, "address", l.address)
+	delay, isReportedDown := minRedialDelay, false
+	for {
+		var connectTime time.Time
+		err := l.runConnection(ctx, func() {
+			if isReportedDown {
+				logger.Info("store link is up")
+			}
+			connectTime, isReportedDown = time.Now(), false
+			l.endpoint.SetConnected(true)
+		})
+		if ctx.Err() != nil {
+			return
+		}
+		l.endpoint.SetConnected(false)
+		if !isReportedDown {
+			logger.Warn("store link is down", "error", err)
+			isReportedDown = true
+		}
+		if !connectTime.IsZero() && time.Since(connectTime) > maxRedialDelay {
+			delay = minRedialDelay
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(delay/2 + rand.N(delay/2)):
+		}
+		delay = min(2*delay, maxRedialDelay)
+	}
+}
+
+// runConnection makes one connection and returns the cause of its end.
+func (l *outgoingLink) runConnection(ctx context.Context, onConnected func()) error {
+	deadline := time.Now().Add(connectTimeout)
+	dialContext, cancel := context.WithDeadline(ctx, deadline)
+	socket, err := l.dialer.transport.Dial(dialContext, l.address, pki.RoleStore, l.node)
+	cancel()
+	if err != nil {
+		return err
+	}
+	conn := newConn(socket, true, l.wakeSignal)
+	defer context.AfterFunc(ctx, conn.Close)()
+	if err := conn.exchangePreambles(deadline); err != nil {
+		return conn.fail(err)
+	}
+	onConnected()
+	return conn.run(l.endpoint, l.endpoint.Receive)
+}

@@ -1,0 +1,103 @@
+package link
+
+import (
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"drainless/internal/store/wire"
+)
+
+// Silence is counted in ticks, not in elapsed time, so a process that was
+// itself suspended or starved does not blame its peers.
+const (
+	tickInterval = 400 * time.Millisecond
+	// dialerSilenceTicks gives a ping 1.6 s, and ends a connection 2 to 2.4 s
+	// after its last byte.
+	dialerSilenceTicks = 5
+	// acceptorSilenceTicks only frees the connections of vanished peers. It is
+	// long so that requests that the network delays still arrive.
+	acceptorSilenceTicks = 300
+)
+
+// tickOrigin aligns the ticks of all connections, so they wake the process once.
+var tickOrigin = time.Now()
+
+// liveness detects a silent peer. The dialer pings when a direction is idle.
+// The acceptor answers pings and, because a ping may wait behind data, also
+// sends an answer unasked while it is making progress or applying backpressure.
+type liveness struct {
+	isDialer     bool
+	hasReceived  atomic.Bool
+	hasSent      atomic.Bool
+	isDelivering atomic.Bool
+	isPingDue    atomic.Bool
+	silentTicks  atomic.Int32
+}
+
+// recordTick reports whether to send a ping, or an error if the peer has been silent too long.
+func (l *liveness) recordTick() (shouldPing bool, err error) {
+	hasSent := l.hasSent.Swap(false)
+	// While the reader is delivering, it cannot observe the peer.
+	isActive := l.hasReceived.Swap(false) || l.isDelivering.Load()
+	maxSilentTicks := int32(acceptorSilenceTicks)
+	shouldPing = isActive && !hasSent
+	if l.isDialer {
+		maxSilentTicks, shouldPing = dialerSilenceTicks, !isActive || !hasSent
+	}
+	if isActive {
+		l.silentTicks.Store(0)
+	} else if l.silentTicks.Add(1) >= maxSilentTicks {
+		return false, fmt.Errorf("peer has sent nothing for %s", time.Duration(maxSilentTicks)*tickInterval)
+	}
+	return shouldPing, nil
+}
+
+func (l *liveness) newPing() wire.Message {
+	if l.isDialer {
+		return wire.Message{Kind: wire.KindPing}
+	}
+	return wire.Message{Kind: wire.KindPing, Flags: wire.FlagReply}
+}
+
+func (c *Conn) requestPing() {
+	c.liveness.isPingDue.Store(true)
+	c.Wake()
+}
+
+// scheduleTick runs the liveness ticks until the connection has ended.
+func (c *Conn) scheduleTick() {
+	time.AfterFunc(tickInterval-time.Since(tickOrigin)%tickInterval, func() {
+		if c.ctx.Err() != nil {
+			return
+		}
+		shouldPing, err := c.liveness.recordTick()
+		if err != nil {
+			_ = c.fail(err)
+			return
+		}
+		if shouldPing {
+			c.requestPing()
+		}
+		c.scheduleTick()
+	})
+}
+
+// observedStream records traffic by the byte, so a large frame on a slow
+// network is not mistaken for silence.
+type observedStream struct {
+	socket   io.ReadWriter
+	liveness *liveness
+}
+
+func (s *observedStream) Read(destination []byte) (int, error) {
+	count, err := s.socket.Read(destination)
+	s.liveness.hasReceived.Store(true)
+	return count, err
+}
+
+func (s *observedStream) Write(data []byte) (int, error) {
+	s.liveness.hasSent.Store(true)
+	return s.socket.Write(data)
+}
