@@ -330,7 +330,9 @@ type GetLeaderResponse struct {
 	Name    string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// Higher for each new leader.
-	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// The answering controller is the leader.
+	IsSelf        bool `protobuf:"varint,4,opt,name=is_self,json=isSelf,proto3" json:"is_self,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,6 +386,13 @@ func (x *GetLeaderResponse) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *GetLeaderResponse) GetIsSelf() bool {
+	if x != nil {
+		return x.IsSelf
+	}
+	return false
 }
 
 type GetClusterStatusRequest struct {
@@ -2497,12 +2506,13 @@ func (x *DrainHostsRequest) GetSynchronized() bool {
 
 // Drain empties a set of hosts. It retries until each host is safe to reboot or uncordoned.
 type Drain struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Id           uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Options      *HandoffOptions        `protobuf:"bytes,2,opt,name=options,proto3" json:"options,omitempty"`
-	Concurrency  uint32                 `protobuf:"varint,3,opt,name=concurrency,proto3" json:"concurrency,omitempty"`
-	Synchronized bool                   `protobuf:"varint,4,opt,name=synchronized,proto3" json:"synchronized,omitempty"`
-	StartUnixNs  int64                  `protobuf:"varint,5,opt,name=start_unix_ns,json=startUnixNs,proto3" json:"start_unix_ns,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The request_id of DrainHosts.
+	Id           uint64          `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Options      *HandoffOptions `protobuf:"bytes,2,opt,name=options,proto3" json:"options,omitempty"`
+	Concurrency  uint32          `protobuf:"varint,3,opt,name=concurrency,proto3" json:"concurrency,omitempty"`
+	Synchronized bool            `protobuf:"varint,4,opt,name=synchronized,proto3" json:"synchronized,omitempty"`
+	StartUnixNs  int64           `protobuf:"varint,5,opt,name=start_unix_ns,json=startUnixNs,proto3" json:"start_unix_ns,omitempty"`
 	// Zero until no host remains.
 	EndUnixNs          int64  `protobuf:"varint,6,opt,name=end_unix_ns,json=endUnixNs,proto3" json:"end_unix_ns,omitempty"`
 	HostCount          uint32 `protobuf:"varint,7,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
@@ -3829,11 +3839,12 @@ const file_api_v1_operator_proto_rawDesc = "" +
 	"\x04Page\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\"\x12\n" +
-	"\x10GetLeaderRequest\"U\n" +
+	"\x10GetLeaderRequest\"n\n" +
 	"\x11GetLeaderResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\x19\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x17\n" +
+	"\ais_self\x18\x04 \x01(\bR\x06isSelf\"\x19\n" +
 	"\x17GetClusterStatusRequest\"\xb6\x06\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +

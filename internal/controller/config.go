@@ -1,0 +1,64 @@
+package controller
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"drainless/internal/fault"
+	"drainless/internal/pki"
+	"drainless/internal/transport"
+)
+
+// Defaults of the settings. A zero setting in Config selects its default.
+const (
+	DefaultListen           = "127.0.0.1:7400"
+	DefaultEtcdPeerListen   = "127.0.0.1:7401"
+	DefaultStoreDeadAfter   = 5 * time.Minute
+	DefaultMigrationHistory = 100_000
+	DefaultMaxRebuilds      = 16
+)
+
+// Config is the configuration of one controller process.
+type Config struct {
+	Transport   *transport.Transport
+	Credentials *pki.Credentials
+	// Injector may be nil. Its link faults act through Transport.
+	Injector *fault.Injector
+	Logger   *slog.Logger
+
+	// Listen serves operators, hosts, store nodes and the other controllers.
+	Listen string
+	// Advertise is the address at which others reach Listen.
+	Advertise string
+	// DataDirectory holds the embedded etcd member.
+	DataDirectory string
+	// EtcdPeerListen serves the other embedded etcd members.
+	EtcdPeerListen string
+	// EtcdCluster lists every embedded member as NAME=HOST:PORT, where NAME is
+	// the controller's name. Empty means that this controller is the only one.
+	EtcdCluster []string
+	// EtcdEndpoints selects an external etcd instead of the embedded one.
+	EtcdEndpoints []string
+	// StoreDeadAfter is how long a store node may be disconnected before its
+	// replicas are replaced.
+	StoreDeadAfter time.Duration
+	// MaxRebuilds bounds the replicas that the controller moves to one store node at once.
+	MaxRebuilds int
+	// MigrationHistory is the number of finished attempts that are kept.
+	MigrationHistory int
+}
+
+// BindFlags declares the flags of the settings, with their defaults.
+func (c *Config) BindFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&c.Listen, "listen", DefaultListen, "address for operators, hosts, store nodes and other controllers")
+	flags.StringVar(&c.Advertise, "advertise", "", "address at which others reach --listen (default: the same)")
+	flags.StringVar(&c.DataDirectory, "data-directory", "", "directory of the embedded etcd member")
+	flags.StringVar(&c.EtcdPeerListen, "etcd-peer-listen", DefaultEtcdPeerListen, "address for the other members of --etcd-cluster")
+	flags.StringSliceVar(&c.EtcdCluster, "etcd-cluster", nil, "all embedded etcd members, as NAME=HOST:PORT,... (default: only this controller)")
+	flags.StringSliceVar(&c.EtcdEndpoints, "etcd-endpoints", nil, "HOST:PORT,... of an external etcd, instead of the embedded one")
+	flags.DurationVar(&c.StoreDeadAfter, "store-dead-after", DefaultStoreDeadAfter, "replace the replicas of a store node that is disconnected for this long")
+	flags.IntVar(&c.MaxRebuilds, "max-rebuilds", DefaultMaxRebuilds, "replicas that move to one store node at once")
+	flags.IntVar(&c.MigrationHistory, "migration-history", DefaultMigrationHistory, "finished migration attempts to keep")
+}

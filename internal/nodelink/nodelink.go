@@ -1,0 +1,173 @@
+// Package nodelink keeps the stream of a host or a store node connected to one
+// of the controllers.
+//
+// Any controller accepts any node, and relays its messages to the leader, so a
+// node picks a controller at random and changes only when its stream fails. A
+// controller answers each heartbeat with an empty command. This package drops
+// those, and uses their absence to detect a frozen or unreachable controller.
+package nodelink
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/pki"
+	"drainless/internal/transport"
+)
+
+const (
+	// HeartbeatInterval is the time between two heartbeats of a node.
+	HeartbeatInterval = time.Second
+	// SilenceTimeout is how long either side waits for a message before it ends the stream.
+	SilenceTimeout = 6 * time.Second
+	// MaxMessageBytes bounds one message in either direction.
+	MaxMessageBytes = 64 << 20
+
+	minBackoff = 20 * time.Millisecond
+	maxBackoff = 2 * time.Second
+)
+
+var errSilent = fmt.Errorf("the controller sent nothing for %s", SilenceTimeout)
+
+// Config names the controllers.
+type Config struct {
+	Transport *transport.Transport
+	Addresses []string
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Stream is one connection to a controller. Send is safe for concurrent use and
+// blocks for backpressure. One goroutine must keep calling Recv.
+type Stream[Message, Command any] interface {
+	Send(*Message) error
+	Recv() (*Command, error)
+}
+
+// HostStream and StoreStream are the two kinds of Stream.
+type (
+	HostStream  = Stream[apiv1.HostMessage, apiv1.HostCommand]
+	StoreStream = Stream[apiv1.StoreMessage, apiv1.StoreCommand]
+)
+
+// Opener starts the streaming call on a connection.
+type Opener[Message, Command any] func(context.Context, grpc.ClientConnInterface, ...grpc.CallOption) (Stream[Message, Command], error)
+
+// OpenHost is the Opener of a host.
+func OpenHost(ctx context.Context, connection grpc.ClientConnInterface, options ...grpc.CallOption) (HostStream, error) {
+	return apiv1.NewHostServiceClient(connection).ConnectHost(ctx, options...)
+}
+
+// OpenStore is the Opener of a store node.
+func OpenStore(ctx context.Context, connection grpc.ClientConnInterface, options ...grpc.CallOption) (StoreStream, error) {
+	return apiv1.NewStoreServiceClient(connection).ConnectStore(ctx, options...)
+}
+
+// Run calls serve once for each connection, never concurrently, until ctx ends,
+// and then returns nil. serve must send a Hello first and a heartbeat every
+// HeartbeatInterval, and return when Send or Recv fails. Its context ends with the stream.
+func Run[Message, Command any](ctx context.Context, config Config, open Opener[Message, Command], serve func(context.Context, Stream[Message, Command]) error) error {
+	if len(config.Addresses) == 0 {
+		return errors.New("the list of controller addresses is empty")
+	}
+	logger := config.Logger
+	if logger == nil {
+		logger = slog.New(slog.DiscardHandler)
+	}
+	backoff := minBackoff
+	isFailureLogged := false
+	for {
+		for _, index := range rand.Perm(len(config.Addresses)) {
+			address := config.Addresses[index]
+			wasAnswered, err := runConnection(ctx, config.Transport, address, open, serve)
+			if ctx.Err() != nil {
+				return nil
+			}
+			if wasAnswered {
+				backoff, isFailureLogged = minBackoff, false
+			}
+			if !isFailureLogged {
+				logger.Info("controller stream ended; reconnecting", "address", address, "error", err)
+				isFailureLogged = true
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(backoff/2 + rand.N(backoff/2)):
+		}
+		backoff = min(backoff*3/2, maxBackoff)
+	}
+}
+
+// runConnection reports whether the controller sent anything, and why the stream ended.
+func runConnection[Message, Command any](ctx context.Context, nodeTransport *transport.Transport, address string, open Opener[Message, Command], serve func(context.Context, Stream[Message, Command]) error) (bool, error) {
+	connection, err := nodeTransport.NewClient([]string{address}, pki.RoleController)
+	if err != nil {
+		return false, err
+	}
+	defer connection.Close()
+
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watchdog := time.AfterFunc(SilenceTimeout, func() { cancel(errSilent) })
+	defer watchdog.Stop()
+
+	inner, err := open(ctx, connection, grpc.MaxCallRecvMsgSize(MaxMessageBytes))
+	if err != nil {
+		return false, err
+	}
+	watchdog.Stop()
+	stream := &monitoredStream[Message, Command]{inner: inner, watchdog: watchdog, cancel: cancel, answered: make(chan struct{})}
+	err = serve(ctx, stream)
+	if errors.Is(context.Cause(ctx), errSilent) {
+		err = errSilent
+	}
+	select {
+	case <-stream.answered:
+		return true, err
+	default:
+		return false, err
+	}
+}
+
+// monitoredStream fails a Recv that receives nothing for SilenceTimeout.
+type monitoredStream[Message, Command any] struct {
+	inner      Stream[Message, Command]
+	sendMutex  sync.Mutex
+	watchdog   *time.Timer
+	cancel     context.CancelCauseFunc
+	answered   chan struct{}
+	answerOnce sync.Once
+}
+
+func (s *monitoredStream[Message, Command]) Send(message *Message) error {
+	s.sendMutex.Lock()
+	defer s.sendMutex.Unlock()
+	return s.inner.Send(message)
+}
+
+func (s *monitoredStream[Message, Command]) Recv() (*Command, error) {
+	defer s.watchdog.Stop()
+	for {
+		s.watchdog.Reset(SilenceTimeout)
+		command, err := s.inner.Recv()
+		if err != nil {
+			s.cancel(err)
+			return nil, err
+		}
+		s.answerOnce.Do(func() { close(s.answered) })
+		if proto.Size(any(command).(proto.Message)) > 0 {
+			return command, nil
+		}
+	}
+}
