@@ -1,0 +1,123 @@
+package handoff
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "drainless/api/v1"
+)
+
+func TestColdStartWaitsForEveryHostThatTheReplicasName(t *testing.T) {
+	n, _, b := newNetwork(t)
+	n.bootHost("a")
+	n.knownHosts = []string{"a", "c", "a", "b"}
+	require.Equal(t, []string{"a", "c"}, b.startCopy(5).UnclearedHosts)
+	require.Equal(t, []string{"c"}, b.startCopy(5, "a").UnclearedHosts)
+	n.requireRunningOn()
+	require.Empty(t, b.startCopy(5, "a", "c").Error)
+	require.Empty(t, b.startCopy(5, "a", "c").Error)
+	n.requireRunningOn("b")
+}
+
+func TestGrantOfAnEarlierBootIsRefused(t *testing.T) {
+	n, _, b := newNetwork(t)
+	command := &apiv1.StartCopy{Assignment: b.newAssignment(2)}
+	var reply *apiv1.CommandReply
+	n.bootHost("b").machine.StartCopy(command, func(r *apiv1.CommandReply) { reply = r })
+	require.Contains(t, reply.Error, "boot")
+}
+
+func TestRunningCopyGivesNoBindingAnswer(t *testing.T) {
+	n, a, _ := newNetwork(t)
+	require.ErrorContains(t, a.revokeGrants(5, true), "running")
+	require.Contains(t, a.startCopy(5).Error, "running")
+	n.requireRunningOn("a")
+}
+
+func TestBindingAnswerRefusesLowerGrantsAcrossRestarts(t *testing.T) {
+	n, a, b := newNetwork(t)
+	n.releaseAttempt(a, b, 2)
+	require.NoError(t, b.revokeGrants(5, false))
+	b.restartAgent()
+	n.deliverAll()
+	n.requireRunningOn("a")
+
+	a.startAttempt(b, 4, nil)
+	n.deliverAll()
+	require.EqualValues(t, 4, a.requireOutcome(refused).HighestGrantNumber)
+	require.EqualValues(t, 4, b.startCopy(4).HighestGrantNumber)
+}
+
+func TestReleasedCopyIsDiscardedOnlyOnRequest(t *testing.T) {
+	n, a, b := newNetwork(t)
+	n.releaseAttempt(a, b, 2)
+	require.ErrorContains(t, a.revokeGrants(5, false), "in doubt")
+	require.NoError(t, a.revokeGrants(5, true))
+	a.requireOutcome(abandoned)
+	require.True(t, a.getLastCopy().isDestroyed)
+}
+
+func TestDeposedCopyStopsBeforeItsHostIsBound(t *testing.T) {
+	n, a, b := newNetwork(t)
+	n.prepareAttempt(a, b, 2)
+	a.machine.HandleDeposed(a.getLastCopy(), 5)
+	require.Error(t, a.machine.RevokeGrants(&apiv1.RevokeGrants{GrantNumber: 5}), "the guest still executes")
+	a.restartAgent()
+	n.deliverAll()
+	n.requireRunningOn()
+	a.requireOutcome(abandoned)
+	require.True(t, a.machine.GetReport().HasEndedHere)
+	require.True(t, b.getLastCopy().isDestroyed)
+	require.NoError(t, a.revokeGrants(5, false))
+}
+
+func TestStopCopyLeavesANewerCopy(t *testing.T) {
+	n, a, b := newNetwork(t)
+	n.loadAttempt(a, b, 2)
+	n.deliverAll()
+	stopCopy := func(grantNumber uint32) (reply *apiv1.CommandReply) {
+		b.machine.StopCopy(&apiv1.StopCopy{GrantNumber: grantNumber}, func(r *apiv1.CommandReply) { reply = r })
+		b.runPending()
+		return reply
+	}
+	require.NotEmpty(t, stopCopy(1).Error)
+	n.requireRunningOn("b")
+	require.Empty(t, stopCopy(2).Error)
+	n.requireRunningOn()
+}
+
+func TestRecordOfAnotherFormatVersionIsRefused(t *testing.T) {
+	data, err := proto.Marshal(&Record{FormatVersion: recordFormatVersion + 1})
+	require.NoError(t, err)
+	_, err = DecodeRecord(data)
+	require.ErrorContains(t, err, "format version 2")
+}
+
+// FuzzDecode checks that the Machine accepts whatever the decoders accept.
+func FuzzDecode(f *testing.F) {
+	peer := &Peer{Name: "b"}
+	for _, record := range []*Record{
+		{FormatVersion: recordFormatVersion, State: stateLoaded, Source: peer, AttemptId: 2},
+		{FormatVersion: recordFormatVersion, State: stateReleased, Outgoing: &OutgoingAttempt{AttemptId: 2, Destination: peer}},
+	} {
+		for kind := range Kind_name {
+			recordBytes, _ := proto.Marshal(record)
+			messageBytes, _ := proto.Marshal(&Message{Kind: Kind(kind), VmId: testVMID, AttemptId: 2})
+			f.Add(recordBytes, messageBytes)
+		}
+	}
+	f.Fuzz(func(t *testing.T, recordBytes, messageBytes []byte) {
+		n, a, _ := newNetwork(t)
+		if _, err := DecodeRecord(recordBytes); err == nil {
+			a.saved = recordBytes
+			a.restartAgent()
+		}
+		if message, err := DecodeMessage(messageBytes); err == nil {
+			n.deliverEnvelope(envelope{from: "b", to: "a", message: message})
+		}
+		require.NotNil(t, a.machine.GetReport())
+		require.True(t, a.loadRecord().isConsistent())
+	})
+}
