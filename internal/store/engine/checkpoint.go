@@ -1,0 +1,161 @@
+package engine
+
+import (
+	"fmt"
+
+	"drainless/internal/testhook"
+)
+
+// checkpointInterval is the length of the log between the starts of two
+// checkpoints, as a multiple of the size of one. It trades write amplification
+// against restart time and against dead space, since compaction leaves the files
+// after the start alone.
+const checkpointInterval = 16
+
+// checkpointProgress is the state of a checkpoint: a series of image records
+// that are interleaved with ordinary mutations. An image replaces the state of
+// its segment or chunk, so replay from the first commit of a complete checkpoint
+// gives the exact index, whatever it computed before it reached the image.
+type checkpointProgress struct {
+	isRunning   bool
+	start       address
+	startCommit uint64
+	// remaining has the segments to be written. The segment image of the first is
+	// written if hasSegmentImage, and so are its chunks before nextChunk.
+	remaining       []*segment
+	hasSegmentImage bool
+	nextChunk       uint64
+	// endCommit has the latest image.
+	endCommit uint64
+
+	// startPageCount and startPosition are the log's counters at the latest start.
+	startPageCount uint64
+	startPosition  Position
+	// isRequested asks for a checkpoint ahead of the interval.
+	isRequested bool
+}
+
+// isInTail reports whether replay would read the file.
+func (e *Engine) isInTail(file *logFile) bool { return file.lastCommit >= e.superblock.startCommit }
+
+func (e *Engine) isCheckpointDue() bool {
+	// Without this condition, checkpoints and compaction could trigger each other forever.
+	if e.appliedPosition == e.checkpoint.startPosition {
+		return false
+	}
+	intervalPages := max(uint64(e.files.pagesPerFile), uint64(checkpointInterval*e.index.getCheckpointBytes()/pageBytes))
+	return e.checkpoint.isRequested || e.log.writtenPageCount-e.checkpoint.startPageCount >= intervalPages
+}
+
+func (e *Engine) advanceCheckpoint() (bool, error) {
+	progress := &e.checkpoint
+	switch {
+	case !progress.isRunning:
+		if !e.isCheckpointDue() {
+			return false, nil
+		}
+		if err := e.startCheckpoint(); err != nil {
+			return false, err
+		}
+		return true, e.appendImages()
+	case len(progress.remaining) > 0:
+		if !e.hasCommitBudget() {
+			return false, nil
+		}
+		err := e.appendImages()
+		return err == nil, err
+	case e.log.durableCommit < progress.endCommit:
+		return false, nil
+	}
+	next := e.superblock
+	next.start, next.startCommit, next.confirmedCommit = progress.start, progress.startCommit, e.log.durableCommit
+	if err := e.replaceSuperblock(next); err != nil {
+		return false, err
+	}
+	testhook.MarkBranch("engine.checkpoint")
+	progress.isRunning, progress.remaining = false, nil
+	e.checkpointCount++
+	return true, nil
+}
+
+func (e *Engine) startCheckpoint() error {
+	if err := e.appendImage(appendNodeRecord(e.record[:0], e.index.incarnation, e.index.bootCount, e.index.nodeMetadata)); err != nil {
+		return err
+	}
+	e.checkpoint = checkpointProgress{
+		isRunning:      true,
+		start:          e.log.open[0].getAddress(),
+		startCommit:    e.log.commit,
+		endCommit:      e.log.commit,
+		startPageCount: e.log.writtenPageCount,
+		startPosition:  e.appliedPosition,
+	}
+	for _, s := range e.index.handles {
+		if s != nil {
+			e.checkpoint.remaining = append(e.checkpoint.remaining, s)
+		}
+	}
+	return nil
+}
+
+// appendImages appends the next stepBytes of the running checkpoint.
+func (e *Engine) appendImages() error {
+	progress := &e.checkpoint
+	for limit := e.maintenanceBytes + stepBytes/2; len(progress.remaining) > 0 && e.maintenanceBytes < limit; {
+		s := progress.remaining[0]
+		offset, _ := s.searchChunks(progress.nextChunk)
+		switch {
+		case s.isDeleted || progress.hasSegmentImage && offset == len(s.chunks):
+			progress.remaining, progress.hasSegmentImage, progress.nextChunk = progress.remaining[1:], false, 0
+			// A deletion replaces the images, so it must be durable too.
+			progress.endCommit = e.log.getLatestCommit()
+		case !progress.hasSegmentImage:
+			if err := e.appendImage(e.index.appendSegmentImage(e.record[:0], s)); err != nil {
+				return err
+			}
+			progress.hasSegmentImage = true
+		default:
+			if err := e.appendImage(e.index.appendChunkImage(e.record[:0], s.key, &s.chunks[offset])); err != nil {
+				return err
+			}
+			progress.nextChunk = uint64(s.chunks[offset].index) + 1
+		}
+	}
+	return nil
+}
+
+func (e *Engine) appendImage(records []byte) error {
+	if err := e.reserveSpace(0, len(records), 0); err != nil {
+		return err
+	}
+	e.appendRecords(records)
+	e.maintenanceBytes += len(records)
+	return nil
+}
+
+// Confirm records in the superblock which commits are durable. From then on,
+// recovery reports damage to the last of them as corruption instead of
+// discarding it as a torn write. An error is fatal, as for Commit.
+func (e *Engine) Confirm() error {
+	e.maintenanceMutex.Lock()
+	defer e.maintenanceMutex.Unlock()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.failure != nil || e.superblock.confirmedCommit == e.log.durableCommit {
+		return e.failure
+	}
+	next := e.superblock
+	next.confirmedCommit = e.log.durableCommit
+	return e.replaceSuperblock(next)
+}
+
+func (e *Engine) replaceSuperblock(next superblock) error {
+	var err error
+	e.runUnlocked(func() { err = writeSuperblock(e.superblockFile, next, 0) })
+	if err != nil {
+		e.failure = fmt.Errorf("write superblock: %w", err)
+		return e.failure
+	}
+	e.superblock = next
+	return nil
+}

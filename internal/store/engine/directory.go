@@ -1,0 +1,206 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// transferBytes is the size of the writes that zero-fill a file, and of the
+// buffers that stand in for unaligned memory.
+const transferBytes = 256 << 10
+
+var (
+	getZeroBytes    = sync.OnceValue(func() []byte { return allocateAligned(transferBytes) })
+	transferBuffers = sync.Pool{New: func() any { return (*[transferBytes]byte)(allocateAligned(transferBytes)) }}
+)
+
+// Directory is the FileSystem of a real directory. It uses O_DIRECT, except on
+// tmpfs, where the page cache is the storage.
+type Directory struct {
+	path     string
+	isMemory bool
+}
+
+// OpenDirectory returns the FileSystem at path, which it creates if necessary.
+func OpenDirectory(path string) (*Directory, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	if err := syncDirectory(filepath.Dir(path)); err != nil {
+		return nil, err
+	}
+	status, err := statFileSystem(path)
+	if err != nil {
+		return nil, err
+	}
+	return &Directory{path: path, isMemory: status.Type == unix.TMPFS_MAGIC}, nil
+}
+
+// IsMemory reports whether the files are on tmpfs, where a read does not block.
+func (d *Directory) IsMemory() bool { return d.isMemory }
+
+// GetAvailableBytes returns the free space of the file system.
+func (d *Directory) GetAvailableBytes() (uint64, error) {
+	status, err := statFileSystem(d.path)
+	return status.Bavail * uint64(status.Bsize), err
+}
+
+// List implements FileSystem.
+func (d *Directory) List() ([]string, error) {
+	entries, err := os.ReadDir(d.path)
+	names := make([]string, len(entries))
+	for i, entry := range entries {
+		names[i] = entry.Name()
+	}
+	return names, err
+}
+
+// Open implements FileSystem.
+func (d *Directory) Open(name string) (File, int64, error) {
+	file, err := d.openFile(name, 0)
+	if err != nil {
+		return nil, 0, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, 0, errors.Join(err, file.Close())
+	}
+	return file, info.Size(), nil
+}
+
+// Create implements FileSystem.
+func (d *Directory) Create(name string, sizeBytes int64, isZeroFilled bool) (File, error) {
+	file, err := d.openFile(name, os.O_CREATE|os.O_TRUNC)
+	if err == nil {
+		if err = d.allocateFile(file, sizeBytes, isZeroFilled); err == nil {
+			return file, nil
+		}
+		err = errors.Join(err, file.Close(), d.Remove(name))
+	}
+	if errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
+		err = fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return nil, err
+}
+
+// Remove implements FileSystem.
+func (d *Directory) Remove(name string) error { return os.Remove(filepath.Join(d.path, name)) }
+
+func (d *Directory) openFile(name string, flags int) (*directoryFile, error) {
+	if !d.isMemory {
+		flags |= unix.O_DIRECT
+	}
+	file, err := os.OpenFile(filepath.Join(d.path, name), flags|os.O_RDWR|unix.O_NOATIME, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return &directoryFile{File: file, descriptor: int(file.Fd()), isDirect: !d.isMemory}, nil
+}
+
+func (d *Directory) allocateFile(file *directoryFile, sizeBytes int64, isZeroFilled bool) error {
+	err := retryInterrupted(func() error { return unix.Fallocate(file.descriptor, 0, 0, sizeBytes) })
+	if err != nil {
+		return &os.PathError{Op: "fallocate", Path: file.Name(), Err: err}
+	}
+	for offset := int64(0); isZeroFilled && !d.isMemory && offset < sizeBytes; offset += transferBytes {
+		if _, err := file.WriteAt(getZeroBytes()[:min(transferBytes, sizeBytes-offset)], offset); err != nil {
+			return err
+		}
+	}
+	if err := file.File.Sync(); err != nil {
+		return err
+	}
+	return syncDirectory(d.path)
+}
+
+type directoryFile struct {
+	*os.File
+	descriptor int
+	isDirect   bool
+}
+
+func (f *directoryFile) ReadAt(data []byte, offset int64) (int, error) {
+	if !f.isDirect || isAligned(data) {
+		return f.File.ReadAt(data, offset)
+	}
+	return transferUnaligned(data, func(piece, aligned []byte, start int64) error {
+		_, err := f.File.ReadAt(aligned, offset+start)
+		copy(piece, aligned)
+		return err
+	})
+}
+
+func (f *directoryFile) WriteAt(data []byte, offset int64) (int, error) {
+	if !f.isDirect || isAligned(data) {
+		return f.File.WriteAt(data, offset)
+	}
+	return transferUnaligned(data, func(piece, aligned []byte, start int64) error {
+		copy(aligned, piece)
+		_, err := f.File.WriteAt(aligned, offset+start)
+		return err
+	})
+}
+
+func (f *directoryFile) Sync() error {
+	if err := retryInterrupted(func() error { return unix.Fdatasync(f.descriptor) }); err != nil {
+		return &os.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
+	}
+	return nil
+}
+
+// transferUnaligned calls transfer for each piece of data, with an aligned
+// buffer of the same length, as O_DIRECT requires.
+func transferUnaligned(data []byte, transfer func(piece, aligned []byte, start int64) error) (int, error) {
+	aligned := transferBuffers.Get().(*[transferBytes]byte)
+	defer transferBuffers.Put(aligned)
+	for start := 0; start < len(data); start += transferBytes {
+		piece := data[start:min(start+transferBytes, len(data))]
+		if err := transfer(piece, aligned[:len(piece)], int64(start)); err != nil {
+			return start, err
+		}
+	}
+	return len(data), nil
+}
+
+func getPageOffset(data []byte) int {
+	return int(uintptr(unsafe.Pointer(unsafe.SliceData(data))) % pageBytes)
+}
+
+func isAligned(data []byte) bool { return getPageOffset(data) == 0 }
+
+// allocateAligned returns sizeBytes zero bytes that start on a page boundary.
+func allocateAligned(sizeBytes int) []byte {
+	data := make([]byte, sizeBytes+pageBytes)
+	start := (pageBytes - getPageOffset(data)) % pageBytes
+	return data[start : start+sizeBytes : start+sizeBytes]
+}
+
+func retryInterrupted(call func() error) error {
+	for {
+		if err := call(); !errors.Is(err, unix.EINTR) {
+			return err
+		}
+	}
+}
+
+func statFileSystem(path string) (unix.Statfs_t, error) {
+	var status unix.Statfs_t
+	if err := unix.Statfs(path, &status); err != nil {
+		return status, &os.PathError{Op: "statfs", Path: path, Err: err}
+	}
+	return status, nil
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

@@ -1,0 +1,360 @@
+// Package engine is the storage engine of a store node: a durable multi-version
+// block map per segment. Each block has one settled version and any number of
+// unsettled ones.
+//
+// A mutation changes the in-memory index at once and joins the open commit of a
+// log. Commit writes that commit and syncs it. Maintain appends checkpoints of
+// the index to the same log, and moves live pages out of mostly dead files so
+// that they can be reused. The engine has no goroutine and no clock, and is
+// deterministic; its owner decides when Commit and Maintain run.
+//
+// All methods are safe for concurrent use, and none holds the index's lock
+// during I/O unless Maintain has fallen behind with creating files.
+//
+// docs/engine.md describes the disk format.
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"drainless/internal/vdisk"
+)
+
+const (
+	// MinFileBytes suits the simulation.
+	MinFileBytes = 16 * pageBytes
+	// DefaultFileBytes keeps an empty node small. Each file takes a descriptor.
+	DefaultFileBytes = 8 << 20
+	// MaxFileBytes bounds Options.FileBytes.
+	MaxFileBytes = 1 << 30
+)
+
+var errClosed = errors.New("engine is closed")
+
+// Options configures Open.
+type Options struct {
+	// FileBytes is the size of the files of a new log. Zero selects
+	// DefaultFileBytes. An existing log keeps its size.
+	FileBytes int64
+	// Random supplies the incarnation and the secret id of a new log.
+	Random func() uint64
+}
+
+func validateFileBytes(fileBytes int64) error {
+	if fileBytes < MinFileBytes || fileBytes > MaxFileBytes || fileBytes%pageBytes != 0 {
+		return fmt.Errorf("log file size of %d bytes is not a multiple of %d from %d to %d", fileBytes, pageBytes, MinFileBytes, MaxFileBytes)
+	}
+	return nil
+}
+
+// Engine is the block map of one store node.
+type Engine struct {
+	// Lock order: maintenanceMutex, commitMutex, mutex.
+	maintenanceMutex sync.Mutex
+	commitMutex      sync.Mutex
+	mutex            sync.Mutex
+
+	index index
+	files fileTable
+	log   logWriter
+	// record is the buffer in which the next records are encoded.
+	record          []byte
+	appliedPosition Position
+	// deletePosition is that of the latest DeleteSegment.
+	deletePosition  Position
+	durablePosition atomic.Uint64
+	recovered       NodeState
+	// failure is set for good once the log on the disk may differ from the index.
+	failure error
+
+	maintenance
+}
+
+// Statistics describes the space and the work of an engine.
+type Statistics struct {
+	// LiveBytes is the data of all stored versions, and FileBytes the size of all files.
+	LiveBytes, FileBytes uint64
+	// WrittenBytes counts everything written to the log since Open, of which
+	// compaction moved MovedBytes.
+	WrittenBytes, MovedBytes uint64
+	CheckpointCount          uint64
+}
+
+// GetStatistics returns the current statistics.
+func (e *Engine) GetStatistics() Statistics {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	fileCount := e.files.inUseCount + len(e.files.retired) + len(e.files.free)
+	return Statistics{
+		LiveBytes:       uint64(e.files.livePageCount) * pageBytes,
+		FileBytes:       uint64(fileCount) * uint64(e.files.getFileBytes()),
+		WrittenBytes:    e.log.writtenPageCount * pageBytes,
+		MovedBytes:      e.movedPageCount * pageBytes,
+		CheckpointCount: e.checkpointCount,
+	}
+}
+
+// Close makes all mutations durable and closes the files. No read may be pending.
+func (e *Engine) Close() error {
+	_, err := e.Commit()
+	if err == nil {
+		err = e.Confirm()
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.failure = errClosed
+	return errors.Join(err, e.closeFiles())
+}
+
+func (e *Engine) closeFiles() error {
+	err := e.files.closeFiles()
+	if e.superblockFile != nil {
+		err = errors.Join(err, e.superblockFile.Close())
+	}
+	return err
+}
+
+// Commit makes all earlier mutations durable, with one write and one sync per
+// file touched, and returns the durable position. It does no I/O if nothing is
+// pending. After an error every call fails: a failed sync cannot be retried, so
+// the process must exit and recover from the disk.
+func (e *Engine) Commit() (Position, error) {
+	e.commitMutex.Lock()
+	defer e.commitMutex.Unlock()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.failure != nil || e.log.pendingBytes == 0 {
+		return e.durablePosition.Load(), e.failure
+	}
+	position := e.appliedPosition
+	e.recordCommitSize(e.log.pendingBytes)
+	e.log.sealCommit(position)
+	e.mutex.Unlock()
+	err := e.log.flushCommit()
+	e.mutex.Lock()
+	if err != nil {
+		e.failure = fmt.Errorf("commit log position %d: %w", position, err)
+		return e.durablePosition.Load(), e.failure
+	}
+	e.log.finishCommit()
+	e.durablePosition.Store(position)
+	return position, nil
+}
+
+// GetAppliedPosition returns the position of the latest mutation.
+func (e *Engine) GetAppliedPosition() Position {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.appliedPosition
+}
+
+// GetDurablePosition returns the position of the latest Commit. It takes no lock.
+func (e *Engine) GetDurablePosition() Position { return e.durablePosition.Load() }
+
+// GetNodeState returns the incarnation, the boot count and the durable position.
+func (e *Engine) GetNodeState() NodeState {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return NodeState{e.index.incarnation, e.index.bootCount, e.durablePosition.Load()}
+}
+
+// GetRecoveredState returns what Open found on the disk, before it raised the
+// boot count. For a new log the boot count and the position are zero.
+func (e *Engine) GetRecoveredState() NodeState { return e.recovered }
+
+// SetIncarnation replaces the incarnation. It deletes nothing.
+func (e *Engine) SetIncarnation(incarnation uint64) (Position, error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.mutate(appendNodeRecord(e.record[:0], incarnation, e.index.bootCount, e.index.nodeMetadata), e.getMetadataReserve())
+}
+
+// SetNodeMetadata replaces the node's blob.
+func (e *Engine) SetNodeMetadata(metadata []byte) (Position, error) {
+	if err := validateMetadata(metadata); err != nil {
+		return 0, err
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.mutate(appendNodeRecord(e.record[:0], e.index.incarnation, e.index.bootCount, metadata), e.getMetadataReserve())
+}
+
+// GetNodeMetadata returns the node's blob, which the caller must not modify.
+func (e *Engine) GetNodeMetadata() []byte {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.index.nodeMetadata
+}
+
+// SetMetadata replaces the segment's blob.
+func (e *Engine) SetMetadata(key SegmentKey, metadata []byte) (Position, error) {
+	if err := validateMetadata(metadata); err != nil {
+		return 0, err
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.mutateSegment(key, appendBlob(appendPrefix(e.record[:0], recordMetadata, key), metadata), e.getMetadataReserve(), true)
+}
+
+func validateMetadata(metadata []byte) error {
+	if len(metadata) > MaxMetadataBytes {
+		return fmt.Errorf("metadata has %d bytes, expected at most %d", len(metadata), MaxMetadataBytes)
+	}
+	return nil
+}
+
+// Write stores an unsettled version; one at or below the segment's watermark is
+// settled at once. Repeating a write replaces the stored copy, so it also
+// repairs a corrupt unsettled version.
+func (e *Engine) Write(key SegmentKey, write Write) (Position, error) {
+	return e.storeWrite(key, write, false)
+}
+
+// WriteSettled stores a settled version in each block whose settled version is
+// not higher. It replaces a copy of the same version, which may be corrupt.
+func (e *Engine) WriteSettled(key SegmentKey, write Write) (Position, error) {
+	return e.storeWrite(key, write, true)
+}
+
+func (e *Engine) storeWrite(key SegmentKey, write Write, isSettled bool) (Position, error) {
+	extent := Extent{write.Version, write.FirstBlock, write.BlockCount, len(write.Data) == 0}
+	if err := extent.validate(); err != nil {
+		return 0, err
+	}
+	if err := write.verifyData(); err != nil {
+		return 0, err
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	record := appendExtentRecord(e.record[:0], key, extent, isSettled)
+	if extent.IsZero {
+		// A discard is how a guest frees space, so it may use the reserve.
+		return e.mutateSegment(key, record, e.getDiscardReserve(), true)
+	}
+	if err := e.checkSegmentCount(key); err != nil {
+		return 0, err
+	}
+	if err := e.reserveSpace(len(write.Checksums), len(record)+len(write.Checksums)*blockReferenceBytes, e.getDataReserve()); err != nil {
+		return 0, err
+	}
+	s := e.index.ensureSegment(key)
+	for i, checksum := range write.Checksums {
+		block := write.FirstBlock + uint64(i)
+		stored := entry{write.Version, checksum, e.log.appendPage(getPage(write.Data, i), checksum, s.getOwner(block))}
+		record = appendBlockReference(record, stored)
+		e.index.putBlock(s, block, stored, isSettled)
+	}
+	e.appendRecords(record)
+	e.appliedPosition++
+	s.lastPosition = e.appliedPosition
+	return e.appliedPosition, nil
+}
+
+func (w *Write) verifyData() error {
+	if len(w.Data) == 0 {
+		return nil
+	}
+	if len(w.Data) != int(w.BlockCount)*pageBytes || len(w.Checksums) != int(w.BlockCount) {
+		return fmt.Errorf("write of %d blocks has %d bytes and %d checksums", w.BlockCount, len(w.Data), len(w.Checksums))
+	}
+	for i, checksum := range w.Checksums {
+		if ComputeChecksum(getPage(w.Data, i)) != checksum {
+			return fmt.Errorf("block %d of version %s: %w", w.FirstBlock+uint64(i), w.Version, ErrChecksum)
+		}
+	}
+	return nil
+}
+
+// Settle raises the segment's durable watermark and folds the unsettled versions
+// at or below it: the highest version of a block wins, and the data of the
+// others is freed. A watermark that is not higher logs nothing.
+func (e *Engine) Settle(key SegmentKey, watermark vdisk.Version) (Position, error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if s := e.getSegment(key); !s.watermark.Less(watermark) {
+		return max(s.lastPosition, e.deletePosition), e.failure
+	}
+	return e.mutateSegment(key, appendVersion(appendPrefix(e.record[:0], recordSettle, key), watermark), e.getMetadataReserve(), false)
+}
+
+// Void drops the unsettled versions v with low < v < high. It does not refuse
+// later writes in that interval.
+func (e *Engine) Void(key SegmentKey, low, high vdisk.Version) (Position, error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	record := appendVersion(appendVersion(appendPrefix(e.record[:0], recordVoid, key), low), high)
+	return e.mutateSegment(key, record, e.getMetadataReserve(), true)
+}
+
+// DeleteSegment drops the segment's blocks, watermark and metadata.
+func (e *Engine) DeleteSegment(key SegmentKey) (Position, error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.index.segments[key] == nil {
+		return e.deletePosition, e.failure
+	}
+	position, err := e.mutate(appendPrefix(e.record[:0], recordDelete, key), e.getMetadataReserve())
+	e.deletePosition = max(e.deletePosition, position)
+	return position, err
+}
+
+// mutateSegment is mutate for a record that may create its segment. With
+// isReadAffected, later reads of the segment depend on its position.
+func (e *Engine) mutateSegment(key SegmentKey, record []byte, keptFileCount int, isReadAffected bool) (Position, error) {
+	if err := e.checkSegmentCount(key); err != nil {
+		return 0, err
+	}
+	position, err := e.mutate(record, keptFileCount)
+	if err != nil {
+		return 0, err
+	}
+	s := e.index.segments[key]
+	s.lastPosition = position
+	if isReadAffected {
+		s.statePosition = position
+	}
+	return position, nil
+}
+
+// mutate logs a record without data pages and applies it as recovery would.
+func (e *Engine) mutate(record []byte, keptFileCount int) (Position, error) {
+	if err := e.reserveSpace(0, len(record), keptFileCount); err != nil {
+		return 0, err
+	}
+	if err := e.index.applyRecords(record); err != nil {
+		panic(err) // The caller has validated the fields.
+	}
+	e.appendRecords(record)
+	e.appliedPosition++
+	return e.appliedPosition, nil
+}
+
+func (e *Engine) checkSegmentCount(key SegmentKey) error {
+	if len(e.index.segments) >= maxSegmentCount && e.index.segments[key] == nil {
+		return fmt.Errorf("%w: the node has its maximum of %d segments", ErrFull, maxSegmentCount)
+	}
+	return nil
+}
+
+func (e *Engine) reserveSpace(dataPageCount, recordBytes, keptFileCount int) error {
+	if e.failure != nil {
+		return e.failure
+	}
+	return e.log.reserveSpace(dataPageCount, recordBytes, keptFileCount)
+}
+
+// appendRecords logs records that were encoded into e.record, and keeps the buffer.
+func (e *Engine) appendRecords(records []byte) {
+	e.log.appendRecords(records)
+	e.record = records
+}
+
+// runUnlocked runs a file operation while the caller's hold on e.mutex is released.
+func (e *Engine) runUnlocked(operation func()) {
+	e.mutex.Unlock()
+	defer e.mutex.Lock()
+	operation()
+}

@@ -1,0 +1,103 @@
+package engine
+
+import (
+	"io"
+	"slices"
+	"sync"
+)
+
+// FileSystem is a flat directory of fixed-size files. The engine reads and
+// writes only whole, aligned 4 KiB pages.
+type FileSystem interface {
+	// List returns the names of the files in ascending order.
+	List() ([]string, error)
+	// Open opens an existing file and returns its size.
+	Open(name string) (file File, sizeBytes int64, err error)
+	// Create durably allocates a file that reads as zeros. With isZeroFilled it
+	// also writes the zeros, so that a later Sync has no file metadata to
+	// journal. If space is lacking, the error wraps ErrFull.
+	Create(name string, sizeBytes int64, isZeroFilled bool) (File, error)
+	// Remove deletes a file. The removal need not survive a crash.
+	Remove(name string) error
+}
+
+// File is an open file. Its methods may be called concurrently.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	// Sync makes all earlier writes durable.
+	Sync() error
+}
+
+// NewVolatileFileSystem returns a FileSystem that keeps writes in process memory
+// until Sync, so that killing the process acts as a power loss.
+func NewVolatileFileSystem(base FileSystem) FileSystem { return volatileFileSystem{base} }
+
+type volatileFileSystem struct{ FileSystem }
+
+func (v volatileFileSystem) Open(name string) (File, int64, error) {
+	file, sizeBytes, err := v.FileSystem.Open(name)
+	if err != nil {
+		return nil, 0, err
+	}
+	return &volatileFile{File: file}, sizeBytes, nil
+}
+
+func (v volatileFileSystem) Create(name string, sizeBytes int64, isZeroFilled bool) (File, error) {
+	file, err := v.FileSystem.Create(name, sizeBytes, isZeroFilled)
+	if err != nil {
+		return nil, err
+	}
+	return &volatileFile{File: file}, nil
+}
+
+type volatileWrite struct {
+	offset int64
+	data   []byte
+}
+
+type volatileFile struct {
+	File
+	mutex  sync.RWMutex
+	writes []volatileWrite
+}
+
+func (f *volatileFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.writes = append(f.writes, volatileWrite{offset, slices.Clone(data)})
+	return len(data), nil
+}
+
+func (f *volatileFile) ReadAt(data []byte, offset int64) (int, error) {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	byteCount, err := f.File.ReadAt(data, offset)
+	for _, write := range f.writes {
+		start := max(offset, write.offset)
+		if start < min(offset+int64(len(data)), write.offset+int64(len(write.data))) {
+			copy(data[start-offset:], write.data[start-write.offset:])
+		}
+	}
+	return byteCount, err
+}
+
+func (f *volatileFile) Sync() error {
+	if err := f.flushWrites(); err != nil {
+		return err
+	}
+	return f.File.Sync()
+}
+
+func (f *volatileFile) flushWrites() error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, write := range f.writes {
+		if _, err := f.File.WriteAt(write.data, write.offset); err != nil {
+			return err
+		}
+	}
+	f.writes = nil
+	return nil
+}

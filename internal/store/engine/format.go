@@ -1,0 +1,199 @@
+package engine
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"drainless/internal/vdisk"
+)
+
+// The layout of the files is described in docs/engine.md. All integers are
+// little-endian.
+const (
+	formatVersion = 1
+	pageBytes     = vdisk.BlockBytes
+
+	superblockName      = "superblock"
+	superblockMagic     = "drainlog"
+	superblockBytes     = 56
+	superblockCopyCount = 2
+	logFileSuffix       = ".log"
+
+	batchHeaderBytes = 80
+	// inlineRecordBytes is the part of a batch's records that shares a page with
+	// the header. The rest follows the data pages.
+	inlineRecordBytes = pageBytes - batchHeaderBytes
+)
+
+var littleEndian = binary.LittleEndian
+
+func getPage(data []byte, page int) []byte { return data[page*pageBytes : (page+1)*pageBytes] }
+
+func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
+
+// location is the page of a block's data: slot*pagesPerFile + page.
+type location uint32
+
+const (
+	// zeroLocation marks a block of a zero range. The first page of a file is
+	// always a header.
+	zeroLocation location = 0
+	// lostLocation marks a block that compaction found corrupt.
+	lostLocation location = math.MaxUint32
+)
+
+func (l location) hasPage() bool { return l != zeroLocation && l != lostLocation }
+
+// address is the first page of a batch.
+type address struct{ slot, page uint32 }
+
+func formatFileName(slot uint32) string { return strconv.FormatUint(uint64(slot), 10) + logFileSuffix }
+
+func parseFileName(name string) (slot uint32, isLogFile bool) {
+	number, err := strconv.ParseUint(strings.TrimSuffix(name, logFileSuffix), 10, 32)
+	return uint32(number), err == nil && formatFileName(uint32(number)) == name
+}
+
+// superblock tells where replay starts and how far it must get.
+type superblock struct {
+	pagesPerFile uint32
+	// logID is in every batch header. No client learns it, so no block of data
+	// can pass for a header.
+	logID uint64
+	// start and startCommit are the first commit of the latest checkpoint.
+	start       address
+	startCommit uint64
+	// confirmedCommit is known to have been durable.
+	confirmedCommit uint64
+}
+
+func (s superblock) encode(page []byte) {
+	clear(page)
+	encoded := append(page[:0], superblockMagic...)
+	encoded = appendUint32s(encoded, formatVersion, s.pagesPerFile, s.start.slot, s.start.page)
+	encoded = appendUint64s(encoded, s.logID, s.startCommit, s.confirmedCommit)
+	littleEndian.PutUint64(page[len(encoded):], xxhash.Sum64(encoded))
+}
+
+// decodeSuperblock returns isValid false for a torn or corrupt copy, and an
+// error for an intact one that this build cannot use.
+func decodeSuperblock(page []byte) (s superblock, isValid bool, err error) {
+	if !hasValidChecksum(page[:superblockBytes]) || string(page[:len(superblockMagic)]) != superblockMagic {
+		return s, false, nil
+	}
+	d := decoder{remaining: page[len(superblockMagic):]}
+	if version := d.readUint32(); version != formatVersion {
+		return s, false, fmt.Errorf("log has format version %d, expected %d", version, formatVersion)
+	}
+	s.pagesPerFile = d.readUint32()
+	s.start = address{d.readUint32(), d.readUint32()}
+	s.logID, s.startCommit, s.confirmedCommit = d.readUint64(), d.readUint64(), d.readUint64()
+	return s, true, validateFileBytes(int64(s.pagesPerFile) * pageBytes)
+}
+
+// hasValidChecksum reports whether the last eight bytes are the hash of the rest.
+func hasValidChecksum(encoded []byte) bool {
+	bodyBytes := len(encoded) - 8
+	return littleEndian.Uint64(encoded[bodyBytes:]) == xxhash.Sum64(encoded[:bodyBytes])
+}
+
+// batchHeader starts the part of a commit that is in one file.
+type batchHeader struct {
+	commit uint64
+	// position is the log position after the commit.
+	position Position
+	// previousChecksum is that of the preceding header, so that a batch left over
+	// from a torn commit cannot continue a later one.
+	previousChecksum uint64
+	dataDigest       uint64
+	recordsChecksum  uint64
+	next             address
+	dataPageCount    uint32
+	recordBytes      uint32
+	isLast           bool
+	// checksum is set by encode and by decodeBatchHeader.
+	checksum uint64
+}
+
+func countBatchPages(dataPageCount, recordBytes int) int {
+	return dataPageCount + divideRoundingUp(batchHeaderBytes+recordBytes, pageBytes)
+}
+
+func (h *batchHeader) getPageCount() int {
+	return countBatchPages(int(h.dataPageCount), int(h.recordBytes))
+}
+
+// extendDataDigest adds the checksum of the next data page to a digest.
+func extendDataDigest(digest uint64, checksum uint32) uint64 {
+	return mixBits(digest + uint64(checksum) + 1)
+}
+
+func (h *batchHeader) encode(page []byte, logID uint64) {
+	encoded := appendUint64s(page[:0], logID, h.commit, h.position, h.previousChecksum, h.dataDigest, h.recordsChecksum)
+	encoded = appendUint32s(encoded, formatVersion, h.next.slot, h.next.page, h.dataPageCount, h.recordBytes, uint32(encodeBool(h.isLast)))
+	h.checksum = xxhash.Sum64(encoded)
+	littleEndian.PutUint64(page[len(encoded):], h.checksum)
+}
+
+func decodeBatchHeader(page []byte, logID uint64) (h batchHeader, isValid bool) {
+	d := decoder{remaining: page}
+	if d.readUint64() != logID || !hasValidChecksum(page[:batchHeaderBytes]) {
+		return h, false
+	}
+	h.commit, h.position, h.previousChecksum = d.readUint64(), d.readUint64(), d.readUint64()
+	h.dataDigest, h.recordsChecksum = d.readUint64(), d.readUint64()
+	version := d.readUint32()
+	h.next = address{d.readUint32(), d.readUint32()}
+	h.dataPageCount, h.recordBytes, h.isLast = d.readUint32(), d.readUint32(), d.readUint32() != 0
+	h.checksum = d.readUint64()
+	return h, version == formatVersion
+}
+
+func appendUint32s(encoded []byte, values ...uint32) []byte {
+	for _, value := range values {
+		encoded = littleEndian.AppendUint32(encoded, value)
+	}
+	return encoded
+}
+
+func appendUint64s(encoded []byte, values ...uint64) []byte {
+	for _, value := range values {
+		encoded = littleEndian.AppendUint64(encoded, value)
+	}
+	return encoded
+}
+
+func encodeBool(value bool) byte {
+	if value {
+		return 1
+	}
+	return 0
+}
+
+// decoder reads integers. Past the end it returns zeros and sets isTruncated.
+type decoder struct {
+	remaining   []byte
+	isTruncated bool
+}
+
+var zeroInteger [8]byte
+
+func (d *decoder) readBytes(byteCount int) []byte {
+	if byteCount > len(d.remaining) {
+		d.remaining, d.isTruncated = nil, true
+		return zeroInteger[:]
+	}
+	bytes := d.remaining[:byteCount]
+	d.remaining = d.remaining[byteCount:]
+	return bytes
+}
+
+func (d *decoder) readUint8() uint8   { return d.readBytes(1)[0] }
+func (d *decoder) readUint16() uint16 { return littleEndian.Uint16(d.readBytes(2)) }
+func (d *decoder) readUint32() uint32 { return littleEndian.Uint32(d.readBytes(4)) }
+func (d *decoder) readUint64() uint64 { return littleEndian.Uint64(d.readBytes(8)) }

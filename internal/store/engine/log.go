@@ -1,0 +1,193 @@
+package engine
+
+import (
+	"math/bits"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// maxIdleBatchCount bounds the batches, with their buffers, that are kept for reuse.
+const maxIdleBatchCount = 3
+
+// batch is the part of a commit that goes into one file with one write: a page
+// with the header and the first records, the data pages, and further records.
+type batch struct {
+	file      *logFile
+	firstPage uint32
+	header    batchHeader
+	// pages has a power-of-two capacity, which the Go allocator aligns to a page.
+	pages   []byte
+	records []byte
+}
+
+func (b *batch) getPageCount() int {
+	return countBatchPages(int(b.header.dataPageCount), len(b.records))
+}
+
+func (b *batch) getAddress() address { return address{b.file.slot, b.firstPage} }
+
+func (b *batch) resizePages(pageCount int) {
+	sizeBytes := pageCount * pageBytes
+	if sizeBytes > cap(b.pages) {
+		b.pages = append(make([]byte, 0, 1<<bits.Len(uint(sizeBytes-1))), b.pages...)
+	}
+	b.pages = b.pages[:sizeBytes]
+}
+
+// logWriter collects mutations in the open commit. Its batches may span files;
+// their records form one byte stream, which recovery applies whole or not at all.
+type logWriter struct {
+	files *fileTable
+	logID uint64
+	// commit is the number of the open commit.
+	commit        uint64
+	durableCommit uint64
+	// open has the batches of the open commit, of which there is at least one.
+	// flushing has those of the commit that is being written.
+	open, flushing, idle []*batch
+	// pendingBytes is the size of the data and records of the open commit.
+	pendingBytes int
+	// writtenPageCount counts the pages of all sealed commits.
+	writtenPageCount uint64
+	// previousChecksum is guarded by the commit mutex alone.
+	previousChecksum uint64
+}
+
+func (w *logWriter) getCurrentBatch() *batch { return w.open[len(w.open)-1] }
+
+// getLatestCommit returns the commit that has the latest mutation.
+func (w *logWriter) getLatestCommit() uint64 {
+	if w.pendingBytes == 0 {
+		return w.commit - 1
+	}
+	return w.commit
+}
+
+func (w *logWriter) getFreePageCount(b *batch) int {
+	return int(w.files.pagesPerFile-b.firstPage) - b.getPageCount()
+}
+
+func (w *logWriter) startBatch(file *logFile, firstPage uint32) *batch {
+	var b *batch
+	if last := len(w.idle) - 1; last >= 0 {
+		b, w.idle = w.idle[last], w.idle[:last]
+	} else {
+		b = &batch{}
+	}
+	*b = batch{file: file, firstPage: firstPage, pages: b.pages[:0], records: b.records[:0]}
+	file.lastCommit = w.commit
+	w.open = append(w.open, b)
+	return b
+}
+
+// reserveSpace ensures that the pages and records can be appended and
+// committed, and that keptFileCount files are still free afterwards.
+func (w *logWriter) reserveSpace(dataPageCount, recordBytes, keptFileCount int) error {
+	// The extra page is the header of the next commit.
+	missingPageCount := dataPageCount + divideRoundingUp(recordBytes, pageBytes) + 1 - w.getFreePageCount(w.getCurrentBatch())
+	if missingPageCount > 0 {
+		keptFileCount += divideRoundingUp(missingPageCount, int(w.files.pagesPerFile)-1)
+	}
+	return w.files.ensureFreeFiles(keptFileCount)
+}
+
+// appendPage adds a data page, for which space is reserved.
+func (w *logWriter) appendPage(data []byte, checksum uint32, owner pageOwner) location {
+	b := w.getCurrentBatch()
+	if w.getFreePageCount(b) == 0 {
+		b = w.startBatch(w.files.takeFreeFile(), 0)
+	}
+	b.header.dataPageCount++
+	b.header.dataDigest = extendDataDigest(b.header.dataDigest, checksum)
+	b.resizePages(1 + int(b.header.dataPageCount))
+	copy(getPage(b.pages, int(b.header.dataPageCount)), data)
+	w.pendingBytes += pageBytes
+	page := b.firstPage + b.header.dataPageCount
+	w.files.claimPage(b.file, page, owner)
+	return w.files.getLocation(b.file, page)
+}
+
+// appendRecords adds records, for which space is reserved.
+func (w *logWriter) appendRecords(records []byte) {
+	w.pendingBytes += len(records)
+	for b := w.getCurrentBatch(); ; b = w.startBatch(w.files.takeFreeFile(), 0) {
+		capacityBytes := int(w.files.pagesPerFile-b.firstPage-b.header.dataPageCount)*pageBytes - batchHeaderBytes
+		byteCount := min(len(records), capacityBytes-len(b.records))
+		b.records = append(b.records, records[:byteCount]...)
+		if records = records[byteCount:]; len(records) == 0 {
+			return
+		}
+	}
+}
+
+// findPendingPage returns a data page that is not yet durable.
+func (w *logWriter) findPendingPage(file *logFile, page uint32) []byte {
+	for _, batches := range [...][]*batch{w.flushing, w.open} {
+		for _, b := range batches {
+			if b.file == file && page > b.firstPage && page <= b.firstPage+b.header.dataPageCount {
+				return getPage(b.pages, int(page-b.firstPage))
+			}
+		}
+	}
+	panic("engine: a page is neither durable nor in a batch")
+}
+
+// sealCommit turns the open commit into the flushing one and opens the next.
+func (w *logWriter) sealCommit(position Position) {
+	last := w.getCurrentBatch()
+	w.flushing, w.open = w.open, w.flushing[:0]
+	sealedCommit := w.commit
+	w.commit++
+	w.pendingBytes = 0
+	if w.getFreePageCount(last) == 0 {
+		w.startBatch(w.files.takeFreeFile(), 0)
+	} else {
+		w.startBatch(last.file, last.firstPage+uint32(last.getPageCount()))
+	}
+	for i, b := range w.flushing {
+		next := w.open[0]
+		if b != last {
+			next = w.flushing[i+1]
+		}
+		b.header.commit, b.header.position, b.header.next = sealedCommit, position, next.getAddress()
+		b.header.recordBytes, b.header.isLast = uint32(len(b.records)), b == last
+		b.resizePages(b.getPageCount())
+		w.writtenPageCount += uint64(b.getPageCount())
+	}
+}
+
+// flushCommit writes and syncs the flushing commit. It runs without the
+// engine's mutex, under which readers may copy the data pages meanwhile.
+func (w *logWriter) flushCommit() error {
+	for _, b := range w.flushing {
+		inlineBytes := copy(b.pages[batchHeaderBytes:pageBytes], b.records)
+		clear(b.pages[batchHeaderBytes+inlineBytes : pageBytes])
+		overflow := b.pages[(1+int(b.header.dataPageCount))*pageBytes:]
+		clear(overflow[copy(overflow, b.records[inlineBytes:]):])
+		b.header.previousChecksum, b.header.recordsChecksum = w.previousChecksum, xxhash.Sum64(b.records)
+		b.header.encode(b.pages, w.logID)
+		w.previousChecksum = b.header.checksum
+		if _, err := b.file.WriteAt(b.pages, int64(b.firstPage)*pageBytes); err != nil {
+			return err
+		}
+	}
+	for _, b := range w.flushing {
+		if err := b.file.Sync(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// finishCommit records that the flushing commit is durable.
+func (w *logWriter) finishCommit() {
+	w.durableCommit = w.commit - 1
+	for _, b := range w.flushing {
+		b.file.durablePageCount = b.firstPage + uint32(b.getPageCount())
+		if len(w.idle) < maxIdleBatchCount {
+			w.idle = append(w.idle, b)
+		}
+	}
+	clear(w.flushing)
+	w.flushing = w.flushing[:0]
+}

@@ -1,0 +1,140 @@
+package engine
+
+import "errors"
+
+const (
+	// maxPendingBytes is the size of the open commit from which writers should
+	// wait. It bounds memory, and the time that a fence spends behind data.
+	maxPendingBytes = 4 << 20
+	// stepBytes is about the most that one step of a checkpoint or of compaction
+	// reads or appends.
+	stepBytes = 512 << 10
+	// zeroFillCommitBytes is the mean commit size below which new files are
+	// zero-filled. That writes every page twice, but saves small commits the
+	// journal write with which a file system marks an extent as written.
+	zeroFillCommitBytes = 256 << 10
+	maxSpareFileCount   = 8
+)
+
+// maintenance is the state of checkpointing and compaction. It is guarded by
+// the engine's mutex, except where noted.
+type maintenance struct {
+	// superblockFile is guarded by maintenanceMutex.
+	superblockFile File
+	// superblock is what both copies on the disk contain.
+	superblock superblock
+
+	checkpoint checkpointProgress
+	compaction compactionProgress
+
+	// maintenanceBytes is the part of the open commit that maintenance appended,
+	// and previousWriteBytes the rest of the previous commit.
+	maintenanceBytes, previousWriteBytes int
+	meanCommitBytes                      int
+	movedPageCount, checkpointCount      uint64
+}
+
+func (m *maintenance) recordCommitSize(commitBytes int) {
+	m.previousWriteBytes, m.maintenanceBytes = commitBytes-m.maintenanceBytes, 0
+	m.meanCommitBytes += (commitBytes - m.meanCommitBytes) / 16
+}
+
+// hasCommitBudget reports whether maintenance may add to the open commit. Its
+// share grows with the load, so that it keeps up without making the small
+// commits of a light load slow.
+func (m *maintenance) hasCommitBudget() bool {
+	return m.maintenanceBytes < stepBytes/2+m.previousWriteBytes
+}
+
+// The reserves are the numbers of files that must stay free after a mutation of
+// each class. Maintenance may use all files: it needs room for a checkpoint and
+// for the live pages of one file. Metadata may use the next files, and the data
+// reserve allows for a second checkpoint, since the previous one is freed only
+// when its successor is complete.
+
+func (e *Engine) getCheckpointFileCount() int {
+	return e.index.getCheckpointBytes() / int(e.files.getFileBytes()-pageBytes)
+}
+
+func (e *Engine) getMetadataReserve() int { return e.getCheckpointFileCount() + 2 }
+func (e *Engine) getDiscardReserve() int  { return 2*e.getCheckpointFileCount() + 3 }
+func (e *Engine) getDataReserve() int     { return 2*e.getCheckpointFileCount() + 4 }
+
+// getLiveFileCount returns the number of files that the live data and a
+// checkpoint would fill, multiplied by percent/100.
+func (e *Engine) getLiveFileCount(percent int) int {
+	pageCount := e.files.livePageCount + e.index.getCheckpointBytes()/pageBytes
+	return pageCount * percent / 100 / int(e.files.pagesPerFile)
+}
+
+// getFreeFileTarget returns the reserve plus the spare files, which are created
+// ahead of the writes.
+func (e *Engine) getFreeFileTarget() int {
+	return e.getDataReserve() + min(1+e.getLiveFileCount(6), maxSpareFileCount)
+}
+
+// isShortOfSpace reports whether free files can only come from compaction.
+func (e *Engine) isShortOfSpace() bool {
+	return e.files.isFull && len(e.files.free)+len(e.files.retired) < e.getFreeFileTarget()
+}
+
+// isCompactionBehind reports whether the log should stop growing because
+// compaction is about to free a file.
+func (e *Engine) isCompactionBehind() bool {
+	return e.compaction.victim != nil && e.files.inUseCount > e.getLiveFileCount(maxSpacePercent)+4
+}
+
+// IsCongested reports whether writers of data should wait for the next Commit or
+// Maintain. Writing regardless is correct, but lets memory and files grow.
+func (e *Engine) IsCongested() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.log.pendingBytes-e.maintenanceBytes >= maxPendingBytes ||
+		e.isCompactionBehind() && len(e.files.free) <= e.getDataReserve() && !e.files.isFull
+}
+
+// Maintain does one bounded step of checkpointing, of compaction and of creating
+// or removing files, and reports whether it did anything. Call it until it
+// reports false, and again after each Commit; what it appends needs a Commit
+// too. An error is fatal only if Commit returns it as well.
+func (e *Engine) Maintain() (bool, error) {
+	e.maintenanceMutex.Lock()
+	defer e.maintenanceMutex.Unlock()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.failure != nil {
+		return false, e.failure
+	}
+	hasProgressed := e.files.recycleFiles(e.log.durableCommit)
+	for _, step := range [...]func(*Engine) (bool, error){(*Engine).adjustFreeFiles, (*Engine).advanceCheckpoint, (*Engine).advanceCompaction} {
+		hasStepped, err := step(e)
+		if err != nil && !errors.Is(err, ErrFull) {
+			return hasProgressed, err
+		}
+		hasProgressed = hasProgressed || hasStepped
+	}
+	return hasProgressed, nil
+}
+
+// adjustFreeFiles creates or removes one file.
+func (e *Engine) adjustFreeFiles() (bool, error) {
+	freeCount, target := len(e.files.free), e.getFreeFileTarget()
+	switch {
+	case freeCount > target+1+e.getLiveFileCount(10):
+		e.files.isFull = false
+		return true, e.files.removeFreeFile(e.runUnlocked)
+	case freeCount >= target:
+		e.files.isFull = false
+		return false, nil
+	case freeCount >= e.getDataReserve() && (len(e.files.retired) > 0 || e.isCompactionBehind()):
+		return false, nil
+	}
+	// The reserve is rarely written, so only spare files are worth zero-filling.
+	isZeroFilled := freeCount >= e.getDataReserve() && e.meanCommitBytes < zeroFillCommitBytes
+	err := e.files.createFile(isZeroFilled, e.runUnlocked)
+	if err != nil && !errors.Is(err, ErrFull) {
+		// Compaction must still run, for instance when descriptors are exhausted.
+		err = errors.Join(ErrFull, err)
+	}
+	return err == nil, err
+}

@@ -1,0 +1,240 @@
+package engine
+
+import (
+	"fmt"
+
+	"drainless/internal/testhook"
+	"drainless/internal/vdisk"
+)
+
+// absentSegment stands in for a segment that does not exist. It is never modified.
+var absentSegment segment
+
+func (e *Engine) getSegment(key SegmentKey) *segment {
+	if s := e.index.segments[key]; s != nil {
+		return s
+	}
+	return &absentSegment
+}
+
+// PendingRead is a read whose versions are chosen and whose data is pinned.
+type PendingRead struct {
+	// Position must be durable before the result is sure to survive a crash. It
+	// covers the returned versions and the segment's metadata, and is usually
+	// durable already.
+	Position Position
+
+	blocks  []Block
+	data    []byte
+	needsIO bool
+}
+
+// Read is BeginRead with ViewHighest, then Finish.
+func (e *Engine) Read(key SegmentKey, firstBlock uint64, blocks []Block, data []byte) Position {
+	read := e.BeginRead(key, ViewHighest, firstBlock, blocks, data)
+	read.Finish()
+	return read.Position
+}
+
+// ReadSettled is BeginRead with ViewSettled, then Finish.
+func (e *Engine) ReadSettled(key SegmentKey, firstBlock uint64, blocks []Block, data []byte) Position {
+	read := e.BeginRead(key, ViewSettled, firstBlock, blocks, data)
+	read.Finish()
+	return read.Position
+}
+
+// BeginRead fills blocks with the versions of len(blocks) blocks, atomically and
+// without I/O. data is len(blocks) blocks long, or nil to read only versions, in
+// which case Finish is optional.
+func (e *Engine) BeginRead(key SegmentKey, view View, firstBlock uint64, blocks []Block, data []byte) PendingRead {
+	if data != nil && len(data) != len(blocks)*pageBytes {
+		panic(fmt.Sprintf("engine: read of %d blocks into %d bytes", len(blocks), len(data)))
+	}
+	firstBlock = min(firstBlock, MaxBlockCount)
+	read := PendingRead{blocks: blocks, data: data}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	s := e.getSegment(key)
+	e.index.selectVersions(s, view, firstBlock, blocks)
+	read.Position = max(s.statePosition, e.deletePosition)
+	if isPending := e.locatePages(&read); isPending || view.isSettledOnly {
+		read.Position = max(read.Position, s.lastPosition)
+	}
+	return read
+}
+
+// selectVersions fills blocks, with each block's location in its page field.
+func (x *index) selectVersions(s *segment, view View, firstBlock uint64, blocks []Block) {
+	var c *chunk
+	for i := range blocks {
+		block := firstBlock + uint64(i)
+		if i == 0 || block%ChunkBlocks == 0 {
+			c = s.findChunk(block / ChunkBlocks)
+		}
+		blocks[i] = Block{IsSettled: true}
+		view.offerVersion(&blocks[i], x.getSettled(c, block), true)
+		if !view.isSettledOnly {
+			for node := range x.iterateVersions(s, block) {
+				view.offerVersion(&blocks[i], node.entry, false)
+			}
+		}
+	}
+	if view.isSettledOnly {
+		return
+	}
+	for _, zero := range s.unsettled.zeros {
+		for block := max(firstBlock, zero.FirstBlock); block < min(firstBlock+uint64(len(blocks)), zero.getEnd()); block++ {
+			view.offerVersion(&blocks[block-firstBlock], entry{version: zero.Version}, false)
+		}
+	}
+}
+
+// offerVersion replaces selected if the view prefers stored.
+func (v View) offerVersion(selected *Block, stored entry, isSettled bool) {
+	if selected.Version.Less(stored.version) && (isZeroVersion(v.version) || v.version == stored.version) {
+		*selected = newBlock(stored, isSettled)
+	}
+}
+
+func newBlock(stored entry, isSettled bool) Block {
+	return Block{Version: stored.version, Checksum: stored.checksum, IsSettled: isSettled, page: uint32(stored.location)}
+}
+
+// locatePages sets the state of each block from its location. It copies the
+// pages that are still in memory, reports whether there were any, and pins the
+// others.
+func (e *Engine) locatePages(read *PendingRead) (isPending bool) {
+	for i := range read.blocks {
+		block := &read.blocks[i]
+		stored := location(block.page)
+		block.page = 0
+		switch stored {
+		case zeroLocation:
+			continue
+		case lostLocation:
+			block.State = BlockCorrupt
+			continue
+		}
+		block.State = BlockData
+		file, page := e.files.resolveLocation(stored)
+		switch {
+		case page >= file.durablePageCount:
+			isPending = true
+			if read.data != nil {
+				copy(getPage(read.data, i), e.log.findPendingPage(file, page))
+			}
+		case read.data != nil:
+			block.file, block.page, read.needsIO = file, page, true
+			file.pinCount.Add(1)
+		}
+	}
+	return isPending
+}
+
+// NeedsIO reports whether Finish will read from a file.
+func (r PendingRead) NeedsIO() bool { return r.needsIO }
+
+// Finish reads and verifies the data, with no lock and on any goroutine. It must
+// be called exactly once. It marks the blocks that fail as BlockCorrupt, and
+// fills zero and corrupt blocks with zero bytes.
+func (r PendingRead) Finish() {
+	if r.data == nil {
+		return
+	}
+	for start := 0; start < len(r.blocks); {
+		first := r.blocks[start]
+		end := start + 1
+		if first.file != nil {
+			for end < len(r.blocks) && r.blocks[end].file == first.file && r.blocks[end].page == first.page+uint32(end-start) {
+				end++
+			}
+			readPages(r.blocks[start:end], r.data[start*pageBytes:end*pageBytes])
+		} else if first.State != BlockData {
+			clear(getPage(r.data, start))
+		}
+		start = end
+	}
+}
+
+// readPages reads, verifies and unpins blocks that are consecutive in one file.
+func readPages(blocks []Block, data []byte) {
+	file := blocks[0].file
+	_, err := file.ReadAt(data, int64(blocks[0].page)*pageBytes)
+	if err != nil && len(blocks) > 1 {
+		for i := range blocks { // One bad sector must not fail its neighbors.
+			readPages(blocks[i:i+1], getPage(data, i))
+		}
+		return
+	}
+	file.pinCount.Add(-int32(len(blocks)))
+	for i := range blocks {
+		block := &blocks[i]
+		block.file, block.page = nil, 0
+		if err != nil || ComputeChecksum(getPage(data, i)) != block.Checksum {
+			testhook.MarkBranch("engine.read-corrupt")
+			block.State = BlockCorrupt
+			clear(getPage(data, i))
+		}
+	}
+}
+
+// GetWatermark returns the highest watermark given to Settle.
+func (e *Engine) GetWatermark(key SegmentKey) vdisk.Version {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.getSegment(key).watermark
+}
+
+// GetMetadata returns the segment's blob, which the caller must not modify.
+func (e *Engine) GetMetadata(key SegmentKey) []byte {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.getSegment(key).metadata
+}
+
+// ListSegments returns the keys in ascending order.
+func (e *Engine) ListSegments() []SegmentKey {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.index.listKeys()
+}
+
+// ListUnsettled returns the unsettled writes, ordered by version, then by block.
+func (e *Engine) ListUnsettled(key SegmentKey) []Extent {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.index.listUnsettled(e.getSegment(key))
+}
+
+// GetUnsettledCount returns the number of unsettled data blocks and zero ranges.
+func (e *Engine) GetUnsettledCount(key SegmentKey) int {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	set := &e.getSegment(key).unsettled
+	return len(set.order) + len(set.zeros)
+}
+
+// ListSettled returns the settled versions of one chunk, ordered by block.
+func (e *Engine) ListSettled(key SegmentKey, chunk uint32) []Extent {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if c := e.getSegment(key).findChunk(uint64(chunk)); c != nil {
+		return e.index.listSettled(c)
+	}
+	return nil
+}
+
+// ListDigests returns the first maxCount digests from firstChunk on, in
+// ascending order.
+func (e *Engine) ListDigests(key SegmentKey, firstChunk uint32, maxCount int) []ChunkDigest {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	s := e.getSegment(key)
+	var digests []ChunkDigest
+	for offset, _ := s.searchChunks(uint64(firstChunk)); offset < len(s.chunks) && len(digests) < maxCount; offset++ {
+		if c := &s.chunks[offset]; c.digest != 0 {
+			digests = append(digests, ChunkDigest{c.index, c.digest})
+		}
+	}
+	return digests
+}
