@@ -10,7 +10,7 @@ import (
 const (
 	MaxSealCount   = 4096
 	MaxGrantCount  = 256
-	MaxRangeCount  = 1 << 18
+	MaxRangeCount  = 1 << 17
 	MaxDigestCount = 8192
 	MaxExtentCount = 4096
 

@@ -1,0 +1,302 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"drainless/internal/store/wire"
+	"drainless/internal/vdisk"
+)
+
+// ErrClosed reports the use of a closed attachment.
+var ErrClosed = errors.New("attachment is closed")
+
+// Config describes one attachment. The callbacks may be nil. They run with no
+// lock held, and never inside a method of the Attachment or its session.
+type Config struct {
+	// Grant is the token of this host's grant.
+	Grant []byte
+	// Segments has one configuration token per segment, in any order.
+	Segments [][]byte
+	// State is StateBytes of 8-byte-aligned memory that survives the process.
+	// All zero means a cold start.
+	State []byte
+	// OnHeld fires once per session, when it holds every segment and recovery has finished.
+	OnHeld func(vdisk.Epoch)
+	// OnDeposed fires once, with the fence that rejected a live session. That
+	// session completes nothing more, and the attachment cannot start again.
+	OnDeposed func(vdisk.Epoch)
+	// OnSegment fires for each newer configuration that a replica reports.
+	OnSegment func(token []byte)
+}
+
+// Attachment is one disk under one grant. It implements vdisk.Storage.
+type Attachment struct {
+	client *Client
+	config Config
+	id     uint32
+	grant  vdisk.Grant
+	// diskBlocks is the size of the disk, and strideBlocks that of a full segment.
+	diskBlocks, strideBlocks uint64
+
+	mutex    sync.Mutex
+	state    durableState
+	segments []segment
+	lanes    []*lane
+	// session is nil unless one is running.
+	session      *session
+	registration *registration
+	query        *fenceQuery
+	// lastRoundID numbers the registrations and queries.
+	lastRoundID uint64
+	// startErr is set once the attachment is closed or deposed.
+	startErr error
+	isClosed bool
+
+	retryDeadline time.Duration
+	// callbacks wait for unlockAndNotify.
+	callbacks []func()
+}
+
+// Attach verifies the tokens and opens the links. It sends nothing.
+func (c *Client) Attach(config Config) (*Attachment, error) {
+	grant, err := vdisk.VerifyToken[vdisk.Grant](c.environment.Verifier, config.Grant)
+	if err != nil {
+		return nil, fmt.Errorf("grant: %w", err)
+	}
+	if grant.Number == 0 {
+		return nil, fmt.Errorf("grant of disk %s has the number 0, expected at least 1", grant.Disk)
+	}
+	config.Grant = slices.Clone(config.Grant)
+	a := &Attachment{client: c, config: config, grant: grant, retryDeadline: noDeadline}
+	configs, err := a.verifyAllConfigs(config.Segments)
+	if err != nil {
+		return nil, err
+	}
+	if a.state, err = openState(config.State, grant.Disk, len(configs)); err != nil {
+		return nil, err
+	}
+	a.segments = make([]segment, len(configs))
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if err := c.addAttachment(a); err != nil {
+		return nil, err
+	}
+	for index := range configs {
+		a.installConfig(&configs[index], config.Segments[index])
+	}
+	return a, nil
+}
+
+// verifyAllConfigs sets the geometry, and requires one token per segment.
+func (a *Attachment) verifyAllConfigs(tokens [][]byte) ([]vdisk.SegmentConfig, error) {
+	if len(tokens) == 0 {
+		return nil, fmt.Errorf("disk %s has no segment configuration", a.grant.Disk)
+	}
+	configs := make([]vdisk.SegmentConfig, len(tokens))
+	var seenIndexes uint64
+	for index, token := range tokens {
+		config, err := wire.VerifyConfig(a.client.environment.Verifier, token)
+		if err != nil {
+			return nil, err
+		}
+		if index == 0 {
+			a.diskBlocks, a.strideBlocks = wire.GetDiskBlocks(&config), config.SegmentBytes/vdisk.BlockBytes
+		}
+		if err := a.checkGeometry(&config); err != nil {
+			return nil, err
+		}
+		if count := wire.GetSegmentCount(&config); count != len(tokens) || seenIndexes&(1<<config.Index) != 0 {
+			return nil, fmt.Errorf("the %d configurations of disk %s do not name each of its %d segments once", len(tokens), config.Disk, count)
+		}
+		seenIndexes |= 1 << config.Index
+		configs[index] = config
+	}
+	return configs, nil
+}
+
+func (a *Attachment) checkGeometry(config *vdisk.SegmentConfig) error {
+	if config.Disk != a.grant.Disk || wire.GetDiskBlocks(config) != a.diskBlocks || config.SegmentBytes != a.strideBlocks*vdisk.BlockBytes {
+		return fmt.Errorf("segment %d of disk %s, with disk_bytes %d and segment_bytes %d, does not match the attached disk %s",
+			config.Index, config.Disk, config.DiskBytes, config.SegmentBytes, a.grant.Disk)
+	}
+	return nil
+}
+
+// Start implements vdisk.Storage.
+func (a *Attachment) Start(mode vdisk.StartMode, complete vdisk.Completer) (vdisk.Session, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.startErr != nil {
+		return nil, a.startErr
+	}
+	previous := a.state.getEpoch()
+	if previous >= vdisk.NewEpoch(a.grant.Number, math.MaxUint32) {
+		return nil, fmt.Errorf("grant %d of disk %s has no epoch above %s", a.grant.Number, a.grant.Disk, previous)
+	}
+	a.stopSession()
+	if mode == vdisk.StartRecovery {
+		a.state.markRecoveryPending()
+	}
+	epoch := max(previous, vdisk.NewEpoch(a.grant.Number, 0)) + 1
+	a.state.setEpoch(epoch)
+	a.session = newSession(a, epoch, complete)
+	for index := range a.segments {
+		a.queueControlToAll(&a.segments[index], a.session.getFenceKind(index))
+	}
+	return a.session, nil
+}
+
+func (a *Attachment) stopSession() {
+	a.session = nil
+	for _, l := range a.lanes {
+		l.abandonQueue()
+	}
+}
+
+// GetEpoch returns the epoch of the latest start, or zero after Close.
+func (a *Attachment) GetEpoch() vdisk.Epoch {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.isClosed {
+		return 0
+	}
+	return a.state.getEpoch()
+}
+
+// HasQuorum reports whether the links to a quorum of every segment are connected.
+func (a *Attachment) HasQuorum() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for index := range a.segments {
+		if !a.segments[index].getSlotsInState(linkUp).isQuorum() {
+			return false
+		}
+	}
+	return !a.isClosed
+}
+
+// ExportState returns what the next owner needs, or nil after Close. Call it
+// after the session has stopped.
+func (a *Attachment) ExportState() []byte {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.isClosed {
+		return nil
+	}
+	return a.state.export()
+}
+
+// ImportState adopts the result of ExportState, before the first Start.
+func (a *Attachment) ImportState(exported []byte) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.isClosed {
+		return ErrClosed
+	}
+	return a.state.adopt(exported, a.grant)
+}
+
+// UpdateSegments installs the configurations that are newer than the current ones.
+func (a *Attachment) UpdateSegments(tokens [][]byte) error {
+	for _, token := range tokens {
+		config, err := a.verifyConfig(token)
+		if err != nil {
+			return err
+		}
+		a.mutex.Lock()
+		if !a.isClosed {
+			a.installConfig(&config, token)
+			a.deferNotification()
+		}
+		a.mutex.Unlock()
+	}
+	return nil
+}
+
+func (a *Attachment) verifyConfig(token []byte) (vdisk.SegmentConfig, error) {
+	config, err := wire.VerifyConfig(a.client.environment.Verifier, token)
+	if err != nil {
+		return config, err
+	}
+	return config, a.checkGeometry(&config)
+}
+
+// Close stops the session. Config.State is not accessed after it returns.
+func (a *Attachment) Close() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.isClosed {
+		return
+	}
+	a.isClosed, a.startErr = true, ErrClosed
+	a.stopSession()
+	a.registration, a.query, a.callbacks, a.retryDeadline = nil, nil, nil, noDeadline
+	for _, l := range a.lanes {
+		l.isClosed = true
+		a.client.closeLane(l)
+	}
+	a.lanes = nil
+	a.client.removeAttachment(a)
+}
+
+func (a *Attachment) tick(now time.Duration) {
+	a.mutex.Lock()
+	if now >= a.retryDeadline {
+		a.retryDeadline = noDeadline
+		a.retryDeferred()
+	}
+	a.client.scheduleTick(a.retryDeadline)
+	if a.session != nil {
+		a.session.sendHedges(now)
+		a.session.sendIdleWatermarks(now)
+	}
+	a.unlockAndNotify(nil)
+}
+
+// armDeadline sets a deadline that is not set yet to delay from now.
+func (a *Attachment) armDeadline(deadline *time.Duration, delay time.Duration) {
+	if *deadline == noDeadline {
+		*deadline = a.client.environment.Now() + delay
+		a.client.scheduleTick(*deadline)
+	}
+}
+
+// deferNotification lets the next tick run the callbacks that a method of the
+// host has produced.
+func (a *Attachment) deferNotification() {
+	if len(a.callbacks) > 0 || (a.session != nil && len(a.session.finished) > 0) {
+		a.client.scheduleTick(a.client.environment.Now())
+	}
+}
+
+// unlockAndNotify releases the mutex, then runs the completer and the callbacks.
+// It swaps spare for the session's list of finished requests, and returns the
+// list that the caller may use as spare next time.
+func (a *Attachment) unlockAndNotify(spare []*vdisk.Request) []*vdisk.Request {
+	s, callbacks := a.session, a.callbacks
+	a.callbacks = nil
+	if s != nil && len(s.finished) > 0 {
+		s.finished, spare = spare, s.finished
+	}
+	a.mutex.Unlock()
+	if len(spare) > 0 {
+		s.complete(spare)
+		clear(spare)
+	}
+	for _, callback := range callbacks {
+		callback()
+	}
+	return spare[:0]
+}
+
+// queueCallback makes unlockAndNotify call callback, unless it is nil.
+func queueCallback[T any](a *Attachment, callback func(T), argument T) {
+	if callback != nil {
+		a.callbacks = append(a.callbacks, func() { callback(argument) })
+	}
+}

@@ -1,0 +1,138 @@
+package client
+
+import (
+	"fmt"
+	"time"
+
+	"drainless/internal/buffer"
+	"drainless/internal/store/wire"
+	"drainless/internal/vdisk"
+)
+
+// splitRequest joins the operations of a request that spans segments.
+type splitRequest struct {
+	remainingCount int
+	// data receives the parts of a read.
+	data *buffer.Buffer
+	err  error
+}
+
+func (a *Attachment) checkRequest(request *vdisk.Request) error {
+	maxBlocks := uint32(vdisk.MaxDataBlocks)
+	switch request.Operation {
+	case vdisk.OperationRead:
+	case vdisk.OperationZero:
+		maxBlocks = vdisk.MaxZeroBlocks
+	case vdisk.OperationWrite:
+		if request.Data == nil || len(request.Data.Bytes) != int(request.BlockCount)*vdisk.BlockBytes {
+			return fmt.Errorf("the data of a write does not match its block count %d", request.BlockCount)
+		}
+	default:
+		return fmt.Errorf("storage request has the unknown operation %d", request.Operation)
+	}
+	blocks := wire.Range{FirstBlock: request.FirstBlock, BlockCount: uint64(request.BlockCount)}
+	if request.BlockCount > maxBlocks || !blocks.IsWithin(a.diskBlocks) {
+		return fmt.Errorf("storage request has %d blocks from block %d, expected 1 to %d blocks below block %d",
+			request.BlockCount, request.FirstBlock, maxBlocks, a.diskBlocks)
+	}
+	return nil
+}
+
+// dispatchRequest starts one operation per segment of a valid request. It takes
+// over one reference to the data of a write.
+func (s *session) dispatchRequest(request *vdisk.Request, now time.Duration) {
+	a := s.attachment
+	var split *splitRequest
+	if request.FirstBlock%a.strideBlocks+uint64(request.BlockCount) > a.strideBlocks {
+		split = &splitRequest{}
+	}
+	for offset := uint32(0); offset < request.BlockCount; {
+		block := request.FirstBlock + uint64(offset)
+		seg, firstBlock := &a.segments[block/a.strideBlocks], block%a.strideBlocks
+		op := s.newOperation(seg, firstBlock, uint32(min(uint64(request.BlockCount-offset), seg.blockCount-firstBlock)))
+		op.request, op.split = request, split
+		if split != nil {
+			split.remainingCount++
+		}
+		switch request.Operation {
+		case vdisk.OperationRead:
+			s.startRead(op, now)
+		case vdisk.OperationWrite:
+			s.startWrite(op, sliceBlocks(request.Data, offset, op.blockCount))
+		case vdisk.OperationZero:
+			s.startWrite(op, nil)
+		}
+		offset += op.blockCount
+	}
+	if request.Operation == vdisk.OperationWrite {
+		request.Data.Release()
+	}
+}
+
+// sliceBlocks returns a reference to a buffer with blockCount blocks of data,
+// from block offset on.
+func sliceBlocks(data *buffer.Buffer, offset, blockCount uint32) *buffer.Buffer {
+	length := int(blockCount) * vdisk.BlockBytes
+	if length == len(data.Bytes) {
+		return data.Retain()
+	}
+	part := buffer.Get(length)
+	copy(part.Bytes, data.Bytes[int(offset)*vdisk.BlockBytes:])
+	return part
+}
+
+func (s *session) newOperation(seg *segment, firstBlock uint64, blockCount uint32) *operation {
+	op := s.operations.allocate()
+	op.segment, op.firstBlock, op.blockCount = seg, firstBlock, blockCount
+	return op
+}
+
+func sendToAll(op *operation) {
+	for slot := range op.sends {
+		op.segment.members[slot].lane.enqueue(&op.sends[slot])
+	}
+}
+
+// finishOperation takes over the reference to the data of a successful read.
+func (s *session) finishOperation(op *operation, data *buffer.Buffer, err error) {
+	seg, firstBlock, blockCount, request, split := op.segment, op.firstBlock, op.blockCount, op.request, op.split
+	op.isFinished, op.request, op.split = true, nil, nil
+	op.order.unlink()
+	for slot := range op.sends {
+		if send := &op.sends[slot]; send.isLinked() && (op.kind == wire.KindRead || !seg.members[slot].lane.keepTrailing(op)) {
+			send.unlink()
+		}
+	}
+	s.operations.freeIfUnqueued(op)
+
+	switch {
+	case request == nil:
+		s.continueRecovery(seg, firstBlock, blockCount, data)
+	case split == nil:
+		s.finishRequest(request, data, err)
+	default:
+		if err != nil {
+			split.err = err
+		}
+		if data != nil {
+			if split.data == nil {
+				split.data = buffer.Get(int(request.BlockCount) * vdisk.BlockBytes)
+			}
+			offset := uint64(seg.index)*s.attachment.strideBlocks + firstBlock - request.FirstBlock
+			copy(split.data.Bytes[offset*vdisk.BlockBytes:], data.Bytes)
+			data.Release()
+		}
+		if split.remainingCount--; split.remainingCount == 0 {
+			s.finishRequest(request, split.data, split.err)
+		}
+	}
+}
+
+func (s *session) finishRequest(request *vdisk.Request, data *buffer.Buffer, err error) {
+	if request.Err = err; err != nil {
+		data.Release()
+	} else if request.Operation == vdisk.OperationRead {
+		request.Data = data
+	}
+	s.finished = append(s.finished, request)
+}

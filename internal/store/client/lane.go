@@ -1,0 +1,112 @@
+package client
+
+import (
+	"math/bits"
+	"time"
+
+	"drainless/internal/store/wire"
+	"drainless/internal/testhook"
+)
+
+// maxTrailingBytes bounds, per store node, the memory of writes that completed
+// on the other two replicas and still wait to be sent. Beyond it the node misses
+// writes, and later copies them from its peers.
+const maxTrailingBytes = 32 << 20
+
+// lane is what one attachment has to send to one store node. The attachment's
+// mutex guards it.
+type lane struct {
+	attachment *Attachment
+	peer       *peer
+	state      linkState
+	isClosed   bool
+	// memberCount is the number of segments that have a member on the node.
+	memberCount int
+	// isReady is true while the lane is in the peer's queue of that priority.
+	isReady [priorityCount]bool
+	// controlSegments has bit i set if segment i has control messages to send.
+	controlSegments uint64
+	// queue has the unsent operations. It is empty unless the link is up.
+	queue         operationList
+	trailingBytes int64
+	// avoidUntil is the time until which reads prefer another node's payload.
+	avoidUntil time.Duration
+}
+
+func (l *lane) markReady(class priority) {
+	if !l.isReady[class] {
+		l.isReady[class] = true
+		l.peer.pushReadyLane(l, class)
+	}
+}
+
+// enqueue queues one of the sends of an unfinished operation. If the link is
+// not up, the next connection sends it.
+func (l *lane) enqueue(send *listNode) {
+	if l.state == linkUp && !send.isLinked() {
+		l.queue.pushBack(send)
+		l.markReady(priorityData)
+	}
+}
+
+// keepTrailing reports whether a finished write may stay in the queue.
+func (l *lane) keepTrailing(op *operation) bool {
+	if l.peer.trailingBytes.Load()+op.getMemoryBytes() > maxTrailingBytes {
+		testhook.MarkBranch("client.trailing-write-dropped")
+		return false
+	}
+	l.addTrailingBytes(op.getMemoryBytes())
+	return true
+}
+
+func (l *lane) addTrailingBytes(delta int64) {
+	l.trailingBytes += delta
+	l.peer.trailingBytes.Add(delta)
+}
+
+// dequeue removes a send from the queue, and frees a write that it kept alive.
+func (l *lane) dequeue(send *listNode) {
+	send.unlink()
+	if op := send.operation; op.isFinished {
+		l.addTrailingBytes(-op.getMemoryBytes())
+		l.attachment.session.operations.freeIfUnqueued(op)
+	}
+}
+
+// abandonQueue empties the queue in constant time, leaving its operations to
+// the garbage collector.
+func (l *lane) abandonQueue() {
+	l.queue.reset()
+	l.addTrailingBytes(-l.trailingBytes)
+}
+
+func (l *lane) collectData(batch []wire.Message, remainingBytes *int) []wire.Message {
+	for send := l.queue.getFront(); send != nil; send = l.queue.getFront() {
+		if len(batch) == cap(batch) || *remainingBytes <= 0 {
+			l.markReady(priorityData)
+			break
+		}
+		batch = batch[:len(batch)+1]
+		message := &batch[len(batch)-1]
+		l.attachment.session.buildDataRequest(message, send.operation, send.operation.getSlot(send))
+		*remainingBytes -= message.GetPayloadBytes()
+		l.dequeue(send)
+	}
+	return batch
+}
+
+func (l *lane) collectControl(batch []wire.Message) []wire.Message {
+	for l.controlSegments != 0 && !l.isClosed {
+		index := bits.TrailingZeros64(l.controlSegments)
+		seg := &l.attachment.segments[index]
+		for slot := seg.findSlot(l); slot >= 0 && seg.members[slot].queuedKinds != 0; {
+			if len(batch) == cap(batch) {
+				l.markReady(priorityControl)
+				return batch
+			}
+			batch = l.attachment.appendControlRequest(batch, seg, slot, seg.members[slot].queuedKinds.takeFirst())
+		}
+		l.controlSegments &^= 1 << index
+	}
+	return batch
+}

@@ -1,0 +1,200 @@
+package client
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"drainless/internal/store/wire"
+	"drainless/internal/testhook"
+	"drainless/internal/vdisk"
+)
+
+// maxRepliesPerLock bounds the time for which Receive holds an attachment's mutex.
+const maxRepliesPerLock = 128
+
+type linkState uint8
+
+const (
+	// linkConnecting lasts until the first dial has an outcome.
+	linkConnecting linkState = iota
+	linkUp
+	linkDown
+)
+
+// priority selects one of a peer's queues of ready lanes.
+type priority uint8
+
+const (
+	priorityControl priority = iota
+	priorityData
+	priorityCount
+)
+
+// peer is the wire.Endpoint of the link to one store node. It serves the lanes
+// of the attachments round robin, all control messages ahead of all data.
+type peer struct {
+	node, address string
+	link          wire.Link
+	// closeDeadline is guarded by Client.mutex.
+	closeDeadline time.Duration
+	// trailingBytes is the sum of lane.trailingBytes.
+	trailingBytes atomic.Int64
+	// finished is the spare list of Receive.
+	finished []*vdisk.Request
+
+	mutex      sync.Mutex
+	state      linkState
+	lanes      map[uint32]*lane
+	readyLanes [priorityCount][]*lane
+}
+
+func (p *peer) isLinkTo(member vdisk.Member) bool {
+	return p.node == member.Node && p.address == member.Address
+}
+
+func (p *peer) addLane(attachment *Attachment) *lane {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	l := &lane{attachment: attachment, peer: p, state: p.state}
+	l.queue.reset()
+	p.lanes[attachment.id] = l
+	return l
+}
+
+func (p *peer) removeLane(l *lane) (isUnused bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	delete(p.lanes, l.attachment.id)
+	for class, ready := range p.readyLanes {
+		p.readyLanes[class] = slices.DeleteFunc(ready, func(other *lane) bool { return other == l })
+	}
+	return len(p.lanes) == 0
+}
+
+func (p *peer) findLane(attachmentID uint32) *lane {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.lanes[attachmentID]
+}
+
+func (p *peer) pushReadyLane(l *lane, class priority) {
+	p.mutex.Lock()
+	p.readyLanes[class] = append(p.readyLanes[class], l)
+	p.mutex.Unlock()
+	p.link.Wake()
+}
+
+func (p *peer) popReadyLane() (*lane, priority) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for class, ready := range p.readyLanes {
+		if len(ready) > 0 {
+			l := ready[0]
+			p.readyLanes[class] = slices.Delete(ready, 0, 1)
+			return l, priority(class)
+		}
+	}
+	return nil, 0
+}
+
+// SetConnected implements wire.Endpoint.
+func (p *peer) SetConnected(isConnected bool) {
+	state := linkDown
+	if isConnected {
+		state = linkUp
+	}
+	p.mutex.Lock()
+	wasDown := p.state == linkDown
+	p.state = state
+	lanes := listByKey(p.lanes)
+	p.mutex.Unlock()
+	if wasDown && !isConnected {
+		return
+	}
+	for _, l := range lanes {
+		l.attachment.mutex.Lock()
+		if !l.isClosed {
+			l.attachment.setLinkState(l, state)
+		}
+		l.attachment.unlockAndNotify(nil)
+	}
+}
+
+// Collect implements wire.Source.
+func (p *peer) Collect(batch []wire.Message) []wire.Message {
+	remainingBytes := wire.MaxBatchBytes
+	for len(batch) < cap(batch) && remainingBytes > 0 {
+		l, class := p.popReadyLane()
+		if l == nil {
+			break
+		}
+		l.attachment.mutex.Lock()
+		l.isReady[class] = false
+		if class == priorityControl {
+			batch = l.collectControl(batch)
+		} else {
+			batch = l.collectData(batch, &remainingBytes)
+		}
+		l.attachment.mutex.Unlock()
+	}
+	return batch
+}
+
+// Receive implements wire.Endpoint.
+func (p *peer) Receive(replies []wire.Message) {
+	for len(replies) > 0 {
+		count := 1
+		for count < min(len(replies), maxRepliesPerLock) && replies[count].Attachment == replies[0].Attachment {
+			count++
+		}
+		if l := p.findLane(replies[0].Attachment); l != nil {
+			p.deliverReplies(l, replies[:count])
+		}
+		for index := range count {
+			replies[index].Release()
+		}
+		replies = replies[count:]
+	}
+}
+
+func (p *peer) deliverReplies(l *lane, replies []wire.Message) {
+	for index := range replies {
+		if reply := &replies[index]; reply.Kind == wire.KindRead && !hasValidChecksums(reply) {
+			// The replica verified its copy, so the data was damaged on its way here.
+			testhook.MarkBranch("client.damaged-reply")
+			reply.Status = wire.StatusUnavailable
+		}
+	}
+	l.attachment.mutex.Lock()
+	for index := range replies {
+		if !l.isClosed {
+			l.attachment.handleReply(l, &replies[index])
+		}
+	}
+	p.finished = l.attachment.unlockAndNotify(p.finished)
+}
+
+func hasValidChecksums(reply *wire.Message) bool {
+	if reply.Data == nil {
+		return true
+	}
+	if len(reply.Data.Bytes) != reply.Blocks.Len()*vdisk.BlockBytes {
+		return false
+	}
+	for index := range reply.Blocks.Len() {
+		data := wire.GetBlockBytes(reply.Data.Bytes, index)
+		switch block := reply.Blocks.Get(index); block.State {
+		case wire.BlockData:
+			if wire.ComputeChecksum(data) != block.Checksum {
+				return false
+			}
+		case wire.BlockZero:
+			if !isZeroBlock(data) {
+				return false
+			}
+		}
+	}
+	return true
+}

@@ -1,0 +1,136 @@
+package client
+
+import (
+	"fmt"
+
+	"drainless/internal/store/wire"
+	"drainless/internal/testhook"
+	"drainless/internal/vdisk"
+)
+
+// queueControl queues a control request. If the link is not up, resendControl
+// queues it for the next connection.
+func (a *Attachment) queueControl(seg *segment, slot int, kind wire.Kind) {
+	if m := &seg.members[slot]; m.lane.state == linkUp {
+		m.queuedKinds.add(kind)
+		m.lane.controlSegments |= 1 << seg.index
+		m.lane.markReady(priorityControl)
+	}
+}
+
+func (a *Attachment) queueControlToAll(seg *segment, kind wire.Kind) {
+	for slot := range seg.members {
+		a.queueControl(seg, slot, kind)
+	}
+}
+
+// resendControl queues every control request that a member may have missed.
+func (a *Attachment) resendControl(seg *segment, slot int) {
+	if a.registration != nil && !a.registration.segments[seg.index].accepted.has(slot) {
+		a.queueControl(seg, slot, wire.KindRegister)
+	}
+	if a.query != nil && !a.query.answered[seg.index].has(slot) {
+		a.queueControl(seg, slot, wire.KindQuery)
+	}
+	if a.session != nil {
+		a.queueControl(seg, slot, a.session.getFenceKind(seg.index))
+	}
+}
+
+// deferControl repeats a control request after retryDelay.
+func (a *Attachment) deferControl(seg *segment, slot int, kind wire.Kind) {
+	seg.members[slot].deferredKinds.add(kind)
+	a.armDeadline(&a.retryDeadline, retryDelay)
+}
+
+func (a *Attachment) retryDeferred() {
+	for index := range a.segments {
+		seg := &a.segments[index]
+		for slot := range seg.members {
+			for kinds := &seg.members[slot].deferredKinds; *kinds != 0; {
+				a.queueControl(seg, slot, kinds.takeFirst())
+			}
+		}
+	}
+	if a.session != nil {
+		a.session.resendOperations(func(op *operation, slot int) bool { return op.deferred.has(slot) })
+	}
+}
+
+// initializeRequest overwrites message with the fields that every request has.
+func (a *Attachment) initializeRequest(message *wire.Message, kind wire.Kind, seg *segment, slot int, seal wire.Seal) {
+	if seg.context == nil || seg.context.Seal != seal {
+		seg.context = &wire.Context{Grant: a.config.Grant, Config: seg.token, Seal: seal}
+	}
+	*message = wire.Message{
+		Kind: kind, Attachment: a.id, Disk: a.grant.Disk, Segment: uint32(seg.index), ConfigVersion: seg.version,
+		Position: a.state.getPosition(seg.index, slot, seg.members[slot].incarnation), Context: seg.context,
+	}
+}
+
+// appendControlRequest appends nothing if the request has become obsolete.
+func (a *Attachment) appendControlRequest(batch []wire.Message, seg *segment, slot int, kind wire.Kind) []wire.Message {
+	var message wire.Message
+	switch {
+	case kind == wire.KindRegister && a.registration != nil:
+		a.initializeRequest(&message, kind, seg, slot, wire.Seal{})
+		message.ID = a.registration.id
+	case kind == wire.KindQuery && a.query != nil:
+		a.initializeRequest(&message, kind, seg, slot, wire.Seal{})
+		message.ID = a.query.id
+	case (kind == wire.KindFence || kind == wire.KindCollect) && a.session != nil:
+		a.session.initializeRequest(&message, a.session.getFenceKind(seg.index), seg, slot)
+		// The reply thereby tells which seal the replica has applied.
+		message.ID = uint64(message.Context.Seal.Epoch)
+	default:
+		return batch
+	}
+	return append(batch, message)
+}
+
+// handleReply discards what answers an earlier configuration, round or session.
+func (a *Attachment) handleReply(l *lane, reply *wire.Message) {
+	if !reply.IsReply() || reply.Disk != a.grant.Disk || int64(reply.Segment) >= int64(len(a.segments)) {
+		return
+	}
+	seg := &a.segments[reply.Segment]
+	slot := seg.findSlot(l)
+	if slot < 0 || reply.ConfigVersion != seg.version {
+		return
+	}
+	if reply.Body == nil && (reply.Status != wire.StatusOK || !reply.Kind.IsData()) {
+		reply.Body = &emptyBody
+	}
+	if reply.Status == wire.StatusStaleConfig && a.adoptReportedConfig(seg, reply.Body.Config) {
+		return
+	}
+	switch {
+	case reply.Kind == wire.KindRegister:
+		a.handleRegisterReply(seg, slot, reply)
+	case reply.Kind == wire.KindQuery:
+		a.handleQueryReply(seg, slot, reply)
+	case a.session == nil || reply.Epoch != a.session.epoch:
+	case reply.Status == wire.StatusFenced:
+		a.depose(reply.Body.State.Fence)
+	default:
+		a.session.handleReply(seg, slot, reply)
+	}
+}
+
+var emptyBody wire.Body
+
+func (a *Attachment) adoptReportedConfig(seg *segment, token []byte) bool {
+	config, err := a.verifyConfig(token)
+	if err != nil || int(config.Index) != seg.index || !a.installConfig(&config, token) {
+		return false
+	}
+	queueCallback(a, a.config.OnSegment, token)
+	return true
+}
+
+func (a *Attachment) depose(fence vdisk.Epoch) {
+	testhook.MarkBranch("client.deposed")
+	a.startErr = fmt.Errorf("disk %s rejected epoch %s with its fence at %s", a.grant.Disk, a.session.epoch, fence)
+	a.stopSession()
+	queueCallback(a, a.config.OnDeposed, fence)
+}

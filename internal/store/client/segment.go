@@ -1,0 +1,136 @@
+package client
+
+import (
+	"math/bits"
+	"slices"
+
+	"drainless/internal/store/wire"
+	"drainless/internal/testhook"
+	"drainless/internal/vdisk"
+)
+
+// segment is the current configuration of one segment.
+type segment struct {
+	index      int
+	version    uint32
+	blockCount uint64
+	token      []byte
+	members    [vdisk.ReplicaCount]member
+	// context is the one that the latest request used, or nil.
+	context *wire.Context
+}
+
+type member struct {
+	lane        *lane
+	incarnation uint64
+	// queuedKinds has the control requests to send, and deferredKinds those that
+	// wait for a retry. A request takes its contents when it is sent.
+	queuedKinds, deferredKinds kindSet
+}
+
+type kindSet uint16
+
+func (s *kindSet) add(kind wire.Kind) { *s |= 1 << kind }
+
+func (s *kindSet) takeFirst() wire.Kind {
+	kind := wire.Kind(bits.TrailingZeros16(uint16(*s)))
+	*s &^= 1 << kind
+	return kind
+}
+
+// findSlot returns -1 if the lane leads to no member.
+func (seg *segment) findSlot(l *lane) int {
+	for slot := range seg.members {
+		if seg.members[slot].lane == l {
+			return slot
+		}
+	}
+	return -1
+}
+
+func (seg *segment) getSlotsInState(state linkState) slotSet {
+	var slots slotSet
+	for slot := range seg.members {
+		if seg.members[slot].lane.state == state {
+			slots.add(slot)
+		}
+	}
+	return slots
+}
+
+// installConfig adopts a configuration if it is newer. A quorum counts replies
+// of one configuration only, so everything unfinished starts again.
+func (a *Attachment) installConfig(config *vdisk.SegmentConfig, token []byte) (isNewer bool) {
+	seg := &a.segments[config.Index]
+	if config.Version <= seg.version {
+		return false
+	}
+	if a.session != nil {
+		testhook.MarkBranch("client.configuration-changed")
+		a.session.forgetReplies(seg)
+	}
+	previousMembers := seg.members
+	*seg = segment{index: int(config.Index), version: config.Version, blockCount: wire.GetSegmentBlocks(config), token: slices.Clone(token)}
+	for slot, configured := range config.Members {
+		seg.members[slot] = member{lane: a.acquireLane(configured), incarnation: configured.Incarnation}
+	}
+	for _, previous := range previousMembers {
+		a.releaseLane(previous.lane)
+	}
+	if a.registration != nil {
+		a.registration.segments[seg.index] = segmentRegistration{}
+	}
+	if a.query != nil {
+		a.query.answered[seg.index] = 0
+	}
+	for slot := range seg.members {
+		a.resendControl(seg, slot)
+	}
+	if a.session != nil {
+		a.session.resendOperations(func(op *operation, _ int) bool { return op.segment == seg })
+	}
+	a.checkRounds()
+	return true
+}
+
+func (a *Attachment) acquireLane(configured vdisk.Member) *lane {
+	index := slices.IndexFunc(a.lanes, func(l *lane) bool { return l.peer.isLinkTo(configured) })
+	if index < 0 {
+		index = len(a.lanes)
+		a.lanes = append(a.lanes, a.client.openLane(a, configured))
+	}
+	a.lanes[index].memberCount++
+	return a.lanes[index]
+}
+
+func (a *Attachment) releaseLane(l *lane) {
+	if l == nil {
+		return
+	}
+	if l.memberCount--; l.memberCount == 0 {
+		l.isClosed = true
+		a.client.closeLane(l)
+		a.lanes = slices.DeleteFunc(a.lanes, func(other *lane) bool { return other == l })
+	}
+}
+
+// setLinkState sends everything that is unanswered on each new connection.
+func (a *Attachment) setLinkState(l *lane, state linkState) {
+	l.state = state
+	if state == linkDown {
+		for send := l.queue.getFront(); send != nil; send = l.queue.getFront() {
+			l.dequeue(send)
+		}
+		a.checkRounds()
+		return
+	}
+	for index := range a.segments {
+		if slot := a.segments[index].findSlot(l); slot >= 0 {
+			a.resendControl(&a.segments[index], slot)
+		}
+	}
+	if a.session != nil {
+		a.session.resendOperations(func(op *operation, slot int) bool { return op.segment.members[slot].lane == l })
+	}
+	l.peer.link.Wake()
+}

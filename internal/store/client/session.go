@@ -1,0 +1,249 @@
+package client
+
+import (
+	"time"
+
+	"drainless/internal/store/wire"
+	"drainless/internal/vdisk"
+)
+
+// session is the use of a disk at one epoch. It implements vdisk.Session. It is
+// live while Attachment.session points to it; stopping it only drops that
+// pointer and the lanes' queues, whatever is pending.
+type session struct {
+	attachment *Attachment
+	epoch      vdisk.Epoch
+	complete   vdisk.Completer
+	segments   []segmentSession
+	operations operationTable
+	// finished waits for unlockAndNotify.
+	finished []*vdisk.Request
+
+	// unheldCount is the number of segments that the session does not hold yet.
+	unheldCount int
+	// unsealedCount is the number of segments in recovery. Until it is zero,
+	// submitted requests stay in waiting.
+	unsealedCount int
+	waiting       []*vdisk.Request
+	isReplayEnded bool
+
+	// hedges has the reads that wait for their payload, by hedgeTime.
+	hedges            operationList
+	watermarkDeadline time.Duration
+}
+
+// segmentSession is the state of one segment in one session.
+type segmentSession struct {
+	seal wire.Seal
+	// recovery is nil once the segment has its seal.
+	recovery *recovery
+	// fenced has the members that have acknowledged the epoch, and the seal too
+	// if the session made it.
+	fenced slotSet
+	isHeld bool
+
+	lastSequence uint64
+	// replaySequence is the lastSequence at EndReplay.
+	replaySequence uint64
+	// unfinishedWrites is ordered by sequence.
+	unfinishedWrites operationList
+	watermark        vdisk.Version
+	// watermarkSent has the members to which a request has carried watermark.
+	watermarkSent slotSet
+}
+
+func newSession(a *Attachment, epoch vdisk.Epoch, complete vdisk.Completer) *session {
+	s := &session{
+		attachment: a, epoch: epoch, complete: complete, watermarkDeadline: noDeadline,
+		segments: make([]segmentSession, len(a.segments)), unheldCount: len(a.segments),
+	}
+	s.hedges.reset()
+	var recoveries []recovery
+	if a.state.isRecoveryPending() {
+		recoveries = make([]recovery, len(a.segments))
+		s.unsealedCount = len(recoveries)
+		// The new seals void every earlier write that is not on a quorum, so the
+		// watermark need not wait for a replay.
+		s.isReplayEnded = true
+	}
+	for index := range s.segments {
+		s.segments[index].unfinishedWrites.reset()
+		if recoveries != nil {
+			s.segments[index].recovery = &recoveries[index]
+		} else {
+			s.segments[index].seal = a.state.getSeal(index)
+		}
+	}
+	return s
+}
+
+// Submit implements vdisk.Session.
+func (s *session) Submit(requests []*vdisk.Request) {
+	a := s.attachment
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.session != s {
+		return
+	}
+	now := a.client.environment.Now()
+	for _, request := range requests {
+		if request.Err = a.checkRequest(request); request.Err != nil {
+			s.finished = append(s.finished, request)
+			continue
+		}
+		if request.Operation == vdisk.OperationWrite {
+			request.Data.Retain()
+		}
+		if s.unsealedCount > 0 {
+			s.waiting = append(s.waiting, request)
+		} else {
+			s.dispatchRequest(request, now)
+		}
+	}
+	a.deferNotification()
+}
+
+// EndReplay implements vdisk.Session.
+func (s *session) EndReplay() {
+	s.attachment.mutex.Lock()
+	defer s.attachment.mutex.Unlock()
+	if s.attachment.session != s || s.isReplayEnded {
+		return
+	}
+	s.isReplayEnded = true
+	for index := range s.segments {
+		s.segments[index].replaySequence = s.segments[index].lastSequence
+		s.advanceWatermark(&s.segments[index])
+	}
+}
+
+// Stop implements vdisk.Session.
+func (s *session) Stop() {
+	s.attachment.mutex.Lock()
+	defer s.attachment.mutex.Unlock()
+	if s.attachment.session == s {
+		s.attachment.stopSession()
+	}
+}
+
+// getFenceKind returns the control request that fences a segment now.
+func (s *session) getFenceKind(segmentIndex int) wire.Kind {
+	if r := s.segments[segmentIndex].recovery; r != nil && !r.collected.isQuorum() {
+		return wire.KindCollect
+	}
+	return wire.KindFence
+}
+
+func (s *session) initializeRequest(message *wire.Message, kind wire.Kind, seg *segment, slot int) {
+	state := &s.segments[seg.index]
+	s.attachment.initializeRequest(message, kind, seg, slot, state.seal)
+	message.Epoch, message.Watermark = s.epoch, state.watermark
+	state.watermarkSent.add(slot)
+	if state.recovery != nil {
+		message.Flags = wire.FlagRecovery
+	}
+}
+
+func (s *session) buildDataRequest(message *wire.Message, op *operation, slot int) {
+	s.initializeRequest(message, op.kind, op.segment, slot)
+	message.ID, message.FirstBlock, message.BlockCount = op.id, op.firstBlock, op.blockCount
+	if op.kind != wire.KindRead {
+		attachWrite(message, op)
+	} else if op.dataRequested.has(slot) {
+		message.Flags |= wire.FlagData
+	}
+}
+
+// handleReply takes a reply at the session's epoch and the segment's configuration.
+func (s *session) handleReply(seg *segment, slot int, reply *wire.Message) {
+	var op *operation
+	if reply.Kind.IsData() {
+		if op = s.operations.findUnfinished(reply.ID); op != nil && (op.segment != seg || op.kind != reply.Kind) {
+			return
+		}
+	}
+	if reply.Status != wire.StatusOK {
+		s.deferRequest(seg, slot, op)
+		return
+	}
+	s.attachment.state.raisePosition(seg.index, slot, reply.Position)
+	s.acknowledgeFence(seg, slot, reply)
+	switch {
+	case reply.Kind == wire.KindCollect:
+		s.handleCollectReply(seg, slot, reply.Body)
+	case op == nil:
+	case op.kind == wire.KindRead:
+		s.handleReadReply(op, slot, reply)
+	default:
+		s.handleWriteReply(op, slot)
+	}
+}
+
+// deferRequest repeats the fence, with its watermark, and op unless it is nil.
+func (s *session) deferRequest(seg *segment, slot int, op *operation) {
+	s.attachment.deferControl(seg, slot, wire.KindFence)
+	if op == nil {
+		return
+	}
+	op.deferred.add(slot)
+	if op.kind == wire.KindRead && op.dataRequested.has(slot) {
+		s.hedgeRead(op, s.attachment.client.environment.Now())
+	}
+}
+
+func (s *session) acknowledgeFence(seg *segment, slot int, reply *wire.Message) {
+	state := &s.segments[seg.index]
+	if state.isHeld || state.recovery != nil {
+		return
+	}
+	// After a recovery, a late reply may answer a request from before the seal.
+	if isOwnSeal := state.seal.Epoch == s.epoch; isOwnSeal && (reply.Kind != wire.KindFence || reply.ID != uint64(s.epoch)) {
+		return
+	}
+	if state.fenced.add(slot); !state.fenced.isQuorum() {
+		return
+	}
+	state.isHeld = true
+	if s.unheldCount--; s.unheldCount == 0 {
+		s.attachment.state.markRecovered()
+		queueCallback(s.attachment, s.attachment.config.OnHeld, s.epoch)
+	}
+}
+
+// resendOperations queues the selected sends that still need a reply.
+func (s *session) resendOperations(isSelected func(op *operation, slot int) bool) {
+	for _, op := range s.operations.all {
+		if !op.isActive || op.isFinished {
+			continue
+		}
+		for slot := range op.sends {
+			if op.isAwaiting(slot) && isSelected(op, slot) {
+				op.deferred &^= 1 << slot
+				op.segment.members[slot].lane.enqueue(&op.sends[slot])
+			}
+		}
+	}
+}
+
+// forgetReplies discards the partial quorums of a segment's old configuration.
+func (s *session) forgetReplies(seg *segment) {
+	state := &s.segments[seg.index]
+	state.fenced = 0
+	if r := state.recovery; r != nil && !r.collected.isQuorum() {
+		*r = recovery{}
+	}
+	for _, op := range s.operations.all {
+		if !op.isActive || op.segment != seg {
+			continue
+		}
+		op.answered, op.deferred = 0, 0
+		if op.kind == wire.KindRead {
+			restartRead(op)
+		}
+		for slot := range op.sends {
+			if op.sends[slot].isLinked() {
+				seg.members[slot].lane.dequeue(&op.sends[slot])
+			}
+		}
+	}
+}

@@ -1,0 +1,81 @@
+package client
+
+import (
+	"time"
+
+	"drainless/internal/buffer"
+	"drainless/internal/store/wire"
+	"drainless/internal/vdisk"
+)
+
+// startWrite gives op the next version and takes over the reference to data,
+// which is nil for a zero range.
+func (s *session) startWrite(op *operation, data *buffer.Buffer) {
+	op.kind, op.copies[0].data = wire.KindWrite, data
+	if data == nil {
+		op.kind = wire.KindZero
+	}
+	state := &s.segments[op.segment.index]
+	state.lastSequence++
+	op.sequence = state.lastSequence
+	state.unfinishedWrites.pushBack(&op.order)
+	sendToAll(op)
+}
+
+// attachWrite computes the checksums at the first send, which keeps that work
+// out of Submit and bounds it to one batch per hold of the mutex.
+func attachWrite(message *wire.Message, op *operation) {
+	message.Sequence = op.sequence
+	payload := &op.copies[0]
+	if payload.data == nil {
+		return
+	}
+	if payload.blocks.Len() == 0 {
+		payload.blocks = wire.NewBlockTable(int(op.blockCount))
+		for index := range payload.blocks.Len() {
+			payload.blocks.Set(index, wire.Block{Checksum: wire.ComputeChecksum(wire.GetBlockBytes(payload.data.Bytes, index))})
+		}
+	}
+	message.Blocks, message.Data = payload.blocks.Retain(), payload.data.Retain()
+}
+
+func (s *session) handleWriteReply(op *operation, slot int) {
+	if op.answered.add(slot); op.answered.isQuorum() {
+		state := &s.segments[op.segment.index]
+		s.finishOperation(op, nil, nil)
+		s.advanceWatermark(state)
+	}
+}
+
+// advanceWatermark raises the watermark to just below the oldest unfinished
+// write. Any watermark of this epoch also settles the earlier epochs, so there
+// is none until their writes are superseded by a replay or void by a seal.
+func (s *session) advanceWatermark(state *segmentSession) {
+	watermark := vdisk.Version{Epoch: s.epoch, Sequence: state.lastSequence}
+	if oldest := state.unfinishedWrites.getFront(); oldest != nil {
+		watermark.Sequence = oldest.operation.sequence - 1
+	}
+	if !s.isReplayEnded || state.recovery != nil || watermark.Sequence < state.replaySequence || watermark == state.watermark {
+		return
+	}
+	state.watermark, state.watermarkSent = watermark, 0
+	s.attachment.armDeadline(&s.watermarkDeadline, watermarkDelay)
+}
+
+// sendIdleWatermarks sends the watermarks that no request has carried.
+func (s *session) sendIdleWatermarks(now time.Duration) {
+	a := s.attachment
+	if now < s.watermarkDeadline {
+		a.client.scheduleTick(s.watermarkDeadline)
+		return
+	}
+	s.watermarkDeadline = noDeadline
+	for index := range s.segments {
+		state := &s.segments[index]
+		for slot := range vdisk.ReplicaCount {
+			if state.watermark.Epoch != 0 && !state.watermarkSent.has(slot) {
+				a.queueControl(&a.segments[index], slot, wire.KindFence)
+			}
+		}
+	}
+}
