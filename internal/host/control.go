@@ -1,0 +1,135 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/handoff"
+	"drainless/internal/nodelink"
+)
+
+// maxQueuedMessages bounds the reports that wait for a slow controller.
+const maxQueuedMessages = 4096
+
+// controlSession is one connection to a controller.
+type controlSession struct {
+	queue  chan *apiv1.HostMessage
+	cancel context.CancelCauseFunc
+}
+
+// enqueue never blocks. A full queue ends the session, which loses nothing: the
+// next Hello carries the whole state.
+func (s *controlSession) enqueue(message *apiv1.HostMessage) {
+	if s == nil {
+		return
+	}
+	select {
+	case s.queue <- message:
+	default:
+		s.cancel(fmt.Errorf("more than %d messages wait for the controller", maxQueuedMessages))
+	}
+}
+
+func (a *agent) serveController(ctx context.Context, link nodelink.HostStream) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	session := &controlSession{queue: make(chan *apiv1.HostMessage, maxQueuedMessages), cancel: cancel}
+	message := &apiv1.HostMessage{Body: &apiv1.HostMessage_Hello{Hello: a.attachSession(session)}}
+	go func() {
+		for {
+			command, err := link.Recv()
+			if err != nil {
+				cancel(err)
+				return
+			}
+			a.handleCommand(session, command)
+		}
+	}()
+	heartbeat := time.NewTicker(nodelink.HeartbeatInterval)
+	defer heartbeat.Stop()
+	for {
+		if err := link.Send(message); err != nil {
+			return err
+		}
+		select {
+		case message = <-session.queue:
+		case <-heartbeat.C:
+			message = &apiv1.HostMessage{Body: &apiv1.HostMessage_Heartbeat{Heartbeat: &apiv1.HostHeartbeat{}}}
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (a *agent) handleCommand(session *controlSession, command *apiv1.HostCommand) {
+	reply := func(answer *apiv1.CommandReply) {
+		if command.CommandId != 0 {
+			answer = proto.CloneOf(answer)
+			answer.CommandId = command.CommandId
+			session.enqueue(&apiv1.HostMessage{Body: &apiv1.HostMessage_Reply{Reply: answer}})
+		}
+	}
+	var err error
+	switch body := command.Body.(type) {
+	case *apiv1.HostCommand_Start:
+		if err = a.verifyAssignment(body.Start.Assignment); err == nil {
+			a.getVM(body.Start.Assignment.Spec.Id).update(func(m *handoff.Machine) { m.StartCopy(body.Start, reply) })
+			return
+		}
+	case *apiv1.HostCommand_Stop:
+		a.getVM(body.Stop.VmId).update(func(m *handoff.Machine) { m.StopCopy(body.Stop, reply) })
+		return
+	case *apiv1.HostCommand_ControlGuest:
+		go func() { reply(a.controlGuest(body.ControlGuest)) }()
+		return
+	case *apiv1.HostCommand_Revoke:
+		a.getVM(body.Revoke.VmId).update(func(m *handoff.Machine) { err = m.RevokeGrants(body.Revoke) })
+	case *apiv1.HostCommand_Migrate:
+		if vmID := body.Migrate.Assignment.GetSpec().GetId(); vmID == 0 {
+			err = errors.New("the attempt's assignment names no VM")
+		} else {
+			a.getVM(vmID).update(func(m *handoff.Machine) { m.StartAttempt(body.Migrate) })
+		}
+	case *apiv1.HostCommand_Cancel:
+		a.getVM(body.Cancel.VmId).update(func(m *handoff.Machine) { m.CancelAttempt(body.Cancel.AttemptId) })
+	case *apiv1.HostCommand_Acknowledge:
+		a.getVM(body.Acknowledge.VmId).update(func(m *handoff.Machine) { m.AcknowledgeResult(body.Acknowledge.AttemptId) })
+	case *apiv1.HostCommand_ReleaseBarrier:
+		a.releaseBarrier(body.ReleaseBarrier)
+	case *apiv1.HostCommand_UpdateSegments:
+		if current := a.getVM(body.UpdateSegments.VmId).getCopy(); current != nil {
+			go current.updateSegments(body.UpdateSegments.DiskId, body.UpdateSegments.Segments)
+		}
+	default:
+		err = errors.New("this agent does not know the command")
+	}
+	reply(handoff.NewReply(err))
+}
+
+func (a *agent) releaseBarrier(command *apiv1.ReleaseBarrier) {
+	// The wall clock is read once, so that a later step of it cannot move the pause.
+	pauseTime := time.Now().Add(min(maxBarrierDelay, time.Until(time.Unix(0, command.PauseUnixNs))))
+	for _, v := range a.listVMs() {
+		v.update(func(machine *handoff.Machine) {
+			for _, attemptID := range command.AttemptIds {
+				machine.ReleaseBarrier(attemptID, pauseTime)
+			}
+		})
+	}
+}
+
+func (a *agent) controlGuest(command *apiv1.ControlCopy) *apiv1.CommandReply {
+	current := a.getVM(command.VmId).getCopy()
+	if current == nil {
+		return handoff.NewReply(fmt.Errorf("the VM is not running on %s", a.machineConfig.Host))
+	}
+	status, err := current.controlGuest(command.Action)
+	answer := handoff.NewReply(err)
+	answer.GuestStatus = status
+	return answer
+}

@@ -1,0 +1,144 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/bits"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/blockdev"
+	"drainless/internal/handoff"
+	"drainless/internal/store/client"
+	"drainless/internal/vdisk"
+	"drainless/internal/vhostuser"
+)
+
+var errNotRunnable = errors.New("this host does not have the right to run the VM")
+
+// disk is the path from one vhost-user socket to the store.
+type disk struct {
+	owner      *vmCopy
+	spec       *apiv1.DiskSpec
+	socketPath string
+	attachment *client.Attachment
+	device     *blockdev.Device
+	// closers release the parts, in reverse order.
+	closers []func() error
+	// isHeld is guarded by vm.mutex.
+	isHeld bool
+}
+
+// openDisk serves disk index of owner, from the files of an earlier agent if
+// they exist.
+func openDisk(owner *vmCopy, index int) (*disk, error) {
+	pathPrefix := filepath.Join(owner.directory, strconv.Itoa(index))
+	d := &disk{owner: owner, spec: owner.assignment.Spec.Disks[index], socketPath: pathPrefix + ".sock"}
+	err := d.attachStorage(pathPrefix+".state", owner.assignment.Disks[index])
+	if err == nil {
+		err = d.serveDevice(pathPrefix + ".log")
+	}
+	if err != nil {
+		return nil, errors.Join(err, d.close())
+	}
+	return d, nil
+}
+
+func (d *disk) attachStorage(statePath string, assignment *apiv1.DiskAssignment) error {
+	state, err := openMappedFile(statePath, client.StateBytes)
+	if err != nil {
+		return err
+	}
+	d.closers = append(d.closers, state.close)
+	owner := d.owner
+	// The callbacks run on the goroutine of a store link, which must not wait for a VM.
+	d.attachment, err = owner.vm.agent.storePool.Attach(client.Config{
+		Grant:    assignment.Grant,
+		Segments: slices.Clone(assignment.Segments),
+		State:    state.bytes,
+		OnHeld:   func(vdisk.Epoch) { go owner.handleHeld(d) },
+		OnDeposed: func(fence vdisk.Epoch) {
+			go owner.vm.update(func(machine *handoff.Machine) { machine.HandleDeposed(owner, fence.GrantNumber()) })
+		},
+		OnSegment: func(token []byte) { go owner.updateSegments(d.spec.Id, [][]byte{slices.Clone(token)}) },
+	})
+	if err != nil {
+		return err
+	}
+	d.closers = append(d.closers, func() error { d.attachment.Close(); return nil })
+	return nil
+}
+
+func (d *disk) serveDevice(logPath string) error {
+	queueCount, queueSize := int(d.spec.QueueCount), 1<<bits.Len32(d.spec.QueueDepth-1)
+	log, err := openMappedFile(logPath, blockdev.GetLogBytes(queueCount, queueSize))
+	if err != nil {
+		return err
+	}
+	d.closers = append(d.closers, log.close)
+	logger := d.owner.vm.logger.With("disk", d.spec.Name)
+	d.device, err = blockdev.New(blockdev.Config{
+		SizeBytes:  d.spec.SizeBytes,
+		Serial:     vdisk.ID(d.spec.Id).String(),
+		QueueCount: queueCount,
+		QueueSize:  queueSize,
+		Log:        log.bytes,
+		Storage:    d,
+		OnFailure:  func(err error) { logger.Error("the device has stopped", "error", err) },
+	})
+	if err != nil {
+		return err
+	}
+	if err := os.Remove(d.socketPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	listener, err := net.Listen("unix", d.socketPath)
+	if err != nil {
+		return err
+	}
+	backend := vhostuser.NewBackend(d.device, log.file, logger)
+	d.closers = append(d.closers, backend.Close)
+	go func() {
+		defer listener.Close()
+		if err := backend.Serve(listener); err != nil && d.owner.ctx.Err() == nil {
+			logger.Error("the vhost-user socket has failed", "error", err)
+		}
+	}()
+	return nil
+}
+
+// Start implements vdisk.Storage. Whatever the VMM asks for, a device starts only
+// for a running record: a start on any other copy would raise the fence.
+func (d *disk) Start(mode vdisk.StartMode, complete vdisk.Completer) (vdisk.Session, error) {
+	if !d.owner.isRunnable.Load() {
+		return nil, errNotRunnable
+	}
+	return d.attachment.Start(mode, complete)
+}
+
+// suspend returns the state that moves with the VM. The VMM has normally stopped
+// the queues already.
+func (d *disk) suspend() *handoff.DiskState {
+	d.device.Suspend()
+	return &handoff.DiskState{InflightLog: d.device.ExportLog(), ClientState: d.attachment.ExportState()}
+}
+
+func (d *disk) load(state *handoff.DiskState) error {
+	if err := d.attachment.ImportState(state.ClientState); err != nil {
+		return fmt.Errorf("import the store client's state: %w", err)
+	}
+	return d.device.ImportLog(state.InflightLog)
+}
+
+func (d *disk) close() error {
+	var errs []error
+	for _, release := range slices.Backward(d.closers) {
+		errs = append(errs, release())
+	}
+	return errors.Join(errs...)
+}

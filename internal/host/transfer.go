@@ -1,0 +1,308 @@
+package host
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/fault"
+	"drainless/internal/handoff"
+	"drainless/internal/vmm"
+)
+
+const (
+	// waitRoundInterval is the time between pre-copy rounds while the pause is
+	// not permitted yet, and between keepalives during a drain.
+	waitRoundInterval = 250 * time.Millisecond
+	// barrierLead is how long before a barrier's time the last round starts.
+	barrierLead = 100 * time.Millisecond
+	// maxBarrierDelay bounds the effect of clock skew on a barrier.
+	maxBarrierDelay = 10 * time.Second
+)
+
+// transfer is the source's goroutine for one attempt. It implements handoff.Transfer.
+type transfer struct {
+	source    *vmCopy
+	command   *apiv1.StartAttempt
+	attemptID uint64
+	ctx       context.Context
+	cancel    context.CancelFunc
+	wake      chan struct{}
+	// finished is closed when the goroutine no longer pauses or reads the guest,
+	// and closed when it has also ended dirty tracking.
+	finished, closed chan struct{}
+
+	stream   *stream
+	outgoing vmm.Outgoing
+	// limiter is nil without a bandwidth limit, and in the pause.
+	limiter *rate.Limiter
+
+	sentBytes, pauseSentBytes       atomic.Uint64
+	stopNs, transferNs, roundTripNs atomic.Int64
+	roundCount, carriedCount        atomic.Uint32
+	maxThrottle                     atomic.Pointer[float64]
+}
+
+// startTransfer starts the goroutine, which first waits for previous to close.
+func startTransfer(source *vmCopy, command *apiv1.StartAttempt, previous *transfer) *transfer {
+	t := &transfer{
+		source:    source,
+		command:   command,
+		attemptID: command.Assignment.AttemptId,
+		wake:      make(chan struct{}, 1),
+		finished:  make(chan struct{}),
+		closed:    make(chan struct{}),
+	}
+	t.ctx, t.cancel = context.WithCancel(source.ctx)
+	t.maxThrottle.Store(new(float64))
+	if limit := command.Options.GetBandwidthBytesPerSecond(); limit > 0 {
+		t.limiter = rate.NewLimiter(rate.Limit(limit), vmm.MaxChunkBytes)
+	}
+	go func() {
+		defer close(t.closed)
+		if previous != nil {
+			<-previous.closed
+		}
+		err := source.useInstance(t.run)
+		close(t.finished)
+		if err != nil {
+			t.fail(err)
+		}
+		// Ending dirty tracking takes messages to the VMM, so it waits for the outcome.
+		<-t.ctx.Done()
+		if t.outgoing != nil {
+			_ = t.outgoing.Close() // It fails only if the VMM is gone.
+		}
+	}()
+	return t
+}
+
+// Wake implements handoff.Transfer.
+func (t *transfer) Wake() { notify(t.wake) }
+
+// Stop implements handoff.Transfer.
+func (t *transfer) Stop() { t.cancel() }
+
+// GetMetrics implements handoff.Transfer.
+func (t *transfer) GetMetrics() *apiv1.AttemptMetrics {
+	return &apiv1.AttemptMetrics{
+		StopNs:              t.stopNs.Load(),
+		TransferNs:          t.transferNs.Load(),
+		CarriedRequestCount: t.carriedCount.Load(),
+		SentBytes:           t.sentBytes.Load(),
+		PauseSentBytes:      t.pauseSentBytes.Load(),
+		PrecopyRoundCount:   t.roundCount.Load(),
+		MaxThrottle:         *t.maxThrottle.Load(),
+		RoundTripNs:         t.roundTripNs.Load(),
+	}
+}
+
+func (t *transfer) fail(cause error) {
+	if t.ctx.Err() == nil {
+		t.source.vm.update(func(machine *handoff.Machine) { machine.FailTransfer(t.attemptID, cause) })
+	}
+}
+
+func (t *transfer) run(instance vmm.Instance) (err error) {
+	v, command := t.source.vm, t.command
+	event := newPhaseEvent(command.Assignment, v.agent.machineConfig.Host, command.Destination)
+	v.agent.config.Injector.ReachPhase(*event)
+	destination := &handoff.Peer{Name: command.Destination, Address: command.DestinationAddress}
+	if t.stream, err = v.agent.dialStream(t.ctx, destination, peerTimeout); err != nil {
+		return err
+	}
+	t.stream.attemptID, t.stream.owner, t.stream.phaseEvent = t.attemptID, v, event
+	v.runCallback(func() {
+		if t.ctx.Err() == nil {
+			v.stream = t.stream
+		}
+	})
+	go func() { t.fail(fmt.Errorf("the stream to %s ended: %w", command.Destination, t.stream.readFrames(idleTimeout))) }()
+	// Closing the stream interrupts a blocked write. Once State is sent, the stream
+	// must instead stay open for the rest of the exchange.
+	keepStream := context.AfterFunc(t.ctx, t.stream.close)
+
+	prepare := t.newMessage(handoff.Kind_KIND_PREPARE)
+	prepare.Assignment, prepare.SourceAddress = command.Assignment, v.agent.config.AdvertiseAddress
+	if err := t.stream.sendMessage(prepare); err != nil {
+		return err
+	}
+	if t.outgoing, err = instance.StartOutgoing(t.ctx, t.sendChunk); err != nil {
+		return err
+	}
+	if err := t.precopy(); err != nil {
+		return err
+	}
+	if err := t.pauseAndSend(instance); err != nil {
+		return err
+	}
+	keepStream()
+	return nil
+}
+
+func newPhaseEvent(assignment *apiv1.Assignment, source, destination string) *fault.PhaseEvent {
+	return &fault.PhaseEvent{
+		Phase:       fault.PhasePrepare,
+		VMName:      assignment.Spec.Name,
+		AttemptID:   assignment.AttemptId,
+		Source:      source,
+		Destination: destination,
+	}
+}
+
+func (t *transfer) newMessage(kind handoff.Kind) *handoff.Message {
+	return &handoff.Message{Kind: kind, VmId: t.source.vm.id, AttemptId: t.attemptID}
+}
+
+func (t *transfer) sendChunk(parts ...[]byte) error {
+	chunkBytes := 0
+	for _, part := range parts {
+		chunkBytes += len(part)
+	}
+	if t.limiter != nil {
+		if err := t.limiter.WaitN(t.ctx, chunkBytes); err != nil {
+			return err
+		}
+	}
+	t.sentBytes.Add(uint64(chunkBytes))
+	return t.stream.writeFrame(frameChunk, false, parts...)
+}
+
+// precopy copies memory until the Machine has permitted the pause.
+func (t *transfer) precopy() error {
+	v := t.source.vm
+	policy := newConvergence(v.agent.machineConfig.GetMaxPause(t.command.Options))
+	for {
+		if err := t.sendRound(policy); err != nil {
+			return err
+		}
+		var notBefore time.Time
+		var isPermitted bool
+		v.update(func(machine *handoff.Machine) { notBefore, isPermitted = machine.CheckPause(t.attemptID) })
+		wait := waitRoundInterval
+		if isPermitted {
+			wait = min(wait, time.Until(notBefore)-barrierLead)
+		}
+		if !isPermitted || wait > 0 {
+			policy.restart()
+			if err := t.sleep(wait, t.wake); err != nil {
+				return err
+			}
+			continue
+		}
+		if policy.shouldPause(t.outgoing.GetRemainingBytes(), t.command.Options.GetWaitForBarrier()) {
+			if err := t.sleep(time.Until(notBefore), nil); err != nil {
+				return err
+			}
+			v.update(func(machine *handoff.Machine) { isPermitted = machine.RequestPause(t.attemptID) })
+			if isPermitted {
+				return nil
+			}
+		} else if throttle := policy.throttle; throttle != *t.maxThrottle.Load() {
+			t.maxThrottle.Store(&throttle)
+			if err := t.outgoing.SetThrottle(t.ctx, throttle); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// sendRound returns once the destination has applied the round, so that no
+// pre-copy data is queued ahead of the pause.
+func (t *transfer) sendRound(policy *convergence) error {
+	startTime, startBytes := time.Now(), t.sentBytes.Load()
+	if err := t.outgoing.SendRound(t.ctx); err != nil {
+		return err
+	}
+	if err := t.synchronize(); err != nil {
+		return err
+	}
+	policy.recordRound(t.sentBytes.Load()-startBytes, time.Since(startTime))
+	if t.roundCount.Add(1) > 1 {
+		return nil
+	}
+	t.source.vm.update(func(machine *handoff.Machine) { machine.ReportProgress(t.attemptID) })
+	t.stream.reachPhase(fault.PhasePrecopy)
+	return t.synchronize() // With no data ahead of it, this measures the round trip.
+}
+
+func (t *transfer) synchronize() error {
+	startTime := time.Now()
+	if err := t.stream.writeFrame(frameSync, true); err != nil {
+		return err
+	}
+	select {
+	case <-t.stream.synced:
+	case <-time.After(peerTimeout):
+		return fmt.Errorf("%s is unreachable: no answer within %s", t.command.Destination, peerTimeout)
+	case <-t.ctx.Done():
+		return t.ctx.Err()
+	}
+	if elapsedNs, shortestNs := int64(time.Since(startTime)), t.roundTripNs.Load(); shortestNs == 0 || elapsedNs < shortestNs {
+		t.roundTripNs.Store(elapsedNs)
+	}
+	return nil
+}
+
+// sleep returns after duration, or earlier on a signal from wake.
+func (t *transfer) sleep(duration time.Duration, wake <-chan struct{}) error {
+	if duration > 0 {
+		select {
+		case <-time.After(duration):
+		case <-wake:
+		case <-t.ctx.Done():
+		}
+	}
+	return t.ctx.Err()
+}
+
+// pauseAndSend is the source's half of the pause, up to State.
+func (t *transfer) pauseAndSend(instance vmm.Instance) error {
+	var drain func() error
+	if t.command.Options.GetMode() == apiv1.HandoffMode_HANDOFF_MODE_DRAIN {
+		drain = t.drainDisks
+	}
+	t.limiter = nil
+	pauseTime, precopyBytes := time.Now(), t.sentBytes.Load()
+	if err := instance.Pause(t.ctx, drain); err != nil {
+		return fmt.Errorf("pause the guest: %w", err)
+	}
+	state := t.newMessage(handoff.Kind_KIND_STATE)
+	t.source.isRunnable.Store(false)
+	for _, disk := range t.source.disks {
+		state.Disks = append(state.Disks, disk.suspend())
+		t.carriedCount.Add(uint32(disk.device.GetPendingCount()))
+	}
+	stopTime := time.Now()
+	t.stopNs.Store(int64(stopTime.Sub(pauseTime)))
+	t.stream.reachPhase(fault.PhasePaused)
+	if err := t.outgoing.SendFinal(t.ctx); err != nil {
+		return err
+	}
+	t.pauseSentBytes.Store(t.sentBytes.Load() - precopyBytes)
+	t.transferNs.Store(int64(time.Since(stopTime)))
+	return t.stream.sendMessage(state)
+}
+
+// drainDisks waits for every pending request, as the baseline does.
+func (t *transfer) drainDisks() error {
+	for _, disk := range t.source.disks {
+		drained := make(chan struct{})
+		disk.device.Drain(func() { close(drained) })
+		for isDrained := false; !isDrained; {
+			select {
+			case <-drained:
+				isDrained = true
+			case <-time.After(waitRoundInterval):
+				if err := t.synchronize(); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}

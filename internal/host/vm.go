@@ -1,0 +1,118 @@
+package host
+
+import (
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/handoff"
+)
+
+// vm serializes the Machine of one VM, and is its handoff.Environment. Whatever
+// can block runs in a goroutine without the mutex.
+type vm struct {
+	agent  *agent
+	id     uint64
+	logger *slog.Logger
+
+	mutex   sync.Mutex
+	machine *handoff.Machine
+	session *controlSession
+	// stream is the connection of the latest attempt, outgoing or incoming.
+	stream *stream
+}
+
+// newVM is called with agent.mutex held.
+func newVM(a *agent, id uint64) *vm {
+	v := &vm{agent: a, id: id, logger: a.logger.With("vm_id", formatID(id)), session: a.session}
+	v.machine = handoff.NewMachine(a.machineConfig, v, id)
+	return v
+}
+
+// update runs change with exclusive access to the VM.
+func (v *vm) update(change func(*handoff.Machine)) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	change(v.machine)
+}
+
+// runCallback runs a callback of the Machine.
+func (v *vm) runCallback(callback func()) { v.update(func(*handoff.Machine) { callback() }) }
+
+// runInBackground runs work without the mutex, and then done with it.
+func (v *vm) runInBackground(work func() error, done func(error)) {
+	go func() {
+		err := work()
+		// Once the agent is exiting, an error says nothing about the guest.
+		if v.agent.ctx.Err() == nil {
+			v.runCallback(func() { done(err) })
+		}
+	}()
+}
+
+// getCopy returns the current copy, or nil.
+func (v *vm) getCopy() (current *vmCopy) {
+	v.update(func(machine *handoff.Machine) { current, _ = machine.GetCopy().(*vmCopy) })
+	return current
+}
+
+func (v *vm) restore(record *handoff.Record) error {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	var adopted handoff.Copy
+	if record.IsAdoptable() {
+		var err error
+		if adopted, err = adoptCopy(v, record); err != nil {
+			return err
+		}
+	}
+	v.machine.Restore(record, adopted)
+	return nil
+}
+
+// SaveRecord implements handoff.Environment. Acting on an unsaved state could
+// run a VM twice, whereas a crash is a case that the next agent handles.
+func (v *vm) SaveRecord(record *handoff.Record) {
+	if err := v.agent.runtime.saveRecord(record); err != nil {
+		panic(fmt.Sprintf("save the record of VM %016x: %v", v.id, err))
+	}
+}
+
+// Send implements handoff.Environment. A message that has to be repeated takes a
+// new connection, because the attempt's own may be stuck in retransmission.
+func (v *vm) Send(peer *handoff.Peer, message *handoff.Message) {
+	if s := v.stream; s != nil && s.attemptID == message.AttemptId && s.claimKind(message.Kind) {
+		go s.sendMessage(message) //nolint:errcheck // A failure closes the stream, and the Machine retries.
+		return
+	}
+	go v.agent.sendOnNewStream(peer, message)
+}
+
+// Now implements handoff.Environment.
+func (v *vm) Now() time.Time { return time.Now() }
+
+// Schedule implements handoff.Environment.
+func (v *vm) Schedule(delay time.Duration, callback func()) {
+	time.AfterFunc(delay, func() { v.runCallback(callback) })
+}
+
+// CreateCopy implements handoff.Environment.
+func (v *vm) CreateCopy(assignment *apiv1.Assignment, isIncoming bool, done func(error)) handoff.Copy {
+	created := newCopy(v, assignment)
+	v.runInBackground(func() error { return created.launch(isIncoming) }, done)
+	return created
+}
+
+// ReportCopy implements handoff.Environment.
+func (v *vm) ReportCopy(report *apiv1.CopyReport) {
+	v.session.enqueue(&apiv1.HostMessage{Body: &apiv1.HostMessage_Copy{Copy: report}})
+}
+
+// ReportResult implements handoff.Environment.
+func (v *vm) ReportResult(result *apiv1.AttemptResult) {
+	v.session.enqueue(&apiv1.HostMessage{Body: &apiv1.HostMessage_Result{Result: result}})
+	go v.logger.Info("attempt ended", "migration_id", formatID(result.AttemptId), "destination", result.Destination,
+		"outcome", result.Outcome.String(), "reason", result.Reason, "pause", time.Duration(result.Metrics.GetPauseNs()))
+}
