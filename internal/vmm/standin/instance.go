@@ -1,0 +1,194 @@
+package standin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/clock"
+	"drainless/internal/guest/control"
+	"drainless/internal/vmm"
+)
+
+// instance implements vmm.Instance.
+type instance struct {
+	connection *connection
+	memory     *mappedMemory
+	process    *os.File
+	exited     chan struct{}
+	closeOnce  sync.Once
+
+	mutex sync.Mutex
+	// incoming is not nil from the Launch of an incoming copy until FinishIncoming.
+	incoming *chunkLoader
+	outgoing *outgoing
+	// isPaused is true from a successful Pause until the next Resume is called.
+	isPaused bool
+}
+
+func attachInstance(ctx context.Context, config vmm.Config) (*instance, error) {
+	connection, err := dialGuest(config.Directory)
+	if err != nil {
+		return nil, err
+	}
+	descriptors, err := connection.attach(ctx)
+	if err != nil {
+		return nil, errors.Join(err, connection.socket.Close())
+	}
+	defer closeDescriptors(descriptors[control.AttachedMemory], descriptors[control.AttachedSharedRegion])
+	i := &instance{connection: connection, exited: make(chan struct{})}
+	if i.process, err = newPollableFile(descriptors[control.AttachedProcess]); err != nil {
+		return nil, errors.Join(err, connection.socket.Close())
+	}
+	i.memory, err = mapMemory(descriptors[control.AttachedMemory], descriptors[control.AttachedSharedRegion], config.Spec.GetMemoryBytes())
+	if err != nil {
+		return nil, errors.Join(err, connection.socket.Close(), i.process.Close())
+	}
+	go func() {
+		if waitForExit(i.process) == nil {
+			close(i.exited)
+		}
+	}()
+	return i, nil
+}
+
+func (i *instance) Resume(ctx context.Context) error {
+	i.setPaused(false)
+	_, err := i.connection.call(ctx, control.Resume, 0)
+	return err
+}
+
+func (i *instance) Pause(ctx context.Context, drain func() error) error {
+	if drain != nil {
+		if _, err := i.connection.call(ctx, control.StopCPU, 0); err != nil {
+			return err
+		}
+		if err := drain(); err != nil {
+			return err
+		}
+	}
+	if _, err := i.connection.call(ctx, control.Pause, 0); err != nil {
+		return err
+	}
+	i.setPaused(true)
+	return nil
+}
+
+func (i *instance) setPaused(isPaused bool) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.isPaused = isPaused
+}
+
+// StartOutgoing sends the guest nothing, because the guest and the back ends
+// always mark the dirty log.
+func (i *instance) StartOutgoing(ctx context.Context, sink vmm.ChunkSink) (vmm.Outgoing, error) {
+	if err := i.memory.populate(ctx); err != nil {
+		return nil, err
+	}
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.outgoing != nil && !i.outgoing.hasEnded() {
+		return nil, errors.New("the guest already has an outgoing migration")
+	}
+	if err := i.memory.retain(); err != nil {
+		return nil, err
+	}
+	defer i.memory.release()
+	if !i.memory.IsLoaded() {
+		return nil, errors.New("the guest's incoming migration has not finished")
+	}
+	started, err := newOutgoing(i, sink)
+	if err != nil {
+		return nil, err
+	}
+	i.outgoing = started
+	return started, nil
+}
+
+func (i *instance) LoadChunk(chunk []byte) error {
+	receiveTime := clock.Now()
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.incoming == nil {
+		return errors.New("the guest has no open incoming migration")
+	}
+	if err := i.memory.retain(); err != nil {
+		return err
+	}
+	defer i.memory.release()
+	return i.incoming.load(chunk, receiveTime)
+}
+
+// FinishIncoming publishes the result in shared memory, which costs no wake-up
+// of the guest and outlives the agent.
+func (i *instance) FinishIncoming(context.Context) error {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if err := i.memory.retain(); err != nil {
+		return err
+	}
+	defer i.memory.release()
+	select {
+	case <-i.exited:
+		return vmm.ErrNotRunning
+	default:
+	}
+	if i.memory.IsLoaded() {
+		return nil
+	}
+	if i.incoming == nil {
+		return errors.New("the guest's incoming migration was interrupted")
+	}
+	if err := i.incoming.checkComplete(); err != nil {
+		return err
+	}
+	i.memory.SetLoaded(i.incoming.clockShift)
+	i.incoming = nil
+	return nil
+}
+
+var guestCommands = map[apiv1.GuestAction]control.Command{
+	apiv1.GuestAction_GUEST_ACTION_UNSPECIFIED:     control.GetStatus,
+	apiv1.GuestAction_GUEST_ACTION_START_WORKLOAD:  control.StartWorkload,
+	apiv1.GuestAction_GUEST_ACTION_FINISH_WORKLOAD: control.FinishWorkload,
+}
+
+func (i *instance) ControlGuest(ctx context.Context, action apiv1.GuestAction) (*apiv1.GuestStatus, error) {
+	command, isKnown := guestCommands[action]
+	if !isKnown {
+		return nil, fmt.Errorf("unknown guest action %d", action)
+	}
+	status, err := i.connection.call(ctx, command, 0)
+	if err != nil {
+		return nil, err
+	}
+	return convertStatus(status), nil
+}
+
+// Shutdown returns when the guest has exited.
+func (i *instance) Shutdown(ctx context.Context) error {
+	if _, err := i.connection.call(ctx, control.Shutdown, 0); err != nil && !errors.Is(err, vmm.ErrNotRunning) {
+		return err
+	}
+	select {
+	case <-i.exited:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (i *instance) Exited() <-chan struct{} { return i.exited }
+
+// Close does not wait for guest memory to be unmapped.
+func (i *instance) Close() (err error) {
+	i.closeOnce.Do(func() {
+		err = errors.Join(i.connection.socket.Close(), i.process.Close())
+		i.memory.close()
+	})
+	return err
+}

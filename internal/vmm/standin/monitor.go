@@ -1,0 +1,93 @@
+// Package standin implements vmm.Monitor for the stand-in guest. The agent maps
+// the guest's memory and dirty log, so a migration reads and writes pages
+// without the guest's help. docs/guest.md describes the design.
+package standin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"drainless/internal/guest/control"
+	"drainless/internal/guest/spec"
+	"drainless/internal/vmm"
+)
+
+// Config configures a Monitor.
+type Config struct {
+	// GuestBinary is the path of the drainless-guest executable. Only Launch uses it.
+	GuestBinary string
+	// HistoryDirectory receives the guests' records. Empty disables recording.
+	HistoryDirectory string
+}
+
+type monitor struct{ config Config }
+
+// New returns a Monitor that runs stand-in guests.
+func New(config Config) vmm.Monitor { return &monitor{config: config} }
+
+// Launch implements vmm.Monitor. After an error no process is left.
+func (m *monitor) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, error) {
+	if err := ValidateSpec(config.Spec); err != nil {
+		return nil, err
+	}
+	guestConfig := &spec.Config{
+		Machine:          convertSpec(config.Spec),
+		VMID:             config.Spec.GetId(),
+		VMName:           config.Spec.GetName(),
+		Host:             config.Host,
+		GrantNumber:      config.GrantNumber,
+		IsIncoming:       config.IsIncoming,
+		DiskSockets:      config.DiskSockets,
+		HistoryDirectory: m.config.HistoryDirectory,
+	}
+	if err := guestConfig.Validate(); err != nil {
+		return nil, err
+	}
+	if err := startProcess(m.config.GuestBinary, config.Directory, guestConfig); err != nil {
+		return nil, err
+	}
+	guest, err := attachInstance(ctx, config)
+	if err == nil {
+		if err = guest.prepareLaunch(ctx, config.IsIncoming); err == nil {
+			return guest, nil
+		}
+		_ = guest.Close()
+	}
+	err = errors.Join(err, m.Destroy(config.Directory))
+	if output := readOutputTail(filepath.Join(config.Directory, outputFileName)); output != "" {
+		return nil, fmt.Errorf("launch the guest: %w; its output: %q", err, output)
+	}
+	return nil, fmt.Errorf("launch the guest: %w", err)
+}
+
+// prepareLaunch returns once a pause would meet no connection setup and no
+// page fault.
+func (i *instance) prepareLaunch(ctx context.Context, isIncoming bool) error {
+	if isIncoming {
+		if err := i.memory.populate(ctx); err != nil {
+			return err
+		}
+		i.incoming = newChunkLoader(i.memory.Guest)
+	}
+	_, err := i.connection.call(ctx, control.WaitReady, 0)
+	return err
+}
+
+// Adopt implements vmm.Monitor. An unfinished incoming migration cannot continue.
+func (m *monitor) Adopt(ctx context.Context, config vmm.Config) (vmm.Instance, error) {
+	guest, err := attachInstance(ctx, config)
+	if err != nil {
+		return nil, fmt.Errorf("adopt the guest in %s: %w", config.Directory, err)
+	}
+	return guest, nil
+}
+
+// Destroy implements vmm.Monitor.
+func (m *monitor) Destroy(directory string) error {
+	if err := killProcess(directory); err != nil {
+		return fmt.Errorf("destroy the guest in %s: %w", directory, err)
+	}
+	return nil
+}
