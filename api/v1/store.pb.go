@@ -338,7 +338,10 @@ type SegmentReport struct {
 	Index                uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	ConfigurationVersion uint32                 `protobuf:"varint,3,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
 	// False while the member rebuilds.
-	IsVoting      bool `protobuf:"varint,4,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
+	IsVoting bool `protobuf:"varint,4,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
+	// The signed configuration, only in answer to an InstallSegments with a lower
+	// version, as a controller sends after its state was restored from a backup.
+	Configuration []byte `protobuf:"bytes,5,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -399,6 +402,13 @@ func (x *SegmentReport) GetIsVoting() bool {
 		return x.IsVoting
 	}
 	return false
+}
+
+func (x *SegmentReport) GetConfiguration() []byte {
+	if x != nil {
+		return x.Configuration
+	}
+	return nil
 }
 
 type StoreCommand struct {
@@ -665,12 +675,13 @@ const file_api_v1_store_proto_rawDesc = "" +
 	"used_bytes\x18\x03 \x01(\x04R\tusedBytes\x12*\n" +
 	"\x11stale_write_count\x18\x04 \x01(\x04R\x0fstaleWriteCount\x120\n" +
 	"\x14repaired_block_count\x18\x05 \x01(\x04R\x12repairedBlockCount\x127\n" +
-	"\bsegments\x18\x06 \x03(\v2\x1b.drainless.v1.SegmentReportR\bsegments\"\x90\x01\n" +
+	"\bsegments\x18\x06 \x03(\v2\x1b.drainless.v1.SegmentReportR\bsegments\"\xb6\x01\n" +
 	"\rSegmentReport\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x123\n" +
 	"\x15configuration_version\x18\x03 \x01(\rR\x14configurationVersion\x12\x1b\n" +
-	"\tis_voting\x18\x04 \x01(\bR\bisVoting\"\xb8\x01\n" +
+	"\tis_voting\x18\x04 \x01(\bR\bisVoting\x12$\n" +
+	"\rconfiguration\x18\x05 \x01(\fR\rconfiguration\"\xb8\x01\n" +
 	"\fStoreCommand\x120\n" +
 	"\x05admit\x18\x01 \x01(\v2\x18.drainless.v1.AdmitStoreH\x00R\x05admit\x129\n" +
 	"\ainstall\x18\x02 \x01(\v2\x1d.drainless.v1.InstallSegmentsH\x00R\ainstall\x123\n" +

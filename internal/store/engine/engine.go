@@ -43,7 +43,8 @@ type Options struct {
 	Random func() uint64
 }
 
-func validateFileBytes(fileBytes int64) error {
+// ValidateFileBytes checks a value of Options.FileBytes.
+func ValidateFileBytes(fileBytes int64) error {
 	if fileBytes < MinFileBytes || fileBytes > MaxFileBytes || fileBytes%pageBytes != 0 {
 		return fmt.Errorf("log file size of %d bytes is not a multiple of %d from %d to %d", fileBytes, pageBytes, MinFileBytes, MaxFileBytes)
 	}

@@ -93,7 +93,7 @@ func decodeSuperblock(page []byte) (s superblock, isValid bool, err error) {
 	s.pagesPerFile = d.readUint32()
 	s.start = address{d.readUint32(), d.readUint32()}
 	s.logID, s.startCommit, s.confirmedCommit = d.readUint64(), d.readUint64(), d.readUint64()
-	return s, true, validateFileBytes(int64(s.pagesPerFile) * pageBytes)
+	return s, true, ValidateFileBytes(int64(s.pagesPerFile) * pageBytes)
 }
 
 // hasValidChecksum reports whether the last eight bytes are the hash of the rest.

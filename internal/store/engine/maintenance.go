@@ -106,14 +106,15 @@ func (e *Engine) Maintain() (bool, error) {
 		return false, e.failure
 	}
 	hasProgressed := e.files.recycleFiles(e.log.durableCommit)
+	var stepErrors error
 	for _, step := range [...]func(*Engine) (bool, error){(*Engine).adjustFreeFiles, (*Engine).advanceCheckpoint, (*Engine).advanceCompaction} {
 		hasStepped, err := step(e)
 		if err != nil && !errors.Is(err, ErrFull) {
-			return hasProgressed, err
+			stepErrors = errors.Join(stepErrors, err)
 		}
 		hasProgressed = hasProgressed || hasStepped
 	}
-	return hasProgressed, nil
+	return hasProgressed, stepErrors
 }
 
 // adjustFreeFiles creates or removes one file.
@@ -132,9 +133,5 @@ func (e *Engine) adjustFreeFiles() (bool, error) {
 	// The reserve is rarely written, so only spare files are worth zero-filling.
 	isZeroFilled := freeCount >= e.getDataReserve() && e.meanCommitBytes < zeroFillCommitBytes
 	err := e.files.createFile(isZeroFilled, e.runUnlocked)
-	if err != nil && !errors.Is(err, ErrFull) {
-		// Compaction must still run, for instance when descriptors are exhausted.
-		err = errors.Join(ErrFull, err)
-	}
 	return err == nil, err
 }

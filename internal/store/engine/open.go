@@ -14,7 +14,7 @@ import (
 // that case no file has been changed.
 func Open(fileSystem FileSystem, options Options) (*Engine, error) {
 	options.FileBytes = cmp.Or(options.FileBytes, DefaultFileBytes)
-	if err := validateFileBytes(options.FileBytes); err != nil {
+	if err := ValidateFileBytes(options.FileBytes); err != nil {
 		return nil, err
 	}
 	e := &Engine{}

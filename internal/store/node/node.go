@@ -1,0 +1,163 @@
+// Package node is the store daemon. It gives the replica state machine and the
+// engine their goroutines, sockets, files and clock.
+//
+// Each connection has a reader, which handles requests, and a writer, which
+// collects replies. One goroutine commits the engine's log, one maintains it,
+// one ticks the replicas and one talks to the controller.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"drainless/internal/clock"
+	"drainless/internal/history"
+	"drainless/internal/nodelink"
+	"drainless/internal/pki"
+	"drainless/internal/store/engine"
+	"drainless/internal/store/link"
+	"drainless/internal/store/replica"
+)
+
+// readerCount is the number of reads that may wait for the disk at once.
+const readerCount = 64
+
+type daemon struct {
+	config    Config
+	logger    *slog.Logger
+	directory *engine.Directory
+	engine    *engine.Engine
+	replicas  *replica.Node
+	// delays is nil without an injector.
+	delays *delayQueue
+	// readJobs is nil on tmpfs, where a read costs less than a goroutine switch.
+	readJobs chan *replica.ReadJob
+
+	commitSignal, maintenanceSignal, incarnationSignal signal
+	// progress fires after each commit and each step of maintenance.
+	progress broadcast
+}
+
+// Run serves until ctx ends, and then returns nil. It returns an error if the
+// node cannot start or its disk fails; the process must exit then.
+func Run(ctx context.Context, config Config) (err error) {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	d := &daemon{
+		config:            config,
+		logger:            cmp.Or(config.Logger, slog.Default()),
+		commitSignal:      newSignal(),
+		maintenanceSignal: newSignal(),
+		incarnationSignal: newSignal(),
+	}
+	name := config.Credentials.Identity().Name
+	lock, err := lockDataDirectory(config.DataDirectory, name)
+	if err != nil {
+		return fmt.Errorf("--data-directory %q: %w", config.DataDirectory, err)
+	}
+	defer lock.Close()
+	if err := d.openEngine(); err != nil {
+		return fmt.Errorf("--data-directory %q: %w", config.DataDirectory, err)
+	}
+	defer func() { err = cmp.Or(err, d.engine.Close()) }()
+
+	replicaConfig := replica.Config{
+		Name:                 name,
+		Engine:               d.engine,
+		Verifier:             config.Credentials.GrantVerifier(),
+		Now:                  clock.Now,
+		Random:               generateRandom,
+		RequestCommit:        d.commitSignal.raise,
+		OnIncarnation:        d.incarnationSignal.raise,
+		Logger:               d.logger,
+		RepairBytesPerSecond: int64(config.RepairRate),
+		ScrubBytesPerSecond:  int64(config.ScrubRate),
+	}
+	if config.HistoryDirectory != "" {
+		recorder, openErr := history.NewReplicaWriter(config.HistoryDirectory, name)
+		if openErr != nil {
+			return fmt.Errorf("--history-directory %q: %w", config.HistoryDirectory, openErr)
+		}
+		defer func() { err = errors.Join(err, recorder.Close()) }()
+		replicaConfig.Recorder = recorder
+	}
+	if !d.directory.IsMemory() {
+		defer d.startReaders()()
+		replicaConfig.RunRead = func(job *replica.ReadJob) { d.readJobs <- job }
+	}
+	dialer := link.NewDialer(config.Transport, d.logger)
+	replicaConfig.Dial = dialer.Dial
+	defer dialer.Close()
+	if d.replicas, err = replica.New(replicaConfig); err != nil {
+		return err
+	}
+	defer d.replicas.Close()
+	return d.serve(ctx)
+}
+
+func (d *daemon) serve(ctx context.Context) error {
+	listener, err := d.config.Transport.Listen(d.config.ListenAddress, pki.RoleHost, pki.RoleStore)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	address := cmp.Or(d.config.AdvertiseAddress, listener.Addr().String())
+	state := d.engine.GetNodeState()
+	d.logger.Info("store node is serving", "address", address, "incarnation", fmt.Sprintf("%016x", state.Incarnation),
+		"boot_count", state.BootCount, "live_bytes", d.engine.GetStatistics().LiveBytes)
+
+	group, ctx := errgroup.WithContext(ctx)
+	if d.config.Injector != nil {
+		d.delays = newDelayQueue(d.config.Injector)
+		group.Go(func() error { d.delays.run(ctx, handleDelayed); return nil })
+	}
+	group.Go(func() error { return d.runCommits(ctx) })
+	group.Go(func() error { d.runMaintenance(ctx); return nil })
+	group.Go(func() error { d.runTicks(ctx); return nil })
+	group.Go(func() error { d.acceptConnections(ctx, listener); return nil })
+	group.Go(func() error {
+		linkConfig := nodelink.Config{Transport: d.config.Transport, Addresses: d.config.ControllerAddresses, Logger: d.logger}
+		return nodelink.Run(ctx, linkConfig, nodelink.OpenStore, func(ctx context.Context, stream nodelink.StoreStream) error {
+			return d.serveController(ctx, stream, address)
+		})
+	})
+	return group.Wait()
+}
+
+// startReaders starts the goroutines that wait for the disk. No job may be sent
+// once stop has been called.
+func (d *daemon) startReaders() (stop func()) {
+	d.readJobs = make(chan *replica.ReadJob, readerCount)
+	var readers sync.WaitGroup
+	for range readerCount {
+		readers.Go(func() {
+			for job := range d.readJobs {
+				job.Run()
+			}
+		})
+	}
+	return func() {
+		close(d.readJobs)
+		readers.Wait()
+	}
+}
+
+func (d *daemon) runTicks(ctx context.Context) {
+	ticker := time.NewTicker(replica.TickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			d.replicas.Tick()
+		}
+	}
+}
