@@ -3,6 +3,7 @@ package scenario
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -74,7 +75,7 @@ func readTarget(value field, cluster Cluster) Target {
 			return Target{Role: role, Selector: Selector(suffix)}, true
 		}
 		index, err := strconv.Atoi(suffix)
-		isRole := role == RoleHost || role == RoleStore || role == RoleController
+		isRole := slices.Contains(Roles, role)
 		return Target{Role: role, Selector: SelectIndex, Index: index}, isRole && err == nil && index >= 0 && index < cluster.GetNodeCount(role)
 	})
 }

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -97,7 +98,7 @@ func readGroups(value field, cluster Cluster) []Group {
 			return nil
 		}
 		if err := standin.ValidateSpec(group.buildSpec(group.Name, 0)); err != nil {
-			item.recordError("%v", err)
+			recordSpecError(item, fields, err)
 		}
 		groups = append(groups, group)
 	}
@@ -105,6 +106,16 @@ func readGroups(value field, cluster Cluster) []Group {
 		value.recordError("expected at least one group of VMs")
 	}
 	return groups
+}
+
+// recordSpecError records an error of standin.ValidateSpec at the key that it names.
+func recordSpecError(item field, fields map[string]field, err error) {
+	if specError, isTyped := errors.AsType[*standin.SpecError](err); isTyped {
+		if value, isKey := fields[specError.Field]; isKey {
+			value.recordError("%s", specError.Reason)
+		}
+	}
+	item.recordError("%v", err)
 }
 
 func readGroup(fields map[string]field, defaultName string, cluster Cluster) Group {

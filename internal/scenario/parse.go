@@ -10,10 +10,10 @@ import (
 
 // Limits on the size of a scenario.
 const (
-	maxHostCount       = 4096
+	maxHostCount       = 2000
 	minStoreCount      = 3
 	maxStoreCount      = 256
-	maxControllerCount = 9
+	maxControllerCount = 7
 	maxVMCount         = 100_000
 	maxRoundCount      = 1_000_000
 )

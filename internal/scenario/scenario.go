@@ -107,6 +107,9 @@ const (
 	RoleController Role = "controller"
 )
 
+// Roles lists every role.
+var Roles = []Role{RoleController, RoleStore, RoleHost}
+
 // GetNodeCount returns the number of nodes with the role.
 func (cluster Cluster) GetNodeCount(role Role) int {
 	switch role {

@@ -1,0 +1,155 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"golang.org/x/sys/unix"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/bench"
+	"drainless/internal/bench/machine"
+	"drainless/internal/scenario"
+)
+
+// benchFlags holds the flags of `drainless bench`, some of them directly in options.
+type benchFlags struct {
+	options    bench.Options
+	reportPath string
+	handoff    string
+	isControl  bool
+	seed       uint64
+	machines   []string
+	basePort   int
+}
+
+func newBenchCommand() *cobra.Command {
+	var values benchFlags
+	command := &cobra.Command{
+		Use:   "bench SCENARIO.yaml",
+		Short: "Run a scenario on a real cluster, check its history and report its figures",
+		Long: `Starts a cluster, runs the scenario's workload, wave and faults, reads every
+written block back, checks the history and stops all that it started.
+
+The exit code is 0 for a valid run with no violation, 1 for a violation or an
+invalid run, and 2 for bad usage or input.`,
+		Example: `  drainless bench scenarios/paced.yaml --store-directory /dev/shm --report paced.json
+  drainless bench scenarios/slow-tail.yaml --handoff drain
+  drainless bench wave.yaml --machines a=controller,b=store,c=host,d=host \
+      --machine-index 2 --authority-directory ca`,
+		Args: checkArguments,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := values.completeOptions(command.Flags(), arguments[0]); err != nil {
+				return newUsageError(err)
+			}
+			return values.runBenchmark(command)
+		},
+	}
+	flags, options := command.Flags(), &values.options
+	flags.SortFlags = false
+	flags.StringVar(&values.reportPath, "report", "", "write the report to this JSON file")
+	flags.StringVar(&values.handoff, "handoff", "drainless", "drainless, or drain for the baseline that waits for pending requests inside the pause")
+	flags.BoolVar(&values.isControl, "control", false, fmt.Sprintf("run the load and the store faults for %s with no wave", bench.DefaultControlDuration))
+	flags.Uint64Var(&values.seed, "seed", 0, "replace the scenario's seed")
+	flags.StringVar(&options.StoreDirectory, "store-directory", "", "directory for the nodes' data during the run (default: $TMPDIR or /var/tmp)")
+	flags.StringVar(&options.HistoryDirectory, "history", "", "keep the history in this directory, for drainless check")
+	flags.IntVar(&options.StoreCPUCount, "store-cpus", 0, "reserve this many CPUs for the store nodes (default: all nodes share all CPUs)")
+	flags.DurationVar(&options.StallTimeout, "stall-timeout", 0, "fail a stage that makes no progress for this long (default: derived from the scenario)")
+	flags.StringSliceVar(&values.machines, "machines", nil, "run across these machines, each ADDRESS, ADDRESS=ROLE+ROLE or ADDRESS=none")
+	flags.IntVar(&options.Index, "machine-index", 0, "position of this machine in --machines; machine 0 runs the wave and reports")
+	flags.StringVar(&options.AuthorityDirectory, "authority-directory", "", "directory of the CA, the same on all --machines")
+	flags.IntVar(&values.basePort, "base-port", machine.DefaultBasePort, "first of the consecutive ports that --machines use")
+	flags.BoolVar(&options.HasExternalFaults, "external-faults", false, "declare faults from outside: every lost guest is cold-started and counted, and exemptions are unknown")
+	return command
+}
+
+// completeOptions loads the scenario and checks every flag.
+func (values *benchFlags) completeOptions(flags *pflag.FlagSet, scenarioPath string) (err error) {
+	options := &values.options
+	switch strings.ToLower(values.handoff) {
+	case "drainless":
+		options.Handoff = apiv1.HandoffMode_HANDOFF_MODE_DRAINLESS
+	case "drain":
+		options.Handoff = apiv1.HandoffMode_HANDOFF_MODE_DRAIN
+	default:
+		return fmt.Errorf("--handoff is %q, expected drainless or drain", values.handoff)
+	}
+	if values.isControl {
+		options.ControlDuration = bench.DefaultControlDuration
+	}
+	options.Name = scenarioPath
+	if options.Scenario, err = scenario.Load(scenarioPath); err != nil {
+		return err
+	}
+	if flags.Changed("seed") {
+		options.Scenario.Seed = values.seed
+	}
+	if values.reportPath != "" && options.Index == 0 {
+		if err := checkWritableFile(values.reportPath); err != nil {
+			return fmt.Errorf("--report %s: %w", values.reportPath, err)
+		}
+	}
+	hasMachines := flags.Changed("machines")
+	for _, name := range []string{"machine-index", "authority-directory", "base-port"} {
+		if flags.Changed(name) && !hasMachines {
+			return fmt.Errorf("--%s needs --machines", name)
+		}
+		if !flags.Changed(name) && hasMachines && name != "base-port" {
+			return fmt.Errorf("--machines needs --%s", name)
+		}
+	}
+	if hasMachines {
+		if options.Layout, err = machine.NewLayout(values.machines, values.basePort, options.Scenario); err != nil {
+			return err
+		}
+	}
+	return options.Validate()
+}
+
+// checkWritableFile finds a bad path before the run instead of after it.
+func checkWritableFile(path string) error {
+	info, err := os.Stat(path)
+	switch {
+	case errors.Is(err, os.ErrNotExist):
+		return unix.Access(filepath.Dir(path), unix.W_OK)
+	case err != nil:
+		return err
+	case info.IsDir():
+		return unix.EISDIR
+	}
+	return unix.Access(path, unix.W_OK)
+}
+
+func (values *benchFlags) runBenchmark(command *cobra.Command) error {
+	options := values.options
+	options.Progress = command.ErrOrStderr()
+	if options.Index > 0 {
+		return bench.Serve(command.Context(), options)
+	}
+	report, err := bench.Run(command.Context(), options)
+	if err != nil {
+		return err
+	}
+	// The file comes first, since a closed standard output ends the process.
+	if values.reportPath != "" {
+		var data []byte
+		if data, err = json.MarshalIndent(report, "", "  "); err == nil {
+			err = os.WriteFile(values.reportPath, append(data, '\n'), 0o644)
+		}
+	}
+	if isJSONOutput(command) {
+		err = errors.Join(err, printJSON(command, report))
+	} else {
+		err = errors.Join(err, report.WriteSummary(command.OutOrStdout()))
+	}
+	if err == nil && !report.HasPassed() {
+		err = fmt.Errorf("the run has failed: %s", report.DescribeVerdict())
+	}
+	return err
+}
