@@ -124,7 +124,7 @@ func (d *disk) markWritten(request workload.Request) {
 }
 
 // selectQueue returns a queue with a free slot. A batch stays on one queue for
-// as long as it can, which saves kicks.
+// as long as it can, which dirties fewer ring pages.
 func (d *disk) selectQueue() *queue {
 	for !d.queues[d.state.nextQueueIndex].hasFreeSlot() {
 		d.rotateQueue()
@@ -138,14 +138,15 @@ func (d *disk) rotateQueue() {
 
 // publishRequests makes the submitted requests visible to the device.
 func (d *disk) publishRequests() {
-	hasPublished := false
+	var hasPublished, needsKick bool
 	for _, q := range d.queues {
 		if q.hasUnpublished {
 			q.hasUnpublished, hasPublished = false, true
-			if q.driver.Publish() {
-				d.machine.kick(d.index, q.index)
-			}
+			needsKick = q.driver.Publish() || needsKick
 		}
+	}
+	if needsKick {
+		d.machine.kick(d.index)
 	}
 	if hasPublished {
 		d.rotateQueue()

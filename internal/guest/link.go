@@ -30,6 +30,8 @@ type link struct {
 	disk       *disk
 	socketPath string
 	setup      vhostuser.Setup
+	// kick is shared by the queues, so that a batch costs one system call.
+	kick       int
 	wake       chan struct{}
 	bases      []uint16
 	retryDelay time.Duration
@@ -57,12 +59,12 @@ func newLink(p *process, d *disk, interrupt int) (*link, error) {
 			DirtyLog:  &vhostuser.SharedFile{File: p.sharedFile, SizeBytes: uint64(len(p.mapping.DirtyLog))},
 		},
 	}
+	var err error
+	if l.kick, err = createEventfd(); err != nil {
+		return nil, err
+	}
 	for _, ring := range d.layout.Rings {
-		kick, err := createEventfd()
-		if err != nil {
-			return nil, err
-		}
-		l.setup.Queues = append(l.setup.Queues, vhostuser.QueueSetup{Layout: ring, KickFD: kick, CallFD: interrupt})
+		l.setup.Queues = append(l.setup.Queues, vhostuser.QueueSetup{Layout: ring, KickFD: l.kick, CallFD: interrupt})
 	}
 	return l, nil
 }

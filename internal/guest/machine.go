@@ -25,8 +25,8 @@ type machine struct {
 	bytes   []byte
 	memory  *guestmem.Memory
 	history *history.GuestWriter
-	// kick notifies the device of a queue.
-	kick func(diskIndex, queueIndex int)
+	// kick notifies a device of new requests.
+	kick func(diskIndex int)
 
 	state        *machineState
 	disks        []*disk
@@ -43,7 +43,7 @@ type machine struct {
 }
 
 // newMachine attaches to guest memory without modifying it.
-func newMachine(config *spec.Config, mapping *control.Memory, writer *history.GuestWriter, kick func(diskIndex, queueIndex int)) (*machine, error) {
+func newMachine(config *spec.Config, mapping *control.Memory, writer *history.GuestWriter, kick func(diskIndex int)) (*machine, error) {
 	layout, err := spec.NewLayout(&config.Machine)
 	if err != nil {
 		return nil, err

@@ -64,7 +64,7 @@ func Run() error {
 	if err != nil {
 		return err
 	}
-	if p.machine, err = newMachine(config, p.mapping, writer, p.kickQueue); err != nil {
+	if p.machine, err = newMachine(config, p.mapping, writer, p.kickDisk); err != nil {
 		return err
 	}
 	if !config.IsIncoming {
@@ -154,9 +154,7 @@ func (p *process) createDevices() (err error) {
 	return nil
 }
 
-func (p *process) kickQueue(diskIndex, queueIndex int) {
-	signalEventfd(p.links[diskIndex].setup.Queues[queueIndex].KickFD)
-}
+func (p *process) kickDisk(diskIndex int) { signalEventfd(p.links[diskIndex].kick) }
 
 // runLoop alternates between commands and batches of guest work until the guest
 // has powered off.

@@ -1,0 +1,289 @@
+package standin
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/guest/control"
+	"drainless/internal/guest/spec"
+	"drainless/internal/history"
+	"drainless/internal/vmm"
+)
+
+// Field numbers of /proc/PID/stat.
+const (
+	sessionField     = 6
+	minorFaultsField = 10
+)
+
+func TestGuestSurvivesAgentRestarts(t *testing.T) {
+	t.Parallel()
+	vm := newTestVM(t, newTestSpec())
+	vm.shuffleCompletions()
+	current := vm.bootCopy()
+	require.Equal(t, strconv.Itoa(current.getPID()), current.readProcessField(sessionField))
+	for index := range 20 {
+		current.restartAgent()
+		// The odd restarts hit the guest's reconnection at varying points.
+		if index%2 == 0 {
+			current.waitForCompletions(20)
+		} else {
+			time.Sleep(time.Duration(index) * 200 * time.Microsecond)
+		}
+	}
+	current.migrate().finishWorkload()
+	vm.requireCleanHistory()
+}
+
+func TestAdoptionInEveryStageOfMigration(t *testing.T) {
+	t.Parallel()
+	vm := newTestVM(t, newTestSpec())
+	vm.shuffleCompletions()
+	source := vm.bootCopy()
+	source.waitForCompletions(20)
+
+	// Both agents die during pre-copy. The partial copy can never run.
+	migration := source.startMigration()
+	migration.sendRound()
+	source.restartAgent()
+	migration.destination.restartAgent()
+	require.Error(t, migration.destination.guest.FinishIncoming(vm.ctx))
+	require.Error(t, migration.destination.guest.Resume(vm.ctx))
+	source.waitForCompletions(20)
+
+	// The source's agent dies with a command sent and not answered.
+	for _, command := range []control.Command{control.StopCPU, control.Pause, control.Resume} {
+		_, err := source.guest.connection.send(command, 0)
+		require.NoError(t, err)
+		source.restartAgent()
+		require.NoError(t, source.guest.Resume(vm.ctx))
+		source.waitForCompletions(20)
+	}
+
+	// Both die after the state is loaded. Neither guest runs until it is told to.
+	migration = source.startMigration()
+	migration.pauseSource()
+	migration.loadState()
+	sessionCount := len(vm.storages[0].GetSessions())
+	for _, side := range []*testCopy{source, migration.destination} {
+		side.restartAgent()
+		_, err := side.guest.connection.call(vm.ctx, control.GetStatus, 0)
+		require.NoError(t, err)
+	}
+	migration.requireEqualMemory()
+	require.Len(t, vm.storages[0].GetSessions(), sessionCount)
+	require.NoError(t, migration.destination.guest.FinishIncoming(vm.ctx))
+	migration.commit().finishWorkload()
+	vm.requireCleanHistory()
+}
+
+func TestPauseWithoutBackEnd(t *testing.T) {
+	t.Parallel()
+	vm := newTestVM(t, newStormSpec())
+	stopCompletions := vm.shuffleCompletions()
+	source := vm.bootCopy()
+	source.waitForCompletions(500)
+	stopCompletions()
+	source.stopAgent()
+	source.adoptGuest()
+	require.NoError(t, source.guest.Pause(vm.ctx, nil))
+	source.serveDisks()
+	source.migrate().finishWorkload()
+	vm.requireCleanHistory()
+}
+
+func TestRefusedStartIsRetried(t *testing.T) {
+	t.Parallel()
+	vm := newTestVM(t, newTestSpec())
+	vm.storages[0].SetStartError(errors.New("not runnable"))
+	current := vm.bootCopy()
+	vm.waitUntil("the guest has logged the refusal", func() bool {
+		return strings.Contains(readOutputTail(filepath.Join(current.config.Directory, outputFileName)), "refused")
+	})
+	current = current.migrate()
+	vm.storages[0].SetStartError(nil)
+	current.finishWorkload()
+	vm.requireCleanHistory()
+}
+
+func TestResumeAfterCancelledPause(t *testing.T) {
+	t.Parallel()
+	vm := newTestVM(t, newTestSpec())
+	vm.shuffleCompletions()
+	current := vm.bootCopy()
+	for _, isResumeQueued := range []bool{false, true} {
+		current.waitForCompletions(20)
+		thaw := current.freezeGuest()
+		callWithTimeout := func(call func(context.Context) error) {
+			ctx, cancel := context.WithTimeout(vm.ctx, 50*time.Millisecond)
+			defer cancel()
+			require.ErrorIs(t, call(ctx), context.DeadlineExceeded)
+		}
+		callWithTimeout(func(ctx context.Context) error { return current.guest.Pause(ctx, nil) })
+		if isResumeQueued {
+			callWithTimeout(current.guest.Resume)
+		}
+		thaw()
+		require.NoError(t, current.guest.Resume(vm.ctx))
+	}
+	current.waitForCompletions(20)
+	current.finishWorkload()
+	vm.requireCleanHistory()
+}
+
+func TestPausedGuestModifiesNothing(t *testing.T) {
+	t.Parallel()
+	vm := newTestVM(t, newTestSpec())
+	current := vm.bootCopy()
+	current.waitForCompletions(20)
+	require.NoError(t, current.guest.Pause(vm.ctx, nil))
+	pausedMemory := bytes.Clone(current.guest.memory.Guest)
+	_, err := current.guest.ControlGuest(vm.ctx, apiv1.GuestAction_GUEST_ACTION_FINISH_WORKLOAD)
+	require.ErrorIs(t, err, ErrPaused)
+	require.ErrorIs(t, current.guest.Shutdown(vm.ctx), ErrPaused)
+	require.NoError(t, current.guest.Pause(vm.ctx, nil))
+	require.Equal(t, apiv1.GuestPhase_GUEST_PHASE_RUNNING, current.getStatus().Phase)
+	requireEqualPages(t, pausedMemory, current.guest.memory.Guest)
+	require.Len(t, vm.readRecords(1, history.KindPause), 1)
+}
+
+func TestShutdownWaitsForPendingRequests(t *testing.T) {
+	t.Parallel()
+	vm := newTestVM(t, newStormSpec())
+	vm.holdStorage()
+	current := vm.bootCopy()
+	current.waitForPending(1024)
+	ctx, cancel := context.WithTimeout(vm.ctx, 50*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, current.guest.Shutdown(ctx), context.DeadlineExceeded)
+	current.waitForPhase(apiv1.GuestPhase_GUEST_PHASE_FINISHING)
+	vm.releaseStorage()
+	require.NoError(t, current.guest.Shutdown(vm.ctx))
+	<-current.guest.Exited()
+	require.ErrorIs(t, current.guest.Resume(vm.ctx), vmm.ErrNotRunning)
+	report := vm.checkHistory()
+	require.True(t, report.IsClean())
+	require.Empty(t, report.LostGuests)
+	require.EqualValues(t, 1024, report.RequestCount)
+}
+
+func TestColdStartReadsBackEarlierBoots(t *testing.T) {
+	t.Parallel()
+	vmSpec := newTestSpec()
+	vmSpec.GetStandin().Prefill = true
+	vm := newTestVM(t, vmSpec)
+	first := vm.bootCopy()
+	first.waitForPhase(apiv1.GuestPhase_GUEST_PHASE_RUNNING)
+	first.waitForCompletions(200)
+	first.destroy()
+	vm.storages[0].CompleteAll()
+	vm.storages[1].CompleteAll()
+
+	second := vm.bootCopy()
+	require.Equal(t, apiv1.GuestPhase_GUEST_PHASE_RUNNING, second.getStatus().Phase, "a later boot must not prefill")
+	second.finishWorkload()
+	report := vm.requireCleanHistory()
+	require.Len(t, report.LostGuests, 1)
+	require.Greater(t, vm.readRecords(2, history.KindSubmission)[0].Submission.ID, history.NewRequestID(2, 0))
+}
+
+func TestSparseDiskReadsBackOnlyWrittenRanges(t *testing.T) {
+	t.Parallel()
+	vmSpec := newTestSpec()
+	vmSpec.Disks = vmSpec.Disks[:1]
+	vmSpec.Disks[0].SizeBytes = 1<<40 + spec.BlockBytes
+	vm := newTestVM(t, vmSpec)
+	current := vm.bootCopy()
+	current.waitForCompletions(100)
+	status := current.migrate().finishWorkload()
+	granuleBlocks := uint64(1) << current.getLayout().Disks[0].GranuleShift
+	require.Greater(t, granuleBlocks, uint64(1))
+	require.Less(t, vm.requireCleanHistory().ReadBlockCount, status.SubmittedCount*granuleBlocks)
+}
+
+func TestDestroy(t *testing.T) {
+	t.Parallel()
+	vm := newTestVM(t, newTestSpec())
+	current := vm.bootCopy()
+	_, err := current.monitor.Launch(vm.ctx, current.config)
+	require.ErrorContains(t, err, "already has a guest")
+	pid := current.getPID()
+	current.freezeGuest()
+	require.NoError(t, New(Config{}).Destroy(current.config.Directory))
+	require.ErrorIs(t, unix.Kill(pid, 0), unix.ESRCH)
+	<-current.guest.Exited()
+	_, err = current.monitor.Adopt(vm.ctx, current.config)
+	require.ErrorIs(t, err, vmm.ErrNotRunning)
+	require.NoError(t, current.monitor.Destroy(current.config.Directory))
+
+	current.config.Directory = filepath.Join(vm.directory, "missing")
+	require.NoError(t, current.monitor.Destroy(current.config.Directory))
+	_, err = current.monitor.Adopt(vm.ctx, current.config)
+	require.ErrorIs(t, err, vmm.ErrNotRunning)
+}
+
+func TestInterruptedLaunch(t *testing.T) {
+	t.Parallel()
+	vm := newTestVM(t, newStormSpec())
+	startCopy := func() *testCopy {
+		c := vm.newCopy(false)
+		config := &spec.Config{Machine: convertSpec(vm.spec), GrantNumber: c.config.GrantNumber, DiskSockets: c.config.DiskSockets}
+		require.NoError(t, startProcess(guestBinary, c.config.Directory, config))
+		return c
+	}
+	// The delays cover the time before and after the guest takes its lock.
+	for delay := range 10 {
+		destroyed := startCopy()
+		time.Sleep(time.Duration(delay) * 300 * time.Microsecond)
+		destroyed.destroy()
+		_, err := destroyed.monitor.Adopt(vm.ctx, destroyed.config)
+		require.ErrorIs(t, err, vmm.ErrNotRunning)
+	}
+	adopted := startCopy()
+	adopted.restartAgent()
+	require.NoError(t, adopted.guest.Resume(vm.ctx))
+	adopted.waitForCompletions(10)
+}
+
+func TestFailedLaunchExplainsAndLeavesNoProcess(t *testing.T) {
+	t.Parallel()
+	vm := newTestVM(t, newTestSpec())
+	current := vm.newCopy(false)
+	requireFailure := func(config Config, expected string) {
+		t.Helper()
+		_, err := New(config).Launch(vm.ctx, current.config)
+		require.ErrorContains(t, err, expected)
+		require.Zero(t, current.getPID())
+	}
+	requireFailure(Config{GuestBinary: filepath.Join(vm.directory, "missing")}, "start guest binary")
+	requireFailure(Config{GuestBinary: guestBinary}, "connect disk")
+	requireFailure(Config{GuestBinary: guestBinary, HistoryDirectory: filepath.Join(guestBinary, "history")}, "create history directory")
+}
+
+func TestLongDirectoryAndPrivateFiles(t *testing.T) {
+	t.Parallel()
+	vm := newTestVM(t, newTestSpec())
+	current := vm.newCopy(false)
+	current.config.Directory = filepath.Join(vm.directory, strings.Repeat("d", 200))
+	require.NoError(t, os.Mkdir(current.config.Directory, 0o700))
+	current.serveDisks()
+	guest, err := current.monitor.Launch(vm.ctx, current.config)
+	require.NoError(t, err)
+	require.NoError(t, guest.Close())
+	for _, name := range []string{configFileName, lockFileName, outputFileName, socketFileName} {
+		info, err := os.Stat(filepath.Join(current.config.Directory, name))
+		require.NoError(t, err)
+		require.EqualValues(t, 0o600, info.Mode().Perm(), name)
+	}
+}
