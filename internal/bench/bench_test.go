@@ -174,6 +174,7 @@ func TestBadInputExitsWithCode2(t *testing.T) {
 	missingPath := filepath.Join(t.TempDir(), "missing", "file")
 	for expected, arguments := range map[string][]string{
 		"line 2: cluster.nodes: unknown key":  {writeScenario(t, "seed: 1\ncluster: {hosts: 2, nodes: 3}")},
+		"lower count or memory":               {writeScenario(t, "cluster: {hosts: 2}\nvms: [{count: 100000, memory: 16GiB}]")},
 		"no such file":                        {missingPath},
 		`--handoff is "fast"`:                 {path, "--handoff", "fast"},
 		"--report " + missingPath:             {path, "--report", missingPath},

@@ -35,10 +35,13 @@ func (run *coordinator) runWave(ctx context.Context) error {
 	// Hosts are emptied under drainCtx. The last reboots may outlast it.
 	drainCtx := ctx
 	if plan.Deadline > 0 {
-		var cancel func()
-		drainCtx, cancel = context.WithDeadlineCause(drainCtx, run.state.Start.Add(plan.Deadline),
-			fmt.Errorf("the wave's deadline of %s has passed", plan.Deadline))
-		defer cancel()
+		// A context deadline would reach the controller, whose error could arrive before the cause.
+		var cancel context.CancelCauseFunc
+		drainCtx, cancel = context.WithCancelCause(drainCtx)
+		defer cancel(nil)
+		defer time.AfterFunc(time.Until(run.state.Start.Add(plan.Deadline)), func() {
+			cancel(fmt.Errorf("the wave's deadline of %s has passed", plan.Deadline))
+		}).Stop()
 	}
 	if plan.Deadline == 0 || run.options.StallTimeout > 0 {
 		var stop func()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -50,7 +51,7 @@ func parseDocument(data []byte) (*yaml.Node, error) {
 			remainingCount := maxNodeCount
 			return root, checkExpansion(root, 0, &remainingCount)
 		case err != nil:
-			return nil, err
+			return nil, explainSyntaxError(data, err)
 		case isNull(document.Content[0]):
 		case root != nil:
 			return nil, &Error{Line: document.Line, Message: "a second YAML document starts here; a file holds one scenario"}
@@ -58,6 +59,25 @@ func parseDocument(data []byte) (*yaml.Node, error) {
 			root = document.Content[0]
 		}
 	}
+}
+
+// syntaxHints are the usual defects of pasted text, which the YAML parser's messages do not name.
+var syntaxHints = []struct {
+	pattern *regexp.Regexp
+	text    string
+}{
+	{regexp.MustCompile("(?m)^```"), "is a Markdown code fence"},
+	{regexp.MustCompile(`(?m)^ *\t[ \t]*[^\s#]`), "is indented with a tab instead of spaces"},
+	{regexp.MustCompile(`(?m)^[^#\n]*\x{A0}`), "has a no-break space (U+00A0) instead of a space"},
+}
+
+func explainSyntaxError(data []byte, err error) error {
+	for _, hint := range syntaxHints {
+		if match := hint.pattern.FindIndex(data); match != nil {
+			return fmt.Errorf("%w; line %d %s", err, 1+bytes.Count(data[:match[0]], []byte("\n")), hint.text)
+		}
+	}
+	return err
 }
 
 // checkExpansion bounds the tree with its aliases expanded, which also rejects cycles.

@@ -146,9 +146,8 @@ func readGroup(fields map[string]field, defaultName string, cluster Cluster) Gro
 }
 
 func readName(value field, defaultName string) string {
-	return readScalar(value, defaultName, fmt.Sprintf("printable text of 1 to %d bytes", maxNameBytes), func(text string) (string, bool) {
-		hasUnprintable := strings.ContainsFunc(text, func(character rune) bool { return !unicode.IsPrint(character) })
-		return text, text != "" && len(text) <= maxNameBytes && !hasUnprintable
+	return readScalar(value, defaultName, fmt.Sprintf("text of 1 to %d bytes with no control character", maxNameBytes), func(text string) (string, bool) {
+		return text, text != "" && len(text) <= maxNameBytes && !strings.ContainsFunc(text, unicode.IsControl)
 	})
 }
 

@@ -135,7 +135,7 @@ func TestParseNamesKeyAndLine(t *testing.T) {
 		{"[0, 1]", "0", "line 6: vms[0].hosts: expected a list"},
 		{"64MiB", "64MB", "line 7: vms[0].memory: expected a multiple of 4KiB"},
 		{"64MiB", "1,5GiB", "line 7: vms[0].memory: expected a multiple of 4KiB"},
-		{"64MiB", "4KiB", "memory"},
+		{"64MiB", "4KiB", "line 7: vms[0].memory: "},
 		{"1GiB", "8KiB", "line 18: vms[0].block_sizes.16KiB: 16384 bytes exceed disk_size"},
 		{"prefill: true", "prefill: maybe", "line 11: vms[0].prefill: expected one of true, false"},
 		{"iops: 2000", "iops: NaN", "line 14: vms[0].iops: expected a number"},
@@ -158,6 +158,9 @@ func TestParseNamesKeyAndLine(t *testing.T) {
 		{"kill, target: destination", "wipe, target: destination", "line 33: faults[1].target: action wipe needs a node with a disk"},
 		{"peer: store/all", "peer: host/0", "line 34: faults[2].peer: host/0 is also the target"},
 		{"latency: 2s,", "", "line 34: faults[2].latency: action delay requires this key"},
+		{"seed: 7", "```yaml", "line 1 is a Markdown code fence"},
+		{"seed: 7", "seed:\u00a07", "line 1 has a no-break space"},
+		{"    count", "\tcount", "line 5 is indented with a tab"},
 		{"faults:", "---\nfaults:", "line 31: a second YAML document"},
 	} {
 		_, err := Parse([]byte(strings.Replace(completeText, test.old, test.new, 1)))

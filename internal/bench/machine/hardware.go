@@ -7,10 +7,12 @@ import (
 	"runtime"
 	"strings"
 
+	"github.com/dustin/go-humanize"
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/scenario"
 )
 
 // describeHardware fills in the constant parts of a status.
@@ -37,6 +39,23 @@ func describeHardware(status *apiv1.MachineStatus) error {
 	status.CpuCount = uint32(runtime.NumCPU())
 	status.MemoryBytes = system.Totalram * uint64(system.Unit)
 	status.Kernel = unix.ByteSliceToString(names.Sysname[:]) + " " + unix.ByteSliceToString(names.Release[:])
+	return nil
+}
+
+// checkMemory refuses a scenario whose guests alone exceed this machine's memory.
+func checkMemory(planned *scenario.Scenario) error {
+	var status apiv1.MachineStatus
+	if err := describeHardware(&status); err != nil {
+		return err
+	}
+	var guestBytes uint64
+	for _, group := range planned.Groups {
+		guestBytes += uint64(group.Count) * group.MemoryBytes
+	}
+	if guestBytes > status.MemoryBytes {
+		return fmt.Errorf("the scenario's VMs have %s of memory, and this machine has %s; lower count or memory, or use --machines",
+			humanize.IBytes(guestBytes), humanize.IBytes(status.MemoryBytes))
+	}
 	return nil
 }
 

@@ -70,8 +70,11 @@ func (config *Config) Validate() error {
 			}
 		}
 	}
-	if _, err := selectStoreCPUs(config.StoreCPUCount); err != nil || config.Layout == nil {
+	if _, err := selectStoreCPUs(config.StoreCPUCount); err != nil {
 		return err
+	}
+	if config.Layout == nil {
+		return checkMemory(config.Scenario)
 	}
 	if config.Index < 0 || config.Index >= len(config.Layout.Addresses) {
 		return fmt.Errorf("--machine-index is %d, expected 0 to %d", config.Index, len(config.Layout.Addresses)-1)
