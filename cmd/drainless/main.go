@@ -1,0 +1,10 @@
+// Command drainless runs the nodes of a cluster and operates it.
+package main
+
+import (
+	"os"
+
+	"drainless/internal/cli"
+)
+
+func main() { os.Exit(cli.Execute(os.Args[1:])) }

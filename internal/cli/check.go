@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"drainless/internal/history/check"
+	"drainless/internal/history/export"
+)
+
+func newCheckCommand() *cobra.Command {
+	command := &cobra.Command{Use: "check DIRECTORY", Short: "Check a recorded history against the promises", Args: checkArguments}
+	shouldExport := command.Flags().Bool("export", false, "print the records as JSON Lines instead")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		// Reading a history takes no context and needs no cleanup, so a signal may end the process.
+		signal.Reset(os.Interrupt, syscall.SIGTERM)
+		directory := arguments[0]
+		if _, err := os.ReadDir(directory); err != nil {
+			return newUsageError(err)
+		}
+		if *shouldExport {
+			return export.WriteJSONLines(command.OutOrStdout(), directory)
+		}
+		return checkHistory(command, directory)
+	}
+	return command
+}
+
+func checkHistory(command *cobra.Command, directory string) error {
+	startTime := time.Now()
+	stopProgress := startProgress(command, func(context.Context) string {
+		return fmt.Sprintf("Checking %s, for %s so far.", directory, max(progressInterval, time.Since(startTime).Truncate(10*time.Second)))
+	})
+	report, err := check.Run(directory)
+	stopProgress()
+	if err != nil {
+		return newUsageError(err)
+	}
+	if isJSONOutput(command) {
+		err = printJSON(command, report)
+	} else {
+		err = report.WriteText(command.OutOrStdout())
+	}
+	if err == nil && !report.IsClean() {
+		return fmt.Errorf("the history has %d violations and %d damaged files", report.Violations.GetTotal(), len(report.Damage))
+	}
+	return err
+}

@@ -1,0 +1,126 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/vdisk"
+)
+
+// choiceValue is a flag with a fixed set of values. The first is the default.
+type choiceValue struct {
+	value   string
+	choices []string
+}
+
+func newChoiceValue(choices ...string) *choiceValue {
+	return &choiceValue{value: choices[0], choices: choices}
+}
+
+func (v *choiceValue) String() string { return v.value }
+func (v *choiceValue) Type() string   { return "string" }
+
+func (v *choiceValue) Set(text string) error {
+	if !slices.Contains(v.choices, text) {
+		return fmt.Errorf("expected one of %s", strings.Join(v.choices, ", "))
+	}
+	v.value = text
+	return nil
+}
+
+// byteCountValue is a flag for a number of bytes with an optional unit.
+type byteCountValue uint64
+
+func (v *byteCountValue) Type() string { return "size" }
+
+func (v *byteCountValue) String() string {
+	if *v == 0 {
+		return "0"
+	}
+	return formatBytes(uint64(*v))
+}
+
+func (v *byteCountValue) Set(text string) error {
+	byteCount, err := humanize.ParseBytes(text)
+	// ParseBytes ignores commas, and would read "1,5GiB" as 15 GiB.
+	if err != nil || strings.Contains(text, ",") || byteCount > math.MaxInt64 {
+		return errors.New("expected a size such as 512KiB, 64MiB or 1GiB")
+	}
+	*v = byteCountValue(byteCount)
+	return nil
+}
+
+// alignedSizeValue is a byteCountValue that is a positive multiple of the block size.
+type alignedSizeValue struct{ *byteCountValue }
+
+func newAlignedSizeValue(target *uint64, defaultBytes uint64) alignedSizeValue {
+	*target = defaultBytes
+	return alignedSizeValue{(*byteCountValue)(target)}
+}
+
+func (v alignedSizeValue) Set(text string) error {
+	if err := v.byteCountValue.Set(text); err != nil {
+		return err
+	}
+	if byteCount := uint64(*v.byteCountValue); byteCount == 0 || byteCount%vdisk.BlockBytes != 0 {
+		return fmt.Errorf("%d bytes is not a positive multiple of 4KiB; use a binary unit, such as 64MiB or 1GiB", byteCount)
+	}
+	return nil
+}
+
+// durationValue is a flag for a duration that is not negative.
+type durationValue time.Duration
+
+func (v *durationValue) Type() string { return "duration" }
+
+func (v *durationValue) String() string {
+	if *v == 0 {
+		return "0"
+	}
+	return time.Duration(*v).String()
+}
+
+func (v *durationValue) Set(text string) error {
+	duration, err := time.ParseDuration(text)
+	if err != nil || duration < 0 {
+		return errors.New("expected a duration such as 80ms or 5m")
+	}
+	*v = durationValue(duration)
+	return nil
+}
+
+// bindHandoffFlags declares the flags of a migration, and returns the function that reads them.
+func bindHandoffFlags(flags *pflag.FlagSet) func() *apiv1.HandoffOptions {
+	options := &apiv1.HandoffOptions{}
+	mode := newChoiceValue("drainless", "drain")
+	flags.Var(mode, "handoff", "drainless, or drain to wait inside the pause for pending requests")
+	flags.Var((*durationValue)(&options.MaxPauseNs), "max-pause", "pause after which an attempt rolls back (default: the source host's --max-pause)")
+	flags.Var((*byteCountValue)(&options.BandwidthBytesPerSecond), "bandwidth", "limit on each attempt's pre-copy, per second (default: none)")
+	return func() *apiv1.HandoffOptions {
+		options.Mode = apiv1.HandoffMode_HANDOFF_MODE_DRAINLESS
+		if mode.value == "drain" {
+			options.Mode = apiv1.HandoffMode_HANDOFF_MODE_DRAIN
+		}
+		return options
+	}
+}
+
+func bindNoWaitFlag(flags *pflag.FlagSet) *bool {
+	return flags.Bool("no-wait", false, "return once the controller has accepted the request")
+}
+
+// bindRequiredFlag declares a string flag that must be set.
+func bindRequiredFlag(command *cobra.Command, name, usage string) *string {
+	value := command.Flags().String(name, "", usage+" (required)")
+	cobra.CheckErr(command.MarkFlagRequired(name))
+	return value
+}

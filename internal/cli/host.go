@@ -1,0 +1,154 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/apiclient"
+	"drainless/internal/host"
+	"drainless/internal/pki"
+)
+
+func newHostCommand() *cobra.Command {
+	var config host.Config
+	run := newDaemonCommand(pki.RoleHost, "Run a host agent", config.BindFlags, func(ctx context.Context, given daemonDependencies) error {
+		config.Transport, config.Credentials, config.Injector, config.Logger = given.transport, given.credentials, given.injector, given.logger
+		return host.Run(ctx, config)
+	})
+	return newGroupCommand("host", "Evacuate and run hosts",
+		newHostListCommand(), newHostCordonCommand(), newHostUncordonCommand(), newHostDrainCommand(), newHostConfirmDownCommand(), run)
+}
+
+func newHostListCommand() *cobra.Command {
+	command, setRun := newOperatorCommand("list", "List hosts")
+	request := &apiv1.ListHostsRequest{}
+	command.Flags().StringVar(&request.NamePrefix, "prefix", "", "only hosts whose name starts with this")
+	command.Flags().StringToStringVar(&request.Labels, "label", nil, "only hosts with this KEY=VALUE; repeatable")
+	command.Flags().BoolVar(&request.OnlyCordoned, "cordoned", false, "only cordoned hosts")
+	command.Flags().BoolVar(&request.OnlyDisconnected, "disconnected", false, "only disconnected hosts")
+	return setRun(func(command *cobra.Command, client *apiclient.Client, _ []string) error {
+		hosts, err := client.ListAllHosts(command.Context(), request)
+		if err != nil {
+			return err
+		}
+		return printList(command, hosts, []string{"NAME", "STATE", "VMS", "MEMORY", "ADDRESS", "SAFE TO REBOOT"}, func(host *apiv1.Host) []any {
+			safety := "no"
+			if host.IsSafeToReboot {
+				safety = "yes"
+			} else if host.IsCordoned {
+				safety = "no: " + host.UnsafeReason
+			}
+			memory := formatBytes(host.UsedMemoryBytes) + "/" + formatBytes(host.MemoryBytes)
+			return []any{host.Name, formatHostState(host), host.VmCount, memory, host.HandoffAddress, safety}
+		})
+	})
+}
+
+func formatHostState(host *apiv1.Host) string {
+	state := "disconnected"
+	if host.IsConnected {
+		state = "connected"
+	} else if host.IsConfirmedDown {
+		state = "confirmed_down"
+	}
+	if host.DrainId != 0 {
+		return state + ",draining"
+	}
+	if host.IsCordoned {
+		return state + ",cordoned"
+	}
+	return state
+}
+
+func newHostCordonCommand() *cobra.Command {
+	_, setRun := newOperatorCommand("cordon HOST...", "Place no more VMs on hosts")
+	return setRun(func(command *cobra.Command, client *apiclient.Client, names []string) error {
+		if _, err := client.CordonHosts(command.Context(), &apiv1.CordonHostsRequest{Names: names}); err != nil {
+			return err
+		}
+		return printResult(command, map[string][]string{"cordoned": names}, "Cordoned %s.", strings.Join(names, ", "))
+	})
+}
+
+func newHostUncordonCommand() *cobra.Command {
+	_, setRun := newOperatorCommand("uncordon HOST...", "Return hosts to service and end their drain")
+	return setRun(func(command *cobra.Command, client *apiclient.Client, names []string) error {
+		if _, err := client.UncordonHosts(command.Context(), &apiv1.UncordonHostsRequest{Names: names}); err != nil {
+			return err
+		}
+		return printResult(command, map[string][]string{"uncordoned": names}, "Uncordoned %s.", strings.Join(names, ", "))
+	})
+}
+
+func newHostDrainCommand() *cobra.Command {
+	command, setRun := newOperatorCommand("drain HOST...", "Cordon hosts and migrate their VMs until they are safe to reboot")
+	request := &apiv1.DrainHostsRequest{}
+	command.Flags().Uint32Var(&request.Concurrency, "concurrency", 16, "attempts open at once, over all the hosts")
+	command.Flags().BoolVar(&request.Synchronized, "synchronized", false, "pause all prepared VMs at the same time")
+	getOptions := bindHandoffFlags(command.Flags())
+	noWait := bindNoWaitFlag(command.Flags())
+	return setRun(func(command *cobra.Command, client *apiclient.Client, names []string) error {
+		request.Names, request.Options = names, getOptions()
+		drain, err := client.DrainHosts(command.Context(), request)
+		if err != nil {
+			return err
+		}
+		hostList := strings.Join(names, ", ")
+		if *noWait {
+			return printResult(command, drain, "Draining %s.", hostList)
+		}
+		if drain, err = waitForDrain(command, client, drain); err != nil {
+			return err
+		}
+		if drain.EmptiedHostCount < drain.HostCount {
+			return fmt.Errorf("%d of %d hosts were uncordoned or moved to another drain before they were empty; see 'drainless host list'",
+				drain.HostCount-drain.EmptiedHostCount, drain.HostCount)
+		}
+		return printResult(command, drain, "Safe to reboot: %s. Migrations: %d completed, %d retried.", hostList, drain.CompletedCount, drain.FailedCount)
+	})
+}
+
+// waitForDrain prints the drain's progress and blockers until it has ended.
+func waitForDrain(command *cobra.Command, client *apiclient.Client, drain *apiv1.Drain) (*apiv1.Drain, error) {
+	previousLines := map[string]bool{}
+	for drain.EndUnixNs == 0 {
+		lines := []string{fmt.Sprintf("%d of %d hosts empty, %d VMs remaining, %d migrations open, %d completed, %d retried",
+			drain.EmptiedHostCount, drain.HostCount, drain.RemainingVmCount, drain.OpenCount, drain.CompletedCount, drain.FailedCount)}
+		for _, blocker := range drain.Blockers {
+			subject := blocker.Host
+			if blocker.VmName != "" {
+				subject = blocker.VmName + " on " + blocker.Host
+			}
+			lines = append(lines, fmt.Sprintf("  %s is blocked: %s", subject, blocker.Reason))
+		}
+		currentLines := map[string]bool{}
+		for _, line := range lines {
+			if currentLines[line] = true; !previousLines[line] {
+				printProgress(command, "%s", line)
+			}
+		}
+		previousLines = currentLines
+		var err error
+		if drain, err = client.GetDrain(command.Context(), &apiv1.GetDrainRequest{Id: drain.Id, TimeoutNs: int64(progressInterval)}); err != nil {
+			return nil, err
+		}
+	}
+	return drain, nil
+}
+
+func newHostConfirmDownCommand() *cobra.Command {
+	command, setRun := newOperatorCommand("confirm-down HOST", "State that a disconnected host is powered off, so that its VMs can start elsewhere")
+	command.Long = command.Short + ".\n\nCheck the power first. If the host still runs, so do its VMs, until the store rejects their next request."
+	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
+		confirmed, err := client.ConfirmHostDown(command.Context(), &apiv1.ConfirmHostDownRequest{Name: arguments[0]})
+		if err != nil {
+			return err
+		}
+		return printResult(command, confirmed,
+			"Confirmed that %s is down. 'drainless vm list --state lost' lists the VMs that need 'drainless vm start'.", confirmed.Name)
+	})
+}

@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+)
+
+const progressInterval = time.Second
+
+// printProgress writes one line to standard error, so that standard output has only the result.
+func printProgress(command *cobra.Command, format string, arguments ...any) {
+	fmt.Fprintln(command.ErrOrStderr(), escapeText(fmt.Sprintf(format, arguments...)))
+}
+
+// startProgress calls describe every progressInterval until stop, and prints
+// each description that is new and not empty.
+func startProgress(command *cobra.Command, describe func(ctx context.Context) string) (stop func()) {
+	ctx, cancel := context.WithCancel(command.Context())
+	var reporter sync.WaitGroup
+	reporter.Go(func() {
+		previous := ""
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(progressInterval):
+			}
+			if line := describe(ctx); line != "" && line != previous && ctx.Err() == nil {
+				printProgress(command, "%s", line)
+				previous = line
+			}
+		}
+	})
+	return func() {
+		cancel()
+		reporter.Wait()
+	}
+}
+
+// callWithProgress makes one long call of the operator API under startProgress.
+func callWithProgress[Request, Response any](
+	command *cobra.Command, describe func(ctx context.Context) string,
+	call func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
+) (Response, error) {
+	defer startProgress(command, describe)()
+	return call(command.Context(), request)
+}

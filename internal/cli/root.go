@@ -1,0 +1,140 @@
+// Package cli implements the drainless command.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	exitFailure = 1
+	exitUsage   = 2
+)
+
+// usageError marks bad usage or input.
+type usageError struct{ error }
+
+func (e usageError) Unwrap() error { return e.error }
+
+// newUsageError makes err end the process with exitUsage.
+func newUsageError(err error) error { return usageError{err} }
+
+func formatUsageError(format string, arguments ...any) error {
+	return newUsageError(fmt.Errorf(format, arguments...))
+}
+
+// Execute runs the command line and returns the exit code. The first SIGINT or
+// SIGTERM cancels the command's context, and a second one ends the process.
+func Execute(arguments []string) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	hasRun := false
+	recordRun(root, &hasRun)
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	fmt.Fprintf(os.Stderr, "drainless: %s\n", escapeLines(formatError(err)))
+	if !hasRun {
+		fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", command.CommandPath())
+		return exitUsage
+	}
+	if errors.As(err, &usageError{}) || status.Code(err) == codes.InvalidArgument {
+		return exitUsage
+	}
+	return exitFailure
+}
+
+// recordRun sets hasRun when a command's own code starts. Every earlier error
+// comes from cobra's parsing.
+func recordRun(command *cobra.Command, hasRun *bool) {
+	if run := command.RunE; run != nil {
+		command.RunE = func(command *cobra.Command, arguments []string) error {
+			*hasRun = true
+			return run(command, arguments)
+		}
+	}
+	for _, child := range command.Commands() {
+		recordRun(child, hasRun)
+	}
+}
+
+// formatError replaces the text of a gRPC status inside err by its message.
+func formatError(err error) string {
+	var rpcError interface {
+		error
+		GRPCStatus() *status.Status
+	}
+	if errors.As(err, &rpcError) {
+		return strings.Replace(err.Error(), rpcError.Error(), rpcError.GRPCStatus().Message(), 1)
+	}
+	return err.Error()
+}
+
+func newRootCommand() *cobra.Command {
+	root := newGroupCommand("drainless", "Live migration of VMs without draining their disk requests",
+		newClusterCommand(),
+		newDiskCommand(),
+		newVMCommand(),
+		newHostCommand(),
+		newMigrationCommand(),
+		newStoreCommand(),
+		newControllerCommand(),
+		newDemoCommand(),
+		newBenchCommand(),
+		newCheckCommand(),
+		newPKICommand(),
+		newVersionCommand(),
+	)
+	root.SilenceErrors, root.SilenceUsage = true, true
+	root.PersistentFlags().VarP(newChoiceValue(textFormat, jsonFormat), outputFlag, "o", "output format: text or json")
+	return root
+}
+
+// newGroupCommand returns a command that only has subcommands.
+func newGroupCommand(name, summary string, children ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{
+		Use:                        name,
+		Short:                      summary,
+		SuggestionsMinimumDistance: 2,
+		Args: func(command *cobra.Command, arguments []string) error {
+			if len(arguments) == 0 {
+				return nil
+			}
+			hint := ""
+			if suggestions := command.SuggestionsFor(arguments[0]); len(suggestions) > 0 {
+				hint = fmt.Sprintf("; did you mean %q?", suggestions[0])
+			}
+			return fmt.Errorf("unknown command %q for %q%s", arguments[0], command.CommandPath(), hint)
+		},
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	group.AddCommand(children...)
+	return group
+}
+
+// checkArguments accepts the arguments that the command's Use line names: one
+// per word after the first, and more if the last word ends in "...".
+func checkArguments(command *cobra.Command, arguments []string) error {
+	names := strings.Fields(command.Use)[1:]
+	if len(arguments) < len(names) {
+		return fmt.Errorf("argument %s is missing", strings.TrimSuffix(names[len(arguments)], "..."))
+	}
+	if len(arguments) > len(names) && !strings.HasSuffix(command.Use, "...") {
+		return fmt.Errorf("unexpected argument %q", arguments[len(names)])
+	}
+	return nil
+}

@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/apiclient"
+	"drainless/internal/pki"
+	"drainless/internal/store/node"
+)
+
+const pollInterval = 100 * time.Millisecond
+
+func newStoreCommand() *cobra.Command {
+	var config node.Config
+	run := newDaemonCommand(pki.RoleStore, "Run a store node", config.BindFlags, func(ctx context.Context, given daemonDependencies) error {
+		config.Transport, config.Credentials, config.Injector, config.Logger = given.transport, given.credentials, given.injector, given.logger
+		return node.Run(ctx, config)
+	})
+	return newGroupCommand("store", "Manage and run store nodes", newStoreListCommand(), newStoreAddCommand(), newStoreRemoveCommand(), run)
+}
+
+func newStoreListCommand() *cobra.Command {
+	command, setRun := newOperatorCommand("list", "List store nodes")
+	request := &apiv1.ListStoresRequest{}
+	command.Flags().StringVar(&request.NamePrefix, "prefix", "", "only store nodes whose name starts with this")
+	return setRun(func(command *cobra.Command, client *apiclient.Client, _ []string) error {
+		stores, err := client.ListAllStores(command.Context(), request)
+		if err != nil {
+			return err
+		}
+		header := []string{"NAME", "STATE", "DOMAIN", "USED", "SEGMENTS", "REBUILDING", "DEGRADED", "ADDRESS"}
+		return printList(command, stores, header, func(store *apiv1.Store) []any {
+			return []any{store.Name, formatEnum(store.State), store.FailureDomain, formatBytes(store.UsedBytes) + "/" + formatBytes(store.CapacityBytes),
+				store.SegmentCount, store.RebuildingSegmentCount, store.DegradedSegmentCount, store.Address}
+		})
+	})
+}
+
+func newStoreAddCommand() *cobra.Command {
+	command, setRun := newOperatorCommand("add NAME", "Return a removed store node to service")
+	command.Long = command.Short + ".\n\nA new node needs no command: it joins when 'drainless store run' connects to a controller."
+	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
+		store, err := client.AddStore(command.Context(), &apiv1.AddStoreRequest{Name: arguments[0]})
+		if err != nil {
+			return err
+		}
+		return printResult(command, store, "%s", describeStore(store))
+	})
+}
+
+func newStoreRemoveCommand() *cobra.Command {
+	command, setRun := newOperatorCommand("remove NAME", "Move every replica off a store node")
+	noWait := bindNoWaitFlag(command.Flags())
+	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
+		store, err := client.RemoveStore(command.Context(), &apiv1.RemoveStoreRequest{Name: arguments[0]})
+		if err == nil && !*noWait {
+			store, err = waitForRemoval(command, client, store)
+		}
+		if err != nil {
+			return err
+		}
+		return printResult(command, store, "%s", describeStore(store))
+	})
+}
+
+func waitForRemoval(command *cobra.Command, client *apiclient.Client, store *apiv1.Store) (*apiv1.Store, error) {
+	name := store.Name
+	getStore := func(ctx context.Context) (*apiv1.Store, error) {
+		stores, err := client.ListAllStores(ctx, &apiv1.ListStoresRequest{NamePrefix: name})
+		if index := slices.IndexFunc(stores, func(store *apiv1.Store) bool { return store.Name == name }); index >= 0 {
+			return stores[index], nil
+		}
+		return nil, cmp.Or(err, fmt.Errorf("store node %q no longer exists", name))
+	}
+	defer startProgress(command, func(ctx context.Context) string {
+		if current, err := getStore(ctx); err == nil {
+			return describeStore(current)
+		}
+		return ""
+	})()
+	for store.State == apiv1.StoreState_STORE_STATE_REMOVING {
+		time.Sleep(pollInterval)
+		var err error
+		if store, err = getStore(command.Context()); err != nil {
+			return nil, err
+		}
+	}
+	if store.State != apiv1.StoreState_STORE_STATE_REMOVED {
+		return nil, fmt.Errorf("store node %q was added again before it was empty", name)
+	}
+	return store, nil
+}
+
+func describeStore(store *apiv1.Store) string {
+	return fmt.Sprintf("Store node %s is %s, with %d segments.", store.Name, formatEnum(store.State), store.SegmentCount)
+}

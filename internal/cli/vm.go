@@ -1,0 +1,219 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/apiclient"
+)
+
+// guestStatusTimeout keeps vm show responsive when the VM's host is not.
+const guestStatusTimeout = 2 * time.Second
+
+func newVMCommand() *cobra.Command {
+	return newGroupCommand("vm", "Manage and migrate VMs",
+		newVMCreateCommand(), newVMListCommand(), newVMShowCommand(), newVMMigrateCommand(),
+		newVMStopCommand(), newVMStartCommand(), newVMDeleteCommand())
+}
+
+func newVMCreateCommand() *cobra.Command {
+	command, setRun := newOperatorCommand("create NAME", "Create and start a stand-in VM with a database-like workload")
+	specFlags := bindVMSpecFlags(command.Flags())
+	request := &apiv1.CreateVmRequest{}
+	command.Flags().StringVar(&request.Host, "host", "", "host of the VM (default: the controller's choice)")
+	noWait := bindNoWaitFlag(command.Flags())
+	command.PreRunE = func(_ *cobra.Command, arguments []string) (err error) {
+		request.Spec, err = specFlags.buildSpec(arguments[0])
+		return err
+	}
+	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
+		request.Wait = !*noWait
+		vm, err := callWithProgress(command, newVMProgress(client, arguments[0]), client.CreateVm, request)
+		return printVMResult(command, vm, err)
+	})
+}
+
+func newVMListCommand() *cobra.Command {
+	command, setRun := newOperatorCommand("list", "List VMs")
+	request := &apiv1.ListVmsRequest{}
+	command.Flags().StringVar(&request.NamePrefix, "prefix", "", "only VMs whose name starts with this")
+	command.Flags().StringVar(&request.Host, "host", "", "only the VMs on this host")
+	states := command.Flags().StringSlice("state", nil, "only VMs in these states, such as paused,lost")
+	command.PreRunE = func(*cobra.Command, []string) (err error) {
+		request.States, err = parseEnums[apiv1.VmState]("state", *states...)
+		return err
+	}
+	return setRun(func(command *cobra.Command, client *apiclient.Client, _ []string) error {
+		vms, err := client.ListAllVms(command.Context(), request)
+		if err != nil {
+			return err
+		}
+		return printList(command, vms, []string{"NAME", "STATE", "HOST", "MEMORY", "DISKS", "MIGRATIONS", "REASON"}, func(vm *apiv1.Vm) []any {
+			return []any{vm.Spec.Name, formatEnum(vm.State), vm.Host, formatBytes(vm.Spec.MemoryBytes), len(vm.Spec.Disks), vm.MigrationCount, vm.Reason}
+		})
+	})
+}
+
+func newVMShowCommand() *cobra.Command {
+	_, setRun := newOperatorCommand("show NAME", "Show a VM, its disks and its guest's counters")
+	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
+		vm, err := client.GetVm(command.Context(), &apiv1.GetVmRequest{Name: arguments[0]})
+		if err != nil {
+			return err
+		}
+		var guest *apiv1.GuestStatus
+		if vm.State == apiv1.VmState_VM_STATE_RUNNING && vm.IsHostConnected {
+			ctx, cancel := context.WithTimeout(command.Context(), guestStatusTimeout)
+			defer cancel()
+			if guest, err = client.ControlGuest(ctx, &apiv1.ControlGuestRequest{Name: arguments[0]}); err != nil {
+				printProgress(command, "The guest's counters are unavailable: %s", formatError(err))
+			}
+		}
+		if !isJSONOutput(command) {
+			return printVMDetails(command, vm, guest)
+		}
+		object := convertMessage(vm)
+		object["guest"] = nil
+		if guest != nil {
+			object["guest"] = convertMessage(guest)
+		}
+		return printJSON(command, object)
+	})
+}
+
+func printVMDetails(command *cobra.Command, vm *apiv1.Vm, guest *apiv1.GuestStatus) error {
+	var fields table
+	fields.addField("Name", vm.Spec.Name)
+	fields.addField("State", formatEnum(vm.State))
+	fields.addField("Reason", vm.Reason)
+	fields.addField("Remedy", vm.Remedy)
+	if vm.Host != "" && !vm.IsHostConnected {
+		fields.addField("Host", vm.Host+" (disconnected)")
+	} else {
+		fields.addField("Host", vm.Host)
+	}
+	fields.addField("Memory", formatBytes(vm.Spec.MemoryBytes))
+	fields.addField("vCPUs", vm.Spec.VcpuCount)
+	fields.addField("Grant", vm.GrantNumber)
+	fields.addField("Migrations", vm.MigrationCount)
+	fields.addField("Open migration", formatID(vm.MigrationId))
+	fields.addField("Created", formatUnixTime(vm.CreateUnixNs))
+	if guest != nil {
+		fields.addField("Workload", formatEnum(guest.Phase))
+		fields.addField("Requests", fmt.Sprintf("%d submitted, %d completed, %d failed", guest.SubmittedCount, guest.CompletedCount, guest.ErrorCount))
+	}
+	disks := newTable("DISK", "SIZE", "QUEUES", "DEPTH")
+	for _, disk := range vm.Spec.Disks {
+		disks.addRow(disk.Name, formatBytes(disk.SizeBytes), disk.QueueCount, disk.QueueDepth)
+	}
+	return printTables(command, fields, disks)
+}
+
+func newVMMigrateCommand() *cobra.Command {
+	command, setRun := newOperatorCommand("migrate NAME", "Move a running VM to another host")
+	request := &apiv1.MigrateVmRequest{}
+	command.Flags().StringVar(&request.Destination, "to", "", "destination host (default: the controller's choice)")
+	command.Flags().Uint32Var(&request.MaxAttemptCount, "attempts", 3, "attempts before the migration fails")
+	getOptions := bindHandoffFlags(command.Flags())
+	noWait := bindNoWaitFlag(command.Flags())
+	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
+		request.Name, request.Options, request.Wait = arguments[0], getOptions(), !*noWait
+		response, err := callWithProgress(command, newVMProgress(client, request.Name), client.MigrateVm, request)
+		if err != nil {
+			return err
+		}
+		if len(response.Attempts) == 0 {
+			return printResult(command, response, "Requested the migration of %s.", request.Name)
+		}
+		lastIndex := len(response.Attempts) - 1
+		for _, attempt := range response.Attempts[:lastIndex] {
+			printProgress(command, "%s", describeMigration(attempt))
+		}
+		return printResult(command, response, "%s", describeMigration(response.Attempts[lastIndex]))
+	})
+}
+
+func newVMStopCommand() *cobra.Command {
+	command, setRun := newOperatorCommand("stop NAME", "Power off a VM and keep its disks")
+	force := command.Flags().Bool("force", false, "do not wait for the guest's pending requests")
+	noWait := bindNoWaitFlag(command.Flags())
+	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
+		request := &apiv1.StopVmRequest{Name: arguments[0], Force: *force, Wait: !*noWait}
+		vm, err := callWithProgress(command, newVMProgress(client, request.Name), client.StopVm, request)
+		return printVMResult(command, vm, err)
+	})
+}
+
+func newVMStartCommand() *cobra.Command {
+	command, setRun := newOperatorCommand("start NAME", "Cold-start a stopped or lost VM from its disks")
+	host := command.Flags().String("host", "", "host of the VM (default: the controller's choice)")
+	noWait := bindNoWaitFlag(command.Flags())
+	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
+		request := &apiv1.StartVmRequest{Name: arguments[0], Host: *host, Wait: !*noWait}
+		vm, err := callWithProgress(command, newVMProgress(client, request.Name), client.StartVm, request)
+		return printVMResult(command, vm, err)
+	})
+}
+
+func newVMDeleteCommand() *cobra.Command {
+	command, setRun := newOperatorCommand("delete NAME", "Delete a stopped or lost VM")
+	request := &apiv1.DeleteVmRequest{}
+	command.Flags().BoolVar(&request.Force, "force", false, "power off the VM if it runs")
+	command.Flags().BoolVar(&request.DeleteDisks, "delete-disks", false, "also delete its disks and their data")
+	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
+		request.Name = arguments[0]
+		if _, err := callWithProgress(command, newVMProgress(client, request.Name), client.DeleteVm, request); err != nil {
+			return err
+		}
+		disksOutcome := "Its disks are kept."
+		if request.DeleteDisks {
+			disksOutcome = "Its disks are deleted."
+		}
+		return printResult(command, map[string]string{"deleted": request.Name}, "Deleted VM %s. %s", request.Name, disksOutcome)
+	})
+}
+
+// printVMResult prints the outcome of a call that returns a VM.
+func printVMResult(command *cobra.Command, vm *apiv1.Vm, err error) error {
+	if err != nil {
+		return err
+	}
+	return printResult(command, vm, "%s", describeVM(vm))
+}
+
+func describeVM(vm *apiv1.Vm) string {
+	description := fmt.Sprintf("VM %s is %s", vm.Spec.Name, formatEnum(vm.State))
+	if vm.Host != "" {
+		description += " on " + vm.Host
+	}
+	return appendExplanation(description, vm.Reason, vm.Remedy)
+}
+
+// appendExplanation ends a sentence with an optional reason and remedy.
+func appendExplanation(description, reason, remedy string) string {
+	if reason != "" {
+		description += ": " + reason
+	}
+	if remedy != "" {
+		description += "; " + remedy
+	}
+	return description + "."
+}
+
+// newVMProgress returns a function that describes what a VM is doing now.
+func newVMProgress(client *apiclient.Client, name string) func(context.Context) string {
+	return func(ctx context.Context) string {
+		vm, err := client.GetVm(ctx, &apiv1.GetVmRequest{Name: name})
+		if err != nil {
+			return ""
+		}
+		if vm.MigrationId != 0 {
+			return newMigrationProgress(client, vm.MigrationId)(ctx)
+		}
+		return describeVM(vm)
+	}
+}
