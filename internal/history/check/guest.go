@@ -78,16 +78,7 @@ func (g *guestChecker) checkBoot(boot catalog.Boot, isLastBoot bool) error {
 	if endTime, hasEarlierBoot := g.endTimes[root.VMID]; hasEarlierBoot && endTime.isAfter(timestamp{root.Clock.Domain, root.StartTime}) {
 		g.report.OverlappingBootCount++
 	}
-	b := &bootChecker{guestChecker: g, pending: map[history.RequestID]*request{}, phase: history.PhaseWorkload}
-	for _, description := range root.Disks {
-		state := g.disks[description.ID]
-		if state == nil {
-			state = newDisk(description.ID)
-			g.disks[description.ID] = state
-		}
-		state.vmName, state.isServing = root.VMName, false
-		b.bootDisks = append(b.bootDisks, state)
-	}
+	b := g.beginBoot(root)
 	for index, incarnation := range boot {
 		if !slices.Equal(incarnation.Disks, root.Disks) {
 			return fmt.Errorf("%s: its disks differ from those of %s", incarnation.Path, root.Path)
@@ -105,6 +96,20 @@ func (g *guestChecker) checkBoot(boot catalog.Boot, isLastBoot bool) error {
 	return nil
 }
 
+func (g *guestChecker) beginBoot(root *catalog.Incarnation) *bootChecker {
+	b := &bootChecker{guestChecker: g, incarnation: root, pending: map[history.RequestID]*request{}, phase: history.PhaseWorkload}
+	for _, description := range root.Disks {
+		state := g.disks[description.ID]
+		if state == nil {
+			state = newDisk(description.ID)
+			g.disks[description.ID] = state
+		}
+		state.vmName, state.isServing = root.VMName, false
+		b.bootDisks = append(b.bootDisks, state)
+	}
+	return b
+}
+
 func (b *bootChecker) getTimestamp() timestamp {
 	return timestamp{b.incarnation.Clock.Domain, b.lastTime}
 }
@@ -119,11 +124,14 @@ func (b *bootChecker) addViolation(kind Kind, format string, arguments ...any) {
 func (b *bootChecker) checkIncarnation(incarnation, child *catalog.Incarnation) error {
 	b.report.IncarnationCount++
 	b.incarnation, b.hasResumed, b.isPaused = incarnation, false, false
-	isForked := false
+	var hasPausedForChild, isForked bool
 	err := catalog.ReadGuestFile(incarnation.Path, func(_ *history.GuestHeader, record *history.GuestRecord) error {
-		if child != nil && b.isPaused && b.step == child.StartStep && record.Kind != history.KindSuspend && record.Kind != history.KindPause {
-			isForked = true
+		// What the parent does after a fork reuses the child's request ids.
+		if isForked = hasPausedForChild && record.Step > child.StartStep; isForked {
 			return catalog.ErrStop
+		}
+		if child != nil && record.Kind == history.KindPause && record.Step == child.StartStep {
+			hasPausedForChild = true
 		}
 		return b.applyRecord(record)
 	})
