@@ -221,6 +221,10 @@ func (x *index) dropEntries(c *chunk, isDropped func(vdisk.Version) bool) {
 			x.dropEntry(c, block, stored)
 		}
 	}
+	x.freeEmptyLeaves(c)
+}
+
+func (x *index) freeEmptyLeaves(c *chunk) {
 	for i, reference := range c.leaves {
 		if reference != 0 && *x.leaves.get(reference) == (leaf{}) {
 			x.leaves.free(reference)
@@ -237,6 +241,7 @@ func (x *index) eraseSettled(s *segment, block uint64, isErased func(vdisk.Versi
 	c := s.findChunk(block / ChunkBlocks)
 	if stored := x.findEntry(c, block); stored != nil && isErased(stored.version) {
 		x.dropEntry(c, block, stored)
+		x.freeEmptyLeaves(c)
 	}
 }
 

@@ -1,0 +1,122 @@
+package engine
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+)
+
+func openTestDirectory(t testing.TB, path string) *Directory {
+	t.Helper()
+	directory, err := OpenDirectory(path)
+	require.NoError(t, err)
+	return directory
+}
+
+// TestConcurrentUse has readers check every block while a writer, commits and
+// compaction recycle the files beneath them.
+func TestConcurrentUse(t *testing.T) {
+	const blockCount, writeCount = 200, 4000
+	directory := openTestDirectory(t, t.TempDir())
+	e := openEngine(t, NewVolatileFileSystem(directory), 4*MinFileBytes)
+	var latest [blockCount]atomic.Uint64
+	var isDone atomic.Bool
+	var group errgroup.Group
+	repeat := func(step func() error) {
+		group.Go(func() (err error) {
+			for ; err == nil && !isDone.Load(); runtime.Gosched() {
+				err = step()
+			}
+			return err
+		})
+	}
+	defer isDone.Store(true)
+	repeat(func() error { _, err := e.Commit(); return err })
+	repeat(func() error { _, err := e.Maintain(); return err })
+	for range 2 {
+		blocks, data := make([]Block, 4), make([]byte, 4*pageBytes+1)[1:] // O_DIRECT cannot use it.
+		repeat(func() error {
+			first := rand.Uint64N(blockCount - 3)
+			minSequence := latest[first].Load()
+			e.Read(testKey, first, blocks, data)
+			for i, block := range blocks {
+				if block.State != BlockZero && !bytes.Equal(getPage(data, i), newBlockData(testKey, first+uint64(i), block.Version)) ||
+					i == 0 && block.Version.Sequence < minSequence {
+					return fmt.Errorf("block %d reads as %+v", first+uint64(i), block)
+				}
+			}
+			return nil
+		})
+	}
+	random := rand.New(rand.NewPCG(5, 0))
+	for sequence := uint64(1); sequence <= writeCount; sequence++ {
+		block := (sequence - 1) % blockCount
+		if sequence > blockCount {
+			block = random.Uint64N(blockCount)
+		}
+		writeBlock(t, e, block, sequence)
+		latest[block].Store(sequence)
+		settleSequence(t, e, sequence-1)
+		if sequence%32 == 0 {
+			runUntilIdle(t, e)
+		}
+	}
+	isDone.Store(true)
+	require.NoError(t, group.Wait())
+	require.Positive(t, e.GetStatistics().MovedBytes)
+	require.NoError(t, e.Close())
+
+	e = openEngine(t, directory, 0)
+	defer e.Close()
+	for block := range uint64(blockCount) {
+		requireData(t, e, block, latest[block].Load())
+	}
+}
+
+func TestVolatileWritesReachBaseOnlyAtSync(t *testing.T) {
+	base := NewMemoryFileSystem()
+	file, err := NewVolatileFileSystem(base).Create("file", 2*pageBytes, false)
+	require.NoError(t, err)
+	baseFile, _, err := base.Open("file")
+	require.NoError(t, err)
+	page := newBlockData(testKey, 1, newVersion(1, 1))
+	readSecondPage := func(file File) []byte {
+		data := make([]byte, 2*pageBytes)
+		_, err := file.ReadAt(data, 0)
+		require.NoError(t, err)
+		return getPage(data, 1)
+	}
+	_, err = file.WriteAt(page, pageBytes)
+	require.NoError(t, err)
+	require.Equal(t, page, readSecondPage(file))
+	require.Equal(t, make([]byte, pageBytes), readSecondPage(baseFile))
+	require.NoError(t, file.Sync())
+	base.Crash(nil)
+	require.Equal(t, page, readSecondPage(baseFile))
+}
+
+func TestInterruptedFileCreationIsCleanedUp(t *testing.T) {
+	path := t.TempDir()
+	directory := openTestDirectory(t, path)
+	for _, name := range []string{superblockName, formatFileName(0)} {
+		require.NoError(t, os.WriteFile(filepath.Join(path, name), nil, 0o600))
+	}
+	e := openEngine(t, directory, MinFileBytes)
+	writeBlock(t, e, 0, 1)
+	require.NoError(t, e.Close())
+
+	incompletePath := filepath.Join(path, formatFileName(40))
+	require.NoError(t, os.WriteFile(incompletePath, []byte{0}, 0o600))
+	e = openEngine(t, directory, MinFileBytes)
+	defer e.Close()
+	requireData(t, e, 0, 1)
+	require.NoFileExists(t, incompletePath)
+}

@@ -1,0 +1,221 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"drainless/internal/vdisk"
+)
+
+func newVersion(epoch, sequence uint64) vdisk.Version {
+	return vdisk.Version{Epoch: vdisk.Epoch(epoch), Sequence: sequence}
+}
+
+// fillBlock writes contents that identify the segment, the block and the version.
+func fillBlock(page []byte, key SegmentKey, block uint64, version vdisk.Version) {
+	for i, value := range []uint64{uint64(key.Disk), uint64(key.Index), block, uint64(version.Epoch), version.Sequence} {
+		binary.LittleEndian.PutUint64(page[8*i:], value+1)
+	}
+	for filledBytes := 40; filledBytes < pageBytes; filledBytes *= 2 {
+		copy(page[filledBytes:], page[:filledBytes])
+	}
+}
+
+func newBlockData(key SegmentKey, block uint64, version vdisk.Version) []byte {
+	page := make([]byte, pageBytes)
+	fillBlock(page, key, block, version)
+	return page
+}
+
+func newWrite(key SegmentKey, extent Extent) Write {
+	write := Write{Version: extent.Version, FirstBlock: extent.FirstBlock, BlockCount: extent.BlockCount}
+	if extent.IsZero {
+		return write
+	}
+	write.Data = make([]byte, int(extent.BlockCount)*pageBytes)
+	for i := range int(extent.BlockCount) {
+		fillBlock(getPage(write.Data, i), key, extent.FirstBlock+uint64(i), extent.Version)
+		write.Checksums = append(write.Checksums, ComputeChecksum(getPage(write.Data, i)))
+	}
+	return write
+}
+
+func openEngine(t testing.TB, system FileSystem, fileBytes int64) *Engine {
+	t.Helper()
+	e, err := Open(system, Options{FileBytes: fileBytes, Random: rand.New(rand.NewPCG(1, 2)).Uint64})
+	require.NoError(t, err)
+	return e
+}
+
+// runUntilIdle commits and maintains until nothing is left to do.
+func runUntilIdle(t testing.TB, e *Engine) {
+	t.Helper()
+	for range 100_000 {
+		_, err := e.Commit()
+		require.NoError(t, err)
+		hasProgressed, err := e.Maintain()
+		require.NoError(t, err)
+		if !hasProgressed {
+			return
+		}
+	}
+	require.Fail(t, "maintenance does not end")
+}
+
+// model is the reference: it keeps every extent in a list and searches them all.
+type model map[SegmentKey]*modelSegment
+
+type modelSegment struct {
+	settled, unsettled []Extent
+	watermark          vdisk.Version
+	metadata           []byte
+}
+
+func (m model) ensureSegment(key SegmentKey) *modelSegment {
+	if m[key] == nil {
+		m[key] = &modelSegment{}
+	}
+	return m[key]
+}
+
+func (s *modelSegment) write(extent Extent, isSettled bool) {
+	if isSettled || !s.watermark.Less(extent.Version) {
+		s.settled = append(s.settled, extent)
+	} else {
+		s.unsettled = append(s.unsettled, extent)
+	}
+}
+
+func (s *modelSegment) settle(watermark vdisk.Version) {
+	s.watermark = watermark
+	unsettled := s.unsettled
+	s.unsettled = nil
+	for _, extent := range unsettled {
+		s.write(extent, false)
+	}
+}
+
+func (s *modelSegment) void(low, high vdisk.Version) {
+	s.unsettled = slices.DeleteFunc(s.unsettled, func(extent Extent) bool {
+		return low.Less(extent.Version) && extent.Version.Less(high)
+	})
+}
+
+type blockVersion struct {
+	block   uint64
+	version vdisk.Version
+	isZero  bool
+}
+
+func findHighest(block uint64, lists ...[]Extent) blockVersion {
+	highest := blockVersion{block: block, isZero: true}
+	for _, extents := range lists {
+		for _, extent := range extents {
+			if extent.FirstBlock <= block && block < extent.getEnd() && highest.version.Less(extent.Version) {
+				highest.version, highest.isZero = extent.Version, extent.IsZero
+			}
+		}
+	}
+	return highest
+}
+
+// expandExtents returns the distinct versions that extents give to blocks.
+func expandExtents(extents []Extent, blocks []uint64) []blockVersion {
+	var versions []blockVersion
+	for _, extent := range extents {
+		for _, block := range blocks {
+			if extent.FirstBlock <= block && block < extent.getEnd() {
+				versions = append(versions, blockVersion{block, extent.Version, extent.IsZero})
+			}
+		}
+	}
+	slices.SortFunc(versions, func(a, b blockVersion) int {
+		return cmp.Or(a.version.Compare(b.version), cmp.Compare(a.block, b.block))
+	})
+	return slices.Compact(versions)
+}
+
+func requireBlock(t testing.TB, e *Engine, key SegmentKey, view View, expected blockVersion) {
+	t.Helper()
+	var blocks [1]Block
+	var data, expectedData [pageBytes]byte
+	data[0] = 1
+	e.BeginRead(key, view, expected.block, blocks[:], data[:]).Finish()
+	expectedState := BlockZero
+	if !expected.isZero {
+		expectedState = BlockData
+		fillBlock(expectedData[:], key, expected.block, expected.version)
+	}
+	if blocks[0].Version != expected.version || blocks[0].State != expectedState || !bytes.Equal(data[:], expectedData[:]) {
+		require.Failf(t, "wrong read", "segment %s, view %+v: got %+v, expected %+v", key, view, blocks[0], expected)
+	}
+}
+
+// requireModel compares everything that the engine exposes about blocks.
+func requireModel(t testing.TB, e *Engine, m model, blocks []uint64) {
+	t.Helper()
+	require.Equal(t, slices.SortedFunc(maps.Keys(m), SegmentKey.Compare), e.ListSegments())
+	for key, s := range m {
+		require.Equal(t, s.watermark, e.GetWatermark(key))
+		require.Equal(t, string(s.metadata), string(e.GetMetadata(key)))
+		unsettled := expandExtents(s.unsettled, blocks)
+		require.True(t, slices.Equal(unsettled, expandExtents(e.ListUnsettled(key), blocks)), "unsettled writes of %s", key)
+		for _, expected := range unsettled {
+			requireBlock(t, e, key, NewVersionView(expected.version), expected)
+		}
+		var listed []Extent
+		for _, digest := range e.ListDigests(key, 0, 1000) {
+			extents := e.ListSettled(key, digest.Chunk)
+			require.Equal(t, computeDigest(extents), digest.Digest)
+			listed = append(listed, extents...)
+		}
+		for _, block := range blocks {
+			settled := findHighest(block, s.settled)
+			requireBlock(t, e, key, ViewSettled, settled)
+			requireBlock(t, e, key, ViewHighest, findHighest(block, s.settled, s.unsettled))
+			if actual := findHighest(block, listed); actual != settled {
+				require.Equal(t, settled, actual)
+			}
+		}
+	}
+	requireAccounting(t, e)
+}
+
+func computeDigest(extents []Extent) (digest uint64) {
+	for _, extent := range extents {
+		for block := extent.FirstBlock; block < extent.getEnd(); block++ {
+			digest += blockWeights[block%ChunkBlocks] * hashVersion(extent.Version)
+		}
+	}
+	return digest
+}
+
+// requireAccounting recomputes the counters that the engine keeps incrementally.
+func requireAccounting(t testing.TB, e *Engine) {
+	t.Helper()
+	pageCount := 0
+	checkpoint := appendNodeRecord(nil, 0, 0, e.index.nodeMetadata)
+	for _, s := range e.index.segments {
+		for block, stored := range e.index.iterateEntries(s) {
+			if stored.location.hasPage() {
+				pageCount++
+				if file, page := e.files.resolveLocation(stored.location); !file.isInUse || file.owners[page] != s.getOwner(block) {
+					require.Failf(t, "wrong page owner", "block %d of %s", block, s.key)
+				}
+			}
+		}
+		checkpoint = e.index.appendSegmentImage(checkpoint, s)
+		for i := range s.chunks {
+			checkpoint = e.index.appendChunkImage(checkpoint, s.key, &s.chunks[i])
+		}
+	}
+	require.Equal(t, pageCount, e.files.livePageCount)
+	require.Equal(t, len(checkpoint), e.index.getCheckpointBytes())
+}

@@ -1,0 +1,116 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// fillDisk writes new blocks until the engine refuses them even after
+// maintenance, and returns their number.
+func fillDisk(t *testing.T, e *Engine, blocksPerCommit uint64) (blockCount uint64) {
+	t.Helper()
+	for {
+		write := newWrite(testKey, Extent{Version: newVersion(1, blockCount+1), FirstBlock: blockCount, BlockCount: 1})
+		_, err := e.Write(testKey, write)
+		if errors.Is(err, ErrFull) {
+			runUntilIdle(t, e)
+			if _, err = e.Write(testKey, write); errors.Is(err, ErrFull) {
+				return blockCount
+			}
+		}
+		require.NoError(t, err)
+		if blockCount++; blockCount%blocksPerCommit == 0 {
+			settleSequence(t, e, blockCount)
+			runUntilIdle(t, e)
+		}
+	}
+}
+
+func TestFullDiskAcceptsMetadataAndRecoversSpace(t *testing.T) {
+	// In the last case a checkpoint is larger than a file.
+	for _, size := range []struct{ fileBytes, fileCount int64 }{{1 << 20, 12}, {MinFileBytes, 20}, {2 * MinFileBytes, 300}} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			system := NewMemoryFileSystem()
+			system.SetCapacity(size.fileCount*size.fileBytes + superblockCopyCount*pageBytes)
+			e := openEngine(t, system, size.fileBytes)
+			blockCount := fillDisk(t, e, 8)
+			require.Greater(t, int64(blockCount)*pageBytes, size.fileCount*size.fileBytes/2)
+
+			// The fences write more than the reserve, so their space must be reclaimed too.
+			for fence := range 8 * size.fileBytes / pageBytes {
+				_, err := e.SetMetadata(testKey, fmt.Append(nil, fence))
+				require.NoError(t, err, "fence %d", fence)
+				runUntilIdle(t, e)
+				if fence%500 == 100 {
+					system.Crash(nil)
+					e = openEngine(t, system, size.fileBytes)
+					require.Equal(t, fmt.Sprint(fence), string(e.GetMetadata(testKey)))
+				}
+			}
+
+			// A discard leaves every file half empty, so only compaction can make room.
+			sequence := blockCount
+			for block := uint64(0); block < blockCount; block += 8 {
+				sequence++
+				writeExtent(t, e, Extent{newVersion(1, sequence), block, 4, true})
+			}
+			settleSequence(t, e, sequence)
+			runUntilIdle(t, e)
+			for i := range blockCount / 4 {
+				writeBlock(t, e, blockCount+8+i, sequence+1+i)
+				settleSequence(t, e, sequence+i)
+				runUntilIdle(t, e)
+			}
+			for block := uint64(4); block < blockCount; block += 8 {
+				requireData(t, e, block, block+1)
+			}
+			requireAccounting(t, e)
+		})
+	}
+}
+
+func TestSpaceStaysUnderTwiceLiveData(t *testing.T) {
+	const fileBytes, blockCount = 256 << 10, 4096
+	random := rand.New(rand.NewPCG(3, 0))
+	zipf := rand.NewZipf(random, 1.1, 1, blockCount-1)
+	for _, workload := range []struct {
+		name      string
+		drawBlock func() uint64
+	}{{"uniform", func() uint64 { return random.Uint64N(blockCount) }}, {"zipf", zipf.Uint64}} {
+		t.Run(workload.name, func(t *testing.T) {
+			system := NewMemoryFileSystem()
+			e := openEngine(t, system, fileBytes)
+			latest := make([]uint64, blockCount)
+			for sequence := uint64(1); sequence <= 6*blockCount; sequence++ {
+				block := sequence - 1
+				if sequence > blockCount {
+					block = workload.drawBlock()
+				}
+				writeBlock(t, e, block, sequence)
+				latest[block] = sequence
+				if sequence%16 == 0 {
+					settleSequence(t, e, sequence)
+					runUntilIdle(t, e)
+					require.Less(t, system.GetUsedBytes(), int64(2*blockCount*pageBytes))
+				}
+			}
+			statistics := e.GetStatistics()
+			t.Logf("%+v", statistics)
+			require.Less(t, statistics.WrittenBytes, uint64(2*6*blockCount*pageBytes), "write amplification")
+
+			system.Crash(nil)
+			e = openEngine(t, system, fileBytes)
+			for block, sequence := range latest {
+				requireData(t, e, uint64(block), sequence)
+			}
+			_, err := e.DeleteSegment(testKey)
+			require.NoError(t, err)
+			runUntilIdle(t, e)
+			require.LessOrEqual(t, system.GetUsedBytes(), int64(9*fileBytes))
+		})
+	}
+}
