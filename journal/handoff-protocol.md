@@ -27,3 +27,5 @@ Aborted is now sent only for a copy that went from `loaded` to gone in this boot
 **A repeated message takes a new connection.** After a partition the attempt's TCP connection can sit in retransmission backoff for longer than the partition lasted.
 
 **The runtime directory must be tmpfs.** On a disk, an unsynced record could survive a power loss in an older version together with the boot id: `loaded` instead of `running`, from which the host would answer Aborted. The agent refuses any other file system.
+
+**A cold start registers again for each list of cleared hosts.** The first version registered once and compared later lists with that result. spin found a dual run: cold start 2 registers on C and learns of A; a newer leader, or a restored etcd, moves the VM from A to B under grant 3; A, now empty, gives a binding answer for grant 2; C boots beside B. A registration that begins after the list has arrived fails against grant 3.

@@ -17,9 +17,10 @@ type Reply func(*apiv1.CommandReply)
 // coldStartState is the volatile state of a cold start.
 type coldStartState struct {
 	clearedHosts []string
-	// knownHosts is valid once copyState.isReady is set.
-	knownHosts []string
-	replies    []Reply
+	replies      []Reply
+	// isRegistering is set during a registration, and hasNewerCommand if a command
+	// has arrived since it began.
+	isRegistering, hasNewerCommand bool
 }
 
 // NewReply returns the answer to a command that ended with err, which may be nil.
@@ -34,38 +35,52 @@ func NewReply(err error) *apiv1.CommandReply {
 // cleared. The caller has verified the grants.
 func (m *Machine) StartCopy(command *apiv1.StartCopy, reply Reply) {
 	assignment := command.Assignment
-	if m.record.AttemptId != assignment.AttemptId || m.record.State == stateNoCopy {
+	switch {
+	case m.record.AttemptId != assignment.AttemptId || m.record.State == stateNoCopy:
 		if err := m.admitAssignment(assignment); err != nil {
 			reply(NewReply(err))
 			return
 		}
-		m.createCopy(assignment, nil, func(knownHosts []string, err error) {
-			if err != nil {
-				m.failColdStart(err)
-				return
-			}
-			m.copy.isReady = true
-			m.copy.coldStart.knownHosts = knownHosts
-			m.continueColdStart()
-		})
-		m.copy.coldStart = &coldStartState{}
-	}
-	if m.record.State != stateStarting {
+		m.createCopy(assignment, nil, m.continueColdStart)
+		m.copy.coldStart = &coldStartState{isRegistering: true}
+	case m.record.State != stateStarting:
 		reply(NewReply(nil))
 		return
+	case m.copy.coldStart.isRegistering:
+		m.copy.coldStart.hasNewerCommand = true
+	default:
+		m.registerAgain()
 	}
-	coldStart := m.copy.coldStart
-	coldStart.clearedHosts = command.ClearedHosts
-	coldStart.replies = append(coldStart.replies, reply)
-	if m.copy.isReady {
-		m.continueColdStart()
-	}
+	m.copy.coldStart.clearedHosts = command.ClearedHosts
+	m.copy.coldStart.replies = append(m.copy.coldStart.replies, reply)
 }
 
-func (m *Machine) continueColdStart() {
+// registerAgain makes the list of known hosts newer than the list of cleared
+// ones. A host may have become cleared by handing the VM on under a later grant,
+// which only a new registration reveals.
+func (m *Machine) registerAgain() {
+	starting := m.copy
+	starting.coldStart.isRegistering, starting.coldStart.hasNewerCommand = true, false
+	starting.RegisterGrant(func(knownHosts []string, err error) {
+		if m.copy == starting {
+			m.continueColdStart(knownHosts, err)
+		}
+	})
+}
+
+func (m *Machine) continueColdStart(knownHosts []string, err error) {
 	coldStart := m.copy.coldStart
+	coldStart.isRegistering = false
+	if err != nil {
+		m.failColdStart(err)
+		return
+	}
+	if coldStart.hasNewerCommand {
+		m.registerAgain()
+		return
+	}
 	// This host is bound by its own grant floor.
-	unclearedHosts := slices.DeleteFunc(slices.Clone(coldStart.knownHosts), func(host string) bool {
+	unclearedHosts := slices.DeleteFunc(slices.Clone(knownHosts), func(host string) bool {
 		return host == m.config.Host || slices.Contains(coldStart.clearedHosts, host)
 	})
 	if len(unclearedHosts) > 0 {
@@ -125,6 +140,9 @@ func (m *Machine) StopCopy(command *apiv1.StopCopy, reply Reply) {
 // RevokeGrants gives a binding answer: if it returns nil, this boot of the host
 // will never run the VM under a grant below command.GrantNumber.
 func (m *Machine) RevokeGrants(command *apiv1.RevokeGrants) error {
+	if m.record.State != stateNoCopy && m.record.GrantNumber > command.GrantNumber {
+		return &StaleGrantError{HighestGrantNumber: m.record.GrantNumber}
+	}
 	isCopyRevoked := m.record.State != stateNoCopy && m.record.GrantNumber < command.GrantNumber
 	isReleased := m.record.State == stateReleased
 	if isCopyRevoked && (m.record.State == stateRunning || isReleased && !command.DiscardReleased) {

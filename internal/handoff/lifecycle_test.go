@@ -21,6 +21,22 @@ func TestColdStartWaitsForEveryHostThatTheReplicasName(t *testing.T) {
 	n.requireRunningOn("b")
 }
 
+// Host a becomes cleared by handing the VM to b under a later grant.
+func TestColdStartDoesNotBootFromAnOldRegistration(t *testing.T) {
+	n, a, b := newNetwork(t)
+	c := n.bootHost("c")
+	n.knownHosts = []string{"a"}
+	require.Equal(t, []string{"a"}, c.startCopy(2).UnclearedHosts)
+	n.loadAttempt(a, b, 3)
+	n.deliverAll()
+	require.NoError(t, a.revokeGrants(2, false))
+	require.Error(t, b.revokeGrants(2, false))
+
+	c.registerErr = &StaleGrantError{HighestGrantNumber: 3}
+	require.EqualValues(t, 3, c.startCopy(2, "a").HighestGrantNumber)
+	n.requireRunningOn("b")
+}
+
 func TestGrantOfAnEarlierBootIsRefused(t *testing.T) {
 	n, _, b := newNetwork(t)
 	command := &apiv1.StartCopy{Assignment: b.newAssignment(2)}
