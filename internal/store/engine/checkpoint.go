@@ -101,7 +101,7 @@ func (e *Engine) startCheckpoint() error {
 // appendImages appends the next stepBytes of the running checkpoint.
 func (e *Engine) appendImages() error {
 	progress := &e.checkpoint
-	for limit := e.maintenanceBytes + stepBytes/2; len(progress.remaining) > 0 && e.maintenanceBytes < limit; {
+	for limit := e.maintenanceBytes + stepBytes; len(progress.remaining) > 0 && e.maintenanceBytes < limit; {
 		s := progress.remaining[0]
 		offset, _ := s.searchChunks(progress.nextChunk)
 		switch {

@@ -14,14 +14,22 @@ const (
 	maxSpacePercent    = 175
 	// victimSampleCount bounds the candidates that are compared for one victim.
 	victimSampleCount = 2048
-	stepPageCount     = stepBytes / pageBytes
+	// stepPageCount bounds the pages that one step reads.
+	stepPageCount = 256
 )
 
-// compactionProgress is the file whose live pages are being moved to the end of
-// the log.
+// compactionProgress is the state of moving the live pages of a victim file to a
+// destination file. A destination has only data pages and is no part of the
+// chain of commits. That keeps the copying out of the commits for which writers
+// wait, and keeps long-lived pages apart from new ones.
 type compactionProgress struct {
 	victim   *logFile
 	nextPage uint32
+	// destination is nil until a step needs one.
+	destination     *logFile
+	destinationPage uint32
+	// pages is the buffer of selectPages.
+	pages []uint32
 	// nextSlot is where the next search for a victim starts.
 	nextSlot int
 }
@@ -43,6 +51,9 @@ func (e *Engine) advanceCompaction() (hasProgressed bool, err error) {
 		progress.victim, hasProgressed = nil, true
 	}
 	if progress.victim == nil {
+		if progress.destination != nil && progress.destination.livePageCount == 0 {
+			progress.destination = nil // It is a candidate now.
+		}
 		progress.victim, progress.nextPage = e.selectVictim(), 0
 		hasProgressed = hasProgressed || progress.victim != nil
 	}
@@ -59,7 +70,7 @@ func (e *Engine) selectVictim() *logFile {
 	pagesPerFile := int(e.files.pagesPerFile)
 	minGain := pagesPerFile / 4
 	if isShortOfSpace {
-		// Moving the pages of a file costs a few header pages.
+		// Logging the moves of a file costs a few pages.
 		minGain = 4 + pagesPerFile/32
 	}
 	maxLiveCount := pagesPerFile - minGain
@@ -71,7 +82,7 @@ func (e *Engine) selectVictim() *logFile {
 	for range e.files.slots {
 		e.compaction.nextSlot = (e.compaction.nextSlot + 1) % len(e.files.slots)
 		switch file := e.files.slots[e.compaction.nextSlot]; {
-		case file == nil || !file.isInUse || file.isUnreadable || file.lastCommit == e.log.commit:
+		case file == nil || !file.isInUse || file.isUnreadable || file.lastCommit == e.log.commit || file == e.compaction.destination:
 		case e.isInTail(file):
 			tailDeadPageCount += max(0, pagesPerFile-file.livePageCount-minGain+1)
 		case file.livePageCount == 0:
@@ -92,68 +103,119 @@ func (e *Engine) selectVictim() *logFile {
 	return victim
 }
 
-// movePages appends the next live pages of the victim to the log.
+// movePages copies the next live pages of the victim to the destination, syncs
+// them, and then logs their new locations. It does not verify them: a corrupt
+// page still fails its checksum in the new location.
 func (e *Engine) movePages() error {
-	victim := e.compaction.victim
-	firstPage := e.compaction.nextPage
-	for victim.owners[firstPage] == 0 {
-		firstPage++
+	progress := &e.compaction
+	if err := e.ensureDestination(); err != nil {
+		return err
 	}
-	endPage := min(firstPage+stepPageCount, e.files.pagesPerFile)
-	for victim.owners[endPage-1] == 0 {
-		endPage--
-	}
-	var isLive [stepPageCount]bool
-	for page := firstPage; page < endPage; page++ {
-		isLive[page-firstPage] = victim.owners[page] != 0
-	}
-
-	data := buffer.Get(int(endPage-firstPage) * pageBytes)
-	defer data.Release()
-	var checksums [stepPageCount]uint32
-	var err error
+	victim, destination := progress.victim, progress.destination
+	pages := progress.selectPages(min(stepPageCount, int(e.files.pagesPerFile-progress.destinationPage)))
+	var readError, writeError error
 	e.runUnlocked(func() {
-		_, err = victim.ReadAt(data.Bytes, int64(firstPage)*pageBytes)
-		for i := range int(endPage - firstPage) {
-			if isLive[i] {
-				checksums[i] = ComputeChecksum(getPage(data.Bytes, i))
+		var data *buffer.Buffer
+		if data, readError = gatherPages(victim, pages); readError == nil {
+			if _, writeError = destination.WriteAt(data.Bytes, int64(progress.destinationPage)*pageBytes); writeError == nil {
+				writeError = destination.Sync()
 			}
 		}
+		data.Release()
 	})
-	if err != nil {
-		victim.isUnreadable, e.compaction.victim = true, nil
-		return fmt.Errorf("compact %s: %w", formatFileName(victim.slot), err)
+	if readError != nil {
+		victim.isUnreadable, progress.victim = true, nil
+		return fmt.Errorf("compact %s: %w", formatFileName(victim.slot), readError)
+	}
+	if writeError != nil {
+		e.failure = fmt.Errorf("compact into %s: %w", formatFileName(destination.slot), writeError)
+		return e.failure
 	}
 
-	for page := firstPage; page < endPage; page++ {
-		if victim.owners[page] != 0 {
-			i := int(page - firstPage)
-			if err := e.movePage(victim, page, getPage(data.Bytes, i), checksums[i]); err != nil {
-				return err
-			}
+	if err := e.reserveSpace(0, len(pages)*moveRecordBytes, 0); err != nil {
+		return err
+	}
+	records := e.record[:0]
+	for _, page := range pages {
+		// The page may have died during the copy.
+		if owner := victim.owners[page]; owner != 0 {
+			s, block := e.index.resolveOwner(owner)
+			from, to := e.files.getLocation(victim, page), e.files.getLocation(destination, progress.destinationPage)
+			e.index.findPageEntry(s, block, from).location = to
+			e.files.releasePage(from)
+			e.files.claimPage(destination, progress.destinationPage, owner)
+			records = appendMoveRecord(records, s.key, block, from, to)
 		}
-		e.compaction.nextPage = page + 1
+		progress.nextPage = page + 1
+		progress.destinationPage++
+	}
+	e.appendRecords(records)
+	e.maintenanceBytes += len(records)
+	e.movedPageCount += uint64(len(pages))
+	if progress.destinationPage == e.files.pagesPerFile {
+		progress.destination = nil
 	}
 	return nil
 }
 
-func (e *Engine) movePage(victim *logFile, page uint32, data []byte, checksum uint32) error {
-	if err := e.reserveSpace(1, moveRecordBytes, 0); err != nil {
+func (e *Engine) ensureDestination() error {
+	if e.compaction.destination != nil {
+		return nil
+	}
+	if err := e.reserveSpace(0, 0, 1); err != nil {
 		return err
 	}
-	owner, from := victim.owners[page], e.files.getLocation(victim, page)
-	s, block := e.index.resolveOwner(owner)
-	stored := e.index.findPageEntry(s, block, from)
-	if checksum == stored.checksum {
-		stored.location = e.log.appendPage(data, checksum, owner)
-		e.maintenanceBytes += pageBytes
-		e.movedPageCount++
-	} else {
-		testhook.MarkBranch("engine.move-corrupt")
-		stored.location = lostLocation
-	}
-	e.files.releasePage(from)
-	e.appendRecords(appendMoveRecord(e.record[:0], s.key, block, from, stored.location))
-	e.maintenanceBytes += moveRecordBytes
+	file := e.files.takeFreeFile()
+	file.durablePageCount, file.lastCommit = e.files.pagesPerFile, 0
+	// The first page of a file never has data, which keeps zeroLocation unused.
+	e.compaction.destination, e.compaction.destinationPage = file, 1
 	return nil
+}
+
+// resumeDestination continues, after a restart, in the file that ends in the most
+// dead pages. Otherwise each crash would use up a file of a full disk's reserve.
+func (e *Engine) resumeDestination() {
+	e.compaction.destinationPage = e.files.pagesPerFile
+	for _, file := range e.files.slots {
+		if file == nil || !file.isInUse || e.isInTail(file) {
+			continue
+		}
+		endPage := e.files.pagesPerFile
+		for endPage > 1 && file.owners[endPage-1] == 0 {
+			endPage--
+		}
+		if endPage < e.compaction.destinationPage {
+			e.compaction.destination, e.compaction.destinationPage = file, endPage
+		}
+	}
+}
+
+// selectPages returns up to maxCount live pages of the victim, all within
+// stepPageCount of the first.
+func (p *compactionProgress) selectPages(maxCount int) []uint32 {
+	owners := p.victim.owners
+	first := int(p.nextPage)
+	for owners[first] == 0 {
+		first++
+	}
+	p.pages = p.pages[:0]
+	for page := first; page < min(first+stepPageCount, len(owners)) && len(p.pages) < maxCount; page++ {
+		if owners[page] != 0 {
+			p.pages = append(p.pages, uint32(page))
+		}
+	}
+	return p.pages
+}
+
+// gatherPages returns the given pages, read with one call because a disk is
+// faster at reading the dead pages between them than at seeking.
+func gatherPages(file *logFile, pages []uint32) (*buffer.Buffer, error) {
+	data, err := readFilePages(file, pages[0], int(pages[len(pages)-1]-pages[0])+1)
+	for i, page := range pages {
+		if offset := int(page - pages[0]); offset != i {
+			copy(getPage(data.Bytes, i), getPage(data.Bytes, offset))
+		}
+	}
+	data.Bytes = data.Bytes[:len(pages)*pageBytes]
+	return data, err
 }

@@ -78,7 +78,7 @@ type Engine struct {
 type Statistics struct {
 	// LiveBytes is the data of all stored versions, and FileBytes the size of all files.
 	LiveBytes, FileBytes uint64
-	// WrittenBytes counts everything written to the log since Open, of which
+	// WrittenBytes counts everything written since Open, of which
 	// compaction moved MovedBytes.
 	WrittenBytes, MovedBytes uint64
 	CheckpointCount          uint64
@@ -92,7 +92,7 @@ func (e *Engine) GetStatistics() Statistics {
 	return Statistics{
 		LiveBytes:       uint64(e.files.livePageCount) * pageBytes,
 		FileBytes:       uint64(fileCount) * uint64(e.files.getFileBytes()),
-		WrittenBytes:    e.log.writtenPageCount * pageBytes,
+		WrittenBytes:    (e.log.writtenPageCount + e.movedPageCount) * pageBytes,
 		MovedBytes:      e.movedPageCount * pageBytes,
 		CheckpointCount: e.checkpointCount,
 	}

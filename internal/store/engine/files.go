@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 )
@@ -49,7 +50,7 @@ type fileTable struct {
 
 func (t *fileTable) getFileBytes() int64 { return int64(t.pagesPerFile) * pageBytes }
 
-func (t *fileTable) getMaxSlotCount() uint32 { return uint32(lostLocation) / t.pagesPerFile }
+func (t *fileTable) getMaxSlotCount() uint32 { return math.MaxUint32 / t.pagesPerFile }
 
 // getFile returns the file of a slot, or nil.
 func (t *fileTable) getFile(slot uint32) *logFile {

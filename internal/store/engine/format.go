@@ -3,7 +3,6 @@ package engine
 import (
 	"encoding/binary"
 	"fmt"
-	"math"
 	"strconv"
 	"strings"
 
@@ -39,15 +38,10 @@ func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 
 // location is the page of a block's data: slot*pagesPerFile + page.
 type location uint32
 
-const (
-	// zeroLocation marks a block of a zero range. The first page of a file is
-	// always a header.
-	zeroLocation location = 0
-	// lostLocation marks a block that compaction found corrupt.
-	lostLocation location = math.MaxUint32
-)
+// zeroLocation marks a block of a zero range. The first page of a file never has data.
+const zeroLocation location = 0
 
-func (l location) hasPage() bool { return l != zeroLocation && l != lostLocation }
+func (l location) hasPage() bool { return l != zeroLocation }
 
 // address is the first page of a batch.
 type address struct{ slot, page uint32 }
@@ -74,7 +68,7 @@ type superblock struct {
 
 func (s superblock) encode(page []byte) {
 	clear(page)
-	encoded := append(page[:0], superblockMagic...)
+	encoded := page[:copy(page, superblockMagic)]
 	encoded = appendUint32s(encoded, formatVersion, s.pagesPerFile, s.start.slot, s.start.page)
 	encoded = appendUint64s(encoded, s.logID, s.startCommit, s.confirmedCommit)
 	littleEndian.PutUint64(page[len(encoded):], xxhash.Sum64(encoded))

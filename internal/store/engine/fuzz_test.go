@@ -29,7 +29,7 @@ func FuzzRecords(f *testing.F) {
 	f.Add(seed.log.open[0].records)
 	f.Add(seed.index.appendSegmentImage(nil, s))
 	f.Add(seed.index.appendChunkImage(nil, testKey, &s.chunks[0]))
-	f.Add(appendMoveRecord(nil, testKey, 0, 2, lostLocation))
+	f.Add(appendMoveRecord(nil, testKey, 0, 2, 9))
 	f.Add(appendNodeRecord(appendPrefix(nil, recordDelete, testKey), 1, 2, []byte("peers")))
 	f.Fuzz(func(t *testing.T, records []byte) {
 		system := NewMemoryFileSystem()

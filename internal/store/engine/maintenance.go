@@ -6,9 +6,8 @@ const (
 	// maxPendingBytes is the size of the open commit from which writers should
 	// wait. It bounds memory, and the time that a fence spends behind data.
 	maxPendingBytes = 4 << 20
-	// stepBytes is about the most that one step of a checkpoint or of compaction
-	// reads or appends.
-	stepBytes = 512 << 10
+	// stepBytes is about the most that one step of a checkpoint appends.
+	stepBytes = 256 << 10
 	// zeroFillCommitBytes is the mean commit size below which new files are
 	// zero-filled. That writes every page twice, but saves small commits the
 	// journal write with which a file system marks an extent as written.
@@ -43,7 +42,7 @@ func (m *maintenance) recordCommitSize(commitBytes int) {
 // share grows with the load, so that it keeps up without making the small
 // commits of a light load slow.
 func (m *maintenance) hasCommitBudget() bool {
-	return m.maintenanceBytes < stepBytes/2+m.previousWriteBytes
+	return m.maintenanceBytes < stepBytes+m.previousWriteBytes
 }
 
 // The reserves are the numbers of files that must stay free after a mutation of

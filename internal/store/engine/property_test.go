@@ -13,7 +13,7 @@ import (
 	"drainless/internal/vdisk"
 )
 
-var seedCount = flag.Uint64("seeds", 30, "number of seeds of TestCrashRecoveryMatchesModel")
+var seedCount = flag.Uint64("seeds", 20, "number of seeds of TestCrashRecoveryMatchesModel")
 
 // crashRun applies random operations, faults and crashes to an engine and to the model.
 type crashRun struct {

@@ -108,11 +108,7 @@ func (e *Engine) locatePages(read *PendingRead) (isPending bool) {
 		block := &read.blocks[i]
 		stored := location(block.page)
 		block.page = 0
-		switch stored {
-		case zeroLocation:
-			continue
-		case lostLocation:
-			block.State = BlockCorrupt
+		if !stored.hasPage() {
 			continue
 		}
 		block.State = BlockData
@@ -149,7 +145,7 @@ func (r PendingRead) Finish() {
 				end++
 			}
 			readPages(r.blocks[start:end], r.data[start*pageBytes:end*pageBytes])
-		} else if first.State != BlockData {
+		} else if first.State == BlockZero {
 			clear(getPage(r.data, start))
 		}
 		start = end

@@ -68,6 +68,7 @@ func (e *Engine) recoverLog(names []string, validCopy int) error {
 			return err
 		}
 	}
+	e.resumeDestination()
 	e.log.commit, e.log.durableCommit, e.log.previousChecksum = end.commit, end.commit-1, end.previousChecksum
 	e.log.startBatch(e.files.slots[end.slot], end.page)
 	e.durablePosition.Store(e.appliedPosition)
