@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"drainless/internal/history/catalog"
 	"drainless/internal/history/check"
 	"drainless/internal/history/export"
 )
@@ -21,7 +22,7 @@ func newCheckCommand() *cobra.Command {
 		// Reading a history takes no context and needs no cleanup, so a signal may end the process.
 		signal.Reset(os.Interrupt, syscall.SIGTERM)
 		directory := arguments[0]
-		if _, err := os.ReadDir(directory); err != nil {
+		if _, _, err := catalog.ListFiles(directory); err != nil {
 			return newUsageError(err)
 		}
 		if *shouldExport {
@@ -40,7 +41,7 @@ func checkHistory(command *cobra.Command, directory string) error {
 	report, err := check.Run(directory)
 	stopProgress()
 	if err != nil {
-		return newUsageError(err)
+		return err
 	}
 	if isJSONOutput(command) {
 		err = printJSON(command, report)

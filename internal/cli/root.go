@@ -74,11 +74,11 @@ func recordRun(command *cobra.Command, hasRun *bool) {
 
 // formatError replaces the text of a gRPC status inside err by its message.
 func formatError(err error) string {
-	var rpcError interface {
+	type statusError interface {
 		error
 		GRPCStatus() *status.Status
 	}
-	if errors.As(err, &rpcError) {
+	if rpcError, ok := errors.AsType[statusError](err); ok {
 		return strings.Replace(err.Error(), rpcError.Error(), rpcError.GRPCStatus().Message(), 1)
 	}
 	return err.Error()

@@ -45,8 +45,11 @@ func StartSupervisor(ctx context.Context, directory string, settings Settings) e
 	if err := command.Start(); err != nil {
 		return err
 	}
-	exited := make(chan error, 1)
-	go func() { exited <- command.Wait() }()
+	exited := make(chan struct{})
+	go func() {
+		defer close(exited)
+		_ = command.Wait() // The log has the cause.
+	}()
 	for {
 		select {
 		case <-exited:

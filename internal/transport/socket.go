@@ -13,8 +13,9 @@ import (
 
 const (
 	socketReadBytes = 256 << 10
-	// socketWriteBytes is above the ciphertext of one batch of a frame.Writer.
-	socketWriteBytes = 512 << 10
+	// socketWriteBytes holds four full records. Larger writes measured slower:
+	// see journal/transport.md.
+	socketWriteBytes = 66 << 10
 )
 
 // errBufferEmpty is a temporary net.Error, which crypto/tls does not treat as

@@ -109,15 +109,15 @@ func (c *writeCounter) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-func TestLargeWriteIsOneSocketWrite(t *testing.T) {
+func TestRecordsShareSocketWrites(t *testing.T) {
 	client, server := newFixture(t).connect(t)
 	socket := client.(*secureConn).socket
 	counter := &writeCounter{Conn: socket.Conn}
 	socket.Conn = counter
 	go func() { _, _ = io.Copy(io.Discard, server) }()
-	_, err := client.Write(make([]byte, 256<<10))
+	_, err := client.Write(make([]byte, 16*maxRecordBytes))
 	require.NoError(t, err)
-	require.EqualValues(t, 1, counter.writeCount.Load())
+	require.EqualValues(t, 4, counter.writeCount.Load())
 }
 
 func TestDialVerifiesServer(t *testing.T) {
