@@ -1,8 +1,13 @@
 package controller
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
 	"log/slog"
+	"net"
 	"time"
+	"unicode/utf8"
 
 	"github.com/spf13/pflag"
 
@@ -61,4 +66,33 @@ func (c *Config) BindFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.StoreDeadAfter, "store-dead-after", DefaultStoreDeadAfter, "replace the replicas of a store node that is disconnected for this long")
 	flags.IntVar(&c.MaxRebuilds, "max-rebuilds", DefaultMaxRebuilds, "replicas that move to one store node at once")
 	flags.IntVar(&c.MigrationHistory, "migration-history", DefaultMigrationHistory, "finished migration attempts to keep")
+}
+
+// applyDefaults fills the zero settings and validates the result.
+func (c *Config) applyDefaults() error {
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	c.Listen = cmp.Or(c.Listen, DefaultListen)
+	c.EtcdPeerListen = cmp.Or(c.EtcdPeerListen, DefaultEtcdPeerListen)
+	c.StoreDeadAfter = cmp.Or(c.StoreDeadAfter, DefaultStoreDeadAfter)
+	c.MaxRebuilds = cmp.Or(c.MaxRebuilds, DefaultMaxRebuilds)
+	c.MigrationHistory = cmp.Or(c.MigrationHistory, DefaultMigrationHistory)
+	advertised := cmp.Or(c.Advertise, c.Listen)
+	advertisedHost, _, err := net.SplitHostPort(advertised)
+	switch isExternal := len(c.EtcdEndpoints) > 0; {
+	case err != nil || !utf8.ValidString(advertised):
+		return fmt.Errorf("--advertise or --listen is %q, expected HOST:PORT", advertised)
+	case advertisedHost == "" || net.ParseIP(advertisedHost).IsUnspecified():
+		return fmt.Errorf("other nodes cannot reach %q; set --advertise to an address of this machine", advertised)
+	case isExternal && len(c.EtcdCluster) > 0:
+		return errors.New("--etcd-endpoints and --etcd-cluster exclude each other")
+	case !isExternal && c.DataDirectory == "":
+		return errors.New("--data-directory is required unless --etcd-endpoints is set")
+	case c.StoreDeadAfter < 0:
+		return fmt.Errorf("--store-dead-after is %s, expected a positive duration", c.StoreDeadAfter)
+	case c.MaxRebuilds < 0:
+		return fmt.Errorf("--max-rebuilds is %d, expected a positive number", c.MaxRebuilds)
+	case c.MigrationHistory < 0:
+		return fmt.Errorf("--migration-history is %d, expected a positive number", c.MigrationHistory)
+	}
+	return nil
 }

@@ -1,12 +1,182 @@
-// Package controller is the controller daemon.
+// Package controller is the controller daemon. Each controller is a gateway for
+// a share of the nodes and a candidate for the leadership; the leader runs the
+// core and the operator API. None of them is on the I/O path or in a pause.
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core"
+	"drainless/internal/controller/etcdstore"
+	"drainless/internal/controller/gateway"
+	"drainless/internal/controller/leader"
+	"drainless/internal/controller/relay"
+	"drainless/internal/pki"
+	"drainless/internal/transport"
+	"drainless/internal/vdisk"
+	"drainless/internal/vmm/standin"
 )
 
+// daemon also implements the relay service.
+type daemon struct {
+	relay.UnimplementedRelayServiceServer
+	config Config
+	signer vdisk.Signer
+	// member is nil with an external etcd.
+	member  *etcdstore.Member
+	service *leader.Service
+}
+
 // Run serves until ctx ends, and then returns nil.
-func Run(_ context.Context, _ Config) error {
-	return errors.New("the controller is being written")
+func Run(ctx context.Context, config Config) error {
+	if err := config.applyDefaults(); err != nil {
+		return err
+	}
+	signer, err := config.Credentials.GrantSigner()
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", config.Listen)
+	if err != nil {
+		return fmt.Errorf("listen on --listen: %w", err)
+	}
+	defer listener.Close()
+	config.Advertise = cmp.Or(config.Advertise, listener.Addr().String())
+
+	d := &daemon{config: config, signer: signer}
+	if err = d.serve(ctx, listener); ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
+	config := d.config
+	client, closeEtcd, err := d.openEtcd(ctx)
+	if err != nil {
+		return err
+	}
+	defer closeEtcd()
+
+	name := config.Credentials.Identity().Name
+	election := etcdstore.NewElection(client, name, config.Advertise, config.Logger)
+	d.service = &leader.Service{Name: name, Election: election}
+	nodeGateway := gateway.New(gateway.Config{Transport: config.Transport, Logger: config.Logger, Address: config.Advertise, GetLeader: election.GetLeader})
+	options := config.Transport.GetServerOptions(pki.RoleOperator, pki.RoleHost, pki.RoleStore, pki.RoleController)
+	// With tens of thousands of mostly idle connections, their buffers are the largest cost.
+	server := grpc.NewServer(append(options, grpc.ReadBufferSize(0))...)
+	apiv1.RegisterOperatorServiceServer(server, d.service)
+	apiv1.RegisterHostServiceServer(server, nodeGateway)
+	apiv1.RegisterStoreServiceServer(server, nodeGateway)
+	relay.RegisterRelayServiceServer(server, d)
+	config.Logger.Info("controller started", "address", config.Advertise)
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return server.Serve(listener) })
+	group.Go(func() error {
+		defer server.Stop()
+		return d.runTerms(ctx, election)
+	})
+	group.Go(func() error {
+		nodeGateway.Run(ctx)
+		return nil
+	})
+	if d.member != nil {
+		group.Go(func() error {
+			select {
+			case <-d.member.Stopped():
+				return errors.New("the embedded etcd member has stopped")
+			case <-ctx.Done():
+				return nil
+			}
+		})
+	}
+	return group.Wait()
+}
+
+func (d *daemon) openEtcd(ctx context.Context) (client *clientv3.Client, closeEtcd func(), err error) {
+	config := d.config
+	if len(config.EtcdEndpoints) > 0 {
+		if client, err = etcdstore.DialExternal(config.Credentials, config.EtcdEndpoints); err != nil {
+			return nil, nil, fmt.Errorf("connect to --etcd-endpoints: %w", err)
+		}
+		return client, func() { client.Close() }, nil
+	}
+	d.member, err = etcdstore.StartMember(ctx, etcdstore.MemberConfig{
+		Credentials: config.Credentials, Transport: config.Transport, Logger: config.Logger, ControllerAddress: config.Advertise,
+		DataDirectory: config.DataDirectory, PeerListen: config.EtcdPeerListen, Cluster: config.EtcdCluster,
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return d.member.Client, d.member.Close, nil
+}
+
+// runTerms alternates between following and leading. A deposed leader drops
+// its core, which may be ahead of etcd, and reads the records again.
+func (d *daemon) runTerms(ctx context.Context, election *etcdstore.Election) error {
+	config := d.config
+	for {
+		term, records, err := election.WaitForTerm(ctx)
+		if err != nil {
+			return err
+		}
+		startTime, recordCount := time.Now(), len(records)
+		current, err := leader.New(ctx, d.service.Name, term, core.Config{
+			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+			Signer: d.signer, Verifier: config.Credentials.GrantVerifier(), ValidateSpec: standin.ValidateSpec, Logger: config.Logger,
+			StoreDeadAfter: config.StoreDeadAfter, MaxRebuilds: config.MaxRebuilds, MigrationHistory: config.MigrationHistory,
+		}, records)
+		if err == nil {
+			config.Logger.Info("this controller is the leader", "term", term.Number, "records", recordCount, "indexing", time.Since(startTime))
+			d.service.Current.Store(current)
+			err = current.Run(ctx)
+			d.service.Current.Store(nil)
+		}
+		isFatal := ctx.Err() != nil || errors.Is(err, core.ErrInconsistent)
+		term.End(isFatal)
+		if isFatal {
+			return err
+		}
+		config.Logger.Warn("this controller is no longer the leader", "term", term.Number, "error", err)
+	}
+}
+
+// Relay implements relay.RelayServiceServer.
+func (d *daemon) Relay(stream relay.RelayService_RelayServer) error {
+	peer, err := transport.RequireRole(stream.Context(), pki.RoleController)
+	if err != nil {
+		return err
+	}
+	current := d.service.Current.Load()
+	if current == nil {
+		return status.Error(codes.Unavailable, "this controller is not the leader")
+	}
+	return current.ServeGateway(peer.Name, stream)
+}
+
+// ReplaceMember implements relay.RelayServiceServer.
+func (d *daemon) ReplaceMember(ctx context.Context, _ *relay.ReplaceMemberRequest) (*relay.ReplaceMemberResponse, error) {
+	peer, err := transport.RequireRole(ctx, pki.RoleController)
+	if err != nil {
+		return nil, err
+	}
+	if d.member == nil {
+		return nil, status.Error(codes.FailedPrecondition, "this controller uses an external etcd")
+	}
+	d.config.Logger.Warn("replacing the etcd member of a controller that has lost its data", "controller", peer.Name)
+	return &relay.ReplaceMemberResponse{}, d.member.ReplaceMember(ctx, peer.Name)
 }

@@ -13,10 +13,14 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"strconv"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
@@ -29,8 +33,8 @@ const (
 	HeartbeatInterval = time.Second
 	// SilenceTimeout is how long either side waits for a message before it ends the stream.
 	SilenceTimeout = 6 * time.Second
-	// MaxMessageBytes bounds one message in either direction.
-	MaxMessageBytes = 64 << 20
+	// stampKey is the metadata key of a stream's stamp.
+	stampKey = "drainless-stamp"
 
 	minBackoff = 20 * time.Millisecond
 	maxBackoff = 2 * time.Second
@@ -60,16 +64,16 @@ type (
 )
 
 // Opener starts the streaming call on a connection.
-type Opener[Message, Command any] func(context.Context, grpc.ClientConnInterface, ...grpc.CallOption) (Stream[Message, Command], error)
+type Opener[Message, Command any] func(context.Context, grpc.ClientConnInterface) (Stream[Message, Command], error)
 
 // OpenHost is the Opener of a host.
-func OpenHost(ctx context.Context, connection grpc.ClientConnInterface, options ...grpc.CallOption) (HostStream, error) {
-	return apiv1.NewHostServiceClient(connection).ConnectHost(ctx, options...)
+func OpenHost(ctx context.Context, connection grpc.ClientConnInterface) (HostStream, error) {
+	return apiv1.NewHostServiceClient(connection).ConnectHost(ctx)
 }
 
 // OpenStore is the Opener of a store node.
-func OpenStore(ctx context.Context, connection grpc.ClientConnInterface, options ...grpc.CallOption) (StoreStream, error) {
-	return apiv1.NewStoreServiceClient(connection).ConnectStore(ctx, options...)
+func OpenStore(ctx context.Context, connection grpc.ClientConnInterface) (StoreStream, error) {
+	return apiv1.NewStoreServiceClient(connection).ConnectStore(ctx)
 }
 
 // Run calls serve once for each connection, never concurrently, until ctx ends,
@@ -109,6 +113,13 @@ func Run[Message, Command any](ctx context.Context, config Config, open Opener[M
 	}
 }
 
+// GetStamp returns the node's clock at the start of the stream that a controller
+// serves in ctx, or zero. It tells a delayed stream from the one that replaced it.
+func GetStamp(ctx context.Context) int64 {
+	stamp, _ := strconv.ParseInt(strings.Join(metadata.ValueFromIncomingContext(ctx, stampKey), ""), 10, 64)
+	return stamp
+}
+
 // runConnection reports whether the controller sent anything, and why the stream ended.
 func runConnection[Message, Command any](ctx context.Context, nodeTransport *transport.Transport, address string, open Opener[Message, Command], serve func(context.Context, Stream[Message, Command]) error) (bool, error) {
 	connection, err := nodeTransport.NewClient([]string{address}, pki.RoleController)
@@ -122,32 +133,26 @@ func runConnection[Message, Command any](ctx context.Context, nodeTransport *tra
 	watchdog := time.AfterFunc(SilenceTimeout, func() { cancel(errSilent) })
 	defer watchdog.Stop()
 
-	inner, err := open(ctx, connection, grpc.MaxCallRecvMsgSize(MaxMessageBytes))
+	inner, err := open(metadata.AppendToOutgoingContext(ctx, stampKey, strconv.FormatInt(time.Now().UnixNano(), 10)), connection)
 	if err != nil {
 		return false, err
 	}
 	watchdog.Stop()
-	stream := &monitoredStream[Message, Command]{inner: inner, watchdog: watchdog, cancel: cancel, answered: make(chan struct{})}
+	stream := &monitoredStream[Message, Command]{inner: inner, watchdog: watchdog, cancel: cancel}
 	err = serve(ctx, stream)
 	if errors.Is(context.Cause(ctx), errSilent) {
 		err = errSilent
 	}
-	select {
-	case <-stream.answered:
-		return true, err
-	default:
-		return false, err
-	}
+	return stream.wasAnswered.Load(), err
 }
 
 // monitoredStream fails a Recv that receives nothing for SilenceTimeout.
 type monitoredStream[Message, Command any] struct {
-	inner      Stream[Message, Command]
-	sendMutex  sync.Mutex
-	watchdog   *time.Timer
-	cancel     context.CancelCauseFunc
-	answered   chan struct{}
-	answerOnce sync.Once
+	inner       Stream[Message, Command]
+	sendMutex   sync.Mutex
+	watchdog    *time.Timer
+	cancel      context.CancelCauseFunc
+	wasAnswered atomic.Bool
 }
 
 func (s *monitoredStream[Message, Command]) Send(message *Message) error {
@@ -165,7 +170,7 @@ func (s *monitoredStream[Message, Command]) Recv() (*Command, error) {
 			s.cancel(err)
 			return nil, err
 		}
-		s.answerOnce.Do(func() { close(s.answered) })
+		s.wasAnswered.Store(true)
 		if proto.Size(any(command).(proto.Message)) > 0 {
 			return command, nil
 		}

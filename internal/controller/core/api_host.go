@@ -1,0 +1,233 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/record"
+)
+
+const (
+	defaultConcurrency = 16
+	maxConcurrency     = 100_000
+	maxBlockerCount    = 20
+)
+
+func (c *Core) findHost(name string) (*host, error) { return findByName(&c.hostsByName, "host", name) }
+
+// findHosts returns each named host once.
+func (c *Core) findHosts(names []string) ([]*host, error) {
+	if len(names) == 0 {
+		return nil, newInvalidError("the list of host names is empty")
+	}
+	var hosts []*host
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		h, err := c.findHost(name)
+		if err != nil {
+			return nil, err
+		}
+		hosts = append(hosts, h)
+	}
+	return hosts, nil
+}
+
+// mutateHosts applies an idempotent mutate to each host in a group of its own,
+// so that a long list needs no large transaction. A retry completes a partial run.
+func (c *Core) mutateHosts(requestID uint64, names []string, mutate func(h *host, hostCount int)) error {
+	_, err := c.applyOnce(requestID, func() (uint64, error) {
+		hosts, err := c.findHosts(names)
+		for _, h := range hosts {
+			c.endGroup()
+			mutate(h, len(hosts))
+		}
+		return 0, err
+	})
+	return err
+}
+
+func (c *Core) setCordoned(h *host, isCordoned bool) {
+	updateFlag(&h.IsCordoned, isCordoned, &c.counts.cordonedHosts)
+	c.save(h.Host)
+	c.updatePlacement(h)
+	c.hostQueue.push(h)
+}
+
+// CordonHosts implements the operator API.
+func (c *Core) CordonHosts(request *apiv1.CordonHostsRequest) (*apiv1.CordonHostsResponse, error) {
+	return &apiv1.CordonHostsResponse{}, c.mutateHosts(request.RequestId, request.Names, func(h *host, _ int) { c.setCordoned(h, true) })
+}
+
+// UncordonHosts implements the operator API.
+func (c *Core) UncordonHosts(request *apiv1.UncordonHostsRequest) (*apiv1.UncordonHostsResponse, error) {
+	return &apiv1.UncordonHostsResponse{}, c.mutateHosts(request.RequestId, request.Names, func(h *host, _ int) {
+		c.setCordoned(h, false)
+		c.setWave(h, nil)
+	})
+}
+
+// DrainHosts implements the operator API.
+func (c *Core) DrainHosts(request *apiv1.DrainHostsRequest) (query Query[*apiv1.Drain], err error) {
+	if err := validateOptions(request.Options); err != nil {
+		return query, err
+	}
+	if request.Concurrency > maxConcurrency {
+		return query, newInvalidError("concurrency is %d, expected at most %d", request.Concurrency, maxConcurrency)
+	}
+	waveID := cmp.Or(request.RequestId, c.newID())
+	err = c.mutateHosts(waveID, request.Names, func(h *host, hostCount int) {
+		w := c.getWave(waveID)
+		if w == nil {
+			c.evictWaves()
+			w = c.addWave(&record.Wave{Drain: &apiv1.Drain{
+				Id: waveID, Options: request.Options, Concurrency: cmp.Or(request.Concurrency, defaultConcurrency),
+				Synchronized: request.Synchronized, StartUnixNs: c.now.UnixNano(), HostCount: uint32(hostCount),
+			}})
+		}
+		c.setCordoned(h, true)
+		c.setWave(h, w)
+	})
+	if err != nil {
+		return query, err
+	}
+	return c.GetDrain(&apiv1.GetDrainRequest{Id: waveID})
+}
+
+// GetDrain implements the operator API. The caller applies the timeout.
+func (c *Core) GetDrain(request *apiv1.GetDrainRequest) (query Query[*apiv1.Drain], err error) {
+	w := c.getWave(request.Id)
+	if w == nil {
+		return query, status.Errorf(codes.NotFound, "drain %s does not exist", formatID(request.Id))
+	}
+	return Query[*apiv1.Drain]{Topics: []Topic{{waveID: w.Id}}, Poll: func() (*apiv1.Drain, bool, error) {
+		return c.buildDrainView(w), request.TimeoutNs <= 0 || w.EndUnixNs != 0, nil
+	}}, nil
+}
+
+func (c *Core) buildDrainView(w *wave) *apiv1.Drain {
+	view := proto.CloneOf(w.Drain)
+	view.RemainingHostCount, view.OpenCount = uint32(w.hosts.Len()), uint32(w.getOpenCount())
+	// A retried request that was applied in part may have counted a host twice.
+	view.EmptiedHostCount = min(view.EmptiedHostCount, view.HostCount-view.RemainingHostCount)
+	for _, h := range w.hosts.Values() {
+		view.RemainingVmCount += uint32(len(h.vms))
+		if len(view.Blockers) < maxBlockerCount {
+			view.Blockers = append(view.Blockers, c.listBlockers(h)...)
+		}
+	}
+	view.Blockers = view.Blockers[:min(len(view.Blockers), maxBlockerCount)]
+	return view
+}
+
+func (c *Core) listBlockers(h *host) []*apiv1.DrainBlocker {
+	if describe := c.findUnsafeCause(h); describe != nil && len(h.vms) == 0 {
+		return []*apiv1.DrainBlocker{{Host: h.Name, Reason: describe()}}
+	}
+	var blockers []*apiv1.DrainBlocker
+	for _, v := range h.vms {
+		if a := v.attempt; a != nil && a.slot != slotNone {
+			continue
+		}
+		if reason, _ := c.explainVM(v); reason != "" {
+			blockers = append(blockers, &apiv1.DrainBlocker{Host: h.Name, VmName: v.Spec.Name, Reason: reason})
+		}
+	}
+	return blockers
+}
+
+// ConfirmHostDown implements the operator API.
+func (c *Core) ConfirmHostDown(request *apiv1.ConfirmHostDownRequest) (query Query[*apiv1.Host], err error) {
+	h, err := c.findHost(request.Name)
+	if err != nil {
+		return query, err
+	}
+	_, err = c.applyOnce(request.RequestId, func() (uint64, error) {
+		if h.isConnected() {
+			return 0, newStateError("host %s is connected, so it is not down", h.Name)
+		}
+		c.config.Logger.Warn("an operator has confirmed a host down", "host", h.Name, "boot_id", formatID(h.BootId))
+		updateFlag(&h.IsConfirmedDown, true, &c.counts.confirmedDownHosts)
+		c.save(h.Host)
+		c.queueHostAndVMs(h)
+		// Any cordoned host may have been waiting for an acknowledgement from h.
+		for _, other := range c.hostsByName.Values() {
+			if other.IsCordoned {
+				c.hostQueue.push(other)
+			}
+		}
+		return 0, nil
+	})
+	if err != nil {
+		return query, err
+	}
+	return newImmediateQuery(func() *apiv1.Host { return c.buildHostView(h) })
+}
+
+// WaitForSafeHosts implements the operator API. The caller applies the timeout.
+func (c *Core) WaitForSafeHosts(request *apiv1.WaitForSafeHostsRequest) (query Query[*apiv1.WaitForSafeHostsResponse], err error) {
+	hosts, err := c.findHosts(request.Names)
+	for _, h := range hosts {
+		query.Topics = append(query.Topics, Topic{host: h.Name})
+	}
+	query.Poll = func() (*apiv1.WaitForSafeHostsResponse, bool, error) {
+		response := &apiv1.WaitForSafeHostsResponse{}
+		for _, h := range hosts {
+			if len(h.vms) == 0 && c.findUnsafeCause(h) == nil {
+				response.SafeNames = append(response.SafeNames, h.Name)
+			}
+		}
+		return response, len(response.SafeNames) > 0, nil
+	}
+	return query, err
+}
+
+// GetHost implements the operator API.
+func (c *Core) GetHost(request *apiv1.GetHostRequest) (*apiv1.Host, error) {
+	h, err := c.findHost(request.Name)
+	if err != nil {
+		return nil, err
+	}
+	return c.buildHostView(h), nil
+}
+
+// ListHosts implements the operator API.
+func (c *Core) ListHosts(request *apiv1.ListHostsRequest) (*apiv1.ListHostsResponse, error) {
+	views, token, err := listPage(&c.hostsByName, request.Page, request.NamePrefix, func(h *host) *apiv1.Host {
+		if request.OnlyCordoned && !h.IsCordoned || request.OnlyDisconnected && h.isConnected() {
+			return nil
+		}
+		for key, expected := range request.Labels {
+			if value, ok := h.Labels[key]; !ok || value != expected {
+				return nil
+			}
+		}
+		return c.buildHostView(h)
+	})
+	return &apiv1.ListHostsResponse{Hosts: views, NextPageToken: token}, err
+}
+
+func (c *Core) buildHostView(h *host) *apiv1.Host {
+	view := &apiv1.Host{
+		Name: h.Name, IsConnected: h.isConnected(), IsCordoned: h.IsCordoned, IsConfirmedDown: h.IsConfirmedDown,
+		BootId: h.BootId, HandoffAddress: h.HandoffAddress, FailureDomain: h.FailureDomain, Labels: h.Labels,
+		MemoryBytes: h.MemoryBytes, CpuCount: h.CpuCount, UsedMemoryBytes: h.load.usedBytes, UsedVcpuCount: h.load.usedVCPUs,
+		VmCount: uint32(len(h.vms)), DrainId: h.WaveId, Controller: h.controller,
+	}
+	if describe := c.findUnsafeCause(h); describe != nil {
+		view.UnsafeReason = describe()
+	} else {
+		view.IsSafeToReboot = true
+	}
+	for _, v := range h.vms {
+		if a := v.attempt; a != nil && a.source == h {
+			view.OutgoingCount++
+		} else if a != nil && a.destination == h {
+			view.IncomingCount++
+		}
+	}
+	return view
+}

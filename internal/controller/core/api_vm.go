@@ -1,0 +1,321 @@
+package core
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidwall/btree"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/record"
+)
+
+const (
+	defaultQueueCount = 8
+	defaultQueueDepth = 128
+	maxDisksPerVM     = 16
+	maxVCPUCount      = 1024
+	maxMemoryBytes    = 1 << 46
+	maxSpecBytes      = 16 << 10
+	// guestCallTimeout bounds how long ControlGuest retries a VM that does not answer.
+	guestCallTimeout    = 30 * time.Second
+	guestCallRetryDelay = 100 * time.Millisecond
+)
+
+func (c *Core) findVM(name string) (*vm, error) { return findByName(&c.vmsByName, "VM", name) }
+
+// mutateVM applies mutate once to the VM with name, and returns the VM's id.
+func (c *Core) mutateVM(requestID uint64, name string, mutate func(*vm) error) (uint64, error) {
+	return c.applyOnce(requestID, func() (uint64, error) {
+		v, err := c.findVM(name)
+		if err != nil {
+			return 0, err
+		}
+		c.vmQueue.push(v)
+		return v.Spec.Id, mutate(v)
+	})
+}
+
+// newVMQuery returns the VM, after checkDone has reported true or an error if wait is set.
+func (c *Core) newVMQuery(vmID uint64, wait bool, checkDone func(*vm) (bool, error)) Query[*apiv1.Vm] {
+	return Query[*apiv1.Vm]{Topics: []Topic{{vmID: vmID}}, Poll: func() (*apiv1.Vm, bool, error) {
+		v := c.vms[vmID]
+		if v == nil {
+			return nil, true, status.Error(codes.NotFound, "the VM has been deleted")
+		}
+		if wait {
+			if isDone, err := checkDone(v); !isDone || err != nil {
+				return nil, false, err
+			}
+		}
+		return c.buildVMView(v), true, nil
+	}}
+}
+
+func checkStarted(v *vm) (bool, error) {
+	if v.Start == nil && v.state != apiv1.VmState_VM_STATE_RUNNING {
+		return false, status.Errorf(codes.Aborted, "VM %q did not start: %s", v.Spec.Name, cmp.Or(v.Reason, "it was stopped"))
+	}
+	return v.Start == nil, nil
+}
+
+// CreateVM implements the operator API.
+func (c *Core) CreateVM(request *apiv1.CreateVmRequest) (Query[*apiv1.Vm], error) {
+	vmID, err := c.applyOnce(request.RequestId, func() (uint64, error) {
+		spec, err := c.completeSpec(request.Spec)
+		if err != nil {
+			return 0, err
+		}
+		value := &record.Vm{Spec: spec, CreateUnixNs: c.now.UnixNano()}
+		if err := c.checkPlacement(&vm{Vm: value}, request.Host); err != nil {
+			return 0, err
+		}
+		spec.Id = c.newID()
+		for _, diskSpec := range spec.Disks {
+			if diskSpec.Id == 0 {
+				diskSpec.Id = c.createDisk(diskSpec.Name, diskSpec.SizeBytes).Id
+			}
+			value.LastGrantNumber = max(value.LastGrantNumber, c.disks[diskSpec.Id].LastGrantNumber)
+		}
+		c.requestStart(c.addVM(value), request.Host)
+		return spec.Id, nil
+	})
+	return c.newVMQuery(vmID, request.Wait, checkStarted), err
+}
+
+// completeSpec validates a requested spec, and returns a copy with its defaults
+// and with the ids and sizes of its existing disks.
+func (c *Core) completeSpec(requested *apiv1.VmSpec) (*apiv1.VmSpec, error) {
+	if err := validateName("VM", requested.GetName()); err != nil {
+		return nil, err
+	}
+	spec := proto.CloneOf(requested)
+	spec.Id, spec.VcpuCount = 0, cmp.Or(spec.VcpuCount, 1)
+	switch _, exists := c.vmsByName.Get(spec.Name); {
+	case exists:
+		return nil, status.Errorf(codes.AlreadyExists, "VM %q already exists", spec.Name)
+	case spec.MemoryBytes == 0 || spec.MemoryBytes > maxMemoryBytes:
+		return nil, newInvalidError("memory_bytes is %d, expected 1 to %d", spec.MemoryBytes, uint64(maxMemoryBytes))
+	case spec.VcpuCount > maxVCPUCount:
+		return nil, newInvalidError("vcpu_count is %d, expected at most %d", spec.VcpuCount, maxVCPUCount)
+	case len(spec.Disks) == 0 || len(spec.Disks) > maxDisksPerVM:
+		return nil, newInvalidError("the VM has %d disks, expected 1 to %d", len(spec.Disks), maxDisksPerVM)
+	case proto.Size(spec) > maxSpecBytes:
+		return nil, newInvalidError("the spec has %d bytes, expected at most %d", proto.Size(spec), maxSpecBytes)
+	}
+	for index, diskSpec := range spec.Disks {
+		diskSpec.Id, diskSpec.Name = 0, cmp.Or(diskSpec.Name, fmt.Sprintf("%s-%d", spec.Name, index))
+		diskSpec.QueueCount, diskSpec.QueueDepth = cmp.Or(diskSpec.QueueCount, defaultQueueCount), cmp.Or(diskSpec.QueueDepth, defaultQueueDepth)
+		if slices.ContainsFunc(spec.Disks[:index], func(other *apiv1.DiskSpec) bool { return other.Name == diskSpec.Name }) {
+			return nil, newInvalidError("the VM names disk %q twice", diskSpec.Name)
+		}
+		if diskSpec.SizeBytes != 0 {
+			if err := c.validateNewDisk(diskSpec.Name, diskSpec.SizeBytes); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		d, err := findByName(&c.disksByName, "disk", diskSpec.Name)
+		if err != nil {
+			return nil, err
+		}
+		if d.vm != nil {
+			return nil, newStateError("disk %q is attached to VM %q", d.Name, d.vm.Spec.Name)
+		}
+		diskSpec.Id, diskSpec.SizeBytes = d.Id, d.SizeBytes
+	}
+	if err := c.config.ValidateSpec(spec); err != nil {
+		return nil, newInvalidError("VM %q: %v", spec.Name, err)
+	}
+	return spec, nil
+}
+
+// checkPlacement refuses a request at once if no host, or not the requested one, can take the VM.
+func (c *Core) checkPlacement(v *vm, requestedName string) error {
+	if requestedName == "" {
+		if _, err := c.chooseHost(v, "", nil); err != nil {
+			return status.Error(codes.ResourceExhausted, err.Error())
+		}
+		return nil
+	}
+	h, err := c.findHost(requestedName)
+	switch {
+	case err != nil:
+		return err
+	case c.isUnreachable(h):
+		return newStateError("host %s is disconnected", h.Name)
+	case h.IsCordoned:
+		return newStateError("host %s is cordoned", h.Name)
+	}
+	if err := checkHostCapacity(h, v.Spec.MemoryBytes); err != nil {
+		return status.Error(codes.ResourceExhausted, err.Error())
+	}
+	return nil
+}
+
+// StartVM implements the operator API.
+func (c *Core) StartVM(request *apiv1.StartVmRequest) (Query[*apiv1.Vm], error) {
+	vmID, err := c.mutateVM(request.RequestId, request.Name, func(v *vm) (err error) {
+		switch a := v.attempt; {
+		case v.Stop != nil:
+			return newStateError("VM %q is stopping", request.Name)
+		case v.Start != nil || c.getOwnerReport(v).GetState() == copyRunning:
+			return nil
+		case a != nil && a.source.reports[v.Spec.Id].GetState() == copyReleased:
+			return newStateError("VM %q is paused by migration %s; `migration resolve %s --restart` discards that copy and starts it",
+				request.Name, formatID(a.Id), formatID(a.Id))
+		case !v.IsActive && a == nil:
+			err = c.checkPlacement(v, request.Host)
+		case request.Host != "":
+			_, err = c.findHost(request.Host)
+		}
+		if err == nil {
+			c.requestStart(v, request.Host)
+		}
+		return err
+	})
+	return c.newVMQuery(vmID, request.Wait, checkStarted), err
+}
+
+// StopVM implements the operator API.
+func (c *Core) StopVM(request *apiv1.StopVmRequest) (Query[*apiv1.Vm], error) {
+	vmID, err := c.mutateVM(request.RequestId, request.Name, func(v *vm) error {
+		if a := v.attempt; a != nil && a.State == migrationUnresolvable && !request.Force {
+			return newStateError("VM %q is paused by the unresolvable migration %s and cannot shut down; use force", request.Name, formatID(a.Id))
+		}
+		stop := c.requestStop(v)
+		stop.Force = stop.Force || request.Force
+		return nil
+	})
+	return c.newVMQuery(vmID, request.Wait, func(v *vm) (bool, error) { return v.Stop == nil, nil }), err
+}
+
+func (c *Core) requestStop(v *vm) *record.StopRequest {
+	v.Stop = cmp.Or(v.Stop, &record.StopRequest{})
+	c.save(v.Vm)
+	return v.Stop
+}
+
+// DeleteVM implements the operator API.
+func (c *Core) DeleteVM(request *apiv1.DeleteVmRequest) (Query[*apiv1.DeleteVmResponse], error) {
+	vmID, err := c.mutateVM(request.RequestId, request.Name, func(v *vm) error {
+		if !request.Force && (v.IsActive || v.Start != nil || v.attempt != nil) {
+			return newStateError("VM %q is not stopped; stop it first, or use force", request.Name)
+		}
+		stop := c.requestStop(v)
+		stop.Force, stop.DeleteVm, stop.DeleteDisks = true, true, request.DeleteDisks
+		return nil
+	})
+	return Query[*apiv1.DeleteVmResponse]{Topics: []Topic{{vmID: vmID}}, Poll: func() (*apiv1.DeleteVmResponse, bool, error) {
+		return &apiv1.DeleteVmResponse{}, c.vms[vmID] == nil, nil
+	}}, err
+}
+
+// GetVM implements the operator API.
+func (c *Core) GetVM(request *apiv1.GetVmRequest) (*apiv1.Vm, error) {
+	v, err := c.findVM(request.Name)
+	if err != nil {
+		return nil, err
+	}
+	return c.buildVMView(v), nil
+}
+
+// ListVMs implements the operator API.
+func (c *Core) ListVMs(request *apiv1.ListVmsRequest) (*apiv1.ListVmsResponse, error) {
+	index := &c.vmsByName
+	if request.Host != "" {
+		h, err := c.findHost(request.Host)
+		if err != nil {
+			return nil, err
+		}
+		index = &btree.Map[string, *vm]{}
+		for _, v := range h.vms {
+			if c.getShownHost(v) == h {
+				index.Set(v.Spec.Name, v)
+			}
+		}
+	}
+	views, token, err := listPage(index, request.Page, request.NamePrefix, func(v *vm) *apiv1.Vm {
+		if len(request.States) > 0 && !slices.Contains(request.States, v.state) {
+			return nil
+		}
+		return c.buildVMView(v)
+	})
+	return &apiv1.ListVmsResponse{Vms: views, NextPageToken: token}, err
+}
+
+// getShownHost returns where the VM is, or nil.
+func (c *Core) getShownHost(v *vm) *host {
+	switch a := v.attempt; {
+	case v.IsActive:
+		return c.getOwner(v)
+	case v.Start.GetTarget() != nil:
+		return c.hosts[v.Start.Target.Host]
+	case a != nil && v.state == apiv1.VmState_VM_STATE_RUNNING:
+		return a.destination
+	case a != nil && v.state == apiv1.VmState_VM_STATE_PAUSED:
+		return a.source
+	}
+	return nil
+}
+
+func (c *Core) buildVMView(v *vm) *apiv1.Vm {
+	view := &apiv1.Vm{Spec: v.Spec, State: v.state, GrantNumber: v.Owner.GetGrantNumber(), MigrationCount: v.MigrationCount, CreateUnixNs: v.CreateUnixNs}
+	if h := c.getShownHost(v); h != nil {
+		view.Host, view.IsHostConnected = h.Name, h.isConnected()
+	}
+	if v.attempt != nil {
+		view.MigrationId = v.attempt.Id
+	}
+	view.Reason, view.Remedy = c.explainVM(v)
+	return view
+}
+
+// ControlGuest implements the operator API. It repeats the command on each new
+// owner or session, and after an error, since a migration may be the cause.
+func (c *Core) ControlGuest(request *apiv1.ControlGuestRequest) (query Query[*apiv1.GuestStatus], err error) {
+	v, err := c.findVM(request.Name)
+	if err != nil {
+		return query, err
+	}
+	if _, ok := apiv1.GuestAction_name[int32(request.Action)]; !ok {
+		return query, newInvalidError("action %d is unknown", request.Action)
+	}
+	deadline := c.now.Add(guestCallTimeout)
+	k := &call{vm: v}
+	lastError := "its host has not answered"
+	poll := func() (*apiv1.GuestStatus, bool, error) {
+		if k.reply != nil && k.reply.Error == "" {
+			return cmp.Or(k.reply.GuestStatus, &apiv1.GuestStatus{}), true, nil
+		}
+		reason, _ := c.explainVM(v)
+		switch {
+		case v.isDeleted || !v.IsActive && v.attempt == nil && v.Start == nil:
+			return nil, true, newStateError("VM %q is not running: %s", request.Name, cmp.Or(reason, "it is stopped"))
+		case c.waitUntil(v, deadline):
+			return nil, true, newStateError("VM %q has not answered within %s: %s", request.Name, guestCallTimeout, cmp.Or(reason, lastError))
+		case k.reply != nil:
+			lastError = k.reply.Error
+			if !c.waitUntil(v, k.replyTime.Add(guestCallRetryDelay)) {
+				return nil, false, nil
+			}
+			k = &call{vm: v}
+		}
+		if owner := c.getOwner(v); owner != nil {
+			if k.host != owner {
+				k = &call{vm: v, callKey: callKey{host: owner, kind: callControlGuest}}
+			}
+			c.sendRequest(k, func() *apiv1.HostCommand {
+				return &apiv1.HostCommand{Body: &apiv1.HostCommand_ControlGuest{ControlGuest: &apiv1.ControlCopy{VmId: v.Spec.Id, Action: request.Action}}}
+			})
+			c.endGroup()
+		}
+		return nil, false, nil
+	}
+	return Query[*apiv1.GuestStatus]{Topics: []Topic{{vmID: v.Spec.Id}}, Poll: poll}, nil
+}

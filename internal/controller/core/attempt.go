@@ -1,0 +1,351 @@
+package core
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/record"
+	"drainless/internal/testhook"
+)
+
+const (
+	migrationInProgress   = apiv1.MigrationState_MIGRATION_STATE_IN_PROGRESS
+	migrationInDoubt      = apiv1.MigrationState_MIGRATION_STATE_IN_DOUBT
+	migrationUnresolvable = apiv1.MigrationState_MIGRATION_STATE_UNRESOLVABLE
+	migrationFinishing    = apiv1.MigrationState_MIGRATION_STATE_FINISHING
+	migrationCompleted    = apiv1.MigrationState_MIGRATION_STATE_COMPLETED
+	migrationAbandoned    = apiv1.MigrationState_MIGRATION_STATE_ABANDONED
+
+	// silentSourceTimeout is how long a connected source may show no trace of an
+	// attempt. Only an etcd restored from backup, whose attempt ended long ago, reaches it.
+	silentSourceTimeout = 15 * time.Second
+	// arrivalDelay is how long the destination's report may trail the source's result.
+	arrivalDelay      = 3 * time.Second
+	maxAttemptBackoff = 5 * time.Second
+	// avoidedDestinationCount is how many failed destinations a retry avoids.
+	avoidedDestinationCount = 3
+)
+
+// retainedStates are the outcomes after which the destination can never run the VM.
+var retainedStates = map[apiv1.AttemptOutcome]apiv1.MigrationState{
+	apiv1.AttemptOutcome_ATTEMPT_OUTCOME_ROLLED_BACK: apiv1.MigrationState_MIGRATION_STATE_ROLLED_BACK,
+	apiv1.AttemptOutcome_ATTEMPT_OUTCOME_REFUSED:     apiv1.MigrationState_MIGRATION_STATE_REFUSED,
+	apiv1.AttemptOutcome_ATTEMPT_OUTCOME_CANCELLED:   apiv1.MigrationState_MIGRATION_STATE_CANCELLED,
+}
+
+type attempt struct {
+	*apiv1.Migration
+	stored *record.Attempt
+	// destination is nil for an attempt that this controller did not start.
+	source, destination *host
+	// wave is nil unless the attempt is open and belongs to one.
+	wave *wave
+	slot slotState
+}
+
+func isFinal(state apiv1.MigrationState) bool { return state >= migrationCompleted }
+
+func (a *attempt) isInDoubt() bool {
+	return a.State == migrationInDoubt || a.State == migrationUnresolvable
+}
+
+func (c *Core) addAttempt(stored *record.Attempt) *attempt {
+	a := &attempt{Migration: stored.Migration, stored: stored}
+	c.attempts[a.Id] = a
+	c.attemptHistory.Load(a.Sequence, a)
+	c.lastSequence = max(c.lastSequence, a.Sequence)
+	if !isFinal(a.State) {
+		c.openAttempt(c.vms[a.VmId], a)
+	}
+	return a
+}
+
+func (c *Core) openAttempt(v *vm, a *attempt) {
+	a.source = c.getOrAddHost(a.Source)
+	if a.Destination != "" {
+		a.destination = c.getOrAddHost(a.Destination)
+	}
+	v.attempt = a
+	c.openAttempts.Set(a.Sequence, a)
+	if a.wave = c.getWave(a.DrainId); a.wave != nil {
+		a.wave.attempts.Set(a.Sequence, a)
+		c.setSlot(a, slotPreparing)
+	}
+	c.updateIndexes(v)
+	c.vmQueue.push(v)
+}
+
+// startAttempt issues the grant of a handoff to destination. migration names what asked for it.
+func (c *Core) startAttempt(v *vm, destination *host, migration *apiv1.Migration) {
+	holder := c.issueGrant(v, destination)
+	migration.Id, migration.Destination, migration.GrantNumber = holder.AttemptId, holder.Host, holder.GrantNumber
+	c.createAttempt(v, migration).stored.DestinationBootId = holder.BootId
+}
+
+func (c *Core) createAttempt(v *vm, migration *apiv1.Migration) *attempt {
+	migration.Sequence = c.lastSequence + 1
+	migration.VmId, migration.VmName, migration.Source = v.Spec.Id, v.Spec.Name, v.Owner.Host
+	migration.AttemptNumber = v.FailedAttemptCount + 1
+	migration.State, migration.StartUnixNs = migrationInProgress, c.now.UnixNano()
+	a := c.addAttempt(&record.Attempt{Migration: migration, SourceBootId: v.Owner.BootId})
+	c.save(a.stored)
+	c.evictAttempts()
+	return a
+}
+
+// evictAttempts deletes the oldest final attempts, a few for each new one.
+func (c *Core) evictAttempts() {
+	excessCount := min(c.attemptHistory.Len()-c.openAttempts.Len()-c.config.MigrationHistory, 4)
+	var evicted []*attempt
+	c.attemptHistory.Scan(func(_ uint64, a *attempt) bool {
+		if len(evicted) < excessCount && isFinal(a.State) {
+			evicted = append(evicted, a)
+		}
+		return len(evicted) < excessCount
+	})
+	for _, a := range evicted {
+		delete(c.attempts, a.Id)
+		c.attemptHistory.Delete(a.Sequence)
+		c.deleteRecord(a.stored)
+	}
+}
+
+// advanceMove starts the next attempt of an operator's request to move the VM.
+func (c *Core) advanceMove(v *vm) {
+	if !c.isSchedulingEnabled {
+		c.parkUnplacedVM(v, "the leader is waiting for the hosts to report")
+		return
+	}
+	if !c.waitUntil(v, v.retryTime) {
+		return
+	}
+	move := v.Move
+	destination, err := c.chooseHost(v, move.Destination, v.FailedDestinations)
+	if err != nil {
+		c.noteMoveFailure(v, err.Error())
+		c.vmQueue.push(v)
+		return
+	}
+	c.startAttempt(v, destination, &apiv1.Migration{RequestId: move.RequestId, Options: move.Options})
+}
+
+func (c *Core) noteMoveFailure(v *vm, reason string) {
+	v.Reason = reason
+	v.retryTime = c.now.Add(c.getBackoff(v.FailedAttemptCount, maxAttemptBackoff))
+	v.FailedAttemptCount++
+	if move := v.Move; move != nil {
+		if move.RemainingAttemptCount--; move.RemainingAttemptCount == 0 {
+			v.Move = nil
+		}
+	}
+	c.save(v.Vm)
+}
+
+// handleUnexpectedAttempt deals with an attempt that the owner has open and the
+// record does not: the source was wrongly confirmed down, or etcd was restored.
+func (c *Core) handleUnexpectedAttempt(v *vm, source *host, report *apiv1.CopyReport) {
+	a := c.attempts[report.OutgoingAttemptId]
+	switch {
+	case a != nil && (a.Result != nil || a.VmId != v.Spec.Id):
+	case report.State != copyReleased:
+		c.requireCancellation(v, source, report.OutgoingAttemptId)
+	case a == nil:
+		testhook.MarkBranch("controller.adopted_attempt")
+		c.createAttempt(v, &apiv1.Migration{Id: report.OutgoingAttemptId, GrantNumber: report.GrantNumber + 1})
+	default:
+		testhook.MarkBranch("controller.reopened_attempt")
+		a.State, a.EndUnixNs, a.Reason = migrationInDoubt, 0, ""
+		c.openAttempt(v, a)
+		c.save(a.stored)
+	}
+}
+
+func (c *Core) requireCancellation(v *vm, source *host, attemptID uint64) {
+	c.sendOnce(c.requireCall(v, callKey{host: source, kind: callCancel, number: attemptID}), func() *apiv1.HostCommand {
+		return &apiv1.HostCommand{Body: &apiv1.HostCommand_Cancel{Cancel: &apiv1.CancelAttempt{VmId: v.Spec.Id, AttemptId: attemptID}}}
+	})
+}
+
+// applyResult keeps a source's result. The source repeats it until the attempt
+// is final, so an open attempt needs no write for it.
+func (c *Core) applyResult(h *host, result *apiv1.AttemptResult) {
+	if v := c.vms[result.VmId]; v != nil {
+		v.noteGrantNumber(max(result.GrantNumber, result.HighestGrantNumber))
+		c.vmQueue.push(v)
+	}
+	if a := c.attempts[result.AttemptId]; a != nil && a.Source == h.Name {
+		isNew := a.Result == nil
+		a.Result = proto.CloneOf(result)
+		a.Result.Reason, a.Result.Destination = truncateReason(result.Reason), truncateReason(result.Destination)
+		a.SentBytes = max(a.SentBytes, result.Metrics.GetSentBytes())
+		if !isFinal(a.State) {
+			return
+		}
+		if isNew {
+			c.save(a.stored)
+		}
+	}
+	c.acknowledgeResult(h, result)
+	c.endGroup()
+}
+
+func (c *Core) acknowledgeResult(source *host, result *apiv1.AttemptResult) {
+	c.sendToHost(source, &apiv1.HostCommand{Body: &apiv1.HostCommand_Acknowledge{
+		Acknowledge: &apiv1.AcknowledgeResult{VmId: result.VmId, AttemptId: result.AttemptId},
+	}})
+}
+
+// advanceAttempt closes the open attempt once neither side can still act on it.
+func (c *Core) advanceAttempt(v *vm) {
+	a := v.attempt
+	if report := c.getOwnerReport(v); report.GetAttemptId() == a.Id && report.IsHeld {
+		a.stored.IsHeld, a.HoldNs = true, report.HoldNs
+	}
+	isSourceSettled := a.Result != nil || a.source.hasLostBoot(a.stored.SourceBootId) || c.advanceSource(v, a)
+	if isSourceSettled {
+		if state, reason := c.findOutcome(v, a); isFinal(state) {
+			c.closeAttempt(v, a, state, reason)
+			return
+		}
+	}
+	previousState := a.State
+	a.State = c.computeOpenState(v, a, isSourceSettled)
+	if a.State != previousState && a.isInDoubt() {
+		c.config.Logger.Warn("a VM is paused by a handoff in doubt",
+			"vm", a.VmName, "migration_id", formatID(a.Id), "state", a.State.String())
+		// A new leader must show this even while the source is disconnected.
+		c.save(a.stored)
+	}
+	c.updateSlot(v, a)
+}
+
+// advanceSource drives a source that has reported no result, and reports whether it never will.
+func (c *Core) advanceSource(v *vm, a *attempt) bool {
+	source := a.source
+	report := source.reports[v.Spec.Id]
+	isReported := report.GetOutgoingAttemptId() == a.Id
+	if isReported {
+		a.Phase, a.SentBytes = report.OutgoingPhase, report.OutgoingSentBytes
+	}
+	k := c.requireCall(v, callKey{host: source, kind: callMigrate, number: a.Id})
+	if isReported {
+		k.session, k.sendTime = source.session, c.now
+	} else if a.destination == nil {
+		return source.isConnected()
+	}
+	c.sendOnce(k, func() *apiv1.HostCommand {
+		holder := &record.Holder{Host: a.Destination, BootId: a.stored.DestinationBootId, GrantNumber: a.GrantNumber, AttemptId: a.Id}
+		return &apiv1.HostCommand{Body: &apiv1.HostCommand_Migrate{Migrate: &apiv1.StartAttempt{
+			Assignment: c.buildAssignment(v, holder), Options: a.Options,
+			Destination: a.Destination, DestinationAddress: a.destination.HandoffAddress,
+		}}}
+	})
+	if a.stored.IsCancelRequested || v.Stop != nil {
+		c.requireCancellation(v, source, a.Id)
+	}
+	if report.GetState() == copyReleased && (a.stored.IsDiscardRequested || v.Stop.GetForce()) {
+		c.requireRevocation(v, source, a.GrantNumber, true, 0)
+	}
+	if isReported && a.Phase == apiv1.HandoffPhase_HANDOFF_PHASE_PREPARED && a.BarrierUnixNs != 0 {
+		c.sendOnce(c.requireBarrierCall(v, a), func() *apiv1.HostCommand { return newBarrierCommand([]uint64{a.Id}, a.BarrierUnixNs) })
+	}
+	return !isReported && k.isSent() && c.waitUntil(v, k.sendTime.Add(silentSourceTimeout))
+}
+
+// findOutcome returns a final state once the destination of an attempt with a settled source is settled too.
+func (c *Core) findOutcome(v *vm, a *attempt) (apiv1.MigrationState, string) {
+	if a.stored.HasArrived {
+		switch {
+		case a.stored.IsHeld:
+			return migrationCompleted, ""
+		case v.IsActive && v.Owner.AttemptId == a.Id:
+			return migrationFinishing, ""
+		}
+		return migrationAbandoned, cmp.Or(v.Reason, "the VM left the destination") + " before its disks were held"
+	}
+	if state, ok := retainedStates[a.Result.GetOutcome()]; ok {
+		return state, a.Result.Reason
+	}
+	if v.Owner.GrantNumber > a.GrantNumber {
+		return migrationAbandoned, fmt.Sprintf("the VM has since run on %s under grant %d", v.Owner.Host, v.Owner.GrantNumber)
+	}
+	reason := cmp.Or(a.Result.GetReason(), v.Reason, "the source has no record of the attempt")
+	var delay time.Duration
+	if a.Result.GetOutcome() == apiv1.AttemptOutcome_ATTEMPT_OUTCOME_COMPLETED {
+		reason, delay = a.Destination+" lost the VM after the handoff", arrivalDelay
+	}
+	// The destination may yet receive a Commit, or run the VM without having said so.
+	if a.destination == nil || a.destination.hasLostBoot(a.stored.DestinationBootId) ||
+		c.requireRevocation(v, a.destination, a.GrantNumber+1, false, delay) {
+		if !v.IsActive {
+			v.Reason = reason
+		}
+		return migrationAbandoned, reason
+	}
+	return migrationInDoubt, ""
+}
+
+func (c *Core) computeOpenState(v *vm, a *attempt, isSourceSettled bool) apiv1.MigrationState {
+	switch {
+	case a.stored.HasArrived && v.IsActive:
+		return migrationFinishing
+	case a.Result.GetOutcome() == apiv1.AttemptOutcome_ATTEMPT_OUTCOME_COMPLETED:
+		return migrationFinishing
+	case isSourceSettled:
+		return migrationInDoubt
+	case !v.IsActive && a.source.isConnected() && a.source.reports[v.Spec.Id].GetOutgoingAttemptId() != a.Id:
+		// The source's copy is gone, and its result is the next message.
+		return migrationFinishing
+	case a.Phase == apiv1.HandoffPhase_HANDOFF_PHASE_UNRESOLVABLE:
+		return migrationUnresolvable
+	case a.Phase == apiv1.HandoffPhase_HANDOFF_PHASE_IN_DOUBT || a.stored.HasArrived:
+		return migrationInDoubt
+	}
+	return migrationInProgress
+}
+
+func (c *Core) closeAttempt(v *vm, a *attempt, state apiv1.MigrationState, reason string) {
+	a.State, a.Reason, a.EndUnixNs = state, reason, c.now.UnixNano()
+	a.Phase = apiv1.HandoffPhase_HANDOFF_PHASE_UNSPECIFIED
+	v.attempt = nil
+	c.openAttempts.Delete(a.Sequence)
+	v.HasUnconfirmedCopy = v.HasUnconfirmedCopy || a.source.IsConfirmedDown || a.destination != nil && a.destination.IsConfirmedDown
+	c.save(a.stored)
+	c.save(v.Vm)
+	if a.Result != nil {
+		c.acknowledgeResult(a.source, a.Result)
+	}
+	if w := a.wave; w != nil {
+		if state == migrationCompleted {
+			w.CompletedCount++
+		} else {
+			w.FailedCount++
+		}
+		c.save(w.stored)
+		c.setSlot(a, slotNone)
+		w.attempts.Delete(a.Sequence)
+		a.wave = nil
+	}
+	switch {
+	case state == migrationCompleted:
+		v.MigrationCount++
+		v.Move = nil
+		c.noteDestinationOutcome(a.destination, true)
+	case v.IsActive:
+		c.config.Logger.Info("an attempt has failed", "vm", a.VmName, "migration_id", formatID(a.Id), "reason", reason)
+		c.noteMoveFailure(v, fmt.Sprintf("the attempt to move to %s failed: %s", a.Destination, reason))
+		if a.stored.IsCancelRequested {
+			v.retryTime = c.now.Add(maxAttemptBackoff)
+			return
+		}
+		v.FailedDestinations = append(removeItem(v.FailedDestinations, a.Destination), a.Destination)
+		v.FailedDestinations = v.FailedDestinations[max(0, len(v.FailedDestinations)-avoidedDestinationCount):]
+		c.noteDestinationOutcome(a.destination, false)
+	case v.Stop == nil:
+		c.config.Logger.Warn("a VM is lost", "vm", a.VmName, "migration_id", formatID(a.Id), "reason", v.Reason)
+	}
+}

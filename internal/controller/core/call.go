@@ -1,0 +1,141 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	apiv1 "drainless/api/v1"
+)
+
+// callRetryDelay is the time between a failed command and its repetition.
+const callRetryDelay = 500 * time.Millisecond
+
+type callKind uint8
+
+const (
+	callStart callKind = iota
+	callStop
+	callRevoke
+	callMigrate
+	callCancel
+	callReleaseBarrier
+	callUpdateSegments
+	callControlGuest
+)
+
+// callKey identifies a command. A command with other arguments has another key.
+type callKey struct {
+	host   *host
+	kind   callKind
+	number uint64
+	flag   bool
+}
+
+// call is a command that a VM's reconciliation requires. It is sent once per
+// session of its host, for as long as each reconciliation requires it again.
+type call struct {
+	callKey
+	vm         *vm
+	isRequired bool
+	createTime time.Time
+	// session is where it was last sent, and commandID is zero if no reply is expected.
+	session             Session
+	commandID           uint64
+	sendTime, replyTime time.Time
+	reply               *apiv1.CommandReply
+}
+
+func (k *call) isSent() bool { return k.host.isConnected() && k.session == k.host.session }
+
+// requireCall returns the VM's call with key, and keeps it until the next reconciliation.
+func (c *Core) requireCall(v *vm, key callKey) *call {
+	index := slices.IndexFunc(v.calls, func(k *call) bool { return k.callKey == key })
+	if index < 0 {
+		index = len(v.calls)
+		v.calls = append(v.calls, &call{callKey: key, vm: v, createTime: c.now})
+	}
+	v.calls[index].isRequired = true
+	return v.calls[index]
+}
+
+// dropUnrequiredCalls ends a reconciliation.
+func (c *Core) dropUnrequiredCalls(v *vm) {
+	v.calls = slices.DeleteFunc(v.calls, func(k *call) bool {
+		if k.isRequired {
+			k.isRequired = false
+			return false
+		}
+		delete(k.host.calls, k.commandID)
+		return true
+	})
+}
+
+// sendOnce sends a command that has no reply, unless this session has had it.
+func (c *Core) sendOnce(k *call, build func() *apiv1.HostCommand) {
+	if k.host.isConnected() && !k.isSent() {
+		k.session, k.sendTime = k.host.session, c.now
+		c.sendToHost(k.host, build())
+	}
+}
+
+// sendRequest is sendOnce for a command that has a reply. A reply outlasts its session.
+func (c *Core) sendRequest(k *call, build func() *apiv1.HostCommand) {
+	if k.reply != nil {
+		return
+	}
+	c.sendOnce(k, func() *apiv1.HostCommand {
+		c.lastCommandID++
+		k.commandID = c.lastCommandID
+		if k.host.calls == nil {
+			k.host.calls = map[uint64]*call{}
+		}
+		k.host.calls[k.commandID] = k
+		request := build()
+		request.CommandId = k.commandID
+		return request
+	})
+}
+
+// sendUntilSuccess repeats a request after each failure, and reports whether it has succeeded.
+func (c *Core) sendUntilSuccess(k *call, build func() *apiv1.HostCommand) bool {
+	if k.reply != nil && k.reply.Error == "" {
+		return true
+	}
+	if k.reply != nil && c.waitUntil(k.vm, k.replyTime.Add(callRetryDelay)) {
+		k.reply, k.session = nil, 0
+	}
+	c.sendRequest(k, build)
+	return false
+}
+
+// requireRevocation asks h, after delay, for a binding answer about the grants
+// below grantNumber, and reports whether h has given it.
+func (c *Core) requireRevocation(v *vm, h *host, grantNumber uint32, discardReleased bool, delay time.Duration) bool {
+	k := c.requireCall(v, callKey{host: h, kind: callRevoke, number: uint64(grantNumber), flag: discardReleased})
+	return c.waitUntil(v, k.createTime.Add(delay)) &&
+		c.sendUntilSuccess(k, func() *apiv1.HostCommand { return newRevokeCommand(v.Spec.Id, grantNumber, discardReleased) })
+}
+
+// requireStop powers off the copy that h has under grantNumber.
+func (c *Core) requireStop(v *vm, h *host, grantNumber uint32, force bool) {
+	k := c.requireCall(v, callKey{host: h, kind: callStop, number: uint64(grantNumber), flag: force})
+	c.sendUntilSuccess(k, func() *apiv1.HostCommand { return newStopCommand(v.Spec.Id, grantNumber, force) })
+}
+
+func (c *Core) sendToHost(h *host, hostCommand *apiv1.HostCommand) {
+	if h.isConnected() {
+		c.commands = append(c.commands, command{session: h.session, toHost: hostCommand})
+	}
+}
+
+func newRevokeCommand(vmID uint64, grantNumber uint32, discardReleased bool) *apiv1.HostCommand {
+	return &apiv1.HostCommand{Body: &apiv1.HostCommand_Revoke{
+		Revoke: &apiv1.RevokeGrants{VmId: vmID, GrantNumber: grantNumber, DiscardReleased: discardReleased},
+	}}
+}
+
+func newStopCommand(vmID uint64, grantNumber uint32, force bool) *apiv1.HostCommand {
+	return &apiv1.HostCommand{Body: &apiv1.HostCommand_Stop{
+		Stop: &apiv1.StopCopy{VmId: vmID, GrantNumber: grantNumber, Force: force},
+	}}
+}

@@ -1,0 +1,141 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/record"
+	"drainless/internal/testhook"
+)
+
+const (
+	maxStartFailureCount = 8
+	maxStartBackoff      = 4 * time.Second
+	// blockedStartInterval is how often a start looks again at hosts that it waits for.
+	blockedStartInterval = 200 * time.Millisecond
+)
+
+func (c *Core) requestStart(v *vm, requestedHost string) {
+	v.Start = &record.StartRequest{RequestedHost: requestedHost}
+	v.retryTime = time.Time{}
+	c.save(v.Vm)
+	c.vmQueue.push(v)
+}
+
+// advanceStart runs a cold start of a VM that has no active copy and no open attempt:
+// a new grant, a binding answer from every host that might run the VM, then StartCopy.
+func (c *Core) advanceStart(v *vm) {
+	start := v.Start
+	if start.Target == nil && !c.chooseStartTarget(v) {
+		return
+	}
+	target := c.getOrAddHost(start.Target.Host)
+	if target.hasLostBoot(start.Target.BootId) {
+		v.HasUnconfirmedCopy = v.HasUnconfirmedCopy || target.IsConfirmedDown
+		c.failStart(v, target.Name+" rebooted or was confirmed down during the start")
+		return
+	}
+	if !c.clearRequiredHosts(v, target) {
+		return
+	}
+	if v.Owner == nil && slices.ContainsFunc(v.disks, func(d *disk) bool { return !d.isInstalled() }) {
+		v.waitReason = "waiting for the store nodes to create the disks"
+		return
+	}
+
+	k := c.requireCall(v, callKey{host: target, kind: callStart, number: start.Target.AttemptId + uint64(len(start.RequiredHosts))})
+	c.sendRequest(k, func() *apiv1.HostCommand {
+		for _, name := range start.RequiredHosts {
+			if c.hosts[name].IsConfirmedDown {
+				start.PresumedDownHosts = addItem(start.PresumedDownHosts, name)
+				v.HasUnconfirmedCopy = true
+				c.save(v.Vm)
+			}
+		}
+		return &apiv1.HostCommand{Body: &apiv1.HostCommand_Start{
+			Start: &apiv1.StartCopy{Assignment: c.buildAssignment(v, start.Target), ClearedHosts: slices.Clone(start.RequiredHosts)},
+		}}
+	})
+	if k.reply != nil {
+		c.applyStartReply(v, k.reply)
+	}
+}
+
+func (c *Core) chooseStartTarget(v *vm) bool {
+	start := v.Start
+	if !c.isSchedulingEnabled {
+		c.parkUnplacedVM(v, "the leader is waiting for the hosts to report")
+		return false
+	}
+	if !c.waitUntil(v, v.retryTime) {
+		return false
+	}
+	target, err := c.chooseHost(v, start.RequestedHost, []string{start.FailedHost})
+	if err != nil {
+		c.failStart(v, err.Error())
+		return false
+	}
+	start.Target = c.issueGrant(v, target)
+	if v.Owner != nil {
+		start.RequiredHosts = addItem(start.RequiredHosts, v.Owner.Host)
+	}
+	// The next VM must see this one's memory as used.
+	c.updateIndexes(v)
+	return true
+}
+
+// clearRequiredHosts reports whether no host but target can still run the VM.
+func (c *Core) clearRequiredHosts(v *vm, target *host) bool {
+	isCleared := true
+	for _, name := range v.Start.RequiredHosts {
+		h := c.getOrAddHost(name)
+		if h == target || h.IsConfirmedDown || c.requireRevocation(v, h, v.Start.Target.GrantNumber, false, 0) {
+			continue
+		}
+		isCleared = false
+		v.waitReason = fmt.Sprintf("%s might run the VM and has given no binding answer", name)
+		if !h.isConnected() {
+			// h is not bound to the VM, so its return or confirm-down does not queue it.
+			c.waitUntil(v, c.now.Add(blockedStartInterval))
+		}
+	}
+	return isCleared
+}
+
+func (c *Core) applyStartReply(v *vm, reply *apiv1.CommandReply) {
+	start := v.Start
+	v.noteGrantNumber(reply.HighestGrantNumber)
+	requiredCount := len(start.RequiredHosts)
+	for _, name := range reply.UnclearedHosts {
+		if validateName("host", name) == nil {
+			start.RequiredHosts = addItem(start.RequiredHosts, name)
+		}
+	}
+	if len(start.RequiredHosts) > requiredCount {
+		testhook.MarkBranch("controller.uncleared_hosts")
+		c.save(v.Vm)
+		c.vmQueue.push(v)
+		return
+	}
+	// A success would have followed a report that ended the start.
+	c.failStart(v, fmt.Sprintf("the start on %s failed: %s", start.Target.Host, truncateReason(reply.Error)))
+}
+
+// failStart gives up the current target. The next try takes a new grant.
+func (c *Core) failStart(v *vm, reason string) {
+	start := v.Start
+	if start.Target != nil {
+		start.RequiredHosts = addItem(start.RequiredHosts, start.Target.Host)
+		start.FailedHost, start.Target = start.Target.Host, nil
+	}
+	v.Reason = reason
+	v.retryTime = c.now.Add(c.getBackoff(start.FailureCount, maxStartBackoff))
+	if start.FailureCount++; start.FailureCount == maxStartFailureCount {
+		c.config.Logger.Warn("a cold start has failed", "vm", v.Spec.Name, "reason", reason)
+		v.Start = nil
+	}
+	c.save(v.Vm)
+	c.vmQueue.push(v)
+}

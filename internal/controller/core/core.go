@@ -1,0 +1,307 @@
+// Package core holds every decision of the controller. It is a deterministic
+// state machine with no goroutines, clock, network or etcd of its own.
+//
+// An input (a node's message, an API call, the time) changes facts and queues
+// the objects that depend on them. Settle then reconciles each queued object:
+// it compares the object's record with what the nodes report, and issues
+// whatever command is missing. No step depends on an earlier event having been
+// seen, so a new leader needs only the records and each node's Hello.
+//
+// Invariants:
+//   - A command follows the write of every record that justifies it.
+//   - Each write is one atomic group, and every prefix of the writes is a valid state.
+//   - A host becomes a VM's owner only by its own report, and stops being the owner
+//     only by its own report, a new boot id, a higher grant or confirm-down.
+//   - A record field that the hosts will report again may change without a write.
+package core
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/record"
+	"drainless/internal/vdisk"
+)
+
+const (
+	// unreachableDelay is how long a host may be disconnected before its attempts
+	// free their slots. It covers an agent restart and a failover.
+	unreachableDelay = 3 * time.Second
+	// warmupTimeout bounds how long a new leader waits for the nodes to report
+	// before it places anything.
+	warmupTimeout = 4 * time.Second
+)
+
+// Session identifies one stream of a node. It is never zero and never reused.
+type Session uint64
+
+// Topic names the object that a waiting call depends on. One field is set.
+type Topic struct {
+	vmID, waveID uint64
+	host         string
+	isWarmup     bool
+}
+
+// Sink receives the core's effects. It must not call the core.
+type Sink interface {
+	// Write commits changes atomically, after all earlier writes.
+	Write(changes []record.Change)
+	// SendToHost and SendToStore deliver a command once all earlier writes are
+	// committed, or drop it if the session has ended.
+	SendToHost(session Session, command *apiv1.HostCommand)
+	SendToStore(session Session, command *apiv1.StoreCommand)
+	// Notify reports that the result of a Query on topic may have changed.
+	Notify(topic Topic)
+}
+
+// Config is the environment and the settings of a Core.
+type Config struct {
+	Sink     Sink
+	Random   *rand.Rand
+	Signer   vdisk.Signer
+	Verifier vdisk.Verifier
+	// ValidateSpec checks the part of a VM's definition that depends on its VMM.
+	ValidateSpec func(*apiv1.VmSpec) error
+	Logger       *slog.Logger
+
+	StoreDeadAfter   time.Duration
+	MaxRebuilds      int
+	MigrationHistory int
+}
+
+// Core is the state of one leader's term. It is not safe for concurrent use.
+type Core struct {
+	config Config
+	now    time.Time
+
+	hosts       map[string]*host
+	hostsByName btree.Map[string, *host]
+	vms         map[uint64]*vm
+	vmsByName   btree.Map[string, *vm]
+	disks       map[uint64]*disk
+	disksByName btree.Map[string, *disk]
+	stores      btree.Map[string, *store]
+	waves       btree.Map[uint64, *wave]
+	controllers btree.Map[string, *record.Controller]
+	attempts    map[uint64]*attempt
+	// Both are keyed by sequence.
+	attemptHistory, openAttempts btree.Map[uint64, *attempt]
+	requests                     boundedSet[*record.Request]
+	tombstones                   boundedSet[*record.Tombstone]
+
+	placement hostPlacement
+	// storeOrder has the stores that can take a replica, least loaded first.
+	storeOrder *btree.BTreeG[*store]
+	// blockedSegments wait for a store that can take a replica.
+	blockedSegments []*segment
+
+	// The queues of Settle, in its order.
+	segmentQueue workQueue[*segment]
+	storeQueue   workQueue[*store]
+	vmQueue      workQueue[*vm]
+	hostQueue    workQueue[*host]
+	waveQueue    workQueue[*wave]
+	timers       *btree.BTreeG[timer]
+
+	// The effects of the current atomic group.
+	savedRecords   []record.Record
+	deletedRecords []record.Record
+	commands       []command
+
+	lastTimerNumber, lastCommandID, lastSequence uint64
+	// isWarm is set once nearly all nodes have reported, or warmupTimeout has passed.
+	isWarm, isSchedulingEnabled bool
+	counts                      counts
+}
+
+// counts are kept current so that the cluster's status needs no scan.
+type counts struct {
+	connectedHosts, cordonedHosts, confirmedDownHosts int
+	connectedStores, segments, degradedSegments       int
+	vmsByState                                        [apiv1.VmState_VM_STATE_LOST + 1]int
+}
+
+type command struct {
+	session Session
+	toHost  *apiv1.HostCommand
+	toStore *apiv1.StoreCommand
+}
+
+type timer struct {
+	deadline time.Time
+	number   uint64
+	callback func()
+}
+
+func isTimerEarlier(a, b timer) bool {
+	return cmp.Or(a.deadline.Compare(b.deadline), cmp.Compare(a.number, b.number)) < 0
+}
+
+// queueEntry is embedded in every object that Settle reconciles.
+type queueEntry struct{ isQueued bool }
+
+func (e *queueEntry) getQueueEntry() *queueEntry { return e }
+
+// workQueue is a FIFO that holds each object at most once.
+type workQueue[T interface{ getQueueEntry() *queueEntry }] struct {
+	items []T
+	next  int
+}
+
+func (q *workQueue[T]) push(item T) {
+	if entry := item.getQueueEntry(); !entry.isQueued {
+		entry.isQueued = true
+		q.items = append(q.items, item)
+	}
+}
+
+// runNext reconciles the first object, and reports whether there was one.
+func (q *workQueue[T]) runNext(reconcile func(T)) bool {
+	if q.next == len(q.items) {
+		clear(q.items)
+		q.items, q.next = q.items[:0], 0
+		return false
+	}
+	item := q.items[q.next]
+	q.next++
+	item.getQueueEntry().isQueued = false
+	reconcile(item)
+	return true
+}
+
+// SetTime advances the clock and fires the timers that are due.
+func (c *Core) SetTime(now time.Time) {
+	c.now = now
+	for {
+		next, ok := c.timers.Min()
+		if !ok || next.deadline.After(now) {
+			return
+		}
+		c.timers.PopMin()
+		next.callback()
+	}
+}
+
+// Settle reconciles everything that the inputs since the last call have changed.
+func (c *Core) Settle() {
+	c.updateWarmup()
+	for {
+		c.endGroup()
+		if !c.segmentQueue.runNext(c.reconcileSegment) && !c.storeQueue.runNext(c.sendStoreCommands) &&
+			!c.vmQueue.runNext(c.reconcileVM) && !c.hostQueue.runNext(c.reconcileHost) &&
+			!c.waveQueue.runNext(c.reconcileWave) {
+			return
+		}
+	}
+}
+
+// updateWarmup keeps a new leader from placing everything on the first nodes that report.
+func (c *Core) updateWarmup() {
+	if c.isWarm {
+		return
+	}
+	expectedHosts := len(c.hosts) - c.counts.confirmedDownHosts
+	if 2*c.counts.connectedHosts > expectedHosts {
+		c.enableScheduling()
+	}
+	if 100*c.counts.connectedHosts < 99*expectedHosts {
+		return
+	}
+	for _, s := range c.stores.Values() {
+		if !s.IsRemoved && !s.isConnected() {
+			return
+		}
+	}
+	c.finishWarmup()
+}
+
+func (c *Core) finishWarmup() {
+	c.isWarm = true
+	c.enableScheduling()
+	c.config.Sink.Notify(Topic{isWarmup: true})
+}
+
+func (c *Core) enableScheduling() {
+	if !c.isSchedulingEnabled {
+		c.isSchedulingEnabled = true
+		c.noteCapacityGain()
+	}
+}
+
+func (c *Core) schedule(deadline time.Time, callback func()) {
+	c.lastTimerNumber++
+	c.timers.Set(timer{deadline: deadline, number: c.lastTimerNumber, callback: callback})
+}
+
+// save adds a record, as it is at the end of the group, to the current group.
+func (c *Core) save(value record.Record) {
+	for _, saved := range c.savedRecords {
+		if saved == value {
+			return
+		}
+	}
+	c.savedRecords = append(c.savedRecords, value)
+}
+
+// deleteRecord removes a record in the current group, even if the group saves it.
+func (c *Core) deleteRecord(value record.Record) {
+	c.deletedRecords = append(c.deletedRecords, value)
+}
+
+// endGroup emits the group's write and then its commands.
+func (c *Core) endGroup() {
+	if changeCount := len(c.savedRecords) + len(c.deletedRecords); changeCount > 0 {
+		changes := make([]record.Change, 0, changeCount)
+		for _, value := range c.savedRecords {
+			changes = append(changes, record.Encode(value))
+		}
+		for _, value := range c.deletedRecords {
+			changes = append(changes, record.Change{Key: value.GetKey()})
+		}
+		c.savedRecords, c.deletedRecords = c.savedRecords[:0], c.deletedRecords[:0]
+		c.config.Sink.Write(changes)
+	}
+	for _, next := range c.commands {
+		if next.toHost != nil {
+			c.config.Sink.SendToHost(next.session, next.toHost)
+		} else {
+			c.config.Sink.SendToStore(next.session, next.toStore)
+		}
+	}
+	clear(c.commands)
+	c.commands = c.commands[:0]
+}
+
+// newID returns a random id that is not zero.
+func (c *Core) newID() uint64 { return max(c.config.Random.Uint64(), 1) }
+
+// getBackoff returns a jittered delay that doubles with failureCount up to limit.
+func (c *Core) getBackoff(failureCount uint32, limit time.Duration) time.Duration {
+	delay := min(50*time.Millisecond<<min(failureCount, 10), limit)
+	return delay/2 + time.Duration(c.config.Random.Int64N(int64(delay/2)))
+}
+
+// updateFlag sets a flag and keeps the count of such flags current.
+func updateFlag(flag *bool, value bool, count *int) {
+	switch {
+	case value && !*flag:
+		*count++
+	case !value && *flag:
+		*count--
+	}
+	*flag = value
+}
+
+// RegisterController remembers a controller for the cluster's status.
+func (c *Core) RegisterController(name, address string) {
+	if known, _ := c.controllers.Get(name); known == nil || known.Address != address {
+		known = &record.Controller{Name: name, Address: address}
+		c.controllers.Set(name, known)
+		c.save(known)
+	}
+}

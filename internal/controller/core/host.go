@@ -1,0 +1,257 @@
+package core
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/record"
+)
+
+// maxReasonBytes bounds a node's text in a record.
+const maxReasonBytes = 512
+
+type host struct {
+	*record.Host
+	queueEntry
+
+	// session is zero while the host is disconnected.
+	session        Session
+	controller     string
+	disconnectTime time.Time
+	// reports is keyed by VM id, and is empty while the host is disconnected.
+	reports map[uint64]*apiv1.CopyReport
+	// calls is keyed by command id.
+	calls map[uint64]*call
+
+	// vms are those for which it is the owner, a start's target or a side of an open attempt.
+	vms  []*vm
+	load hostLoad
+	// queuedCount is the number of VMs that it has put in its wave's queue.
+	queuedCount int
+}
+
+func (h *host) isConnected() bool { return h.session != 0 }
+
+// hasLostBoot reports whether the host can no longer use a grant for bootID.
+func (h *host) hasLostBoot(bootID uint64) bool { return h.BootId != bootID || h.IsConfirmedDown }
+
+func (c *Core) isUnreachable(h *host) bool {
+	return !h.isConnected() && c.now.Sub(h.disconnectTime) >= unreachableDelay
+}
+
+func (c *Core) addHost(value *record.Host) *host {
+	h := &host{Host: value, disconnectTime: c.now}
+	c.hosts[h.Name] = h
+	c.hostsByName.Load(h.Name, h)
+	if h.IsCordoned {
+		c.counts.cordonedHosts++
+	}
+	if h.IsConfirmedDown {
+		c.counts.confirmedDownHosts++
+	}
+	if w := c.getWave(h.WaveId); w != nil {
+		w.hosts.Load(h.Name, h)
+		c.hostQueue.push(h)
+	}
+	return h
+}
+
+// getOrAddHost also serves names that only the replicas or another host know,
+// so that an operator can confirm such a host down.
+func (c *Core) getOrAddHost(name string) *host {
+	h := c.hosts[name]
+	if h == nil {
+		h = c.addHost(&record.Host{Name: name})
+		c.save(h.Host)
+	}
+	return h
+}
+
+// ConnectHost starts a session, which replaces any earlier one of the host.
+// controller names the gateway that holds the stream.
+func (c *Core) ConnectHost(name, controller string, session Session, hello *apiv1.HostHello) {
+	c.DisconnectHost(name)
+	h := c.getOrAddHost(name)
+	updated := &record.Host{
+		Name: name, BootId: hello.BootId, HandoffAddress: hello.HandoffAddress,
+		MemoryBytes: hello.MemoryBytes, CpuCount: hello.CpuCount, FailureDomain: hello.FailureDomain, Labels: hello.Labels,
+		IsCordoned: h.IsCordoned, WaveId: h.WaveId,
+	}
+	if !proto.Equal(h.Host, updated) {
+		updateFlag(&h.IsConfirmedDown, false, &c.counts.confirmedDownHosts)
+		h.Host = updated
+		c.save(h.Host)
+	}
+	h.session, h.controller = session, controller
+	h.reports = make(map[uint64]*apiv1.CopyReport, len(hello.Copies))
+	c.counts.connectedHosts++
+	for _, report := range hello.Copies {
+		c.applyCopyReport(h, report)
+	}
+	for _, result := range hello.Results {
+		c.applyResult(h, result)
+	}
+	c.queueHostAndVMs(h)
+	c.endGroup()
+}
+
+// DisconnectHost ends the host's session. It says nothing about the host's VMs.
+func (c *Core) DisconnectHost(name string) {
+	h := c.hosts[name]
+	if h == nil || !h.isConnected() {
+		return
+	}
+	for _, vmID := range slices.Sorted(maps.Keys(h.reports)) {
+		if v := c.vms[vmID]; v != nil {
+			v.reporters = removeItem(v.reporters, h)
+			c.vmQueue.push(v)
+		}
+	}
+	for _, commandID := range slices.Sorted(maps.Keys(h.calls)) {
+		c.vmQueue.push(h.calls[commandID].vm)
+	}
+	h.session, h.controller, h.reports, h.calls = 0, "", nil, nil
+	h.disconnectTime = c.now
+	c.counts.connectedHosts--
+	c.queueHostAndVMs(h)
+}
+
+func (c *Core) queueHostAndVMs(h *host) {
+	c.updatePlacement(h)
+	c.hostQueue.push(h)
+	for _, v := range h.vms {
+		c.vmQueue.push(v)
+	}
+}
+
+// HandleHostMessage applies a message of the host's current session.
+func (c *Core) HandleHostMessage(name string, message *apiv1.HostMessage) {
+	h := c.hosts[name]
+	switch body := message.Body.(type) {
+	case *apiv1.HostMessage_Copy:
+		c.applyCopyReport(h, body.Copy)
+	case *apiv1.HostMessage_Result:
+		c.applyResult(h, body.Result)
+	case *apiv1.HostMessage_Reply:
+		if answered := h.calls[body.Reply.CommandId]; answered != nil {
+			delete(h.calls, body.Reply.CommandId)
+			answered.reply, answered.replyTime = body.Reply, c.now
+			c.vmQueue.push(answered.vm)
+		}
+	}
+	// A later report replaces this one, and must not hide what it proves.
+	for c.vmQueue.runNext(c.reconcileVM) {
+		c.endGroup()
+	}
+}
+
+func (c *Core) applyCopyReport(h *host, report *apiv1.CopyReport) {
+	isRetained := hasCopy(report) || len(report.UnacknowledgedPeers) > 0
+	_, wasRetained := h.reports[report.VmId]
+	if isRetained {
+		h.reports[report.VmId] = report
+	} else {
+		delete(h.reports, report.VmId)
+	}
+	c.hostQueue.push(h)
+
+	v := c.vms[report.VmId]
+	switch {
+	case v != nil:
+		if isRetained && !wasRetained {
+			v.reporters = append(v.reporters, h)
+		} else if wasRetained && !isRetained {
+			v.reporters = removeItem(v.reporters, h)
+		}
+		c.noteCopyReport(v, h, report)
+	case !hasCopy(report):
+	case c.hasTombstone(report.VmId):
+		c.sendToHost(h, newRevokeCommand(report.VmId, report.GrantNumber+1, true))
+		c.sendToHost(h, newStopCommand(report.VmId, report.GrantNumber, true))
+	case !wasRetained:
+		c.config.Logger.Warn("a host has a copy of a VM that has no record; leaving it alone",
+			"host", h.Name, "vm_id", formatID(report.VmId))
+	}
+}
+
+func (c *Core) reconcileHost(h *host) {
+	c.updatePlacement(h)
+	if !h.IsCordoned || c.findUnsafeCause(h) != nil {
+		return
+	}
+	c.config.Sink.Notify(Topic{host: h.Name})
+	if w := c.getWave(h.WaveId); w != nil {
+		w.EmptiedHostCount++
+		c.setWave(h, nil)
+	}
+}
+
+// findUnsafeCause returns nil if the host is safe to reboot, and otherwise a
+// function that describes why not.
+func (c *Core) findUnsafeCause(h *host) func() string {
+	switch {
+	case !h.IsCordoned:
+		return func() string { return "the host is not cordoned" }
+	case len(h.vms) > 0:
+		return func() string { return c.describeBoundVMs(h) }
+	case !h.isConnected() && !h.IsConfirmedDown:
+		return func() string { return "the host is disconnected, so its state is unknown" }
+	}
+	for _, vmID := range slices.Sorted(maps.Keys(h.reports)) {
+		report := h.reports[vmID]
+		if hasCopy(report) {
+			return func() string { return "the host still has a copy of " + c.describeVM(vmID) }
+		}
+		for _, name := range report.UnacknowledgedPeers {
+			if peer := c.hosts[name]; peer == nil || !peer.IsConfirmedDown {
+				return func() string {
+					return fmt.Sprintf("%s has not acknowledged the outcome of its handoff of %s", name, c.describeVM(vmID))
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Core) describeBoundVMs(h *host) string {
+	first := h.vms[0]
+	description := fmt.Sprintf("%d VMs are on the host or in a handoff with it, such as %s", len(h.vms), first.Spec.Name)
+	if reason, _ := c.explainVM(first); reason != "" {
+		description += ": " + reason
+	}
+	return description
+}
+
+func (c *Core) describeVM(vmID uint64) string {
+	if v := c.vms[vmID]; v != nil {
+		return "VM " + v.Spec.Name
+	}
+	return "the unknown VM " + formatID(vmID)
+}
+
+func formatID(id uint64) string { return fmt.Sprintf("%016x", id) }
+
+func truncateReason(reason string) string {
+	return strings.ToValidUTF8(reason[:min(len(reason), maxReasonBytes)], "")
+}
+
+func removeItem[T comparable](items []T, item T) []T {
+	if index := slices.Index(items, item); index >= 0 {
+		return slices.Delete(items, index, index+1)
+	}
+	return items
+}
+
+// addItem appends item unless items has it.
+func addItem[T comparable](items []T, item T) []T {
+	if slices.Contains(items, item) {
+		return items
+	}
+	return append(items, item)
+}

@@ -1,0 +1,128 @@
+package core
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"drainless/internal/controller/record"
+)
+
+// Counts of the most recent records that are kept.
+const (
+	maxRequestCount   = 100_000
+	maxTombstoneCount = 100_000
+)
+
+// ErrInconsistent reports records that no controller can have written.
+var ErrInconsistent = errors.New("the records in etcd contradict each other")
+
+// New returns the core of a term that starts at now. It takes ownership of
+// records, which are in key order. Every node starts as disconnected.
+func New(config Config, records []record.Record, now time.Time) (*Core, error) {
+	vmRecords, diskRecords := selectRecords[*record.Vm](records), selectRecords[*record.Disk](records)
+	c := &Core{
+		config:     config,
+		now:        now,
+		hosts:      map[string]*host{},
+		vms:        make(map[uint64]*vm, len(vmRecords)),
+		disks:      make(map[uint64]*disk, len(diskRecords)),
+		attempts:   map[uint64]*attempt{},
+		requests:   newBoundedSet(selectRecords[*record.Request](records), maxRequestCount),
+		tombstones: newBoundedSet(selectRecords[*record.Tombstone](records), maxTombstoneCount),
+		placement:  hostPlacement{order: newOrderedSet(isHostPreferred)},
+		storeOrder: newOrderedSet(isStorePreferred),
+		timers:     newOrderedSet(isTimerEarlier),
+		// A reply to a command of an earlier term must match no call of this one.
+		lastCommandID: config.Random.Uint64() >> 1,
+	}
+	for _, value := range selectRecords[*record.Controller](records) {
+		c.controllers.Load(value.Name, value)
+	}
+	for _, value := range selectRecords[*record.Wave](records) {
+		c.addWave(value)
+	}
+	for _, value := range selectRecords[*record.Host](records) {
+		c.addHost(value)
+	}
+	for _, value := range selectRecords[*record.Store](records) {
+		c.addStore(value)
+	}
+	for _, value := range diskRecords {
+		c.addDisk(value)
+	}
+	for _, value := range vmRecords {
+		for _, spec := range value.Spec.Disks {
+			if c.disks[spec.Id] == nil {
+				return nil, fmt.Errorf("%w: VM %q names disk %q, which has no record", ErrInconsistent, value.Spec.Name, spec.Name)
+			}
+		}
+		c.addVM(value)
+	}
+	for _, value := range selectRecords[*record.Attempt](records) {
+		if !isFinal(value.Migration.State) && c.vms[value.Migration.VmId] == nil {
+			return nil, fmt.Errorf("%w: open attempt %016x names VM %q, which has no record", ErrInconsistent, value.Migration.Id, value.Migration.VmName)
+		}
+		c.addAttempt(value)
+	}
+	c.schedule(now.Add(warmupTimeout), c.finishWarmup)
+	return c, nil
+}
+
+func selectRecords[T record.Record](records []record.Record) []T {
+	var selected []T
+	for _, value := range records {
+		if value, ok := value.(T); ok {
+			selected = append(selected, value)
+		}
+	}
+	return selected
+}
+
+func newOrderedSet[T any](less func(a, b T) bool) *btree.BTreeG[T] {
+	return btree.NewBTreeGOptions(less, btree.Options{NoLocks: true})
+}
+
+type datedRecord interface {
+	record.Record
+	GetId() uint64
+	GetCreateUnixNs() int64
+}
+
+// boundedSet keeps the most recent records of one kind.
+type boundedSet[T datedRecord] struct {
+	byID     map[uint64]T
+	byAge    []T
+	maxCount int
+}
+
+func newBoundedSet[T datedRecord](values []T, maxCount int) boundedSet[T] {
+	slices.SortStableFunc(values, func(a, b T) int { return cmp.Compare(a.GetCreateUnixNs(), b.GetCreateUnixNs()) })
+	set := boundedSet[T]{byID: make(map[uint64]T, len(values)), byAge: values, maxCount: maxCount}
+	for _, value := range values {
+		set.byID[value.GetId()] = value
+	}
+	return set
+}
+
+// add saves value, and deletes the oldest record if the set is full.
+func (s *boundedSet[T]) add(c *Core, value T) {
+	s.byID[value.GetId()] = value
+	s.byAge = append(s.byAge, value)
+	c.save(value)
+	if len(s.byAge) > s.maxCount {
+		delete(s.byID, s.byAge[0].GetId())
+		c.deleteRecord(s.byAge[0])
+		s.byAge = s.byAge[1:]
+	}
+}
+
+func (c *Core) addTombstone(id uint64) {
+	c.tombstones.add(c, &record.Tombstone{Id: id, CreateUnixNs: c.now.UnixNano()})
+}
+
+func (c *Core) hasTombstone(id uint64) bool { return c.tombstones.byID[id] != nil }

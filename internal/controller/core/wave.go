@@ -1,0 +1,266 @@
+package core
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tidwall/btree"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/record"
+)
+
+const (
+	// A barrier's pause time leaves this long for its commands to reach the hosts.
+	barrierBaseLead       = 50 * time.Millisecond
+	barrierLeadPerAttempt = 200 * time.Microsecond
+	// barrierTimeout releases the prepared attempts if no other has joined them for this long.
+	barrierTimeout = 90 * time.Second
+	// maxBarrierRetryCount is how many failures of one VM the barrier waits for.
+	maxBarrierRetryCount = 3
+	maxEndedWaveCount    = 1000
+)
+
+// slotState is an open attempt's use of its wave's concurrency.
+type slotState uint8
+
+const (
+	slotNone slotState = iota
+	slotPreparing
+	// slotPrepared waits for the barrier.
+	slotPrepared
+	slotPastBarrier
+	slotStateCount
+)
+
+// wave empties a set of hosts. Its VMs enter ready when nothing of their own
+// stops them; startReadyAttempts applies the limits that they share.
+type wave struct {
+	*apiv1.Drain
+	stored *record.Wave
+	queueEntry
+
+	// hosts are those that remain to be emptied.
+	hosts btree.Map[string, *host]
+	ready *btree.BTreeG[*vm]
+	// attempts are the open ones, by sequence.
+	attempts   btree.Map[uint64, *attempt]
+	slotCounts [slotStateCount]int
+	// retryingCount is the number of VMs in a backoff that the barrier waits for.
+	retryingCount   int
+	barrierDeadline time.Time
+	// attemptOptions is Options with the barrier flag.
+	attemptOptions *apiv1.HandoffOptions
+}
+
+// waveEntry is a VM's position in the wave that it is ready for, or retrying for.
+type waveEntry struct {
+	wave       *wave
+	isRetrying bool
+	// rank interleaves the hosts, so that the open attempts spread over the sources.
+	rank int
+}
+
+func isReadyEarlier(a, b *vm) bool {
+	return cmp.Or(cmp.Compare(a.waveEntry.rank, b.waveEntry.rank), cmp.Compare(a.Spec.Name, b.Spec.Name)) < 0
+}
+
+func (w *wave) getOpenCount() int {
+	return w.slotCounts[slotPreparing] + w.slotCounts[slotPrepared] + w.slotCounts[slotPastBarrier]
+}
+
+func (c *Core) addWave(stored *record.Wave) *wave {
+	w := &wave{Drain: stored.Drain, stored: stored, ready: newOrderedSet(isReadyEarlier), attemptOptions: &apiv1.HandoffOptions{}}
+	proto.Merge(w.attemptOptions, w.Options)
+	w.attemptOptions.WaitForBarrier = w.Synchronized
+	c.waves.Set(w.Id, w)
+	c.waveQueue.push(w)
+	return w
+}
+
+// getWave returns nil for an id that is zero or unknown.
+func (c *Core) getWave(id uint64) *wave {
+	if id == 0 {
+		return nil
+	}
+	w, _ := c.waves.Get(id)
+	return w
+}
+
+// evictWaves deletes the oldest ended wave once there are too many.
+func (c *Core) evictWaves() {
+	if c.waves.Len() <= maxEndedWaveCount {
+		return
+	}
+	var oldest *wave
+	for _, w := range c.waves.Values() {
+		if w.EndUnixNs != 0 && w.attempts.Len() == 0 && (oldest == nil || w.EndUnixNs < oldest.EndUnixNs) {
+			oldest = w
+		}
+	}
+	if oldest != nil {
+		c.waves.Delete(oldest.Id)
+		c.deleteRecord(oldest.stored)
+	}
+}
+
+// setWave moves a host out of its wave and into w, which may be nil.
+func (c *Core) setWave(h *host, w *wave) {
+	if previous := c.getWave(h.WaveId); previous != nil {
+		previous.hosts.Delete(h.Name)
+		c.save(previous.stored)
+		c.waveQueue.push(previous)
+	}
+	h.WaveId, h.queuedCount = 0, 0
+	if w != nil {
+		h.WaveId, w.EndUnixNs = w.Id, 0
+		w.hosts.Set(h.Name, h)
+		c.save(w.stored)
+	}
+	c.save(h.Host)
+	c.queueHostAndVMs(h)
+}
+
+// updateWaveEntry offers the VM to w, or with a nil w withdraws it.
+func (c *Core) updateWaveEntry(v *vm, w *wave) {
+	isRetrying := w != nil && !c.waitUntil(v, v.retryTime)
+	if isRetrying && v.FailedAttemptCount > maxBarrierRetryCount {
+		w, isRetrying = nil, false
+	}
+	previous := v.waveEntry
+	if previous.wave == w && previous.isRetrying == isRetrying {
+		return
+	}
+	if previous.wave != nil {
+		if previous.isRetrying {
+			previous.wave.retryingCount--
+		} else {
+			previous.wave.ready.Delete(v)
+		}
+		c.waveQueue.push(previous.wave)
+	}
+	v.waveEntry = waveEntry{wave: w, isRetrying: isRetrying}
+	switch {
+	case isRetrying:
+		w.retryingCount++
+	case w != nil:
+		owner := c.getOwner(v)
+		owner.queuedCount++
+		v.waveEntry.rank = owner.queuedCount
+		w.ready.Set(v)
+		c.waveQueue.push(w)
+	}
+}
+
+// updateSlot frees the slot of an attempt that only a repair or an operator can end.
+func (c *Core) updateSlot(v *vm, a *attempt) {
+	if a.wave == nil {
+		return
+	}
+	awaited := a.source
+	if a.Result != nil && a.destination != nil {
+		awaited = a.destination
+	}
+	switch {
+	case a.isInDoubt() || !awaited.isConnected() && c.waitUntil(v, awaited.disconnectTime.Add(unreachableDelay)):
+		c.setSlot(a, slotNone)
+	case a.BarrierUnixNs != 0 || a.State != migrationInProgress || a.Phase > apiv1.HandoffPhase_HANDOFF_PHASE_PREPARED:
+		c.setSlot(a, slotPastBarrier)
+	case a.Phase == apiv1.HandoffPhase_HANDOFF_PHASE_PREPARED:
+		c.setSlot(a, slotPrepared)
+	default:
+		c.setSlot(a, slotPreparing)
+	}
+}
+
+func (c *Core) setSlot(a *attempt, slot slotState) {
+	w := a.wave
+	if a.slot == slot {
+		return
+	}
+	w.slotCounts[a.slot]--
+	w.slotCounts[slot]++
+	a.slot = slot
+	w.PeakOpenCount = max(w.PeakOpenCount, uint32(w.getOpenCount()))
+	c.waveQueue.push(w)
+	if slot == slotPrepared {
+		w.barrierDeadline = c.now.Add(barrierTimeout)
+		c.schedule(w.barrierDeadline, func() { c.waveQueue.push(w) })
+	}
+}
+
+func (c *Core) reconcileWave(w *wave) {
+	c.startReadyAttempts(w)
+	if c.isBarrierComplete(w) {
+		c.releaseBarrier(w)
+	}
+	if w.hosts.Len() == 0 && w.EndUnixNs == 0 {
+		w.EndUnixNs = c.now.UnixNano()
+		c.save(w.stored)
+		c.config.Sink.Notify(Topic{waveID: w.Id})
+	}
+}
+
+func (c *Core) startReadyAttempts(w *wave) {
+	for w.getOpenCount() < int(w.Concurrency) {
+		v, ok := w.ready.PopMin()
+		if !ok {
+			return
+		}
+		v.waveEntry = waveEntry{}
+		if !c.isSchedulingEnabled {
+			c.parkUnplacedVM(v, "the leader is waiting for the hosts to report")
+			continue
+		}
+		destination, err := c.chooseHost(v, "", v.FailedDestinations)
+		if err != nil {
+			c.parkUnplacedVM(v, err.Error())
+			continue
+		}
+		c.startAttempt(v, destination, &apiv1.Migration{DrainId: w.Id, Options: w.attemptOptions})
+		c.endGroup()
+	}
+}
+
+// isBarrierComplete reports whether no further attempt is about to join the prepared ones.
+func (c *Core) isBarrierComplete(w *wave) bool {
+	preparedCount := w.slotCounts[slotPrepared]
+	if preparedCount == 0 {
+		return false
+	}
+	isWaitingForRetry := w.retryingCount > 0 && preparedCount < int(w.Concurrency)
+	return preparedCount == w.getOpenCount() && !isWaitingForRetry || !w.barrierDeadline.After(c.now)
+}
+
+// releaseBarrier gives all prepared attempts one pause time, in one command per source.
+func (c *Core) releaseBarrier(w *wave) {
+	pauseUnixNs := c.now.Add(barrierBaseLead + barrierLeadPerAttempt*time.Duration(w.slotCounts[slotPrepared])).UnixNano()
+	var sources []*host
+	attemptIDs := map[*host][]uint64{}
+	for _, a := range w.attempts.Values() {
+		if a.slot != slotPrepared {
+			continue
+		}
+		a.BarrierUnixNs = pauseUnixNs
+		c.setSlot(a, slotPastBarrier)
+		c.requireBarrierCall(c.vms[a.VmId], a).session = a.source.session
+		if attemptIDs[a.source] == nil {
+			sources = append(sources, a.source)
+		}
+		attemptIDs[a.source] = append(attemptIDs[a.source], a.Id)
+	}
+	for _, source := range sources {
+		c.sendToHost(source, newBarrierCommand(attemptIDs[source], pauseUnixNs))
+	}
+}
+
+func (c *Core) requireBarrierCall(v *vm, a *attempt) *call {
+	return c.requireCall(v, callKey{host: a.source, kind: callReleaseBarrier, number: a.Id})
+}
+
+func newBarrierCommand(attemptIDs []uint64, pauseUnixNs int64) *apiv1.HostCommand {
+	return &apiv1.HostCommand{Body: &apiv1.HostCommand_ReleaseBarrier{
+		ReleaseBarrier: &apiv1.ReleaseBarrier{AttemptIds: attemptIDs, PauseUnixNs: pauseUnixNs},
+	}}
+}

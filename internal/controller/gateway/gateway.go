@@ -1,0 +1,146 @@
+// Package gateway ends the streams of hosts and store nodes at any controller.
+//
+// It absorbs their heartbeats and relays everything else to the leader over one
+// stream. It also folds each node's reports into a current Hello, so that a new
+// leader learns the node's state without the node reconnecting. That Hello is
+// sent on the node's next message, which proves that the stream is still in use.
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/record"
+	"drainless/internal/controller/relay"
+	"drainless/internal/pki"
+	"drainless/internal/transport"
+)
+
+const (
+	// maxQueuedEnvelopes is where the nodes' streams start to wait for the leader.
+	maxQueuedEnvelopes = 4096
+	// isolationTimeout is how long a gateway without a leader keeps its nodes.
+	isolationTimeout = 6 * time.Second
+	relinkDelay      = 50 * time.Millisecond
+)
+
+// Config is the environment of a Gateway.
+type Config struct {
+	Transport *transport.Transport
+	Logger    *slog.Logger
+	// Address is where the others reach this controller.
+	Address string
+	// GetLeader is etcdstore.Election.GetLeader.
+	GetLeader func() (leadership *record.Leadership, isLive bool, termChanged <-chan struct{})
+}
+
+// Gateway implements the host and store services.
+type Gateway struct {
+	apiv1.UnimplementedHostServiceServer
+	apiv1.UnimplementedStoreServiceServer
+	config Config
+
+	// link is nil while no leader has answered.
+	link atomic.Pointer[leaderLink]
+	// contactTime is when the leader last sent anything.
+	contactTime atomic.Pointer[time.Time]
+
+	mutex       sync.Mutex
+	sessions    map[uint64]commandReceiver
+	lastSession uint64
+}
+
+// commandReceiver is a session of either kind.
+type commandReceiver interface {
+	deliver(link *leaderLink, envelope *relay.Envelope)
+}
+
+// leaderLink is one stream to one leader.
+type leaderLink struct {
+	ctx   context.Context
+	queue chan *relay.Envelope
+}
+
+func (l *leaderLink) send(envelope *relay.Envelope) {
+	select {
+	case l.queue <- envelope:
+	case <-l.ctx.Done():
+	}
+}
+
+// New returns a Gateway that relays nothing until Run.
+func New(config Config) *Gateway {
+	g := &Gateway{config: config, sessions: map[uint64]commandReceiver{}}
+	g.contactTime.Store(new(time.Now()))
+	return g
+}
+
+func (g *Gateway) isIsolated() bool { return time.Since(*g.contactTime.Load()) > isolationTimeout }
+
+// Run keeps a link to the leader until ctx ends.
+func (g *Gateway) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		leadership, _, termChanged := g.config.GetLeader()
+		if leadership.Name != "" {
+			err := g.runLink(ctx, leadership, termChanged)
+			g.config.Logger.Debug("the link to the leader ended", "leader", leadership.Name, "error", err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-termChanged:
+		case <-time.After(relinkDelay):
+		}
+	}
+}
+
+func (g *Gateway) runLink(ctx context.Context, leadership *record.Leadership, termChanged <-chan struct{}) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-termChanged:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	connection, err := g.config.Transport.NewClient([]string{leadership.Address}, pki.RoleController)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	stream, err := relay.NewRelayServiceClient(connection).Relay(ctx)
+	if err != nil {
+		return err
+	}
+	if err := stream.Send(&relay.Batch{Address: g.config.Address}); err != nil {
+		return err
+	}
+	link := &leaderLink{ctx: ctx, queue: make(chan *relay.Envelope, maxQueuedEnvelopes)}
+	g.link.Store(link)
+	defer g.link.Store(nil)
+	return relay.Exchange(ctx, stream, link.queue, func(batch *relay.Batch) {
+		g.contactTime.Store(new(time.Now()))
+		for _, envelope := range batch.Envelopes {
+			g.mutex.Lock()
+			receiver := g.sessions[envelope.Session]
+			g.mutex.Unlock()
+			if receiver != nil {
+				receiver.deliver(link, envelope)
+			}
+		}
+	})
+}
+
+// ConnectHost implements apiv1.HostServiceServer.
+func (g *Gateway) ConnectHost(stream apiv1.HostService_ConnectHostServer) error {
+	return serveNode(g, pki.RoleHost, stream, &hostMirror{})
+}
+
+// ConnectStore implements apiv1.StoreServiceServer.
+func (g *Gateway) ConnectStore(stream apiv1.StoreService_ConnectStoreServer) error {
+	return serveNode(g, pki.RoleStore, stream, &storeMirror{})
+}

@@ -1,0 +1,164 @@
+package gateway
+
+import (
+	"maps"
+	"net"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/relay"
+)
+
+// Bounds on what a node can make the controllers store.
+const (
+	maxDescriptionBytes = 8 << 10
+	maxAddressBytes     = 300
+	maxHostEntryCount   = 1 << 16
+)
+
+func validateDescription(description proto.Message, address string) error {
+	if _, _, err := net.SplitHostPort(address); err != nil || len(address) > maxAddressBytes {
+		return status.Errorf(codes.InvalidArgument, "the Hello has the address %.100q, expected HOST:PORT", address)
+	}
+	if size := proto.Size(description); size > maxDescriptionBytes {
+		return status.Errorf(codes.InvalidArgument, "the Hello's address, failure domain and labels have %d bytes, expected at most %d", size, maxDescriptionBytes)
+	}
+	return nil
+}
+
+type hostMirror struct {
+	// description is the Hello without its copies and results.
+	description *apiv1.HostHello
+	// copies is keyed by VM id, and results by attempt id.
+	copies  map[uint64]*apiv1.CopyReport
+	results map[uint64]*apiv1.AttemptResult
+}
+
+func wrapHostMessage(message *apiv1.HostMessage) *relay.Envelope {
+	return &relay.Envelope{Body: &relay.Envelope_HostMessage{HostMessage: message}}
+}
+
+func (*hostMirror) classify(message *apiv1.HostMessage) (isHello, isHeartbeat bool) {
+	return message.GetHello() != nil, message.GetHeartbeat() != nil
+}
+
+func (m *hostMirror) apply(message *apiv1.HostMessage) (*relay.Envelope, error) {
+	switch body := message.Body.(type) {
+	case *apiv1.HostMessage_Heartbeat:
+		return nil, nil
+	case *apiv1.HostMessage_Hello:
+		copies, results := body.Hello.Copies, body.Hello.Results
+		body.Hello.Copies, body.Hello.Results = nil, nil
+		m.description = proto.CloneOf(body.Hello)
+		body.Hello.Copies, body.Hello.Results = copies, results
+		if err := validateDescription(m.description, m.description.HandoffAddress); err != nil {
+			return nil, err
+		}
+		m.copies, m.results = map[uint64]*apiv1.CopyReport{}, map[uint64]*apiv1.AttemptResult{}
+		for _, report := range copies {
+			m.applyCopy(report)
+		}
+		for _, result := range results {
+			m.results[result.AttemptId] = result
+		}
+	case *apiv1.HostMessage_Copy:
+		m.applyCopy(body.Copy)
+	case *apiv1.HostMessage_Result:
+		m.results[body.Result.AttemptId] = body.Result
+	}
+	if entryCount := len(m.copies) + len(m.results); entryCount > maxHostEntryCount {
+		return nil, status.Errorf(codes.ResourceExhausted, "the host reports %d copies and results, expected at most %d", entryCount, maxHostEntryCount)
+	}
+	return wrapHostMessage(message), nil
+}
+
+func (m *hostMirror) applyCopy(report *apiv1.CopyReport) {
+	if report.State != apiv1.CopyState_COPY_STATE_UNSPECIFIED || report.HasEndedHere || len(report.UnacknowledgedPeers) > 0 {
+		m.copies[report.VmId] = report
+	} else {
+		delete(m.copies, report.VmId)
+	}
+}
+
+func (m *hostMirror) buildHello() *relay.Envelope {
+	hello := proto.CloneOf(m.description)
+	hello.Copies, hello.Results = slices.Collect(maps.Values(m.copies)), slices.Collect(maps.Values(m.results))
+	return wrapHostMessage(&apiv1.HostMessage{Body: &apiv1.HostMessage_Hello{Hello: hello}})
+}
+
+func (m *hostMirror) unwrap(envelope *relay.Envelope) *apiv1.HostCommand {
+	command := envelope.GetHostCommand()
+	if acknowledgement := command.GetAcknowledge(); acknowledgement != nil {
+		delete(m.results, acknowledgement.AttemptId)
+	}
+	return command
+}
+
+type storeMirror struct {
+	// description is the Hello without its segments.
+	description *apiv1.StoreHello
+	// segments is keyed by disk id and then by index.
+	segments   map[uint64]map[uint32]*apiv1.SegmentReport
+	isAdmitted bool
+}
+
+func wrapStoreMessage(message *apiv1.StoreMessage) *relay.Envelope {
+	return &relay.Envelope{Body: &relay.Envelope_StoreMessage{StoreMessage: message}}
+}
+
+func (*storeMirror) classify(message *apiv1.StoreMessage) (isHello, isHeartbeat bool) {
+	return message.GetHello() != nil, message.GetHeartbeat() != nil
+}
+
+func (m *storeMirror) apply(message *apiv1.StoreMessage) (*relay.Envelope, error) {
+	reports := message.GetHeartbeat().GetSegments()
+	if hello := message.GetHello(); hello != nil {
+		reports, hello.Segments = hello.Segments, nil
+		m.description = proto.CloneOf(hello)
+		hello.Segments = reports
+		if hello.Position == nil {
+			return nil, status.Error(codes.InvalidArgument, "the Hello has no position")
+		}
+		if err := validateDescription(m.description, hello.Address); err != nil {
+			return nil, err
+		}
+		m.segments, m.isAdmitted = map[uint64]map[uint32]*apiv1.SegmentReport{}, false
+	}
+	if position := message.GetHeartbeat().GetPosition(); position != nil && position.Incarnation == m.description.Position.Incarnation {
+		m.description.Position = position
+	}
+	for _, report := range reports {
+		if m.segments[report.DiskId] == nil {
+			m.segments[report.DiskId] = map[uint32]*apiv1.SegmentReport{}
+		}
+		m.segments[report.DiskId][report.Index] = report
+	}
+	return wrapStoreMessage(message), nil
+}
+
+func (m *storeMirror) buildHello() *relay.Envelope {
+	hello := proto.CloneOf(m.description)
+	for _, reports := range m.segments {
+		hello.Segments = slices.AppendSeq(hello.Segments, maps.Values(reports))
+	}
+	return wrapStoreMessage(&apiv1.StoreMessage{Body: &apiv1.StoreMessage_Hello{Hello: hello}})
+}
+
+func (m *storeMirror) unwrap(envelope *relay.Envelope) *apiv1.StoreCommand {
+	command := envelope.GetStoreCommand()
+	for _, diskID := range command.GetDelete().GetDiskIds() {
+		delete(m.segments, diskID)
+	}
+	// Each new leader answers the mirrored Hello, and the node expects one answer.
+	if admission := command.GetAdmit(); admission != nil && !admission.IsRolledBack {
+		if m.isAdmitted {
+			return nil
+		}
+		m.isAdmitted = true
+	}
+	return command
+}

@@ -1,0 +1,200 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"drainless/internal/controller/relay"
+	"drainless/internal/nodelink"
+	"drainless/internal/pki"
+	"drainless/internal/transport"
+)
+
+// maxQueuedCommands ends the stream of a node that does not read. It loses
+// nothing: the leader sends again whatever the next Hello does not show as done.
+const maxQueuedCommands = 1 << 16
+
+var (
+	errSilent   = status.Errorf(codes.Unavailable, "the node sent nothing for %s", nodelink.SilenceTimeout)
+	errIsolated = status.Errorf(codes.Unavailable, "this controller has had no leader for %s", isolationTimeout)
+	errReplaced = status.Error(codes.Unavailable, "the leader has a later stream of this node")
+	errBacklog  = status.Errorf(codes.Unavailable, "more than %d commands wait for the node", maxQueuedCommands)
+)
+
+// mirror is a node's state as its messages have described it.
+type mirror[Message, Command any] interface {
+	classify(message *Message) (isHello, isHeartbeat bool)
+	// apply validates and records a message, and returns what the leader needs of it, or nil.
+	apply(message *Message) (*relay.Envelope, error)
+	// buildHello returns a Hello with the current state.
+	buildHello() *relay.Envelope
+	// unwrap records a command, and returns what the node needs of it, or nil.
+	unwrap(envelope *relay.Envelope) *Command
+}
+
+type session[Message, Command any] struct {
+	gateway *Gateway
+	id      uint64
+	node    string
+	stamp   int64
+	stream  grpc.BidiStreamingServer[Message, Command]
+	cancel  context.CancelCauseFunc
+
+	// relayMutex orders what is sent to the leader. It is taken before mutex.
+	relayMutex sync.Mutex
+	hasHello   bool
+	isClosed   bool
+
+	mutex  sync.Mutex
+	mirror mirror[Message, Command]
+	// link has had the node's Hello.
+	link      *leaderLink
+	commands  []*Command
+	isSending bool
+}
+
+func serveNode[Message, Command any](g *Gateway, role pki.Role, stream grpc.BidiStreamingServer[Message, Command], state mirror[Message, Command]) error {
+	identity, err := transport.RequireRole(stream.Context(), role)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(stream.Context())
+	defer cancel(nil)
+	s := &session[Message, Command]{gateway: g, node: identity.Name, stamp: nodelink.GetStamp(ctx), stream: stream, cancel: cancel, mirror: state}
+	g.mutex.Lock()
+	g.lastSession++
+	s.id = g.lastSession
+	g.sessions[s.id] = s
+	g.mutex.Unlock()
+	defer s.close()
+
+	go func() { cancel(s.receiveMessages()) }()
+	<-ctx.Done()
+	return context.Cause(ctx)
+}
+
+func (s *session[Message, Command]) receiveMessages() error {
+	watchdog := time.AfterFunc(nodelink.SilenceTimeout, func() { s.cancel(errSilent) })
+	defer watchdog.Stop()
+	for {
+		message, err := s.stream.Recv()
+		if err != nil {
+			return err
+		}
+		if s.gateway.isIsolated() {
+			return errIsolated
+		}
+		watchdog.Stop()
+		if err := s.relayMessage(message); err != nil {
+			s.gateway.config.Logger.Warn("refusing a node's message", "node", s.node, "error", err)
+			return err
+		}
+		watchdog.Reset(nodelink.SilenceTimeout)
+	}
+}
+
+func (s *session[Message, Command]) relayMessage(message *Message) error {
+	s.relayMutex.Lock()
+	defer s.relayMutex.Unlock()
+	isHello, isHeartbeat := s.mirror.classify(message)
+	if s.hasHello = s.hasHello || isHello; !s.hasHello {
+		return status.Error(codes.InvalidArgument, "the first message must be a Hello")
+	}
+	if s.isClosed {
+		return nil
+	}
+	link := s.gateway.link.Load()
+
+	s.mutex.Lock()
+	var hello *relay.Envelope
+	if link != nil && link != s.link && !isHello {
+		hello = s.mirror.buildHello()
+	}
+	envelope, err := s.mirror.apply(message)
+	if isHello {
+		hello, envelope = envelope, nil
+	}
+	if err == nil {
+		s.link = link
+	}
+	if isHeartbeat {
+		s.queueCommand(new(Command))
+	}
+	s.mutex.Unlock()
+
+	if err != nil || link == nil {
+		return err
+	}
+	if hello != nil {
+		hello.Session, hello.Node, hello.Stamp = s.id, s.node, s.stamp
+		link.send(hello)
+	}
+	if envelope != nil {
+		envelope.Session = s.id
+		link.send(envelope)
+	}
+	return nil
+}
+
+func (s *session[Message, Command]) close() {
+	s.gateway.mutex.Lock()
+	delete(s.gateway.sessions, s.id)
+	s.gateway.mutex.Unlock()
+
+	s.relayMutex.Lock()
+	defer s.relayMutex.Unlock()
+	s.isClosed = true
+	if s.link != nil {
+		s.link.send(&relay.Envelope{Session: s.id})
+	}
+}
+
+func (s *session[Message, Command]) deliver(link *leaderLink, envelope *relay.Envelope) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case link != s.link:
+	case envelope.Body == nil:
+		s.cancel(errReplaced)
+	default:
+		if command := s.mirror.unwrap(envelope); command != nil {
+			s.queueCommand(command)
+		}
+	}
+}
+
+// queueCommand needs the mutex. An idle session has no goroutine for sending.
+func (s *session[Message, Command]) queueCommand(command *Command) {
+	if len(s.commands) == maxQueuedCommands {
+		s.cancel(errBacklog)
+		return
+	}
+	s.commands = append(s.commands, command)
+	if !s.isSending {
+		s.isSending = true
+		go s.sendCommands()
+	}
+}
+
+func (s *session[Message, Command]) sendCommands() {
+	for {
+		s.mutex.Lock()
+		commands := s.commands
+		s.commands, s.isSending = nil, len(commands) > 0
+		s.mutex.Unlock()
+		if len(commands) == 0 {
+			return
+		}
+		for _, command := range commands {
+			if err := s.stream.Send(command); err != nil {
+				s.cancel(err)
+				return
+			}
+		}
+	}
+}

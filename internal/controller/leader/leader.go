@@ -1,0 +1,230 @@
+// Package leader runs the core for one term. It serializes the core's inputs,
+// commits its writes in batches, and releases each command and each answer only
+// after the writes that precede it.
+package leader
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core"
+	"drainless/internal/controller/etcdstore"
+	"drainless/internal/controller/record"
+	"drainless/internal/controller/relay"
+)
+
+const (
+	// tickInterval is the resolution of the core's timers.
+	tickInterval = 20 * time.Millisecond
+	// maxBlockedRenewalCount makes a leader whose core is stuck give up its term.
+	maxBlockedRenewalCount = 200
+)
+
+var errNotLeader = status.Error(codes.Unavailable, "this controller is not the leader")
+
+// Leader is one term.
+type Leader struct {
+	name string
+	term *etcdstore.Term
+	// ended is closed when the term is over.
+	ended chan struct{}
+	// writeQueued wakes the committer.
+	writeQueued  chan struct{}
+	apiCallCount atomic.Uint64
+
+	mutex sync.Mutex
+	core  *core.Core
+	// pendingGroups are the writes that no transaction has taken yet.
+	pendingGroups [][]record.Change
+	// These count groups.
+	queuedCount, committedCount uint64
+	deferredActions             []deferredAction
+	watchers                    map[core.Topic]map[chan struct{}]struct{}
+	sessionTable
+
+	etcdCallCount, etcdWriteCount, hostMessageCount uint64
+}
+
+// deferredAction runs, with the mutex, once groupCount groups are committed.
+type deferredAction struct {
+	groupCount uint64
+	run        func()
+}
+
+// New returns the leader of term. It sets config.Sink, and takes ownership of records.
+func New(ctx context.Context, name string, term *etcdstore.Term, config core.Config, records []record.Record) (*Leader, error) {
+	l := &Leader{
+		name: name, term: term, ended: make(chan struct{}), writeQueued: make(chan struct{}, 1),
+		watchers: map[core.Topic]map[chan struct{}]struct{}{}, sessionTable: newSessionTable(),
+	}
+	config.Sink = sink{l}
+	var loadErr error
+	err := l.runWhileRenewing(ctx, func() { l.core, loadErr = core.New(config, records, time.Now()) })
+	if err != nil {
+		return nil, err
+	}
+	return l, loadErr
+}
+
+// runWhileRenewing keeps the term alive during work, which in a large fleet
+// can take longer than the followers wait. After an error, work may still run.
+func (l *Leader) runWhileRenewing(ctx context.Context, work func()) error {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		work()
+	}()
+	for range maxBlockedRenewalCount {
+		select {
+		case <-done:
+			return nil
+		case <-time.After(etcdstore.RenewalInterval):
+			if err := l.term.Commit(ctx, nil); err != nil {
+				return err
+			}
+		}
+	}
+	return fmt.Errorf("the core has been busy for %s", maxBlockedRenewalCount*etcdstore.RenewalInterval)
+}
+
+// Run serves the term until ctx ends or a commit fails, and returns the cause.
+func (l *Leader) Run(ctx context.Context) error {
+	defer close(l.ended)
+	go func() {
+		ticker := time.NewTicker(tickInterval)
+		defer ticker.Stop()
+		for {
+			l.update(func() {})
+			select {
+			case <-ticker.C:
+			case <-l.ended:
+				return
+			}
+		}
+	}()
+	return l.commitWrites(ctx)
+}
+
+// update runs change on a settled core with the current time, and settles it again.
+func (l *Leader) update(change func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.core.SetTime(time.Now())
+	l.core.Settle()
+	change()
+	l.core.Settle()
+}
+
+// commitWrites keeps one transaction in flight, so a batch is whatever
+// accumulated during the previous one.
+func (l *Leader) commitWrites(ctx context.Context) error {
+	var changes []record.Change
+	var groupCount int
+	for {
+		err := l.runWhileRenewing(ctx, func() {
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			l.finishBatch(len(changes), groupCount)
+			changes, groupCount = l.takeBatch()
+		})
+		if err != nil {
+			return err
+		}
+		if groupCount == 0 {
+			select {
+			case <-l.writeQueued:
+				continue
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-time.After(etcdstore.RenewalInterval):
+			}
+		}
+		if err := l.term.Commit(ctx, changes); err != nil {
+			return err
+		}
+	}
+}
+
+func (l *Leader) takeBatch() (changes []record.Change, groupCount int) {
+	select {
+	case <-l.writeQueued:
+	default:
+	}
+	batchBytes := 0
+	for _, group := range l.pendingGroups {
+		for _, change := range group {
+			batchBytes += len(change.Key) + len(change.Value)
+		}
+		if groupCount > 0 && (batchBytes > etcdstore.MaxBatchBytes || len(changes)+len(group) > etcdstore.MaxBatchChanges) {
+			break
+		}
+		changes = append(changes, group...)
+		groupCount++
+	}
+	clear(l.pendingGroups[:groupCount])
+	l.pendingGroups = l.pendingGroups[groupCount:]
+	return changes, groupCount
+}
+
+func (l *Leader) finishBatch(changeCount, groupCount int) {
+	if changeCount > 0 {
+		l.etcdCallCount++
+		l.etcdWriteCount += uint64(changeCount)
+	}
+	l.committedCount += uint64(groupCount)
+	for len(l.deferredActions) > 0 && l.deferredActions[0].groupCount <= l.committedCount {
+		l.deferredActions[0].run()
+		l.deferredActions[0].run = nil
+		l.deferredActions = l.deferredActions[1:]
+	}
+}
+
+// runWhenCommitted runs action after every write so far. It needs the mutex.
+func (l *Leader) runWhenCommitted(action func()) {
+	if l.committedCount == l.queuedCount {
+		action()
+		return
+	}
+	l.deferredActions = append(l.deferredActions, deferredAction{groupCount: l.queuedCount, run: action})
+}
+
+// sink is the core.Sink of a Leader. The core calls it with the mutex held.
+type sink struct{ *Leader }
+
+func (s sink) Write(changes []record.Change) {
+	s.pendingGroups = append(s.pendingGroups, changes)
+	s.queuedCount++
+	signal(s.writeQueued)
+}
+
+func (s sink) SendToHost(session core.Session, command *apiv1.HostCommand) {
+	s.runWhenCommitted(func() {
+		s.sendToNode(session, &relay.Envelope{Body: &relay.Envelope_HostCommand{HostCommand: command}})
+	})
+}
+
+func (s sink) SendToStore(session core.Session, command *apiv1.StoreCommand) {
+	s.runWhenCommitted(func() {
+		s.sendToNode(session, &relay.Envelope{Body: &relay.Envelope_StoreCommand{StoreCommand: command}})
+	})
+}
+
+func (s sink) Notify(topic core.Topic) {
+	for watcher := range s.watchers[topic] {
+		signal(watcher)
+	}
+}
+
+func signal(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

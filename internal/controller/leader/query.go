@@ -1,0 +1,122 @@
+package leader
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core"
+)
+
+// callOptions modify how one call is answered.
+type callOptions struct {
+	// needsWarmup delays a call whose refusal would be wrong while nodes are still reporting to a new leader.
+	needsWarmup bool
+	// needsConfirmation makes the answer wait for a transaction of its own, which a
+	// deposed leader cannot commit. Any answer that can call a host safe needs it.
+	needsConfirmation bool
+	// skipsCommit is for a result that does not leave the process.
+	skipsCommit bool
+	// timeout, if positive, ends the wait with the result so far.
+	timeout time.Duration
+}
+
+// runQuery starts a query and answers once it is ready and everything that it saw is committed.
+func runQuery[T any](ctx context.Context, l *Leader, options callOptions, start func(*core.Core) (core.Query[T], error)) (result T, err error) {
+	var none T
+	var timedOut <-chan time.Time
+	if options.timeout > 0 {
+		timedOut = time.After(options.timeout)
+	}
+	var query core.Query[T]
+	var hasTimedOut, isWatching bool
+	changed, committed := make(chan struct{}, 1), make(chan struct{})
+	poll := func() {
+		isReady := err != nil
+		if !isReady {
+			result, isReady, err = query.Poll()
+		}
+		if !isReady && err == nil && !hasTimedOut {
+			if !isWatching {
+				isWatching = true
+				l.addWatcher(query.Topics, changed)
+			}
+			return
+		}
+		if options.needsConfirmation {
+			sink{l}.Write(nil)
+		}
+		if options.skipsCommit {
+			close(committed)
+		} else {
+			l.runWhenCommitted(func() { close(committed) })
+		}
+		changed, timedOut = nil, nil
+	}
+	defer func(watcher chan struct{}) {
+		if isWatching {
+			l.update(func() { l.removeWatcher(query.Topics, watcher) })
+		}
+	}(changed)
+
+	l.update(func() {
+		query, err = start(l.core)
+		l.core.Settle()
+		poll()
+	})
+	for {
+		select {
+		case <-committed:
+			if err != nil {
+				return none, err
+			}
+			return result, nil
+		case <-changed:
+			l.update(poll)
+		case <-timedOut:
+			hasTimedOut = true
+			l.update(poll)
+		case <-l.ended:
+			return none, errNotLeader
+		case <-ctx.Done():
+			return none, status.FromContextError(ctx.Err()).Err()
+		}
+	}
+}
+
+func (l *Leader) addWatcher(topics []core.Topic, watcher chan struct{}) {
+	for _, topic := range topics {
+		if l.watchers[topic] == nil {
+			l.watchers[topic] = map[chan struct{}]struct{}{}
+		}
+		l.watchers[topic][watcher] = struct{}{}
+	}
+}
+
+func (l *Leader) removeWatcher(topics []core.Topic, watcher chan struct{}) {
+	for _, topic := range topics {
+		if delete(l.watchers[topic], watcher); len(l.watchers[topic]) == 0 {
+			delete(l.watchers, topic)
+		}
+	}
+}
+
+// getClusterStatus needs the mutex.
+func (l *Leader) getClusterStatus() *apiv1.ClusterStatus {
+	result := l.core.GetClusterStatus()
+	result.Leader, result.Term = l.name, l.term.Number
+	result.ApiCallCount, result.HostMessageCount = l.apiCallCount.Load(), l.hostMessageCount
+	result.EtcdCallCount, result.EtcdWriteCount = l.etcdCallCount, l.etcdWriteCount
+	for _, controller := range result.Controllers {
+		controller.IsLeader = controller.Name == l.name
+		for link := range l.links {
+			if link.controller == controller.Name {
+				controller.IsConnected = true
+				controller.NodeCount += uint32(len(link.nodes))
+			}
+		}
+	}
+	return result
+}

@@ -1,0 +1,188 @@
+//revive:disable:exported,var-naming The generated interface fixes these names, and operator.proto documents them.
+
+package leader
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core"
+	"drainless/internal/controller/etcdstore"
+	"drainless/internal/pki"
+	"drainless/internal/transport"
+)
+
+// Service is the operator API of one controller, across its terms.
+type Service struct {
+	apiv1.UnimplementedOperatorServiceServer
+	Name     string
+	Election *etcdstore.Election
+	// Current is nil while this controller is not the leader.
+	Current atomic.Pointer[Leader]
+}
+
+// serveQuery answers a call that the core may need time for.
+func serveQuery[Request, Response any](ctx context.Context, s *Service, request Request, options callOptions,
+	start func(*core.Core, Request) (core.Query[*Response], error),
+) (*Response, error) {
+	l, err := s.admitCall(ctx)
+	if err == nil && options.needsWarmup {
+		_, err = runQuery(ctx, l, callOptions{skipsCommit: true}, (*core.Core).WaitForWarmup)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return runQuery(ctx, l, options, func(c *core.Core) (core.Query[*Response], error) { return start(c, request) })
+}
+
+// serveCall answers a call whose result the core has at once.
+func serveCall[Request, Response any](ctx context.Context, s *Service, request Request, options callOptions,
+	run func(*core.Core, Request) (*Response, error),
+) (*Response, error) {
+	return serveQuery(ctx, s, request, options, func(c *core.Core, request Request) (core.Query[*Response], error) {
+		response, err := run(c, request)
+		return core.NewReadyQuery(response), err
+	})
+}
+
+func (s *Service) admitCall(ctx context.Context) (*Leader, error) {
+	if _, err := transport.RequireRole(ctx, pki.RoleOperator); err != nil {
+		return nil, err
+	}
+	l := s.Current.Load()
+	if l == nil {
+		return nil, errNotLeader
+	}
+	l.apiCallCount.Add(1)
+	return l, nil
+}
+
+// GetLeader implements apiv1.OperatorServiceServer, as do the methods below.
+func (s *Service) GetLeader(ctx context.Context, _ *apiv1.GetLeaderRequest) (*apiv1.GetLeaderResponse, error) {
+	if _, err := transport.RequireRole(ctx, pki.RoleOperator); err != nil {
+		return nil, err
+	}
+	leadership, isLive, _ := s.Election.GetLeader()
+	if !isLive {
+		return &apiv1.GetLeaderResponse{}, nil
+	}
+	return &apiv1.GetLeaderResponse{Name: leadership.Name, Address: leadership.Address, Term: leadership.Term, IsSelf: leadership.Name == s.Name}, nil
+}
+
+func (s *Service) GetClusterStatus(ctx context.Context, _ *apiv1.GetClusterStatusRequest) (*apiv1.ClusterStatus, error) {
+	l, err := s.admitCall(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return runQuery(ctx, l, callOptions{}, func(*core.Core) (core.Query[*apiv1.ClusterStatus], error) {
+		return core.NewReadyQuery(l.getClusterStatus()), nil
+	})
+}
+
+func (s *Service) CreateDisk(ctx context.Context, request *apiv1.CreateDiskRequest) (*apiv1.Disk, error) {
+	return serveQuery(ctx, s, request, callOptions{needsWarmup: true}, (*core.Core).CreateDisk)
+}
+
+func (s *Service) ListDisks(ctx context.Context, request *apiv1.ListDisksRequest) (*apiv1.ListDisksResponse, error) {
+	return serveCall(ctx, s, request, callOptions{}, (*core.Core).ListDisks)
+}
+
+func (s *Service) DeleteDisk(ctx context.Context, request *apiv1.DeleteDiskRequest) (*apiv1.DeleteDiskResponse, error) {
+	return serveQuery(ctx, s, request, callOptions{}, (*core.Core).DeleteDisk)
+}
+
+func (s *Service) CreateVm(ctx context.Context, request *apiv1.CreateVmRequest) (*apiv1.Vm, error) {
+	return serveQuery(ctx, s, request, callOptions{needsWarmup: true}, (*core.Core).CreateVM)
+}
+
+func (s *Service) ListVms(ctx context.Context, request *apiv1.ListVmsRequest) (*apiv1.ListVmsResponse, error) {
+	return serveCall(ctx, s, request, callOptions{}, (*core.Core).ListVMs)
+}
+
+func (s *Service) GetVm(ctx context.Context, request *apiv1.GetVmRequest) (*apiv1.Vm, error) {
+	return serveCall(ctx, s, request, callOptions{}, (*core.Core).GetVM)
+}
+
+func (s *Service) MigrateVm(ctx context.Context, request *apiv1.MigrateVmRequest) (*apiv1.MigrateVmResponse, error) {
+	return serveQuery(ctx, s, request, callOptions{needsWarmup: true}, (*core.Core).MigrateVM)
+}
+
+func (s *Service) StopVm(ctx context.Context, request *apiv1.StopVmRequest) (*apiv1.Vm, error) {
+	return serveQuery(ctx, s, request, callOptions{}, (*core.Core).StopVM)
+}
+
+func (s *Service) StartVm(ctx context.Context, request *apiv1.StartVmRequest) (*apiv1.Vm, error) {
+	return serveQuery(ctx, s, request, callOptions{needsWarmup: true}, (*core.Core).StartVM)
+}
+
+func (s *Service) DeleteVm(ctx context.Context, request *apiv1.DeleteVmRequest) (*apiv1.DeleteVmResponse, error) {
+	return serveQuery(ctx, s, request, callOptions{}, (*core.Core).DeleteVM)
+}
+
+func (s *Service) ControlGuest(ctx context.Context, request *apiv1.ControlGuestRequest) (*apiv1.GuestStatus, error) {
+	return serveQuery(ctx, s, request, callOptions{}, (*core.Core).ControlGuest)
+}
+
+func (s *Service) ListHosts(ctx context.Context, request *apiv1.ListHostsRequest) (*apiv1.ListHostsResponse, error) {
+	return serveCall(ctx, s, request, callOptions{needsConfirmation: true}, (*core.Core).ListHosts)
+}
+
+func (s *Service) GetHost(ctx context.Context, request *apiv1.GetHostRequest) (*apiv1.Host, error) {
+	return serveCall(ctx, s, request, callOptions{needsConfirmation: true}, (*core.Core).GetHost)
+}
+
+func (s *Service) CordonHosts(ctx context.Context, request *apiv1.CordonHostsRequest) (*apiv1.CordonHostsResponse, error) {
+	return serveCall(ctx, s, request, callOptions{}, (*core.Core).CordonHosts)
+}
+
+func (s *Service) UncordonHosts(ctx context.Context, request *apiv1.UncordonHostsRequest) (*apiv1.UncordonHostsResponse, error) {
+	return serveCall(ctx, s, request, callOptions{}, (*core.Core).UncordonHosts)
+}
+
+func (s *Service) DrainHosts(ctx context.Context, request *apiv1.DrainHostsRequest) (*apiv1.Drain, error) {
+	return serveQuery(ctx, s, request, callOptions{}, (*core.Core).DrainHosts)
+}
+
+func (s *Service) GetDrain(ctx context.Context, request *apiv1.GetDrainRequest) (*apiv1.Drain, error) {
+	options := callOptions{needsConfirmation: true, timeout: time.Duration(request.TimeoutNs)}
+	return serveQuery(ctx, s, request, options, (*core.Core).GetDrain)
+}
+
+func (s *Service) ConfirmHostDown(ctx context.Context, request *apiv1.ConfirmHostDownRequest) (*apiv1.Host, error) {
+	return serveQuery(ctx, s, request, callOptions{needsWarmup: true}, (*core.Core).ConfirmHostDown)
+}
+
+func (s *Service) WaitForSafeHosts(ctx context.Context, request *apiv1.WaitForSafeHostsRequest) (*apiv1.WaitForSafeHostsResponse, error) {
+	options := callOptions{needsConfirmation: true, timeout: time.Duration(request.TimeoutNs)}
+	return serveQuery(ctx, s, request, options, (*core.Core).WaitForSafeHosts)
+}
+
+func (s *Service) ListMigrations(ctx context.Context, request *apiv1.ListMigrationsRequest) (*apiv1.ListMigrationsResponse, error) {
+	return serveCall(ctx, s, request, callOptions{}, (*core.Core).ListMigrations)
+}
+
+func (s *Service) GetMigration(ctx context.Context, request *apiv1.GetMigrationRequest) (*apiv1.Migration, error) {
+	return serveCall(ctx, s, request, callOptions{}, (*core.Core).GetMigration)
+}
+
+func (s *Service) CancelMigration(ctx context.Context, request *apiv1.CancelMigrationRequest) (*apiv1.Migration, error) {
+	return serveQuery(ctx, s, request, callOptions{}, (*core.Core).CancelMigration)
+}
+
+func (s *Service) ResolveMigration(ctx context.Context, request *apiv1.ResolveMigrationRequest) (*apiv1.Vm, error) {
+	return serveQuery(ctx, s, request, callOptions{}, (*core.Core).ResolveMigration)
+}
+
+func (s *Service) ListStores(ctx context.Context, request *apiv1.ListStoresRequest) (*apiv1.ListStoresResponse, error) {
+	return serveCall(ctx, s, request, callOptions{}, (*core.Core).ListStores)
+}
+
+func (s *Service) AddStore(ctx context.Context, request *apiv1.AddStoreRequest) (*apiv1.Store, error) {
+	return serveQuery(ctx, s, request, callOptions{}, (*core.Core).AddStore)
+}
+
+func (s *Service) RemoveStore(ctx context.Context, request *apiv1.RemoveStoreRequest) (*apiv1.Store, error) {
+	return serveQuery(ctx, s, request, callOptions{needsWarmup: true}, (*core.Core).RemoveStore)
+}

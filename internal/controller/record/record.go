@@ -1,0 +1,135 @@
+// Package record defines the controller's persistent records and their keys.
+package record
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"drainless/internal/vdisk"
+)
+
+// FormatVersion is the version of every key and value. The leader key carries it.
+const FormatVersion = 1
+
+// Record is one value in etcd.
+type Record interface {
+	proto.Message
+	// GetKey returns the key, without the cluster's prefix.
+	GetKey() string
+}
+
+// Change is a new value for one key. A nil Value deletes the key.
+type Change struct {
+	Key   string
+	Value []byte
+}
+
+// GetKey implements Record.
+func (r *Host) GetKey() string { return "host/" + r.Name }
+
+// GetKey implements Record.
+func (r *Vm) GetKey() string { return "vm/" + r.GetSpec().GetName() }
+
+// GetKey implements Record.
+func (r *Disk) GetKey() string { return "disk/" + r.Name }
+
+// GetKey implements Record.
+func (r *Store) GetKey() string { return "store/" + r.Name }
+
+// GetKey implements Record.
+func (r *Controller) GetKey() string { return "controller/" + r.Name }
+
+// GetKey implements Record.
+func (r *Attempt) GetKey() string { return formatKey("attempt", r.GetMigration().GetSequence()) }
+
+// GetKey implements Record.
+func (r *Wave) GetKey() string { return formatKey("wave", r.GetDrain().GetId()) }
+
+// GetKey implements Record.
+func (r *Request) GetKey() string { return formatKey("request", r.Id) }
+
+// GetKey implements Record.
+func (r *Tombstone) GetKey() string { return formatKey("tombstone", r.Id) }
+
+func formatKey(kind string, number uint64) string { return fmt.Sprintf("%s/%016x", kind, number) }
+
+var constructors = map[string]func() Record{
+	"attempt":    func() Record { return &Attempt{} },
+	"controller": func() Record { return &Controller{} },
+	"disk":       func() Record { return &Disk{} },
+	"host":       func() Record { return &Host{} },
+	"request":    func() Record { return &Request{} },
+	"store":      func() Record { return &Store{} },
+	"tombstone":  func() Record { return &Tombstone{} },
+	"vm":         func() Record { return &Vm{} },
+	"wave":       func() Record { return &Wave{} },
+}
+
+// Encode returns the change that stores value.
+func Encode(value Record) Change {
+	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(value)
+	if err != nil {
+		panic(err) // Every string was validated by a protobuf decoder or by pki.
+	}
+	return Change{Key: value.GetKey(), Value: data}
+}
+
+// Decode parses the value of key.
+func Decode(key string, data []byte) (Record, error) {
+	kind, _, _ := strings.Cut(key, "/")
+	construct := constructors[kind]
+	if construct == nil {
+		return nil, fmt.Errorf("record %q has an unknown kind", key)
+	}
+	value := construct()
+	err := proto.Unmarshal(data, value)
+	if err == nil {
+		err = validate(key, value)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("decode record %q: %w", key, err)
+	}
+	return value, nil
+}
+
+func validate(key string, value Record) error {
+	if value.GetKey() != key {
+		return fmt.Errorf("the value belongs to key %q", value.GetKey())
+	}
+	switch value := value.(type) {
+	case *Vm:
+		if value.Spec == nil || value.IsActive && value.Owner == nil {
+			return errors.New("the VM has no spec, or is active without an owner")
+		}
+	case *Attempt:
+		if value.Migration == nil {
+			return errors.New("the attempt has no migration")
+		}
+	case *Wave:
+		if value.Drain == nil {
+			return errors.New("the wave has no drain")
+		}
+	case *Disk:
+		for index, segment := range value.Segments {
+			if len(segment.Members) != vdisk.ReplicaCount {
+				return fmt.Errorf("segment %d has %d members, expected %d", index, len(segment.Members), vdisk.ReplicaCount)
+			}
+		}
+	}
+	return nil
+}
+
+// DecodeLeadership parses the value of the leader key.
+func DecodeLeadership(data []byte) (*Leadership, error) {
+	leadership := &Leadership{}
+	if err := proto.Unmarshal(data, leadership); err != nil {
+		return nil, fmt.Errorf("decode the leader key: %w", err)
+	}
+	if leadership.FormatVersion != FormatVersion {
+		return nil, fmt.Errorf("the controller state has format version %d, expected %d", leadership.FormatVersion, FormatVersion)
+	}
+	return leadership, nil
+}
