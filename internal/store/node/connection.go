@@ -117,11 +117,25 @@ func (c *connection) handleDataGroup(ctx context.Context, requests []wire.Messag
 			groupBytes += int(request.BlockCount) * vdisk.BlockBytes
 		}
 	}
+	select {
+	case <-c.link.Done():
+		omitPayloads(requests[:count])
+	default:
+	}
 	if hasWrite {
 		c.daemon.progress.waitWhile(ctx.Done(), c.daemon.engine.IsCongested)
 	}
 	c.replica.Handle(requests[:count])
 	return requests[count:]
+}
+
+// omitPayloads makes reads whose replies will be discarded skip the disk. They
+// still raise the fence.
+func omitPayloads(requests []wire.Message) {
+	for i := range requests {
+		requests[i].Flags &^= wire.FlagData
+		requests[i].Delay = 0
+	}
 }
 
 // handleDelayed handles requests whose injected latency has passed. It serves

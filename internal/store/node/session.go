@@ -139,6 +139,7 @@ func encodeReports(reports []replica.Report) []*apiv1.SegmentReport {
 			Index:                report.Key.Index,
 			ConfigurationVersion: report.ConfigVersion,
 			IsVoting:             report.IsVoting,
+			Configuration:        report.Config,
 		}
 	}
 	return encoded
