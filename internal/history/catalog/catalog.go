@@ -4,6 +4,7 @@ package catalog
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -13,6 +14,9 @@ import (
 
 	"drainless/internal/history"
 )
+
+// ErrNoFiles reports a directory without any history file.
+var ErrNoFiles = errors.New("no history files")
 
 // Catalog is the content of a history directory and its subdirectories.
 type Catalog struct {
@@ -53,7 +57,7 @@ type Incarnation struct {
 }
 
 // ListFiles returns the sorted paths of the history files under directory. It
-// fails if there are none.
+// returns ErrNoFiles if there are none.
 func ListFiles(directory string) (guestPaths, replicaPaths []string, err error) {
 	// The trailing separator makes WalkDir follow a directory that is a symbolic link.
 	err = filepath.WalkDir(filepath.Clean(directory)+string(filepath.Separator), func(path string, entry fs.DirEntry, err error) error {
@@ -70,7 +74,7 @@ func ListFiles(directory string) (guestPaths, replicaPaths []string, err error) 
 		return nil, nil, fmt.Errorf("list history directory: %w", err)
 	}
 	if len(guestPaths)+len(replicaPaths) == 0 {
-		return nil, nil, fmt.Errorf("directory %q contains no history files", directory)
+		return nil, nil, fmt.Errorf("directory %q contains %w", directory, ErrNoFiles)
 	}
 	return guestPaths, replicaPaths, nil
 }

@@ -213,10 +213,10 @@ type staleRead struct {
 
 func (s staleRead) String() string {
 	found := describeValue(s.stamp.WriteID)
-	switch {
-	case s.stamp.Kind == history.StampCorrupt:
+	switch s.stamp.Kind {
+	case history.StampCorrupt:
 		found = "data with a bad checksum"
-	case s.stamp.Kind == history.StampMisplaced:
+	case history.StampMisplaced:
 		found += fmt.Sprintf(" for disk %016x block %d", s.stamp.DiskID, s.stamp.Offset/history.BlockBytes)
 	}
 	var expected []string

@@ -66,9 +66,9 @@ func (r *register) commitValue(id history.RequestID, submittedAt, committedAt po
 // observeValue applies a read that returned id. If the read is not
 // linearizable, it changes nothing and returns false.
 func (r *register) observeValue(id history.RequestID, submittedAt position) bool {
-	for index := len(r.values) - 1; index >= 0; index-- {
-		if r.values[index].id == id {
-			isValid := r.values[index].replacedAt > submittedAt
+	for index, candidate := range slices.Backward(r.values) {
+		if candidate.id == id {
+			isValid := candidate.replacedAt > submittedAt
 			if isValid {
 				r.replaceEarlierValues(index, submittedAt)
 			}

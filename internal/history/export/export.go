@@ -72,11 +72,11 @@ func writeIncarnation(output *bufio.Writer, header *history.GuestHeader) {
 		header.VMID, quoteString(header.VMName), quoteString(header.Host), header.GrantNumber, formatClock(header.Clock))
 	for index, disk := range header.Disks {
 		if index > 0 {
-			output.WriteString(",")
+			fmt.Fprint(output, ",")
 		}
 		fmt.Fprintf(output, `{"id":"%016x","bytes":%d}`, disk.ID, disk.SizeBytes)
 	}
-	output.WriteString("]}\n")
+	fmt.Fprint(output, "]}\n")
 }
 
 var guestTypes = map[history.Kind]string{
@@ -109,7 +109,7 @@ func writeGuestRecord(output *bufio.Writer, record *history.GuestRecord) {
 
 func writeCompletion(output *bufio.Writer, completion *history.Completion) {
 	if completion.ID == 0 {
-		output.WriteString(`,"id":null`)
+		fmt.Fprint(output, `,"id":null`)
 	} else {
 		fmt.Fprintf(output, `,"id":"%s"`, completion.ID)
 	}
@@ -117,20 +117,20 @@ func writeCompletion(output *bufio.Writer, completion *history.Completion) {
 		completion.DiskIndex, completion.Queue, completion.Head, completion.Status)
 	for index, stamp := range completion.Stamps {
 		if index > 0 {
-			output.WriteString(",")
+			fmt.Fprint(output, ",")
 		}
 		switch stamp.Kind {
 		case history.StampValid:
 			fmt.Fprintf(output, `"%s"`, stamp.WriteID)
 		case history.StampZero:
-			output.WriteString(`"zero"`)
+			fmt.Fprint(output, `"zero"`)
 		case history.StampMisplaced:
 			fmt.Fprintf(output, `"misplaced %s %016x %d"`, stamp.WriteID, stamp.DiskID, stamp.Offset)
 		case history.StampCorrupt:
-			output.WriteString(`"corrupt"`)
+			fmt.Fprint(output, `"corrupt"`)
 		}
 	}
-	output.WriteString("]")
+	fmt.Fprint(output, "]")
 }
 
 func writeReplicaFile(output *bufio.Writer, path string) error {
@@ -144,7 +144,7 @@ func writeReplicaFile(output *bufio.Writer, path string) error {
 			fmt.Fprintf(output, `{"type":"replica_write","accepted":%t,"epoch":%s,"sequence":%d,"first_block":%d,"block_count":%d`,
 				write.IsAccepted, formatEpoch(write.Epoch), write.Sequence, write.FirstBlock, write.BlockCount)
 		} else {
-			output.WriteString(`{"type":"replica_fence"`)
+			fmt.Fprint(output, `{"type":"replica_fence"`)
 		}
 		replica := &record.Replica
 		_, err := fmt.Fprintf(output, `,"time_ns":%d,"disk":"%016x","segment":%d,"config_version":%d,"joined_version":%d,"voting":%t,"fence":%s}`+"\n",

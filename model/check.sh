@@ -1,0 +1,59 @@
+#!/usr/bin/env bash
+# Verifies handoff.pml, and that each variant without one rule violates a
+# property. With --large it also runs a search that needs minutes and 7 GiB.
+set -euo pipefail
+
+if [[ $# -gt 1 || ($# -eq 1 && $1 != --large) ]]; then
+  echo "usage: $0 [--large]" >&2
+  exit 2
+fi
+
+model_directory=$(cd "$(dirname "$0")" && pwd)
+work_directory=$(mktemp -d)
+trap 'rm -rf "$work_directory"' EXIT
+
+# run_search EXPECTED OPTIONS... searches the model with the preprocessor
+# OPTIONS. EXPECTED is "verified", or a pattern for the assertion that must fail.
+run_search() {
+  local expected=$1 directory result optimization=-O0
+  shift
+  if [[ $expected == verified ]]; then optimization=-O2; fi
+  directory=$(mktemp -d "$work_directory/search.XXXXXX")
+  cp "$model_directory"/*.pml "$directory"
+  (
+    cd "$directory" && spin "$@" -a handoff.pml &&
+      gcc "$optimization" -w -DSAFETY -DNOREDUCE -DNOFAIR -DMEMLIM=16384 -o pan pan.c && ./pan -E -n -w22
+  ) >"$directory/output" 2>&1 || true
+  result=$(sed -n 's/^pan:1: assertion violated \([a-z_]*\).*/\1/p' "$directory/output")
+  if grep -q 'errors: 0' "$directory/output" && ! grep -q -E 'too small|not completed|MEMLIM|out of memory' "$directory/output"; then
+    result=verified
+  fi
+  if [[ ! $result =~ ^($expected)$ ]]; then
+    cat "$directory/output"
+    echo "FAIL  $*: expected $expected, got ${result:-no result}"
+    return 1
+  fi
+  printf 'ok    %-56s %-25s %s states\n' "$*" "$result" "$(awk '/states, stored/ {print $1}' "$directory/output")"
+}
+export -f run_search
+export model_directory work_directory
+
+safety='at_most_one_running_copy|no_rollback'
+{
+  if [[ $# -eq 1 ]]; then echo "verified -DHOST_COUNT=3 -DLAST_GRANT=4"; fi
+  cat <<SEARCHES
+verified -DHOST_COUNT=2 -DLAST_GRANT=4
+verified -DHOST_COUNT=3 -DLAST_GRANT=3 -DMAX_POWER_LOSSES=3
+$safety -DSAFETY_ONLY -DRESUME_ON_TIMEOUT
+$safety -DSAFETY_ONLY -DUNKNOWN_AS_ABORTED
+$safety -DSAFETY_ONLY -DINFER_COMMIT
+$safety -DSAFETY_ONLY -DACT_BEFORE_RECORDING
+$safety -DSAFETY_ONLY -DNO_BINDING_ANSWERS
+$safety -DSAFETY_ONLY -DNO_GRANT_FLOOR
+$safety -DSAFETY_ONLY -DNO_BOOT_ID
+$safety -DSAFETY_ONLY -DREGISTER_ONCE
+no_paused_vm -DFORGET_OUTCOME
+witness_is_unreachable -DWITNESS_TWO_HANDOFFS
+witness_is_unreachable -DWITNESS_COLD_START
+SEARCHES
+} | xargs -L 1 -P "$(nproc)" bash -c 'run_search "$@"' run_search
