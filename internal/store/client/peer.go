@@ -124,7 +124,7 @@ func (p *peer) SetConnected(isConnected bool) {
 
 // Collect implements wire.Source.
 func (p *peer) Collect(batch []wire.Message) []wire.Message {
-	remainingBytes := wire.MaxBatchBytes
+	firstIndex, remainingBytes := len(batch), wire.MaxBatchBytes
 	for len(batch) < cap(batch) && remainingBytes > 0 {
 		l, class := p.popReadyLane()
 		if l == nil {
@@ -138,6 +138,11 @@ func (p *peer) Collect(batch []wire.Message) []wire.Message {
 			batch = l.collectData(batch, &remainingBytes)
 		}
 		l.attachment.mutex.Unlock()
+	}
+	for index := firstIndex; index < len(batch); index++ {
+		if batch[index].Kind == wire.KindWrite {
+			addChecksums(&batch[index])
+		}
 	}
 	return batch
 }

@@ -54,22 +54,24 @@ type fenceQuery struct {
 
 // Register makes the grant durable on a quorum of every segment. It fails with
 // ErrUnreachable only when links are down, never because the store is slow, and
-// with a *GrantTooLowError. If the disk was never attached, it also clears the
-// pending recovery. done is not called after Close.
+// with a *GrantTooLowError, also for a grant that an earlier call registered.
+// Only replies to requests sent after the call count. If the disk was never
+// attached, it also clears the pending recovery. done is not called after Close.
 func (a *Attachment) Register(done func(Registration, error)) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.isClosed {
 		return
 	}
-	if a.registration == nil || len(a.registration.waiters) == 0 {
-		a.lastRoundID++
-		a.registration = &registration{id: a.lastRoundID, segments: make([]segmentRegistration, len(a.segments))}
-		for index := range a.segments {
-			a.queueControlToAll(&a.segments[index], wire.KindRegister)
-		}
+	a.lastRoundID++
+	r := &registration{id: a.lastRoundID, segments: make([]segmentRegistration, len(a.segments))}
+	if a.registration != nil {
+		r.waiters = a.registration.waiters
 	}
-	a.registration.waiters = append(a.registration.waiters, done)
+	r.waiters, a.registration = append(r.waiters, done), r
+	for index := range a.segments {
+		a.queueControlToAll(&a.segments[index], wire.KindRegister)
+	}
 	a.checkRegistration()
 	a.deferNotification()
 }

@@ -147,10 +147,15 @@ func (s *session) initializeRequest(message *wire.Message, kind wire.Kind, seg *
 func (s *session) buildDataRequest(message *wire.Message, op *operation, slot int) {
 	s.initializeRequest(message, op.kind, op.segment, slot)
 	message.ID, message.FirstBlock, message.BlockCount = op.id, op.firstBlock, op.blockCount
-	if op.kind != wire.KindRead {
-		attachWrite(message, op)
-	} else if op.dataRequested.has(slot) {
-		message.Flags |= wire.FlagData
+	switch op.kind {
+	case wire.KindWrite:
+		message.Sequence, message.Data = op.sequence, op.copies[0].data.Retain()
+	case wire.KindZero:
+		message.Sequence = op.sequence
+	default:
+		if op.dataRequested.has(slot) {
+			message.Flags |= wire.FlagData
+		}
 	}
 }
 

@@ -22,21 +22,13 @@ func (s *session) startWrite(op *operation, data *buffer.Buffer) {
 	sendToAll(op)
 }
 
-// attachWrite computes the checksums at the first send, which keeps that work
-// out of Submit and bounds it to one batch per hold of the mutex.
-func attachWrite(message *wire.Message, op *operation) {
-	message.Sequence = op.sequence
-	payload := &op.copies[0]
-	if payload.data == nil {
-		return
+// addChecksums completes a write message. It runs without the attachment's
+// mutex, so the size of a write cannot delay Stop.
+func addChecksums(message *wire.Message) {
+	message.Blocks = wire.NewBlockTable(int(message.BlockCount))
+	for index := range message.Blocks.Len() {
+		message.Blocks.Set(index, wire.Block{Checksum: wire.ComputeChecksum(wire.GetBlockBytes(message.Data.Bytes, index))})
 	}
-	if payload.blocks.Len() == 0 {
-		payload.blocks = wire.NewBlockTable(int(op.blockCount))
-		for index := range payload.blocks.Len() {
-			payload.blocks.Set(index, wire.Block{Checksum: wire.ComputeChecksum(wire.GetBlockBytes(payload.data.Bytes, index))})
-		}
-	}
-	message.Blocks, message.Data = payload.blocks.Retain(), payload.data.Retain()
 }
 
 func (s *session) handleWriteReply(op *operation, slot int) {

@@ -1,0 +1,178 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"drainless/internal/store/engine"
+	"drainless/internal/store/wire"
+	"drainless/internal/testhook"
+	"drainless/internal/vdisk"
+)
+
+var errSealBehind = errors.New("the peer answered before it had the current seal")
+
+// splitExtent yields the runs of consecutive blocks of extent that are selected.
+// It calls isSelected once per block, in ascending order.
+func splitExtent(extent engine.Extent, isSelected func(block uint64) bool) iter.Seq[engine.Extent] {
+	return func(yield func(engine.Extent) bool) {
+		start, end := extent.FirstBlock, extent.FirstBlock+uint64(extent.BlockCount)
+		for block := start; block <= end; block++ {
+			if block < end && isSelected(block) {
+				continue
+			}
+			extent.FirstBlock, extent.BlockCount = start, uint32(block-start)
+			if block > start && !yield(extent) {
+				return
+			}
+			start = block + 1
+		}
+	}
+}
+
+// listIntactSettled describes a chunk to a peer. It leaves out the corrupt
+// blocks, so that the peer sends them.
+func (s *segment) listIntactSettled(chunk uint32) []wire.Extent {
+	isIntact := func(block uint64) bool {
+		return !slices.ContainsFunc(s.corrupt, func(damaged blockVersion) bool { return damaged.block == block })
+	}
+	var extents []wire.Extent
+	for _, extent := range s.node.engine.ListSettled(s.key, chunk) {
+		for run := range splitExtent(extent, isIntact) {
+			extents = append(extents, wire.Extent{Version: run.Version, FirstBlock: run.FirstBlock, BlockCount: run.BlockCount})
+		}
+	}
+	return extents
+}
+
+// listDifferingChunks returns the chunks to pull after one page of digests.
+func (s *segment) listDifferingChunks(digests []wire.Digest) ([]uint32, error) {
+	if err := s.forgetReplacedDamage(); err != nil || len(digests) == 0 {
+		return nil, err
+	}
+	damagedChunks := map[uint32]bool{}
+	for _, damaged := range s.corrupt {
+		damagedChunks[getChunk(damaged.block)] = true
+	}
+	// A chunk beyond the local page only looks different, which costs one pull.
+	local := s.node.engine.ListDigests(s.key, digests[0].Chunk, 2*wire.MaxDigestCount)
+	var chunks []uint32
+	for _, digest := range digests {
+		for len(local) > 0 && local[0].Chunk < digest.Chunk {
+			local = local[1:]
+		}
+		if len(local) == 0 || local[0] != (engine.ChunkDigest{Chunk: digest.Chunk, Digest: digest.Value}) || damagedChunks[digest.Chunk] {
+			chunks = append(chunks, digest.Chunk)
+		}
+	}
+	return chunks, nil
+}
+
+// forgetReplacedDamage drops the corrupt and lost versions that no longer matter.
+func (s *segment) forgetReplacedDamage() error {
+	s.corrupt = slices.DeleteFunc(s.corrupt, func(damaged blockVersion) bool { return !s.hasVersion(damaged) })
+	next := s.metadata
+	next.lost = slices.DeleteFunc(slices.Clone(s.lost), s.hasSettled)
+	if len(next.lost) == len(s.lost) {
+		return nil
+	}
+	return s.saveMetadata(next)
+}
+
+// hasSettled reports whether the block's settled version is at least that one.
+func (s *segment) hasSettled(stored blockVersion) bool {
+	return !s.readVersion(engine.ViewSettled, stored.block).Less(stored.version)
+}
+
+// applyExtents stores the extents of a repair reply whose state has been merged.
+func (s *segment) applyExtents(reply *wire.Message) error {
+	isSettled := reply.Kind != wire.KindPullUnsettled
+	if !isSettled && reply.Body.State.GetSeal().Epoch < s.state.GetSeal().Epoch {
+		// Its unsettled writes may be void.
+		testhook.MarkBranch("replica.peer-seal-behind")
+		return errSealBehind
+	}
+	payloadIndex := 0
+	for _, extent := range reply.Body.Extents {
+		blocks := wire.Range{FirstBlock: extent.FirstBlock, BlockCount: uint64(extent.BlockCount)}
+		if !blocks.IsWithin(wire.GetSegmentBlocks(&s.config)) || extent.BlockCount > vdisk.MaxZeroBlocks {
+			return fmt.Errorf("extent of %d blocks from block %d is outside segment %s", extent.BlockCount, extent.FirstBlock, s.key)
+		}
+		var err error
+		switch extent.State {
+		case wire.BlockZero:
+			err = s.storeCopy(engine.Write{Version: extent.Version, FirstBlock: extent.FirstBlock, BlockCount: extent.BlockCount}, isSettled)
+		case wire.BlockCorrupt:
+			err = s.noteCorruptSource(blockVersion{block: extent.FirstBlock, version: extent.Version}, isSettled)
+		case wire.BlockData:
+			err = s.applyDataExtent(extent, reply, payloadIndex, isSettled)
+			payloadIndex += int(extent.BlockCount)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *segment) applyDataExtent(extent wire.Extent, reply *wire.Message, payloadIndex int, isSettled bool) error {
+	if end := payloadIndex + int(extent.BlockCount); end > reply.Blocks.Len() || end*vdisk.BlockBytes > reply.GetPayloadBytes() {
+		return fmt.Errorf("extents of %d blocks exceed a payload of %d bytes", end, reply.GetPayloadBytes())
+	}
+	getIndex := func(block uint64) int { return payloadIndex + int(block-extent.FirstBlock) }
+	var sourceErr error
+	isNeeded := func(block uint64) bool {
+		stored := blockVersion{block: block, version: extent.Version}
+		if reply.Blocks.Get(getIndex(block)).State != wire.BlockData {
+			sourceErr = errors.Join(sourceErr, s.noteCorruptSource(stored, isSettled))
+			return false
+		}
+		// Under load, most differences are writes that were in flight.
+		return !s.hasSettled(stored) || slices.Contains(s.corrupt, stored)
+	}
+	for run := range splitExtent(engine.Extent{Version: extent.Version, FirstBlock: extent.FirstBlock, BlockCount: extent.BlockCount}, isNeeded) {
+		start, end := getIndex(run.FirstBlock), getIndex(run.FirstBlock)+int(run.BlockCount)
+		write := engine.Write{
+			Version: run.Version, FirstBlock: run.FirstBlock, BlockCount: run.BlockCount,
+			Data: reply.Data.Bytes[start*vdisk.BlockBytes : end*vdisk.BlockBytes], Checksums: make([]uint32, run.BlockCount),
+		}
+		for index := range write.Checksums {
+			write.Checksums[index] = reply.Blocks.Get(start + index).Checksum
+		}
+		if err := s.storeCopy(write, isSettled); err != nil {
+			return err
+		}
+		s.node.repairedBlockCount.Add(uint64(run.BlockCount))
+		s.corrupt = slices.DeleteFunc(s.corrupt, func(damaged blockVersion) bool {
+			return damaged.version == run.Version && damaged.block-run.FirstBlock < uint64(run.BlockCount)
+		})
+	}
+	return sourceErr
+}
+
+func (s *segment) storeCopy(write engine.Write, isSettled bool) error {
+	if isSettled {
+		testhook.MarkBranch("replica.copied-settled")
+		return s.noteMutation(s.node.engine.WriteSettled(s.key, write))
+	}
+	testhook.MarkBranch("replica.copied-unsettled")
+	return s.noteMutation(s.node.engine.Write(s.key, write))
+}
+
+// noteCorruptSource handles a version that the peer has no intact copy of. A
+// voting replica may simply lag. A rebuilding one replaces a member that may have
+// acknowledged that version, so it must not answer with an older one.
+func (s *segment) noteCorruptSource(damaged blockVersion, isSettled bool) error {
+	if s.phase != phaseRebuilding || s.hasSettled(damaged) || s.hasVersion(damaged) || slices.Contains(s.lost, damaged) {
+		return nil
+	}
+	testhook.MarkBranch("replica.corrupt-source")
+	if !isSettled || len(s.lost) == maxDamagedCount {
+		return fmt.Errorf("version %s of block %d is corrupt on the peer", damaged.version, damaged.block)
+	}
+	next := s.metadata
+	next.lost = append(slices.Clone(s.lost), damaged)
+	return s.saveMetadata(next)
+}

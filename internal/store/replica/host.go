@@ -1,0 +1,190 @@
+package replica
+
+import (
+	"fmt"
+
+	"drainless/internal/history"
+	"drainless/internal/store/engine"
+	"drainless/internal/store/wire"
+	"drainless/internal/testhook"
+	"drainless/internal/vdisk"
+)
+
+func (h *handler) handleHostRequest(request *wire.Message) {
+	s := h.node.findSegment(getRequestKey(request))
+	grant, err := h.authorizeRequest(request, s)
+	if err != nil {
+		h.denyRequest(request, err)
+		return
+	}
+	if s = h.lockSegment(request, s); s == nil {
+		return
+	}
+	job := h.serveHostRequest(request, s, grant)
+	s.mutex.Unlock()
+	if job != nil {
+		h.runRead(job)
+	}
+}
+
+// serveHostRequest runs under the segment's mutex. It adds the reply, or returns
+// the read that produces it.
+func (h *handler) serveHostRequest(request *wire.Message, s *segment, grant *vdisk.Grant) *ReadJob {
+	if err := checkHostRequest(request, &s.config); err != nil {
+		h.denyRequest(request, err)
+		return nil
+	}
+	if s.isMember() {
+		h.node.witness.checkEvidence(request.Position, h.name)
+	}
+	if request.Kind == wire.KindQuery {
+		h.addVote(request, s, wire.StatusOK, s.statePosition).Body = &wire.Body{State: s.getState()}
+		return nil
+	}
+	if !s.canVote() {
+		testhook.MarkBranch("replica.not-voting")
+		h.addReply(request, wire.StatusUnavailable, nil, 0)
+		return nil
+	}
+
+	var status wire.Status
+	var err error
+	if request.Kind == wire.KindRegister {
+		status, err = s.registerGrant(grant)
+	} else {
+		status, err = s.admitEpoch(request, grant)
+	}
+	isWrite := request.Kind == wire.KindWrite || request.Kind == wire.KindZero
+	if isWrite && status == wire.StatusOK && err == nil {
+		err = h.storeWrite(request, s)
+	}
+	switch {
+	case err != nil:
+		testhook.MarkBranch("replica.request-deferred")
+		h.addReply(request, wire.StatusUnavailable, nil, 0)
+	case status != wire.StatusOK || request.Kind == wire.KindRegister:
+		h.addVote(request, s, status, s.statePosition).Body = &wire.Body{State: s.getState()}
+	case request.Kind == wire.KindRead:
+		return h.beginRead(request, s)
+	case request.Kind == wire.KindCollect:
+		h.addVote(request, s, status, s.position).Body = &wire.Body{State: s.getState(), Ranges: s.listUnsettledRanges()}
+	case isWrite:
+		h.addVote(request, s, status, s.position)
+	default:
+		h.addVote(request, s, status, s.statePosition)
+	}
+	return nil
+}
+
+// addVote adds a reply that tells the host the position that it depends on.
+func (h *handler) addVote(request *wire.Message, s *segment, status wire.Status, position engine.Position) *wire.Message {
+	reply := h.addReply(request, status, nil, position)
+	reply.Position = s.getVotePosition(position)
+	return reply
+}
+
+func (s *segment) getVotePosition(position engine.Position) wire.Position {
+	return wire.Position{Incarnation: s.incarnation, Boot: s.node.witness.boot, Log: position}
+}
+
+func checkHostRequest(request *wire.Message, config *vdisk.SegmentConfig) error {
+	if seal := request.Context.Seal; seal.Epoch > request.Epoch || request.Watermark.Epoch > request.Epoch ||
+		(seal != wire.Seal{} && (seal.Watermark.Epoch >= seal.Epoch || seal.Previous >= seal.Epoch)) {
+		return fmt.Errorf("%s or watermark %s is invalid at epoch %s", seal, request.Watermark, request.Epoch)
+	}
+	if !request.Kind.IsData() {
+		return nil
+	}
+	maxBlocks := uint32(vdisk.MaxDataBlocks)
+	if request.Kind == wire.KindZero {
+		maxBlocks = vdisk.MaxZeroBlocks
+	}
+	blocks, segmentBlocks := wire.Range{FirstBlock: request.FirstBlock, BlockCount: uint64(request.BlockCount)}, wire.GetSegmentBlocks(config)
+	switch {
+	case request.BlockCount > maxBlocks || !blocks.IsWithin(segmentBlocks):
+		return fmt.Errorf("%s has %d blocks from block %d, expected 1 to %d blocks below block %d",
+			request.Kind, request.BlockCount, request.FirstBlock, maxBlocks, segmentBlocks)
+	case request.Kind != wire.KindRead && request.Sequence == 0:
+		return fmt.Errorf("%s has the sequence number 0", request.Kind)
+	case request.Kind == wire.KindWrite && (request.Blocks.Len() != int(request.BlockCount) || request.GetPayloadBytes() != int(request.BlockCount)*vdisk.BlockBytes):
+		return fmt.Errorf("write of %d blocks has %d checksums and %d bytes", request.BlockCount, request.Blocks.Len(), request.GetPayloadBytes())
+	}
+	return nil
+}
+
+// admitEpoch is the fence. For a request that passes, it applies the request's
+// epoch, seal and watermark.
+func (s *segment) admitEpoch(request *wire.Message, grant *vdisk.Grant) (wire.Status, error) {
+	seal, sealEpoch := request.Context.Seal, s.state.GetSeal().Epoch
+	// Only a recovery can have missed a seal legitimately: one that is on a single
+	// replica. Any other sender took its state from a deposed owner.
+	hasMissedRecovery := seal.Epoch < sealEpoch && request.Flags&wire.FlagRecovery == 0
+	if (request.Epoch < s.state.Fence || hasMissedRecovery) && !testhook.IsMutated(testhook.DropFence) {
+		if request.Kind == wire.KindWrite || request.Kind == wire.KindZero {
+			testhook.MarkBranch("replica.stale-write")
+			s.node.staleWriteCount.Add(1)
+			s.recordWrite(request, false)
+		}
+		return wire.StatusFenced, nil
+	}
+	if request.Epoch <= s.state.Fence && seal.Epoch <= sealEpoch {
+		return wire.StatusOK, s.settle(request.Watermark)
+	}
+	update := wire.SegmentState{Fence: request.Epoch, Watermark: request.Watermark, Grants: []vdisk.Grant{*grant}, LowestGrant: grant.Number}
+	var sealErr error
+	if seal.Epoch > sealEpoch {
+		if update.Seals, sealErr = s.extendSeals(seal); sealErr != nil {
+			update.Watermark = vdisk.Version{}
+		}
+	}
+	if err := s.mergeState(&update); err != nil {
+		return wire.StatusOK, err
+	}
+	return wire.StatusOK, sealErr
+}
+
+func (s *segment) recordWrite(request *wire.Message, isAccepted bool) {
+	if recorder := s.node.config.Recorder; recorder != nil {
+		recorder.RecordWrite(s.getHistoryState(), history.Write{
+			Epoch: uint64(request.Epoch), Sequence: request.Sequence,
+			FirstBlock: request.FirstBlock, BlockCount: request.BlockCount, IsAccepted: isAccepted,
+		})
+	}
+}
+
+func (h *handler) storeWrite(request *wire.Message, s *segment) error {
+	write := engine.Write{
+		Version:    vdisk.Version{Epoch: request.Epoch, Sequence: request.Sequence},
+		FirstBlock: request.FirstBlock, BlockCount: request.BlockCount,
+	}
+	if request.Kind == wire.KindWrite {
+		h.checksums = h.checksums[:0]
+		for index := range request.Blocks.Len() {
+			h.checksums = append(h.checksums, request.Blocks.Get(index).Checksum)
+		}
+		write.Data, write.Checksums = request.Data.Bytes, h.checksums
+	}
+	var err error
+	switch {
+	case testhook.IsMutated(testhook.DropVersions):
+		err = s.writeInArrivalOrder(write)
+	case testhook.IsMutated(testhook.DropPreviousData):
+		err = s.writeInPlace(write)
+	default:
+		err = s.noteMutation(s.node.engine.Write(s.key, write))
+	}
+	if err == nil {
+		s.node.acceptedWriteCount.Add(1)
+		s.recordWrite(request, true)
+	}
+	return err
+}
+
+func (s *segment) listUnsettledRanges() []wire.Range {
+	extents := s.node.engine.ListUnsettled(s.key)
+	ranges := make([]wire.Range, len(extents))
+	for index, extent := range extents {
+		ranges[index] = wire.Range{FirstBlock: extent.FirstBlock, BlockCount: uint64(extent.BlockCount)}
+	}
+	return wire.MergeRanges(ranges)
+}

@@ -1,0 +1,121 @@
+package replica
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"drainless/internal/buffer"
+	"drainless/internal/store/engine"
+	"drainless/internal/store/wire"
+	"drainless/internal/testhook"
+	"drainless/internal/vdisk"
+)
+
+// slowReadDelay is the storage latency from which a read returns its payload
+// unasked. The host then completes on the two fastest replicas, whichever they are.
+const slowReadDelay = 2 * time.Millisecond
+
+// ReadJob is the I/O of one read.
+type ReadJob struct {
+	connection *Connection
+	segment    *segment
+	reply      heldReply
+	firstBlock uint64
+	pending    engine.PendingRead
+	blocks     []engine.Block
+	lost       []blockVersion
+}
+
+var readJobPool = sync.Pool{New: func() any { return &ReadJob{} }}
+
+// beginRead selects the versions, in the same atomic step as the fence check.
+func (h *handler) beginRead(request *wire.Message, s *segment) *ReadJob {
+	j := readJobPool.Get().(*ReadJob)
+	j.connection, j.segment, j.firstBlock, j.lost = h.Connection, s, request.FirstBlock, s.lost
+	j.blocks = slices.Grow(j.blocks, int(request.BlockCount))[:request.BlockCount]
+	reply := &j.reply.message
+	*reply = request.NewReply(wire.StatusOK)
+	var data []byte
+	if request.Flags&wire.FlagData != 0 || request.Delay >= slowReadDelay {
+		reply.Flags |= wire.FlagData
+		reply.Data = buffer.Get(len(j.blocks) * vdisk.BlockBytes)
+		data = reply.Data.Bytes
+	}
+	j.pending = s.node.engine.BeginRead(s.key, engine.ViewHighest, request.FirstBlock, j.blocks, data)
+	j.reply.position = max(j.pending.Position, s.statePosition)
+	reply.Position = s.getVotePosition(j.reply.position)
+	return j
+}
+
+func (h *handler) runRead(j *ReadJob) {
+	if run := h.node.config.RunRead; run != nil && j.pending.NeedsIO() {
+		run(j)
+	} else {
+		h.replies = append(h.replies, j.finish())
+	}
+}
+
+// Run reads the data and queues the reply.
+func (j *ReadJob) Run() {
+	connection := j.connection
+	replies := [...]heldReply{j.finish()}
+	connection.queueReplies(replies[:])
+}
+
+// finish returns the reply and recycles the job.
+func (j *ReadJob) finish() heldReply {
+	j.pending.Finish()
+	j.segment.reportCorruptBlocks(j.firstBlock, j.blocks)
+	for _, lost := range j.lost {
+		if index := lost.block - j.firstBlock; index < uint64(len(j.blocks)) && j.blocks[index].Version.Less(lost.version) {
+			testhook.MarkBranch("replica.lost-block-read")
+			j.blocks[index] = engine.Block{Version: lost.version, State: engine.BlockCorrupt}
+		}
+	}
+	reply := j.reply
+	reply.message.Blocks = convertBlocks(j.blocks)
+	if !slices.ContainsFunc(j.blocks, func(block engine.Block) bool { return block.State == engine.BlockData }) {
+		reply.message.Data.Release()
+		reply.message.Data = nil
+	}
+	*j = ReadJob{blocks: j.blocks[:0]}
+	readJobPool.Put(j)
+	return reply
+}
+
+// reportCorruptBlocks takes the segment's mutex if a block of a finished read is corrupt.
+func (s *segment) reportCorruptBlocks(firstBlock uint64, blocks []engine.Block) {
+	for index := range blocks {
+		if blocks[index].State == engine.BlockCorrupt {
+			s.mutex.Lock()
+			s.noteCorrupt(blockVersion{block: firstBlock + uint64(index), version: blocks[index].Version})
+			s.mutex.Unlock()
+		}
+	}
+}
+
+var wireStates = [...]wire.BlockState{
+	engine.BlockZero: wire.BlockZero, engine.BlockData: wire.BlockData, engine.BlockCorrupt: wire.BlockCorrupt,
+}
+
+func convertBlocks(blocks []engine.Block) wire.BlockTable {
+	table := wire.NewBlockTable(len(blocks))
+	for index := range blocks {
+		block := &blocks[index]
+		table.Set(index, wire.Block{Version: block.Version, Checksum: block.Checksum, State: wireStates[block.State]})
+	}
+	return table
+}
+
+// readVersion returns the version that view selects for one block, without I/O.
+func (s *segment) readVersion(view engine.View, block uint64) vdisk.Version {
+	var blocks [1]engine.Block
+	s.node.engine.BeginRead(s.key, view, block, blocks[:], nil)
+	return blocks[0].Version
+}
+
+// hasVersion reports whether the engine stores exactly that version.
+func (s *segment) hasVersion(stored blockVersion) bool {
+	return s.readVersion(engine.NewVersionView(stored.version), stored.block) == stored.version
+}

@@ -1,0 +1,152 @@
+package replica
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"drainless/internal/store/wire"
+	"drainless/internal/vdisk"
+)
+
+const (
+	// CompareDelay is the time from a change of a replica to its comparison with
+	// its peers. A replica that does not change causes no traffic.
+	CompareDelay = 5 * time.Second
+	// A failed transfer is repeated after minRetryDelay, doubled per failure.
+	minRetryDelay     = 50 * time.Millisecond
+	maxRetryDoublings = 5
+
+	maxTransfersPerPeer    = 16
+	maxRequestsPerTransfer = 4
+	// pullReservationBytes is what a pull takes from the rate limit until its
+	// reply shows the real size.
+	pullReservationBytes = maxPullBlocks * vdisk.BlockBytes
+)
+
+// repairer schedules the transfers of a node, and has the links to its peers.
+// Its limits are per peer, so a frozen peer delays no other.
+type repairer struct {
+	node *Node
+
+	mutex         sync.Mutex
+	isClosed      bool
+	peers         []*peer
+	budget        byteBudget
+	lastRequestID uint64
+}
+
+func (r *repairer) initialize(n *Node) {
+	r.node = n
+	r.budget = byteBudget{bytesPerSecond: n.config.RepairBytesPerSecond, refillTime: n.config.Now()}
+}
+
+func (r *repairer) close() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, p := range r.peers {
+		p.close()
+	}
+	r.isClosed, r.peers = true, nil
+}
+
+// tick reports whether work remains that no reply or connection will trigger.
+func (r *repairer) tick(now time.Duration) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isClosed {
+		return false
+	}
+	r.budget.refill(now)
+	for _, s := range r.node.changedSegments.takeAll() {
+		r.scheduleSegment(s, now)
+	}
+	r.peers = slices.DeleteFunc(r.peers, func(p *peer) bool {
+		if p.pairCount == 0 {
+			p.close()
+		}
+		return p.pairCount == 0
+	})
+	if len(r.peers) > 1 {
+		// Rotate, so that each peer gets the first claim on the budget in turn.
+		first := r.peers[0]
+		r.peers = append(slices.Delete(r.peers, 0, 1), first)
+	}
+	hasWork := false
+	for _, p := range r.peers {
+		isReportDue := p.reportPosition(now)
+		p.advanceTransfers(now)
+		hasWork = hasWork || (p.isConnected && (isReportDue || len(p.waiting) > 0 || len(p.running) > 0))
+	}
+	return hasWork
+}
+
+// scheduleSegment gives a changed segment the pairs of its configuration, and
+// schedules their transfers.
+func (r *repairer) scheduleSegment(s *segment, now time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	dueTime := now + CompareDelay
+	if s.isUrgent {
+		dueTime = now
+	}
+	s.isChanged, s.isUrgent = false, false
+	if len(s.pairs) > 0 && !s.pairs[0].isCurrent() {
+		for _, p := range s.pairs {
+			p.peer.removePair(p)
+		}
+		s.pairs = nil
+	}
+	if len(s.pairs) == 0 && s.isMember() {
+		context := &wire.Context{Config: s.token}
+		for _, member := range s.config.Members {
+			if member.Node != r.node.config.Name {
+				p := &pair{segment: s, peer: r.ensurePeer(member), context: context, version: s.config.Version}
+				p.peer.pairCount++
+				s.pairs = append(s.pairs, p)
+			}
+		}
+	}
+	for _, p := range s.pairs {
+		if s.phase == phaseVoting || (!p.isCopied && p.transfer == nil) {
+			p.peer.schedulePair(p, dueTime)
+		}
+	}
+}
+
+func (r *repairer) ensurePeer(member vdisk.Member) *peer {
+	for _, p := range r.peers {
+		if p.name == member.Node && p.address == member.Address {
+			return p
+		}
+	}
+	p := &peer{repairer: r, name: member.Node, address: member.Address, outstanding: map[uint64]outstandingRequest{}}
+	r.peers = append(r.peers, p)
+	p.link = r.node.config.Dial(member.Node, member.Address, p)
+	return p
+}
+
+// byteBudget is a token bucket on an injected clock. It may go into debt.
+type byteBudget struct {
+	// bytesPerSecond is zero for no limit.
+	bytesPerSecond int64
+	availableBytes int64
+	refillTime     time.Duration
+}
+
+const budgetBurst = 100 * time.Millisecond
+
+func (b *byteBudget) getBytesFor(duration time.Duration) int64 {
+	return int64(float64(b.bytesPerSecond)*duration.Seconds()) + 1
+}
+
+func (b *byteBudget) refill(now time.Duration) {
+	b.addBytes(b.getBytesFor(min(now-b.refillTime, time.Minute)))
+	b.refillTime = now
+}
+
+func (b *byteBudget) addBytes(delta int64) {
+	b.availableBytes = min(b.availableBytes+delta, b.getBytesFor(budgetBurst))
+}
+
+func (b *byteBudget) isAvailable() bool { return b.bytesPerSecond == 0 || b.availableBytes > 0 }

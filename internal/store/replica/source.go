@@ -1,0 +1,188 @@
+package replica
+
+import (
+	"fmt"
+
+	"drainless/internal/buffer"
+	"drainless/internal/store/engine"
+	"drainless/internal/store/wire"
+	"drainless/internal/vdisk"
+)
+
+// maxPullBlocks bounds the payload of one repair reply.
+const maxPullBlocks = 256
+
+// handlePeerRequest serves a peer's repair. Repair is not subject to the fence.
+func (h *handler) handlePeerRequest(request *wire.Message) {
+	if request.Body == nil {
+		h.denyRequest(request, fmt.Errorf("%s has no body", request.Kind))
+		return
+	}
+	s := h.lockSegment(request, h.node.findSegment(getRequestKey(request)))
+	if s == nil {
+		return
+	}
+	pull := h.servePeerRequest(request, s)
+	s.mutex.Unlock()
+	if pull != nil {
+		pull.finishReads()
+	}
+}
+
+// servePeerRequest adds the reply. It returns the reads that complete it, if any.
+func (h *handler) servePeerRequest(request *wire.Message, s *segment) *pullReply {
+	segmentBlocks := wire.GetSegmentBlocks(&s.config)
+	switch {
+	case findMember(&s.config, h.name) == nil:
+		h.denyRequest(request, fmt.Errorf("node %q is not a member of segment %s", h.name, s.key))
+		return nil
+	case request.FirstBlock >= segmentBlocks:
+		h.denyRequest(request, fmt.Errorf("%s starts at block %d, expected less than %d", request.Kind, request.FirstBlock, segmentBlocks))
+		return nil
+	case !s.canVote() || s.mergeState(&request.Body.State) != nil:
+		h.addReply(request, wire.StatusUnavailable, nil, 0)
+		return nil
+	}
+	// The position covers the configuration too, so a rebuild sees nothing of
+	// this replica before it durably rejects the older configurations.
+	reply := h.addReply(request, wire.StatusOK, &wire.Body{State: s.getState()}, s.position)
+	if request.Kind == wire.KindCompare {
+		s.listDigests(request, reply)
+		return nil
+	}
+	pull := &pullReply{segment: s, message: reply}
+	if request.Kind == wire.KindPullSettled {
+		pull.selectSettled(request)
+	} else {
+		pull.selectUnsettled(request)
+	}
+	pull.beginReads()
+	return pull
+}
+
+func (s *segment) listDigests(request, reply *wire.Message) {
+	digests := s.node.engine.ListDigests(s.key, getChunk(request.FirstBlock), wire.MaxDigestCount+1)
+	if len(digests) > wire.MaxDigestCount {
+		reply.Flags |= wire.FlagMore
+		reply.FirstBlock = getChunkStart(digests[wire.MaxDigestCount].Chunk)
+		digests = digests[:wire.MaxDigestCount]
+	}
+	for _, digest := range digests {
+		reply.Body.Digests = append(reply.Body.Digests, wire.Digest{Chunk: digest.Chunk, Value: digest.Digest})
+	}
+	for _, lost := range s.lost {
+		reply.Body.Extents = append(reply.Body.Extents, wire.Extent{Version: lost.version, FirstBlock: lost.block, BlockCount: 1, State: wire.BlockCorrupt})
+	}
+}
+
+func getChunk(block uint64) uint32      { return uint32(block / engine.ChunkBlocks) }
+func getChunkStart(chunk uint32) uint64 { return uint64(chunk) * engine.ChunkBlocks }
+
+// pullReply builds the reply to a pull. Its versions are selected in one atomic
+// step with the state that the reply carries.
+type pullReply struct {
+	segment        *segment
+	message        *wire.Message
+	dataBlockCount int
+	blocks         []engine.Block
+	reads          []engine.PendingRead
+}
+
+// addExtent adds as much of an extent as fits. If that is not all, it records
+// where to continue and returns false.
+func (p *pullReply) addExtent(extent engine.Extent) bool {
+	body := p.message.Body
+	added := wire.Extent{Version: extent.Version, FirstBlock: extent.FirstBlock, BlockCount: extent.BlockCount, State: wire.BlockZero}
+	switch {
+	case len(body.Extents) == wire.MaxExtentCount:
+		added.BlockCount = 0
+	case !extent.IsZero:
+		added.State, added.BlockCount = wire.BlockData, min(added.BlockCount, uint32(maxPullBlocks-p.dataBlockCount))
+		p.dataBlockCount += int(added.BlockCount)
+	}
+	if added.BlockCount > 0 {
+		body.Extents = append(body.Extents, added)
+	}
+	if added.BlockCount == extent.BlockCount {
+		return true
+	}
+	p.message.Flags |= wire.FlagMore
+	p.message.FirstBlock, body.Cursor = extent.FirstBlock+uint64(added.BlockCount), extent.Version
+	return false
+}
+
+// selectSettled selects, from the request's first block to the end of its chunk,
+// the settled versions that are higher than the requester's.
+func (p *pullReply) selectSettled(request *wire.Message) {
+	known := request.Body.Extents
+	isNeeded := func(block uint64, version vdisk.Version) bool {
+		for len(known) > 0 && known[0].FirstBlock+uint64(known[0].BlockCount) <= block {
+			known = known[1:]
+		}
+		return block >= request.FirstBlock && (len(known) == 0 || known[0].FirstBlock > block || known[0].Version.Less(version))
+	}
+	for _, extent := range p.segment.node.engine.ListSettled(p.segment.key, getChunk(request.FirstBlock)) {
+		for run := range splitExtent(extent, func(block uint64) bool { return isNeeded(block, extent.Version) }) {
+			if !p.addExtent(run) {
+				return
+			}
+		}
+	}
+}
+
+// selectUnsettled stops at the highest version that existed at the first
+// request, so that a stream of new writes cannot prolong a rebuild.
+func (p *pullReply) selectUnsettled(request *wire.Message) {
+	extents := p.segment.node.engine.ListUnsettled(p.segment.key)
+	cursor, limit := request.Body.Cursor, request.Body.Limit
+	if limit == (vdisk.Version{}) && len(extents) > 0 {
+		limit = extents[len(extents)-1].Version
+	}
+	p.message.Body.Limit = limit
+	for _, extent := range extents {
+		end := extent.FirstBlock + uint64(extent.BlockCount)
+		if extent.Version.Less(cursor) || (extent.Version == cursor && end <= request.FirstBlock) {
+			continue
+		}
+		if extent.Version == cursor && extent.FirstBlock < request.FirstBlock {
+			extent.FirstBlock, extent.BlockCount = request.FirstBlock, uint32(end-request.FirstBlock)
+		}
+		if limit.Less(extent.Version) || !p.addExtent(extent) {
+			return
+		}
+	}
+}
+
+func (p *pullReply) beginReads() {
+	if p.dataBlockCount == 0 {
+		return
+	}
+	p.blocks, p.message.Data = make([]engine.Block, p.dataBlockCount), buffer.Get(p.dataBlockCount*vdisk.BlockBytes)
+	p.visitDataExtents(func(extent wire.Extent, start, end int) {
+		data := p.message.Data.Bytes[start*vdisk.BlockBytes : end*vdisk.BlockBytes]
+		view := engine.NewVersionView(extent.Version)
+		p.reads = append(p.reads, p.segment.node.engine.BeginRead(p.segment.key, view, extent.FirstBlock, p.blocks[start:end], data))
+	})
+}
+
+// finishReads does the I/O, without the segment's mutex.
+func (p *pullReply) finishReads() {
+	for _, read := range p.reads {
+		read.Finish()
+	}
+	p.visitDataExtents(func(extent wire.Extent, start, end int) {
+		p.segment.reportCorruptBlocks(extent.FirstBlock, p.blocks[start:end])
+	})
+	p.message.Blocks = convertBlocks(p.blocks)
+}
+
+// visitDataExtents passes each extent with data and its range of blocks in the payload.
+func (p *pullReply) visitDataExtents(visit func(extent wire.Extent, start, end int)) {
+	start := 0
+	for _, extent := range p.message.Body.Extents {
+		if extent.State == wire.BlockData {
+			visit(extent, start, start+int(extent.BlockCount))
+			start += int(extent.BlockCount)
+		}
+	}
+}

@@ -1,0 +1,239 @@
+package replica
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"drainless/internal/store/engine"
+	"drainless/internal/store/wire"
+	"drainless/internal/testhook"
+	"drainless/internal/vdisk"
+)
+
+const (
+	// witnessInterval is the least time between two reports of this node's
+	// position, and between two saves of the positions of its peers.
+	witnessInterval = 200 * time.Millisecond
+	// confirmationGrace is how long after a restart a replica insists on both peers.
+	confirmationGrace = time.Second
+
+	maxBootCount           = 64
+	maxIncarnationsPerPeer = 4
+	maxRememberedCount     = 4096
+	maxNodeNameBytes       = 255
+)
+
+// witness detects that this node's disk was rolled back, from the positions that
+// others remember of it, and remembers the positions of its peers in turn.
+//
+// Every position that leaves the node is durable. A later boot of the same disk
+// therefore finds that boot in its history, with an end at or above that
+// position. A copy taken before that position cannot.
+type witness struct {
+	node *Node
+	// boot is the wire.Position.Boot of this process.
+	boot        uint64
+	bootTime    time.Duration
+	incarnation atomic.Uint64
+
+	mutex sync.Mutex
+	nodeMetadata
+	// isNewIncarnation is true if no earlier process had this incarnation.
+	isNewIncarnation     bool
+	isIncarnationUnsaved bool
+	isAdmitted           bool
+	confirmedPeers       map[string]bool
+	isMetadataUnsaved    bool
+	nextSaveTime         time.Duration
+}
+
+type nodeMetadata struct {
+	// boots is the history of this disk, oldest first. The last is this process.
+	boots []bootRecord
+	// remembered is ordered by first report.
+	remembered []peerPosition
+}
+
+type bootRecord struct {
+	boot uint64
+	// end is the position that the next boot recovered.
+	end engine.Position
+}
+
+type peerPosition struct {
+	node     string
+	position wire.Position
+}
+
+func (m *nodeMetadata) code(c *wire.Coder) {
+	codeFormatVersion(c)
+	wire.CodeList(c, &m.boots, maxBootCount, func(record *bootRecord, c *wire.Coder) {
+		wire.CodeUint64(c, &record.boot)
+		wire.CodeUint64(c, &record.end)
+	})
+	wire.CodeList(c, &m.remembered, maxRememberedCount, func(peer *peerPosition, c *wire.Coder) {
+		wire.CodeString(c, &peer.node, maxNodeNameBytes)
+		peer.position.Code(c)
+	})
+}
+
+func (w *witness) load(n *Node) error {
+	if blob := n.engine.GetNodeMetadata(); len(blob) > 0 {
+		if err := wire.Unmarshal(blob, w.code); err != nil {
+			return err
+		}
+	}
+	state := n.engine.GetNodeState()
+	w.node, w.bootTime, w.confirmedPeers = n, n.config.Now(), map[string]bool{}
+	w.boot = state.BootCount<<32 | n.config.Random()>>32
+	w.incarnation.Store(state.Incarnation)
+	w.isNewIncarnation = state.BootCount == 1
+	if last := len(w.boots) - 1; last >= 0 {
+		w.boots[last].end = n.engine.GetRecoveredState().Position
+	}
+	w.boots = append(w.boots[max(0, len(w.boots)-maxBootCount+1):], bootRecord{boot: w.boot})
+	_, err := n.engine.SetNodeMetadata(wire.Marshal(w.code))
+	return err
+}
+
+// checkEvidence takes a new incarnation if this disk cannot have had the
+// position that a host or peer remembers.
+func (w *witness) checkEvidence(remembered wire.Position, source string) {
+	if remembered.Boot == w.boot || remembered.Boot == 0 {
+		return
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if remembered.Incarnation != w.incarnation.Load() {
+		return
+	}
+	isBeforeHistory := len(w.boots) == maxBootCount && remembered.Boot < w.boots[0].boot
+	isInHistory := slices.ContainsFunc(w.boots, func(record bootRecord) bool {
+		return record.boot == remembered.Boot && remembered.Log <= record.end
+	})
+	if !isBeforeHistory && !isInHistory {
+		w.replaceIncarnation(source)
+	}
+}
+
+// replaceIncarnation ends every membership of the node at once. The data stays.
+func (w *witness) replaceIncarnation(source string) {
+	testhook.MarkBranch("replica.rollback-detected")
+	w.node.config.Logger.Error("the disk of this store node was rolled back; its replicas rebuild before they vote", "witness", source)
+	w.incarnation.Store(w.node.config.Random() | 1)
+	w.isNewIncarnation, w.isIncarnationUnsaved = true, true
+	w.saveIncarnation()
+}
+
+func (w *witness) saveIncarnation() {
+	position, err := w.node.engine.SetIncarnation(w.incarnation.Load())
+	if err != nil {
+		return // The next tick repeats it.
+	}
+	w.isIncarnationUnsaved = false
+	if callback := w.node.config.OnIncarnation; callback != nil {
+		w.node.runWhenDurable(durabilityWaiter{position: position, action: callback})
+	}
+	w.node.config.RequestCommit()
+}
+
+// Admit applies the controller's answer to a Hello that reported incarnation. If
+// isRolledBack, the node takes a new incarnation, unless it already has.
+func (n *Node) Admit(incarnation uint64, isRolledBack bool) {
+	w := &n.witness
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	switch {
+	case incarnation != w.incarnation.Load():
+	case isRolledBack:
+		w.replaceIncarnation("controller")
+	default:
+		w.isAdmitted = true
+	}
+}
+
+// confirmBoot takes what a peer remembers of this node.
+func (w *witness) confirmBoot(peer string, remembered wire.Position) {
+	w.checkEvidence(remembered, peer)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.confirmedPeers[peer] = true
+}
+
+// isBootConfirmed reports whether a replica of the configuration may vote. Both
+// peers must have been asked. After the grace period one witness suffices, so
+// that neither a dead peer nor a dead controller blocks the segment.
+func (w *witness) isBootConfirmed(config *vdisk.SegmentConfig) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	peerCount := 0
+	for _, member := range config.Members {
+		if w.confirmedPeers[member.Node] {
+			peerCount++
+		}
+	}
+	if w.isNewIncarnation || peerCount == vdisk.ReplicaCount-1 {
+		return true
+	}
+	return (peerCount > 0 || w.isAdmitted) && w.node.config.Now() >= w.bootTime+confirmationGrace
+}
+
+// getReport returns the position to report to a peer. Until that peer has
+// confirmed this boot it is only the incarnation, because a report would replace
+// the peer's evidence.
+func (w *witness) getReport(peer string) wire.Position {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	position := wire.Position{Incarnation: w.incarnation.Load()}
+	if w.isNewIncarnation || w.confirmedPeers[peer] {
+		position.Boot, position.Log = w.boot, w.node.durability.position.Load()
+	}
+	return position
+}
+
+// exchangePosition remembers a peer's report, and returns what it remembered of
+// that incarnation before.
+func (w *witness) exchangePosition(peer string, reported wire.Position) wire.Position {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	oldestIndex, incarnationCount := 0, 0
+	for index := range w.remembered {
+		known := &w.remembered[index]
+		if known.node != peer {
+			continue
+		}
+		if previous := known.position; previous.Incarnation == reported.Incarnation {
+			if reported.Boot > previous.Boot || (reported.Boot == previous.Boot && reported.Log > previous.Log) {
+				known.position, w.isMetadataUnsaved = reported, true
+			}
+			return previous
+		}
+		if incarnationCount++; incarnationCount == 1 {
+			oldestIndex = index
+		}
+	}
+	if reported.Boot != 0 && len(peer) <= maxNodeNameBytes {
+		if incarnationCount == maxIncarnationsPerPeer || len(w.remembered) == maxRememberedCount {
+			w.remembered = slices.Delete(w.remembered, oldestIndex, oldestIndex+1)
+		}
+		w.remembered, w.isMetadataUnsaved = append(w.remembered, peerPosition{node: peer, position: reported}), true
+	}
+	return wire.Position{}
+}
+
+// tick reports whether something is still unsaved.
+func (w *witness) tick(now time.Duration) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.isIncarnationUnsaved {
+		w.saveIncarnation()
+	}
+	if w.isMetadataUnsaved && now >= w.nextSaveTime {
+		_, err := w.node.engine.SetNodeMetadata(wire.Marshal(w.code))
+		w.isMetadataUnsaved, w.nextSaveTime = err != nil, now+witnessInterval
+		w.node.config.RequestCommit()
+	}
+	return w.isIncarnationUnsaved || w.isMetadataUnsaved
+}

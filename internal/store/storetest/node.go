@@ -1,0 +1,132 @@
+package storetest
+
+import (
+	"errors"
+	"fmt"
+
+	"drainless/internal/store/engine"
+	"drainless/internal/store/replica"
+)
+
+// Node is one store node. Engine and Replica are nil while it is down.
+type Node struct {
+	Name       string
+	FileSystem *engine.MemoryFileSystem
+	Engine     *engine.Engine
+	Replica    *replica.Node
+
+	cluster *Cluster
+	process *process
+	// remembered is what the authority knows of the node's disk, and
+	// isAdmitted whether it has checked the current process against that.
+	remembered engine.NodeState
+	isAdmitted bool
+
+	isCommitScheduled, isTickScheduled bool
+	isCommitStalled                    bool
+}
+
+// IsRunning reports whether the node has a process.
+func (n *Node) IsRunning() bool { return n.Replica != nil }
+
+// Start boots the node from its disk, unless it is running. It panics if the
+// disk cannot be opened.
+func (n *Node) Start() {
+	if n.IsRunning() {
+		return
+	}
+	c := n.cluster
+	opened, err := engine.Open(n.FileSystem, engine.Options{FileBytes: engine.MinFileBytes, Random: c.Random.Uint64})
+	if err != nil {
+		panic(fmt.Errorf("open the engine of %s: %w", n.Name, err))
+	}
+	n.Engine, n.process = opened, &process{name: n.Name, role: replica.RoleStore, afterReceive: n.scheduleTick}
+	n.isCommitScheduled, n.isTickScheduled, n.isCommitStalled, n.isAdmitted = false, false, false, false
+	config := replica.Config{
+		Name: n.Name, Engine: opened, Verifier: Verify, Dial: c.Network.newDialer(n.process),
+		Now: c.Now, Random: c.Random.Uint64, RequestCommit: n.scheduleCommit, OnIncarnation: c.Authority.scheduleReconcile,
+	}
+	if c.config.ConfigureNode != nil {
+		c.config.ConfigureNode(&config)
+	}
+	if n.Replica, err = replica.New(config); err != nil {
+		panic(fmt.Errorf("load the replicas of %s: %w", n.Name, err))
+	}
+	n.scheduleTick()
+	c.Authority.admitNode(n)
+	c.Authority.scheduleReconcile()
+}
+
+// Crash is a power loss: the node stays down, without its unsynced writes.
+func (n *Node) Crash() {
+	if !n.IsRunning() {
+		return
+	}
+	n.process.isDead, n.Engine, n.Replica = true, nil, nil
+	n.FileSystem.Crash(n.cluster.Random)
+	n.cluster.Network.breakUnreachableLinks()
+}
+
+// Wipe crashes the node and empties its disk.
+func (n *Node) Wipe() { n.RollBack(engine.NewMemoryFileSystem()) }
+
+// RollBack crashes the node and replaces its disk with a copy of snapshot, which
+// comes from FileSystem.Clone.
+func (n *Node) RollBack(snapshot *engine.MemoryFileSystem) {
+	n.Crash()
+	n.FileSystem = snapshot.Clone()
+}
+
+// SetCommitStalled stops or resumes making mutations durable.
+func (n *Node) SetCommitStalled(isStalled bool) {
+	n.isCommitStalled = isStalled
+	n.scheduleCommit()
+}
+
+func (n *Node) scheduleCommit() {
+	if n.isCommitScheduled {
+		return
+	}
+	n.isCommitScheduled = true
+	p := n.process
+	n.cluster.Schedule(n.cluster.DrawDuration(0, n.cluster.config.MaxCommitDelay), func() {
+		if !p.isDead {
+			n.isCommitScheduled = false
+			n.commit()
+		}
+	})
+}
+
+// commit crashes the node after an I/O error, as the daemon exits.
+func (n *Node) commit() {
+	if n.isCommitStalled {
+		return
+	}
+	position, err := n.Engine.Commit()
+	if err != nil {
+		n.Crash()
+		return
+	}
+	n.Replica.NotifyDurable(position)
+	n.cluster.Authority.noteCommit(n)
+	if hasWorked, err := n.Engine.Maintain(); hasWorked && !errors.Is(err, engine.ErrFull) {
+		n.scheduleCommit()
+	}
+}
+
+func (n *Node) scheduleTick() {
+	if n.isTickScheduled {
+		return
+	}
+	n.isTickScheduled = true
+	p := n.process
+	n.cluster.Schedule(replica.TickInterval, func() {
+		if p.isDead {
+			return
+		}
+		n.isTickScheduled = false
+		if n.Replica.Tick() {
+			n.scheduleTick()
+		}
+	})
+}
