@@ -54,14 +54,13 @@ func (options *Options) Validate() error {
 	if saved, err := options.loadCheckpoint(); err != nil || saved != nil {
 		return err
 	}
-	guestPaths, replicaPaths, err := catalog.ListFiles(options.HistoryDirectory)
-	if len(guestPaths)+len(replicaPaths) > 0 {
-		err = errors.New("it has the records of another run; name a new or empty directory")
-	}
-	if err != nil {
+	switch _, _, err := catalog.ListFiles(options.HistoryDirectory); {
+	case errors.Is(err, catalog.ErrNoFiles):
+		return nil
+	case err != nil:
 		return fmt.Errorf("--history %s: %w", options.HistoryDirectory, err)
 	}
-	return nil
+	return fmt.Errorf("--history %s has the records of another run; name a new or empty directory", options.HistoryDirectory)
 }
 
 func (options *Options) isControl() bool { return options.ControlDuration > 0 }

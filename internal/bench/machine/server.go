@@ -146,6 +146,9 @@ func (service *service) CollectHistory(_ *apiv1.CollectHistoryRequest, stream ap
 		return err
 	}
 	guestPaths, replicaPaths, err := catalog.ListFiles(local.HistoryDirectory)
+	if errors.Is(err, catalog.ErrNoFiles) {
+		return nil // The machine has run no guest and no store node.
+	}
 	for _, path := range slices.Concat(guestPaths, replicaPaths) {
 		if err == nil {
 			err = sendFile(stream, path)
