@@ -116,7 +116,7 @@ func (e *Engine) movePages() error {
 	var readError, writeError error
 	e.runUnlocked(func() {
 		var data *buffer.Buffer
-		if data, readError = gatherPages(victim, pages); readError == nil {
+		if data, readError = gatherPages(victim, pages, e.files.system.IsMemory()); readError == nil {
 			if _, writeError = destination.WriteAt(data.Bytes, int64(progress.destinationPage)*pageBytes); writeError == nil {
 				writeError = destination.Sync()
 			}
@@ -207,15 +207,24 @@ func (p *compactionProgress) selectPages(maxCount int) []uint32 {
 	return p.pages
 }
 
-// gatherPages returns the given pages, read with one call because a disk is
-// faster at reading the dead pages between them than at seeking.
-func gatherPages(file *logFile, pages []uint32) (*buffer.Buffer, error) {
-	data, err := readFilePages(file, pages[0], int(pages[len(pages)-1]-pages[0])+1)
-	for i, page := range pages {
-		if offset := int(page - pages[0]); offset != i {
-			copy(getPage(data.Bytes, i), getPage(data.Bytes, offset))
+// gatherPages returns the given pages. On a disk it reads the dead pages between
+// them too, which is faster than seeking. The caller releases the buffer.
+func gatherPages(file *logFile, pages []uint32, isMemory bool) (*buffer.Buffer, error) {
+	data := buffer.Get(stepPageCount * pageBytes)
+	for start, end := 0, 1; start < len(pages); start, end = end, end+1 {
+		for end < len(pages) && (!isMemory || pages[end] == pages[end-1]+1) {
+			end++
+		}
+		span := data.Bytes[start*pageBytes:][:int(pages[end-1]-pages[start]+1)*pageBytes]
+		if _, err := file.ReadAt(span, int64(pages[start])*pageBytes); err != nil {
+			return data, err
+		}
+		for i, page := range pages[start:end] {
+			if offset := int(page - pages[start]); offset != i {
+				copy(getPage(span, i), getPage(span, offset))
+			}
 		}
 	}
 	data.Bytes = data.Bytes[:len(pages)*pageBytes]
-	return data, err
+	return data, nil
 }

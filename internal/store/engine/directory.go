@@ -42,7 +42,7 @@ func OpenDirectory(path string) (*Directory, error) {
 	return &Directory{path: path, isMemory: status.Type == unix.TMPFS_MAGIC}, nil
 }
 
-// IsMemory reports whether the files are on tmpfs, where a read does not block.
+// IsMemory implements FileSystem. It is true on tmpfs.
 func (d *Directory) IsMemory() bool { return d.isMemory }
 
 // GetAvailableBytes returns the free space of the file system.

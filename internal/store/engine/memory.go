@@ -177,6 +177,9 @@ func (m *MemoryFileSystem) countOperation() error {
 	return nil
 }
 
+// IsMemory implements FileSystem.
+func (m *MemoryFileSystem) IsMemory() bool { return true }
+
 // List implements FileSystem.
 func (m *MemoryFileSystem) List() ([]string, error) {
 	m.mutex.Lock()
