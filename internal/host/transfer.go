@@ -185,7 +185,7 @@ func (t *transfer) precopy() error {
 		v.update(func(machine *handoff.Machine) { notBefore, isPermitted = machine.CheckPause(t.attemptID) })
 		wait := waitRoundInterval
 		if isPermitted {
-			wait = min(wait, time.Until(notBefore)-barrierLead)
+			wait = min(wait, time.Until(notBefore.Add(-barrierLead)))
 		}
 		if !isPermitted || wait > 0 {
 			policy.restart()
