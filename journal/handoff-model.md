@@ -22,7 +22,7 @@ does not assume that, since a deposed leader or a restored etcd can continue an 
 3. `RevokeGrants(2)` reaches A, which has no copy and gives a binding answer.
 4. `StartCopy(2, cleared: A)` boots on C from its old list of hosts, while B runs.
 
-It needs three hosts; the same search with two passes. Having A refuse because it has seen grant 3 is not enough, since
+It needs three hosts: with two, that search finds nothing. Having A refuse because it has seen grant 3 is not enough, since
 A can lose power and forget. The fix is that C registers again after each list of cleared hosts and boots only on that
 answer: either a later grant is registered by then and the registration fails, or every host that could be the source
 of one has already given up its copy. `REGISTER_ONCE` keeps the old behaviour as a variant that must fail.
