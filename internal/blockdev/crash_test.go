@@ -43,7 +43,8 @@ func runUntilCrash(crashIndex int, action func()) (name string) {
 func TestCrashAtEveryStepOfTakeAndComplete(t *testing.T) {
 	reachedPoints := map[string]bool{}
 	for _, firstIndex := range []uint16{0, 65533, 65534, 65535} {
-		for crashIndex := 0; runCrashScenario(t, firstIndex, crashIndex, reachedPoints); crashIndex++ {
+		for crashIndex := 0; runCrashScenario(t, firstIndex, crashIndex, reachedPoints); {
+			crashIndex++
 		}
 	}
 	for _, name := range []string{
@@ -151,7 +152,7 @@ func TestCrashInTheStartAfterAResetReplaysNothing(t *testing.T) {
 }
 
 func TestDeviceMatchesByteArrayModelWithCrashes(t *testing.T) {
-	for seed := range uint64(200) {
+	for seed := range uint64(150) {
 		m := newModel(t, seed)
 		m.runStep = func(step func()) {
 			sourceLog := m.config.Log

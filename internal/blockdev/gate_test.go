@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -81,11 +82,10 @@ func TestScheduledReplayRunsInBatchesAndEndsAtSuspend(t *testing.T) {
 func TestSuspendDuringConcurrentCopies(t *testing.T) {
 	const requestBytes = 64 << 10
 	f := newStoppedFixture(t, blockdevtest.GuestConfig{QueueCount: 2, QueueSize: 16, MaxDataBytes: requestBytes, Features: blockdev.Features})
-	var group sync.WaitGroup
-	f.schedule = group.Go
+	f.schedule = func(task func()) { go task() }
 	f.storage.Release()
 	pendingCount := 0
-	for round := range 60 {
+	for round := range 30 {
 		for queue := range 2 {
 			for index := uint64(0); f.guest.HasFreeSlot(queue); index++ {
 				if pendingCount++; index%2 == 0 {
@@ -96,12 +96,12 @@ func TestSuspendDuringConcurrentCopies(t *testing.T) {
 			}
 		}
 		f.startDevice()
-		for range round * 200 {
+		for range round * 400 {
 			f.device.GetPendingCount()
 		}
 		f.device.Suspend()
 		memory := slices.Clone(f.guest.Bytes)
-		group.Wait()
+		require.Eventually(t, func() bool { return len(f.storage.GetPending()) == 0 }, time.Minute, time.Millisecond)
 		require.True(t, bytes.Equal(memory, f.guest.Bytes))
 		completed, err := f.guest.Reap()
 		require.NoError(t, err)

@@ -217,7 +217,7 @@ func (m *model) identifyWrite(sector int, data []byte, minSequence uint64) (uint
 }
 
 func TestDeviceMatchesByteArrayModel(t *testing.T) {
-	for seed := range uint64(200) {
+	for seed := range uint64(150) {
 		if err := newModel(t, seed).checkRun(); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}

@@ -3,10 +3,11 @@ package vhostuser
 import (
 	"errors"
 	"fmt"
-	"io"
 	"net"
 
 	"golang.org/x/sys/unix"
+
+	"drainless/internal/rawsocket"
 )
 
 const (
@@ -94,20 +95,17 @@ func (r *messageReader) fillBuffer(minBytes int) error {
 	for len(r.unread) < minBytes {
 		unreadBytes := copy(r.buffer[:], r.unread)
 		r.unread = r.buffer[:unreadBytes]
-		readBytes, controlBytes, flags, _, err := r.socket.ReadMsgUnix(r.buffer[unreadBytes:], r.control)
+		received, err := rawsocket.Receive(r.socket, r.buffer[unreadBytes:], r.control)
 		if err != nil {
 			return err
 		}
-		r.unread = r.buffer[:unreadBytes+readBytes]
+		r.unread = r.buffer[:unreadBytes+received.DataBytes]
 		startOffset := r.streamOffset + uint64(unreadBytes)
-		if err := r.appendFDs(r.control[:controlBytes], startOffset, startOffset+uint64(readBytes)); err != nil {
+		if err := r.appendFDs(r.control[:received.AncillaryBytes], startOffset, startOffset+uint64(received.DataBytes)); err != nil {
 			return err
 		}
-		if flags&unix.MSG_CTRUNC != 0 || len(r.receivedFDs) > 2*maxFDsPerRead {
+		if received.Flags&unix.MSG_CTRUNC != 0 || len(r.receivedFDs) > 2*maxFDsPerRead {
 			return fmt.Errorf("a message has more than %d file descriptors, or the process is at its descriptor limit", maxFDsPerRead)
-		}
-		if readBytes == 0 {
-			return io.EOF
 		}
 	}
 	return nil
@@ -174,7 +172,7 @@ func (w *messageWriter) flush() error {
 	}
 	for unsent := w.buffer; len(unsent) > 0 && w.err == nil; control = nil {
 		var sentBytes int
-		if sentBytes, _, w.err = w.socket.WriteMsgUnix(unsent, control, nil); w.err == nil {
+		if sentBytes, w.err = rawsocket.Send(w.socket, unsent, control); w.err == nil {
 			unsent = unsent[sentBytes:]
 		}
 	}

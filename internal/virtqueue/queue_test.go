@@ -144,7 +144,8 @@ func TestNoNotificationIsLostWhileSuppressionToggles(t *testing.T) {
 			driver.DisableInterrupts()
 			driver.AddHead(0)
 			notify(kicks, driver.Publish())
-			for spinCount := index % 256; spinCount > 0 && !driver.HasUsed(); spinCount-- {
+			for spinCount := index % 256; spinCount > 0 && !driver.HasUsed(); {
+				spinCount--
 			}
 			for !driver.EnableInterrupts() {
 				select {

@@ -171,7 +171,7 @@ func (g *Guest) Submit(request *Request) (needsKick bool, err error) {
 
 // OverwriteData replaces the payload of a submitted write in guest memory.
 func (g *Guest) OverwriteData(request *Request, data []byte) {
-	contents := append(g.readSegments(request.readable)[:virtioblk.HeaderBytes], data...)
+	contents := slices.Concat(g.readSegments(request.readable)[:virtioblk.HeaderBytes], data)
 	for _, segment := range request.readable {
 		contents = contents[copy(g.Bytes[segment.Address:][:segment.Length], contents):]
 	}
