@@ -132,7 +132,7 @@ func buildTimeline(migration *apiv1.Migration) table {
 		}
 	}
 	if metrics := migration.GetResult().GetMetrics(); metrics.GetPauseStartUnixNs() != 0 {
-		addStep(metrics.PauseStartUnixNs-metrics.StartUnixNs, "prepare and pre-copy %s in %d rounds",
+		addStep(metrics.PauseStartUnixNs-metrics.StartUnixNs, "prepare and pre-copy %s (rounds: %d)",
 			formatBytes(metrics.SentBytes-metrics.PauseSentBytes), metrics.PrecopyRoundCount)
 		pauseEnd := offset + metrics.PauseNs
 		addStep(metrics.StopNs, "pause: stop the vCPUs and queues")
