@@ -54,6 +54,8 @@ func (p *process) receiveCommand() {
 	request, err := control.ParseRequest(p.message[:messageBytes])
 	if err != nil {
 		slog.Warn("closing the control connection", "error", err)
+		// An agent of another version then reports the version, not an exit.
+		p.sendReply(control.Reply{Result: control.ResultFailed, Reason: err.Error()})
 		p.disconnectAgent()
 		return
 	}

@@ -9,14 +9,21 @@ import (
 	"time"
 	"unsafe"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"drainless/internal/guestmem"
 )
 
-// sliceBytes bounds the range of one madvise call. The call holds the address
-// space's lock, which in an agent all VMs share.
-const sliceBytes = 2 << 20
+const (
+	// sliceBytes bounds the range of one madvise call. The call holds the address
+	// space's lock, which in an agent all VMs share.
+	sliceBytes = 2 << 20
+	// The kernel takes microseconds to allocate a page, so large memory is
+	// populated in parallel. More threads would exceed a guest's budget of five.
+	maxPopulateThreads = 3
+	minBytesPerThread  = 128 << 20
+)
 
 // Memory is one process's mapping of guest memory and of the shared region. The
 // shared region is the dirty log followed by a sharedHeader, and does not migrate.
@@ -67,15 +74,22 @@ func mapFile(descriptor int, sizeBytes uint64, flags int) ([]byte, error) {
 // access faults. A read fault maps a memfd's page writable, and unlike a write
 // fault it also maps the neighbours that exist.
 func (m *Memory) Populate(ctx context.Context) error {
-	for slice := range slices.Chunk(m.Guest, sliceBytes) {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		if err := unix.Madvise(slice, unix.MADV_POPULATE_READ); err != nil {
-			return fmt.Errorf("populate %d bytes of guest memory: %w", len(m.Guest), err)
-		}
+	var group errgroup.Group
+	shareBytes := max(minBytesPerThread, (len(m.Guest)/maxPopulateThreads/sliceBytes+1)*sliceBytes)
+	for share := range slices.Chunk(m.Guest, shareBytes) {
+		group.Go(func() error {
+			for slice := range slices.Chunk(share, sliceBytes) {
+				if err := ctx.Err(); err != nil {
+					return err
+				}
+				if err := unix.Madvise(slice, unix.MADV_POPULATE_READ); err != nil {
+					return fmt.Errorf("populate %d bytes of guest memory: %w", len(m.Guest), err)
+				}
+			}
+			return nil
+		})
 	}
-	return nil
+	return group.Wait()
 }
 
 // Unmap releases the mappings, without holding the address space's lock for long.

@@ -113,7 +113,8 @@ func (g *Generator) DrawArrival(stream *Stream, previous time.Duration) time.Dur
 		phase := float64((previous + g.burstOffset) % burst.Every)
 		interval = invertBurstWeight(burst, getBurstWeight(burst, phase)+interval) - phase
 	}
-	if interval >= float64(Never-previous)/2 {
+	// An infinite interval becomes NaN in the burst arithmetic.
+	if math.IsNaN(interval) || interval >= float64(Never-previous)/2 {
 		return Never
 	}
 	return previous + time.Duration(math.Round(max(interval, 0)))

@@ -1,8 +1,10 @@
 package standin
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
-	"strconv"
 	"testing"
 	"time"
 
@@ -22,11 +24,7 @@ func BenchmarkPause(b *testing.B) {
 	}{
 		{name: "full-queues", newSpec: newStormSpec, isHeld: true},
 		{name: "two-disks", newSpec: newTestSpec},
-		{name: "large", newSpec: func() *apiv1.VmSpec {
-			vmSpec := newTestSpec()
-			vmSpec.MemoryBytes, vmSpec.GetStandin().DirtyBytesPerSecond = 4096*mebibyte, 500*mebibyte
-			return vmSpec
-		}},
+		{name: "large", newSpec: newLargeSpec},
 	} {
 		b.Run(variant.name, func(b *testing.B) {
 			vm := newTestVM(b, variant.newSpec())
@@ -49,7 +47,7 @@ func BenchmarkPause(b *testing.B) {
 				destination := migration.destination
 				measure("first-round", migration.sendRound)
 				time.Sleep(5 * time.Millisecond) // Lets the destination's threads fall asleep.
-				faultCount := -countFaults(destination)
+				faultCount := -destination.readProcessField(minorFaultsField)
 				for range 8 {
 					migration.sendRound()
 				}
@@ -60,7 +58,7 @@ func BenchmarkPause(b *testing.B) {
 					measure("resume", func() { require.NoError(b, destination.guest.Resume(vm.ctx)) })
 				})
 				samples["pages"] = append(samples["pages"], float64(migration.sentBytes-precopyBytes)/4096)
-				samples["faults"] = append(samples["faults"], float64(faultCount+countFaults(destination)))
+				samples["faults"] = append(samples["faults"], float64(faultCount+destination.readProcessField(minorFaultsField)))
 				measure("destroy", func() { source = migration.commit() })
 				if variant.isHeld {
 					source.waitForPending(1024)
@@ -77,8 +75,56 @@ func BenchmarkPause(b *testing.B) {
 	}
 }
 
-func countFaults(c *testCopy) int {
-	count, err := strconv.Atoi(c.readProcessField(minorFaultsField))
+func newLargeSpec() *apiv1.VmSpec {
+	vmSpec := newTestSpec()
+	vmSpec.MemoryBytes, vmSpec.GetStandin().DirtyBytesPerSecond = 4096*mebibyte, 500*mebibyte
+	return vmSpec
+}
+
+// BenchmarkGuestCost measures a running guest for one second per iteration.
+func BenchmarkGuestCost(b *testing.B) {
+	waiting := newStormSpec()
+	waiting.GetStandin().WaitForStart = true
+	for _, variant := range []struct {
+		name   string
+		spec   *apiv1.VmSpec
+		isHeld bool
+	}{
+		{name: "waiting", spec: waiting},
+		{name: "full-queues", spec: newStormSpec(), isHeld: true},
+		{name: "closed-loop", spec: newStormSpec()},
+		{name: "large", spec: newLargeSpec()},
+	} {
+		b.Run(variant.name, func(b *testing.B) {
+			vm := newTestVM(b, variant.spec)
+			if variant.isHeld {
+				vm.holdStorage()
+			}
+			guest := vm.bootCopy()
+			time.Sleep(100 * time.Millisecond)
+			startStatus, startCPUTime := guest.getStatus(), guest.getCPUTime()
+			for b.Loop() {
+				time.Sleep(time.Second)
+			}
+			cpuTime, status, seconds := guest.getCPUTime()-startCPUTime, guest.getStatus(), b.Elapsed().Seconds()
+			b.ReportMetric(100*cpuTime.Seconds()/seconds, "%cpu")
+			b.ReportMetric(float64(status.StepCount-startStatus.StepCount)/seconds, "steps/s")
+			b.ReportMetric(float64(status.CompletedCount-startStatus.CompletedCount)/seconds, "iops")
+			b.ReportMetric(float64(guest.readProcessField(threadCountField)), "threads")
+		})
+	}
+}
+
+func (c *testCopy) getCPUTime() (total time.Duration) {
+	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", c.getPID()))
 	require.NoError(c.t, err)
-	return count
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		require.NoError(c.t, err)
+		var threadTime time.Duration
+		_, err = fmt.Sscan(string(text), &threadTime)
+		require.NoError(c.t, err)
+		total += threadTime
+	}
+	return total
 }

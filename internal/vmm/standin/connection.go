@@ -8,12 +8,12 @@ import (
 	"io/fs"
 	"net"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"drainless/internal/guest/control"
+	"drainless/internal/rawsocket"
 	"drainless/internal/vmm"
 )
 
@@ -25,7 +25,6 @@ var ErrPaused = errors.New("the guest is paused")
 // reply, so a call costs no wake-up of a reader goroutine.
 type connection struct {
 	socket       *net.UnixConn
-	raw          syscall.RawConn
 	lastSequence atomic.Uint32
 	// callSlot admits one call at a time, and guards replyBuffer.
 	callSlot    chan struct{}
@@ -43,9 +42,6 @@ func dialGuest(directory string) (*connection, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if c.raw, err = c.socket.SyscallConn(); err != nil {
-		return nil, errors.Join(err, c.socket.Close())
-	}
 	return c, nil
 }
 
@@ -53,16 +49,11 @@ func dialGuest(directory string) (*connection, error) {
 // guest executes commands in order, whether or not their replies are read.
 func (c *connection) send(command control.Command, argument uint32) (uint32, error) {
 	request := control.Request{Command: command, Sequence: c.lastSequence.Add(1), Argument: argument}
-	var sendErr error
-	err := c.raw.Write(func(descriptor uintptr) bool {
-		var message [16]byte
-		sendErr = unix.Send(int(descriptor), request.Append(message[:0]), unix.MSG_NOSIGNAL)
-		return true
-	})
-	if errors.Is(sendErr, unix.EAGAIN) {
+	err := rawsocket.TrySend(c.socket, request.Append(nil))
+	if errors.Is(err, unix.EAGAIN) {
 		return 0, errors.New("the guest is not reading its control socket")
 	}
-	return request.Sequence, convertSocketError(errors.Join(err, sendErr))
+	return request.Sequence, convertSocketError(err)
 }
 
 func (c *connection) call(ctx context.Context, command control.Command, argument uint32) (control.Status, error) {
@@ -88,13 +79,13 @@ func (c *connection) exchange(ctx context.Context, command control.Command, argu
 	}
 	defer c.interruptOnCancel(ctx)()
 	for {
-		messageBytes, ancillaryBytes, _, _, err := c.socket.ReadMsgUnix(c.replyBuffer[:], ancillary)
+		received, err := rawsocket.Receive(c.socket, c.replyBuffer[:], ancillary)
 		if err != nil && ctx.Err() != nil {
 			return control.Status{}, 0, ctx.Err()
 		} else if err != nil {
 			return control.Status{}, 0, convertSocketError(err)
 		}
-		reply, err := control.ParseReply(c.replyBuffer[:messageBytes])
+		reply, err := control.ParseReply(c.replyBuffer[:received.DataBytes])
 		switch {
 		case err != nil:
 		case reply.Sequence != sequence:
@@ -104,7 +95,7 @@ func (c *connection) exchange(ctx context.Context, command control.Command, argu
 		case reply.Result == control.ResultFailed:
 			err = errors.New(reply.Reason)
 		}
-		return reply.Status, ancillaryBytes, err
+		return reply.Status, received.AncillaryBytes, err
 	}
 }
 

@@ -101,7 +101,7 @@ type testVM struct {
 }
 
 func newTestVM(t testing.TB, vmSpec *apiv1.VmSpec) *testVM {
-	directory, err := os.MkdirTemp("/dev/shm", "standin")
+	directory, err := os.MkdirTemp("/dev/shm", "standin") //nolint:usetesting // Socket paths must be short, and the files on tmpfs.
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
@@ -293,11 +293,19 @@ func (c *testCopy) getPID() int {
 	return pid
 }
 
-// readProcessField returns a field of the guest's /proc/PID/stat, numbered as in proc(5).
-func (c *testCopy) readProcessField(number int) string {
+// Field numbers of /proc/PID/stat, as in proc(5).
+const (
+	sessionField     = 6
+	minorFaultsField = 10
+	threadCountField = 20
+)
+
+func (c *testCopy) readProcessField(number int) int {
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", c.getPID()))
 	require.NoError(c.t, err)
-	return strings.Fields(string(status[bytes.LastIndexByte(status, ')')+1:]))[number-3]
+	value, err := strconv.Atoi(strings.Fields(string(status[bytes.LastIndexByte(status, ')')+1:]))[number-3])
+	require.NoError(c.t, err)
+	return value
 }
 
 // freezeGuest stops the guest's process until thaw is called.

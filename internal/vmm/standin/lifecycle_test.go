@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -21,18 +21,12 @@ import (
 	"drainless/internal/vmm"
 )
 
-// Field numbers of /proc/PID/stat.
-const (
-	sessionField     = 6
-	minorFaultsField = 10
-)
-
 func TestGuestSurvivesAgentRestarts(t *testing.T) {
 	t.Parallel()
 	vm := newTestVM(t, newTestSpec())
 	vm.shuffleCompletions()
 	current := vm.bootCopy()
-	require.Equal(t, strconv.Itoa(current.getPID()), current.readProcessField(sessionField))
+	require.Equal(t, current.getPID(), current.readProcessField(sessionField))
 	for index := range 20 {
 		current.restartAgent()
 		// The odd restarts hit the guest's reconnection at varying points.
@@ -86,6 +80,22 @@ func TestAdoptionInEveryStageOfMigration(t *testing.T) {
 	require.NoError(t, migration.destination.guest.FinishIncoming(vm.ctx))
 	migration.commit().finishWorkload()
 	vm.requireCleanHistory()
+}
+
+func TestInvalidCommandEndsOnlyTheConnection(t *testing.T) {
+	t.Parallel()
+	vm := newTestVM(t, newTestSpec())
+	current := vm.bootCopy()
+	socket := current.guest.connection.socket
+	_, err := socket.Write([]byte{99})
+	require.NoError(t, err)
+	message, err := io.ReadAll(socket)
+	require.NoError(t, err)
+	reply, err := control.ParseReply(message)
+	require.NoError(t, err)
+	require.Contains(t, reply.Reason, "version 99")
+	current.restartAgent()
+	current.waitForCompletions(20)
 }
 
 func TestPauseWithoutBackEnd(t *testing.T) {

@@ -4,16 +4,23 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"runtime"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/guest/spec"
 	"drainless/internal/history"
 	"drainless/internal/history/check"
 	"drainless/internal/vdisk"
+	"drainless/internal/vmm"
 )
 
 func TestMigrationsKeepEveryRequest(t *testing.T) {
@@ -74,8 +81,15 @@ func TestMigrationInEveryPhase(t *testing.T) {
 	current.waitForCompletions(20)
 	vm.shuffleCompletions()
 	current.controlGuest(apiv1.GuestAction_GUEST_ACTION_FINISH_WORKLOAD)
-	for current.getStatus().Phase != apiv1.GuestPhase_GUEST_PHASE_FINISHED {
+	for status := current.getStatus(); status.Phase != apiv1.GuestPhase_GUEST_PHASE_FINISHED; {
 		current = current.migrate()
+		// Each migration replays what is pending. Without this wait, replays could
+		// arrive faster than a slow test machine completes them.
+		expectedCount := current.getStatus().CompletedCount + 16
+		vm.waitUntil("the guest has made progress", func() bool {
+			status = current.getStatus()
+			return status.CompletedCount >= expectedCount || status.Phase == apiv1.GuestPhase_GUEST_PHASE_FINISHED
+		})
 	}
 	require.Equal(t, apiv1.GuestPhase_GUEST_PHASE_FINISHED, current.migrate().getStatus().Phase)
 	require.GreaterOrEqual(t, vm.requireCleanHistory().ReadBlockCount, uint64(prefillRequestCount*spec.BulkRequestBlocks))
@@ -310,4 +324,29 @@ func TestSaturatedGuestObeysCommands(t *testing.T) {
 	source.waitForCompletions(20)
 	require.Zero(t, source.migrate().finishWorkload().ErrorCount)
 	vm.requireCleanHistory()
+}
+
+func TestLaunchLeavesNoPageFaultOnGuestMemory(t *testing.T) {
+	vm := newTestVM(t, newTestSpec())
+	migration := vm.bootCopy().startMigration()
+	migration.pauseSource()
+	pageCount := int(vm.spec.MemoryBytes / spec.PageBytes)
+	// A mapping that is not populated would take at least one fault per 16 pages.
+	maxFaultCount := pageCount / 32
+
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var before, after unix.Rusage
+	// The sink's own buffer must not fault, nor its shadow under the race detector.
+	migration.chunk = make([]byte, vmm.MaxChunkBytes)
+	copy(migration.chunk, bytes.Repeat([]byte{1}, vmm.MaxChunkBytes))
+	require.NoError(t, unix.Getrusage(unix.RUSAGE_THREAD, &before))
+	require.NoError(t, migration.outgoing.SendFinal(vm.ctx))
+	require.NoError(t, unix.Getrusage(unix.RUSAGE_THREAD, &after))
+	require.Less(t, int(after.Minflt-before.Minflt), maxFaultCount, "faults in the agent")
+
+	mappings, err := os.ReadFile(fmt.Sprintf("/proc/%d/smaps", migration.destination.getPID()))
+	require.NoError(t, err)
+	residentKibibytes := regexp.MustCompile(`(?s)memfd:guest-memory.*?Rss: +(\d+) kB`).FindSubmatch(mappings)[1]
+	require.Equal(t, strconv.Itoa(pageCount*spec.PageBytes/kibibyte), string(residentKibibytes), "memory mapped in the guest process")
 }
