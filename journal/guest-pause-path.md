@@ -45,7 +45,9 @@ mean that nothing modifies memory, the ring bases could not travel (they are how
 a destination notices a missing log), and the stand-in would stop exercising the
 stop that QEMU uses. It is the next term to remove if 0.25 ms matters.
 
-We chose c.
+We chose c. Its figures, here and in docs/guest.md, are from a prototype with the
+same system calls as `internal/rawsocket`. By the time the package was in place the
+load average was above 300, and the same benchmark gave totals of 1.4 to 4.0 ms.
 
 ## Decided by reasoning, not measured
 
