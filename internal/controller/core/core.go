@@ -116,6 +116,7 @@ type Core struct {
 	lastTimerNumber, lastCommandID, lastSequence uint64
 	// isWarm is set once nearly all nodes have reported, or warmupTimeout has passed.
 	isWarm, isSchedulingEnabled bool
+	warmupDeadline              time.Time
 	counts                      counts
 }
 
@@ -198,6 +199,18 @@ func (c *Core) Settle() {
 			return
 		}
 	}
+}
+
+// StartWarmup expects nodes to report soon: at the start of a term, and when a
+// gateway has failed, whose nodes then move to the others.
+func (c *Core) StartWarmup() {
+	deadline := c.now.Add(warmupTimeout)
+	c.isWarm, c.warmupDeadline = false, deadline
+	c.schedule(deadline, func() {
+		if c.warmupDeadline.Equal(deadline) {
+			c.finishWarmup()
+		}
+	})
 }
 
 // updateWarmup keeps a new leader from placing everything on the first nodes that report.

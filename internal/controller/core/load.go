@@ -69,7 +69,7 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 		}
 		c.addAttempt(value)
 	}
-	c.schedule(now.Add(warmupTimeout), c.finishWarmup)
+	c.StartWarmup()
 	return c, nil
 }
 

@@ -181,10 +181,10 @@ func (c *Core) updateOwner(v *vm) {
 	}
 }
 
-// isSuperseded reports whether a later copy has run, or was told to start
-// because an operator confirmed h down.
+// isSuperseded reports whether a later copy has run or, because an operator
+// confirmed h down, was told to start, or a stop has completed without this copy.
 func isSuperseded(v *vm, h *host, report *apiv1.CopyReport) bool {
-	return report.GrantNumber < v.Owner.GetGrantNumber() ||
+	return report.GrantNumber < v.Owner.GetGrantNumber() || report.GrantNumber <= v.StoppedGrantNumber ||
 		slices.Contains(v.Start.GetPresumedDownHosts(), h.Name) && report.GrantNumber < v.Start.GetTarget().GetGrantNumber()
 }
 
@@ -202,6 +202,7 @@ func (c *Core) setOwner(v *vm, h *host, report *apiv1.CopyReport) {
 		testhook.MarkBranch("controller.corrected_owner")
 		c.config.Logger.Warn("a host runs a VM that the record placed elsewhere; correcting the record",
 			"vm", v.Spec.Name, "host", h.Name, "grant", report.GrantNumber)
+		v.Move = nil
 		c.save(v.Vm)
 	}
 }
@@ -264,6 +265,7 @@ func (c *Core) advanceStop(v *vm) {
 	}
 	request := v.Stop
 	v.Start, v.Stop, v.IsLost, v.Reason = nil, nil, false, ""
+	v.StoppedGrantNumber = v.LastGrantNumber
 	c.save(v.Vm)
 	if request.DeleteVm {
 		c.removeVM(v, request.DeleteDisks)

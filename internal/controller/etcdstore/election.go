@@ -111,12 +111,15 @@ func (c *cache) apply(key string, value []byte, revision int64) (err error) {
 // WaitForTerm follows the leader until this controller becomes it. It returns the
 // new term and every record, in key order. It fails only if ctx ends or the state is unreadable.
 func (e *Election) WaitForTerm(ctx context.Context) (*Term, []record.Record, error) {
-	for {
+	for warningTime := time.Now(); ; {
 		term, records, err := e.loadAndFollow(ctx)
 		if _, isUnreadable := errors.AsType[unreadableError](err); err == nil || isUnreadable || ctx.Err() != nil {
 			return term, records, err
 		}
-		e.logger.Debug("reading etcd failed; retrying", "error", err)
+		if time.Since(warningTime) > commitTimeout {
+			e.logger.Warn("reading etcd fails; retrying", "error", err)
+			warningTime = time.Now()
+		}
 		sleep(ctx, retryDelay)
 	}
 }

@@ -86,6 +86,7 @@ func (l *Leader) ServeGateway(name string, stream relay.RelayService_RelayServer
 		for _, gatewaySession := range slices.Sorted(maps.Keys(link.nodes)) {
 			l.endSession(link.nodes[gatewaySession])
 		}
+		l.core.StartWarmup()
 		link.nodes = nil
 		delete(l.links, link)
 	})

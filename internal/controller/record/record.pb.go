@@ -311,6 +311,8 @@ type Vm struct {
 	FailedAttemptCount uint32   `protobuf:"varint,12,opt,name=failed_attempt_count,json=failedAttemptCount,proto3" json:"failed_attempt_count,omitempty"`
 	FailedDestinations []string `protobuf:"bytes,13,rep,name=failed_destinations,json=failedDestinations,proto3" json:"failed_destinations,omitempty"`
 	MigrationCount     uint32   `protobuf:"varint,14,opt,name=migration_count,json=migrationCount,proto3" json:"migration_count,omitempty"`
+	// A completed stop ended every copy up to this grant.
+	StoppedGrantNumber uint32 `protobuf:"varint,15,opt,name=stopped_grant_number,json=stoppedGrantNumber,proto3" json:"stopped_grant_number,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -439,6 +441,13 @@ func (x *Vm) GetFailedDestinations() []string {
 func (x *Vm) GetMigrationCount() uint32 {
 	if x != nil {
 		return x.MigrationCount
+	}
+	return 0
+}
+
+func (x *Vm) GetStoppedGrantNumber() uint32 {
+	if x != nil {
+		return x.StoppedGrantNumber
 	}
 	return 0
 }
@@ -1306,7 +1315,7 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
 	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xe4\x04\n" +
+	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\x96\x05\n" +
 	"\x02Vm\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12$\n" +
 	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\x12*\n" +
@@ -1322,7 +1331,8 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\x04move\x18\v \x01(\v2 .drainless.record.v1.MoveRequestR\x04move\x120\n" +
 	"\x14failed_attempt_count\x18\f \x01(\rR\x12failedAttemptCount\x12/\n" +
 	"\x13failed_destinations\x18\r \x03(\tR\x12failedDestinations\x12'\n" +
-	"\x0fmigration_count\x18\x0e \x01(\rR\x0emigrationCount\"\x87\x02\n" +
+	"\x0fmigration_count\x18\x0e \x01(\rR\x0emigrationCount\x120\n" +
+	"\x14stopped_grant_number\x18\x0f \x01(\rR\x12stoppedGrantNumber\"\x87\x02\n" +
 	"\fStartRequest\x12%\n" +
 	"\x0erequested_host\x18\x01 \x01(\tR\rrequestedHost\x123\n" +
 	"\x06target\x18\x02 \x01(\v2\x1b.drainless.record.v1.HolderR\x06target\x12%\n" +

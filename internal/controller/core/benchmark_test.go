@@ -1,0 +1,98 @@
+package core_test
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core"
+	"drainless/internal/controller/record"
+)
+
+type discardingSink struct{}
+
+func (discardingSink) Write([]record.Change)                         {}
+func (discardingSink) SendToHost(core.Session, *apiv1.HostCommand)   {}
+func (discardingSink) SendToStore(core.Session, *apiv1.StoreCommand) {}
+func (discardingSink) Notify(core.Topic)                             {}
+
+func buildFleet(b *testing.B, hostCount, vmsPerHost, storeCount int) ([]record.Record, []*apiv1.HostHello) {
+	var records []record.Record
+	add := func(value record.Record) { records = append(records, value) }
+	hellos := make([]*apiv1.HostHello, hostCount)
+	for index := range storeCount {
+		add(&record.Store{Name: fmt.Sprintf("store-%d", index)})
+	}
+	for hostIndex := range hellos {
+		host := fmt.Sprintf("host-%d", hostIndex)
+		hellos[hostIndex] = &apiv1.HostHello{BootId: 1, MemoryBytes: 64 << 30, CpuCount: 32}
+		add(&record.Host{Name: host, BootId: 1, MemoryBytes: 64 << 30, CpuCount: 32})
+		for index := range vmsPerHost {
+			id, name := rand.Uint64(), fmt.Sprintf("vm-%d-%d", index, hostIndex)
+			segment := &record.Segment{Version: 1}
+			for offset := range 3 {
+				store := fmt.Sprintf("store-%d", (hostIndex+offset)%storeCount)
+				segment.Members = append(segment.Members, &record.Member{Store: store, Address: "192.0.2.1:7410", Incarnation: 1, JoinedVersion: 1})
+			}
+			add(&record.Disk{Id: id, Name: name, SizeBytes: 64 * mebibyte, SegmentBytes: 64 * mebibyte, Segments: []*record.Segment{segment}})
+			spec := &apiv1.VmSpec{Id: id, Name: name, MemoryBytes: 1 << 30, VcpuCount: 1, Disks: []*apiv1.DiskSpec{{Id: id, Name: name}}}
+			add(&record.Vm{Spec: spec, LastGrantNumber: 1, IsActive: true, Owner: &record.Holder{Host: host, BootId: 1, GrantNumber: 1, AttemptId: 1}})
+			hellos[hostIndex].Copies = append(hellos[hostIndex].Copies, &apiv1.CopyReport{VmId: id, State: apiv1.CopyState_COPY_STATE_RUNNING, GrantNumber: 1, AttemptId: 1})
+		}
+	}
+	// A follower's cache has decoded records in key order.
+	changes := make([]record.Change, len(records))
+	for index, value := range records {
+		changes[index] = record.Encode(value)
+	}
+	slices.SortFunc(changes, func(a, b record.Change) int { return strings.Compare(a.Key, b.Key) })
+	for index, change := range changes {
+		var err error
+		records[index], err = record.Decode(change.Key, change.Value)
+		require.NoError(b, err)
+	}
+	return records, hellos
+}
+
+// BenchmarkTakeover measures a new leader's work for a fleet with 15 VMs per host. Use -benchtime 1x.
+func BenchmarkTakeover(b *testing.B) {
+	for _, hostCount := range []int{4000, 40_000} {
+		b.Run(fmt.Sprint(hostCount), func(b *testing.B) {
+			for b.Loop() {
+				records, hellos := buildFleet(b, hostCount, 15, hostCount/100)
+				runtime.GC()
+				config := core.Config{Sink: discardingSink{}, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler)}
+				start := time.Now()
+				running, err := core.New(config, records, start)
+				require.NoError(b, err)
+				b.ReportMetric(time.Since(start).Seconds(), "s/indexing")
+
+				start = time.Now()
+				for index, hello := range hellos {
+					running.ConnectHost(fmt.Sprintf("host-%d", index), "controller", core.Session(index+1), hello)
+					running.Settle()
+				}
+				b.ReportMetric(time.Since(start).Seconds(), "s/hellos")
+
+				start = time.Now()
+				_, err = running.ListVMs(&apiv1.ListVmsRequest{States: []apiv1.VmState{stateLost}})
+				require.NoError(b, err)
+				b.ReportMetric(time.Since(start).Seconds(), "s/filtered-list")
+
+				runtime.GC()
+				var memory runtime.MemStats
+				runtime.ReadMemStats(&memory)
+				b.ReportMetric(float64(memory.HeapAlloc)/mebibyte, "MiB")
+				require.EqualValues(b, 15*hostCount, running.GetClusterStatus().RunningVmCount)
+			}
+		})
+	}
+}

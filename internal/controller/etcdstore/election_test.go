@@ -1,0 +1,97 @@
+package etcdstore_test
+
+import (
+	"fmt"
+	"log/slog"
+	"net/url"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
+
+	"drainless/internal/controller/etcdstore"
+	"drainless/internal/controller/record"
+	"drainless/internal/pki"
+	"drainless/internal/pki/pkitest"
+)
+
+// dialExternalEtcd starts an etcd with its default limits and a TLS client port.
+func dialExternalEtcd(t *testing.T) *clientv3.Client {
+	authority := pkitest.NewAuthority(t)
+	server := authority.Issue(pki.RoleController, "etcd")
+	config := embed.NewConfig()
+	config.Dir, config.ZapLoggerBuilder = t.TempDir(), embed.NewZapLoggerBuilder(zap.NewNop())
+	config.TickMs, config.ElectionMs, config.EnableGRPCGateway = 20, 100, false
+	config.ListenPeerUrls, config.ListenClientUrls = nil, []url.URL{{Scheme: "https", Host: "127.0.0.1:0"}}
+	config.ClientTLSInfo = etcdtransport.TLSInfo{
+		CertFile: server.CertificatePath(), KeyFile: server.KeyPath(), TrustedCAFile: server.AuthorityPath(),
+		ClientCertAuth: true, AllowedHostnames: []string{pki.RoleController.GetServerName()},
+	}
+	etcd, err := embed.StartEtcd(config)
+	require.NoError(t, err)
+	t.Cleanup(etcd.Close)
+	client, err := etcdstore.DialExternal(authority.Issue(pki.RoleController, "controller"), []string{etcd.Clients[0].Addr().String()})
+	require.NoError(t, err)
+	t.Cleanup(func() { client.Close() })
+	return client
+}
+
+func newElection(client *clientv3.Client, name string) *etcdstore.Election {
+	return etcdstore.NewElection(client, name, name+":1", slog.Default())
+}
+
+func TestSuccessorHasEveryCommitAndDeposesTheLeader(t *testing.T) {
+	client := dialExternalEtcd(t)
+	first, records, err := newElection(client, "first").WaitForTerm(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, records)
+
+	// The largest batch fits the default limits, and the last change of a key wins.
+	var changes []record.Change
+	for index := range etcdstore.MaxBatchChanges {
+		changes = append(changes, record.Encode(&record.Host{Name: fmt.Sprint(index)}))
+	}
+	require.NoError(t, first.Commit(t.Context(), changes))
+	require.NoError(t, first.Commit(t.Context(), []record.Change{changes[0], {Key: changes[0].Key}, {Key: changes[1].Key}, changes[1]}))
+
+	// Each commit either reaches the successor's cache or fails.
+	committedCount := make(chan uint32)
+	go func() {
+		var count uint32
+		for first.Commit(t.Context(), []record.Change{record.Encode(&record.Host{Name: "1", CpuCount: count + 1})}) == nil && count < 20 {
+			count++
+			time.Sleep(5 * time.Millisecond)
+		}
+		committedCount <- count
+	}()
+	second, records, err := newElection(client, "second").WaitForTerm(t.Context())
+	require.NoError(t, err)
+	require.Greater(t, second.Number, first.Number)
+	require.Len(t, records, etcdstore.MaxBatchChanges-1)
+	if count := <-committedCount; count < 20 {
+		require.Equal(t, count, records[0].(*record.Host).CpuCount)
+	} else {
+		require.GreaterOrEqual(t, records[0].(*record.Host).CpuCount, count)
+	}
+	require.ErrorIs(t, first.Commit(t.Context(), changes[:1]), etcdstore.ErrDeposed)
+
+	second.End(true)
+	_, records, err = newElection(client, "first").WaitForTerm(t.Context())
+	require.NoError(t, err)
+	require.Len(t, records, etcdstore.MaxBatchChanges-1)
+}
+
+func TestStateOfAnotherFormatVersionIsRefused(t *testing.T) {
+	client := dialExternalEtcd(t)
+	value, err := proto.Marshal(&record.Leadership{FormatVersion: 7})
+	require.NoError(t, err)
+	_, err = client.Put(t.Context(), "/drainless/leader", string(value))
+	require.NoError(t, err)
+	_, _, err = newElection(client, "first").WaitForTerm(t.Context())
+	require.ErrorContains(t, err, "format version 7")
+}
