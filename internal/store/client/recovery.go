@@ -24,7 +24,8 @@ const (
 //  3. Seal: void every older write above the highest collected watermark.
 type recovery struct {
 	collected slotSet
-	inherited wire.Seal
+	// inherited is the chain that ends in the highest collected seal.
+	inherited wire.SegmentState
 	watermark vdisk.Version
 	// ranges has the blocks that have not been read yet.
 	ranges         []wire.Range
@@ -47,13 +48,13 @@ func (s *session) handleCollectReply(seg *segment, slot int, body *wire.Body) {
 	if r.watermark.Less(body.State.Watermark) {
 		r.watermark = body.State.Watermark
 	}
-	if seal := body.State.GetSeal(); seal.Epoch > r.inherited.Epoch && !testhook.IsMutated(testhook.DropSealInheritance) {
-		r.inherited = seal
+	if body.State.GetSeal().Epoch > r.inherited.GetSeal().Epoch && !testhook.IsMutated(testhook.DropSealInheritance) {
+		r.inherited.Seals = body.State.Seals
 	}
 	if r.collected.add(slot); !r.collected.isQuorum() {
 		return
 	}
-	state.seal = r.inherited
+	state.seal, state.inherited = r.inherited.GetSeal(), &wire.Body{State: r.inherited}
 	r.ranges = wire.MergeRanges(r.ranges)
 	if testhook.IsMutated(testhook.DropRecoveryRewrite) {
 		r.ranges = nil
@@ -107,7 +108,7 @@ func (s *session) advanceRecovery(seg *segment) {
 	// Requests need not wait for the seal's acknowledgements: each names the seal,
 	// so its own quorum makes the seal durable.
 	state := &s.segments[seg.index]
-	state.seal = wire.Seal{Epoch: s.epoch, Watermark: r.watermark, Previous: r.inherited.Epoch}
+	state.seal = wire.Seal{Epoch: s.epoch, Watermark: r.watermark, Previous: state.seal.Epoch}
 	state.recovery = nil
 	s.attachment.state.setSeal(seg.index, state.seal)
 	s.advanceWatermark(state)

@@ -81,7 +81,7 @@ func (a *Attachment) appendControlRequest(batch []wire.Message, seg *segment, sl
 	case (kind == wire.KindFence || kind == wire.KindCollect) && a.session != nil:
 		a.session.initializeRequest(&message, a.session.getFenceKind(seg.index), seg, slot)
 		// The reply thereby tells which seal the replica has applied.
-		message.ID = uint64(message.Context.Seal.Epoch)
+		message.ID, message.Body = uint64(message.Context.Seal.Epoch), a.session.segments[seg.index].inherited
 	default:
 		return batch
 	}

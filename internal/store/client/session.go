@@ -37,6 +37,9 @@ type segmentSession struct {
 	seal wire.Seal
 	// recovery is nil once the segment has its seal.
 	recovery *recovery
+	// inherited has the seals that this session's recovery collected. Its fences
+	// carry them, because the one replica that had them may fail.
+	inherited *wire.Body
 	// fenced has the members that have acknowledged the epoch, and the seal too
 	// if the session made it.
 	fenced slotSet

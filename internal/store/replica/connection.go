@@ -36,10 +36,13 @@ type Connection struct {
 	name string
 	wake func()
 
-	queuedBytes atomic.Int64
-	mutex       sync.Mutex
-	isClosed    bool
-	queues      [queueCount]replyQueue
+	// queuedBytes is the memory of the queues, and readingBytes that of the
+	// replies whose ReadJob has not finished.
+	queuedBytes, readingBytes atomic.Int64
+
+	mutex    sync.Mutex
+	isClosed bool
+	queues   [queueCount]replyQueue
 }
 
 // heldReply may leave once position is durable.
@@ -171,7 +174,7 @@ func (c *Connection) Collect(batch []wire.Message) []wire.Message {
 
 // GetQueuedBytes returns the memory of the replies that have not been collected.
 // The node stops reading from the socket while it is too high.
-func (c *Connection) GetQueuedBytes() int { return int(c.queuedBytes.Load()) }
+func (c *Connection) GetQueuedBytes() int { return int(c.queuedBytes.Load() + c.readingBytes.Load()) }
 
 // Close discards the queued and all later replies.
 func (c *Connection) Close() {

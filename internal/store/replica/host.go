@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"drainless/internal/history"
 	"drainless/internal/store/engine"
@@ -92,6 +93,9 @@ func checkHostRequest(request *wire.Message, config *vdisk.SegmentConfig) error 
 		(seal != wire.Seal{} && (seal.Watermark.Epoch >= seal.Epoch || seal.Previous >= seal.Epoch)) {
 		return fmt.Errorf("%s or watermark %s is invalid at epoch %s", seal, request.Watermark, request.Epoch)
 	}
+	if request.Body != nil && slices.ContainsFunc(request.Body.State.Seals, func(seal wire.Seal) bool { return seal.Epoch >= request.Epoch }) {
+		return fmt.Errorf("an inherited seal is not below epoch %s", request.Epoch)
+	}
 	if !request.Kind.IsData() {
 		return nil
 	}
@@ -130,10 +134,14 @@ func (s *segment) admitEpoch(request *wire.Message, grant *vdisk.Grant) (wire.St
 	if request.Epoch <= s.state.Fence && seal.Epoch <= sealEpoch {
 		return wire.StatusOK, s.settle(request.Watermark)
 	}
+	known := s.state.Seals
+	if request.Body != nil {
+		known = request.Body.State.Seals
+	}
 	update := wire.SegmentState{Fence: request.Epoch, Watermark: request.Watermark, Grants: []vdisk.Grant{*grant}, LowestGrant: grant.Number}
 	var sealErr error
 	if seal.Epoch > sealEpoch {
-		if update.Seals, sealErr = s.extendSeals(seal); sealErr != nil {
+		if update.Seals, sealErr = s.extendSeals(known, seal); sealErr != nil {
 			update.Watermark = vdisk.Version{}
 		}
 	}
@@ -164,15 +172,12 @@ func (h *handler) storeWrite(request *wire.Message, s *segment) error {
 		}
 		write.Data, write.Checksums = request.Data.Bytes, h.checksums
 	}
-	var err error
-	switch {
-	case testhook.IsMutated(testhook.DropVersions):
-		err = s.writeInArrivalOrder(write)
-	case testhook.IsMutated(testhook.DropPreviousData):
-		err = s.writeInPlace(write)
-	default:
-		err = s.noteMutation(s.node.engine.Write(s.key, write))
+	store := s.node.engine.Write
+	if testhook.IsMutated(testhook.DropVersions) {
+		s.arrivalSequence = max(s.arrivalSequence+1, uint64(s.node.config.Now()))
+		store, write.Version = s.node.engine.WriteSettled, vdisk.Version{Epoch: 1, Sequence: s.arrivalSequence}
 	}
+	err := s.noteMutation(store(s.key, write))
 	if err == nil {
 		s.node.acceptedWriteCount.Add(1)
 		s.recordWrite(request, true)

@@ -96,11 +96,12 @@ func (h *handler) checkConfig(request *wire.Message, s *segment, config *vdisk.S
 		}
 		if err != nil {
 			h.denyRequest(request, err)
-		} else if s.installConfig(config, request.Context.Config) != nil {
-			h.addReply(request, wire.StatusUnavailable, nil, 0)
-		} else {
+			return false
+		}
+		if s.installConfig(config, request.Context.Config) == nil {
 			return true
 		}
+		h.addReply(request, wire.StatusUnavailable, nil, 0)
 	case request.ConfigVersion < s.config.Version:
 		if h.role == RoleHost && testhook.IsMutated(testhook.DropConfigurationRule) {
 			return true

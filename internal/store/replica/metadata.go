@@ -144,7 +144,7 @@ func (n *Node) loadSegment(storedKey engine.SegmentKey) error {
 		return nil
 	}
 	s := &segment{node: n, key: engine.SegmentKey{Disk: storedKey.Disk, Index: storedKey.Index &^ tombstoneIndexBit}}
-	if err := wire.Unmarshal(blob, s.metadata.code); err != nil {
+	if err := wire.Unmarshal(blob, s.code); err != nil {
 		return err
 	}
 	// The signature was verified before the token was stored.

@@ -179,7 +179,9 @@ func (p *peer) failTransfer(failed *pair, err error, now time.Duration) {
 	}
 	s.node.config.Logger.Debug("repair is postponed", "segment", s.key, "peer", p.name, "error", err)
 	p.schedulePair(failed, now+minRetryDelay<<min(failed.failureCount, maxRetryDoublings))
-	failed.failureCount++
+	if failed.failureCount++; s.phase == phaseRebuilding {
+		s.markChanged(false)
+	}
 }
 
 // advanceTransfers starts the due transfers, oldest first, and fills their windows.

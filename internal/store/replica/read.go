@@ -50,6 +50,7 @@ func (h *handler) beginRead(request *wire.Message, s *segment) *ReadJob {
 
 func (h *handler) runRead(j *ReadJob) {
 	if run := h.node.config.RunRead; run != nil && j.pending.NeedsIO() {
+		h.readingBytes.Add(j.reply.getMemoryBytes())
 		run(j)
 	} else {
 		h.replies = append(h.replies, j.finish())
@@ -58,8 +59,9 @@ func (h *handler) runRead(j *ReadJob) {
 
 // Run reads the data and queues the reply.
 func (j *ReadJob) Run() {
-	connection := j.connection
+	connection, reservedBytes := j.connection, j.reply.getMemoryBytes()
 	replies := [...]heldReply{j.finish()}
+	connection.readingBytes.Add(-reservedBytes)
 	connection.queueReplies(replies[:])
 }
 

@@ -106,10 +106,18 @@ func (r *repairer) scheduleSegment(s *segment, now time.Duration) {
 				s.pairs = append(s.pairs, p)
 			}
 		}
+		if (uint64(s.key.Disk)+uint64(s.key.Index))%2 == 1 {
+			slices.Reverse(s.pairs) // Spread the rebuilds of a node over both peers.
+		}
 	}
 	for _, p := range s.pairs {
 		if s.phase == phaseVoting || (!p.isCopied && p.transfer == nil) {
 			p.peer.schedulePair(p, dueTime)
+		}
+		// A rebuild copies from one peer after the other, so the second sends only
+		// the difference. If the first fails, the second may have what it lacks.
+		if s.phase == phaseRebuilding && !p.isCopied && p.failureCount == 0 {
+			break
 		}
 	}
 }

@@ -136,17 +136,19 @@ func (s *segment) voidWrites(seal wire.Seal) error {
 	return s.noteMutation(s.node.engine.Void(s.key, seal.Watermark, vdisk.Version{Epoch: seal.Epoch}))
 }
 
-// extendSeals returns the chain that ends in a host's newer seal. A request
-// names only that seal, so a replica that lacks the one before it must get the
-// chain from a peer.
-func (s *segment) extendSeals(seal wire.Seal) ([]wire.Seal, error) {
-	keptCount := 1 + slices.IndexFunc(s.state.Seals, func(known wire.Seal) bool { return known.Epoch == seal.Previous })
+// extendSeals returns the chain that ends in a host's newer seal, from the known
+// seals. If they lack the one that it inherits, a peer must supply the chain.
+func (s *segment) extendSeals(known []wire.Seal, seal wire.Seal) ([]wire.Seal, error) {
+	if index := slices.Index(known, seal); index >= 0 {
+		return known[:index+1], nil
+	}
+	keptCount := 1 + slices.IndexFunc(known, func(earlier wire.Seal) bool { return earlier.Epoch == seal.Previous })
 	if (keptCount == 0 && seal.Previous != 0) || keptCount == wire.MaxSealCount {
 		testhook.MarkBranch("replica.seal-missing")
 		s.markChanged(true)
 		return nil, errSealMissing
 	}
-	return append(slices.Clone(s.state.Seals[:keptCount]), seal), nil
+	return append(slices.Clone(known[:keptCount]), seal), nil
 }
 
 func (s *segment) settle(watermark vdisk.Version) error {

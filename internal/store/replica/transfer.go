@@ -144,6 +144,8 @@ func (t *transfer) finish() error {
 	next, seal := s.metadata, s.state.GetSeal()
 	switch {
 	case s.phase == phaseRebuilding:
+		// Next is the other peer or, after both, the writes that went only to them.
+		s.markChanged(true)
 		if slices.ContainsFunc(s.pairs, func(p *pair) bool { return !p.isCopied }) {
 			return nil
 		}
@@ -154,8 +156,6 @@ func (t *transfer) finish() error {
 		}
 		s.node.config.Logger.Debug("replica is rebuilt", "segment", s.key, "configuration", s.config.Version)
 		s.updateReport(nil)
-		// The writes since the start of the rebuild went to the peers only.
-		s.markChanged(true)
 	case len(s.state.Seals) > 1 && !slices.ContainsFunc(s.pairs, func(p *pair) bool { return p.peerSeal != seal.Epoch }):
 		testhook.MarkBranch("replica.seals-pruned")
 		next.state.Seals = []wire.Seal{seal}

@@ -124,14 +124,23 @@ func (a *Authority) admitNode(n *Node) {
 	}
 	n.isAdmitted = true
 	recovered, known := n.Engine.GetRecoveredState(), n.remembered
-	n.Replica.Admit(recovered.Incarnation, recovered.Incarnation == known.Incarnation && recovered.Position < known.Position)
-	n.remembered = n.Engine.GetNodeState()
-	n.scheduleTick()
+	isBehind := recovered.Incarnation == known.Incarnation && recovered.Position < known.Position
+	n.Replica.Admit(recovered.Incarnation, isBehind || slices.Contains(n.retiredIncarnations, recovered.Incarnation))
+	n.rememberState()
+	n.ScheduleTick()
+}
+
+func (n *Node) rememberState() {
+	state := n.Engine.GetNodeState()
+	if state.Incarnation != n.remembered.Incarnation {
+		n.retiredIncarnations = append(n.retiredIncarnations, n.remembered.Incarnation)
+	}
+	n.remembered = state
 }
 
 func (a *Authority) noteCommit(n *Node) {
 	if n.isAdmitted {
-		n.remembered = n.Engine.GetNodeState()
+		n.rememberState()
 	}
 	if len(n.Replica.TakeChangedReports()) > 0 {
 		a.scheduleReconcile()
@@ -180,7 +189,7 @@ func (a *Authority) reconcileSegment(d *Disk, segmentIndex int) {
 			if n.Replica.InstallSegment(d.Tokens[segmentIndex]) != nil {
 				a.scheduleReconcile()
 			}
-			n.scheduleTick()
+			n.ScheduleTick()
 		}
 	}
 }

@@ -123,7 +123,8 @@ func (c *connection) wakeServer() {
 }
 
 func (c *connection) deliverPacket(packet *Packet) {
-	batch := append(c.link.network.batch[:0], packet.Message)
+	batch := c.link.network.batch[:1]
+	batch[0] = packet.Message
 	switch isReply := packet.Message.IsReply(); {
 	case isReply && c.isCurrent():
 		c.link.endpoint.Receive(batch)

@@ -1,11 +1,14 @@
 package storetest_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"drainless/internal/vdisk"
 )
+
+var errWrongAnswer = errors.New("wrong answer")
 
 // baseValues has the values that a block may have beneath the pending writes.
 // It has several after writes were abandoned, until a read shows which one won.
@@ -89,7 +92,8 @@ func (m *model) finishAttempt(attempt *vdisk.Request) error {
 			}
 			base := r.bases[index]
 			if !slices.Contains(base.values, content) {
-				return fmt.Errorf("block %d read %d, expected one of %v or of the pending %v", r.firstBlock+uint64(index), content, base.values, r.concurrent[index])
+				return fmt.Errorf("%w: block %d read %d, expected one of %v or of the pending %v",
+					errWrongAnswer, r.firstBlock+uint64(index), content, base.values, r.concurrent[index])
 			}
 			base.values = []value{content}
 		}

@@ -19,8 +19,9 @@ type Node struct {
 	process *process
 	// remembered is what the authority knows of the node's disk, and
 	// isAdmitted whether it has checked the current process against that.
-	remembered engine.NodeState
-	isAdmitted bool
+	remembered          engine.NodeState
+	isAdmitted          bool
+	retiredIncarnations []uint64
 
 	isCommitScheduled, isTickScheduled bool
 	isCommitStalled                    bool
@@ -40,7 +41,7 @@ func (n *Node) Start() {
 	if err != nil {
 		panic(fmt.Errorf("open the engine of %s: %w", n.Name, err))
 	}
-	n.Engine, n.process = opened, &process{name: n.Name, role: replica.RoleStore, afterReceive: n.scheduleTick}
+	n.Engine, n.process = opened, &process{name: n.Name, role: replica.RoleStore, afterReceive: n.ScheduleTick}
 	n.isCommitScheduled, n.isTickScheduled, n.isCommitStalled, n.isAdmitted = false, false, false, false
 	config := replica.Config{
 		Name: n.Name, Engine: opened, Verifier: Verify, Dial: c.Network.newDialer(n.process),
@@ -52,7 +53,7 @@ func (n *Node) Start() {
 	if n.Replica, err = replica.New(config); err != nil {
 		panic(fmt.Errorf("load the replicas of %s: %w", n.Name, err))
 	}
-	n.scheduleTick()
+	n.ScheduleTick()
 	c.Authority.admitNode(n)
 	c.Authority.scheduleReconcile()
 }
@@ -75,6 +76,18 @@ func (n *Node) Wipe() { n.RollBack(engine.NewMemoryFileSystem()) }
 func (n *Node) RollBack(snapshot *engine.MemoryFileSystem) {
 	n.Crash()
 	n.FileSystem = snapshot.Clone()
+}
+
+// SetFull limits the disk to its current size, or lifts the limit.
+func (n *Node) SetFull(isFull bool) {
+	var capacityBytes int64
+	if isFull {
+		capacityBytes = n.FileSystem.GetUsedBytes()
+	}
+	n.FileSystem.SetCapacity(capacityBytes)
+	if n.IsRunning() {
+		n.scheduleCommit() // The engine's maintenance notices new space.
+	}
 }
 
 // SetCommitStalled stops or resumes making mutations durable.
@@ -114,7 +127,9 @@ func (n *Node) commit() {
 	}
 }
 
-func (n *Node) scheduleTick() {
+// ScheduleTick resumes the node's background work after a direct call of its Replica.
+// Messages do that by themselves.
+func (n *Node) ScheduleTick() {
 	if n.isTickScheduled {
 		return
 	}
@@ -126,7 +141,7 @@ func (n *Node) scheduleTick() {
 		}
 		n.isTickScheduled = false
 		if n.Replica.Tick() {
-			n.scheduleTick()
+			n.ScheduleTick()
 		}
 	})
 }

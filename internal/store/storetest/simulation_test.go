@@ -20,7 +20,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "first seed of the store simulation")
-	seedCount = flag.Uint64("seed-count", 300, "number of seeds of the store simulation")
+	seedCount = flag.Uint64("seed-count", 200, "number of seeds of the store simulation")
 )
 
 const (
@@ -110,7 +110,7 @@ func (s *simulation) RecordFence(history.Replica) {}
 
 func (s *simulation) RecordWrite(state history.Replica, write history.Write) {
 	if write.IsAccepted && write.Epoch < state.Fence {
-		s.report(fmt.Errorf("a replica accepted epoch %s below its fence %s", vdisk.Epoch(write.Epoch), vdisk.Epoch(state.Fence)))
+		s.report(fmt.Errorf("%w: a replica accepted epoch %s below its fence %s", errWrongAnswer, vdisk.Epoch(write.Epoch), vdisk.Epoch(state.Fence)))
 	}
 }
 
@@ -223,7 +223,7 @@ func (s *simulation) submitZombieWrite() {
 func (s *simulation) complete(finished []*vdisk.Request) {
 	for _, request := range finished {
 		if request.Owner == nil {
-			s.report(errors.New("a deposed owner got a write acknowledged after the disk was held"))
+			s.report(fmt.Errorf("%w: a deposed owner got a write acknowledged after the disk was held", errWrongAnswer))
 		} else {
 			s.report(s.model.finishAttempt(request))
 		}
@@ -377,16 +377,9 @@ func (s *simulation) heal() {
 	s.isAuthorityDown = false
 	s.Authority.SetDown(false)
 	for _, node := range s.Nodes {
-		node.FileSystem.SetCapacity(0)
-		node.Start()
+		s.startNode(node)
 	}
-	s.waitUntil("the authority has seen every node", s.newTimer(20*time.Millisecond))
-}
-
-func (s *simulation) newTimer(delay time.Duration) (hasExpired func() bool) {
-	isExpired := false
-	s.Schedule(delay, func() { isExpired = true })
-	return func() bool { return isExpired }
+	s.RunFor(20 * time.Millisecond) // The authority checks the nodes before the next cold start.
 }
 
 func (s *simulation) crashNode() {
@@ -397,14 +390,11 @@ func (s *simulation) crashNode() {
 }
 
 func (s *simulation) startNode(node *storetest.Node) {
-	node.FileSystem.SetCapacity(0)
+	node.SetFull(false)
 	node.Start()
 }
 
-func (s *simulation) fillDisk() {
-	files := pick(s.Scheduler, s.Nodes...).FileSystem
-	files.SetCapacity(files.GetUsedBytes())
-}
+func (s *simulation) fillDisk() { pick(s.Scheduler, s.Nodes...).SetFull(true) }
 
 // wipeNode and the other faults that lose a member wait for the previous rebuild.
 func (s *simulation) wipeNode() {

@@ -34,7 +34,8 @@ const (
 	KindRegister
 	// KindQuery returns Body.State and changes nothing.
 	KindQuery
-	// KindFence carries only the epoch, the seal and the watermark.
+	// KindFence carries the epoch, the seal and the watermark. After a recovery,
+	// Body.State.Seals has the inherited seals.
 	KindFence
 	// KindCollect is the first step of recovery. It raises the fence, and the
 	// reply has Body.State and, in Body.Ranges, the blocks with unsettled writes.

@@ -1,0 +1,61 @@
+//go:build testhooks
+
+package client
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"drainless/internal/store/wire"
+	"drainless/internal/testhook"
+	"drainless/internal/vdisk"
+)
+
+// listCrashStates returns the state as a crash before each store of action would leave it.
+func listCrashStates(t *testing.T, memory []byte, action func()) []durableState {
+	var states []durableState
+	var images [][]byte
+	testhook.SetCrashHandler(func(string) { images = append(images, slices.Clone(memory)) })
+	action()
+	testhook.SetCrashHandler(nil)
+	for _, image := range images {
+		state, err := openState(image, 1, 1)
+		require.NoError(t, err)
+		states = append(states, state)
+	}
+	require.NotEmpty(t, states)
+	return states
+}
+
+func TestCrashDuringImportLeavesRecoveryPending(t *testing.T) {
+	h := newHarness(t)
+	source := h.attach(newTestConfig(1, 1, 1))
+	source.state.setSeal(0, wire.Seal{Epoch: 5, Watermark: vdisk.Version{Epoch: 4, Sequence: 3}, Previous: 2})
+	h.start(source)
+	config := newTestConfig(1, 2, 1)
+	destination := h.attach(config)
+	states := listCrashStates(t, config.State, func() { require.NoError(t, destination.ImportState(source.ExportState())) })
+	for _, state := range states[1:] {
+		require.True(t, state.isRecoveryPending())
+	}
+}
+
+func TestCrashNeverLeavesAPositionThatTheNodeDidNotHave(t *testing.T) {
+	config := newTestConfig(1, 1, 1)
+	state := newHarness(t).attach(config).state
+	reached := []wire.Position{{Incarnation: 1, Boot: 1, Log: 50}, {Incarnation: 1, Boot: 2, Log: 90}, {Incarnation: 2, Boot: 1, Log: 7}}
+	for _, crashed := range listCrashStates(t, config.State, func() {
+		for _, position := range reached {
+			state.raisePosition(0, 0, position)
+		}
+	}) {
+		for incarnation := range uint64(3) {
+			claimed := crashed.getPosition(0, 0, incarnation)
+			require.True(t, claimed.Boot == 0 || slices.ContainsFunc(reached, func(position wire.Position) bool {
+				return position.Incarnation == claimed.Incarnation && position.Boot == claimed.Boot && position.Log >= claimed.Log
+			}), "%+v", claimed)
+		}
+	}
+}

@@ -1,0 +1,68 @@
+//go:build testhooks
+
+package storetest_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"drainless/internal/testhook"
+)
+
+// newFocusedSimulation makes the faults more frequent that two of the mutations
+// need in combination. The plain mix takes hundreds of seeds to find them.
+func newFocusedSimulation(seed uint64, mutation testhook.Mutation) *simulation {
+	s := newSimulation(seed)
+	switch mutation {
+	case testhook.DropSealInheritance:
+		s.addAction(s.coldStart, 8)
+		s.addAction(s.submitWrite, 20)
+	case testhook.DropConfigurationRule:
+		s.addAction(s.replaceMember, 10)
+		s.addAction(s.handOff, 5)
+	}
+	return s
+}
+
+func TestSimulationDetectsEveryMutation(t *testing.T) {
+	const maxSeedCount = 5000
+	for _, mutation := range []testhook.Mutation{
+		testhook.DropFence, testhook.DropVersions, testhook.DropSeal, testhook.DropSealInheritance,
+		testhook.DropRecoveryRewrite, testhook.DropPreviousData, testhook.VoteBeforeRebuild, testhook.DropConfigurationRule,
+	} {
+		t.Run(string(mutation), func(t *testing.T) {
+			testhook.SetMutation(mutation)
+			defer testhook.SetMutation("")
+			for seed := *firstSeed; seed < *firstSeed+maxSeedCount; seed++ {
+				// A timeout or a difference between replicas is not yet a wrong answer.
+				if err := newFocusedSimulation(seed, mutation).run(); errors.Is(err, errWrongAnswer) {
+					t.Logf("seed %d: %v", seed, err)
+					testhook.SetMutation("")
+					require.NotErrorIs(t, newFocusedSimulation(seed, mutation).run(), errWrongAnswer, "without the mutation")
+					return
+				}
+			}
+			t.Fatalf("none of %d seeds gave a wrong answer", maxSeedCount)
+		})
+	}
+}
+
+func TestSimulationReachesRareBranches(t *testing.T) {
+	branches := []string{
+		"client.configuration-changed", "client.deposed", "client.hedged-read", "client.never-attached",
+		"client.payload-stale", "client.recovery-rewrite", "replica.copied-settled", "replica.copied-unsettled",
+		"replica.not-voting", "replica.rebuilt", "replica.request-deferred", "replica.rollback-detected",
+		"replica.seal-missing", "replica.seals-pruned", "replica.stale-configuration", "replica.stale-write",
+		"engine.read-corrupt",
+	}
+	before := testhook.GetBranchCounts()
+	for seed := range uint64(60) {
+		require.NoError(t, newSimulation(seed).run(), "seed %d", seed)
+	}
+	after := testhook.GetBranchCounts()
+	for _, branch := range branches {
+		require.Greater(t, after[branch], before[branch], branch)
+	}
+}
