@@ -87,6 +87,9 @@ func Verify(message, signature []byte) bool { return bytes.Equal(Sign(message), 
 type Host struct {
 	Name   string
 	Client *client.Client
+	// Guard runs each call that the network or the clock makes into Client. A
+	// replacement may simulate a crash in the middle of call.
+	Guard func(call func())
 
 	process      *process
 	tickDeadline time.Duration
@@ -94,14 +97,14 @@ type Host struct {
 
 // NewHost starts a process with a store client.
 func (c *Cluster) NewHost(name string) *Host {
-	h := &Host{Name: name, process: &process{name: name, role: replica.RoleHost}}
+	h := &Host{Name: name, process: &process{name: name, role: replica.RoleHost}, Guard: func(call func()) { call() }}
 	h.Client = client.New(client.Environment{
-		Verifier: Verify, Dial: c.Network.newDialer(h.process), Now: c.Now,
+		Verifier: Verify, Dial: h.guardDialer(c.Network.newDialer(h.process)), Now: c.Now,
 		ScheduleTick: func(deadline time.Duration) {
 			h.tickDeadline = deadline
 			c.Schedule(deadline-c.Now(), func() {
 				if !h.process.isDead && h.tickDeadline == deadline {
-					h.Client.Tick()
+					h.Guard(h.Client.Tick)
 				}
 			})
 		},
