@@ -142,7 +142,7 @@ func (a *Authority) noteCommit(n *Node) {
 	if n.isAdmitted {
 		n.rememberState()
 	}
-	if len(n.Replica.TakeChangedReports()) > 0 {
+	if !a.isDown && len(n.Replica.TakeChangedReports()) > 0 {
 		a.scheduleReconcile()
 	}
 }
