@@ -16,7 +16,7 @@ func (c *Client) ListAllDisks(ctx context.Context, request *apiv1.ListDisksReque
 }
 
 // ListAllVms returns every page of ListVms.
-func (c *Client) ListAllVms(ctx context.Context, request *apiv1.ListVmsRequest) ([]*apiv1.Vm, error) { //nolint:revive // Named after the generated method.
+func (c *Client) ListAllVms(ctx context.Context, request *apiv1.ListVmsRequest) ([]*apiv1.Vm, error) {
 	return collectPages(ctx, c.ListVms, request, (*apiv1.ListVmsResponse).GetVms)
 }
 

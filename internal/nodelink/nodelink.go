@@ -57,7 +57,7 @@ type Stream[Message, Command any] interface {
 	Recv() (*Command, error)
 }
 
-// HostStream and StoreStream are the two kinds of Stream.
+// The two kinds of Stream.
 type (
 	HostStream  = Stream[apiv1.HostMessage, apiv1.HostCommand]
 	StoreStream = Stream[apiv1.StoreMessage, apiv1.StoreCommand]

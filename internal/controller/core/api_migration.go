@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -17,6 +18,8 @@ import (
 const (
 	defaultMaxAttemptCount = 3
 	maxAttemptCount        = 100
+	// maxClockSkew is the assumed difference between two leaders' clocks. It only bounds a scan.
+	maxClockSkew = time.Minute
 )
 
 func validateOptions(options *apiv1.HandoffOptions) error {
@@ -91,8 +94,7 @@ func (c *Core) listRequestAttempts(requestID uint64) []*apiv1.Migration {
 			views = append(views, c.buildMigrationView(a))
 			return a.AttemptNumber > 1
 		}
-		// The slack covers the clock of another leader.
-		return a.StartUnixNs > requestUnixNs-int64(guestCallTimeout)
+		return a.StartUnixNs > requestUnixNs-int64(maxClockSkew)
 	})
 	slices.Reverse(views)
 	return views

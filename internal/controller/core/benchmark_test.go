@@ -73,6 +73,7 @@ func BenchmarkTakeover(b *testing.B) {
 				start := time.Now()
 				running, err := core.New(config, records, start)
 				require.NoError(b, err)
+				running.Start(start)
 				b.ReportMetric(time.Since(start).Seconds(), "s/indexing")
 
 				start = time.Now()

@@ -77,7 +77,8 @@ type Config struct {
 // Core is the state of one leader's term. It is not safe for concurrent use.
 type Core struct {
 	config Config
-	now    time.Time
+	// startTime is when the nodes could first report.
+	now, startTime time.Time
 
 	hosts       map[string]*host
 	hostsByName btree.Map[string, *host]
@@ -253,12 +254,7 @@ func (c *Core) schedule(deadline time.Time, callback func()) {
 
 // save adds a record, as it is at the end of the group, to the current group.
 func (c *Core) save(value record.Record) {
-	for _, saved := range c.savedRecords {
-		if saved == value {
-			return
-		}
-	}
-	c.savedRecords = append(c.savedRecords, value)
+	c.savedRecords = addItem(c.savedRecords, value)
 }
 
 // deleteRecord removes a record in the current group, even if the group saves it.

@@ -77,7 +77,7 @@ func (c *cluster) injectRandomFault(h *simhost.Host, poweredOffCount *int, mayPo
 		}
 	case 2:
 		h.IsIsolated = true
-		c.world.Schedule(streamTimeout+duration, func() { h.IsIsolated = false })
+		c.world.Schedule(duration, func() { h.IsIsolated = false })
 	case 3:
 		c.setReachable(h, false)
 		c.world.Schedule(duration, func() { c.setReachable(h, true) })
@@ -88,9 +88,6 @@ func (c *cluster) injectRandomFault(h *simhost.Host, poweredOffCount *int, mayPo
 		c.world.Schedule(duration, func() { h.FailsLaunches = false })
 	}
 }
-
-// streamTimeout is long enough for a simulated stream to notice an isolation.
-const streamTimeout = 1100 * time.Millisecond
 
 // restartLostVMs acts as the operator, and returns how many VMs needed it.
 func (c *cluster) restartLostVMs() (restartCount int) {

@@ -152,6 +152,7 @@ func (c *cluster) startController() {
 	var err error
 	started.core, err = core.New(config, c.decodeRecords(), c.world.Now())
 	require.NoError(c.t, err)
+	started.core.Start(c.world.Now())
 	c.term = started
 }
 

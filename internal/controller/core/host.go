@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -21,8 +22,9 @@ type host struct {
 	queueEntry
 
 	// session is zero while the host is disconnected.
-	session        Session
-	controller     string
+	session    Session
+	controller string
+	// disconnectTime is zero if the host has not connected in this term.
 	disconnectTime time.Time
 	// reports is keyed by VM id, and is empty while the host is disconnected.
 	reports map[uint64]*apiv1.CopyReport
@@ -42,11 +44,16 @@ func (h *host) isConnected() bool { return h.session != 0 }
 func (h *host) hasLostBoot(bootID uint64) bool { return h.BootId != bootID || h.IsConfirmedDown }
 
 func (c *Core) isUnreachable(h *host) bool {
-	return !h.isConnected() && c.now.Sub(h.disconnectTime) >= unreachableDelay
+	return !h.isConnected() && !c.now.Before(c.getUnreachableTime(h))
+}
+
+// getUnreachableTime returns when a disconnected host starts to count as unreachable.
+func (c *Core) getUnreachableTime(h *host) time.Time {
+	return cmp.Or(h.disconnectTime, c.startTime).Add(unreachableDelay)
 }
 
 func (c *Core) addHost(value *record.Host) *host {
-	h := &host{Host: value, disconnectTime: c.now}
+	h := &host{Host: value}
 	c.hosts[h.Name] = h
 	c.hostsByName.Load(h.Name, h)
 	if h.IsCordoned {

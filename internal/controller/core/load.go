@@ -69,8 +69,14 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 		}
 		c.addAttempt(value)
 	}
-	c.StartWarmup()
 	return c, nil
+}
+
+// Start must precede every other call. It is separate from New, which takes
+// seconds in a large fleet, so that those do not count against the nodes.
+func (c *Core) Start(now time.Time) {
+	c.now, c.startTime = now, now
+	c.StartWarmup()
 }
 
 func selectRecords[T record.Record](records []record.Record) []T {

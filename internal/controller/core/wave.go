@@ -153,7 +153,8 @@ func (c *Core) updateWaveEntry(v *vm, w *wave) {
 	}
 }
 
-// updateSlot frees the slot of an attempt that only a repair or an operator can end.
+// updateSlot frees the slot of an attempt that only a repair or an operator can
+// end. One that resumes counts again, which delays new attempts.
 func (c *Core) updateSlot(v *vm, a *attempt) {
 	if a.wave == nil {
 		return
@@ -163,7 +164,7 @@ func (c *Core) updateSlot(v *vm, a *attempt) {
 		awaited = a.destination
 	}
 	switch {
-	case a.isInDoubt() || !awaited.isConnected() && c.waitUntil(v, awaited.disconnectTime.Add(unreachableDelay)):
+	case a.isInDoubt() || !awaited.isConnected() && c.waitUntil(v, c.getUnreachableTime(awaited)):
 		c.setSlot(a, slotNone)
 	case a.BarrierUnixNs != 0 || a.State != migrationInProgress || a.Phase > apiv1.HandoffPhase_HANDOFF_PHASE_PREPARED:
 		c.setSlot(a, slotPastBarrier)
@@ -182,7 +183,6 @@ func (c *Core) setSlot(a *attempt, slot slotState) {
 	w.slotCounts[a.slot]--
 	w.slotCounts[slot]++
 	a.slot = slot
-	w.PeakOpenCount = max(w.PeakOpenCount, uint32(w.getOpenCount()))
 	c.waveQueue.push(w)
 	if slot == slotPrepared {
 		w.barrierDeadline = c.now.Add(barrierTimeout)
@@ -219,6 +219,7 @@ func (c *Core) startReadyAttempts(w *wave) {
 			continue
 		}
 		c.startAttempt(v, destination, &apiv1.Migration{DrainId: w.Id, Options: w.attemptOptions})
+		w.PeakOpenCount = max(w.PeakOpenCount, uint32(w.getOpenCount()))
 		c.endGroup()
 	}
 }

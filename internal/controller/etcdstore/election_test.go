@@ -42,7 +42,7 @@ func dialExternalEtcd(t *testing.T) *clientv3.Client {
 }
 
 func newElection(client *clientv3.Client, name string) *etcdstore.Election {
-	return etcdstore.NewElection(client, name, name+":1", slog.Default())
+	return etcdstore.NewElection(client, name, name+":1", slog.New(slog.DiscardHandler))
 }
 
 func TestSuccessorHasEveryCommitAndDeposesTheLeader(t *testing.T) {

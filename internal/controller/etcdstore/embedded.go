@@ -19,6 +19,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 
 	"drainless/internal/pki"
 	"drainless/internal/transport"
@@ -94,6 +95,7 @@ func DialExternal(credentials *pki.Credentials, endpoints []string) (*clientv3.C
 	return clientv3.New(clientv3.Config{
 		Endpoints:         endpoints,
 		TLS:               credentials.NewClientTLSConfig(pki.RoleController, ""),
+		DialOptions:       []grpc.DialOption{grpc.WithAuthority(pki.RoleController.GetServerName()), grpc.WithNoProxy()},
 		DialKeepAliveTime: 10 * time.Second,
 		Logger:            zap.NewNop(),
 	})

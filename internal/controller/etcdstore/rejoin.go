@@ -69,7 +69,7 @@ func prepareToJoin(ctx context.Context, config MemberConfig, peerAddresses map[s
 				http.Error(writer, "etcd has not started", http.StatusServiceUnavailable)
 				return
 			}
-			io.WriteString(writer, "[]")
+			fmt.Fprint(writer, "[]")
 		})}
 	go server.Serve(listener) //nolint:errcheck // It ends with Close.
 	defer listener.Close()

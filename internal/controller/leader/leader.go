@@ -66,7 +66,11 @@ func New(ctx context.Context, name string, term *etcdstore.Term, config core.Con
 	}
 	config.Sink = sink{l}
 	var loadErr error
-	err := l.runWhileRenewing(ctx, func() { l.core, loadErr = core.New(config, records, time.Now()) })
+	err := l.runWhileRenewing(ctx, func() {
+		if l.core, loadErr = core.New(config, records, time.Now()); loadErr == nil {
+			l.core.Start(time.Now())
+		}
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -28,6 +28,8 @@ type hostVM struct {
 	// saved and copy survive the agent.
 	saved *handoff.Record
 	copy  *simulatedCopy
+
+	lostMessageCount int
 }
 
 func (v *hostVM) restore() {
@@ -61,15 +63,21 @@ func (v *hostVM) Send(peer *handoff.Peer, message *handoff.Message) {
 	if sender.OnPhase != nil {
 		sender.OnPhase(message.Kind)
 	}
-	if receiver == nil || sender.IsIsolated {
+	if receiver == nil {
 		return
 	}
+	wasIsolated := sender.IsIsolated
 	sender.world.Schedule(sender.world.config.LinkLatency, func() {
-		if receiver.IsUp() && !receiver.IsIsolated {
-			other := receiver.getVM(v.id)
-			if answer := other.machine.HandleMessage(sender.Name, message); answer != nil {
-				other.Send(&handoff.Peer{Name: sender.Name}, answer)
-			}
+		if !receiver.IsUp() {
+			return
+		}
+		other := receiver.getVM(v.id)
+		if wasIsolated || receiver.IsIsolated {
+			// A stream loses no message without breaking.
+			v.lostMessageCount++
+			other.lostMessageCount++
+		} else if answer := other.machine.HandleMessage(sender.Name, message); answer != nil {
+			other.Send(&handoff.Peer{Name: sender.Name}, answer)
 		}
 	})
 }
@@ -80,11 +88,12 @@ func (v *hostVM) watchStream(peer *Host, isOpen func() bool, fail func()) {
 	if peer != nil {
 		peerAgent = peer.agent
 	}
+	lostMessageCount := v.lostMessageCount
 	var check func()
 	check = func() {
 		switch {
 		case !isOpen():
-		case peerAgent == 0 || peer.agent != peerAgent || peer.IsIsolated || v.host.IsIsolated:
+		case peerAgent == 0 || peer.agent != peerAgent || peer.IsIsolated || v.host.IsIsolated || v.lostMessageCount != lostMessageCount:
 			fail()
 		default:
 			v.Schedule(streamCheckInterval, check)
@@ -228,14 +237,6 @@ func (c *simulatedCopy) StartTransfer(command *apiv1.StartAttempt) handoff.Trans
 	t := &simulatedTransfer{copy: c, attemptID: command.Assignment.AttemptId, peer: &handoff.Peer{Name: command.Destination}}
 	v.Send(t.peer, &handoff.Message{Kind: handoff.Kind_KIND_PREPARE, VmId: v.id, AttemptId: t.attemptID, Assignment: command.Assignment})
 	v.watchStream(world.hosts[command.Destination], func() bool { return !t.isStopped }, func() { v.machine.FailTransfer(t.attemptID, errStreamBroken) })
-	// A Prepare or Ready that an isolation dropped leaves no other trace.
-	v.Schedule(streamCheckInterval+world.config.StorageLatency+2*world.config.LinkLatency, func() {
-		if peer := world.hosts[command.Destination]; !t.isStopped && peer != nil && peer.IsUp() && !peer.IsIsolated {
-			if other := peer.getVM(v.id); other.saved.GetAttemptId() != t.attemptID || other.machine.GetCopy() == nil {
-				v.machine.FailTransfer(t.attemptID, errStreamBroken)
-			}
-		}
-	})
 	var transferTime time.Duration
 	if world.config.GetTransferTime != nil {
 		transferTime = world.config.GetTransferTime(world.Random, c.spec)
