@@ -446,7 +446,7 @@ func TestSimulationMatchesModel(t *testing.T) {
 }
 
 func TestSimulationIsDeterministic(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range min(*seedCount/4, 20) {
 		first, second := newSimulation(seed), newSimulation(seed)
 		require.NoError(t, errors.Join(first.run(), second.run()))
 		require.Equal(t, first.GetEventCount(), second.GetEventCount(), "seed %d", seed)
