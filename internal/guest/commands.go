@@ -1,6 +1,7 @@
 package guest
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 
@@ -8,6 +9,7 @@ import (
 
 	"drainless/internal/clock"
 	"drainless/internal/guest/control"
+	"drainless/internal/rawsocket"
 )
 
 const noDescriptor = -1
@@ -43,11 +45,11 @@ func (p *process) setThrottle(fraction float64) {
 }
 
 func (p *process) receiveCommand() {
-	messageBytes, errno := transferBytes(unix.SYS_READ, p.connection, p.message[:])
-	if errno == unix.EAGAIN || errno == unix.EINTR {
+	messageBytes, err := rawsocket.Read(p.connection, p.message[:])
+	if errors.Is(err, unix.EAGAIN) {
 		return
 	}
-	if errno != 0 || messageBytes == 0 {
+	if err != nil || messageBytes == 0 {
 		p.disconnectAgent()
 		return
 	}
@@ -168,7 +170,7 @@ func (p *process) encodeReply(reply control.Reply) []byte {
 // sendReply ignores a failure. An agent that is gone shows at the next read, and
 // a full socket holds only replies to cancelled calls.
 func (p *process) sendReply(reply control.Reply) {
-	_, _ = transferBytes(unix.SYS_WRITE, p.connection, p.encodeReply(reply))
+	_, _ = rawsocket.Write(p.connection, p.encodeReply(reply))
 }
 
 func (p *process) sendAttachment(reply control.Reply) {

@@ -123,22 +123,10 @@ func (p *poller) setTimer(wakeTime time.Duration) error {
 	return nil
 }
 
-// transferBytes is a raw read(2) or write(2) on a non-blocking descriptor.
-func transferBytes(number uintptr, descriptor int, bytes []byte) (int, syscall.Errno) {
-	count, _, errno := unix.RawSyscall(number, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(bytes))), uintptr(len(bytes)))
-	return int(count), errno
-}
-
 func createEventfd() (int, error) {
 	descriptor, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
 	if err != nil {
 		return 0, fmt.Errorf("create an eventfd: %w", err)
 	}
 	return descriptor, nil
-}
-
-// signalEventfd fails only if the counter is full, and then it is readable.
-func signalEventfd(descriptor int) {
-	increment := [8]byte{1}
-	_, _ = transferBytes(unix.SYS_WRITE, descriptor, increment[:])
 }

@@ -18,6 +18,7 @@ import (
 	"drainless/internal/guest/spec"
 	"drainless/internal/guest/workload"
 	"drainless/internal/history"
+	"drainless/internal/rawsocket"
 )
 
 // process is the VMM. Its resources last until the process exits.
@@ -154,7 +155,7 @@ func (p *process) createDevices() (err error) {
 	return nil
 }
 
-func (p *process) kickDisk(diskIndex int) { signalEventfd(p.links[diskIndex].kick) }
+func (p *process) kickDisk(diskIndex int) { rawsocket.SignalEventfd(p.links[diskIndex].kick) }
 
 // runLoop alternates between commands and batches of guest work until the guest
 // has powered off.

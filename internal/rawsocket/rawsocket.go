@@ -1,4 +1,5 @@
-// Package rawsocket exchanges messages on a Unix socket with raw system calls.
+// Package rawsocket makes raw system calls on sockets and other descriptors
+// that do not block.
 //
 // After a process has been idle, its first ordinary system call wakes the Go
 // runtime's monitor thread, which then polls with 20 µs sleeps. For the few

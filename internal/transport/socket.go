@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -9,6 +10,7 @@ import (
 	"syscall"
 
 	"drainless/internal/buffer"
+	"drainless/internal/rawsocket"
 )
 
 const (
@@ -39,7 +41,10 @@ type batchingSocket struct {
 	// writeMutex is needed because crypto/tls also writes from inside Read.
 	writeMutex sync.Mutex
 	batch      *buffer.Buffer
+	unsent     []byte
 	writeErr   error
+	// tryWriteFunc is the method value of tryWrite.
+	tryWriteFunc func(descriptor uintptr) bool
 }
 
 func newBatchingSocket(tcp net.Conn) (*batchingSocket, error) {
@@ -49,7 +54,7 @@ func newBatchingSocket(tcp net.Conn) (*batchingSocket, error) {
 	}
 	raw, err := descriptorConn.SyscallConn()
 	socket := &batchingSocket{Conn: tcp, raw: raw}
-	socket.tryReadFunc = socket.tryRead
+	socket.tryReadFunc, socket.tryWriteFunc = socket.tryRead, socket.tryWrite
 	return socket, err
 }
 
@@ -76,24 +81,25 @@ func (s *batchingSocket) Read(destination []byte) (int, error) {
 // tryRead makes one non-blocking read and reports whether it has a result.
 func (s *batchingSocket) tryRead(descriptor uintptr) bool {
 	received := buffer.Get(socketReadBytes)
-	count, err := syscall.Read(int(descriptor), received.Bytes)
-	for err == syscall.EINTR {
-		count, err = syscall.Read(int(descriptor), received.Bytes)
-	}
+	count, err := rawsocket.Read(int(descriptor), received.Bytes)
 	if count > 0 {
 		s.received, s.unread = received, received.Bytes[:count]
 		return true
 	}
 	received.Release()
-	switch err {
-	case syscall.EAGAIN:
+	switch {
+	case errors.Is(err, syscall.EAGAIN):
 		return false
-	case nil:
+	case err == nil:
 		s.readErr = io.EOF
 	default:
-		s.readErr = &net.OpError{Op: "read", Net: "tcp", Source: s.LocalAddr(), Addr: s.RemoteAddr(), Err: os.NewSyscallError("read", err)}
+		s.readErr = s.wrapError("read", err)
 	}
 	return true
+}
+
+func (s *batchingSocket) wrapError(operation string, err error) error {
+	return &net.OpError{Op: operation, Net: "tcp", Source: s.LocalAddr(), Addr: s.RemoteAddr(), Err: os.NewSyscallError(operation, err)}
 }
 
 // beginBatch makes Write collect records until endBatch.
@@ -132,7 +138,28 @@ func (s *batchingSocket) Write(record []byte) (int, error) {
 }
 
 func (s *batchingSocket) send(data []byte) {
-	if s.writeErr == nil {
-		_, s.writeErr = s.Conn.Write(data)
+	if s.writeErr != nil {
+		return
 	}
+	s.unsent = data
+	if err := s.raw.Write(s.tryWriteFunc); err != nil {
+		s.writeErr = err
+	}
+	s.unsent = nil
+}
+
+// tryWrite makes non-blocking writes and reports whether they have a result.
+func (s *batchingSocket) tryWrite(descriptor uintptr) bool {
+	for len(s.unsent) > 0 {
+		count, err := rawsocket.Write(int(descriptor), s.unsent)
+		if errors.Is(err, syscall.EAGAIN) {
+			return false
+		}
+		if err != nil {
+			s.writeErr = s.wrapError("write", err)
+			break
+		}
+		s.unsent = s.unsent[count:]
+	}
+	return true
 }

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -100,20 +101,20 @@ func TestCloseInterruptsBlockedCalls(t *testing.T) {
 }
 
 type writeCounter struct {
-	net.Conn
+	syscall.RawConn
 	writeCount atomic.Int32
 }
 
-func (c *writeCounter) Write(data []byte) (int, error) {
+func (c *writeCounter) Write(tryWrite func(descriptor uintptr) bool) error {
 	c.writeCount.Add(1)
-	return c.Conn.Write(data)
+	return c.RawConn.Write(tryWrite)
 }
 
 func TestRecordsShareSocketWrites(t *testing.T) {
 	client, server := newFixture(t).connect(t)
 	socket := client.(*secureConn).socket
-	counter := &writeCounter{Conn: socket.Conn}
-	socket.Conn = counter
+	counter := &writeCounter{RawConn: socket.raw}
+	socket.raw = counter
 	go func() { _, _ = io.Copy(io.Discard, server) }()
 	_, err := client.Write(make([]byte, 16*maxRecordBytes))
 	require.NoError(t, err)

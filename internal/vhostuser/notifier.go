@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"drainless/internal/rawsocket"
 )
 
 // kickPoller watches all kick descriptors of a device with one goroutine. They
@@ -39,7 +41,7 @@ func newKickPoller(queueCount int, onKick func()) (*kickPoller, error) {
 		// Read waits for the next edge each time the function returns false, and
 		// ends when the file is closed.
 		_ = rawFile.Read(func(fd uintptr) bool {
-			if eventCount, _ := unix.EpollWait(int(fd), events, 0); eventCount != 0 {
+			if eventCount, err := rawsocket.PollEvents(int(fd), events); eventCount > 0 || err != nil {
 				onKick()
 			}
 			return false
@@ -92,12 +94,9 @@ func (t *callTable) setFD(queueIndex, fd int) error {
 }
 
 func (t *callTable) interruptQueue(queueIndex int) {
-	var increment [8]byte
-	byteOrder.PutUint64(increment[:], 1)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if fd := t.fds[queueIndex]; fd != noFD {
-		// EAGAIN means that the front end has an unread interrupt.
-		_, _ = unix.Write(fd, increment[:])
+		rawsocket.SignalEventfd(fd)
 	}
 }

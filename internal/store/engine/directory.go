@@ -71,7 +71,7 @@ func (d *Directory) Open(name string) (File, int64, error) {
 	if err != nil {
 		return nil, 0, errors.Join(err, file.Close())
 	}
-	return file, info.Size(), nil
+	return d.wrapFile(file), info.Size(), nil
 }
 
 // Create implements FileSystem.
@@ -79,7 +79,7 @@ func (d *Directory) Create(name string, sizeBytes int64, isZeroFilled bool) (Fil
 	file, err := d.openFile(name, os.O_CREATE|os.O_TRUNC)
 	if err == nil {
 		if err = d.allocateFile(file, sizeBytes, isZeroFilled); err == nil {
-			return file, nil
+			return d.wrapFile(file), nil
 		}
 		err = errors.Join(err, file.Close(), d.Remove(name))
 	}
