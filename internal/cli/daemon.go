@@ -14,6 +14,7 @@ import (
 
 	"drainless/internal/fault"
 	"drainless/internal/pki"
+	"drainless/internal/processors"
 	"drainless/internal/transport"
 )
 
@@ -61,6 +62,9 @@ func newDaemonCommand(role pki.Role, summary string, bindFlags func(*pflag.FlagS
 			logger.Warn("fault injection is enabled", "address", listener.Addr().String())
 			group.Go(func() error { return injector.Serve(ctx, listener, credentials) })
 			nodeTransport = transport.New(credentials, injector)
+		}
+		if role != pki.RoleController {
+			group.Go(func() error { processors.Govern(ctx); return nil })
 		}
 		group.Go(func() error {
 			defer cancel()

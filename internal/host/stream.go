@@ -14,6 +14,7 @@ import (
 	"drainless/internal/frame"
 	"drainless/internal/handoff"
 	"drainless/internal/pki"
+	"drainless/internal/processors"
 	"drainless/internal/transport"
 	"drainless/internal/vmm"
 )
@@ -175,6 +176,7 @@ var errExchangeFinished = errors.New("the exchange has finished")
 
 // readFrames processes frames until the stream fails or is finished, then closes it.
 func (s *stream) readFrames(timeout time.Duration) error {
+	defer processors.Reserve()() // A pause must not wait behind pre-copy or disk requests.
 	defer func() {
 		s.close()
 		if v := s.owner; v != nil {

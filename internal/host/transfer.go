@@ -121,7 +121,9 @@ func (t *transfer) run(instance vmm.Instance) (err error) {
 			v.stream = t.stream
 		}
 	})
-	go func() { t.fail(fmt.Errorf("the stream to %s ended: %w", command.Destination, t.stream.readFrames(idleTimeout))) }()
+	go func() {
+		t.fail(fmt.Errorf("the stream to %s ended: %w", command.Destination, t.stream.readFrames(idleTimeout)))
+	}()
 	// Closing the stream interrupts a blocked write. Once State is sent, the stream
 	// must instead stay open for the rest of the exchange.
 	keepStream := context.AfterFunc(t.ctx, t.stream.close)

@@ -1,0 +1,119 @@
+// Package processors fits GOMAXPROCS to the load of a daemon.
+//
+// While the Go runtime has an idle processor, each network event and each
+// channel send wakes another thread, which usually finds no work. At low load
+// those wake-ups cost more than the requests. With one processor, a goroutine
+// switch makes no system call. See journal/io-path.md.
+package processors
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	sampleInterval = 100 * time.Millisecond
+	// The thresholds are the CPU time per processor and per elapsed time.
+	saturatedUtilization = 0.9
+	highUtilization      = 0.65
+	lowUtilization       = 0.28
+	// lowSampleLimit is the number of consecutive low samples that halves the count.
+	lowSampleLimit = 5
+)
+
+// policy chooses the number of processors.
+type policy struct {
+	count, maxCount int
+	lowSampleCount  int
+}
+
+// recordSample takes the mean number of CPUs that the process used in one interval.
+func (p *policy) recordSample(usedCPUs float64) {
+	utilization := usedCPUs / float64(p.count)
+	if p.lowSampleCount++; utilization >= lowUtilization {
+		p.lowSampleCount = 0
+	}
+	switch {
+	case utilization > saturatedUtilization:
+		p.count = min(4*p.count, p.maxCount)
+	case utilization > highUtilization:
+		p.count = min(2*p.count, p.maxCount)
+	case p.lowSampleCount == lowSampleLimit:
+		p.count, p.lowSampleCount = (p.count+1)/2, 0
+	}
+}
+
+// governor is global because GOMAXPROCS is.
+var governor struct {
+	mutex sync.Mutex
+	// policy is nil unless Govern is running.
+	policy           *policy
+	reservationCount int
+}
+
+// Govern adjusts GOMAXPROCS, up to its value at the call, until ctx ends. A
+// process calls it at most once at a time.
+func Govern(ctx context.Context) {
+	maxCount := runtime.GOMAXPROCS(0)
+	setPolicy(&policy{count: 1, maxCount: maxCount})
+	defer runtime.GOMAXPROCS(maxCount)
+	defer setPolicy(nil)
+	ticker := time.NewTicker(sampleInterval)
+	defer ticker.Stop()
+	previousTime, previousCPUTime := time.Now(), getCPUTime()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		now, cpuTime := time.Now(), getCPUTime()
+		applySample(float64(cpuTime-previousCPUTime) / float64(now.Sub(previousTime)))
+		previousTime, previousCPUTime = now, cpuTime
+	}
+}
+
+func setPolicy(p *policy) {
+	governor.mutex.Lock()
+	defer governor.mutex.Unlock()
+	governor.policy = p
+}
+
+func applySample(usedCPUs float64) {
+	governor.mutex.Lock()
+	defer governor.mutex.Unlock()
+	if governor.reservationCount == 0 {
+		governor.policy.recordSample(usedCPUs)
+		runtime.GOMAXPROCS(governor.policy.count)
+	}
+}
+
+// Reserve keeps every processor available until release is called. It is for
+// work that must not wait behind other goroutines, and for blocking system
+// calls. Changing GOMAXPROCS stops the world, so reserve ahead of that work.
+func Reserve() (release func()) {
+	governor.mutex.Lock()
+	defer governor.mutex.Unlock()
+	governor.reservationCount++
+	if p := governor.policy; p != nil {
+		runtime.GOMAXPROCS(p.maxCount)
+	}
+	return func() {
+		governor.mutex.Lock()
+		defer governor.mutex.Unlock()
+		governor.reservationCount--
+	}
+}
+
+// getCPUTime makes a raw call, which does not wake the runtime's monitor thread.
+func getCPUTime() time.Duration {
+	var cpuTime unix.Timespec
+	// The call cannot fail with this clock and a valid pointer.
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_PROCESS_CPUTIME_ID, uintptr(unsafe.Pointer(&cpuTime)), 0)
+	return time.Duration(cpuTime.Nano())
+}

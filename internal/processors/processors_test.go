@@ -1,0 +1,64 @@
+package processors
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCountFollowsTheLoad(t *testing.T) {
+	p := policy{count: 1, maxCount: 12}
+	for _, step := range []struct {
+		usedCPUs                   float64
+		sampleCount, expectedCount int
+	}{
+		{0.5, 100, 1},
+		{0.7, 1, 2},
+		{0.7, 100, 2},
+		{2, 1, 8},
+		{8, 100, 12},
+		{0, lowSampleLimit - 1, 12},
+		{6, 1, 12},
+		{0, lowSampleLimit, 6},
+		{0, 100, 1},
+	} {
+		for range step.sampleCount {
+			p.recordSample(step.usedCPUs)
+		}
+		require.Equal(t, step.expectedCount, p.count, "after %+v", step)
+	}
+}
+
+func TestSteadyLoadDoesNotOscillate(t *testing.T) {
+	for usedCPUs := 0.0; usedCPUs < 32; usedCPUs += 0.01 {
+		p := policy{count: 32, maxCount: 32}
+		for range 100 {
+			previousCount := p.count
+			p.recordSample(usedCPUs)
+			require.LessOrEqual(t, p.count, previousCount, "at %.2f CPUs", usedCPUs)
+		}
+	}
+}
+
+func TestReservationKeepsAllProcessors(t *testing.T) {
+	const maxCount = 4
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(maxCount))
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { Govern(ctx) })
+	waitForOneProcessor := func() {
+		require.Eventually(t, func() bool { return runtime.GOMAXPROCS(0) == 1 }, time.Minute, 10*time.Millisecond)
+	}
+	waitForOneProcessor()
+	release := Reserve()
+	require.Never(t, func() bool { return runtime.GOMAXPROCS(0) != maxCount }, 3*sampleInterval, 10*time.Millisecond)
+	release()
+	waitForOneProcessor()
+	cancel()
+	running.Wait()
+	require.Equal(t, maxCount, runtime.GOMAXPROCS(0))
+}
