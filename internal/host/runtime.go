@@ -19,7 +19,7 @@ import (
 // runtimeFormatVersion covers the layout of the runtime directory:
 //
 //	boot                   format version and boot id
-//	records/VM             handoff.Record
+//	records/VM             its recordLog
 //	copies/VM-GRANT/       one copy: its assignment, its VMM's files, and for each
 //	                       disk N the files N.log, N.state and N.sock
 //
@@ -104,8 +104,8 @@ func (r *runtimeDirectory) loadBootID() error {
 	return nil
 }
 
-func (r *runtimeDirectory) saveRecord(record *handoff.Record) error {
-	return saveMessage(filepath.Join(r.path, "records", strconv.FormatUint(record.VmId, 16)), record)
+func (r *runtimeDirectory) getRecordPath(vmID uint64) string {
+	return filepath.Join(r.path, "records", strconv.FormatUint(vmID, 16))
 }
 
 func (r *runtimeDirectory) loadRecords() ([]*handoff.Record, error) {
@@ -122,7 +122,7 @@ func (r *runtimeDirectory) loadRecords() ([]*handoff.Record, error) {
 		if err != nil {
 			return nil, err
 		}
-		record, err := handoff.DecodeRecord(contents)
+		record, err := parseRecordLog(contents)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}

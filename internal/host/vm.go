@@ -19,6 +19,7 @@ type vm struct {
 
 	mutex   sync.Mutex
 	machine *handoff.Machine
+	records recordLog
 	session *controlSession
 	// stream is the connection of the latest attempt, outgoing or incoming.
 	stream *stream
@@ -27,6 +28,7 @@ type vm struct {
 // newVM is called with agent.mutex held.
 func newVM(a *agent, id uint64) *vm {
 	v := &vm{agent: a, id: id, logger: a.logger.With("vm_id", formatID(id)), session: a.session}
+	v.records.path = a.runtime.getRecordPath(id)
 	v.machine = handoff.NewMachine(a.machineConfig, v, id)
 	return v
 }
@@ -75,7 +77,11 @@ func (v *vm) restore(record *handoff.Record) error {
 // SaveRecord implements handoff.Environment. Acting on an unsaved state could
 // run a VM twice, whereas a crash is a case that the next agent handles.
 func (v *vm) SaveRecord(record *handoff.Record) {
-	if err := v.agent.runtime.saveRecord(record); err != nil {
+	err := v.records.save(record)
+	if err == nil && record.State == apiv1.CopyState_COPY_STATE_UNSPECIFIED {
+		err = v.records.close()
+	}
+	if err != nil {
 		panic(fmt.Sprintf("save the record of VM %016x: %v", v.id, err))
 	}
 }
