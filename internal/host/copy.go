@@ -91,7 +91,7 @@ func adoptCopy(v *vm, record *handoff.Record) (*vmCopy, error) {
 	if err := c.openDisks(); err != nil {
 		return nil, err
 	}
-	v.runInBackground(func() error { return c.openInstance(c.ctx, v.agent.monitor.Adopt, false) }, func(err error) {
+	go v.runWork(func() error { return c.openInstance(c.ctx, v.agent.monitor.Adopt, false) }, func(err error) {
 		if err != nil {
 			v.logger.Warn("could not adopt the guest", "error", err)
 			v.machine.HandleGuestExit(c)
@@ -226,7 +226,7 @@ func (c *vmCopy) loadChunk(chunk []byte) error {
 
 // LoadState implements handoff.Copy.
 func (c *vmCopy) LoadState(disks []*handoff.DiskState, done func(error)) {
-	c.runOnInstance(done, func(instance vmm.Instance) error {
+	load := func(instance vmm.Instance) error {
 		if len(disks) != len(c.disks) {
 			return fmt.Errorf("the state has %d disks, expected %d", len(disks), len(c.disks))
 		}
@@ -236,17 +236,14 @@ func (c *vmCopy) LoadState(disks []*handoff.DiskState, done func(error)) {
 			}
 		}
 		return instance.FinishIncoming(c.ctx)
-	})
-}
-
-func (c *vmCopy) runOnInstance(done func(error), work func(vmm.Instance) error) {
-	c.vm.runInBackground(func() error { return c.useInstance(work) }, done)
+	}
+	c.vm.addStep(func() { c.vm.runWork(func() error { return c.useInstance(load) }, done) })
 }
 
 // Resume implements handoff.Copy.
 func (c *vmCopy) Resume(done func(error)) {
 	stopped := c.transfer
-	c.vm.runInBackground(func() error {
+	resume := func() error {
 		if stopped != nil {
 			<-stopped.finished
 		}
@@ -254,7 +251,8 @@ func (c *vmCopy) Resume(done func(error)) {
 			c.isRunnable.Store(true)
 			return instance.Resume(c.ctx)
 		})
-	}, done)
+	}
+	c.vm.addStep(func() { c.vm.runWork(resume, done) })
 }
 
 // NotifyReplayed implements handoff.Copy.
@@ -308,7 +306,7 @@ func (c *vmCopy) controlGuest(action apiv1.GuestAction) (status *apiv1.GuestStat
 // Destroy implements handoff.Copy.
 func (c *vmCopy) Destroy(isGraceful bool, done func()) {
 	lastTransfer := c.transfer
-	c.vm.runInBackground(func() error {
+	go c.vm.runWork(func() error {
 		if isGraceful {
 			c.shutDownGuest()
 		}

@@ -258,7 +258,7 @@ func (s *stream) handleMessage(message *handoff.Message) error {
 	}
 	var answer *handoff.Message
 	v := s.agent.getVM(message.VmId)
-	v.update(func(machine *handoff.Machine) {
+	v.updateAndContinue(func(machine *handoff.Machine) {
 		previous := machine.GetCopy()
 		answer = machine.HandleMessage(peerName, message)
 		if created, ok := machine.GetCopy().(*vmCopy); ok && isPrepare && previous != handoff.Copy(created) {

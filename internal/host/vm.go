@@ -23,6 +23,9 @@ type vm struct {
 	session *controlSession
 	// stream is the connection of the latest attempt, outgoing or incoming.
 	stream *stream
+	// nextStep is the first blocking step of the exchange that the current holder of
+	// the mutex has requested.
+	nextStep func()
 }
 
 // newVM is called with agent.mutex held.
@@ -35,23 +38,46 @@ func newVM(a *agent, id uint64) *vm {
 
 // update runs change with exclusive access to the VM.
 func (v *vm) update(change func(*handoff.Machine)) {
+	if step := v.applyChange(change); step != nil {
+		go step()
+	}
+}
+
+// updateAndContinue is update for a goroutine that can block. It runs the next
+// step itself, which saves the pause a wake-up for each step.
+func (v *vm) updateAndContinue(change func(*handoff.Machine)) {
+	if step := v.applyChange(change); step != nil {
+		step()
+	}
+}
+
+func (v *vm) applyChange(change func(*handoff.Machine)) (step func()) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	change(v.machine)
+	step, v.nextStep = v.nextStep, nil
+	return step
+}
+
+// addStep runs step once the mutex is released.
+func (v *vm) addStep(step func()) {
+	if v.nextStep == nil {
+		v.nextStep = step
+	} else {
+		go step()
+	}
 }
 
 // runCallback runs a callback of the Machine.
 func (v *vm) runCallback(callback func()) { v.update(func(*handoff.Machine) { callback() }) }
 
-// runInBackground runs work without the mutex, and then done with it.
-func (v *vm) runInBackground(work func() error, done func(error)) {
-	go func() {
-		err := work()
-		// Once the agent is exiting, an error says nothing about the guest.
-		if v.agent.ctx.Err() == nil {
-			v.runCallback(func() { done(err) })
-		}
-	}()
+// runWork is called without the mutex. It runs work, and then done with the mutex.
+func (v *vm) runWork(work func() error, done func(error)) {
+	err := work()
+	// Once the agent is exiting, an error says nothing about the guest.
+	if v.agent.ctx.Err() == nil {
+		v.updateAndContinue(func(*handoff.Machine) { done(err) })
+	}
 }
 
 // getCopy returns the current copy, or nil.
@@ -60,18 +86,17 @@ func (v *vm) getCopy() (current *vmCopy) {
 	return current
 }
 
-func (v *vm) restore(record *handoff.Record) error {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	var adopted handoff.Copy
-	if record.IsAdoptable() {
-		var err error
-		if adopted, err = adoptCopy(v, record); err != nil {
-			return err
+func (v *vm) restore(record *handoff.Record) (err error) {
+	v.update(func(machine *handoff.Machine) {
+		var adopted handoff.Copy
+		if record.IsAdoptable() {
+			adopted, err = adoptCopy(v, record)
 		}
-	}
-	v.machine.Restore(record, adopted)
-	return nil
+		if err == nil {
+			machine.Restore(record, adopted)
+		}
+	})
+	return err
 }
 
 // SaveRecord implements handoff.Environment. Acting on an unsaved state could
@@ -90,7 +115,7 @@ func (v *vm) SaveRecord(record *handoff.Record) {
 // new connection, because the attempt's own may be stuck in retransmission.
 func (v *vm) Send(peer *handoff.Peer, message *handoff.Message) {
 	if s := v.stream; s != nil && s.attemptID == message.AttemptId && s.claimKind(message.Kind) {
-		go s.sendMessage(message) //nolint:errcheck // A failure closes the stream, and the Machine retries.
+		v.addStep(func() { _ = s.sendMessage(message) }) // A failure closes the stream, and the Machine retries.
 		return
 	}
 	go v.agent.sendOnNewStream(peer, message)
@@ -101,13 +126,13 @@ func (v *vm) Now() time.Time { return time.Now() }
 
 // Schedule implements handoff.Environment.
 func (v *vm) Schedule(delay time.Duration, callback func()) {
-	time.AfterFunc(delay, func() { v.runCallback(callback) })
+	time.AfterFunc(delay, func() { v.updateAndContinue(func(*handoff.Machine) { callback() }) })
 }
 
 // CreateCopy implements handoff.Environment.
 func (v *vm) CreateCopy(assignment *apiv1.Assignment, isIncoming bool, done func(error)) handoff.Copy {
 	created := newCopy(v, assignment)
-	v.runInBackground(func() error { return created.launch(isIncoming) }, done)
+	go v.runWork(func() error { return created.launch(isIncoming) }, done)
 	return created
 }
 
