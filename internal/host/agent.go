@@ -32,6 +32,7 @@ type agent struct {
 	runtime       *runtimeDirectory
 	storePool     *pool.Pool
 	monitor       vmm.Monitor
+	priority      pausePriority
 
 	mutex sync.Mutex
 	// vms keeps every VM that this boot has seen, because its grant floor must

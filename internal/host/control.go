@@ -52,7 +52,7 @@ func (a *agent) serveController(ctx context.Context, link nodelink.HostStream) e
 	}()
 	heartbeat := time.NewTicker(nodelink.HeartbeatInterval)
 	defer heartbeat.Stop()
-	for {
+	for undeferredCount := 0; ; {
 		if err := link.Send(message); err != nil {
 			return err
 		}
@@ -62,6 +62,12 @@ func (a *agent) serveController(ctx context.Context, link nodelink.HostStream) e
 			message = &apiv1.HostMessage{Body: &apiv1.HostMessage_Heartbeat{Heartbeat: &apiv1.HostHeartbeat{}}}
 		case <-ctx.Done():
 			return context.Cause(ctx)
+		}
+		// One wait covers the messages that have queued meanwhile, so that a host
+		// with continuous pauses still reports at full rate.
+		if undeferredCount--; undeferredCount < 0 {
+			a.priority.waitForPauses(ctx)
+			undeferredCount = len(session.queue)
 		}
 	}
 }

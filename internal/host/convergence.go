@@ -5,6 +5,8 @@ import "time"
 const (
 	// negligibleBytes of dirty memory cost less than the rest of the pause.
 	negligibleBytes = 128 << 10
+	// maxIdleBytes may become dirty while a pause waits for its barrier or its turn.
+	maxIdleBytes = 1 << 20
 	// A round makes progress if it leaves at most this share of the least dirty
 	// memory seen so far.
 	progressRatio = 0.8
@@ -29,14 +31,25 @@ type convergence struct {
 	leastDirtyBytes   uint64
 	stalledRoundCount int
 	throttle          float64
+	// dirtyBytesPerSecond is measured between the starts of the last two rounds.
+	dirtyBytesPerSecond float64
+	lastRoundTime       time.Time
 }
 
 func newConvergence(maxPause time.Duration) *convergence {
 	return &convergence{budget: maxPause / pauseBudgetDivisor}
 }
 
-func (c *convergence) recordRound(sentBytes uint64, duration time.Duration) {
+func (c *convergence) recordRound(sentBytes uint64, startTime time.Time, duration time.Duration) {
 	c.bytesPerSecond = max(c.bytesPerSecond, float64(sentBytes)/duration.Seconds())
+	c.dirtyBytesPerSecond = float64(sentBytes) / startTime.Sub(c.lastRoundTime).Seconds()
+	c.lastRoundTime = startTime
+}
+
+// getMaxIdleTime returns how long the transfer may wait between its last round
+// and the pause.
+func (c *convergence) getMaxIdleTime() time.Duration {
+	return time.Duration(min(1, maxIdleBytes/c.dirtyBytesPerSecond) * float64(time.Second))
 }
 
 // restart forgets the trend, after the transfer has waited between rounds.

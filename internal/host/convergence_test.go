@@ -14,7 +14,7 @@ func simulatePrecopy(t *testing.T, memoryBytes, dirtyBytesPerSecond float64) (po
 	dirtyBytes := memoryBytes
 	for range 1000 {
 		seconds := dirtyBytes/linkBytesPerSecond + 100e-6
-		policy.recordRound(uint64(dirtyBytes), time.Duration(seconds*float64(time.Second)))
+		policy.recordRound(uint64(dirtyBytes), time.Time{}, time.Duration(seconds*float64(time.Second)))
 		sentBytes += dirtyBytes
 		dirtyBytes = min(memoryBytes, seconds*dirtyBytesPerSecond*(1-policy.throttle))
 		if policy.shouldPause(uint64(dirtyBytes), false) {

@@ -310,7 +310,9 @@ func (c *vmCopy) Destroy(isGraceful bool, done func()) {
 		if isGraceful {
 			c.shutDownGuest()
 		}
-		c.isRunnable.Store(false)
+		if wasRunnable := c.isRunnable.Swap(false); !wasRunnable {
+			c.vm.agent.priority.waitForPauses(c.ctx)
+		}
 		c.cancel()
 		<-c.opened
 		// Until the guest is dead, the record must keep naming it.

@@ -115,6 +115,9 @@ func (d *disk) serveDevice(logPath string) error {
 // Start implements vdisk.Storage. Whatever the VMM asks for, a device starts only
 // for a running record: a start on any other copy would raise the fence.
 func (d *disk) Start(mode vdisk.StartMode, complete vdisk.Completer) (vdisk.Session, error) {
+	if d.device.GetPendingCount() > maxUndeferredReplay {
+		d.owner.vm.agent.priority.waitForPauses(d.owner.ctx)
+	}
 	if !d.owner.isRunnable.Load() {
 		return nil, errNotRunnable
 	}

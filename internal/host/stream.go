@@ -33,6 +33,8 @@ const (
 	// frameSync asks for frameSynced once all earlier chunks are applied.
 	frameSync
 	frameSynced
+	// framePauseNotice announces a pause at a barrier's time.
+	framePauseNotice
 )
 
 const (
@@ -62,6 +64,8 @@ type stream struct {
 	synced    chan struct{}
 	// incoming is the copy that this stream's Prepare created. Only the reader uses it.
 	incoming *vmCopy
+	// endPause is not nil while the incoming pause has priority. Only the reader uses it.
+	endPause func()
 	// phaseEvent describes the attempt to the fault injector, on its own stream only.
 	phaseEvent *fault.PhaseEvent
 
@@ -178,6 +182,7 @@ var errExchangeFinished = errors.New("the exchange has finished")
 func (s *stream) readFrames(timeout time.Duration) error {
 	defer processors.Reserve()() // A pause must not wait behind pre-copy or disk requests.
 	defer func() {
+		s.endIncomingPause()
 		s.close()
 		if v := s.owner; v != nil {
 			v.runCallback(func() {
@@ -216,6 +221,9 @@ func (s *stream) handleFrame(kind byte, payload []byte) error {
 	case kind == frameSynced:
 		notify(s.synced)
 		return nil
+	case kind == framePauseNotice:
+		s.beginIncomingPause()
+		return nil
 	case kind != frameChunk && kind != frameSync:
 		return fmt.Errorf("unknown frame kind %d", kind)
 	}
@@ -234,6 +242,18 @@ func (s *stream) handleFrame(kind byte, payload []byte) error {
 		s.failIncoming(err)
 	}
 	return nil
+}
+
+func (s *stream) beginIncomingPause() {
+	if s.endPause == nil {
+		s.endPause = s.agent.priority.beginPause()
+	}
+}
+
+func (s *stream) endIncomingPause() {
+	if s.endPause != nil {
+		s.endPause()
+	}
 }
 
 func (s *stream) failIncoming(cause error) {
@@ -256,6 +276,9 @@ func (s *stream) handleMessage(message *handoff.Message) error {
 		}
 		s.phaseEvent = newPhaseEvent(message.Assignment, peerName, s.agent.machineConfig.Host)
 	}
+	if message.Kind == handoff.Kind_KIND_STATE {
+		s.beginIncomingPause()
+	}
 	var answer *handoff.Message
 	v := s.agent.getVM(message.VmId)
 	v.updateAndContinue(func(machine *handoff.Machine) {
@@ -265,7 +288,13 @@ func (s *stream) handleMessage(message *handoff.Message) error {
 			s.incoming, s.owner, v.stream = created, v, s
 		}
 	})
+	if message.Kind == handoff.Kind_KIND_COMMIT {
+		s.endIncomingPause()
+	}
 	if answer != nil {
+		if answer.Kind == handoff.Kind_KIND_ACKNOWLEDGE {
+			s.agent.priority.waitForPauses(s.agent.ctx)
+		}
 		s.claimKind(answer.Kind)
 		if err := s.sendMessage(answer); err != nil {
 			return err

@@ -144,6 +144,9 @@ func (v *vm) ReportCopy(report *apiv1.CopyReport) {
 // ReportResult implements handoff.Environment.
 func (v *vm) ReportResult(result *apiv1.AttemptResult) {
 	v.session.enqueue(&apiv1.HostMessage{Body: &apiv1.HostMessage_Result{Result: result}})
-	go v.logger.Info("attempt ended", "migration_id", formatID(result.AttemptId), "destination", result.Destination,
-		"outcome", result.Outcome.String(), "reason", result.Reason, "pause", time.Duration(result.Metrics.GetPauseNs()))
+	go func() {
+		v.agent.priority.waitForPauses(v.agent.ctx)
+		v.logger.Info("attempt ended", "migration_id", formatID(result.AttemptId), "destination", result.Destination,
+			"outcome", result.Outcome.String(), "reason", result.Reason, "pause", time.Duration(result.Metrics.GetPauseNs()))
+	}()
 }
