@@ -33,6 +33,8 @@ type agent struct {
 	storePool     *pool.Pool
 	monitor       vmm.Monitor
 	priority      pausePriority
+	// pauseTurn is held by the outgoing pause whose turn it is after a barrier.
+	pauseTurn chan struct{}
 
 	mutex sync.Mutex
 	// vms keeps every VM that this boot has seen, because its grant floor must
@@ -78,8 +80,9 @@ func Run(ctx context.Context, config Config) error {
 			Verifier:  config.Credentials.GrantVerifier(),
 			Logger:    config.Logger,
 		}),
-		monitor: standin.New(standin.Config{GuestBinary: config.GuestBinary, HistoryDirectory: config.HistoryDirectory}),
-		vms:     map[uint64]*vm{},
+		monitor:   standin.New(standin.Config{GuestBinary: config.GuestBinary, HistoryDirectory: config.HistoryDirectory}),
+		pauseTurn: make(chan struct{}, 1),
+		vms:       map[uint64]*vm{},
 	}
 	if err := a.restoreVMs(); err != nil {
 		return fmt.Errorf("adopt the VMs in %s: %w", runtime.path, err)

@@ -59,9 +59,23 @@ func (t *transfer) requestPause(notBefore time.Time, maxIdleTime time.Duration) 
 		if err := t.sleep(time.Until(notBefore), nil); err != nil {
 			return false, err
 		}
+		t.waitForTurn(min(maxIdleTime, time.Until(notBefore.Add(maxTurnDelay))))
 	}
 	t.source.vm.update(func(machine *handoff.Machine) { isPermitted = machine.RequestPause(t.attemptID) })
 	return isPermitted, nil
+}
+
+// waitForTurn makes the pauses of one barrier consecutive on this host, for at
+// most timeout. The guest runs while it waits, whereas pauses that share the
+// CPUs all last as long as their sum.
+func (t *transfer) waitForTurn(timeout time.Duration) {
+	turn := t.source.vm.agent.pauseTurn
+	select {
+	case turn <- struct{}{}:
+		context.AfterFunc(t.ctx, func() { <-turn })
+	case <-time.After(timeout):
+	case <-t.ctx.Done():
+	}
 }
 
 // sendRound returns once the destination has applied the round, so that no

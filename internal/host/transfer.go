@@ -20,6 +20,8 @@ const (
 	waitRoundInterval = 250 * time.Millisecond
 	// barrierLead is how long before a barrier's time the last round starts.
 	barrierLead = 100 * time.Millisecond
+	// maxTurnDelay is how long after a barrier's time a pause stops waiting for its turn.
+	maxTurnDelay = 60 * time.Millisecond
 	// maxBarrierDelay bounds the effect of clock skew on a barrier.
 	maxBarrierDelay = 10 * time.Second
 )
