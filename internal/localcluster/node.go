@@ -201,8 +201,9 @@ func ReadLogTail(path string) string {
 	return strings.TrimSpace(tail)
 }
 
-// Signal sends a signal to the daemon, such as SIGSTOP or SIGCONT. It does
-// nothing while the node is down. If the daemon exits, that counts as a crash.
+// Signal sends a signal to the daemon, and for SIGSTOP returns once it has
+// stopped. It does nothing while the node is down. If the daemon exits, that
+// counts as a crash.
 func (n *Node) Signal(signal syscall.Signal) error {
 	n.operationMutex.Lock()
 	defer n.operationMutex.Unlock()
@@ -211,8 +212,12 @@ func (n *Node) Signal(signal syscall.Signal) error {
 	if n.process == nil {
 		return nil
 	}
-	if signal == syscall.SIGSTOP || signal == syscall.SIGCONT {
-		n.isSuspended = signal == syscall.SIGSTOP
+	switch signal {
+	case syscall.SIGSTOP:
+		n.isSuspended = true
+		return n.process.suspend()
+	case syscall.SIGCONT:
+		n.isSuspended = false
 	}
 	return n.process.command.Process.Signal(signal)
 }
