@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"time"
 
@@ -13,6 +14,9 @@ import (
 
 // maxFailureReasonCount bounds Report.FailureReasons.
 const maxFailureReasonCount = 20
+
+// identifierPattern matches the ids and indexes that make equal reasons differ.
+var identifierPattern = regexp.MustCompile(`\b([0-9a-f]{16}|[0-9]+)\b`)
 
 // attempt is one handoff attempt with the injector's verdict on it.
 type attempt struct {
@@ -89,8 +93,11 @@ func (report *Report) countAttempts(attempts []attempt) {
 			report.Throttling.AttemptCount++
 			report.Throttling.MaxFraction = max(report.Throttling.MaxFraction, throttle)
 		}
-		if reason := cmp.Or(current.GetResult().GetReason(), current.Reason); current.hasFailed() && !current.isExempt() &&
-			(len(report.FailureReasons) < maxFailureReasonCount || report.FailureReasons[reason] > 0) {
+		if current.hasFailed() && !current.isExempt() {
+			reason := identifierPattern.ReplaceAllLiteralString(cmp.Or(current.GetResult().GetReason(), current.Reason), "N")
+			if len(report.FailureReasons) >= maxFailureReasonCount && report.FailureReasons[reason] == 0 {
+				reason = "other reasons"
+			}
 			report.FailureReasons[reason]++
 		}
 	}

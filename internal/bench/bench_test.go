@@ -237,6 +237,15 @@ func TestEveryFaultActionKeepsThePromises(t *testing.T) {
 	}
 }
 
+func TestLongPowerOffIsConfirmedAndDoesNotHoldTheWave(t *testing.T) {
+	t.Parallel()
+	report := runScenario(t, lightLoad+`cluster: {hosts: 3}
+wave: {warmup: 1s, rounds: 2, concurrency: 1, reboot: 100ms}
+faults: [{at: 0s, action: power_off, target: host/0, duration: 1h}]`)
+	benchtest.RequireCorrect(t, report)
+	require.Positive(t, report.LostGuestCount)
+}
+
 // overwritingLoad rewrites a few blocks while earlier writes to them are still on their way.
 const overwritingLoad = `cluster: {hosts: 2}
 vms: [{count: 2, hosts: [0], memory: 8MiB, disk_size: 256KiB, queues: 2, queue_depth: 16}]

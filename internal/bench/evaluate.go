@@ -170,7 +170,7 @@ func (run *coordinator) addVerdict(report *Report, attempts []attempt, log injec
 	if verdict.UnreadBlockCount > 0 {
 		report.addInvalidReason("%d written blocks were not read back", verdict.UnreadBlockCount)
 	}
-	// The benchmark never confirms a host down, so nothing excuses two boots at once.
+	// The benchmark confirms a host down only after powering it off, so nothing excuses two boots at once.
 	if verdict.OverlappingBootCount > 0 {
 		report.addViolations(check.DualRun, verdict.OverlappingBootCount, "a VM was cold-started while its previous boot still ran")
 	}

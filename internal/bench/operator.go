@@ -9,7 +9,12 @@ import (
 	apiv1 "drainless/api/v1"
 )
 
-const operatorInterval = 200 * time.Millisecond
+const (
+	operatorInterval = 200 * time.Millisecond
+	// confirmMargin is how long before the end of a power_off the operator stops
+	// confirming the host down, so that no late call can hit its next boot.
+	confirmMargin = 5 * time.Second
+)
 
 // coldStart is the operator's response to the loss of one guest.
 type coldStart struct {
@@ -56,6 +61,20 @@ func (run *coordinator) runOperator(ctx context.Context) {
 					_ = run.driveGuest(ctx, name, action, apiv1.GuestPhase_GUEST_PHASE_RUNNING, func() {})
 				}
 			})
+		}
+	}
+}
+
+// confirmHostDown lets the VMs of a host that is powered off for duration start
+// elsewhere. After a short power_off, the host reports their loss itself.
+func (run *coordinator) confirmHostDown(ctx context.Context, name string, duration time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, duration-confirmMargin)
+	defer cancel()
+	for sleepFor(ctx, operatorInterval) == nil && run.injector.IsDown(name) {
+		// This fails until the controller has noticed the disconnection.
+		if _, err := run.client.ConfirmHostDown(ctx, &apiv1.ConfirmHostDownRequest{Name: name}); err == nil {
+			run.progress.printLine("confirmed that %s is down", name)
+			return
 		}
 	}
 }

@@ -113,11 +113,16 @@ func (run *coordinator) recordFailure(ctx context.Context, err error) (isSuccess
 
 // produceReport returns nil if ctx has ended.
 func (run *coordinator) produceReport(ctx context.Context) *Report {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	run.injector = inject.New(ctx, inject.Config{
 		Cluster: run.scenario.Cluster, Seed: run.scenario.Seed, Faults: run.faults,
 		Driver: run.applyNodeAction, FindLeader: run.findLeader,
 		OnFire: func(fired scenario.Fault, targets []inject.Node) {
 			run.progress.printLine("fault: %s: %s", fired, joinFirstNames(listNames(targets)))
+			if fired.Action == scenario.ActionPowerOff && fired.Target.Role == scenario.RoleHost {
+				go run.confirmHostDown(ctx, targets[0].Name, fired.Duration)
+			}
 		},
 	})
 	if len(run.machines.remotes) > 0 {

@@ -138,22 +138,27 @@ func (wave *waveRunner) refreshDrain(ctx context.Context) error {
 	return nil
 }
 
-// rebootHost returns once the host is connected again.
+// rebootHost returns once the controller has seen the new boot, unless a fault still has the host down.
 func (wave *waveRunner) rebootHost(ctx context.Context, name string) error {
+	request := &apiv1.GetHostRequest{Name: name}
+	lookupCtx, cancel := context.WithTimeout(ctx, pollInterval)
+	previous, _ := wave.client.GetHost(lookupCtx, request) // Without it, any connection counts as the new boot.
+	cancel()
 	if err := wave.injector.RebootHost(ctx, name, wave.scenario.Wave.Reboot); err != nil {
 		return fmt.Errorf("reboot %s: %w", name, err)
 	}
 	ctx, _, stop := startWatchdog(ctx, wave.stallTimeout)
 	defer stop()
-	for {
-		if host, err := wave.client.GetHost(ctx, &apiv1.GetHostRequest{Name: name}); err == nil && host.IsConnected {
-			wave.markProgress()
-			return nil
+	for !wave.injector.IsDown(name) {
+		if host, err := wave.client.GetHost(ctx, request); err == nil && host.IsConnected && host.BootId != previous.GetBootId() {
+			break
 		}
 		if err := sleepFor(ctx, pollInterval); err != nil {
 			return fmt.Errorf("%s has not reconnected after its reboot: %w", name, err)
 		}
 	}
+	wave.markProgress()
+	return nil
 }
 
 func joinFirstNames(names []string) string {

@@ -148,6 +148,14 @@ func (injector *Injector) RebootHost(ctx context.Context, name string, duration 
 	return errors.Join(err, node.bringUp(injector.ctx))
 }
 
+// IsDown reports whether a fault or a reboot has the node down.
+func (injector *Injector) IsDown(name string) bool {
+	node := injector.nodes[name]
+	node.mutex.Lock()
+	defer node.mutex.Unlock()
+	return node.downCount > 0
+}
+
 // GetPhases returns the phases whose events HandlePhase needs.
 func (injector *Injector) GetPhases() []fault.Phase {
 	return slices.DeleteFunc(slices.Clone(fault.Phases), func(phase fault.Phase) bool {

@@ -58,6 +58,9 @@ type Config struct {
 	Environment []string
 	// PrintLine reports progress.
 	PrintLine func(format string, arguments ...any)
+
+	// temporaryDirectories are removed with the cluster, even if this process is killed.
+	temporaryDirectories []string
 }
 
 // Validate creates the directories that config names, and returns an error that
@@ -79,24 +82,21 @@ func (config *Config) Validate() error {
 	if config.Index < 0 || config.Index >= len(config.Layout.Addresses) {
 		return fmt.Errorf("--machine-index is %d, expected 0 to %d", config.Index, len(config.Layout.Addresses)-1)
 	}
-	return withOperatorCredentials(config.AuthorityDirectory, func(*pki.Credentials) error { return nil })
+	directory, err := issueOperatorCredentials(config.AuthorityDirectory)
+	return errors.Join(err, os.RemoveAll(directory))
 }
 
-// withOperatorCredentials calls use with temporary credentials from the shared CA.
-func withOperatorCredentials(authorityDirectory string, use func(*pki.Credentials) error) error {
+// issueOperatorCredentials returns a new directory, which the caller removes
+// even after an error, with credentials from the shared CA.
+func issueOperatorCredentials(authorityDirectory string) (string, error) {
 	directory, err := os.MkdirTemp(tmpfsDirectory, "drainless-bench-pki-")
 	if err != nil {
-		return err
+		return "", err
 	}
-	defer os.RemoveAll(directory)
 	if err := pki.Issue(authorityDirectory, directory, pki.RoleOperator, "bench"); err != nil {
-		return fmt.Errorf("--authority-directory %q has no usable CA: %w", authorityDirectory, err)
+		return directory, fmt.Errorf("--authority-directory %q has no usable CA; create one with `drainless pki init`: %w", authorityDirectory, err)
 	}
-	credentials, err := pki.Load(directory)
-	if err != nil {
-		return err
-	}
-	return use(credentials)
+	return directory, nil
 }
 
 // Local is the running share of this process.
@@ -149,7 +149,8 @@ func buildClusterConfig(config Config) (localcluster.Config, error) {
 		Environment: map[pki.Role][]string{
 			pki.RoleController: config.Environment, pki.RoleStore: config.Environment, pki.RoleHost: config.Environment,
 		},
-		OnCrash: func(_ *localcluster.Node, err error) { config.PrintLine("unexpected exit: %v", err) },
+		TemporaryDirectories: config.temporaryDirectories,
+		OnCrash:              func(_ *localcluster.Node, err error) { config.PrintLine("unexpected exit: %v", err) },
 	}
 	if slices.ContainsFunc(config.Scenario.Faults, func(planned scenario.Fault) bool {
 		return planned.Action == scenario.ActionPowerOff && planned.Target.Role == scenario.RoleStore

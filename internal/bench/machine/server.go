@@ -31,26 +31,34 @@ const (
 // Serve runs the share of a machine other than 0, until machine 0 ends the run.
 // It returns nil if the run has passed.
 func Serve(ctx context.Context, config Config) error {
-	return withOperatorCredentials(config.AuthorityDirectory, func(credentials *pki.Credentials) error {
-		listener, err := net.Listen("tcp", config.Layout.getAPIAddress(config.Index))
-		if err != nil {
-			return fmt.Errorf("listen as machine %d: %w", config.Index, err)
-		}
-		runCtx, endRun := context.WithCancelCause(ctx)
-		defer endRun(nil)
-		service := &service{config: config, endRun: endRun}
-		service.silenceTimer = time.AfterFunc(SilenceTimeout, func() { endRun(fmt.Errorf("machine 0 has been silent for %s", SilenceTimeout)) })
-		defer service.silenceTimer.Stop()
-		server := transport.New(credentials, nil).NewServer(pki.RoleOperator)
-		apiv1.RegisterBenchServiceServer(server, service)
-		go func() { endRun(server.Serve(listener)) }()
-		config.PrintLine("waiting for machine 0 on %s", listener.Addr())
+	directory, err := issueOperatorCredentials(config.AuthorityDirectory)
+	defer os.RemoveAll(directory)
+	if err != nil {
+		return err
+	}
+	config.temporaryDirectories = []string{directory}
+	credentials, err := pki.Load(directory)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", config.Layout.getAPIAddress(config.Index))
+	if err != nil {
+		return fmt.Errorf("listen as machine %d: %w", config.Index, err)
+	}
+	runCtx, endRun := context.WithCancelCause(ctx)
+	defer endRun(nil)
+	service := &service{config: config, endRun: endRun}
+	service.silenceTimer = time.AfterFunc(SilenceTimeout, func() { endRun(fmt.Errorf("machine 0 has been silent for %s", SilenceTimeout)) })
+	defer service.silenceTimer.Stop()
+	server := transport.New(credentials, nil).NewServer(pki.RoleOperator)
+	apiv1.RegisterBenchServiceServer(server, service)
+	go func() { endRun(server.Serve(listener)) }()
+	config.PrintLine("waiting for machine 0 on %s", listener.Addr())
 
-		<-runCtx.Done()
-		defer time.AfterFunc(replyGracePeriod, server.Stop).Stop()
-		server.GracefulStop()
-		return service.stopNodes(context.Cause(runCtx), ctx.Err() != nil)
-	})
+	<-runCtx.Done()
+	defer time.AfterFunc(replyGracePeriod, server.Stop).Stop()
+	server.GracefulStop()
+	return service.stopNodes(context.Cause(runCtx), ctx.Err() != nil)
 }
 
 // errPassed is the cause that ends a run with no defect.
