@@ -2,6 +2,7 @@ package controller_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -139,6 +140,29 @@ func TestWipedOrRolledBackControllerRejoins(t *testing.T) {
 	c.waitUntil("the leader misses the controller", func() bool { return !c.getStatus().Controllers[0].IsConnected })
 	damaged.start()
 	requireQuorumWithout(c.controllers[2])
+	c.requireAgreement(2)
+}
+
+func TestControllerRolledBackToAReplacedMemberRejoins(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 2)
+	damaged, backup := c.controllers[0], filepath.Join(t.TempDir(), "backup")
+	c.createVMs(2, 2)
+	restartAfter := func(changeData func() error) {
+		damaged.kill()
+		require.NoError(t, changeData())
+		c.waitUntil("the leader misses the controller", func() bool { return !c.getStatus().Controllers[0].IsConnected })
+		damaged.start()
+		c.waitForNodes()
+	}
+	restartAfter(func() error { return os.Rename(damaged.dataDirectory, backup) })
+	restartAfter(func() error {
+		return errors.Join(os.RemoveAll(damaged.dataDirectory), os.Rename(backup, damaged.dataDirectory))
+	})
+	// The cluster has a quorum without another member only if the damaged one votes again.
+	c.controllers[1].kill()
+	_, err := c.client.CreateDisk(c.ctx, &apiv1.CreateDiskRequest{Name: "after-rollback", SizeBytes: 4096})
+	require.NoError(t, err)
 	c.requireAgreement(2)
 }
 

@@ -76,6 +76,12 @@ func StartMember(ctx context.Context, config MemberConfig) (*Member, error) {
 	}
 	etcd.Server.HardStop()
 	etcd.Close()
+	if ctx.Err() == nil && isMemberReplaced(ctx, config, peerAddresses, uint64(etcd.Server.MemberID())) {
+		if err := markRolledBack(config); err != nil {
+			return nil, err
+		}
+		return StartMember(ctx, config)
+	}
 	return nil, err
 }
 

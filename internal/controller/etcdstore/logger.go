@@ -3,8 +3,6 @@ package etcdstore
 import (
 	"context"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"strings"
 
 	"go.uber.org/zap"
@@ -18,12 +16,11 @@ const lostLogMessage = "Was the raft log corrupted, truncated, or lost?"
 // etcdLogCore passes etcd's log to slog. Only what ends the process is above the debug level.
 type etcdLogCore struct {
 	logger *slog.Logger
-	// markerPath is created when Raft finds the member rolled back.
-	markerPath string
+	config MemberConfig
 }
 
 func newEtcdLogger(config MemberConfig) *zap.Logger {
-	return zap.New(etcdLogCore{logger: config.Logger.With("component", "etcd"), markerPath: filepath.Join(getEtcdDirectory(config), rolledBackFile)})
+	return zap.New(etcdLogCore{logger: config.Logger.With("component", "etcd"), config: config})
 }
 
 func (c etcdLogCore) Enabled(level zapcore.Level) bool {
@@ -52,7 +49,7 @@ func (c etcdLogCore) Write(entry zapcore.Entry, fields []zapcore.Field) error {
 	}
 	c.logger.Log(context.Background(), level, entry.Message, "fields", encoder.Fields)
 	if strings.Contains(entry.Message, lostLogMessage) {
-		return os.WriteFile(c.markerPath, nil, 0o600)
+		return markRolledBack(c.config)
 	}
 	return nil
 }

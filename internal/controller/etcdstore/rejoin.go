@@ -34,15 +34,41 @@ const (
 	membersPath     = "/members"
 	maxMembersBytes = 1 << 20
 	peerTimeout     = 2 * time.Second
-	// rolledBackFile marks a data directory whose log is shorter than the leader remembers.
+	// rolledBackFile marks a data directory whose log is shorter than the leader
+	// remembers, or whose member has been replaced.
 	rolledBackFile = "rolled-back"
 )
 
 // peerMember is an element of the list at membersPath.
 type peerMember struct {
+	ID         uint64   `json:"id"`
 	Name       string   `json:"name"`
 	PeerURLs   []string `json:"peerURLs"`
 	ClientURLs []string `json:"clientURLs"`
+}
+
+// markRolledBack makes the next prepareToJoin discard the member's data.
+func markRolledBack(config MemberConfig) error {
+	return os.WriteFile(filepath.Join(getEtcdDirectory(config), rolledBackFile), nil, 0o600)
+}
+
+// isMemberReplaced reports whether a peer answers and none lists memberID.
+// It explains why etcd has stopped by itself: peers reject a removed member for
+// good, and a data directory from before a replacement holds such a member.
+func isMemberReplaced(ctx context.Context, config MemberConfig, peerAddresses map[string]string, memberID uint64) bool {
+	isReplaced := false
+	for name, address := range peerAddresses {
+		if name == config.Credentials.Identity().Name {
+			continue
+		}
+		if members, err := fetchMembers(ctx, config.Credentials, name, address); err == nil && len(members) > 0 {
+			if slices.ContainsFunc(members, func(member peerMember) bool { return member.ID == memberID }) {
+				return false
+			}
+			isReplaced = true
+		}
+	}
+	return isReplaced
 }
 
 // prepareToJoin returns the cluster state with which etcd must start.
