@@ -100,7 +100,16 @@ func mergeGrants(known, added []vdisk.Grant, fence vdisk.Epoch) []vdisk.Grant {
 	}
 	if excess := len(merged) - wire.MaxGrantCount; excess > 0 {
 		// The first is the holder of the fence. The next are the oldest attempts.
-		merged = slices.Delete(merged, 1, 1+excess)
+		merged = slices.Replace(merged, 1, 2+excess, newUnlistedGrant(merged[1+excess], fence))
 	}
 	return merged
+}
+
+// newUnlistedGrant stands for the grants up to highest that do not fit the list.
+// One of their holders may run the VM without having reached this replica. No
+// host has the entry's name, so a cold start waits until an operator confirms
+// that name down, or the fence passes the entry.
+func newUnlistedGrant(highest vdisk.Grant, fence vdisk.Epoch) vdisk.Grant {
+	host := fmt.Sprintf("unlisted-%s-%d", highest.Disk, fence.GrantNumber())
+	return vdisk.Grant{Disk: highest.Disk, Number: highest.Number, Host: host}
 }

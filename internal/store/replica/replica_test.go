@@ -200,12 +200,20 @@ func TestGrantListKeepsOneGrantPerHostBootAndTheFenceHolder(t *testing.T) {
 	known := []vdisk.Grant{{Number: 1, Host: "fenced"}, {Number: 2, Host: "holder"}, {Number: 3, Host: "a"}, {Number: 4, Host: "a", BootID: 1}}
 	added := []vdisk.Grant{{Number: 5, Host: "a"}, known[1]}
 	require.Equal(t, []vdisk.Grant{known[1], known[3], added[0]}, mergeGrants(known, added, vdisk.NewEpoch(2, 1)))
+}
 
-	for number := range uint32(wire.MaxGrantCount) {
-		added = append(added, vdisk.Grant{Number: 10 + number, BootID: uint64(number)})
+func TestFullGrantListNamesItsDroppedHostsUntilTheFencePassesThem(t *testing.T) {
+	fence := vdisk.NewEpoch(1, 1)
+	var all, merged []vdisk.Grant
+	for index := range uint32(wire.MaxGrantCount + 10) {
+		all = append(all, vdisk.Grant{Disk: 1, Number: index + 1, Host: "host", BootID: uint64(index), Attempt: 1})
+		merged = mergeGrants(merged, all[index:], fence)
 	}
-	merged := mergeGrants(known, added, vdisk.NewEpoch(2, 1))
-	require.Equal(t, slices.Concat(known[1:2], added[3:]), merged)
+	unlisted := vdisk.Grant{Disk: 1, Number: 12, Host: "unlisted-0000000000000001-1"}
+	require.Equal(t, slices.Concat(all[:1], []vdisk.Grant{unlisted}, all[12:]), merged)
+	require.Equal(t, merged, mergeGrants(merged, all[:20], fence), "a peer's older list changes nothing")
+	require.Contains(t, mergeGrants(merged, nil, vdisk.NewEpoch(12, 1)), unlisted)
+	require.Equal(t, all[12:], mergeGrants(merged, nil, vdisk.NewEpoch(13, 1)))
 }
 
 func TestBootFinishesAnInterruptedDrop(t *testing.T) {
