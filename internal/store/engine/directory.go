@@ -15,6 +15,9 @@ import (
 // buffers that stand in for unaligned memory.
 const transferBytes = 256 << 10
 
+// maxDescriptorCount bounds the kernel memory of open files under a high limit.
+const maxDescriptorCount = 1 << 16
+
 var (
 	getZeroBytes    = sync.OnceValue(func() []byte { return allocateAligned(transferBytes) })
 	transferBuffers = sync.Pool{New: func() any { return (*[transferBytes]byte)(allocateAligned(transferBytes)) }}
@@ -23,11 +26,13 @@ var (
 // Directory is the FileSystem of a real directory. It uses O_DIRECT, except on
 // tmpfs, where the page cache is the storage.
 type Directory struct {
-	path     string
-	isMemory bool
+	path        string
+	isMemory    bool
+	descriptors *descriptorCache
 }
 
 // OpenDirectory returns the FileSystem at path, which it creates if necessary.
+// It keeps at most half of the process's descriptor limit open.
 func OpenDirectory(path string) (*Directory, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, err
@@ -39,7 +44,12 @@ func OpenDirectory(path string) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Directory{path: path, isMemory: status.Type == unix.TMPFS_MAGIC}, nil
+	var limit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
+		return nil, os.NewSyscallError("getrlimit", err)
+	}
+	descriptors := descriptorCache{maxCount: int(min(limit.Cur/2, maxDescriptorCount))}
+	return &Directory{path: path, isMemory: status.Type == unix.TMPFS_MAGIC, descriptors: &descriptors}, nil
 }
 
 // IsMemory implements FileSystem. It is true on tmpfs.
@@ -63,11 +73,13 @@ func (d *Directory) List() ([]string, error) {
 
 // Open implements FileSystem.
 func (d *Directory) Open(name string) (File, int64, error) {
-	file, err := d.openFile(name, 0)
+	file := d.newFile(name)
+	handle, err := file.acquireHandle(0)
 	if err != nil {
 		return nil, 0, err
 	}
-	info, err := file.Stat()
+	defer file.releaseHandle()
+	info, err := handle.Stat()
 	if err != nil {
 		return nil, 0, errors.Join(err, file.Close())
 	}
@@ -76,9 +88,11 @@ func (d *Directory) Open(name string) (File, int64, error) {
 
 // Create implements FileSystem.
 func (d *Directory) Create(name string, sizeBytes int64, isZeroFilled bool) (File, error) {
-	file, err := d.openFile(name, os.O_CREATE|os.O_TRUNC)
+	file := d.newFile(name)
+	handle, err := file.acquireHandle(os.O_CREATE | os.O_TRUNC)
 	if err == nil {
-		if err = d.allocateFile(file, sizeBytes, isZeroFilled); err == nil {
+		defer file.releaseHandle()
+		if err = d.allocateFile(handle, sizeBytes, isZeroFilled); err == nil {
 			return d.wrapFile(file), nil
 		}
 		err = errors.Join(err, file.Close(), d.Remove(name))
@@ -92,64 +106,77 @@ func (d *Directory) Create(name string, sizeBytes int64, isZeroFilled bool) (Fil
 // Remove implements FileSystem.
 func (d *Directory) Remove(name string) error { return os.Remove(filepath.Join(d.path, name)) }
 
-func (d *Directory) openFile(name string, flags int) (*directoryFile, error) {
+func (d *Directory) newFile(name string) *directoryFile {
+	flags := os.O_RDWR | unix.O_NOATIME
 	if !d.isMemory {
 		flags |= unix.O_DIRECT
 	}
-	file, err := os.OpenFile(filepath.Join(d.path, name), flags|os.O_RDWR|unix.O_NOATIME, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	return &directoryFile{File: file, descriptor: int(file.Fd()), isDirect: !d.isMemory}, nil
+	return &directoryFile{cachedFile{cache: d.descriptors, path: filepath.Join(d.path, name), flags: flags}}
 }
 
-func (d *Directory) allocateFile(file *directoryFile, sizeBytes int64, isZeroFilled bool) error {
-	err := retryInterrupted(func() error { return unix.Fallocate(file.descriptor, 0, 0, sizeBytes) })
+func (d *Directory) allocateFile(handle *os.File, sizeBytes int64, isZeroFilled bool) error {
+	err := retryInterrupted(func() error { return unix.Fallocate(int(handle.Fd()), 0, 0, sizeBytes) })
 	if err != nil {
-		return &os.PathError{Op: "fallocate", Path: file.Name(), Err: err}
+		return &os.PathError{Op: "fallocate", Path: handle.Name(), Err: err}
 	}
 	for offset := int64(0); isZeroFilled && !d.isMemory && offset < sizeBytes; offset += transferBytes {
-		if _, err := file.WriteAt(getZeroBytes()[:min(transferBytes, sizeBytes-offset)], offset); err != nil {
+		if _, err := handle.WriteAt(getZeroBytes()[:min(transferBytes, sizeBytes-offset)], offset); err != nil {
 			return err
 		}
 	}
-	if err := file.File.Sync(); err != nil {
+	if err := handle.Sync(); err != nil {
 		return err
 	}
 	return syncDirectory(d.path)
 }
 
-type directoryFile struct {
-	*os.File
-	descriptor int
-	isDirect   bool
+type directoryFile struct{ cachedFile }
+
+func (f *directoryFile) canTransfer(data []byte) bool {
+	return f.flags&unix.O_DIRECT == 0 || isAligned(data)
 }
 
 func (f *directoryFile) ReadAt(data []byte, offset int64) (int, error) {
-	if !f.isDirect || isAligned(data) {
-		return f.File.ReadAt(data, offset)
+	handle, err := f.acquireHandle(0)
+	if err != nil {
+		return 0, err
+	}
+	defer f.releaseHandle()
+	if f.canTransfer(data) {
+		return handle.ReadAt(data, offset)
 	}
 	return transferUnaligned(data, func(piece, aligned []byte, start int64) error {
-		_, err := f.File.ReadAt(aligned, offset+start)
+		_, err := handle.ReadAt(aligned, offset+start)
 		copy(piece, aligned)
 		return err
 	})
 }
 
 func (f *directoryFile) WriteAt(data []byte, offset int64) (int, error) {
-	if !f.isDirect || isAligned(data) {
-		return f.File.WriteAt(data, offset)
+	handle, err := f.acquireHandle(0)
+	if err != nil {
+		return 0, err
+	}
+	defer f.releaseHandle()
+	defer f.isDirty.Store(true)
+	if f.canTransfer(data) {
+		return handle.WriteAt(data, offset)
 	}
 	return transferUnaligned(data, func(piece, aligned []byte, start int64) error {
 		copy(aligned, piece)
-		_, err := f.File.WriteAt(aligned, offset+start)
+		_, err := handle.WriteAt(aligned, offset+start)
 		return err
 	})
 }
 
 func (f *directoryFile) Sync() error {
+	if _, err := f.acquireHandle(0); err != nil {
+		return err
+	}
+	defer f.releaseHandle()
+	f.isDirty.Store(false)
 	if err := retryInterrupted(func() error { return unix.Fdatasync(f.descriptor) }); err != nil {
-		return &os.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
+		return &os.PathError{Op: "fdatasync", Path: f.path, Err: err}
 	}
 	return nil
 }

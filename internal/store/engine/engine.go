@@ -26,7 +26,7 @@ import (
 const (
 	// MinFileBytes suits the simulation.
 	MinFileBytes = 16 * pageBytes
-	// DefaultFileBytes keeps an empty node small. Each file takes a descriptor.
+	// DefaultFileBytes keeps an empty node small.
 	DefaultFileBytes = 8 << 20
 	// MaxFileBytes bounds Options.FileBytes.
 	MaxFileBytes = 1 << 30

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"iter"
 
 	"drainless/internal/testhook"
 	"drainless/internal/vdisk"
@@ -137,25 +138,42 @@ func (r PendingRead) Finish() {
 	if r.data == nil {
 		return
 	}
-	for start := 0; start < len(r.blocks); {
-		first := r.blocks[start]
-		end := start + 1
-		if first.file != nil {
-			for end < len(r.blocks) && r.blocks[end].file == first.file && r.blocks[end].page == first.page+uint32(end-start) {
-				end++
-			}
-			readPages(r.blocks[start:end], r.data[start*pageBytes:end*pageBytes])
-		} else if first.State == BlockZero {
-			clear(getPage(r.data, start))
+	for i := range r.blocks {
+		if r.blocks[i].State == BlockZero {
+			clear(getPage(r.data, i))
 		}
-		start = end
+	}
+	for blocks, data := range r.iterateRuns() {
+		readPages(blocks, data)
 	}
 }
 
-// readPages reads, verifies and unpins blocks that are consecutive in one file.
+// iterateRuns yields the pinned blocks that are consecutive in one file, with
+// their part of the data.
+func (r PendingRead) iterateRuns() iter.Seq2[[]Block, []byte] {
+	return func(yield func([]Block, []byte) bool) {
+		for start, end := 0, 1; start < len(r.blocks); start, end = end, end+1 {
+			file, page := r.blocks[start].file, r.blocks[start].page
+			if file == nil {
+				continue
+			}
+			for end < len(r.blocks) && r.blocks[end].file == file && r.blocks[end].page == page+uint32(end-start) {
+				end++
+			}
+			if !yield(r.blocks[start:end], r.data[start*pageBytes:end*pageBytes]) {
+				return
+			}
+		}
+	}
+}
+
+// readPages reads, verifies and unpins one run.
 func readPages(blocks []Block, data []byte) {
 	file := blocks[0].file
-	_, err := file.ReadAt(data, int64(blocks[0].page)*pageBytes)
+	var err error
+	if !blocks[0].isLoaded {
+		_, err = file.ReadAt(data, int64(blocks[0].page)*pageBytes)
+	}
 	if err != nil && len(blocks) > 1 {
 		for i := range blocks { // One bad sector must not fail its neighbors.
 			readPages(blocks[i:i+1], getPage(data, i))
@@ -165,7 +183,7 @@ func readPages(blocks []Block, data []byte) {
 	file.pinCount.Add(-int32(len(blocks)))
 	for i := range blocks {
 		block := &blocks[i]
-		block.file, block.page = nil, 0
+		block.file, block.page, block.isLoaded = nil, 0, false
 		if err != nil || ComputeChecksum(getPage(data, i)) != block.Checksum {
 			testhook.MarkBranch("engine.read-corrupt")
 			block.State = BlockCorrupt

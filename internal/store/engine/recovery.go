@@ -110,9 +110,10 @@ func (e *Engine) replayCommits() (end logCursor, unconfirmed *storedCommit, err 
 	var last *storedCommit
 	cursor := end
 	var breakAddress address
+	var reader replayReader
 	for {
 		var next *storedCommit
-		if next, breakAddress, err = e.readCommit(cursor); err != nil {
+		if next, breakAddress, err = e.readCommit(&reader, cursor); err != nil {
 			return end, nil, err
 		} else if next == nil {
 			break
@@ -149,7 +150,7 @@ func (e *Engine) replayCommits() (end logCursor, unconfirmed *storedCommit, err 
 
 // readCommit returns the commit at cursor, or nil and the address of its first
 // batch that is absent or damaged.
-func (e *Engine) readCommit(cursor logCursor) (*storedCommit, address, error) {
+func (e *Engine) readCommit(reader *replayReader, cursor logCursor) (*storedCommit, address, error) {
 	commit := &storedCommit{}
 	for {
 		file := e.files.getFile(cursor.slot)
@@ -157,7 +158,7 @@ func (e *Engine) readCommit(cursor logCursor) (*storedCommit, address, error) {
 			return nil, cursor.address, fmt.Errorf("%w: commit %d is at page %d of %s, which is missing or truncated",
 				ErrCorruptLog, cursor.commit, cursor.page, formatFileName(cursor.slot))
 		}
-		header, isValid, err := e.readBatch(file, cursor, commit)
+		header, isValid, err := e.readBatch(reader, file, cursor, commit)
 		if err != nil || !isValid {
 			return nil, cursor.address, err
 		}
@@ -172,27 +173,26 @@ func (e *Engine) readCommit(cursor logCursor) (*storedCommit, address, error) {
 }
 
 // readBatch appends the records of the batch at cursor to commit.
-func (e *Engine) readBatch(file *logFile, cursor logCursor, commit *storedCommit) (header batchHeader, isValid bool, err error) {
-	firstPage, err := readFilePages(file, cursor.page, 1)
-	defer firstPage.Release()
+func (e *Engine) readBatch(reader *replayReader, file *logFile, cursor logCursor, commit *storedCommit) (header batchHeader, isValid bool, err error) {
+	firstPage, err := reader.readPages(file, cursor.page, 1)
 	if err != nil {
 		return header, false, err
 	}
-	header, isValid = decodeBatchHeader(firstPage.Bytes, e.log.logID)
+	header, isValid = decodeBatchHeader(firstPage, e.log.logID)
 	isChained := header.previousChecksum == cursor.previousChecksum ||
 		cursor.commit == e.superblock.startCommit && len(commit.batches) == 0
 	if !isValid || !isChained || header.commit != cursor.commit || int(cursor.page)+header.getPageCount() > int(e.files.pagesPerFile) {
 		return header, false, nil
 	}
+	reader.recordBatchSize(header.getPageCount())
 	start, inlineBytes := len(commit.records), min(int(header.recordBytes), inlineRecordBytes)
-	commit.records = append(commit.records, firstPage.Bytes[batchHeaderBytes:][:inlineBytes]...)
+	commit.records = append(commit.records, firstPage[batchHeaderBytes:][:inlineBytes]...)
 	if overflowBytes := int(header.recordBytes) - inlineBytes; overflowBytes > 0 {
-		overflow, err := readFilePages(file, cursor.page+1+header.dataPageCount, divideRoundingUp(overflowBytes, pageBytes))
-		defer overflow.Release()
+		overflow, err := reader.readPages(file, cursor.page+1+header.dataPageCount, divideRoundingUp(overflowBytes, pageBytes))
 		if err != nil {
 			return header, false, err
 		}
-		commit.records = append(commit.records, overflow.Bytes[:overflowBytes]...)
+		commit.records = append(commit.records, overflow[:overflowBytes]...)
 	}
 	return header, xxhash.Sum64(commit.records[start:]) == header.recordsChecksum, nil
 }

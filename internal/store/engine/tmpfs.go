@@ -18,22 +18,28 @@ func (d *Directory) wrapFile(file *directoryFile) File {
 }
 
 func (f tmpfsFile) ReadAt(data []byte, offset int64) (int, error) {
-	if len(data) <= maxRawBytes {
-		if count, _ := rawsocket.ReadAt(f.descriptor, data, offset); count == len(data) {
-			return count, nil
-		}
-	}
-	return f.File.ReadAt(data, offset)
+	return f.transferRaw(rawsocket.ReadAt, (*directoryFile).ReadAt, data, offset)
 }
 
 func (f tmpfsFile) WriteAt(data []byte, offset int64) (int, error) {
+	return f.transferRaw(rawsocket.WriteAt, (*directoryFile).WriteAt, data, offset)
+}
+
+func (f tmpfsFile) transferRaw(raw func(int, []byte, int64) (int, error), ordinary func(*directoryFile, []byte, int64) (int, error), data []byte, offset int64) (int, error) {
+	if _, err := f.acquireHandle(0); err != nil {
+		return 0, err
+	}
+	defer f.releaseHandle()
 	if len(data) <= maxRawBytes {
-		if count, _ := rawsocket.WriteAt(f.descriptor, data, offset); count == len(data) {
+		if count, _ := raw(f.descriptor, data, offset); count == len(data) {
 			return count, nil
 		}
 	}
-	return f.File.WriteAt(data, offset)
+	return ordinary(f.directoryFile, data, offset)
 }
 
-// Sync does nothing, as fdatasync does on tmpfs.
-func (tmpfsFile) Sync() error { return nil }
+// Sync makes no system call, since fdatasync does nothing on tmpfs.
+func (f tmpfsFile) Sync() error {
+	f.isDirty.Store(false)
+	return nil
+}

@@ -109,6 +109,8 @@ type Block struct {
 	// IsSettled is false for an unsettled version.
 	IsSettled bool
 
+	// isLoaded is set in the first block of a run that a ReadQueue has read.
+	isLoaded bool
 	// file and page locate the data between BeginRead and Finish.
 	file *logFile
 	page uint32
