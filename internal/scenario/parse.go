@@ -57,11 +57,12 @@ func Parse(data []byte) (*Scenario, error) {
 }
 
 func readCluster(value field) Cluster {
-	fields := value.getMapping("hosts", "store_nodes", "controllers")
+	fields := value.getMapping("hosts", "store_nodes", "controllers", "store_dead_after")
 	return Cluster{
 		HostCount:       fields["hosts"].require().readInteger(2, 2, maxHostCount),
 		StoreCount:      fields["store_nodes"].readInteger(minStoreCount, minStoreCount, maxStoreCount),
 		ControllerCount: fields["controllers"].readInteger(1, 1, maxControllerCount),
+		StoreDeadAfter:  fields["store_dead_after"].readDuration(0),
 	}
 }
 

@@ -24,6 +24,8 @@ type Cluster struct {
 	HostCount       int
 	StoreCount      int
 	ControllerCount int
+	// StoreDeadAfter is zero for the controller's default.
+	StoreDeadAfter time.Duration
 }
 
 // Group is a set of VMs with the same size and workload.

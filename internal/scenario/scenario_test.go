@@ -14,7 +14,7 @@ import (
 )
 
 const completeText = `seed: 7
-cluster: {hosts: 8, store_nodes: 5, controllers: 3}
+cluster: {hosts: 8, store_nodes: 5, controllers: 3, store_dead_after: 4s}
 vms:
   - name: oltp
     count: 24
@@ -59,7 +59,7 @@ func parseText(t *testing.T, text string) *Scenario {
 func TestParseReadsEveryKey(t *testing.T) {
 	require.Equal(t, &Scenario{
 		Seed:    7,
-		Cluster: Cluster{HostCount: 8, StoreCount: 5, ControllerCount: 3},
+		Cluster: Cluster{HostCount: 8, StoreCount: 5, ControllerCount: 3, StoreDeadAfter: 4 * time.Second},
 		Groups: []Group{{
 			Name: "oltp", Count: 24, Hosts: []int{0, 1}, MemoryBytes: 64 << 20, DirtyBytesPerSecond: 8 << 20,
 			DiskCount: 2, DiskBytes: 1 << 30, Prefill: true, QueueCount: 4, QueueDepth: 100, IOPS: 2000,

@@ -152,6 +152,9 @@ func buildClusterConfig(config Config) (localcluster.Config, error) {
 		TemporaryDirectories: config.temporaryDirectories,
 		OnCrash:              func(_ *localcluster.Node, err error) { config.PrintLine("unexpected exit: %v", err) },
 	}
+	if deadAfter := config.Scenario.Cluster.StoreDeadAfter; deadAfter > 0 {
+		clusterConfig.Flags[pki.RoleController] = append(clusterConfig.Flags[pki.RoleController], "--store-dead-after="+deadAfter.String())
+	}
 	if slices.ContainsFunc(config.Scenario.Faults, func(planned scenario.Fault) bool {
 		return planned.Action == scenario.ActionPowerOff && planned.Target.Role == scenario.RoleStore
 	}) {
