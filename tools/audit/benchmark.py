@@ -1,0 +1,136 @@
+"""Runs one scenario with `drainless bench`, and checks its history against the injector's log."""
+
+import json
+import os
+import re
+import subprocess
+import time
+from collections import Counter
+from dataclasses import dataclass
+from pathlib import Path
+
+from checker import CheckedHistory, check_history, read_history
+from findings import TIMING_PREFIX, Findings
+from guests import Boot, check_boot_ends, check_boot_overlap
+from records import JsonObject
+from replicas import check_rebuilds
+
+MAX_PAUSE_MS = 100
+MAX_PAUSE_AFTER_HEAL_MS = 5000
+MAX_LATENCY_MS = 200
+# The history gives the wave's start only approximately.
+WAVE_START_TOLERANCE_S = 2
+# A guest's last record may precede the power loss by this long if it was paused in doubt.
+MAX_DOUBT_S = 10
+PROBE_INTERVAL_S = 0.01
+
+
+@dataclass(frozen=True)
+class Run:
+    """One scenario. With `mutation` the checker must find `expected_kind`; with `rebuilt_node` latency is checked."""
+
+    scenario: Path
+    mutation: str = ""
+    expected_kind: str = ""
+    rebuilt_node: str = ""
+
+
+def run_scenario(binary: Path, run: Run, directory: Path, seed: int | None) -> Findings:
+    """Leaves the history, the report and the output in `directory`, and measures this machine's scheduling delay."""
+    command: list[str | Path] = [binary, "bench", run.scenario, "--store-directory", directory]
+    command += ["--history", directory / "history", "--report", directory / "report.json"]
+    command += ["--stall-timeout", "4s" if run.expected_kind == "missing_completion" else "45s"]
+    command += [] if seed is None else ["--seed", str(seed)]
+    environment = os.environ | {"DRAINLESS_MUTATION": run.mutation}
+    max_delay_s = 0.0
+    with (
+        (directory / "output.txt").open("w") as output,
+        subprocess.Popen(command, stdout=output, stderr=output, env=environment) as process,
+    ):
+        while process.poll() is None:
+            start_time = time.monotonic()
+            time.sleep(PROBE_INTERVAL_S)
+            max_delay_s = max(max_delay_s, time.monotonic() - start_time - PROBE_INTERVAL_S)
+    load = f"load average {os.getloadavg()[0]:.0f} on {os.cpu_count()} CPUs"
+    return Findings(notes=[f"{load}, longest scheduling delay of an idle process {max_delay_s * 1e3:.0f} ms"])
+
+
+def check_scenario(binary: Path, run: Run, directory: Path, findings: Findings) -> Findings:
+    checked = check_history(read_history(binary, directory / "history"), findings)
+    check_boot_overlap(checked.boots, [], findings)
+    if run.mutation:
+        check_boot_ends(checked.boots, [], findings)
+        verdict = Findings(notes=[f"the checker found {dict(findings.counts)}"])
+        verdict.require(findings.counts[run.expected_kind], "undetected_mutation", f"expected {run.expected_kind}")
+        return verdict
+
+    report = json.loads((directory / "report.json").read_text())
+    wave_start_ns = _estimate_wave_start_ns(checked.boots, run.scenario)
+    excused = [boot for boot in checked.boots if _is_powered_off(boot, report["fault_log"], wave_start_ns)]
+    check_boot_ends(checked.boots, excused, findings)
+    _check_report(report, checked.boots, findings)
+    if run.rebuilt_node:
+        _check_latency(checked, run.rebuilt_node, report, wave_start_ns, findings)
+    return findings
+
+
+def _estimate_wave_start_ns(boots: list[Boot], scenario: Path) -> int:
+    warmup = re.search(r"warmup: (\d+)s", scenario.read_text())
+    if warmup is None:
+        raise ValueError(f"{scenario} has no warmup in whole seconds")
+    return max(boot.workload_start_ns for boot in boots if boot.grant == 1) + int(warmup[1]) * 10**9
+
+
+def _is_powered_off(boot: Boot, fault_log: list[JsonObject], wave_start_ns: int) -> bool:
+    end_s = (boot.end_ns - wave_start_ns) / 1e9
+    latest_s = end_s + (MAX_DOUBT_S if boot.is_paused else WAVE_START_TOLERANCE_S)
+    return any(
+        fault["action"] == "power_off"
+        and (fault["node"] == boot.last_host or (boot.is_paused and fault["node"].startswith("host")))
+        and end_s - WAVE_START_TOLERANCE_S <= fault["start_s"] <= latest_s
+        for fault in fault_log
+    )
+
+
+def _check_report(report: JsonObject, boots: list[Boot], findings: Findings) -> None:
+    for reason in report["invalid_reasons"]:
+        is_timing = "rolled back" in reason or "apart" in reason
+        findings.add(TIMING_PREFIX + "invalid_run" if is_timing else "invalid_run", reason)
+    violations = {kind: count for kind, count in report["violations"].items() if count}
+    findings.require(not violations, "reported_violation", str(violations))
+    findings.require(not report["unexpected_exits"], "crash", str(report["unexpected_exits"]))
+    findings.require(report["hosts"]["emptied"] == report["hosts"]["requested"], "host_not_emptied", str(report["hosts"]))
+
+    pauses_ms = [pause_ns / 1e6 for boot in boots for pause_ns in boot.pauses_ns]
+    longest_ms, reported = max(pauses_ms, default=0), report["pause_all_ms"]
+    findings.require(
+        reported["count"] == len(pauses_ms) and abs(reported["max"] - longest_ms) < 1,
+        "wrong_report",
+        f"pause_all_ms is {reported}, and the history has {len(pauses_ms)} pauses of up to {longest_ms:.1f} ms",
+    )
+    p99_ms, after_heal_ms = report["pause_ms"]["p99"], report["paused_after_heal_max_ms"]
+    findings.require(p99_ms < MAX_PAUSE_MS, TIMING_PREFIX + "pause", f"p99 is {p99_ms} ms")
+    findings.require(after_heal_ms < MAX_PAUSE_AFTER_HEAL_MS, TIMING_PREFIX + "pause_after_heal", f"{after_heal_ms} ms")
+    findings.notes.append(
+        f"{sum(fault['fired'] for fault in report['faults'])} faults, {report['handoffs']['in_doubt']} handoffs in doubt, "
+        f"non-exempt pause p99 {p99_ms:.1f} ms, longest pause after a fault had ended {after_heal_ms:.0f} ms"
+    )
+
+
+def _check_latency(checked: CheckedHistory, node: str, report: JsonObject, wave_start_ns: int, findings: Findings) -> None:
+    vote_times_s = [(time_ns - wave_start_ns) / 1e9 for time_ns in check_rebuilds(checked.history, node, findings)]
+    longest_ms: Counter[int] = Counter()
+    for boot in checked.boots:
+        for request in boot.requests:
+            if request.is_workload and request.end_ns > wave_start_ns:
+                second = (request.end_ns - wave_start_ns) // 10**9
+                latency_ms = (request.end_ns - request.scheduled_ns) // 10**6
+                longest_ms[second] = max(longest_ms[second], latency_ms)
+                if latency_ms >= MAX_LATENCY_MS:
+                    findings.add(TIMING_PREFIX + "latency", f"{boot}: {request.id} took {latency_ms} ms in second {second}")
+    outages = [f"{fault['start_s']:.1f} to {fault['end_s']:.1f} s" for fault in report["fault_log"] if fault["node"] == node]
+    findings.notes.append(
+        f"{node} failed from {' and '.join(outages)}; {len(vote_times_s)} rebuilt replicas first voted "
+        f"from {min(vote_times_s, default=0):.1f} to {max(vote_times_s, default=0):.1f} s"
+    )
+    findings.notes.append(f"longest request by second, in ms: {[longest_ms[second] for second in sorted(longest_ms)]}")

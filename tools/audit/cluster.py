@@ -1,0 +1,117 @@
+"""Operates a `drainless cluster up` cluster through its CLI, and fails its processes with signals."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from records import JsonObject
+
+TIMEOUT_S = 60
+POLL_INTERVAL_S = 0.05
+
+
+class AuditError(Exception):
+    """A command failed or a condition did not come true, so the session cannot continue."""
+
+
+def wait_until(description: str, condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + TIMEOUT_S
+    while not condition():
+        if time.monotonic() > deadline:
+            raise AuditError(f"timed out after {TIMEOUT_S} s waiting until {description}")
+        time.sleep(POLL_INTERVAL_S)
+
+
+def _read_arguments(pid: int) -> list[str]:
+    try:
+        return Path(f"/proc/{pid}/cmdline").read_text(errors="replace").split("\0")
+    except OSError:
+        return []
+
+
+class Cluster:
+    """A cluster whose files are all under `directory`. Every command is logged there."""
+
+    def __init__(self, binary: Path, directory: Path) -> None:
+        self.binary = binary
+        self.directory = directory
+        self.history_directory = directory / "history"
+
+    def try_command(self, command: str) -> subprocess.CompletedProcess[str]:
+        arguments: list[str | Path] = [self.binary, *command.split(), "--output", "json"]
+        arguments += ["--cluster-directory", self.directory / "cluster"]
+        with (self.directory / "output.txt").open("a") as log:
+            print(f"{time.time():.3f} drainless {command}", file=log, flush=True)
+            try:
+                result = subprocess.run(
+                    arguments, cwd=self.directory, capture_output=True, text=True, timeout=TIMEOUT_S, check=False
+                )
+            except subprocess.TimeoutExpired as error:
+                raise AuditError(f"`drainless {command}` did not return within {TIMEOUT_S} s: {error.stderr!r}") from error
+            log.write(result.stderr)
+        return result
+
+    def run_command(self, command: str) -> Any:
+        result = self.try_command(command)
+        if result.returncode != 0:
+            raise AuditError(f"`drainless {command}` exited with code {result.returncode}: {result.stderr}")
+        return json.loads(result.stdout or "null")
+
+    def get_vm(self, name: str) -> JsonObject:
+        return next(vm for vm in self.run_command(f"vm list --prefix {name}") if vm["spec"]["name"] == name)
+
+    def get_host(self, name: str) -> JsonObject:
+        host: JsonObject = self.run_command(f"host list --prefix {name}")[0]
+        return host
+
+    def get_pid(self, node: str) -> int:
+        """Waits until the supervisor has published a live process of `node`."""
+        pid = 0
+
+        def read_pid() -> bool:
+            nonlocal pid
+            state = json.loads((self.directory / "cluster" / "cluster.json").read_text())
+            pid = next(item["pid"] for item in state["nodes"] if item["name"] == node)
+            return any(argument.endswith(f"{self.directory}/cluster/pki/{node}") for argument in _read_arguments(pid))
+
+        wait_until(f"{node} has a process", read_pid)
+        return pid
+
+    def signal_node(self, node: str, signal_number: signal.Signals) -> None:
+        os.kill(self.get_pid(node), signal_number)
+
+    def _get_runtime_directory(self, host: str) -> str:
+        flag = "--runtime-directory="
+        return next(item for item in _read_arguments(self.get_pid(host)) if item.startswith(flag)).removeprefix(flag)
+
+    def list_guests(self, host: str) -> dict[int, str]:
+        """Returns the VM name of each guest process of `host`, by process id."""
+        prefix = self._get_runtime_directory(host) + "/copies/"
+        processes = {int(name): _read_arguments(int(name)) for name in os.listdir("/proc") if name.isdigit()}
+        return {pid: arguments[1] for pid, arguments in processes.items() if arguments[2:] and arguments[2].startswith(prefix)}
+
+    def cut_power(self, host: str) -> None:
+        """Ends the guests and the runtime directory. The agent stays stopped until `restore_power`."""
+        self.signal_node(host, signal.SIGSTOP)
+        for pid in self.list_guests(host):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+        shutil.rmtree(self._get_runtime_directory(host))
+
+    def restore_power(self, host: str) -> None:
+        """Lets the supervisor start a new agent, which has a new boot id."""
+        boot_id = self.get_host(host)["boot_id"]
+        self.signal_node(host, signal.SIGKILL)
+        wait_until(f"{host} has booted", lambda: self.get_host(host)["boot_id"] != boot_id)
+
+    def wipe_store(self, store: str) -> None:
+        self.signal_node(store, signal.SIGSTOP)
+        shutil.rmtree(self.directory / "cluster" / "data" / store)
+        self.signal_node(store, signal.SIGKILL)

@@ -1,0 +1,86 @@
+"""Compares the register check with an exhaustive search, and gives the other checks histories that must fail."""
+
+import itertools
+import math
+import random
+import unittest
+
+from findings import Findings
+from guests import Boot, Request
+from records import Epoch, History, ReplicaRecord
+from registers import INITIAL_VALUE, check_registers
+from replicas import check_fences, check_rebuilds
+
+
+def make_write(write_id: str, start: float, end: float) -> Request:
+    return Request(write_id, "write", "disk", 0, 1, 0, True, start, end)
+
+
+def make_read(value: str, start: float, end: float) -> Request:
+    return Request("read", "read", "disk", 0, 1, 0, True, start, end, stamps=[value])
+
+
+def find_kinds(*requests_per_boot: list[Request]) -> set[str]:
+    findings = Findings()
+    check_registers([Boot("vm", "vm", 1, 0, requests=requests) for requests in requests_per_boot], findings)
+    return set(findings.counts)
+
+
+def is_linearization(order: tuple[Request, ...]) -> bool:
+    value = INITIAL_VALUE
+    for index, request in enumerate(order):
+        if any(later.end < request.start for later in order[index:]) or request.stamps not in ([], [value]):
+            return False
+        value = request.id if request.operation == "write" else value
+    return True
+
+
+def make_record(time_ns: int, node: str, fence: Epoch, epoch: Epoch | None = None, version: int = 1) -> ReplicaRecord:
+    return ReplicaRecord(time_ns, node, ord(node), version, 1, True, fence, epoch, 1, (0, 1), epoch is not None)
+
+
+class RegisterTest(unittest.TestCase):
+    def test_verdict_matches_exhaustive_search(self) -> None:
+        generator = random.Random(1)
+        verdicts = set()
+        for _ in range(1500):
+            times = generator.sample(range(100), 12)
+            spans = [sorted(times[index : index + 2]) for index in range(0, 12, 2)]
+            requests = [
+                make_write(name, start, end if generator.random() < 0.8 else math.inf)
+                for name, (start, end) in zip("abc", spans[:3], strict=True)
+            ]
+            requests += [make_read(generator.choice([INITIAL_VALUE, *"abc"]), *span) for span in spans[3:]]
+            expected = any(map(is_linearization, itertools.permutations(requests)))
+            self.assertEqual(find_kinds(requests) <= {"incomplete_history"}, expected, requests)
+            verdicts.add(expected)
+        self.assertEqual(verdicts, {False, True})
+
+    def test_pending_write_of_a_lost_boot_is_decided_once(self) -> None:
+        lost_boot = [make_write("a", 1, math.inf)]
+        self.assertEqual(find_kinds(lost_boot, [make_read("a", 2, 3), make_read("a", 4, 5)]), set())
+        self.assertEqual(find_kinds(lost_boot, [make_read("zero", 2, 3), make_read("zero", 4, 5)]), set())
+        self.assertEqual(find_kinds(lost_boot, [make_read("zero", 2, 3), make_read("a", 4, 5)]), {"stale_read"})
+
+    def test_deposed_write_is_neither_acknowledged_nor_read(self) -> None:
+        self.assertEqual(find_kinds([make_write("a", 3, 4)], [make_read("zero", 1, 2)]), {"stale_write"})
+        reads = [make_read("zero", 1, 2), make_read("a", 4, 5)]
+        self.assertEqual(find_kinds([make_write("a", 3, math.inf)], reads), {"wrong_read"})
+
+    def test_write_that_is_never_read_back_is_reported(self) -> None:
+        self.assertEqual(find_kinds([make_write("a", 1, 2)]), {"incomplete_history"})
+
+
+class ReplicaTest(unittest.TestCase):
+    def test_only_the_third_replica_may_accept_an_old_write(self) -> None:
+        records = [make_record(1, "a", (2, 1)), make_record(2, "b", (2, 1)), make_record(3, "c", (1, 1), (1, 1))]
+        for extra, expected in (([], set[str]()), ([make_record(4, "d", (1, 1), (1, 1))], {"stale_write"})):
+            findings = Findings()
+            check_fences(History(segments={("disk", 0): records + extra}), findings)
+            self.assertEqual(set(findings.counts), expected)
+
+    def test_rebuild_without_a_third_voter_is_reported(self) -> None:
+        records = [make_record(1, "a", (1, 1)), make_record(2, "b", (1, 1), version=2), make_record(3, "c", (1, 1), version=2)]
+        findings = Findings()
+        check_rebuilds(History(segments={("disk", 0): records}), "a", findings)
+        self.assertEqual(set(findings.counts), {"unfinished_rebuild"})
