@@ -4,7 +4,7 @@ BUF ?= $(GO) run github.com/bufbuild/buf/cmd/buf@v1.75.0
 
 export CGO_ENABLED = 0
 
-.PHONY: build demo test lint model generate clean
+.PHONY: build demo test simulate lint model generate clean
 
 build:
 	$(GO) build -trimpath -o bin/ ./cmd/...
@@ -15,6 +15,10 @@ demo: build
 # The tag enables the mutations, crash points and branch marks that tests use.
 test:
 	$(GO) test -tags testhooks -count 1 -timeout 60m ./...
+
+# One million handoffs, a fault in each. See docs/simulation.md for SIMULATE_FLAGS.
+simulate:
+	$(GO) run -tags testhooks ./tools/simulate $(SIMULATE_FLAGS)
 
 lint:
 	$(GO) vet ./...

@@ -1,0 +1,316 @@
+//go:build testhooks
+
+package simulation
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core"
+	"drainless/internal/handoff"
+	"drainless/internal/store/storetest"
+)
+
+const maxPause = 80 * time.Millisecond
+
+// host is one machine. Its fields survive a crash of the agent, not a power loss.
+type host struct {
+	*world
+	name string
+	// bootID is zero while the host is powered off.
+	bootID      uint64
+	savedRecord []byte
+	directories []*copyDirectory
+	// agent is nil between a crash and the restart.
+	agent *agent
+
+	// The agent crashes when crashCountdown further crash points with crashPrefix have been reached.
+	crashPrefix    string
+	crashCountdown int
+}
+
+// agent is one process of a host. It is the handoff.Environment of the one VM.
+type agent struct {
+	host      *host
+	world     *world
+	isDead    bool
+	storeHost *storetest.Host
+	session   *session
+	// machine is nil until this boot of the host has seen the VM.
+	machine *handoff.Machine
+	// openCopyCount counts the copies whose attachment is open.
+	openCopyCount int
+}
+
+// crashSignal is the panic that unwinds a crashed agent.
+type crashSignal struct{}
+
+func (w *world) findHost(name string) *host {
+	return w.hosts[slices.IndexFunc(w.hosts, func(h *host) bool { return h.name == name })]
+}
+
+func (h *host) isPoweredOn() bool { return h.bootID != 0 }
+
+func (h *host) powerOn() {
+	if !h.isPoweredOn() {
+		h.bootID = h.Random.Uint64() | 1
+		h.startAgent()
+	}
+}
+
+func (h *host) powerOff() {
+	h.killAgent()
+	for _, directory := range h.directories {
+		directory.guest.kill()
+	}
+	h.bootID, h.savedRecord, h.directories = 0, nil, nil
+}
+
+// loadRecord returns an empty record if none is saved.
+func (h *host) loadRecord() *handoff.Record {
+	if h.savedRecord != nil {
+		if record, err := handoff.DecodeRecord(h.savedRecord); h.checkError("load the record of "+h.name, err) {
+			return record
+		}
+	}
+	return &handoff.Record{}
+}
+
+func (h *host) startAgent() {
+	if h.agent != nil || !h.isPoweredOn() {
+		return
+	}
+	h.recordEvent("%s starts its agent", h.name)
+	a := &agent{host: h, world: h.world, storeHost: h.NewHost(h.name)}
+	h.agent, a.storeHost.Guard = a, a.run
+	a.run(func() {
+		if h.savedRecord != nil {
+			a.restoreVM(h.loadRecord())
+		}
+		a.connect()
+	})
+}
+
+func (h *host) killAgent() {
+	a := h.agent
+	if a == nil {
+		return
+	}
+	a.isDead, h.agent, h.crashCountdown = true, nil, 0
+	a.storeHost.Crash()
+	a.session.close()
+	for _, directory := range h.directories {
+		directory.guest.backend = nil
+	}
+	h.closeStreams(func(s *stream) bool { return s.source == a || s.destination == a })
+}
+
+// crashAgent kills the agent and starts the next one after a delay.
+func (h *host) crashAgent() {
+	h.killAgent()
+	h.Schedule(h.drawFaultDuration(), h.startAgent)
+}
+
+// reachCrashPoint ends the active agent at this instruction if its countdown expires.
+func (w *world) reachCrashPoint(name string) {
+	a := w.activeAgent
+	if a == nil || a.isDead || a.host.crashCountdown == 0 || !strings.HasPrefix(name, a.host.crashPrefix) {
+		return
+	}
+	if a.host.crashCountdown--; a.host.crashCountdown == 0 {
+		w.recordEvent("%s crashes at %s", a.host.name, name)
+		w.incrementCount("crash." + name)
+		a.host.crashAgent()
+		panic(crashSignal{})
+	}
+}
+
+// run executes step as code of the agent, unless the agent is dead.
+func (a *agent) run(step func()) {
+	if a.isDead {
+		return
+	}
+	w := a.world
+	w.activeAgent = a
+	defer func() {
+		w.activeAgent = nil
+		// Only a crash point kills an agent in the middle of a step.
+		if a.isDead {
+			if cause := recover(); cause != (crashSignal{}) {
+				panic(cause)
+			}
+		}
+	}()
+	step()
+}
+
+// scheduleStep runs step after the time of a local wake-up.
+func (a *agent) scheduleStep(step func()) { a.Schedule(a.world.drawStepDelay(), step) }
+
+func (a *agent) getMachine(vmID uint64) *handoff.Machine {
+	if a.machine == nil {
+		a.machine = handoff.NewMachine(handoff.Config{Host: a.host.name, BootID: a.host.bootID, MaxPause: maxPause}, a, vmID)
+	}
+	return a.machine
+}
+
+// restoreVM adopts the copy that record names and destroys all others.
+func (a *agent) restoreVM(record *handoff.Record) {
+	var kept *copyDirectory
+	for _, directory := range slices.Clone(a.host.directories) {
+		if record.IsAdoptable() && directory.assignment.GrantNumber == record.GrantNumber {
+			kept = directory
+		} else {
+			a.host.removeDirectory(directory)
+		}
+	}
+	var adopted handoff.Copy
+	if record.IsAdoptable() {
+		adopted = adoptCopy(a, record, kept)
+	}
+	a.getMachine(record.VmId).Restore(record, adopted)
+}
+
+func (h *host) removeDirectory(removed *copyDirectory) {
+	removed.guest.kill()
+	h.directories = slices.DeleteFunc(h.directories, func(directory *copyDirectory) bool { return directory == removed })
+}
+
+func (a *agent) connect() {
+	controller := &a.world.controller
+	if a.session = controller.openSession(a.host.name); a.session == nil {
+		a.Schedule(controller.drawRedialDelay(), a.connect)
+		return
+	}
+	s := a.session
+	s.agent = a
+	hello := &apiv1.HostHello{BootId: a.host.bootID, HandoffAddress: a.host.name, MemoryBytes: 1 << 30, CpuCount: 1}
+	if machine := a.machine; machine != nil {
+		hello.Results = machine.GetResults()
+		if report := machine.GetReport(); machine.GetCopy() != nil || report.HasEndedHere || len(report.UnacknowledgedPeers) > 0 {
+			hello.Copies = append(hello.Copies, report)
+		}
+	}
+	s.sendHello(func(leader *core.Core) { leader.ConnectHost(s.name, controllerName, s.id, hello) })
+}
+
+func (a *agent) sendToController(s *session, message *apiv1.HostMessage) {
+	if a.world.isTraced() && s.isOpen() {
+		a.world.recordEvent("%s tells the controller %v", a.host.name, message)
+	}
+	s.sendToLeader(func(leader *core.Core) { leader.HandleHostMessage(s.name, message) })
+}
+
+// handleCommand replies on s, which may be nil.
+func (a *agent) handleCommand(s *session, command *apiv1.HostCommand) {
+	if a.world.isTraced() {
+		a.world.recordEvent("%s receives %v", a.host.name, summarizeCommand(command))
+	}
+	reply := func(answer *apiv1.CommandReply) {
+		if command.CommandId != 0 {
+			answer = proto.CloneOf(answer)
+			answer.CommandId = command.CommandId
+			a.sendToController(s, &apiv1.HostMessage{Body: &apiv1.HostMessage_Reply{Reply: answer}})
+		}
+	}
+	var err error
+	switch body := command.Body.(type) {
+	case *apiv1.HostCommand_Start:
+		a.getMachine(body.Start.Assignment.Spec.Id).StartCopy(body.Start, reply)
+		return
+	case *apiv1.HostCommand_Stop:
+		a.getMachine(body.Stop.VmId).StopCopy(body.Stop, reply)
+		return
+	case *apiv1.HostCommand_Revoke:
+		err = a.getMachine(body.Revoke.VmId).RevokeGrants(body.Revoke)
+	case *apiv1.HostCommand_Migrate:
+		a.getMachine(body.Migrate.Assignment.Spec.Id).StartAttempt(body.Migrate)
+	case *apiv1.HostCommand_Cancel:
+		a.getMachine(body.Cancel.VmId).CancelAttempt(body.Cancel.AttemptId)
+	case *apiv1.HostCommand_Acknowledge:
+		a.getMachine(body.Acknowledge.VmId).AcknowledgeResult(body.Acknowledge.AttemptId)
+	case *apiv1.HostCommand_UpdateSegments:
+		if current, ok := a.getMachine(body.UpdateSegments.VmId).GetCopy().(*vmCopy); ok {
+			current.updateSegments(body.UpdateSegments.Segments)
+		}
+	default:
+		a.world.reportViolation(Internal, "the simulated agent does not know the command %v", command)
+	}
+	reply(handoff.NewReply(err))
+}
+
+// summarizeCommand returns command without its spec and tokens.
+func summarizeCommand(command *apiv1.HostCommand) *apiv1.HostCommand {
+	summary := proto.CloneOf(command)
+	for _, assignment := range []*apiv1.Assignment{summary.GetStart().GetAssignment(), summary.GetMigrate().GetAssignment()} {
+		if assignment != nil {
+			assignment.Spec, assignment.Disks = nil, nil
+		}
+	}
+	if update := summary.GetUpdateSegments(); update != nil {
+		update.Segments = nil
+	}
+	return summary
+}
+
+// SaveRecord implements handoff.Environment.
+func (a *agent) SaveRecord(record *handoff.Record) {
+	w := a.world
+	w.reachCrashPoint("record.before-save")
+	encoded, err := proto.MarshalOptions{}.MarshalAppend(a.host.savedRecord[:0], record)
+	w.checkError("encode a record", err)
+	a.host.savedRecord = encoded
+	w.addToHash(xxhash.Sum64(encoded))
+	if w.isTraced() {
+		w.recordEvent("%s saves %v grant %d floor %d outgoing {%v}", a.host.name, record.State, record.GrantNumber, record.GrantFloor, record.Outgoing)
+	}
+	w.reachCrashPoint("record.after-save")
+}
+
+// Send implements handoff.Environment. Unlike the real streams, it keeps no
+// order even within one attempt.
+func (a *agent) Send(peer *handoff.Peer, message *handoff.Message) {
+	w, receiver := a.world, a.world.findHost(peer.Name)
+	if w.isTraced() {
+		w.recordEvent("%s sends %v of attempt %d to %s %s", a.host.name, message.Kind, message.AttemptId, peer.Name, message.Reason)
+	}
+	w.reachPhase(getMessagePhase(message.Kind))
+	isSent := w.network.sendBetweenHosts(a.host.name, peer.Name, func() {
+		if other := receiver.agent; other != nil {
+			other.run(func() { other.handleMessage(a.host.name, message) })
+		}
+	})
+	if !isSent {
+		w.closeStreams(func(s *stream) bool { return s.attemptID == message.AttemptId })
+	}
+}
+
+func (a *agent) handleMessage(peerName string, message *handoff.Message) {
+	if answer := a.getMachine(message.VmId).HandleMessage(peerName, message); answer != nil {
+		a.Send(&handoff.Peer{Name: peerName}, answer)
+	}
+}
+
+// Now implements handoff.Environment.
+func (a *agent) Now() time.Time { return a.world.getWallTime() }
+
+// Schedule implements handoff.Environment.
+func (a *agent) Schedule(delay time.Duration, callback func()) {
+	a.world.Schedule(delay, func() { a.run(callback) })
+}
+
+// ReportCopy implements handoff.Environment.
+func (a *agent) ReportCopy(report *apiv1.CopyReport) {
+	a.sendToController(a.session, &apiv1.HostMessage{Body: &apiv1.HostMessage_Copy{Copy: report}})
+}
+
+// ReportResult implements handoff.Environment.
+func (a *agent) ReportResult(result *apiv1.AttemptResult) {
+	a.world.finishHandoff(result)
+	a.sendToController(a.session, &apiv1.HostMessage{Body: &apiv1.HostMessage_Result{Result: result}})
+}

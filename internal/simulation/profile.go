@@ -1,0 +1,73 @@
+//go:build testhooks
+
+package simulation
+
+import (
+	"time"
+
+	"drainless/internal/store/storetest"
+)
+
+// calmConditions are those of a network without faults.
+var calmConditions = storetest.Conditions{MinDelay: 20 * time.Microsecond, MaxDelay: 500 * time.Microsecond}
+
+// profile is the configuration that a seed draws. Each seed has its own mix of
+// faults, so that a combination that is rare on average is frequent in some runs.
+type profile struct {
+	hostCount, storeCount int
+	// hasTwoSegments puts a segment boundary between the blocks that the guest uses.
+	hasTwoSegments bool
+	hasEventIndex  bool
+	// firstRingIndex makes the ring indexes wrap around in some runs.
+	firstRingIndex uint16
+
+	storeConditions, hostConditions storetest.Conditions
+	maxCommitDelay, maxStepDelay    time.Duration
+	maxFaultDuration                time.Duration
+
+	// faultIndexes repeats each index of faultKinds according to its weight.
+	faultIndexes []int
+	// hasCorruption excludes the loss of a store's disk: both together are real data loss.
+	hasCorruption bool
+	// coldStartFaultProbability is the share of cold starts that get faults of their own.
+	coldStartFaultProbability float64
+}
+
+func drawProfile(s *storetest.Scheduler) profile {
+	p := profile{
+		hostCount:      drawChoice(s, 2, 3, 3, 4),
+		storeCount:     drawChoice(s, 3, 4),
+		hasTwoSegments: s.DrawChance(0.2),
+		hasEventIndex:  s.DrawChance(0.7),
+		firstRingIndex: drawChoice[uint16](s, 0, 65500),
+		storeConditions: storetest.Conditions{
+			MinDelay:             20 * time.Microsecond,
+			MaxDelay:             drawChoice(s, time.Millisecond, 5*time.Millisecond),
+			TailProbability:      drawChoice(s, 0, 0.05, 0.3),
+			MaxTailDelay:         drawChoice(s, 20*time.Millisecond, 200*time.Millisecond),
+			LossProbability:      drawChoice(s, 0, 0, 0.002, 0.02),
+			DuplicateProbability: drawChoice(s, 0, 0.05),
+		},
+		hostConditions: storetest.Conditions{
+			MinDelay:             20 * time.Microsecond,
+			MaxDelay:             drawChoice(s, 200*time.Microsecond, 2*time.Millisecond),
+			TailProbability:      drawChoice(s, 0, 0, 0.02, 0.1),
+			MaxTailDelay:         drawChoice(s, 20*time.Millisecond, 700*time.Millisecond),
+			LossProbability:      drawChoice(s, 0, 0, 0.005, 0.02),
+			DuplicateProbability: drawChoice(s, 0, 0.1),
+		},
+		maxCommitDelay:            drawChoice(s, 50*time.Microsecond, 5*time.Millisecond),
+		maxStepDelay:              drawChoice(s, 20*time.Microsecond, time.Millisecond),
+		maxFaultDuration:          drawChoice(s, 20*time.Millisecond, 200*time.Millisecond, 1500*time.Millisecond),
+		hasCorruption:             s.DrawChance(0.15),
+		coldStartFaultProbability: drawChoice(s, 0, 0.3, 0.7),
+	}
+	for len(p.faultIndexes) == 0 {
+		for index := range faultKinds {
+			for range drawChoice(s, 0, 0, 1, 4) {
+				p.faultIndexes = append(p.faultIndexes, index)
+			}
+		}
+	}
+	return p
+}
