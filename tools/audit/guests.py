@@ -9,7 +9,9 @@ from records import History, Incarnation, JsonObject
 
 STATUS_UNWRITTEN = 255
 # A boot's records have one global position each: the time, then an index that orders equal times.
+# Positions are POSITION_STEP apart, so that the register check can put a boot's takeover between two.
 _INDEX_BITS = 32
+POSITION_STEP = 4
 
 
 @dataclass(slots=True)
@@ -80,7 +82,7 @@ def _replay_boot(chain: list[Incarnation], findings: Findings) -> Boot:
 
     step, pause_ns, submitted_ids = 0, 0, set[str]()
     for index, (time_ns, incarnation, record) in enumerate(events):
-        kind, position = record["type"], time_ns << _INDEX_BITS | index
+        kind, position = record["type"], (time_ns << _INDEX_BITS | index) * POSITION_STEP
         if kind == "suspend":
             continue
         if kind == "resume":

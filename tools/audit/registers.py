@@ -42,9 +42,14 @@ def check_registers(boots: list[Boot], findings: Findings) -> int:
 def _check_disk(disk_id: str, requests_per_boot: list[list[Request]], findings: Findings) -> int:
     clusters: dict[int, dict[str, _Cluster]] = defaultdict(lambda: {INITIAL_VALUE: _Cluster(-2, -1, -2)})
     last_write_ends: dict[int, float] = {}
-    # A write takes effect before the first completion of any later boot, or never.
+    # A write takes effect before any request of a later boot, or never. A boot's takeover is only known to precede its
+    # first completion, so its earlier requests count as started just before that, which keeps their own order.
     deadline = math.inf
     for requests in reversed(requests_per_boot):
+        first_end = min(request.end for request in requests)
+        if first_end < deadline:
+            for request in requests:
+                request.start = max(request.start, first_end - 1)
         for write in (request for request in requests if request.operation == "write"):
             is_acknowledged = write.end < math.inf
             if write.start > deadline:
@@ -56,7 +61,7 @@ def _check_disk(disk_id: str, requests_per_boot: list[list[Request]], findings: 
                 clusters[block][write.id] = _Cluster(write.start, min(write.end, deadline), latest_start)
                 if is_acknowledged:
                     last_write_ends[block] = max(last_write_ends.get(block, 0), min(write.end, deadline))
-        deadline = min(deadline, *(request.end for request in requests))
+        deadline = min(deadline, first_end - 2)
 
     read_block_count = 0
     for read in (request for requests in requests_per_boot for request in requests):

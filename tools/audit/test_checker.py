@@ -6,18 +6,18 @@ import random
 import unittest
 
 from findings import Findings
-from guests import Boot, Request
+from guests import POSITION_STEP, Boot, Request
 from records import Epoch, History, ReplicaRecord
 from registers import INITIAL_VALUE, check_registers
 from replicas import check_fences, check_rebuilds
 
 
 def make_write(write_id: str, start: float, end: float) -> Request:
-    return Request(write_id, "write", "disk", 0, 1, 0, True, start, end)
+    return Request(write_id, "write", "disk", 0, 1, 0, True, start * POSITION_STEP, end * POSITION_STEP)
 
 
 def make_read(value: str, start: float, end: float) -> Request:
-    return Request("read", "read", "disk", 0, 1, 0, True, start, end, stamps=[value])
+    return Request("read", "read", "disk", 0, 1, 0, True, start * POSITION_STEP, end * POSITION_STEP, stamps=[value])
 
 
 def find_kinds(*requests_per_boot: list[Request]) -> set[str]:
