@@ -41,6 +41,9 @@ func (c *Core) explainAttempt(a *attempt) (reason, remedy string) {
 	}
 	destination := cmp.Or(a.Destination, "the destination")
 	resolve := fmt.Sprintf("`migration resolve %s --restart` discards the paused copy and starts the VM from its disks", formatID(a.Id))
+	if c.vms[a.VmId].Stop != nil {
+		resolve = fmt.Sprintf("`vm stop %s --force` discards the paused copy", a.VmName)
+	}
 	isSourceSettled := a.Result != nil || a.source.hasLostBoot(a.stored.SourceBootId)
 	switch {
 	case !isSourceSettled && !a.source.isConnected():

@@ -313,3 +313,16 @@ func TestStaleRecordStartsNoSecondCopy(t *testing.T) {
 	require.EqualValues(t, 3, c.getVM("vm").GrantNumber)
 	c.migrateVM("vm", "")
 }
+
+func TestStopBehindAnUnresolvableAttemptNamesItsRemedy(t *testing.T) {
+	c := newCluster(t, 1, 2, 3)
+	c.createVM("vm", "host-0")
+	c.injectAt(c.hosts[0], handoff.Kind_KIND_COMMIT, c.hosts[1].PowerOff)
+	c.startMigration("vm", "")
+	c.waitForMigrationState(migrationInDoubt)
+	mustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm"})
+	c.hosts[1].Start()
+	require.Contains(t, c.waitForMigrationState(migrationUnresolvable).Remedy, "vm stop vm --force")
+	require.Equal(t, stateStopped, mustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Force: true, Wait: true}).State)
+	c.waitForAgreement()
+}

@@ -8,6 +8,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
+	"drainless/internal/handoff"
 )
 
 // getPeakOpenCount returns the most attempts that were open at once, from their own times.
@@ -100,4 +101,17 @@ func TestEmptyHostIsNotSafeBeforeItReportsToANewLeader(t *testing.T) {
 	c.restartController(0)
 	c.sleep(time.Minute)
 	require.Contains(t, c.getHost("host-0").UnsafeReason, "disconnected")
+}
+
+func TestSourceIsNotSafeBeforeTheDestinationHoldsTheDisks(t *testing.T) {
+	c := newCluster(t, 1, 2, 3)
+	c.createVM("vm", "host-0")
+	c.injectAt(c.hosts[1], handoff.Kind_KIND_RUNNING, c.hosts[1].Kill)
+	drainID := c.drainHosts(1, "host-0")
+	c.sleep(time.Minute)
+	require.Equal(t, apiv1.AttemptOutcome_ATTEMPT_OUTCOME_COMPLETED, c.getLastMigration().Result.GetOutcome())
+	require.Equal(t, migrationFinishing, c.getLastMigration().State)
+	require.False(t, c.getHost("host-0").IsSafeToReboot)
+	c.hosts[1].Start()
+	require.EqualValues(t, 1, c.waitForDrain(drainID).CompletedCount)
 }
