@@ -42,3 +42,12 @@ log but excuse nothing, because a guest that dies in one means that "safe to reb
 
 Waiting for a timed fault that the wave has outrun would turn "never fired" into a valid run in which the
 fault hit no handoff. The run is invalid instead, and the reason gives the wave's length.
+
+## Wrong guesses
+
+- "Every fault is undone, so the operator never needs `confirm-down`." A scenario with a `power_off` of an
+  hour stalled at that host's round, because its VM could not start elsewhere. The operator now confirms
+  a host down, but stops trying 5 s before the power returns, so that no late call can hit a later boot.
+- "A rebooted host is back once the controller shows it connected." With the leader partitioned, a run
+  had 2 of 3 non-exempt attempts refused because the grant named the host's previous boot. The wave now
+  waits for a new boot id before it uncordons the host.
