@@ -175,6 +175,7 @@ func TestBadInputExitsWithCode2(t *testing.T) {
 	for expected, arguments := range map[string][]string{
 		"line 2: cluster.nodes: unknown key":  {writeScenario(t, "seed: 1\ncluster: {hosts: 2, nodes: 3}")},
 		"lower count or memory":               {writeScenario(t, "cluster: {hosts: 2}\nvms: [{count: 100000, memory: 16GiB}]")},
+		"--duration needs --control":          {path, "--duration", "1s"},
 		"no such file":                        {missingPath},
 		`--handoff is "fast"`:                 {path, "--handoff", "fast"},
 		"--report " + missingPath:             {path, "--report", missingPath},

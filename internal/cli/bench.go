@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -24,6 +25,7 @@ type benchFlags struct {
 	reportPath string
 	handoff    string
 	isControl  bool
+	duration   time.Duration
 	seed       uint64
 	machines   []string
 	basePort   int
@@ -55,7 +57,8 @@ invalid run, and 2 for bad usage or input.`,
 	flags.SortFlags = false
 	flags.StringVar(&values.reportPath, "report", "", "write the report to this JSON file")
 	flags.StringVar(&values.handoff, "handoff", "drainless", "drainless, or drain for the baseline that waits for pending requests inside the pause")
-	flags.BoolVar(&values.isControl, "control", false, fmt.Sprintf("run the load and the store faults for %s with no wave", bench.DefaultControlDuration))
+	flags.BoolVar(&values.isControl, "control", false, "run the load and the store faults with no wave")
+	flags.DurationVar(&values.duration, "duration", bench.DefaultControlDuration, "length of a --control run")
 	flags.Uint64Var(&values.seed, "seed", 0, "replace the scenario's seed")
 	flags.StringVar(&options.StoreDirectory, "store-directory", "", "directory for the nodes' data during the run (default: $TMPDIR or /var/tmp)")
 	flags.StringVar(&options.HistoryDirectory, "history", "", "keep the history in this directory, for drainless check")
@@ -80,8 +83,13 @@ func (values *benchFlags) completeOptions(flags *pflag.FlagSet, scenarioPath str
 	default:
 		return fmt.Errorf("--handoff is %q, expected drainless or drain", values.handoff)
 	}
-	if values.isControl {
-		options.ControlDuration = bench.DefaultControlDuration
+	switch {
+	case values.duration <= 0:
+		return fmt.Errorf("--duration is %s, expected a positive duration", values.duration)
+	case values.isControl:
+		options.ControlDuration = values.duration
+	case flags.Changed("duration"):
+		return errors.New("--duration needs --control")
 	}
 	options.Name = scenarioPath
 	if options.Scenario, err = scenario.Load(scenarioPath); err != nil {
