@@ -57,11 +57,11 @@ type Stream[Message, Command any] interface {
 	Recv() (*Command, error)
 }
 
-// The two kinds of Stream.
-type (
-	HostStream  = Stream[apiv1.HostMessage, apiv1.HostCommand]
-	StoreStream = Stream[apiv1.StoreMessage, apiv1.StoreCommand]
-)
+// HostStream is the Stream of a host.
+type HostStream = Stream[apiv1.HostMessage, apiv1.HostCommand]
+
+// StoreStream is the Stream of a store node.
+type StoreStream = Stream[apiv1.StoreMessage, apiv1.StoreCommand]
 
 // Opener starts the streaming call on a connection.
 type Opener[Message, Command any] func(context.Context, grpc.ClientConnInterface) (Stream[Message, Command], error)
