@@ -235,7 +235,7 @@ func (c *vmCopy) Resume(done func(error)) {
 	c.runOnGuest(done, func() error {
 		c.isRunnable = true
 		g := c.directory.guest
-		g.bootIfEmpty()
+		g.bootIfEmpty(c.directory.assignment.GrantNumber)
 		if err := c.startDevice(); err != nil {
 			return fmt.Errorf("start the device: %w", err)
 		}

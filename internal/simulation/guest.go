@@ -104,11 +104,11 @@ func (g *guest) modifyBytes(address, length uint64) []byte {
 func (g *guest) getBoot() *boot { return g.oracle.boots[g.loadWord(bootNumberAddress)-1] }
 
 // bootIfEmpty starts a new guest unless the memory has one.
-func (g *guest) bootIfEmpty() {
+func (g *guest) bootIfEmpty(grantNumber uint32) {
 	if g.loadWord(bootNumberAddress) != 0 {
 		return
 	}
-	g.storeWord(bootNumberAddress, g.oracle.recordBoot(g.host.name).number)
+	g.storeWord(bootNumberAddress, g.oracle.recordBoot(g.host.name, grantNumber).number)
 	for _, driver := range g.drivers {
 		driver.SetIndexes(g.profile.firstRingIndex)
 	}

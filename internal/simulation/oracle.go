@@ -36,7 +36,7 @@ type oracle struct {
 type boot struct {
 	number    uint64
 	stepCount uint64
-	// epoch is that of the latest start of its device.
+	// epoch is that of the latest start of its device, or precedes the first.
 	epoch vdisk.Epoch
 	// endTime is when another boot took the disk for good, or never.
 	endTime                uint64
@@ -82,9 +82,9 @@ func (o *oracle) getSectors(r *request) []register { return o.sectors[r.firstSec
 
 // recordBoot starts a new boot. It ends the earlier ones at once, unless a wrong
 // confirm-down lets one of them run on until the store fences it.
-func (o *oracle) recordBoot(hostName string) *boot {
+func (o *oracle) recordBoot(hostName string, grantNumber uint32) *boot {
 	w := o.world
-	created := &boot{number: uint64(len(o.boots) + 1), endTime: never}
+	created := &boot{number: uint64(len(o.boots) + 1), epoch: vdisk.NewEpoch(grantNumber, 0), endTime: never}
 	w.recordEvent("boot %d starts on %s", created.number, hostName)
 	w.incrementCount("boot")
 	if len(o.boots) > 0 && !w.faults.mayLoseGuest {
