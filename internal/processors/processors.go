@@ -9,6 +9,7 @@ package processors
 import (
 	"context"
 	"runtime"
+	"runtime/metrics"
 	"sync"
 	"time"
 	"unsafe"
@@ -24,25 +25,33 @@ const (
 	lowUtilization       = 0.28
 	// lowSampleLimit is the number of consecutive low samples that halves the count.
 	lowSampleLimit = 5
+	// backlogSampleLimit is the number of consecutive samples with waiting
+	// goroutines that doubles the count. On an overloaded machine, a saturated
+	// process gets too little CPU time to reach the thresholds.
+	backlogSampleLimit = 4
 )
 
 // policy chooses the number of processors.
 type policy struct {
-	count, maxCount int
-	lowSampleCount  int
+	count, maxCount                    int
+	lowSampleCount, backlogSampleCount int
 }
 
-// recordSample takes the mean number of CPUs that the process used in one interval.
-func (p *policy) recordSample(usedCPUs float64) {
+// recordSample takes the mean number of CPUs that the process used in one
+// interval, and the number of goroutines that wait for a processor at its end.
+func (p *policy) recordSample(usedCPUs float64, runnableCount int) {
 	utilization := usedCPUs / float64(p.count)
-	if p.lowSampleCount++; utilization >= lowUtilization {
+	if p.backlogSampleCount++; runnableCount <= 2*p.count {
+		p.backlogSampleCount = 0
+	}
+	if p.lowSampleCount++; utilization >= lowUtilization || p.backlogSampleCount > 0 {
 		p.lowSampleCount = 0
 	}
 	switch {
 	case utilization > saturatedUtilization:
 		p.count = min(4*p.count, p.maxCount)
-	case utilization > highUtilization:
-		p.count = min(2*p.count, p.maxCount)
+	case utilization > highUtilization || p.backlogSampleCount == backlogSampleLimit:
+		p.count, p.backlogSampleCount = min(2*p.count, p.maxCount), 0
 	case p.lowSampleCount == lowSampleLimit:
 		p.count, p.lowSampleCount = (p.count+1)/2, 0
 	}
@@ -65,6 +74,7 @@ func Govern(ctx context.Context) {
 	defer setPolicy(nil)
 	ticker := time.NewTicker(sampleInterval)
 	defer ticker.Stop()
+	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	previousTime, previousCPUTime := time.Now(), getCPUTime()
 	for {
 		select {
@@ -73,7 +83,8 @@ func Govern(ctx context.Context) {
 		case <-ticker.C:
 		}
 		now, cpuTime := time.Now(), getCPUTime()
-		applySample(float64(cpuTime-previousCPUTime) / float64(now.Sub(previousTime)))
+		metrics.Read(runnable)
+		applySample(float64(cpuTime-previousCPUTime)/float64(now.Sub(previousTime)), int(runnable[0].Value.Uint64()))
 		previousTime, previousCPUTime = now, cpuTime
 	}
 }
@@ -84,11 +95,11 @@ func setPolicy(p *policy) {
 	governor.policy = p
 }
 
-func applySample(usedCPUs float64) {
+func applySample(usedCPUs float64, runnableCount int) {
 	governor.mutex.Lock()
 	defer governor.mutex.Unlock()
 	if governor.reservationCount == 0 {
-		governor.policy.recordSample(usedCPUs)
+		governor.policy.recordSample(usedCPUs, runnableCount)
 		runtime.GOMAXPROCS(governor.policy.count)
 	}
 }

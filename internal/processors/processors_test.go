@@ -27,10 +27,22 @@ func TestCountFollowsTheLoad(t *testing.T) {
 		{0, 100, 1},
 	} {
 		for range step.sampleCount {
-			p.recordSample(step.usedCPUs)
+			p.recordSample(step.usedCPUs, 0)
 		}
 		require.Equal(t, step.expectedCount, p.count, "after %+v", step)
 	}
+}
+
+func TestBacklogRaisesTheCountOfAStarvedProcess(t *testing.T) {
+	p := policy{count: 1, maxCount: 4}
+	for index := range 100 {
+		p.recordSample(0.1, 50*(index%2))
+	}
+	require.Equal(t, 1, p.count)
+	for range 100 {
+		p.recordSample(0.1, 50)
+	}
+	require.Equal(t, 4, p.count)
 }
 
 func TestSteadyLoadDoesNotOscillate(t *testing.T) {
@@ -38,7 +50,7 @@ func TestSteadyLoadDoesNotOscillate(t *testing.T) {
 		p := policy{count: 32, maxCount: 32}
 		for range 100 {
 			previousCount := p.count
-			p.recordSample(usedCPUs)
+			p.recordSample(usedCPUs, 0)
 			require.LessOrEqual(t, p.count, previousCount, "at %.2f CPUs", usedCPUs)
 		}
 	}
