@@ -2,7 +2,6 @@ package client
 
 import (
 	"fmt"
-	"time"
 
 	"drainless/internal/buffer"
 	"drainless/internal/store/wire"
@@ -40,7 +39,7 @@ func (a *Attachment) checkRequest(request *vdisk.Request) error {
 
 // dispatchRequest starts one operation per segment of a valid request. It takes
 // over one reference to the data of a write.
-func (s *session) dispatchRequest(request *vdisk.Request, now time.Duration) {
+func (s *session) dispatchRequest(request *vdisk.Request) {
 	a := s.attachment
 	var split *splitRequest
 	if request.FirstBlock%a.strideBlocks+uint64(request.BlockCount) > a.strideBlocks {
@@ -56,7 +55,7 @@ func (s *session) dispatchRequest(request *vdisk.Request, now time.Duration) {
 		}
 		switch request.Operation {
 		case vdisk.OperationRead:
-			s.startRead(op, now)
+			s.startRead(op)
 		case vdisk.OperationWrite:
 			s.startWrite(op, sliceBlocks(request.Data, offset, op.blockCount))
 		case vdisk.OperationZero:
@@ -84,6 +83,7 @@ func sliceBlocks(data *buffer.Buffer, offset, blockCount uint32) *buffer.Buffer 
 func (s *session) newOperation(seg *segment, firstBlock uint64, blockCount uint32) *operation {
 	op := s.operations.allocate()
 	op.segment, op.firstBlock, op.blockCount = seg, firstBlock, blockCount
+	op.startTime = s.now
 	return op
 }
 
@@ -98,6 +98,7 @@ func (s *session) finishOperation(op *operation, data *buffer.Buffer, err error)
 	seg, firstBlock, blockCount, request, split := op.segment, op.firstBlock, op.blockCount, op.request, op.split
 	op.isFinished, op.request, op.split = true, nil, nil
 	op.order.unlink()
+	s.latency.recordSample(op.kind, s.now-op.startTime)
 	for slot := range op.sends {
 		if send := &op.sends[slot]; send.isLinked() && (op.kind == wire.KindRead || !seg.members[slot].lane.keepTrailing(op)) {
 			send.unlink()

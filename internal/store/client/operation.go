@@ -37,6 +37,7 @@ type operation struct {
 	firstBlock uint64
 	blockCount uint32
 	sequence   uint64
+	startTime  time.Duration
 	hedgeTime  time.Duration
 
 	// request is nil in the operations of a recovery. split is nil unless the

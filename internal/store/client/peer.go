@@ -173,6 +173,9 @@ func (p *peer) deliverReplies(l *lane, replies []wire.Message) {
 		}
 	}
 	l.attachment.mutex.Lock()
+	if s := l.attachment.session; s != nil {
+		s.now = l.attachment.client.environment.Now()
+	}
 	for index := range replies {
 		if !l.isClosed {
 			l.attachment.handleReply(l, &replies[index])

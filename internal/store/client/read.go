@@ -25,8 +25,9 @@ func isZeroBlock(data []byte) bool { return bytes.Equal(data, zeroBlock[:]) }
 
 // startRead asks all three replicas for their versions, and one of them for the
 // payload as well.
-func (s *session) startRead(op *operation, now time.Duration) {
+func (s *session) startRead(op *operation) {
 	op.kind = wire.KindRead
+	now := s.now
 	preferred := (uint64(s.attachment.grant.Disk) + op.firstBlock/payloadStripeBlocks) % vdisk.ReplicaCount
 	bestSlot, bestTime := int(preferred), noDeadline
 	for offset := range vdisk.ReplicaCount {
@@ -74,9 +75,9 @@ func (s *session) handleReadReply(op *operation, slot int, reply *wire.Message) 
 		s.reportDataLoss(op, missingIndex)
 	case op.dataRequested&^op.dataAnswered == 0:
 		testhook.MarkBranch("client.payload-stale")
-		s.hedgeRead(op, s.attachment.client.environment.Now())
+		s.hedgeRead(op, s.now)
 	case op.dataRequested != allSlots && !op.order.isLinked():
-		op.hedgeTime = s.attachment.client.environment.Now() + hedgeDelay
+		op.hedgeTime = s.now + hedgeDelay
 		s.hedges.pushBack(&op.order)
 		s.attachment.client.scheduleTick(op.hedgeTime)
 	}

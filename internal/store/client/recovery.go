@@ -90,11 +90,10 @@ func (s *session) continueRecovery(seg *segment, firstBlock uint64, blockCount u
 // advanceRecovery fills the window of rewrites, and seals after the last one.
 func (s *session) advanceRecovery(seg *segment) {
 	r := s.segments[seg.index].recovery
-	now := s.attachment.client.environment.Now()
 	for len(r.ranges) > 0 && r.inFlightBlocks < rewriteWindowBlocks/len(s.segments) {
 		next := &r.ranges[0]
 		blockCount := min(next.BlockCount, rewriteBlocks)
-		s.startRead(s.newOperation(seg, next.FirstBlock, uint32(blockCount)), now)
+		s.startRead(s.newOperation(seg, next.FirstBlock, uint32(blockCount)))
 		r.inFlightBlocks += int(blockCount)
 		next.FirstBlock += blockCount
 		if next.BlockCount -= blockCount; next.BlockCount == 0 {
@@ -115,7 +114,7 @@ func (s *session) advanceRecovery(seg *segment) {
 	s.attachment.queueControlToAll(seg, wire.KindFence)
 	if s.unsealedCount--; s.unsealedCount == 0 {
 		for _, request := range s.waiting {
-			s.dispatchRequest(request, now)
+			s.dispatchRequest(request)
 		}
 		s.waiting = nil
 	}

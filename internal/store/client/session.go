@@ -16,6 +16,9 @@ type session struct {
 	complete   vdisk.Completer
 	segments   []segmentSession
 	operations operationTable
+	// now is the time of the latest Submit or batch of replies.
+	now     time.Duration
+	latency latencyEstimate
 	// finished waits for unlockAndNotify.
 	finished []*vdisk.Request
 
@@ -88,7 +91,7 @@ func (s *session) Submit(requests []*vdisk.Request) {
 	if a.session != s {
 		return
 	}
-	now := a.client.environment.Now()
+	s.now = a.client.environment.Now()
 	for _, request := range requests {
 		if request.Err = a.checkRequest(request); request.Err != nil {
 			s.finished = append(s.finished, request)
@@ -100,7 +103,7 @@ func (s *session) Submit(requests []*vdisk.Request) {
 		if s.unsealedCount > 0 {
 			s.waiting = append(s.waiting, request)
 		} else {
-			s.dispatchRequest(request, now)
+			s.dispatchRequest(request)
 		}
 	}
 	a.deferNotification()
@@ -150,6 +153,7 @@ func (s *session) initializeRequest(message *wire.Message, kind wire.Kind, seg *
 func (s *session) buildDataRequest(message *wire.Message, op *operation, slot int) {
 	s.initializeRequest(message, op.kind, op.segment, slot)
 	message.ID, message.FirstBlock, message.BlockCount = op.id, op.firstBlock, op.blockCount
+	message.Slack = s.latency.getSlack()
 	switch op.kind {
 	case wire.KindWrite:
 		message.Sequence, message.Data = op.sequence, op.copies[0].data.Retain()
@@ -195,7 +199,7 @@ func (s *session) deferRequest(seg *segment, slot int, op *operation) {
 	}
 	op.deferred.add(slot)
 	if op.kind == wire.KindRead && op.dataRequested.has(slot) {
-		s.hedgeRead(op, s.attachment.client.environment.Now())
+		s.hedgeRead(op, s.now)
 	}
 }
 

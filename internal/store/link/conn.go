@@ -28,14 +28,16 @@ type Conn struct {
 	reader   *frame.Reader
 	writer   *frame.Writer
 	liveness liveness
+	schedule *flushSchedule
 	// wakeSignal has capacity 1, so any number of calls of Wake cost one wake-up.
 	wakeSignal chan struct{}
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
 }
 
-func newConn(socket transport.Conn, isDialer bool, wakeSignal chan struct{}) *Conn {
+func newConn(socket transport.Conn, dialerName string, isDialer bool, wakeSignal chan struct{}) *Conn {
 	c := &Conn{socket: socket, wakeSignal: wakeSignal, liveness: liveness{isDialer: isDialer}}
+	c.schedule = newFlushSchedule(dialerName, c.Wake)
 	stream := &observedStream{socket: socket, liveness: &c.liveness}
 	c.reader, c.writer = frame.NewReader(stream, wire.MaxFrameBytes), frame.NewWriter(stream)
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
@@ -44,7 +46,9 @@ func newConn(socket transport.Conn, isDialer bool, wakeSignal chan struct{}) *Co
 
 // Accept returns the store node's side of an incoming connection. It does no
 // I/O. The caller must call Serve or Close.
-func Accept(socket transport.Conn) *Conn { return newConn(socket, false, make(chan struct{}, 1)) }
+func Accept(socket transport.Conn) *Conn {
+	return newConn(socket, socket.Peer().Name, false, make(chan struct{}, 1))
+}
 
 // Serve sends the replies of source and passes requests to receive, until the
 // connection ends. It returns the cause: io.EOF if the peer has closed it, and
@@ -122,7 +126,7 @@ func (c *Conn) writeMessages(source wire.Source) error {
 	return nil
 }
 
-// writePending writes until source is empty, and then flushes.
+// writePending writes until source is empty, and then flushes if that is due.
 func (c *Conn) writePending(encoder *wire.Encoder, source wire.Source) (err error) {
 	storage := batchPool.Get().(*[maxBatchCount]wire.Message)
 	defer batchPool.Put(storage)
@@ -132,9 +136,13 @@ func (c *Conn) writePending(encoder *wire.Encoder, source wire.Source) (err erro
 			batch = append(batch, c.liveness.newPing())
 		}
 		if batch = source.Collect(batch); len(batch) == 0 {
+			if !c.schedule.shouldFlush() {
+				return nil
+			}
 			return c.writer.Flush()
 		}
 		for index := range batch {
+			c.schedule.addMessage(batch[index].Slack)
 			kind, header, data := encoder.Encode(&batch[index])
 			err = c.writer.Write(kind, header, data) // A frame.Writer repeats its first error.
 			batch[index].Release()

@@ -16,7 +16,7 @@ import (
 const (
 	// connectTimeout covers the TCP and TLS handshakes and the preambles. It is
 	// above the silence limit because thousands of links may connect at once.
-	connectTimeout = 5 * time.Second
+	connectTimeout = 12 * time.Second
 	minRedialDelay = 5 * time.Millisecond
 	maxRedialDelay = 250 * time.Millisecond
 )
@@ -113,7 +113,7 @@ func (l *outgoingLink) runConnection(ctx context.Context, onConnected func()) er
 	if err != nil {
 		return err
 	}
-	conn := newConn(socket, true, l.wakeSignal)
+	conn := newConn(socket, l.dialer.transport.Identity().Name, true, l.wakeSignal)
 	defer context.AfterFunc(ctx, conn.Close)()
 	if err := conn.exchangePreambles(deadline); err != nil {
 		return conn.fail(err)

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -63,6 +64,7 @@ type fixture struct {
 	isConnected     atomic.Bool
 	connectCount    atomic.Int32
 	replyIDs        chan uint64
+	slack           wire.Slack
 }
 
 func newFixture(t testing.TB) *fixture {
@@ -126,7 +128,7 @@ func (f *fixture) sendWrite(id uint64, blockCount int) {
 	for filled := 1; filled < len(data.Bytes); filled *= 2 {
 		copy(data.Bytes[filled:], data.Bytes[:filled])
 	}
-	f.add(wire.Message{Kind: wire.KindWrite, ID: id, Blocks: wire.NewBlockTable(blockCount), Data: data})
+	f.add(wire.Message{Kind: wire.KindWrite, Slack: f.slack, ID: id, Blocks: wire.NewBlockTable(blockCount), Data: data})
 	f.link.Wake()
 }
 
@@ -156,10 +158,49 @@ func TestMessagesArriveInOrder(t *testing.T) {
 	f.requireReplies(t, requestCount)
 }
 
+func TestMessagesWithSlackArriveWithoutFurtherTraffic(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.slack = wire.NewSlack(time.Hour)
+	const requestCount = 200
+	for id := range uint64(requestCount) {
+		f.sendWrite(id, 1)
+	}
+	f.requireReplies(t, requestCount)
+}
+
+func TestFlushWaitsOnlyIfEveryMessageHasSlack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		wakeSignal := make(chan struct{}, 1)
+		schedule := newFlushSchedule("host-0", func() { signalWake(wakeSignal) })
+		requireWait := func(slack wire.Slack) time.Duration {
+			startTime := time.Now()
+			schedule.addMessage(slack)
+			require.False(t, schedule.shouldFlush())
+			<-wakeSignal
+			require.True(t, schedule.shouldFlush())
+			return time.Since(startTime)
+		}
+		longSlack, shortSlack := wire.NewSlack(time.Hour), wire.NewSlack(200*time.Millisecond)
+		require.LessOrEqual(t, requireWait(longSlack), 64*time.Millisecond)
+		require.Equal(t, 64*time.Millisecond, requireWait(longSlack))
+
+		schedule.addMessage(longSlack)
+		require.False(t, schedule.shouldFlush())
+		require.Equal(t, 2*time.Millisecond, requireWait(shortSlack))
+
+		schedule.addMessage(longSlack)
+		require.False(t, schedule.shouldFlush())
+		schedule.addMessage(0)
+		schedule.addMessage(longSlack)
+		require.True(t, schedule.shouldFlush(), "a fence must not wait")
+	})
+}
+
 func TestIdleLinkStaysConnected(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	time.Sleep(2 * dialerSilenceTicks * tickInterval)
+	time.Sleep((dialerSilenceTicks + 3) * tickInterval)
 	require.EqualValues(t, 1, f.connectCount.Load())
 	require.Empty(t, f.replyIDs, "pings must stay inside the link")
 	require.Zero(t, f.corruptionCount.Load())
@@ -174,7 +215,7 @@ func TestBackpressureIsNotSilence(t *testing.T) {
 	for id := range uint64(requestCount) {
 		f.sendWrite(id, vdisk.MaxDataBlocks)
 	}
-	time.Sleep(2 * dialerSilenceTicks * tickInterval)
+	time.Sleep((dialerSilenceTicks + 3) * tickInterval)
 	f.storeGate.Unlock()
 	f.requireReplies(t, requestCount)
 	require.EqualValues(t, 1, f.connectCount.Load())
@@ -220,7 +261,7 @@ func TestSilenceIsCountedInTicks(t *testing.T) {
 		require.True(t, shouldPing)
 	}
 	_, err := state.recordTick()
-	require.EqualError(t, err, "peer has sent nothing for 2s")
+	require.EqualError(t, err, "peer has sent nothing for 6s")
 }
 
 func TestOtherVersionIsRefused(t *testing.T) {

@@ -13,9 +13,10 @@ import (
 // itself suspended or starved does not blame its peers.
 const (
 	tickInterval = 400 * time.Millisecond
-	// dialerSilenceTicks gives a ping 1.6 s, and ends a connection 2 to 2.4 s
-	// after its last byte.
-	dialerSilenceTicks = 5
+	// dialerSilenceTicks ends a connection 6 to 6.4 s after its last byte. No
+	// request waits for that, since a quorum needs only the other two nodes. A
+	// shorter limit takes a node that is short of CPU time for an unreachable one.
+	dialerSilenceTicks = 15
 	// acceptorSilenceTicks only frees the connections of vanished peers. It is
 	// long so that requests that the network delays still arrive.
 	acceptorSilenceTicks = 300

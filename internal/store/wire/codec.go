@@ -36,6 +36,7 @@ const contextSlotCount = 2048
 func (m *Message) codeHeader(c *Coder) {
 	CodeEnum(c, &m.Status, statusEnd)
 	CodeEnum(c, &m.Flags, flagsEnd)
+	CodeEnum(c, &m.Slack, slackEnd)
 	CodeUint32(c, &m.Attachment)
 	CodeUint64(c, &m.ID)
 	CodeUint64(c, &m.Disk)

@@ -17,7 +17,7 @@ import (
 // ProtocolName and ProtocolVersion belong in the preamble of a connection.
 const (
 	ProtocolName    = "drainless-store"
-	ProtocolVersion = 1
+	ProtocolVersion = 2
 )
 
 // MaxFrameBytes bounds the header and payload of one encoded message.
@@ -152,6 +152,10 @@ type Message struct {
 	Status Status
 	Flags  Flags
 
+	// Slack is zero except in reads and writes over slow storage. A reply has
+	// that of its request, or more after a Delay.
+	Slack Slack
+
 	// The reply repeats the fields from Attachment to Epoch.
 	Attachment    uint32
 	ID            uint64
@@ -187,8 +191,12 @@ func (m *Message) IsReply() bool { return m.Flags&FlagReply != 0 }
 
 // NewReply returns the reply to m, without a payload.
 func (m *Message) NewReply(status Status) Message {
+	slack := m.Slack
+	if m.Kind.IsData() {
+		slack = max(slack, NewSlack(m.Delay))
+	}
 	return Message{
-		Kind: m.Kind, Status: status, Flags: FlagReply,
+		Kind: m.Kind, Status: status, Flags: FlagReply, Slack: slack,
 		Attachment: m.Attachment, ID: m.ID, Disk: m.Disk, Segment: m.Segment,
 		ConfigVersion: m.ConfigVersion, Epoch: m.Epoch,
 	}
