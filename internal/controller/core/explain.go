@@ -44,10 +44,6 @@ func (c *Core) explainAttempt(a *attempt) (reason, remedy string) {
 	if c.vms[a.VmId].Stop != nil {
 		resolve = fmt.Sprintf("`vm stop %s --force` discards the paused copy", a.VmName)
 	}
-	if c.vms[a.VmId].Stop != nil {
-		// ResolveMigration refuses a VM that is stopping.
-		resolve = fmt.Sprintf("`vm stop %s --force` discards the paused copy", a.VmName)
-	}
 	isSourceSettled := a.Result != nil || a.source.hasLostBoot(a.stored.SourceBootId)
 	switch {
 	case !isSourceSettled && !a.source.isConnected():

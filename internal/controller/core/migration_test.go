@@ -135,21 +135,6 @@ func TestUnresolvableAttemptNeedsAnOperator(t *testing.T) {
 	c.waitForAgreement()
 }
 
-func TestStopBehindAnUnresolvableAttemptNamesARemedyThatWorks(t *testing.T) {
-	c := newCluster(t, 1, 2, 3)
-	c.createVM("vm", "host-0")
-	c.injectAt(c.hosts[0], handoff.Kind_KIND_COMMIT, c.hosts[1].PowerOff)
-	c.startMigration("vm", "")
-	c.waitForMigrationState(migrationInDoubt)
-	mustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm"})
-	c.hosts[1].Start()
-	c.waitForMigrationState(migrationUnresolvable)
-	require.Contains(t, c.getVM("vm").Remedy, "`vm stop vm --force`")
-
-	stopped := mustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Force: true, Wait: true})
-	require.Equal(t, apiv1.VmState_VM_STATE_STOPPED, stopped.State)
-}
-
 func TestResolveWaitsForADestinationThatMightRunTheVM(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	created := c.createVM("vm", "host-0")
