@@ -67,6 +67,10 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 		if !isFinal(value.Migration.State) && c.vms[value.Migration.VmId] == nil {
 			return nil, fmt.Errorf("%w: open attempt %016x names VM %q, which has no record", ErrInconsistent, value.Migration.Id, value.Migration.VmName)
 		}
+		// An arrival causes no write, so a later write of the VM may be its only record.
+		if v := c.vms[value.Migration.VmId]; v != nil && v.Owner.GetAttemptId() == value.Migration.Id {
+			value.HasArrived = true
+		}
 		c.addAttempt(value)
 	}
 	return c, nil

@@ -174,6 +174,24 @@ func TestMigrationIsNotCompleteBeforeBothSidesReport(t *testing.T) {
 	}
 }
 
+func TestNewLeaderFinishesAnAttemptWhoseArrivalOnlyTheVMRecords(t *testing.T) {
+	c := newCluster(t, 1, 2, 3)
+	c.createVM("vm", "host-0")
+	c.injectAt(c.hosts[0], handoff.Kind_KIND_STATE, func() { c.setReachable(c.hosts[0], false) })
+	c.startMigration("vm", "host-1")
+	c.waitForMigrationState(migrationFinishing)
+	// The stop writes the VM with its new owner, and does not write the attempt.
+	c.setReachable(c.hosts[1], false)
+	mustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm"})
+	c.sleep(time.Second)
+	c.restartController(time.Second)
+	c.setReachable(c.hosts[0], true)
+	c.setReachable(c.hosts[1], true)
+	c.sleep(time.Minute)
+	require.Equal(t, stateStopped, c.getVM("vm").State)
+	require.Equal(t, migrationCompleted, c.getLastMigration().State)
+}
+
 func TestSourcePowerLossAtCommit(t *testing.T) {
 	for name, test := range map[string]struct {
 		sender    int
