@@ -346,7 +346,8 @@ func (w *world) restoreEtcd() bool {
 		}
 		return false
 	}
-	if f.hasReducedRedundancy || !w.isFullyReplicated() || !w.crashController() {
+	// The controller may be the only witness of a rollback.
+	if f.hasStoreRollback || !w.crashController() {
 		return false
 	}
 	w.controller.etcd, f.etcdBackup, f.hasReducedRedundancy = f.etcdBackup, nil, true
