@@ -118,8 +118,7 @@ func (a *agent) handleCommand(session *controlSession, command *apiv1.HostComman
 }
 
 func (a *agent) releaseBarrier(command *apiv1.ReleaseBarrier) {
-	// The wall clock is read once, so that a later step of it cannot move the pause.
-	pauseTime := time.Now().Add(min(maxBarrierDelay, time.Until(time.Unix(0, command.PauseUnixNs))))
+	pauseTime := time.Now().Add(min(maxBarrierDelay, time.Duration(command.DelayNs)))
 	for _, v := range a.listVMs() {
 		v.update(func(machine *handoff.Machine) {
 			for _, attemptID := range command.AttemptIds {

@@ -22,7 +22,7 @@ const (
 	barrierLead = 100 * time.Millisecond
 	// maxTurnDelay is how long after a barrier's time a pause stops waiting for its turn.
 	maxTurnDelay = 60 * time.Millisecond
-	// maxBarrierDelay bounds the effect of clock skew on a barrier.
+	// maxBarrierDelay bounds the delay that a ReleaseBarrier command can ask for.
 	maxBarrierDelay = 10 * time.Second
 )
 

@@ -251,7 +251,7 @@ func (c *Core) advanceSource(v *vm, a *attempt) bool {
 		c.requireRevocation(v, source, a.GrantNumber, true, 0)
 	}
 	if isReported && a.Phase == apiv1.HandoffPhase_HANDOFF_PHASE_PREPARED && a.BarrierUnixNs != 0 {
-		c.sendOnce(c.requireBarrierCall(v, a), func() *apiv1.HostCommand { return newBarrierCommand([]uint64{a.Id}, a.BarrierUnixNs) })
+		c.sendOnce(c.requireBarrierCall(v, a), func() *apiv1.HostCommand { return c.newBarrierCommand([]uint64{a.Id}, a.BarrierUnixNs) })
 	}
 	return !isReported && k.isSent() && c.waitUntil(v, k.sendTime.Add(silentSourceTimeout))
 }

@@ -252,7 +252,7 @@ func (c *Core) releaseBarrier(w *wave) {
 		attemptIDs[a.source] = append(attemptIDs[a.source], a.Id)
 	}
 	for _, source := range sources {
-		c.sendToHost(source, newBarrierCommand(attemptIDs[source], pauseUnixNs))
+		c.sendToHost(source, c.newBarrierCommand(attemptIDs[source], pauseUnixNs))
 	}
 }
 
@@ -260,8 +260,9 @@ func (c *Core) requireBarrierCall(v *vm, a *attempt) *call {
 	return c.requireCall(v, callKey{host: a.source, kind: callReleaseBarrier, number: a.Id})
 }
 
-func newBarrierCommand(attemptIDs []uint64, pauseUnixNs int64) *apiv1.HostCommand {
+// newBarrierCommand states the pause time as a delay, since a host's clock may differ from the leader's.
+func (c *Core) newBarrierCommand(attemptIDs []uint64, pauseUnixNs int64) *apiv1.HostCommand {
 	return &apiv1.HostCommand{Body: &apiv1.HostCommand_ReleaseBarrier{
-		ReleaseBarrier: &apiv1.ReleaseBarrier{AttemptIds: attemptIDs, PauseUnixNs: pauseUnixNs},
+		ReleaseBarrier: &apiv1.ReleaseBarrier{AttemptIds: attemptIDs, DelayNs: max(0, pauseUnixNs-c.now.UnixNano())},
 	}}
 }

@@ -57,7 +57,8 @@ func TestSynchronizedDrainPausesEachBatchAtOnce(t *testing.T) {
 		c.waitForDrain(mustCall(c, (*core.Core).DrainHosts, request).Id)
 		batchSizes := map[int64]int{}
 		for _, migration := range c.listMigrations(&apiv1.ListMigrationsRequest{States: []apiv1.MigrationState{migrationCompleted}}) {
-			require.Equal(t, migration.BarrierUnixNs, migration.Result.Metrics.PauseStartUnixNs)
+			// The delay counts from the command's arrival.
+			require.Equal(t, migration.BarrierUnixNs+int64(networkLatency), migration.Result.Metrics.PauseStartUnixNs)
 			batchSizes[migration.BarrierUnixNs]++
 		}
 		require.Len(t, batchSizes, 12/concurrency)

@@ -160,7 +160,7 @@ func (h *Host) HandleCommand(link *Link[apiv1.HostMessage], command *apiv1.HostC
 	case *apiv1.HostCommand_ReleaseBarrier:
 		for _, v := range h.vms.Values() {
 			for _, attemptID := range body.ReleaseBarrier.AttemptIds {
-				v.machine.ReleaseBarrier(attemptID, time.Unix(0, body.ReleaseBarrier.PauseUnixNs))
+				v.machine.ReleaseBarrier(attemptID, h.world.now.Add(time.Duration(body.ReleaseBarrier.DelayNs)))
 			}
 		}
 	case *apiv1.HostCommand_UpdateSegments:
