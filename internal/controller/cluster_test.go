@@ -194,7 +194,9 @@ func (c *cluster) startControllers(count int) {
 		p.log, err = os.Create(filepath.Join(directory, "log"))
 		require.NoError(c.t, err)
 		address, peerAddress := reserveAddress(c.t), reserveAddress(c.t)
-		p.arguments = []string{"--listen", address, "--etcd-peer-listen", peerAddress, "--data-directory", p.dataDirectory}
+		// etcd itself refuses every DNS name except the lower-case "localhost".
+		peerListen := strings.Replace(peerAddress, "127.0.0.1", "LocalHost", 1)
+		p.arguments = []string{"--listen", address, "--etcd-peer-listen", peerListen, "--data-directory", p.dataDirectory}
 		c.controllers, c.addresses, members = append(c.controllers, p), append(c.addresses, address), append(members, p.name+"="+peerAddress)
 	}
 	for _, p := range c.controllers {

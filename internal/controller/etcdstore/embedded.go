@@ -56,6 +56,12 @@ func StartMember(ctx context.Context, config MemberConfig) (*Member, error) {
 	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
 		return nil, fmt.Errorf("create --data-directory: %w", err)
 	}
+	// etcd listens only on an IP address, and not on a DNS name.
+	peerListen, err := net.ResolveTCPAddr("tcp", config.PeerListen)
+	if err != nil {
+		return nil, fmt.Errorf("resolve --etcd-peer-listen %q: %w", config.PeerListen, err)
+	}
+	config.PeerListen = peerListen.String()
 	etcdConfig := newEtcdConfig(config, peerAddresses)
 	if len(peerAddresses) > 1 {
 		if etcdConfig.ClusterState, err = prepareToJoin(ctx, config, peerAddresses); err != nil {
