@@ -270,7 +270,11 @@ func (c *Core) findOutcome(v *vm, a *attempt) (apiv1.MigrationState, string) {
 	if state, ok := retainedStates[a.Result.GetOutcome()]; ok {
 		return state, a.Result.Reason
 	}
-	if v.Owner.GrantNumber > a.GrantNumber {
+	// After a wrong confirm-down, a delayed cold start can run the VM on the destination
+	// under a lower grant. That host takes no other copy and can give no binding answer.
+	isDestinationOccupied := v.IsActive && c.getOwner(v) == a.destination &&
+		a.Result.GetOutcome() != apiv1.AttemptOutcome_ATTEMPT_OUTCOME_COMPLETED
+	if v.Owner.GrantNumber > a.GrantNumber || isDestinationOccupied {
 		return migrationAbandoned, fmt.Sprintf("the VM has since run on %s under grant %d", v.Owner.Host, v.Owner.GrantNumber)
 	}
 	reason := cmp.Or(a.Result.GetReason(), v.Reason, "the source has no record of the attempt")
@@ -313,6 +317,10 @@ func (c *Core) closeAttempt(v *vm, a *attempt, state apiv1.MigrationState, reaso
 	a.Phase = apiv1.HandoffPhase_HANDOFF_PHASE_UNSPECIFIED
 	v.attempt = nil
 	c.openAttempts.Delete(a.Sequence)
+	if outgoingID := c.getOwnerReport(v).GetOutgoingAttemptId(); outgoingID != 0 && outgoingID != a.Id {
+		// The owner's unexpected attempt could not be handled while this one was open.
+		c.vmQueue.push(v)
+	}
 	v.HasUnconfirmedCopy = v.HasUnconfirmedCopy || a.source.IsConfirmedDown || a.destination != nil && a.destination.IsConfirmedDown
 	c.save(a.stored)
 	c.save(v.Vm)

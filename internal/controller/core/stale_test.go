@@ -1,0 +1,77 @@
+package core_test
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core"
+	"drainless/internal/controller/record"
+)
+
+// These tests start a leader from records that the hosts' reports contradict.
+
+const staleVMID, staleAttemptID = 1, 70
+
+type discardSink struct{}
+
+func (discardSink) Write([]record.Change)                         {}
+func (discardSink) SendToHost(core.Session, *apiv1.HostCommand)   {}
+func (discardSink) SendToStore(core.Session, *apiv1.StoreCommand) {}
+func (discardSink) Notify(core.Topic)                             {}
+
+// loadOpenAttempt returns a leader whose records say that the VM runs on source
+// under grant 4 and is moving to destination under grant 7.
+func loadOpenAttempt(t *testing.T) *core.Core {
+	leader, err := core.New(core.Config{
+		Sink: discardSink{}, Random: rand.New(rand.NewPCG(1, 1)), Signer: signInsecurely,
+		Logger: slog.New(slog.DiscardHandler), MigrationHistory: 10,
+	}, []record.Record{
+		&record.Host{Name: "destination", BootId: 1},
+		&record.Host{Name: "source", BootId: 1},
+		&record.Vm{
+			Spec: &apiv1.VmSpec{Id: staleVMID, Name: "vm"}, LastGrantNumber: 7,
+			IsActive: true, Owner: &record.Holder{Host: "source", BootId: 1, GrantNumber: 4, AttemptId: 40},
+		},
+		&record.Attempt{SourceBootId: 1, DestinationBootId: 1, Migration: &apiv1.Migration{
+			Id: staleAttemptID, Sequence: 1, VmId: staleVMID, VmName: "vm", Source: "source", Destination: "destination",
+			GrantNumber: 7, State: apiv1.MigrationState_MIGRATION_STATE_IN_PROGRESS,
+		}},
+	}, time.Unix(1, 0))
+	require.NoError(t, err)
+	return leader
+}
+
+func requireVMState(t *testing.T, leader *core.Core, state apiv1.VmState, migrationID uint64) {
+	t.Helper()
+	leader.Settle()
+	vm, err := leader.GetVM(&apiv1.GetVmRequest{Name: "vm"})
+	require.NoError(t, err)
+	require.Equal(t, state, vm.State)
+	require.Equal(t, migrationID, vm.MigrationId)
+}
+
+func TestAttemptEndsWhenItsDestinationRunsTheVMUnderALowerGrant(t *testing.T) {
+	leader := loadOpenAttempt(t)
+	leader.ConnectHost("destination", "", 1, &apiv1.HostHello{BootId: 1, Copies: []*apiv1.CopyReport{
+		{VmId: staleVMID, State: apiv1.CopyState_COPY_STATE_RUNNING, GrantNumber: 6, AttemptId: 60},
+	}})
+	leader.ConnectHost("source", "", 2, &apiv1.HostHello{BootId: 1, Results: []*apiv1.AttemptResult{
+		{VmId: staleVMID, AttemptId: staleAttemptID, GrantNumber: 7, Outcome: apiv1.AttemptOutcome_ATTEMPT_OUTCOME_ABANDONED},
+	}})
+	requireVMState(t, leader, stateRunning, 0)
+}
+
+func TestAttemptInDoubtIsAdoptedAfterAStaleOneCloses(t *testing.T) {
+	const laterAttemptID = 90
+	leader := loadOpenAttempt(t)
+	leader.ConnectHost("source", "", 1, &apiv1.HostHello{BootId: 2, Copies: []*apiv1.CopyReport{{
+		VmId: staleVMID, State: apiv1.CopyState_COPY_STATE_RELEASED, GrantNumber: 8, AttemptId: 80,
+		OutgoingAttemptId: laterAttemptID, OutgoingPhase: apiv1.HandoffPhase_HANDOFF_PHASE_UNRESOLVABLE,
+	}}})
+	requireVMState(t, leader, statePaused, laterAttemptID)
+}
