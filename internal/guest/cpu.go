@@ -17,6 +17,9 @@ const (
 	// tickDuration is the least time between wake-ups for page writes, and the
 	// length of a throttling slice.
 	tickDuration = time.Millisecond
+	// maxWriteDelay is how long a page write waits for others to share its
+	// wake-up, unless half a batch is due earlier.
+	maxWriteDelay = 4 * time.Millisecond
 	// maxLag is how late a step may still be executed. A guest that is starved of
 	// CPU for longer loses steps, which the progress ratio then shows.
 	maxLag = 10 * time.Millisecond
@@ -85,7 +88,9 @@ func (m *machine) executeSteps(pageBudget int) time.Duration {
 		case pagesPerStep == 0:
 			return workload.Never
 		default:
-			return writeTime.Truncate(tickDuration) + tickDuration
+			halfBatchDuration := maxBatchPages / 2 / pagesPerStep * float64(stepInterval)
+			delay := time.Duration(min(halfBatchDuration, float64(maxWriteDelay)))
+			return writeTime.Truncate(tickDuration) + max(delay, tickDuration)
 		}
 	}
 }
