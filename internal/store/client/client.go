@@ -24,7 +24,13 @@ const (
 	// hedgeDelay is how long a read that has its versions waits for its one
 	// payload before it asks the other replicas.
 	hedgeDelay = 2 * time.Millisecond
-	// avoidDuration is how long reads then take their payload elsewhere.
+	// A read that asked two replicas asks the third after hedgeLatencyFactor times
+	// the mean latency, and at least hedgeDelay.
+	hedgeLatencyFactor = 4
+	// slowReadLatency is the mean latency from which a read asks all three
+	// replicas at once, because a third message costs less than a hedge.
+	slowReadLatency = 20 * time.Millisecond
+	// avoidDuration is how long reads go elsewhere after a replica was late.
 	avoidDuration = 100 * time.Millisecond
 	// retryDelay separates the attempts at a replica that answered "unavailable".
 	retryDelay = 50 * time.Millisecond

@@ -87,9 +87,12 @@ func (s *session) newOperation(seg *segment, firstBlock uint64, blockCount uint3
 	return op
 }
 
-func sendToAll(op *operation) {
+// sendOperation queues op for every member that it does not omit.
+func sendOperation(op *operation) {
 	for slot := range op.sends {
-		op.segment.members[slot].lane.enqueue(&op.sends[slot])
+		if !op.omitted.has(slot) {
+			op.segment.members[slot].lane.enqueue(&op.sends[slot])
+		}
 	}
 }
 

@@ -30,6 +30,8 @@ type operation struct {
 	// answered has the members that have replied under the current configuration,
 	// and deferred those that wait for a retry.
 	answered, deferred slotSet
+	// omitted has the member that a read has not asked yet, if there is one.
+	omitted slotSet
 	// dataRequested and dataAnswered track the payload of a read.
 	dataRequested, dataAnswered slotSet
 
@@ -85,7 +87,7 @@ func (op *operation) getMemoryBytes() int64 {
 
 // isAwaiting reports whether the operation still needs a reply from a member.
 func (op *operation) isAwaiting(slot int) bool {
-	return !op.answered.has(slot) || (op.dataRequested &^ op.dataAnswered).has(slot)
+	return !(op.answered | op.omitted).has(slot) || (op.dataRequested &^ op.dataAnswered).has(slot)
 }
 
 // operationTable allocates operations and finds them by id.
@@ -137,7 +139,7 @@ func (t *operationTable) freeIfUnqueued(op *operation) {
 	}
 	op.id += 1 << 32
 	op.isActive, op.isFinished = false, false
-	op.answered, op.deferred, op.dataRequested, op.dataAnswered = 0, 0, 0, 0
+	op.answered, op.deferred, op.omitted, op.dataRequested, op.dataAnswered = 0, 0, 0, 0, 0
 	t.free = append(t.free, op)
 }
 

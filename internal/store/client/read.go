@@ -2,8 +2,10 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"drainless/internal/buffer"
@@ -23,27 +25,51 @@ var zeroBlock [vdisk.BlockBytes]byte
 
 func isZeroBlock(data []byte) bool { return bytes.Equal(data, zeroBlock[:]) }
 
-// startRead asks all three replicas for their versions, and one of them for the
-// payload as well.
+// startRead asks one replica for the payload and another for its versions. If
+// storage is slow, or its latency unknown, it asks the third as well. One
+// replica would not do: it may have missed the fence. See journal/read-quorum.md.
 func (s *session) startRead(op *operation) {
 	op.kind = wire.KindRead
-	now := s.now
-	preferred := (uint64(s.attachment.grant.Disk) + op.firstBlock/payloadStripeBlocks) % vdisk.ReplicaCount
-	bestSlot, bestTime := int(preferred), noDeadline
-	for offset := range vdisk.ReplicaCount {
-		slot := (int(preferred) + offset) % vdisk.ReplicaCount
-		if l := op.segment.members[slot].lane; l.state == linkUp && max(l.avoidUntil, now) < bestTime {
-			bestSlot, bestTime = slot, max(l.avoidUntil, now)
+	slots, preferredCount := s.rankMembers(op)
+	op.dataRequested.add(slots[0])
+	if latency := s.latency.readMean; preferredCount >= vdisk.Quorum && latency > 0 && latency < slowReadLatency {
+		op.omitted.add(slots[vdisk.Quorum])
+		s.scheduleHedge(op, max(hedgeDelay, hedgeLatencyFactor*latency))
+	}
+	sendOperation(op)
+}
+
+// rankMembers orders the members for a read, and counts those that are
+// connected and not avoided.
+func (s *session) rankMembers(op *operation) (slots [vdisk.ReplicaCount]int, preferredCount int) {
+	first := (uint64(s.attachment.grant.Disk) + op.firstBlock/payloadStripeBlocks) % vdisk.ReplicaCount
+	var usableTimes [vdisk.ReplicaCount]time.Duration
+	for rank := range slots {
+		slot := (int(first) + rank) % vdisk.ReplicaCount
+		slots[rank], usableTimes[slot] = slot, noDeadline
+		if l := op.segment.members[slot].lane; l.state == linkUp {
+			usableTimes[slot] = max(l.avoidUntil, s.now)
+		}
+		if usableTimes[slot] == s.now {
+			preferredCount++
 		}
 	}
-	op.dataRequested.add(bestSlot)
-	sendToAll(op)
+	if preferredCount < vdisk.ReplicaCount {
+		slices.SortStableFunc(slots[:], func(a, b int) int { return cmp.Compare(usableTimes[a], usableTimes[b]) })
+	}
+	return slots, preferredCount
+}
+
+func (s *session) scheduleHedge(op *operation, delay time.Duration) {
+	op.hedgeTime = s.now + delay
+	s.hedges.pushBack(&op.order)
+	s.attachment.client.scheduleTick(op.hedgeTime)
 }
 
 // restartRead discards the replies, and asks every replica for the payload.
 func restartRead(op *operation) {
 	op.order.unlink()
-	op.answered, op.dataAnswered, op.dataRequested = 0, 0, allSlots
+	op.answered, op.omitted, op.dataAnswered, op.dataRequested = 0, 0, 0, allSlots
 	for slot := range op.copies {
 		op.copies[slot].release()
 	}
@@ -77,9 +103,7 @@ func (s *session) handleReadReply(op *operation, slot int, reply *wire.Message) 
 		testhook.MarkBranch("client.payload-stale")
 		s.hedgeRead(op, s.now)
 	case op.dataRequested != allSlots && !op.order.isLinked():
-		op.hedgeTime = s.now + hedgeDelay
-		s.hedges.pushBack(&op.order)
-		s.attachment.client.scheduleTick(op.hedgeTime)
+		s.scheduleHedge(op, hedgeDelay)
 	}
 }
 
@@ -169,7 +193,28 @@ func (s *session) hedgeRead(op *operation, now time.Duration) {
 			l.enqueue(&op.sends[slot])
 		}
 	}
-	op.dataRequested = allSlots
+	op.dataRequested, op.omitted = allSlots, 0
+}
+
+// askOmittedMember adds the third replica to a read, and steers later reads away
+// from a replica that is later than the other.
+func (s *session) askOmittedMember(op *operation, now time.Duration) {
+	testhook.MarkBranch("client.third-replica-asked")
+	op.order.unlink()
+	if op.answered != 0 {
+		lateSlots := allSlots &^ (op.omitted | op.answered)
+		for slot := range op.sends {
+			if lateSlots.has(slot) {
+				op.segment.members[slot].lane.avoidUntil = now + avoidDuration
+			}
+		}
+		if op.dataAnswered == 0 {
+			op.dataRequested |= op.omitted
+		}
+	}
+	slot := op.omitted.getFirst()
+	op.omitted = 0
+	op.segment.members[slot].lane.enqueue(&op.sends[slot])
 }
 
 func (s *session) sendHedges(now time.Duration) {
@@ -177,6 +222,10 @@ func (s *session) sendHedges(now time.Duration) {
 		if now < node.operation.hedgeTime {
 			s.attachment.client.scheduleTick(node.operation.hedgeTime)
 			return
+		}
+		if op := node.operation; op.omitted != 0 && !op.answered.isQuorum() {
+			s.askOmittedMember(op, now)
+			continue
 		}
 		testhook.MarkBranch("client.hedged-read")
 		s.hedgeRead(node.operation, now)

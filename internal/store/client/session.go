@@ -30,7 +30,7 @@ type session struct {
 	waiting       []*vdisk.Request
 	isReplayEnded bool
 
-	// hedges has the reads that wait for their payload, by hedgeTime.
+	// hedges has the reads that may need another replica, oldest first.
 	hedges            operationList
 	watermarkDeadline time.Duration
 }
@@ -198,8 +198,11 @@ func (s *session) deferRequest(seg *segment, slot int, op *operation) {
 		return
 	}
 	op.deferred.add(slot)
-	if op.kind == wire.KindRead && op.dataRequested.has(slot) {
+	switch {
+	case op.dataRequested.has(slot):
 		s.hedgeRead(op, s.now)
+	case op.omitted != 0:
+		s.askOmittedMember(op, s.now)
 	}
 }
 

@@ -19,7 +19,7 @@ func (s *session) startWrite(op *operation, data *buffer.Buffer) {
 	state.lastSequence++
 	op.sequence = state.lastSequence
 	state.unfinishedWrites.pushBack(&op.order)
-	sendToAll(op)
+	sendOperation(op)
 }
 
 // addChecksums completes a write message. It runs without the attachment's
