@@ -1081,6 +1081,111 @@ func (*DeleteDiskResponse) Descriptor() ([]byte, []int) {
 	return file_api_v1_operator_proto_rawDescGZIP(), []int{11}
 }
 
+type GrantDiskRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrantDiskRequest) Reset() {
+	*x = GrantDiskRequest{}
+	mi := &file_api_v1_operator_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantDiskRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantDiskRequest) ProtoMessage() {}
+
+func (x *GrantDiskRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_operator_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantDiskRequest.ProtoReflect.Descriptor instead.
+func (*GrantDiskRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *GrantDiskRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type GrantDiskResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Disk  *Disk                  `protobuf:"bytes,1,opt,name=disk,proto3" json:"disk,omitempty"`
+	// A signed vdisk.Grant, and signed vdisk.SegmentConfig tokens by segment index.
+	Grant         []byte   `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"`
+	Segments      [][]byte `protobuf:"bytes,3,rep,name=segments,proto3" json:"segments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrantDiskResponse) Reset() {
+	*x = GrantDiskResponse{}
+	mi := &file_api_v1_operator_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantDiskResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantDiskResponse) ProtoMessage() {}
+
+func (x *GrantDiskResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_operator_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantDiskResponse.ProtoReflect.Descriptor instead.
+func (*GrantDiskResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GrantDiskResponse) GetDisk() *Disk {
+	if x != nil {
+		return x.Disk
+	}
+	return nil
+}
+
+func (x *GrantDiskResponse) GetGrant() []byte {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
+}
+
+func (x *GrantDiskResponse) GetSegments() [][]byte {
+	if x != nil {
+		return x.Segments
+	}
+	return nil
+}
+
 type Vm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Spec  *VmSpec                `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
@@ -1105,7 +1210,7 @@ type Vm struct {
 
 func (x *Vm) Reset() {
 	*x = Vm{}
-	mi := &file_api_v1_operator_proto_msgTypes[12]
+	mi := &file_api_v1_operator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1222,7 @@ func (x *Vm) String() string {
 func (*Vm) ProtoMessage() {}
 
 func (x *Vm) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[12]
+	mi := &file_api_v1_operator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1235,7 @@ func (x *Vm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vm.ProtoReflect.Descriptor instead.
 func (*Vm) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{12}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Vm) GetSpec() *VmSpec {
@@ -1220,7 +1325,7 @@ type CreateVmRequest struct {
 
 func (x *CreateVmRequest) Reset() {
 	*x = CreateVmRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[13]
+	mi := &file_api_v1_operator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1337,7 @@ func (x *CreateVmRequest) String() string {
 func (*CreateVmRequest) ProtoMessage() {}
 
 func (x *CreateVmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[13]
+	mi := &file_api_v1_operator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1350,7 @@ func (x *CreateVmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateVmRequest.ProtoReflect.Descriptor instead.
 func (*CreateVmRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{13}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CreateVmRequest) GetRequestId() uint64 {
@@ -1289,7 +1394,7 @@ type ListVmsRequest struct {
 
 func (x *ListVmsRequest) Reset() {
 	*x = ListVmsRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[14]
+	mi := &file_api_v1_operator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1406,7 @@ func (x *ListVmsRequest) String() string {
 func (*ListVmsRequest) ProtoMessage() {}
 
 func (x *ListVmsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[14]
+	mi := &file_api_v1_operator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1419,7 @@ func (x *ListVmsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVmsRequest.ProtoReflect.Descriptor instead.
 func (*ListVmsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{14}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListVmsRequest) GetPage() *Page {
@@ -1355,7 +1460,7 @@ type ListVmsResponse struct {
 
 func (x *ListVmsResponse) Reset() {
 	*x = ListVmsResponse{}
-	mi := &file_api_v1_operator_proto_msgTypes[15]
+	mi := &file_api_v1_operator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1472,7 @@ func (x *ListVmsResponse) String() string {
 func (*ListVmsResponse) ProtoMessage() {}
 
 func (x *ListVmsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[15]
+	mi := &file_api_v1_operator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1485,7 @@ func (x *ListVmsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVmsResponse.ProtoReflect.Descriptor instead.
 func (*ListVmsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{15}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListVmsResponse) GetVms() []*Vm {
@@ -1406,7 +1511,7 @@ type GetVmRequest struct {
 
 func (x *GetVmRequest) Reset() {
 	*x = GetVmRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[16]
+	mi := &file_api_v1_operator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1523,7 @@ func (x *GetVmRequest) String() string {
 func (*GetVmRequest) ProtoMessage() {}
 
 func (x *GetVmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[16]
+	mi := &file_api_v1_operator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1536,7 @@ func (x *GetVmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVmRequest.ProtoReflect.Descriptor instead.
 func (*GetVmRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{16}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetVmRequest) GetName() string {
@@ -1460,7 +1565,7 @@ type MigrateVmRequest struct {
 
 func (x *MigrateVmRequest) Reset() {
 	*x = MigrateVmRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[17]
+	mi := &file_api_v1_operator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1577,7 @@ func (x *MigrateVmRequest) String() string {
 func (*MigrateVmRequest) ProtoMessage() {}
 
 func (x *MigrateVmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[17]
+	mi := &file_api_v1_operator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1590,7 @@ func (x *MigrateVmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateVmRequest.ProtoReflect.Descriptor instead.
 func (*MigrateVmRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{17}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MigrateVmRequest) GetRequestId() uint64 {
@@ -1541,7 +1646,7 @@ type MigrateVmResponse struct {
 
 func (x *MigrateVmResponse) Reset() {
 	*x = MigrateVmResponse{}
-	mi := &file_api_v1_operator_proto_msgTypes[18]
+	mi := &file_api_v1_operator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1658,7 @@ func (x *MigrateVmResponse) String() string {
 func (*MigrateVmResponse) ProtoMessage() {}
 
 func (x *MigrateVmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[18]
+	mi := &file_api_v1_operator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1671,7 @@ func (x *MigrateVmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateVmResponse.ProtoReflect.Descriptor instead.
 func (*MigrateVmResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{18}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MigrateVmResponse) GetVm() *Vm {
@@ -1596,7 +1701,7 @@ type StopVmRequest struct {
 
 func (x *StopVmRequest) Reset() {
 	*x = StopVmRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[19]
+	mi := &file_api_v1_operator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1713,7 @@ func (x *StopVmRequest) String() string {
 func (*StopVmRequest) ProtoMessage() {}
 
 func (x *StopVmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[19]
+	mi := &file_api_v1_operator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1726,7 @@ func (x *StopVmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopVmRequest.ProtoReflect.Descriptor instead.
 func (*StopVmRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StopVmRequest) GetRequestId() uint64 {
@@ -1667,7 +1772,7 @@ type StartVmRequest struct {
 
 func (x *StartVmRequest) Reset() {
 	*x = StartVmRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[20]
+	mi := &file_api_v1_operator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1784,7 @@ func (x *StartVmRequest) String() string {
 func (*StartVmRequest) ProtoMessage() {}
 
 func (x *StartVmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[20]
+	mi := &file_api_v1_operator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1797,7 @@ func (x *StartVmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartVmRequest.ProtoReflect.Descriptor instead.
 func (*StartVmRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StartVmRequest) GetRequestId() uint64 {
@@ -1737,7 +1842,7 @@ type DeleteVmRequest struct {
 
 func (x *DeleteVmRequest) Reset() {
 	*x = DeleteVmRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[21]
+	mi := &file_api_v1_operator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +1854,7 @@ func (x *DeleteVmRequest) String() string {
 func (*DeleteVmRequest) ProtoMessage() {}
 
 func (x *DeleteVmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[21]
+	mi := &file_api_v1_operator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +1867,7 @@ func (x *DeleteVmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVmRequest.ProtoReflect.Descriptor instead.
 func (*DeleteVmRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{21}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DeleteVmRequest) GetRequestId() uint64 {
@@ -1801,7 +1906,7 @@ type DeleteVmResponse struct {
 
 func (x *DeleteVmResponse) Reset() {
 	*x = DeleteVmResponse{}
-	mi := &file_api_v1_operator_proto_msgTypes[22]
+	mi := &file_api_v1_operator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1918,7 @@ func (x *DeleteVmResponse) String() string {
 func (*DeleteVmResponse) ProtoMessage() {}
 
 func (x *DeleteVmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[22]
+	mi := &file_api_v1_operator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1931,7 @@ func (x *DeleteVmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVmResponse.ProtoReflect.Descriptor instead.
 func (*DeleteVmResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{22}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{24}
 }
 
 type ControlGuestRequest struct {
@@ -1839,7 +1944,7 @@ type ControlGuestRequest struct {
 
 func (x *ControlGuestRequest) Reset() {
 	*x = ControlGuestRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[23]
+	mi := &file_api_v1_operator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1956,7 @@ func (x *ControlGuestRequest) String() string {
 func (*ControlGuestRequest) ProtoMessage() {}
 
 func (x *ControlGuestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[23]
+	mi := &file_api_v1_operator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +1969,7 @@ func (x *ControlGuestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlGuestRequest.ProtoReflect.Descriptor instead.
 func (*ControlGuestRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{23}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ControlGuestRequest) GetName() string {
@@ -1914,7 +2019,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_api_v1_operator_proto_msgTypes[24]
+	mi := &file_api_v1_operator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2031,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[24]
+	mi := &file_api_v1_operator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2044,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{24}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Host) GetName() string {
@@ -2089,7 +2194,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[25]
+	mi := &file_api_v1_operator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2206,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[25]
+	mi := &file_api_v1_operator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2219,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{25}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListHostsRequest) GetPage() *Page {
@@ -2162,7 +2267,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_api_v1_operator_proto_msgTypes[26]
+	mi := &file_api_v1_operator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2279,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[26]
+	mi := &file_api_v1_operator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2292,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{26}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListHostsResponse) GetHosts() []*Host {
@@ -2213,7 +2318,7 @@ type GetHostRequest struct {
 
 func (x *GetHostRequest) Reset() {
 	*x = GetHostRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[27]
+	mi := &file_api_v1_operator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2225,7 +2330,7 @@ func (x *GetHostRequest) String() string {
 func (*GetHostRequest) ProtoMessage() {}
 
 func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[27]
+	mi := &file_api_v1_operator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2238,7 +2343,7 @@ func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostRequest.ProtoReflect.Descriptor instead.
 func (*GetHostRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{27}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetHostRequest) GetName() string {
@@ -2258,7 +2363,7 @@ type CordonHostsRequest struct {
 
 func (x *CordonHostsRequest) Reset() {
 	*x = CordonHostsRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[28]
+	mi := &file_api_v1_operator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2375,7 @@ func (x *CordonHostsRequest) String() string {
 func (*CordonHostsRequest) ProtoMessage() {}
 
 func (x *CordonHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[28]
+	mi := &file_api_v1_operator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2388,7 @@ func (x *CordonHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonHostsRequest.ProtoReflect.Descriptor instead.
 func (*CordonHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{28}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CordonHostsRequest) GetRequestId() uint64 {
@@ -2308,7 +2413,7 @@ type CordonHostsResponse struct {
 
 func (x *CordonHostsResponse) Reset() {
 	*x = CordonHostsResponse{}
-	mi := &file_api_v1_operator_proto_msgTypes[29]
+	mi := &file_api_v1_operator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2425,7 @@ func (x *CordonHostsResponse) String() string {
 func (*CordonHostsResponse) ProtoMessage() {}
 
 func (x *CordonHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[29]
+	mi := &file_api_v1_operator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2438,7 @@ func (x *CordonHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonHostsResponse.ProtoReflect.Descriptor instead.
 func (*CordonHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{29}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{31}
 }
 
 type UncordonHostsRequest struct {
@@ -2346,7 +2451,7 @@ type UncordonHostsRequest struct {
 
 func (x *UncordonHostsRequest) Reset() {
 	*x = UncordonHostsRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[30]
+	mi := &file_api_v1_operator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2463,7 @@ func (x *UncordonHostsRequest) String() string {
 func (*UncordonHostsRequest) ProtoMessage() {}
 
 func (x *UncordonHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[30]
+	mi := &file_api_v1_operator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2476,7 @@ func (x *UncordonHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UncordonHostsRequest.ProtoReflect.Descriptor instead.
 func (*UncordonHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{30}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *UncordonHostsRequest) GetRequestId() uint64 {
@@ -2396,7 +2501,7 @@ type UncordonHostsResponse struct {
 
 func (x *UncordonHostsResponse) Reset() {
 	*x = UncordonHostsResponse{}
-	mi := &file_api_v1_operator_proto_msgTypes[31]
+	mi := &file_api_v1_operator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2408,7 +2513,7 @@ func (x *UncordonHostsResponse) String() string {
 func (*UncordonHostsResponse) ProtoMessage() {}
 
 func (x *UncordonHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[31]
+	mi := &file_api_v1_operator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2421,7 +2526,7 @@ func (x *UncordonHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UncordonHostsResponse.ProtoReflect.Descriptor instead.
 func (*UncordonHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{31}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{33}
 }
 
 type DrainHostsRequest struct {
@@ -2441,7 +2546,7 @@ type DrainHostsRequest struct {
 
 func (x *DrainHostsRequest) Reset() {
 	*x = DrainHostsRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[32]
+	mi := &file_api_v1_operator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2558,7 @@ func (x *DrainHostsRequest) String() string {
 func (*DrainHostsRequest) ProtoMessage() {}
 
 func (x *DrainHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[32]
+	mi := &file_api_v1_operator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2571,7 @@ func (x *DrainHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainHostsRequest.ProtoReflect.Descriptor instead.
 func (*DrainHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{32}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DrainHostsRequest) GetRequestId() uint64 {
@@ -2533,7 +2638,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_api_v1_operator_proto_msgTypes[33]
+	mi := &file_api_v1_operator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2545,7 +2650,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[33]
+	mi := &file_api_v1_operator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,7 +2663,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{33}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Drain) GetId() uint64 {
@@ -2678,7 +2783,7 @@ type DrainBlocker struct {
 
 func (x *DrainBlocker) Reset() {
 	*x = DrainBlocker{}
-	mi := &file_api_v1_operator_proto_msgTypes[34]
+	mi := &file_api_v1_operator_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2690,7 +2795,7 @@ func (x *DrainBlocker) String() string {
 func (*DrainBlocker) ProtoMessage() {}
 
 func (x *DrainBlocker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[34]
+	mi := &file_api_v1_operator_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2703,7 +2808,7 @@ func (x *DrainBlocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainBlocker.ProtoReflect.Descriptor instead.
 func (*DrainBlocker) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{34}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DrainBlocker) GetHost() string {
@@ -2738,7 +2843,7 @@ type GetDrainRequest struct {
 
 func (x *GetDrainRequest) Reset() {
 	*x = GetDrainRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[35]
+	mi := &file_api_v1_operator_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +2855,7 @@ func (x *GetDrainRequest) String() string {
 func (*GetDrainRequest) ProtoMessage() {}
 
 func (x *GetDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[35]
+	mi := &file_api_v1_operator_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +2868,7 @@ func (x *GetDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDrainRequest.ProtoReflect.Descriptor instead.
 func (*GetDrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{35}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetDrainRequest) GetId() uint64 {
@@ -2791,7 +2896,7 @@ type ConfirmHostDownRequest struct {
 
 func (x *ConfirmHostDownRequest) Reset() {
 	*x = ConfirmHostDownRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[36]
+	mi := &file_api_v1_operator_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2803,7 +2908,7 @@ func (x *ConfirmHostDownRequest) String() string {
 func (*ConfirmHostDownRequest) ProtoMessage() {}
 
 func (x *ConfirmHostDownRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[36]
+	mi := &file_api_v1_operator_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2816,7 +2921,7 @@ func (x *ConfirmHostDownRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmHostDownRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmHostDownRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{36}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ConfirmHostDownRequest) GetRequestId() uint64 {
@@ -2844,7 +2949,7 @@ type WaitForSafeHostsRequest struct {
 
 func (x *WaitForSafeHostsRequest) Reset() {
 	*x = WaitForSafeHostsRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[37]
+	mi := &file_api_v1_operator_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2856,7 +2961,7 @@ func (x *WaitForSafeHostsRequest) String() string {
 func (*WaitForSafeHostsRequest) ProtoMessage() {}
 
 func (x *WaitForSafeHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[37]
+	mi := &file_api_v1_operator_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2869,7 +2974,7 @@ func (x *WaitForSafeHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForSafeHostsRequest.ProtoReflect.Descriptor instead.
 func (*WaitForSafeHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{37}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *WaitForSafeHostsRequest) GetNames() []string {
@@ -2895,7 +3000,7 @@ type WaitForSafeHostsResponse struct {
 
 func (x *WaitForSafeHostsResponse) Reset() {
 	*x = WaitForSafeHostsResponse{}
-	mi := &file_api_v1_operator_proto_msgTypes[38]
+	mi := &file_api_v1_operator_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2907,7 +3012,7 @@ func (x *WaitForSafeHostsResponse) String() string {
 func (*WaitForSafeHostsResponse) ProtoMessage() {}
 
 func (x *WaitForSafeHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[38]
+	mi := &file_api_v1_operator_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2920,7 +3025,7 @@ func (x *WaitForSafeHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForSafeHostsResponse.ProtoReflect.Descriptor instead.
 func (*WaitForSafeHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{38}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *WaitForSafeHostsResponse) GetSafeNames() []string {
@@ -2971,7 +3076,7 @@ type Migration struct {
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_api_v1_operator_proto_msgTypes[39]
+	mi := &file_api_v1_operator_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2983,7 +3088,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[39]
+	mi := &file_api_v1_operator_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2996,7 +3101,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{39}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Migration) GetId() uint64 {
@@ -3165,7 +3270,7 @@ type ListMigrationsRequest struct {
 
 func (x *ListMigrationsRequest) Reset() {
 	*x = ListMigrationsRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[40]
+	mi := &file_api_v1_operator_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3177,7 +3282,7 @@ func (x *ListMigrationsRequest) String() string {
 func (*ListMigrationsRequest) ProtoMessage() {}
 
 func (x *ListMigrationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[40]
+	mi := &file_api_v1_operator_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3190,7 +3295,7 @@ func (x *ListMigrationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMigrationsRequest.ProtoReflect.Descriptor instead.
 func (*ListMigrationsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{40}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListMigrationsRequest) GetPage() *Page {
@@ -3259,7 +3364,7 @@ type ListMigrationsResponse struct {
 
 func (x *ListMigrationsResponse) Reset() {
 	*x = ListMigrationsResponse{}
-	mi := &file_api_v1_operator_proto_msgTypes[41]
+	mi := &file_api_v1_operator_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3271,7 +3376,7 @@ func (x *ListMigrationsResponse) String() string {
 func (*ListMigrationsResponse) ProtoMessage() {}
 
 func (x *ListMigrationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[41]
+	mi := &file_api_v1_operator_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3284,7 +3389,7 @@ func (x *ListMigrationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMigrationsResponse.ProtoReflect.Descriptor instead.
 func (*ListMigrationsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{41}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListMigrationsResponse) GetMigrations() []*Migration {
@@ -3310,7 +3415,7 @@ type GetMigrationRequest struct {
 
 func (x *GetMigrationRequest) Reset() {
 	*x = GetMigrationRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[42]
+	mi := &file_api_v1_operator_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3322,7 +3427,7 @@ func (x *GetMigrationRequest) String() string {
 func (*GetMigrationRequest) ProtoMessage() {}
 
 func (x *GetMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[42]
+	mi := &file_api_v1_operator_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3335,7 +3440,7 @@ func (x *GetMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMigrationRequest.ProtoReflect.Descriptor instead.
 func (*GetMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{42}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetMigrationRequest) GetId() uint64 {
@@ -3359,7 +3464,7 @@ type CancelMigrationRequest struct {
 
 func (x *CancelMigrationRequest) Reset() {
 	*x = CancelMigrationRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[43]
+	mi := &file_api_v1_operator_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3476,7 @@ func (x *CancelMigrationRequest) String() string {
 func (*CancelMigrationRequest) ProtoMessage() {}
 
 func (x *CancelMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[43]
+	mi := &file_api_v1_operator_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3489,7 @@ func (x *CancelMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMigrationRequest.ProtoReflect.Descriptor instead.
 func (*CancelMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{43}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CancelMigrationRequest) GetRequestId() uint64 {
@@ -3422,7 +3527,7 @@ type ResolveMigrationRequest struct {
 
 func (x *ResolveMigrationRequest) Reset() {
 	*x = ResolveMigrationRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[44]
+	mi := &file_api_v1_operator_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3434,7 +3539,7 @@ func (x *ResolveMigrationRequest) String() string {
 func (*ResolveMigrationRequest) ProtoMessage() {}
 
 func (x *ResolveMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[44]
+	mi := &file_api_v1_operator_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3447,7 +3552,7 @@ func (x *ResolveMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveMigrationRequest.ProtoReflect.Descriptor instead.
 func (*ResolveMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{44}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ResolveMigrationRequest) GetRequestId() uint64 {
@@ -3504,7 +3609,7 @@ type Store struct {
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_api_v1_operator_proto_msgTypes[45]
+	mi := &file_api_v1_operator_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3516,7 +3621,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[45]
+	mi := &file_api_v1_operator_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3529,7 +3634,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{45}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Store) GetName() string {
@@ -3633,7 +3738,7 @@ type ListStoresRequest struct {
 
 func (x *ListStoresRequest) Reset() {
 	*x = ListStoresRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[46]
+	mi := &file_api_v1_operator_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3645,7 +3750,7 @@ func (x *ListStoresRequest) String() string {
 func (*ListStoresRequest) ProtoMessage() {}
 
 func (x *ListStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[46]
+	mi := &file_api_v1_operator_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3658,7 +3763,7 @@ func (x *ListStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoresRequest.ProtoReflect.Descriptor instead.
 func (*ListStoresRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{46}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListStoresRequest) GetPage() *Page {
@@ -3685,7 +3790,7 @@ type ListStoresResponse struct {
 
 func (x *ListStoresResponse) Reset() {
 	*x = ListStoresResponse{}
-	mi := &file_api_v1_operator_proto_msgTypes[47]
+	mi := &file_api_v1_operator_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3697,7 +3802,7 @@ func (x *ListStoresResponse) String() string {
 func (*ListStoresResponse) ProtoMessage() {}
 
 func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[47]
+	mi := &file_api_v1_operator_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3710,7 +3815,7 @@ func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoresResponse.ProtoReflect.Descriptor instead.
 func (*ListStoresResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{47}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListStoresResponse) GetStores() []*Store {
@@ -3737,7 +3842,7 @@ type AddStoreRequest struct {
 
 func (x *AddStoreRequest) Reset() {
 	*x = AddStoreRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[48]
+	mi := &file_api_v1_operator_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3749,7 +3854,7 @@ func (x *AddStoreRequest) String() string {
 func (*AddStoreRequest) ProtoMessage() {}
 
 func (x *AddStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[48]
+	mi := &file_api_v1_operator_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3762,7 +3867,7 @@ func (x *AddStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddStoreRequest.ProtoReflect.Descriptor instead.
 func (*AddStoreRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{48}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *AddStoreRequest) GetRequestId() uint64 {
@@ -3789,7 +3894,7 @@ type RemoveStoreRequest struct {
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[49]
+	mi := &file_api_v1_operator_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3801,7 +3906,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[49]
+	mi := &file_api_v1_operator_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3814,7 +3919,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{49}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RemoveStoreRequest) GetRequestId() uint64 {
@@ -3907,7 +4012,13 @@ const file_api_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x14\n" +
-	"\x12DeleteDiskResponse\"\xe0\x02\n" +
+	"\x12DeleteDiskResponse\"&\n" +
+	"\x10GrantDiskRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"m\n" +
+	"\x11GrantDiskResponse\x12&\n" +
+	"\x04disk\x18\x01 \x01(\v2\x12.drainless.v1.DiskR\x04disk\x12\x14\n" +
+	"\x05grant\x18\x02 \x01(\fR\x05grant\x12\x1a\n" +
+	"\bsegments\x18\x03 \x03(\fR\bsegments\"\xe0\x02\n" +
 	"\x02Vm\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.drainless.v1.VmStateR\x05state\x12\x12\n" +
@@ -4176,7 +4287,7 @@ const file_api_v1_operator_proto_rawDesc = "" +
 	"\x18STORE_STATE_DISCONNECTED\x10\x02\x12\x14\n" +
 	"\x10STORE_STATE_DEAD\x10\x03\x12\x18\n" +
 	"\x14STORE_STATE_REMOVING\x10\x04\x12\x17\n" +
-	"\x13STORE_STATE_REMOVED\x10\x052\xbc\x10\n" +
+	"\x13STORE_STATE_REMOVED\x10\x052\x8a\x11\n" +
 	"\x0fOperatorService\x12L\n" +
 	"\tGetLeader\x12\x1e.drainless.v1.GetLeaderRequest\x1a\x1f.drainless.v1.GetLeaderResponse\x12V\n" +
 	"\x10GetClusterStatus\x12%.drainless.v1.GetClusterStatusRequest\x1a\x1b.drainless.v1.ClusterStatus\x12A\n" +
@@ -4184,7 +4295,8 @@ const file_api_v1_operator_proto_rawDesc = "" +
 	"CreateDisk\x12\x1f.drainless.v1.CreateDiskRequest\x1a\x12.drainless.v1.Disk\x12L\n" +
 	"\tListDisks\x12\x1e.drainless.v1.ListDisksRequest\x1a\x1f.drainless.v1.ListDisksResponse\x12O\n" +
 	"\n" +
-	"DeleteDisk\x12\x1f.drainless.v1.DeleteDiskRequest\x1a .drainless.v1.DeleteDiskResponse\x12;\n" +
+	"DeleteDisk\x12\x1f.drainless.v1.DeleteDiskRequest\x1a .drainless.v1.DeleteDiskResponse\x12L\n" +
+	"\tGrantDisk\x12\x1e.drainless.v1.GrantDiskRequest\x1a\x1f.drainless.v1.GrantDiskResponse\x12;\n" +
 	"\bCreateVm\x12\x1d.drainless.v1.CreateVmRequest\x1a\x10.drainless.v1.Vm\x12F\n" +
 	"\aListVms\x12\x1c.drainless.v1.ListVmsRequest\x1a\x1d.drainless.v1.ListVmsResponse\x125\n" +
 	"\x05GetVm\x12\x1a.drainless.v1.GetVmRequest\x1a\x10.drainless.v1.Vm\x12L\n" +
@@ -4224,7 +4336,7 @@ func file_api_v1_operator_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_api_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_api_v1_operator_proto_goTypes = []any{
 	(VmState)(0),                     // 0: drainless.v1.VmState
 	(MigrationState)(0),              // 1: drainless.v1.MigrationState
@@ -4241,145 +4353,150 @@ var file_api_v1_operator_proto_goTypes = []any{
 	(*ListDisksResponse)(nil),        // 12: drainless.v1.ListDisksResponse
 	(*DeleteDiskRequest)(nil),        // 13: drainless.v1.DeleteDiskRequest
 	(*DeleteDiskResponse)(nil),       // 14: drainless.v1.DeleteDiskResponse
-	(*Vm)(nil),                       // 15: drainless.v1.Vm
-	(*CreateVmRequest)(nil),          // 16: drainless.v1.CreateVmRequest
-	(*ListVmsRequest)(nil),           // 17: drainless.v1.ListVmsRequest
-	(*ListVmsResponse)(nil),          // 18: drainless.v1.ListVmsResponse
-	(*GetVmRequest)(nil),             // 19: drainless.v1.GetVmRequest
-	(*MigrateVmRequest)(nil),         // 20: drainless.v1.MigrateVmRequest
-	(*MigrateVmResponse)(nil),        // 21: drainless.v1.MigrateVmResponse
-	(*StopVmRequest)(nil),            // 22: drainless.v1.StopVmRequest
-	(*StartVmRequest)(nil),           // 23: drainless.v1.StartVmRequest
-	(*DeleteVmRequest)(nil),          // 24: drainless.v1.DeleteVmRequest
-	(*DeleteVmResponse)(nil),         // 25: drainless.v1.DeleteVmResponse
-	(*ControlGuestRequest)(nil),      // 26: drainless.v1.ControlGuestRequest
-	(*Host)(nil),                     // 27: drainless.v1.Host
-	(*ListHostsRequest)(nil),         // 28: drainless.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),        // 29: drainless.v1.ListHostsResponse
-	(*GetHostRequest)(nil),           // 30: drainless.v1.GetHostRequest
-	(*CordonHostsRequest)(nil),       // 31: drainless.v1.CordonHostsRequest
-	(*CordonHostsResponse)(nil),      // 32: drainless.v1.CordonHostsResponse
-	(*UncordonHostsRequest)(nil),     // 33: drainless.v1.UncordonHostsRequest
-	(*UncordonHostsResponse)(nil),    // 34: drainless.v1.UncordonHostsResponse
-	(*DrainHostsRequest)(nil),        // 35: drainless.v1.DrainHostsRequest
-	(*Drain)(nil),                    // 36: drainless.v1.Drain
-	(*DrainBlocker)(nil),             // 37: drainless.v1.DrainBlocker
-	(*GetDrainRequest)(nil),          // 38: drainless.v1.GetDrainRequest
-	(*ConfirmHostDownRequest)(nil),   // 39: drainless.v1.ConfirmHostDownRequest
-	(*WaitForSafeHostsRequest)(nil),  // 40: drainless.v1.WaitForSafeHostsRequest
-	(*WaitForSafeHostsResponse)(nil), // 41: drainless.v1.WaitForSafeHostsResponse
-	(*Migration)(nil),                // 42: drainless.v1.Migration
-	(*ListMigrationsRequest)(nil),    // 43: drainless.v1.ListMigrationsRequest
-	(*ListMigrationsResponse)(nil),   // 44: drainless.v1.ListMigrationsResponse
-	(*GetMigrationRequest)(nil),      // 45: drainless.v1.GetMigrationRequest
-	(*CancelMigrationRequest)(nil),   // 46: drainless.v1.CancelMigrationRequest
-	(*ResolveMigrationRequest)(nil),  // 47: drainless.v1.ResolveMigrationRequest
-	(*Store)(nil),                    // 48: drainless.v1.Store
-	(*ListStoresRequest)(nil),        // 49: drainless.v1.ListStoresRequest
-	(*ListStoresResponse)(nil),       // 50: drainless.v1.ListStoresResponse
-	(*AddStoreRequest)(nil),          // 51: drainless.v1.AddStoreRequest
-	(*RemoveStoreRequest)(nil),       // 52: drainless.v1.RemoveStoreRequest
-	nil,                              // 53: drainless.v1.Host.LabelsEntry
-	nil,                              // 54: drainless.v1.ListHostsRequest.LabelsEntry
-	(*VmSpec)(nil),                   // 55: drainless.v1.VmSpec
-	(*HandoffOptions)(nil),           // 56: drainless.v1.HandoffOptions
-	(GuestAction)(0),                 // 57: drainless.v1.GuestAction
-	(HandoffPhase)(0),                // 58: drainless.v1.HandoffPhase
-	(*AttemptResult)(nil),            // 59: drainless.v1.AttemptResult
-	(*GuestStatus)(nil),              // 60: drainless.v1.GuestStatus
+	(*GrantDiskRequest)(nil),         // 15: drainless.v1.GrantDiskRequest
+	(*GrantDiskResponse)(nil),        // 16: drainless.v1.GrantDiskResponse
+	(*Vm)(nil),                       // 17: drainless.v1.Vm
+	(*CreateVmRequest)(nil),          // 18: drainless.v1.CreateVmRequest
+	(*ListVmsRequest)(nil),           // 19: drainless.v1.ListVmsRequest
+	(*ListVmsResponse)(nil),          // 20: drainless.v1.ListVmsResponse
+	(*GetVmRequest)(nil),             // 21: drainless.v1.GetVmRequest
+	(*MigrateVmRequest)(nil),         // 22: drainless.v1.MigrateVmRequest
+	(*MigrateVmResponse)(nil),        // 23: drainless.v1.MigrateVmResponse
+	(*StopVmRequest)(nil),            // 24: drainless.v1.StopVmRequest
+	(*StartVmRequest)(nil),           // 25: drainless.v1.StartVmRequest
+	(*DeleteVmRequest)(nil),          // 26: drainless.v1.DeleteVmRequest
+	(*DeleteVmResponse)(nil),         // 27: drainless.v1.DeleteVmResponse
+	(*ControlGuestRequest)(nil),      // 28: drainless.v1.ControlGuestRequest
+	(*Host)(nil),                     // 29: drainless.v1.Host
+	(*ListHostsRequest)(nil),         // 30: drainless.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),        // 31: drainless.v1.ListHostsResponse
+	(*GetHostRequest)(nil),           // 32: drainless.v1.GetHostRequest
+	(*CordonHostsRequest)(nil),       // 33: drainless.v1.CordonHostsRequest
+	(*CordonHostsResponse)(nil),      // 34: drainless.v1.CordonHostsResponse
+	(*UncordonHostsRequest)(nil),     // 35: drainless.v1.UncordonHostsRequest
+	(*UncordonHostsResponse)(nil),    // 36: drainless.v1.UncordonHostsResponse
+	(*DrainHostsRequest)(nil),        // 37: drainless.v1.DrainHostsRequest
+	(*Drain)(nil),                    // 38: drainless.v1.Drain
+	(*DrainBlocker)(nil),             // 39: drainless.v1.DrainBlocker
+	(*GetDrainRequest)(nil),          // 40: drainless.v1.GetDrainRequest
+	(*ConfirmHostDownRequest)(nil),   // 41: drainless.v1.ConfirmHostDownRequest
+	(*WaitForSafeHostsRequest)(nil),  // 42: drainless.v1.WaitForSafeHostsRequest
+	(*WaitForSafeHostsResponse)(nil), // 43: drainless.v1.WaitForSafeHostsResponse
+	(*Migration)(nil),                // 44: drainless.v1.Migration
+	(*ListMigrationsRequest)(nil),    // 45: drainless.v1.ListMigrationsRequest
+	(*ListMigrationsResponse)(nil),   // 46: drainless.v1.ListMigrationsResponse
+	(*GetMigrationRequest)(nil),      // 47: drainless.v1.GetMigrationRequest
+	(*CancelMigrationRequest)(nil),   // 48: drainless.v1.CancelMigrationRequest
+	(*ResolveMigrationRequest)(nil),  // 49: drainless.v1.ResolveMigrationRequest
+	(*Store)(nil),                    // 50: drainless.v1.Store
+	(*ListStoresRequest)(nil),        // 51: drainless.v1.ListStoresRequest
+	(*ListStoresResponse)(nil),       // 52: drainless.v1.ListStoresResponse
+	(*AddStoreRequest)(nil),          // 53: drainless.v1.AddStoreRequest
+	(*RemoveStoreRequest)(nil),       // 54: drainless.v1.RemoveStoreRequest
+	nil,                              // 55: drainless.v1.Host.LabelsEntry
+	nil,                              // 56: drainless.v1.ListHostsRequest.LabelsEntry
+	(*VmSpec)(nil),                   // 57: drainless.v1.VmSpec
+	(*HandoffOptions)(nil),           // 58: drainless.v1.HandoffOptions
+	(GuestAction)(0),                 // 59: drainless.v1.GuestAction
+	(HandoffPhase)(0),                // 60: drainless.v1.HandoffPhase
+	(*AttemptResult)(nil),            // 61: drainless.v1.AttemptResult
+	(*GuestStatus)(nil),              // 62: drainless.v1.GuestStatus
 }
 var file_api_v1_operator_proto_depIdxs = []int32{
 	8,  // 0: drainless.v1.ClusterStatus.controllers:type_name -> drainless.v1.ControllerStatus
 	3,  // 1: drainless.v1.ListDisksRequest.page:type_name -> drainless.v1.Page
 	9,  // 2: drainless.v1.ListDisksResponse.disks:type_name -> drainless.v1.Disk
-	55, // 3: drainless.v1.Vm.spec:type_name -> drainless.v1.VmSpec
-	0,  // 4: drainless.v1.Vm.state:type_name -> drainless.v1.VmState
-	55, // 5: drainless.v1.CreateVmRequest.spec:type_name -> drainless.v1.VmSpec
-	3,  // 6: drainless.v1.ListVmsRequest.page:type_name -> drainless.v1.Page
-	0,  // 7: drainless.v1.ListVmsRequest.states:type_name -> drainless.v1.VmState
-	15, // 8: drainless.v1.ListVmsResponse.vms:type_name -> drainless.v1.Vm
-	56, // 9: drainless.v1.MigrateVmRequest.options:type_name -> drainless.v1.HandoffOptions
-	15, // 10: drainless.v1.MigrateVmResponse.vm:type_name -> drainless.v1.Vm
-	42, // 11: drainless.v1.MigrateVmResponse.attempts:type_name -> drainless.v1.Migration
-	57, // 12: drainless.v1.ControlGuestRequest.action:type_name -> drainless.v1.GuestAction
-	53, // 13: drainless.v1.Host.labels:type_name -> drainless.v1.Host.LabelsEntry
-	3,  // 14: drainless.v1.ListHostsRequest.page:type_name -> drainless.v1.Page
-	54, // 15: drainless.v1.ListHostsRequest.labels:type_name -> drainless.v1.ListHostsRequest.LabelsEntry
-	27, // 16: drainless.v1.ListHostsResponse.hosts:type_name -> drainless.v1.Host
-	56, // 17: drainless.v1.DrainHostsRequest.options:type_name -> drainless.v1.HandoffOptions
-	56, // 18: drainless.v1.Drain.options:type_name -> drainless.v1.HandoffOptions
-	37, // 19: drainless.v1.Drain.blockers:type_name -> drainless.v1.DrainBlocker
-	56, // 20: drainless.v1.Migration.options:type_name -> drainless.v1.HandoffOptions
-	1,  // 21: drainless.v1.Migration.state:type_name -> drainless.v1.MigrationState
-	58, // 22: drainless.v1.Migration.phase:type_name -> drainless.v1.HandoffPhase
-	59, // 23: drainless.v1.Migration.result:type_name -> drainless.v1.AttemptResult
-	3,  // 24: drainless.v1.ListMigrationsRequest.page:type_name -> drainless.v1.Page
-	1,  // 25: drainless.v1.ListMigrationsRequest.states:type_name -> drainless.v1.MigrationState
-	42, // 26: drainless.v1.ListMigrationsResponse.migrations:type_name -> drainless.v1.Migration
-	2,  // 27: drainless.v1.Store.state:type_name -> drainless.v1.StoreState
-	3,  // 28: drainless.v1.ListStoresRequest.page:type_name -> drainless.v1.Page
-	48, // 29: drainless.v1.ListStoresResponse.stores:type_name -> drainless.v1.Store
-	4,  // 30: drainless.v1.OperatorService.GetLeader:input_type -> drainless.v1.GetLeaderRequest
-	6,  // 31: drainless.v1.OperatorService.GetClusterStatus:input_type -> drainless.v1.GetClusterStatusRequest
-	10, // 32: drainless.v1.OperatorService.CreateDisk:input_type -> drainless.v1.CreateDiskRequest
-	11, // 33: drainless.v1.OperatorService.ListDisks:input_type -> drainless.v1.ListDisksRequest
-	13, // 34: drainless.v1.OperatorService.DeleteDisk:input_type -> drainless.v1.DeleteDiskRequest
-	16, // 35: drainless.v1.OperatorService.CreateVm:input_type -> drainless.v1.CreateVmRequest
-	17, // 36: drainless.v1.OperatorService.ListVms:input_type -> drainless.v1.ListVmsRequest
-	19, // 37: drainless.v1.OperatorService.GetVm:input_type -> drainless.v1.GetVmRequest
-	20, // 38: drainless.v1.OperatorService.MigrateVm:input_type -> drainless.v1.MigrateVmRequest
-	22, // 39: drainless.v1.OperatorService.StopVm:input_type -> drainless.v1.StopVmRequest
-	23, // 40: drainless.v1.OperatorService.StartVm:input_type -> drainless.v1.StartVmRequest
-	24, // 41: drainless.v1.OperatorService.DeleteVm:input_type -> drainless.v1.DeleteVmRequest
-	26, // 42: drainless.v1.OperatorService.ControlGuest:input_type -> drainless.v1.ControlGuestRequest
-	28, // 43: drainless.v1.OperatorService.ListHosts:input_type -> drainless.v1.ListHostsRequest
-	30, // 44: drainless.v1.OperatorService.GetHost:input_type -> drainless.v1.GetHostRequest
-	31, // 45: drainless.v1.OperatorService.CordonHosts:input_type -> drainless.v1.CordonHostsRequest
-	33, // 46: drainless.v1.OperatorService.UncordonHosts:input_type -> drainless.v1.UncordonHostsRequest
-	35, // 47: drainless.v1.OperatorService.DrainHosts:input_type -> drainless.v1.DrainHostsRequest
-	38, // 48: drainless.v1.OperatorService.GetDrain:input_type -> drainless.v1.GetDrainRequest
-	39, // 49: drainless.v1.OperatorService.ConfirmHostDown:input_type -> drainless.v1.ConfirmHostDownRequest
-	40, // 50: drainless.v1.OperatorService.WaitForSafeHosts:input_type -> drainless.v1.WaitForSafeHostsRequest
-	43, // 51: drainless.v1.OperatorService.ListMigrations:input_type -> drainless.v1.ListMigrationsRequest
-	45, // 52: drainless.v1.OperatorService.GetMigration:input_type -> drainless.v1.GetMigrationRequest
-	46, // 53: drainless.v1.OperatorService.CancelMigration:input_type -> drainless.v1.CancelMigrationRequest
-	47, // 54: drainless.v1.OperatorService.ResolveMigration:input_type -> drainless.v1.ResolveMigrationRequest
-	49, // 55: drainless.v1.OperatorService.ListStores:input_type -> drainless.v1.ListStoresRequest
-	51, // 56: drainless.v1.OperatorService.AddStore:input_type -> drainless.v1.AddStoreRequest
-	52, // 57: drainless.v1.OperatorService.RemoveStore:input_type -> drainless.v1.RemoveStoreRequest
-	5,  // 58: drainless.v1.OperatorService.GetLeader:output_type -> drainless.v1.GetLeaderResponse
-	7,  // 59: drainless.v1.OperatorService.GetClusterStatus:output_type -> drainless.v1.ClusterStatus
-	9,  // 60: drainless.v1.OperatorService.CreateDisk:output_type -> drainless.v1.Disk
-	12, // 61: drainless.v1.OperatorService.ListDisks:output_type -> drainless.v1.ListDisksResponse
-	14, // 62: drainless.v1.OperatorService.DeleteDisk:output_type -> drainless.v1.DeleteDiskResponse
-	15, // 63: drainless.v1.OperatorService.CreateVm:output_type -> drainless.v1.Vm
-	18, // 64: drainless.v1.OperatorService.ListVms:output_type -> drainless.v1.ListVmsResponse
-	15, // 65: drainless.v1.OperatorService.GetVm:output_type -> drainless.v1.Vm
-	21, // 66: drainless.v1.OperatorService.MigrateVm:output_type -> drainless.v1.MigrateVmResponse
-	15, // 67: drainless.v1.OperatorService.StopVm:output_type -> drainless.v1.Vm
-	15, // 68: drainless.v1.OperatorService.StartVm:output_type -> drainless.v1.Vm
-	25, // 69: drainless.v1.OperatorService.DeleteVm:output_type -> drainless.v1.DeleteVmResponse
-	60, // 70: drainless.v1.OperatorService.ControlGuest:output_type -> drainless.v1.GuestStatus
-	29, // 71: drainless.v1.OperatorService.ListHosts:output_type -> drainless.v1.ListHostsResponse
-	27, // 72: drainless.v1.OperatorService.GetHost:output_type -> drainless.v1.Host
-	32, // 73: drainless.v1.OperatorService.CordonHosts:output_type -> drainless.v1.CordonHostsResponse
-	34, // 74: drainless.v1.OperatorService.UncordonHosts:output_type -> drainless.v1.UncordonHostsResponse
-	36, // 75: drainless.v1.OperatorService.DrainHosts:output_type -> drainless.v1.Drain
-	36, // 76: drainless.v1.OperatorService.GetDrain:output_type -> drainless.v1.Drain
-	27, // 77: drainless.v1.OperatorService.ConfirmHostDown:output_type -> drainless.v1.Host
-	41, // 78: drainless.v1.OperatorService.WaitForSafeHosts:output_type -> drainless.v1.WaitForSafeHostsResponse
-	44, // 79: drainless.v1.OperatorService.ListMigrations:output_type -> drainless.v1.ListMigrationsResponse
-	42, // 80: drainless.v1.OperatorService.GetMigration:output_type -> drainless.v1.Migration
-	42, // 81: drainless.v1.OperatorService.CancelMigration:output_type -> drainless.v1.Migration
-	15, // 82: drainless.v1.OperatorService.ResolveMigration:output_type -> drainless.v1.Vm
-	50, // 83: drainless.v1.OperatorService.ListStores:output_type -> drainless.v1.ListStoresResponse
-	48, // 84: drainless.v1.OperatorService.AddStore:output_type -> drainless.v1.Store
-	48, // 85: drainless.v1.OperatorService.RemoveStore:output_type -> drainless.v1.Store
-	58, // [58:86] is the sub-list for method output_type
-	30, // [30:58] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	9,  // 3: drainless.v1.GrantDiskResponse.disk:type_name -> drainless.v1.Disk
+	57, // 4: drainless.v1.Vm.spec:type_name -> drainless.v1.VmSpec
+	0,  // 5: drainless.v1.Vm.state:type_name -> drainless.v1.VmState
+	57, // 6: drainless.v1.CreateVmRequest.spec:type_name -> drainless.v1.VmSpec
+	3,  // 7: drainless.v1.ListVmsRequest.page:type_name -> drainless.v1.Page
+	0,  // 8: drainless.v1.ListVmsRequest.states:type_name -> drainless.v1.VmState
+	17, // 9: drainless.v1.ListVmsResponse.vms:type_name -> drainless.v1.Vm
+	58, // 10: drainless.v1.MigrateVmRequest.options:type_name -> drainless.v1.HandoffOptions
+	17, // 11: drainless.v1.MigrateVmResponse.vm:type_name -> drainless.v1.Vm
+	44, // 12: drainless.v1.MigrateVmResponse.attempts:type_name -> drainless.v1.Migration
+	59, // 13: drainless.v1.ControlGuestRequest.action:type_name -> drainless.v1.GuestAction
+	55, // 14: drainless.v1.Host.labels:type_name -> drainless.v1.Host.LabelsEntry
+	3,  // 15: drainless.v1.ListHostsRequest.page:type_name -> drainless.v1.Page
+	56, // 16: drainless.v1.ListHostsRequest.labels:type_name -> drainless.v1.ListHostsRequest.LabelsEntry
+	29, // 17: drainless.v1.ListHostsResponse.hosts:type_name -> drainless.v1.Host
+	58, // 18: drainless.v1.DrainHostsRequest.options:type_name -> drainless.v1.HandoffOptions
+	58, // 19: drainless.v1.Drain.options:type_name -> drainless.v1.HandoffOptions
+	39, // 20: drainless.v1.Drain.blockers:type_name -> drainless.v1.DrainBlocker
+	58, // 21: drainless.v1.Migration.options:type_name -> drainless.v1.HandoffOptions
+	1,  // 22: drainless.v1.Migration.state:type_name -> drainless.v1.MigrationState
+	60, // 23: drainless.v1.Migration.phase:type_name -> drainless.v1.HandoffPhase
+	61, // 24: drainless.v1.Migration.result:type_name -> drainless.v1.AttemptResult
+	3,  // 25: drainless.v1.ListMigrationsRequest.page:type_name -> drainless.v1.Page
+	1,  // 26: drainless.v1.ListMigrationsRequest.states:type_name -> drainless.v1.MigrationState
+	44, // 27: drainless.v1.ListMigrationsResponse.migrations:type_name -> drainless.v1.Migration
+	2,  // 28: drainless.v1.Store.state:type_name -> drainless.v1.StoreState
+	3,  // 29: drainless.v1.ListStoresRequest.page:type_name -> drainless.v1.Page
+	50, // 30: drainless.v1.ListStoresResponse.stores:type_name -> drainless.v1.Store
+	4,  // 31: drainless.v1.OperatorService.GetLeader:input_type -> drainless.v1.GetLeaderRequest
+	6,  // 32: drainless.v1.OperatorService.GetClusterStatus:input_type -> drainless.v1.GetClusterStatusRequest
+	10, // 33: drainless.v1.OperatorService.CreateDisk:input_type -> drainless.v1.CreateDiskRequest
+	11, // 34: drainless.v1.OperatorService.ListDisks:input_type -> drainless.v1.ListDisksRequest
+	13, // 35: drainless.v1.OperatorService.DeleteDisk:input_type -> drainless.v1.DeleteDiskRequest
+	15, // 36: drainless.v1.OperatorService.GrantDisk:input_type -> drainless.v1.GrantDiskRequest
+	18, // 37: drainless.v1.OperatorService.CreateVm:input_type -> drainless.v1.CreateVmRequest
+	19, // 38: drainless.v1.OperatorService.ListVms:input_type -> drainless.v1.ListVmsRequest
+	21, // 39: drainless.v1.OperatorService.GetVm:input_type -> drainless.v1.GetVmRequest
+	22, // 40: drainless.v1.OperatorService.MigrateVm:input_type -> drainless.v1.MigrateVmRequest
+	24, // 41: drainless.v1.OperatorService.StopVm:input_type -> drainless.v1.StopVmRequest
+	25, // 42: drainless.v1.OperatorService.StartVm:input_type -> drainless.v1.StartVmRequest
+	26, // 43: drainless.v1.OperatorService.DeleteVm:input_type -> drainless.v1.DeleteVmRequest
+	28, // 44: drainless.v1.OperatorService.ControlGuest:input_type -> drainless.v1.ControlGuestRequest
+	30, // 45: drainless.v1.OperatorService.ListHosts:input_type -> drainless.v1.ListHostsRequest
+	32, // 46: drainless.v1.OperatorService.GetHost:input_type -> drainless.v1.GetHostRequest
+	33, // 47: drainless.v1.OperatorService.CordonHosts:input_type -> drainless.v1.CordonHostsRequest
+	35, // 48: drainless.v1.OperatorService.UncordonHosts:input_type -> drainless.v1.UncordonHostsRequest
+	37, // 49: drainless.v1.OperatorService.DrainHosts:input_type -> drainless.v1.DrainHostsRequest
+	40, // 50: drainless.v1.OperatorService.GetDrain:input_type -> drainless.v1.GetDrainRequest
+	41, // 51: drainless.v1.OperatorService.ConfirmHostDown:input_type -> drainless.v1.ConfirmHostDownRequest
+	42, // 52: drainless.v1.OperatorService.WaitForSafeHosts:input_type -> drainless.v1.WaitForSafeHostsRequest
+	45, // 53: drainless.v1.OperatorService.ListMigrations:input_type -> drainless.v1.ListMigrationsRequest
+	47, // 54: drainless.v1.OperatorService.GetMigration:input_type -> drainless.v1.GetMigrationRequest
+	48, // 55: drainless.v1.OperatorService.CancelMigration:input_type -> drainless.v1.CancelMigrationRequest
+	49, // 56: drainless.v1.OperatorService.ResolveMigration:input_type -> drainless.v1.ResolveMigrationRequest
+	51, // 57: drainless.v1.OperatorService.ListStores:input_type -> drainless.v1.ListStoresRequest
+	53, // 58: drainless.v1.OperatorService.AddStore:input_type -> drainless.v1.AddStoreRequest
+	54, // 59: drainless.v1.OperatorService.RemoveStore:input_type -> drainless.v1.RemoveStoreRequest
+	5,  // 60: drainless.v1.OperatorService.GetLeader:output_type -> drainless.v1.GetLeaderResponse
+	7,  // 61: drainless.v1.OperatorService.GetClusterStatus:output_type -> drainless.v1.ClusterStatus
+	9,  // 62: drainless.v1.OperatorService.CreateDisk:output_type -> drainless.v1.Disk
+	12, // 63: drainless.v1.OperatorService.ListDisks:output_type -> drainless.v1.ListDisksResponse
+	14, // 64: drainless.v1.OperatorService.DeleteDisk:output_type -> drainless.v1.DeleteDiskResponse
+	16, // 65: drainless.v1.OperatorService.GrantDisk:output_type -> drainless.v1.GrantDiskResponse
+	17, // 66: drainless.v1.OperatorService.CreateVm:output_type -> drainless.v1.Vm
+	20, // 67: drainless.v1.OperatorService.ListVms:output_type -> drainless.v1.ListVmsResponse
+	17, // 68: drainless.v1.OperatorService.GetVm:output_type -> drainless.v1.Vm
+	23, // 69: drainless.v1.OperatorService.MigrateVm:output_type -> drainless.v1.MigrateVmResponse
+	17, // 70: drainless.v1.OperatorService.StopVm:output_type -> drainless.v1.Vm
+	17, // 71: drainless.v1.OperatorService.StartVm:output_type -> drainless.v1.Vm
+	27, // 72: drainless.v1.OperatorService.DeleteVm:output_type -> drainless.v1.DeleteVmResponse
+	62, // 73: drainless.v1.OperatorService.ControlGuest:output_type -> drainless.v1.GuestStatus
+	31, // 74: drainless.v1.OperatorService.ListHosts:output_type -> drainless.v1.ListHostsResponse
+	29, // 75: drainless.v1.OperatorService.GetHost:output_type -> drainless.v1.Host
+	34, // 76: drainless.v1.OperatorService.CordonHosts:output_type -> drainless.v1.CordonHostsResponse
+	36, // 77: drainless.v1.OperatorService.UncordonHosts:output_type -> drainless.v1.UncordonHostsResponse
+	38, // 78: drainless.v1.OperatorService.DrainHosts:output_type -> drainless.v1.Drain
+	38, // 79: drainless.v1.OperatorService.GetDrain:output_type -> drainless.v1.Drain
+	29, // 80: drainless.v1.OperatorService.ConfirmHostDown:output_type -> drainless.v1.Host
+	43, // 81: drainless.v1.OperatorService.WaitForSafeHosts:output_type -> drainless.v1.WaitForSafeHostsResponse
+	46, // 82: drainless.v1.OperatorService.ListMigrations:output_type -> drainless.v1.ListMigrationsResponse
+	44, // 83: drainless.v1.OperatorService.GetMigration:output_type -> drainless.v1.Migration
+	44, // 84: drainless.v1.OperatorService.CancelMigration:output_type -> drainless.v1.Migration
+	17, // 85: drainless.v1.OperatorService.ResolveMigration:output_type -> drainless.v1.Vm
+	52, // 86: drainless.v1.OperatorService.ListStores:output_type -> drainless.v1.ListStoresResponse
+	50, // 87: drainless.v1.OperatorService.AddStore:output_type -> drainless.v1.Store
+	50, // 88: drainless.v1.OperatorService.RemoveStore:output_type -> drainless.v1.Store
+	60, // [60:89] is the sub-list for method output_type
+	31, // [31:60] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_operator_proto_init() }
@@ -4394,7 +4511,7 @@ func file_api_v1_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_operator_proto_rawDesc), len(file_api_v1_operator_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   52,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -36,6 +36,7 @@ const (
 	OperatorService_CreateDisk_FullMethodName       = "/drainless.v1.OperatorService/CreateDisk"
 	OperatorService_ListDisks_FullMethodName        = "/drainless.v1.OperatorService/ListDisks"
 	OperatorService_DeleteDisk_FullMethodName       = "/drainless.v1.OperatorService/DeleteDisk"
+	OperatorService_GrantDisk_FullMethodName        = "/drainless.v1.OperatorService/GrantDisk"
 	OperatorService_CreateVm_FullMethodName         = "/drainless.v1.OperatorService/CreateVm"
 	OperatorService_ListVms_FullMethodName          = "/drainless.v1.OperatorService/ListVms"
 	OperatorService_GetVm_FullMethodName            = "/drainless.v1.OperatorService/GetVm"
@@ -71,6 +72,9 @@ type OperatorServiceClient interface {
 	CreateDisk(ctx context.Context, in *CreateDiskRequest, opts ...grpc.CallOption) (*Disk, error)
 	ListDisks(ctx context.Context, in *ListDisksRequest, opts ...grpc.CallOption) (*ListDisksResponse, error)
 	DeleteDisk(ctx context.Context, in *DeleteDiskRequest, opts ...grpc.CallOption) (*DeleteDiskResponse, error)
+	// Gives the caller the next grant of a disk that is not in use, for an import or
+	// an export. Any later grant, such as that of a VM's start, fences it.
+	GrantDisk(ctx context.Context, in *GrantDiskRequest, opts ...grpc.CallOption) (*GrantDiskResponse, error)
 	// Concurrent calls share etcd transactions, so create many VMs with many calls at once.
 	CreateVm(ctx context.Context, in *CreateVmRequest, opts ...grpc.CallOption) (*Vm, error)
 	ListVms(ctx context.Context, in *ListVmsRequest, opts ...grpc.CallOption) (*ListVmsResponse, error)
@@ -157,6 +161,16 @@ func (c *operatorServiceClient) DeleteDisk(ctx context.Context, in *DeleteDiskRe
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DeleteDiskResponse)
 	err := c.cc.Invoke(ctx, OperatorService_DeleteDisk_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorServiceClient) GrantDisk(ctx context.Context, in *GrantDiskRequest, opts ...grpc.CallOption) (*GrantDiskResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GrantDiskResponse)
+	err := c.cc.Invoke(ctx, OperatorService_GrantDisk_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -403,6 +417,9 @@ type OperatorServiceServer interface {
 	CreateDisk(context.Context, *CreateDiskRequest) (*Disk, error)
 	ListDisks(context.Context, *ListDisksRequest) (*ListDisksResponse, error)
 	DeleteDisk(context.Context, *DeleteDiskRequest) (*DeleteDiskResponse, error)
+	// Gives the caller the next grant of a disk that is not in use, for an import or
+	// an export. Any later grant, such as that of a VM's start, fences it.
+	GrantDisk(context.Context, *GrantDiskRequest) (*GrantDiskResponse, error)
 	// Concurrent calls share etcd transactions, so create many VMs with many calls at once.
 	CreateVm(context.Context, *CreateVmRequest) (*Vm, error)
 	ListVms(context.Context, *ListVmsRequest) (*ListVmsResponse, error)
@@ -459,6 +476,9 @@ func (UnimplementedOperatorServiceServer) ListDisks(context.Context, *ListDisksR
 }
 func (UnimplementedOperatorServiceServer) DeleteDisk(context.Context, *DeleteDiskRequest) (*DeleteDiskResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeleteDisk not implemented")
+}
+func (UnimplementedOperatorServiceServer) GrantDisk(context.Context, *GrantDiskRequest) (*GrantDiskResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GrantDisk not implemented")
 }
 func (UnimplementedOperatorServiceServer) CreateVm(context.Context, *CreateVmRequest) (*Vm, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateVm not implemented")
@@ -636,6 +656,24 @@ func _OperatorService_DeleteDisk_Handler(srv interface{}, ctx context.Context, d
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(OperatorServiceServer).DeleteDisk(ctx, req.(*DeleteDiskRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _OperatorService_GrantDisk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GrantDiskRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).GrantDisk(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_GrantDisk_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).GrantDisk(ctx, req.(*GrantDiskRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1080,6 +1118,10 @@ var OperatorService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DeleteDisk",
 			Handler:    _OperatorService_DeleteDisk_Handler,
+		},
+		{
+			MethodName: "GrantDisk",
+			Handler:    _OperatorService_GrantDisk_Handler,
 		},
 		{
 			MethodName: "CreateVm",

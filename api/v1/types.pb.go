@@ -23,6 +23,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Accelerator int32
+
+const (
+	// Same as ACCELERATOR_KVM.
+	Accelerator_ACCELERATOR_UNSPECIFIED Accelerator = 0
+	Accelerator_ACCELERATOR_KVM         Accelerator = 1
+	Accelerator_ACCELERATOR_TCG         Accelerator = 2
+)
+
+// Enum value maps for Accelerator.
+var (
+	Accelerator_name = map[int32]string{
+		0: "ACCELERATOR_UNSPECIFIED",
+		1: "ACCELERATOR_KVM",
+		2: "ACCELERATOR_TCG",
+	}
+	Accelerator_value = map[string]int32{
+		"ACCELERATOR_UNSPECIFIED": 0,
+		"ACCELERATOR_KVM":         1,
+		"ACCELERATOR_TCG":         2,
+	}
+)
+
+func (x Accelerator) Enum() *Accelerator {
+	p := new(Accelerator)
+	*p = x
+	return p
+}
+
+func (x Accelerator) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Accelerator) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_v1_types_proto_enumTypes[0].Descriptor()
+}
+
+func (Accelerator) Type() protoreflect.EnumType {
+	return &file_api_v1_types_proto_enumTypes[0]
+}
+
+func (x Accelerator) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Accelerator.Descriptor instead.
+func (Accelerator) EnumDescriptor() ([]byte, []int) {
+	return file_api_v1_types_proto_rawDescGZIP(), []int{0}
+}
+
 type AccessPattern int32
 
 const (
@@ -59,11 +109,11 @@ func (x AccessPattern) String() string {
 }
 
 func (AccessPattern) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_types_proto_enumTypes[0].Descriptor()
+	return file_api_v1_types_proto_enumTypes[1].Descriptor()
 }
 
 func (AccessPattern) Type() protoreflect.EnumType {
-	return &file_api_v1_types_proto_enumTypes[0]
+	return &file_api_v1_types_proto_enumTypes[1]
 }
 
 func (x AccessPattern) Number() protoreflect.EnumNumber {
@@ -72,7 +122,7 @@ func (x AccessPattern) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AccessPattern.Descriptor instead.
 func (AccessPattern) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{0}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{1}
 }
 
 // GuestAction is an idempotent command for the workload of a stand-in guest.
@@ -85,6 +135,8 @@ const (
 	// Ends arrivals, waits for pending requests, reads every written block back
 	// and verifies all memory.
 	GuestAction_GUEST_ACTION_FINISH_WORKLOAD GuestAction = 2
+	// Returns the console log. Only a QEMU guest has one.
+	GuestAction_GUEST_ACTION_READ_CONSOLE GuestAction = 3
 )
 
 // Enum value maps for GuestAction.
@@ -93,11 +145,13 @@ var (
 		0: "GUEST_ACTION_UNSPECIFIED",
 		1: "GUEST_ACTION_START_WORKLOAD",
 		2: "GUEST_ACTION_FINISH_WORKLOAD",
+		3: "GUEST_ACTION_READ_CONSOLE",
 	}
 	GuestAction_value = map[string]int32{
 		"GUEST_ACTION_UNSPECIFIED":     0,
 		"GUEST_ACTION_START_WORKLOAD":  1,
 		"GUEST_ACTION_FINISH_WORKLOAD": 2,
+		"GUEST_ACTION_READ_CONSOLE":    3,
 	}
 )
 
@@ -112,11 +166,11 @@ func (x GuestAction) String() string {
 }
 
 func (GuestAction) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_types_proto_enumTypes[1].Descriptor()
+	return file_api_v1_types_proto_enumTypes[2].Descriptor()
 }
 
 func (GuestAction) Type() protoreflect.EnumType {
-	return &file_api_v1_types_proto_enumTypes[1]
+	return &file_api_v1_types_proto_enumTypes[2]
 }
 
 func (x GuestAction) Number() protoreflect.EnumNumber {
@@ -125,7 +179,7 @@ func (x GuestAction) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GuestAction.Descriptor instead.
 func (GuestAction) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{1}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{2}
 }
 
 type GuestPhase int32
@@ -170,11 +224,11 @@ func (x GuestPhase) String() string {
 }
 
 func (GuestPhase) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_types_proto_enumTypes[2].Descriptor()
+	return file_api_v1_types_proto_enumTypes[3].Descriptor()
 }
 
 func (GuestPhase) Type() protoreflect.EnumType {
-	return &file_api_v1_types_proto_enumTypes[2]
+	return &file_api_v1_types_proto_enumTypes[3]
 }
 
 func (x GuestPhase) Number() protoreflect.EnumNumber {
@@ -183,7 +237,7 @@ func (x GuestPhase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GuestPhase.Descriptor instead.
 func (GuestPhase) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{2}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{3}
 }
 
 type HandoffMode int32
@@ -222,11 +276,11 @@ func (x HandoffMode) String() string {
 }
 
 func (HandoffMode) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_types_proto_enumTypes[3].Descriptor()
+	return file_api_v1_types_proto_enumTypes[4].Descriptor()
 }
 
 func (HandoffMode) Type() protoreflect.EnumType {
-	return &file_api_v1_types_proto_enumTypes[3]
+	return &file_api_v1_types_proto_enumTypes[4]
 }
 
 func (x HandoffMode) Number() protoreflect.EnumNumber {
@@ -235,7 +289,7 @@ func (x HandoffMode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HandoffMode.Descriptor instead.
 func (HandoffMode) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{4}
 }
 
 // HandoffPhase is the progress of an attempt on its source.
@@ -288,11 +342,11 @@ func (x HandoffPhase) String() string {
 }
 
 func (HandoffPhase) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_types_proto_enumTypes[4].Descriptor()
+	return file_api_v1_types_proto_enumTypes[5].Descriptor()
 }
 
 func (HandoffPhase) Type() protoreflect.EnumType {
-	return &file_api_v1_types_proto_enumTypes[4]
+	return &file_api_v1_types_proto_enumTypes[5]
 }
 
 func (x HandoffPhase) Number() protoreflect.EnumNumber {
@@ -301,7 +355,7 @@ func (x HandoffPhase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HandoffPhase.Descriptor instead.
 func (HandoffPhase) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 type AttemptOutcome int32
@@ -351,11 +405,11 @@ func (x AttemptOutcome) String() string {
 }
 
 func (AttemptOutcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_types_proto_enumTypes[5].Descriptor()
+	return file_api_v1_types_proto_enumTypes[6].Descriptor()
 }
 
 func (AttemptOutcome) Type() protoreflect.EnumType {
-	return &file_api_v1_types_proto_enumTypes[5]
+	return &file_api_v1_types_proto_enumTypes[6]
 }
 
 func (x AttemptOutcome) Number() protoreflect.EnumNumber {
@@ -364,7 +418,7 @@ func (x AttemptOutcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AttemptOutcome.Descriptor instead.
 func (AttemptOutcome) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 // VmSpec is the immutable definition of a VM.
@@ -379,6 +433,7 @@ type VmSpec struct {
 	// Types that are valid to be assigned to Vmm:
 	//
 	//	*VmSpec_Standin
+	//	*VmSpec_Qemu
 	Vmm           isVmSpec_Vmm `protobuf_oneof:"vmm"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -465,6 +520,15 @@ func (x *VmSpec) GetStandin() *StandinSpec {
 	return nil
 }
 
+func (x *VmSpec) GetQemu() *QemuSpec {
+	if x != nil {
+		if x, ok := x.Vmm.(*VmSpec_Qemu); ok {
+			return x.Qemu
+		}
+	}
+	return nil
+}
+
 type isVmSpec_Vmm interface {
 	isVmSpec_Vmm()
 }
@@ -473,7 +537,13 @@ type VmSpec_Standin struct {
 	Standin *StandinSpec `protobuf:"bytes,6,opt,name=standin,proto3,oneof"`
 }
 
+type VmSpec_Qemu struct {
+	Qemu *QemuSpec `protobuf:"bytes,7,opt,name=qemu,proto3,oneof"`
+}
+
 func (*VmSpec_Standin) isVmSpec_Vmm() {}
+
+func (*VmSpec_Qemu) isVmSpec_Vmm() {}
 
 // DiskSpec is a disk as one VM sees it.
 type DiskSpec struct {
@@ -684,6 +754,85 @@ func (x *StandinSpec) GetWaitForStart() bool {
 	return false
 }
 
+// QemuSpec is a VM that QEMU runs. Without a kernel it boots from its first disk.
+type QemuSpec struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Accelerator Accelerator            `protobuf:"varint,1,opt,name=accelerator,proto3,enum=drainless.v1.Accelerator" json:"accelerator,omitempty"`
+	// File names in each host's --image-directory.
+	Kernel            string `protobuf:"bytes,2,opt,name=kernel,proto3" json:"kernel,omitempty"`
+	Initrd            string `protobuf:"bytes,3,opt,name=initrd,proto3" json:"initrd,omitempty"`
+	KernelCommandLine string `protobuf:"bytes,4,opt,name=kernel_command_line,json=kernelCommandLine,proto3" json:"kernel_command_line,omitempty"`
+	// A name from `qemu-system-x86_64 -cpu help`. Empty selects Nehalem.
+	CpuModel      string `protobuf:"bytes,5,opt,name=cpu_model,json=cpuModel,proto3" json:"cpu_model,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QemuSpec) Reset() {
+	*x = QemuSpec{}
+	mi := &file_api_v1_types_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QemuSpec) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QemuSpec) ProtoMessage() {}
+
+func (x *QemuSpec) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_types_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QemuSpec.ProtoReflect.Descriptor instead.
+func (*QemuSpec) Descriptor() ([]byte, []int) {
+	return file_api_v1_types_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *QemuSpec) GetAccelerator() Accelerator {
+	if x != nil {
+		return x.Accelerator
+	}
+	return Accelerator_ACCELERATOR_UNSPECIFIED
+}
+
+func (x *QemuSpec) GetKernel() string {
+	if x != nil {
+		return x.Kernel
+	}
+	return ""
+}
+
+func (x *QemuSpec) GetInitrd() string {
+	if x != nil {
+		return x.Initrd
+	}
+	return ""
+}
+
+func (x *QemuSpec) GetKernelCommandLine() string {
+	if x != nil {
+		return x.KernelCommandLine
+	}
+	return ""
+}
+
+func (x *QemuSpec) GetCpuModel() string {
+	if x != nil {
+		return x.CpuModel
+	}
+	return ""
+}
+
 type Burst struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	EveryNs       int64                  `protobuf:"varint,1,opt,name=every_ns,json=everyNs,proto3" json:"every_ns,omitempty"`
@@ -695,7 +844,7 @@ type Burst struct {
 
 func (x *Burst) Reset() {
 	*x = Burst{}
-	mi := &file_api_v1_types_proto_msgTypes[3]
+	mi := &file_api_v1_types_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +856,7 @@ func (x *Burst) String() string {
 func (*Burst) ProtoMessage() {}
 
 func (x *Burst) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_types_proto_msgTypes[3]
+	mi := &file_api_v1_types_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +869,7 @@ func (x *Burst) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Burst.ProtoReflect.Descriptor instead.
 func (*Burst) Descriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Burst) GetEveryNs() int64 {
@@ -754,7 +903,7 @@ type BlockSizeWeight struct {
 
 func (x *BlockSizeWeight) Reset() {
 	*x = BlockSizeWeight{}
-	mi := &file_api_v1_types_proto_msgTypes[4]
+	mi := &file_api_v1_types_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +915,7 @@ func (x *BlockSizeWeight) String() string {
 func (*BlockSizeWeight) ProtoMessage() {}
 
 func (x *BlockSizeWeight) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_types_proto_msgTypes[4]
+	mi := &file_api_v1_types_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +928,7 @@ func (x *BlockSizeWeight) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockSizeWeight.ProtoReflect.Descriptor instead.
 func (*BlockSizeWeight) Descriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BlockSizeWeight) GetSizeBytes() uint32 {
@@ -803,13 +952,16 @@ type GuestStatus struct {
 	SubmittedCount uint64                 `protobuf:"varint,3,opt,name=submitted_count,json=submittedCount,proto3" json:"submitted_count,omitempty"`
 	CompletedCount uint64                 `protobuf:"varint,4,opt,name=completed_count,json=completedCount,proto3" json:"completed_count,omitempty"`
 	ErrorCount     uint64                 `protobuf:"varint,5,opt,name=error_count,json=errorCount,proto3" json:"error_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The end of the console log, and the bytes that it has had since the cold start.
+	Console          []byte `protobuf:"bytes,6,opt,name=console,proto3" json:"console,omitempty"`
+	ConsoleEndOffset uint64 `protobuf:"varint,7,opt,name=console_end_offset,json=consoleEndOffset,proto3" json:"console_end_offset,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GuestStatus) Reset() {
 	*x = GuestStatus{}
-	mi := &file_api_v1_types_proto_msgTypes[5]
+	mi := &file_api_v1_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +973,7 @@ func (x *GuestStatus) String() string {
 func (*GuestStatus) ProtoMessage() {}
 
 func (x *GuestStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_types_proto_msgTypes[5]
+	mi := &file_api_v1_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +986,7 @@ func (x *GuestStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestStatus.ProtoReflect.Descriptor instead.
 func (*GuestStatus) Descriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GuestStatus) GetPhase() GuestPhase {
@@ -872,6 +1024,20 @@ func (x *GuestStatus) GetErrorCount() uint64 {
 	return 0
 }
 
+func (x *GuestStatus) GetConsole() []byte {
+	if x != nil {
+		return x.Console
+	}
+	return nil
+}
+
+func (x *GuestStatus) GetConsoleEndOffset() uint64 {
+	if x != nil {
+		return x.ConsoleEndOffset
+	}
+	return 0
+}
+
 type HandoffOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Mode  HandoffMode            `protobuf:"varint,1,opt,name=mode,proto3,enum=drainless.v1.HandoffMode" json:"mode,omitempty"`
@@ -887,7 +1053,7 @@ type HandoffOptions struct {
 
 func (x *HandoffOptions) Reset() {
 	*x = HandoffOptions{}
-	mi := &file_api_v1_types_proto_msgTypes[6]
+	mi := &file_api_v1_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +1065,7 @@ func (x *HandoffOptions) String() string {
 func (*HandoffOptions) ProtoMessage() {}
 
 func (x *HandoffOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_types_proto_msgTypes[6]
+	mi := &file_api_v1_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +1078,7 @@ func (x *HandoffOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoffOptions.ProtoReflect.Descriptor instead.
 func (*HandoffOptions) Descriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HandoffOptions) GetMode() HandoffMode {
@@ -963,7 +1129,7 @@ type AttemptResult struct {
 
 func (x *AttemptResult) Reset() {
 	*x = AttemptResult{}
-	mi := &file_api_v1_types_proto_msgTypes[7]
+	mi := &file_api_v1_types_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1141,7 @@ func (x *AttemptResult) String() string {
 func (*AttemptResult) ProtoMessage() {}
 
 func (x *AttemptResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_types_proto_msgTypes[7]
+	mi := &file_api_v1_types_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1154,7 @@ func (x *AttemptResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptResult.ProtoReflect.Descriptor instead.
 func (*AttemptResult) Descriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AttemptResult) GetAttemptId() uint64 {
@@ -1081,7 +1247,7 @@ type AttemptMetrics struct {
 
 func (x *AttemptMetrics) Reset() {
 	*x = AttemptMetrics{}
-	mi := &file_api_v1_types_proto_msgTypes[8]
+	mi := &file_api_v1_types_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1259,7 @@ func (x *AttemptMetrics) String() string {
 func (*AttemptMetrics) ProtoMessage() {}
 
 func (x *AttemptMetrics) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_types_proto_msgTypes[8]
+	mi := &file_api_v1_types_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1272,7 @@ func (x *AttemptMetrics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptMetrics.ProtoReflect.Descriptor instead.
 func (*AttemptMetrics) Descriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{8}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AttemptMetrics) GetStartUnixNs() int64 {
@@ -1204,7 +1370,7 @@ var File_api_v1_types_proto protoreflect.FileDescriptor
 
 const file_api_v1_types_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/types.proto\x12\fdrainless.v1\"\xda\x01\n" +
+	"\x12api/v1/types.proto\x12\fdrainless.v1\"\x88\x02\n" +
 	"\x06VmSpec\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -1212,7 +1378,8 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"vcpu_count\x18\x04 \x01(\rR\tvcpuCount\x12,\n" +
 	"\x05disks\x18\x05 \x03(\v2\x16.drainless.v1.DiskSpecR\x05disks\x125\n" +
-	"\astandin\x18\x06 \x01(\v2\x19.drainless.v1.StandinSpecH\x00R\astandinB\x05\n" +
+	"\astandin\x18\x06 \x01(\v2\x19.drainless.v1.StandinSpecH\x00R\astandin\x12,\n" +
+	"\x04qemu\x18\a \x01(\v2\x16.drainless.v1.QemuSpecH\x00R\x04qemuB\x05\n" +
 	"\x03vmm\"\x8f\x01\n" +
 	"\bDiskSpec\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -1238,7 +1405,13 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\tzipf_skew\x18\t \x01(\x01R\bzipfSkew\x12\x18\n" +
 	"\aprefill\x18\n" +
 	" \x01(\bR\aprefill\x12$\n" +
-	"\x0ewait_for_start\x18\v \x01(\bR\fwaitForStart\"W\n" +
+	"\x0ewait_for_start\x18\v \x01(\bR\fwaitForStart\"\xc4\x01\n" +
+	"\bQemuSpec\x12;\n" +
+	"\vaccelerator\x18\x01 \x01(\x0e2\x19.drainless.v1.AcceleratorR\vaccelerator\x12\x16\n" +
+	"\x06kernel\x18\x02 \x01(\tR\x06kernel\x12\x16\n" +
+	"\x06initrd\x18\x03 \x01(\tR\x06initrd\x12.\n" +
+	"\x13kernel_command_line\x18\x04 \x01(\tR\x11kernelCommandLine\x12\x1b\n" +
+	"\tcpu_model\x18\x05 \x01(\tR\bcpuModel\"W\n" +
 	"\x05Burst\x12\x19\n" +
 	"\bevery_ns\x18\x01 \x01(\x03R\aeveryNs\x12\x1b\n" +
 	"\tlength_ns\x18\x02 \x01(\x03R\blengthNs\x12\x16\n" +
@@ -1246,7 +1419,7 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\x0fBlockSizeWeight\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\rR\tsizeBytes\x12\x16\n" +
-	"\x06weight\x18\x02 \x01(\x01R\x06weight\"\xcf\x01\n" +
+	"\x06weight\x18\x02 \x01(\x01R\x06weight\"\x97\x02\n" +
 	"\vGuestStatus\x12.\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x18.drainless.v1.GuestPhaseR\x05phase\x12\x1d\n" +
 	"\n" +
@@ -1254,7 +1427,9 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\x0fsubmitted_count\x18\x03 \x01(\x04R\x0esubmittedCount\x12'\n" +
 	"\x0fcompleted_count\x18\x04 \x01(\x04R\x0ecompletedCount\x12\x1f\n" +
 	"\verror_count\x18\x05 \x01(\x04R\n" +
-	"errorCount\"\xc8\x01\n" +
+	"errorCount\x12\x18\n" +
+	"\aconsole\x18\x06 \x01(\fR\aconsole\x12,\n" +
+	"\x12console_end_offset\x18\a \x01(\x04R\x10consoleEndOffset\"\xc8\x01\n" +
 	"\x0eHandoffOptions\x12-\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x19.drainless.v1.HandoffModeR\x04mode\x12 \n" +
 	"\fmax_pause_ns\x18\x02 \x01(\x03R\n" +
@@ -1289,16 +1464,21 @@ const file_api_v1_types_proto_rawDesc = "" +
 	" \x01(\x04R\x0epauseSentBytes\x12.\n" +
 	"\x13precopy_round_count\x18\v \x01(\rR\x11precopyRoundCount\x12!\n" +
 	"\fmax_throttle\x18\f \x01(\x01R\vmaxThrottle\x12\"\n" +
-	"\rround_trip_ns\x18\r \x01(\x03R\vroundTripNs*\x83\x01\n" +
+	"\rround_trip_ns\x18\r \x01(\x03R\vroundTripNs*T\n" +
+	"\vAccelerator\x12\x1b\n" +
+	"\x17ACCELERATOR_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fACCELERATOR_KVM\x10\x01\x12\x13\n" +
+	"\x0fACCELERATOR_TCG\x10\x02*\x83\x01\n" +
 	"\rAccessPattern\x12\x1e\n" +
 	"\x1aACCESS_PATTERN_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16ACCESS_PATTERN_UNIFORM\x10\x01\x12\x17\n" +
 	"\x13ACCESS_PATTERN_ZIPF\x10\x02\x12\x1d\n" +
-	"\x19ACCESS_PATTERN_SEQUENTIAL\x10\x03*n\n" +
+	"\x19ACCESS_PATTERN_SEQUENTIAL\x10\x03*\x8d\x01\n" +
 	"\vGuestAction\x12\x1c\n" +
 	"\x18GUEST_ACTION_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bGUEST_ACTION_START_WORKLOAD\x10\x01\x12 \n" +
-	"\x1cGUEST_ACTION_FINISH_WORKLOAD\x10\x02*\xac\x01\n" +
+	"\x1cGUEST_ACTION_FINISH_WORKLOAD\x10\x02\x12\x1d\n" +
+	"\x19GUEST_ACTION_READ_CONSOLE\x10\x03*\xac\x01\n" +
 	"\n" +
 	"GuestPhase\x12\x1b\n" +
 	"\x17GUEST_PHASE_UNSPECIFIED\x10\x00\x12\x1a\n" +
@@ -1339,40 +1519,44 @@ func file_api_v1_types_proto_rawDescGZIP() []byte {
 	return file_api_v1_types_proto_rawDescData
 }
 
-var file_api_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_api_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_api_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_v1_types_proto_goTypes = []any{
-	(AccessPattern)(0),      // 0: drainless.v1.AccessPattern
-	(GuestAction)(0),        // 1: drainless.v1.GuestAction
-	(GuestPhase)(0),         // 2: drainless.v1.GuestPhase
-	(HandoffMode)(0),        // 3: drainless.v1.HandoffMode
-	(HandoffPhase)(0),       // 4: drainless.v1.HandoffPhase
-	(AttemptOutcome)(0),     // 5: drainless.v1.AttemptOutcome
-	(*VmSpec)(nil),          // 6: drainless.v1.VmSpec
-	(*DiskSpec)(nil),        // 7: drainless.v1.DiskSpec
-	(*StandinSpec)(nil),     // 8: drainless.v1.StandinSpec
-	(*Burst)(nil),           // 9: drainless.v1.Burst
-	(*BlockSizeWeight)(nil), // 10: drainless.v1.BlockSizeWeight
-	(*GuestStatus)(nil),     // 11: drainless.v1.GuestStatus
-	(*HandoffOptions)(nil),  // 12: drainless.v1.HandoffOptions
-	(*AttemptResult)(nil),   // 13: drainless.v1.AttemptResult
-	(*AttemptMetrics)(nil),  // 14: drainless.v1.AttemptMetrics
+	(Accelerator)(0),        // 0: drainless.v1.Accelerator
+	(AccessPattern)(0),      // 1: drainless.v1.AccessPattern
+	(GuestAction)(0),        // 2: drainless.v1.GuestAction
+	(GuestPhase)(0),         // 3: drainless.v1.GuestPhase
+	(HandoffMode)(0),        // 4: drainless.v1.HandoffMode
+	(HandoffPhase)(0),       // 5: drainless.v1.HandoffPhase
+	(AttemptOutcome)(0),     // 6: drainless.v1.AttemptOutcome
+	(*VmSpec)(nil),          // 7: drainless.v1.VmSpec
+	(*DiskSpec)(nil),        // 8: drainless.v1.DiskSpec
+	(*StandinSpec)(nil),     // 9: drainless.v1.StandinSpec
+	(*QemuSpec)(nil),        // 10: drainless.v1.QemuSpec
+	(*Burst)(nil),           // 11: drainless.v1.Burst
+	(*BlockSizeWeight)(nil), // 12: drainless.v1.BlockSizeWeight
+	(*GuestStatus)(nil),     // 13: drainless.v1.GuestStatus
+	(*HandoffOptions)(nil),  // 14: drainless.v1.HandoffOptions
+	(*AttemptResult)(nil),   // 15: drainless.v1.AttemptResult
+	(*AttemptMetrics)(nil),  // 16: drainless.v1.AttemptMetrics
 }
 var file_api_v1_types_proto_depIdxs = []int32{
-	7,  // 0: drainless.v1.VmSpec.disks:type_name -> drainless.v1.DiskSpec
-	8,  // 1: drainless.v1.VmSpec.standin:type_name -> drainless.v1.StandinSpec
-	9,  // 2: drainless.v1.StandinSpec.burst:type_name -> drainless.v1.Burst
-	10, // 3: drainless.v1.StandinSpec.block_sizes:type_name -> drainless.v1.BlockSizeWeight
-	0,  // 4: drainless.v1.StandinSpec.access_pattern:type_name -> drainless.v1.AccessPattern
-	2,  // 5: drainless.v1.GuestStatus.phase:type_name -> drainless.v1.GuestPhase
-	3,  // 6: drainless.v1.HandoffOptions.mode:type_name -> drainless.v1.HandoffMode
-	5,  // 7: drainless.v1.AttemptResult.outcome:type_name -> drainless.v1.AttemptOutcome
-	14, // 8: drainless.v1.AttemptResult.metrics:type_name -> drainless.v1.AttemptMetrics
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	8,  // 0: drainless.v1.VmSpec.disks:type_name -> drainless.v1.DiskSpec
+	9,  // 1: drainless.v1.VmSpec.standin:type_name -> drainless.v1.StandinSpec
+	10, // 2: drainless.v1.VmSpec.qemu:type_name -> drainless.v1.QemuSpec
+	11, // 3: drainless.v1.StandinSpec.burst:type_name -> drainless.v1.Burst
+	12, // 4: drainless.v1.StandinSpec.block_sizes:type_name -> drainless.v1.BlockSizeWeight
+	1,  // 5: drainless.v1.StandinSpec.access_pattern:type_name -> drainless.v1.AccessPattern
+	0,  // 6: drainless.v1.QemuSpec.accelerator:type_name -> drainless.v1.Accelerator
+	3,  // 7: drainless.v1.GuestStatus.phase:type_name -> drainless.v1.GuestPhase
+	4,  // 8: drainless.v1.HandoffOptions.mode:type_name -> drainless.v1.HandoffMode
+	6,  // 9: drainless.v1.AttemptResult.outcome:type_name -> drainless.v1.AttemptOutcome
+	16, // 10: drainless.v1.AttemptResult.metrics:type_name -> drainless.v1.AttemptMetrics
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_types_proto_init() }
@@ -1382,14 +1566,15 @@ func file_api_v1_types_proto_init() {
 	}
 	file_api_v1_types_proto_msgTypes[0].OneofWrappers = []any{
 		(*VmSpec_Standin)(nil),
+		(*VmSpec_Qemu)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_types_proto_rawDesc), len(file_api_v1_types_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   9,
+			NumEnums:      7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -97,11 +97,15 @@ func newClusterUpCommand() *cobra.Command {
 	flags.IntVar(&settings.Size.ControllerCount, "controllers", 1, "number of controllers")
 	flags.IntVar(&settings.BasePort, "base-port", 0, "first of the nodes' consecutive loopback ports (default: free ones)")
 	flags.StringVar(&settings.HistoryDirectory, "history", "", "directory in which to record requests for 'drainless check' (default: none)")
+	flags.StringVar(&settings.ImageDirectory, "image-directory", "", "directory of the kernels and initrds that QEMU VMs may name (default: none)")
 	flags.Var((*durationValue)(&settings.StorageLatency), "storage-latency", "latency to add to every storage request (default: none)")
 	flags.Var((*durationValue)(&timeout), "timeout", "fail if the cluster is not ready after this long")
 	command.PreRunE = func(*cobra.Command, []string) (err error) {
 		if settings.HistoryDirectory != "" {
 			settings.HistoryDirectory, err = filepath.Abs(settings.HistoryDirectory)
+		}
+		if err == nil && settings.ImageDirectory != "" {
+			settings.ImageDirectory, err = filepath.Abs(settings.ImageDirectory)
 		}
 		return err
 	}
@@ -123,6 +127,7 @@ func inheritSettings(flags *pflag.FlagSet, settings *localcluster.Settings, stat
 		inheritSetting(flags, "controllers", &settings.Size.ControllerCount, saved.Size.ControllerCount, needsNewCluster),
 		inheritSetting(flags, "base-port", &settings.BasePort, saved.BasePort, needsNewCluster),
 		inheritSetting(flags, "history", &settings.HistoryDirectory, saved.HistoryDirectory, needsNewCluster),
+		inheritSetting(flags, "image-directory", &settings.ImageDirectory, saved.ImageDirectory, needsRestart),
 		inheritSetting(flags, "storage-latency", &settings.StorageLatency, saved.StorageLatency, needsRestart),
 	)
 }

@@ -10,7 +10,8 @@ import (
 )
 
 func newDiskCommand() *cobra.Command {
-	return newGroupCommand("disk", "Manage replicated disks", newDiskCreateCommand(), newDiskListCommand(), newDiskDeleteCommand())
+	return newGroupCommand("disk", "Manage replicated disks", newDiskCreateCommand(), newDiskListCommand(), newDiskDeleteCommand(),
+		newDiskImportCommand(), newDiskExportCommand())
 }
 
 func newDiskCreateCommand() *cobra.Command {

@@ -17,11 +17,11 @@ const guestStatusTimeout = 2 * time.Second
 func newVMCommand() *cobra.Command {
 	return newGroupCommand("vm", "Manage and migrate VMs",
 		newVMCreateCommand(), newVMListCommand(), newVMShowCommand(), newVMMigrateCommand(),
-		newVMStopCommand(), newVMStartCommand(), newVMDeleteCommand())
+		newVMStopCommand(), newVMStartCommand(), newVMDeleteCommand(), newVMConsoleCommand())
 }
 
 func newVMCreateCommand() *cobra.Command {
-	command, setRun := newOperatorCommand("create NAME", "Create and start a stand-in VM with a database-like workload")
+	command, setRun := newOperatorCommand("create NAME", "Create and start a QEMU VM, or a stand-in VM with a database-like workload")
 	specFlags := bindVMSpecFlags(command.Flags())
 	request := &apiv1.CreateVmRequest{}
 	command.Flags().StringVar(&request.Host, "host", "", "host of the VM (default: the controller's choice)")
@@ -66,7 +66,7 @@ func newVMShowCommand() *cobra.Command {
 			return err
 		}
 		var guest *apiv1.GuestStatus
-		if vm.State == apiv1.VmState_VM_STATE_RUNNING && vm.IsHostConnected {
+		if vm.State == apiv1.VmState_VM_STATE_RUNNING && vm.IsHostConnected && vm.Spec.GetStandin() != nil {
 			ctx, cancel := context.WithTimeout(command.Context(), guestStatusTimeout)
 			defer cancel()
 			if guest, err = client.ControlGuest(ctx, &apiv1.ControlGuestRequest{Name: arguments[0]}); err != nil {
@@ -96,6 +96,7 @@ func printVMDetails(command *cobra.Command, vm *apiv1.Vm, guest *apiv1.GuestStat
 	} else {
 		fields.addField("Host", vm.Host)
 	}
+	addQEMUFields(&fields, vm.Spec.GetQemu())
 	fields.addField("Memory", formatBytes(vm.Spec.MemoryBytes))
 	fields.addField("vCPUs", vm.Spec.VcpuCount)
 	fields.addField("Grant", vm.GrantNumber)

@@ -11,7 +11,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/guest/spec"
-	"drainless/internal/vmm/standin"
+	"drainless/internal/vmm/monitors"
 )
 
 const defaultDiskBytes = 256 << 20
@@ -27,18 +27,28 @@ type vmSpecFlags struct {
 	existingDisks []string
 	blockSizes    []string
 	access        string
+	qemu          *qemuFlags
+	// workloadFlags apply only to a stand-in VM.
+	workloadFlags *pflag.FlagSet
 }
 
 func bindVMSpecFlags(flags *pflag.FlagSet) *vmSpecFlags {
 	f := &vmSpecFlags{flags: flags}
-	flags.Var(newAlignedSizeValue(&f.vm.MemoryBytes, 64<<20), "memory", "guest memory")
-	flags.Uint32Var(&f.vm.VcpuCount, "vcpus", 1, "vCPUs that placement counts for the VM")
+	flags.Var(newAlignedSizeValue(&f.vm.MemoryBytes, 64<<20), "memory", "guest memory; the default is 512MiB with --vmm qemu")
+	flags.Uint32Var(&f.vm.VcpuCount, "vcpus", 1, "vCPUs of the VM")
 	flags.Uint8Var(&f.newDiskCount, "disks", 1, "number of new disks; the default is 0 with --attach")
 	flags.Var(newAlignedSizeValue(&f.newDisk.SizeBytes, defaultDiskBytes), "disk-size", "size of each new disk")
-	flags.StringArrayVar(&f.existingDisks, "attach", nil, "existing disk to attach, which the workload overwrites; repeatable")
+	flags.StringArrayVar(&f.existingDisks, "attach", nil, "existing disk to attach, which a stand-in workload overwrites; repeatable")
 	flags.Uint32Var(&f.newDisk.QueueCount, "queues", 8, "queues per disk")
 	flags.Uint32Var(&f.newDisk.QueueDepth, "queue-depth", 128, "requests per queue")
+	f.qemu = bindQEMUFlags(flags)
+	f.workloadFlags = pflag.NewFlagSet("workload", pflag.ContinueOnError)
+	f.bindWorkloadFlags(f.workloadFlags)
+	flags.AddFlagSet(f.workloadFlags)
+	return f
+}
 
+func (f *vmSpecFlags) bindWorkloadFlags(flags *pflag.FlagSet) {
 	f.workload.DirtyBytesPerSecond = 1 << 20
 	flags.Var((*byteCountValue)(&f.workload.DirtyBytesPerSecond), "dirty-rate", "memory that the guest modifies per second")
 	flags.Float64Var(&f.workload.Iops, "iops", 200, "requests per second; 0 keeps every queue full")
@@ -52,7 +62,6 @@ func bindVMSpecFlags(flags *pflag.FlagSet) *vmSpecFlags {
 	flags.Float64Var(&f.burst.Factor, "burst-factor", 10, "multiplier of --iops during a burst")
 	flags.BoolVar(&f.workload.Prefill, "prefill", false, "write every block before the workload starts")
 	flags.Uint64Var(&f.workload.Seed, "seed", 0, "seed of the workload (default: random)")
-	return f
 }
 
 // buildSpec returns the VM that the flags define. Its errors are usage errors.
@@ -76,11 +85,14 @@ func (f *vmSpecFlags) buildSpec(name string) (*apiv1.VmSpec, error) {
 	}
 	vm := &f.vm
 	vm.Name, vm.Vmm = name, &apiv1.VmSpec_Standin{Standin: &f.workload}
+	if err := f.applyVMM(); err != nil {
+		return nil, err
+	}
 	for range len(f.existingDisks) + int(f.newDiskCount) {
 		vm.Disks = append(vm.Disks, proto.CloneOf(&f.newDisk))
 	}
 	// Existing disks are validated with --disk-size, since only the controller knows their size.
-	if err := standin.ValidateSpec(vm); err != nil {
+	if err := monitors.ValidateSpec(vm); err != nil {
 		if fieldError, ok := errors.AsType[*spec.FieldError](err); ok {
 			return nil, formatUsageError("--%s: %s", strings.ReplaceAll(fieldError.Field, "_", "-"), fieldError.Reason)
 		}

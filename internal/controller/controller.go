@@ -27,7 +27,7 @@ import (
 	"drainless/internal/pki"
 	"drainless/internal/transport"
 	"drainless/internal/vdisk"
-	"drainless/internal/vmm/standin"
+	"drainless/internal/vmm/monitors"
 )
 
 // daemon also implements the relay service.
@@ -137,7 +137,7 @@ func (d *daemon) runTerms(ctx context.Context, election *etcdstore.Election) err
 		startTime, recordCount := time.Now(), len(records)
 		current, err := leader.New(ctx, d.service.Name, term, core.Config{
 			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-			Signer: d.signer, Verifier: config.Credentials.GrantVerifier(), ValidateSpec: standin.ValidateSpec, Logger: config.Logger,
+			Signer: d.signer, Verifier: config.Credentials.GrantVerifier(), ValidateSpec: monitors.ValidateSpec, Logger: config.Logger,
 			StoreDeadAfter: config.StoreDeadAfter, MaxRebuilds: config.MaxRebuilds, MigrationHistory: config.MigrationHistory,
 		}, records)
 		if err == nil {

@@ -20,6 +20,7 @@ import (
 	"drainless/internal/pki"
 	"drainless/internal/store/pool"
 	"drainless/internal/vmm"
+	"drainless/internal/vmm/monitors"
 	"drainless/internal/vmm/standin"
 )
 
@@ -80,7 +81,10 @@ func Run(ctx context.Context, config Config) error {
 			Verifier:  config.Credentials.GrantVerifier(),
 			Logger:    config.Logger,
 		}),
-		monitor:   standin.New(standin.Config{GuestBinary: config.GuestBinary, HistoryDirectory: config.HistoryDirectory}),
+		monitor: monitors.New(monitors.Config{
+			Standin: standin.Config{GuestBinary: config.GuestBinary, HistoryDirectory: config.HistoryDirectory},
+			QEMU:    config.QEMU,
+		}),
 		pauseTurn: make(chan struct{}, 1),
 		vms:       map[uint64]*vm{},
 	}

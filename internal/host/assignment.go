@@ -7,7 +7,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/vdisk"
-	"drainless/internal/vmm/standin"
+	"drainless/internal/vmm/monitors"
 )
 
 // verifyAssignment checks that a controller has signed a grant of this
@@ -18,7 +18,7 @@ func (a *agent) verifyAssignment(assignment *apiv1.Assignment) error {
 	if spec.GetId() == 0 || assignment.GrantNumber == 0 || assignment.GrantNumber == math.MaxUint32 {
 		return errors.New("the assignment has no VM id or no valid grant number")
 	}
-	if err := standin.ValidateSpec(spec); err != nil {
+	if err := monitors.ValidateSpec(spec); err != nil {
 		return err
 	}
 	if len(assignment.Disks) != len(spec.Disks) {

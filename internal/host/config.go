@@ -16,6 +16,7 @@ import (
 	"drainless/internal/fault"
 	"drainless/internal/pki"
 	"drainless/internal/transport"
+	"drainless/internal/vmm/qemu"
 )
 
 // Config is the configuration of a host agent.
@@ -31,6 +32,7 @@ type Config struct {
 	RuntimeDirectory    string
 	GuestBinary         string
 	HistoryDirectory    string
+	QEMU                qemu.Config
 	MaxPause            time.Duration
 	Memory              string
 	CPUCount            uint32
@@ -46,6 +48,8 @@ func (c *Config) BindFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.RuntimeDirectory, "runtime-directory", "/run/drainless", "directory for VM records, on tmpfs")
 	flags.StringVar(&c.GuestBinary, "guest-binary", "", "stand-in guest program (default: drainless-guest beside this executable)")
 	flags.StringVar(&c.HistoryDirectory, "history-directory", "", "directory in which stand-in guests record their requests (default: none)")
+	flags.StringVar(&c.QEMU.Binary, "qemu-binary", qemu.DefaultBinary, "QEMU program, as a path or a name in PATH")
+	flags.StringVar(&c.QEMU.ImageDirectory, "image-directory", "", "directory of the kernels and initrds that QEMU VMs may name (default: none)")
 	flags.DurationVar(&c.MaxPause, "max-pause", 80*time.Millisecond, "pause after which a handoff rolls back")
 	flags.StringVar(&c.Memory, "memory", "", "memory offered to VMs, such as 256GiB (default: all)")
 	flags.Uint32Var(&c.CPUCount, "cpus", uint32(runtime.NumCPU()), "CPUs offered to VMs")

@@ -182,7 +182,9 @@ func (c *vmCopy) RegisterGrant(done func(knownHosts []string, err error)) {
 					err = &handoff.StaleGrantError{HighestGrantNumber: tooLow.Highest}
 				}
 				for _, grant := range registration.KnownGrants {
-					knownHosts = append(knownHosts, grant.Host)
+					if !grant.IsForOperator() {
+						knownHosts = append(knownHosts, grant.Host)
+					}
 				}
 				if err == nil {
 					finishDisk()
@@ -259,7 +261,7 @@ func (c *vmCopy) Resume(done func(error)) {
 func (c *vmCopy) NotifyReplayed(done func()) {
 	finishDisk := c.joinDisks(done)
 	for _, d := range c.disks {
-		d.device.NotifyReplayed(func() { go c.vm.runCallback(finishDisk) })
+		d.notifyReplayed(func() { go c.vm.runCallback(finishDisk) })
 	}
 }
 

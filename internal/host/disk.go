@@ -28,6 +28,8 @@ type disk struct {
 	socketPath string
 	attachment *client.Attachment
 	device     *blockdev.Device
+	// idle is nil if the guest always starts its disks.
+	idle *idleStorage
 	// closers release the parts, in reverse order.
 	closers []func() error
 	// isHeld is guarded by vm.mutex.
@@ -88,7 +90,7 @@ func (d *disk) serveDevice(logPath string) error {
 		QueueCount: queueCount,
 		QueueSize:  queueSize,
 		Log:        log.bytes,
-		Storage:    d,
+		Storage:    d.createDeviceStorage(),
 		OnFailure:  func(err error) { logger.Error("the device has stopped", "error", err) },
 	})
 	if err != nil {
@@ -128,6 +130,7 @@ func (d *disk) Start(mode vdisk.StartMode, complete vdisk.Completer) (vdisk.Sess
 // the queues already.
 func (d *disk) suspend() *handoff.DiskState {
 	d.device.Suspend()
+	d.idle.stopHold()
 	return &handoff.DiskState{InflightLog: d.device.ExportLog(), ClientState: d.attachment.ExportState()}
 }
 

@@ -7,10 +7,14 @@ import (
 
 	"drainless/internal/fault"
 	"drainless/internal/handoff"
+	"drainless/internal/vmm"
 )
 
 // precopy copies memory until the Machine has permitted the pause.
 func (t *transfer) precopy() error {
+	if outgoing, isSelfPausing := t.outgoing.(vmm.SelfPausingOutgoing); isSelfPausing {
+		return t.precopySelfPausing(outgoing)
+	}
 	v := t.source.vm
 	policy := newConvergence(v.agent.machineConfig.GetMaxPause(t.command.Options))
 	for {
@@ -35,13 +39,18 @@ func (t *transfer) precopy() error {
 			if isPermitted, err := t.requestPause(notBefore, policy.getMaxIdleTime()); isPermitted || err != nil {
 				return err
 			}
-		} else if throttle := policy.throttle; throttle != *t.maxThrottle.Load() {
-			t.maxThrottle.Store(&throttle)
-			if err := t.outgoing.SetThrottle(t.ctx, throttle); err != nil {
-				return err
-			}
+		} else if err := t.applyThrottle(policy.throttle); err != nil {
+			return err
 		}
 	}
+}
+
+func (t *transfer) applyThrottle(throttle float64) error {
+	if throttle == *t.maxThrottle.Load() {
+		return nil
+	}
+	t.maxThrottle.Store(&throttle)
+	return t.outgoing.SetThrottle(t.ctx, throttle)
 }
 
 // requestPause waits for the barrier, if there is one, and asks the Machine. It

@@ -32,6 +32,7 @@ type Settings struct {
 	// BasePort is zero until the first start has selected it.
 	BasePort         int           `json:"base_port"`
 	HistoryDirectory string        `json:"history_directory"`
+	ImageDirectory   string        `json:"image_directory"`
 	StorageLatency   time.Duration `json:"storage_latency_ns"`
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"drainless/internal/pki"
+	"drainless/internal/vdisk"
 )
 
 const handshakeTimeout = 20 * time.Second
@@ -44,6 +45,9 @@ func New(credentials *pki.Credentials, faults LinkFaults) *Transport {
 
 // Identity returns the identity that the Transport presents.
 func (t *Transport) Identity() pki.Identity { return t.credentials.Identity() }
+
+// GrantVerifier returns the verifier of the cluster whose credentials the Transport has.
+func (t *Transport) GrantVerifier() vdisk.Verifier { return t.credentials.GrantVerifier() }
 
 // Dial connects to the node at address, which must have role and, unless it is
 // empty, name. ctx bounds the call, not the connection. In TLS 1.3 a server's

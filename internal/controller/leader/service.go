@@ -93,6 +93,16 @@ func (s *Service) DeleteDisk(ctx context.Context, request *apiv1.DeleteDiskReque
 	return serveQuery(ctx, s, request, callOptions{}, (*core.Core).DeleteDisk)
 }
 
+func (s *Service) GrantDisk(ctx context.Context, request *apiv1.GrantDiskRequest) (*apiv1.GrantDiskResponse, error) {
+	operator, err := transport.RequireRole(ctx, pki.RoleOperator)
+	if err != nil {
+		return nil, err
+	}
+	return serveCall(ctx, s, request, callOptions{needsWarmup: true}, func(c *core.Core, request *apiv1.GrantDiskRequest) (*apiv1.GrantDiskResponse, error) {
+		return c.GrantDisk(request, operator.Name)
+	})
+}
+
 func (s *Service) CreateVm(ctx context.Context, request *apiv1.CreateVmRequest) (*apiv1.Vm, error) {
 	return serveQuery(ctx, s, request, callOptions{needsWarmup: true}, (*core.Core).CreateVM)
 }

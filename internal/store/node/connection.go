@@ -50,8 +50,11 @@ func (d *daemon) acceptConnections(ctx context.Context, listener *transport.List
 
 func (d *daemon) serveConnection(ctx context.Context, socket transport.Conn) {
 	peer, role := socket.Peer(), replica.RoleHost
-	if peer.Role == pki.RoleStore {
+	switch peer.Role {
+	case pki.RoleStore:
 		role = replica.RoleStore
+	case pki.RoleOperator:
+		peer.Name = vdisk.GetOperatorHolder(peer.Name)
 	}
 	c := &connection{daemon: d, link: link.Accept(socket)}
 	c.replica = d.replicas.Accept(role, peer.Name, c.link.Wake)

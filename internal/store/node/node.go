@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,9 +26,6 @@ import (
 	"drainless/internal/store/replica"
 )
 
-// readerCount is the number of reads that may wait for the disk at once.
-const readerCount = 64
-
 type daemon struct {
 	config    Config
 	logger    *slog.Logger
@@ -38,8 +34,6 @@ type daemon struct {
 	replicas  *replica.Node
 	// delays is nil without an injector.
 	delays *delayQueue
-	// readJobs is nil on tmpfs, where a read costs less than a goroutine switch.
-	readJobs chan *replica.ReadJob
 
 	commitSignal, maintenanceSignal, incarnationSignal signal
 	// progress fires after each commit and each step of maintenance.
@@ -92,8 +86,12 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	if !d.directory.IsMemory() {
 		defer processors.Reserve()() // A processor is lost to each blocking call for a while.
-		defer d.startReaders()()
-		replicaConfig.RunRead = func(job *replica.ReadJob) { d.readJobs <- job }
+		readQueue, err := engine.NewReadQueue()
+		if err != nil {
+			return err
+		}
+		defer readQueue.Close()
+		replicaConfig.RunRead = func(job *replica.ReadJob) { readQueue.Submit(job) }
 	}
 	dialer := link.NewDialer(config.Transport, d.logger)
 	replicaConfig.Dial = dialer.Dial
@@ -106,7 +104,7 @@ func Run(ctx context.Context, config Config) (err error) {
 }
 
 func (d *daemon) serve(ctx context.Context) error {
-	listener, err := d.config.Transport.Listen(d.config.ListenAddress, pki.RoleHost, pki.RoleStore)
+	listener, err := d.config.Transport.Listen(d.config.ListenAddress, pki.RoleHost, pki.RoleStore, pki.RoleOperator)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
@@ -131,24 +129,6 @@ func (d *daemon) serve(ctx context.Context) error {
 		})
 	})
 	return group.Wait()
-}
-
-// startReaders starts the goroutines that wait for the disk. No job may be sent
-// once stop has been called.
-func (d *daemon) startReaders() (stop func()) {
-	d.readJobs = make(chan *replica.ReadJob, readerCount)
-	var readers sync.WaitGroup
-	for range readerCount {
-		readers.Go(func() {
-			for job := range d.readJobs {
-				job.Run()
-			}
-		})
-	}
-	return func() {
-		close(d.readJobs)
-		readers.Wait()
-	}
 }
 
 func (d *daemon) runTicks(ctx context.Context) {

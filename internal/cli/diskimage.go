@@ -1,0 +1,135 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/apiclient"
+	"drainless/internal/diskimage"
+	"drainless/internal/store/pool"
+	"drainless/internal/vdisk"
+)
+
+func newDiskImportCommand() *cobra.Command {
+	command, setRun := newOperatorCommand("import NAME FILE", "Create a disk from a raw image")
+	request := &apiv1.CreateDiskRequest{}
+	command.Flags().Var(newAlignedSizeValue(&request.SizeBytes, 0), "size", "size of the new disk (default: that of the image)")
+	overwrite := command.Flags().Bool("overwrite", false, "replace the contents of an existing disk that is not in use")
+	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
+		image, imageBytes, err := openRawImage(arguments[1])
+		if err != nil {
+			return newUsageError(err)
+		}
+		defer image.Close()
+		request.Name, request.SizeBytes = arguments[0], cmp.Or(request.SizeBytes, uint64(imageBytes+vdisk.BlockBytes-1)&^(vdisk.BlockBytes-1))
+		if request.SizeBytes < uint64(imageBytes) {
+			return formatUsageError("--size is %d bytes, and %s has %d", request.SizeBytes, image.Name(), imageBytes)
+		}
+		if _, err := client.CreateDisk(command.Context(), request); status.Code(err) == codes.AlreadyExists && !*overwrite {
+			return fmt.Errorf("disk %q already exists; pass --overwrite to replace its contents", request.Name)
+		} else if err != nil && status.Code(err) != codes.AlreadyExists {
+			return err
+		}
+		return copyDisk(command, client, request.Name, "Imported", func(disk *diskimage.Disk, progress *diskimage.Progress) error {
+			err := disk.Import(image, imageBytes, progress)
+			if err != nil && progress.DoneBytes.Load() > 0 {
+				printProgress(command, "Disk %s is incomplete. Import it again with --overwrite, or delete it.", request.Name)
+			}
+			return err
+		})
+	})
+}
+
+// openRawImage opens a regular file or a block device, and returns its size.
+func openRawImage(path string) (image *os.File, sizeBytes int64, err error) {
+	if info, err := os.Stat(path); err != nil {
+		return nil, 0, err
+	} else if !info.Mode().IsRegular() && info.Mode().Type() != fs.ModeDevice {
+		return nil, 0, fmt.Errorf("%s is neither a regular file nor a block device", path)
+	}
+	if image, err = os.Open(path); err != nil {
+		return nil, 0, err
+	}
+	var magic [4]byte
+	if _, err := image.ReadAt(magic[:], 0); err == nil && string(magic[:]) == "QFI\xfb" {
+		return nil, 0, errors.Join(fmt.Errorf("%s is a qcow2 image; convert it with 'qemu-img convert -O raw'", path), image.Close())
+	}
+	if sizeBytes, err = image.Seek(0, io.SeekEnd); err == nil && sizeBytes == 0 {
+		err = fmt.Errorf("%s is empty", path)
+	}
+	if err != nil {
+		return nil, 0, errors.Join(err, image.Close())
+	}
+	return image, sizeBytes, nil
+}
+
+func newDiskExportCommand() *cobra.Command {
+	command, setRun := newOperatorCommand("export NAME FILE", "Write a disk that is not in use to a sparse raw image")
+	overwrite := command.Flags().Bool("overwrite", false, "replace FILE if it exists")
+	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
+		path := arguments[1]
+		if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+			return formatUsageError("%s exists and is not a regular file", path)
+		} else if err == nil && !*overwrite {
+			return formatUsageError("%s exists; pass --overwrite to replace it", path)
+		}
+		// The image gets its name only when it is complete.
+		image, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
+		if err != nil {
+			return err
+		}
+		defer os.Remove(image.Name())
+		defer image.Close()
+		return copyDisk(command, client, arguments[0], "Exported", func(disk *diskimage.Disk, progress *diskimage.Progress) error {
+			if err := disk.Export(image, progress); err != nil {
+				return err
+			}
+			if err := image.Sync(); err != nil {
+				return err
+			}
+			return os.Rename(image.Name(), path)
+		})
+	})
+}
+
+// copyDisk attaches the disk under a new grant, and runs copyData with progress output.
+func copyDisk(command *cobra.Command, client *apiclient.Client, name, pastVerb string, copyData func(*diskimage.Disk, *diskimage.Progress) error) error {
+	ctx, cancel := context.WithCancel(command.Context())
+	defer cancel()
+	grant, err := client.GrantDisk(ctx, &apiv1.GrantDiskRequest{Name: name})
+	if err != nil {
+		return err
+	}
+	storePool := pool.New(pool.Config{
+		Transport: client.GetTransport(), Verifier: client.GetTransport().GrantVerifier(), Logger: slog.New(slog.DiscardHandler),
+	})
+	defer storePool.Close()
+	var progress diskimage.Progress
+	describe := func(context.Context) string {
+		return fmt.Sprintf("%s %s of %s of disk %s, with %s of data.", pastVerb,
+			formatBytes(progress.DoneBytes.Load()), formatBytes(grant.Disk.SizeBytes), name, formatBytes(progress.DataBytes.Load()))
+	}
+	stopProgress := startProgress(command, describe)
+	disk, err := diskimage.Attach(ctx, storePool, grant)
+	if err == nil {
+		err = copyData(disk, &progress)
+	}
+	stopProgress()
+	if err != nil {
+		return fmt.Errorf("disk %s: %w", name, err)
+	}
+	result := map[string]any{"disk": name, "size_bytes": grant.Disk.SizeBytes, "data_bytes": progress.DataBytes.Load()}
+	return printResult(command, result, "%s", describe(ctx))
+}

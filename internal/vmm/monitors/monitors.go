@@ -1,0 +1,57 @@
+// Package monitors chooses the VMM of a VM from its spec.
+package monitors
+
+import (
+	"context"
+	"errors"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/vmm"
+	"drainless/internal/vmm/qemu"
+	"drainless/internal/vmm/standin"
+)
+
+// Config configures every VMM. Destroy needs none of it.
+type Config struct {
+	Standin standin.Config
+	QEMU    qemu.Config
+}
+
+// ValidateSpec returns an error if the VMM that spec names cannot run it.
+func ValidateSpec(spec *apiv1.VmSpec) error {
+	if spec.GetQemu() != nil {
+		return qemu.ValidateSpec(spec)
+	}
+	return standin.ValidateSpec(spec)
+}
+
+// CanLeaveDisksStopped reports whether the guest of spec can run without starting
+// its disks, as a real one does before it has loaded a driver.
+func CanLeaveDisksStopped(spec *apiv1.VmSpec) bool { return spec.GetQemu() != nil }
+
+type selector struct{ standin, qemu vmm.Monitor }
+
+// New returns a Monitor that runs each VM on the VMM that its spec names.
+func New(config Config) vmm.Monitor {
+	return &selector{standin: standin.New(config.Standin), qemu: qemu.New(config.QEMU)}
+}
+
+func (s *selector) selectMonitor(spec *apiv1.VmSpec) vmm.Monitor {
+	if spec.GetQemu() != nil {
+		return s.qemu
+	}
+	return s.standin
+}
+
+func (s *selector) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, error) {
+	return s.selectMonitor(config.Spec).Launch(ctx, config)
+}
+
+func (s *selector) Adopt(ctx context.Context, config vmm.Config) (vmm.Instance, error) {
+	return s.selectMonitor(config.Spec).Adopt(ctx, config)
+}
+
+// Destroy asks every VMM, because the directory of an orphan may have no spec.
+func (s *selector) Destroy(directory string) error {
+	return errors.Join(s.standin.Destroy(directory), s.qemu.Destroy(directory))
+}

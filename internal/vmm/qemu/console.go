@@ -1,0 +1,98 @@
+package qemu
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"sync"
+)
+
+// maxConsoleBytes bounds both QEMU's ring buffer and the log. It is a power of two.
+const maxConsoleBytes = 128 << 10
+
+// The log's file is this header and the text.
+const (
+	consoleHeaderFormat  = "drainless console %d end %d\n"
+	consoleFormatVersion = 1
+)
+
+// consoleLog is the end of the guest's output on its first serial port. The guest
+// writes to a ring buffer in QEMU, which never blocks it and needs no agent. The
+// agent empties the ring into the log on demand, and the log moves with the VM.
+type consoleLog struct {
+	path string
+	// collectMutex orders the reads of the ring buffer.
+	collectMutex sync.Mutex
+
+	mutex sync.Mutex
+	text  []byte
+	// endOffset counts the bytes that the log has had since the VM's cold start.
+	endOffset uint64
+}
+
+func openConsoleLog(path string) (*consoleLog, error) {
+	l := &consoleLog{path: path}
+	contents, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return l, nil
+	} else if err != nil {
+		return nil, err
+	}
+	header, text, _ := bytes.Cut(contents, []byte("\n"))
+	var formatVersion int
+	if _, err := fmt.Sscanf(string(header)+"\n", consoleHeaderFormat, &formatVersion, &l.endOffset); err != nil {
+		return nil, fmt.Errorf("parse %s: %w", path, err)
+	}
+	if formatVersion != consoleFormatVersion {
+		return nil, fmt.Errorf("%s has format version %d, expected %d", path, formatVersion, consoleFormatVersion)
+	}
+	l.text = text
+	return l, nil
+}
+
+// collect moves the contents of QEMU's ring buffer to the log.
+func (l *consoleLog) collect(ctx context.Context, qmp *qmpClient) error {
+	l.collectMutex.Lock()
+	defer l.collectMutex.Unlock()
+	var text []byte
+	err := qmp.execute(ctx, "ringbuf-read", object{"device": consoleID, "size": maxConsoleBytes, "format": "base64"}, &text)
+	if err != nil || len(text) == 0 {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.appendText(text)
+}
+
+// loadTail adds a result of another host's getTail.
+func (l *consoleLog) loadTail(text []byte, endOffset uint64) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if startOffset := endOffset - uint64(len(text)); startOffset != l.endOffset {
+		l.text, l.endOffset = nil, startOffset
+	}
+	return l.appendText(text)
+}
+
+func (l *consoleLog) appendText(text []byte) error {
+	l.endOffset += uint64(len(text))
+	l.text = append(l.text, text...)
+	l.text = l.text[max(0, len(l.text)-maxConsoleBytes):]
+	contents := append(fmt.Appendf(nil, consoleHeaderFormat, consoleFormatVersion, l.endOffset), l.text...)
+	if err := os.WriteFile(l.path+".new", contents, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(l.path+".new", l.path)
+}
+
+// getTail returns what the log still has from startOffset on.
+func (l *consoleLog) getTail(startOffset uint64) (text []byte, endOffset uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	length := min(l.endOffset-min(startOffset, l.endOffset), uint64(len(l.text)))
+	return slices.Clone(l.text[len(l.text)-int(length):]), l.endOffset
+}

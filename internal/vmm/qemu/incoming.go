@@ -1,0 +1,93 @@
+package qemu
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"time"
+)
+
+// loadTimeout bounds the write of one chunk to a QEMU that does not read.
+const loadTimeout = 15 * time.Second
+
+// incoming passes the chunks of a migration to a QEMU that waits for them.
+type incoming struct {
+	instance *instance
+	stream   *os.File
+	hasEnded atomic.Bool
+}
+
+func startIncoming(ctx context.Context, i *instance) (*incoming, error) {
+	remote, stream, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer remote.Close()
+	if err := i.startStream(ctx, "migrate-incoming", remote); err != nil {
+		return nil, errors.Join(err, stream.Close())
+	}
+	return &incoming{instance: i, stream: stream}, nil
+}
+
+// parseChunk checks the header of chunk, and the length of its payload.
+func parseChunk(chunk []byte) (kind byte, payload []byte, err error) {
+	if len(chunk) < chunkHeaderBytes {
+		return 0, nil, fmt.Errorf("the chunk has %d bytes, expected at least %d", len(chunk), chunkHeaderBytes)
+	}
+	if chunk[0] != chunkFormatVersion {
+		return 0, nil, fmt.Errorf("the chunk has format version %d, expected %d", chunk[0], chunkFormatVersion)
+	}
+	kind, payload = chunk[1], chunk[chunkHeaderBytes:]
+	isConsole := kind == chunkConsole && len(payload) >= 8 && binary.LittleEndian.Uint64(payload) >= uint64(len(payload)-8)
+	if kind == chunkStream || isConsole || kind == chunkEnd && len(payload) == 0 {
+		return kind, payload, nil
+	}
+	return 0, nil, fmt.Errorf("the chunk of kind %d with %d bytes is invalid", kind, len(payload))
+}
+
+func (in *incoming) loadChunk(chunk []byte) error {
+	kind, payload, err := parseChunk(chunk)
+	switch {
+	case err != nil:
+		return err
+	case in.hasEnded.Load():
+		return errors.New("a chunk follows the end of the migration")
+	case kind == chunkEnd:
+		in.hasEnded.Store(true)
+		return nil
+	case kind == chunkConsole:
+		return in.instance.console.loadTail(payload[8:], binary.LittleEndian.Uint64(payload))
+	}
+	if err = in.stream.SetWriteDeadline(time.Now().Add(loadTimeout)); err == nil {
+		_, err = in.stream.Write(payload)
+	}
+	if err != nil {
+		return fmt.Errorf("pass the migration stream to QEMU: %w", err)
+	}
+	return nil
+}
+
+// finish returns once QEMU has loaded everything, and is paused.
+func (in *incoming) finish(ctx context.Context) error {
+	if !in.hasEnded.Load() {
+		return errors.New("the migration stream has not ended")
+	}
+	// QEMU still reads what is buffered, and fails if the stream is truncated.
+	if err := in.stream.Close(); err != nil {
+		return err
+	}
+	for {
+		status, _, changed := in.instance.migration.getState()
+		if status == statusCompleted {
+			return nil
+		} else if isFinalStatus(status) {
+			return fmt.Errorf("QEMU's incoming migration is %s, expected %s", status, statusCompleted)
+		}
+		if err := in.instance.waitForChange(ctx, changed); err != nil {
+			return err
+		}
+	}
+}

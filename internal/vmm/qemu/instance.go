@@ -1,0 +1,303 @@
+package qemu
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/vmm"
+)
+
+const (
+	// reconnectTimeout bounds the wait for an adopted QEMU's disks, which retry every second.
+	reconnectTimeout      = 5 * time.Second
+	reconnectPollInterval = 20 * time.Millisecond
+)
+
+// runStateFinishMigrate lasts from pre-switchover to the end of the migration.
+const runStateFinishMigrate = "finish-migrate"
+
+var (
+	errIncomingUnfinished = errors.New("the guest's incoming migration has not finished")
+	errDrainUnsupported   = errors.New("QEMU stops vCPUs and queues together, so it has no drain mode")
+)
+
+// instance implements vmm.Instance.
+type instance struct {
+	directory string
+	qmp       *qmpClient
+	output    *os.File
+	console   *consoleLog
+	migration *migrationEvents
+	exited    chan struct{}
+
+	mutex sync.Mutex
+	// incoming is not nil from the Launch of an incoming copy until FinishIncoming.
+	incoming *incoming
+	// isIncomplete forbids `cont`, which during an incoming migration would make
+	// QEMU start by itself at its end.
+	isIncomplete bool
+	outgoing     *outgoing
+	// isAdopted is true until the first Resume has reconnected the disks, and
+	// wasPaused if the adoption found the guest paused.
+	isAdopted, wasPaused bool
+}
+
+func connectInstance(ctx context.Context, directory string) (*instance, error) {
+	console, err := openConsoleLog(filepath.Join(directory, consoleFileName))
+	if err != nil {
+		return nil, err
+	}
+	socket, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: filepath.Join(directory, socketFileName)})
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ECONNREFUSED) {
+		return nil, vmm.ErrNotRunning
+	} else if err != nil {
+		return nil, err
+	}
+	i := &instance{directory: directory, qmp: newQMPClient(socket), console: console, migration: newMigrationEvents(), exited: make(chan struct{})}
+	if i.output, err = openOutput(directory); err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
+	go func() {
+		// QEMU closes its monitor only when it exits.
+		if i.qmp.readMessages(i.migration.handleEvent); !errors.Is(i.qmp.endErr, net.ErrClosed) {
+			close(i.exited)
+		}
+	}()
+	if err := i.qmp.execute(ctx, "qmp_capabilities", nil, nil); err != nil {
+		_ = i.Close()
+		return nil, err
+	}
+	return i, nil
+}
+
+func (i *instance) prepareLaunch(ctx context.Context, isIncoming bool) (err error) {
+	var capabilities []object
+	for _, name := range []string{"events", "pause-before-switchover", "auto-converge"} {
+		capabilities = append(capabilities, object{"capability": name, "state": true})
+	}
+	if err := i.qmp.execute(ctx, "migrate-set-capabilities", object{"capabilities": capabilities}, nil); err != nil || !isIncoming {
+		return err
+	}
+	i.isIncomplete = true
+	i.incoming, err = startIncoming(ctx, i)
+	return err
+}
+
+func (i *instance) prepareAdoption(ctx context.Context, discarded <-chan struct{}) error {
+	runState, err := i.getRunState(ctx)
+	if i.isIncomplete = runState == "inmigrate"; err != nil || i.isIncomplete {
+		return err
+	}
+	i.isAdopted, i.wasPaused = true, runState != "running"
+	if err := i.closeUnusedStream(ctx); err != nil {
+		return err
+	}
+	return i.endMigration(ctx, discarded, true)
+}
+
+func (i *instance) getRunState(ctx context.Context) (string, error) {
+	var result struct{ Status string }
+	err := i.qmp.execute(ctx, "query-status", nil, &result)
+	return result.Status, err
+}
+
+func (i *instance) Resume(ctx context.Context) error {
+	i.mutex.Lock()
+	isIncomplete, isAdopted, previous := i.isIncomplete, i.isAdopted, i.outgoing
+	i.mutex.Unlock()
+	if isIncomplete {
+		return errIncomingUnfinished
+	}
+	// A migration that outlived `cont` could still complete, and stop the guest.
+	if previous != nil {
+		if err := previous.end(ctx); err != nil {
+			return err
+		}
+	}
+	if err := i.continueGuest(ctx); err != nil || !isAdopted {
+		return err
+	}
+	return i.restartDisks(ctx)
+}
+
+// continueGuest sends `cont`, which QEMU refuses between a migration's last
+// status and the end of its thread.
+func (i *instance) continueGuest(ctx context.Context) error {
+	for hasLeftMigration := false; ; {
+		err := i.qmp.execute(ctx, "cont", nil, nil)
+		if !isRefusal(err) || hasLeftMigration {
+			return err
+		}
+		runState, err := i.getRunState(ctx)
+		if err != nil {
+			return err
+		}
+		hasLeftMigration = runState != runStateFinishMigrate
+		time.Sleep(pollInterval)
+	}
+}
+
+// restartDisks finishes the adoption of a running guest. QEMU starts a disk when
+// it reconnects, even while paused. If the agent refused that start, QEMU does not
+// notice, and only a stop followed by a start repeats it.
+func (i *instance) restartDisks(ctx context.Context) error {
+	type characterDevice struct{ Label, Filename string }
+	for deadline := time.Now().Add(reconnectTimeout); time.Now().Before(deadline); time.Sleep(reconnectPollInterval) {
+		var devices []characterDevice
+		if err := i.qmp.execute(ctx, "query-chardev", nil, &devices); err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(devices, func(device characterDevice) bool {
+			return strings.HasPrefix(device.Label, diskIDPrefix) && strings.HasPrefix(device.Filename, "disconnected:")
+		}) {
+			break
+		}
+	}
+	if i.wasPaused {
+		if err := i.qmp.execute(ctx, "stop", nil, nil); err != nil {
+			return err
+		}
+		if err := i.continueGuest(ctx); err != nil {
+			return err
+		}
+	}
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.isAdopted = false
+	return nil
+}
+
+// Pause returns after QEMU has received the base of every queue.
+func (i *instance) Pause(ctx context.Context, drain func() error) error {
+	if drain != nil {
+		return errDrainUnsupported
+	}
+	i.mutex.Lock()
+	current := i.outgoing
+	i.mutex.Unlock()
+	if current != nil && !current.hasEnded.Load() {
+		current.isPauseRequested.Store(true)
+		if status, _, _ := i.migration.getState(); status == statusPreSwitchover {
+			return nil
+		}
+	}
+	return i.qmp.execute(ctx, "stop", nil, nil)
+}
+
+// waitUntilResumed waits for a Resume that is in progress, whose `cont` or
+// `stop` must not meet a migration.
+func (i *instance) waitUntilResumed(ctx context.Context) error {
+	for deadline := time.Now().Add(2 * reconnectTimeout); ; time.Sleep(reconnectPollInterval) {
+		i.mutex.Lock()
+		isAdopted := i.isAdopted
+		i.mutex.Unlock()
+		runState, err := i.getRunState(ctx)
+		if err != nil || runState == "running" && !isAdopted {
+			return err
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("the guest has not resumed; QEMU's run state is %s", runState)
+		}
+	}
+}
+
+func (i *instance) StartOutgoing(ctx context.Context, sink vmm.ChunkSink) (vmm.Outgoing, error) {
+	if err := i.waitUntilResumed(ctx); err != nil {
+		return nil, err
+	}
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.outgoing != nil && !i.outgoing.hasEnded.Load() {
+		return nil, errors.New("the guest already has an outgoing migration")
+	}
+	started, err := createOutgoing(i, sink)
+	if err != nil {
+		return nil, err
+	}
+	i.outgoing = started
+	return started, nil
+}
+
+func (i *instance) getIncoming() (*incoming, bool) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.incoming, i.isIncomplete
+}
+
+func (i *instance) LoadChunk(chunk []byte) error {
+	current, _ := i.getIncoming()
+	if current == nil {
+		return errors.New("the guest has no open incoming migration")
+	}
+	if err := current.loadChunk(chunk); err != nil {
+		return addOutput(err, i.output)
+	}
+	return nil
+}
+
+func (i *instance) FinishIncoming(ctx context.Context) error {
+	current, isIncomplete := i.getIncoming()
+	if !isIncomplete {
+		return nil
+	}
+	if current == nil {
+		return errors.New("the guest's incoming migration was interrupted")
+	}
+	if err := current.finish(ctx); err != nil {
+		return addOutput(err, i.output)
+	}
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.incoming, i.isIncomplete = nil, false
+	return nil
+}
+
+func (i *instance) ControlGuest(ctx context.Context, action apiv1.GuestAction) (*apiv1.GuestStatus, error) {
+	switch action {
+	case apiv1.GuestAction_GUEST_ACTION_UNSPECIFIED:
+		_, err := i.getRunState(ctx)
+		return &apiv1.GuestStatus{}, err
+	case apiv1.GuestAction_GUEST_ACTION_READ_CONSOLE:
+		if err := i.console.collect(ctx, i.qmp); err != nil {
+			return nil, err
+		}
+		text, endOffset := i.console.getTail(0)
+		return &apiv1.GuestStatus{Console: text, ConsoleEndOffset: endOffset}, nil
+	}
+	return nil, fmt.Errorf("a QEMU guest does not support %s", action)
+}
+
+// Shutdown presses the ACPI power button.
+func (i *instance) Shutdown(ctx context.Context) error {
+	if err := i.qmp.execute(ctx, "system_powerdown", nil, nil); !errors.Is(err, vmm.ErrNotRunning) {
+		return err
+	}
+	return nil
+}
+
+func (i *instance) Exited() <-chan struct{} { return i.exited }
+
+func (i *instance) Close() error {
+	err := errors.Join(i.qmp.socket.Close(), i.output.Close())
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	// These may be closed already.
+	if i.incoming != nil {
+		_ = i.incoming.stream.Close()
+	}
+	if i.outgoing != nil {
+		_ = i.outgoing.stream.Close()
+	}
+	return err
+}

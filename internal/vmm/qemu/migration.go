@@ -1,0 +1,189 @@
+package qemu
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A chunk is the format version, its kind and a payload.
+const (
+	chunkFormatVersion = 1
+	chunkHeaderBytes   = 2
+)
+
+const (
+	// chunkStream has bytes of QEMU's migration stream.
+	chunkStream byte = iota + 1
+	// chunkConsole has the end offset of a part of the console log, as 8
+	// little-endian bytes, and that part.
+	chunkConsole
+	// chunkEnd says that the source QEMU has reported the migration completed.
+	chunkEnd
+)
+
+// streamBufferBytes is the capacity of the pipe to or from QEMU. It bounds how far
+// QEMU runs ahead of the agent, and so what is queued ahead of the pause.
+const streamBufferBytes = 256 << 10
+
+const (
+	// statusPreSwitchover: guest and queues are stopped, and QEMU waits for migrate-continue.
+	statusPreSwitchover = "pre-switchover"
+	statusCompleted     = "completed"
+	statusFailed        = "failed"
+	statusCancelled     = "cancelled"
+)
+
+func isFinalStatus(status string) bool {
+	return status == statusCompleted || status == statusFailed || status == statusCancelled
+}
+
+// migrationInfo is the result of query-migrate.
+type migrationInfo struct {
+	Status string `json:"status"`
+	RAM    struct {
+		RemainingBytes uint64 `json:"remaining"`
+	} `json:"ram"`
+	ThrottlePercentage int    `json:"cpu-throttle-percentage"`
+	ErrorDescription   string `json:"error-desc"`
+}
+
+func (i *instance) queryMigration(ctx context.Context) (info migrationInfo, err error) {
+	err = i.qmp.execute(ctx, "query-migrate", nil, &info)
+	return info, err
+}
+
+func (i *instance) continueMigration(ctx context.Context) error {
+	return i.qmp.execute(ctx, "migrate-continue", object{"state": statusPreSwitchover}, nil)
+}
+
+// endMigration returns once no outgoing migration is active, and its stream is
+// discarded. After a cancellation QEMU resumes a guest that it has stopped itself,
+// so with isPauseKept such a migration is completed instead.
+func (i *instance) endMigration(ctx context.Context, discarded <-chan struct{}, isPauseKept bool) error {
+	for ; ; time.Sleep(pollInterval) {
+		info, err := i.queryMigration(ctx)
+		if err != nil {
+			return err
+		}
+		if info.Status == "" || info.Status == "none" || isFinalStatus(info.Status) {
+			break
+		}
+		runState, err := i.getRunState(ctx)
+		switch {
+		case err != nil:
+		case !isPauseKept && info.Status == statusPreSwitchover, runState != runStateFinishMigrate:
+			err = i.qmp.execute(ctx, "migrate_cancel", nil, nil)
+		case info.Status == statusPreSwitchover:
+			// A refusal means that an earlier migrate-continue has just taken effect.
+			if err = i.continueMigration(ctx); isRefusal(err) {
+				err = nil
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	select {
+	case <-discarded:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// startStream gives QEMU a pipe for command, which is migrate or migrate-incoming.
+func (i *instance) startStream(ctx context.Context, command string, pipe *os.File) error {
+	if _, err := unix.FcntlInt(pipe.Fd(), unix.F_SETPIPE_SZ, streamBufferBytes); err != nil {
+		return fmt.Errorf("resize the migration pipe to %d bytes: %w", streamBufferBytes, err)
+	}
+	if err := i.qmp.executeWithFile(ctx, "getfd", object{"fdname": "migration"}, pipe, nil); err != nil {
+		return err
+	}
+	err := i.qmp.execute(ctx, command, object{"uri": "fd:migration"}, nil)
+	if err != nil {
+		_ = i.closeUnusedStream(ctx) // err matters more.
+	}
+	return err
+}
+
+// closeUnusedStream closes a pipe that QEMU has received but not started to use.
+func (i *instance) closeUnusedStream(ctx context.Context) error {
+	if err := i.qmp.execute(ctx, "closefd", object{"fdname": "migration"}, nil); !isRefusal(err) {
+		return err
+	}
+	return nil
+}
+
+// waitForChange waits for a context of migrationEvents.getState.
+func (i *instance) waitForChange(ctx, changed context.Context) error {
+	select {
+	case <-changed.Done():
+		return nil
+	case <-i.qmp.ended:
+		return i.qmp.endErr
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// migrationEvents is what QEMU's events have said about the current migration.
+type migrationEvents struct {
+	mutex  sync.Mutex
+	status string
+	pass   uint64
+	// paused is closed and cleared at statusPreSwitchover.
+	paused chan struct{}
+	// changed is cancelled and replaced at each change.
+	changed context.Context
+	notify  context.CancelFunc
+}
+
+func newMigrationEvents() *migrationEvents {
+	e := &migrationEvents{}
+	e.changed, e.notify = context.WithCancel(context.Background())
+	return e
+}
+
+func (e *migrationEvents) handleEvent(name string, data json.RawMessage) {
+	var fields struct {
+		Status string
+		Pass   uint64
+	}
+	if name != "MIGRATION" && name != "MIGRATION_PASS" || json.Unmarshal(data, &fields) != nil {
+		return
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if name == "MIGRATION" {
+		e.status = fields.Status
+	} else {
+		e.pass = fields.Pass
+	}
+	if e.status == statusPreSwitchover && e.paused != nil {
+		close(e.paused)
+		e.paused = nil
+	}
+	e.notify()
+	e.changed, e.notify = context.WithCancel(context.Background())
+}
+
+// reset begins an outgoing migration, and returns a channel that is closed at statusPreSwitchover.
+func (e *migrationEvents) reset() <-chan struct{} {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.status, e.pass, e.paused = "", 0, make(chan struct{})
+	return e.paused
+}
+
+// getState returns the latest values, and a context that ends when they change.
+func (e *migrationEvents) getState() (status string, pass uint64, changed context.Context) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.status, e.pass, e.changed
+}

@@ -1,0 +1,90 @@
+// Package qemu implements vmm.Monitor for unmodified QEMU, over QMP. QEMU's own
+// migration stream carries memory and device state, and the handoff carries the
+// in-flight logs. docs/qemu.md describes the design.
+//
+// Invariants:
+//   - QEMU starts with -S, and only Instance.Resume sends `cont`.
+//   - QEMU restarts a guest that it has stopped itself if the migration fails or is
+//     cancelled. After Instance.Pause neither happens: its writes cannot fail (see
+//     outgoing.stream), and the agent completes the migration (see endMigration).
+//   - The stream ends with chunkEnd only once QEMU has reported completion, so a
+//     source whose VM is released has no migration left that could fail.
+package qemu
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"drainless/internal/vmm"
+)
+
+// DefaultBinary is the default of Config.Binary.
+const DefaultBinary = "qemu-system-x86_64"
+
+// Config configures a Monitor. Only Launch uses it.
+type Config struct {
+	// Binary is the path of QEMU, or its name in PATH.
+	Binary string
+	// ImageDirectory has the kernels and initrds that a spec may name. Empty allows none.
+	ImageDirectory string
+}
+
+type monitor struct{ config Config }
+
+// New returns a Monitor that runs QEMU.
+func New(config Config) vmm.Monitor { return &monitor{config: config} }
+
+// Launch implements vmm.Monitor. After an error no process is left.
+func (m *monitor) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, error) {
+	if err := ValidateSpec(config.Spec); err != nil {
+		return nil, err
+	}
+	// An open FIFO keeps the messages of a QEMU that exits at once.
+	output, err := openOutput(config.Directory)
+	if err != nil {
+		return nil, err
+	}
+	defer output.Close()
+	if err := m.startProcess(ctx, config); err != nil {
+		return nil, fmt.Errorf("launch QEMU: %w", err)
+	}
+	guest, err := connectInstance(ctx, config.Directory)
+	if err == nil {
+		if err = guest.prepareLaunch(ctx, config.IsIncoming); err == nil {
+			return guest, nil
+		}
+		_ = guest.Close()
+	}
+	return nil, errors.Join(addOutput(fmt.Errorf("launch QEMU: %w", err), output), m.Destroy(config.Directory))
+}
+
+// Adopt implements vmm.Monitor. An unfinished incoming migration cannot continue.
+func (m *monitor) Adopt(ctx context.Context, config vmm.Config) (vmm.Instance, error) {
+	stream, err := openStream(config.Directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		stream, err = os.Open(os.DevNull)
+	}
+	if err != nil {
+		return nil, err
+	}
+	discarded := discardStream(stream)
+	guest, err := connectInstance(ctx, config.Directory)
+	if err == nil {
+		if err = guest.prepareAdoption(ctx, discarded); err == nil {
+			return guest, nil
+		}
+		_ = guest.Close()
+	}
+	return nil, fmt.Errorf("adopt the QEMU in %s: %w", config.Directory, err)
+}
+
+// Destroy implements vmm.Monitor.
+func (m *monitor) Destroy(directory string) error {
+	if err := killProcess(directory); err != nil {
+		return fmt.Errorf("destroy the QEMU in %s: %w", directory, err)
+	}
+	return nil
+}

@@ -1,0 +1,263 @@
+package qemu
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"drainless/internal/vmm"
+)
+
+const (
+	// selfPauseMilliseconds is QEMU's downtime-limit: it stops the guest by itself
+	// once the dirty memory takes less to send. With zero it would stop after the
+	// first round, and nothing else holds it back. See journal/qemu-switchover.md.
+	selfPauseMilliseconds = 1
+	// unlimitedBandwidth keeps QEMU's rate limiter, which sleeps for up to 100 ms,
+	// out of the pause. The agent has its own.
+	unlimitedBandwidth = 1 << 40
+	// throttleTimeout bounds the wait for auto-converge, which acts every two seconds.
+	throttleTimeout = 3 * time.Second
+)
+
+// outgoing implements vmm.SelfPausingOutgoing. QEMU sends without a break, and
+// blocks whenever no method is relaying.
+type outgoing struct {
+	instance *instance
+	// stream is a FIFO that QEMU has open for reading too. Its writes therefore
+	// never fail, which would make it resume the guest, even if the agent dies.
+	stream *os.File
+	paused <-chan struct{}
+	sink   vmm.ChunkSink
+	buffer []byte
+
+	hasStarted bool
+	// consoleOffset is the end of the console log that was sent.
+	consoleOffset  uint64
+	remainingBytes atomic.Uint64
+	// isThrottleIdle is set once auto-converge has declined to throttle.
+	isThrottleIdle bool
+	// isPauseRequested is set by Instance.Pause. From then on only Resume may run the guest.
+	isPauseRequested atomic.Bool
+
+	endMutex sync.Mutex
+	hasEnded atomic.Bool
+}
+
+// openStream returns the agent's end of the FIFO, or an fs.ErrNotExist.
+func openStream(directory string) (*os.File, error) {
+	return os.OpenFile(filepath.Join(directory, streamFileName), os.O_RDONLY|unix.O_NONBLOCK, 0)
+}
+
+func createOutgoing(i *instance, sink vmm.ChunkSink) (*outgoing, error) {
+	// A new FIFO has no bytes of an earlier migration.
+	path := filepath.Join(i.directory, streamFileName)
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if err := unix.Mkfifo(path, 0o600); err != nil {
+		return nil, fmt.Errorf("create %s: %w", path, err)
+	}
+	stream, err := openStream(i.directory)
+	if err != nil {
+		return nil, err
+	}
+	return &outgoing{instance: i, stream: stream, paused: i.migration.reset(), sink: sink, buffer: make([]byte, streamBufferBytes)}, nil
+}
+
+// startMigration is part of the first round, because QEMU may pause the guest at
+// any time afterwards.
+func (o *outgoing) startMigration(ctx context.Context) error {
+	i := o.instance
+	if err := i.console.collect(ctx, i.qmp); err != nil {
+		return err
+	}
+	if err := o.sendConsole(); err != nil {
+		return err
+	}
+	parameters := getThrottleParameters(1)
+	parameters["downtime-limit"], parameters["max-bandwidth"] = selfPauseMilliseconds, unlimitedBandwidth
+	if err := i.qmp.execute(ctx, "migrate-set-parameters", parameters, nil); err != nil {
+		return err
+	}
+	remote, err := os.OpenFile(o.stream.Name(), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer remote.Close()
+	// An abandoned getfd would leave QEMU with a descriptor that nothing closes.
+	return i.startStream(context.WithoutCancel(ctx), "migrate", remote)
+}
+
+// getThrottleParameters make auto-converge throttle by exactly percentage once it
+// acts. QEMU has no other throttle that works with both accelerators, and does
+// not accept zero.
+func getThrottleParameters(percentage int) object {
+	return object{"cpu-throttle-initial": percentage, "cpu-throttle-increment": 99, "max-cpu-throttle": percentage}
+}
+
+func (o *outgoing) Paused() <-chan struct{} { return o.paused }
+
+// SendRound relays the stream until QEMU's next sync of its dirty bitmap.
+func (o *outgoing) SendRound(ctx context.Context) error {
+	_, err := o.sendRound(ctx)
+	return err
+}
+
+func (o *outgoing) sendRound(ctx context.Context) (info migrationInfo, err error) {
+	if !o.hasStarted {
+		o.hasStarted = true
+		if err := o.startMigration(ctx); err != nil {
+			return info, err
+		}
+	}
+	// The first sync belongs to the setup.
+	_, startPass, _ := o.instance.migration.getState()
+	info.Status, err = o.relayUntil(ctx, func(status string, pass uint64) bool {
+		return pass > max(startPass, 1) || status == statusPreSwitchover
+	})
+	if err == nil && info.Status != statusPreSwitchover {
+		info, err = o.instance.queryMigration(ctx)
+	}
+	if err == nil && isFinalStatus(info.Status) {
+		err = addOutput(fmt.Errorf("QEMU's migration is %s before the pause: %q", info.Status, info.ErrorDescription), o.instance.output)
+	}
+	o.remainingBytes.Store(info.RAM.RemainingBytes)
+	return info, err
+}
+
+func (o *outgoing) GetRemainingBytes() uint64 { return o.remainingBytes.Load() }
+
+// SetThrottle continues pre-copy until auto-converge has applied the throttle. It
+// applies none to a guest that dirties less than half of what QEMU sends.
+func (o *outgoing) SetThrottle(ctx context.Context, fraction float64) error {
+	percentage := min(max(int(math.Round(100*fraction)), 1), 99)
+	if err := o.instance.qmp.execute(ctx, "migrate-set-parameters", getThrottleParameters(percentage), nil); err != nil {
+		return err
+	}
+	for deadline := time.Now().Add(throttleTimeout); !o.isThrottleIdle; o.isThrottleIdle = time.Now().After(deadline) {
+		if info, err := o.sendRound(ctx); err != nil || info.ThrottlePercentage >= percentage || info.Status == statusPreSwitchover {
+			return err
+		}
+	}
+	return nil
+}
+
+// SendFinal lets QEMU, whose guest is stopped, complete the migration.
+func (o *outgoing) SendFinal(ctx context.Context) error {
+	i := o.instance
+	if err := i.console.collect(ctx, i.qmp); err != nil {
+		return err
+	}
+	status, err := o.relayUntil(ctx, func(status string, _ uint64) bool { return status == statusPreSwitchover })
+	if err == nil && status == statusPreSwitchover {
+		if err = i.continueMigration(ctx); err == nil {
+			status, err = o.relayUntil(ctx, func(string, uint64) bool { return false })
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if status != statusCompleted {
+		return addOutput(fmt.Errorf("QEMU's migration is %s, expected %s", status, statusCompleted), i.output)
+	}
+	// The event follows QEMU's last write, and precedes the end of the stream by
+	// milliseconds. One read empties the FIFO, which is no larger than the buffer.
+	count, err := readAvailable(o.stream, o.buffer)
+	if err != nil {
+		return err
+	}
+	if err := o.sendChunk(chunkStream, o.buffer[:count]); err != nil {
+		return err
+	}
+	if err := o.sendConsole(); err != nil {
+		return err
+	}
+	return o.sendChunk(chunkEnd)
+}
+
+func (o *outgoing) sendChunk(kind byte, parts ...[]byte) error {
+	return o.sink(append([][]byte{{chunkFormatVersion, kind}}, parts...)...)
+}
+
+func (o *outgoing) sendConsole() error {
+	text, endOffset := o.instance.console.getTail(o.consoleOffset)
+	if len(text) == 0 {
+		return nil
+	}
+	o.consoleOffset = endOffset
+	return o.sendChunk(chunkConsole, binary.LittleEndian.AppendUint64(nil, endOffset), text)
+}
+
+// relayUntil passes the stream to the sink until isDone or a final status, and returns the status.
+func (o *outgoing) relayUntil(ctx context.Context, isDone func(status string, pass uint64) bool) (string, error) {
+	interruptRead := func() { _ = o.stream.SetReadDeadline(time.Now()) } // The next read reports a closed file.
+	defer context.AfterFunc(ctx, interruptRead)()
+	for {
+		// The deadline is cleared first, so that no interruption is overwritten.
+		if err := o.stream.SetReadDeadline(time.Time{}); err != nil {
+			return "", err
+		}
+		status, pass, changed := o.instance.migration.getState()
+		if err := ctx.Err(); err != nil || isFinalStatus(status) || isDone(status, pass) {
+			return status, err
+		}
+		stop := context.AfterFunc(changed, interruptRead)
+		count, err := o.stream.Read(o.buffer)
+		stop()
+		switch {
+		case err == nil:
+			err = o.sendChunk(chunkStream, o.buffer[:count])
+		case errors.Is(err, os.ErrDeadlineExceeded):
+			err = nil
+		case errors.Is(err, io.EOF):
+			// The final status is on its way over QMP.
+			err = o.instance.waitForChange(ctx, changed)
+		}
+		if err != nil {
+			return "", err
+		}
+	}
+}
+
+// Close implements vmm.Outgoing. It undoes a pause that only QEMU asked for, and
+// waits for a frozen QEMU until that is destroyed.
+func (o *outgoing) Close() error { return o.end(context.Background()) }
+
+// end returns once QEMU has ended the migration, completed or not.
+func (o *outgoing) end(ctx context.Context) error {
+	o.endMutex.Lock()
+	defer o.endMutex.Unlock()
+	if o.hasEnded.Load() {
+		return nil
+	}
+	err := o.instance.endMigration(ctx, discardStream(o.stream), o.isPauseRequested.Load())
+	o.hasEnded.Store(err == nil)
+	return err
+}
+
+// discardStream reads stream until QEMU has closed it, then closes it and the
+// returned channel. In the final phase QEMU takes no command while a write is blocked.
+func discardStream(stream *os.File) <-chan struct{} {
+	discarded := make(chan struct{})
+	go func() {
+		defer close(discarded)
+		defer stream.Close()
+		for err := os.ErrDeadlineExceeded; errors.Is(err, os.ErrDeadlineExceeded); {
+			_ = stream.SetReadDeadline(time.Time{}) // The read reports a closed file.
+			_, err = io.Copy(io.Discard, stream)
+		}
+	}()
+	return discarded
+}
