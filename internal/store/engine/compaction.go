@@ -14,8 +14,15 @@ const (
 	maxSpacePercent    = 175
 	// victimSampleCount bounds the candidates that are compared for one victim.
 	victimSampleCount = 2048
-	// stepPageCount bounds the pages that one step reads.
-	stepPageCount = 256
+	// stepPageCount bounds the pages that one step reads, and so the time that a
+	// commit waits behind it for the disk. Under large commits, each operation of
+	// a step waits for those, so it takes largeStepPageCount to keep up.
+	stepPageCount      = 256
+	largeStepPageCount = 1024
+	largeCommitBytes   = 1 << 20
+	// maxGapPageCount is the longest run of dead pages that a disk reads faster
+	// than it starts another read.
+	maxGapPageCount = 64
 )
 
 // compactionProgress is the state of moving the live pages of a victim file to a
@@ -112,11 +119,17 @@ func (e *Engine) movePages() error {
 		return err
 	}
 	victim, destination := progress.victim, progress.destination
-	pages := progress.selectPages(min(stepPageCount, int(e.files.pagesPerFile-progress.destinationPage)))
+	maxReadCount, maxGapCount := stepPageCount, maxGapPageCount
+	if e.files.system.IsMemory() {
+		maxGapCount = 0
+	} else if e.meanCommitBytes >= largeCommitBytes {
+		maxReadCount = largeStepPageCount
+	}
+	pages := progress.selectPages(int(e.files.pagesPerFile-progress.destinationPage), maxReadCount, maxGapCount)
 	var readError, writeError error
 	e.runUnlocked(func() {
 		var data *buffer.Buffer
-		if data, readError = gatherPages(victim, pages, e.files.system.IsMemory()); readError == nil {
+		if data, readError = gatherPages(victim, pages, maxReadCount, maxGapCount); readError == nil {
 			if _, writeError = destination.WriteAt(data.Bytes, int64(progress.destinationPage)*pageBytes); writeError == nil {
 				writeError = destination.Sync()
 			}
@@ -190,29 +203,33 @@ func (e *Engine) resumeDestination() {
 	}
 }
 
-// selectPages returns up to maxCount live pages of the victim, all within
-// stepPageCount of the first.
-func (p *compactionProgress) selectPages(maxCount int) []uint32 {
-	owners := p.victim.owners
-	first := int(p.nextPage)
-	for owners[first] == 0 {
-		first++
-	}
+// selectPages returns up to maxCount live pages of the victim. With the gaps of
+// up to maxGapCount dead pages between them, they are at most maxReadCount.
+func (p *compactionProgress) selectPages(maxCount, maxReadCount, maxGapCount int) []uint32 {
 	p.pages = p.pages[:0]
-	for page := first; page < min(first+stepPageCount, len(owners)) && len(p.pages) < maxCount; page++ {
-		if owners[page] != 0 {
-			p.pages = append(p.pages, uint32(page))
+	readCount := 0
+	for page := p.nextPage; int(page) < len(p.victim.owners) && len(p.pages) < maxCount; page++ {
+		if p.victim.owners[page] == 0 {
+			continue
 		}
+		if readCount++; len(p.pages) > 0 {
+			if gapCount := int(page - p.pages[len(p.pages)-1] - 1); gapCount <= maxGapCount {
+				readCount += gapCount
+			}
+		}
+		if readCount > maxReadCount {
+			break
+		}
+		p.pages = append(p.pages, page)
 	}
 	return p.pages
 }
 
-// gatherPages returns the given pages. On a disk it reads the dead pages between
-// them too, which is faster than seeking. The caller releases the buffer.
-func gatherPages(file *logFile, pages []uint32, isMemory bool) (*buffer.Buffer, error) {
-	data := buffer.Get(stepPageCount * pageBytes)
+// gatherPages returns the pages of selectPages. The caller releases the buffer.
+func gatherPages(file *logFile, pages []uint32, maxReadCount, maxGapCount int) (*buffer.Buffer, error) {
+	data := buffer.Get(maxReadCount * pageBytes)
 	for start, end := 0, 1; start < len(pages); start, end = end, end+1 {
-		for end < len(pages) && (!isMemory || pages[end] == pages[end-1]+1) {
+		for end < len(pages) && int(pages[end]-pages[end-1]-1) <= maxGapCount {
 			end++
 		}
 		span := data.Bytes[start*pageBytes:][:int(pages[end-1]-pages[start]+1)*pageBytes]

@@ -15,6 +15,9 @@ type logFile struct {
 	File
 	slot    uint32
 	isInUse bool
+	// isWritten is set once its pages are known to have been written, so that
+	// overwriting them changes no file metadata.
+	isWritten bool
 	// isUnreadable keeps compaction away from a file that returned a read error,
 	// until repair releases one of its pages.
 	isUnreadable bool
@@ -38,8 +41,7 @@ type fileTable struct {
 	// slots has the files by slot. An unused slot is nil.
 	slots       []*logFile
 	unusedSlots []uint32
-	// free is a stack with the files whose pages were all written on top, because
-	// overwriting them changes no file metadata.
+	// free is a stack with the files that have isWritten on top.
 	free          []*logFile
 	retired       []*logFile
 	inUseCount    int
@@ -101,7 +103,7 @@ func (t *fileTable) takeFreeFile() *logFile {
 
 // retireFile schedules an empty file for reuse once commit is durable.
 func (t *fileTable) retireFile(file *logFile, commit uint64) {
-	file.isInUse, file.lastCommit = false, commit
+	file.isInUse, file.isWritten, file.lastCommit = false, true, commit
 	t.inUseCount--
 	t.retired = append(t.retired, file)
 }
@@ -131,7 +133,7 @@ func (t *fileTable) createFile(isZeroFilled bool, runIO func(func())) error {
 		t.unusedSlots = append(t.unusedSlots, uint32(len(t.slots)))
 		t.slots = append(t.slots, nil)
 	}
-	file := &logFile{slot: t.unusedSlots[len(t.unusedSlots)-1]}
+	file := &logFile{slot: t.unusedSlots[len(t.unusedSlots)-1], isWritten: isZeroFilled}
 	t.unusedSlots = t.unusedSlots[:len(t.unusedSlots)-1]
 	var err error
 	runIO(func() { file.File, err = t.system.Create(formatFileName(file.slot), t.getFileBytes(), isZeroFilled) })

@@ -119,18 +119,24 @@ func (e *Engine) Maintain() (bool, error) {
 // adjustFreeFiles creates or removes one file.
 func (e *Engine) adjustFreeFiles() (bool, error) {
 	freeCount, target := len(e.files.free), e.getFreeFileTarget()
+	isLoadLight := e.meanCommitBytes < zeroFillCommitBytes
+	// Spare files that were created under a heavy load would slow the next
+	// thousands of small commits.
+	needsWrittenFile := isLoadLight && freeCount == target && !e.files.free[freeCount-1].isWritten && !e.files.system.IsMemory()
 	switch {
 	case freeCount > target+1+e.getLiveFileCount(10):
 		e.files.isFull = false
 		return true, e.files.removeFreeFile(e.runUnlocked)
-	case freeCount >= target:
+	case freeCount >= target && !needsWrittenFile:
 		e.files.isFull = false
 		return false, nil
 	case freeCount >= e.getDataReserve() && (len(e.files.retired) > 0 || e.isCompactionBehind()):
 		return false, nil
 	}
 	// The reserve is rarely written, so only spare files are worth zero-filling.
-	isZeroFilled := freeCount >= e.getDataReserve() && e.meanCommitBytes < zeroFillCommitBytes
-	err := e.files.createFile(isZeroFilled, e.runUnlocked)
+	err := e.files.createFile(isLoadLight && freeCount >= e.getDataReserve(), e.runUnlocked)
+	if needsWrittenFile {
+		e.files.isFull = false // The target is met without this file.
+	}
 	return err == nil, err
 }
