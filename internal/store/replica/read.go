@@ -57,6 +57,9 @@ func (h *handler) runRead(j *ReadJob) {
 	}
 }
 
+// GetPendingRead implements engine.ReadJob.
+func (j *ReadJob) GetPendingRead() engine.PendingRead { return j.pending }
+
 // Run reads the data and queues the reply.
 func (j *ReadJob) Run() {
 	connection, reservedBytes := j.connection, j.reply.getMemoryBytes()
