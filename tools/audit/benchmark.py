@@ -1,8 +1,10 @@
 """Runs one scenario with `drainless bench`, and checks its history against the injector's log."""
 
 import json
+import math
 import os
 import re
+import statistics
 import subprocess
 import time
 from collections import Counter
@@ -22,40 +24,43 @@ MAX_LATENCY_MS = 200
 WAVE_START_TOLERANCE_S = 2
 # A guest's last record may precede the power loss by this long if it was paused in doubt.
 MAX_DOUBT_S = 10
-PROBE_INTERVAL_S = 0.01
+SAMPLE_INTERVAL_S = 0.1
+
+# Monotonic times with the number of runnable threads, to tell an overloaded machine from a stall of the product.
+LoadSamples = list[tuple[int, int]]
 
 
 @dataclass(frozen=True)
 class Run:
-    """One scenario. With `mutation` the checker must find `expected_kind`; with `rebuilt_node` latency is checked."""
+    """One scenario. With `mutation` the checker must find `expected_kind`; with `has_rebuild` latency is checked."""
 
     scenario: Path
     mutation: str = ""
     expected_kind: str = ""
-    rebuilt_node: str = ""
+    has_rebuild: bool = False
 
 
-def run_scenario(binary: Path, run: Run, directory: Path, seed: int | None) -> Findings:
-    """Leaves the history, the report and the output in `directory`, and measures this machine's scheduling delay."""
+def run_scenario(binary: Path, run: Run, directory: Path, seed: int | None) -> LoadSamples:
+    """Leaves the history, the report and the output in `directory`."""
     command: list[str | Path] = [binary, "bench", run.scenario, "--store-directory", directory]
     command += ["--history", directory / "history", "--report", directory / "report.json"]
     command += ["--stall-timeout", "4s" if run.expected_kind == "missing_completion" else "45s"]
     command += [] if seed is None else ["--seed", str(seed)]
     environment = os.environ | {"DRAINLESS_MUTATION": run.mutation}
-    max_delay_s = 0.0
+    load: LoadSamples = []
     with (
         (directory / "output.txt").open("w") as output,
         subprocess.Popen(command, stdout=output, stderr=output, env=environment) as process,
     ):
         while process.poll() is None:
-            start_time = time.monotonic()
-            time.sleep(PROBE_INTERVAL_S)
-            max_delay_s = max(max_delay_s, time.monotonic() - start_time - PROBE_INTERVAL_S)
-    load = f"load average {os.getloadavg()[0]:.0f} on {os.cpu_count()} CPUs"
-    return Findings(notes=[f"{load}, longest scheduling delay of an idle process {max_delay_s * 1e3:.0f} ms"])
+            load.append((time.monotonic_ns(), int(Path("/proc/loadavg").read_text().split()[3].partition("/")[0])))
+            time.sleep(SAMPLE_INTERVAL_S)
+    return load
 
 
-def check_scenario(binary: Path, run: Run, directory: Path, findings: Findings) -> Findings:
+def check_scenario(binary: Path, run: Run, directory: Path, load: LoadSamples) -> Findings:
+    thread_count = statistics.median(count for _, count in load)
+    findings = Findings(notes=[f"a median of {thread_count:.0f} runnable threads on {os.cpu_count()} CPUs"])
     checked = check_history(read_history(binary, directory / "history"), findings)
     check_boot_overlap(checked.boots, [], findings)
     if run.mutation:
@@ -69,8 +74,8 @@ def check_scenario(binary: Path, run: Run, directory: Path, findings: Findings) 
     excused = [boot for boot in checked.boots if _is_powered_off(boot, report["fault_log"], wave_start_ns)]
     check_boot_ends(checked.boots, excused, findings)
     _check_report(report, checked.boots, findings)
-    if run.rebuilt_node:
-        _check_latency(checked, run.rebuilt_node, report, wave_start_ns, findings)
+    if run.has_rebuild:
+        _check_latency(checked, report, wave_start_ns, load, findings)
     return findings
 
 
@@ -117,20 +122,31 @@ def _check_report(report: JsonObject, boots: list[Boot], findings: Findings) -> 
     )
 
 
-def _check_latency(checked: CheckedHistory, node: str, report: JsonObject, wave_start_ns: int, findings: Findings) -> None:
-    vote_times_s = [(time_ns - wave_start_ns) / 1e9 for time_ns in check_rebuilds(checked.history, node, findings)]
+def _check_latency(
+    checked: CheckedHistory, report: JsonObject, wave_start_ns: int, load: LoadSamples, findings: Findings
+) -> None:
+    def get_wave_seconds(time_ns: int) -> float:
+        return (time_ns - wave_start_ns) / 1e9
+
+    faults = report["fault_log"]
+    failure_ns = wave_start_ns + int((faults[-1]["start_s"] + WAVE_START_TOLERANCE_S) * 1e9)
+    vote_times_s = [get_wave_seconds(time_ns) for time_ns in check_rebuilds(checked.history, failure_ns, findings)]
     longest_ms: Counter[int] = Counter()
     for boot in checked.boots:
         for request in boot.requests:
             if request.is_workload and request.end_ns > wave_start_ns:
-                second = (request.end_ns - wave_start_ns) // 10**9
-                latency_ms = (request.end_ns - request.scheduled_ns) // 10**6
+                second, latency_ms = int(get_wave_seconds(request.end_ns)), (request.end_ns - request.scheduled_ns) // 10**6
                 longest_ms[second] = max(longest_ms[second], latency_ms)
                 if latency_ms >= MAX_LATENCY_MS:
                     findings.add(TIMING_PREFIX + "latency", f"{boot}: {request.id} took {latency_ms} ms in second {second}")
-    outages = [f"{fault['start_s']:.1f} to {fault['end_s']:.1f} s" for fault in report["fault_log"] if fault["node"] == node]
-    findings.notes.append(
-        f"{node} failed from {' and '.join(outages)}; {len(vote_times_s)} rebuilt replicas first voted "
-        f"from {min(vote_times_s, default=0):.1f} to {max(vote_times_s, default=0):.1f} s"
-    )
-    findings.notes.append(f"longest request by second, in ms: {[longest_ms[second] for second in sorted(longest_ms)]}")
+    thread_counts: Counter[int] = Counter()
+    for time_ns, thread_count in load:
+        second = math.floor(get_wave_seconds(time_ns))
+        thread_counts[second] = max(thread_counts[second], thread_count)
+    outages = " and ".join(f"{fault['start_s']:.1f} to {fault['end_s']:.1f} s" for fault in faults)
+    findings.notes += [
+        f"{faults[0]['node']} failed from {outages}; {len(vote_times_s)} rebuilt replicas first voted "
+        f"from {min(vote_times_s, default=0):.1f} to {max(vote_times_s, default=0):.1f} s",
+        f"longest request {max(longest_ms.values())} ms; by second: {[longest_ms[second] for second in sorted(longest_ms)]}",
+        f"most runnable threads on the machine, by second: {[thread_counts[second] for second in sorted(longest_ms)]}",
+    ]

@@ -50,20 +50,18 @@ def count_rejected_writes(history: History) -> int:
     return sum(record.epoch is not None and not record.is_accepted for records in history.segments.values() for record in records)
 
 
-def check_rebuilds(history: History, failed_node: str, findings: Findings) -> list[int]:
-    """Requires that each founding replica of `failed_node` was replaced by a member that came to vote.
+def check_rebuilds(history: History, failure_ns: int, findings: Findings) -> list[int]:
+    """Requires that some member was rebuilt, and that three members of each segment voted after `failure_ns`.
 
-    Returns the time of each replacement's first vote.
+    Returns the time of each rebuilt member's first vote.
     """
     vote_times_ns = []
     for key, records in history.segments.items():
-        if not any(record.node == failed_node and record.config_version == 1 for record in records):
-            continue
         last_version = max(record.config_version for record in records)
         votes = [record for record in records if record.config_version == last_version and record.is_voting]
-        if last_version > 1 and len({record.node for record in votes}) == REPLICA_COUNT:
-            vote_times_ns.append(min(record.time_ns for record in votes if record.joined_version > 1))
-        else:
-            findings.add("unfinished_rebuild", f"segment {key} has no three voters without its replica on {failed_node}")
-    findings.require(vote_times_ns, "unfinished_rebuild", f"no replica of {failed_node} was rebuilt")
+        if len({record.node for record in votes if record.time_ns > failure_ns}) < REPLICA_COUNT:
+            findings.add("unfinished_rebuild", f"segment {key} has fewer than {REPLICA_COUNT} voters after the failure")
+        elif rebuilt_votes := [record.time_ns for record in votes if record.joined_version > 1]:
+            vote_times_ns.append(min(rebuilt_votes))
+    findings.require(vote_times_ns, "unfinished_rebuild", "no replica was rebuilt")
     return vote_times_ns

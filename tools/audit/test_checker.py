@@ -82,5 +82,5 @@ class ReplicaTest(unittest.TestCase):
     def test_rebuild_without_a_third_voter_is_reported(self) -> None:
         records = [make_record(1, "a", (1, 1)), make_record(2, "b", (1, 1), version=2), make_record(3, "c", (1, 1), version=2)]
         findings = Findings()
-        check_rebuilds(History(segments={("disk", 0): records}), "a", findings)
+        check_rebuilds(History(segments={("disk", 0): records}), 0, findings)
         self.assertEqual(set(findings.counts), {"unfinished_rebuild"})
