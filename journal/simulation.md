@@ -1,0 +1,66 @@
+# One simulation of the whole system
+
+## Problem
+
+The store, the block device, the handoff and the controller each had a seeded test against stand-ins for their
+neighbours. None could find a bug that needs two of them to disagree. The target was a million handoffs, a fault in
+each, in five minutes on 12 cores: 3.6 ms of CPU per handoff.
+
+## Choices
+
+- **The production controller core.** A small controller of our own was the fallback, for speed. It was not
+  needed: the first version, with the real core and its store sessions, cost 1.1 ms per handoff. All four bugs that
+  the seeds found were in the core, so a stand-in would have found none.
+- **A guest that works on demand.** The guest submits only when a phase or a fault asks for it, so a partition of a
+  second costs no more requests than one of a millisecond. About seven requests complete per handoff, and a pause
+  carries three. A guest with a fixed rate was not tried.
+- **An online register check.** A write and the reads that return it are adjacent in any linearization, so a
+  history is atomic unless two such groups each precede the other. That needs a few entries per sector and fails
+  at the wrong read. Porcupine checks this check on 5,000 random histories.
+- **Processes for parallel runs.** Crash points and mutations are global variables. A crash is a panic that the
+  agent's event catches, after which the agent's objects are abandoned with whatever locks they hold.
+- **Weights per seed.** Half of the fault kinds are off in each seed, so the others meet often.
+
+## Independent faults were not enough
+
+Share of seeds that end in a P1 violation under a mutation:
+
+| Mutation | Independent faults (300 seeds) | With `minority-write` (1,000 seeds) |
+|---|---|---|
+| `drop-configuration-version` | 0 | 4.2% |
+| `drop-seal-inheritance` | 0.3% | 8.8% |
+
+Both need a write that stays on one replica for a long time, a second fault aimed at that replica or at the guest,
+and then reads before another write covers the block. `minority-write` arranges exactly that.
+
+## Bugs in the product
+
+1. **An attempt stayed open for ever after a failover** (one seed, after a million handoffs without it).
+   The destination's arrival causes no write. A `vm stop` then wrote the VM with its new owner, but
+   not the attempt. The next leader saw no change of owner, so it never marked the arrival, and the VM could
+   neither stop nor move. The core now derives the arrival from the VM's record at load.
+2. **A remedy that was refused** (6 of 2,500 seeds). A graceful stop waited behind an unresolvable handoff, and the
+   remedy named `migration resolve`, which refuses a VM that is stopping. It now names `vm stop --force`.
+3. **An attempt whose destination ran the VM under a lower grant never closed** (1 of 25,000 seeds). After wrong
+   confirm-downs, a delayed cold start ran on the destination of a later attempt. The core waited for that host's
+   binding answer, which a running host cannot give. It now closes the attempt when the destination is the owner.
+4. **A VM in doubt was shown as running** (1 of 25,000 seeds). After a restore of etcd, the old open attempt closed in
+   the same step that would have adopted the owner's real one, and nothing queued the VM again. The operator
+   had no migration to resolve. Closing an attempt now queues the VM in that case.
+5. **A full grant list hid hosts** (found by reading; no seed has 256 host boots). The replica dropped its oldest
+   attempts. One of them can be a destination that runs the VM and has not fenced yet, and a cold start from a
+   stale record would not have asked it. Refusing further grants would block the cold start that clears the list.
+   Instead one entry with a name that no host has replaces the dropped ones, so the start waits for an operator.
+
+None of the first four broke P1 to P4: each left a VM stuck. Each has a regression test in `internal/controller/core`,
+and the fifth one in `internal/store/replica`.
+
+## Wrong guesses
+
+- The first failures, 35 of 2,500 seeds, were segments that stayed degraded after a restore of etcd. They looked like a
+  controller bug. The simulated store daemon sent only reports that differed from the last, whereas the real one
+  also repeats a report when the controller asks. It now uses the replica's own list of changed reports.
+- One P3 violation in 15,000 seeds was the oracle's. A new boot's agent crashed before it took an epoch, and the oracle
+  took the older boot's hold as the end of the new one. A boot is now ordered by its grant from its start.
+- The simulated operator at first resolved only a VM in state paused. A VM can also be starting behind an
+  unresolvable handoff, so the operator now follows the remedy that the controller prints.
