@@ -50,6 +50,7 @@ func (c *Client) Apply(ctx context.Context, settings Settings) error {
 // SubscribePhases returns once the subscription is active. From then until ctx
 // ends or the client is closed, also across restarts of the daemon, handle runs
 // in a new goroutine for each event, and the attempt waits until it returns.
+// A daemon has one subscriber: an earlier subscription gets no further event.
 func (c *Client) SubscribePhases(ctx context.Context, phases []Phase, handle func(PhaseEvent)) error {
 	request := &apiv1.FaultPhaseRequest{}
 	for _, phase := range phases {

@@ -4,8 +4,10 @@ package e2e
 import (
 	"bytes"
 	"context"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -43,6 +45,11 @@ type testCluster struct {
 	t                *testing.T
 	ctx              context.Context
 	historyDirectory string
+	// phaseHandlers are served by one subscription per host, which cancelSubscription ends.
+	phaseHandlers      map[fault.Phase]func()
+	cancelSubscription context.CancelFunc
+	// expectedStoreCrashCount applies to each store node.
+	expectedStoreCrashCount int
 }
 
 func startCluster(t *testing.T, config localcluster.Config) *testCluster {
@@ -105,12 +112,20 @@ func (c *testCluster) requireProgress() {
 // attempt waits. The returned channel is closed afterwards.
 func (c *testCluster) onPhase(phase fault.Phase, action func()) <-chan struct{} {
 	done := make(chan struct{})
-	handle := sync.OnceFunc(func() {
+	// A host has one subscriber, so each subscription must name all phases.
+	handlers := map[fault.Phase]func(){}
+	maps.Copy(handlers, c.phaseHandlers)
+	handlers[phase] = sync.OnceFunc(func() {
 		defer close(done)
 		action()
 	})
+	if c.cancelSubscription != nil {
+		c.cancelSubscription()
+	}
+	ctx, cancel := context.WithCancel(c.ctx)
+	c.phaseHandlers, c.cancelSubscription = handlers, cancel
 	for _, host := range c.GetNodes(pki.RoleHost) {
-		require.NoError(c.t, host.SubscribePhases(c.ctx, []fault.Phase{phase}, func(fault.PhaseEvent) { handle() }))
+		require.NoError(c.t, host.SubscribePhases(ctx, slices.Collect(maps.Keys(handlers)), func(event fault.PhaseEvent) { handlers[event.Phase]() }))
 	}
 	return done
 }
@@ -183,7 +198,8 @@ func (c *testCluster) finishAndCheck() *check.Report {
 	require.Zero(c.t, status.ErrorCount)
 	c.waitForGuestCount(1)
 	for _, node := range c.Nodes {
-		require.Zero(c.t, node.GetCrashCount(), node.Name)
+		expectedCount := map[pki.Role]int{pki.RoleStore: c.expectedStoreCrashCount}[node.Role]
+		require.Equal(c.t, expectedCount, node.GetCrashCount(), node.Name)
 	}
 	require.NoError(c.t, c.Stop())
 	report, err := check.Run(c.historyDirectory)

@@ -76,10 +76,11 @@ func TestPauseNeedsNoStoreControllerOrFsync(t *testing.T) {
 	}
 	started := make(chan struct{})
 	c.onPhase(fault.PhasePrepare, func() { <-started })
-	c.onPhase(fault.PhasePaused, func() { signalServices(syscall.SIGSTOP) })
+	frozen := c.onPhase(fault.PhasePaused, func() { signalServices(syscall.SIGSTOP) })
 	resumed := c.onPhase(fault.PhaseReplay, func() {})
 	id := c.startMigration("host-1", waitTimeout)
 	close(started)
+	c.waitForSignal("the store nodes and the controller are frozen", frozen)
 	c.waitForSignal("the guest runs on the destination", resumed)
 	c.waitForGuestCount(1)
 
