@@ -62,3 +62,22 @@ func BenchmarkParseBlock(b *testing.B) {
 		ParseBlock(block, 1, 4096)
 	}
 }
+
+func FuzzParseBlock(f *testing.F) {
+	f.Add(uint16(0), []byte{})
+	f.Add(uint16(stampWriteOffset), []byte{1})
+	f.Add(uint16(stampChecksumOffset), []byte{0, 0, 0, 0x80})
+	f.Fuzz(func(t *testing.T, offset uint16, mask []byte) {
+		const diskID, diskOffset, writeID = 7, 3 * BlockBytes, RequestID(9)
+		block := make([]byte, BlockBytes)
+		FillBlock(block, diskID, diskOffset, writeID)
+		// A CRC-32 detects every change within four consecutive bytes.
+		expected, changed := Stamp{Kind: StampValid, WriteID: writeID}, block[offset%BlockBytes:]
+		for index := range min(len(mask), len(changed), 4) {
+			if changed[index] ^= mask[index]; mask[index] != 0 {
+				expected = Stamp{Kind: StampCorrupt}
+			}
+		}
+		require.Equal(t, expected, ParseBlock(block, diskID, diskOffset))
+	})
+}
