@@ -181,7 +181,7 @@ const (
 	StoreState_STORE_STATE_DISCONNECTED StoreState = 2
 	// Disconnected for longer than --store-dead-after: its replicas are being replaced.
 	StoreState_STORE_STATE_DEAD StoreState = 3
-	// Removed, and it still has replicas.
+	// Removed, and it still has replicas, or their replacements do not vote yet.
 	StoreState_STORE_STATE_REMOVING StoreState = 4
 	StoreState_STORE_STATE_REMOVED  StoreState = 5
 )

@@ -150,6 +150,9 @@ func (s *store) buildView() *apiv1.Store {
 		StaleWriteCount: s.heartbeat.GetStaleWriteCount(), RepairedBlockCount: s.heartbeat.GetRepairedBlockCount(),
 		SegmentCount: uint32(len(s.segments)), RebuildingSegmentCount: uint32(s.rebuildingCount), OrphanSegmentCount: uint32(len(s.orphans)),
 	}
+	if s.IsRemoved {
+		view.SegmentCount += uint32(s.replacedCount)
+	}
 	for _, member := range s.segments {
 		if member.isDegraded {
 			view.DegradedSegmentCount++
@@ -160,7 +163,7 @@ func (s *store) buildView() *apiv1.Store {
 
 func (s *store) getState() apiv1.StoreState {
 	switch {
-	case s.IsRemoved && len(s.segments) == 0:
+	case s.IsRemoved && len(s.segments)+s.replacedCount == 0:
 		return apiv1.StoreState_STORE_STATE_REMOVED
 	case s.IsRemoved:
 		return apiv1.StoreState_STORE_STATE_REMOVING

@@ -36,6 +36,7 @@ func (c *Core) addDisk(value *record.Disk) *disk {
 		d.segments[index] = s
 		d.changeCount += uint64(config.Version - 1)
 		c.counts.segments++
+		c.addReplacedCounts(s, 1)
 		updateFlag(&s.isDegraded, true, &c.counts.degradedSegments)
 		for memberIndex := range s.replicas {
 			c.attachReplica(s, memberIndex)
@@ -96,6 +97,7 @@ func (c *Core) removeDisk(d *disk) {
 	c.addTombstone(d.Id)
 	for _, s := range d.segments {
 		c.counts.segments--
+		c.addReplacedCounts(s, -1)
 		updateFlag(&s.isDegraded, false, &c.counts.degradedSegments)
 		for _, former := range s.formerReplicas {
 			c.queueDiskDeletion(former.store, d.Id)

@@ -120,6 +120,10 @@ func (c *Core) reconcileSegment(s *segment) {
 		updateFlag(&member.isRebuilding, isRebuilding, &member.store.rebuildingCount)
 	}
 	updateFlag(&s.isDegraded, s.countVoters() < vdisk.ReplicaCount, &c.counts.degradedSegments)
+	if !s.isDegraded && len(s.ReplacedStores) > 0 {
+		c.setReplacedStores(s, nil)
+		c.save(s.disk.Disk)
+	}
 	if !s.isDegraded {
 		// A configuration that does not name a store tells it to drop its replica.
 		s.formerReplicas = slices.DeleteFunc(s.formerReplicas, func(former formerReplica) bool {
@@ -145,6 +149,9 @@ func (c *Core) updateMembers(s *segment) {
 			testhook.MarkBranch("controller.replace_member")
 			members := slices.Clone(s.Members)
 			members[memberIndex] = successor.newMember(s.Version + 1)
+			if replaced := s.replicas[memberIndex].store; replaced != successor {
+				c.setReplacedStores(s, addItem(s.ReplacedStores, replaced.Name))
+			}
 			c.setConfiguration(s, s.Version+1, members)
 			return
 		}
@@ -157,6 +164,18 @@ func (c *Core) updateMembers(s *segment) {
 			c.segmentQueue.push(s)
 			return
 		}
+	}
+}
+
+func (c *Core) setReplacedStores(s *segment, names []string) {
+	c.addReplacedCounts(s, -1)
+	s.ReplacedStores = names
+	c.addReplacedCounts(s, 1)
+}
+
+func (c *Core) addReplacedCounts(s *segment, delta int) {
+	for _, name := range s.ReplacedStores {
+		c.getOrAddStore(name).replacedCount += delta
 	}
 }
 

@@ -38,6 +38,8 @@ type store struct {
 	segments        []*segment
 	assignedBytes   int64
 	rebuildingCount int
+	// replacedCount is the number of segments that it has left and that have not had three voters since.
+	replacedCount int
 	// orphans are its replicas of disks that have no record and no tombstone.
 	orphans   map[orphanKey]struct{}
 	isOrdered bool

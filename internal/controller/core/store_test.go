@@ -177,3 +177,28 @@ func TestRestoredEtcdAdoptsNewerConfigurations(t *testing.T) {
 	c.waitForRedundancy()
 	require.Equal(t, expected.String(), read(c, (*core.Core).ListDisks, &apiv1.ListDisksRequest{}).String())
 }
+
+func TestRemovalEndsOnlyOnceTheNewMembersVote(t *testing.T) {
+	for _, isRemovedStoreDown := range []bool{false, true} {
+		c := newCluster(t, 1, 1, 4)
+		c.createDisks(2)
+		c.waitForRedundancy()
+		if isRemovedStoreDown {
+			c.stores[0].Kill()
+		}
+		require.NotZero(t, c.getStore("store-0").SegmentCount)
+		mustCall(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"})
+		require.Equal(t, apiv1.StoreState_STORE_STATE_REMOVING, c.getStore("store-0").State)
+		c.sleep(100 * time.Millisecond)
+		c.restartController(time.Millisecond)
+		c.waitUntil("the node is removed", func() bool { return c.getStore("store-0").State == apiv1.StoreState_STORE_STATE_REMOVED })
+		for _, disk := range read(c, (*core.Core).ListDisks, &apiv1.ListDisksRequest{}).Disks {
+			require.Zero(t, disk.DegradedSegmentCount, disk.Name)
+		}
+
+		c.stores[1].Kill()
+		c.sleep(100 * time.Millisecond)
+		c.restartController(time.Second)
+		require.Equal(t, apiv1.StoreState_STORE_STATE_REMOVED, c.getStore("store-0").State)
+	}
+}

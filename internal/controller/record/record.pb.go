@@ -902,11 +902,13 @@ func (x *Disk) GetSegments() []*Segment {
 }
 
 type Segment struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Members       []*Member              `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Members []*Member              `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	// The stores whose replicas were replaced since all members last voted.
+	ReplacedStores []string `protobuf:"bytes,3,rep,name=replaced_stores,json=replacedStores,proto3" json:"replaced_stores,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -949,6 +951,13 @@ func (x *Segment) GetVersion() uint32 {
 func (x *Segment) GetMembers() []*Member {
 	if x != nil {
 		return x.Members
+	}
+	return nil
+}
+
+func (x *Segment) GetReplacedStores() []string {
+	if x != nil {
+		return x.ReplacedStores
 	}
 	return nil
 }
@@ -1370,10 +1379,11 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\rsegment_bytes\x18\x04 \x01(\x04R\fsegmentBytes\x12$\n" +
 	"\x0ecreate_unix_ns\x18\x05 \x01(\x03R\fcreateUnixNs\x12*\n" +
 	"\x11last_grant_number\x18\x06 \x01(\rR\x0flastGrantNumber\x128\n" +
-	"\bsegments\x18\a \x03(\v2\x1c.drainless.record.v1.SegmentR\bsegments\"Z\n" +
+	"\bsegments\x18\a \x03(\v2\x1c.drainless.record.v1.SegmentR\bsegments\"\x83\x01\n" +
 	"\aSegment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x125\n" +
-	"\amembers\x18\x02 \x03(\v2\x1b.drainless.record.v1.MemberR\amembers\"\x81\x01\n" +
+	"\amembers\x18\x02 \x03(\v2\x1b.drainless.record.v1.MemberR\amembers\x12'\n" +
+	"\x0freplaced_stores\x18\x03 \x03(\tR\x0ereplacedStores\"\x81\x01\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
