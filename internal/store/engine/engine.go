@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"drainless/internal/vdisk"
 )
@@ -82,6 +83,8 @@ type Statistics struct {
 	// compaction moved MovedBytes.
 	WrittenBytes, MovedBytes uint64
 	CheckpointCount          uint64
+	// IndexBytes is the memory of the structures that grow with the data.
+	IndexBytes uint64
 }
 
 // GetStatistics returns the current statistics.
@@ -95,6 +98,8 @@ func (e *Engine) GetStatistics() Statistics {
 		WrittenBytes:    (e.log.writtenPageCount + e.movedPageCount) * pageBytes,
 		MovedBytes:      e.movedPageCount * pageBytes,
 		CheckpointCount: e.checkpointCount,
+		IndexBytes: uint64(len(e.index.leaves.slabs))*slabLength*uint64(unsafe.Sizeof(leaf{})) +
+			uint64(fileCount)*uint64(e.files.pagesPerFile)*uint64(unsafe.Sizeof(pageOwner(0))),
 	}
 }
 

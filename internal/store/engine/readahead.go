@@ -15,6 +15,9 @@ type replayReader struct {
 	pages     []byte
 	// meanBatchBytes is a moving average over the latest batches.
 	meanBatchBytes int
+	// spareRecords is the buffer of a commit that has been applied. Without reuse,
+	// garbage would double the heap while the index is loaded.
+	spareRecords []byte
 }
 
 func (r *replayReader) recordBatchSize(pageCount int) {

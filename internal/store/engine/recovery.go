@@ -122,6 +122,7 @@ func (e *Engine) replayCommits() (end logCursor, unconfirmed *storedCommit, err 
 			if err := e.applyCommit(last); err != nil {
 				return end, nil, err
 			}
+			reader.spareRecords = last.records[:0]
 		}
 		end, last, cursor = cursor, next, next.next
 	}
@@ -151,7 +152,8 @@ func (e *Engine) replayCommits() (end logCursor, unconfirmed *storedCommit, err 
 // readCommit returns the commit at cursor, or nil and the address of its first
 // batch that is absent or damaged.
 func (e *Engine) readCommit(reader *replayReader, cursor logCursor) (*storedCommit, address, error) {
-	commit := &storedCommit{}
+	commit := &storedCommit{records: reader.spareRecords}
+	reader.spareRecords = nil
 	for {
 		file := e.files.getFile(cursor.slot)
 		if file == nil || cursor.page >= e.files.pagesPerFile {
