@@ -1,0 +1,157 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"testing"
+	"time"
+	"unsafe"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/fault"
+	"drainless/internal/localcluster"
+	"drainless/internal/localcluster/clustertest"
+	"drainless/internal/pki"
+)
+
+const (
+	// diskFaultVariable makes the test binary a launcher. It names a directory
+	// with a link to the real binary and, while the fault is on, a file with the
+	// numbers of a system call and of its error.
+	diskFaultVariable = "DRAINLESS_TEST_DISK_FAULT"
+	// firstFailingDescriptor is reached once a node has about 24 log files.
+	firstFailingDescriptor = 40
+)
+
+var smallLogFiles = map[pki.Role][]string{pki.RoleStore: {"--log-file-size", "1MiB"}}
+
+func init() {
+	if directory := os.Getenv(diskFaultVariable); directory != "" {
+		fmt.Fprintln(os.Stderr, "launch with a disk fault:", execWithDiskFault(directory))
+		os.Exit(1)
+	}
+}
+
+// execWithDiskFault starts a store node under a seccomp filter that fails one
+// system call on the descriptors from firstFailingDescriptor on.
+func execWithDiskFault(directory string) error {
+	runtime.LockOSThread()
+	binary, err := os.Readlink(filepath.Join(directory, "binary"))
+	if err != nil {
+		return err
+	}
+	if contents, err := os.ReadFile(filepath.Join(directory, "fault")); err == nil && os.Args[1] == "store" {
+		var call, errno uint32
+		if _, err := fmt.Sscan(string(contents), &call, &errno); err != nil {
+			return err
+		}
+		const firstArgumentOffset = 16
+		program := []unix.SockFilter{
+			{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS},
+			{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: call, Jf: 3},
+			{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: firstArgumentOffset},
+			{Code: unix.BPF_JMP | unix.BPF_JGE | unix.BPF_K, K: firstFailingDescriptor, Jf: 1},
+			{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ERRNO | errno},
+			{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
+		}
+		if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
+			return err
+		}
+		filter := &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]}
+		if _, _, errno := unix.Syscall(unix.SYS_PRCTL, unix.PR_SET_SECCOMP, unix.SECCOMP_MODE_FILTER, uintptr(unsafe.Pointer(filter))); errno != 0 {
+			return errno
+		}
+	}
+	return unix.Exec(binary, append([]string{binary}, os.Args[1:]...), os.Environ())
+}
+
+// startWithDiskFault returns a function that lifts the fault for later processes.
+func startWithDiskFault(t *testing.T, call int, errno unix.Errno) (c *testCluster, liftFault func()) {
+	directory := t.TempDir()
+	faultPath := filepath.Join(directory, "fault")
+	require.NoError(t, os.Symlink(clustertest.Build(t), filepath.Join(directory, "binary")))
+	require.NoError(t, os.WriteFile(faultPath, fmt.Append(nil, call, uint32(errno)), 0o600))
+	t.Setenv(diskFaultVariable, directory)
+	launcher, err := os.Executable()
+	require.NoError(t, err)
+	return startCluster(t, localcluster.Config{Binary: launcher, Flags: smallLogFiles}), func() { require.NoError(t, os.Remove(faultPath)) }
+}
+
+func (c *testCluster) liftStorageLatency() {
+	for _, store := range c.GetNodes(pki.RoleStore) {
+		// A node that has just exited applies the settings at its next start.
+		c.waitUntil("the latency is lifted", func() bool {
+			return store.UpdateFaults(c.ctx, func(settings *fault.Settings) { *settings = fault.Settings{} }) == nil
+		})
+	}
+}
+
+func TestFailedSyncEndsTheNodeAndLosesNothing(t *testing.T) {
+	var status unix.Statfs_t
+	require.NoError(t, unix.Statfs(t.TempDir(), &status))
+	if status.Type == unix.TMPFS_MAGIC {
+		t.Skip("TMPDIR is on tmpfs, where the engine does not call fdatasync")
+	}
+	c, liftFault := startWithDiskFault(t, unix.SYS_FDATASYNC, unix.EIO)
+	liftFault()
+	c.liftStorageLatency()
+	for _, store := range c.GetNodes(pki.RoleStore) {
+		c.waitUntil(store.Name+" has exited", func() bool { return store.GetCrashCount() > 0 })
+		log, err := os.ReadFile(store.LogPath)
+		require.NoError(t, err)
+		require.Regexp(t, `fdatasync \S+\.log: input/output error`, string(log))
+	}
+	c.requireProgress()
+	c.expectedStoreCrashCount = 1
+	c.finishAndCheck()
+}
+
+// requireStallAndRecovery waits until the full nodes stall the guest, migrates it
+// meanwhile, and checks that it continues without an error after freeSpace.
+func (c *testCluster) requireStallAndRecovery(freeSpace func()) {
+	c.liftStorageLatency()
+	c.waitUntil("the guest stalls", func() bool {
+		completedCount := c.getGuestStatus().CompletedCount
+		time.Sleep(time.Second)
+		return c.getGuestStatus().CompletedCount == completedCount
+	})
+	c.waitForMigration(c.startMigration("host-1", waitTimeout), apiv1.MigrationState_MIGRATION_STATE_COMPLETED)
+	freeSpace()
+	c.requireProgress()
+	c.finishAndCheck()
+}
+
+func TestFullDiskStallsWritesUntilSpaceIsFree(t *testing.T) {
+	t.Run("tmpfs", func(t *testing.T) {
+		// Each node gets 24 MiB for a disk of 32 MiB.
+		const sizeMiB, availableMiB = 256, 72
+		directory := t.TempDir()
+		err := unix.Mount("tmpfs", directory, "tmpfs", 0, "size="+strconv.Itoa(sizeMiB<<20))
+		if errors.Is(err, unix.EPERM) {
+			t.Skip("mounting a tmpfs needs CAP_SYS_ADMIN")
+		}
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
+		paddingPath := filepath.Join(directory, "padding")
+		require.NoError(t, os.WriteFile(paddingPath, make([]byte, (sizeMiB-availableMiB)<<20), 0o600))
+		c := startCluster(t, localcluster.Config{StoreDirectory: directory, Flags: smallLogFiles})
+		c.requireStallAndRecovery(func() { require.NoError(t, os.Remove(paddingPath)) })
+	})
+	t.Run("injected", func(t *testing.T) {
+		c, liftFault := startWithDiskFault(t, unix.SYS_FALLOCATE, unix.ENOSPC)
+		c.requireStallAndRecovery(func() {
+			liftFault()
+			for _, store := range c.GetNodes(pki.RoleStore) {
+				store.Kill()
+				require.NoError(t, store.Start(c.ctx))
+			}
+		})
+	})
+}
