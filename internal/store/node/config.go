@@ -51,7 +51,7 @@ func (c *Config) BindFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.FailureDomain, "failure-domain", "", "rack or zone; a segment's replicas are in different ones (default: the node alone)")
 	flags.Var(&c.RepairRate, "repair-rate", "bytes per second that the node may copy from its peers, 0 for no limit")
 	flags.Var(&c.ScrubRate, "scrub-rate", "bytes per second of background verification, 0 to disable it")
-	flags.Var(&c.LogFileSize, "log-file-size", "size of the log files of a new data directory; each takes a file descriptor")
+	flags.Var(&c.LogFileSize, "log-file-size", "size of the log files of a new data directory")
 	flags.BoolVar(&c.HasVolatileWrites, "volatile-writes", false, "keep unsynced writes in memory, so that SIGKILL acts as a power loss (needs --fault-listen)")
 }
 
