@@ -33,6 +33,9 @@ type connection struct {
 	kicks            *kickPoller
 	calls            callTable
 	isRunning        bool
+	// hasNegotiated stays false if the front end has not noticed that it reconnected.
+	// QEMU before 9.1 notices no disconnect after one that found the device stopped.
+	hasNegotiated bool
 }
 
 // serveConnection handles requests until the first error, which it returns. It
@@ -92,7 +95,7 @@ func (c *connection) answerRequest(request *message) error {
 	switch hasReply := requestTypes[request.code].hasReply; {
 	case hasReply && (err == nil || errors.Is(err, errStartRefused)):
 		c.writer.addMessage(reply)
-	case !hasReply && request.flags&flagNeedReply != 0 && c.protocolFeatures&protocolReplyAck != 0:
+	case !hasReply && request.flags&flagNeedReply != 0 && (c.protocolFeatures&protocolReplyAck != 0 || !c.hasNegotiated):
 		if reply.payload = encodeWords(0); err != nil {
 			reply.payload = encodeWords(1)
 		}
@@ -119,7 +122,7 @@ func (c *connection) handleRequest(request, reply *message) error {
 	case setFeatures:
 		return c.setFeatures(request.getUint64(0))
 	case setProtocolFeatures:
-		c.protocolFeatures = request.getUint64(0) & offeredProtocolFeatures
+		c.protocolFeatures, c.hasNegotiated = request.getUint64(0)&offeredProtocolFeatures, true
 	case setMemoryTable:
 		return c.setMemoryTable(request)
 	case setLogBase:

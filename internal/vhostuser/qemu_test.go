@@ -227,3 +227,22 @@ func TestQEMUReconnectsAfterADisconnectAtEveryMessage(t *testing.T) {
 	storage.Release()
 	q.waitForRequests(write)
 }
+
+func TestQEMUThatMissedAReconnectRestartsWithoutAHandshake(t *testing.T) {
+	q, storage := newRunningQEMU(t, testGuestConfig)
+	completed := q.submitWrite(2, 0, 1)
+	storage.Complete(waitForOperations(t, storage, 1)...)
+	q.waitForRequests(completed)
+	pending := q.submitWrite(2, 8, 1)
+	waitForOperations(t, storage, 1)
+	q.host.restartAgent()
+	require.NoError(t, q.frontend.Close())
+	q.frontend = q.host.dial()
+
+	bases := q.stopDevice(getVringBase)
+	_, err := q.frontend.call(getContext(t), message{code: setOwner, flags: flagNeedReply}, 8)
+	require.NoError(t, err)
+	q.startDevice(bases)
+	storage.Release()
+	q.waitForRequests(pending)
+}

@@ -228,6 +228,17 @@ func (c *connection) getMemoryView() (*guestmem.Memory, error) {
 	return c.memory.WithDirtyLog(c.dirtyLog)
 }
 
+// getStartBase replaces the base of a front end that has not negotiated. It may
+// have stopped the ring on a connection that knew nothing of it, and got zero.
+func (c *connection) getStartBase(r *ring) uint16 {
+	if !c.hasNegotiated {
+		if queue, err := c.openRing(r); err == nil {
+			return queue.GetUsedIndex()
+		}
+	}
+	return r.base
+}
+
 func (c *connection) startDevice() error {
 	queues := make([]blockdev.QueueConfig, 0, len(c.rings))
 	for index := range c.rings {
@@ -236,7 +247,7 @@ func (c *connection) startDevice() error {
 			if err != nil {
 				return fmt.Errorf("queue %d: %w", index, err)
 			}
-			queues = append(queues, blockdev.QueueConfig{Index: index, Layout: layout, Base: r.base})
+			queues = append(queues, blockdev.QueueConfig{Index: index, Layout: layout, Base: c.getStartBase(r)})
 		}
 	}
 	memory, err := c.getMemoryView()

@@ -48,9 +48,8 @@ type instance struct {
 	// QEMU start by itself at its end.
 	isIncomplete bool
 	outgoing     *outgoing
-	// isAdopted is true until the first Resume has reconnected the disks, and
-	// wasPaused if the adoption found the guest paused.
-	isAdopted, wasPaused bool
+	// isAdopted is true from an adoption until Resume has restarted the disks.
+	isAdopted bool
 }
 
 func connectInstance(ctx context.Context, directory string) (*instance, error) {
@@ -99,7 +98,11 @@ func (i *instance) prepareAdoption(ctx context.Context, discarded <-chan struct{
 	if i.isIncomplete = runState == "inmigrate"; err != nil || i.isIncomplete {
 		return err
 	}
-	i.isAdopted, i.wasPaused = true, runState != "running"
+	i.isAdopted = true
+	// QEMU aborts if it ends dirty logging on a disk whose disconnect it has missed.
+	if err := i.waitForDisks(ctx); err != nil {
+		return err
+	}
 	if err := i.closeUnusedStream(ctx); err != nil {
 		return err
 	}
@@ -148,10 +151,24 @@ func (i *instance) continueGuest(ctx context.Context) error {
 	}
 }
 
-// restartDisks finishes the adoption of a running guest. QEMU starts a disk when
-// it reconnects, even while paused. If the agent refused that start, QEMU does not
-// notice, and only a stop followed by a start repeats it.
+// restartDisks finishes an adoption. Only a stop and a start bring back a disk
+// whose disconnect QEMU has missed, as versions before 9.1 can, or one that it
+// started while paused and the agent refused.
 func (i *instance) restartDisks(ctx context.Context) error {
+	if err := i.qmp.execute(ctx, "stop", nil, nil); err != nil {
+		return err
+	}
+	if err := i.continueGuest(ctx); err != nil {
+		return err
+	}
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.isAdopted = false
+	return nil
+}
+
+// waitForDisks waits, for at most reconnectTimeout, until every disk's socket is connected.
+func (i *instance) waitForDisks(ctx context.Context) error {
 	type characterDevice struct{ Label, Filename string }
 	for deadline := time.Now().Add(reconnectTimeout); time.Now().Before(deadline); time.Sleep(reconnectPollInterval) {
 		var devices []characterDevice
@@ -164,17 +181,6 @@ func (i *instance) restartDisks(ctx context.Context) error {
 			break
 		}
 	}
-	if i.wasPaused {
-		if err := i.qmp.execute(ctx, "stop", nil, nil); err != nil {
-			return err
-		}
-		if err := i.continueGuest(ctx); err != nil {
-			return err
-		}
-	}
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	i.isAdopted = false
 	return nil
 }
 
