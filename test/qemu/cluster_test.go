@@ -1,0 +1,142 @@
+//go:build qemu
+
+package qemu
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/fault"
+	"drainless/internal/localcluster"
+	"drainless/internal/localcluster/clustertest"
+	"drainless/internal/pki"
+)
+
+var (
+	guestDirectory = flag.String("guest-directory", "../../bin/qemu-guest", "output of guest/build.sh")
+	accelerator    = flag.String("accelerator", "tcg", "kvm or tcg")
+	waitTimeout    = flag.Duration("wait-timeout", 3*time.Minute, "limit on each wait")
+)
+
+const (
+	pollInterval = 20 * time.Millisecond
+	// maxPause keeps a loaded machine from causing rollbacks.
+	maxPause = time.Minute
+	// wrapperScript gives the tests their own monitor and two more serial ports, in
+	// the copy's directory: the guest's shell, and its heartbeat.
+	wrapperScript = `#!/bin/sh
+exec qemu-system-x86_64 "$@" -qmp unix:test.sock,server=on,wait=off \
+  -serial unix:shell.sock,server=on,wait=off -serial unix:heartbeat.sock,server=on,wait=off
+`
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+// selectSize returns the value for the short or the full form.
+func selectSize[T any](short, full T) T {
+	if testing.Short() {
+		return short
+	}
+	return full
+}
+
+// testCluster has two hosts and three store nodes.
+type testCluster struct {
+	*localcluster.Cluster
+	t         *testing.T
+	directory string
+}
+
+func startCluster(t *testing.T) *testCluster {
+	directory := t.TempDir()
+	wrapperPath := filepath.Join(directory, "qemu")
+	require.NoError(t, os.WriteFile(wrapperPath, []byte(wrapperScript), 0o700))
+	imageDirectory, err := filepath.Abs(*guestDirectory)
+	require.NoError(t, err)
+	storeDirectory, err := os.MkdirTemp("/dev/shm", "drainless-qemu-") //nolint:usetesting // The store must be on tmpfs.
+	require.NoError(t, err)
+	cluster := clustertest.Start(t, localcluster.Config{
+		Directory: directory, StoreDirectory: storeDirectory, TemporaryDirectories: []string{storeDirectory}, EnableFaults: true,
+		Flags: map[pki.Role][]string{pki.RoleHost: {
+			"--qemu-binary=" + wrapperPath, "--image-directory=" + imageDirectory, "--max-pause=" + maxPause.String(),
+		}},
+	})
+	return &testCluster{Cluster: cluster, t: t, directory: directory}
+}
+
+func (c *testCluster) getContext() context.Context {
+	ctx, cancel := context.WithTimeout(c.t.Context(), *waitTimeout)
+	c.t.Cleanup(cancel)
+	return ctx
+}
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(*waitTimeout); !condition(); time.Sleep(pollInterval) {
+		require.True(t, time.Now().Before(deadline), "timed out waiting until %s", description)
+	}
+}
+
+// tryCommand runs the drainless command as an operator would.
+func (c *testCluster) tryCommand(arguments ...string) (string, error) {
+	command := exec.CommandContext(c.getContext(), clustertest.Build(c.t), arguments...)
+	command.Env = append(os.Environ(),
+		"DRAINLESS_CONTROLLERS="+strings.Join(c.Plan.GetControllerAddresses(), ","),
+		"DRAINLESS_PKI_DIRECTORY="+localcluster.GetOperatorDirectory(c.directory))
+	output, err := command.CombinedOutput()
+	return string(output), err
+}
+
+func (c *testCluster) runCommand(arguments ...string) string {
+	c.t.Helper()
+	output, err := c.tryCommand(arguments...)
+	require.NoError(c.t, err, output)
+	return output
+}
+
+func (c *testCluster) setStorageLatency(latency fault.StorageLatency) {
+	for _, store := range c.GetNodes(pki.RoleStore) {
+		require.NoError(c.t, store.UpdateFaults(c.getContext(), func(settings *fault.Settings) { settings.Storage = latency }))
+	}
+}
+
+func (c *testCluster) countStaleWrites() (count uint64) {
+	stores, err := c.Operator.ListAllStores(c.getContext(), &apiv1.ListStoresRequest{})
+	require.NoError(c.t, err)
+	for _, store := range stores {
+		count += store.StaleWriteCount
+	}
+	return count
+}
+
+func (c *testCluster) waitForProcessCount(expectedCount int) {
+	c.t.Helper()
+	waitUntil(c.t, fmt.Sprintf("%d VMM processes remain", expectedCount), func() bool {
+		pids, err := c.ListGuestPIDs()
+		require.NoError(c.t, err)
+		return len(pids) == expectedCount
+	})
+}
+
+// listCopyDirectories returns the directories of the copies on host, which may be a glob pattern.
+func (c *testCluster) listCopyDirectories(host string) []string {
+	directories, _ := filepath.Glob(filepath.Join(c.RuntimeDirectory, host, "copies", "*")) // The pattern is valid.
+	return directories
+}
+
+func getOtherHost(host string) string {
+	if host == "host-0" {
+		return "host-1"
+	}
+	return "host-0"
+}
