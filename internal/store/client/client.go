@@ -21,11 +21,10 @@ import (
 )
 
 const (
-	// hedgeDelay is how long a read that has its versions waits for its one
-	// payload before it asks the other replicas.
-	hedgeDelay = 2 * time.Millisecond
-	// A read that asked two replicas asks the third after hedgeLatencyFactor times
-	// the mean latency, and at least hedgeDelay.
+	// A read waits for hedgeLatencyFactor times the mean latency, within these
+	// limits, before it asks the third replica, or the others for its payload.
+	minHedgeDelay      = 2 * time.Millisecond
+	maxHedgeDelay      = 80 * time.Millisecond
 	hedgeLatencyFactor = 4
 	// slowReadLatency is the mean latency from which a read asks all three
 	// replicas at once, because a third message costs less than a hedge.

@@ -83,7 +83,7 @@ func sliceBlocks(data *buffer.Buffer, offset, blockCount uint32) *buffer.Buffer 
 func (s *session) newOperation(seg *segment, firstBlock uint64, blockCount uint32) *operation {
 	op := s.operations.allocate()
 	op.segment, op.firstBlock, op.blockCount = seg, firstBlock, blockCount
-	op.startTime = s.now
+	op.sendTime = s.now
 	return op
 }
 
@@ -101,7 +101,7 @@ func (s *session) finishOperation(op *operation, data *buffer.Buffer, err error)
 	seg, firstBlock, blockCount, request, split := op.segment, op.firstBlock, op.blockCount, op.request, op.split
 	op.isFinished, op.request, op.split = true, nil, nil
 	op.order.unlink()
-	s.latency.recordSample(op.kind, s.now-op.startTime)
+	s.latency.recordSample(op.kind, s.now-op.sendTime)
 	for slot := range op.sends {
 		if send := &op.sends[slot]; send.isLinked() && (op.kind == wire.KindRead || !seg.members[slot].lane.keepTrailing(op)) {
 			send.unlink()

@@ -39,8 +39,10 @@ type operation struct {
 	firstBlock uint64
 	blockCount uint32
 	sequence   uint64
-	startTime  time.Duration
-	hedgeTime  time.Duration
+	// sendTime is that of the latest hedge, if there was one. A latency sample that
+	// included the hedge delay would raise that delay without bound.
+	sendTime  time.Duration
+	hedgeTime time.Duration
 
 	// request is nil in the operations of a recovery. split is nil unless the
 	// request spans segments.

@@ -34,7 +34,7 @@ func (s *session) startRead(op *operation) {
 	op.dataRequested.add(slots[0])
 	if latency := s.latency.readMean; preferredCount >= vdisk.Quorum && latency > 0 && latency < slowReadLatency {
 		op.omitted.add(slots[vdisk.Quorum])
-		s.scheduleHedge(op, max(hedgeDelay, hedgeLatencyFactor*latency))
+		s.scheduleHedge(op)
 	}
 	sendOperation(op)
 }
@@ -60,8 +60,8 @@ func (s *session) rankMembers(op *operation) (slots [vdisk.ReplicaCount]int, pre
 	return slots, preferredCount
 }
 
-func (s *session) scheduleHedge(op *operation, delay time.Duration) {
-	op.hedgeTime = s.now + delay
+func (s *session) scheduleHedge(op *operation) {
+	op.hedgeTime = s.now + min(max(minHedgeDelay, hedgeLatencyFactor*s.latency.readMean), maxHedgeDelay)
 	s.hedges.pushBack(&op.order)
 	s.attachment.client.scheduleTick(op.hedgeTime)
 }
@@ -103,7 +103,7 @@ func (s *session) handleReadReply(op *operation, slot int, reply *wire.Message) 
 		testhook.MarkBranch("client.payload-stale")
 		s.hedgeRead(op, s.now)
 	case op.dataRequested != allSlots && !op.order.isLinked():
-		s.scheduleHedge(op, hedgeDelay)
+		s.scheduleHedge(op)
 	}
 }
 
@@ -193,7 +193,7 @@ func (s *session) hedgeRead(op *operation, now time.Duration) {
 			l.enqueue(&op.sends[slot])
 		}
 	}
-	op.dataRequested, op.omitted = allSlots, 0
+	op.dataRequested, op.omitted, op.sendTime = allSlots, 0, now
 }
 
 // askOmittedMember adds the third replica to a read, and steers later reads away
@@ -213,7 +213,7 @@ func (s *session) askOmittedMember(op *operation, now time.Duration) {
 		}
 	}
 	slot := op.omitted.getFirst()
-	op.omitted = 0
+	op.omitted, op.sendTime = 0, now
 	op.segment.members[slot].lane.enqueue(&op.sends[slot])
 }
 

@@ -109,6 +109,76 @@ func TestFrozenReplicaDelaysAtMostTheFirstRead(t *testing.T) {
 	}
 }
 
+func TestHealthyReadAsksTwoReplicas(t *testing.T) {
+	const readCount = 100
+	f := newFixture(t)
+	o := f.coldStart("a")
+	f.read(o, 0, 1)
+	requests := f.recordPackets(f.selectRequests("a", allNodes, wire.KindRead))
+	for range readCount {
+		f.read(o, 0, 1)
+	}
+	require.Len(t, *requests, vdisk.Quorum*readCount)
+}
+
+func TestHedgeDelayStaysLowWhileAReplicaIsFrozen(t *testing.T) {
+	for frozen := range vdisk.ReplicaCount {
+		f := newFixture(t)
+		o := f.coldStart("a")
+		f.write(o, 0, 1)
+		f.read(o, 0, 1)
+		f.hold(f.selectRequests("a", []int{frozen}))
+		for range 50 {
+			f.RunFor(quietPeriod) // The replica is no longer avoided.
+			startTime := f.Now()
+			require.Equal(t, []value{1}, f.read(o, 0, 1))
+			require.Less(t, f.Now()-startTime, 5*time.Millisecond)
+		}
+	}
+}
+
+func TestDeposedOwnerCannotReadFromAReplicaThatMissedTheFence(t *testing.T) {
+	for unfenced := range vdisk.ReplicaCount {
+		f := newFixture(t)
+		deposed := f.coldStart("a")
+		f.write(deposed, 0, 1)
+		f.RunFor(quietPeriod)
+		for range 2 {
+			require.Equal(t, []value{1}, f.read(deposed, 0, 1))
+		}
+		f.hold(isRepair)
+		f.hold(f.selectRequests("b", []int{unfenced}))
+		f.write(f.coldStart("b"), 0, 2)
+		f.requirePending(f.submit(deposed, newRead(0, 1)))
+	}
+}
+
+func TestMessagesHaveSlackOnlyWhileStorageIsSlow(t *testing.T) {
+	f := newFixture(t)
+	o := f.coldStart("a")
+	var latency, slack time.Duration
+	f.observe = func(packet *storetest.Packet) {
+		if !packet.Message.Kind.IsData() {
+			require.Zero(t, packet.Message.Slack, "%s", packet.Message.Kind)
+		} else if packet.From == "a" {
+			packet.Delay, slack = latency, packet.Message.Slack.GetDuration()
+		}
+	}
+	latency = 700 * time.Millisecond
+	for range 50 {
+		f.write(o, 0, 1)
+	}
+	require.Equal(t, 8*time.Millisecond, slack)
+	f.start(o)
+	f.write(o, 0, 1)
+	require.Zero(t, slack, "a replay must not wait")
+	latency = 0
+	f.write(o, 0, 1)
+	require.Positive(t, slack)
+	f.write(o, 0, 1)
+	require.Zero(t, slack)
+}
+
 func TestRequestsAreResentAfterAReconnect(t *testing.T) {
 	f := newFixture(t)
 	o := f.coldStart("a")
