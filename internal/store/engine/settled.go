@@ -97,8 +97,9 @@ func (x *index) ensureChunk(s *segment, chunkIndex uint64) *chunk {
 	return &x.ensureChunks(s, chunkIndex, chunkIndex)[0]
 }
 
-// findEntry returns the entry of block, or nil. The chunk may be nil.
-func (x *index) findEntry(c *chunk, block uint64) *entry {
+// locateEntry returns the storage for the entry of block without reading it, or
+// nil if there is none. The chunk may be nil.
+func (x *index) locateEntry(c *chunk, block uint64) *entry {
 	if c == nil || c.leaves == nil {
 		return nil
 	}
@@ -106,7 +107,12 @@ func (x *index) findEntry(c *chunk, block uint64) *entry {
 	if reference == 0 {
 		return nil
 	}
-	if stored := &x.leaves.get(reference)[block%leafBlocks]; !isZeroVersion(stored.version) {
+	return &x.leaves.get(reference)[block%leafBlocks]
+}
+
+// findEntry returns the entry of block, or nil. The chunk may be nil.
+func (x *index) findEntry(c *chunk, block uint64) *entry {
+	if stored := x.locateEntry(c, block); stored != nil && !isZeroVersion(stored.version) {
 		return stored
 	}
 	return nil

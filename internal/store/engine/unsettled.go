@@ -110,6 +110,7 @@ func (x *index) settle(s *segment, watermark vdisk.Version) {
 	s.watermark = watermark
 	set := &s.unsettled
 	nodeCount, _ := x.searchOrder(set.order, watermark, MaxBlockCount)
+	x.prefetchSettled(s, set.order[:nodeCount])
 	// From the highest version down, a node is near the head of its block's list.
 	for _, reference := range slices.Backward(set.order[:nodeCount]) {
 		node := x.removeNode(set, reference)

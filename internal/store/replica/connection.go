@@ -59,8 +59,9 @@ func (r *heldReply) getMemoryBytes() int64 {
 // handler has the reusable memory of one call of Handle.
 type handler struct {
 	*Connection
-	replies   []heldReply
-	checksums []uint32
+	replies    []heldReply
+	checksums  []uint32
+	readBlocks []engine.BlockAddress
 }
 
 var handlerPool = sync.Pool{New: func() any { return &handler{} }}
@@ -76,6 +77,7 @@ func (n *Node) Accept(role Role, name string, wake func()) *Connection {
 func (c *Connection) Handle(requests []wire.Message) {
 	h := handlerPool.Get().(*handler)
 	h.Connection = c
+	h.prefetchReads(requests)
 	for index := range requests {
 		h.handleRequest(&requests[index])
 		requests[index].Release()

@@ -29,6 +29,19 @@ type ReadJob struct {
 
 var readJobPool = sync.Pool{New: func() any { return &ReadJob{} }}
 
+// prefetchReads overlaps the index lookups of a batch.
+func (h *handler) prefetchReads(requests []wire.Message) {
+	h.readBlocks = h.readBlocks[:0]
+	for index := range requests {
+		if request := &requests[index]; request.Kind == wire.KindRead {
+			h.readBlocks = append(h.readBlocks, engine.BlockAddress{Key: getRequestKey(request), Block: request.FirstBlock})
+		}
+	}
+	if len(h.readBlocks) > 1 {
+		h.node.engine.Prefetch(h.readBlocks)
+	}
+}
+
 // beginRead selects the versions, in the same atomic step as the fence check.
 func (h *handler) beginRead(request *wire.Message, s *segment) *ReadJob {
 	j := readJobPool.Get().(*ReadJob)

@@ -1,0 +1,58 @@
+package engine
+
+import "runtime"
+
+// prefetchGroupCount is the number of index entries whose cache misses overlap.
+const prefetchGroupCount = 32
+
+// BlockAddress names one block of a segment.
+type BlockAddress struct {
+	Key   SegmentKey
+	Block uint64
+}
+
+// entryPrefetcher loads index entries in a loop without dependencies between
+// its iterations, so that the CPU waits for all of their cache misses at once.
+// One by one, each miss would extend the hold on the engine's mutex.
+type entryPrefetcher struct {
+	entries [prefetchGroupCount]*entry
+	count   int
+}
+
+func (p *entryPrefetcher) addBlock(x *index, s *segment, block uint64) {
+	if stored := x.locateEntry(s.findChunk(block/ChunkBlocks), block); stored != nil {
+		p.entries[p.count] = stored
+		if p.count++; p.count == len(p.entries) {
+			p.loadEntries()
+		}
+	}
+}
+
+func (p *entryPrefetcher) loadEntries() {
+	var sum uint64
+	for _, stored := range p.entries[:p.count] {
+		sum += uint64(stored.version.Epoch) + uint64(stored.location) // An entry may span two cache lines.
+	}
+	runtime.KeepAlive(sum)
+	p.count = 0
+}
+
+// Prefetch prepares for reads of blocks. It changes nothing but their speed.
+func (e *Engine) Prefetch(blocks []BlockAddress) {
+	var prefetcher entryPrefetcher
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, address := range blocks {
+		prefetcher.addBlock(&e.index, e.getSegment(address.Key), address.Block)
+	}
+	prefetcher.loadEntries()
+}
+
+// prefetchSettled prepares for settling the unsettled nodes at references.
+func (x *index) prefetchSettled(s *segment, references []uint32) {
+	var prefetcher entryPrefetcher
+	for _, reference := range references {
+		prefetcher.addBlock(x, s, x.nodes.get(reference).block)
+	}
+	prefetcher.loadEntries()
+}
