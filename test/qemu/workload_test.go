@@ -54,7 +54,7 @@ func TestFioSurvivesMigrationsAndADrain(t *testing.T) {
 	v.waitForProcessCount(1)
 }
 
-var committedPattern = regexp.MustCompile(`committed (\d+)\.`)
+var committedPattern = regexp.MustCompile(`committed (\d+) \.`)
 
 func listCommitted(console string) (ids []string) {
 	for _, match := range committedPattern.FindAllStringSubmatch(console, -1) {

@@ -1,0 +1,38 @@
+package qemu
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestConsoleLogKeepsABoundedTailAcrossAgents(t *testing.T) {
+	path := filepath.Join(t.TempDir(), consoleFileName)
+	log, err := openConsoleLog(path)
+	require.NoError(t, err)
+	var written []byte
+	for index := range 5 {
+		text := bytes.Repeat([]byte{'\n', byte(index)}, maxConsoleBytes/4)
+		written = append(written, text...)
+		require.NoError(t, log.loadTail(text, uint64(len(written))))
+	}
+	log, err = openConsoleLog(path)
+	require.NoError(t, err)
+	text, endOffset := log.getTail(0)
+	require.Equal(t, written[len(written)-maxConsoleBytes:], text)
+	require.EqualValues(t, len(written), endOffset)
+	text, _ = log.getTail(endOffset - 3)
+	require.Equal(t, written[len(written)-3:], text)
+
+	// Text after a gap replaces the log, so that offsets stay exact.
+	require.NoError(t, log.loadTail([]byte("later"), endOffset+100))
+	text, _ = log.getTail(0)
+	require.Equal(t, "later", string(text))
+
+	require.NoError(t, os.WriteFile(path, []byte("drainless console 2 end 0\n"), 0o600))
+	_, err = openConsoleLog(path)
+	require.ErrorContains(t, err, "format version 2, expected 1")
+}

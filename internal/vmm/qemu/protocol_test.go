@@ -1,0 +1,132 @@
+package qemu
+
+import (
+	"bytes"
+	"encoding/json"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// scriptedQEMU answers QMP commands as a QEMU whose migration waits at
+// pre-switchover, with a guest that it has stopped itself.
+type scriptedQEMU struct {
+	mutex            sync.Mutex
+	status, runState string
+	// changes has the commands that are not queries.
+	changes []string
+}
+
+func (q *scriptedQEMU) getChanges() []string {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return slices.Clone(q.changes)
+}
+
+func (q *scriptedQEMU) runCommand(command string) any {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	switch command {
+	case "query-status":
+		return object{"status": q.runState}
+	case "query-migrate":
+		return object{"status": q.status}
+	case "migrate_cancel":
+		q.status, q.runState = statusCancelled, "running"
+	case "migrate-continue":
+		q.status, q.runState = statusCompleted, "postmigrate"
+	}
+	q.changes = append(q.changes, command)
+	return object{}
+}
+
+func newScriptedInstance(t *testing.T) (*instance, *scriptedQEMU) {
+	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	require.NoError(t, err)
+	local, remote := os.NewFile(uintptr(descriptors[0]), "local"), os.NewFile(uintptr(descriptors[1]), "remote")
+	defer local.Close()
+	socket, err := net.FileConn(local)
+	require.NoError(t, err)
+	t.Cleanup(func() { socket.Close() })
+	q := &scriptedQEMU{status: statusPreSwitchover, runState: runStateFinishMigrate}
+	go func() {
+		defer remote.Close()
+		var request struct {
+			Execute string
+			ID      uint64
+		}
+		for decoder := json.NewDecoder(remote); decoder.Decode(&request) == nil; {
+			_ = json.NewEncoder(remote).Encode(object{"id": request.ID, "return": q.runCommand(request.Execute)})
+		}
+	}()
+	i := &instance{directory: t.TempDir(), qmp: newQMPClient(socket.(*net.UnixConn)), migration: newMigrationEvents()}
+	go i.qmp.readMessages(i.migration.handleEvent)
+	i.outgoing, err = createOutgoing(i, nil)
+	require.NoError(t, err)
+	i.migration.handleEvent("MIGRATION", []byte(`{"status":"pre-switchover"}`))
+	<-i.outgoing.Paused()
+	return i, q
+}
+
+func TestOnlyResumeRunsAGuestAfterPause(t *testing.T) {
+	i, q := newScriptedInstance(t)
+	require.NoError(t, i.Pause(t.Context(), nil))
+	require.NoError(t, i.outgoing.Close())
+	require.Equal(t, []string{"migrate-continue"}, q.getChanges())
+	require.NoError(t, i.Resume(t.Context()))
+	require.Equal(t, []string{"migrate-continue", "cont"}, q.getChanges())
+}
+
+func TestCloseUndoesAPauseThatOnlyQEMUAskedFor(t *testing.T) {
+	i, q := newScriptedInstance(t)
+	require.NoError(t, i.outgoing.Close())
+	require.Equal(t, []string{"migrate_cancel"}, q.getChanges())
+}
+
+func TestIncompleteCopyNeverGetsCont(t *testing.T) {
+	i, q := newScriptedInstance(t)
+	i.isIncomplete, i.incoming = true, &incoming{instance: i}
+	require.ErrorIs(t, i.Resume(t.Context()), errIncomingUnfinished)
+	require.ErrorContains(t, i.incoming.finish(t.Context()), "has not ended")
+	require.Empty(t, q.getChanges())
+}
+
+func TestDecodeMessagesSkipsFragmentsAndBoundsLines(t *testing.T) {
+	var ids []uint64
+	collect := func(message qmpMessage) { ids = append(ids, message.ID) }
+	require.NoError(t, decodeMessages(strings.NewReader("1}\r\n{\"id\": 2}\r\n{\"id\": 3"), collect))
+	require.Equal(t, []uint64{2}, ids)
+	require.Error(t, decodeMessages(bytes.NewReader(make([]byte, maxQMPMessageBytes+1)), collect))
+}
+
+func FuzzDecodeMessages(f *testing.F) {
+	f.Add([]byte(`{"event":"MIGRATION","data":{"status":"pre-switchover"}}` + "\r\n" + `{"event":"MIGRATION_PASS","data":{"pass":2}}`))
+	f.Add([]byte(`{"id":1,"error":{"desc":"refused"}}`))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		events := newMigrationEvents()
+		events.reset()
+		err := decodeMessages(bytes.NewReader(input), func(message qmpMessage) { events.handleEvent(message.Event, message.Data) })
+		require.True(t, err == nil || len(input) >= maxQMPMessageBytes)
+	})
+}
+
+func FuzzParseChunk(f *testing.F) {
+	f.Add([]byte{chunkFormatVersion, chunkEnd})
+	f.Add([]byte{chunkFormatVersion, chunkStream, 1})
+	f.Add([]byte{chunkFormatVersion, chunkConsole, 1, 0, 0, 0, 0, 0, 0, 0, 'a'})
+	f.Add([]byte{chunkFormatVersion, chunkConsole, 1})
+	f.Add([]byte{chunkFormatVersion + 1, chunkEnd})
+	f.Fuzz(func(t *testing.T, chunk []byte) {
+		kind, payload, err := parseChunk(chunk)
+		if err == nil {
+			require.Equal(t, chunk, slices.Concat([]byte{chunkFormatVersion, kind}, payload))
+			require.True(t, kind != chunkConsole || len(payload) >= 8)
+		}
+	})
+}

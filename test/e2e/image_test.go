@@ -1,0 +1,91 @@
+package e2e
+
+import (
+	"bytes"
+	"crypto/rand"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/diskimage"
+	"drainless/internal/localcluster"
+	"drainless/internal/localcluster/clustertest"
+	"drainless/internal/store/pool"
+)
+
+const imageDiskBytes = 130 << 20
+
+func attachImageDisk(t *testing.T, cluster *localcluster.Cluster, grant *apiv1.GrantDiskResponse) (*diskimage.Disk, error) {
+	storePool := pool.New(pool.Config{Transport: cluster.Transport, Verifier: cluster.Transport.GrantVerifier()})
+	t.Cleanup(storePool.Close)
+	return diskimage.Attach(t.Context(), storePool, grant)
+}
+
+// createImage returns a sparse file with random data at offsets, and its contents.
+func createImage(t *testing.T, dataBytes int, offsets ...int64) (*os.File, []byte) {
+	image, err := os.Create(filepath.Join(t.TempDir(), "image"))
+	require.NoError(t, err)
+	t.Cleanup(func() { image.Close() })
+	for _, offset := range offsets {
+		data := make([]byte, dataBytes)
+		_, _ = rand.Read(data)
+		_, err = image.WriteAt(data, offset)
+		require.NoError(t, err)
+	}
+	contents, err := os.ReadFile(image.Name())
+	require.NoError(t, err)
+	return image, contents
+}
+
+func TestImagesAreCopiedUnderTheFence(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Config{})
+	_, err := cluster.Operator.CreateDisk(t.Context(), &apiv1.CreateDiskRequest{Name: "image", SizeBytes: imageDiskBytes})
+	require.NoError(t, err)
+	requestGrant := func() *apiv1.GrantDiskResponse {
+		grant, err := cluster.Operator.GrantDisk(t.Context(), &apiv1.GrantDiskRequest{Name: "image"})
+		require.NoError(t, err)
+		return grant
+	}
+	attachDisk := func() *diskimage.Disk {
+		disk, err := attachImageDisk(t, cluster, requestGrant())
+		require.NoError(t, err)
+		return disk
+	}
+	// The second image is shorter, ends inside a block, and crosses a segment boundary.
+	first, firstContents := createImage(t, 2<<20, 0, 10<<20, 128<<20)
+	second, expected := createImage(t, 1<<20+1000, 1<<20+5, 63<<20+512)
+	deposed := attachDisk()
+	require.NoError(t, deposed.Import(first, int64(len(firstContents)), &diskimage.Progress{}))
+	var progress diskimage.Progress
+	require.NoError(t, attachDisk().Import(second, int64(len(expected)), &progress))
+	require.EqualValues(t, imageDiskBytes, progress.DoneBytes.Load())
+	require.EqualValues(t, 2*(1<<20+4096), progress.DataBytes.Load())
+	require.ErrorContains(t, deposed.Import(first, int64(len(firstContents)), &progress), "has taken over the disk")
+
+	unused := requestGrant()
+	exported, _ := createImage(t, 0)
+	exporter := attachDisk()
+	require.NoError(t, exporter.Export(exported, &progress))
+	actual, err := os.ReadFile(exported.Name())
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(append(expected, make([]byte, imageDiskBytes-len(expected))...), actual), "the export differs from the import")
+	info, err := exported.Stat()
+	require.NoError(t, err)
+	require.Less(t, 512*info.Sys().(*syscall.Stat_t).Blocks, int64(imageDiskBytes/4))
+	_, err = attachImageDisk(t, cluster, unused)
+	require.ErrorContains(t, err, "may be in use")
+
+	// A VM's start waits for no operator, and fences it.
+	_, err = cluster.Operator.CreateVm(t.Context(), &apiv1.CreateVmRequest{Wait: true, Spec: &apiv1.VmSpec{
+		Name: vmName, MemoryBytes: 16 << 20, Disks: []*apiv1.DiskSpec{{Name: "image"}},
+		Vmm: &apiv1.VmSpec_Standin{Standin: &apiv1.StandinSpec{Iops: 100}},
+	}})
+	require.NoError(t, err)
+	_, err = cluster.Operator.GrantDisk(t.Context(), &apiv1.GrantDiskRequest{Name: "image"})
+	require.ErrorContains(t, err, `is in use by VM "database"`)
+	require.Eventually(t, func() bool { return exporter.Export(exported, &progress) != nil }, waitTimeout, pollInterval)
+}
