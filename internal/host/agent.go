@@ -34,8 +34,7 @@ type agent struct {
 	storePool     *pool.Pool
 	monitor       vmm.Monitor
 	priority      pausePriority
-	// pauseTurn is held by the outgoing pause whose turn it is after a barrier.
-	pauseTurn chan struct{}
+	turns         *pauseTurns
 
 	mutex sync.Mutex
 	// vms keeps every VM that this boot has seen, because its grant floor must
@@ -85,8 +84,8 @@ func Run(ctx context.Context, config Config) error {
 			Standin: standin.Config{GuestBinary: config.GuestBinary, HistoryDirectory: config.HistoryDirectory},
 			QEMU:    config.QEMU,
 		}),
-		pauseTurn: make(chan struct{}, 1),
-		vms:       map[uint64]*vm{},
+		turns: newPauseTurns(),
+		vms:   map[uint64]*vm{},
 	}
 	if err := a.restoreVMs(); err != nil {
 		return fmt.Errorf("adopt the VMs in %s: %w", runtime.path, err)

@@ -14,6 +14,9 @@ const (
 	maxStalledRounds = 2
 	// The last pages may take this share of the pause deadline.
 	pauseBudgetDivisor = 8
+	// The budget grows by this factor once a barrier's time has passed: further
+	// rounds would then compete with the host's pauses and replays.
+	overdueBudgetFactor = 4
 	// Each throttling step multiplies the guest's running time by throttleFactor.
 	throttleFactor = 0.6
 	maxThrottle    = 0.99
@@ -54,6 +57,11 @@ func (c *convergence) getMaxIdleTime() time.Duration {
 
 // restart forgets the trend, after the transfer has waited between rounds.
 func (c *convergence) restart() { c.leastDirtyBytes, c.stalledRoundCount = 0, 0 }
+
+// fitsOverdueBudget reports whether a pause that is late for its barrier can send dirtyBytes.
+func (c *convergence) fitsOverdueBudget(dirtyBytes uint64) bool {
+	return float64(dirtyBytes) <= overdueBudgetFactor*c.bytesPerSecond*c.budget.Seconds()
+}
 
 // shouldPause reports whether to pause with dirtyBytes left. If not, it may
 // have raised c.throttle. isUrgent accepts any amount that fits the budget.

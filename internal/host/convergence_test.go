@@ -42,3 +42,11 @@ func TestPrecopyEndsEvenIfThrottlingCannotHelp(t *testing.T) {
 	policy, _, _ := simulatePrecopy(t, 1<<30, 1<<40)
 	require.InDelta(t, maxThrottle, policy.throttle, 0)
 }
+
+func TestOverduePauseMayUseHalfOfTheDeadline(t *testing.T) {
+	policy := newConvergence(80 * time.Millisecond)
+	policy.recordRound(100<<20, time.Time{}, time.Second)
+	require.False(t, policy.shouldPause(3<<20, true))
+	require.True(t, policy.fitsOverdueBudget(3<<20))
+	require.False(t, policy.fitsOverdueBudget(5<<20))
+}

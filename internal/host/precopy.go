@@ -35,7 +35,8 @@ func (t *transfer) precopy() error {
 			}
 			continue
 		}
-		if policy.shouldPause(t.outgoing.GetRemainingBytes(), t.command.Options.GetWaitForBarrier()) {
+		dirtyBytes, isOverdue := t.outgoing.GetRemainingBytes(), !notBefore.IsZero() && time.Until(notBefore) <= 0
+		if isOverdue && policy.fitsOverdueBudget(dirtyBytes) || policy.shouldPause(dirtyBytes, t.command.Options.GetWaitForBarrier()) {
 			if isPermitted, err := t.requestPause(notBefore, policy.getMaxIdleTime()); isPermitted || err != nil {
 				return err
 			}
@@ -65,26 +66,15 @@ func (t *transfer) requestPause(notBefore time.Time, maxIdleTime time.Duration) 
 		if err := t.stream.writeFrame(framePauseNotice, true); err != nil {
 			return false, err
 		}
-		if err := t.sleep(time.Until(notBefore), nil); err != nil {
+		a.turns.announcePause()
+		err := t.sleep(time.Until(notBefore), nil)
+		a.turns.waitForTurn(t.ctx, time.Until(notBefore.Add(maxTurnDelay)), maxIdleTime)
+		if err != nil {
 			return false, err
 		}
-		t.waitForTurn(min(maxIdleTime, time.Until(notBefore.Add(maxTurnDelay))))
 	}
 	t.source.vm.update(func(machine *handoff.Machine) { isPermitted = machine.RequestPause(t.attemptID) })
 	return isPermitted, nil
-}
-
-// waitForTurn makes the pauses of one barrier consecutive on this host, for at
-// most timeout. The guest runs while it waits, whereas pauses that share the
-// CPUs all last as long as their sum.
-func (t *transfer) waitForTurn(timeout time.Duration) {
-	turn := t.source.vm.agent.pauseTurn
-	select {
-	case turn <- struct{}{}:
-		context.AfterFunc(t.ctx, func() { <-turn })
-	case <-time.After(timeout):
-	case <-t.ctx.Done():
-	}
 }
 
 // sendRound returns once the destination has applied the round, so that no
