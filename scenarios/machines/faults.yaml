@@ -7,4 +7,4 @@ vms:
      read_ratio: 0.5, flush_ratio: 0.01, block_sizes: {4KiB: 0.6, 16KiB: 0.4},
      access: {pattern: zipf, skew: 1.1}}
 storage: {latency: 10ms, tail: {probability: 0.03, min: 100ms, max: 2s}}
-wave: {warmup: 3s, evacuate: [0], rounds: 60, concurrency: 4, reboot: 1s, deadline: 900s}
+wave: {warmup: 3s, evacuate: [0], rounds: 90, concurrency: 4, reboot: 1s, deadline: 900s}
