@@ -38,9 +38,11 @@ def check_history(history: History, findings: Findings) -> CheckedHistory:
     read_block_count = check_registers(boots, findings)
     holds = check_fences(history, findings)
     findings.require(read_block_count > 0 and holds, "incomplete_history", "there are no reads or no replica records")
+    change_count = sum(max(record.config_version for record in records) - 1 for records in history.segments.values())
     findings.notes.append(
         f"{sum(len(boot.requests) for boot in boots)} requests, {read_block_count} blocks read, "
         f"{sum(len(boot.pauses_ns) for boot in boots)} pauses, {len(boots)} boots, "
-        f"{sum(boot.phase != 'finished' for boot in boots)} unfinished, {count_rejected_writes(history)} writes rejected"
+        f"{sum(boot.phase != 'finished' for boot in boots)} unfinished, {count_rejected_writes(history)} writes rejected, "
+        f"{change_count} membership changes"
     )
     return CheckedHistory(history, boots, holds)

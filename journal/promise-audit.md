@@ -1,0 +1,94 @@
+# The promise audit
+
+## Problem
+
+The benchmark, its checker and the system were written from one design, so they could share a blind spot. The audit was
+done by a model that wrote none of them. It listed the promises ([docs/guarantees.md](../docs/guarantees.md)), recorded
+what guests and operators got back under faults, and checked each record with its own code.
+
+## Method
+
+**A second checker.** `tools/audit` is Python and reads only the export. `drainless check` streams and tracks the values
+that each block may still have. This one loads the whole history and applies the zone test of Gibbons and Korach, so a
+mistake in either algorithm shows as a disagreement. It costs about 25 µs a request, so histories are checked while the
+next cluster runs. It also recomputes every pause and compares it with the report, and excuses a lost guest only if the
+injector powered off its host at that time.
+
+**It can fail.** Its verdict equals an exhaustive search on 1,500 random histories, and it finds each mutation:
+
+| Mutation | Found |
+|---|---|
+| `drop-fence` | 352 stale writes |
+| `drop-versions` | 93 blocks with no valid order |
+| `skip-replay` | 3 missing completions |
+| `complete-twice` | 9 duplicate completions |
+| `resume-both` | 7,056 records of a copy without the right to run |
+
+**Faults.** The scenarios use periods with common factors on purpose (7 and 14, 11 and 22), so that two faults hit one
+attempt. The CLI session has no phase hooks. To reach an unresolvable handoff, it holds a draining pause open by stopping
+the store nodes, and then steps the two agents with SIGSTOP and SIGCONT.
+
+## Findings
+
+No run broke P1 to P4.
+
+| Finding | Found by | Fix and test |
+|---|---|---|
+| `store remove` returned, and the node showed `removed`, as soon as the new configurations were issued. Its segments had two voters until the rebuild ended, so rebooting another node then would have stalled them. | Review | The segment record names the replaced stores until all members vote. `TestRemovalEndsOnlyOnceTheNewMembersVote` |
+| A controller that was wiped, and later rolled back to a copy from before that, exited on every start. The copy holds an etcd member that was replaced, so Raft's lost-log panic, the only detection, never came. | `controllers.yaml` | If etcd stops and no peer lists the member, the controller discards it and joins again. `TestControllerRolledBackToAReplacedMemberRejoins` |
+| `TestPauseNeedsNoStoreControllerOrFsync` never froze the store or the controller. A host has one phase subscriber, and each of the test's three subscriptions replaced the one before. | A new test that hung on the same helper | The helper subscribes to all phases at once, and the test waits for the freeze. It passes. |
+| No run could reach automatic re-replication, which starts after 5 minutes. | Writing `paced-kill.yaml` | The scenario key `cluster.store_dead_after` |
+| The docs did not say that `vm stop` gives up on pending requests after 10 s. | Review | Documented as a limit of P2. |
+| No test covered "no dial or process start in the pause", and five kinds of reported incident had none on real processes. Five parsers had no fuzz test. | Review | `test/e2e/resources_test.go` and `incident_test.go`; fuzz tests for tokens, block stamps, `--etcd-cluster`, `--machines` and `--block-sizes` |
+
+**Not fixed.** `store remove` of a healthy node replaces a voter with a member that needs both other replicas. One disk
+loss during that rebuild therefore ends the segment, although the removed node still has its data. That follows from the
+membership rule. The remedy is a fourth, non-voting member that copies first, which changes the configuration format
+and needs the simulation again. It is listed under the limits.
+
+## Changed tests that were checked
+
+`TestMigrationInEveryPhase` had gained a wait for 16 completions between migrations. Counting its migrations by guest
+phase, in eight runs each:
+
+| Version | During the drain | During the read-back |
+|---|---|---|
+| Before | 0 | 1 or 2, 14 in all |
+| After | 0 | 1 or 2, 13 in all |
+
+Its assertions are unchanged and it covers the same phases, so it is as strict on a fast machine. On a slow one it no
+longer migrates twice without progress, and neither version migrated during the drain.
+`TestBackToBackMigrationsDuringDrainAndReadBack` now forces both by holding the storage.
+
+`TestFrozenDestinationCostsARollback` is unchanged. Its SIGSTOP now returns only once the process has stopped, which
+makes the fault certain and so weakens nothing.
+
+## Latency with a failed store node
+
+`paced.yaml`'s load, on at most 32 cores that other work was using, at nice 10. Each run rebuilt about 120 replicas, and
+each but the one marked ended with three voters in every segment. Every run is listed.
+
+| Fault | Machine | Rebuilt replicas voted | Longest request until then | Longest in the run |
+|---|---|---|---|---|
+| Killed at 3 s | load average 63 | 6.2 to 7.3 s | 120 ms | 120 ms |
+| Killed at 3 s | 41 runnable threads | 6.2 to 7.0 s | 84 ms | 98 ms |
+| Frozen from 1 to 2.5 s and 4 to 15 s (marked) | load average 114 | 13.2 to 18.3 s | 1,043 ms | 3,150 ms, at 42 s |
+| The same | 40 runnable threads | 12.9 to 13.7 s | 104 ms | 104 ms |
+| Wiped at 3 s | load average 92 | 5.3 to 7.6 s | 292 ms | 378 ms, at 12 s |
+| Wiped at 3 s | 78 runnable threads | 5.0 to 6.4 s | 65 ms | 357 ms, at 12 s |
+| Wiped at 3 s | about 70 runnable threads | not checked | 97 ms by 7 s | 147 ms |
+
+Two wipes peaked at 12 s, which is when the first catch-up after the rebuild is due, and that looked like a stall of the
+product. It was not: in the second run the runnable threads rose from 93 to 151 in that second, and no store node paused
+for more than 81 ms. The third run sampled the store nodes' CPU time, which did not rise then. The last second of every
+run has a peak of 60 to 180 ms, when all guests begin to read their disks back.
+
+## Wrong guesses
+
+- The first measure of noise was how late an idle process woke. It stayed at 19 ms while requests took 3 s, because the
+  scheduler favours a sleeper. The number of runnable threads follows the latency much better.
+- The register check first let a lost guest's pending write appear after the next boot's first read. Its own unit test
+  found that.
+- The rebuild check first required every replica of a frozen node to be replaced, and reported 25 in the marked run.
+  That node woke while replacements were still being issued, and a node that is back keeps its remaining replicas. The
+  check now requires three voters in every segment after the failure, and at least one rebuilt member.
