@@ -17,6 +17,8 @@ type BlockAddress struct {
 type entryPrefetcher struct {
 	entries [prefetchGroupCount]*entry
 	count   int
+	// files, if it is not nil, extends the prefetch to the owners of the entries' pages.
+	files *fileTable
 }
 
 func (p *entryPrefetcher) addBlock(x *index, s *segment, block uint64) {
@@ -32,6 +34,12 @@ func (p *entryPrefetcher) loadEntries() {
 	var sum uint64
 	for _, stored := range p.entries[:p.count] {
 		sum += uint64(stored.version.Epoch) + uint64(stored.location) // An entry may span two cache lines.
+	}
+	for _, stored := range p.entries[:p.count] {
+		if p.files != nil && stored.location.hasPage() {
+			file, page := p.files.resolveLocation(stored.location)
+			sum += uint64(file.owners[page])
+		}
 	}
 	runtime.KeepAlive(sum)
 	p.count = 0
@@ -50,7 +58,7 @@ func (e *Engine) Prefetch(blocks []BlockAddress) {
 
 // prefetchSettled prepares for settling the unsettled nodes at references.
 func (x *index) prefetchSettled(s *segment, references []uint32) {
-	var prefetcher entryPrefetcher
+	prefetcher := entryPrefetcher{files: x.files}
 	for _, reference := range references {
 		prefetcher.addBlock(x, s, x.nodes.get(reference).block)
 	}
