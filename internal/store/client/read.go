@@ -33,9 +33,7 @@ func (s *session) startRead(op *operation) {
 	slots, preferredCount := s.rankMembers(op)
 	op.dataRequested.add(slots[0])
 	if latency := s.latency.readMean; preferredCount >= vdisk.Quorum && latency > 0 && latency < slowReadLatency {
-		if !isOneReplicaReadEnabled || !s.startOneReplicaRead(op, slots[:vdisk.Quorum]) {
-			op.omitted.add(slots[vdisk.Quorum])
-		}
+		op.omitted.add(slots[vdisk.Quorum])
 		s.scheduleHedge(op)
 	}
 	sendOperation(op)
@@ -91,19 +89,6 @@ func (s *session) handleReadReply(op *operation, slot int, reply *wire.Message) 
 	op.copies[slot].release()
 	op.copies[slot] = blockCopy{blocks: reply.Blocks, data: reply.Data}
 	reply.Blocks, reply.Data = wire.BlockTable{}, nil
-	if op.isOneReplicaRead() {
-		isIntact := op.copies[slot].data != nil
-		for index := range int(op.blockCount) {
-			isIntact = isIntact && op.copies[slot].blocks.Get(index).State != wire.BlockCorrupt
-		}
-		switch {
-		case isIntact:
-			s.finishOperation(op, op.copies[slot].data.Retain(), nil)
-		default:
-			s.hedgeRead(op, s.now)
-		}
-		return
-	}
 	if !op.answered.isQuorum() {
 		return
 	}
@@ -214,10 +199,6 @@ func (s *session) hedgeRead(op *operation, now time.Duration) {
 // askOmittedMember adds the third replica to a read, and steers later reads away
 // from a replica that is later than the other.
 func (s *session) askOmittedMember(op *operation, now time.Duration) {
-	if op.isOneReplicaRead() {
-		s.hedgeRead(op, now)
-		return
-	}
 	testhook.MarkBranch("client.third-replica-asked")
 	op.order.unlink()
 	if op.answered != 0 {

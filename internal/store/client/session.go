@@ -48,8 +48,6 @@ type segmentSession struct {
 	fenced slotSet
 	isHeld bool
 
-	currentMembers []slotSet
-
 	lastSequence uint64
 	// replaySequence is the lastSequence at EndReplay.
 	replaySequence uint64
@@ -245,7 +243,7 @@ func (s *session) resendOperations(isSelected func(op *operation, slot int) bool
 // forgetReplies discards the partial quorums of a segment's old configuration.
 func (s *session) forgetReplies(seg *segment) {
 	state := &s.segments[seg.index]
-	state.fenced, state.currentMembers = 0, nil
+	state.fenced = 0
 	if r := state.recovery; r != nil && !r.collected.isQuorum() {
 		*r = recovery{}
 	}
