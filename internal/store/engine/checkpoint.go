@@ -67,9 +67,12 @@ func (e *Engine) advanceCheckpoint() (bool, error) {
 	case e.log.durableCommit < progress.endCommit:
 		return false, nil
 	}
-	next := e.superblock
-	next.start, next.startCommit, next.confirmedCommit = progress.start, progress.startCommit, e.log.durableCommit
-	if err := e.replaceSuperblock(next); err != nil {
+	// The files before the start are reused, so neither copy may refer to them.
+	err := e.updateSuperblock(superblockCopyCount, func(next *superblock) {
+		next.start, next.startCommit = progress.start, progress.startCommit
+		next.confirmedCommit = max(next.confirmedCommit, e.log.durableCommit)
+	})
+	if err != nil {
 		return false, err
 	}
 	testhook.MarkBranch("engine.checkpoint")
@@ -134,24 +137,34 @@ func (e *Engine) appendImage(records []byte) error {
 }
 
 // Confirm records in the superblock which commits are durable. From then on,
-// recovery reports damage to the last of them as corruption instead of
-// discarding it as a torn write. An error is fatal, as for Commit.
+// recovery reports damage to the last of them as corruption, even if its parity
+// page cannot restore it. An error is fatal, as for Commit.
 func (e *Engine) Confirm() error {
-	e.maintenanceMutex.Lock()
-	defer e.maintenanceMutex.Unlock()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.failure != nil || e.superblock.confirmedCommit == e.log.durableCommit {
+	if e.failure != nil || e.superblock.confirmedCommit >= e.log.durableCommit {
+		return e.failure
+	}
+	return e.confirmCommit(e.log.durableCommit)
+}
+
+// confirmCommit records that commit has been synced.
+func (e *Engine) confirmCommit(commit uint64) error {
+	return e.updateSuperblock(1, func(next *superblock) { next.confirmedCommit = max(next.confirmedCommit, commit) })
+}
+
+// updateSuperblock replaces copyCount copies. It releases the caller's hold on
+// e.mutex meanwhile.
+func (e *Engine) updateSuperblock(copyCount int, update func(next *superblock)) error {
+	e.runUnlocked(e.superblockMutex.Lock)
+	defer e.superblockMutex.Unlock()
+	if e.failure != nil {
 		return e.failure
 	}
 	next := e.superblock
-	next.confirmedCommit = e.log.durableCommit
-	return e.replaceSuperblock(next)
-}
-
-func (e *Engine) replaceSuperblock(next superblock) error {
+	update(&next)
 	var err error
-	e.runUnlocked(func() { err = writeSuperblock(e.superblockFile, next, 0) })
+	e.runUnlocked(func() { err = e.writeSuperblock(next, copyCount) })
 	if err != nil {
 		e.failure = fmt.Errorf("write superblock: %w", err)
 		return e.failure

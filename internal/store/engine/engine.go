@@ -54,9 +54,10 @@ func ValidateFileBytes(fileBytes int64) error {
 
 // Engine is the block map of one store node.
 type Engine struct {
-	// Lock order: maintenanceMutex, commitMutex, mutex.
+	// Lock order: maintenanceMutex, commitMutex, superblockMutex, mutex.
 	maintenanceMutex sync.Mutex
 	commitMutex      sync.Mutex
+	superblockMutex  sync.Mutex
 	mutex            sync.Mutex
 
 	index index
@@ -124,7 +125,8 @@ func (e *Engine) closeFiles() error {
 }
 
 // Commit makes all earlier mutations durable, with one write and one sync per
-// file touched, and returns the durable position. It does no I/O if nothing is
+// file touched, and returns the durable position. A commit without a parity page
+// takes one more of each, for the superblock. It does no I/O if nothing is
 // pending. After an error every call fails: a failed sync cannot be retried, so
 // the process must exit and recover from the disk.
 func (e *Engine) Commit() (Position, error) {
@@ -137,10 +139,14 @@ func (e *Engine) Commit() (Position, error) {
 	}
 	position := e.appliedPosition
 	e.recordCommitSize(e.log.pendingBytes)
-	e.log.sealCommit(position)
+	commit, hasParity := e.log.commit, e.canUseParity()
+	e.log.sealCommit(position, hasParity)
 	e.mutex.Unlock()
 	err := e.log.flushCommit()
 	e.mutex.Lock()
+	if err == nil && !hasParity {
+		err = e.confirmCommit(commit)
+	}
 	if err != nil {
 		e.failure = fmt.Errorf("commit log position %d: %w", position, err)
 		return e.durablePosition.Load(), e.failure

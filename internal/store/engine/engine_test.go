@@ -220,14 +220,18 @@ func TestNodeStateSurvivesRestartAndRevealsRollback(t *testing.T) {
 	require.Equal(t, NodeState{Incarnation: 42, BootCount: 1, Position: 3}, openEngine(t, snapshot, MinFileBytes).GetRecoveredState())
 }
 
-func TestCommitIsOneWriteAndOneSync(t *testing.T) {
-	system := NewMemoryFileSystem()
-	e := openEngine(t, system, 1<<20)
-	for sequence := range uint64(100) {
-		writeBlock(t, e, sequence, sequence+1)
+func TestCommitOperationCount(t *testing.T) {
+	// Each write is followed by one sync.
+	for _, expected := range []struct{ blockCount, writeCount int }{{1, 1}, {2, 2}, {100, 2}} {
+		system := NewMemoryFileSystem()
+		e := openEngine(t, system, 1<<20)
+		for block := range uint64(expected.blockCount) {
+			writeBlock(t, e, block, block+1)
+		}
+		system.FailAfter(2 * expected.writeCount)
+		commitLog(t, e)
+		commitLog(t, e)
+		require.Zero(t, system.remainingCount)
+		require.Equal(t, e.GetAppliedPosition(), e.GetDurablePosition())
 	}
-	system.FailAfter(2)
-	commitLog(t, e)
-	commitLog(t, e)
-	require.Equal(t, e.GetAppliedPosition(), e.GetDurablePosition())
 }

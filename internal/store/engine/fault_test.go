@@ -88,11 +88,17 @@ func TestTornTailDiffersFromCorruption(t *testing.T) {
 	for sequence := range uint64(20) {
 		headers = append(headers, e.log.open[0].getAddress())
 		writeBlock(t, e, 0, sequence+1)
-		commitLog(t, e)
+		if sequence < 19 {
+			commitLog(t, e)
+		}
 	}
+	flushWithoutConfirmation(t, e)
 	for i, header := range headers {
 		damaged := system.Clone()
-		damaged.CorruptByte(formatFileName(header.slot), int64(header.page)*pageBytes+8)
+		// The second page keeps a parity page from restoring the header.
+		for page := header.page; page < min(header.page+2, e.files.pagesPerFile); page++ {
+			damaged.CorruptByte(formatFileName(header.slot), int64(page)*pageBytes+8)
+		}
 		before := damaged.Clone()
 		e, err := Open(damaged, Options{})
 		if i == len(headers)-1 {
@@ -134,12 +140,12 @@ func TestOtherFormatVersionIsRefused(t *testing.T) {
 	e := openEngine(t, system, MinFileBytes)
 	page := make([]byte, pageBytes)
 	e.superblock.encode(page)
-	page[len(superblockMagic)] = 2
+	page[len(superblockMagic)] = 1
 	littleEndian.PutUint64(page[superblockBytes-8:], xxhash.Sum64(page[:superblockBytes-8]))
 	_, err := e.superblockFile.WriteAt(page, 0)
 	require.NoError(t, err)
 	_, err = Open(system, Options{})
-	require.ErrorContains(t, err, "format version 2, expected 1")
+	require.ErrorContains(t, err, "format version 1, expected 2")
 	require.NotErrorIs(t, err, ErrCorruptLog)
 }
 

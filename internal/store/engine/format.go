@@ -14,7 +14,7 @@ import (
 // The layout of the files is described in docs/engine.md. All integers are
 // little-endian.
 const (
-	formatVersion = 1
+	formatVersion = 2
 	pageBytes     = vdisk.BlockBytes
 
 	superblockName      = "superblock"
@@ -27,6 +27,9 @@ const (
 	// inlineRecordBytes is the part of a batch's records that shares a page with
 	// the header. The rest follows the data pages.
 	inlineRecordBytes = pageBytes - batchHeaderBytes
+
+	batchFlagLast   = 1
+	batchFlagParity = 2
 )
 
 var littleEndian = binary.LittleEndian
@@ -110,16 +113,18 @@ type batchHeader struct {
 	dataPageCount    uint32
 	recordBytes      uint32
 	isLast           bool
+	// hasParity is true if the batch is a whole commit and ends in a parity page.
+	hasParity bool
 	// checksum is set by encode and by decodeBatchHeader.
 	checksum uint64
 }
 
-func countBatchPages(dataPageCount, recordBytes int) int {
-	return dataPageCount + divideRoundingUp(batchHeaderBytes+recordBytes, pageBytes)
+func (h *batchHeader) countPages(recordBytes int) int {
+	return int(h.dataPageCount) + divideRoundingUp(batchHeaderBytes+recordBytes, pageBytes) + int(encodeBool(h.hasParity))
 }
 
 func (h *batchHeader) getPageCount() int {
-	return countBatchPages(int(h.dataPageCount), int(h.recordBytes))
+	return h.countPages(int(h.recordBytes))
 }
 
 // extendDataDigest adds the checksum of the next data page to a digest.
@@ -129,7 +134,8 @@ func extendDataDigest(digest uint64, checksum uint32) uint64 {
 
 func (h *batchHeader) encode(page []byte, logID uint64) {
 	encoded := appendUint64s(page[:0], logID, h.commit, h.position, h.previousChecksum, h.dataDigest, h.recordsChecksum)
-	encoded = appendUint32s(encoded, formatVersion, h.next.slot, h.next.page, h.dataPageCount, h.recordBytes, uint32(encodeBool(h.isLast)))
+	flags := encodeBool(h.isLast)*batchFlagLast | encodeBool(h.hasParity)*batchFlagParity
+	encoded = appendUint32s(encoded, formatVersion, h.next.slot, h.next.page, h.dataPageCount, h.recordBytes, uint32(flags))
 	h.checksum = xxhash.Sum64(encoded)
 	littleEndian.PutUint64(page[len(encoded):], h.checksum)
 }
@@ -143,7 +149,9 @@ func decodeBatchHeader(page []byte, logID uint64) (h batchHeader, isValid bool) 
 	h.dataDigest, h.recordsChecksum = d.readUint64(), d.readUint64()
 	version := d.readUint32()
 	h.next = address{d.readUint32(), d.readUint32()}
-	h.dataPageCount, h.recordBytes, h.isLast = d.readUint32(), d.readUint32(), d.readUint32() != 0
+	h.dataPageCount, h.recordBytes = d.readUint32(), d.readUint32()
+	flags := d.readUint32()
+	h.isLast, h.hasParity = flags&batchFlagLast != 0, flags&batchFlagParity != 0
 	h.checksum = d.readUint64()
 	return h, version == formatVersion
 }

@@ -10,7 +10,8 @@ import (
 const maxIdleBatchCount = 3
 
 // batch is the part of a commit that goes into one file with one write: a page
-// with the header and the first records, the data pages, and further records.
+// with the header and the first records, the data pages, and further records or
+// a parity page.
 type batch struct {
 	file      *logFile
 	firstPage uint32
@@ -21,7 +22,7 @@ type batch struct {
 }
 
 func (b *batch) getPageCount() int {
-	return countBatchPages(int(b.header.dataPageCount), len(b.records))
+	return b.header.countPages(len(b.records))
 }
 
 func (b *batch) getAddress() address { return address{b.file.slot, b.firstPage} }
@@ -133,8 +134,9 @@ func (w *logWriter) findPendingPage(file *logFile, page uint32) []byte {
 }
 
 // sealCommit turns the open commit into the flushing one and opens the next.
-func (w *logWriter) sealCommit(position Position) {
+func (w *logWriter) sealCommit(position Position, hasParity bool) {
 	last := w.getCurrentBatch()
+	last.header.hasParity = hasParity
 	w.flushing, w.open = w.open, w.flushing[:0]
 	sealedCommit := w.commit
 	w.commit++
@@ -167,6 +169,9 @@ func (w *logWriter) flushCommit() error {
 		b.header.previousChecksum, b.header.recordsChecksum = w.previousChecksum, xxhash.Sum64(b.records)
 		b.header.encode(b.pages, w.logID)
 		w.previousChecksum = b.header.checksum
+		if b.header.hasParity {
+			restorePage(b.pages, b.getPageCount()-1)
+		}
 		if _, err := b.file.WriteAt(b.pages, int64(b.firstPage)*pageBytes); err != nil {
 			return err
 		}

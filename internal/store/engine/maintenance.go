@@ -18,9 +18,11 @@ const (
 // maintenance is the state of checkpointing and compaction. It is guarded by
 // the engine's mutex, except where noted.
 type maintenance struct {
-	// superblockFile is guarded by maintenanceMutex.
+	// superblockFile and olderCopy, the index of the copy to replace next, are
+	// guarded by superblockMutex.
 	superblockFile File
-	// superblock is what both copies on the disk contain.
+	olderCopy      int
+	// superblock is the newer copy. The other differs at most in confirmedCommit.
 	superblock superblock
 
 	checkpoint checkpointProgress

@@ -93,19 +93,20 @@ func (e *Engine) loadSuperblock(names []string) (validCopy int, err error) {
 	return validCopy, nil
 }
 
-// writeSuperblock replaces the copies one after the other, so that one is
-// always intact.
-func writeSuperblock(file File, s superblock, firstCopy int) error {
+// writeSuperblock replaces copyCount copies, one after the other and the older
+// first, so that a torn write leaves the latest confirmation intact.
+func (e *Engine) writeSuperblock(s superblock, copyCount int) error {
 	page := buffer.Get(pageBytes)
 	defer page.Release()
 	s.encode(page.Bytes)
-	for i := range superblockCopyCount {
-		if _, err := file.WriteAt(page.Bytes, int64((firstCopy+i)%superblockCopyCount)*pageBytes); err != nil {
+	for range copyCount {
+		if _, err := e.superblockFile.WriteAt(page.Bytes, int64(e.olderCopy)*pageBytes); err != nil {
 			return err
 		}
-		if err := file.Sync(); err != nil {
+		if err := e.superblockFile.Sync(); err != nil {
 			return err
 		}
+		e.olderCopy = (e.olderCopy + 1) % superblockCopyCount
 	}
 	return nil
 }
@@ -135,7 +136,7 @@ func (e *Engine) createLog(names []string, options Options) error {
 	}
 	e.log.logID, e.log.commit = e.superblock.logID, e.superblock.startCommit
 	e.log.startBatch(e.files.takeFreeFile(), 0)
-	return writeSuperblock(e.superblockFile, e.superblock, 0)
+	return e.writeSuperblock(e.superblock, superblockCopyCount)
 }
 
 // requireUnwritten accepts only a file that an interrupted createLog left behind.

@@ -23,6 +23,8 @@ type storedBatch struct {
 	file      *logFile
 	firstPage uint32
 	header    batchHeader
+	// restoredPages is the whole batch if the file has a damaged page of it.
+	restoredPages []byte
 }
 
 type storedCommit struct {
@@ -37,6 +39,7 @@ type storedCommit struct {
 // A commit is written only after its predecessor is durable. So only the last
 // commit can be torn, and damage to an earlier one is corruption: a header of
 // commit n, or the superblock's confirmedCommit, proves which ones were durable.
+// A commit that Commit has reported has such a proof or a parity page.
 func (e *Engine) recoverLog(names []string, validCopy int) error {
 	e.files.pagesPerFile, e.log.logID = e.superblock.pagesPerFile, e.superblock.logID
 	incompleteNames, err := e.openLogFiles(names)
@@ -59,8 +62,8 @@ func (e *Engine) recoverLog(names []string, validCopy int) error {
 	if err := e.superblockFile.Sync(); err != nil {
 		return err
 	}
-	e.superblock.confirmedCommit = end.commit - 1
-	if err := writeSuperblock(e.superblockFile, e.superblock, validCopy+1); err != nil {
+	e.superblock.confirmedCommit, e.olderCopy = end.commit-1, (validCopy+1)%superblockCopyCount
+	if err := e.writeSuperblock(e.superblock, superblockCopyCount); err != nil {
 		return err
 	}
 	for _, name := range incompleteNames {
@@ -113,7 +116,10 @@ func (e *Engine) replayCommits() (end logCursor, unconfirmed *storedCommit, err 
 	var reader replayReader
 	for {
 		var next *storedCommit
-		if next, breakAddress, err = e.readCommit(&reader, cursor); err != nil {
+		if next, breakAddress, err = e.readCommit(&reader, cursor); err == nil && next == nil {
+			next, err = e.restoreCommit(cursor)
+		}
+		if err != nil {
 			return end, nil, err
 		} else if next == nil {
 			break
@@ -140,7 +146,11 @@ func (e *Engine) replayCommits() (end logCursor, unconfirmed *storedCommit, err 
 		return end, nil, nil
 	}
 	if end.commit > durableCommit {
-		if isIntact, err := e.verifyCommitData(last); err != nil || !isIntact {
+		isIntact, err := e.verifyCommitData(last)
+		if err == nil && !isIntact {
+			last, err = e.restoreCommit(end)
+		}
+		if err != nil || last == nil {
 			testhook.MarkBranch("engine.torn-data")
 			return end, nil, err
 		}
@@ -164,7 +174,7 @@ func (e *Engine) readCommit(reader *replayReader, cursor logCursor) (*storedComm
 		if err != nil || !isValid {
 			return nil, cursor.address, err
 		}
-		commit.batches = append(commit.batches, storedBatch{file, cursor.page, header})
+		commit.batches = append(commit.batches, storedBatch{file: file, firstPage: cursor.page, header: header})
 		cursor.address, cursor.previousChecksum = header.next, header.checksum
 		if header.isLast {
 			cursor.commit++
@@ -180,10 +190,7 @@ func (e *Engine) readBatch(reader *replayReader, file *logFile, cursor logCursor
 	if err != nil {
 		return header, false, err
 	}
-	header, isValid = decodeBatchHeader(firstPage, e.log.logID)
-	isChained := header.previousChecksum == cursor.previousChecksum ||
-		cursor.commit == e.superblock.startCommit && len(commit.batches) == 0
-	if !isValid || !isChained || header.commit != cursor.commit || int(cursor.page)+header.getPageCount() > int(e.files.pagesPerFile) {
+	if header, isValid = e.decodeHeaderAt(firstPage, cursor, len(commit.batches) == 0); !isValid {
 		return header, false, nil
 	}
 	reader.recordBatchSize(header.getPageCount())
@@ -197,6 +204,13 @@ func (e *Engine) readBatch(reader *replayReader, file *logFile, cursor logCursor
 		commit.records = append(commit.records, overflow[:overflowBytes]...)
 	}
 	return header, xxhash.Sum64(commit.records[start:]) == header.recordsChecksum, nil
+}
+
+// decodeHeaderAt accepts only a header that continues the log at cursor.
+func (e *Engine) decodeHeaderAt(page []byte, cursor logCursor, isFirstBatch bool) (header batchHeader, isValid bool) {
+	header, isValid = decodeBatchHeader(page, e.log.logID)
+	isChained := header.previousChecksum == cursor.previousChecksum || cursor.commit == e.superblock.startCommit && isFirstBatch
+	return header, isValid && isChained && header.commit == cursor.commit && int(cursor.page)+header.getPageCount() <= int(e.files.pagesPerFile)
 }
 
 // readFilePages returns a buffer to release, with an error too.
@@ -288,6 +302,7 @@ func (e *Engine) rewriteCommit(commit *storedCommit) error {
 	for _, b := range commit.batches {
 		pages, err := readFilePages(b.file, b.firstPage, b.header.getPageCount())
 		if err == nil {
+			copy(pages.Bytes, b.restoredPages)
 			_, err = b.file.WriteAt(pages.Bytes, int64(b.firstPage)*pageBytes)
 		}
 		pages.Release()

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// confirmInterval bounds the time for which damage to the last commit would be
-// taken for a torn write. It is also the period at which a full disk is retried.
+// confirmInterval bounds the time for which the last commit depends on its parity
+// page alone. It is also the period at which a full disk is retried.
 const confirmInterval = time.Second
 
 // runCommits is the group commit: whatever arrives during one commit forms the

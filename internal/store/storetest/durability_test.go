@@ -1,0 +1,83 @@
+package storetest_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"drainless/internal/store/storetest"
+	"drainless/internal/store/wire"
+)
+
+// A write of one block is a commit with a parity page, and a larger one is a
+// commit that the superblock confirms.
+var commitBlockCounts = []int{1, 2}
+
+func TestCorruptLastCommitLosesNoAcknowledgedWrite(t *testing.T) {
+	for _, blockCount := range commitBlockCounts {
+		t.Run(fmt.Sprint("blocks=", blockCount), func(t *testing.T) {
+			f := newFixture(t)
+			o := f.coldStart("a")
+			f.waitFor(f.submit(o, newWrite(0, blockCount, 1)))
+			f.RunFor(2 * quietPeriod)
+			f.hold(isRepair)
+
+			// Node 2 misses the write. The host and node 0 lose power in the instant
+			// of its completion, so no witness remembers that position of node 0.
+			f.hold(f.selectRequests("a", []int{2}))
+			resumeReports := f.hold(func(packet *storetest.Packet) bool { return packet.Message.Kind == wire.KindWitness })
+			f.waitFor(f.submit(o, newWrite(0, blockCount, 2)))
+			o.host.Crash()
+			require.Equal(t, blockCount, f.Nodes[0].FileSystem.CorruptData(newBlock(2)))
+			f.restartNode(0)
+			resumeReports()
+
+			// The recovery collects from nodes 0 and 2, and node 1 answers reads last.
+			f.hold(f.selectRequests("b", []int{1}, wire.KindCollect))
+			f.observe = func(packet *storetest.Packet) {
+				if packet.From == "b" && packet.To == f.Nodes[1].Name {
+					packet.Delay = 100 * time.Millisecond
+				}
+			}
+			f.requireEveryPairReads(f.coldStart("b"), 0, slices.Repeat([]value{2}, blockCount)...)
+		})
+	}
+}
+
+func TestTornCommitOnEveryNodeNeedsNoOperator(t *testing.T) {
+	for _, blockCount := range commitBlockCounts {
+		outcomes := map[value]bool{}
+		for seed := range uint64(60) {
+			f := newFixture(t)
+			o := f.coldStart("a")
+			f.waitFor(f.submit(o, newWrite(0, blockCount, 1)))
+			f.RunFor(2 * quietPeriod)
+
+			// An operation of the next commit fails, upon which the node loses power.
+			for range seed {
+				f.Random.Uint64()
+			}
+			for _, node := range f.Nodes {
+				node.FileSystem.FailAfter(1 + 2*f.Random.IntN(blockCount))
+			}
+			write := f.submit(o, newWrite(0, blockCount, 2))
+			f.waitUntil(func() bool { return !slices.ContainsFunc(f.Nodes, (*storetest.Node).IsRunning) })
+			require.False(t, f.finished[write])
+			o.host.Crash()
+
+			// One node stays down at first.
+			f.Nodes[0].Start()
+			f.Nodes[1].Start()
+			o = f.coldStart("b")
+			contents := f.read(o, 0, blockCount)
+			outcomes[contents[0]] = true
+			f.Nodes[2].Start()
+			f.requireEveryPairReads(o, 0, contents...)
+			f.write(o, 0, 3)
+		}
+		require.Equal(t, map[value]bool{1: true, 2: true}, outcomes, "block count %d", blockCount)
+	}
+}
