@@ -44,6 +44,7 @@ func init() {
 		{name: "fault.store-wipe", inject: (*world).wipeRandomStore},
 		{name: "fault.store-rollback", inject: (*world).rollBackStore},
 		{name: "fault.store-corruption", inject: (*world).corruptBlock},
+		{name: "fault.last-commit-corruption", inject: (*world).armLastCommitCorruption, isDeferred: true},
 		{name: "fault.membership-change", inject: (*world).changeMembership},
 		{name: "fault.minority-write", inject: (*world).strandWrites},
 		{name: "fault.controller-crash", inject: (*world).crashController},
@@ -138,8 +139,9 @@ func (h *host) isEssential() bool {
 	return record.IsAdoptable() || len(record.Outcomes) > 0
 }
 
-func (w *world) cutPower() bool {
-	h := w.drawHost()
+func (w *world) cutPower() bool { return w.cutHostPower(w.drawHost()) }
+
+func (w *world) cutHostPower(h *host) bool {
 	if !h.isPoweredOn() || h.isEssential() && !w.permitGuestLoss() {
 		return false
 	}
@@ -261,6 +263,32 @@ func (w *world) corruptBlock() bool {
 	block := make([]byte, vdisk.BlockBytes)
 	fillWords(block, w.oracle.lastBlockValue)
 	return w.Nodes[0].FileSystem.CorruptData(block) > 0
+}
+
+// armLastCommitCorruption keeps writes from one store, and makes the completion of
+// the next one trigger corruptLastCommit.
+func (w *world) armLastCommitCorruption() bool {
+	const duration = 100 * time.Millisecond
+	if !w.profile.hasCorruption || len(w.oracle.runningGuests) == 0 {
+		return false
+	}
+	g := w.oracle.runningGuests[0]
+	w.network.slowDownRoute(g.host.name, drawChoice(w.Scheduler, w.Nodes[1:]...).Name, duration, true)
+	w.faults.lastCommitCorruptionEndTime = w.Now() + duration
+	g.getBoot().forcedWriteCount = 1 + w.Random.IntN(2)
+	w.addDemand(2)
+	return true
+}
+
+// corruptLastCommit damages the write that has just completed on the first node,
+// and cuts the power of that node and of the host, the only witness of its commit.
+func (w *world) corruptLastCommit() {
+	running := w.oracle.runningGuests
+	if len(running) == 0 || !w.Nodes[0].IsRunning() || !w.corruptBlock() {
+		return
+	}
+	w.crashStore(w.Nodes[0], time.Millisecond)
+	w.cutHostPower(running[0].host)
 }
 
 // changeMembership removes a store, or keeps it down until the controller replaces it.

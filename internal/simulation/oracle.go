@@ -229,6 +229,10 @@ func (o *oracle) recordCompletion(requestID uint64, status virtioblk.Status, dat
 		o.endWrite(r, true)
 		if r.kind == virtioblk.TypeWrite && r.firstSector%sectorsPerBlock == 0 && r.sectorCount >= sectorsPerBlock {
 			o.lastBlockValue = r.id
+			if w.Now() < w.faults.lastCommitCorruptionEndTime {
+				w.faults.lastCommitCorruptionEndTime = 0
+				w.scheduleFault(0, w.corruptLastCommit)
+			}
 		}
 	default:
 		o.checkRead(r, data)

@@ -50,6 +50,8 @@ type faultState struct {
 
 	// The guest rarely writes before readOnlyEndTime.
 	readOnlyEndTime time.Duration
+	// lastCommitCorruptionEndTime is the time until which a completed write triggers corruptLastCommit.
+	lastCommitCorruptionEndTime time.Duration
 
 	mayLoseGuest, hasWrongConfirmation bool
 	// hasReducedRedundancy limits the loss of replicas to one between two settled states.
