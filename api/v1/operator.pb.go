@@ -97,6 +97,197 @@ func (VmState) EnumDescriptor() ([]byte, []int) {
 	return file_api_v1_operator_proto_rawDescGZIP(), []int{0}
 }
 
+type WaveState int32
+
+const (
+	WaveState_WAVE_STATE_UNSPECIFIED WaveState = 0
+	WaveState_WAVE_STATE_RUNNING     WaveState = 1
+	// By an operator. No host, attempt or patch starts; those in progress continue.
+	WaveState_WAVE_STATE_PAUSED WaveState = 2
+	// Paused by an exhausted budget.
+	WaveState_WAVE_STATE_HALTED WaveState = 3
+	// No host remains. Some may have failed.
+	WaveState_WAVE_STATE_FINISHED WaveState = 4
+	WaveState_WAVE_STATE_ABORTED  WaveState = 5
+)
+
+// Enum value maps for WaveState.
+var (
+	WaveState_name = map[int32]string{
+		0: "WAVE_STATE_UNSPECIFIED",
+		1: "WAVE_STATE_RUNNING",
+		2: "WAVE_STATE_PAUSED",
+		3: "WAVE_STATE_HALTED",
+		4: "WAVE_STATE_FINISHED",
+		5: "WAVE_STATE_ABORTED",
+	}
+	WaveState_value = map[string]int32{
+		"WAVE_STATE_UNSPECIFIED": 0,
+		"WAVE_STATE_RUNNING":     1,
+		"WAVE_STATE_PAUSED":      2,
+		"WAVE_STATE_HALTED":      3,
+		"WAVE_STATE_FINISHED":    4,
+		"WAVE_STATE_ABORTED":     5,
+	}
+)
+
+func (x WaveState) Enum() *WaveState {
+	p := new(WaveState)
+	*p = x
+	return p
+}
+
+func (x WaveState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (WaveState) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_v1_operator_proto_enumTypes[1].Descriptor()
+}
+
+func (WaveState) Type() protoreflect.EnumType {
+	return &file_api_v1_operator_proto_enumTypes[1]
+}
+
+func (x WaveState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use WaveState.Descriptor instead.
+func (WaveState) EnumDescriptor() ([]byte, []int) {
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{1}
+}
+
+type WaveAction int32
+
+const (
+	WaveAction_WAVE_ACTION_UNSPECIFIED WaveAction = 0
+	WaveAction_WAVE_ACTION_PAUSE       WaveAction = 1
+	// Also renews both budgets.
+	WaveAction_WAVE_ACTION_RESUME WaveAction = 2
+	// WAVE_ACTION_RESUME, and queues the failed hosts again.
+	WaveAction_WAVE_ACTION_RETRY WaveAction = 3
+	// Returns draining hosts to service. Hosts that were reported safe stay cordoned.
+	WaveAction_WAVE_ACTION_ABORT WaveAction = 4
+)
+
+// Enum value maps for WaveAction.
+var (
+	WaveAction_name = map[int32]string{
+		0: "WAVE_ACTION_UNSPECIFIED",
+		1: "WAVE_ACTION_PAUSE",
+		2: "WAVE_ACTION_RESUME",
+		3: "WAVE_ACTION_RETRY",
+		4: "WAVE_ACTION_ABORT",
+	}
+	WaveAction_value = map[string]int32{
+		"WAVE_ACTION_UNSPECIFIED": 0,
+		"WAVE_ACTION_PAUSE":       1,
+		"WAVE_ACTION_RESUME":      2,
+		"WAVE_ACTION_RETRY":       3,
+		"WAVE_ACTION_ABORT":       4,
+	}
+)
+
+func (x WaveAction) Enum() *WaveAction {
+	p := new(WaveAction)
+	*p = x
+	return p
+}
+
+func (x WaveAction) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (WaveAction) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_v1_operator_proto_enumTypes[2].Descriptor()
+}
+
+func (WaveAction) Type() protoreflect.EnumType {
+	return &file_api_v1_operator_proto_enumTypes[2]
+}
+
+func (x WaveAction) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use WaveAction.Descriptor instead.
+func (WaveAction) EnumDescriptor() ([]byte, []int) {
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{2}
+}
+
+type WaveHostPhase int32
+
+const (
+	WaveHostPhase_WAVE_HOST_PHASE_UNSPECIFIED WaveHostPhase = 0
+	WaveHostPhase_WAVE_HOST_PHASE_QUEUED      WaveHostPhase = 1
+	WaveHostPhase_WAVE_HOST_PHASE_DRAINING    WaveHostPhase = 2
+	// Safe to reboot, and waiting for its patch.
+	WaveHostPhase_WAVE_HOST_PHASE_SAFE WaveHostPhase = 3
+	// Claimed by ClaimWaveHosts.
+	WaveHostPhase_WAVE_HOST_PHASE_PATCHING WaveHostPhase = 4
+	WaveHostPhase_WAVE_HOST_PHASE_CHECKING WaveHostPhase = 5
+	// The phases below are final.
+	WaveHostPhase_WAVE_HOST_PHASE_DONE WaveHostPhase = 6
+	// It stays cordoned.
+	WaveHostPhase_WAVE_HOST_PHASE_FAILED WaveHostPhase = 7
+	// The wave was aborted, or an operator uncordoned or drained the host.
+	WaveHostPhase_WAVE_HOST_PHASE_SKIPPED WaveHostPhase = 8
+)
+
+// Enum value maps for WaveHostPhase.
+var (
+	WaveHostPhase_name = map[int32]string{
+		0: "WAVE_HOST_PHASE_UNSPECIFIED",
+		1: "WAVE_HOST_PHASE_QUEUED",
+		2: "WAVE_HOST_PHASE_DRAINING",
+		3: "WAVE_HOST_PHASE_SAFE",
+		4: "WAVE_HOST_PHASE_PATCHING",
+		5: "WAVE_HOST_PHASE_CHECKING",
+		6: "WAVE_HOST_PHASE_DONE",
+		7: "WAVE_HOST_PHASE_FAILED",
+		8: "WAVE_HOST_PHASE_SKIPPED",
+	}
+	WaveHostPhase_value = map[string]int32{
+		"WAVE_HOST_PHASE_UNSPECIFIED": 0,
+		"WAVE_HOST_PHASE_QUEUED":      1,
+		"WAVE_HOST_PHASE_DRAINING":    2,
+		"WAVE_HOST_PHASE_SAFE":        3,
+		"WAVE_HOST_PHASE_PATCHING":    4,
+		"WAVE_HOST_PHASE_CHECKING":    5,
+		"WAVE_HOST_PHASE_DONE":        6,
+		"WAVE_HOST_PHASE_FAILED":      7,
+		"WAVE_HOST_PHASE_SKIPPED":     8,
+	}
+)
+
+func (x WaveHostPhase) Enum() *WaveHostPhase {
+	p := new(WaveHostPhase)
+	*p = x
+	return p
+}
+
+func (x WaveHostPhase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (WaveHostPhase) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_v1_operator_proto_enumTypes[3].Descriptor()
+}
+
+func (WaveHostPhase) Type() protoreflect.EnumType {
+	return &file_api_v1_operator_proto_enumTypes[3]
+}
+
+func (x WaveHostPhase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use WaveHostPhase.Descriptor instead.
+func (WaveHostPhase) EnumDescriptor() ([]byte, []int) {
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{3}
+}
+
 type MigrationState int32
 
 const (
@@ -157,11 +348,11 @@ func (x MigrationState) String() string {
 }
 
 func (MigrationState) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_operator_proto_enumTypes[1].Descriptor()
+	return file_api_v1_operator_proto_enumTypes[4].Descriptor()
 }
 
 func (MigrationState) Type() protoreflect.EnumType {
-	return &file_api_v1_operator_proto_enumTypes[1]
+	return &file_api_v1_operator_proto_enumTypes[4]
 }
 
 func (x MigrationState) Number() protoreflect.EnumNumber {
@@ -170,7 +361,7 @@ func (x MigrationState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MigrationState.Descriptor instead.
 func (MigrationState) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{1}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{4}
 }
 
 type StoreState int32
@@ -217,11 +408,11 @@ func (x StoreState) String() string {
 }
 
 func (StoreState) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_operator_proto_enumTypes[2].Descriptor()
+	return file_api_v1_operator_proto_enumTypes[5].Descriptor()
 }
 
 func (StoreState) Type() protoreflect.EnumType {
-	return &file_api_v1_operator_proto_enumTypes[2]
+	return &file_api_v1_operator_proto_enumTypes[5]
 }
 
 func (x StoreState) Number() protoreflect.EnumNumber {
@@ -230,7 +421,7 @@ func (x StoreState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StoreState.Descriptor instead.
 func (StoreState) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{2}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{5}
 }
 
 // Page selects part of a list. Lists are ordered by name, and migrations by sequence.
@@ -2009,7 +2200,7 @@ type Host struct {
 	VmCount         uint32 `protobuf:"varint,15,opt,name=vm_count,json=vmCount,proto3" json:"vm_count,omitempty"`
 	IncomingCount   uint32 `protobuf:"varint,16,opt,name=incoming_count,json=incomingCount,proto3" json:"incoming_count,omitempty"`
 	OutgoingCount   uint32 `protobuf:"varint,17,opt,name=outgoing_count,json=outgoingCount,proto3" json:"outgoing_count,omitempty"`
-	// The drain that is emptying the host, or zero.
+	// The drain or the wave in which the host remains, or zero.
 	DrainId uint64 `protobuf:"fixed64,18,opt,name=drain_id,json=drainId,proto3" json:"drain_id,omitempty"`
 	// The controller at which its stream ends.
 	Controller    string `protobuf:"bytes,19,opt,name=controller,proto3" json:"controller,omitempty"`
@@ -2536,7 +2727,7 @@ type DrainHostsRequest struct {
 	Names []string `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
 	// wait_for_barrier must be false; set synchronized instead.
 	Options *HandoffOptions `protobuf:"bytes,3,opt,name=options,proto3" json:"options,omitempty"`
-	// Attempts open at once over all the hosts, and the only cap. Zero selects 16.
+	// Attempts open at once over all the hosts. Zero selects 16.
 	Concurrency uint32 `protobuf:"varint,4,opt,name=concurrency,proto3" json:"concurrency,omitempty"`
 	// Hold prepared attempts until all open ones are prepared, then give them one pause time.
 	Synchronized  bool `protobuf:"varint,5,opt,name=synchronized,proto3" json:"synchronized,omitempty"`
@@ -3035,6 +3226,1220 @@ func (x *WaitForSafeHostsResponse) GetSafeNames() []string {
 	return nil
 }
 
+// WavePolicy has the limits of a wave. Zero, or absence, selects a default.
+type WavePolicy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// wait_for_barrier must be false.
+	Options *HandoffOptions `protobuf:"bytes,1,opt,name=options,proto3" json:"options,omitempty"`
+	// Hosts out of service at once. The default is a tenth of the fleet.
+	MaxHosts uint32 `protobuf:"varint,2,opt,name=max_hosts,json=maxHosts,proto3" json:"max_hosts,omitempty"`
+	// The same within one failure domain. The default is max_hosts.
+	MaxHostsPerDomain uint32 `protobuf:"varint,3,opt,name=max_hosts_per_domain,json=maxHostsPerDomain,proto3" json:"max_hosts_per_domain,omitempty"`
+	// Attempts open at once: in the wave (64), from one host (4), to one host (4) and in one group (1).
+	Concurrency       uint32 `protobuf:"varint,4,opt,name=concurrency,proto3" json:"concurrency,omitempty"`
+	MaxPerSource      uint32 `protobuf:"varint,5,opt,name=max_per_source,json=maxPerSource,proto3" json:"max_per_source,omitempty"`
+	MaxPerDestination uint32 `protobuf:"varint,6,opt,name=max_per_destination,json=maxPerDestination,proto3" json:"max_per_destination,omitempty"`
+	MaxPerGroup       uint32 `protobuf:"varint,7,opt,name=max_per_group,json=maxPerGroup,proto3" json:"max_per_group,omitempty"`
+	// Limit on the pre-copy traffic of the whole wave. The default is no limit.
+	BandwidthBytesPerSecond uint64 `protobuf:"varint,8,opt,name=bandwidth_bytes_per_second,json=bandwidthBytesPerSecond,proto3" json:"bandwidth_bytes_per_second,omitempty"`
+	// Attempts per VM (5).
+	MaxAttemptCount uint32 `protobuf:"varint,9,opt,name=max_attempt_count,json=maxAttemptCount,proto3" json:"max_attempt_count,omitempty"`
+	// The wave halts when more hosts than this have failed (2% of its hosts, rounded up).
+	FailureBudget *uint32 `protobuf:"varint,10,opt,name=failure_budget,json=failureBudget,proto3,oneof" json:"failure_budget,omitempty"`
+	// The wave halts when more pauses than this (10) were in doubt or exceeded pause_limit_ns (100 ms).
+	PauseBudget  *uint32 `protobuf:"varint,11,opt,name=pause_budget,json=pauseBudget,proto3,oneof" json:"pause_budget,omitempty"`
+	PauseLimitNs int64   `protobuf:"varint,12,opt,name=pause_limit_ns,json=pauseLimitNs,proto3" json:"pause_limit_ns,omitempty"`
+	// A patch is complete when the host has a new boot id, unless skips_reboot is
+	// set, and after AcknowledgePatch, if needs_acknowledgement is set.
+	SkipsReboot          bool `protobuf:"varint,13,opt,name=skips_reboot,json=skipsReboot,proto3" json:"skips_reboot,omitempty"`
+	NeedsAcknowledgement bool `protobuf:"varint,14,opt,name=needs_acknowledgement,json=needsAcknowledgement,proto3" json:"needs_acknowledgement,omitempty"`
+	// A host fails when its drain can make no progress for this long (5 minutes).
+	StallTimeoutNs int64 `protobuf:"varint,15,opt,name=stall_timeout_ns,json=stallTimeoutNs,proto3" json:"stall_timeout_ns,omitempty"`
+	// A host fails when it is not healthy this long after it was safe (1 hour).
+	PatchTimeoutNs int64 `protobuf:"varint,16,opt,name=patch_timeout_ns,json=patchTimeoutNs,proto3" json:"patch_timeout_ns,omitempty"`
+	// A patched host is healthy once it has stayed connected for this long (10 s).
+	HealthPeriodNs int64 `protobuf:"varint,17,opt,name=health_period_ns,json=healthPeriodNs,proto3" json:"health_period_ns,omitempty"`
+	// Hosts that a wave of the same rollout has patched are the preferred
+	// destinations. The default is the wave's id.
+	Rollout       string `protobuf:"bytes,18,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WavePolicy) Reset() {
+	*x = WavePolicy{}
+	mi := &file_api_v1_operator_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WavePolicy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WavePolicy) ProtoMessage() {}
+
+func (x *WavePolicy) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_operator_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WavePolicy.ProtoReflect.Descriptor instead.
+func (*WavePolicy) Descriptor() ([]byte, []int) {
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *WavePolicy) GetOptions() *HandoffOptions {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+func (x *WavePolicy) GetMaxHosts() uint32 {
+	if x != nil {
+		return x.MaxHosts
+	}
+	return 0
+}
+
+func (x *WavePolicy) GetMaxHostsPerDomain() uint32 {
+	if x != nil {
+		return x.MaxHostsPerDomain
+	}
+	return 0
+}
+
+func (x *WavePolicy) GetConcurrency() uint32 {
+	if x != nil {
+		return x.Concurrency
+	}
+	return 0
+}
+
+func (x *WavePolicy) GetMaxPerSource() uint32 {
+	if x != nil {
+		return x.MaxPerSource
+	}
+	return 0
+}
+
+func (x *WavePolicy) GetMaxPerDestination() uint32 {
+	if x != nil {
+		return x.MaxPerDestination
+	}
+	return 0
+}
+
+func (x *WavePolicy) GetMaxPerGroup() uint32 {
+	if x != nil {
+		return x.MaxPerGroup
+	}
+	return 0
+}
+
+func (x *WavePolicy) GetBandwidthBytesPerSecond() uint64 {
+	if x != nil {
+		return x.BandwidthBytesPerSecond
+	}
+	return 0
+}
+
+func (x *WavePolicy) GetMaxAttemptCount() uint32 {
+	if x != nil {
+		return x.MaxAttemptCount
+	}
+	return 0
+}
+
+func (x *WavePolicy) GetFailureBudget() uint32 {
+	if x != nil && x.FailureBudget != nil {
+		return *x.FailureBudget
+	}
+	return 0
+}
+
+func (x *WavePolicy) GetPauseBudget() uint32 {
+	if x != nil && x.PauseBudget != nil {
+		return *x.PauseBudget
+	}
+	return 0
+}
+
+func (x *WavePolicy) GetPauseLimitNs() int64 {
+	if x != nil {
+		return x.PauseLimitNs
+	}
+	return 0
+}
+
+func (x *WavePolicy) GetSkipsReboot() bool {
+	if x != nil {
+		return x.SkipsReboot
+	}
+	return false
+}
+
+func (x *WavePolicy) GetNeedsAcknowledgement() bool {
+	if x != nil {
+		return x.NeedsAcknowledgement
+	}
+	return false
+}
+
+func (x *WavePolicy) GetStallTimeoutNs() int64 {
+	if x != nil {
+		return x.StallTimeoutNs
+	}
+	return 0
+}
+
+func (x *WavePolicy) GetPatchTimeoutNs() int64 {
+	if x != nil {
+		return x.PatchTimeoutNs
+	}
+	return 0
+}
+
+func (x *WavePolicy) GetHealthPeriodNs() int64 {
+	if x != nil {
+		return x.HealthPeriodNs
+	}
+	return 0
+}
+
+func (x *WavePolicy) GetRollout() string {
+	if x != nil {
+		return x.Rollout
+	}
+	return ""
+}
+
+type StartWaveRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Exactly one of these selects the hosts. They are taken in the order of their names.
+	Names         []string          `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	Labels        map[string]string `protobuf:"bytes,3,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Policy        *WavePolicy       `protobuf:"bytes,4,opt,name=policy,proto3" json:"policy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartWaveRequest) Reset() {
+	*x = StartWaveRequest{}
+	mi := &file_api_v1_operator_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartWaveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartWaveRequest) ProtoMessage() {}
+
+func (x *StartWaveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_operator_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartWaveRequest.ProtoReflect.Descriptor instead.
+func (*StartWaveRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *StartWaveRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *StartWaveRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *StartWaveRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *StartWaveRequest) GetPolicy() *WavePolicy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+type PlanWaveRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Wave  *StartWaveRequest      `protobuf:"bytes,1,opt,name=wave,proto3" json:"wave,omitempty"`
+	// The time that one host's patch is assumed to take.
+	PatchNs       int64 `protobuf:"varint,2,opt,name=patch_ns,json=patchNs,proto3" json:"patch_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanWaveRequest) Reset() {
+	*x = PlanWaveRequest{}
+	mi := &file_api_v1_operator_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanWaveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanWaveRequest) ProtoMessage() {}
+
+func (x *PlanWaveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_operator_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanWaveRequest.ProtoReflect.Descriptor instead.
+func (*PlanWaveRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *PlanWaveRequest) GetWave() *StartWaveRequest {
+	if x != nil {
+		return x.Wave
+	}
+	return nil
+}
+
+func (x *PlanWaveRequest) GetPatchNs() int64 {
+	if x != nil {
+		return x.PatchNs
+	}
+	return 0
+}
+
+type WavePlan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With its defaults.
+	Policy    *WavePolicy `protobuf:"bytes,1,opt,name=policy,proto3" json:"policy,omitempty"`
+	HostCount uint32      `protobuf:"varint,2,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
+	VmCount   uint32      `protobuf:"varint,3,opt,name=vm_count,json=vmCount,proto3" json:"vm_count,omitempty"`
+	// Above vm_count if some VMs must first move to a host that is not patched yet.
+	MigrationCount uint32 `protobuf:"varint,4,opt,name=migration_count,json=migrationCount,proto3" json:"migration_count,omitempty"`
+	// The memory and vCPUs of the VMs on the most loaded batch of max_hosts hosts.
+	RequiredMemoryBytes uint64 `protobuf:"varint,5,opt,name=required_memory_bytes,json=requiredMemoryBytes,proto3" json:"required_memory_bytes,omitempty"`
+	RequiredVcpuCount   uint64 `protobuf:"varint,6,opt,name=required_vcpu_count,json=requiredVcpuCount,proto3" json:"required_vcpu_count,omitempty"`
+	// On the connected, uncordoned hosts outside the first batch.
+	FreeMemoryBytes uint64 `protobuf:"varint,7,opt,name=free_memory_bytes,json=freeMemoryBytes,proto3" json:"free_memory_bytes,omitempty"`
+	BlockerCount    uint32 `protobuf:"varint,8,opt,name=blocker_count,json=blockerCount,proto3" json:"blocker_count,omitempty"`
+	// The first 1,000 of them.
+	Blockers            []*DrainBlocker `protobuf:"bytes,9,rep,name=blockers,proto3" json:"blockers,omitempty"`
+	EstimatedDurationNs int64           `protobuf:"varint,10,opt,name=estimated_duration_ns,json=estimatedDurationNs,proto3" json:"estimated_duration_ns,omitempty"`
+	// The transfer rate of the estimate, and the recent migrations that it is from. With none, it is assumed.
+	TransferBytesPerSecond uint64 `protobuf:"varint,11,opt,name=transfer_bytes_per_second,json=transferBytesPerSecond,proto3" json:"transfer_bytes_per_second,omitempty"`
+	SampleCount            uint32 `protobuf:"varint,12,opt,name=sample_count,json=sampleCount,proto3" json:"sample_count,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *WavePlan) Reset() {
+	*x = WavePlan{}
+	mi := &file_api_v1_operator_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WavePlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WavePlan) ProtoMessage() {}
+
+func (x *WavePlan) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_operator_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WavePlan.ProtoReflect.Descriptor instead.
+func (*WavePlan) Descriptor() ([]byte, []int) {
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *WavePlan) GetPolicy() *WavePolicy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+func (x *WavePlan) GetHostCount() uint32 {
+	if x != nil {
+		return x.HostCount
+	}
+	return 0
+}
+
+func (x *WavePlan) GetVmCount() uint32 {
+	if x != nil {
+		return x.VmCount
+	}
+	return 0
+}
+
+func (x *WavePlan) GetMigrationCount() uint32 {
+	if x != nil {
+		return x.MigrationCount
+	}
+	return 0
+}
+
+func (x *WavePlan) GetRequiredMemoryBytes() uint64 {
+	if x != nil {
+		return x.RequiredMemoryBytes
+	}
+	return 0
+}
+
+func (x *WavePlan) GetRequiredVcpuCount() uint64 {
+	if x != nil {
+		return x.RequiredVcpuCount
+	}
+	return 0
+}
+
+func (x *WavePlan) GetFreeMemoryBytes() uint64 {
+	if x != nil {
+		return x.FreeMemoryBytes
+	}
+	return 0
+}
+
+func (x *WavePlan) GetBlockerCount() uint32 {
+	if x != nil {
+		return x.BlockerCount
+	}
+	return 0
+}
+
+func (x *WavePlan) GetBlockers() []*DrainBlocker {
+	if x != nil {
+		return x.Blockers
+	}
+	return nil
+}
+
+func (x *WavePlan) GetEstimatedDurationNs() int64 {
+	if x != nil {
+		return x.EstimatedDurationNs
+	}
+	return 0
+}
+
+func (x *WavePlan) GetTransferBytesPerSecond() uint64 {
+	if x != nil {
+		return x.TransferBytesPerSecond
+	}
+	return 0
+}
+
+func (x *WavePlan) GetSampleCount() uint32 {
+	if x != nil {
+		return x.SampleCount
+	}
+	return 0
+}
+
+type Wave struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The request_id of StartWave, and the drain_id of its migrations.
+	Id    uint64    `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	State WaveState `protobuf:"varint,2,opt,name=state,proto3,enum=drainless.v1.WaveState" json:"state,omitempty"`
+	// Why the wave has halted.
+	Reason string      `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Policy *WavePolicy `protobuf:"bytes,4,opt,name=policy,proto3" json:"policy,omitempty"`
+	// The times, the counts of migrations, and the blockers.
+	Drain *Drain `protobuf:"bytes,5,opt,name=drain,proto3" json:"drain,omitempty"`
+	// Hosts by phase.
+	QueuedCount   uint32 `protobuf:"varint,6,opt,name=queued_count,json=queuedCount,proto3" json:"queued_count,omitempty"`
+	DrainingCount uint32 `protobuf:"varint,7,opt,name=draining_count,json=drainingCount,proto3" json:"draining_count,omitempty"`
+	SafeCount     uint32 `protobuf:"varint,8,opt,name=safe_count,json=safeCount,proto3" json:"safe_count,omitempty"`
+	PatchingCount uint32 `protobuf:"varint,9,opt,name=patching_count,json=patchingCount,proto3" json:"patching_count,omitempty"`
+	CheckingCount uint32 `protobuf:"varint,10,opt,name=checking_count,json=checkingCount,proto3" json:"checking_count,omitempty"`
+	DoneCount     uint32 `protobuf:"varint,11,opt,name=done_count,json=doneCount,proto3" json:"done_count,omitempty"`
+	FailedCount   uint32 `protobuf:"varint,12,opt,name=failed_count,json=failedCount,proto3" json:"failed_count,omitempty"`
+	SkippedCount  uint32 `protobuf:"varint,13,opt,name=skipped_count,json=skippedCount,proto3" json:"skipped_count,omitempty"`
+	// Pauses that counted against the pause budget.
+	LongPauseCount uint32 `protobuf:"varint,14,opt,name=long_pause_count,json=longPauseCount,proto3" json:"long_pause_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Wave) Reset() {
+	*x = Wave{}
+	mi := &file_api_v1_operator_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Wave) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Wave) ProtoMessage() {}
+
+func (x *Wave) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_operator_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Wave.ProtoReflect.Descriptor instead.
+func (*Wave) Descriptor() ([]byte, []int) {
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *Wave) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Wave) GetState() WaveState {
+	if x != nil {
+		return x.State
+	}
+	return WaveState_WAVE_STATE_UNSPECIFIED
+}
+
+func (x *Wave) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Wave) GetPolicy() *WavePolicy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+func (x *Wave) GetDrain() *Drain {
+	if x != nil {
+		return x.Drain
+	}
+	return nil
+}
+
+func (x *Wave) GetQueuedCount() uint32 {
+	if x != nil {
+		return x.QueuedCount
+	}
+	return 0
+}
+
+func (x *Wave) GetDrainingCount() uint32 {
+	if x != nil {
+		return x.DrainingCount
+	}
+	return 0
+}
+
+func (x *Wave) GetSafeCount() uint32 {
+	if x != nil {
+		return x.SafeCount
+	}
+	return 0
+}
+
+func (x *Wave) GetPatchingCount() uint32 {
+	if x != nil {
+		return x.PatchingCount
+	}
+	return 0
+}
+
+func (x *Wave) GetCheckingCount() uint32 {
+	if x != nil {
+		return x.CheckingCount
+	}
+	return 0
+}
+
+func (x *Wave) GetDoneCount() uint32 {
+	if x != nil {
+		return x.DoneCount
+	}
+	return 0
+}
+
+func (x *Wave) GetFailedCount() uint32 {
+	if x != nil {
+		return x.FailedCount
+	}
+	return 0
+}
+
+func (x *Wave) GetSkippedCount() uint32 {
+	if x != nil {
+		return x.SkippedCount
+	}
+	return 0
+}
+
+func (x *Wave) GetLongPauseCount() uint32 {
+	if x != nil {
+		return x.LongPauseCount
+	}
+	return 0
+}
+
+type GetWaveRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero selects the latest wave, here and in the requests below.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Wait at most this long for the wave to stop running. Zero does not wait.
+	TimeoutNs     int64 `protobuf:"varint,2,opt,name=timeout_ns,json=timeoutNs,proto3" json:"timeout_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetWaveRequest) Reset() {
+	*x = GetWaveRequest{}
+	mi := &file_api_v1_operator_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetWaveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetWaveRequest) ProtoMessage() {}
+
+func (x *GetWaveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_operator_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetWaveRequest.ProtoReflect.Descriptor instead.
+func (*GetWaveRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *GetWaveRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *GetWaveRequest) GetTimeoutNs() int64 {
+	if x != nil {
+		return x.TimeoutNs
+	}
+	return 0
+}
+
+type ListWavesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListWavesRequest) Reset() {
+	*x = ListWavesRequest{}
+	mi := &file_api_v1_operator_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListWavesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListWavesRequest) ProtoMessage() {}
+
+func (x *ListWavesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_operator_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListWavesRequest.ProtoReflect.Descriptor instead.
+func (*ListWavesRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{47}
+}
+
+type ListWavesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first, without blockers. At most 100 ended waves are kept.
+	Waves         []*Wave `protobuf:"bytes,1,rep,name=waves,proto3" json:"waves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListWavesResponse) Reset() {
+	*x = ListWavesResponse{}
+	mi := &file_api_v1_operator_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListWavesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListWavesResponse) ProtoMessage() {}
+
+func (x *ListWavesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_operator_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListWavesResponse.ProtoReflect.Descriptor instead.
+func (*ListWavesResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *ListWavesResponse) GetWaves() []*Wave {
+	if x != nil {
+		return x.Waves
+	}
+	return nil
+}
+
+type ControlWaveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	Action        WaveAction             `protobuf:"varint,3,opt,name=action,proto3,enum=drainless.v1.WaveAction" json:"action,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ControlWaveRequest) Reset() {
+	*x = ControlWaveRequest{}
+	mi := &file_api_v1_operator_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ControlWaveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ControlWaveRequest) ProtoMessage() {}
+
+func (x *ControlWaveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_operator_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ControlWaveRequest.ProtoReflect.Descriptor instead.
+func (*ControlWaveRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *ControlWaveRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *ControlWaveRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ControlWaveRequest) GetAction() WaveAction {
+	if x != nil {
+		return x.Action
+	}
+	return WaveAction_WAVE_ACTION_UNSPECIFIED
+}
+
+type WaveHost struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Phase WaveHostPhase          `protobuf:"varint,2,opt,name=phase,proto3,enum=drainless.v1.WaveHostPhase" json:"phase,omitempty"`
+	// Why it failed or was skipped, or what it waits for.
+	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Each is zero until it has happened.
+	DrainUnixNs   int64 `protobuf:"varint,4,opt,name=drain_unix_ns,json=drainUnixNs,proto3" json:"drain_unix_ns,omitempty"`
+	SafeUnixNs    int64 `protobuf:"varint,5,opt,name=safe_unix_ns,json=safeUnixNs,proto3" json:"safe_unix_ns,omitempty"`
+	EndUnixNs     int64 `protobuf:"varint,6,opt,name=end_unix_ns,json=endUnixNs,proto3" json:"end_unix_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaveHost) Reset() {
+	*x = WaveHost{}
+	mi := &file_api_v1_operator_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaveHost) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaveHost) ProtoMessage() {}
+
+func (x *WaveHost) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_operator_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaveHost.ProtoReflect.Descriptor instead.
+func (*WaveHost) Descriptor() ([]byte, []int) {
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *WaveHost) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *WaveHost) GetPhase() WaveHostPhase {
+	if x != nil {
+		return x.Phase
+	}
+	return WaveHostPhase_WAVE_HOST_PHASE_UNSPECIFIED
+}
+
+func (x *WaveHost) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *WaveHost) GetDrainUnixNs() int64 {
+	if x != nil {
+		return x.DrainUnixNs
+	}
+	return 0
+}
+
+func (x *WaveHost) GetSafeUnixNs() int64 {
+	if x != nil {
+		return x.SafeUnixNs
+	}
+	return 0
+}
+
+func (x *WaveHost) GetEndUnixNs() int64 {
+	if x != nil {
+		return x.EndUnixNs
+	}
+	return 0
+}
+
+type ListWaveHostsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Page  *Page                  `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	Id    uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Empty selects all.
+	Phases        []WaveHostPhase `protobuf:"varint,3,rep,packed,name=phases,proto3,enum=drainless.v1.WaveHostPhase" json:"phases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListWaveHostsRequest) Reset() {
+	*x = ListWaveHostsRequest{}
+	mi := &file_api_v1_operator_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListWaveHostsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListWaveHostsRequest) ProtoMessage() {}
+
+func (x *ListWaveHostsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_operator_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListWaveHostsRequest.ProtoReflect.Descriptor instead.
+func (*ListWaveHostsRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *ListWaveHostsRequest) GetPage() *Page {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *ListWaveHostsRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ListWaveHostsRequest) GetPhases() []WaveHostPhase {
+	if x != nil {
+		return x.Phases
+	}
+	return nil
+}
+
+type ListWaveHostsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hosts         []*WaveHost            `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListWaveHostsResponse) Reset() {
+	*x = ListWaveHostsResponse{}
+	mi := &file_api_v1_operator_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListWaveHostsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListWaveHostsResponse) ProtoMessage() {}
+
+func (x *ListWaveHostsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_operator_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListWaveHostsResponse.ProtoReflect.Descriptor instead.
+func (*ListWaveHostsResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *ListWaveHostsResponse) GetHosts() []*WaveHost {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *ListWaveHostsResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+type ClaimWaveHostsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	MaxCount      uint32                 `protobuf:"varint,3,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimWaveHostsRequest) Reset() {
+	*x = ClaimWaveHostsRequest{}
+	mi := &file_api_v1_operator_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimWaveHostsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimWaveHostsRequest) ProtoMessage() {}
+
+func (x *ClaimWaveHostsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_operator_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimWaveHostsRequest.ProtoReflect.Descriptor instead.
+func (*ClaimWaveHostsRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *ClaimWaveHostsRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *ClaimWaveHostsRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ClaimWaveHostsRequest) GetMaxCount() uint32 {
+	if x != nil {
+		return x.MaxCount
+	}
+	return 0
+}
+
+type ClaimWaveHostsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty unless the wave is running.
+	Names         []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimWaveHostsResponse) Reset() {
+	*x = ClaimWaveHostsResponse{}
+	mi := &file_api_v1_operator_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimWaveHostsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimWaveHostsResponse) ProtoMessage() {}
+
+func (x *ClaimWaveHostsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_operator_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimWaveHostsResponse.ProtoReflect.Descriptor instead.
+func (*ClaimWaveHostsResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *ClaimWaveHostsResponse) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+type AcknowledgePatchRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Zero selects the wave that each host is in.
+	Id    uint64   `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	Names []string `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty"`
+	// Not empty if the patch has failed.
+	Failure       string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcknowledgePatchRequest) Reset() {
+	*x = AcknowledgePatchRequest{}
+	mi := &file_api_v1_operator_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcknowledgePatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcknowledgePatchRequest) ProtoMessage() {}
+
+func (x *AcknowledgePatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_operator_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcknowledgePatchRequest.ProtoReflect.Descriptor instead.
+func (*AcknowledgePatchRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *AcknowledgePatchRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *AcknowledgePatchRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *AcknowledgePatchRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *AcknowledgePatchRequest) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+type AcknowledgePatchResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcknowledgePatchResponse) Reset() {
+	*x = AcknowledgePatchResponse{}
+	mi := &file_api_v1_operator_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcknowledgePatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcknowledgePatchResponse) ProtoMessage() {}
+
+func (x *AcknowledgePatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_operator_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcknowledgePatchResponse.ProtoReflect.Descriptor instead.
+func (*AcknowledgePatchResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{56}
+}
+
 // Migration is one handoff attempt. A retry is a new Migration.
 type Migration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3076,7 +4481,7 @@ type Migration struct {
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_api_v1_operator_proto_msgTypes[41]
+	mi := &file_api_v1_operator_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3088,7 +4493,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[41]
+	mi := &file_api_v1_operator_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3101,7 +4506,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{41}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Migration) GetId() uint64 {
@@ -3270,7 +4675,7 @@ type ListMigrationsRequest struct {
 
 func (x *ListMigrationsRequest) Reset() {
 	*x = ListMigrationsRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[42]
+	mi := &file_api_v1_operator_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3282,7 +4687,7 @@ func (x *ListMigrationsRequest) String() string {
 func (*ListMigrationsRequest) ProtoMessage() {}
 
 func (x *ListMigrationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[42]
+	mi := &file_api_v1_operator_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3295,7 +4700,7 @@ func (x *ListMigrationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMigrationsRequest.ProtoReflect.Descriptor instead.
 func (*ListMigrationsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{42}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListMigrationsRequest) GetPage() *Page {
@@ -3364,7 +4769,7 @@ type ListMigrationsResponse struct {
 
 func (x *ListMigrationsResponse) Reset() {
 	*x = ListMigrationsResponse{}
-	mi := &file_api_v1_operator_proto_msgTypes[43]
+	mi := &file_api_v1_operator_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3376,7 +4781,7 @@ func (x *ListMigrationsResponse) String() string {
 func (*ListMigrationsResponse) ProtoMessage() {}
 
 func (x *ListMigrationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[43]
+	mi := &file_api_v1_operator_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3389,7 +4794,7 @@ func (x *ListMigrationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMigrationsResponse.ProtoReflect.Descriptor instead.
 func (*ListMigrationsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{43}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListMigrationsResponse) GetMigrations() []*Migration {
@@ -3415,7 +4820,7 @@ type GetMigrationRequest struct {
 
 func (x *GetMigrationRequest) Reset() {
 	*x = GetMigrationRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[44]
+	mi := &file_api_v1_operator_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3427,7 +4832,7 @@ func (x *GetMigrationRequest) String() string {
 func (*GetMigrationRequest) ProtoMessage() {}
 
 func (x *GetMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[44]
+	mi := &file_api_v1_operator_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3440,7 +4845,7 @@ func (x *GetMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMigrationRequest.ProtoReflect.Descriptor instead.
 func (*GetMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{44}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *GetMigrationRequest) GetId() uint64 {
@@ -3464,7 +4869,7 @@ type CancelMigrationRequest struct {
 
 func (x *CancelMigrationRequest) Reset() {
 	*x = CancelMigrationRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[45]
+	mi := &file_api_v1_operator_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3476,7 +4881,7 @@ func (x *CancelMigrationRequest) String() string {
 func (*CancelMigrationRequest) ProtoMessage() {}
 
 func (x *CancelMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[45]
+	mi := &file_api_v1_operator_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3489,7 +4894,7 @@ func (x *CancelMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMigrationRequest.ProtoReflect.Descriptor instead.
 func (*CancelMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{45}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *CancelMigrationRequest) GetRequestId() uint64 {
@@ -3527,7 +4932,7 @@ type ResolveMigrationRequest struct {
 
 func (x *ResolveMigrationRequest) Reset() {
 	*x = ResolveMigrationRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[46]
+	mi := &file_api_v1_operator_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3539,7 +4944,7 @@ func (x *ResolveMigrationRequest) String() string {
 func (*ResolveMigrationRequest) ProtoMessage() {}
 
 func (x *ResolveMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[46]
+	mi := &file_api_v1_operator_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3552,7 +4957,7 @@ func (x *ResolveMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveMigrationRequest.ProtoReflect.Descriptor instead.
 func (*ResolveMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{46}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ResolveMigrationRequest) GetRequestId() uint64 {
@@ -3609,7 +5014,7 @@ type Store struct {
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_api_v1_operator_proto_msgTypes[47]
+	mi := &file_api_v1_operator_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3621,7 +5026,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[47]
+	mi := &file_api_v1_operator_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3634,7 +5039,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{47}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Store) GetName() string {
@@ -3738,7 +5143,7 @@ type ListStoresRequest struct {
 
 func (x *ListStoresRequest) Reset() {
 	*x = ListStoresRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[48]
+	mi := &file_api_v1_operator_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3750,7 +5155,7 @@ func (x *ListStoresRequest) String() string {
 func (*ListStoresRequest) ProtoMessage() {}
 
 func (x *ListStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[48]
+	mi := &file_api_v1_operator_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3763,7 +5168,7 @@ func (x *ListStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoresRequest.ProtoReflect.Descriptor instead.
 func (*ListStoresRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{48}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ListStoresRequest) GetPage() *Page {
@@ -3790,7 +5195,7 @@ type ListStoresResponse struct {
 
 func (x *ListStoresResponse) Reset() {
 	*x = ListStoresResponse{}
-	mi := &file_api_v1_operator_proto_msgTypes[49]
+	mi := &file_api_v1_operator_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3802,7 +5207,7 @@ func (x *ListStoresResponse) String() string {
 func (*ListStoresResponse) ProtoMessage() {}
 
 func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[49]
+	mi := &file_api_v1_operator_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3815,7 +5220,7 @@ func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoresResponse.ProtoReflect.Descriptor instead.
 func (*ListStoresResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{49}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ListStoresResponse) GetStores() []*Store {
@@ -3842,7 +5247,7 @@ type AddStoreRequest struct {
 
 func (x *AddStoreRequest) Reset() {
 	*x = AddStoreRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[50]
+	mi := &file_api_v1_operator_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3854,7 +5259,7 @@ func (x *AddStoreRequest) String() string {
 func (*AddStoreRequest) ProtoMessage() {}
 
 func (x *AddStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[50]
+	mi := &file_api_v1_operator_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3867,7 +5272,7 @@ func (x *AddStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddStoreRequest.ProtoReflect.Descriptor instead.
 func (*AddStoreRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{50}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *AddStoreRequest) GetRequestId() uint64 {
@@ -3894,7 +5299,7 @@ type RemoveStoreRequest struct {
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[51]
+	mi := &file_api_v1_operator_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3906,7 +5311,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[51]
+	mi := &file_api_v1_operator_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3919,7 +5324,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{51}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *RemoveStoreRequest) GetRequestId() uint64 {
@@ -4177,7 +5582,116 @@ const file_api_v1_operator_proto_rawDesc = "" +
 	"timeout_ns\x18\x02 \x01(\x03R\ttimeoutNs\"9\n" +
 	"\x18WaitForSafeHostsResponse\x12\x1d\n" +
 	"\n" +
-	"safe_names\x18\x01 \x03(\tR\tsafeNames\"\xca\x05\n" +
+	"safe_names\x18\x01 \x03(\tR\tsafeNames\"\xa5\x06\n" +
+	"\n" +
+	"WavePolicy\x126\n" +
+	"\aoptions\x18\x01 \x01(\v2\x1c.drainless.v1.HandoffOptionsR\aoptions\x12\x1b\n" +
+	"\tmax_hosts\x18\x02 \x01(\rR\bmaxHosts\x12/\n" +
+	"\x14max_hosts_per_domain\x18\x03 \x01(\rR\x11maxHostsPerDomain\x12 \n" +
+	"\vconcurrency\x18\x04 \x01(\rR\vconcurrency\x12$\n" +
+	"\x0emax_per_source\x18\x05 \x01(\rR\fmaxPerSource\x12.\n" +
+	"\x13max_per_destination\x18\x06 \x01(\rR\x11maxPerDestination\x12\"\n" +
+	"\rmax_per_group\x18\a \x01(\rR\vmaxPerGroup\x12;\n" +
+	"\x1abandwidth_bytes_per_second\x18\b \x01(\x04R\x17bandwidthBytesPerSecond\x12*\n" +
+	"\x11max_attempt_count\x18\t \x01(\rR\x0fmaxAttemptCount\x12*\n" +
+	"\x0efailure_budget\x18\n" +
+	" \x01(\rH\x00R\rfailureBudget\x88\x01\x01\x12&\n" +
+	"\fpause_budget\x18\v \x01(\rH\x01R\vpauseBudget\x88\x01\x01\x12$\n" +
+	"\x0epause_limit_ns\x18\f \x01(\x03R\fpauseLimitNs\x12!\n" +
+	"\fskips_reboot\x18\r \x01(\bR\vskipsReboot\x123\n" +
+	"\x15needs_acknowledgement\x18\x0e \x01(\bR\x14needsAcknowledgement\x12(\n" +
+	"\x10stall_timeout_ns\x18\x0f \x01(\x03R\x0estallTimeoutNs\x12(\n" +
+	"\x10patch_timeout_ns\x18\x10 \x01(\x03R\x0epatchTimeoutNs\x12(\n" +
+	"\x10health_period_ns\x18\x11 \x01(\x03R\x0ehealthPeriodNs\x12\x18\n" +
+	"\arollout\x18\x12 \x01(\tR\arolloutB\x11\n" +
+	"\x0f_failure_budgetB\x0f\n" +
+	"\r_pause_budget\"\xf8\x01\n" +
+	"\x10StartWaveRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x14\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\x12B\n" +
+	"\x06labels\x18\x03 \x03(\v2*.drainless.v1.StartWaveRequest.LabelsEntryR\x06labels\x120\n" +
+	"\x06policy\x18\x04 \x01(\v2\x18.drainless.v1.WavePolicyR\x06policy\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"`\n" +
+	"\x0fPlanWaveRequest\x122\n" +
+	"\x04wave\x18\x01 \x01(\v2\x1e.drainless.v1.StartWaveRequestR\x04wave\x12\x19\n" +
+	"\bpatch_ns\x18\x02 \x01(\x03R\apatchNs\"\x9e\x04\n" +
+	"\bWavePlan\x120\n" +
+	"\x06policy\x18\x01 \x01(\v2\x18.drainless.v1.WavePolicyR\x06policy\x12\x1d\n" +
+	"\n" +
+	"host_count\x18\x02 \x01(\rR\thostCount\x12\x19\n" +
+	"\bvm_count\x18\x03 \x01(\rR\avmCount\x12'\n" +
+	"\x0fmigration_count\x18\x04 \x01(\rR\x0emigrationCount\x122\n" +
+	"\x15required_memory_bytes\x18\x05 \x01(\x04R\x13requiredMemoryBytes\x12.\n" +
+	"\x13required_vcpu_count\x18\x06 \x01(\x04R\x11requiredVcpuCount\x12*\n" +
+	"\x11free_memory_bytes\x18\a \x01(\x04R\x0ffreeMemoryBytes\x12#\n" +
+	"\rblocker_count\x18\b \x01(\rR\fblockerCount\x126\n" +
+	"\bblockers\x18\t \x03(\v2\x1a.drainless.v1.DrainBlockerR\bblockers\x122\n" +
+	"\x15estimated_duration_ns\x18\n" +
+	" \x01(\x03R\x13estimatedDurationNs\x129\n" +
+	"\x19transfer_bytes_per_second\x18\v \x01(\x04R\x16transferBytesPerSecond\x12!\n" +
+	"\fsample_count\x18\f \x01(\rR\vsampleCount\"\x82\x04\n" +
+	"\x04Wave\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12-\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x17.drainless.v1.WaveStateR\x05state\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x120\n" +
+	"\x06policy\x18\x04 \x01(\v2\x18.drainless.v1.WavePolicyR\x06policy\x12)\n" +
+	"\x05drain\x18\x05 \x01(\v2\x13.drainless.v1.DrainR\x05drain\x12!\n" +
+	"\fqueued_count\x18\x06 \x01(\rR\vqueuedCount\x12%\n" +
+	"\x0edraining_count\x18\a \x01(\rR\rdrainingCount\x12\x1d\n" +
+	"\n" +
+	"safe_count\x18\b \x01(\rR\tsafeCount\x12%\n" +
+	"\x0epatching_count\x18\t \x01(\rR\rpatchingCount\x12%\n" +
+	"\x0echecking_count\x18\n" +
+	" \x01(\rR\rcheckingCount\x12\x1d\n" +
+	"\n" +
+	"done_count\x18\v \x01(\rR\tdoneCount\x12!\n" +
+	"\ffailed_count\x18\f \x01(\rR\vfailedCount\x12#\n" +
+	"\rskipped_count\x18\r \x01(\rR\fskippedCount\x12(\n" +
+	"\x10long_pause_count\x18\x0e \x01(\rR\x0elongPauseCount\"?\n" +
+	"\x0eGetWaveRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
+	"\n" +
+	"timeout_ns\x18\x02 \x01(\x03R\ttimeoutNs\"\x12\n" +
+	"\x10ListWavesRequest\"=\n" +
+	"\x11ListWavesResponse\x12(\n" +
+	"\x05waves\x18\x01 \x03(\v2\x12.drainless.v1.WaveR\x05waves\"u\n" +
+	"\x12ControlWaveRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x120\n" +
+	"\x06action\x18\x03 \x01(\x0e2\x18.drainless.v1.WaveActionR\x06action\"\xcf\x01\n" +
+	"\bWaveHost\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
+	"\x05phase\x18\x02 \x01(\x0e2\x1b.drainless.v1.WaveHostPhaseR\x05phase\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\"\n" +
+	"\rdrain_unix_ns\x18\x04 \x01(\x03R\vdrainUnixNs\x12 \n" +
+	"\fsafe_unix_ns\x18\x05 \x01(\x03R\n" +
+	"safeUnixNs\x12\x1e\n" +
+	"\vend_unix_ns\x18\x06 \x01(\x03R\tendUnixNs\"\x83\x01\n" +
+	"\x14ListWaveHostsRequest\x12&\n" +
+	"\x04page\x18\x01 \x01(\v2\x12.drainless.v1.PageR\x04page\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x123\n" +
+	"\x06phases\x18\x03 \x03(\x0e2\x1b.drainless.v1.WaveHostPhaseR\x06phases\"m\n" +
+	"\x15ListWaveHostsResponse\x12,\n" +
+	"\x05hosts\x18\x01 \x03(\v2\x16.drainless.v1.WaveHostR\x05hosts\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"c\n" +
+	"\x15ClaimWaveHostsRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1b\n" +
+	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\".\n" +
+	"\x16ClaimWaveHostsResponse\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"x\n" +
+	"\x17AcknowledgePatchRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05names\x18\x03 \x03(\tR\x05names\x12\x18\n" +
+	"\afailure\x18\x04 \x01(\tR\afailure\"\x1a\n" +
+	"\x18AcknowledgePatchResponse\"\xca\x05\n" +
 	"\tMigration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x13\n" +
@@ -4268,7 +5782,31 @@ const file_api_v1_operator_proto_rawDesc = "" +
 	"\x0fVM_STATE_PAUSED\x10\x03\x12\x15\n" +
 	"\x11VM_STATE_STOPPING\x10\x04\x12\x14\n" +
 	"\x10VM_STATE_STOPPED\x10\x05\x12\x11\n" +
-	"\rVM_STATE_LOST\x10\x06*\xcc\x02\n" +
+	"\rVM_STATE_LOST\x10\x06*\x9e\x01\n" +
+	"\tWaveState\x12\x1a\n" +
+	"\x16WAVE_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12WAVE_STATE_RUNNING\x10\x01\x12\x15\n" +
+	"\x11WAVE_STATE_PAUSED\x10\x02\x12\x15\n" +
+	"\x11WAVE_STATE_HALTED\x10\x03\x12\x17\n" +
+	"\x13WAVE_STATE_FINISHED\x10\x04\x12\x16\n" +
+	"\x12WAVE_STATE_ABORTED\x10\x05*\x86\x01\n" +
+	"\n" +
+	"WaveAction\x12\x1b\n" +
+	"\x17WAVE_ACTION_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11WAVE_ACTION_PAUSE\x10\x01\x12\x16\n" +
+	"\x12WAVE_ACTION_RESUME\x10\x02\x12\x15\n" +
+	"\x11WAVE_ACTION_RETRY\x10\x03\x12\x15\n" +
+	"\x11WAVE_ACTION_ABORT\x10\x04*\x93\x02\n" +
+	"\rWaveHostPhase\x12\x1f\n" +
+	"\x1bWAVE_HOST_PHASE_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16WAVE_HOST_PHASE_QUEUED\x10\x01\x12\x1c\n" +
+	"\x18WAVE_HOST_PHASE_DRAINING\x10\x02\x12\x18\n" +
+	"\x14WAVE_HOST_PHASE_SAFE\x10\x03\x12\x1c\n" +
+	"\x18WAVE_HOST_PHASE_PATCHING\x10\x04\x12\x1c\n" +
+	"\x18WAVE_HOST_PHASE_CHECKING\x10\x05\x12\x18\n" +
+	"\x14WAVE_HOST_PHASE_DONE\x10\x06\x12\x1a\n" +
+	"\x16WAVE_HOST_PHASE_FAILED\x10\a\x12\x1b\n" +
+	"\x17WAVE_HOST_PHASE_SKIPPED\x10\b*\xcc\x02\n" +
 	"\x0eMigrationState\x12\x1f\n" +
 	"\x1bMIGRATION_STATE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bMIGRATION_STATE_IN_PROGRESS\x10\x01\x12\x1c\n" +
@@ -4287,7 +5825,7 @@ const file_api_v1_operator_proto_rawDesc = "" +
 	"\x18STORE_STATE_DISCONNECTED\x10\x02\x12\x14\n" +
 	"\x10STORE_STATE_DEAD\x10\x03\x12\x18\n" +
 	"\x14STORE_STATE_REMOVING\x10\x04\x12\x17\n" +
-	"\x13STORE_STATE_REMOVED\x10\x052\x8a\x11\n" +
+	"\x13STORE_STATE_REMOVED\x10\x052\xf8\x15\n" +
 	"\x0fOperatorService\x12L\n" +
 	"\tGetLeader\x12\x1e.drainless.v1.GetLeaderRequest\x1a\x1f.drainless.v1.GetLeaderResponse\x12V\n" +
 	"\x10GetClusterStatus\x12%.drainless.v1.GetClusterStatusRequest\x1a\x1b.drainless.v1.ClusterStatus\x12A\n" +
@@ -4313,7 +5851,15 @@ const file_api_v1_operator_proto_rawDesc = "" +
 	"DrainHosts\x12\x1f.drainless.v1.DrainHostsRequest\x1a\x13.drainless.v1.Drain\x12>\n" +
 	"\bGetDrain\x12\x1d.drainless.v1.GetDrainRequest\x1a\x13.drainless.v1.Drain\x12K\n" +
 	"\x0fConfirmHostDown\x12$.drainless.v1.ConfirmHostDownRequest\x1a\x12.drainless.v1.Host\x12a\n" +
-	"\x10WaitForSafeHosts\x12%.drainless.v1.WaitForSafeHostsRequest\x1a&.drainless.v1.WaitForSafeHostsResponse\x12[\n" +
+	"\x10WaitForSafeHosts\x12%.drainless.v1.WaitForSafeHostsRequest\x1a&.drainless.v1.WaitForSafeHostsResponse\x12A\n" +
+	"\bPlanWave\x12\x1d.drainless.v1.PlanWaveRequest\x1a\x16.drainless.v1.WavePlan\x12?\n" +
+	"\tStartWave\x12\x1e.drainless.v1.StartWaveRequest\x1a\x12.drainless.v1.Wave\x12;\n" +
+	"\aGetWave\x12\x1c.drainless.v1.GetWaveRequest\x1a\x12.drainless.v1.Wave\x12L\n" +
+	"\tListWaves\x12\x1e.drainless.v1.ListWavesRequest\x1a\x1f.drainless.v1.ListWavesResponse\x12C\n" +
+	"\vControlWave\x12 .drainless.v1.ControlWaveRequest\x1a\x12.drainless.v1.Wave\x12X\n" +
+	"\rListWaveHosts\x12\".drainless.v1.ListWaveHostsRequest\x1a#.drainless.v1.ListWaveHostsResponse\x12[\n" +
+	"\x0eClaimWaveHosts\x12#.drainless.v1.ClaimWaveHostsRequest\x1a$.drainless.v1.ClaimWaveHostsResponse\x12a\n" +
+	"\x10AcknowledgePatch\x12%.drainless.v1.AcknowledgePatchRequest\x1a&.drainless.v1.AcknowledgePatchResponse\x12[\n" +
 	"\x0eListMigrations\x12#.drainless.v1.ListMigrationsRequest\x1a$.drainless.v1.ListMigrationsResponse\x12J\n" +
 	"\fGetMigration\x12!.drainless.v1.GetMigrationRequest\x1a\x17.drainless.v1.Migration\x12P\n" +
 	"\x0fCancelMigration\x12$.drainless.v1.CancelMigrationRequest\x1a\x17.drainless.v1.Migration\x12K\n" +
@@ -4335,168 +5881,219 @@ func file_api_v1_operator_proto_rawDescGZIP() []byte {
 	return file_api_v1_operator_proto_rawDescData
 }
 
-var file_api_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_api_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_api_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_api_v1_operator_proto_goTypes = []any{
 	(VmState)(0),                     // 0: drainless.v1.VmState
-	(MigrationState)(0),              // 1: drainless.v1.MigrationState
-	(StoreState)(0),                  // 2: drainless.v1.StoreState
-	(*Page)(nil),                     // 3: drainless.v1.Page
-	(*GetLeaderRequest)(nil),         // 4: drainless.v1.GetLeaderRequest
-	(*GetLeaderResponse)(nil),        // 5: drainless.v1.GetLeaderResponse
-	(*GetClusterStatusRequest)(nil),  // 6: drainless.v1.GetClusterStatusRequest
-	(*ClusterStatus)(nil),            // 7: drainless.v1.ClusterStatus
-	(*ControllerStatus)(nil),         // 8: drainless.v1.ControllerStatus
-	(*Disk)(nil),                     // 9: drainless.v1.Disk
-	(*CreateDiskRequest)(nil),        // 10: drainless.v1.CreateDiskRequest
-	(*ListDisksRequest)(nil),         // 11: drainless.v1.ListDisksRequest
-	(*ListDisksResponse)(nil),        // 12: drainless.v1.ListDisksResponse
-	(*DeleteDiskRequest)(nil),        // 13: drainless.v1.DeleteDiskRequest
-	(*DeleteDiskResponse)(nil),       // 14: drainless.v1.DeleteDiskResponse
-	(*GrantDiskRequest)(nil),         // 15: drainless.v1.GrantDiskRequest
-	(*GrantDiskResponse)(nil),        // 16: drainless.v1.GrantDiskResponse
-	(*Vm)(nil),                       // 17: drainless.v1.Vm
-	(*CreateVmRequest)(nil),          // 18: drainless.v1.CreateVmRequest
-	(*ListVmsRequest)(nil),           // 19: drainless.v1.ListVmsRequest
-	(*ListVmsResponse)(nil),          // 20: drainless.v1.ListVmsResponse
-	(*GetVmRequest)(nil),             // 21: drainless.v1.GetVmRequest
-	(*MigrateVmRequest)(nil),         // 22: drainless.v1.MigrateVmRequest
-	(*MigrateVmResponse)(nil),        // 23: drainless.v1.MigrateVmResponse
-	(*StopVmRequest)(nil),            // 24: drainless.v1.StopVmRequest
-	(*StartVmRequest)(nil),           // 25: drainless.v1.StartVmRequest
-	(*DeleteVmRequest)(nil),          // 26: drainless.v1.DeleteVmRequest
-	(*DeleteVmResponse)(nil),         // 27: drainless.v1.DeleteVmResponse
-	(*ControlGuestRequest)(nil),      // 28: drainless.v1.ControlGuestRequest
-	(*Host)(nil),                     // 29: drainless.v1.Host
-	(*ListHostsRequest)(nil),         // 30: drainless.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),        // 31: drainless.v1.ListHostsResponse
-	(*GetHostRequest)(nil),           // 32: drainless.v1.GetHostRequest
-	(*CordonHostsRequest)(nil),       // 33: drainless.v1.CordonHostsRequest
-	(*CordonHostsResponse)(nil),      // 34: drainless.v1.CordonHostsResponse
-	(*UncordonHostsRequest)(nil),     // 35: drainless.v1.UncordonHostsRequest
-	(*UncordonHostsResponse)(nil),    // 36: drainless.v1.UncordonHostsResponse
-	(*DrainHostsRequest)(nil),        // 37: drainless.v1.DrainHostsRequest
-	(*Drain)(nil),                    // 38: drainless.v1.Drain
-	(*DrainBlocker)(nil),             // 39: drainless.v1.DrainBlocker
-	(*GetDrainRequest)(nil),          // 40: drainless.v1.GetDrainRequest
-	(*ConfirmHostDownRequest)(nil),   // 41: drainless.v1.ConfirmHostDownRequest
-	(*WaitForSafeHostsRequest)(nil),  // 42: drainless.v1.WaitForSafeHostsRequest
-	(*WaitForSafeHostsResponse)(nil), // 43: drainless.v1.WaitForSafeHostsResponse
-	(*Migration)(nil),                // 44: drainless.v1.Migration
-	(*ListMigrationsRequest)(nil),    // 45: drainless.v1.ListMigrationsRequest
-	(*ListMigrationsResponse)(nil),   // 46: drainless.v1.ListMigrationsResponse
-	(*GetMigrationRequest)(nil),      // 47: drainless.v1.GetMigrationRequest
-	(*CancelMigrationRequest)(nil),   // 48: drainless.v1.CancelMigrationRequest
-	(*ResolveMigrationRequest)(nil),  // 49: drainless.v1.ResolveMigrationRequest
-	(*Store)(nil),                    // 50: drainless.v1.Store
-	(*ListStoresRequest)(nil),        // 51: drainless.v1.ListStoresRequest
-	(*ListStoresResponse)(nil),       // 52: drainless.v1.ListStoresResponse
-	(*AddStoreRequest)(nil),          // 53: drainless.v1.AddStoreRequest
-	(*RemoveStoreRequest)(nil),       // 54: drainless.v1.RemoveStoreRequest
-	nil,                              // 55: drainless.v1.Host.LabelsEntry
-	nil,                              // 56: drainless.v1.ListHostsRequest.LabelsEntry
-	(*VmSpec)(nil),                   // 57: drainless.v1.VmSpec
-	(*HandoffOptions)(nil),           // 58: drainless.v1.HandoffOptions
-	(GuestAction)(0),                 // 59: drainless.v1.GuestAction
-	(HandoffPhase)(0),                // 60: drainless.v1.HandoffPhase
-	(*AttemptResult)(nil),            // 61: drainless.v1.AttemptResult
-	(*GuestStatus)(nil),              // 62: drainless.v1.GuestStatus
+	(WaveState)(0),                   // 1: drainless.v1.WaveState
+	(WaveAction)(0),                  // 2: drainless.v1.WaveAction
+	(WaveHostPhase)(0),               // 3: drainless.v1.WaveHostPhase
+	(MigrationState)(0),              // 4: drainless.v1.MigrationState
+	(StoreState)(0),                  // 5: drainless.v1.StoreState
+	(*Page)(nil),                     // 6: drainless.v1.Page
+	(*GetLeaderRequest)(nil),         // 7: drainless.v1.GetLeaderRequest
+	(*GetLeaderResponse)(nil),        // 8: drainless.v1.GetLeaderResponse
+	(*GetClusterStatusRequest)(nil),  // 9: drainless.v1.GetClusterStatusRequest
+	(*ClusterStatus)(nil),            // 10: drainless.v1.ClusterStatus
+	(*ControllerStatus)(nil),         // 11: drainless.v1.ControllerStatus
+	(*Disk)(nil),                     // 12: drainless.v1.Disk
+	(*CreateDiskRequest)(nil),        // 13: drainless.v1.CreateDiskRequest
+	(*ListDisksRequest)(nil),         // 14: drainless.v1.ListDisksRequest
+	(*ListDisksResponse)(nil),        // 15: drainless.v1.ListDisksResponse
+	(*DeleteDiskRequest)(nil),        // 16: drainless.v1.DeleteDiskRequest
+	(*DeleteDiskResponse)(nil),       // 17: drainless.v1.DeleteDiskResponse
+	(*GrantDiskRequest)(nil),         // 18: drainless.v1.GrantDiskRequest
+	(*GrantDiskResponse)(nil),        // 19: drainless.v1.GrantDiskResponse
+	(*Vm)(nil),                       // 20: drainless.v1.Vm
+	(*CreateVmRequest)(nil),          // 21: drainless.v1.CreateVmRequest
+	(*ListVmsRequest)(nil),           // 22: drainless.v1.ListVmsRequest
+	(*ListVmsResponse)(nil),          // 23: drainless.v1.ListVmsResponse
+	(*GetVmRequest)(nil),             // 24: drainless.v1.GetVmRequest
+	(*MigrateVmRequest)(nil),         // 25: drainless.v1.MigrateVmRequest
+	(*MigrateVmResponse)(nil),        // 26: drainless.v1.MigrateVmResponse
+	(*StopVmRequest)(nil),            // 27: drainless.v1.StopVmRequest
+	(*StartVmRequest)(nil),           // 28: drainless.v1.StartVmRequest
+	(*DeleteVmRequest)(nil),          // 29: drainless.v1.DeleteVmRequest
+	(*DeleteVmResponse)(nil),         // 30: drainless.v1.DeleteVmResponse
+	(*ControlGuestRequest)(nil),      // 31: drainless.v1.ControlGuestRequest
+	(*Host)(nil),                     // 32: drainless.v1.Host
+	(*ListHostsRequest)(nil),         // 33: drainless.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),        // 34: drainless.v1.ListHostsResponse
+	(*GetHostRequest)(nil),           // 35: drainless.v1.GetHostRequest
+	(*CordonHostsRequest)(nil),       // 36: drainless.v1.CordonHostsRequest
+	(*CordonHostsResponse)(nil),      // 37: drainless.v1.CordonHostsResponse
+	(*UncordonHostsRequest)(nil),     // 38: drainless.v1.UncordonHostsRequest
+	(*UncordonHostsResponse)(nil),    // 39: drainless.v1.UncordonHostsResponse
+	(*DrainHostsRequest)(nil),        // 40: drainless.v1.DrainHostsRequest
+	(*Drain)(nil),                    // 41: drainless.v1.Drain
+	(*DrainBlocker)(nil),             // 42: drainless.v1.DrainBlocker
+	(*GetDrainRequest)(nil),          // 43: drainless.v1.GetDrainRequest
+	(*ConfirmHostDownRequest)(nil),   // 44: drainless.v1.ConfirmHostDownRequest
+	(*WaitForSafeHostsRequest)(nil),  // 45: drainless.v1.WaitForSafeHostsRequest
+	(*WaitForSafeHostsResponse)(nil), // 46: drainless.v1.WaitForSafeHostsResponse
+	(*WavePolicy)(nil),               // 47: drainless.v1.WavePolicy
+	(*StartWaveRequest)(nil),         // 48: drainless.v1.StartWaveRequest
+	(*PlanWaveRequest)(nil),          // 49: drainless.v1.PlanWaveRequest
+	(*WavePlan)(nil),                 // 50: drainless.v1.WavePlan
+	(*Wave)(nil),                     // 51: drainless.v1.Wave
+	(*GetWaveRequest)(nil),           // 52: drainless.v1.GetWaveRequest
+	(*ListWavesRequest)(nil),         // 53: drainless.v1.ListWavesRequest
+	(*ListWavesResponse)(nil),        // 54: drainless.v1.ListWavesResponse
+	(*ControlWaveRequest)(nil),       // 55: drainless.v1.ControlWaveRequest
+	(*WaveHost)(nil),                 // 56: drainless.v1.WaveHost
+	(*ListWaveHostsRequest)(nil),     // 57: drainless.v1.ListWaveHostsRequest
+	(*ListWaveHostsResponse)(nil),    // 58: drainless.v1.ListWaveHostsResponse
+	(*ClaimWaveHostsRequest)(nil),    // 59: drainless.v1.ClaimWaveHostsRequest
+	(*ClaimWaveHostsResponse)(nil),   // 60: drainless.v1.ClaimWaveHostsResponse
+	(*AcknowledgePatchRequest)(nil),  // 61: drainless.v1.AcknowledgePatchRequest
+	(*AcknowledgePatchResponse)(nil), // 62: drainless.v1.AcknowledgePatchResponse
+	(*Migration)(nil),                // 63: drainless.v1.Migration
+	(*ListMigrationsRequest)(nil),    // 64: drainless.v1.ListMigrationsRequest
+	(*ListMigrationsResponse)(nil),   // 65: drainless.v1.ListMigrationsResponse
+	(*GetMigrationRequest)(nil),      // 66: drainless.v1.GetMigrationRequest
+	(*CancelMigrationRequest)(nil),   // 67: drainless.v1.CancelMigrationRequest
+	(*ResolveMigrationRequest)(nil),  // 68: drainless.v1.ResolveMigrationRequest
+	(*Store)(nil),                    // 69: drainless.v1.Store
+	(*ListStoresRequest)(nil),        // 70: drainless.v1.ListStoresRequest
+	(*ListStoresResponse)(nil),       // 71: drainless.v1.ListStoresResponse
+	(*AddStoreRequest)(nil),          // 72: drainless.v1.AddStoreRequest
+	(*RemoveStoreRequest)(nil),       // 73: drainless.v1.RemoveStoreRequest
+	nil,                              // 74: drainless.v1.Host.LabelsEntry
+	nil,                              // 75: drainless.v1.ListHostsRequest.LabelsEntry
+	nil,                              // 76: drainless.v1.StartWaveRequest.LabelsEntry
+	(*VmSpec)(nil),                   // 77: drainless.v1.VmSpec
+	(*HandoffOptions)(nil),           // 78: drainless.v1.HandoffOptions
+	(GuestAction)(0),                 // 79: drainless.v1.GuestAction
+	(HandoffPhase)(0),                // 80: drainless.v1.HandoffPhase
+	(*AttemptResult)(nil),            // 81: drainless.v1.AttemptResult
+	(*GuestStatus)(nil),              // 82: drainless.v1.GuestStatus
 }
 var file_api_v1_operator_proto_depIdxs = []int32{
-	8,  // 0: drainless.v1.ClusterStatus.controllers:type_name -> drainless.v1.ControllerStatus
-	3,  // 1: drainless.v1.ListDisksRequest.page:type_name -> drainless.v1.Page
-	9,  // 2: drainless.v1.ListDisksResponse.disks:type_name -> drainless.v1.Disk
-	9,  // 3: drainless.v1.GrantDiskResponse.disk:type_name -> drainless.v1.Disk
-	57, // 4: drainless.v1.Vm.spec:type_name -> drainless.v1.VmSpec
+	11, // 0: drainless.v1.ClusterStatus.controllers:type_name -> drainless.v1.ControllerStatus
+	6,  // 1: drainless.v1.ListDisksRequest.page:type_name -> drainless.v1.Page
+	12, // 2: drainless.v1.ListDisksResponse.disks:type_name -> drainless.v1.Disk
+	12, // 3: drainless.v1.GrantDiskResponse.disk:type_name -> drainless.v1.Disk
+	77, // 4: drainless.v1.Vm.spec:type_name -> drainless.v1.VmSpec
 	0,  // 5: drainless.v1.Vm.state:type_name -> drainless.v1.VmState
-	57, // 6: drainless.v1.CreateVmRequest.spec:type_name -> drainless.v1.VmSpec
-	3,  // 7: drainless.v1.ListVmsRequest.page:type_name -> drainless.v1.Page
+	77, // 6: drainless.v1.CreateVmRequest.spec:type_name -> drainless.v1.VmSpec
+	6,  // 7: drainless.v1.ListVmsRequest.page:type_name -> drainless.v1.Page
 	0,  // 8: drainless.v1.ListVmsRequest.states:type_name -> drainless.v1.VmState
-	17, // 9: drainless.v1.ListVmsResponse.vms:type_name -> drainless.v1.Vm
-	58, // 10: drainless.v1.MigrateVmRequest.options:type_name -> drainless.v1.HandoffOptions
-	17, // 11: drainless.v1.MigrateVmResponse.vm:type_name -> drainless.v1.Vm
-	44, // 12: drainless.v1.MigrateVmResponse.attempts:type_name -> drainless.v1.Migration
-	59, // 13: drainless.v1.ControlGuestRequest.action:type_name -> drainless.v1.GuestAction
-	55, // 14: drainless.v1.Host.labels:type_name -> drainless.v1.Host.LabelsEntry
-	3,  // 15: drainless.v1.ListHostsRequest.page:type_name -> drainless.v1.Page
-	56, // 16: drainless.v1.ListHostsRequest.labels:type_name -> drainless.v1.ListHostsRequest.LabelsEntry
-	29, // 17: drainless.v1.ListHostsResponse.hosts:type_name -> drainless.v1.Host
-	58, // 18: drainless.v1.DrainHostsRequest.options:type_name -> drainless.v1.HandoffOptions
-	58, // 19: drainless.v1.Drain.options:type_name -> drainless.v1.HandoffOptions
-	39, // 20: drainless.v1.Drain.blockers:type_name -> drainless.v1.DrainBlocker
-	58, // 21: drainless.v1.Migration.options:type_name -> drainless.v1.HandoffOptions
-	1,  // 22: drainless.v1.Migration.state:type_name -> drainless.v1.MigrationState
-	60, // 23: drainless.v1.Migration.phase:type_name -> drainless.v1.HandoffPhase
-	61, // 24: drainless.v1.Migration.result:type_name -> drainless.v1.AttemptResult
-	3,  // 25: drainless.v1.ListMigrationsRequest.page:type_name -> drainless.v1.Page
-	1,  // 26: drainless.v1.ListMigrationsRequest.states:type_name -> drainless.v1.MigrationState
-	44, // 27: drainless.v1.ListMigrationsResponse.migrations:type_name -> drainless.v1.Migration
-	2,  // 28: drainless.v1.Store.state:type_name -> drainless.v1.StoreState
-	3,  // 29: drainless.v1.ListStoresRequest.page:type_name -> drainless.v1.Page
-	50, // 30: drainless.v1.ListStoresResponse.stores:type_name -> drainless.v1.Store
-	4,  // 31: drainless.v1.OperatorService.GetLeader:input_type -> drainless.v1.GetLeaderRequest
-	6,  // 32: drainless.v1.OperatorService.GetClusterStatus:input_type -> drainless.v1.GetClusterStatusRequest
-	10, // 33: drainless.v1.OperatorService.CreateDisk:input_type -> drainless.v1.CreateDiskRequest
-	11, // 34: drainless.v1.OperatorService.ListDisks:input_type -> drainless.v1.ListDisksRequest
-	13, // 35: drainless.v1.OperatorService.DeleteDisk:input_type -> drainless.v1.DeleteDiskRequest
-	15, // 36: drainless.v1.OperatorService.GrantDisk:input_type -> drainless.v1.GrantDiskRequest
-	18, // 37: drainless.v1.OperatorService.CreateVm:input_type -> drainless.v1.CreateVmRequest
-	19, // 38: drainless.v1.OperatorService.ListVms:input_type -> drainless.v1.ListVmsRequest
-	21, // 39: drainless.v1.OperatorService.GetVm:input_type -> drainless.v1.GetVmRequest
-	22, // 40: drainless.v1.OperatorService.MigrateVm:input_type -> drainless.v1.MigrateVmRequest
-	24, // 41: drainless.v1.OperatorService.StopVm:input_type -> drainless.v1.StopVmRequest
-	25, // 42: drainless.v1.OperatorService.StartVm:input_type -> drainless.v1.StartVmRequest
-	26, // 43: drainless.v1.OperatorService.DeleteVm:input_type -> drainless.v1.DeleteVmRequest
-	28, // 44: drainless.v1.OperatorService.ControlGuest:input_type -> drainless.v1.ControlGuestRequest
-	30, // 45: drainless.v1.OperatorService.ListHosts:input_type -> drainless.v1.ListHostsRequest
-	32, // 46: drainless.v1.OperatorService.GetHost:input_type -> drainless.v1.GetHostRequest
-	33, // 47: drainless.v1.OperatorService.CordonHosts:input_type -> drainless.v1.CordonHostsRequest
-	35, // 48: drainless.v1.OperatorService.UncordonHosts:input_type -> drainless.v1.UncordonHostsRequest
-	37, // 49: drainless.v1.OperatorService.DrainHosts:input_type -> drainless.v1.DrainHostsRequest
-	40, // 50: drainless.v1.OperatorService.GetDrain:input_type -> drainless.v1.GetDrainRequest
-	41, // 51: drainless.v1.OperatorService.ConfirmHostDown:input_type -> drainless.v1.ConfirmHostDownRequest
-	42, // 52: drainless.v1.OperatorService.WaitForSafeHosts:input_type -> drainless.v1.WaitForSafeHostsRequest
-	45, // 53: drainless.v1.OperatorService.ListMigrations:input_type -> drainless.v1.ListMigrationsRequest
-	47, // 54: drainless.v1.OperatorService.GetMigration:input_type -> drainless.v1.GetMigrationRequest
-	48, // 55: drainless.v1.OperatorService.CancelMigration:input_type -> drainless.v1.CancelMigrationRequest
-	49, // 56: drainless.v1.OperatorService.ResolveMigration:input_type -> drainless.v1.ResolveMigrationRequest
-	51, // 57: drainless.v1.OperatorService.ListStores:input_type -> drainless.v1.ListStoresRequest
-	53, // 58: drainless.v1.OperatorService.AddStore:input_type -> drainless.v1.AddStoreRequest
-	54, // 59: drainless.v1.OperatorService.RemoveStore:input_type -> drainless.v1.RemoveStoreRequest
-	5,  // 60: drainless.v1.OperatorService.GetLeader:output_type -> drainless.v1.GetLeaderResponse
-	7,  // 61: drainless.v1.OperatorService.GetClusterStatus:output_type -> drainless.v1.ClusterStatus
-	9,  // 62: drainless.v1.OperatorService.CreateDisk:output_type -> drainless.v1.Disk
-	12, // 63: drainless.v1.OperatorService.ListDisks:output_type -> drainless.v1.ListDisksResponse
-	14, // 64: drainless.v1.OperatorService.DeleteDisk:output_type -> drainless.v1.DeleteDiskResponse
-	16, // 65: drainless.v1.OperatorService.GrantDisk:output_type -> drainless.v1.GrantDiskResponse
-	17, // 66: drainless.v1.OperatorService.CreateVm:output_type -> drainless.v1.Vm
-	20, // 67: drainless.v1.OperatorService.ListVms:output_type -> drainless.v1.ListVmsResponse
-	17, // 68: drainless.v1.OperatorService.GetVm:output_type -> drainless.v1.Vm
-	23, // 69: drainless.v1.OperatorService.MigrateVm:output_type -> drainless.v1.MigrateVmResponse
-	17, // 70: drainless.v1.OperatorService.StopVm:output_type -> drainless.v1.Vm
-	17, // 71: drainless.v1.OperatorService.StartVm:output_type -> drainless.v1.Vm
-	27, // 72: drainless.v1.OperatorService.DeleteVm:output_type -> drainless.v1.DeleteVmResponse
-	62, // 73: drainless.v1.OperatorService.ControlGuest:output_type -> drainless.v1.GuestStatus
-	31, // 74: drainless.v1.OperatorService.ListHosts:output_type -> drainless.v1.ListHostsResponse
-	29, // 75: drainless.v1.OperatorService.GetHost:output_type -> drainless.v1.Host
-	34, // 76: drainless.v1.OperatorService.CordonHosts:output_type -> drainless.v1.CordonHostsResponse
-	36, // 77: drainless.v1.OperatorService.UncordonHosts:output_type -> drainless.v1.UncordonHostsResponse
-	38, // 78: drainless.v1.OperatorService.DrainHosts:output_type -> drainless.v1.Drain
-	38, // 79: drainless.v1.OperatorService.GetDrain:output_type -> drainless.v1.Drain
-	29, // 80: drainless.v1.OperatorService.ConfirmHostDown:output_type -> drainless.v1.Host
-	43, // 81: drainless.v1.OperatorService.WaitForSafeHosts:output_type -> drainless.v1.WaitForSafeHostsResponse
-	46, // 82: drainless.v1.OperatorService.ListMigrations:output_type -> drainless.v1.ListMigrationsResponse
-	44, // 83: drainless.v1.OperatorService.GetMigration:output_type -> drainless.v1.Migration
-	44, // 84: drainless.v1.OperatorService.CancelMigration:output_type -> drainless.v1.Migration
-	17, // 85: drainless.v1.OperatorService.ResolveMigration:output_type -> drainless.v1.Vm
-	52, // 86: drainless.v1.OperatorService.ListStores:output_type -> drainless.v1.ListStoresResponse
-	50, // 87: drainless.v1.OperatorService.AddStore:output_type -> drainless.v1.Store
-	50, // 88: drainless.v1.OperatorService.RemoveStore:output_type -> drainless.v1.Store
-	60, // [60:89] is the sub-list for method output_type
-	31, // [31:60] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	20, // 9: drainless.v1.ListVmsResponse.vms:type_name -> drainless.v1.Vm
+	78, // 10: drainless.v1.MigrateVmRequest.options:type_name -> drainless.v1.HandoffOptions
+	20, // 11: drainless.v1.MigrateVmResponse.vm:type_name -> drainless.v1.Vm
+	63, // 12: drainless.v1.MigrateVmResponse.attempts:type_name -> drainless.v1.Migration
+	79, // 13: drainless.v1.ControlGuestRequest.action:type_name -> drainless.v1.GuestAction
+	74, // 14: drainless.v1.Host.labels:type_name -> drainless.v1.Host.LabelsEntry
+	6,  // 15: drainless.v1.ListHostsRequest.page:type_name -> drainless.v1.Page
+	75, // 16: drainless.v1.ListHostsRequest.labels:type_name -> drainless.v1.ListHostsRequest.LabelsEntry
+	32, // 17: drainless.v1.ListHostsResponse.hosts:type_name -> drainless.v1.Host
+	78, // 18: drainless.v1.DrainHostsRequest.options:type_name -> drainless.v1.HandoffOptions
+	78, // 19: drainless.v1.Drain.options:type_name -> drainless.v1.HandoffOptions
+	42, // 20: drainless.v1.Drain.blockers:type_name -> drainless.v1.DrainBlocker
+	78, // 21: drainless.v1.WavePolicy.options:type_name -> drainless.v1.HandoffOptions
+	76, // 22: drainless.v1.StartWaveRequest.labels:type_name -> drainless.v1.StartWaveRequest.LabelsEntry
+	47, // 23: drainless.v1.StartWaveRequest.policy:type_name -> drainless.v1.WavePolicy
+	48, // 24: drainless.v1.PlanWaveRequest.wave:type_name -> drainless.v1.StartWaveRequest
+	47, // 25: drainless.v1.WavePlan.policy:type_name -> drainless.v1.WavePolicy
+	42, // 26: drainless.v1.WavePlan.blockers:type_name -> drainless.v1.DrainBlocker
+	1,  // 27: drainless.v1.Wave.state:type_name -> drainless.v1.WaveState
+	47, // 28: drainless.v1.Wave.policy:type_name -> drainless.v1.WavePolicy
+	41, // 29: drainless.v1.Wave.drain:type_name -> drainless.v1.Drain
+	51, // 30: drainless.v1.ListWavesResponse.waves:type_name -> drainless.v1.Wave
+	2,  // 31: drainless.v1.ControlWaveRequest.action:type_name -> drainless.v1.WaveAction
+	3,  // 32: drainless.v1.WaveHost.phase:type_name -> drainless.v1.WaveHostPhase
+	6,  // 33: drainless.v1.ListWaveHostsRequest.page:type_name -> drainless.v1.Page
+	3,  // 34: drainless.v1.ListWaveHostsRequest.phases:type_name -> drainless.v1.WaveHostPhase
+	56, // 35: drainless.v1.ListWaveHostsResponse.hosts:type_name -> drainless.v1.WaveHost
+	78, // 36: drainless.v1.Migration.options:type_name -> drainless.v1.HandoffOptions
+	4,  // 37: drainless.v1.Migration.state:type_name -> drainless.v1.MigrationState
+	80, // 38: drainless.v1.Migration.phase:type_name -> drainless.v1.HandoffPhase
+	81, // 39: drainless.v1.Migration.result:type_name -> drainless.v1.AttemptResult
+	6,  // 40: drainless.v1.ListMigrationsRequest.page:type_name -> drainless.v1.Page
+	4,  // 41: drainless.v1.ListMigrationsRequest.states:type_name -> drainless.v1.MigrationState
+	63, // 42: drainless.v1.ListMigrationsResponse.migrations:type_name -> drainless.v1.Migration
+	5,  // 43: drainless.v1.Store.state:type_name -> drainless.v1.StoreState
+	6,  // 44: drainless.v1.ListStoresRequest.page:type_name -> drainless.v1.Page
+	69, // 45: drainless.v1.ListStoresResponse.stores:type_name -> drainless.v1.Store
+	7,  // 46: drainless.v1.OperatorService.GetLeader:input_type -> drainless.v1.GetLeaderRequest
+	9,  // 47: drainless.v1.OperatorService.GetClusterStatus:input_type -> drainless.v1.GetClusterStatusRequest
+	13, // 48: drainless.v1.OperatorService.CreateDisk:input_type -> drainless.v1.CreateDiskRequest
+	14, // 49: drainless.v1.OperatorService.ListDisks:input_type -> drainless.v1.ListDisksRequest
+	16, // 50: drainless.v1.OperatorService.DeleteDisk:input_type -> drainless.v1.DeleteDiskRequest
+	18, // 51: drainless.v1.OperatorService.GrantDisk:input_type -> drainless.v1.GrantDiskRequest
+	21, // 52: drainless.v1.OperatorService.CreateVm:input_type -> drainless.v1.CreateVmRequest
+	22, // 53: drainless.v1.OperatorService.ListVms:input_type -> drainless.v1.ListVmsRequest
+	24, // 54: drainless.v1.OperatorService.GetVm:input_type -> drainless.v1.GetVmRequest
+	25, // 55: drainless.v1.OperatorService.MigrateVm:input_type -> drainless.v1.MigrateVmRequest
+	27, // 56: drainless.v1.OperatorService.StopVm:input_type -> drainless.v1.StopVmRequest
+	28, // 57: drainless.v1.OperatorService.StartVm:input_type -> drainless.v1.StartVmRequest
+	29, // 58: drainless.v1.OperatorService.DeleteVm:input_type -> drainless.v1.DeleteVmRequest
+	31, // 59: drainless.v1.OperatorService.ControlGuest:input_type -> drainless.v1.ControlGuestRequest
+	33, // 60: drainless.v1.OperatorService.ListHosts:input_type -> drainless.v1.ListHostsRequest
+	35, // 61: drainless.v1.OperatorService.GetHost:input_type -> drainless.v1.GetHostRequest
+	36, // 62: drainless.v1.OperatorService.CordonHosts:input_type -> drainless.v1.CordonHostsRequest
+	38, // 63: drainless.v1.OperatorService.UncordonHosts:input_type -> drainless.v1.UncordonHostsRequest
+	40, // 64: drainless.v1.OperatorService.DrainHosts:input_type -> drainless.v1.DrainHostsRequest
+	43, // 65: drainless.v1.OperatorService.GetDrain:input_type -> drainless.v1.GetDrainRequest
+	44, // 66: drainless.v1.OperatorService.ConfirmHostDown:input_type -> drainless.v1.ConfirmHostDownRequest
+	45, // 67: drainless.v1.OperatorService.WaitForSafeHosts:input_type -> drainless.v1.WaitForSafeHostsRequest
+	49, // 68: drainless.v1.OperatorService.PlanWave:input_type -> drainless.v1.PlanWaveRequest
+	48, // 69: drainless.v1.OperatorService.StartWave:input_type -> drainless.v1.StartWaveRequest
+	52, // 70: drainless.v1.OperatorService.GetWave:input_type -> drainless.v1.GetWaveRequest
+	53, // 71: drainless.v1.OperatorService.ListWaves:input_type -> drainless.v1.ListWavesRequest
+	55, // 72: drainless.v1.OperatorService.ControlWave:input_type -> drainless.v1.ControlWaveRequest
+	57, // 73: drainless.v1.OperatorService.ListWaveHosts:input_type -> drainless.v1.ListWaveHostsRequest
+	59, // 74: drainless.v1.OperatorService.ClaimWaveHosts:input_type -> drainless.v1.ClaimWaveHostsRequest
+	61, // 75: drainless.v1.OperatorService.AcknowledgePatch:input_type -> drainless.v1.AcknowledgePatchRequest
+	64, // 76: drainless.v1.OperatorService.ListMigrations:input_type -> drainless.v1.ListMigrationsRequest
+	66, // 77: drainless.v1.OperatorService.GetMigration:input_type -> drainless.v1.GetMigrationRequest
+	67, // 78: drainless.v1.OperatorService.CancelMigration:input_type -> drainless.v1.CancelMigrationRequest
+	68, // 79: drainless.v1.OperatorService.ResolveMigration:input_type -> drainless.v1.ResolveMigrationRequest
+	70, // 80: drainless.v1.OperatorService.ListStores:input_type -> drainless.v1.ListStoresRequest
+	72, // 81: drainless.v1.OperatorService.AddStore:input_type -> drainless.v1.AddStoreRequest
+	73, // 82: drainless.v1.OperatorService.RemoveStore:input_type -> drainless.v1.RemoveStoreRequest
+	8,  // 83: drainless.v1.OperatorService.GetLeader:output_type -> drainless.v1.GetLeaderResponse
+	10, // 84: drainless.v1.OperatorService.GetClusterStatus:output_type -> drainless.v1.ClusterStatus
+	12, // 85: drainless.v1.OperatorService.CreateDisk:output_type -> drainless.v1.Disk
+	15, // 86: drainless.v1.OperatorService.ListDisks:output_type -> drainless.v1.ListDisksResponse
+	17, // 87: drainless.v1.OperatorService.DeleteDisk:output_type -> drainless.v1.DeleteDiskResponse
+	19, // 88: drainless.v1.OperatorService.GrantDisk:output_type -> drainless.v1.GrantDiskResponse
+	20, // 89: drainless.v1.OperatorService.CreateVm:output_type -> drainless.v1.Vm
+	23, // 90: drainless.v1.OperatorService.ListVms:output_type -> drainless.v1.ListVmsResponse
+	20, // 91: drainless.v1.OperatorService.GetVm:output_type -> drainless.v1.Vm
+	26, // 92: drainless.v1.OperatorService.MigrateVm:output_type -> drainless.v1.MigrateVmResponse
+	20, // 93: drainless.v1.OperatorService.StopVm:output_type -> drainless.v1.Vm
+	20, // 94: drainless.v1.OperatorService.StartVm:output_type -> drainless.v1.Vm
+	30, // 95: drainless.v1.OperatorService.DeleteVm:output_type -> drainless.v1.DeleteVmResponse
+	82, // 96: drainless.v1.OperatorService.ControlGuest:output_type -> drainless.v1.GuestStatus
+	34, // 97: drainless.v1.OperatorService.ListHosts:output_type -> drainless.v1.ListHostsResponse
+	32, // 98: drainless.v1.OperatorService.GetHost:output_type -> drainless.v1.Host
+	37, // 99: drainless.v1.OperatorService.CordonHosts:output_type -> drainless.v1.CordonHostsResponse
+	39, // 100: drainless.v1.OperatorService.UncordonHosts:output_type -> drainless.v1.UncordonHostsResponse
+	41, // 101: drainless.v1.OperatorService.DrainHosts:output_type -> drainless.v1.Drain
+	41, // 102: drainless.v1.OperatorService.GetDrain:output_type -> drainless.v1.Drain
+	32, // 103: drainless.v1.OperatorService.ConfirmHostDown:output_type -> drainless.v1.Host
+	46, // 104: drainless.v1.OperatorService.WaitForSafeHosts:output_type -> drainless.v1.WaitForSafeHostsResponse
+	50, // 105: drainless.v1.OperatorService.PlanWave:output_type -> drainless.v1.WavePlan
+	51, // 106: drainless.v1.OperatorService.StartWave:output_type -> drainless.v1.Wave
+	51, // 107: drainless.v1.OperatorService.GetWave:output_type -> drainless.v1.Wave
+	54, // 108: drainless.v1.OperatorService.ListWaves:output_type -> drainless.v1.ListWavesResponse
+	51, // 109: drainless.v1.OperatorService.ControlWave:output_type -> drainless.v1.Wave
+	58, // 110: drainless.v1.OperatorService.ListWaveHosts:output_type -> drainless.v1.ListWaveHostsResponse
+	60, // 111: drainless.v1.OperatorService.ClaimWaveHosts:output_type -> drainless.v1.ClaimWaveHostsResponse
+	62, // 112: drainless.v1.OperatorService.AcknowledgePatch:output_type -> drainless.v1.AcknowledgePatchResponse
+	65, // 113: drainless.v1.OperatorService.ListMigrations:output_type -> drainless.v1.ListMigrationsResponse
+	63, // 114: drainless.v1.OperatorService.GetMigration:output_type -> drainless.v1.Migration
+	63, // 115: drainless.v1.OperatorService.CancelMigration:output_type -> drainless.v1.Migration
+	20, // 116: drainless.v1.OperatorService.ResolveMigration:output_type -> drainless.v1.Vm
+	71, // 117: drainless.v1.OperatorService.ListStores:output_type -> drainless.v1.ListStoresResponse
+	69, // 118: drainless.v1.OperatorService.AddStore:output_type -> drainless.v1.Store
+	69, // 119: drainless.v1.OperatorService.RemoveStore:output_type -> drainless.v1.Store
+	83, // [83:120] is the sub-list for method output_type
+	46, // [46:83] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_operator_proto_init() }
@@ -4505,13 +6102,14 @@ func file_api_v1_operator_proto_init() {
 		return
 	}
 	file_api_v1_types_proto_init()
+	file_api_v1_operator_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_operator_proto_rawDesc), len(file_api_v1_operator_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   54,
+			NumEnums:      6,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

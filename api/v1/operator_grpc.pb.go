@@ -53,6 +53,14 @@ const (
 	OperatorService_GetDrain_FullMethodName         = "/drainless.v1.OperatorService/GetDrain"
 	OperatorService_ConfirmHostDown_FullMethodName  = "/drainless.v1.OperatorService/ConfirmHostDown"
 	OperatorService_WaitForSafeHosts_FullMethodName = "/drainless.v1.OperatorService/WaitForSafeHosts"
+	OperatorService_PlanWave_FullMethodName         = "/drainless.v1.OperatorService/PlanWave"
+	OperatorService_StartWave_FullMethodName        = "/drainless.v1.OperatorService/StartWave"
+	OperatorService_GetWave_FullMethodName          = "/drainless.v1.OperatorService/GetWave"
+	OperatorService_ListWaves_FullMethodName        = "/drainless.v1.OperatorService/ListWaves"
+	OperatorService_ControlWave_FullMethodName      = "/drainless.v1.OperatorService/ControlWave"
+	OperatorService_ListWaveHosts_FullMethodName    = "/drainless.v1.OperatorService/ListWaveHosts"
+	OperatorService_ClaimWaveHosts_FullMethodName   = "/drainless.v1.OperatorService/ClaimWaveHosts"
+	OperatorService_AcknowledgePatch_FullMethodName = "/drainless.v1.OperatorService/AcknowledgePatch"
 	OperatorService_ListMigrations_FullMethodName   = "/drainless.v1.OperatorService/ListMigrations"
 	OperatorService_GetMigration_FullMethodName     = "/drainless.v1.OperatorService/GetMigration"
 	OperatorService_CancelMigration_FullMethodName  = "/drainless.v1.OperatorService/CancelMigration"
@@ -97,6 +105,17 @@ type OperatorServiceClient interface {
 	ConfirmHostDown(ctx context.Context, in *ConfirmHostDownRequest, opts ...grpc.CallOption) (*Host, error)
 	// Returns as soon as at least one of the hosts is safe to reboot.
 	WaitForSafeHosts(ctx context.Context, in *WaitForSafeHostsRequest, opts ...grpc.CallOption) (*WaitForSafeHostsResponse, error)
+	// A dry run of StartWave. It changes nothing.
+	PlanWave(ctx context.Context, in *PlanWaveRequest, opts ...grpc.CallOption) (*WavePlan, error)
+	// Takes hosts through cordon, drain, patch and health check, and returns at once.
+	StartWave(ctx context.Context, in *StartWaveRequest, opts ...grpc.CallOption) (*Wave, error)
+	GetWave(ctx context.Context, in *GetWaveRequest, opts ...grpc.CallOption) (*Wave, error)
+	ListWaves(ctx context.Context, in *ListWavesRequest, opts ...grpc.CallOption) (*ListWavesResponse, error)
+	ControlWave(ctx context.Context, in *ControlWaveRequest, opts ...grpc.CallOption) (*Wave, error)
+	ListWaveHosts(ctx context.Context, in *ListWaveHostsRequest, opts ...grpc.CallOption) (*ListWaveHostsResponse, error)
+	// Gives each safe host to one caller, who patches it. A controller runs no command.
+	ClaimWaveHosts(ctx context.Context, in *ClaimWaveHostsRequest, opts ...grpc.CallOption) (*ClaimWaveHostsResponse, error)
+	AcknowledgePatch(ctx context.Context, in *AcknowledgePatchRequest, opts ...grpc.CallOption) (*AcknowledgePatchResponse, error)
 	ListMigrations(ctx context.Context, in *ListMigrationsRequest, opts ...grpc.CallOption) (*ListMigrationsResponse, error)
 	GetMigration(ctx context.Context, in *GetMigrationRequest, opts ...grpc.CallOption) (*Migration, error)
 	CancelMigration(ctx context.Context, in *CancelMigrationRequest, opts ...grpc.CallOption) (*Migration, error)
@@ -337,6 +356,86 @@ func (c *operatorServiceClient) WaitForSafeHosts(ctx context.Context, in *WaitFo
 	return out, nil
 }
 
+func (c *operatorServiceClient) PlanWave(ctx context.Context, in *PlanWaveRequest, opts ...grpc.CallOption) (*WavePlan, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WavePlan)
+	err := c.cc.Invoke(ctx, OperatorService_PlanWave_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorServiceClient) StartWave(ctx context.Context, in *StartWaveRequest, opts ...grpc.CallOption) (*Wave, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Wave)
+	err := c.cc.Invoke(ctx, OperatorService_StartWave_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorServiceClient) GetWave(ctx context.Context, in *GetWaveRequest, opts ...grpc.CallOption) (*Wave, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Wave)
+	err := c.cc.Invoke(ctx, OperatorService_GetWave_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorServiceClient) ListWaves(ctx context.Context, in *ListWavesRequest, opts ...grpc.CallOption) (*ListWavesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListWavesResponse)
+	err := c.cc.Invoke(ctx, OperatorService_ListWaves_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorServiceClient) ControlWave(ctx context.Context, in *ControlWaveRequest, opts ...grpc.CallOption) (*Wave, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Wave)
+	err := c.cc.Invoke(ctx, OperatorService_ControlWave_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorServiceClient) ListWaveHosts(ctx context.Context, in *ListWaveHostsRequest, opts ...grpc.CallOption) (*ListWaveHostsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListWaveHostsResponse)
+	err := c.cc.Invoke(ctx, OperatorService_ListWaveHosts_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorServiceClient) ClaimWaveHosts(ctx context.Context, in *ClaimWaveHostsRequest, opts ...grpc.CallOption) (*ClaimWaveHostsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ClaimWaveHostsResponse)
+	err := c.cc.Invoke(ctx, OperatorService_ClaimWaveHosts_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorServiceClient) AcknowledgePatch(ctx context.Context, in *AcknowledgePatchRequest, opts ...grpc.CallOption) (*AcknowledgePatchResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AcknowledgePatchResponse)
+	err := c.cc.Invoke(ctx, OperatorService_AcknowledgePatch_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *operatorServiceClient) ListMigrations(ctx context.Context, in *ListMigrationsRequest, opts ...grpc.CallOption) (*ListMigrationsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListMigrationsResponse)
@@ -442,6 +541,17 @@ type OperatorServiceServer interface {
 	ConfirmHostDown(context.Context, *ConfirmHostDownRequest) (*Host, error)
 	// Returns as soon as at least one of the hosts is safe to reboot.
 	WaitForSafeHosts(context.Context, *WaitForSafeHostsRequest) (*WaitForSafeHostsResponse, error)
+	// A dry run of StartWave. It changes nothing.
+	PlanWave(context.Context, *PlanWaveRequest) (*WavePlan, error)
+	// Takes hosts through cordon, drain, patch and health check, and returns at once.
+	StartWave(context.Context, *StartWaveRequest) (*Wave, error)
+	GetWave(context.Context, *GetWaveRequest) (*Wave, error)
+	ListWaves(context.Context, *ListWavesRequest) (*ListWavesResponse, error)
+	ControlWave(context.Context, *ControlWaveRequest) (*Wave, error)
+	ListWaveHosts(context.Context, *ListWaveHostsRequest) (*ListWaveHostsResponse, error)
+	// Gives each safe host to one caller, who patches it. A controller runs no command.
+	ClaimWaveHosts(context.Context, *ClaimWaveHostsRequest) (*ClaimWaveHostsResponse, error)
+	AcknowledgePatch(context.Context, *AcknowledgePatchRequest) (*AcknowledgePatchResponse, error)
 	ListMigrations(context.Context, *ListMigrationsRequest) (*ListMigrationsResponse, error)
 	GetMigration(context.Context, *GetMigrationRequest) (*Migration, error)
 	CancelMigration(context.Context, *CancelMigrationRequest) (*Migration, error)
@@ -527,6 +637,30 @@ func (UnimplementedOperatorServiceServer) ConfirmHostDown(context.Context, *Conf
 }
 func (UnimplementedOperatorServiceServer) WaitForSafeHosts(context.Context, *WaitForSafeHostsRequest) (*WaitForSafeHostsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method WaitForSafeHosts not implemented")
+}
+func (UnimplementedOperatorServiceServer) PlanWave(context.Context, *PlanWaveRequest) (*WavePlan, error) {
+	return nil, status.Error(codes.Unimplemented, "method PlanWave not implemented")
+}
+func (UnimplementedOperatorServiceServer) StartWave(context.Context, *StartWaveRequest) (*Wave, error) {
+	return nil, status.Error(codes.Unimplemented, "method StartWave not implemented")
+}
+func (UnimplementedOperatorServiceServer) GetWave(context.Context, *GetWaveRequest) (*Wave, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetWave not implemented")
+}
+func (UnimplementedOperatorServiceServer) ListWaves(context.Context, *ListWavesRequest) (*ListWavesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListWaves not implemented")
+}
+func (UnimplementedOperatorServiceServer) ControlWave(context.Context, *ControlWaveRequest) (*Wave, error) {
+	return nil, status.Error(codes.Unimplemented, "method ControlWave not implemented")
+}
+func (UnimplementedOperatorServiceServer) ListWaveHosts(context.Context, *ListWaveHostsRequest) (*ListWaveHostsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListWaveHosts not implemented")
+}
+func (UnimplementedOperatorServiceServer) ClaimWaveHosts(context.Context, *ClaimWaveHostsRequest) (*ClaimWaveHostsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ClaimWaveHosts not implemented")
+}
+func (UnimplementedOperatorServiceServer) AcknowledgePatch(context.Context, *AcknowledgePatchRequest) (*AcknowledgePatchResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AcknowledgePatch not implemented")
 }
 func (UnimplementedOperatorServiceServer) ListMigrations(context.Context, *ListMigrationsRequest) (*ListMigrationsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListMigrations not implemented")
@@ -966,6 +1100,150 @@ func _OperatorService_WaitForSafeHosts_Handler(srv interface{}, ctx context.Cont
 	return interceptor(ctx, in, info, handler)
 }
 
+func _OperatorService_PlanWave_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PlanWaveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).PlanWave(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_PlanWave_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).PlanWave(ctx, req.(*PlanWaveRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _OperatorService_StartWave_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StartWaveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).StartWave(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_StartWave_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).StartWave(ctx, req.(*StartWaveRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _OperatorService_GetWave_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetWaveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).GetWave(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_GetWave_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).GetWave(ctx, req.(*GetWaveRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _OperatorService_ListWaves_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListWavesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).ListWaves(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_ListWaves_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).ListWaves(ctx, req.(*ListWavesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _OperatorService_ControlWave_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ControlWaveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).ControlWave(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_ControlWave_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).ControlWave(ctx, req.(*ControlWaveRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _OperatorService_ListWaveHosts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListWaveHostsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).ListWaveHosts(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_ListWaveHosts_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).ListWaveHosts(ctx, req.(*ListWaveHostsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _OperatorService_ClaimWaveHosts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ClaimWaveHostsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).ClaimWaveHosts(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_ClaimWaveHosts_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).ClaimWaveHosts(ctx, req.(*ClaimWaveHostsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _OperatorService_AcknowledgePatch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AcknowledgePatchRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).AcknowledgePatch(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_AcknowledgePatch_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).AcknowledgePatch(ctx, req.(*AcknowledgePatchRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _OperatorService_ListMigrations_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListMigrationsRequest)
 	if err := dec(in); err != nil {
@@ -1186,6 +1464,38 @@ var OperatorService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "WaitForSafeHosts",
 			Handler:    _OperatorService_WaitForSafeHosts_Handler,
+		},
+		{
+			MethodName: "PlanWave",
+			Handler:    _OperatorService_PlanWave_Handler,
+		},
+		{
+			MethodName: "StartWave",
+			Handler:    _OperatorService_StartWave_Handler,
+		},
+		{
+			MethodName: "GetWave",
+			Handler:    _OperatorService_GetWave_Handler,
+		},
+		{
+			MethodName: "ListWaves",
+			Handler:    _OperatorService_ListWaves_Handler,
+		},
+		{
+			MethodName: "ControlWave",
+			Handler:    _OperatorService_ControlWave_Handler,
+		},
+		{
+			MethodName: "ListWaveHosts",
+			Handler:    _OperatorService_ListWaveHosts_Handler,
+		},
+		{
+			MethodName: "ClaimWaveHosts",
+			Handler:    _OperatorService_ClaimWaveHosts_Handler,
+		},
+		{
+			MethodName: "AcknowledgePatch",
+			Handler:    _OperatorService_AcknowledgePatch_Handler,
 		},
 		{
 			MethodName: "ListMigrations",

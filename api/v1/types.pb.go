@@ -434,7 +434,10 @@ type VmSpec struct {
 	//
 	//	*VmSpec_Standin
 	//	*VmSpec_Qemu
-	Vmm           isVmSpec_Vmm `protobuf_oneof:"vmm"`
+	Vmm isVmSpec_Vmm `protobuf_oneof:"vmm"`
+	// VMs of one group, such as a database's replicas, never share a host, prefer
+	// different failure domains, and share a disruption budget. Empty is no group.
+	Group         string `protobuf:"bytes,8,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -527,6 +530,13 @@ func (x *VmSpec) GetQemu() *QemuSpec {
 		}
 	}
 	return nil
+}
+
+func (x *VmSpec) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
 }
 
 type isVmSpec_Vmm interface {
@@ -1370,7 +1380,7 @@ var File_api_v1_types_proto protoreflect.FileDescriptor
 
 const file_api_v1_types_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/types.proto\x12\fdrainless.v1\"\x88\x02\n" +
+	"\x12api/v1/types.proto\x12\fdrainless.v1\"\x9e\x02\n" +
 	"\x06VmSpec\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -1379,7 +1389,8 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"vcpu_count\x18\x04 \x01(\rR\tvcpuCount\x12,\n" +
 	"\x05disks\x18\x05 \x03(\v2\x16.drainless.v1.DiskSpecR\x05disks\x125\n" +
 	"\astandin\x18\x06 \x01(\v2\x19.drainless.v1.StandinSpecH\x00R\astandin\x12,\n" +
-	"\x04qemu\x18\a \x01(\v2\x16.drainless.v1.QemuSpecH\x00R\x04qemuB\x05\n" +
+	"\x04qemu\x18\a \x01(\v2\x16.drainless.v1.QemuSpecH\x00R\x04qemu\x12\x14\n" +
+	"\x05group\x18\b \x01(\tR\x05groupB\x05\n" +
 	"\x03vmm\"\x8f\x01\n" +
 	"\bDiskSpec\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +

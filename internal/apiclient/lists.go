@@ -30,6 +30,11 @@ func (c *Client) ListAllMigrations(ctx context.Context, request *apiv1.ListMigra
 	return collectPages(ctx, c.ListMigrations, request, (*apiv1.ListMigrationsResponse).GetMigrations)
 }
 
+// ListAllWaveHosts returns every page of ListWaveHosts.
+func (c *Client) ListAllWaveHosts(ctx context.Context, request *apiv1.ListWaveHostsRequest) ([]*apiv1.WaveHost, error) {
+	return collectPages(ctx, c.ListWaveHosts, request, (*apiv1.ListWaveHostsResponse).GetHosts)
+}
+
 // ListAllStores returns every page of ListStores.
 func (c *Client) ListAllStores(ctx context.Context, request *apiv1.ListStoresRequest) ([]*apiv1.Store, error) {
 	return collectPages(ctx, c.ListStores, request, (*apiv1.ListStoresResponse).GetStores)

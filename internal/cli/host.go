@@ -55,7 +55,7 @@ func formatHostState(host *apiv1.Host) string {
 	} else if host.IsConfirmedDown {
 		state = "confirmed_down"
 	}
-	if host.DrainId != 0 {
+	if host.DrainId != 0 && host.IsCordoned {
 		return state + ",draining"
 	}
 	if host.IsCordoned {
@@ -114,24 +114,10 @@ func newHostDrainCommand() *cobra.Command {
 
 // waitForDrain prints the drain's progress and blockers until it has ended.
 func waitForDrain(command *cobra.Command, client *apiclient.Client, drain *apiv1.Drain) (*apiv1.Drain, error) {
-	previousLines := map[string]bool{}
+	var printer progressPrinter
 	for drain.EndUnixNs == 0 {
-		lines := []string{fmt.Sprintf("%d of %d hosts empty, %d VMs remaining, %d migrations open, %d completed, %d retried",
-			drain.EmptiedHostCount, drain.HostCount, drain.RemainingVmCount, drain.OpenCount, drain.CompletedCount, drain.FailedCount)}
-		for _, blocker := range drain.Blockers {
-			subject := blocker.Host
-			if blocker.VmName != "" {
-				subject = blocker.VmName + " on " + blocker.Host
-			}
-			lines = append(lines, fmt.Sprintf("  %s is blocked: %s", subject, blocker.Reason))
-		}
-		currentLines := map[string]bool{}
-		for _, line := range lines {
-			if currentLines[line] = true; !previousLines[line] {
-				printProgress(command, "%s", line)
-			}
-		}
-		previousLines = currentLines
+		printer.printNewLines(command, fmt.Sprintf("%d of %d hosts empty, %d VMs remaining, %d migrations open, %d completed, %d retried",
+			drain.EmptiedHostCount, drain.HostCount, drain.RemainingVmCount, drain.OpenCount, drain.CompletedCount, drain.FailedCount), drain.Blockers)
 		var err error
 		if drain, err = client.GetDrain(command.Context(), &apiv1.GetDrainRequest{Id: drain.Id, TimeoutNs: int64(progressInterval)}); err != nil {
 			return nil, err

@@ -8,6 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
+
+	apiv1 "drainless/api/v1"
 )
 
 const progressInterval = time.Second
@@ -49,4 +51,25 @@ func callWithProgress[Request, Response any](
 ) (Response, error) {
 	defer startProgress(command, describe)()
 	return call(command.Context(), request)
+}
+
+// progressPrinter prints the lines of a drain's progress that its last call did not.
+type progressPrinter struct{ previousLines map[string]bool }
+
+func (p *progressPrinter) printNewLines(command *cobra.Command, summary string, blockers []*apiv1.DrainBlocker) {
+	lines := []string{summary}
+	for _, blocker := range blockers {
+		subject := blocker.Host
+		if blocker.VmName != "" {
+			subject = blocker.VmName + " on " + blocker.Host
+		}
+		lines = append(lines, fmt.Sprintf("  %s is blocked: %s", subject, blocker.Reason))
+	}
+	currentLines := map[string]bool{}
+	for _, line := range lines {
+		if currentLines[line] = true; !p.previousLines[line] {
+			printProgress(command, "%s", line)
+		}
+	}
+	p.previousLines = currentLines
 }

@@ -90,6 +90,7 @@ func newRootCommand() *cobra.Command {
 		newDiskCommand(),
 		newVMCommand(),
 		newHostCommand(),
+		newWaveCommand(),
 		newMigrationCommand(),
 		newStoreCommand(),
 		newControllerCommand(),

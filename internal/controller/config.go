@@ -23,6 +23,8 @@ const (
 	DefaultStoreDeadAfter   = 5 * time.Minute
 	DefaultMigrationHistory = 100_000
 	DefaultMaxRebuilds      = 16
+	DefaultMaxMigrations    = 5000
+	DefaultAttemptTimeout   = time.Hour
 )
 
 // Config is the configuration of one controller process.
@@ -53,6 +55,10 @@ type Config struct {
 	MaxRebuilds int
 	// MigrationHistory is the number of finished attempts that are kept.
 	MigrationHistory int
+	// MaxMigrations bounds the open attempts of all drains and waves together.
+	MaxMigrations int
+	// AttemptTimeout cancels an attempt that has not reached its pause after this long.
+	AttemptTimeout time.Duration
 }
 
 // BindFlags declares the flags of the settings, with their defaults.
@@ -66,6 +72,8 @@ func (c *Config) BindFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.StoreDeadAfter, "store-dead-after", DefaultStoreDeadAfter, "replace the replicas of a store node that is disconnected for this long")
 	flags.IntVar(&c.MaxRebuilds, "max-rebuilds", DefaultMaxRebuilds, "replicas that move to one store node at once")
 	flags.IntVar(&c.MigrationHistory, "migration-history", DefaultMigrationHistory, "finished migration attempts to keep")
+	flags.IntVar(&c.MaxMigrations, "max-migrations", DefaultMaxMigrations, "attempts open at once over all drains and waves")
+	flags.DurationVar(&c.AttemptTimeout, "attempt-timeout", DefaultAttemptTimeout, "cancel an attempt that has not reached its pause after this long")
 }
 
 // applyDefaults fills the zero settings and validates the result.
@@ -76,6 +84,8 @@ func (c *Config) applyDefaults() error {
 	c.StoreDeadAfter = cmp.Or(c.StoreDeadAfter, DefaultStoreDeadAfter)
 	c.MaxRebuilds = cmp.Or(c.MaxRebuilds, DefaultMaxRebuilds)
 	c.MigrationHistory = cmp.Or(c.MigrationHistory, DefaultMigrationHistory)
+	c.MaxMigrations = cmp.Or(c.MaxMigrations, DefaultMaxMigrations)
+	c.AttemptTimeout = cmp.Or(c.AttemptTimeout, DefaultAttemptTimeout)
 	advertised := cmp.Or(c.Advertise, c.Listen)
 	advertisedHost, _, err := net.SplitHostPort(advertised)
 	switch isExternal := len(c.EtcdEndpoints) > 0; {
@@ -91,6 +101,10 @@ func (c *Config) applyDefaults() error {
 		return fmt.Errorf("--store-dead-after is %s, expected a positive duration", c.StoreDeadAfter)
 	case c.MaxRebuilds < 0:
 		return fmt.Errorf("--max-rebuilds is %d, expected a positive number", c.MaxRebuilds)
+	case c.MaxMigrations < 0:
+		return fmt.Errorf("--max-migrations is %d, expected a positive number", c.MaxMigrations)
+	case c.AttemptTimeout < 0:
+		return fmt.Errorf("--attempt-timeout is %s, expected a positive duration", c.AttemptTimeout)
 	case c.MigrationHistory < 0:
 		return fmt.Errorf("--migration-history is %d, expected a positive number", c.MigrationHistory)
 	}

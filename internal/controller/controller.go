@@ -139,6 +139,7 @@ func (d *daemon) runTerms(ctx context.Context, election *etcdstore.Election) err
 			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 			Signer: d.signer, Verifier: config.Credentials.GrantVerifier(), ValidateSpec: monitors.ValidateSpec, Logger: config.Logger,
 			StoreDeadAfter: config.StoreDeadAfter, MaxRebuilds: config.MaxRebuilds, MigrationHistory: config.MigrationHistory,
+			MaxMigrations: config.MaxMigrations, AttemptTimeout: config.AttemptTimeout,
 		}, records)
 		if err == nil {
 			config.Logger.Info("this controller is the leader", "term", term.Number, "records", recordCount, "indexing", time.Since(startTime))

@@ -59,12 +59,19 @@ func (c *Core) setCordoned(h *host, isCordoned bool) {
 
 // CordonHosts implements the operator API.
 func (c *Core) CordonHosts(request *apiv1.CordonHostsRequest) (*apiv1.CordonHostsResponse, error) {
-	return &apiv1.CordonHostsResponse{}, c.mutateHosts(request.RequestId, request.Names, func(h *host, _ int) { c.setCordoned(h, true) })
+	return &apiv1.CordonHostsResponse{}, c.mutateHosts(request.RequestId, request.Names, func(h *host, _ int) {
+		c.setCordoned(h, true)
+		if member := h.waveHost; member != nil {
+			member.stored.StaysCordoned = true
+			c.save(member.stored)
+		}
+	})
 }
 
 // UncordonHosts implements the operator API.
 func (c *Core) UncordonHosts(request *apiv1.UncordonHostsRequest) (*apiv1.UncordonHostsResponse, error) {
 	return &apiv1.UncordonHostsResponse{}, c.mutateHosts(request.RequestId, request.Names, func(h *host, _ int) {
+		c.skipWaveHost(h, "an operator uncordoned the host")
 		c.setCordoned(h, false)
 		c.setWave(h, nil)
 	})
@@ -82,12 +89,13 @@ func (c *Core) DrainHosts(request *apiv1.DrainHostsRequest) (query Query[*apiv1.
 	err = c.mutateHosts(waveID, request.Names, func(h *host, hostCount int) {
 		w := c.getWave(waveID)
 		if w == nil {
-			c.evictWaves()
+			c.evictWaves(false)
 			w = c.addWave(&record.Wave{Drain: &apiv1.Drain{
 				Id: waveID, Options: request.Options, Concurrency: cmp.Or(request.Concurrency, defaultConcurrency),
 				Synchronized: request.Synchronized, StartUnixNs: c.now.UnixNano(), HostCount: uint32(hostCount),
 			}})
 		}
+		c.skipWaveHost(h, "an operator drained the host")
 		c.setCordoned(h, true)
 		c.setWave(h, w)
 	})
@@ -115,7 +123,7 @@ func (c *Core) buildDrainView(w *wave) *apiv1.Drain {
 	view.EmptiedHostCount = min(view.EmptiedHostCount, view.HostCount-view.RemainingHostCount)
 	for _, h := range w.hosts.Values() {
 		view.RemainingVmCount += uint32(len(h.vms))
-		if len(view.Blockers) < maxBlockerCount {
+		if len(view.Blockers) < maxBlockerCount && (h.waveHost == nil || h.waveHost.Phase == hostDraining) {
 			view.Blockers = append(view.Blockers, c.listBlockers(h)...)
 		}
 	}
@@ -129,7 +137,7 @@ func (c *Core) listBlockers(h *host) []*apiv1.DrainBlocker {
 	}
 	var blockers []*apiv1.DrainBlocker
 	for _, v := range h.vms {
-		if a := v.attempt; a != nil && a.slot != slotNone {
+		if a := v.attempt; v.isLimited || a != nil && a.slot != slotNone {
 			continue
 		}
 		if reason, _ := c.explainVM(v); reason != "" {
@@ -197,17 +205,21 @@ func (c *Core) GetHost(request *apiv1.GetHostRequest) (*apiv1.Host, error) {
 // ListHosts implements the operator API.
 func (c *Core) ListHosts(request *apiv1.ListHostsRequest) (*apiv1.ListHostsResponse, error) {
 	views, token, err := listPage(&c.hostsByName, request.Page, request.NamePrefix, func(h *host) *apiv1.Host {
-		if request.OnlyCordoned && !h.IsCordoned || request.OnlyDisconnected && h.isConnected() {
+		if request.OnlyCordoned && !h.IsCordoned || request.OnlyDisconnected && h.isConnected() || !h.hasLabels(request.Labels) {
 			return nil
-		}
-		for key, expected := range request.Labels {
-			if value, ok := h.Labels[key]; !ok || value != expected {
-				return nil
-			}
 		}
 		return c.buildHostView(h)
 	})
 	return &apiv1.ListHostsResponse{Hosts: views, NextPageToken: token}, err
+}
+
+func (h *host) hasLabels(labels map[string]string) bool {
+	for key, expected := range labels {
+		if value, ok := h.Labels[key]; !ok || value != expected {
+			return false
+		}
+	}
+	return true
 }
 
 func (c *Core) buildHostView(h *host) *apiv1.Host {

@@ -72,7 +72,7 @@ func (c *Core) CreateVM(request *apiv1.CreateVmRequest) (Query[*apiv1.Vm], error
 			return 0, err
 		}
 		value := &record.Vm{Spec: spec, CreateUnixNs: c.now.UnixNano()}
-		if err := c.checkPlacement(&vm{Vm: value}, request.Host); err != nil {
+		if err := c.checkPlacement(&vm{Vm: value, group: c.groups[spec.Group]}, request.Host); err != nil {
 			return 0, err
 		}
 		spec.Id = c.newID()
@@ -92,6 +92,9 @@ func (c *Core) CreateVM(request *apiv1.CreateVmRequest) (Query[*apiv1.Vm], error
 // and with the ids and sizes of its existing disks.
 func (c *Core) completeSpec(requested *apiv1.VmSpec) (*apiv1.VmSpec, error) {
 	if err := validateName("VM", requested.GetName()); err != nil {
+		return nil, err
+	}
+	if err := c.validateGroup(requested.Group); err != nil {
 		return nil, err
 	}
 	spec := proto.CloneOf(requested)
@@ -138,7 +141,7 @@ func (c *Core) completeSpec(requested *apiv1.VmSpec) (*apiv1.VmSpec, error) {
 // checkPlacement refuses a request at once if no host, or not the requested one, can take the VM.
 func (c *Core) checkPlacement(v *vm, requestedName string) error {
 	if requestedName == "" {
-		if _, err := c.chooseHost(v, "", nil); err != nil {
+		if _, err := c.chooseHost(v, "", nil, 0); err != nil {
 			return status.Error(codes.ResourceExhausted, err.Error())
 		}
 		return nil
@@ -152,7 +155,7 @@ func (c *Core) checkPlacement(v *vm, requestedName string) error {
 	case h.IsCordoned:
 		return newStateError("host %s is cordoned", h.Name)
 	}
-	if err := checkHostCapacity(h, v.Spec.MemoryBytes); err != nil {
+	if err := checkHostCapacity(h, v); err != nil {
 		return status.Error(codes.ResourceExhausted, err.Error())
 	}
 	return nil

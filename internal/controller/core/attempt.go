@@ -124,7 +124,7 @@ func (c *Core) advanceMove(v *vm) {
 		return
 	}
 	move := v.Move
-	destination, err := c.chooseHost(v, move.Destination, v.FailedDestinations)
+	destination, err := c.chooseHost(v, move.Destination, v.FailedDestinations, 0)
 	if err != nil {
 		c.noteMoveFailure(v, err.Error())
 		c.vmQueue.push(v)
@@ -217,6 +217,7 @@ func (c *Core) advanceAttempt(v *vm) {
 	if a.State != previousState && a.isInDoubt() {
 		c.config.Logger.Warn("a VM is paused by a handoff in doubt",
 			"vm", a.VmName, "migration_id", formatID(a.Id), "state", a.State.String())
+		c.chargeLongPause(a)
 		// A new leader must show this even while the source is disconnected.
 		c.save(a.stored)
 	}
@@ -244,7 +245,7 @@ func (c *Core) advanceSource(v *vm, a *attempt) bool {
 			Destination: a.Destination, DestinationAddress: a.destination.HandoffAddress,
 		}}}
 	})
-	if a.stored.IsCancelRequested || v.Stop != nil {
+	if a.stored.IsCancelRequested || v.Stop != nil || isReported && c.hasTimedOut(v, a) {
 		c.requireCancellation(v, source, a.Id)
 	}
 	if report.GetState() == copyReleased && (a.stored.IsDiscardRequested || v.Stop.GetForce()) {
@@ -254,6 +255,12 @@ func (c *Core) advanceSource(v *vm, a *attempt) bool {
 		c.sendOnce(c.requireBarrierCall(v, a), func() *apiv1.HostCommand { return c.newBarrierCommand([]uint64{a.Id}, a.BarrierUnixNs) })
 	}
 	return !isReported && k.isSent() && c.waitUntil(v, k.sendTime.Add(silentSourceTimeout))
+}
+
+// hasTimedOut reports whether an attempt has spent Config.AttemptTimeout before its pause.
+func (c *Core) hasTimedOut(v *vm, a *attempt) bool {
+	return c.config.AttemptTimeout > 0 && a.Phase <= apiv1.HandoffPhase_HANDOFF_PHASE_PREPARED &&
+		c.waitUntil(v, time.Unix(0, a.StartUnixNs).Add(c.config.AttemptTimeout))
 }
 
 // findOutcome returns a final state once the destination of an attempt with a settled source is settled too.
@@ -332,6 +339,9 @@ func (c *Core) closeAttempt(v *vm, a *attempt, state apiv1.MigrationState, reaso
 			w.CompletedCount++
 		} else {
 			w.FailedCount++
+		}
+		if w.patch != nil && a.Result.GetMetrics().GetPauseNs() > w.patch.PauseLimitNs {
+			c.chargeLongPause(a)
 		}
 		c.save(w.stored)
 		c.setSlot(a, slotNone)

@@ -72,7 +72,7 @@ func (c *Core) chooseStartTarget(v *vm) bool {
 	if !c.waitUntil(v, v.retryTime) {
 		return false
 	}
-	target, err := c.chooseHost(v, start.RequestedHost, []string{start.FailedHost})
+	target, err := c.chooseHost(v, start.RequestedHost, []string{start.FailedHost}, 0)
 	if err != nil {
 		c.failStart(v, err.Error())
 		return false

@@ -72,6 +72,10 @@ type Config struct {
 	StoreDeadAfter   time.Duration
 	MaxRebuilds      int
 	MigrationHistory int
+	// MaxMigrations bounds the open attempts of all drains and waves together. Zero is no limit.
+	MaxMigrations int
+	// AttemptTimeout cancels an attempt that has not reached its pause. Zero is no timeout.
+	AttemptTimeout time.Duration
 }
 
 // Core is the state of one leader's term. It is not safe for concurrent use.
@@ -94,6 +98,10 @@ type Core struct {
 	attemptHistory, openAttempts btree.Map[uint64, *attempt]
 	requests                     boundedSet[*record.Request]
 	tombstones                   boundedSet[*record.Tombstone]
+
+	groups map[string]*group
+	// fleetLimitedWaves wait for Config.MaxMigrations.
+	fleetLimitedWaves []*wave
 
 	placement hostPlacement
 	// storeOrder has the stores that can take a replica, least loaded first.
@@ -125,6 +133,7 @@ type Core struct {
 type counts struct {
 	connectedHosts, cordonedHosts, confirmedDownHosts int
 	connectedStores, segments, degradedSegments       int
+	occupiedSlots                                     int
 	vmsByState                                        [apiv1.VmState_VM_STATE_LOST + 1]int
 }
 

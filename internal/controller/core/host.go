@@ -26,6 +26,7 @@ type host struct {
 	controller string
 	// disconnectTime is zero if the host has not connected in this term.
 	disconnectTime time.Time
+	connectTime    time.Time
 	// reports is keyed by VM id, and is empty while the host is disconnected.
 	reports map[uint64]*apiv1.CopyReport
 	// calls is keyed by command id.
@@ -36,6 +37,12 @@ type host struct {
 	load hostLoad
 	// queuedCount is the number of VMs that it has put in its wave's queue.
 	queuedCount int
+	// waveHost is nil unless the host remains in a wave that has a policy.
+	waveHost *waveHost
+	// These count the attempts that occupy a slot.
+	outgoingSlotCount, incomingSlotCount int
+	// limitedVMs wait for one of its outgoing slots.
+	limitedVMs []*vm
 }
 
 func (h *host) isConnected() bool { return h.session != 0 }
@@ -88,14 +95,14 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *apiv
 	updated := &record.Host{
 		Name: name, BootId: hello.BootId, HandoffAddress: hello.HandoffAddress,
 		MemoryBytes: hello.MemoryBytes, CpuCount: hello.CpuCount, FailureDomain: hello.FailureDomain, Labels: hello.Labels,
-		IsCordoned: h.IsCordoned, WaveId: h.WaveId,
+		IsCordoned: h.IsCordoned, WaveId: h.WaveId, Rollout: h.Rollout,
 	}
 	if !proto.Equal(h.Host, updated) {
 		updateFlag(&h.IsConfirmedDown, false, &c.counts.confirmedDownHosts)
 		h.Host = updated
 		c.save(h.Host)
 	}
-	h.session, h.controller = session, controller
+	h.session, h.controller, h.connectTime = session, controller, c.now
 	h.reports = make(map[uint64]*apiv1.CopyReport, len(hello.Copies))
 	c.counts.connectedHosts++
 	for _, report := range hello.Copies {
@@ -193,7 +200,9 @@ func (c *Core) reconcileHost(h *host) {
 		return
 	}
 	c.config.Sink.Notify(Topic{host: h.Name})
-	if w := c.getWave(h.WaveId); w != nil {
+	if h.waveHost != nil {
+		c.noteHostSafe(h.waveHost)
+	} else if w := c.getWave(h.WaveId); w != nil {
 		w.EmptiedHostCount++
 		c.setWave(h, nil)
 	}

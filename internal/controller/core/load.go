@@ -32,6 +32,7 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 		vms:        make(map[uint64]*vm, len(vmRecords)),
 		disks:      make(map[uint64]*disk, len(diskRecords)),
 		attempts:   map[uint64]*attempt{},
+		groups:     map[string]*group{},
 		requests:   newBoundedSet(selectRecords[*record.Request](records), maxRequestCount),
 		tombstones: newBoundedSet(selectRecords[*record.Tombstone](records), maxTombstoneCount),
 		placement:  hostPlacement{order: newOrderedSet(isHostPreferred)},
@@ -49,6 +50,14 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 	for _, value := range selectRecords[*record.Host](records) {
 		c.addHost(value)
 	}
+	for _, value := range selectRecords[*record.WaveHost](records) {
+		w := c.getWave(value.WaveId)
+		if w == nil || w.patch == nil {
+			return nil, fmt.Errorf("%w: host %q is in wave %016x, which has no record", ErrInconsistent, value.Host.Name, value.WaveId)
+		}
+		c.addWaveHost(w, value)
+	}
+	c.updateRollout()
 	for _, value := range selectRecords[*record.Store](records) {
 		c.addStore(value)
 	}

@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -17,7 +18,19 @@ const (
 	penaltyDuration     = 10 * time.Second
 	// unplacedRetryDelay batches the capacity changes that wake unplaced VMs.
 	unplacedRetryDelay = 50 * time.Millisecond
+	// maxDomainSearchCount bounds the hosts that one search skips for their failure domain.
+	maxDomainSearchCount = 4096
+
+	// These offsets of a host's score put it in a tier. Its load orders it within the tier.
+	patchedScore = -1 << 10
+	queuedScore  = 1 << 10
+	penaltyScore = 1 << 20
+	// A patched host is preferred until it reaches one of these shares of its memory or CPUs.
+	maxPreferredMemoryShare = 0.9
+	maxPreferredCPUShare    = 4
 )
+
+var errDestinationsBusy = errors.New("every suitable destination has its maximum of incoming migrations")
 
 // hostPlacement is the index of the hosts that can take a VM.
 type hostPlacement struct {
@@ -27,6 +40,8 @@ type hostPlacement struct {
 	// unplacedVMs wait for more capacity.
 	unplacedVMs      []*vm
 	isRetryScheduled bool
+	// rollout is that of the latest wave.
+	rollout string
 }
 
 // hostLoad is a host's part of hostPlacement.
@@ -57,10 +72,16 @@ func (c *Core) updatePlacement(h *host) {
 	if !isPlaceable && !load.isPlaceable {
 		return
 	}
-	freeBytes := h.MemoryBytes - min(load.usedBytes, h.MemoryBytes)
-	score := float64(load.usedBytes)/float64(max(h.MemoryBytes, 1)) + float64(load.usedVCPUs)/float64(max(h.CpuCount, 1))
-	if load.penaltyEnd.After(c.now) {
-		score += 1 << 20
+	freeBytes := h.getFreeBytes()
+	memoryShare, cpuShare := float64(load.usedBytes)/float64(max(h.MemoryBytes, 1)), float64(load.usedVCPUs)/float64(max(h.CpuCount, 1))
+	score := memoryShare + cpuShare
+	switch {
+	case load.penaltyEnd.After(c.now):
+		score += penaltyScore
+	case h.waveHost != nil:
+		score += queuedScore
+	case h.Rollout != "" && h.Rollout == c.placement.rollout && memoryShare < maxPreferredMemoryShare && cpuShare < maxPreferredCPUShare:
+		score += patchedScore
 	}
 	if isPlaceable && (!load.isPlaceable || freeBytes > load.freeBytes) {
 		c.noteCapacityGain()
@@ -107,54 +128,93 @@ func (c *Core) noteDestinationOutcome(h *host, isSuccess bool) {
 	c.updatePlacement(h)
 }
 
-// chooseHost returns requestedName if it is set and can take the VM, and
-// otherwise the least loaded host that can, preferring one that is not in avoidedNames.
-func (c *Core) chooseHost(v *vm, requestedName string, avoidedNames []string) (*host, error) {
+// chooseHost returns requestedName if it is set and can take the VM, and otherwise the
+// first host in the placement order that can. It prefers one that is not in avoidedNames,
+// and then one in a failure domain without a peer of the VM's group. If maxIncoming is
+// not zero, a host with that many incoming attempts is busy.
+func (c *Core) chooseHost(v *vm, requestedName string, avoidedNames []string, maxIncoming int) (*host, error) {
 	memoryBytes := v.Spec.MemoryBytes
 	if requestedName != "" {
 		h := c.getOrAddHost(requestedName)
 		if !h.isConnected() {
 			return nil, fmt.Errorf("host %s is disconnected", h.Name)
 		}
-		return h, checkHostCapacity(h, memoryBytes)
+		return h, checkHostCapacity(h, v)
 	}
 
-	var chosen, fallback *host
-	hasFreeMemory := false
+	var chosen, inPeerDomain, avoided *host
+	var hasFreeMemory, hasPeerHost, hasBusyHost bool
 	if limit := c.placement.unplaceableBytes; limit == 0 || memoryBytes < limit {
+		owner, peerHosts := c.getOwner(v), v.listPeerHosts()
+		remainingCount := maxDomainSearchCount
 		c.placement.order.Scan(func(h *host) bool {
 			if h.load.freeBytes < memoryBytes {
 				return true
 			}
 			hasFreeMemory = true
 			switch {
-			case hasCopy(h.reports[v.Spec.Id]) || h == c.getOwner(v):
+			case h == owner || slices.Contains(v.reporters, h) && hasCopy(h.reports[v.Spec.Id]):
+			case slices.Contains(peerHosts, h):
+				hasPeerHost = true
+			case hasBusyHost && h.load.score >= queuedScore:
+				// Waiting for a slot is better than a second move or a failing host.
+				return false
 			case slices.Contains(avoidedNames, h.Name):
-				fallback = cmp.Or(fallback, h)
+				avoided = cmp.Or(avoided, h)
+			case maxIncoming > 0 && h.incomingSlotCount >= maxIncoming:
+				hasBusyHost = true
+			case h.FailureDomain != "" && slices.ContainsFunc(peerHosts, func(peer *host) bool { return peer.FailureDomain == h.FailureDomain }):
+				inPeerDomain = cmp.Or(inPeerDomain, h)
+				remainingCount--
 			default:
 				chosen = h
 			}
-			return chosen == nil
+			return chosen == nil && remainingCount > 0
 		})
 		if !hasFreeMemory {
 			c.placement.unplaceableBytes = memoryBytes
 		}
 	}
-	if chosen = cmp.Or(chosen, fallback); chosen == nil {
-		return nil, fmt.Errorf("no other connected, uncordoned host has %s of free memory", humanize.IBytes(memoryBytes))
+	switch chosen = cmp.Or(chosen, inPeerDomain); {
+	case chosen != nil:
+		return chosen, nil
+	case hasBusyHost || avoided != nil && maxIncoming > 0 && avoided.incomingSlotCount >= maxIncoming:
+		return nil, errDestinationsBusy
+	case avoided != nil:
+		return avoided, nil
 	}
-	return chosen, nil
+	return nil, newPlacementError(v, hasPeerHost)
 }
 
-func checkHostCapacity(h *host, memoryBytes uint64) error {
-	freeBytes := h.MemoryBytes - min(h.load.usedBytes, h.MemoryBytes)
+func newPlacementError(v *vm, hasPeerHost bool) error {
+	if hasPeerHost {
+		return fmt.Errorf("every host with %s of free memory has a VM of group %s", humanize.IBytes(v.Spec.MemoryBytes), v.Spec.Group)
+	}
+	return fmt.Errorf("no other connected, uncordoned host has %s of free memory", humanize.IBytes(v.Spec.MemoryBytes))
+}
+
+func (h *host) getFreeBytes() uint64 { return h.MemoryBytes - min(h.load.usedBytes, h.MemoryBytes) }
+
+func checkHostCapacity(h *host, v *vm) error {
 	switch {
 	case h.IsCordoned:
 		return fmt.Errorf("host %s is cordoned", h.Name)
-	case freeBytes < memoryBytes:
-		return fmt.Errorf("host %s has %s of free memory, and the VM needs %s", h.Name, humanize.IBytes(freeBytes), humanize.IBytes(memoryBytes))
+	case h.getFreeBytes() < v.Spec.MemoryBytes:
+		return fmt.Errorf("host %s has %s of free memory, and the VM needs %s", h.Name, humanize.IBytes(h.getFreeBytes()), humanize.IBytes(v.Spec.MemoryBytes))
+	case slices.Contains(v.listPeerHosts(), h):
+		return fmt.Errorf("host %s has another VM of group %s", h.Name, v.Spec.Group)
 	}
 	return nil
+}
+
+// updateRollout prefers the hosts that the rollout of the latest wave has patched.
+func (c *Core) updateRollout() {
+	if w := c.getLatestPatchWave(); w != nil && w.patch.Rollout != c.placement.rollout {
+		c.placement.rollout = w.patch.Rollout
+		for _, h := range c.hostsByName.Values() {
+			c.updatePlacement(h)
+		}
+	}
 }
 
 // parkUnplacedVM queues the VM again when a host gains capacity.

@@ -44,6 +44,10 @@ type vm struct {
 	waveEntry  waveEntry
 	// isUnplaced is set while it is in hostPlacement.unplacedVMs.
 	isUnplaced bool
+	// isLimited is set while only a cap or its group's budget keeps it from moving.
+	isLimited bool
+	// group is nil if the spec names none.
+	group *group
 }
 
 func hasCopy(report *apiv1.CopyReport) bool {
@@ -64,6 +68,7 @@ func (c *Core) addVM(value *record.Vm) *vm {
 	c.vms[v.Spec.Id] = v
 	c.vmsByName.Load(v.Spec.Name, v)
 	c.counts.vmsByState[v.state]++
+	c.joinGroup(v)
 	c.updateIndexes(v)
 	if v.Start != nil || v.Stop != nil || v.Move != nil || v.IsActive && c.getOwner(v).hasLostBoot(v.Owner.BootId) {
 		c.vmQueue.push(v)
@@ -124,7 +129,7 @@ func (c *Core) reconcileVM(v *vm) {
 	if v.isDeleted {
 		return
 	}
-	v.waitReason = ""
+	v.waitReason, v.isLimited = "", false
 	c.updateOwner(v)
 	c.reconcileCopies(v)
 	if v.attempt != nil {
@@ -150,12 +155,15 @@ func (c *Core) reconcileVM(v *vm) {
 		if v.Move != nil {
 			c.advanceMove(v)
 		} else {
-			readyWave = c.getWave(c.getOwner(v).WaveId)
+			readyWave = c.getDrainingWave(v)
 		}
 	}
 	c.updateWaveEntry(v, readyWave)
 	c.dropUnrequiredCalls(v)
 	c.updateIndexes(v)
+	if v.group != nil && !v.isDisrupted() && slices.Contains(v.group.disruptedVMs, v) {
+		c.releaseGroup(v.group)
+	}
 	c.config.Sink.Notify(Topic{vmID: v.Spec.Id})
 }
 
@@ -285,6 +293,7 @@ func (c *Core) removeVM(v *vm, deleteDisks bool) {
 		c.addTombstone(v.Spec.Id)
 	}
 	v.isDeleted = true
+	c.leaveGroup(v)
 	delete(c.vms, v.Spec.Id)
 	c.vmsByName.Delete(v.Spec.Name)
 	c.deleteRecord(v.Vm)

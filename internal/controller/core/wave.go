@@ -2,6 +2,8 @@ package core
 
 import (
 	"cmp"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -19,7 +21,9 @@ const (
 	barrierTimeout = 90 * time.Second
 	// maxBarrierRetryCount is how many failures of one VM the barrier waits for.
 	maxBarrierRetryCount = 3
-	maxEndedWaveCount    = 1000
+	// Counts of the ended drains, and of the ended waves with a policy, that are kept.
+	maxEndedDrainCount = 1000
+	maxEndedPatchCount = 100
 )
 
 // slotState is an open attempt's use of its wave's concurrency.
@@ -52,13 +56,16 @@ type wave struct {
 	barrierDeadline time.Time
 	// attemptOptions is Options with the barrier flag.
 	attemptOptions *apiv1.HandoffOptions
+	// patch is nil for a plain drain, whose hosts all drain at once and leave when they are safe.
+	patch *patchState
 }
 
 // waveEntry is a VM's position in the wave that it is ready for, or retrying for.
 type waveEntry struct {
 	wave       *wave
 	isRetrying bool
-	// rank interleaves the hosts, so that the open attempts spread over the sources.
+	// rank interleaves the hosts of a plain drain, so that the open attempts spread over
+	// the sources. With a cap per source, it finishes the hosts in their order instead.
 	rank int
 }
 
@@ -74,6 +81,9 @@ func (c *Core) addWave(stored *record.Wave) *wave {
 	w := &wave{Drain: stored.Drain, stored: stored, ready: newOrderedSet(isReadyEarlier), attemptOptions: &apiv1.HandoffOptions{}}
 	proto.Merge(w.attemptOptions, w.Options)
 	w.attemptOptions.WaitForBarrier = w.Synchronized
+	if stored.Policy != nil {
+		w.patch = &patchState{WavePolicy: stored.Policy, domainCounts: map[string]int{}}
+	}
 	c.waves.Set(w.Id, w)
 	c.waveQueue.push(w)
 	return w
@@ -88,21 +98,26 @@ func (c *Core) getWave(id uint64) *wave {
 	return w
 }
 
-// evictWaves deletes the oldest ended wave once there are too many.
-func (c *Core) evictWaves() {
-	if c.waves.Len() <= maxEndedWaveCount {
-		return
-	}
-	var oldest *wave
+// evictWaves deletes the oldest ended drain, or wave with a policy, once there are too many.
+func (c *Core) evictWaves(hasPolicy bool) {
+	var ended []*wave
 	for _, w := range c.waves.Values() {
-		if w.EndUnixNs != 0 && w.attempts.Len() == 0 && (oldest == nil || w.EndUnixNs < oldest.EndUnixNs) {
-			oldest = w
+		if w.EndUnixNs != 0 && w.attempts.Len() == 0 && hasPolicy == (w.patch != nil) {
+			ended = append(ended, w)
 		}
 	}
-	if oldest != nil {
-		c.waves.Delete(oldest.Id)
-		c.deleteRecord(oldest.stored)
+	if hasPolicy && len(ended) < maxEndedPatchCount || !hasPolicy && len(ended) < maxEndedDrainCount {
+		return
 	}
+	oldest := slices.MinFunc(ended, func(a, b *wave) int { return cmp.Compare(a.EndUnixNs, b.EndUnixNs) })
+	if hasPolicy {
+		for _, member := range oldest.patch.members.Values() {
+			c.deleteRecord(member.stored)
+			c.endGroup()
+		}
+	}
+	c.waves.Delete(oldest.Id)
+	c.deleteRecord(oldest.stored)
 }
 
 // setWave moves a host out of its wave and into w, which may be nil.
@@ -120,6 +135,18 @@ func (c *Core) setWave(h *host, w *wave) {
 	}
 	c.save(h.Host)
 	c.queueHostAndVMs(h)
+}
+
+// isRunning reports whether the wave may start anything. A plain drain always may.
+func (w *wave) isRunning() bool { return w.patch == nil || w.stored.State == waveRunning }
+
+// getDrainingWave returns the wave that should move a running VM off its owner, or nil.
+func (c *Core) getDrainingWave(v *vm) *wave {
+	owner := c.getOwner(v)
+	if member := owner.waveHost; member != nil && (member.Phase == hostQueued || member.hasExhaustedAttempts(v)) {
+		return nil
+	}
+	return c.getWave(owner.WaveId)
 }
 
 // updateWaveEntry offers the VM to w, or with a nil w withdraws it.
@@ -148,6 +175,9 @@ func (c *Core) updateWaveEntry(v *vm, w *wave) {
 		owner := c.getOwner(v)
 		owner.queuedCount++
 		v.waveEntry.rank = owner.queuedCount
+		if owner.waveHost != nil {
+			v.waveEntry.rank = owner.waveHost.rank
+		}
 		w.ready.Set(v)
 		c.waveQueue.push(w)
 	}
@@ -180,6 +210,11 @@ func (c *Core) setSlot(a *attempt, slot slotState) {
 	if a.slot == slot {
 		return
 	}
+	if a.slot == slotNone {
+		c.addOccupiedSlots(a, 1)
+	} else if slot == slotNone {
+		c.addOccupiedSlots(a, -1)
+	}
 	w.slotCounts[a.slot]--
 	w.slotCounts[slot]++
 	a.slot = slot
@@ -191,6 +226,9 @@ func (c *Core) setSlot(a *attempt, slot slotState) {
 }
 
 func (c *Core) reconcileWave(w *wave) {
+	if w.patch != nil {
+		c.reconcilePatch(w)
+	}
 	c.startReadyAttempts(w)
 	if c.isBarrierComplete(w) {
 		c.releaseBarrier(w)
@@ -203,19 +241,20 @@ func (c *Core) reconcileWave(w *wave) {
 }
 
 func (c *Core) startReadyAttempts(w *wave) {
-	for w.getOpenCount() < int(w.Concurrency) {
-		v, ok := w.ready.PopMin()
-		if !ok {
-			return
-		}
+	for w.isRunning() && w.getOpenCount() < int(w.Concurrency) && w.ready.Len() > 0 && !c.waitForFleetSlot(w) {
+		v, _ := w.ready.PopMin()
 		v.waveEntry = waveEntry{}
 		if !c.isSchedulingEnabled {
 			c.parkUnplacedVM(v, "the leader is waiting for the hosts to report")
 			continue
 		}
-		destination, err := c.chooseHost(v, "", v.FailedDestinations)
+		if c.waitForSourceSlot(v, w) || c.waitForGroupBudget(v, w) {
+			continue
+		}
+		destination, err := c.chooseHost(v, "", v.FailedDestinations, int(w.stored.Policy.GetMaxPerDestination()))
 		if err != nil {
 			c.parkUnplacedVM(v, err.Error())
+			v.isLimited = errors.Is(err, errDestinationsBusy)
 			continue
 		}
 		c.startAttempt(v, destination, &apiv1.Migration{DrainId: w.Id, Options: w.attemptOptions})

@@ -169,6 +169,38 @@ func (s *Service) WaitForSafeHosts(ctx context.Context, request *apiv1.WaitForSa
 	return serveQuery(ctx, s, request, options, (*core.Core).WaitForSafeHosts)
 }
 
+func (s *Service) PlanWave(ctx context.Context, request *apiv1.PlanWaveRequest) (*apiv1.WavePlan, error) {
+	return serveCall(ctx, s, request, callOptions{needsWarmup: true}, (*core.Core).PlanWave)
+}
+
+func (s *Service) StartWave(ctx context.Context, request *apiv1.StartWaveRequest) (*apiv1.Wave, error) {
+	return serveQuery(ctx, s, request, callOptions{}, (*core.Core).StartWave)
+}
+
+func (s *Service) GetWave(ctx context.Context, request *apiv1.GetWaveRequest) (*apiv1.Wave, error) {
+	return serveQuery(ctx, s, request, callOptions{timeout: time.Duration(request.TimeoutNs)}, (*core.Core).GetWave)
+}
+
+func (s *Service) ListWaves(ctx context.Context, request *apiv1.ListWavesRequest) (*apiv1.ListWavesResponse, error) {
+	return serveCall(ctx, s, request, callOptions{}, (*core.Core).ListWaves)
+}
+
+func (s *Service) ControlWave(ctx context.Context, request *apiv1.ControlWaveRequest) (*apiv1.Wave, error) {
+	return serveQuery(ctx, s, request, callOptions{}, (*core.Core).ControlWave)
+}
+
+func (s *Service) ListWaveHosts(ctx context.Context, request *apiv1.ListWaveHostsRequest) (*apiv1.ListWaveHostsResponse, error) {
+	return serveCall(ctx, s, request, callOptions{needsConfirmation: true}, (*core.Core).ListWaveHosts)
+}
+
+func (s *Service) ClaimWaveHosts(ctx context.Context, request *apiv1.ClaimWaveHostsRequest) (*apiv1.ClaimWaveHostsResponse, error) {
+	return serveCall(ctx, s, request, callOptions{needsConfirmation: true}, (*core.Core).ClaimWaveHosts)
+}
+
+func (s *Service) AcknowledgePatch(ctx context.Context, request *apiv1.AcknowledgePatchRequest) (*apiv1.AcknowledgePatchResponse, error) {
+	return serveCall(ctx, s, request, callOptions{}, (*core.Core).AcknowledgePatch)
+}
+
 func (s *Service) ListMigrations(ctx context.Context, request *apiv1.ListMigrationsRequest) (*apiv1.ListMigrationsResponse, error) {
 	return serveCall(ctx, s, request, callOptions{}, (*core.Core).ListMigrations)
 }

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	apiv1 "drainless/api/v1"
 	"drainless/internal/vdisk"
 )
 
@@ -49,6 +50,11 @@ func (r *Attempt) GetKey() string { return formatKey("attempt", r.GetMigration()
 func (r *Wave) GetKey() string { return formatKey("wave", r.GetDrain().GetId()) }
 
 // GetKey implements Record.
+func (r *WaveHost) GetKey() string {
+	return formatKey("wavehost", r.WaveId) + "/" + r.GetHost().GetName()
+}
+
+// GetKey implements Record.
 func (r *Request) GetKey() string { return formatKey("request", r.Id) }
 
 // GetKey implements Record.
@@ -66,6 +72,7 @@ var constructors = map[string]func() Record{
 	"tombstone":  func() Record { return &Tombstone{} },
 	"vm":         func() Record { return &Vm{} },
 	"wave":       func() Record { return &Wave{} },
+	"wavehost":   func() Record { return &WaveHost{} },
 }
 
 // Encode returns the change that stores value.
@@ -111,6 +118,10 @@ func validate(key string, value Record) error {
 	case *Wave:
 		if value.Drain == nil {
 			return errors.New("the wave has no drain")
+		}
+	case *WaveHost:
+		if phase := value.Host.GetPhase(); phase < apiv1.WaveHostPhase_WAVE_HOST_PHASE_QUEUED || phase > apiv1.WaveHostPhase_WAVE_HOST_PHASE_SKIPPED {
+			return fmt.Errorf("the host has the unknown phase %d", phase)
 		}
 	case *Disk:
 		for index, segment := range value.Segments {

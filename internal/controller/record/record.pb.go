@@ -116,8 +116,10 @@ type Host struct {
 	IsCordoned      bool                   `protobuf:"varint,8,opt,name=is_cordoned,json=isCordoned,proto3" json:"is_cordoned,omitempty"`
 	IsConfirmedDown bool                   `protobuf:"varint,9,opt,name=is_confirmed_down,json=isConfirmedDown,proto3" json:"is_confirmed_down,omitempty"`
 	WaveId          uint64                 `protobuf:"fixed64,10,opt,name=wave_id,json=waveId,proto3" json:"wave_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The rollout of the last wave that patched it.
+	Rollout       string `protobuf:"bytes,11,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Host) Reset() {
@@ -218,6 +220,13 @@ func (x *Host) GetWaveId() uint64 {
 		return x.WaveId
 	}
 	return 0
+}
+
+func (x *Host) GetRollout() string {
+	if x != nil {
+		return x.Rollout
+	}
+	return ""
 }
 
 // Holder is the recipient of one grant.
@@ -679,8 +688,10 @@ type Attempt struct {
 	IsCancelRequested bool `protobuf:"varint,6,opt,name=is_cancel_requested,json=isCancelRequested,proto3" json:"is_cancel_requested,omitempty"`
 	// An operator has ordered the source to discard its released copy.
 	IsDiscardRequested bool `protobuf:"varint,7,opt,name=is_discard_requested,json=isDiscardRequested,proto3" json:"is_discard_requested,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// It has counted against its wave's pause budget.
+	IsLongPause   bool `protobuf:"varint,8,opt,name=is_long_pause,json=isLongPause,proto3" json:"is_long_pause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Attempt) Reset() {
@@ -762,13 +773,29 @@ func (x *Attempt) GetIsDiscardRequested() bool {
 	return false
 }
 
+func (x *Attempt) GetIsLongPause() bool {
+	if x != nil {
+		return x.IsLongPause
+	}
+	return false
+}
+
 // Wave is the request to empty a set of hosts. Its hosts name it in Host.wave_id.
 type Wave struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without the fields that are derived from hosts and attempts.
-	Drain         *v1.Drain `protobuf:"bytes,1,opt,name=drain,proto3" json:"drain,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Drain *v1.Drain `protobuf:"bytes,1,opt,name=drain,proto3" json:"drain,omitempty"`
+	// The remaining fields are absent for a plain drain.
+	Policy *v1.WavePolicy `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
+	// Never WAVE_STATE_FINISHED, which follows from drain.end_unix_ns.
+	State          v1.WaveState `protobuf:"varint,3,opt,name=state,proto3,enum=drainless.v1.WaveState" json:"state,omitempty"`
+	Reason         string       `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	LongPauseCount uint32       `protobuf:"varint,5,opt,name=long_pause_count,json=longPauseCount,proto3" json:"long_pause_count,omitempty"`
+	// What the budgets have been charged since the start or the last resume.
+	ChargedFailureCount uint32 `protobuf:"varint,6,opt,name=charged_failure_count,json=chargedFailureCount,proto3" json:"charged_failure_count,omitempty"`
+	ChargedPauseCount   uint32 `protobuf:"varint,7,opt,name=charged_pause_count,json=chargedPauseCount,proto3" json:"charged_pause_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Wave) Reset() {
@@ -808,6 +835,128 @@ func (x *Wave) GetDrain() *v1.Drain {
 	return nil
 }
 
+func (x *Wave) GetPolicy() *v1.WavePolicy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+func (x *Wave) GetState() v1.WaveState {
+	if x != nil {
+		return x.State
+	}
+	return v1.WaveState(0)
+}
+
+func (x *Wave) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Wave) GetLongPauseCount() uint32 {
+	if x != nil {
+		return x.LongPauseCount
+	}
+	return 0
+}
+
+func (x *Wave) GetChargedFailureCount() uint32 {
+	if x != nil {
+		return x.ChargedFailureCount
+	}
+	return 0
+}
+
+func (x *Wave) GetChargedPauseCount() uint32 {
+	if x != nil {
+		return x.ChargedPauseCount
+	}
+	return 0
+}
+
+// WaveHost is the progress of one host in a wave that has a policy.
+type WaveHost struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	WaveId uint64                 `protobuf:"fixed64,1,opt,name=wave_id,json=waveId,proto3" json:"wave_id,omitempty"`
+	Host   *v1.WaveHost           `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	// An operator's cordon outlasts the wave.
+	StaysCordoned bool `protobuf:"varint,3,opt,name=stays_cordoned,json=staysCordoned,proto3" json:"stays_cordoned,omitempty"`
+	// The boot that was reported safe.
+	SafeBootId uint64 `protobuf:"fixed64,4,opt,name=safe_boot_id,json=safeBootId,proto3" json:"safe_boot_id,omitempty"`
+	// The request_id of the ClaimWaveHosts that took it.
+	ClaimId       uint64 `protobuf:"fixed64,5,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaveHost) Reset() {
+	*x = WaveHost{}
+	mi := &file_internal_controller_record_record_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaveHost) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaveHost) ProtoMessage() {}
+
+func (x *WaveHost) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_record_record_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaveHost.ProtoReflect.Descriptor instead.
+func (*WaveHost) Descriptor() ([]byte, []int) {
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *WaveHost) GetWaveId() uint64 {
+	if x != nil {
+		return x.WaveId
+	}
+	return 0
+}
+
+func (x *WaveHost) GetHost() *v1.WaveHost {
+	if x != nil {
+		return x.Host
+	}
+	return nil
+}
+
+func (x *WaveHost) GetStaysCordoned() bool {
+	if x != nil {
+		return x.StaysCordoned
+	}
+	return false
+}
+
+func (x *WaveHost) GetSafeBootId() uint64 {
+	if x != nil {
+		return x.SafeBootId
+	}
+	return 0
+}
+
+func (x *WaveHost) GetClaimId() uint64 {
+	if x != nil {
+		return x.ClaimId
+	}
+	return 0
+}
+
 type Disk struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Id           uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -824,7 +973,7 @@ type Disk struct {
 
 func (x *Disk) Reset() {
 	*x = Disk{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[9]
+	mi := &file_internal_controller_record_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +985,7 @@ func (x *Disk) String() string {
 func (*Disk) ProtoMessage() {}
 
 func (x *Disk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[9]
+	mi := &file_internal_controller_record_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +998,7 @@ func (x *Disk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disk.ProtoReflect.Descriptor instead.
 func (*Disk) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{9}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Disk) GetId() uint64 {
@@ -913,7 +1062,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[10]
+	mi := &file_internal_controller_record_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1074,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[10]
+	mi := &file_internal_controller_record_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1087,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{10}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Segment) GetVersion() uint32 {
@@ -974,7 +1123,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[11]
+	mi := &file_internal_controller_record_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1135,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[11]
+	mi := &file_internal_controller_record_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1148,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{11}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Member) GetStore() string {
@@ -1047,7 +1196,7 @@ type Store struct {
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[12]
+	mi := &file_internal_controller_record_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1208,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[12]
+	mi := &file_internal_controller_record_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1221,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{12}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Store) GetName() string {
@@ -1136,7 +1285,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[13]
+	mi := &file_internal_controller_record_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1297,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[13]
+	mi := &file_internal_controller_record_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1310,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{13}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Request) GetId() uint64 {
@@ -1197,7 +1346,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[14]
+	mi := &file_internal_controller_record_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1358,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[14]
+	mi := &file_internal_controller_record_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1371,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{14}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Tombstone) GetId() uint64 {
@@ -1249,7 +1398,7 @@ type Controller struct {
 
 func (x *Controller) Reset() {
 	*x = Controller{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[15]
+	mi := &file_internal_controller_record_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1410,7 @@ func (x *Controller) String() string {
 func (*Controller) ProtoMessage() {}
 
 func (x *Controller) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[15]
+	mi := &file_internal_controller_record_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1423,7 @@ func (x *Controller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Controller.ProtoReflect.Descriptor instead.
 func (*Controller) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{15}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Controller) GetName() string {
@@ -1302,7 +1451,7 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bsequence\x18\x05 \x01(\x04R\bsequence\"\xa3\x03\n" +
+	"\bsequence\x18\x05 \x01(\x04R\bsequence\"\xbd\x03\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12'\n" +
@@ -1315,7 +1464,8 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"isCordoned\x12*\n" +
 	"\x11is_confirmed_down\x18\t \x01(\bR\x0fisConfirmedDown\x12\x17\n" +
 	"\awave_id\x18\n" +
-	" \x01(\x06R\x06waveId\x1a9\n" +
+	" \x01(\x06R\x06waveId\x12\x18\n" +
+	"\arollout\x18\v \x01(\tR\arollout\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"w\n" +
@@ -1359,7 +1509,7 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x126\n" +
 	"\aoptions\x18\x03 \x01(\v2\x1c.drainless.v1.HandoffOptionsR\aoptions\x126\n" +
-	"\x17remaining_attempt_count\x18\x04 \x01(\rR\x15remainingAttemptCount\"\xb2\x02\n" +
+	"\x17remaining_attempt_count\x18\x04 \x01(\rR\x15remainingAttemptCount\"\xd6\x02\n" +
 	"\aAttempt\x125\n" +
 	"\tmigration\x18\x01 \x01(\v2\x17.drainless.v1.MigrationR\tmigration\x12$\n" +
 	"\x0esource_boot_id\x18\x02 \x01(\x06R\fsourceBootId\x12.\n" +
@@ -1368,9 +1518,23 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"hasArrived\x12\x17\n" +
 	"\ais_held\x18\x05 \x01(\bR\x06isHeld\x12.\n" +
 	"\x13is_cancel_requested\x18\x06 \x01(\bR\x11isCancelRequested\x120\n" +
-	"\x14is_discard_requested\x18\a \x01(\bR\x12isDiscardRequested\"1\n" +
+	"\x14is_discard_requested\x18\a \x01(\bR\x12isDiscardRequested\x12\"\n" +
+	"\ris_long_pause\x18\b \x01(\bR\visLongPause\"\xb8\x02\n" +
 	"\x04Wave\x12)\n" +
-	"\x05drain\x18\x01 \x01(\v2\x13.drainless.v1.DrainR\x05drain\"\xfa\x01\n" +
+	"\x05drain\x18\x01 \x01(\v2\x13.drainless.v1.DrainR\x05drain\x120\n" +
+	"\x06policy\x18\x02 \x01(\v2\x18.drainless.v1.WavePolicyR\x06policy\x12-\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x17.drainless.v1.WaveStateR\x05state\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12(\n" +
+	"\x10long_pause_count\x18\x05 \x01(\rR\x0elongPauseCount\x122\n" +
+	"\x15charged_failure_count\x18\x06 \x01(\rR\x13chargedFailureCount\x12.\n" +
+	"\x13charged_pause_count\x18\a \x01(\rR\x11chargedPauseCount\"\xb3\x01\n" +
+	"\bWaveHost\x12\x17\n" +
+	"\awave_id\x18\x01 \x01(\x06R\x06waveId\x12*\n" +
+	"\x04host\x18\x02 \x01(\v2\x16.drainless.v1.WaveHostR\x04host\x12%\n" +
+	"\x0estays_cordoned\x18\x03 \x01(\bR\rstaysCordoned\x12 \n" +
+	"\fsafe_boot_id\x18\x04 \x01(\x06R\n" +
+	"safeBootId\x12\x19\n" +
+	"\bclaim_id\x18\x05 \x01(\x06R\aclaimId\"\xfa\x01\n" +
 	"\x04Disk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1422,7 +1586,7 @@ func file_internal_controller_record_record_proto_rawDescGZIP() []byte {
 	return file_internal_controller_record_record_proto_rawDescData
 }
 
-var file_internal_controller_record_record_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_controller_record_record_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_controller_record_record_proto_goTypes = []any{
 	(*Leadership)(nil),        // 0: drainless.record.v1.Leadership
 	(*Host)(nil),              // 1: drainless.record.v1.Host
@@ -1433,40 +1597,47 @@ var file_internal_controller_record_record_proto_goTypes = []any{
 	(*MoveRequest)(nil),       // 6: drainless.record.v1.MoveRequest
 	(*Attempt)(nil),           // 7: drainless.record.v1.Attempt
 	(*Wave)(nil),              // 8: drainless.record.v1.Wave
-	(*Disk)(nil),              // 9: drainless.record.v1.Disk
-	(*Segment)(nil),           // 10: drainless.record.v1.Segment
-	(*Member)(nil),            // 11: drainless.record.v1.Member
-	(*Store)(nil),             // 12: drainless.record.v1.Store
-	(*Request)(nil),           // 13: drainless.record.v1.Request
-	(*Tombstone)(nil),         // 14: drainless.record.v1.Tombstone
-	(*Controller)(nil),        // 15: drainless.record.v1.Controller
-	nil,                       // 16: drainless.record.v1.Host.LabelsEntry
-	(*v1.VmSpec)(nil),         // 17: drainless.v1.VmSpec
-	(*v1.HandoffOptions)(nil), // 18: drainless.v1.HandoffOptions
-	(*v1.Migration)(nil),      // 19: drainless.v1.Migration
-	(*v1.Drain)(nil),          // 20: drainless.v1.Drain
-	(*v1.StorePosition)(nil),  // 21: drainless.v1.StorePosition
+	(*WaveHost)(nil),          // 9: drainless.record.v1.WaveHost
+	(*Disk)(nil),              // 10: drainless.record.v1.Disk
+	(*Segment)(nil),           // 11: drainless.record.v1.Segment
+	(*Member)(nil),            // 12: drainless.record.v1.Member
+	(*Store)(nil),             // 13: drainless.record.v1.Store
+	(*Request)(nil),           // 14: drainless.record.v1.Request
+	(*Tombstone)(nil),         // 15: drainless.record.v1.Tombstone
+	(*Controller)(nil),        // 16: drainless.record.v1.Controller
+	nil,                       // 17: drainless.record.v1.Host.LabelsEntry
+	(*v1.VmSpec)(nil),         // 18: drainless.v1.VmSpec
+	(*v1.HandoffOptions)(nil), // 19: drainless.v1.HandoffOptions
+	(*v1.Migration)(nil),      // 20: drainless.v1.Migration
+	(*v1.Drain)(nil),          // 21: drainless.v1.Drain
+	(*v1.WavePolicy)(nil),     // 22: drainless.v1.WavePolicy
+	(v1.WaveState)(0),         // 23: drainless.v1.WaveState
+	(*v1.WaveHost)(nil),       // 24: drainless.v1.WaveHost
+	(*v1.StorePosition)(nil),  // 25: drainless.v1.StorePosition
 }
 var file_internal_controller_record_record_proto_depIdxs = []int32{
-	16, // 0: drainless.record.v1.Host.labels:type_name -> drainless.record.v1.Host.LabelsEntry
-	17, // 1: drainless.record.v1.Vm.spec:type_name -> drainless.v1.VmSpec
+	17, // 0: drainless.record.v1.Host.labels:type_name -> drainless.record.v1.Host.LabelsEntry
+	18, // 1: drainless.record.v1.Vm.spec:type_name -> drainless.v1.VmSpec
 	2,  // 2: drainless.record.v1.Vm.owner:type_name -> drainless.record.v1.Holder
 	4,  // 3: drainless.record.v1.Vm.start:type_name -> drainless.record.v1.StartRequest
 	5,  // 4: drainless.record.v1.Vm.stop:type_name -> drainless.record.v1.StopRequest
 	6,  // 5: drainless.record.v1.Vm.move:type_name -> drainless.record.v1.MoveRequest
 	2,  // 6: drainless.record.v1.StartRequest.target:type_name -> drainless.record.v1.Holder
-	18, // 7: drainless.record.v1.MoveRequest.options:type_name -> drainless.v1.HandoffOptions
-	19, // 8: drainless.record.v1.Attempt.migration:type_name -> drainless.v1.Migration
-	20, // 9: drainless.record.v1.Wave.drain:type_name -> drainless.v1.Drain
-	10, // 10: drainless.record.v1.Disk.segments:type_name -> drainless.record.v1.Segment
-	11, // 11: drainless.record.v1.Segment.members:type_name -> drainless.record.v1.Member
-	21, // 12: drainless.record.v1.Store.position:type_name -> drainless.v1.StorePosition
-	21, // 13: drainless.record.v1.Store.recovered_position:type_name -> drainless.v1.StorePosition
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	19, // 7: drainless.record.v1.MoveRequest.options:type_name -> drainless.v1.HandoffOptions
+	20, // 8: drainless.record.v1.Attempt.migration:type_name -> drainless.v1.Migration
+	21, // 9: drainless.record.v1.Wave.drain:type_name -> drainless.v1.Drain
+	22, // 10: drainless.record.v1.Wave.policy:type_name -> drainless.v1.WavePolicy
+	23, // 11: drainless.record.v1.Wave.state:type_name -> drainless.v1.WaveState
+	24, // 12: drainless.record.v1.WaveHost.host:type_name -> drainless.v1.WaveHost
+	11, // 13: drainless.record.v1.Disk.segments:type_name -> drainless.record.v1.Segment
+	12, // 14: drainless.record.v1.Segment.members:type_name -> drainless.record.v1.Member
+	25, // 15: drainless.record.v1.Store.position:type_name -> drainless.v1.StorePosition
+	25, // 16: drainless.record.v1.Store.recovered_position:type_name -> drainless.v1.StorePosition
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_record_record_proto_init() }
@@ -1480,7 +1651,7 @@ func file_internal_controller_record_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_record_record_proto_rawDesc), len(file_internal_controller_record_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

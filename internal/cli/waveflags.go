@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"os"
+
+	"github.com/spf13/cobra"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/apiclient"
+)
+
+// waveFlags are the flags that wave plan and wave start share.
+type waveFlags struct {
+	hostListPath               string
+	labels                     map[string]string
+	policy                     apiv1.WavePolicy
+	failureBudget, pauseBudget uint32
+	getOptions                 func() *apiv1.HandoffOptions
+	hook                       *hookFlags
+}
+
+func bindWaveFlags(command *cobra.Command) *waveFlags {
+	flags := command.Flags()
+	f := &waveFlags{getOptions: bindHandoffFlags(flags), hook: bindHookFlags(flags)}
+	policy := &f.policy
+	flags.StringVar(&f.hostListPath, "hosts", "", "file with one host name per line, or - for standard input")
+	flags.StringToStringVar(&f.labels, "label", nil, "select the hosts with this KEY=VALUE instead; repeatable")
+	flags.Uint32Var(&policy.MaxHosts, "max-hosts", 0, "hosts out of service at once (default: a tenth of the fleet)")
+	flags.Uint32Var(&policy.MaxHostsPerDomain, "max-hosts-per-domain", 0, "the same within one failure domain (default: --max-hosts)")
+	flags.Uint32Var(&policy.Concurrency, "concurrency", 0, "migrations open at once (default 64)")
+	flags.Uint32Var(&policy.MaxPerSource, "max-per-source", 0, "migrations open from one host (default 4)")
+	flags.Uint32Var(&policy.MaxPerDestination, "max-per-destination", 0, "migrations open to one host (default 4)")
+	flags.Uint32Var(&policy.MaxPerGroup, "max-per-group", 0, "VMs of one group that migrate or start at once (default 1)")
+	flags.Var((*byteCountValue)(&policy.BandwidthBytesPerSecond), "total-bandwidth", "limit on the whole wave's pre-copy, per second (default: none)")
+	flags.Uint32Var(&policy.MaxAttemptCount, "attempts", 0, "attempts per VM before its host fails (default 5)")
+	flags.Uint32Var(&f.failureBudget, "failure-budget", 0, "halt when more hosts than this have failed (default: 2% of the wave, rounded up)")
+	flags.Uint32Var(&f.pauseBudget, "pause-budget", 0, "halt when more pauses than this were in doubt or above --pause-limit (default 10)")
+	flags.Var((*durationValue)(&policy.PauseLimitNs), "pause-limit", "longest pause that does not count against --pause-budget (default 100ms)")
+	flags.BoolVar(&policy.SkipsReboot, "no-reboot", false, "return a host to service without waiting for it to reboot")
+	flags.BoolVar(&policy.NeedsAcknowledgement, "acknowledge", false, "wait for 'wave acknowledge' of each host; --hook implies it")
+	flags.Var((*durationValue)(&policy.StallTimeoutNs), "stall-timeout", "fail a host on which no VM can move for this long (default 5m)")
+	flags.Var((*durationValue)(&policy.PatchTimeoutNs), "patch-timeout", "fail a host that is not healthy this long after it was safe (default 1h)")
+	flags.Var((*durationValue)(&policy.HealthPeriodNs), "health-period", "how long a patched host must stay connected (default 10s)")
+	flags.StringVar(&policy.Rollout, "rollout", "", "prefer destinations that a wave with this name has patched (default: only this wave)")
+	command.MarkFlagsOneRequired("hosts", "label")
+	command.MarkFlagsMutuallyExclusive("hosts", "label")
+	return f
+}
+
+func (f *waveFlags) buildRequest(command *cobra.Command, client *apiclient.Client) (request *apiv1.StartWaveRequest, err error) {
+	if err := f.hook.validate(); err != nil {
+		return nil, err
+	}
+	policy := &f.policy
+	policy.Options, policy.NeedsAcknowledgement = f.getOptions(), policy.NeedsAcknowledgement || f.hook.program != ""
+	if command.Flags().Changed("failure-budget") {
+		policy.FailureBudget = &f.failureBudget
+	}
+	if command.Flags().Changed("pause-budget") {
+		policy.PauseBudget = &f.pauseBudget
+	}
+	request = &apiv1.StartWaveRequest{Labels: f.labels, Policy: policy}
+	if len(f.labels) == 0 {
+		request.Names, err = f.readHostNames(command, client)
+	}
+	return request, err
+}
+
+func (f *waveFlags) readHostNames(command *cobra.Command, client *apiclient.Client) ([]string, error) {
+	reader := command.InOrStdin()
+	if f.hostListPath != "-" {
+		file, err := os.Open(f.hostListPath)
+		if err != nil {
+			return nil, formatUsageError("--hosts: %w", err)
+		}
+		defer file.Close()
+		reader = file
+	}
+	entries, err := parseHostList(reader)
+	if err != nil {
+		return nil, formatUsageError("--hosts %s: %w", f.hostListPath, err)
+	}
+	hosts, err := client.ListAllHosts(command.Context(), &apiv1.ListHostsRequest{Page: &apiv1.Page{Size: maxPageSize}})
+	if err != nil {
+		return nil, err
+	}
+	knownNames := make([]string, len(hosts))
+	for index, known := range hosts {
+		knownNames[index] = known.Name
+	}
+	names, err := resolveHostList(entries, knownNames)
+	if err != nil {
+		return nil, formatUsageError("--hosts %s: %w", f.hostListPath, err)
+	}
+	return names, nil
+}

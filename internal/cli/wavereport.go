@@ -1,0 +1,192 @@
+package cli
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/apiclient"
+	"drainless/internal/history/figures"
+)
+
+var waveHostHeader = []string{"HOST", "PHASE", "REASON"}
+
+func formatWaveHostRow(member *apiv1.WaveHost) []any {
+	return []any{member.Name, formatEnum(member.Phase), member.Reason}
+}
+
+func describeWave(wave *apiv1.Wave) string {
+	return fmt.Sprintf("%s; hosts: %s; migrations: %s", formatEnum(wave.State), describeWaveHosts(wave), describeWaveMigrations(wave))
+}
+
+func describeWaveHosts(wave *apiv1.Wave) string {
+	return fmt.Sprintf("%d of %d done, %d queued, %d draining, %d safe, %d patching, %d checking, %d failed, %d skipped", wave.DoneCount, wave.Drain.HostCount,
+		wave.QueuedCount, wave.DrainingCount, wave.SafeCount, wave.PatchingCount, wave.CheckingCount, wave.FailedCount, wave.SkippedCount)
+}
+
+func describeWaveMigrations(wave *apiv1.Wave) string {
+	drain := wave.Drain
+	return fmt.Sprintf("%d completed, %d open, %d failed attempts, %d VMs remaining", drain.CompletedCount, drain.OpenCount, drain.FailedCount, drain.RemainingVmCount)
+}
+
+func buildWaveFields(wave *apiv1.Wave) table {
+	var fields table
+	fields.addField("Wave", formatID(wave.Id))
+	fields.addField("State", formatEnum(wave.State))
+	fields.addField("Reason", wave.Reason)
+	fields.addField("Started", formatUnixTime(wave.Drain.StartUnixNs))
+	if wave.Drain.EndUnixNs != 0 {
+		fields.addField("Duration", time.Duration(wave.Drain.EndUnixNs-wave.Drain.StartUnixNs).Round(time.Millisecond))
+	}
+	fields.addField("Hosts", describeWaveHosts(wave))
+	fields.addField("Migrations", describeWaveMigrations(wave))
+	fields.addField("Long pauses", fmt.Sprintf("%d in doubt or above %s", wave.LongPauseCount, time.Duration(wave.Policy.PauseLimitNs)))
+	return fields
+}
+
+// printWithBlockers prints fields, and a table of blockers if there are any.
+func printWithBlockers(command *cobra.Command, fields table, blockers []*apiv1.DrainBlocker) error {
+	if len(blockers) == 0 {
+		return printTables(command, fields)
+	}
+	rows := newTable("HOST", "VM", "BLOCKED BY")
+	for _, blocker := range blockers {
+		rows.addRow(blocker.Host, blocker.VmName, blocker.Reason)
+	}
+	return printTables(command, fields, rows)
+}
+
+func printWave(command *cobra.Command, wave *apiv1.Wave) error {
+	if isJSONOutput(command) {
+		return printJSON(command, wave)
+	}
+	return printWithBlockers(command, buildWaveFields(wave), wave.Drain.Blockers)
+}
+
+func printPlan(command *cobra.Command, plan *apiv1.WavePlan, patchTime time.Duration) error {
+	if isJSONOutput(command) {
+		return printJSON(command, plan)
+	}
+	basis := "assumed"
+	if plan.SampleCount > 0 {
+		basis = fmt.Sprintf("from the last %d migrations", plan.SampleCount)
+	}
+	var fields table
+	fields.addField("Hosts", fmt.Sprintf("%d, at most %d at once", plan.HostCount, plan.Policy.MaxHosts))
+	fields.addField("VMs", fmt.Sprintf("%d, in %d migrations, at most %d at once", plan.VmCount, plan.MigrationCount, plan.Policy.Concurrency))
+	fields.addField("Capacity needed", fmt.Sprintf("%s of memory and %d vCPUs", formatBytes(plan.RequiredMemoryBytes), plan.RequiredVcpuCount))
+	fields.addField("Free memory", formatBytes(plan.FreeMemoryBytes))
+	fields.addField("Estimated duration", fmt.Sprintf("%s, at %s per patch and %s/s per migration (%s)",
+		time.Duration(plan.EstimatedDurationNs).Round(time.Second), patchTime, formatBytes(plan.TransferBytesPerSecond), basis))
+	fields.addField("Blockers", plan.BlockerCount)
+	return printWithBlockers(command, fields, plan.Blockers)
+}
+
+// waveReport summarizes the attempts of a wave that the controller still has.
+type waveReport struct {
+	Wave  map[string]any   `json:"wave"`
+	Hosts []map[string]any `json:"hosts"`
+	// AttemptCounts is keyed by migration state.
+	AttemptCounts       map[string]int       `json:"attempt_counts"`
+	MovedVMCount        int                  `json:"moved_vm_count"`
+	MovedAgainVMCount   int                  `json:"moved_again_vm_count"`
+	CarriedRequestCount uint64               `json:"carried_request_count"`
+	SentBytes           uint64               `json:"sent_bytes"`
+	Pause               figures.Distribution `json:"pause_ms"`
+	Drain               figures.Distribution `json:"host_drain_ms"`
+	Patch               figures.Distribution `json:"host_patch_ms"`
+}
+
+func buildWaveReport(wave *apiv1.Wave, hosts []*apiv1.WaveHost, migrations []*apiv1.Migration) *waveReport {
+	report := &waveReport{Wave: convertMessage(wave), AttemptCounts: map[string]int{}}
+	var pauses, drains, patches []float64
+	moveCounts := map[uint64]int{}
+	for _, migration := range migrations {
+		report.AttemptCounts[formatEnum(migration.State)]++
+		report.SentBytes += migration.SentBytes
+		metrics := migration.Result.GetMetrics()
+		if metrics.GetPauseStartUnixNs() != 0 {
+			pauses = append(pauses, figures.ToMilliseconds(time.Duration(metrics.PauseNs)))
+		}
+		if migration.State == apiv1.MigrationState_MIGRATION_STATE_COMPLETED {
+			report.CarriedRequestCount += uint64(metrics.GetCarriedRequestCount())
+			if moveCounts[migration.VmId]++; moveCounts[migration.VmId] == 2 {
+				report.MovedAgainVMCount++
+			}
+		}
+	}
+	for _, member := range hosts {
+		report.Hosts = append(report.Hosts, convertMessage(member))
+		if member.SafeUnixNs != 0 {
+			drains = append(drains, figures.ToMilliseconds(time.Duration(member.SafeUnixNs-member.DrainUnixNs)))
+		}
+		if member.Phase == apiv1.WaveHostPhase_WAVE_HOST_PHASE_DONE {
+			patches = append(patches, figures.ToMilliseconds(time.Duration(member.EndUnixNs-member.SafeUnixNs)))
+		}
+	}
+	report.MovedVMCount = len(moveCounts)
+	report.Pause, report.Drain, report.Patch = figures.NewDistribution(pauses), figures.NewDistribution(drains), figures.NewDistribution(patches)
+	return report
+}
+
+func newWaveReportCommand() *cobra.Command {
+	request := &apiv1.GetWaveRequest{}
+	_, setRun := newWaveIDCommand("report", "Summarize a wave's pauses, retries and failed hosts", &request.Id)
+	return setRun(func(command *cobra.Command, client *apiclient.Client, _ []string) error {
+		ctx, page := command.Context(), &apiv1.Page{Size: maxPageSize}
+		wave, err := client.GetWave(ctx, request)
+		if err != nil {
+			return err
+		}
+		hosts, err := client.ListAllWaveHosts(ctx, &apiv1.ListWaveHostsRequest{Page: page, Id: wave.Id})
+		if err != nil {
+			return err
+		}
+		migrations, err := client.ListAllMigrations(ctx, &apiv1.ListMigrationsRequest{Page: page, DrainId: wave.Id})
+		if err != nil {
+			return err
+		}
+		if missingCount := int(wave.Drain.CompletedCount+wave.Drain.FailedCount) - len(migrations); missingCount > 0 {
+			printProgress(command, "The figures omit %d attempts that are beyond the controller's --migration-history.", missingCount)
+		}
+		report := buildWaveReport(wave, hosts, migrations)
+		if isJSONOutput(command) {
+			return printJSON(command, report)
+		}
+		return printWaveReport(command, wave, hosts, report)
+	})
+}
+
+func printWaveReport(command *cobra.Command, wave *apiv1.Wave, hosts []*apiv1.WaveHost, report *waveReport) error {
+	fields := buildWaveFields(wave)
+	for _, state := range slices.Sorted(maps.Keys(report.AttemptCounts)) {
+		fields.addField("Attempts "+state, report.AttemptCounts[state])
+	}
+	fields.addField("VMs moved", fmt.Sprintf("%d, of which %d more than once", report.MovedVMCount, report.MovedAgainVMCount))
+	fields.addField("Requests carried", report.CarriedRequestCount)
+	fields.addField("Memory sent", formatBytes(report.SentBytes))
+	times := newTable("TIME", "COUNT", "P50", "P99", "MAX")
+	addTimes := func(label string, distribution figures.Distribution, unit time.Duration) {
+		round := func(milliseconds float64) time.Duration {
+			return time.Duration(milliseconds * float64(time.Millisecond)).Round(unit)
+		}
+		times.addRow(label, distribution.Count, round(distribution.P50), round(distribution.P99), round(distribution.Max))
+	}
+	addTimes("pause", report.Pause, 10*time.Microsecond)
+	addTimes("cordon to safe", report.Drain, time.Millisecond)
+	addTimes("safe to done", report.Patch, time.Millisecond)
+	unfinished := newTable(waveHostHeader...)
+	for _, member := range hosts {
+		if member.Phase > apiv1.WaveHostPhase_WAVE_HOST_PHASE_DONE {
+			unfinished.addRow(formatWaveHostRow(member)...)
+		}
+	}
+	if len(unfinished) == 1 {
+		return printTables(command, fields, times)
+	}
+	return printTables(command, fields, times, unfinished)
+}

@@ -1,0 +1,324 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/record"
+)
+
+// Defaults of a WavePolicy.
+const (
+	defaultFleetShareDivisor   = 10
+	defaultFailureShareDivisor = 50
+	defaultWaveConcurrency     = 64
+	defaultMaxPerHost          = 4
+	defaultWaveAttemptCount    = 5
+	defaultPauseBudget         = 10
+	defaultPauseLimit          = 100 * time.Millisecond
+	defaultStallTimeout        = 5 * time.Minute
+	defaultPatchTimeout        = time.Hour
+	defaultHealthPeriod        = 10 * time.Second
+
+	// minAttemptBandwidth is the least share of a wave's bandwidth, in bytes per second, that one attempt may get.
+	minAttemptBandwidth = 1 << 20
+)
+
+// completePolicy validates a requested policy, and returns a copy with its defaults.
+func (c *Core) completePolicy(requested *apiv1.WavePolicy, hostCount int) (*apiv1.WavePolicy, error) {
+	policy := &apiv1.WavePolicy{}
+	proto.Merge(policy, requested)
+	policy.Options = cmp.Or(policy.Options, &apiv1.HandoffOptions{})
+	policy.MaxHosts = cmp.Or(policy.MaxHosts, uint32(len(c.hosts)/defaultFleetShareDivisor), 1)
+	policy.MaxHostsPerDomain = cmp.Or(policy.MaxHostsPerDomain, policy.MaxHosts)
+	policy.Concurrency = cmp.Or(policy.Concurrency, defaultWaveConcurrency)
+	policy.MaxPerSource, policy.MaxPerDestination = cmp.Or(policy.MaxPerSource, defaultMaxPerHost), cmp.Or(policy.MaxPerDestination, defaultMaxPerHost)
+	policy.MaxPerGroup = cmp.Or(policy.MaxPerGroup, defaultMaxPerGroup)
+	policy.MaxAttemptCount = cmp.Or(policy.MaxAttemptCount, defaultWaveAttemptCount)
+	policy.FailureBudget = cmp.Or(policy.FailureBudget, new(uint32(divideRoundingUp(uint64(hostCount), defaultFailureShareDivisor))))
+	policy.PauseBudget = cmp.Or(policy.PauseBudget, new(uint32(defaultPauseBudget)))
+	for _, duration := range []struct {
+		name         string
+		value        *int64
+		defaultValue time.Duration
+	}{
+		{"pause_limit_ns", &policy.PauseLimitNs, defaultPauseLimit},
+		{"stall_timeout_ns", &policy.StallTimeoutNs, defaultStallTimeout},
+		{"patch_timeout_ns", &policy.PatchTimeoutNs, defaultPatchTimeout},
+		{"health_period_ns", &policy.HealthPeriodNs, defaultHealthPeriod},
+	} {
+		if *duration.value = cmp.Or(*duration.value, int64(duration.defaultValue)); *duration.value < 0 {
+			return nil, newInvalidError("%s is %d, expected zero or more", duration.name, *duration.value)
+		}
+	}
+	switch {
+	case policy.Concurrency > maxConcurrency:
+		return nil, newInvalidError("concurrency is %d, expected at most %d", policy.Concurrency, maxConcurrency)
+	case policy.MaxAttemptCount > maxAttemptCount:
+		return nil, newInvalidError("max_attempt_count is %d, expected at most %d", policy.MaxAttemptCount, maxAttemptCount)
+	case policy.HealthPeriodNs >= policy.PatchTimeoutNs:
+		return nil, newInvalidError("the health period is %s, expected less than the patch timeout of %s", time.Duration(policy.HealthPeriodNs), time.Duration(policy.PatchTimeoutNs))
+	case policy.Rollout != "" && validateName("rollout", policy.Rollout) != nil:
+		return nil, validateName("rollout", policy.Rollout)
+	}
+	if total := policy.BandwidthBytesPerSecond; total > 0 {
+		slotCount := min(uint64(policy.Concurrency), uint64(policy.MaxPerSource)*min(uint64(policy.MaxHosts), uint64(hostCount)))
+		share := total / slotCount
+		if share < minAttemptBandwidth {
+			return nil, newInvalidError("a bandwidth of %d bytes per second gives each of %d concurrent attempts less than 1 MiB; raise it or lower the concurrency", total, slotCount)
+		}
+		policy.Concurrency = uint32(slotCount)
+		policy.Options.BandwidthBytesPerSecond = min(cmp.Or(policy.Options.BandwidthBytesPerSecond, share), share)
+	}
+	return policy, validateOptions(policy.Options)
+}
+
+// selectWaveHosts returns the hosts of a request in the order of their names, and its complete policy.
+func (c *Core) selectWaveHosts(request *apiv1.StartWaveRequest) (hosts []*host, policy *apiv1.WavePolicy, err error) {
+	switch labels := request.GetLabels(); {
+	case len(labels) > 0 && len(request.Names) > 0:
+		return nil, nil, newInvalidError("names and labels exclude each other")
+	case len(labels) > 0:
+		if hosts = slices.DeleteFunc(c.hostsByName.Values(), func(h *host) bool { return !h.hasLabels(labels) }); len(hosts) == 0 {
+			return nil, nil, status.Errorf(codes.NotFound, "no host has the labels %.100q", labels)
+		}
+	default:
+		if hosts, err = c.findHosts(request.GetNames()); err != nil {
+			return nil, nil, err
+		}
+	}
+	policy, err = c.completePolicy(request.Policy, len(hosts))
+	return hosts, policy, err
+}
+
+// StartWave implements the operator API. Each host joins in a group of its own,
+// and a retry completes a partial run.
+func (c *Core) StartWave(request *apiv1.StartWaveRequest) (query Query[*apiv1.Wave], err error) {
+	waveID := cmp.Or(request.RequestId, c.newID())
+	_, err = c.applyOnce(waveID, func() (uint64, error) {
+		hosts, policy, err := c.selectWaveHosts(request)
+		if err != nil {
+			return 0, err
+		}
+		if index := slices.IndexFunc(hosts, func(h *host) bool { return h.WaveId != 0 && h.WaveId != waveID }); index >= 0 {
+			return 0, newStateError("host %s is already in wave or drain %s", hosts[index].Name, formatID(hosts[index].WaveId))
+		}
+		w := c.getWave(waveID)
+		if w == nil {
+			c.evictWaves(true)
+			policy.Rollout = cmp.Or(policy.Rollout, formatID(waveID))
+			w = c.addWave(&record.Wave{Policy: policy, State: waveRunning, Drain: &apiv1.Drain{
+				Id: waveID, Options: policy.Options, Concurrency: policy.Concurrency, StartUnixNs: c.now.UnixNano(), HostCount: uint32(len(hosts)),
+			}})
+			c.updateRollout()
+		} else if w.patch == nil {
+			return 0, newInvalidError("request_id %s is the id of a drain", formatID(waveID))
+		}
+		for _, h := range hosts {
+			if _, isMember := w.patch.members.Get(h.Name); !isMember {
+				c.endGroup()
+				stored := &record.WaveHost{WaveId: w.Id, StaysCordoned: h.IsCordoned, Host: &apiv1.WaveHost{Name: h.Name, Phase: hostQueued}}
+				c.save(c.addWaveHost(w, stored).stored)
+				c.setWave(h, w)
+			}
+		}
+		c.waveQueue.push(w)
+		return w.Id, nil
+	})
+	if err != nil {
+		return query, err
+	}
+	return c.GetWave(&apiv1.GetWaveRequest{Id: waveID})
+}
+
+// findPatchWave returns the wave with id, or for zero the latest one.
+func (c *Core) findPatchWave(id uint64) (*wave, error) {
+	if id == 0 {
+		if w := c.getLatestPatchWave(); w != nil {
+			return w, nil
+		}
+		return nil, status.Error(codes.NotFound, "no wave has been started")
+	}
+	if w := c.getWave(id); w != nil && w.patch != nil {
+		return w, nil
+	}
+	return nil, status.Errorf(codes.NotFound, "wave %s does not exist", formatID(id))
+}
+
+func (w *wave) getState() apiv1.WaveState {
+	if w.EndUnixNs != 0 && w.stored.State != waveAborted {
+		return apiv1.WaveState_WAVE_STATE_FINISHED
+	}
+	return w.stored.State
+}
+
+func (c *Core) buildWaveView(w *wave) *apiv1.Wave {
+	countHosts := func(phase apiv1.WaveHostPhase) uint32 { return uint32(w.patch.phases[phase].Len()) }
+	view := &apiv1.Wave{
+		Id: w.Id, State: w.getState(), Reason: w.stored.Reason, Policy: w.stored.Policy, Drain: c.buildDrainView(w),
+		QueuedCount: countHosts(hostQueued), DrainingCount: countHosts(hostDraining), SafeCount: countHosts(hostSafe),
+		PatchingCount: countHosts(hostPatching), CheckingCount: countHosts(hostChecking), DoneCount: countHosts(hostDone),
+		FailedCount: countHosts(hostFailed), SkippedCount: countHosts(hostSkipped), LongPauseCount: w.stored.LongPauseCount,
+	}
+	view.Drain.EmptiedHostCount = w.EmptiedHostCount
+	return view
+}
+
+// GetWave implements the operator API. The caller applies the timeout.
+func (c *Core) GetWave(request *apiv1.GetWaveRequest) (query Query[*apiv1.Wave], err error) {
+	w, err := c.findPatchWave(request.Id)
+	if err != nil {
+		return query, err
+	}
+	return Query[*apiv1.Wave]{Topics: []Topic{{waveID: w.Id}}, Poll: func() (*apiv1.Wave, bool, error) {
+		return c.buildWaveView(w), request.TimeoutNs <= 0 || w.getState() != waveRunning, nil
+	}}, nil
+}
+
+// ListWaves implements the operator API.
+func (c *Core) ListWaves(*apiv1.ListWavesRequest) (*apiv1.ListWavesResponse, error) {
+	response := &apiv1.ListWavesResponse{}
+	for _, w := range c.waves.Values() {
+		if w.patch != nil {
+			view := c.buildWaveView(w)
+			view.Drain.Blockers = nil
+			response.Waves = append(response.Waves, view)
+		}
+	}
+	slices.SortStableFunc(response.Waves, func(a, b *apiv1.Wave) int { return cmp.Compare(a.Drain.StartUnixNs, b.Drain.StartUnixNs) })
+	return response, nil
+}
+
+// ControlWave implements the operator API.
+func (c *Core) ControlWave(request *apiv1.ControlWaveRequest) (query Query[*apiv1.Wave], err error) {
+	waveID, err := c.applyOnce(request.RequestId, func() (uint64, error) {
+		w, err := c.findPatchWave(request.Id)
+		if err != nil {
+			return 0, err
+		}
+		isRetry := request.Action == apiv1.WaveAction_WAVE_ACTION_RETRY
+		switch {
+		case w.stored.State == waveAborted:
+			return 0, newStateError("wave %s was aborted", formatID(w.Id))
+		case w.EndUnixNs != 0 && (!isRetry || w.patch.phases[hostFailed].Len() == 0):
+			return 0, newStateError("wave %s has finished", formatID(w.Id))
+		case request.Action == apiv1.WaveAction_WAVE_ACTION_PAUSE:
+			if w.isRunning() {
+				c.setWaveState(w, apiv1.WaveState_WAVE_STATE_PAUSED, "")
+			}
+		case request.Action == apiv1.WaveAction_WAVE_ACTION_ABORT:
+			c.setWaveState(w, waveAborted, w.stored.Reason)
+		case request.Action == apiv1.WaveAction_WAVE_ACTION_RESUME || isRetry:
+			if isRetry {
+				c.requeueFailedHosts(w)
+			}
+			w.stored.ChargedFailureCount, w.stored.ChargedPauseCount = 0, 0
+			c.setWaveState(w, waveRunning, "")
+		default:
+			return 0, newInvalidError("action %d is unknown", request.Action)
+		}
+		return w.Id, nil
+	})
+	if err != nil {
+		return query, err
+	}
+	return c.GetWave(&apiv1.GetWaveRequest{Id: waveID})
+}
+
+// requeueFailedHosts leaves out a host that has since joined another wave or a drain.
+func (c *Core) requeueFailedHosts(w *wave) {
+	for _, member := range w.patch.phases[hostFailed].Values() {
+		if member.host.WaveId != 0 {
+			continue
+		}
+		if member.SafeUnixNs != 0 {
+			w.EmptiedHostCount--
+		}
+		member.Reason, member.DrainUnixNs, member.SafeUnixNs, member.EndUnixNs, member.stored.ClaimId = "", 0, 0, 0, 0
+		c.setPhase(member, hostQueued)
+		c.setWave(member.host, w)
+		c.endGroup()
+	}
+}
+
+// ListWaveHosts implements the operator API.
+func (c *Core) ListWaveHosts(request *apiv1.ListWaveHostsRequest) (*apiv1.ListWaveHostsResponse, error) {
+	w, err := c.findPatchWave(request.Id)
+	if err != nil {
+		return nil, err
+	}
+	views, token, err := listPage(&w.patch.members, request.Page, "", func(member *waveHost) *apiv1.WaveHost {
+		view := proto.CloneOf(member.WaveHost)
+		// A copy that appears on a safe host, as after a restore of etcd, withdraws that report.
+		if member.Phase == hostSafe && member.host.isConnected() && c.findUnsafeCause(member.host) != nil {
+			view.Phase = hostDraining
+		}
+		if len(request.Phases) > 0 && !slices.Contains(request.Phases, view.Phase) {
+			return nil
+		}
+		view.Reason = c.explainWaveHost(member)
+		return view
+	})
+	return &apiv1.ListWaveHostsResponse{Hosts: views, NextPageToken: token}, err
+}
+
+// ClaimWaveHosts implements the operator API. The claims themselves record the request's id.
+func (c *Core) ClaimWaveHosts(request *apiv1.ClaimWaveHostsRequest) (*apiv1.ClaimWaveHostsResponse, error) {
+	w, err := c.findPatchWave(request.Id)
+	if err != nil {
+		return nil, err
+	}
+	if !w.patch.NeedsAcknowledgement {
+		return nil, newStateError("wave %s takes no acknowledgements, so its hosts cannot be claimed", formatID(w.Id))
+	}
+	claimID := cmp.Or(request.RequestId, c.newID())
+	response := &apiv1.ClaimWaveHostsResponse{}
+	for _, member := range w.patch.phases[hostPatching].Values() {
+		if member.stored.ClaimId == claimID {
+			response.Names = append(response.Names, member.Name)
+		}
+	}
+	for _, member := range w.patch.phases[hostSafe].Values() {
+		if w.isRunning() && len(response.Names) < int(request.MaxCount) && c.findUnsafeCause(member.host) == nil {
+			member.stored.ClaimId, member.timeoutStart = claimID, c.now
+			c.setPhase(member, hostPatching)
+			c.endGroup()
+			response.Names = append(response.Names, member.Name)
+		}
+	}
+	return response, nil
+}
+
+// AcknowledgePatch implements the operator API.
+func (c *Core) AcknowledgePatch(request *apiv1.AcknowledgePatchRequest) (*apiv1.AcknowledgePatchResponse, error) {
+	_, err := c.applyOnce(request.RequestId, func() (uint64, error) {
+		hosts, err := c.findHosts(request.Names)
+		if err != nil {
+			return 0, err
+		}
+		for _, h := range hosts {
+			switch member := h.waveHost; {
+			case member == nil || request.Id != 0 && member.wave.Id != request.Id:
+				return 0, newStateError("host %s is not, or no longer, in the wave", h.Name)
+			case member.Phase < hostSafe:
+				return 0, newStateError("host %s has not been reported safe to reboot", h.Name)
+			}
+		}
+		for _, h := range hosts {
+			c.endGroup()
+			if request.Failure != "" {
+				c.failWaveHost(h.waveHost, "the patch failed: "+truncateReason(request.Failure))
+			} else if h.waveHost.Phase != hostChecking {
+				c.startHealthCheck(h.waveHost)
+			}
+		}
+		return 0, nil
+	})
+	return &apiv1.AcknowledgePatchResponse{}, err
+}
