@@ -1,19 +1,27 @@
 package cli
 
 import (
-	"context"
-
 	"github.com/spf13/cobra"
 
-	"drainless/internal/controller"
-	"drainless/internal/pki"
+	"drainless/internal/apiclient"
+	"drainless/internal/backup"
 )
 
 func newControllerCommand() *cobra.Command {
-	var config controller.Config
-	run := newDaemonCommand(pki.RoleController, "Run a controller", config.BindFlags, func(ctx context.Context, given daemonDependencies) error {
-		config.Transport, config.Credentials, config.Injector, config.Logger = given.transport, given.credentials, given.injector, given.logger
-		return controller.Run(ctx, config)
+	return newGroupCommand("controller", "Back up and run controllers", newControllerBackupCommand(), newControllerRunCommand())
+}
+
+func newControllerBackupCommand() *cobra.Command {
+	_, setRun := newOperatorCommand("backup FILE", "Save the controllers' records, for 'controller run --restore-from'")
+	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
+		path := arguments[0]
+		if err := checkWritableFile(path); err != nil {
+			return formatUsageError("%s: %w", path, err)
+		}
+		summary, err := backup.Save(command.Context(), client.GetBackupService(), path)
+		if err != nil {
+			return err
+		}
+		return printResult(command, summary, "Saved %d records of revision %d to %s.", summary.RecordCount, summary.Revision, path)
 	})
-	return newGroupCommand("controller", "Run a controller", run)
 }

@@ -15,6 +15,8 @@ import (
 	"drainless/internal/fault"
 	"drainless/internal/pki"
 	"drainless/internal/processors"
+	"drainless/internal/settings"
+	"drainless/internal/telemetry"
 	"drainless/internal/transport"
 )
 
@@ -24,20 +26,34 @@ type daemonDependencies struct {
 	credentials *pki.Credentials
 	injector    *fault.Injector
 	logger      *slog.Logger
+	// telemetry is nil without --metrics-listen.
+	telemetry *telemetry.Endpoint
 }
 
-// newDaemonCommand returns the run command of role.
-func newDaemonCommand(role pki.Role, summary string, bindFlags func(*pflag.FlagSet), run func(context.Context, daemonDependencies) error) *cobra.Command {
+// runFunc serves until ctx ends.
+type runFunc func(ctx context.Context) error
+
+// newDaemonCommand returns the run command of role. An error of prepare is an invalid setting.
+func newDaemonCommand(role pki.Role, summary string, bindFlags func(*pflag.FlagSet), prepare func(daemonDependencies) (runFunc, error)) *cobra.Command {
 	command := &cobra.Command{Use: "run", Short: summary, Args: checkArguments}
 	flags := command.Flags()
 	bindFlags(flags)
-	pkiDirectory := bindRequiredFlag(command, "pki-directory", "directory of the node's certificate and keys; the certificate names the node")
+	configPath := flags.String("config", "", "YAML file whose '"+string(role)+"' section sets these flags (default: $"+settings.FileVariable+")")
+	isDryRun := flags.Bool("dry-run", false, "check and print the settings, and exit")
+	pkiDirectory := flags.String("pki-directory", "", "directory of the node's certificate and keys; the certificate names the node (required)")
+	metricsAddress := flags.String("metrics-listen", "", "address of /metrics, /healthz and /readyz, over HTTP with no authentication (default: none)")
 	faultAddress := flags.String("fault-listen", "", "address at which operators may inject faults, for tests (default: none)")
 	faultSettings := flags.String("fault-settings", "", "faults in force from the start, as JSON; needs --fault-listen")
 	var level slog.Level
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "debug, info, warn or error")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := applySettings(flags, role, *configPath); err != nil {
+			return newUsageError(err)
+		}
+		if *pkiDirectory == "" {
+			return formatUsageError(`required flag "pki-directory" not set, on the command line, in the environment or in --config`)
+		}
 		credentials, err := loadCredentials(*pkiDirectory, role)
 		if err != nil {
 			return err
@@ -49,11 +65,32 @@ func newDaemonCommand(role pki.Role, summary string, bindFlags func(*pflag.FlagS
 		}
 		logger := newLogger(command, level).With("node", name)
 		slog.SetDefault(logger)
+		given := daemonDependencies{transport: transport.New(credentials, nil), credentials: credentials, injector: injector, logger: logger}
+		if injector != nil {
+			given.transport = transport.New(credentials, injector)
+		}
+		if *metricsAddress != "" {
+			given.telemetry = newTelemetryEndpoint(credentials)
+		}
+		run, err := prepare(given)
+		if err != nil {
+			return newUsageError(err)
+		}
+		if *isDryRun {
+			return printSettings(command, credentials.Identity())
+		}
 
 		ctx, cancel := context.WithCancel(command.Context())
 		defer cancel()
 		group, ctx := errgroup.WithContext(ctx)
-		nodeTransport := transport.New(credentials, nil)
+		if given.telemetry != nil {
+			listener, err := net.Listen("tcp", *metricsAddress)
+			if err != nil {
+				return fmt.Errorf("--metrics-listen: %w", err)
+			}
+			logger.Info("serving metrics", "address", listener.Addr().String())
+			group.Go(func() error { return given.telemetry.Serve(ctx, listener) })
+		}
 		if injector != nil {
 			listener, err := net.Listen("tcp", *faultAddress)
 			if err != nil {
@@ -61,14 +98,13 @@ func newDaemonCommand(role pki.Role, summary string, bindFlags func(*pflag.FlagS
 			}
 			logger.Warn("fault injection is enabled", "address", listener.Addr().String())
 			group.Go(func() error { return injector.Serve(ctx, listener, credentials) })
-			nodeTransport = transport.New(credentials, injector)
 		}
 		if role != pki.RoleController {
 			group.Go(func() error { processors.Govern(ctx); return nil })
 		}
 		group.Go(func() error {
 			defer cancel()
-			return run(ctx, daemonDependencies{nodeTransport, credentials, injector, logger})
+			return run(ctx)
 		})
 		if err := group.Wait(); command.Context().Err() == nil || !errors.Is(err, context.Canceled) {
 			return err
@@ -76,6 +112,16 @@ func newDaemonCommand(role pki.Role, summary string, bindFlags func(*pflag.FlagS
 		return nil
 	}
 	return command
+}
+
+func newTelemetryEndpoint(credentials *pki.Credentials) *telemetry.Endpoint {
+	endpoint, identity := telemetry.NewEndpoint(), credentials.Identity()
+	endpoint.Register(telemetry.CollectorFunc(func(gauges telemetry.GaugeWriter) {
+		gauges.Write("node_info", "Always 1.", 1, "node", identity.Name, "role", string(identity.Role), "version", getVersion())
+		gauges.Write("certificate_expiry_timestamp_seconds", "When the node's certificate or one of its issuers expires.",
+			float64(credentials.GetExpiryTime().Unix()))
+	}))
+	return endpoint
 }
 
 // newInjector returns nil unless the daemon was started for fault injection.

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 	"strings"
 
@@ -9,18 +8,11 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/apiclient"
-	"drainless/internal/host"
-	"drainless/internal/pki"
 )
 
 func newHostCommand() *cobra.Command {
-	var config host.Config
-	run := newDaemonCommand(pki.RoleHost, "Run a host agent", config.BindFlags, func(ctx context.Context, given daemonDependencies) error {
-		config.Transport, config.Credentials, config.Injector, config.Logger = given.transport, given.credentials, given.injector, given.logger
-		return host.Run(ctx, config)
-	})
 	return newGroupCommand("host", "Evacuate and run hosts",
-		newHostListCommand(), newHostCordonCommand(), newHostUncordonCommand(), newHostDrainCommand(), newHostConfirmDownCommand(), run)
+		newHostListCommand(), newHostCordonCommand(), newHostUncordonCommand(), newHostDrainCommand(), newHostConfirmDownCommand(), newHostRunCommand())
 }
 
 func newHostListCommand() *cobra.Command {

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"io/fs"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -10,14 +11,22 @@ import (
 )
 
 func newPKICommand() *cobra.Command {
-	return newGroupCommand("pki", "Create a certificate authority and node credentials", newPKIInitCommand(), newPKIIssueCommand())
+	return newGroupCommand("pki", "Create a certificate authority and node credentials",
+		newPKIInitCommand(), newPKIIssueCommand(), newPKIRequestCommand(), newPKIShowCommand())
 }
 
 func newPKIInitCommand() *cobra.Command {
 	command := &cobra.Command{Use: "init", Short: "Create a cluster's certificate authority and grant key", Args: checkArguments}
 	directory := bindRequiredFlag(command, "authority-directory", "directory to create")
+	certificatePath := command.Flags().String("ca-certificate", "", "PEM certificate of your own CA (default: create a CA)")
+	keyPath := command.Flags().String("ca-key", "", "unencrypted PEM key of --ca-certificate")
+	command.MarkFlagsRequiredTogether("ca-certificate", "ca-key")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if err := pki.CreateAuthority(*directory); errors.Is(err, fs.ErrExist) {
+		if command.Flags().Changed("ca-certificate") {
+			if err := pki.ImportAuthority(*directory, *certificatePath, *keyPath); err != nil {
+				return newUsageError(err)
+			}
+		} else if err := pki.CreateAuthority(*directory); errors.Is(err, fs.ErrExist) {
 			return newUsageError(err)
 		} else if err != nil {
 			return err
@@ -41,6 +50,43 @@ func newPKIIssueCommand() *cobra.Command {
 		}
 		return printResult(command, map[string]string{"role": string(identity.Role), "name": identity.Name, "pki_directory": *directory},
 			"Wrote the credentials of %s to %s.", identity, *directory)
+	}
+	return command
+}
+
+func newPKIRequestCommand() *cobra.Command {
+	command := &cobra.Command{Use: "request ROLE NAME", Short: "Write a node's keys and a signing request for an external CA", Args: checkArguments}
+	authorityDirectory := bindRequiredFlag(command, "authority-directory", "directory that 'pki init' created, for its grant key")
+	directory := bindRequiredFlag(command, "pki-directory", "directory for the credentials; an existing node.key is kept")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		identity := pki.Identity{Role: pki.Role(arguments[0]), Name: arguments[1]}
+		if err := identity.Validate(); err != nil {
+			return newUsageError(err)
+		}
+		path, err := pki.WriteRequest(*authorityDirectory, *directory, identity)
+		if err != nil {
+			return err
+		}
+		return printResult(command, map[string]string{"role": string(identity.Role), "name": identity.Name, "request_path": path},
+			"Wrote %s. Have it signed for server and client authentication, and add node.crt and ca.crt beside it.", path)
+	}
+	return command
+}
+
+func newPKIShowCommand() *cobra.Command {
+	command := &cobra.Command{Use: "show", Short: "Verify a node's credentials, and print their identity and expiry", Args: checkArguments}
+	directory := bindRequiredFlag(command, "pki-directory", "directory of the credentials")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		credentials, err := pki.Load(*directory)
+		if err == nil && credentials.Identity().Role == pki.RoleController {
+			_, err = credentials.GrantSigner()
+		}
+		if err != nil {
+			return err
+		}
+		identity, expiry := credentials.Identity(), credentials.GetExpiryTime().UTC().Format(time.RFC3339)
+		return printResult(command, map[string]string{"role": string(identity.Role), "name": identity.Name, "expiry_time": expiry},
+			"The credentials of %s are valid until %s.", identity, expiry)
 	}
 	return command
 }

@@ -40,6 +40,7 @@ func Execute(arguments []string) int {
 	context.AfterFunc(ctx, stop)
 
 	root := newRootCommand()
+	registerChoiceCompletions(root)
 	root.SetArgs(arguments)
 	hasRun := false
 	recordRun(root, &hasRun)

@@ -11,19 +11,12 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/apiclient"
-	"drainless/internal/pki"
-	"drainless/internal/store/node"
 )
 
 const pollInterval = 100 * time.Millisecond
 
 func newStoreCommand() *cobra.Command {
-	var config node.Config
-	run := newDaemonCommand(pki.RoleStore, "Run a store node", config.BindFlags, func(ctx context.Context, given daemonDependencies) error {
-		config.Transport, config.Credentials, config.Injector, config.Logger = given.transport, given.credentials, given.injector, given.logger
-		return node.Run(ctx, config)
-	})
-	return newGroupCommand("store", "Manage and run store nodes", newStoreListCommand(), newStoreAddCommand(), newStoreRemoveCommand(), run)
+	return newGroupCommand("store", "Manage and run store nodes", newStoreListCommand(), newStoreAddCommand(), newStoreRemoveCommand(), newStoreRunCommand())
 }
 
 func newStoreListCommand() *cobra.Command {

@@ -1,25 +1,67 @@
 package cli
 
 import (
+	"fmt"
+	"maps"
 	"runtime"
 	"runtime/debug"
+	"slices"
 
 	"github.com/spf13/cobra"
+
+	"drainless/internal/backup"
+	"drainless/internal/controller/record"
+	guestspec "drainless/internal/guest/spec"
+	"drainless/internal/handoff"
+	"drainless/internal/history"
+	"drainless/internal/host"
+	"drainless/internal/inflight"
+	"drainless/internal/store/client"
+	"drainless/internal/store/engine"
+	"drainless/internal/store/replica"
+	"drainless/internal/store/wire"
+	"drainless/internal/vdisk"
 )
+
+// formatVersions has the formats that outlive a process or cross machines.
+var formatVersions = map[string]int{
+	"backup":             backup.FormatVersion,
+	"controller_records": record.FormatVersion,
+	"grant":              vdisk.TokenFormatVersion,
+	"handoff_protocol":   host.HandoffProtocolVersion,
+	"handoff_record":     handoff.RecordFormatVersion,
+	"history":            history.FormatVersion,
+	"inflight_log":       inflight.FormatVersion,
+	"runtime_directory":  host.RuntimeFormatVersion,
+	"standin_guest":      guestspec.LayoutVersion,
+	"store_client_state": client.StateFormatVersion,
+	"store_log":          engine.FormatVersion,
+	"store_metadata":     replica.MetadataFormatVersion,
+	"store_protocol":     wire.ProtocolVersion,
+}
+
+func getVersion() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		return info.Main.Version
+	}
+	return "unknown"
+}
 
 func newVersionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "version",
-		Short: "Print the version",
+		Short: "Print the version of the program and of each format",
 		Args:  checkArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
-			version := "unknown"
-			if info, ok := debug.ReadBuildInfo(); ok {
-				version = info.Main.Version
-			}
 			platform := runtime.GOOS + "/" + runtime.GOARCH
-			return printResult(command, map[string]string{"version": version, "go_version": runtime.Version(), "platform": platform},
-				"drainless %s, %s, %s", version, runtime.Version(), platform)
+			if isJSONOutput(command) {
+				return printJSON(command, map[string]any{"version": getVersion(), "go_version": runtime.Version(), "platform": platform, "formats": formatVersions})
+			}
+			formats := newTable("FORMAT", "VERSION")
+			for _, name := range slices.Sorted(maps.Keys(formatVersions)) {
+				formats.addRow(name, formatVersions[name])
+			}
+			return printTables(command, newTable(fmt.Sprintf("drainless %s, %s, %s", getVersion(), runtime.Version(), platform)), formats)
 		},
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"drainless/internal/fault"
 	"drainless/internal/pki"
+	"drainless/internal/telemetry"
 	"drainless/internal/transport"
 )
 
@@ -34,6 +35,8 @@ type Config struct {
 	// Injector may be nil. Its link faults act through Transport.
 	Injector *fault.Injector
 	Logger   *slog.Logger
+	// Telemetry may be nil.
+	Telemetry *telemetry.Endpoint
 
 	// Listen serves operators, hosts, store nodes and the other controllers.
 	Listen string
@@ -48,6 +51,8 @@ type Config struct {
 	EtcdCluster []string
 	// EtcdEndpoints selects an external etcd instead of the embedded one.
 	EtcdEndpoints []string
+	// RestorePath names a backup with which to fill an empty etcd.
+	RestorePath string
 	// StoreDeadAfter is how long a store node may be disconnected before its
 	// replicas are replaced.
 	StoreDeadAfter time.Duration
@@ -69,6 +74,7 @@ func (c *Config) BindFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.EtcdPeerListen, "etcd-peer-listen", DefaultEtcdPeerListen, "address for the other members of --etcd-cluster")
 	flags.StringSliceVar(&c.EtcdCluster, "etcd-cluster", nil, "all embedded etcd members, as NAME=HOST:PORT,... (default: only this controller)")
 	flags.StringSliceVar(&c.EtcdEndpoints, "etcd-endpoints", nil, "HOST:PORT,... of an external etcd, instead of the embedded one")
+	flags.StringVar(&c.RestorePath, "restore-from", "", "fill an empty etcd from this file of 'controller backup'; give every controller the same one")
 	flags.DurationVar(&c.StoreDeadAfter, "store-dead-after", DefaultStoreDeadAfter, "replace the replicas of a store node that is disconnected for this long")
 	flags.IntVar(&c.MaxRebuilds, "max-rebuilds", DefaultMaxRebuilds, "replicas that move to one store node at once")
 	flags.IntVar(&c.MigrationHistory, "migration-history", DefaultMigrationHistory, "finished migration attempts to keep")

@@ -70,6 +70,9 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 		return err
 	}
 	defer closeEtcd()
+	if err := d.restoreBackup(ctx, client); err != nil {
+		return err
+	}
 
 	name := config.Credentials.Identity().Name
 	election := etcdstore.NewElection(client, name, config.Advertise, config.Logger)
@@ -81,7 +84,9 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 	apiv1.RegisterOperatorServiceServer(server, d.service)
 	apiv1.RegisterHostServiceServer(server, nodeGateway)
 	apiv1.RegisterStoreServiceServer(server, nodeGateway)
+	apiv1.RegisterBackupServiceServer(server, backupService{client: client})
 	relay.RegisterRelayServiceServer(server, d)
+	d.registerTelemetry()
 	config.Logger.Info("controller started", "address", config.Advertise)
 
 	group, ctx := errgroup.WithContext(ctx)

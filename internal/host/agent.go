@@ -19,6 +19,7 @@ import (
 	"drainless/internal/nodelink"
 	"drainless/internal/pki"
 	"drainless/internal/store/pool"
+	"drainless/internal/telemetry"
 	"drainless/internal/vmm"
 	"drainless/internal/vmm/monitors"
 	"drainless/internal/vmm/standin"
@@ -92,7 +93,8 @@ func Run(ctx context.Context, config Config) error {
 	}
 	a.logger.Info("host agent started", "boot_id", formatID(runtime.bootID), "address", config.AdvertiseAddress)
 	go a.acceptStreams(listener)
-	linkConfig := nodelink.Config{Transport: config.Transport, Addresses: config.ControllerAddresses, Logger: a.logger}
+	config.Telemetry.Register(telemetry.CollectorFunc(a.writeMetrics))
+	linkConfig := nodelink.Config{Transport: config.Transport, Addresses: config.ControllerAddresses, Logger: a.logger, Telemetry: config.Telemetry}
 	return nodelink.Run(ctx, linkConfig, nodelink.OpenHost, a.serveController)
 }
 

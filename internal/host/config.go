@@ -15,6 +15,7 @@ import (
 
 	"drainless/internal/fault"
 	"drainless/internal/pki"
+	"drainless/internal/telemetry"
 	"drainless/internal/transport"
 	"drainless/internal/vmm/qemu"
 )
@@ -25,6 +26,8 @@ type Config struct {
 	Credentials *pki.Credentials
 	Injector    *fault.Injector
 	Logger      *slog.Logger
+	// Telemetry may be nil.
+	Telemetry *telemetry.Endpoint
 
 	ListenAddress       string
 	AdvertiseAddress    string

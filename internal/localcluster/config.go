@@ -8,10 +8,12 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 
 	"drainless/internal/fault"
 	"drainless/internal/pki"
+	"drainless/internal/settings"
 )
 
 // Config describes a cluster, and the share of it that this process runs.
@@ -142,6 +144,7 @@ func (n *Node) buildArguments(faults fault.Settings) []string {
 func (c *Cluster) buildEnvironment(role pki.Role) []string {
 	cpuCount := min(c.getCPUSet(role).Count(), runtime.GOMAXPROCS(0))
 	processorCount := max(2, min(cpuCount, 2*cpuCount/len(c.GetNodes(role))))
-	environment := append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", processorCount))
+	// The settings of a daemon that is installed on this machine do not apply here.
+	environment := append(slices.DeleteFunc(os.Environ(), settings.IsDaemonVariable), fmt.Sprintf("GOMAXPROCS=%d", processorCount))
 	return append(environment, c.config.Environment[role]...)
 }

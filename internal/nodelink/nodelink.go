@@ -25,6 +25,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/pki"
+	"drainless/internal/telemetry"
 	"drainless/internal/transport"
 )
 
@@ -48,6 +49,8 @@ type Config struct {
 	Addresses []string
 	// Logger may be nil.
 	Logger *slog.Logger
+	// Telemetry, unless nil, is ready while a controller answers.
+	Telemetry *telemetry.Endpoint
 }
 
 // Stream is one connection to a controller. Send is safe for concurrent use and
@@ -56,6 +59,8 @@ type Stream[Message, Command any] interface {
 	Send(*Message) error
 	Recv() (*Command, error)
 }
+
+var errUnanswered = errors.New("no controller answers this node")
 
 // HostStream is the Stream of a host.
 type HostStream = Stream[apiv1.HostMessage, apiv1.HostCommand]
@@ -87,12 +92,13 @@ func Run[Message, Command any](ctx context.Context, config Config, open Opener[M
 	if logger == nil {
 		logger = slog.New(slog.DiscardHandler)
 	}
+	config.Telemetry.SetReadinessCheck(func() error { return errUnanswered })
 	backoff := minBackoff
 	isFailureLogged := false
 	for {
 		for _, index := range rand.Perm(len(config.Addresses)) {
 			address := config.Addresses[index]
-			wasAnswered, err := runConnection(ctx, config.Transport, address, open, serve)
+			wasAnswered, err := runConnection(ctx, config, address, open, serve)
 			if ctx.Err() != nil {
 				return nil
 			}
@@ -121,8 +127,8 @@ func GetStamp(ctx context.Context) int64 {
 }
 
 // runConnection reports whether the controller sent anything, and why the stream ended.
-func runConnection[Message, Command any](ctx context.Context, nodeTransport *transport.Transport, address string, open Opener[Message, Command], serve func(context.Context, Stream[Message, Command]) error) (bool, error) {
-	connection, err := nodeTransport.NewClient([]string{address}, pki.RoleController)
+func runConnection[Message, Command any](ctx context.Context, config Config, address string, open Opener[Message, Command], serve func(context.Context, Stream[Message, Command]) error) (bool, error) {
+	connection, err := config.Transport.NewClient([]string{address}, pki.RoleController)
 	if err != nil {
 		return false, err
 	}
@@ -139,6 +145,12 @@ func runConnection[Message, Command any](ctx context.Context, nodeTransport *tra
 	}
 	watchdog.Stop()
 	stream := &monitoredStream[Message, Command]{inner: inner, watchdog: watchdog, cancel: cancel}
+	config.Telemetry.SetReadinessCheck(func() error {
+		if ctx.Err() != nil || !stream.wasAnswered.Load() {
+			return errUnanswered
+		}
+		return nil
+	})
 	err = serve(ctx, stream)
 	if errors.Is(context.Cause(ctx), errSilent) {
 		err = errSilent

@@ -26,12 +26,6 @@ const (
 // CreateAuthority writes a new CA and a new grant key to directory. If
 // directory already has a CA, the error matches fs.ErrExist.
 func CreateAuthority(directory string) error {
-	if _, err := os.Stat(filepath.Join(directory, authorityCertificateFile)); err == nil {
-		return fmt.Errorf("directory %s contains a certificate authority: %w", directory, fs.ErrExist)
-	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return err
@@ -47,6 +41,16 @@ func CreateAuthority(directory string) error {
 	}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
+		return err
+	}
+	return writeAuthority(directory, certificate, key)
+}
+
+func writeAuthority(directory string, certificate []byte, key any) error {
+	if _, err := os.Stat(filepath.Join(directory, authorityCertificateFile)); err == nil {
+		return fmt.Errorf("directory %s contains a certificate authority: %w", directory, fs.ErrExist)
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
 	grantPublicKey, grantPrivateKey, err := ed25519.GenerateKey(rand.Reader)
@@ -103,18 +107,8 @@ func Issue(authorityDirectory, outputDirectory string, role Role, name string) e
 	if err := os.MkdirAll(outputDirectory, 0o700); err != nil {
 		return err
 	}
-	copiedFiles := []string{authorityCertificateFile, grantPublicKeyFile}
-	if role == RoleController {
-		copiedFiles = append(copiedFiles, grantPrivateKeyFile)
-	}
-	for _, fileName := range copiedFiles {
-		contents, err := os.ReadFile(filepath.Join(authorityDirectory, fileName))
-		if err != nil {
-			return err
-		}
-		if err := writeFile(outputDirectory, fileName, contents); err != nil {
-			return err
-		}
+	if err := copyFiles(authorityDirectory, outputDirectory, append(listGrantFiles(role), authorityCertificateFile)...); err != nil {
+		return err
 	}
 	if err := writePrivateKey(outputDirectory, keyFile, key); err != nil {
 		return err

@@ -36,6 +36,7 @@ type Credentials struct {
 type tlsMaterial struct {
 	certificates []tls.Certificate
 	authorities  *x509.CertPool
+	expiryTime   time.Time
 }
 
 type fileStamps [3]struct{ modifiedUnixNanoseconds, sizeBytes int64 }
@@ -58,6 +59,9 @@ func Load(directory string) (*Credentials, error) {
 // Identity returns the name and role in the node's certificate.
 func (c *Credentials) Identity() Identity { return c.identity }
 
+// GetExpiryTime returns when the first certificate of the current chain expires.
+func (c *Credentials) GetExpiryTime() time.Time { return c.getMaterial().expiryTime }
+
 // AuthorityPath returns the path of the CA certificate.
 func (c *Credentials) AuthorityPath() string {
 	return filepath.Join(c.directory, authorityCertificateFile)
@@ -76,6 +80,9 @@ func (c *Credentials) GrantVerifier() vdisk.Verifier { return vdisk.NewVerifier(
 func (c *Credentials) GrantSigner() (vdisk.Signer, error) {
 	path := filepath.Join(c.directory, grantPrivateKeyFile)
 	key, err := readKey[ed25519.PrivateKey](path, x509.ParsePKCS8PrivateKey)
+	if err == nil {
+		err = checkPrivate(path)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("load the private grant key of %s: %w", c.identity, err)
 	}
@@ -173,6 +180,9 @@ func (c *Credentials) readFileStamps() (stamps fileStamps) {
 
 func (c *Credentials) readMaterial() (*tlsMaterial, Identity, error) {
 	certificate, err := tls.LoadX509KeyPair(c.CertificatePath(), c.KeyPath())
+	if err == nil {
+		err = checkPrivate(c.KeyPath())
+	}
 	if err != nil {
 		return nil, Identity{}, err
 	}
@@ -192,10 +202,15 @@ func (c *Credentials) readMaterial() (*tlsMaterial, Identity, error) {
 		}
 		intermediates.AddCert(intermediate)
 	}
-	options := x509.VerifyOptions{Roots: authorities, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
-	if _, err := certificate.Leaf.Verify(options); err != nil {
-		return nil, Identity{}, fmt.Errorf("verify %s against %s: %w", certificateFile, authorityCertificateFile, err)
+	var chains [][]*x509.Certificate
+	// Verify accepts any one of its key usages, and a node needs both.
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth} {
+		options := x509.VerifyOptions{Roots: authorities, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{usage}}
+		if chains, err = certificate.Leaf.Verify(options); err != nil {
+			return nil, Identity{}, fmt.Errorf("verify %s against %s for %s: %w", certificateFile, authorityCertificateFile, usage, err)
+		}
 	}
+	expiryTime := slices.MinFunc(chains[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
 	identity, err := ParseIdentity(certificate.Leaf)
-	return &tlsMaterial{certificates: []tls.Certificate{certificate}, authorities: authorities}, identity, err
+	return &tlsMaterial{certificates: []tls.Certificate{certificate}, authorities: authorities, expiryTime: expiryTime}, identity, err
 }

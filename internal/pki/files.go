@@ -33,6 +33,35 @@ func writeFile(directory, name string, contents []byte) error {
 	return os.Rename(file.Name(), filepath.Join(directory, name))
 }
 
+func listGrantFiles(role Role) []string {
+	if role == RoleController {
+		return []string{grantPublicKeyFile, grantPrivateKeyFile}
+	}
+	return []string{grantPublicKeyFile}
+}
+
+func copyFiles(sourceDirectory, targetDirectory string, names ...string) error {
+	for _, name := range names {
+		contents, err := os.ReadFile(filepath.Join(sourceDirectory, name))
+		if err != nil {
+			return err
+		}
+		if err := writeFile(targetDirectory, name, contents); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkPrivate refuses a key that users outside its owner and group can access.
+func checkPrivate(path string) error {
+	info, err := os.Stat(path)
+	if err == nil && info.Mode().Perm()&0o007 != 0 {
+		return fmt.Errorf("%s has mode %04o, expected no access for others; run chmod o= on it", path, info.Mode().Perm())
+	}
+	return err
+}
+
 func syncPath(path string) error {
 	file, err := os.Open(path)
 	if err != nil {

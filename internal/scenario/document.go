@@ -1,109 +1,14 @@
 package scenario
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
-	"io"
-	"regexp"
 	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
+
+	"drainless/internal/yamlfile"
 )
-
-// Limits on a scenario file. The depth and the node count apply after alias expansion.
-const (
-	MaxFileBytes = 1 << 20
-	maxDepth     = 16
-	maxNodeCount = 1_000_000
-)
-
-// Error is a defect of a scenario file.
-type Error struct {
-	Line int
-	// Key is the path of the offending key, such as "vms[0].memory".
-	Key     string
-	Message string
-}
-
-func (err *Error) Error() string {
-	if err.Key == "" {
-		return fmt.Sprintf("line %d: %s", err.Line, err.Message)
-	}
-	return fmt.Sprintf("line %d: %s: %s", err.Line, err.Key, err.Message)
-}
-
-// parseDocument returns the root of the only YAML document in data.
-func parseDocument(data []byte) (*yaml.Node, error) {
-	if len(data) > MaxFileBytes {
-		return nil, fmt.Errorf("the file exceeds the limit of %d bytes", MaxFileBytes)
-	}
-	decoder := yaml.NewDecoder(bytes.NewReader(data))
-	var root *yaml.Node
-	for {
-		var document yaml.Node
-		err := decoder.Decode(&document)
-		switch {
-		case errors.Is(err, io.EOF) && root == nil:
-			return nil, errors.New("the file is empty")
-		case errors.Is(err, io.EOF):
-			remainingCount := maxNodeCount
-			return root, checkExpansion(root, 0, &remainingCount)
-		case err != nil:
-			return nil, explainSyntaxError(data, err)
-		case isNull(document.Content[0]):
-		case root != nil:
-			return nil, &Error{Line: document.Line, Message: "a second YAML document starts here; a file holds one scenario"}
-		default:
-			root = document.Content[0]
-		}
-	}
-}
-
-// syntaxHints are the usual defects of pasted text, which the YAML parser's messages do not name.
-var syntaxHints = []struct {
-	pattern *regexp.Regexp
-	text    string
-}{
-	{regexp.MustCompile("(?m)^```"), "is a Markdown code fence"},
-	{regexp.MustCompile(`(?m)^ *\t[ \t]*[^\s#]`), "is indented with a tab instead of spaces"},
-	{regexp.MustCompile(`(?m)^[^#\n]*\x{A0}`), "has a no-break space (U+00A0) instead of a space"},
-}
-
-func explainSyntaxError(data []byte, err error) error {
-	for _, hint := range syntaxHints {
-		if match := hint.pattern.FindIndex(data); match != nil {
-			return fmt.Errorf("%w; line %d %s", err, 1+bytes.Count(data[:match[0]], []byte("\n")), hint.text)
-		}
-	}
-	return err
-}
-
-// checkExpansion bounds the tree with its aliases expanded, which also rejects cycles.
-func checkExpansion(node *yaml.Node, depth int, remainingCount *int) error {
-	if depth > maxDepth {
-		return &Error{Line: node.Line, Message: fmt.Sprintf("the nesting depth, with aliases expanded, exceeds the limit of %d", maxDepth)}
-	}
-	if *remainingCount--; *remainingCount < 0 {
-		return &Error{Line: node.Line, Message: fmt.Sprintf("the number of values, with aliases expanded, exceeds the limit of %d", maxNodeCount)}
-	}
-	for _, child := range resolveAlias(node).Content {
-		if err := checkExpansion(child, depth+1, remainingCount); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func resolveAlias(node *yaml.Node) *yaml.Node {
-	if node.Kind == yaml.AliasNode {
-		return node.Alias
-	}
-	return node
-}
-
-func isNull(node *yaml.Node) bool { return node.Kind == yaml.ScalarNode && node.Tag == "!!null" }
 
 // field is a position in the document. Accessors return their default for an
 // absent field and record the first error, so callers check once at the end.
@@ -121,7 +26,7 @@ func (value field) hasError() bool { return *value.firstError != nil }
 
 func (value field) recordError(format string, arguments ...any) {
 	if !value.hasError() {
-		*value.firstError = &Error{Line: value.line, Key: value.path, Message: fmt.Sprintf(format, arguments...)}
+		*value.firstError = &yamlfile.Error{Line: value.line, Key: value.path, Message: fmt.Sprintf(format, arguments...)}
 	}
 }
 
@@ -143,7 +48,7 @@ func (value field) newChild(key string, node *yaml.Node, line int) field {
 
 // getItems returns the elements of a list. A null value is an empty list.
 func (value field) getItems() []field {
-	if !value.isPresent() || isNull(value.node) {
+	if !value.isPresent() || yamlfile.IsNull(value.node) {
 		return nil
 	}
 	if value.node.Kind != yaml.SequenceNode {
@@ -152,7 +57,7 @@ func (value field) getItems() []field {
 	}
 	items := make([]field, len(value.node.Content))
 	for index, node := range value.node.Content {
-		items[index] = field{resolveAlias(node), node.Line, fmt.Sprintf("%s[%d]", value.path, index), value.firstError}
+		items[index] = field{yamlfile.ResolveAlias(node), node.Line, fmt.Sprintf("%s[%d]", value.path, index), value.firstError}
 	}
 	return items
 }
@@ -166,7 +71,7 @@ type entry struct {
 // getEntries returns the entries of a mapping, followed by those of its merge
 // keys that it does not override. A null value is an empty mapping.
 func (value field) getEntries() []entry {
-	if !value.isPresent() || isNull(value.node) {
+	if !value.isPresent() || yamlfile.IsNull(value.node) {
 		return nil
 	}
 	if value.node.Kind != yaml.MappingNode {
@@ -177,7 +82,7 @@ func (value field) getEntries() []entry {
 	var mergedNodes []*yaml.Node
 	lineByKey := map[string]int{}
 	for pair := range slices.Chunk(value.node.Content, 2) {
-		key, node := resolveAlias(pair[0]), resolveAlias(pair[1])
+		key, node := yamlfile.ResolveAlias(pair[0]), yamlfile.ResolveAlias(pair[1])
 		child := value.newChild(abbreviateText(key.Value), node, pair[0].Line)
 		switch firstLine, isDuplicate := lineByKey[key.Value]; {
 		case key.Kind != yaml.ScalarNode:
@@ -194,7 +99,7 @@ func (value field) getEntries() []entry {
 		lineByKey[key.Value] = pair[0].Line
 	}
 	for _, node := range mergedNodes {
-		for _, merged := range (field{resolveAlias(node), node.Line, value.path, value.firstError}).getEntries() {
+		for _, merged := range (field{yamlfile.ResolveAlias(node), node.Line, value.path, value.firstError}).getEntries() {
 			if _, isOverridden := lineByKey[merged.key]; !isOverridden {
 				lineByKey[merged.key] = merged.value.line
 				entries = append(entries, merged)
@@ -230,7 +135,7 @@ func describeNode(node *yaml.Node) string {
 		return "a list"
 	case node.Kind == yaml.MappingNode:
 		return "a mapping"
-	case isNull(node):
+	case yamlfile.IsNull(node):
 		return "no value"
 	default:
 		return fmt.Sprintf("%.60q", node.Value)

@@ -2,10 +2,10 @@ package scenario
 
 import (
 	"fmt"
-	"io"
-	"os"
 	"slices"
 	"time"
+
+	"drainless/internal/yamlfile"
 )
 
 // Limits on the size of a scenario.
@@ -20,12 +20,7 @@ const (
 
 // Load reads and validates a scenario file.
 func Load(path string) (*Scenario, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, MaxFileBytes+1))
+	data, err := yamlfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
@@ -36,9 +31,9 @@ func Load(path string) (*Scenario, error) {
 	return scenario, nil
 }
 
-// Parse validates the text of a scenario file. A defect at a known key is an *Error.
+// Parse validates the text of a scenario file. A defect at a known key is a *yamlfile.Error.
 func Parse(data []byte) (*Scenario, error) {
-	root, err := parseDocument(data)
+	root, err := yamlfile.Parse(data)
 	if err != nil {
 		return nil, err
 	}

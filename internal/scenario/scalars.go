@@ -11,6 +11,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"go.yaml.in/yaml/v3"
+
+	"drainless/internal/yamlfile"
 )
 
 const (
@@ -24,7 +26,7 @@ func readScalar[Value any](value field, defaultValue Value, expectation string, 
 	if !value.isPresent() {
 		return defaultValue
 	}
-	if value.node.Kind == yaml.ScalarNode && !isNull(value.node) {
+	if value.node.Kind == yaml.ScalarNode && !yamlfile.IsNull(value.node) {
 		if result, isValid := parse(strings.TrimSpace(value.node.Value)); isValid {
 			return result
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/yamlfile"
 )
 
 const completeText = `seed: 7
@@ -175,7 +176,7 @@ func TestParseEnforcesLimits(t *testing.T) {
 	}
 	for text, expected := range map[string]string{
 		"# only a comment\n":                                "the file is empty",
-		strings.Repeat("#", MaxFileBytes+1):                 "exceeds the limit of 1048576 bytes",
+		strings.Repeat("#", yamlfile.MaxFileBytes+1):        "exceeds the limit of 1048576 bytes",
 		strings.Repeat("[", 100) + strings.Repeat("]", 100): "nesting depth",
 		strings.Repeat("[", 500_000):                        "depth",
 		"vms: &cycle [*cycle]":                              "nesting depth",

@@ -113,6 +113,12 @@ func DialExternal(credentials *pki.Credentials, endpoints []string) (*clientv3.C
 	})
 }
 
+// ValidateCluster checks the MemberConfig.Cluster of the member ownName.
+func ValidateCluster(entries []string, ownName string) error {
+	_, err := parseCluster(entries, ownName)
+	return err
+}
+
 func parseCluster(entries []string, ownName string) (map[string]string, error) {
 	// A single member needs a peer address as its identity, and never listens on it.
 	peerAddresses := map[string]string{ownName: "127.0.0.1:0"}

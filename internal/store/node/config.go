@@ -13,6 +13,7 @@ import (
 	"drainless/internal/fault"
 	"drainless/internal/pki"
 	"drainless/internal/store/engine"
+	"drainless/internal/telemetry"
 	"drainless/internal/transport"
 )
 
@@ -23,6 +24,8 @@ type Config struct {
 	// Injector and Logger may be nil.
 	Injector *fault.Injector
 	Logger   *slog.Logger
+	// Telemetry may be nil.
+	Telemetry *telemetry.Endpoint
 
 	ListenAddress string
 	// AdvertiseAddress defaults to the listening address.

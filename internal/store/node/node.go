@@ -100,6 +100,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer d.replicas.Close()
+	d.registerMetrics()
 	return d.serve(ctx)
 }
 
@@ -124,7 +125,7 @@ func (d *daemon) serve(ctx context.Context) error {
 	group.Go(func() error { d.limitGarbage(ctx); return nil })
 	group.Go(func() error { d.acceptConnections(ctx, listener); return nil })
 	group.Go(func() error {
-		linkConfig := nodelink.Config{Transport: d.config.Transport, Addresses: d.config.ControllerAddresses, Logger: d.logger}
+		linkConfig := nodelink.Config{Transport: d.config.Transport, Addresses: d.config.ControllerAddresses, Logger: d.logger, Telemetry: d.config.Telemetry}
 		return nodelink.Run(ctx, linkConfig, nodelink.OpenStore, func(ctx context.Context, stream nodelink.StoreStream) error {
 			return d.serveController(ctx, stream, address)
 		})

@@ -1,0 +1,65 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	apiv1 "drainless/api/v1"
+)
+
+// twoPageClient has one record on each of two pages.
+type twoPageClient struct{ secondPageError error }
+
+func (c twoPageClient) ExportRecords(_ context.Context, request *apiv1.ExportRecordsRequest, _ ...grpc.CallOption) (*apiv1.RecordPage, error) {
+	if request.Revision == 0 {
+		return &apiv1.RecordPage{Revision: 7, Records: []*apiv1.ExportedRecord{{Key: "a"}}, NextKey: "b"}, nil
+	}
+	return &apiv1.RecordPage{Revision: request.Revision, Records: []*apiv1.ExportedRecord{{Key: request.NextKey}}}, c.secondPageError
+}
+
+func readKeys(data []byte) (keys []string, err error) {
+	err = Read(bytes.NewReader(data), func(page *apiv1.RecordPage) error {
+		for _, entry := range page.Records {
+			keys = append(keys, entry.Key)
+		}
+		return nil
+	})
+	return keys, err
+}
+
+func TestOnlyACompleteBackupIsSavedOrRead(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "backup")
+	summary, err := Save(t.Context(), twoPageClient{}, path)
+	require.NoError(t, err)
+	require.Equal(t, Summary{Revision: 7, RecordCount: 2}, summary)
+	_, err = Save(t.Context(), twoPageClient{errors.New("no quorum")}, path)
+	require.ErrorContains(t, err, "no quorum")
+
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	keys, err := readKeys(data)
+	require.NoError(t, err)
+	require.Equal(t, []string{"a", "b"}, keys)
+	for length := range data {
+		_, err := readKeys(data[:length])
+		require.Error(t, err, "the first %d bytes", length)
+	}
+	data[len(data)-5] ^= 1
+	_, err = readKeys(data)
+	require.ErrorContains(t, err, "checksum")
+}
+
+func FuzzRead(f *testing.F) {
+	var valid bytes.Buffer
+	_, err := writePages(f.Context(), twoPageClient{}, &valid)
+	require.NoError(f, err)
+	f.Add(valid.Bytes())
+	f.Fuzz(func(_ *testing.T, data []byte) { _, _ = readKeys(data) })
+}

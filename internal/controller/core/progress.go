@@ -1,0 +1,21 @@
+package core
+
+import (
+	"time"
+
+	apiv1 "drainless/api/v1"
+)
+
+// GetStartTime returns the start of the term.
+func (c *Core) GetStartTime() time.Time { return c.startTime }
+
+// ListOpenDrains returns the drains that have not ended.
+func (c *Core) ListOpenDrains() []*apiv1.Drain {
+	var drains []*apiv1.Drain
+	for _, w := range c.waves.Values() {
+		if w.EndUnixNs == 0 {
+			drains = append(drains, c.buildDrainView(w))
+		}
+	}
+	return drains
+}

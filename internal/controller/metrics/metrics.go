@@ -1,0 +1,73 @@
+// Package metrics derives the fleet's Prometheus metrics from the leader's core.
+// It reads the core at each scrape, and the core does nothing for it.
+package metrics
+
+import (
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core"
+	"drainless/internal/controller/leader"
+	"drainless/internal/telemetry"
+)
+
+// NewCollector returns the metrics of a controller. getLeader returns nil while it follows.
+func NewCollector(getLeader func() *leader.Leader) prometheus.Collector {
+	var mutex sync.Mutex
+	attempts := newAttemptObserver()
+	return telemetry.CollectorFunc(func(gauges telemetry.GaugeWriter) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		current := getLeader()
+		gauges.Write("controller_leader", "1 if this controller is the leader.", telemetry.ConvertBool(current != nil))
+		if current != nil {
+			var status *apiv1.ClusterStatus
+			var waves []*apiv1.Drain
+			current.Inspect(func(c *core.Core) { status, waves = c.GetClusterStatus(), c.ListOpenDrains() })
+			writeInventory(gauges, status)
+			writeWaves(gauges, waves)
+			attempts.observeTerm(current)
+		}
+		attempts.collect(gauges)
+	})
+}
+
+type stateCount struct {
+	state string
+	count uint32
+}
+
+func writeStates(gauges telemetry.GaugeWriter, name, help string, counts ...stateCount) {
+	for _, entry := range counts {
+		gauges.Write(name, help, float64(entry.count), "state", entry.state)
+	}
+}
+
+func writeInventory(gauges telemetry.GaugeWriter, status *apiv1.ClusterStatus) {
+	writeStates(gauges, "hosts", "Hosts in the inventory.",
+		stateCount{"connected", status.ConnectedHostCount}, stateCount{"disconnected", status.HostCount - status.ConnectedHostCount})
+	gauges.Write("cordoned_hosts", "Hosts that take no VMs.", float64(status.CordonedHostCount))
+	writeStates(gauges, "stores", "Store nodes in the inventory. Only a connected one can take replicas.",
+		stateCount{"connected", status.ConnectedStoreCount}, stateCount{"other", status.StoreCount - status.ConnectedStoreCount})
+	writeStates(gauges, "vms", "VMs. A paused one has a handoff that is in doubt or unresolvable.",
+		stateCount{"running", status.RunningVmCount}, stateCount{"paused", status.PausedVmCount}, stateCount{"lost", status.LostVmCount},
+		stateCount{"other", status.VmCount - status.RunningVmCount - status.PausedVmCount - status.LostVmCount})
+	gauges.Write("open_migrations", "Attempts that are not final.", float64(status.OpenMigrationCount))
+	gauges.Write("segments", "Segments of all disks.", float64(status.SegmentCount))
+	gauges.Write("degraded_segments", "Segments with a member that is disconnected or does not vote.", float64(status.DegradedSegmentCount))
+}
+
+// writeWaves reports sums, since an id as a label would add series without bound.
+func writeWaves(gauges telemetry.GaugeWriter, waves []*apiv1.Drain) {
+	var emptiedHostCount, remainingHostCount, remainingVMCount uint32
+	for _, wave := range waves {
+		emptiedHostCount += wave.EmptiedHostCount
+		remainingHostCount += wave.RemainingHostCount
+		remainingVMCount += wave.RemainingVmCount
+	}
+	gauges.Write("open_waves", "Waves and drains that have not ended.", float64(len(waves)))
+	writeStates(gauges, "wave_hosts", "Hosts of the open waves and drains.", stateCount{"emptied", emptiedHostCount}, stateCount{"remaining", remainingHostCount})
+	gauges.Write("wave_remaining_vms", "VMs on the remaining hosts of the open waves and drains.", float64(remainingVMCount))
+}

@@ -1,0 +1,4 @@
+package handoff
+
+// RecordFormatVersion is the version of a saved Record.
+const RecordFormatVersion = recordFormatVersion

@@ -1,0 +1,4 @@
+package history
+
+// FormatVersion is the version of the history files.
+const FormatVersion = formatVersion

@@ -1,0 +1,4 @@
+package inflight
+
+// FormatVersion is the version of the in-flight log.
+const FormatVersion = logVersion

@@ -1,0 +1,4 @@
+package engine
+
+// FormatVersion is the version of the log files.
+const FormatVersion = formatVersion

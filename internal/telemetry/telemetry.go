@@ -1,0 +1,76 @@
+// Package telemetry serves a daemon's Prometheus metrics, health and readiness.
+// Values are read when they are scraped, so a pause or a disk request does no work for them.
+package telemetry
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/netutil"
+)
+
+const (
+	maxConnectionCount = 32
+	maxScrapeCount     = 4
+	maxHeaderBytes     = 8 << 10
+	requestTimeout     = 10 * time.Second
+)
+
+// Endpoint is the telemetry of one daemon. Register and SetReadinessCheck do nothing on nil.
+type Endpoint struct {
+	registry       *prometheus.Registry
+	readinessCheck atomic.Pointer[func() error]
+}
+
+// NewEndpoint returns an endpoint that is not ready, with the metrics of the process.
+func NewEndpoint() *Endpoint {
+	e := &Endpoint{registry: prometheus.NewRegistry()}
+	e.SetReadinessCheck(func() error { return errors.New("the daemon is starting") })
+	e.Register(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		NewGauge("ready", "1 if /readyz succeeds.", func() float64 { return ConvertBool(e.checkReadiness() == nil) }))
+	return e
+}
+
+// Register adds metrics for the rest of the process.
+func (e *Endpoint) Register(added ...prometheus.Collector) {
+	if e != nil {
+		e.registry.MustRegister(added...)
+	}
+}
+
+// SetReadinessCheck replaces the function that tells why the daemon is not ready. It must not block.
+func (e *Endpoint) SetReadinessCheck(check func() error) {
+	if e != nil {
+		e.readinessCheck.Store(&check)
+	}
+}
+
+func (e *Endpoint) checkReadiness() error { return (*e.readinessCheck.Load())() }
+
+// Serve answers /metrics, /healthz and /readyz until ctx ends.
+func (e *Endpoint) Serve(ctx context.Context, listener net.Listener) error {
+	routes := http.NewServeMux()
+	routes.Handle("GET /metrics", promhttp.HandlerFor(e.registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapeCount}))
+	routes.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
+	routes.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
+		if err := e.checkReadiness(); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(writer, "ok")
+	})
+	server := &http.Server{Handler: routes, ReadTimeout: requestTimeout, WriteTimeout: requestTimeout, MaxHeaderBytes: maxHeaderBytes}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	if err := server.Serve(netutil.LimitListener(listener, maxConnectionCount)); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
