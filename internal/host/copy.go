@@ -176,7 +176,7 @@ func (c *vmCopy) RegisterGrant(done func(knownHosts []string, err error)) {
 		done(knownHosts, nil)
 	})
 	for _, d := range c.disks {
-		d.attachment.Register(func(registration client.Registration, err error) {
+		d.registerGrant(time.Now().Add(redialTimeout), func(registration client.Registration, err error) {
 			c.vm.runCallback(func() {
 				if tooLow, ok := errors.AsType[*client.GrantTooLowError](err); ok {
 					err = &handoff.StaleGrantError{HighestGrantNumber: tooLow.Highest}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"time"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/blockdev"
@@ -17,6 +18,14 @@ import (
 	"drainless/internal/store/client"
 	"drainless/internal/vdisk"
 	"drainless/internal/vhostuser"
+)
+
+const (
+	// redialTimeout is how long a registration waits for links that are down. A link
+	// is down until its next dial, up to 250 ms after the store node has returned.
+	redialTimeout = time.Second
+	// linkCheckInterval is the time between two tries within redialTimeout.
+	linkCheckInterval = 50 * time.Millisecond
 )
 
 var errNotRunnable = errors.New("this host does not have the right to run the VM")
@@ -112,6 +121,17 @@ func (d *disk) serveDevice(logPath string) error {
 		}
 	}()
 	return nil
+}
+
+// registerGrant reports client.ErrUnreachable only if the links are still down at deadline.
+func (d *disk) registerGrant(deadline time.Time, done func(client.Registration, error)) {
+	d.attachment.Register(func(registration client.Registration, err error) {
+		if errors.Is(err, client.ErrUnreachable) && time.Now().Before(deadline) {
+			time.AfterFunc(linkCheckInterval, func() { d.registerGrant(deadline, done) })
+			return
+		}
+		done(registration, err)
+	})
 }
 
 // Start implements vdisk.Storage. Whatever the VMM asks for, a device starts only

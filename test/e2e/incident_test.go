@@ -2,11 +2,13 @@ package e2e
 
 import (
 	"fmt"
+	"net"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/fault"
@@ -137,5 +139,31 @@ func TestHostIsNotSafeDuringItsDrain(t *testing.T) {
 	require.False(t, c.isSafeToReboot("host-0"), "the destination does not hold the disk yet")
 	c.partitionNode("host-1")
 	c.evacuateAndReboot("host-0")
+	require.Empty(t, c.finishAndCheck().LostGuests)
+}
+
+// The destination's links are then still waiting to redial.
+func TestMigrationIsNotRefusedJustAfterTheStoreReturns(t *testing.T) {
+	c := startCluster(t, localcluster.Config{})
+	c.migrateAndWait("host-1") // Both hosts now have links to the store.
+	stores := c.GetNodes(pki.RoleStore)
+	for index := range 3 {
+		for _, store := range stores {
+			store.Kill()
+		}
+		time.Sleep(600 * time.Millisecond) // The redial backoff reaches its maximum.
+		var group errgroup.Group
+		for _, store := range stores {
+			group.Go(func() error { return store.Start(c.ctx) })
+		}
+		require.NoError(t, group.Wait())
+		for _, store := range stores {
+			c.waitUntil(store.Name+" listens", func() bool {
+				connection, err := net.Dial("tcp", store.Address)
+				return err == nil && connection.Close() == nil
+			})
+		}
+		c.migrateAndWait(fmt.Sprintf("host-%d", index%2))
+	}
 	require.Empty(t, c.finishAndCheck().LostGuests)
 }
