@@ -202,6 +202,10 @@ func measureStartSpread(pauses []figures.Pause, attempts []attempt, concurrency 
 		if current.AttemptNumber == 1 && vmCounts[current.DrainId] <= concurrency {
 			key.barrierUnixNs = -1
 		}
+		// A controller failover forgets the barriers of the open attempts.
+		if key.barrierUnixNs == 0 {
+			continue
+		}
 		starts[key] = append(starts[key], pause.Start)
 	}
 	var spread time.Duration

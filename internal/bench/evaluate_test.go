@@ -74,6 +74,11 @@ func TestStartSpreadCoversARoundUnlessConcurrencySplitsIt(t *testing.T) {
 	pauses := []figures.Pause{newPause(0, 0, 1), newPause(1, 30, 1), newPause(2, 500, 1), newPause(3, 9000, 1)}
 	require.Equal(t, 500*time.Millisecond, measureStartSpread(pauses, attempts, 3))
 	require.Equal(t, 30*time.Millisecond, measureStartSpread(pauses, attempts, 2))
+
+	// Two barriers that a failover has forgotten are not one barrier.
+	attempts[2].BarrierUnixNs, attempts[3].BarrierUnixNs = 0, 0
+	require.Equal(t, 500*time.Millisecond, measureStartSpread(pauses, attempts, 3))
+	require.Equal(t, 30*time.Millisecond, measureStartSpread(pauses, attempts, 2))
 }
 
 func TestPauseAfterHealCountsFromTheLastOutageInThePause(t *testing.T) {
