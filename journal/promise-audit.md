@@ -30,12 +30,15 @@ the store nodes, and then steps the two agents with SIGSTOP and SIGCONT.
 
 ## Findings
 
-No run broke P1 to P4.
+No run broke P1 to P4. On an earlier build at a load average above 100, two scenarios had a pause of 113 and 124 ms and
+one was invalid for rollbacks at the deadline; later runs with up to 78 runnable threads had a p99 of at most 25 ms.
 
 | Finding | Found by | Fix and test |
 |---|---|---|
 | `store remove` returned, and the node showed `removed`, as soon as the new configurations were issued. Its segments had two voters until the rebuild ended, so rebooting another node then would have stalled them. | Review | The segment record names the replaced stores until all members vote. `TestRemovalEndsOnlyOnceTheNewMembersVote` |
 | A controller that was wiped, and later rolled back to a copy from before that, exited on every start. The copy holds an etcd member that was replaced, so Raft's lost-log panic, the only detection, never came. | `controllers.yaml` | If etcd stops and no peer lists the member, the controller discards it and joins again. `TestControllerRolledBackToAReplacedMemberRejoins` |
+| For up to 250 ms after the store had returned, migrations were refused with "store quorum is unreachable", because the destination's links were waiting to redial. All three attempts of a `vm migrate` could fall into that time. P5 permits a refusal only for a quorum that is unreachable. | `stores.yaml`, seed 11 | A registration gives the links 1 s to come up. `TestMigrationIsNotRefusedJustAfterTheStoreReturns` |
+| The benchmark declared a run invalid for synchronized pauses 1.8 s apart. The history showed two barriers, each within 60 ms. A failover had erased both barrier times, so they were judged as one. | `controllers.yaml`, seed 11 | An attempt with no barrier time is judged only with its round. `TestStartSpreadCoversARoundUnlessConcurrencySplitsIt` |
 | `TestPauseNeedsNoStoreControllerOrFsync` never froze the store or the controller. A host has one phase subscriber, and each of the test's three subscriptions replaced the one before. | A new test that hung on the same helper | The helper subscribes to all phases at once, and the test waits for the freeze. It passes. |
 | No run could reach automatic re-replication, which starts after 5 minutes. | Writing `paced-kill.yaml` | The scenario key `cluster.store_dead_after` |
 | The docs did not say that `vm stop` gives up on pending requests after 10 s. | Review | Documented as a limit of P2. |

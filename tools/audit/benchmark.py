@@ -98,9 +98,11 @@ def _is_powered_off(boot: Boot, fault_log: list[JsonObject], wave_start_ns: int)
 
 
 def _check_report(report: JsonObject, boots: list[Boot], findings: Findings) -> None:
+    failures = report["failed_attempt_reasons"]
+    has_only_deadline_failures = all("pause deadline" in failure for failure in failures)
     for reason in report["invalid_reasons"]:
-        is_timing = "rolled back" in reason or "apart" in reason
-        findings.add(TIMING_PREFIX + "invalid_run" if is_timing else "invalid_run", reason)
+        is_timing = ("rolled back" in reason and has_only_deadline_failures) or "apart" in reason
+        findings.add(TIMING_PREFIX + "invalid_run" if is_timing else "invalid_run", f"{reason}; failed attempts: {failures}")
     violations = {kind: count for kind, count in report["violations"].items() if count}
     findings.require(not violations, "reported_violation", str(violations))
     findings.require(not report["unexpected_exits"], "crash", str(report["unexpected_exits"]))
