@@ -4,10 +4,14 @@ BUF ?= $(GO) run github.com/bufbuild/buf/cmd/buf@v1.75.0
 
 export CGO_ENABLED = 0
 
-.PHONY: build demo test simulate lint model generate clean
+.PHONY: build package demo test test-qemu simulate lint model generate clean
 
 build:
 	$(GO) build -trimpath -o bin/ ./cmd/...
+
+# A tarball and a Debian package in dist/. Needs dpkg-deb.
+package: build
+	packaging/build.sh bin dist
 
 demo: build
 	bin/drainless demo
@@ -16,6 +20,11 @@ demo: build
 test:
 	$(GO) test -tags testhooks -count 1 -timeout 60m ./...
 
+# Real Linux guests. docs/qemu.md lists the packages; QEMU_TEST_FLAGS=-short takes minutes.
+test-qemu:
+	test/qemu/guest/build.sh bin/qemu-guest
+	$(GO) test -tags qemu -count 1 -timeout 90m -v ./test/qemu $(QEMU_TEST_FLAGS)
+
 # One million handoffs, a fault in each. See docs/simulation.md for SIMULATE_FLAGS.
 simulate:
 	$(GO) run -tags testhooks ./tools/simulate $(SIMULATE_FLAGS)
@@ -23,7 +32,7 @@ simulate:
 lint:
 	$(GO) vet ./...
 	$(GOLANGCI_LINT) run ./...
-	$(GOLANGCI_LINT) run --build-tags testhooks ./...
+	$(GOLANGCI_LINT) run --build-tags testhooks,qemu ./...
 
 # Needs spin and a C compiler.
 model:

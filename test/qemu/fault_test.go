@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -115,6 +116,27 @@ func (v *testVM) migrateWithCrash(c crash) *apiv1.Migration {
 	return v.waitForMigration(id)
 }
 
+// killDestinationAfterRelease migrates until an attempt reports the commit phase on
+// its source, before Commit, and ends the loaded QEMU then.
+func (v *testVM) killDestinationAfterRelease() (migration *apiv1.Migration) {
+	var isKilled atomic.Bool
+	for !isKilled.Load() {
+		source := v.getVM().Host
+		ctx, cancel := context.WithCancel(v.getContext())
+		require.NoError(v.t, v.GetNode(source).SubscribePhases(ctx, []fault.Phase{fault.PhaseCommit}, func(event fault.PhaseEvent) {
+			isKilled.Store(v.signalQEMU(event.Destination, syscall.SIGKILL))
+			// A Commit that arrives before the agent has seen the exit would lose the VM.
+			for ctx.Err() == nil && len(v.listCopyDirectories(event.Destination)) > 0 {
+				time.Sleep(pollInterval)
+			}
+		}))
+		migration = v.waitForMigration(v.startMigration(nil))
+		cancel()
+		v.waitForProcessCount(1)
+	}
+	return migration
+}
+
 // The marker is a block beyond fio's range, which shows that saved data outlives the guest.
 func (v *testVM) writeMarker(text string) {
 	v.run("echo %s | dd of=/dev/vdb bs=4096 seek=100000 conv=sync,fsync", text)
@@ -164,6 +186,9 @@ func TestFaultsKeepThePromises(t *testing.T) {
 		}
 	}
 
+	t.Log("a released source resumes once the destination has aborted")
+	require.Equal(t, apiv1.MigrationState_MIGRATION_STATE_ROLLED_BACK, v.killDestinationAfterRelease().State)
+
 	t.Log("an agent restart with the guest stopped, then one during pre-copy")
 	v.waitForPendingRequests(100)
 	agent := v.GetNode(v.getVM().Host)
@@ -178,7 +203,7 @@ func TestFaultsKeepThePromises(t *testing.T) {
 	t.Log("a frozen destination QEMU costs a rollback")
 	v.waitForPendingRequests(100)
 	destination := getOtherHost(v.getVM().Host)
-	migration := v.waitForMigration(v.runAtPhase(fault.PhasePaused, &apiv1.HandoffOptions{MaxPauseNs: int64(2 * time.Second)}, func() {
+	migration := v.waitForMigration(v.runAtPhase(fault.PhasePaused, &apiv1.HandoffOptions{MaxPauseNs: int64(5 * time.Second)}, func() {
 		v.signalQEMU(destination, syscall.SIGSTOP)
 	}))
 	require.Equal(t, apiv1.MigrationState_MIGRATION_STATE_ROLLED_BACK, migration.State, migration.Reason)

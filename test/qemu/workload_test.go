@@ -54,6 +54,21 @@ func TestFioSurvivesMigrationsAndADrain(t *testing.T) {
 	v.waitForProcessCount(1)
 }
 
+func TestGuestThatOutrunsTheLinkIsThrottled(t *testing.T) {
+	if testing.Short() {
+		t.Skip("auto-converge takes seconds for each step")
+	}
+	v := startCluster(t).createLinuxVM(1, "")
+	v.waitForBootCount(1)
+	v.run("head -c 16777216 /dev/urandom >/tmp/source; md5sum </tmp/source >/tmp/sum")
+	v.run("while :; do dd if=/tmp/source of=/tmp/copy bs=1M conv=notrunc; done >/dev/null 2>&1 &")
+	metrics := v.requireCompleted(v.startMigration(&apiv1.HandoffOptions{BandwidthBytesPerSecond: 64 << 20, MaxPauseNs: int64(time.Second)}))
+	t.Logf("throttle %.2f, pause %s, %d MiB sent", metrics.MaxThrottle, roundDuration(time.Duration(metrics.PauseNs)), metrics.SentBytes>>20)
+	require.Positive(t, metrics.MaxThrottle)
+	v.run("md5sum </tmp/copy | cmp - /tmp/sum")
+	v.requireCleanKernelLog()
+}
+
 var committedPattern = regexp.MustCompile(`committed (\d+) \.`)
 
 func listCommitted(console string) (ids []string) {
@@ -92,11 +107,11 @@ func TestPostgreSQLKeepsAcknowledgedTransactions(t *testing.T) {
 	v.waitForBootCount(1)
 	v.run("workload create-database")
 	v.run("workload start-pgbench")
-	latency := fault.StorageLatency{Latency: 10 * time.Millisecond, TailProbability: 0.02, TailMin: 100 * time.Millisecond, TailMax: time.Second}
+	latency := fault.StorageLatency{Latency: 100 * time.Millisecond, TailProbability: 0.02, TailMin: 200 * time.Millisecond, TailMax: time.Second}
 	v.setStorageLatency(latency)
 	var carriedCounts []uint32
 	for range 20 {
-		v.waitForCommits(20)
+		v.waitForCommits(10)
 		carriedCounts = append(carriedCounts, v.migrate().CarriedRequestCount)
 	}
 	t.Logf("requests carried: %s", formatSpread(carriedCounts))
