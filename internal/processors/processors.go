@@ -21,8 +21,8 @@ const (
 	sampleInterval = 100 * time.Millisecond
 	// The thresholds are the CPU time per processor and per elapsed time.
 	saturatedUtilization = 0.9
-	highUtilization      = 0.65
-	lowUtilization       = 0.28
+	highUtilization      = 0.75
+	lowUtilization       = 0.37
 	// lowSampleLimit is the number of consecutive low samples that halves the count.
 	lowSampleLimit = 5
 	// backlogSampleLimit is the number of consecutive samples with waiting

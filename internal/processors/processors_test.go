@@ -17,8 +17,8 @@ func TestCountFollowsTheLoad(t *testing.T) {
 		sampleCount, expectedCount int
 	}{
 		{0.5, 100, 1},
-		{0.7, 1, 2},
-		{0.7, 100, 2},
+		{0.8, 1, 2},
+		{0.8, 100, 2},
 		{2, 1, 8},
 		{8, 100, 12},
 		{0, lowSampleLimit - 1, 12},
