@@ -1,0 +1,86 @@
+# CPU time and throughput of the I/O path
+
+All figures are from a 32-vCPU AMD EPYC VM that ran other work at a load average of 20 to 130, with the store on tmpfs,
+`--control` cut to 6 s, real processes, and no violation. The same build varies by 30% or more between runs, and costs
+*less* per request on a busier machine, because fewer wake-ups start from an idle vCPU. Context switches and `write`
+calls per request are the steadier measure. "Old" is the tree shortly before the `baseline` tag.
+
+## Problem
+
+`paced.yaml` spent 300 to 400 µs of CPU per request, and a storm's load about 700. 2,010 VMs with full queues complete
+100,000 requests per second, which would take 70 cores. The work itself is small; the rest was wake-ups.
+
+## Roofline
+
+| Load | Limit | Reached |
+|---|---|---|
+| One request per packet | A hop between processes costs about 35 µs here, from the `write` to the receiver's next sleep, with cold caches. A read has 6 hops (kick, two requests, two replies, interrupt) and the guest's timer: about 245 µs. | 210 to 260 µs on `paced.yaml`, whose bursts share some packets |
+| Writes in full batches | A replica makes 8 passes over the 4 KiB (2 kernel copies, 4 of ours, AES, CRC), each 0.3 to 1.3 µs in the profile, and compaction adds more: about 8 µs, or 24 for three. | 52 to 88 µs |
+| Writes per node | The engine's mutex is held for a fifth of a node's time per write, 4.4 to 6 µs, and the one maintenance goroutine needs about as long. That allows 170,000 to 230,000 per second with no queueing. | 70,000 to 104,000 |
+
+## Changes
+
+CPU is µs per request, as guest / host / store.
+
+| Change | Load | Before | After | Runs |
+|---|---|---|---|---|
+| `GOMAXPROCS=1` alone, at load average 330 | paced | 87 / 86 / 80 | 54 / 52 / 53 | 1 |
+| `processors` and raw system calls | paced | 85 / 116 / 113 | 79 / 74 / 85 | 1 |
+| The same | slow storage | 98 / 403 / 239 | 94 / 274 / 208 | 1 |
+| The guest's page writes share wake-ups | paced | 1.89 guest switches per request | 1.32 | 1 |
+| Two-replica reads | see [read-quorum.md](read-quorum.md) | | | 3 |
+| Prefetching index entries | store-read | lookups are 9.7% of the store | 6.4% | 1 |
+| The same | store-write | 4.8% | 1.8% | 1 |
+| **All** | paced | 83 / 115 / 113, 72 / 110 / 109, 73 / 112 / 109 | 69 / 89 / 97, 56 / 77 / 85, 59 / 73 / 85 | 3 |
+| **All** | storm-like | 76 / 311 / 290, 16.6 switches | 53 / 60 / 118, 2.3 switches | 1 |
+| **All** | one write at a time | 50 / 405 / 674, 44 / 387 / 618; p50 0.42, 0.33 ms | 40 / 164 / 275, 32 / 139 / 223; p50 0.26, 0.22 ms | 2 |
+| **All** | store-write | 7 / 56 / 95; 95,000 IOPS | 6 / 40 / 89; 104,000 IOPS | 1 |
+| **All** | store-read | 4 / 27 / 37; 238,000 IOPS | 4 / 18 / 25; 266,000 IOPS | 1 |
+
+The storm-like load is 240 VMs on 16 hosts and 12 store nodes, with half of `storm-full.yaml`'s depth and latency, so each link
+has the same rate. Raw system calls, coalescing and the prefetch of page owners were not measured alone.
+
+### One processor while it is enough
+
+With an idle processor, the Go runtime answers each network event and each channel send by waking a second thread, which finds
+nothing. The plan was to write inline and to commit without hops. That needs a TLS write that cannot block, and leaves the
+wake-up per network event. With `GOMAXPROCS=1` all hops are function calls and batches form by themselves, so
+`internal/processors` keeps a daemon there until its CPU time or its run queue asks for more. Inline writes were not built.
+
+- A host keeps all processors while a handoff stream is open, and a store on a disk always, since its calls block. Those do not
+  get this gain.
+- CPU time alone is the wrong signal on an overloaded machine, where a saturated process gets half a core or less.
+- The first thresholds, 0.65 and 0.28, trapped a host at two processors: it needed 0.4 CPUs with one and 0.56 with two. With 0.75
+  and 0.37 it has 1.1 switches per request, where the trapped run had 2.3.
+
+### Coalescing over slow storage
+
+With seconds of latency, each of three replies was its own packet and wake-up. A read or write now carries a slack of 1/64 of
+the session's recent lowest latency, up to 64 ms, for which a link may hold it and its reply. A reply's slack also follows the
+injected latency that its request met. A host's links flush on one grid, so it wakes once for all nodes and interrupts a guest
+once for several completions. The cost is at most 1/32 more latency, and none below 64 ms. The first measurement showed almost
+no gain, because every reply in its window answered a request from before the first latency sample.
+
+Rounding the injector's deadlines would have been less code, but only the benchmark would have become cheaper.
+
+### Link timeouts
+
+A storm refused 260 migrations for an unreachable quorum, with one node down and a load average of 240. A link now ends after
+6 s of silence instead of 2, and a connection attempt after 12 s instead of 5. No request waits for either limit.
+
+## What did not help
+
+| Attempt | Result |
+|---|---|
+| Transparent huge pages for the Go heap | Store CPU 70 to 64 µs for writes, 26 to 28 for reads: noise |
+| One mutex around each batch of writes, to stop the convoy on the engine's | 103,000 against 83,000 IOPS, then 94,000 against 104,000 |
+| Groups of 128 KiB instead of 1 MiB, and socket buffers of 64 KiB | Reads 212,000 and 223,000 against 226,000 IOPS, with 6% and 11% less store CPU; writes 79,000 against 85,000 |
+| All processors at peak load | Writes 102,000 against 104,000 IOPS, with 16% more host CPU |
+
+## What remains
+
+The targets of 200,000 writes and 500,000 reads per second, and 20,000 writes per store core, are missed: the best runs have
+104,000, 270,000 and 19,000. For writes, the next step is to shard the engine or to take the 4 KiB copy out of its mutex, and
+to compact in parallel. On tmpfs, `pread` is 24% of a read, which a mapping would cut. For reads no single stage was saturated,
+and the cause of the limit was not found. A host computes a write's checksums once per replica, which is 8% of its time.
+A replay was not measured by itself; it takes the batched path, and has no slack on its way to the replicas.
