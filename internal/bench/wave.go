@@ -68,11 +68,16 @@ func (wave *waveRunner) runRound(ctx, drainCtx context.Context, round int) error
 	var reboots errgroup.Group
 	rebootCtx, cancelReboots := context.WithCancel(ctx)
 	defer cancelReboots()
-	drainErr := wave.emptyHosts(drainCtx, round, names, func(name string) {
-		if wave.scenario.Wave.HasReboot {
-			reboots.Go(func() error { return wave.rebootHost(rebootCtx, name) })
-		}
-	})
+	var drainErr error
+	if wave.scenario.Wave.MaxHostCount > 0 {
+		drainErr = wave.patchHosts(drainCtx, round, names)
+	} else {
+		drainErr = wave.emptyHosts(drainCtx, round, names, func(name string) {
+			if wave.scenario.Wave.HasReboot {
+				reboots.Go(func() error { return wave.rebootHost(rebootCtx, name) })
+			}
+		})
+	}
 	if drainErr != nil {
 		cancelReboots()
 	}
@@ -108,9 +113,7 @@ func (wave *waveRunner) emptyHosts(ctx context.Context, round int, names []strin
 		for _, name := range response.SafeNames {
 			onEmptied(name)
 			remaining = slices.DeleteFunc(remaining, func(other string) bool { return other == name })
-			wave.state.EmptiedHostCount++
-			wave.state.WaveDuration = time.Since(wave.state.Start)
-			wave.markProgress()
+			wave.countEmptiedHost()
 		}
 		if err = wave.refreshDrain(ctx); len(remaining) == 0 {
 			// Every host was emptied in time, even if ctx has ended since.
@@ -127,15 +130,24 @@ func (wave *waveRunner) emptyHosts(ctx context.Context, round int, names []strin
 
 func (wave *waveRunner) refreshDrain(ctx context.Context) error {
 	drain, err := wave.client.GetDrain(ctx, &apiv1.GetDrainRequest{Id: wave.drain.Id})
-	if err != nil {
-		return err
+	if err == nil {
+		wave.recordDrain(drain)
 	}
-	if drain.CompletedCount > wave.drain.CompletedCount {
+	return err
+}
+
+func (wave *waveRunner) recordDrain(drain *apiv1.Drain) {
+	if drain.GetCompletedCount() > wave.drain.GetCompletedCount() {
 		wave.markProgress()
 	}
 	wave.drain = drain
-	wave.state.PeakOpenCount = max(wave.state.PeakOpenCount, int(drain.PeakOpenCount))
-	return nil
+	wave.state.PeakOpenCount = max(wave.state.PeakOpenCount, int(drain.GetPeakOpenCount()))
+}
+
+func (wave *waveRunner) countEmptiedHost() {
+	wave.state.EmptiedHostCount++
+	wave.state.WaveDuration = time.Since(wave.state.Start)
+	wave.markProgress()
 }
 
 // rebootHost returns once the controller has seen the new boot, unless a fault still has the host down.

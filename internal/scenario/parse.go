@@ -90,7 +90,7 @@ func readStorage(value field) Storage {
 }
 
 func readWave(value field, cluster Cluster) Wave {
-	fields := value.getMapping("warmup", "evacuate", "rounds", "concurrency", "synchronized", "reboot", "deadline")
+	fields := value.getMapping("warmup", "evacuate", "rounds", "concurrency", "synchronized", "reboot", "deadline", "max_hosts")
 	wave := Wave{
 		Warmup:         fields["warmup"].readDuration(3 * time.Second),
 		Evacuate:       readHostIndexes(fields["evacuate"], cluster),
@@ -100,6 +100,10 @@ func readWave(value field, cluster Cluster) Wave {
 		HasReboot:      fields["reboot"].isPresent(),
 		Reboot:         fields["reboot"].readDuration(0),
 		Deadline:       fields["deadline"].readPositiveDuration(),
+		MaxHostCount:   fields["max_hosts"].readInteger(0, 1, cluster.HostCount-1),
+	}
+	if wave.MaxHostCount > 0 && (!wave.HasReboot || wave.IsSynchronized) {
+		fields["max_hosts"].recordError("an unattended wave needs wave.reboot, and cannot be synchronized")
 	}
 	if wave.Evacuate == nil {
 		wave.Evacuate = []int{0}
@@ -110,7 +114,7 @@ func readWave(value field, cluster Cluster) Wave {
 			break
 		}
 	}
-	if len(wave.Evacuate) == cluster.HostCount {
+	if len(wave.Evacuate) == cluster.HostCount && wave.MaxHostCount == 0 {
 		fields["evacuate"].recordError("all %d hosts are listed, so the VMs have no destination", cluster.HostCount)
 	}
 	return wave

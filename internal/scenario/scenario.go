@@ -84,6 +84,9 @@ type Wave struct {
 	// HasReboot is true if each emptied host is powered off, for Reboot.
 	HasReboot bool
 	Reboot    time.Duration
+	// MaxHostCount, if not zero, makes each round an unattended wave with at most
+	// that many hosts out of service.
+	MaxHostCount int
 	// Deadline is zero if the wave has none.
 	Deadline time.Duration
 }

@@ -127,6 +127,7 @@ func TestParseNamesKeyAndLine(t *testing.T) {
 		{"seed: 7", "seed: 7\nseed: 8", "line 2: seed: this key was already set on line 1"},
 		{"hosts: 8,", "", "line 2: cluster.hosts: this key is required"},
 		{"hosts: 8,", "hosts: 2,", "line 25: wave.evacuate: all 2 hosts are listed"},
+		{"synchronized: true", "synchronized: true\n  max_hosts: 2", "wave.max_hosts: an unattended wave needs wave.reboot, and cannot be synchronized"},
 		{"store_nodes: 5", "store_nodes: 2", `line 2: cluster.store_nodes: expected an integer from 3 to 256, found "2"`},
 		{"count: 24", "count: 2.5", "line 5: vms[0].count: expected an integer"},
 		{"count: 24", "count:", "line 5: vms[0].count: expected an integer from 1 to 100000, found no value"},
