@@ -24,6 +24,7 @@ func TestCorruptLastCommitLosesNoAcknowledgedWrite(t *testing.T) {
 			f.waitFor(f.submit(o, newWrite(0, blockCount, 1)))
 			f.RunFor(2 * quietPeriod)
 			f.hold(isRepair)
+			f.Authority.SetDown(true)
 
 			// Node 2 misses the write. The host and node 0 lose power in the instant
 			// of its completion, so no witness remembers that position of node 0.
