@@ -82,7 +82,8 @@ func (e *Engine) advanceCheckpoint() (bool, error) {
 }
 
 func (e *Engine) startCheckpoint() error {
-	if err := e.appendImage(appendNodeRecord(e.record[:0], e.index.incarnation, e.index.bootCount, e.index.nodeMetadata)); err != nil {
+	e.record = append(e.record[:0], byte(recordCheckpointStart))
+	if err := e.appendImage(appendNodeRecord(e.record, e.index.incarnation, e.index.bootCount, e.index.nodeMetadata)); err != nil {
 		return err
 	}
 	e.checkpoint = checkpointProgress{
@@ -99,6 +100,48 @@ func (e *Engine) startCheckpoint() error {
 		}
 	}
 	return nil
+}
+
+// replayedCheckpoint is what recovery has read of the latest checkpoint.
+type replayedCheckpoint struct {
+	// start and startPageCount are set after the commit that begins it.
+	start          logCursor
+	startPageCount uint64
+	// imaged has the segments with an image. All but current have every chunk image.
+	imaged    map[*segment]bool
+	current   *segment
+	nextChunk uint64
+}
+
+func (r *replayedCheckpoint) recordImage(s *segment, nextChunk uint64) {
+	if r != nil {
+		r.imaged[s], r.current, r.nextChunk = true, s, nextChunk
+	}
+}
+
+// resumeCheckpoint continues a checkpoint that a crash interrupted. A full disk
+// has room for only one, so it could never finish a second that starts over.
+func (e *Engine) resumeCheckpoint() {
+	replayed := e.index.replayed
+	e.index.replayed = nil
+	if replayed == nil || replayed.start.commit == e.superblock.startCommit {
+		return
+	}
+	testhook.MarkBranch("engine.checkpoint-resumed")
+	progress := checkpointProgress{
+		isRunning: true, start: replayed.start.address, startCommit: replayed.start.commit, startPageCount: replayed.startPageCount,
+	}
+	if s := replayed.current; s != nil {
+		if offset, _ := s.searchChunks(replayed.nextChunk); offset < len(s.chunks) {
+			progress.remaining, progress.hasSegmentImage, progress.nextChunk = []*segment{s}, true, replayed.nextChunk
+		}
+	}
+	for _, s := range e.index.handles {
+		if s != nil && !replayed.imaged[s] {
+			progress.remaining = append(progress.remaining, s)
+		}
+	}
+	e.checkpoint = progress
 }
 
 // appendImages appends the next stepBytes of the running checkpoint.

@@ -45,6 +45,9 @@ func (s *segment) getOwner(block uint64) pageOwner {
 // index is the state that the log's records describe. Live mutations and
 // recovery change it through the same methods.
 type index struct {
+	// replayed is nil except during recovery, from the start of a checkpoint on.
+	replayed *replayedCheckpoint
+
 	incarnation, bootCount uint64
 	nodeMetadata           []byte
 

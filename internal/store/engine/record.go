@@ -11,19 +11,20 @@ import (
 
 type recordKind uint8
 
-// Every record starts with its kind, and all but recordNode continue with a
-// segment key.
+// Every record starts with its kind, and all but recordNode and
+// recordCheckpointStart continue with a segment key.
 const (
-	recordNode         recordKind = iota + 1 // incarnation, boot count, blob
-	recordWrite                              // is settled, version, first block, count, count*(checksum, location)
-	recordZero                               // is settled, version, first block, count
-	recordSettle                             // watermark
-	recordVoid                               // low, high
-	recordMetadata                           // blob
-	recordDelete                             // no fields
-	recordMove                               // block, old location, new location
-	recordSegmentImage                       // watermark, blob; empties the unsettled set
-	recordChunkImage                         // index, base, leaf mask, per leaf: entry mask, entries
+	recordNode            recordKind = iota + 1 // incarnation, boot count, blob
+	recordWrite                                 // is settled, version, first block, count, count*(checksum, location)
+	recordZero                                  // is settled, version, first block, count
+	recordSettle                                // watermark
+	recordVoid                                  // low, high
+	recordMetadata                              // blob
+	recordDelete                                // no fields
+	recordMove                                  // block, old location, new location
+	recordSegmentImage                          // watermark, blob; empties the unsettled set
+	recordChunkImage                            // index, base, leaf mask, per leaf: entry mask, entries
+	recordCheckpointStart                       // no fields
 )
 
 const (
@@ -137,6 +138,10 @@ func (x *index) applyRecord(d *decoder) error {
 		x.incarnation, x.bootCount, x.nodeMetadata = d.readUint64(), d.readUint64(), slices.Clone(d.readBlob())
 		return nil
 	}
+	if kind == recordCheckpointStart {
+		x.replayed = &replayedCheckpoint{imaged: map[*segment]bool{}}
+		return nil
+	}
 	s := x.ensureSegment(SegmentKey{Disk: vdisk.ID(d.readUint64()), Index: d.readUint32()})
 	switch kind {
 	case recordWrite, recordZero:
@@ -156,6 +161,7 @@ func (x *index) applyRecord(d *decoder) error {
 			stored.location = to
 		}
 	case recordSegmentImage:
+		x.replayed.recordImage(s, 0)
 		x.dropUnsettled(s, matchEveryVersion)
 		s.watermark = d.readVersion()
 		x.setMetadata(s, d.readBlob())
@@ -188,6 +194,7 @@ func (x *index) applyChunkImage(d *decoder, s *segment) error {
 	if chunkIndex >= MaxBlockCount/ChunkBlocks {
 		return fmt.Errorf("chunk index %d is out of range", chunkIndex)
 	}
+	x.replayed.recordImage(s, chunkIndex+1)
 	c := x.ensureChunk(s, chunkIndex)
 	x.dropEntries(c, matchEveryVersion)
 	x.setBase(c, d.readVersion())

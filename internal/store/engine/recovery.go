@@ -72,6 +72,7 @@ func (e *Engine) recoverLog(names []string, validCopy int) error {
 		}
 	}
 	e.resumeDestination()
+	e.resumeCheckpoint()
 	e.log.commit, e.log.durableCommit, e.log.previousChecksum = end.commit, end.commit-1, end.previousChecksum
 	e.log.startBatch(e.files.slots[end.slot], end.page)
 	e.durablePosition.Store(e.appliedPosition)
@@ -228,6 +229,11 @@ func (e *Engine) applyCommit(commit *storedCommit) error {
 	}
 	if err := e.index.applyRecords(commit.records); err != nil {
 		return fmt.Errorf("%w: commit %d: %w", ErrCorruptLog, commit.next.commit-1, err)
+	}
+	if replayed := e.index.replayed; replayed != nil && replayed.start.commit == 0 {
+		first := commit.batches[0]
+		replayed.start = logCursor{address: address{first.file.slot, first.firstPage}, commit: first.header.commit}
+		replayed.startPageCount = e.log.writtenPageCount
 	}
 	return nil
 }

@@ -114,3 +114,37 @@ func TestSpaceStaysUnderTwiceLiveData(t *testing.T) {
 		})
 	}
 }
+
+// TestRestartResumesCheckpoint crashes after every step of a checkpoint that takes
+// several, so a checkpoint that started over would never finish.
+func TestRestartResumesCheckpoint(t *testing.T) {
+	const segmentCount, chunkCount, stepLimit = 3, 4000, 20
+	system := NewMemoryFileSystem()
+	e := openEngine(t, system, MinFileBytes)
+	expected := map[SegmentKey][]ChunkDigest{}
+	for index := range uint32(segmentCount) {
+		key := SegmentKey{Index: index}
+		for chunk := range uint64(chunkCount) {
+			_, err := e.WriteSettled(key, Write{Version: newVersion(1, chunk+1), FirstBlock: chunk * ChunkBlocks, BlockCount: 1})
+			require.NoError(t, err)
+		}
+		expected[key] = e.ListDigests(key, 0, chunkCount)
+	}
+	commitLog(t, e)
+	e.checkpoint.isRequested = true
+	stepCount := 0
+	for previousStart := e.superblock.startCommit; e.superblock.startCommit == previousStart; stepCount++ {
+		require.Less(t, stepCount, stepLimit)
+		_, err := e.Maintain()
+		require.NoError(t, err)
+		commitLog(t, e)
+		system.Crash(nil)
+		e = openEngine(t, system, MinFileBytes)
+	}
+	require.Greater(t, stepCount, 3)
+	require.False(t, e.checkpoint.isRunning)
+	for key, digests := range expected {
+		require.Len(t, digests, chunkCount)
+		require.Equal(t, digests, e.ListDigests(key, 0, chunkCount))
+	}
+}
