@@ -249,6 +249,7 @@ func (run *coordinator) addFigures(report *Report, attempts []attempt) {
 	}
 
 	pauses := run.alignPauses(result.Pauses)
+	report.timeline = timeline{start: run.state.Start, pauses: pauses, samples: result.Samples}
 	report.Handoffs.PeakPaused = countPeakPaused(pauses)
 	report.LongestPauseAfterHeal = figures.ToMilliseconds(measurePauseAfterHeal(pauses, attempts))
 	if wave.IsSynchronized {

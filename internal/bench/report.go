@@ -61,6 +61,8 @@ type Report struct {
 	Hardware        []MachineSummary   `json:"hardware"`
 	// LogDirectory is empty unless the node logs were kept.
 	LogDirectory string `json:"log_directory"`
+
+	timeline timeline
 }
 
 // HasPassed reports whether the run is valid and has no violation.

@@ -30,16 +30,22 @@ func (report *Report) DescribeVerdict() string {
 	}
 }
 
-// WriteSummary writes the report for a terminal.
-func (report *Report) WriteSummary(output io.Writer) error {
-	var text bytes.Buffer
+func (report *Report) describeRun() string {
 	mode := "handoff " + report.Handoff
 	if report.IsControl {
 		mode = "control run"
 	}
-	fmt.Fprintf(&text, "%s (seed %d, %s, %.1f s measured)\n\n", report.Scenario, report.Seed, mode, report.MeasuredSeconds)
+	return fmt.Sprintf("seed %d, %s, %.1f s measured", report.Seed, mode, report.MeasuredSeconds)
+}
+
+// WriteSummary writes the report for a terminal.
+func (report *Report) WriteSummary(output io.Writer) error {
+	var text bytes.Buffer
+	fmt.Fprintf(&text, "%s (%s)\n\n", report.Scenario, report.describeRun())
 	report.writeDistributions(&text)
-	report.writeTotals(&text)
+	totals := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	report.writeTotals(totals)
+	totals.Flush()
 	fmt.Fprintf(&text, "\nResult: %s\n", report.DescribeVerdict())
 	report.WriteProblems(&text)
 	_, err := output.Write(text.Bytes())
@@ -106,9 +112,8 @@ func (report *Report) writeDistributions(text *bytes.Buffer) {
 	text.WriteString("\n")
 }
 
-func (report *Report) writeTotals(text *bytes.Buffer) {
-	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)
-	defer table.Flush()
+// writeTotals writes lines with a tab between the label and the value.
+func (report *Report) writeTotals(table io.Writer) {
 	if counts := report.Handoffs; !report.IsControl {
 		fmt.Fprintf(table, "Hosts\t%d of %d emptied\n", report.Hosts.Emptied, report.Hosts.Requested)
 		fmt.Fprintf(table, "Handoffs\t%d attempted, %d completed, %d rolled back, %d refused, %d in doubt, %d exempt\n",

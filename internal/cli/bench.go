@@ -23,6 +23,7 @@ import (
 type benchFlags struct {
 	options    bench.Options
 	reportPath string
+	htmlPath   string
 	handoff    string
 	isControl  bool
 	duration   time.Duration
@@ -56,6 +57,7 @@ invalid run, and 2 for bad usage or input.`,
 	flags, options := command.Flags(), &values.options
 	flags.SortFlags = false
 	flags.StringVar(&values.reportPath, "report", "", "write the report to this JSON file")
+	flags.StringVar(&values.htmlPath, "html", "", "write the report with plots to this HTML file")
 	flags.StringVar(&values.handoff, "handoff", "drainless", "drainless, or drain for the baseline that waits for pending requests inside the pause")
 	flags.BoolVar(&values.isControl, "control", false, "run the load and the store faults with no wave")
 	flags.DurationVar(&values.duration, "duration", bench.DefaultControlDuration, "length of a --control run")
@@ -98,9 +100,11 @@ func (values *benchFlags) completeOptions(flags *pflag.FlagSet, scenarioPath str
 	if flags.Changed("seed") {
 		options.Scenario.Seed = values.seed
 	}
-	if values.reportPath != "" && options.Index == 0 {
-		if err := checkWritableFile(values.reportPath); err != nil {
-			return fmt.Errorf("--report %s: %w", values.reportPath, err)
+	for name, path := range map[string]string{"report": values.reportPath, "html": values.htmlPath} {
+		if path != "" && options.Index == 0 {
+			if err := checkWritableFile(path); err != nil {
+				return fmt.Errorf("--%s %s: %w", name, path, err)
+			}
 		}
 	}
 	hasMachines := flags.Changed("machines")
@@ -150,6 +154,9 @@ func (values *benchFlags) runBenchmark(command *cobra.Command) error {
 		if data, err = json.MarshalIndent(report, "", "  "); err == nil {
 			err = os.WriteFile(values.reportPath, append(data, '\n'), 0o644)
 		}
+	}
+	if values.htmlPath != "" {
+		err = errors.Join(err, report.WriteHTML(values.htmlPath))
 	}
 	if isJSONOutput(command) {
 		err = errors.Join(err, printJSON(command, report))

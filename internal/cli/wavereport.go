@@ -135,7 +135,8 @@ func buildWaveReport(wave *apiv1.Wave, hosts []*apiv1.WaveHost, migrations []*ap
 
 func newWaveReportCommand() *cobra.Command {
 	request := &apiv1.GetWaveRequest{}
-	_, setRun := newWaveIDCommand("report", "Summarize a wave's pauses, retries and failed hosts", &request.Id)
+	command, setRun := newWaveIDCommand("report", "Summarize a wave's pauses, retries and failed hosts", &request.Id)
+	htmlPath := command.Flags().String("html", "", "also write the report with plots to this HTML file")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, _ []string) error {
 		ctx, page := command.Context(), &apiv1.Page{Size: maxPageSize}
 		wave, err := client.GetWave(ctx, request)
@@ -154,6 +155,11 @@ func newWaveReportCommand() *cobra.Command {
 			printProgress(command, "The figures omit %d attempts that are beyond the controller's --migration-history.", missingCount)
 		}
 		report := buildWaveReport(wave, hosts, migrations)
+		if *htmlPath != "" {
+			if err := buildWavePage(wave, hosts, migrations, report).WriteFile(*htmlPath); err != nil {
+				return fmt.Errorf("--html: %w", err)
+			}
+		}
 		if isJSONOutput(command) {
 			return printJSON(command, report)
 		}
@@ -161,7 +167,17 @@ func newWaveReportCommand() *cobra.Command {
 	})
 }
 
-func printWaveReport(command *cobra.Command, wave *apiv1.Wave, hosts []*apiv1.WaveHost, report *waveReport) error {
+func listUnfinishedHosts(hosts []*apiv1.WaveHost) table {
+	unfinished := newTable(waveHostHeader...)
+	for _, member := range hosts {
+		if member.Phase > apiv1.WaveHostPhase_WAVE_HOST_PHASE_DONE {
+			unfinished.addRow(formatWaveHostRow(member)...)
+		}
+	}
+	return unfinished
+}
+
+func buildWaveReportFields(wave *apiv1.Wave, report *waveReport) table {
 	fields := buildWaveFields(wave)
 	for _, state := range slices.Sorted(maps.Keys(report.AttemptCounts)) {
 		fields.addField("Attempts "+state, report.AttemptCounts[state])
@@ -169,6 +185,11 @@ func printWaveReport(command *cobra.Command, wave *apiv1.Wave, hosts []*apiv1.Wa
 	fields.addField("VMs moved", fmt.Sprintf("%d, of which %d more than once", report.MovedVMCount, report.MovedAgainVMCount))
 	fields.addField("Requests carried", report.CarriedRequestCount)
 	fields.addField("Memory sent", formatBytes(report.SentBytes))
+	return fields
+}
+
+func printWaveReport(command *cobra.Command, wave *apiv1.Wave, hosts []*apiv1.WaveHost, report *waveReport) error {
+	fields := buildWaveReportFields(wave, report)
 	times := newTable("TIME", "COUNT", "P50", "P99", "MAX")
 	addTimes := func(label string, distribution figures.Distribution, unit time.Duration) {
 		round := func(milliseconds float64) time.Duration {
@@ -179,12 +200,7 @@ func printWaveReport(command *cobra.Command, wave *apiv1.Wave, hosts []*apiv1.Wa
 	addTimes("pause", report.Pause, 10*time.Microsecond)
 	addTimes("cordon to safe", report.Drain, time.Millisecond)
 	addTimes("safe to done", report.Patch, time.Millisecond)
-	unfinished := newTable(waveHostHeader...)
-	for _, member := range hosts {
-		if member.Phase > apiv1.WaveHostPhase_WAVE_HOST_PHASE_DONE {
-			unfinished.addRow(formatWaveHostRow(member)...)
-		}
-	}
+	unfinished := listUnfinishedHosts(hosts)
 	if len(unfinished) == 1 {
 		return printTables(command, fields, times)
 	}
