@@ -1,0 +1,68 @@
+# Runs on separate machines
+
+The final figures are in `docs/separate-machines.md`. This page has what the first runs found. All
+machines were virtual, with software tunnels between them: a round trip took 1.7 to 5 ms, and the
+clocks were up to 41 ms apart.
+
+## A DNS name stopped every controller
+
+The first run never started. The benchmark passes each machine's name to `--etcd-peer-listen`, and
+etcd binds only to IP addresses and to the literal `localhost`. Every test had used loopback addresses.
+The controller now resolves the name, and its tests use one.
+
+## The barrier
+
+**Clock skew.** A barrier was a wall-clock time. With clocks 38 ms apart and turns that take 60 ms,
+that alone would have used the 100 ms within which the pauses must begin. The command now carries a
+delay from its receipt. The error is then the difference in delivery time: on 134 sources the first
+pauses began within 9 to 14 ms. The old form was not run, since its error is the measured skew.
+
+The storm then ran three times, on 134 host machines with 2 cores each. Each row is one run with one
+more change, among unrelated commits, so the differences are indications only.
+
+| Change | Pause p50 / p99 (ms) | Paused at once | 99.5% of starts | All starts | Valid |
+|---|---|---|---|---|---|
+| Delay instead of a time | 6.6 / 36.7 | 677 | 75 ms | 300 ms | no |
+| A late pause may use half of the deadline | 8.9 / 44.2 | 873 | 70 ms | 178 ms | no |
+| Evenly spaced turns | 6.1 / 30.5 | 244 | 65 ms | 75 ms | yes |
+
+**One late guest** made each of the first two runs invalid, a database both times. A burst dirties
+about 4 MiB in 100 ms, several of the 402 databases are in one at any instant, and the last pages
+could take only an eighth of the deadline, so such a guest went on with more rounds. Letting it use half
+helped less than expected, and has a price: in the third run the longest pauses were those that sent 1.6
+to 4 MB, in 55 to 71 ms, and one rolled back. A round that is already on the wire cannot be recalled, so a
+burst just before the barrier on a slow link can still make a run invalid.
+
+**Turns.** A host's pauses took turns, and all that were left after 60 ms started together. That was
+tuned on one machine, where a turn takes under 1 ms. Here it takes two round trips, so half of the pauses
+started at 60 ms, and those were the slow ones. The kth of N waiting pauses now waits for at most k/N of
+the window, which changes nothing while turns are fast.
+
+## Faults
+
+Two runs of `scenarios/machines/faults.yaml` before the final one were valid with no violation.
+
+- The first had the planned faults. Its 60 rounds ended 4 s after the replaced store node had come
+  back, before the rebuild had finished, so the scenario now has 90.
+- The second had 41 random faults in 260 s, over 15 ms of added delay and 0.1% loss: 12 partitions of a
+  host, and 29 power losses of one machine, of all store nodes, of all controllers or of every machine at
+  once. 229 guests were lost and cold-started, one handoff was in doubt and resolved itself, and 2.9
+  million requests were checked. A store node was then destroyed, and its replacement rebuilt in 19 s.
+
+**A clock that steps back costs 10 s.** A node that restarted after its clock had been set back was
+refused by the leader for 10 s, because streams are ordered by the node's wall clock and an ended stream
+outranks earlier ones for that long. Guests were unaffected, and the wave waited. It was left as it is: an
+order that survives a reboot needs a durable counter on hosts that keep nothing on disk.
+
+**Three pauses of 255 to 292 ms** in the first run spent their time between Commit and Running, with
+no partition between the two hosts at the time of the first. The length fits one TCP retransmission
+timeout, and the tunnels do drop packets, but this was not confirmed. After Commit there is no deadline to cut
+such a pause short.
+
+## Wrong guesses
+
+- The store seemed to need four times more CPU per request after a series of speed changes. The old and
+  the new build, run one after the other on the same machines, used 25.3 and 23.5 s. It was the machines: two
+  sets of the same size differed that much. Compare figures only within one set.
+- The unattended wave was first tried with its 20 hosts and 200 guests on five 2-core machines. It halted
+  after 5 hosts on its pause budget, as it should, with no guest harmed. It needs a machine for each host.
