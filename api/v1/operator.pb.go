@@ -3555,7 +3555,7 @@ type WavePlan struct {
 	// The memory and vCPUs of the VMs on the most loaded batch of max_hosts hosts.
 	RequiredMemoryBytes uint64 `protobuf:"varint,5,opt,name=required_memory_bytes,json=requiredMemoryBytes,proto3" json:"required_memory_bytes,omitempty"`
 	RequiredVcpuCount   uint64 `protobuf:"varint,6,opt,name=required_vcpu_count,json=requiredVcpuCount,proto3" json:"required_vcpu_count,omitempty"`
-	// On the connected, uncordoned hosts outside the first batch.
+	// On the connected, uncordoned hosts of the first batch's pools, outside that batch.
 	FreeMemoryBytes uint64 `protobuf:"varint,7,opt,name=free_memory_bytes,json=freeMemoryBytes,proto3" json:"free_memory_bytes,omitempty"`
 	BlockerCount    uint32 `protobuf:"varint,8,opt,name=blocker_count,json=blockerCount,proto3" json:"blocker_count,omitempty"`
 	// The first 1,000 of them.

@@ -437,7 +437,10 @@ type VmSpec struct {
 	Vmm isVmSpec_Vmm `protobuf_oneof:"vmm"`
 	// VMs of one group, such as a database's replicas, never share a host, prefer
 	// different failure domains, and share a disruption budget. Empty is no group.
-	Group         string `protobuf:"bytes,8,opt,name=group,proto3" json:"group,omitempty"`
+	Group string `protobuf:"bytes,8,opt,name=group,proto3" json:"group,omitempty"`
+	// The VM runs only on hosts whose label "pool" has this value, such as those with
+	// one CPU model. When a VM is created on a named host, empty selects that host's pool.
+	Pool          string `protobuf:"bytes,9,opt,name=pool,proto3" json:"pool,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -535,6 +538,13 @@ func (x *VmSpec) GetQemu() *QemuSpec {
 func (x *VmSpec) GetGroup() string {
 	if x != nil {
 		return x.Group
+	}
+	return ""
+}
+
+func (x *VmSpec) GetPool() string {
+	if x != nil {
+		return x.Pool
 	}
 	return ""
 }
@@ -1380,7 +1390,7 @@ var File_api_v1_types_proto protoreflect.FileDescriptor
 
 const file_api_v1_types_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/types.proto\x12\fdrainless.v1\"\x9e\x02\n" +
+	"\x12api/v1/types.proto\x12\fdrainless.v1\"\xb2\x02\n" +
 	"\x06VmSpec\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -1390,7 +1400,8 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\x05disks\x18\x05 \x03(\v2\x16.drainless.v1.DiskSpecR\x05disks\x125\n" +
 	"\astandin\x18\x06 \x01(\v2\x19.drainless.v1.StandinSpecH\x00R\astandin\x12,\n" +
 	"\x04qemu\x18\a \x01(\v2\x16.drainless.v1.QemuSpecH\x00R\x04qemu\x12\x14\n" +
-	"\x05group\x18\b \x01(\tR\x05groupB\x05\n" +
+	"\x05group\x18\b \x01(\tR\x05group\x12\x12\n" +
+	"\x04pool\x18\t \x01(\tR\x04poolB\x05\n" +
 	"\x03vmm\"\x8f\x01\n" +
 	"\bDiskSpec\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +

@@ -37,6 +37,7 @@ func bindVMSpecFlags(flags *pflag.FlagSet) *vmSpecFlags {
 	flags.Var(newAlignedSizeValue(&f.vm.MemoryBytes, 64<<20), "memory", "guest memory; the default is 512MiB with --vmm qemu")
 	flags.Uint32Var(&f.vm.VcpuCount, "vcpus", 1, "vCPUs of the VM")
 	flags.StringVar(&f.vm.Group, "group", "", "VMs of one group never share a host, and a drain moves them one at a time")
+	flags.StringVar(&f.vm.Pool, "pool", "", "run only on hosts with the label pool=VALUE (default: the pool of --host, else hosts without that label)")
 	flags.Uint8Var(&f.newDiskCount, "disks", 1, "number of new disks; the default is 0 with --attach")
 	flags.Var(newAlignedSizeValue(&f.newDisk.SizeBytes, defaultDiskBytes), "disk-size", "size of each new disk")
 	flags.StringArrayVar(&f.existingDisks, "attach", nil, "existing disk to attach, which a stand-in workload overwrites; repeatable")

@@ -71,6 +71,9 @@ func (c *Core) CreateVM(request *apiv1.CreateVmRequest) (Query[*apiv1.Vm], error
 		if err != nil {
 			return 0, err
 		}
+		if h := c.hosts[request.Host]; h != nil && spec.Pool == "" {
+			spec.Pool = h.getPool()
+		}
 		value := &record.Vm{Spec: spec, CreateUnixNs: c.now.UnixNano()}
 		if err := c.checkPlacement(&vm{Vm: value, group: c.groups[spec.Group]}, request.Host); err != nil {
 			return 0, err
@@ -82,7 +85,9 @@ func (c *Core) CreateVM(request *apiv1.CreateVmRequest) (Query[*apiv1.Vm], error
 			}
 			value.LastGrantNumber = max(value.LastGrantNumber, c.disks[diskSpec.Id].LastGrantNumber)
 		}
-		c.requestStart(c.addVM(value), request.Host)
+		v := c.addVM(value)
+		c.attachDisks(v)
+		c.requestStart(v, request.Host)
 		return spec.Id, nil
 	})
 	return c.newVMQuery(vmID, request.Wait, checkStarted), err

@@ -35,6 +35,9 @@ const (
 	// warmupTimeout bounds how long a new leader waits for the nodes to report
 	// before it places anything.
 	warmupTimeout = 4 * time.Second
+	// sufficientHostCount lets the leader of a large fleet schedule before half of the
+	// hosts have reported. Only the VMs of those hosts are ready then, so no host is overloaded.
+	sufficientHostCount = 2000
 )
 
 // Session identifies one stream of a node. It is never zero and never reused.
@@ -229,7 +232,7 @@ func (c *Core) updateWarmup() {
 		return
 	}
 	expectedHosts := len(c.hosts) - c.counts.confirmedDownHosts
-	if 2*c.counts.connectedHosts > expectedHosts {
+	if 2*c.counts.connectedHosts > expectedHosts || c.counts.connectedHosts >= sufficientHostCount {
 		c.enableScheduling()
 	}
 	if 100*c.counts.connectedHosts < 99*expectedHosts {

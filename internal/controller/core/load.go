@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -35,7 +36,7 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 		groups:     map[string]*group{},
 		requests:   newBoundedSet(selectRecords[*record.Request](records), maxRequestCount),
 		tombstones: newBoundedSet(selectRecords[*record.Tombstone](records), maxTombstoneCount),
-		placement:  hostPlacement{order: newOrderedSet(isHostPreferred)},
+		placement:  hostPlacement{order: newOrderedSet(isHostPreferred), unplaceableBytes: map[string]uint64{}},
 		storeOrder: newOrderedSet(isStorePreferred),
 		timers:     newOrderedSet(isTimerEarlier),
 		// A reply to a command of an earlier term must match no call of this one.
@@ -61,16 +62,8 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 	for _, value := range selectRecords[*record.Store](records) {
 		c.addStore(value)
 	}
-	for _, value := range diskRecords {
-		c.addDisk(value)
-	}
-	for _, value := range vmRecords {
-		for _, spec := range value.Spec.Disks {
-			if c.disks[spec.Id] == nil {
-				return nil, fmt.Errorf("%w: VM %q names disk %q, which has no record", ErrInconsistent, value.Spec.Name, spec.Name)
-			}
-		}
-		c.addVM(value)
+	if err := c.loadDisksAndVMs(diskRecords, vmRecords); err != nil {
+		return nil, err
 	}
 	for _, value := range selectRecords[*record.Attempt](records) {
 		if !isFinal(value.Migration.State) && c.vms[value.Migration.VmId] == nil {
@@ -83,6 +76,34 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 		c.addAttempt(value)
 	}
 	return c, nil
+}
+
+// loadDisksAndVMs is most of a takeover, so it builds the two indexes in parallel. The
+// result is deterministic: they share nothing, and only the disks' side can add a record.
+func (c *Core) loadDisksAndVMs(diskRecords []*record.Disk, vmRecords []*record.Vm) error {
+	var diskLoader sync.WaitGroup
+	defer diskLoader.Wait()
+	diskLoader.Go(func() {
+		for _, value := range diskRecords {
+			c.addDisk(value)
+		}
+	})
+	vms := make([]*vm, len(vmRecords))
+	for index, value := range vmRecords {
+		for _, holder := range []*record.Holder{value.Owner, value.Start.GetTarget()} {
+			if holder != nil && c.hosts[holder.Host] == nil {
+				return fmt.Errorf("%w: VM %q names host %q, which has no record", ErrInconsistent, value.Spec.Name, holder.Host)
+			}
+		}
+		vms[index] = c.addVM(value)
+	}
+	diskLoader.Wait()
+	for _, v := range vms {
+		if missing := c.attachDisks(v); missing != nil {
+			return fmt.Errorf("%w: VM %q names disk %q, which has no record", ErrInconsistent, v.Spec.Name, missing.Name)
+		}
+	}
+	return nil
 }
 
 // Start must precede every other call. It is separate from New, which takes

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -18,6 +19,7 @@ const (
 	penaltyDuration     = 10 * time.Second
 	// unplacedRetryDelay batches the capacity changes that wake unplaced VMs.
 	unplacedRetryDelay = 50 * time.Millisecond
+	poolLabel          = "pool"
 	// maxDomainSearchCount bounds the hosts that one search skips for their failure domain.
 	maxDomainSearchCount = 4096
 
@@ -34,9 +36,10 @@ var errDestinationsBusy = errors.New("every suitable destination has its maximum
 
 // hostPlacement is the index of the hosts that can take a VM.
 type hostPlacement struct {
+	// order is by pool, and then by score.
 	order *btree.BTreeG[*host]
-	// unplaceableBytes, if not zero, is a size for which no host has free memory.
-	unplaceableBytes uint64
+	// unplaceableBytes has, by pool, a size for which no host has free memory.
+	unplaceableBytes map[string]uint64
 	// unplacedVMs wait for more capacity.
 	unplacedVMs      []*vm
 	isRetryScheduled bool
@@ -53,11 +56,15 @@ type hostLoad struct {
 
 	// The remaining fields are as of the last updatePlacement.
 	isPlaceable bool
+	pool        string
 	score       float64
 	freeBytes   uint64
 }
 
 func isHostPreferred(a, b *host) bool {
+	if a.load.pool != b.load.pool {
+		return a.load.pool < b.load.pool
+	}
 	if a.load.score != b.load.score {
 		return a.load.score < b.load.score
 	}
@@ -90,7 +97,7 @@ func (c *Core) updatePlacement(h *host) {
 		if load.isPlaceable {
 			c.placement.order.Delete(h)
 		}
-		load.score = score
+		load.score, load.pool = score, h.getPool()
 		if isPlaceable {
 			c.placement.order.Set(h)
 		}
@@ -133,7 +140,7 @@ func (c *Core) noteDestinationOutcome(h *host, isSuccess bool) {
 // and then one in a failure domain without a peer of the VM's group. If maxIncoming is
 // not zero, a host with that many incoming attempts is busy.
 func (c *Core) chooseHost(v *vm, requestedName string, avoidedNames []string, maxIncoming int) (*host, error) {
-	memoryBytes := v.Spec.MemoryBytes
+	memoryBytes, pool := v.Spec.MemoryBytes, v.Spec.Pool
 	if requestedName != "" {
 		h := c.getOrAddHost(requestedName)
 		if !h.isConnected() {
@@ -144,10 +151,13 @@ func (c *Core) chooseHost(v *vm, requestedName string, avoidedNames []string, ma
 
 	var chosen, inPeerDomain, avoided *host
 	var hasFreeMemory, hasPeerHost, hasBusyHost bool
-	if limit := c.placement.unplaceableBytes; limit == 0 || memoryBytes < limit {
+	if limit := c.placement.unplaceableBytes[pool]; limit == 0 || memoryBytes < limit {
 		owner, peerHosts := c.getOwner(v), v.listPeerHosts()
 		remainingCount := maxDomainSearchCount
-		c.placement.order.Scan(func(h *host) bool {
+		c.placement.order.Ascend(&host{load: hostLoad{pool: pool, score: math.Inf(-1)}}, func(h *host) bool {
+			if h.load.pool != pool {
+				return false
+			}
 			if h.load.freeBytes < memoryBytes {
 				return true
 			}
@@ -172,7 +182,7 @@ func (c *Core) chooseHost(v *vm, requestedName string, avoidedNames []string, ma
 			return chosen == nil && remainingCount > 0
 		})
 		if !hasFreeMemory {
-			c.placement.unplaceableBytes = memoryBytes
+			c.placement.unplaceableBytes[pool] = memoryBytes
 		}
 	}
 	switch chosen = cmp.Or(chosen, inPeerDomain); {
@@ -190,8 +200,14 @@ func newPlacementError(v *vm, hasPeerHost bool) error {
 	if hasPeerHost {
 		return fmt.Errorf("every host with %s of free memory has a VM of group %s", humanize.IBytes(v.Spec.MemoryBytes), v.Spec.Group)
 	}
+	if v.Spec.Pool != "" {
+		return fmt.Errorf("no other connected, uncordoned host in pool %q has %s of free memory", v.Spec.Pool, humanize.IBytes(v.Spec.MemoryBytes))
+	}
 	return fmt.Errorf("no other connected, uncordoned host has %s of free memory", humanize.IBytes(v.Spec.MemoryBytes))
 }
+
+// getPool cannot change while the host is placeable, since labels come with a Hello.
+func (h *host) getPool() string { return h.Labels[poolLabel] }
 
 func (h *host) getFreeBytes() uint64 { return h.MemoryBytes - min(h.load.usedBytes, h.MemoryBytes) }
 
@@ -199,6 +215,8 @@ func checkHostCapacity(h *host, v *vm) error {
 	switch {
 	case h.IsCordoned:
 		return fmt.Errorf("host %s is cordoned", h.Name)
+	case h.getPool() != v.Spec.Pool:
+		return fmt.Errorf("host %s is in pool %q, and the VM is in pool %q", h.Name, h.getPool(), v.Spec.Pool)
 	case h.getFreeBytes() < v.Spec.MemoryBytes:
 		return fmt.Errorf("host %s has %s of free memory, and the VM needs %s", h.Name, humanize.IBytes(h.getFreeBytes()), humanize.IBytes(v.Spec.MemoryBytes))
 	case slices.Contains(v.listPeerHosts(), h):
@@ -228,7 +246,7 @@ func (c *Core) parkUnplacedVM(v *vm, reason string) {
 
 func (c *Core) noteCapacityGain() {
 	placement := &c.placement
-	placement.unplaceableBytes = 0
+	clear(placement.unplaceableBytes)
 	if len(placement.unplacedVMs) == 0 || placement.isRetryScheduled {
 		return
 	}

@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -22,6 +23,7 @@ const (
 // plannedHost is a host's memory and VMs in a dry run.
 type plannedHost struct {
 	*host
+	pool       string
 	freeBytes  uint64
 	plannedVMs []*vm
 	// isPending is set until the wave has patched it.
@@ -32,13 +34,16 @@ type plannedHost struct {
 type planner struct {
 	*apiv1.WavePlan
 	core *Core
-	// destinations has the pending hosts last, and otherwise those with the most free memory first.
+	// destinations has each pool's pending hosts last, and otherwise those with the most free memory first.
 	destinations *btree.BTreeG[*plannedHost]
 	// locations has the VMs that the plan has moved.
 	locations map[*vm]*host
 }
 
 func isPlannedHostPreferred(a, b *plannedHost) bool {
+	if a.pool != b.pool {
+		return a.pool < b.pool
+	}
 	if a.isPending != b.isPending {
 		return b.isPending
 	}
@@ -62,13 +67,13 @@ func (c *Core) PlanWave(request *apiv1.PlanWaveRequest) (*apiv1.WavePlan, error)
 	sources := make([]*plannedHost, len(hosts))
 	sourcesByHost := make(map[*host]*plannedHost, len(hosts))
 	for index, h := range hosts {
-		sources[index] = &plannedHost{host: h, freeBytes: h.getFreeBytes(), isPending: true}
+		sources[index] = &plannedHost{host: h, pool: h.getPool(), freeBytes: h.getFreeBytes(), isPending: true}
 		sources[index].plannedVMs = slices.DeleteFunc(slices.Clone(h.vms), func(v *vm) bool { return c.getShownHost(v) != h })
 		sourcesByHost[h] = sources[index]
 		p.VmCount += uint32(len(sources[index].plannedVMs))
 	}
 	for _, h := range c.placement.order.Items() {
-		p.destinations.Set(cmp.Or(sourcesByHost[h], &plannedHost{host: h, freeBytes: h.getFreeBytes()}))
+		p.destinations.Set(cmp.Or(sourcesByHost[h], &plannedHost{host: h, pool: h.getPool(), freeBytes: h.getFreeBytes()}))
 	}
 	for len(sources) > 0 {
 		var batch []*plannedHost
@@ -123,8 +128,14 @@ func (p *planner) emptyBatch(batch []*plannedHost) time.Duration {
 		p.destinations.Delete(source)
 	}
 	if p.EstimatedDurationNs == 0 {
+		pools := map[string]bool{}
+		for _, source := range batch {
+			pools[source.pool] = true
+		}
 		for _, destination := range p.destinations.Items() {
-			p.FreeMemoryBytes += destination.freeBytes
+			if pools[destination.pool] {
+				p.FreeMemoryBytes += destination.freeBytes
+			}
 		}
 	}
 	var batchBytes, vcpuCount, longestBytes uint64
@@ -135,6 +146,11 @@ func (p *planner) emptyBatch(batch []*plannedHost) time.Duration {
 			p.addBlocker(source, "", "the host is already in wave or drain "+formatID(source.WaveId))
 		} else if !source.isConnected() && !source.IsConfirmedDown && len(source.plannedVMs) == 0 {
 			p.addBlocker(source, "", "the host is disconnected")
+		}
+		for _, vmID := range slices.Sorted(maps.Keys(source.reports)) {
+			if p.core.vms[vmID] == nil && hasCopy(source.reports[vmID]) {
+				p.addBlocker(source, "", "the host has a copy of "+p.core.describeVM(vmID))
+			}
 		}
 		var hostBytes uint64
 		for _, v := range source.plannedVMs {
@@ -174,8 +190,8 @@ func (p *planner) moveVM(v *vm) string {
 	var chosen *plannedHost
 	hasPeerHost := false
 	for _, isPending := range []bool{false, true} {
-		p.destinations.Ascend(&plannedHost{host: &host{Host: &record.Host{}}, freeBytes: math.MaxUint64, isPending: isPending}, func(candidate *plannedHost) bool {
-			if chosen != nil || candidate.freeBytes < v.Spec.MemoryBytes {
+		p.destinations.Ascend(&plannedHost{host: &host{Host: &record.Host{}}, pool: v.Spec.Pool, freeBytes: math.MaxUint64, isPending: isPending}, func(candidate *plannedHost) bool {
+			if chosen != nil || candidate.pool != v.Spec.Pool || candidate.freeBytes < v.Spec.MemoryBytes {
 				return false
 			}
 			if slices.Contains(peerHosts, candidate.host) {

@@ -59,12 +59,19 @@ func hasRightToRun(report *apiv1.CopyReport) bool {
 	return report.GetState() == copyRunning || report.GetState() == copyReleased
 }
 
-func (c *Core) addVM(value *record.Vm) *vm {
-	v := &vm{Vm: value, disks: make([]*disk, len(value.Spec.Disks))}
+// attachDisks completes addVM. It returns the first disk that has no record, or nil.
+func (c *Core) attachDisks(v *vm) *apiv1.DiskSpec {
 	for index, spec := range v.Spec.Disks {
-		v.disks[index] = c.disks[spec.Id]
+		if v.disks[index] = c.disks[spec.Id]; v.disks[index] == nil {
+			return spec
+		}
 		v.disks[index].vm = v
 	}
+	return nil
+}
+
+func (c *Core) addVM(value *record.Vm) *vm {
+	v := &vm{Vm: value, disks: make([]*disk, len(value.Spec.Disks))}
 	c.vms[v.Spec.Id] = v
 	c.vmsByName.Load(v.Spec.Name, v)
 	c.counts.vmsByState[v.state]++
