@@ -4,7 +4,7 @@ BUF ?= $(GO) run github.com/bufbuild/buf/cmd/buf@v1.75.0
 
 export CGO_ENABLED = 0
 
-.PHONY: build package demo test test-qemu simulate lint model generate clean
+.PHONY: build bench-fleet package demo test test-qemu simulate lint model generate clean
 
 build:
 	$(GO) build -trimpath -o bin/ ./cmd/...
@@ -28,6 +28,10 @@ test-qemu:
 # One million handoffs, a fault in each. See docs/simulation.md for SIMULATE_FLAGS.
 simulate:
 	$(GO) run -tags testhooks ./tools/simulate $(SIMULATE_FLAGS)
+
+# Patch waves on 40,000 simulated hosts. See docs/waves.md for FLEET_FLAGS.
+bench-fleet: build
+	$(GO) run ./tools/fleetbench $(FLEET_FLAGS)
 
 lint:
 	$(GO) vet ./...

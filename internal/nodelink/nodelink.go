@@ -51,6 +51,8 @@ type Config struct {
 	Logger *slog.Logger
 	// Telemetry, unless nil, is ready while a controller answers.
 	Telemetry *telemetry.Endpoint
+	// DialOptions are added to those of Transport.
+	DialOptions []grpc.DialOption
 }
 
 // Stream is one connection to a controller. Send is safe for concurrent use and
@@ -128,7 +130,7 @@ func GetStamp(ctx context.Context) int64 {
 
 // runConnection reports whether the controller sent anything, and why the stream ended.
 func runConnection[Message, Command any](ctx context.Context, config Config, address string, open Opener[Message, Command], serve func(context.Context, Stream[Message, Command]) error) (bool, error) {
-	connection, err := config.Transport.NewClient([]string{address}, pki.RoleController)
+	connection, err := config.Transport.NewClient([]string{address}, pki.RoleController, config.DialOptions...)
 	if err != nil {
 		return false, err
 	}

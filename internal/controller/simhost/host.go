@@ -3,6 +3,7 @@ package simhost
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -16,10 +17,11 @@ import (
 // Host is a simulated host with its agent.
 type Host struct {
 	Name string
-	// MemoryBytes, CPUCount and Labels go into its next Hello.
-	MemoryBytes uint64
-	CPUCount    uint32
-	Labels      map[string]string
+	// MemoryBytes, CPUCount, FailureDomain and Labels go into its next Hello.
+	FailureDomain string
+	MemoryBytes   uint64
+	CPUCount      uint32
+	Labels        map[string]string
 	// IsIsolated drops every message to and from other hosts.
 	IsIsolated bool
 	// FailsLaunches makes every new copy fail.
@@ -54,6 +56,9 @@ func (w *World) AddHost(name string, memoryBytes uint64, cpuCount uint32) *Host 
 	h.Start()
 	return h
 }
+
+// GetBootID returns the id of the current boot.
+func (h *Host) GetBootID() uint64 { return h.bootID }
 
 // IsUp reports whether the agent runs.
 func (h *Host) IsUp() bool { return h.agent != 0 }
@@ -103,7 +108,7 @@ func (h *Host) FindDependent() error {
 		if state := v.saved.GetState(); state == apiv1.CopyState_COPY_STATE_RUNNING || state == apiv1.CopyState_COPY_STATE_RELEASED {
 			return fmt.Errorf("%s has VM %016x in state %s", h.Name, v.id, state)
 		}
-		for _, other := range h.world.hosts {
+		for _, other := range h.world.hostsByVM[v.id] {
 			peer, _ := other.vms.Get(v.id)
 			if peer != nil && !other.MayBeSuperseded && peer.saved.GetState() == apiv1.CopyState_COPY_STATE_RELEASED && peer.saved.Outgoing.Destination.Name == h.Name {
 				return fmt.Errorf("%s waits for an answer from %s about VM %016x", other.Name, h.Name, v.id)
@@ -116,7 +121,7 @@ func (h *Host) FindDependent() error {
 // Connect replaces the host's connection and sends a Hello on it.
 func (h *Host) Connect(link *Link[apiv1.HostMessage]) {
 	h.link = link
-	hello := &apiv1.HostHello{BootId: h.bootID, HandoffAddress: h.Name + ":1", MemoryBytes: h.MemoryBytes, CpuCount: h.CPUCount, Labels: h.Labels}
+	hello := &apiv1.HostHello{BootId: h.bootID, HandoffAddress: h.Name + ":1", MemoryBytes: h.MemoryBytes, CpuCount: h.CPUCount, FailureDomain: h.FailureDomain, Labels: h.Labels}
 	for _, v := range h.vms.Values() {
 		hello.Results = append(hello.Results, v.machine.GetResults()...)
 		if report := v.machine.GetReport(); v.machine.GetCopy() != nil || report.HasEndedHere || len(report.UnacknowledgedPeers) > 0 {
@@ -193,6 +198,9 @@ func (h *Host) getVM(id uint64) *hostVM {
 		v = &hostVM{host: h, id: id}
 		v.restore()
 		h.vms.Set(id, v)
+		if !slices.Contains(h.world.hostsByVM[id], h) {
+			h.world.hostsByVM[id] = append(h.world.hostsByVM[id], h)
+		}
 	}
 	return v
 }

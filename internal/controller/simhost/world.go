@@ -51,6 +51,8 @@ type World struct {
 	segments map[segmentKey]vdisk.SegmentConfig
 	// runningCopies is keyed by VM id.
 	runningCopies map[uint64][]*simulatedCopy
+	// hostsByVM has every host that has ever heard of a VM.
+	hostsByVM map[uint64][]*Host
 }
 
 type event struct {
@@ -73,7 +75,7 @@ func NewWorld(config Config, now time.Time) *World {
 		Random: rand.New(rand.NewPCG(config.Seed, 0)), config: config, now: now,
 		events: btree.NewBTreeGOptions(isEarlier, btree.Options{NoLocks: true}),
 		hosts:  map[string]*Host{}, stores: map[string]*Store{}, disks: map[uint64]*diskState{},
-		segments: map[segmentKey]vdisk.SegmentConfig{}, runningCopies: map[uint64][]*simulatedCopy{},
+		segments: map[segmentKey]vdisk.SegmentConfig{}, runningCopies: map[uint64][]*simulatedCopy{}, hostsByVM: map[uint64][]*Host{},
 	}
 }
 

@@ -1,0 +1,267 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/simhost"
+	"drainless/internal/localcluster"
+	"drainless/internal/nodelink"
+	"drainless/internal/pki"
+	"drainless/internal/transport"
+)
+
+const (
+	linkLatency    = 200 * time.Microsecond
+	storageLatency = 2 * time.Millisecond
+	basePort       = 17400
+	guestsPerHost  = 2
+	stepTimeout    = 10 * time.Minute
+	pollInterval   = 100 * time.Millisecond
+)
+
+type benchmark struct {
+	settings
+	startTime time.Time
+	// subnet is the first three bytes of this run's loopback addresses.
+	subnet               string
+	credentialsDirectory string
+	temporaryDirectories []string
+	cluster              *localcluster.Cluster
+	proxies              []*proxyProcess
+	fleet                *simhost.Fleet
+	// transfers is guarded by the mutex of fleet.
+	transfers  transferLog
+	vmCount    int
+	crashCount atomic.Int32
+	missCount  int
+}
+
+func (b *benchmark) getAuthorityDirectory() string { return filepath.Join(b.directory, "authority") }
+func (b *benchmark) getHistoryDirectory() string   { return filepath.Join(b.directory, "history") }
+
+func (b *benchmark) printProgress(format string, arguments ...any) {
+	fmt.Fprintf(os.Stderr, "[%4.0f s] %s\n", time.Since(b.startTime).Seconds(), fmt.Sprintf(format, arguments...))
+}
+
+func printFigure(label, format string, arguments ...any) {
+	fmt.Printf("  %-46s %s\n", label, fmt.Sprintf(format, arguments...))
+}
+
+// printTarget prints a figure that has a target. A miss fails the run at its end.
+func (b *benchmark) printTarget(isMet bool, label, format string, arguments ...any) {
+	if !isMet {
+		b.missCount++
+		format += "  MISSED"
+	}
+	printFigure(label, format, arguments...)
+}
+
+func (b *benchmark) run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, step := range []func(context.Context) error{
+		b.startFleet, b.createRealVMs, b.measurePlan, b.runInstantWave, b.runUnevenWave, b.runFaultyWave, b.reconnectAllHosts, b.verifyRecords, b.verifyGuests,
+	} {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	if b.missCount > 0 {
+		return fmt.Errorf("%d targets were missed", b.missCount)
+	}
+	return nil
+}
+
+func (b *benchmark) stop() (err error) {
+	for _, p := range b.proxies {
+		p.stop()
+	}
+	if b.cluster != nil {
+		err = b.cluster.Stop()
+	}
+	for _, directory := range b.temporaryDirectories {
+		err = errors.Join(err, os.RemoveAll(directory))
+	}
+	return err
+}
+
+func (b *benchmark) createTemporaryDirectory(parent string) (string, error) {
+	directory, err := os.MkdirTemp(parent, "drainless-fleet-")
+	if err == nil {
+		b.temporaryDirectories = append(b.temporaryDirectories, directory)
+	}
+	return directory, err
+}
+
+func (b *benchmark) startFleet(ctx context.Context) (err error) {
+	if b.directory == "" {
+		if b.directory, err = b.createTemporaryDirectory(""); err != nil {
+			return err
+		}
+	}
+	if b.credentialsDirectory, err = b.createTemporaryDirectory("/dev/shm"); err != nil {
+		return err
+	}
+	if err := pki.CreateAuthority(b.getAuthorityDirectory()); err != nil {
+		return err
+	}
+	b.subnet = fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250))
+	size := localcluster.Size{HostCount: b.realHostCount, StoreCount: 3, ControllerCount: b.controllerCount}
+	plan, err := localcluster.NewPlan(size, basePort, func(_ pki.Role, index int) string { return fmt.Sprint(b.subnet, 1+index%100) })
+	if err != nil {
+		return err
+	}
+
+	b.printProgress("creating %d simulated hosts and their VMs", b.hostCount)
+	b.fleet = simhost.NewFleet(simhost.Config{
+		Seed: rand.Uint64(), Verifier: verifyInsecurely, LinkLatency: linkLatency, StorageLatency: storageLatency, GetTransferTime: b.drawTransferTime,
+	})
+	var seeded *seeder
+	b.fleet.Update(func(world *simhost.World) { seeded = seedWorld(world, b.settings) })
+	b.printProgress("writing %d records to etcd", len(seeded.records))
+	if err := b.seedEtcd(ctx, plan, seeded.records); err != nil {
+		return fmt.Errorf("seed etcd: %w", err)
+	}
+	b.vmCount, seeded.records = seeded.vmCount+guestsPerHost*b.realHostCount, nil
+	debug.FreeOSMemory()
+	go b.fleet.Run(ctx)
+
+	b.printProgress("starting the controllers")
+	b.cluster, err = localcluster.Start(localcluster.Config{
+		Plan: plan, Directory: b.directory, Binary: b.binary, HistoryDirectory: b.getHistoryDirectory(), TemporaryDirectories: b.temporaryDirectories,
+		StoreDirectory: filepath.Join(b.credentialsDirectory, "stores"),
+		OnCrash: func(node *localcluster.Node, err error) {
+			b.crashCount.Add(1)
+			b.printProgress("%s has crashed: %v", node.Name, err)
+		},
+	})
+	if err != nil {
+		return err
+	}
+	b.cluster.Operator.LeaderTimeout = stepTimeout
+	if err := b.waitForStatus(ctx, "the controllers", func(status *apiv1.ClusterStatus) bool { return countConnected(status) == b.controllerCount }); err != nil {
+		return err
+	}
+	b.printProgress("connecting the simulated nodes")
+	if err := b.connectNodes(ctx, seeded.stores); err != nil {
+		return err
+	}
+	fmt.Println("Fleet")
+	printFigure("real", "%d controllers with etcd, %d hosts, %d guests, 3 store nodes", b.controllerCount, b.realHostCount, guestsPerHost*b.realHostCount)
+	printFigure("simulated, each with its own TLS stream", "%d hosts, %d VMs, %d store nodes", b.hostCount, seeded.vmCount, b.getStoreCount())
+	return b.waitForAllNodes(ctx)
+}
+
+func (b *benchmark) connectNodes(ctx context.Context, stores []*simhost.Store) error {
+	controllers := b.cluster.Plan.GetControllerAddresses()
+	for _, store := range stores {
+		credentials, err := issueCredentials(b.getAuthorityDirectory(), b.credentialsDirectory, pki.RoleStore, store.Name)
+		if err != nil {
+			return err
+		}
+		go func() {
+			_ = b.fleet.ConnectStore(ctx, nodelink.Config{Transport: transport.New(credentials, nil), Addresses: controllers}, store)
+		}()
+	}
+	for firstIndex := 0; firstIndex < b.hostCount; firstIndex += hostsPerProxy {
+		p, err := startProxy(b.fleet, proxyConfig{
+			FirstIndex: firstIndex, HostCount: min(hostsPerProxy, b.hostCount-firstIndex), SourceIP: fmt.Sprint(b.subnet, 101+len(b.proxies)),
+			Controllers: controllers, AuthorityDirectory: b.getAuthorityDirectory(), CredentialsDirectory: b.credentialsDirectory,
+		})
+		if err != nil {
+			return err
+		}
+		b.proxies = append(b.proxies, p)
+	}
+	return nil
+}
+
+func countConnected(status *apiv1.ClusterStatus) (count int) {
+	for _, controller := range status.Controllers {
+		if controller.IsConnected {
+			count++
+		}
+	}
+	return count
+}
+
+func (b *benchmark) getStatus(ctx context.Context) (*apiv1.ClusterStatus, error) {
+	return b.cluster.Operator.GetClusterStatus(ctx, &apiv1.GetClusterStatusRequest{})
+}
+
+func (b *benchmark) waitForStatus(ctx context.Context, subject string, isDone func(*apiv1.ClusterStatus) bool) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	for printTime := time.Now(); ; time.Sleep(pollInterval) {
+		status, err := b.getStatus(ctx)
+		if err != nil {
+			return fmt.Errorf("wait for %s: %w", subject, err)
+		}
+		if isDone(status) {
+			return nil
+		}
+		if time.Since(printTime) > 5*time.Second {
+			printTime = time.Now()
+			b.printProgress("waiting for %s: leader %s, %d controllers, %d hosts, %d store nodes", subject, status.Leader, countConnected(status), status.ConnectedHostCount, status.ConnectedStoreCount)
+		}
+	}
+}
+
+func (b *benchmark) waitForAllNodes(ctx context.Context) error {
+	return b.waitForStatus(ctx, "every node", func(status *apiv1.ClusterStatus) bool {
+		return int(status.ConnectedHostCount) == b.hostCount+b.realHostCount && int(status.ConnectedStoreCount) == b.getStoreCount()+3 &&
+			countConnected(status) == b.controllerCount
+	})
+}
+
+func (b *benchmark) createRealVMs(ctx context.Context) error {
+	for index := range guestsPerHost * b.realHostCount {
+		host := localcluster.FormatNodeName(pki.RoleHost, index%b.realHostCount)
+		if _, err := b.runCommand(ctx, "vm", "create", fmt.Sprint("real-vm-", index), "--host", host, "--memory", "16MiB", "--disk-size", "16MiB", "--iops", "100"); err != nil {
+			return err
+		}
+	}
+	return b.printResources(ctx)
+}
+
+// printResources prints the controllers' anonymous resident memory, which omits etcd's mapped file.
+func (b *benchmark) printResources(ctx context.Context) error {
+	status, err := b.getStatus(ctx)
+	if err != nil {
+		return err
+	}
+	var leaderBytes, followerBytes, etcdBytes int64
+	for _, node := range b.cluster.GetNodes(pki.RoleController) {
+		text, readErr := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.GetPID()))
+		info, statErr := os.Stat(filepath.Join(node.DataDirectory, "etcd", "member", "snap", "db"))
+		var kibibytes int64
+		_, line, _ := strings.Cut(string(text), "RssAnon:")
+		_, scanErr := fmt.Sscan(line, &kibibytes)
+		if err := errors.Join(readErr, statErr, scanErr); err != nil {
+			return err
+		}
+		if etcdBytes = max(etcdBytes, info.Size()); node.Name == status.Leader {
+			leaderBytes = kibibytes << 10
+		} else {
+			followerBytes = max(followerBytes, kibibytes<<10)
+		}
+	}
+	load, err := os.ReadFile("/proc/loadavg")
+	if err != nil {
+		return err
+	}
+	printFigure("memory of the leader, largest follower", "%d MiB, %d MiB", leaderBytes>>20, followerBytes>>20)
+	printFigure("etcd database", "%d MiB", etcdBytes>>20)
+	printFigure("load average of the machine", "%s", strings.Fields(string(load))[0])
+	return nil
+}

@@ -1,0 +1,158 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/simhost"
+	"drainless/internal/history/check"
+)
+
+// failingHostDivisor makes one simulated host in this many fail every incoming migration.
+const failingHostDivisor = 100
+
+func (b *benchmark) runFaultyWave(ctx context.Context) error {
+	fmt.Println("Wave 3: as wave 2, with the leader killed twice and 1% of the destinations failing")
+	b.fleet.Update(func(world *simhost.World) {
+		for index := 0; index < b.hostCount; index += failingHostDivisor {
+			world.GetHost(formatHostName(index)).FailsLaunches = true
+		}
+	})
+	var kills []interval
+	result, err := b.runWave(ctx, 2, true, func(waveCtx context.Context) error {
+		for _, share := range []float64{0.2, 0.6} {
+			if err := b.waitForMigrationCount(waveCtx, uint32(share*vmsPerHost*float64(b.getWaveHostCount()))); err != nil {
+				return err
+			}
+			status, err := b.getStatus(waveCtx)
+			if err != nil {
+				return err
+			}
+			b.printProgress("killing the leader %s", status.Leader)
+			leader, kill := b.cluster.GetNode(status.Leader), interval{start: time.Now()}
+			leader.Kill()
+			kill.end = time.Now()
+			kills = append(kills, kill)
+			// A restart before the takeover would let the same controller claim the term with a cold cache.
+			if _, err := b.getStatus(ctx); err != nil {
+				return err
+			}
+			b.printProgress("a new leader answers after %.1f s", time.Since(kill.start).Seconds())
+			if err := leader.Start(ctx); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	b.printTarget(len(kills) == 2, "leaders killed", "%d", len(kills))
+	for _, kill := range kills {
+		// The first attempt that a later leader created, and the first pre-copy after it.
+		index := slices.IndexFunc(result.migrations, func(m *apiv1.Migration) bool { return m.StartUnixNs > kill.end.UnixNano() })
+		if index < 0 {
+			return fmt.Errorf("no attempt started after the kill at %s", kill.start.Format(time.TimeOnly))
+		}
+		first := slices.IndexFunc(result.transfers, func(next interval) bool { return next.start.UnixNano() > result.migrations[index].StartUnixNs })
+		delay := result.transfers[max(first, 0)].start.Sub(kill.start)
+		refill := result.transfers[min(first+b.getConcurrency()/2, len(result.transfers)-1)].start.Sub(kill.start)
+		b.printTarget(first >= 0 && delay <= 5*time.Second, "from a kill to the next pre-copy on a host", "%.2f s (%.2f s to %d of them)", delay.Seconds(), refill.Seconds(), b.getConcurrency()/2)
+	}
+	return b.waitForAllNodes(ctx)
+}
+
+func (b *benchmark) waitForMigrationCount(ctx context.Context, count uint32) error {
+	for ; ; time.Sleep(pollInterval) {
+		wave, err := b.cluster.Operator.GetWave(ctx, &apiv1.GetWaveRequest{})
+		if err != nil || wave.Drain.CompletedCount >= count {
+			return err
+		}
+	}
+}
+
+func (b *benchmark) reconnectAllHosts(ctx context.Context) error {
+	fmt.Println("Every simulated host reconnects at once")
+	before, err := b.getStatus(ctx)
+	if err != nil {
+		return err
+	}
+	start := time.Now()
+	for _, p := range b.proxies {
+		p.disconnectHosts()
+	}
+	after, previousAnswer := before, start
+	var longestGap time.Duration
+	err = b.waitForStatus(ctx, "every Hello", func(status *apiv1.ClusterStatus) bool {
+		after, longestGap, previousAnswer = status, max(longestGap, time.Since(previousAnswer)-pollInterval), time.Now()
+		hasEveryHello := status.Term != before.Term || status.HostMessageCount-before.HostMessageCount >= uint64(b.hostCount)
+		return hasEveryHello && status.ConnectedHostCount == before.ConnectedHostCount
+	})
+	if err != nil {
+		return err
+	}
+	printFigure("until all are connected", "%.1f s", time.Since(start).Seconds())
+	printFigure("slowest API answer meanwhile", "%.2f s", longestGap.Seconds())
+	b.printTarget(after.Term == before.Term, "the leader kept its term", "%t", after.Term == before.Term)
+	return b.printResources(ctx)
+}
+
+// verifyRecords compares each record with the simulated hosts' own state.
+func (b *benchmark) verifyRecords(ctx context.Context) error {
+	fmt.Println("Checks")
+	vms, err := b.cluster.Operator.ListAllVms(ctx, &apiv1.ListVmsRequest{Page: &apiv1.Page{Size: 5000}})
+	if err != nil {
+		return err
+	}
+	var problems []string
+	b.fleet.Update(func(world *simhost.World) {
+		problems = slices.Clone(world.Violations)
+		groupHosts := map[[2]string]bool{}
+		for _, v := range vms {
+			running, placement := world.ListRunningHosts(v.Spec.Id), [2]string{v.Spec.Group, v.Host}
+			if v.State != apiv1.VmState_VM_STATE_RUNNING || v.Spec.Pool == simulatedPool && !slices.Equal(running, []string{v.Host}) {
+				problems = append(problems, fmt.Sprintf("%s is %s on %q and runs on %v", v.Spec.Name, v.State, v.Host, running))
+			}
+			if v.Spec.Group != "" && groupHosts[placement] {
+				problems = append(problems, fmt.Sprintf("%s has two VMs of %s", v.Host, v.Spec.Group))
+			}
+			groupHosts[placement] = true
+		}
+	})
+	b.printTarget(len(vms) == b.vmCount, "VMs on record", "%d of %d", len(vms), b.vmCount)
+	b.printTarget(len(problems) == 0, "lost, duplicated or on the wrong host", "%d %v", len(problems), problems[:min(len(problems), 5)])
+	b.printTarget(b.crashCount.Load() == 0, "unplanned exits of real nodes", "%d", b.crashCount.Load())
+	return nil
+}
+
+// verifyGuests has the real guests read their writes back, and checks their history.
+func (b *benchmark) verifyGuests(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	var errorCount uint64
+	for index := range guestsPerHost * b.realHostCount {
+		request := &apiv1.ControlGuestRequest{Name: fmt.Sprint("real-vm-", index), Action: apiv1.GuestAction_GUEST_ACTION_FINISH_WORKLOAD}
+		for ; ; time.Sleep(pollInterval) {
+			guest, err := b.cluster.Operator.ControlGuest(ctx, request)
+			if err != nil {
+				return err
+			}
+			if guest.Phase == apiv1.GuestPhase_GUEST_PHASE_FINISHED {
+				errorCount += guest.ErrorCount
+				break
+			}
+		}
+		if _, err := b.cluster.Operator.StopVm(ctx, &apiv1.StopVmRequest{Name: request.Name, Wait: true}); err != nil {
+			return err
+		}
+	}
+	report, err := check.Run(b.getHistoryDirectory())
+	if err != nil {
+		return err
+	}
+	b.printTarget(report.IsClean() && errorCount == 0, "real guests: violations, I/O errors", "%d, %d", report.Violations.GetTotal(), errorCount)
+	return nil
+}

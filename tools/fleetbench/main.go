@@ -1,0 +1,59 @@
+// Command fleetbench runs patch waves on real controllers with embedded etcd, over a
+// large simulated fleet and a few real hosts. See docs/waves.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+)
+
+// settings are the command's flags.
+type settings struct {
+	hostCount, controllerCount, realHostCount int
+	binary, directory                         string
+	medianTransfer                            time.Duration
+}
+
+// The fleet keeps the proportions of 40,000 hosts, 600,000 VMs, waves of 3,000 hosts and 2,000 open migrations.
+func (s settings) getWaveHostCount() int { return s.hostCount * 3 / 40 }
+func (s settings) getConcurrency() int   { return s.hostCount / 20 }
+func (s settings) getStoreCount() int    { return max(s.hostCount/100, 3) }
+
+func main() {
+	if err := run(); err != nil {
+		fmt.Fprintln(os.Stderr, "fleetbench:", err)
+		os.Exit(1)
+	}
+}
+
+func run() error {
+	if encoded := os.Getenv(proxyVariable); encoded != "" {
+		return runProxy(encoded)
+	}
+	var s settings
+	flag.IntVar(&s.hostCount, "hosts", 40_000, "simulated hosts, with 15 VMs each on average")
+	flag.IntVar(&s.controllerCount, "controllers", 5, "real controllers; each needs a descriptor per connected host")
+	flag.IntVar(&s.realHostCount, "real-hosts", 6, "real hosts, with two real guests each")
+	flag.StringVar(&s.binary, "binary", "bin/drainless", "the drainless executable")
+	flag.StringVar(&s.directory, "directory", "", "directory for etcd's data and the logs, which is kept (default: a temporary one)")
+	flag.DurationVar(&s.medianTransfer, "median-transfer", 2*time.Second, "median of the uneven pre-copy times")
+	flag.Parse()
+	switch {
+	case s.hostCount < 80 || s.hostCount%2 != 0:
+		return fmt.Errorf("-hosts is %d, expected an even number of at least 80", s.hostCount)
+	case s.controllerCount < 3:
+		return fmt.Errorf("-controllers is %d, expected at least 3", s.controllerCount)
+	case s.realHostCount < 2:
+		return fmt.Errorf("-real-hosts is %d, expected at least 2", s.realHostCount)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	b := &benchmark{settings: s, startTime: time.Now()}
+	return errors.Join(b.run(ctx), b.stop())
+}

@@ -1,0 +1,241 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/relay"
+	"drainless/internal/controller/simhost"
+	"drainless/internal/nodelink"
+	"drainless/internal/pki"
+	"drainless/internal/transport"
+)
+
+// One process cannot have a socket for every host, and one World must see every host, since any
+// two may hand off. So proxy processes hold the TLS streams and send the heartbeats, and
+// exchange all other messages with the World over a pipe. An envelope with a node's name opens a
+// session, one without a body ends it, and session zero ends all.
+const (
+	proxyVariable     = "FLEETBENCH_PROXY"
+	hostsPerProxy     = 10_000
+	pipeQueueLength   = 1 << 18
+	sessionQueueCount = 256
+)
+
+type proxyConfig struct {
+	FirstIndex, HostCount                    int
+	SourceIP                                 string
+	Controllers                              []string
+	AuthorityDirectory, CredentialsDirectory string
+}
+
+// exchangeEnvelopes writes outgoing and passes what it reads to handle, until reader ends.
+func exchangeEnvelopes(reader io.Reader, writer io.Writer, outgoing <-chan *relay.Envelope, handle func(*relay.Envelope)) error {
+	go func() {
+		buffered := bufio.NewWriterSize(writer, 64<<10)
+		for envelope := range outgoing {
+			// A broken pipe also ends the reading side, and the queue must keep draining.
+			if _, _ = protodelim.MarshalTo(buffered, envelope); len(outgoing) == 0 {
+				_ = buffered.Flush()
+			}
+		}
+	}()
+	for buffered := bufio.NewReaderSize(reader, 64<<10); ; {
+		envelope := &relay.Envelope{}
+		if err := protodelim.UnmarshalFrom(buffered, envelope); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		handle(envelope)
+	}
+}
+
+// proxyProcess is the World's side of one proxy.
+type proxyProcess struct {
+	command  *exec.Cmd
+	outgoing chan *relay.Envelope
+}
+
+func startProxy(fleet *simhost.Fleet, config proxyConfig) (*proxyProcess, error) {
+	encoded, _ := json.Marshal(config)
+	p := &proxyProcess{command: exec.Command("/proc/self/exe"), outgoing: make(chan *relay.Envelope, pipeQueueLength)}
+	p.command.Env, p.command.Stderr = append(os.Environ(), proxyVariable+"="+string(encoded), "GOMAXPROCS=4"), os.Stderr
+	writer, writerErr := p.command.StdinPipe()
+	reader, readerErr := p.command.StdoutPipe()
+	if err := errors.Join(writerErr, readerErr); err != nil {
+		return nil, err
+	}
+	if err := p.command.Start(); err != nil {
+		return nil, err
+	}
+	type session struct {
+		number uint64
+		link   *simhost.Link[apiv1.HostMessage]
+	}
+	sessions := map[string]session{}
+	handle := func(world *simhost.World, envelope *relay.Envelope) {
+		h, number := world.GetHost(envelope.Node), envelope.Session
+		end := func() { p.outgoing <- &relay.Envelope{Session: number} }
+		switch current := sessions[h.Name]; {
+		case envelope.Body != nil && current.number == number:
+			h.HandleCommand(current.link, envelope.GetHostCommand())
+		case envelope.Body != nil:
+		case !h.IsUp():
+			end()
+		default:
+			link := &simhost.Link[apiv1.HostMessage]{OnClose: end, Send: func(message *apiv1.HostMessage) {
+				p.outgoing <- &relay.Envelope{Session: number, Body: &relay.Envelope_HostMessage{HostMessage: message}}
+			}}
+			sessions[h.Name] = session{number, link}
+			h.Connect(link)
+		}
+	}
+	go func() {
+		// Its hosts disconnect if the pipe fails, which fails the run.
+		_ = exchangeEnvelopes(reader, writer, p.outgoing, func(envelope *relay.Envelope) {
+			fleet.Update(func(world *simhost.World) { handle(world, envelope) })
+		})
+	}()
+	return p, nil
+}
+
+func (p *proxyProcess) disconnectHosts() { p.outgoing <- &relay.Envelope{} }
+
+func (p *proxyProcess) stop() {
+	_ = p.command.Process.Kill()
+	_ = p.command.Wait()
+}
+
+// proxy is the state of a proxy process.
+type proxy struct {
+	outgoing    chan *relay.Envelope
+	lastSession atomic.Uint64
+	// sessions maps a session number to its *proxySession.
+	sessions sync.Map
+}
+
+type proxySession struct {
+	messages chan *apiv1.HostMessage
+	cancel   context.CancelFunc
+}
+
+// runProxy serves until its standard input ends.
+func runProxy(encodedConfig string) error {
+	var config proxyConfig
+	if err := json.Unmarshal([]byte(encodedConfig), &config); err != nil {
+		return err
+	}
+	// The port is chosen at connect, where it need only be unique for one destination.
+	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(config.SourceIP)}, Control: func(_, _ string, socket syscall.RawConn) error {
+		var optionErr error
+		err := socket.Control(func(descriptor uintptr) {
+			optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
+		})
+		return errors.Join(err, optionErr)
+	}}
+	options := []grpc.DialOption{
+		grpc.WithReadBufferSize(0), grpc.WithWriteBufferSize(4 << 10),
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			return dialer.DialContext(ctx, "tcp", address)
+		}),
+	}
+	p := &proxy{outgoing: make(chan *relay.Envelope, pipeQueueLength)}
+	var issuers errgroup.Group
+	issuers.SetLimit(runtime.GOMAXPROCS(0))
+	for index := range config.HostCount {
+		issuers.Go(func() error {
+			name := formatHostName(config.FirstIndex + index)
+			credentials, err := issueCredentials(config.AuthorityDirectory, config.CredentialsDirectory, pki.RoleHost, name)
+			if err != nil {
+				return err
+			}
+			link := nodelink.Config{Transport: transport.New(credentials, nil), Addresses: config.Controllers, DialOptions: options}
+			go func() {
+				_ = nodelink.Run(context.Background(), link, nodelink.OpenHost, func(ctx context.Context, stream nodelink.HostStream) error {
+					return p.serveStream(ctx, name, stream)
+				})
+			}()
+			return nil
+		})
+	}
+	failures := make(chan error)
+	go func() { failures <- exchangeEnvelopes(os.Stdin, os.Stdout, p.outgoing, p.deliverEnvelope) }()
+	if err := issuers.Wait(); err != nil {
+		return err
+	}
+	return <-failures
+}
+
+func (p *proxy) deliverEnvelope(envelope *relay.Envelope) {
+	if envelope.Session == 0 {
+		for _, value := range p.sessions.Range {
+			value.(*proxySession).cancel()
+		}
+		return
+	}
+	value, exists := p.sessions.Load(envelope.Session)
+	if !exists {
+		return
+	}
+	if session := value.(*proxySession); envelope.Body == nil || len(session.messages) == cap(session.messages) {
+		session.cancel()
+	} else {
+		session.messages <- envelope.GetHostMessage()
+	}
+}
+
+func (p *proxy) serveStream(ctx context.Context, name string, stream nodelink.HostStream) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	number, session := p.lastSession.Add(1), &proxySession{messages: make(chan *apiv1.HostMessage, sessionQueueCount), cancel: cancel}
+	p.sessions.Store(number, session)
+	defer p.sessions.Delete(number)
+	p.outgoing <- &relay.Envelope{Session: number, Node: name}
+	go func() {
+		defer cancel()
+		for {
+			command, err := stream.Recv()
+			if err != nil {
+				return
+			}
+			p.outgoing <- &relay.Envelope{Session: number, Node: name, Body: &relay.Envelope_HostCommand{HostCommand: command}}
+		}
+	}()
+	heartbeat := &apiv1.HostMessage{Body: &apiv1.HostMessage_Heartbeat{Heartbeat: &apiv1.HostHeartbeat{}}}
+	// Heartbeats start after the first message, which is the Hello.
+	var heartbeats <-chan time.Time
+	for ctx.Err() == nil {
+		message := heartbeat
+		select {
+		case <-ctx.Done():
+			continue
+		case <-heartbeats:
+		case message = <-session.messages:
+		}
+		if err := stream.Send(message); err != nil {
+			return err
+		}
+		if heartbeats == nil {
+			heartbeats = time.Tick(nodelink.HeartbeatInterval)
+		}
+	}
+	return ctx.Err()
+}

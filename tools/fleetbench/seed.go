@@ -1,0 +1,174 @@
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/etcdstore"
+	"drainless/internal/controller/record"
+	"drainless/internal/controller/simhost"
+	"drainless/internal/localcluster"
+	"drainless/internal/pki"
+	"drainless/internal/transport"
+	"drainless/internal/vdisk"
+)
+
+const (
+	simulatedPool   = "simulated"
+	vmsPerHost      = 15
+	hostsPerDomain  = 40
+	hostMemoryBytes = 512 << 30
+	hostCPUCount    = 64
+	diskBytes       = 1 << 30
+	// The first VM of each host is in a group with those of groupSize-1 other hosts.
+	groupSize = 3
+	// seedBatchCount records fit one etcd transaction.
+	seedBatchCount = 3000
+)
+
+var vmGibibytes = []uint64{2, 2, 2, 4, 4, 4, 4, 8, 8, 16, 32}
+
+func formatHostName(index int) string { return fmt.Sprintf("simulated-%05d", index) }
+
+// The simulated nodes check a token's fields and not its signature.
+func signInsecurely([]byte) []byte      { return make([]byte, ed25519.SignatureSize) }
+func verifyInsecurely(_, _ []byte) bool { return true }
+
+// seeder gives the simulated nodes their VMs and replicas, and collects the matching records.
+type seeder struct {
+	world   *simhost.World
+	stores  []*simhost.Store
+	records []record.Change
+	vmCount int
+}
+
+func seedWorld(world *simhost.World, s settings) *seeder {
+	result := &seeder{world: world}
+	for index := range s.getStoreCount() {
+		store := world.AddStore(fmt.Sprintf("simulated-store-%d", index), "")
+		result.stores = append(result.stores, store)
+		result.addRecord(&record.Store{Name: store.Name, Address: store.Address})
+	}
+	deviation := 0
+	for index := range s.hostCount {
+		// Each pair of hosts has twice vmsPerHost.
+		if deviation = -deviation; index%2 == 0 {
+			deviation = world.Random.IntN(11)
+		}
+		result.addHost(index, vmsPerHost+deviation, fmt.Sprintf("group-%d", index%max(s.hostCount/groupSize, 1)))
+		world.RunUntil(time.Now())
+	}
+	return result
+}
+
+func (s *seeder) addRecord(value record.Record) { s.records = append(s.records, record.Encode(value)) }
+
+func (s *seeder) addHost(index, vmCount int, group string) {
+	h := s.world.AddHost(formatHostName(index), hostMemoryBytes, hostCPUCount)
+	h.FailureDomain, h.Labels = fmt.Sprintf("rack-%d", index/hostsPerDomain), map[string]string{"pool": simulatedPool}
+	s.addRecord(&record.Host{
+		Name: h.Name, BootId: h.GetBootID(), HandoffAddress: h.Name + ":1", MemoryBytes: h.MemoryBytes, CpuCount: h.CPUCount, FailureDomain: h.FailureDomain, Labels: h.Labels,
+	})
+	for range vmCount {
+		s.addVM(h, group)
+		group = ""
+	}
+}
+
+func (s *seeder) addVM(h *simhost.Host, group string) {
+	random := s.world.Random
+	name, gibibytes := fmt.Sprintf("simulated-vm-%06d", s.vmCount), vmGibibytes[random.IntN(len(vmGibibytes))]
+	disk := s.addDisk(name + "-0")
+	s.vmCount++
+	spec := &apiv1.VmSpec{
+		Id: random.Uint64(), Name: name, MemoryBytes: gibibytes << 30, VcpuCount: uint32(gibibytes / 2), Group: group, Pool: simulatedPool,
+		Disks: []*apiv1.DiskSpec{{Id: disk.Id, Name: disk.Name, SizeBytes: diskBytes, QueueCount: 8, QueueDepth: 128}},
+	}
+	owner := &record.Holder{Host: h.Name, BootId: h.GetBootID(), GrantNumber: 1, AttemptId: random.Uint64()}
+	s.addRecord(&record.Vm{Spec: spec, CreateUnixNs: disk.CreateUnixNs, LastGrantNumber: 1, IsActive: true, Owner: owner})
+	grant := vdisk.Grant{Disk: vdisk.ID(disk.Id), Number: 1, Host: h.Name, BootID: owner.BootId, Attempt: owner.AttemptId}
+	// A host that has never connected has the nil link.
+	h.HandleCommand(nil, &apiv1.HostCommand{Body: &apiv1.HostCommand_Start{Start: &apiv1.StartCopy{Assignment: &apiv1.Assignment{
+		Spec: spec, AttemptId: owner.AttemptId, GrantNumber: 1, BootId: owner.BootId, Disks: []*apiv1.DiskAssignment{{Grant: vdisk.SignToken(signInsecurely, grant)}},
+	}}}})
+}
+
+func (s *seeder) addDisk(name string) *record.Disk {
+	segment := &record.Segment{Version: 1}
+	disk := &record.Disk{
+		Id: s.world.Random.Uint64(), Name: name, SizeBytes: diskBytes, SegmentBytes: diskBytes, CreateUnixNs: s.world.Now().UnixNano(), Segments: []*record.Segment{segment},
+	}
+	config := vdisk.SegmentConfig{Disk: vdisk.ID(disk.Id), DiskBytes: diskBytes, SegmentBytes: diskBytes, Version: 1}
+	for index := range config.Members {
+		store := s.stores[(s.vmCount+index)%len(s.stores)]
+		config.Members[index] = vdisk.Member{Node: store.Name, Address: store.Address, Incarnation: store.GetIncarnation(), JoinedVersion: 1}
+		segment.Members = append(segment.Members, &record.Member{Store: store.Name, Address: store.Address, Incarnation: store.GetIncarnation(), JoinedVersion: 1})
+	}
+	install := &apiv1.StoreCommand{Body: &apiv1.StoreCommand_Install{Install: &apiv1.InstallSegments{Segments: [][]byte{vdisk.SignToken(signInsecurely, config)}}}}
+	for _, member := range config.Members {
+		s.world.GetStore(member.Node).HandleCommand(nil, install)
+	}
+	s.addRecord(disk)
+	return disk
+}
+
+// seedEtcd founds the controllers' etcd cluster in their data directories, and commits records to it.
+func (b *benchmark) seedEtcd(ctx context.Context, plan *localcluster.Plan, records []record.Change) error {
+	controllers := plan.Nodes[:b.controllerCount]
+	var peers []string
+	for _, node := range controllers {
+		peers = append(peers, node.Name+"="+node.EtcdPeerAddress)
+	}
+	logger := slog.New(slog.DiscardHandler)
+	members := make([]*etcdstore.Member, len(controllers))
+	defer func() {
+		for _, member := range members {
+			if member != nil {
+				member.Close()
+			}
+		}
+	}()
+	group, groupCtx := errgroup.WithContext(ctx)
+	for index, node := range controllers {
+		group.Go(func() error {
+			credentials, err := issueCredentials(b.getAuthorityDirectory(), b.credentialsDirectory, node.Role, node.Name)
+			if err == nil {
+				members[index], err = etcdstore.StartMember(groupCtx, etcdstore.MemberConfig{
+					Credentials: credentials, Transport: transport.New(credentials, nil), Logger: logger, ControllerAddress: node.Address,
+					DataDirectory: filepath.Join(b.directory, "data", node.Name), PeerListen: node.EtcdPeerAddress, Cluster: peers,
+				})
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	term, _, err := etcdstore.NewElection(members[0].Client, "seed", controllers[0].Address, logger).WaitForTerm(ctx)
+	if err != nil {
+		return err
+	}
+	defer term.End(true)
+	for batch := range slices.Chunk(records, seedBatchCount) {
+		if err := term.Commit(ctx, batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func issueCredentials(authorityDirectory, parentDirectory string, role pki.Role, name string) (*pki.Credentials, error) {
+	directory := filepath.Join(parentDirectory, name)
+	if err := pki.Issue(authorityDirectory, directory, role, name); err != nil {
+		return nil, err
+	}
+	return pki.Load(directory)
+}

@@ -1,0 +1,237 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/simhost"
+	"drainless/internal/history/figures"
+	"drainless/internal/localcluster"
+	"drainless/internal/pki"
+)
+
+const (
+	// Uneven pre-copy times are log-normal with transferSigma, up to maxTransferFactor medians.
+	transferSigma     = 0.7
+	maxTransferFactor = 8
+	rebootTime        = time.Second
+	healthPeriod      = time.Second
+	// maxPerSource lets the last few hosts of a wave use more of its slots.
+	maxPerSource = 8
+)
+
+type interval struct{ start, end time.Time }
+
+// transferLog has the simulated pre-copies of the current wave, as the hosts saw them.
+type transferLog struct {
+	isUneven  bool
+	intervals []interval
+}
+
+// drawTransferTime runs under the mutex of the fleet.
+func (b *benchmark) drawTransferTime(random *rand.Rand, _ *apiv1.VmSpec) (duration time.Duration) {
+	if b.transfers.isUneven {
+		duration = time.Duration(float64(b.medianTransfer) * min(math.Exp(transferSigma*random.NormFloat64()), maxTransferFactor))
+	}
+	now := time.Now()
+	b.transfers.intervals = append(b.transfers.intervals, interval{now, now.Add(duration)})
+	return duration
+}
+
+// getUtilization returns the mean share of slotCount in use, from the first start to the last.
+func getUtilization(intervals []interval, slotCount int) float64 {
+	compareStarts := func(a, b interval) int { return a.start.Compare(b.start) }
+	first, last := slices.MinFunc(intervals, compareStarts).start, slices.MaxFunc(intervals, compareStarts).start
+	var busy time.Duration
+	for _, next := range intervals {
+		busy += min(next.end.Sub(next.start), last.Sub(next.start))
+	}
+	return busy.Seconds() / last.Sub(first).Seconds() / float64(slotCount)
+}
+
+// runCommand runs the real CLI, and returns its time from start to exit.
+func (b *benchmark) runCommand(ctx context.Context, arguments ...string) (time.Duration, error) {
+	command := exec.CommandContext(ctx, b.binary, append(arguments,
+		"--controllers", strings.Join(b.cluster.Plan.GetControllerAddresses(), ","), "--pki-directory", localcluster.GetOperatorDirectory(b.directory))...)
+	start := time.Now()
+	if output, err := command.CombinedOutput(); err != nil {
+		return 0, fmt.Errorf("drainless %s: %w: %.2000s", strings.Join(arguments, " "), err, output)
+	}
+	return time.Since(start), nil
+}
+
+// writeHostList returns the flags of a wave over the waveIndex-th share of the simulated hosts and one real host.
+func (b *benchmark) writeHostList(waveIndex int) ([]string, error) {
+	names := []string{localcluster.FormatNodeName(pki.RoleHost, waveIndex%b.realHostCount)}
+	for index := range b.getWaveHostCount() {
+		names = append(names, formatHostName(waveIndex*b.getWaveHostCount()+index))
+	}
+	path := filepath.Join(b.directory, "hosts.txt")
+	flags := []string{
+		"--hosts", path, fmt.Sprint("--max-hosts=", len(names)), fmt.Sprint("--concurrency=", b.getConcurrency()), fmt.Sprint("--max-per-source=", maxPerSource),
+		"--acknowledge", fmt.Sprint("--health-period=", healthPeriod), "--rollout=benchmark",
+	}
+	return flags, os.WriteFile(path, []byte(strings.Join(names, "\n")), 0o600)
+}
+
+func (b *benchmark) measurePlan(ctx context.Context) error {
+	flags, err := b.writeHostList(0)
+	if err != nil {
+		return err
+	}
+	duration, err := b.runCommand(ctx, append([]string{"wave", "plan"}, flags...)...)
+	b.printTarget(duration <= 10*time.Second, "wave plan, whole command", "%.2f s", duration.Seconds())
+	return err
+}
+
+// waveResult is a finished wave, with its attempts and its simulated pre-copies.
+type waveResult struct {
+	*apiv1.Wave
+	migrations []*apiv1.Migration
+	transfers  []interval
+}
+
+// runWave runs a wave, and beside it companion, whose context ends with the wave.
+func (b *benchmark) runWave(ctx context.Context, waveIndex int, isUneven bool, companion func(context.Context) error) (*waveResult, error) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	b.fleet.Update(func(*simhost.World) { b.transfers = transferLog{isUneven: isUneven} })
+	flags, err := b.writeHostList(waveIndex)
+	if err == nil {
+		_, err = b.runCommand(ctx, append([]string{"wave", "start", "--no-wait"}, flags...)...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	result, operator := &waveResult{}, b.cluster.Operator
+	group, groupCtx := errgroup.WithContext(ctx)
+	waveCtx, endWave := context.WithCancel(groupCtx)
+	for _, task := range []func(context.Context) error{companion, b.patchSafeHosts} {
+		group.Go(func() error {
+			if err := task(waveCtx); waveCtx.Err() == nil {
+				return err
+			}
+			return nil
+		})
+	}
+	group.Go(func() (err error) {
+		defer endWave()
+		for {
+			if result.Wave, err = operator.GetWave(groupCtx, &apiv1.GetWaveRequest{TimeoutNs: int64(5 * time.Second)}); err != nil || result.State != apiv1.WaveState_WAVE_STATE_RUNNING {
+				return err
+			}
+			b.printProgress("%d hosts done, %d migrations completed, %d open", result.DoneCount, result.Drain.CompletedCount, result.Drain.OpenCount)
+		}
+	})
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	drain := result.Drain
+	b.printTarget(result.DoneCount == drain.HostCount, "hosts emptied, rebooted and back in service", "%d of %d (1 real) in %.1f s",
+		result.DoneCount, drain.HostCount, time.Duration(drain.EndUnixNs-drain.StartUnixNs).Seconds())
+	if result.State != apiv1.WaveState_WAVE_STATE_FINISHED {
+		return nil, fmt.Errorf("the wave is in state %s: %s", result.State, result.Reason)
+	}
+	b.fleet.Update(func(*simhost.World) { result.transfers = b.transfers.intervals })
+	result.migrations, err = operator.ListAllMigrations(ctx, &apiv1.ListMigrationsRequest{DrainId: result.Id})
+	movedVMs, realCount := map[string]bool{}, 0
+	for _, migration := range result.migrations {
+		if migration.State == apiv1.MigrationState_MIGRATION_STATE_COMPLETED {
+			if movedVMs[migration.VmName] = true; b.cluster.GetNode(migration.Source) != nil {
+				realCount++
+			}
+		}
+	}
+	printFigure("migrations", "%d (%d real) of %d VMs, %d failed attempts, at most %d open", drain.CompletedCount, realCount, len(movedVMs), drain.FailedCount, drain.PeakOpenCount)
+	return result, err
+}
+
+// patchSafeHosts powers each host off as soon as it is reported safe, and starts it again.
+func (b *benchmark) patchSafeHosts(ctx context.Context) error {
+	for ; ; time.Sleep(pollInterval) {
+		claimed, err := b.cluster.Operator.ClaimWaveHosts(ctx, &apiv1.ClaimWaveHostsRequest{MaxCount: math.MaxInt32})
+		if err != nil {
+			return err
+		}
+		if len(claimed.Names) == 0 {
+			continue
+		}
+		for _, name := range claimed.Names {
+			if node := b.cluster.GetNode(name); node != nil {
+				err = errors.Join(err, node.PowerOff(), node.Start(ctx))
+				continue
+			}
+			b.fleet.Update(func(world *simhost.World) {
+				h := world.GetHost(name)
+				err = errors.Join(err, h.FindDependent())
+				h.PowerOff()
+				world.Schedule(rebootTime, h.Start)
+			})
+		}
+		if err != nil {
+			return fmt.Errorf("reboot a safe host: %w", err)
+		}
+		if _, err = b.cluster.Operator.AcknowledgePatch(ctx, &apiv1.AcknowledgePatchRequest{Names: claimed.Names}); err != nil {
+			return err
+		}
+	}
+}
+
+func (b *benchmark) runInstantWave(ctx context.Context) error {
+	fmt.Println("Wave 1: instant simulated handoffs")
+	result, err := b.runWave(ctx, 0, false, func(context.Context) error { return nil })
+	if err != nil {
+		return err
+	}
+	var endUnixNs int64
+	for _, migration := range result.migrations {
+		endUnixNs = max(endUnixNs, migration.EndUnixNs)
+	}
+	rate := float64(result.Drain.CompletedCount) / time.Duration(endUnixNs-result.Drain.StartUnixNs).Minutes()
+	b.printTarget(rate >= 15_000, "migrations per minute", "%.0f", rate)
+	return nil
+}
+
+func (b *benchmark) runUnevenWave(ctx context.Context) error {
+	fmt.Printf("Wave 2: log-normal pre-copy times with a median of %s\n", b.medianTransfer)
+	labels := []string{"wave status", "vm show"}
+	latencies := make([][]float64, len(labels))
+	result, err := b.runWave(ctx, 1, true, func(ctx context.Context) error {
+		for ; ; time.Sleep(5 * pollInterval) {
+			for index, arguments := range [][]string{{"wave", "status"}, {"vm", "show", fmt.Sprintf("simulated-vm-%06d", rand.N(vmsPerHost*b.hostCount))}} {
+				duration, err := b.runCommand(ctx, arguments...)
+				if err != nil {
+					return err
+				}
+				latencies[index] = append(latencies[index], figures.ToMilliseconds(duration))
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	var attempts []interval
+	for _, migration := range result.migrations {
+		attempts = append(attempts, interval{time.Unix(0, migration.StartUnixNs), time.Unix(0, migration.EndUnixNs)})
+	}
+	utilization := getUtilization(attempts, b.getConcurrency())
+	b.printTarget(utilization >= 0.9, "slots with an open attempt, until the last start", "%.1f%%", 100*utilization)
+	printFigure("slots with a pre-copy running on a host", "%.1f%%", 100*getUtilization(result.transfers, b.getConcurrency()))
+	for index, label := range labels {
+		latency := figures.NewDistribution(latencies[index])
+		b.printTarget(latency.Max <= 200, label+", whole command", "p50 %.0f ms, maximum %.0f ms of %d", latency.P50, latency.Max, latency.Count)
+	}
+	return b.printResources(ctx)
+}
