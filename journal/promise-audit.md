@@ -31,7 +31,7 @@ the store nodes, and then steps the two agents with SIGSTOP and SIGCONT.
 ## Findings
 
 No run broke P1 to P4. On an earlier build at a load average above 100, two scenarios had a pause of 113 and 124 ms and
-one was invalid for rollbacks at the deadline; later runs with up to 78 runnable threads had a p99 of at most 25 ms.
+one was invalid for rollbacks at the deadline; their later runs, with up to 89 runnable threads, had a p99 of at most 25 ms.
 
 | Finding | Found by | Fix and test |
 |---|---|---|
@@ -68,18 +68,25 @@ makes the fault certain and so weakens nothing.
 
 ## Latency with a failed store node
 
-`paced.yaml`'s load, on at most 32 cores that other work was using, at nice 10. Each run rebuilt about 120 replicas, and
-each but the one marked ended with three voters in every segment. Every run is listed.
+`paced.yaml`'s load, on 22 to 32 cores that other work was using, at nice 10. Each checked run but the marked one rebuilt
+about 120 replicas and ended with three voters in every segment. Every run is listed.
 
 | Fault | Machine | Rebuilt replicas voted | Longest request until then | Longest in the run |
 |---|---|---|---|---|
 | Killed at 3 s | load average 63 | 6.2 to 7.3 s | 120 ms | 120 ms |
 | Killed at 3 s | 41 runnable threads | 6.2 to 7.0 s | 84 ms | 98 ms |
+| Killed at 3 s | 49 runnable threads | 6.2 to 6.9 s | 70 ms | 126 ms |
 | Frozen from 1 to 2.5 s and 4 to 15 s (marked) | load average 114 | 13.2 to 18.3 s | 1,043 ms | 3,150 ms, at 42 s |
 | The same | 40 runnable threads | 12.9 to 13.7 s | 104 ms | 104 ms |
+| The same | 81 runnable threads | 13.0 to 14.3 s | 279 ms | 279 ms, at 13 s |
 | Wiped at 3 s | load average 92 | 5.3 to 7.6 s | 292 ms | 378 ms, at 12 s |
 | Wiped at 3 s | 78 runnable threads | 5.0 to 6.4 s | 65 ms | 357 ms, at 12 s |
+| Wiped at 3 s | 86 runnable threads | 5.2 to 6.7 s | 166 ms | 185 ms |
 | Wiped at 3 s | about 70 runnable threads | not checked | 97 ms by 7 s | 147 ms |
+
+Every run with a median under 50 runnable threads met the limit of 200 ms, and no run was on an idle machine. A failure
+is not free: a frozen node about doubled the longest requests, and a rebuild raises them for a second or two. The 279 ms
+fell inside a rebuild, with no rise in the machine's load, so it is probably the rebuild's CPU cost on a machine that had none to spare.
 
 Two wipes peaked at 12 s, which is when the first catch-up after the rebuild is due, and that looked like a stall of the
 product. It was not: in the second run the runnable threads rose from 93 to 151 in that second, and no store node paused
