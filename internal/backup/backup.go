@@ -82,12 +82,12 @@ func writePages(ctx context.Context, client apiv1.BackupServiceClient, output io
 func Read(input io.Reader, visit func(*apiv1.RecordPage) error) error {
 	decompressor, err := gzip.NewReader(input)
 	if err != nil {
-		return fmt.Errorf("the file is not from 'drainless controller backup': %w", err)
+		return fmt.Errorf("the file is truncated, or is not from 'drainless controller backup': %w", err)
 	}
 	reader := bufio.NewReader(decompressor)
 	var version int
 	if _, err := fmt.Fscanf(reader, headerFormat, &version); err != nil {
-		return fmt.Errorf("the file is not from 'drainless controller backup': %w", err)
+		return fmt.Errorf("the file is truncated, or is not from 'drainless controller backup': %w", err)
 	}
 	if version != FormatVersion {
 		return fmt.Errorf("the backup has format version %d, expected %d", version, FormatVersion)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"syscall"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -80,6 +81,8 @@ func newDaemonCommand(role pki.Role, summary string, bindFlags func(*pflag.FlagS
 			return printSettings(command, credentials.Identity())
 		}
 
+		// Sockets, and the files of a VMM, take their mode from the umask alone.
+		syscall.Umask(0o077)
 		ctx, cancel := context.WithCancel(command.Context())
 		defer cancel()
 		group, ctx := errgroup.WithContext(ctx)

@@ -24,10 +24,14 @@ func NewCollector(getLeader func() *leader.Leader) prometheus.Collector {
 		gauges.Write("controller_leader", "1 if this controller is the leader.", telemetry.ConvertBool(current != nil))
 		if current != nil {
 			var status *apiv1.ClusterStatus
-			var waves []*apiv1.Drain
-			current.Inspect(func(c *core.Core) { status, waves = c.GetClusterStatus(), c.ListOpenDrains() })
+			var drains []*apiv1.Drain
+			var waves *apiv1.ListWavesResponse
+			current.Inspect(func(c *core.Core) {
+				status, drains = c.GetClusterStatus(), c.ListOpenDrains()
+				waves, _ = c.ListWaves(&apiv1.ListWavesRequest{})
+			})
 			writeInventory(gauges, status)
-			writeWaves(gauges, waves)
+			writeWaves(gauges, drains, waves.GetWaves())
 			attempts.observeTerm(current)
 		}
 		attempts.collect(gauges)
@@ -60,14 +64,19 @@ func writeInventory(gauges telemetry.GaugeWriter, status *apiv1.ClusterStatus) {
 }
 
 // writeWaves reports sums, since an id as a label would add series without bound.
-func writeWaves(gauges telemetry.GaugeWriter, waves []*apiv1.Drain) {
+func writeWaves(gauges telemetry.GaugeWriter, drains []*apiv1.Drain, waves []*apiv1.Wave) {
 	var emptiedHostCount, remainingHostCount, remainingVMCount uint32
-	for _, wave := range waves {
-		emptiedHostCount += wave.EmptiedHostCount
-		remainingHostCount += wave.RemainingHostCount
-		remainingVMCount += wave.RemainingVmCount
+	for _, drain := range drains {
+		emptiedHostCount += drain.EmptiedHostCount
+		remainingHostCount += drain.RemainingHostCount
+		remainingVMCount += drain.RemainingVmCount
 	}
-	gauges.Write("open_waves", "Waves and drains that have not ended.", float64(len(waves)))
+	gauges.Write("open_waves", "Waves and drains that have not ended.", float64(len(drains)))
+	haltedCount := 0.0
+	for _, wave := range waves {
+		haltedCount += telemetry.ConvertBool(wave.State == apiv1.WaveState_WAVE_STATE_HALTED)
+	}
+	gauges.Write("halted_waves", "Waves that have exceeded a budget and wait for an operator.", haltedCount)
 	writeStates(gauges, "wave_hosts", "Hosts of the open waves and drains.", stateCount{"emptied", emptiedHostCount}, stateCount{"remaining", remainingHostCount})
 	gauges.Write("wave_remaining_vms", "VMs on the remaining hosts of the open waves and drains.", float64(remainingVMCount))
 }

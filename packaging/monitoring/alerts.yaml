@@ -1,0 +1,102 @@
+# Example Prometheus rules for one cluster. docs/observability.md describes the metrics.
+groups:
+  - name: drainless
+    rules:
+      - alert: DrainlessVMPaused
+        expr: max(drainless_vms{state="paused"}) > 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} VMs are paused by a handoff in doubt."
+          runbook: runbook.md#a-paused-vm
+      - alert: DrainlessCopyPaused
+        expr: drainless_host_copies{state="released"} > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has released a VM and has no answer. This works without a controller."
+          runbook: runbook.md#a-paused-vm
+      - alert: DrainlessVMLost
+        expr: max(drainless_vms{state="lost"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} VMs have ended without a request."
+          runbook: runbook.md#a-dead-host
+      - alert: DrainlessHostDisconnected
+        expr: max(drainless_hosts{state="disconnected"}) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} hosts are disconnected."
+          runbook: runbook.md#a-dead-host
+      - alert: DrainlessNoLeader
+        expr: absent(drainless_controller_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No controller leads. Guests run, but nothing can be started or moved."
+          runbook: runbook.md#lost-controller-state
+      - alert: DrainlessNodeNotReady
+        expr: drainless_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has no contact with a controller."
+          runbook: runbook.md#a-node-that-does-not-connect
+      - alert: DrainlessSegmentsDegraded
+        expr: max(drainless_degraded_segments) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} segments have fewer than three voting replicas."
+          runbook: runbook.md#a-lost-store-node
+      - alert: DrainlessStoreAlmostFull
+        expr: drainless_store_available_bytes / (drainless_store_available_bytes + drainless_store_file_bytes) < 0.15
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has less than 15% of its space free."
+          runbook: runbook.md#a-full-or-failing-store-disk
+      - alert: DrainlessCorruptBlocks
+        expr: increase(drainless_store_corrupt_blocks_total[1h]) > 0
+        for: 0s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has read corrupt blocks."
+          runbook: runbook.md#a-full-or-failing-store-disk
+      - alert: DrainlessPauseTooLong
+        expr: histogram_quantile(0.99, sum by (le) (rate(drainless_pause_seconds_bucket[15m]))) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 guest pause is above 100 ms."
+          runbook: runbook.md#slow-or-failing-migrations
+      - alert: DrainlessMigrationsFailing
+        expr: sum(rate(drainless_migrations_total{outcome=~"rolled_back|refused|abandoned"}[15m])) / sum(rate(drainless_migrations_total[15m])) > 0.2
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 20% of the attempts fail."
+          runbook: runbook.md#slow-or-failing-migrations
+      - alert: DrainlessWaveHalted
+        expr: max(drainless_halted_waves) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A wave has exceeded its failure or pause budget."
+          runbook: runbook.md#slow-or-failing-migrations
+      - alert: DrainlessWaveStalled
+        expr: max(drainless_wave_remaining_vms) > 0 and sum(increase(drainless_migrations_total{outcome="completed"}[30m])) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "A wave or drain has VMs left, and none has moved for 30 minutes."
+          runbook: runbook.md#slow-or-failing-migrations
+      - alert: DrainlessCertificateExpiring
+        expr: drainless_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days."
+          runbook: runbook.md#an-expiring-certificate

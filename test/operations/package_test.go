@@ -1,0 +1,45 @@
+package operations
+
+import (
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"drainless/internal/localcluster/clustertest"
+)
+
+func TestPackagedFilesRunOutsideTheCheckout(t *testing.T) {
+	if _, err := exec.LookPath("dpkg-deb"); err != nil {
+		t.Skip("building the package needs dpkg-deb")
+	}
+	s := newShell(t)
+	buildScript, err := filepath.Abs(filepath.Join(repositoryRoot, "packaging/build.sh"))
+	require.NoError(t, err)
+	s.environment = append(s.environment, "BUILD="+buildScript, "BINARIES="+filepath.Dir(clustertest.Build(t)))
+	s.runScript(`
+		"$BUILD" "$BINARIES" dist
+		dpkg-deb --extract dist/*.deb root
+		mkdir tarball && tar --extract --file dist/*.tar.gz --directory tarball
+		diff --recursive root tarball
+		test -s root/usr/share/bash-completion/completions/drainless
+		drainless pki init --authority-directory ca
+		sed "s|/etc/drainless|$PWD|" root/etc/drainless/drainless.yaml > settings.yaml
+		for role in controller store host; do
+			drainless pki issue $role a --authority-directory ca --pki-directory pki/$role
+			root/usr/bin/drainless $role run --config settings.yaml --dry-run
+		done`)
+	require.Contains(t, s.runScript("root/usr/bin/drainless __complete vm migrate a --handoff ''"), "drainless\ndrain\n")
+
+	// The settings of an installed daemon must not reach the nodes of a benchmark.
+	s.environment = append(s.environment, "DRAINLESS_CONFIG=/nonexistent", "DRAINLESS_HOST_MEMORY=1")
+	s.writeFile("scenario.yaml", `
+cluster: {hosts: 2, store_nodes: 3}
+vms: [{name: "<script>", hosts: [0], memory: 8MiB, disk_size: 4MiB, iops: 50}]
+wave: {evacuate: [0], warmup: 200ms}`)
+	// An overloaded machine can make a run invalid, and that run has a report too.
+	report := s.runScript("root/usr/bin/drainless bench scenario.yaml --html report.html || test $? = 1; cat report.html")
+	require.Contains(t, report, "<title>vm-0: ")
+	require.Contains(t, report, "&lt;script&gt;: guest pause")
+}

@@ -1,0 +1,58 @@
+package operations
+
+import (
+	"context"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"drainless/internal/fault"
+	"drainless/internal/localcluster"
+)
+
+func TestRunbookPage(t *testing.T) {
+	page := loadWalkthrough(t, "docs/runbook.md")
+	cluster, s := startCluster(t, localcluster.Config{EnableFaults: true, Size: localcluster.Size{HostCount: 2, StoreCount: 5, ControllerCount: 1}})
+	source, destination := cluster.GetNode("host-0"), cluster.GetNode("host-1")
+	s.runScript("drainless vm create database --host host-0 --memory 16MiB --disk-size 512MiB --iops 50")
+	runProcedure := func(heading, expected string) {
+		t.Helper()
+		require.Contains(t, s.runScript(page.takeScript(heading)), expected)
+		s.requireGuestProgress()
+	}
+
+	// The destination loses power between the release and the Commit.
+	subscription, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	powerErrors := make(chan error, 1)
+	powerOff := sync.OnceFunc(func() { powerErrors <- destination.PowerOff() })
+	for _, host := range []*localcluster.Node{source, destination} {
+		require.NoError(t, host.SubscribePhases(subscription, []fault.Phase{fault.PhaseCommit}, func(fault.PhaseEvent) { powerOff() }))
+	}
+	s.runScript("drainless vm migrate database --to host-1 --max-pause 1m --no-wait")
+	s.waitForOutput("drainless migration list --open", "in_doubt")
+	require.NoError(t, <-powerErrors)
+	cancel()
+	require.NoError(t, destination.Start(t.Context()))
+	s.waitForOutput("drainless migration list --open", "unresolvable")
+	runProcedure("A paused VM", "unresolvable")
+
+	s.runScript("drainless vm stop database; drainless vm start database --host host-0")
+	require.NoError(t, source.PowerOff())
+	s.waitForOutput("drainless host list --disconnected", "host-0")
+	runProcedure("A dead host", "lost")
+
+	require.NoError(t, cluster.GetNode("store-0").WipeData())
+	runProcedure("A lost store node", "store-0")
+	require.NotContains(t, s.runScript("drainless disk list"), "store-0")
+	runProcedure("A full or failing store disk", "store-1")
+
+	// TestDeploymentPage performs the restore itself.
+	runProcedure("Backing up the controllers", "Saved")
+	runProcedure("Lost controller state", "database")
+	runProcedure("Slow or failing migrations", "NAME")
+	s.runScript(`ln -s "$CLUSTER/authority" ca; ln -s "$CLUSTER/pki/host-1" host-1`)
+	runProcedure("A node that does not connect", `host "host-1" are valid`)
+	runProcedure("An expiring certificate", "Wrote")
+}
