@@ -133,6 +133,10 @@ func (s *stream) writeFrame(kind byte, isFlushed bool, parts ...[]byte) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	err := s.conn.SetWriteDeadline(time.Now().Add(peerTimeout))
+	if err == nil && kind == frameChunk {
+		// The destination sends nothing during a round, which may outlast idleTimeout.
+		err = s.conn.SetReadDeadline(time.Now().Add(idleTimeout))
+	}
 	if err == nil {
 		err = s.writer.Write(kind, parts...)
 	}
