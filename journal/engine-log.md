@@ -18,7 +18,7 @@ Only the third was built. The others were rejected by reasoning, so they have no
 3. **One chain of commits, with the index checkpointed into it.** Dropping records are simply state in the checkpoint. A missing
    file is noticed, because the index or the chain points at it.
 
-Pebble has not been measured against it. Its background goroutines would keep it out of the deterministic simulation.
+[storage-engine.md](storage-engine.md) compares it with Pebble.
 
 ## Decisions within it
 

@@ -106,6 +106,22 @@ func BenchmarkRestart(b *testing.B) {
 	runtime.KeepAlive(g)
 }
 
+// BenchmarkRestartAfterSmallCommits replays 5,000 commits of one block.
+func BenchmarkRestartAfterSmallCommits(b *testing.B) {
+	directory := openTestDirectory(b, b.TempDir())
+	g := newLoadGenerator(b, directory)
+	g.engine.checkpoint.isRequested = true
+	for range 5000 {
+		g.writeBlocks(rand.Uint64N(benchmarkBlockCount), 1, 1)
+	}
+	e := g.engine
+	for b.Loop() {
+		require.NoError(b, e.Close())
+		e = openEngine(b, directory, 0)
+	}
+	require.NoError(b, e.Close())
+}
+
 func measureHeapBytes() float64 {
 	var statistics runtime.MemStats
 	runtime.GC()
