@@ -55,19 +55,11 @@ and then reads before another write covers the block. `minority-write` arranges 
 None of the first four broke P1 to P4: each left a VM stuck. Each has a regression test in `internal/controller/core`,
 and the fifth one in `internal/store/replica`.
 
-## An open loss of data
+## A loss of data
 
-A second million handoffs lost one acknowledged write (seed 1000196 at `d084eb4`). It takes four things: the third
-replica misses the write, a block of it is corrupted on the first, that node loses power 1.5 ms later, and the host
-loses power before the node returns. The engine cannot tell damage in its last commit from a torn write, so it drops
-the commit. That is a rollback that only the host could have witnessed.
-
-| Option | Why it is not simply right |
-|---|---|
-| Treat a dropped commit with intact headers as a rollback, and rebuild | A power loss of all nodes can tear two of them, and then no quorum votes. |
-| Keep the commit and mark its damaged blocks corrupt | A write that really was torn may have no intact copy, so reads would fail. Recovery would have to ask all three replicas and void the write only if neither of the others has it. |
-
-The second is the real fix, and changes the engine and recovery. Neither was built, and the fault stays in the simulation.
+A second million handoffs lost one acknowledged write (seed 1000196 at `d084eb4`): the engine took a corrupt block in its
+last commit for a torn write. [last-commit.md](last-commit.md) has the options and the fix. The case needs four faults
+within milliseconds, so it now has a combined fault, which loses a write in 1.2% of the seeds without the fix.
 
 ## Wrong guesses
 
