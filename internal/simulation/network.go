@@ -99,6 +99,15 @@ func (n *network) slowDownRoute(from, to string, duration time.Duration, isWrite
 	n.slowRoutes = append(n.slowRoutes, &slowRoute{route: route{from: from, to: to}, endTime: n.Now() + duration, isWriteOnly: isWriteOnly})
 }
 
+// getSlowRouteEndTime returns the time from which no route is slow.
+func (n *network) getSlowRouteEndTime() time.Duration {
+	endTime := n.Now()
+	for _, slow := range n.slowRoutes {
+		endTime = max(endTime, slow.endTime)
+	}
+	return endTime
+}
+
 func (n *network) filterStorePacket(packet *storetest.Packet) storetest.Verdict {
 	for _, slow := range n.slowRoutes {
 		if slow.endTime > n.Now() && slow.matches(packet.From, packet.To) && (!slow.isWriteOnly || packet.Message.Kind == wire.KindWrite) {

@@ -189,6 +189,11 @@ func (w *world) settleCluster(isFinal bool) {
 		// A delayed command of the wrongly informed leader can still end a guest.
 		w.RunUntil(w.profile.maxFaultDuration+w.profile.hostConditions.MaxTailDelay, w.hasFailed)
 	}
+	if f.hasStoreRollback {
+		// A slow route can keep the only witness from the node. Until it gets
+		// there, the replica is lost although it votes.
+		w.RunUntil(w.network.getSlowRouteEndTime()-w.Now(), w.hasFailed)
+	}
 	w.waitUntilSettled()
 	w.readDisk()
 	if isFinal || f.hasStoreRollback {
