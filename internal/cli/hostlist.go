@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -48,7 +49,7 @@ func parseHostList(reader io.Reader) ([]hostListEntry, error) {
 		entries = append(entries, hostListEntry{name: name, lineNumber: lineNumber})
 	}
 	if len(entries) == 0 {
-		return nil, fmt.Errorf("none of its %d lines names a host", lineNumber)
+		return nil, errors.New("the file names no host")
 	}
 	return entries, nil
 }
@@ -77,7 +78,7 @@ func resolveHostList(entries []hostListEntry, knownNames []string) ([]string, er
 		problems = append(problems[:maxUnknownHostCount], fmt.Sprintf("and %d more lines", len(problems)-maxUnknownHostCount))
 	}
 	if len(problems) > 0 {
-		return nil, fmt.Errorf("%s", strings.Join(problems, "\n"))
+		return nil, errors.New(strings.Join(problems, "\n"))
 	}
 	slices.Sort(names)
 	return slices.Compact(names), nil

@@ -35,7 +35,7 @@ func TestHostListErrorsNameTheLine(t *testing.T) {
 		"a1, b2\n":                               `line 1 is "a1, b2"`,
 		"a1\n$(reboot)\n":                        `line 2 is "$(reboot)"`,
 		"--help\n":                               `line 1 is "--help"`,
-		"# none\n":                               "none of its 1 lines names a host",
+		"# none\n":                               "names no host",
 		strings.Repeat("c3\n", 15):               "and 5 more lines",
 		strings.Repeat("\n", maxHostListBytes+1): "more than 16MiB",
 	} {

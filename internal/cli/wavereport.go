@@ -77,7 +77,7 @@ func printPlan(command *cobra.Command, plan *apiv1.WavePlan, patchTime time.Dura
 	}
 	var fields table
 	fields.addField("Hosts", fmt.Sprintf("%d, at most %d at once", plan.HostCount, plan.Policy.MaxHosts))
-	fields.addField("VMs", fmt.Sprintf("%d, in %d migrations, at most %d at once", plan.VmCount, plan.MigrationCount, plan.Policy.Concurrency))
+	fields.addField("VMs", fmt.Sprintf("%d (migrations: %d, at most %d at once)", plan.VmCount, plan.MigrationCount, plan.Policy.Concurrency))
 	fields.addField("Capacity needed", fmt.Sprintf("%s of memory and %d vCPUs", formatBytes(plan.RequiredMemoryBytes), plan.RequiredVcpuCount))
 	fields.addField("Free memory", formatBytes(plan.FreeMemoryBytes))
 	fields.addField("Estimated duration", fmt.Sprintf("%s, at %s per patch and %s/s per migration (%s)",

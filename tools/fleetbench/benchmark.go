@@ -126,6 +126,9 @@ func (b *benchmark) startFleet(ctx context.Context) (err error) {
 	b.fleet = simhost.NewFleet(simhost.Config{
 		Seed: rand.Uint64(), Verifier: verifyInsecurely, LinkLatency: linkLatency, StorageLatency: storageLatency, GetTransferTime: b.drawTransferTime,
 	})
+	if err := b.startProxies(plan); err != nil {
+		return err
+	}
 	var seeded *seeder
 	b.fleet.Update(func(world *simhost.World) { seeded = seedWorld(world, b.settings) })
 	b.printProgress("writing %d records to etcd", len(seeded.records))
@@ -173,10 +176,20 @@ func (b *benchmark) connectNodes(ctx context.Context, stores []*simhost.Store) e
 			_ = b.fleet.ConnectStore(ctx, nodelink.Config{Transport: transport.New(credentials, nil), Addresses: controllers}, store)
 		}()
 	}
+	if err := b.waitForStatus(ctx, "the store nodes", func(status *apiv1.ClusterStatus) bool { return int(status.ConnectedStoreCount) > len(stores) }); err != nil {
+		return err
+	}
+	for _, p := range b.proxies {
+		p.reconnectHosts()
+	}
+	return nil
+}
+
+func (b *benchmark) startProxies(plan *localcluster.Plan) error {
 	for firstIndex := 0; firstIndex < b.hostCount; firstIndex += hostsPerProxy {
 		p, err := startProxy(b.fleet, proxyConfig{
 			FirstIndex: firstIndex, HostCount: min(hostsPerProxy, b.hostCount-firstIndex), SourceIP: fmt.Sprint(b.subnet, 101+len(b.proxies)),
-			Controllers: controllers, AuthorityDirectory: b.getAuthorityDirectory(), CredentialsDirectory: b.credentialsDirectory,
+			Controllers: plan.GetControllerAddresses(), AuthorityDirectory: b.getAuthorityDirectory(), CredentialsDirectory: b.credentialsDirectory,
 		})
 		if err != nil {
 			return err

@@ -82,7 +82,7 @@ func (b *benchmark) reconnectAllHosts(ctx context.Context) error {
 	}
 	start := time.Now()
 	for _, p := range b.proxies {
-		p.disconnectHosts()
+		p.reconnectHosts()
 	}
 	after, previousAnswer := before, start
 	var longestGap time.Duration

@@ -31,12 +31,13 @@ import (
 // One process cannot have a socket for every host, and one World must see every host, since any
 // two may hand off. So proxy processes hold the TLS streams and send the heartbeats, and
 // exchange all other messages with the World over a pipe. An envelope with a node's name opens a
-// session, one without a body ends it, and session zero ends all.
+// session, one without a body ends it, and session zero makes every host connect anew.
 const (
 	proxyVariable     = "FLEETBENCH_PROXY"
 	hostsPerProxy     = 10_000
 	pipeQueueLength   = 1 << 18
 	sessionQueueCount = 256
+	maxBatchLength    = 256
 )
 
 type proxyConfig struct {
@@ -46,8 +47,8 @@ type proxyConfig struct {
 	AuthorityDirectory, CredentialsDirectory string
 }
 
-// exchangeEnvelopes writes outgoing and passes what it reads to handle, until reader ends.
-func exchangeEnvelopes(reader io.Reader, writer io.Writer, outgoing <-chan *relay.Envelope, handle func(*relay.Envelope)) error {
+// exchangeEnvelopes writes outgoing and passes what it reads to handle in batches, until reader ends.
+func exchangeEnvelopes(reader io.Reader, writer io.Writer, outgoing <-chan *relay.Envelope, handle func([]*relay.Envelope)) error {
 	go func() {
 		buffered := bufio.NewWriterSize(writer, 64<<10)
 		for envelope := range outgoing {
@@ -57,6 +58,7 @@ func exchangeEnvelopes(reader io.Reader, writer io.Writer, outgoing <-chan *rela
 			}
 		}
 	}()
+	var batch []*relay.Envelope
 	for buffered := bufio.NewReaderSize(reader, 64<<10); ; {
 		envelope := &relay.Envelope{}
 		if err := protodelim.UnmarshalFrom(buffered, envelope); errors.Is(err, io.EOF) {
@@ -64,7 +66,10 @@ func exchangeEnvelopes(reader io.Reader, writer io.Writer, outgoing <-chan *rela
 		} else if err != nil {
 			return err
 		}
-		handle(envelope)
+		if batch = append(batch, envelope); buffered.Buffered() == 0 || len(batch) == maxBatchLength {
+			handle(batch)
+			batch = batch[:0]
+		}
 	}
 }
 
@@ -77,7 +82,7 @@ type proxyProcess struct {
 func startProxy(fleet *simhost.Fleet, config proxyConfig) (*proxyProcess, error) {
 	encoded, _ := json.Marshal(config)
 	p := &proxyProcess{command: exec.Command("/proc/self/exe"), outgoing: make(chan *relay.Envelope, pipeQueueLength)}
-	p.command.Env, p.command.Stderr = append(os.Environ(), proxyVariable+"="+string(encoded), "GOMAXPROCS=4"), os.Stderr
+	p.command.Env, p.command.Stderr = append(os.Environ(), proxyVariable+"="+string(encoded), "GOMAXPROCS=6"), os.Stderr
 	writer, writerErr := p.command.StdinPipe()
 	reader, readerErr := p.command.StdoutPipe()
 	if err := errors.Join(writerErr, readerErr); err != nil {
@@ -110,14 +115,18 @@ func startProxy(fleet *simhost.Fleet, config proxyConfig) (*proxyProcess, error)
 	}
 	go func() {
 		// Its hosts disconnect if the pipe fails, which fails the run.
-		_ = exchangeEnvelopes(reader, writer, p.outgoing, func(envelope *relay.Envelope) {
-			fleet.Update(func(world *simhost.World) { handle(world, envelope) })
+		_ = exchangeEnvelopes(reader, writer, p.outgoing, func(batch []*relay.Envelope) {
+			fleet.Update(func(world *simhost.World) {
+				for _, envelope := range batch {
+					handle(world, envelope)
+				}
+			})
 		})
 	}()
 	return p, nil
 }
 
-func (p *proxyProcess) disconnectHosts() { p.outgoing <- &relay.Envelope{} }
+func (p *proxyProcess) reconnectHosts() { p.outgoing <- &relay.Envelope{} }
 
 func (p *proxyProcess) stop() {
 	_ = p.command.Process.Kill()
@@ -128,6 +137,9 @@ func (p *proxyProcess) stop() {
 type proxy struct {
 	outgoing    chan *relay.Envelope
 	lastSession atomic.Uint64
+	// started is closed by the first envelope.
+	started   chan struct{}
+	startOnce sync.Once
 	// sessions maps a session number to its *proxySession.
 	sessions sync.Map
 }
@@ -157,7 +169,7 @@ func runProxy(encodedConfig string) error {
 			return dialer.DialContext(ctx, "tcp", address)
 		}),
 	}
-	p := &proxy{outgoing: make(chan *relay.Envelope, pipeQueueLength)}
+	p := &proxy{started: make(chan struct{}), outgoing: make(chan *relay.Envelope, pipeQueueLength)}
 	var issuers errgroup.Group
 	issuers.SetLimit(runtime.GOMAXPROCS(0))
 	for index := range config.HostCount {
@@ -169,6 +181,7 @@ func runProxy(encodedConfig string) error {
 			}
 			link := nodelink.Config{Transport: transport.New(credentials, nil), Addresses: config.Controllers, DialOptions: options}
 			go func() {
+				<-p.started
 				_ = nodelink.Run(context.Background(), link, nodelink.OpenHost, func(ctx context.Context, stream nodelink.HostStream) error {
 					return p.serveStream(ctx, name, stream)
 				})
@@ -177,11 +190,18 @@ func runProxy(encodedConfig string) error {
 		})
 	}
 	failures := make(chan error)
-	go func() { failures <- exchangeEnvelopes(os.Stdin, os.Stdout, p.outgoing, p.deliverEnvelope) }()
+	go func() { failures <- exchangeEnvelopes(os.Stdin, os.Stdout, p.outgoing, p.deliverEnvelopes) }()
 	if err := issuers.Wait(); err != nil {
 		return err
 	}
 	return <-failures
+}
+
+func (p *proxy) deliverEnvelopes(batch []*relay.Envelope) {
+	for _, envelope := range batch {
+		p.deliverEnvelope(envelope)
+	}
+	p.startOnce.Do(func() { close(p.started) })
 }
 
 func (p *proxy) deliverEnvelope(envelope *relay.Envelope) {

@@ -137,7 +137,7 @@ func (c *Core) listBlockers(h *host) []*apiv1.DrainBlocker {
 	}
 	var blockers []*apiv1.DrainBlocker
 	for _, v := range h.vms {
-		if a := v.attempt; v.isLimited || a != nil && a.slot != slotNone {
+		if a := v.attempt; v.isLimited && v.isAboutToMove() || a != nil && a.slot != slotNone {
 			continue
 		}
 		if reason, _ := c.explainVM(v); reason != "" {

@@ -245,7 +245,7 @@ func (c *Core) advanceSource(v *vm, a *attempt) bool {
 			Destination: a.Destination, DestinationAddress: a.destination.HandoffAddress,
 		}}}
 	})
-	if a.stored.IsCancelRequested || v.Stop != nil || isReported && c.hasTimedOut(v, a) {
+	if a.stored.IsCancelRequested || v.Stop != nil || isReported && a.Phase <= apiv1.HandoffPhase_HANDOFF_PHASE_PREPARED && c.hasTimedOut(v, a) {
 		c.requireCancellation(v, source, a.Id)
 	}
 	if report.GetState() == copyReleased && (a.stored.IsDiscardRequested || v.Stop.GetForce()) {
@@ -257,10 +257,9 @@ func (c *Core) advanceSource(v *vm, a *attempt) bool {
 	return !isReported && k.isSent() && c.waitUntil(v, k.sendTime.Add(silentSourceTimeout))
 }
 
-// hasTimedOut reports whether an attempt has spent Config.AttemptTimeout before its pause.
+// hasTimedOut reports whether an attempt has been open for Config.AttemptTimeout.
 func (c *Core) hasTimedOut(v *vm, a *attempt) bool {
-	return c.config.AttemptTimeout > 0 && a.Phase <= apiv1.HandoffPhase_HANDOFF_PHASE_PREPARED &&
-		c.waitUntil(v, time.Unix(0, a.StartUnixNs).Add(c.config.AttemptTimeout))
+	return c.config.AttemptTimeout > 0 && c.waitUntil(v, time.Unix(0, a.StartUnixNs).Add(c.config.AttemptTimeout))
 }
 
 // findOutcome returns a final state once the destination of an attempt with a settled source is settled too.

@@ -77,7 +77,7 @@ type Config struct {
 	MigrationHistory int
 	// MaxMigrations bounds the open attempts of all drains and waves together. Zero is no limit.
 	MaxMigrations int
-	// AttemptTimeout cancels an attempt that has not reached its pause. Zero is no timeout.
+	// AttemptTimeout frees an attempt's slot, and cancels it if it has not reached its pause. Zero is no timeout.
 	AttemptTimeout time.Duration
 }
 

@@ -14,7 +14,7 @@ import (
 	"drainless/internal/handoff"
 )
 
-var seedCount = flag.Uint64("seeds", 40, "number of seeds of TestRandomFaults")
+var seedCount = flag.Uint64("seeds", 40, "number of seeds of the tests with random faults")
 
 // runEveryOperation takes a VM through each kind of operation.
 func runEveryOperation(c *cluster) {

@@ -135,9 +135,7 @@ func (c *Core) addOccupiedSlots(a *attempt, delta int) {
 		return
 	}
 	c.queueLimitedVMs(&a.source.limitedVMs)
-	if a.wave.patch != nil {
-		c.noteCapacityGain()
-	}
+	c.noteCapacityGain()
 	// The first wave takes the slot and then waits last, so the waves take turns.
 	for _, w := range c.fleetLimitedWaves {
 		c.waveQueue.push(w)

@@ -91,7 +91,7 @@ func (c *Core) addWaveHost(w *wave, stored *record.WaveHost) *waveHost {
 func (m *waveHost) addToIndexes() {
 	patch := m.wave.patch
 	patch.phases[m.Phase].Set(m.Name, m)
-	patch.mayAdmit = true
+	patch.mayAdmit = patch.mayAdmit || !isOutOfService(m.Phase)
 	if m.Phase < hostDone {
 		m.host.waveHost = m
 	}
@@ -200,9 +200,8 @@ func (c *Core) reconcilePatch(w *wave) {
 		}
 	}
 	if patch.mayAdmit && w.isRunning() && c.isWarm {
-		c.admitHosts(w, true)
 		// A disconnected host would hold its slot until its timeout, so those come last.
-		if !slices.ContainsFunc(patch.phases[hostQueued].Values(), func(member *waveHost) bool { return member.host.isConnected() }) {
+		if hasWaitingHost := c.admitHosts(w, true); !hasWaitingHost {
 			c.admitHosts(w, false)
 		}
 		patch.mayAdmit = false
@@ -224,29 +223,43 @@ func (c *Core) releaseHosts(w *wave) {
 	}
 }
 
-func (c *Core) admitHosts(w *wave, isConnected bool) {
+// admitHosts starts to drain the queued hosts that are connected, or those that are
+// not. It reports whether a limit has left one of them in the queue.
+func (c *Core) admitHosts(w *wave, isConnected bool) (hasWaitingHost bool) {
 	patch := w.patch
-	for _, member := range patch.phases[hostQueued].Values() {
-		h := member.host
-		if patch.countOutOfService() >= int(patch.MaxHosts) {
-			return
+	patch.members.Ascend(patch.getFirstQueuedName(), func(_ string, member *waveHost) bool {
+		h, isFull := member.host, patch.countOutOfService() >= int(patch.MaxHosts)
+		switch {
+		case member.Phase != hostQueued || h.isConnected() != isConnected:
+		case isFull || h.FailureDomain != "" && patch.domainCounts[h.FailureDomain] >= int(patch.MaxHostsPerDomain):
+			hasWaitingHost = true
+		default:
+			c.admitHost(member)
 		}
-		if h.isConnected() != isConnected || h.FailureDomain != "" && patch.domainCounts[h.FailureDomain] >= int(patch.MaxHostsPerDomain) {
-			continue
+		return !isFull && patch.phases[hostQueued].Len() > 0
+	})
+	return hasWaitingHost
+}
+
+func (p *patchState) getFirstQueuedName() string {
+	name, _, _ := p.phases[hostQueued].Min()
+	return name
+}
+
+func (c *Core) admitHost(member *waveHost) {
+	h := member.host
+	for _, v := range h.vms {
+		if v.FailedAttemptCount > 0 && v.Move == nil {
+			v.FailedAttemptCount = 0
+			c.save(v.Vm)
+			c.endGroup()
 		}
-		for _, v := range h.vms {
-			if v.FailedAttemptCount > 0 && v.Move == nil {
-				v.FailedAttemptCount = 0
-				c.save(v.Vm)
-				c.endGroup()
-			}
-		}
-		member.DrainUnixNs, member.timeoutStart = c.now.UnixNano(), c.now
-		c.setPhase(member, hostDraining)
-		c.setCordoned(h, true)
-		c.queueHostAndVMs(h)
-		c.endGroup()
 	}
+	member.DrainUnixNs, member.timeoutStart = c.now.UnixNano(), c.now
+	c.setPhase(member, hostDraining)
+	c.setCordoned(h, true)
+	c.queueHostAndVMs(h)
+	c.endGroup()
 }
 
 // checkWaveHost applies the health check and the timeouts to a host that is out of service.

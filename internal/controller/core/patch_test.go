@@ -387,3 +387,63 @@ func TestOldWavesAreEvictedWithTheirHosts(t *testing.T) {
 	c.restartController(0)
 	require.Len(t, read(c, (*core.Core).ListWaves, &apiv1.ListWavesRequest{}).Waves, 100)
 }
+
+func TestWaveWaitsForADestinationThatADrainKeepsBusy(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.createVMs(4, "host-0")
+	c.createVMs(2, "host-1")
+	mustCall(c, asQuery((*core.Core).CordonHosts), &apiv1.CordonHostsRequest{Names: []string{"host-1"}})
+	c.drainHosts(4, "host-0")
+	policy := newQuickPolicy(1)
+	policy.MaxPerDestination = 1
+	c.startWave(policy, "host-1")
+	require.EqualValues(t, 1, c.waitForWave(waveFinished).DoneCount)
+	require.True(t, c.getHost("host-1").IsCordoned, "an operator's cordon outlasts the wave")
+}
+
+// TestWaveUnderRandomFaults powers each claimed host off at once, while agents and the controller crash.
+func TestWaveUnderRandomFaults(t *testing.T) {
+	for seed := range uint64(*seedCount) {
+		c := newCluster(t, seed, 7, 3)
+		var names []string
+		for index, h := range c.hosts[:5] {
+			names = append(names, h.Name)
+			c.createVMs(2, h.Name)
+			c.createGroupVM(fmt.Sprint("member-", index), h.Name, fmt.Sprint("group-", index%2))
+		}
+		policy := newQuickPolicy(2)
+		policy.SkipsReboot, policy.NeedsAcknowledgement, policy.MaxAttemptCount, policy.PauseBudget = false, true, 100, new(uint32(100))
+		c.startWave(policy, names...)
+		random, remainingFaultCount := c.world.Random, 12
+		c.repeat(150*time.Millisecond, func() {
+			if remainingFaultCount--; remainingFaultCount < 0 {
+				return
+			}
+			switch h, downtime := c.hosts[random.IntN(len(c.hosts))], time.Duration(random.Int64N(int64(4*time.Second))); random.IntN(4) {
+			case 0:
+				c.restartController(downtime / 10)
+			case 1:
+				h.IsIsolated = true
+				c.world.Schedule(downtime, func() { h.IsIsolated = false })
+			default:
+				h.Kill()
+				c.world.Schedule(downtime, h.Start)
+			}
+		})
+		c.waitUntil(fmt.Sprint("the wave of seed ", seed, " is done"), func() bool {
+			claimed := c.claimHosts(0)
+			for _, name := range claimed {
+				h := c.world.GetHost(name)
+				require.NoError(t, h.FindDependent(), "seed %d", seed)
+				h.PowerOff()
+				c.world.Schedule(time.Second, h.Start)
+			}
+			if len(claimed) > 0 {
+				c.acknowledgePatch(claimed...)
+			}
+			return len(c.listWaveHosts(hostDone)) == len(names)
+		})
+		c.waitForAgreement()
+		require.EqualValues(t, 15, c.term.core.GetClusterStatus().RunningVmCount, "seed %d", seed)
+	}
+}

@@ -194,7 +194,7 @@ func (c *Core) updateSlot(v *vm, a *attempt) {
 		awaited = a.destination
 	}
 	switch {
-	case a.isInDoubt() || !awaited.isConnected() && c.waitUntil(v, c.getUnreachableTime(awaited)):
+	case a.isInDoubt() || c.hasTimedOut(v, a) || !awaited.isConnected() && c.waitUntil(v, c.getUnreachableTime(awaited)):
 		c.setSlot(a, slotNone)
 	case a.BarrierUnixNs != 0 || a.State != migrationInProgress || a.Phase > apiv1.HandoffPhase_HANDOFF_PHASE_PREPARED:
 		c.setSlot(a, slotPastBarrier)
