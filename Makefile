@@ -7,9 +7,10 @@ export CGO_ENABLED = 0
 .PHONY: build bench-fleet package demo test test-qemu simulate lint model generate clean
 
 build:
-	$(GO) build -trimpath -o bin/ ./cmd/...
+	$(GO) build -trimpath $(BUILD_FLAGS) -o bin/ ./cmd/...
 
-# A tarball and a Debian package in dist/. Needs dpkg-deb.
+# A tarball and a Debian package in dist/, with the version from git. Needs dpkg-deb.
+package: BUILD_FLAGS = -buildvcs=auto
 package: build
 	packaging/build.sh bin dist
 

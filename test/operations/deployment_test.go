@@ -152,6 +152,37 @@ func TestDeploymentPage(t *testing.T) {
 	checkMetrics(d)
 	checkAgentRestart(d)
 	checkRestore(d)
+	checkAuthorityRotation(d)
+}
+
+// checkAuthorityRotation follows docs/security.md. It omits the last restart of the
+// hosts and store nodes, so that it also shows them reloading their certificates.
+func checkAuthorityRotation(d *deployment) {
+	restartControllers := func() {
+		for _, number := range machineNumbers {
+			d.stopDaemon(fmt.Sprint("controller-", number), syscall.SIGTERM)
+			d.startDaemon("controller", number)
+			d.waitForPath("controller", number, "/readyz", "^200")
+		}
+	}
+	d.runScript(`
+		drainless pki init --authority-directory new-ca
+		cp ca/grant.* new-ca
+		for directory in machine-*/pki/*; do cat new-ca/ca.crt >> $directory/ca.crt; done`)
+	restartControllers()
+	d.runScript(`
+		for n in 1 2 3; do
+			for role in controller store host; do
+				drainless pki issue $role $role-$n --authority-directory new-ca --pki-directory issued
+				mv issued/node.* machine-$n/pki/$role
+			done
+		done
+		for directory in machine-*/pki/*; do cp new-ca/ca.crt $directory; done
+		drainless pki issue operator alice --authority-directory new-ca --pki-directory alice`)
+	restartControllers()
+	d.waitForNodes()
+	d.runScript("drainless vm migrate database --to host-3 --max-pause 1m")
+	d.requireGuestProgress()
 }
 
 func checkAgentRestart(d *deployment) {

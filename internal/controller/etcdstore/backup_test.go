@@ -1,0 +1,85 @@
+package etcdstore_test
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/backup"
+	"drainless/internal/controller/etcdstore"
+	"drainless/internal/controller/record"
+)
+
+// exportClient calls afterPage between the pages of a backup.
+type exportClient struct {
+	client    *clientv3.Client
+	afterPage func()
+}
+
+func (c exportClient) ExportRecords(ctx context.Context, request *apiv1.ExportRecordsRequest, _ ...grpc.CallOption) (*apiv1.RecordPage, error) {
+	defer c.afterPage()
+	return etcdstore.ExportRecords(ctx, c.client, request)
+}
+
+// interruptedKV cancels its caller at the transaction after remainingCount more.
+type interruptedKV struct {
+	clientv3.KV
+	remainingCount int
+	cancel         context.CancelFunc
+}
+
+func (kv *interruptedKV) Txn(ctx context.Context) clientv3.Txn {
+	if kv.remainingCount--; kv.remainingCount < 0 {
+		kv.cancel()
+	}
+	return kv.KV.Txn(ctx)
+}
+
+func TestBackupIsOneRevisionAndItsRestoreResumes(t *testing.T) {
+	const hostCount = 2500
+	ctx, source, path := t.Context(), dialExternalEtcd(t), filepath.Join(t.TempDir(), "backup")
+	term, _, err := newElection(source, "first").WaitForTerm(ctx)
+	require.NoError(t, err)
+	var changes []record.Change
+	for index := range hostCount {
+		// A page of these exceeds one transaction.
+		changes = append(changes, record.Encode(&record.Host{Name: fmt.Sprintf("%04d", index), FailureDomain: strings.Repeat("x", 2000)}))
+	}
+	for batch := range slices.Chunk(changes, 250) {
+		require.NoError(t, term.Commit(ctx, batch))
+	}
+	deleteLastHost := func() { require.NoError(t, term.Commit(ctx, []record.Change{{Key: changes[hostCount-1].Key}})) }
+	summary, err := backup.Save(ctx, exportClient{source, deleteLastHost}, path)
+	require.NoError(t, err)
+	require.Equal(t, hostCount, summary.RecordCount)
+	require.ErrorContains(t, etcdstore.RestoreBackup(ctx, source, path), "already has other state")
+
+	target := dialExternalEtcd(t)
+	interruptedCtx, cancel := context.WithCancel(ctx)
+	target.KV = &interruptedKV{KV: target.KV, remainingCount: 2, cancel: cancel}
+	require.ErrorIs(t, etcdstore.RestoreBackup(interruptedCtx, target, path), context.Canceled)
+	target.KV = target.KV.(*interruptedKV).KV
+	_, _, err = newElection(target, "without-backup").WaitForTerm(ctx)
+	require.ErrorContains(t, err, "restore-is-unfinished")
+
+	var group errgroup.Group
+	for range 3 {
+		group.Go(func() error { return etcdstore.RestoreBackup(ctx, target, path) })
+	}
+	require.NoError(t, group.Wait())
+	_, records, err := newElection(target, "second").WaitForTerm(ctx)
+	require.NoError(t, err)
+	require.Len(t, records, hostCount)
+	for index, restored := range records {
+		require.Equal(t, changes[index], record.Encode(restored))
+	}
+}
