@@ -37,3 +37,11 @@ Even a restart by QEMU could not give two running copies, since State is sent on
 would, however, meet a disk that refuses to start, and QEMU does not notice a refusal.
 
 The cost: a QEMU VM does no pre-copy while it waits for the store or for a barrier.
+
+## The pause
+
+With 8 vCPUs and an idle disk under TCG, on an overloaded machine, the median pause was 36 ms (7 migrations), of which
+the destination's load took 15 ms. The guess was that the 256 KiB batch of the frame writer kept the device state back
+until State, so that the load could not overlap the save. Flushing every chunk gave 34 ms and a load of 17 ms (11
+migrations), which is noise, and was reverted. A trace showed why: QEMU saves all devices in about 1 ms and takes 11 ms to
+load them. Not tried: sending `migrate-continue` without the round's last acknowledgement, worth about 3 ms in that trace.
