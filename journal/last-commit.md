@@ -41,6 +41,20 @@ A rate of one in two million makes a clean million weak evidence. So the simulat
 | Seed 1000196 at `d084eb4`, with only the engine's change applied | P1 | Passes, which alone proves little: the log's layout changes the run |
 | `TestCorruptLastCommitLosesNoAcknowledgedWrite`, one and two blocks | Reads the old data | Passes |
 
+## Cost
+
+`BenchmarkStorePath` with three daemons on one ext4 virtual disk, and with a depth of 16 added. Two alternating runs of 0.7 s
+each on a loaded machine, so small differences are noise.
+
+| 4 KiB writes | Before | After |
+|---|---|---|
+| Depth 1, p50 | 1.12, 1.23 ms | 1.14, 1.31 ms |
+| Depth 16 | 9,800, 9,900 IOPS; p50 1.4 ms | 5,100, 5,700 IOPS; p50 2.5 ms |
+| Depth 1,024 | 39,000, 44,300 IOPS | 42,900, 47,400 IOPS |
+
+A moderate depth pays for the second sync. Letting the next commit be the confirmation would make a write wait for three syncs
+instead of four (two before), and was not built. Writes of 1 MiB were not measured. On tmpfs the difference was below the noise.
+
 ## A second bug: a full disk could not restart
 
 The change shifted the crash test's random sequence, and one of its 20 seeds failed: `Open` had no page for the boot record.

@@ -63,6 +63,9 @@ within milliseconds, so it now has a combined fault, which loses a write in 1.2%
 
 ## Wrong guesses
 
+- A liveness violation in seed 2002472 at `31130d0` was the simulation's. A slow route kept the host, the only witness, from a
+  rolled-back node, and the cluster counted as settled. A wipe then lost a second replica, and the store waited, as it must.
+  After a rollback, settling now waits for the slow routes to end.
 - The first failures, 35 of 2,500 seeds, were segments that stayed degraded after a restore of etcd. They looked like a
   controller bug. The simulated store daemon sent only reports that differed from the last, whereas the real one
   also repeats a report when the controller asks. It now uses the replica's own list of changed reports.
