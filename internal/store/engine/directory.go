@@ -83,7 +83,7 @@ func (d *Directory) Open(name string) (File, int64, error) {
 	if err != nil {
 		return nil, 0, errors.Join(err, file.Close())
 	}
-	return d.wrapFile(file), info.Size(), nil
+	return d.wrapFile(file, info.Size(), info.Size()), info.Size(), nil
 }
 
 // Create implements FileSystem.
@@ -93,7 +93,7 @@ func (d *Directory) Create(name string, sizeBytes int64, isZeroFilled bool) (Fil
 	if err == nil {
 		defer file.releaseHandle()
 		if err = d.allocateFile(handle, sizeBytes, isZeroFilled); err == nil {
-			return d.wrapFile(file), nil
+			return d.wrapFile(file, sizeBytes, 0), nil
 		}
 		err = errors.Join(err, file.Close(), d.Remove(name))
 	}
