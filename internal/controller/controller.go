@@ -90,7 +90,7 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 	config.Logger.Info("controller started", "address", config.Advertise)
 
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return server.Serve(listener) })
+	group.Go(func() error { return server.Serve(transport.LimitHandshakes(listener)) })
 	group.Go(func() error {
 		defer server.Stop()
 		return d.runTerms(ctx, election)

@@ -8,6 +8,7 @@
 package nodelink
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,6 +40,9 @@ const (
 
 	minBackoff = 20 * time.Millisecond
 	maxBackoff = 2 * time.Second
+	// The timeout of a connection's setup doubles from SilenceTimeout up to this
+	// while it expires, so that a node can outwait a controller's backlog.
+	maxConnectTimeout = 20 * time.Second
 )
 
 var errSilent = fmt.Errorf("the controller sent nothing for %s", SilenceTimeout)
@@ -95,17 +99,19 @@ func Run[Message, Command any](ctx context.Context, config Config, open Opener[M
 		logger = slog.New(slog.DiscardHandler)
 	}
 	config.Telemetry.SetReadinessCheck(func() error { return errUnanswered })
-	backoff := minBackoff
+	backoff, connectTimeout := minBackoff, SilenceTimeout
 	isFailureLogged := false
 	for {
 		for _, index := range rand.Perm(len(config.Addresses)) {
 			address := config.Addresses[index]
-			wasAnswered, err := runConnection(ctx, config, address, open, serve)
+			wasAnswered, err := runConnection(ctx, config, address, connectTimeout, open, serve)
 			if ctx.Err() != nil {
 				return nil
 			}
 			if wasAnswered {
-				backoff, isFailureLogged = minBackoff, false
+				backoff, connectTimeout, isFailureLogged = minBackoff, SilenceTimeout, false
+			} else if errors.Is(err, errSilent) {
+				connectTimeout = min(2*connectTimeout, maxConnectTimeout)
 			}
 			if !isFailureLogged {
 				logger.Info("controller stream ended; reconnecting", "address", address, "error", err)
@@ -129,7 +135,7 @@ func GetStamp(ctx context.Context) int64 {
 }
 
 // runConnection reports whether the controller sent anything, and why the stream ended.
-func runConnection[Message, Command any](ctx context.Context, config Config, address string, open Opener[Message, Command], serve func(context.Context, Stream[Message, Command]) error) (bool, error) {
+func runConnection[Message, Command any](ctx context.Context, config Config, address string, connectTimeout time.Duration, open Opener[Message, Command], serve func(context.Context, Stream[Message, Command]) error) (bool, error) {
 	connection, err := config.Transport.NewClient([]string{address}, pki.RoleController, config.DialOptions...)
 	if err != nil {
 		return false, err
@@ -138,12 +144,12 @@ func runConnection[Message, Command any](ctx context.Context, config Config, add
 
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	watchdog := time.AfterFunc(SilenceTimeout, func() { cancel(errSilent) })
+	watchdog := time.AfterFunc(connectTimeout, func() { cancel(errSilent) })
 	defer watchdog.Stop()
 
 	inner, err := open(metadata.AppendToOutgoingContext(ctx, stampKey, strconv.FormatInt(time.Now().UnixNano(), 10)), connection)
 	if err != nil {
-		return false, err
+		return false, cmp.Or(context.Cause(ctx), err)
 	}
 	watchdog.Stop()
 	stream := &monitoredStream[Message, Command]{inner: inner, watchdog: watchdog, cancel: cancel}

@@ -82,7 +82,7 @@ type proxyProcess struct {
 func startProxy(fleet *simhost.Fleet, config proxyConfig) (*proxyProcess, error) {
 	encoded, _ := json.Marshal(config)
 	p := &proxyProcess{command: exec.Command("/proc/self/exe"), outgoing: make(chan *relay.Envelope, pipeQueueLength)}
-	p.command.Env, p.command.Stderr = append(os.Environ(), proxyVariable+"="+string(encoded), "GOMAXPROCS=6"), os.Stderr
+	p.command.Env, p.command.Stderr = append(os.Environ(), proxyVariable+"="+string(encoded), "GOMAXPROCS=6", "GOGC=200"), os.Stderr
 	writer, writerErr := p.command.StdinPipe()
 	reader, readerErr := p.command.StdoutPipe()
 	if err := errors.Join(writerErr, readerErr); err != nil {
@@ -96,15 +96,18 @@ func startProxy(fleet *simhost.Fleet, config proxyConfig) (*proxyProcess, error)
 		link   *simhost.Link[apiv1.HostMessage]
 	}
 	sessions := map[string]session{}
-	handle := func(world *simhost.World, envelope *relay.Envelope) {
+	var handle func(*simhost.World, *relay.Envelope)
+	handle = func(world *simhost.World, envelope *relay.Envelope) {
 		h, number := world.GetHost(envelope.Node), envelope.Session
 		end := func() { p.outgoing <- &relay.Envelope{Session: number} }
 		switch current := sessions[h.Name]; {
 		case envelope.Body != nil && current.number == number:
 			h.HandleCommand(current.link, envelope.GetHostCommand())
 		case envelope.Body != nil:
+		case current.number > number:
 		case !h.IsUp():
-			end()
+			// The proxy reconnects during a reboot, and the Hello follows at its end.
+			world.Schedule(pollInterval, func() { handle(world, envelope) })
 		default:
 			link := &simhost.Link[apiv1.HostMessage]{OnClose: end, Send: func(message *apiv1.HostMessage) {
 				p.outgoing <- &relay.Envelope{Session: number, Body: &relay.Envelope_HostMessage{HostMessage: message}}
