@@ -251,8 +251,22 @@ func (x *index) eraseSettled(s *segment, block uint64, isErased func(vdisk.Versi
 	}
 }
 
+// countLeafBlocks returns the number of blocks that the chunk's leaves cover.
+func (c *chunk) countLeafBlocks() (blockCount int) {
+	if c.leaves == nil {
+		return 0
+	}
+	for _, reference := range c.leaves {
+		if reference != 0 {
+			blockCount += leafBlocks
+		}
+	}
+	return blockCount
+}
+
 func (x *index) listSettled(c *chunk) []Extent {
-	var extents []Extent
+	// Growing the list step by step would take most of the hold on the engine's mutex.
+	extents := slices.Grow([]Extent(nil), c.countLeafBlocks())
 	next := uint64(c.index) * ChunkBlocks
 	chunkEnd := next + ChunkBlocks
 	appendBase := func(end uint64) {

@@ -38,8 +38,9 @@ func (s *segment) listIntactSettled(chunk uint32) []wire.Extent {
 	isIntact := func(block uint64) bool {
 		return !slices.ContainsFunc(s.corrupt, func(damaged blockVersion) bool { return damaged.block == block })
 	}
-	var extents []wire.Extent
-	for _, extent := range s.node.engine.ListSettled(s.key, chunk) {
+	settled := s.node.engine.ListSettled(s.key, chunk)
+	extents := slices.Grow([]wire.Extent(nil), len(settled))
+	for _, extent := range settled {
 		for run := range splitExtent(extent, isIntact) {
 			extents = append(extents, wire.Extent{Version: run.Version, FirstBlock: run.FirstBlock, BlockCount: run.BlockCount})
 		}
