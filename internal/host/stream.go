@@ -35,6 +35,8 @@ const (
 	frameSynced
 	// framePauseNotice announces a pause at a barrier's time.
 	framePauseNotice
+	// frameLaunched says that the destination's VMM can take chunks.
+	frameLaunched
 )
 
 const (
@@ -61,7 +63,8 @@ type stream struct {
 	// sentKinds has a bit for each handoff.Kind that was sent, and all bits once
 	// the stream is closed.
 	sentKinds atomic.Uint32
-	synced    chan struct{}
+	// synced and launched receive a signal for each such frame.
+	synced, launched chan struct{}
 	// incoming is the copy that this stream's Prepare created. Only the reader uses it.
 	incoming *vmCopy
 	// endPause is not nil while the incoming pause has priority. Only the reader uses it.
@@ -74,7 +77,7 @@ type stream struct {
 }
 
 func (a *agent) newStream(conn transport.Conn) *stream {
-	s := &stream{agent: a, conn: conn, writer: frame.NewWriter(conn), synced: make(chan struct{}, 1)}
+	s := &stream{agent: a, conn: conn, writer: frame.NewWriter(conn), synced: make(chan struct{}, 1), launched: make(chan struct{}, 1)}
 	_ = s.writer.WritePreamble(protocolName, protocolVersion) // The first Flush returns any error.
 	return s
 }
@@ -225,6 +228,9 @@ func (s *stream) handleFrame(kind byte, payload []byte) error {
 	case kind == frameSynced:
 		notify(s.synced)
 		return nil
+	case kind == frameLaunched:
+		notify(s.launched)
+		return nil
 	case kind == framePauseNotice:
 		s.beginIncomingPause()
 		return nil
@@ -290,6 +296,10 @@ func (s *stream) handleMessage(message *handoff.Message) error {
 		answer = machine.HandleMessage(peerName, message)
 		if created, ok := machine.GetCopy().(*vmCopy); ok && isPrepare && previous != handoff.Copy(created) {
 			s.incoming, s.owner, v.stream = created, v, s
+			go func() {
+				<-created.opened
+				_ = s.writeFrame(frameLaunched, true) // A failure closes the stream.
+			}()
 		}
 	})
 	if message.Kind == handoff.Kind_KIND_COMMIT {

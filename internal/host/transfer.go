@@ -16,7 +16,7 @@ import (
 
 const (
 	// waitRoundInterval is the time between pre-copy rounds while the pause is
-	// not permitted yet, and between keepalives during a drain.
+	// not permitted yet, and between keepalives during other waits.
 	waitRoundInterval = 250 * time.Millisecond
 	// barrierLead is how long before a barrier's time the last round starts.
 	barrierLead = 100 * time.Millisecond
@@ -138,6 +138,10 @@ func (t *transfer) run(instance vmm.Instance) (err error) {
 	if t.outgoing, err = instance.StartOutgoing(t.ctx, t.sendChunk); err != nil {
 		return err
 	}
+	// Allocating a large guest's memory can take longer than peerTimeout.
+	if err := t.waitWithKeepalive(t.stream.launched); err != nil {
+		return err
+	}
 	if err := t.precopy(); err != nil {
 		return err
 	}
@@ -209,16 +213,25 @@ func (t *transfer) drainDisks() error {
 	for _, disk := range t.source.disks {
 		drained := make(chan struct{})
 		disk.device.Drain(func() { close(drained) })
-		for isDrained := false; !isDrained; {
-			select {
-			case <-drained:
-				isDrained = true
-			case <-time.After(waitRoundInterval):
-				if err := t.synchronize(); err != nil {
-					return err
-				}
-			}
+		if err := t.waitWithKeepalive(drained); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// waitWithKeepalive waits for signal as long as the destination answers.
+func (t *transfer) waitWithKeepalive(signal <-chan struct{}) error {
+	for {
+		select {
+		case <-signal:
+			return nil
+		case <-t.ctx.Done():
+			return t.ctx.Err()
+		case <-time.After(waitRoundInterval):
+			if err := t.synchronize(); err != nil {
+				return err
+			}
+		}
+	}
 }
