@@ -1148,8 +1148,10 @@ func (x *CancelAttempt) GetAttemptId() uint64 {
 type ReleaseBarrier struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	AttemptIds []uint64               `protobuf:"fixed64,1,rep,packed,name=attempt_ids,json=attemptIds,proto3" json:"attempt_ids,omitempty"`
-	// How long after the receipt of this command to pause, so that no two clocks
-	// are compared. Zero is at once.
+	// The pause time on the controller's clock. It corrects delay_ns for a slow
+	// delivery, if the clocks roughly agree.
+	PauseUnixNs int64 `protobuf:"varint,2,opt,name=pause_unix_ns,json=pauseUnixNs,proto3" json:"pause_unix_ns,omitempty"`
+	// How long after the receipt of this command to pause. Zero is at once.
 	DelayNs       int64 `protobuf:"varint,3,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1190,6 +1192,13 @@ func (x *ReleaseBarrier) GetAttemptIds() []uint64 {
 		return x.AttemptIds
 	}
 	return nil
+}
+
+func (x *ReleaseBarrier) GetPauseUnixNs() int64 {
+	if x != nil {
+		return x.PauseUnixNs
+	}
+	return 0
 }
 
 func (x *ReleaseBarrier) GetDelayNs() int64 {
@@ -1533,11 +1542,12 @@ const file_api_v1_host_proto_rawDesc = "" +
 	"\rCancelAttempt\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x02 \x01(\x06R\tattemptId\"R\n" +
+	"attempt_id\x18\x02 \x01(\x06R\tattemptId\"p\n" +
 	"\x0eReleaseBarrier\x12\x1f\n" +
 	"\vattempt_ids\x18\x01 \x03(\x06R\n" +
-	"attemptIds\x12\x19\n" +
-	"\bdelay_ns\x18\x03 \x01(\x03R\adelayNsJ\x04\b\x02\x10\x03\"G\n" +
+	"attemptIds\x12\"\n" +
+	"\rpause_unix_ns\x18\x02 \x01(\x03R\vpauseUnixNs\x12\x19\n" +
+	"\bdelay_ns\x18\x03 \x01(\x03R\adelayNs\"G\n" +
 	"\x11AcknowledgeResult\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x12\x1d\n" +
 	"\n" +

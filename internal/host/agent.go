@@ -88,6 +88,11 @@ func Run(ctx context.Context, config Config) error {
 		turns: newPauseTurns(),
 		vms:   map[uint64]*vm{},
 	}
+	if config.IsRealtimePause {
+		if err := a.priority.enableRealtime(); err != nil {
+			a.logger.Info("pauses run at normal priority, so they are longer on a busy host", "error", err)
+		}
+	}
 	if err := a.restoreVMs(); err != nil {
 		return fmt.Errorf("adopt the VMs in %s: %w", runtime.path, err)
 	}

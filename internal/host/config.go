@@ -37,6 +37,7 @@ type Config struct {
 	HistoryDirectory    string
 	QEMU                qemu.Config
 	MaxPause            time.Duration
+	IsRealtimePause     bool
 	Memory              string
 	CPUCount            uint32
 	FailureDomain       string
@@ -54,6 +55,7 @@ func (c *Config) BindFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.QEMU.Binary, "qemu-binary", qemu.DefaultBinary, "QEMU program, as a path or a name in PATH")
 	flags.StringVar(&c.QEMU.ImageDirectory, "image-directory", "", "directory of the kernels and initrds that QEMU VMs may name (default: none)")
 	flags.DurationVar(&c.MaxPause, "max-pause", 80*time.Millisecond, "pause after which a handoff rolls back")
+	flags.BoolVar(&c.IsRealtimePause, "realtime-pause", true, "run each pause at real-time priority, if the agent has CAP_SYS_NICE")
 	flags.StringVar(&c.Memory, "memory", "", "memory offered to VMs, such as 256GiB (default: all)")
 	flags.Uint32Var(&c.CPUCount, "cpus", uint32(runtime.NumCPU()), "CPUs offered to VMs")
 	flags.StringVar(&c.FailureDomain, "failure-domain", "", "failure domain, such as a rack (default: the host's name)")

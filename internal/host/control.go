@@ -117,17 +117,6 @@ func (a *agent) handleCommand(session *controlSession, command *apiv1.HostComman
 	reply(handoff.NewReply(err))
 }
 
-func (a *agent) releaseBarrier(command *apiv1.ReleaseBarrier) {
-	pauseTime := time.Now().Add(min(maxBarrierDelay, time.Duration(command.DelayNs)))
-	for _, v := range a.listVMs() {
-		v.update(func(machine *handoff.Machine) {
-			for _, attemptID := range command.AttemptIds {
-				machine.ReleaseBarrier(attemptID, pauseTime)
-			}
-		})
-	}
-}
-
 func (a *agent) controlGuest(command *apiv1.ControlCopy) *apiv1.CommandReply {
 	current := a.getVM(command.VmId).getCopy()
 	if current == nil {

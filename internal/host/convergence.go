@@ -14,9 +14,9 @@ const (
 	maxStalledRounds = 2
 	// The last pages may take this share of the pause deadline.
 	pauseBudgetDivisor = 8
-	// The budget grows by this factor once a barrier's time has passed: further
-	// rounds would then compete with the host's pauses and replays.
-	overdueBudgetFactor = 4
+	// The budget grows by this factor at a barrier, where further rounds would
+	// delay the pause and compete with the host's other pauses.
+	urgentBudgetFactor = 4
 	// Each throttling step multiplies the guest's running time by throttleFactor.
 	throttleFactor = 0.6
 	maxThrottle    = 0.99
@@ -55,19 +55,11 @@ func (c *convergence) getMaxIdleTime() time.Duration {
 	return time.Duration(min(1, maxIdleBytes/c.dirtyBytesPerSecond) * float64(time.Second))
 }
 
-// restart forgets the trend, after the transfer has waited between rounds.
-func (c *convergence) restart() { c.leastDirtyBytes, c.stalledRoundCount = 0, 0 }
-
-// fitsOverdueBudget reports whether a pause that is late for its barrier can send dirtyBytes.
-func (c *convergence) fitsOverdueBudget(dirtyBytes uint64) bool {
-	return float64(dirtyBytes) <= overdueBudgetFactor*c.bytesPerSecond*c.budget.Seconds()
-}
-
 // shouldPause reports whether to pause with dirtyBytes left. If not, it may
-// have raised c.throttle. isUrgent accepts any amount that fits the budget.
+// have raised c.throttle. isUrgent does not wait for the dirty set to stop shrinking.
 func (c *convergence) shouldPause(dirtyBytes uint64, isUrgent bool) bool {
-	isWithinBudget := float64(dirtyBytes) <= c.bytesPerSecond*c.budget.Seconds()
-	if dirtyBytes <= negligibleBytes || isUrgent && isWithinBudget {
+	budgetBytes := uint64(c.bytesPerSecond * c.budget.Seconds())
+	if dirtyBytes <= negligibleBytes || isUrgent && dirtyBytes <= max(2*maxIdleBytes, urgentBudgetFactor*budgetBytes) {
 		return true
 	}
 	if c.leastDirtyBytes == 0 || float64(dirtyBytes) <= progressRatio*float64(c.leastDirtyBytes) {
@@ -78,7 +70,7 @@ func (c *convergence) shouldPause(dirtyBytes uint64, isUrgent bool) bool {
 		return false
 	}
 	// At the highest throttle, the pause deadline decides whether the rest fits.
-	if isWithinBudget || c.throttle == maxThrottle {
+	if dirtyBytes <= budgetBytes || c.throttle == maxThrottle {
 		return true
 	}
 	c.throttle = min(maxThrottle, 1-(1-c.throttle)*throttleFactor)

@@ -43,10 +43,10 @@ func TestPrecopyEndsEvenIfThrottlingCannotHelp(t *testing.T) {
 	require.InDelta(t, maxThrottle, policy.throttle, 0)
 }
 
-func TestOverduePauseMayUseHalfOfTheDeadline(t *testing.T) {
+func TestBarrierPauseMayUseHalfOfTheDeadline(t *testing.T) {
 	policy := newConvergence(80 * time.Millisecond)
 	policy.recordRound(100<<20, time.Time{}, time.Second)
-	require.False(t, policy.shouldPause(3<<20, true))
-	require.True(t, policy.fitsOverdueBudget(3<<20))
-	require.False(t, policy.fitsOverdueBudget(5<<20))
+	require.False(t, policy.shouldPause(3<<20, false))
+	require.True(t, policy.shouldPause(3<<20, true))
+	require.False(t, policy.shouldPause(5<<20, true))
 }

@@ -2,6 +2,8 @@ package host
 
 import (
 	"context"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"time"
 
@@ -15,35 +17,61 @@ func (t *transfer) precopy() error {
 	if outgoing, isSelfPausing := t.outgoing.(vmm.SelfPausingOutgoing); isSelfPausing {
 		return t.precopySelfPausing(outgoing)
 	}
-	v := t.source.vm
-	policy := newConvergence(v.agent.machineConfig.GetMaxPause(t.command.Options))
-	for {
+	policy := newConvergence(t.source.vm.agent.machineConfig.GetMaxPause(t.command.Options))
+	if err := t.sendRound(policy); err != nil {
+		return err
+	}
+	notBefore, err := t.waitForPausePermission(func() (time.Duration, error) {
+		return max(waitRoundInterval, 2*policy.getMaxIdleTime()), t.sendRound(policy)
+	})
+	if err != nil {
+		return err
+	}
+	if notBefore.IsZero() {
+		err = t.converge(policy, false)
+		if err == nil {
+			err = t.announcePause(0)
+		}
+	} else {
+		err = t.meetBarrier(policy, notBefore)
+	}
+	if err != nil {
+		return err
+	}
+	return t.requestPause()
+}
+
+// waitForPausePermission returns, with the time of any barrier, once the
+// destination is ready and earlier replays have completed. Meanwhile it calls
+// keepAlive, which returns the time until its next call.
+func (t *transfer) waitForPausePermission(keepAlive func() (time.Duration, error)) (notBefore time.Time, err error) {
+	for nextTime := time.Now().Add(waitRoundInterval); err == nil; {
+		var isPermitted bool
+		t.source.vm.update(func(machine *handoff.Machine) { notBefore, isPermitted = machine.CheckPause(t.attemptID) })
+		if isPermitted {
+			break
+		}
+		if wait := time.Until(nextTime); wait > 0 {
+			err = t.sleep(wait, t.wake)
+		} else {
+			wait, err = keepAlive()
+			nextTime = time.Now().Add(wait)
+		}
+	}
+	return notBefore, err
+}
+
+// converge sends rounds, and throttles if it must, until policy accepts the rest.
+func (t *transfer) converge(policy *convergence, isUrgent bool) error {
+	for !policy.shouldPause(t.outgoing.GetRemainingBytes(), isUrgent) {
+		if err := t.applyThrottle(policy.throttle); err != nil {
+			return err
+		}
 		if err := t.sendRound(policy); err != nil {
 			return err
 		}
-		var notBefore time.Time
-		var isPermitted bool
-		v.update(func(machine *handoff.Machine) { notBefore, isPermitted = machine.CheckPause(t.attemptID) })
-		wait := waitRoundInterval
-		if isPermitted {
-			wait = min(wait, time.Until(notBefore.Add(-barrierLead)))
-		}
-		if !isPermitted || wait > 0 {
-			policy.restart()
-			if err := t.sleep(wait, t.wake); err != nil {
-				return err
-			}
-			continue
-		}
-		dirtyBytes, isOverdue := t.outgoing.GetRemainingBytes(), !notBefore.IsZero() && time.Until(notBefore) <= 0
-		if isOverdue && policy.fitsOverdueBudget(dirtyBytes) || policy.shouldPause(dirtyBytes, t.command.Options.GetWaitForBarrier()) {
-			if isPermitted, err := t.requestPause(notBefore, policy.getMaxIdleTime()); isPermitted || err != nil {
-				return err
-			}
-		} else if err := t.applyThrottle(policy.throttle); err != nil {
-			return err
-		}
 	}
+	return nil
 }
 
 func (t *transfer) applyThrottle(throttle float64) error {
@@ -54,27 +82,25 @@ func (t *transfer) applyThrottle(throttle float64) error {
 	return t.outgoing.SetThrottle(t.ctx, throttle)
 }
 
-// requestPause waits for the barrier, if there is one, and asks the Machine. It
-// returns false if another round is needed first.
-func (t *transfer) requestPause(notBefore time.Time, maxIdleTime time.Duration) (isPermitted bool, err error) {
-	a := t.source.vm.agent
-	if notBefore.After(time.Now().Add(maxIdleTime)) {
-		return false, t.sleep(maxIdleTime, nil)
+// announcePause gives both agents priority for a pause that begins after delay.
+// The answer also shows that the destination is responsive.
+func (t *transfer) announcePause(delay time.Duration) error {
+	// The guest keeps its own priority for as long as it runs.
+	context.AfterFunc(t.ctx, t.source.vm.agent.priority.beginPause(nil, delay))
+	if err := t.stream.writeFrame(framePauseNotice, false, binary.AppendVarint(nil, int64(delay))); err != nil {
+		return err
 	}
-	context.AfterFunc(t.ctx, a.priority.beginPause())
-	if !notBefore.IsZero() {
-		if err := t.stream.writeFrame(framePauseNotice, true); err != nil {
-			return false, err
+	return t.synchronize()
+}
+
+func (t *transfer) requestPause() (err error) {
+	context.AfterFunc(t.ctx, t.source.vm.agent.priority.beginPause(t.source.instance, 0))
+	t.source.vm.update(func(machine *handoff.Machine) {
+		if !machine.RequestPause(t.attemptID) {
+			err = errors.New("the attempt has ended before the pause")
 		}
-		a.turns.announcePause()
-		err := t.sleep(time.Until(notBefore), nil)
-		a.turns.waitForTurn(t.ctx, time.Until(notBefore.Add(maxTurnDelay)), maxIdleTime)
-		if err != nil {
-			return false, err
-		}
-	}
-	t.source.vm.update(func(machine *handoff.Machine) { isPermitted = machine.RequestPause(t.attemptID) })
-	return isPermitted, nil
+	})
+	return err
 }
 
 // sendRound returns once the destination has applied the round, so that no
@@ -98,7 +124,7 @@ func (t *transfer) sendRound(policy *convergence) error {
 
 func (t *transfer) synchronize() error {
 	startTime := time.Now()
-	if err := t.stream.writeFrame(frameSync, true); err != nil {
+	if err := t.stream.writeFrame(frameSync, true, t.stripes.encodeCount()); err != nil {
 		return err
 	}
 	select {

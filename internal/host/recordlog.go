@@ -4,8 +4,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"io"
 	"os"
+	"unsafe"
 
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
 	"drainless/internal/handoff"
@@ -39,8 +42,7 @@ func (l *recordLog) save(record *handoff.Record) error {
 	binary.LittleEndian.PutUint32(entry[4:], crc32.Checksum(payload, checksumTable))
 	if l.file != nil && l.sizeBytes < maxRecordLogBytes {
 		l.sizeBytes += len(entry)
-		_, err = l.file.Write(entry)
-		return err
+		return appendRaw(l.file, entry)
 	}
 	// Replacing the file also drops an entry that a crash left incomplete.
 	if err := errors.Join(l.close(), replaceFile(l.path, entry)); err != nil {
@@ -49,6 +51,18 @@ func (l *recordLog) save(record *handoff.Record) error {
 	l.sizeBytes = len(entry)
 	l.file, err = os.OpenFile(l.path, os.O_WRONLY|os.O_APPEND, 0)
 	return err
+}
+
+// appendRaw writes without waking the runtime's monitor thread, which costs more
+// than the write. A write to tmpfs does not block.
+func appendRaw(file *os.File, entry []byte) error {
+	writtenBytes, _, errno := unix.RawSyscall(unix.SYS_WRITE, file.Fd(), uintptr(unsafe.Pointer(&entry[0])), uintptr(len(entry)))
+	if errno != 0 {
+		return os.NewSyscallError("write", errno)
+	} else if int(writtenBytes) != len(entry) {
+		return io.ErrShortWrite
+	}
+	return nil
 }
 
 // close releases the descriptor until the next save.

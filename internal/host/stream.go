@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
@@ -30,13 +31,19 @@ const (
 	frameMessage byte = iota + 1
 	// frameChunk holds a chunk of the VMM's migration stream.
 	frameChunk
-	// frameSync asks for frameSynced once all earlier chunks are applied.
+	// frameSync holds the number of striped chunks sent so far, and asks for
+	// frameSynced once those and all earlier chunks are applied.
 	frameSync
 	frameSynced
-	// framePauseNotice announces a pause at a barrier's time.
+	// framePauseNotice holds the nanoseconds until the pause, as a varint, so that the
+	// destination raises its priority first.
 	framePauseNotice
 	// frameLaunched says that the destination's VMM can take chunks.
 	frameLaunched
+	// frameJoin holds a VM id and an attempt id, and makes its stream a stripe.
+	frameJoin
+	// frameStripedChunk holds a sequence number and a chunk.
+	frameStripedChunk
 )
 
 const (
@@ -67,6 +74,8 @@ type stream struct {
 	synced, launched chan struct{}
 	// incoming is the copy that this stream's Prepare created. Only the reader uses it.
 	incoming *vmCopy
+	// readTimeout is zero for no limit. Only the reader uses it.
+	readTimeout time.Duration
 	// endPause is not nil while the incoming pause has priority. Only the reader uses it.
 	endPause func()
 	// phaseEvent describes the attempt to the fault injector, on its own stream only.
@@ -200,14 +209,15 @@ func (s *stream) readFrames(timeout time.Duration) error {
 		}
 	}()
 	reader := frame.NewReader(s.conn, maxFrameBytes)
-	err := s.conn.SetReadDeadline(time.Now().Add(timeout))
+	s.readTimeout = timeout
+	err := s.extendReadDeadline()
 	if err == nil {
 		err = reader.ReadPreamble(protocolName, protocolVersion)
 	}
 	for err == nil {
 		var kind byte
 		var payload []byte
-		if err = s.conn.SetReadDeadline(time.Now().Add(timeout)); err != nil {
+		if err = s.extendReadDeadline(); err != nil {
 			break
 		}
 		if kind, payload, err = reader.Next(); err == nil {
@@ -215,6 +225,13 @@ func (s *stream) readFrames(timeout time.Duration) error {
 		}
 	}
 	return err
+}
+
+func (s *stream) extendReadDeadline() error {
+	if s.readTimeout == 0 {
+		return s.conn.SetReadDeadline(time.Time{})
+	}
+	return s.conn.SetReadDeadline(time.Now().Add(s.readTimeout))
 }
 
 func (s *stream) handleFrame(kind byte, payload []byte) error {
@@ -232,9 +249,12 @@ func (s *stream) handleFrame(kind byte, payload []byte) error {
 		notify(s.launched)
 		return nil
 	case kind == framePauseNotice:
-		s.beginIncomingPause()
+		delayNs, _ := binary.Varint(payload)
+		s.beginIncomingPause(time.Duration(delayNs))
 		return nil
-	case kind != frameChunk && kind != frameSync:
+	case kind == frameJoin:
+		return s.joinAttempt(payload)
+	case kind != frameChunk && kind != frameStripedChunk && kind != frameSync:
 		return fmt.Errorf("unknown frame kind %d", kind)
 	}
 	// After a refusal the stream stays open, so that the source reads the reason
@@ -243,10 +263,15 @@ func (s *stream) handleFrame(kind byte, payload []byte) error {
 		return nil
 	}
 	var err error
-	if kind == frameChunk {
-		err = s.incoming.loadChunk(payload)
-	} else if err = s.incoming.checkQuorum(); err == nil {
-		return s.writeFrame(frameSynced, true)
+	switch c := s.incoming; kind {
+	case frameChunk:
+		err = c.loadChunk(payload)
+	case frameStripedChunk:
+		err = c.loadStripedChunk(payload)
+	case frameSync:
+		if err = errors.Join(c.stripeOrder.waitForCount(c.ctx, payload), c.checkQuorum()); err == nil {
+			return s.writeFrame(frameSynced, true)
+		}
 	}
 	if err != nil {
 		s.failIncoming(err)
@@ -254,9 +279,12 @@ func (s *stream) handleFrame(kind byte, payload []byte) error {
 	return nil
 }
 
-func (s *stream) beginIncomingPause() {
-	if s.endPause == nil {
-		s.endPause = s.agent.priority.beginPause()
+func (s *stream) beginIncomingPause(delay time.Duration) {
+	if s.endPause == nil && s.incoming != nil {
+		_ = s.incoming.useInstance(func(instance vmm.Instance) error { // A destroyed copy has no pause.
+			s.endPause = s.agent.priority.beginPause(instance, delay)
+			return nil
+		})
 	}
 }
 
@@ -285,9 +313,6 @@ func (s *stream) handleMessage(message *handoff.Message) error {
 			})
 		}
 		s.phaseEvent = newPhaseEvent(message.Assignment, peerName, s.agent.machineConfig.Host)
-	}
-	if message.Kind == handoff.Kind_KIND_STATE {
-		s.beginIncomingPause()
 	}
 	var answer *handoff.Message
 	v := s.agent.getVM(message.VmId)

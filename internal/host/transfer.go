@@ -15,15 +15,9 @@ import (
 )
 
 const (
-	// waitRoundInterval is the time between pre-copy rounds while the pause is
+	// waitRoundInterval is the least time between pre-copy rounds while the pause is
 	// not permitted yet, and between keepalives during other waits.
 	waitRoundInterval = 250 * time.Millisecond
-	// barrierLead is how long before a barrier's time the last round starts.
-	barrierLead = 100 * time.Millisecond
-	// maxTurnDelay is how long after a barrier's time a pause stops waiting for its turn.
-	maxTurnDelay = 60 * time.Millisecond
-	// maxBarrierDelay bounds the delay that a ReleaseBarrier command can ask for.
-	maxBarrierDelay = 10 * time.Second
 )
 
 // transfer is the source's goroutine for one attempt. It implements handoff.Transfer.
@@ -42,6 +36,8 @@ type transfer struct {
 	outgoing vmm.Outgoing
 	// limiter is nil without a bandwidth limit, and in the pause.
 	limiter *rate.Limiter
+	// stripes is nil for a small VM, and in the pause.
+	stripes *stripeSender
 
 	sentBytes, pauseSentBytes       atomic.Uint64
 	stopNs, transferNs, roundTripNs atomic.Int64
@@ -142,6 +138,9 @@ func (t *transfer) run(instance vmm.Instance) (err error) {
 	if err := t.waitWithKeepalive(t.stream.launched); err != nil {
 		return err
 	}
+	if t.stripes, err = t.openStripes(destination); err != nil {
+		return err
+	}
 	if err := t.precopy(); err != nil {
 		return err
 	}
@@ -177,6 +176,9 @@ func (t *transfer) sendChunk(parts ...[]byte) error {
 		}
 	}
 	t.sentBytes.Add(uint64(chunkBytes))
+	if t.stripes != nil {
+		return t.stripes.sendChunk(t.ctx, chunkBytes, parts)
+	}
 	return t.stream.writeFrame(frameChunk, false, parts...)
 }
 
@@ -186,7 +188,7 @@ func (t *transfer) pauseAndSend(instance vmm.Instance) error {
 	if t.command.Options.GetMode() == apiv1.HandoffMode_HANDOFF_MODE_DRAIN {
 		drain = t.drainDisks
 	}
-	t.limiter = nil
+	t.limiter, t.stripes = nil, nil
 	pauseTime, precopyBytes := time.Now(), t.sentBytes.Load()
 	if err := instance.Pause(t.ctx, drain); err != nil {
 		return fmt.Errorf("pause the guest: %w", err)

@@ -138,12 +138,29 @@ func (n *Node) buildArguments(faults fault.Settings) []string {
 	return append(arguments, config.Flags[n.Role]...)
 }
 
+// crowdedNodeCount is the number of nodes of one role from which they compete for
+// one machine's CPUs so much that a second Go processor only adds wake-ups.
+const crowdedNodeCount = 128
+
+// raiseServiceWeight gives a store node or controller the share of a crowded
+// machine that a machine of its own would give it. Linux otherwise divides the
+// CPUs equally among sessions, and each host and each guest is one.
+func (n *Node) raiseServiceWeight() {
+	if n.Role != pki.RoleHost && len(n.cluster.GetNodes(pki.RoleHost)) >= crowdedNodeCount {
+		// Without CAP_SYS_NICE this fails, and Config.StoreCPUs is the alternative.
+		_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", n.process.command.Process.Pid), []byte("-20"), 0)
+	}
+}
+
 // buildEnvironment returns the environment of the local nodes of role. Together
 // they get about twice as many Go processors as there are CPUs, because thread
 // ids are limited and idle processors spin.
 func (c *Cluster) buildEnvironment(role pki.Role) []string {
 	cpuCount := min(c.getCPUSet(role).Count(), runtime.GOMAXPROCS(0))
 	processorCount := max(2, min(cpuCount, 2*cpuCount/len(c.GetNodes(role))))
+	if len(c.GetNodes(role)) >= crowdedNodeCount {
+		processorCount = 1
+	}
 	// The settings of a daemon that is installed on this machine do not apply here.
 	environment := append(slices.DeleteFunc(os.Environ(), settings.IsDaemonVariable), fmt.Sprintf("GOMAXPROCS=%d", processorCount))
 	return append(environment, c.config.Environment[role]...)

@@ -16,7 +16,7 @@ import (
 const (
 	// A barrier's pause time leaves this long for its commands to reach the hosts.
 	barrierBaseLead       = 50 * time.Millisecond
-	barrierLeadPerAttempt = 200 * time.Microsecond
+	barrierLeadPerAttempt = 500 * time.Microsecond
 	// barrierTimeout releases the prepared attempts if no other has joined them for this long.
 	barrierTimeout = 90 * time.Second
 	// maxBarrierRetryCount is how many failures of one VM the barrier waits for.
@@ -299,9 +299,9 @@ func (c *Core) requireBarrierCall(v *vm, a *attempt) *call {
 	return c.requireCall(v, callKey{host: a.source, kind: callReleaseBarrier, number: a.Id})
 }
 
-// newBarrierCommand states the pause time as a delay, since a host's clock may differ from the leader's.
+// newBarrierCommand states the pause time also as a delay, since a host's clock may differ from the leader's.
 func (c *Core) newBarrierCommand(attemptIDs []uint64, pauseUnixNs int64) *apiv1.HostCommand {
 	return &apiv1.HostCommand{Body: &apiv1.HostCommand_ReleaseBarrier{
-		ReleaseBarrier: &apiv1.ReleaseBarrier{AttemptIds: attemptIDs, DelayNs: max(0, pauseUnixNs-c.now.UnixNano())},
+		ReleaseBarrier: &apiv1.ReleaseBarrier{AttemptIds: attemptIDs, PauseUnixNs: pauseUnixNs, DelayNs: max(0, pauseUnixNs-c.now.UnixNano())},
 	}}
 }

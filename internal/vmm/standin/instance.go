@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/clock"
 	"drainless/internal/guest/control"
+	"drainless/internal/realtime"
 	"drainless/internal/vmm"
 )
 
@@ -18,8 +20,11 @@ type instance struct {
 	connection *connection
 	memory     *mappedMemory
 	process    *os.File
-	exited     chan struct{}
-	closeOnce  sync.Once
+	// threads are listed ahead of each pause, since that takes 100 µs.
+	threads   atomic.Pointer[realtime.Threads]
+	pid       int
+	exited    chan struct{}
+	closeOnce sync.Once
 
 	mutex sync.Mutex
 	// incoming is not nil from the Launch of an incoming copy until FinishIncoming.
@@ -40,6 +45,7 @@ func attachInstance(ctx context.Context, config vmm.Config) (*instance, error) {
 	}
 	defer closeDescriptors(descriptors[control.AttachedMemory], descriptors[control.AttachedSharedRegion])
 	i := &instance{connection: connection, exited: make(chan struct{})}
+	i.pid, _ = getGuestPID(config.Directory) // Without it, only RaisePriority has no effect.
 	if i.process, err = newPollableFile(descriptors[control.AttachedProcess]); err != nil {
 		return nil, errors.Join(err, connection.socket.Close())
 	}
@@ -53,6 +59,18 @@ func attachInstance(ctx context.Context, config vmm.Config) (*instance, error) {
 		}
 	}()
 	return i, nil
+}
+
+func (i *instance) RaisePriority() (lower func()) {
+	threads := *i.threads.Load()
+	_ = threads.Raise(realtime.GuestPriority) // The agent reports a missing permission at its start.
+	return threads.Lower
+}
+
+func (i *instance) listThreads() realtime.Threads {
+	threads, _ := realtime.ListThreads(i.pid) // A guest that has exited has none.
+	i.threads.Store(&threads)
+	return threads
 }
 
 func (i *instance) Resume(ctx context.Context) error {
@@ -86,6 +104,7 @@ func (i *instance) setPaused(isPaused bool) {
 // StartOutgoing sends the guest nothing, because the guest and the back ends
 // always mark the dirty log.
 func (i *instance) StartOutgoing(ctx context.Context, sink vmm.ChunkSink) (vmm.Outgoing, error) {
+	i.listThreads()
 	if err := i.memory.populate(ctx); err != nil {
 		return nil, err
 	}

@@ -72,6 +72,7 @@ func (i *instance) prepareLaunch(ctx context.Context, isIncoming bool) error {
 		i.incoming = newChunkLoader(i.memory.Guest)
 	}
 	_, err := i.connection.call(ctx, control.WaitReady, 0)
+	i.listThreads()
 	return err
 }
 
@@ -81,6 +82,7 @@ func (m *monitor) Adopt(ctx context.Context, config vmm.Config) (vmm.Instance, e
 	if err != nil {
 		return nil, fmt.Errorf("adopt the guest in %s: %w", config.Directory, err)
 	}
+	guest.listThreads().Lower() // The earlier agent may have died with the priority raised.
 	return guest, nil
 }
 

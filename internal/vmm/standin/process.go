@@ -77,17 +77,21 @@ func startProcess(binary, directory string, config *spec.Config) error {
 	return nil
 }
 
+// getGuestPID returns 0 if the guest of directory has ended.
+func getGuestPID(directory string) (int, error) {
+	lock, err := os.Open(filepath.Join(directory, lockFileName))
+	if err != nil {
+		return 0, err
+	}
+	defer lock.Close()
+	return control.GetLockHolder(int(lock.Fd()))
+}
+
 // removeEndedGuest makes directory ready for a launch, unless its guest is alive.
 func removeEndedGuest(directory string) error {
-	lock, err := os.Open(filepath.Join(directory, lockFileName))
-	if err == nil {
-		defer lock.Close()
-		if pid, err := control.GetLockHolder(int(lock.Fd())); err != nil {
-			return err
-		} else if pid != 0 {
-			return fmt.Errorf("directory %s already has a guest, process %d", directory, pid)
-		}
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	if pid, err := getGuestPID(directory); pid != 0 {
+		return fmt.Errorf("directory %s already has a guest, process %d", directory, pid)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	for _, name := range []string{lockFileName, socketFileName, configFileName, outputFileName} {

@@ -1,0 +1,34 @@
+package host
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func measureDeferral(t *testing.T, priority *pausePriority) time.Duration {
+	startTime := time.Now()
+	priority.waitForPauses(t.Context())
+	return time.Since(startTime)
+}
+
+// A large replay, a report and a teardown all wait in waitForPauses.
+func TestOtherWorkWaitsForPausesForABoundedTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var priority pausePriority
+		require.Zero(t, measureDeferral(t, &priority))
+
+		time.AfterFunc(time.Millisecond, priority.beginPause(nil, 0))
+		time.AfterFunc(3*time.Millisecond, priority.beginPause(nil, 0))
+		require.Equal(t, 3*time.Millisecond, measureDeferral(t, &priority))
+
+		end := priority.beginPause(nil, maxPauseNotice)
+		require.Zero(t, measureDeferral(t, &priority), "the pause is only announced")
+		time.Sleep(maxPauseNotice)
+		require.Equal(t, maxDeferral, measureDeferral(t, &priority), "the pause is stuck")
+		end()
+		require.Zero(t, measureDeferral(t, &priority))
+	})
+}
