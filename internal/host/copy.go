@@ -49,7 +49,6 @@ type vmCopy struct {
 	// isRunnable permits device starts. It is set only while the saved state is running.
 	isRunnable   atomic.Bool
 	isRegistered atomic.Bool
-	stripeOrder  stripeOrder
 	// transfer is the latest one, guarded by vm.mutex.
 	transfer *transfer
 	// segmentMutex guards the segment tokens in assignment, and its file.

@@ -124,7 +124,7 @@ func (t *transfer) sendRound(policy *convergence) error {
 
 func (t *transfer) synchronize() error {
 	startTime := time.Now()
-	if err := t.stream.writeFrame(frameSync, true, t.stripes.encodeCount()); err != nil {
+	if err := t.stream.writeFrame(frameSync, true); err != nil {
 		return err
 	}
 	select {

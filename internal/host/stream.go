@@ -31,8 +31,7 @@ const (
 	frameMessage byte = iota + 1
 	// frameChunk holds a chunk of the VMM's migration stream.
 	frameChunk
-	// frameSync holds the number of striped chunks sent so far, and asks for
-	// frameSynced once those and all earlier chunks are applied.
+	// frameSync asks for frameSynced once all earlier chunks are applied.
 	frameSync
 	frameSynced
 	// framePauseNotice holds the nanoseconds until the pause, as a varint, so that the
@@ -40,10 +39,6 @@ const (
 	framePauseNotice
 	// frameLaunched says that the destination's VMM can take chunks.
 	frameLaunched
-	// frameJoin holds a VM id and an attempt id, and makes its stream a stripe.
-	frameJoin
-	// frameStripedChunk holds a sequence number and a chunk.
-	frameStripedChunk
 )
 
 const (
@@ -74,8 +69,6 @@ type stream struct {
 	synced, launched chan struct{}
 	// incoming is the copy that this stream's Prepare created. Only the reader uses it.
 	incoming *vmCopy
-	// readTimeout is zero for no limit. Only the reader uses it.
-	readTimeout time.Duration
 	// endPause is not nil while the incoming pause has priority. Only the reader uses it.
 	endPause func()
 	// phaseEvent describes the attempt to the fault injector, on its own stream only.
@@ -209,15 +202,14 @@ func (s *stream) readFrames(timeout time.Duration) error {
 		}
 	}()
 	reader := frame.NewReader(s.conn, maxFrameBytes)
-	s.readTimeout = timeout
-	err := s.extendReadDeadline()
+	err := s.conn.SetReadDeadline(time.Now().Add(timeout))
 	if err == nil {
 		err = reader.ReadPreamble(protocolName, protocolVersion)
 	}
 	for err == nil {
 		var kind byte
 		var payload []byte
-		if err = s.extendReadDeadline(); err != nil {
+		if err = s.conn.SetReadDeadline(time.Now().Add(timeout)); err != nil {
 			break
 		}
 		if kind, payload, err = reader.Next(); err == nil {
@@ -225,13 +217,6 @@ func (s *stream) readFrames(timeout time.Duration) error {
 		}
 	}
 	return err
-}
-
-func (s *stream) extendReadDeadline() error {
-	if s.readTimeout == 0 {
-		return s.conn.SetReadDeadline(time.Time{})
-	}
-	return s.conn.SetReadDeadline(time.Now().Add(s.readTimeout))
 }
 
 func (s *stream) handleFrame(kind byte, payload []byte) error {
@@ -252,9 +237,7 @@ func (s *stream) handleFrame(kind byte, payload []byte) error {
 		delayNs, _ := binary.Varint(payload)
 		s.beginIncomingPause(time.Duration(delayNs))
 		return nil
-	case kind == frameJoin:
-		return s.joinAttempt(payload)
-	case kind != frameChunk && kind != frameStripedChunk && kind != frameSync:
+	case kind != frameChunk && kind != frameSync:
 		return fmt.Errorf("unknown frame kind %d", kind)
 	}
 	// After a refusal the stream stays open, so that the source reads the reason
@@ -263,15 +246,10 @@ func (s *stream) handleFrame(kind byte, payload []byte) error {
 		return nil
 	}
 	var err error
-	switch c := s.incoming; kind {
-	case frameChunk:
-		err = c.loadChunk(payload)
-	case frameStripedChunk:
-		err = c.loadStripedChunk(payload)
-	case frameSync:
-		if err = errors.Join(c.stripeOrder.waitForCount(c.ctx, payload), c.checkQuorum()); err == nil {
-			return s.writeFrame(frameSynced, true)
-		}
+	if kind == frameChunk {
+		err = s.incoming.loadChunk(payload)
+	} else if err = s.incoming.checkQuorum(); err == nil {
+		return s.writeFrame(frameSynced, true)
 	}
 	if err != nil {
 		s.failIncoming(err)

@@ -36,8 +36,6 @@ type transfer struct {
 	outgoing vmm.Outgoing
 	// limiter is nil without a bandwidth limit, and in the pause.
 	limiter *rate.Limiter
-	// stripes is nil for a small VM, and in the pause.
-	stripes *stripeSender
 
 	sentBytes, pauseSentBytes       atomic.Uint64
 	stopNs, transferNs, roundTripNs atomic.Int64
@@ -138,9 +136,6 @@ func (t *transfer) run(instance vmm.Instance) (err error) {
 	if err := t.waitWithKeepalive(t.stream.launched); err != nil {
 		return err
 	}
-	if t.stripes, err = t.openStripes(destination); err != nil {
-		return err
-	}
 	if err := t.precopy(); err != nil {
 		return err
 	}
@@ -176,9 +171,6 @@ func (t *transfer) sendChunk(parts ...[]byte) error {
 		}
 	}
 	t.sentBytes.Add(uint64(chunkBytes))
-	if t.stripes != nil {
-		return t.stripes.sendChunk(t.ctx, chunkBytes, parts)
-	}
 	return t.stream.writeFrame(frameChunk, false, parts...)
 }
 
@@ -188,7 +180,7 @@ func (t *transfer) pauseAndSend(instance vmm.Instance) error {
 	if t.command.Options.GetMode() == apiv1.HandoffMode_HANDOFF_MODE_DRAIN {
 		drain = t.drainDisks
 	}
-	t.limiter, t.stripes = nil, nil
+	t.limiter = nil
 	pauseTime, precopyBytes := time.Now(), t.sentBytes.Load()
 	if err := instance.Pause(t.ctx, drain); err != nil {
 		return fmt.Errorf("pause the guest: %w", err)
