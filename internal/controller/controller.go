@@ -30,6 +30,8 @@ import (
 	"drainless/internal/vmm/monitors"
 )
 
+const streamWindowBytes = 256 << 10
+
 // daemon also implements the relay service.
 type daemon struct {
 	relay.UnimplementedRelayServiceServer
@@ -80,7 +82,8 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 	nodeGateway := gateway.New(gateway.Config{Transport: config.Transport, Logger: config.Logger, Address: config.Advertise, GetLeader: election.GetLeader})
 	options := config.Transport.GetServerOptions(pki.RoleOperator, pki.RoleHost, pki.RoleStore, pki.RoleController)
 	// With tens of thousands of mostly idle connections, their buffers are the largest cost.
-	server := grpc.NewServer(append(options, grpc.ReadBufferSize(0))...)
+	// A fixed window keeps a gateway's backlog in its own queue, where it can see it.
+	server := grpc.NewServer(append(options, grpc.ReadBufferSize(0), grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(streamWindowBytes))...)
 	apiv1.RegisterOperatorServiceServer(server, d.service)
 	apiv1.RegisterHostServiceServer(server, nodeGateway)
 	apiv1.RegisterStoreServiceServer(server, nodeGateway)

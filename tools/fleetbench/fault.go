@@ -15,14 +15,18 @@ import (
 const failingHostDivisor = 100
 
 func (b *benchmark) runFaultyWave(ctx context.Context) error {
-	fmt.Println("Wave 3: as wave 2, with the leader killed twice and 1% of the destinations failing")
-	b.fleet.Update(func(world *simhost.World) {
-		for index := 0; index < b.hostCount; index += failingHostDivisor {
-			world.GetHost(formatHostName(index)).FailsLaunches = true
-		}
-	})
+	fmt.Printf("Wave 1: log-normal pre-copy times with a median of %s, the leader killed twice, 1%% of the destinations failing\n", b.medianTransfer)
+	setFailing := func(isFailing bool) {
+		b.fleet.Update(func(world *simhost.World) {
+			for index := 0; index < b.hostCount; index += failingHostDivisor {
+				world.GetHost(formatHostName(index)).FailsLaunches = isFailing
+			}
+		})
+	}
+	setFailing(true)
+	defer setFailing(false)
 	var kills []interval
-	result, err := b.runWave(ctx, 2, true, func(waveCtx context.Context) error {
+	result, err := b.runWave(ctx, 0, true, func(waveCtx context.Context) error {
 		for _, share := range []float64{0.2, 0.6} {
 			if err := b.waitForMigrationCount(waveCtx, uint32(share*vmsPerHost*float64(b.getWaveHostCount()))); err != nil {
 				return err

@@ -37,6 +37,7 @@ const (
 var vmGibibytes = []uint64{2, 2, 2, 4, 4, 4, 4, 8, 8, 16, 32}
 
 func formatHostName(index int) string { return fmt.Sprintf("simulated-%05d", index) }
+func formatVMName(index int) string   { return fmt.Sprintf("simulated-vm-%06d", index) }
 
 // The simulated nodes check a token's fields and not its signature.
 func signInsecurely([]byte) []byte      { return make([]byte, ed25519.SignatureSize) }
@@ -85,7 +86,7 @@ func (s *seeder) addHost(index, vmCount int, group string) {
 
 func (s *seeder) addVM(h *simhost.Host, group string) {
 	random := s.world.Random
-	name, gibibytes := fmt.Sprintf("simulated-vm-%06d", s.vmCount), vmGibibytes[random.IntN(len(vmGibibytes))]
+	name, gibibytes := formatVMName(s.vmCount), vmGibibytes[random.IntN(len(vmGibibytes))]
 	disk := s.addDisk(name + "-0")
 	s.vmCount++
 	spec := &apiv1.VmSpec{

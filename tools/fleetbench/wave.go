@@ -29,7 +29,8 @@ const (
 	rebootTime        = time.Second
 	healthPeriod      = time.Second
 	// maxPerSource lets the last few hosts of a wave use more of its slots.
-	maxPerSource = 8
+	maxPerSource          = 8
+	maxAnswerMilliseconds = 200
 )
 
 type interval struct{ start, end time.Time }
@@ -132,18 +133,23 @@ func (b *benchmark) runWave(ctx context.Context, waveIndex int, isUneven bool, c
 			if result.Wave, err = operator.GetWave(groupCtx, &apiv1.GetWaveRequest{TimeoutNs: int64(5 * time.Second)}); err != nil || result.State != apiv1.WaveState_WAVE_STATE_RUNNING {
 				return err
 			}
-			b.printProgress("%d hosts done, %d migrations completed, %d open", result.DoneCount, result.Drain.CompletedCount, result.Drain.OpenCount)
+			status, err := b.getStatus(groupCtx)
+			if err != nil {
+				return err
+			}
+			b.printProgress("%d hosts done, %d migrations completed, %d open; %d hosts and %d store nodes connected",
+				result.DoneCount, result.Drain.CompletedCount, result.Drain.OpenCount, status.ConnectedHostCount, status.ConnectedStoreCount)
 		}
 	})
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	drain := result.Drain
-	b.printTarget(result.DoneCount == drain.HostCount, "hosts emptied, rebooted and back in service", "%d of %d (1 real) in %.1f s",
-		result.DoneCount, drain.HostCount, time.Duration(drain.EndUnixNs-drain.StartUnixNs).Seconds())
 	if result.State != apiv1.WaveState_WAVE_STATE_FINISHED {
 		return nil, fmt.Errorf("the wave is in state %s: %s", result.State, result.Reason)
 	}
+	drain := result.Drain
+	b.printTarget(result.DoneCount == drain.HostCount, "hosts emptied, rebooted and back in service", "%d of %d (1 real) in %.1f s",
+		result.DoneCount, drain.HostCount, time.Duration(drain.EndUnixNs-drain.StartUnixNs).Seconds())
 	b.fleet.Update(func(*simhost.World) { result.transfers = b.transfers.intervals })
 	result.migrations, err = operator.ListAllMigrations(ctx, &apiv1.ListMigrationsRequest{DrainId: result.Id})
 	movedVMs, realCount := map[string]bool{}, 0
@@ -190,8 +196,8 @@ func (b *benchmark) patchSafeHosts(ctx context.Context) error {
 }
 
 func (b *benchmark) runInstantWave(ctx context.Context) error {
-	fmt.Println("Wave 1: instant simulated handoffs")
-	result, err := b.runWave(ctx, 0, false, func(context.Context) error { return nil })
+	fmt.Println("Wave 2: instant simulated handoffs")
+	result, err := b.runWave(ctx, 1, false, func(context.Context) error { return nil })
 	if err != nil {
 		return err
 	}
@@ -205,17 +211,16 @@ func (b *benchmark) runInstantWave(ctx context.Context) error {
 }
 
 func (b *benchmark) runUnevenWave(ctx context.Context) error {
-	fmt.Printf("Wave 2: log-normal pre-copy times with a median of %s\n", b.medianTransfer)
-	labels := []string{"wave status", "vm show"}
-	latencies := make([][]float64, len(labels))
-	result, err := b.runWave(ctx, 1, true, func(ctx context.Context) error {
+	fmt.Println("Wave 3: as wave 1, with no faults")
+	probes := b.buildProbes()
+	result, err := b.runWave(ctx, 2, true, func(ctx context.Context) error {
 		for ; ; time.Sleep(5 * pollInterval) {
-			for index, arguments := range [][]string{{"wave", "status"}, {"vm", "show", fmt.Sprintf("simulated-vm-%06d", rand.N(vmsPerHost*b.hostCount))}} {
-				duration, err := b.runCommand(ctx, arguments...)
-				if err != nil {
+			for _, next := range probes {
+				start := time.Now()
+				if err := next.run(ctx); err != nil {
 					return err
 				}
-				latencies[index] = append(latencies[index], figures.ToMilliseconds(duration))
+				next.latencies = append(next.latencies, figures.ToMilliseconds(time.Since(start)))
 			}
 		}
 	})
@@ -229,9 +234,37 @@ func (b *benchmark) runUnevenWave(ctx context.Context) error {
 	utilization := getUtilization(attempts, b.getConcurrency())
 	b.printTarget(utilization >= 0.9, "slots with an open attempt, until the last start", "%.1f%%", 100*utilization)
 	printFigure("slots with a pre-copy running on a host", "%.1f%%", 100*getUtilization(result.transfers, b.getConcurrency()))
-	for index, label := range labels {
-		latency := figures.NewDistribution(latencies[index])
-		b.printTarget(latency.Max <= 200, label+", whole command", "p50 %.0f ms, maximum %.0f ms of %d", latency.P50, latency.Max, latency.Count)
+	for _, next := range probes {
+		latency := figures.NewDistribution(next.latencies)
+		slowCount := len(slices.DeleteFunc(next.latencies, func(milliseconds float64) bool { return milliseconds <= maxAnswerMilliseconds }))
+		b.printTarget(slowCount == 0 || !next.hasTarget, next.label, "p50 %.0f ms, maximum %.0f ms, %d of %d above %d ms", latency.P50, latency.Max, slowCount, latency.Count, maxAnswerMilliseconds)
 	}
 	return b.printResources(ctx)
+}
+
+// probe is a request that is timed during a wave.
+type probe struct {
+	label     string
+	hasTarget bool
+	run       func(context.Context) error
+	latencies []float64
+}
+
+func (b *benchmark) buildProbes() []*probe {
+	drawVMName := func() string { return formatVMName(rand.N(vmsPerHost * b.hostCount)) }
+	return []*probe{
+		{label: "wave status, whole command", hasTarget: true, run: func(ctx context.Context) error {
+			_, err := b.runCommand(ctx, "wave", "status")
+			return err
+		}},
+		{label: "vm show, whole command", hasTarget: true, run: func(ctx context.Context) error {
+			_, err := b.runCommand(ctx, "vm", "show", drawVMName())
+			return err
+		}},
+		{label: "GetWave on an open connection", run: func(ctx context.Context) error {
+			_, err := b.cluster.Operator.GetWave(ctx, &apiv1.GetWaveRequest{})
+			return err
+		}},
+		{label: "version, a command that calls nothing", run: func(ctx context.Context) error { return exec.CommandContext(ctx, b.binary, "version").Run() }},
+	}
 }

@@ -217,7 +217,10 @@ func (c *Core) advanceAttempt(v *vm) {
 	if a.State != previousState && a.isInDoubt() {
 		c.config.Logger.Warn("a VM is paused by a handoff in doubt",
 			"vm", a.VmName, "migration_id", formatID(a.Id), "state", a.State.String())
-		c.chargeLongPause(a)
+		// A source that merely has not answered yet has paused nothing.
+		if !isSourceSettled || !v.IsActive {
+			c.chargeLongPause(a)
+		}
 		// A new leader must show this even while the source is disconnected.
 		c.save(a.stored)
 	}

@@ -62,12 +62,31 @@ func buildFleet(b *testing.B, hostCount, vmsPerHost, storeCount int) ([]record.R
 	return records, hellos
 }
 
+func buildStoreHellos(records []record.Record) map[string]*apiv1.StoreHello {
+	hellos := map[string]*apiv1.StoreHello{}
+	for _, value := range records {
+		disk, isDisk := value.(*record.Disk)
+		if !isDisk {
+			continue
+		}
+		for _, member := range disk.Segments[0].Members {
+			if hellos[member.Store] == nil {
+				hellos[member.Store] = &apiv1.StoreHello{Address: member.Address, Position: &apiv1.StorePosition{Incarnation: member.Incarnation}}
+			}
+			hello := hellos[member.Store]
+			hello.Segments = append(hello.Segments, &apiv1.SegmentReport{DiskId: disk.Id, ConfigurationVersion: 1, IsVoting: true})
+		}
+	}
+	return hellos
+}
+
 // BenchmarkTakeover measures a new leader's work for a fleet with 15 VMs per host. Use -benchtime 1x.
 func BenchmarkTakeover(b *testing.B) {
 	for _, hostCount := range []int{4000, 40_000} {
 		b.Run(fmt.Sprint(hostCount), func(b *testing.B) {
 			for b.Loop() {
 				records, hellos := buildFleet(b, hostCount, 15, hostCount/100)
+				storeHellos := buildStoreHellos(records)
 				runtime.GC()
 				config := core.Config{Sink: discardingSink{}, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler)}
 				start := time.Now()
@@ -82,6 +101,15 @@ func BenchmarkTakeover(b *testing.B) {
 					running.Settle()
 				}
 				b.ReportMetric(time.Since(start).Seconds(), "s/hellos")
+
+				start = time.Now()
+				for index := range hostCount / 100 {
+					name := fmt.Sprintf("store-%d", index)
+					running.ConnectStore(name, core.Session(hostCount+index+1), storeHellos[name])
+					running.Settle()
+				}
+				b.ReportMetric(time.Since(start).Seconds(), "s/store-hellos")
+				require.Zero(b, running.GetClusterStatus().DegradedSegmentCount)
 
 				start = time.Now()
 				_, err = running.ListVMs(&apiv1.ListVmsRequest{States: []apiv1.VmState{stateLost}})

@@ -23,6 +23,11 @@ import (
 const (
 	// maxQueuedEnvelopes is where the nodes' streams start to wait for the leader.
 	maxQueuedEnvelopes = 4096
+	// The Hello of an idle node is replayed to a new leader only while the queue is this
+	// short, so that the reports of open attempts do not wait behind the whole fleet.
+	// The stores' Hellos cost the most and no migration needs them, so they come last.
+	hostReplayBacklog  = 128
+	storeReplayBacklog = 16
 	// isolationTimeout is how long a gateway without a leader keeps its nodes.
 	isolationTimeout = 6 * time.Second
 	relinkDelay      = 50 * time.Millisecond

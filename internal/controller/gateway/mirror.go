@@ -84,6 +84,8 @@ func (m *hostMirror) applyCopy(report *apiv1.CopyReport) {
 	}
 }
 
+func (*hostMirror) getReplayBacklog() int { return hostReplayBacklog }
+
 func (m *hostMirror) buildHello() *relay.Envelope {
 	hello := proto.CloneOf(m.description)
 	hello.Copies, hello.Results = slices.Collect(maps.Values(m.copies)), slices.Collect(maps.Values(m.results))
@@ -139,6 +141,8 @@ func (m *storeMirror) apply(message *apiv1.StoreMessage) (*relay.Envelope, error
 	}
 	return wrapStoreMessage(message), nil
 }
+
+func (*storeMirror) getReplayBacklog() int { return storeReplayBacklog }
 
 func (m *storeMirror) buildHello() *relay.Envelope {
 	hello := proto.CloneOf(m.description)

@@ -31,6 +31,8 @@ type mirror[Message, Command any] interface {
 	classify(message *Message) (isHello, isHeartbeat bool)
 	// apply validates and records a message, and returns what the leader needs of it, or nil.
 	apply(message *Message) (*relay.Envelope, error)
+	// getReplayBacklog returns the length of the leader's queue above which a heartbeat replays no Hello.
+	getReplayBacklog() int
 	// buildHello returns a Hello with the current state.
 	buildHello() *relay.Envelope
 	// unwrap records a command, and returns what the node needs of it, or nil.
@@ -111,6 +113,10 @@ func (s *session[Message, Command]) relayMessage(message *Message) error {
 	link := s.gateway.link.Load()
 
 	s.mutex.Lock()
+	if link != nil && link != s.link && isHeartbeat && len(link.queue) > s.mirror.getReplayBacklog() {
+		// A later heartbeat replays the Hello, and the mirror keeps this one's reports until then.
+		link = nil
+	}
 	var hello *relay.Envelope
 	if link != nil && link != s.link && !isHello {
 		hello = s.mirror.buildHello()

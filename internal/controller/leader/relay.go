@@ -3,6 +3,7 @@ package leader
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -90,6 +91,7 @@ func (l *Leader) ServeGateway(name string, stream relay.RelayService_RelayServer
 		link.nodes = nil
 		delete(l.links, link)
 	})
+	slog.Info("the link of a gateway has ended", "controller", name, "error", err)
 	return err
 }
 
