@@ -58,7 +58,7 @@ type Engine struct {
 	maintenanceMutex sync.Mutex
 	commitMutex      sync.Mutex
 	superblockMutex  sync.Mutex
-	mutex            sync.Mutex
+	mutex            spinningMutex
 
 	index index
 	files fileTable
