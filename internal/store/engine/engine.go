@@ -239,6 +239,9 @@ func (e *Engine) storeWrite(key SegmentKey, write Write, isSettled bool) (Positi
 	if err := write.verifyData(); err != nil {
 		return 0, err
 	}
+	// The last page is copied after the unlock, so that its cache misses delay nobody else.
+	var pending pageCopy
+	defer pending.finishCopy()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	record := appendExtentRecord(e.record[:0], key, extent, isSettled)
@@ -255,7 +258,7 @@ func (e *Engine) storeWrite(key SegmentKey, write Write, isSettled bool) (Positi
 	s := e.index.ensureSegment(key)
 	for i, checksum := range write.Checksums {
 		block := write.FirstBlock + uint64(i)
-		stored := entry{write.Version, checksum, e.log.appendPage(getPage(write.Data, i), checksum, s.getOwner(block))}
+		stored := entry{write.Version, checksum, e.log.appendPage(getPage(write.Data, i), checksum, s.getOwner(block), &pending)}
 		record = appendBlockReference(record, stored)
 		e.index.putBlock(s, block, stored, isSettled)
 	}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"math/bits"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -19,6 +20,9 @@ type batch struct {
 	// pages has a power-of-two capacity, which the Go allocator aligns to a page.
 	pages   []byte
 	records []byte
+	// copies counts the data pages that writers are filling without the engine's
+	// mutex. Add requires that mutex. Whoever reads or moves pages waits first.
+	copies sync.WaitGroup
 }
 
 func (b *batch) getPageCount() int {
@@ -30,6 +34,7 @@ func (b *batch) getAddress() address { return address{b.file.slot, b.firstPage} 
 func (b *batch) resizePages(pageCount int) {
 	sizeBytes := pageCount * pageBytes
 	if sizeBytes > cap(b.pages) {
+		b.copies.Wait()
 		b.pages = append(make([]byte, 0, 1<<bits.Len(uint(sizeBytes-1))), b.pages...)
 	}
 	b.pages = b.pages[:sizeBytes]
@@ -92,8 +97,25 @@ func (w *logWriter) reserveSpace(dataPageCount, recordBytes, keptFileCount int) 
 	return w.files.ensureFreeFiles(keptFileCount)
 }
 
-// appendPage adds a data page, for which space is reserved.
-func (w *logWriter) appendPage(data []byte, checksum uint32, owner pageOwner) location {
+// pageCopy is a data page of a batch that is not filled yet.
+type pageCopy struct {
+	batch               *batch
+	destination, source []byte
+}
+
+// finishCopy fills the page, if there is one. It needs no lock.
+func (c *pageCopy) finishCopy() {
+	if c.batch != nil {
+		copy(c.destination, c.source)
+		c.batch.copies.Done()
+		c.batch = nil
+	}
+}
+
+// appendPage adds a data page, for which space is reserved. It finishes the
+// previous copy in pending and leaves its own there, which the caller must finish.
+func (w *logWriter) appendPage(data []byte, checksum uint32, owner pageOwner, pending *pageCopy) location {
+	pending.finishCopy()
 	b := w.getCurrentBatch()
 	if w.getFreePageCount(b) == 0 {
 		b = w.startBatch(w.files.takeFreeFile(), 0)
@@ -101,7 +123,8 @@ func (w *logWriter) appendPage(data []byte, checksum uint32, owner pageOwner) lo
 	b.header.dataPageCount++
 	b.header.dataDigest = extendDataDigest(b.header.dataDigest, checksum)
 	b.resizePages(1 + int(b.header.dataPageCount))
-	copy(getPage(b.pages, int(b.header.dataPageCount)), data)
+	b.copies.Add(1)
+	*pending = pageCopy{b, getPage(b.pages, int(b.header.dataPageCount)), data}
 	w.pendingBytes += pageBytes
 	page := b.firstPage + b.header.dataPageCount
 	w.files.claimPage(b.file, page, owner)
@@ -126,6 +149,7 @@ func (w *logWriter) findPendingPage(file *logFile, page uint32) []byte {
 	for _, batches := range [...][]*batch{w.flushing, w.open} {
 		for _, b := range batches {
 			if b.file == file && page > b.firstPage && page <= b.firstPage+b.header.dataPageCount {
+				b.copies.Wait()
 				return getPage(b.pages, int(page-b.firstPage))
 			}
 		}
@@ -162,6 +186,7 @@ func (w *logWriter) sealCommit(position Position, hasParity bool) {
 // engine's mutex, under which readers may copy the data pages meanwhile.
 func (w *logWriter) flushCommit() error {
 	for _, b := range w.flushing {
+		b.copies.Wait()
 		inlineBytes := copy(b.pages[batchHeaderBytes:pageBytes], b.records)
 		clear(b.pages[batchHeaderBytes+inlineBytes : pageBytes])
 		overflow := b.pages[(1+int(b.header.dataPageCount))*pageBytes:]
