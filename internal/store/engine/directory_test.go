@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -78,6 +79,44 @@ func TestConcurrentUse(t *testing.T) {
 	defer e.Close()
 	for block := range uint64(blockCount) {
 		requireData(t, e, block, latest[block].Load())
+	}
+}
+
+// TestConcurrentWriters has batches grow, be read and be committed while other
+// writers still copy into them.
+func TestConcurrentWriters(t *testing.T) {
+	const writerCount, blockCount = 8, 4000
+	system := openTestDirectory(t, t.TempDir())
+	e := openEngine(t, system, 16*MinFileBytes)
+	var group errgroup.Group
+	for writer := range uint64(writerCount) {
+		group.Go(func() (err error) {
+			blocks, data := make([]Block, writerCount), make([]byte, writerCount*pageBytes)
+			for block := writer; block < blockCount && err == nil; block += writerCount {
+				version := newVersion(1, block+1)
+				page := newBlockData(testKey, block, version)
+				write := Write{Version: version, FirstBlock: block, BlockCount: 1, Data: page, Checksums: []uint32{ComputeChecksum(page)}}
+				if _, err := e.Write(testKey, write); err != nil {
+					return err
+				}
+				e.Read(testKey, block-writer, blocks, data)
+				if slices.ContainsFunc(blocks, func(read Block) bool { return read.State == BlockCorrupt }) {
+					return fmt.Errorf("blocks from %d read as %+v", block-writer, blocks)
+				}
+				if block%101 == 0 {
+					_, err = e.Commit()
+				}
+			}
+			return err
+		})
+	}
+	require.NoError(t, group.Wait())
+	require.NoError(t, e.Close())
+
+	e = openEngine(t, system, 0)
+	defer e.Close()
+	for block := range uint64(blockCount) {
+		requireData(t, e, block, block+1)
 	}
 }
 
