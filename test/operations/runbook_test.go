@@ -22,18 +22,7 @@ func TestRunbookPage(t *testing.T) {
 		s.requireGuestProgress()
 	}
 
-	// The destination loses power between the release and the Commit.
-	subscription, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	powerErrors := make(chan error, 1)
-	powerOff := sync.OnceFunc(func() { powerErrors <- destination.PowerOff() })
-	for _, host := range []*localcluster.Node{source, destination} {
-		require.NoError(t, host.SubscribePhases(subscription, []fault.Phase{fault.PhaseCommit}, func(fault.PhaseEvent) { powerOff() }))
-	}
-	s.runScript("drainless vm migrate database --to host-1 --max-pause 1m --no-wait")
-	s.waitForOutput("drainless migration list --open", "in_doubt")
-	require.NoError(t, <-powerErrors)
-	cancel()
+	powerOffBeforeCommit(s, source, destination)
 	require.NoError(t, destination.Start(t.Context()))
 	s.waitForOutput("drainless migration list --open", "unresolvable")
 	runProcedure("A paused VM", "unresolvable")
@@ -55,4 +44,33 @@ func TestRunbookPage(t *testing.T) {
 	s.runScript(`ln -s "$CLUSTER/authority" ca; ln -s "$CLUSTER/pki/host-1" host-1`)
 	runProcedure("A node that does not connect", `host "host-1" are valid`)
 	runProcedure("An expiring certificate", "Wrote")
+}
+
+// powerOffBeforeCommit powers off the destination after the source has released the
+// VM and before it sends Commit. The attempt's id selects the message that the commit
+// phase precedes, so the VM moves back and forth until the source reaches that phase.
+func powerOffBeforeCommit(s *shell, source, destination *localcluster.Node) {
+	subscription, cancel := context.WithCancel(s.t.Context())
+	defer cancel()
+	powerErrors := make(chan error, 1)
+	powerOff := sync.OnceFunc(func() { powerErrors <- destination.PowerOff() })
+	require.NoError(s.t, source.SubscribePhases(subscription, []fault.Phase{fault.PhaseCommit}, func(event fault.PhaseEvent) {
+		if event.Source == source.Name {
+			powerOff()
+		}
+	}))
+	for {
+		s.runScript("drainless vm migrate database --max-pause 1m --no-wait --to " + destination.Name)
+		waitForMatch(s.t, "completed|powered off", func() string {
+			if len(powerErrors) > 0 {
+				return "powered off"
+			}
+			return s.runScript("drainless migration list --limit 1")
+		})
+		if len(powerErrors) > 0 {
+			require.NoError(s.t, <-powerErrors)
+			return
+		}
+		s.runScript("drainless vm migrate database --max-pause 1m --to " + source.Name)
+	}
 }
