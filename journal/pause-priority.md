@@ -49,6 +49,17 @@ Raising priority at the receipt of the barrier starved the controller that was s
 
 `storm-mixed.yaml` has a second problem. Its load alone takes 25 of the 32 CPUs, and the 2,010 launches and first rounds then starve the store nodes, each of which has the share of one guest. The median I/O stall was 2.8 to 3.1 s. With `--store-cpus 8` it was 188 ms. A crowded local cluster now raises the weight of its store nodes and controllers instead, which leaves all CPUs to the pauses.
 
+## Many pre-copies on one host
+
+A default `host drain` opens 16 attempts at once, and the source's guests then stalled at its start. 15 VMs of 64 MiB, shared machine, longest I/O stall of three alternating runs:
+
+| Variant | Old (ms) | New (ms) |
+|---|---|---|
+| At most two launches and two first rounds per host | 121 to 372 | 121 to 260 |
+| The same, with the source's mapping of guest memory inside the slot, and all Go processors reserved before the dial | 245 to 298 | 31 to 66 |
+
+The first guess, that sending was the cause, was wrong. The two parts of the second step were not measured apart.
+
 ## One memory stream or several
 
 Commit 9852146 stripes the pre-copy of a large VM over four TLS connections. Two rounds of `large-vm.yaml`, one run each:

@@ -26,16 +26,17 @@ import (
 )
 
 type agent struct {
-	ctx           context.Context
-	config        Config
-	machineConfig handoff.Config
-	memoryBytes   uint64
-	logger        *slog.Logger
-	runtime       *runtimeDirectory
-	storePool     *pool.Pool
-	monitor       vmm.Monitor
-	priority      pausePriority
-	turns         *pauseTurns
+	ctx                          context.Context
+	config                       Config
+	machineConfig                handoff.Config
+	memoryBytes                  uint64
+	logger                       *slog.Logger
+	runtime                      *runtimeDirectory
+	storePool                    *pool.Pool
+	monitor                      vmm.Monitor
+	priority                     pausePriority
+	launchSlots, firstRoundSlots slots
+	turns                        *pauseTurns
 
 	mutex sync.Mutex
 	// vms keeps every VM that this boot has seen, because its grant floor must
@@ -85,8 +86,10 @@ func Run(ctx context.Context, config Config) error {
 			Standin: standin.Config{GuestBinary: config.GuestBinary, HistoryDirectory: config.HistoryDirectory},
 			QEMU:    config.QEMU,
 		}),
-		turns: newPauseTurns(),
-		vms:   map[uint64]*vm{},
+		turns:           newPauseTurns(),
+		launchSlots:     newSlots(bulkSlotCount),
+		firstRoundSlots: newSlots(bulkSlotCount),
+		vms:             map[uint64]*vm{},
 	}
 	if config.IsRealtimePause {
 		if err := a.priority.enableRealtime(); err != nil {

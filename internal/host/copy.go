@@ -101,7 +101,17 @@ func adoptCopy(v *vm, record *handoff.Record) (*vmCopy, error) {
 }
 
 func (c *vmCopy) launch(isIncoming bool) error {
-	err := os.Mkdir(c.directory, 0o700)
+	if launchSlots := c.vm.agent.launchSlots; isIncoming {
+		select {
+		case <-launchSlots:
+			defer launchSlots.releaseSlot()
+		case <-c.ctx.Done():
+		}
+	}
+	err := c.ctx.Err()
+	if err == nil {
+		err = os.Mkdir(c.directory, 0o700)
+	}
 	if err == nil {
 		err = saveMessage(filepath.Join(c.directory, assignmentFileName), c.assignment)
 	}

@@ -12,15 +12,18 @@ import (
 	"drainless/internal/vmm"
 )
 
-// precopy copies memory until the Machine has permitted the pause.
-func (t *transfer) precopy() error {
+// precopy copies memory until the Machine has permitted the pause. It calls
+// releaseSlot before it waits for that permission.
+func (t *transfer) precopy(releaseSlot func()) error {
 	if outgoing, isSelfPausing := t.outgoing.(vmm.SelfPausingOutgoing); isSelfPausing {
+		releaseSlot()
 		return t.precopySelfPausing(outgoing)
 	}
 	policy := newConvergence(t.source.vm.agent.machineConfig.GetMaxPause(t.command.Options))
 	if err := t.sendRound(policy); err != nil {
 		return err
 	}
+	releaseSlot()
 	notBefore, err := t.waitForPausePermission(func() (time.Duration, error) {
 		return max(waitRoundInterval, 2*policy.getMaxIdleTime()), t.sendRound(policy)
 	})

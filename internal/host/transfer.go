@@ -11,6 +11,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/fault"
 	"drainless/internal/handoff"
+	"drainless/internal/processors"
 	"drainless/internal/vmm"
 )
 
@@ -104,6 +105,7 @@ func (t *transfer) fail(cause error) {
 }
 
 func (t *transfer) run(instance vmm.Instance) (err error) {
+	defer processors.Reserve()() // Disk requests must not wait behind the TLS handshake.
 	v, command := t.source.vm, t.command
 	event := newPhaseEvent(command.Assignment, v.agent.machineConfig.Host, command.Destination)
 	v.agent.config.Injector.ReachPhase(*event)
@@ -129,14 +131,19 @@ func (t *transfer) run(instance vmm.Instance) (err error) {
 	if err := t.stream.sendMessage(prepare); err != nil {
 		return err
 	}
-	if t.outgoing, err = instance.StartOutgoing(t.ctx, t.sendChunk); err != nil {
-		return err
-	}
 	// Allocating a large guest's memory can take longer than peerTimeout.
 	if err := t.waitWithKeepalive(t.stream.launched); err != nil {
 		return err
 	}
-	if err := t.precopy(); err != nil {
+	releaseSlot, err := t.takeFirstRoundSlot()
+	if err != nil {
+		return err
+	}
+	defer releaseSlot()
+	if t.outgoing, err = instance.StartOutgoing(t.ctx, t.sendChunk); err != nil {
+		return err
+	}
+	if err := t.precopy(releaseSlot); err != nil {
 		return err
 	}
 	if err := t.pauseAndSend(instance); err != nil {
