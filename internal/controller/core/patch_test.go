@@ -403,7 +403,7 @@ func TestWaveWaitsForADestinationThatADrainKeepsBusy(t *testing.T) {
 
 // TestWaveUnderRandomFaults powers each claimed host off at once, while agents and the controller crash.
 func TestWaveUnderRandomFaults(t *testing.T) {
-	for seed := range uint64(*seedCount) {
+	for seed := range *seedCount {
 		c := newCluster(t, seed, 7, 3)
 		var names []string
 		for index, h := range c.hosts[:5] {
