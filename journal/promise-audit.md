@@ -66,6 +66,16 @@ longer migrates twice without progress, and neither version migrated during the 
 `TestFrozenDestinationCostsARollback` is unchanged. Its SIGSTOP now returns only once the process has stopped, which
 makes the fault certain and so weakens nothing.
 
+A second model, which wrote none of these changes, checked five more by reading each test before and after:
+
+| Change | Verdict |
+|---|---|
+| babd35f: after a rollback the simulation waits for slow routes to end before it counts as settled | Accepted. No assertion changed, and the oracles run during the wait. It removes one schedule: a second replica is lost while a rollback is still undetected because its only witness is unreachable. That is two lost members, for which the store is documented to wait. The reads with each node slowed in turn still follow. |
+| 6c48f00: `onPhase` subscribes to all phases at once | Stricter. Every handler now runs, and the pause test waits for the freeze and for the resume, so a lost subscription fails it. |
+| 02107fd: attempts with no barrier time are left out of the start spread | As strict for the first attempts of a round that fits its concurrency, which are judged together whatever their barrier. Weaker for retries and for split rounds: an attempt with no barrier time is skipped even in a run with no failover. Its pause still counts in the pause figures, and `core/wave_test.go` requires that a pause starts at its barrier's time. Not tightened: a run with external faults does not know of a failover. |
+| The audit's rebuild check requires three voters after the failure | As strict for a killed node, which cannot vote, right for a frozen one, and it now covers every segment. It was weaker for a wipe: a wiped founding member that voted again without a rebuild passed, if any other member was rebuilt. Such a member no longer counts, which `test_wiped_member_that_votes_without_a_rebuild_is_reported` tests. |
+| `TestBarrierPauseMayUseHalfOfTheDeadline` | Its bounds are the same: 3 MiB fits and 5 MiB does not. One assertion was reversed with the policy, since every pause at a barrier may now use half of the deadline, not only an overdue one. The test instead requires that a pause with no barrier may not. It injects no fault, and the deadline is unchanged. |
+
 ## Latency with a failed store node
 
 `paced.yaml`'s load, on 22 to 32 cores that other work was using, at nice 10. Each checked run but the marked one rebuilt

@@ -132,7 +132,8 @@ def _check_latency(
 
     faults = report["fault_log"]
     failure_ns = wave_start_ns + int((faults[-1]["start_s"] + WAVE_START_TOLERANCE_S) * 1e9)
-    vote_times_s = [get_wave_seconds(time_ns) for time_ns in check_rebuilds(checked.history, failure_ns, findings)]
+    wiped_node = faults[-1]["node"] if faults[-1]["action"] == "wipe" else ""
+    vote_times_s = [get_wave_seconds(time_ns) for time_ns in check_rebuilds(checked.history, failure_ns, findings, wiped_node)]
     longest_ms: Counter[int] = Counter()
     for boot in checked.boots:
         for request in boot.requests:

@@ -50,15 +50,17 @@ def count_rejected_writes(history: History) -> int:
     return sum(record.epoch is not None and not record.is_accepted for records in history.segments.values() for record in records)
 
 
-def check_rebuilds(history: History, failure_ns: int, findings: Findings) -> list[int]:
+def check_rebuilds(history: History, failure_ns: int, findings: Findings, wiped_node: str = "") -> list[int]:
     """Requires that some member was rebuilt, and that three members of each segment voted after `failure_ns`.
 
+    A founding member on `wiped_node` has lost its data, so it does not count.
     Returns the time of each rebuilt member's first vote.
     """
     vote_times_ns = []
     for key, records in history.segments.items():
         last_version = max(record.config_version for record in records)
         votes = [record for record in records if record.config_version == last_version and record.is_voting]
+        votes = [record for record in votes if record.node != wiped_node or record.joined_version > 1]
         if len({record.node for record in votes if record.time_ns > failure_ns}) < REPLICA_COUNT:
             findings.add("unfinished_rebuild", f"segment {key} has fewer than {REPLICA_COUNT} voters after the failure")
         elif rebuilt_votes := [record.time_ns for record in votes if record.joined_version > 1]:

@@ -79,6 +79,15 @@ class ReplicaTest(unittest.TestCase):
             check_fences(History(segments={("disk", 0): records + extra}), findings)
             self.assertEqual(set(findings.counts), expected)
 
+    def test_wiped_member_that_votes_without_a_rebuild_is_reported(self) -> None:
+        founders = [make_record(1, node, (1, 1)) for node in "abc"]
+        rebuilt = [ReplicaRecord(1, node, ord(node), 2, 2, True, (1, 1), None, 1, (0, 1), False) for node in "abc"]
+        history = History(segments={("disk", 0): founders, ("disk", 1): rebuilt})
+        for wiped_node, expected in (("", set()), ("a", {"unfinished_rebuild"})):
+            findings = Findings()
+            check_rebuilds(history, 0, findings, wiped_node)
+            self.assertEqual(set(findings.counts), expected)
+
     def test_rebuild_without_a_third_voter_is_reported(self) -> None:
         records = [make_record(1, "a", (1, 1)), make_record(2, "b", (1, 1), version=2), make_record(3, "c", (1, 1), version=2)]
         findings = Findings()
