@@ -172,7 +172,7 @@ func (w *world) settleCluster(isFinal bool) {
 	f := &w.faults
 	w.recordEvent("the faults stop")
 	f.isSettling, f.firstPhase, f.furtherPhases, w.network.messageFaults = true, phaseNone, nil, nil
-	w.network.setConditions(calmConditions, calmConditions)
+	w.network.setConditions(faultFreeConditions, faultFreeConditions)
 	for _, h := range w.hosts {
 		h.crashCountdown = 0
 	}

@@ -8,8 +8,8 @@ import (
 	"drainless/internal/store/storetest"
 )
 
-// calmConditions are those of a network without faults.
-var calmConditions = storetest.Conditions{MinDelay: 20 * time.Microsecond, MaxDelay: 500 * time.Microsecond}
+// faultFreeConditions are those of a network without faults.
+var faultFreeConditions = storetest.Conditions{MinDelay: 20 * time.Microsecond, MaxDelay: 500 * time.Microsecond}
 
 // profile is the configuration that a seed draws. Each seed has its own mix of
 // faults, so that a combination that is rare on average is frequent in some runs.

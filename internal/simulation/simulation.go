@@ -112,7 +112,7 @@ func (w *world) startCluster() {
 	// The production controller admits the nodes and places the segments.
 	w.Authority.SetDown(true)
 	w.Network.Filter = w.network.filterStorePacket
-	w.network.setConditions(calmConditions, calmConditions)
+	w.network.setConditions(faultFreeConditions, faultFreeConditions)
 	w.recordEvent("profile %+v", w.profile)
 	w.controller.start()
 	for index := range w.profile.hostCount {
