@@ -77,10 +77,42 @@ A storm refused 260 migrations for an unreachable quorum, with one node down and
 | Groups of 128 KiB instead of 1 MiB, and socket buffers of 64 KiB | Reads 212,000 and 223,000 against 226,000 IOPS, with 6% and 11% less store CPU; writes 79,000 against 85,000 |
 | All processors at peak load | Writes 102,000 against 104,000 IOPS, with 16% more host CPU |
 
+## Peak throughput
+
+A later pass profiled `store-write.yaml` and `store-read.yaml` for CPU time, blocking and mutex delay. "Idle" is the number of the
+machine's 32 CPUs that were idle during the run. It decides IOPS more than any change below does: one build read 184,000 per
+second with 1 idle and 486,000 with 17.
+
+| Change | Reason | Gain by itself |
+|---|---|---|
+| tmpfs pages go through a mapping once they have been written | `pread` was 25% of a store's time for reads, and compaction 23% for writes | Engine overwrites: 3.7, 5.5, 4.7 to 3.0, 3.8, 3.6 µs. Reads, side by side: 184,000 to 235,000 IOPS, store 14.9 to 11.5 µs. Nothing on a disk. |
+| A chunk's extent list is sized first | Under random writes every comparison of replicas lists every chunk, and `growslice` was all of that hold | At most 1.3% of the store by the profile; too small to time |
+| The engine's mutex is polled for about 20 µs | It was held a quarter of the time, yet 2.4 goroutines per node waited on mutexes on average: `sync.Mutex` sleeps almost at once | With 8 processors: 137,000 (profiled) to 195,000 IOPS, store 61 to 55 µs. Governed: 161,000 at 19 idle to 174,000 at 8. One run each. |
+| A write's last page is copied after the unlock | The copy misses the cache | 174,000 to 183,000 IOPS, store 49 to 46 µs. One run, so within the noise. |
+
+All four, old and new alternately, at 3 to 10 idle:
+
+| Load | Old IOPS | New IOPS | Store µs, old | New | Host µs, old | New |
+|---|---|---|---|---|---|---|
+| Writes | 145,000, 126,000, 81,000 | 165,000, 190,000, 93,000 | 36, 35, 39 | 32, 30, 35 | 20, 18, 20 | 22, 18, 23 |
+| Reads | 287,000, 341,000, 321,000 | 387,000, 448,000, 291,000 | 14, 12, 14 | 11, 11, 11 | 8, 7, 9 | 10, 10, 9 |
+
+The last new read had 5 idle, and its old one 9. `paced.yaml`, side by side, is unchanged: the store used 13.9 and 14.6 s before,
+13.8 and 14.8 s after.
+
+The governor was a wrong guess. It does keep daemons at 1 to 4 processors at peak load, but a minimum of 6 or 8 gave no gain at equal
+idle (reads 187,000 to 182,000 and 216,000 to 203,000, writes 80,000 to 81,000) and cost 20 to 50% more CPU time.
+
 ## What remains
 
-The targets of 200,000 writes and 500,000 reads per second, and 20,000 writes per store core, are missed: the best runs have
-104,000, 270,000 and 19,000. For writes, the next step is to shard the engine or to take the 4 KiB copy out of its mutex, and
-to compact in parallel. On tmpfs, `pread` is 24% of a read, which a mapping would cut. For reads no single stage was saturated,
-and the cause of the limit was not found. A host computes a write's checksums once per replica, which is 8% of its time.
-A replay was not measured by itself; it takes the batched path, and has no slack on its way to the replicas.
+The target of 20,000 writes per store core is met in those three runs, with 28,000 to 33,000. Those of 200,000 writes and 500,000
+reads per second are missed, and no run had the machine to itself.
+
+- Reads saturate no goroutine or mutex. With 1,024 pending, 500,000 per second needs a round trip of 2 ms, and a batch passes through
+  guest, host, store and host in turn, each a wake-up that waits for a CPU. The rest of the profile is sockets, AES and copies.
+- Writes still share one mutex per node. Its holds are the map of unsettled blocks and settling, and the next step is to shard it.
+  Maintenance is down to 8% of a node's time.
+- While a log grows, `fallocate` is up to 27% of a node's time. If maintenance is starved, writers call it under the engine's mutex.
+- Replicas under random writes differ in nearly every chunk, since their watermarks differ, so each comparison lists them all.
+- A host computes a write's checksums once per replica, which is 8% of its time.
+- A replay was not measured by itself; it takes the batched path, and has no slack on its way to the replicas.
