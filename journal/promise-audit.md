@@ -44,10 +44,10 @@ one was invalid for rollbacks at the deadline; their later runs, with up to 89 r
 | The docs did not say that `vm stop` gives up on pending requests after 10 s. | Review | Documented as a limit of P2. |
 | No test covered "no dial or process start in the pause", and five kinds of reported incident had none on real processes. Five parsers had no fuzz test. | Review | `test/e2e/resources_test.go` and `incident_test.go`; fuzz tests for tokens, block stamps, `--etcd-cluster`, `--machines` and `--block-sizes` |
 
-**Not fixed.** `store remove` of a healthy node replaces a voter with a member that needs both other replicas. One disk
+**Fixed later**, in another way: see [retired-source.md](retired-source.md). `store remove` of a healthy node replaces a voter with a member that needs both other replicas. One disk
 loss during that rebuild therefore ends the segment, although the removed node still has its data. That follows from the
 membership rule. The remedy is a fourth, non-voting member that copies first, which changes the configuration format
-and needs the simulation again. It is listed under the limits.
+and needs the simulation again.
 
 ## Changed tests that were checked
 

@@ -49,6 +49,11 @@ type SegmentConfig struct {
 	Index        uint32               `json:"index"`
 	Version      uint32               `json:"version"`
 	Members      [ReplicaCount]Member `json:"members"`
+	// Retired is the member that version RetiredVersion replaced. It does not vote,
+	// but the member that joined in that version may rebuild from it. Both are zero
+	// unless another member was lost before that rebuild finished.
+	Retired        Member `json:"retired,omitzero"`
+	RetiredVersion uint32 `json:"retired_version,omitzero"`
 }
 
 // Claim is a statement that a controller signs.

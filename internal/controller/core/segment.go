@@ -149,12 +149,20 @@ func (c *Core) updateMembers(s *segment) {
 			testhook.MarkBranch("controller.replace_member")
 			members := slices.Clone(s.Members)
 			members[memberIndex] = successor.newMember(s.Version + 1)
+			s.Retired, s.RetiredVersion, s.IsRetiredSource = nil, 0, false
 			if replaced := s.replicas[memberIndex].store; replaced != successor {
+				s.Retired, s.RetiredVersion = s.Members[memberIndex], s.Version+1
 				c.setReplacedStores(s, addItem(s.ReplacedStores, replaced.Name))
 			}
 			c.setConfiguration(s, s.Version+1, members)
 			return
 		}
+	}
+	if s.needsRetiredSource() {
+		testhook.MarkBranch("controller.retired_source")
+		s.IsRetiredSource = true
+		c.setConfiguration(s, s.Version+1, s.Members)
+		return
 	}
 	for memberIndex, member := range s.Members {
 		if address := s.replicas[memberIndex].store.Address; s.isCurrent(memberIndex) && address != member.Address {
@@ -165,6 +173,24 @@ func (c *Core) updateMembers(s *segment) {
 			return
 		}
 	}
+}
+
+// needsRetiredSource reports whether the newest member rebuilds, one of its peers
+// votes and the other is lost. If the newest member has begun to vote since its
+// report, it ignores the retired one.
+func (s *segment) needsRetiredSource() bool {
+	if s.Retired == nil || s.IsRetiredSource || s.countVoters() != 1 {
+		return false
+	}
+	isRebuilding, isPeerLost := false, false
+	for memberIndex, member := range s.replicas {
+		if s.Members[memberIndex].JoinedVersion == s.RetiredVersion {
+			isRebuilding = s.isCurrent(memberIndex) && member.reportedVersion == s.Version && !member.isVoting
+		} else if member.store.isDead || member.store.isConnected() && !s.isCurrent(memberIndex) {
+			isPeerLost = true
+		}
+	}
+	return isRebuilding && isPeerLost
 }
 
 func (c *Core) setReplacedStores(s *segment, names []string) {
@@ -229,7 +255,11 @@ func (c *Core) adoptConfiguration(s *segment, token []byte) {
 	testhook.MarkBranch("controller.adopted_configuration")
 	var members []*record.Member
 	for _, member := range config.Members {
-		members = append(members, &record.Member{Store: member.Node, Address: member.Address, Incarnation: member.Incarnation, JoinedVersion: member.JoinedVersion})
+		members = append(members, convertToRecordMember(member))
+	}
+	s.Retired, s.RetiredVersion, s.IsRetiredSource = nil, config.RetiredVersion, config.RetiredVersion != 0
+	if s.IsRetiredSource {
+		s.Retired = convertToRecordMember(config.Retired)
 	}
 	c.setConfiguration(s, config.Version, members)
 	c.endGroup()
@@ -260,7 +290,18 @@ func (c *Core) signSegment(s *segment) []byte {
 	d := s.disk
 	config := vdisk.SegmentConfig{Disk: vdisk.ID(d.Id), DiskBytes: d.SizeBytes, SegmentBytes: d.SegmentBytes, Index: s.index, Version: s.Version}
 	for memberIndex, member := range s.Members {
-		config.Members[memberIndex] = vdisk.Member{Node: member.Store, Address: member.Address, Incarnation: member.Incarnation, JoinedVersion: member.JoinedVersion}
+		config.Members[memberIndex] = convertToConfigMember(member)
+	}
+	if s.IsRetiredSource {
+		config.Retired, config.RetiredVersion = convertToConfigMember(s.Retired), s.RetiredVersion
 	}
 	return vdisk.SignToken(c.config.Signer, config)
+}
+
+func convertToConfigMember(member *record.Member) vdisk.Member {
+	return vdisk.Member{Node: member.Store, Address: member.Address, Incarnation: member.Incarnation, JoinedVersion: member.JoinedVersion}
+}
+
+func convertToRecordMember(member vdisk.Member) *record.Member {
+	return &record.Member{Store: member.Node, Address: member.Address, Incarnation: member.Incarnation, JoinedVersion: member.JoinedVersion}
 }

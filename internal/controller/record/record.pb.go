@@ -1056,8 +1056,14 @@ type Segment struct {
 	Members []*Member              `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	// The stores whose replicas were replaced since all members last voted.
 	ReplacedStores []string `protobuf:"bytes,3,rep,name=replaced_stores,json=replacedStores,proto3" json:"replaced_stores,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The member that version retired_version replaced, if that is the latest
+	// change of members and it chose another store.
+	Retired        *Member `protobuf:"bytes,4,opt,name=retired,proto3" json:"retired,omitempty"`
+	RetiredVersion uint32  `protobuf:"varint,5,opt,name=retired_version,json=retiredVersion,proto3" json:"retired_version,omitempty"`
+	// Whether the signed configuration names retired as a source of the rebuild.
+	IsRetiredSource bool `protobuf:"varint,6,opt,name=is_retired_source,json=isRetiredSource,proto3" json:"is_retired_source,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -1109,6 +1115,27 @@ func (x *Segment) GetReplacedStores() []string {
 		return x.ReplacedStores
 	}
 	return nil
+}
+
+func (x *Segment) GetRetired() *Member {
+	if x != nil {
+		return x.Retired
+	}
+	return nil
+}
+
+func (x *Segment) GetRetiredVersion() uint32 {
+	if x != nil {
+		return x.RetiredVersion
+	}
+	return 0
+}
+
+func (x *Segment) GetIsRetiredSource() bool {
+	if x != nil {
+		return x.IsRetiredSource
+	}
+	return false
 }
 
 type Member struct {
@@ -1543,11 +1570,14 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\rsegment_bytes\x18\x04 \x01(\x04R\fsegmentBytes\x12$\n" +
 	"\x0ecreate_unix_ns\x18\x05 \x01(\x03R\fcreateUnixNs\x12*\n" +
 	"\x11last_grant_number\x18\x06 \x01(\rR\x0flastGrantNumber\x128\n" +
-	"\bsegments\x18\a \x03(\v2\x1c.drainless.record.v1.SegmentR\bsegments\"\x83\x01\n" +
+	"\bsegments\x18\a \x03(\v2\x1c.drainless.record.v1.SegmentR\bsegments\"\x8f\x02\n" +
 	"\aSegment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x125\n" +
 	"\amembers\x18\x02 \x03(\v2\x1b.drainless.record.v1.MemberR\amembers\x12'\n" +
-	"\x0freplaced_stores\x18\x03 \x03(\tR\x0ereplacedStores\"\x81\x01\n" +
+	"\x0freplaced_stores\x18\x03 \x03(\tR\x0ereplacedStores\x125\n" +
+	"\aretired\x18\x04 \x01(\v2\x1b.drainless.record.v1.MemberR\aretired\x12'\n" +
+	"\x0fretired_version\x18\x05 \x01(\rR\x0eretiredVersion\x12*\n" +
+	"\x11is_retired_source\x18\x06 \x01(\bR\x0fisRetiredSource\"\x81\x01\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -1631,13 +1661,14 @@ var file_internal_controller_record_record_proto_depIdxs = []int32{
 	24, // 12: drainless.record.v1.WaveHost.host:type_name -> drainless.v1.WaveHost
 	11, // 13: drainless.record.v1.Disk.segments:type_name -> drainless.record.v1.Segment
 	12, // 14: drainless.record.v1.Segment.members:type_name -> drainless.record.v1.Member
-	25, // 15: drainless.record.v1.Store.position:type_name -> drainless.v1.StorePosition
-	25, // 16: drainless.record.v1.Store.recovered_position:type_name -> drainless.v1.StorePosition
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	12, // 15: drainless.record.v1.Segment.retired:type_name -> drainless.record.v1.Member
+	25, // 16: drainless.record.v1.Store.position:type_name -> drainless.v1.StorePosition
+	25, // 17: drainless.record.v1.Store.recovered_position:type_name -> drainless.v1.StorePosition
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_record_record_proto_init() }

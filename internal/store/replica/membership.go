@@ -122,6 +122,10 @@ func (s *segment) installConfig(config *vdisk.SegmentConfig, token []byte) error
 	next.token = slices.Clone(token)
 	switch self := findMember(config, s.node.config.Name); {
 	case self == nil || self.Incarnation != s.node.witness.incarnation.Load():
+		if s.phase == phaseVoting && s.isMember() {
+			previous := s.config
+			s.lastVotingConfig = &previous
+		}
 		if next.phase != phaseDropped {
 			next.phase = phaseRemoved
 		}

@@ -99,9 +99,14 @@ func (r *repairer) scheduleSegment(s *segment, now time.Duration) {
 	}
 	if len(s.pairs) == 0 && s.isMember() {
 		context := &wire.Context{Config: s.token}
-		for _, member := range s.config.Members {
+		sources := s.config.Members[:]
+		isRebuildOnly := s.phase == phaseRebuilding && isSuccessor(&s.config, s.joinedVersion)
+		if isRebuildOnly {
+			sources = append(slices.Clone(sources), s.config.Retired)
+		}
+		for _, member := range sources {
 			if member.Node != r.node.config.Name {
-				p := &pair{segment: s, peer: r.ensurePeer(member), context: context, version: s.config.Version}
+				p := &pair{segment: s, peer: r.ensurePeer(member), context: context, version: s.config.Version, isRebuildOnly: isRebuildOnly}
 				p.peer.pairCount++
 				s.pairs = append(s.pairs, p)
 			}
@@ -116,7 +121,8 @@ func (r *repairer) scheduleSegment(s *segment, now time.Duration) {
 		}
 		// A rebuild copies from one peer after the other, so the second sends only
 		// the difference. If the first fails, the second may have what it lacks.
-		if s.phase == phaseRebuilding && !p.isCopied && p.failureCount == 0 {
+		// Of three sources one is lost and may never connect, so all start at once.
+		if s.phase == phaseRebuilding && !p.isCopied && p.failureCount == 0 && !p.isRebuildOnly {
 			break
 		}
 	}

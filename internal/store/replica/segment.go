@@ -32,6 +32,9 @@ type segment struct {
 	isDeleted bool
 	// isConfirmed caches that the witnesses have confirmed this boot.
 	isConfirmed bool
+	// lastVotingConfig is set when a voting member is replaced. It is not durable,
+	// because hosts and peers do not check a replaced member for a rollback.
+	lastVotingConfig *vdisk.SegmentConfig
 	// position is that of the latest mutation, and statePosition that of the metadata.
 	position, statePosition engine.Position
 	// corrupt has the stored versions that failed verification.
@@ -76,6 +79,23 @@ func (s *segment) canVote() bool {
 	}
 	s.isConfirmed = s.isConfirmed || s.node.witness.isBootConfirmed(&s.config)
 	return s.isConfirmed
+}
+
+// canServeSuccessor reports whether this replica is the configuration's retired
+// member, has everything that it acknowledged, and was replaced by requester.
+func (s *segment) canServeSuccessor(requester *vdisk.Member) bool {
+	if s.phase != phaseRemoved || s.lastVotingConfig == nil || !isSuccessor(&s.config, requester.JoinedVersion) {
+		return false
+	}
+	retired, voter := &s.config.Retired, findMember(s.lastVotingConfig, s.node.config.Name)
+	return retired.Node == voter.Node && retired.JoinedVersion == voter.JoinedVersion && retired.JoinedVersion == s.joinedVersion &&
+		retired.Incarnation == voter.Incarnation && retired.Incarnation == s.node.witness.incarnation.Load() &&
+		s.node.witness.isBootConfirmed(s.lastVotingConfig)
+}
+
+// isSuccessor reports whether the member that joined in joinedVersion replaced config.Retired.
+func isSuccessor(config *vdisk.SegmentConfig, joinedVersion uint32) bool {
+	return config.RetiredVersion != 0 && config.RetiredVersion == joinedVersion
 }
 
 func (s *segment) getState() wire.SegmentState {

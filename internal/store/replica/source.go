@@ -32,14 +32,14 @@ func (h *handler) handlePeerRequest(request *wire.Message) {
 // servePeerRequest adds the reply. It returns the reads that complete it, if any.
 func (h *handler) servePeerRequest(request *wire.Message, s *segment) *pullReply {
 	segmentBlocks := wire.GetSegmentBlocks(&s.config)
-	switch {
-	case findMember(&s.config, h.name) == nil:
+	switch requester := findMember(&s.config, h.name); {
+	case requester == nil:
 		h.denyRequest(request, fmt.Errorf("node %q is not a member of segment %s", h.name, s.key))
 		return nil
 	case request.FirstBlock >= segmentBlocks:
 		h.denyRequest(request, fmt.Errorf("%s starts at block %d, expected less than %d", request.Kind, request.FirstBlock, segmentBlocks))
 		return nil
-	case !s.canVote() || s.mergeState(&request.Body.State) != nil:
+	case (!s.canVote() && !s.canServeSuccessor(requester)) || s.mergeState(&request.Body.State) != nil:
 		h.addReply(request, wire.StatusUnavailable, nil, 0)
 		return nil
 	}

@@ -20,6 +20,9 @@ type pair struct {
 	peer    *peer
 	context *wire.Context
 	version uint32
+	// isRebuildOnly marks the three pairs of a rebuild that may also copy from the
+	// retired member. They end when the replica votes.
+	isRebuildOnly bool
 
 	// isWaiting is true while the pair is in peer.waiting, until dueTime.
 	isWaiting bool
@@ -66,7 +69,7 @@ func (t *transfer) isDone() bool { return len(t.steps) == 0 && t.outstandingCoun
 
 // isCurrent requires the segment's mutex.
 func (p *pair) isCurrent() bool {
-	return p.segment.isMember() && p.segment.config.Version == p.version
+	return p.segment.isMember() && p.segment.config.Version == p.version && (!p.isRebuildOnly || p.segment.phase == phaseRebuilding)
 }
 
 func (t *transfer) takeRequest() (wire.Message, error) {
@@ -136,7 +139,8 @@ func (s *segment) installReportedConfig(token []byte) error {
 	return s.installConfig(&config, token)
 }
 
-// finish lets a replica vote once it has everything from both peers, and forgets
+// finish lets a replica vote once it has everything from two members of the
+// configuration before it joined, which intersect each of its quorums. It forgets
 // the inherited seals once all three members have applied the current one.
 func (t *transfer) finish() error {
 	s := t.pair.segment
@@ -146,7 +150,7 @@ func (t *transfer) finish() error {
 	case s.phase == phaseRebuilding:
 		// Next is the other peer or, after both, the writes that went only to them.
 		s.markChanged(true)
-		if slices.ContainsFunc(s.pairs, func(p *pair) bool { return !p.isCopied }) {
+		if !slices.ContainsFunc(s.pairs, func(p *pair) bool { return p != t.pair && p.isCopied }) || !t.pair.isCopied {
 			return nil
 		}
 		testhook.MarkBranch("replica.rebuilt")

@@ -75,6 +75,19 @@ func (a *Authority) ReplaceMember(d *Disk, segmentIndex, slot int, node *Node) {
 	config := &d.Configs[segmentIndex]
 	config.Version++
 	config.Members[slot] = node.newMember(config.Version)
+	if config.RetiredVersion != 0 && config.Retired.Node == node.Name {
+		config.Retired, config.RetiredVersion = vdisk.Member{}, 0
+	}
+	d.Tokens[segmentIndex] = vdisk.SignToken(Sign, *config)
+	a.scheduleReconcile()
+}
+
+// NameRetiredSource lets the member that joined in retiredVersion rebuild from
+// retired, the member that it replaced.
+func (a *Authority) NameRetiredSource(d *Disk, segmentIndex int, retired vdisk.Member, retiredVersion uint32) {
+	config := &d.Configs[segmentIndex]
+	config.Version++
+	config.Retired, config.RetiredVersion = retired, retiredVersion
 	d.Tokens[segmentIndex] = vdisk.SignToken(Sign, *config)
 	a.scheduleReconcile()
 }

@@ -48,7 +48,9 @@ type simulation struct {
 	coldStartCount int
 	// isAuthorityDown marks a rollback that only hosts and peers can detect.
 	isAuthorityDown bool
-	violation       error
+	// hasRestarts is false if the mix never restarts a retired member.
+	hasRestarts bool
+	violation   error
 }
 
 type snapshot struct {
@@ -432,6 +434,28 @@ func (s *simulation) replaceMember() {
 	}
 }
 
+// replaceMemberAndLosePeer names the retired member as a source at a random point
+// of the rebuild, or after it. One peer is wiped, isolated or falsely declared dead.
+func (s *simulation) replaceMemberAndLosePeer() {
+	config := &s.disk.Configs[0]
+	previous := *config
+	if s.replaceMember(); config.Version == previous.Version {
+		return
+	}
+	retiredVersion := config.Version
+	slot := slices.IndexFunc(config.Members[:], func(member vdisk.Member) bool { return member.JoinedVersion == retiredVersion })
+	peer := s.GetNode(config.Members[(slot+1+s.Random.IntN(2))%vdisk.ReplicaCount].Node)
+	s.RunFor(s.DrawDuration(0, pick(s.Scheduler, time.Millisecond, 100*time.Millisecond)))
+	s.Authority.NameRetiredSource(s.disk, 0, previous.Members[slot], retiredVersion)
+	switch {
+	case !s.hasRestarts && len(s.disk.Configs) == 1 && s.DrawChance(0.5):
+		peer.Wipe()
+		peer.Start()
+	case s.DrawChance(0.8):
+		s.Network.Isolate(peer.Name)
+	}
+}
+
 // corruptBlock damages only the first node, so an intact copy always exists.
 func (s *simulation) corruptBlock() {
 	if content := pick(s.Scheduler, s.model.bases...).values[0]; content != 0 {
@@ -442,6 +466,29 @@ func (s *simulation) corruptBlock() {
 func TestSimulationMatchesModel(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		require.NoError(t, newSimulation(seed).run(), "replay with -first-seed=%d -seed-count=1", seed)
+	}
+}
+
+func TestSimulationWithRetiredSourcesMatchesModel(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		s := newSimulation(seed)
+		if len(s.Nodes) == vdisk.ReplicaCount {
+			continue
+		}
+		s.actions, s.hasRestarts = nil, s.DrawChance(0.3)
+		s.addAction(s.submitRead, 20)
+		s.addAction(s.submitWrite, 15, 30)
+		s.addAction(s.submitZombieWrite, 5)
+		s.addAction(s.replaceMemberAndLosePeer, 5)
+		s.addAction(s.heal, 1, 4)
+		s.addAction(func() { s.RunFor(s.DrawDuration(0, time.Second)) }, 3)
+		for _, fault := range []func(){s.handOff, s.coldStart, s.restartAgent, s.restartDevice, s.cutLink, s.isolateNode} {
+			s.addAction(fault, 0, 1, 3)
+		}
+		if s.hasRestarts {
+			s.addAction(s.crashNode, 1, 3)
+		}
+		require.NoError(t, s.run(), "replay with -first-seed=%d -seed-count=1", seed)
 	}
 }
 

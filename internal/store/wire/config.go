@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"slices"
 
 	"drainless/internal/vdisk"
 )
@@ -27,6 +28,8 @@ func VerifyConfig(verify vdisk.Verifier, token []byte) (vdisk.SegmentConfig, err
 		err = fmt.Errorf("version is %d, expected at least 1", config.Version)
 	case members[0].Node == members[1].Node || members[0].Node == members[2].Node || members[1].Node == members[2].Node:
 		err = fmt.Errorf("members %q, %q and %q are not distinct", members[0].Node, members[1].Node, members[2].Node)
+	case config.RetiredVersion != 0 && slices.ContainsFunc(members[:], func(member vdisk.Member) bool { return member.Node == config.Retired.Node }):
+		err = fmt.Errorf("retired node %q is also a member", config.Retired.Node)
 	}
 	if err != nil {
 		return config, fmt.Errorf("segment configuration of disk %s: %w", config.Disk, err)
