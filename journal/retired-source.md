@@ -34,3 +34,13 @@ and cannot use X, which lacks the writes that only A and N had.
 - Requests wait from the loss of A until N votes. If A never reconnects, that includes `--store-dead-after`.
 - A controller that adopts a configuration after a restore from backup forgets X, unless that configuration names it.
 - The simulation of handoffs does not inject this fault. `TestSimulationWithRetiredSourcesMatchesModel` does.
+
+## Checks
+
+The store's simulation with this fault passed seeds 1000 to 3499, of which those with three nodes are skipped.
+
+| Deliberate defect | Found by |
+|---|---|
+| X never serves | The scripted test and the simulation, as timeouts |
+| N votes after one source | The scripted tests, and the simulation as a wrong read |
+| Any rebuilding member may use X | Only the scripted case in which N votes and is wiped |
