@@ -2,7 +2,7 @@
 
 ## Problem
 
-The controller had run 1,000 hosts on sockets, and 40,000 only as a bare core. The fleet benchmark passed at 4,000 hosts on its first run, and then failed in two ways at 40,000. All figures are single runs at nice 10 on 32 shared cores, with a load average of 30 to 90 and simulated hosts.
+The controller had run 1,000 hosts on sockets, and 40,000 only as a bare core. The fleet benchmark passed at 4,000 hosts on its first run, and then failed in two ways at 40,000. All figures are single runs at nice 10 on 32 shared cores, with a load average of 30 to 134 and simulated hosts.
 
 ## Simulating 40,000 hosts
 
@@ -33,6 +33,8 @@ Exactly 15 s into the new term, 28 attempts went into doubt and exhausted the pa
 Now a gateway replays an idle node's Hello only while its queue is short, and a fixed gRPC window keeps the backlog in that queue. A host with something to report goes at once. A silent source no longer counts as a pause. The leader schedules once 2,000 hosts have reported, not half. With those changes, migrations ran at about 80% of their rate during a replay of 17 to 20 s, and the first pre-copy came 5.1 and 5.5 s after the kill: 2 s to detect it and elect, 2.1 to 2.6 s to index, and about 1 s for the first Hellos and a commit. Replaying the store nodes after the hosts came last; docs/waves.md has the runs with and without it.
 
 ## What remains
+
+The last run stalled at a load average above 100, with about 10,000 hosts that did not reconnect. The guess is that one stream process, which does the TLS and gRPC work of 10,000 machines and had every source of the wave, collapsed as the controllers once did. That is unverified. Its 3.4 and 4.7 s failovers, against 5.1 and 5.5 s before, are also within what the machine's load could explain.
 
 Indexing is still on the path of a failover. A follower could start it after two missed renewals and discard it if the leader returns, which should save about 1.4 s. It was not built: on an overloaded cluster every late renewal would start four such builds. Keeping the indexes current on the followers would remove the term altogether.
 
