@@ -38,14 +38,34 @@ tuned on one machine, where a turn takes under 1 ms. Here it takes two round tri
 started at 60 ms, and those were the slow ones. The kth of N waiting pauses now waits for at most k/N of
 the window, which changes nothing while turns are fast.
 
+**The wall clock came back in part.** On one overloaded machine the command itself arrives late, so a host
+now shortens the delay by what its clock says the transit took, beyond 10 ms. A host whose clock is ahead
+cannot tell that from transit, and starts early: by up to about 25 ms in the final runs. Measuring each
+host's offset on its heartbeats would separate the two. That is not built.
+
+**Eight more storms**, on one set of 4-core machines, in order:
+
+| Code | Pause p99 (ms) | Spread (ms) |
+|---|---|---|
+| `66c767e`, with real-time pauses | 29.0, 26.9 | 62, 119 |
+| `b1fb439`, and a guest with over 1 MiB dirty does not wait for its turn | 34.5, 38.7, 60.8 | 73, 63, 178 |
+| `8d00e0a`, the final code | 70.1, 71.0, 53.3 | 219, 79, 91 |
+
+Skipping the turn was meant to start a bursting guest's last round earlier. One run in three still had a late
+guest, so it was dropped. The rising p99 looked like a regression, and is not one: in each run over 50 ms, one
+machine had at least 86% of the long pauses, its median time to stop a guest, which
+involves no network, was 6 to 25 times the usual 0.36 ms, and without it the p99 was 22 to 28 ms. In the final
+runs that machine had 14 times the median steal time. The runs were not repeated without it, so the target of
+50 ms stands as missed.
+
 ## Faults
 
 Two runs of `scenarios/machines/faults.yaml` before the final one were valid with no violation.
 
 - The first had the planned faults. Its 60 rounds ended 4 s after the replaced store node had come
   back, before the rebuild had finished, so the scenario now has 90.
-- The second had 41 random faults in 260 s, over 15 ms of added delay and 0.1% loss: 12 partitions of a
-  host, and 29 power losses of one machine, of all store nodes, of all controllers or of every machine at
+- The second had 41 random faults in 260 s, over 15 ms of added delay and 0.1% loss: 13 partitions of a
+  host, and 28 power losses of one machine, of all store nodes, of all controllers or of every machine at
   once. 229 guests were lost and cold-started, one handoff was in doubt and resolved itself, and 2.9
   million requests were checked. A store node was then destroyed, and its replacement rebuilt in 19 s.
 
@@ -54,10 +74,11 @@ refused by the leader for 10 s, because streams are ordered by the node's wall c
 outranks earlier ones for that long. Guests were unaffected, and the wave waited. It was left as it is: an
 order that survives a reboot needs a durable counter on hosts that keep nothing on disk.
 
-**Three pauses of 255 to 292 ms** in the first run spent their time between Commit and Running, with
+**Three pauses of 255 to 292 ms** in the first run spent about 250 ms between Commit and Running, with
 no partition between the two hosts at the time of the first. The length fits one TCP retransmission
 timeout, and the tunnels do drop packets, but this was not confirmed. After Commit there is no deadline to cut
-such a pause short.
+such a pause short. The final runs had eight more, of 227 to 535 ms. The limit on deferred work was a suspect
+while it was 250 ms, but by then it was 300 ms, and seven of the eight were shorter.
 
 ## Wrong guesses
 
