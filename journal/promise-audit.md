@@ -103,6 +103,12 @@ product. It was not: in the second run the runnable threads rose from 93 to 151 
 for more than 81 ms. The third run sampled the store nodes' CPU time, which did not rise then. The last second of every
 run has a peak of 60 to 180 ms, when all guests begin to read their disks back.
 
+## The repeat after the last fixes
+
+`tools/audit/run` at the code of `8d00e0a` passed all 14 stages. With a median of 52 to 58 runnable threads, the longest requests were 106 ms (killed), 192 ms (frozen, inside the rebuild) and 94 ms (wiped). On an idle machine at `16ad33f`, three runs each gave at most 73, 65 and 52 ms.
+
+The safety argument of [the retired source](retired-source.md) was read against its code by someone who did not write it, with no finding.
+
 ## Wrong guesses
 
 - The first measure of noise was how late an idle process woke. It stayed at 19 ms while requests took 3 s, because the

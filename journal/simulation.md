@@ -73,3 +73,14 @@ within milliseconds, so it now has a combined fault, which loses a write in 1.2%
   took the older boot's hold as the end of the new one. A boot is now ordered by its grant from its start.
 - The simulated operator at first resolved only a VM in state paused. A VM can also be starting behind an
   unresolvable handoff, so the operator now follows the remedy that the controller prints.
+
+## Further seed ranges
+
+Runs of 25,000 seeds each, with `-workers 10 -max-violations 20` on the same machine under load. They include
+two-replica reads, coalesced messages and about 10,000 combined faults each against a node's last commit.
+
+| `-first-seed` | Commit | Handoffs | Violations | Time | Trace hash |
+|---|---|---|---|---|---|
+| 1000001 | `babd35f` | 1,000,002 | 0 | 93 s | `a4328fc1b5fb517c` |
+| 2000001 | `babd35f` | 1,000,000 | 0 | 142 s | `546887663d349ba3` |
+| 3000001 | `babd35f` | 1,000,000 | 0 | 114 s | `8cba3219134a1248` |
