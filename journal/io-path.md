@@ -116,3 +116,6 @@ reads per second are missed, and no run had the machine to itself.
 - Replicas under random writes differ in nearly every chunk, since their watermarks differ, so each comparison lists them all.
 - A host computes a write's checksums once per replica, which is 8% of its time.
 - A replay was not measured by itself; it takes the batched path, and has no slack on its way to the replicas.
+
+On an idle machine the same code gave 151,000 to 185,000 writes a second at 15,800 to 18,800 per store core, so the per-core target is
+missed there. The higher figure above came from a busy machine, probably because starved nodes take larger batches.

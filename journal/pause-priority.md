@@ -71,6 +71,12 @@ Commit 9852146 stripes the pre-copy of a large VM over four TLS connections. Two
 
 The expectation was a much shorter wave. Allocating the destination's memory takes longer than sending it, and one stream already outruns 500 MiB/s of dirtying twice over. The stall figures rest on ten handoffs. One stream is shipped. Stripes would matter for a guest that dirties more than about 1 GiB/s, which is throttled today.
 
+## Known gaps
+
+- A QEMU attempt sends no pause notice, so its destination gets no priority.
+- If the earliest pause ends while a later one is only announced, deferred work can wait its full 300 ms for nothing.
+- The paced I/O stall has a tail of 20 to 50 ms that is confined to one host at a time and is not traced.
+
 ## Not yet compared
 
 Asking the replicas which carried writes have landed, against resending all; other rules for when to pause; other throttling steps.
