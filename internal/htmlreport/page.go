@@ -4,15 +4,15 @@ package htmlreport
 
 import (
 	"bytes"
-	_ "embed"
+	"embed"
 	"html/template"
 	"os"
 )
 
-//go:embed page.html
-var pageText string
+//go:embed *.html
+var templateFiles embed.FS
 
-var pageTemplate = template.Must(template.New("page").Parse(pageText))
+var templates = template.Must(template.ParseFS(templateFiles, "*.html"))
 
 // Page is a report.
 type Page struct {
@@ -56,8 +56,12 @@ func (p *Page) WriteFile(path string) error {
 			view.Drawings = append(view.Drawings, plotted)
 		}
 	}
+	return writeTemplate(path, "page.html", view)
+}
+
+func writeTemplate(path, name string, view any) error {
 	var text bytes.Buffer
-	if err := pageTemplate.Execute(&text, view); err != nil {
+	if err := templates.ExecuteTemplate(&text, name, view); err != nil {
 		return err
 	}
 	return os.WriteFile(path, text.Bytes(), 0o644)
