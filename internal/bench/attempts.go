@@ -10,6 +10,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/bench/inject"
 	"drainless/internal/history/figures"
+	"drainless/internal/scenario"
 )
 
 // maxFailureReasonCount bounds Report.FailureReasons.
@@ -76,13 +77,21 @@ func (current attempt) convertForFigures() figures.Attempt {
 }
 
 // countAttempts fills in the counts that need no history.
-func (report *Report) countAttempts(attempts []attempt) {
+func (report *Report) countAttempts(attempts []attempt, vms []scenario.VM) {
 	counts := &report.Handoffs
+	memoryBytes := map[string]uint64{}
+	for _, vm := range vms {
+		memoryBytes[vm.Spec.Name] = vm.Spec.MemoryBytes
+	}
 	outcomeCounts := map[apiv1.MigrationState]int{}
 	for _, current := range attempts {
 		outcomeCounts[current.State]++
 		metrics := current.GetResult().GetMetrics()
-		counts.BytesSent += max(metrics.GetSentBytes(), current.SentBytes)
+		sentBytes := max(metrics.GetSentBytes(), current.SentBytes)
+		counts.BytesSent += sentBytes
+		if vmBytes := memoryBytes[current.VmName]; vmBytes > 0 {
+			counts.MaxSentRatio = max(counts.MaxSentRatio, float64(sentBytes)/float64(vmBytes))
+		}
 		if current.isExempt() {
 			counts.Exempt++
 		}

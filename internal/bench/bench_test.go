@@ -96,6 +96,8 @@ func TestWaveReportsEveryKey(t *testing.T) {
 	require.EqualValues(t, report.Handoffs.Completed, report.PausePhases.Total.Count)
 	require.Equal(t, 2, report.Handoffs.PeakOpen)
 	require.GreaterOrEqual(t, report.Handoffs.BytesSent, uint64(report.Handoffs.Completed)*4<<20)
+	require.GreaterOrEqual(t, report.Handoffs.MaxSentRatio, 1.0)
+	require.Less(t, report.Handoffs.MaxSentRatio, float64(report.Handoffs.BytesSent)/(4<<20))
 	require.Positive(t, report.Groups["closed"].CarriedRequests.Max)
 	require.GreaterOrEqual(t, report.Groups["closed"].RequestLatency.P50, 39.0)
 	require.Positive(t, report.TimeToHold.Max)

@@ -25,7 +25,7 @@ func (run *coordinator) buildReport(ctx context.Context, hasHistory bool) *Repor
 	report := run.newReport()
 	log := run.injector.GetLog()
 	attempts := classifyAttempts(run.attempts, log, time.Now())
-	report.countAttempts(attempts)
+	report.countAttempts(attempts, run.vms)
 	report.summarizeMetrics(attempts)
 	if run.state.WaveDuration > 0 {
 		report.Handoffs.PerMinute = float64(report.Handoffs.Completed) / run.state.WaveDuration.Minutes()

@@ -88,6 +88,8 @@ type HandoffCounts struct {
 	PeakPaused int     `json:"peak_paused"`
 	PerMinute  float64 `json:"per_minute"`
 	BytesSent  uint64  `json:"bytes_sent"`
+	// MaxSentRatio is the most bytes that one attempt sent, over its VM's memory.
+	MaxSentRatio float64 `json:"max_sent_ratio"`
 }
 
 // PausePhases splits the pauses of the completed, non-exempt attempts, as their sources timed them.

@@ -118,8 +118,9 @@ func (report *Report) writeTotals(table io.Writer) {
 		fmt.Fprintf(table, "Hosts\t%d of %d emptied\n", report.Hosts.Emptied, report.Hosts.Requested)
 		fmt.Fprintf(table, "Handoffs\t%d attempted, %d completed, %d rolled back, %d refused, %d in doubt, %d exempt\n",
 			counts.Attempted, counts.Completed, counts.RolledBack, counts.Refused, counts.InDoubt, counts.Exempt)
-		fmt.Fprintf(table, "\t%.0f per minute, peak %d open and %d paused, %s sent, round trip %.3f ms\n",
-			counts.PerMinute, counts.PeakOpen, counts.PeakPaused, humanize.IBytes(counts.BytesSent), report.RoundTrip.P50)
+		fmt.Fprintf(table, "\t%.0f per minute, peak %d open and %d paused, round trip %.3f ms\n",
+			counts.PerMinute, counts.PeakOpen, counts.PeakPaused, report.RoundTrip.P50)
+		fmt.Fprintf(table, "\t%s sent, at most %.2f times a VM's memory in one attempt\n", humanize.IBytes(counts.BytesSent), counts.MaxSentRatio)
 		if report.PauseStartSpread > 0 {
 			fmt.Fprintf(table, "\tsynchronized pauses began within %.2f ms\n", report.PauseStartSpread)
 		}
