@@ -4,7 +4,7 @@ BUF ?= $(GO) run github.com/bufbuild/buf/cmd/buf@v1.75.0
 
 export CGO_ENABLED = 0
 
-.PHONY: build bench-fleet package demo test test-qemu simulate lint model generate clean
+.PHONY: build bench-fleet bench-sweep package demo test test-qemu simulate lint model generate clean
 
 build:
 	$(GO) build -trimpath $(BUILD_FLAGS) -o bin/ ./cmd/...
@@ -33,6 +33,10 @@ simulate:
 # Patch waves on 40,000 simulated hosts. See docs/waves.md for FLEET_FLAGS.
 bench-fleet: build
 	$(GO) run ./tools/fleetbench $(FLEET_FLAGS)
+
+# The pause by queue depth, storage latency and block size. See docs/sweep.md for SWEEP_FLAGS.
+bench-sweep: build
+	$(GO) run ./tools/sweep $(SWEEP_FLAGS)
 
 lint:
 	$(GO) vet ./...
