@@ -1,6 +1,7 @@
 package client
 
 import (
+	"encoding/binary"
 	"fmt"
 	"testing"
 	"time"
@@ -218,6 +219,48 @@ func TestEpochsRiseAcrossRestartsAndImports(t *testing.T) {
 	require.Error(t, destination.ImportState(exported), "an import after a start would reuse epochs")
 }
 
+func TestExportCarriesTheCurrentPositionsAndTheirTags(t *testing.T) {
+	h := newHarness(t)
+	source, destination := h.attach(newTestConfig(1, 1, vdisk.MaxSegmentCount)), h.attach(newTestConfig(1, 2, vdisk.MaxSegmentCount))
+	const memberCount = vdisk.MaxSegmentCount * vdisk.ReplicaCount
+	getExpected := func(member, step int) (wire.Position, uint64) {
+		return wire.Position{Incarnation: uint64(member + 1), Boot: uint64(step + 1), Log: uint64(1000 + member)}, uint64(member<<8 | step)
+	}
+	for member := range memberCount {
+		for step := range member%2 + 1 { // The members end in alternate banks.
+			position, tag := getExpected(member, step)
+			source.state.raisePosition(member/vdisk.ReplicaCount, member%vdisk.ReplicaCount, position, tag)
+		}
+	}
+	exported := source.ExportState()
+	require.Len(t, exported, 32+128*vdisk.MaxSegmentCount)
+	require.NoError(t, destination.ImportState(exported))
+	for member := range memberCount {
+		expectedPosition, expectedTag := getExpected(member, member%2)
+		position, tag := destination.state.getPosition(member/vdisk.ReplicaCount, member%vdisk.ReplicaCount)
+		require.Equal(t, []any{expectedPosition, expectedTag}, []any{position, tag})
+	}
+}
+
+func TestStateOfVersion1IsOpenedAndImported(t *testing.T) {
+	epoch := vdisk.NewEpoch(1, 4)
+	version1, err := binary.Append(nil, binary.LittleEndian, []uint64{1, 1, uint64(epoch), 1, 5, 4, 3, 2, 11, 12, 13, 21, 22, 23, 31, 32, 33})
+	require.NoError(t, err)
+	h := newHarness(t)
+	config := newTestConfig(1, 1, 1)
+	copy(config.State, version1)
+	opened, imported := h.attach(config), h.attach(newTestConfig(1, 2, 1))
+	require.NoError(t, imported.ImportState(version1))
+	for _, a := range []*Attachment{opened, imported} {
+		require.Equal(t, epoch, a.GetEpoch())
+		require.False(t, a.state.isRecoveryPending())
+		require.Equal(t, wire.Seal{Epoch: 5, Watermark: vdisk.Version{Epoch: 4, Sequence: 3}, Previous: 2}, a.state.getSeal(0))
+		position, tag := a.state.getPosition(0, 2)
+		require.Equal(t, wire.Position{Incarnation: 31, Boot: 32, Log: 33}, position)
+		require.Zero(t, tag)
+	}
+}
+
 func FuzzImportState(f *testing.F) {
 	h := newHarness(f)
 	source := h.attach(newTestConfig(1, 1, 1))
@@ -227,7 +270,9 @@ func FuzzImportState(f *testing.F) {
 		h := newHarness(t)
 		a := h.attach(newTestConfig(1, 2, 1))
 		if a.ImportState(exported) == nil {
-			require.Equal(t, exported, a.ExportState())
+			next := h.attach(newTestConfig(1, 2, 1))
+			require.NoError(t, next.ImportState(a.ExportState()))
+			require.Equal(t, a.ExportState(), next.ExportState())
 		}
 		h.start(a)
 		require.Equal(t, vdisk.NewEpoch(2, 1), a.GetEpoch())

@@ -45,17 +45,20 @@ func TestCrashDuringImportLeavesRecoveryPending(t *testing.T) {
 func TestCrashNeverLeavesAPositionThatTheNodeDidNotHave(t *testing.T) {
 	config := newTestConfig(1, 1, 1)
 	state := newHarness(t).attach(config).state
-	reached := []wire.Position{{Incarnation: 1, Boot: 1, Log: 50}, {Incarnation: 1, Boot: 2, Log: 90}, {Incarnation: 2, Boot: 1, Log: 7}}
-	for _, crashed := range listCrashStates(t, config.State, func() {
-		for _, position := range reached {
-			state.raisePosition(0, 0, position)
-		}
-	}) {
-		for incarnation := range uint64(3) {
-			claimed := crashed.getPosition(0, 0, incarnation)
-			require.True(t, claimed.Boot == 0 || slices.ContainsFunc(reached, func(position wire.Position) bool {
-				return position.Incarnation == claimed.Incarnation && position.Boot == claimed.Boot && position.Log >= claimed.Log
-			}), "%+v", claimed)
+	// The tag of each is its index.
+	reached := []wire.Position{
+		{}, {Incarnation: 1, Boot: 1, Log: 50}, {Incarnation: 1, Boot: 1, Log: 60}, {Incarnation: 1, Boot: 2, Log: 90},
+		{Incarnation: 1, Boot: 3, Log: 20}, {Incarnation: 2, Boot: 1, Log: 7},
+	}
+	for index := 1; index < len(reached); index++ {
+		for _, crashed := range listCrashStates(t, config.State, func() { state.raisePosition(0, 0, reached[index], uint64(index)) }) {
+			claimed, tag := crashed.getPosition(0, 0)
+			if claimed.Incarnation == 0 {
+				require.NotEqual(t, reached[index-1].Incarnation, reached[index].Incarnation, "the evidence was lost")
+				continue
+			}
+			require.Contains(t, reached[index-1:index+1], claimed)
+			require.Equal(t, reached[tag], claimed)
 		}
 	}
 }

@@ -64,7 +64,10 @@ func (a *Attachment) initializeRequest(message *wire.Message, kind wire.Kind, se
 	}
 	*message = wire.Message{
 		Kind: kind, Attachment: a.id, Disk: a.grant.Disk, Segment: uint32(seg.index), ConfigVersion: seg.version,
-		Position: a.state.getPosition(seg.index, slot, seg.members[slot].incarnation), Context: seg.context,
+		Context: seg.context,
+	}
+	if position, tag := a.state.getPosition(seg.index, slot); position.Incarnation == seg.members[slot].incarnation {
+		message.SetPosition(position, tag)
 	}
 }
 

@@ -178,7 +178,7 @@ func (s *session) handleReply(seg *segment, slot int, reply *wire.Message) {
 		s.deferRequest(seg, slot, op)
 		return
 	}
-	s.attachment.state.raisePosition(seg.index, slot, reply.Position)
+	s.attachment.state.raisePosition(seg.index, slot, reply.Position, reply.GetPositionTag())
 	s.acknowledgeFence(seg, slot, reply)
 	switch {
 	case reply.Kind == wire.KindCollect:

@@ -12,12 +12,15 @@ import (
 )
 
 // StateBytes is the length of Config.State.
-const StateBytes = 8192
+const StateBytes = 12288
 
-const stateFormatVersion = 1
+// Version 1 ends after the segments' records. Extended with zeros, it is a state
+// of version 2 in which no position has a tag.
+const stateFormatVersion = 2
 
-// The state is an array of 64-bit words: a header, then one record per segment.
-// The exported form is the used words, in little-endian order.
+// The state is an array of 64-bit words: a header, one record per segment, then
+// one extension per member. The exported form is the header and the records,
+// followed by one tag per member, in little-endian order.
 const (
 	wordFormat = iota
 	wordDisk
@@ -28,37 +31,50 @@ const (
 	headerWordCount
 )
 
-// A segment's record is its seal, then the last position of each member.
+// A segment's record is its seal, then the last position of each member:
+// incarnation, boot and log position.
+//
+// A tag is valid only with its boot and log position, so the three must change in
+// one store. The boot and the tag therefore have two banks, and bankBit of the
+// log position selects the current one. A member's extension has the tag of the
+// first bank, then the boot and the tag of the second.
 const (
-	sealWordCount     = 4
-	positionWordCount = 3
-	segmentWordCount  = sealWordCount + vdisk.ReplicaCount*positionWordCount
-	wordBytes         = 8
+	sealWordCount      = 4
+	positionWordCount  = 3
+	segmentWordCount   = sealWordCount + vdisk.ReplicaCount*positionWordCount
+	extensionWordCount = 3
+	wordBytes          = 8
+	bankBit            = 1 << 63
 )
 
-// Every segment's record fits.
-const _ = uint(StateBytes/wordBytes - headerWordCount - vdisk.MaxSegmentCount*segmentWordCount)
+// Every segment fits.
+const _ = uint(StateBytes/wordBytes - headerWordCount - vdisk.MaxSegmentCount*(segmentWordCount+vdisk.ReplicaCount*extensionWordCount))
 
 // durableState is what an attachment must remember across a crash of the
 // process. It is consistent after every store of one word.
-type durableState struct{ words []atomic.Uint64 }
+type durableState struct {
+	words        []atomic.Uint64
+	segmentCount int
+}
 
 func openState(memory []byte, disk vdisk.ID, segmentCount int) (durableState, error) {
 	address := unsafe.Pointer(unsafe.SliceData(memory))
 	if len(memory) != StateBytes || uintptr(address)%wordBytes != 0 {
 		return durableState{}, fmt.Errorf("store state has %d bytes at %p, expected %d bytes aligned to %d", len(memory), address, StateBytes, wordBytes)
 	}
-	s := durableState{unsafe.Slice((*atomic.Uint64)(address), headerWordCount+segmentCount*segmentWordCount)}
-	if s.words[wordFormat].Load() == 0 {
+	s := durableState{words: unsafe.Slice((*atomic.Uint64)(address), StateBytes/wordBytes), segmentCount: segmentCount}
+	if format := s.words[wordFormat].Load(); format == 0 {
 		s.store(wordDisk, uint64(disk))
-		s.store(wordFormat, stateFormatVersion)
+	} else if err := checkStateHeader(format, vdisk.ID(s.words[wordDisk].Load()), disk); err != nil {
+		return durableState{}, err
 	}
-	return s, checkStateHeader(s.words[wordFormat].Load(), vdisk.ID(s.words[wordDisk].Load()), disk)
+	s.store(wordFormat, stateFormatVersion)
+	return s, nil
 }
 
 func checkStateHeader(format uint64, disk, expectedDisk vdisk.ID) error {
-	if format != stateFormatVersion {
-		return fmt.Errorf("store state has format version %d, expected %d", format, stateFormatVersion)
+	if format == 0 || format > stateFormatVersion {
+		return fmt.Errorf("store state has format version %d, expected 1 to %d", format, stateFormatVersion)
 	}
 	if disk != expectedDisk {
 		return fmt.Errorf("store state belongs to disk %s, expected %s", disk, expectedDisk)
@@ -103,32 +119,70 @@ func (s durableState) setSeal(segmentIndex int, seal wire.Seal) {
 	s.store(index+3, uint64(seal.Previous))
 }
 
-// getPosition returns the last position that a member acknowledged.
-func (s durableState) getPosition(segmentIndex, slot int, incarnation uint64) wire.Position {
-	words := s.words[getPositionIndex(segmentIndex, slot):]
-	if words[0].Load() != incarnation {
-		return wire.Position{}
+// getBankIndexes returns the words of the bank that logWord selects.
+func (s durableState) getBankIndexes(segmentIndex, slot int, logWord uint64) (bootIndex, tagIndex int) {
+	extensionIndex := getSealIndex(s.segmentCount) + (segmentIndex*vdisk.ReplicaCount+slot)*extensionWordCount
+	if logWord&bankBit == 0 {
+		return getPositionIndex(segmentIndex, slot) + 1, extensionIndex
 	}
-	return wire.Position{Incarnation: incarnation, Boot: words[1].Load(), Log: words[2].Load()}
+	return extensionIndex + 1, extensionIndex + 2
 }
 
-// raisePosition stores in an order that never claims more than the node had: a
-// crash may pair a boot with a lower log position, never with a higher one.
-func (s durableState) raisePosition(segmentIndex, slot int, position wire.Position) {
+// getPosition returns the last position that a member acknowledged.
+func (s durableState) getPosition(segmentIndex, slot int) (position wire.Position, tag uint64) {
 	index := getPositionIndex(segmentIndex, slot)
-	if s.words[index].Load() != position.Incarnation {
-		s.store(index+2, 0)
-		s.store(index+1, 0)
-		s.store(index, position.Incarnation)
+	logWord := s.words[index+2].Load()
+	bootIndex, tagIndex := s.getBankIndexes(segmentIndex, slot, logWord)
+	position = wire.Position{Incarnation: s.words[index].Load(), Boot: s.words[bootIndex].Load(), Log: logWord &^ bankBit}
+	return position, s.words[tagIndex].Load()
+}
+
+// raisePosition keeps the later position. One of a later boot covers those of the
+// earlier boots, because that boot has checked them before it voted. A crash
+// leaves the previous position, the new one, or one of no incarnation.
+func (s durableState) raisePosition(segmentIndex, slot int, position wire.Position, tag uint64) {
+	previous, _ := s.getPosition(segmentIndex, slot)
+	if !position.IsAfter(previous) {
+		return
 	}
-	s.store(index+1, max(position.Boot, s.words[index+1].Load()))
-	s.store(index+2, max(position.Log, s.words[index+2].Load()))
+	index := getPositionIndex(segmentIndex, slot)
+	if previous.Incarnation != position.Incarnation {
+		s.store(index, 0)
+	}
+	logWord := position.Log&^bankBit | ^s.words[index+2].Load()&bankBit
+	bootIndex, tagIndex := s.getBankIndexes(segmentIndex, slot, logWord)
+	s.store(bootIndex, position.Boot)
+	s.store(tagIndex, tag)
+	s.store(index+2, logWord)
+	s.store(index, position.Incarnation)
+}
+
+// getExportedBytes returns the length of the exported form of a format version.
+func (s durableState) getExportedBytes(format uint64) int {
+	wordCount := getSealIndex(s.segmentCount)
+	if format != 1 {
+		wordCount += s.segmentCount * vdisk.ReplicaCount
+	}
+	return wordCount * wordBytes
+}
+
+func (s durableState) getExportedTagIndex(segmentIndex, slot int) int {
+	return getSealIndex(s.segmentCount) + segmentIndex*vdisk.ReplicaCount + slot
 }
 
 func (s durableState) export() []byte {
-	exported := make([]byte, 0, len(s.words)*wordBytes)
-	for index := range s.words {
-		exported = binary.LittleEndian.AppendUint64(exported, s.words[index].Load())
+	exported := make([]byte, s.getExportedBytes(stateFormatVersion))
+	setWord := func(index int, value uint64) { binary.LittleEndian.PutUint64(exported[index*wordBytes:], value) }
+	for index := range getSealIndex(s.segmentCount) {
+		setWord(index, s.words[index].Load())
+	}
+	for segmentIndex := range s.segmentCount {
+		for slot := range vdisk.ReplicaCount {
+			position, tag := s.getPosition(segmentIndex, slot)
+			setWord(getPositionIndex(segmentIndex, slot)+1, position.Boot)
+			setWord(getPositionIndex(segmentIndex, slot)+2, position.Log)
+			setWord(s.getExportedTagIndex(segmentIndex, slot), tag)
+		}
 	}
 	return exported
 }
@@ -136,20 +190,32 @@ func (s durableState) export() []byte {
 // adopt replaces the state with that of the holder of a lower grant. A crash in
 // the middle leaves recovery pending.
 func (s durableState) adopt(exported []byte, grant vdisk.Grant) error {
-	if len(exported) != len(s.words)*wordBytes {
-		return fmt.Errorf("exported store state has %d bytes, expected %d", len(exported), len(s.words)*wordBytes)
+	// Version 1 has no tags, which therefore read as zero.
+	getWord := func(index int) uint64 {
+		if (index+1)*wordBytes > len(exported) {
+			return 0
+		}
+		return binary.LittleEndian.Uint64(exported[index*wordBytes:])
 	}
-	getWord := func(index int) uint64 { return binary.LittleEndian.Uint64(exported[index*wordBytes:]) }
 	if err := checkStateHeader(getWord(wordFormat), vdisk.ID(getWord(wordDisk)), grant.Disk); err != nil {
 		return err
+	}
+	if expectedBytes := s.getExportedBytes(getWord(wordFormat)); len(exported) != expectedBytes {
+		return fmt.Errorf("exported store state has %d bytes, expected %d", len(exported), expectedBytes)
 	}
 	if epoch := max(vdisk.Epoch(getWord(wordEpoch)), s.getEpoch()); epoch.GrantNumber() >= grant.Number {
 		return fmt.Errorf("cannot import store state at epoch %s under grant %d", epoch, grant.Number)
 	}
 	s.markRecoveryPending()
-	// Descending order stores each incarnation after its position.
-	for index := len(s.words) - 1; index >= headerWordCount; index-- {
-		s.store(index, getWord(index))
+	for segmentIndex := range s.segmentCount {
+		for index := getSealIndex(segmentIndex); index < getSealIndex(segmentIndex)+sealWordCount; index++ {
+			s.store(index, getWord(index))
+		}
+		for slot := range vdisk.ReplicaCount {
+			index := getPositionIndex(segmentIndex, slot)
+			position := wire.Position{Incarnation: getWord(index), Boot: getWord(index + 1), Log: getWord(index + 2)}
+			s.raisePosition(segmentIndex, slot, position, getWord(s.getExportedTagIndex(segmentIndex, slot)))
+		}
 	}
 	s.store(wordEpoch, getWord(wordEpoch))
 	s.store(wordIsRecovered, getWord(wordIsRecovered))

@@ -39,6 +39,7 @@ type Connection struct {
 	// queuedBytes is the memory of the queues, and readingBytes that of the
 	// replies whose ReadJob has not finished.
 	queuedBytes, readingBytes atomic.Int64
+	hasLoggedUnprovenPosition atomic.Bool
 
 	mutex    sync.Mutex
 	isClosed bool
@@ -62,6 +63,7 @@ type handler struct {
 	replies    []heldReply
 	checksums  []uint32
 	readBlocks []engine.BlockAddress
+	tagBuffer  tagBuffer
 }
 
 var handlerPool = sync.Pool{New: func() any { return &handler{} }}

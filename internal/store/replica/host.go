@@ -35,14 +35,17 @@ func (h *handler) serveHostRequest(request *wire.Message, s *segment, grant *vdi
 		h.denyRequest(request, err)
 		return nil
 	}
-	if s.isMember() {
-		h.node.witness.checkEvidence(request.Position, h.name)
+	// Evidence without proof may be true, so the replica does not vote for its sender.
+	isUnproven := s.isMember() && h.node.witness.checkHostEvidence(request.Position, request.GetPositionTag(), h.name)
+	if isUnproven && !request.Kind.IsWrite() && !h.hasLoggedUnprovenPosition.Swap(true) {
+		h.node.config.Logger.Warn("refusing a host that remembers a position which this disk lacks, without a valid tag",
+			"host", h.name, "segment", s.key, "position", request.Position)
 	}
 	if request.Kind == wire.KindQuery {
 		h.addVote(request, s, wire.StatusOK, s.statePosition).Body = &wire.Body{State: s.getState()}
 		return nil
 	}
-	if !s.canVote() {
+	if isUnproven || !s.canVote() {
 		testhook.MarkBranch("replica.not-voting")
 		h.addReply(request, wire.StatusUnavailable, nil, 0)
 		return nil
@@ -55,7 +58,7 @@ func (h *handler) serveHostRequest(request *wire.Message, s *segment, grant *vdi
 	} else {
 		status, err = s.admitEpoch(request, grant)
 	}
-	isWrite := request.Kind == wire.KindWrite || request.Kind == wire.KindZero
+	isWrite := request.Kind.IsWrite()
 	if isWrite && status == wire.StatusOK && err == nil {
 		err = h.storeWrite(request, s)
 	}
@@ -80,12 +83,19 @@ func (h *handler) serveHostRequest(request *wire.Message, s *segment, grant *vdi
 // addVote adds a reply that tells the host the position that it depends on.
 func (h *handler) addVote(request *wire.Message, s *segment, status wire.Status, position engine.Position) *wire.Message {
 	reply := h.addReply(request, status, nil, position)
-	reply.Position = s.getVotePosition(position)
+	h.setVotePosition(reply, request, s, position)
 	return reply
 }
 
-func (s *segment) getVotePosition(position engine.Position) wire.Position {
-	return wire.Position{Incarnation: s.incarnation, Boot: s.node.witness.boot, Log: position}
+// setVotePosition omits the tag of a position that the host will discard.
+func (h *handler) setVotePosition(reply, request *wire.Message, s *segment, log engine.Position) {
+	w := &h.node.witness
+	position := wire.Position{Incarnation: s.incarnation, Boot: w.boot, Log: log}
+	var tag uint64
+	if position.IsAfter(request.Position) {
+		tag = w.tagger.computeTag(position, &h.tagBuffer)
+	}
+	reply.SetPosition(position, tag)
 }
 
 func checkHostRequest(request *wire.Message, config *vdisk.SegmentConfig) error {
@@ -124,7 +134,7 @@ func (s *segment) admitEpoch(request *wire.Message, grant *vdisk.Grant) (wire.St
 	// replica. Any other sender took its state from a deposed owner.
 	hasMissedRecovery := seal.Epoch < sealEpoch && request.Flags&wire.FlagRecovery == 0
 	if (request.Epoch < s.state.Fence || hasMissedRecovery) && !testhook.IsMutated(testhook.DropFence) {
-		if request.Kind == wire.KindWrite || request.Kind == wire.KindZero {
+		if request.Kind.IsWrite() {
 			testhook.MarkBranch("replica.stale-write")
 			s.node.staleWriteCount.Add(1)
 			s.recordWrite(request, false)

@@ -209,7 +209,8 @@ func (n *Node) DeleteDisk(disk vdisk.ID) error {
 	if n.deletedDisks[disk] {
 		return nil
 	}
-	position, err := n.engine.SetMetadata(engine.SegmentKey{Disk: disk, Index: diskTombstoneIndex}, wire.Marshal(codeFormatVersion))
+	tombstone := wire.Marshal(func(c *wire.Coder) { codeFormatVersion(c) })
+	position, err := n.engine.SetMetadata(engine.SegmentKey{Disk: disk, Index: diskTombstoneIndex}, tombstone)
 	if err != nil {
 		return fmt.Errorf("delete disk %s: %w", disk, err)
 	}

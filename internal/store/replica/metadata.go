@@ -9,7 +9,8 @@ import (
 	"drainless/internal/vdisk"
 )
 
-const metadataFormatVersion = 1
+// Version 2 added the tag key to nodeMetadata. Version 1 is still read.
+const metadataFormatVersion = 2
 
 // A tombstone keeps a late request from creating a founding member again, empty.
 // It has its own engine key, because deleting a segment deletes its metadata.
@@ -55,11 +56,12 @@ type blockVersion struct {
 // maxDamagedCount bounds the lost and the corrupt blocks that a replica tracks.
 const maxDamagedCount = 1024
 
-func codeFormatVersion(c *wire.Coder) {
+func codeFormatVersion(c *wire.Coder) uint32 {
 	version := uint32(metadataFormatVersion)
-	if wire.CodeUint32(c, &version); version != metadataFormatVersion {
-		c.Fail(fmt.Errorf("metadata has format version %d, expected %d", version, metadataFormatVersion))
+	if wire.CodeUint32(c, &version); version == 0 || version > metadataFormatVersion {
+		c.Fail(fmt.Errorf("metadata has format version %d, expected 1 to %d", version, metadataFormatVersion))
 	}
+	return version
 }
 
 func (m *metadata) code(c *wire.Coder) {

@@ -57,7 +57,7 @@ func (h *handler) beginRead(request *wire.Message, s *segment) *ReadJob {
 	}
 	j.pending = s.node.engine.BeginRead(s.key, engine.ViewHighest, request.FirstBlock, j.blocks, data)
 	j.reply.position = max(j.pending.Position, s.statePosition)
-	reply.Position = s.getVotePosition(j.reply.position)
+	h.setVotePosition(reply, request, s, j.reply.position)
 	return j
 }
 

@@ -235,7 +235,7 @@ func FuzzLoadMetadata(f *testing.F) {
 	n := newTestNode(f)
 	exchangeRequest(f, n.Accept(RoleHost, "host", func() {}), newTestRequest(wire.KindFence))
 	f.Add(n.engine.GetNodeMetadata(), n.engine.GetMetadata(getConfigKey(&testConfig)))
-	f.Add([]byte{2, 0, 0, 0}, []byte{2, 0, 0, 0})
+	f.Add([]byte{3, 0, 0, 0}, []byte{3, 0, 0, 0})
 	f.Fuzz(func(t *testing.T, nodeBlob, segmentBlob []byte) {
 		opened := newTestEngine(t)
 		_, nodeErr := opened.SetNodeMetadata(nodeBlob)

@@ -18,6 +18,9 @@ const (
 	witnessInterval = 200 * time.Millisecond
 	// confirmationGrace is how long after a restart a replica insists on both peers.
 	confirmationGrace = time.Second
+	// UntaggedEvidencePeriod is the uptime after which a disk that was written
+	// without a tag key stops believing the positions that it cannot verify.
+	UntaggedEvidencePeriod = time.Hour
 
 	maxBootCount           = 64
 	maxIncarnationsPerPeer = 4
@@ -31,12 +34,16 @@ const (
 // Every position that leaves the node is durable. A later boot of the same disk
 // therefore finds that boot in its history, with an end at or above that
 // position. A copy taken before that position cannot.
+//
+// Peers and controllers are believed. A host must prove its position with the
+// node's tag, or one host could make the replicas of every other disk rebuild.
 type witness struct {
 	node *Node
 	// boot is the wire.Position.Boot of this process.
 	boot        uint64
 	bootTime    time.Duration
 	incarnation atomic.Uint64
+	tagger      tagger
 
 	mutex sync.Mutex
 	nodeMetadata
@@ -54,6 +61,10 @@ type nodeMetadata struct {
 	boots []bootRecord
 	// remembered is ordered by first report.
 	remembered []peerPosition
+	tagKey     tagKey
+	// acceptsUntaggedEvidence is set when a used disk gets its key. Hosts then have
+	// positions without a tag, or with that of a key which a rollback has lost.
+	acceptsUntaggedEvidence bool
 }
 
 type bootRecord struct {
@@ -68,7 +79,7 @@ type peerPosition struct {
 }
 
 func (m *nodeMetadata) code(c *wire.Coder) {
-	codeFormatVersion(c)
+	version := codeFormatVersion(c)
 	wire.CodeList(c, &m.boots, maxBootCount, func(record *bootRecord, c *wire.Coder) {
 		wire.CodeUint64(c, &record.boot)
 		wire.CodeUint64(c, &record.end)
@@ -77,6 +88,11 @@ func (m *nodeMetadata) code(c *wire.Coder) {
 		wire.CodeString(c, &peer.node, maxNodeNameBytes)
 		peer.position.Code(c)
 	})
+	if version >= 2 {
+		wire.CodeUint64(c, &m.tagKey[0])
+		wire.CodeUint64(c, &m.tagKey[1])
+		wire.CodeBool(c, &m.acceptsUntaggedEvidence)
+	}
 }
 
 func (w *witness) load(n *Node) error {
@@ -94,28 +110,50 @@ func (w *witness) load(n *Node) error {
 		w.boots[last].end = n.engine.GetRecoveredState().Position
 	}
 	w.boots = append(w.boots[max(0, len(w.boots)-maxBootCount+1):], bootRecord{boot: w.boot})
-	_, err := n.engine.SetNodeMetadata(wire.Marshal(w.code))
+	if w.tagKey == (tagKey{}) {
+		w.tagKey, w.acceptsUntaggedEvidence = tagKey{n.config.Random(), n.config.Random()}, !w.isNewIncarnation
+	}
+	var err error
+	if w.tagger, err = newTagger(w.tagKey); err != nil {
+		return err
+	}
+	_, err = n.engine.SetNodeMetadata(wire.Marshal(w.code))
 	return err
 }
 
-// checkEvidence takes a new incarnation if this disk cannot have had the
-// position that a host or peer remembers.
-func (w *witness) checkEvidence(remembered wire.Position, source string) {
-	if remembered.Boot == w.boot || remembered.Boot == 0 {
-		return
+// isForeignBoot reports whether position names a boot other than this process.
+func (w *witness) isForeignBoot(position wire.Position) bool {
+	return position.Boot != w.boot && position.Boot != 0
+}
+
+// lacksPosition reports whether this disk cannot have had the position that a
+// host or peer remembers. It requires the mutex.
+func (w *witness) lacksPosition(remembered wire.Position) bool {
+	if !w.isForeignBoot(remembered) || remembered.Incarnation != w.incarnation.Load() {
+		return false
+	}
+	isBeforeHistory := len(w.boots) == maxBootCount && remembered.Boot < w.boots[0].boot
+	return !isBeforeHistory && !slices.ContainsFunc(w.boots, func(record bootRecord) bool {
+		return record.boot == remembered.Boot && remembered.Log <= record.end
+	})
+}
+
+// checkHostEvidence takes a new incarnation if the host proves a position that
+// this disk lacks. It reports whether the host claims one without proof.
+func (w *witness) checkHostEvidence(remembered wire.Position, tag uint64, host string) (isUnproven bool) {
+	if !w.isForeignBoot(remembered) {
+		return false
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if remembered.Incarnation != w.incarnation.Load() {
-		return
+	if !w.lacksPosition(remembered) {
+		return false
 	}
-	isBeforeHistory := len(w.boots) == maxBootCount && remembered.Boot < w.boots[0].boot
-	isInHistory := slices.ContainsFunc(w.boots, func(record bootRecord) bool {
-		return record.boot == remembered.Boot && remembered.Log <= record.end
-	})
-	if !isBeforeHistory && !isInHistory {
-		w.replaceIncarnation(source)
+	if !w.acceptsUntaggedEvidence && tag != w.tagger.computeTag(remembered, new(tagBuffer)) {
+		return true
 	}
+	w.replaceIncarnation(host)
+	return false
 }
 
 // replaceIncarnation ends every membership of the node at once. The data stays.
@@ -156,9 +194,11 @@ func (n *Node) Admit(incarnation uint64, isRolledBack bool) {
 
 // confirmBoot takes what a peer remembers of this node.
 func (w *witness) confirmBoot(peer string, remembered wire.Position) {
-	w.checkEvidence(remembered, peer)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if w.lacksPosition(remembered) {
+		w.replaceIncarnation(peer)
+	}
 	w.confirmedPeers[peer] = true
 }
 
@@ -205,7 +245,7 @@ func (w *witness) exchangePosition(peer string, reported wire.Position) wire.Pos
 			continue
 		}
 		if previous := known.position; previous.Incarnation == reported.Incarnation {
-			if reported.Boot > previous.Boot || (reported.Boot == previous.Boot && reported.Log > previous.Log) {
+			if reported.IsAfter(previous) {
 				known.position, w.isMetadataUnsaved = reported, true
 			}
 			return previous
@@ -229,6 +269,9 @@ func (w *witness) tick(now time.Duration) bool {
 	defer w.mutex.Unlock()
 	if w.isIncarnationUnsaved {
 		w.saveIncarnation()
+	}
+	if w.acceptsUntaggedEvidence && now >= w.bootTime+UntaggedEvidencePeriod {
+		w.acceptsUntaggedEvidence, w.isMetadataUnsaved = false, true
 	}
 	if w.isMetadataUnsaved && now >= w.nextSaveTime {
 		_, err := w.node.engine.SetNodeMetadata(wire.Marshal(w.code))

@@ -89,6 +89,17 @@ func CodeEnum[T ~uint8](c *Coder, value *T, end T) {
 	}
 }
 
+// CodeBool codes one byte, which must be 0 or 1.
+func CodeBool(c *Coder, value *bool) {
+	var encoded uint8
+	if *value {
+		encoded = 1
+	}
+	if CodeEnum(c, &encoded, 2); c.isDecoding {
+		*value = encoded == 1
+	}
+}
+
 // CodeVersion codes a version.
 func CodeVersion(c *Coder, version *vdisk.Version) {
 	CodeUint64(c, &version.Epoch)

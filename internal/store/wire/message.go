@@ -80,6 +80,9 @@ func (k Kind) String() string {
 // serves the other kinds first.
 func (k Kind) IsData() bool { return k >= KindRead && k <= KindZero }
 
+// IsWrite reports whether the kind stores a version.
+func (k Kind) IsWrite() bool { return k == KindWrite || k == KindZero }
+
 // IsFromHost reports whether hosts send the kind. These are the requests to
 // which injected storage latency applies.
 func (k Kind) IsFromHost() bool { return k >= KindRegister && k <= KindZero }
@@ -98,8 +101,8 @@ const (
 	// newer one.
 	StatusStaleConfig
 	// StatusUnavailable means that the replica cannot vote now, because it is
-	// rebuilding, unconfirmed after a restart, full or missing a seal. The sender
-	// repeats the request later.
+	// rebuilding, unconfirmed after a restart, full, missing a seal or behind the
+	// request's Position. The sender repeats the request later.
 	StatusUnavailable
 	// StatusDenied rejects a request with invalid tokens or bounds, or for a
 	// deleted disk. Body.Reason has the cause.
@@ -135,6 +138,11 @@ type Position struct {
 	Log  uint64
 }
 
+// IsAfter reports whether p is later than other, or of another incarnation.
+func (p Position) IsAfter(other Position) bool {
+	return p.Incarnation != other.Incarnation || p.Boot > other.Boot || (p.Boot == other.Boot && p.Log > other.Log)
+}
+
 // Context is the part of a request that rarely changes. It is immutable, and
 // the codec sends each Context once per connection.
 type Context struct {
@@ -164,7 +172,8 @@ type Message struct {
 	ConfigVersion uint32
 	Epoch         vdisk.Epoch
 
-	// Sequence and Epoch are the version of a write.
+	// Sequence and Epoch are the version of a write. Every other request of a
+	// host, and every reply to a host, has the tag of Position in Sequence.
 	Sequence  uint64
 	Watermark vdisk.Version
 	// FirstBlock counts from the start of the segment.
@@ -188,6 +197,19 @@ type Message struct {
 
 // IsReply reports whether the message answers a request.
 func (m *Message) IsReply() bool { return m.Flags&FlagReply != 0 }
+
+// GetPositionTag returns the node's MAC of Position. It is zero in a write
+// request, and for a position from a node that makes no tags.
+func (m *Message) GetPositionTag() uint64 {
+	if m.Kind.IsWrite() && !m.IsReply() {
+		return 0
+	}
+	return m.Sequence
+}
+
+// SetPosition sets Position and its tag. The sequence number of a write request
+// replaces the tag.
+func (m *Message) SetPosition(position Position, tag uint64) { m.Position, m.Sequence = position, tag }
 
 // NewReply returns the reply to m, without a payload.
 func (m *Message) NewReply(status Status) Message {

@@ -1,0 +1,176 @@
+package storetest_test
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"drainless/internal/store/replica"
+	"drainless/internal/store/storetest"
+	"drainless/internal/store/wire"
+	"drainless/internal/vdisk"
+)
+
+func (f *fixture) listIncarnations() (incarnations []uint64) {
+	for _, node := range f.Nodes {
+		incarnations = append(incarnations, node.Engine.GetNodeState().Incarnation)
+	}
+	return incarnations
+}
+
+// startOnOtherDisk returns the owner of a new disk on the same nodes.
+func (f *fixture) startOnOtherDisk(host string) *owner {
+	f.t.Helper()
+	defer func(disk *storetest.Disk) { f.disk = disk }(f.disk)
+	f.disk = f.Authority.CreateDisk(16, 16)
+	o := f.coldStart(host)
+	f.write(o, 0, 7)
+	f.RunFor(quietPeriod)
+	return o
+}
+
+// requireFalsePositionsAreRefused restarts the nodes, and lets modify change the
+// requests of a host that has its own disk.
+func (f *fixture) requireFalsePositionsAreRefused(honest *owner, modify func(*wire.Message)) {
+	f.t.Helper()
+	faulty := f.startOnOtherDisk("faulty")
+	incarnations := f.listIncarnations()
+	f.observe = func(packet *storetest.Packet) {
+		if packet.From == "faulty" {
+			modify(&packet.Message)
+		}
+	}
+	for index := range f.Nodes {
+		f.restartNode(index)
+	}
+	write, read := f.submit(faulty, newWrite(1, 1, 8)), f.submit(faulty, newRead(0, 1))
+	f.RunFor(4 * quietPeriod)
+	require.Equal(f.t, incarnations, f.listIncarnations())
+	f.requirePending(write)
+	f.requirePending(read)
+	f.write(honest, 0, 3)
+	f.requireEveryPairReads(honest, 0, 3)
+}
+
+func raiseLogPosition(request *wire.Message) { request.Position.Log += 1 << 40 }
+
+func TestFalsePositionOfAHostStopsOnlyItsOwnDisk(t *testing.T) {
+	for name, modify := range map[string]func(*wire.Message){
+		"a later log position": raiseLogPosition,
+		"an unknown boot":      func(request *wire.Message) { request.Position.Boot += 5 << 32 },
+		"no tag": func(request *wire.Message) {
+			if raiseLogPosition(request); !request.Kind.IsWrite() {
+				request.SetPosition(request.Position, 0)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.requireFalsePositionsAreRefused(f.coldStart("a"), modify)
+		})
+	}
+}
+
+func TestProofOfARollbackIsNotValidForTheNextIncarnation(t *testing.T) {
+	f := newFixture(t)
+	o := f.coldStart("a")
+	f.rollBackAfterWrite(o, false)
+	fences := f.recordPackets(f.selectRequests("a", []int{1}, wire.KindFence))
+	f.Nodes[1].Start()
+	f.waitUntil(func() bool { return len(*fences) > 0 })
+	proof := (*fences)[0].Message
+	require.NotZero(t, proof.GetPositionTag())
+	f.releaseAll()
+	f.waitForRebuild()
+
+	incarnations := f.listIncarnations()
+	require.NotEqual(t, proof.Position.Incarnation, incarnations[1])
+	proof.Position.Incarnation = incarnations[1]
+	f.observe = func(packet *storetest.Packet) {
+		if f.selectRequests("a", []int{1}, wire.KindFence)(packet) {
+			packet.Message.SetPosition(proof.Position, proof.GetPositionTag())
+		}
+	}
+	f.handOff(o, "a")
+	f.RunFor(quietPeriod)
+	require.Equal(t, incarnations, f.listIncarnations())
+}
+
+// restartWithMetadataVersion1 restarts a node from the node metadata of a program
+// that made no tags. rollBack returns the disk to its state before that restart.
+func (f *fixture) restartWithMetadataVersion1(nodeIndex int) (rollBack func()) {
+	const version2FieldBytes = 17
+	node := f.Nodes[nodeIndex]
+	blob := slices.Clone(node.Engine.GetNodeMetadata())
+	binary.LittleEndian.PutUint32(blob, 1)
+	_, err := node.Engine.SetNodeMetadata(blob[:len(blob)-version2FieldBytes])
+	require.NoError(f.t, err)
+	_, err = node.Engine.Commit()
+	require.NoError(f.t, err)
+	snapshot := node.FileSystem.Clone()
+	f.restartNode(nodeIndex)
+	return func() { node.RollBack(snapshot) }
+}
+
+// restartWithStateVersion1 restarts an agent from the state of a program that kept no tags.
+func (f *fixture) restartWithStateVersion1(o *owner) {
+	const version1Bytes = 32 + 104
+	exported := o.attachment.ExportState()
+	clear(o.state)
+	copy(o.state, exported[:version1Bytes])
+	binary.LittleEndian.PutUint64(o.state, 1)
+	o.restartAgent()
+	f.start(o)
+}
+
+func TestHostDetectsARollbackToBeforeTheTagKey(t *testing.T) {
+	for name, hasTags := range map[string]bool{"with tags of the lost key": true, "without tags": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.Authority.SetDown(true)
+			o := f.coldStart("a")
+			f.hold(isRepair)
+			f.write(o, 0, 1)
+			f.RunFor(quietPeriod)
+			// The peers confirm each boot, but learn no position.
+			f.observe = func(packet *storetest.Packet) {
+				if packet.Message.Kind == wire.KindWitness {
+					packet.Message.Position = wire.Position{}
+				}
+			}
+			incarnations := f.listIncarnations()
+			rollBack := f.restartWithMetadataVersion1(1)
+			f.writeWithout(o, 2, 0, 2)
+			require.Equal(t, incarnations, f.listIncarnations(), "an upgrade is not a rollback")
+			rollBack()
+			if !hasTags {
+				f.restartWithStateVersion1(o)
+			}
+			// The new key does not end the period, even after another restart.
+			f.Nodes[1].Start()
+			f.restartNode(1)
+			f.RunFor(quietPeriod)
+			require.NotEqual(t, incarnations[1], f.listIncarnations()[1])
+
+			f.Authority.SetDown(false)
+			f.releaseAll()
+			f.waitForRebuild()
+			f.requireEveryPairReads(o, 0, 2)
+		})
+	}
+}
+
+func TestUpgradedNodeRequiresTagsAfterItsFirstHour(t *testing.T) {
+	f := newFixture(t)
+	o := f.coldStart("a")
+	f.write(o, 0, 1)
+	f.restartWithStateVersion1(o)
+	for index := range vdisk.ReplicaCount {
+		f.restartWithMetadataVersion1(index)
+	}
+	f.requireEveryPairReads(o, 0, 1)
+	f.RunFor(replica.UntaggedEvidencePeriod)
+	f.requireFalsePositionsAreRefused(o, raiseLogPosition)
+}
