@@ -11,11 +11,11 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/atomicfile"
 )
 
 const (
@@ -33,28 +33,12 @@ type Summary struct {
 }
 
 // Save replaces the file at path, with mode 0600, once the whole backup is durable.
-func Save(ctx context.Context, client apiv1.BackupServiceClient, path string) (Summary, error) {
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path))
-	if err != nil {
-		return Summary{}, err
-	}
-	defer os.Remove(file.Name())
-	defer file.Close()
-	summary, err := writePages(ctx, client, file)
-	if err != nil {
-		return summary, err
-	}
-	if err := file.Sync(); err != nil {
-		return summary, err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return summary, err
-	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return summary, err
-	}
-	return summary, errors.Join(directory.Sync(), directory.Close())
+func Save(ctx context.Context, client apiv1.BackupServiceClient, path string) (summary Summary, err error) {
+	err = atomicfile.ReplaceDurably(path, func(file *os.File) (err error) {
+		summary, err = writePages(ctx, client, file)
+		return err
+	})
+	return summary, err
 }
 
 func writePages(ctx context.Context, client apiv1.BackupServiceClient, output io.Writer) (summary Summary, err error) {

@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/codes"
@@ -17,6 +16,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/apiclient"
+	"drainless/internal/atomicfile"
 	"drainless/internal/diskimage"
 	"drainless/internal/store/pool"
 	"drainless/internal/vdisk"
@@ -84,22 +84,11 @@ func newDiskExportCommand() *cobra.Command {
 			return formatUsageError("%s exists and is not a regular file", path)
 		} else if err == nil && !*overwrite {
 			return formatUsageError("%s exists; pass --overwrite to replace it", path)
+		} else if err := checkWritableFile(path); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
 		}
-		// The image gets its name only when it is complete.
-		image, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
-		if err != nil {
-			return err
-		}
-		defer os.Remove(image.Name())
-		defer image.Close()
 		return copyDisk(command, client, arguments[0], "Exported", func(disk *diskimage.Disk, progress *diskimage.Progress) error {
-			if err := disk.Export(image, progress); err != nil {
-				return err
-			}
-			if err := image.Sync(); err != nil {
-				return err
-			}
-			return os.Rename(image.Name(), path)
+			return atomicfile.ReplaceDurably(path, func(image *os.File) error { return disk.Export(image, progress) })
 		})
 	})
 }
