@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/clock"
 )
 
 const progressInterval = time.Second
@@ -26,12 +27,7 @@ func startProgress(command *cobra.Command, describe func(ctx context.Context) st
 	var reporter sync.WaitGroup
 	reporter.Go(func() {
 		previous := ""
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-time.After(progressInterval):
-			}
+		for clock.Sleep(ctx, progressInterval) == nil {
 			if line := describe(ctx); line != "" && line != previous && ctx.Err() == nil {
 				printProgress(command, "%s", line)
 				previous = line

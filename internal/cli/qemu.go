@@ -12,6 +12,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/apiclient"
+	"drainless/internal/clock"
 	"drainless/internal/vmm/qemu"
 )
 
@@ -102,9 +103,8 @@ func newVMConsoleCommand() *cobra.Command {
 			if err != nil || !*follow {
 				return err
 			}
-			select {
-			case <-ctx.Done():
-			case <-time.After(consolePollInterval):
+			if clock.Sleep(ctx, consolePollInterval) != nil {
+				return nil
 			}
 		}
 	})

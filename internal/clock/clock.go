@@ -1,7 +1,8 @@
-// Package clock reads the machine's monotonic clock.
+// Package clock reads the machine's monotonic clock, and waits for time to pass.
 package clock
 
 import (
+	"context"
 	"time"
 	_ "unsafe" // Required by go:linkname.
 )
@@ -16,3 +17,13 @@ func readNanoseconds() int64
 // Now returns CLOCK_MONOTONIC. Values are comparable between the processes of
 // one machine.
 func Now() time.Duration { return time.Duration(readNanoseconds()) }
+
+// Sleep returns nil after duration, or the cause of ctx if that ends first.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
