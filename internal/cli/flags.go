@@ -3,16 +3,15 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/settings"
 	"drainless/internal/vdisk"
 )
 
@@ -37,41 +36,19 @@ func (v *choiceValue) Set(text string) error {
 	return nil
 }
 
-// byteCountValue is a flag for a number of bytes with an optional unit.
-type byteCountValue uint64
-
-func (v *byteCountValue) Type() string { return "size" }
-
-func (v *byteCountValue) String() string {
-	if *v == 0 {
-		return "0"
-	}
-	return formatBytes(uint64(*v))
-}
-
-func (v *byteCountValue) Set(text string) error {
-	byteCount, err := humanize.ParseBytes(text)
-	// ParseBytes ignores commas, and would read "1,5GiB" as 15 GiB.
-	if err != nil || strings.Contains(text, ",") || byteCount > math.MaxInt64 {
-		return errors.New("expected a size such as 512KiB, 64MiB or 1GiB")
-	}
-	*v = byteCountValue(byteCount)
-	return nil
-}
-
-// alignedSizeValue is a byteCountValue that is a positive multiple of the block size.
-type alignedSizeValue struct{ *byteCountValue }
+// alignedSizeValue is a settings.ByteCount that is a positive multiple of the block size.
+type alignedSizeValue struct{ *settings.ByteCount }
 
 func newAlignedSizeValue(target *uint64, defaultBytes uint64) alignedSizeValue {
 	*target = defaultBytes
-	return alignedSizeValue{(*byteCountValue)(target)}
+	return alignedSizeValue{(*settings.ByteCount)(target)}
 }
 
 func (v alignedSizeValue) Set(text string) error {
-	if err := v.byteCountValue.Set(text); err != nil {
+	if err := v.ByteCount.Set(text); err != nil {
 		return err
 	}
-	if byteCount := uint64(*v.byteCountValue); byteCount == 0 || byteCount%vdisk.BlockBytes != 0 {
+	if byteCount := uint64(*v.ByteCount); byteCount == 0 || byteCount%vdisk.BlockBytes != 0 {
 		return fmt.Errorf("%d bytes is not a positive multiple of 4KiB; use a binary unit, such as 64MiB or 1GiB", byteCount)
 	}
 	return nil
@@ -104,7 +81,7 @@ func bindHandoffFlags(flags *pflag.FlagSet) func() *apiv1.HandoffOptions {
 	mode := newChoiceValue("drainless", "drain")
 	flags.Var(mode, "handoff", "drainless, or drain to wait inside the pause for pending requests")
 	flags.Var((*durationValue)(&options.MaxPauseNs), "max-pause", "pause after which an attempt rolls back (default: the source host's --max-pause)")
-	flags.Var((*byteCountValue)(&options.BandwidthBytesPerSecond), "bandwidth", "limit on each attempt's pre-copy, per second (default: none)")
+	flags.Var((*settings.ByteCount)(&options.BandwidthBytesPerSecond), "bandwidth", "limit on each attempt's pre-copy, per second (default: none)")
 	return func() *apiv1.HandoffOptions {
 		options.Mode = apiv1.HandoffMode_HANDOFF_MODE_DRAINLESS
 		if mode.value == "drain" {

@@ -10,10 +10,12 @@ import (
 	"time"
 	"unicode"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"drainless/internal/history/figures"
+	"drainless/internal/settings"
 )
 
 const (
@@ -208,13 +210,10 @@ func formatID(id uint64) string {
 	return fmt.Sprintf("%016x", id)
 }
 
-// formatBytes returns a size in the form that flags accept, such as "64MiB".
-func formatBytes(byteCount uint64) string {
-	return strings.NewReplacer(".0 ", "", " ", "").Replace(humanize.IBytes(byteCount))
-}
+func formatBytes(byteCount uint64) string { return settings.FormatBytes(byteCount) }
 
 func formatNanoseconds(nanoseconds int64) string {
-	return fmt.Sprintf("%.2fms", float64(nanoseconds)/float64(time.Millisecond))
+	return fmt.Sprintf("%.2fms", figures.ToMilliseconds(time.Duration(nanoseconds)))
 }
 
 func formatUnixTime(unixNanoseconds int64) string {

@@ -11,6 +11,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/guest/spec"
+	"drainless/internal/settings"
 	"drainless/internal/vmm/monitors"
 )
 
@@ -52,7 +53,7 @@ func bindVMSpecFlags(flags *pflag.FlagSet) *vmSpecFlags {
 
 func (f *vmSpecFlags) bindWorkloadFlags(flags *pflag.FlagSet) {
 	f.workload.DirtyBytesPerSecond = 1 << 20
-	flags.Var((*byteCountValue)(&f.workload.DirtyBytesPerSecond), "dirty-rate", "memory that the guest modifies per second")
+	flags.Var((*settings.ByteCount)(&f.workload.DirtyBytesPerSecond), "dirty-rate", "memory that the guest modifies per second")
 	flags.Float64Var(&f.workload.Iops, "iops", 200, "requests per second; 0 keeps every queue full")
 	flags.Float64Var(&f.workload.FlushRatio, "flush-ratio", 0.01, "share of flushes among all requests")
 	flags.Float64Var(&f.workload.ReadRatio, "read-ratio", 0.6, "share of reads among the other requests")
@@ -113,7 +114,7 @@ func parseBlockSizes(entries []string) ([]*apiv1.BlockSizeWeight, error) {
 		if !hasWeight {
 			weightText = "1"
 		}
-		var sizeBytes byteCountValue
+		var sizeBytes settings.ByteCount
 		weight, err := strconv.ParseFloat(weightText, 64)
 		if err != nil || sizeBytes.Set(sizeText) != nil || sizeBytes > spec.MaxRequestBytes {
 			return nil, formatUsageError("--block-sizes has %q, expected a size of at most 1MiB and an optional weight, such as 4KiB=0.7", entry)

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"drainless/internal/settings"
 )
 
 func FuzzParseBlockSizes(f *testing.F) {
@@ -20,7 +22,7 @@ func FuzzParseBlockSizes(f *testing.F) {
 		}
 		require.Len(t, sizes, len(entries))
 		for index, entry := range entries {
-			var expected byteCountValue
+			var expected settings.ByteCount
 			sizeText, _, _ := strings.Cut(entry, "=")
 			require.NoError(t, expected.Set(sizeText))
 			require.Equal(t, uint64(expected), uint64(sizes[index].SizeBytes), "the size was truncated")

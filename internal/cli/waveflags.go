@@ -7,6 +7,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/apiclient"
+	"drainless/internal/settings"
 )
 
 // waveFlags are the flags that wave plan and wave start share.
@@ -31,7 +32,7 @@ func bindWaveFlags(command *cobra.Command) *waveFlags {
 	flags.Uint32Var(&policy.MaxPerSource, "max-per-source", 0, "migrations open from one host (default 4)")
 	flags.Uint32Var(&policy.MaxPerDestination, "max-per-destination", 0, "migrations open to one host (default 4)")
 	flags.Uint32Var(&policy.MaxPerGroup, "max-per-group", 0, "VMs of one group that migrate or start at once (default 1)")
-	flags.Var((*byteCountValue)(&policy.BandwidthBytesPerSecond), "total-bandwidth", "limit on the whole wave's pre-copy, per second (default: none)")
+	flags.Var((*settings.ByteCount)(&policy.BandwidthBytesPerSecond), "total-bandwidth", "limit on the whole wave's pre-copy, per second (default: none)")
 	flags.Uint32Var(&policy.MaxAttemptCount, "attempts", 0, "attempts per VM before its host fails (default 5)")
 	flags.Uint32Var(&f.failureBudget, "failure-budget", 0, "halt when more hosts than this have failed (default: 2% of the wave, rounded up)")
 	flags.Uint32Var(&f.pauseBudget, "pause-budget", 0, "halt when more pauses than this were in doubt or above --pause-limit (default 10)")
