@@ -35,7 +35,7 @@ const (
 )
 
 // Client has every method of the operator API, and is safe for concurrent use.
-// Leave request_id zero. Errors are gRPC status errors.
+// It sets a request_id that is zero. Errors are gRPC status errors.
 type Client struct {
 	apiv1.OperatorServiceClient
 	// LeaderTimeout is how long a call waits while no leader is reachable before
@@ -87,6 +87,17 @@ func New(operatorTransport *transport.Transport, addresses []string) (*Client, e
 	}
 	return client, nil
 }
+
+// GetBackupService returns a client whose calls follow the leader, as those of c do.
+func (c *Client) GetBackupService() apiv1.BackupServiceClient {
+	return apiv1.NewBackupServiceClient(invoker{c})
+}
+
+// GetTransport returns the operator's transport, for connections to other nodes.
+func (c *Client) GetTransport() *transport.Transport { return c.transport }
+
+// NewRequestID returns an id for a mutation that its caller repeats.
+func NewRequestID() uint64 { return rand.Uint64() | 1 }
 
 // Close aborts the pending calls and closes the connections.
 func (c *Client) Close() error {
@@ -149,7 +160,7 @@ func addRequestID(request proto.Message) proto.Message {
 		return request
 	}
 	request = proto.Clone(request)
-	request.ProtoReflect().Set(field, protoreflect.ValueOfUint64(rand.Uint64()|1))
+	request.ProtoReflect().Set(field, protoreflect.ValueOfUint64(NewRequestID()))
 	return request
 }
 

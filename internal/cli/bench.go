@@ -5,13 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
-	"golang.org/x/sys/unix"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/bench"
@@ -21,15 +18,15 @@ import (
 
 // benchFlags holds the flags of `drainless bench`, some of them directly in options.
 type benchFlags struct {
-	options    bench.Options
-	reportPath string
-	htmlPath   string
-	handoff    string
-	isControl  bool
-	duration   time.Duration
-	seed       uint64
-	machines   []string
-	basePort   int
+	options        bench.Options
+	reportPath     string
+	htmlPath       string
+	getHandoffMode func() apiv1.HandoffMode
+	isControl      bool
+	duration       time.Duration
+	seed           uint64
+	machines       []string
+	basePort       int
 }
 
 func newBenchCommand() *cobra.Command {
@@ -58,7 +55,7 @@ invalid run, and 2 for bad usage or input.`,
 	flags.SortFlags = false
 	flags.StringVar(&values.reportPath, "report", "", "write the report to this JSON file")
 	flags.StringVar(&values.htmlPath, "html", "", "write the report with plots to this HTML file")
-	flags.StringVar(&values.handoff, "handoff", "drainless", "drainless, or drain for the baseline that waits for pending requests inside the pause")
+	values.getHandoffMode = bindHandoffModeFlag(flags)
 	flags.BoolVar(&values.isControl, "control", false, "run the load and the store faults with no wave")
 	flags.DurationVar(&values.duration, "duration", bench.DefaultControlDuration, "length of a --control run")
 	flags.Uint64Var(&values.seed, "seed", 0, "replace the scenario's seed")
@@ -77,14 +74,7 @@ invalid run, and 2 for bad usage or input.`,
 // completeOptions loads the scenario and checks every flag.
 func (values *benchFlags) completeOptions(flags *pflag.FlagSet, scenarioPath string) (err error) {
 	options := &values.options
-	switch strings.ToLower(values.handoff) {
-	case "drainless":
-		options.Handoff = apiv1.HandoffMode_HANDOFF_MODE_DRAINLESS
-	case "drain":
-		options.Handoff = apiv1.HandoffMode_HANDOFF_MODE_DRAIN
-	default:
-		return fmt.Errorf("--handoff is %q, expected drainless or drain", values.handoff)
-	}
+	options.Handoff = values.getHandoffMode()
 	switch {
 	case values.duration <= 0:
 		return fmt.Errorf("--duration is %s, expected a positive duration", values.duration)
@@ -122,20 +112,6 @@ func (values *benchFlags) completeOptions(flags *pflag.FlagSet, scenarioPath str
 		}
 	}
 	return options.Validate()
-}
-
-// checkWritableFile finds a bad path before the run instead of after it.
-func checkWritableFile(path string) error {
-	info, err := os.Stat(path)
-	switch {
-	case errors.Is(err, os.ErrNotExist):
-		return unix.Access(filepath.Dir(path), unix.W_OK)
-	case err != nil:
-		return err
-	case info.IsDir():
-		return unix.EISDIR
-	}
-	return unix.Access(path, unix.W_OK)
 }
 
 func (values *benchFlags) runBenchmark(command *cobra.Command) error {

@@ -66,14 +66,14 @@ func newDaemonCommand(role pki.Role, summary string, bindFlags func(*pflag.FlagS
 		}
 		logger := newLogger(command, level).With("node", name)
 		slog.SetDefault(logger)
-		given := daemonDependencies{transport: transport.New(credentials, nil), credentials: credentials, injector: injector, logger: logger}
+		dependencies := daemonDependencies{transport: transport.New(credentials, nil), credentials: credentials, injector: injector, logger: logger}
 		if injector != nil {
-			given.transport = transport.New(credentials, injector)
+			dependencies.transport = transport.New(credentials, injector)
 		}
 		if *metricsAddress != "" {
-			given.telemetry = newTelemetryEndpoint(credentials)
+			dependencies.telemetry = newTelemetryEndpoint(credentials)
 		}
-		run, err := prepare(given)
+		run, err := prepare(dependencies)
 		if err != nil {
 			return newUsageError(err)
 		}
@@ -86,13 +86,13 @@ func newDaemonCommand(role pki.Role, summary string, bindFlags func(*pflag.FlagS
 		ctx, cancel := context.WithCancel(command.Context())
 		defer cancel()
 		group, ctx := errgroup.WithContext(ctx)
-		if given.telemetry != nil {
+		if dependencies.telemetry != nil {
 			listener, err := net.Listen("tcp", *metricsAddress)
 			if err != nil {
 				return fmt.Errorf("--metrics-listen: %w", err)
 			}
 			logger.Info("serving metrics", "address", listener.Addr().String())
-			group.Go(func() error { return given.telemetry.Serve(ctx, listener) })
+			group.Go(func() error { return dependencies.telemetry.Serve(ctx, listener) })
 		}
 		if injector != nil {
 			listener, err := net.Listen("tcp", *faultAddress)

@@ -13,27 +13,27 @@ import (
 
 func newControllerRunCommand() *cobra.Command {
 	var config controller.Config
-	return newDaemonCommand(pki.RoleController, "Run a controller", config.BindFlags, func(given daemonDependencies) (runFunc, error) {
-		config.Transport, config.Credentials, config.Injector = given.transport, given.credentials, given.injector
-		config.Logger, config.Telemetry = given.logger, given.telemetry
+	return newDaemonCommand(pki.RoleController, "Run a controller", config.BindFlags, func(dependencies daemonDependencies) (runFunc, error) {
+		config.Transport, config.Credentials, config.Injector = dependencies.transport, dependencies.credentials, dependencies.injector
+		config.Logger, config.Telemetry = dependencies.logger, dependencies.telemetry
 		return func(ctx context.Context) error { return controller.Run(ctx, config) }, config.Validate()
 	})
 }
 
 func newHostRunCommand() *cobra.Command {
 	var config host.Config
-	return newDaemonCommand(pki.RoleHost, "Run a host agent", config.BindFlags, func(given daemonDependencies) (runFunc, error) {
-		config.Transport, config.Credentials, config.Injector = given.transport, given.credentials, given.injector
-		config.Logger, config.Telemetry = given.logger, given.telemetry
+	return newDaemonCommand(pki.RoleHost, "Run a host agent", config.BindFlags, func(dependencies daemonDependencies) (runFunc, error) {
+		config.Transport, config.Credentials, config.Injector = dependencies.transport, dependencies.credentials, dependencies.injector
+		config.Logger, config.Telemetry = dependencies.logger, dependencies.telemetry
 		return func(ctx context.Context) error { return host.Run(ctx, config) }, config.Validate()
 	})
 }
 
 func newStoreRunCommand() *cobra.Command {
 	var config node.Config
-	return newDaemonCommand(pki.RoleStore, "Run a store node", config.BindFlags, func(given daemonDependencies) (runFunc, error) {
-		config.Transport, config.Credentials, config.Injector = given.transport, given.credentials, given.injector
-		config.Logger, config.Telemetry = given.logger, given.telemetry
+	return newDaemonCommand(pki.RoleStore, "Run a store node", config.BindFlags, func(dependencies daemonDependencies) (runFunc, error) {
+		config.Transport, config.Credentials, config.Injector = dependencies.transport, dependencies.credentials, dependencies.injector
+		config.Logger, config.Telemetry = dependencies.logger, dependencies.telemetry
 		return func(ctx context.Context) error { return node.Run(ctx, config) }, config.Validate()
 	})
 }

@@ -3,6 +3,8 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -10,12 +12,14 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"golang.org/x/sys/unix"
+
 	apiv1 "drainless/api/v1"
 	"drainless/internal/settings"
 	"drainless/internal/vdisk"
 )
 
-// choiceValue is a flag with a fixed set of values. The first is the default.
+// choiceValue is a flag with a fixed set of values, in any letter case. The first is the default.
 type choiceValue struct {
 	value   string
 	choices []string
@@ -29,6 +33,7 @@ func (v *choiceValue) String() string { return v.value }
 func (v *choiceValue) Type() string   { return "string" }
 
 func (v *choiceValue) Set(text string) error {
+	text = strings.ToLower(text)
 	if !slices.Contains(v.choices, text) {
 		return fmt.Errorf("expected one of %s", strings.Join(v.choices, ", "))
 	}
@@ -75,18 +80,26 @@ func (v *durationValue) Set(text string) error {
 	return nil
 }
 
+// bindHandoffModeFlag declares --handoff, and returns the function that reads it.
+func bindHandoffModeFlag(flags *pflag.FlagSet) func() apiv1.HandoffMode {
+	mode := newChoiceValue("drainless", "drain")
+	flags.Var(mode, "handoff", "drainless, or drain to wait inside the pause for pending requests")
+	return func() apiv1.HandoffMode {
+		if mode.value == "drain" {
+			return apiv1.HandoffMode_HANDOFF_MODE_DRAIN
+		}
+		return apiv1.HandoffMode_HANDOFF_MODE_DRAINLESS
+	}
+}
+
 // bindHandoffFlags declares the flags of a migration, and returns the function that reads them.
 func bindHandoffFlags(flags *pflag.FlagSet) func() *apiv1.HandoffOptions {
 	options := &apiv1.HandoffOptions{}
-	mode := newChoiceValue("drainless", "drain")
-	flags.Var(mode, "handoff", "drainless, or drain to wait inside the pause for pending requests")
+	getMode := bindHandoffModeFlag(flags)
 	flags.Var((*durationValue)(&options.MaxPauseNs), "max-pause", "pause after which an attempt rolls back (default: the source host's --max-pause)")
 	flags.Var((*settings.ByteCount)(&options.BandwidthBytesPerSecond), "bandwidth", "limit on each attempt's pre-copy, per second (default: none)")
 	return func() *apiv1.HandoffOptions {
-		options.Mode = apiv1.HandoffMode_HANDOFF_MODE_DRAINLESS
-		if mode.value == "drain" {
-			options.Mode = apiv1.HandoffMode_HANDOFF_MODE_DRAIN
-		}
+		options.Mode = getMode()
 		return options
 	}
 }
@@ -100,4 +113,18 @@ func bindRequiredFlag(command *cobra.Command, name, usage string) *string {
 	value := command.Flags().String(name, "", usage+" (required)")
 	cobra.CheckErr(command.MarkFlagRequired(name))
 	return value
+}
+
+// checkWritableFile finds a bad path before a long operation instead of after it.
+func checkWritableFile(path string) error {
+	info, err := os.Stat(path)
+	switch {
+	case errors.Is(err, os.ErrNotExist):
+		return unix.Access(filepath.Dir(path), unix.W_OK)
+	case err != nil:
+		return err
+	case info.IsDir():
+		return unix.EISDIR
+	}
+	return unix.Access(path, unix.W_OK)
 }

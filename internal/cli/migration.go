@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -69,10 +68,8 @@ const maxPageSize = 5000
 func newMigrationIDCommand(name, summary string, id *uint64) (*cobra.Command, func(operatorFunc) *cobra.Command) {
 	command, setRun := newOperatorCommand(name+" ID", summary)
 	command.PreRunE = func(_ *cobra.Command, arguments []string) (err error) {
-		if *id, err = strconv.ParseUint(arguments[0], 16, 64); err != nil {
-			return fmt.Errorf("ID is %q, expected the 16 hexadecimal digits that 'drainless migration list' shows", arguments[0])
-		}
-		return nil
+		*id, err = parseID(arguments[0], "migration")
+		return err
 	}
 	return command, setRun
 }

@@ -36,14 +36,23 @@ func newPKIInitCommand() *cobra.Command {
 	return command
 }
 
+// parseIdentity reads the arguments ROLE NAME.
+func parseIdentity(arguments []string) (pki.Identity, error) {
+	identity := pki.Identity{Role: pki.Role(arguments[0]), Name: arguments[1]}
+	if err := identity.Validate(); err != nil {
+		return identity, newUsageError(err)
+	}
+	return identity, nil
+}
+
 func newPKIIssueCommand() *cobra.Command {
 	command := &cobra.Command{Use: "issue ROLE NAME", Short: "Write the credentials of a controller, host, store or operator", Args: checkArguments}
 	authorityDirectory := bindRequiredFlag(command, "authority-directory", "directory that 'pki init' created")
 	directory := bindRequiredFlag(command, "pki-directory", "directory for the credentials; earlier ones are replaced")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		identity := pki.Identity{Role: pki.Role(arguments[0]), Name: arguments[1]}
-		if err := identity.Validate(); err != nil {
-			return newUsageError(err)
+		identity, err := parseIdentity(arguments)
+		if err != nil {
+			return err
 		}
 		if err := pki.Issue(*authorityDirectory, *directory, identity.Role, identity.Name); err != nil {
 			return err
@@ -59,9 +68,9 @@ func newPKIRequestCommand() *cobra.Command {
 	authorityDirectory := bindRequiredFlag(command, "authority-directory", "directory that 'pki init' created, for its grant key")
 	directory := bindRequiredFlag(command, "pki-directory", "directory for the credentials; an existing node.key is kept")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		identity := pki.Identity{Role: pki.Role(arguments[0]), Name: arguments[1]}
-		if err := identity.Validate(); err != nil {
-			return newUsageError(err)
+		identity, err := parseIdentity(arguments)
+		if err != nil {
+			return err
 		}
 		path, err := pki.WriteRequest(*authorityDirectory, *directory, identity)
 		if err != nil {

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"strconv"
 	"strings"
 	"time"
 
@@ -32,13 +30,10 @@ func newWaveIDCommand(name, summary string, id *uint64) (*cobra.Command, func(op
 	command, setRun := newOperatorCommand(name+" [ID]", summary)
 	command.Long = summary + ".\n\nWithout an ID it applies to the latest wave."
 	command.Args = cobra.MatchAll(cobra.MaximumNArgs(1), func(_ *cobra.Command, arguments []string) (err error) {
-		if len(arguments) == 0 {
-			return nil
+		if len(arguments) > 0 {
+			*id, err = parseID(arguments[0], "wave")
 		}
-		if *id, err = strconv.ParseUint(arguments[0], 16, 64); err != nil || *id == 0 {
-			return fmt.Errorf("ID is %q, expected the 16 hexadecimal digits that 'drainless wave list' shows", arguments[0])
-		}
-		return nil
+		return err
 	})
 	return command, setRun
 }
@@ -228,8 +223,6 @@ func describeIncompleteWave(wave *apiv1.Wave) string {
 	}
 	return fmt.Sprintf("%d of %d hosts are not done; see 'drainless wave report %s'", wave.Drain.HostCount-wave.DoneCount, wave.Drain.HostCount, formatID(wave.Id))
 }
-
-func newRequestID() uint64 { return rand.Uint64() | 1 }
 
 // callThroughOutage repeats a call for as long as no controller leads, since a wave outlasts
 // that. A mutation must have its request id already.

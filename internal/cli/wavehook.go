@@ -67,7 +67,7 @@ func (f *hookFlags) runHooks(command *cobra.Command, client *apiclient.Client, w
 			}
 			var claimed *apiv1.ClaimWaveHostsResponse
 			claimed, stepErr = callThroughOutage(command, client.ClaimWaveHosts,
-				&apiv1.ClaimWaveHostsRequest{RequestId: newRequestID(), Id: wave.Id, MaxCount: f.concurrency - runningCount})
+				&apiv1.ClaimWaveHostsRequest{RequestId: apiclient.NewRequestID(), Id: wave.Id, MaxCount: f.concurrency - runningCount})
 			for _, name := range claimed.GetNames() {
 				runningCount++
 				go func() { results <- f.patchHost(command, client, wave, name) }()
@@ -90,7 +90,7 @@ func (f *hookFlags) patchHost(command *cobra.Command, client *apiclient.Client, 
 	// A child of a cancelled hook must not reboot the host later.
 	hook.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	hook.Cancel = func() error { return syscall.Kill(-hook.Process.Pid, syscall.SIGKILL) }
-	request := &apiv1.AcknowledgePatchRequest{RequestId: newRequestID(), Id: wave.Id, Names: []string{name}}
+	request := &apiv1.AcknowledgePatchRequest{RequestId: apiclient.NewRequestID(), Id: wave.Id, Names: []string{name}}
 	if err := hook.Run(); err != nil {
 		request.Failure = fmt.Sprintf("the hook ended with %q", err)
 		printProgress(command, "%s: %s", name, request.Failure)

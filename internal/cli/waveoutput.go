@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	apiv1 "drainless/api/v1"
+)
+
+var waveHostHeader = []string{"HOST", "PHASE", "REASON"}
+
+func formatWaveHostRow(member *apiv1.WaveHost) []any {
+	return []any{member.Name, formatEnum(member.Phase), member.Reason}
+}
+
+func describeWave(wave *apiv1.Wave) string {
+	return fmt.Sprintf("%s; hosts: %s; migrations: %s", formatEnum(wave.State), describeWaveHosts(wave), describeWaveMigrations(wave))
+}
+
+func describeWaveHosts(wave *apiv1.Wave) string {
+	return fmt.Sprintf("%d of %d done, %d queued, %d draining, %d safe, %d patching, %d checking, %d failed, %d skipped", wave.DoneCount, wave.Drain.HostCount,
+		wave.QueuedCount, wave.DrainingCount, wave.SafeCount, wave.PatchingCount, wave.CheckingCount, wave.FailedCount, wave.SkippedCount)
+}
+
+func describeWaveMigrations(wave *apiv1.Wave) string {
+	drain := wave.Drain
+	return fmt.Sprintf("%d completed, %d open, %d failed attempts, %d VMs remaining", drain.CompletedCount, drain.OpenCount, drain.FailedCount, drain.RemainingVmCount)
+}
+
+func buildWaveFields(wave *apiv1.Wave) table {
+	var fields table
+	fields.addField("Wave", formatID(wave.Id))
+	fields.addField("State", formatEnum(wave.State))
+	fields.addField("Reason", wave.Reason)
+	fields.addField("Started", formatUnixTime(wave.Drain.StartUnixNs))
+	if wave.Drain.EndUnixNs != 0 {
+		fields.addField("Duration", time.Duration(wave.Drain.EndUnixNs-wave.Drain.StartUnixNs).Round(time.Millisecond))
+	}
+	fields.addField("Hosts", describeWaveHosts(wave))
+	fields.addField("Migrations", describeWaveMigrations(wave))
+	fields.addField("Long pauses", fmt.Sprintf("%d in doubt or above %s", wave.LongPauseCount, time.Duration(wave.Policy.PauseLimitNs)))
+	return fields
+}
+
+// printWithBlockers prints fields, and a table of blockers if there are any.
+func printWithBlockers(command *cobra.Command, fields table, blockers []*apiv1.DrainBlocker) error {
+	if len(blockers) == 0 {
+		return printTables(command, fields)
+	}
+	rows := newTable("HOST", "VM", "BLOCKED BY")
+	for _, blocker := range blockers {
+		rows.addRow(blocker.Host, blocker.VmName, blocker.Reason)
+	}
+	return printTables(command, fields, rows)
+}
+
+func printWave(command *cobra.Command, wave *apiv1.Wave) error {
+	if isJSONOutput(command) {
+		return printJSON(command, wave)
+	}
+	return printWithBlockers(command, buildWaveFields(wave), wave.Drain.Blockers)
+}
+
+func printPlan(command *cobra.Command, plan *apiv1.WavePlan, patchTime time.Duration) error {
+	if isJSONOutput(command) {
+		return printJSON(command, plan)
+	}
+	basis := "assumed"
+	if plan.SampleCount > 0 {
+		basis = fmt.Sprintf("from the last %d migrations", plan.SampleCount)
+	}
+	var fields table
+	fields.addField("Hosts", fmt.Sprintf("%d, at most %d at once", plan.HostCount, plan.Policy.MaxHosts))
+	fields.addField("VMs", fmt.Sprintf("%d (migrations: %d, at most %d at once)", plan.VmCount, plan.MigrationCount, plan.Policy.Concurrency))
+	fields.addField("Capacity needed", fmt.Sprintf("%s of memory and %d vCPUs", formatBytes(plan.RequiredMemoryBytes), plan.RequiredVcpuCount))
+	fields.addField("Free memory", formatBytes(plan.FreeMemoryBytes))
+	fields.addField("Estimated duration", fmt.Sprintf("%s, at %s per patch and %s/s per migration (%s)",
+		time.Duration(plan.EstimatedDurationNs).Round(time.Second), patchTime, formatBytes(plan.TransferBytesPerSecond), basis))
+	fields.addField("Blockers", plan.BlockerCount)
+	return printWithBlockers(command, fields, plan.Blockers)
+}
