@@ -10,6 +10,7 @@ import (
 	"time"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/clock"
 	"drainless/internal/store/client"
 	"drainless/internal/store/pool"
 	"drainless/internal/vdisk"
@@ -71,10 +72,8 @@ func Attach(ctx context.Context, storePool *pool.Pool, grant *apiv1.GrantDiskRes
 // watchQuorum fails a copy that would otherwise wait for the store without limit.
 func watchQuorum(ctx context.Context, attachment *client.Attachment, fail context.CancelCauseFunc) {
 	for lastQuorumTime := time.Now(); time.Since(lastQuorumTime) < quorumTimeout; {
-		select {
-		case <-ctx.Done():
+		if clock.Sleep(ctx, time.Second) != nil {
 			return
-		case <-time.After(time.Second):
 		}
 		if attachment.HasQuorum() {
 			lastQuorumTime = time.Now()

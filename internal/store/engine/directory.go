@@ -9,6 +9,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"drainless/internal/atomicfile"
 )
 
 // transferBytes is the size of the writes that zero-fill a file, and of the
@@ -37,7 +39,7 @@ func OpenDirectory(path string) (*Directory, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}
-	if err := syncDirectory(filepath.Dir(path)); err != nil {
+	if err := atomicfile.SyncPath(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
 	status, err := statFileSystem(path)
@@ -127,7 +129,7 @@ func (d *Directory) allocateFile(handle *os.File, sizeBytes int64, isZeroFilled 
 	if err := handle.Sync(); err != nil {
 		return err
 	}
-	return syncDirectory(d.path)
+	return atomicfile.SyncPath(d.path)
 }
 
 type directoryFile struct{ cachedFile }
@@ -222,12 +224,4 @@ func statFileSystem(path string) (unix.Statfs_t, error) {
 		return status, &os.PathError{Op: "statfs", Path: path, Err: err}
 	}
 	return status, nil
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

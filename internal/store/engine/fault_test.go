@@ -165,7 +165,7 @@ func TestCorruptBlockIsReportedUntilRepaired(t *testing.T) {
 	settleSequence(t, e, 1)
 	writeExtent(t, e, unsettled)
 	commitLog(t, e)
-	expected := []CorruptBlock{{ChunkBlocks - 2, settled.Version, true}, {ChunkBlocks + 1, unsettled.Version, false}}
+	expected := []CorruptBlock{{ChunkBlocks - 2, settled.Version}, {ChunkBlocks + 1, unsettled.Version}}
 	for _, block := range expected {
 		require.Equal(t, 1, system.CorruptData(newBlockData(testKey, block.Block, block.Version)))
 	}

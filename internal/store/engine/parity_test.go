@@ -118,7 +118,7 @@ func TestCorruptBlocksOfLastCommitKeepTheirVersion(t *testing.T) {
 		require.Equal(t, 1, system.CorruptData(newBlockData(testKey, block, extent.Version)))
 	}
 	corrupt, _ := scrubSegment(openEngine(t, system, MinFileBytes))
-	require.Equal(t, []CorruptBlock{{0, extent.Version, false}, {1, extent.Version, false}}, corrupt)
+	require.Equal(t, []CorruptBlock{{0, extent.Version}, {1, extent.Version}}, corrupt)
 }
 
 // TestTornConfirmationKeepsThePreviousOne combines a power loss during one

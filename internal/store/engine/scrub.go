@@ -24,7 +24,7 @@ func (e *Engine) Scrub(key SegmentKey, firstBlock uint64, maxCount int) ScrubRes
 	result := ScrubResult{VerifiedCount: len(candidates), NextBlock: endBlock, IsDone: endBlock == MaxBlockCount}
 	for i, block := range read.blocks {
 		if block.State == BlockCorrupt {
-			result.Corrupt = append(result.Corrupt, CorruptBlock{candidates[i].number, block.Version, block.IsSettled})
+			result.Corrupt = append(result.Corrupt, CorruptBlock{candidates[i].number, block.Version})
 		}
 	}
 	return result

@@ -143,9 +143,8 @@ type ChunkDigest struct {
 
 // CorruptBlock is a stored version that failed verification.
 type CorruptBlock struct {
-	Block     uint64
-	Version   vdisk.Version
-	IsSettled bool
+	Block   uint64
+	Version vdisk.Version
 }
 
 // ScrubResult is the outcome of one call of Scrub.

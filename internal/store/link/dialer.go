@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"drainless/internal/clock"
 	"drainless/internal/pki"
 	"drainless/internal/store/wire"
 	"drainless/internal/transport"
@@ -95,10 +96,8 @@ func (l *outgoingLink) maintain(ctx context.Context) {
 		if !connectTime.IsZero() && time.Since(connectTime) > maxRedialDelay {
 			delay = minRedialDelay
 		}
-		select {
-		case <-ctx.Done():
+		if clock.Sleep(ctx, delay/2+rand.N(delay/2)) != nil {
 			return
-		case <-time.After(delay/2 + rand.N(delay/2)):
 		}
 		delay = min(2*delay, maxRedialDelay)
 	}

@@ -4,14 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
-	"net"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
 
 	"drainless/internal/fault"
 	"drainless/internal/pki"
+	"drainless/internal/settings"
 	"drainless/internal/store/engine"
 	"drainless/internal/telemetry"
 	"drainless/internal/transport"
@@ -37,9 +35,9 @@ type Config struct {
 	FailureDomain    string
 	// RepairRate and ScrubRate are per second. Zero lifts the limit on repair, and
 	// disables the scrub.
-	RepairRate, ScrubRate ByteCount
+	RepairRate, ScrubRate settings.ByteCount
 	// LogFileSize applies to a new data directory. Zero selects the default.
-	LogFileSize       ByteCount
+	LogFileSize       settings.ByteCount
 	HasVolatileWrites bool
 }
 
@@ -58,7 +56,8 @@ func (c *Config) BindFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&c.HasVolatileWrites, "volatile-writes", false, "keep unsynced writes in memory, so that SIGKILL acts as a power loss (needs --fault-listen)")
 }
 
-func (c *Config) validate() error {
+// Validate returns the error that Run would return for an invalid setting.
+func (c *Config) Validate() error {
 	switch identity := c.Credentials.Identity(); {
 	case identity.Role != pki.RoleStore:
 		return fmt.Errorf("certificate of %q has role %q, expected %q", identity.Name, identity.Role, pki.RoleStore)
@@ -74,34 +73,5 @@ func (c *Config) validate() error {
 			return fmt.Errorf("--log-file-size: %w", err)
 		}
 	}
-	flagName, address := "advertise", c.AdvertiseAddress
-	if address == "" {
-		flagName, address = "listen", c.ListenAddress
-	}
-	host, _, err := net.SplitHostPort(address)
-	if err != nil {
-		return fmt.Errorf("--%s: %w", flagName, err)
-	}
-	if host == "" || net.ParseIP(host).IsUnspecified() {
-		return fmt.Errorf("--%s %q is not an address that other nodes can dial: set --advertise to one", flagName, address)
-	}
-	return nil
+	return settings.CheckAdvertiseAddress(c.ListenAddress, c.AdvertiseAddress)
 }
-
-// ByteCount is a flag value such as "64MiB".
-type ByteCount int64
-
-// Set implements pflag.Value.
-func (b *ByteCount) Set(text string) error {
-	byteCount, err := humanize.ParseBytes(text)
-	if err != nil || byteCount > math.MaxInt64 {
-		return errors.New("expected a size such as 64MiB")
-	}
-	*b = ByteCount(byteCount)
-	return nil
-}
-
-func (b *ByteCount) String() string { return humanize.IBytes(uint64(*b)) }
-
-// Type implements pflag.Value.
-func (*ByteCount) Type() string { return "size" }

@@ -43,7 +43,7 @@ type daemon struct {
 // Run serves until ctx ends, and then returns nil. It returns an error if the
 // node cannot start or its disk fails; the process must exit then.
 func Run(ctx context.Context, config Config) (err error) {
-	if err := config.validate(); err != nil {
+	if err := config.Validate(); err != nil {
 		return err
 	}
 	d := &daemon{

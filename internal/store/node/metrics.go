@@ -2,9 +2,6 @@ package node
 
 import "drainless/internal/telemetry"
 
-// Validate returns the error that Run would return for an invalid setting.
-func (c Config) Validate() error { return c.validate() }
-
 func (d *daemon) registerMetrics() {
 	getCounters := d.replicas.GetCounters
 	d.config.Telemetry.Register(
