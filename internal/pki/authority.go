@@ -14,6 +14,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"drainless/internal/atomicfile"
 )
 
 const (
@@ -71,7 +73,7 @@ func writeAuthority(directory string, certificate []byte, key any) error {
 	}
 	// Unlike a node's files, these cannot be generated again.
 	for _, name := range []string{authorityKeyFile, grantPrivateKeyFile, grantPublicKeyFile, authorityCertificateFile, "."} {
-		if err := syncPath(filepath.Join(directory, name)); err != nil {
+		if err := atomicfile.SyncPath(filepath.Join(directory, name)); err != nil {
 			return err
 		}
 	}

@@ -3,10 +3,11 @@ package pki
 import (
 	"crypto/x509"
 	"encoding/pem"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"drainless/internal/atomicfile"
 )
 
 // The files of an authority's directory and of a node's directory.
@@ -21,16 +22,7 @@ const (
 
 // writeFile replaces a file atomically, with mode 0600.
 func writeFile(directory, name string, contents []byte) error {
-	file, err := os.CreateTemp(directory, "."+name)
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	_, err = file.Write(contents)
-	if err = errors.Join(err, file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), filepath.Join(directory, name))
+	return atomicfile.Replace(filepath.Join(directory, name), atomicfile.WriteBytes(contents))
 }
 
 func listGrantFiles(role Role) []string {
@@ -60,14 +52,6 @@ func checkPrivate(path string) error {
 		return fmt.Errorf("%s has mode %04o, expected no access for others; run chmod o= on it", path, info.Mode().Perm())
 	}
 	return err
-}
-
-func syncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }
 
 func writeCertificate(directory, name string, der []byte) error {
