@@ -14,8 +14,9 @@ import (
 // seeded with the previous record's. The kind is stored last and is never
 // zero, so it is the record's commit point.
 const (
-	fileMagic     = "DLHIST\n"
-	formatVersion = 1
+	fileMagic = "DLHIST\n"
+	// FormatVersion is the version of the history files.
+	FormatVersion = 1
 	preambleBytes = len(fileMagic) + 1
 	fileExtension = ".history"
 
@@ -53,7 +54,7 @@ func createAppender(directory, prefix string) (*appender, error) {
 		return nil, fmt.Errorf("create history file: %w", err)
 	}
 	output := &appender{file: file, position: preambleBytes, record: make([]byte, 0, 256)}
-	if _, err = file.Write(append([]byte(fileMagic), formatVersion)); err == nil {
+	if _, err = file.Write(append([]byte(fileMagic), FormatVersion)); err == nil {
 		err = output.moveWindow(0)
 	}
 	if err != nil {

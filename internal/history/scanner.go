@@ -44,8 +44,8 @@ func openScanner(source io.ReaderAt, headerKind Kind) (*scanner, decoder, error)
 		return nil, decoder{}, ErrEmpty
 	case err != nil || !bytes.HasPrefix(input.unread, []byte(fileMagic)):
 		return nil, decoder{}, errors.New("not a history file")
-	case input.unread[len(fileMagic)] != formatVersion:
-		return nil, decoder{}, fmt.Errorf("history format version is %d, expected %d", input.unread[len(fileMagic)], formatVersion)
+	case input.unread[len(fileMagic)] != FormatVersion:
+		return nil, decoder{}, fmt.Errorf("history format version is %d, expected %d", input.unread[len(fileMagic)], FormatVersion)
 	case len(input.unread) == preambleBytes:
 		return nil, decoder{}, ErrEmpty
 	}

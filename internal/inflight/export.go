@@ -40,7 +40,7 @@ func (l *Log) Export() []byte {
 	const typicalQueueBytes, typicalEntryBytes = 24, 6
 	flags := l.header.flags.Load() & (flagAbandoned | flagImporting)
 	bytes := make([]byte, 0, (1+len(l.queues))*typicalQueueBytes+l.CountMarked()*typicalEntryBytes)
-	bytes = appendVarints(bytes, logMagic, logVersion, uint64(len(l.queues)), uint64(l.queueSize), uint64(flags))
+	bytes = appendVarints(bytes, logMagic, FormatVersion, uint64(len(l.queues)), uint64(l.queueSize), uint64(flags))
 	if flags == 0 {
 		for index := range l.queues {
 			bytes = l.queues[index].appendExport(bytes)

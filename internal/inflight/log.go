@@ -25,8 +25,9 @@ const (
 )
 
 const (
-	logMagic       = 0x4c494c44 // "DLIL"
-	logVersion     = 1
+	logMagic = 0x4c494c44 // "DLIL"
+	// FormatVersion is the version of the in-flight log.
+	FormatVersion  = 1
 	cacheLineBytes = 64
 )
 
@@ -80,7 +81,7 @@ func Open(bytes []byte, queueCount, queueSize int) (*Log, error) {
 	guestmem.Prefault(bytes)
 	header := (*logHeader)(pointer)
 	if header.magic.Load() == 0 {
-		header.version, header.queueCount, header.queueSize = logVersion, uint16(queueCount), uint16(queueSize)
+		header.version, header.queueCount, header.queueSize = FormatVersion, uint16(queueCount), uint16(queueSize)
 		header.magic.Store(logMagic)
 	}
 	if err := checkFormat(header.magic.Load(), header.version); err != nil {
@@ -97,8 +98,8 @@ func Open(bytes []byte, queueCount, queueSize int) (*Log, error) {
 }
 
 func checkFormat(magic, version uint32) error {
-	if magic != logMagic || version != logVersion {
-		return fmt.Errorf("the in-flight log has magic %#x and version %d, expected %#x and %d", magic, version, logMagic, logVersion)
+	if magic != logMagic || version != FormatVersion {
+		return fmt.Errorf("the in-flight log has magic %#x and version %d, expected %#x and %d", magic, version, logMagic, FormatVersion)
 	}
 	return nil
 }

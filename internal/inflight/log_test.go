@@ -95,9 +95,9 @@ func TestInvalidImportChangesNothing(t *testing.T) {
 	}
 	for expected, values := range map[string][]uint64{
 		"version 2":           {logMagic, 2, testQueueCount, testQueueSize, 0, 0, 0},
-		"3 queues of size 8":  {logMagic, logVersion, 3, testQueueSize, 0, 0, 0, 0},
-		"1 trailing bytes":    {logMagic, logVersion, testQueueCount, testQueueSize, 0, 0, 0, 0},
-		"head 4 in the expor": {logMagic, logVersion, testQueueCount, testQueueSize, 0, 4, 0, 0, 0, 1, 4, 0, 0},
+		"3 queues of size 8":  {logMagic, FormatVersion, 3, testQueueSize, 0, 0, 0, 0},
+		"1 trailing bytes":    {logMagic, FormatVersion, testQueueCount, testQueueSize, 0, 0, 0, 0},
+		"head 4 in the expor": {logMagic, FormatVersion, testQueueCount, testQueueSize, 0, 4, 0, 0, 0, 1, 4, 0, 0},
 	} {
 		require.ErrorContains(t, log.Import(appendChecksum(appendVarints(nil, values...))), expected)
 	}
