@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	apiv1 "drainless/api/v1"
 	"drainless/internal/history/figures"
 	"drainless/internal/htmlreport"
@@ -38,22 +40,33 @@ func buildWavePage(wave *apiv1.Wave, hosts []*apiv1.WaveHost, migrations []*apiv
 	for _, row := range buildWaveReportFields(wave, report) {
 		totals.Rows = append(totals.Rows, []string{strings.TrimSuffix(row[0], ":"), row[1]})
 	}
+	verdict := formatEnum(wave.State)
+	if wave.FailedCount > 0 {
+		verdict += fmt.Sprintf("; %d of %d hosts failed", wave.FailedCount, wave.Drain.HostCount)
+	}
+	if wave.Reason != "" {
+		verdict += "; " + wave.Reason
+	}
+	pauseP99 := "no pause"
+	if report.Pause.Count > 0 {
+		pauseP99 = htmlreport.FormatMilliseconds(report.Pause.P99)
+	}
 	return &htmlreport.Page{
 		Title: "Wave " + formatID(wave.Id), Subtitle: "started " + formatUnixTime(wave.Drain.StartUnixNs) + "; pauses are as their sources timed them",
-		Verdict: formatEnum(wave.State), HasFailed: wave.FailedCount > 0 || wave.State == apiv1.WaveState_WAVE_STATE_HALTED,
+		Verdict: verdict, HasFailed: wave.FailedCount > 0 || wave.State == apiv1.WaveState_WAVE_STATE_HALTED,
 		Figures: []htmlreport.Figure{
 			{Label: "Hosts done", Value: fmt.Sprintf("%d of %d", wave.DoneCount, wave.Drain.HostCount)},
-			{Label: "VMs moved", Value: fmt.Sprint(report.MovedVMCount)},
+			{Label: "VMs moved", Value: humanize.Comma(int64(report.MovedVMCount))},
 			{Label: "Failed attempts", Value: fmt.Sprint(wave.Drain.FailedCount)},
-			{Label: "Pause, p99", Value: htmlreport.FormatMilliseconds(report.Pause.P99)},
-			{Label: "Requests carried", Value: fmt.Sprint(report.CarriedRequestCount)},
+			{Label: "Pause, p99", Value: pauseP99},
+			{Label: "Requests carried", Value: humanize.Comma(int64(report.CarriedRequestCount))},
 		},
 		Plots: []htmlreport.Plot{
 			htmlreport.NewPausePlot(pauses), htmlreport.NewPercentilePlot("Pause by phase", phases...),
 			buildHostProgressPlot(wave, hosts), htmlreport.NewPercentilePlot("Latency", latencies...),
 		},
 		Tables: []htmlreport.Table{
-			{Title: "Failed and skipped hosts", Header: waveHostHeader, Rows: listUnfinishedHosts(hosts)[1:]},
+			{Title: "Failed and skipped hosts", Header: []string{"Host", "Phase", "Reason"}, Rows: listUnfinishedHosts(hosts)[1:]},
 			htmlreport.NewDistributionTable("Times (ms)", slices.Concat(phases, latencies)...), htmlreport.NewLongestPauseTable(pauses), totals,
 		},
 	}
@@ -93,7 +106,7 @@ func buildHostProgressPlot(wave *apiv1.Wave, hosts []*apiv1.WaveHost) htmlreport
 		}
 		return series
 	}
-	return htmlreport.Plot{Title: "Hosts", XLabel: "seconds from the start", Series: []htmlreport.Series{
+	return htmlreport.Plot{Title: "Hosts", HasIntegerY: true, XLabel: "seconds from the start", Series: []htmlreport.Series{
 		countHosts("cordoned", (*apiv1.WaveHost).GetDrainUnixNs), countHosts("safe", (*apiv1.WaveHost).GetSafeUnixNs),
 		countHosts("ended", (*apiv1.WaveHost).GetEndUnixNs),
 	}}

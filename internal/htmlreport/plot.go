@@ -20,6 +20,8 @@ const (
 type Plot struct {
 	Title, XLabel string
 	IsLogarithmic bool
+	// HasIntegerY omits the ticks between whole numbers.
+	HasIntegerY bool
 	// XCategories, if set, labels the x values 0, 1, 2 and so on.
 	XCategories []string
 	Series      []Series
@@ -137,6 +139,9 @@ func drawPlot(plot Plot) (d drawing, hasPoints bool) {
 	}
 	xAxis := newLinearAxis(slices.MinFunc(all, compareX).X, slices.MaxFunc(all, compareX).X, d.Left, d.Right)
 	yAxis := newYAxis(slices.MinFunc(all, compareY).Y, slices.MaxFunc(all, compareY).Y, d.Bottom, d.Top)
+	if plot.HasIntegerY {
+		yAxis.tickValues = slices.DeleteFunc(yAxis.tickValues, func(value float64) bool { return value != math.Trunc(value) })
+	}
 	d.XTicks, d.YTicks = xAxis.listTicks(), yAxis.listTicks()
 	if len(plot.XCategories) > 0 {
 		xAxis.low, xAxis.high, d.XTicks = -0.25, float64(len(plot.XCategories))-0.75, nil
