@@ -48,6 +48,7 @@ typedef Host {
   bit is_destination_ready;   /* attemptState.isReady */
   bit has_attempt_failed;
   bit is_resuming;
+  bit is_withheld;            /* copyState.withheldOutcome */
   unsigned known_hosts : 3;
   unsigned cleared_hosts : 3;
   /* The machine and its VMM. */
@@ -98,6 +99,15 @@ hidden byte at_most_one_running_copy, no_rollback, no_paused_vm, witness_is_unre
 #define has_unstarted_copy(h) (hosts[h].state == STARTING || hosts[h].state == INCOMING || hosts[h].state == LOADED)
 #define has_started_copy(h) (hosts[h].state == RUNNING || hosts[h].state == RELEASED)
 
+#if defined(ABORT_AFTER_RESTART)
+#define has_never_run(h) (hosts[h].state == RUNNING && hosts[h].is_resuming && grants[hosts[h].grant].has_running_outcome)
+#elif defined(ABORT_WITHOUT_PROOF)
+#define has_never_run(h) (hosts[h].is_executing && grants[hosts[h].grant].has_running_outcome)
+#else
+#define has_never_run(h) hosts[h].is_withheld
+#endif
+#define can_send_running(g) (grants[g].has_running_outcome && !(HOLDER(g).grant == g && HOLDER(g).is_withheld))
+
 #ifdef NO_GRANT_FLOOR
 #define is_above_floor(g) true
 #else
@@ -128,6 +138,8 @@ proctype run_host(byte h) provided (!have_faults_stopped) {
   /* StopCopy or the exit of the guest. */
   :: d_step { hosts[h].state == RUNNING && !hosts[h].is_stopping -> stop_running_copy(h) }
   :: d_step { hosts[h].is_stopping -> clear_copy(h) }
+  /* The VMM exits during the Resume that follows Commit, and that ends with ErrNeverRan. */
+  :: d_step { has_never_run(h) -> undo_commit(h) }
   :: d_step { hosts[h].state == RELEASED -> query_fence(h) }
   :: d_step { hosts[h].state != NO_COPY -> restart_agent(h) }
   :: d_step { !hosts[h].is_off && power_loss_count < MAX_POWER_LOSSES -> lose_power(h) }
@@ -170,6 +182,7 @@ proctype run_network(byte g) provided (!have_faults_stopped) {
   :: d_step { was_sent(g, STATE) -> handle_state(g) }
   :: d_step { was_sent(g, IS_LOADED) -> handle_loaded(g) }
   :: d_step { was_sent(g, COMMIT) -> handle_commit(g) }
+  :: d_step { can_send_running(g) -> send(g, IS_RUNNING) }
   :: d_step { was_sent(g, IS_RUNNING) -> handle_running(g) }
   :: d_step { was_sent(g, ABORT) -> handle_abort(g) }
   :: d_step { was_sent(g, ABORTED) -> handle_aborted(g) }

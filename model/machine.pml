@@ -15,6 +15,7 @@ inline clear_copy(h) {
   hosts[h].is_stopping = false;
   hosts[h].is_registered = false;
   hosts[h].is_resuming = false;
+  hosts[h].is_withheld = false;
   hosts[h].known_hosts = 0;
   hosts[h].cleared_hosts = 0;
   hosts[h].is_executing = false;
@@ -44,12 +45,14 @@ inline resume_guest(h) {
 #endif
   hosts[h].is_executing = true;
   hosts[h].is_resuming = false;
+  hosts[h].is_withheld = false;
   grants[hosts[h].grant].has_started = hosts[h].grant > 1;
   if :: hosts[h].has_attempt_failed -> close_attempt(h) :: else fi
 }
 
 inline start_attempt(g, h) {
   grants[g].source = h;
+  hosts[h].is_withheld = false;
   hosts[h].outgoing = g;
   hosts[h].grant_floor = g + 1;
   send(g, PREPARE)
@@ -84,15 +87,23 @@ inline abort_unstarted_copy(h) {
   clear_copy(h)
 }
 
+inline undo_commit(h) {
+  grants[hosts[h].grant].has_running_outcome = false;
+  hosts[h].state = LOADED;
+  abort_unstarted_copy(h)
+}
+
 /* The guest executes until clear_copy, and a Resume in progress may still take effect. */
 inline stop_running_copy(h) {
   was_guest_ended = true;
+  hosts[h].is_withheld = false;
   hosts[h].is_stopping = true;
   if :: hosts[h].outgoing != 0 -> send(hosts[h].outgoing, ABORT); close_attempt(h) :: else fi
 }
 
 /* A crash and Restore. The time between them looks like delayed messages. */
 inline restart_agent(h) {
+  hosts[h].is_withheld = false;
   hosts[h].is_destination_ready = false;
   if
   :: hosts[h].state == STARTING || hosts[h].state == INCOMING -> clear_copy(h)
@@ -189,7 +200,7 @@ inline start_copy(g) {
 /* With discard_released. Without it the command only fails more often. */
 inline revoke_grants(g, h) {
   if
-  :: hosts[h].grant > g || (hosts[h].state == RUNNING && hosts[h].grant < g)
+  :: hosts[h].grant > g || (hosts[h].state == RUNNING && hosts[h].grant < g) -> hosts[h].is_withheld = hosts[h].is_withheld && hosts[h].grant > g
   :: else ->
      if :: hosts[h].grant_floor < g -> hosts[h].grant_floor = g :: else fi;
      if

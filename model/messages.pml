@@ -28,14 +28,17 @@ inline handle_loaded(g) {
   fi
 }
 
-/* Running may precede the first step, as it does after a restart or a repeated Commit. */
+/* Running can be sent at any time once it is no longer withheld. After a restart that precedes the first step. */
 inline take_copy(g) {
 #ifndef FORGET_OUTCOME
   grants[g].has_running_outcome = true;
 #endif
   HOLDER(g).state = RUNNING;
+#ifdef RUNNING_BEFORE_RESUME
+  send(g, IS_RUNNING);
+#endif
   HOLDER(g).is_resuming = true;
-  send(g, IS_RUNNING)
+  HOLDER(g).is_withheld = true
 }
 
 inline handle_commit(g) {
@@ -43,7 +46,7 @@ inline handle_commit(g) {
   :: has_copy(g, LOADED) -> take_copy(g)
   :: else ->
      if
-     :: grants[g].has_running_outcome -> send(g, IS_RUNNING)
+     :: can_send_running(g) -> send(g, IS_RUNNING)
      :: grants[g].has_aborted_outcome -> send(g, ABORTED)
      :: else ->
 #ifdef UNKNOWN_AS_ABORTED
@@ -76,7 +79,7 @@ inline handle_acknowledge(g) {
 }
 
 inline retry_messages(g) {
-  if :: grants[g].has_running_outcome -> send(g, IS_RUNNING) :: else fi;
+  if :: can_send_running(g) -> send(g, IS_RUNNING) :: else fi;
   if :: grants[g].has_aborted_outcome -> send(g, ABORTED) :: else fi;
   if :: has_copy(g, LOADED) -> send(g, IS_LOADED) :: else fi;
   if :: is_attempt_released(g) -> send(g, COMMIT) :: else fi

@@ -116,6 +116,7 @@ func (p *process) stopCPU() {
 // threads of a real VMM would beside its vCPUs.
 func (p *process) resume() {
 	if !p.isRunning {
+		p.mapping.SetBeforeFirstStep(false)
 		p.machine.resume(p.mapping.GetClockShift())
 	}
 	p.isRunning, p.shouldRunQueues, p.mustRecordSuspend = true, true, false

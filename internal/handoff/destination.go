@@ -45,6 +45,8 @@ func (m *Machine) handleSourceMessage(peerName string, message *Message) *Messag
 		switch {
 		case isLoaded:
 			m.takeCopy()
+		case outcomeIndex >= 0 && m.isWithheld(m.record.Outcomes[outcomeIndex]):
+			// The end of the Resume sends the answer.
 		case outcomeIndex >= 0:
 			testhook.MarkBranch("handoff.repeated_commit")
 			return m.record.Outcomes[outcomeIndex].Message
@@ -91,12 +93,30 @@ func (m *Machine) loadState(disks []*DiskState) {
 }
 
 // takeCopy accepts Commit. Running waits for the guest's first step, so that the
-// source can time the whole pause.
+// source can time the whole pause, and still has its copy if the VMM dies first.
+// The saved outcome is Running, because the next agent cannot know otherwise.
 func (m *Machine) takeCopy() {
 	outcome := m.addOutcome(m.newMessage(Kind_KIND_RUNNING, m.record.AttemptId))
 	m.record.State = stateRunning
 	m.saveRecord()
+	m.copy.withheldOutcome = outcome
 	m.resumeGuest(func() { m.environment.Send(outcome.Source, outcome.Message) })
+}
+
+func (m *Machine) isWithheld(outcome *Outcome) bool {
+	return m.copy != nil && m.copy.withheldOutcome == outcome
+}
+
+// confirmCommit makes a withheld Running final. It precedes every action that
+// tells another node that the VM runs here.
+func (m *Machine) confirmCommit() { m.copy.withheldOutcome = nil }
+
+// undoCommit replaces the withheld Running with Aborted, in one saved record.
+func (m *Machine) undoCommit(cause error) {
+	testhook.MarkBranch("handoff.undo_commit")
+	m.record.Outcomes = slices.DeleteFunc(m.record.Outcomes, m.isWithheld)
+	m.record.State = stateLoaded
+	m.abortIncoming(cause)
 }
 
 // abortIncoming drops an incoming or loaded copy for good and tells its source.

@@ -1,11 +1,16 @@
 package handoff
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	apiv1 "drainless/api/v1"
 )
+
+// ErrNeverRan is the error of a Copy.Resume that has neither run the guest nor
+// started a disk, and can do neither any more.
+var ErrNeverRan = errors.New("the VMM process exited before the guest ran")
 
 // Environment is the host as one Machine sees it. No method of Environment,
 // Copy or Transfer blocks or calls back into the Machine. Callbacks run later,
@@ -36,7 +41,8 @@ type Copy interface {
 	// LoadState completes an incoming copy so that it survives an agent crash.
 	LoadState(disks []*DiskState, done func(error))
 	// Resume runs the guest, after a stopped Transfer has ended, and calls done
-	// once it has taken a step. An error means that the VMM is gone.
+	// once it has taken a step. An error means that the VMM is gone. It is
+	// ErrNeverRan only with proof, because a released source then resumes.
 	Resume(done func(error))
 	// NotifyReplayed calls done when the replays of the last Resume have completed.
 	NotifyReplayed(done func())

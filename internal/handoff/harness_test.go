@@ -56,6 +56,9 @@ type testCopy struct {
 	host                   *testHost
 	isRunning, isDestroyed bool
 	replayWaiters          []func()
+	// With isFrozen, Resume leaves its callback in finishResume.
+	isFrozen     bool
+	finishResume func(error)
 }
 
 type testTransfer struct{}
@@ -288,6 +291,10 @@ func (c *testCopy) Resume(done func(error)) {
 	h := c.host
 	require.Equal(h.network.t, stateRunning, h.loadRecord().State, "Resume before the state was saved")
 	require.False(h.network.t, c.isDestroyed)
+	if c.isFrozen {
+		c.finishResume = done
+		return
+	}
 	h.pending = append(h.pending, func() {
 		c.isRunning = true
 		h.externalCalls = append(h.externalCalls, "guest step")

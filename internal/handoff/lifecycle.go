@@ -146,6 +146,9 @@ func (m *Machine) RevokeGrants(command *apiv1.RevokeGrants) error {
 	isCopyRevoked := m.record.State != stateNoCopy && m.record.GrantNumber < command.GrantNumber
 	isReleased := m.record.State == stateReleased
 	if isCopyRevoked && (m.record.State == stateRunning || isReleased && !command.DiscardReleased) {
+		// A VMM that hangs in its Resume must become known, so that it can be stopped.
+		m.confirmCommit()
+		m.reportCopy()
 		return m.newCopyExistsError()
 	}
 	m.record.GrantFloor = max(m.record.GrantFloor, command.GrantNumber)
@@ -165,6 +168,7 @@ func (m *Machine) HandleHeld(source Copy) {
 	if source != m.GetCopy() || m.record.IsHeld {
 		return
 	}
+	m.confirmCommit()
 	m.record.IsHeld = true
 	if !m.copy.resumeTime.IsZero() {
 		m.record.HoldNs = int64(m.environment.Now().Sub(m.copy.resumeTime))
@@ -186,6 +190,8 @@ func (m *Machine) HandleDeposed(source Copy, grantNumber uint32) {
 func (m *Machine) HandleGuestExit(source Copy) {
 	switch {
 	case source != m.GetCopy():
+	case m.copy.withheldOutcome != nil:
+		m.copy.hasExited = true // Only the Resume can tell whether the guest has run.
 	case m.record.State == stateRunning:
 		m.stopRunningCopy(errGuestExited.Error(), false, func() {})
 	default:
@@ -196,6 +202,7 @@ func (m *Machine) HandleGuestExit(source Copy) {
 // stopRunningCopy destroys a copy that has the right to run. The record keeps
 // state running until the guest is dead, so no binding answer precedes that.
 func (m *Machine) stopRunningCopy(reason string, isGraceful bool, done func()) {
+	m.confirmCommit()
 	m.copy.stopWaiters = append(m.copy.stopWaiters, done)
 	if m.record.IsStopping {
 		return

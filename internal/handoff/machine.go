@@ -15,6 +15,8 @@
 //   - Every state is saved before anything that depends on it is sent or done.
 //   - A guest runs only in state running. A destination enters that state only on
 //     Commit, and a released source only on Aborted. No timer enters it.
+//   - A destination answers Aborted only if its copy has never run or started a
+//     disk, and if it has told no node that the VM runs there.
 //   - A grant creates at most one copy on a host, because creation raises the
 //     grant floor. A repeated Prepare therefore cannot bring back an old copy.
 //   - Between the pause and the resume nothing is reported to the controller,
@@ -72,6 +74,11 @@ type copyState struct {
 	isReady    bool
 	isLoading  bool
 	isResuming bool
+	// withheldOutcome is the saved Running while it can still become Aborted: from
+	// Commit until the end of the Resume or confirmCommit.
+	withheldOutcome *Outcome
+	// hasExited is set if the VMM exits while an outcome is withheld.
+	hasExited bool
 	// isReplaying is set from a rollback until its replays have completed.
 	isReplaying bool
 	resumeTime  time.Time
@@ -224,12 +231,18 @@ func (m *Machine) resumeGuest(done func()) {
 	resumed := m.copy
 	resumed.isResuming = true
 	resumed.Resume(func(err error) {
-		resumed.isResuming = false
+		isUndoable := resumed.withheldOutcome != nil && errors.Is(err, ErrNeverRan)
+		if resumed.isResuming = false; err == nil && resumed.hasExited {
+			err = errGuestExited
+		}
 		switch {
 		case m.copy != resumed || m.record.IsStopping:
+		case isUndoable:
+			m.undoCommit(err)
 		case err != nil:
 			m.stopRunningCopy(fmt.Sprintf("the guest could not resume: %v", err), false, func() {})
 		default:
+			m.confirmCommit()
 			resumed.resumeTime = m.environment.Now()
 			done()
 			m.reportCopy()
@@ -279,7 +292,9 @@ func (m *Machine) retryMessages() {
 	}
 	m.scheduleRetry()
 	for _, outcome := range m.record.Outcomes {
-		m.environment.Send(outcome.Source, outcome.Message)
+		if !m.isWithheld(outcome) {
+			m.environment.Send(outcome.Source, outcome.Message)
+		}
 	}
 	switch m.record.State {
 	case stateReleased:

@@ -33,6 +33,8 @@ func (m *Machine) GetReport() *apiv1.CopyReport {
 		}
 	}
 	switch {
+	case m.copy != nil && m.copy.withheldOutcome != nil:
+		report.State, report.Reason = stateLoaded, "waiting for the guest's first step after Commit"
 	case record.State == stateLoaded:
 		report.Reason = fmt.Sprintf("waiting for Commit or Abort from %s", record.Source.Name)
 	case report.OutgoingPhase == apiv1.HandoffPhase_HANDOFF_PHASE_UNRESOLVABLE:

@@ -50,6 +50,7 @@ func (m *Machine) StartAttempt(command *apiv1.StartAttempt) {
 		m.environment.ReportResult(result)
 		return
 	}
+	m.confirmCommit()
 	m.record.Outgoing = outgoing
 	m.record.LastOutgoingAttemptId = outgoing.AttemptId
 	m.record.GrantFloor = outgoing.GrantNumber + 1

@@ -49,6 +49,8 @@ type vmCopy struct {
 	// isRunnable permits device starts. It is set only while the saved state is running.
 	isRunnable   atomic.Bool
 	isRegistered atomic.Bool
+	// hasStartedDisk is set before a disk can raise its fence.
+	hasStartedDisk atomic.Bool
 	// transfer is the latest one, guarded by vm.mutex.
 	transfer *transfer
 	// segmentMutex guards the segment tokens in assignment, and its file.
@@ -259,12 +261,32 @@ func (c *vmCopy) Resume(done func(error)) {
 		if stopped != nil {
 			<-stopped.finished
 		}
-		return c.useInstance(func(instance vmm.Instance) error {
+		err := c.useInstance(func(instance vmm.Instance) error {
 			c.isRunnable.Store(true)
 			return instance.Resume(c.ctx)
 		})
+		if (errors.Is(err, vmm.ErrNeverRan) || errors.Is(c.openErr, vmm.ErrNotRunning)) && c.forbidDiskStarts() {
+			return handoff.ErrNeverRan
+		}
+		return err
 	}
 	c.vm.addStep(func() { c.vm.runWork(resume, done) })
+}
+
+// permitDiskStart reports whether a disk may start. It stores before its last
+// load, as forbidDiskStarts does, so at least one of the two sees the other.
+func (c *vmCopy) permitDiskStart() bool {
+	if c.isRunnable.Load() {
+		c.hasStartedDisk.Store(true)
+		return c.isRunnable.Load()
+	}
+	return false
+}
+
+// forbidDiskStarts reports whether it has come before the first start.
+func (c *vmCopy) forbidDiskStarts() bool {
+	c.isRunnable.Store(false)
+	return !c.hasStartedDisk.Load()
 }
 
 // NotifyReplayed implements handoff.Copy.

@@ -141,7 +141,7 @@ func (d *disk) Start(mode vdisk.StartMode, complete vdisk.Completer) (vdisk.Sess
 	if d.owner.assignment.Spec.GetQemu() == nil && d.device.GetPendingCount() > maxUndeferredReplay {
 		d.owner.vm.agent.priority.waitForPauses(d.owner.ctx)
 	}
-	if !d.owner.isRunnable.Load() {
+	if !d.owner.permitDiskStart() {
 		return nil, errNotRunnable
 	}
 	return d.attachment.Start(mode, complete)

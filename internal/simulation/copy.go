@@ -232,7 +232,13 @@ func (c *vmCopy) LoadState(disks []*handoff.DiskState, done func(error)) {
 
 // Resume implements handoff.Copy.
 func (c *vmCopy) Resume(done func(error)) {
-	c.runOnGuest(done, func() error {
+	finish := func(err error) {
+		if errors.Is(err, errGuestGone) {
+			err = handoff.ErrNeverRan
+		}
+		done(err)
+	}
+	c.runOnGuest(finish, func() error {
 		c.isRunnable = true
 		g := c.directory.guest
 		g.bootIfEmpty(c.directory.assignment.GrantNumber)

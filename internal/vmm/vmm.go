@@ -6,12 +6,17 @@ package vmm
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	apiv1 "drainless/api/v1"
 )
 
 // ErrNotRunning reports that the VMM process of a VM does not exist.
 var ErrNotRunning = errors.New("the VMM process is not running")
+
+// ErrNeverRan reports that the VMM process has ended, and that its guest has
+// taken no step since the Launch or Adopt.
+var ErrNeverRan = fmt.Errorf("%w, and its guest has not run", ErrNotRunning)
 
 // MaxChunkBytes bounds one chunk of a migration stream.
 const MaxChunkBytes = 1 << 20
@@ -51,7 +56,7 @@ type Monitor interface {
 type Instance interface {
 	// Resume starts the queues and the vCPUs, and returns once the guest has
 	// taken a step. It is idempotent, and is ordered after an earlier Pause even
-	// if that call was cancelled.
+	// if that call was cancelled. It returns ErrNeverRan only with proof.
 	Resume(ctx context.Context) error
 	// Pause stops the vCPUs and then the queues, without a drain. When it
 	// returns, nothing modifies guest memory. If drain is not nil, it is called

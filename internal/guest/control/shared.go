@@ -38,6 +38,8 @@ type Memory struct {
 type sharedHeader struct {
 	clockShift atomic.Int64
 	isLoaded   atomic.Bool
+	// isBeforeFirstStep is false by default, so a guest that never sets it may have run.
+	isBeforeFirstStep atomic.Bool
 }
 
 // GetSharedRegionBytes returns the size of a guest's shared region.
@@ -110,6 +112,13 @@ func (m *Memory) SetLoaded(clockShift time.Duration) {
 
 // IsLoaded reports whether any process has called SetLoaded.
 func (m *Memory) IsLoaded() bool { return m.header.isLoaded.Load() }
+
+// SetBeforeFirstStep is called by the guest: with true at its launch, and with
+// false before it takes a step.
+func (m *Memory) SetBeforeFirstStep(isBefore bool) { m.header.isBeforeFirstStep.Store(isBefore) }
+
+// IsBeforeFirstStep also works after the guest's process has ended.
+func (m *Memory) IsBeforeFirstStep() bool { return m.header.isBeforeFirstStep.Load() }
 
 // GetClockShift returns the argument of SetLoaded.
 func (m *Memory) GetClockShift() time.Duration { return time.Duration(m.header.clockShift.Load()) }

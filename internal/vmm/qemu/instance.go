@@ -2,6 +2,7 @@ package qemu
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -24,8 +26,11 @@ const (
 	reconnectPollInterval = 20 * time.Millisecond
 )
 
-// runStateFinishMigrate lasts from pre-switchover to the end of the migration.
-const runStateFinishMigrate = "finish-migrate"
+const (
+	runStateRunning = "running"
+	// runStateFinishMigrate lasts from pre-switchover to the end of the migration.
+	runStateFinishMigrate = "finish-migrate"
+)
 
 var (
 	errIncomingUnfinished = errors.New("the guest's incoming migration has not finished")
@@ -40,6 +45,9 @@ type instance struct {
 	console   *consoleLog
 	migration *migrationEvents
 	exited    chan struct{}
+	// hasResumed is set by the RESUME event, which QEMU writes to the monitor before
+	// it starts any device or vCPU.
+	hasResumed atomic.Bool
 
 	mutex sync.Mutex
 	// incoming is not nil from the Launch of an incoming copy until FinishIncoming.
@@ -69,7 +77,7 @@ func connectInstance(ctx context.Context, directory string) (*instance, error) {
 	}
 	go func() {
 		// QEMU closes its monitor only when it exits.
-		if i.qmp.readMessages(i.migration.handleEvent); !errors.Is(i.qmp.endErr, net.ErrClosed) {
+		if i.qmp.readMessages(i.handleEvent); !errors.Is(i.qmp.endErr, net.ErrClosed) {
 			close(i.exited)
 		}
 	}()
@@ -78,6 +86,13 @@ func connectInstance(ctx context.Context, directory string) (*instance, error) {
 		return nil, err
 	}
 	return i, nil
+}
+
+func (i *instance) handleEvent(name string, data json.RawMessage) {
+	if name == "RESUME" {
+		i.hasResumed.Store(true)
+	}
+	i.migration.handleEvent(name, data)
 }
 
 func (i *instance) prepareLaunch(ctx context.Context, isIncoming bool) (err error) {
@@ -99,6 +114,9 @@ func (i *instance) prepareAdoption(ctx context.Context, discarded <-chan struct{
 		return err
 	}
 	i.isAdopted = true
+	if runState == runStateRunning {
+		i.hasResumed.Store(true)
+	}
 	// QEMU aborts if it ends dirty logging on a disk whose disconnect it has missed.
 	if err := i.waitForDisks(ctx); err != nil {
 		return err
@@ -116,6 +134,19 @@ func (i *instance) getRunState(ctx context.Context) (string, error) {
 }
 
 func (i *instance) Resume(ctx context.Context) error {
+	err := i.resumeGuest(ctx)
+	if !errors.Is(err, vmm.ErrNotRunning) {
+		return err
+	}
+	// A write can fail before the reader has seen QEMU's last events.
+	<-i.qmp.ended
+	if errors.Is(i.qmp.endErr, vmm.ErrNotRunning) && !i.hasResumed.Load() {
+		return vmm.ErrNeverRan
+	}
+	return err
+}
+
+func (i *instance) resumeGuest(ctx context.Context) error {
 	i.mutex.Lock()
 	isIncomplete, isAdopted, previous := i.isIncomplete, i.isAdopted, i.outgoing
 	i.mutex.Unlock()
@@ -209,7 +240,7 @@ func (i *instance) waitUntilResumed(ctx context.Context) error {
 		isAdopted := i.isAdopted
 		i.mutex.Unlock()
 		runState, err := i.getRunState(ctx)
-		if err != nil || runState == "running" && !isAdopted {
+		if err != nil || runState == runStateRunning && !isAdopted {
 			return err
 		}
 		if time.Now().After(deadline) {

@@ -3,6 +3,7 @@ package qemu
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"net"
 	"os"
 	"slices"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"drainless/internal/vmm"
 )
 
 // scriptedQEMU answers QMP commands as a QEMU whose migration waits at
@@ -21,6 +24,14 @@ type scriptedQEMU struct {
 	status, runState string
 	// changes has the commands that are not queries.
 	changes []string
+	// exitOutput, if not nil, is what QEMU writes at its next command before it exits.
+	exitOutput *string
+}
+
+func (q *scriptedQEMU) getExitOutput() *string {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.exitOutput
 }
 
 func (q *scriptedQEMU) getChanges() []string {
@@ -62,11 +73,15 @@ func newScriptedInstance(t *testing.T) (*instance, *scriptedQEMU) {
 			ID      uint64
 		}
 		for decoder := json.NewDecoder(remote); decoder.Decode(&request) == nil; {
+			if output := q.getExitOutput(); output != nil {
+				_, _ = remote.WriteString(*output)
+				return
+			}
 			_ = json.NewEncoder(remote).Encode(object{"id": request.ID, "return": q.runCommand(request.Execute)})
 		}
 	}()
 	i := &instance{directory: t.TempDir(), qmp: newQMPClient(socket.(*net.UnixConn)), migration: newMigrationEvents()}
-	go i.qmp.readMessages(i.migration.handleEvent)
+	go i.qmp.readMessages(i.handleEvent)
 	i.outgoing, err = createOutgoing(i, nil)
 	require.NoError(t, err)
 	i.migration.handleEvent("MIGRATION", []byte(`{"status":"pre-switchover"}`))
@@ -95,6 +110,21 @@ func TestIncompleteCopyNeverGetsCont(t *testing.T) {
 	require.ErrorIs(t, i.Resume(t.Context()), errIncomingUnfinished)
 	require.ErrorContains(t, i.incoming.finish(t.Context()), "has not ended")
 	require.Empty(t, q.getChanges())
+}
+
+func TestOnlyAnExitBeforeTheResumeEventProvesThatTheGuestNeverRan(t *testing.T) {
+	for output, expectedNeverRan := range map[string]bool{"": true, `{"event": "RESUME"}` + "\r\n": false} {
+		i, q := newScriptedInstance(t)
+		i.outgoing = nil
+		q.mutex.Lock()
+		q.exitOutput = &output
+		q.mutex.Unlock()
+		for range 2 { // The second call fails in its write.
+			err := i.Resume(t.Context())
+			require.ErrorIs(t, err, vmm.ErrNotRunning)
+			require.Equal(t, expectedNeverRan, errors.Is(err, vmm.ErrNeverRan))
+		}
+	}
 }
 
 func TestDecodeMessagesSkipsFragmentsAndBoundsLines(t *testing.T) {

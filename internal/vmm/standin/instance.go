@@ -76,6 +76,12 @@ func (i *instance) listThreads() realtime.Threads {
 func (i *instance) Resume(ctx context.Context) error {
 	i.setPaused(false)
 	_, err := i.connection.call(ctx, control.Resume, 0)
+	if errors.Is(err, vmm.ErrNotRunning) && i.memory.retain() == nil {
+		defer i.memory.release()
+		if i.memory.IsBeforeFirstStep() {
+			return vmm.ErrNeverRan
+		}
+	}
 	return err
 }
 

@@ -1,0 +1,88 @@
+package handoff
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "drainless/api/v1"
+)
+
+// commitToFrozenVMM runs an attempt until b has Commit, and its Resume has not ended.
+func commitToFrozenVMM(t *testing.T) (n *network, a, b *testHost) {
+	n, a, b = newNetwork(t)
+	n.releaseAttempt(a, b, 2)
+	b.getLastCopy().isFrozen = true
+	n.deliverKinds(Kind_KIND_COMMIT)
+	return n, a, b
+}
+
+func (n *network) retryAndDeliver() {
+	for range 3 {
+		n.advanceTime(retryInterval)
+		n.deliverAll()
+	}
+}
+
+func TestVMMThatDiesBeforeItsFirstStepCostsARollback(t *testing.T) {
+	n, a, b := commitToFrozenVMM(t)
+	n.retryAndDeliver()
+	require.Equal(t, stateReleased, a.loadRecord().State, "Running preceded the guest's first step")
+	require.Equal(t, stateLoaded, b.machine.GetReport().State)
+
+	b.machine.HandleGuestExit(b.getLastCopy())
+	b.getLastCopy().finishResume(ErrNeverRan)
+	n.takeMessage(Kind_KIND_ABORTED)
+	b.restartAgent()
+	n.deliverAll()
+	n.requireRunningOn("a")
+	require.Contains(t, a.requireOutcome(rolledBack).Reason, ErrNeverRan.Error())
+	require.Empty(t, b.loadRecord().Outcomes)
+	require.False(t, b.loadRecord().HasEndedHere)
+}
+
+func TestSourceNeverResumesIfTheDestinationMayHaveRun(t *testing.T) {
+	for name, endGuest := range map[string]func(b *testHost){
+		"no proof": func(b *testHost) { b.getLastCopy().finishResume(errGuestExited) },
+		"exit after the first step": func(b *testHost) {
+			b.machine.HandleGuestExit(b.getLastCopy())
+			b.getLastCopy().finishResume(nil)
+		},
+		"an earlier agent may have resumed it": func(b *testHost) {
+			b.restartAgent()
+			b.getLastCopy().finishResume(ErrNeverRan)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, a, b := commitToFrozenVMM(t)
+			endGuest(b)
+			n.retryAndDeliver()
+			n.requireRunningOn()
+			a.requireOutcome(completed)
+			require.True(t, b.loadRecord().HasEndedHere)
+		})
+	}
+}
+
+func TestCommitIsFinalOnceAnotherNodeKnowsThatTheVMRuns(t *testing.T) {
+	for name, act := range map[string]func(b *testHost){
+		"held":    func(b *testHost) { b.machine.HandleHeld(b.getLastCopy()) },
+		"attempt": func(b *testHost) { b.startAttempt(b.network.bootHost("c"), 3, nil) },
+		"revoke":  func(b *testHost) { require.Error(t, b.revokeGrants(3, true)) },
+		"stop": func(b *testHost) {
+			b.machine.StopCopy(&apiv1.StopCopy{GrantNumber: 2}, func(*apiv1.CommandReply) {})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, a, b := commitToFrozenVMM(t)
+			act(b)
+			require.Equal(t, stateRunning, b.machine.GetReport().State)
+			b.getLastCopy().finishResume(ErrNeverRan)
+			require.False(t, slices.ContainsFunc(n.messages, func(e envelope) bool { return e.message.Kind == Kind_KIND_ABORTED }))
+			n.retryAndDeliver()
+			n.requireRunningOn()
+			a.requireOutcome(completed)
+		})
+	}
+}
