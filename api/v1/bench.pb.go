@@ -286,6 +286,156 @@ func (x *MachineStatus) GetCrashCounts() map[string]uint32 {
 	return nil
 }
 
+type GetResourceUsageRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetResourceUsageRequest) Reset() {
+	*x = GetResourceUsageRequest{}
+	mi := &file_api_v1_bench_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetResourceUsageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetResourceUsageRequest) ProtoMessage() {}
+
+func (x *GetResourceUsageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_bench_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetResourceUsageRequest.ProtoReflect.Descriptor instead.
+func (*GetResourceUsageRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_bench_proto_rawDescGZIP(), []int{2}
+}
+
+type MachineResourceUsage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []*NodeResourceUsage   `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MachineResourceUsage) Reset() {
+	*x = MachineResourceUsage{}
+	mi := &file_api_v1_bench_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MachineResourceUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MachineResourceUsage) ProtoMessage() {}
+
+func (x *MachineResourceUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_bench_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MachineResourceUsage.ProtoReflect.Descriptor instead.
+func (*MachineResourceUsage) Descriptor() ([]byte, []int) {
+	return file_api_v1_bench_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *MachineResourceUsage) GetNodes() []*NodeResourceUsage {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+type NodeResourceUsage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Role  string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
+	// Anonymous resident memory, which omits guest memory and mapped files.
+	MemoryBytes     uint64 `protobuf:"varint,2,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	DescriptorCount uint64 `protobuf:"varint,3,opt,name=descriptor_count,json=descriptorCount,proto3" json:"descriptor_count,omitempty"`
+	// Allocated in its data directory or, for a host, its runtime directory.
+	FileBytes     uint64 `protobuf:"varint,4,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeResourceUsage) Reset() {
+	*x = NodeResourceUsage{}
+	mi := &file_api_v1_bench_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeResourceUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeResourceUsage) ProtoMessage() {}
+
+func (x *NodeResourceUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_bench_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeResourceUsage.ProtoReflect.Descriptor instead.
+func (*NodeResourceUsage) Descriptor() ([]byte, []int) {
+	return file_api_v1_bench_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *NodeResourceUsage) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *NodeResourceUsage) GetMemoryBytes() uint64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *NodeResourceUsage) GetDescriptorCount() uint64 {
+	if x != nil {
+		return x.DescriptorCount
+	}
+	return 0
+}
+
+func (x *NodeResourceUsage) GetFileBytes() uint64 {
+	if x != nil {
+		return x.FileBytes
+	}
+	return 0
+}
+
 type NodeActionRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Node   string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -298,7 +448,7 @@ type NodeActionRequest struct {
 
 func (x *NodeActionRequest) Reset() {
 	*x = NodeActionRequest{}
-	mi := &file_api_v1_bench_proto_msgTypes[2]
+	mi := &file_api_v1_bench_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +460,7 @@ func (x *NodeActionRequest) String() string {
 func (*NodeActionRequest) ProtoMessage() {}
 
 func (x *NodeActionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_bench_proto_msgTypes[2]
+	mi := &file_api_v1_bench_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +473,7 @@ func (x *NodeActionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeActionRequest.ProtoReflect.Descriptor instead.
 func (*NodeActionRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_bench_proto_rawDescGZIP(), []int{2}
+	return file_api_v1_bench_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeActionRequest) GetNode() string {
@@ -355,7 +505,7 @@ type NodeActionResponse struct {
 
 func (x *NodeActionResponse) Reset() {
 	*x = NodeActionResponse{}
-	mi := &file_api_v1_bench_proto_msgTypes[3]
+	mi := &file_api_v1_bench_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +517,7 @@ func (x *NodeActionResponse) String() string {
 func (*NodeActionResponse) ProtoMessage() {}
 
 func (x *NodeActionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_bench_proto_msgTypes[3]
+	mi := &file_api_v1_bench_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +530,7 @@ func (x *NodeActionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeActionResponse.ProtoReflect.Descriptor instead.
 func (*NodeActionResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_bench_proto_rawDescGZIP(), []int{3}
+	return file_api_v1_bench_proto_rawDescGZIP(), []int{6}
 }
 
 type CollectHistoryRequest struct {
@@ -391,7 +541,7 @@ type CollectHistoryRequest struct {
 
 func (x *CollectHistoryRequest) Reset() {
 	*x = CollectHistoryRequest{}
-	mi := &file_api_v1_bench_proto_msgTypes[4]
+	mi := &file_api_v1_bench_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +553,7 @@ func (x *CollectHistoryRequest) String() string {
 func (*CollectHistoryRequest) ProtoMessage() {}
 
 func (x *CollectHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_bench_proto_msgTypes[4]
+	mi := &file_api_v1_bench_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +566,7 @@ func (x *CollectHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectHistoryRequest.ProtoReflect.Descriptor instead.
 func (*CollectHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_bench_proto_rawDescGZIP(), []int{4}
+	return file_api_v1_bench_proto_rawDescGZIP(), []int{7}
 }
 
 type HistoryChunk struct {
@@ -430,7 +580,7 @@ type HistoryChunk struct {
 
 func (x *HistoryChunk) Reset() {
 	*x = HistoryChunk{}
-	mi := &file_api_v1_bench_proto_msgTypes[5]
+	mi := &file_api_v1_bench_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +592,7 @@ func (x *HistoryChunk) String() string {
 func (*HistoryChunk) ProtoMessage() {}
 
 func (x *HistoryChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_bench_proto_msgTypes[5]
+	mi := &file_api_v1_bench_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +605,7 @@ func (x *HistoryChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryChunk.ProtoReflect.Descriptor instead.
 func (*HistoryChunk) Descriptor() ([]byte, []int) {
-	return file_api_v1_bench_proto_rawDescGZIP(), []int{5}
+	return file_api_v1_bench_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HistoryChunk) GetFileName() string {
@@ -482,7 +632,7 @@ type EndRunRequest struct {
 
 func (x *EndRunRequest) Reset() {
 	*x = EndRunRequest{}
-	mi := &file_api_v1_bench_proto_msgTypes[6]
+	mi := &file_api_v1_bench_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +644,7 @@ func (x *EndRunRequest) String() string {
 func (*EndRunRequest) ProtoMessage() {}
 
 func (x *EndRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_bench_proto_msgTypes[6]
+	mi := &file_api_v1_bench_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +657,7 @@ func (x *EndRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRunRequest.ProtoReflect.Descriptor instead.
 func (*EndRunRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_bench_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_bench_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EndRunRequest) GetHasPassed() bool {
@@ -525,7 +675,7 @@ type EndRunResponse struct {
 
 func (x *EndRunResponse) Reset() {
 	*x = EndRunResponse{}
-	mi := &file_api_v1_bench_proto_msgTypes[7]
+	mi := &file_api_v1_bench_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +687,7 @@ func (x *EndRunResponse) String() string {
 func (*EndRunResponse) ProtoMessage() {}
 
 func (x *EndRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_bench_proto_msgTypes[7]
+	mi := &file_api_v1_bench_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +700,7 @@ func (x *EndRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRunResponse.ProtoReflect.Descriptor instead.
 func (*EndRunResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_bench_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_bench_proto_rawDescGZIP(), []int{10}
 }
 
 var File_api_v1_bench_proto protoreflect.FileDescriptor
@@ -580,7 +730,16 @@ const file_api_v1_bench_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a>\n" +
 	"\x10CrashCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x80\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x19\n" +
+	"\x17GetResourceUsageRequest\"M\n" +
+	"\x14MachineResourceUsage\x125\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x1f.drainless.v1.NodeResourceUsageR\x05nodes\"\x94\x01\n" +
+	"\x11NodeResourceUsage\x12\x12\n" +
+	"\x04role\x18\x01 \x01(\tR\x04role\x12!\n" +
+	"\fmemory_bytes\x18\x02 \x01(\x04R\vmemoryBytes\x12)\n" +
+	"\x10descriptor_count\x18\x03 \x01(\x04R\x0fdescriptorCount\x12\x1d\n" +
+	"\n" +
+	"file_bytes\x18\x04 \x01(\x04R\tfileBytes\"\x80\x01\n" +
 	"\x11NodeActionRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x120\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x18.drainless.v1.NodeActionR\x06action\x12%\n" +
@@ -605,9 +764,10 @@ const file_api_v1_bench_proto_rawDesc = "" +
 	"\x10NODE_ACTION_THAW\x10\x06\x12\x19\n" +
 	"\x15NODE_ACTION_SAVE_DISK\x10\a\x12\x1c\n" +
 	"\x18NODE_ACTION_RESTORE_DISK\x10\b\x12\x19\n" +
-	"\x15NODE_ACTION_WIPE_DISK\x10\t2\xd6\x02\n" +
+	"\x15NODE_ACTION_WIPE_DISK\x10\t2\xb5\x03\n" +
 	"\fBenchService\x12V\n" +
-	"\x10GetMachineStatus\x12%.drainless.v1.GetMachineStatusRequest\x1a\x1b.drainless.v1.MachineStatus\x12T\n" +
+	"\x10GetMachineStatus\x12%.drainless.v1.GetMachineStatusRequest\x1a\x1b.drainless.v1.MachineStatus\x12]\n" +
+	"\x10GetResourceUsage\x12%.drainless.v1.GetResourceUsageRequest\x1a\".drainless.v1.MachineResourceUsage\x12T\n" +
 	"\x0fApplyNodeAction\x12\x1f.drainless.v1.NodeActionRequest\x1a .drainless.v1.NodeActionResponse\x12S\n" +
 	"\x0eCollectHistory\x12#.drainless.v1.CollectHistoryRequest\x1a\x1a.drainless.v1.HistoryChunk0\x01\x12C\n" +
 	"\x06EndRun\x12\x1b.drainless.v1.EndRunRequest\x1a\x1c.drainless.v1.EndRunResponseB\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
@@ -625,37 +785,43 @@ func file_api_v1_bench_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_bench_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_v1_bench_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_api_v1_bench_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_v1_bench_proto_goTypes = []any{
 	(NodeAction)(0),                 // 0: drainless.v1.NodeAction
 	(*GetMachineStatusRequest)(nil), // 1: drainless.v1.GetMachineStatusRequest
 	(*MachineStatus)(nil),           // 2: drainless.v1.MachineStatus
-	(*NodeActionRequest)(nil),       // 3: drainless.v1.NodeActionRequest
-	(*NodeActionResponse)(nil),      // 4: drainless.v1.NodeActionResponse
-	(*CollectHistoryRequest)(nil),   // 5: drainless.v1.CollectHistoryRequest
-	(*HistoryChunk)(nil),            // 6: drainless.v1.HistoryChunk
-	(*EndRunRequest)(nil),           // 7: drainless.v1.EndRunRequest
-	(*EndRunResponse)(nil),          // 8: drainless.v1.EndRunResponse
-	nil,                             // 9: drainless.v1.MachineStatus.CpuNsEntry
-	nil,                             // 10: drainless.v1.MachineStatus.CrashCountsEntry
+	(*GetResourceUsageRequest)(nil), // 3: drainless.v1.GetResourceUsageRequest
+	(*MachineResourceUsage)(nil),    // 4: drainless.v1.MachineResourceUsage
+	(*NodeResourceUsage)(nil),       // 5: drainless.v1.NodeResourceUsage
+	(*NodeActionRequest)(nil),       // 6: drainless.v1.NodeActionRequest
+	(*NodeActionResponse)(nil),      // 7: drainless.v1.NodeActionResponse
+	(*CollectHistoryRequest)(nil),   // 8: drainless.v1.CollectHistoryRequest
+	(*HistoryChunk)(nil),            // 9: drainless.v1.HistoryChunk
+	(*EndRunRequest)(nil),           // 10: drainless.v1.EndRunRequest
+	(*EndRunResponse)(nil),          // 11: drainless.v1.EndRunResponse
+	nil,                             // 12: drainless.v1.MachineStatus.CpuNsEntry
+	nil,                             // 13: drainless.v1.MachineStatus.CrashCountsEntry
 }
 var file_api_v1_bench_proto_depIdxs = []int32{
-	9,  // 0: drainless.v1.MachineStatus.cpu_ns:type_name -> drainless.v1.MachineStatus.CpuNsEntry
-	10, // 1: drainless.v1.MachineStatus.crash_counts:type_name -> drainless.v1.MachineStatus.CrashCountsEntry
-	0,  // 2: drainless.v1.NodeActionRequest.action:type_name -> drainless.v1.NodeAction
-	1,  // 3: drainless.v1.BenchService.GetMachineStatus:input_type -> drainless.v1.GetMachineStatusRequest
-	3,  // 4: drainless.v1.BenchService.ApplyNodeAction:input_type -> drainless.v1.NodeActionRequest
-	5,  // 5: drainless.v1.BenchService.CollectHistory:input_type -> drainless.v1.CollectHistoryRequest
-	7,  // 6: drainless.v1.BenchService.EndRun:input_type -> drainless.v1.EndRunRequest
-	2,  // 7: drainless.v1.BenchService.GetMachineStatus:output_type -> drainless.v1.MachineStatus
-	4,  // 8: drainless.v1.BenchService.ApplyNodeAction:output_type -> drainless.v1.NodeActionResponse
-	6,  // 9: drainless.v1.BenchService.CollectHistory:output_type -> drainless.v1.HistoryChunk
-	8,  // 10: drainless.v1.BenchService.EndRun:output_type -> drainless.v1.EndRunResponse
-	7,  // [7:11] is the sub-list for method output_type
-	3,  // [3:7] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	12, // 0: drainless.v1.MachineStatus.cpu_ns:type_name -> drainless.v1.MachineStatus.CpuNsEntry
+	13, // 1: drainless.v1.MachineStatus.crash_counts:type_name -> drainless.v1.MachineStatus.CrashCountsEntry
+	5,  // 2: drainless.v1.MachineResourceUsage.nodes:type_name -> drainless.v1.NodeResourceUsage
+	0,  // 3: drainless.v1.NodeActionRequest.action:type_name -> drainless.v1.NodeAction
+	1,  // 4: drainless.v1.BenchService.GetMachineStatus:input_type -> drainless.v1.GetMachineStatusRequest
+	3,  // 5: drainless.v1.BenchService.GetResourceUsage:input_type -> drainless.v1.GetResourceUsageRequest
+	6,  // 6: drainless.v1.BenchService.ApplyNodeAction:input_type -> drainless.v1.NodeActionRequest
+	8,  // 7: drainless.v1.BenchService.CollectHistory:input_type -> drainless.v1.CollectHistoryRequest
+	10, // 8: drainless.v1.BenchService.EndRun:input_type -> drainless.v1.EndRunRequest
+	2,  // 9: drainless.v1.BenchService.GetMachineStatus:output_type -> drainless.v1.MachineStatus
+	4,  // 10: drainless.v1.BenchService.GetResourceUsage:output_type -> drainless.v1.MachineResourceUsage
+	7,  // 11: drainless.v1.BenchService.ApplyNodeAction:output_type -> drainless.v1.NodeActionResponse
+	9,  // 12: drainless.v1.BenchService.CollectHistory:output_type -> drainless.v1.HistoryChunk
+	11, // 13: drainless.v1.BenchService.EndRun:output_type -> drainless.v1.EndRunResponse
+	9,  // [9:14] is the sub-list for method output_type
+	4,  // [4:9] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_bench_proto_init() }
@@ -669,7 +835,7 @@ func file_api_v1_bench_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_bench_proto_rawDesc), len(file_api_v1_bench_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	BenchService_GetMachineStatus_FullMethodName = "/drainless.v1.BenchService/GetMachineStatus"
+	BenchService_GetResourceUsage_FullMethodName = "/drainless.v1.BenchService/GetResourceUsage"
 	BenchService_ApplyNodeAction_FullMethodName  = "/drainless.v1.BenchService/ApplyNodeAction"
 	BenchService_CollectHistory_FullMethodName   = "/drainless.v1.BenchService/CollectHistory"
 	BenchService_EndRun_FullMethodName           = "/drainless.v1.BenchService/EndRun"
@@ -34,6 +35,7 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type BenchServiceClient interface {
 	GetMachineStatus(ctx context.Context, in *GetMachineStatusRequest, opts ...grpc.CallOption) (*MachineStatus, error)
+	GetResourceUsage(ctx context.Context, in *GetResourceUsageRequest, opts ...grpc.CallOption) (*MachineResourceUsage, error)
 	// Acts on one of the scenario's nodes that this machine runs.
 	ApplyNodeAction(ctx context.Context, in *NodeActionRequest, opts ...grpc.CallOption) (*NodeActionResponse, error)
 	// Stops the machine's nodes for good, then sends the records of its guests and replicas.
@@ -54,6 +56,16 @@ func (c *benchServiceClient) GetMachineStatus(ctx context.Context, in *GetMachin
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(MachineStatus)
 	err := c.cc.Invoke(ctx, BenchService_GetMachineStatus_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *benchServiceClient) GetResourceUsage(ctx context.Context, in *GetResourceUsageRequest, opts ...grpc.CallOption) (*MachineResourceUsage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MachineResourceUsage)
+	err := c.cc.Invoke(ctx, BenchService_GetResourceUsage_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -104,6 +116,7 @@ func (c *benchServiceClient) EndRun(ctx context.Context, in *EndRunRequest, opts
 // for forward compatibility.
 type BenchServiceServer interface {
 	GetMachineStatus(context.Context, *GetMachineStatusRequest) (*MachineStatus, error)
+	GetResourceUsage(context.Context, *GetResourceUsageRequest) (*MachineResourceUsage, error)
 	// Acts on one of the scenario's nodes that this machine runs.
 	ApplyNodeAction(context.Context, *NodeActionRequest) (*NodeActionResponse, error)
 	// Stops the machine's nodes for good, then sends the records of its guests and replicas.
@@ -122,6 +135,9 @@ type UnimplementedBenchServiceServer struct{}
 
 func (UnimplementedBenchServiceServer) GetMachineStatus(context.Context, *GetMachineStatusRequest) (*MachineStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetMachineStatus not implemented")
+}
+func (UnimplementedBenchServiceServer) GetResourceUsage(context.Context, *GetResourceUsageRequest) (*MachineResourceUsage, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetResourceUsage not implemented")
 }
 func (UnimplementedBenchServiceServer) ApplyNodeAction(context.Context, *NodeActionRequest) (*NodeActionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ApplyNodeAction not implemented")
@@ -167,6 +183,24 @@ func _BenchService_GetMachineStatus_Handler(srv interface{}, ctx context.Context
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(BenchServiceServer).GetMachineStatus(ctx, req.(*GetMachineStatusRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _BenchService_GetResourceUsage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetResourceUsageRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BenchServiceServer).GetResourceUsage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: BenchService_GetResourceUsage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BenchServiceServer).GetResourceUsage(ctx, req.(*GetResourceUsageRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -228,6 +262,10 @@ var BenchService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetMachineStatus",
 			Handler:    _BenchService_GetMachineStatus_Handler,
+		},
+		{
+			MethodName: "GetResourceUsage",
+			Handler:    _BenchService_GetResourceUsage_Handler,
 		},
 		{
 			MethodName: "ApplyNodeAction",

@@ -102,6 +102,11 @@ func TestWaveReportsEveryKey(t *testing.T) {
 	require.GreaterOrEqual(t, report.Groups["closed"].RequestLatency.P50, 39.0)
 	require.Positive(t, report.TimeToHold.Max)
 	require.Positive(t, report.CPUSeconds["host"])
+	for _, role := range []string{"host", "store", "controller"} {
+		require.Positive(t, report.Resources[0].Roles[role].MemoryBytes, role)
+		require.Positive(t, report.Resources[0].Roles[role].DescriptorCount, role)
+		require.Positive(t, report.Resources[0].Roles[role].FileBytes, role)
+	}
 	require.NotEmpty(t, report.StoreFileSystem)
 
 	entries, err := os.ReadDir(storeDirectory)

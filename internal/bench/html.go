@@ -84,6 +84,7 @@ func (report *Report) WriteHTML(path string) error {
 			htmlreport.NewLongestPauseTable(pauses), report.buildTotalsTable(),
 		},
 	}
+	page.Plots = append(page.Plots, buildResourcePlots(report.Resources)...)
 	if report.Pause.Count > 0 {
 		page.Figures = []htmlreport.Figure{
 			{Label: "Pause, p99", Value: htmlreport.FormatMilliseconds(report.Pause.P99)},

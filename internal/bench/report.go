@@ -54,6 +54,7 @@ type Report struct {
 	UnexpectedExits    map[string]uint32 `json:"unexpected_exits"`
 
 	CPUSeconds      map[string]float64 `json:"cpu_seconds"`
+	Resources       []ResourceSample   `json:"resources"`
 	StoreFileSystem string             `json:"store_file_system"`
 	StoreCPUCount   int                `json:"store_cpus"`
 	RealProcesses   NodeCounts         `json:"real_processes"`

@@ -44,9 +44,10 @@ type coordinator struct {
 	coldStarts     []coldStart
 
 	// The observations from which the report is built.
-	failures   []string
-	cpuSeconds map[string]float64
-	attempts   []*apiv1.Migration
+	failures        []string
+	cpuSeconds      map[string]float64
+	attempts        []*apiv1.Migration
+	resourceSamples []ResourceSample
 }
 
 // Serve runs the share of a machine other than 0 until machine 0 ends the run,
@@ -255,6 +256,7 @@ func (run *coordinator) measure(ctx context.Context) error {
 		return err
 	}
 	run.injector.StartTimers(run.state.Start)
+	defer startLoop(ctx, run.sampleResources)()
 	if run.options.isControl() {
 		run.progress.printLine("running the load for %s with no wave", run.options.ControlDuration)
 		err = sleepFor(ctx, run.options.ControlDuration-time.Since(run.state.Start))

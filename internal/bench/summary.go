@@ -143,6 +143,7 @@ func (report *Report) writeTotals(table io.Writer) {
 	if len(cpuTimes) > 0 {
 		fmt.Fprintf(table, "CPU time\t%s\n", strings.Join(cpuTimes, ", "))
 	}
+	writeResourcePeaks(table, report.Resources)
 	processes := report.RealProcesses
 	fmt.Fprintf(table, "Cluster\thosts %d, store nodes %d, controllers %d, guests %d, all real processes\n",
 		processes.Hosts, processes.StoreNodes, processes.Controllers, processes.Guests)

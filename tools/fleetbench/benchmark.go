@@ -255,18 +255,15 @@ func (b *benchmark) printResources(ctx context.Context) error {
 	}
 	var leaderBytes, followerBytes, etcdBytes int64
 	for _, node := range b.cluster.GetNodes(pki.RoleController) {
-		text, readErr := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.GetPID()))
-		info, statErr := os.Stat(filepath.Join(node.DataDirectory, "etcd", "member", "snap", "db"))
-		var kibibytes int64
-		_, line, _ := strings.Cut(string(text), "RssAnon:")
-		_, scanErr := fmt.Sscan(line, &kibibytes)
-		if err := errors.Join(readErr, statErr, scanErr); err != nil {
+		info, err := os.Stat(filepath.Join(node.DataDirectory, "etcd", "member", "snap", "db"))
+		if err != nil {
 			return err
 		}
+		memoryBytes := int64(node.GetResourceUsage().MemoryBytes)
 		if etcdBytes = max(etcdBytes, info.Size()); node.Name == status.Leader {
-			leaderBytes = kibibytes << 10
+			leaderBytes = memoryBytes
 		} else {
-			followerBytes = max(followerBytes, kibibytes<<10)
+			followerBytes = max(followerBytes, memoryBytes)
 		}
 	}
 	load, err := os.ReadFile("/proc/loadavg")

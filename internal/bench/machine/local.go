@@ -33,6 +33,7 @@ const (
 // Machine is the share of one machine, local or remote.
 type Machine interface {
 	GetStatus(ctx context.Context, includeCPUTime bool) (*apiv1.MachineStatus, error)
+	GetResourceUsage(ctx context.Context) (*apiv1.MachineResourceUsage, error)
 	ApplyAction(ctx context.Context, request *apiv1.NodeActionRequest) error
 	// CollectHistory stops the nodes for good, and returns once their records are
 	// in machine 0's history directory.
@@ -252,6 +253,18 @@ func (local *Local) GetStatus(_ context.Context, includeCPUTime bool) (*apiv1.Ma
 	}
 	status.UnixNs = time.Now().UnixNano()
 	return status, nil
+}
+
+// GetResourceUsage implements Machine.
+func (local *Local) GetResourceUsage(context.Context) (*apiv1.MachineResourceUsage, error) {
+	result := &apiv1.MachineResourceUsage{}
+	for _, node := range local.Cluster.Nodes {
+		usage := node.GetResourceUsage()
+		result.Nodes = append(result.Nodes, &apiv1.NodeResourceUsage{
+			Role: string(node.Role), MemoryBytes: usage.MemoryBytes, DescriptorCount: usage.DescriptorCount, FileBytes: usage.FileBytes,
+		})
+	}
+	return result, nil
 }
 
 // ApplyAction implements Machine.

@@ -83,6 +83,11 @@ func (remote *Remote) GetStatus(ctx context.Context, includeCPUTime bool) (resul
 	return result, err
 }
 
+// GetResourceUsage implements Machine. Unlike the other calls it is not repeated.
+func (remote *Remote) GetResourceUsage(ctx context.Context) (*apiv1.MachineResourceUsage, error) {
+	return remote.client.GetResourceUsage(ctx, &apiv1.GetResourceUsageRequest{})
+}
+
 // ApplyAction implements Machine.
 func (remote *Remote) ApplyAction(ctx context.Context, request *apiv1.NodeActionRequest) error {
 	return remote.retryCall(ctx, actionTimeout, func(ctx context.Context, _ *time.Timer) error {

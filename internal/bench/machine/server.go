@@ -137,6 +137,14 @@ func (service *service) GetMachineStatus(ctx context.Context, request *apiv1.Get
 	return local.GetStatus(ctx, request.IncludeCpuTime)
 }
 
+func (service *service) GetResourceUsage(ctx context.Context, _ *apiv1.GetResourceUsageRequest) (*apiv1.MachineResourceUsage, error) {
+	local, err := service.getLocal()
+	if err != nil {
+		return nil, err
+	}
+	return local.GetResourceUsage(ctx)
+}
+
 func (service *service) ApplyNodeAction(ctx context.Context, request *apiv1.NodeActionRequest) (*apiv1.NodeActionResponse, error) {
 	local, err := service.getLocal()
 	if err != nil {
