@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -40,6 +41,8 @@ type daemon struct {
 	// member is nil with an external etcd.
 	member  *etcdstore.Member
 	service *leader.Service
+	// elected is set for a whole term, and so before service.Current.
+	elected atomic.Pointer[leader.Leader]
 }
 
 // Run serves until ctx ends, and then returns nil.
@@ -143,18 +146,19 @@ func (d *daemon) runTerms(ctx context.Context, election *etcdstore.Election) err
 			return err
 		}
 		startTime, recordCount := time.Now(), len(records)
-		current, err := leader.New(ctx, d.service.Name, term, core.Config{
+		current := leader.New(d.service.Name, term)
+		d.elected.Store(current)
+		err = current.Run(ctx, core.Config{
 			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 			Signer: d.signer, Verifier: config.Credentials.GrantVerifier(), ValidateSpec: monitors.ValidateSpec, Logger: config.Logger,
 			StoreDeadAfter: config.StoreDeadAfter, MaxRebuilds: config.MaxRebuilds, MigrationHistory: config.MigrationHistory,
 			MaxMigrations: config.MaxMigrations, AttemptTimeout: config.AttemptTimeout,
-		}, records)
-		if err == nil {
+		}, records, func() {
 			config.Logger.Info("this controller is the leader", "term", term.Number, "records", recordCount, "indexing", time.Since(startTime))
 			d.service.Current.Store(current)
-			err = current.Run(ctx)
-			d.service.Current.Store(nil)
-		}
+		})
+		d.service.Current.Store(nil)
+		d.elected.Store(nil)
 		isFatal := ctx.Err() != nil || errors.Is(err, core.ErrInconsistent)
 		term.End(isFatal)
 		if isFatal {
@@ -170,7 +174,7 @@ func (d *daemon) Relay(stream relay.RelayService_RelayServer) error {
 	if err != nil {
 		return err
 	}
-	current := d.service.Current.Load()
+	current := d.elected.Load()
 	if current == nil {
 		return status.Error(codes.Unavailable, "this controller is not the leader")
 	}

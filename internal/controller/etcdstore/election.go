@@ -79,6 +79,13 @@ func (e *Election) setLeader(leadership *record.Leadership) {
 	e.leadership, e.renewalTime = leadership, time.Now()
 }
 
+// followLeader ignores a leader key that an earlier term of this controller wrote.
+func (e *Election) followLeader(state *cache) {
+	if state.leadership.Name != e.name {
+		e.setLeader(state.leadership)
+	}
+}
+
 // cache is a follower's copy of everything under keyPrefix.
 type cache struct {
 	records        btree.Map[string, record.Record]
@@ -134,9 +141,6 @@ func (e *Election) loadAndFollow(ctx context.Context) (*Term, []record.Record, e
 	events := e.client.Watch(ctx, keyPrefix, clientv3.WithPrefix(), clientv3.WithRev(revision+1))
 	takeover := time.NewTimer(e.getTakeoverDelay(state))
 	defer takeover.Stop()
-	if state.leadership.Name != e.name {
-		e.setLeader(state.leadership)
-	}
 	for {
 		select {
 		case <-ctx.Done():
@@ -154,9 +158,7 @@ func (e *Election) loadAndFollow(ctx context.Context) (*Term, []record.Record, e
 					return nil, nil, err
 				}
 			}
-			if state.leadership.Name != e.name {
-				e.setLeader(state.leadership)
-			}
+			e.followLeader(state)
 			takeover.Reset(e.getTakeoverDelay(state))
 		case <-takeover.C:
 			term, err := e.claimTerm(ctx, state)
@@ -195,6 +197,8 @@ func (e *Election) load(ctx context.Context) (*cache, int64, error) {
 				return nil, 0, err
 			}
 		}
+		// The gateway would drop its nodes if it had to wait for the records of a large fleet.
+		e.followLeader(state)
 		if isLastPage {
 			return state, revision, nil
 		}

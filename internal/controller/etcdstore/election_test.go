@@ -1,6 +1,7 @@
 package etcdstore_test
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"net/url"
@@ -84,6 +85,35 @@ func TestSuccessorHasEveryCommitAndDeposesTheLeader(t *testing.T) {
 	_, records, err = newElection(client, "first").WaitForTerm(t.Context())
 	require.NoError(t, err)
 	require.Len(t, records, etcdstore.MaxBatchChanges-1)
+}
+
+// slowKV blocks every read of a range.
+type slowKV struct{ clientv3.KV }
+
+func (kv slowKV) Get(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	if len(options) > 0 {
+		<-ctx.Done()
+	}
+	return kv.KV.Get(ctx, key, options...)
+}
+
+func TestFollowerKnowsTheLeaderBeforeItHasReadTheRecords(t *testing.T) {
+	client := dialExternalEtcd(t)
+	_, _, err := newElection(client, "first").WaitForTerm(t.Context())
+	require.NoError(t, err)
+	client.KV = slowKV{client.KV}
+	follower := newElection(client, "second")
+	_, _, termChanged := follower.GetLeader()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	go func() {
+		<-termChanged
+		cancel()
+	}()
+	_, _, err = follower.WaitForTerm(ctx)
+	require.Error(t, err)
+	leadership, _, _ := follower.GetLeader()
+	require.Equal(t, "first", leadership.Name)
 }
 
 func TestStateOfAnotherFormatVersionIsRefused(t *testing.T) {

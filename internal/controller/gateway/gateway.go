@@ -23,11 +23,15 @@ import (
 const (
 	// maxQueuedEnvelopes is where the nodes' streams start to wait for the leader.
 	maxQueuedEnvelopes = 4096
-	// The Hello of an idle node is replayed to a new leader only while the queue is this
-	// short, so that the reports of open attempts do not wait behind the whole fleet.
+	// A Hello goes to the leader only while the queue is this short, and otherwise follows a later
+	// heartbeat. So the reports of open attempts do not wait behind the whole fleet, and Hellos never
+	// fill the queue, which would leave heartbeats unanswered and cause more reconnects.
 	// The stores' Hellos cost the most and no migration needs them, so they come last.
-	hostReplayBacklog  = 128
-	storeReplayBacklog = 16
+	busyHostReplayBacklog = maxQueuedEnvelopes / 2
+	hostReplayBacklog     = 128
+	storeReplayBacklog    = 16
+	// A node's backlog doubles after this many deferrals, so that a saturated leader starves none.
+	deferralsPerDoubling = 8
 	// isolationTimeout is how long a gateway without a leader keeps its nodes.
 	isolationTimeout = 6 * time.Second
 	relinkDelay      = 50 * time.Millisecond

@@ -84,7 +84,16 @@ func (m *hostMirror) applyCopy(report *apiv1.CopyReport) {
 	}
 }
 
-func (*hostMirror) getReplayBacklog() int { return hostReplayBacklog }
+func (m *hostMirror) getReplayBacklog() int {
+	isBusy := len(m.results) > 0
+	for _, report := range m.copies {
+		isBusy = isBusy || report.OutgoingAttemptId != 0 || report.State != apiv1.CopyState_COPY_STATE_RUNNING
+	}
+	if isBusy {
+		return busyHostReplayBacklog
+	}
+	return hostReplayBacklog
+}
 
 func (m *hostMirror) buildHello() *relay.Envelope {
 	hello := proto.CloneOf(m.description)

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"math/bits"
 	"sync"
 	"time"
 
@@ -31,7 +32,7 @@ type mirror[Message, Command any] interface {
 	classify(message *Message) (isHello, isHeartbeat bool)
 	// apply validates and records a message, and returns what the leader needs of it, or nil.
 	apply(message *Message) (*relay.Envelope, error)
-	// getReplayBacklog returns the length of the leader's queue above which a heartbeat replays no Hello.
+	// getReplayBacklog returns the length of the leader's queue above which its Hello is deferred.
 	getReplayBacklog() int
 	// buildHello returns a Hello with the current state.
 	buildHello() *relay.Envelope
@@ -51,6 +52,8 @@ type session[Message, Command any] struct {
 	relayMutex sync.Mutex
 	hasHello   bool
 	isClosed   bool
+	// deferralCount is the number of consecutive messages at which the Hello was deferred.
+	deferralCount int
 
 	mutex  sync.Mutex
 	mirror mirror[Message, Command]
@@ -113,8 +116,8 @@ func (s *session[Message, Command]) relayMessage(message *Message) error {
 	link := s.gateway.link.Load()
 
 	s.mutex.Lock()
-	if link != nil && link != s.link && isHeartbeat && len(link.queue) > s.mirror.getReplayBacklog() {
-		// A later heartbeat replays the Hello, and the mirror keeps this one's reports until then.
+	if isHeartbeat && s.shouldDeferHello(link) {
+		// The mirror keeps this heartbeat's reports until a later one replays the Hello.
 		link = nil
 	}
 	var hello *relay.Envelope
@@ -124,6 +127,9 @@ func (s *session[Message, Command]) relayMessage(message *Message) error {
 	envelope, err := s.mirror.apply(message)
 	if isHello {
 		hello, envelope = envelope, nil
+		if s.shouldDeferHello(link) {
+			link = nil
+		}
 	}
 	if err == nil {
 		s.link = link
@@ -145,6 +151,20 @@ func (s *session[Message, Command]) relayMessage(message *Message) error {
 		link.send(envelope)
 	}
 	return nil
+}
+
+// shouldDeferHello reports whether link lacks the node's Hello and is too busy for it. It needs both mutexes.
+func (s *session[Message, Command]) shouldDeferHello(link *leaderLink) bool {
+	if link == nil || link == s.link {
+		return false
+	}
+	backlog := s.mirror.getReplayBacklog() << min(s.deferralCount/deferralsPerDoubling, bits.Len(busyHostReplayBacklog))
+	if len(link.queue) > min(backlog, busyHostReplayBacklog) {
+		s.deferralCount++
+		return true
+	}
+	s.deferralCount = 0
+	return false
 }
 
 func (s *session[Message, Command]) close() {

@@ -9,22 +9,24 @@ import (
 	"drainless/internal/controller/relay"
 )
 
+var heartbeat = &apiv1.HostMessage{Body: &apiv1.HostMessage_Heartbeat{Heartbeat: &apiv1.HostHeartbeat{}}}
+
+func connectHost(t *testing.T, g *Gateway, results ...*apiv1.AttemptResult) *session[apiv1.HostMessage, apiv1.HostCommand] {
+	// With isSending set, the answers to heartbeats stay in commands.
+	s := &session[apiv1.HostMessage, apiv1.HostCommand]{gateway: g, mirror: &hostMirror{}, isSending: true}
+	require.NoError(t, s.relayMessage(&apiv1.HostMessage{Body: &apiv1.HostMessage_Hello{Hello: &apiv1.HostHello{HandoffAddress: "host:1", Results: results}}}))
+	return s
+}
+
 func TestOnlyIdleHostsWaitForABackloggedLeader(t *testing.T) {
 	g := New(Config{})
-	connectHost := func() *session[apiv1.HostMessage, apiv1.HostCommand] {
-		// With isSending set, the answers to heartbeats stay in commands.
-		s := &session[apiv1.HostMessage, apiv1.HostCommand]{gateway: g, mirror: &hostMirror{}, isSending: true}
-		require.NoError(t, s.relayMessage(&apiv1.HostMessage{Body: &apiv1.HostMessage_Hello{Hello: &apiv1.HostHello{HandoffAddress: "host:1"}}}))
-		return s
-	}
-	idle, active := connectHost(), connectHost()
+	idle, active := connectHost(t, g), connectHost(t, g)
 	link := &leaderLink{ctx: t.Context(), queue: make(chan *relay.Envelope, maxQueuedEnvelopes)}
 	g.link.Store(link)
 	const backlog = hostReplayBacklog + 1
 	for range backlog {
 		link.send(&relay.Envelope{})
 	}
-	heartbeat := &apiv1.HostMessage{Body: &apiv1.HostMessage_Heartbeat{Heartbeat: &apiv1.HostHeartbeat{}}}
 	require.NoError(t, idle.relayMessage(heartbeat))
 	require.Len(t, link.queue, backlog)
 	require.Len(t, idle.commands, 1)
@@ -36,4 +38,41 @@ func TestOnlyIdleHostsWaitForABackloggedLeader(t *testing.T) {
 	}
 	require.NoError(t, idle.relayMessage(heartbeat))
 	require.NotNil(t, (<-link.queue).GetHostMessage().GetHello())
+}
+
+// newLinkedGateway returns a gateway whose leader reads nothing.
+func newLinkedGateway(t *testing.T) (*Gateway, *leaderLink) {
+	g, link := New(Config{}), &leaderLink{ctx: t.Context(), queue: make(chan *relay.Envelope, maxQueuedEnvelopes)}
+	g.link.Store(link)
+	return g, link
+}
+
+func TestReconnectStormLeavesEveryHeartbeatAnswered(t *testing.T) {
+	g, link := newLinkedGateway(t)
+	for _, test := range []struct {
+		results         []*apiv1.AttemptResult
+		expectedBacklog int
+	}{{nil, hostReplayBacklog}, {[]*apiv1.AttemptResult{{AttemptId: 1}}, busyHostReplayBacklog}} {
+		for range maxQueuedEnvelopes {
+			s := connectHost(t, g, test.results...)
+			require.NoError(t, s.relayMessage(heartbeat))
+			require.Len(t, s.commands, 1)
+			require.Less(t, len(link.queue), maxQueuedEnvelopes)
+		}
+		require.Len(t, link.queue, test.expectedBacklog+1)
+	}
+}
+
+func TestLastingBacklogStarvesNoHello(t *testing.T) {
+	g, link := newLinkedGateway(t)
+	const backlog = 4 * hostReplayBacklog
+	for range backlog {
+		link.send(&relay.Envelope{})
+	}
+	s := connectHost(t, g)
+	for range 2 * deferralsPerDoubling {
+		require.Len(t, link.queue, backlog)
+		require.NoError(t, s.relayMessage(heartbeat))
+	}
+	require.Len(t, link.queue, backlog+1)
 }

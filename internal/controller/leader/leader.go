@@ -33,8 +33,8 @@ var errNotLeader = status.Error(codes.Unavailable, "this controller is not the l
 type Leader struct {
 	name string
 	term *etcdstore.Term
-	// ended is closed when the term is over.
-	ended chan struct{}
+	// loaded is closed when core exists, and ended when the term is over.
+	loaded, ended chan struct{}
 	// writeQueued wakes the committer.
 	writeQueued  chan struct{}
 	apiCallCount atomic.Uint64
@@ -58,12 +58,15 @@ type deferredAction struct {
 	run        func()
 }
 
-// New returns the leader of term. It sets config.Sink, and takes ownership of records.
-func New(ctx context.Context, name string, term *etcdstore.Term, config core.Config, records []record.Record) (*Leader, error) {
-	l := &Leader{
-		name: name, term: term, ended: make(chan struct{}), writeQueued: make(chan struct{}, 1),
+// New returns the leader of term. Only ServeGateway may be called before Run has loaded the core.
+func New(name string, term *etcdstore.Term) *Leader {
+	return &Leader{
+		name: name, term: term, loaded: make(chan struct{}), ended: make(chan struct{}), writeQueued: make(chan struct{}, 1),
 		watchers: map[core.Topic]map[chan struct{}]struct{}{}, sessionTable: newSessionTable(),
 	}
+}
+
+func (l *Leader) loadCore(ctx context.Context, config core.Config, records []record.Record) error {
 	config.Sink = sink{l}
 	var loadErr error
 	err := l.runWhileRenewing(ctx, func() {
@@ -72,9 +75,18 @@ func New(ctx context.Context, name string, term *etcdstore.Term, config core.Con
 		}
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return l, loadErr
+	return loadErr
+}
+
+// updateOnceLoaded waits for the core, and does nothing if the term ends without one.
+func (l *Leader) updateOnceLoaded(change func()) {
+	select {
+	case <-l.loaded:
+		l.update(change)
+	case <-l.ended:
+	}
 }
 
 // runWhileRenewing keeps the term alive during work, which in a large fleet
@@ -98,9 +110,15 @@ func (l *Leader) runWhileRenewing(ctx context.Context, work func()) error {
 	return fmt.Errorf("the core has been busy for %s", maxBlockedRenewalCount*etcdstore.RenewalInterval)
 }
 
-// Run serves the term until ctx ends or a commit fails, and returns the cause.
-func (l *Leader) Run(ctx context.Context) error {
+// Run builds the core from records, calls onLoaded, and serves the term until ctx ends or a
+// commit fails. It returns the cause. It sets config.Sink, and takes ownership of records.
+func (l *Leader) Run(ctx context.Context, config core.Config, records []record.Record, onLoaded func()) error {
 	defer close(l.ended)
+	if err := l.loadCore(ctx, config, records); err != nil {
+		return err
+	}
+	close(l.loaded)
+	onLoaded()
 	go func() {
 		ticker := time.NewTicker(tickInterval)
 		defer ticker.Stop()

@@ -67,7 +67,8 @@ func (t *sessionTable) sendToNode(session core.Session, envelope *relay.Envelope
 	}
 }
 
-// ServeGateway runs the link of the controller with name until it or the term ends.
+// ServeGateway runs the link of the controller with name until it or the term ends. While the
+// core is loading, its keepalives let the gateway keep its nodes and queue their first Hellos.
 func (l *Leader) ServeGateway(name string, stream relay.RelayService_RelayServer) error {
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
@@ -79,11 +80,10 @@ func (l *Leader) ServeGateway(name string, stream relay.RelayService_RelayServer
 		}
 	}()
 	link := &gatewayLink{controller: name, queue: make(chan *relay.Envelope, maxQueuedEnvelopes), cancel: cancel, nodes: map[uint64]*node{}}
-	l.update(func() { l.links[link] = struct{}{} })
 	err := relay.Exchange(ctx, stream, link.queue, func(batch *relay.Batch) {
-		l.update(func() { l.applyBatch(link, batch) })
+		l.updateOnceLoaded(func() { l.applyBatch(link, batch) })
 	})
-	l.update(func() {
+	l.updateOnceLoaded(func() {
 		for _, gatewaySession := range slices.Sorted(maps.Keys(link.nodes)) {
 			l.endSession(link.nodes[gatewaySession])
 		}
@@ -99,6 +99,7 @@ func (l *Leader) applyBatch(link *gatewayLink, batch *relay.Batch) {
 	if link.nodes == nil {
 		return
 	}
+	l.links[link] = struct{}{}
 	if batch.Address != "" {
 		l.core.RegisterController(link.controller, batch.Address)
 	}

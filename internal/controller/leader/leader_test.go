@@ -1,0 +1,91 @@
+package leader_test
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core"
+	"drainless/internal/controller/etcdstore"
+	"drainless/internal/controller/leader"
+	"drainless/internal/controller/relay"
+	"drainless/internal/pki"
+	"drainless/internal/pki/pkitest"
+	"drainless/internal/transport"
+)
+
+// blockedSource blocks core.New, which draws a number, until it is closed.
+type blockedSource chan struct{}
+
+func (s blockedSource) Uint64() uint64 {
+	<-s
+	return rand.Uint64()
+}
+
+type gatewayStream struct {
+	relay.RelayService_RelayServer
+	ctx                  context.Context
+	toLeader, fromLeader chan *relay.Batch
+}
+
+func (s gatewayStream) Context() context.Context { return s.ctx }
+
+func (s gatewayStream) Send(batch *relay.Batch) error {
+	select {
+	case s.fromLeader <- batch:
+	case <-s.ctx.Done():
+	}
+	return s.ctx.Err()
+}
+
+func (s gatewayStream) Recv() (*relay.Batch, error) {
+	select {
+	case batch := <-s.toLeader:
+		return batch, nil
+	case <-s.ctx.Done():
+		return nil, s.ctx.Err()
+	}
+}
+
+// A gateway that hears no leader drops its nodes, and in a large fleet the indexing can take that long.
+func TestGatewayHearsTheLeaderDuringItsIndexing(t *testing.T) {
+	logger, credentials := slog.New(slog.DiscardHandler), pkitest.NewAuthority(t).Issue(pki.RoleController, "controller")
+	member, err := etcdstore.StartMember(t.Context(), etcdstore.MemberConfig{
+		Credentials: credentials, Transport: transport.New(credentials, nil), Logger: logger,
+		ControllerAddress: "127.0.0.1:1", DataDirectory: t.TempDir(), PeerListen: "127.0.0.1:0",
+	})
+	require.NoError(t, err)
+	defer member.Close()
+	term, records, err := etcdstore.NewElection(member.Client, "controller", "127.0.0.1:1", logger).WaitForTerm(t.Context())
+	require.NoError(t, err)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	source, current := make(blockedSource), leader.New("controller", term)
+	stream := gatewayStream{ctx: ctx, toLeader: make(chan *relay.Batch), fromLeader: make(chan *relay.Batch)}
+	var group errgroup.Group
+	group.Go(func() error {
+		return current.Run(ctx, core.Config{Random: rand.New(source), Logger: logger}, records, func() {})
+	})
+	group.Go(func() error { return current.ServeGateway("gateway", stream) })
+	hello := &apiv1.StoreMessage{Body: &apiv1.StoreMessage_Hello{Hello: &apiv1.StoreHello{Position: &apiv1.StorePosition{Incarnation: 1}}}}
+	stream.toLeader <- &relay.Batch{Envelopes: []*relay.Envelope{{Session: 7, Node: "store", Body: &relay.Envelope_StoreMessage{StoreMessage: hello}}}}
+	for range 3 {
+		require.Empty(t, (<-stream.fromLeader).Envelopes)
+	}
+
+	close(source)
+	var commands []*relay.Envelope
+	for len(commands) == 0 {
+		commands = (<-stream.fromLeader).Envelopes
+	}
+	require.EqualValues(t, 7, commands[0].Session)
+	require.NotNil(t, commands[0].GetStoreCommand().GetAdmit())
+	cancel()
+	require.Error(t, group.Wait())
+}
