@@ -186,9 +186,9 @@ func (b *benchmark) connectNodes(ctx context.Context, stores []*simhost.Store) e
 }
 
 func (b *benchmark) startProxies(plan *localcluster.Plan) error {
-	for firstIndex := 0; firstIndex < b.hostCount; firstIndex += hostsPerProxy {
+	for index := range b.getProxyCount() {
 		p, err := startProxy(b.fleet, proxyConfig{
-			FirstIndex: firstIndex, HostCount: min(hostsPerProxy, b.hostCount-firstIndex), SourceIP: fmt.Sprint(b.subnet, 101+len(b.proxies)),
+			HostIndexes: b.listProxyHosts(index), SourceIP: fmt.Sprint(b.subnet, 101+index%150),
 			Controllers: plan.GetControllerAddresses(), AuthorityDirectory: b.getAuthorityDirectory(), CredentialsDirectory: b.credentialsDirectory,
 		})
 		if err != nil {

@@ -9,13 +9,11 @@ import (
 	"net"
 	"os"
 	"os/exec"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -33,18 +31,29 @@ import (
 // exchange all other messages with the World over a pipe. An envelope with a node's name opens a
 // session, one without a body ends it, and session zero makes every host connect anew.
 const (
-	proxyVariable     = "FLEETBENCH_PROXY"
-	hostsPerProxy     = 10_000
+	proxyVariable = "FLEETBENCH_PROXY"
+	// With 10,000, a proxy that is short of CPU falls into a loop of reconnects: see journal/fleet-scale.md.
+	maxHostsPerProxy  = 1250
 	pipeQueueLength   = 1 << 18
 	sessionQueueCount = 256
 	maxBatchLength    = 256
 )
 
 type proxyConfig struct {
-	FirstIndex, HostCount                    int
+	HostIndexes                              []int
 	SourceIP                                 string
 	Controllers                              []string
 	AuthorityDirectory, CredentialsDirectory string
+}
+
+func (s settings) getProxyCount() int { return (s.hostCount + maxHostsPerProxy - 1) / maxHostsPerProxy }
+
+// listProxyHosts deals the hosts to the proxies in turn, since a wave takes consecutive ones.
+func (s settings) listProxyHosts(proxyIndex int) (hostIndexes []int) {
+	for index := proxyIndex; index < s.hostCount; index += s.getProxyCount() {
+		hostIndexes = append(hostIndexes, index)
+	}
+	return hostIndexes
 }
 
 // exchangeEnvelopes writes outgoing and passes what it reads to handle in batches, until reader ends.
@@ -82,7 +91,7 @@ type proxyProcess struct {
 func startProxy(fleet *simhost.Fleet, config proxyConfig) (*proxyProcess, error) {
 	encoded, _ := json.Marshal(config)
 	p := &proxyProcess{command: exec.Command("/proc/self/exe"), outgoing: make(chan *relay.Envelope, pipeQueueLength)}
-	p.command.Env, p.command.Stderr = append(os.Environ(), proxyVariable+"="+string(encoded), "GOMAXPROCS=6", "GOGC=200"), os.Stderr
+	p.command.Env, p.command.Stderr = append(os.Environ(), proxyVariable+"="+string(encoded), "GOMAXPROCS=1", "GOGC=200"), os.Stderr
 	writer, writerErr := p.command.StdinPipe()
 	reader, readerErr := p.command.StdoutPipe()
 	if err := errors.Join(writerErr, readerErr); err != nil {
@@ -173,31 +182,21 @@ func runProxy(encodedConfig string) error {
 		}),
 	}
 	p := &proxy{started: make(chan struct{}), outgoing: make(chan *relay.Envelope, pipeQueueLength)}
-	var issuers errgroup.Group
-	issuers.SetLimit(runtime.GOMAXPROCS(0))
-	for index := range config.HostCount {
-		issuers.Go(func() error {
-			name := formatHostName(config.FirstIndex + index)
-			credentials, err := issueCredentials(config.AuthorityDirectory, config.CredentialsDirectory, pki.RoleHost, name)
-			if err != nil {
-				return err
-			}
-			link := nodelink.Config{Transport: transport.New(credentials, nil), Addresses: config.Controllers, DialOptions: options}
-			go func() {
-				<-p.started
-				_ = nodelink.Run(context.Background(), link, nodelink.OpenHost, func(ctx context.Context, stream nodelink.HostStream) error {
-					return p.serveStream(ctx, name, stream)
-				})
-			}()
-			return nil
-		})
+	for _, index := range config.HostIndexes {
+		name := formatHostName(index)
+		credentials, err := issueCredentials(config.AuthorityDirectory, config.CredentialsDirectory, pki.RoleHost, name)
+		if err != nil {
+			return err
+		}
+		link := nodelink.Config{Transport: transport.New(credentials, nil), Addresses: config.Controllers, DialOptions: options}
+		go func() {
+			<-p.started
+			_ = nodelink.Run(context.Background(), link, nodelink.OpenHost, func(ctx context.Context, stream nodelink.HostStream) error {
+				return p.serveStream(ctx, name, stream)
+			})
+		}()
 	}
-	failures := make(chan error)
-	go func() { failures <- exchangeEnvelopes(os.Stdin, os.Stdout, p.outgoing, p.deliverEnvelopes) }()
-	if err := issuers.Wait(); err != nil {
-		return err
-	}
-	return <-failures
+	return exchangeEnvelopes(os.Stdin, os.Stdout, p.outgoing, p.deliverEnvelopes)
 }
 
 func (p *proxy) deliverEnvelopes(batch []*relay.Envelope) {
