@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 
@@ -19,67 +20,74 @@ const (
 	maxUnknownHostCount = 10
 )
 
-// hostListEntry is a name as the file spells it.
-type hostListEntry struct {
-	name       string
-	lineNumber int
+// hostList is the text of a list, with '\n' as its line ending. It is parsed on
+// demand, because a slice of its lines can be ten times as large.
+type hostList string
+
+// iterateNames yields the line number and the spelling of each name.
+func (list hostList) iterateNames(yield func(int, string) bool) {
+	lineNumber := 0
+	for line := range strings.Lines(string(list)) {
+		lineNumber++
+		name, _, _ := strings.Cut(line, "#")
+		if name = strings.TrimSpace(name); name != "" && !yield(lineNumber, name) {
+			return
+		}
+	}
 }
 
 // parseHostList reads one host name per line. '#' starts a comment.
-func parseHostList(reader io.Reader) ([]hostListEntry, error) {
+func parseHostList(reader io.Reader) (hostList, error) {
 	decoded := transform.NewReader(reader, unicode.BOMOverride(unicode.UTF8.NewDecoder()))
 	data, err := io.ReadAll(io.LimitReader(decoded, maxHostListBytes+1))
 	if err != nil {
-		return nil, err
+		return "", err
 	}
 	if len(data) > maxHostListBytes {
-		return nil, fmt.Errorf("the file has more than %s", formatBytes(maxHostListBytes))
+		return "", fmt.Errorf("the file has more than %s", formatBytes(maxHostListBytes))
 	}
-	var entries []hostListEntry
-	lineNumber := 0
-	for line := range strings.Lines(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(data))) {
-		lineNumber++
-		name, _, _ := strings.Cut(line, "#")
-		if name = strings.TrimSpace(name); name == "" {
-			continue
-		}
+	list, isEmpty := hostList(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(data))), true
+	for lineNumber, name := range list.iterateNames {
 		if (pki.Identity{Name: name, Role: pki.RoleHost}).Validate() != nil {
-			return nil, fmt.Errorf("line %d is %.100q, expected one host name of letters, digits, '.', '_' or '-'", lineNumber, name)
+			return "", fmt.Errorf("line %d is %.100q, expected one host name of letters, digits, '.', '_' or '-'", lineNumber, name)
 		}
-		entries = append(entries, hostListEntry{name: name, lineNumber: lineNumber})
+		isEmpty = false
 	}
-	if len(entries) == 0 {
-		return nil, errors.New("the file names no host")
+	if isEmpty {
+		return "", errors.New("the file names no host")
 	}
-	return entries, nil
+	return list, nil
 }
 
-// resolveHostList returns the distinct members of knownNames that entries name, sorted.
+// resolveHostList returns the distinct members of knownNames that list names, sorted.
 // Letter case matters only between known names that differ in nothing else.
-func resolveHostList(entries []hostListEntry, knownNames []string) ([]string, error) {
+func resolveHostList(list hostList, knownNames []string) ([]string, error) {
 	candidates := map[string][]string{}
 	for _, name := range knownNames {
 		candidates[strings.ToLower(name)] = append(candidates[strings.ToLower(name)], name)
 	}
-	var names, problems []string
-	for _, entry := range entries {
-		switch matches := candidates[strings.ToLower(entry.name)]; {
-		case slices.Contains(matches, entry.name):
-			names = append(names, entry.name)
+	names := map[string]bool{}
+	var problems []string
+	omittedCount := 0
+	for lineNumber, name := range list.iterateNames {
+		switch matches := candidates[strings.ToLower(name)]; {
+		case slices.Contains(matches, name):
+			names[name] = true
 		case len(matches) == 1:
-			names = append(names, matches[0])
+			names[matches[0]] = true
+		case len(problems) == maxUnknownHostCount:
+			omittedCount++
 		case len(matches) == 0:
-			problems = append(problems, fmt.Sprintf("line %d: host %q does not exist", entry.lineNumber, entry.name))
+			problems = append(problems, fmt.Sprintf("line %d: host %q does not exist", lineNumber, name))
 		default:
-			problems = append(problems, fmt.Sprintf("line %d: %q could be %s; use the exact letter case", entry.lineNumber, entry.name, strings.Join(matches, " or ")))
+			problems = append(problems, fmt.Sprintf("line %d: %q could be %s; use the exact letter case", lineNumber, name, strings.Join(matches, " or ")))
 		}
 	}
-	if len(problems) > maxUnknownHostCount {
-		problems = append(problems[:maxUnknownHostCount], fmt.Sprintf("and %d more lines", len(problems)-maxUnknownHostCount))
+	if omittedCount > 0 {
+		problems = append(problems, fmt.Sprintf("and %d more lines", omittedCount))
 	}
 	if len(problems) > 0 {
 		return nil, errors.New(strings.Join(problems, "\n"))
 	}
-	slices.Sort(names)
-	return slices.Compact(names), nil
+	return slices.Sorted(maps.Keys(names)), nil
 }

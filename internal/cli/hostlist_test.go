@@ -10,11 +10,11 @@ import (
 )
 
 func readHostList(text string) ([]string, error) {
-	entries, err := parseHostList(strings.NewReader(text))
+	list, err := parseHostList(strings.NewReader(text))
 	if err != nil {
 		return nil, err
 	}
-	return resolveHostList(entries, []string{"a1", "b2", "Twin", "twin"})
+	return resolveHostList(list, []string{"a1", "b2", "Twin", "twin"})
 }
 
 func TestHostListVariantsGiveTheSameNames(t *testing.T) {
@@ -47,9 +47,9 @@ func TestHostListErrorsNameTheLine(t *testing.T) {
 func FuzzParseHostList(f *testing.F) {
 	f.Add("\ufeffa1 # first\r\nb2")
 	f.Fuzz(func(t *testing.T, text string) {
-		entries, _ := parseHostList(strings.NewReader(text))
-		for _, entry := range entries {
-			require.NoError(t, pki.Identity{Name: entry.name, Role: pki.RoleHost}.Validate())
+		list, _ := parseHostList(strings.NewReader(text))
+		for _, name := range list.iterateNames {
+			require.NoError(t, pki.Identity{Name: name, Role: pki.RoleHost}.Validate())
 		}
 	})
 }

@@ -77,7 +77,7 @@ func (f *waveFlags) readHostNames(command *cobra.Command, client *apiclient.Clie
 		defer file.Close()
 		reader = file
 	}
-	entries, err := parseHostList(reader)
+	list, err := parseHostList(reader)
 	if err != nil {
 		return nil, formatUsageError("--hosts %s: %w", f.hostListPath, err)
 	}
@@ -89,7 +89,7 @@ func (f *waveFlags) readHostNames(command *cobra.Command, client *apiclient.Clie
 	for index, known := range hosts {
 		knownNames[index] = known.Name
 	}
-	names, err := resolveHostList(entries, knownNames)
+	names, err := resolveHostList(list, knownNames)
 	if err != nil {
 		return nil, formatUsageError("--hosts %s: %w", f.hostListPath, err)
 	}

@@ -22,7 +22,7 @@ import (
 const memoryCapBytes = 512 << 20
 
 // TestLimitsRefuseUnderAMemoryCap covers the table of limits in docs/security.md,
-// apart from the metrics request, which checkMetrics has.
+// apart from the metrics request, which checkMetrics has, and the size of a group.
 func TestLimitsRefuseUnderAMemoryCap(t *testing.T) {
 	cluster, s := startCluster(t, localcluster.Config{})
 	controller := cluster.GetNode("controller-0")
@@ -34,6 +34,9 @@ func TestLimitsRefuseUnderAMemoryCap(t *testing.T) {
 	}
 	s.writeFile("aliases.yaml", aliases)
 	s.writeFile("deep.yaml", "a: "+strings.Repeat("[", 100)+strings.Repeat("]", 100))
+	// These two are at their limits, and have as many values as fit.
+	s.writeFile("dense.hosts", strings.Repeat("a\n", 8<<20))
+	s.writeFile("dense.yaml", "a: ["+strings.Repeat("a,", 1<<19-3)+"a]")
 	var backup bytes.Buffer
 	compressor := gzip.NewWriter(&backup)
 	_, err := compressor.Write(binary.AppendUvarint([]byte("drainless backup 1\n"), 1<<40))
@@ -50,6 +53,9 @@ func TestLimitsRefuseUnderAMemoryCap(t *testing.T) {
 		"bench /dev/zero":                        "limit of 1048576 bytes",
 		"bench aliases.yaml":                     "limit of 1000000",
 		"bench deep.yaml":                        "limit of 16",
+		"wave plan --hosts dense.hosts":          "and 8388598 more lines",
+		"bench dense.yaml":                       "line 1",
+		"host run --config dense.yaml":           "line 1",
 		"wave plan --hosts /dev/zero":            "more than 16MiB",
 		restore + "large.backup":                 "67108864",
 		restore + "/dev/zero":                    "not from 'drainless controller backup'",
@@ -81,6 +87,16 @@ func TestLimitsRefuseUnderAMemoryCap(t *testing.T) {
 	}}}))
 	for err == nil {
 		_, err = stream.Recv()
+	}
+	require.ErrorContains(t, err, "at most 8192")
+
+	storeStream, err := apiv1.NewStoreServiceClient(connectController(t, cluster, s.issueTransport(pki.RoleStore))).ConnectStore(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, storeStream.Send(&apiv1.StoreMessage{Body: &apiv1.StoreMessage_Hello{Hello: &apiv1.StoreHello{
+		Position: &apiv1.StorePosition{}, Address: "127.0.0.1:1", FailureDomain: strings.Repeat("a", 1<<20),
+	}}}))
+	for err == nil {
+		_, err = storeStream.Recv()
 	}
 	require.ErrorContains(t, err, "at most 8192")
 	require.Zero(t, controller.GetCrashCount())
