@@ -274,6 +274,19 @@ func TestScrubRepairsABlockThatNobodyReads(t *testing.T) {
 	f.waitForIntactCopy(1, 200, 2)
 }
 
+func TestScrubKeepsToItsRateLimit(t *testing.T) {
+	const blockCount, bytesPerSecond, firstPassTime = 2048, 1 << 20, 20 * time.Second
+	f := newCustomFixture(t, storetest.Config{ConfigureNode: func(config *replica.Config) {
+		config.ScrubBytesPerSecond, config.ScrubInterval = bytesPerSecond, firstPassTime
+	}}, blockCount, blockCount)
+	o := f.coldStart("a")
+	f.waitFor(f.submit(o, newWrite(0, blockCount/2, 1)), f.submit(o, newWrite(blockCount/2, blockCount/2-1, 1)))
+	f.write(o, blockCount-1, 2)
+	f.corruptStored(1, 2)
+	f.waitUntil(func() bool { return f.Nodes[1].Replica.GetCounters().CorruptBlockCount > 0 })
+	require.InEpsilon(t, blockCount*vdisk.BlockBytes/bytesPerSecond*time.Second, f.Now()-firstPassTime, 0.1)
+}
+
 func TestCorruptCopyNeverCountsAsAnOlderVersion(t *testing.T) {
 	f := newFixture(t)
 	o := f.coldStart("a")
