@@ -7,7 +7,8 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-const recordFormatVersion = 1
+// RecordFormatVersion is the version of a saved Record.
+const RecordFormatVersion = 1
 
 // DecodeMessage parses a message and checks what the Machine relies on.
 func DecodeMessage(data []byte) (*Message, error) {
@@ -32,8 +33,8 @@ func DecodeRecord(data []byte) (*Record, error) {
 	if err := proto.Unmarshal(data, record); err != nil {
 		return nil, fmt.Errorf("decode VM record: %w", err)
 	}
-	if record.FormatVersion != recordFormatVersion {
-		return nil, fmt.Errorf("VM record has format version %d, expected %d", record.FormatVersion, recordFormatVersion)
+	if record.FormatVersion != RecordFormatVersion {
+		return nil, fmt.Errorf("VM record has format version %d, expected %d", record.FormatVersion, RecordFormatVersion)
 	}
 	if !record.isConsistent() {
 		return nil, errors.New("VM record has fields that contradict its state")

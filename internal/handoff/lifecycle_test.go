@@ -105,7 +105,7 @@ func TestStopCopyLeavesANewerCopy(t *testing.T) {
 }
 
 func TestRecordOfAnotherFormatVersionIsRefused(t *testing.T) {
-	data, err := proto.Marshal(&Record{FormatVersion: recordFormatVersion + 1})
+	data, err := proto.Marshal(&Record{FormatVersion: RecordFormatVersion + 1})
 	require.NoError(t, err)
 	_, err = DecodeRecord(data)
 	require.ErrorContains(t, err, "format version 2")
@@ -115,8 +115,8 @@ func TestRecordOfAnotherFormatVersionIsRefused(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	peer := &Peer{Name: "b"}
 	for _, record := range []*Record{
-		{FormatVersion: recordFormatVersion, State: stateLoaded, Source: peer, AttemptId: 2},
-		{FormatVersion: recordFormatVersion, State: stateReleased, Outgoing: &OutgoingAttempt{AttemptId: 2, Destination: peer}},
+		{FormatVersion: RecordFormatVersion, State: stateLoaded, Source: peer, AttemptId: 2},
+		{FormatVersion: RecordFormatVersion, State: stateReleased, Outgoing: &OutgoingAttempt{AttemptId: 2, Destination: peer}},
 	} {
 		for kind := range Kind_name {
 			recordBytes, _ := proto.Marshal(record)

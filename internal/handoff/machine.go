@@ -87,7 +87,7 @@ type copyState struct {
 
 // NewMachine returns the machine of a VM that this boot of the host has not seen.
 func NewMachine(config Config, environment Environment, vmID uint64) *Machine {
-	record := &Record{FormatVersion: recordFormatVersion, VmId: vmID}
+	record := &Record{FormatVersion: RecordFormatVersion, VmId: vmID}
 	return &Machine{config: config, environment: environment, record: record}
 }
 

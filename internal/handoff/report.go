@@ -49,4 +49,12 @@ func (m *Machine) GetReport() *apiv1.CopyReport {
 // GetResults returns the results that the controller has not acknowledged.
 func (m *Machine) GetResults() []*apiv1.AttemptResult { return slices.Clone(m.record.Results) }
 
+// AddToHello adds the VM's results to hello, and its report unless that says nothing.
+func (m *Machine) AddToHello(hello *apiv1.HostHello) {
+	hello.Results = append(hello.Results, m.GetResults()...)
+	if report := m.GetReport(); m.GetCopy() != nil || report.HasEndedHere || len(report.UnacknowledgedPeers) > 0 {
+		hello.Copies = append(hello.Copies, report)
+	}
+}
+
 func (m *Machine) reportCopy() { m.environment.ReportCopy(m.GetReport()) }

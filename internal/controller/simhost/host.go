@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tidwall/btree"
-	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/handoff"
@@ -123,10 +122,7 @@ func (h *Host) Connect(link *Link[apiv1.HostMessage]) {
 	h.link = link
 	hello := &apiv1.HostHello{BootId: h.bootID, HandoffAddress: h.Name + ":1", MemoryBytes: h.MemoryBytes, CpuCount: h.CPUCount, FailureDomain: h.FailureDomain, Labels: h.Labels}
 	for _, v := range h.vms.Values() {
-		hello.Results = append(hello.Results, v.machine.GetResults()...)
-		if report := v.machine.GetReport(); v.machine.GetCopy() != nil || report.HasEndedHere || len(report.UnacknowledgedPeers) > 0 {
-			hello.Copies = append(hello.Copies, report)
-		}
+		v.machine.AddToHello(hello)
 	}
 	link.Send(&apiv1.HostMessage{Body: &apiv1.HostMessage_Hello{Hello: hello}})
 }
@@ -142,26 +138,16 @@ func (h *Host) HandleCommand(link *Link[apiv1.HostMessage], command *apiv1.HostC
 	if h.link != link {
 		return
 	}
-	reply := func(answer *apiv1.CommandReply) {
-		if command.CommandId != 0 && h.link == link {
-			answer = proto.CloneOf(answer)
-			answer.CommandId = command.CommandId
-			h.send(&apiv1.HostMessage{Body: &apiv1.HostMessage_Reply{Reply: answer}})
+	reply := handoff.NewReplySender(command, func(message *apiv1.HostMessage) {
+		if h.link == link {
+			h.send(message)
 		}
+	})
+	if vmID, execute := handoff.BindCommand(command, reply); execute != nil {
+		execute(h.getVM(vmID).machine)
+		return
 	}
 	switch body := command.Body.(type) {
-	case *apiv1.HostCommand_Start:
-		h.getVM(body.Start.Assignment.Spec.Id).machine.StartCopy(body.Start, reply)
-	case *apiv1.HostCommand_Stop:
-		h.getVM(body.Stop.VmId).machine.StopCopy(body.Stop, reply)
-	case *apiv1.HostCommand_Revoke:
-		reply(handoff.NewReply(h.getVM(body.Revoke.VmId).machine.RevokeGrants(body.Revoke)))
-	case *apiv1.HostCommand_Migrate:
-		h.getVM(body.Migrate.Assignment.Spec.Id).machine.StartAttempt(body.Migrate)
-	case *apiv1.HostCommand_Cancel:
-		h.getVM(body.Cancel.VmId).machine.CancelAttempt(body.Cancel.AttemptId)
-	case *apiv1.HostCommand_Acknowledge:
-		h.getVM(body.Acknowledge.VmId).machine.AcknowledgeResult(body.Acknowledge.AttemptId)
 	case *apiv1.HostCommand_ReleaseBarrier:
 		for _, v := range h.vms.Values() {
 			for _, attemptID := range body.ReleaseBarrier.AttemptIds {

@@ -1,4 +1,0 @@
-package handoff
-
-// RecordFormatVersion is the version of a saved Record.
-const RecordFormatVersion = recordFormatVersion
