@@ -14,7 +14,7 @@ import (
 func newControllerRunCommand() *cobra.Command {
 	var config controller.Config
 	return newDaemonCommand(pki.RoleController, "Run a controller", config.BindFlags, func(dependencies daemonDependencies) (runFunc, error) {
-		config.Transport, config.Credentials, config.Injector = dependencies.transport, dependencies.credentials, dependencies.injector
+		config.Transport, config.Credentials = dependencies.transport, dependencies.credentials
 		config.Logger, config.Telemetry = dependencies.logger, dependencies.telemetry
 		return func(ctx context.Context) error { return controller.Run(ctx, config) }, config.Validate()
 	})

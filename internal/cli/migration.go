@@ -33,7 +33,7 @@ func newMigrationListCommand() *cobra.Command {
 		var migrations []*apiv1.Migration
 		for request.Page = (&apiv1.Page{}); ; {
 			if *limit > 0 {
-				request.Page.Size = min(*limit-uint32(len(migrations)), maxPageSize)
+				request.Page.Size = min(*limit-uint32(len(migrations)), apiv1.MaxPageSize)
 			}
 			response, err := client.ListMigrations(command.Context(), request)
 			if err != nil {
@@ -60,9 +60,6 @@ func newMigrationListCommand() *cobra.Command {
 		})
 	})
 }
-
-// maxPageSize is the limit of apiv1.Page.Size.
-const maxPageSize = 5000
 
 // newMigrationIDCommand is newOperatorCommand for a command whose argument is a migration id.
 func newMigrationIDCommand(name, summary string, id *uint64) (*cobra.Command, func(operatorFunc) *cobra.Command) {

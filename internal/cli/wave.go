@@ -112,7 +112,7 @@ func newWaveListCommand() *cobra.Command {
 }
 
 func newWaveHostsCommand() *cobra.Command {
-	request := &apiv1.ListWaveHostsRequest{Page: &apiv1.Page{Size: maxPageSize}}
+	request := &apiv1.ListWaveHostsRequest{Page: &apiv1.Page{Size: apiv1.MaxPageSize}}
 	command, setRun := newWaveIDCommand("hosts", "List a wave's hosts and their phases", &request.Id)
 	phases := command.Flags().StringSlice("phase", nil, "only hosts in these phases, such as safe or failed")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, _ []string) (err error) {

@@ -81,7 +81,7 @@ func (f *waveFlags) readHostNames(command *cobra.Command, client *apiclient.Clie
 	if err != nil {
 		return nil, formatUsageError("--hosts %s: %w", f.hostListPath, err)
 	}
-	hosts, err := client.ListAllHosts(command.Context(), &apiv1.ListHostsRequest{Page: &apiv1.Page{Size: maxPageSize}})
+	hosts, err := client.ListAllHosts(command.Context(), &apiv1.ListHostsRequest{Page: &apiv1.Page{Size: apiv1.MaxPageSize}})
 	if err != nil {
 		return nil, err
 	}

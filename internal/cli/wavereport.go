@@ -65,7 +65,7 @@ func newWaveReportCommand() *cobra.Command {
 	command, setRun := newWaveIDCommand("report", "Summarize a wave's pauses, retries and failed hosts", &request.Id)
 	htmlPath := command.Flags().String("html", "", "also write the report with plots to this HTML file")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, _ []string) error {
-		ctx, page := command.Context(), &apiv1.Page{Size: maxPageSize}
+		ctx, page := command.Context(), &apiv1.Page{Size: apiv1.MaxPageSize}
 		wave, err := client.GetWave(ctx, request)
 		if err != nil {
 			return err

@@ -5,14 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"time"
-	"unicode/utf8"
 
 	"github.com/spf13/pflag"
 
-	"drainless/internal/fault"
+	"drainless/internal/controller/etcdstore"
 	"drainless/internal/pki"
+	"drainless/internal/settings"
 	"drainless/internal/telemetry"
 	"drainless/internal/transport"
 )
@@ -32,9 +31,7 @@ const (
 type Config struct {
 	Transport   *transport.Transport
 	Credentials *pki.Credentials
-	// Injector may be nil. Its link faults act through Transport.
-	Injector *fault.Injector
-	Logger   *slog.Logger
+	Logger      *slog.Logger
 	// Telemetry may be nil.
 	Telemetry *telemetry.Endpoint
 
@@ -92,13 +89,10 @@ func (c *Config) applyDefaults() error {
 	c.MigrationHistory = cmp.Or(c.MigrationHistory, DefaultMigrationHistory)
 	c.MaxMigrations = cmp.Or(c.MaxMigrations, DefaultMaxMigrations)
 	c.AttemptTimeout = cmp.Or(c.AttemptTimeout, DefaultAttemptTimeout)
-	advertised := cmp.Or(c.Advertise, c.Listen)
-	advertisedHost, _, err := net.SplitHostPort(advertised)
+	if err := settings.CheckAdvertiseAddress(c.Listen, c.Advertise); err != nil {
+		return err
+	}
 	switch isExternal := len(c.EtcdEndpoints) > 0; {
-	case err != nil || !utf8.ValidString(advertised):
-		return fmt.Errorf("--advertise or --listen is %q, expected HOST:PORT", advertised)
-	case advertisedHost == "" || net.ParseIP(advertisedHost).IsUnspecified():
-		return fmt.Errorf("other nodes cannot reach %q; set --advertise to an address of this machine", advertised)
 	case isExternal && len(c.EtcdCluster) > 0:
 		return errors.New("--etcd-endpoints and --etcd-cluster exclude each other")
 	case !isExternal && c.DataDirectory == "":
@@ -115,4 +109,20 @@ func (c *Config) applyDefaults() error {
 		return fmt.Errorf("--migration-history is %d, expected a positive number", c.MigrationHistory)
 	}
 	return nil
+}
+
+// Validate returns the error that Run would return for an invalid setting.
+func (c Config) Validate() error {
+	if err := c.applyDefaults(); err != nil {
+		return err
+	}
+	if _, err := c.Credentials.GrantSigner(); err != nil {
+		return err
+	}
+	if c.RestorePath != "" {
+		if _, err := etcdstore.VerifyBackup(c.RestorePath); err != nil {
+			return fmt.Errorf("--restore-from %s: %w", c.RestorePath, err)
+		}
+	}
+	return etcdstore.ValidateCluster(c.EtcdCluster, c.Credentials.Identity().Name)
 }

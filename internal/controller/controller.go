@@ -24,6 +24,7 @@ import (
 	"drainless/internal/controller/etcdstore"
 	"drainless/internal/controller/gateway"
 	"drainless/internal/controller/leader"
+	"drainless/internal/controller/metrics"
 	"drainless/internal/controller/relay"
 	"drainless/internal/pki"
 	"drainless/internal/transport"
@@ -192,4 +193,14 @@ func (d *daemon) ReplaceMember(ctx context.Context, _ *relay.ReplaceMemberReques
 	}
 	d.config.Logger.Warn("replacing the etcd member of a controller that has lost its data", "controller", peer.Name)
 	return &relay.ReplaceMemberResponse{}, d.member.ReplaceMember(ctx, peer.Name)
+}
+
+func (d *daemon) registerTelemetry() {
+	d.config.Telemetry.Register(metrics.NewCollector(d.service.Current.Load))
+	d.config.Telemetry.SetReadinessCheck(func() error {
+		if _, isLive, _ := d.service.Election.GetLeader(); !isLive {
+			return errors.New("this controller knows no live leader")
+		}
+		return nil
+	})
 }

@@ -15,7 +15,6 @@ import (
 
 const (
 	defaultPageSize = 1000
-	maxPageSize     = 5000
 )
 
 // Query is the answer to an API call, which may not be ready yet.
@@ -85,8 +84,8 @@ func findByName[T any](index *btree.Map[string, T], kind, name string) (T, error
 }
 
 func getPageSize(page *apiv1.Page) (int, error) {
-	if page.GetSize() > maxPageSize {
-		return 0, newInvalidError("page size %d is above the maximum of %d", page.Size, maxPageSize)
+	if page.GetSize() > apiv1.MaxPageSize {
+		return 0, newInvalidError("page size %d is above the maximum of %d", page.Size, apiv1.MaxPageSize)
 	}
 	return int(cmp.Or(page.GetSize(), defaultPageSize)), nil
 }

@@ -17,6 +17,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/backup"
+	"drainless/internal/clock"
 	"drainless/internal/controller/record"
 )
 
@@ -103,7 +104,7 @@ func RestoreBackup(ctx context.Context, client *clientv3.Client, path string) er
 			case errors.Is(err, rpctypes.ErrRequestTooLarge) || errors.Is(err, rpctypes.ErrTooManyOps) || errors.Is(err, rpctypes.ErrNoSpace):
 				return err
 			case err != nil:
-				sleep(ctx, retryDelay)
+				_ = clock.Sleep(ctx, retryDelay)
 			case response.Succeeded:
 				return nil
 			default:

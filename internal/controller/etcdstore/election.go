@@ -19,6 +19,7 @@ import (
 	"github.com/tidwall/btree"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"drainless/internal/clock"
 	"drainless/internal/controller/record"
 )
 
@@ -127,7 +128,7 @@ func (e *Election) WaitForTerm(ctx context.Context) (*Term, []record.Record, err
 			e.logger.Warn("reading etcd fails; retrying", "error", err)
 			warningTime = time.Now()
 		}
-		sleep(ctx, retryDelay)
+		_ = clock.Sleep(ctx, retryDelay)
 	}
 }
 
@@ -236,11 +237,4 @@ func (e *Election) claimTerm(ctx context.Context, state *cache) (*Term, error) {
 		return nil, fmt.Errorf("etcd is at revision %d, behind the cached %d", response.Header.Revision, state.leaderRevision)
 	}
 	return nil, nil
-}
-
-func sleep(ctx context.Context, delay time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(delay):
-	}
 }

@@ -21,6 +21,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 
+	"drainless/internal/clock"
 	"drainless/internal/controller/relay"
 	"drainless/internal/pki"
 )
@@ -109,7 +110,7 @@ func prepareToJoin(ctx context.Context, config MemberConfig, peerAddresses map[s
 		if tryCount%100 == 0 {
 			config.Logger.Warn("the data directory is empty; waiting for the other members of --etcd-cluster", "error", err)
 		}
-		sleep(ctx, retryDelay)
+		_ = clock.Sleep(ctx, retryDelay)
 	}
 	return "", ctx.Err()
 }

@@ -11,6 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
+	"drainless/internal/clock"
 	"drainless/internal/controller/record"
 )
 
@@ -64,7 +65,7 @@ func (t *Term) Commit(ctx context.Context, changes []record.Change) error {
 		case ctx.Err() != nil:
 			return fmt.Errorf("etcd did not commit within %s: %w", commitTimeout, err)
 		default:
-			sleep(ctx, retryDelay)
+			_ = clock.Sleep(ctx, retryDelay)
 			continue
 		}
 		t.election.setLeader(leadership)

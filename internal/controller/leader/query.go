@@ -120,3 +120,6 @@ func (l *Leader) getClusterStatus() *apiv1.ClusterStatus {
 	}
 	return result
 }
+
+// Inspect runs read with exclusive access to the core, whose latest writes may be uncommitted.
+func (l *Leader) Inspect(read func(*core.Core)) { l.update(func() { read(l.core) }) }
