@@ -24,6 +24,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/apiclient"
 	"drainless/internal/controller"
+	"drainless/internal/controller/etcdstore/etcdtest"
 	"drainless/internal/controller/simhost"
 	"drainless/internal/nodelink"
 	"drainless/internal/pki"
@@ -123,6 +124,8 @@ type cluster struct {
 	client      *apiclient.Client
 	fleet       *simhost.Fleet
 	hostCount   int
+	// etcd is nil if the controllers embed theirs.
+	etcd *etcdtest.Server
 }
 
 func newCluster(t testing.TB) *cluster {
@@ -151,6 +154,12 @@ func reserveAddress(t testing.TB) string {
 
 func startCluster(t testing.TB, controllerCount, hostCount int) *cluster {
 	c := newCluster(t)
+	c.startNodes(controllerCount, hostCount)
+	return c
+}
+
+func (c *cluster) startNodes(controllerCount, hostCount int) {
+	t := c.t
 	c.hostCount = hostCount
 	c.startControllers(controllerCount)
 	c.client = c.newClient()
@@ -181,7 +190,6 @@ func startCluster(t testing.TB, controllerCount, hostCount int) *cluster {
 		})
 	}
 	c.waitForNodes()
-	return c
 }
 
 func (c *cluster) startControllers(count int) {
@@ -200,7 +208,11 @@ func (c *cluster) startControllers(count int) {
 		c.controllers, c.addresses, members = append(c.controllers, p), append(c.addresses, address), append(members, p.name+"="+peerAddress)
 	}
 	for _, p := range c.controllers {
-		p.arguments = append(p.arguments, "--etcd-cluster", strings.Join(members, ","))
+		if c.etcd == nil {
+			p.arguments = append(p.arguments, "--etcd-cluster", strings.Join(members, ","))
+		} else {
+			p.arguments = append(p.arguments[:2], "--etcd-endpoints", c.etcd.Address)
+		}
 		p.start()
 		c.t.Cleanup(func() {
 			p.kill()

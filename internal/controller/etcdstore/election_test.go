@@ -4,39 +4,24 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net/url"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/server/v3/embed"
-	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 
 	"drainless/internal/controller/etcdstore"
+	"drainless/internal/controller/etcdstore/etcdtest"
 	"drainless/internal/controller/record"
 	"drainless/internal/pki"
 	"drainless/internal/pki/pkitest"
 )
 
-// dialExternalEtcd starts an etcd with its default limits and a TLS client port.
 func dialExternalEtcd(t *testing.T) *clientv3.Client {
 	authority := pkitest.NewAuthority(t)
-	server := authority.Issue(pki.RoleController, "etcd")
-	config := embed.NewConfig()
-	config.Dir, config.ZapLoggerBuilder = t.TempDir(), embed.NewZapLoggerBuilder(zap.NewNop())
-	config.TickMs, config.ElectionMs, config.EnableGRPCGateway = 20, 100, false
-	config.ListenPeerUrls, config.ListenClientUrls = nil, []url.URL{{Scheme: "https", Host: "127.0.0.1:0"}}
-	config.ClientTLSInfo = etcdtransport.TLSInfo{
-		CertFile: server.CertificatePath(), KeyFile: server.KeyPath(), TrustedCAFile: server.AuthorityPath(),
-		ClientCertAuth: true, AllowedHostnames: []string{pki.RoleController.GetServerName()},
-	}
-	etcd, err := embed.StartEtcd(config)
-	require.NoError(t, err)
-	t.Cleanup(etcd.Close)
-	client, err := etcdstore.DialExternal(authority.Issue(pki.RoleController, "controller"), []string{etcd.Clients[0].Addr().String()})
+	server := etcdtest.Start(t, authority, "127.0.0.1:0")
+	client, err := etcdstore.DialExternal(authority.Issue(pki.RoleController, "controller"), []string{server.Address})
 	require.NoError(t, err)
 	t.Cleanup(func() { client.Close() })
 	return client
