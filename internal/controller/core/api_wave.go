@@ -217,6 +217,7 @@ func (c *Core) ControlWave(request *apiv1.ControlWaveRequest) (query Query[*apiv
 		case request.Action == apiv1.WaveAction_WAVE_ACTION_RESUME || isRetry:
 			if isRetry {
 				c.requeueFailedHosts(w)
+				c.updateRollout()
 			}
 			w.stored.ChargedFailureCount, w.stored.ChargedPauseCount = 0, 0
 			c.setWaveState(w, waveRunning, "")

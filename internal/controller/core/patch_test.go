@@ -192,6 +192,17 @@ func TestLaterWaveOfARolloutPrefersPatchedHosts(t *testing.T) {
 	require.EqualValues(t, 4, c.getHost("host-5").VmCount)
 }
 
+func TestPreferenceEndsWithAWaveThatNamesNoRollout(t *testing.T) {
+	c := newCluster(t, 1, 4, 3)
+	c.startWave(newQuickPolicy(1), "host-3")
+	c.waitForWave(waveFinished)
+	for round := range uint32(2) {
+		c.createVMs(4, "")
+		require.Equal(t, round+1, c.getHost("host-3").VmCount)
+		c.restartController(0)
+	}
+}
+
 func TestGroupSpreadsAndMovesOneAtATime(t *testing.T) {
 	c := newCluster(t, 1, 9, 3)
 	for index, h := range c.hosts {

@@ -43,7 +43,7 @@ type hostPlacement struct {
 	// unplacedVMs wait for more capacity.
 	unplacedVMs      []*vm
 	isRetryScheduled bool
-	// rollout is that of the latest wave.
+	// rollout is that of the latest wave, or empty once a wave without a named rollout has ended.
 	rollout string
 }
 
@@ -227,8 +227,12 @@ func checkHostCapacity(h *host, v *vm) error {
 
 // updateRollout prefers the hosts that the rollout of the latest wave has patched.
 func (c *Core) updateRollout() {
-	if w := c.getLatestPatchWave(); w != nil && w.patch.Rollout != c.placement.rollout {
-		c.placement.rollout = w.patch.Rollout
+	var rollout string
+	if w := c.getLatestPatchWave(); w != nil && (w.EndUnixNs == 0 || w.patch.Rollout != formatID(w.Id)) {
+		rollout = w.patch.Rollout
+	}
+	if rollout != c.placement.rollout {
+		c.placement.rollout = rollout
 		for _, h := range c.hostsByName.Values() {
 			c.updatePlacement(h)
 		}

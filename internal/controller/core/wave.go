@@ -235,6 +235,7 @@ func (c *Core) reconcileWave(w *wave) {
 	}
 	if w.hosts.Len() == 0 && w.EndUnixNs == 0 {
 		w.EndUnixNs = c.now.UnixNano()
+		c.updateRollout()
 		c.save(w.stored)
 		c.config.Sink.Notify(Topic{waveID: w.Id})
 	}
