@@ -517,6 +517,7 @@ type HostCommand struct {
 	//	*HostCommand_Acknowledge
 	//	*HostCommand_UpdateSegments
 	//	*HostCommand_ControlGuest
+	//	*HostCommand_Describe
 	Body          isHostCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -647,6 +648,15 @@ func (x *HostCommand) GetControlGuest() *ControlCopy {
 	return nil
 }
 
+func (x *HostCommand) GetDescribe() *DescribeCopy {
+	if x != nil {
+		if x, ok := x.Body.(*HostCommand_Describe); ok {
+			return x.Describe
+		}
+	}
+	return nil
+}
+
 type isHostCommand_Body interface {
 	isHostCommand_Body()
 }
@@ -687,6 +697,10 @@ type HostCommand_ControlGuest struct {
 	ControlGuest *ControlCopy `protobuf:"bytes,10,opt,name=control_guest,json=controlGuest,proto3,oneof"`
 }
 
+type HostCommand_Describe struct {
+	Describe *DescribeCopy `protobuf:"bytes,11,opt,name=describe,proto3,oneof"`
+}
+
 func (*HostCommand_Start) isHostCommand_Body() {}
 
 func (*HostCommand_Stop) isHostCommand_Body() {}
@@ -704,6 +718,8 @@ func (*HostCommand_Acknowledge) isHostCommand_Body() {}
 func (*HostCommand_UpdateSegments) isHostCommand_Body() {}
 
 func (*HostCommand_ControlGuest) isHostCommand_Body() {}
+
+func (*HostCommand_Describe) isHostCommand_Body() {}
 
 // Assignment is what one boot of one host needs to hold one copy of a VM.
 type Assignment struct {
@@ -1373,6 +1389,52 @@ func (x *ControlCopy) GetAction() GuestAction {
 	return GuestAction_GUEST_ACTION_UNSPECIFIED
 }
 
+// DescribeCopy asks for the assignment of a copy, from which a controller
+// rebuilds a record that a restore of etcd has lost.
+type DescribeCopy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VmId          uint64                 `protobuf:"fixed64,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeCopy) Reset() {
+	*x = DescribeCopy{}
+	mi := &file_api_v1_host_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeCopy) ProtoMessage() {}
+
+func (x *DescribeCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_host_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeCopy.ProtoReflect.Descriptor instead.
+func (*DescribeCopy) Descriptor() ([]byte, []int) {
+	return file_api_v1_host_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *DescribeCopy) GetVmId() uint64 {
+	if x != nil {
+		return x.VmId
+	}
+	return 0
+}
+
 // CommandReply follows the CopyReport that shows the command's effect.
 type CommandReply struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1384,13 +1446,15 @@ type CommandReply struct {
 	// StartCopy: not zero if the next grant must be above this.
 	HighestGrantNumber uint32       `protobuf:"varint,4,opt,name=highest_grant_number,json=highestGrantNumber,proto3" json:"highest_grant_number,omitempty"`
 	GuestStatus        *GuestStatus `protobuf:"bytes,5,opt,name=guest_status,json=guestStatus,proto3" json:"guest_status,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// DescribeCopy.
+	Assignment    *Assignment `protobuf:"bytes,6,opt,name=assignment,proto3" json:"assignment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommandReply) Reset() {
 	*x = CommandReply{}
-	mi := &file_api_v1_host_proto_msgTypes[16]
+	mi := &file_api_v1_host_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1466,7 @@ func (x *CommandReply) String() string {
 func (*CommandReply) ProtoMessage() {}
 
 func (x *CommandReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_host_proto_msgTypes[16]
+	mi := &file_api_v1_host_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1479,7 @@ func (x *CommandReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandReply.ProtoReflect.Descriptor instead.
 func (*CommandReply) Descriptor() ([]byte, []int) {
-	return file_api_v1_host_proto_rawDescGZIP(), []int{16}
+	return file_api_v1_host_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CommandReply) GetCommandId() uint64 {
@@ -1449,6 +1513,13 @@ func (x *CommandReply) GetHighestGrantNumber() uint32 {
 func (x *CommandReply) GetGuestStatus() *GuestStatus {
 	if x != nil {
 		return x.GuestStatus
+	}
+	return nil
+}
+
+func (x *CommandReply) GetAssignment() *Assignment {
+	if x != nil {
+		return x.Assignment
 	}
 	return nil
 }
@@ -1493,7 +1564,7 @@ const file_api_v1_host_proto_rawDesc = "" +
 	"\x06reason\x18\n" +
 	" \x01(\tR\x06reason\x12$\n" +
 	"\x0ehas_ended_here\x18\v \x01(\bR\fhasEndedHere\x121\n" +
-	"\x14unacknowledged_peers\x18\f \x03(\tR\x13unacknowledgedPeers\"\xd1\x04\n" +
+	"\x14unacknowledged_peers\x18\f \x03(\tR\x13unacknowledgedPeers\"\x8b\x05\n" +
 	"\vHostCommand\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\x04R\tcommandId\x12/\n" +
@@ -1506,7 +1577,8 @@ const file_api_v1_host_proto_rawDesc = "" +
 	"\vacknowledge\x18\b \x01(\v2\x1f.drainless.v1.AcknowledgeResultH\x00R\vacknowledge\x12G\n" +
 	"\x0fupdate_segments\x18\t \x01(\v2\x1c.drainless.v1.UpdateSegmentsH\x00R\x0eupdateSegments\x12@\n" +
 	"\rcontrol_guest\x18\n" +
-	" \x01(\v2\x19.drainless.v1.ControlCopyH\x00R\fcontrolGuestB\x06\n" +
+	" \x01(\v2\x19.drainless.v1.ControlCopyH\x00R\fcontrolGuest\x128\n" +
+	"\bdescribe\x18\v \x01(\v2\x1a.drainless.v1.DescribeCopyH\x00R\bdescribeB\x06\n" +
 	"\x04body\"\xc5\x01\n" +
 	"\n" +
 	"Assignment\x12(\n" +
@@ -1558,14 +1630,19 @@ const file_api_v1_host_proto_rawDesc = "" +
 	"\bsegments\x18\x03 \x03(\fR\bsegments\"U\n" +
 	"\vControlCopy\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x121\n" +
-	"\x06action\x18\x02 \x01(\x0e2\x19.drainless.v1.GuestActionR\x06action\"\xdc\x01\n" +
+	"\x06action\x18\x02 \x01(\x0e2\x19.drainless.v1.GuestActionR\x06action\"#\n" +
+	"\fDescribeCopy\x12\x13\n" +
+	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\"\x96\x02\n" +
 	"\fCommandReply\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\x04R\tcommandId\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12'\n" +
 	"\x0funcleared_hosts\x18\x03 \x03(\tR\x0eunclearedHosts\x120\n" +
 	"\x14highest_grant_number\x18\x04 \x01(\rR\x12highestGrantNumber\x12<\n" +
-	"\fguest_status\x18\x05 \x01(\v2\x19.drainless.v1.GuestStatusR\vguestStatus*\xa1\x01\n" +
+	"\fguest_status\x18\x05 \x01(\v2\x19.drainless.v1.GuestStatusR\vguestStatus\x128\n" +
+	"\n" +
+	"assignment\x18\x06 \x01(\v2\x18.drainless.v1.AssignmentR\n" +
+	"assignment*\xa1\x01\n" +
 	"\tCopyState\x12\x1a\n" +
 	"\x16COPY_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13COPY_STATE_STARTING\x10\x01\x12\x16\n" +
@@ -1589,7 +1666,7 @@ func file_api_v1_host_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_host_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_api_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_api_v1_host_proto_goTypes = []any{
 	(CopyState)(0),            // 0: drainless.v1.CopyState
 	(*HostMessage)(nil),       // 1: drainless.v1.HostMessage
@@ -1608,26 +1685,27 @@ var file_api_v1_host_proto_goTypes = []any{
 	(*AcknowledgeResult)(nil), // 14: drainless.v1.AcknowledgeResult
 	(*UpdateSegments)(nil),    // 15: drainless.v1.UpdateSegments
 	(*ControlCopy)(nil),       // 16: drainless.v1.ControlCopy
-	(*CommandReply)(nil),      // 17: drainless.v1.CommandReply
-	nil,                       // 18: drainless.v1.HostHello.LabelsEntry
-	(*AttemptResult)(nil),     // 19: drainless.v1.AttemptResult
-	(HandoffPhase)(0),         // 20: drainless.v1.HandoffPhase
-	(*VmSpec)(nil),            // 21: drainless.v1.VmSpec
-	(*HandoffOptions)(nil),    // 22: drainless.v1.HandoffOptions
-	(GuestAction)(0),          // 23: drainless.v1.GuestAction
-	(*GuestStatus)(nil),       // 24: drainless.v1.GuestStatus
+	(*DescribeCopy)(nil),      // 17: drainless.v1.DescribeCopy
+	(*CommandReply)(nil),      // 18: drainless.v1.CommandReply
+	nil,                       // 19: drainless.v1.HostHello.LabelsEntry
+	(*AttemptResult)(nil),     // 20: drainless.v1.AttemptResult
+	(HandoffPhase)(0),         // 21: drainless.v1.HandoffPhase
+	(*VmSpec)(nil),            // 22: drainless.v1.VmSpec
+	(*HandoffOptions)(nil),    // 23: drainless.v1.HandoffOptions
+	(GuestAction)(0),          // 24: drainless.v1.GuestAction
+	(*GuestStatus)(nil),       // 25: drainless.v1.GuestStatus
 }
 var file_api_v1_host_proto_depIdxs = []int32{
 	2,  // 0: drainless.v1.HostMessage.hello:type_name -> drainless.v1.HostHello
 	3,  // 1: drainless.v1.HostMessage.heartbeat:type_name -> drainless.v1.HostHeartbeat
 	4,  // 2: drainless.v1.HostMessage.copy:type_name -> drainless.v1.CopyReport
-	19, // 3: drainless.v1.HostMessage.result:type_name -> drainless.v1.AttemptResult
-	17, // 4: drainless.v1.HostMessage.reply:type_name -> drainless.v1.CommandReply
-	18, // 5: drainless.v1.HostHello.labels:type_name -> drainless.v1.HostHello.LabelsEntry
+	20, // 3: drainless.v1.HostMessage.result:type_name -> drainless.v1.AttemptResult
+	18, // 4: drainless.v1.HostMessage.reply:type_name -> drainless.v1.CommandReply
+	19, // 5: drainless.v1.HostHello.labels:type_name -> drainless.v1.HostHello.LabelsEntry
 	4,  // 6: drainless.v1.HostHello.copies:type_name -> drainless.v1.CopyReport
-	19, // 7: drainless.v1.HostHello.results:type_name -> drainless.v1.AttemptResult
+	20, // 7: drainless.v1.HostHello.results:type_name -> drainless.v1.AttemptResult
 	0,  // 8: drainless.v1.CopyReport.state:type_name -> drainless.v1.CopyState
-	20, // 9: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
+	21, // 9: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
 	8,  // 10: drainless.v1.HostCommand.start:type_name -> drainless.v1.StartCopy
 	9,  // 11: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
 	10, // 12: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
@@ -1637,20 +1715,22 @@ var file_api_v1_host_proto_depIdxs = []int32{
 	14, // 16: drainless.v1.HostCommand.acknowledge:type_name -> drainless.v1.AcknowledgeResult
 	15, // 17: drainless.v1.HostCommand.update_segments:type_name -> drainless.v1.UpdateSegments
 	16, // 18: drainless.v1.HostCommand.control_guest:type_name -> drainless.v1.ControlCopy
-	21, // 19: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
-	7,  // 20: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
-	6,  // 21: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
-	6,  // 22: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
-	22, // 23: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
-	23, // 24: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
-	24, // 25: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
-	1,  // 26: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
-	5,  // 27: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
-	27, // [27:28] is the sub-list for method output_type
-	26, // [26:27] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	17, // 19: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
+	22, // 20: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
+	7,  // 21: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
+	6,  // 22: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
+	6,  // 23: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
+	23, // 24: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
+	24, // 25: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
+	25, // 26: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
+	6,  // 27: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
+	1,  // 28: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
+	5,  // 29: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
+	29, // [29:30] is the sub-list for method output_type
+	28, // [28:29] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_host_proto_init() }
@@ -1676,6 +1756,7 @@ func file_api_v1_host_proto_init() {
 		(*HostCommand_Acknowledge)(nil),
 		(*HostCommand_UpdateSegments)(nil),
 		(*HostCommand_ControlGuest)(nil),
+		(*HostCommand_Describe)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1683,7 +1764,7 @@ func file_api_v1_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_host_proto_rawDesc), len(file_api_v1_host_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -93,6 +93,12 @@ func (a *agent) handleCommand(session *controlSession, command *apiv1.HostComman
 	case *apiv1.HostCommand_ControlGuest:
 		go func() { reply(a.controlGuest(body.ControlGuest)) }()
 		return
+	case *apiv1.HostCommand_Describe:
+		if current := a.getVM(body.Describe.VmId).getCopy(); current != nil {
+			go func() { reply(&apiv1.CommandReply{Assignment: current.cloneAssignment()}) }()
+			return
+		}
+		err = fmt.Errorf("%s has no copy of the VM", a.machineConfig.Host)
 	case *apiv1.HostCommand_Revoke:
 		a.getVM(body.Revoke.VmId).update(func(m *handoff.Machine) { err = m.RevokeGrants(body.Revoke) })
 	case *apiv1.HostCommand_Migrate:

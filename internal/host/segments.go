@@ -3,6 +3,9 @@ package host
 import (
 	"path/filepath"
 
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "drainless/api/v1"
 	"drainless/internal/vdisk"
 	"drainless/internal/vmm"
 )
@@ -24,6 +27,13 @@ func (c *vmCopy) updateSegments(diskID uint64, tokens [][]byte) {
 	if err != nil && c.ctx.Err() == nil {
 		c.vm.logger.Warn("could not update the segment configurations", "disk_id", formatID(diskID), "error", err)
 	}
+}
+
+// cloneAssignment returns the assignment with the latest segment configurations.
+func (c *vmCopy) cloneAssignment() *apiv1.Assignment {
+	c.segmentMutex.Lock()
+	defer c.segmentMutex.Unlock()
+	return proto.CloneOf(c.assignment)
 }
 
 func (c *vmCopy) saveSegments(diskIndex int, tokens [][]byte) error {

@@ -205,6 +205,7 @@ func checkAgentRestart(d *deployment) {
 func checkRestore(d *deployment) {
 	const restoreSetting = "DRAINLESS_CONTROLLER_RESTORE_FROM=controllers.backup"
 	d.runScript("drainless controller backup controllers.backup; drainless vm migrate database --to host-1 --max-pause 1m")
+	d.runScript("drainless vm create late --host host-1")
 	d.requireUsageError("head -c 100 controllers.backup > cut; drainless controller run --config machine-1/drainless.yaml --restore-from cut", "truncated")
 
 	d.stopDaemon("controller-3", syscall.SIGTERM)
@@ -221,6 +222,8 @@ func checkRestore(d *deployment) {
 	}
 	d.waitForNodes()
 	d.waitForOutput("drainless vm list --host host-1", `database +running`)
+	d.waitForOutput("drainless vm list --host host-1", `late +running`)
+	d.runScript("drainless vm migrate late --to host-2 --max-pause 1m; drainless vm stop late; drainless vm start late; drainless vm delete late --force --delete-disks")
 	d.runScript("drainless vm migrate database --to host-2 --max-pause 1m; drainless disk create newer")
 	d.requireGuestProgress()
 

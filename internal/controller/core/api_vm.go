@@ -93,29 +93,35 @@ func (c *Core) CreateVM(request *apiv1.CreateVmRequest) (Query[*apiv1.Vm], error
 	return c.newVMQuery(vmID, request.Wait, checkStarted), err
 }
 
+// validateSpecLimits checks the part of a spec that names no other object than its group.
+func (c *Core) validateSpecLimits(spec *apiv1.VmSpec) error {
+	if err := validateName("VM", spec.GetName()); err != nil {
+		return err
+	}
+	switch {
+	case spec.MemoryBytes == 0 || spec.MemoryBytes > maxMemoryBytes:
+		return newInvalidError("memory_bytes is %d, expected 1 to %d", spec.MemoryBytes, uint64(maxMemoryBytes))
+	case spec.VcpuCount > maxVCPUCount:
+		return newInvalidError("vcpu_count is %d, expected at most %d", spec.VcpuCount, maxVCPUCount)
+	case len(spec.Disks) == 0 || len(spec.Disks) > maxDisksPerVM:
+		return newInvalidError("the VM has %d disks, expected 1 to %d", len(spec.Disks), maxDisksPerVM)
+	case proto.Size(spec) > maxSpecBytes:
+		return newInvalidError("the spec has %d bytes, expected at most %d", proto.Size(spec), maxSpecBytes)
+	}
+	return c.validateGroup(spec.Group)
+}
+
 // completeSpec validates a requested spec, and returns a copy with its defaults
 // and with the ids and sizes of its existing disks.
 func (c *Core) completeSpec(requested *apiv1.VmSpec) (*apiv1.VmSpec, error) {
-	if err := validateName("VM", requested.GetName()); err != nil {
-		return nil, err
+	if _, exists := c.vmsByName.Get(requested.GetName()); exists {
+		return nil, status.Errorf(codes.AlreadyExists, "VM %q already exists", requested.Name)
 	}
-	if err := c.validateGroup(requested.Group); err != nil {
+	if err := c.validateSpecLimits(requested); err != nil {
 		return nil, err
 	}
 	spec := proto.CloneOf(requested)
 	spec.Id, spec.VcpuCount = 0, cmp.Or(spec.VcpuCount, 1)
-	switch _, exists := c.vmsByName.Get(spec.Name); {
-	case exists:
-		return nil, status.Errorf(codes.AlreadyExists, "VM %q already exists", spec.Name)
-	case spec.MemoryBytes == 0 || spec.MemoryBytes > maxMemoryBytes:
-		return nil, newInvalidError("memory_bytes is %d, expected 1 to %d", spec.MemoryBytes, uint64(maxMemoryBytes))
-	case spec.VcpuCount > maxVCPUCount:
-		return nil, newInvalidError("vcpu_count is %d, expected at most %d", spec.VcpuCount, maxVCPUCount)
-	case len(spec.Disks) == 0 || len(spec.Disks) > maxDisksPerVM:
-		return nil, newInvalidError("the VM has %d disks, expected 1 to %d", len(spec.Disks), maxDisksPerVM)
-	case proto.Size(spec) > maxSpecBytes:
-		return nil, newInvalidError("the spec has %d bytes, expected at most %d", proto.Size(spec), maxSpecBytes)
-	}
 	for index, diskSpec := range spec.Disks {
 		diskSpec.Id, diskSpec.Name = 0, cmp.Or(diskSpec.Name, fmt.Sprintf("%s-%d", spec.Name, index))
 		diskSpec.QueueCount, diskSpec.QueueDepth = cmp.Or(diskSpec.QueueCount, defaultQueueCount), cmp.Or(diskSpec.QueueDepth, defaultQueueDepth)

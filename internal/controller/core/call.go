@@ -21,6 +21,7 @@ const (
 	callReleaseBarrier
 	callUpdateSegments
 	callControlGuest
+	callDescribe
 )
 
 // callKey identifies a command. A command with other arguments has another key.

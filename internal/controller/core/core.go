@@ -91,6 +91,7 @@ type Core struct {
 	hostsByName btree.Map[string, *host]
 	vms         map[uint64]*vm
 	vmsByName   btree.Map[string, *vm]
+	unknownVMs  map[uint64]*vm
 	disks       map[uint64]*disk
 	disksByName btree.Map[string, *disk]
 	stores      btree.Map[string, *store]

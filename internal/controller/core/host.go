@@ -122,7 +122,7 @@ func (c *Core) DisconnectHost(name string) {
 		return
 	}
 	for _, vmID := range slices.Sorted(maps.Keys(h.reports)) {
-		if v := c.vms[vmID]; v != nil {
+		if v := cmp.Or(c.vms[vmID], c.unknownVMs[vmID]); v != nil {
 			v.reporters = removeItem(v.reporters, h)
 			c.vmQueue.push(v)
 		}
@@ -167,7 +167,6 @@ func (c *Core) HandleHostMessage(name string, message *apiv1.HostMessage) {
 
 func (c *Core) applyCopyReport(h *host, report *apiv1.CopyReport) {
 	isRetained := hasCopy(report) || len(report.UnacknowledgedPeers) > 0
-	_, wasRetained := h.reports[report.VmId]
 	if isRetained {
 		h.reports[report.VmId] = report
 	} else {
@@ -178,19 +177,21 @@ func (c *Core) applyCopyReport(h *host, report *apiv1.CopyReport) {
 	v := c.vms[report.VmId]
 	switch {
 	case v != nil:
-		if isRetained && !wasRetained {
-			v.reporters = append(v.reporters, h)
-		} else if wasRetained && !isRetained {
-			v.reporters = removeItem(v.reporters, h)
-		}
 		c.noteCopyReport(v, h, report)
-	case !hasCopy(report):
 	case c.hasTombstone(report.VmId):
-		c.sendToHost(h, newRevokeCommand(report.VmId, report.GrantNumber+1, true))
-		c.sendToHost(h, newStopCommand(report.VmId, report.GrantNumber, true))
-	case !wasRetained:
-		c.config.Logger.Warn("a host has a copy of a VM that has no record; leaving it alone",
-			"host", h.Name, "vm_id", formatID(report.VmId))
+		if hasCopy(report) {
+			c.sendToHost(h, newRevokeCommand(report.VmId, report.GrantNumber+1, true))
+			c.sendToHost(h, newStopCommand(report.VmId, report.GrantNumber, true))
+		}
+		return
+	default:
+		v = c.getOrAddUnknownVM(report.VmId)
+		c.vmQueue.push(v)
+	}
+	if isRetained {
+		v.reporters = addItem(v.reporters, h)
+	} else {
+		v.reporters = removeItem(v.reporters, h)
 	}
 }
 
@@ -248,7 +249,11 @@ func (c *Core) describeVM(vmID uint64) string {
 	if v := c.vms[vmID]; v != nil {
 		return "VM " + v.Spec.Name
 	}
-	return "the unknown VM " + formatID(vmID)
+	description := "the unknown VM " + formatID(vmID)
+	if placeholder := c.unknownVMs[vmID]; placeholder != nil && placeholder.Reason != "" {
+		description += ", which cannot be adopted: " + placeholder.Reason
+	}
+	return description
 }
 
 func formatID(id uint64) string { return fmt.Sprintf("%016x", id) }

@@ -32,6 +32,7 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 		hosts:      map[string]*host{},
 		vms:        make(map[uint64]*vm, len(vmRecords)),
 		disks:      make(map[uint64]*disk, len(diskRecords)),
+		unknownVMs: map[uint64]*vm{},
 		attempts:   map[uint64]*attempt{},
 		groups:     map[string]*group{},
 		requests:   newBoundedSet(selectRecords[*record.Request](records), maxRequestCount),

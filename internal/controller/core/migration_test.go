@@ -303,12 +303,21 @@ func TestRestoredEtcdFollowsTheHosts(t *testing.T) {
 		require.Equal(t, current.Host, c.getVM("vm").Host)
 		require.Greater(t, c.migrateVM("vm", []string{"host-3", "host-0"}[index]).Vm.GrantNumber, current.GrantNumber)
 	}
-	c.drainHosts(1, "host-3")
-	c.sleep(time.Minute)
-	require.Contains(t, c.getHost("host-3").UnsafeReason, "unknown VM")
 	require.Equal(t, []string{"host-3"}, c.world.ListRunningHosts(unknown.Spec.Id))
+	require.Equal(t, "host-3", c.getVM("unknown").Host)
 	require.Equal(t, 2, c.stores[0].GetReplicaCount())
-	require.EqualValues(t, 1, c.getStore("store-0").OrphanSegmentCount)
+}
+
+func TestDiskWithoutARecordIsKept(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	backup := maps.Clone(c.etcd)
+	c.createDisks(1)
+	c.waitForRedundancy()
+	replicaCount := c.stores[0].GetReplicaCount()
+	c.restoreEtcd(backup)
+	c.sleep(time.Minute)
+	require.Equal(t, replicaCount, c.stores[0].GetReplicaCount())
+	require.EqualValues(t, replicaCount, c.getStore("store-0").OrphanSegmentCount)
 }
 
 func TestStaleRecordStartsNoSecondCopy(t *testing.T) {

@@ -253,15 +253,9 @@ func (c *Core) adoptConfiguration(s *segment, token []byte) {
 		return
 	}
 	testhook.MarkBranch("controller.adopted_configuration")
-	var members []*record.Member
-	for _, member := range config.Members {
-		members = append(members, convertToRecordMember(member))
-	}
-	s.Retired, s.RetiredVersion, s.IsRetiredSource = nil, config.RetiredVersion, config.RetiredVersion != 0
-	if s.IsRetiredSource {
-		s.Retired = convertToRecordMember(config.Retired)
-	}
-	c.setConfiguration(s, config.Version, members)
+	adopted := convertToRecordSegment(config)
+	s.Retired, s.RetiredVersion, s.IsRetiredSource = adopted.Retired, adopted.RetiredVersion, adopted.IsRetiredSource
+	c.setConfiguration(s, adopted.Version, adopted.Members)
 	c.endGroup()
 }
 
@@ -304,4 +298,15 @@ func convertToConfigMember(member *record.Member) vdisk.Member {
 
 func convertToRecordMember(member vdisk.Member) *record.Member {
 	return &record.Member{Store: member.Node, Address: member.Address, Incarnation: member.Incarnation, JoinedVersion: member.JoinedVersion}
+}
+
+func convertToRecordSegment(config vdisk.SegmentConfig) *record.Segment {
+	value := &record.Segment{Version: config.Version, RetiredVersion: config.RetiredVersion, IsRetiredSource: config.RetiredVersion != 0}
+	for _, member := range config.Members {
+		value.Members = append(value.Members, convertToRecordMember(member))
+	}
+	if value.IsRetiredSource {
+		value.Retired = convertToRecordMember(config.Retired)
+	}
+	return value
 }

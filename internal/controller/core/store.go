@@ -41,7 +41,7 @@ type store struct {
 	// replacedCount is the number of segments that it has left and that have not had three voters since.
 	replacedCount int
 	// orphans are its replicas of disks that have no record and no tombstone.
-	orphans   map[orphanKey]struct{}
+	orphans   map[orphanKey]*apiv1.SegmentReport
 	isOrdered bool
 
 	// Commands that wait for the end of Settle's segment work.
@@ -247,9 +247,9 @@ func (c *Core) applySegmentReport(s *store, report *apiv1.SegmentReport) {
 		return
 	case d == nil || int(report.Index) >= len(d.segments):
 		if s.orphans == nil {
-			s.orphans = map[orphanKey]struct{}{}
+			s.orphans = map[orphanKey]*apiv1.SegmentReport{}
 		}
-		s.orphans[orphanKey{report.DiskId, report.Index}] = struct{}{}
+		s.orphans[orphanKey{report.DiskId, report.Index}] = report
 		return
 	}
 	reported := d.segments[report.Index]

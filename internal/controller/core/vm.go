@@ -37,6 +37,8 @@ type vm struct {
 	calls                 []*call
 	state                 apiv1.VmState
 	isDeleted             bool
+	// isUnknown marks a placeholder in Core.unknownVMs.
+	isUnknown bool
 	// wakeTime is the earliest timer that queues it, and retryTime the end of its backoff.
 	wakeTime, retryTime time.Time
 	// waitReason says why a start or a move cannot begin now.
@@ -134,6 +136,10 @@ func (c *Core) noteCopyReport(v *vm, h *host, report *apiv1.CopyReport) {
 
 func (c *Core) reconcileVM(v *vm) {
 	if v.isDeleted {
+		return
+	}
+	if v.isUnknown {
+		c.reconcileUnknownVM(v)
 		return
 	}
 	v.waitReason, v.isLimited = "", false

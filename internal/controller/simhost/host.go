@@ -156,6 +156,12 @@ func (h *Host) HandleCommand(link *Link[apiv1.HostMessage], command *apiv1.HostC
 		}
 	case *apiv1.HostCommand_UpdateSegments:
 		h.updateSegments(body.UpdateSegments)
+	case *apiv1.HostCommand_Describe:
+		if current := h.getVM(body.Describe.VmId).copy; current == nil || current.hasEnded {
+			reply(handoff.NewReply(errors.New("the host has no copy of the VM")))
+		} else {
+			reply(&apiv1.CommandReply{Assignment: current.assignment})
+		}
 	case *apiv1.HostCommand_ControlGuest:
 		if current := h.getVM(body.ControlGuest.VmId).copy; current == nil || !current.isRunning {
 			reply(handoff.NewReply(errors.New("the guest is not running")))

@@ -112,7 +112,7 @@ func (v *hostVM) ReportResult(result *apiv1.AttemptResult) {
 
 func (v *hostVM) CreateCopy(assignment *apiv1.Assignment, isIncoming bool, done func(error)) handoff.Copy {
 	h := v.host
-	created := &simulatedCopy{vm: v, spec: assignment.Spec}
+	created := &simulatedCopy{vm: v, assignment: assignment}
 	v.copy = created
 	var err error
 	for _, disk := range assignment.Disks {
@@ -136,7 +136,7 @@ func (v *hostVM) CreateCopy(assignment *apiv1.Assignment, isIncoming bool, done 
 // simulatedCopy is a handoff.Copy.
 type simulatedCopy struct {
 	vm                  *hostVM
-	spec                *apiv1.VmSpec
+	assignment          *apiv1.Assignment
 	grants              []vdisk.Grant
 	isRunning, hasEnded bool
 }
@@ -153,7 +153,7 @@ func (c *simulatedCopy) setRunning(isRunning bool) {
 	}
 	for _, other := range world.runningCopies[id] {
 		if !other.vm.host.MayBeSuperseded && !c.vm.host.MayBeSuperseded {
-			world.addViolation("VM %s runs on %s and on %s", c.spec.Name, other.vm.host.Name, c.vm.host.Name)
+			world.addViolation("VM %s runs on %s and on %s", c.assignment.Spec.Name, other.vm.host.Name, c.vm.host.Name)
 		}
 	}
 	world.runningCopies[id] = append(world.runningCopies[id], c)
@@ -239,7 +239,7 @@ func (c *simulatedCopy) StartTransfer(command *apiv1.StartAttempt) handoff.Trans
 	v.watchStream(world.hosts[command.Destination], func() bool { return !t.isStopped }, func() { v.machine.FailTransfer(t.attemptID, errStreamBroken) })
 	var transferTime time.Duration
 	if world.config.GetTransferTime != nil {
-		transferTime = world.config.GetTransferTime(world.Random, c.spec)
+		transferTime = world.config.GetTransferTime(world.Random, c.assignment.Spec)
 	}
 	v.Schedule(transferTime, func() {
 		t.isConverged = true
@@ -262,7 +262,7 @@ func (t *simulatedTransfer) Wake() { t.copy.vm.Schedule(0, t.tryPause) }
 func (t *simulatedTransfer) Stop() { t.isStopped = true }
 
 func (t *simulatedTransfer) GetMetrics() *apiv1.AttemptMetrics {
-	return &apiv1.AttemptMetrics{SentBytes: t.copy.spec.MemoryBytes}
+	return &apiv1.AttemptMetrics{SentBytes: t.copy.assignment.Spec.MemoryBytes}
 }
 
 func (t *simulatedTransfer) tryPause() {

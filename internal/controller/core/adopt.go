@@ -1,0 +1,173 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/record"
+	"drainless/internal/testhook"
+	"drainless/internal/vdisk"
+)
+
+// A VM that was created after a backup has no record once etcd is restored. Until the record is rebuilt
+// from its host's assignment, it has a placeholder in Core.unknownVMs with only its id and its reporters.
+
+const (
+	// adoptionRetryDelay is how often a refused assignment is checked against the records again.
+	adoptionRetryDelay = 5 * time.Second
+	// maxRenamedPrefixLength leaves room for an id in a name of the maximum length.
+	maxRenamedPrefixLength = 46
+)
+
+func (c *Core) getOrAddUnknownVM(vmID uint64) *vm {
+	if c.unknownVMs[vmID] == nil {
+		c.unknownVMs[vmID] = &vm{Vm: &record.Vm{Spec: &apiv1.VmSpec{Id: vmID}}, isUnknown: true}
+	}
+	return c.unknownVMs[vmID]
+}
+
+// reconcileUnknownVM adopts the VM from the first host that has the right to run it and a valid assignment.
+func (c *Core) reconcileUnknownVM(placeholder *vm) {
+	vmID := placeholder.Spec.Id
+	defer c.dropUnrequiredCalls(placeholder)
+	for _, h := range placeholder.reporters {
+		report := h.reports[vmID]
+		if !hasRightToRun(report) {
+			continue
+		}
+		k := c.requireCall(placeholder, callKey{host: h, kind: callDescribe, number: uint64(report.GrantNumber)})
+		if !c.sendUntilSuccess(k, func() *apiv1.HostCommand {
+			return &apiv1.HostCommand{Body: &apiv1.HostCommand_Describe{Describe: &apiv1.DescribeCopy{VmId: vmID}}}
+		}) {
+			continue
+		}
+		err := c.adoptVM(placeholder, h, k.reply.Assignment)
+		if err == nil {
+			break
+		}
+		if reason := truncateReason(err.Error()); reason != placeholder.Reason {
+			placeholder.Reason = reason
+			c.config.Logger.Warn("a VM that has no record cannot be adopted", "host", h.Name, "vm_id", formatID(vmID), "reason", reason)
+		}
+		c.waitUntil(placeholder, c.now.Add(adoptionRetryDelay))
+	}
+	if len(placeholder.reporters) == 0 {
+		placeholder.isDeleted = true
+		delete(c.unknownVMs, vmID)
+	}
+}
+
+// adoptVM writes the records of a VM and its disks in one group, and moves the placeholder's reporters to it.
+func (c *Core) adoptVM(placeholder *vm, h *host, assignment *apiv1.Assignment) error {
+	report := h.reports[placeholder.Spec.Id]
+	diskRecords, err := c.verifyAssignment(h, report, assignment)
+	if err != nil {
+		return err
+	}
+	testhook.MarkBranch("controller.adopted_vm")
+	spec := proto.CloneOf(assignment.Spec)
+	if _, isTaken := c.vmsByName.Get(spec.Name); isTaken {
+		spec.Name = formatUniqueName(spec.Name, spec.Id)
+	}
+	var addedDisks []*disk
+	for index, value := range diskRecords {
+		if c.disks[value.Id] == nil {
+			if _, isTaken := c.disksByName.Get(value.Name); isTaken {
+				value.Name = formatUniqueName(value.Name, value.Id)
+			}
+			addedDisks = append(addedDisks, c.addDisk(value))
+			c.save(value)
+		}
+		spec.Disks[index].Name = c.disks[value.Id].Name
+	}
+	v := c.addVM(&record.Vm{
+		Spec: spec, CreateUnixNs: c.now.UnixNano(), IsActive: true,
+		Owner: &record.Holder{Host: h.Name, BootId: h.BootId, GrantNumber: report.GrantNumber, AttemptId: report.AttemptId},
+	})
+	c.attachDisks(v)
+	c.save(v.Vm)
+	c.config.Logger.Warn("a host runs a VM that had no record; adopting it", "vm", spec.Name, "host", h.Name, "grant", report.GrantNumber)
+	v.reporters, placeholder.reporters = placeholder.reporters, nil
+	for _, reporter := range v.reporters {
+		c.noteCopyReport(v, reporter, reporter.reports[spec.Id])
+	}
+	for _, d := range addedDisks {
+		c.claimOrphans(d)
+	}
+	return nil
+}
+
+func formatUniqueName(name string, id uint64) string {
+	return name[:min(len(name), maxRenamedPrefixLength)] + "-" + formatID(id)
+}
+
+// claimOrphans applies what the store nodes reported of a disk before it had a record.
+func (c *Core) claimOrphans(d *disk) {
+	for _, s := range d.segments {
+		c.segmentQueue.push(s)
+		key := orphanKey{d.Id, s.index}
+		for _, reporter := range c.stores.Values() {
+			if report := reporter.orphans[key]; report != nil {
+				delete(reporter.orphans, key)
+				c.applySegmentReport(reporter, report)
+			}
+		}
+	}
+}
+
+// verifyAssignment returns the records of the assignment's disks. The spec is only the host's
+// word, so each disk needs a signed grant for the reported copy that no record has superseded.
+func (c *Core) verifyAssignment(h *host, report *apiv1.CopyReport, assignment *apiv1.Assignment) (diskRecords []*record.Disk, err error) {
+	spec := assignment.GetSpec()
+	if spec.GetId() != report.VmId || len(assignment.GetDisks()) != len(spec.GetDisks()) {
+		return nil, fmt.Errorf("the assignment has VM id %s and grants for %d of %d disks", formatID(spec.GetId()), len(assignment.GetDisks()), len(spec.GetDisks()))
+	}
+	if err := c.validateSpecLimits(spec); err != nil {
+		return nil, err
+	}
+	for index, diskSpec := range spec.Disks {
+		if err := validateName("disk", diskSpec.Name); err != nil {
+			return nil, err
+		}
+		expected := vdisk.Grant{Disk: vdisk.ID(diskSpec.Id), Number: report.GrantNumber, Host: h.Name, BootID: h.BootId, Attempt: report.AttemptId}
+		grant, err := vdisk.VerifyToken[vdisk.Grant](c.config.Verifier, assignment.Disks[index].Grant)
+		switch known := c.disks[diskSpec.Id]; {
+		case err != nil || grant != expected:
+			return nil, fmt.Errorf("disk %q has no signed grant %d for this boot of %s", diskSpec.Name, report.GrantNumber, h.Name)
+		case slices.ContainsFunc(diskRecords, func(other *record.Disk) bool { return other.Id == diskSpec.Id }):
+			return nil, fmt.Errorf("the VM names disk %q twice", diskSpec.Name)
+		case c.hasTombstone(diskSpec.Id):
+			return nil, fmt.Errorf("disk %q has been deleted", diskSpec.Name)
+		case known != nil && known.vm != nil:
+			return nil, fmt.Errorf("the record attaches disk %q to VM %q; delete that VM and keep its disks", known.Name, known.vm.Spec.Name)
+		case known != nil && known.LastGrantNumber >= grant.Number:
+			return nil, fmt.Errorf("disk %q has had grant %d, and the copy has %d", known.Name, known.LastGrantNumber, grant.Number)
+		}
+		value, err := c.rebuildDiskRecord(diskSpec, assignment.Disks[index].Segments)
+		if err != nil {
+			return nil, err
+		}
+		diskRecords = append(diskRecords, value)
+	}
+	return diskRecords, c.config.ValidateSpec(spec)
+}
+
+// rebuildDiskRecord uses the host's configurations. The store nodes correct those that are outdated.
+func (c *Core) rebuildDiskRecord(spec *apiv1.DiskSpec, tokens [][]byte) (*record.Disk, error) {
+	value := &record.Disk{Id: spec.Id, Name: spec.Name, SizeBytes: spec.SizeBytes, CreateUnixNs: c.now.UnixNano()}
+	for index, token := range tokens {
+		config, err := vdisk.VerifyToken[vdisk.SegmentConfig](c.config.Verifier, token)
+		if err != nil || uint64(config.Disk) != spec.Id || config.DiskBytes != spec.SizeBytes || int(config.Index) != index {
+			return nil, fmt.Errorf("segment %d of disk %q has no signed configuration", index, spec.Name)
+		}
+		value.SegmentBytes, value.Segments = config.SegmentBytes, append(value.Segments, convertToRecordSegment(config))
+	}
+	if uint64(len(tokens))*value.SegmentBytes < max(spec.SizeBytes, 1) {
+		return nil, fmt.Errorf("disk %q has %d segments, which do not cover its %d bytes", spec.Name, len(tokens), spec.SizeBytes)
+	}
+	return value, nil
+}

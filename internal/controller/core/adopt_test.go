@@ -1,0 +1,171 @@
+package core_test
+
+import (
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core"
+	"drainless/internal/controller/record"
+	"drainless/internal/handoff"
+	"drainless/internal/vdisk"
+)
+
+func (c *cluster) waitForVMCount(count int) {
+	c.t.Helper()
+	c.sleep(2 * reconnectDelay)
+	c.waitUntil(fmt.Sprintf("%d VMs have a record", count), func() bool { return len(c.listVMs()) == count })
+}
+
+func TestVMCreatedAfterTheBackupIsAdoptedDespiteACrashAtEachStep(t *testing.T) {
+	for crashOffset, isCovered := 1, false; !isCovered; crashOffset++ {
+		c := newCluster(t, 1, 3, 4)
+		backup := maps.Clone(c.etcd)
+		spec := newSpec("late")
+		spec.Group, spec.Disks = "replicas", []*apiv1.DiskSpec{{SizeBytes: 200 * mebibyte}, {SizeBytes: 4096}}
+		created := mustCall(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: spec, Host: "host-0", Wait: true})
+		// The host's configurations are then outdated.
+		moved := c.migrateVM("late", "host-1").Vm
+		mustCall(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"})
+		c.waitUntil("the node is empty", func() bool { return c.stores[0].GetReplicaCount() == 0 })
+		expectedDisks := read(c, (*core.Core).ListDisks, &apiv1.ListDisksRequest{}).Disks
+
+		c.crashStep = c.stepCount + crashOffset
+		c.restoreEtcd(backup)
+		c.waitForVMCount(1)
+		c.waitForRedundancy()
+		isCovered, c.crashStep = c.stepCount < c.crashStep, 0
+		c.waitForVMCount(1)
+		c.waitForRedundancy()
+		require.Equal(t, created.Spec.String(), c.getVM("late").Spec.String())
+		for index, d := range read(c, (*core.Core).ListDisks, &apiv1.ListDisksRequest{}).Disks {
+			d.CreateUnixNs = expectedDisks[index].CreateUnixNs
+			require.Equal(t, expectedDisks[index].String(), d.String())
+		}
+		require.Zero(t, c.getStore("store-1").OrphanSegmentCount)
+
+		c.waitForDrain(c.drainHosts(1, "host-1"))
+		require.Greater(t, c.getVM("late").GrantNumber, moved.GrantNumber)
+		c.waitForAgreement()
+		mustCall(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: "late", Force: true, DeleteDisks: true})
+		c.waitUntil("the replicas are deleted", func() bool { return c.stores[1].GetReplicaCount() == 0 })
+	}
+}
+
+func TestVMIsAdoptedDuringItsHandoff(t *testing.T) {
+	for _, kind := range []handoff.Kind{handoff.Kind_KIND_PREPARE, handoff.Kind_KIND_STATE, handoff.Kind_KIND_COMMIT} {
+		c := newCluster(t, 1, 2, 3)
+		backup := maps.Clone(c.etcd)
+		c.createVM("late", "host-0")
+		c.hosts[0].OnPhase = func(sent handoff.Kind) { c.hosts[0].IsIsolated = c.hosts[0].IsIsolated || sent == kind }
+		c.startMigration("late", "host-1")
+		c.waitUntil("the source is cut off", func() bool { return c.hosts[0].IsIsolated })
+		c.restoreEtcd(backup)
+		c.waitForVMCount(1)
+		c.hosts[0].OnPhase, c.hosts[0].IsIsolated = nil, false
+		c.sleep(10 * time.Second)
+		c.waitForAgreement()
+		require.Equal(t, stateRunning, c.getVM("late").State, kind)
+		c.migrateVM("late", "")
+	}
+}
+
+func TestAdoptedVMKeepsApartFromTheDeletedVMOfItsName(t *testing.T) {
+	c := newCluster(t, 1, 2, 3)
+	c.createVM("vm", "host-0")
+	backup := maps.Clone(c.etcd)
+	mustCall(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: "vm", Force: true, DeleteDisks: true})
+	successor := c.createVM("vm", "host-1").Spec
+	c.restoreEtcd(backup)
+	c.waitForVMCount(2)
+	c.waitForVMState("vm", stateLost)
+	adopted := c.migrateVM(fmt.Sprintf("vm-%016x", successor.Id), "host-0").Vm
+	require.Equal(t, fmt.Sprintf("vm-0-%016x", successor.Disks[0].Id), adopted.Spec.Disks[0].Name)
+}
+
+func TestAdoptionWaitsUntilTheRecordReleasesItsDisk(t *testing.T) {
+	c := newCluster(t, 1, 2, 3)
+	c.createVM("old", "host-0")
+	backup := maps.Clone(c.etcd)
+	mustCall(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: "old", Force: true})
+	spec := newSpec("new")
+	spec.Disks = []*apiv1.DiskSpec{{Name: "old-0"}}
+	mustCall(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: spec, Host: "host-1", Wait: true})
+	c.restoreEtcd(backup)
+	drainID := c.drainHosts(1, "host-1")
+	c.sleep(time.Minute)
+	require.Contains(t, c.getHost("host-1").UnsafeReason, `attaches disk "old-0" to VM "old"`)
+	mustCall(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: "old"})
+	c.waitForDrain(drainID)
+	require.Equal(t, "host-0", c.getVM("new").Host)
+}
+
+// commandSink keeps the last command to a host.
+type commandSink struct {
+	discardSink
+	last *apiv1.HostCommand
+}
+
+func (s *commandSink) SendToHost(_ core.Session, command *apiv1.HostCommand) { s.last = command }
+
+func TestAssignmentWithoutACurrentGrantIsNotAdopted(t *testing.T) {
+	const vmID, diskID, grantNumber, attemptID = 1, 2, 3, 4
+	segment := vdisk.SegmentConfig{Disk: diskID, DiskBytes: 4096, SegmentBytes: 64 * mebibyte, Version: 1}
+	stored := &record.Segment{Version: 1}
+	for index := range segment.Members {
+		segment.Members[index] = vdisk.Member{Node: fmt.Sprint("store-", index), Address: "store:1", Incarnation: 1, JoinedVersion: 1}
+		stored.Members = append(stored.Members, &record.Member{Store: segment.Members[index].Node})
+	}
+	signGrant := func(host string) []byte {
+		return vdisk.SignToken(signInsecurely, vdisk.Grant{Disk: diskID, Number: grantNumber, Host: host, BootID: 1, Attempt: attemptID})
+	}
+	for expected, test := range map[string]struct {
+		change   func(*apiv1.Assignment)
+		stored   record.Record
+		isForged bool
+	}{
+		"1 VMs are on the host":       {},
+		"has no signed grant 3":       {isForged: true},
+		"no signed grant 3 for this":  {change: func(a *apiv1.Assignment) { a.Disks[0].Grant = signGrant("other") }},
+		"has been deleted":            {stored: &record.Tombstone{Id: diskID}},
+		"has had grant 3":             {stored: &record.Disk{Id: diskID, Name: "disk", LastGrantNumber: grantNumber, Segments: []*record.Segment{stored}}},
+		"grants for 0 of 0 disks":     {change: func(a *apiv1.Assignment) { a.Reset() }},
+		"has no signed configuration": {change: func(a *apiv1.Assignment) { a.Spec.Disks[0].SizeBytes *= 2 }},
+		"do not cover":                {change: func(a *apiv1.Assignment) { a.Disks[0].Segments = nil }},
+		"must be 1 to 63 letters":     {change: func(a *apiv1.Assignment) { a.Spec.Name = "a/b" }},
+		"memory_bytes is 0":           {change: func(a *apiv1.Assignment) { a.Spec.MemoryBytes = 0 }},
+		`names disk "disk" twice`: {change: func(a *apiv1.Assignment) {
+			a.Spec.Disks, a.Disks = append(a.Spec.Disks, a.Spec.Disks[0]), append(a.Disks, a.Disks[0])
+		}},
+	} {
+		assignment := &apiv1.Assignment{
+			Spec:  &apiv1.VmSpec{Id: vmID, Name: "vm", MemoryBytes: mebibyte, Disks: []*apiv1.DiskSpec{{Id: diskID, Name: "disk", SizeBytes: 4096}}},
+			Disks: []*apiv1.DiskAssignment{{Grant: signGrant("host"), Segments: [][]byte{vdisk.SignToken(signInsecurely, segment)}}},
+		}
+		if test.change != nil {
+			test.change(assignment)
+		}
+		sink := &commandSink{}
+		leader, err := core.New(core.Config{
+			Sink: sink, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
+			Verifier: func(_, _ []byte) bool { return !test.isForged }, ValidateSpec: func(*apiv1.VmSpec) error { return nil },
+		}, []record.Record{&record.Host{Name: "host", IsCordoned: true}, test.stored}, time.Unix(1, 0))
+		require.NoError(t, err)
+		leader.ConnectHost("host", "", 1, &apiv1.HostHello{BootId: 1, Copies: []*apiv1.CopyReport{
+			{VmId: vmID, State: apiv1.CopyState_COPY_STATE_RUNNING, GrantNumber: grantNumber, AttemptId: attemptID},
+		}})
+		leader.Settle()
+		leader.HandleHostMessage("host", &apiv1.HostMessage{Body: &apiv1.HostMessage_Reply{Reply: &apiv1.CommandReply{CommandId: sink.last.CommandId, Assignment: assignment}}})
+		leader.Settle()
+		h, err := leader.GetHost(&apiv1.GetHostRequest{Name: "host"})
+		require.NoError(t, err)
+		require.Contains(t, h.UnsafeReason, expected)
+		require.NotNil(t, sink.last.GetDescribe(), "the copy must be left alone")
+	}
+}
