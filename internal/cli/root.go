@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
@@ -102,8 +103,17 @@ func newRootCommand() *cobra.Command {
 		newVersionCommand(),
 	)
 	root.SilenceErrors, root.SilenceUsage = true, true
+	root.SetFlagErrorFunc(explainFlagError)
 	root.PersistentFlags().VarP(newChoiceValue(textFormat, jsonFormat), outputFlag, "o", "output format: text or json")
 	return root
+}
+
+// explainFlagError gives an invalid value the wording of every other usage error.
+func explainFlagError(_ *cobra.Command, err error) error {
+	if invalid, ok := errors.AsType[*pflag.InvalidValueError](err); ok {
+		return fmt.Errorf("--%s is %.100q: %w", invalid.GetFlag().Name, invalid.GetValue(), invalid.Unwrap())
+	}
+	return err
 }
 
 // newGroupCommand returns a command that only has subcommands.
