@@ -384,8 +384,11 @@ type CopyReport struct {
 	// Hosts that have yet to acknowledge an outcome. They may depend on it, so
 	// this host is not safe to reboot unless they are confirmed down.
 	UnacknowledgedPeers []string `protobuf:"bytes,12,rep,name=unacknowledged_peers,json=unacknowledgedPeers,proto3" json:"unacknowledged_peers,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// In the first report with has_ended_here: the store client's final state of
+	// each disk, in the order of the spec.
+	StoreStates   [][]byte `protobuf:"bytes,13,rep,name=store_states,json=storeStates,proto3" json:"store_states,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopyReport) Reset() {
@@ -498,6 +501,13 @@ func (x *CopyReport) GetHasEndedHere() bool {
 func (x *CopyReport) GetUnacknowledgedPeers() []string {
 	if x != nil {
 		return x.UnacknowledgedPeers
+	}
+	return nil
+}
+
+func (x *CopyReport) GetStoreStates() [][]byte {
+	if x != nil {
+		return x.StoreStates
 	}
 	return nil
 }
@@ -806,9 +816,12 @@ type DiskAssignment struct {
 	// A signed vdisk.Grant.
 	Grant []byte `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
 	// Signed vdisk.SegmentConfig tokens, by segment index.
-	Segments      [][]byte `protobuf:"bytes,2,rep,name=segments,proto3" json:"segments,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Segments [][]byte `protobuf:"bytes,2,rep,name=segments,proto3" json:"segments,omitempty"`
+	// In a cold start: the store client's final state under an earlier grant, if
+	// there is one. Its positions reveal a store node that was rolled back since.
+	PreviousStoreState []byte `protobuf:"bytes,3,opt,name=previous_store_state,json=previousStoreState,proto3" json:"previous_store_state,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DiskAssignment) Reset() {
@@ -851,6 +864,13 @@ func (x *DiskAssignment) GetGrant() []byte {
 func (x *DiskAssignment) GetSegments() [][]byte {
 	if x != nil {
 		return x.Segments
+	}
+	return nil
+}
+
+func (x *DiskAssignment) GetPreviousStoreState() []byte {
+	if x != nil {
+		return x.PreviousStoreState
 	}
 	return nil
 }
@@ -1548,7 +1568,7 @@ const file_api_v1_host_proto_rawDesc = "" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x0f\n" +
-	"\rHostHeartbeat\"\xd8\x03\n" +
+	"\rHostHeartbeat\"\xfb\x03\n" +
 	"\n" +
 	"CopyReport\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x12-\n" +
@@ -1564,7 +1584,8 @@ const file_api_v1_host_proto_rawDesc = "" +
 	"\x06reason\x18\n" +
 	" \x01(\tR\x06reason\x12$\n" +
 	"\x0ehas_ended_here\x18\v \x01(\bR\fhasEndedHere\x121\n" +
-	"\x14unacknowledged_peers\x18\f \x03(\tR\x13unacknowledgedPeers\"\x8b\x05\n" +
+	"\x14unacknowledged_peers\x18\f \x03(\tR\x13unacknowledgedPeers\x12!\n" +
+	"\fstore_states\x18\r \x03(\fR\vstoreStates\"\x8b\x05\n" +
 	"\vHostCommand\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\x04R\tcommandId\x12/\n" +
@@ -1587,10 +1608,11 @@ const file_api_v1_host_proto_rawDesc = "" +
 	"attempt_id\x18\x02 \x01(\x06R\tattemptId\x12!\n" +
 	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12\x17\n" +
 	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\x122\n" +
-	"\x05disks\x18\x05 \x03(\v2\x1c.drainless.v1.DiskAssignmentR\x05disks\"B\n" +
+	"\x05disks\x18\x05 \x03(\v2\x1c.drainless.v1.DiskAssignmentR\x05disks\"t\n" +
 	"\x0eDiskAssignment\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\fR\x05grant\x12\x1a\n" +
-	"\bsegments\x18\x02 \x03(\fR\bsegments\"j\n" +
+	"\bsegments\x18\x02 \x03(\fR\bsegments\x120\n" +
+	"\x14previous_store_state\x18\x03 \x01(\fR\x12previousStoreState\"j\n" +
 	"\tStartCopy\x128\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x18.drainless.v1.AssignmentR\n" +

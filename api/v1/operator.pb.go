@@ -1320,10 +1320,12 @@ type GrantDiskResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Disk  *Disk                  `protobuf:"bytes,1,opt,name=disk,proto3" json:"disk,omitempty"`
 	// A signed vdisk.Grant, and signed vdisk.SegmentConfig tokens by segment index.
-	Grant         []byte   `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"`
-	Segments      [][]byte `protobuf:"bytes,3,rep,name=segments,proto3" json:"segments,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Grant    []byte   `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"`
+	Segments [][]byte `protobuf:"bytes,3,rep,name=segments,proto3" json:"segments,omitempty"`
+	// As in DiskAssignment.
+	PreviousStoreState []byte `protobuf:"bytes,4,opt,name=previous_store_state,json=previousStoreState,proto3" json:"previous_store_state,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GrantDiskResponse) Reset() {
@@ -1377,6 +1379,101 @@ func (x *GrantDiskResponse) GetSegments() [][]byte {
 	return nil
 }
 
+func (x *GrantDiskResponse) GetPreviousStoreState() []byte {
+	if x != nil {
+		return x.PreviousStoreState
+	}
+	return nil
+}
+
+type ReleaseDiskRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DiskId        uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	StoreState    []byte                 `protobuf:"bytes,2,opt,name=store_state,json=storeState,proto3" json:"store_state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseDiskRequest) Reset() {
+	*x = ReleaseDiskRequest{}
+	mi := &file_api_v1_operator_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseDiskRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseDiskRequest) ProtoMessage() {}
+
+func (x *ReleaseDiskRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_operator_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseDiskRequest.ProtoReflect.Descriptor instead.
+func (*ReleaseDiskRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ReleaseDiskRequest) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
+func (x *ReleaseDiskRequest) GetStoreState() []byte {
+	if x != nil {
+		return x.StoreState
+	}
+	return nil
+}
+
+type ReleaseDiskResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseDiskResponse) Reset() {
+	*x = ReleaseDiskResponse{}
+	mi := &file_api_v1_operator_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseDiskResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseDiskResponse) ProtoMessage() {}
+
+func (x *ReleaseDiskResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_operator_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseDiskResponse.ProtoReflect.Descriptor instead.
+func (*ReleaseDiskResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{15}
+}
+
 type Vm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Spec  *VmSpec                `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
@@ -1401,7 +1498,7 @@ type Vm struct {
 
 func (x *Vm) Reset() {
 	*x = Vm{}
-	mi := &file_api_v1_operator_proto_msgTypes[14]
+	mi := &file_api_v1_operator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1510,7 @@ func (x *Vm) String() string {
 func (*Vm) ProtoMessage() {}
 
 func (x *Vm) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[14]
+	mi := &file_api_v1_operator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1523,7 @@ func (x *Vm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vm.ProtoReflect.Descriptor instead.
 func (*Vm) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{14}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Vm) GetSpec() *VmSpec {
@@ -1516,7 +1613,7 @@ type CreateVmRequest struct {
 
 func (x *CreateVmRequest) Reset() {
 	*x = CreateVmRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[15]
+	mi := &file_api_v1_operator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1625,7 @@ func (x *CreateVmRequest) String() string {
 func (*CreateVmRequest) ProtoMessage() {}
 
 func (x *CreateVmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[15]
+	mi := &file_api_v1_operator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1638,7 @@ func (x *CreateVmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateVmRequest.ProtoReflect.Descriptor instead.
 func (*CreateVmRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{15}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CreateVmRequest) GetRequestId() uint64 {
@@ -1585,7 +1682,7 @@ type ListVmsRequest struct {
 
 func (x *ListVmsRequest) Reset() {
 	*x = ListVmsRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[16]
+	mi := &file_api_v1_operator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1694,7 @@ func (x *ListVmsRequest) String() string {
 func (*ListVmsRequest) ProtoMessage() {}
 
 func (x *ListVmsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[16]
+	mi := &file_api_v1_operator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1707,7 @@ func (x *ListVmsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVmsRequest.ProtoReflect.Descriptor instead.
 func (*ListVmsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{16}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListVmsRequest) GetPage() *Page {
@@ -1651,7 +1748,7 @@ type ListVmsResponse struct {
 
 func (x *ListVmsResponse) Reset() {
 	*x = ListVmsResponse{}
-	mi := &file_api_v1_operator_proto_msgTypes[17]
+	mi := &file_api_v1_operator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1760,7 @@ func (x *ListVmsResponse) String() string {
 func (*ListVmsResponse) ProtoMessage() {}
 
 func (x *ListVmsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[17]
+	mi := &file_api_v1_operator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1773,7 @@ func (x *ListVmsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVmsResponse.ProtoReflect.Descriptor instead.
 func (*ListVmsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{17}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListVmsResponse) GetVms() []*Vm {
@@ -1702,7 +1799,7 @@ type GetVmRequest struct {
 
 func (x *GetVmRequest) Reset() {
 	*x = GetVmRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[18]
+	mi := &file_api_v1_operator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1811,7 @@ func (x *GetVmRequest) String() string {
 func (*GetVmRequest) ProtoMessage() {}
 
 func (x *GetVmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[18]
+	mi := &file_api_v1_operator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1824,7 @@ func (x *GetVmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVmRequest.ProtoReflect.Descriptor instead.
 func (*GetVmRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{18}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetVmRequest) GetName() string {
@@ -1756,7 +1853,7 @@ type MigrateVmRequest struct {
 
 func (x *MigrateVmRequest) Reset() {
 	*x = MigrateVmRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[19]
+	mi := &file_api_v1_operator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1865,7 @@ func (x *MigrateVmRequest) String() string {
 func (*MigrateVmRequest) ProtoMessage() {}
 
 func (x *MigrateVmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[19]
+	mi := &file_api_v1_operator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1878,7 @@ func (x *MigrateVmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateVmRequest.ProtoReflect.Descriptor instead.
 func (*MigrateVmRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MigrateVmRequest) GetRequestId() uint64 {
@@ -1837,7 +1934,7 @@ type MigrateVmResponse struct {
 
 func (x *MigrateVmResponse) Reset() {
 	*x = MigrateVmResponse{}
-	mi := &file_api_v1_operator_proto_msgTypes[20]
+	mi := &file_api_v1_operator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +1946,7 @@ func (x *MigrateVmResponse) String() string {
 func (*MigrateVmResponse) ProtoMessage() {}
 
 func (x *MigrateVmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[20]
+	mi := &file_api_v1_operator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +1959,7 @@ func (x *MigrateVmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateVmResponse.ProtoReflect.Descriptor instead.
 func (*MigrateVmResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MigrateVmResponse) GetVm() *Vm {
@@ -1892,7 +1989,7 @@ type StopVmRequest struct {
 
 func (x *StopVmRequest) Reset() {
 	*x = StopVmRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[21]
+	mi := &file_api_v1_operator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2001,7 @@ func (x *StopVmRequest) String() string {
 func (*StopVmRequest) ProtoMessage() {}
 
 func (x *StopVmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[21]
+	mi := &file_api_v1_operator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2014,7 @@ func (x *StopVmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopVmRequest.ProtoReflect.Descriptor instead.
 func (*StopVmRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{21}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StopVmRequest) GetRequestId() uint64 {
@@ -1963,7 +2060,7 @@ type StartVmRequest struct {
 
 func (x *StartVmRequest) Reset() {
 	*x = StartVmRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[22]
+	mi := &file_api_v1_operator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2072,7 @@ func (x *StartVmRequest) String() string {
 func (*StartVmRequest) ProtoMessage() {}
 
 func (x *StartVmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[22]
+	mi := &file_api_v1_operator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2085,7 @@ func (x *StartVmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartVmRequest.ProtoReflect.Descriptor instead.
 func (*StartVmRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{22}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StartVmRequest) GetRequestId() uint64 {
@@ -2033,7 +2130,7 @@ type DeleteVmRequest struct {
 
 func (x *DeleteVmRequest) Reset() {
 	*x = DeleteVmRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[23]
+	mi := &file_api_v1_operator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2142,7 @@ func (x *DeleteVmRequest) String() string {
 func (*DeleteVmRequest) ProtoMessage() {}
 
 func (x *DeleteVmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[23]
+	mi := &file_api_v1_operator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2155,7 @@ func (x *DeleteVmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVmRequest.ProtoReflect.Descriptor instead.
 func (*DeleteVmRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{23}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DeleteVmRequest) GetRequestId() uint64 {
@@ -2097,7 +2194,7 @@ type DeleteVmResponse struct {
 
 func (x *DeleteVmResponse) Reset() {
 	*x = DeleteVmResponse{}
-	mi := &file_api_v1_operator_proto_msgTypes[24]
+	mi := &file_api_v1_operator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2206,7 @@ func (x *DeleteVmResponse) String() string {
 func (*DeleteVmResponse) ProtoMessage() {}
 
 func (x *DeleteVmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[24]
+	mi := &file_api_v1_operator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2219,7 @@ func (x *DeleteVmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVmResponse.ProtoReflect.Descriptor instead.
 func (*DeleteVmResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{24}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{26}
 }
 
 type ControlGuestRequest struct {
@@ -2135,7 +2232,7 @@ type ControlGuestRequest struct {
 
 func (x *ControlGuestRequest) Reset() {
 	*x = ControlGuestRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[25]
+	mi := &file_api_v1_operator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2244,7 @@ func (x *ControlGuestRequest) String() string {
 func (*ControlGuestRequest) ProtoMessage() {}
 
 func (x *ControlGuestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[25]
+	mi := &file_api_v1_operator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2257,7 @@ func (x *ControlGuestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlGuestRequest.ProtoReflect.Descriptor instead.
 func (*ControlGuestRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{25}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ControlGuestRequest) GetName() string {
@@ -2210,7 +2307,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_api_v1_operator_proto_msgTypes[26]
+	mi := &file_api_v1_operator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2319,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[26]
+	mi := &file_api_v1_operator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2332,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{26}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Host) GetName() string {
@@ -2385,7 +2482,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[27]
+	mi := &file_api_v1_operator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2397,7 +2494,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[27]
+	mi := &file_api_v1_operator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2410,7 +2507,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{27}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListHostsRequest) GetPage() *Page {
@@ -2458,7 +2555,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_api_v1_operator_proto_msgTypes[28]
+	mi := &file_api_v1_operator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2567,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[28]
+	mi := &file_api_v1_operator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2580,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{28}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListHostsResponse) GetHosts() []*Host {
@@ -2509,7 +2606,7 @@ type GetHostRequest struct {
 
 func (x *GetHostRequest) Reset() {
 	*x = GetHostRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[29]
+	mi := &file_api_v1_operator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2521,7 +2618,7 @@ func (x *GetHostRequest) String() string {
 func (*GetHostRequest) ProtoMessage() {}
 
 func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[29]
+	mi := &file_api_v1_operator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2534,7 +2631,7 @@ func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostRequest.ProtoReflect.Descriptor instead.
 func (*GetHostRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{29}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetHostRequest) GetName() string {
@@ -2554,7 +2651,7 @@ type CordonHostsRequest struct {
 
 func (x *CordonHostsRequest) Reset() {
 	*x = CordonHostsRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[30]
+	mi := &file_api_v1_operator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +2663,7 @@ func (x *CordonHostsRequest) String() string {
 func (*CordonHostsRequest) ProtoMessage() {}
 
 func (x *CordonHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[30]
+	mi := &file_api_v1_operator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2676,7 @@ func (x *CordonHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonHostsRequest.ProtoReflect.Descriptor instead.
 func (*CordonHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{30}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CordonHostsRequest) GetRequestId() uint64 {
@@ -2604,7 +2701,7 @@ type CordonHostsResponse struct {
 
 func (x *CordonHostsResponse) Reset() {
 	*x = CordonHostsResponse{}
-	mi := &file_api_v1_operator_proto_msgTypes[31]
+	mi := &file_api_v1_operator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2616,7 +2713,7 @@ func (x *CordonHostsResponse) String() string {
 func (*CordonHostsResponse) ProtoMessage() {}
 
 func (x *CordonHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[31]
+	mi := &file_api_v1_operator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2629,7 +2726,7 @@ func (x *CordonHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonHostsResponse.ProtoReflect.Descriptor instead.
 func (*CordonHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{31}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{33}
 }
 
 type UncordonHostsRequest struct {
@@ -2642,7 +2739,7 @@ type UncordonHostsRequest struct {
 
 func (x *UncordonHostsRequest) Reset() {
 	*x = UncordonHostsRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[32]
+	mi := &file_api_v1_operator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2654,7 +2751,7 @@ func (x *UncordonHostsRequest) String() string {
 func (*UncordonHostsRequest) ProtoMessage() {}
 
 func (x *UncordonHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[32]
+	mi := &file_api_v1_operator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2667,7 +2764,7 @@ func (x *UncordonHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UncordonHostsRequest.ProtoReflect.Descriptor instead.
 func (*UncordonHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{32}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *UncordonHostsRequest) GetRequestId() uint64 {
@@ -2692,7 +2789,7 @@ type UncordonHostsResponse struct {
 
 func (x *UncordonHostsResponse) Reset() {
 	*x = UncordonHostsResponse{}
-	mi := &file_api_v1_operator_proto_msgTypes[33]
+	mi := &file_api_v1_operator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +2801,7 @@ func (x *UncordonHostsResponse) String() string {
 func (*UncordonHostsResponse) ProtoMessage() {}
 
 func (x *UncordonHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[33]
+	mi := &file_api_v1_operator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +2814,7 @@ func (x *UncordonHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UncordonHostsResponse.ProtoReflect.Descriptor instead.
 func (*UncordonHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{33}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{35}
 }
 
 type DrainHostsRequest struct {
@@ -2737,7 +2834,7 @@ type DrainHostsRequest struct {
 
 func (x *DrainHostsRequest) Reset() {
 	*x = DrainHostsRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[34]
+	mi := &file_api_v1_operator_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2749,7 +2846,7 @@ func (x *DrainHostsRequest) String() string {
 func (*DrainHostsRequest) ProtoMessage() {}
 
 func (x *DrainHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[34]
+	mi := &file_api_v1_operator_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,7 +2859,7 @@ func (x *DrainHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainHostsRequest.ProtoReflect.Descriptor instead.
 func (*DrainHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{34}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DrainHostsRequest) GetRequestId() uint64 {
@@ -2829,7 +2926,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_api_v1_operator_proto_msgTypes[35]
+	mi := &file_api_v1_operator_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2841,7 +2938,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[35]
+	mi := &file_api_v1_operator_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2854,7 +2951,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{35}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Drain) GetId() uint64 {
@@ -2974,7 +3071,7 @@ type DrainBlocker struct {
 
 func (x *DrainBlocker) Reset() {
 	*x = DrainBlocker{}
-	mi := &file_api_v1_operator_proto_msgTypes[36]
+	mi := &file_api_v1_operator_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2986,7 +3083,7 @@ func (x *DrainBlocker) String() string {
 func (*DrainBlocker) ProtoMessage() {}
 
 func (x *DrainBlocker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[36]
+	mi := &file_api_v1_operator_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2999,7 +3096,7 @@ func (x *DrainBlocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainBlocker.ProtoReflect.Descriptor instead.
 func (*DrainBlocker) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{36}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DrainBlocker) GetHost() string {
@@ -3034,7 +3131,7 @@ type GetDrainRequest struct {
 
 func (x *GetDrainRequest) Reset() {
 	*x = GetDrainRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[37]
+	mi := &file_api_v1_operator_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3046,7 +3143,7 @@ func (x *GetDrainRequest) String() string {
 func (*GetDrainRequest) ProtoMessage() {}
 
 func (x *GetDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[37]
+	mi := &file_api_v1_operator_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3059,7 +3156,7 @@ func (x *GetDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDrainRequest.ProtoReflect.Descriptor instead.
 func (*GetDrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{37}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetDrainRequest) GetId() uint64 {
@@ -3087,7 +3184,7 @@ type ConfirmHostDownRequest struct {
 
 func (x *ConfirmHostDownRequest) Reset() {
 	*x = ConfirmHostDownRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[38]
+	mi := &file_api_v1_operator_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3099,7 +3196,7 @@ func (x *ConfirmHostDownRequest) String() string {
 func (*ConfirmHostDownRequest) ProtoMessage() {}
 
 func (x *ConfirmHostDownRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[38]
+	mi := &file_api_v1_operator_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3112,7 +3209,7 @@ func (x *ConfirmHostDownRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmHostDownRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmHostDownRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{38}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ConfirmHostDownRequest) GetRequestId() uint64 {
@@ -3140,7 +3237,7 @@ type WaitForSafeHostsRequest struct {
 
 func (x *WaitForSafeHostsRequest) Reset() {
 	*x = WaitForSafeHostsRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[39]
+	mi := &file_api_v1_operator_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3152,7 +3249,7 @@ func (x *WaitForSafeHostsRequest) String() string {
 func (*WaitForSafeHostsRequest) ProtoMessage() {}
 
 func (x *WaitForSafeHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[39]
+	mi := &file_api_v1_operator_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3165,7 +3262,7 @@ func (x *WaitForSafeHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForSafeHostsRequest.ProtoReflect.Descriptor instead.
 func (*WaitForSafeHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{39}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *WaitForSafeHostsRequest) GetNames() []string {
@@ -3191,7 +3288,7 @@ type WaitForSafeHostsResponse struct {
 
 func (x *WaitForSafeHostsResponse) Reset() {
 	*x = WaitForSafeHostsResponse{}
-	mi := &file_api_v1_operator_proto_msgTypes[40]
+	mi := &file_api_v1_operator_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3203,7 +3300,7 @@ func (x *WaitForSafeHostsResponse) String() string {
 func (*WaitForSafeHostsResponse) ProtoMessage() {}
 
 func (x *WaitForSafeHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[40]
+	mi := &file_api_v1_operator_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3216,7 +3313,7 @@ func (x *WaitForSafeHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForSafeHostsResponse.ProtoReflect.Descriptor instead.
 func (*WaitForSafeHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{40}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *WaitForSafeHostsResponse) GetSafeNames() []string {
@@ -3268,7 +3365,7 @@ type WavePolicy struct {
 
 func (x *WavePolicy) Reset() {
 	*x = WavePolicy{}
-	mi := &file_api_v1_operator_proto_msgTypes[41]
+	mi := &file_api_v1_operator_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3280,7 +3377,7 @@ func (x *WavePolicy) String() string {
 func (*WavePolicy) ProtoMessage() {}
 
 func (x *WavePolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[41]
+	mi := &file_api_v1_operator_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3293,7 +3390,7 @@ func (x *WavePolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WavePolicy.ProtoReflect.Descriptor instead.
 func (*WavePolicy) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{41}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *WavePolicy) GetOptions() *HandoffOptions {
@@ -3435,7 +3532,7 @@ type StartWaveRequest struct {
 
 func (x *StartWaveRequest) Reset() {
 	*x = StartWaveRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[42]
+	mi := &file_api_v1_operator_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3447,7 +3544,7 @@ func (x *StartWaveRequest) String() string {
 func (*StartWaveRequest) ProtoMessage() {}
 
 func (x *StartWaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[42]
+	mi := &file_api_v1_operator_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3460,7 +3557,7 @@ func (x *StartWaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartWaveRequest.ProtoReflect.Descriptor instead.
 func (*StartWaveRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{42}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *StartWaveRequest) GetRequestId() uint64 {
@@ -3502,7 +3599,7 @@ type PlanWaveRequest struct {
 
 func (x *PlanWaveRequest) Reset() {
 	*x = PlanWaveRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[43]
+	mi := &file_api_v1_operator_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3514,7 +3611,7 @@ func (x *PlanWaveRequest) String() string {
 func (*PlanWaveRequest) ProtoMessage() {}
 
 func (x *PlanWaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[43]
+	mi := &file_api_v1_operator_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3527,7 +3624,7 @@ func (x *PlanWaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanWaveRequest.ProtoReflect.Descriptor instead.
 func (*PlanWaveRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{43}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *PlanWaveRequest) GetWave() *StartWaveRequest {
@@ -3570,7 +3667,7 @@ type WavePlan struct {
 
 func (x *WavePlan) Reset() {
 	*x = WavePlan{}
-	mi := &file_api_v1_operator_proto_msgTypes[44]
+	mi := &file_api_v1_operator_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3582,7 +3679,7 @@ func (x *WavePlan) String() string {
 func (*WavePlan) ProtoMessage() {}
 
 func (x *WavePlan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[44]
+	mi := &file_api_v1_operator_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3595,7 +3692,7 @@ func (x *WavePlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WavePlan.ProtoReflect.Descriptor instead.
 func (*WavePlan) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{44}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *WavePlan) GetPolicy() *WavePolicy {
@@ -3709,7 +3806,7 @@ type Wave struct {
 
 func (x *Wave) Reset() {
 	*x = Wave{}
-	mi := &file_api_v1_operator_proto_msgTypes[45]
+	mi := &file_api_v1_operator_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3721,7 +3818,7 @@ func (x *Wave) String() string {
 func (*Wave) ProtoMessage() {}
 
 func (x *Wave) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[45]
+	mi := &file_api_v1_operator_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3734,7 +3831,7 @@ func (x *Wave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wave.ProtoReflect.Descriptor instead.
 func (*Wave) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{45}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Wave) GetId() uint64 {
@@ -3847,7 +3944,7 @@ type GetWaveRequest struct {
 
 func (x *GetWaveRequest) Reset() {
 	*x = GetWaveRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[46]
+	mi := &file_api_v1_operator_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3859,7 +3956,7 @@ func (x *GetWaveRequest) String() string {
 func (*GetWaveRequest) ProtoMessage() {}
 
 func (x *GetWaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[46]
+	mi := &file_api_v1_operator_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3872,7 +3969,7 @@ func (x *GetWaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWaveRequest.ProtoReflect.Descriptor instead.
 func (*GetWaveRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{46}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetWaveRequest) GetId() uint64 {
@@ -3897,7 +3994,7 @@ type ListWavesRequest struct {
 
 func (x *ListWavesRequest) Reset() {
 	*x = ListWavesRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[47]
+	mi := &file_api_v1_operator_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3909,7 +4006,7 @@ func (x *ListWavesRequest) String() string {
 func (*ListWavesRequest) ProtoMessage() {}
 
 func (x *ListWavesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[47]
+	mi := &file_api_v1_operator_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3922,7 +4019,7 @@ func (x *ListWavesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWavesRequest.ProtoReflect.Descriptor instead.
 func (*ListWavesRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{47}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{49}
 }
 
 type ListWavesResponse struct {
@@ -3935,7 +4032,7 @@ type ListWavesResponse struct {
 
 func (x *ListWavesResponse) Reset() {
 	*x = ListWavesResponse{}
-	mi := &file_api_v1_operator_proto_msgTypes[48]
+	mi := &file_api_v1_operator_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3947,7 +4044,7 @@ func (x *ListWavesResponse) String() string {
 func (*ListWavesResponse) ProtoMessage() {}
 
 func (x *ListWavesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[48]
+	mi := &file_api_v1_operator_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3960,7 +4057,7 @@ func (x *ListWavesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWavesResponse.ProtoReflect.Descriptor instead.
 func (*ListWavesResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{48}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListWavesResponse) GetWaves() []*Wave {
@@ -3981,7 +4078,7 @@ type ControlWaveRequest struct {
 
 func (x *ControlWaveRequest) Reset() {
 	*x = ControlWaveRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[49]
+	mi := &file_api_v1_operator_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3993,7 +4090,7 @@ func (x *ControlWaveRequest) String() string {
 func (*ControlWaveRequest) ProtoMessage() {}
 
 func (x *ControlWaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[49]
+	mi := &file_api_v1_operator_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4006,7 +4103,7 @@ func (x *ControlWaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlWaveRequest.ProtoReflect.Descriptor instead.
 func (*ControlWaveRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{49}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ControlWaveRequest) GetRequestId() uint64 {
@@ -4046,7 +4143,7 @@ type WaveHost struct {
 
 func (x *WaveHost) Reset() {
 	*x = WaveHost{}
-	mi := &file_api_v1_operator_proto_msgTypes[50]
+	mi := &file_api_v1_operator_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4058,7 +4155,7 @@ func (x *WaveHost) String() string {
 func (*WaveHost) ProtoMessage() {}
 
 func (x *WaveHost) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[50]
+	mi := &file_api_v1_operator_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4071,7 +4168,7 @@ func (x *WaveHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaveHost.ProtoReflect.Descriptor instead.
 func (*WaveHost) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{50}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *WaveHost) GetName() string {
@@ -4128,7 +4225,7 @@ type ListWaveHostsRequest struct {
 
 func (x *ListWaveHostsRequest) Reset() {
 	*x = ListWaveHostsRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[51]
+	mi := &file_api_v1_operator_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4140,7 +4237,7 @@ func (x *ListWaveHostsRequest) String() string {
 func (*ListWaveHostsRequest) ProtoMessage() {}
 
 func (x *ListWaveHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[51]
+	mi := &file_api_v1_operator_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4153,7 +4250,7 @@ func (x *ListWaveHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWaveHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListWaveHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{51}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListWaveHostsRequest) GetPage() *Page {
@@ -4187,7 +4284,7 @@ type ListWaveHostsResponse struct {
 
 func (x *ListWaveHostsResponse) Reset() {
 	*x = ListWaveHostsResponse{}
-	mi := &file_api_v1_operator_proto_msgTypes[52]
+	mi := &file_api_v1_operator_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4199,7 +4296,7 @@ func (x *ListWaveHostsResponse) String() string {
 func (*ListWaveHostsResponse) ProtoMessage() {}
 
 func (x *ListWaveHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[52]
+	mi := &file_api_v1_operator_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4212,7 +4309,7 @@ func (x *ListWaveHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWaveHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListWaveHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{52}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListWaveHostsResponse) GetHosts() []*WaveHost {
@@ -4240,7 +4337,7 @@ type ClaimWaveHostsRequest struct {
 
 func (x *ClaimWaveHostsRequest) Reset() {
 	*x = ClaimWaveHostsRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[53]
+	mi := &file_api_v1_operator_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4252,7 +4349,7 @@ func (x *ClaimWaveHostsRequest) String() string {
 func (*ClaimWaveHostsRequest) ProtoMessage() {}
 
 func (x *ClaimWaveHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[53]
+	mi := &file_api_v1_operator_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4265,7 +4362,7 @@ func (x *ClaimWaveHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimWaveHostsRequest.ProtoReflect.Descriptor instead.
 func (*ClaimWaveHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{53}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ClaimWaveHostsRequest) GetRequestId() uint64 {
@@ -4299,7 +4396,7 @@ type ClaimWaveHostsResponse struct {
 
 func (x *ClaimWaveHostsResponse) Reset() {
 	*x = ClaimWaveHostsResponse{}
-	mi := &file_api_v1_operator_proto_msgTypes[54]
+	mi := &file_api_v1_operator_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4311,7 +4408,7 @@ func (x *ClaimWaveHostsResponse) String() string {
 func (*ClaimWaveHostsResponse) ProtoMessage() {}
 
 func (x *ClaimWaveHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[54]
+	mi := &file_api_v1_operator_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4324,7 +4421,7 @@ func (x *ClaimWaveHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimWaveHostsResponse.ProtoReflect.Descriptor instead.
 func (*ClaimWaveHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{54}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ClaimWaveHostsResponse) GetNames() []string {
@@ -4348,7 +4445,7 @@ type AcknowledgePatchRequest struct {
 
 func (x *AcknowledgePatchRequest) Reset() {
 	*x = AcknowledgePatchRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[55]
+	mi := &file_api_v1_operator_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4360,7 +4457,7 @@ func (x *AcknowledgePatchRequest) String() string {
 func (*AcknowledgePatchRequest) ProtoMessage() {}
 
 func (x *AcknowledgePatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[55]
+	mi := &file_api_v1_operator_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4373,7 +4470,7 @@ func (x *AcknowledgePatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgePatchRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgePatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{55}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *AcknowledgePatchRequest) GetRequestId() uint64 {
@@ -4412,7 +4509,7 @@ type AcknowledgePatchResponse struct {
 
 func (x *AcknowledgePatchResponse) Reset() {
 	*x = AcknowledgePatchResponse{}
-	mi := &file_api_v1_operator_proto_msgTypes[56]
+	mi := &file_api_v1_operator_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4424,7 +4521,7 @@ func (x *AcknowledgePatchResponse) String() string {
 func (*AcknowledgePatchResponse) ProtoMessage() {}
 
 func (x *AcknowledgePatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[56]
+	mi := &file_api_v1_operator_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4437,7 +4534,7 @@ func (x *AcknowledgePatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgePatchResponse.ProtoReflect.Descriptor instead.
 func (*AcknowledgePatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{56}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{58}
 }
 
 // Migration is one handoff attempt. A retry is a new Migration.
@@ -4481,7 +4578,7 @@ type Migration struct {
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_api_v1_operator_proto_msgTypes[57]
+	mi := &file_api_v1_operator_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4493,7 +4590,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[57]
+	mi := &file_api_v1_operator_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4506,7 +4603,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{57}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Migration) GetId() uint64 {
@@ -4675,7 +4772,7 @@ type ListMigrationsRequest struct {
 
 func (x *ListMigrationsRequest) Reset() {
 	*x = ListMigrationsRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[58]
+	mi := &file_api_v1_operator_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4687,7 +4784,7 @@ func (x *ListMigrationsRequest) String() string {
 func (*ListMigrationsRequest) ProtoMessage() {}
 
 func (x *ListMigrationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[58]
+	mi := &file_api_v1_operator_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4700,7 +4797,7 @@ func (x *ListMigrationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMigrationsRequest.ProtoReflect.Descriptor instead.
 func (*ListMigrationsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{58}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListMigrationsRequest) GetPage() *Page {
@@ -4769,7 +4866,7 @@ type ListMigrationsResponse struct {
 
 func (x *ListMigrationsResponse) Reset() {
 	*x = ListMigrationsResponse{}
-	mi := &file_api_v1_operator_proto_msgTypes[59]
+	mi := &file_api_v1_operator_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4781,7 +4878,7 @@ func (x *ListMigrationsResponse) String() string {
 func (*ListMigrationsResponse) ProtoMessage() {}
 
 func (x *ListMigrationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[59]
+	mi := &file_api_v1_operator_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4794,7 +4891,7 @@ func (x *ListMigrationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMigrationsResponse.ProtoReflect.Descriptor instead.
 func (*ListMigrationsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{59}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListMigrationsResponse) GetMigrations() []*Migration {
@@ -4820,7 +4917,7 @@ type GetMigrationRequest struct {
 
 func (x *GetMigrationRequest) Reset() {
 	*x = GetMigrationRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[60]
+	mi := &file_api_v1_operator_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4832,7 +4929,7 @@ func (x *GetMigrationRequest) String() string {
 func (*GetMigrationRequest) ProtoMessage() {}
 
 func (x *GetMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[60]
+	mi := &file_api_v1_operator_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4845,7 +4942,7 @@ func (x *GetMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMigrationRequest.ProtoReflect.Descriptor instead.
 func (*GetMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{60}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GetMigrationRequest) GetId() uint64 {
@@ -4869,7 +4966,7 @@ type CancelMigrationRequest struct {
 
 func (x *CancelMigrationRequest) Reset() {
 	*x = CancelMigrationRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[61]
+	mi := &file_api_v1_operator_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4881,7 +4978,7 @@ func (x *CancelMigrationRequest) String() string {
 func (*CancelMigrationRequest) ProtoMessage() {}
 
 func (x *CancelMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[61]
+	mi := &file_api_v1_operator_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4894,7 +4991,7 @@ func (x *CancelMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMigrationRequest.ProtoReflect.Descriptor instead.
 func (*CancelMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{61}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *CancelMigrationRequest) GetRequestId() uint64 {
@@ -4932,7 +5029,7 @@ type ResolveMigrationRequest struct {
 
 func (x *ResolveMigrationRequest) Reset() {
 	*x = ResolveMigrationRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[62]
+	mi := &file_api_v1_operator_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4944,7 +5041,7 @@ func (x *ResolveMigrationRequest) String() string {
 func (*ResolveMigrationRequest) ProtoMessage() {}
 
 func (x *ResolveMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[62]
+	mi := &file_api_v1_operator_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4957,7 +5054,7 @@ func (x *ResolveMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveMigrationRequest.ProtoReflect.Descriptor instead.
 func (*ResolveMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{62}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ResolveMigrationRequest) GetRequestId() uint64 {
@@ -5014,7 +5111,7 @@ type Store struct {
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_api_v1_operator_proto_msgTypes[63]
+	mi := &file_api_v1_operator_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5026,7 +5123,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[63]
+	mi := &file_api_v1_operator_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5039,7 +5136,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{63}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Store) GetName() string {
@@ -5143,7 +5240,7 @@ type ListStoresRequest struct {
 
 func (x *ListStoresRequest) Reset() {
 	*x = ListStoresRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[64]
+	mi := &file_api_v1_operator_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5155,7 +5252,7 @@ func (x *ListStoresRequest) String() string {
 func (*ListStoresRequest) ProtoMessage() {}
 
 func (x *ListStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[64]
+	mi := &file_api_v1_operator_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5168,7 +5265,7 @@ func (x *ListStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoresRequest.ProtoReflect.Descriptor instead.
 func (*ListStoresRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{64}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ListStoresRequest) GetPage() *Page {
@@ -5195,7 +5292,7 @@ type ListStoresResponse struct {
 
 func (x *ListStoresResponse) Reset() {
 	*x = ListStoresResponse{}
-	mi := &file_api_v1_operator_proto_msgTypes[65]
+	mi := &file_api_v1_operator_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5207,7 +5304,7 @@ func (x *ListStoresResponse) String() string {
 func (*ListStoresResponse) ProtoMessage() {}
 
 func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[65]
+	mi := &file_api_v1_operator_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5220,7 +5317,7 @@ func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoresResponse.ProtoReflect.Descriptor instead.
 func (*ListStoresResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{65}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ListStoresResponse) GetStores() []*Store {
@@ -5247,7 +5344,7 @@ type AddStoreRequest struct {
 
 func (x *AddStoreRequest) Reset() {
 	*x = AddStoreRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[66]
+	mi := &file_api_v1_operator_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5259,7 +5356,7 @@ func (x *AddStoreRequest) String() string {
 func (*AddStoreRequest) ProtoMessage() {}
 
 func (x *AddStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[66]
+	mi := &file_api_v1_operator_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5272,7 +5369,7 @@ func (x *AddStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddStoreRequest.ProtoReflect.Descriptor instead.
 func (*AddStoreRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{66}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *AddStoreRequest) GetRequestId() uint64 {
@@ -5299,7 +5396,7 @@ type RemoveStoreRequest struct {
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_api_v1_operator_proto_msgTypes[67]
+	mi := &file_api_v1_operator_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5311,7 +5408,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_operator_proto_msgTypes[67]
+	mi := &file_api_v1_operator_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5324,7 +5421,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_operator_proto_rawDescGZIP(), []int{67}
+	return file_api_v1_operator_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *RemoveStoreRequest) GetRequestId() uint64 {
@@ -5419,11 +5516,17 @@ const file_api_v1_operator_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x14\n" +
 	"\x12DeleteDiskResponse\"&\n" +
 	"\x10GrantDiskRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"m\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x9f\x01\n" +
 	"\x11GrantDiskResponse\x12&\n" +
 	"\x04disk\x18\x01 \x01(\v2\x12.drainless.v1.DiskR\x04disk\x12\x14\n" +
 	"\x05grant\x18\x02 \x01(\fR\x05grant\x12\x1a\n" +
-	"\bsegments\x18\x03 \x03(\fR\bsegments\"\xe0\x02\n" +
+	"\bsegments\x18\x03 \x03(\fR\bsegments\x120\n" +
+	"\x14previous_store_state\x18\x04 \x01(\fR\x12previousStoreState\"N\n" +
+	"\x12ReleaseDiskRequest\x12\x17\n" +
+	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1f\n" +
+	"\vstore_state\x18\x02 \x01(\fR\n" +
+	"storeState\"\x15\n" +
+	"\x13ReleaseDiskResponse\"\xe0\x02\n" +
 	"\x02Vm\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.drainless.v1.VmStateR\x05state\x12\x12\n" +
@@ -5825,7 +5928,7 @@ const file_api_v1_operator_proto_rawDesc = "" +
 	"\x18STORE_STATE_DISCONNECTED\x10\x02\x12\x14\n" +
 	"\x10STORE_STATE_DEAD\x10\x03\x12\x18\n" +
 	"\x14STORE_STATE_REMOVING\x10\x04\x12\x17\n" +
-	"\x13STORE_STATE_REMOVED\x10\x052\xf8\x15\n" +
+	"\x13STORE_STATE_REMOVED\x10\x052\xcc\x16\n" +
 	"\x0fOperatorService\x12L\n" +
 	"\tGetLeader\x12\x1e.drainless.v1.GetLeaderRequest\x1a\x1f.drainless.v1.GetLeaderResponse\x12V\n" +
 	"\x10GetClusterStatus\x12%.drainless.v1.GetClusterStatusRequest\x1a\x1b.drainless.v1.ClusterStatus\x12A\n" +
@@ -5834,7 +5937,8 @@ const file_api_v1_operator_proto_rawDesc = "" +
 	"\tListDisks\x12\x1e.drainless.v1.ListDisksRequest\x1a\x1f.drainless.v1.ListDisksResponse\x12O\n" +
 	"\n" +
 	"DeleteDisk\x12\x1f.drainless.v1.DeleteDiskRequest\x1a .drainless.v1.DeleteDiskResponse\x12L\n" +
-	"\tGrantDisk\x12\x1e.drainless.v1.GrantDiskRequest\x1a\x1f.drainless.v1.GrantDiskResponse\x12;\n" +
+	"\tGrantDisk\x12\x1e.drainless.v1.GrantDiskRequest\x1a\x1f.drainless.v1.GrantDiskResponse\x12R\n" +
+	"\vReleaseDisk\x12 .drainless.v1.ReleaseDiskRequest\x1a!.drainless.v1.ReleaseDiskResponse\x12;\n" +
 	"\bCreateVm\x12\x1d.drainless.v1.CreateVmRequest\x1a\x10.drainless.v1.Vm\x12F\n" +
 	"\aListVms\x12\x1c.drainless.v1.ListVmsRequest\x1a\x1d.drainless.v1.ListVmsResponse\x125\n" +
 	"\x05GetVm\x12\x1a.drainless.v1.GetVmRequest\x1a\x10.drainless.v1.Vm\x12L\n" +
@@ -5882,7 +5986,7 @@ func file_api_v1_operator_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_api_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_api_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
 var file_api_v1_operator_proto_goTypes = []any{
 	(VmState)(0),                     // 0: drainless.v1.VmState
 	(WaveState)(0),                   // 1: drainless.v1.WaveState
@@ -5904,193 +6008,197 @@ var file_api_v1_operator_proto_goTypes = []any{
 	(*DeleteDiskResponse)(nil),       // 17: drainless.v1.DeleteDiskResponse
 	(*GrantDiskRequest)(nil),         // 18: drainless.v1.GrantDiskRequest
 	(*GrantDiskResponse)(nil),        // 19: drainless.v1.GrantDiskResponse
-	(*Vm)(nil),                       // 20: drainless.v1.Vm
-	(*CreateVmRequest)(nil),          // 21: drainless.v1.CreateVmRequest
-	(*ListVmsRequest)(nil),           // 22: drainless.v1.ListVmsRequest
-	(*ListVmsResponse)(nil),          // 23: drainless.v1.ListVmsResponse
-	(*GetVmRequest)(nil),             // 24: drainless.v1.GetVmRequest
-	(*MigrateVmRequest)(nil),         // 25: drainless.v1.MigrateVmRequest
-	(*MigrateVmResponse)(nil),        // 26: drainless.v1.MigrateVmResponse
-	(*StopVmRequest)(nil),            // 27: drainless.v1.StopVmRequest
-	(*StartVmRequest)(nil),           // 28: drainless.v1.StartVmRequest
-	(*DeleteVmRequest)(nil),          // 29: drainless.v1.DeleteVmRequest
-	(*DeleteVmResponse)(nil),         // 30: drainless.v1.DeleteVmResponse
-	(*ControlGuestRequest)(nil),      // 31: drainless.v1.ControlGuestRequest
-	(*Host)(nil),                     // 32: drainless.v1.Host
-	(*ListHostsRequest)(nil),         // 33: drainless.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),        // 34: drainless.v1.ListHostsResponse
-	(*GetHostRequest)(nil),           // 35: drainless.v1.GetHostRequest
-	(*CordonHostsRequest)(nil),       // 36: drainless.v1.CordonHostsRequest
-	(*CordonHostsResponse)(nil),      // 37: drainless.v1.CordonHostsResponse
-	(*UncordonHostsRequest)(nil),     // 38: drainless.v1.UncordonHostsRequest
-	(*UncordonHostsResponse)(nil),    // 39: drainless.v1.UncordonHostsResponse
-	(*DrainHostsRequest)(nil),        // 40: drainless.v1.DrainHostsRequest
-	(*Drain)(nil),                    // 41: drainless.v1.Drain
-	(*DrainBlocker)(nil),             // 42: drainless.v1.DrainBlocker
-	(*GetDrainRequest)(nil),          // 43: drainless.v1.GetDrainRequest
-	(*ConfirmHostDownRequest)(nil),   // 44: drainless.v1.ConfirmHostDownRequest
-	(*WaitForSafeHostsRequest)(nil),  // 45: drainless.v1.WaitForSafeHostsRequest
-	(*WaitForSafeHostsResponse)(nil), // 46: drainless.v1.WaitForSafeHostsResponse
-	(*WavePolicy)(nil),               // 47: drainless.v1.WavePolicy
-	(*StartWaveRequest)(nil),         // 48: drainless.v1.StartWaveRequest
-	(*PlanWaveRequest)(nil),          // 49: drainless.v1.PlanWaveRequest
-	(*WavePlan)(nil),                 // 50: drainless.v1.WavePlan
-	(*Wave)(nil),                     // 51: drainless.v1.Wave
-	(*GetWaveRequest)(nil),           // 52: drainless.v1.GetWaveRequest
-	(*ListWavesRequest)(nil),         // 53: drainless.v1.ListWavesRequest
-	(*ListWavesResponse)(nil),        // 54: drainless.v1.ListWavesResponse
-	(*ControlWaveRequest)(nil),       // 55: drainless.v1.ControlWaveRequest
-	(*WaveHost)(nil),                 // 56: drainless.v1.WaveHost
-	(*ListWaveHostsRequest)(nil),     // 57: drainless.v1.ListWaveHostsRequest
-	(*ListWaveHostsResponse)(nil),    // 58: drainless.v1.ListWaveHostsResponse
-	(*ClaimWaveHostsRequest)(nil),    // 59: drainless.v1.ClaimWaveHostsRequest
-	(*ClaimWaveHostsResponse)(nil),   // 60: drainless.v1.ClaimWaveHostsResponse
-	(*AcknowledgePatchRequest)(nil),  // 61: drainless.v1.AcknowledgePatchRequest
-	(*AcknowledgePatchResponse)(nil), // 62: drainless.v1.AcknowledgePatchResponse
-	(*Migration)(nil),                // 63: drainless.v1.Migration
-	(*ListMigrationsRequest)(nil),    // 64: drainless.v1.ListMigrationsRequest
-	(*ListMigrationsResponse)(nil),   // 65: drainless.v1.ListMigrationsResponse
-	(*GetMigrationRequest)(nil),      // 66: drainless.v1.GetMigrationRequest
-	(*CancelMigrationRequest)(nil),   // 67: drainless.v1.CancelMigrationRequest
-	(*ResolveMigrationRequest)(nil),  // 68: drainless.v1.ResolveMigrationRequest
-	(*Store)(nil),                    // 69: drainless.v1.Store
-	(*ListStoresRequest)(nil),        // 70: drainless.v1.ListStoresRequest
-	(*ListStoresResponse)(nil),       // 71: drainless.v1.ListStoresResponse
-	(*AddStoreRequest)(nil),          // 72: drainless.v1.AddStoreRequest
-	(*RemoveStoreRequest)(nil),       // 73: drainless.v1.RemoveStoreRequest
-	nil,                              // 74: drainless.v1.Host.LabelsEntry
-	nil,                              // 75: drainless.v1.ListHostsRequest.LabelsEntry
-	nil,                              // 76: drainless.v1.StartWaveRequest.LabelsEntry
-	(*VmSpec)(nil),                   // 77: drainless.v1.VmSpec
-	(*HandoffOptions)(nil),           // 78: drainless.v1.HandoffOptions
-	(GuestAction)(0),                 // 79: drainless.v1.GuestAction
-	(HandoffPhase)(0),                // 80: drainless.v1.HandoffPhase
-	(*AttemptResult)(nil),            // 81: drainless.v1.AttemptResult
-	(*GuestStatus)(nil),              // 82: drainless.v1.GuestStatus
+	(*ReleaseDiskRequest)(nil),       // 20: drainless.v1.ReleaseDiskRequest
+	(*ReleaseDiskResponse)(nil),      // 21: drainless.v1.ReleaseDiskResponse
+	(*Vm)(nil),                       // 22: drainless.v1.Vm
+	(*CreateVmRequest)(nil),          // 23: drainless.v1.CreateVmRequest
+	(*ListVmsRequest)(nil),           // 24: drainless.v1.ListVmsRequest
+	(*ListVmsResponse)(nil),          // 25: drainless.v1.ListVmsResponse
+	(*GetVmRequest)(nil),             // 26: drainless.v1.GetVmRequest
+	(*MigrateVmRequest)(nil),         // 27: drainless.v1.MigrateVmRequest
+	(*MigrateVmResponse)(nil),        // 28: drainless.v1.MigrateVmResponse
+	(*StopVmRequest)(nil),            // 29: drainless.v1.StopVmRequest
+	(*StartVmRequest)(nil),           // 30: drainless.v1.StartVmRequest
+	(*DeleteVmRequest)(nil),          // 31: drainless.v1.DeleteVmRequest
+	(*DeleteVmResponse)(nil),         // 32: drainless.v1.DeleteVmResponse
+	(*ControlGuestRequest)(nil),      // 33: drainless.v1.ControlGuestRequest
+	(*Host)(nil),                     // 34: drainless.v1.Host
+	(*ListHostsRequest)(nil),         // 35: drainless.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),        // 36: drainless.v1.ListHostsResponse
+	(*GetHostRequest)(nil),           // 37: drainless.v1.GetHostRequest
+	(*CordonHostsRequest)(nil),       // 38: drainless.v1.CordonHostsRequest
+	(*CordonHostsResponse)(nil),      // 39: drainless.v1.CordonHostsResponse
+	(*UncordonHostsRequest)(nil),     // 40: drainless.v1.UncordonHostsRequest
+	(*UncordonHostsResponse)(nil),    // 41: drainless.v1.UncordonHostsResponse
+	(*DrainHostsRequest)(nil),        // 42: drainless.v1.DrainHostsRequest
+	(*Drain)(nil),                    // 43: drainless.v1.Drain
+	(*DrainBlocker)(nil),             // 44: drainless.v1.DrainBlocker
+	(*GetDrainRequest)(nil),          // 45: drainless.v1.GetDrainRequest
+	(*ConfirmHostDownRequest)(nil),   // 46: drainless.v1.ConfirmHostDownRequest
+	(*WaitForSafeHostsRequest)(nil),  // 47: drainless.v1.WaitForSafeHostsRequest
+	(*WaitForSafeHostsResponse)(nil), // 48: drainless.v1.WaitForSafeHostsResponse
+	(*WavePolicy)(nil),               // 49: drainless.v1.WavePolicy
+	(*StartWaveRequest)(nil),         // 50: drainless.v1.StartWaveRequest
+	(*PlanWaveRequest)(nil),          // 51: drainless.v1.PlanWaveRequest
+	(*WavePlan)(nil),                 // 52: drainless.v1.WavePlan
+	(*Wave)(nil),                     // 53: drainless.v1.Wave
+	(*GetWaveRequest)(nil),           // 54: drainless.v1.GetWaveRequest
+	(*ListWavesRequest)(nil),         // 55: drainless.v1.ListWavesRequest
+	(*ListWavesResponse)(nil),        // 56: drainless.v1.ListWavesResponse
+	(*ControlWaveRequest)(nil),       // 57: drainless.v1.ControlWaveRequest
+	(*WaveHost)(nil),                 // 58: drainless.v1.WaveHost
+	(*ListWaveHostsRequest)(nil),     // 59: drainless.v1.ListWaveHostsRequest
+	(*ListWaveHostsResponse)(nil),    // 60: drainless.v1.ListWaveHostsResponse
+	(*ClaimWaveHostsRequest)(nil),    // 61: drainless.v1.ClaimWaveHostsRequest
+	(*ClaimWaveHostsResponse)(nil),   // 62: drainless.v1.ClaimWaveHostsResponse
+	(*AcknowledgePatchRequest)(nil),  // 63: drainless.v1.AcknowledgePatchRequest
+	(*AcknowledgePatchResponse)(nil), // 64: drainless.v1.AcknowledgePatchResponse
+	(*Migration)(nil),                // 65: drainless.v1.Migration
+	(*ListMigrationsRequest)(nil),    // 66: drainless.v1.ListMigrationsRequest
+	(*ListMigrationsResponse)(nil),   // 67: drainless.v1.ListMigrationsResponse
+	(*GetMigrationRequest)(nil),      // 68: drainless.v1.GetMigrationRequest
+	(*CancelMigrationRequest)(nil),   // 69: drainless.v1.CancelMigrationRequest
+	(*ResolveMigrationRequest)(nil),  // 70: drainless.v1.ResolveMigrationRequest
+	(*Store)(nil),                    // 71: drainless.v1.Store
+	(*ListStoresRequest)(nil),        // 72: drainless.v1.ListStoresRequest
+	(*ListStoresResponse)(nil),       // 73: drainless.v1.ListStoresResponse
+	(*AddStoreRequest)(nil),          // 74: drainless.v1.AddStoreRequest
+	(*RemoveStoreRequest)(nil),       // 75: drainless.v1.RemoveStoreRequest
+	nil,                              // 76: drainless.v1.Host.LabelsEntry
+	nil,                              // 77: drainless.v1.ListHostsRequest.LabelsEntry
+	nil,                              // 78: drainless.v1.StartWaveRequest.LabelsEntry
+	(*VmSpec)(nil),                   // 79: drainless.v1.VmSpec
+	(*HandoffOptions)(nil),           // 80: drainless.v1.HandoffOptions
+	(GuestAction)(0),                 // 81: drainless.v1.GuestAction
+	(HandoffPhase)(0),                // 82: drainless.v1.HandoffPhase
+	(*AttemptResult)(nil),            // 83: drainless.v1.AttemptResult
+	(*GuestStatus)(nil),              // 84: drainless.v1.GuestStatus
 }
 var file_api_v1_operator_proto_depIdxs = []int32{
 	11, // 0: drainless.v1.ClusterStatus.controllers:type_name -> drainless.v1.ControllerStatus
 	6,  // 1: drainless.v1.ListDisksRequest.page:type_name -> drainless.v1.Page
 	12, // 2: drainless.v1.ListDisksResponse.disks:type_name -> drainless.v1.Disk
 	12, // 3: drainless.v1.GrantDiskResponse.disk:type_name -> drainless.v1.Disk
-	77, // 4: drainless.v1.Vm.spec:type_name -> drainless.v1.VmSpec
+	79, // 4: drainless.v1.Vm.spec:type_name -> drainless.v1.VmSpec
 	0,  // 5: drainless.v1.Vm.state:type_name -> drainless.v1.VmState
-	77, // 6: drainless.v1.CreateVmRequest.spec:type_name -> drainless.v1.VmSpec
+	79, // 6: drainless.v1.CreateVmRequest.spec:type_name -> drainless.v1.VmSpec
 	6,  // 7: drainless.v1.ListVmsRequest.page:type_name -> drainless.v1.Page
 	0,  // 8: drainless.v1.ListVmsRequest.states:type_name -> drainless.v1.VmState
-	20, // 9: drainless.v1.ListVmsResponse.vms:type_name -> drainless.v1.Vm
-	78, // 10: drainless.v1.MigrateVmRequest.options:type_name -> drainless.v1.HandoffOptions
-	20, // 11: drainless.v1.MigrateVmResponse.vm:type_name -> drainless.v1.Vm
-	63, // 12: drainless.v1.MigrateVmResponse.attempts:type_name -> drainless.v1.Migration
-	79, // 13: drainless.v1.ControlGuestRequest.action:type_name -> drainless.v1.GuestAction
-	74, // 14: drainless.v1.Host.labels:type_name -> drainless.v1.Host.LabelsEntry
+	22, // 9: drainless.v1.ListVmsResponse.vms:type_name -> drainless.v1.Vm
+	80, // 10: drainless.v1.MigrateVmRequest.options:type_name -> drainless.v1.HandoffOptions
+	22, // 11: drainless.v1.MigrateVmResponse.vm:type_name -> drainless.v1.Vm
+	65, // 12: drainless.v1.MigrateVmResponse.attempts:type_name -> drainless.v1.Migration
+	81, // 13: drainless.v1.ControlGuestRequest.action:type_name -> drainless.v1.GuestAction
+	76, // 14: drainless.v1.Host.labels:type_name -> drainless.v1.Host.LabelsEntry
 	6,  // 15: drainless.v1.ListHostsRequest.page:type_name -> drainless.v1.Page
-	75, // 16: drainless.v1.ListHostsRequest.labels:type_name -> drainless.v1.ListHostsRequest.LabelsEntry
-	32, // 17: drainless.v1.ListHostsResponse.hosts:type_name -> drainless.v1.Host
-	78, // 18: drainless.v1.DrainHostsRequest.options:type_name -> drainless.v1.HandoffOptions
-	78, // 19: drainless.v1.Drain.options:type_name -> drainless.v1.HandoffOptions
-	42, // 20: drainless.v1.Drain.blockers:type_name -> drainless.v1.DrainBlocker
-	78, // 21: drainless.v1.WavePolicy.options:type_name -> drainless.v1.HandoffOptions
-	76, // 22: drainless.v1.StartWaveRequest.labels:type_name -> drainless.v1.StartWaveRequest.LabelsEntry
-	47, // 23: drainless.v1.StartWaveRequest.policy:type_name -> drainless.v1.WavePolicy
-	48, // 24: drainless.v1.PlanWaveRequest.wave:type_name -> drainless.v1.StartWaveRequest
-	47, // 25: drainless.v1.WavePlan.policy:type_name -> drainless.v1.WavePolicy
-	42, // 26: drainless.v1.WavePlan.blockers:type_name -> drainless.v1.DrainBlocker
+	77, // 16: drainless.v1.ListHostsRequest.labels:type_name -> drainless.v1.ListHostsRequest.LabelsEntry
+	34, // 17: drainless.v1.ListHostsResponse.hosts:type_name -> drainless.v1.Host
+	80, // 18: drainless.v1.DrainHostsRequest.options:type_name -> drainless.v1.HandoffOptions
+	80, // 19: drainless.v1.Drain.options:type_name -> drainless.v1.HandoffOptions
+	44, // 20: drainless.v1.Drain.blockers:type_name -> drainless.v1.DrainBlocker
+	80, // 21: drainless.v1.WavePolicy.options:type_name -> drainless.v1.HandoffOptions
+	78, // 22: drainless.v1.StartWaveRequest.labels:type_name -> drainless.v1.StartWaveRequest.LabelsEntry
+	49, // 23: drainless.v1.StartWaveRequest.policy:type_name -> drainless.v1.WavePolicy
+	50, // 24: drainless.v1.PlanWaveRequest.wave:type_name -> drainless.v1.StartWaveRequest
+	49, // 25: drainless.v1.WavePlan.policy:type_name -> drainless.v1.WavePolicy
+	44, // 26: drainless.v1.WavePlan.blockers:type_name -> drainless.v1.DrainBlocker
 	1,  // 27: drainless.v1.Wave.state:type_name -> drainless.v1.WaveState
-	47, // 28: drainless.v1.Wave.policy:type_name -> drainless.v1.WavePolicy
-	41, // 29: drainless.v1.Wave.drain:type_name -> drainless.v1.Drain
-	51, // 30: drainless.v1.ListWavesResponse.waves:type_name -> drainless.v1.Wave
+	49, // 28: drainless.v1.Wave.policy:type_name -> drainless.v1.WavePolicy
+	43, // 29: drainless.v1.Wave.drain:type_name -> drainless.v1.Drain
+	53, // 30: drainless.v1.ListWavesResponse.waves:type_name -> drainless.v1.Wave
 	2,  // 31: drainless.v1.ControlWaveRequest.action:type_name -> drainless.v1.WaveAction
 	3,  // 32: drainless.v1.WaveHost.phase:type_name -> drainless.v1.WaveHostPhase
 	6,  // 33: drainless.v1.ListWaveHostsRequest.page:type_name -> drainless.v1.Page
 	3,  // 34: drainless.v1.ListWaveHostsRequest.phases:type_name -> drainless.v1.WaveHostPhase
-	56, // 35: drainless.v1.ListWaveHostsResponse.hosts:type_name -> drainless.v1.WaveHost
-	78, // 36: drainless.v1.Migration.options:type_name -> drainless.v1.HandoffOptions
+	58, // 35: drainless.v1.ListWaveHostsResponse.hosts:type_name -> drainless.v1.WaveHost
+	80, // 36: drainless.v1.Migration.options:type_name -> drainless.v1.HandoffOptions
 	4,  // 37: drainless.v1.Migration.state:type_name -> drainless.v1.MigrationState
-	80, // 38: drainless.v1.Migration.phase:type_name -> drainless.v1.HandoffPhase
-	81, // 39: drainless.v1.Migration.result:type_name -> drainless.v1.AttemptResult
+	82, // 38: drainless.v1.Migration.phase:type_name -> drainless.v1.HandoffPhase
+	83, // 39: drainless.v1.Migration.result:type_name -> drainless.v1.AttemptResult
 	6,  // 40: drainless.v1.ListMigrationsRequest.page:type_name -> drainless.v1.Page
 	4,  // 41: drainless.v1.ListMigrationsRequest.states:type_name -> drainless.v1.MigrationState
-	63, // 42: drainless.v1.ListMigrationsResponse.migrations:type_name -> drainless.v1.Migration
+	65, // 42: drainless.v1.ListMigrationsResponse.migrations:type_name -> drainless.v1.Migration
 	5,  // 43: drainless.v1.Store.state:type_name -> drainless.v1.StoreState
 	6,  // 44: drainless.v1.ListStoresRequest.page:type_name -> drainless.v1.Page
-	69, // 45: drainless.v1.ListStoresResponse.stores:type_name -> drainless.v1.Store
+	71, // 45: drainless.v1.ListStoresResponse.stores:type_name -> drainless.v1.Store
 	7,  // 46: drainless.v1.OperatorService.GetLeader:input_type -> drainless.v1.GetLeaderRequest
 	9,  // 47: drainless.v1.OperatorService.GetClusterStatus:input_type -> drainless.v1.GetClusterStatusRequest
 	13, // 48: drainless.v1.OperatorService.CreateDisk:input_type -> drainless.v1.CreateDiskRequest
 	14, // 49: drainless.v1.OperatorService.ListDisks:input_type -> drainless.v1.ListDisksRequest
 	16, // 50: drainless.v1.OperatorService.DeleteDisk:input_type -> drainless.v1.DeleteDiskRequest
 	18, // 51: drainless.v1.OperatorService.GrantDisk:input_type -> drainless.v1.GrantDiskRequest
-	21, // 52: drainless.v1.OperatorService.CreateVm:input_type -> drainless.v1.CreateVmRequest
-	22, // 53: drainless.v1.OperatorService.ListVms:input_type -> drainless.v1.ListVmsRequest
-	24, // 54: drainless.v1.OperatorService.GetVm:input_type -> drainless.v1.GetVmRequest
-	25, // 55: drainless.v1.OperatorService.MigrateVm:input_type -> drainless.v1.MigrateVmRequest
-	27, // 56: drainless.v1.OperatorService.StopVm:input_type -> drainless.v1.StopVmRequest
-	28, // 57: drainless.v1.OperatorService.StartVm:input_type -> drainless.v1.StartVmRequest
-	29, // 58: drainless.v1.OperatorService.DeleteVm:input_type -> drainless.v1.DeleteVmRequest
-	31, // 59: drainless.v1.OperatorService.ControlGuest:input_type -> drainless.v1.ControlGuestRequest
-	33, // 60: drainless.v1.OperatorService.ListHosts:input_type -> drainless.v1.ListHostsRequest
-	35, // 61: drainless.v1.OperatorService.GetHost:input_type -> drainless.v1.GetHostRequest
-	36, // 62: drainless.v1.OperatorService.CordonHosts:input_type -> drainless.v1.CordonHostsRequest
-	38, // 63: drainless.v1.OperatorService.UncordonHosts:input_type -> drainless.v1.UncordonHostsRequest
-	40, // 64: drainless.v1.OperatorService.DrainHosts:input_type -> drainless.v1.DrainHostsRequest
-	43, // 65: drainless.v1.OperatorService.GetDrain:input_type -> drainless.v1.GetDrainRequest
-	44, // 66: drainless.v1.OperatorService.ConfirmHostDown:input_type -> drainless.v1.ConfirmHostDownRequest
-	45, // 67: drainless.v1.OperatorService.WaitForSafeHosts:input_type -> drainless.v1.WaitForSafeHostsRequest
-	49, // 68: drainless.v1.OperatorService.PlanWave:input_type -> drainless.v1.PlanWaveRequest
-	48, // 69: drainless.v1.OperatorService.StartWave:input_type -> drainless.v1.StartWaveRequest
-	52, // 70: drainless.v1.OperatorService.GetWave:input_type -> drainless.v1.GetWaveRequest
-	53, // 71: drainless.v1.OperatorService.ListWaves:input_type -> drainless.v1.ListWavesRequest
-	55, // 72: drainless.v1.OperatorService.ControlWave:input_type -> drainless.v1.ControlWaveRequest
-	57, // 73: drainless.v1.OperatorService.ListWaveHosts:input_type -> drainless.v1.ListWaveHostsRequest
-	59, // 74: drainless.v1.OperatorService.ClaimWaveHosts:input_type -> drainless.v1.ClaimWaveHostsRequest
-	61, // 75: drainless.v1.OperatorService.AcknowledgePatch:input_type -> drainless.v1.AcknowledgePatchRequest
-	64, // 76: drainless.v1.OperatorService.ListMigrations:input_type -> drainless.v1.ListMigrationsRequest
-	66, // 77: drainless.v1.OperatorService.GetMigration:input_type -> drainless.v1.GetMigrationRequest
-	67, // 78: drainless.v1.OperatorService.CancelMigration:input_type -> drainless.v1.CancelMigrationRequest
-	68, // 79: drainless.v1.OperatorService.ResolveMigration:input_type -> drainless.v1.ResolveMigrationRequest
-	70, // 80: drainless.v1.OperatorService.ListStores:input_type -> drainless.v1.ListStoresRequest
-	72, // 81: drainless.v1.OperatorService.AddStore:input_type -> drainless.v1.AddStoreRequest
-	73, // 82: drainless.v1.OperatorService.RemoveStore:input_type -> drainless.v1.RemoveStoreRequest
-	8,  // 83: drainless.v1.OperatorService.GetLeader:output_type -> drainless.v1.GetLeaderResponse
-	10, // 84: drainless.v1.OperatorService.GetClusterStatus:output_type -> drainless.v1.ClusterStatus
-	12, // 85: drainless.v1.OperatorService.CreateDisk:output_type -> drainless.v1.Disk
-	15, // 86: drainless.v1.OperatorService.ListDisks:output_type -> drainless.v1.ListDisksResponse
-	17, // 87: drainless.v1.OperatorService.DeleteDisk:output_type -> drainless.v1.DeleteDiskResponse
-	19, // 88: drainless.v1.OperatorService.GrantDisk:output_type -> drainless.v1.GrantDiskResponse
-	20, // 89: drainless.v1.OperatorService.CreateVm:output_type -> drainless.v1.Vm
-	23, // 90: drainless.v1.OperatorService.ListVms:output_type -> drainless.v1.ListVmsResponse
-	20, // 91: drainless.v1.OperatorService.GetVm:output_type -> drainless.v1.Vm
-	26, // 92: drainless.v1.OperatorService.MigrateVm:output_type -> drainless.v1.MigrateVmResponse
-	20, // 93: drainless.v1.OperatorService.StopVm:output_type -> drainless.v1.Vm
-	20, // 94: drainless.v1.OperatorService.StartVm:output_type -> drainless.v1.Vm
-	30, // 95: drainless.v1.OperatorService.DeleteVm:output_type -> drainless.v1.DeleteVmResponse
-	82, // 96: drainless.v1.OperatorService.ControlGuest:output_type -> drainless.v1.GuestStatus
-	34, // 97: drainless.v1.OperatorService.ListHosts:output_type -> drainless.v1.ListHostsResponse
-	32, // 98: drainless.v1.OperatorService.GetHost:output_type -> drainless.v1.Host
-	37, // 99: drainless.v1.OperatorService.CordonHosts:output_type -> drainless.v1.CordonHostsResponse
-	39, // 100: drainless.v1.OperatorService.UncordonHosts:output_type -> drainless.v1.UncordonHostsResponse
-	41, // 101: drainless.v1.OperatorService.DrainHosts:output_type -> drainless.v1.Drain
-	41, // 102: drainless.v1.OperatorService.GetDrain:output_type -> drainless.v1.Drain
-	32, // 103: drainless.v1.OperatorService.ConfirmHostDown:output_type -> drainless.v1.Host
-	46, // 104: drainless.v1.OperatorService.WaitForSafeHosts:output_type -> drainless.v1.WaitForSafeHostsResponse
-	50, // 105: drainless.v1.OperatorService.PlanWave:output_type -> drainless.v1.WavePlan
-	51, // 106: drainless.v1.OperatorService.StartWave:output_type -> drainless.v1.Wave
-	51, // 107: drainless.v1.OperatorService.GetWave:output_type -> drainless.v1.Wave
-	54, // 108: drainless.v1.OperatorService.ListWaves:output_type -> drainless.v1.ListWavesResponse
-	51, // 109: drainless.v1.OperatorService.ControlWave:output_type -> drainless.v1.Wave
-	58, // 110: drainless.v1.OperatorService.ListWaveHosts:output_type -> drainless.v1.ListWaveHostsResponse
-	60, // 111: drainless.v1.OperatorService.ClaimWaveHosts:output_type -> drainless.v1.ClaimWaveHostsResponse
-	62, // 112: drainless.v1.OperatorService.AcknowledgePatch:output_type -> drainless.v1.AcknowledgePatchResponse
-	65, // 113: drainless.v1.OperatorService.ListMigrations:output_type -> drainless.v1.ListMigrationsResponse
-	63, // 114: drainless.v1.OperatorService.GetMigration:output_type -> drainless.v1.Migration
-	63, // 115: drainless.v1.OperatorService.CancelMigration:output_type -> drainless.v1.Migration
-	20, // 116: drainless.v1.OperatorService.ResolveMigration:output_type -> drainless.v1.Vm
-	71, // 117: drainless.v1.OperatorService.ListStores:output_type -> drainless.v1.ListStoresResponse
-	69, // 118: drainless.v1.OperatorService.AddStore:output_type -> drainless.v1.Store
-	69, // 119: drainless.v1.OperatorService.RemoveStore:output_type -> drainless.v1.Store
-	83, // [83:120] is the sub-list for method output_type
-	46, // [46:83] is the sub-list for method input_type
+	20, // 52: drainless.v1.OperatorService.ReleaseDisk:input_type -> drainless.v1.ReleaseDiskRequest
+	23, // 53: drainless.v1.OperatorService.CreateVm:input_type -> drainless.v1.CreateVmRequest
+	24, // 54: drainless.v1.OperatorService.ListVms:input_type -> drainless.v1.ListVmsRequest
+	26, // 55: drainless.v1.OperatorService.GetVm:input_type -> drainless.v1.GetVmRequest
+	27, // 56: drainless.v1.OperatorService.MigrateVm:input_type -> drainless.v1.MigrateVmRequest
+	29, // 57: drainless.v1.OperatorService.StopVm:input_type -> drainless.v1.StopVmRequest
+	30, // 58: drainless.v1.OperatorService.StartVm:input_type -> drainless.v1.StartVmRequest
+	31, // 59: drainless.v1.OperatorService.DeleteVm:input_type -> drainless.v1.DeleteVmRequest
+	33, // 60: drainless.v1.OperatorService.ControlGuest:input_type -> drainless.v1.ControlGuestRequest
+	35, // 61: drainless.v1.OperatorService.ListHosts:input_type -> drainless.v1.ListHostsRequest
+	37, // 62: drainless.v1.OperatorService.GetHost:input_type -> drainless.v1.GetHostRequest
+	38, // 63: drainless.v1.OperatorService.CordonHosts:input_type -> drainless.v1.CordonHostsRequest
+	40, // 64: drainless.v1.OperatorService.UncordonHosts:input_type -> drainless.v1.UncordonHostsRequest
+	42, // 65: drainless.v1.OperatorService.DrainHosts:input_type -> drainless.v1.DrainHostsRequest
+	45, // 66: drainless.v1.OperatorService.GetDrain:input_type -> drainless.v1.GetDrainRequest
+	46, // 67: drainless.v1.OperatorService.ConfirmHostDown:input_type -> drainless.v1.ConfirmHostDownRequest
+	47, // 68: drainless.v1.OperatorService.WaitForSafeHosts:input_type -> drainless.v1.WaitForSafeHostsRequest
+	51, // 69: drainless.v1.OperatorService.PlanWave:input_type -> drainless.v1.PlanWaveRequest
+	50, // 70: drainless.v1.OperatorService.StartWave:input_type -> drainless.v1.StartWaveRequest
+	54, // 71: drainless.v1.OperatorService.GetWave:input_type -> drainless.v1.GetWaveRequest
+	55, // 72: drainless.v1.OperatorService.ListWaves:input_type -> drainless.v1.ListWavesRequest
+	57, // 73: drainless.v1.OperatorService.ControlWave:input_type -> drainless.v1.ControlWaveRequest
+	59, // 74: drainless.v1.OperatorService.ListWaveHosts:input_type -> drainless.v1.ListWaveHostsRequest
+	61, // 75: drainless.v1.OperatorService.ClaimWaveHosts:input_type -> drainless.v1.ClaimWaveHostsRequest
+	63, // 76: drainless.v1.OperatorService.AcknowledgePatch:input_type -> drainless.v1.AcknowledgePatchRequest
+	66, // 77: drainless.v1.OperatorService.ListMigrations:input_type -> drainless.v1.ListMigrationsRequest
+	68, // 78: drainless.v1.OperatorService.GetMigration:input_type -> drainless.v1.GetMigrationRequest
+	69, // 79: drainless.v1.OperatorService.CancelMigration:input_type -> drainless.v1.CancelMigrationRequest
+	70, // 80: drainless.v1.OperatorService.ResolveMigration:input_type -> drainless.v1.ResolveMigrationRequest
+	72, // 81: drainless.v1.OperatorService.ListStores:input_type -> drainless.v1.ListStoresRequest
+	74, // 82: drainless.v1.OperatorService.AddStore:input_type -> drainless.v1.AddStoreRequest
+	75, // 83: drainless.v1.OperatorService.RemoveStore:input_type -> drainless.v1.RemoveStoreRequest
+	8,  // 84: drainless.v1.OperatorService.GetLeader:output_type -> drainless.v1.GetLeaderResponse
+	10, // 85: drainless.v1.OperatorService.GetClusterStatus:output_type -> drainless.v1.ClusterStatus
+	12, // 86: drainless.v1.OperatorService.CreateDisk:output_type -> drainless.v1.Disk
+	15, // 87: drainless.v1.OperatorService.ListDisks:output_type -> drainless.v1.ListDisksResponse
+	17, // 88: drainless.v1.OperatorService.DeleteDisk:output_type -> drainless.v1.DeleteDiskResponse
+	19, // 89: drainless.v1.OperatorService.GrantDisk:output_type -> drainless.v1.GrantDiskResponse
+	21, // 90: drainless.v1.OperatorService.ReleaseDisk:output_type -> drainless.v1.ReleaseDiskResponse
+	22, // 91: drainless.v1.OperatorService.CreateVm:output_type -> drainless.v1.Vm
+	25, // 92: drainless.v1.OperatorService.ListVms:output_type -> drainless.v1.ListVmsResponse
+	22, // 93: drainless.v1.OperatorService.GetVm:output_type -> drainless.v1.Vm
+	28, // 94: drainless.v1.OperatorService.MigrateVm:output_type -> drainless.v1.MigrateVmResponse
+	22, // 95: drainless.v1.OperatorService.StopVm:output_type -> drainless.v1.Vm
+	22, // 96: drainless.v1.OperatorService.StartVm:output_type -> drainless.v1.Vm
+	32, // 97: drainless.v1.OperatorService.DeleteVm:output_type -> drainless.v1.DeleteVmResponse
+	84, // 98: drainless.v1.OperatorService.ControlGuest:output_type -> drainless.v1.GuestStatus
+	36, // 99: drainless.v1.OperatorService.ListHosts:output_type -> drainless.v1.ListHostsResponse
+	34, // 100: drainless.v1.OperatorService.GetHost:output_type -> drainless.v1.Host
+	39, // 101: drainless.v1.OperatorService.CordonHosts:output_type -> drainless.v1.CordonHostsResponse
+	41, // 102: drainless.v1.OperatorService.UncordonHosts:output_type -> drainless.v1.UncordonHostsResponse
+	43, // 103: drainless.v1.OperatorService.DrainHosts:output_type -> drainless.v1.Drain
+	43, // 104: drainless.v1.OperatorService.GetDrain:output_type -> drainless.v1.Drain
+	34, // 105: drainless.v1.OperatorService.ConfirmHostDown:output_type -> drainless.v1.Host
+	48, // 106: drainless.v1.OperatorService.WaitForSafeHosts:output_type -> drainless.v1.WaitForSafeHostsResponse
+	52, // 107: drainless.v1.OperatorService.PlanWave:output_type -> drainless.v1.WavePlan
+	53, // 108: drainless.v1.OperatorService.StartWave:output_type -> drainless.v1.Wave
+	53, // 109: drainless.v1.OperatorService.GetWave:output_type -> drainless.v1.Wave
+	56, // 110: drainless.v1.OperatorService.ListWaves:output_type -> drainless.v1.ListWavesResponse
+	53, // 111: drainless.v1.OperatorService.ControlWave:output_type -> drainless.v1.Wave
+	60, // 112: drainless.v1.OperatorService.ListWaveHosts:output_type -> drainless.v1.ListWaveHostsResponse
+	62, // 113: drainless.v1.OperatorService.ClaimWaveHosts:output_type -> drainless.v1.ClaimWaveHostsResponse
+	64, // 114: drainless.v1.OperatorService.AcknowledgePatch:output_type -> drainless.v1.AcknowledgePatchResponse
+	67, // 115: drainless.v1.OperatorService.ListMigrations:output_type -> drainless.v1.ListMigrationsResponse
+	65, // 116: drainless.v1.OperatorService.GetMigration:output_type -> drainless.v1.Migration
+	65, // 117: drainless.v1.OperatorService.CancelMigration:output_type -> drainless.v1.Migration
+	22, // 118: drainless.v1.OperatorService.ResolveMigration:output_type -> drainless.v1.Vm
+	73, // 119: drainless.v1.OperatorService.ListStores:output_type -> drainless.v1.ListStoresResponse
+	71, // 120: drainless.v1.OperatorService.AddStore:output_type -> drainless.v1.Store
+	71, // 121: drainless.v1.OperatorService.RemoveStore:output_type -> drainless.v1.Store
+	84, // [84:122] is the sub-list for method output_type
+	46, // [46:84] is the sub-list for method input_type
 	46, // [46:46] is the sub-list for extension type_name
 	46, // [46:46] is the sub-list for extension extendee
 	0,  // [0:46] is the sub-list for field type_name
@@ -6102,14 +6210,14 @@ func file_api_v1_operator_proto_init() {
 		return
 	}
 	file_api_v1_types_proto_init()
-	file_api_v1_operator_proto_msgTypes[41].OneofWrappers = []any{}
+	file_api_v1_operator_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_operator_proto_rawDesc), len(file_api_v1_operator_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   71,
+			NumMessages:   73,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -37,6 +37,7 @@ const (
 	OperatorService_ListDisks_FullMethodName        = "/drainless.v1.OperatorService/ListDisks"
 	OperatorService_DeleteDisk_FullMethodName       = "/drainless.v1.OperatorService/DeleteDisk"
 	OperatorService_GrantDisk_FullMethodName        = "/drainless.v1.OperatorService/GrantDisk"
+	OperatorService_ReleaseDisk_FullMethodName      = "/drainless.v1.OperatorService/ReleaseDisk"
 	OperatorService_CreateVm_FullMethodName         = "/drainless.v1.OperatorService/CreateVm"
 	OperatorService_ListVms_FullMethodName          = "/drainless.v1.OperatorService/ListVms"
 	OperatorService_GetVm_FullMethodName            = "/drainless.v1.OperatorService/GetVm"
@@ -83,6 +84,8 @@ type OperatorServiceClient interface {
 	// Gives the caller the next grant of a disk that is not in use, for an import or
 	// an export. Any later grant, such as that of a VM's start, fences it.
 	GrantDisk(ctx context.Context, in *GrantDiskRequest, opts ...grpc.CallOption) (*GrantDiskResponse, error)
+	// Ends an import or an export, and keeps its store state for the disk's next user.
+	ReleaseDisk(ctx context.Context, in *ReleaseDiskRequest, opts ...grpc.CallOption) (*ReleaseDiskResponse, error)
 	// Concurrent calls share etcd transactions, so create many VMs with many calls at once.
 	CreateVm(ctx context.Context, in *CreateVmRequest, opts ...grpc.CallOption) (*Vm, error)
 	ListVms(ctx context.Context, in *ListVmsRequest, opts ...grpc.CallOption) (*ListVmsResponse, error)
@@ -190,6 +193,16 @@ func (c *operatorServiceClient) GrantDisk(ctx context.Context, in *GrantDiskRequ
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GrantDiskResponse)
 	err := c.cc.Invoke(ctx, OperatorService_GrantDisk_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorServiceClient) ReleaseDisk(ctx context.Context, in *ReleaseDiskRequest, opts ...grpc.CallOption) (*ReleaseDiskResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReleaseDiskResponse)
+	err := c.cc.Invoke(ctx, OperatorService_ReleaseDisk_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -519,6 +532,8 @@ type OperatorServiceServer interface {
 	// Gives the caller the next grant of a disk that is not in use, for an import or
 	// an export. Any later grant, such as that of a VM's start, fences it.
 	GrantDisk(context.Context, *GrantDiskRequest) (*GrantDiskResponse, error)
+	// Ends an import or an export, and keeps its store state for the disk's next user.
+	ReleaseDisk(context.Context, *ReleaseDiskRequest) (*ReleaseDiskResponse, error)
 	// Concurrent calls share etcd transactions, so create many VMs with many calls at once.
 	CreateVm(context.Context, *CreateVmRequest) (*Vm, error)
 	ListVms(context.Context, *ListVmsRequest) (*ListVmsResponse, error)
@@ -589,6 +604,9 @@ func (UnimplementedOperatorServiceServer) DeleteDisk(context.Context, *DeleteDis
 }
 func (UnimplementedOperatorServiceServer) GrantDisk(context.Context, *GrantDiskRequest) (*GrantDiskResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GrantDisk not implemented")
+}
+func (UnimplementedOperatorServiceServer) ReleaseDisk(context.Context, *ReleaseDiskRequest) (*ReleaseDiskResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReleaseDisk not implemented")
 }
 func (UnimplementedOperatorServiceServer) CreateVm(context.Context, *CreateVmRequest) (*Vm, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateVm not implemented")
@@ -808,6 +826,24 @@ func _OperatorService_GrantDisk_Handler(srv interface{}, ctx context.Context, de
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(OperatorServiceServer).GrantDisk(ctx, req.(*GrantDiskRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _OperatorService_ReleaseDisk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReleaseDiskRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).ReleaseDisk(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_ReleaseDisk_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).ReleaseDisk(ctx, req.(*ReleaseDiskRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1400,6 +1436,10 @@ var OperatorService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GrantDisk",
 			Handler:    _OperatorService_GrantDisk_Handler,
+		},
+		{
+			MethodName: "ReleaseDisk",
+			Handler:    _OperatorService_ReleaseDisk_Handler,
 		},
 		{
 			MethodName: "CreateVm",

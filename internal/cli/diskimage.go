@@ -119,6 +119,9 @@ func copyDisk(command *cobra.Command, client *apiclient.Client, name, pastVerb s
 	if err != nil {
 		return fmt.Errorf("disk %s: %w", name, err)
 	}
+	if _, err := client.ReleaseDisk(ctx, &apiv1.ReleaseDiskRequest{DiskId: grant.Disk.Id, StoreState: disk.ExportState()}); err != nil {
+		command.PrintErrf("The copy is complete, but the controller did not take the store state of disk %s: %v\n", name, err)
+	}
 	result := map[string]any{"disk": name, "size_bytes": grant.Disk.SizeBytes, "data_bytes": progress.DataBytes.Load()}
 	return printResult(command, result, "%s", describe(ctx))
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	apiv1 "drainless/api/v1"
@@ -22,9 +23,10 @@ const quorumTimeout = 30 * time.Second
 // Disk is a disk that this process has fenced.
 type Disk struct {
 	// ctx ends, with the cause, when the disk can no longer be used.
-	ctx       context.Context
-	session   vdisk.Session
-	sizeBytes int64
+	ctx        context.Context
+	attachment *client.Attachment
+	session    vdisk.Session
+	sizeBytes  int64
 }
 
 // Attach takes over the disk of a grant, until ctx ends. Closing storePool releases it.
@@ -42,6 +44,9 @@ func Attach(ctx context.Context, storePool *pool.Pool, grant *apiv1.GrantDiskRes
 		fail(err)
 		return nil, err
 	}
+	if err := attachment.ImportPositions(grant.PreviousStoreState); err != nil {
+		slog.Warn("ignoring the previous store state", "error", err)
+	}
 	go watchQuorum(ctx, attachment, fail)
 	registered := make(chan error, 1)
 	attachment.Register(func(_ client.Registration, err error) { registered <- err })
@@ -53,7 +58,7 @@ func Attach(ctx context.Context, storePool *pool.Pool, grant *apiv1.GrantDiskRes
 	if _, isTooLow := errors.AsType[*client.GrantTooLowError](err); isTooLow {
 		err = fmt.Errorf("%w, so the disk may be in use", err)
 	}
-	d := &Disk{ctx: ctx, sizeBytes: int64(grant.Disk.GetSizeBytes())}
+	d := &Disk{ctx: ctx, attachment: attachment, sizeBytes: int64(grant.Disk.GetSizeBytes())}
 	if err == nil {
 		d.session, err = attachment.Start(vdisk.StartRecovery, func(finished []*vdisk.Request) {
 			for _, request := range finished {
@@ -68,6 +73,9 @@ func Attach(ctx context.Context, storePool *pool.Pool, grant *apiv1.GrantDiskRes
 	d.session.EndReplay()
 	return d, d.wait(held)
 }
+
+// ExportState returns the store state for ReleaseDisk.
+func (d *Disk) ExportState() []byte { return d.attachment.ExportState() }
 
 // watchQuorum fails a copy that would otherwise wait for the store without limit.
 func watchQuorum(ctx context.Context, attachment *client.Attachment, fail context.CancelCauseFunc) {

@@ -340,6 +340,7 @@ func (c *vmCopy) controlGuest(action apiv1.GuestAction) (status *apiv1.GuestStat
 // Destroy implements handoff.Copy.
 func (c *vmCopy) Destroy(isGraceful bool, done func()) {
 	lastTransfer := c.transfer
+	var storeStates [][]byte
 	go c.vm.runWork(func() error {
 		if isGraceful {
 			c.shutDownGuest()
@@ -357,12 +358,17 @@ func (c *vmCopy) Destroy(isGraceful bool, done func()) {
 		if lastTransfer != nil {
 			<-lastTransfer.closed
 		}
+		for _, d := range c.disks {
+			storeStates = append(storeStates, d.attachment.ExportState())
+		}
 		return c.releaseResources()
 	}, func(err error) {
 		if err != nil {
 			c.vm.logger.Warn("could not release all resources of a copy", "error", err)
 		}
+		c.vm.finalStoreStates = storeStates
 		done()
+		c.vm.finalStoreStates = nil
 	})
 }
 

@@ -82,6 +82,9 @@ func (d *disk) attachStorage(statePath string, assignment *apiv1.DiskAssignment)
 		return err
 	}
 	d.closers = append(d.closers, func() error { d.attachment.Close(); return nil })
+	if err := d.attachment.ImportPositions(assignment.PreviousStoreState); err != nil {
+		owner.vm.logger.Warn("ignoring the previous store state", "disk", d.spec.Name, "error", err)
+	}
 	return nil
 }
 

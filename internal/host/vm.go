@@ -26,6 +26,8 @@ type vm struct {
 	// nextStep is the first blocking step of the exchange that the current holder of
 	// the mutex has requested.
 	nextStep func()
+	// finalStoreStates is set while the Machine handles the end of a copy.
+	finalStoreStates [][]byte
 }
 
 // newVM is called with agent.mutex held.
@@ -138,6 +140,9 @@ func (v *vm) CreateCopy(assignment *apiv1.Assignment, isIncoming bool, done func
 
 // ReportCopy implements handoff.Environment.
 func (v *vm) ReportCopy(report *apiv1.CopyReport) {
+	if report.HasEndedHere {
+		report.StoreStates = v.finalStoreStates
+	}
 	v.session.enqueue(&apiv1.HostMessage{Body: &apiv1.HostMessage_Copy{Copy: report}})
 }
 

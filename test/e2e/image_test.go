@@ -79,6 +79,14 @@ func TestImagesAreCopiedUnderTheFence(t *testing.T) {
 	_, err = attachImageDisk(t, cluster, unused)
 	require.ErrorContains(t, err, "may be in use")
 
+	release := &apiv1.ReleaseDiskRequest{DiskId: unused.Disk.Id, StoreState: make([]byte, 16<<10+1)}
+	_, err = cluster.Operator.ReleaseDisk(t.Context(), release)
+	require.ErrorContains(t, err, "expected 1 to 16384")
+	release.StoreState = exporter.ExportState()
+	_, err = cluster.Operator.ReleaseDisk(t.Context(), release)
+	require.NoError(t, err)
+	require.Equal(t, release.StoreState, requestGrant().PreviousStoreState)
+
 	// A VM's start waits for no operator, and fences it.
 	_, err = cluster.Operator.CreateVm(t.Context(), &apiv1.CreateVmRequest{Wait: true, Spec: &apiv1.VmSpec{
 		Name: vmName, MemoryBytes: 16 << 20, Disks: []*apiv1.DiskSpec{{Name: "image"}},

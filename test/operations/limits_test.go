@@ -22,7 +22,7 @@ import (
 const memoryCapBytes = 512 << 20
 
 // TestLimitsRefuseUnderAMemoryCap covers the table of limits in docs/security.md,
-// apart from the metrics request, which checkMetrics has, and the size of a group.
+// apart from the metrics request, which checkMetrics has, and the limits on a group and a store state.
 func TestLimitsRefuseUnderAMemoryCap(t *testing.T) {
 	cluster, s := startCluster(t, localcluster.Config{})
 	controller := cluster.GetNode("controller-0")

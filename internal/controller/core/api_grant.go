@@ -28,11 +28,35 @@ func (c *Core) GrantDisk(request *apiv1.GrantDiskRequest, operatorName string) (
 		c.save(v.Vm)
 	}
 	c.endGroup()
-	response := &apiv1.GrantDiskResponse{Disk: d.buildView(), Grant: vdisk.SignToken(c.config.Signer, grant)}
+	response := &apiv1.GrantDiskResponse{Disk: d.buildView(), Grant: vdisk.SignToken(c.config.Signer, grant), PreviousStoreState: d.StoreState}
 	for _, s := range d.segments {
 		response.Segments = append(response.Segments, c.signSegment(s))
 	}
 	return response, nil
+}
+
+// ReleaseDisk implements the operator API. The state is true evidence whenever it
+// arrives, so a late or repeated call is harmless.
+func (c *Core) ReleaseDisk(request *apiv1.ReleaseDiskRequest) (*apiv1.ReleaseDiskResponse, error) {
+	defer c.endGroup()
+	if d := c.disks[request.DiskId]; d != nil {
+		if err := c.saveStoreState(d, request.StoreState); err != nil {
+			return nil, err
+		}
+	}
+	return &apiv1.ReleaseDiskResponse{}, nil
+}
+
+// saveStoreState keeps the positions that the last user of a disk was acknowledged.
+// Nobody else may know the latest ones, so they go to the next user.
+func (c *Core) saveStoreState(d *disk, state []byte) error {
+	const maxStoreStateBytes = 16 << 10
+	if len(state) == 0 || len(state) > maxStoreStateBytes {
+		return newInvalidError("the store state of disk %q has %d bytes, expected 1 to %d", d.Name, len(state), maxStoreStateBytes)
+	}
+	d.StoreState = state
+	c.save(d.Disk)
+	return nil
 }
 
 // mayUseDisks reports whether a copy of the VM runs, may run again or is about to.

@@ -130,6 +130,11 @@ func (c *Core) noteCopyReport(v *vm, h *host, report *apiv1.CopyReport) {
 		c.setOwner(v, h, report)
 	}
 	if c.getOwner(v) == h && v.Owner.GrantNumber == report.GrantNumber {
+		for index, state := range report.StoreStates[:min(len(report.StoreStates), len(v.disks))] {
+			if err := c.saveStoreState(v.disks[index], state); err != nil {
+				c.config.Logger.Warn("ignoring a host's store state", "host", h.Name, "error", err)
+			}
+		}
 		c.endOwner(v, fmt.Sprintf("the VM ended on %s: %s", h.Name, truncateReason(report.Reason)))
 	}
 }
@@ -375,6 +380,9 @@ func (c *Core) buildAssignment(v *vm, holder *record.Holder) *apiv1.Assignment {
 	for _, d := range v.disks {
 		grant := vdisk.Grant{Disk: vdisk.ID(d.Id), Number: holder.GrantNumber, Host: holder.Host, BootID: holder.BootId, Attempt: holder.AttemptId}
 		diskAssignment := &apiv1.DiskAssignment{Grant: vdisk.SignToken(c.config.Signer, grant)}
+		if holder.AttemptId == v.Start.GetTarget().GetAttemptId() {
+			diskAssignment.PreviousStoreState = d.StoreState
+		}
 		for _, s := range d.segments {
 			diskAssignment.Segments = append(diskAssignment.Segments, c.signSegment(s))
 		}

@@ -103,6 +103,10 @@ func (s *Service) GrantDisk(ctx context.Context, request *apiv1.GrantDiskRequest
 	})
 }
 
+func (s *Service) ReleaseDisk(ctx context.Context, request *apiv1.ReleaseDiskRequest) (*apiv1.ReleaseDiskResponse, error) {
+	return serveCall(ctx, s, request, callOptions{}, (*core.Core).ReleaseDisk)
+}
+
 func (s *Service) CreateVm(ctx context.Context, request *apiv1.CreateVmRequest) (*apiv1.Vm, error) {
 	return serveQuery(ctx, s, request, callOptions{needsWarmup: true}, (*core.Core).CreateVM)
 }

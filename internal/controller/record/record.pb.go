@@ -967,8 +967,10 @@ type Disk struct {
 	// The highest grant under the VMs that have detached it.
 	LastGrantNumber uint32     `protobuf:"varint,6,opt,name=last_grant_number,json=lastGrantNumber,proto3" json:"last_grant_number,omitempty"`
 	Segments        []*Segment `protobuf:"bytes,7,rep,name=segments,proto3" json:"segments,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The store client's final state under the last grant that ended with a report.
+	StoreState    []byte `protobuf:"bytes,8,opt,name=store_state,json=storeState,proto3" json:"store_state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Disk) Reset() {
@@ -1046,6 +1048,13 @@ func (x *Disk) GetLastGrantNumber() uint32 {
 func (x *Disk) GetSegments() []*Segment {
 	if x != nil {
 		return x.Segments
+	}
+	return nil
+}
+
+func (x *Disk) GetStoreState() []byte {
+	if x != nil {
+		return x.StoreState
 	}
 	return nil
 }
@@ -1561,7 +1570,7 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\x0estays_cordoned\x18\x03 \x01(\bR\rstaysCordoned\x12 \n" +
 	"\fsafe_boot_id\x18\x04 \x01(\x06R\n" +
 	"safeBootId\x12\x19\n" +
-	"\bclaim_id\x18\x05 \x01(\x06R\aclaimId\"\xfa\x01\n" +
+	"\bclaim_id\x18\x05 \x01(\x06R\aclaimId\"\x9b\x02\n" +
 	"\x04Disk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1570,7 +1579,9 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\rsegment_bytes\x18\x04 \x01(\x04R\fsegmentBytes\x12$\n" +
 	"\x0ecreate_unix_ns\x18\x05 \x01(\x03R\fcreateUnixNs\x12*\n" +
 	"\x11last_grant_number\x18\x06 \x01(\rR\x0flastGrantNumber\x128\n" +
-	"\bsegments\x18\a \x03(\v2\x1c.drainless.record.v1.SegmentR\bsegments\"\x8f\x02\n" +
+	"\bsegments\x18\a \x03(\v2\x1c.drainless.record.v1.SegmentR\bsegments\x12\x1f\n" +
+	"\vstore_state\x18\b \x01(\fR\n" +
+	"storeState\"\x8f\x02\n" +
 	"\aSegment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x125\n" +
 	"\amembers\x18\x02 \x03(\v2\x1b.drainless.record.v1.MemberR\amembers\x12'\n" +

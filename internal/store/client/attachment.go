@@ -201,6 +201,24 @@ func (a *Attachment) ImportState(exported []byte) error {
 	return a.state.adopt(exported, a.grant)
 }
 
+// ImportPositions takes only the positions from an earlier owner's ExportState,
+// before a cold start. It does nothing if exported is empty, or after a Start.
+func (a *Attachment) ImportPositions(exported []byte) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.isClosed {
+		return ErrClosed
+	}
+	if len(exported) == 0 || a.state.getEpoch() != 0 {
+		return nil
+	}
+	if err := a.state.checkExported(exported, a.grant.Disk); err != nil {
+		return err
+	}
+	a.state.adoptPositions(exported)
+	return nil
+}
+
 // UpdateSegments installs the configurations that are newer than the current ones.
 func (a *Attachment) UpdateSegments(tokens [][]byte) error {
 	for _, token := range tokens {

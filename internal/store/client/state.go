@@ -187,37 +187,54 @@ func (s durableState) export() []byte {
 	return exported
 }
 
-// adopt replaces the state with that of the holder of a lower grant. A crash in
-// the middle leaves recovery pending.
-func (s durableState) adopt(exported []byte, grant vdisk.Grant) error {
-	// Version 1 has no tags, which therefore read as zero.
-	getWord := func(index int) uint64 {
-		if (index+1)*wordBytes > len(exported) {
-			return 0
-		}
-		return binary.LittleEndian.Uint64(exported[index*wordBytes:])
+// exportedState is the result of export.
+type exportedState []byte
+
+// getWord returns zero beyond the end, as for the tags of version 1.
+func (e exportedState) getWord(index int) uint64 {
+	if (index+1)*wordBytes > len(e) {
+		return 0
 	}
-	if err := checkStateHeader(getWord(wordFormat), vdisk.ID(getWord(wordDisk)), grant.Disk); err != nil {
+	return binary.LittleEndian.Uint64(e[index*wordBytes:])
+}
+
+func (s durableState) checkExported(exported exportedState, disk vdisk.ID) error {
+	if err := checkStateHeader(exported.getWord(wordFormat), vdisk.ID(exported.getWord(wordDisk)), disk); err != nil {
 		return err
 	}
-	if expectedBytes := s.getExportedBytes(getWord(wordFormat)); len(exported) != expectedBytes {
+	if expectedBytes := s.getExportedBytes(exported.getWord(wordFormat)); len(exported) != expectedBytes {
 		return fmt.Errorf("exported store state has %d bytes, expected %d", len(exported), expectedBytes)
 	}
-	if epoch := max(vdisk.Epoch(getWord(wordEpoch)), s.getEpoch()); epoch.GrantNumber() >= grant.Number {
+	return nil
+}
+
+func (s durableState) adoptPositions(exported exportedState) {
+	for segmentIndex := range s.segmentCount {
+		for slot := range vdisk.ReplicaCount {
+			index := getPositionIndex(segmentIndex, slot)
+			position := wire.Position{Incarnation: exported.getWord(index), Boot: exported.getWord(index + 1), Log: exported.getWord(index + 2)}
+			s.raisePosition(segmentIndex, slot, position, exported.getWord(s.getExportedTagIndex(segmentIndex, slot)))
+		}
+	}
+}
+
+// adopt replaces the state with that of the holder of a lower grant. A crash in
+// the middle leaves recovery pending.
+func (s durableState) adopt(exported exportedState, grant vdisk.Grant) error {
+	if err := s.checkExported(exported, grant.Disk); err != nil {
+		return err
+	}
+	if epoch := max(vdisk.Epoch(exported.getWord(wordEpoch)), s.getEpoch()); epoch.GrantNumber() >= grant.Number {
 		return fmt.Errorf("cannot import store state at epoch %s under grant %d", epoch, grant.Number)
 	}
 	s.markRecoveryPending()
 	for segmentIndex := range s.segmentCount {
 		for index := getSealIndex(segmentIndex); index < getSealIndex(segmentIndex)+sealWordCount; index++ {
-			s.store(index, getWord(index))
-		}
-		for slot := range vdisk.ReplicaCount {
-			index := getPositionIndex(segmentIndex, slot)
-			position := wire.Position{Incarnation: getWord(index), Boot: getWord(index + 1), Log: getWord(index + 2)}
-			s.raisePosition(segmentIndex, slot, position, getWord(s.getExportedTagIndex(segmentIndex, slot)))
+			s.store(index, exported.getWord(index))
 		}
 	}
-	s.store(wordEpoch, getWord(wordEpoch))
-	s.store(wordIsRecovered, getWord(wordIsRecovered))
+	s.adoptPositions(exported)
+	s.store(wordEpoch, exported.getWord(wordEpoch))
+	s.store(wordIsRecovered, exported.getWord(wordIsRecovered))
 	return nil
 }

@@ -264,6 +264,16 @@ func TestRolledBackNodeNeverVotesWithOldData(t *testing.T) {
 			f.rollBackAfterWrite(o, false)
 			return f.handOff(o, "b")
 		},
+		"the next cold start, after a stop": func(f *fixture, o *owner) *owner {
+			f.rollBackAfterWrite(o, false)
+			finalState := o.attachment.ExportState()
+			o.attachment.Close()
+			next := f.prepare("b")
+			require.NoError(f.t, next.attachment.ImportPositions(finalState))
+			f.start(next)
+			f.waitUntil(next.isHolding)
+			return next
+		},
 		"a peer, after restarts of both": func(f *fixture, o *owner) *owner {
 			f.rollBackAfterWrite(o, true)
 			o.host.Crash()
