@@ -150,6 +150,7 @@ func (t *transfer) run(instance vmm.Instance) (err error) {
 		return err
 	}
 	keepStream()
+	t.stream.startLossProbes(t.ctx, time.Duration(t.roundTripNs.Load()))
 	return nil
 }
 

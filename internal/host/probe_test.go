@@ -1,0 +1,68 @@
+package host
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"drainless/internal/frame"
+	"drainless/internal/transport"
+)
+
+// recordingConn keeps the bytes that are written to it.
+type recordingConn struct {
+	transport.Conn
+	mutex   sync.Mutex
+	written bytes.Buffer
+}
+
+func (c *recordingConn) SetWriteDeadline(time.Time) error { return nil }
+
+func (c *recordingConn) Write(data []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.written.Write(data)
+}
+
+func (c *recordingConn) countProbes(t *testing.T) (probeCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	reader := frame.NewReader(&c.written, maxFrameBytes)
+	err := reader.ReadPreamble(protocolName, protocolVersion)
+	for err == nil {
+		var kind byte
+		if kind, _, err = reader.Next(); err == nil {
+			require.Equal(t, frameSync, kind)
+			probeCount++
+		}
+	}
+	return probeCount
+}
+
+func TestLossProbesAreSentOnlyDuringALongPause(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		pause, roundTrip   time.Duration
+		expectedProbeCount int
+	}{
+		"short pause":     {9 * time.Millisecond, time.Millisecond, 0},
+		"long pause":      {35 * time.Millisecond, time.Millisecond, 3},
+		"long round trip": {90 * time.Millisecond, 20 * time.Millisecond, 2},
+		"in doubt":        {time.Minute, time.Millisecond, 30},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithTimeout(t.Context(), testCase.pause)
+				defer cancel()
+				conn := &recordingConn{}
+				new(agent).newStream(conn).startLossProbes(ctx, testCase.roundTrip)
+				time.Sleep(time.Hour)
+				require.Equal(t, testCase.expectedProbeCount, conn.countProbes(t))
+			})
+		})
+	}
+}
