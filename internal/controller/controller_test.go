@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -107,6 +108,23 @@ func TestPendingCallSurvivesAFrozenLeaderAndTheLossOfAllControllers(t *testing.T
 	require.NoError(t, err)
 	require.EqualValues(t, 2, vm.MigrationCount)
 	c.requireAgreement(1)
+}
+
+func TestRestartedControllerGetsAShareOfTheHosts(t *testing.T) {
+	t.Parallel()
+	const hostCount, minShare = 300, 30
+	c := startCluster(t, 3, hostCount)
+	c.createVMs(10, 10)
+	index := (slices.Index(c.controllers, c.findLeader()) + 1) % len(c.controllers)
+	c.controllers[index].kill()
+	c.waitUntil("the others have every host", func() bool {
+		result := c.getStatus()
+		return !result.Controllers[index].IsConnected && result.ConnectedHostCount == hostCount
+	})
+	c.controllers[index].start()
+	c.waitUntil("the restarted controller has hosts", func() bool { return c.getStatus().Controllers[index].NodeCount >= minShare })
+	c.waitForNodes()
+	c.requireAgreement(10)
 }
 
 func TestWipedOrRolledBackControllerRejoins(t *testing.T) {

@@ -271,6 +271,11 @@ func (b *benchmark) printResources(ctx context.Context) error {
 		return err
 	}
 	printFigure("memory of the leader, largest follower", "%d MiB, %d MiB", leaderBytes>>20, followerBytes>>20)
+	var nodeCounts []uint32
+	for _, controller := range status.Controllers {
+		nodeCounts = append(nodeCounts, controller.NodeCount)
+	}
+	printFigure("streams of each controller", "%v", nodeCounts)
 	printFigure("etcd database", "%d MiB", etcdBytes>>20)
 	printFigure("load average of the machine", "%s", strings.Fields(string(load))[0])
 	return nil

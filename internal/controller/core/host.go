@@ -136,6 +136,12 @@ func (c *Core) DisconnectHost(name string) {
 	c.queueHostAndVMs(h)
 }
 
+// IsHostIdle reports whether no wave, attempt or command would wait for the connected host to reconnect.
+func (c *Core) IsHostIdle(name string) bool {
+	h := c.hosts[name]
+	return !h.IsCordoned && len(h.calls) == 0 && !slices.ContainsFunc(h.vms, (*vm).isDisrupted)
+}
+
 func (c *Core) queueHostAndVMs(h *host) {
 	c.updatePlacement(h)
 	c.hostQueue.push(h)

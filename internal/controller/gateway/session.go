@@ -23,7 +23,7 @@ const maxQueuedCommands = 1 << 16
 var (
 	errSilent   = status.Errorf(codes.Unavailable, "the node sent nothing for %s", nodelink.SilenceTimeout)
 	errIsolated = status.Errorf(codes.Unavailable, "this controller has had no leader for %s", isolationTimeout)
-	errReplaced = status.Error(codes.Unavailable, "the leader has a later stream of this node")
+	errReplaced = status.Error(codes.Unavailable, "the leader has a later stream of this node, or moves it to another controller")
 	errBacklog  = status.Errorf(codes.Unavailable, "more than %d commands wait for the node", maxQueuedCommands)
 )
 

@@ -120,12 +120,15 @@ func (l *Leader) Run(ctx context.Context, config core.Config, records []record.R
 	close(l.loaded)
 	onLoaded()
 	go func() {
-		ticker := time.NewTicker(tickInterval)
+		ticker, balanceTicker := time.NewTicker(tickInterval), time.NewTicker(balanceInterval)
 		defer ticker.Stop()
+		defer balanceTicker.Stop()
 		for {
 			l.update(func() {})
 			select {
 			case <-ticker.C:
+			case <-balanceTicker.C:
+				l.update(l.balanceGateways)
 			case <-l.ended:
 				return
 			}

@@ -54,10 +54,12 @@ type sessionTable struct {
 	nodes       map[pki.Identity]*node
 	sessions    map[core.Session]*node
 	lastSession core.Session
+	// movedHosts are those whose streams balanceGateways has ended since a gateway last joined.
+	movedHosts map[string]bool
 }
 
 func newSessionTable() sessionTable {
-	return sessionTable{links: map[*gatewayLink]struct{}{}, nodes: map[pki.Identity]*node{}, sessions: map[core.Session]*node{}}
+	return sessionTable{links: map[*gatewayLink]struct{}{}, nodes: map[pki.Identity]*node{}, sessions: map[core.Session]*node{}, movedHosts: map[string]bool{}}
 }
 
 func (t *sessionTable) sendToNode(session core.Session, envelope *relay.Envelope) {
@@ -101,6 +103,7 @@ func (l *Leader) applyBatch(link *gatewayLink, batch *relay.Batch) {
 	}
 	l.links[link] = struct{}{}
 	if batch.Address != "" {
+		clear(l.movedHosts)
 		l.core.RegisterController(link.controller, batch.Address)
 	}
 	for _, envelope := range batch.Envelopes {
