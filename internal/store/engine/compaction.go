@@ -149,6 +149,7 @@ func (e *Engine) movePages() error {
 		return err
 	}
 	records := e.record[:0]
+	e.index.prefetchMoves(victim, pages)
 	for _, page := range pages {
 		// The page may have died during the copy.
 		if owner := victim.owners[page]; owner != 0 {

@@ -20,7 +20,7 @@ type batch struct {
 	// pages has a power-of-two capacity, which the Go allocator aligns to a page.
 	pages   []byte
 	records []byte
-	// copies counts the data pages that writers are filling without the engine's
+	// copies counts the writers that are filling data pages without the engine's
 	// mutex. Add requires that mutex. Whoever reads or moves pages waits first.
 	copies sync.WaitGroup
 }
@@ -97,34 +97,51 @@ func (w *logWriter) reserveSpace(dataPageCount, recordBytes, keptFileCount int) 
 	return w.files.ensureFreeFiles(keptFileCount)
 }
 
-// pageCopy is a data page of a batch that is not filled yet.
-type pageCopy struct {
-	batch               *batch
-	destination, source []byte
+// pageCopier has the data pages of one batch that a writer has yet to fill.
+type pageCopier struct {
+	batch  *batch
+	copies []pageCopy
 }
 
-// finishCopy fills the page, if there is one. It needs no lock.
-func (c *pageCopy) finishCopy() {
-	if c.batch != nil {
-		copy(c.destination, c.source)
-		c.batch.copies.Done()
-		c.batch = nil
+type pageCopy struct{ destination, source []byte }
+
+// addCopy appends a page to b. It requires the engine's mutex.
+func (c *pageCopier) addCopy(b *batch, source []byte) {
+	// Growing b.pages waits for all of its copies, including those of c.
+	if c.batch != b || len(b.pages) == cap(b.pages) {
+		c.finishCopies()
 	}
+	b.resizePages(1 + int(b.header.dataPageCount))
+	if c.batch == nil {
+		c.batch = b
+		b.copies.Add(1)
+	}
+	c.copies = append(c.copies, pageCopy{getPage(b.pages, int(b.header.dataPageCount)), source})
 }
 
-// appendPage adds a data page, for which space is reserved. It finishes the
-// previous copy in pending and leaves its own there, which the caller must finish.
-func (w *logWriter) appendPage(data []byte, checksum uint32, owner pageOwner, pending *pageCopy) location {
-	pending.finishCopy()
+// finishCopies fills the pages. It needs no lock.
+func (c *pageCopier) finishCopies() {
+	if c.batch == nil {
+		return
+	}
+	for _, pending := range c.copies {
+		copy(pending.destination, pending.source)
+	}
+	c.batch.copies.Done()
+	clear(c.copies)
+	c.batch, c.copies = nil, c.copies[:0]
+}
+
+// appendPage adds a data page, for which space is reserved. The caller must
+// finish the copies of copier.
+func (w *logWriter) appendPage(data []byte, checksum uint32, owner pageOwner, copier *pageCopier) location {
 	b := w.getCurrentBatch()
 	if w.getFreePageCount(b) == 0 {
 		b = w.startBatch(w.files.takeFreeFile(), 0)
 	}
 	b.header.dataPageCount++
 	b.header.dataDigest = extendDataDigest(b.header.dataDigest, checksum)
-	b.resizePages(1 + int(b.header.dataPageCount))
-	b.copies.Add(1)
-	*pending = pageCopy{b, getPage(b.pages, int(b.header.dataPageCount)), data}
+	copier.addCopy(b, data)
 	w.pendingBytes += pageBytes
 	page := b.firstPage + b.header.dataPageCount
 	w.files.claimPage(b.file, page, owner)

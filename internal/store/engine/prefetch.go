@@ -5,12 +5,6 @@ import "runtime"
 // prefetchGroupCount is the number of index entries whose cache misses overlap.
 const prefetchGroupCount = 32
 
-// BlockAddress names one block of a segment.
-type BlockAddress struct {
-	Key   SegmentKey
-	Block uint64
-}
-
 // entryPrefetcher loads index entries in a loop without dependencies between
 // its iterations, so that the CPU waits for all of their cache misses at once.
 // One by one, each miss would extend the hold on the engine's mutex.
@@ -45,13 +39,23 @@ func (p *entryPrefetcher) loadEntries() {
 	p.count = 0
 }
 
-// Prefetch prepares for reads of blocks. It changes nothing but their speed.
-func (e *Engine) Prefetch(blocks []BlockAddress) {
+// prefetchReads prepares for selecting the first version of each of reads.
+func (x *index) prefetchReads(s *segment, reads []*PendingRead) {
 	var prefetcher entryPrefetcher
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	for _, address := range blocks {
-		prefetcher.addBlock(&e.index, e.getSegment(address.Key), address.Block)
+	for _, read := range reads {
+		prefetcher.addBlock(x, s, read.firstBlock)
+	}
+	prefetcher.loadEntries()
+}
+
+// prefetchMoves prepares for moving pages of file.
+func (x *index) prefetchMoves(file *logFile, pages []uint32) {
+	var prefetcher entryPrefetcher
+	for _, page := range pages {
+		if owner := file.owners[page]; owner != 0 {
+			s, block := x.resolveOwner(owner)
+			prefetcher.addBlock(x, s, block)
+		}
 	}
 	prefetcher.loadEntries()
 }

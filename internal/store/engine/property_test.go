@@ -95,7 +95,7 @@ func (r *crashRun) mutate() {
 	switch draw := r.random.IntN(200); {
 	case draw < 130:
 		extent, isSettled := r.drawExtent(), draw < 15
-		position, err := r.engine.storeWrite(key, newWrite(key, extent), isSettled)
+		position, _, err := r.engine.storeWrites(key, []Write{newWrite(key, extent)}, isSettled)
 		r.record(position, err, func(m model) { m.ensureSegment(key).write(extent, isSettled) })
 	case draw < 180:
 		watermark := r.drawVersion()

@@ -25,9 +25,10 @@ type PendingRead struct {
 	// durable already.
 	Position Position
 
-	blocks  []Block
-	data    []byte
-	needsIO bool
+	firstBlock uint64
+	blocks     []Block
+	data       []byte
+	needsIO    bool
 }
 
 // Read is BeginRead with ViewHighest, then Finish.
@@ -48,20 +49,41 @@ func (e *Engine) ReadSettled(key SegmentKey, firstBlock uint64, blocks []Block, 
 // without I/O. data is len(blocks) blocks long, or nil to read only versions, in
 // which case Finish is optional.
 func (e *Engine) BeginRead(key SegmentKey, view View, firstBlock uint64, blocks []Block, data []byte) PendingRead {
+	read := NewPendingRead(firstBlock, blocks, data)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.beginRead(e.getSegment(key), view, &read)
+	return read
+}
+
+// NewPendingRead returns a read for BeginReads. Its parameters are those of BeginRead.
+func NewPendingRead(firstBlock uint64, blocks []Block, data []byte) PendingRead {
 	if data != nil && len(data) != len(blocks)*pageBytes {
 		panic(fmt.Sprintf("engine: read of %d blocks into %d bytes", len(blocks), len(data)))
 	}
-	firstBlock = min(firstBlock, MaxBlockCount)
-	read := PendingRead{blocks: blocks, data: data}
+	return PendingRead{firstBlock: min(firstBlock, MaxBlockCount), blocks: blocks, data: data}
+}
+
+// BeginReads is BeginRead with ViewHighest for each of reads, with one
+// acquisition of the engine's mutex.
+func (e *Engine) BeginReads(key SegmentKey, reads []*PendingRead) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	s := e.getSegment(key)
-	e.index.selectVersions(s, view, firstBlock, blocks)
+	if len(reads) > 1 {
+		e.index.prefetchReads(s, reads)
+	}
+	for _, read := range reads {
+		e.beginRead(s, ViewHighest, read)
+	}
+}
+
+func (e *Engine) beginRead(s *segment, view View, read *PendingRead) {
+	e.index.selectVersions(s, view, read.firstBlock, read.blocks)
 	read.Position = max(s.statePosition, e.deletePosition)
-	if isPending := e.locatePages(&read); isPending || view.isSettledOnly {
+	if isPending := e.locatePages(read); isPending || view.isSettledOnly {
 		read.Position = max(read.Position, s.lastPosition)
 	}
-	return read
 }
 
 // selectVersions fills blocks, with each block's location in its page field.

@@ -60,10 +60,14 @@ func (r *heldReply) getMemoryBytes() int64 {
 // handler has the reusable memory of one call of Handle.
 type handler struct {
 	*Connection
+	// unhandled starts with the current request.
+	unhandled  []wire.Message
 	replies    []heldReply
-	checksums  []uint32
-	readBlocks []engine.BlockAddress
-	tagBuffer  tagBuffer
+	writeBatch writeBatch
+	// readJobs have begun and not run. pendingReads has a field of each.
+	readJobs     []*ReadJob
+	pendingReads []*engine.PendingRead
+	tagBuffer    tagBuffer
 }
 
 var handlerPool = sync.Pool{New: func() any { return &handler{} }}
@@ -79,15 +83,16 @@ func (n *Node) Accept(role Role, name string, wake func()) *Connection {
 func (c *Connection) Handle(requests []wire.Message) {
 	h := handlerPool.Get().(*handler)
 	h.Connection = c
-	h.prefetchReads(requests)
+	for h.unhandled = requests; len(h.unhandled) > 0; h.unhandled = h.unhandled[1:] {
+		h.handleRequest(&h.unhandled[0])
+	}
 	for index := range requests {
-		h.handleRequest(&requests[index])
 		requests[index].Release()
 	}
 	c.node.commitSegments()
 	c.queueReplies(h.replies)
 	clear(h.replies)
-	h.Connection, h.replies = nil, h.replies[:0]
+	h.Connection, h.unhandled, h.replies = nil, nil, h.replies[:0]
 	handlerPool.Put(h)
 }
 

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"drainless/internal/history"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/wire"
 	"drainless/internal/testhook"
@@ -21,19 +20,17 @@ func (h *handler) handleHostRequest(request *wire.Message) {
 	if s = h.lockSegment(request, s); s == nil {
 		return
 	}
-	job := h.serveHostRequest(request, s, grant)
+	h.serveHostRequest(request, s, grant)
 	s.mutex.Unlock()
-	if job != nil {
-		h.runRead(job)
-	}
+	h.runReads()
 }
 
-// serveHostRequest runs under the segment's mutex. It adds the reply, or returns
+// serveHostRequest runs under the segment's mutex. It adds the reply, or begins
 // the read that produces it.
-func (h *handler) serveHostRequest(request *wire.Message, s *segment, grant *vdisk.Grant) *ReadJob {
+func (h *handler) serveHostRequest(request *wire.Message, s *segment, grant *vdisk.Grant) {
 	if err := checkHostRequest(request, &s.config); err != nil {
 		h.denyRequest(request, err)
-		return nil
+		return
 	}
 	// Evidence without proof may be true, so the replica does not vote for its sender.
 	isUnproven := s.isMember() && h.node.witness.checkHostEvidence(request.Position, request.GetPositionTag(), h.name)
@@ -43,12 +40,12 @@ func (h *handler) serveHostRequest(request *wire.Message, s *segment, grant *vdi
 	}
 	if request.Kind == wire.KindQuery {
 		h.addVote(request, s, wire.StatusOK, s.statePosition).Body = &wire.Body{State: s.getState()}
-		return nil
+		return
 	}
 	if isUnproven || !s.canVote() {
 		testhook.MarkBranch("replica.not-voting")
 		h.addReply(request, wire.StatusUnavailable, nil, 0)
-		return nil
+		return
 	}
 
 	var status wire.Status
@@ -58,26 +55,25 @@ func (h *handler) serveHostRequest(request *wire.Message, s *segment, grant *vdi
 	} else {
 		status, err = s.admitEpoch(request, grant)
 	}
-	isWrite := request.Kind.IsWrite()
-	if isWrite && status == wire.StatusOK && err == nil {
-		err = h.storeWrite(request, s)
-	}
 	switch {
 	case err != nil:
-		testhook.MarkBranch("replica.request-deferred")
-		h.addReply(request, wire.StatusUnavailable, nil, 0)
+		h.deferRequest(request)
 	case status != wire.StatusOK || request.Kind == wire.KindRegister:
 		h.addVote(request, s, status, s.statePosition).Body = &wire.Body{State: s.getState()}
-	case request.Kind == wire.KindRead:
-		return h.beginRead(request, s)
+	case request.Kind.IsData():
+		run := h.takeRun(s)
+		h.storeWrites(run, s)
+		h.beginReads(run, s)
 	case request.Kind == wire.KindCollect:
 		h.addVote(request, s, status, s.position).Body = &wire.Body{State: s.getState(), Ranges: s.listUnsettledRanges()}
-	case isWrite:
-		h.addVote(request, s, status, s.position)
 	default:
 		h.addVote(request, s, status, s.statePosition)
 	}
-	return nil
+}
+
+func (h *handler) deferRequest(request *wire.Message) {
+	testhook.MarkBranch("replica.request-deferred")
+	h.addReply(request, wire.StatusUnavailable, nil, 0)
 }
 
 // addVote adds a reply that tells the host the position that it depends on.
@@ -159,40 +155,6 @@ func (s *segment) admitEpoch(request *wire.Message, grant *vdisk.Grant) (wire.St
 		return wire.StatusOK, err
 	}
 	return wire.StatusOK, sealErr
-}
-
-func (s *segment) recordWrite(request *wire.Message, isAccepted bool) {
-	if recorder := s.node.config.Recorder; recorder != nil {
-		recorder.RecordWrite(s.getHistoryState(), history.Write{
-			Epoch: uint64(request.Epoch), Sequence: request.Sequence,
-			FirstBlock: request.FirstBlock, BlockCount: request.BlockCount, IsAccepted: isAccepted,
-		})
-	}
-}
-
-func (h *handler) storeWrite(request *wire.Message, s *segment) error {
-	write := engine.Write{
-		Version:    vdisk.Version{Epoch: request.Epoch, Sequence: request.Sequence},
-		FirstBlock: request.FirstBlock, BlockCount: request.BlockCount,
-	}
-	if request.Kind == wire.KindWrite {
-		h.checksums = h.checksums[:0]
-		for index := range request.Blocks.Len() {
-			h.checksums = append(h.checksums, request.Blocks.Get(index).Checksum)
-		}
-		write.Data, write.Checksums = request.Data.Bytes, h.checksums
-	}
-	store := s.node.engine.Write
-	if testhook.IsMutated(testhook.DropVersions) {
-		s.arrivalSequence = max(s.arrivalSequence+1, uint64(s.node.config.Now()))
-		store, write.Version = s.node.engine.WriteSettled, vdisk.Version{Epoch: 1, Sequence: s.arrivalSequence}
-	}
-	err := s.noteMutation(store(s.key, write))
-	if err == nil {
-		s.node.acceptedWriteCount.Add(1)
-		s.recordWrite(request, true)
-	}
-	return err
 }
 
 func (s *segment) listUnsettledRanges() []wire.Range {

@@ -29,21 +29,26 @@ type ReadJob struct {
 
 var readJobPool = sync.Pool{New: func() any { return &ReadJob{} }}
 
-// prefetchReads overlaps the index lookups of a batch.
-func (h *handler) prefetchReads(requests []wire.Message) {
-	h.readBlocks = h.readBlocks[:0]
-	for index := range requests {
-		if request := &requests[index]; request.Kind == wire.KindRead {
-			h.readBlocks = append(h.readBlocks, engine.BlockAddress{Key: getRequestKey(request), Block: request.FirstBlock})
+// beginReads selects the versions for the reads of an admitted run, in the same
+// atomic step as the fence check. The caller must call runReads.
+func (h *handler) beginReads(run []wire.Message, s *segment) {
+	for index := range run {
+		if run[index].Kind == wire.KindRead {
+			j := h.newReadJob(&run[index], s)
+			h.readJobs, h.pendingReads = append(h.readJobs, j), append(h.pendingReads, &j.pending)
 		}
 	}
-	if len(h.readBlocks) > 1 {
-		h.node.engine.Prefetch(h.readBlocks)
+	if len(h.readJobs) == 0 {
+		return
+	}
+	s.node.engine.BeginReads(s.key, h.pendingReads)
+	for _, j := range h.readJobs {
+		j.reply.position = max(j.pending.Position, s.statePosition)
+		h.setVotePosition(&j.reply.message, &run[0], s, j.reply.position)
 	}
 }
 
-// beginRead selects the versions, in the same atomic step as the fence check.
-func (h *handler) beginRead(request *wire.Message, s *segment) *ReadJob {
+func (h *handler) newReadJob(request *wire.Message, s *segment) *ReadJob {
 	j := readJobPool.Get().(*ReadJob)
 	j.connection, j.segment, j.firstBlock, j.lost = h.Connection, s, request.FirstBlock, s.lost
 	j.blocks = slices.Grow(j.blocks, int(request.BlockCount))[:request.BlockCount]
@@ -55,19 +60,21 @@ func (h *handler) beginRead(request *wire.Message, s *segment) *ReadJob {
 		reply.Data = buffer.Get(len(j.blocks) * vdisk.BlockBytes)
 		data = reply.Data.Bytes
 	}
-	j.pending = s.node.engine.BeginRead(s.key, engine.ViewHighest, request.FirstBlock, j.blocks, data)
-	j.reply.position = max(j.pending.Position, s.statePosition)
-	h.setVotePosition(reply, request, s, j.reply.position)
+	j.pending = engine.NewPendingRead(request.FirstBlock, j.blocks, data)
 	return j
 }
 
-func (h *handler) runRead(j *ReadJob) {
-	if run := h.node.config.RunRead; run != nil && j.pending.NeedsIO() {
-		h.readingBytes.Add(j.reply.getMemoryBytes())
-		run(j)
-	} else {
-		h.replies = append(h.replies, j.finish())
+// runReads finishes or submits the reads that have begun. No mutex may be held.
+func (h *handler) runReads() {
+	for _, j := range h.readJobs {
+		if runRead := h.node.config.RunRead; runRead != nil && j.pending.NeedsIO() {
+			h.readingBytes.Add(j.reply.getMemoryBytes())
+			runRead(j)
+		} else {
+			h.replies = append(h.replies, j.finish())
+		}
 	}
+	h.readJobs, h.pendingReads = h.readJobs[:0], h.pendingReads[:0]
 }
 
 // GetPendingRead implements engine.ReadJob.

@@ -1,0 +1,99 @@
+package engine
+
+import (
+	"fmt"
+	"sync"
+)
+
+// Write stores an unsettled version; one at or below the segment's watermark is
+// settled at once. Repeating a write replaces the stored copy, so it also
+// repairs a corrupt unsettled version.
+func (e *Engine) Write(key SegmentKey, write Write) (Position, error) {
+	position, _, err := e.storeWrites(key, []Write{write}, false)
+	return position, err
+}
+
+// WriteBatch is Write for each of writes, with one acquisition of the engine's
+// mutex. It stops at the first error, which is that of writes[storedCount].
+// position is that of the last stored write, or zero.
+func (e *Engine) WriteBatch(key SegmentKey, writes []Write) (position Position, storedCount int, err error) {
+	return e.storeWrites(key, writes, false)
+}
+
+// WriteSettled stores a settled version in each block whose settled version is
+// not higher. It replaces a copy of the same version, which may be corrupt.
+func (e *Engine) WriteSettled(key SegmentKey, write Write) (Position, error) {
+	position, _, err := e.storeWrites(key, []Write{write}, true)
+	return position, err
+}
+
+var pageCopierPool = sync.Pool{New: func() any { return &pageCopier{} }}
+
+// storeWrites verifies the data before it takes the mutex, and copies it after
+// releasing it.
+func (e *Engine) storeWrites(key SegmentKey, writes []Write, isSettled bool) (position Position, storedCount int, err error) {
+	for index := range writes {
+		if err = writes[index].validate(); err != nil {
+			writes = writes[:index]
+			break
+		}
+	}
+	copier := pageCopierPool.Get().(*pageCopier)
+	defer pageCopierPool.Put(copier)
+	defer copier.finishCopies()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for index := range writes {
+		if err := e.storeWrite(key, &writes[index], isSettled, copier); err != nil {
+			return position, index, err
+		}
+		position = e.appliedPosition
+	}
+	return position, len(writes), err
+}
+
+func (e *Engine) storeWrite(key SegmentKey, write *Write, isSettled bool, copier *pageCopier) error {
+	extent := write.getExtent()
+	record := appendExtentRecord(e.record[:0], key, extent, isSettled)
+	if extent.IsZero {
+		// A discard is how a guest frees space, so it may use the reserve.
+		_, err := e.mutateSegment(key, record, e.getDiscardReserve(), true)
+		return err
+	}
+	if err := e.checkSegmentCount(key); err != nil {
+		return err
+	}
+	if err := e.reserveSpace(len(write.Checksums), len(record)+len(write.Checksums)*blockReferenceBytes, e.getDataReserve()); err != nil {
+		return err
+	}
+	s := e.index.ensureSegment(key)
+	for i, checksum := range write.Checksums {
+		block := write.FirstBlock + uint64(i)
+		stored := entry{write.Version, checksum, e.log.appendPage(getPage(write.Data, i), checksum, s.getOwner(block), copier)}
+		record = appendBlockReference(record, stored)
+		e.index.putBlock(s, block, stored, isSettled)
+	}
+	e.appendRecords(record)
+	e.appliedPosition++
+	s.lastPosition = e.appliedPosition
+	return nil
+}
+
+func (w *Write) getExtent() Extent {
+	return Extent{w.Version, w.FirstBlock, w.BlockCount, len(w.Data) == 0}
+}
+
+func (w *Write) validate() error {
+	if err := w.getExtent().validate(); err != nil || len(w.Data) == 0 {
+		return err
+	}
+	if len(w.Data) != int(w.BlockCount)*pageBytes || len(w.Checksums) != int(w.BlockCount) {
+		return fmt.Errorf("write of %d blocks has %d bytes and %d checksums", w.BlockCount, len(w.Data), len(w.Checksums))
+	}
+	for i, checksum := range w.Checksums {
+		if ComputeChecksum(getPage(w.Data, i)) != checksum {
+			return fmt.Errorf("block %d of version %s: %w", w.FirstBlock+uint64(i), w.Version, ErrChecksum)
+		}
+	}
+	return nil
+}
