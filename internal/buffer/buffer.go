@@ -33,6 +33,34 @@ func Get(length int) *Buffer {
 	return b
 }
 
+var borrowedPool = sync.Pool{New: func() any { return &Buffer{} }}
+
+// Borrow returns a buffer with one reference whose Bytes are bytes, not a copy.
+// A holder that outlives bytes must call Detach.
+func Borrow(bytes []byte) *Buffer {
+	b := borrowedPool.Get().(*Buffer)
+	b.Bytes = bytes
+	b.references.Store(1)
+	return b
+}
+
+// Detach exchanges a reference to a borrowed buffer for one to a copy. It returns
+// any other b, including nil, unchanged.
+func (b *Buffer) Detach() *Buffer {
+	if b == nil || b.storage != nil {
+		return b
+	}
+	defer b.Release()
+	return Copy(b.Bytes)
+}
+
+// Copy returns a buffer with one reference and a copy of bytes.
+func Copy(bytes []byte) *Buffer {
+	b := Get(len(bytes))
+	copy(b.Bytes, bytes)
+	return b
+}
+
 // Retain adds a reference and returns b.
 func (b *Buffer) Retain() *Buffer {
 	b.references.Add(1)
@@ -45,6 +73,9 @@ func (b *Buffer) Release() {
 		return
 	}
 	switch remaining := b.references.Add(-1); {
+	case remaining == 0 && b.storage == nil:
+		b.Bytes = nil
+		borrowedPool.Put(b)
 	case remaining == 0:
 		pools[getSizeClass(len(b.storage))].Put(b)
 	case remaining < 0:

@@ -54,9 +54,10 @@ func Accept(socket transport.Conn) *Conn {
 // connection ends. It returns the cause: io.EOF if the peer has closed it, and
 // net.ErrClosed after Close.
 //
-// receive is called from one goroutine. It owns the messages but must not
-// retain the slice, and never sees a wire.KindPing. It may block to apply
-// backpressure, until Done is closed; the peer still sees the node as live.
+// receive is called from one goroutine. It owns the messages, but must neither
+// retain the slice nor, without Detach, their Data. It never sees a
+// wire.KindPing. It may block to apply backpressure, until Done is closed; the
+// peer still sees the node as live.
 func (c *Conn) Serve(source wire.Source, receive func(requests []wire.Message)) error {
 	if err := c.exchangePreambles(time.Now().Add(acceptorSilenceTicks * tickInterval)); err != nil {
 		return c.fail(err)
@@ -152,7 +153,7 @@ func (c *Conn) writePending(encoder *wire.Encoder, source wire.Source) (err erro
 }
 
 func (c *Conn) readMessages(receive func([]wire.Message)) error {
-	var decoder wire.Decoder
+	decoder := wire.Decoder{BorrowsData: !c.liveness.isDialer}
 	for {
 		kind, payload, err := c.reader.Next()
 		if err != nil {

@@ -118,6 +118,7 @@ func (q *delayQueue) holdRequests(ctx context.Context, c *connection, requests [
 			immediate = append(immediate, *message)
 			continue
 		}
+		message.Data = message.Data.Detach()
 		request := delayedRequestPool.Get().(*delayedRequest)
 		*request = delayedRequest{c, *message}
 		q.heldBytes.Add(request.getMemoryBytes())

@@ -126,12 +126,15 @@ func (e *Encoder) encodeBlocks(m *Message) {
 // Decoder decodes the frames of one direction of one connection, in order. The
 // zero value is ready. It is not safe for concurrent use.
 type Decoder struct {
+	// BorrowsData makes Message.Data a buffer.Borrow of the payload, which saves a copy.
+	BorrowsData bool
+
 	coder    Coder
 	contexts []*Context
 }
 
-// Decode overwrites m with the message of one frame. m does not alias payload,
-// and the caller must release it. After an error the connection is unusable.
+// Decode overwrites m with the message of one frame. m aliases payload only with
+// BorrowsData, and the caller must release it. After an error the connection is unusable.
 func (d *Decoder) Decode(kind byte, payload []byte, m *Message) error {
 	*m = Message{Kind: Kind(kind)}
 	if m.Kind == 0 || m.Kind >= kindEnd {
@@ -159,9 +162,12 @@ func (d *Decoder) Decode(kind byte, payload []byte, m *Message) error {
 		m.Release()
 		return fmt.Errorf("decode store message %s: %w", m.Kind, c.err)
 	}
-	if len(c.bytes) > 0 {
-		m.Data = buffer.Get(len(c.bytes))
-		copy(m.Data.Bytes, c.bytes)
+	switch {
+	case len(c.bytes) == 0:
+	case d.BorrowsData:
+		m.Data = buffer.Borrow(c.bytes)
+	default:
+		m.Data = buffer.Copy(c.bytes)
 	}
 	return nil
 }
