@@ -17,9 +17,11 @@ const (
 	preambleKind     = 0
 	versionBytes     = 4
 	maxPreambleBytes = 64
-	// batchBytes is the most that one Read or Write of the stream is given,
-	// unless a single frame is larger.
-	batchBytes = 256 << 10
+	// batchBytes is the most that one Write of the stream is given. A larger batch
+	// leaves the CPU's cache before it is encrypted; see journal/io-path.md.
+	batchBytes = 64 << 10
+	// maxReadBytes bounds the buffer of a Reader, unless a single frame is larger.
+	maxReadBytes = 256 << 10
 )
 
 // WritePreamble buffers the preamble. It must precede every other frame.

@@ -61,7 +61,7 @@ func (r *Reader) fill(requiredBytes int) error {
 	if len(r.unread) >= requiredBytes {
 		return nil
 	}
-	r.compact(max(requiredBytes, min(4*r.lastReadBytes, batchBytes), minReadBytes))
+	r.compact(max(requiredBytes, min(4*r.lastReadBytes, maxReadBytes), minReadBytes))
 	length := len(r.unread)
 	readBytes, err := io.ReadAtLeast(r.source, r.unread[length:cap(r.unread)], requiredBytes-length)
 	r.unread, r.lastReadBytes = r.unread[:length+readBytes], readBytes
