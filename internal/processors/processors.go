@@ -3,11 +3,13 @@
 // While the Go runtime has an idle processor, each network event and each
 // channel send wakes another thread, which usually finds no work. At low load
 // those wake-ups cost more than the requests. With one processor, a goroutine
-// switch makes no system call. See journal/io-path.md.
+// switch makes no system call. At high load, each further processor moves more
+// buffers between CPU caches. See journal/io-path.md.
 package processors
 
 import (
 	"context"
+	"math"
 	"runtime"
 	"runtime/metrics"
 	"sync"
@@ -20,10 +22,13 @@ import (
 const (
 	sampleInterval = 100 * time.Millisecond
 	// The thresholds are the CPU time per processor and per elapsed time.
-	saturatedUtilization = 0.9
-	highUtilization      = 0.75
-	lowUtilization       = 0.37
-	// lowSampleLimit is the number of consecutive low samples that halves the count.
+	saturatedUtilization = 0.97
+	highUtilization      = 0.9
+	targetUtilization    = 0.85
+	// A single processor has lower ones, since nothing can overtake a goroutine on it.
+	singleSaturatedUtilization = 0.9
+	singleHighUtilization      = 0.75
+	// lowSampleLimit is the number of consecutive low samples that lowers the count.
 	lowSampleLimit = 5
 	// backlogSampleLimit is the number of consecutive samples with waiting
 	// goroutines that doubles the count. On an overloaded machine, a saturated
@@ -44,17 +49,24 @@ func (p *policy) recordSample(usedCPUs float64, runnableCount int) {
 	if p.backlogSampleCount++; runnableCount <= 2*p.count {
 		p.backlogSampleCount = 0
 	}
-	if p.lowSampleCount++; utilization >= lowUtilization || p.backlogSampleCount > 0 {
+	fittedCount := 1
+	if usedCPUs > singleHighUtilization {
+		fittedCount = max(2, int(math.Ceil(usedCPUs/targetUtilization)))
+	}
+	if p.lowSampleCount++; fittedCount >= p.count || p.backlogSampleCount > 0 {
 		p.lowSampleCount = 0
 	}
 	switch {
-	case utilization > saturatedUtilization:
-		p.count = min(4*p.count, p.maxCount)
-	case utilization > highUtilization || p.backlogSampleCount == backlogSampleLimit:
-		p.count, p.backlogSampleCount = min(2*p.count, p.maxCount), 0
+	case p.count == 1 && utilization > singleSaturatedUtilization:
+		p.count = 4
+	case utilization > saturatedUtilization || p.backlogSampleCount == backlogSampleLimit:
+		p.count, p.backlogSampleCount = 2*p.count, 0
+	case utilization > highUtilization || p.count == 1 && fittedCount > 1:
+		p.count++
 	case p.lowSampleCount == lowSampleLimit:
-		p.count, p.lowSampleCount = (p.count+1)/2, 0
+		p.count, p.lowSampleCount = max(fittedCount, (p.count+1)/2), 0
 	}
+	p.count = min(p.count, p.maxCount)
 }
 
 // governor is global because GOMAXPROCS is.

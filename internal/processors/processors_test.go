@@ -19,12 +19,15 @@ func TestCountFollowsTheLoad(t *testing.T) {
 		{0.5, 100, 1},
 		{0.8, 1, 2},
 		{0.8, 100, 2},
-		{2, 1, 8},
-		{8, 100, 12},
+		{1.9, 1, 3},
+		{3, 1, 6},
+		{3, 100, 4},
+		{12, 100, 12},
 		{0, lowSampleLimit - 1, 12},
-		{6, 1, 12},
+		{10, 1, 12},
 		{0, lowSampleLimit, 6},
 		{0, 100, 1},
+		{1, 1, 4},
 	} {
 		for range step.sampleCount {
 			p.recordSample(step.usedCPUs, 0)
