@@ -23,6 +23,9 @@ const (
 	// maxGapPageCount is the longest run of dead pages that a disk reads faster
 	// than it starts another read.
 	maxGapPageCount = 64
+	// pacedSpanPageCount bounds one read from a disk while compaction is not
+	// urgent, since each operation of a commit may wait behind it.
+	pacedSpanPageCount = 64
 )
 
 // compactionProgress is the state of moving the live pages of a victim file to a
@@ -71,7 +74,7 @@ func (e *Engine) advanceCompaction() (hasProgressed bool, err error) {
 // is not needed or would gain too little.
 func (e *Engine) selectVictim() *logFile {
 	isShortOfSpace := e.isShortOfSpace()
-	if !isShortOfSpace && e.files.inUseCount <= e.getLiveFileCount(targetSpacePercent)+2 {
+	if !isShortOfSpace && e.files.inUseCount <= e.getTargetFileCount() {
 		return nil
 	}
 	pagesPerFile := int(e.files.pagesPerFile)
@@ -110,6 +113,25 @@ func (e *Engine) selectVictim() *logFile {
 	return victim
 }
 
+// stepLimits are the page counts that bound one step of compaction.
+type stepLimits struct {
+	// maxReadCount bounds all reads, maxSpanCount one read, and maxGapCount a run of
+	// dead pages inside a read.
+	maxReadCount, maxSpanCount, maxGapCount int
+}
+
+func (e *Engine) getStepLimits() stepLimits {
+	switch {
+	case e.files.system.IsMemory():
+		return stepLimits{stepPageCount, stepPageCount, 0}
+	case e.meanCommitBytes >= largeCommitBytes:
+		return stepLimits{largeStepPageCount, largeStepPageCount, maxGapPageCount}
+	case e.getSlack() > 0:
+		return stepLimits{stepPageCount, pacedSpanPageCount, maxGapPageCount}
+	}
+	return stepLimits{stepPageCount, stepPageCount, maxGapPageCount}
+}
+
 // movePages copies the next live pages of the victim to the destination, syncs
 // them, and then logs their new locations. It does not verify them: a corrupt
 // page still fails its checksum in the new location.
@@ -119,17 +141,12 @@ func (e *Engine) movePages() error {
 		return err
 	}
 	victim, destination := progress.victim, progress.destination
-	maxReadCount, maxGapCount := stepPageCount, maxGapPageCount
-	if e.files.system.IsMemory() {
-		maxGapCount = 0
-	} else if e.meanCommitBytes >= largeCommitBytes {
-		maxReadCount = largeStepPageCount
-	}
-	pages := progress.selectPages(int(e.files.pagesPerFile-progress.destinationPage), maxReadCount, maxGapCount)
+	limits := e.getStepLimits()
+	pages := progress.selectPages(int(e.files.pagesPerFile-progress.destinationPage), limits)
 	var readError, writeError error
 	e.runUnlocked(func() {
 		var data *buffer.Buffer
-		if data, readError = gatherPages(victim, pages, maxReadCount, maxGapCount); readError == nil {
+		if data, readError = gatherPages(victim, pages, limits); readError == nil {
 			if _, writeError = destination.WriteAt(data.Bytes, int64(progress.destinationPage)*pageBytes); writeError == nil {
 				writeError = destination.Sync()
 			}
@@ -204,9 +221,9 @@ func (e *Engine) resumeDestination() {
 	}
 }
 
-// selectPages returns up to maxCount live pages of the victim. With the gaps of
-// up to maxGapCount dead pages between them, they are at most maxReadCount.
-func (p *compactionProgress) selectPages(maxCount, maxReadCount, maxGapCount int) []uint32 {
+// selectPages returns up to maxCount live pages of the victim. With the gaps that
+// are read between them, they are at most limits.maxReadCount.
+func (p *compactionProgress) selectPages(maxCount int, limits stepLimits) []uint32 {
 	p.pages = p.pages[:0]
 	readCount := 0
 	for page := p.nextPage; int(page) < len(p.victim.owners) && len(p.pages) < maxCount; page++ {
@@ -214,11 +231,11 @@ func (p *compactionProgress) selectPages(maxCount, maxReadCount, maxGapCount int
 			continue
 		}
 		if readCount++; len(p.pages) > 0 {
-			if gapCount := int(page - p.pages[len(p.pages)-1] - 1); gapCount <= maxGapCount {
+			if gapCount := int(page - p.pages[len(p.pages)-1] - 1); gapCount <= limits.maxGapCount {
 				readCount += gapCount
 			}
 		}
-		if readCount > maxReadCount {
+		if readCount > limits.maxReadCount {
 			break
 		}
 		p.pages = append(p.pages, page)
@@ -227,10 +244,10 @@ func (p *compactionProgress) selectPages(maxCount, maxReadCount, maxGapCount int
 }
 
 // gatherPages returns the pages of selectPages. The caller releases the buffer.
-func gatherPages(file *logFile, pages []uint32, maxReadCount, maxGapCount int) (*buffer.Buffer, error) {
-	data := buffer.Get(maxReadCount * pageBytes)
+func gatherPages(file *logFile, pages []uint32, limits stepLimits) (*buffer.Buffer, error) {
+	data := buffer.Get(limits.maxReadCount * pageBytes)
 	for start, end := 0, 1; start < len(pages); start, end = end, end+1 {
-		for end < len(pages) && int(pages[end]-pages[end-1]-1) <= maxGapCount {
+		for end < len(pages) && int(pages[end]-pages[end-1]-1) <= limits.maxGapCount && int(pages[end]-pages[start]) < limits.maxSpanCount {
 			end++
 		}
 		span := data.Bytes[start*pageBytes:][:int(pages[end-1]-pages[start]+1)*pageBytes]

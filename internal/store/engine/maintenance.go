@@ -13,6 +13,9 @@ const (
 	// journal write with which a file system marks an extent as written.
 	zeroFillCommitBytes = 256 << 10
 	maxSpareFileCount   = 8
+	// maxPacedFraction is the part of the spare files, and of the space between
+	// targetSpacePercent and maxSpacePercent, that postponed maintenance may use up.
+	maxPacedFraction = 0.75
 )
 
 // maintenance is the state of checkpointing and compaction. It is guarded by
@@ -82,7 +85,30 @@ func (e *Engine) isShortOfSpace() bool {
 // isCompactionBehind reports whether the log should stop growing because
 // compaction is about to free a file.
 func (e *Engine) isCompactionBehind() bool {
-	return e.compaction.victim != nil && e.files.inUseCount > e.getLiveFileCount(maxSpacePercent)+4
+	return e.compaction.victim != nil && e.files.inUseCount > e.getMaxFileCount()
+}
+
+// getTargetFileCount returns the files in use above which compaction runs, and
+// getMaxFileCount those above which writers wait for it.
+func (e *Engine) getTargetFileCount() int { return e.getLiveFileCount(targetSpacePercent) + 2 }
+func (e *Engine) getMaxFileCount() int    { return e.getLiveFileCount(maxSpacePercent) + 4 }
+
+// GetSlack returns how much Maintain can be postponed in favor of commits: 1 if it
+// has kept up, falling to 0 well before writers would have to wait for it.
+func (e *Engine) GetSlack() float64 {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.getSlack()
+}
+
+func (e *Engine) getSlack() float64 {
+	if e.files.isFull {
+		return 0
+	}
+	target, freeTarget := e.getTargetFileCount(), e.getFreeFileTarget()
+	usedSpace := float64(e.files.inUseCount-target) / float64(e.getMaxFileCount()-target)
+	usedSpares := float64(freeTarget-len(e.files.free)-len(e.files.retired)) / float64(freeTarget-e.getDataReserve())
+	return max(0, 1-max(usedSpace, usedSpares, 0)/maxPacedFraction)
 }
 
 // IsCongested reports whether writers of data should wait for the next Commit or
