@@ -83,7 +83,7 @@ func TestFramesSurviveAnySegmentation(t *testing.T) {
 func TestWriterBatchesAndKeepsItsError(t *testing.T) {
 	var destination countingWriter
 	writer := NewWriter(&destination)
-	for range 100 {
+	for range 3 * batchBytes / 2 / 4096 {
 		require.NoError(t, writer.Write(1, make([]byte, 4096)))
 	}
 	require.NoError(t, writer.Flush())

@@ -148,3 +148,26 @@ func TestRestartResumesCheckpoint(t *testing.T) {
 		require.Equal(t, digests, e.ListDigests(key, 0, chunkCount))
 	}
 }
+
+func TestSlackEndsBeforeWritersWait(t *testing.T) {
+	const blockCount = 2000
+	e := openEngine(t, NewMemoryFileSystem(), MinFileBytes)
+	_, _, err := e.WriteBatch(testKey, newBlockWrites(0, blockCount))
+	require.NoError(t, err)
+	runUntilIdle(t, e)
+	require.InDelta(t, 1, e.GetSlack(), 0)
+
+	// Files are created in time, but nothing is compacted.
+	hasPartialSlack := false
+	for sequence := uint64(blockCount + 1); e.GetSlack() > 0; sequence++ {
+		require.Less(t, e.files.inUseCount, e.getMaxFileCount())
+		hasPartialSlack = hasPartialSlack || e.GetSlack() < 1
+		writeBlock(t, e, sequence%blockCount, sequence)
+		settleSequence(t, e, sequence)
+		require.NoError(t, e.files.ensureFreeFiles(e.getFreeFileTarget()))
+	}
+	require.True(t, hasPartialSlack)
+	require.Greater(t, e.files.inUseCount, e.getTargetFileCount())
+	runUntilIdle(t, e)
+	require.InDelta(t, 1, e.GetSlack(), 0)
+}

@@ -125,7 +125,53 @@ func TestInvalidRequestsAreDeniedAndChangeNothing(t *testing.T) {
 		require.Equal(t, wire.StatusDenied, reply.Status, expected)
 		require.Contains(t, reply.Body.Reason, expected)
 		require.Equal(t, position, n.engine.GetAppliedPosition())
+
+		// The admission of a valid write must not extend to the invalid one behind it.
+		run := []wire.Message{newTestRequest(wire.KindWrite), newTestRequest(wire.KindWrite)}
+		run[1].ID = 1
+		modify(&run[1])
+		statuses := exchangeRequests(t, n.Accept(RoleHost, "host", func() {}), run)
+		require.Equal(t, []wire.Status{wire.StatusOK, wire.StatusDenied}, statuses, expected)
+		require.EqualValues(t, 1, n.GetCounters().AcceptedWriteCount, expected)
 	}
+}
+
+// exchangeRequests returns the statuses by request ID.
+func exchangeRequests(t testing.TB, c *Connection, requests []wire.Message) []wire.Status {
+	c.Handle(requests)
+	commitNode(t, c.node)
+	replies, statuses := collectReplies(c), make([]wire.Status, len(requests))
+	require.Len(t, replies, len(requests))
+	for _, reply := range replies {
+		statuses[reply.ID] = reply.Status
+	}
+	return statuses
+}
+
+func TestEachRequestOfABatchGetsItsOwnStatus(t *testing.T) {
+	n := newTestNode(t)
+	var requests []wire.Message
+	var expected []wire.Status
+	addRequest := func(kind wire.Kind, startCount uint32, status wire.Status) *wire.Message {
+		request, index := newTestRequest(kind), uint64(len(requests))
+		request.ID, request.Sequence, request.FirstBlock, request.Epoch = index, 1+index, index, vdisk.NewEpoch(1, startCount)
+		requests, expected = append(requests, request), append(expected, status)
+		return &requests[index]
+	}
+	addRequest(wire.KindWrite, 2, wire.StatusOK)
+	addRequest(wire.KindWrite, 2, wire.StatusUnavailable).Data.Bytes[0]++
+	addRequest(wire.KindRead, 2, wire.StatusOK)
+	addRequest(wire.KindZero, 2, wire.StatusOK)
+	addRequest(wire.KindWrite, 1, wire.StatusFenced)
+	addRequest(wire.KindWrite, 2, wire.StatusOK)
+	addRequest(wire.KindWrite, 2, wire.StatusUnavailable).Position = wire.Position{Incarnation: 7, Boot: 99, Log: 1}
+	require.Equal(t, expected, exchangeRequests(t, n.Accept(RoleHost, "host", func() {}), requests))
+
+	var storedBlocks []uint64
+	for _, extent := range n.engine.ListUnsettled(engine.SegmentKey{Disk: 1}) {
+		storedBlocks = append(storedBlocks, extent.FirstBlock)
+	}
+	require.Equal(t, []uint64{0, 3, 5}, storedBlocks)
 }
 
 func TestOnlyMembersMayRepairAndOnlyHostsMayRead(t *testing.T) {
