@@ -128,7 +128,9 @@ func (c *connection) handleDataGroup(ctx context.Context, requests []wire.Messag
 	if hasWrite {
 		c.daemon.progress.waitWhile(ctx.Done(), c.daemon.engine.IsCongested)
 	}
-	c.replica.Handle(requests[:count])
+	if c.replica.HandleUncommitted(requests[:count]) && (!hasWrite || !c.daemon.commitMutex.TryLock() || c.daemon.commitAndUnlock() != nil) {
+		c.daemon.commitSignal.raise()
+	}
 	return requests[count:]
 }
 

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,6 +37,7 @@ type daemon struct {
 	delays *delayQueue
 
 	commitSignal, maintenanceSignal, incarnationSignal signal
+	commitMutex                                        sync.Mutex
 	// progress fires after each commit and each step of maintenance.
 	progress broadcast
 }
