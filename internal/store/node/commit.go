@@ -24,10 +24,13 @@ const (
 // next, so a lone write waits for no timer and a busy node syncs rarely.
 func (d *daemon) runCommits(ctx context.Context) error {
 	for {
-		d.commitMutex.Lock()
-		if err := d.commitAndUnlock(); err != nil {
+		position, err := d.engine.Commit()
+		if err != nil {
 			return err
 		}
+		d.maintenanceSignal.raise()
+		d.progress.notifyAll()
+		d.replicas.NotifyDurable(position)
 		select {
 		case <-ctx.Done():
 			return nil
@@ -78,16 +81,4 @@ func (d *daemon) paceMaintenance(stepDuration time.Duration) {
 	if stepDuration >= minPacedStep && !d.directory.IsMemory() {
 		time.Sleep(time.Duration(float64(min(maxDelayRatio*stepDuration, maxStepDelay)) * d.engine.GetSlack()))
 	}
-}
-
-func (d *daemon) commitAndUnlock() error {
-	defer d.commitMutex.Unlock()
-	position, err := d.engine.Commit()
-	if err != nil {
-		return err
-	}
-	d.maintenanceSignal.raise()
-	d.progress.notifyAll()
-	d.replicas.NotifyDurable(position)
-	return nil
 }

@@ -128,9 +128,7 @@ func (c *connection) handleDataGroup(ctx context.Context, requests []wire.Messag
 	if hasWrite {
 		c.daemon.progress.waitWhile(ctx.Done(), c.daemon.engine.IsCongested)
 	}
-	if c.replica.HandleUncommitted(requests[:count]) && (!hasWrite || !c.daemon.commitMutex.TryLock() || c.daemon.commitAndUnlock() != nil) {
-		c.daemon.commitSignal.raise()
-	}
+	c.replica.Handle(requests[:count])
 	return requests[count:]
 }
 

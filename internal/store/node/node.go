@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -37,7 +36,6 @@ type daemon struct {
 	delays *delayQueue
 
 	commitSignal, maintenanceSignal, incarnationSignal signal
-	commitMutex                                        sync.Mutex
 	// progress fires after each commit and each step of maintenance.
 	progress broadcast
 }

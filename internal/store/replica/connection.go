@@ -81,14 +81,6 @@ func (n *Node) Accept(role Role, name string, wake func()) *Connection {
 // Handle processes requests in any order, from any number of goroutines, and
 // releases them. It also works after Close.
 func (c *Connection) Handle(requests []wire.Message) {
-	if c.HandleUncommitted(requests) {
-		c.node.config.RequestCommit()
-	}
-}
-
-// HandleUncommitted is Handle, except that it returns whether a commit is needed
-// instead of calling Config.RequestCommit.
-func (c *Connection) HandleUncommitted(requests []wire.Message) (needsCommit bool) {
 	h := handlerPool.Get().(*handler)
 	h.Connection = c
 	for h.unhandled = requests; len(h.unhandled) > 0; h.unhandled = h.unhandled[1:] {
@@ -97,11 +89,11 @@ func (c *Connection) HandleUncommitted(requests []wire.Message) (needsCommit boo
 	for index := range requests {
 		requests[index].Release()
 	}
+	c.node.commitSegments()
 	c.queueReplies(h.replies)
 	clear(h.replies)
 	h.Connection, h.unhandled, h.replies = nil, nil, h.replies[:0]
 	handlerPool.Put(h)
-	return !c.node.isDurable(c.node.segmentPosition.Load())
 }
 
 func (h *handler) handleRequest(request *wire.Message) {
