@@ -10,8 +10,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"drainless/internal/rawsocket"
-
 	"drainless/internal/atomicfile"
 )
 
@@ -163,9 +161,6 @@ func (f *directoryFile) WriteAt(data []byte, offset int64) (int, error) {
 	}
 	defer f.releaseHandle()
 	defer f.isDirty.Store(true)
-	if len(data) <= 3*pageBytes && isAligned(data) {
-		return rawsocket.WriteAt(f.descriptor, data, offset)
-	}
 	if f.canTransfer(data) {
 		return handle.WriteAt(data, offset)
 	}
@@ -182,8 +177,8 @@ func (f *directoryFile) Sync() error {
 	}
 	defer f.releaseHandle()
 	f.isDirty.Store(false)
-	if _, _, errno := unix.RawSyscall(unix.SYS_FDATASYNC, uintptr(f.descriptor), 0, 0); errno != 0 {
-		return &os.PathError{Op: "fdatasync", Path: f.path, Err: errno}
+	if err := retryInterrupted(func() error { return unix.Fdatasync(f.descriptor) }); err != nil {
+		return &os.PathError{Op: "fdatasync", Path: f.path, Err: err}
 	}
 	return nil
 }

@@ -20,6 +20,7 @@ import (
 	"drainless/internal/history"
 	"drainless/internal/nodelink"
 	"drainless/internal/pki"
+	"drainless/internal/processors"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/link"
 	"drainless/internal/store/replica"
@@ -84,6 +85,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		replicaConfig.Recorder = recorder
 	}
 	if !d.directory.IsMemory() {
+		defer processors.Reserve()() // A processor is lost to each blocking call for a while.
 		readQueue, err := engine.NewReadQueue()
 		if err != nil {
 			return err
