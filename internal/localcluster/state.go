@@ -10,9 +10,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"drainless/internal/fault"
+	"drainless/internal/filelock"
 )
 
 const (
@@ -123,11 +122,7 @@ func getSupervisorPID(directory string) (int, error) {
 		return 0, err
 	}
 	defer file.Close()
-	lock := unix.Flock_t{Type: unix.F_WRLCK}
-	if err := unix.FcntlFlock(file.Fd(), unix.F_GETLK, &lock); err != nil || lock.Type == unix.F_UNLCK {
-		return 0, err
-	}
-	return int(lock.Pid), nil
+	return filelock.GetHolder(int(file.Fd()))
 }
 
 // lockDirectory makes this process the only user of directory until the file is closed.
@@ -136,7 +131,7 @@ func lockDirectory(directory string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
+	if err := filelock.Acquire(int(file.Fd())); err != nil {
 		file.Close()
 		return nil, fmt.Errorf("another supervisor runs in %s: %w", directory, err)
 	}

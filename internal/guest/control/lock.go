@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"golang.org/x/sys/unix"
+
+	"drainless/internal/filelock"
 )
 
 // The lock file identifies a guest process without a pid file, which could be
@@ -17,7 +19,7 @@ import (
 
 // AcquireLock makes the calling process the guest of the lock file.
 func AcquireLock(descriptor int) error {
-	if err := unix.FcntlFlock(uintptr(descriptor), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
+	if err := filelock.Acquire(descriptor); err != nil {
 		return fmt.Errorf("lock descriptor %d: %w", descriptor, err)
 	}
 	var status unix.Stat_t
@@ -37,19 +39,4 @@ func RevokeLock(descriptor int) error {
 		return fmt.Errorf("revoke the guest's lock file: %w", err)
 	}
 	return nil
-}
-
-// GetLockHolder returns the pid of the guest, or zero if there is none.
-func GetLockHolder(descriptor int) (int, error) {
-	lock := unix.Flock_t{Type: unix.F_WRLCK}
-	if err := unix.FcntlFlock(uintptr(descriptor), unix.F_GETLK, &lock); err != nil {
-		return 0, fmt.Errorf("query the guest's lock file: %w", err)
-	}
-	switch {
-	case lock.Type == unix.F_UNLCK:
-		return 0, nil
-	case lock.Pid <= 0:
-		return 0, errors.New("the guest's lock is held from another pid namespace")
-	}
-	return int(lock.Pid), nil
 }

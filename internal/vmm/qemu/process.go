@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"drainless/internal/filelock"
 	"drainless/internal/vmm"
 )
 
@@ -214,13 +215,8 @@ func killLockHolder(path string) error {
 		return err
 	}
 	defer file.Close()
-	getHolder := func() (int, error) {
-		lock := unix.Flock_t{Type: unix.F_WRLCK}
-		err := unix.FcntlFlock(file.Fd(), unix.F_GETLK, &lock)
-		return int(lock.Pid), err
-	}
-	pid, err := getHolder()
-	if err != nil || pid <= 0 {
+	pid, err := filelock.GetHolder(int(file.Fd()))
+	if err != nil || pid == 0 {
 		return err
 	}
 	process, err := os.FindProcess(pid)
@@ -229,7 +225,7 @@ func killLockHolder(path string) error {
 	}
 	defer process.Release() //nolint:errcheck // It cannot fail on Linux.
 	// If pid still holds the lock, it was not reused before FindProcess opened its pidfd.
-	if holder, err := getHolder(); err != nil || holder != pid {
+	if holder, err := filelock.GetHolder(int(file.Fd())); err != nil || holder != pid {
 		return err
 	}
 	if err := process.Kill(); !errors.Is(err, os.ErrProcessDone) {

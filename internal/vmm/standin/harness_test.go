@@ -22,7 +22,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/blockdev"
 	"drainless/internal/blockdev/blockdevtest"
-	"drainless/internal/guest/control"
+	"drainless/internal/filelock"
 	"drainless/internal/guest/spec"
 	"drainless/internal/history"
 	"drainless/internal/history/catalog"
@@ -288,7 +288,7 @@ func (c *testCopy) getPID() int {
 	lock, err := os.Open(filepath.Join(c.config.Directory, lockFileName))
 	require.NoError(c.t, err)
 	defer lock.Close()
-	pid, err := control.GetLockHolder(int(lock.Fd()))
+	pid, err := filelock.GetHolder(int(lock.Fd()))
 	require.NoError(c.t, err)
 	return pid
 }

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"drainless/internal/filelock"
 	"drainless/internal/guest/control"
 	"drainless/internal/guest/spec"
 )
@@ -84,7 +85,7 @@ func getGuestPID(directory string) (int, error) {
 		return 0, err
 	}
 	defer lock.Close()
-	return control.GetLockHolder(int(lock.Fd()))
+	return filelock.GetHolder(int(lock.Fd()))
 }
 
 // removeEndedGuest makes directory ready for a launch, unless its guest is alive.
@@ -168,13 +169,13 @@ func killProcess(directory string) error {
 	if err := control.RevokeLock(lockDescriptor); err != nil {
 		return err
 	}
-	pid, err := control.GetLockHolder(lockDescriptor)
+	pid, err := filelock.GetHolder(lockDescriptor)
 	if err != nil || pid == 0 {
 		return err
 	}
 	pidfd, openErr := unix.PidfdOpen(pid, 0)
 	// If pid still holds the lock, it was not reused before the pidfd was opened.
-	if holder, err := control.GetLockHolder(lockDescriptor); err != nil || holder != pid {
+	if holder, err := filelock.GetHolder(lockDescriptor); err != nil || holder != pid {
 		if openErr == nil {
 			_ = unix.Close(pidfd)
 		}
