@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"drainless/internal/atomicfile"
 )
 
 const (
@@ -75,21 +77,9 @@ func (options *Options) saveCheckpoint(state runState) error {
 	if err != nil {
 		return err
 	}
-	temporaryPath := path + ".new"
-	if err := cmp.Or(os.WriteFile(temporaryPath, data, 0o600), syncPath(temporaryPath)); err != nil {
-		return err
-	}
-	return cmp.Or(os.Rename(temporaryPath, path), syncPath(options.HistoryDirectory))
+	return atomicfile.ReplaceDurably(path, atomicfile.WriteBytes(data))
 }
 
 func (options *Options) removeCheckpoint() error {
 	return os.RemoveAll(options.getCheckpointPath())
-}
-
-func syncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }

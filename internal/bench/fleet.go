@@ -10,6 +10,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/bench/inject"
 	"drainless/internal/bench/machine"
+	"drainless/internal/clock"
 	"drainless/internal/scenario"
 )
 
@@ -129,7 +130,7 @@ func (machines *fleet) waitForMembers(ctx context.Context) error {
 // one join the run again.
 func (machines *fleet) monitorMembers(ctx context.Context, onRestart func(index int, nodes []inject.Node)) {
 	_ = machines.forEachMember(func(index int, target *member) error {
-		for sleepFor(ctx, monitorInterval) == nil {
+		for clock.Sleep(ctx, monitorInterval) == nil {
 			// An unreachable machine shows in the stage that needs it.
 			if hasRestarted, _ := machines.refreshStatus(ctx, target); hasRestarted {
 				onRestart(index, target.nodes)

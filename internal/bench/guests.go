@@ -13,6 +13,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/bench/inject"
+	"drainless/internal/clock"
 	"drainless/internal/scenario"
 )
 
@@ -52,7 +53,7 @@ func (run *coordinator) createVM(ctx context.Context, vm scenario.VM) error {
 			// If its first boot has failed, the operator loop starts the VM again.
 			return nil
 		}
-		if err == nil || !run.options.HasExternalFaults || sleepFor(ctx, time.Second) != nil {
+		if err == nil || !run.options.HasExternalFaults || clock.Sleep(ctx, time.Second) != nil {
 			return err
 		}
 	}
@@ -105,7 +106,7 @@ func (run *coordinator) driveGuest(ctx context.Context, name string, action apiv
 		} else if ctx.Err() == nil {
 			description = status.Convert(err).Message()
 		}
-		if err := sleepFor(ctx, max(pollInterval, guestPollSpacing*time.Duration(len(run.vms)))); err != nil {
+		if err := clock.Sleep(ctx, max(pollInterval, guestPollSpacing*time.Duration(len(run.vms)))); err != nil {
 			return fmt.Errorf("%w: %s: %s", err, name, description)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/clock"
 )
 
 const (
@@ -39,7 +40,7 @@ func (run *coordinator) runOperator(ctx context.Context) {
 	request := &apiv1.ListVmsRequest{States: []apiv1.VmState{
 		apiv1.VmState_VM_STATE_LOST, apiv1.VmState_VM_STATE_STOPPED, apiv1.VmState_VM_STATE_PAUSED,
 	}}
-	for sleepFor(ctx, operatorInterval) == nil {
+	for clock.Sleep(ctx, operatorInterval) == nil {
 		// Only this loop adds entries, so a VM that is absent now has no start in
 		// progress that could make the listing stale.
 		isBusy := map[string]bool{}
@@ -70,7 +71,7 @@ func (run *coordinator) runOperator(ctx context.Context) {
 func (run *coordinator) confirmHostDown(ctx context.Context, name string, duration time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, duration-confirmMargin)
 	defer cancel()
-	for sleepFor(ctx, operatorInterval) == nil && run.injector.IsDown(name) {
+	for clock.Sleep(ctx, operatorInterval) == nil && run.injector.IsDown(name) {
 		// This fails until the controller has noticed the disconnection.
 		if _, err := run.client.ConfirmHostDown(ctx, &apiv1.ConfirmHostDownRequest{Name: name}); err == nil {
 			run.progress.printLine("confirmed that %s is down", name)
@@ -102,7 +103,7 @@ func (run *coordinator) restartVM(ctx context.Context, vm *apiv1.Vm) {
 	run.coldStartMutex.Unlock()
 	for {
 		_, err := run.client.StartVm(ctx, &apiv1.StartVmRequest{Name: start.vmName, Wait: true})
-		if err == nil || sleepFor(ctx, operatorInterval) != nil {
+		if err == nil || clock.Sleep(ctx, operatorInterval) != nil {
 			return
 		}
 		run.progress.printUpdate("retrying the cold start of %s: %v", start.vmName, err)

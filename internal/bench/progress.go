@@ -52,13 +52,3 @@ func explainError(ctx context.Context, err error) error {
 	}
 	return err
 }
-
-// sleepFor returns the cause of ctx if it ends before duration has passed.
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}

@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/clock"
 	"drainless/internal/htmlreport"
 )
 
@@ -51,7 +52,7 @@ func (run *coordinator) sampleResources(ctx context.Context) {
 		if roles, err := run.machines.sumResourceUsage(ctx); err == nil {
 			run.resourceSamples = append(run.resourceSamples, ResourceSample{seconds, roles})
 		}
-		if sleepFor(ctx, resourceSampleInterval) != nil {
+		if clock.Sleep(ctx, resourceSampleInterval) != nil {
 			return
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"drainless/internal/apiclient"
 	"drainless/internal/bench/inject"
 	"drainless/internal/bench/machine"
+	"drainless/internal/clock"
 	"drainless/internal/fault"
 	"drainless/internal/pki"
 	"drainless/internal/scenario"
@@ -232,13 +233,13 @@ func (run *coordinator) startWorkloads(ctx context.Context) error {
 	warmup := run.scenario.Wave.Warmup
 	run.progress.printLine("warming up for %s", warmup)
 	// Copies from the middle of the warmup have data, and are behind when the wave starts.
-	if err := sleepFor(ctx, warmup/2); err != nil {
+	if err := clock.Sleep(ctx, warmup/2); err != nil {
 		return err
 	}
 	if err := run.injector.SaveDisks(); err != nil {
 		return err
 	}
-	return sleepFor(ctx, warmup/2)
+	return clock.Sleep(ctx, warmup/2)
 }
 
 // measure runs the wave or the control load, with the faults.
@@ -259,7 +260,7 @@ func (run *coordinator) measure(ctx context.Context) error {
 	defer startLoop(ctx, run.sampleResources)()
 	if run.options.isControl() {
 		run.progress.printLine("running the load for %s with no wave", run.options.ControlDuration)
-		err = sleepFor(ctx, run.options.ControlDuration-time.Since(run.state.Start))
+		err = clock.Sleep(ctx, run.options.ControlDuration-time.Since(run.state.Start))
 	} else {
 		run.progress.printLine("starting the wave")
 		if err = run.runWave(ctx); err == nil {
@@ -279,7 +280,7 @@ func (run *coordinator) measure(ctx context.Context) error {
 		return err
 	}
 	if !run.options.isControl() {
-		err = sleepFor(ctx, run.state.WaveDuration+settleTime-time.Since(run.state.Start))
+		err = clock.Sleep(ctx, run.state.WaveDuration+settleTime-time.Since(run.state.Start))
 	}
 	return errors.Join(err, run.options.saveCheckpoint(run.state))
 }

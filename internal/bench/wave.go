@@ -12,6 +12,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/bench/inject"
+	"drainless/internal/clock"
 	"drainless/internal/scenario"
 )
 
@@ -165,7 +166,7 @@ func (wave *waveRunner) rebootHost(ctx context.Context, name string) error {
 		if host, err := wave.client.GetHost(ctx, request); err == nil && host.IsConnected && host.BootId != previous.GetBootId() {
 			break
 		}
-		if err := sleepFor(ctx, pollInterval); err != nil {
+		if err := clock.Sleep(ctx, pollInterval); err != nil {
 			return fmt.Errorf("%s has not reconnected after its reboot: %w", name, err)
 		}
 	}

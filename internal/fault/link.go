@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"drainless/internal/buffer"
+	"drainless/internal/clock"
 	"drainless/internal/transport"
 )
 
@@ -27,9 +28,7 @@ func (i *Injector) WaitForLink(ctx context.Context, peer string) error {
 		return nil
 	}
 	if delay := i.state.Load().links[peer].Delay; delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		if clock.Sleep(ctx, delay) != nil {
 			return ctx.Err()
 		}
 	}

@@ -22,6 +22,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/apiclient"
+	"drainless/internal/clock"
 	"drainless/internal/fault"
 	"drainless/internal/pki"
 	"drainless/internal/transport"
@@ -212,10 +213,8 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 				return node.describeCrash()
 			}
 		}
-		select {
-		case <-ctx.Done():
+		if clock.Sleep(ctx, statusInterval) != nil {
 			return fmt.Errorf("the cluster is not ready: %s; the logs are in %s: %w", progress, c.config.LogDirectory, ctx.Err())
-		case <-time.After(statusInterval):
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"drainless/internal/atomicfile"
 	"drainless/internal/fault"
 	"drainless/internal/filelock"
 )
@@ -99,16 +100,7 @@ func writeState(directory string, state State) error {
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(directory, stateFileName)
-	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_SYNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(contents)
-	if err = errors.Join(err, file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), path)
+	return atomicfile.ReplaceDurably(filepath.Join(directory, stateFileName), atomicfile.WriteBytes(contents))
 }
 
 // getSupervisorPID returns zero if no supervisor runs. The supervisor itself

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"drainless/internal/clock"
 	"drainless/internal/pki"
 )
 
@@ -81,10 +82,8 @@ func StopSupervisor(ctx context.Context, directory string) error {
 		if currentPID, err := getSupervisorPID(directory); err != nil || currentPID != pid {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if clock.Sleep(ctx, statusInterval) != nil {
 			return fmt.Errorf("wait for the supervisor, process %d: %w", pid, context.Cause(ctx))
-		case <-time.After(statusInterval):
 		}
 	}
 }
@@ -127,10 +126,8 @@ func RunSupervisor(ctx context.Context, directory, settingsJSON string, logger *
 			}
 			published = state
 		}
-		select {
-		case <-ctx.Done():
+		if clock.Sleep(ctx, publishInterval) != nil {
 			return nil
-		case <-time.After(publishInterval):
 		}
 	}
 }

@@ -25,6 +25,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/clock"
 	"drainless/internal/pki"
 	"drainless/internal/telemetry"
 	"drainless/internal/transport"
@@ -118,10 +119,8 @@ func Run[Message, Command any](ctx context.Context, config Config, open Opener[M
 				isFailureLogged = true
 			}
 		}
-		select {
-		case <-ctx.Done():
+		if clock.Sleep(ctx, backoff/2+rand.N(backoff/2)) != nil {
 			return nil
-		case <-time.After(backoff/2 + rand.N(backoff/2)):
 		}
 		backoff = min(backoff*3/2, maxBackoff)
 	}

@@ -55,8 +55,6 @@ type Config struct {
 	StoreCPUCount int
 	// Binary is the drainless executable; the default is the running one.
 	Binary string
-	// Environment (KEY=VALUE) is added to that of every node and guest.
-	Environment []string
 	// PrintLine reports progress.
 	PrintLine func(format string, arguments ...any)
 
@@ -146,10 +144,7 @@ func buildClusterConfig(config Config) (localcluster.Config, error) {
 	storeCPUs, err := selectStoreCPUs(config.StoreCPUCount)
 	clusterConfig := localcluster.Config{
 		Size: convertSize(config.Scenario.Cluster), Binary: config.Binary, StoreCPUs: storeCPUs, EnableFaults: true,
-		Flags: map[pki.Role][]string{pki.RoleController: {fmt.Sprintf("--migration-history=%d", migrationHistory)}},
-		Environment: map[pki.Role][]string{
-			pki.RoleController: config.Environment, pki.RoleStore: config.Environment, pki.RoleHost: config.Environment,
-		},
+		Flags:                map[pki.Role][]string{pki.RoleController: {fmt.Sprintf("--migration-history=%d", migrationHistory)}},
 		TemporaryDirectories: config.temporaryDirectories,
 		OnCrash:              func(_ *localcluster.Node, err error) { config.PrintLine("unexpected exit: %v", err) },
 	}

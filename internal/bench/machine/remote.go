@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/clock"
 	"drainless/internal/history"
 	"drainless/internal/pki"
 )
@@ -63,10 +64,8 @@ func (remote *Remote) retryCall(ctx context.Context, timeout time.Duration, call
 		if code := status.Code(err); code != codes.Unavailable && code != codes.Canceled {
 			return lastErr
 		}
-		select {
-		case <-ctx.Done():
+		if clock.Sleep(ctx, retryDelay) != nil {
 			return lastErr
-		case <-time.After(retryDelay):
 		}
 	}
 }
