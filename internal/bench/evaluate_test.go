@@ -12,6 +12,7 @@ import (
 	"drainless/internal/bench/machine"
 	"drainless/internal/history/check"
 	"drainless/internal/history/figures"
+	"drainless/internal/pki"
 	"drainless/internal/scenario"
 )
 
@@ -32,7 +33,7 @@ func newMigration(state apiv1.MigrationState, start, end int) *apiv1.Migration {
 }
 
 func newEntry(action scenario.Action, hostIndex, start, end int) inject.Entry {
-	return inject.Entry{Action: action, Node: inject.NewNode(scenario.RoleHost, hostIndex), Start: getTime(start), End: getTime(end)}
+	return inject.Entry{Action: action, Node: inject.NewNode(pki.RoleHost, hostIndex), Start: getTime(start), End: getTime(end)}
 }
 
 func newPause(attemptIndex, start, duration int) figures.Pause {

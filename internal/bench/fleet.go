@@ -11,7 +11,6 @@ import (
 	"drainless/internal/bench/inject"
 	"drainless/internal/bench/machine"
 	"drainless/internal/clock"
-	"drainless/internal/scenario"
 )
 
 const (
@@ -74,7 +73,7 @@ func startFleet(config machine.Config, runID uint64) (*fleet, error) {
 	}
 	for _, node := range local.Cluster.Plan.Nodes {
 		owner := machines.owners[node.Name]
-		owner.nodes = append(owner.nodes, inject.Node{Role: scenario.Role(node.Role), Name: node.Name})
+		owner.nodes = append(owner.nodes, inject.Node{Role: node.Role, Name: node.Name})
 	}
 	return machines, nil
 }

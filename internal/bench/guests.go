@@ -14,6 +14,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/bench/inject"
 	"drainless/internal/clock"
+	"drainless/internal/pki"
 	"drainless/internal/scenario"
 )
 
@@ -46,7 +47,7 @@ func (run *coordinator) createVMs(ctx context.Context) error {
 }
 
 func (run *coordinator) createVM(ctx context.Context, vm scenario.VM) error {
-	request := &apiv1.CreateVmRequest{Spec: vm.Spec, Host: inject.NewNode(scenario.RoleHost, vm.HostIndex).Name, Wait: true}
+	request := &apiv1.CreateVmRequest{Spec: vm.Spec, Host: inject.NewNode(pki.RoleHost, vm.HostIndex).Name, Wait: true}
 	for isRetry := run.isResumed; ; isRetry = true {
 		_, err := run.client.CreateVm(ctx, request)
 		if isRetry && status.Code(err) == codes.AlreadyExists {

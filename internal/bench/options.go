@@ -12,6 +12,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/bench/machine"
 	"drainless/internal/history/catalog"
+	"drainless/internal/pki"
 	"drainless/internal/scenario"
 )
 
@@ -69,7 +70,7 @@ func (options *Options) isControl() bool { return options.ControlDuration > 0 }
 // those that involve a store node and fall within its duration.
 func (options *Options) selectFaults() []scenario.Fault {
 	return slices.DeleteFunc(slices.Clone(options.Scenario.Faults), func(planned scenario.Fault) bool {
-		isOnStore := planned.Target.Role == scenario.RoleStore || planned.Peer.Role == scenario.RoleStore
+		isOnStore := planned.Target.Role == pki.RoleStore || planned.Peer.Role == pki.RoleStore
 		return options.isControl() && (!isOnStore || planned.Phase != "" || planned.At >= options.ControlDuration)
 	})
 }

@@ -122,7 +122,7 @@ func (run *coordinator) produceReport(ctx context.Context) *Report {
 		Driver: run.applyNodeAction, FindLeader: run.findLeader,
 		OnFire: func(fired scenario.Fault, targets []inject.Node) {
 			run.progress.printLine("fault: %s: %s", fired, joinFirstNames(listNames(targets)))
-			if fired.Action == scenario.ActionPowerOff && fired.Target.Role == scenario.RoleHost {
+			if fired.Action == scenario.ActionPowerOff && fired.Target.Role == pki.RoleHost {
 				go run.confirmHostDown(ctx, targets[0].Name, fired.Duration)
 			}
 		},
@@ -194,7 +194,7 @@ func (run *coordinator) runStages(ctx context.Context) {
 		run.recordFailure(ctx, run.measure(ctx))
 	}
 	run.recordFailure(ctx, run.injector.Heal())
-	run.recordFailure(ctx, run.injector.SetStorageLatency(scenario.Storage{}))
+	run.recordFailure(ctx, run.injector.SetStorageLatency(fault.StorageLatency{}))
 	if ctx.Err() == nil {
 		run.recordFailure(ctx, run.finishGuests(ctx))
 		run.recordFailure(ctx, run.listAttempts(ctx))

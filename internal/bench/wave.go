@@ -13,7 +13,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/bench/inject"
 	"drainless/internal/clock"
-	"drainless/internal/scenario"
+	"drainless/internal/pki"
 )
 
 const (
@@ -64,7 +64,7 @@ func (run *coordinator) runWave(ctx context.Context) error {
 func (wave *waveRunner) runRound(ctx, drainCtx context.Context, round int) error {
 	var names []string
 	for _, index := range wave.scenario.GetRoundHosts(round) {
-		names = append(names, inject.NewNode(scenario.RoleHost, index).Name)
+		names = append(names, inject.NewNode(pki.RoleHost, index).Name)
 	}
 	var reboots errgroup.Group
 	rebootCtx, cancelReboots := context.WithCancel(ctx)

@@ -6,14 +6,17 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"drainless/internal/fault"
+	"drainless/internal/pki"
 )
 
 func readFault(value field, cluster Cluster) Fault {
 	fields := value.getMapping("at", "phase", "every", "action", "target", "peer", "latency", "duration")
-	fault := Fault{
+	planned := Fault{
 		Line:  value.line,
 		At:    fields["at"].readDuration(0),
-		Phase: readChoice(fields["phase"], "", PhasePrepare, PhasePrecopy, PhasePaused, PhaseCommit, PhaseReplay),
+		Phase: readChoice(fields["phase"], "", fault.Phases...),
 		Every: fields["every"].readInteger(1, 1, math.MaxInt32),
 		Action: readChoice(fields["action"].require(), ActionKill,
 			ActionKill, ActionPowerOff, ActionPause, ActionWipe, ActionRollback, ActionPartition, ActionDelay),
@@ -24,9 +27,9 @@ func readFault(value field, cluster Cluster) Fault {
 	}
 
 	switch hasTime := fields["at"].isPresent(); {
-	case hasTime && fault.Phase != "":
+	case hasTime && planned.Phase != "":
 		fields["at"].recordError("a fault has either at or phase, not both")
-	case !hasTime && fault.Phase == "":
+	case !hasTime && planned.Phase == "":
 		value.recordError("a fault needs either at or phase")
 	case hasTime && fields["every"].isPresent():
 		fields["every"].recordError("this key needs phase instead of at")
@@ -34,24 +37,24 @@ func readFault(value field, cluster Cluster) Fault {
 	for _, option := range []struct {
 		value     field
 		isApplied bool
-	}{{fields["peer"], fault.Action.IsLinkAction()}, {fields["latency"], fault.Action == ActionDelay}} {
+	}{{fields["peer"], planned.Action.IsLinkAction()}, {fields["latency"], planned.Action == ActionDelay}} {
 		if option.isApplied && !option.value.isPresent() {
-			option.value.recordError("action %s requires this key", fault.Action)
+			option.value.recordError("action %s requires this key", planned.Action)
 		} else if !option.isApplied && option.value.isPresent() {
-			option.value.recordError("this key does not apply to action %s", fault.Action)
+			option.value.recordError("this key does not apply to action %s", planned.Action)
 		}
 	}
-	if fault.Phase == "" {
-		rejectAttemptTarget(fields["target"], fault.Target)
-		rejectAttemptTarget(fields["peer"], fault.Peer)
+	if planned.Phase == "" {
+		rejectAttemptTarget(fields["target"], planned.Target)
+		rejectAttemptTarget(fields["peer"], planned.Peer)
 	}
-	if fault.Peer == fault.Target && fault.Target.Selector != SelectAll {
-		fields["peer"].recordError("%s is also the target", fault.Peer)
+	if planned.Peer == planned.Target && planned.Target.Selector != SelectAll {
+		fields["peer"].recordError("%s is also the target", planned.Peer)
 	}
-	if (fault.Action == ActionWipe || fault.Action == ActionRollback) && fault.Target.Role == RoleHost {
-		fields["target"].recordError("action %s needs a node with a disk, and %s is a host; use power_off", fault.Action, fault.Target)
+	if (planned.Action == ActionWipe || planned.Action == ActionRollback) && planned.Target.Role == pki.RoleHost {
+		fields["target"].recordError("action %s needs a node with a disk, and %s is a host; use power_off", planned.Action, planned.Target)
 	}
-	return fault
+	return planned
 }
 
 func rejectAttemptTarget(value field, target Target) {
@@ -67,10 +70,10 @@ func readTarget(value field, cluster Cluster) Target {
 	return readScalar(value, Target{}, expectation, func(text string) (Target, bool) {
 		text = strings.ToLower(text)
 		prefix, suffix, _ := strings.Cut(text, "/")
-		role := Role(prefix)
+		role := pki.Role(prefix)
 		switch text {
 		case "source", "destination":
-			return Target{Role: RoleHost, Selector: Selector(text)}, true
+			return Target{Role: pki.RoleHost, Selector: Selector(text)}, true
 		case "store/all", "controller/all", "controller/leader":
 			return Target{Role: role, Selector: Selector(suffix)}, true
 		}

@@ -11,19 +11,16 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	apiv1 "drainless/api/v1"
+	guestspec "drainless/internal/guest/spec"
+	"drainless/internal/vdisk"
 	"drainless/internal/vmm/standin"
 )
 
 // Limits on one VM. standin.ValidateSpec also checks their combinations.
 const (
-	maxNameBytes   = 64
-	maxMemoryBytes = 1 << 40
-	maxDiskCount   = 16
-	maxDiskBytes   = 16 << 40
-	maxQueueCount  = 64
-	maxQueueDepth  = 1024
-	maxIOPS        = 10_000_000
-	maxBlockBytes  = 1 << 20
+	maxNameBytes = 64
+	maxDiskBytes = 16 << 40
+	maxIOPS      = 10_000_000
 )
 
 // VM is one VM of a scenario.
@@ -123,13 +120,13 @@ func readGroup(fields map[string]field, defaultName string, cluster Cluster) Gro
 		Name:                readName(fields["name"], defaultName),
 		Count:               fields["count"].readInteger(1, 1, maxVMCount),
 		Hosts:               readHostIndexes(fields["hosts"], cluster),
-		MemoryBytes:         fields["memory"].readAlignedSize(64<<20, maxMemoryBytes),
-		DirtyBytesPerSecond: fields["dirty_rate"].readByteRate(maxMemoryBytes),
-		DiskCount:           fields["disks"].readInteger(1, 1, maxDiskCount),
+		MemoryBytes:         fields["memory"].readAlignedSize(64<<20, guestspec.MaxMemoryBytes),
+		DirtyBytesPerSecond: fields["dirty_rate"].readByteRate(guestspec.MaxMemoryBytes),
+		DiskCount:           fields["disks"].readInteger(1, 1, guestspec.MaxDiskCount),
 		DiskBytes:           fields["disk_size"].readAlignedSize(64<<20, maxDiskBytes),
 		Prefill:             fields["prefill"].readBoolean(),
-		QueueCount:          fields["queues"].readInteger(8, 1, maxQueueCount),
-		QueueDepth:          fields["queue_depth"].readInteger(128, 1, maxQueueDepth),
+		QueueCount:          fields["queues"].readInteger(8, 1, guestspec.MaxQueueCount),
+		QueueDepth:          fields["queue_depth"].readInteger(128, 1, guestspec.MaxQueueDepth),
 		IOPS:                fields["iops"].readNumber(0, maxIOPS),
 		Burst:               readBurst(fields["burst"]),
 		FlushRatio:          fields["flush_ratio"].readNumber(0, 1),
@@ -170,13 +167,13 @@ func readBurst(value field) *Burst {
 // readBlockSizes omits the sizes whose weight is zero.
 func readBlockSizes(value field, diskBytes uint64) []BlockSize {
 	if !value.isPresent() {
-		return []BlockSize{{SizeBytes: blockBytes, Weight: 1}}
+		return []BlockSize{{SizeBytes: vdisk.BlockBytes, Weight: 1}}
 	}
 	var sizes []BlockSize
 	for _, entry := range value.getEntries() {
 		key := entry.value
 		key.node = &yaml.Node{Kind: yaml.ScalarNode, Value: entry.key}
-		size := BlockSize{uint32(key.readAlignedSize(blockBytes, maxBlockBytes)), entry.value.readNumber(0, 1_000_000)}
+		size := BlockSize{uint32(key.readAlignedSize(vdisk.BlockBytes, guestspec.MaxRequestBytes)), entry.value.readNumber(0, 1_000_000)}
 		switch {
 		case uint64(size.SizeBytes) > diskBytes:
 			key.recordError("%d bytes exceed disk_size, which is %d bytes", size.SizeBytes, diskBytes)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"drainless/internal/fault"
 	"drainless/internal/yamlfile"
 )
 
@@ -73,9 +74,9 @@ func readHostIndexes(value field, cluster Cluster) []int {
 	return indexes
 }
 
-func readStorage(value field) Storage {
+func readStorage(value field) fault.StorageLatency {
 	fields := value.getMapping("latency", "tail")
-	storage := Storage{Latency: fields["latency"].readDuration(0)}
+	storage := fault.StorageLatency{Latency: fields["latency"].readDuration(0)}
 	if !fields["tail"].isPresent() {
 		return storage
 	}

@@ -12,13 +12,11 @@ import (
 	"github.com/dustin/go-humanize"
 	"go.yaml.in/yaml/v3"
 
+	"drainless/internal/vdisk"
 	"drainless/internal/yamlfile"
 )
 
-const (
-	blockBytes  = 4 << 10
-	maxDuration = 7 * 24 * time.Hour
-)
+const maxDuration = 7 * 24 * time.Hour
 
 // readScalar converts a present field with parse, which reports whether the
 // text is acceptable. expectation describes the acceptable values.
@@ -118,6 +116,6 @@ func (value field) readAlignedSize(defaultValue, maximum uint64) uint64 {
 	expectation := fmt.Sprintf("a multiple of 4KiB, in KiB, MiB, GiB or TiB, from 4KiB to %s", humanize.IBytes(maximum))
 	return readScalar(value, defaultValue, expectation, func(text string) (uint64, bool) {
 		sizeBytes, isValid := parseSize(text)
-		return sizeBytes, isValid && sizeBytes > 0 && sizeBytes <= maximum && sizeBytes%blockBytes == 0
+		return sizeBytes, isValid && sizeBytes > 0 && sizeBytes <= maximum && sizeBytes%vdisk.BlockBytes == 0
 	})
 }

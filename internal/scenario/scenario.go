@@ -7,6 +7,8 @@ import (
 	"time"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/fault"
+	"drainless/internal/pki"
 )
 
 // Scenario is a validated scenario file with its defaults filled in.
@@ -14,7 +16,8 @@ type Scenario struct {
 	Seed    uint64
 	Cluster Cluster
 	Groups  []Group
-	Storage Storage
+	// Storage is the latency that every replica adds to every request.
+	Storage fault.StorageLatency
 	Wave    Wave
 	Faults  []Fault
 }
@@ -65,14 +68,6 @@ type BlockSize struct {
 	Weight    float64
 }
 
-// Storage is the latency that every replica adds to every request.
-type Storage struct {
-	Latency         time.Duration
-	TailProbability float64
-	TailMin         time.Duration
-	TailMax         time.Duration
-}
-
 // Wave is the sequence of evacuations.
 type Wave struct {
 	Warmup time.Duration
@@ -102,25 +97,15 @@ func (scenario *Scenario) GetRoundHosts(round int) []int {
 	return hosts
 }
 
-// Role is a kind of node.
-type Role string
-
-// The roles.
-const (
-	RoleHost       Role = "host"
-	RoleStore      Role = "store"
-	RoleController Role = "controller"
-)
-
-// Roles lists every role.
-var Roles = []Role{RoleController, RoleStore, RoleHost}
+// Roles lists the roles of a cluster's nodes.
+var Roles = []pki.Role{pki.RoleController, pki.RoleStore, pki.RoleHost}
 
 // GetNodeCount returns the number of nodes with the role.
-func (cluster Cluster) GetNodeCount(role Role) int {
+func (cluster Cluster) GetNodeCount(role pki.Role) int {
 	switch role {
-	case RoleHost:
+	case pki.RoleHost:
 		return cluster.HostCount
-	case RoleStore:
+	case pki.RoleStore:
 		return cluster.StoreCount
 	default:
 		return cluster.ControllerCount
@@ -144,18 +129,6 @@ const (
 // IsLinkAction reports whether the action applies to the link between a target and a peer.
 func (action Action) IsLinkAction() bool { return action == ActionPartition || action == ActionDelay }
 
-// Phase is the point of an attempt at which a fault fires.
-type Phase string
-
-// The phases.
-const (
-	PhasePrepare Phase = "prepare"
-	PhasePrecopy Phase = "precopy"
-	PhasePaused  Phase = "paused"
-	PhaseCommit  Phase = "commit"
-	PhaseReplay  Phase = "replay"
-)
-
 // Selector chooses among the nodes of a role.
 type Selector string
 
@@ -170,7 +143,7 @@ const (
 
 // Target names the nodes that a fault affects.
 type Target struct {
-	Role     Role
+	Role     pki.Role
 	Selector Selector
 	// Index is meaningful only with SelectIndex.
 	Index int
@@ -194,7 +167,7 @@ type Fault struct {
 	Line int
 	// Phase is empty for a fault that fires once, At after the wave's start.
 	// Otherwise the fault fires on each Every-th attempt that reaches Phase.
-	Phase  Phase
+	Phase  fault.Phase
 	Every  int
 	At     time.Duration
 	Action Action

@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/fault"
+	"drainless/internal/pki"
 	"drainless/internal/yamlfile"
 )
 
@@ -68,17 +70,17 @@ func TestParseReadsEveryKey(t *testing.T) {
 			FlushRatio: 0.01, ReadRatio: 0.6, BlockSizes: []BlockSize{{4096, 0.7}, {16384, 0.3}},
 			AccessPattern: apiv1.AccessPattern_ACCESS_PATTERN_ZIPF, ZipfSkew: 1.1,
 		}},
-		Storage: Storage{Latency: time.Millisecond, TailProbability: 0.01, TailMin: 200 * time.Millisecond, TailMax: 3 * time.Second},
+		Storage: fault.StorageLatency{Latency: time.Millisecond, TailProbability: 0.01, TailMin: 200 * time.Millisecond, TailMax: 3 * time.Second},
 		Wave: Wave{
 			Warmup: 2 * time.Second, Evacuate: []int{0, 1}, RoundCount: 5, Concurrency: 16, IsSynchronized: true,
 			HasReboot: true, Reboot: time.Second, Deadline: time.Minute,
 		},
 		Faults: []Fault{
-			{Line: 32, At: 2 * time.Second, Every: 1, Action: ActionKill, Target: Target{RoleStore, SelectIndex, 1}, Duration: 3 * time.Second},
-			{Line: 33, Phase: PhaseCommit, Every: 10, Action: ActionKill, Target: Target{RoleHost, SelectDestination, 0}, Duration: time.Second},
+			{Line: 32, At: 2 * time.Second, Every: 1, Action: ActionKill, Target: Target{pki.RoleStore, SelectIndex, 1}, Duration: 3 * time.Second},
+			{Line: 33, Phase: fault.PhaseCommit, Every: 10, Action: ActionKill, Target: Target{pki.RoleHost, SelectDestination, 0}, Duration: time.Second},
 			{
-				Line: 34, At: time.Second, Every: 1, Action: ActionDelay, Target: Target{RoleHost, SelectIndex, 0},
-				Peer: Target{RoleStore, SelectAll, 0}, Latency: 2 * time.Second, Duration: 5 * time.Second,
+				Line: 34, At: time.Second, Every: 1, Action: ActionDelay, Target: Target{pki.RoleHost, SelectIndex, 0},
+				Peer: Target{pki.RoleStore, SelectAll, 0}, Latency: 2 * time.Second, Duration: 5 * time.Second,
 			},
 		},
 	}, parseText(t, completeText))

@@ -15,6 +15,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/fault"
+	"drainless/internal/pki"
 	"drainless/internal/scenario"
 )
 
@@ -108,7 +109,7 @@ func TestLinkFaultsAndLatencyCombine(t *testing.T) {
 			"{at: 1s, action: delay, target: host/0, peer: store/all, latency: 2s, duration: 10s}",
 			"{at: 2s, action: partition, target: store/1, peer: host/2, duration: 2s}",
 			"{at: 3s, action: pause, target: store/1, duration: 2s}")
-		require.NoError(t, injector.SetStorageLatency(scenario.Storage{Latency: time.Millisecond}))
+		require.NoError(t, injector.SetStorageLatency(fault.StorageLatency{Latency: time.Millisecond}))
 		delay := fault.LinkFault{Peer: "host-0", Delay: 2 * time.Second}
 		cluster.advanceTo(2 * time.Second)
 		require.ElementsMatch(t, []fault.LinkFault{delay, {Peer: "host-2", IsPartitioned: true}}, cluster.getSettings("store-1").Links)
@@ -121,7 +122,7 @@ func TestLinkFaultsAndLatencyCombine(t *testing.T) {
 		require.NoError(t, cluster.applyAction(t.Context(), &apiv1.NodeActionRequest{
 			Node: "store-1", Action: apiv1.NodeAction_NODE_ACTION_SET_FAULTS, FaultSettings: "{}",
 		}))
-		require.NoError(t, injector.RestoreNodes([]Node{NewNode(scenario.RoleStore, 1)}))
+		require.NoError(t, injector.RestoreNodes([]Node{NewNode(pki.RoleStore, 1)}))
 		require.Equal(t, expected, cluster.getSettings("store-1"))
 
 		require.NoError(t, injector.Heal())
@@ -167,7 +168,7 @@ func TestFindOutages(t *testing.T) {
 	newEntry := func(action scenario.Action, node Node, start, end int64, peers ...Node) Entry {
 		return Entry{Action: action, Node: node, Peers: peers, Start: getTime(start), End: getTime(end)}
 	}
-	hosts, stores := ListNodes(scenario.Cluster{HostCount: 3}, scenario.RoleHost), ListNodes(scenario.Cluster{StoreCount: 3}, scenario.RoleStore)
+	hosts, stores := ListNodes(scenario.Cluster{HostCount: 3}, pki.RoleHost), ListNodes(scenario.Cluster{StoreCount: 3}, pki.RoleStore)
 	source, destination, other := hosts[0], hosts[1], hosts[2]
 	reboot := newEntry(scenario.ActionPowerOff, source, 12, 15)
 	reboot.FaultIndex = RebootIndex
@@ -187,7 +188,7 @@ func TestFindOutages(t *testing.T) {
 		"before and after":      {newEntry(scenario.ActionKill, source, 0, 9), newEntry(scenario.ActionKill, destination, 21, 30)},
 		"reboot":                {reboot},
 		"other host":            {newEntry(scenario.ActionKill, other, 0, 30), newEntry(scenario.ActionPartition, other, 0, 30, slices.Concat(stores, hosts)...)},
-		"controller":            {newEntry(scenario.ActionKill, NewNode(scenario.RoleController, 0), 0, 30)},
+		"controller":            {newEntry(scenario.ActionKill, NewNode(pki.RoleController, 0), 0, 30)},
 		"delay":                 {newEntry(scenario.ActionDelay, source, 0, 30, slices.Concat(stores, hosts)...)},
 		"one store, twice":      {newEntry(scenario.ActionKill, stores[0], 0, 30), newEntry(scenario.ActionPause, stores[0], 12, 13)},
 		"stores one at a time":  {newEntry(scenario.ActionKill, stores[0], 0, 14), newEntry(scenario.ActionKill, stores[1], 15, 30)},

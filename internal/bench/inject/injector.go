@@ -12,6 +12,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/fault"
+	"drainless/internal/pki"
 	"drainless/internal/scenario"
 )
 
@@ -54,7 +55,7 @@ type Injector struct {
 	firingCounts []int
 	lastFiringID int
 	// reachedAttempts holds the attempts that have reached each phase.
-	reachedAttempts map[scenario.Phase]map[uint64]bool
+	reachedAttempts map[fault.Phase]map[uint64]bool
 	errs            []error
 }
 
@@ -62,7 +63,7 @@ type Injector struct {
 func New(ctx context.Context, config Config) *Injector {
 	injector := &Injector{
 		config: config, ctx: ctx, nodes: map[string]*nodeState{},
-		firingCounts: make([]int, len(config.Faults)), reachedAttempts: map[scenario.Phase]map[uint64]bool{},
+		firingCounts: make([]int, len(config.Faults)), reachedAttempts: map[fault.Phase]map[uint64]bool{},
 	}
 	injector.healCtx, injector.cancelFaults = context.WithCancel(ctx)
 	injector.triggerCtx, injector.cancelTriggers = context.WithCancel(injector.healCtx)
@@ -93,9 +94,9 @@ func (injector *Injector) forEachNode(nodes []Node, action func(*nodeState) erro
 }
 
 // SetStorageLatency applies storage to every store node, also after its restarts.
-func (injector *Injector) SetStorageLatency(storage scenario.Storage) error {
-	return injector.forEachNode(ListNodes(injector.config.Cluster, scenario.RoleStore), func(node *nodeState) error {
-		return node.updateSettings(injector.ctx, func() { node.settings.Storage = fault.StorageLatency(storage) })
+func (injector *Injector) SetStorageLatency(storage fault.StorageLatency) error {
+	return injector.forEachNode(ListNodes(injector.config.Cluster, pki.RoleStore), func(node *nodeState) error {
+		return node.updateSettings(injector.ctx, func() { node.settings.Storage = storage })
 	})
 }
 
@@ -159,7 +160,7 @@ func (injector *Injector) IsDown(name string) bool {
 // GetPhases returns the phases whose events HandlePhase needs.
 func (injector *Injector) GetPhases() []fault.Phase {
 	return slices.DeleteFunc(slices.Clone(fault.Phases), func(phase fault.Phase) bool {
-		return injector.reachedAttempts[scenario.Phase(phase)] == nil
+		return injector.reachedAttempts[phase] == nil
 	})
 }
 
@@ -182,7 +183,7 @@ func (injector *Injector) StartTimers(start time.Time) {
 // HandlePhase counts an attempt that has reached a phase, and returns once the
 // faults that it triggers are in force.
 func (injector *Injector) HandlePhase(event fault.PhaseEvent) {
-	phase := scenario.Phase(event.Phase)
+	phase := event.Phase
 	injector.mutex.Lock()
 	attempts := injector.reachedAttempts[phase]
 	if attempts == nil || attempts[event.AttemptID] {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"drainless/internal/pki"
 	"drainless/internal/scenario"
 )
 
@@ -74,7 +75,7 @@ func (log Log) FindOutages(source, destination string, start, end time.Time) []E
 				continue
 			}
 			for _, node := range entry.getUnreachableNodes(host) {
-				if node.Role == scenario.RoleStore {
+				if node.Role == pki.RoleStore {
 					storeOutages = append(storeOutages, storeOutage{entry, node.Name})
 				} else if node.Name != host && (node.Name == source || node.Name == destination) {
 					outages = append(outages, entry)

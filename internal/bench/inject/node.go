@@ -16,17 +16,17 @@ import (
 
 // Node identifies one node of a scenario's cluster.
 type Node struct {
-	Role scenario.Role
+	Role pki.Role
 	Name string
 }
 
 // NewNode returns the node with an index among those of its role.
-func NewNode(role scenario.Role, index int) Node {
-	return Node{Role: role, Name: localcluster.FormatNodeName(pki.Role(role), index)}
+func NewNode(role pki.Role, index int) Node {
+	return Node{Role: role, Name: localcluster.FormatNodeName(role, index)}
 }
 
 // ListNodes returns all nodes of a role, by index.
-func ListNodes(cluster scenario.Cluster, role scenario.Role) []Node {
+func ListNodes(cluster scenario.Cluster, role pki.Role) []Node {
 	nodes := make([]Node, cluster.GetNodeCount(role))
 	for index := range nodes {
 		nodes[index] = NewNode(role, index)

@@ -36,14 +36,14 @@ type Layout struct {
 
 	basePort int
 	// indexesByRole lists the machines among which the nodes of a role are dealt.
-	indexesByRole map[scenario.Role][]int
+	indexesByRole map[pki.Role][]int
 	hash          uint64
 }
 
 // NewLayout parses a machine list. Each entry is ADDRESS, for a machine that
 // takes nodes of every role, ADDRESS=ROLE+ROLE, or ADDRESS=none.
 func NewLayout(entries []string, basePort int, planned *scenario.Scenario) (*Layout, error) {
-	layout := &Layout{basePort: basePort, indexesByRole: map[scenario.Role][]int{}}
+	layout := &Layout{basePort: basePort, indexesByRole: map[pki.Role][]int{}}
 	for index, entry := range entries {
 		address, roles, err := parseEntry(entry)
 		if err != nil {
@@ -78,7 +78,7 @@ func NewLayout(entries []string, basePort int, planned *scenario.Scenario) (*Lay
 	return layout, err
 }
 
-func parseEntry(entry string) (address string, roles []scenario.Role, err error) {
+func parseEntry(entry string) (address string, roles []pki.Role, err error) {
 	address, roleList, hasRoles := strings.Cut(strings.ToLower(strings.TrimSpace(entry)), "=")
 	if ip := net.ParseIP(address); ip.IsUnspecified() || (ip == nil && !hostnamePattern.MatchString(address)) {
 		return "", nil, fmt.Errorf("%q is not the IP address or DNS name of a machine; set the port with --base-port", address)
@@ -90,10 +90,10 @@ func parseEntry(entry string) (address string, roles []scenario.Role, err error)
 		return address, nil, nil
 	}
 	for name := range strings.SplitSeq(roleList, "+") {
-		if !slices.Contains(scenario.Roles, scenario.Role(name)) {
+		if !slices.Contains(scenario.Roles, pki.Role(name)) {
 			return "", nil, fmt.Errorf("the role is %q, expected host, store or controller, joined by +, or %s", name, noRoles)
 		}
-		roles = append(roles, scenario.Role(name))
+		roles = append(roles, pki.Role(name))
 	}
 	slices.Sort(roles)
 	return address, slices.Compact(roles), nil
@@ -112,7 +112,7 @@ func (layout *Layout) GetOwner(node localcluster.NodePlan) int {
 }
 
 func (layout *Layout) getMachineIndex(role pki.Role, nodeIndex int) int {
-	indexes := layout.indexesByRole[scenario.Role(role)]
+	indexes := layout.indexesByRole[role]
 	return indexes[nodeIndex%len(indexes)]
 }
 

@@ -152,14 +152,14 @@ func buildClusterConfig(config Config) (localcluster.Config, error) {
 		clusterConfig.Flags[pki.RoleController] = append(clusterConfig.Flags[pki.RoleController], "--store-dead-after="+deadAfter.String())
 	}
 	if slices.ContainsFunc(config.Scenario.Faults, func(planned scenario.Fault) bool {
-		return planned.Action == scenario.ActionPowerOff && planned.Target.Role == scenario.RoleStore
+		return planned.Action == scenario.ActionPowerOff && planned.Target.Role == pki.RoleStore
 	}) {
 		clusterConfig.Flags[pki.RoleStore] = []string{"--volatile-writes"}
 	}
 	if layout := config.Layout; layout != nil {
 		clusterConfig.Plan, clusterConfig.AuthorityDirectory = layout.Plan, config.AuthorityDirectory
 		clusterConfig.IsLocal = func(node localcluster.NodePlan) bool { return layout.GetOwner(node) == config.Index }
-		if len(layout.indexesByRole[scenario.RoleStore]) >= vdisk.ReplicaCount {
+		if len(layout.indexesByRole[pki.RoleStore]) >= vdisk.ReplicaCount {
 			// The loss of one machine then costs a segment one replica at most.
 			clusterConfig.Flags[pki.RoleStore] = append(clusterConfig.Flags[pki.RoleStore], fmt.Sprintf("--failure-domain=machine-%d", config.Index))
 		}
