@@ -123,11 +123,11 @@ func (l *link) serveConnection() error {
 		return err
 	}
 	defer frontend.Close()
-	device, err := frontend.Configure(ctx, &l.setup)
+	configSpace, err := frontend.Configure(ctx, &l.setup)
 	if err != nil {
 		return err
 	}
-	if sizeBytes := device.Config.CapacitySectors * virtioblk.SectorBytes; sizeBytes != l.disk.spec.GetBlockCount()*spec.BlockBytes {
+	if sizeBytes := configSpace.CapacitySectors * virtioblk.SectorBytes; sizeBytes != l.disk.spec.GetBlockCount()*spec.BlockBytes {
 		return fmt.Errorf("the device has %d bytes, expected %d", sizeBytes, l.disk.spec.SizeBytes)
 	}
 	l.updateState(func() { l.isConnected, l.err = true, nil })

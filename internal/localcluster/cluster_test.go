@@ -153,7 +153,7 @@ func TestSharesFormOneCluster(t *testing.T) {
 	require.NoError(t, err)
 	defer func() { require.NoError(t, first.Stop()) }()
 	second := clustertest.Start(t, localcluster.Config{
-		Plan: first.Plan, BindAddress: localcluster.LoopbackIP, AuthorityDirectory: filepath.Join(directory, "authority"),
+		Plan: first.Plan, AuthorityDirectory: filepath.Join(directory, "authority"),
 		IsLocal: func(node localcluster.NodePlan) bool { return !isStore(node) },
 	})
 	require.Len(t, first.Nodes, 3)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -26,9 +25,6 @@ type Config struct {
 	Plan *Plan
 	// IsLocal selects the nodes that this process runs. Nil selects all.
 	IsLocal func(NodePlan) bool
-	// BindAddress is the IP address on which the local nodes listen. Empty
-	// selects the address of each node in the plan.
-	BindAddress string
 
 	// Directory is required. It holds the certificates and the controllers' data,
 	// and a cluster with the same Directory and ports restarts with its data.
@@ -47,10 +43,8 @@ type Config struct {
 
 	// Binary is the drainless executable. The default is the running one.
 	Binary string
-	// Flags and Environment (KEY=VALUE) are added to each node of a role, and
-	// override the defaults. Guests inherit the environment of their host.
-	Flags       map[pki.Role][]string
-	Environment map[pki.Role][]string
+	// Flags are added to each node of a role, and override the defaults.
+	Flags map[pki.Role][]string
 	// StoreCPUs, if not empty, are the only CPUs of the store nodes, and all other
 	// nodes and guests get the remaining ones.
 	StoreCPUs []int
@@ -100,15 +94,6 @@ func getCredentialsDirectory(directory, name string) string {
 	return filepath.Join(directory, "pki", name)
 }
 
-// getListenAddress returns the address on which a node listens for address.
-func (c *Config) getListenAddress(address string) string {
-	if c.BindAddress == "" {
-		return address
-	}
-	_, port, _ := net.SplitHostPort(address)
-	return net.JoinHostPort(c.BindAddress, port)
-}
-
 // buildArguments returns the command line of the node, without the executable.
 func (n *Node) buildArguments(faults fault.Settings) []string {
 	config, plan := &n.cluster.config, n.cluster.Plan
@@ -119,7 +104,7 @@ func (n *Node) buildArguments(faults fault.Settings) []string {
 		}
 	}
 	addFlag("pki-directory", n.CredentialsDirectory)
-	addFlag("listen", config.getListenAddress(n.Address))
+	addFlag("listen", n.Address)
 	addFlag("advertise", n.Address)
 	addFlag("data-directory", n.DataDirectory)
 	addFlag("runtime-directory", n.RuntimeDirectory)
@@ -128,11 +113,11 @@ func (n *Node) buildArguments(faults fault.Settings) []string {
 		addFlag("history-directory", config.HistoryDirectory)
 		addFlag("failure-domain", n.Name)
 	} else if plan.Size.ControllerCount > 1 {
-		addFlag("etcd-peer-listen", config.getListenAddress(n.EtcdPeerAddress))
+		addFlag("etcd-peer-listen", n.EtcdPeerAddress)
 		addFlag("etcd-cluster", plan.formatEtcdCluster())
 	}
 	if config.EnableFaults {
-		addFlag("fault-listen", config.getListenAddress(n.FaultAddress))
+		addFlag("fault-listen", n.FaultAddress)
 		addFlag("fault-settings", faults.String())
 	}
 	return append(arguments, config.Flags[n.Role]...)
@@ -162,6 +147,5 @@ func (c *Cluster) buildEnvironment(role pki.Role) []string {
 		processorCount = 1
 	}
 	// The settings of a daemon that is installed on this machine do not apply here.
-	environment := append(slices.DeleteFunc(os.Environ(), settings.IsDaemonVariable), fmt.Sprintf("GOMAXPROCS=%d", processorCount))
-	return append(environment, c.config.Environment[role]...)
+	return append(slices.DeleteFunc(os.Environ(), settings.IsDaemonVariable), fmt.Sprintf("GOMAXPROCS=%d", processorCount))
 }

@@ -153,9 +153,9 @@ func (vm *testVM) moveToNewProcess() {
 
 func (vm *testVM) connect(host *testHost) {
 	vm.frontend = host.dial()
-	info, err := vm.frontend.Configure(getContext(vm.t), vm.setup)
+	configSpace, err := vm.frontend.Configure(getContext(vm.t), vm.setup)
 	require.NoError(vm.t, err)
-	require.Equal(vm.t, host.device.GetConfigSpace(), info.Config)
+	require.Equal(vm.t, host.device.GetConfigSpace(), configSpace)
 }
 
 func (vm *testVM) getUsedIndexes() []uint16 {

@@ -52,12 +52,6 @@ type Setup struct {
 	DirtyLog *SharedFile
 }
 
-// DeviceInfo is what the back end offers.
-type DeviceInfo struct {
-	Features uint64
-	Config   virtioblk.ConfigSpace
-}
-
 // Frontend is one connection to a vhost-user-blk back end. Close and
 // Disconnected are safe for concurrent use; the other methods are not. Every
 // error other than ErrRefused closes the connection, a cancelled context too.
@@ -105,9 +99,9 @@ func (f *Frontend) Close() error {
 
 // Configure negotiates and sends everything but the ring bases, so that a start
 // needs only one short batch. It does not start the device.
-func (f *Frontend) Configure(ctx context.Context, setup *Setup) (DeviceInfo, error) {
+func (f *Frontend) Configure(ctx context.Context, setup *Setup) (virtioblk.ConfigSpace, error) {
 	if len(setup.Queues) == 0 {
-		return DeviceInfo{}, errors.New("the setup has no queue")
+		return virtioblk.ConfigSpace{}, errors.New("the setup has no queue")
 	}
 	f.setup = setup
 	info, err := f.negotiate(ctx)
@@ -115,25 +109,25 @@ func (f *Frontend) Configure(ctx context.Context, setup *Setup) (DeviceInfo, err
 		err = f.sendSetup(ctx)
 	}
 	if err != nil {
-		return DeviceInfo{}, errors.Join(err, f.Close())
+		return virtioblk.ConfigSpace{}, errors.Join(err, f.Close())
 	}
 	return info, nil
 }
 
-func (f *Frontend) negotiate(ctx context.Context) (DeviceInfo, error) {
+func (f *Frontend) negotiate(ctx context.Context) (virtioblk.ConfigSpace, error) {
 	features, err := f.callForWord(ctx, message{code: getFeatures})
 	if err != nil {
-		return DeviceInfo{}, err
+		return virtioblk.ConfigSpace{}, err
 	}
 	if missing := (f.setup.Features | featureProtocolFeatures | featureLogAll) &^ features; missing != 0 {
-		return DeviceInfo{}, fmt.Errorf("the back end lacks the features %#x", missing)
+		return virtioblk.ConfigSpace{}, fmt.Errorf("the back end lacks the features %#x", missing)
 	}
 	protocolFeatures, err := f.callForWord(ctx, message{code: getProtocolFeatures})
 	if err != nil {
-		return DeviceInfo{}, err
+		return virtioblk.ConfigSpace{}, err
 	}
 	if missing := requiredProtocolFeatures &^ protocolFeatures; missing != 0 {
-		return DeviceInfo{}, fmt.Errorf("the back end lacks the protocol features %#x", missing)
+		return virtioblk.ConfigSpace{}, fmt.Errorf("the back end lacks the protocol features %#x", missing)
 	}
 	f.addRequest(setProtocolFeatures, encodeWords(requiredProtocolFeatures))
 	f.addRequest(setOwner, nil)
@@ -141,13 +135,13 @@ func (f *Frontend) negotiate(ctx context.Context) (DeviceInfo, error) {
 	byteOrder.PutUint32(payload[4:], virtioblk.ConfigSpaceBytes)
 	reply, err := f.call(ctx, message{code: getConfig, payload: payload}, len(payload))
 	if err != nil {
-		return DeviceInfo{}, err
+		return virtioblk.ConfigSpace{}, err
 	}
 	config, err := virtioblk.DecodeConfigSpace(reply.payload[configHeaderBytes:])
 	if err == nil && len(f.setup.Queues) > int(config.QueueCount) {
 		err = fmt.Errorf("the setup has %d queues, but the device has %d", len(f.setup.Queues), config.QueueCount)
 	}
-	return DeviceInfo{Features: features, Config: config}, err
+	return config, err
 }
 
 func (f *Frontend) sendSetup(ctx context.Context) error {
