@@ -10,6 +10,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"math"
+
 	"drainless/internal/history/figures"
 	"drainless/internal/htmlreport"
 )
@@ -59,8 +61,8 @@ func (report *Report) WriteHTML(path string) error {
 		{Name: "load", Distribution: report.PausePhases.Load}, {Name: "commit", Distribution: report.PausePhases.Commit},
 	}
 	latencies := distributions{
-		{Name: "all requests", Distribution: report.RequestLatency}, {Name: "carried requests", Distribution: report.CarriedLatency},
-		{Name: "bystanders", Distribution: report.BystanderLatency}, {Name: "I/O stall", Distribution: report.IOStall},
+		{Name: "request latency", Distribution: report.RequestLatency}, {Name: "carried latency", Distribution: report.CarriedLatency},
+		{Name: "bystander latency", Distribution: report.BystanderLatency}, {Name: "I/O stall", Distribution: report.IOStall},
 		{Name: "time to hold", Distribution: report.TimeToHold},
 	}
 	var groups distributions
@@ -94,7 +96,7 @@ func (report *Report) WriteHTML(path string) error {
 		}
 	}
 	page.Figures = append(page.Figures,
-		htmlreport.Figure{Label: "IOPS", Value: humanize.Comma(int64(report.IOPS))},
+		htmlreport.Figure{Label: "IOPS", Value: humanize.Comma(int64(math.Round(report.IOPS)))},
 		htmlreport.Figure{Label: "Requests checked", Value: humanize.Comma(int64(report.CheckedRequestCount))})
 	var problems bytes.Buffer
 	report.WriteProblems(&problems)

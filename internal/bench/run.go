@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	apiv1 "drainless/api/v1"
 	"drainless/internal/apiclient"
 	"drainless/internal/bench/inject"
@@ -82,7 +84,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	}
 
 	cluster := run.scenario.Cluster
-	run.progress.printLine("starting %d hosts, %d store nodes and %d controllers", cluster.HostCount, cluster.StoreCount, cluster.ControllerCount)
+	run.progress.printLine("starting %d hosts, %d store nodes and %s", cluster.HostCount, cluster.StoreCount, english.Plural(cluster.ControllerCount, "controller", ""))
 	if run.machines, err = startFleet(options.Config, run.state.RunID); err != nil {
 		return nil, fmt.Errorf("start the cluster: %w", err)
 	}
@@ -264,7 +266,7 @@ func (run *coordinator) measure(ctx context.Context) error {
 	} else {
 		run.progress.printLine("starting the wave")
 		if err = run.runWave(ctx); err == nil {
-			run.progress.printLine("emptied %d hosts in %s", run.state.EmptiedHostCount, run.state.WaveDuration.Round(time.Millisecond))
+			run.progress.printLine("emptied %s in %s", english.Plural(run.state.EmptiedHostCount, "host", ""), run.state.WaveDuration.Round(time.Millisecond))
 		}
 	}
 	// The monotonic duration keeps End after Start if the wall clock has jumped.
