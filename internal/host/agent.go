@@ -172,11 +172,7 @@ func (a *agent) attachSession(session *controlSession) *apiv1.HostHello {
 	for _, v := range a.listVMs() {
 		v.update(func(machine *handoff.Machine) {
 			v.session = session
-			hello.Results = append(hello.Results, machine.GetResults()...)
-			report := machine.GetReport()
-			if machine.GetCopy() != nil || report.HasEndedHere || len(report.UnacknowledgedPeers) > 0 {
-				hello.Copies = append(hello.Copies, report)
-			}
+			machine.AddToHello(hello)
 		})
 	}
 	return hello

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	apiv1 "drainless/api/v1"
 	"drainless/internal/handoff"
 	"drainless/internal/nodelink"
@@ -73,23 +71,23 @@ func (a *agent) serveController(ctx context.Context, link nodelink.HostStream) e
 }
 
 func (a *agent) handleCommand(session *controlSession, command *apiv1.HostCommand) {
-	reply := func(answer *apiv1.CommandReply) {
-		if command.CommandId != 0 {
-			answer = proto.CloneOf(answer)
-			answer.CommandId = command.CommandId
-			session.enqueue(&apiv1.HostMessage{Body: &apiv1.HostMessage_Reply{Reply: answer}})
+	reply := handoff.NewReplySender(command, session.enqueue)
+	if start := command.GetStart(); start != nil {
+		if err := a.verifyAssignment(start.Assignment); err != nil {
+			reply(handoff.NewReply(err))
+			return
 		}
+	}
+	if vmID, execute := handoff.BindCommand(command, reply); execute != nil {
+		if vmID == 0 {
+			reply(handoff.NewReply(errors.New("the command names no VM")))
+		} else {
+			a.getVM(vmID).update(execute)
+		}
+		return
 	}
 	var err error
 	switch body := command.Body.(type) {
-	case *apiv1.HostCommand_Start:
-		if err = a.verifyAssignment(body.Start.Assignment); err == nil {
-			a.getVM(body.Start.Assignment.Spec.Id).update(func(m *handoff.Machine) { m.StartCopy(body.Start, reply) })
-			return
-		}
-	case *apiv1.HostCommand_Stop:
-		a.getVM(body.Stop.VmId).update(func(m *handoff.Machine) { m.StopCopy(body.Stop, reply) })
-		return
 	case *apiv1.HostCommand_ControlGuest:
 		go func() { reply(a.controlGuest(body.ControlGuest)) }()
 		return
@@ -99,18 +97,6 @@ func (a *agent) handleCommand(session *controlSession, command *apiv1.HostComman
 			return
 		}
 		err = fmt.Errorf("%s has no copy of the VM", a.machineConfig.Host)
-	case *apiv1.HostCommand_Revoke:
-		a.getVM(body.Revoke.VmId).update(func(m *handoff.Machine) { err = m.RevokeGrants(body.Revoke) })
-	case *apiv1.HostCommand_Migrate:
-		if vmID := body.Migrate.Assignment.GetSpec().GetId(); vmID == 0 {
-			err = errors.New("the attempt's assignment names no VM")
-		} else {
-			a.getVM(vmID).update(func(m *handoff.Machine) { m.StartAttempt(body.Migrate) })
-		}
-	case *apiv1.HostCommand_Cancel:
-		a.getVM(body.Cancel.VmId).update(func(m *handoff.Machine) { m.CancelAttempt(body.Cancel.AttemptId) })
-	case *apiv1.HostCommand_Acknowledge:
-		a.getVM(body.Acknowledge.VmId).update(func(m *handoff.Machine) { m.AcknowledgeResult(body.Acknowledge.AttemptId) })
 	case *apiv1.HostCommand_ReleaseBarrier:
 		a.releaseBarrier(body.ReleaseBarrier)
 	case *apiv1.HostCommand_UpdateSegments:

@@ -190,11 +190,8 @@ func (a *agent) connect() {
 	s := a.session
 	s.agent = a
 	hello := &apiv1.HostHello{BootId: a.host.bootID, HandoffAddress: a.host.name, MemoryBytes: 1 << 30, CpuCount: 1}
-	if machine := a.machine; machine != nil {
-		hello.Results = machine.GetResults()
-		if report := machine.GetReport(); machine.GetCopy() != nil || report.HasEndedHere || len(report.UnacknowledgedPeers) > 0 {
-			hello.Copies = append(hello.Copies, report)
-		}
+	if a.machine != nil {
+		a.machine.AddToHello(hello)
 	}
 	s.sendHello(func(leader *core.Core) { leader.ConnectHost(s.name, controllerName, s.id, hello) })
 }
@@ -211,29 +208,12 @@ func (a *agent) handleCommand(s *session, command *apiv1.HostCommand) {
 	if a.world.isTraced() {
 		a.world.recordEvent("%s receives %v", a.host.name, summarizeCommand(command))
 	}
-	reply := func(answer *apiv1.CommandReply) {
-		if command.CommandId != 0 {
-			answer = proto.CloneOf(answer)
-			answer.CommandId = command.CommandId
-			a.sendToController(s, &apiv1.HostMessage{Body: &apiv1.HostMessage_Reply{Reply: answer}})
-		}
+	reply := handoff.NewReplySender(command, func(message *apiv1.HostMessage) { a.sendToController(s, message) })
+	if vmID, execute := handoff.BindCommand(command, reply); execute != nil {
+		execute(a.getMachine(vmID))
+		return
 	}
-	var err error
 	switch body := command.Body.(type) {
-	case *apiv1.HostCommand_Start:
-		a.getMachine(body.Start.Assignment.Spec.Id).StartCopy(body.Start, reply)
-		return
-	case *apiv1.HostCommand_Stop:
-		a.getMachine(body.Stop.VmId).StopCopy(body.Stop, reply)
-		return
-	case *apiv1.HostCommand_Revoke:
-		err = a.getMachine(body.Revoke.VmId).RevokeGrants(body.Revoke)
-	case *apiv1.HostCommand_Migrate:
-		a.getMachine(body.Migrate.Assignment.Spec.Id).StartAttempt(body.Migrate)
-	case *apiv1.HostCommand_Cancel:
-		a.getMachine(body.Cancel.VmId).CancelAttempt(body.Cancel.AttemptId)
-	case *apiv1.HostCommand_Acknowledge:
-		a.getMachine(body.Acknowledge.VmId).AcknowledgeResult(body.Acknowledge.AttemptId)
 	case *apiv1.HostCommand_UpdateSegments:
 		if current, ok := a.getMachine(body.UpdateSegments.VmId).GetCopy().(*vmCopy); ok {
 			current.updateSegments(body.UpdateSegments.Segments)
@@ -241,7 +221,7 @@ func (a *agent) handleCommand(s *session, command *apiv1.HostCommand) {
 	default:
 		a.world.reportViolation(Internal, "the simulated agent does not know the command %v", command)
 	}
-	reply(handoff.NewReply(err))
+	reply(handoff.NewReply(nil))
 }
 
 // summarizeCommand returns command without its spec and tokens.
