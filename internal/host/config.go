@@ -1,20 +1,20 @@
 package host
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"runtime"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
 	"golang.org/x/sys/unix"
 
 	"drainless/internal/fault"
 	"drainless/internal/pki"
+	"drainless/internal/settings"
 	"drainless/internal/telemetry"
 	"drainless/internal/transport"
 	"drainless/internal/vmm/qemu"
@@ -62,18 +62,25 @@ func (c *Config) BindFlags(flags *pflag.FlagSet) {
 	flags.StringToStringVar(&c.Labels, "label", nil, "label as key=value; repeatable")
 }
 
+// Validate returns the error that Run would return for an invalid setting.
+func (c Config) Validate() error {
+	if err := c.applyDefaults(); err != nil {
+		return err
+	}
+	_, err := c.getMemoryBytes()
+	return err
+}
+
 // applyDefaults fills the settings whose defaults depend on the machine, and
 // checks the rest.
 func (c *Config) applyDefaults() error {
 	if c.MaxPause <= 0 {
 		return fmt.Errorf("--max-pause is %s, expected a positive duration", c.MaxPause)
 	}
-	if c.AdvertiseAddress == "" {
-		c.AdvertiseAddress = c.ListenAddress
+	if err := settings.CheckAdvertiseAddress(c.ListenAddress, c.AdvertiseAddress); err != nil {
+		return err
 	}
-	if host, _, err := net.SplitHostPort(c.AdvertiseAddress); err != nil || host == "" || net.ParseIP(host).IsUnspecified() {
-		return fmt.Errorf("--advertise is %q, expected a host:port that other hosts can reach", c.AdvertiseAddress)
-	}
+	c.AdvertiseAddress = cmp.Or(c.AdvertiseAddress, c.ListenAddress)
 	if c.FailureDomain == "" {
 		c.FailureDomain = c.Credentials.Identity().Name
 	}
@@ -93,9 +100,9 @@ func (c *Config) getMemoryBytes() (uint64, error) {
 		err := unix.Sysinfo(&info)
 		return info.Totalram * uint64(info.Unit), err
 	}
-	memoryBytes, err := humanize.ParseBytes(c.Memory)
-	if err != nil {
+	var memoryBytes settings.ByteCount
+	if memoryBytes.Set(c.Memory) != nil {
 		return 0, fmt.Errorf("--memory is %q, expected a size such as 256GiB", c.Memory)
 	}
-	return memoryBytes, nil
+	return uint64(memoryBytes), nil
 }

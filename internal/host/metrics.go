@@ -8,21 +8,6 @@ import (
 	"drainless/internal/telemetry"
 )
 
-// The versions of the agent's formats.
-const (
-	RuntimeFormatVersion   = runtimeFormatVersion
-	HandoffProtocolVersion = protocolVersion
-)
-
-// Validate returns the error that Run would return for an invalid setting.
-func (c Config) Validate() error {
-	if err := c.applyDefaults(); err != nil {
-		return err
-	}
-	_, err := c.getMemoryBytes()
-	return err
-}
-
 // writeMetrics takes each VM's mutex, so it first waits for the current pauses.
 func (a *agent) writeMetrics(gauges telemetry.GaugeWriter) {
 	a.priority.waitForPauses(a.ctx)

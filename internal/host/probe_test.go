@@ -33,7 +33,7 @@ func (c *recordingConn) countProbes(t *testing.T) (probeCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	reader := frame.NewReader(&c.written, maxFrameBytes)
-	err := reader.ReadPreamble(protocolName, protocolVersion)
+	err := reader.ReadPreamble(protocolName, HandoffProtocolVersion)
 	for err == nil {
 		var kind byte
 		if kind, _, err = reader.Next(); err == nil {

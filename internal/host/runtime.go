@@ -16,7 +16,7 @@ import (
 	"drainless/internal/handoff"
 )
 
-// runtimeFormatVersion covers the layout of the runtime directory:
+// RuntimeFormatVersion covers the layout of the runtime directory:
 //
 //	boot                   format version and boot id
 //	records/VM             its recordLog
@@ -25,7 +25,7 @@ import (
 //
 // Nothing in it is synced. It must end together with the guests, so it has to be
 // on tmpfs: after a power loss, a record on a disk could be an old one.
-const runtimeFormatVersion = 1
+const RuntimeFormatVersion = 1
 
 const (
 	bootFileFormat  = "drainless runtime %d\nboot %x\n"
@@ -90,7 +90,7 @@ func (r *runtimeDirectory) loadBootID() error {
 	contents, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		r.bootID = rand.Uint64() | 1
-		return replaceFile(path, fmt.Appendf(nil, bootFileFormat, runtimeFormatVersion, r.bootID))
+		return replaceFile(path, fmt.Appendf(nil, bootFileFormat, RuntimeFormatVersion, r.bootID))
 	} else if err != nil {
 		return err
 	}
@@ -98,8 +98,8 @@ func (r *runtimeDirectory) loadBootID() error {
 	if _, err := fmt.Sscanf(string(contents), bootFileFormat, &version, &r.bootID); err != nil {
 		return fmt.Errorf("parse %s: %w", path, err)
 	}
-	if version != runtimeFormatVersion {
-		return fmt.Errorf("it has format version %d, expected %d", version, runtimeFormatVersion)
+	if version != RuntimeFormatVersion {
+		return fmt.Errorf("it has format version %d, expected %d", version, RuntimeFormatVersion)
 	}
 	return nil
 }

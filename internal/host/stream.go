@@ -21,8 +21,9 @@ import (
 )
 
 const (
-	protocolName    = "drainless-handoff"
-	protocolVersion = 1
+	protocolName = "drainless-handoff"
+	// HandoffProtocolVersion is the version of the stream between two hosts.
+	HandoffProtocolVersion = 1
 )
 
 // The frames between two hosts.
@@ -80,7 +81,7 @@ type stream struct {
 
 func (a *agent) newStream(conn transport.Conn) *stream {
 	s := &stream{agent: a, conn: conn, writer: frame.NewWriter(conn), synced: make(chan struct{}, 1), launched: make(chan struct{}, 1)}
-	_ = s.writer.WritePreamble(protocolName, protocolVersion) // The first Flush returns any error.
+	_ = s.writer.WritePreamble(protocolName, HandoffProtocolVersion) // The first Flush returns any error.
 	return s
 }
 
@@ -204,7 +205,7 @@ func (s *stream) readFrames(timeout time.Duration) error {
 	reader := frame.NewReader(s.conn, maxFrameBytes)
 	err := s.conn.SetReadDeadline(time.Now().Add(timeout))
 	if err == nil {
-		err = reader.ReadPreamble(protocolName, protocolVersion)
+		err = reader.ReadPreamble(protocolName, HandoffProtocolVersion)
 	}
 	for err == nil {
 		var kind byte
