@@ -9,8 +9,9 @@ package pki
 import (
 	"crypto/x509"
 	"fmt"
-	"regexp"
 	"slices"
+
+	apiv1 "drainless/api/v1"
 )
 
 // Role is the kind of a node. It decides what the node may do.
@@ -37,14 +38,12 @@ type Identity struct {
 
 func (i Identity) String() string { return fmt.Sprintf("%s %q", i.Role, i.Name) }
 
-var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
-
 // Validate returns an error if the role is unknown or the name is malformed.
 func (i Identity) Validate() error {
 	if !slices.Contains(allRoles, i.Role) {
 		return fmt.Errorf("role %q is invalid, expected one of %v", i.Role, allRoles)
 	}
-	if !namePattern.MatchString(i.Name) {
+	if !apiv1.IsValidName(i.Name) {
 		return fmt.Errorf("node name %q is invalid, expected 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit", i.Name)
 	}
 	return nil

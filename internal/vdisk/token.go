@@ -68,7 +68,8 @@ func (SegmentConfig) getKind() byte { return 'S' }
 // A token is the format version, the claim kind, the claim as JSON, and an
 // Ed25519 signature over those three.
 const (
-	tokenFormatVersion = 1
+	// TokenFormatVersion is the version of signed grants and segment configurations.
+	TokenFormatVersion = 1
 	tokenHeaderBytes   = 2
 	// MaxTokenBytes is the size above which a token is refused.
 	MaxTokenBytes = 4096
@@ -96,7 +97,7 @@ func SignToken[C Claim](sign Signer, claim C) []byte {
 	if err != nil {
 		panic(err) // Claims contain only strings and integers.
 	}
-	message := append([]byte{tokenFormatVersion, claim.getKind()}, payload...)
+	message := append([]byte{TokenFormatVersion, claim.getKind()}, payload...)
 	return append(message, sign(message)...)
 }
 
@@ -107,8 +108,8 @@ func VerifyToken[C Claim](verify Verifier, token []byte) (C, error) {
 	switch {
 	case messageBytes < tokenHeaderBytes || len(token) > MaxTokenBytes:
 		return claim, fmt.Errorf("token has an invalid length of %d bytes", len(token))
-	case token[0] != tokenFormatVersion:
-		return claim, fmt.Errorf("token has format version %d, expected %d", token[0], tokenFormatVersion)
+	case token[0] != TokenFormatVersion:
+		return claim, fmt.Errorf("token has format version %d, expected %d", token[0], TokenFormatVersion)
 	case token[1] != claim.getKind():
 		return claim, fmt.Errorf("token has kind %q, expected %q", token[1], claim.getKind())
 	case !verify(token[:messageBytes], token[messageBytes:]):

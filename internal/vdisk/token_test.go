@@ -34,7 +34,7 @@ func FuzzVerifyToken(f *testing.F) {
 	otherKey := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize))
 	for _, token := range [][]byte{
 		nil, grant, config, grant[:len(grant)-1], bytes.Replace(grant, []byte(`"number":2`), []byte(`"number":3`), 1),
-		append([]byte{tokenFormatVersion + 1}, grant[1:]...), SignToken(NewSigner(otherKey), Grant{Disk: 1}),
+		append([]byte{TokenFormatVersion + 1}, grant[1:]...), SignToken(NewSigner(otherKey), Grant{Disk: 1}),
 	} {
 		f.Add(token)
 	}

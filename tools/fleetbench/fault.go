@@ -107,7 +107,7 @@ func (b *benchmark) reconnectAllHosts(ctx context.Context) error {
 // verifyRecords compares each record with the simulated hosts' own state.
 func (b *benchmark) verifyRecords(ctx context.Context) error {
 	fmt.Println("Checks")
-	vms, err := b.cluster.Operator.ListAllVms(ctx, &apiv1.ListVmsRequest{Page: &apiv1.Page{Size: 5000}})
+	vms, err := b.cluster.Operator.ListAllVms(ctx, &apiv1.ListVmsRequest{Page: &apiv1.Page{Size: apiv1.MaxPageSize}})
 	if err != nil {
 		return err
 	}

@@ -2,7 +2,6 @@ package core
 
 import (
 	"cmp"
-	"regexp"
 	"strings"
 
 	"github.com/tidwall/btree"
@@ -13,9 +12,7 @@ import (
 	"drainless/internal/controller/record"
 )
 
-const (
-	defaultPageSize = 1000
-)
+const defaultPageSize = 1000
 
 // Query is the answer to an API call, which may not be ready yet.
 type Query[T any] struct {
@@ -58,10 +55,8 @@ func (c *Core) applyOnce(requestID uint64, mutate func() (objectID uint64, err e
 	return objectID, err
 }
 
-var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
-
 func validateName(kind, name string) error {
-	if !namePattern.MatchString(name) {
+	if !apiv1.IsValidName(name) {
 		return newInvalidError("%s name %.100q must be 1 to 63 letters, digits, '.', '_' or '-', and start with a letter or digit", kind, name)
 	}
 	return nil
