@@ -60,6 +60,9 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	if err := growDescriptorTable(runtime.lock.Fd()); err != nil {
+		return err
+	}
 	listener, err := config.Transport.Listen(config.ListenAddress, pki.RoleHost)
 	if err != nil {
 		return err
