@@ -14,7 +14,7 @@ const (
 	// lastRoundLead is how long before a barrier's time the last round starts.
 	lastRoundLead = 200 * time.Millisecond
 	// maxTurnDelay is how long after a barrier's time a pause stops waiting for its turn.
-	maxTurnDelay = 50 * time.Millisecond
+	maxTurnDelay = 75 * time.Millisecond
 )
 
 func (a *agent) releaseBarrier(command *apiv1.ReleaseBarrier) {

@@ -51,6 +51,8 @@ type vmCopy struct {
 	isRegistered atomic.Bool
 	// hasStartedDisk is set before a disk can raise its fence.
 	hasStartedDisk atomic.Bool
+	// endGuestPriority is not nil from raiseGuest to lowerGuest.
+	endGuestPriority atomic.Pointer[func()]
 	// transfer is the latest one, guarded by vm.mutex.
 	transfer *transfer
 	// segmentMutex guards the segment tokens in assignment, and its file.
@@ -270,7 +272,24 @@ func (c *vmCopy) Resume(done func(error)) {
 		}
 		return err
 	}
-	c.vm.addStep(func() { c.vm.runWork(resume, done) })
+	c.vm.addStep(func() {
+		c.vm.runWork(resume, done)
+		c.lowerGuest()
+	})
+}
+
+// raiseGuest gives the guest priority for a pause that begins after delay, until
+// it has resumed or is about to be destroyed.
+func (c *vmCopy) raiseGuest(instance vmm.Instance, delay time.Duration) {
+	c.lowerGuest()
+	lower := c.vm.agent.priority.raiseGuest(instance, delay)
+	c.endGuestPriority.Store(&lower)
+}
+
+func (c *vmCopy) lowerGuest() {
+	if lower := c.endGuestPriority.Swap(nil); lower != nil {
+		(*lower)()
+	}
 }
 
 // permitDiskStart reports whether a disk may start. It stores before its last
@@ -350,6 +369,7 @@ func (c *vmCopy) Destroy(isGraceful bool, done func()) {
 		}
 		c.cancel()
 		<-c.opened
+		c.lowerGuest()
 		// Until the guest is dead, the record must keep naming it.
 		for err := c.vm.agent.monitor.Destroy(c.directory); err != nil; err = c.vm.agent.monitor.Destroy(c.directory) {
 			c.vm.logger.Error("could not destroy the guest", "error", err)

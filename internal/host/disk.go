@@ -141,8 +141,8 @@ func (d *disk) registerGrant(deadline time.Time, done func(client.Registration, 
 // for a running record: a start on any other copy would raise the fence.
 func (d *disk) Start(mode vdisk.StartMode, complete vdisk.Completer) (vdisk.Session, error) {
 	// QEMU starts its devices before its vCPUs, so a wait would lengthen its own pause.
-	if d.owner.assignment.Spec.GetQemu() == nil && d.device.GetPendingCount() > maxUndeferredReplay {
-		d.owner.vm.agent.priority.waitForPauses(d.owner.ctx)
+	if d.owner.assignment.Spec.GetQemu() == nil {
+		d.owner.vm.agent.priority.waitToReplay(d.owner.ctx, d.device.GetPendingCount())
 	}
 	if !d.owner.permitDiskStart() {
 		return nil, errNotRunnable

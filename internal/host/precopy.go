@@ -89,7 +89,7 @@ func (t *transfer) applyThrottle(throttle float64) error {
 // The answer also shows that the destination is responsive.
 func (t *transfer) announcePause(delay time.Duration) error {
 	// The guest keeps its own priority for as long as it runs.
-	context.AfterFunc(t.ctx, t.source.vm.agent.priority.beginPause(nil, delay))
+	context.AfterFunc(t.ctx, t.source.vm.agent.priority.beginPause(delay))
 	if err := t.stream.writeFrame(framePauseNotice, false, binary.AppendVarint(nil, int64(delay))); err != nil {
 		return err
 	}
@@ -97,7 +97,9 @@ func (t *transfer) announcePause(delay time.Duration) error {
 }
 
 func (t *transfer) requestPause() (err error) {
-	context.AfterFunc(t.ctx, t.source.vm.agent.priority.beginPause(t.source.instance, 0))
+	// The announcement may have timed out, or a VMM that pauses itself made none.
+	context.AfterFunc(t.ctx, t.source.vm.agent.priority.beginPause(0))
+	t.source.raiseGuest(t.source.instance, 0)
 	t.source.vm.update(func(machine *handoff.Machine) {
 		if !machine.RequestPause(t.attemptID) {
 			err = errors.New("the attempt has ended before the pause")

@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,6 +19,9 @@ const (
 	// maxUndeferredReplay is the number of requests up to which a replay costs
 	// less than a pause, and so starts at once.
 	maxUndeferredReplay = 128
+	// maxUndeferredPauses is the number of pauses above which every device start
+	// waits, since their sum would delay the last pause.
+	maxUndeferredPauses = 4
 )
 
 // pausePriority puts the host's pauses, outgoing and incoming, ahead of work that
@@ -25,49 +29,66 @@ const (
 // replays. Goroutines have no priorities, so that work waits here. Against other
 // processes, the agent and the paused guests take real-time priority.
 type pausePriority struct {
-	mutex      sync.Mutex
-	pauseCount int
-	// idle is closed when pauseCount returns to zero, and nil while it is zero.
-	idle chan struct{}
 	// isRealtime is true if the agent may and should raise itself and the guests.
-	isRealtime   bool
+	isRealtime bool
+
+	mutex  sync.Mutex
+	pauses []*announcedPause
+	// idle is closed when no pause is past its start, and nil while nothing waits for that.
+	idle         chan struct{}
 	agentThreads realtime.Threads
-	// startTime is when the first of the counted pauses begins.
-	startTime time.Time
 }
 
-// beginPause counts a pause, which begins after delay, until end is called
-// or it has lasted maxDeferral: a stuck pause must not slow the host's other work.
-// end may be called more than once.
-func (p *pausePriority) beginPause(guest vmm.Instance, delay time.Duration) (end func()) {
-	lowerGuest := p.raiseGuest(guest)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	delay = min(max(delay, 0), maxPauseNotice)
-	if startTime := time.Now().Add(delay); p.pauseCount == 0 || startTime.Before(p.startTime) {
-		p.startTime = startTime
-	}
-	if p.pauseCount++; p.pauseCount == 1 {
-		p.idle = make(chan struct{})
-		if p.isRealtime {
-			_ = p.raiseAgent() // It succeeded in enableRealtime.
-		}
-	}
-	release := sync.OnceFunc(func() {
-		lowerGuest()
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		if p.pauseCount--; p.pauseCount == 0 {
-			p.agentThreads.Lower()
-			close(p.idle)
-			p.idle = nil
-		}
-	})
-	timeout := time.AfterFunc(delay+maxDeferral, release)
+type announcedPause struct{ startTime time.Time }
+
+// limitPriority returns a function that calls release once. A timer calls it when
+// a pause that begins after delay has lasted maxDeferral: a stuck pause must not
+// slow the host's other work.
+func limitPriority(delay time.Duration, release func()) func() {
+	release = sync.OnceFunc(release)
+	timeout := time.AfterFunc(clampNotice(delay)+maxDeferral, release)
 	return func() {
 		timeout.Stop()
 		release()
 	}
+}
+
+func clampNotice(delay time.Duration) time.Duration { return min(max(delay, 0), maxPauseNotice) }
+
+// beginPause counts a pause, which begins after delay, until end is called.
+// end may be called more than once.
+func (p *pausePriority) beginPause(delay time.Duration) (end func()) {
+	pause := &announcedPause{startTime: time.Now().Add(clampNotice(delay))}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.pauses = append(p.pauses, pause)
+	if p.isRealtime && len(p.pauses) == 1 {
+		_ = p.raiseAgent() // It succeeded in enableRealtime.
+	}
+	return limitPriority(delay, func() { p.endPause(pause) })
+}
+
+func (p *pausePriority) endPause(pause *announcedPause) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.pauses = slices.DeleteFunc(p.pauses, func(other *announcedPause) bool { return other == pause })
+	if p.idle != nil && p.countStartedPauses() == 0 {
+		close(p.idle)
+		p.idle = nil
+	}
+	if len(p.pauses) == 0 {
+		p.agentThreads.Lower()
+	}
+}
+
+func (p *pausePriority) countStartedPauses() (count int) {
+	now := time.Now()
+	for _, pause := range p.pauses {
+		if !pause.startTime.After(now) {
+			count++
+		}
+	}
+	return count
 }
 
 func (p *pausePriority) raiseAgent() (err error) {
@@ -77,10 +98,11 @@ func (p *pausePriority) raiseAgent() (err error) {
 	return p.agentThreads.Raise(realtime.AgentPriority)
 }
 
-// raiseGuest accepts a nil guest.
-func (p *pausePriority) raiseGuest(guest vmm.Instance) (lower func()) {
+// raiseGuest gives a guest priority for a pause that begins after delay. lower
+// may be called more than once.
+func (p *pausePriority) raiseGuest(guest vmm.Instance, delay time.Duration) (lower func()) {
 	if prioritizable, ok := guest.(vmm.Prioritizable); ok && p.isRealtime {
-		return prioritizable.RaisePriority()
+		return limitPriority(delay, prioritizable.RaisePriority())
 	}
 	return func() {}
 }
@@ -93,16 +115,33 @@ func (p *pausePriority) enableRealtime() error {
 	return err
 }
 
-// waitForPauses returns when the host has no pause, or after maxDeferral.
-func (p *pausePriority) waitForPauses(ctx context.Context) {
+// waitForPauses returns when no pause is past its start, or after maxDeferral.
+func (p *pausePriority) waitForPauses(ctx context.Context) { p.waitIfPausesExceed(ctx, 0) }
+
+// waitToReplay is waitForPauses for a device that starts with requestCount
+// requests in its log, unless that start is cheap.
+func (p *pausePriority) waitToReplay(ctx context.Context, requestCount int) {
+	if requestCount > maxUndeferredReplay {
+		p.waitForPauses(ctx)
+	} else {
+		p.waitIfPausesExceed(ctx, maxUndeferredPauses)
+	}
+}
+
+func (p *pausePriority) waitIfPausesExceed(ctx context.Context, maxCount int) {
 	p.mutex.Lock()
-	idle, startTime := p.idle, p.startTime
+	if p.countStartedPauses() <= maxCount {
+		p.mutex.Unlock()
+		return
+	}
+	if p.idle == nil {
+		p.idle = make(chan struct{})
+	}
+	idle := p.idle
 	p.mutex.Unlock()
-	if idle != nil && time.Until(startTime) <= 0 {
-		select {
-		case <-idle:
-		case <-time.After(maxDeferral):
-		case <-ctx.Done():
-		}
+	select {
+	case <-idle:
+	case <-time.After(maxDeferral):
+	case <-ctx.Done():
 	}
 }

@@ -261,7 +261,8 @@ func (s *stream) handleFrame(kind byte, payload []byte) error {
 func (s *stream) beginIncomingPause(delay time.Duration) {
 	if s.endPause == nil && s.incoming != nil {
 		_ = s.incoming.useInstance(func(instance vmm.Instance) error { // A destroyed copy has no pause.
-			s.endPause = s.agent.priority.beginPause(instance, delay)
+			s.endPause = s.agent.priority.beginPause(delay)
+			s.incoming.raiseGuest(instance, delay)
 			return nil
 		})
 	}
