@@ -10,6 +10,7 @@ import (
 	"drainless/internal/clock"
 	"drainless/internal/guest/control"
 	"drainless/internal/rawsocket"
+	"drainless/internal/realtime"
 )
 
 const noDescriptor = -1
@@ -78,7 +79,9 @@ func (p *process) executeCommand(request control.Request) {
 	case control.Pause:
 		p.stopCPU()
 		p.shouldRunQueues, p.waitingRequest = false, request
-		p.notifyLinks()
+		for _, l := range p.links {
+			l.requestStop(request.Argument == control.DevicesSuspended)
+		}
 		p.finishCommands()
 		return
 	case control.StopCPU:
@@ -89,6 +92,8 @@ func (p *process) executeCommand(request control.Request) {
 			break
 		}
 		p.resume()
+		// The pause is over, and the device start must not compete with other pauses.
+		defer realtime.LowerCallingThread()
 	case control.SetThrottle:
 		p.setThrottle(float64(request.Argument) / control.FullThrottle)
 	case control.GetStatus:
@@ -135,7 +140,7 @@ func (p *process) finishCommands() {
 	isSuspended, isConnected := !p.shouldRunQueues, true
 	var connectionFailure string
 	for _, l := range p.links {
-		isSuspended = isSuspended && !l.isStarted
+		isSuspended = isSuspended && (l.state == deviceStopped || l.state == deviceSuspended)
 		isConnected = isConnected && l.isConnected
 		if !l.isConnected && l.err != nil && p.waitingRequest.Command == control.WaitReady {
 			connectionFailure = fmt.Sprintf("connect disk %d: %v", l.disk.index, l.err)

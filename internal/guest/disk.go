@@ -177,14 +177,15 @@ func (d *disk) storeBases(bases []uint16) {
 }
 
 // countCarriedRequests returns how many requests the stopped device has taken
-// and not completed. If the back end was lost, all published ones count.
+// and not completed. Without the bases of a stop, it counts up to the end of the
+// device's last scan, which the device publishes for the event index.
 func (d *disk) countCarriedRequests() (count uint32) {
 	for _, q := range d.queues {
 		takenIndex := q.state.base
 		if !d.state.hasBases {
-			takenIndex = q.driver.GetAvailableIndex()
+			takenIndex = q.driver.GetKickIndex()
 		}
-		count += uint32(takenIndex - q.driver.GetUsedIndex())
+		count += uint32(max(0, int16(takenIndex-q.driver.GetUsedIndex())))
 	}
 	return count
 }

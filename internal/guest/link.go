@@ -22,6 +22,19 @@ const (
 		virtioblk.FeatureFlush | virtioblk.FeatureMultiqueue
 )
 
+// deviceState is what a link knows about its back end's device.
+type deviceState uint8
+
+const (
+	deviceStopped deviceState = iota
+	// deviceChanging lasts while a start or a stop is unanswered.
+	deviceChanging
+	deviceRunning
+	// deviceSuspended is a running device that the agent has suspended. It does
+	// not access guest memory, but needs a stop before its next start.
+	deviceSuspended
+)
+
 // link is the vhost-user connection of one disk. Its goroutine reconnects and
 // makes the device's state follow process.shouldRunQueues, so the vCPU never
 // waits for a back end.
@@ -38,8 +51,7 @@ type link struct {
 
 	// The process's mutex guards these.
 	isConnected bool
-	// isStarted is true while the back end may access guest memory.
-	isStarted bool
+	state       deviceState
 	// err is the failure of the last connection or start, until one succeeds.
 	err error
 }
@@ -77,12 +89,21 @@ func (l *link) notify() {
 	}
 }
 
+// requestStop is called with the process locked, after it has cleared shouldRunQueues.
+func (l *link) requestStop(isSuspended bool) {
+	if isSuspended && l.state == deviceRunning {
+		l.state = deviceSuspended
+	} else {
+		l.notify()
+	}
+}
+
 // run never returns.
 func (l *link) run() {
 	for {
 		err := l.serveConnection()
 		l.updateState(func() {
-			l.isConnected, l.isStarted = false, false
+			l.isConnected, l.state = false, deviceStopped
 			l.setError(err)
 		})
 		l.waitToRetry()
@@ -134,9 +155,16 @@ func (l *link) serveConnection() error {
 	for {
 		var mustStart, mustStop, areBasesFromStop bool
 		l.updateState(func() {
-			mustStop = l.isStarted && !l.process.shouldRunQueues
-			if mustStart = !l.isStarted && l.process.shouldRunQueues; mustStart {
-				l.isStarted, areBasesFromStop = true, l.disk.takeBases(l.bases)
+			if l.process.shouldRunQueues {
+				mustStart, mustStop = l.state == deviceStopped, l.state == deviceSuspended
+			} else {
+				mustStop = l.state == deviceRunning
+			}
+			if mustStart || mustStop {
+				l.state = deviceChanging
+			}
+			if mustStart {
+				areBasesFromStop = l.disk.takeBases(l.bases)
 			}
 		})
 		switch {
@@ -161,7 +189,7 @@ func (l *link) startDevice(ctx context.Context, frontend *vhostuser.Frontend, ar
 	err := frontend.Start(ctx, l.bases)
 	if err == nil {
 		l.retryDelay = 0
-		l.updateState(func() { l.err = nil })
+		l.updateState(func() { l.state, l.err = deviceRunning, nil })
 	}
 	if !errors.Is(err, vhostuser.ErrRefused) {
 		return err
@@ -172,7 +200,7 @@ func (l *link) startDevice(ctx context.Context, frontend *vhostuser.Frontend, ar
 		if areBasesFromStop {
 			l.disk.storeBases(l.bases)
 		}
-		l.isStarted = false
+		l.state = deviceStopped
 		l.setError(err)
 	})
 	l.waitToRetry()
@@ -184,7 +212,7 @@ func (l *link) stopDevice(ctx context.Context, frontend *vhostuser.Frontend) err
 	if err == nil {
 		l.updateState(func() {
 			l.disk.storeBases(bases)
-			l.isStarted = false
+			l.state = deviceStopped
 		})
 	}
 	return err

@@ -150,11 +150,13 @@ func (d *disk) Start(mode vdisk.StartMode, complete vdisk.Completer) (vdisk.Sess
 	return d.attachment.Start(mode, complete)
 }
 
-// suspend returns the state that moves with the VM. The VMM has normally stopped
-// the queues already.
-func (d *disk) suspend() *handoff.DiskState {
+func (d *disk) suspend() {
 	d.device.Suspend()
 	d.idle.stopHold()
+}
+
+// exportState returns the state of a suspended disk, which moves with the VM.
+func (d *disk) exportState() *handoff.DiskState {
 	return &handoff.DiskState{InflightLog: d.device.ExportLog(), ClientState: d.attachment.ExportState()}
 }
 

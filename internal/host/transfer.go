@@ -184,19 +184,14 @@ func (t *transfer) sendChunk(parts ...[]byte) error {
 
 // pauseAndSend is the source's half of the pause, up to State.
 func (t *transfer) pauseAndSend(instance vmm.Instance) error {
-	var drain func() error
-	if t.command.Options.GetMode() == apiv1.HandoffMode_HANDOFF_MODE_DRAIN {
-		drain = t.drainDisks
-	}
 	t.limiter = nil
 	pauseTime, precopyBytes := time.Now(), t.sentBytes.Load()
-	if err := instance.Pause(t.ctx, drain); err != nil {
+	if err := t.pauseGuest(instance); err != nil {
 		return fmt.Errorf("pause the guest: %w", err)
 	}
 	state := t.newMessage(handoff.Kind_KIND_STATE)
-	t.source.isRunnable.Store(false)
 	for _, disk := range t.source.disks {
-		state.Disks = append(state.Disks, disk.suspend())
+		state.Disks = append(state.Disks, disk.exportState())
 		t.carriedCount.Add(uint32(disk.device.GetPendingCount()))
 	}
 	stopTime := time.Now()
@@ -208,6 +203,28 @@ func (t *transfer) pauseAndSend(instance vmm.Instance) error {
 	t.pauseSentBytes.Store(t.sentBytes.Load() - precopyBytes)
 	t.transferNs.Store(int64(time.Since(stopTime)))
 	return t.stream.sendMessage(state)
+}
+
+// pauseGuest returns with the vCPUs stopped and the disks suspended.
+func (t *transfer) pauseGuest(instance vmm.Instance) error {
+	var drain func() error
+	if t.command.Options.GetMode() == apiv1.HandoffMode_HANDOFF_MODE_DRAIN {
+		drain = t.drainDisks
+	} else if suspendFirst, ok := instance.(vmm.SuspendFirst); ok {
+		return suspendFirst.SuspendAndPause(t.ctx, t.suspendDisks)
+	}
+	err := instance.Pause(t.ctx, drain)
+	if err == nil {
+		t.suspendDisks() // The VMM has normally stopped the queues already.
+	}
+	return err
+}
+
+func (t *transfer) suspendDisks() {
+	t.source.isRunnable.Store(false)
+	for _, disk := range t.source.disks {
+		disk.suspend()
+	}
 }
 
 // drainDisks waits for every pending request, as the baseline does.

@@ -33,6 +33,9 @@ func (t Threads) Raise(priority Priority) error { return t.setPolicy(unix.SCHED_
 // Lower returns the threads to normal scheduling, which needs no permission.
 func (t Threads) Lower() { _ = t.setPolicy(unix.SCHED_NORMAL, 0) }
 
+// LowerCallingThread is Lower for the thread that calls it.
+func LowerCallingThread() { Threads{0}.Lower() }
+
 // ListThreads returns the threads of a process.
 func ListThreads(pid int) (Threads, error) {
 	directory, err := os.Open(fmt.Sprintf("/proc/%d/task", pid))

@@ -118,6 +118,10 @@ func (d *Driver) Publish() (needsKick bool) {
 	return d.needsNotification(&d.used, previous, current)
 }
 
+// GetKickIndex returns avail_event, the index of the request for which the device
+// expects the next kick.
+func (d *Driver) GetKickIndex() uint16 { return d.used.event.Load() }
+
 // HasUsed reports whether PopUsed would return an element.
 func (d *Driver) HasUsed() bool { return d.nextUsedIndex.Load() != d.GetUsedIndex() }
 

@@ -30,7 +30,8 @@ const (
 	Resume
 	// StopCPU stops the vCPU and leaves the queues running.
 	StopCPU
-	// Pause is answered when the vCPU and every queue have stopped.
+	// Pause is answered when the vCPU and every queue have stopped. Its Argument is
+	// zero or DevicesSuspended.
 	Pause
 	// SetThrottle stops the vCPU for Argument millionths of the time.
 	SetThrottle
@@ -80,6 +81,10 @@ const (
 	PhaseVerifyingMemory
 	PhaseFinished
 )
+
+// DevicesSuspended tells Pause that the agent has suspended the devices, so the
+// guest need not stop them. A guest that stops them anyway is correct too.
+const DevicesSuspended = 1
 
 // Request is a message to the guest.
 type Request struct {

@@ -32,6 +32,8 @@ type instance struct {
 	outgoing *outgoing
 	// isPaused is true from a successful Pause until the next Resume is called.
 	isPaused bool
+	// hasUnreportedSuspend is true while the guest may not know that its devices are suspended.
+	hasUnreportedSuspend atomic.Bool
 }
 
 func attachInstance(ctx context.Context, config vmm.Config) (*instance, error) {
@@ -74,6 +76,11 @@ func (i *instance) listThreads() realtime.Threads {
 }
 
 func (i *instance) Resume(ctx context.Context) error {
+	if i.hasUnreportedSuspend.Load() {
+		if err := i.callPause(ctx, control.DevicesSuspended); err != nil {
+			return err
+		}
+	}
 	i.setPaused(false)
 	_, err := i.connection.call(ctx, control.Resume, 0)
 	if errors.Is(err, vmm.ErrNotRunning) && i.memory.retain() == nil {
@@ -94,9 +101,21 @@ func (i *instance) Pause(ctx context.Context, drain func() error) error {
 			return err
 		}
 	}
-	if _, err := i.connection.call(ctx, control.Pause, 0); err != nil {
+	return i.callPause(ctx, 0)
+}
+
+// SuspendAndPause implements vmm.SuspendFirst.
+func (i *instance) SuspendAndPause(ctx context.Context, suspend func()) error {
+	i.hasUnreportedSuspend.Store(true)
+	suspend()
+	return i.callPause(ctx, control.DevicesSuspended)
+}
+
+func (i *instance) callPause(ctx context.Context, argument uint32) error {
+	if _, err := i.connection.call(ctx, control.Pause, argument); err != nil {
 		return err
 	}
+	i.hasUnreportedSuspend.Store(false)
 	i.setPaused(true)
 	return nil
 }
