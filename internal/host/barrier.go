@@ -1,6 +1,7 @@
 package host
 
 import (
+	"math/rand/v2"
 	"time"
 
 	apiv1 "drainless/api/v1"
@@ -11,8 +12,8 @@ const (
 	maxBarrierDelay      = 10 * time.Second
 	maxBarrierTransit    = 5 * time.Second
 	barrierSkewTolerance = 10 * time.Millisecond
-	// lastRoundLead is how long before a barrier's time the last round starts.
-	lastRoundLead = 200 * time.Millisecond
+	// lastRoundLead is the most time between the last round and a barrier's time.
+	lastRoundLead = 240 * time.Millisecond
 	// maxTurnDelay is how long after a barrier's time a pause stops waiting for its turn.
 	maxTurnDelay = 75 * time.Millisecond
 )
@@ -47,13 +48,12 @@ func (t *transfer) meetBarrier(policy *convergence, pauseTime time.Time) error {
 	if err := t.converge(policy, true); err != nil {
 		return err
 	}
-	if err := t.idleUntil(policy, pauseTime.Add(-lastRoundLead)); err != nil {
+	// The first round takes what the wait has accumulated, so that the last is short.
+	if err := t.sendRoundAhead(policy, pauseTime, maxPauseNotice, negligibleBytes); err != nil {
 		return err
 	}
-	if time.Until(pauseTime) > lastRoundLead/4 {
-		if err := t.sendRound(policy); err != nil {
-			return err
-		}
+	if err := t.sendRoundAhead(policy, pauseTime, lastRoundLead, 0); err != nil {
+		return err
 	}
 	turns := t.source.vm.agent.turns
 	turns.announcePause()
@@ -63,6 +63,18 @@ func (t *transfer) meetBarrier(policy *convergence, pauseTime time.Time) error {
 		return err
 	}
 	return t.converge(policy, true)
+}
+
+// sendRoundAhead sends a round, if more than minBytes are dirty, between lead and
+// half of lead before pauseTime. The time is random, or all attempts would send at once.
+func (t *transfer) sendRoundAhead(policy *convergence, pauseTime time.Time, lead time.Duration, minBytes uint64) error {
+	if err := t.idleUntil(policy, pauseTime.Add(rand.N(lead/2)-lead)); err != nil {
+		return err
+	}
+	if time.Until(pauseTime) < lead/8 || t.outgoing.GetRemainingBytes() <= minBytes {
+		return nil
+	}
+	return t.sendRound(policy)
 }
 
 // idleUntil waits for endTime, with a round whenever much memory may be dirty.

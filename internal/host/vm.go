@@ -105,7 +105,8 @@ func (v *vm) restore(record *handoff.Record) (err error) {
 // run a VM twice, whereas a crash is a case that the next agent handles.
 func (v *vm) SaveRecord(record *handoff.Record) {
 	err := v.records.save(record)
-	if err == nil && record.State == apiv1.CopyState_COPY_STATE_UNSPECIFIED {
+	// A result is followed by its acknowledgement, which comes after the host's other pauses.
+	if err == nil && record.State == apiv1.CopyState_COPY_STATE_UNSPECIFIED && len(record.Results) == 0 {
 		err = v.records.close()
 	}
 	if err != nil {
