@@ -389,7 +389,13 @@ func (c *testCopy) startMigration() *testMigration {
 func (m *testMigration) sendRound() { require.NoError(m.source.t, m.outgoing.SendRound(m.source.ctx)) }
 
 func (m *testMigration) pauseSource() {
-	require.NoError(m.source.t, m.source.guest.Pause(m.source.ctx, nil))
+	require.NoError(m.source.t, m.source.guest.SuspendAndPause(m.source.ctx, m.source.suspendDevices))
+}
+
+func (c *testCopy) suspendDevices() {
+	for _, device := range c.devices {
+		device.Suspend()
+	}
 }
 
 // loadState sends the last pages and the in-flight logs of the paused source.

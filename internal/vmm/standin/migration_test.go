@@ -207,6 +207,21 @@ func TestRollbackResumesPendingRequests(t *testing.T) {
 	require.EqualValues(t, 2, vm.requireCleanHistory().IncarnationCount)
 }
 
+func TestResumeRestartsDevicesAfterAPauseThatWasNeverSent(t *testing.T) {
+	t.Parallel()
+	vm := newTestVM(t, newTestSpec())
+	vm.shuffleCompletions()
+	source := vm.bootCopy()
+	source.waitForCompletions(50)
+	ctx, cancel := context.WithCancel(vm.ctx)
+	cancel()
+	require.ErrorIs(t, source.guest.SuspendAndPause(ctx, source.suspendDevices), context.Canceled)
+	require.NoError(t, source.guest.Resume(vm.ctx))
+	source.waitForCompletions(50)
+	require.Zero(t, source.finishWorkload().ErrorCount)
+	vm.requireCleanHistory()
+}
+
 func TestDrainCarriesNothing(t *testing.T) {
 	t.Parallel()
 	vm := newTestVM(t, newStormSpec())
