@@ -10,8 +10,8 @@ import (
 	"drainless/internal/clock"
 )
 
-// GetLocalClock describes this machine's monotonic clock.
-func GetLocalClock() (Clock, error) {
+// getLocalClock describes this machine's monotonic clock.
+func getLocalClock() (Clock, error) {
 	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err != nil {
 		return Clock{}, fmt.Errorf("identify the clock domain: %w", err)

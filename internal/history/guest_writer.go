@@ -32,7 +32,7 @@ func NewGuestWriter(directory string, header GuestHeader) (*GuestWriter, error) 
 	}
 	if header.Clock == (Clock{}) {
 		var err error
-		if header.Clock, err = GetLocalClock(); err != nil {
+		if header.Clock, err = getLocalClock(); err != nil {
 			return nil, err
 		}
 	}

@@ -22,7 +22,7 @@ type ReplicaWriter struct {
 
 // NewReplicaWriter creates a new file for node, and directory if needed.
 func NewReplicaWriter(directory, node string) (*ReplicaWriter, error) {
-	localClock, err := GetLocalClock()
+	localClock, err := getLocalClock()
 	if err != nil {
 		return nil, err
 	}

@@ -5,11 +5,6 @@ import "github.com/prometheus/client_golang/prometheus"
 // Namespace is the first word of every metric name.
 const Namespace = "drainless"
 
-// NewGauge returns a gauge that calls getValue at each scrape.
-func NewGauge(name, help string, getValue func() float64) prometheus.Collector {
-	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: Namespace, Name: name, Help: help}, getValue)
-}
-
 // NewCounter returns a counter that calls getTotal at each scrape.
 func NewCounter(name, help string, getTotal func() uint64) prometheus.Collector {
 	options := prometheus.CounterOpts{Namespace: Namespace, Name: name, Help: help}

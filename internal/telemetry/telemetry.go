@@ -35,7 +35,9 @@ func NewEndpoint() *Endpoint {
 	e := &Endpoint{registry: prometheus.NewRegistry()}
 	e.SetReadinessCheck(func() error { return errors.New("the daemon is starting") })
 	e.Register(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		NewGauge("ready", "1 if /readyz succeeds.", func() float64 { return ConvertBool(e.checkReadiness() == nil) }))
+		CollectorFunc(func(gauges GaugeWriter) {
+			gauges.Write("ready", "1 if /readyz succeeds.", ConvertBool(e.checkReadiness() == nil))
+		}))
 	return e
 }
 

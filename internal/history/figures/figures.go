@@ -52,24 +52,20 @@ type Pause struct {
 	// Such a pause counts, and is not exempt.
 	AttemptIndex int
 	IsExempt     bool
-	// SourceHost and SourceGrantNumber identify the incarnation that paused.
-	SourceHost        string
-	SourceGrantNumber uint32
+	SourceHost   string
 	// Start is the guest's last step, by the source's wall clock.
 	Start        time.Time
 	CarriedCount uint32
 	// HasResumed is false if the guest was lost in the pause. The pause is then
 	// in no distribution, and the fields below are zero.
 	HasResumed bool
-	// ResumeHost and ResumeGrantNumber are the source's after a rollback.
-	ResumeHost        string
-	ResumeGrantNumber uint32
-	Duration          time.Duration
-	// IsCrossMachine is true if Duration is the attempt's SourcePause or, without
-	// one, a difference between wall clocks.
-	IsCrossMachine bool
-	IOStall        time.Duration
-	BrownoutStall  time.Duration
+	// ResumeHost is SourceHost after a rollback.
+	ResumeHost string
+	// Between clock domains, Duration is the attempt's SourcePause or, without one,
+	// a difference between wall clocks.
+	Duration      time.Duration
+	IOStall       time.Duration
+	BrownoutStall time.Duration
 }
 
 // Figures are the figures of a set of VMs. The JSON keys are those of the

@@ -79,8 +79,8 @@ func TestPausesMatchTheirAttempts(t *testing.T) {
 		attemptIndexes = append(attemptIndexes, pause.AttemptIndex)
 	}
 	require.Equal(t, []int{3, 1, 4, -1, 0, 5}, attemptIndexes)
-	require.Equal(t, Pause{VMID: historytest.VMID, VMName: "vm", SourceHost: "host-a", SourceGrantNumber: 1, Start: getWallTime(30 * second),
-		CarriedCount: 900, HasResumed: true, ResumeHost: "host-a", ResumeGrantNumber: 7, Duration: 3 * millisecond}, result.Pauses[4])
+	require.Equal(t, Pause{VMID: historytest.VMID, VMName: "vm", SourceHost: "host-a", Start: getWallTime(30 * second),
+		CarriedCount: 900, HasResumed: true, ResumeHost: "host-a", Duration: 3 * millisecond}, result.Pauses[4])
 	require.False(t, result.Pauses[5].HasResumed)
 	require.Equal(t, Distribution{Count: 4, P50: 60, P99: 80, P999: 80, Max: 80}, result.Overall.Pause)
 	require.Equal(t, Distribution{Count: 5, P50: 70, P99: 500, P999: 500, Max: 500}, result.Overall.PauseAll)
@@ -105,7 +105,6 @@ func TestSkewedClocksAddNoLatency(t *testing.T) {
 	first.SourcePause = 2 * millisecond
 	skewed := newAttempt(3, time.Hour+time.Minute+3*second, time.Hour+time.Minute+7*second)
 	result := computeFigures(t, directory, first, skewed)
-	require.True(t, result.Pauses[0].IsCrossMachine)
 	require.Equal(t, 2*millisecond, result.Pauses[0].Duration)
 	require.Equal(t, 10*millisecond, result.Pauses[0].IOStall)
 	require.Equal(t, Distribution{Count: 1, P50: 10, P99: 10, P999: 10, Max: 10}, result.Overall.CarriedLatency)

@@ -79,7 +79,7 @@ func (t *timeline) readPauses(incarnation *catalog.Incarnation, offset time.Dura
 		switch {
 		case record.Kind == history.KindPause && open == nil:
 			open = &timedPause{interval: interval{now, now}, prepareTime: now, Pause: Pause{VMID: incarnation.VMID, VMName: incarnation.VMName,
-				AttemptIndex: -1, SourceHost: incarnation.Host, SourceGrantNumber: incarnation.GrantNumber,
+				AttemptIndex: -1, SourceHost: incarnation.Host,
 				Start: toWallTime(record.Time + incarnation.Clock.WallOffset)}}
 			t.pauses = append(t.pauses, open)
 		case record.Kind == history.KindSuspend && open != nil:
@@ -97,7 +97,7 @@ func (t *timeline) readPauses(incarnation *catalog.Incarnation, offset time.Dura
 func (p *timedPause) setResume(incarnation *catalog.Incarnation, now time.Duration) {
 	p.end = max(now, p.start)
 	p.HasResumed, p.Duration = true, p.end-p.start
-	p.ResumeHost, p.ResumeGrantNumber = incarnation.Host, incarnation.GrantNumber
+	p.ResumeHost = incarnation.Host
 }
 
 // getHandoffPause returns the last of an incarnation's pauses, unless it resumed.
@@ -154,7 +154,6 @@ func linkChild(pauses []*timedPause, parent, child *catalog.Incarnation, attempt
 		offset = pause.start + attempts[pause.AttemptIndex].SourcePause - child.StartTime
 	}
 	offset = max(offset, pause.start-child.StartTime)
-	pause.IsCrossMachine = isCrossMachine
 	pause.setResume(child, child.StartTime+offset)
 	return offset
 }
