@@ -56,4 +56,3 @@ a scenario's group, and to a VM in a wave page that a test builds. It stayed tex
 | Several test packages have their own `waitUntil` | They differ in clock and timeout, and changing a fault test's timing needs its own review. |
 | `engine.MemoryFileSystem` and a few accessors serve only tests and the simulation | Other packages' tests import them, and the linker drops the file system. |
 | API fields that no Go code reads | `--output json` prints them. |
-| `Request.create_unix_ns` in etcd is only written | It is part of a released format. |

@@ -14,9 +14,10 @@ import (
 // StateBytes is the length of Config.State.
 const StateBytes = 12288
 
+// StateFormatVersion is the version of an attachment's saved state.
 // Version 1 ends after the segments' records. Extended with zeros, it is a state
 // of version 2 in which no position has a tag.
-const stateFormatVersion = 2
+const StateFormatVersion = 2
 
 // The state is an array of 64-bit words: a header, one record per segment, then
 // one extension per member. The exported form is the header and the records,
@@ -68,13 +69,13 @@ func openState(memory []byte, disk vdisk.ID, segmentCount int) (durableState, er
 	} else if err := checkStateHeader(format, vdisk.ID(s.words[wordDisk].Load()), disk); err != nil {
 		return durableState{}, err
 	}
-	s.store(wordFormat, stateFormatVersion)
+	s.store(wordFormat, StateFormatVersion)
 	return s, nil
 }
 
 func checkStateHeader(format uint64, disk, expectedDisk vdisk.ID) error {
-	if format == 0 || format > stateFormatVersion {
-		return fmt.Errorf("store state has format version %d, expected 1 to %d", format, stateFormatVersion)
+	if format == 0 || format > StateFormatVersion {
+		return fmt.Errorf("store state has format version %d, expected 1 to %d", format, StateFormatVersion)
 	}
 	if disk != expectedDisk {
 		return fmt.Errorf("store state belongs to disk %s, expected %s", disk, expectedDisk)
@@ -171,7 +172,7 @@ func (s durableState) getExportedTagIndex(segmentIndex, slot int) int {
 }
 
 func (s durableState) export() []byte {
-	exported := make([]byte, s.getExportedBytes(stateFormatVersion))
+	exported := make([]byte, s.getExportedBytes(StateFormatVersion))
 	setWord := func(index int, value uint64) { binary.LittleEndian.PutUint64(exported[index*wordBytes:], value) }
 	for index := range getSealIndex(s.segmentCount) {
 		setWord(index, s.words[index].Load())

@@ -14,7 +14,8 @@ import (
 // The layout of the files is described in docs/engine.md. All integers are
 // little-endian.
 const (
-	formatVersion = 2
+	// FormatVersion is the version of the log files.
+	FormatVersion = 2
 	pageBytes     = vdisk.BlockBytes
 
 	superblockName      = "superblock"
@@ -72,7 +73,7 @@ type superblock struct {
 func (s superblock) encode(page []byte) {
 	clear(page)
 	encoded := page[:copy(page, superblockMagic)]
-	encoded = appendUint32s(encoded, formatVersion, s.pagesPerFile, s.start.slot, s.start.page)
+	encoded = appendUint32s(encoded, FormatVersion, s.pagesPerFile, s.start.slot, s.start.page)
 	encoded = appendUint64s(encoded, s.logID, s.startCommit, s.confirmedCommit)
 	littleEndian.PutUint64(page[len(encoded):], xxhash.Sum64(encoded))
 }
@@ -84,8 +85,8 @@ func decodeSuperblock(page []byte) (s superblock, isValid bool, err error) {
 		return s, false, nil
 	}
 	d := decoder{remaining: page[len(superblockMagic):]}
-	if version := d.readUint32(); version != formatVersion {
-		return s, false, fmt.Errorf("log has format version %d, expected %d", version, formatVersion)
+	if version := d.readUint32(); version != FormatVersion {
+		return s, false, fmt.Errorf("log has format version %d, expected %d", version, FormatVersion)
 	}
 	s.pagesPerFile = d.readUint32()
 	s.start = address{d.readUint32(), d.readUint32()}
@@ -135,7 +136,7 @@ func extendDataDigest(digest uint64, checksum uint32) uint64 {
 func (h *batchHeader) encode(page []byte, logID uint64) {
 	encoded := appendUint64s(page[:0], logID, h.commit, h.position, h.previousChecksum, h.dataDigest, h.recordsChecksum)
 	flags := encodeBool(h.isLast)*batchFlagLast | encodeBool(h.hasParity)*batchFlagParity
-	encoded = appendUint32s(encoded, formatVersion, h.next.slot, h.next.page, h.dataPageCount, h.recordBytes, uint32(flags))
+	encoded = appendUint32s(encoded, FormatVersion, h.next.slot, h.next.page, h.dataPageCount, h.recordBytes, uint32(flags))
 	h.checksum = xxhash.Sum64(encoded)
 	littleEndian.PutUint64(page[len(encoded):], h.checksum)
 }
@@ -153,7 +154,7 @@ func decodeBatchHeader(page []byte, logID uint64) (h batchHeader, isValid bool) 
 	flags := d.readUint32()
 	h.isLast, h.hasParity = flags&batchFlagLast != 0, flags&batchFlagParity != 0
 	h.checksum = d.readUint64()
-	return h, version == formatVersion
+	return h, version == FormatVersion
 }
 
 func appendUint32s(encoded []byte, values ...uint32) []byte {

@@ -9,8 +9,9 @@ import (
 	"drainless/internal/vdisk"
 )
 
+// MetadataFormatVersion is the version of the metadata of nodes and segments.
 // Version 2 added the tag key to nodeMetadata. Version 1 is still read.
-const metadataFormatVersion = 2
+const MetadataFormatVersion = 2
 
 // A tombstone keeps a late request from creating a founding member again, empty.
 // It has its own engine key, because deleting a segment deletes its metadata.
@@ -57,9 +58,9 @@ type blockVersion struct {
 const maxDamagedCount = 1024
 
 func codeFormatVersion(c *wire.Coder) uint32 {
-	version := uint32(metadataFormatVersion)
-	if wire.CodeUint32(c, &version); version == 0 || version > metadataFormatVersion {
-		c.Fail(fmt.Errorf("metadata has format version %d, expected 1 to %d", version, metadataFormatVersion))
+	version := uint32(MetadataFormatVersion)
+	if wire.CodeUint32(c, &version); version == 0 || version > MetadataFormatVersion {
+		c.Fail(fmt.Errorf("metadata has format version %d, expected 1 to %d", version, MetadataFormatVersion))
 	}
 	return version
 }

@@ -1,4 +1,0 @@
-package client
-
-// StateFormatVersion is the version of an attachment's saved state.
-const StateFormatVersion = stateFormatVersion

@@ -1,4 +1,0 @@
-package replica
-
-// MetadataFormatVersion is the version of the metadata of nodes and segments.
-const MetadataFormatVersion = metadataFormatVersion
