@@ -38,13 +38,6 @@ func (e *Engine) Read(key SegmentKey, firstBlock uint64, blocks []Block, data []
 	return read.Position
 }
 
-// ReadSettled is BeginRead with ViewSettled, then Finish.
-func (e *Engine) ReadSettled(key SegmentKey, firstBlock uint64, blocks []Block, data []byte) Position {
-	read := e.BeginRead(key, ViewSettled, firstBlock, blocks, data)
-	read.Finish()
-	return read.Position
-}
-
 // BeginRead fills blocks with the versions of len(blocks) blocks, atomically and
 // without I/O. data is len(blocks) blocks long, or nil to read only versions, in
 // which case Finish is optional.
