@@ -103,7 +103,7 @@ The last new read had 5 idle, and its old one 9. `paced.yaml`, side by side, is 
 The governor was a wrong guess. It does keep daemons at 1 to 4 processors at peak load, but a minimum of 6 or 8 gave no gain at equal
 idle (reads 187,000 to 182,000 and 216,000 to 203,000, writes 80,000 to 81,000) and cost 20 to 50% more CPU time.
 
-## What remains
+### What remained after that pass
 
 The target of 20,000 writes per store core is met in those three runs, with 28,000 to 33,000. Those of 200,000 writes and 500,000
 reads per second are missed, and no run had the machine to itself.
@@ -119,3 +119,35 @@ reads per second are missed, and no run had the machine to itself.
 
 On an idle machine the same code gave 151,000 to 185,000 writes a second at 15,800 to 18,800 per store core, so the per-core target is
 missed there. The higher figure above came from a busy machine, probably because starved nodes take larger batches.
+
+## Fewer cache transfers
+
+These runs are from an otherwise idle VM with 32 vCPUs of an AMD EPYC (family 25), 3 to 5 s each. Its host had other tenants: one build
+varied by up to 25% between minutes, so only neighboring runs are compared. CPU is µs per request, as host / store.
+
+The same build cost twice as much with 32 CPUs as with 10: 33 / 69 against 21 / 32. Capped at two processors it reached 189,000 writes
+a second for 22 / 29, more than with all of them. So the work had not grown. Every goroutine that wakes lands on another core, and its
+buffers and the index follow it from cache to cache. `memmove` was 30 to 36% of both roles, and waking other threads up to 24% of a host.
+
+| Change | Commit | Before | After | Runs |
+|---|---|---|---|---|
+| Runs of up to 64 requests share one admission and one hold of each mutex, with checksums before it and copies after it | 1d06413 | 151,000 to 185,000 writes, store 53 to 63 (another day) | 183,000 and 184,000, store 58 and 57 | 2 |
+| The same | | 500,000 reads, 16 / 15 | 543,000, 16 / 15 | 1 |
+| A write is stored from the receive buffer | 24e7361 | The row above (ten minutes earlier) | 207,000 writes, 34 / 52 | 1 |
+| Frames leave in batches of 64 KiB, not 256 | b2d6b45 | 207,000 writes, 34 / 52 | 219,000, 32 / 51 | 1 |
+| The governor keeps processors 85% busy, not 37 to 75% | c925206 | 194,000, 206,000, 226,000 writes; 31.5 / 49 | 223,000, 223,000, 237,000; 25.5 / 46 | 3, alternating |
+| The same | | 455,000, 488,000, 563,000 reads; 15.3 / 14 | 594,000, 592,000, 615,000; 13 / 12.5 | 3, alternating |
+
+Only the governor's gain is clearly above the noise by itself. The first two "before" runs of it waited for the hypervisor for 15 to 18% of
+their CPU time, the others for 3 to 8%. [performance.md](../docs/performance.md#store-throughput) has the sum.
+
+| Wrong guess | Result |
+|---|---|
+| The engine's mutex bounds the rate, and needs sharding | Taking it once per run cut its share from 8.7% to 6.6% and left the rate where it was. The loop is closed: 128 requests per disk pass through guest, host and store in turn, and the rate follows the sum of those stages. |
+| `memmove` takes a slow `REP MOVS` path | Go uses that only on Intel CPUs. |
+| Read buffers of 64 KiB stay cached too | 193,000 against 219,000 writes, and 211,000 against 216,000: each read ends in a commit and a reply packet. |
+| The reader commits, while the batch is in its cache (314e568, reverted) | 200,000 against 219,000 writes, and 216,000 against 221,000. |
+
+A write now costs a replica about 15 µs against the roofline's 8. Fixed at three processors it costs 12, for 221,000 writes; the governor
+gives a node four or five. Still open: `crypto/tls` copies each byte once more in each direction, AES-GCM in Go does not use VAES, and a
+commit on tmpfs could be built in the file's mapping, which would help no real disk. Nothing here changes the cost of sparse requests.
