@@ -4,7 +4,6 @@ import (
 	"context"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -14,23 +13,21 @@ import (
 	"drainless/internal/localcluster/clustertest"
 )
 
-// TestReadmeCommands runs the README's commands. It checks that a make target
-// exists, and leaves the demo and the scenarios, which take minutes, to their own tests.
+// TestReadmeCommands runs every command of the README and docs/cli.md. It gives
+// make --dry-run: clustertest.Build has built the programs, package demo tests the
+// demo, and `make test` runs this test.
 func TestReadmeCommands(t *testing.T) {
-	s, makefile := newShell(t), readRepositoryFile(t, "Makefile")
-	require.NoError(t, os.Symlink(filepath.Dir(clustertest.Build(t)), filepath.Join(s.directory, "bin")))
-	t.Cleanup(func() {
-		_ = localcluster.StopSupervisor(context.WithoutCancel(t.Context()), filepath.Join(s.directory, ".local/state/drainless/cluster"))
-	})
-	longCommand := regexp.MustCompile(`drainless (bench|demo)`)
-	var script strings.Builder
-	for line := range strings.Lines(strings.Join(listCodeBlocks(readRepositoryFile(t, "README.md"), "sh|"), "")) {
-		if target, isMake := strings.CutPrefix(line, "make "); isMake {
-			require.Contains(t, makefile, "\n"+strings.Fields(target)[0]+":")
-		} else if regexp.MustCompile(`^(bin/drainless|drainless|echo|printf) `).MatchString(line) {
-			script.WriteString(longCommand.ReplaceAllString(line, "$0 --help"))
-		}
+	for _, path := range []string{"README.md", "docs/cli.md"} {
+		t.Run(path, func(t *testing.T) {
+			s := newShell(t)
+			s.writeFile("Makefile", readRepositoryFile(t, "Makefile"))
+			require.NoError(t, os.Symlink(filepath.Dir(clustertest.Build(t)), filepath.Join(s.directory, "bin")))
+			t.Cleanup(func() {
+				_ = localcluster.StopSupervisor(context.WithoutCancel(t.Context()), filepath.Join(s.directory, ".local/state/drainless/cluster"))
+			})
+			script := strings.Join(listCodeBlocks(readRepositoryFile(t, path), ".*"), "")
+			require.Contains(t, script, "cluster up")
+			s.runScript("export MAKEFLAGS=--dry-run\n" + script)
+		})
 	}
-	require.Contains(t, script.String(), "cluster up")
-	s.runScript(script.String())
 }
