@@ -4,7 +4,7 @@ BUF ?= $(GO) run github.com/bufbuild/buf/cmd/buf@v1.75.0
 
 export CGO_ENABLED = 0
 
-.PHONY: build bench-fleet bench-sweep package demo test test-qemu simulate lint model generate clean
+.PHONY: build bench-fleet bench-sweep package demo test test-qemu test-systemd simulate lint model generate clean
 
 build:
 	$(GO) build -trimpath $(BUILD_FLAGS) -o bin/ ./cmd/...
@@ -26,6 +26,10 @@ test-qemu:
 	test/qemu/guest/build.sh bin/qemu-guest
 	$(GO) test -tags qemu -count 1 -timeout 90m -v ./test/qemu $(QEMU_TEST_FLAGS)
 
+# The package and its units under systemd, in namespaces. Needs root, systemd and dpkg.
+test-systemd:
+	$(GO) test -tags systemd -count 1 -run SystemdUnits ./test/operations
+
 # One million handoffs, a fault in each. See docs/simulation.md for SIMULATE_FLAGS.
 simulate:
 	$(GO) run -tags testhooks ./tools/simulate $(SIMULATE_FLAGS)
@@ -41,7 +45,7 @@ bench-sweep: build
 lint:
 	$(GO) vet ./...
 	$(GOLANGCI_LINT) run ./...
-	$(GOLANGCI_LINT) run --build-tags testhooks,qemu ./...
+	$(GOLANGCI_LINT) run --build-tags testhooks,qemu,systemd ./...
 
 # Needs spin and a C compiler.
 model:

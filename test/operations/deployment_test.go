@@ -52,19 +52,24 @@ func newDeployment(t *testing.T) *deployment {
 	return d
 }
 
-func (d *deployment) writeSettings(number int) {
+// formatSettings returns the page's settings with the addresses of one machine.
+func (d *deployment) formatSettings(number int) string {
 	settings := listCodeBlocks(readRepositoryFile(d.t, "docs/deployment.md"), "yaml")[0]
-	address, root := fmt.Sprint(d.subnet, number), fmt.Sprintf("%s/machine-%d", d.directory, number)
+	address := fmt.Sprint(d.subnet, number)
 	// No node may dial a port that another program has.
 	for _, match := range regexp.MustCompile(`listen: [\d.]+(:\d+)`).FindAllStringSubmatch(settings, -1) {
 		listener, err := net.Listen("tcp", address+match[1])
 		require.NoError(d.t, err)
 		require.NoError(d.t, listener.Close())
 	}
-	d.writeFile(fmt.Sprintf("machine-%d/drainless.yaml", number), strings.NewReplacer(
-		"listen: 10.0.0.1", "listen: "+address, "127.0.0.1", address, "10.0.0.", d.subnet,
-		"rack-1", fmt.Sprint("rack-", number), "/etc/drainless", root, "/var/lib", root,
-	).Replace(settings))
+	return strings.NewReplacer(
+		"listen: 10.0.0.1", "listen: "+address, "127.0.0.1", address, "10.0.0.", d.subnet, "rack-1", fmt.Sprint("rack-", number),
+	).Replace(settings)
+}
+
+func (d *deployment) writeSettings(number int) {
+	root := fmt.Sprintf("%s/machine-%d", d.directory, number)
+	d.writeFile(fmt.Sprintf("machine-%d/drainless.yaml", number), strings.NewReplacer("/etc/drainless", root, "/var/lib", root).Replace(d.formatSettings(number)))
 }
 
 func (d *deployment) startDaemon(role string, number int, environment ...string) {
@@ -124,6 +129,11 @@ func (d *deployment) waitForNodes() {
 	d.waitForOutput("drainless store list | grep -cw connected", "^3$")
 }
 
+func (d *deployment) connectOperator() {
+	d.environment = append(d.environment, "DRAINLESS_CONTROLLERS="+d.subnet+"1:7400", "DRAINLESS_PKI_DIRECTORY=alice")
+	d.waitForNodes()
+}
+
 func TestDeploymentPage(t *testing.T) {
 	page, d := loadWalkthrough(t, "docs/deployment.md"), newDeployment(t)
 	d.runScript(page.takeScript("Create the credentials"))
@@ -143,8 +153,7 @@ func TestDeploymentPage(t *testing.T) {
 	for role := range metricsPorts {
 		d.waitForPath(role, 1, "/readyz", "^200")
 	}
-	d.environment = append(d.environment, "DRAINLESS_CONTROLLERS="+d.subnet+"1:7400", "DRAINLESS_PKI_DIRECTORY=alice")
-	d.waitForNodes()
+	d.connectOperator()
 	d.runScript(strings.ReplaceAll(page.takeScript("Run a VM and a wave"), "10.0.0.", d.subnet))
 	require.Contains(t, d.runScript("cat wave.html"), "<title>database: ")
 	require.Contains(t, d.runScript(page.takeScript("Upgrade")), "store_protocol")

@@ -10,16 +10,21 @@ import (
 	"drainless/internal/localcluster/clustertest"
 )
 
-func TestPackagedFilesRunOutsideTheCheckout(t *testing.T) {
+// buildPackage writes the package and the tarball to dist.
+func (s *shell) buildPackage() {
 	if _, err := exec.LookPath("dpkg-deb"); err != nil {
-		t.Skip("building the package needs dpkg-deb")
+		s.t.Skip("building the package needs dpkg-deb")
 	}
-	s := newShell(t)
 	buildScript, err := filepath.Abs(filepath.Join(repositoryRoot, "packaging/build.sh"))
-	require.NoError(t, err)
-	s.environment = append(s.environment, "BUILD="+buildScript, "BINARIES="+filepath.Dir(clustertest.Build(t)))
+	require.NoError(s.t, err)
+	s.environment = append(s.environment, "BUILD="+buildScript, "BINARIES="+filepath.Dir(clustertest.Build(s.t)))
+	s.runScript(`"$BUILD" "$BINARIES" dist`)
+}
+
+func TestPackagedFilesRunOutsideTheCheckout(t *testing.T) {
+	s := newShell(t)
+	s.buildPackage()
 	s.runScript(`
-		"$BUILD" "$BINARIES" dist
 		dpkg-deb --extract dist/*.deb root
 		mkdir tarball && tar --extract --file dist/*.tar.gz --directory tarball
 		diff --recursive root tarball

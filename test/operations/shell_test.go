@@ -124,7 +124,7 @@ func listCodeBlocks(markdown, languagePattern string) (blocks []string) {
 }
 
 // walkthrough is a page whose "sh" blocks must all have been taken when its test ends.
-// Commands that need root or systemd are in "console" blocks.
+// Commands that need root or systemd are in "console" blocks, which TestSystemdUnits runs.
 type walkthrough struct {
 	t *testing.T
 	// scripts is keyed by heading.
