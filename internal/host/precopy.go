@@ -20,9 +20,11 @@ func (t *transfer) precopy(releaseSlot func()) error {
 		return t.precopySelfPausing(outgoing)
 	}
 	policy := newConvergence(t.source.vm.agent.machineConfig.GetMaxPause(t.command.Options))
+	t.yieldsToPauses = true
 	if err := t.sendRound(policy); err != nil {
 		return err
 	}
+	t.yieldsToPauses = false
 	releaseSlot()
 	notBefore, err := t.waitForPausePermission(func() (time.Duration, error) {
 		return max(waitRoundInterval, 2*policy.getMaxIdleTime()), t.sendRound(policy)

@@ -17,7 +17,7 @@ const (
 // The last messages of a pause are one TCP segment each, with nothing behind them, so
 // TCP would detect a loss only by its retransmission timeout. A probe and its answer put
 // a later segment behind them in both directions, and its selective acknowledgement
-// triggers the retransmission. See journal/lost-segments.md.
+// triggers the retransmission. See journal/network-pauses.md.
 func (s *stream) startLossProbes(ctx context.Context, roundTrip time.Duration) {
 	interval := max(minProbeInterval, 2*roundTrip)
 	remainingCount := probeDuration / interval

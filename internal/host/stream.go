@@ -44,6 +44,9 @@ const (
 
 const (
 	maxFrameBytes = 4 * vmm.MaxChunkBytes
+	// maxUnsentBytes is what the kernel still sends of a round that has yielded to a pause.
+	// See journal/network-pauses.md.
+	maxUnsentBytes = 256 << 10
 	// peerTimeout is the silence after which a source takes its destination to be
 	// unreachable. It only ever refuses an attempt.
 	peerTimeout = 15 * time.Second
@@ -88,7 +91,7 @@ func (a *agent) newStream(conn transport.Conn) *stream {
 func (a *agent) dialStream(ctx context.Context, peer *handoff.Peer, timeout time.Duration) (*stream, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	conn, err := a.config.Transport.Dial(ctx, peer.Address, pki.RoleHost, peer.Name)
+	conn, err := a.config.Transport.WithUnsentLimit(maxUnsentBytes).Dial(ctx, peer.Address, pki.RoleHost, peer.Name)
 	if err != nil {
 		return nil, fmt.Errorf("%s is unreachable: %w", peer.Name, err)
 	}

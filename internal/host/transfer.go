@@ -37,6 +37,9 @@ type transfer struct {
 	outgoing vmm.Outgoing
 	// limiter is nil without a bandwidth limit, and in the pause.
 	limiter *rate.Limiter
+	// yieldsToPauses is set for a first round, which would fill the link's queue ahead of
+	// other VMs' last messages. A VMM that pauses by itself would wait for its own pause.
+	yieldsToPauses bool
 
 	sentBytes, pauseSentBytes       atomic.Uint64
 	stopNs, transferNs, roundTripNs atomic.Int64
@@ -172,6 +175,9 @@ func (t *transfer) sendChunk(parts ...[]byte) error {
 	chunkBytes := 0
 	for _, part := range parts {
 		chunkBytes += len(part)
+	}
+	if t.yieldsToPauses {
+		t.source.vm.agent.priority.waitForPauses(t.ctx)
 	}
 	if t.limiter != nil {
 		if err := t.limiter.WaitN(t.ctx, chunkBytes); err != nil {

@@ -3,11 +3,16 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
 	"net"
+	"os"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"drainless/internal/pki"
 	"drainless/internal/vdisk"
@@ -36,11 +41,25 @@ type LinkFaults interface {
 type Transport struct {
 	credentials *pki.Credentials
 	faults      LinkFaults
+	dialer      net.Dialer
 }
 
 // New returns a Transport. faults may be nil.
 func New(credentials *pki.Credentials, faults LinkFaults) *Transport {
 	return &Transport{credentials: credentials, faults: faults}
+}
+
+// WithUnsentLimit returns a copy of t whose Dial sets TCP_NOTSENT_LOWAT: a Write waits
+// while the kernel has over limitBytes that it has not sent. The bytes in flight are not limited.
+func (t *Transport) WithUnsentLimit(limitBytes int) *Transport {
+	limited := *t
+	limited.dialer.Control = func(_, _ string, raw syscall.RawConn) (err error) {
+		controlErr := raw.Control(func(descriptor uintptr) {
+			err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, limitBytes)
+		})
+		return cmp.Or(controlErr, os.NewSyscallError("setsockopt", err))
+	}
+	return &limited
 }
 
 // Identity returns the identity that the Transport presents.
@@ -53,8 +72,7 @@ func (t *Transport) GrantVerifier() vdisk.Verifier { return t.credentials.GrantV
 // empty, name. ctx bounds the call, not the connection. In TLS 1.3 a server's
 // refusal of this node appears as an error of the first Read.
 func (t *Transport) Dial(ctx context.Context, address string, role pki.Role, name string) (Conn, error) {
-	var dialer net.Dialer
-	socket, err := dialer.DialContext(ctx, "tcp", address)
+	socket, err := t.dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

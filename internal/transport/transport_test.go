@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
+	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
@@ -74,6 +75,21 @@ func TestConnectionCarriesBytesAndIdentities(t *testing.T) {
 	received, err := io.ReadAll(server)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(expected, received))
+}
+
+func TestUnsentLimitBoundsTheSendQueue(t *testing.T) {
+	const limitBytes = 64 << 10
+	f := newFixture(t)
+	f.host = f.host.WithUnsentLimit(limitBytes)
+	client, _ := f.connect(t)
+	require.NoError(t, client.SetWriteDeadline(time.Now().Add(time.Second)))
+	_, err := client.Write(make([]byte, 64<<20))
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	require.NoError(t, client.(*secureConn).socket.raw.Control(func(descriptor uintptr) {
+		unsentBytes, err := unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQNSD)
+		require.NoError(t, err)
+		require.LessOrEqual(t, unsentBytes, limitBytes+2*socketWriteBytes)
+	}))
 }
 
 func TestReadResumesAfterTimeout(t *testing.T) {
