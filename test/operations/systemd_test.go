@@ -4,7 +4,6 @@ package operations
 
 import (
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -19,7 +18,7 @@ func (d *deployment) bootMachine(number int) {
 	script, err := filepath.Abs("testdata/boot-machine.sh")
 	require.NoError(d.t, err)
 	command := exec.Command("unshare", "--mount", script, fmt.Sprintf("%s/machine-%d", d.directory, number))
-	command.Stderr = os.Stderr
+	command.Stderr = d.t.Output()
 	require.NoError(d.t, command.Start())
 	d.t.Cleanup(func() {
 		// The test's context, which runScript uses, has ended.
