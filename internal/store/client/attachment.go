@@ -48,7 +48,10 @@ type Attachment struct {
 	segments []segment
 	lanes    []*lane
 	// session is nil unless one is running.
-	session      *session
+	session *session
+	// stopped is the last session, and carried what the previous owner left unfinished.
+	stopped      *session
+	carried      *carriedWrites
 	registration *registration
 	query        *fenceQuery
 	// lastRoundID numbers the registrations and queries.
@@ -152,7 +155,9 @@ func (a *Attachment) Start(mode vdisk.StartMode, complete vdisk.Completer) (vdis
 }
 
 func (a *Attachment) stopSession() {
-	a.session = nil
+	if a.session != nil {
+		a.stopped, a.session = a.session, nil
+	}
 	for _, l := range a.lanes {
 		l.abandonQueue()
 	}
@@ -188,7 +193,7 @@ func (a *Attachment) ExportState() []byte {
 	if a.isClosed {
 		return nil
 	}
-	return a.state.export()
+	return a.stopped.appendUnfinishedWrites(a.state.export())
 }
 
 // ImportState adopts the result of ExportState, before the first Start.
@@ -198,7 +203,12 @@ func (a *Attachment) ImportState(exported []byte) error {
 	if a.isClosed {
 		return ErrClosed
 	}
-	return a.state.adopt(exported, a.grant)
+	stateBytes := min(len(exported), len(a.state.words)*wordBytes)
+	if err := a.state.adopt(exported[:stateBytes], a.grant); err != nil {
+		return err
+	}
+	a.carried = parseCarriedWrites(exported[stateBytes:], a.state.getEpoch())
+	return nil
 }
 
 // UpdateSegments installs the configurations that are newer than the current ones.

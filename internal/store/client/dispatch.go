@@ -103,7 +103,7 @@ func (s *session) finishOperation(op *operation, data *buffer.Buffer, err error)
 	op.order.unlink()
 	s.latency.recordSample(op.kind, s.now-op.sendTime)
 	for slot := range op.sends {
-		if send := &op.sends[slot]; send.isLinked() && (op.kind == wire.KindRead || !seg.members[slot].lane.keepTrailing(op)) {
+		if send := &op.sends[slot]; send.isLinked() && (op.getRequestKind() == wire.KindRead || !seg.members[slot].lane.keepTrailing(op)) {
 			send.unlink()
 		}
 	}

@@ -39,6 +39,8 @@ type operation struct {
 	firstBlock uint64
 	blockCount uint32
 	sequence   uint64
+	// askedVersion is not zero while a replayed write asks whether it has landed.
+	askedVersion vdisk.Version
 	// sendTime is that of the latest hedge, if there was one. A latency sample that
 	// included the hedge delay would raise that delay without bound.
 	sendTime  time.Duration
@@ -140,7 +142,7 @@ func (t *operationTable) freeIfUnqueued(op *operation) {
 		op.copies[slot].release()
 	}
 	op.id += 1 << 32
-	op.isActive, op.isFinished = false, false
+	op.isActive, op.isFinished, op.askedVersion = false, false, vdisk.Version{}
 	op.answered, op.deferred, op.omitted, op.dataRequested, op.dataAnswered = 0, 0, 0, 0, 0
 	t.free = append(t.free, op)
 }

@@ -29,6 +29,8 @@ type session struct {
 	unsealedCount int
 	waiting       []*vdisk.Request
 	isReplayEnded bool
+	// carried is nil except in the first session after a handoff.
+	carried *carriedWrites
 
 	// hedges has the reads that may need another replica, oldest first.
 	hedges            operationList
@@ -63,6 +65,7 @@ func newSession(a *Attachment, epoch vdisk.Epoch, complete vdisk.Completer) *ses
 		attachment: a, epoch: epoch, complete: complete, watermarkDeadline: noDeadline,
 		segments: make([]segmentSession, len(a.segments)), unheldCount: len(a.segments),
 	}
+	s.carried, a.carried = a.carried, nil
 	s.hedges.reset()
 	var recoveries []recovery
 	if a.state.isRecoveryPending() {
@@ -151,16 +154,18 @@ func (s *session) initializeRequest(message *wire.Message, kind wire.Kind, seg *
 }
 
 func (s *session) buildDataRequest(message *wire.Message, op *operation, slot int) {
-	s.initializeRequest(message, op.kind, op.segment, slot)
+	s.initializeRequest(message, op.getRequestKind(), op.segment, slot)
 	message.ID, message.FirstBlock, message.BlockCount = op.id, op.firstBlock, op.blockCount
 	message.Slack = s.latency.getSlack()
-	switch op.kind {
+	switch message.Kind {
 	case wire.KindWrite:
 		message.Sequence, message.Data = op.sequence, op.copies[0].data.Retain()
 	case wire.KindZero:
 		message.Sequence = op.sequence
 	default:
-		if op.dataRequested.has(slot) {
+		if op.isAsking() {
+			message.Flags |= wire.FlagVersionsOnly
+		} else if op.dataRequested.has(slot) {
 			message.Flags |= wire.FlagData
 		}
 	}
@@ -170,7 +175,7 @@ func (s *session) buildDataRequest(message *wire.Message, op *operation, slot in
 func (s *session) handleReply(seg *segment, slot int, reply *wire.Message) {
 	var op *operation
 	if reply.Kind.IsData() {
-		if op = s.operations.findUnfinished(reply.ID); op != nil && (op.segment != seg || op.kind != reply.Kind) {
+		if op = s.operations.findUnfinished(reply.ID); op != nil && (op.segment != seg || op.getRequestKind() != reply.Kind) {
 			return
 		}
 	}
@@ -184,6 +189,8 @@ func (s *session) handleReply(seg *segment, slot int, reply *wire.Message) {
 	case reply.Kind == wire.KindCollect:
 		s.handleCollectReply(seg, slot, reply.Body)
 	case op == nil:
+	case op.isAsking():
+		s.handleAskReply(op, slot, reply)
 	case op.kind == wire.KindRead:
 		s.handleReadReply(op, slot, reply)
 	default:

@@ -18,6 +18,7 @@ func (s *session) startWrite(op *operation, data *buffer.Buffer) {
 	state := &s.segments[op.segment.index]
 	state.lastSequence++
 	op.sequence = state.lastSequence
+	op.askedVersion = s.findAskedVersion(op)
 	state.unfinishedWrites.pushBack(&op.order)
 	sendOperation(op)
 }

@@ -50,7 +50,7 @@ func (h *handler) beginRead(request *wire.Message, s *segment) *ReadJob {
 	reply := &j.reply.message
 	*reply = request.NewReply(wire.StatusOK)
 	var data []byte
-	if request.Flags&wire.FlagData != 0 || request.Delay >= slowReadDelay {
+	if request.Flags&wire.FlagData != 0 || request.Delay >= slowReadDelay && request.Flags&wire.FlagVersionsOnly == 0 {
 		reply.Flags |= wire.FlagData
 		reply.Data = buffer.Get(len(j.blocks) * vdisk.BlockBytes)
 		data = reply.Data.Bytes

@@ -121,6 +121,8 @@ const (
 	// FlagMore marks a repair reply that stopped at a size limit. FirstBlock and
 	// Body.Cursor tell where to continue.
 	FlagMore
+	// FlagVersionsOnly keeps a slow read from returning its payload unasked.
+	FlagVersionsOnly
 
 	flagsEnd
 )
