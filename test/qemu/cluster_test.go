@@ -30,8 +30,9 @@ var (
 
 const (
 	pollInterval = 20 * time.Millisecond
-	// maxPause keeps a loaded machine from causing rollbacks.
-	maxPause = time.Minute
+	// maxAttemptCount bounds the attempts of one migration. On a loaded machine some
+	// exceed the default pause deadline.
+	maxAttemptCount = 10
 	// wrapperScript gives the tests their own monitor and two more serial ports, in
 	// the copy's directory: the guest's shell, and its heartbeat.
 	wrapperScript = `#!/bin/sh
@@ -68,7 +69,7 @@ func startCluster(t *testing.T) *testCluster {
 	cluster := clustertest.Start(t, localcluster.Config{
 		Directory: directory, StoreDirectory: storeDirectory, TemporaryDirectories: []string{storeDirectory}, EnableFaults: true,
 		Flags: map[pki.Role][]string{pki.RoleHost: {
-			"--qemu-binary=" + wrapperPath, "--image-directory=" + imageDirectory, "--max-pause=" + maxPause.String(),
+			"--qemu-binary=" + wrapperPath, "--image-directory=" + imageDirectory,
 		}},
 	})
 	return &testCluster{Cluster: cluster, t: t, directory: directory}

@@ -88,7 +88,8 @@ func TestDowntime(t *testing.T) {
 		var samples []sample
 		var pauses []time.Duration
 		var carriedCounts []uint32
-		for range sampleCount {
+		var destination *observer
+		startAttempt := func() uint64 {
 			sourceHost := v.getVM().Host
 			destinationHost := getOtherHost(sourceHost)
 			v.waitForProcessCount(1)
@@ -96,18 +97,27 @@ func TestDowntime(t *testing.T) {
 			setLinks := func(links ...fault.LinkFault) {
 				require.NoError(t, v.GetNode(sourceHost).UpdateFaults(v.getContext(), func(settings *fault.Settings) { settings.Links = links }))
 			}
+			// This forgets the STOP event of an attempt that rolled back.
+			require.NoError(t, source.execute("query-status", "{}", nil))
+			clear(source.eventTimes)
 			id := v.startMigration(nil)
 			waitUntil(t, "the new copy exists", func() bool { return len(v.listCopyDirectories(destinationHost)) == 1 })
 			// The source waits for Ready, so this gives the time to observe the destination.
 			setLinks(fault.LinkFault{Peer: destinationHost, IsPartitioned: true})
-			destination := startObserver(t, v.listCopyDirectories(destinationHost)[0])
+			destination = startObserver(t, v.listCopyDirectories(destinationHost)[0])
 			setLinks()
-			metrics := v.requireCompleted(id)
+			// QEMU holds back events that nobody reads, and the agent soon kills it.
+			source.waitForEvent(t, "STOP")
+			return id
+		}
+		v.rollbackCount = 0
+		for range sampleCount {
+			metrics := v.retryAttempt(startAttempt)
 			samples, source = append(samples, takeSample(t, source, destination)), destination
 			pauses, carriedCounts = append(pauses, roundDuration(time.Duration(metrics.PauseNs))), append(carriedCounts, metrics.CarriedRequestCount)
 		}
 		logSamples(t, "drainless, "+label, samples)
-		t.Logf("  reported pause %s; requests carried %s", formatSpread(pauses), formatSpread(carriedCounts))
+		t.Logf("  reported pause %s; requests carried %s; %d rollbacks", formatSpread(pauses), formatSpread(carriedCounts), v.rollbackCount)
 	}
 	measure("idle disk")
 	v.run("workload start-writes %d 16 %d", downtimeVCPUCount, jobIOPS)
@@ -121,14 +131,14 @@ func TestDowntime(t *testing.T) {
 	measurePlainQEMU(t)
 }
 
-// plainQEMU is QEMU with its own, draining virtio-blk over 500 ms of latency.
+// plainQEMU is QEMU with its own, draining virtio-blk.
 type plainQEMU struct {
 	*observer
 	directory string
 	command   *exec.Cmd
 }
 
-func startPlainQEMU(t *testing.T, extraArguments ...string) *plainQEMU {
+func startPlainQEMU(t *testing.T, latency time.Duration, extraArguments ...string) *plainQEMU {
 	images, err := filepath.Abs(*guestDirectory)
 	require.NoError(t, err)
 	memoryBytes := memoryMiB<<20 + 8<<10 // The agent adds the same padding.
@@ -136,8 +146,8 @@ func startPlainQEMU(t *testing.T, extraArguments ...string) *plainQEMU {
 		-machine pc-q35-7.2,memory-backend=memory,sata=off,smbus=off,smm=off,vmport=off,suppress-vmdesc=on
 		-object memory-backend-memfd,id=memory,size=%[3]d,share=on,prealloc=on -serial file:console.log
 		-blockdev file,node-name=root,filename=%[4]s/root.img,read-only=on -device virtio-blk-pci,drive=root,num-queues=%[2]d,queue-size=128
-		-blockdev null-co,node-name=data,size=536870912,latency-ns=500000000 -device virtio-blk-pci,drive=data,num-queues=%[2]d,queue-size=128
-		-kernel %[4]s/vmlinuz -initrd %[4]s/initrd`, *accelerator, downtimeVCPUCount, memoryBytes, images))
+		-blockdev null-co,node-name=data,size=536870912,latency-ns=%[5]d -device virtio-blk-pci,drive=data,num-queues=%[2]d,queue-size=128
+		-kernel %[4]s/vmlinuz -initrd %[4]s/initrd`, *accelerator, downtimeVCPUCount, memoryBytes, images, latency))
 	arguments = append(append(arguments, "-append", kernelCommandLine), extraArguments...)
 	q := &plainQEMU{directory: t.TempDir(), command: exec.CommandContext(t.Context(), "sh", append([]string{"-c", wrapperScript, "qemu"}, arguments...)...)}
 	q.command.Dir, q.command.Stderr = q.directory, os.Stderr
@@ -152,37 +162,66 @@ func (q *plainQEMU) kill() {
 	_ = q.command.Wait()
 }
 
+// migrate returns a QEMU with latency that runs the guest, and the downtime that q
+// reports. With a fixed downtime-limit of 1 ms a busy guest may never converge, so
+// it doubles the limit after the first rounds, as the agent does.
+func (q *plainQEMU) migrate(t *testing.T, latency time.Duration) (destination *plainQEMU, reportedDowntime time.Duration) {
+	destination = startPlainQEMU(t, latency, "-incoming", "unix:migration.sock")
+	limit := time.Millisecond
+	setLimit := func() {
+		require.NoError(t, q.execute("migrate-set-parameters", fmt.Sprintf(`{"downtime-limit":%d,"max-bandwidth":1099511627776}`, limit.Milliseconds()), nil))
+	}
+	setLimit()
+	require.NoError(t, q.execute("migrate", fmt.Sprintf(`{"uri":"unix:%s/migration.sock"}`, destination.directory), nil))
+	for {
+		time.Sleep(100 * time.Millisecond)
+		var info struct {
+			Status   string
+			Downtime time.Duration
+			RAM      struct {
+				SyncCount int `json:"dirty-sync-count"`
+			}
+		}
+		require.NoError(t, q.execute("query-migrate", "{}", &info))
+		if info.Status == "completed" {
+			destination.waitForEvent(t, "RESUME")
+			return destination, info.Downtime * time.Millisecond
+		}
+		require.NotEqual(t, "failed", info.Status, "plain QEMU's migration")
+		if info.RAM.SyncCount > 3 {
+			limit *= 2
+			require.Less(t, limit, time.Minute, "plain QEMU's pre-copy does not converge")
+			setLimit()
+		}
+	}
+}
+
 func measurePlainQEMU(t *testing.T) {
-	source := startPlainQEMU(t)
+	source := startPlainQEMU(t, 0)
 	waitUntil(t, "the guest has booted", func() bool {
 		console, _ := os.ReadFile(filepath.Join(source.directory, "console.log")) // A failure ends in the timeout.
 		return strings.Contains(string(console), readyLine)
 	})
 	runInGuest(t, source.directory, "workload start-heartbeat")
-	measure := func(label string) {
+	measure := func(label string, latency time.Duration) {
 		var samples []sample
 		var reportedDowntimes []time.Duration
-		for range sampleCount {
-			destination := startPlainQEMU(t, "-incoming", "unix:migration.sock")
-			require.NoError(t, source.execute("migrate-set-parameters", `{"downtime-limit":1,"max-bandwidth":1099511627776}`, nil))
-			require.NoError(t, source.execute("migrate", fmt.Sprintf(`{"uri":"unix:%s/migration.sock"}`, destination.directory), nil))
-			destination.waitForEvent(t, "RESUME")
-			var info struct{ Downtime *time.Duration }
-			waitUntil(t, "the migration has completed", func() bool {
-				require.NoError(t, source.execute("query-migrate", "{}", &info))
-				return info.Downtime != nil
-			})
-			samples, reportedDowntimes = append(samples, takeSample(t, source.observer, destination.observer)), append(reportedDowntimes, *info.Downtime*time.Millisecond)
+		// The first migration only brings the guest to a QEMU with this latency.
+		for range 1 + sampleCount {
+			destination, reportedDowntime := source.migrate(t, latency)
+			samples, reportedDowntimes = append(samples, takeSample(t, source.observer, destination.observer)), append(reportedDowntimes, reportedDowntime)
 			source.kill()
 			source = destination
 		}
-		logSamples(t, "plain QEMU, "+label, samples)
-		t.Logf("  reported downtime %s", formatSpread(reportedDowntimes))
+		logSamples(t, "plain QEMU, "+label, samples[1:])
+		t.Logf("  reported downtime %s", formatSpread(reportedDowntimes[1:]))
 	}
-	measure("idle disk")
+	measure("idle disk", 0)
 	runInGuest(t, source.directory, fmt.Sprintf("workload start-writes %d 16 %d", downtimeVCPUCount, jobIOPS))
 	waitUntil(t, "fio writes", func() bool {
 		return runInGuest(t, source.directory, "awk '{ print ($5 > 2000) }' /sys/block/vdb/stat") == "1"
 	})
-	measure("latency 500ms")
+	for _, latency := range []time.Duration{0, 500 * time.Millisecond} {
+		measure(fmt.Sprint("latency ", latency), latency)
+	}
 }

@@ -30,6 +30,9 @@ const (
 
 var busyStorage = fault.StorageLatency{Latency: 100 * time.Millisecond}
 
+// heldPauseOptions are for attempts that a test holds inside the pause.
+var heldPauseOptions = &apiv1.HandoffOptions{MaxPauseNs: int64(time.Minute)}
+
 type crash struct {
 	phase  fault.Phase
 	target string
@@ -100,10 +103,10 @@ func (v *testVM) migrateWithCrash(c crash) *apiv1.Migration {
 		return v.waitForMigration(id)
 	}
 	if c.target == destinationQEMU {
-		return v.waitForMigration(v.runAtPhase(c.phase, nil, func() { assert.True(v.t, v.signalQEMU(destination, syscall.SIGKILL)) }))
+		return v.waitForMigration(v.runAtPhase(c.phase, heldPauseOptions, func() { assert.True(v.t, v.signalQEMU(destination, syscall.SIGKILL)) }))
 	}
 	agent := v.GetNode(map[string]string{sourceAgent: source, destinationAgent: destination}[c.target])
-	id := v.runAtPhase(c.phase, nil, agent.Kill)
+	id := v.runAtPhase(c.phase, heldPauseOptions, agent.Kill)
 	// QEMU gets the time to notice the broken stream, which is when it would resume by itself.
 	time.Sleep(300 * time.Millisecond)
 	v.requireAtMostOneRunning(source)
@@ -117,20 +120,29 @@ func (v *testVM) migrateWithCrash(c crash) *apiv1.Migration {
 }
 
 // killDestinationAfterRelease migrates until an attempt reports the commit phase on
-// its source, before Commit, and ends the loaded QEMU then.
-func (v *testVM) killDestinationAfterRelease() (migration *apiv1.Migration) {
-	var isKilled atomic.Bool
-	for !isKilled.Load() {
+// its source, before Commit, and sends the loaded QEMU signal then. After SIGSTOP it
+// kills QEMU once the source is in doubt, and so with `cont` unread.
+func (v *testVM) killDestinationAfterRelease(signal syscall.Signal) (migration *apiv1.Migration) {
+	var isSignalled atomic.Bool
+	for !isSignalled.Load() {
 		source := v.getVM().Host
 		ctx, cancel := context.WithCancel(v.getContext())
 		require.NoError(v.t, v.GetNode(source).SubscribePhases(ctx, []fault.Phase{fault.PhaseCommit}, func(event fault.PhaseEvent) {
-			isKilled.Store(v.signalQEMU(event.Destination, syscall.SIGKILL))
-			// A Commit that arrives before the agent has seen the exit would lose the VM.
-			for ctx.Err() == nil && len(v.listCopyDirectories(event.Destination)) > 0 {
-				time.Sleep(pollInterval)
+			isSignalled.Store(v.signalQEMU(event.Destination, signal))
+			if signal == syscall.SIGSTOP {
+				time.Sleep(200 * time.Millisecond) // The threads stop one by one.
 			}
 		}))
-		migration = v.waitForMigration(v.startMigration(nil))
+		id := v.startMigration(heldPauseOptions)
+		waitUntil(v.t, "the migration has ended", func() bool {
+			var err error
+			migration, err = v.Operator.GetMigration(ctx, &apiv1.GetMigrationRequest{Id: id})
+			require.NoError(v.t, err)
+			if migration.State == apiv1.MigrationState_MIGRATION_STATE_IN_DOUBT && isSignalled.Load() {
+				v.signalQEMU(getOtherHost(source), syscall.SIGKILL)
+			}
+			return migration.EndUnixNs != 0
+		})
 		cancel()
 		v.waitForProcessCount(1)
 	}
@@ -171,7 +183,7 @@ func TestFaultsKeepThePromises(t *testing.T) {
 		migration := v.migrateWithCrash(c)
 		t.Logf("%s killed at %s: %s", c.target, c.phase, migration.State)
 		if c.target == destinationQEMU && migration.Result.GetOutcome() == apiv1.AttemptOutcome_ATTEMPT_OUTCOME_COMPLETED {
-			// The destination had taken the VM, so its QEMU was the only copy.
+			// The guest had run on the destination, so its QEMU was the only copy.
 			waitUntil(t, "the VM is lost", func() bool { return v.getVM().State == apiv1.VmState_VM_STATE_LOST })
 			v.waitForProcessCount(0)
 			v.setStorageLatency(fault.StorageLatency{})
@@ -187,7 +199,12 @@ func TestFaultsKeepThePromises(t *testing.T) {
 	}
 
 	t.Log("a released source resumes once the destination has aborted")
-	require.Equal(t, apiv1.MigrationState_MIGRATION_STATE_ROLLED_BACK, v.killDestinationAfterRelease().State)
+	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP} {
+		v.waitForPendingRequests(100)
+		migration := v.killDestinationAfterRelease(signal)
+		require.Equal(t, apiv1.MigrationState_MIGRATION_STATE_ROLLED_BACK, migration.State, migration.Reason)
+		v.requireMarker(marker)
+	}
 
 	t.Log("an agent restart with the guest stopped, then one during pre-copy")
 	v.waitForPendingRequests(100)

@@ -34,6 +34,8 @@ type testVM struct {
 	// console has everything that was read since the last cold start.
 	console       []byte
 	consoleOffset uint64
+	// rollbackCount counts the attempts that exceeded the pause deadline.
+	rollbackCount int
 }
 
 // createLinuxVM returns once QEMU runs, on host-0. Linux uses one queue per vCPU.
@@ -136,10 +138,23 @@ func (v *testVM) waitForMigration(id uint64) (migration *apiv1.Migration) {
 	return migration
 }
 
-// migrate requires that the first attempt completes.
+// migrate moves the VM with the default settings.
 func (v *testVM) migrate() *apiv1.AttemptMetrics {
 	v.t.Helper()
-	return v.requireCompleted(v.startMigration(nil))
+	return v.retryAttempt(func() uint64 { return v.startMigration(nil) })
+}
+
+// retryAttempt repeats startAttempt after a rollback at the pause deadline, and
+// accepts no other failure.
+func (v *testVM) retryAttempt(startAttempt func() (id uint64)) *apiv1.AttemptMetrics {
+	v.t.Helper()
+	for attemptCount := 1; ; attemptCount++ {
+		id := startAttempt()
+		if attemptCount == maxAttemptCount || !strings.Contains(v.waitForMigration(id).Reason, "pause deadline") {
+			return v.requireCompleted(id)
+		}
+		v.rollbackCount++
+	}
 }
 
 func (v *testVM) requireCompleted(id uint64) *apiv1.AttemptMetrics {

@@ -33,8 +33,8 @@ func TestFioSurvivesMigrationsAndADrain(t *testing.T) {
 		metrics := v.migrate()
 		pauses, carriedCounts = append(pauses, roundDuration(time.Duration(metrics.PauseNs))), append(carriedCounts, metrics.CarriedRequestCount)
 	}
-	t.Logf("%d migrations; pause: %s; requests carried: %s; stale writes rejected: %d",
-		len(pauses), formatSpread(pauses), formatSpread(carriedCounts), v.countStaleWrites())
+	t.Logf("%d migrations, %d rollbacks; pause: %s; requests carried: %s; stale writes rejected: %d",
+		len(pauses), v.rollbackCount, formatSpread(pauses), formatSpread(carriedCounts), v.countStaleWrites())
 
 	source := v.getVM().Host
 	v.runCommand("vm", "create", "standin", "--host="+source, "--memory=16MiB", "--disk-size=16MiB")
