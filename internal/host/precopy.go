@@ -99,6 +99,7 @@ func (t *transfer) announcePause(delay time.Duration) error {
 }
 
 func (t *transfer) requestPause() (err error) {
+	t.endPrecopy()
 	// The announcement may have timed out, or a VMM that pauses itself made none.
 	context.AfterFunc(t.ctx, t.source.vm.agent.priority.beginPause(0))
 	t.source.raiseGuest(t.source.instance, 0)

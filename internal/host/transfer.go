@@ -35,11 +35,13 @@ type transfer struct {
 
 	stream   *stream
 	outgoing vmm.Outgoing
-	// limiter is nil without a bandwidth limit, and in the pause.
-	limiter *rate.Limiter
 	// yieldsToPauses is set for a first round, which would fill the link's queue ahead of
 	// other VMs' last messages. A VMM that pauses by itself would wait for its own pause.
 	yieldsToPauses bool
+	// limiter is nil without a bandwidth limit. It applies until precopyCtx ends, at the pause.
+	limiter    *rate.Limiter
+	precopyCtx context.Context
+	endPrecopy context.CancelFunc
 
 	sentBytes, pauseSentBytes       atomic.Uint64
 	stopNs, transferNs, roundTripNs atomic.Int64
@@ -58,6 +60,7 @@ func startTransfer(source *vmCopy, command *apiv1.StartAttempt, previous *transf
 		closed:    make(chan struct{}),
 	}
 	t.ctx, t.cancel = context.WithCancel(source.ctx)
+	t.precopyCtx, t.endPrecopy = context.WithCancel(t.ctx)
 	t.maxThrottle.Store(new(float64))
 	if limit := command.Options.GetBandwidthBytesPerSecond(); limit > 0 {
 		t.limiter = rate.NewLimiter(rate.Limit(limit), vmm.MaxChunkBytes)
@@ -180,18 +183,20 @@ func (t *transfer) sendChunk(parts ...[]byte) error {
 		t.source.vm.agent.priority.waitForPauses(t.ctx)
 	}
 	if t.limiter != nil {
-		if err := t.limiter.WaitN(t.ctx, chunkBytes); err != nil {
+		if err := t.limiter.WaitN(t.precopyCtx, chunkBytes); err != nil && t.precopyCtx.Err() == nil {
 			return err
 		}
 	}
-	t.sentBytes.Add(uint64(chunkBytes))
-	return t.stream.writeFrame(frameChunk, false, parts...)
+	if t.sentBytes.Add(uint64(chunkBytes)); t.precopyCtx.Err() != nil {
+		t.pauseSentBytes.Add(uint64(chunkBytes))
+	}
+	// The destination of a self-pausing VMM loads each device while the source saves the next.
+	return t.stream.writeFrame(frameChunk, t.isSelfPausing(), parts...)
 }
 
 // pauseAndSend is the source's half of the pause, up to State.
 func (t *transfer) pauseAndSend(instance vmm.Instance) error {
-	t.limiter = nil
-	pauseTime, precopyBytes := time.Now(), t.sentBytes.Load()
+	pauseTime := time.Now()
 	if err := t.pauseGuest(instance); err != nil {
 		return fmt.Errorf("pause the guest: %w", err)
 	}
@@ -206,7 +211,6 @@ func (t *transfer) pauseAndSend(instance vmm.Instance) error {
 	if err := t.outgoing.SendFinal(t.ctx); err != nil {
 		return err
 	}
-	t.pauseSentBytes.Store(t.sentBytes.Load() - precopyBytes)
 	t.transferNs.Store(int64(time.Since(stopTime)))
 	return t.stream.sendMessage(state)
 }
@@ -220,6 +224,10 @@ func (t *transfer) pauseGuest(instance vmm.Instance) error {
 		return suspendFirst.SuspendAndPause(t.ctx, t.suspendDisks)
 	}
 	err := instance.Pause(t.ctx, drain)
+	if err == nil {
+		t.source.isRunnable.Store(false)
+		err = t.checkDevicesStopped()
+	}
 	if err == nil {
 		t.suspendDisks() // The VMM has normally stopped the queues already.
 	}

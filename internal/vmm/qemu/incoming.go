@@ -79,6 +79,12 @@ func (in *incoming) finish(ctx context.Context) error {
 	if err := in.stream.Close(); err != nil {
 		return err
 	}
+	// The load can end before State arrives. Loaded must not rest on an event from a
+	// QEMU that has frozen since, or its source would be in doubt and not roll back.
+	if status, _, _ := in.instance.migration.getState(); status == statusCompleted {
+		_, err := in.instance.getRunState(ctx)
+		return err
+	}
 	for {
 		status, _, changed := in.instance.migration.getState()
 		if status == statusCompleted {

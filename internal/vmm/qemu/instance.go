@@ -28,8 +28,9 @@ const (
 
 const (
 	runStateRunning = "running"
-	// runStateFinishMigrate lasts from pre-switchover to the end of the migration.
+	// runStateFinishMigrate lasts from QEMU's own stop of the guest to the end of the migration.
 	runStateFinishMigrate = "finish-migrate"
+	runStatePostMigrate   = "postmigrate"
 )
 
 var (
@@ -48,6 +49,8 @@ type instance struct {
 	// hasResumed is set by the RESUME event, which QEMU writes to the monitor before
 	// it starts any device or vCPU.
 	hasResumed atomic.Bool
+	// isStopped is true from a STOP event until a RESUME event.
+	isStopped atomic.Bool
 
 	mutex sync.Mutex
 	// incoming is not nil from the Launch of an incoming copy until FinishIncoming.
@@ -89,18 +92,18 @@ func connectInstance(ctx context.Context, directory string) (*instance, error) {
 }
 
 func (i *instance) handleEvent(name string, data json.RawMessage) {
-	if name == "RESUME" {
+	switch name {
+	case "RESUME":
 		i.hasResumed.Store(true)
+		i.isStopped.Store(false)
+	case "STOP":
+		i.isStopped.Store(true)
 	}
 	i.migration.handleEvent(name, data)
 }
 
 func (i *instance) prepareLaunch(ctx context.Context, isIncoming bool) (err error) {
-	var capabilities []object
-	for _, name := range []string{"events", "pause-before-switchover", "auto-converge"} {
-		capabilities = append(capabilities, object{"capability": name, "state": true})
-	}
-	if err := i.qmp.execute(ctx, "migrate-set-capabilities", object{"capabilities": capabilities}, nil); err != nil || !isIncoming {
+	if err := i.setCapabilities(ctx); err != nil || !isIncoming {
 		return err
 	}
 	i.isIncomplete = true
@@ -124,7 +127,10 @@ func (i *instance) prepareAdoption(ctx context.Context, discarded <-chan struct{
 	if err := i.closeUnusedStream(ctx); err != nil {
 		return err
 	}
-	return i.endMigration(ctx, discarded, true)
+	if err := i.endMigration(ctx, discarded); err != nil {
+		return err
+	}
+	return i.setCapabilities(ctx)
 }
 
 func (i *instance) getRunState(ctx context.Context) (string, error) {
@@ -225,7 +231,7 @@ func (i *instance) Pause(ctx context.Context, drain func() error) error {
 	i.mutex.Unlock()
 	if current != nil && !current.hasEnded.Load() {
 		current.isPauseRequested.Store(true)
-		if status, _, _ := i.migration.getState(); status == statusPreSwitchover {
+		if current.isPaused() && i.isStopped.Load() {
 			return nil
 		}
 	}
@@ -258,7 +264,7 @@ func (i *instance) StartOutgoing(ctx context.Context, sink vmm.ChunkSink) (vmm.O
 	if i.outgoing != nil && !i.outgoing.hasEnded.Load() {
 		return nil, errors.New("the guest already has an outgoing migration")
 	}
-	started, err := createOutgoing(i, sink)
+	started, err := createOutgoing(ctx, i, sink)
 	if err != nil {
 		return nil, err
 	}

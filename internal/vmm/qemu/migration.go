@@ -32,7 +32,8 @@ const (
 const streamBufferBytes = 256 << 10
 
 const (
-	// statusPreSwitchover: guest and queues are stopped, and QEMU waits for migrate-continue.
+	// statusPreSwitchover waits for migrate-continue. Only an agent of an earlier
+	// version starts a migration that reaches it.
 	statusPreSwitchover = "pre-switchover"
 	statusCompleted     = "completed"
 	statusFailed        = "failed"
@@ -58,14 +59,19 @@ func (i *instance) queryMigration(ctx context.Context) (info migrationInfo, err 
 	return info, err
 }
 
-func (i *instance) continueMigration(ctx context.Context) error {
-	return i.qmp.execute(ctx, "migrate-continue", object{"state": statusPreSwitchover}, nil)
+// setCapabilities also turns off what an agent of an earlier version has turned on.
+func (i *instance) setCapabilities(ctx context.Context) error {
+	return i.qmp.execute(ctx, "migrate-set-capabilities", object{"capabilities": []object{
+		{"capability": "events", "state": true},
+		{"capability": "auto-converge", "state": true},
+		{"capability": "pause-before-switchover", "state": false},
+	}}, nil)
 }
 
 // endMigration returns once no outgoing migration is active, and its stream is
 // discarded. After a cancellation QEMU resumes a guest that it has stopped itself,
-// so with isPauseKept such a migration is completed instead.
-func (i *instance) endMigration(ctx context.Context, discarded <-chan struct{}, isPauseKept bool) error {
+// so such a migration is completed instead.
+func (i *instance) endMigration(ctx context.Context, discarded <-chan struct{}) error {
 	for ; ; time.Sleep(pollInterval) {
 		info, err := i.queryMigration(ctx)
 		if err != nil {
@@ -77,11 +83,11 @@ func (i *instance) endMigration(ctx context.Context, discarded <-chan struct{}, 
 		runState, err := i.getRunState(ctx)
 		switch {
 		case err != nil:
-		case !isPauseKept && info.Status == statusPreSwitchover, runState != runStateFinishMigrate:
+		case runState != runStateFinishMigrate:
 			err = i.qmp.execute(ctx, "migrate_cancel", nil, nil)
 		case info.Status == statusPreSwitchover:
 			// A refusal means that an earlier migrate-continue has just taken effect.
-			if err = i.continueMigration(ctx); isRefusal(err) {
+			if err = i.qmp.execute(ctx, "migrate-continue", object{"state": statusPreSwitchover}, nil); isRefusal(err) {
 				err = nil
 			}
 		}
@@ -95,6 +101,15 @@ func (i *instance) endMigration(ctx context.Context, discarded <-chan struct{}, 
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// undoSelfPause runs a guest that QEMU has stopped for a migration that has ended.
+func (i *instance) undoSelfPause(ctx context.Context) error {
+	runState, err := i.getRunState(ctx)
+	if err != nil || runState != runStateFinishMigrate && runState != runStatePostMigrate {
+		return err
+	}
+	return i.continueGuest(ctx)
 }
 
 // startStream gives QEMU a pipe for command, which is migrate or migrate-incoming.
@@ -137,7 +152,8 @@ type migrationEvents struct {
 	mutex  sync.Mutex
 	status string
 	pass   uint64
-	// paused is closed and cleared at statusPreSwitchover.
+	// paused is closed and cleared at the STOP event, which follows the stop of the
+	// queues, or at the completion if the guest was stopped before the migration.
 	paused chan struct{}
 	// changed is cancelled and replaced at each change.
 	changed context.Context
@@ -155,17 +171,18 @@ func (e *migrationEvents) handleEvent(name string, data json.RawMessage) {
 		Status string
 		Pass   uint64
 	}
-	if name != "MIGRATION" && name != "MIGRATION_PASS" || json.Unmarshal(data, &fields) != nil {
+	if name != "STOP" && (name != "MIGRATION" && name != "MIGRATION_PASS" || json.Unmarshal(data, &fields) != nil) {
 		return
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if name == "MIGRATION" {
+	switch name {
+	case "MIGRATION":
 		e.status = fields.Status
-	} else {
+	case "MIGRATION_PASS":
 		e.pass = fields.Pass
 	}
-	if e.status == statusPreSwitchover && e.paused != nil {
+	if (name == "STOP" || e.status == statusCompleted) && e.paused != nil {
 		close(e.paused)
 		e.paused = nil
 	}
@@ -173,7 +190,7 @@ func (e *migrationEvents) handleEvent(name string, data json.RawMessage) {
 	e.changed, e.notify = context.WithCancel(context.Background())
 }
 
-// reset begins an outgoing migration, and returns a channel that is closed at statusPreSwitchover.
+// reset begins an outgoing migration, and returns a channel that is closed when the guest has stopped.
 func (e *migrationEvents) reset() <-chan struct{} {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

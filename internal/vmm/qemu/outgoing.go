@@ -20,10 +20,14 @@ import (
 )
 
 const (
-	// selfPauseMilliseconds is QEMU's downtime-limit: it stops the guest by itself
-	// once the dirty memory takes less to send. With zero it would stop after the
-	// first round, and nothing else holds it back. See journal/qemu-switchover.md.
-	selfPauseMilliseconds = 1
+	// QEMU stops the guest by itself once the dirty memory takes less than
+	// downtime-limit to send. With zero it would stop after the first round, and
+	// nothing else holds it back. See journal/qemu-switchover.md.
+	initialDowntimeLimit = time.Millisecond
+	// maxDowntimeLimit is the highest value that QEMU accepts.
+	maxDowntimeLimit = 2000 * time.Second
+	// thresholdInterval is how often QEMU converts downtime-limit to bytes.
+	thresholdInterval = 100 * time.Millisecond
 	// unlimitedBandwidth keeps QEMU's rate limiter, which sleeps for up to 100 ms,
 	// out of the pause. The agent has its own.
 	unlimitedBandwidth = 1 << 40
@@ -31,8 +35,8 @@ const (
 	throttleTimeout = 3 * time.Second
 )
 
-// outgoing implements vmm.SelfPausingOutgoing. QEMU sends without a break, and
-// blocks whenever no method is relaying.
+// outgoing implements vmm.SelfPausingOutgoing. Before the pause, QEMU blocks
+// whenever no method is relaying.
 type outgoing struct {
 	instance *instance
 	// stream is a FIFO that QEMU has open for reading too. Its writes therefore
@@ -40,9 +44,18 @@ type outgoing struct {
 	stream *os.File
 	paused <-chan struct{}
 	sink   vmm.ChunkSink
-	buffer []byte
+	// relayMutex guards reads of stream, and buffer.
+	relayMutex sync.Mutex
+	buffer     []byte
+	// relayed is closed when relayFinal has returned relayErr, at the latest after cancelRelay.
+	relayed     chan struct{}
+	relayErr    error
+	cancelRelay context.CancelFunc
 
-	hasStarted bool
+	hasStarted    bool
+	downtimeLimit time.Duration
+	// nextRaiseTime is when QEMU has applied downtimeLimit.
+	nextRaiseTime time.Time
 	// consoleOffset is the end of the console log that was sent.
 	consoleOffset  uint64
 	remainingBytes atomic.Uint64
@@ -60,7 +73,7 @@ func openStream(directory string) (*os.File, error) {
 	return os.OpenFile(filepath.Join(directory, streamFileName), os.O_RDONLY|unix.O_NONBLOCK, 0)
 }
 
-func createOutgoing(i *instance, sink vmm.ChunkSink) (*outgoing, error) {
+func createOutgoing(ctx context.Context, i *instance, sink vmm.ChunkSink) (*outgoing, error) {
 	// A new FIFO has no bytes of an earlier migration.
 	path := filepath.Join(i.directory, streamFileName)
 	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -73,7 +86,16 @@ func createOutgoing(i *instance, sink vmm.ChunkSink) (*outgoing, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &outgoing{instance: i, stream: stream, paused: i.migration.reset(), sink: sink, buffer: make([]byte, streamBufferBytes)}, nil
+	o := &outgoing{
+		instance: i, stream: stream, paused: i.migration.reset(), sink: sink,
+		buffer: make([]byte, streamBufferBytes), relayed: make(chan struct{}), downtimeLimit: initialDowntimeLimit,
+	}
+	ctx, o.cancelRelay = context.WithCancel(ctx)
+	go func() {
+		defer close(o.relayed)
+		o.relayErr = o.relayFinal(ctx)
+	}()
+	return o, nil
 }
 
 // startMigration is part of the first round, because QEMU may pause the guest at
@@ -87,7 +109,7 @@ func (o *outgoing) startMigration(ctx context.Context) error {
 		return err
 	}
 	parameters := getThrottleParameters(1)
-	parameters["downtime-limit"], parameters["max-bandwidth"] = selfPauseMilliseconds, unlimitedBandwidth
+	parameters["downtime-limit"], parameters["max-bandwidth"] = o.downtimeLimit.Milliseconds(), unlimitedBandwidth
 	if err := i.qmp.execute(ctx, "migrate-set-parameters", parameters, nil); err != nil {
 		return err
 	}
@@ -109,6 +131,25 @@ func getThrottleParameters(percentage int) object {
 
 func (o *outgoing) Paused() <-chan struct{} { return o.paused }
 
+func (o *outgoing) isPaused() bool {
+	select {
+	case <-o.paused:
+		return true
+	default:
+		return false
+	}
+}
+
+// RaisePauseThreshold doubles downtime-limit as often as QEMU reads it. After a
+// `stop`, QEMU would instead sync its dirty bitmap up to three times in the pause.
+func (o *outgoing) RaisePauseThreshold(ctx context.Context) error {
+	if time.Now().Before(o.nextRaiseTime) {
+		return nil
+	}
+	o.downtimeLimit, o.nextRaiseTime = min(2*o.downtimeLimit, maxDowntimeLimit), time.Now().Add(thresholdInterval)
+	return o.instance.qmp.execute(ctx, "migrate-set-parameters", object{"downtime-limit": o.downtimeLimit.Milliseconds()}, nil)
+}
+
 // SendRound relays the stream until QEMU's next sync of its dirty bitmap.
 func (o *outgoing) SendRound(ctx context.Context) error {
 	_, err := o.sendRound(ctx)
@@ -124,13 +165,15 @@ func (o *outgoing) sendRound(ctx context.Context) (info migrationInfo, err error
 	}
 	// The first sync belongs to the setup.
 	_, startPass, _ := o.instance.migration.getState()
-	info.Status, err = o.relayUntil(ctx, func(status string, pass uint64) bool {
-		return pass > max(startPass, 1) || status == statusPreSwitchover
-	})
-	if err == nil && info.Status != statusPreSwitchover {
+	if !o.isPaused() {
+		_, err = o.relayUntil(ctx, func(pass uint64) bool { return pass > max(startPass, 1) || o.isPaused() })
+	}
+	if err == nil && !o.isPaused() {
 		info, err = o.instance.queryMigration(ctx)
 	}
-	if err == nil && isFinalStatus(info.Status) {
+	if o.isPaused() {
+		info = migrationInfo{}
+	} else if err == nil && isFinalStatus(info.Status) {
 		err = addOutput(fmt.Errorf("QEMU's migration is %s before the pause: %q", info.Status, info.ErrorDescription), o.instance.output)
 	}
 	o.remainingBytes.Store(info.RAM.RemainingBytes)
@@ -147,38 +190,49 @@ func (o *outgoing) SetThrottle(ctx context.Context, fraction float64) error {
 		return err
 	}
 	for deadline := time.Now().Add(throttleTimeout); !o.isThrottleIdle; o.isThrottleIdle = time.Now().After(deadline) {
-		if info, err := o.sendRound(ctx); err != nil || info.ThrottlePercentage >= percentage || info.Status == statusPreSwitchover {
+		if info, err := o.sendRound(ctx); err != nil || info.ThrottlePercentage >= percentage || o.isPaused() {
 			return err
 		}
 	}
 	return nil
 }
 
-// SendFinal lets QEMU, whose guest is stopped, complete the migration.
-func (o *outgoing) SendFinal(ctx context.Context) error {
-	i := o.instance
-	if err := i.console.collect(ctx, i.qmp); err != nil {
-		return err
+// relayFinal passes on the rest of the stream from the pause on. It waits for no
+// call, because QEMU takes no command until it has written all of it.
+func (o *outgoing) relayFinal(ctx context.Context) error {
+	select {
+	case <-o.paused:
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	status, err := o.relayUntil(ctx, func(status string, _ uint64) bool { return status == statusPreSwitchover })
-	if err == nil && status == statusPreSwitchover {
-		if err = i.continueMigration(ctx); err == nil {
-			status, err = o.relayUntil(ctx, func(string, uint64) bool { return false })
-		}
-	}
+	status, err := o.relayUntil(ctx, func(uint64) bool { return false })
 	if err != nil {
 		return err
 	}
 	if status != statusCompleted {
-		return addOutput(fmt.Errorf("QEMU's migration is %s, expected %s", status, statusCompleted), i.output)
+		return addOutput(fmt.Errorf("QEMU's migration is %s, expected %s", status, statusCompleted), o.instance.output)
 	}
 	// The event follows QEMU's last write, and precedes the end of the stream by
 	// milliseconds. One read empties the FIFO, which is no larger than the buffer.
 	count, err := readAvailable(o.stream, o.buffer)
-	if err != nil {
+	if err != nil || count == 0 {
 		return err
 	}
-	if err := o.sendChunk(chunkStream, o.buffer[:count]); err != nil {
+	return o.sendChunk(chunkStream, o.buffer[:count])
+}
+
+// SendFinal waits until QEMU has completed the migration. The console follows
+// while the destination loads the devices.
+func (o *outgoing) SendFinal(ctx context.Context) error {
+	select {
+	case <-o.relayed:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if o.relayErr != nil {
+		return o.relayErr
+	}
+	if err := o.instance.console.collect(ctx, o.instance.qmp); err != nil {
 		return err
 	}
 	if err := o.sendConsole(); err != nil {
@@ -201,7 +255,9 @@ func (o *outgoing) sendConsole() error {
 }
 
 // relayUntil passes the stream to the sink until isDone or a final status, and returns the status.
-func (o *outgoing) relayUntil(ctx context.Context, isDone func(status string, pass uint64) bool) (string, error) {
+func (o *outgoing) relayUntil(ctx context.Context, isDone func(pass uint64) bool) (string, error) {
+	o.relayMutex.Lock()
+	defer o.relayMutex.Unlock()
 	interruptRead := func() { _ = o.stream.SetReadDeadline(time.Now()) } // The next read reports a closed file.
 	defer context.AfterFunc(ctx, interruptRead)()
 	for {
@@ -210,7 +266,7 @@ func (o *outgoing) relayUntil(ctx context.Context, isDone func(status string, pa
 			return "", err
 		}
 		status, pass, changed := o.instance.migration.getState()
-		if err := ctx.Err(); err != nil || isFinalStatus(status) || isDone(status, pass) {
+		if err := ctx.Err(); err != nil || isFinalStatus(status) || isDone(pass) {
 			return status, err
 		}
 		stop := context.AfterFunc(changed, interruptRead)
@@ -242,7 +298,12 @@ func (o *outgoing) end(ctx context.Context) error {
 	if o.hasEnded.Load() {
 		return nil
 	}
-	err := o.instance.endMigration(ctx, discardStream(o.stream), o.isPauseRequested.Load())
+	o.cancelRelay()
+	<-o.relayed
+	err := o.instance.endMigration(ctx, discardStream(o.stream))
+	if err == nil && !o.isPauseRequested.Load() {
+		err = o.instance.undoSelfPause(ctx)
+	}
 	o.hasEnded.Store(err == nil)
 	return err
 }

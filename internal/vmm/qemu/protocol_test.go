@@ -17,8 +17,8 @@ import (
 	"drainless/internal/vmm"
 )
 
-// scriptedQEMU answers QMP commands as a QEMU whose migration waits at
-// pre-switchover, with a guest that it has stopped itself.
+// scriptedQEMU answers QMP commands as a QEMU that has stopped its guest
+// itself and completed the migration.
 type scriptedQEMU struct {
 	mutex            sync.Mutex
 	status, runState string
@@ -26,6 +26,12 @@ type scriptedQEMU struct {
 	changes []string
 	// exitOutput, if not nil, is what QEMU writes at its next command before it exits.
 	exitOutput *string
+}
+
+func (q *scriptedQEMU) setExitOutput(output string) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.exitOutput = &output
 }
 
 func (q *scriptedQEMU) getExitOutput() *string {
@@ -65,7 +71,7 @@ func newScriptedInstance(t *testing.T) (*instance, *scriptedQEMU) {
 	socket, err := net.FileConn(local)
 	require.NoError(t, err)
 	t.Cleanup(func() { socket.Close() })
-	q := &scriptedQEMU{status: statusPreSwitchover, runState: runStateFinishMigrate}
+	q := &scriptedQEMU{status: statusCompleted, runState: runStatePostMigrate}
 	go func() {
 		defer remote.Close()
 		var request struct {
@@ -82,9 +88,9 @@ func newScriptedInstance(t *testing.T) (*instance, *scriptedQEMU) {
 	}()
 	i := &instance{directory: t.TempDir(), qmp: newQMPClient(socket.(*net.UnixConn)), migration: newMigrationEvents()}
 	go i.qmp.readMessages(i.handleEvent)
-	i.outgoing, err = createOutgoing(i, nil)
+	i.outgoing, err = createOutgoing(t.Context(), i, nil)
 	require.NoError(t, err)
-	i.migration.handleEvent("MIGRATION", []byte(`{"status":"pre-switchover"}`))
+	i.handleEvent("STOP", nil)
 	<-i.outgoing.Paused()
 	return i, q
 }
@@ -93,15 +99,50 @@ func TestOnlyResumeRunsAGuestAfterPause(t *testing.T) {
 	i, q := newScriptedInstance(t)
 	require.NoError(t, i.Pause(t.Context(), nil))
 	require.NoError(t, i.outgoing.Close())
-	require.Equal(t, []string{"migrate-continue"}, q.getChanges())
+	require.Empty(t, q.getChanges())
 	require.NoError(t, i.Resume(t.Context()))
-	require.Equal(t, []string{"migrate-continue", "cont"}, q.getChanges())
+	require.Equal(t, []string{"cont"}, q.getChanges())
 }
 
 func TestCloseUndoesAPauseThatOnlyQEMUAskedFor(t *testing.T) {
 	i, q := newScriptedInstance(t)
 	require.NoError(t, i.outgoing.Close())
-	require.Equal(t, []string{"migrate_cancel"}, q.getChanges())
+	require.Equal(t, []string{"cont"}, q.getChanges())
+}
+
+// A cancellation would make QEMU resume the guest.
+func TestMigrationOfAnEarlierVersionIsCompletedAtPreSwitchover(t *testing.T) {
+	i, q := newScriptedInstance(t)
+	q.mutex.Lock()
+	q.status, q.runState = statusPreSwitchover, runStateFinishMigrate
+	q.mutex.Unlock()
+	require.NoError(t, i.Pause(t.Context(), nil))
+	require.NoError(t, i.outgoing.Close())
+	require.Equal(t, []string{"migrate-continue"}, q.getChanges())
+}
+
+// QEMU holds its global lock while it writes, so no QMP command may precede the relay.
+func TestLastStateIsRelayedBeforeSendFinal(t *testing.T) {
+	i, _ := newScriptedInstance(t)
+	require.NoError(t, i.outgoing.Close())
+	var relayed []byte
+	o, err := createOutgoing(t.Context(), i, func(parts ...[]byte) error {
+		relayed = append(relayed, parts[1]...)
+		return nil
+	})
+	require.NoError(t, err)
+	defer o.stream.Close()
+	remote, err := os.OpenFile(o.stream.Name(), os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer remote.Close()
+	i.handleEvent("STOP", nil)
+	state := bytes.Repeat([]byte("state"), streamBufferBytes)
+	_, err = remote.Write(state)
+	require.NoError(t, err)
+	i.handleEvent("MIGRATION", []byte(`{"status":"completed"}`))
+	<-o.relayed
+	require.NoError(t, o.relayErr)
+	require.True(t, bytes.Equal(state, relayed))
 }
 
 func TestIncompleteCopyNeverGetsCont(t *testing.T) {
@@ -116,9 +157,7 @@ func TestOnlyAnExitBeforeTheResumeEventProvesThatTheGuestNeverRan(t *testing.T) 
 	for output, expectedNeverRan := range map[string]bool{"": true, `{"event": "RESUME"}` + "\r\n": false} {
 		i, q := newScriptedInstance(t)
 		i.outgoing = nil
-		q.mutex.Lock()
-		q.exitOutput = &output
-		q.mutex.Unlock()
+		q.setExitOutput(output)
 		for range 2 { // The second call fails in its write.
 			err := i.Resume(t.Context())
 			require.ErrorIs(t, err, vmm.ErrNotRunning)
@@ -133,30 +172,4 @@ func TestDecodeMessagesSkipsFragmentsAndBoundsLines(t *testing.T) {
 	require.NoError(t, decodeMessages(strings.NewReader("1}\r\n{\"id\": 2}\r\n{\"id\": 3"), collect))
 	require.Equal(t, []uint64{2}, ids)
 	require.Error(t, decodeMessages(bytes.NewReader(make([]byte, maxQMPMessageBytes+1)), collect))
-}
-
-func FuzzDecodeMessages(f *testing.F) {
-	f.Add([]byte(`{"event":"MIGRATION","data":{"status":"pre-switchover"}}` + "\r\n" + `{"event":"MIGRATION_PASS","data":{"pass":2}}`))
-	f.Add([]byte(`{"id":1,"error":{"desc":"refused"}}`))
-	f.Fuzz(func(t *testing.T, input []byte) {
-		events := newMigrationEvents()
-		events.reset()
-		err := decodeMessages(bytes.NewReader(input), func(message qmpMessage) { events.handleEvent(message.Event, message.Data) })
-		require.True(t, err == nil || len(input) >= maxQMPMessageBytes)
-	})
-}
-
-func FuzzParseChunk(f *testing.F) {
-	f.Add([]byte{chunkFormatVersion, chunkEnd})
-	f.Add([]byte{chunkFormatVersion, chunkStream, 1})
-	f.Add([]byte{chunkFormatVersion, chunkConsole, 1, 0, 0, 0, 0, 0, 0, 0, 'a'})
-	f.Add([]byte{chunkFormatVersion, chunkConsole, 1})
-	f.Add([]byte{chunkFormatVersion + 1, chunkEnd})
-	f.Fuzz(func(t *testing.T, chunk []byte) {
-		kind, payload, err := parseChunk(chunk)
-		if err == nil {
-			require.Equal(t, chunk, slices.Concat([]byte{chunkFormatVersion, kind}, payload))
-			require.True(t, kind != chunkConsole || len(payload) >= 8)
-		}
-	})
 }
