@@ -53,6 +53,8 @@ type vmCopy struct {
 	hasStartedDisk atomic.Bool
 	// endGuestPriority is not nil from raiseGuest to lowerGuest.
 	endGuestPriority atomic.Pointer[func()]
+	// hasResumed is set when a Resume has succeeded.
+	hasResumed atomic.Bool
 	// transfer is the latest one, guarded by vm.mutex.
 	transfer *transfer
 	// segmentMutex guards the segment tokens in assignment, and its file.
@@ -267,7 +269,9 @@ func (c *vmCopy) Resume(done func(error)) {
 			c.isRunnable.Store(true)
 			return instance.Resume(c.ctx)
 		})
-		if (errors.Is(err, vmm.ErrNeverRan) || errors.Is(c.openErr, vmm.ErrNotRunning)) && c.forbidDiskStarts() {
+		if err == nil {
+			c.hasResumed.Store(true)
+		} else if (errors.Is(err, vmm.ErrNeverRan) || errors.Is(c.openErr, vmm.ErrNotRunning)) && c.forbidDiskStarts() {
 			return handoff.ErrNeverRan
 		}
 		return err

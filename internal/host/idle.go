@@ -39,7 +39,8 @@ func (d *disk) createDeviceStorage() vdisk.Storage {
 	d.idle = &idleStorage{disk: d}
 	go pollUntil(d.owner.ctx, func() (isHeld bool) {
 		d.owner.vm.runCallback(func() { isHeld = d.isHeld })
-		if !isHeld {
+		// A fence ahead of the guest's first step would rule out a rollback if the VMM then dies.
+		if !isHeld && d.owner.hasResumed.Load() {
 			d.idle.startHold()
 		}
 		return isHeld
