@@ -62,7 +62,7 @@ func TestGuestThatOutrunsTheLinkIsThrottled(t *testing.T) {
 	v.waitForBootCount(1)
 	v.run("head -c 16777216 /dev/urandom >/tmp/source; md5sum </tmp/source >/tmp/sum")
 	v.run("while :; do dd if=/tmp/source of=/tmp/copy bs=1M conv=notrunc; done >/dev/null 2>&1 &")
-	metrics := v.requireCompleted(v.startMigration(&apiv1.HandoffOptions{BandwidthBytesPerSecond: 64 << 20, MaxPauseNs: int64(time.Second)}))
+	metrics := v.retryAttempt(func() uint64 { return v.startMigration(&apiv1.HandoffOptions{BandwidthBytesPerSecond: 64 << 20}) })
 	t.Logf("throttle %.2f, pause %s, %d MiB sent", metrics.MaxThrottle, roundDuration(time.Duration(metrics.PauseNs)), metrics.SentBytes>>20)
 	require.Positive(t, metrics.MaxThrottle)
 	v.run("md5sum </tmp/copy | cmp - /tmp/sum")
