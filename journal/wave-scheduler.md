@@ -28,8 +28,8 @@ The first design did not count a stuck host against `--max-hosts`. That makes th
 
 - "A freed destination slot always comes with freed memory, which wakes the waiting VMs." The freed memory is on a cordoned source, which wakes nobody. Any freed slot now does.
 - "Cancelling an overdue attempt frees its slot." One that has passed its pause cannot be cancelled, so the timeout now frees the slot by itself.
+- "The latest wave's patched hosts can stay preferred." After a finished wave over one host, every `vm start` went to that host while three were empty. The preference now ends with the wave unless the operator named a rollout.
 
 ## Not built
 
 - Lending an idle slot's bandwidth. It needs a command that changes the rate of an open attempt.
-- Adopting VMs that were created after a backup of etcd. The hosts would have to report their specs, and the store nodes their disks' names. `wave plan` names such a VM as a blocker.
