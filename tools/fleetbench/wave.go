@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -108,6 +109,8 @@ type waveResult struct {
 func (b *benchmark) runWave(ctx context.Context, waveIndex int, isUneven bool, companion func(context.Context) error) (*waveResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
+	// A collection of the simulated fleet takes every CPU, and the runtime forces one after two minutes.
+	runtime.GC()
 	b.fleet.Update(func(*simhost.World) { b.transfers = transferLog{isUneven: isUneven} })
 	flags, err := b.writeHostList(waveIndex)
 	if err == nil {
