@@ -12,10 +12,11 @@ const (
 	maxBarrierDelay      = 10 * time.Second
 	maxBarrierTransit    = 5 * time.Second
 	barrierSkewTolerance = 10 * time.Millisecond
-	// lastRoundLead is the most time between the last round and a barrier's time.
-	lastRoundLead = 240 * time.Millisecond
+	// The last two rounds start at most this long before a barrier's time.
+	earlyRoundLead = 600 * time.Millisecond
+	lastRoundLead  = 160 * time.Millisecond
 	// maxTurnDelay is how long after a barrier's time a pause stops waiting for its turn.
-	maxTurnDelay = 75 * time.Millisecond
+	maxTurnDelay = 65 * time.Millisecond
 )
 
 func (a *agent) releaseBarrier(command *apiv1.ReleaseBarrier) {
@@ -49,7 +50,7 @@ func (t *transfer) meetBarrier(policy *convergence, pauseTime time.Time) error {
 		return err
 	}
 	// The first round takes what the wait has accumulated, so that the last is short.
-	if err := t.sendRoundAhead(policy, pauseTime, maxPauseNotice, negligibleBytes); err != nil {
+	if err := t.sendRoundAhead(policy, pauseTime, earlyRoundLead, negligibleBytes); err != nil {
 		return err
 	}
 	if err := t.sendRoundAhead(policy, pauseTime, lastRoundLead, 0); err != nil {

@@ -15,7 +15,7 @@ const (
 	// maxDeferral bounds the time for which other work waits for the pauses.
 	maxDeferral = 300 * time.Millisecond
 	// maxPauseNotice bounds how long before its start a pause has priority.
-	maxPauseNotice = 600 * time.Millisecond
+	maxPauseNotice = 900 * time.Millisecond
 	// maxUndeferredReplay is the number of requests up to which a replay costs
 	// less than a pause, and so starts at once.
 	maxUndeferredReplay = 128
@@ -58,6 +58,9 @@ func clampNotice(delay time.Duration) time.Duration { return min(max(delay, 0), 
 // beginPause counts a pause, which begins after delay, until end is called.
 // end may be called more than once.
 func (p *pausePriority) beginPause(delay time.Duration) (end func()) {
+	if delay > 0 {
+		go suspendCollector(clampNotice(delay) + maxDeferral)
+	}
 	pause := &announcedPause{startTime: time.Now().Add(clampNotice(delay))}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -79,6 +82,12 @@ func (p *pausePriority) endPause(pause *announcedPause) {
 	if len(p.pauses) == 0 {
 		p.agentThreads.Lower()
 	}
+}
+
+func (p *pausePriority) getPauseCount() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.countStartedPauses()
 }
 
 func (p *pausePriority) countStartedPauses() (count int) {

@@ -8,6 +8,8 @@ import (
 const (
 	// minProbeInterval is longer than a usual pause, which therefore sends no probe.
 	minProbeInterval = 10 * time.Millisecond
+	// maxProbeSlowdown leaves time for a retransmission within the default pause deadline.
+	maxProbeSlowdown = 4
 	// probeDuration ends after TCP's minimum retransmission timeout of 200 ms.
 	probeDuration = 300 * time.Millisecond
 )
@@ -18,8 +20,9 @@ const (
 // TCP would detect a loss only by its retransmission timeout. A probe and its answer put
 // a later segment behind them in both directions, and its selective acknowledgement
 // triggers the retransmission. See journal/network-pauses.md.
-func (s *stream) startLossProbes(ctx context.Context, roundTrip time.Duration) {
-	interval := max(minProbeInterval, 2*roundTrip)
+// A host with several pauses probes less often, since those are long for lack of CPU time.
+func (s *stream) startLossProbes(ctx context.Context, roundTrip time.Duration, pauseCount int) {
+	interval := max(minProbeInterval*time.Duration(min(max(pauseCount, 1), maxProbeSlowdown)), 2*roundTrip)
 	remainingCount := probeDuration / interval
 	var sendProbe func()
 	sendProbe = func() {

@@ -47,19 +47,21 @@ func (c *recordingConn) countProbes(t *testing.T) (probeCount int) {
 func TestLossProbesAreSentOnlyDuringALongPause(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		pause, roundTrip   time.Duration
+		pauseCount         int
 		expectedProbeCount int
 	}{
-		"short pause":     {9 * time.Millisecond, time.Millisecond, 0},
-		"long pause":      {35 * time.Millisecond, time.Millisecond, 3},
-		"long round trip": {90 * time.Millisecond, 20 * time.Millisecond, 2},
-		"in doubt":        {time.Minute, time.Millisecond, 30},
+		"short pause":     {9 * time.Millisecond, time.Millisecond, 1, 0},
+		"long pause":      {35 * time.Millisecond, time.Millisecond, 1, 3},
+		"long round trip": {90 * time.Millisecond, 20 * time.Millisecond, 1, 2},
+		"in doubt":        {time.Minute, time.Millisecond, 1, 30},
+		"many pauses":     {90 * time.Millisecond, time.Millisecond, 15, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), testCase.pause)
 				defer cancel()
 				conn := &recordingConn{}
-				new(agent).newStream(conn).startLossProbes(ctx, testCase.roundTrip)
+				new(agent).newStream(conn).startLossProbes(ctx, testCase.roundTrip, testCase.pauseCount)
 				time.Sleep(time.Hour)
 				require.Equal(t, testCase.expectedProbeCount, conn.countProbes(t))
 			})

@@ -156,7 +156,7 @@ func (t *transfer) run(instance vmm.Instance) (err error) {
 		return err
 	}
 	keepStream()
-	t.stream.startLossProbes(t.ctx, time.Duration(t.roundTripNs.Load()))
+	t.stream.startLossProbes(t.ctx, time.Duration(t.roundTripNs.Load()), v.agent.priority.getPauseCount())
 	return nil
 }
 

@@ -65,6 +65,11 @@ func attachInstance(ctx context.Context, config vmm.Config) (*instance, error) {
 
 func (i *instance) RaisePriority() (lower func()) {
 	threads := *i.threads.Load()
+	i.mutex.Lock()
+	if i.incoming != nil { // It is raised well ahead of the pause, and has no rounds.
+		threads = i.listThreads()
+	}
+	i.mutex.Unlock()
 	_ = threads.Raise(realtime.GuestPriority) // The agent reports a missing permission at its start.
 	return threads.Lower
 }
@@ -129,7 +134,6 @@ func (i *instance) setPaused(isPaused bool) {
 // StartOutgoing sends the guest nothing, because the guest and the back ends
 // always mark the dirty log.
 func (i *instance) StartOutgoing(ctx context.Context, sink vmm.ChunkSink) (vmm.Outgoing, error) {
-	i.listThreads()
 	if err := i.memory.populate(ctx); err != nil {
 		return nil, err
 	}
