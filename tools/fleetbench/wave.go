@@ -223,7 +223,10 @@ func (b *benchmark) runUnevenWave(ctx context.Context) error {
 				if err := next.run(ctx); err != nil {
 					return err
 				}
-				next.latencies = append(next.latencies, figures.ToMilliseconds(time.Since(start)))
+				milliseconds := figures.ToMilliseconds(time.Since(start))
+				if next.latencies = append(next.latencies, milliseconds); milliseconds > maxAnswerMilliseconds {
+					b.printProgress("%s: %.0f ms from %s", next.label, milliseconds, start.Format(time.StampMilli))
+				}
 			}
 		}
 	})
