@@ -39,15 +39,16 @@ The guest's own loop already did, with raw calls and a timerfd instead of Go tim
 doubled the cost on a busy CPU, although it yielded on each iteration.
 
 **e** saves 0.25 ms. The agent suspends the devices itself right afterwards, so it
-can be made safe. It was only prototyped, by replying at once in
-`executeCommand`. It is not shipped because `vmm.Instance.Pause` would no longer
-mean that nothing modifies memory, the ring bases could not travel (they are how
-a destination notices a missing log), and the stand-in would stop exercising the
-stop that QEMU uses. It is the next term to remove if 0.25 ms matters.
+can be made safe. It was first rejected, because `vmm.Instance.Pause` would no
+longer mean that nothing modifies memory, and because the ring bases could not travel.
 
-We chose c. Its figures, here and in docs/guest.md, are from a prototype with the
-same system calls as `internal/rawsocket`. By the time the package was in place the
-load average was above 300, and the same benchmark gave totals of 1.4 to 4.0 ms.
+The storm needed its CPU time, so it is shipped on top of c with the order reversed:
+the agent suspends the devices, and then tells the guest. Nothing modifies memory
+after the reply, and the guest counts its carried requests after the completion
+gate has closed, so a hidden drain would still show. The destination starts from
+`used.idx`, as after a lost back end; it cannot lack the log, because Loaded follows
+its import. A rollback and the drain baseline still use the vhost-user stop.
+[pause-priority.md](pause-priority.md) has the gain in whole runs.
 
 ## Decided by reasoning, not measured
 
