@@ -1,6 +1,9 @@
 package host
 
-import "time"
+import (
+	"os"
+	"time"
+)
 
 const (
 	// negligibleBytes of dirty memory cost less than the rest of the pause.
@@ -27,7 +30,8 @@ const (
 // because that shortens the pause at no cost to the guest, and throttles only if
 // the dirty set has stopped shrinking above the budget.
 type convergence struct {
-	budget time.Duration
+	budget                                              time.Duration
+	memoryBytes, acceptedBytes, leftBytes, stalledBytes uint64
 	// bytesPerSecond is the best rate of any round. Short rounds are dominated by
 	// the round trip, and slow ones by other work.
 	bytesPerSecond    float64
@@ -39,11 +43,12 @@ type convergence struct {
 	lastRoundTime       time.Time
 }
 
-func newConvergence(maxPause time.Duration) *convergence {
-	return &convergence{budget: maxPause / pauseBudgetDivisor}
+func newConvergence(maxPause time.Duration, memoryBytes uint64) *convergence {
+	return &convergence{budget: maxPause / pauseBudgetDivisor, memoryBytes: memoryBytes, acceptedBytes: negligibleBytes}
 }
 
-func (c *convergence) recordRound(sentBytes uint64, startTime time.Time, duration time.Duration) {
+func (c *convergence) recordRound(sentBytes, leftBytes uint64, startTime time.Time, duration time.Duration) {
+	c.leftBytes = leftBytes
 	c.bytesPerSecond = max(c.bytesPerSecond, float64(sentBytes)/duration.Seconds())
 	c.dirtyBytesPerSecond = float64(sentBytes) / startTime.Sub(c.lastRoundTime).Seconds()
 	c.lastRoundTime = startTime
@@ -55,17 +60,37 @@ func (c *convergence) getMaxIdleTime() time.Duration {
 	return time.Duration(min(1, maxIdleBytes/c.dirtyBytesPerSecond) * float64(time.Second))
 }
 
+// The candidates of journal/convergence.md, selected by environment variables.
+var pauseRule, throttlePolicy = os.Getenv("PAUSE_RULE"), os.Getenv("THROTTLE_POLICY")
+
+var growthFactors = map[string]float64{"doubling": 2, "doubling-recheck": 2, "slow-recheck": 1.25, "slow-wide-recheck": 1.25}
+
 // shouldPause reports whether to pause with dirtyBytes left. If not, it may
 // have raised c.throttle. isUrgent does not wait for the dirty set to stop shrinking.
 func (c *convergence) shouldPause(dirtyBytes uint64, isUrgent bool) bool {
 	budgetBytes := uint64(c.bytesPerSecond * c.budget.Seconds())
-	if dirtyBytes <= negligibleBytes || isUrgent && dirtyBytes <= max(2*maxIdleBytes, urgentBudgetFactor*budgetBytes) {
+	if dirtyBytes <= c.acceptedBytes || isUrgent && dirtyBytes <= max(2*maxIdleBytes, urgentBudgetFactor*budgetBytes) {
 		return true
 	}
-	if c.leastDirtyBytes == 0 || float64(dirtyBytes) <= progressRatio*float64(c.leastDirtyBytes) {
-		c.leastDirtyBytes, c.stalledRoundCount = dirtyBytes, 0
+	if pauseRule == "slow-wide-recheck" {
+		budgetBytes *= 2
+	}
+	if pauseRule == "first-fit" && dirtyBytes <= budgetBytes {
+		return true
+	}
+	if share := float64(c.leftBytes) / float64(c.memoryBytes); throttlePolicy == "proportional" && share > 0.5 && dirtyBytes > budgetBytes && c.throttle < maxThrottle {
+		c.raiseThrottle(max(0.2, 1-share), dirtyBytes)
 		return false
 	}
+	if c.leastDirtyBytes == 0 || float64(dirtyBytes) <= progressRatio*float64(c.leastDirtyBytes) {
+		c.leastDirtyBytes, c.stalledRoundCount, c.stalledBytes = dirtyBytes, 0, 0
+		return false
+	}
+	if growth, isGrowing := growthFactors[pauseRule]; isGrowing && dirtyBytes <= budgetBytes {
+		c.acceptedBytes = min(uint64(growth*float64(c.acceptedBytes)), budgetBytes)
+		return dirtyBytes <= c.acceptedBytes
+	}
+	c.stalledBytes += dirtyBytes
 	if c.stalledRoundCount++; c.stalledRoundCount < maxStalledRounds {
 		return false
 	}
@@ -73,7 +98,16 @@ func (c *convergence) shouldPause(dirtyBytes uint64, isUrgent bool) bool {
 	if dirtyBytes <= budgetBytes || c.throttle == maxThrottle {
 		return true
 	}
-	c.throttle = min(maxThrottle, 1-(1-c.throttle)*throttleFactor)
-	c.leastDirtyBytes, c.stalledRoundCount = dirtyBytes, 0
+	switch {
+	case throttlePolicy == "linear":
+		c.raiseThrottle((1-max(0.2, c.throttle+0.1))/(1-c.throttle), dirtyBytes)
+	case throttlePolicy != "proportional" || c.throttle > 0 || c.stalledBytes >= min(c.memoryBytes/2, uint64(c.bytesPerSecond)):
+		c.raiseThrottle(throttleFactor, dirtyBytes)
+	}
 	return false
+}
+
+func (c *convergence) raiseThrottle(runningTimeFactor float64, dirtyBytes uint64) {
+	c.throttle = min(maxThrottle, 1-(1-c.throttle)*runningTimeFactor)
+	c.leastDirtyBytes, c.stalledRoundCount, c.stalledBytes = dirtyBytes, 0, 0
 }

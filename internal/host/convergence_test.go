@@ -10,11 +10,11 @@ import (
 // simulatePrecopy runs the policy against a 1 GiB/s link with a 100 µs round trip.
 func simulatePrecopy(t *testing.T, memoryBytes, dirtyBytesPerSecond float64) (policy *convergence, pauseBytes, sentBytes float64) {
 	const linkBytesPerSecond = 1 << 30
-	policy = newConvergence(80 * time.Millisecond)
+	policy = newConvergence(80*time.Millisecond, uint64(memoryBytes))
 	dirtyBytes := memoryBytes
 	for range 1000 {
 		seconds := dirtyBytes/linkBytesPerSecond + 100e-6
-		policy.recordRound(uint64(dirtyBytes), time.Time{}, time.Duration(seconds*float64(time.Second)))
+		policy.recordRound(uint64(dirtyBytes), 0, time.Time{}, time.Duration(seconds*float64(time.Second)))
 		sentBytes += dirtyBytes
 		dirtyBytes = min(memoryBytes, seconds*dirtyBytesPerSecond*(1-policy.throttle))
 		if policy.shouldPause(uint64(dirtyBytes), false) {
@@ -44,8 +44,8 @@ func TestPrecopyEndsEvenIfThrottlingCannotHelp(t *testing.T) {
 }
 
 func TestBarrierPauseMayUseHalfOfTheDeadline(t *testing.T) {
-	policy := newConvergence(80 * time.Millisecond)
-	policy.recordRound(100<<20, time.Time{}, time.Second)
+	policy := newConvergence(80*time.Millisecond, 100<<20)
+	policy.recordRound(100<<20, 0, time.Time{}, time.Second)
 	require.False(t, policy.shouldPause(3<<20, false))
 	require.True(t, policy.shouldPause(3<<20, true))
 	require.False(t, policy.shouldPause(5<<20, true))

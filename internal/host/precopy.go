@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"drainless/internal/fault"
@@ -19,7 +20,7 @@ func (t *transfer) precopy(releaseSlot func()) error {
 		releaseSlot()
 		return t.precopySelfPausing(outgoing)
 	}
-	policy := newConvergence(t.source.vm.agent.machineConfig.GetMaxPause(t.command.Options))
+	policy := t.newPolicy()
 	t.yieldsToPauses = true
 	if err := t.sendRound(policy); err != nil {
 		return err
@@ -37,6 +38,9 @@ func (t *transfer) precopy(releaseSlot func()) error {
 		if err == nil {
 			err = t.announcePause(0)
 		}
+		if err == nil && strings.HasSuffix(pauseRule, "-recheck") {
+			err = t.converge(policy, false)
+		}
 	} else {
 		err = t.meetBarrier(policy, notBefore)
 	}
@@ -44,6 +48,10 @@ func (t *transfer) precopy(releaseSlot func()) error {
 		return err
 	}
 	return t.requestPause()
+}
+
+func (t *transfer) newPolicy() *convergence {
+	return newConvergence(t.source.vm.agent.machineConfig.GetMaxPause(t.command.Options), t.command.Assignment.Spec.MemoryBytes)
 }
 
 // waitForPausePermission returns, with the time of any barrier, once the
@@ -121,7 +129,7 @@ func (t *transfer) sendRound(policy *convergence) error {
 	if err := t.synchronize(); err != nil {
 		return err
 	}
-	policy.recordRound(t.sentBytes.Load()-startBytes, startTime, time.Since(startTime))
+	policy.recordRound(t.sentBytes.Load()-startBytes, t.outgoing.GetRemainingBytes(), startTime, time.Since(startTime))
 	if t.roundCount.Add(1) > 1 {
 		return nil
 	}

@@ -39,7 +39,7 @@ func (t *transfer) precopySelfPausing(outgoing vmm.SelfPausingOutgoing) error {
 		}
 	}()
 	maxPause := t.source.vm.agent.machineConfig.GetMaxPause(t.command.Options)
-	policy := newConvergence(maxPause)
+	policy := t.newPolicy()
 	policy.budget = maxPause / selfPauseBudgetDivisor
 	if err := t.sendRound(policy); err != nil {
 		return err
