@@ -1,10 +1,8 @@
 package host
 
-import (
-	"os"
-	"time"
-)
+import "time"
 
+// journal/convergence.md compares these rules with others.
 const (
 	// negligibleBytes of dirty memory cost less than the rest of the pause.
 	negligibleBytes = 128 << 10
@@ -13,45 +11,59 @@ const (
 	// A round makes progress if it leaves at most this share of the least dirty
 	// memory seen so far.
 	progressRatio = 0.8
-	// Rounds without progress after which more of them are useless.
+	// acceptanceGrowth raises the dirty set that starts the pause, after each round
+	// that fits the budget and makes no progress.
+	acceptanceGrowth = 1.25
+	// Rounds over the budget and without progress after which more of them are useless.
 	maxStalledRounds = 2
 	// The last pages may take this share of the pause deadline.
 	pauseBudgetDivisor = 8
 	// The budget grows by this factor at a barrier, where further rounds would
 	// delay the pause and compete with the host's other pauses.
 	urgentBudgetFactor = 4
-	// Each throttling step multiplies the guest's running time by throttleFactor.
-	throttleFactor = 0.6
-	maxThrottle    = 0.99
+	// Stalled rounds multiply the guest's running time by throttleFactor. A round
+	// that leaves most memory dirty uses the clean share, or at least minThrottleFactor.
+	throttleFactor    = 0.6
+	minThrottleFactor = 0.2
+	maxThrottle       = 0.99
 )
 
 // convergence decides, after each pre-copy round, between another round, more
 // throttling and the pause. It continues while rounds shrink the dirty set,
 // because that shortens the pause at no cost to the guest, and throttles only if
-// the dirty set has stopped shrinking above the budget.
+// the dirty set stays above the budget.
 type convergence struct {
-	budget                                              time.Duration
-	memoryBytes, acceptedBytes, leftBytes, stalledBytes uint64
+	// budget is the time that the last pages may take.
+	budget      time.Duration
+	memoryBytes uint64
 	// bytesPerSecond is the best rate of any round. Short rounds are dominated by
 	// the round trip, and slow ones by other work.
-	bytesPerSecond    float64
-	leastDirtyBytes   uint64
-	stalledRoundCount int
-	throttle          float64
+	bytesPerSecond float64
 	// dirtyBytesPerSecond is measured between the starts of the last two rounds.
 	dirtyBytesPerSecond float64
 	lastRoundTime       time.Time
+	// cleanShare is the share of memory that was clean when the last round ended.
+	cleanShare float64
+
+	// acceptedBytes is the largest dirty set that starts the pause.
+	acceptedBytes   uint64
+	leastDirtyBytes uint64
+	// These count the rounds over the budget since the last progress or throttling step.
+	stalledRoundCount int
+	stalledBytes      uint64
+	throttle          float64
 }
 
-func newConvergence(maxPause time.Duration, memoryBytes uint64) *convergence {
-	return &convergence{budget: maxPause / pauseBudgetDivisor, memoryBytes: memoryBytes, acceptedBytes: negligibleBytes}
+func newConvergence(budget time.Duration, memoryBytes uint64) *convergence {
+	return &convergence{budget: budget, memoryBytes: memoryBytes, acceptedBytes: negligibleBytes}
 }
 
-func (c *convergence) recordRound(sentBytes, leftBytes uint64, startTime time.Time, duration time.Duration) {
-	c.leftBytes = leftBytes
+// recordRound takes the dirty set at the end of the round.
+func (c *convergence) recordRound(sentBytes, dirtyBytes uint64, startTime time.Time, duration time.Duration) {
 	c.bytesPerSecond = max(c.bytesPerSecond, float64(sentBytes)/duration.Seconds())
 	c.dirtyBytesPerSecond = float64(sentBytes) / startTime.Sub(c.lastRoundTime).Seconds()
 	c.lastRoundTime = startTime
+	c.cleanShare = 1 - float64(dirtyBytes)/float64(c.memoryBytes)
 }
 
 // getMaxIdleTime returns how long the transfer may wait between its last round
@@ -60,54 +72,47 @@ func (c *convergence) getMaxIdleTime() time.Duration {
 	return time.Duration(min(1, maxIdleBytes/c.dirtyBytesPerSecond) * float64(time.Second))
 }
 
-// The candidates of journal/convergence.md, selected by environment variables.
-var pauseRule, throttlePolicy = os.Getenv("PAUSE_RULE"), os.Getenv("THROTTLE_POLICY")
-
-var growthFactors = map[string]float64{"doubling": 2, "doubling-recheck": 2, "slow-recheck": 1.25, "slow-wide-recheck": 1.25}
-
-// shouldPause reports whether to pause with dirtyBytes left. If not, it may
-// have raised c.throttle. isUrgent does not wait for the dirty set to stop shrinking.
+// shouldPause reports whether to pause with dirtyBytes left. If not, it may have
+// raised c.throttle, and a round must precede the next call. isUrgent does not
+// wait for the dirty set to stop shrinking.
 func (c *convergence) shouldPause(dirtyBytes uint64, isUrgent bool) bool {
 	budgetBytes := uint64(c.bytesPerSecond * c.budget.Seconds())
-	if dirtyBytes <= c.acceptedBytes || isUrgent && dirtyBytes <= max(2*maxIdleBytes, urgentBudgetFactor*budgetBytes) {
+	switch fitsBudget := dirtyBytes <= budgetBytes; {
+	case dirtyBytes <= c.acceptedBytes, isUrgent && dirtyBytes <= max(2*maxIdleBytes, urgentBudgetFactor*budgetBytes):
 		return true
-	}
-	if pauseRule == "slow-wide-recheck" {
-		budgetBytes *= 2
-	}
-	if pauseRule == "first-fit" && dirtyBytes <= budgetBytes {
-		return true
-	}
-	if share := float64(c.leftBytes) / float64(c.memoryBytes); throttlePolicy == "proportional" && share > 0.5 && dirtyBytes > budgetBytes && c.throttle < maxThrottle {
-		c.raiseThrottle(max(0.2, 1-share), dirtyBytes)
-		return false
-	}
-	if c.leastDirtyBytes == 0 || float64(dirtyBytes) <= progressRatio*float64(c.leastDirtyBytes) {
-		c.leastDirtyBytes, c.stalledRoundCount, c.stalledBytes = dirtyBytes, 0, 0
-		return false
-	}
-	if growth, isGrowing := growthFactors[pauseRule]; isGrowing && dirtyBytes <= budgetBytes {
-		c.acceptedBytes = min(uint64(growth*float64(c.acceptedBytes)), budgetBytes)
-		return dirtyBytes <= c.acceptedBytes
-	}
-	c.stalledBytes += dirtyBytes
-	if c.stalledRoundCount++; c.stalledRoundCount < maxStalledRounds {
-		return false
-	}
-	// At the highest throttle, the pause deadline decides whether the rest fits.
-	if dirtyBytes <= budgetBytes || c.throttle == maxThrottle {
-		return true
-	}
-	switch {
-	case throttlePolicy == "linear":
-		c.raiseThrottle((1-max(0.2, c.throttle+0.1))/(1-c.throttle), dirtyBytes)
-	case throttlePolicy != "proportional" || c.throttle > 0 || c.stalledBytes >= min(c.memoryBytes/2, uint64(c.bytesPerSecond)):
+	case !fitsBudget && c.cleanShare < 0.5 && c.throttle < maxThrottle:
+		// Each round spent on confirming this would send most of the memory again.
+		c.raiseThrottle(max(minThrottleFactor, c.cleanShare), dirtyBytes)
+	case c.leastDirtyBytes == 0 || float64(dirtyBytes) <= progressRatio*float64(c.leastDirtyBytes):
+		c.restartStallCount(dirtyBytes)
+	case fitsBudget:
+		// I/O dirties memory in bursts, so a later round may leave far less. A
+		// throttled guest would lose more time by waiting for it than it could gain.
+		c.acceptedBytes = min(uint64(acceptanceGrowth*float64(c.acceptedBytes)), budgetBytes)
+		return dirtyBytes <= c.acceptedBytes || c.throttle > 0
+	case !c.countStalledRound(dirtyBytes):
+	case c.throttle == maxThrottle:
+		return true // The pause deadline decides whether the rest fits.
+	default:
 		c.raiseThrottle(throttleFactor, dirtyBytes)
 	}
 	return false
 }
 
+// countStalledRound reports whether further rounds at this throttle are useless.
+// Before the first step they may resend half of the memory, or send for a second,
+// so that a burst does not throttle the guest.
+func (c *convergence) countStalledRound(dirtyBytes uint64) bool {
+	c.stalledRoundCount++
+	c.stalledBytes += dirtyBytes
+	return c.stalledRoundCount >= maxStalledRounds && (c.throttle > 0 || c.stalledBytes >= min(c.memoryBytes/2, uint64(c.bytesPerSecond)))
+}
+
+func (c *convergence) restartStallCount(dirtyBytes uint64) {
+	c.leastDirtyBytes, c.stalledRoundCount, c.stalledBytes = dirtyBytes, 0, 0
+}
+
 func (c *convergence) raiseThrottle(runningTimeFactor float64, dirtyBytes uint64) {
 	c.throttle = min(maxThrottle, 1-(1-c.throttle)*runningTimeFactor)
-	c.leastDirtyBytes, c.stalledRoundCount, c.stalledBytes = dirtyBytes, 0, 0
+	c.restartStallCount(dirtyBytes)
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"drainless/internal/fault"
@@ -20,7 +19,7 @@ func (t *transfer) precopy(releaseSlot func()) error {
 		releaseSlot()
 		return t.precopySelfPausing(outgoing)
 	}
-	policy := t.newPolicy()
+	policy := t.newPolicy(pauseBudgetDivisor)
 	t.yieldsToPauses = true
 	if err := t.sendRound(policy); err != nil {
 		return err
@@ -38,8 +37,8 @@ func (t *transfer) precopy(releaseSlot func()) error {
 		if err == nil {
 			err = t.announcePause(0)
 		}
-		if err == nil && strings.HasSuffix(pauseRule, "-recheck") {
-			err = t.converge(policy, false)
+		if err == nil {
+			err = t.converge(policy, false) // A burst may have begun during the announcement.
 		}
 	} else {
 		err = t.meetBarrier(policy, notBefore)
@@ -50,8 +49,9 @@ func (t *transfer) precopy(releaseSlot func()) error {
 	return t.requestPause()
 }
 
-func (t *transfer) newPolicy() *convergence {
-	return newConvergence(t.source.vm.agent.machineConfig.GetMaxPause(t.command.Options), t.command.Assignment.Spec.MemoryBytes)
+func (t *transfer) newPolicy(budgetDivisor time.Duration) *convergence {
+	maxPause := t.source.vm.agent.machineConfig.GetMaxPause(t.command.Options)
+	return newConvergence(maxPause/budgetDivisor, t.command.Assignment.Spec.MemoryBytes)
 }
 
 // waitForPausePermission returns, with the time of any barrier, once the

@@ -38,9 +38,7 @@ func (t *transfer) precopySelfPausing(outgoing vmm.SelfPausingOutgoing) error {
 		case <-t.ctx.Done():
 		}
 	}()
-	maxPause := t.source.vm.agent.machineConfig.GetMaxPause(t.command.Options)
-	policy := t.newPolicy()
-	policy.budget = maxPause / selfPauseBudgetDivisor
+	policy := t.newPolicy(selfPauseBudgetDivisor)
 	if err := t.sendRound(policy); err != nil {
 		return err
 	}
