@@ -59,7 +59,9 @@ func (t *transfer) meetBarrier(policy *convergence, pauseTime time.Time) error {
 	turns := t.source.vm.agent.turns
 	turns.announcePause()
 	err := t.idleUntil(policy, pauseTime)
-	turns.waitForTurn(t.ctx, time.Until(pauseTime.Add(maxTurnDelay)), policy.getMaxIdleTime())
+	// A guest in a burst would need another round after its turn, and so pause late.
+	isUrgent := func() bool { return t.outgoing.GetRemainingBytes() > maxIdleBytes }
+	turns.waitForTurn(t.ctx, time.Until(pauseTime.Add(maxTurnDelay)), policy.getMaxIdleTime(), isUrgent)
 	if err != nil {
 		return err
 	}

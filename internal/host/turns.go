@@ -6,6 +6,8 @@ import (
 	"time"
 )
 
+const urgencyCheckInterval = 20 * time.Millisecond
+
 // pauseTurns makes the pauses of one barrier consecutive on this host. A guest
 // runs while it waits, whereas pauses that share the CPUs all last as long as their sum.
 type pauseTurns struct {
@@ -37,15 +39,26 @@ func (p *pauseTurns) joinQueue(window time.Duration) time.Duration {
 	return window * time.Duration(p.queuedCount) / time.Duration(p.queuedCount+p.announcedCount)
 }
 
-// waitForTurn waits for at most maxWait, and at most the pause's share of window.
-// A pause that gets the turn holds it until ctx ends.
-func (p *pauseTurns) waitForTurn(ctx context.Context, window, maxWait time.Duration) {
-	select {
-	case <-time.After(min(maxWait, p.joinQueue(window))):
-	case p.turn <- struct{}{}:
-		context.AfterFunc(ctx, func() { <-p.turn })
-	case <-ctx.Done():
+// waitForTurn waits for at most maxWait, at most the pause's share of window, and only
+// until isUrgent returns true. A pause that gets the turn holds it until ctx ends.
+func (p *pauseTurns) waitForTurn(ctx context.Context, window, maxWait time.Duration, isUrgent func() bool) {
+	endTime := time.Now().Add(min(maxWait, p.joinQueue(window)))
+	defer p.leaveQueue()
+	for !isUrgent() {
+		select {
+		case <-time.After(min(urgencyCheckInterval, time.Until(endTime))):
+			if time.Until(endTime) > 0 {
+				continue
+			}
+		case p.turn <- struct{}{}:
+			context.AfterFunc(ctx, func() { <-p.turn })
+		case <-ctx.Done():
+		}
+		return
 	}
+}
+
+func (p *pauseTurns) leaveQueue() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.queuedCount--
