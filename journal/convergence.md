@@ -29,7 +29,7 @@ One VM of 256 MiB, three handoffs per run, with the first pause rule. Sent is th
 | | Proportional | 2.5, 2.6, 4.2 | 0.79, 0.72, 0.75 | 3.3, 2.2, 4.5 | 2.9, 3.7, 3.3 |
 
 Proportional is shipped. It slows the guest more, for about half as long, so the work lost is about the same, and it sends half of the bytes. It also overshoots
-enough that the last rounds still shrink, which shortens the pause. The ratios flatter all three: on these CPUs the guest did not reach 3 GiB/s before the wave either.
+enough that the last rounds still shrink, which shortens the pause.
 
 The clean share works as a factor because a guest that is *r* times faster than the link leaves about 1/(2*r*) of its memory clean, which gives a new ratio of one half.
 It is read when the round ends. Read later, it would throttle a guest that has only waited for a slow store.

@@ -14,7 +14,7 @@ var plottedFigures = []struct {
 	getValue   func(result) float64
 }{
 	{"Pause p99", modeDefault, getPauseP99},
-	{"Pause p99, --handoff drain", modeDrain, getPauseP99},
+	{"Pause p99, drain", modeDrain, getPauseP99},
 	{"I/O stall p99", modeDefault, getStallP99},
 	{"I/O stall p99, control", modeControl, getStallP99},
 }
