@@ -28,6 +28,9 @@ Three alternating runs of 450 handoffs each, at 1% loss:
 | Without probes | 215, 224, 226 | 258, 247, 255 | 6, 10, 13 | 8, 5, 14 |
 | With probes (`c7a5e21`) | 61, 81, 108 | 84, 99, 143 | 0, 0, 0 | 0, 1, 1 |
 
+Since those runs, the interval grows with the host's number of pauses, up to 40 ms: a storm's pauses are long
+for lack of CPU time, which probes also take.
+
 ## Another VM's first round
 
 The run with no added loss still had a p99 of 101 ms and 12 rollbacks. Those pauses were slow in both round

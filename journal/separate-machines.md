@@ -40,7 +40,7 @@ the window, which changes nothing while turns are fast.
 
 **The wall clock came back in part.** On one overloaded machine the command itself arrives late, so a host
 now shortens the delay by what its clock says the transit took, beyond 10 ms. A host whose clock is ahead
-cannot tell that from transit, and starts early: by up to about 25 ms in the final runs. Measuring each
+cannot tell that from transit, and starts early: by up to about 25 ms with clocks 64 ms apart. Measuring each
 host's offset on its heartbeats would separate the two. That is not built.
 
 **Eight more storms**, on one set of 4-core machines, in order:
@@ -49,14 +49,28 @@ host's offset on its heartbeats would separate the two. That is not built.
 |---|---|---|
 | `66c767e`, with real-time pauses | 29.0, 26.9 | 62, 119 |
 | `b1fb439`, and a guest with over 1 MiB dirty does not wait for its turn | 34.5, 38.7, 60.8 | 73, 63, 178 |
-| `8d00e0a`, the final code | 70.1, 71.0, 53.3 | 219, 79, 91 |
+| `8d00e0a` | 70.1, 71.0, 53.3 | 219, 79, 91 |
 
 Skipping the turn was meant to start a bursting guest's last round earlier. One run in three still had a late
 guest, so it was dropped. The rising p99 looked like a regression, and is not one: in each run over 50 ms, one
 machine had at least 86% of the long pauses, its median time to stop a guest, which
-involves no network, was 6 to 25 times the usual 0.36 ms, and without it the p99 was 22 to 28 ms. In the final
-runs that machine had 14 times the median steal time. The runs were not repeated without it, so the target of
-50 ms stands as missed.
+involves no network, was 6 to 25 times the usual 0.36 ms, and without it the p99 was 22 to 28 ms. In the last
+three that machine had 14 times the median steal time.
+
+**The late guest again.** On new machines with synchronized clocks and no starved one, `a1c6521` had a p99 of 20.9
+and 16.5 ms. Both runs were invalid, with spreads of 139 and 131 ms, and in each all pauses but one began
+within 86 ms. That one was a database with one round more, as after a burst during its wait for a turn. Checking
+its dirty memory only at the barrier's time, as `b1fb439` did, misses such a burst. A waiting pause now checks
+every 20 ms and stops waiting above 1 MiB (`e6c0744`). Two smaller storms of 360 guests, with three times the
+bursts, alternating:
+
+| Spread of each barrier (ms) | Before | After |
+|---|---|---|
+| 24 barriers, idle store | 77 to 84 | 66 to 92 |
+| 16 barriers, 80 ms storage, links capped at 700 Mbit/s | 160 to 312, median 240 | 105 to 331, median 179 |
+
+The first was meant to reproduce the late guest and did not, probably because fast storage lets a burst reuse a
+few buffers. The second shows the limit: on a saturated link a single round outlasts the window.
 
 ## Faults
 
@@ -76,9 +90,22 @@ order that survives a reboot needs a durable counter on hosts that keep nothing 
 
 **Three pauses of 255 to 292 ms** in the first run spent about 250 ms between Commit and Running, with
 no partition between the two hosts at the time of the first. The length fits one TCP retransmission
-timeout, and the tunnels do drop packets, but this was not confirmed. After Commit there is no deadline to cut
-such a pause short. The final runs had eight more, of 227 to 535 ms. The limit on deferred work was a suspect
-while it was 250 ms, but by then it was 300 ms, and seven of the eight were shorter.
+timeout, and the tunnels do drop packets, and [network-pauses.md](network-pauses.md) has the evidence and the fix. Later runs had eight more, of 227 to
+535 ms. The limit on deferred work was a suspect while it was 250 ms, but by then it was 300 ms, and seven of the
+eight were shorter.
+
+## The first installation
+
+The units had never run under systemd. The deployment page and the runbook were followed on four machines, with
+systemd 252 as PID 1 of a namespace on each. No command failed, and it found these:
+
+- After a finished wave of one host, every `vm start` chose that host while three others were empty, because
+  the preference for patched hosts never ended. It now ends with the wave.
+- Installing the package restarts all of a machine's units at once, which cannot give the order that
+  `store_metadata` 2 needs on shared machines. The page now splits the installation in two. That was tried
+  from `d3c8dc0`, on three systemd instances of one machine, with guests running.
+- The machines did not permit raising a hard resource limit, so `LimitRTPRIO` had no effect and remains untried.
+  So does `OOMPolicy`, for lack of a memory controller.
 
 ## Wrong guesses
 
