@@ -11,6 +11,7 @@ A model that had written none of the code reviewed it, starting from commit `d3c
 - Reading: the command line, the reports and most of the docs in full; the agent, the controller's core, the VMMs and the tools in part.
   For the store, the block device and the simulation, only each file's list of functions and the places that the tools named.
 
+The tools ran again on the code that was added during the review, and found nothing new.
 `deadcode` found nothing that no test reaches. Most findings were small helpers that several packages had each written.
 
 ## Changed
@@ -24,7 +25,7 @@ A model that had written none of the code reviewed it, starting from commit `d3c
 | `scenario` had its own roles, phases, storage latency and VM limits, and the benchmark converted between them | It uses those of `pki`, `fault` and `guest/spec` |
 | The name rule, the page limit, request ids, id arguments and `--handoff` each stood twice | Once each |
 | Three `operations.go` mixed validation, metrics and backups. Each `version.go` only aliased a constant. `cli` mixed the console with QEMU's flags, and protobuf conversion with tables | Moved to files with one job |
-| Unused: the controller's `Injector`, the local cluster's `Environment` and `BindAddress`, `DeviceInfo.Features`, `CorruptBlock.IsSettled`, three fields of `figures.Pause` | Removed |
+| Unused: the controller's `Injector`, the local cluster's `Environment` and `BindAddress`, `DeviceInfo.Features`, `CorruptBlock.IsSettled`, `Engine.ReadSettled`, three fields of `figures.Pause` | Removed |
 | No page listed the host agent's flags. Two pages disagreed on certificate rotation | `docs/cli.md` |
 
 One change broke a test for 14 minutes: sharing `--handoff` changed an error message that another package checks.
@@ -44,6 +45,11 @@ a scenario's group, and to a VM in a wave page that a test builds. It stayed tex
 | The IOPS tile said 4,986 and the totals 4987 | Both round |
 | A row "carried requests" in a table of milliseconds | "carried latency" |
 
+## Installation
+
+At commit `e6c0744`, `drainless demo` passed as the user `nobody` in three ways: `make demo` in a clone of a `file://` URL, the Debian
+package installed with `dpkg --root`, and the unpacked tarball. The last two ran after the clone was deleted.
+
 ## Left
 
 | Finding | Reason |
@@ -55,4 +61,5 @@ a scenario's group, and to a VM in a wave page that a test builds. It stayed tex
 | One-line helpers such as `formatID` and `divideRoundingUp` | A shared package would be longer than they are. |
 | Several test packages have their own `waitUntil` | They differ in clock and timeout, and changing a fault test's timing needs its own review. |
 | `engine.MemoryFileSystem` and a few accessors serve only tests and the simulation | Other packages' tests import them, and the linker drops the file system. |
+| `inject.ListNodes`, `inject.ListCandidates`, `workload.PermuteIndex` and a few errors are exported for no other package | They are in use, and `internal` already hides them. |
 | API fields that no Go code reads | `--output json` prints them. |
