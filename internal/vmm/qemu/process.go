@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	apiv1 "drainless/api/v1"
 	"drainless/internal/filelock"
 	"drainless/internal/vmm"
 )
@@ -85,6 +86,17 @@ func openImage(imageDirectory, name string) (*os.File, error) {
 	return file, nil
 }
 
+// getDescriptorCount returns an upper estimate of QEMU's open descriptors, within
+// the usual limit of 1,024.
+func getDescriptorCount(spec *apiv1.VmSpec) int {
+	const baseCount, countPerQueue, maxCount = 128, 4, 1000
+	count := baseCount + int(spec.VcpuCount)
+	for _, disk := range spec.Disks {
+		count += countPerQueue * int(disk.QueueCount)
+	}
+	return min(count, maxCount)
+}
+
 // startProcess starts QEMU in its own session. The QMP socket already listens,
 // so a connection succeeds exactly as long as QEMU exists.
 func (m *monitor) startProcess(ctx context.Context, config vmm.Config) error {
@@ -109,6 +121,10 @@ func (m *monitor) startProcess(ctx context.Context, config vmm.Config) error {
 		}
 		defer files[descriptor].Close()
 	}
+	// A high descriptor makes the kernel size QEMU's table now. QEMU would otherwise
+	// grow it when it starts its queues, and wait in the pause for an RCU grace period.
+	files = append(files, make([]*os.File, getDescriptorCount(config.Spec)-len(files))...)
+	files[len(files)-1] = files[0]
 	process, err := os.StartProcess(binary, append([]string{binary}, buildArguments(config, qemuVersion)...), &os.ProcAttr{
 		Dir:   config.Directory,
 		Env:   []string{"PATH=" + os.Getenv("PATH")},
