@@ -5,6 +5,8 @@ package qemu
 import (
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -28,6 +30,21 @@ func buildBootSector() []byte {
 	return sector
 }
 
+// requireSpareDescriptors requires that QEMU has inherited a descriptor far above
+// those that it uses, so that its table need not grow in a pause.
+func (v *testVM) requireSpareDescriptors() {
+	pid, err := os.ReadFile(filepath.Join(v.getDirectory(), "qemu.pid"))
+	require.NoError(v.t, err)
+	directory := filepath.Join("/proc", strings.TrimSpace(string(pid)), "fd")
+	entries, err := os.ReadDir(directory)
+	require.NoError(v.t, err)
+	require.True(v.t, slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
+		descriptor, _ := strconv.Atoi(entry.Name()) // Every name is a number.
+		target, _ := os.Readlink(filepath.Join(directory, entry.Name()))
+		return target == os.DevNull && descriptor > 2*len(entries)
+	}))
+}
+
 // A halted guest dirties no page, which is when QEMU would end pre-copy by itself.
 func TestHaltedGuestFromABootDiskMigrates(t *testing.T) {
 	c := startCluster(t)
@@ -36,11 +53,12 @@ func TestHaltedGuestFromABootDiskMigrates(t *testing.T) {
 	c.runCommand("disk", "import", "boot", imagePath, "--size=16MiB")
 	v := c.createVM("halted", 1, "--attach=boot", "--memory=16MiB")
 	v.migrate()
+	v.requireSpareDescriptors()
 	waitUntil(t, "the boot sector has run", func() bool { return strings.Contains(v.readConsole(), "OK") })
 
 	// The guest must keep running while the destination waits for the store.
 	c.setStorageLatency(fault.StorageLatency{Latency: time.Hour})
-	directory, id := v.getDirectory(), v.startMigration(nil)
+	directory, id := v.getDirectory(), v.startMigration(heldPauseOptions)
 	c.waitForProcessCount(2)
 	time.Sleep(time.Second)
 	waitUntil(t, "the source reports a running guest", func() bool { return isGuestRunning(directory) })

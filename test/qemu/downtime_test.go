@@ -152,7 +152,12 @@ func startPlainQEMU(t *testing.T, latency time.Duration, extraArguments ...strin
 	q := &plainQEMU{directory: t.TempDir(), command: exec.CommandContext(t.Context(), "sh", append([]string{"-c", wrapperScript, "qemu"}, arguments...)...)}
 	q.command.Dir, q.command.Stderr = q.directory, os.Stderr
 	require.NoError(t, q.command.Start())
-	t.Cleanup(q.kill)
+	t.Cleanup(func() {
+		if console, err := os.ReadFile(filepath.Join(q.directory, "console.log")); err == nil && t.Failed() && q.command.ProcessState == nil {
+			t.Logf("console of plain QEMU:\n%s", console)
+		}
+		q.kill()
+	})
 	q.observer = startObserver(t, q.directory)
 	return q
 }

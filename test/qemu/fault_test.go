@@ -30,7 +30,7 @@ const (
 
 var busyStorage = fault.StorageLatency{Latency: 100 * time.Millisecond}
 
-// heldPauseOptions are for attempts that a test holds inside the pause.
+// heldPauseOptions are for single attempts, which a test holds or cannot repeat.
 var heldPauseOptions = &apiv1.HandoffOptions{MaxPauseNs: int64(time.Minute)}
 
 type crash struct {
