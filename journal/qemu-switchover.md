@@ -27,11 +27,12 @@ threshold, so they would have had a single round.
 **Let QEMU stop the guest, and remove the consequences.** Chosen. It uses only documented features.
 
 - `migrate` starts only once the Machine would permit the pause, and that permission cannot be withdrawn.
-- `pause-before-switchover` reports the stop. A goroutine starts the pause deadline then, even if the stream is blocked.
-- `downtime-limit` is 1 ms, so a guest that does not get that low is still stopped by the agent's own policy.
+- An event reports the stop: at first `pause-before-switchover`, now `STOP`. A goroutine starts the pause deadline then,
+  even if the stream is blocked.
+- `downtime-limit` is 1 ms, so the agent's own policy still decides for a guest that does not get that low.
 - QEMU restarts the guest only on a failure or a cancellation. With a socket, the agent's death is a failure. So the
   stream is a FIFO that QEMU has open for reading and writing, and the next agent opens it by name. After the pause the
-  agent never cancels: it continues the migration and discards the bytes.
+  agent never cancels: it lets the migration complete and discards the bytes.
 
 Even a restart by QEMU could not give two running copies, since State is sent only after QEMU reports completion. It
 would, however, meet a disk that refuses to start, and QEMU does not notice a refusal.
@@ -45,3 +46,5 @@ the destination's load took 15 ms. The guess was that the 256 KiB batch of the f
 until State, so that the load could not overlap the save. Flushing every chunk gave 34 ms and a load of 17 ms (11
 migrations), which is noise, and was reverted. A trace showed why: QEMU saves all devices in about 1 ms and takes 11 ms to
 load them. Not tried: sending `migrate-continue` without the round's last acknowledgement, worth about 3 ms in that trace.
+
+[qemu-downtime.md](qemu-downtime.md) replaces the `stop` and the switchover, and finds the gain of flushing with a finer method.
