@@ -127,14 +127,19 @@ func (n *Node) buildArguments(faults fault.Settings) []string {
 // one machine's CPUs so much that a second Go processor only adds wake-ups.
 const crowdedNodeCount = 128
 
-// raiseServiceWeight gives a store node or controller the share of a crowded
-// machine that a machine of its own would give it. Linux otherwise divides the
-// CPUs equally among sessions, and each host and each guest is one.
+// raiseServiceWeight gives a node the share of a crowded machine that a machine of
+// its own would give it. Linux otherwise divides the CPUs equally among sessions,
+// and each guest is one. See journal/pause-priority.md for the values.
 func (n *Node) raiseServiceWeight() {
-	if n.Role != pki.RoleHost && len(n.cluster.GetNodes(pki.RoleHost)) >= crowdedNodeCount {
-		// Without CAP_SYS_NICE this fails, and Config.StoreCPUs is the alternative.
-		_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", n.process.command.Process.Pid), []byte("-20"), 0)
+	if len(n.cluster.GetNodes(pki.RoleHost)) < crowdedNodeCount {
+		return
 	}
+	niceValue := "-20"
+	if n.Role == pki.RoleHost {
+		niceValue = "-6"
+	}
+	// Without CAP_SYS_NICE this fails, and Config.StoreCPUs is the alternative.
+	_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", n.process.command.Process.Pid), []byte(niceValue), 0)
 }
 
 // buildEnvironment returns the environment of the local nodes of role. Together
