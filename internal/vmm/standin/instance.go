@@ -11,20 +11,17 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/clock"
 	"drainless/internal/guest/control"
-	"drainless/internal/realtime"
 	"drainless/internal/vmm"
 )
 
 // instance implements vmm.Instance.
 type instance struct {
+	guestPriority
 	connection *connection
 	memory     *mappedMemory
 	process    *os.File
-	// threads are listed ahead of each pause, since that takes 100 µs.
-	threads   atomic.Pointer[realtime.Threads]
-	pid       int
-	exited    chan struct{}
-	closeOnce sync.Once
+	exited     chan struct{}
+	closeOnce  sync.Once
 
 	mutex sync.Mutex
 	// incoming is not nil from the Launch of an incoming copy until FinishIncoming.
@@ -63,23 +60,6 @@ func attachInstance(ctx context.Context, config vmm.Config) (*instance, error) {
 	return i, nil
 }
 
-func (i *instance) RaisePriority() (lower func()) {
-	threads := *i.threads.Load()
-	i.mutex.Lock()
-	if i.incoming != nil { // It is raised well ahead of the pause, and has no rounds.
-		threads = i.listThreads()
-	}
-	i.mutex.Unlock()
-	_ = threads.Raise(realtime.GuestPriority) // The agent reports a missing permission at its start.
-	return threads.Lower
-}
-
-func (i *instance) listThreads() realtime.Threads {
-	threads, _ := realtime.ListThreads(i.pid) // A guest that has exited has none.
-	i.threads.Store(&threads)
-	return threads
-}
-
 func (i *instance) Resume(ctx context.Context) error {
 	if i.hasUnreportedSuspend.Load() {
 		if err := i.callPause(ctx, control.DevicesSuspended); err != nil {
@@ -87,6 +67,7 @@ func (i *instance) Resume(ctx context.Context) error {
 		}
 	}
 	i.setPaused(false)
+	defer i.raiseNewThreads()()
 	_, err := i.connection.call(ctx, control.Resume, 0)
 	if errors.Is(err, vmm.ErrNotRunning) && i.memory.retain() == nil {
 		defer i.memory.release()
@@ -117,6 +98,7 @@ func (i *instance) SuspendAndPause(ctx context.Context, suspend func()) error {
 }
 
 func (i *instance) callPause(ctx context.Context, argument uint32) error {
+	defer i.raiseNewThreads()()
 	if _, err := i.connection.call(ctx, control.Pause, argument); err != nil {
 		return err
 	}
@@ -134,6 +116,7 @@ func (i *instance) setPaused(isPaused bool) {
 // StartOutgoing sends the guest nothing, because the guest and the back ends
 // always mark the dirty log.
 func (i *instance) StartOutgoing(ctx context.Context, sink vmm.ChunkSink) (vmm.Outgoing, error) {
+	i.listThreads()
 	if err := i.memory.populate(ctx); err != nil {
 		return nil, err
 	}

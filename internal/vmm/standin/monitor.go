@@ -82,7 +82,8 @@ func (m *monitor) Adopt(ctx context.Context, config vmm.Config) (vmm.Instance, e
 	if err != nil {
 		return nil, fmt.Errorf("adopt the guest in %s: %w", config.Directory, err)
 	}
-	guest.listThreads().Lower() // The earlier agent may have died with the priority raised.
+	guest.listThreads()
+	guest.lowerPriority() // The earlier agent may have died with the priority raised.
 	return guest, nil
 }
 

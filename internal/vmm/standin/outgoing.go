@@ -62,10 +62,7 @@ func newOutgoing(source *instance, sink vmm.ChunkSink) (*outgoing, error) {
 }
 
 // SendRound may be called again after ctx has ended it; no page is lost.
-func (o *outgoing) SendRound(ctx context.Context) error {
-	o.instance.listThreads() // A thread that RaisePriority missed could starve in the pause.
-	return o.sendDirtyPages(ctx, false)
-}
+func (o *outgoing) SendRound(ctx context.Context) error { return o.sendDirtyPages(ctx, false) }
 
 func (o *outgoing) SendFinal(ctx context.Context) error {
 	o.instance.mutex.Lock()
