@@ -49,6 +49,49 @@ While the log still grows, zero-filling new files doubles the writes: 706 MiB/s 
 state the device wrote 374 MiB/s and read 355 MiB/s for 231 MiB/s, because compaction reads its victims whole. Reading only live pages,
 asynchronously, is the next thing to try.
 
+## Pacing compaction
+
+A ten-minute run at 8d00e0a had a p99.9 of 89 ms at 30,500 IOPS. A commit of several blocks makes four device operations in turn, and each
+could wait behind a 1 MiB read of each of three compactions. Commit 4601437 waits after each step and splits the reads. The comparison is
+two alternating runs of 25 s at 25,000 IOPS, on a shared disk whose fio rate varied from 1,044 to 3,140 MiB/s within the hour.
+
+| Compaction | p99 | p99.9 |
+|---|---|---|
+| At full speed | 29, 5.7 ms | 74, 9.7 ms |
+| Waits up to three times a step's duration | 5.1, 15 ms | 8.3, 27 ms |
+| **The same, with reads of at most 256 KiB** | 4.9, 5.2 ms | 6.7, 9.7 ms |
+
+That is within the noise of the disk, so the gain of pacing by itself is not established. The peak is now measured over 20 s, most of them
+with compaction, which makes half of it a lower load than before. Ten minutes then gave 9.6 ms with a disk to itself, and 32, 46 and 517 ms
+on the shared one.
+
+- A trial before those had a p99 of 8.8 ms and a p99.9 of 364 ms. In one second the disk took 913 MiB instead of 400, probably another
+  job's page cache, and the backlog took two more. Writeback was sampled from then on, and did not explain the later stalls. The run with
+  517 ms coincided with a load average of 175.
+- Reading only the live pages was rejected by arithmetic. A victim is a quarter live, and this disk reads one 4 KiB page in the time of
+  three or four sequential ones. A device that is faster at small reads would gain.
+- Sequential 1 MiB writes were 678, 717 and 716 MiB/s at 8d00e0a and are 671, 543 and 536, and random ones went from 434, 412 and 540 to
+  481, 375 and 378. Those were different machines on different days. The two builds were not run alternately, so pacing is not ruled out.
+
+## Depth 1: a miss
+
+A trace shows that 93% of the commits have one write and its watermark, so they take one sync, not the two of
+[last-commit.md](last-commit.md). fio's write and sync take 0.17 ms alone and 0.24 ms when three jobs share the device. The rest is
+wake-ups: a node on a disk keeps all its processors, and uses 0.3 ms of CPU time per write against 0.1 on tmpfs.
+
+| Design | p50 on an idle machine, tmpfs 0.30 ms | On the shared one |
+|---|---|---|
+| **A commit goroutine, all processors** | 0.63 ms | 1.05, 0.84, 0.99 ms |
+| The reader commits (314e568, reverted), and maintenance wakes every 16th commit | 0.62 ms | |
+| The same on two processors | 0.69 ms | |
+| The same on all, with raw system calls | 0.69 ms | |
+| The governor's one processor, ordinary system calls | | 1.05, 0.81, 0.94 ms |
+| One processor and raw system calls (c0aeebe, reverted) | 0.56 ms | 0.78, 0.75 ms |
+
+Only the last gains, since both the idle processors and the runtime's monitor thread must stay asleep. But the whole node stops during each
+sync, with its reads, pings and heartbeats. An asynchronous `RWF_DSYNC` write that completes on an eventfd might give the gain without
+that. It was not built.
+
 ## Terabytes
 
 | Problem | Options | Result |

@@ -139,7 +139,12 @@ buffers and the index follow it from cache to cache. `memmove` was 30 to 36% of 
 | The same | | 455,000, 488,000, 563,000 reads; 15.3 / 14 | 594,000, 592,000, 615,000; 13 / 12.5 | 3, alternating |
 
 Only the governor's gain is clearly above the noise by itself. The first two "before" runs of it waited for the hypervisor for 15 to 18% of
-their CPU time, the others for 3 to 8%. [performance.md](../docs/performance.md#store-throughput) has the sum.
+their CPU time, the others for 3 to 8%. All four together, alternating with d3c8dc0, whose first two runs were disturbed:
+
+| Load | Old IOPS | New IOPS | Old CPU | New CPU |
+|---|---|---|---|---|
+| Writes | 175,000, 191,000, 182,000 | 211,000, 232,000, 235,000 | 31 / 55, 34 / 59, 34 / 61 | 25 / 43, 27 / 46, 24 / 44 |
+| Reads | 383,000, 562,000, 487,000 | 654,000, 621,000, 638,000 | 12 / 15, 16 / 15, 15 / 14 | 12 / 12, 11 / 12, 13 / 13 |
 
 | Wrong guess | Result |
 |---|---|
