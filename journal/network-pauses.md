@@ -56,3 +56,6 @@ The limit costs nothing measurable on loopback. Four moves of a 1 GiB guest that
 8-core machine, took 8.4, 7.4 and 8.4 s before the change and 7.1, 7.1 and 8.5 s after it.
 
 Later rounds, and the rounds of QEMU, which may pause in the middle of one, do not wait.
+
+With both changes, the run with real faults had a p99 of 33 ms and a maximum of 50 ms, against 107 and 535 ms
+before, on other machines of the same size.

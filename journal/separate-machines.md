@@ -72,9 +72,12 @@ bursts, alternating:
 The first was meant to reproduce the late guest and did not, probably because fast storage lets a burst reuse a
 few buffers. The second shows the limit: on a saturated link a single round outlasts the window.
 
+The three storms of `5fef74c` were all valid, with spreads of 65 to 70 ms. That commit also has a window of 65 ms
+instead of 75 and a new pre-copy policy, so the check's own share of the gain is not known.
+
 ## Faults
 
-Two runs of `scenarios/machines/faults.yaml` before the final one were valid with no violation.
+Three runs of `scenarios/machines/faults.yaml` before the final one were valid with no violation.
 
 - The first had the planned faults. Its 60 rounds ended 4 s after the replaced store node had come
   back, before the rebuild had finished, so the scenario now has 90.
@@ -82,6 +85,7 @@ Two runs of `scenarios/machines/faults.yaml` before the final one were valid wit
   host, and 28 power losses of one machine, of all store nodes, of all controllers or of every machine at
   once. 229 guests were lost and cold-started, one handoff was in doubt and resolved itself, and 2.9
   million requests were checked. A store node was then destroyed, and its replacement rebuilt in 19 s.
+- The third, at `8d00e0a`, had the final run's faults, a pause p99 of 107 ms and a maximum of 535 ms.
 
 **A clock that steps back costs 10 s.** A node that restarted after its clock had been set back was
 refused by the leader for 10 s, because streams are ordered by the node's wall clock and an ended stream
@@ -93,6 +97,13 @@ no partition between the two hosts at the time of the first. The length fits one
 timeout, and the tunnels do drop packets, and [network-pauses.md](network-pauses.md) has the evidence and the fix. Later runs had eight more, of 227 to
 535 ms. The limit on deferred work was a suspect while it was 250 ms, but by then it was 300 ms, and seven of the
 eight were shorter.
+
+## Power loss at the moment of safety
+
+The first wave across machines, `patch-wave.yaml` at `8d00e0a`, only killed each safe host's agent and erased its
+runtime directory: 60 hosts in 71 s, 742 handoffs, no violation. A kill closes the agent's connections, which a power
+loss does not. The real power loss takes 57 to 105 ms to arrive, in which the agent could still finish something, so every
+second wave also stops the agent at once. Both runs, of 20 power losses each, lost no guest and had no violation.
 
 ## The first installation
 
