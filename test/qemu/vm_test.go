@@ -138,10 +138,11 @@ func (v *testVM) waitForMigration(id uint64) (migration *apiv1.Migration) {
 	return migration
 }
 
-// migrate moves the VM with the default settings.
+// migrate requires that the first attempt completes. Its pause deadline is long, so a
+// loaded machine causes no rollback, and a handoff that hangs in its pause fails the test.
 func (v *testVM) migrate() *apiv1.AttemptMetrics {
 	v.t.Helper()
-	return v.retryAttempt(func() uint64 { return v.startMigration(nil) })
+	return v.requireCompleted(v.startMigration(heldPauseOptions))
 }
 
 // retryAttempt repeats startAttempt after a rollback at the pause deadline, and

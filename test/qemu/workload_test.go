@@ -30,10 +30,12 @@ func TestFioSurvivesMigrationsAndADrain(t *testing.T) {
 	for len(pauses) < selectSize(3, 100) || v.countStaleWrites() == 0 {
 		require.Less(t, len(pauses), selectSize(15, 101), "no stale write was rejected")
 		v.waitForPendingRequests(100 * v.vcpuCount)
-		metrics := v.migrate()
+		v.migrate()
+		v.waitForPendingRequests(100 * v.vcpuCount)
+		metrics := v.retryAttempt(func() uint64 { return v.startMigration(nil) })
 		pauses, carriedCounts = append(pauses, roundDuration(time.Duration(metrics.PauseNs))), append(carriedCounts, metrics.CarriedRequestCount)
 	}
-	t.Logf("%d migrations, %d rollbacks; pause: %s; requests carried: %s; stale writes rejected: %d",
+	t.Logf("%d migrations with the default deadline, %d rollbacks; pause: %s; requests carried: %s; stale writes rejected: %d",
 		len(pauses), v.rollbackCount, formatSpread(pauses), formatSpread(carriedCounts), v.countStaleWrites())
 
 	source := v.getVM().Host
@@ -64,6 +66,12 @@ func TestGuestThatOutrunsTheLinkIsThrottled(t *testing.T) {
 	v.run("while :; do dd if=/tmp/source of=/tmp/copy bs=1M conv=notrunc; done >/dev/null 2>&1 &")
 	metrics := v.retryAttempt(func() uint64 { return v.startMigration(&apiv1.HandoffOptions{BandwidthBytesPerSecond: 64 << 20}) })
 	t.Logf("throttle %.2f, pause %s, %d MiB sent", metrics.MaxThrottle, roundDuration(time.Duration(metrics.PauseNs)), metrics.SentBytes>>20)
+	require.Positive(t, metrics.MaxThrottle)
+	v.run("md5sum </tmp/copy | cmp - /tmp/sum")
+
+	// A first attempt must complete too. Its pause budget is 8 MiB, half of the dirty set.
+	metrics = v.requireCompleted(v.startMigration(&apiv1.HandoffOptions{BandwidthBytesPerSecond: 16 << 20, MaxPauseNs: int64(time.Second)}))
+	t.Logf("throttle %.2f with a pause deadline of 1 s", metrics.MaxThrottle)
 	require.Positive(t, metrics.MaxThrottle)
 	v.run("md5sum </tmp/copy | cmp - /tmp/sum")
 	v.requireCleanKernelLog()
