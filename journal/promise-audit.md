@@ -109,6 +109,35 @@ run has a peak of 60 to 180 ms, when all guests begin to read their disks back.
 
 The safety argument of [the retired source](retired-source.md) was read against its code by someone who did not write it, with no finding.
 
+## The repeat at `c4f80f7`
+
+A model that wrote none of the changes since `d3c8dc0` read those to the pause, the rollback after Commit, the position
+tags and the batched store requests, and found none that breaks a promise. It then ran the audit once, on 16 of 32 CPUs,
+from `hosts` on beside the QEMU tests. P1 to P5 held in every stage, and the pause p99 was at most 8.7 ms. 13 of 14 stages
+passed. `crashes.yaml` was valid, with 118 faults, 521 attempts, no violation and a pause p99 of 9.6 ms.
+
+**Open: `paced-wipe` missed its limit of 200 ms**, with 421 requests of up to 272 ms. The store was not the cause. They
+ended 2.4 s before the wipe, and all were on the host that was being drained. Its guests got almost no completion for
+230 ms, while the other hosts' guests were served, and its next pause followed at once. Three more runs of that scenario,
+made to see how often this happens, had longest requests of 66, 88 and 159 ms. The cause is not known, nor whether
+`d3c8dc0` has it. An untested guess: once a pause is announced, the agent's real-time threads wait in the Go runtime for
+a new thread of normal priority, until the priority ends after 300 ms.
+
+A smaller finding, from reading: the controller keeps the store state that arrives last, so a `ReleaseDisk` that is delayed
+past a later user's stop replaces newer positions. That loses one witness of a rollback, and no data by itself.
+
+| Changed test | Verdict |
+|---|---|
+| QEMU's `migrate()` repeats an attempt that rolls back at the default deadline | Weaker: a handoff that sometimes hangs in its pause passed. It again requires the first attempt to complete, with a deadline of a minute. `Fio` alternates that with an attempt at the default deadline. `Downtime` only measures, and reports its rollbacks. |
+| `Throttled` has the default deadline and repeats | Weaker in the same way. It now also requires a throttled first attempt with the earlier deadline of 1 s and the earlier pause budget of 8 MiB. |
+| `killDestinationAfterRelease` | Stricter. It no longer holds Commit until the agent has seen the exit, adds a kill with `cont` unread, and checks the disk afterwards. |
+| The stand-in's `pauseSource` suspends the devices first | As strict. It follows the agent, no assertion changed, and the lifecycle and drain tests still use `Pause`. |
+| The guest counts carried requests from `avail_event` | As strict. That index never exceeds what the device took, so the count can only be too low. The test still requires exactly 1,024, and a drain's zero comes from the stop's bases. |
+| `test/e2e`, `test/operations`, and the client's crash test of positions | Stricter: cases and assertions were added. No scenario of the audit changed. |
+
+With the stricter tests, the short form of `test/qemu` passed, and so did `Fio`, `Throttled` and `PostgreSQL` in full. `Fio` shared its
+4 CPUs with the audit: none of its 100 attempts at the default deadline rolled back, with a median pause of 34 ms and a maximum of 99 ms.
+
 ## Wrong guesses
 
 - The first measure of noise was how late an idle process woke. It stayed at 19 ms while requests took 3 s, because the
