@@ -134,6 +134,10 @@ func (c *Core) failStart(v *vm, reason string) {
 	v.retryTime = c.now.Add(c.getBackoff(start.FailureCount, maxStartBackoff))
 	if start.FailureCount++; start.FailureCount == maxStartFailureCount {
 		c.config.Logger.Warn("a cold start has failed", "vm", v.Spec.Name, "reason", reason)
+		if len(start.PresumedDownHosts) > 0 {
+			// Their copies must stay superseded once the request is gone.
+			v.StoppedGrantNumber = max(v.StoppedGrantNumber, v.LastGrantNumber-1)
+		}
 		v.Start = nil
 	}
 	c.save(v.Vm)

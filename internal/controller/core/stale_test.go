@@ -75,3 +75,24 @@ func TestAttemptInDoubtIsAdoptedAfterAStaleOneCloses(t *testing.T) {
 	}}})
 	requireVMState(t, leader, statePaused, laterAttemptID)
 }
+
+// The start under grant 5 was sent with "old" presumed down, and its target was given up.
+// That target may hold the disk, and a handoff would give the old copy a higher grant.
+func TestPresumedDownCopyStaysSupersededAfterItsSuccessorIsGivenUp(t *testing.T) {
+	leader, err := core.New(core.Config{
+		Sink: discardSink{}, Random: rand.New(rand.NewPCG(1, 1)), Signer: signInsecurely,
+		Logger: slog.New(slog.DiscardHandler), MigrationHistory: 10,
+	}, []record.Record{
+		&record.Host{Name: "old", BootId: 1, IsConfirmedDown: true},
+		&record.Host{Name: "target", BootId: 1, IsConfirmedDown: true},
+		&record.Vm{
+			Spec: &apiv1.VmSpec{Id: staleVMID, Name: "vm"}, LastGrantNumber: 5,
+			Start: &record.StartRequest{RequiredHosts: []string{"old", "target"}, PresumedDownHosts: []string{"old"}, FailedHost: "target"},
+		},
+	}, time.Unix(1, 0))
+	require.NoError(t, err)
+	leader.ConnectHost("old", "", 1, &apiv1.HostHello{BootId: 1, Copies: []*apiv1.CopyReport{
+		{VmId: staleVMID, State: apiv1.CopyState_COPY_STATE_RUNNING, GrantNumber: 4, AttemptId: 40},
+	}})
+	requireVMState(t, leader, apiv1.VmState_VM_STATE_STARTING, 0)
+}

@@ -210,8 +210,10 @@ func (c *Core) updateOwner(v *vm) {
 // isSuperseded reports whether a later copy has run or, because an operator
 // confirmed h down, was told to start, or a stop has completed without this copy.
 func isSuperseded(v *vm, h *host, report *apiv1.CopyReport) bool {
+	// A target that was given up may have started all the same.
+	startGrantNumber := cmp.Or(v.Start.GetTarget().GetGrantNumber(), v.LastGrantNumber)
 	return report.GrantNumber < v.Owner.GetGrantNumber() || report.GrantNumber <= v.StoppedGrantNumber ||
-		slices.Contains(v.Start.GetPresumedDownHosts(), h.Name) && report.GrantNumber < v.Start.GetTarget().GetGrantNumber()
+		slices.Contains(v.Start.GetPresumedDownHosts(), h.Name) && report.GrantNumber < startGrantNumber
 }
 
 func (c *Core) setOwner(v *vm, h *host, report *apiv1.CopyReport) {

@@ -320,7 +320,7 @@ type Vm struct {
 	FailedAttemptCount uint32   `protobuf:"varint,12,opt,name=failed_attempt_count,json=failedAttemptCount,proto3" json:"failed_attempt_count,omitempty"`
 	FailedDestinations []string `protobuf:"bytes,13,rep,name=failed_destinations,json=failedDestinations,proto3" json:"failed_destinations,omitempty"`
 	MigrationCount     uint32   `protobuf:"varint,14,opt,name=migration_count,json=migrationCount,proto3" json:"migration_count,omitempty"`
-	// A completed stop ended every copy up to this grant.
+	// A completed stop, or a failed start that presumed a host down, ended every copy up to this grant.
 	StoppedGrantNumber uint32 `protobuf:"varint,15,opt,name=stopped_grant_number,json=stoppedGrantNumber,proto3" json:"stopped_grant_number,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
