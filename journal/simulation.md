@@ -61,6 +61,17 @@ A second million handoffs lost one acknowledged write (seed 1000196 at `d084eb4`
 last commit for a torn write. [last-commit.md](last-commit.md) has the options and the fix. The case needs four faults
 within milliseconds, so it now has a combined fault, which loses a write in 1.2% of the seeds without the fix.
 
+## An old copy that came back
+
+Seed 14651 at `dd02e57` broke P3 with two wrong `host confirm-down` commands in a row. A cold start under grant 35 presumed the host of
+grant 34 down. Its own target was then confirmed down, started all the same, and held the disk. The controller gave that target up, and
+with it the grant against which it judged the old copy superseded. When the old host reconnected, it became the owner, and a migration
+gave it grant 36, above the fence.
+
+The controller now compares with the VM's last grant while a start has no target, and keeps that bound when the start fails for good.
+The defect was not new: other changes had moved the seeds' traces. `TestPresumedDownCopyStaysSupersededAfterItsSuccessorIsGivenUp`
+covers the first part; the bound after eight failed starts has no test of its own.
+
 ## Wrong guesses
 
 - A liveness violation in seed 2002472 at `31130d0` was the simulation's. A slow route kept the host, the only witness, from a
