@@ -95,3 +95,4 @@ two-replica reads, coalesced messages and about 10,000 combined faults each agai
 | 1000001 | `babd35f` | 1,000,002 | 0 | 93 s | `a4328fc1b5fb517c` |
 | 2000001 | `babd35f` | 1,000,000 | 0 | 142 s | `546887663d349ba3` |
 | 3000001 | `babd35f` | 1,000,000 | 0 | 114 s | `8cba3219134a1248` |
+| 4000001 | `9d371d0` | 1,000,000 | 0 | 68 s, on 14 workers | `ed5c4c848c528258` |
