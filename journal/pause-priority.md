@@ -97,6 +97,8 @@ The first three buy the median, by 0.29, 0.15 and 0.14 ms, and the last three th
 | The guest stops its own queues | 12, 9.7, 8.1 | 42, 37, 36 | 80, 75, 74 | 1,045, 928, 875 |
 | No real-time priority (invalid: 57 to 116 rollbacks) | 21, 24, 23 | 138, 206, 194 | 182, 258, 234 | 683, 675, 730 |
 
+The collector's suspension, the early round, the guest's own lowering and the slower probes were measured only together.
+
 **Together or in turns.** Turns are shipped: the median is a fifth, because a guest runs while it waits. Together is `maxTurnDelay = 0`. It has the smaller spread, and its p99 is closer to that of turns than was expected.
 
 ## Distance to the roofline
