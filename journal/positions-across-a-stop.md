@@ -23,10 +23,27 @@ Only the last was built.
 It costs one more record write per disk and stop, and 32 bytes plus 128 per segment in etcd for each disk that has been stopped.
 A migration writes nothing more. Because [positions have tags](forged-rollback-evidence.md), a false state affects only its own disk.
 
+## States that arrive out of order
+
+The controller at first kept the state that arrived last. A VM's start waits for no import, so the import's `ReleaseDisk` can
+arrive while the VM runs or after it has stopped. In the second case it replaced the VM's positions. The options were decided
+by reasoning, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| A grant number in `ReleaseDisk` and in the record | Unnecessary: the state has its epoch. |
+| Keep the state with the higher epoch | Wrong in the first case. A VM that never reached one member still has that member's position from before the import, and its stop would replace the import's. |
+| **Merge the states, and keep the later position of each member** | The order does not matter, and no format changes. The controller must now parse the state, so it refuses an invalid one. |
+
+Incarnations are random, so between two of them the state with the higher epoch wins. That loses the import's position if the
+member was replaced before the import and the VM never reached it.
+
+`TestDelayedReleaseDoesNotReplaceALaterStoreState` and `TestStopDoesNotReplaceALaterPositionOfAnEarlierGrant` fail without the merge.
+
 ## What remains
 
 Only the first report of the VM's end has the state. It is lost if the agent crashes or has no controller at that moment, which
-is a second fault.
+is a second fault. A state that arrives after the next user's grant serves only the user after that one.
 
 ## Evidence
 

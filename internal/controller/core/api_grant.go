@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/store/client"
 	"drainless/internal/vdisk"
 )
 
@@ -35,8 +36,8 @@ func (c *Core) GrantDisk(request *apiv1.GrantDiskRequest, operatorName string) (
 	return response, nil
 }
 
-// ReleaseDisk implements the operator API. The state is true evidence whenever it
-// arrives, so a late or repeated call is harmless.
+// ReleaseDisk implements the operator API. The state is merged with the stored
+// one, so a late or repeated call is harmless.
 func (c *Core) ReleaseDisk(request *apiv1.ReleaseDiskRequest) (*apiv1.ReleaseDiskResponse, error) {
 	defer c.endGroup()
 	if d := c.disks[request.DiskId]; d != nil {
@@ -47,14 +48,18 @@ func (c *Core) ReleaseDisk(request *apiv1.ReleaseDiskRequest) (*apiv1.ReleaseDis
 	return &apiv1.ReleaseDiskResponse{}, nil
 }
 
-// saveStoreState keeps the positions that the last user of a disk was acknowledged.
-// Nobody else may know the latest ones, so they go to the next user.
+// saveStoreState keeps the latest positions that the users of a disk were acknowledged,
+// in whatever order their states arrive. Nobody else may know them, so they go to the next user.
 func (c *Core) saveStoreState(d *disk, state []byte) error {
 	const maxStoreStateBytes = 16 << 10
 	if len(state) == 0 || len(state) > maxStoreStateBytes {
 		return newInvalidError("the store state of disk %q has %d bytes, expected 1 to %d", d.Name, len(state), maxStoreStateBytes)
 	}
-	d.StoreState = state
+	merged, err := client.MergeStates(vdisk.ID(d.Id), len(d.segments), d.StoreState, state)
+	if err != nil {
+		return newInvalidError("disk %q: %v", d.Name, err)
+	}
+	d.StoreState = merged
 	c.save(d.Disk)
 	return nil
 }

@@ -17,6 +17,7 @@ const StateBytes = 12288
 // StateFormatVersion is the version of an attachment's saved state.
 // Version 1 ends after the segments' records. Extended with zeros, it is a state
 // of version 2 in which no position has a tag.
+// The controller calls MergeStates, so it must know a version before any host exports it.
 const StateFormatVersion = 2
 
 // The state is an array of 64-bit words: a header, one record per segment, then
@@ -172,17 +173,14 @@ func (s durableState) getExportedTagIndex(segmentIndex, slot int) int {
 }
 
 func (s durableState) export() []byte {
-	exported := make([]byte, s.getExportedBytes(StateFormatVersion))
-	setWord := func(index int, value uint64) { binary.LittleEndian.PutUint64(exported[index*wordBytes:], value) }
+	exported := make(exportedState, s.getExportedBytes(StateFormatVersion))
 	for index := range getSealIndex(s.segmentCount) {
-		setWord(index, s.words[index].Load())
+		exported.setWord(index, s.words[index].Load())
 	}
 	for segmentIndex := range s.segmentCount {
 		for slot := range vdisk.ReplicaCount {
 			position, tag := s.getPosition(segmentIndex, slot)
-			setWord(getPositionIndex(segmentIndex, slot)+1, position.Boot)
-			setWord(getPositionIndex(segmentIndex, slot)+2, position.Log)
-			setWord(s.getExportedTagIndex(segmentIndex, slot), tag)
+			s.setExportedPosition(exported, segmentIndex, slot, position, tag)
 		}
 	}
 	return exported
@@ -199,6 +197,24 @@ func (e exportedState) getWord(index int) uint64 {
 	return binary.LittleEndian.Uint64(e[index*wordBytes:])
 }
 
+func (e exportedState) setWord(index int, value uint64) {
+	binary.LittleEndian.PutUint64(e[index*wordBytes:], value)
+}
+
+func (s durableState) getExportedPosition(exported exportedState, segmentIndex, slot int) (position wire.Position, tag uint64) {
+	index := getPositionIndex(segmentIndex, slot)
+	position = wire.Position{Incarnation: exported.getWord(index), Boot: exported.getWord(index + 1), Log: exported.getWord(index + 2)}
+	return position, exported.getWord(s.getExportedTagIndex(segmentIndex, slot))
+}
+
+func (s durableState) setExportedPosition(exported exportedState, segmentIndex, slot int, position wire.Position, tag uint64) {
+	index := getPositionIndex(segmentIndex, slot)
+	exported.setWord(index, position.Incarnation)
+	exported.setWord(index+1, position.Boot)
+	exported.setWord(index+2, position.Log)
+	exported.setWord(s.getExportedTagIndex(segmentIndex, slot), tag)
+}
+
 func (s durableState) checkExported(exported exportedState, disk vdisk.ID) error {
 	if err := checkStateHeader(exported.getWord(wordFormat), vdisk.ID(exported.getWord(wordDisk)), disk); err != nil {
 		return err
@@ -212,9 +228,8 @@ func (s durableState) checkExported(exported exportedState, disk vdisk.ID) error
 func (s durableState) adoptPositions(exported exportedState) {
 	for segmentIndex := range s.segmentCount {
 		for slot := range vdisk.ReplicaCount {
-			index := getPositionIndex(segmentIndex, slot)
-			position := wire.Position{Incarnation: exported.getWord(index), Boot: exported.getWord(index + 1), Log: exported.getWord(index + 2)}
-			s.raisePosition(segmentIndex, slot, position, exported.getWord(s.getExportedTagIndex(segmentIndex, slot)))
+			position, tag := s.getExportedPosition(exported, segmentIndex, slot)
+			s.raisePosition(segmentIndex, slot, position, tag)
 		}
 	}
 }
@@ -238,4 +253,35 @@ func (s durableState) adopt(exported exportedState, grant vdisk.Grant) error {
 	s.store(wordEpoch, exported.getWord(wordEpoch))
 	s.store(wordIsRecovered, exported.getWord(wordIsRecovered))
 	return nil
+}
+
+// MergeStates combines two results of ExportState into one for ImportPositions,
+// which has the later position of each member. Incarnations have no order, so the
+// state with the higher epoch decides between two. MergeStates returns an error if
+// received is invalid, and ignores stored if that is empty or invalid.
+func MergeStates(disk vdisk.ID, segmentCount int, stored, received []byte) ([]byte, error) {
+	layout := durableState{segmentCount: segmentCount}
+	if err := layout.checkExported(received, disk); err != nil {
+		return nil, err
+	}
+	if layout.checkExported(stored, disk) != nil {
+		return received, nil
+	}
+	older, newer := exportedState(received), exportedState(stored)
+	if older.getWord(wordEpoch) > newer.getWord(wordEpoch) {
+		older, newer = newer, older
+	}
+	merged := make(exportedState, layout.getExportedBytes(StateFormatVersion))
+	copy(merged, newer)
+	merged.setWord(wordFormat, StateFormatVersion)
+	for segmentIndex := range segmentCount {
+		for slot := range vdisk.ReplicaCount {
+			current, _ := layout.getExportedPosition(merged, segmentIndex, slot)
+			position, tag := layout.getExportedPosition(older, segmentIndex, slot)
+			if current.Incarnation == 0 || position.Incarnation == current.Incarnation && position.IsAfter(current) {
+				layout.setExportedPosition(merged, segmentIndex, slot, position, tag)
+			}
+		}
+	}
+	return merged, nil
 }
