@@ -218,6 +218,16 @@ func (a *agent) handleCommand(s *session, command *apiv1.HostCommand) {
 		if current, ok := a.getMachine(body.UpdateSegments.VmId).GetCopy().(*vmCopy); ok {
 			current.updateSegments(body.UpdateSegments.Segments)
 		}
+	case *apiv1.HostCommand_Describe:
+		switch current, ok := a.getMachine(body.Describe.VmId).GetCopy().(*vmCopy); {
+		case !ok:
+			reply(&apiv1.CommandReply{Error: a.host.name + " has no copy of the VM"})
+		case current.directory == nil:
+			reply(&apiv1.CommandReply{Assignment: &apiv1.Assignment{}})
+		default:
+			reply(&apiv1.CommandReply{Assignment: current.directory.assignment})
+		}
+		return
 	default:
 		a.world.reportViolation(Internal, "the simulated agent does not know the command %v", command)
 	}

@@ -39,13 +39,11 @@ func (c *Core) reconcileUnknownVM(placeholder *vm) {
 		if !hasRightToRun(report) {
 			continue
 		}
-		k := c.requireCall(placeholder, callKey{host: h, kind: callDescribe, number: uint64(report.GrantNumber)})
-		if !c.sendUntilSuccess(k, func() *apiv1.HostCommand {
-			return &apiv1.HostCommand{Body: &apiv1.HostCommand_Describe{Describe: &apiv1.DescribeCopy{VmId: vmID}}}
-		}) {
+		reply := c.requireDescription(placeholder, h, report)
+		if reply == nil {
 			continue
 		}
-		err := c.adoptVM(placeholder, h, k.reply.Assignment)
+		err := c.adoptVM(placeholder, h, reply.Assignment)
 		if err == nil {
 			break
 		}
@@ -59,6 +57,53 @@ func (c *Core) reconcileUnknownVM(placeholder *vm) {
 		placeholder.isDeleted = true
 		delete(c.unknownVMs, vmID)
 	}
+}
+
+// requireDescription asks h for the assignment of the copy in report. It returns nil until h has replied with success.
+func (c *Core) requireDescription(v *vm, h *host, report *apiv1.CopyReport) *apiv1.CommandReply {
+	k := c.requireCall(v, callKey{host: h, kind: callDescribe, number: uint64(report.GrantNumber)})
+	if !c.sendUntilSuccess(k, func() *apiv1.HostCommand {
+		return &apiv1.HostCommand{Body: &apiv1.HostCommand_Describe{Describe: &apiv1.DescribeCopy{VmId: v.Spec.Id}}}
+	}) {
+		return nil
+	}
+	return k.reply
+}
+
+// isGrantOfCopy reports whether token is a signed grant of diskID for the copy in report, on this boot of h.
+func (c *Core) isGrantOfCopy(token []byte, diskID uint64, h *host, report *apiv1.CopyReport) bool {
+	expected := vdisk.Grant{Disk: vdisk.ID(diskID), Number: report.GrantNumber, Host: h.Name, BootID: h.BootId, Attempt: report.AttemptId}
+	grant, err := vdisk.VerifyToken[vdisk.Grant](c.config.Verifier, token)
+	return err == nil && grant == expected
+}
+
+// isGrantRecorded reports whether the records show that the grant in report was issued to this boot of h.
+func isGrantRecorded(v *vm, h *host, report *apiv1.CopyReport) bool {
+	isReporter := func(holder *record.Holder) bool {
+		return holder != nil && holder.Host == h.Name && holder.BootId == h.BootId &&
+			holder.GrantNumber == report.GrantNumber && holder.AttemptId == report.AttemptId
+	}
+	return isReporter(v.Owner) || isReporter(v.Start.GetTarget()) || v.attempt != nil && isReporter(v.attempt.getDestinationHolder())
+}
+
+// requireSignedGrants reports whether h has shown a signed grant of each disk of v for the
+// copy in report. Until it has, that copy is neither made the owner nor stopped.
+func (c *Core) requireSignedGrants(v *vm, h *host, report *apiv1.CopyReport) bool {
+	reply := c.requireDescription(v, h, report)
+	if reply.GetAssignment() == nil {
+		return false
+	}
+	diskAssignments := reply.Assignment.Disks
+	for index, d := range v.disks {
+		if index >= len(diskAssignments) || !c.isGrantOfCopy(diskAssignments[index].Grant, d.Id, h, report) {
+			c.config.Logger.Warn("ignoring a copy whose host has no signed grant",
+				"vm", v.Spec.Name, "disk", d.Name, "host", h.Name, "grant", report.GrantNumber)
+			// Later reconciliations must not verify and log the same reply again.
+			reply.Assignment = nil
+			return false
+		}
+	}
+	return true
 }
 
 // adoptVM writes the records of a VM and its disks in one group, and moves the placeholder's reporters to it.
@@ -133,10 +178,8 @@ func (c *Core) verifyAssignment(h *host, report *apiv1.CopyReport, assignment *a
 		if err := validateName("disk", diskSpec.Name); err != nil {
 			return nil, err
 		}
-		expected := vdisk.Grant{Disk: vdisk.ID(diskSpec.Id), Number: report.GrantNumber, Host: h.Name, BootID: h.BootId, Attempt: report.AttemptId}
-		grant, err := vdisk.VerifyToken[vdisk.Grant](c.config.Verifier, assignment.Disks[index].Grant)
 		switch known := c.disks[diskSpec.Id]; {
-		case err != nil || grant != expected:
+		case !c.isGrantOfCopy(assignment.Disks[index].Grant, diskSpec.Id, h, report):
 			return nil, fmt.Errorf("disk %q has no signed grant %d for this boot of %s", diskSpec.Name, report.GrantNumber, h.Name)
 		case slices.ContainsFunc(diskRecords, func(other *record.Disk) bool { return other.Id == diskSpec.Id }):
 			return nil, fmt.Errorf("the VM names disk %q twice", diskSpec.Name)
@@ -144,8 +187,8 @@ func (c *Core) verifyAssignment(h *host, report *apiv1.CopyReport, assignment *a
 			return nil, fmt.Errorf("disk %q has been deleted", diskSpec.Name)
 		case known != nil && known.vm != nil:
 			return nil, fmt.Errorf("the record attaches disk %q to VM %q; delete that VM and keep its disks", known.Name, known.vm.Spec.Name)
-		case known != nil && known.LastGrantNumber >= grant.Number:
-			return nil, fmt.Errorf("disk %q has had grant %d, and the copy has %d", known.Name, known.LastGrantNumber, grant.Number)
+		case known != nil && known.LastGrantNumber >= report.GrantNumber:
+			return nil, fmt.Errorf("disk %q has had grant %d, and the copy has %d", known.Name, known.LastGrantNumber, report.GrantNumber)
 		}
 		value, err := c.rebuildDiskRecord(diskSpec, assignment.Disks[index].Segments)
 		if err != nil {

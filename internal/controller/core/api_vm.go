@@ -85,6 +85,8 @@ func (c *Core) CreateVM(request *apiv1.CreateVmRequest) (Query[*apiv1.Vm], error
 			}
 			value.LastGrantNumber = max(value.LastGrantNumber, c.disks[diskSpec.Id].LastGrantNumber)
 		}
+		// The earlier grants of its disks were not issued for this VM.
+		value.StoppedGrantNumber = value.LastGrantNumber
 		v := c.addVM(value)
 		c.attachDisks(v)
 		c.requestStart(v, request.Host)

@@ -242,9 +242,8 @@ func (c *Core) advanceSource(v *vm, a *attempt) bool {
 		return source.isConnected()
 	}
 	c.sendOnce(k, func() *apiv1.HostCommand {
-		holder := &record.Holder{Host: a.Destination, BootId: a.stored.DestinationBootId, GrantNumber: a.GrantNumber, AttemptId: a.Id}
 		return &apiv1.HostCommand{Body: &apiv1.HostCommand_Migrate{Migrate: &apiv1.StartAttempt{
-			Assignment: c.buildAssignment(v, holder), Options: a.Options,
+			Assignment: c.buildAssignment(v, a.getDestinationHolder()), Options: a.Options,
 			Destination: a.Destination, DestinationAddress: a.destination.HandoffAddress,
 		}}}
 	})
@@ -258,6 +257,10 @@ func (c *Core) advanceSource(v *vm, a *attempt) bool {
 		c.sendOnce(c.requireBarrierCall(v, a), func() *apiv1.HostCommand { return c.newBarrierCommand([]uint64{a.Id}, a.BarrierUnixNs) })
 	}
 	return !isReported && k.isSent() && c.waitUntil(v, k.sendTime.Add(silentSourceTimeout))
+}
+
+func (a *attempt) getDestinationHolder() *record.Holder {
+	return &record.Holder{Host: a.Destination, BootId: a.stored.DestinationBootId, GrantNumber: a.GrantNumber, AttemptId: a.Id}
 }
 
 // hasTimedOut reports whether an attempt has been open for Config.AttemptTimeout.

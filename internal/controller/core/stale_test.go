@@ -1,10 +1,7 @@
 package core_test
 
 import (
-	"log/slog"
-	"math/rand/v2"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,11 +23,8 @@ func (discardSink) Notify(core.Topic)                             {}
 
 // loadOpenAttempt returns a leader whose records say that the VM runs on source
 // under grant 4 and is moving to destination under grant 7.
-func loadOpenAttempt(t *testing.T) *core.Core {
-	leader, err := core.New(core.Config{
-		Sink: discardSink{}, Random: rand.New(rand.NewPCG(1, 1)), Signer: signInsecurely,
-		Logger: slog.New(slog.DiscardHandler), MigrationHistory: 10,
-	}, []record.Record{
+func loadOpenAttempt(t *testing.T) scriptedLeader {
+	return loadLeader(t, verifyInsecurely, []record.Record{
 		&record.Host{Name: "destination", BootId: 1},
 		&record.Host{Name: "source", BootId: 1},
 		&record.Vm{
@@ -41,26 +35,22 @@ func loadOpenAttempt(t *testing.T) *core.Core {
 			Id: staleAttemptID, Sequence: 1, VmId: staleVMID, VmName: "vm", Source: "source", Destination: "destination",
 			GrantNumber: 7, State: apiv1.MigrationState_MIGRATION_STATE_IN_PROGRESS,
 		}},
-	}, time.Unix(1, 0))
-	require.NoError(t, err)
-	return leader
+	})
 }
 
-func requireVMState(t *testing.T, leader *core.Core, state apiv1.VmState, migrationID uint64) {
+func requireVMState(t *testing.T, leader scriptedLeader, state apiv1.VmState, migrationID uint64) {
 	t.Helper()
-	leader.Settle()
-	vm, err := leader.GetVM(&apiv1.GetVmRequest{Name: "vm"})
-	require.NoError(t, err)
+	vm := leader.getVM(t)
 	require.Equal(t, state, vm.State)
 	require.Equal(t, migrationID, vm.MigrationId)
 }
 
 func TestAttemptEndsWhenItsDestinationRunsTheVMUnderALowerGrant(t *testing.T) {
 	leader := loadOpenAttempt(t)
-	leader.ConnectHost("destination", "", 1, &apiv1.HostHello{BootId: 1, Copies: []*apiv1.CopyReport{
+	leader.connectAndDescribe("destination", 1, &apiv1.HostHello{BootId: 1, Copies: []*apiv1.CopyReport{
 		{VmId: staleVMID, State: apiv1.CopyState_COPY_STATE_RUNNING, GrantNumber: 6, AttemptId: 60},
 	}})
-	leader.ConnectHost("source", "", 2, &apiv1.HostHello{BootId: 1, Results: []*apiv1.AttemptResult{
+	leader.connectAndDescribe("source", 2, &apiv1.HostHello{BootId: 1, Results: []*apiv1.AttemptResult{
 		{VmId: staleVMID, AttemptId: staleAttemptID, GrantNumber: 7, Outcome: apiv1.AttemptOutcome_ATTEMPT_OUTCOME_ABANDONED},
 	}})
 	requireVMState(t, leader, stateRunning, 0)
@@ -69,7 +59,7 @@ func TestAttemptEndsWhenItsDestinationRunsTheVMUnderALowerGrant(t *testing.T) {
 func TestAttemptInDoubtIsAdoptedAfterAStaleOneCloses(t *testing.T) {
 	const laterAttemptID = 90
 	leader := loadOpenAttempt(t)
-	leader.ConnectHost("source", "", 1, &apiv1.HostHello{BootId: 2, Copies: []*apiv1.CopyReport{{
+	leader.connectAndDescribe("source", 1, &apiv1.HostHello{BootId: 2, Copies: []*apiv1.CopyReport{{
 		VmId: staleVMID, State: apiv1.CopyState_COPY_STATE_RELEASED, GrantNumber: 8, AttemptId: 80,
 		OutgoingAttemptId: laterAttemptID, OutgoingPhase: apiv1.HandoffPhase_HANDOFF_PHASE_UNRESOLVABLE,
 	}}})
@@ -79,19 +69,15 @@ func TestAttemptInDoubtIsAdoptedAfterAStaleOneCloses(t *testing.T) {
 // The start under grant 5 was sent with "old" presumed down, and its target was given up.
 // That target may hold the disk, and a handoff would give the old copy a higher grant.
 func TestPresumedDownCopyStaysSupersededAfterItsSuccessorIsGivenUp(t *testing.T) {
-	leader, err := core.New(core.Config{
-		Sink: discardSink{}, Random: rand.New(rand.NewPCG(1, 1)), Signer: signInsecurely,
-		Logger: slog.New(slog.DiscardHandler), MigrationHistory: 10,
-	}, []record.Record{
+	leader := loadLeader(t, verifyInsecurely, []record.Record{
 		&record.Host{Name: "old", BootId: 1, IsConfirmedDown: true},
 		&record.Host{Name: "target", BootId: 1, IsConfirmedDown: true},
 		&record.Vm{
 			Spec: &apiv1.VmSpec{Id: staleVMID, Name: "vm"}, LastGrantNumber: 5,
 			Start: &record.StartRequest{RequiredHosts: []string{"old", "target"}, PresumedDownHosts: []string{"old"}, FailedHost: "target"},
 		},
-	}, time.Unix(1, 0))
-	require.NoError(t, err)
-	leader.ConnectHost("old", "", 1, &apiv1.HostHello{BootId: 1, Copies: []*apiv1.CopyReport{
+	})
+	leader.connectAndDescribe("old", 1, &apiv1.HostHello{BootId: 1, Copies: []*apiv1.CopyReport{
 		{VmId: staleVMID, State: apiv1.CopyState_COPY_STATE_RUNNING, GrantNumber: 4, AttemptId: 40},
 	}})
 	requireVMState(t, leader, apiv1.VmState_VM_STATE_STARTING, 0)

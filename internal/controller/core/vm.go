@@ -125,7 +125,7 @@ func (c *Core) noteCopyReport(v *vm, h *host, report *apiv1.CopyReport) {
 	if !report.HasEndedHere || hasCopy(report) {
 		return
 	}
-	if a := v.attempt; a != nil && a.destination == h && a.Id == report.AttemptId && !a.stored.HasArrived {
+	if a := v.attempt; a != nil && a.destination == h && a.Id == report.AttemptId && a.GrantNumber == report.GrantNumber && !a.stored.HasArrived {
 		testhook.MarkBranch("controller.ended_before_first_report")
 		c.setOwner(v, h, report)
 	}
@@ -185,7 +185,7 @@ func (c *Core) reconcileVM(v *vm) {
 	c.config.Sink.Notify(Topic{vmID: v.Spec.Id})
 }
 
-// updateOwner follows the hosts' word on where the VM runs.
+// updateOwner follows the hosts' word on where the VM runs, for grants that a controller issued to them.
 func (c *Core) updateOwner(v *vm) {
 	if owner := c.getOwner(v); owner != nil {
 		report := owner.reports[v.Spec.Id]
@@ -201,7 +201,8 @@ func (c *Core) updateOwner(v *vm) {
 	}
 	for _, h := range v.reporters {
 		report := h.reports[v.Spec.Id]
-		if hasRightToRun(report) && !isSuperseded(v, h, report) && (!v.IsActive || report.GrantNumber > v.Owner.GrantNumber) {
+		isLatest := hasRightToRun(report) && !isSuperseded(v, h, report) && (!v.IsActive || report.GrantNumber > v.Owner.GrantNumber)
+		if isLatest && (isGrantRecorded(v, h, report) || c.requireSignedGrants(v, h, report)) {
 			c.setOwner(v, h, report)
 		}
 	}

@@ -157,7 +157,7 @@ func (h *Host) HandleCommand(link *Link[apiv1.HostMessage], command *apiv1.HostC
 	case *apiv1.HostCommand_UpdateSegments:
 		h.updateSegments(body.UpdateSegments)
 	case *apiv1.HostCommand_Describe:
-		if current := h.getVM(body.Describe.VmId).copy; current == nil || current.hasEnded {
+		if current, ok := h.getVM(body.Describe.VmId).machine.GetCopy().(*simulatedCopy); !ok {
 			reply(handoff.NewReply(errors.New("the host has no copy of the VM")))
 		} else {
 			reply(&apiv1.CommandReply{Assignment: current.assignment})

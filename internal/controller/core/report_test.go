@@ -1,0 +1,151 @@
+package core_test
+
+import (
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core"
+	"drainless/internal/controller/record"
+	"drainless/internal/vdisk"
+)
+
+// recordingSink keeps the commands to each session.
+type recordingSink struct {
+	discardSink
+	commands map[core.Session][]*apiv1.HostCommand
+}
+
+func (s recordingSink) SendToHost(session core.Session, command *apiv1.HostCommand) {
+	s.commands[session] = append(s.commands[session], command)
+}
+
+// scriptedLeader is a core whose hosts send only what the test specifies.
+type scriptedLeader struct {
+	*core.Core
+	sink recordingSink
+}
+
+func loadLeader(t *testing.T, verifier vdisk.Verifier, records []record.Record) scriptedLeader {
+	sink := recordingSink{commands: map[core.Session][]*apiv1.HostCommand{}}
+	loaded, err := core.New(core.Config{
+		Sink: sink, Random: rand.New(rand.NewPCG(1, 1)), Signer: signInsecurely, Verifier: verifier,
+		Logger: slog.New(slog.DiscardHandler), MigrationHistory: 10,
+	}, records, time.Unix(1, 0))
+	require.NoError(t, err)
+	return scriptedLeader{loaded, sink}
+}
+
+// connectAndDescribe sends hello, and answers each DescribeCopy with grants.
+func (l scriptedLeader) connectAndDescribe(name string, session core.Session, hello *apiv1.HostHello, grants ...vdisk.Grant) {
+	assignment := &apiv1.Assignment{}
+	for _, grant := range grants {
+		assignment.Disks = append(assignment.Disks, &apiv1.DiskAssignment{Grant: vdisk.SignToken(signInsecurely, grant)})
+	}
+	l.ConnectHost(name, "", session, hello)
+	l.Settle()
+	for _, command := range l.sink.commands[session] {
+		if command.GetDescribe() != nil {
+			reply := &apiv1.CommandReply{CommandId: command.CommandId, Assignment: assignment}
+			l.HandleHostMessage(name, &apiv1.HostMessage{Body: &apiv1.HostMessage_Reply{Reply: reply}})
+		}
+	}
+	l.Settle()
+}
+
+func (l scriptedLeader) getVM(t *testing.T) *apiv1.Vm {
+	l.Settle()
+	view, err := l.GetVM(&apiv1.GetVmRequest{Name: "vm"})
+	require.NoError(t, err)
+	return view
+}
+
+func newRunningHello(vmID uint64, grant vdisk.Grant) *apiv1.HostHello {
+	return &apiv1.HostHello{BootId: grant.BootID, Copies: []*apiv1.CopyReport{
+		{VmId: vmID, State: apiv1.CopyState_COPY_STATE_RUNNING, GrantNumber: grant.Number, AttemptId: grant.Attempt},
+	}}
+}
+
+func TestUnrecordedCopyBecomesTheOwnerOnlyWithSignedGrants(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	spec := newSpec("vm")
+	spec.Disks = append(spec.Disks, proto.CloneOf(spec.Disks[0]))
+	spec = mustCall(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: spec, Wait: true}).Spec
+	for name, test := range map[string]struct {
+		changeLastGrant                 func(*vdisk.Grant)
+		omittedGrantCount               int
+		hasInvalidSignature, isAccepted bool
+	}{
+		"valid grants":      {isAccepted: true},
+		"invalid signature": {hasInvalidSignature: true},
+		"no grant":          {omittedGrantCount: 2},
+		"one of two grants": {omittedGrantCount: 1},
+		"another host":      {changeLastGrant: func(grant *vdisk.Grant) { grant.Host = "host-0" }},
+		"another boot":      {changeLastGrant: func(grant *vdisk.Grant) { grant.BootID++ }},
+		"another disk":      {changeLastGrant: func(grant *vdisk.Grant) { grant.Disk++ }},
+		"another attempt":   {changeLastGrant: func(grant *vdisk.Grant) { grant.Attempt++ }},
+		"a lower number":    {changeLastGrant: func(grant *vdisk.Grant) { grant.Number-- }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const ownerSession, reporterSession = 1, 2
+			leader := loadLeader(t, func(_, _ []byte) bool { return !test.hasInvalidSignature }, c.decodeRecords())
+			leader.connectAndDescribe("host-0", ownerSession, newRunningHello(spec.Id, vdisk.Grant{Number: 1, BootID: c.hosts[0].GetBootID()}))
+			var grants []vdisk.Grant
+			for _, diskSpec := range spec.Disks {
+				grants = append(grants, vdisk.Grant{Disk: vdisk.ID(diskSpec.Id), Number: 5, Host: "reporter", BootID: 1, Attempt: 50})
+			}
+			if test.changeLastGrant != nil {
+				test.changeLastGrant(&grants[1])
+			}
+			leader.connectAndDescribe("reporter", reporterSession, newRunningHello(spec.Id, grants[0]), grants[:len(grants)-test.omittedGrantCount]...)
+			if test.isAccepted {
+				require.Equal(t, "reporter", leader.getVM(t).Host)
+				require.NotNil(t, leader.sink.commands[ownerSession][0].GetStop())
+			} else {
+				require.Equal(t, "host-0", leader.getVM(t).Host)
+				require.Empty(t, leader.sink.commands[ownerSession])
+			}
+			for _, command := range leader.sink.commands[reporterSession] {
+				require.NotNil(t, command.GetDescribe(), "unexpected command %v", command)
+			}
+		})
+	}
+}
+
+func TestGrantUnderTheEarlierVMOfADiskDoesNotMakeAnOwner(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	diskID := c.createVM("earlier", "").Spec.Disks[0].Id
+	mustCall(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: "earlier", Force: true})
+	c.hosts[0].FailsLaunches = true
+	spec := newSpec("vm")
+	spec.Disks = []*apiv1.DiskSpec{{Name: "earlier-0"}}
+	requireRefusal(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: spec, Wait: true}, codes.Aborted, "could not be launched")
+
+	leader := loadLeader(t, verifyInsecurely, c.decodeRecords())
+	grant := vdisk.Grant{Disk: vdisk.ID(diskID), Number: 1, Host: "host-0", BootID: c.hosts[0].GetBootID(), Attempt: 10}
+	leader.connectAndDescribe("host-0", 1, newRunningHello(c.getVM("vm").Spec.Id, grant), grant)
+	require.Equal(t, stateStopped, leader.getVM(t).State)
+}
+
+func TestDestinationCannotRaiseTheGrantOfItsAttempt(t *testing.T) {
+	for _, report := range []*apiv1.CopyReport{{HasEndedHere: true}, {State: apiv1.CopyState_COPY_STATE_RUNNING}} {
+		leader := loadOpenAttempt(t)
+		report.VmId, report.AttemptId, report.GrantNumber = staleVMID, staleAttemptID, math.MaxUint32
+		leader.ConnectHost("destination", "", 1, &apiv1.HostHello{BootId: 1, Copies: []*apiv1.CopyReport{report}})
+		require.EqualValues(t, 4, leader.getVM(t).GrantNumber)
+	}
+}
+
+func TestRecordedDestinationBecomesTheOwnerWithoutDescribeCopy(t *testing.T) {
+	leader := loadOpenAttempt(t)
+	leader.ConnectHost("destination", "", 1, newRunningHello(staleVMID, vdisk.Grant{Number: 7, BootID: 1, Attempt: staleAttemptID}))
+	require.Equal(t, "destination", leader.getVM(t).Host)
+	require.Empty(t, leader.sink.commands)
+}
