@@ -70,7 +70,20 @@ gave it grant 36, above the fence.
 
 The controller now compares with the VM's last grant while a start has no target, and keeps that bound when the start fails for good.
 The defect was not new: other changes had moved the seeds' traces. `TestPresumedDownCopyStaysSupersededAfterItsSuccessorIsGivenUp`
-covers the first part; the bound after eight failed starts has no test of its own.
+covers the first part, and `TestPresumedDownCopyStaysSupersededAfterTheLastFailedStart` the bound after eight failed starts. The
+second fails without the bound, with one that is higher or lower by one, and with the owner's grant as the bound.
+
+The bound forgets no presumed-down copy: each has a grant below that of the start that presumed it down, and so below the last. Only
+a copy under the last grant can return, and nothing has fenced that one. Reading this code found two other defects, which no seed had:
+
+1. **The bound applied to every host.** After a restore of etcd, the record can name a host that is really down while the VM runs on a
+   disconnected one. Eight failed launches raised the bound above that copy's grant, and the controller stopped a healthy guest when its
+   host reconnected. The record now names the presumed-down hosts in `stop_scope`. A separate bound for those hosts would be simpler,
+   but a controller of the previous version would ignore it and break P3, so it would need a new format version. Ignoring the scope
+   only gives the earlier behaviour. The test is `TestFailedStartSupersedesOnlyTheHostsThatItPresumedDown`.
+2. **An operator's grant superseded nothing.** After a wrong `confirm-down` and an import into the lost VM's disk, the old copy became
+   the owner again, and a migration before its next request would have given it a grant above the import's fence. `GrantDisk` now
+   supersedes all earlier grants. The simulation has no imports. The test is `TestOperatorGrantSupersedesTheCopyOfAHostThatIsConfirmedDown`.
 
 ## Wrong guesses
 

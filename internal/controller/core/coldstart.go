@@ -135,11 +135,35 @@ func (c *Core) failStart(v *vm, reason string) {
 	if start.FailureCount++; start.FailureCount == maxStartFailureCount {
 		c.config.Logger.Warn("a cold start has failed", "vm", v.Spec.Name, "reason", reason)
 		if len(start.PresumedDownHosts) > 0 {
-			// Their copies must stay superseded once the request is gone.
-			v.StoppedGrantNumber = max(v.StoppedGrantNumber, v.LastGrantNumber-1)
+			v.supersedePresumedDownCopies()
 		}
 		v.Start = nil
 	}
 	c.save(v.Vm)
 	c.vmQueue.push(v)
+}
+
+// supersedePresumedDownCopies keeps the copies on v.Start.PresumedDownHosts superseded once
+// v.Start is gone. A copy under the last grant has no successor, so it can still become the owner.
+func (v *vm) supersedePresumedDownCopies() {
+	if !v.hasStopScope() {
+		v.StopScope = &record.StopScope{OtherHostsGrantNumber: v.StoppedGrantNumber}
+	}
+	for _, name := range v.Start.PresumedDownHosts {
+		v.StopScope.Hosts = addItem(v.StopScope.Hosts, name)
+	}
+	v.StoppedGrantNumber = max(v.StoppedGrantNumber, v.LastGrantNumber-1)
+	v.StopScope.StoppedGrantNumber = v.StoppedGrantNumber
+}
+
+func (v *vm) hasStopScope() bool {
+	return v.StopScope != nil && v.StopScope.StoppedGrantNumber == v.StoppedGrantNumber
+}
+
+// getStoppedGrantNumberOn returns the v.StoppedGrantNumber that applies to a copy on h.
+func (v *vm) getStoppedGrantNumberOn(h *host) uint32 {
+	if v.hasStopScope() && !slices.Contains(v.StopScope.Hosts, h.Name) {
+		return v.StopScope.OtherHostsGrantNumber
+	}
+	return v.StoppedGrantNumber
 }

@@ -213,7 +213,7 @@ func (c *Core) updateOwner(v *vm) {
 func isSuperseded(v *vm, h *host, report *apiv1.CopyReport) bool {
 	// A target that was given up may have started all the same.
 	startGrantNumber := cmp.Or(v.Start.GetTarget().GetGrantNumber(), v.LastGrantNumber)
-	return report.GrantNumber < v.Owner.GetGrantNumber() || report.GrantNumber <= v.StoppedGrantNumber ||
+	return report.GrantNumber < v.Owner.GetGrantNumber() || report.GrantNumber <= v.getStoppedGrantNumberOn(h) ||
 		slices.Contains(v.Start.GetPresumedDownHosts(), h.Name) && report.GrantNumber < startGrantNumber
 }
 

@@ -320,8 +320,10 @@ type Vm struct {
 	FailedAttemptCount uint32   `protobuf:"varint,12,opt,name=failed_attempt_count,json=failedAttemptCount,proto3" json:"failed_attempt_count,omitempty"`
 	FailedDestinations []string `protobuf:"bytes,13,rep,name=failed_destinations,json=failedDestinations,proto3" json:"failed_destinations,omitempty"`
 	MigrationCount     uint32   `protobuf:"varint,14,opt,name=migration_count,json=migrationCount,proto3" json:"migration_count,omitempty"`
-	// A completed stop, or a failed start that presumed a host down, ended every copy up to this grant.
-	StoppedGrantNumber uint32 `protobuf:"varint,15,opt,name=stopped_grant_number,json=stoppedGrantNumber,proto3" json:"stopped_grant_number,omitempty"`
+	// Every copy up to this grant is superseded: by the VM's creation, a completed stop,
+	// an operator's grant, or a failed start that presumed a host down.
+	StoppedGrantNumber uint32     `protobuf:"varint,15,opt,name=stopped_grant_number,json=stoppedGrantNumber,proto3" json:"stopped_grant_number,omitempty"`
+	StopScope          *StopScope `protobuf:"bytes,16,opt,name=stop_scope,json=stopScope,proto3" json:"stop_scope,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -461,6 +463,77 @@ func (x *Vm) GetStoppedGrantNumber() uint32 {
 	return 0
 }
 
+func (x *Vm) GetStopScope() *StopScope {
+	if x != nil {
+		return x.StopScope
+	}
+	return nil
+}
+
+// StopScope limits the Vm.stopped_grant_number of a failed start to the hosts that
+// it presumed down. A controller that ignores it supersedes more copies, never fewer.
+type StopScope struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The scope applies only while Vm.stopped_grant_number has this value.
+	StoppedGrantNumber uint32   `protobuf:"varint,1,opt,name=stopped_grant_number,json=stoppedGrantNumber,proto3" json:"stopped_grant_number,omitempty"`
+	Hosts              []string `protobuf:"bytes,2,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	// Replaces Vm.stopped_grant_number for every host that is not in hosts.
+	OtherHostsGrantNumber uint32 `protobuf:"varint,3,opt,name=other_hosts_grant_number,json=otherHostsGrantNumber,proto3" json:"other_hosts_grant_number,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *StopScope) Reset() {
+	*x = StopScope{}
+	mi := &file_internal_controller_record_record_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopScope) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopScope) ProtoMessage() {}
+
+func (x *StopScope) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_record_record_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopScope.ProtoReflect.Descriptor instead.
+func (*StopScope) Descriptor() ([]byte, []int) {
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StopScope) GetStoppedGrantNumber() uint32 {
+	if x != nil {
+		return x.StoppedGrantNumber
+	}
+	return 0
+}
+
+func (x *StopScope) GetHosts() []string {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *StopScope) GetOtherHostsGrantNumber() uint32 {
+	if x != nil {
+		return x.OtherHostsGrantNumber
+	}
+	return 0
+}
+
 type StartRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty lets the controller choose.
@@ -479,7 +552,7 @@ type StartRequest struct {
 
 func (x *StartRequest) Reset() {
 	*x = StartRequest{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[4]
+	mi := &file_internal_controller_record_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +564,7 @@ func (x *StartRequest) String() string {
 func (*StartRequest) ProtoMessage() {}
 
 func (x *StartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[4]
+	mi := &file_internal_controller_record_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +577,7 @@ func (x *StartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRequest.ProtoReflect.Descriptor instead.
 func (*StartRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{4}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StartRequest) GetRequestedHost() string {
@@ -560,7 +633,7 @@ type StopRequest struct {
 
 func (x *StopRequest) Reset() {
 	*x = StopRequest{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[5]
+	mi := &file_internal_controller_record_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +645,7 @@ func (x *StopRequest) String() string {
 func (*StopRequest) ProtoMessage() {}
 
 func (x *StopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[5]
+	mi := &file_internal_controller_record_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +658,7 @@ func (x *StopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopRequest.ProtoReflect.Descriptor instead.
 func (*StopRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{5}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StopRequest) GetForce() bool {
@@ -621,7 +694,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[6]
+	mi := &file_internal_controller_record_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +706,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[6]
+	mi := &file_internal_controller_record_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +719,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{6}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MoveRequest) GetRequestId() uint64 {
@@ -696,7 +769,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[7]
+	mi := &file_internal_controller_record_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +781,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[7]
+	mi := &file_internal_controller_record_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +794,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{7}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Attempt) GetMigration() *v1.Migration {
@@ -800,7 +873,7 @@ type Wave struct {
 
 func (x *Wave) Reset() {
 	*x = Wave{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[8]
+	mi := &file_internal_controller_record_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +885,7 @@ func (x *Wave) String() string {
 func (*Wave) ProtoMessage() {}
 
 func (x *Wave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[8]
+	mi := &file_internal_controller_record_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +898,7 @@ func (x *Wave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wave.ProtoReflect.Descriptor instead.
 func (*Wave) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{8}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Wave) GetDrain() *v1.Drain {
@@ -894,7 +967,7 @@ type WaveHost struct {
 
 func (x *WaveHost) Reset() {
 	*x = WaveHost{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[9]
+	mi := &file_internal_controller_record_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +979,7 @@ func (x *WaveHost) String() string {
 func (*WaveHost) ProtoMessage() {}
 
 func (x *WaveHost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[9]
+	mi := &file_internal_controller_record_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +992,7 @@ func (x *WaveHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaveHost.ProtoReflect.Descriptor instead.
 func (*WaveHost) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{9}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WaveHost) GetWaveId() uint64 {
@@ -967,7 +1040,7 @@ type Disk struct {
 	// The highest grant under the VMs that have detached it.
 	LastGrantNumber uint32     `protobuf:"varint,6,opt,name=last_grant_number,json=lastGrantNumber,proto3" json:"last_grant_number,omitempty"`
 	Segments        []*Segment `protobuf:"bytes,7,rep,name=segments,proto3" json:"segments,omitempty"`
-	// The store client's final state under the last grant that ended with a report.
+	// The merged final states of the store clients that have reported one.
 	StoreState    []byte `protobuf:"bytes,8,opt,name=store_state,json=storeState,proto3" json:"store_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -975,7 +1048,7 @@ type Disk struct {
 
 func (x *Disk) Reset() {
 	*x = Disk{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[10]
+	mi := &file_internal_controller_record_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1060,7 @@ func (x *Disk) String() string {
 func (*Disk) ProtoMessage() {}
 
 func (x *Disk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[10]
+	mi := &file_internal_controller_record_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1073,7 @@ func (x *Disk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disk.ProtoReflect.Descriptor instead.
 func (*Disk) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{10}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Disk) GetId() uint64 {
@@ -1077,7 +1150,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[11]
+	mi := &file_internal_controller_record_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1162,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[11]
+	mi := &file_internal_controller_record_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1175,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{11}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Segment) GetVersion() uint32 {
@@ -1159,7 +1232,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[12]
+	mi := &file_internal_controller_record_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1244,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[12]
+	mi := &file_internal_controller_record_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1257,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{12}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Member) GetStore() string {
@@ -1232,7 +1305,7 @@ type Store struct {
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[13]
+	mi := &file_internal_controller_record_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1317,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[13]
+	mi := &file_internal_controller_record_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1330,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{13}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Store) GetName() string {
@@ -1321,7 +1394,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[14]
+	mi := &file_internal_controller_record_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1406,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[14]
+	mi := &file_internal_controller_record_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1419,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{14}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Request) GetId() uint64 {
@@ -1382,7 +1455,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[15]
+	mi := &file_internal_controller_record_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1467,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[15]
+	mi := &file_internal_controller_record_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1480,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{15}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Tombstone) GetId() uint64 {
@@ -1434,7 +1507,7 @@ type Controller struct {
 
 func (x *Controller) Reset() {
 	*x = Controller{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[16]
+	mi := &file_internal_controller_record_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1519,7 @@ func (x *Controller) String() string {
 func (*Controller) ProtoMessage() {}
 
 func (x *Controller) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[16]
+	mi := &file_internal_controller_record_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1532,7 @@ func (x *Controller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Controller.ProtoReflect.Descriptor instead.
 func (*Controller) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{16}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Controller) GetName() string {
@@ -1510,7 +1583,7 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
 	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\x96\x05\n" +
+	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xd5\x05\n" +
 	"\x02Vm\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12$\n" +
 	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\x12*\n" +
@@ -1527,7 +1600,13 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\x14failed_attempt_count\x18\f \x01(\rR\x12failedAttemptCount\x12/\n" +
 	"\x13failed_destinations\x18\r \x03(\tR\x12failedDestinations\x12'\n" +
 	"\x0fmigration_count\x18\x0e \x01(\rR\x0emigrationCount\x120\n" +
-	"\x14stopped_grant_number\x18\x0f \x01(\rR\x12stoppedGrantNumber\"\x87\x02\n" +
+	"\x14stopped_grant_number\x18\x0f \x01(\rR\x12stoppedGrantNumber\x12=\n" +
+	"\n" +
+	"stop_scope\x18\x10 \x01(\v2\x1e.drainless.record.v1.StopScopeR\tstopScope\"\x8c\x01\n" +
+	"\tStopScope\x120\n" +
+	"\x14stopped_grant_number\x18\x01 \x01(\rR\x12stoppedGrantNumber\x12\x14\n" +
+	"\x05hosts\x18\x02 \x03(\tR\x05hosts\x127\n" +
+	"\x18other_hosts_grant_number\x18\x03 \x01(\rR\x15otherHostsGrantNumber\"\x87\x02\n" +
 	"\fStartRequest\x12%\n" +
 	"\x0erequested_host\x18\x01 \x01(\tR\rrequestedHost\x123\n" +
 	"\x06target\x18\x02 \x01(\v2\x1b.drainless.record.v1.HolderR\x06target\x12%\n" +
@@ -1627,59 +1706,61 @@ func file_internal_controller_record_record_proto_rawDescGZIP() []byte {
 	return file_internal_controller_record_record_proto_rawDescData
 }
 
-var file_internal_controller_record_record_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_controller_record_record_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_controller_record_record_proto_goTypes = []any{
 	(*Leadership)(nil),        // 0: drainless.record.v1.Leadership
 	(*Host)(nil),              // 1: drainless.record.v1.Host
 	(*Holder)(nil),            // 2: drainless.record.v1.Holder
 	(*Vm)(nil),                // 3: drainless.record.v1.Vm
-	(*StartRequest)(nil),      // 4: drainless.record.v1.StartRequest
-	(*StopRequest)(nil),       // 5: drainless.record.v1.StopRequest
-	(*MoveRequest)(nil),       // 6: drainless.record.v1.MoveRequest
-	(*Attempt)(nil),           // 7: drainless.record.v1.Attempt
-	(*Wave)(nil),              // 8: drainless.record.v1.Wave
-	(*WaveHost)(nil),          // 9: drainless.record.v1.WaveHost
-	(*Disk)(nil),              // 10: drainless.record.v1.Disk
-	(*Segment)(nil),           // 11: drainless.record.v1.Segment
-	(*Member)(nil),            // 12: drainless.record.v1.Member
-	(*Store)(nil),             // 13: drainless.record.v1.Store
-	(*Request)(nil),           // 14: drainless.record.v1.Request
-	(*Tombstone)(nil),         // 15: drainless.record.v1.Tombstone
-	(*Controller)(nil),        // 16: drainless.record.v1.Controller
-	nil,                       // 17: drainless.record.v1.Host.LabelsEntry
-	(*v1.VmSpec)(nil),         // 18: drainless.v1.VmSpec
-	(*v1.HandoffOptions)(nil), // 19: drainless.v1.HandoffOptions
-	(*v1.Migration)(nil),      // 20: drainless.v1.Migration
-	(*v1.Drain)(nil),          // 21: drainless.v1.Drain
-	(*v1.WavePolicy)(nil),     // 22: drainless.v1.WavePolicy
-	(v1.WaveState)(0),         // 23: drainless.v1.WaveState
-	(*v1.WaveHost)(nil),       // 24: drainless.v1.WaveHost
-	(*v1.StorePosition)(nil),  // 25: drainless.v1.StorePosition
+	(*StopScope)(nil),         // 4: drainless.record.v1.StopScope
+	(*StartRequest)(nil),      // 5: drainless.record.v1.StartRequest
+	(*StopRequest)(nil),       // 6: drainless.record.v1.StopRequest
+	(*MoveRequest)(nil),       // 7: drainless.record.v1.MoveRequest
+	(*Attempt)(nil),           // 8: drainless.record.v1.Attempt
+	(*Wave)(nil),              // 9: drainless.record.v1.Wave
+	(*WaveHost)(nil),          // 10: drainless.record.v1.WaveHost
+	(*Disk)(nil),              // 11: drainless.record.v1.Disk
+	(*Segment)(nil),           // 12: drainless.record.v1.Segment
+	(*Member)(nil),            // 13: drainless.record.v1.Member
+	(*Store)(nil),             // 14: drainless.record.v1.Store
+	(*Request)(nil),           // 15: drainless.record.v1.Request
+	(*Tombstone)(nil),         // 16: drainless.record.v1.Tombstone
+	(*Controller)(nil),        // 17: drainless.record.v1.Controller
+	nil,                       // 18: drainless.record.v1.Host.LabelsEntry
+	(*v1.VmSpec)(nil),         // 19: drainless.v1.VmSpec
+	(*v1.HandoffOptions)(nil), // 20: drainless.v1.HandoffOptions
+	(*v1.Migration)(nil),      // 21: drainless.v1.Migration
+	(*v1.Drain)(nil),          // 22: drainless.v1.Drain
+	(*v1.WavePolicy)(nil),     // 23: drainless.v1.WavePolicy
+	(v1.WaveState)(0),         // 24: drainless.v1.WaveState
+	(*v1.WaveHost)(nil),       // 25: drainless.v1.WaveHost
+	(*v1.StorePosition)(nil),  // 26: drainless.v1.StorePosition
 }
 var file_internal_controller_record_record_proto_depIdxs = []int32{
-	17, // 0: drainless.record.v1.Host.labels:type_name -> drainless.record.v1.Host.LabelsEntry
-	18, // 1: drainless.record.v1.Vm.spec:type_name -> drainless.v1.VmSpec
+	18, // 0: drainless.record.v1.Host.labels:type_name -> drainless.record.v1.Host.LabelsEntry
+	19, // 1: drainless.record.v1.Vm.spec:type_name -> drainless.v1.VmSpec
 	2,  // 2: drainless.record.v1.Vm.owner:type_name -> drainless.record.v1.Holder
-	4,  // 3: drainless.record.v1.Vm.start:type_name -> drainless.record.v1.StartRequest
-	5,  // 4: drainless.record.v1.Vm.stop:type_name -> drainless.record.v1.StopRequest
-	6,  // 5: drainless.record.v1.Vm.move:type_name -> drainless.record.v1.MoveRequest
-	2,  // 6: drainless.record.v1.StartRequest.target:type_name -> drainless.record.v1.Holder
-	19, // 7: drainless.record.v1.MoveRequest.options:type_name -> drainless.v1.HandoffOptions
-	20, // 8: drainless.record.v1.Attempt.migration:type_name -> drainless.v1.Migration
-	21, // 9: drainless.record.v1.Wave.drain:type_name -> drainless.v1.Drain
-	22, // 10: drainless.record.v1.Wave.policy:type_name -> drainless.v1.WavePolicy
-	23, // 11: drainless.record.v1.Wave.state:type_name -> drainless.v1.WaveState
-	24, // 12: drainless.record.v1.WaveHost.host:type_name -> drainless.v1.WaveHost
-	11, // 13: drainless.record.v1.Disk.segments:type_name -> drainless.record.v1.Segment
-	12, // 14: drainless.record.v1.Segment.members:type_name -> drainless.record.v1.Member
-	12, // 15: drainless.record.v1.Segment.retired:type_name -> drainless.record.v1.Member
-	25, // 16: drainless.record.v1.Store.position:type_name -> drainless.v1.StorePosition
-	25, // 17: drainless.record.v1.Store.recovered_position:type_name -> drainless.v1.StorePosition
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	5,  // 3: drainless.record.v1.Vm.start:type_name -> drainless.record.v1.StartRequest
+	6,  // 4: drainless.record.v1.Vm.stop:type_name -> drainless.record.v1.StopRequest
+	7,  // 5: drainless.record.v1.Vm.move:type_name -> drainless.record.v1.MoveRequest
+	4,  // 6: drainless.record.v1.Vm.stop_scope:type_name -> drainless.record.v1.StopScope
+	2,  // 7: drainless.record.v1.StartRequest.target:type_name -> drainless.record.v1.Holder
+	20, // 8: drainless.record.v1.MoveRequest.options:type_name -> drainless.v1.HandoffOptions
+	21, // 9: drainless.record.v1.Attempt.migration:type_name -> drainless.v1.Migration
+	22, // 10: drainless.record.v1.Wave.drain:type_name -> drainless.v1.Drain
+	23, // 11: drainless.record.v1.Wave.policy:type_name -> drainless.v1.WavePolicy
+	24, // 12: drainless.record.v1.Wave.state:type_name -> drainless.v1.WaveState
+	25, // 13: drainless.record.v1.WaveHost.host:type_name -> drainless.v1.WaveHost
+	12, // 14: drainless.record.v1.Disk.segments:type_name -> drainless.record.v1.Segment
+	13, // 15: drainless.record.v1.Segment.members:type_name -> drainless.record.v1.Member
+	13, // 16: drainless.record.v1.Segment.retired:type_name -> drainless.record.v1.Member
+	26, // 17: drainless.record.v1.Store.position:type_name -> drainless.v1.StorePosition
+	26, // 18: drainless.record.v1.Store.recovered_position:type_name -> drainless.v1.StorePosition
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_record_record_proto_init() }
@@ -1693,7 +1774,7 @@ func file_internal_controller_record_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_record_record_proto_rawDesc), len(file_internal_controller_record_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
