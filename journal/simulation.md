@@ -109,3 +109,8 @@ two-replica reads, coalesced messages and about 10,000 combined faults each agai
 | 2000001 | `babd35f` | 1,000,000 | 0 | 142 s | `546887663d349ba3` |
 | 3000001 | `babd35f` | 1,000,000 | 0 | 114 s | `8cba3219134a1248` |
 | 4000001 | `9d371d0` | 1,000,000 | 0 | 68 s, on 14 workers | `ed5c4c848c528258` |
+| 5000001 | `ffb9435` | 1,000,000 | 0 | 341 s, on 7 workers | `e584b3a811b479ad` |
+| 6000001 | `ffb9435` | 1,000,000 | 0 | 301 s, on 7 workers | `7b7d0ee95360e491` |
+| 7000001 | `ffb9435` | 1,000,000 | 0 | 189 s, on 8 workers | `a048e2c1102b42ba` |
+
+The range from 5000001 has the same trace hash without `stop_scope`, so only the core's tests cover that field.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Verifies handoff.pml, and that each variant without one rule violates a
-# property. With --large it also runs a search that needs minutes and 7 GiB.
+# property. With --large it also runs a search that needs minutes and 6 GiB.
 set -euo pipefail
 
 if [[ $# -gt 1 || ($# -eq 1 && $1 != --large) ]]; then
