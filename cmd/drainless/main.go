@@ -5,6 +5,7 @@ import (
 	"os"
 
 	"drainless/internal/cli"
+	"drainless/internal/startup"
 )
 
-func main() { os.Exit(cli.Execute(os.Args[1:])) }
+func main() { os.Exit(cli.Execute(os.Args[1:], startup.LimitRuntime())) }

@@ -27,13 +27,16 @@ const (
 // leaderTimeout is how long a command waits while no controller leads.
 const leaderTimeout = 15 * time.Second
 
+// operatorAnnotation marks the commands of newOperatorCommand.
+const operatorAnnotation = "operator"
+
 // operatorFunc is the body of a command that calls the controllers.
 type operatorFunc func(command *cobra.Command, client *apiclient.Client, arguments []string) error
 
 // newOperatorCommand returns a command with the connection flags. The caller
 // adds its own flags, and passes the body to setRun.
 func newOperatorCommand(use, summary string) (command *cobra.Command, setRun func(operatorFunc) *cobra.Command) {
-	command = &cobra.Command{Use: use, Short: summary, Args: checkArguments}
+	command = &cobra.Command{Use: use, Short: summary, Args: checkArguments, Annotations: map[string]string{operatorAnnotation: "true"}}
 	flags := command.Flags()
 	getClusterDirectory := bindClusterDirectoryFlag(flags)
 	controllers := flags.String("controllers", "", "HOST:PORT,... of the controllers (default: $"+controllersVariable+", else the local cluster)")
@@ -64,7 +67,7 @@ func newOperatorCommand(use, summary string) (command *cobra.Command, setRun fun
 			if err != nil {
 				return err
 			}
-			defer client.Close()
+			// The exit of the process closes the connections sooner than client.Close would.
 			ctx := command.Context()
 			if timeout > 0 {
 				var cancel context.CancelFunc

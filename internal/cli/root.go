@@ -9,6 +9,7 @@ import (
 	"os/signal"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -20,6 +21,9 @@ const (
 	exitFailure = 1
 	exitUsage   = 2
 )
+
+// shortCommandDuration is how long an operator command runs before restoreRuntime. Other commands call it first.
+const shortCommandDuration = 250 * time.Millisecond
 
 // usageError marks bad usage or input.
 type usageError struct{ error }
@@ -35,7 +39,8 @@ func formatUsageError(format string, arguments ...any) error {
 
 // Execute runs the command line and returns the exit code. The first SIGINT or
 // SIGTERM cancels the command's context, and a second one ends the process.
-func Execute(arguments []string) int {
+// restoreRuntime is the result of startup.LimitRuntime.
+func Execute(arguments []string, restoreRuntime func()) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
@@ -44,7 +49,14 @@ func Execute(arguments []string) int {
 	registerChoiceCompletions(root)
 	root.SetArgs(arguments)
 	hasRun := false
-	recordRun(root, &hasRun)
+	addRunHook(root, func(command *cobra.Command) {
+		hasRun = true
+		if command.Annotations[operatorAnnotation] != "" {
+			time.AfterFunc(shortCommandDuration, restoreRuntime)
+		} else {
+			restoreRuntime()
+		}
+	})
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return 0
@@ -60,17 +72,17 @@ func Execute(arguments []string) int {
 	return exitFailure
 }
 
-// recordRun sets hasRun when a command's own code starts. Every earlier error
+// addRunHook calls onRun when a command's own code starts. Every earlier error
 // comes from cobra's parsing.
-func recordRun(command *cobra.Command, hasRun *bool) {
+func addRunHook(command *cobra.Command, onRun func(*cobra.Command)) {
 	if run := command.RunE; run != nil {
 		command.RunE = func(command *cobra.Command, arguments []string) error {
-			*hasRun = true
+			onRun(command)
 			return run(command, arguments)
 		}
 	}
 	for _, child := range command.Commands() {
-		recordRun(child, hasRun)
+		addRunHook(child, onRun)
 	}
 }
 
