@@ -57,6 +57,9 @@ type Client struct {
 	// wakeups has one channel for each prober.
 	wakeups    []chan struct{}
 	probeError error
+	// probeConnections is keyed by address. Whoever removes a connection owns it.
+	probeConnections map[string]*grpc.ClientConn
+	hasFoundLeader   bool
 }
 
 // leader is the connection to the leader of one term.
@@ -77,7 +80,10 @@ func New(operatorTransport *transport.Transport, addresses []string) (*Client, e
 	if len(addresses) == 0 {
 		return nil, errors.New("the list of controller addresses is empty")
 	}
-	client := &Client{LeaderTimeout: DefaultLeaderTimeout, transport: operatorTransport, addresses: addresses, leaderFound: make(chan struct{})}
+	client := &Client{
+		LeaderTimeout: DefaultLeaderTimeout, transport: operatorTransport, addresses: addresses,
+		leaderFound: make(chan struct{}), probeConnections: map[string]*grpc.ClientConn{},
+	}
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.OperatorServiceClient = apiv1.NewOperatorServiceClient(invoker{client})
 	for _, address := range addresses {
@@ -215,12 +221,7 @@ func (c *Client) dropLeader(current *leader) {
 
 // runProber asks the controller at address for the leader while calls are pending.
 func (c *Client) runProber(address string, wakeup <-chan struct{}) {
-	var connection *grpc.ClientConn
-	defer func() {
-		if connection != nil {
-			connection.Close()
-		}
-	}()
+	defer c.closeProbeConnection(address)
 	for delay := probeInterval; ; {
 		select {
 		case <-c.ctx.Done():
@@ -236,24 +237,51 @@ func (c *Client) runProber(address string, wakeup <-chan struct{}) {
 			continue
 		}
 		var response *apiv1.GetLeaderResponse
-		var err error
-		if connection == nil {
-			connection, err = c.transport.NewClient([]string{address}, pki.RoleController)
-		}
+		connection, err := c.openProbeConnection(address)
 		if err == nil {
 			ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
 			response, err = apiv1.NewOperatorServiceClient(connection).GetLeader(ctx, &apiv1.GetLeaderRequest{})
 			cancel()
 			if err != nil {
 				// A new connection dials at once, whatever gRPC's backoff would be.
-				connection.Close()
-				connection = nil
+				c.closeProbeConnection(address)
 			}
 		}
 		if !c.applyProbe(address, response, err) {
 			delay = retryInterval
 		}
 	}
+}
+
+func (c *Client) openProbeConnection(address string) (connection *grpc.ClientConn, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.probeConnections[address] == nil {
+		c.probeConnections[address], err = c.transport.NewClient([]string{address}, pki.RoleController)
+	}
+	return c.probeConnections[address], err
+}
+
+func (c *Client) closeProbeConnection(address string) {
+	c.mutex.Lock()
+	connection := c.probeConnections[address]
+	delete(c.probeConnections, address)
+	c.mutex.Unlock()
+	if connection != nil {
+		connection.Close()
+	}
+}
+
+// connectToLeader gives the first leader its prober's connection, which saves a command a TLS handshake.
+// A later leader gets a new one, since the failure may have stalled the prober's too. The caller holds the mutex.
+func (c *Client) connectToLeader(address string) (*grpc.ClientConn, error) {
+	isFirst := !c.hasFoundLeader
+	c.hasFoundLeader = true
+	if connection := c.probeConnections[address]; isFirst && connection != nil {
+		delete(c.probeConnections, address)
+		return connection, nil
+	}
+	return c.transport.NewClient([]string{address}, pki.RoleController)
 }
 
 // applyProbe records one controller's answer, and reports whether a leader is known.
@@ -276,7 +304,7 @@ func (c *Client) applyProbe(address string, response *apiv1.GetLeaderResponse, e
 			// This address works from here, which the advertised one may not.
 			response.Address = address
 		}
-		connection, err := c.transport.NewClient([]string{response.Address}, pki.RoleController)
+		connection, err := c.connectToLeader(response.Address)
 		if err != nil {
 			c.probeError = err
 			break
