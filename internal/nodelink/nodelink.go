@@ -44,6 +44,10 @@ const (
 	// The timeout of a connection's setup doubles from SilenceTimeout up to this
 	// while it expires, so that a node can outwait a controller's backlog.
 	maxConnectTimeout = 20 * time.Second
+
+	// windowBytes is fixed because gRPC sizes a dynamic window with a ping after each
+	// received message, which doubles the packets of a heartbeat. See journal/fleet-scale.md.
+	windowBytes = 1 << 20
 )
 
 var errSilent = fmt.Errorf("the controller sent nothing for %s", SilenceTimeout)
@@ -135,7 +139,8 @@ func GetStamp(ctx context.Context) int64 {
 
 // runConnection reports whether the controller sent anything, and why the stream ended.
 func runConnection[Message, Command any](ctx context.Context, config Config, address string, connectTimeout time.Duration, open Opener[Message, Command], serve func(context.Context, Stream[Message, Command]) error) (bool, error) {
-	connection, err := config.Transport.NewClient([]string{address}, pki.RoleController, config.DialOptions...)
+	options := []grpc.DialOption{grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes)}
+	connection, err := config.Transport.NewClient([]string{address}, pki.RoleController, append(options, config.DialOptions...)...)
 	if err != nil {
 		return false, err
 	}
