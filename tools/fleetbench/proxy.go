@@ -23,20 +23,21 @@ import (
 	"drainless/internal/controller/simhost"
 	"drainless/internal/nodelink"
 	"drainless/internal/pki"
+	"drainless/internal/rawsocket"
 	"drainless/internal/transport"
 )
 
 // One process cannot have a socket for every host, and one World must see every host, since any
 // two may hand off. So proxy processes hold the TLS streams and send the heartbeats, and
-// exchange all other messages with the World over a pipe. An envelope with a node's name opens a
+// exchange all other messages with the World over a socket pair. An envelope with a node's name opens a
 // session, one without a body ends it, and session zero makes every host connect anew.
 const (
 	proxyVariable = "FLEETBENCH_PROXY"
 	// With 10,000, a proxy that is short of CPU falls into a loop of reconnects: see journal/fleet-scale.md.
-	maxHostsPerProxy  = 1250
-	pipeQueueLength   = 1 << 18
-	sessionQueueCount = 256
-	maxBatchLength    = 256
+	maxHostsPerProxy    = 1250
+	envelopeQueueLength = 1 << 18
+	sessionQueueCount   = 256
+	maxBatchLength      = 256
 )
 
 type proxyConfig struct {
@@ -56,19 +57,42 @@ func (s settings) listProxyHosts(proxyIndex int) (hostIndexes []int) {
 	return hostIndexes
 }
 
-// exchangeEnvelopes writes outgoing and passes what it reads to handle in batches, until reader ends.
-func exchangeEnvelopes(reader io.Reader, writer io.Writer, outgoing <-chan *relay.Envelope, handle func([]*relay.Envelope)) error {
+// rawStream does not wake the runtime's monitor thread, which took a fifth of a proxy's CPU time.
+type rawStream struct{ socket *net.UnixConn }
+
+func (s rawStream) Read(destination []byte) (int, error) {
+	received, err := rawsocket.Receive(s.socket, destination, nil)
+	return received.DataBytes, err
+}
+
+func (s rawStream) Write(data []byte) (totalBytes int, err error) {
+	for sentBytes := 0; totalBytes < len(data); totalBytes += sentBytes {
+		if sentBytes, err = rawsocket.Send(s.socket, data[totalBytes:], nil); err != nil {
+			break
+		}
+	}
+	return totalBytes, err
+}
+
+// exchangeEnvelopes writes outgoing and passes what it reads to handle in batches, until the peer closes. It closes socketFile.
+func exchangeEnvelopes(socketFile *os.File, outgoing <-chan *relay.Envelope, handle func([]*relay.Envelope)) error {
+	socket, err := net.FileConn(socketFile)
+	if socketFile.Close(); err != nil {
+		return err
+	}
+	defer socket.Close()
+	stream := rawStream{socket.(*net.UnixConn)}
 	go func() {
-		buffered := bufio.NewWriterSize(writer, 64<<10)
+		buffered := bufio.NewWriterSize(stream, 64<<10)
 		for envelope := range outgoing {
-			// A broken pipe also ends the reading side, and the queue must keep draining.
+			// A failed write also ends the reading side, and the queue must keep draining.
 			if _, _ = protodelim.MarshalTo(buffered, envelope); len(outgoing) == 0 {
 				_ = buffered.Flush()
 			}
 		}
 	}()
 	var batch []*relay.Envelope
-	for buffered := bufio.NewReaderSize(reader, 64<<10); ; {
+	for buffered := bufio.NewReaderSize(stream, 64<<10); ; {
 		envelope := &relay.Envelope{}
 		if err := protodelim.UnmarshalFrom(buffered, envelope); errors.Is(err, io.EOF) {
 			return nil
@@ -90,14 +114,17 @@ type proxyProcess struct {
 
 func startProxy(fleet *simhost.Fleet, config proxyConfig) (*proxyProcess, error) {
 	encoded, _ := json.Marshal(config)
-	p := &proxyProcess{command: exec.Command("/proc/self/exe"), outgoing: make(chan *relay.Envelope, pipeQueueLength)}
+	p := &proxyProcess{command: exec.Command("/proc/self/exe"), outgoing: make(chan *relay.Envelope, envelopeQueueLength)}
 	p.command.Env, p.command.Stderr = append(os.Environ(), proxyVariable+"="+string(encoded), "GOMAXPROCS=1", "GOGC=200"), os.Stderr
-	writer, writerErr := p.command.StdinPipe()
-	reader, readerErr := p.command.StdoutPipe()
-	if err := errors.Join(writerErr, readerErr); err != nil {
-		return nil, err
+	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("socketpair", err)
 	}
+	worldSocket, proxySocket := os.NewFile(uintptr(descriptors[0]), "world"), os.NewFile(uintptr(descriptors[1]), "proxy")
+	defer proxySocket.Close()
+	p.command.Stdin = proxySocket
 	if err := p.command.Start(); err != nil {
+		worldSocket.Close()
 		return nil, err
 	}
 	type session struct {
@@ -126,8 +153,8 @@ func startProxy(fleet *simhost.Fleet, config proxyConfig) (*proxyProcess, error)
 		}
 	}
 	go func() {
-		// Its hosts disconnect if the pipe fails, which fails the run.
-		_ = exchangeEnvelopes(reader, writer, p.outgoing, func(batch []*relay.Envelope) {
+		// Its hosts disconnect if the socket fails, which fails the run.
+		_ = exchangeEnvelopes(worldSocket, p.outgoing, func(batch []*relay.Envelope) {
 			fleet.Update(func(world *simhost.World) {
 				for _, envelope := range batch {
 					handle(world, envelope)
@@ -181,7 +208,7 @@ func runProxy(encodedConfig string) error {
 			return dialer.DialContext(ctx, "tcp", address)
 		}),
 	}
-	p := &proxy{started: make(chan struct{}), outgoing: make(chan *relay.Envelope, pipeQueueLength)}
+	p := &proxy{started: make(chan struct{}), outgoing: make(chan *relay.Envelope, envelopeQueueLength)}
 	for _, index := range config.HostIndexes {
 		name := formatHostName(index)
 		credentials, err := issueCredentials(config.AuthorityDirectory, config.CredentialsDirectory, pki.RoleHost, name)
@@ -196,7 +223,7 @@ func runProxy(encodedConfig string) error {
 			})
 		}()
 	}
-	return exchangeEnvelopes(os.Stdin, os.Stdout, p.outgoing, p.deliverEnvelopes)
+	return exchangeEnvelopes(os.Stdin, p.outgoing, p.deliverEnvelopes)
 }
 
 func (p *proxy) deliverEnvelopes(batch []*relay.Envelope) {
