@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/handoff"
@@ -48,7 +47,7 @@ func (a *agent) serveController(ctx context.Context, link nodelink.HostStream) e
 			a.handleCommand(session, command)
 		}
 	}()
-	heartbeat := time.NewTicker(nodelink.HeartbeatInterval)
+	heartbeat := nodelink.NewHeartbeatTimer()
 	defer heartbeat.Stop()
 	for undeferredCount := 0; ; {
 		if err := link.Send(message); err != nil {
@@ -57,6 +56,7 @@ func (a *agent) serveController(ctx context.Context, link nodelink.HostStream) e
 		select {
 		case message = <-session.queue:
 		case <-heartbeat.C:
+			heartbeat.ScheduleNext()
 			message = &apiv1.HostMessage{Body: &apiv1.HostMessage_Heartbeat{Heartbeat: &apiv1.HostHeartbeat{}}}
 		case <-ctx.Done():
 			return context.Cause(ctx)

@@ -12,7 +12,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
@@ -270,21 +269,25 @@ func (p *proxy) serveStream(ctx context.Context, name string, stream nodelink.Ho
 	}()
 	heartbeat := &apiv1.HostMessage{Body: &apiv1.HostMessage_Heartbeat{Heartbeat: &apiv1.HostHeartbeat{}}}
 	// Heartbeats start after the first message, which is the Hello.
-	var heartbeats <-chan time.Time
-	for ctx.Err() == nil {
-		message := heartbeat
-		select {
-		case <-ctx.Done():
-			continue
-		case <-heartbeats:
-		case message = <-session.messages:
-		}
+	var message *apiv1.HostMessage
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case message = <-session.messages:
+	}
+	heartbeats := nodelink.NewHeartbeatTimer()
+	defer heartbeats.Stop()
+	for {
 		if err := stream.Send(message); err != nil {
 			return err
 		}
-		if heartbeats == nil {
-			heartbeats = time.Tick(nodelink.HeartbeatInterval)
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-heartbeats.C:
+			heartbeats.ScheduleNext()
+			message = heartbeat
+		case message = <-session.messages:
 		}
 	}
-	return ctx.Err()
 }

@@ -107,13 +107,14 @@ func serveStream[Message, Command any](ctx context.Context, f *Fleet, simulated 
 			f.Update(func(*World) { simulated.HandleCommand(link, command) })
 		}
 	}()
-	heartbeats := time.NewTicker(nodelink.HeartbeatInterval)
+	heartbeats := nodelink.NewHeartbeatTimer()
 	defer heartbeats.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-heartbeats.C:
+			heartbeats.ScheduleNext()
 			if err := sendHeartbeat(); err != nil {
 				return err
 			}
