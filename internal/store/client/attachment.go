@@ -259,6 +259,9 @@ func (a *Attachment) Close() {
 		a.client.closeLane(l)
 	}
 	a.lanes = nil
+	for index := range a.segments {
+		a.segments[index].context.Retire()
+	}
 	a.client.removeAttachment(a)
 }
 

@@ -3,8 +3,10 @@ package client
 import (
 	"encoding/binary"
 	"fmt"
+	"runtime"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 
@@ -103,6 +105,27 @@ func newWrites(count int, blockCount uint32) []*vdisk.Request {
 		requests[index] = &vdisk.Request{Operation: vdisk.OperationWrite, BlockCount: blockCount, Data: data}
 	}
 	return requests
+}
+
+func TestConnectionDoesNotKeepTheContextsOfClosedAttachments(t *testing.T) {
+	h := newHarness(t)
+	h.attach(newTestConfig(1, 1, 1)) // It keeps the links open.
+	var encoder wire.Encoder
+	var contexts []weak.Pointer[wire.Context]
+	for grantNumber := range uint32(100) {
+		a := h.attach(newTestConfig(2, 1+grantNumber, 1))
+		h.start(a)
+		fence := &h.links[0].endpoint.Collect(h.batch)[0]
+		encoder.Encode(fence)
+		contexts = append(contexts, weak.Make(fence.Context))
+		a.Close()
+	}
+	runtime.GC()
+	for index, context := range contexts[:90] {
+		require.Nil(t, context.Value(), "context %d", index)
+	}
+	runtime.KeepAlive(&encoder)
+	runtime.KeepAlive(h)
 }
 
 func TestFencesOfEverySegmentGoAheadOfAnotherDisksData(t *testing.T) {

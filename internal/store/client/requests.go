@@ -60,6 +60,7 @@ func (a *Attachment) retryDeferred() {
 // initializeRequest overwrites message with the fields that every request has.
 func (a *Attachment) initializeRequest(message *wire.Message, kind wire.Kind, seg *segment, slot int, seal wire.Seal) {
 	if seg.context == nil || seg.context.Seal != seal {
+		seg.context.Retire()
 		seg.context = &wire.Context{Grant: a.config.Grant, Config: seg.token, Seal: seal}
 	}
 	*message = wire.Message{

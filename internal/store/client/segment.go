@@ -70,6 +70,7 @@ func (a *Attachment) installConfig(config *vdisk.SegmentConfig, token []byte) (i
 		a.session.forgetReplies(seg)
 	}
 	previousMembers := seg.members
+	seg.context.Retire()
 	*seg = segment{index: int(config.Index), version: config.Version, blockCount: wire.GetSegmentBlocks(config), token: slices.Clone(token)}
 	for slot, configured := range config.Members {
 		seg.members[slot] = member{lane: a.acquireLane(configured), incarnation: configured.Incarnation}

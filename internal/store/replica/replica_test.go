@@ -91,7 +91,7 @@ func exchangeRequest(t testing.TB, c *Connection, request wire.Message) wire.Mes
 func TestInvalidRequestsAreDeniedAndChangeNothing(t *testing.T) {
 	withContext := func(modify func(*wire.Context)) func(*wire.Message) {
 		return func(m *wire.Message) {
-			m.Context = new(*testContext)
+			m.Context = &wire.Context{Grant: testContext.Grant, Config: testContext.Config, Seal: testContext.Seal}
 			modify(m.Context)
 		}
 	}

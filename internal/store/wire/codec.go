@@ -62,7 +62,8 @@ type Encoder struct {
 	coder    Coder
 	slots    map[*Context]uint32
 	contexts []*Context
-	nextSlot uint32
+	// nextSlot is the first candidate for reuse.
+	nextSlot int
 }
 
 // Encode returns a frame's kind byte and the two parts of its payload. header is
@@ -100,16 +101,26 @@ func (e *Encoder) encodeContext(context *Context) sections {
 	if e.slots == nil {
 		e.slots = map[*Context]uint32{}
 	}
-	slot := e.nextSlot
-	e.nextSlot = (slot + 1) % contextSlotCount
-	if int(slot) == len(e.contexts) {
-		e.contexts = append(e.contexts, nil)
-	}
+	slot := uint32(e.allocateSlot())
 	delete(e.slots, e.contexts[slot])
 	e.slots[context], e.contexts[slot] = slot, context
 	CodeUint32(&e.coder, &slot)
 	context.code(&e.coder)
 	return sectionContextSlot | sectionContext
+}
+
+// allocateSlot grows the table only if none of its contexts is retired, so its size follows
+// the attached segments and not the past handoffs. A full table reuses its slots in turn.
+func (e *Encoder) allocateSlot() int {
+	for range e.contexts {
+		slot := e.nextSlot
+		e.nextSlot = (slot + 1) % len(e.contexts)
+		if len(e.contexts) == contextSlotCount || e.contexts[slot].isRetired.Load() {
+			return slot
+		}
+	}
+	e.contexts = append(e.contexts, nil)
+	return len(e.contexts) - 1
 }
 
 func (e *Encoder) encodeBlocks(m *Message) {

@@ -88,6 +88,31 @@ func TestContextIsSentOncePerConnectionUntilItsSlotIsReused(t *testing.T) {
 	require.Len(t, encoder.slots, contextSlotCount)
 }
 
+func TestRetiredContextFreesItsSlot(t *testing.T) {
+	var encoder Encoder
+	var decoder Decoder
+	transmit := func(context *Context) (frameBytes int) {
+		var decoded Message
+		kind, payload := encodeFrame(&encoder, &Message{Kind: KindFence, Context: context})
+		require.NoError(t, decoder.Decode(kind, payload, &decoded))
+		require.Equal(t, context.Seal, decoded.Context.Seal)
+		return len(payload)
+	}
+	active := &Context{Grant: make([]byte, 500)}
+	transmit(active)
+	var retired []*Context
+	for index := range 100 {
+		retired = append(retired, &Context{Seal: Seal{Epoch: vdisk.Epoch(1 + index)}})
+		transmit(retired[index])
+		retired[index].Retire()
+	}
+	// A queued message can outlive its attachment.
+	transmit(retired[0])
+	require.Less(t, transmit(active), 120)
+	require.Len(t, encoder.slots, 2)
+	require.Len(t, decoder.contexts, 2)
+}
+
 func TestDecoderRefusesMalformedFrames(t *testing.T) {
 	var encoder Encoder
 	write := newSampleMessages()[0]

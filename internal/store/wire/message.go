@@ -8,6 +8,7 @@ package wire
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"drainless/internal/buffer"
@@ -143,14 +144,24 @@ func (p Position) IsAfter(other Position) bool {
 	return p.Incarnation != other.Incarnation || p.Boot > other.Boot || (p.Boot == other.Boot && p.Log > other.Log)
 }
 
-// Context is the part of a request that rarely changes. It is immutable, and
-// the codec sends each Context once per connection.
+// Context is the part of a request that rarely changes. Its exported fields are
+// immutable, and the codec sends each Context once per connection.
 type Context struct {
 	// Grant is the host's token. It is empty between replicas.
 	Grant []byte
 	// Config is the token of the segment's configuration.
 	Config []byte
 	Seal   Seal
+
+	isRetired atomic.Bool
+}
+
+// Retire lets every Encoder reuse the context's slot, which frees it on both sides of the
+// connection. A later message with it is still correct, but may repeat its definition. x may be nil.
+func (x *Context) Retire() {
+	if x != nil {
+		x.isRetired.Store(true)
+	}
 }
 
 // Message is a request or a reply. A Message owns one reference to Data and to
