@@ -18,12 +18,25 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 
 	"drainless/internal/pki"
 	"drainless/internal/transport"
 )
+
+// With etcd's defaults of 64 MB, 5 and 10,000, the write-ahead log grows for about 200,000
+// attempts. With these it has its final size after 5,000. etcd deletes only the segments
+// before its last snapshot, and a follower catches up from entries in memory, not from them.
+const (
+	walSegmentBytes    = 4 << 20
+	walSegmentCount    = 2
+	entriesPerSnapshot = 1000
+)
+
+// etcd has no setting of this per member.
+func init() { wal.SegmentSizeBytes = walSegmentBytes }
 
 // MemberConfig describes an embedded etcd member.
 type MemberConfig struct {
@@ -179,6 +192,7 @@ func newEtcdConfig(config MemberConfig, peerAddresses map[string]string) *embed.
 	// ReplaceMember changes only a member that is down, which is always safe.
 	c.StrictReconfigCheck = false
 	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModePeriodic, "2m"
+	c.MaxWalFiles, c.SnapshotCount = walSegmentCount, entriesPerSnapshot
 	c.QuotaBackendBytes = 8 << 30
 	return c
 }
