@@ -43,7 +43,8 @@ type daemon struct {
 	member  *etcdstore.Member
 	service *leader.Service
 	// elected is set for a whole term, and so before service.Current.
-	elected atomic.Pointer[leader.Leader]
+	elected         atomic.Pointer[leader.Leader]
+	attemptObserver *metrics.AttemptObserver
 }
 
 // Run serves until ctx ends, and then returns nil.
@@ -62,7 +63,7 @@ func Run(ctx context.Context, config Config) error {
 	defer listener.Close()
 	config.Advertise = cmp.Or(config.Advertise, listener.Addr().String())
 
-	d := &daemon{config: config, signer: signer}
+	d := &daemon{config: config, signer: signer, attemptObserver: metrics.NewAttemptObserver()}
 	if err = d.serve(ctx, listener); ctx.Err() != nil {
 		return nil
 	}
@@ -153,7 +154,7 @@ func (d *daemon) runTerms(ctx context.Context, election *etcdstore.Election) err
 			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 			Signer: d.signer, Verifier: config.Credentials.GrantVerifier(), ValidateSpec: monitors.ValidateSpec, Logger: config.Logger,
 			StoreDeadAfter: config.StoreDeadAfter, MaxRebuilds: config.MaxRebuilds, MigrationHistory: config.MigrationHistory,
-			MaxMigrations: config.MaxMigrations, AttemptTimeout: config.AttemptTimeout,
+			MaxMigrations: config.MaxMigrations, AttemptTimeout: config.AttemptTimeout, OnAttemptEnded: d.attemptObserver.ObserveFinalAttempt,
 		}, records, func() {
 			config.Logger.Info("this controller is the leader", "term", term.Number, "records", recordCount, "indexing", time.Since(startTime))
 			d.service.Current.Store(current)
@@ -196,7 +197,7 @@ func (d *daemon) ReplaceMember(ctx context.Context, _ *relay.ReplaceMemberReques
 }
 
 func (d *daemon) registerTelemetry() {
-	d.config.Telemetry.Register(metrics.NewCollector(d.service.Current.Load))
+	d.config.Telemetry.Register(metrics.NewCollector(d.service.Current.Load, d.attemptObserver))
 	d.config.Telemetry.SetReadinessCheck(func() error {
 		if _, isLive, _ := d.service.Election.GetLeader(); !isLive {
 			return errors.New("this controller knows no live leader")

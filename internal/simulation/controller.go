@@ -78,7 +78,7 @@ func (c *controller) start() {
 	leader, err := core.New(core.Config{
 		Sink: c, Random: c.Random, Signer: storetest.Sign, Verifier: storetest.Verify,
 		ValidateSpec: func(*apiv1.VmSpec) error { return nil }, Logger: slog.New(slog.DiscardHandler),
-		StoreDeadAfter: storeDeadAfter, MaxRebuilds: 4, MigrationHistory: 4,
+		StoreDeadAfter: storeDeadAfter, MaxRebuilds: 4, MigrationHistory: 6, ArchiveSize: 1,
 	}, records, c.getWallTime())
 	if !c.checkError("load the controller's records", err) {
 		return

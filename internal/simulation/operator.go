@@ -153,10 +153,11 @@ func (w *world) isMigratable() bool {
 
 // resolveDoubt restarts an unresolvable VM, and sometimes one that is only in doubt.
 func (w *world) resolveDoubt(migrationID uint64) {
-	migration, err := w.controller.core.GetMigration(&apiv1.GetMigrationRequest{Id: migrationID})
+	query, err := w.controller.core.GetMigration(&apiv1.GetMigrationRequest{Id: migrationID})
 	if !w.checkError("get the migration", err) {
 		return
 	}
+	migration, _, _ := query.Poll() // An open attempt is not archived.
 	isUnresolvable := migration.State == apiv1.MigrationState_MIGRATION_STATE_UNRESOLVABLE
 	if isUnresolvable && w.DrawChance(0.3) || !w.faults.isSettling && w.DrawChance(0.02) && w.permitGuestLoss() {
 		w.callAPI("resolve the migration", func(leader *core.Core) error {

@@ -50,6 +50,7 @@ func (c *Core) MigrateVM(request *apiv1.MigrateVmRequest) (Query[*apiv1.MigrateV
 		c.save(v.Vm)
 		return nil
 	})
+	var archives []*record.Archive
 	poll := func() (*apiv1.MigrateVmResponse, bool, error) {
 		v := c.vms[vmID]
 		if v == nil {
@@ -60,13 +61,21 @@ func (c *Core) MigrateVM(request *apiv1.MigrateVmRequest) (Query[*apiv1.MigrateV
 		if request.Wait && (isOpen || v.Move.GetRequestId() == requestID) && !isUnresolvable {
 			return nil, false, nil
 		}
-		response := &apiv1.MigrateVmResponse{Vm: c.buildVMView(v), Attempts: c.listRequestAttempts(requestID)}
-		if request.Wait && !slices.ContainsFunc(response.Attempts, func(m *apiv1.Migration) bool { return m.State == migrationCompleted }) {
-			return nil, true, status.Errorf(codes.Aborted, "VM %q did not move: %s", request.Name, cmp.Or(response.Vm.Reason, "the request was cancelled"))
-		}
-		return response, true, nil
+		requestHash := record.HashRequestID(requestID)
+		archives = c.selectArchives(func(archive *record.Archive) bool { return archive.HasFilterHash(requestHash) })
+		return &apiv1.MigrateVmResponse{Vm: c.buildVMView(v), Attempts: c.listRequestAttempts(requestID)}, true, nil
 	}
-	return Query[*apiv1.MigrateVmResponse]{Topics: []Topic{{vmID: vmID}}, Poll: poll}, err
+	addArchived := func(response *apiv1.MigrateVmResponse, readArchive ArchiveReader) (_ *apiv1.MigrateVmResponse, err error) {
+		scan := historyScan{maxSequence: math.MaxUint64, maxCount: math.MaxInt, matches: func(m *apiv1.Migration) bool { return m.RequestId == requestID }}
+		if response.Attempts, err = scan.mergeArchives(response.Attempts, archives, readArchive); err != nil {
+			return nil, err
+		}
+		if request.Wait && !slices.ContainsFunc(response.Attempts, func(m *apiv1.Migration) bool { return m.State == migrationCompleted }) {
+			return nil, status.Errorf(codes.Aborted, "VM %q did not move: %s", request.Name, cmp.Or(response.Vm.Reason, "the request was cancelled"))
+		}
+		return response, nil
+	}
+	return Query[*apiv1.MigrateVmResponse]{Topics: []Topic{{vmID: vmID}}, Poll: poll, AddArchived: addArchived}, err
 }
 
 func (c *Core) checkMove(v *vm, request *apiv1.MigrateVmRequest) error {
@@ -85,11 +94,11 @@ func (c *Core) checkMove(v *vm, request *apiv1.MigrateVmRequest) error {
 	return c.checkPlacement(v, request.Destination)
 }
 
-// listRequestAttempts scans the history back to the time of the request.
+// listRequestAttempts scans the resident attempts back to the time of the request.
 func (c *Core) listRequestAttempts(requestID uint64) []*apiv1.Migration {
 	var views []*apiv1.Migration
 	requestUnixNs := c.requests.byID[requestID].GetCreateUnixNs()
-	c.attemptHistory.Reverse(func(_ uint64, a *attempt) bool {
+	c.residentAttempts.Reverse(func(_ uint64, a *attempt) bool {
 		if a.RequestId == requestID {
 			views = append(views, c.buildMigrationView(a))
 			return a.AttemptNumber > 1
@@ -100,34 +109,48 @@ func (c *Core) listRequestAttempts(requestID uint64) []*apiv1.Migration {
 	return views
 }
 
-func (c *Core) findAttempt(id uint64) (*attempt, error) {
-	a := c.attempts[id]
-	if a == nil {
-		return nil, status.Errorf(codes.NotFound, "migration %s does not exist", formatID(id))
-	}
-	return a, nil
+func newMissingMigrationError(id uint64) error {
+	return status.Errorf(codes.NotFound, "migration %s does not exist", formatID(id))
+}
+
+func newEndedMigrationError(id uint64) error {
+	return newStateError("migration %s has already ended", formatID(id))
 }
 
 // GetMigration implements the operator API.
-func (c *Core) GetMigration(request *apiv1.GetMigrationRequest) (*apiv1.Migration, error) {
-	a, err := c.findAttempt(request.Id)
-	if err != nil {
-		return nil, err
+func (c *Core) GetMigration(request *apiv1.GetMigrationRequest) (query Query[*apiv1.Migration], err error) {
+	if a := c.attempts[request.Id]; a != nil {
+		return NewReadyQuery(c.buildMigrationView(a)), nil
 	}
-	return c.buildMigrationView(a), nil
+	archive := c.findArchive(request.Id)
+	if archive == nil {
+		return query, newMissingMigrationError(request.Id)
+	}
+	query = NewReadyQuery[*apiv1.Migration](nil)
+	query.AddArchived = func(_ *apiv1.Migration, readArchive ArchiveReader) (*apiv1.Migration, error) {
+		migrations, err := readArchive(archive)
+		if index := slices.IndexFunc(migrations, func(m *apiv1.Migration) bool { return m.Id == request.Id }); index >= 0 {
+			return migrations[index], nil
+		}
+		return nil, cmp.Or(err, newMissingMigrationError(request.Id))
+	}
+	return query, nil
 }
 
 // CancelMigration implements the operator API.
 func (c *Core) CancelMigration(request *apiv1.CancelMigrationRequest) (query Query[*apiv1.Migration], err error) {
-	a, err := c.findAttempt(request.Id)
-	if err != nil {
+	a := c.attempts[request.Id]
+	if a == nil {
+		if query, err = c.GetMigration(&apiv1.GetMigrationRequest{Id: request.Id}); err == nil {
+			// For an archived attempt, only the repetition of an applied request succeeds.
+			_, err = c.applyOnce(request.RequestId, func() (uint64, error) { return 0, newEndedMigrationError(request.Id) })
+		}
 		return query, err
 	}
 	_, err = c.applyOnce(request.RequestId, func() (uint64, error) {
-		v := c.vms[a.VmId]
-		hasRetries := v != nil && v.Move != nil && v.Move.RequestId == a.RequestId
+		v, hasRetries := c.vms[a.VmId], c.hasRetries(a)
 		if isFinal(a.State) && !hasRetries {
-			return 0, newStateError("migration %s has already ended", formatID(a.Id))
+			return 0, newEndedMigrationError(a.Id)
 		}
 		if hasRetries {
 			v.Move = nil
@@ -148,12 +171,14 @@ func (c *Core) CancelMigration(request *apiv1.CancelMigrationRequest) (query Que
 // ResolveMigration implements the operator API.
 func (c *Core) ResolveMigration(request *apiv1.ResolveMigrationRequest) (Query[*apiv1.Vm], error) {
 	vmID, err := c.applyOnce(request.RequestId, func() (uint64, error) {
-		a, err := c.findAttempt(request.Id)
+		a := c.attempts[request.Id]
 		switch {
-		case err != nil:
-			return 0, err
+		case a == nil && c.findArchive(request.Id) == nil:
+			return 0, newMissingMigrationError(request.Id)
 		case !request.Restart:
 			return 0, newInvalidError("restart must be true: resolving discards the guest's memory and its pending requests")
+		case a == nil:
+			return 0, newStateError("migration %s is not in doubt: it has ended", formatID(request.Id))
 		case !a.isInDoubt():
 			return 0, newStateError("migration %s is not in doubt: its state is %s", formatID(a.Id), a.State)
 		}
@@ -171,45 +196,99 @@ func (c *Core) ResolveMigration(request *apiv1.ResolveMigrationRequest) (Query[*
 }
 
 // ListMigrations implements the operator API.
-func (c *Core) ListMigrations(request *apiv1.ListMigrationsRequest) (*apiv1.ListMigrationsResponse, error) {
-	pageSize, err := getPageSize(request.Page)
+func (c *Core) ListMigrations(request *apiv1.ListMigrationsRequest) (query Query[*apiv1.ListMigrationsResponse], err error) {
+	scan, err := newPageScan(request)
 	if err != nil {
-		return nil, err
+		return query, err
 	}
-	index := &c.attemptHistory
-	if request.OnlyOpen || len(request.States) > 0 && !slices.ContainsFunc(request.States, isFinal) {
-		index = &c.openAttempts
+	index := &c.openAttempts
+	var archives []*record.Archive
+	if !request.OnlyOpen && (len(request.States) == 0 || slices.ContainsFunc(request.States, isFinal)) {
+		index = &c.residentAttempts
+		archives = filterArchives(c.selectArchives(func(archive *record.Archive) bool {
+			return scan.overlapsRange(archive.FirstSequence, archive.LastSequence)
+		}), request)
 	}
-	scan, firstSequence := index.Ascend, request.AfterSequence
-	if request.NewestFirst {
-		scan, firstSequence = index.Descend, math.MaxUint64
+	iterate, startSequence := index.Ascend, scan.minSequence
+	if scan.isDescending {
+		iterate, startSequence = index.Descend, scan.maxSequence
 	}
-	if token := request.Page.GetToken(); token != "" {
-		if firstSequence, err = strconv.ParseUint(token, 10, 64); err != nil {
-			return nil, newInvalidError("page token %.100q is not from a list of migrations", token)
-		}
-	}
-	response := &apiv1.ListMigrationsResponse{}
-	scan(firstSequence, func(sequence uint64, a *attempt) bool {
-		switch {
-		case !matchesFilter(a, request):
-			return sequence >= request.AfterSequence
-		case len(response.Migrations) == pageSize:
-			response.NextPageToken = strconv.FormatUint(sequence, 10)
+	var views []*apiv1.Migration
+	iterate(startSequence, func(sequence uint64, a *attempt) bool {
+		if !scan.overlapsRange(sequence, sequence) {
 			return false
 		}
-		response.Migrations = append(response.Migrations, c.buildMigrationView(a))
-		return true
+		if scan.matches(a.Migration) {
+			views = append(views, c.buildMigrationView(a))
+		}
+		return len(views) < scan.maxCount
 	})
-	return response, nil
+	query = NewReadyQuery(&apiv1.ListMigrationsResponse{Migrations: views})
+	query.AddArchived = func(response *apiv1.ListMigrationsResponse, readArchive ArchiveReader) (_ *apiv1.ListMigrationsResponse, err error) {
+		if response.Migrations, err = scan.mergeArchives(response.Migrations, archives, readArchive); err != nil {
+			return nil, err
+		}
+		if pageSize := scan.maxCount - 1; len(response.Migrations) > pageSize {
+			response.NextPageToken = strconv.FormatUint(response.Migrations[pageSize].Sequence, 10)
+			response.Migrations = response.Migrations[:pageSize]
+		}
+		return response, nil
+	}
+	return query, nil
 }
 
-func matchesFilter(a *attempt, filter *apiv1.ListMigrationsRequest) bool {
-	return a.Sequence > filter.AfterSequence &&
-		(filter.VmName == "" || a.VmName == filter.VmName) &&
-		(filter.Host == "" || a.Source == filter.Host || a.Destination == filter.Host) &&
-		(filter.DrainId == 0 || a.DrainId == filter.DrainId) &&
-		(len(filter.States) == 0 || slices.Contains(filter.States, a.State))
+// newPageScan selects the attempts of the requested page, and the first one of the next page.
+func newPageScan(request *apiv1.ListMigrationsRequest) (historyScan, error) {
+	pageSize, err := getPageSize(request.Page)
+	scan := historyScan{
+		minSequence: request.AfterSequence, maxSequence: math.MaxUint64, isDescending: request.NewestFirst, maxCount: pageSize + 1,
+		matches: func(m *apiv1.Migration) bool { return matchesFilter(m, request) },
+	}
+	token := request.Page.GetToken()
+	if err != nil || token == "" {
+		return scan, err
+	}
+	switch startSequence, err := strconv.ParseUint(token, 10, 64); {
+	case err != nil:
+		return scan, newInvalidError("page token %.100q is not from a list of migrations", token)
+	case scan.isDescending:
+		scan.maxSequence = startSequence
+	default:
+		scan.minSequence = startSequence
+	}
+	return scan, nil
+}
+
+func matchesFilter(m *apiv1.Migration, filter *apiv1.ListMigrationsRequest) bool {
+	return m.Sequence > filter.AfterSequence &&
+		(filter.VmName == "" || m.VmName == filter.VmName) &&
+		(filter.Host == "" || m.Source == filter.Host || m.Destination == filter.Host) &&
+		(filter.DrainId == 0 || m.DrainId == filter.DrainId) &&
+		(len(filter.States) == 0 || slices.Contains(filter.States, m.State))
+}
+
+// filterArchives removes, in place, the archives whose hashes show that no attempt in them matches filter.
+func filterArchives(archives []*record.Archive, filter *apiv1.ListMigrationsRequest) []*record.Archive {
+	requireAnyHash := func(hashes ...uint32) {
+		archives = slices.DeleteFunc(archives, func(archive *record.Archive) bool { return !slices.ContainsFunc(hashes, archive.HasFilterHash) })
+	}
+	if filter.VmName != "" {
+		requireAnyHash(record.HashVMName(filter.VmName))
+	}
+	if filter.Host != "" {
+		requireAnyHash(record.HashHostName(filter.Host))
+	}
+	if filter.DrainId != 0 {
+		requireAnyHash(record.HashDrainID(filter.DrainId))
+	}
+	if len(filter.States) > 0 {
+		var stateHashes []uint32
+		for _, state := range filter.States {
+			stateHashes = append(stateHashes, record.HashState(state))
+		}
+		requireAnyHash(stateHashes...)
+	}
+	return archives
 }
 
 func (c *Core) buildMigrationView(a *attempt) *apiv1.Migration {

@@ -45,6 +45,8 @@ type attempt struct {
 	// wave is nil unless the attempt is open and belongs to one.
 	wave *wave
 	slot slotState
+	// isReopened is set if the attempt has been final before.
+	isReopened bool
 }
 
 func isFinal(state apiv1.MigrationState) bool { return state >= migrationCompleted }
@@ -56,7 +58,7 @@ func (a *attempt) isInDoubt() bool {
 func (c *Core) addAttempt(stored *record.Attempt) *attempt {
 	a := &attempt{Migration: stored.Migration, stored: stored}
 	c.attempts[a.Id] = a
-	c.attemptHistory.Load(a.Sequence, a)
+	c.residentAttempts.Load(a.Sequence, a)
 	c.lastSequence = max(c.lastSequence, a.Sequence)
 	if !isFinal(a.State) {
 		c.openAttempt(c.vms[a.VmId], a)
@@ -94,24 +96,8 @@ func (c *Core) createAttempt(v *vm, migration *apiv1.Migration) *attempt {
 	a := c.addAttempt(&record.Attempt{Migration: migration, SourceBootId: v.Owner.BootId})
 	c.save(a.stored)
 	c.evictAttempts()
+	c.archiveAttempts()
 	return a
-}
-
-// evictAttempts deletes the oldest final attempts, a few for each new one.
-func (c *Core) evictAttempts() {
-	excessCount := min(c.attemptHistory.Len()-c.openAttempts.Len()-c.config.MigrationHistory, 4)
-	var evicted []*attempt
-	c.attemptHistory.Scan(func(_ uint64, a *attempt) bool {
-		if len(evicted) < excessCount && isFinal(a.State) {
-			evicted = append(evicted, a)
-		}
-		return len(evicted) < excessCount
-	})
-	for _, a := range evicted {
-		delete(c.attempts, a.Id)
-		c.attemptHistory.Delete(a.Sequence)
-		c.deleteRecord(a.stored)
-	}
 }
 
 // advanceMove starts the next attempt of an operator's request to move the VM.
@@ -151,6 +137,7 @@ func (c *Core) handleUnexpectedAttempt(v *vm, source *host, report *apiv1.CopyRe
 	a := c.attempts[report.OutgoingAttemptId]
 	switch {
 	case a != nil && (a.Result != nil || a.VmId != v.Spec.Id):
+	case a == nil && c.findArchive(report.OutgoingAttemptId) != nil:
 	case report.State != copyReleased:
 		c.requireCancellation(v, source, report.OutgoingAttemptId)
 	case a == nil:
@@ -158,7 +145,7 @@ func (c *Core) handleUnexpectedAttempt(v *vm, source *host, report *apiv1.CopyRe
 		c.createAttempt(v, &apiv1.Migration{Id: report.OutgoingAttemptId, GrantNumber: report.GrantNumber + 1})
 	default:
 		testhook.MarkBranch("controller.reopened_attempt")
-		a.State, a.EndUnixNs, a.Reason = migrationInDoubt, 0, ""
+		a.State, a.EndUnixNs, a.Reason, a.isReopened = migrationInDoubt, 0, "", true
 		c.openAttempt(v, a)
 		c.save(a.stored)
 	}
@@ -336,6 +323,9 @@ func (c *Core) closeAttempt(v *vm, a *attempt, state apiv1.MigrationState, reaso
 	v.HasUnconfirmedCopy = v.HasUnconfirmedCopy || a.source.IsConfirmedDown || a.destination != nil && a.destination.IsConfirmedDown
 	c.save(a.stored)
 	c.save(v.Vm)
+	if c.config.OnAttemptEnded != nil && !a.isReopened {
+		c.endedAttempts = append(c.endedAttempts, proto.CloneOf(a.Migration))
+	}
 	if a.Result != nil {
 		c.acknowledgeResult(a.source, a.Result)
 	}

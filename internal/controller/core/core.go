@@ -71,10 +71,14 @@ type Config struct {
 	// ValidateSpec checks the part of a VM's definition that depends on its VMM.
 	ValidateSpec func(*apiv1.VmSpec) error
 	Logger       *slog.Logger
+	// OnAttemptEnded, if not nil, gets a copy of each attempt after the Sink.Write that makes it final.
+	OnAttemptEnded func(*apiv1.Migration)
 
 	StoreDeadAfter   time.Duration
 	MaxRebuilds      int
 	MigrationHistory int
+	// ArchiveSize is the number of attempts in an archive. Zero selects defaultArchiveSize.
+	ArchiveSize int
 	// MaxMigrations bounds the open attempts of all drains and waves together. Zero is no limit.
 	MaxMigrations int
 	// AttemptTimeout frees an attempt's slot, and cancels it if it has not reached its pause. Zero is no timeout.
@@ -97,11 +101,15 @@ type Core struct {
 	stores      btree.Map[string, *store]
 	waves       btree.Map[uint64, *wave]
 	controllers btree.Map[string, *record.Controller]
-	attempts    map[uint64]*attempt
+	// attempts has the resident attempts by id; see history.go.
+	attempts map[uint64]*attempt
 	// Both are keyed by sequence.
-	attemptHistory, openAttempts btree.Map[uint64, *attempt]
-	requests                     boundedSet[*record.Request]
-	tombstones                   boundedSet[*record.Tombstone]
+	residentAttempts, openAttempts btree.Map[uint64, *attempt]
+	requests                       boundedSet[*record.Request]
+	tombstones                     boundedSet[*record.Tombstone]
+	// archives is keyed by last sequence.
+	archives             btree.Map[uint64, *record.Archive]
+	archivedAttemptCount int
 
 	groups map[string]*group
 	// fleetLimitedWaves wait for Config.MaxMigrations.
@@ -125,6 +133,7 @@ type Core struct {
 	savedRecords   []record.Record
 	deletedRecords []record.Record
 	commands       []command
+	endedAttempts  []*apiv1.Migration
 
 	lastTimerNumber, lastCommandID, lastSequence uint64
 	// isWarm is set once nearly all nodes have reported, or warmupTimeout has passed.
@@ -297,6 +306,10 @@ func (c *Core) endGroup() {
 	}
 	clear(c.commands)
 	c.commands = c.commands[:0]
+	for _, migration := range c.endedAttempts {
+		c.config.OnAttemptEnded(migration)
+	}
+	c.endedAttempts = nil
 }
 
 // newID returns a random id that is not zero.

@@ -30,6 +30,7 @@ const (
 	tickInterval   = 20 * time.Millisecond
 	reconnectDelay = 100 * time.Millisecond
 	storeDeadAfter = 10 * time.Second
+	archiveSize    = 4
 	waitTimeout    = 3 * time.Minute
 )
 
@@ -41,8 +42,9 @@ type cluster struct {
 	hosts  []*simhost.Host
 	stores []*simhost.Store
 	// etcd has the committed records.
-	etcd       map[string][]byte
-	writeCount int
+	etcd             map[string][]byte
+	writeCount       int
+	archiveReadCount int
 	// term is nil while no controller runs.
 	term        *term
 	lastSession core.Session
@@ -56,6 +58,8 @@ type cluster struct {
 type term struct {
 	*cluster
 	core *core.Core
+	// writtenValues has the latest value of each key that the core has written, committed or not.
+	writtenValues map[string][]byte
 	// pending has the writes and the commands that wait behind them.
 	pending   []func()
 	sessions  map[string]core.Session
@@ -79,7 +83,7 @@ func newCluster(t testing.TB, seed uint64, hostCount, storeCount int) *cluster {
 	}, time.Unix(1_800_000_000, 0))
 	c.config = core.Config{
 		Signer: signInsecurely, Verifier: verifyInsecurely, ValidateSpec: func(*apiv1.VmSpec) error { return nil },
-		Logger: slog.New(slog.DiscardHandler), StoreDeadAfter: storeDeadAfter, MaxRebuilds: 4, MigrationHistory: 100_000,
+		Logger: slog.New(slog.DiscardHandler), StoreDeadAfter: storeDeadAfter, MaxRebuilds: 4, MigrationHistory: 100_000, ArchiveSize: archiveSize,
 	}
 	for index := range hostCount {
 		c.hosts = append(c.hosts, c.world.AddHost(fmt.Sprintf("host-%d", index), 32*vmMemoryBytes, 8))
@@ -147,6 +151,7 @@ func (c *cluster) startController() {
 		return
 	}
 	started := &term{cluster: c, sessions: map[string]core.Session{}, receivers: map[core.Session]func(proto.Message){}, notified: map[core.Topic]bool{}}
+	started.writtenValues = map[string][]byte{}
 	config := c.config
 	config.Sink, config.Random = started, rand.New(rand.NewPCG(c.world.Random.Uint64(), 0))
 	var err error
@@ -180,6 +185,9 @@ func (t *term) apply(input func(*core.Core)) {
 
 // Write commits each group on its own, so that a crash can leave any prefix.
 func (t *term) Write(changes []record.Change) {
+	for _, change := range changes {
+		t.writtenValues[change.Key] = change.Value
+	}
 	t.pending = append(t.pending, func() {
 		t.writeCount += len(changes)
 		for _, change := range changes {
@@ -340,6 +348,9 @@ func call[Request, Response any](c *cluster, start func(*core.Core, Request) (co
 		}
 		return isCommitted
 	})
+	if err == nil && query.AddArchived != nil {
+		return query.AddArchived(response, c.readArchive)
+	}
 	return response, err
 }
 
@@ -384,6 +395,31 @@ func read[Request, Response any](c *cluster, run func(*core.Core, Request) (Resp
 	return response
 }
 
+// readHistory is read for a call that may need archives.
+func readHistory[Request, Response any](c *cluster, start func(*core.Core, Request) (core.Query[Response], error), request Request) Response {
+	c.t.Helper()
+	query := read(c, start, request)
+	response, _, err := query.Poll()
+	if err == nil && query.AddArchived != nil {
+		response, err = query.AddArchived(response, c.readArchive)
+	}
+	require.NoError(c.t, err)
+	return response
+}
+
+// readArchive also sees uncommitted writes, since readHistory does not wait for them.
+func (c *cluster) readArchive(archive *record.Archive) ([]*apiv1.Migration, error) {
+	c.archiveReadCount++
+	value, isWritten := c.term.writtenValues[archive.GetContentKey()]
+	if !isWritten {
+		value = c.etcd[archive.GetContentKey()]
+	}
+	if value == nil {
+		return nil, nil
+	}
+	return archive.DecodeContent(value)
+}
+
 func newSpec(name string) *apiv1.VmSpec {
 	return &apiv1.VmSpec{Name: name, MemoryBytes: vmMemoryBytes, Disks: []*apiv1.DiskSpec{{SizeBytes: 64 * mebibyte}}}
 }
@@ -414,7 +450,7 @@ func (c *cluster) listVMs() []*apiv1.Vm {
 }
 
 func (c *cluster) listMigrations(request *apiv1.ListMigrationsRequest) []*apiv1.Migration {
-	return read(c, (*core.Core).ListMigrations, request).Migrations
+	return readHistory(c, (*core.Core).ListMigrations, request).Migrations
 }
 
 func (c *cluster) getLastMigration() *apiv1.Migration {

@@ -66,6 +66,9 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 	if err := c.loadDisksAndVMs(diskRecords, vmRecords); err != nil {
 		return nil, err
 	}
+	for _, value := range selectRecords[*record.Archive](records) {
+		c.addArchive(value)
+	}
 	for _, value := range selectRecords[*record.Attempt](records) {
 		if !isFinal(value.Migration.State) && c.vms[value.Migration.VmId] == nil {
 			return nil, fmt.Errorf("%w: open attempt %016x names VM %q, which has no record", ErrInconsistent, value.Migration.Id, value.Migration.VmName)

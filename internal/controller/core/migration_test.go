@@ -265,7 +265,7 @@ func TestHistoryIsBoundedAndPaged(t *testing.T) {
 	for _, newestFirst := range []bool{false, true} {
 		var sequences []uint64
 		for page := (&apiv1.Page{Size: 2}); ; {
-			response := read(c, (*core.Core).ListMigrations, &apiv1.ListMigrationsRequest{Page: page, AfterSequence: 7, NewestFirst: newestFirst})
+			response := readHistory(c, (*core.Core).ListMigrations, &apiv1.ListMigrationsRequest{Page: page, AfterSequence: 7, NewestFirst: newestFirst})
 			for _, migration := range response.Migrations {
 				sequences = append(sequences, migration.Sequence)
 			}

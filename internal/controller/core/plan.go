@@ -15,7 +15,7 @@ import (
 
 const (
 	maxPlanBlockerCount = 1000
-	// The estimate uses the last maxSampleCount completed attempts, and without any assumedTransferRate.
+	// The estimate uses the last maxSampleCount completed attempts that are resident, and without any assumedTransferRate.
 	maxSampleCount      = 1000
 	assumedTransferRate = 1 << 30
 )
@@ -85,7 +85,7 @@ func (c *Core) PlanWave(request *apiv1.PlanWaveRequest) (*apiv1.WavePlan, error)
 
 func (p *planner) measureTransferRate() {
 	var memoryBytes, seconds float64
-	p.core.attemptHistory.Reverse(func(_ uint64, a *attempt) bool {
+	p.core.residentAttempts.Reverse(func(_ uint64, a *attempt) bool {
 		if v := p.core.vms[a.VmId]; v != nil && a.State == migrationCompleted && a.EndUnixNs > a.StartUnixNs {
 			memoryBytes += float64(v.Spec.MemoryBytes)
 			seconds += time.Duration(a.EndUnixNs - a.StartUnixNs).Seconds()

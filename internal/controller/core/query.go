@@ -21,6 +21,9 @@ type Query[T any] struct {
 	// Poll is called after Settle. Its result shares nothing mutable with the core.
 	// A result that is not ready is still valid, for a call that times out.
 	Poll func() (result T, isReady bool, err error)
+	// AddArchived, if not nil, turns the last result of Poll into the answer. It is called once
+	// the writes before that Poll are committed. It does not use the core, so it needs no lock.
+	AddArchived func(result T, readArchive ArchiveReader) (T, error)
 }
 
 // NewReadyQuery returns a Query that has its result already.

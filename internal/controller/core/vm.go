@@ -39,8 +39,9 @@ type vm struct {
 	isDeleted             bool
 	// isUnknown marks a placeholder in Core.unknownVMs.
 	isUnknown bool
-	// wakeTime is the earliest timer that queues it, and retryTime the end of its backoff.
+	// wakeTime is the deadline of the one timer that queues it, and retryTime the end of its backoff.
 	wakeTime, retryTime time.Time
+	wakeTimerNumber     uint64
 	// waitReason says why a start or a move cannot begin now.
 	waitReason string
 	waveEntry  waveEntry
@@ -107,8 +108,10 @@ func (c *Core) waitUntil(v *vm, deadline time.Time) bool {
 		return true
 	}
 	if !v.wakeTime.After(c.now) || deadline.Before(v.wakeTime) {
-		v.wakeTime = deadline
+		// The earlier reconciliation sets the later deadline again if the VM still needs it.
+		c.timers.Delete(timer{deadline: v.wakeTime, number: v.wakeTimerNumber})
 		c.schedule(deadline, func() { c.vmQueue.push(v) })
+		v.wakeTime, v.wakeTimerNumber = deadline, c.lastTimerNumber
 	}
 	return false
 }

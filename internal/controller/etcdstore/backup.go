@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"strings"
@@ -23,6 +22,8 @@ import (
 
 const (
 	exportPageSize = 1000
+	// maxExportPageBytes keeps a page of large archives within the limit of a gRPC message.
+	maxExportPageBytes = 32 << 20
 	// restoredKey has the digest of the backup that this etcd is restored from.
 	restoredKey = "/drainless-restored"
 	// unfinishedKey exists during a restore. It is no valid record, so a controller
@@ -46,8 +47,14 @@ func ExportRecords(ctx context.Context, client *clientv3.Client, request *apiv1.
 	if page.Revision <= 0 {
 		page.Revision = response.Header.Revision
 	}
+	pageBytes := 0
 	for _, entry := range response.Kvs {
 		key := strings.TrimPrefix(string(entry.Key), keyPrefix)
+		if pageBytes >= maxExportPageBytes {
+			page.NextKey = key
+			break
+		}
+		pageBytes += len(entry.Value)
 		if string(entry.Key) != leaderKey {
 			page.Records = append(page.Records, &apiv1.ExportedRecord{Key: key, Value: entry.Value})
 		}
@@ -61,8 +68,8 @@ func ExportRecords(ctx context.Context, client *clientv3.Client, request *apiv1.
 // VerifyBackup decodes every record in the file at path, and returns the file's digest.
 func VerifyBackup(path string) (digest string, err error) {
 	return readBackup(path, func(page *apiv1.RecordPage) error {
-		if page.RecordFormatVersion != record.FormatVersion {
-			return fmt.Errorf("the records have format version %d, expected %d", page.RecordFormatVersion, record.FormatVersion)
+		if err := record.CheckFormatVersion(page.RecordFormatVersion); err != nil {
+			return err
 		}
 		for _, entry := range page.Records {
 			if _, err := record.Decode(entry.Key, entry.Value); err != nil {

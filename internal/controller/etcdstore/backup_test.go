@@ -83,3 +83,66 @@ func TestBackupIsOneRevisionAndItsRestoreResumes(t *testing.T) {
 		require.Equal(t, changes[index], record.Encode(restored))
 	}
 }
+
+// version1Client exports what a controller of format version 1 would.
+type version1Client struct{ client *clientv3.Client }
+
+func (c version1Client) ExportRecords(ctx context.Context, request *apiv1.ExportRecordsRequest, _ ...grpc.CallOption) (*apiv1.RecordPage, error) {
+	page, err := etcdstore.ExportRecords(ctx, c.client, request)
+	if err == nil {
+		page.RecordFormatVersion = 1
+	}
+	return page, err
+}
+
+func TestStateAndBackupOfFormatVersion1AreUpgraded(t *testing.T) {
+	ctx, source, target, path := t.Context(), dialExternalEtcd(t), dialExternalEtcd(t), filepath.Join(t.TempDir(), "backup")
+	// The leader key has only format_version 1, and the attempt has sequence 1 and the VM name "vm".
+	attempt := record.Change{Key: "attempt/0000000000000001", Value: []byte("\x0a\x06\x10\x01\x22\x02vm")}
+	_, err := source.Txn(ctx).Then(clientv3.OpPut("/drainless/leader", "\x08\x01"), clientv3.OpPut("/drainless/"+attempt.Key, string(attempt.Value))).Commit()
+	require.NoError(t, err)
+	_, err = backup.Save(ctx, version1Client{source}, path)
+	require.NoError(t, err)
+	require.NoError(t, etcdstore.RestoreBackup(ctx, target, path))
+
+	for _, client := range []*clientv3.Client{source, target} {
+		_, records, err := newElection(client, "first").WaitForTerm(ctx)
+		require.NoError(t, err)
+		require.Len(t, records, 1)
+		require.Equal(t, attempt, record.Encode(records[0]))
+		response, err := client.Get(ctx, "/drainless/leader")
+		require.NoError(t, err)
+		leadership, err := record.DecodeLeadership(response.Kvs[0].Value)
+		require.NoError(t, err)
+		require.EqualValues(t, record.FormatVersion, leadership.FormatVersion)
+	}
+}
+
+func TestArchiveContentIsBackedUpButNotCached(t *testing.T) {
+	ctx, source, target, path := t.Context(), dialExternalEtcd(t), dialExternalEtcd(t), filepath.Join(t.TempDir(), "backup")
+	term, _, err := newElection(source, "first").WaitForTerm(ctx)
+	require.NoError(t, err)
+	archive, content := record.NewArchive([]*apiv1.Migration{{Id: 7, Sequence: 1, VmName: "vm"}})
+	require.NoError(t, term.Commit(ctx, []record.Change{record.Encode(archive), record.Encode(content)}))
+	_, err = backup.Save(ctx, exportClient{source, func() {}}, path)
+	require.NoError(t, err)
+	require.NoError(t, etcdstore.RestoreBackup(ctx, target, path))
+
+	term, records, err := newElection(target, "second").WaitForTerm(ctx)
+	require.NoError(t, err)
+	require.Len(t, records, 1)
+	require.Equal(t, record.Encode(archive), record.Encode(records[0]))
+	migrations, err := term.ReadArchive(ctx, archive)
+	require.NoError(t, err)
+	require.Equal(t, "vm", migrations[0].VmName)
+
+	content.CompressedList[len(content.CompressedList)-1]++
+	require.NoError(t, term.Commit(ctx, []record.Change{record.Encode(content)}))
+	_, err = term.ReadArchive(ctx, archive)
+	require.ErrorContains(t, err, "invalid checksum")
+
+	require.NoError(t, term.Commit(ctx, []record.Change{{Key: content.GetKey()}}))
+	migrations, err = term.ReadArchive(ctx, archive)
+	require.NoError(t, err)
+	require.Empty(t, migrations)
+}

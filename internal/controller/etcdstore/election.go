@@ -87,7 +87,7 @@ func (e *Election) followLeader(state *cache) {
 	}
 }
 
-// cache is a follower's copy of everything under keyPrefix.
+// cache is a follower's copy of everything under keyPrefix, except the contents of archives.
 type cache struct {
 	records        btree.Map[string, record.Record]
 	leadership     *record.Leadership
@@ -106,7 +106,8 @@ func (c *cache) apply(key string, value []byte, revision int64) (err error) {
 		c.records.Delete(shortKey)
 	default:
 		var decoded record.Record
-		if decoded, err = record.Decode(shortKey, value); err == nil {
+		decoded, err = record.Decode(shortKey, value)
+		if _, isArchiveContent := decoded.(*record.ArchiveContent); err == nil && !isArchiveContent {
 			c.records.Load(shortKey, decoded)
 		}
 	}
@@ -116,8 +117,8 @@ func (c *cache) apply(key string, value []byte, revision int64) (err error) {
 	return nil
 }
 
-// WaitForTerm follows the leader until this controller becomes it. It returns the
-// new term and every record, in key order. It fails only if ctx ends or the state is unreadable.
+// WaitForTerm follows the leader until this controller becomes it. It returns the new term and
+// every record except those of ReadArchive, in key order. It fails only if ctx ends or the state is unreadable.
 func (e *Election) WaitForTerm(ctx context.Context) (*Term, []record.Record, error) {
 	for warningTime := time.Now(); ; {
 		term, records, err := e.loadAndFollow(ctx)

@@ -9,8 +9,11 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	apiv1 "drainless/api/v1"
 	"drainless/internal/clock"
 	"drainless/internal/controller/record"
 )
@@ -71,6 +74,31 @@ func (t *Term) Commit(ctx context.Context, changes []record.Change) error {
 		t.election.setLeader(leadership)
 		return nil
 	}
+}
+
+// ReadArchive returns the attempts of an archive whose write is committed, or none if
+// it has been deleted since. Unlike the other methods, it is safe for concurrent use.
+// Its error is a gRPC status.
+func (t *Term) ReadArchive(ctx context.Context, archive *record.Archive) ([]*apiv1.Migration, error) {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	// The value never changes, so only its absence needs a linearizable read.
+	key := keyPrefix + archive.GetContentKey()
+	response, err := t.election.client.Get(ctx, key, clientv3.WithSerializable())
+	if err == nil && len(response.Kvs) == 0 {
+		response, err = t.election.client.Get(ctx, key)
+	}
+	if err != nil {
+		return nil, status.Errorf(codes.Unavailable, "read %q from etcd: %v", key, err)
+	}
+	if len(response.Kvs) == 0 {
+		return nil, nil
+	}
+	migrations, err := archive.DecodeContent(response.Kvs[0].Value)
+	if err != nil {
+		return nil, status.Error(codes.DataLoss, err.Error())
+	}
+	return migrations, nil
 }
 
 // End makes this controller stop naming itself as the leader. With resign, it

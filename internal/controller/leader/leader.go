@@ -68,6 +68,10 @@ func New(name string, term *etcdstore.Term) *Leader {
 
 func (l *Leader) loadCore(ctx context.Context, config core.Config, records []record.Record) error {
 	config.Sink = sink{l}
+	if onAttemptEnded := config.OnAttemptEnded; onAttemptEnded != nil {
+		// If the write is lost, the next leader ends the attempt again.
+		config.OnAttemptEnded = func(migration *apiv1.Migration) { l.runWhenCommitted(func() { onAttemptEnded(migration) }) }
+	}
 	var loadErr error
 	err := l.runWhileRenewing(ctx, func() {
 		if l.core, loadErr = core.New(config, records, time.Now()); loadErr == nil {

@@ -8,6 +8,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
+	"drainless/internal/controller/record"
 )
 
 // callOptions modify how one call is answered.
@@ -71,6 +72,9 @@ func runQuery[T any](ctx context.Context, l *Leader, options callOptions, start 
 		case <-committed:
 			if err != nil {
 				return none, err
+			}
+			if query.AddArchived != nil {
+				return query.AddArchived(result, func(archive *record.Archive) ([]*apiv1.Migration, error) { return l.term.ReadArchive(ctx, archive) })
 			}
 			return result, nil
 		case <-changed:

@@ -206,11 +206,11 @@ func (s *Service) AcknowledgePatch(ctx context.Context, request *apiv1.Acknowled
 }
 
 func (s *Service) ListMigrations(ctx context.Context, request *apiv1.ListMigrationsRequest) (*apiv1.ListMigrationsResponse, error) {
-	return serveCall(ctx, s, request, callOptions{}, (*core.Core).ListMigrations)
+	return serveQuery(ctx, s, request, callOptions{}, (*core.Core).ListMigrations)
 }
 
 func (s *Service) GetMigration(ctx context.Context, request *apiv1.GetMigrationRequest) (*apiv1.Migration, error) {
-	return serveCall(ctx, s, request, callOptions{}, (*core.Core).GetMigration)
+	return serveQuery(ctx, s, request, callOptions{}, (*core.Core).GetMigration)
 }
 
 func (s *Service) CancelMigration(ctx context.Context, request *apiv1.CancelMigrationRequest) (*apiv1.Migration, error) {

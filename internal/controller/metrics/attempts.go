@@ -1,20 +1,13 @@
 package metrics
 
 import (
-	"slices"
 	"time"
-	"weak"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/controller/core"
-	"drainless/internal/controller/leader"
 	"drainless/internal/telemetry"
 )
-
-// pageSize bounds the attempts that one hold of the leader's mutex copies.
-const pageSize = 500
 
 var (
 	durationBuckets = []float64{.00025, .0005, .001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 10, 60}
@@ -29,24 +22,19 @@ var (
 	}
 )
 
-// attemptObserver counts each attempt once, at the first scrape after it became final.
-type attemptObserver struct {
+// AttemptObserver counts the attempts that end while this controller leads.
+type AttemptObserver struct {
 	outcomes             *prometheus.CounterVec
 	phases               *prometheus.HistogramVec
 	pause, hold, carried prometheus.Histogram
-
-	// term is weak so that a deposed leader's core can be freed.
-	term weak.Pointer[leader.Leader]
-	// Attempts up to lastSequence are counted or in openIDs.
-	lastSequence uint64
-	openIDs      []uint64
 }
 
-func newAttemptObserver() *attemptObserver {
+// NewAttemptObserver returns an observer whose series are all zero.
+func NewAttemptObserver() *AttemptObserver {
 	newOptions := func(name, help string, buckets []float64) prometheus.HistogramOpts {
 		return prometheus.HistogramOpts{Namespace: telemetry.Namespace, Name: name, Help: help, Buckets: buckets}
 	}
-	o := &attemptObserver{
+	o := &AttemptObserver{
 		outcomes: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Namespace: telemetry.Namespace, Name: "migrations_total", Help: "Attempts that have ended.",
 		}, []string{"outcome"}),
@@ -65,52 +53,14 @@ func newAttemptObserver() *attemptObserver {
 	return o
 }
 
-func (o *attemptObserver) collect(metrics chan<- prometheus.Metric) {
+func (o *AttemptObserver) collect(metrics chan<- prometheus.Metric) {
 	for _, collector := range []prometheus.Collector{o.outcomes, o.phases, o.pause, o.hold, o.carried} {
 		collector.Collect(metrics)
 	}
 }
 
-// observeTerm counts the attempts that have ended under current since the previous call.
-func (o *attemptObserver) observeTerm(current *leader.Leader) {
-	if term := weak.Make(current); term != o.term {
-		o.term, o.lastSequence, o.openIDs = term, 0, nil
-	}
-	var startTime time.Time
-	current.Inspect(func(c *core.Core) { startTime = c.GetStartTime() })
-	previousIDs := o.openIDs
-	o.openIDs = nil
-	observe := func(migration *apiv1.Migration) {
-		if migration.EndUnixNs == 0 {
-			o.openIDs = append(o.openIDs, migration.Id)
-		} else if migration.EndUnixNs >= startTime.UnixNano() {
-			o.observeFinalAttempt(migration)
-		}
-	}
-	for ids := range slices.Chunk(previousIDs, pageSize) {
-		current.Inspect(func(c *core.Core) {
-			for _, id := range ids {
-				// The attempt may have left the history.
-				if migration, err := c.GetMigration(&apiv1.GetMigrationRequest{Id: id}); err == nil {
-					observe(migration)
-				}
-			}
-		})
-	}
-	for hasMore := true; hasMore; {
-		var page *apiv1.ListMigrationsResponse
-		current.Inspect(func(c *core.Core) {
-			page, _ = c.ListMigrations(&apiv1.ListMigrationsRequest{Page: &apiv1.Page{Size: pageSize}, AfterSequence: o.lastSequence})
-		})
-		for _, migration := range page.GetMigrations() {
-			o.lastSequence = migration.Sequence
-			observe(migration)
-		}
-		hasMore = page.GetNextPageToken() != ""
-	}
-}
-
-func (o *attemptObserver) observeFinalAttempt(migration *apiv1.Migration) {
+// ObserveFinalAttempt is the core.Config.OnAttemptEnded of every term.
+func (o *AttemptObserver) ObserveFinalAttempt(migration *apiv1.Migration) {
 	o.outcomes.WithLabelValues(outcomeLabels[migration.State]).Inc()
 	measured := migration.GetResult().GetMetrics()
 	if measured.GetPauseNs() > 0 {

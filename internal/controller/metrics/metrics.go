@@ -1,10 +1,8 @@
 // Package metrics derives the fleet's Prometheus metrics from the leader's core.
-// It reads the core at each scrape, and the core does nothing for it.
+// It reads the gauges at each scrape, and counts each attempt when its end is committed.
 package metrics
 
 import (
-	"sync"
-
 	"github.com/prometheus/client_golang/prometheus"
 
 	apiv1 "drainless/api/v1"
@@ -14,12 +12,8 @@ import (
 )
 
 // NewCollector returns the metrics of a controller. getLeader returns nil while it follows.
-func NewCollector(getLeader func() *leader.Leader) prometheus.Collector {
-	var mutex sync.Mutex
-	attempts := newAttemptObserver()
+func NewCollector(getLeader func() *leader.Leader, attempts *AttemptObserver) prometheus.Collector {
 	return telemetry.CollectorFunc(func(gauges telemetry.GaugeWriter) {
-		mutex.Lock()
-		defer mutex.Unlock()
 		current := getLeader()
 		gauges.Write("controller_leader", "1 if this controller is the leader.", telemetry.ConvertBool(current != nil))
 		if current != nil {
@@ -32,7 +26,6 @@ func NewCollector(getLeader func() *leader.Leader) prometheus.Collector {
 			})
 			writeInventory(gauges, status)
 			writeWaves(gauges, drains, waves.GetWaves())
-			attempts.observeTerm(current)
 		}
 		attempts.collect(gauges)
 	})

@@ -4,6 +4,7 @@ package record
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -13,7 +14,16 @@ import (
 )
 
 // FormatVersion is the version of every key and value. The leader key carries it.
-const FormatVersion = 1
+// Version 2 added Archive and ArchiveContent, so a state of version 1 is also one of version 2.
+const FormatVersion = 2
+
+// CheckFormatVersion returns an error unless this program can read records of version.
+func CheckFormatVersion(version uint32) error {
+	if version < 1 || version > FormatVersion {
+		return fmt.Errorf("the controller's records have format version %d, expected 1 to %d", version, FormatVersion)
+	}
+	return nil
+}
 
 // Record is one value in etcd.
 type Record interface {
@@ -47,6 +57,12 @@ func (r *Controller) GetKey() string { return "controller/" + r.Name }
 func (r *Attempt) GetKey() string { return formatKey("attempt", r.GetMigration().GetSequence()) }
 
 // GetKey implements Record.
+func (r *Archive) GetKey() string { return formatKey("archive", r.LastSequence) }
+
+// GetKey implements Record.
+func (r *ArchiveContent) GetKey() string { return formatKey("archivecontent", r.LastSequence) }
+
+// GetKey implements Record.
 func (r *Wave) GetKey() string { return formatKey("wave", r.GetDrain().GetId()) }
 
 // GetKey implements Record.
@@ -63,16 +79,18 @@ func (r *Tombstone) GetKey() string { return formatKey("tombstone", r.Id) }
 func formatKey(kind string, number uint64) string { return fmt.Sprintf("%s/%016x", kind, number) }
 
 var constructors = map[string]func() Record{
-	"attempt":    func() Record { return &Attempt{} },
-	"controller": func() Record { return &Controller{} },
-	"disk":       func() Record { return &Disk{} },
-	"host":       func() Record { return &Host{} },
-	"request":    func() Record { return &Request{} },
-	"store":      func() Record { return &Store{} },
-	"tombstone":  func() Record { return &Tombstone{} },
-	"vm":         func() Record { return &Vm{} },
-	"wave":       func() Record { return &Wave{} },
-	"wavehost":   func() Record { return &WaveHost{} },
+	"archive":        func() Record { return &Archive{} },
+	"archivecontent": func() Record { return &ArchiveContent{} },
+	"attempt":        func() Record { return &Attempt{} },
+	"controller":     func() Record { return &Controller{} },
+	"disk":           func() Record { return &Disk{} },
+	"host":           func() Record { return &Host{} },
+	"request":        func() Record { return &Request{} },
+	"store":          func() Record { return &Store{} },
+	"tombstone":      func() Record { return &Tombstone{} },
+	"vm":             func() Record { return &Vm{} },
+	"wave":           func() Record { return &Wave{} },
+	"wavehost":       func() Record { return &WaveHost{} },
 }
 
 // Encode returns the change that stores value.
@@ -115,6 +133,10 @@ func validate(key string, value Record) error {
 		if value.Migration == nil {
 			return errors.New("the attempt has no migration")
 		}
+	case *Archive:
+		if len(value.AttemptIds) == 0 || value.FirstSequence > value.LastSequence || !slices.IsSorted(value.FilterHashes) {
+			return errors.New("the archive has no attempt_ids, a first_sequence above its last_sequence, or unsorted filter_hashes")
+		}
 	case *Wave:
 		if value.Drain == nil {
 			return errors.New("the wave has no drain")
@@ -139,8 +161,8 @@ func DecodeLeadership(data []byte) (*Leadership, error) {
 	if err := proto.Unmarshal(data, leadership); err != nil {
 		return nil, fmt.Errorf("decode the leader key: %w", err)
 	}
-	if leadership.FormatVersion != FormatVersion {
-		return nil, fmt.Errorf("the controller state has format version %d, expected %d", leadership.FormatVersion, FormatVersion)
+	if err := CheckFormatVersion(leadership.FormatVersion); err != nil {
+		return nil, err
 	}
 	return leadership, nil
 }

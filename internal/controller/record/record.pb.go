@@ -853,6 +853,177 @@ func (x *Attempt) GetIsLongPause() bool {
 	return false
 }
 
+// Archive is the index of a batch of final attempts that no longer have an Attempt record.
+type Archive struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Other attempts may lie between these two.
+	FirstSequence uint64 `protobuf:"varint,1,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	LastSequence  uint64 `protobuf:"varint,2,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	// In the order of their sequences.
+	AttemptIds []uint64 `protobuf:"fixed64,3,rep,packed,name=attempt_ids,json=attemptIds,proto3" json:"attempt_ids,omitempty"`
+	// The sorted, distinct hashes of the attempts' VM names, hosts, drain ids, request ids and states.
+	FilterHashes  []uint32 `protobuf:"fixed32,4,rep,packed,name=filter_hashes,json=filterHashes,proto3" json:"filter_hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Archive) Reset() {
+	*x = Archive{}
+	mi := &file_internal_controller_record_record_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Archive) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Archive) ProtoMessage() {}
+
+func (x *Archive) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_record_record_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Archive.ProtoReflect.Descriptor instead.
+func (*Archive) Descriptor() ([]byte, []int) {
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Archive) GetFirstSequence() uint64 {
+	if x != nil {
+		return x.FirstSequence
+	}
+	return 0
+}
+
+func (x *Archive) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
+func (x *Archive) GetAttemptIds() []uint64 {
+	if x != nil {
+		return x.AttemptIds
+	}
+	return nil
+}
+
+func (x *Archive) GetFilterHashes() []uint32 {
+	if x != nil {
+		return x.FilterHashes
+	}
+	return nil
+}
+
+// ArchiveContent is written and deleted with the Archive that has last_sequence.
+// Controllers read it on demand and do not cache it.
+type ArchiveContent struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	LastSequence uint64                 `protobuf:"varint,1,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	// A MigrationList in the zlib format.
+	CompressedList []byte `protobuf:"bytes,2,opt,name=compressed_list,json=compressedList,proto3" json:"compressed_list,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ArchiveContent) Reset() {
+	*x = ArchiveContent{}
+	mi := &file_internal_controller_record_record_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveContent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveContent) ProtoMessage() {}
+
+func (x *ArchiveContent) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_record_record_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveContent.ProtoReflect.Descriptor instead.
+func (*ArchiveContent) Descriptor() ([]byte, []int) {
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ArchiveContent) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
+func (x *ArchiveContent) GetCompressedList() []byte {
+	if x != nil {
+		return x.CompressedList
+	}
+	return nil
+}
+
+type MigrationList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Migrations    []*v1.Migration        `protobuf:"bytes,1,rep,name=migrations,proto3" json:"migrations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MigrationList) Reset() {
+	*x = MigrationList{}
+	mi := &file_internal_controller_record_record_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MigrationList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MigrationList) ProtoMessage() {}
+
+func (x *MigrationList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_record_record_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MigrationList.ProtoReflect.Descriptor instead.
+func (*MigrationList) Descriptor() ([]byte, []int) {
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *MigrationList) GetMigrations() []*v1.Migration {
+	if x != nil {
+		return x.Migrations
+	}
+	return nil
+}
+
 // Wave is the request to empty a set of hosts. Its hosts name it in Host.wave_id.
 type Wave struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -873,7 +1044,7 @@ type Wave struct {
 
 func (x *Wave) Reset() {
 	*x = Wave{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[9]
+	mi := &file_internal_controller_record_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +1056,7 @@ func (x *Wave) String() string {
 func (*Wave) ProtoMessage() {}
 
 func (x *Wave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[9]
+	mi := &file_internal_controller_record_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +1069,7 @@ func (x *Wave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wave.ProtoReflect.Descriptor instead.
 func (*Wave) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{9}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Wave) GetDrain() *v1.Drain {
@@ -967,7 +1138,7 @@ type WaveHost struct {
 
 func (x *WaveHost) Reset() {
 	*x = WaveHost{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[10]
+	mi := &file_internal_controller_record_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1150,7 @@ func (x *WaveHost) String() string {
 func (*WaveHost) ProtoMessage() {}
 
 func (x *WaveHost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[10]
+	mi := &file_internal_controller_record_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1163,7 @@ func (x *WaveHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaveHost.ProtoReflect.Descriptor instead.
 func (*WaveHost) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{10}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WaveHost) GetWaveId() uint64 {
@@ -1048,7 +1219,7 @@ type Disk struct {
 
 func (x *Disk) Reset() {
 	*x = Disk{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[11]
+	mi := &file_internal_controller_record_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1231,7 @@ func (x *Disk) String() string {
 func (*Disk) ProtoMessage() {}
 
 func (x *Disk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[11]
+	mi := &file_internal_controller_record_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1244,7 @@ func (x *Disk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disk.ProtoReflect.Descriptor instead.
 func (*Disk) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{11}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Disk) GetId() uint64 {
@@ -1150,7 +1321,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[12]
+	mi := &file_internal_controller_record_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1333,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[12]
+	mi := &file_internal_controller_record_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1346,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{12}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Segment) GetVersion() uint32 {
@@ -1232,7 +1403,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[13]
+	mi := &file_internal_controller_record_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1415,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[13]
+	mi := &file_internal_controller_record_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1428,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{13}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Member) GetStore() string {
@@ -1305,7 +1476,7 @@ type Store struct {
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[14]
+	mi := &file_internal_controller_record_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1488,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[14]
+	mi := &file_internal_controller_record_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1501,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{14}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Store) GetName() string {
@@ -1394,7 +1565,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[15]
+	mi := &file_internal_controller_record_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1577,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[15]
+	mi := &file_internal_controller_record_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1590,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{15}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Request) GetId() uint64 {
@@ -1455,7 +1626,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[16]
+	mi := &file_internal_controller_record_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1638,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[16]
+	mi := &file_internal_controller_record_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1651,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{16}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Tombstone) GetId() uint64 {
@@ -1507,7 +1678,7 @@ type Controller struct {
 
 func (x *Controller) Reset() {
 	*x = Controller{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[17]
+	mi := &file_internal_controller_record_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1690,7 @@ func (x *Controller) String() string {
 func (*Controller) ProtoMessage() {}
 
 func (x *Controller) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[17]
+	mi := &file_internal_controller_record_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1703,7 @@ func (x *Controller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Controller.ProtoReflect.Descriptor instead.
 func (*Controller) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{17}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Controller) GetName() string {
@@ -1634,7 +1805,20 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\ais_held\x18\x05 \x01(\bR\x06isHeld\x12.\n" +
 	"\x13is_cancel_requested\x18\x06 \x01(\bR\x11isCancelRequested\x120\n" +
 	"\x14is_discard_requested\x18\a \x01(\bR\x12isDiscardRequested\x12\"\n" +
-	"\ris_long_pause\x18\b \x01(\bR\visLongPause\"\xb8\x02\n" +
+	"\ris_long_pause\x18\b \x01(\bR\visLongPause\"\x9b\x01\n" +
+	"\aArchive\x12%\n" +
+	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12#\n" +
+	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12\x1f\n" +
+	"\vattempt_ids\x18\x03 \x03(\x06R\n" +
+	"attemptIds\x12#\n" +
+	"\rfilter_hashes\x18\x04 \x03(\aR\ffilterHashes\"^\n" +
+	"\x0eArchiveContent\x12#\n" +
+	"\rlast_sequence\x18\x01 \x01(\x04R\flastSequence\x12'\n" +
+	"\x0fcompressed_list\x18\x02 \x01(\fR\x0ecompressedList\"H\n" +
+	"\rMigrationList\x127\n" +
+	"\n" +
+	"migrations\x18\x01 \x03(\v2\x17.drainless.v1.MigrationR\n" +
+	"migrations\"\xb8\x02\n" +
 	"\x04Wave\x12)\n" +
 	"\x05drain\x18\x01 \x01(\v2\x13.drainless.v1.DrainR\x05drain\x120\n" +
 	"\x06policy\x18\x02 \x01(\v2\x18.drainless.v1.WavePolicyR\x06policy\x12-\n" +
@@ -1706,7 +1890,7 @@ func file_internal_controller_record_record_proto_rawDescGZIP() []byte {
 	return file_internal_controller_record_record_proto_rawDescData
 }
 
-var file_internal_controller_record_record_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_controller_record_record_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_controller_record_record_proto_goTypes = []any{
 	(*Leadership)(nil),        // 0: drainless.record.v1.Leadership
 	(*Host)(nil),              // 1: drainless.record.v1.Host
@@ -1717,50 +1901,54 @@ var file_internal_controller_record_record_proto_goTypes = []any{
 	(*StopRequest)(nil),       // 6: drainless.record.v1.StopRequest
 	(*MoveRequest)(nil),       // 7: drainless.record.v1.MoveRequest
 	(*Attempt)(nil),           // 8: drainless.record.v1.Attempt
-	(*Wave)(nil),              // 9: drainless.record.v1.Wave
-	(*WaveHost)(nil),          // 10: drainless.record.v1.WaveHost
-	(*Disk)(nil),              // 11: drainless.record.v1.Disk
-	(*Segment)(nil),           // 12: drainless.record.v1.Segment
-	(*Member)(nil),            // 13: drainless.record.v1.Member
-	(*Store)(nil),             // 14: drainless.record.v1.Store
-	(*Request)(nil),           // 15: drainless.record.v1.Request
-	(*Tombstone)(nil),         // 16: drainless.record.v1.Tombstone
-	(*Controller)(nil),        // 17: drainless.record.v1.Controller
-	nil,                       // 18: drainless.record.v1.Host.LabelsEntry
-	(*v1.VmSpec)(nil),         // 19: drainless.v1.VmSpec
-	(*v1.HandoffOptions)(nil), // 20: drainless.v1.HandoffOptions
-	(*v1.Migration)(nil),      // 21: drainless.v1.Migration
-	(*v1.Drain)(nil),          // 22: drainless.v1.Drain
-	(*v1.WavePolicy)(nil),     // 23: drainless.v1.WavePolicy
-	(v1.WaveState)(0),         // 24: drainless.v1.WaveState
-	(*v1.WaveHost)(nil),       // 25: drainless.v1.WaveHost
-	(*v1.StorePosition)(nil),  // 26: drainless.v1.StorePosition
+	(*Archive)(nil),           // 9: drainless.record.v1.Archive
+	(*ArchiveContent)(nil),    // 10: drainless.record.v1.ArchiveContent
+	(*MigrationList)(nil),     // 11: drainless.record.v1.MigrationList
+	(*Wave)(nil),              // 12: drainless.record.v1.Wave
+	(*WaveHost)(nil),          // 13: drainless.record.v1.WaveHost
+	(*Disk)(nil),              // 14: drainless.record.v1.Disk
+	(*Segment)(nil),           // 15: drainless.record.v1.Segment
+	(*Member)(nil),            // 16: drainless.record.v1.Member
+	(*Store)(nil),             // 17: drainless.record.v1.Store
+	(*Request)(nil),           // 18: drainless.record.v1.Request
+	(*Tombstone)(nil),         // 19: drainless.record.v1.Tombstone
+	(*Controller)(nil),        // 20: drainless.record.v1.Controller
+	nil,                       // 21: drainless.record.v1.Host.LabelsEntry
+	(*v1.VmSpec)(nil),         // 22: drainless.v1.VmSpec
+	(*v1.HandoffOptions)(nil), // 23: drainless.v1.HandoffOptions
+	(*v1.Migration)(nil),      // 24: drainless.v1.Migration
+	(*v1.Drain)(nil),          // 25: drainless.v1.Drain
+	(*v1.WavePolicy)(nil),     // 26: drainless.v1.WavePolicy
+	(v1.WaveState)(0),         // 27: drainless.v1.WaveState
+	(*v1.WaveHost)(nil),       // 28: drainless.v1.WaveHost
+	(*v1.StorePosition)(nil),  // 29: drainless.v1.StorePosition
 }
 var file_internal_controller_record_record_proto_depIdxs = []int32{
-	18, // 0: drainless.record.v1.Host.labels:type_name -> drainless.record.v1.Host.LabelsEntry
-	19, // 1: drainless.record.v1.Vm.spec:type_name -> drainless.v1.VmSpec
+	21, // 0: drainless.record.v1.Host.labels:type_name -> drainless.record.v1.Host.LabelsEntry
+	22, // 1: drainless.record.v1.Vm.spec:type_name -> drainless.v1.VmSpec
 	2,  // 2: drainless.record.v1.Vm.owner:type_name -> drainless.record.v1.Holder
 	5,  // 3: drainless.record.v1.Vm.start:type_name -> drainless.record.v1.StartRequest
 	6,  // 4: drainless.record.v1.Vm.stop:type_name -> drainless.record.v1.StopRequest
 	7,  // 5: drainless.record.v1.Vm.move:type_name -> drainless.record.v1.MoveRequest
 	4,  // 6: drainless.record.v1.Vm.stop_scope:type_name -> drainless.record.v1.StopScope
 	2,  // 7: drainless.record.v1.StartRequest.target:type_name -> drainless.record.v1.Holder
-	20, // 8: drainless.record.v1.MoveRequest.options:type_name -> drainless.v1.HandoffOptions
-	21, // 9: drainless.record.v1.Attempt.migration:type_name -> drainless.v1.Migration
-	22, // 10: drainless.record.v1.Wave.drain:type_name -> drainless.v1.Drain
-	23, // 11: drainless.record.v1.Wave.policy:type_name -> drainless.v1.WavePolicy
-	24, // 12: drainless.record.v1.Wave.state:type_name -> drainless.v1.WaveState
-	25, // 13: drainless.record.v1.WaveHost.host:type_name -> drainless.v1.WaveHost
-	12, // 14: drainless.record.v1.Disk.segments:type_name -> drainless.record.v1.Segment
-	13, // 15: drainless.record.v1.Segment.members:type_name -> drainless.record.v1.Member
-	13, // 16: drainless.record.v1.Segment.retired:type_name -> drainless.record.v1.Member
-	26, // 17: drainless.record.v1.Store.position:type_name -> drainless.v1.StorePosition
-	26, // 18: drainless.record.v1.Store.recovered_position:type_name -> drainless.v1.StorePosition
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	23, // 8: drainless.record.v1.MoveRequest.options:type_name -> drainless.v1.HandoffOptions
+	24, // 9: drainless.record.v1.Attempt.migration:type_name -> drainless.v1.Migration
+	24, // 10: drainless.record.v1.MigrationList.migrations:type_name -> drainless.v1.Migration
+	25, // 11: drainless.record.v1.Wave.drain:type_name -> drainless.v1.Drain
+	26, // 12: drainless.record.v1.Wave.policy:type_name -> drainless.v1.WavePolicy
+	27, // 13: drainless.record.v1.Wave.state:type_name -> drainless.v1.WaveState
+	28, // 14: drainless.record.v1.WaveHost.host:type_name -> drainless.v1.WaveHost
+	15, // 15: drainless.record.v1.Disk.segments:type_name -> drainless.record.v1.Segment
+	16, // 16: drainless.record.v1.Segment.members:type_name -> drainless.record.v1.Member
+	16, // 17: drainless.record.v1.Segment.retired:type_name -> drainless.record.v1.Member
+	29, // 18: drainless.record.v1.Store.position:type_name -> drainless.v1.StorePosition
+	29, // 19: drainless.record.v1.Store.recovered_position:type_name -> drainless.v1.StorePosition
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_record_record_proto_init() }
@@ -1774,7 +1962,7 @@ func file_internal_controller_record_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_record_record_proto_rawDesc), len(file_internal_controller_record_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,43 @@
+package controller_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "drainless/api/v1"
+)
+
+func TestArchivedAttemptsAreListedAfterAFailover(t *testing.T) {
+	t.Parallel()
+	const vmCount, roundCount = 400, 4
+	c := startCluster(t, 3, 8)
+	c.createVMs(vmCount, 4)
+	var firstDrain []*apiv1.Migration
+	for round := range roundCount {
+		names := listHostNames(8)[4*(round%2):][:4]
+		require.NoError(t, getError(c.client.DrainHosts(c.ctx, &apiv1.DrainHostsRequest{Names: names, Concurrency: vmCount})))
+		c.waitForSafeHosts(names)
+		require.NoError(t, getError(c.client.UncordonHosts(c.ctx, &apiv1.UncordonHostsRequest{Names: names})))
+		if round == 0 {
+			var err error
+			firstDrain, err = c.client.ListAllMigrations(c.ctx, nil)
+			require.NoError(t, err)
+		}
+	}
+	c.findLeader().kill()
+
+	migrations, err := c.client.ListAllMigrations(c.ctx, &apiv1.ListMigrationsRequest{Page: &apiv1.Page{Size: 150}, DrainId: firstDrain[0].DrainId})
+	require.NoError(t, err)
+	require.Len(t, migrations, len(firstDrain))
+	for index, expected := range firstDrain {
+		require.True(t, proto.Equal(expected, migrations[index]), "expected %v, got %v", expected, migrations[index])
+	}
+	oldest, err := c.client.GetMigration(c.ctx, &apiv1.GetMigrationRequest{Id: firstDrain[0].Id})
+	require.NoError(t, err)
+	require.True(t, proto.Equal(firstDrain[0], oldest))
+	migrations, err = c.client.ListAllMigrations(c.ctx, &apiv1.ListMigrationsRequest{States: []apiv1.MigrationState{apiv1.MigrationState_MIGRATION_STATE_COMPLETED}})
+	require.NoError(t, err)
+	require.Len(t, migrations, vmCount*roundCount)
+}
