@@ -322,5 +322,8 @@ func (run *coordinator) listAttempts(ctx context.Context) (err error) {
 	if run.attempts, err = run.client.ListAllMigrations(ctx, nil); err != nil {
 		return fmt.Errorf("list the attempts: %w", explainError(ctx, err))
 	}
+	if count := len(run.attempts); count > 0 && run.attempts[count-1].Sequence != uint64(count) {
+		return fmt.Errorf("the controller lists only %d of %d attempts", count, run.attempts[count-1].Sequence)
+	}
 	return nil
 }

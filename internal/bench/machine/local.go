@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller"
 	"drainless/internal/fault"
 	"drainless/internal/localcluster"
 	"drainless/internal/pki"
@@ -26,8 +27,8 @@ import (
 
 const (
 	tmpfsDirectory = "/dev/shm"
-	// migrationHistory keeps every attempt of a run in the controller.
-	migrationHistory = 1 << 30
+	// unlimitedHistory keeps every attempt of a run in the controller.
+	unlimitedHistory = 1 << 30
 )
 
 // Machine is the share of one machine, local or remote.
@@ -140,13 +141,23 @@ func StartLocal(config Config, runID uint64) (_ *Local, err error) {
 	return local, nil
 }
 
+// mayExceedDefaultHistory is false if the default --migration-history has room for one retry of
+// every planned handoff. A fault, or the loss of a machine, can cause any number of retries.
+func mayExceedDefaultHistory(config Config) bool {
+	plannedCount := len(config.Scenario.BuildVMs()) * config.Scenario.Wave.RoundCount
+	return len(config.Scenario.Faults) > 0 || config.Layout != nil || 2*plannedCount > controller.DefaultMigrationHistory
+}
+
 func buildClusterConfig(config Config) (localcluster.Config, error) {
 	storeCPUs, err := selectStoreCPUs(config.StoreCPUCount)
 	clusterConfig := localcluster.Config{
 		Size: convertSize(config.Scenario.Cluster), Binary: config.Binary, StoreCPUs: storeCPUs, EnableFaults: true,
-		Flags:                map[pki.Role][]string{pki.RoleController: {fmt.Sprintf("--migration-history=%d", migrationHistory)}},
+		Flags:                map[pki.Role][]string{},
 		TemporaryDirectories: config.temporaryDirectories,
 		OnCrash:              func(_ *localcluster.Node, err error) { config.PrintLine("unexpected exit: %v", err) },
+	}
+	if mayExceedDefaultHistory(config) {
+		clusterConfig.Flags[pki.RoleController] = []string{fmt.Sprintf("--migration-history=%d", unlimitedHistory)}
 	}
 	if deadAfter := config.Scenario.Cluster.StoreDeadAfter; deadAfter > 0 {
 		clusterConfig.Flags[pki.RoleController] = append(clusterConfig.Flags[pki.RoleController], "--store-dead-after="+deadAfter.String())
