@@ -1,8 +1,8 @@
 package host
 
 import (
+	"cmp"
 	"context"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -35,8 +35,7 @@ type pausePriority struct {
 	mutex  sync.Mutex
 	pauses []*announcedPause
 	// idle is closed when no pause is past its start, and nil while nothing waits for that.
-	idle         chan struct{}
-	agentThreads realtime.Threads
+	idle chan struct{}
 }
 
 type announcedPause struct{ startTime time.Time }
@@ -66,7 +65,7 @@ func (p *pausePriority) beginPause(delay time.Duration) (end func()) {
 	defer p.mutex.Unlock()
 	p.pauses = append(p.pauses, pause)
 	if p.isRealtime && len(p.pauses) == 1 {
-		_ = p.raiseAgent() // It succeeded in enableRealtime.
+		_ = realtime.SetProcessRaised(true) // It succeeded in enableRealtime.
 	}
 	return limitPriority(delay, func() { p.endPause(pause) })
 }
@@ -79,8 +78,8 @@ func (p *pausePriority) endPause(pause *announcedPause) {
 		close(p.idle)
 		p.idle = nil
 	}
-	if len(p.pauses) == 0 {
-		p.agentThreads.Lower()
+	if p.isRealtime && len(p.pauses) == 0 {
+		_ = realtime.SetProcessRaised(false) // It succeeded in enableRealtime.
 	}
 }
 
@@ -100,13 +99,6 @@ func (p *pausePriority) countStartedPauses() (count int) {
 	return count
 }
 
-func (p *pausePriority) raiseAgent() (err error) {
-	if p.agentThreads, err = realtime.ListThreads(os.Getpid()); err != nil {
-		return err
-	}
-	return p.agentThreads.Raise(realtime.AgentPriority)
-}
-
 // raiseGuest gives a guest priority for a pause that begins after delay. lower
 // may be called more than once.
 func (p *pausePriority) raiseGuest(guest vmm.Instance, delay time.Duration) (lower func()) {
@@ -118,8 +110,7 @@ func (p *pausePriority) raiseGuest(guest vmm.Instance, delay time.Duration) (low
 
 // enableRealtime returns an error if the agent lacks the permission.
 func (p *pausePriority) enableRealtime() error {
-	err := p.raiseAgent()
-	p.agentThreads.Lower()
+	err := cmp.Or(realtime.SetProcessRaised(true), realtime.SetProcessRaised(false))
 	p.isRealtime = err == nil
 	return err
 }

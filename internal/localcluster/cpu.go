@@ -1,9 +1,12 @@
 package localcluster
 
 import (
+	"cmp"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -17,7 +20,8 @@ import (
 const clockTick = 10 * time.Millisecond
 
 // CPUTime is the user and system time of the local processes since Start,
-// including those that have exited. It omits guests that exited after their agent.
+// including those that have exited. It omits exited guests whose agent has
+// crashed, or exited before them.
 type CPUTime struct {
 	Hosts       time.Duration
 	Stores      time.Duration
@@ -44,6 +48,20 @@ func readCPUTime(pid int) processCPUTime {
 	return processCPUTime{time.Duration(stat.UTime+stat.STime) * clockTick, time.Duration(stat.CUTime+stat.CSTime) * clockTick}
 }
 
+// readLauncherCPUTime returns the time of a node's child, which starts and reaps
+// the guests of a host.
+func readLauncherCPUTime(nodePID int) (total processCPUTime) {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", nodePID)) // The pattern is valid.
+	for _, path := range paths {
+		children, _ := os.ReadFile(path) // It fails for a thread that has just exited.
+		for child := range strings.FieldsSeq(string(children)) {
+			pid, _ := strconv.Atoi(child) // The kernel lists only numbers.
+			total = total.add(readCPUTime(pid))
+		}
+	}
+	return total
+}
+
 // GetCPUTime returns the CPU time per role.
 func (c *Cluster) GetCPUTime() (CPUTime, error) {
 	var total CPUTime
@@ -52,7 +70,8 @@ func (c *Cluster) GetCPUTime() (CPUTime, error) {
 		node.mutex.Lock()
 		used := node.exitedCPUTime
 		if node.process != nil {
-			used = used.add(readCPUTime(node.process.command.Process.Pid))
+			pid := node.process.command.Process.Pid
+			used = used.add(readCPUTime(pid)).add(cmp.Or(node.process.lastLauncherCPUTime, readLauncherCPUTime(pid)))
 		}
 		node.mutex.Unlock()
 		*roleTotals[node.Role] += used.own

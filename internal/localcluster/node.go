@@ -143,7 +143,7 @@ func (n *Node) supervise(current *process) {
 	startTime := time.Now()
 	waitErr := current.waitForExit()
 	n.mutex.Lock()
-	n.exitedCPUTime = n.exitedCPUTime.add(readCPUTime(current.command.Process.Pid))
+	n.exitedCPUTime = n.exitedCPUTime.add(readCPUTime(current.command.Process.Pid)).add(current.lastLauncherCPUTime)
 	waitErr = errors.Join(waitErr, current.command.Wait())
 	n.process = nil
 	hasCrashed := n.shouldRun
@@ -237,10 +237,12 @@ func (n *Node) terminate(gracePeriod time.Duration) {
 	n.mutex.Lock()
 	n.shouldRun = false
 	current := n.process
-	n.mutex.Unlock()
 	if current == nil {
+		n.mutex.Unlock()
 		return
 	}
+	current.lastLauncherCPUTime = readLauncherCPUTime(current.command.Process.Pid)
+	n.mutex.Unlock()
 	// Signalling a child fails only if it has already exited.
 	if gracePeriod > 0 {
 		_ = current.command.Process.Signal(syscall.SIGTERM)

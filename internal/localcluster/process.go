@@ -33,6 +33,8 @@ type process struct {
 	// ctx ends once the process has exited and the node has recorded that.
 	ctx    context.Context
 	cancel context.CancelFunc
+	// lastLauncherCPUTime is read before the node is ended, since its launcher ends with it.
+	lastLauncherCPUTime processCPUTime
 }
 
 // startProcess starts command on cpus, in a session of its own so that terminal

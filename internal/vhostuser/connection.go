@@ -8,6 +8,7 @@ import (
 
 	"drainless/internal/blockdev"
 	"drainless/internal/guestmem"
+	"drainless/internal/realtime"
 	"drainless/internal/virtqueue"
 )
 
@@ -74,7 +75,7 @@ func (c *connection) releaseResources() {
 func (c *connection) unmapUnused(memory *guestmem.Memory, dirtyLog *guestmem.DirtyLog) {
 	var err error
 	if memory != nil {
-		err = memory.Close()
+		err = realtime.RunUnraised(memory.Close)
 	}
 	if dirtyLog != nil {
 		err = errors.Join(err, dirtyLog.Close())

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net"
 	"os"
@@ -17,6 +18,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/filelock"
+	"drainless/internal/launcher"
 	"drainless/internal/vmm"
 )
 
@@ -47,7 +49,7 @@ func findBinary(ctx context.Context, name string) (path string, found version, e
 	}
 	var output []byte
 	if err == nil {
-		output, err = exec.CommandContext(ctx, path, "--version").Output()
+		output, err = readVersionOutput(ctx, path)
 	}
 	if err == nil {
 		_, err = fmt.Sscanf(string(output), "QEMU emulator version %d.%d", &found.major, &found.minor)
@@ -59,6 +61,19 @@ func findBinary(ctx context.Context, name string) (path string, found version, e
 		return "", found, fmt.Errorf("--qemu-binary %s: %w", name, err)
 	}
 	return path, found, nil
+}
+
+func readVersionOutput(ctx context.Context, binary string) ([]byte, error) {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	defer context.AfterFunc(ctx, func() { reader.Close() })()
+	if err := errors.Join(launcher.Start(newCommand("", binary, "--version"), []*os.File{os.Stdin, writer, os.Stderr}), writer.Close()); err != nil {
+		return nil, err
+	}
+	return io.ReadAll(io.LimitReader(reader, maxOutputBytes))
 }
 
 // openImage opens a regular file in imageDirectory, and follows no symbolic link
@@ -125,17 +140,15 @@ func (m *monitor) startProcess(ctx context.Context, config vmm.Config) error {
 	// grow it when it starts its queues, and wait in the pause for an RCU grace period.
 	files = append(files, make([]*os.File, getDescriptorCount(config.Spec)-len(files))...)
 	files[len(files)-1] = files[0]
-	process, err := os.StartProcess(binary, append([]string{binary}, buildArguments(config, qemuVersion)...), &os.ProcAttr{
-		Dir:   config.Directory,
-		Env:   []string{"PATH=" + os.Getenv("PATH")},
-		Files: files,
-		Sys:   &syscall.SysProcAttr{Setsid: true},
-	})
-	if err != nil {
-		return err
+	return launcher.Start(newCommand(config.Directory, binary, buildArguments(config, qemuVersion)...), files)
+}
+
+func newCommand(directory, binary string, arguments ...string) launcher.Command {
+	return launcher.Command{
+		Arguments:   append([]string{binary}, arguments...),
+		Environment: []string{"PATH=" + os.Getenv("PATH")},
+		Directory:   directory,
 	}
-	go process.Wait() //nolint:errcheck // It only reaps; the end of the QMP connection reports the exit.
-	return nil
 }
 
 // openOutput opens the FIFO for reading and writing, so that a write never

@@ -26,7 +26,7 @@ func (p *guestPriority) RaisePriority() (lower func()) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isRaised = true
-	_ = p.threads.Raise(realtime.GuestPriority) // The agent reports a missing permission at its start.
+	_ = p.threads.Raise() // The agent reports a missing permission at its start.
 	return p.lowerPriority
 }
 
@@ -43,7 +43,7 @@ func (p *guestPriority) listThreads() (isRaised bool) {
 	defer p.mutex.Unlock()
 	p.threads, _ = realtime.ListThreads(p.pid) // A guest that has exited has none.
 	if p.isRaised {
-		_ = p.threads.Raise(realtime.GuestPriority)
+		_ = p.threads.Raise()
 	}
 	return p.isRaised
 }

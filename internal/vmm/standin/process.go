@@ -8,13 +8,13 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
 	"drainless/internal/filelock"
 	"drainless/internal/guest/control"
 	"drainless/internal/guest/spec"
+	"drainless/internal/launcher"
 )
 
 // The files in a copy's directory.
@@ -47,35 +47,16 @@ func startProcess(binary, directory string, config *spec.Config) error {
 	if err := removeEndedGuest(directory); err != nil {
 		return err
 	}
-	var descriptors []uintptr
+	var files []*os.File
 	for _, open := range openers {
 		file, err := open()
 		if err != nil {
 			return fmt.Errorf("prepare the guest's directory: %w", err)
 		}
 		defer file.Close()
-		descriptors = append(descriptors, file.Fd())
+		files = append(files, file)
 	}
-	// os/exec would block a thread in wait(2) for every guest.
-	pidfd := -1
-	arguments := []string{binary, config.VMName, directory}
-	_, err := syscall.ForkExec(binary, arguments, &syscall.ProcAttr{
-		Env:   guestEnvironment,
-		Files: descriptors,
-		Sys:   &syscall.SysProcAttr{Setsid: true, PidFD: &pidfd},
-	})
-	if err != nil {
-		return fmt.Errorf("start guest binary %s: %w", binary, err)
-	}
-	process, err := newPollableFile(pidfd)
-	if err != nil {
-		return err
-	}
-	go func() {
-		defer process.Close()
-		_ = waitForExit(process) // It fails only if the file is closed.
-	}()
-	return nil
+	return launcher.Start(launcher.Command{Arguments: []string{binary, config.VMName, directory}, Environment: guestEnvironment}, files)
 }
 
 // getGuestPID returns 0 if the guest of directory has ended.
@@ -204,8 +185,8 @@ func newPollableFile(descriptor int) (*os.File, error) {
 	return os.NewFile(uintptr(descriptor), "pidfd"), nil
 }
 
-// waitForExit returns once the process of a pidfd has exited, and reaps it if
-// it is a child. It blocks no thread, and fails if the file is closed.
+// waitForExit returns once the process of a pidfd has exited. It blocks no
+// thread, and fails if the file is closed.
 func waitForExit(process *os.File) error {
 	raw, err := process.SyscallConn()
 	if err != nil {
@@ -215,15 +196,9 @@ func waitForExit(process *os.File) error {
 		events := []unix.PollFd{{Fd: int32(pidfd), Events: unix.POLLIN}}
 		for {
 			readyCount, err := unix.Poll(events, 0)
-			if errors.Is(err, unix.EINTR) {
-				continue
+			if !errors.Is(err, unix.EINTR) {
+				return readyCount > 0
 			}
-			if readyCount <= 0 {
-				return false
-			}
-			// ECHILD means an adopted guest, or that another waiter came first.
-			_ = unix.Waitid(unix.P_PIDFD, int(pidfd), nil, unix.WEXITED|unix.WNOHANG, nil)
-			return true
 		}
 	})
 }

@@ -1,0 +1,64 @@
+package launcher
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"drainless/internal/realtime"
+)
+
+// runScript returns what a shell script writes to descriptor 7.
+func runScript(t *testing.T, directory, script string) string {
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	defer reader.Close()
+	command := Command{Arguments: []string{"/bin/sh", "-c", "exec >&7; " + script}, Environment: []string{"VALUE=a b"}, Directory: directory}
+	require.NoError(t, errors.Join(Start(command, []*os.File{0: os.Stdin, 2: os.Stderr, 7: writer}), writer.Close()))
+	output, err := io.ReadAll(reader) // It returns only if the helper has closed its copy.
+	require.NoError(t, err)
+	return strings.TrimSpace(string(output))
+}
+
+func TestProcessGetsItsCommandAndNoOtherDescriptor(t *testing.T) {
+	directory := t.TempDir()
+	require.Equal(t, "a b "+directory, runScript(t, directory, `echo "$VALUE" "$PWD" $GOMAXPROCS`))
+	require.Equal(t, "0\n1\n2\n7", runScript(t, "", "ls /proc/$$/fd; true"))
+}
+
+func TestProcessLeadsASessionAndIsReaped(t *testing.T) {
+	pid, sessionID, _ := strings.Cut(runScript(t, "", "cut -d ' ' -f 1,6 /proc/$$/stat"), " ")
+	require.Equal(t, pid, sessionID)
+	require.Eventually(t, func() bool { return unix.Access("/proc/"+pid, unix.F_OK) != nil }, time.Minute, time.Millisecond)
+}
+
+func TestFailedStartNamesItsCause(t *testing.T) {
+	err := Start(Command{Arguments: []string{"/missing"}}, nil)
+	require.ErrorIs(t, err, fs.ErrNotExist)
+	require.ErrorContains(t, err, "/missing")
+	require.ErrorIs(t, Start(Command{Arguments: []string{"/bin/true", strings.Repeat("x", maxRequestBytes)}}, nil), unix.E2BIG)
+	require.Equal(t, "next", runScript(t, "", "echo next"))
+}
+
+func TestKilledHelperIsReplacedAtNormalPriority(t *testing.T) {
+	helperPID, err := strconv.Atoi(runScript(t, "", "echo $PPID"))
+	require.NoError(t, err)
+	require.NotEqual(t, os.Getpid(), helperPID)
+	require.NoError(t, unix.Kill(helperPID, unix.SIGKILL))
+	require.Eventually(t, func() bool {
+		return unix.Waitid(unix.P_PID, helperPID, nil, unix.WEXITED|unix.WNOWAIT, nil) == nil
+	}, time.Minute, time.Millisecond)
+
+	_ = realtime.SetProcessRaised(true) // Without the permission, only the replacement is tested.
+	defer func() { require.NoError(t, realtime.SetProcessRaised(false)) }()
+	require.Equal(t, fmt.Sprint(unix.SCHED_NORMAL), runScript(t, "", "cut -d ' ' -f 41 /proc/$$/stat"))
+}
