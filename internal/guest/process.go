@@ -93,7 +93,7 @@ func (p *process) createMemory(memoryBytes uint64) (err error) {
 		return err
 	}
 	p.mapping.SetBeforeFirstStep(true)
-	return p.mapping.Populate(context.Background(), func(work func() error) error { return work() })
+	return p.mapping.Populate(context.Background())
 }
 
 // createMemoryFile seals the size, so that no mapping of the file can fault.

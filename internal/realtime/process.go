@@ -3,7 +3,6 @@ package realtime
 import (
 	"cmp"
 	"os"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -16,21 +15,19 @@ import (
 // thread that was being created during the change.
 const repeatDelay = 10 * time.Millisecond
 
-// process is the class of the calling process, a host agent. All threads that run
-// Go code must have the same one: the runtime waits for another thread by spinning,
+// process is the class of the calling process, a host agent. All of its threads
+// must have the same one: the Go runtime waits for another thread by spinning,
 // and a real-time thread that spins keeps a normal one off its CPU indefinitely.
 // See journal/priority-inversion.md.
 var process struct {
 	mutex    sync.Mutex
 	isRaised bool
-	// unraised are the threads inside RunUnraised.
-	unraised Threads
 	repeat   *time.Timer
 }
 
 // SetProcessRaised moves the calling process into the real-time class or out of it.
-// Its new threads inherit the class, and so does a child process that is not
-// started inside RunUnraised.
+// Its new threads and child processes inherit the class, so it must start processes
+// through package launcher.
 func SetProcessRaised(isRaised bool) error {
 	process.mutex.Lock()
 	defer process.mutex.Unlock()
@@ -51,7 +48,6 @@ func applyProcessClass() error {
 	if err != nil {
 		return err
 	}
-	threads = slices.DeleteFunc(threads, func(id int) bool { return slices.Contains(process.unraised, id) })
 	// Nothing may interrupt the caller while the classes differ. It is pinned against
 	// the runtime, and has priority against the other threads until the end.
 	procPin()
@@ -71,25 +67,3 @@ func procPin() int
 
 //go:linkname procUnpin runtime.procUnpin
 func procUnpin()
-
-// RunUnraised calls work on a thread that has normal priority throughout. It is for
-// starting a process, and for system calls that take milliseconds of CPU time, during
-// which a real-time thread would stall every guest and daemon queued on its CPU.
-func RunUnraised(work func() error) error {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	ownID := unix.Gettid()
-	process.mutex.Lock()
-	process.unraised = append(process.unraised, ownID)
-	process.mutex.Unlock()
-	defer func() {
-		process.mutex.Lock()
-		defer process.mutex.Unlock()
-		process.unraised = slices.DeleteFunc(process.unraised, func(id int) bool { return id == ownID })
-		if process.isRaised {
-			_ = callingThread.setClass(raisedAgentClass) // SetProcessRaised has returned any error.
-		}
-	}()
-	_ = callingThread.setClass(normalAgentClass) // It fails only for a thread that was never raised.
-	return work()
-}

@@ -8,7 +8,6 @@ import (
 
 	"drainless/internal/blockdev"
 	"drainless/internal/guestmem"
-	"drainless/internal/realtime"
 	"drainless/internal/virtqueue"
 )
 
@@ -75,7 +74,7 @@ func (c *connection) releaseResources() {
 func (c *connection) unmapUnused(memory *guestmem.Memory, dirtyLog *guestmem.DirtyLog) {
 	var err error
 	if memory != nil {
-		err = realtime.RunUnraised(memory.Close)
+		err = memory.Close()
 	}
 	if dirtyLog != nil {
 		err = errors.Join(err, dirtyLog.Close())

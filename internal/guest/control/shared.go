@@ -74,26 +74,24 @@ func mapFile(descriptor int, sizeBytes uint64, flags int) ([]byte, error) {
 
 // Populate allocates and maps every page of guest memory, so that no later
 // access faults. A read fault maps a memfd's page writable, and unlike a write
-// fault it also maps the neighbours that exist. run calls one thread's work.
-func (m *Memory) Populate(ctx context.Context, run func(work func() error) error) error {
+// fault it also maps the neighbours that exist.
+func (m *Memory) Populate(ctx context.Context) error {
 	var group errgroup.Group
 	shareBytes := max(minBytesPerThread, (len(m.Guest)/maxPopulateThreads/sliceBytes+1)*sliceBytes)
 	for share := range slices.Chunk(m.Guest, shareBytes) {
-		group.Go(func() error { return run(func() error { return m.populateShare(ctx, share) }) })
+		group.Go(func() error {
+			for slice := range slices.Chunk(share, sliceBytes) {
+				if err := ctx.Err(); err != nil {
+					return err
+				}
+				if err := unix.Madvise(slice, unix.MADV_POPULATE_READ); err != nil {
+					return fmt.Errorf("populate %d bytes of guest memory: %w", len(m.Guest), err)
+				}
+			}
+			return nil
+		})
 	}
 	return group.Wait()
-}
-
-func (m *Memory) populateShare(ctx context.Context, share []byte) error {
-	for slice := range slices.Chunk(share, sliceBytes) {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		if err := unix.Madvise(slice, unix.MADV_POPULATE_READ); err != nil {
-			return fmt.Errorf("populate %d bytes of guest memory: %w", len(m.Guest), err)
-		}
-	}
-	return nil
 }
 
 // Unmap releases the mappings, without holding the address space's lock for long.

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"drainless/internal/guest/control"
-	"drainless/internal/realtime"
 )
 
 var errClosed = errors.New("the connection to the guest is closed")
@@ -48,7 +47,7 @@ func (m *mappedMemory) release() {
 	if m.userCount--; m.userCount == 0 {
 		// The last unmap frees the guest's pages, in time proportional to their
 		// number. It fails only for an invalid range.
-		go func() { _ = realtime.RunUnraised(m.Unmap) }()
+		go func() { _ = m.Unmap() }()
 	}
 }
 
@@ -68,7 +67,7 @@ func (m *mappedMemory) populate(ctx context.Context) error {
 		return err
 	}
 	defer m.release()
-	if err := m.Populate(ctx, realtime.RunUnraised); err != nil {
+	if err := m.Populate(ctx); err != nil {
 		return err
 	}
 	m.isPopulated.Store(true)
