@@ -251,7 +251,9 @@ func (s *stream) handleFrame(kind byte, payload []byte) error {
 	}
 	var err error
 	if kind == frameChunk {
-		err = s.incoming.loadChunk(payload)
+		if err = s.incoming.loadChunk(payload); s.endPause == nil {
+			processors.Yield()
+		}
 	} else if err = s.incoming.checkQuorum(); err == nil {
 		return s.writeFrame(frameSynced, true)
 	}

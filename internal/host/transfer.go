@@ -189,6 +189,8 @@ func (t *transfer) sendChunk(parts ...[]byte) error {
 	}
 	if t.sentBytes.Add(uint64(chunkBytes)); t.precopyCtx.Err() != nil {
 		t.pauseSentBytes.Add(uint64(chunkBytes))
+	} else {
+		defer processors.Yield()
 	}
 	// The destination of a self-pausing VMM loads each device while the source saves the next.
 	return t.stream.writeFrame(frameChunk, t.isSelfPausing(), parts...)

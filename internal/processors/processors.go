@@ -133,6 +133,12 @@ func Reserve() (release func()) {
 	}
 }
 
+// Yield keeps the process responsive during a long transfer, which calls it after
+// each chunk. The thread that polls the network runs the goroutine that it wakes, and
+// until that goroutine blocks or 10 to 20 ms pass, no other thread takes over the
+// polling, however many processors are idle. Yielding starts one.
+func Yield() { runtime.Gosched() }
+
 // getCPUTime makes a raw call, which does not wake the runtime's monitor thread.
 func getCPUTime() time.Duration {
 	var cpuTime unix.Timespec
