@@ -38,7 +38,9 @@ func SetProcessRaised(isRaised bool) error {
 	process.repeat = time.AfterFunc(repeatDelay, func() {
 		process.mutex.Lock()
 		defer process.mutex.Unlock()
-		_ = applyProcessClass() // The first application has returned any error.
+		if applyProcessClass() != nil && !process.isRaised {
+			process.repeat.Reset(time.Second) // Without a free descriptor, the threads cannot be listed.
+		}
 	})
 	return applyProcessClass()
 }
