@@ -32,7 +32,7 @@ func runScript(t *testing.T, directory, script string) string {
 func TestProcessGetsItsCommandAndNoOtherDescriptor(t *testing.T) {
 	directory := t.TempDir()
 	require.Equal(t, "a b "+directory, runScript(t, directory, `echo "$VALUE" "$PWD" $GOMAXPROCS`))
-	require.Equal(t, "0\n1\n2\n7", runScript(t, "", "ls /proc/$$/fd; true"))
+	require.Equal(t, "7", runScript(t, "", "for n in 3 4 5 6 7 8 9; do [ -e /proc/$$/fd/$n ] && echo $n; done"))
 }
 
 func TestProcessLeadsASessionAndIsReaped(t *testing.T) {

@@ -10,12 +10,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -312,8 +314,13 @@ func (c *testCopy) readProcessField(number int) int {
 func (c *testCopy) freezeGuest() (thaw func()) {
 	pid := c.getPID()
 	require.NoError(c.t, unix.Kill(pid, unix.SIGSTOP))
-	var info unix.Siginfo
-	require.NoError(c.t, unix.Waitid(unix.P_PID, pid, &info, unix.WSTOPPED|unix.WNOWAIT, nil))
+	c.waitUntil("every thread has stopped", func() bool {
+		threads, err := procfs.AllThreads(pid)
+		return err == nil && !slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+			stat, err := thread.Stat()
+			return err != nil || stat.State != "T"
+		})
+	})
 	return func() { require.NoError(c.t, unix.Kill(pid, unix.SIGCONT)) }
 }
 

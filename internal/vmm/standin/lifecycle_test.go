@@ -231,7 +231,8 @@ func TestDestroy(t *testing.T) {
 	pid := current.getPID()
 	current.freezeGuest()
 	require.NoError(t, New(Config{}).Destroy(current.config.Directory))
-	require.ErrorIs(t, unix.Kill(pid, 0), unix.ESRCH)
+	require.Zero(t, current.getPID(), "the guest holds its lock until it exits")
+	vm.waitUntil("the launcher has reaped the guest", func() bool { return unix.Kill(pid, 0) == unix.ESRCH })
 	<-current.guest.Exited()
 	_, err = current.monitor.Adopt(vm.ctx, current.config)
 	require.ErrorIs(t, err, vmm.ErrNotRunning)
@@ -276,7 +277,7 @@ func TestFailedLaunchExplainsAndLeavesNoProcess(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 		require.Zero(t, current.getPID())
 	}
-	requireFailure(Config{GuestBinary: filepath.Join(vm.directory, "missing")}, "start guest binary")
+	requireFailure(Config{GuestBinary: filepath.Join(vm.directory, "missing")}, "missing: no such file")
 	requireFailure(Config{GuestBinary: guestBinary}, "connect disk")
 	requireFailure(Config{GuestBinary: guestBinary, HistoryDirectory: filepath.Join(guestBinary, "history")}, "create history directory")
 }

@@ -15,7 +15,7 @@ func TestSlowCallRaisesThreadsThatWereNotListed(t *testing.T) {
 	guest := vm.bootCopy().guest
 	threads, err := realtime.ListThreads(guest.pid)
 	require.NoError(t, err)
-	if errors.Is(threads.Raise(realtime.GuestPriority), unix.EPERM) {
+	if errors.Is(threads.Raise(), unix.EPERM) {
 		t.Skip("real-time priority is not permitted")
 	}
 	threads.Lower()
