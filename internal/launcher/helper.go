@@ -23,7 +23,7 @@ const (
 	closedDescriptor = ^uintptr(0)
 )
 
-// The helper never reaches main, so it skips the initialization of most packages.
+// The helper never reaches main, so any executable that imports this package can be one.
 func init() {
 	if len(os.Args) == 1 && os.Args[0] == helperName {
 		_ = realtime.SetProcessRaised(false) // The parent may have been raised, and lowering needs no permission.

@@ -137,7 +137,11 @@ func Reserve() (release func()) {
 // each chunk. The thread that polls the network runs the goroutine that it wakes, and
 // until that goroutine blocks or 10 to 20 ms pass, no other thread takes over the
 // polling, however many processors are idle. Yielding starts one.
-func Yield() { runtime.Gosched() }
+func Yield() {
+	if runtime.GOMAXPROCS(0) > 1 {
+		runtime.Gosched()
+	}
+}
 
 // getCPUTime makes a raw call, which does not wake the runtime's monitor thread.
 func getCPUTime() time.Duration {
