@@ -57,7 +57,62 @@ A restarted controller also never got hosts back. The leader now moves idle ones
 
 ## Queries
 
-Before those changes, an overloaded run had 206 and 208 ms as the maxima of `wave status` and `vm show`, and an earlier one 298 and 407 ms. With the machine to itself the benchmark still missed 200 ms in two of three runs; docs/waves.md has them. After the first, the simulator was made to collect its garbage before each wave, on the guess that its collection took the CPUs. The second run was the worst, so that was not the cause. A controller's own collection takes 0.3 to 0.7 s of up to 12 processors, about every 40 s, but the run that traced it had no slow call. The call itself, on an open connection, never took over 117 ms.
+In three runs with the machine to itself, 10 of 606 `wave status` and `vm show` commands took over 200 ms, and one took 947 ms. A temporary build timestamped the phases of each command, and logged the controllers' collections and their commits and lock waits of over 20 ms.
+
+| Phase of `wave status`, 40,000 hosts on 32 cores: median, maximum | Before (run 5 below) | After (run 6) |
+|---|---|---|
+| From the start of the process to `main` | 49, 138 ms | 32, 93 ms |
+| Building the commands, loading the certificate | 5, 29 ms | 5, 15 ms |
+| TLS handshakes with all controllers at once, and the first answer that names the leader | 19, 64 ms | 12, 74 ms |
+| The call, which before included another handshake | 18, 182 ms | 10, 38 ms |
+| Output and exit, median | 7 ms | 4 ms |
+
+Half of the time passed before `main`. A command used about 95 ms of CPU time and switched threads 770 times, and on a busy machine each switch waits for a CPU.
+
+### The command
+
+Each row adds one change. These are `wave list` against five idle controllers, on 8 cores of a shared machine: the range of three alternating means of 100 commands, from `perf stat`.
+
+| | Elapsed | CPU time | Thread switches |
+|---|---|---|---|
+| Before | 56 to 73 ms | 89 to 137 ms | 720 to 830 |
+| Discarding etcd's metric registrations, each of which waits for a goroutine while the main one is locked to its thread | 42 to 51 ms | 69 to 92 ms | 297 to 329 |
+| No collection below 32 MiB; there were up to four | 29 to 35 ms | 47 to 51 ms | 187 to 220 |
+| One processor | 34 to 35 ms | 28 to 41 ms | 107 to 111 |
+| Leaving the connections to the process's exit | 31 to 35 ms | 32 to 35 ms | 107 to 115 |
+| Calling the leader on the connection that probed it | 29 to 31 ms | 25 to 34 ms | 103 to 117 |
+
+One processor costs about 3 ms on an idle machine. It was kept for the CPU time and the switches, which set the tail on a busy one.
+
+### The load
+
+- **Every heartbeat took two round trips**, because gRPC sizes a dynamic window with a ping after each received message. With a fixed window, the controllers went from 12.9 to 9.7 cores and the stream processes from 6.1 to 5.0 (runs 1 and 2).
+- **The stream processes' pipes woke the runtime's monitor thread**, which took a fifth of their CPU time. With raw socket calls they used 4.3 cores (run 3).
+- **Heartbeats came in bursts.** In run 3, the five slowest commands and the six slowest commits all began in the same fifth of a second. The leader moves 100 hosts to a restarted controller once a second, which is also the heartbeat interval, so thousands of hosts shared one phase. With 10,000 hosts, a command's mean was 56 to 101 ms depending on the tenth of the second in which it began, and 63 to 84 ms with a random phase for each stream. Spread heartbeats are batched less, and cost 3 more cores (runs 3 and 4).
+
+### Runs
+
+These are all the runs at 40,000 hosts, in order, on virtual machines with 32 cores, with the tracing. Runs 1 and 2 shared a machine, and so did 5 and 6. That makes two alternating pairs, and one run for each change of the load. The last column is the time for which the virtual CPUs waited for physical ones, which moves the tail as much as the changes do.
+
+| Run | Code | `wave status`: median, maximum | `vm show` | Above 200 ms | Cores: controllers, streams | CPU wait |
+|---|---|---|---|---|---|---|
+| 1, third wave only | Before | 107, 164 ms | 86, 179 ms | 0 of 198 | 12.9, 6.1 | 41 s |
+| 2, third wave only | The command except for its exit, and the window | 52, 114 ms | 49, 111 ms | 0 of 224 | 9.7, 5.0 | 229 s |
+| 3 | And the raw socket calls | 57, 167 ms | 44, 109 ms | 0 of 232 | 9.0, 4.3 | 927 s |
+| 4 | All | 55, 101 ms | 41, 87 ms | 0 of 244 | 10.7, 5.6 | 76 s |
+| 5 | Before | 107, 278 ms | 98, 268 ms | 11 of 190 | 10.5, 7.4 | 828 s |
+| 6 | All | 61, 158 ms | 51, 126 ms | 0 of 216 | 9.5, 5.9 | 682 s |
+
+### What failed
+
+- **Collecting the simulator's garbage before each wave** was the first guess. The next run was the worst.
+- **Compiling three patterns and the HTML templates lazily** saved 150 page faults and no measurable time. It made a collection during initialization rarer, in 2 of 30 commands instead of 17, but raising `GOGC` in an early `init` removed it.
+- **Fitting the controllers' `GOMAXPROCS` to their load**, as the hosts do, saved 0.1 to 0.2 of 3.3 cores with 10,000 hosts. Collections took longer, and the slowest commits took 162 and 93 ms instead of 54 and 58.
+- **The 947 ms did not recur, and has no explanation.** The guess that `vm show` had waited for a migrating guest's counters was wrong: it asks only stand-in guests, and the simulated VMs are not such guests.
+
+### What can still exceed 200 ms
+
+An answer waits for the commit of the writes that it has seen, and the leader's collections slow the commits when CPUs are short. In run 6 a collection took 1 s and a commit 175 ms, which no timed command happened to meet, and one `drainless version` took 279 ms. With 10,000 hosts on 8 cores of a busy machine, 3 of 214 commands still missed, the slowest with 528 ms during such a collection. Assists were over a third of its marking time. The likely cause, not tested, is that each stream's goroutines take the runtime's minimum of 64 KiB of scan credit and leave none for the commit. Fewer pointers in the heap would shorten the collection. Answering before the commit was rejected, because a failover could undo what the answer showed.
 
 ## The long wave
 
