@@ -1,6 +1,11 @@
 package controller_test
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,4 +45,35 @@ func TestArchivedAttemptsAreListedAfterAFailover(t *testing.T) {
 	migrations, err = c.client.ListAllMigrations(c.ctx, &apiv1.ListMigrationsRequest{States: []apiv1.MigrationState{apiv1.MigrationState_MIGRATION_STATE_COMPLETED}})
 	require.NoError(t, err)
 	require.Len(t, migrations, vmCount*roundCount)
+}
+
+func TestControllerThatIsBehindEtcdsLogCatchesUpAndLeads(t *testing.T) {
+	t.Parallel()
+	// Each call is one entry of etcd's log, which keeps at most 1,100. Another 512 can be in flight.
+	const diskCount = 2000
+	c := startCluster(t, 3, 1)
+	index := (slices.Index(c.controllers, c.findLeader()) + 1) % len(c.controllers)
+	lagging := c.controllers[index]
+	lagging.signal(syscall.SIGSTOP)
+	databasePath := filepath.Join(lagging.dataDirectory, "etcd", "member", "snap", "db")
+	database, err := os.Open(databasePath)
+	require.NoError(t, err)
+	defer database.Close()
+	c.waitUntil("the others have dropped the controller and have its store nodes", func() bool {
+		result := c.getStatus()
+		return !result.Controllers[index].IsConnected && result.ConnectedStoreCount == storeCount
+	})
+	for diskIndex := range diskCount {
+		require.NoError(t, getError(c.client.CreateDisk(c.ctx, &apiv1.CreateDiskRequest{Name: fmt.Sprint("disk-", diskIndex), SizeBytes: 4096})))
+	}
+	lagging.signal(syscall.SIGCONT)
+	for leader := c.findLeader(); leader != lagging; leader = c.findLeader() {
+		leader.kill()
+		require.NotEqual(t, leader.name, c.getStatus().Leader)
+		leader.start()
+	}
+	require.EqualValues(t, diskCount, c.getStatus().DiskCount)
+	var stat syscall.Stat_t
+	require.NoError(t, syscall.Fstat(int(database.Fd()), &stat))
+	require.Zero(t, stat.Nlink, "expected a snapshot to replace %s", databasePath)
 }

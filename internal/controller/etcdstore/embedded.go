@@ -18,6 +18,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
@@ -26,13 +27,21 @@ import (
 	"drainless/internal/transport"
 )
 
-// With etcd's defaults of 64 MB, 5 and 10,000, the write-ahead log grows for about 200,000
-// attempts. With these it has its final size after 5,000. etcd deletes only the segments
-// before its last snapshot, and a follower catches up from entries in memory, not from them.
+// With etcd's defaults of 64 MB, 5 and 10,000, the write-ahead log grows over several waves.
+// etcd deletes only the segments before its last snapshot, and a follower catches up from
+// the entries in memory, not from the segments.
 const (
 	walSegmentBytes    = 4 << 20
 	walSegmentCount    = 2
 	entriesPerSnapshot = 1000
+)
+
+// An entry is a whole batch of writes, so etcd's default of 5,000 can hold 35,000 attempts.
+// A leader writes about 100 entries a second during a wave.
+const (
+	shortCatchUpEntryCount = 1000
+	longCatchUpEntryCount  = 5000
+	largeDatabaseBytes     = 48 << 20
 )
 
 // etcd has no setting of this per member.
@@ -157,6 +166,15 @@ func newURL(address string) url.URL { return url.URL{Scheme: "https", Host: addr
 
 func formatURL(address string) string { return "https://" + address }
 
+// chooseCatchUpEntryCount returns the number of log entries that stay in memory. A follower that
+// is further behind gets a copy of the database, so only a large database is worth a long log.
+func chooseCatchUpEntryCount(etcdDirectory string) uint64 {
+	if database, err := os.Stat(datadir.ToBackendFileName(etcdDirectory)); err == nil && database.Size() > largeDatabaseBytes {
+		return longCatchUpEntryCount
+	}
+	return shortCatchUpEntryCount
+}
+
 func newEtcdConfig(config MemberConfig, peerAddresses map[string]string) *embed.Config {
 	c := embed.NewConfig()
 	c.Name = config.Credentials.Identity().Name
@@ -193,6 +211,7 @@ func newEtcdConfig(config MemberConfig, peerAddresses map[string]string) *embed.
 	c.StrictReconfigCheck = false
 	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModePeriodic, "2m"
 	c.MaxWalFiles, c.SnapshotCount = walSegmentCount, entriesPerSnapshot
+	c.SnapshotCatchUpEntries = chooseCatchUpEntryCount(c.Dir)
 	c.QuotaBackendBytes = 8 << 30
 	return c
 }
