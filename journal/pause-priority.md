@@ -134,8 +134,6 @@ The expectation was a much shorter wave. Allocating the destination's memory tak
 
 ## The paced I/O stall
 
-Its p99 is 18 to 20 ms against 8 in the control run. The long gaps belong to one host at a time, a source or a destination. A scheduler trace shows three causes: `vfork` blocks a Go processor for up to 13 ms, which a stop-the-world phase then waits for; `mmap` waits up to 15 ms behind the population of guest memory; and a real-time probe on each CPU saw 10 ms spins on the page allocator's lock. Two remedies changed nothing (p99 of three runs, against 22, 16 and 18 ms): a heap ballast of 32 MiB to make collections rare (19, 19, 16), and populating 256 KiB at a time (16, 20, 17). A launcher process, which would take `vfork` out of the agent, was not tried.
-
-A QEMU attempt sends no pause notice, so its destination gets no priority.
+Its p99 is 18 to 20 ms against 8 in the control run. The long gaps belong to one host at a time, a source or a destination. A scheduler trace shows three causes: `vfork` blocks a Go processor for up to 13 ms, which a stop-the-world phase then waits for; `mmap` waits up to 15 ms behind the population of guest memory; and a real-time probe on each CPU saw 10 ms spins on the page allocator's lock. Two remedies changed nothing (p99 of three runs, against 22, 16 and 18 ms): a heap ballast of 32 MiB to make collections rare (19, 19, 16), and populating 256 KiB at a time (16, 20, 17). These causes were real but minor; [priority-inversion.md](priority-inversion.md) has the main one.
 
 See also [convergence.md](convergence.md), [replay-or-ask.md](replay-or-ask.md) and [network-pauses.md](network-pauses.md).

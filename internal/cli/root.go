@@ -39,7 +39,8 @@ func formatUsageError(format string, arguments ...any) error {
 
 // Execute runs the command line and returns the exit code. The first SIGINT or
 // SIGTERM cancels the command's context, and a second one ends the process.
-// restoreRuntime is the result of startup.LimitRuntime.
+// restoreRuntime is the result of startup.LimitRuntime. The caller exits afterwards,
+// which closes the command's connections.
 func Execute(arguments []string, restoreRuntime func()) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

@@ -8,6 +8,8 @@ package launcher
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"encoding/binary"
 	"encoding/gob"
 	"errors"
@@ -16,7 +18,6 @@ import (
 	"net"
 	"os"
 	"runtime"
-	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -37,8 +38,13 @@ type request struct {
 	Descriptors []int
 }
 
+// ErrNoReply means that the process may have started.
+var ErrNoReply = errors.New("no reply from " + helperName)
+
+// helperSlot is the lock of helper.
+var helperSlot = make(chan struct{}, 1)
+
 var helper struct {
-	mutex sync.Mutex
 	// socket is nil until the first Start, and after the helper has failed.
 	socket  *net.UnixConn
 	process *os.Process
@@ -47,7 +53,7 @@ var helper struct {
 // Start runs command in its own session, and returns once it has called exec.
 // files[n] becomes its descriptor n, in blocking mode, unless it is nil. The process
 // is not a child of the caller.
-func Start(command Command, files []*os.File) error {
+func Start(ctx context.Context, command Command, files []*os.File) error {
 	defer runtime.KeepAlive(files)
 	r := request{Command: command}
 	var attached []int
@@ -59,7 +65,7 @@ func Start(command Command, files []*os.File) error {
 	var message bytes.Buffer
 	err := gob.NewEncoder(&message).Encode(r)
 	if err == nil {
-		err = callHelper(message.Bytes(), unix.UnixRights(attached...))
+		err = callHelper(ctx, message.Bytes(), unix.UnixRights(attached...))
 	}
 	if err != nil {
 		return fmt.Errorf("start %s: %w", command.Arguments[0], err)
@@ -67,36 +73,42 @@ func Start(command Command, files []*os.File) error {
 	return nil
 }
 
-func callHelper(message, rights []byte) error {
-	helper.mutex.Lock()
-	defer helper.mutex.Unlock()
-	err := sendRequest(message, rights)
-	if errors.Is(err, unix.EPIPE) { // The helper was killed, and has not seen the request.
-		stopHelper()
-		err = sendRequest(message, rights)
+func callHelper(ctx context.Context, message, rights []byte) error {
+	select {
+	case helperSlot <- struct{}{}:
+		defer func() { <-helperSlot }()
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	if err != nil {
-		return err
+	err := exchangeMessages(ctx, message, rights)
+	if errors.Is(err, unix.EPIPE) || errors.Is(err, unix.ECONNRESET) { // The helper died without reading the request.
+		err = exchangeMessages(ctx, message, rights)
 	}
-	var reply [4]byte
-	if _, err := io.ReadFull(helper.socket, reply[:]); err != nil {
-		stopHelper()
-		return fmt.Errorf("%s has exited: %w", helperName, err)
-	}
-	if errno := binary.NativeEndian.Uint32(reply[:]); errno != 0 {
-		return unix.Errno(errno)
-	}
-	return nil
+	return err
 }
 
-func sendRequest(message, rights []byte) error {
+// exchangeMessages ends the helper unless it replies before ctx ends.
+func exchangeMessages(ctx context.Context, message, rights []byte) error {
 	if helper.socket == nil {
 		if err := startHelper(); err != nil {
 			return fmt.Errorf("start %s: %w", helperName, err)
 		}
 	}
+	process := helper.process
+	cancelKill := context.AfterFunc(ctx, func() { _ = process.Kill() }) // It fails only if the helper has exited.
+	var reply [4]byte
 	_, _, err := helper.socket.WriteMsgUnix(message, rights, nil)
-	return err
+	if err == nil {
+		_, err = io.ReadFull(helper.socket, reply[:])
+	}
+	if !cancelKill() || err != nil {
+		stopHelper()
+		return fmt.Errorf("%w: %w", ErrNoReply, cmp.Or(ctx.Err(), err))
+	}
+	if errno := binary.NativeEndian.Uint32(reply[:]); errno != 0 {
+		return unix.Errno(errno)
+	}
+	return nil
 }
 
 func startHelper() error {
@@ -123,7 +135,7 @@ func startHelper() error {
 }
 
 func stopHelper() {
-	_ = helper.socket.Close()
+	_, _ = helper.socket.Close(), helper.process.Kill()
 	_, _ = helper.process.Wait() // It only reaps.
 	helper.socket = nil
 }

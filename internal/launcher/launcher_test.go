@@ -1,6 +1,7 @@
 package launcher
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -23,7 +24,7 @@ func runScript(t *testing.T, directory, script string) string {
 	require.NoError(t, err)
 	defer reader.Close()
 	command := Command{Arguments: []string{"/bin/sh", "-c", "exec >&7; " + script}, Environment: []string{"VALUE=a b"}, Directory: directory}
-	require.NoError(t, errors.Join(Start(command, []*os.File{0: os.Stdin, 2: os.Stderr, 7: writer}), writer.Close()))
+	require.NoError(t, errors.Join(Start(t.Context(), command, []*os.File{0: os.Stdin, 2: os.Stderr, 7: writer}), writer.Close()))
 	output, err := io.ReadAll(reader) // It returns only if the helper has closed its copy.
 	require.NoError(t, err)
 	return strings.TrimSpace(string(output))
@@ -42,22 +43,32 @@ func TestProcessLeadsASessionAndIsReaped(t *testing.T) {
 }
 
 func TestFailedStartNamesItsCause(t *testing.T) {
-	err := Start(Command{Arguments: []string{"/missing"}}, nil)
+	err := Start(t.Context(), Command{Arguments: []string{"/missing"}}, nil)
 	require.ErrorIs(t, err, fs.ErrNotExist)
 	require.ErrorContains(t, err, "/missing")
-	require.ErrorIs(t, Start(Command{Arguments: []string{"/bin/true", strings.Repeat("x", maxRequestBytes)}}, nil), unix.E2BIG)
+	require.ErrorIs(t, Start(t.Context(), Command{Arguments: []string{"/bin/true", strings.Repeat("x", maxRequestBytes)}}, nil), unix.E2BIG)
+	require.Equal(t, "next", runScript(t, "", "echo next"))
+}
+
+func signalHelper(t *testing.T, signal unix.Signal) (pid int) {
+	pid, err := strconv.Atoi(runScript(t, "", "echo $PPID"))
+	require.NoError(t, err)
+	require.NotEqual(t, os.Getpid(), pid)
+	require.NoError(t, unix.Kill(pid, signal))
+	return pid
+}
+
+func TestContextEndsTheWaitForAStoppedHelper(t *testing.T) {
+	pid := signalHelper(t, unix.SIGSTOP)
+	require.NoError(t, unix.Waitid(unix.P_PID, pid, nil, unix.WSTOPPED|unix.WNOWAIT, nil))
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, Start(ctx, Command{Arguments: []string{"/bin/true"}}, nil), context.DeadlineExceeded)
 	require.Equal(t, "next", runScript(t, "", "echo next"))
 }
 
 func TestKilledHelperIsReplacedAtNormalPriority(t *testing.T) {
-	helperPID, err := strconv.Atoi(runScript(t, "", "echo $PPID"))
-	require.NoError(t, err)
-	require.NotEqual(t, os.Getpid(), helperPID)
-	require.NoError(t, unix.Kill(helperPID, unix.SIGKILL))
-	require.Eventually(t, func() bool {
-		return unix.Waitid(unix.P_PID, helperPID, nil, unix.WEXITED|unix.WNOWAIT, nil) == nil
-	}, time.Minute, time.Millisecond)
-
+	require.NoError(t, unix.Waitid(unix.P_PID, signalHelper(t, unix.SIGKILL), nil, unix.WEXITED|unix.WNOWAIT, nil))
 	_ = realtime.SetProcessRaised(true) // Without the permission, only the replacement is tested.
 	defer func() { require.NoError(t, realtime.SetProcessRaised(false)) }()
 	require.Equal(t, fmt.Sprint(unix.SCHED_NORMAL), runScript(t, "", "cut -d ' ' -f 41 /proc/$$/stat"))

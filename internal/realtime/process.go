@@ -2,6 +2,7 @@ package realtime
 
 import (
 	"cmp"
+	"io"
 	"os"
 	"slices"
 	"sync"
@@ -38,15 +39,27 @@ func SetProcessRaised(isRaised bool) error {
 	process.repeat = time.AfterFunc(repeatDelay, func() {
 		process.mutex.Lock()
 		defer process.mutex.Unlock()
-		if applyProcessClass() != nil && !process.isRaised {
-			process.repeat.Reset(time.Second) // Without a free descriptor, the threads cannot be listed.
-		}
+		_ = applyProcessClass() // The first application has returned any error.
 	})
 	return applyProcessClass()
 }
 
+// openTaskDirectory keeps the directory open, so that lowering needs no free descriptor.
+var openTaskDirectory = sync.OnceValues(func() (*os.File, error) { return os.Open("/proc/self/task") })
+
+func listOwnThreads() (Threads, error) {
+	directory, err := openTaskDirectory()
+	if err == nil {
+		_, err = directory.Seek(0, io.SeekStart)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return readThreads(directory)
+}
+
 func applyProcessClass() error {
-	threads, err := ListThreads(os.Getpid())
+	threads, err := listOwnThreads()
 	if err != nil {
 		return err
 	}

@@ -1,45 +1,59 @@
 package realtime
 
 import (
-	"os"
+	"errors"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
 
-func waitForPolicy(t *testing.T, expected uint32) {
-	require.EventuallyWithT(t, func(t *assert.CollectT) {
-		require.Equal(t, map[uint32]bool{expected: true}, getPolicies(t, os.Getpid()))
-	}, time.Minute, time.Millisecond)
+func raiseProcess(t testing.TB) {
+	err := SetProcessRaised(true)
+	if errors.Is(err, unix.EPERM) {
+		t.Skip("needs CAP_SYS_NICE or an RLIMIT_RTPRIO of 2")
+	}
+	require.NoError(t, err)
 }
 
 func TestThreadsStartedWhileRaisedShareTheClass(t *testing.T) {
-	requireRaised(t, SetProcessRaised(true))
-	waitForPolicy(t, unix.SCHED_RR)
+	threads := listTestThreads(t)
+	raiseProcess(t)
+	requirePolicy(t, threads, unix.SCHED_RR)
 	time.Sleep(2 * repeatDelay)
 
-	threads, err := ListThreads(os.Getpid())
-	require.NoError(t, err)
 	var locked sync.WaitGroup
-	for range 2 * len(threads) {
+	lockedThreads := make(Threads, len(threads)+4)
+	for index := range lockedThreads {
 		locked.Add(1)
 		go func() {
 			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			lockedThreads[index] = unix.Gettid()
 			locked.Done()
 			<-t.Context().Done()
 		}()
 	}
 	locked.Wait()
-	require.Equal(t, map[uint32]bool{unix.SCHED_RR: true}, getPolicies(t, os.Getpid()))
+	requirePolicy(t, lockedThreads, unix.SCHED_RR)
 
+	threads = listTestThreads(t)
 	require.NoError(t, SetProcessRaised(false))
-	waitForPolicy(t, unix.SCHED_NORMAL)
+	requirePolicy(t, threads, unix.SCHED_NORMAL)
+}
+
+func TestLoweringNeedsNoFreeDescriptor(t *testing.T) {
+	threads := listTestThreads(t)
+	raiseProcess(t)
+	var limit unix.Rlimit
+	require.NoError(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &limit))
+	require.NoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{Max: limit.Max}))
+	require.NoError(t, errors.Join(SetProcessRaised(false), unix.Setrlimit(unix.RLIMIT_NOFILE, &limit)))
+	requirePolicy(t, threads, unix.SCHED_NORMAL)
 }
 
 // BenchmarkRaiseDuringCollections reports the longest raise of 1 ms, with its lowering.
@@ -60,7 +74,7 @@ func BenchmarkRaiseDuringCollections(b *testing.B) {
 	var longest time.Duration
 	for b.Loop() {
 		startTime := time.Now()
-		requireRaised(b, SetProcessRaised(true))
+		raiseProcess(b)
 		time.Sleep(time.Millisecond)
 		require.NoError(b, SetProcessRaised(false))
 		longest = max(longest, time.Since(startTime))

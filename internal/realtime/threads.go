@@ -49,6 +49,10 @@ func ListThreads(pid int) (Threads, error) {
 		return nil, err
 	}
 	defer directory.Close()
+	return readThreads(directory)
+}
+
+func readThreads(directory *os.File) (Threads, error) {
 	names, err := directory.Readdirnames(0)
 	threadIDs := make(Threads, len(names))
 	for index, name := range names {

@@ -2,42 +2,34 @@ package realtime
 
 import (
 	"errors"
-	"os/exec"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
 
-// getPolicies returns the set of policies that the threads of a process have.
-func getPolicies(t require.TestingT, pid int) map[uint32]bool {
-	threads, err := ListThreads(pid)
+func listTestThreads(t *testing.T) Threads {
+	threads, err := ListThreads(os.Getpid())
 	require.NoError(t, err)
-	policies := map[uint32]bool{}
+	require.Greater(t, len(threads), 1)
+	return threads
+}
+
+func requirePolicy(t *testing.T, threads Threads, expected uint32) {
 	for _, threadID := range threads {
-		if attributes, err := unix.SchedGetAttr(threadID, 0); !errors.Is(err, unix.ESRCH) {
-			require.NoError(t, err)
-			policies[attributes.Policy] = true
-		}
+		attributes, err := unix.SchedGetAttr(threadID, 0)
+		require.NoError(t, err)
+		require.Equal(t, expected, attributes.Policy)
 	}
-	return policies
 }
 
-func requireRaised(t testing.TB, err error) {
-	if errors.Is(err, unix.EPERM) {
-		t.Skip("needs CAP_SYS_NICE or an RLIMIT_RTPRIO of 2")
+func TestRaiseAndLowerApplyToEveryThread(t *testing.T) {
+	threads := listTestThreads(t)
+	if err := threads.Raise(); !errors.Is(err, unix.EPERM) {
+		require.NoError(t, err)
+		requirePolicy(t, threads, unix.SCHED_RR)
 	}
-	require.NoError(t, err)
-}
-
-func TestGuestIsRaisedAndLowered(t *testing.T) {
-	guest := exec.CommandContext(t.Context(), "sleep", "600")
-	require.NoError(t, guest.Start())
-	t.Cleanup(func() { _ = guest.Wait() }) // It is killed.
-	threads, err := ListThreads(guest.Process.Pid)
-	require.NoError(t, err)
-	requireRaised(t, threads.Raise())
-	require.Equal(t, map[uint32]bool{unix.SCHED_RR: true}, getPolicies(t, guest.Process.Pid))
 	threads.Lower()
-	require.Equal(t, map[uint32]bool{unix.SCHED_NORMAL: true}, getPolicies(t, guest.Process.Pid))
+	requirePolicy(t, threads, unix.SCHED_NORMAL)
 }

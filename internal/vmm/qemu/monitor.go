@@ -19,6 +19,7 @@ import (
 	"io/fs"
 	"os"
 
+	"drainless/internal/launcher"
 	"drainless/internal/vmm"
 )
 
@@ -49,7 +50,9 @@ func (m *monitor) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, 
 		return nil, err
 	}
 	defer output.Close()
-	if err := m.startProcess(ctx, config); err != nil {
+	if err := m.startProcess(ctx, config); errors.Is(err, launcher.ErrNoReply) {
+		return nil, errors.Join(err, m.Destroy(config.Directory))
+	} else if err != nil {
 		return nil, fmt.Errorf("launch QEMU: %w", err)
 	}
 	guest, err := connectInstance(ctx, config.Directory)

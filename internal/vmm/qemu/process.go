@@ -70,7 +70,7 @@ func readVersionOutput(ctx context.Context, binary string) ([]byte, error) {
 	}
 	defer reader.Close()
 	defer context.AfterFunc(ctx, func() { reader.Close() })()
-	if err := errors.Join(launcher.Start(newCommand("", binary, "--version"), []*os.File{os.Stdin, writer, os.Stderr}), writer.Close()); err != nil {
+	if err := errors.Join(launcher.Start(ctx, newCommand("", binary, "--version"), []*os.File{os.Stdin, writer, os.Stderr}), writer.Close()); err != nil {
 		return nil, err
 	}
 	return io.ReadAll(io.LimitReader(reader, maxOutputBytes))
@@ -140,7 +140,7 @@ func (m *monitor) startProcess(ctx context.Context, config vmm.Config) error {
 	// grow it when it starts its queues, and wait in the pause for an RCU grace period.
 	files = append(files, make([]*os.File, getDescriptorCount(config.Spec)-len(files))...)
 	files[len(files)-1] = files[0]
-	return launcher.Start(newCommand(config.Directory, binary, buildArguments(config, qemuVersion)...), files)
+	return launcher.Start(ctx, newCommand(config.Directory, binary, buildArguments(config, qemuVersion)...), files)
 }
 
 func newCommand(directory, binary string, arguments ...string) launcher.Command {

@@ -229,9 +229,12 @@ func TestDestroy(t *testing.T) {
 	_, err := current.monitor.Launch(vm.ctx, current.config)
 	require.ErrorContains(t, err, "already has a guest")
 	pid := current.getPID()
+	pidfd, err := unix.PidfdOpen(pid, 0)
+	require.NoError(t, err)
+	defer unix.Close(pidfd)
 	current.freezeGuest()
 	require.NoError(t, New(Config{}).Destroy(current.config.Directory))
-	require.Zero(t, current.getPID(), "the guest holds its lock until it exits")
+	require.True(t, hasExited(uintptr(pidfd)))
 	vm.waitUntil("the launcher has reaped the guest", func() bool { return unix.Kill(pid, 0) == unix.ESRCH })
 	<-current.guest.Exited()
 	_, err = current.monitor.Adopt(vm.ctx, current.config)
@@ -250,7 +253,7 @@ func TestInterruptedLaunch(t *testing.T) {
 	startCopy := func() *testCopy {
 		c := vm.newCopy(false)
 		config := &spec.Config{Machine: convertSpec(vm.spec), GrantNumber: c.config.GrantNumber, DiskSockets: c.config.DiskSockets}
-		require.NoError(t, startProcess(guestBinary, c.config.Directory, config))
+		require.NoError(t, startProcess(vm.ctx, guestBinary, c.config.Directory, config))
 		return c
 	}
 	// The delays cover the time before and after the guest takes its lock.

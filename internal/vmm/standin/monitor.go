@@ -11,6 +11,7 @@ import (
 
 	"drainless/internal/guest/control"
 	"drainless/internal/guest/spec"
+	"drainless/internal/launcher"
 	"drainless/internal/vmm"
 )
 
@@ -45,7 +46,9 @@ func (m *monitor) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, 
 	if err := guestConfig.Validate(); err != nil {
 		return nil, err
 	}
-	if err := startProcess(m.config.GuestBinary, config.Directory, guestConfig); err != nil {
+	if err := startProcess(ctx, m.config.GuestBinary, config.Directory, guestConfig); errors.Is(err, launcher.ErrNoReply) {
+		return nil, errors.Join(err, m.Destroy(config.Directory))
+	} else if err != nil {
 		return nil, err
 	}
 	guest, err := attachInstance(ctx, config)

@@ -1,6 +1,7 @@
 package standin
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -36,7 +37,7 @@ var guestEnvironment = []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=64MiB"}
 
 // startProcess starts a guest in its own session. The control socket already
 // listens, so a connection succeeds exactly as long as the guest exists.
-func startProcess(binary, directory string, config *spec.Config) error {
+func startProcess(ctx context.Context, binary, directory string, config *spec.Config) error {
 	openers := []func() (*os.File, error){
 		0:                          func() (*os.File, error) { return createConfigFile(directory, config) },
 		1:                          func() (*os.File, error) { return openOutputFile(directory) },
@@ -56,7 +57,7 @@ func startProcess(binary, directory string, config *spec.Config) error {
 		defer file.Close()
 		files = append(files, file)
 	}
-	return launcher.Start(launcher.Command{Arguments: []string{binary, config.VMName, directory}, Environment: guestEnvironment}, files)
+	return launcher.Start(ctx, launcher.Command{Arguments: []string{binary, config.VMName, directory}, Environment: guestEnvironment}, files)
 }
 
 // getGuestPID returns 0 if the guest of directory has ended.
@@ -192,15 +193,16 @@ func waitForExit(process *os.File) error {
 	if err != nil {
 		return err
 	}
-	return raw.Read(func(pidfd uintptr) bool {
-		events := []unix.PollFd{{Fd: int32(pidfd), Events: unix.POLLIN}}
-		for {
-			readyCount, err := unix.Poll(events, 0)
-			if !errors.Is(err, unix.EINTR) {
-				return readyCount > 0
-			}
+	return raw.Read(hasExited)
+}
+
+func hasExited(pidfd uintptr) bool {
+	events := []unix.PollFd{{Fd: int32(pidfd), Events: unix.POLLIN}}
+	for {
+		if readyCount, err := unix.Poll(events, 0); !errors.Is(err, unix.EINTR) {
+			return readyCount > 0
 		}
-	})
+	}
 }
 
 // readOutputTail returns the end of the guest's output, for an error message.
