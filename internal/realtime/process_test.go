@@ -12,12 +12,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func raiseProcess(t testing.TB) {
+func raiseProcess(t *testing.T) {
 	err := SetProcessRaised(true)
 	if errors.Is(err, unix.EPERM) {
 		t.Skip("needs CAP_SYS_NICE or an RLIMIT_RTPRIO of 2")
 	}
 	require.NoError(t, err)
+	t.Cleanup(func() {
+		// A pending repetition would change the next test's threads.
+		if !process.repeat.Stop() {
+			time.Sleep(repeatDelay)
+		}
+	})
 }
 
 func TestThreadsStartedWhileRaisedShareTheClass(t *testing.T) {
@@ -74,7 +80,7 @@ func BenchmarkRaiseDuringCollections(b *testing.B) {
 	var longest time.Duration
 	for b.Loop() {
 		startTime := time.Now()
-		raiseProcess(b)
+		require.NoError(b, SetProcessRaised(true))
 		time.Sleep(time.Millisecond)
 		require.NoError(b, SetProcessRaised(false))
 		longest = max(longest, time.Since(startTime))
