@@ -70,6 +70,14 @@ func (c *Core) requireDescription(v *vm, h *host, report *apiv1.CopyReport) *api
 	return k.reply
 }
 
+// isAwaitingDescription reports whether a copy may yet become the owner, so that no stop, start or
+// attempt may take the VM to have none. A host that does not answer delays them by arrivalDelay.
+func (c *Core) isAwaitingDescription(v *vm) bool {
+	return slices.ContainsFunc(v.calls, func(k *call) bool {
+		return k.kind == callDescribe && k.isRequired && k.reply == nil && !c.waitUntil(v, k.createTime.Add(arrivalDelay))
+	})
+}
+
 // isGrantOfCopy reports whether token is a signed grant of diskID for the copy in report, on this boot of h.
 func (c *Core) isGrantOfCopy(token []byte, diskID uint64, h *host, report *apiv1.CopyReport) bool {
 	expected := vdisk.Grant{Disk: vdisk.ID(diskID), Number: report.GrantNumber, Host: h.Name, BootID: h.BootId, Attempt: report.AttemptId}

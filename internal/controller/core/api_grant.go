@@ -24,7 +24,7 @@ func (c *Core) GrantDisk(request *apiv1.GrantDiskRequest, operatorName string) (
 	case v.mayUseDisks():
 		return nil, newStateError("disk %q is in use by VM %q; stop the VM first", d.Name, v.Spec.Name)
 	default:
-		// This grant fences any copy on a host that was wrongly confirmed down.
+		// This grant may fence a copy on a host that was wrongly confirmed down, and nobody reports whether it did.
 		v.StoppedGrantNumber = v.LastGrantNumber
 		v.LastGrantNumber++
 		grant.Number = v.LastGrantNumber

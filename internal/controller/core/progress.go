@@ -1,13 +1,6 @@
 package core
 
-import (
-	"time"
-
-	apiv1 "drainless/api/v1"
-)
-
-// GetStartTime returns the start of the term.
-func (c *Core) GetStartTime() time.Time { return c.startTime }
+import apiv1 "drainless/api/v1"
 
 // ListOpenDrains returns the drains that have not ended.
 func (c *Core) ListOpenDrains() []*apiv1.Drain {

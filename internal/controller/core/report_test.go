@@ -45,11 +45,15 @@ func loadLeader(t *testing.T, verifier vdisk.Verifier, records []record.Record) 
 
 // connectAndDescribe sends hello, and answers each DescribeCopy with grants.
 func (l scriptedLeader) connectAndDescribe(name string, session core.Session, hello *apiv1.HostHello, grants ...vdisk.Grant) {
+	l.ConnectHost(name, "", session, hello)
+	l.describeCopies(name, session, grants...)
+}
+
+func (l scriptedLeader) describeCopies(name string, session core.Session, grants ...vdisk.Grant) {
 	assignment := &apiv1.Assignment{}
 	for _, grant := range grants {
 		assignment.Disks = append(assignment.Disks, &apiv1.DiskAssignment{Grant: vdisk.SignToken(signInsecurely, grant)})
 	}
-	l.ConnectHost(name, "", session, hello)
 	l.Settle()
 	for _, command := range l.sink.commands[session] {
 		if command.GetDescribe() != nil {
@@ -148,4 +152,30 @@ func TestRecordedDestinationBecomesTheOwnerWithoutDescribeCopy(t *testing.T) {
 	leader.ConnectHost("destination", "", 1, newRunningHello(staleVMID, vdisk.Grant{Number: 7, BootID: 1, Attempt: staleAttemptID}))
 	require.Equal(t, "destination", leader.getVM(t).Host)
 	require.Empty(t, leader.sink.commands)
+}
+
+func TestStopWaitsForTheDescriptionOfAnUnrecordedCopy(t *testing.T) {
+	for _, isDescribed := range []bool{true, false} {
+		leader := loadLeader(t, verifyInsecurely, []record.Record{
+			&record.Host{Name: "actual", BootId: 1},
+			&record.Host{Name: "recorded", BootId: 1},
+			&record.Vm{
+				Spec: &apiv1.VmSpec{Id: staleVMID, Name: "vm"}, Stop: &record.StopRequest{}, LastGrantNumber: 4,
+				IsActive: true, Owner: &record.Holder{Host: "recorded", BootId: 1, GrantNumber: 4, AttemptId: 40},
+			},
+		})
+		leader.ConnectHost("actual", "", 1, newRunningHello(staleVMID, vdisk.Grant{BootID: 1, Number: 5, Attempt: 50}))
+		leader.connectAndDescribe("recorded", 2, &apiv1.HostHello{BootId: 1})
+		require.Equal(t, apiv1.VmState_VM_STATE_STOPPING, leader.getVM(t).State)
+		if !isDescribed {
+			leader.SetTime(time.Unix(60, 0))
+			require.Equal(t, apiv1.VmState_VM_STATE_STOPPED, leader.getVM(t).State)
+			continue
+		}
+		leader.describeCopies("actual", 1)
+		commands := leader.sink.commands[1]
+		stop := commands[len(commands)-1].GetStop()
+		require.NotNil(t, stop)
+		require.False(t, stop.Force)
+	}
 }

@@ -153,7 +153,8 @@ func (c *Core) reconcileVM(v *vm) {
 	v.waitReason, v.isLimited = "", false
 	c.updateOwner(v)
 	c.reconcileCopies(v)
-	if v.attempt != nil {
+	isOwnerUndecided := !v.IsActive && c.isAwaitingDescription(v)
+	if v.attempt != nil && !isOwnerUndecided {
 		c.advanceAttempt(v)
 	}
 	report := c.getOwnerReport(v)
@@ -167,6 +168,7 @@ func (c *Core) reconcileVM(v *vm) {
 	}
 	var readyWave *wave
 	switch {
+	case isOwnerUndecided:
 	case v.Stop != nil:
 		c.advanceStop(v)
 	case v.attempt != nil:
