@@ -93,7 +93,7 @@ func (b *benchmark) reconnectAllHosts(ctx context.Context) error {
 	err = b.waitForStatus(ctx, "every Hello", func(status *apiv1.ClusterStatus) bool {
 		after, longestGap, previousAnswer = status, max(longestGap, time.Since(previousAnswer)-pollInterval), time.Now()
 		hasEveryHello := status.Term != before.Term || status.HostMessageCount-before.HostMessageCount >= uint64(b.hostCount)
-		return hasEveryHello && status.ConnectedHostCount == before.ConnectedHostCount
+		return hasEveryHello && int(status.ConnectedHostCount) == b.hostCount+b.realHostCount
 	})
 	if err != nil {
 		return err
