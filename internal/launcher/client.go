@@ -51,7 +51,7 @@ var helper struct {
 }
 
 // Start runs command in its own session, and returns once it has called exec.
-// files[n] becomes its descriptor n, in blocking mode, unless it is nil. The process
+// files[n] becomes its descriptor n unless it is nil, as in os.ProcAttr. The process
 // is not a child of the caller.
 func Start(ctx context.Context, command Command, files []*os.File) error {
 	defer runtime.KeepAlive(files)
