@@ -118,6 +118,10 @@ An answer waits for the commit of the writes that it has seen, and the leader's 
 
 `wave.yaml` was first run for 20 rounds. That gave 3.9 s a round and 42 MiB of history a round, and a store that was still growing at 150 MiB/s, which looked like a leak. A copy with 28 VMs and all 215 rounds showed the empty disks filling: the files levelled off at 1.8 times the replicas. The benchmark now samples memory, descriptors and files itself. The full run, at 5fef74c, passed on its first attempt. The controllers' growth per attempt was not split between their records and etcd's own.
 
+## A run that never ended
+
+The first of four full runs at ef61150 was stopped after 600 s, and its figures were lost. It had finished its three waves, and after the mass reconnect it kept waiting with all 40,006 hosts connected. The wait required the same count as before the reconnect, and the leader moves up to 100 idle hosts a second between controllers, so that count can be lower. It was not logged; a second reader found no other way for the condition to stay false. The wait now requires the whole fleet (dd7a1a3), which that reader judged at least as strict. One full run followed.
+
 ## What remains
 
 Indexing is still on the path of a failover. A follower could start it after two missed renewals and discard it if the leader returns, which should save about 1.4 s. It was not built: on an overloaded cluster every late renewal would start four such builds. Keeping the indexes current on the followers would remove the term altogether.
