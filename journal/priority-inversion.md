@@ -43,3 +43,5 @@ Both sides now yield after each chunk, which starts another thread.
 The pause's p99 in the second row went from 2.1, 1.3 and 1.5 ms to 1.2 in each run.
 
 An agent with one processor gains nothing, and in half of `storm-mixed.yaml` its yields seemed to cost: a mean p99 of 38 ms against 27, in six runs each. Without them it was 22 against 20. The whole scenario on an idle machine had 36, 15 and 24 ms before, and 18, 15 and 23 after.
+
+The next full sweep had six cells with a pause p99 above 5 ms, against two before, but on another machine. Alternating e4abdb6 and the new code on one machine, three runs of seven cells, gave a worst cell of 3.9, 1.6 and 3.2 ms before, and 3.2, 2.1 and 2.1 after. The I/O stall at depth 1 without latency fell from 15, 17 and 17 ms to 7.5, 7.1 and 9.5. Those runs took 0, 10 and 7% more CPU time, which was not split between the changes.
