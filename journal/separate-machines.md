@@ -125,3 +125,14 @@ systemd 252 as PID 1 of a namespace on each. No command failed, and it found the
   sets of the same size differed that much. Compare figures only within one set.
 - The unattended wave was first tried with its 20 hosts and 200 guests on five 2-core machines. It halted
   after 5 hosts on its pause budget, as it should, with no guest harmed. It needs a machine for each host.
+
+## The repeat at ef61150
+
+The storm had been valid three times at 5fef74c, with a p99 of 15 to 16 ms. On another set of machines, ef61150 had twice that and was invalid three times. The two commits then alternated there:
+
+| Commit | Pause p99 (ms) | Spread of the starts (ms) |
+|---|---|---|
+| 5fef74c | 29, 30, 45 | 186, 306, 71 |
+| ef61150 | 39, 32, 33 | 141, 89, 133 |
+
+So the machines made the difference. The late guests had sent 20 to 30 MiB for 16 MiB of memory. That a burst on a slow link misses its barrier is not rare, and is not fixed.
