@@ -75,9 +75,24 @@ few buffers. The second shows the limit: on a saturated link a single round outl
 The three storms of `5fef74c` were all valid, with spreads of 65 to 70 ms. That commit also has a window of 65 ms
 instead of 75 and a new pre-copy policy, so the check's own share of the gain is not known.
 
+**The late guest is not fixed.** On a new set of machines, prepared in the same way, the first three storms of `ef61150`
+were all invalid, with a p99 of 33 to 36 ms where `5fef74c` had had 15 to 16. The agent's priority handling had changed in between,
+so the two commits then alternated on those machines:
+
+| Code | Pause p50 (ms) | Pause p99 (ms) | Spread (ms) | Wave (s) | Valid |
+|---|---|---|---|---|---|
+| `5fef74c`, earlier machines | 4.7, 5.2, 5.2 | 15.0, 15.6, 16.3 | 65, 69, 70 | 7.3, 6.2, 6.8 | 3 of 3 |
+| `5fef74c` | 6.3, 6.9, 6.7 | 29.1, 30.0, 45.4 | 186, 306, 71 | 13.6, 13.6, 13.2 | 1 of 3 |
+| `ef61150` | 7.1, 6.7, 6.2 | 38.5, 32.0, 33.0 | 141, 89, 133 | 10.6, 12.3, 8.5 | 1 of 3 |
+
+So the machines explain the doubling, though three runs each cannot exclude a difference of a few milliseconds. Their round trip
+had a p99 of 6 to 7 ms instead of 4.4. All 13 late guests of the nine runs were databases, which had sent 20 to 30 MiB
+for 16 MiB of memory. They came from 13 different source machines, so leaving out more machines would not have helped. The
+individual rounds were not traced. Three valid runs on one fast set were too few to call the problem solved.
+
 ## Faults
 
-Three runs of `scenarios/machines/faults.yaml` before the final one were valid with no violation.
+Four runs of `scenarios/machines/faults.yaml` before the final one were valid with no violation.
 
 - The first had the planned faults. Its 60 rounds ended 4 s after the replaced store node had come
   back, before the rebuild had finished, so the scenario now has 90.
@@ -86,6 +101,9 @@ Three runs of `scenarios/machines/faults.yaml` before the final one were valid w
   once. 229 guests were lost and cold-started, one handoff was in doubt and resolved itself, and 2.9
   million requests were checked. A store node was then destroyed, and its replacement rebuilt in 19 s.
 - The third, at `8d00e0a`, had the final run's faults, a pause p99 of 107 ms and a maximum of 535 ms.
+- The fourth, at `5fef74c`, had the same faults, a p99 of 33 ms and a maximum of 50 ms.
+
+A power loss at a fixed time often hits a host that the wave has just emptied, as two of the final run's three did.
 
 **A clock that steps back costs 10 s.** A node that restarted after its clock had been set back was
 refused by the leader for 10 s, because streams are ordered by the node's wall clock and an ended stream
@@ -103,7 +121,10 @@ eight were shorter.
 The first wave across machines, `patch-wave.yaml` at `8d00e0a`, only killed each safe host's agent and erased its
 runtime directory: 60 hosts in 71 s, 742 handoffs, no violation. A kill closes the agent's connections, which a power
 loss does not. The real power loss takes 57 to 105 ms to arrive, in which the agent could still finish something, so every
-second wave also stops the agent at once. Both runs, of 20 power losses each, lost no guest and had no violation.
+second wave also stops the agent at once. All three runs, of 20 power losses each, lost no guest and had no violation.
+
+In the third, one drain took 16 s instead of 2 and had two rollbacks, with round trips of 37 and 80 ms. Over the run its
+machine had 59 s of steal time, against a median of 16 s among the hosts, and the most TCP retransmissions.
 
 ## The first installation
 
@@ -117,6 +138,9 @@ systemd 252 as PID 1 of a namespace on each. No command failed, and it found the
   from `d3c8dc0`, on three systemd instances of one machine, with guests running.
 - The machines did not permit raising a hard resource limit, so `LimitRTPRIO` had no effect and remains untried.
   So does `OOMPolicy`, for lack of a memory controller.
+
+A second installation, at `ef61150`, found that `vm create` without `--host` fails with the page's settings: every host is in
+the pool `general`, and the VM is in none. The error blames free memory and names no pool. The page now gives `--pool`.
 
 ## Wrong guesses
 
