@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"os"
 
-	"drainless/internal/guest"
+	"drainless/internal/testing/guest"
 )
 
 func main() {

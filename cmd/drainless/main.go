@@ -5,7 +5,7 @@ import (
 	"os"
 
 	"drainless/internal/cli"
-	"drainless/internal/startup"
+	"drainless/internal/platform/startup"
 )
 
 func main() { os.Exit(cli.Execute(os.Args[1:], startup.LimitRuntime())) }

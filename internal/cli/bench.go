@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/pflag"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/bench"
-	"drainless/internal/bench/machine"
-	"drainless/internal/scenario"
+	"drainless/internal/testing/bench"
+	"drainless/internal/testing/bench/machine"
+	"drainless/internal/testing/scenario"
 )
 
 // benchFlags holds the flags of `drainless bench`, some of them directly in options.

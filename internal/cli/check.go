@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"drainless/internal/history/catalog"
-	"drainless/internal/history/check"
-	"drainless/internal/history/export"
+	"drainless/internal/testing/history/catalog"
+	"drainless/internal/testing/history/check"
+	"drainless/internal/testing/history/export"
 )
 
 func newCheckCommand() *cobra.Command {

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/localcluster"
+	"drainless/internal/testing/cluster"
 )
 
 const (
@@ -66,14 +66,14 @@ func newLocalClusterCommand(use, summary string, run func(command *cobra.Command
 }
 
 func newClusterUpCommand() *cobra.Command {
-	var settings localcluster.Settings
+	var settings cluster.Settings
 	timeout := 2 * time.Minute
 	command := newLocalClusterCommand("up", "Start every node as its own process, with its earlier data", func(command *cobra.Command, directory string) error {
-		state, err := localcluster.ReadState(directory)
+		state, err := cluster.ReadState(directory)
 		if err == nil {
 			err = inheritSettings(command.Flags(), &settings, state)
 		}
-		if err != nil && !errors.Is(err, localcluster.ErrNoCluster) {
+		if err != nil && !errors.Is(err, cluster.ErrNoCluster) {
 			return err
 		}
 		if err := settings.Validate(); err != nil {
@@ -85,7 +85,7 @@ func newClusterUpCommand() *cobra.Command {
 				directory, size.HostCount, size.StoreCount, size.ControllerCount)
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
-			if err := localcluster.StartSupervisor(ctx, directory, settings); err != nil {
+			if err := cluster.StartSupervisor(ctx, directory, settings); err != nil {
 				return err
 			}
 		}
@@ -114,7 +114,7 @@ func newClusterUpCommand() *cobra.Command {
 
 // inheritSettings gives the flags that are not set the values of the existing
 // cluster, and refuses changes that it cannot take.
-func inheritSettings(flags *pflag.FlagSet, settings *localcluster.Settings, state localcluster.State) error {
+func inheritSettings(flags *pflag.FlagSet, settings *cluster.Settings, state cluster.State) error {
 	saved := state.Settings
 	const needsNewCluster = "run 'drainless cluster down --delete' first, or pass another --" + clusterDirectoryFlag
 	needsRestart := ""
@@ -154,14 +154,14 @@ func printClusterStatus(command *cobra.Command, directory string) error {
 	}
 	defer client.Close()
 	status, statusErr := client.GetClusterStatus(command.Context(), &apiv1.GetClusterStatusRequest{})
-	state, err := localcluster.ReadState(directory)
+	state, err := cluster.ReadState(directory)
 	if err != nil {
 		return err
 	}
-	logDirectory := localcluster.GetDefaultLogDirectory(directory)
+	logDirectory := cluster.GetDefaultLogDirectory(directory)
 	if isJSONOutput(command) {
 		object := map[string]any{
-			"directory": directory, "log_directory": logDirectory, "pki_directory": localcluster.GetOperatorDirectory(directory),
+			"directory": directory, "log_directory": logDirectory, "pki_directory": cluster.GetOperatorDirectory(directory),
 			"supervisor_pid": state.SupervisorPID, "controller_addresses": state.ControllerAddresses, "nodes": state.Nodes, "status": nil,
 		}
 		if statusErr == nil {
@@ -194,8 +194,8 @@ func newClusterDownCommand() *cobra.Command {
 	var shouldDelete bool
 	command := newLocalClusterCommand("down", "Stop the VMs and nodes of the local cluster, and keep its data", func(command *cobra.Command, directory string) error {
 		result := map[string]any{"directory": directory, "is_deleted": false}
-		state, err := localcluster.ReadState(directory)
-		if errors.Is(err, localcluster.ErrNoCluster) {
+		state, err := cluster.ReadState(directory)
+		if errors.Is(err, cluster.ErrNoCluster) {
 			return printResult(command, result, "There is no cluster in %s.", directory)
 		}
 		if err != nil {
@@ -206,13 +206,13 @@ func newClusterDownCommand() *cobra.Command {
 				printProgress(command, "Powering off the remaining VMs, which will be listed as lost: %s", formatError(err))
 			}
 		}
-		if err := localcluster.StopSupervisor(command.Context(), directory); err != nil {
+		if err := cluster.StopSupervisor(command.Context(), directory); err != nil {
 			return err
 		}
 		if !shouldDelete {
 			return printResult(command, result, "The cluster is stopped. Its data is kept in %s.", directory)
 		}
-		if err := localcluster.DeleteCluster(directory); err != nil {
+		if err := cluster.DeleteCluster(directory); err != nil {
 			return err
 		}
 		result["is_deleted"] = true
@@ -250,7 +250,7 @@ func newSuperviseCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "supervise DIRECTORY SETTINGS", Short: "The process that 'cluster up' leaves running", Hidden: true, Args: checkArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return localcluster.RunSupervisor(command.Context(), arguments[0], arguments[1], newLogger(command, slog.LevelInfo))
+			return cluster.RunSupervisor(command.Context(), arguments[0], arguments[1], newLogger(command, slog.LevelInfo))
 		},
 	}
 }
@@ -259,7 +259,7 @@ func newWatchdogCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "watchdog DIRECTORY...", Short: "The process that cleans up after a local cluster", Hidden: true, Args: checkArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return localcluster.RunWatchdog(command.InOrStdin(), arguments[0], arguments[1:])
+			return cluster.RunWatchdog(command.InOrStdin(), arguments[0], arguments[1:])
 		},
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/apiclient"
-	"drainless/internal/clock"
+	"drainless/internal/platform/clock"
+	"drainless/internal/rpc/apiclient"
 )
 
 const consolePollInterval = 250 * time.Millisecond

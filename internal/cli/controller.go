@@ -3,8 +3,8 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"drainless/internal/apiclient"
-	"drainless/internal/backup"
+	"drainless/internal/controller/backup"
+	"drainless/internal/rpc/apiclient"
 )
 
 func newControllerCommand() *cobra.Command {

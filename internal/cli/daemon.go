@@ -13,12 +13,12 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
 
-	"drainless/internal/fault"
-	"drainless/internal/pki"
-	"drainless/internal/processors"
-	"drainless/internal/settings"
-	"drainless/internal/telemetry"
-	"drainless/internal/transport"
+	"drainless/internal/platform/processors"
+	"drainless/internal/platform/settings"
+	"drainless/internal/platform/telemetry"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/transport"
+	"drainless/internal/testing/fault"
 )
 
 // daemonDependencies is what every daemon gets from the common flags.

@@ -5,10 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"drainless/internal/agent"
 	"drainless/internal/controller"
-	"drainless/internal/host"
-	"drainless/internal/pki"
-	"drainless/internal/store/node"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/store/server"
 )
 
 func newControllerRunCommand() *cobra.Command {
@@ -21,19 +21,19 @@ func newControllerRunCommand() *cobra.Command {
 }
 
 func newHostRunCommand() *cobra.Command {
-	var config host.Config
+	var config agent.Config
 	return newDaemonCommand(pki.RoleHost, "Run a host agent", config.BindFlags, func(dependencies daemonDependencies) (runFunc, error) {
 		config.Transport, config.Credentials, config.Injector = dependencies.transport, dependencies.credentials, dependencies.injector
 		config.Logger, config.Telemetry = dependencies.logger, dependencies.telemetry
-		return func(ctx context.Context) error { return host.Run(ctx, config) }, config.Validate()
+		return func(ctx context.Context) error { return agent.Run(ctx, config) }, config.Validate()
 	})
 }
 
 func newStoreRunCommand() *cobra.Command {
-	var config node.Config
+	var config server.Config
 	return newDaemonCommand(pki.RoleStore, "Run a store node", config.BindFlags, func(dependencies daemonDependencies) (runFunc, error) {
 		config.Transport, config.Credentials, config.Injector = dependencies.transport, dependencies.credentials, dependencies.injector
 		config.Logger, config.Telemetry = dependencies.logger, dependencies.telemetry
-		return func(ctx context.Context) error { return node.Run(ctx, config) }, config.Validate()
+		return func(ctx context.Context) error { return server.Run(ctx, config) }, config.Validate()
 	})
 }

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"drainless/internal/demo"
+	"drainless/internal/testing/demo"
 )
 
 func newDemoCommand() *cobra.Command {

@@ -15,11 +15,11 @@ import (
 	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/apiclient"
-	"drainless/internal/atomicfile"
-	"drainless/internal/diskimage"
+	"drainless/internal/platform/atomicfile"
+	"drainless/internal/rpc/apiclient"
+	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/image"
 	"drainless/internal/store/pool"
-	"drainless/internal/vdisk"
 )
 
 func newDiskImportCommand() *cobra.Command {
@@ -28,22 +28,22 @@ func newDiskImportCommand() *cobra.Command {
 	command.Flags().Var(newAlignedSizeValue(&request.SizeBytes, 0), "size", "size of the new disk (default: that of the image)")
 	overwrite := command.Flags().Bool("overwrite", false, "replace the contents of an existing disk that is not in use")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
-		image, imageBytes, err := openRawImage(arguments[1])
+		file, imageBytes, err := openRawImage(arguments[1])
 		if err != nil {
 			return newUsageError(err)
 		}
-		defer image.Close()
+		defer file.Close()
 		request.Name, request.SizeBytes = arguments[0], cmp.Or(request.SizeBytes, uint64(imageBytes+vdisk.BlockBytes-1)&^(vdisk.BlockBytes-1))
 		if request.SizeBytes < uint64(imageBytes) {
-			return formatUsageError("--size is %d bytes, and %s has %d", request.SizeBytes, image.Name(), imageBytes)
+			return formatUsageError("--size is %d bytes, and %s has %d", request.SizeBytes, file.Name(), imageBytes)
 		}
 		if _, err := client.CreateDisk(command.Context(), request); status.Code(err) == codes.AlreadyExists && !*overwrite {
 			return fmt.Errorf("disk %q already exists; pass --overwrite to replace its contents", request.Name)
 		} else if err != nil && status.Code(err) != codes.AlreadyExists {
 			return err
 		}
-		return copyDisk(command, client, request.Name, "Imported", func(disk *diskimage.Disk, progress *diskimage.Progress) error {
-			err := disk.Import(image, imageBytes, progress)
+		return copyDisk(command, client, request.Name, "Imported", func(disk *image.Disk, progress *image.Progress) error {
+			err := disk.Import(file, imageBytes, progress)
 			if err != nil && progress.DoneBytes.Load() > 0 {
 				printProgress(command, "Disk %s is incomplete. Import it again with --overwrite, or delete it.", request.Name)
 			}
@@ -53,26 +53,26 @@ func newDiskImportCommand() *cobra.Command {
 }
 
 // openRawImage opens a regular file or a block device, and returns its size.
-func openRawImage(path string) (image *os.File, sizeBytes int64, err error) {
+func openRawImage(path string) (file *os.File, sizeBytes int64, err error) {
 	if info, err := os.Stat(path); err != nil {
 		return nil, 0, err
 	} else if !info.Mode().IsRegular() && info.Mode().Type() != fs.ModeDevice {
 		return nil, 0, fmt.Errorf("%s is neither a regular file nor a block device", path)
 	}
-	if image, err = os.Open(path); err != nil {
+	if file, err = os.Open(path); err != nil {
 		return nil, 0, err
 	}
 	var magic [4]byte
-	if _, err := image.ReadAt(magic[:], 0); err == nil && string(magic[:]) == "QFI\xfb" {
-		return nil, 0, errors.Join(fmt.Errorf("%s is a qcow2 image; convert it with 'qemu-img convert -O raw'", path), image.Close())
+	if _, err := file.ReadAt(magic[:], 0); err == nil && string(magic[:]) == "QFI\xfb" {
+		return nil, 0, errors.Join(fmt.Errorf("%s is a qcow2 image; convert it with 'qemu-img convert -O raw'", path), file.Close())
 	}
-	if sizeBytes, err = image.Seek(0, io.SeekEnd); err == nil && sizeBytes == 0 {
+	if sizeBytes, err = file.Seek(0, io.SeekEnd); err == nil && sizeBytes == 0 {
 		err = fmt.Errorf("%s is empty", path)
 	}
 	if err != nil {
-		return nil, 0, errors.Join(err, image.Close())
+		return nil, 0, errors.Join(err, file.Close())
 	}
-	return image, sizeBytes, nil
+	return file, sizeBytes, nil
 }
 
 func newDiskExportCommand() *cobra.Command {
@@ -87,14 +87,14 @@ func newDiskExportCommand() *cobra.Command {
 		} else if err := checkWritableFile(path); err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
-		return copyDisk(command, client, arguments[0], "Exported", func(disk *diskimage.Disk, progress *diskimage.Progress) error {
-			return atomicfile.ReplaceDurably(path, func(image *os.File) error { return disk.Export(image, progress) })
+		return copyDisk(command, client, arguments[0], "Exported", func(disk *image.Disk, progress *image.Progress) error {
+			return atomicfile.ReplaceDurably(path, func(file *os.File) error { return disk.Export(file, progress) })
 		})
 	})
 }
 
 // copyDisk attaches the disk under a new grant, and runs copyData with progress output.
-func copyDisk(command *cobra.Command, client *apiclient.Client, name, pastVerb string, copyData func(*diskimage.Disk, *diskimage.Progress) error) error {
+func copyDisk(command *cobra.Command, client *apiclient.Client, name, pastVerb string, copyData func(*image.Disk, *image.Progress) error) error {
 	ctx, cancel := context.WithCancel(command.Context())
 	defer cancel()
 	grant, err := client.GrantDisk(ctx, &apiv1.GrantDiskRequest{Name: name})
@@ -105,13 +105,13 @@ func copyDisk(command *cobra.Command, client *apiclient.Client, name, pastVerb s
 		Transport: client.GetTransport(), Verifier: client.GetTransport().GrantVerifier(), Logger: slog.New(slog.DiscardHandler),
 	})
 	defer storePool.Close()
-	var progress diskimage.Progress
+	var progress image.Progress
 	describe := func(context.Context) string {
 		return fmt.Sprintf("%s %s of %s of disk %s, with %s of data.", pastVerb,
 			formatBytes(progress.DoneBytes.Load()), formatBytes(grant.Disk.SizeBytes), name, formatBytes(progress.DataBytes.Load()))
 	}
 	stopProgress := startProgress(command, describe)
-	disk, err := diskimage.Attach(ctx, storePool, grant)
+	disk, err := image.Attach(ctx, storePool, grant)
 	if err == nil {
 		err = copyData(disk, &progress)
 	}

@@ -15,8 +15,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/settings"
-	"drainless/internal/vdisk"
+	"drainless/internal/platform/settings"
+	"drainless/internal/rpc/vdisk"
 )
 
 // choiceValue is a flag with a fixed set of values, in any letter case. The first is the default.

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"drainless/internal/pki"
+	"drainless/internal/rpc/pki"
 )
 
 const (

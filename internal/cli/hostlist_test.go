@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"drainless/internal/pki"
+	"drainless/internal/rpc/pki"
 )
 
 func readHostList(text string) ([]string, error) {

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/apiclient"
+	"drainless/internal/rpc/apiclient"
 )
 
 func newMigrationCommand() *cobra.Command {

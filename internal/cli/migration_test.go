@@ -10,19 +10,19 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"drainless/internal/fault"
-	"drainless/internal/localcluster"
-	"drainless/internal/localcluster/clustertest"
-	"drainless/internal/pki"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/testing/cluster"
+	"drainless/internal/testing/cluster/clustertest"
+	"drainless/internal/testing/fault"
 )
 
 func TestUnresolvableMigrationIsExplainedAndResolved(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	cluster := clustertest.Start(t, localcluster.Config{Directory: directory, EnableFaults: true})
+	started := clustertest.Start(t, cluster.Config{Directory: directory, EnableFaults: true})
 	runCommand := func(line string) (string, error) {
 		arguments := append(strings.Fields(line), "--timeout=1m",
-			"--controllers", cluster.Plan.GetControllerAddresses()[0], "--pki-directory", localcluster.GetOperatorDirectory(directory))
+			"--controllers", started.Plan.GetControllerAddresses()[0], "--pki-directory", cluster.GetOperatorDirectory(directory))
 		output, err := exec.Command(clustertest.Build(t), arguments...).CombinedOutput()
 		t.Logf("drainless %s\n%s", line, output)
 		return string(output), err
@@ -38,10 +38,10 @@ func TestUnresolvableMigrationIsExplainedAndResolved(t *testing.T) {
 	// The destination loses its memory after the source has released the VM. A
 	// random half of the attempts report that instant; the others complete.
 	var hasFired atomic.Bool
-	for _, host := range cluster.GetNodes(pki.RoleHost) {
+	for _, host := range started.GetNodes(pki.RoleHost) {
 		require.NoError(t, host.SubscribePhases(t.Context(), []fault.Phase{fault.PhaseCommit}, func(event fault.PhaseEvent) {
 			if event.Source == host.Name && !hasFired.Swap(true) {
-				destination := cluster.GetNode(event.Destination)
+				destination := started.GetNode(event.Destination)
 				assert.NoError(t, destination.PowerOff())
 				assert.NoError(t, destination.Start(t.Context()))
 			}

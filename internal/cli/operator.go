@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"drainless/internal/apiclient"
-	"drainless/internal/localcluster"
-	"drainless/internal/pki"
-	"drainless/internal/transport"
+	"drainless/internal/rpc/apiclient"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/transport"
+	"drainless/internal/testing/cluster"
 )
 
 // The environment variables that supply the defaults of the connection flags.
@@ -118,14 +118,14 @@ func connectRemote(addresses []string, pkiDirectory string) (*apiclient.Client, 
 }
 
 func connectLocal(directory string) (*apiclient.Client, error) {
-	state, err := localcluster.ReadState(directory)
-	if err != nil && !errors.Is(err, localcluster.ErrNoCluster) {
+	state, err := cluster.ReadState(directory)
+	if err != nil && !errors.Is(err, cluster.ErrNoCluster) {
 		return nil, err
 	}
 	if !state.IsRunning() {
 		return nil, fmt.Errorf("no local cluster is running in %s; start one with 'drainless cluster up', or pass --controllers", directory)
 	}
-	return connectRemote(state.ControllerAddresses, localcluster.GetOperatorDirectory(directory))
+	return connectRemote(state.ControllerAddresses, cluster.GetOperatorDirectory(directory))
 }
 
 // loadCredentials loads the value of --pki-directory and checks its role.

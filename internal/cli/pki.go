@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"drainless/internal/pki"
+	"drainless/internal/rpc/pki"
 )
 
 func newPKICommand() *cobra.Command {

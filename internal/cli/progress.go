@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/clock"
+	"drainless/internal/platform/clock"
 )
 
 const progressInterval = time.Second

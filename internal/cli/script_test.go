@@ -15,8 +15,8 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 	"golang.org/x/sys/unix"
 
-	"drainless/internal/localcluster"
-	"drainless/internal/localcluster/clustertest"
+	"drainless/internal/testing/cluster"
+	"drainless/internal/testing/cluster/clustertest"
 )
 
 const (
@@ -36,7 +36,7 @@ func TestScripts(t *testing.T) {
 			environment.Setenv("HOME", environment.WorkDir)
 			environment.Setenv("CLUSTER", directory)
 			environment.Setenv("PATH", filepath.Dir(binary)+string(os.PathListSeparator)+environment.Getenv("PATH"))
-			environment.Defer(func() { _ = localcluster.StopSupervisor(t.Context(), directory) })
+			environment.Defer(func() { _ = cluster.StopSupervisor(t.Context(), directory) })
 			return nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
@@ -78,9 +78,9 @@ func waitUntilOutputMatches(script *testscript.TestScript, _ bool, arguments []s
 
 // signalNode is "signalnode KILL|STOP|CONT NODE", for a node of the script's cluster.
 func signalNode(script *testscript.TestScript, _ bool, arguments []string) {
-	state, err := localcluster.ReadState(script.Getenv("CLUSTER"))
+	state, err := cluster.ReadState(script.Getenv("CLUSTER"))
 	script.Check(err)
-	index := slices.IndexFunc(state.Nodes, func(node localcluster.NodeState) bool { return node.Name == arguments[1] && node.PID > 0 })
+	index := slices.IndexFunc(state.Nodes, func(node cluster.NodeState) bool { return node.Name == arguments[1] && node.PID > 0 })
 	if index < 0 {
 		script.Fatalf("node %q is not running", arguments[1])
 	}

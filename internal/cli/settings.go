@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"drainless/internal/pki"
-	"drainless/internal/settings"
+	"drainless/internal/platform/settings"
+	"drainless/internal/rpc/pki"
 )
 
 // addressFlags are the flags of daemons whose values are HOST:PORT.

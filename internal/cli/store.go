@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/apiclient"
+	"drainless/internal/rpc/apiclient"
 )
 
 const pollInterval = 100 * time.Millisecond

@@ -9,18 +9,18 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"drainless/internal/backup"
+	"drainless/internal/agent"
+	"drainless/internal/controller/backup"
 	"drainless/internal/controller/record"
-	guestspec "drainless/internal/guest/spec"
 	"drainless/internal/handoff"
-	"drainless/internal/history"
-	"drainless/internal/host"
-	"drainless/internal/inflight"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/replica"
 	"drainless/internal/store/wire"
-	"drainless/internal/vdisk"
+	"drainless/internal/testing/history"
+	"drainless/internal/virtio/inflight"
+	guestspec "drainless/internal/vmm/standin/spec"
 )
 
 // formatVersions has the formats that outlive a process or cross machines.
@@ -28,11 +28,11 @@ var formatVersions = map[string]int{
 	"backup":             backup.FormatVersion,
 	"controller_records": record.FormatVersion,
 	"grant":              vdisk.TokenFormatVersion,
-	"handoff_protocol":   host.HandoffProtocolVersion,
+	"handoff_protocol":   agent.HandoffProtocolVersion,
 	"handoff_record":     handoff.RecordFormatVersion,
 	"history":            history.FormatVersion,
 	"inflight_log":       inflight.FormatVersion,
-	"runtime_directory":  host.RuntimeFormatVersion,
+	"runtime_directory":  agent.RuntimeFormatVersion,
 	"standin_guest":      guestspec.LayoutVersion,
 	"store_client_state": client.StateFormatVersion,
 	"store_log":          engine.FormatVersion,

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/apiclient"
+	"drainless/internal/rpc/apiclient"
 )
 
 // guestStatusTimeout keeps vm show responsive when the VM's host is not.

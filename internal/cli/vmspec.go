@@ -10,9 +10,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/guest/spec"
-	"drainless/internal/settings"
+	"drainless/internal/platform/settings"
 	"drainless/internal/vmm/monitors"
+	"drainless/internal/vmm/standin/spec"
 )
 
 const defaultDiskBytes = 256 << 20

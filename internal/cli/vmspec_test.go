@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"drainless/internal/settings"
+	"drainless/internal/platform/settings"
 )
 
 func FuzzParseBlockSizes(f *testing.F) {

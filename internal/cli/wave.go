@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/apiclient"
+	"drainless/internal/rpc/apiclient"
 )
 
 func newWaveCommand() *cobra.Command {

@@ -6,8 +6,8 @@ import (
 	"github.com/spf13/cobra"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/apiclient"
-	"drainless/internal/settings"
+	"drainless/internal/platform/settings"
+	"drainless/internal/rpc/apiclient"
 )
 
 // waveFlags are the flags that wave plan and wave start share.

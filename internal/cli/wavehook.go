@@ -14,7 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/apiclient"
+	"drainless/internal/rpc/apiclient"
 )
 
 // claimInterval is how often a command with a free hook slot asks for safe hosts.

@@ -9,8 +9,8 @@ import (
 	"github.com/dustin/go-humanize"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/history/figures"
-	"drainless/internal/htmlreport"
+	"drainless/internal/cli/htmlreport"
+	"drainless/internal/testing/history/metrics"
 )
 
 func buildWavePage(wave *apiv1.Wave, hosts []*apiv1.WaveHost, migrations []*apiv1.Migration, report *waveReport) *htmlreport.Page {
@@ -19,10 +19,10 @@ func buildWavePage(wave *apiv1.Wave, hosts []*apiv1.WaveHost, migrations []*apiv
 		var values []float64
 		for _, migration := range migrations {
 			if migration.State == apiv1.MigrationState_MIGRATION_STATE_COMPLETED && migration.Result.GetMetrics().GetPauseNs() > 0 {
-				values = append(values, figures.ToMilliseconds(time.Duration(getNanoseconds(migration))))
+				values = append(values, metrics.ToMilliseconds(time.Duration(getNanoseconds(migration))))
 			}
 		}
-		return htmlreport.NamedDistribution{Name: name, Distribution: figures.NewDistribution(values)}
+		return htmlreport.NamedDistribution{Name: name, Distribution: metrics.NewDistribution(values)}
 	}
 	phases := []htmlreport.NamedDistribution{
 		{Name: "pause", Distribution: report.Pause},

@@ -7,16 +7,16 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/controller/etcdstore"
-	"drainless/internal/pki"
-	"drainless/internal/transport"
+	"drainless/internal/controller/etcd"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/transport"
 )
 
 func (d *daemon) restoreBackup(ctx context.Context, client *clientv3.Client) error {
 	if d.config.RestorePath == "" {
 		return nil
 	}
-	if err := etcdstore.RestoreBackup(ctx, client, d.config.RestorePath); err != nil {
+	if err := etcd.RestoreBackup(ctx, client, d.config.RestorePath); err != nil {
 		return fmt.Errorf("--restore-from %s: %w", d.config.RestorePath, err)
 	}
 	d.config.Logger.Info("etcd is restored from the backup", "path", d.config.RestorePath)
@@ -33,5 +33,5 @@ func (s backupService) ExportRecords(ctx context.Context, request *apiv1.ExportR
 	if _, err := transport.RequireRole(ctx, pki.RoleOperator); err != nil {
 		return nil, err
 	}
-	return etcdstore.ExportRecords(ctx, s.client, request)
+	return etcd.ExportRecords(ctx, s.client, request)
 }

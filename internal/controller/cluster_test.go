@@ -22,14 +22,14 @@ import (
 	"google.golang.org/grpc"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/apiclient"
 	"drainless/internal/controller"
-	"drainless/internal/controller/etcdstore/etcdtest"
-	"drainless/internal/controller/simhost"
-	"drainless/internal/nodelink"
-	"drainless/internal/pki"
-	"drainless/internal/pki/pkitest"
-	"drainless/internal/transport"
+	"drainless/internal/controller/etcd/etcdtest"
+	"drainless/internal/rpc/apiclient"
+	"drainless/internal/rpc/nodelink"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/pki/pkitest"
+	"drainless/internal/rpc/transport"
+	"drainless/internal/testing/simhost"
 )
 
 const (

@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"drainless/internal/controller/etcdstore"
-	"drainless/internal/pki"
-	"drainless/internal/settings"
-	"drainless/internal/telemetry"
-	"drainless/internal/transport"
+	"drainless/internal/controller/etcd"
+	"drainless/internal/platform/settings"
+	"drainless/internal/platform/telemetry"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/transport"
 )
 
 // Defaults of the settings. A zero setting in Config selects its default.
@@ -120,9 +120,9 @@ func (c Config) Validate() error {
 		return err
 	}
 	if c.RestorePath != "" {
-		if _, err := etcdstore.VerifyBackup(c.RestorePath); err != nil {
+		if _, err := etcd.VerifyBackup(c.RestorePath); err != nil {
 			return fmt.Errorf("--restore-from %s: %w", c.RestorePath, err)
 		}
 	}
-	return etcdstore.ValidateCluster(c.EtcdCluster, c.Credentials.Identity().Name)
+	return etcd.ValidateCluster(c.EtcdCluster, c.Credentials.Identity().Name)
 }

@@ -21,14 +21,14 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
-	"drainless/internal/controller/etcdstore"
+	"drainless/internal/controller/etcd"
 	"drainless/internal/controller/gateway"
 	"drainless/internal/controller/leader"
 	"drainless/internal/controller/metrics"
 	"drainless/internal/controller/relay"
-	"drainless/internal/pki"
-	"drainless/internal/transport"
-	"drainless/internal/vdisk"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/transport"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/vmm/monitors"
 )
 
@@ -40,7 +40,7 @@ type daemon struct {
 	config Config
 	signer vdisk.Signer
 	// member is nil with an external etcd.
-	member  *etcdstore.Member
+	member  *etcd.Member
 	service *leader.Service
 	// elected is set for a whole term, and so before service.Current.
 	elected         atomic.Pointer[leader.Leader]
@@ -82,7 +82,7 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 	}
 
 	name := config.Credentials.Identity().Name
-	election := etcdstore.NewElection(client, name, config.Advertise, config.Logger)
+	election := etcd.NewElection(client, name, config.Advertise, config.Logger)
 	d.service = &leader.Service{Name: name, Election: election}
 	nodeGateway := gateway.New(gateway.Config{Transport: config.Transport, Logger: config.Logger, Address: config.Advertise, GetLeader: election.GetLeader})
 	options := config.Transport.GetServerOptions(pki.RoleOperator, pki.RoleHost, pki.RoleStore, pki.RoleController)
@@ -123,12 +123,12 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 func (d *daemon) openEtcd(ctx context.Context) (client *clientv3.Client, closeEtcd func(), err error) {
 	config := d.config
 	if len(config.EtcdEndpoints) > 0 {
-		if client, err = etcdstore.DialExternal(config.Credentials, config.EtcdEndpoints); err != nil {
+		if client, err = etcd.DialExternal(config.Credentials, config.EtcdEndpoints); err != nil {
 			return nil, nil, fmt.Errorf("connect to --etcd-endpoints: %w", err)
 		}
 		return client, func() { client.Close() }, nil
 	}
-	d.member, err = etcdstore.StartMember(ctx, etcdstore.MemberConfig{
+	d.member, err = etcd.StartMember(ctx, etcd.MemberConfig{
 		Credentials: config.Credentials, Transport: config.Transport, Logger: config.Logger, ControllerAddress: config.Advertise,
 		DataDirectory: config.DataDirectory, PeerListen: config.EtcdPeerListen, Cluster: config.EtcdCluster,
 	})
@@ -140,7 +140,7 @@ func (d *daemon) openEtcd(ctx context.Context) (client *clientv3.Client, closeEt
 
 // runTerms alternates between following and leading. A deposed leader drops
 // its core, which may be ahead of etcd, and reads the records again.
-func (d *daemon) runTerms(ctx context.Context, election *etcdstore.Election) error {
+func (d *daemon) runTerms(ctx context.Context, election *etcd.Election) error {
 	config := d.config
 	for {
 		term, records, err := election.WaitForTerm(ctx)

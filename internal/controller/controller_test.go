@@ -20,10 +20,10 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller"
 	"drainless/internal/controller/relay"
-	"drainless/internal/controller/simhost"
 	"drainless/internal/handoff"
-	"drainless/internal/pki"
-	"drainless/internal/transport"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/transport"
+	"drainless/internal/testing/simhost"
 )
 
 func TestConcurrentCreationAndSynchronizedDrain(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"drainless/internal/pki"
+	"drainless/internal/rpc/pki"
 )
 
 func TestEtcdPeerPortAcceptsOnlyControllers(t *testing.T) {

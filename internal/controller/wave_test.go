@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/controller/etcdstore/etcdtest"
-	"drainless/internal/controller/simhost"
+	"drainless/internal/controller/etcd/etcdtest"
+	"drainless/internal/testing/simhost"
 )
 
 // patchSafeHosts reboots hosts as they become safe, until count have been acknowledged.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"drainless/internal/testhook"
+	"drainless/internal/platform/testhook"
 )
 
 func (m *Machine) handlePrepare(peerName string, message *Message) *Message {

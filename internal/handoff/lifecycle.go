@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/testhook"
+	"drainless/internal/platform/testhook"
 )
 
 var errGuestExited = errors.New("the VMM process exited")

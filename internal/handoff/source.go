@@ -5,7 +5,7 @@ import (
 	"time"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/testhook"
+	"drainless/internal/platform/testhook"
 )
 
 // attemptState is the volatile state of the outgoing attempt. After a crash it

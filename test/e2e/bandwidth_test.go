@@ -7,13 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/localcluster"
+	"drainless/internal/testing/cluster"
 	"drainless/internal/vmm"
 )
 
 func TestPrecopyKeepsToItsBandwidth(t *testing.T) {
 	const bytesPerSecond = 8 << 20
-	c := startCluster(t, localcluster.Config{})
+	c := startCluster(t, cluster.Config{})
 	startTime := time.Now()
 	response, err := c.Operator.MigrateVm(c.ctx, &apiv1.MigrateVmRequest{
 		Name: vmName, Destination: "host-1", MaxAttemptCount: 1, Wait: true,

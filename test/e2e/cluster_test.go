@@ -16,12 +16,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/fault"
-	"drainless/internal/history"
-	"drainless/internal/history/check"
-	"drainless/internal/localcluster"
-	"drainless/internal/localcluster/clustertest"
-	"drainless/internal/pki"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/testing/cluster"
+	"drainless/internal/testing/cluster/clustertest"
+	"drainless/internal/testing/fault"
+	"drainless/internal/testing/history"
+	"drainless/internal/testing/history/check"
 )
 
 const (
@@ -41,7 +41,7 @@ func TestMain(m *testing.M) {
 
 // testCluster has two hosts, and one VM with full queues that starts on host-0.
 type testCluster struct {
-	*localcluster.Cluster
+	*cluster.Cluster
 	t                *testing.T
 	ctx              context.Context
 	historyDirectory string
@@ -52,7 +52,7 @@ type testCluster struct {
 	expectedStoreCrashCount int
 }
 
-func startCluster(t *testing.T, config localcluster.Config) *testCluster {
+func startCluster(t *testing.T, config cluster.Config) *testCluster {
 	config.EnableFaults = true
 	config.HistoryDirectory = t.TempDir()
 	config.Faults.Storage.Latency = 200 * time.Millisecond

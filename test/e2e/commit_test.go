@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/fault"
-	"drainless/internal/localcluster"
+	"drainless/internal/testing/cluster"
+	"drainless/internal/testing/fault"
 )
 
 // isStopped reports whether SIGSTOP has reached every thread of pid.
@@ -29,7 +29,7 @@ func isStopped(pid int) bool {
 
 // The destination's guest is frozen before State, so it dies with Resume unread.
 func TestGuestThatDiesAfterCommitAndBeforeItsFirstStepCostsARollback(t *testing.T) {
-	c := startCluster(t, localcluster.Config{})
+	c := startCluster(t, cluster.Config{})
 	sourcePIDs, err := c.ListGuestPIDs()
 	require.NoError(t, err)
 	var destinationPID atomic.Int64

@@ -15,10 +15,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/fault"
-	"drainless/internal/localcluster"
-	"drainless/internal/localcluster/clustertest"
-	"drainless/internal/pki"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/testing/cluster"
+	"drainless/internal/testing/cluster/clustertest"
+	"drainless/internal/testing/fault"
 )
 
 const (
@@ -81,7 +81,7 @@ func startWithDiskFault(t *testing.T, call int, errno unix.Errno) (c *testCluste
 	t.Setenv(diskFaultVariable, directory)
 	launcher, err := os.Executable()
 	require.NoError(t, err)
-	return startCluster(t, localcluster.Config{Binary: launcher, Flags: smallLogFiles}), func() { require.NoError(t, os.Remove(faultPath)) }
+	return startCluster(t, cluster.Config{Binary: launcher, Flags: smallLogFiles}), func() { require.NoError(t, os.Remove(faultPath)) }
 }
 
 func (c *testCluster) liftStorageLatency() {
@@ -141,7 +141,7 @@ func TestFullDiskStallsWritesUntilSpaceIsFree(t *testing.T) {
 		t.Cleanup(func() { require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
 		paddingPath := filepath.Join(directory, "padding")
 		require.NoError(t, os.WriteFile(paddingPath, make([]byte, (sizeMiB-availableMiB)<<20), 0o600))
-		c := startCluster(t, localcluster.Config{StoreDirectory: directory, Flags: smallLogFiles})
+		c := startCluster(t, cluster.Config{StoreDirectory: directory, Flags: smallLogFiles})
 		c.requireStallAndRecovery(func() { require.NoError(t, os.Remove(paddingPath)) })
 	})
 	t.Run("injected", func(t *testing.T) {

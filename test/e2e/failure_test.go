@@ -9,13 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/fault"
-	"drainless/internal/localcluster"
-	"drainless/internal/pki"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/testing/cluster"
+	"drainless/internal/testing/fault"
 )
 
 func TestFrozenDestinationCostsARollback(t *testing.T) {
-	c := startCluster(t, localcluster.Config{})
+	c := startCluster(t, cluster.Config{})
 	destination := c.GetNode("host-1")
 	frozen := c.onPhase(fault.PhasePaused, func() { assert.NoError(t, destination.Signal(syscall.SIGSTOP)) })
 	id := c.startMigration("host-1", 2*time.Second)
@@ -31,7 +31,7 @@ func TestFrozenDestinationCostsARollback(t *testing.T) {
 }
 
 func TestUnreachableDestinationOrQuorumIsRefused(t *testing.T) {
-	c := startCluster(t, localcluster.Config{})
+	c := startCluster(t, cluster.Config{})
 	requireRefusal := func(expectedReason string) {
 		migration := c.waitForMigration(c.startMigration("host-1", waitTimeout), apiv1.MigrationState_MIGRATION_STATE_REFUSED)
 		require.Contains(t, migration.Reason, expectedReason)
@@ -47,7 +47,7 @@ func TestUnreachableDestinationOrQuorumIsRefused(t *testing.T) {
 }
 
 func TestRestartedAgentReplaysWithoutAController(t *testing.T) {
-	c := startCluster(t, localcluster.Config{})
+	c := startCluster(t, cluster.Config{})
 	controller, host := c.GetNodes(pki.RoleController)[0], c.GetNode("host-0")
 	controller.Kill()
 	for range 3 {
@@ -61,7 +61,7 @@ func TestRestartedAgentReplaysWithoutAController(t *testing.T) {
 }
 
 func TestWronglyConfirmedHostIsFencedAndStopsItsVM(t *testing.T) {
-	c := startCluster(t, localcluster.Config{})
+	c := startCluster(t, cluster.Config{})
 	c.partitionNode("host-0", "controller-0")
 	c.partitionNode("controller-0", "host-0")
 	c.waitUntil("host-0 is disconnected", func() bool { return !c.getVM().IsHostConnected })

@@ -11,18 +11,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/diskimage"
-	"drainless/internal/localcluster"
-	"drainless/internal/localcluster/clustertest"
+	"drainless/internal/store/image"
 	"drainless/internal/store/pool"
+	"drainless/internal/testing/cluster"
+	"drainless/internal/testing/cluster/clustertest"
 )
 
 const imageDiskBytes = 130 << 20
 
-func attachImageDisk(t *testing.T, cluster *localcluster.Cluster, grant *apiv1.GrantDiskResponse) (*diskimage.Disk, error) {
+func attachImageDisk(t *testing.T, cluster *cluster.Cluster, grant *apiv1.GrantDiskResponse) (*image.Disk, error) {
 	storePool := pool.New(pool.Config{Transport: cluster.Transport, Verifier: cluster.Transport.GrantVerifier()})
 	t.Cleanup(storePool.Close)
-	return diskimage.Attach(t.Context(), storePool, grant)
+	return image.Attach(t.Context(), storePool, grant)
 }
 
 // createImage returns a sparse file with random data at offsets, and its contents.
@@ -42,7 +42,7 @@ func createImage(t *testing.T, dataBytes int, offsets ...int64) (*os.File, []byt
 }
 
 func TestImagesAreCopiedUnderTheFence(t *testing.T) {
-	cluster := clustertest.Start(t, localcluster.Config{})
+	cluster := clustertest.Start(t, cluster.Config{})
 	_, err := cluster.Operator.CreateDisk(t.Context(), &apiv1.CreateDiskRequest{Name: "image", SizeBytes: imageDiskBytes})
 	require.NoError(t, err)
 	requestGrant := func() *apiv1.GrantDiskResponse {
@@ -50,7 +50,7 @@ func TestImagesAreCopiedUnderTheFence(t *testing.T) {
 		require.NoError(t, err)
 		return grant
 	}
-	attachDisk := func() *diskimage.Disk {
+	attachDisk := func() *image.Disk {
 		disk, err := attachImageDisk(t, cluster, requestGrant())
 		require.NoError(t, err)
 		return disk
@@ -59,8 +59,8 @@ func TestImagesAreCopiedUnderTheFence(t *testing.T) {
 	first, firstContents := createImage(t, 2<<20, 0, 10<<20, 128<<20)
 	second, expected := createImage(t, 1<<20+1000, 1<<20+5, 63<<20+512)
 	deposed := attachDisk()
-	require.NoError(t, deposed.Import(first, int64(len(firstContents)), &diskimage.Progress{}))
-	var progress diskimage.Progress
+	require.NoError(t, deposed.Import(first, int64(len(firstContents)), &image.Progress{}))
+	var progress image.Progress
 	require.NoError(t, attachDisk().Import(second, int64(len(expected)), &progress))
 	require.EqualValues(t, imageDiskBytes, progress.DoneBytes.Load())
 	require.EqualValues(t, 2*(1<<20+4096), progress.DataBytes.Load())

@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/fault"
-	"drainless/internal/localcluster"
-	"drainless/internal/pki"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/testing/cluster"
+	"drainless/internal/testing/fault"
 )
 
 // These tests repeat, on real processes, the failures that operators of other
@@ -51,7 +51,7 @@ func (c *testCluster) evacuateAndReboot(name string) {
 }
 
 func TestFullQueuesSurviveRepeatedMigrations(t *testing.T) {
-	c := startCluster(t, localcluster.Config{})
+	c := startCluster(t, cluster.Config{})
 	for index := range 6 {
 		c.migrateAndWait(fmt.Sprintf("host-%d", (index+1)%2))
 	}
@@ -59,7 +59,7 @@ func TestFullQueuesSurviveRepeatedMigrations(t *testing.T) {
 }
 
 func TestStartAfterTheControllerMissedAHandoffCreatesNoSecondCopy(t *testing.T) {
-	c := startCluster(t, localcluster.Config{})
+	c := startCluster(t, cluster.Config{})
 	controller, destination := c.GetNodes(pki.RoleController)[0], c.GetNode("host-1")
 	started := make(chan struct{})
 	killed := c.onPhase(fault.PhasePrepare, func() { <-started; controller.Kill() })
@@ -88,7 +88,7 @@ func TestStartAfterTheControllerMissedAHandoffCreatesNoSecondCopy(t *testing.T) 
 func TestAgentRestartsAfterTheCommitKeepTheMovedVM(t *testing.T) {
 	for _, phase := range []fault.Phase{fault.PhaseCommit, fault.PhaseReplay} {
 		t.Run(string(phase), func(t *testing.T) {
-			c := startCluster(t, localcluster.Config{})
+			c := startCluster(t, cluster.Config{})
 			source, destination := c.GetNode("host-0"), c.GetNode("host-1")
 			killed := c.onPhase(phase, func() { source.Kill(); destination.Kill() })
 			id := c.startMigration("host-1", waitTimeout)
@@ -107,7 +107,7 @@ func TestAgentRestartsAfterTheCommitKeepTheMovedVM(t *testing.T) {
 }
 
 func TestDrainWorksWithAFailedAndWithAHealedReplica(t *testing.T) {
-	c := startCluster(t, localcluster.Config{})
+	c := startCluster(t, cluster.Config{})
 	c.GetNode("store-0").Kill()
 	c.evacuateAndReboot("host-0")
 	require.NoError(t, c.GetNode("store-0").Start(c.ctx))
@@ -119,7 +119,7 @@ func TestDrainWorksWithAFailedAndWithAHealedReplica(t *testing.T) {
 }
 
 func TestHostIsNotSafeDuringItsDrain(t *testing.T) {
-	c := startCluster(t, localcluster.Config{})
+	c := startCluster(t, cluster.Config{})
 	var checked []<-chan struct{}
 	for _, phase := range []fault.Phase{fault.PhasePrepare, fault.PhasePrecopy, fault.PhasePaused, fault.PhaseCommit, fault.PhaseReplay} {
 		checked = append(checked, c.onPhase(phase, func() {
@@ -144,7 +144,7 @@ func TestHostIsNotSafeDuringItsDrain(t *testing.T) {
 
 // The destination's links are then still waiting to redial.
 func TestMigrationIsNotRefusedJustAfterTheStoreReturns(t *testing.T) {
-	c := startCluster(t, localcluster.Config{})
+	c := startCluster(t, cluster.Config{})
 	c.migrateAndWait("host-1") // Both hosts now have links to the store.
 	stores := c.GetNodes(pki.RoleStore)
 	for index := range 3 {

@@ -16,10 +16,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/fault"
-	"drainless/internal/localcluster"
-	"drainless/internal/localcluster/clustertest"
-	"drainless/internal/pki"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/testing/cluster"
+	"drainless/internal/testing/cluster/clustertest"
+	"drainless/internal/testing/fault"
 )
 
 // filteredBinaryVariable makes the test executable a launcher of the named one.
@@ -68,7 +68,7 @@ func TestPauseNeedsNoStoreControllerOrFsync(t *testing.T) {
 	require.ErrorContains(t, control.Run(), "bad system call", "the filter must kill a program that syncs")
 
 	t.Setenv(filteredBinaryVariable, clustertest.Build(t))
-	c := startCluster(t, localcluster.Config{Binary: launcher})
+	c := startCluster(t, cluster.Config{Binary: launcher})
 	signalServices := func(signal syscall.Signal) {
 		for _, node := range append(c.GetNodes(pki.RoleStore), c.GetNodes(pki.RoleController)...) {
 			assert.NoError(t, node.Signal(signal))
@@ -90,7 +90,7 @@ func TestPauseNeedsNoStoreControllerOrFsync(t *testing.T) {
 }
 
 func TestGuestMovesWhileStorageRepliesAreHeld(t *testing.T) {
-	c := startCluster(t, localcluster.Config{})
+	c := startCluster(t, cluster.Config{})
 	c.partitionNode("host-0", storeNames...)
 	c.waitUntil("the queues are full", func() bool {
 		status := c.getGuestStatus()

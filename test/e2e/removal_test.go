@@ -6,11 +6,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/localcluster"
+	"drainless/internal/testing/cluster"
 )
 
 func TestDiskLossDuringStoreRemovalLosesNothing(t *testing.T) {
-	c := startCluster(t, localcluster.Config{Size: localcluster.Size{HostCount: 2, StoreCount: 4, ControllerCount: 1}})
+	c := startCluster(t, cluster.Config{Size: cluster.Size{HostCount: 2, StoreCount: 4, ControllerCount: 1}})
 	getStore := func(name string) *apiv1.Store {
 		response, err := c.Operator.ListStores(c.ctx, &apiv1.ListStoresRequest{NamePrefix: name})
 		require.NoError(t, err)

@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"drainless/internal/fault"
-	"drainless/internal/localcluster"
-	"drainless/internal/pki"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/testing/cluster"
+	"drainless/internal/testing/fault"
 )
 
 // listResources names the guest processes and the agents' TCP sockets.
@@ -44,7 +44,7 @@ func (c *testCluster) listResources() (resources []string) {
 // A host repeats a message on a new connection after 500 ms, which a slow machine
 // can cause. A dial or a process start in the normal path shows in every attempt.
 func TestPauseOpensNoConnectionAndStartsNoProcess(t *testing.T) {
-	c := startCluster(t, localcluster.Config{})
+	c := startCluster(t, cluster.Config{})
 	snapshots := make(chan []string, 2)
 	for _, host := range c.GetNodes(pki.RoleHost) {
 		require.NoError(t, host.SubscribePhases(c.ctx, []fault.Phase{fault.PhasePaused, fault.PhaseReplay},

@@ -8,11 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/localcluster"
+	"drainless/internal/testing/cluster"
 )
 
 func TestColdStartDetectsARollbackThatOnlyTheStoppedVMWitnessed(t *testing.T) {
-	c := startCluster(t, localcluster.Config{})
+	c := startCluster(t, cluster.Config{})
 	store := c.GetNode("store-1")
 	for _, witness := range []string{"store-0", "store-2", "controller-0"} {
 		c.partitionNode(witness, store.Name)

@@ -16,8 +16,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"drainless/internal/localcluster"
-	"drainless/internal/localcluster/clustertest"
+	"drainless/internal/testing/cluster"
+	"drainless/internal/testing/cluster/clustertest"
 )
 
 var (
@@ -44,10 +44,10 @@ func newDeployment(t *testing.T) *deployment {
 		for name := range d.daemons {
 			d.stopDaemon(name, syscall.SIGKILL)
 			if t.Failed() {
-				t.Logf("%s:\n%s", name, localcluster.ReadLogTail(filepath.Join(d.directory, name+".log")))
+				t.Logf("%s:\n%s", name, cluster.ReadLogTail(filepath.Join(d.directory, name+".log")))
 			}
 		}
-		require.NoError(t, localcluster.RunWatchdog(strings.NewReader(""), runtimeDirectory, nil))
+		require.NoError(t, cluster.RunWatchdog(strings.NewReader(""), runtimeDirectory, nil))
 	})
 	return d
 }

@@ -13,9 +13,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/localcluster"
-	"drainless/internal/pki"
-	"drainless/internal/transport"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/transport"
+	"drainless/internal/testing/cluster"
 )
 
 // memoryCapBytes is the RLIMIT_DATA of each command and of the controller.
@@ -24,7 +24,7 @@ const memoryCapBytes = 512 << 20
 // TestLimitsRefuseUnderAMemoryCap covers the table of limits in docs/security.md,
 // apart from the metrics request, which checkMetrics has, and the limits on a group and a store state.
 func TestLimitsRefuseUnderAMemoryCap(t *testing.T) {
-	cluster, s := startCluster(t, localcluster.Config{})
+	cluster, s := startCluster(t, cluster.Config{})
 	controller := cluster.GetNode("controller-0")
 	require.NoError(t, unix.Prlimit(controller.GetPID(), unix.RLIMIT_DATA, &unix.Rlimit{Cur: memoryCapBytes, Max: memoryCapBytes}, nil))
 

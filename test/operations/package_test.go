@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"drainless/internal/localcluster/clustertest"
+	"drainless/internal/testing/cluster/clustertest"
 )
 
 // buildPackage writes the package and the tarball to dist.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"drainless/internal/localcluster"
-	"drainless/internal/localcluster/clustertest"
+	"drainless/internal/testing/cluster"
+	"drainless/internal/testing/cluster/clustertest"
 )
 
 // TestReadmeCommands runs every command of the README and docs/cli.md. It gives
@@ -23,7 +23,7 @@ func TestReadmeCommands(t *testing.T) {
 			s.writeFile("Makefile", readRepositoryFile(t, "Makefile"))
 			require.NoError(t, os.Symlink(filepath.Dir(clustertest.Build(t)), filepath.Join(s.directory, "bin")))
 			t.Cleanup(func() {
-				_ = localcluster.StopSupervisor(context.WithoutCancel(t.Context()), filepath.Join(s.directory, ".local/state/drainless/cluster"))
+				_ = cluster.StopSupervisor(context.WithoutCancel(t.Context()), filepath.Join(s.directory, ".local/state/drainless/cluster"))
 			})
 			script := strings.Join(listCodeBlocks(readRepositoryFile(t, path), ".*"), "")
 			require.Contains(t, script, "cluster up")

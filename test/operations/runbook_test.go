@@ -7,13 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"drainless/internal/fault"
-	"drainless/internal/localcluster"
+	"drainless/internal/testing/cluster"
+	"drainless/internal/testing/fault"
 )
 
 func TestRunbookPage(t *testing.T) {
 	page := loadWalkthrough(t, "docs/runbook.md")
-	cluster, s := startCluster(t, localcluster.Config{EnableFaults: true, Size: localcluster.Size{HostCount: 2, StoreCount: 5, ControllerCount: 1}})
+	cluster, s := startCluster(t, cluster.Config{EnableFaults: true, Size: cluster.Size{HostCount: 2, StoreCount: 5, ControllerCount: 1}})
 	source, destination := cluster.GetNode("host-0"), cluster.GetNode("host-1")
 	s.runScript("drainless vm create database --host host-0 --memory 16MiB --disk-size 512MiB --iops 50")
 	runProcedure := func(heading, expected string) {
@@ -49,7 +49,7 @@ func TestRunbookPage(t *testing.T) {
 // powerOffBeforeCommit powers off the destination after the source has released the
 // VM and before it sends Commit. The attempt's id selects the message that the commit
 // phase precedes, so the VM moves back and forth until the source reaches that phase.
-func powerOffBeforeCommit(s *shell, source, destination *localcluster.Node) {
+func powerOffBeforeCommit(s *shell, source, destination *cluster.Node) {
 	subscription, cancel := context.WithCancel(s.t.Context())
 	defer cancel()
 	powerErrors := make(chan error, 1)

@@ -15,10 +15,10 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/localcluster"
-	"drainless/internal/pki"
-	"drainless/internal/pki/pkitest"
-	"drainless/internal/transport"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/pki/pkitest"
+	"drainless/internal/rpc/transport"
+	"drainless/internal/testing/cluster"
 )
 
 var allRoles = []pki.Role{pki.RoleOperator, pki.RoleController, pki.RoleHost, pki.RoleStore}
@@ -31,7 +31,7 @@ func (s *shell) issueTransport(role pki.Role) *transport.Transport {
 	return transport.New(credentials, nil)
 }
 
-func connectController(t *testing.T, cluster *localcluster.Cluster, caller *transport.Transport) *grpc.ClientConn {
+func connectController(t *testing.T, cluster *cluster.Cluster, caller *transport.Transport) *grpc.ClientConn {
 	connection, err := caller.NewClient(cluster.Plan.GetControllerAddresses(), pki.RoleController)
 	require.NoError(t, err)
 	t.Cleanup(func() { connection.Close() })
@@ -43,7 +43,7 @@ func callMethod(t *testing.T, connection *grpc.ClientConn, service *grpc.Service
 }
 
 func TestEachRoleIsRefusedWhatItMayNotDo(t *testing.T) {
-	cluster, s := startCluster(t, localcluster.Config{})
+	cluster, s := startCluster(t, cluster.Config{})
 	acceptedRoles := map[string][]pki.Role{"host-0": {pki.RoleHost}, "store-0": {pki.RoleHost, pki.RoleStore, pki.RoleOperator}}
 	for _, role := range allRoles {
 		caller := s.issueTransport(role)
@@ -75,7 +75,7 @@ func TestEachRoleIsRefusedWhatItMayNotDo(t *testing.T) {
 }
 
 // requireHandshakeRefusal reads, since a TLS 1.3 client learns of its refusal after the handshake.
-func requireHandshakeRefusal(t *testing.T, caller *transport.Transport, node *localcluster.Node) {
+func requireHandshakeRefusal(t *testing.T, caller *transport.Transport, node *cluster.Node) {
 	conn, err := caller.Dial(t.Context(), node.Address, node.Role, node.Name)
 	if err == nil {
 		defer conn.Close()
@@ -86,7 +86,7 @@ func requireHandshakeRefusal(t *testing.T, caller *transport.Transport, node *lo
 }
 
 func TestFaultInjectionIsUnreachableByDefault(t *testing.T) {
-	cluster, s := startCluster(t, localcluster.Config{})
+	cluster, s := startCluster(t, cluster.Config{})
 	for _, node := range cluster.Nodes {
 		_, err := net.Dial("tcp", node.FaultAddress)
 		require.ErrorContains(t, err, "connection refused", node.Name)
@@ -103,7 +103,7 @@ func TestFaultInjectionIsUnreachableByDefault(t *testing.T) {
 }
 
 func TestFilesAndDeletedDisksArePrivate(t *testing.T) {
-	cluster, s := startCluster(t, localcluster.Config{})
+	cluster, s := startCluster(t, cluster.Config{})
 	s.runScript(`
 		drainless vm create database --memory 8MiB --disk-size 4MiB
 		head -c 1048576 /dev/urandom > secret

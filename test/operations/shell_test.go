@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"drainless/internal/localcluster"
-	"drainless/internal/localcluster/clustertest"
+	"drainless/internal/testing/cluster"
+	"drainless/internal/testing/cluster/clustertest"
 )
 
 const (
@@ -39,13 +39,13 @@ func newShell(t *testing.T) *shell {
 }
 
 // startCluster returns a cluster, and a shell that has its operator's credentials.
-func startCluster(t *testing.T, config localcluster.Config) (*localcluster.Cluster, *shell) {
+func startCluster(t *testing.T, config cluster.Config) (*cluster.Cluster, *shell) {
 	config.Directory = t.TempDir()
-	cluster, s := clustertest.Start(t, config), newShell(t)
+	started, s := clustertest.Start(t, config), newShell(t)
 	s.environment = append(s.environment, "CLUSTER="+config.Directory,
-		"DRAINLESS_CONTROLLERS="+strings.Join(cluster.Plan.GetControllerAddresses(), ","),
-		"DRAINLESS_PKI_DIRECTORY="+localcluster.GetOperatorDirectory(config.Directory))
-	return cluster, s
+		"DRAINLESS_CONTROLLERS="+strings.Join(started.Plan.GetControllerAddresses(), ","),
+		"DRAINLESS_PKI_DIRECTORY="+cluster.GetOperatorDirectory(config.Directory))
+	return started, s
 }
 
 func (s *shell) tryScript(script string) (output string, err error) {

@@ -5,11 +5,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"drainless/internal/localcluster"
+	"drainless/internal/testing/cluster"
 )
 
 func TestWavesPage(t *testing.T) {
-	cluster, s := startCluster(t, localcluster.Config{})
+	cluster, s := startCluster(t, cluster.Config{})
 	s.writeFile("patch-and-reboot", "#!/bin/sh\necho \"$1\" > safe-host\n")
 	s.runScript("chmod +x patch-and-reboot; echo host-0 > hosts.txt; drainless vm create database --host host-0 --memory 8MiB --iops 50")
 	script, outputs := listCodeBlocks(readRepositoryFile(t, "docs/waves.md"), "sh")[0], make(chan string, 1)

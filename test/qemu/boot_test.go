@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/fault"
+	"drainless/internal/testing/fault"
 )
 
 // buildBootSector returns a boot sector that prints "OK" on the serial port and halts.

@@ -16,10 +16,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/fault"
-	"drainless/internal/localcluster"
-	"drainless/internal/localcluster/clustertest"
-	"drainless/internal/pki"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/testing/cluster"
+	"drainless/internal/testing/cluster/clustertest"
+	"drainless/internal/testing/fault"
 )
 
 var (
@@ -53,7 +53,7 @@ func selectSize[T any](short, full T) T {
 
 // testCluster has two hosts and three store nodes.
 type testCluster struct {
-	*localcluster.Cluster
+	*cluster.Cluster
 	t         *testing.T
 	directory string
 }
@@ -66,7 +66,7 @@ func startCluster(t *testing.T) *testCluster {
 	require.NoError(t, err)
 	storeDirectory, err := os.MkdirTemp("/dev/shm", "drainless-qemu-") //nolint:usetesting // The store must be on tmpfs.
 	require.NoError(t, err)
-	cluster := clustertest.Start(t, localcluster.Config{
+	cluster := clustertest.Start(t, cluster.Config{
 		Directory: directory, StoreDirectory: storeDirectory, TemporaryDirectories: []string{storeDirectory}, EnableFaults: true,
 		Flags: map[pki.Role][]string{pki.RoleHost: {
 			"--qemu-binary=" + wrapperPath, "--image-directory=" + imageDirectory,
@@ -93,7 +93,7 @@ func (c *testCluster) tryCommand(arguments ...string) (string, error) {
 	command := exec.CommandContext(c.getContext(), clustertest.Build(c.t), arguments...)
 	command.Env = append(os.Environ(),
 		"DRAINLESS_CONTROLLERS="+strings.Join(c.Plan.GetControllerAddresses(), ","),
-		"DRAINLESS_PKI_DIRECTORY="+localcluster.GetOperatorDirectory(c.directory))
+		"DRAINLESS_PKI_DIRECTORY="+cluster.GetOperatorDirectory(c.directory))
 	output, err := command.CombinedOutput()
 	return string(output), err
 }

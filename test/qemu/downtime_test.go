@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"drainless/internal/fault"
+	"drainless/internal/testing/fault"
 )
 
 const (

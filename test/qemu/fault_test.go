@@ -18,8 +18,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/fault"
-	"drainless/internal/pki"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/testing/fault"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/fault"
+	"drainless/internal/testing/fault"
 )
 
 // slowTail keeps the guest's queues full, and some of the source's writes on the wire.

@@ -13,11 +13,11 @@ import (
 	"time"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/controller/simhost"
-	"drainless/internal/localcluster"
-	"drainless/internal/nodelink"
-	"drainless/internal/pki"
-	"drainless/internal/transport"
+	"drainless/internal/rpc/nodelink"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/transport"
+	"drainless/internal/testing/cluster"
+	"drainless/internal/testing/simhost"
 )
 
 const (
@@ -36,7 +36,7 @@ type benchmark struct {
 	subnet               string
 	credentialsDirectory string
 	temporaryDirectories []string
-	cluster              *localcluster.Cluster
+	cluster              *cluster.Cluster
 	proxies              []*proxyProcess
 	fleet                *simhost.Fleet
 	// transfers is guarded by the mutex of fleet.
@@ -116,8 +116,8 @@ func (b *benchmark) startFleet(ctx context.Context) (err error) {
 		return err
 	}
 	b.subnet = fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250))
-	size := localcluster.Size{HostCount: b.realHostCount, StoreCount: 3, ControllerCount: b.controllerCount}
-	plan, err := localcluster.NewPlan(size, basePort, func(_ pki.Role, index int) string { return fmt.Sprint(b.subnet, 1+index%100) })
+	size := cluster.Size{HostCount: b.realHostCount, StoreCount: 3, ControllerCount: b.controllerCount}
+	plan, err := cluster.NewPlan(size, basePort, func(_ pki.Role, index int) string { return fmt.Sprint(b.subnet, 1+index%100) })
 	if err != nil {
 		return err
 	}
@@ -140,10 +140,10 @@ func (b *benchmark) startFleet(ctx context.Context) (err error) {
 	go b.fleet.Run(ctx)
 
 	b.printProgress("starting the controllers")
-	b.cluster, err = localcluster.Start(localcluster.Config{
+	b.cluster, err = cluster.Start(cluster.Config{
 		Plan: plan, Directory: b.directory, Binary: b.binary, HistoryDirectory: b.getHistoryDirectory(), TemporaryDirectories: b.temporaryDirectories,
 		StoreDirectory: filepath.Join(b.credentialsDirectory, "stores"),
-		OnCrash: func(node *localcluster.Node, err error) {
+		OnCrash: func(node *cluster.Node, err error) {
 			b.crashCount.Add(1)
 			b.printProgress("%s has crashed: %v", node.Name, err)
 		},
@@ -185,7 +185,7 @@ func (b *benchmark) connectNodes(ctx context.Context, stores []*simhost.Store) e
 	return nil
 }
 
-func (b *benchmark) startProxies(plan *localcluster.Plan) error {
+func (b *benchmark) startProxies(plan *cluster.Plan) error {
 	for index := range b.getProxyCount() {
 		p, err := startProxy(b.fleet, proxyConfig{
 			HostIndexes: b.listProxyHosts(index), SourceIP: fmt.Sprint(b.subnet, 101+index%150),
@@ -239,7 +239,7 @@ func (b *benchmark) waitForAllNodes(ctx context.Context) error {
 
 func (b *benchmark) createRealVMs(ctx context.Context) error {
 	for index := range guestsPerHost * b.realHostCount {
-		host := localcluster.FormatNodeName(pki.RoleHost, index%b.realHostCount)
+		host := cluster.FormatNodeName(pki.RoleHost, index%b.realHostCount)
 		if _, err := b.runCommand(ctx, "vm", "create", fmt.Sprint("real-vm-", index), "--host", host, "--memory", "16MiB", "--disk-size", "16MiB", "--iops", "100"); err != nil {
 			return err
 		}

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/controller/simhost"
-	"drainless/internal/history/check"
+	"drainless/internal/testing/history/check"
+	"drainless/internal/testing/simhost"
 )
 
 // failingHostDivisor makes one simulated host in this many fail every incoming migration.

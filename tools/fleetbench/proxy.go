@@ -19,11 +19,11 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/relay"
-	"drainless/internal/controller/simhost"
-	"drainless/internal/nodelink"
-	"drainless/internal/pki"
-	"drainless/internal/rawsocket"
-	"drainless/internal/transport"
+	"drainless/internal/platform/rawsocket"
+	"drainless/internal/rpc/nodelink"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/transport"
+	"drainless/internal/testing/simhost"
 )
 
 // One process cannot have a socket for every host, and one World must see every host, since any

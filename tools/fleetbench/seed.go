@@ -12,13 +12,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/controller/etcdstore"
+	"drainless/internal/controller/etcd"
 	"drainless/internal/controller/record"
-	"drainless/internal/controller/simhost"
-	"drainless/internal/localcluster"
-	"drainless/internal/pki"
-	"drainless/internal/transport"
-	"drainless/internal/vdisk"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/transport"
+	"drainless/internal/rpc/vdisk"
+	"drainless/internal/testing/cluster"
+	"drainless/internal/testing/simhost"
 )
 
 const (
@@ -122,14 +122,14 @@ func (s *seeder) addDisk(name string) *record.Disk {
 }
 
 // seedEtcd founds the controllers' etcd cluster in their data directories, and commits records to it.
-func (b *benchmark) seedEtcd(ctx context.Context, plan *localcluster.Plan, records []record.Change) error {
+func (b *benchmark) seedEtcd(ctx context.Context, plan *cluster.Plan, records []record.Change) error {
 	controllers := plan.Nodes[:b.controllerCount]
 	var peers []string
 	for _, node := range controllers {
 		peers = append(peers, node.Name+"="+node.EtcdPeerAddress)
 	}
 	logger := slog.New(slog.DiscardHandler)
-	members := make([]*etcdstore.Member, len(controllers))
+	members := make([]*etcd.Member, len(controllers))
 	defer func() {
 		for _, member := range members {
 			if member != nil {
@@ -142,7 +142,7 @@ func (b *benchmark) seedEtcd(ctx context.Context, plan *localcluster.Plan, recor
 		group.Go(func() error {
 			credentials, err := issueCredentials(b.getAuthorityDirectory(), b.credentialsDirectory, node.Role, node.Name)
 			if err == nil {
-				members[index], err = etcdstore.StartMember(groupCtx, etcdstore.MemberConfig{
+				members[index], err = etcd.StartMember(groupCtx, etcd.MemberConfig{
 					Credentials: credentials, Transport: transport.New(credentials, nil), Logger: logger, ControllerAddress: node.Address,
 					DataDirectory: filepath.Join(b.directory, "data", node.Name), PeerListen: node.EtcdPeerAddress, Cluster: peers,
 				})
@@ -153,7 +153,7 @@ func (b *benchmark) seedEtcd(ctx context.Context, plan *localcluster.Plan, recor
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	term, _, err := etcdstore.NewElection(members[0].Client, "seed", controllers[0].Address, logger).WaitForTerm(ctx)
+	term, _, err := etcd.NewElection(members[0].Client, "seed", controllers[0].Address, logger).WaitForTerm(ctx)
 	if err != nil {
 		return err
 	}

@@ -17,10 +17,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/controller/simhost"
-	"drainless/internal/history/figures"
-	"drainless/internal/localcluster"
-	"drainless/internal/pki"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/testing/cluster"
+	"drainless/internal/testing/history/metrics"
+	"drainless/internal/testing/simhost"
 )
 
 const (
@@ -66,7 +66,7 @@ func getUtilization(intervals []interval, slotCount int) float64 {
 // runCommand runs the real CLI, and returns its time from start to exit.
 func (b *benchmark) runCommand(ctx context.Context, arguments ...string) (time.Duration, error) {
 	command := exec.CommandContext(ctx, b.binary, append(arguments,
-		"--controllers", strings.Join(b.cluster.Plan.GetControllerAddresses(), ","), "--pki-directory", localcluster.GetOperatorDirectory(b.directory))...)
+		"--controllers", strings.Join(b.cluster.Plan.GetControllerAddresses(), ","), "--pki-directory", cluster.GetOperatorDirectory(b.directory))...)
 	start := time.Now()
 	if output, err := command.CombinedOutput(); err != nil {
 		return 0, fmt.Errorf("drainless %s: %w: %.2000s", strings.Join(arguments, " "), err, output)
@@ -76,7 +76,7 @@ func (b *benchmark) runCommand(ctx context.Context, arguments ...string) (time.D
 
 // writeHostList returns the flags of a wave over the waveIndex-th share of the simulated hosts and one real host.
 func (b *benchmark) writeHostList(waveIndex int) ([]string, error) {
-	names := []string{localcluster.FormatNodeName(pki.RoleHost, waveIndex%b.realHostCount)}
+	names := []string{cluster.FormatNodeName(pki.RoleHost, waveIndex%b.realHostCount)}
 	for index := range b.getWaveHostCount() {
 		names = append(names, formatHostName(waveIndex*b.getWaveHostCount()+index))
 	}
@@ -223,7 +223,7 @@ func (b *benchmark) runUnevenWave(ctx context.Context) error {
 				if err := next.run(ctx); err != nil {
 					return err
 				}
-				milliseconds := figures.ToMilliseconds(time.Since(start))
+				milliseconds := metrics.ToMilliseconds(time.Since(start))
 				if next.latencies = append(next.latencies, milliseconds); milliseconds > maxAnswerMilliseconds {
 					b.printProgress("%s: %.0f ms from %s", next.label, milliseconds, start.Format(time.StampMilli))
 				}
@@ -241,7 +241,7 @@ func (b *benchmark) runUnevenWave(ctx context.Context) error {
 	b.printTarget(utilization >= 0.9, "slots with an open attempt, until the last start", "%.1f%%", 100*utilization)
 	printFigure("slots with a pre-copy running on a host", "%.1f%%", 100*getUtilization(result.transfers, b.getConcurrency()))
 	for _, next := range probes {
-		latency := figures.NewDistribution(next.latencies)
+		latency := metrics.NewDistribution(next.latencies)
 		slowCount := len(slices.DeleteFunc(next.latencies, func(milliseconds float64) bool { return milliseconds <= maxAnswerMilliseconds }))
 		b.printTarget(slowCount == 0 || !next.hasTarget, next.label, "p50 %.0f ms, maximum %.0f ms, %d of %d above %d ms", latency.P50, latency.Max, slowCount, latency.Count, maxAnswerMilliseconds)
 	}

@@ -21,8 +21,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"drainless/internal/simulation"
-	"drainless/internal/testhook"
+	"drainless/internal/platform/testhook"
+	"drainless/internal/testing/simulation"
 )
 
 var (

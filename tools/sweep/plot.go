@@ -6,7 +6,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"drainless/internal/htmlreport"
+	"drainless/internal/cli/htmlreport"
 )
 
 var plottedFigures = []struct {

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"drainless/internal/bench"
+	"drainless/internal/testing/bench"
 )
 
 // The modes of a pass. The first two are values of --handoff.

@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"drainless/internal/bench"
+	"drainless/internal/testing/bench"
 )
 
 // runPass runs cells in one mode, and writes a line to output for each. A cell

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"drainless/internal/scenario"
+	"drainless/internal/testing/scenario"
 )
 
 func TestEachScenarioHasItsCellsLoad(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/record"
-	"drainless/internal/testhook"
-	"drainless/internal/vdisk"
+	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/vdisk"
 )
 
 // A VM that was created after a backup has no record once etcd is restored. Until the record is rebuilt

@@ -14,7 +14,7 @@ import (
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/record"
 	"drainless/internal/handoff"
-	"drainless/internal/vdisk"
+	"drainless/internal/rpc/vdisk"
 )
 
 func (c *cluster) waitForVMCount(count int) {

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
-	"drainless/internal/vdisk"
 )
 
 // GrantDisk implements the operator API. A repeated call issues another grant,

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/vdisk"
+	"drainless/internal/rpc/vdisk"
 )
 
 func (c *Core) validateNewDisk(name string, sizeBytes uint64) error {

@@ -12,7 +12,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/record"
-	"drainless/internal/controller/simhost"
+	"drainless/internal/testing/simhost"
 )
 
 // confirmRunningHostDown confirms h down while its guests keep running.

@@ -25,7 +25,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/record"
-	"drainless/internal/vdisk"
+	"drainless/internal/rpc/vdisk"
 )
 
 const (

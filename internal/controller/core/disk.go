@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"drainless/internal/controller/record"
-	"drainless/internal/vdisk"
+	"drainless/internal/rpc/vdisk"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
-	"drainless/internal/controller/simhost"
 	"drainless/internal/handoff"
+	"drainless/internal/testing/simhost"
 )
 
 var seedCount = flag.Uint64("seeds", 40, "number of seeds of the tests with random faults")

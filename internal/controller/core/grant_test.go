@@ -10,7 +10,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
-	"drainless/internal/vdisk"
+	"drainless/internal/rpc/vdisk"
 )
 
 // encodeStoreState returns the exported client state of a disk with one segment.

@@ -10,8 +10,8 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
-	"drainless/internal/controller/simhost"
 	"drainless/internal/handoff"
+	"drainless/internal/testing/simhost"
 )
 
 const (

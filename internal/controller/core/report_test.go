@@ -14,7 +14,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/record"
-	"drainless/internal/vdisk"
+	"drainless/internal/rpc/vdisk"
 )
 
 // recordingSink keeps the commands to each session.

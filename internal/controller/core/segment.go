@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"drainless/internal/controller/record"
-	"drainless/internal/testhook"
-	"drainless/internal/vdisk"
+	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/vdisk"
 )
 
 // Segments that found no store for a replica are tried again at this rate.

@@ -9,7 +9,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/record"
-	"drainless/internal/testhook"
+	"drainless/internal/platform/testhook"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/record"
-	"drainless/internal/controller/simhost"
-	"drainless/internal/vdisk"
+	"drainless/internal/rpc/vdisk"
+	"drainless/internal/testing/simhost"
 )
 
 func (c *cluster) getStore(name string) *apiv1.Store {

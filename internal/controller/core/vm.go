@@ -9,8 +9,8 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/record"
-	"drainless/internal/testhook"
-	"drainless/internal/vdisk"
+	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/vdisk"
 )
 
 const (

@@ -16,8 +16,8 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/record"
 	"drainless/internal/controller/relay"
-	"drainless/internal/pki"
-	"drainless/internal/transport"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/transport"
 )
 
 const (

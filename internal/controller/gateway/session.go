@@ -11,9 +11,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"drainless/internal/controller/relay"
-	"drainless/internal/nodelink"
-	"drainless/internal/pki"
-	"drainless/internal/transport"
+	"drainless/internal/rpc/nodelink"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/transport"
 )
 
 // maxQueuedCommands ends the stream of a node that does not read. It loses

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"drainless/internal/controller/relay"
-	"drainless/internal/pki"
+	"drainless/internal/rpc/pki"
 )
 
 // A node keeps its controller until its stream fails, so a restarted controller would have none.

@@ -15,7 +15,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
-	"drainless/internal/controller/etcdstore"
+	"drainless/internal/controller/etcd"
 	"drainless/internal/controller/record"
 	"drainless/internal/controller/relay"
 )
@@ -32,7 +32,7 @@ var errNotLeader = status.Error(codes.Unavailable, "this controller is not the l
 // Leader is one term.
 type Leader struct {
 	name string
-	term *etcdstore.Term
+	term *etcd.Term
 	// loaded is closed when core exists, and ended when the term is over.
 	loaded, ended chan struct{}
 	// writeQueued wakes the committer.
@@ -59,7 +59,7 @@ type deferredAction struct {
 }
 
 // New returns the leader of term. Only ServeGateway may be called before Run has loaded the core.
-func New(name string, term *etcdstore.Term) *Leader {
+func New(name string, term *etcd.Term) *Leader {
 	return &Leader{
 		name: name, term: term, loaded: make(chan struct{}), ended: make(chan struct{}), writeQueued: make(chan struct{}, 1),
 		watchers: map[core.Topic]map[chan struct{}]struct{}{}, sessionTable: newSessionTable(),
@@ -105,13 +105,13 @@ func (l *Leader) runWhileRenewing(ctx context.Context, work func()) error {
 		select {
 		case <-done:
 			return nil
-		case <-time.After(etcdstore.RenewalInterval):
+		case <-time.After(etcd.RenewalInterval):
 			if err := l.term.Commit(ctx, nil); err != nil {
 				return err
 			}
 		}
 	}
-	return fmt.Errorf("the core has been busy for %s", maxBlockedRenewalCount*etcdstore.RenewalInterval)
+	return fmt.Errorf("the core has been busy for %s", maxBlockedRenewalCount*etcd.RenewalInterval)
 }
 
 // Run builds the core from records, calls onLoaded, and serves the term until ctx ends or a
@@ -172,7 +172,7 @@ func (l *Leader) commitWrites(ctx context.Context) error {
 				continue
 			case <-ctx.Done():
 				return ctx.Err()
-			case <-time.After(etcdstore.RenewalInterval):
+			case <-time.After(etcd.RenewalInterval):
 			}
 		}
 		if err := l.term.Commit(ctx, changes); err != nil {
@@ -191,7 +191,7 @@ func (l *Leader) takeBatch() (changes []record.Change, groupCount int) {
 		for _, change := range group {
 			batchBytes += len(change.Key) + len(change.Value)
 		}
-		if groupCount > 0 && (batchBytes > etcdstore.MaxBatchBytes || len(changes)+len(group) > etcdstore.MaxBatchChanges) {
+		if groupCount > 0 && (batchBytes > etcd.MaxBatchBytes || len(changes)+len(group) > etcd.MaxBatchChanges) {
 			break
 		}
 		changes = append(changes, group...)

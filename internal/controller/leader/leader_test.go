@@ -11,12 +11,12 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
-	"drainless/internal/controller/etcdstore"
+	"drainless/internal/controller/etcd"
 	"drainless/internal/controller/leader"
 	"drainless/internal/controller/relay"
-	"drainless/internal/pki"
-	"drainless/internal/pki/pkitest"
-	"drainless/internal/transport"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/pki/pkitest"
+	"drainless/internal/rpc/transport"
 )
 
 // blockedSource blocks core.New, which draws a number, until it is closed.
@@ -55,13 +55,13 @@ func (s gatewayStream) Recv() (*relay.Batch, error) {
 // A gateway that hears no leader drops its nodes, and in a large fleet the indexing can take that long.
 func TestGatewayHearsTheLeaderDuringItsIndexing(t *testing.T) {
 	logger, credentials := slog.New(slog.DiscardHandler), pkitest.NewAuthority(t).Issue(pki.RoleController, "controller")
-	member, err := etcdstore.StartMember(t.Context(), etcdstore.MemberConfig{
+	member, err := etcd.StartMember(t.Context(), etcd.MemberConfig{
 		Credentials: credentials, Transport: transport.New(credentials, nil), Logger: logger,
 		ControllerAddress: "127.0.0.1:1", DataDirectory: t.TempDir(), PeerListen: "127.0.0.1:0",
 	})
 	require.NoError(t, err)
 	defer member.Close()
-	term, records, err := etcdstore.NewElection(member.Client, "controller", "127.0.0.1:1", logger).WaitForTerm(t.Context())
+	term, records, err := etcd.NewElection(member.Client, "controller", "127.0.0.1:1", logger).WaitForTerm(t.Context())
 	require.NoError(t, err)
 
 	ctx, cancel := context.WithCancel(t.Context())

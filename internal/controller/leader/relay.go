@@ -10,7 +10,7 @@ import (
 
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/relay"
-	"drainless/internal/pki"
+	"drainless/internal/rpc/pki"
 )
 
 const (

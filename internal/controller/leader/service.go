@@ -9,16 +9,16 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
-	"drainless/internal/controller/etcdstore"
-	"drainless/internal/pki"
-	"drainless/internal/transport"
+	"drainless/internal/controller/etcd"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/transport"
 )
 
 // Service is the operator API of one controller, across its terms.
 type Service struct {
 	apiv1.UnimplementedOperatorServiceServer
 	Name     string
-	Election *etcdstore.Election
+	Election *etcd.Election
 	// Current is nil while this controller is not the leader.
 	Current atomic.Pointer[Leader]
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/telemetry"
+	"drainless/internal/platform/telemetry"
 )
 
 var (

@@ -8,7 +8,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/leader"
-	"drainless/internal/telemetry"
+	"drainless/internal/platform/telemetry"
 )
 
 // NewCollector returns the metrics of a controller. getLeader returns nil while it follows.

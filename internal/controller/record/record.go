@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/vdisk"
+	"drainless/internal/rpc/vdisk"
 )
 
 // FormatVersion is the version of every key and value. The leader key carries it.

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/wire"
-	"drainless/internal/vdisk"
 )
 
 // ErrClosed reports the use of a closed attachment.

@@ -16,8 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/wire"
-	"drainless/internal/vdisk"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/wire"
-	"drainless/internal/testhook"
-	"drainless/internal/vdisk"
 )
 
 // listCrashStates returns the state as a crash before each store of action would leave it.

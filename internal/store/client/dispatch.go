@@ -3,9 +3,9 @@ package client
 import (
 	"fmt"
 
-	"drainless/internal/buffer"
+	"drainless/internal/platform/buffer"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/wire"
-	"drainless/internal/vdisk"
 )
 
 // splitRequest joins the operations of a request that spans segments.

@@ -4,8 +4,8 @@ import (
 	"math/bits"
 	"time"
 
+	"drainless/internal/platform/testhook"
 	"drainless/internal/store/wire"
-	"drainless/internal/testhook"
 )
 
 // maxTrailingBytes bounds, per store node, the memory of writes that completed

@@ -4,9 +4,9 @@ import (
 	"math/bits"
 	"time"
 
-	"drainless/internal/buffer"
+	"drainless/internal/platform/buffer"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/wire"
-	"drainless/internal/vdisk"
 )
 
 // slotSet is a set of indexes into the members of a segment.

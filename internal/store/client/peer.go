@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/wire"
-	"drainless/internal/testhook"
-	"drainless/internal/vdisk"
 )
 
 // maxRepliesPerLock bounds the time for which Receive holds an attachment's mutex.

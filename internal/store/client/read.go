@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"drainless/internal/buffer"
+	"drainless/internal/platform/buffer"
+	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/wire"
-	"drainless/internal/testhook"
-	"drainless/internal/vdisk"
 )
 
 // ErrDataLoss reports a block whose current version is corrupt on every replica

@@ -1,10 +1,10 @@
 package client
 
 import (
-	"drainless/internal/buffer"
+	"drainless/internal/platform/buffer"
+	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/wire"
-	"drainless/internal/testhook"
-	"drainless/internal/vdisk"
 )
 
 const (

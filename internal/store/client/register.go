@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
+	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/wire"
-	"drainless/internal/testhook"
-	"drainless/internal/vdisk"
 )
 
 // ErrUnreachable reports that the links to a quorum of some segment are down.

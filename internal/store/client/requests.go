@@ -3,9 +3,9 @@ package client
 import (
 	"fmt"
 
+	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/wire"
-	"drainless/internal/testhook"
-	"drainless/internal/vdisk"
 )
 
 // queueControl queues a control request. If the link is not up, resendControl

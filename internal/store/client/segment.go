@@ -4,9 +4,9 @@ import (
 	"math/bits"
 	"slices"
 
+	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/wire"
-	"drainless/internal/testhook"
-	"drainless/internal/vdisk"
 )
 
 // segment is the current configuration of one segment.

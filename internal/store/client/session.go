@@ -3,8 +3,8 @@ package client
 import (
 	"time"
 
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/wire"
-	"drainless/internal/vdisk"
 )
 
 // session is the use of a disk at one epoch. It implements vdisk.Session. It is

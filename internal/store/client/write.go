@@ -3,9 +3,9 @@ package client
 import (
 	"time"
 
-	"drainless/internal/buffer"
+	"drainless/internal/platform/buffer"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/wire"
-	"drainless/internal/vdisk"
 )
 
 // startWrite gives op the next version and takes over the reference to data,

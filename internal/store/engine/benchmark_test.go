@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"drainless/internal/buffer"
+	"drainless/internal/platform/buffer"
 )
 
 // The benchmarks keep their files under $TMPDIR.

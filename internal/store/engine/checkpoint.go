@@ -3,7 +3,7 @@ package engine
 import (
 	"fmt"
 
-	"drainless/internal/testhook"
+	"drainless/internal/platform/testhook"
 )
 
 // checkpointInterval is the length of the log between the starts of two

@@ -3,8 +3,8 @@ package engine
 import (
 	"fmt"
 
-	"drainless/internal/buffer"
-	"drainless/internal/testhook"
+	"drainless/internal/platform/buffer"
+	"drainless/internal/platform/testhook"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"drainless/internal/atomicfile"
+	"drainless/internal/platform/atomicfile"
 )
 
 // transferBytes is the size of the writes that zero-fill a file, and of the

@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"drainless/internal/testhook"
-	"drainless/internal/vdisk"
+	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/vdisk"
 )
 
 // maxSegmentCount is the number of handles that fit into a pageOwner.

@@ -5,7 +5,7 @@ package engine
 import (
 	"testing"
 
-	"drainless/internal/testhook"
+	"drainless/internal/platform/testhook"
 )
 
 func TestDropVersionsLetsLastArrivalWin(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"drainless/internal/buffer"
+	"drainless/internal/platform/buffer"
 )
 
 // Open recovers the log, or creates one, and makes a higher boot count durable.

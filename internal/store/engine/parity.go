@@ -6,7 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"drainless/internal/testhook"
+	"drainless/internal/platform/testhook"
 )
 
 // Recovery discards a damaged last commit as torn, so Commit must not report a

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"drainless/internal/vdisk"
+	"drainless/internal/rpc/vdisk"
 )
 
 // flushWithoutConfirmation writes and syncs the open commit, and stops before

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"drainless/internal/vdisk"
+	"drainless/internal/rpc/vdisk"
 )
 
 var seedCount = flag.Uint64("seeds", 20, "number of seeds of TestCrashRecoveryMatchesModel")

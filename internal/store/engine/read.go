@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"iter"
 
-	"drainless/internal/testhook"
-	"drainless/internal/vdisk"
+	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/vdisk"
 )
 
 // absentSegment stands in for a segment that does not exist. It is never modified.

@@ -6,7 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"drainless/internal/vdisk"
+	"drainless/internal/rpc/vdisk"
 )
 
 type recordKind uint8

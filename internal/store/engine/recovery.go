@@ -5,8 +5,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"drainless/internal/buffer"
-	"drainless/internal/testhook"
+	"drainless/internal/platform/buffer"
+	"drainless/internal/platform/testhook"
 )
 
 // scanPageCount is the size of the reads that search for headers.

@@ -1,6 +1,6 @@
 package engine
 
-import "drainless/internal/buffer"
+import "drainless/internal/platform/buffer"
 
 // maxScrubCount bounds the versions that one call of Scrub reads.
 const maxScrubCount = 1024

@@ -5,7 +5,7 @@ import (
 	"iter"
 	"slices"
 
-	"drainless/internal/vdisk"
+	"drainless/internal/rpc/vdisk"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"drainless/internal/rawsocket"
+	"drainless/internal/platform/rawsocket"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 
-	"drainless/internal/vdisk"
+	"drainless/internal/rpc/vdisk"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"iter"
 	"slices"
 
-	"drainless/internal/vdisk"
+	"drainless/internal/rpc/vdisk"
 )
 
 // maxIdleUnsettledCapacity is the size above which an empty unsettledSet gives

@@ -11,9 +11,9 @@ import (
 	"sync"
 	"time"
 
-	"drainless/internal/frame"
+	"drainless/internal/rpc/frame"
+	"drainless/internal/rpc/transport"
 	"drainless/internal/store/wire"
-	"drainless/internal/transport"
 )
 
 // maxBatchCount bounds the messages of one Collect or one delivery.

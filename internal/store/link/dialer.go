@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"drainless/internal/clock"
-	"drainless/internal/pki"
+	"drainless/internal/platform/clock"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/transport"
 	"drainless/internal/store/wire"
-	"drainless/internal/transport"
 )
 
 const (

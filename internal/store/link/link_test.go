@@ -14,14 +14,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
-	"drainless/internal/buffer"
-	"drainless/internal/fault"
-	"drainless/internal/frame"
-	"drainless/internal/pki"
-	"drainless/internal/pki/pkitest"
+	"drainless/internal/platform/buffer"
+	"drainless/internal/rpc/frame"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/pki/pkitest"
+	"drainless/internal/rpc/transport"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/wire"
-	"drainless/internal/transport"
-	"drainless/internal/vdisk"
+	"drainless/internal/testing/fault"
 )
 
 const testTimeout = time.Minute

@@ -6,11 +6,11 @@ import (
 	"math"
 	"time"
 
-	"drainless/internal/clock"
+	"drainless/internal/platform/clock"
+	"drainless/internal/rpc/transport"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
 	"drainless/internal/store/link"
-	"drainless/internal/transport"
-	"drainless/internal/vdisk"
 )
 
 // Config has the dependencies of a Pool.

@@ -8,12 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
-	"drainless/internal/pki"
-	"drainless/internal/pki/pkitest"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/pki/pkitest"
+	"drainless/internal/rpc/transport"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
 	"drainless/internal/store/pool"
-	"drainless/internal/transport"
-	"drainless/internal/vdisk"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }

@@ -6,10 +6,10 @@ import (
 	"iter"
 	"slices"
 
+	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/wire"
-	"drainless/internal/testhook"
-	"drainless/internal/vdisk"
 )
 
 var errSealBehind = errors.New("the peer answered before it had the current seal")

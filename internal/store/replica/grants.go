@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/wire"
-	"drainless/internal/vdisk"
 )
 
 const maxCachedGrantCount = 1 << 14

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"slices"
 
+	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/wire"
-	"drainless/internal/testhook"
-	"drainless/internal/vdisk"
 )
 
 func (h *handler) handleHostRequest(request *wire.Message) {

@@ -7,10 +7,10 @@ import (
 	"math"
 	"slices"
 
+	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/wire"
-	"drainless/internal/testhook"
-	"drainless/internal/vdisk"
 )
 
 var errDiskDeleted = errors.New("the disk was deleted")

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"math"
 
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/wire"
-	"drainless/internal/vdisk"
 )
 
 // MetadataFormatVersion is the version of the metadata of nodes and segments.

@@ -16,10 +16,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"drainless/internal/history"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/wire"
-	"drainless/internal/vdisk"
+	"drainless/internal/testing/history"
 )
 
 // TickInterval is the period at which a node calls Tick.

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/wire"
-	"drainless/internal/vdisk"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"drainless/internal/vdisk"
+	"drainless/internal/rpc/vdisk"
 )
 
 const (

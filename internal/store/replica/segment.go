@@ -6,11 +6,11 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"drainless/internal/history"
+	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/wire"
-	"drainless/internal/testhook"
-	"drainless/internal/vdisk"
+	"drainless/internal/testing/history"
 )
 
 // errSealMissing reports a seal that inherits one which this replica never got.

@@ -3,10 +3,10 @@ package replica
 import (
 	"fmt"
 
-	"drainless/internal/buffer"
+	"drainless/internal/platform/buffer"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/wire"
-	"drainless/internal/vdisk"
 )
 
 // maxPullBlocks bounds the payload of one repair reply.

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/wire"
-	"drainless/internal/testhook"
-	"drainless/internal/vdisk"
 )
 
 var errConfigChanged = errors.New("the configuration changed")

@@ -1,11 +1,11 @@
 package replica
 
 import (
-	"drainless/internal/history"
+	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/wire"
-	"drainless/internal/testhook"
-	"drainless/internal/vdisk"
+	"drainless/internal/testing/history"
 )
 
 // writeBatch is the reusable memory of storeWrites. writes[i] is requests[i].

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
-	"drainless/internal/vdisk"
 )
 
 // reconcileDelay is the time in which the authority reacts to a change.

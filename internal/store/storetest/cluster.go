@@ -10,10 +10,10 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
 	"drainless/internal/store/replica"
 	"drainless/internal/store/wire"
-	"drainless/internal/vdisk"
 )
 
 // Config describes a Cluster. The zero value is three nodes on a fast network.

@@ -7,10 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/replica"
 	"drainless/internal/store/storetest"
 	"drainless/internal/store/wire"
-	"drainless/internal/vdisk"
 )
 
 func (f *fixture) listIncarnations() (incarnations []uint64) {

@@ -7,12 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"drainless/internal/history"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
 	"drainless/internal/store/replica"
 	"drainless/internal/store/storetest"
 	"drainless/internal/store/wire"
-	"drainless/internal/vdisk"
+	"drainless/internal/testing/history"
 )
 
 func TestFenceRejectsReadsAndWritesOfADeposedOwner(t *testing.T) {

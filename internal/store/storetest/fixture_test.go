@@ -7,11 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/storetest"
 	"drainless/internal/store/wire"
-	"drainless/internal/vdisk"
 )
 
 // Both durations are virtual time. quietPeriod is long enough for any round trip,

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"drainless/internal/vdisk"
+	"drainless/internal/rpc/vdisk"
 )
 
 var errWrongAnswer = errors.New("wrong answer")

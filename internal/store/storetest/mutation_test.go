@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"drainless/internal/testhook"
+	"drainless/internal/platform/testhook"
 )
 
 // newFocusedSimulation makes the faults more frequent that two of the mutations

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"slices"
 
-	"drainless/internal/buffer"
+	"drainless/internal/platform/buffer"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
 	"drainless/internal/store/storetest"
-	"drainless/internal/vdisk"
 )
 
 // value names the contents of a block. Zero is a block of zeros.

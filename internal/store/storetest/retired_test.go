@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/storetest"
-	"drainless/internal/vdisk"
 )
 
 // beginRemoval replaces node 2 with node 3, whose rebuild is held. Block 0 is only

@@ -10,12 +10,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"drainless/internal/history"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/replica"
 	"drainless/internal/store/storetest"
-	"drainless/internal/vdisk"
+	"drainless/internal/testing/history"
 )
 
 var (

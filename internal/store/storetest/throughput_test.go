@@ -7,11 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
 	"drainless/internal/store/replica"
 	"drainless/internal/store/storetest"
 	"drainless/internal/store/wire"
-	"drainless/internal/vdisk"
 )
 
 // codecLink connects a client to a node through the codec, without the scheduler.

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 
-	"drainless/internal/buffer"
-	"drainless/internal/vdisk"
+	"drainless/internal/platform/buffer"
+	"drainless/internal/rpc/vdisk"
 )
 
 // BlockState tells what one version of a block contains.

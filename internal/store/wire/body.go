@@ -3,7 +3,7 @@ package wire
 import (
 	"fmt"
 
-	"drainless/internal/vdisk"
+	"drainless/internal/rpc/vdisk"
 )
 
 // The bounds of the lists in a Body and a SegmentState.

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"drainless/internal/buffer"
-	"drainless/internal/vdisk"
+	"drainless/internal/platform/buffer"
+	"drainless/internal/rpc/vdisk"
 )
 
 // The payload of a frame is, in this order:

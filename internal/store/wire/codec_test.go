@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"drainless/internal/buffer"
-	"drainless/internal/vdisk"
+	"drainless/internal/platform/buffer"
+	"drainless/internal/rpc/vdisk"
 )
 
 func newSampleMessages() []Message {

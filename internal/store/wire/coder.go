@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"drainless/internal/vdisk"
+	"drainless/internal/rpc/vdisk"
 )
 
 var errTruncated = errors.New("input ends inside a field")

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"drainless/internal/vdisk"
+	"drainless/internal/rpc/vdisk"
 )
 
 // maxSegmentBytes keeps chunk numbers within 32 bits.

@@ -11,8 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"drainless/internal/buffer"
-	"drainless/internal/vdisk"
+	"drainless/internal/platform/buffer"
+	"drainless/internal/rpc/vdisk"
 )
 
 // ProtocolName and ProtocolVersion belong in the preamble of a connection.

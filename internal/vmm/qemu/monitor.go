@@ -19,8 +19,8 @@ import (
 	"io/fs"
 	"os"
 
-	"drainless/internal/launcher"
 	"drainless/internal/vmm"
+	"drainless/internal/vmm/process/launcher"
 )
 
 // DefaultBinary is the default of Config.Binary.

@@ -17,9 +17,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/filelock"
-	"drainless/internal/launcher"
+	"drainless/internal/platform/filelock"
 	"drainless/internal/vmm"
+	"drainless/internal/vmm/process/launcher"
 )
 
 // The files in a copy's directory.

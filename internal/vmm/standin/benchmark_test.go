@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/history"
+	"drainless/internal/testing/history"
 )
 
 // BenchmarkPause measures the VMM's share of a pause, with real guest processes

@@ -7,7 +7,7 @@ import (
 	"math"
 	"time"
 
-	"drainless/internal/guest/spec"
+	"drainless/internal/vmm/standin/spec"
 )
 
 // A chunk is a header, the indexes of its pages as 32-bit integers, and the

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"drainless/internal/guest/spec"
+	"drainless/internal/vmm/standin/spec"
 )
 
 const chunkTestBytes = 3 * spec.PageBytes

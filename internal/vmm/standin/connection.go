@@ -12,9 +12,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"drainless/internal/guest/control"
-	"drainless/internal/rawsocket"
+	"drainless/internal/platform/rawsocket"
 	"drainless/internal/vmm"
+	"drainless/internal/vmm/standin/control"
 )
 
 // ErrPaused refuses a workload command or a shutdown while the guest is paused,

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/blockdev/blockdevtest"
-	"drainless/internal/history"
+	"drainless/internal/testing/history"
+	"drainless/internal/virtio/blk/blktest"
 )
 
 // The storage is held, so that the migrations are certain to fall inside the
@@ -35,7 +35,7 @@ func TestBackToBackMigrationsDuringDrainAndReadBack(t *testing.T) {
 	current.controlGuest(apiv1.GuestAction_GUEST_ACTION_FINISH_WORKLOAD)
 	migrateRepeatedly()
 	vm.waitUntil("this copy has entered the read-back", func() bool {
-		var pending [][]*blockdevtest.Operation
+		var pending [][]*blktest.Operation
 		for _, storage := range vm.storages {
 			pending = append(pending, storage.GetPending())
 		}

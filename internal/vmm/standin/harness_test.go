@@ -22,15 +22,15 @@ import (
 	"golang.org/x/sys/unix"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/blockdev"
-	"drainless/internal/blockdev/blockdevtest"
-	"drainless/internal/filelock"
-	"drainless/internal/guest/spec"
-	"drainless/internal/history"
-	"drainless/internal/history/catalog"
-	"drainless/internal/history/check"
-	"drainless/internal/vhostuser"
+	"drainless/internal/platform/filelock"
+	"drainless/internal/testing/history"
+	"drainless/internal/testing/history/catalog"
+	"drainless/internal/testing/history/check"
+	"drainless/internal/virtio/blk"
+	"drainless/internal/virtio/blk/blktest"
+	"drainless/internal/virtio/vhostuser"
 	"drainless/internal/vmm"
+	"drainless/internal/vmm/standin/spec"
 )
 
 const (
@@ -98,7 +98,7 @@ type testVM struct {
 	spec             *apiv1.VmSpec
 	directory        string
 	historyDirectory string
-	storages         []*blockdevtest.Storage
+	storages         []*blktest.Storage
 	lastGrantNumber  uint32
 }
 
@@ -110,7 +110,7 @@ func newTestVM(t testing.TB, vmSpec *apiv1.VmSpec) *testVM {
 	t.Cleanup(cancel)
 	vm := &testVM{t: t, ctx: ctx, spec: vmSpec, directory: directory, historyDirectory: filepath.Join(directory, "history")}
 	for range vmSpec.Disks {
-		vm.storages = append(vm.storages, blockdevtest.NewStorage())
+		vm.storages = append(vm.storages, blktest.NewStorage())
 	}
 	return vm
 }
@@ -196,7 +196,7 @@ type testCopy struct {
 	monitor vmm.Monitor
 	config  vmm.Config
 	guest   *instance
-	devices []*blockdev.Device
+	devices []*blk.Device
 	closers []func() error
 }
 
@@ -239,11 +239,11 @@ func (c *testCopy) serveDisks() {
 		queueCount, queueSize := int(disk.QueueCount), int(disk.GetRingSize())
 		logFile, err := os.OpenFile(c.config.DiskSockets[index]+".log", os.O_RDWR|os.O_CREATE, 0o600)
 		require.NoError(c.t, err)
-		logBytes := blockdev.GetLogBytes(queueCount, queueSize)
+		logBytes := blk.GetLogBytes(queueCount, queueSize)
 		require.NoError(c.t, logFile.Truncate(int64(logBytes)))
 		log, err := unix.Mmap(int(logFile.Fd()), 0, logBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_POPULATE)
 		require.NoError(c.t, err)
-		device, err := blockdev.New(blockdev.Config{
+		device, err := blk.New(blk.Config{
 			SizeBytes: disk.SizeBytes, QueueCount: queueCount, QueueSize: queueSize, Log: log, Storage: c.storages[index],
 			OnFailure: func(err error) { c.t.Errorf("disk %d failed: %v", index, err) },
 		})

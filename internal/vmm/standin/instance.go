@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/clock"
-	"drainless/internal/guest/control"
+	"drainless/internal/platform/clock"
 	"drainless/internal/vmm"
+	"drainless/internal/vmm/standin/control"
 )
 
 // instance implements vmm.Instance.

@@ -15,10 +15,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/guest/control"
-	"drainless/internal/guest/spec"
-	"drainless/internal/history"
+	"drainless/internal/testing/history"
 	"drainless/internal/vmm"
+	"drainless/internal/vmm/standin/control"
+	"drainless/internal/vmm/standin/spec"
 )
 
 func TestGuestSurvivesAgentRestarts(t *testing.T) {

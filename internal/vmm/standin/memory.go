@@ -6,7 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"drainless/internal/guest/control"
+	"drainless/internal/vmm/standin/control"
 )
 
 var errClosed = errors.New("the connection to the guest is closed")

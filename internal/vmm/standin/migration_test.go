@@ -16,11 +16,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/guest/spec"
-	"drainless/internal/history"
-	"drainless/internal/history/check"
-	"drainless/internal/vdisk"
+	"drainless/internal/rpc/vdisk"
+	"drainless/internal/testing/history"
+	"drainless/internal/testing/history/check"
 	"drainless/internal/vmm"
+	"drainless/internal/vmm/standin/spec"
 )
 
 func TestMigrationsKeepEveryRequest(t *testing.T) {

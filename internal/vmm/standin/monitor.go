@@ -9,10 +9,10 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"drainless/internal/guest/control"
-	"drainless/internal/guest/spec"
-	"drainless/internal/launcher"
 	"drainless/internal/vmm"
+	"drainless/internal/vmm/process/launcher"
+	"drainless/internal/vmm/standin/control"
+	"drainless/internal/vmm/standin/spec"
 )
 
 // Config configures a Monitor.

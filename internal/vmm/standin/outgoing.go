@@ -8,11 +8,11 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"drainless/internal/clock"
-	"drainless/internal/guest/control"
-	"drainless/internal/guest/spec"
-	"drainless/internal/guestmem"
+	"drainless/internal/platform/clock"
+	"drainless/internal/virtio/guestmem"
 	"drainless/internal/vmm"
+	"drainless/internal/vmm/standin/control"
+	"drainless/internal/vmm/standin/spec"
 )
 
 // A round collects the dirty log one window at a time, just before it copies

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"drainless/internal/realtime"
+	"drainless/internal/platform/realtime"
 )
 
 // relistInterval is how long a raised guest may take to answer before its threads

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"drainless/internal/realtime"
+	"drainless/internal/platform/realtime"
 )
 
 func TestSlowCallRaisesThreadsThatWereNotListed(t *testing.T) {

@@ -12,10 +12,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"drainless/internal/filelock"
-	"drainless/internal/guest/control"
-	"drainless/internal/guest/spec"
-	"drainless/internal/launcher"
+	"drainless/internal/platform/filelock"
+	"drainless/internal/vmm/process/launcher"
+	"drainless/internal/vmm/standin/control"
+	"drainless/internal/vmm/standin/spec"
 )
 
 // The files in a copy's directory.

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/guest/control"
-	"drainless/internal/guest/spec"
+	"drainless/internal/vmm/standin/control"
+	"drainless/internal/vmm/standin/spec"
 )
 
 // SpecError is the type of ValidateSpec's errors.

@@ -1,0 +1,44 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/vdisk"
+	"drainless/internal/vmm/monitors"
+)
+
+// verifyAssignment checks that a controller has signed a grant of this
+// assignment for each disk. An assignment may come from another host, whose word
+// alone must not create a copy or raise a grant floor.
+func (a *agent) verifyAssignment(assignment *apiv1.Assignment) error {
+	spec := assignment.GetSpec()
+	if spec.GetId() == 0 || assignment.GrantNumber == 0 || assignment.GrantNumber == math.MaxUint32 {
+		return errors.New("the assignment has no VM id or no valid grant number")
+	}
+	if err := monitors.ValidateSpec(spec); err != nil {
+		return err
+	}
+	if len(assignment.Disks) != len(spec.Disks) {
+		return fmt.Errorf("the assignment has grants for %d disks, expected %d", len(assignment.Disks), len(spec.Disks))
+	}
+	for index, disk := range assignment.Disks {
+		grant, err := vdisk.VerifyToken[vdisk.Grant](a.config.Credentials.GrantVerifier(), disk.Grant)
+		if err != nil {
+			return fmt.Errorf("grant of disk %d: %w", index, err)
+		}
+		expected := vdisk.Grant{
+			Disk:    vdisk.ID(spec.Disks[index].Id),
+			Number:  assignment.GrantNumber,
+			Host:    a.machineConfig.Host,
+			BootID:  assignment.BootId,
+			Attempt: assignment.AttemptId,
+		}
+		if grant != expected {
+			return fmt.Errorf("the grant of disk %d is %+v, expected %+v", index, grant, expected)
+		}
+	}
+	return nil
+}

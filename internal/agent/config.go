@@ -1,0 +1,108 @@
+package agent
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"github.com/spf13/pflag"
+	"golang.org/x/sys/unix"
+
+	"drainless/internal/platform/settings"
+	"drainless/internal/platform/telemetry"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/transport"
+	"drainless/internal/testing/fault"
+	"drainless/internal/vmm/qemu"
+)
+
+// Config is the configuration of a host agent.
+type Config struct {
+	Transport   *transport.Transport
+	Credentials *pki.Credentials
+	Injector    *fault.Injector
+	Logger      *slog.Logger
+	// Telemetry may be nil.
+	Telemetry *telemetry.Endpoint
+
+	ListenAddress       string
+	AdvertiseAddress    string
+	ControllerAddresses []string
+	RuntimeDirectory    string
+	GuestBinary         string
+	HistoryDirectory    string
+	QEMU                qemu.Config
+	MaxPause            time.Duration
+	IsRealtimePause     bool
+	Memory              string
+	CPUCount            uint32
+	FailureDomain       string
+	Labels              map[string]string
+}
+
+// BindFlags declares the agent's flags and their defaults.
+func (c *Config) BindFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&c.ListenAddress, "listen", "127.0.0.1:7420", "address that accepts handoffs from other hosts")
+	flags.StringVar(&c.AdvertiseAddress, "advertise", "", "address at which other hosts reach this one (default: --listen)")
+	flags.StringSliceVar(&c.ControllerAddresses, "controllers", []string{"127.0.0.1:7400"}, "controller addresses")
+	flags.StringVar(&c.RuntimeDirectory, "runtime-directory", "/run/drainless", "directory for VM records, on tmpfs")
+	flags.StringVar(&c.GuestBinary, "guest-binary", "", "stand-in guest program (default: drainless-guest beside this executable)")
+	flags.StringVar(&c.HistoryDirectory, "history-directory", "", "directory in which stand-in guests record their requests (default: none)")
+	flags.StringVar(&c.QEMU.Binary, "qemu-binary", qemu.DefaultBinary, "QEMU program, as a path or a name in PATH")
+	flags.StringVar(&c.QEMU.ImageDirectory, "image-directory", "", "directory of the kernels and initrds that QEMU VMs may name (default: none)")
+	flags.DurationVar(&c.MaxPause, "max-pause", 80*time.Millisecond, "pause after which a handoff rolls back")
+	flags.BoolVar(&c.IsRealtimePause, "realtime-pause", true, "run each pause at real-time priority, if the agent has CAP_SYS_NICE")
+	flags.StringVar(&c.Memory, "memory", "", "memory offered to VMs, such as 256GiB (default: all)")
+	flags.Uint32Var(&c.CPUCount, "cpus", uint32(runtime.NumCPU()), "CPUs offered to VMs")
+	flags.StringVar(&c.FailureDomain, "failure-domain", "", "failure domain, such as a rack (default: the host's name)")
+	flags.StringToStringVar(&c.Labels, "label", nil, "label as key=value; repeatable")
+}
+
+// Validate returns the error that Run would return for an invalid setting.
+func (c Config) Validate() error {
+	if err := c.applyDefaults(); err != nil {
+		return err
+	}
+	_, err := c.getMemoryBytes()
+	return err
+}
+
+// applyDefaults fills the settings whose defaults depend on the machine, and
+// checks the rest.
+func (c *Config) applyDefaults() error {
+	if c.MaxPause <= 0 {
+		return fmt.Errorf("--max-pause is %s, expected a positive duration", c.MaxPause)
+	}
+	if err := settings.CheckAdvertiseAddress(c.ListenAddress, c.AdvertiseAddress); err != nil {
+		return err
+	}
+	c.AdvertiseAddress = cmp.Or(c.AdvertiseAddress, c.ListenAddress)
+	if c.FailureDomain == "" {
+		c.FailureDomain = c.Credentials.Identity().Name
+	}
+	if c.GuestBinary == "" {
+		executable, err := os.Executable()
+		if err != nil {
+			return fmt.Errorf("find the default --guest-binary: %w", err)
+		}
+		c.GuestBinary = filepath.Join(filepath.Dir(executable), "drainless-guest")
+	}
+	return nil
+}
+
+func (c *Config) getMemoryBytes() (uint64, error) {
+	if c.Memory == "" {
+		var info unix.Sysinfo_t
+		err := unix.Sysinfo(&info)
+		return info.Totalram * uint64(info.Unit), err
+	}
+	var memoryBytes settings.ByteCount
+	if memoryBytes.Set(c.Memory) != nil {
+		return 0, fmt.Errorf("--memory is %q, expected a size such as 256GiB", c.Memory)
+	}
+	return uint64(memoryBytes), nil
+}

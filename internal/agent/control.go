@@ -1,0 +1,121 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/handoff"
+	"drainless/internal/rpc/nodelink"
+)
+
+// maxQueuedMessages bounds the reports that wait for a slow controller.
+const maxQueuedMessages = 4096
+
+// controlSession is one connection to a controller.
+type controlSession struct {
+	queue  chan *apiv1.HostMessage
+	cancel context.CancelCauseFunc
+}
+
+// enqueue never blocks. A full queue ends the session, which loses nothing: the
+// next Hello carries the whole state.
+func (s *controlSession) enqueue(message *apiv1.HostMessage) {
+	if s == nil {
+		return
+	}
+	select {
+	case s.queue <- message:
+	default:
+		s.cancel(fmt.Errorf("more than %d messages wait for the controller", maxQueuedMessages))
+	}
+}
+
+func (a *agent) serveController(ctx context.Context, link nodelink.HostStream) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	session := &controlSession{queue: make(chan *apiv1.HostMessage, maxQueuedMessages), cancel: cancel}
+	message := &apiv1.HostMessage{Body: &apiv1.HostMessage_Hello{Hello: a.attachSession(session)}}
+	go func() {
+		for {
+			command, err := link.Recv()
+			if err != nil {
+				cancel(err)
+				return
+			}
+			a.handleCommand(session, command)
+		}
+	}()
+	heartbeat := nodelink.NewHeartbeatTimer()
+	defer heartbeat.Stop()
+	for undeferredCount := 0; ; {
+		if err := link.Send(message); err != nil {
+			return err
+		}
+		select {
+		case message = <-session.queue:
+		case <-heartbeat.C:
+			heartbeat.ScheduleNext()
+			message = &apiv1.HostMessage{Body: &apiv1.HostMessage_Heartbeat{Heartbeat: &apiv1.HostHeartbeat{}}}
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		// One wait covers the messages that have queued meanwhile, so that a host
+		// with continuous pauses still reports at full rate.
+		if undeferredCount--; undeferredCount < 0 {
+			a.priority.waitForPauses(ctx)
+			undeferredCount = len(session.queue)
+		}
+	}
+}
+
+func (a *agent) handleCommand(session *controlSession, command *apiv1.HostCommand) {
+	reply := handoff.NewReplySender(command, session.enqueue)
+	if start := command.GetStart(); start != nil {
+		if err := a.verifyAssignment(start.Assignment); err != nil {
+			reply(handoff.NewReply(err))
+			return
+		}
+	}
+	if vmID, execute := handoff.BindCommand(command, reply); execute != nil {
+		if vmID == 0 {
+			reply(handoff.NewReply(errors.New("the command names no VM")))
+		} else {
+			a.getVM(vmID).update(execute)
+		}
+		return
+	}
+	var err error
+	switch body := command.Body.(type) {
+	case *apiv1.HostCommand_ControlGuest:
+		go func() { reply(a.controlGuest(body.ControlGuest)) }()
+		return
+	case *apiv1.HostCommand_Describe:
+		if current := a.getVM(body.Describe.VmId).getCopy(); current != nil {
+			go func() { reply(&apiv1.CommandReply{Assignment: current.cloneAssignment()}) }()
+			return
+		}
+		err = fmt.Errorf("%s has no copy of the VM", a.machineConfig.Host)
+	case *apiv1.HostCommand_ReleaseBarrier:
+		a.releaseBarrier(body.ReleaseBarrier)
+	case *apiv1.HostCommand_UpdateSegments:
+		if current := a.getVM(body.UpdateSegments.VmId).getCopy(); current != nil {
+			go current.updateSegments(body.UpdateSegments.DiskId, body.UpdateSegments.Segments)
+		}
+	default:
+		err = errors.New("this agent does not know the command")
+	}
+	reply(handoff.NewReply(err))
+}
+
+func (a *agent) controlGuest(command *apiv1.ControlCopy) *apiv1.CommandReply {
+	current := a.getVM(command.VmId).getCopy()
+	if current == nil {
+		return handoff.NewReply(fmt.Errorf("the VM is not running on %s", a.machineConfig.Host))
+	}
+	status, err := current.controlGuest(command.Action)
+	answer := handoff.NewReply(err)
+	answer.GuestStatus = status
+	return answer
+}

@@ -1,0 +1,62 @@
+package agent
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func measureDeferral(t *testing.T, priority *pausePriority) time.Duration {
+	startTime := time.Now()
+	priority.waitForPauses(t.Context())
+	return time.Since(startTime)
+}
+
+// A large replay, a report and a teardown all wait in waitForPauses.
+func TestOtherWorkWaitsForPausesForABoundedTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var priority pausePriority
+		require.Zero(t, measureDeferral(t, &priority))
+
+		time.AfterFunc(time.Millisecond, priority.beginPause(0))
+		time.AfterFunc(3*time.Millisecond, priority.beginPause(0))
+		require.Equal(t, 3*time.Millisecond, measureDeferral(t, &priority))
+
+		end := priority.beginPause(maxPauseNotice)
+		require.Zero(t, measureDeferral(t, &priority), "the pause is only announced")
+		time.Sleep(maxPauseNotice)
+		require.Equal(t, maxDeferral, measureDeferral(t, &priority), "the pause is stuck")
+		end()
+		require.Zero(t, measureDeferral(t, &priority))
+	})
+}
+
+func TestAnnouncedPauseDoesNotProlongTheWaitForAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var priority pausePriority
+		defer priority.beginPause(maxPauseNotice)()
+		time.AfterFunc(time.Millisecond, priority.beginPause(0))
+		require.Equal(t, time.Millisecond, measureDeferral(t, &priority))
+		require.Zero(t, measureDeferral(t, &priority))
+	})
+}
+
+func TestSmallReplayWaitsOnlyForManyPauses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var priority pausePriority
+		measureWait := func(pauseCount, requestCount int) time.Duration {
+			for range pauseCount {
+				time.AfterFunc(time.Millisecond, priority.beginPause(0))
+			}
+			defer time.Sleep(maxDeferral)
+			startTime := time.Now()
+			priority.waitToReplay(t.Context(), requestCount)
+			return time.Since(startTime)
+		}
+		require.Zero(t, measureWait(maxUndeferredPauses, maxUndeferredReplay))
+		require.Equal(t, time.Millisecond, measureWait(maxUndeferredPauses+1, 0))
+		require.Equal(t, time.Millisecond, measureWait(1, maxUndeferredReplay+1))
+	})
+}

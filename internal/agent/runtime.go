@@ -1,0 +1,190 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	"drainless/internal/handoff"
+)
+
+// RuntimeFormatVersion covers the layout of the runtime directory:
+//
+//	boot                   format version and boot id
+//	records/VM             its recordLog
+//	copies/VM-GRANT/       one copy: its assignment, its VMM's files, and for each
+//	                       disk N the files N.log, N.state and N.sock
+//
+// Nothing in it is synced. It must end together with the guests, so it has to be
+// on tmpfs: after a power loss, a record on a disk could be an old one.
+const RuntimeFormatVersion = 1
+
+const (
+	bootFileFormat  = "drainless runtime %d\nboot %x\n"
+	temporarySuffix = ".new"
+)
+
+// runtimeDirectory is the state that survives a crash of the agent.
+type runtimeDirectory struct {
+	path   string
+	bootID uint64
+	lock   *os.File
+}
+
+func openRuntimeDirectory(path string) (*runtimeDirectory, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	r := &runtimeDirectory{path: path, lock: lock}
+	if err := r.initialize(); err != nil {
+		lock.Close()
+		return nil, fmt.Errorf("--runtime-directory %s: %w", path, err)
+	}
+	return r, nil
+}
+
+func (r *runtimeDirectory) initialize() error {
+	var fileSystem unix.Statfs_t
+	if err := unix.Fstatfs(int(r.lock.Fd()), &fileSystem); err != nil {
+		return err
+	}
+	if fileSystem.Type != unix.TMPFS_MAGIC {
+		return errors.New("it is not on tmpfs; use a directory under /run or /dev/shm")
+	}
+	info, err := r.lock.Stat()
+	if err != nil {
+		return err
+	}
+	if owner := info.Sys().(*syscall.Stat_t).Uid; int(owner) != os.Geteuid() {
+		return fmt.Errorf("it belongs to user %d, not to user %d", owner, os.Geteuid())
+	}
+	if err := unix.Flock(int(r.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return fmt.Errorf("another agent is using it: %w", err)
+	}
+	for _, name := range []string{"records", "copies"} {
+		if err := os.MkdirAll(filepath.Join(r.path, name), 0o700); err != nil {
+			return err
+		}
+	}
+	return r.loadBootID()
+}
+
+func (r *runtimeDirectory) loadBootID() error {
+	path := filepath.Join(r.path, "boot")
+	contents, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		r.bootID = rand.Uint64() | 1
+		return replaceFile(path, fmt.Appendf(nil, bootFileFormat, RuntimeFormatVersion, r.bootID))
+	} else if err != nil {
+		return err
+	}
+	var version int
+	if _, err := fmt.Sscanf(string(contents), bootFileFormat, &version, &r.bootID); err != nil {
+		return fmt.Errorf("parse %s: %w", path, err)
+	}
+	if version != RuntimeFormatVersion {
+		return fmt.Errorf("it has format version %d, expected %d", version, RuntimeFormatVersion)
+	}
+	return nil
+}
+
+func (r *runtimeDirectory) getRecordPath(vmID uint64) string {
+	return filepath.Join(r.path, "records", strconv.FormatUint(vmID, 16))
+}
+
+func (r *runtimeDirectory) loadRecords() ([]*handoff.Record, error) {
+	paths, err := listDirectory(filepath.Join(r.path, "records"))
+	if err != nil {
+		return nil, err
+	}
+	var records []*handoff.Record
+	for _, path := range paths {
+		if filepath.Ext(path) == temporarySuffix {
+			continue
+		}
+		contents, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		record, err := parseRecordLog(contents)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		records = append(records, record)
+	}
+	return records, nil
+}
+
+func (r *runtimeDirectory) getCopyPath(vmID uint64, grantNumber uint32) string {
+	return filepath.Join(r.path, "copies", fmt.Sprintf("%x-%d", vmID, grantNumber))
+}
+
+func (r *runtimeDirectory) listCopyPaths() ([]string, error) {
+	return listDirectory(filepath.Join(r.path, "copies"))
+}
+
+func listDirectory(directory string) ([]string, error) {
+	entries, err := os.ReadDir(directory)
+	paths := make([]string, len(entries))
+	for index, entry := range entries {
+		paths[index] = filepath.Join(directory, entry.Name())
+	}
+	return paths, err
+}
+
+func saveMessage(path string, message proto.Message) error {
+	contents, err := proto.Marshal(message)
+	if err != nil {
+		return err
+	}
+	return replaceFile(path, contents)
+}
+
+// replaceFile writes path so that a crash leaves its old or its new contents.
+func replaceFile(path string, contents []byte) error {
+	if err := os.WriteFile(path+temporarySuffix, contents, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+temporarySuffix, path)
+}
+
+// mappedFile is a runtime file whose bytes are used in place.
+type mappedFile struct {
+	file  *os.File
+	bytes []byte
+}
+
+// openMappedFile creates or opens path, with every page allocated and mapped.
+func openMappedFile(path string, sizeBytes int) (*mappedFile, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	var bytes []byte
+	if err = unix.Fallocate(int(file.Fd()), 0, 0, int64(sizeBytes)); err == nil {
+		bytes, err = unix.Mmap(int(file.Fd()), 0, sizeBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_POPULATE)
+	}
+	if err != nil {
+		file.Close()
+		return nil, fmt.Errorf("map %d bytes of %s: %w", sizeBytes, path, err)
+	}
+	return &mappedFile{file: file, bytes: bytes}, nil
+}
+
+func (m *mappedFile) close() error { return errors.Join(unix.Munmap(m.bytes), m.file.Close()) }

@@ -1,0 +1,92 @@
+// Package backup writes and reads a file with the controllers' records at one
+// revision. It is a gzip stream of a header line and length-delimited RecordPage
+// messages, so gzip's checksum covers all of it.
+package backup
+
+import (
+	"bufio"
+	"compress/gzip"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/platform/atomicfile"
+)
+
+const (
+	// FormatVersion is the version of the file, apart from that of its records.
+	FormatVersion = 1
+
+	headerFormat = "drainless backup %d\n"
+	maxPageBytes = 64 << 20
+)
+
+// Summary describes a backup.
+type Summary struct {
+	Revision    int64 `json:"revision"`
+	RecordCount int   `json:"record_count"`
+}
+
+// Save replaces the file at path, with mode 0600, once the whole backup is durable.
+func Save(ctx context.Context, client apiv1.BackupServiceClient, path string) (summary Summary, err error) {
+	err = atomicfile.ReplaceDurably(path, func(file *os.File) (err error) {
+		summary, err = writePages(ctx, client, file)
+		return err
+	})
+	return summary, err
+}
+
+func writePages(ctx context.Context, client apiv1.BackupServiceClient, output io.Writer) (summary Summary, err error) {
+	compressor := gzip.NewWriter(output)
+	if _, err := fmt.Fprintf(compressor, headerFormat, FormatVersion); err != nil {
+		return summary, err
+	}
+	for request := (&apiv1.ExportRecordsRequest{}); ; {
+		page, err := client.ExportRecords(ctx, request)
+		if err != nil {
+			return summary, err
+		}
+		if _, err := protodelim.MarshalTo(compressor, page); err != nil {
+			return summary, err
+		}
+		summary = Summary{page.Revision, summary.RecordCount + len(page.Records)}
+		if page.NextKey == "" {
+			return summary, compressor.Close()
+		}
+		request = &apiv1.ExportRecordsRequest{Revision: page.Revision, NextKey: page.NextKey}
+	}
+}
+
+// Read calls visit for each page. Only a nil result shows that the pages were intact and complete.
+func Read(input io.Reader, visit func(*apiv1.RecordPage) error) error {
+	decompressor, err := gzip.NewReader(input)
+	if err != nil {
+		return fmt.Errorf("the file is truncated, or is not from 'drainless controller backup': %w", err)
+	}
+	reader := bufio.NewReader(decompressor)
+	var version int
+	if _, err := fmt.Fscanf(reader, headerFormat, &version); err != nil {
+		return fmt.Errorf("the file is truncated, or is not from 'drainless controller backup': %w", err)
+	}
+	if version != FormatVersion {
+		return fmt.Errorf("the backup has format version %d, expected %d", version, FormatVersion)
+	}
+	for isComplete := false; ; {
+		page := &apiv1.RecordPage{}
+		err := protodelim.UnmarshalOptions{MaxSize: maxPageBytes}.UnmarshalFrom(reader, page)
+		if isComplete && errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("the backup is truncated or corrupt: %w", err)
+		}
+		if err := visit(page); err != nil {
+			return err
+		}
+		isComplete = page.NextKey == ""
+	}
+}

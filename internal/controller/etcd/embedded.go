@@ -1,0 +1,217 @@
+package etcd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+
+	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/transport"
+)
+
+// With etcd's defaults of 64 MB, 5 and 10,000, the write-ahead log grows over several waves.
+// etcd deletes only the segments before its last snapshot, and a follower catches up from
+// the entries in memory, not from the segments.
+const (
+	walSegmentBytes    = 4 << 20
+	walSegmentCount    = 2
+	entriesPerSnapshot = 1000
+)
+
+// An entry is a whole batch of writes, so etcd's default of 5,000 can hold 35,000 attempts.
+// A leader writes about 100 entries a second during a wave.
+const (
+	shortCatchUpEntryCount = 1000
+	longCatchUpEntryCount  = 5000
+	largeDatabaseBytes     = 48 << 20
+)
+
+// etcd has no setting of this per member.
+func init() { wal.SegmentSizeBytes = walSegmentBytes }
+
+// MemberConfig describes an embedded etcd member.
+type MemberConfig struct {
+	Credentials *pki.Credentials
+	Transport   *transport.Transport
+	Logger      *slog.Logger
+	// ControllerAddress is where the other controllers reach this one.
+	ControllerAddress string
+	DataDirectory     string
+	PeerListen        string
+	// Cluster lists every member as NAME=HOST:PORT. Empty means only this one.
+	Cluster []string
+}
+
+// Member is an embedded etcd member. It has no client port: its only client is in this process.
+type Member struct {
+	Client *clientv3.Client
+	etcd   *embed.Etcd
+	// peerAddresses is keyed by member name.
+	peerAddresses map[string]string
+}
+
+// StartMember returns once the member is part of a cluster that has a quorum.
+func StartMember(ctx context.Context, config MemberConfig) (*Member, error) {
+	name := config.Credentials.Identity().Name
+	peerAddresses, err := parseCluster(config.Cluster, name)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
+		return nil, fmt.Errorf("create --data-directory: %w", err)
+	}
+	// etcd listens only on an IP address, and not on a DNS name.
+	peerListen, err := net.ResolveTCPAddr("tcp", config.PeerListen)
+	if err != nil {
+		return nil, fmt.Errorf("resolve --etcd-peer-listen %q: %w", config.PeerListen, err)
+	}
+	config.PeerListen = peerListen.String()
+	etcdConfig := newEtcdConfig(config, peerAddresses)
+	if len(peerAddresses) > 1 {
+		if etcdConfig.ClusterState, err = prepareToJoin(ctx, config, peerAddresses); err != nil {
+			return nil, err
+		}
+	}
+	etcd, err := embed.StartEtcd(etcdConfig)
+	if err != nil {
+		return nil, fmt.Errorf("start etcd in %s: %w", etcdConfig.Dir, err)
+	}
+	select {
+	case <-etcd.Server.ReadyNotify():
+		return &Member{Client: v3client.New(etcd.Server), etcd: etcd, peerAddresses: peerAddresses}, nil
+	case <-etcd.Server.StopNotify():
+		err = errors.New("etcd stopped before it joined its cluster")
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	etcd.Server.HardStop()
+	etcd.Close()
+	if ctx.Err() == nil && isMemberReplaced(ctx, config, peerAddresses, uint64(etcd.Server.MemberID())) {
+		if err := markRolledBack(config); err != nil {
+			return nil, err
+		}
+		return StartMember(ctx, config)
+	}
+	return nil, err
+}
+
+// Stopped is closed when the member has stopped, also by itself.
+func (m *Member) Stopped() <-chan struct{} { return m.etcd.Server.StopNotify() }
+
+// Close stops the member. It does not wait to hand over etcd's leadership, since
+// its peers may be stopping too.
+func (m *Member) Close() {
+	m.Client.Close()
+	m.etcd.Server.HardStop()
+	m.etcd.Close()
+}
+
+// DialExternal returns a client for an etcd that presents a certificate of the controller role.
+func DialExternal(credentials *pki.Credentials, endpoints []string) (*clientv3.Client, error) {
+	return clientv3.New(clientv3.Config{
+		Endpoints:         endpoints,
+		TLS:               credentials.NewClientTLSConfig(pki.RoleController, ""),
+		DialOptions:       []grpc.DialOption{grpc.WithAuthority(pki.RoleController.GetServerName()), grpc.WithNoProxy()},
+		DialKeepAliveTime: 10 * time.Second,
+		Logger:            zap.NewNop(),
+	})
+}
+
+// ValidateCluster checks the MemberConfig.Cluster of the member ownName.
+func ValidateCluster(entries []string, ownName string) error {
+	_, err := parseCluster(entries, ownName)
+	return err
+}
+
+func parseCluster(entries []string, ownName string) (map[string]string, error) {
+	// A single member needs a peer address as its identity, and never listens on it.
+	peerAddresses := map[string]string{ownName: "127.0.0.1:0"}
+	if len(entries) > 0 {
+		clear(peerAddresses)
+	}
+	for _, entry := range entries {
+		name, address, _ := strings.Cut(entry, "=")
+		if _, _, err := net.SplitHostPort(address); err != nil || name == "" || peerAddresses[name] != "" {
+			return nil, fmt.Errorf("--etcd-cluster has the entry %q, expected NAME=HOST:PORT with a distinct NAME", entry)
+		}
+		peerAddresses[name] = address
+	}
+	if peerAddresses[ownName] == "" {
+		return nil, fmt.Errorf("--etcd-cluster does not list %q, the name in this controller's certificate", ownName)
+	}
+	return peerAddresses, nil
+}
+
+func getEtcdDirectory(config MemberConfig) string { return filepath.Join(config.DataDirectory, "etcd") }
+
+func newURL(address string) url.URL { return url.URL{Scheme: "https", Host: address} }
+
+func formatURL(address string) string { return "https://" + address }
+
+// chooseCatchUpEntryCount returns the number of log entries that stay in memory. A follower that
+// is further behind gets a copy of the database, so only a large database is worth a long log.
+func chooseCatchUpEntryCount(etcdDirectory string) uint64 {
+	if database, err := os.Stat(datadir.ToBackendFileName(etcdDirectory)); err == nil && database.Size() > largeDatabaseBytes {
+		return longCatchUpEntryCount
+	}
+	return shortCatchUpEntryCount
+}
+
+func newEtcdConfig(config MemberConfig, peerAddresses map[string]string) *embed.Config {
+	c := embed.NewConfig()
+	c.Name = config.Credentials.Identity().Name
+	c.Dir = getEtcdDirectory(config)
+	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newEtcdLogger(config))
+
+	var members []string
+	for _, name := range slices.Sorted(maps.Keys(peerAddresses)) {
+		members = append(members, name+"="+formatURL(peerAddresses[name]))
+	}
+	c.InitialCluster = strings.Join(members, ",")
+	c.InitialClusterToken = "drainless"
+	c.AdvertisePeerUrls = []url.URL{newURL(peerAddresses[c.Name])}
+	c.ListenPeerUrls = []url.URL{newURL(config.PeerListen)}
+	c.ListenClientUrls = nil
+	// etcd publishes this once the member has joined. A peer with an empty data
+	// directory learns from it that it was a member, and where to ask for its replacement.
+	c.AdvertiseClientUrls = []url.URL{newURL(config.ControllerAddress)}
+	serverName := pki.RoleController.GetServerName()
+	c.PeerTLSInfo = etcdtransport.TLSInfo{
+		CertFile: config.Credentials.CertificatePath(), KeyFile: config.Credentials.KeyPath(), TrustedCAFile: config.Credentials.AuthorityPath(),
+		ClientCertAuth: true, SkipClientSANVerify: true, ServerName: serverName, AllowedHostnames: []string{serverName},
+	}
+	c.TlsMinVersion = "TLS1.3"
+	c.SocketOpts.ReuseAddress = true
+
+	c.TickMs, c.ElectionMs = 50, 500
+	if len(peerAddresses) == 1 {
+		c.ListenPeerUrls = nil
+		c.TickMs, c.ElectionMs = 20, 100
+	}
+	// This check refuses a membership change for 5 s after a peer has connected.
+	// ReplaceMember changes only a member that is down, which is always safe.
+	c.StrictReconfigCheck = false
+	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModePeriodic, "2m"
+	c.MaxWalFiles, c.SnapshotCount = walSegmentCount, entriesPerSnapshot
+	c.SnapshotCatchUpEntries = chooseCatchUpEntryCount(c.Dir)
+	c.QuotaBackendBytes = 8 << 30
+	return c
+}

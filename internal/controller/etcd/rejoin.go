@@ -1,0 +1,202 @@
+package etcd
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+
+	"drainless/internal/controller/relay"
+	"drainless/internal/platform/clock"
+	"drainless/internal/rpc/pki"
+)
+
+// A Raft member that has lost part of its log must not vote under its old
+// identity. A controller with an empty data directory therefore asks its peers
+// whether it was a member, and if so has them replace it before it starts.
+
+const (
+	// membersPath is where an etcd peer port lists the members.
+	membersPath     = "/members"
+	maxMembersBytes = 1 << 20
+	peerTimeout     = 2 * time.Second
+	// rolledBackFile marks a data directory whose log is shorter than the leader
+	// remembers, or whose member has been replaced.
+	rolledBackFile = "rolled-back"
+)
+
+// peerMember is an element of the list at membersPath.
+type peerMember struct {
+	ID         uint64   `json:"id"`
+	Name       string   `json:"name"`
+	PeerURLs   []string `json:"peerURLs"`
+	ClientURLs []string `json:"clientURLs"`
+}
+
+// markRolledBack makes the next prepareToJoin discard the member's data.
+func markRolledBack(config MemberConfig) error {
+	return os.WriteFile(filepath.Join(getEtcdDirectory(config), rolledBackFile), nil, 0o600)
+}
+
+// isMemberReplaced reports whether a peer answers and none lists memberID.
+// It explains why etcd has stopped by itself: peers reject a removed member for
+// good, and a data directory from before a replacement holds such a member.
+func isMemberReplaced(ctx context.Context, config MemberConfig, peerAddresses map[string]string, memberID uint64) bool {
+	isReplaced := false
+	for name, address := range peerAddresses {
+		if name == config.Credentials.Identity().Name {
+			continue
+		}
+		if members, err := fetchMembers(ctx, config.Credentials, name, address); err == nil && len(members) > 0 {
+			if slices.ContainsFunc(members, func(member peerMember) bool { return member.ID == memberID }) {
+				return false
+			}
+			isReplaced = true
+		}
+	}
+	return isReplaced
+}
+
+// prepareToJoin returns the cluster state with which etcd must start.
+func prepareToJoin(ctx context.Context, config MemberConfig, peerAddresses map[string]string) (string, error) {
+	directory := getEtcdDirectory(config)
+	markerPath := filepath.Join(directory, rolledBackFile)
+	if _, err := os.Stat(markerPath); errors.Is(err, fs.ErrNotExist) && wal.Exist(datadir.ToWALDir(directory)) {
+		return embed.ClusterStateFlagExisting, nil
+	} else if err == nil {
+		config.Logger.Warn("the etcd member was rolled back; discarding it and joining again", "directory", directory)
+		if err := errors.Join(os.RemoveAll(datadir.ToMemberDir(directory)), os.Remove(markerPath)); err != nil {
+			return "", err
+		}
+	}
+
+	// Until etcd starts, the peer port says that this member is empty too.
+	listener, err := tls.Listen("tcp", config.PeerListen, config.Credentials.NewServerTLSConfig(pki.RoleController))
+	if err != nil {
+		return "", fmt.Errorf("listen on --etcd-peer-listen: %w", err)
+	}
+	server := &http.Server{ReadHeaderTimeout: peerTimeout, ErrorLog: log.New(io.Discard, "", 0), Handler: http.HandlerFunc(
+		func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path != membersPath {
+				http.Error(writer, "etcd has not started", http.StatusServiceUnavailable)
+				return
+			}
+			fmt.Fprint(writer, "[]")
+		})}
+	go server.Serve(listener) //nolint:errcheck // It ends with Close.
+	defer listener.Close()
+	defer server.Close()
+
+	for tryCount := 1; ctx.Err() == nil; tryCount++ {
+		state, err := negotiateMembership(ctx, config, peerAddresses)
+		if err == nil {
+			return state, nil
+		}
+		if tryCount%100 == 0 {
+			config.Logger.Warn("the data directory is empty; waiting for the other members of --etcd-cluster", "error", err)
+		}
+		_ = clock.Sleep(ctx, retryDelay)
+	}
+	return "", ctx.Err()
+}
+
+// negotiateMembership creates the cluster only if every peer answers that this
+// member has never run. A silent peer might be the only one with the data.
+func negotiateMembership(ctx context.Context, config MemberConfig, peerAddresses map[string]string) (string, error) {
+	ownName := config.Credentials.Identity().Name
+	ownURL := formatURL(peerAddresses[ownName])
+	var failures []error
+	for name, address := range peerAddresses {
+		if name == ownName {
+			continue
+		}
+		members, err := fetchMembers(ctx, config.Credentials, name, address)
+		if err != nil {
+			failures = append(failures, fmt.Errorf("ask %s: %w", name, err))
+			continue
+		}
+		ownIndex := slices.IndexFunc(members, func(member peerMember) bool { return slices.Contains(member.PeerURLs, ownURL) })
+		// A member that a replacement added has no name until it starts.
+		isFounder := len(members) == 0 || ownIndex >= 0 && members[ownIndex].Name != "" && len(members[ownIndex].ClientURLs) == 0
+		if isFounder {
+			continue
+		}
+		peerIndex := slices.IndexFunc(members, func(member peerMember) bool { return member.Name == name && len(member.ClientURLs) > 0 })
+		if peerIndex < 0 {
+			err = errors.New("it has not joined its cluster")
+		} else if err = requestReplacement(ctx, config, strings.TrimPrefix(members[peerIndex].ClientURLs[0], "https://")); err == nil {
+			config.Logger.Warn("the data directory is empty; joining the etcd cluster as a new member")
+			return embed.ClusterStateFlagExisting, nil
+		}
+		failures = append(failures, fmt.Errorf("ask %s to replace this member: %w", name, err))
+	}
+	return embed.ClusterStateFlagNew, errors.Join(failures...)
+}
+
+func fetchMembers(ctx context.Context, credentials *pki.Credentials, name, address string) ([]peerMember, error) {
+	client := &http.Client{Timeout: peerTimeout, Transport: &http.Transport{
+		DialContext:       (&net.Dialer{}).DialContext,
+		TLSClientConfig:   credentials.NewClientTLSConfig(pki.RoleController, name),
+		DisableKeepAlives: true,
+	}}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, formatURL(address)+membersPath, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	var members []peerMember
+	err = json.NewDecoder(io.LimitReader(response.Body, maxMembersBytes)).Decode(&members)
+	return members, err
+}
+
+func requestReplacement(ctx context.Context, config MemberConfig, controllerAddress string) error {
+	connection, err := config.Transport.NewClient([]string{controllerAddress}, pki.RoleController)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	_, err = relay.NewRelayServiceClient(connection).ReplaceMember(ctx, &relay.ReplaceMemberRequest{})
+	return err
+}
+
+// ReplaceMember gives the member with name, which is down, a new identity with an empty log.
+func (m *Member) ReplaceMember(ctx context.Context, name string) error {
+	address, ok := m.peerAddresses[name]
+	if !ok || name == m.etcd.Config().Name {
+		return fmt.Errorf("%q is not another member of --etcd-cluster", name)
+	}
+	list, err := m.Client.MemberList(ctx)
+	if err != nil {
+		return err
+	}
+	for _, member := range list.Members {
+		if slices.Contains(member.PeerURLs, formatURL(address)) {
+			if _, err := m.Client.MemberRemove(ctx, member.ID); err != nil {
+				return err
+			}
+		}
+	}
+	_, err = m.Client.MemberAdd(ctx, []string{formatURL(address)})
+	return err
+}

@@ -1,0 +1,154 @@
+package etcd
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/record"
+	"drainless/internal/platform/clock"
+)
+
+// MaxBatchChanges and MaxBatchBytes bound one Commit. They fit etcd's default
+// limits of 1.5 MiB and of 128 operations, which it sums along each path of
+// nested transactions.
+const (
+	MaxBatchChanges    = 60 * changesPerSubgroup
+	MaxBatchBytes      = 1 << 20
+	changesPerSubgroup = 64
+
+	// commitTimeout is how long a leader tries before it gives up its term.
+	commitTimeout = 6 * time.Second
+)
+
+// ErrDeposed reports that another controller has taken over.
+var ErrDeposed = errors.New("another controller is the leader")
+
+// Term is the right to write. It is not safe for concurrent use.
+type Term struct {
+	// Number is higher than that of every earlier term.
+	Number uint64
+
+	election       *Election
+	sequence       uint64
+	leaderRevision int64
+}
+
+// Commit applies changes atomically, where the last change of a key wins, and
+// proves that the term had not ended when it began. After an error the changes
+// may or may not be applied, and the term is over.
+func (t *Term) Commit(ctx context.Context, changes []record.Change) error {
+	operations := buildOperations(changes)
+	leadership := t.newLeadership(t.election.name)
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	for timeout := requestTimeout; ; timeout += timeout / 2 {
+		requestCtx, cancelRequest := context.WithTimeout(ctx, timeout)
+		response, err := t.sendTransaction(requestCtx, leadership, operations)
+		cancelRequest()
+		switch {
+		case err == nil && response.Succeeded:
+			t.leaderRevision = response.Header.Revision
+		case err == nil:
+			// An earlier try that timed out may have been applied.
+			current := response.Responses[0].GetResponseRange().GetKvs()
+			if len(current) == 0 || !bytes.Equal(current[0].Value, encodeLeadership(leadership)) {
+				return ErrDeposed
+			}
+			t.leaderRevision = current[0].ModRevision
+		case ctx.Err() != nil:
+			return fmt.Errorf("etcd did not commit within %s: %w", commitTimeout, err)
+		default:
+			_ = clock.Sleep(ctx, retryDelay)
+			continue
+		}
+		t.election.setLeader(leadership)
+		return nil
+	}
+}
+
+// ReadArchive returns the attempts of an archive whose write is committed, or none if
+// it has been deleted since. Unlike the other methods, it is safe for concurrent use.
+// Its error is a gRPC status.
+func (t *Term) ReadArchive(ctx context.Context, archive *record.Archive) ([]*apiv1.Migration, error) {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	// The value never changes, so only its absence needs a linearizable read.
+	key := keyPrefix + archive.GetContentKey()
+	response, err := t.election.client.Get(ctx, key, clientv3.WithSerializable())
+	if err == nil && len(response.Kvs) == 0 {
+		response, err = t.election.client.Get(ctx, key)
+	}
+	if err != nil {
+		return nil, status.Errorf(codes.Unavailable, "read %q from etcd: %v", key, err)
+	}
+	if len(response.Kvs) == 0 {
+		return nil, nil
+	}
+	migrations, err := archive.DecodeContent(response.Kvs[0].Value)
+	if err != nil {
+		return nil, status.Error(codes.DataLoss, err.Error())
+	}
+	return migrations, nil
+}
+
+// End makes this controller stop naming itself as the leader. With resign, it
+// also tries to let another take over without delay.
+func (t *Term) End(resign bool) {
+	t.election.setLeader(&record.Leadership{})
+	if resign {
+		ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+		defer cancel()
+		_, _ = t.sendTransaction(ctx, t.newLeadership(""), nil) // A failure only delays the takeover.
+	}
+}
+
+func (t *Term) newLeadership(name string) *record.Leadership {
+	t.sequence++
+	return &record.Leadership{FormatVersion: record.FormatVersion, Name: name, Address: t.election.address, Term: t.Number, Sequence: t.sequence}
+}
+
+func (t *Term) sendTransaction(ctx context.Context, leadership *record.Leadership, operations []clientv3.Op) (*clientv3.TxnResponse, error) {
+	return t.election.client.Txn(ctx).
+		If(clientv3.Compare(clientv3.ModRevision(leaderKey), "=", t.leaderRevision)).
+		Then(append(operations, clientv3.OpPut(leaderKey, string(encodeLeadership(leadership))))...).
+		Else(clientv3.OpGet(leaderKey)).
+		Commit()
+}
+
+func encodeLeadership(leadership *record.Leadership) []byte {
+	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(leadership)
+	if err != nil {
+		panic(err) // The name and the address were validated at startup.
+	}
+	return data
+}
+
+// buildOperations keeps the last change of each key, since etcd refuses a repeated one.
+func buildOperations(changes []record.Change) []clientv3.Op {
+	seenKeys := make(map[string]bool, len(changes))
+	var operations, subgroups []clientv3.Op
+	for _, change := range slices.Backward(changes) {
+		switch {
+		case seenKeys[change.Key]:
+		case change.Value == nil:
+			operations = append(operations, clientv3.OpDelete(keyPrefix+change.Key))
+		default:
+			operations = append(operations, clientv3.OpPut(keyPrefix+change.Key, string(change.Value)))
+		}
+		seenKeys[change.Key] = true
+	}
+	for chunk := range slices.Chunk(operations, changesPerSubgroup) {
+		subgroups = append(subgroups, clientv3.OpTxn(nil, chunk, nil))
+	}
+	return subgroups
+}

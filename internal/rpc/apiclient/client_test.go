@@ -1,0 +1,69 @@
+package apiclient_test
+
+import (
+	"context"
+	"net"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/apiclient"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/pki/pkitest"
+	"drainless/internal/rpc/transport"
+)
+
+// leaderService records the client's address of each call, and refuses the first GetVm.
+type leaderService struct {
+	apiv1.UnimplementedOperatorServiceServer
+	mutex                         sync.Mutex
+	probeAddresses, callAddresses []string
+}
+
+func (s *leaderService) recordAddress(ctx context.Context, addresses *[]string) (count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	remote, _ := peer.FromContext(ctx)
+	*addresses = append(*addresses, remote.Addr.String())
+	return len(*addresses)
+}
+
+func (s *leaderService) GetLeader(ctx context.Context, _ *apiv1.GetLeaderRequest) (*apiv1.GetLeaderResponse, error) {
+	s.recordAddress(ctx, &s.probeAddresses)
+	return &apiv1.GetLeaderResponse{Name: "controller", Term: 1, IsSelf: true}, nil
+}
+
+//revive:disable-next-line:var-naming The generated interface fixes the name.
+func (s *leaderService) GetVm(ctx context.Context, _ *apiv1.GetVmRequest) (*apiv1.Vm, error) {
+	if s.recordAddress(ctx, &s.callAddresses) == 1 {
+		return nil, status.Error(codes.Unavailable, "this controller is not the leader")
+	}
+	return &apiv1.Vm{}, nil
+}
+
+func TestOnlyTheFirstLeaderReusesTheProbeConnection(t *testing.T) {
+	authority := pkitest.NewAuthority(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := transport.New(authority.Issue(pki.RoleController, "controller"), nil).NewServer(pki.RoleOperator)
+	service := &leaderService{}
+	apiv1.RegisterOperatorServiceServer(server, service)
+	go server.Serve(listener) //nolint:errcheck // It ends with Stop.
+	defer server.Stop()
+
+	client, err := apiclient.New(transport.New(authority.Issue(pki.RoleOperator, "operator"), nil), []string{listener.Addr().String()})
+	require.NoError(t, err)
+	defer client.Close()
+	_, err = client.GetVm(t.Context(), &apiv1.GetVmRequest{})
+	require.NoError(t, err)
+
+	service.mutex.Lock()
+	defer service.mutex.Unlock()
+	require.Equal(t, service.probeAddresses[0], service.callAddresses[0])
+	require.NotContains(t, service.probeAddresses, service.callAddresses[1])
+}

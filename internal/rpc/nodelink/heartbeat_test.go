@@ -1,0 +1,35 @@
+package nodelink_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"drainless/internal/rpc/nodelink"
+)
+
+func TestHeartbeatTimersKeepRandomPhases(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const interval, bucketCount = nodelink.HeartbeatInterval, 10
+		usedBuckets := map[time.Duration]bool{}
+		for range 1000 {
+			startTime, timer := time.Now(), nodelink.NewHeartbeatTimer()
+			<-timer.C
+			phase := time.Since(startTime)
+			require.LessOrEqual(t, phase, interval)
+			usedBuckets[(phase-1)*bucketCount/interval] = true
+
+			timer.ScheduleNext()
+			<-timer.C
+			require.Equal(t, phase+interval, time.Since(startTime))
+
+			time.Sleep(interval * 3 / 2)
+			timer.ScheduleNext()
+			<-timer.C
+			require.Equal(t, phase+3*interval, time.Since(startTime))
+		}
+		require.Len(t, usedBuckets, bucketCount)
+	})
+}

@@ -1,0 +1,202 @@
+// Package nodelink keeps the stream of a host or a store node connected to one
+// of the controllers.
+//
+// Any controller accepts any node, and relays its messages to the leader, so a
+// node picks a controller at random and changes only when its stream fails. A
+// controller answers each heartbeat with an empty command. This package drops
+// those, and uses their absence to detect a frozen or unreachable controller.
+package nodelink
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/platform/clock"
+	"drainless/internal/platform/telemetry"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/transport"
+)
+
+const (
+	// HeartbeatInterval is the time between two heartbeats of a node.
+	HeartbeatInterval = time.Second
+	// SilenceTimeout is how long either side waits for a message before it ends the stream.
+	SilenceTimeout = 6 * time.Second
+	// stampKey is the metadata key of a stream's stamp.
+	stampKey = "drainless-stamp"
+
+	minBackoff = 20 * time.Millisecond
+	maxBackoff = 2 * time.Second
+	// The timeout of a connection's setup doubles from SilenceTimeout up to this
+	// while it expires, so that a node can outwait a controller's backlog.
+	maxConnectTimeout = 20 * time.Second
+
+	// windowBytes is fixed because gRPC sizes a dynamic window with a ping after each
+	// received message, which doubles the packets of a heartbeat. See journal/fleet-scale.md.
+	windowBytes = 1 << 20
+)
+
+var errSilent = fmt.Errorf("the controller sent nothing for %s", SilenceTimeout)
+
+// Config names the controllers.
+type Config struct {
+	Transport *transport.Transport
+	Addresses []string
+	// Logger may be nil.
+	Logger *slog.Logger
+	// Telemetry, unless nil, is ready while a controller answers.
+	Telemetry *telemetry.Endpoint
+	// DialOptions are added to those of Transport.
+	DialOptions []grpc.DialOption
+}
+
+// Stream is one connection to a controller. Send is safe for concurrent use and
+// blocks for backpressure. One goroutine must keep calling Recv.
+type Stream[Message, Command any] interface {
+	Send(*Message) error
+	Recv() (*Command, error)
+}
+
+var errUnanswered = errors.New("no controller answers this node")
+
+// HostStream is the Stream of a host.
+type HostStream = Stream[apiv1.HostMessage, apiv1.HostCommand]
+
+// StoreStream is the Stream of a store node.
+type StoreStream = Stream[apiv1.StoreMessage, apiv1.StoreCommand]
+
+// Opener starts the streaming call on a connection.
+type Opener[Message, Command any] func(context.Context, grpc.ClientConnInterface) (Stream[Message, Command], error)
+
+// OpenHost is the Opener of a host.
+func OpenHost(ctx context.Context, connection grpc.ClientConnInterface) (HostStream, error) {
+	return apiv1.NewHostServiceClient(connection).ConnectHost(ctx)
+}
+
+// OpenStore is the Opener of a store node.
+func OpenStore(ctx context.Context, connection grpc.ClientConnInterface) (StoreStream, error) {
+	return apiv1.NewStoreServiceClient(connection).ConnectStore(ctx)
+}
+
+// Run calls serve once for each connection, never concurrently, until ctx ends,
+// and then returns nil. serve must send a Hello first and a heartbeat every
+// HeartbeatInterval, and return when Send or Recv fails. Its context ends with the stream.
+func Run[Message, Command any](ctx context.Context, config Config, open Opener[Message, Command], serve func(context.Context, Stream[Message, Command]) error) error {
+	if len(config.Addresses) == 0 {
+		return errors.New("the list of controller addresses is empty")
+	}
+	logger := config.Logger
+	if logger == nil {
+		logger = slog.New(slog.DiscardHandler)
+	}
+	config.Telemetry.SetReadinessCheck(func() error { return errUnanswered })
+	backoff, connectTimeout := minBackoff, SilenceTimeout
+	isFailureLogged := false
+	for {
+		for _, index := range rand.Perm(len(config.Addresses)) {
+			address := config.Addresses[index]
+			wasAnswered, err := runConnection(ctx, config, address, connectTimeout, open, serve)
+			if ctx.Err() != nil {
+				return nil
+			}
+			if wasAnswered {
+				backoff, connectTimeout, isFailureLogged = minBackoff, SilenceTimeout, false
+			} else if errors.Is(err, errSilent) {
+				connectTimeout = min(2*connectTimeout, maxConnectTimeout)
+			}
+			if !isFailureLogged {
+				logger.Info("controller stream ended; reconnecting", "address", address, "error", err)
+				isFailureLogged = true
+			}
+		}
+		if clock.Sleep(ctx, backoff/2+rand.N(backoff/2)) != nil {
+			return nil
+		}
+		backoff = min(backoff*3/2, maxBackoff)
+	}
+}
+
+// GetStamp returns the node's clock at the start of the stream that a controller
+// serves in ctx, or zero. It tells a delayed stream from the one that replaced it.
+func GetStamp(ctx context.Context) int64 {
+	stamp, _ := strconv.ParseInt(strings.Join(metadata.ValueFromIncomingContext(ctx, stampKey), ""), 10, 64)
+	return stamp
+}
+
+// runConnection reports whether the controller sent anything, and why the stream ended.
+func runConnection[Message, Command any](ctx context.Context, config Config, address string, connectTimeout time.Duration, open Opener[Message, Command], serve func(context.Context, Stream[Message, Command]) error) (bool, error) {
+	options := []grpc.DialOption{grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes)}
+	connection, err := config.Transport.NewClient([]string{address}, pki.RoleController, append(options, config.DialOptions...)...)
+	if err != nil {
+		return false, err
+	}
+	defer connection.Close()
+
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watchdog := time.AfterFunc(connectTimeout, func() { cancel(errSilent) })
+	defer watchdog.Stop()
+
+	inner, err := open(metadata.AppendToOutgoingContext(ctx, stampKey, strconv.FormatInt(time.Now().UnixNano(), 10)), connection)
+	if err != nil {
+		return false, cmp.Or(context.Cause(ctx), err)
+	}
+	watchdog.Stop()
+	stream := &monitoredStream[Message, Command]{inner: inner, watchdog: watchdog, cancel: cancel}
+	config.Telemetry.SetReadinessCheck(func() error {
+		if ctx.Err() != nil || !stream.wasAnswered.Load() {
+			return errUnanswered
+		}
+		return nil
+	})
+	err = serve(ctx, stream)
+	if errors.Is(context.Cause(ctx), errSilent) {
+		err = errSilent
+	}
+	return stream.wasAnswered.Load(), err
+}
+
+// monitoredStream fails a Recv that receives nothing for SilenceTimeout.
+type monitoredStream[Message, Command any] struct {
+	inner       Stream[Message, Command]
+	sendMutex   sync.Mutex
+	watchdog    *time.Timer
+	cancel      context.CancelCauseFunc
+	wasAnswered atomic.Bool
+}
+
+func (s *monitoredStream[Message, Command]) Send(message *Message) error {
+	s.sendMutex.Lock()
+	defer s.sendMutex.Unlock()
+	return s.inner.Send(message)
+}
+
+func (s *monitoredStream[Message, Command]) Recv() (*Command, error) {
+	defer s.watchdog.Stop()
+	for {
+		s.watchdog.Reset(SilenceTimeout)
+		command, err := s.inner.Recv()
+		if err != nil {
+			s.cancel(err)
+			return nil, err
+		}
+		s.wasAnswered.Store(true)
+		if proto.Size(any(command).(proto.Message)) > 0 {
+			return command, nil
+		}
+	}
+}

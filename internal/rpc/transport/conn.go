@@ -1,0 +1,76 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+
+	"drainless/internal/rpc/pki"
+)
+
+// maxRecordBytes is the plaintext limit of one TLS record.
+const maxRecordBytes = 16 << 10
+
+// secureConn is a TLS connection that moves many records per system call.
+type secureConn struct {
+	// Conn is the TCP socket. Close, addresses and deadlines go straight to it,
+	// so no close_notify alert is sent: writing one can block, and framing
+	// already detects a truncated stream.
+	net.Conn
+	socket *batchingSocket
+	tls    *tls.Conn
+	peer   pki.Identity
+
+	readMutex  sync.Mutex
+	writeMutex sync.Mutex
+}
+
+func newSecureConn(ctx context.Context, tcp net.Conn, newSide func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*secureConn, error) {
+	socket, err := newBatchingSocket(tcp)
+	if err != nil {
+		return nil, err
+	}
+	conn := &secureConn{Conn: tcp, socket: socket, tls: newSide(socket, config)}
+	if err := conn.tls.HandshakeContext(ctx); err != nil {
+		return nil, err
+	}
+	conn.peer, err = pki.ParseIdentity(conn.tls.ConnectionState().PeerCertificates[0])
+	return conn, err
+}
+
+func (c *secureConn) Peer() pki.Identity { return c.peer }
+
+// Read waits for one record, and then adds the records that have already left the kernel.
+func (c *secureConn) Read(destination []byte) (int, error) {
+	c.readMutex.Lock()
+	defer c.readMutex.Unlock()
+	total, err := c.tls.Read(destination)
+	if err != nil {
+		return total, err
+	}
+	c.socket.isBufferOnly = true
+	// crypto/tls keeps any error but errBufferEmpty, and returns it to the next Read.
+	for err == nil && total < len(destination) {
+		var count int
+		count, err = c.tls.Read(destination[total:])
+		total += count
+	}
+	c.socket.isBufferOnly = false
+	return total, nil
+}
+
+func (c *secureConn) Write(data []byte) (int, error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if len(data) <= maxRecordBytes {
+		return c.tls.Write(data)
+	}
+	c.socket.beginBatch()
+	_, err := c.tls.Write(data)
+	if err := cmp.Or(err, c.socket.endBatch()); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}

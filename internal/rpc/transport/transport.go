@@ -1,0 +1,107 @@
+// Package transport makes every TCP connection of a node, raw or gRPC, with
+// mutual TLS 1.3. Peers are verified by role and name, not by address.
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"os"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/vdisk"
+)
+
+const handshakeTimeout = 20 * time.Second
+
+// Conn is an authenticated connection. Close never blocks. A Write that has
+// failed, also by its deadline, makes the connection unusable; a Read may be
+// repeated after a timeout.
+type Conn interface {
+	net.Conn
+	// Peer returns the verified identity of the other side.
+	Peer() pki.Identity
+}
+
+// LinkFaults disturbs the traffic from chosen peers. *fault.Injector implements it.
+type LinkFaults interface {
+	// WrapConn returns conn with the faults applied to the bytes that it receives.
+	WrapConn(conn Conn) Conn
+	// WaitForLink blocks for as long as a message from peer would be held.
+	WaitForLink(ctx context.Context, peer string) error
+}
+
+// Transport dials and listens with the credentials of one node.
+type Transport struct {
+	credentials *pki.Credentials
+	faults      LinkFaults
+	dialer      net.Dialer
+}
+
+// New returns a Transport. faults may be nil.
+func New(credentials *pki.Credentials, faults LinkFaults) *Transport {
+	return &Transport{credentials: credentials, faults: faults}
+}
+
+// WithUnsentLimit returns a copy of t whose Dial sets TCP_NOTSENT_LOWAT: a Write waits
+// while the kernel has over limitBytes that it has not sent. The bytes in flight are not limited.
+func (t *Transport) WithUnsentLimit(limitBytes int) *Transport {
+	limited := *t
+	limited.dialer.Control = func(_, _ string, raw syscall.RawConn) (err error) {
+		controlErr := raw.Control(func(descriptor uintptr) {
+			err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, limitBytes)
+		})
+		return cmp.Or(controlErr, os.NewSyscallError("setsockopt", err))
+	}
+	return &limited
+}
+
+// Identity returns the identity that the Transport presents.
+func (t *Transport) Identity() pki.Identity { return t.credentials.Identity() }
+
+// GrantVerifier returns the verifier of the cluster whose credentials the Transport has.
+func (t *Transport) GrantVerifier() vdisk.Verifier { return t.credentials.GrantVerifier() }
+
+// Dial connects to the node at address, which must have role and, unless it is
+// empty, name. ctx bounds the call, not the connection. In TLS 1.3 a server's
+// refusal of this node appears as an error of the first Read.
+func (t *Transport) Dial(ctx context.Context, address string, role pki.Role, name string) (Conn, error) {
+	socket, err := t.dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return t.secureClient(ctx, socket, t.credentials.NewClientTLSConfig(role, name))
+}
+
+func (t *Transport) secureClient(ctx context.Context, socket net.Conn, config *tls.Config) (Conn, error) {
+	conn, err := t.secure(ctx, socket, tls.Client, config)
+	if err != nil || t.faults == nil {
+		return conn, err
+	}
+	if err := t.faults.WaitForLink(ctx, conn.Peer().Name); err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("TLS handshake with %s: %w", socket.RemoteAddr(), err)
+	}
+	return conn, nil
+}
+
+// secure runs one side of the handshake. It closes socket on an error.
+func (t *Transport) secure(ctx context.Context, socket net.Conn, newSide func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	conn, err := newSecureConn(ctx, socket, newSide, config)
+	if err != nil {
+		socket.Close()
+		return nil, fmt.Errorf("TLS handshake with %s: %w", socket.RemoteAddr(), err)
+	}
+	if t.faults != nil {
+		return t.faults.WrapConn(conn), nil
+	}
+	return conn, nil
+}

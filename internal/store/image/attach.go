@@ -1,0 +1,111 @@
+// Package image copies raw images to and from disks. It is a store client
+// like any host: it registers a controller's grant, fences the disk, runs
+// recovery, and is deposed by any later grant.
+package image
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/platform/clock"
+	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/client"
+	"drainless/internal/store/pool"
+)
+
+// quorumTimeout is how long a copy waits while a quorum of some segment is unreachable.
+const quorumTimeout = 30 * time.Second
+
+// Disk is a disk that this process has fenced.
+type Disk struct {
+	// ctx ends, with the cause, when the disk can no longer be used.
+	ctx        context.Context
+	attachment *client.Attachment
+	session    vdisk.Session
+	sizeBytes  int64
+}
+
+// Attach takes over the disk of a grant, until ctx ends. Closing storePool releases it.
+func Attach(ctx context.Context, storePool *pool.Pool, grant *apiv1.GrantDiskResponse) (*Disk, error) {
+	ctx, fail := context.WithCancelCause(ctx)
+	held := make(chan struct{})
+	attachment, err := storePool.Attach(client.Config{
+		Grant: grant.Grant, Segments: grant.Segments, State: make([]byte, client.StateBytes),
+		OnHeld: func(vdisk.Epoch) { close(held) },
+		OnDeposed: func(fence vdisk.Epoch) {
+			fail(fmt.Errorf("grant %d has taken over the disk: a VM or another copy has started", fence.GrantNumber()))
+		},
+	})
+	if err != nil {
+		fail(err)
+		return nil, err
+	}
+	if err := attachment.ImportPositions(grant.PreviousStoreState); err != nil {
+		slog.Warn("ignoring the previous store state", "error", err)
+	}
+	go watchQuorum(ctx, attachment, fail)
+	registered := make(chan error, 1)
+	attachment.Register(func(_ client.Registration, err error) { registered <- err })
+	select {
+	case err = <-registered:
+	case <-ctx.Done():
+		err = context.Cause(ctx)
+	}
+	if _, isTooLow := errors.AsType[*client.GrantTooLowError](err); isTooLow {
+		err = fmt.Errorf("%w, so the disk may be in use", err)
+	}
+	d := &Disk{ctx: ctx, attachment: attachment, sizeBytes: int64(grant.Disk.GetSizeBytes())}
+	if err == nil {
+		d.session, err = attachment.Start(vdisk.StartRecovery, func(finished []*vdisk.Request) {
+			for _, request := range finished {
+				close(request.Owner.(chan struct{}))
+			}
+		})
+	}
+	if err != nil {
+		fail(err)
+		return nil, err
+	}
+	d.session.EndReplay()
+	return d, d.wait(held)
+}
+
+// ExportState returns the store state for ReleaseDisk.
+func (d *Disk) ExportState() []byte { return d.attachment.ExportState() }
+
+// watchQuorum fails a copy that would otherwise wait for the store without limit.
+func watchQuorum(ctx context.Context, attachment *client.Attachment, fail context.CancelCauseFunc) {
+	for lastQuorumTime := time.Now(); time.Since(lastQuorumTime) < quorumTimeout; {
+		if clock.Sleep(ctx, time.Second) != nil {
+			return
+		}
+		if attachment.HasQuorum() {
+			lastQuorumTime = time.Now()
+		}
+	}
+	fail(fmt.Errorf("%w for %s", client.ErrUnreachable, quorumTimeout))
+}
+
+func (d *Disk) wait(done <-chan struct{}) error {
+	select {
+	case <-done:
+		return nil
+	case <-d.ctx.Done():
+		return context.Cause(d.ctx)
+	}
+}
+
+// execute returns once request has completed. It is safe for concurrent use.
+func (d *Disk) execute(request *vdisk.Request) error {
+	done := make(chan struct{})
+	request.Owner = done
+	d.session.Submit([]*vdisk.Request{request})
+	if err := d.wait(done); err != nil {
+		return err
+	}
+	return request.Err
+}

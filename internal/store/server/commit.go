@@ -1,0 +1,84 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"drainless/internal/platform/clock"
+)
+
+// confirmInterval bounds the time for which the last commit depends on its parity
+// page alone. It is also the period at which a full disk is retried.
+const confirmInterval = time.Second
+
+const (
+	// maxDelayRatio is the delay after a step of maintenance on a disk, as a multiple
+	// of the step's duration, while the engine has its full slack.
+	maxDelayRatio = 3
+	// A step under minPacedStep did not wait for the disk.
+	minPacedStep = 100 * time.Microsecond
+	maxStepDelay = 20 * time.Millisecond
+)
+
+// runCommits is the group commit: whatever arrives during one commit forms the
+// next, so a lone write waits for no timer and a busy node syncs rarely.
+func (d *daemon) runCommits(ctx context.Context) error {
+	for {
+		position, err := d.engine.Commit()
+		if err != nil {
+			return err
+		}
+		d.maintenanceSignal.raise()
+		d.progress.notifyAll()
+		d.replicas.NotifyDurable(position)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-d.commitSignal:
+		}
+	}
+}
+
+// runMaintenance drives checkpoints and compaction. A fatal error of the engine
+// ends the daemon through runCommits.
+func (d *daemon) runMaintenance(ctx context.Context) {
+	ticker := time.NewTicker(confirmInterval)
+	defer ticker.Stop()
+	var lastErrorTime time.Time
+	for {
+		var hasProgressed bool
+		var err error
+		var stepDuration time.Duration
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			err = d.engine.Confirm()
+			hasProgressed = true
+		case <-d.maintenanceSignal:
+			startTime := clock.Now()
+			hasProgressed, err = d.engine.Maintain()
+			stepDuration = clock.Now() - startTime
+		}
+		d.progress.notifyAll()
+		if err != nil && time.Since(lastErrorTime) > confirmInterval {
+			d.logger.Error("log maintenance failed", "error", err)
+			lastErrorTime = time.Now()
+			d.commitSignal.raise()
+		}
+		if hasProgressed {
+			d.commitSignal.raise()
+			d.maintenanceSignal.raise()
+			d.paceMaintenance(stepDuration)
+		}
+	}
+}
+
+// paceMaintenance leaves the disk to commits after a step. A busy disk makes steps
+// slower and so delays longer, until the engine's slack is used up. See
+// journal/disk-path.md.
+func (d *daemon) paceMaintenance(stepDuration time.Duration) {
+	if stepDuration >= minPacedStep && !d.directory.IsMemory() {
+		time.Sleep(time.Duration(float64(min(maxDelayRatio*stepDuration, maxStepDelay)) * d.engine.GetSlack()))
+	}
+}

@@ -1,0 +1,77 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/spf13/pflag"
+
+	"drainless/internal/platform/settings"
+	"drainless/internal/platform/telemetry"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/transport"
+	"drainless/internal/store/engine"
+	"drainless/internal/testing/fault"
+)
+
+// Config has the dependencies and settings of a store node.
+type Config struct {
+	Transport   *transport.Transport
+	Credentials *pki.Credentials
+	// Injector and Logger may be nil.
+	Injector *fault.Injector
+	Logger   *slog.Logger
+	// Telemetry may be nil.
+	Telemetry *telemetry.Endpoint
+
+	ListenAddress string
+	// AdvertiseAddress defaults to the listening address.
+	AdvertiseAddress    string
+	ControllerAddresses []string
+	DataDirectory       string
+	// HistoryDirectory is empty unless the node records its history.
+	HistoryDirectory string
+	FailureDomain    string
+	// RepairRate and ScrubRate are per second. Zero lifts the limit on repair, and
+	// disables the scrub.
+	RepairRate, ScrubRate settings.ByteCount
+	// LogFileSize applies to a new data directory. Zero selects the default.
+	LogFileSize       settings.ByteCount
+	HasVolatileWrites bool
+}
+
+// BindFlags declares the command-line flags and sets their defaults.
+func (c *Config) BindFlags(flags *pflag.FlagSet) {
+	c.RepairRate, c.ScrubRate, c.LogFileSize = 128<<20, 4<<20, engine.DefaultFileBytes
+	flags.StringVar(&c.ListenAddress, "listen", "127.0.0.1:7410", "address for hosts and other store nodes")
+	flags.StringVar(&c.AdvertiseAddress, "advertise", "", "address at which others reach this node (default: --listen)")
+	flags.StringSliceVar(&c.ControllerAddresses, "controllers", []string{"127.0.0.1:7400"}, "controller addresses")
+	flags.StringVar(&c.DataDirectory, "data-directory", "", "directory of the replicas (required)")
+	flags.StringVar(&c.HistoryDirectory, "history-directory", "", "record accepted and rejected epochs there, for drainless check")
+	flags.StringVar(&c.FailureDomain, "failure-domain", "", "rack or zone; a segment's replicas are in different ones (default: the node alone)")
+	flags.Var(&c.RepairRate, "repair-rate", "bytes per second that the node may copy from its peers, 0 for no limit")
+	flags.Var(&c.ScrubRate, "scrub-rate", "bytes per second of background verification, 0 to disable it")
+	flags.Var(&c.LogFileSize, "log-file-size", "size of the log files of a new data directory")
+	flags.BoolVar(&c.HasVolatileWrites, "volatile-writes", false, "keep unsynced writes in memory, so that SIGKILL acts as a power loss (needs --fault-listen)")
+}
+
+// Validate returns the error that Run would return for an invalid setting.
+func (c *Config) Validate() error {
+	switch identity := c.Credentials.Identity(); {
+	case identity.Role != pki.RoleStore:
+		return fmt.Errorf("certificate of %q has role %q, expected %q", identity.Name, identity.Role, pki.RoleStore)
+	case c.DataDirectory == "":
+		return errors.New("--data-directory is required")
+	case len(c.ControllerAddresses) == 0:
+		return errors.New("--controllers is empty")
+	case c.HasVolatileWrites && c.Injector == nil:
+		return errors.New("--volatile-writes needs --fault-listen")
+	}
+	if c.LogFileSize != 0 {
+		if err := engine.ValidateFileBytes(int64(c.LogFileSize)); err != nil {
+			return fmt.Errorf("--log-file-size: %w", err)
+		}
+	}
+	return settings.CheckAdvertiseAddress(c.ListenAddress, c.AdvertiseAddress)
+}

@@ -1,0 +1,204 @@
+package server
+
+import (
+	"container/heap"
+	"context"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"drainless/internal/platform/clock"
+	"drainless/internal/store/wire"
+	"drainless/internal/testing/fault"
+)
+
+const (
+	// maxDelayedBytes bounds the memory of the requests that injected latency
+	// holds. It is far above any queue depth in use, because a limit that hosts
+	// reached would add latency of its own.
+	maxDelayedBytes = 8 << 30
+	// maxReleaseCount bounds the data requests that are released between two
+	// checks for due fences.
+	maxReleaseCount = 256
+)
+
+type delayedRequest struct {
+	connection *connection
+	message    wire.Message
+}
+
+func (r *delayedRequest) getMemoryBytes() int64 {
+	return int64(unsafe.Sizeof(*r)) + int64(r.message.GetPayloadBytes())
+}
+
+var delayedRequestPool = sync.Pool{New: func() any { return new(delayedRequest) }}
+
+type deadlineEntry struct {
+	deadline time.Duration
+	// arrival keeps requests with equal deadlines in order.
+	arrival uint64
+	request *delayedRequest
+}
+
+// deadlineHeap implements heap.Interface.
+type deadlineHeap []deadlineEntry
+
+func (h *deadlineHeap) Len() int      { return len(*h) }
+func (h *deadlineHeap) Swap(i, j int) { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
+
+func (h *deadlineHeap) Less(i, j int) bool {
+	a, b := &(*h)[i], &(*h)[j]
+	return a.deadline < b.deadline || a.deadline == b.deadline && a.arrival < b.arrival
+}
+
+func (h *deadlineHeap) Push(entry any) { *h = append(*h, entry.(deadlineEntry)) }
+
+// Pop returns the *delayedRequest of the last entry.
+func (h *deadlineHeap) Pop() any {
+	last := &(*h)[len(*h)-1]
+	request := last.request
+	*h, last.request = (*h)[:len(*h)-1], nil
+	return request
+}
+
+// add is heap.Push without its allocation.
+func (h *deadlineHeap) add(entry deadlineEntry) {
+	*h = append(*h, entry)
+	heap.Fix(h, len(*h)-1)
+}
+
+func (h *deadlineHeap) getNextDeadline() time.Duration {
+	if len(*h) == 0 {
+		return math.MaxInt64
+	}
+	return (*h)[0].deadline
+}
+
+// delayQueue holds requests for the injected storage latency, with one timer.
+type delayQueue struct {
+	injector   *fault.Injector
+	wakeSignal signal
+	heldBytes  atomic.Int64
+	// released fires when heldBytes has dropped.
+	released broadcast
+
+	mutex sync.Mutex
+	// Due control requests go ahead of due data.
+	control, data deadlineHeap
+	arrivalCount  uint64
+}
+
+func newDelayQueue(injector *fault.Injector) *delayQueue {
+	return &delayQueue{injector: injector, wakeSignal: newSignal()}
+}
+
+func (q *delayQueue) getNextDeadline() time.Duration {
+	return min(q.control.getNextDeadline(), q.data.getNextDeadline())
+}
+
+// holdRequests takes the requests that draw a delay, and returns the others.
+func (q *delayQueue) holdRequests(ctx context.Context, c *connection, requests []wire.Message) []wire.Message {
+	if q.injector.GetStorageLatency() == (fault.StorageLatency{}) {
+		return requests
+	}
+	q.released.waitWhile(ctx.Done(), func() bool { return q.heldBytes.Load() >= maxDelayedBytes })
+	// Drawing under the mutex orders each request before or after limitDeadlines.
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	now, previousDeadline := clock.Now(), q.getNextDeadline()
+	immediate := requests[:0]
+	for i := range requests {
+		message := &requests[i]
+		if message.Kind.IsFromHost() {
+			message.Delay = q.injector.DrawStorageDelay()
+		}
+		if message.Delay == 0 {
+			immediate = append(immediate, *message)
+			continue
+		}
+		message.Data = message.Data.Detach()
+		request := delayedRequestPool.Get().(*delayedRequest)
+		*request = delayedRequest{c, *message}
+		q.heldBytes.Add(request.getMemoryBytes())
+		q.arrivalCount++
+		if entry := (deadlineEntry{now + message.Delay, q.arrivalCount, request}); message.Kind.IsData() {
+			q.data.add(entry)
+		} else {
+			q.control.add(entry)
+		}
+	}
+	if q.getNextDeadline() < previousDeadline {
+		q.wakeSignal.raise()
+	}
+	return immediate
+}
+
+// limitDeadlines lets no request wait longer than the current latency could
+// delay a new one, so lifting the latency releases them all.
+func (q *delayQueue) limitDeadlines() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	latency := q.injector.GetStorageLatency()
+	limit := clock.Now() + latency.Latency
+	if latency.TailProbability > 0 {
+		limit += latency.TailMax
+	}
+	for _, entries := range []*deadlineHeap{&q.control, &q.data} {
+		for i := range *entries {
+			(*entries)[i].deadline = min((*entries)[i].deadline, limit)
+		}
+		heap.Init(entries)
+	}
+	q.wakeSignal.raise()
+}
+
+// takeDue appends due requests, either control or data, and returns the time
+// until the next deadline.
+func (q *delayQueue) takeDue(due []*delayedRequest) ([]*delayedRequest, time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	now, entries := clock.Now(), &q.data
+	if q.control.getNextDeadline() <= now {
+		entries = &q.control
+	}
+	for len(due) < maxReleaseCount && entries.getNextDeadline() <= now {
+		due = append(due, heap.Pop(entries).(*delayedRequest))
+	}
+	return due, q.getNextDeadline() - now
+}
+
+// run passes due requests to handle until ctx ends. The requests of one call
+// are all control or all data, and their connection may have closed.
+func (q *delayQueue) run(ctx context.Context, handle func(context.Context, *connection, []wire.Message)) {
+	defer q.injector.NotifyStorageChange(q.limitDeadlines)()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var due []*delayedRequest
+	var batch []wire.Message
+	for ctx.Err() == nil {
+		var remaining time.Duration
+		if due, remaining = q.takeDue(due[:0]); len(due) == 0 {
+			timer.Reset(remaining)
+			select {
+			case <-ctx.Done():
+			case <-timer.C:
+			case <-q.wakeSignal:
+			}
+			continue
+		}
+		for i, request := range due {
+			c := request.connection
+			batch = append(batch, request.message)
+			q.heldBytes.Add(-request.getMemoryBytes())
+			*request = delayedRequest{}
+			delayedRequestPool.Put(request)
+			if i == len(due)-1 || due[i+1].connection != c {
+				handle(ctx, c, batch)
+				batch = batch[:0]
+			}
+		}
+		q.released.notifyAll()
+	}
+}

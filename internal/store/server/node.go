@@ -1,0 +1,147 @@
+// Package server is the store daemon. It gives the replica state machine and the
+// engine their goroutines, sockets, files and clock.
+//
+// Each connection has a reader, which handles requests, and a writer, which
+// collects replies. One goroutine commits the engine's log, one maintains it,
+// one ticks the replicas and one talks to the controller.
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"drainless/internal/platform/clock"
+	"drainless/internal/platform/processors"
+	"drainless/internal/rpc/nodelink"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/store/engine"
+	"drainless/internal/store/link"
+	"drainless/internal/store/replica"
+	"drainless/internal/testing/history"
+)
+
+type daemon struct {
+	config    Config
+	logger    *slog.Logger
+	directory *engine.Directory
+	engine    *engine.Engine
+	replicas  *replica.Node
+	// delays is nil without an injector.
+	delays *delayQueue
+
+	commitSignal, maintenanceSignal, incarnationSignal signal
+	// progress fires after each commit and each step of maintenance.
+	progress broadcast
+}
+
+// Run serves until ctx ends, and then returns nil. It returns an error if the
+// node cannot start or its disk fails; the process must exit then.
+func Run(ctx context.Context, config Config) (err error) {
+	if err := config.Validate(); err != nil {
+		return err
+	}
+	d := &daemon{
+		config:            config,
+		logger:            cmp.Or(config.Logger, slog.Default()),
+		commitSignal:      newSignal(),
+		maintenanceSignal: newSignal(),
+		incarnationSignal: newSignal(),
+	}
+	name := config.Credentials.Identity().Name
+	lock, err := lockDataDirectory(config.DataDirectory, name)
+	if err != nil {
+		return fmt.Errorf("--data-directory %q: %w", config.DataDirectory, err)
+	}
+	defer lock.Close()
+	if err := d.openEngine(); err != nil {
+		return fmt.Errorf("--data-directory %q: %w", config.DataDirectory, err)
+	}
+	defer func() { err = cmp.Or(err, d.engine.Close()) }()
+
+	replicaConfig := replica.Config{
+		Name:                 name,
+		Engine:               d.engine,
+		Verifier:             config.Credentials.GrantVerifier(),
+		Now:                  clock.Now,
+		Random:               generateRandom,
+		RequestCommit:        d.commitSignal.raise,
+		OnIncarnation:        d.incarnationSignal.raise,
+		Logger:               d.logger,
+		RepairBytesPerSecond: int64(config.RepairRate),
+		ScrubBytesPerSecond:  int64(config.ScrubRate),
+	}
+	if config.HistoryDirectory != "" {
+		recorder, openErr := history.NewReplicaWriter(config.HistoryDirectory, name)
+		if openErr != nil {
+			return fmt.Errorf("--history-directory %q: %w", config.HistoryDirectory, openErr)
+		}
+		defer func() { err = errors.Join(err, recorder.Close()) }()
+		replicaConfig.Recorder = recorder
+	}
+	if !d.directory.IsMemory() {
+		defer processors.Reserve()() // A processor is lost to each blocking call for a while.
+		readQueue, err := engine.NewReadQueue()
+		if err != nil {
+			return err
+		}
+		defer readQueue.Close()
+		replicaConfig.RunRead = func(job *replica.ReadJob) { readQueue.Submit(job) }
+	}
+	dialer := link.NewDialer(config.Transport, d.logger)
+	replicaConfig.Dial = dialer.Dial
+	defer dialer.Close()
+	if d.replicas, err = replica.New(replicaConfig); err != nil {
+		return err
+	}
+	defer d.replicas.Close()
+	d.registerMetrics()
+	return d.serve(ctx)
+}
+
+func (d *daemon) serve(ctx context.Context) error {
+	listener, err := d.config.Transport.Listen(d.config.ListenAddress, pki.RoleHost, pki.RoleStore, pki.RoleOperator)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	address := cmp.Or(d.config.AdvertiseAddress, listener.Addr().String())
+	state := d.engine.GetNodeState()
+	d.logger.Info("store node is serving", "address", address, "incarnation", fmt.Sprintf("%016x", state.Incarnation),
+		"boot_count", state.BootCount, "live_bytes", d.engine.GetStatistics().LiveBytes)
+
+	group, ctx := errgroup.WithContext(ctx)
+	if d.config.Injector != nil {
+		d.delays = newDelayQueue(d.config.Injector)
+		group.Go(func() error { d.delays.run(ctx, handleDelayed); return nil })
+	}
+	group.Go(func() error { return d.runCommits(ctx) })
+	group.Go(func() error { d.runMaintenance(ctx); return nil })
+	group.Go(func() error { d.runTicks(ctx); return nil })
+	group.Go(func() error { d.limitGarbage(ctx); return nil })
+	group.Go(func() error { d.acceptConnections(ctx, listener); return nil })
+	group.Go(func() error {
+		linkConfig := nodelink.Config{Transport: d.config.Transport, Addresses: d.config.ControllerAddresses, Logger: d.logger, Telemetry: d.config.Telemetry}
+		return nodelink.Run(ctx, linkConfig, nodelink.OpenStore, func(ctx context.Context, stream nodelink.StoreStream) error {
+			return d.serveController(ctx, stream, address)
+		})
+	})
+	return group.Wait()
+}
+
+func (d *daemon) runTicks(ctx context.Context) {
+	ticker := time.NewTicker(replica.TickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			d.replicas.Tick()
+		}
+	}
+}

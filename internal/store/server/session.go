@@ -1,0 +1,146 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/nodelink"
+	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/engine"
+	"drainless/internal/store/replica"
+)
+
+// errNewIncarnation ends a stream, so that every command belongs to the
+// incarnation of that stream's Hello.
+var errNewIncarnation = errors.New("the node has taken a new incarnation")
+
+// serveController runs one stream to a controller.
+func (d *daemon) serveController(ctx context.Context, stream nodelink.StoreStream, address string) error {
+	select {
+	case <-d.incarnationSignal:
+	default:
+	}
+	state := d.engine.GetNodeState()
+	d.replicas.TakeChangedReports()
+	hello := &apiv1.StoreHello{
+		Address:           address,
+		FailureDomain:     d.config.FailureDomain,
+		Position:          encodePosition(state),
+		RecoveredPosition: encodePosition(d.engine.GetRecoveredState()),
+		Segments:          encodeReports(d.replicas.ListReports()),
+	}
+	// The controller must not learn of an incarnation that a crash could undo.
+	_, err := d.engine.Commit()
+	d.commitSignal.raise()
+	if err != nil {
+		return err
+	}
+	if err := stream.Send(&apiv1.StoreMessage{Body: &apiv1.StoreMessage_Hello{Hello: hello}}); err != nil {
+		return err
+	}
+
+	// Recv ends when this function returns, so commands are applied here, where
+	// none can outlive the stream.
+	commands, receiveErrors := make(chan *apiv1.StoreCommand), make(chan error, 1)
+	go func() { receiveErrors <- receiveCommands(ctx, stream, commands) }()
+	ticker := time.NewTicker(replica.TickInterval)
+	defer ticker.Stop()
+	var heartbeatTime time.Time
+	for {
+		select {
+		case err := <-receiveErrors:
+			return err
+		case <-d.incarnationSignal:
+			return errNewIncarnation
+		case command := <-commands:
+			if err := d.applyCommand(command, state.Incarnation); err != nil {
+				return err
+			}
+		case <-ticker.C:
+			reports := d.replicas.TakeChangedReports()
+			if len(reports) == 0 && time.Since(heartbeatTime) < nodelink.HeartbeatInterval {
+				continue
+			}
+			if err := d.sendHeartbeat(stream, state.Incarnation, reports); err != nil {
+				return err
+			}
+			heartbeatTime = time.Now()
+		}
+	}
+}
+
+func receiveCommands(ctx context.Context, stream nodelink.StoreStream, commands chan<- *apiv1.StoreCommand) error {
+	for {
+		command, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		select {
+		case commands <- command:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// applyCommand returns an error only if the command should be repeated. The
+// controller does that after the next Hello.
+func (d *daemon) applyCommand(command *apiv1.StoreCommand, incarnation uint64) error {
+	if admit := command.GetAdmit(); admit != nil {
+		d.replicas.Admit(incarnation, admit.GetIsRolledBack())
+	}
+	for _, token := range command.GetInstall().GetSegments() {
+		if err := d.replicas.InstallSegment(token); errors.Is(err, engine.ErrFull) {
+			return err
+		} else if err != nil {
+			d.logger.Error("cannot install a segment configuration", "error", err)
+		}
+	}
+	for _, disk := range command.GetDelete().GetDiskIds() {
+		if err := d.replicas.DeleteDisk(vdisk.ID(disk)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *daemon) sendHeartbeat(stream nodelink.StoreStream, incarnation uint64, reports []replica.Report) error {
+	state := d.engine.GetNodeState()
+	if state.Incarnation != incarnation {
+		return errNewIncarnation
+	}
+	availableBytes, err := d.directory.GetAvailableBytes()
+	if err != nil {
+		return err
+	}
+	statistics, counters := d.engine.GetStatistics(), d.replicas.GetCounters()
+	heartbeat := &apiv1.StoreHeartbeat{
+		Position:           encodePosition(state),
+		CapacityBytes:      statistics.FileBytes + availableBytes,
+		UsedBytes:          statistics.FileBytes,
+		StaleWriteCount:    counters.StaleWriteCount,
+		RepairedBlockCount: counters.RepairedBlockCount,
+		Segments:           encodeReports(reports),
+	}
+	return stream.Send(&apiv1.StoreMessage{Body: &apiv1.StoreMessage_Heartbeat{Heartbeat: heartbeat}})
+}
+
+func encodePosition(state engine.NodeState) *apiv1.StorePosition {
+	return &apiv1.StorePosition{Incarnation: state.Incarnation, BootCount: state.BootCount, LogPosition: state.Position}
+}
+
+func encodeReports(reports []replica.Report) []*apiv1.SegmentReport {
+	encoded := make([]*apiv1.SegmentReport, len(reports))
+	for i, report := range reports {
+		encoded[i] = &apiv1.SegmentReport{
+			DiskId:               uint64(report.Key.Disk),
+			Index:                report.Key.Index,
+			ConfigurationVersion: report.ConfigVersion,
+			IsVoting:             report.IsVoting,
+			Configuration:        report.Config,
+		}
+	}
+	return encoded
+}

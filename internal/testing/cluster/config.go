@@ -1,0 +1,156 @@
+package cluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+
+	"drainless/internal/platform/settings"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/testing/fault"
+)
+
+// Config describes a cluster, and the share of it that this process runs.
+type Config struct {
+	// Size and BasePort describe a cluster on loopback. A zero BasePort selects
+	// free ports. Both are ignored if Plan is set.
+	Size     Size
+	BasePort int
+	// Plan describes a cluster across machines. The caller keeps its ports free.
+	Plan *Plan
+	// IsLocal selects the nodes that this process runs. Nil selects all.
+	IsLocal func(NodePlan) bool
+
+	// Directory is required. It holds the certificates and the controllers' data,
+	// and a cluster with the same Directory and ports restarts with its data.
+	Directory string
+	// AuthorityDirectory has the CA, which is created if it is missing. Machines
+	// of one cluster use copies of the same. The default is Directory/authority.
+	AuthorityDirectory string
+	// StoreDirectory has one subdirectory per store node. The default is Directory/data.
+	StoreDirectory string
+	// LogDirectory has one NAME.log per node. The default is Directory/logs.
+	LogDirectory string
+	// HistoryDirectory receives the records of guests and replicas. Empty disables recording.
+	HistoryDirectory string
+	// TemporaryDirectories are removed by Stop, or after this process has died.
+	TemporaryDirectories []string
+
+	// Binary is the drainless executable. The default is the running one.
+	Binary string
+	// Flags are added to each node of a role, and override the defaults.
+	Flags map[pki.Role][]string
+	// StoreCPUs, if not empty, are the only CPUs of the store nodes, and all other
+	// nodes and guests get the remaining ones.
+	StoreCPUs []int
+
+	// EnableFaults starts every node with --fault-listen.
+	EnableFaults bool
+	// Faults are the initial settings of every node. They need EnableFaults.
+	Faults fault.Settings
+	// OnCrash is called, from any goroutine, when a node has exited without a
+	// call of Kill, PowerOff or Stop. The node then restarts. It may be nil.
+	OnCrash func(node *Node, err error)
+}
+
+// applyDefaults fills in the empty paths and makes all of them absolute.
+func (c *Config) applyDefaults() error {
+	if c.Directory == "" {
+		return errors.New("localcluster.Config.Directory is empty")
+	}
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	c.Binary = cmp.Or(c.Binary, executable)
+	c.AuthorityDirectory = cmp.Or(c.AuthorityDirectory, filepath.Join(c.Directory, "authority"))
+	c.StoreDirectory = cmp.Or(c.StoreDirectory, filepath.Join(c.Directory, "data"))
+	c.LogDirectory = cmp.Or(c.LogDirectory, GetDefaultLogDirectory(c.Directory))
+	for _, path := range []*string{&c.Binary, &c.Directory, &c.AuthorityDirectory, &c.StoreDirectory, &c.LogDirectory, &c.HistoryDirectory} {
+		if *path == "" {
+			continue
+		}
+		if *path, err = filepath.Abs(*path); err != nil {
+			return err
+		}
+	}
+	return c.Faults.Validate()
+}
+
+// GetDefaultLogDirectory returns the default LogDirectory of a cluster in directory.
+func GetDefaultLogDirectory(directory string) string { return filepath.Join(directory, "logs") }
+
+// GetOperatorDirectory returns the directory of the operator's credentials for a cluster in directory.
+func GetOperatorDirectory(directory string) string {
+	return getCredentialsDirectory(directory, operatorName)
+}
+
+func getCredentialsDirectory(directory, name string) string {
+	return filepath.Join(directory, "pki", name)
+}
+
+// buildArguments returns the command line of the node, without the executable.
+func (n *Node) buildArguments(faults fault.Settings) []string {
+	config, plan := &n.cluster.config, n.cluster.Plan
+	arguments := []string{string(n.Role), "run"}
+	addFlag := func(name, value string) {
+		if value != "" {
+			arguments = append(arguments, "--"+name+"="+value)
+		}
+	}
+	addFlag("pki-directory", n.CredentialsDirectory)
+	addFlag("listen", n.Address)
+	addFlag("advertise", n.Address)
+	addFlag("data-directory", n.DataDirectory)
+	addFlag("runtime-directory", n.RuntimeDirectory)
+	if n.Role != pki.RoleController {
+		addFlag("controllers", strings.Join(plan.GetControllerAddresses(), ","))
+		addFlag("history-directory", config.HistoryDirectory)
+		addFlag("failure-domain", n.Name)
+	} else if plan.Size.ControllerCount > 1 {
+		addFlag("etcd-peer-listen", n.EtcdPeerAddress)
+		addFlag("etcd-cluster", plan.formatEtcdCluster())
+	}
+	if config.EnableFaults {
+		addFlag("fault-listen", n.FaultAddress)
+		addFlag("fault-settings", faults.String())
+	}
+	return append(arguments, config.Flags[n.Role]...)
+}
+
+// crowdedNodeCount is the number of nodes of one role from which they compete for
+// one machine's CPUs so much that a second Go processor only adds wake-ups.
+const crowdedNodeCount = 128
+
+// raiseServiceWeight gives a node the share of a crowded machine that a machine of
+// its own would give it. Linux otherwise divides the CPUs equally among sessions,
+// and each guest is one. See journal/pause-priority.md for the values.
+func (n *Node) raiseServiceWeight() {
+	if len(n.cluster.GetNodes(pki.RoleHost)) < crowdedNodeCount {
+		return
+	}
+	niceValue := "-20"
+	if n.Role == pki.RoleHost {
+		niceValue = "-6"
+	}
+	// Without CAP_SYS_NICE this fails, and Config.StoreCPUs is the alternative.
+	_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", n.process.command.Process.Pid), []byte(niceValue), 0)
+}
+
+// buildEnvironment returns the environment of the local nodes of role. Together
+// they get about twice as many Go processors as there are CPUs, because thread
+// ids are limited and idle processors spin.
+func (c *Cluster) buildEnvironment(role pki.Role) []string {
+	cpuCount := min(c.getCPUSet(role).Count(), runtime.GOMAXPROCS(0))
+	processorCount := max(2, min(cpuCount, 2*cpuCount/len(c.GetNodes(role))))
+	if len(c.GetNodes(role)) >= crowdedNodeCount {
+		processorCount = 1
+	}
+	// The settings of a daemon that is installed on this machine do not apply here.
+	return append(slices.DeleteFunc(os.Environ(), settings.IsDaemonVariable), fmt.Sprintf("GOMAXPROCS=%d", processorCount))
+}

@@ -1,0 +1,133 @@
+package simhost
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/nodelink"
+)
+
+const (
+	clockInterval     = 2 * time.Millisecond
+	maxQueuedMessages = 4096
+)
+
+var errNodeDown = errors.New("the simulated node is down")
+
+// Fleet runs a World in real time. It is safe for concurrent use.
+type Fleet struct {
+	mutex sync.Mutex
+	world *World
+}
+
+// NewFleet returns a Fleet with no nodes, whose clock needs Run.
+func NewFleet(config Config) *Fleet { return &Fleet{world: NewWorld(config, time.Now())} }
+
+// Run advances the clock until ctx ends.
+func (f *Fleet) Run(ctx context.Context) {
+	ticker := time.NewTicker(clockInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			f.Update(func(*World) {})
+		}
+	}
+}
+
+// Update runs change with exclusive access to the World and its nodes.
+func (f *Fleet) Update(change func(*World)) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.world.RunUntil(time.Now())
+	change(f.world)
+	f.world.RunUntil(f.world.now)
+}
+
+// node is a Host or a Store.
+type node[Message, Command any] interface {
+	IsUp() bool
+	Connect(*Link[Message])
+	HandleCommand(*Link[Message], *Command)
+}
+
+// ConnectHost keeps h connected whenever it is up, until ctx ends.
+// config.Transport must have the host's name.
+func (f *Fleet) ConnectHost(ctx context.Context, config nodelink.Config, h *Host) error {
+	heartbeat := &apiv1.HostMessage{Body: &apiv1.HostMessage_Heartbeat{Heartbeat: &apiv1.HostHeartbeat{}}}
+	return nodelink.Run(ctx, config, nodelink.OpenHost, func(ctx context.Context, stream nodelink.HostStream) error {
+		return serveStream(ctx, f, h, stream, func() error { return stream.Send(heartbeat) })
+	})
+}
+
+// ConnectStore is ConnectHost for a store node.
+func (f *Fleet) ConnectStore(ctx context.Context, config nodelink.Config, s *Store) error {
+	return nodelink.Run(ctx, config, nodelink.OpenStore, func(ctx context.Context, stream nodelink.StoreStream) error {
+		return serveStream(ctx, f, s, stream, func() error {
+			f.Update(func(*World) { s.SendHeartbeat() })
+			return nil
+		})
+	})
+}
+
+func serveStream[Message, Command any](ctx context.Context, f *Fleet, simulated node[Message, Command], stream nodelink.Stream[Message, Command], sendHeartbeat func() error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	// The Fleet's mutex guards queue.
+	var queue []*Message
+	queued := make(chan struct{}, 1)
+	link := &Link[Message]{OnClose: func() { cancel(errNodeDown) }, Send: func(message *Message) {
+		if len(queue) == maxQueuedMessages {
+			cancel(errors.New("the controller does not read"))
+			return
+		}
+		if queue = append(queue, message); len(queue) == 1 {
+			queued <- struct{}{}
+		}
+	}}
+	f.Update(func(*World) {
+		if simulated.IsUp() {
+			simulated.Connect(link)
+		} else {
+			cancel(errNodeDown)
+		}
+	})
+	go func() {
+		for {
+			command, err := stream.Recv()
+			if err != nil {
+				cancel(err)
+				return
+			}
+			f.Update(func(*World) { simulated.HandleCommand(link, command) })
+		}
+	}()
+	heartbeats := nodelink.NewHeartbeatTimer()
+	defer heartbeats.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-heartbeats.C:
+			heartbeats.ScheduleNext()
+			if err := sendHeartbeat(); err != nil {
+				return err
+			}
+		case <-queued:
+			f.mutex.Lock()
+			messages := queue
+			queue = nil
+			f.mutex.Unlock()
+			for _, message := range messages {
+				if err := stream.Send(message); err != nil {
+					return err
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,198 @@
+package simhost
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/handoff"
+	"drainless/internal/rpc/vdisk"
+)
+
+// Host is a simulated host with its agent.
+type Host struct {
+	Name string
+	// MemoryBytes, CPUCount, FailureDomain and Labels go into its next Hello.
+	FailureDomain string
+	MemoryBytes   uint64
+	CPUCount      uint32
+	Labels        map[string]string
+	// IsIsolated drops every message to and from other hosts.
+	IsIsolated bool
+	// FailsLaunches makes every new copy fail.
+	FailsLaunches bool
+	// MayBeSuperseded permits a second copy of its VMs, as after a wrong confirm-down.
+	MayBeSuperseded bool
+	// OnPhase, if set, is called just before the host sends a handoff message.
+	OnPhase func(kind handoff.Kind)
+	// SegmentVersions has the highest version that UpdateSegments brought, by disk id.
+	SegmentVersions map[uint64]uint32
+
+	world  *World
+	bootID uint64
+	// agent numbers the agent's process, and is zero while there is none.
+	agent, lastAgent int
+	vms              btree.Map[uint64, *hostVM]
+	link             *Link[apiv1.HostMessage]
+}
+
+// Link is a node's connection to a controller.
+type Link[Message any] struct {
+	// Send must not call the World.
+	Send func(*Message)
+	// OnClose is called when the node ends the connection by dying.
+	OnClose func()
+}
+
+// AddHost returns a new host whose agent runs and is not connected.
+func (w *World) AddHost(name string, memoryBytes uint64, cpuCount uint32) *Host {
+	h := &Host{Name: name, MemoryBytes: memoryBytes, CPUCount: cpuCount, world: w, bootID: w.Random.Uint64()}
+	w.hosts[name] = h
+	h.Start()
+	return h
+}
+
+// GetBootID returns the id of the current boot.
+func (h *Host) GetBootID() uint64 { return h.bootID }
+
+// IsUp reports whether the agent runs.
+func (h *Host) IsUp() bool { return h.agent != 0 }
+
+// Start starts the agent, which adopts the guests of this boot.
+func (h *Host) Start() {
+	if h.IsUp() {
+		return
+	}
+	h.lastAgent++
+	h.agent = h.lastAgent
+	for _, v := range h.vms.Values() {
+		v.restore()
+	}
+}
+
+// Kill ends the agent. Its guests live.
+func (h *Host) Kill() {
+	h.agent = 0
+	if link := h.link; link != nil {
+		h.link = nil
+		link.OnClose()
+	}
+}
+
+// PowerOff ends the agent and its guests. The next Start is a new boot.
+func (h *Host) PowerOff() {
+	h.Kill()
+	for _, v := range h.vms.Values() {
+		v.copy.end()
+	}
+	h.vms.Clear()
+	h.bootID, h.MayBeSuperseded = h.world.Random.Uint64(), false
+}
+
+// ExitGuest ends the VMM process of a VM.
+func (h *Host) ExitGuest(vmID uint64) {
+	if v, _ := h.vms.Get(vmID); v != nil && v.copy != nil && h.IsUp() {
+		v.copy.end()
+		v.machine.HandleGuestExit(v.copy)
+	}
+}
+
+// FindDependent returns why a power-off would harm a guest now, or nil.
+func (h *Host) FindDependent() error {
+	for _, v := range h.vms.Values() {
+		if state := v.saved.GetState(); state == apiv1.CopyState_COPY_STATE_RUNNING || state == apiv1.CopyState_COPY_STATE_RELEASED {
+			return fmt.Errorf("%s has VM %016x in state %s", h.Name, v.id, state)
+		}
+		for _, other := range h.world.hostsByVM[v.id] {
+			peer, _ := other.vms.Get(v.id)
+			if peer != nil && !other.MayBeSuperseded && peer.saved.GetState() == apiv1.CopyState_COPY_STATE_RELEASED && peer.saved.Outgoing.Destination.Name == h.Name {
+				return fmt.Errorf("%s waits for an answer from %s about VM %016x", other.Name, h.Name, v.id)
+			}
+		}
+	}
+	return nil
+}
+
+// Connect replaces the host's connection and sends a Hello on it.
+func (h *Host) Connect(link *Link[apiv1.HostMessage]) {
+	h.link = link
+	hello := &apiv1.HostHello{BootId: h.bootID, HandoffAddress: h.Name + ":1", MemoryBytes: h.MemoryBytes, CpuCount: h.CPUCount, FailureDomain: h.FailureDomain, Labels: h.Labels}
+	for _, v := range h.vms.Values() {
+		v.machine.AddToHello(hello)
+	}
+	link.Send(&apiv1.HostMessage{Body: &apiv1.HostMessage_Hello{Hello: hello}})
+}
+
+func (h *Host) send(message *apiv1.HostMessage) {
+	if h.link != nil {
+		h.link.Send(message)
+	}
+}
+
+// HandleCommand executes a command that arrived on link.
+func (h *Host) HandleCommand(link *Link[apiv1.HostMessage], command *apiv1.HostCommand) {
+	if h.link != link {
+		return
+	}
+	reply := handoff.NewReplySender(command, func(message *apiv1.HostMessage) {
+		if h.link == link {
+			h.send(message)
+		}
+	})
+	if vmID, execute := handoff.BindCommand(command, reply); execute != nil {
+		execute(h.getVM(vmID).machine)
+		return
+	}
+	switch body := command.Body.(type) {
+	case *apiv1.HostCommand_ReleaseBarrier:
+		for _, v := range h.vms.Values() {
+			for _, attemptID := range body.ReleaseBarrier.AttemptIds {
+				v.machine.ReleaseBarrier(attemptID, h.world.now.Add(time.Duration(body.ReleaseBarrier.DelayNs)))
+			}
+		}
+	case *apiv1.HostCommand_UpdateSegments:
+		h.updateSegments(body.UpdateSegments)
+	case *apiv1.HostCommand_Describe:
+		if current, ok := h.getVM(body.Describe.VmId).machine.GetCopy().(*simulatedCopy); !ok {
+			reply(handoff.NewReply(errors.New("the host has no copy of the VM")))
+		} else {
+			reply(&apiv1.CommandReply{Assignment: current.assignment})
+		}
+	case *apiv1.HostCommand_ControlGuest:
+		if current := h.getVM(body.ControlGuest.VmId).copy; current == nil || !current.isRunning {
+			reply(handoff.NewReply(errors.New("the guest is not running")))
+		} else {
+			reply(&apiv1.CommandReply{GuestStatus: &apiv1.GuestStatus{Phase: apiv1.GuestPhase_GUEST_PHASE_RUNNING}})
+		}
+	}
+}
+
+func (h *Host) updateSegments(update *apiv1.UpdateSegments) {
+	if h.SegmentVersions == nil {
+		h.SegmentVersions = map[uint64]uint32{}
+	}
+	for _, token := range update.Segments {
+		config, err := vdisk.VerifyToken[vdisk.SegmentConfig](h.world.config.Verifier, token)
+		if err != nil {
+			h.world.addViolation("%s received an invalid configuration: %v", h.Name, err)
+		}
+		h.SegmentVersions[update.DiskId] = max(h.SegmentVersions[update.DiskId], config.Version)
+	}
+}
+
+func (h *Host) getVM(id uint64) *hostVM {
+	v, _ := h.vms.Get(id)
+	if v == nil {
+		v = &hostVM{host: h, id: id}
+		v.restore()
+		h.vms.Set(id, v)
+		if !slices.Contains(h.world.hostsByVM[id], h) {
+			h.world.hostsByVM[id] = append(h.world.hostsByVM[id], h)
+		}
+	}
+	return v
+}

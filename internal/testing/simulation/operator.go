@@ -1,0 +1,288 @@
+//go:build testhooks
+
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core"
+	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/engine"
+	"drainless/internal/virtio/virtioblk"
+)
+
+const (
+	vmName = "vm"
+	// livenessTimeout is virtual time. It exceeds the controller's longest chain of timeouts.
+	livenessTimeout   = 2 * time.Minute
+	maxPollInterval   = 100 * time.Millisecond
+	settleProbability = 0.15
+)
+
+// runHandoffs is the operator: it creates the VM and moves it again and again.
+// Most handoffs start while the faults of earlier ones still last.
+func (w *world) runHandoffs() {
+	w.faults = faultState{isSettling: true, firstPhase: phaseNone}
+	w.waitUntil("the VM is created", w.createVM)
+	w.waitUntil("the VM is running", w.isMigratable)
+	w.settleCluster(false)
+	for !w.hasFailed() && w.result.Counts["handoff"] < HandoffsPerSeed {
+		handoffCount := w.result.Counts["handoff"]
+		w.waitUntil("a handoff has started", func() bool {
+			if w.result.Counts["handoff"] > handoffCount {
+				return true
+			}
+			if w.isMigratable() {
+				w.migrateVM()
+			}
+			return false
+		})
+		w.waitUntil("the handoff has ended and the VM is running", w.isMigratable)
+		if w.DrawChance(settleProbability) {
+			w.settleCluster(false)
+		}
+	}
+	w.settleCluster(true)
+}
+
+// waitUntil polls check, with growing intervals, until it returns true.
+func (w *world) waitUntil(condition string, check func() bool) {
+	deadline := w.Now() + livenessTimeout
+	for interval := time.Millisecond; !w.hasFailed() && !check(); interval = min(interval*3/2, maxPollInterval) {
+		if w.Now() > deadline {
+			w.reportViolation(Liveness, "timeout until %s; leak: %q; VM: %v", condition, w.findLeak(), w.getVM())
+		}
+		w.RunUntil(interval, w.hasFailed)
+	}
+}
+
+// callAPI reports whether a leader accepted the call.
+func (w *world) callAPI(description string, call func(*core.Core) error) (isAccepted bool) {
+	w.controller.applyInput(func(leader *core.Core) {
+		err := call(leader)
+		w.recordEvent("operator: %s: error %v", description, err)
+		isAccepted = err == nil
+	})
+	return isAccepted
+}
+
+// getVM returns nil while there is no leader.
+func (w *world) getVM() *apiv1.Vm {
+	if w.controller.core == nil {
+		return nil
+	}
+	vm, err := w.controller.core.GetVM(&apiv1.GetVmRequest{Name: vmName})
+	w.checkError("get the VM", err)
+	return vm
+}
+
+func (w *world) createVM() bool {
+	disk := &apiv1.DiskSpec{
+		SizeBytes:  (w.getFirstHotSector() + hotSectorCount) * virtioblk.SectorBytes,
+		QueueCount: queueCount, QueueDepth: queueSize,
+	}
+	return w.callAPI("create the VM", func(leader *core.Core) error {
+		_, err := leader.CreateVM(&apiv1.CreateVmRequest{Spec: &apiv1.VmSpec{Name: vmName, MemoryBytes: memoryBytes, Disks: []*apiv1.DiskSpec{disk}}})
+		return err
+	})
+}
+
+func (w *world) migrateVM() {
+	request := &apiv1.MigrateVmRequest{Name: vmName, MaxAttemptCount: 1, Destination: drawChoice(w.Scheduler, w.hosts...).name}
+	if request.Destination == w.getVM().Host {
+		request.Destination = ""
+	}
+	if w.DrawChance(0.03) {
+		request.Options = &apiv1.HandoffOptions{Mode: apiv1.HandoffMode_HANDOFF_MODE_DRAIN}
+	}
+	w.callAPI("migrate the VM", func(leader *core.Core) error {
+		_, err := leader.MigrateVM(request)
+		return err
+	})
+}
+
+func (w *world) confirmDown(h *host) {
+	w.callAPI("confirm "+h.name+" down", func(leader *core.Core) error {
+		_, err := leader.ConfirmHostDown(&apiv1.ConfirmHostDownRequest{Name: h.name})
+		return err
+	})
+}
+
+// mayBeConfirmedDown reports whether etcd might record h as confirmed down.
+func (w *world) mayBeConfirmedDown(h *host) bool {
+	return w.controller.core == nil || w.controller.connected[h.name] == nil || len(w.controller.effects) > 0
+}
+
+// isMigratable reports whether the controller shows a running VM without a
+// migration. Otherwise it does what the VM's state asks of an operator.
+func (w *world) isMigratable() bool {
+	vm := w.getVM()
+	switch vm.GetState() {
+	case apiv1.VmState_VM_STATE_RUNNING:
+		if vm.MigrationId == 0 && vm.IsHostConnected {
+			return true
+		}
+	case apiv1.VmState_VM_STATE_LOST, apiv1.VmState_VM_STATE_STOPPED:
+		w.callAPI("start the VM", func(leader *core.Core) error {
+			_, err := leader.StartVM(&apiv1.StartVmRequest{Name: vmName})
+			return err
+		})
+	case apiv1.VmState_VM_STATE_STOPPING:
+		if strings.Contains(vm.Remedy, "--force") && w.DrawChance(0.3) {
+			w.callAPI("force the stop", func(leader *core.Core) error {
+				_, err := leader.StopVM(&apiv1.StopVmRequest{Name: vmName, Force: true})
+				return err
+			})
+		}
+	case apiv1.VmState_VM_STATE_PAUSED, apiv1.VmState_VM_STATE_STARTING:
+		if strings.Contains(vm.Remedy, "migration resolve") {
+			w.resolveDoubt(vm.MigrationId)
+		}
+	}
+	for _, h := range w.hosts {
+		if !h.isPoweredOn() && w.DrawChance(0.2) {
+			w.confirmDown(h)
+		}
+	}
+	return false
+}
+
+// resolveDoubt restarts an unresolvable VM, and sometimes one that is only in doubt.
+func (w *world) resolveDoubt(migrationID uint64) {
+	query, err := w.controller.core.GetMigration(&apiv1.GetMigrationRequest{Id: migrationID})
+	if !w.checkError("get the migration", err) {
+		return
+	}
+	migration, _, _ := query.Poll() // An open attempt is not archived.
+	isUnresolvable := migration.State == apiv1.MigrationState_MIGRATION_STATE_UNRESOLVABLE
+	if isUnresolvable && w.DrawChance(0.3) || !w.faults.isSettling && w.DrawChance(0.02) && w.permitGuestLoss() {
+		w.callAPI("resolve the migration", func(leader *core.Core) error {
+			_, err := leader.ResolveMigration(&apiv1.ResolveMigrationRequest{Id: migrationID, Restart: true})
+			return err
+		})
+	}
+}
+
+// settleCluster stops the faults and requires that the VM runs, that every
+// request completes, that every segment has three voters and that nothing leaks.
+func (w *world) settleCluster(isFinal bool) {
+	f := &w.faults
+	w.recordEvent("the faults stop")
+	f.isSettling, f.firstPhase, f.furtherPhases, w.network.messageFaults = true, phaseNone, nil, nil
+	w.network.setConditions(faultFreeConditions, faultFreeConditions)
+	for _, h := range w.hosts {
+		h.crashCountdown = 0
+	}
+	if f.hasReducedRedundancy {
+		w.waitUntil("a leader is elected", func() bool { return w.controller.core != nil })
+		for _, node := range w.Nodes {
+			w.callAPI("add "+node.Name, func(leader *core.Core) error {
+				_, err := leader.AddStore(&apiv1.AddStoreRequest{Name: node.Name})
+				return err
+			})
+		}
+	}
+	if f.hasWrongConfirmation {
+		// A delayed command of the wrongly informed leader can still end a guest.
+		w.RunUntil(w.profile.maxFaultDuration+w.profile.hostConditions.MaxTailDelay, w.hasFailed)
+	}
+	if f.hasStoreRollback {
+		// A slow route can keep the only witness from the node. Until it gets
+		// there, the replica is lost although it votes.
+		w.RunUntil(w.network.getSlowRouteEndTime()-w.Now(), w.hasFailed)
+	}
+	w.waitUntilSettled()
+	w.readDisk()
+	if isFinal || f.hasStoreRollback {
+		for _, node := range w.Nodes {
+			w.network.slowDownRoute("", node.Name, 10*time.Millisecond, false)
+			w.readDisk()
+			w.RunUntil(10*time.Millisecond, w.hasFailed)
+		}
+	}
+	w.oracle.dropEndedRequests()
+	clear(w.oracle.lateWrites)
+	f.isSettling, f.mayLoseGuest, f.hasWrongConfirmation, f.hasReducedRedundancy, f.hasStoreRollback = false, false, false, false, false
+	w.network.setConditions(w.profile.storeConditions, w.profile.hostConditions)
+	w.recordEvent("the cluster has settled")
+}
+
+func (w *world) readDisk() {
+	w.addDemand(1)
+	w.waitUntilSettled()
+}
+
+func (w *world) waitUntilSettled() {
+	w.waitUntil("the cluster has settled", func() bool { return w.isMigratable() && w.findLeak() == "" })
+}
+
+// findLeak returns the first difference from a settled cluster, or "".
+func (w *world) findLeak() string {
+	o := &w.oracle
+	if len(o.runningGuests) != 1 {
+		return fmt.Sprintf("%d guests are running", len(o.runningGuests))
+	}
+	running := o.runningGuests[0]
+	b := running.getBoot()
+	if index := slices.IndexFunc(o.pending, func(r *request) bool { return r.boot == b }); index >= 0 {
+		return o.pending[index].String() + " is pending"
+	}
+	switch {
+	case b.demand > 0 || b.endTime != never || b.epoch != o.heldEpoch:
+		return "the guest is busy or does not hold its disk"
+	case len(w.network.cuts) > 0 || len(w.streams) > 0:
+		return "a partition or a stream remains"
+	case !w.isFullyReplicated():
+		return "a segment has fewer than three voters"
+	case w.getVM().Host != running.host.name || len(w.controller.effects) > 0:
+		return "the controller's record is not that the VM runs on " + running.host.name
+	}
+	for _, h := range w.hosts {
+		expectedCount := 0
+		if h == running.host {
+			expectedCount = 1
+		}
+		switch record := h.loadRecord(); {
+		case h.agent == nil || !h.agent.session.isOpen() || w.controller.connected[h.name] != h.agent.session:
+			return h.name + " is not connected"
+		case len(h.directories) != expectedCount || h.agent.openCopyCount != expectedCount:
+			return fmt.Sprintf("%s has %d VMMs and %d attachments, expected %d", h.name, len(h.directories), h.agent.openCopyCount, expectedCount)
+		case record.Outgoing != nil || len(record.Outcomes) > 0 || len(record.Results) > 0 || record.IsStopping:
+			return "the record of " + h.name + " has an attempt, an outcome, a result or a stop"
+		}
+	}
+	return ""
+}
+
+// isFullyReplicated reports whether the leader and the nodes agree that every
+// segment has three voters in one configuration.
+func (w *world) isFullyReplicated() bool {
+	if w.controller.core == nil {
+		return false
+	}
+	type configuration struct {
+		key     engine.SegmentKey
+		version uint32
+	}
+	voterCounts := map[configuration]int{}
+	completeCount := uint32(0)
+	for _, d := range w.stores {
+		node := d.getNode()
+		if node == nil || !d.session.isOpen() || w.controller.connected[d.name] != d.session {
+			return false
+		}
+		for _, report := range node.Replica.ListReports() {
+			if key := (configuration{report.Key, report.ConfigVersion}); report.IsVoting {
+				if voterCounts[key]++; voterCounts[key] == vdisk.ReplicaCount {
+					completeCount++
+				}
+			}
+		}
+	}
+	status := w.controller.core.GetClusterStatus()
+	return status.DegradedSegmentCount == 0 && completeCount == status.SegmentCount
+}

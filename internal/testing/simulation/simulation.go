@@ -1,0 +1,176 @@
+//go:build testhooks
+
+package simulation
+
+import (
+	"fmt"
+	"io"
+	"runtime/debug"
+	"time"
+
+	"drainless/internal/platform/testhook"
+	"drainless/internal/store/replica"
+	"drainless/internal/store/storetest"
+)
+
+// HandoffsPerSeed is the number of attempts that one run starts.
+const HandoffsPerSeed = 40
+
+// GCPercent suits a process that runs many seeds. The live heap is a few MiB, so
+// the default would collect after every few handoffs.
+const GCPercent = 800
+
+// Property names what a Violation breaks.
+type Property string
+
+// The properties.
+const (
+	// Durability is P1: every sector is an atomic register.
+	Durability Property = "P1"
+	// ExactlyOnce is P2: every request completes once.
+	ExactlyOnce Property = "P2"
+	// Fencing is P3: nothing of an old owner counts after the new one holds the disk.
+	Fencing Property = "P3"
+	// SingleRun is P4: a guest runs on one host, and is lost only by a fault that destroys it.
+	SingleRun Property = "P4"
+	// Liveness means that the cluster settles, without leaks, after the faults stop.
+	Liveness Property = "liveness"
+	// Internal covers panics, unexpected errors and broken rules of the simulation.
+	Internal Property = "internal"
+)
+
+// Violation is the first failed check of a run.
+type Violation struct {
+	Seed     uint64
+	Time     time.Duration
+	Property Property
+	Message  string
+}
+
+func (v *Violation) Error() string {
+	return fmt.Sprintf("seed %d at %s: %s: %s", v.Seed, v.Time, v.Property, v.Message)
+}
+
+// Result is the outcome of one seed.
+type Result struct {
+	// Violation is nil if every check passed.
+	Violation *Violation
+	// TraceHash covers the time and content of every record, completion and fault.
+	TraceHash uint64
+	// Counts has the handoffs, outcomes, faults, crash points and requests, by name.
+	Counts map[string]uint64
+}
+
+// world is the state of one run.
+type world struct {
+	*storetest.Cluster
+	seed    uint64
+	profile profile
+	result  Result
+	// traceOutput is nil unless the run is traced.
+	traceOutput io.Writer
+
+	network    network
+	controller controller
+	hosts      []*host
+	stores     []*storeDaemon
+	streams    []*stream
+	oracle     oracle
+	faults     faultState
+	// activeAgent is the agent whose code is executing, or nil.
+	activeAgent *agent
+}
+
+// Run simulates one seed. It writes the events to traceOutput, which may be nil.
+func Run(seed uint64, traceOutput io.Writer) (result Result) {
+	w := &world{seed: seed, traceOutput: traceOutput, result: Result{Counts: map[string]uint64{}}}
+	testhook.SetCrashHandler(w.reachCrashPoint)
+	defer func() {
+		testhook.SetCrashHandler(nil)
+		if cause := recover(); cause != nil {
+			w.reportViolation(Internal, "panic: %v\n%s", cause, debug.Stack())
+		}
+		result = w.result
+	}()
+	w.startCluster()
+	w.runHandoffs()
+	w.result.Counts["event"] = w.GetEventCount()
+	w.addToHash(w.Random.Uint64())
+	return w.result
+}
+
+func (w *world) startCluster() {
+	scheduler := storetest.NewScheduler(w.seed)
+	w.profile = drawProfile(scheduler)
+	w.oracle.initialize(w)
+	w.controller.world, w.network.world = w, w
+	w.Cluster = storetest.New(scheduler, storetest.Config{
+		NodeCount:      w.profile.storeCount,
+		MaxCommitDelay: w.profile.maxCommitDelay,
+		ConfigureNode:  func(config *replica.Config) { w.configureStore(scheduler, config) },
+	})
+	// The production controller admits the nodes and places the segments.
+	w.Authority.SetDown(true)
+	w.Network.Filter = w.network.filterStorePacket
+	w.network.setConditions(faultFreeConditions, faultFreeConditions)
+	w.recordEvent("profile %+v", w.profile)
+	w.controller.start()
+	for index := range w.profile.hostCount {
+		h := &host{world: w, name: fmt.Sprintf("host-%d", index)}
+		w.hosts = append(w.hosts, h)
+		h.powerOn()
+	}
+}
+
+func (w *world) hasFailed() bool { return w.result.Violation != nil }
+
+func (w *world) reportViolation(property Property, format string, arguments ...any) {
+	if w.hasFailed() {
+		return
+	}
+	w.result.Violation = &Violation{Seed: w.seed, Property: property, Message: fmt.Sprintf(format, arguments...)}
+	if w.Cluster != nil {
+		w.result.Violation.Time = w.Now()
+		w.recordEvent("violation of %s: %s", property, w.result.Violation.Message)
+	}
+}
+
+// checkError reports an error that no fault of the simulation can explain, and
+// returns whether err is nil.
+func (w *world) checkError(operation string, err error) bool {
+	if err != nil {
+		w.reportViolation(Internal, "%s: %v", operation, err)
+	}
+	return err == nil
+}
+
+func (w *world) incrementCount(name string) { w.result.Counts[name]++ }
+
+// addToHash adds value and the position in the schedule to the trace hash.
+func (w *world) addToHash(value uint64) {
+	const multiplier = 0x9e3779b97f4a7c15
+	hash := w.result.TraceHash
+	for _, word := range [...]uint64{value, uint64(w.Now()), w.GetEventCount()} {
+		hash = (hash ^ word) * multiplier
+		hash ^= hash >> 32
+	}
+	w.result.TraceHash = hash
+}
+
+func (w *world) isTraced() bool { return w.traceOutput != nil }
+
+func (w *world) recordEvent(format string, arguments ...any) {
+	if w.isTraced() {
+		fmt.Fprintf(w.traceOutput, "%12.6f %s\n", w.Now().Seconds(), fmt.Sprintf(format, arguments...))
+	}
+}
+
+// getWallTime returns the virtual time as the controller and the hosts read it.
+func (w *world) getWallTime() time.Time { return time.Unix(1<<30, int64(w.Now())) }
+
+// drawStepDelay returns the duration of a local step, such as a wake-up.
+func (w *world) drawStepDelay() time.Duration { return w.DrawDuration(0, w.profile.maxStepDelay) }
+
+func drawChoice[T any](s *storetest.Scheduler, choices ...T) T {
+	return choices[s.Random.IntN(len(choices))]
+}

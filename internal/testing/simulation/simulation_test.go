@@ -1,0 +1,142 @@
+//go:build testhooks
+
+package simulation
+
+import (
+	"io"
+	"maps"
+	"os"
+	"regexp"
+	"runtime/debug"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"drainless/internal/platform/testhook"
+)
+
+const quickSeedCount = 300
+
+// requiredBranches must each run within the quick seeds.
+var requiredBranches = []string{
+	"blockdev.deferred-write", "blockdev.read-modify-write", "blockdev.read-waits", "inflight.repair",
+	"client.configuration-changed", "client.deposed", "client.hedged-read", "client.never-attached",
+	"client.payload-stale", "client.recovery-rewrite",
+	"controller.adopted_configuration", "controller.corrected_owner", "controller.ended_before_first_report",
+	"controller.replace_member", "controller.stop_superseded", "controller.store_rolled_back", "controller.uncleared_hosts",
+	"engine.checkpoint", "engine.commit-restored", "engine.read-corrupt", "engine.retire-file",
+	"handoff.abort_loaded", "handoff.undo_commit", "handoff.aborted_after_release", "handoff.deposed", "handoff.discard_released",
+	"handoff.in_doubt", "handoff.pause_deadline", "handoff.repeated_commit", "handoff.resolved_by_fence",
+	"handoff.uncleared_hosts", "handoff.unknown_attempt",
+	"replica.copied-settled", "replica.copied-unsettled", "replica.not-voting", "replica.rebuilt", "replica.request-deferred",
+	"replica.rollback-detected", "replica.seal-missing", "replica.seals-pruned", "replica.stale-configuration", "replica.stale-write",
+}
+
+// requiredCounts must each be positive within the quick seeds, as must every kind of fault.
+var requiredCounts = []string{
+	"crash.record.before-save", "crash.record.after-save", "crash.client.state", "crash.blockdev.status-written",
+	"crash.blockdev.submit", "crash.inflight.initialize", "crash.inflight.counter-stored", "crash.inflight.marked",
+	"crash.inflight.linked", "crash.inflight.batch-head-stored", "crash.inflight.batch-begun", "crash.inflight.unmark",
+	"crash.inflight.unmarked", "crash.inflight.used-index-stored", "crash.inflight.import",
+	"outcome.completed", "outcome.rolled_back", "outcome.refused", "outcome.cancelled", "outcome.abandoned",
+	"message.lost", "message.duplicated", "request.carried",
+}
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(GCPercent)
+	os.Exit(m.Run())
+}
+
+func requireNoViolation(t *testing.T, seed uint64, result Result) {
+	t.Helper()
+	if result.Violation != nil {
+		t.Fatalf("%v\nreplay it with: make simulate SIMULATE_FLAGS='-trace %d'", result.Violation, seed)
+	}
+}
+
+func TestQuickSeedsKeepThePromisesAndReachTheRareBranches(t *testing.T) {
+	branchCountsBefore, totals := testhook.GetBranchCounts(), map[string]uint64{}
+	for seed := uint64(1); seed <= quickSeedCount; seed++ {
+		result := Run(seed, nil)
+		requireNoViolation(t, seed, result)
+		require.GreaterOrEqual(t, result.Counts["handoff"], uint64(HandoffsPerSeed))
+		var faultCount uint64
+		for _, kind := range faultKinds {
+			if !kind.isDeferred {
+				faultCount += result.Counts[kind.name]
+			}
+		}
+		require.GreaterOrEqual(t, faultCount, result.Counts["handoff"], "seed %d", seed)
+		for name, count := range result.Counts {
+			totals[name] += count
+		}
+	}
+	branchCounts := testhook.GetBranchCounts()
+	for _, name := range requiredBranches {
+		require.Greater(t, branchCounts[name], branchCountsBefore[name], "branch %s", name)
+	}
+	for _, name := range requiredCounts {
+		require.Positive(t, totals[name], name)
+	}
+	for _, kind := range faultKinds {
+		require.Positive(t, totals[kind.name], kind.name)
+	}
+}
+
+func TestSeedReplaysExactlyWithAndWithoutATrace(t *testing.T) {
+	hashes := map[uint64]bool{}
+	for seed := uint64(1); seed <= 20; seed++ {
+		first, second := Run(seed, nil), Run(seed, io.Discard)
+		require.Equal(t, first, second, "seed %d", seed)
+		hashes[first.TraceHash] = true
+	}
+	require.Len(t, hashes, 20, "different seeds have different hashes")
+}
+
+// brokenProperties has what each mutation must break. A timeout is accepted only
+// where the defect is a request that never completes.
+var brokenProperties = map[testhook.Mutation]Property{
+	testhook.DropFence:             Fencing,
+	testhook.DropVersions:          Durability,
+	testhook.SkipReplay:            Liveness,
+	testhook.CompleteTwice:         ExactlyOnce,
+	testhook.ResumeBoth:            SingleRun,
+	testhook.DropOverlapOrder:      Durability,
+	testhook.DropSeal:              Durability,
+	testhook.DropSealInheritance:   Durability,
+	testhook.DropRecoveryRewrite:   Durability,
+	testhook.DropPreviousData:      Durability,
+	testhook.VoteBeforeRebuild:     Durability,
+	testhook.DropConfigurationRule: Durability,
+}
+
+// listMutations reads the declarations, so that a new mutation needs an entry in brokenProperties.
+func listMutations(t *testing.T) []testhook.Mutation {
+	source, err := os.ReadFile("../../platform/testhook/testhook.go")
+	require.NoError(t, err)
+	var mutations []testhook.Mutation
+	for _, match := range regexp.MustCompile(`\sMutation = "(.+)"`).FindAllSubmatch(source, -1) {
+		mutations = append(mutations, testhook.Mutation(match[1]))
+	}
+	return mutations
+}
+
+func TestEveryMutationBreaksAPromise(t *testing.T) {
+	const maxSeedCount = 500
+	mutations := listMutations(t)
+	require.ElementsMatch(t, mutations, slices.Collect(maps.Keys(brokenProperties)))
+	for _, mutation := range mutations {
+		t.Run(string(mutation), func(t *testing.T) {
+			testhook.SetMutation(mutation)
+			defer testhook.SetMutation("")
+			for seed := uint64(1); seed <= maxSeedCount; seed++ {
+				if violation := Run(seed, nil).Violation; violation != nil && violation.Property == brokenProperties[mutation] {
+					t.Logf("%.200s", violation)
+					return
+				}
+			}
+			t.Fatalf("none of %d seeds violated %s", maxSeedCount, brokenProperties[mutation])
+		})
+	}
+}

@@ -1,0 +1,90 @@
+package blk
+
+import (
+	"errors"
+	"fmt"
+
+	"drainless/internal/rpc/vdisk"
+	"drainless/internal/virtio/inflight"
+	"drainless/internal/virtio/virtioblk"
+	"drainless/internal/virtio/virtqueue"
+)
+
+// Features are the virtio features that every Device offers.
+const Features = virtqueue.FeatureVersion1 | virtqueue.FeatureIndirectDescriptors | virtqueue.FeatureEventIndex |
+	virtioblk.FeatureSizeMax | virtioblk.FeatureSegmentMax | virtioblk.FeatureBlockSize | virtioblk.FeatureFlush |
+	virtioblk.FeatureTopology | virtioblk.FeatureMultiqueue | virtioblk.FeatureDiscard | virtioblk.FeatureWriteZeroes
+
+// DefaultMaxDispatchedBytes keeps 1,024 unaligned requests of 128 KiB in flight.
+const DefaultMaxDispatchedBytes = 160 << 20
+
+const (
+	sectorsPerBlockExponent = 3
+	sectorsPerBlock         = vdisk.BlockBytes / virtioblk.SectorBytes
+	maxZeroSectors          = vdisk.MaxZeroBlocks * sectorsPerBlock
+	// The product of these two limits fits vdisk.MaxDataBlocks at any alignment.
+	maxSegmentCount = 126
+	maxSegmentBytes = 32 << 10
+)
+
+// Config describes a disk. SizeBytes, Serial, QueueCount and QueueSize must be
+// equal on every host of a VM.
+type Config struct {
+	// SizeBytes is a positive multiple of vdisk.BlockBytes.
+	SizeBytes uint64
+	// Serial is the answer to GET_ID, of at most virtioblk.SerialBytes.
+	Serial string
+	// QueueCount and QueueSize are upper limits; a driver may use less.
+	QueueCount int
+	QueueSize  int
+	// Log is GetLogBytes(QueueCount, QueueSize) bytes of memory that survives a
+	// crash of the process. All zeroes means never used.
+	Log     []byte
+	Storage vdisk.Storage
+	// OnFailure, if not nil, is called when a malformed ring has stopped the device.
+	OnFailure func(error)
+	// MaxDispatchedBytes bounds the payload of the requests that are in storage.
+	// Further requests wait in the log. 0 selects DefaultMaxDispatchedBytes.
+	MaxDispatchedBytes uint64
+}
+
+// GetLogBytes returns the size of Config.Log.
+func GetLogBytes(queueCount, queueSize int) int { return inflight.GetBytes(queueCount, queueSize) }
+
+func (c *Config) validate() error {
+	switch {
+	case c.SizeBytes == 0 || c.SizeBytes%vdisk.BlockBytes != 0:
+		return fmt.Errorf("disk size %d is not a positive multiple of %d", c.SizeBytes, vdisk.BlockBytes)
+	case len(c.Serial) > virtioblk.SerialBytes:
+		return fmt.Errorf("serial %q is longer than %d bytes", c.Serial, virtioblk.SerialBytes)
+	case c.Storage == nil:
+		return errors.New("the device has no storage")
+	}
+	return nil
+}
+
+// GetQueueCount returns Config.QueueCount.
+func (d *Device) GetQueueCount() int { return d.config.QueueCount }
+
+// GetQueueSize returns Config.QueueSize.
+func (d *Device) GetQueueSize() int { return d.config.QueueSize }
+
+// GetConfigSpace returns the virtio configuration space.
+func (d *Device) GetConfigSpace() virtioblk.ConfigSpace {
+	return virtioblk.ConfigSpace{
+		CapacitySectors: d.config.SizeBytes / virtioblk.SectorBytes,
+		MaxSegmentBytes: maxSegmentBytes,
+		// Without indirect descriptors, the header and the status take one entry each.
+		MaxSegmentCount:         uint32(max(1, min(maxSegmentCount, d.config.QueueSize-2))),
+		BlockBytes:              virtioblk.SectorBytes,
+		PhysicalBlockExponent:   sectorsPerBlockExponent,
+		MinIOBlocks:             sectorsPerBlock,
+		QueueCount:              uint16(d.config.QueueCount),
+		MaxDiscardSectors:       maxZeroSectors,
+		MaxDiscardRanges:        1,
+		DiscardAlignmentSectors: sectorsPerBlock,
+		MaxWriteZeroesSectors:   maxZeroSectors,
+		MaxWriteZeroesRanges:    1,
+		WriteZeroesMayUnmap:     true,
+	}
+}

@@ -1,0 +1,161 @@
+// Package inflight implements the in-flight log of a disk: the vhost-user
+// in-flight region of each split queue, behind a header for the whole disk.
+// The log is in shared memory and is consistent after every store, so it
+// survives a crash of the process at any instruction. The front end can write
+// to it too, so every value read from it is bounds-checked.
+//
+// A Log is not safe for concurrent use.
+package inflight
+
+import (
+	"errors"
+	"fmt"
+	"math/bits"
+	"sync/atomic"
+	"unsafe"
+
+	"drainless/internal/platform/testhook"
+	"drainless/internal/virtio/guestmem"
+)
+
+// MaxQueueCount and MaxQueueSize bound the geometry of a log.
+const (
+	MaxQueueCount = 256
+	MaxQueueSize  = 1024
+)
+
+const (
+	logMagic = 0x4c494c44 // "DLIL"
+	// FormatVersion is the version of the in-flight log.
+	FormatVersion  = 1
+	cacheLineBytes = 64
+)
+
+// Bits of logHeader.flags.
+const (
+	// flagAbandoned voids the contents of all queues after a device reset.
+	flagAbandoned = 1 << iota
+	// flagImporting is set while Import overwrites the queues.
+	flagImporting
+	// flagShared records that the front end holds the region.
+	flagShared
+)
+
+// logHeader is at offset 0 and is padded to a cache line.
+type logHeader struct {
+	magic      atomic.Uint32
+	version    uint32
+	queueCount uint16
+	queueSize  uint16
+	flags      atomic.Uint32
+}
+
+// ErrIncompleteImport reports a log whose Import was interrupted.
+var ErrIncompleteImport = errors.New("the import of the in-flight log was interrupted")
+
+// Log is the in-flight log of one disk.
+type Log struct {
+	header    *logHeader
+	queues    []Queue
+	queueSize int
+}
+
+// GetBytes returns the size of a log.
+func GetBytes(queueCount, queueSize int) int {
+	return cacheLineBytes + queueCount*getQueueBytes(queueSize)
+}
+
+// Open uses bytes, which must be 8-byte aligned, as a log. It formats a region
+// of zeroes and refuses one of another version or geometry.
+func Open(bytes []byte, queueCount, queueSize int) (*Log, error) {
+	if queueCount < 1 || queueCount > MaxQueueCount {
+		return nil, fmt.Errorf("queue count %d is not between 1 and %d", queueCount, MaxQueueCount)
+	}
+	if queueSize > MaxQueueSize || bits.OnesCount(uint(queueSize)) != 1 {
+		return nil, fmt.Errorf("queue size %d is not a power of 2 of at most %d", queueSize, MaxQueueSize)
+	}
+	pointer := unsafe.Pointer(unsafe.SliceData(bytes))
+	if expected := GetBytes(queueCount, queueSize); len(bytes) != expected || uintptr(pointer)%8 != 0 {
+		return nil, fmt.Errorf("the in-flight log has %d bytes, expected %d with 8-byte alignment", len(bytes), expected)
+	}
+	guestmem.Prefault(bytes)
+	header := (*logHeader)(pointer)
+	if header.magic.Load() == 0 {
+		header.version, header.queueCount, header.queueSize = FormatVersion, uint16(queueCount), uint16(queueSize)
+		header.magic.Store(logMagic)
+	}
+	if err := checkFormat(header.magic.Load(), header.version); err != nil {
+		return nil, err
+	}
+	log := &Log{header: header, queues: make([]Queue, queueCount), queueSize: queueSize}
+	if err := log.checkGeometry(uint64(header.queueCount), uint64(header.queueSize)); err != nil {
+		return nil, err
+	}
+	for index := range log.queues {
+		log.queues[index] = newQueue(bytes[GetBytes(index, queueSize):], queueSize)
+	}
+	return log, nil
+}
+
+func checkFormat(magic, version uint32) error {
+	if magic != logMagic || version != FormatVersion {
+		return fmt.Errorf("the in-flight log has magic %#x and version %d, expected %#x and %d", magic, version, logMagic, FormatVersion)
+	}
+	return nil
+}
+
+func (l *Log) checkGeometry(queueCount, queueSize uint64) error {
+	if queueCount != uint64(len(l.queues)) || queueSize != uint64(l.queueSize) {
+		return fmt.Errorf("the in-flight log has %d queues of size %d, expected %d of size %d", queueCount, queueSize, len(l.queues), l.queueSize)
+	}
+	return nil
+}
+
+// GetQueue returns the part of the log for one queue.
+func (l *Log) GetQueue(index int) *Queue { return &l.queues[index] }
+
+func (l *Log) hasFlag(flag uint32) bool { return l.header.flags.Load()&flag != 0 }
+
+// IsShared reports whether SetShared was ever called on this region.
+func (l *Log) IsShared() bool { return l.hasFlag(flagShared) }
+
+// SetShared records that the front end holds the region. It is local to the
+// host: Export and Import ignore it.
+func (l *Log) SetShared() { l.header.flags.Or(flagShared) }
+
+// IsAbandoned reports whether Abandon was called after the last Clear.
+func (l *Log) IsAbandoned() bool { return l.hasFlag(flagAbandoned) }
+
+// Abandon voids the contents of all queues with one store.
+func (l *Log) Abandon() { l.header.flags.Or(flagAbandoned) }
+
+// CheckComplete returns ErrIncompleteImport if the queues hold a partial import.
+func (l *Log) CheckComplete() error {
+	if l.hasFlag(flagImporting) && !l.IsAbandoned() {
+		return ErrIncompleteImport
+	}
+	return nil
+}
+
+// Clear makes every queue uninitialized. An interrupted Clear leaves the log abandoned.
+func (l *Log) Clear() {
+	l.Abandon()
+	for index := range l.queues {
+		testhook.ReachCrashPoint("inflight.clear")
+		l.queues[index].invalidate()
+	}
+	l.header.flags.And(flagShared)
+}
+
+// CountMarked returns the number of marked requests. Before Queue.Repair, that
+// includes a batch whose completion a crash interrupted.
+func (l *Log) CountMarked() int {
+	if l.IsAbandoned() {
+		return 0
+	}
+	markedCount := 0
+	for index := range l.queues {
+		markedCount += l.queues[index].CountMarked()
+	}
+	return markedCount
+}

@@ -1,0 +1,90 @@
+package vhostuser
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"drainless/internal/virtio/blk"
+)
+
+// acceptRetryInterval is the delay after accept failed for lack of descriptors.
+const acceptRetryInterval = 100 * time.Millisecond
+
+// Backend serves one block device to one front end at a time. A front end may
+// reconnect, and a disconnect suspends the device.
+type Backend struct {
+	device  *blk.Device
+	logFile *os.File
+	logger  *slog.Logger
+	closing context.Context
+	cancel  context.CancelFunc
+	// serving is held for the duration of Serve.
+	serving sync.Mutex
+}
+
+// NewBackend returns a back end for device. logFile is the file whose start is
+// mapped as the device's Config.Log, and stays open until Close has returned.
+// A nil logger selects slog.Default.
+func NewBackend(device *blk.Device, logFile *os.File, logger *slog.Logger) *Backend {
+	if logger == nil {
+		logger = slog.Default()
+	}
+	b := &Backend{device: device, logFile: logFile, logger: logger}
+	b.closing, b.cancel = context.WithCancel(context.Background())
+	return b
+}
+
+// Serve accepts front ends on a Unix stream listener, which it closes before it
+// returns. It returns nil after Close.
+func (b *Backend) Serve(listener net.Listener) error {
+	b.serving.Lock()
+	defer b.serving.Unlock()
+	defer listener.Close()
+	defer context.AfterFunc(b.closing, func() { _ = listener.Close() })()
+	for b.closing.Err() == nil {
+		accepted, err := listener.Accept()
+		switch {
+		case err == nil:
+			b.serveSocket(accepted)
+		case b.closing.Err() != nil:
+		case errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE):
+			b.logger.Warn("cannot accept a vhost-user front end", "error", err)
+			time.Sleep(acceptRetryInterval)
+		default:
+			return fmt.Errorf("accept of a vhost-user front end: %w", err)
+		}
+	}
+	return nil
+}
+
+func (b *Backend) serveSocket(accepted net.Conn) {
+	defer accepted.Close()
+	defer context.AfterFunc(b.closing, func() { _ = accepted.Close() })()
+	err := fmt.Errorf("network %q is not a Unix socket", accepted.LocalAddr().Network())
+	if socket, isUnix := accepted.(*net.UnixConn); isUnix {
+		err = serveConnection(b, socket)
+	}
+	isDisconnect := errors.Is(err, io.EOF) || errors.Is(err, unix.ECONNRESET) || errors.Is(err, unix.EPIPE)
+	if !isDisconnect && b.closing.Err() == nil {
+		b.logger.Error("closed the vhost-user connection", "error", err)
+	}
+}
+
+// Close disconnects the front end and waits for Serve. Afterwards the device is
+// suspended and guest memory is unmapped. It must not be called from a callback
+// of the device or of its storage.
+func (b *Backend) Close() error {
+	b.cancel()
+	b.serving.Lock()
+	defer b.serving.Unlock()
+	return nil
+}

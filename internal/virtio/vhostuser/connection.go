@@ -1,0 +1,213 @@
+package vhostuser
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+
+	"drainless/internal/virtio/blk"
+	"drainless/internal/virtio/guestmem"
+	"drainless/internal/virtio/virtqueue"
+)
+
+const (
+	offeredFeatures = blk.Features | featureLogAll | featureProtocolFeatures
+	// No stop drains. The last two bits say so to a front end that can ask.
+	offeredProtocolFeatures = requiredProtocolFeatures | protocolVringBaseInflight | protocolSkipDrain
+)
+
+// errStartRefused marks the one error that keeps the connection open. After a
+// reconnect QEMU offers used.idx as the base, which would hide a missing log.
+var errStartRefused = errors.New("the device did not start")
+
+// connection is the back end's state for one front end. One goroutine uses it.
+type connection struct {
+	*Backend
+	writer           messageWriter
+	features         uint64
+	protocolFeatures uint64
+	memory           *guestmem.Memory
+	dirtyLog         *guestmem.DirtyLog
+	rings            []ring
+	kicks            *kickPoller
+	calls            callTable
+	isRunning        bool
+	// hasNegotiated stays false if the front end has not noticed that it reconnected.
+	// QEMU before 9.1 notices no disconnect after one that found the device stopped.
+	hasNegotiated bool
+}
+
+// serveConnection handles requests until the first error, which it returns. It
+// answers all requests that arrived together with one write.
+func serveConnection(backend *Backend, socket *net.UnixConn) error {
+	queueCount := backend.device.GetQueueCount()
+	kicks, err := newKickPoller(queueCount, backend.device.KickAll)
+	if err != nil {
+		return err
+	}
+	c := &connection{Backend: backend, writer: messageWriter{socket: socket}, rings: make([]ring, queueCount), kicks: kicks}
+	c.calls.fds = slices.Repeat([]int{noFD}, queueCount)
+	defer c.releaseResources()
+	reader := newMessageReader(socket)
+	defer reader.closeUnclaimedFDs()
+	for {
+		request, err := reader.readMessage()
+		if err != nil {
+			return err
+		}
+		if err = c.answerRequest(&request); err != nil || !reader.hasMessage() {
+			if err = errors.Join(err, c.writer.flush()); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (c *connection) releaseResources() {
+	c.suspendDevice()
+	c.kicks.close()
+	closeFDs(c.calls.fds...)
+	c.unmapUnused(c.memory, c.dirtyLog)
+}
+
+func (c *connection) unmapUnused(memory *guestmem.Memory, dirtyLog *guestmem.DirtyLog) {
+	var err error
+	if memory != nil {
+		err = memory.Close()
+	}
+	if dirtyLog != nil {
+		err = errors.Join(err, dirtyLog.Close())
+	}
+	if err != nil {
+		c.logger.Error("cannot unmap guest memory", "error", err)
+	}
+}
+
+func (c *connection) answerRequest(request *message) error {
+	if request.flags&flagReply != 0 {
+		closeFDs(request.fds...)
+		return fmt.Errorf("%v has the reply flag", request.code)
+	}
+	reply := message{code: request.code, flags: flagReply}
+	err := c.handleRequest(request, &reply)
+	closeFDs(request.fds...)
+	switch hasReply := requestTypes[request.code].hasReply; {
+	case hasReply && (err == nil || errors.Is(err, errStartRefused)):
+		c.writer.addMessage(reply)
+	case !hasReply && request.flags&flagNeedReply != 0 && (c.protocolFeatures&protocolReplyAck != 0 || !c.hasNegotiated):
+		if reply.payload = encodeWords(0); err != nil {
+			reply.payload = encodeWords(1)
+		}
+		c.writer.addMessage(reply)
+	}
+	if errors.Is(err, errStartRefused) {
+		c.logger.Warn("refused to start the disk", "error", err)
+	} else if err != nil {
+		return fmt.Errorf("%v: %w", request.code, err)
+	}
+	return nil
+}
+
+// handleRequest fills in reply, if the request has one. A handler that keeps a
+// descriptor removes it from request.fds.
+func (c *connection) handleRequest(request, reply *message) error {
+	switch request.code {
+	case getFeatures:
+		reply.payload = encodeWords(offeredFeatures)
+	case getProtocolFeatures:
+		reply.payload = encodeWords(offeredProtocolFeatures)
+	case getQueueCount:
+		reply.payload = encodeWords(uint64(len(c.rings)))
+	case setFeatures:
+		return c.setFeatures(request.getUint64(0))
+	case setProtocolFeatures:
+		c.protocolFeatures, c.hasNegotiated = request.getUint64(0)&offeredProtocolFeatures, true
+	case setMemoryTable:
+		return c.setMemoryTable(request)
+	case setLogBase:
+		reply.payload = encodeWords(0)
+		return c.setLogBase(request)
+	case getConfig:
+		return c.getConfig(request, reply)
+	case getInflightFD:
+		return c.getInflightFD(request, reply)
+	case setInflightFD:
+		// The device always uses its own log. A region that QEMU copied from the
+		// source is ignored, because the handoff imports the same requests.
+		c.device.SetLogShared()
+	case setOwner, setLogFD, setConfig:
+		// No field of the configuration space is writable.
+	default:
+		return c.handleRingRequest(request, reply)
+	}
+	return nil
+}
+
+// setFeatures ignores unknown bits: QEMU passes on the transport's features too.
+func (c *connection) setFeatures(features uint64) error {
+	if features&virtqueue.FeaturePackedRing != 0 {
+		return fmt.Errorf("features %#x include packed rings, which were not offered", features)
+	}
+	if c.isRunning && (features^c.features)&virtqueue.FeatureEventIndex != 0 {
+		return fmt.Errorf("features %#x change event index on a running device", features)
+	}
+	c.features = features
+	return c.updateDevice()
+}
+
+func (c *connection) setMemoryTable(request *message) error {
+	regions, err := decodeMemoryTable(request)
+	if err != nil {
+		return err
+	}
+	memory, err := guestmem.Map(regions, request.fds)
+	if err != nil {
+		return err
+	}
+	defer c.unmapUnused(c.memory, nil)
+	c.memory = memory
+	return c.updateDevice()
+}
+
+func (c *connection) setLogBase(request *message) error {
+	dirtyLog, err := guestmem.MapDirtyLog(request.fds[0], request.getUint64(8), request.getUint64(0))
+	if err != nil {
+		return err
+	}
+	defer c.unmapUnused(nil, c.dirtyLog)
+	c.dirtyLog = dirtyLog
+	return c.updateDevice()
+}
+
+func (c *connection) getConfig(request, reply *message) error {
+	offset, length := uint64(request.getUint32(0)), uint64(request.getUint32(4))
+	if offset+length > maxConfigBytes {
+		return fmt.Errorf("offset %d and size %d exceed %d bytes", offset, length, maxConfigBytes)
+	}
+	var configSpace [maxConfigBytes]byte
+	copy(configSpace[:], c.device.GetConfigSpace().Encode())
+	reply.payload = slices.Concat(request.payload[:configHeaderBytes], configSpace[offset:offset+length])
+	return nil
+}
+
+// getInflightFD returns the device's log. A front end discards the region only
+// at a device reset, so a request from one that held it means a reset. "Held"
+// is recorded at SET_INFLIGHT_FD, not here: if this reply is lost in a crash,
+// the repeated request must not erase an imported log.
+func (c *connection) getInflightFD(request, reply *message) error {
+	geometry := request.getUint32(16)
+	queueCount, queueSize := uint16(geometry), uint16(geometry>>16)
+	maxQueueCount, maxQueueSize := c.device.GetQueueCount(), c.device.GetQueueSize()
+	if int(queueCount) > maxQueueCount || int(queueSize) > maxQueueSize {
+		return fmt.Errorf("%d queues of size %d exceed the disk's %d of size %d", queueCount, queueSize, maxQueueCount, maxQueueSize)
+	}
+	if c.device.IsLogShared() {
+		c.suspendDevice()
+		c.disableRings()
+		c.device.Reset()
+	}
+	reply.payload = encodeInflight(uint64(blk.GetLogBytes(maxQueueCount, maxQueueSize)), 0, queueCount, queueSize)
+	reply.fds = []int{int(c.logFile.Fd())}
+	return nil
+}

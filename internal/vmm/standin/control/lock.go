@@ -1,0 +1,42 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+
+	"drainless/internal/platform/filelock"
+)
+
+// The lock file identifies a guest process without a pid file, which could be
+// missing after an interrupted launch or name a reused pid. A guest holds a
+// POSIX lock on it for life, and the kernel reports the holder.
+//
+// The guest locks and then checks for revocation; a destroyer revokes and then
+// looks for the holder. Whatever the interleaving, either the destroyer finds
+// the guest or the guest exits before it does anything.
+
+// AcquireLock makes the calling process the guest of the lock file.
+func AcquireLock(descriptor int) error {
+	if err := filelock.Acquire(descriptor); err != nil {
+		return fmt.Errorf("lock descriptor %d: %w", descriptor, err)
+	}
+	var status unix.Stat_t
+	if err := unix.Fstat(descriptor, &status); err != nil {
+		return fmt.Errorf("stat the lock file: %w", err)
+	}
+	if status.Size != 0 || status.Nlink == 0 {
+		return errors.New("the guest was destroyed while it was starting")
+	}
+	return nil
+}
+
+// RevokeLock makes every later AcquireLock fail. It allocates no storage, so it
+// succeeds on a full file system.
+func RevokeLock(descriptor int) error {
+	if err := unix.Ftruncate(descriptor, 1); err != nil {
+		return fmt.Errorf("revoke the guest's lock file: %w", err)
+	}
+	return nil
+}
