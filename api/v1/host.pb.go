@@ -4,9 +4,7 @@
 // 	protoc        (unknown)
 // source: api/v1/host.proto
 
-// The protocol between a host agent and a controller. Reports describe state,
-// not events, and every command is idempotent, so after a reconnect the
-// controller sends again whatever the host's Hello does not show as done.
+// The operator API's messages about hosts.
 
 package apiv1
 
@@ -25,98 +23,51 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type CopyState int32
-
-const (
-	// The host has no copy of the VM.
-	CopyState_COPY_STATE_UNSPECIFIED CopyState = 0
-	// A cold start is in progress.
-	CopyState_COPY_STATE_STARTING CopyState = 1
-	// This host has the right to run the VM.
-	CopyState_COPY_STATE_RUNNING CopyState = 2
-	// Source: paused, and the right to run was offered to the destination.
-	CopyState_COPY_STATE_RELEASED CopyState = 3
-	// Destination: receiving memory.
-	CopyState_COPY_STATE_INCOMING CopyState = 4
-	// Destination: has the complete state and waits for Commit.
-	CopyState_COPY_STATE_LOADED CopyState = 5
-)
-
-// Enum value maps for CopyState.
-var (
-	CopyState_name = map[int32]string{
-		0: "COPY_STATE_UNSPECIFIED",
-		1: "COPY_STATE_STARTING",
-		2: "COPY_STATE_RUNNING",
-		3: "COPY_STATE_RELEASED",
-		4: "COPY_STATE_INCOMING",
-		5: "COPY_STATE_LOADED",
-	}
-	CopyState_value = map[string]int32{
-		"COPY_STATE_UNSPECIFIED": 0,
-		"COPY_STATE_STARTING":    1,
-		"COPY_STATE_RUNNING":     2,
-		"COPY_STATE_RELEASED":    3,
-		"COPY_STATE_INCOMING":    4,
-		"COPY_STATE_LOADED":      5,
-	}
-)
-
-func (x CopyState) Enum() *CopyState {
-	p := new(CopyState)
-	*p = x
-	return p
-}
-
-func (x CopyState) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (CopyState) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_host_proto_enumTypes[0].Descriptor()
-}
-
-func (CopyState) Type() protoreflect.EnumType {
-	return &file_api_v1_host_proto_enumTypes[0]
-}
-
-func (x CopyState) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use CopyState.Descriptor instead.
-func (CopyState) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_host_proto_rawDescGZIP(), []int{0}
-}
-
-type HostMessage struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Types that are valid to be assigned to Body:
-	//
-	//	*HostMessage_Hello
-	//	*HostMessage_Heartbeat
-	//	*HostMessage_Copy
-	//	*HostMessage_Result
-	//	*HostMessage_Reply
-	Body          isHostMessage_Body `protobuf_oneof:"body"`
+type Host struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	IsConnected     bool                   `protobuf:"varint,2,opt,name=is_connected,json=isConnected,proto3" json:"is_connected,omitempty"`
+	IsCordoned      bool                   `protobuf:"varint,3,opt,name=is_cordoned,json=isCordoned,proto3" json:"is_cordoned,omitempty"`
+	IsConfirmedDown bool                   `protobuf:"varint,4,opt,name=is_confirmed_down,json=isConfirmedDown,proto3" json:"is_confirmed_down,omitempty"`
+	// The host is cordoned, has no copy and no open or unresolved handoff, no
+	// live peer depends on it, and its former VMs hold their disks elsewhere.
+	IsSafeToReboot bool `protobuf:"varint,5,opt,name=is_safe_to_reboot,json=isSafeToReboot,proto3" json:"is_safe_to_reboot,omitempty"`
+	// Why is_safe_to_reboot is false.
+	UnsafeReason   string            `protobuf:"bytes,6,opt,name=unsafe_reason,json=unsafeReason,proto3" json:"unsafe_reason,omitempty"`
+	BootId         uint64            `protobuf:"fixed64,7,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	HandoffAddress string            `protobuf:"bytes,8,opt,name=handoff_address,json=handoffAddress,proto3" json:"handoff_address,omitempty"`
+	FailureDomain  string            `protobuf:"bytes,9,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
+	Labels         map[string]string `protobuf:"bytes,10,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	MemoryBytes    uint64            `protobuf:"varint,11,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	CpuCount       uint32            `protobuf:"varint,12,opt,name=cpu_count,json=cpuCount,proto3" json:"cpu_count,omitempty"`
+	// The next three include starting and incoming VMs.
+	UsedMemoryBytes uint64 `protobuf:"varint,13,opt,name=used_memory_bytes,json=usedMemoryBytes,proto3" json:"used_memory_bytes,omitempty"`
+	UsedVcpuCount   uint32 `protobuf:"varint,14,opt,name=used_vcpu_count,json=usedVcpuCount,proto3" json:"used_vcpu_count,omitempty"`
+	VmCount         uint32 `protobuf:"varint,15,opt,name=vm_count,json=vmCount,proto3" json:"vm_count,omitempty"`
+	IncomingCount   uint32 `protobuf:"varint,16,opt,name=incoming_count,json=incomingCount,proto3" json:"incoming_count,omitempty"`
+	OutgoingCount   uint32 `protobuf:"varint,17,opt,name=outgoing_count,json=outgoingCount,proto3" json:"outgoing_count,omitempty"`
+	// The drain or the wave in which the host remains, or zero.
+	DrainId uint64 `protobuf:"fixed64,18,opt,name=drain_id,json=drainId,proto3" json:"drain_id,omitempty"`
+	// The controller at which its stream ends.
+	Controller    string `protobuf:"bytes,19,opt,name=controller,proto3" json:"controller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *HostMessage) Reset() {
-	*x = HostMessage{}
+func (x *Host) Reset() {
+	*x = Host{}
 	mi := &file_api_v1_host_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *HostMessage) String() string {
+func (x *Host) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*HostMessage) ProtoMessage() {}
+func (*Host) ProtoMessage() {}
 
-func (x *HostMessage) ProtoReflect() protoreflect.Message {
+func (x *Host) ProtoReflect() protoreflect.Message {
 	mi := &file_api_v1_host_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -128,220 +79,243 @@ func (x *HostMessage) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use HostMessage.ProtoReflect.Descriptor instead.
-func (*HostMessage) Descriptor() ([]byte, []int) {
+// Deprecated: Use Host.ProtoReflect.Descriptor instead.
+func (*Host) Descriptor() ([]byte, []int) {
 	return file_api_v1_host_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *HostMessage) GetBody() isHostMessage_Body {
+func (x *Host) GetName() string {
 	if x != nil {
-		return x.Body
+		return x.Name
 	}
-	return nil
+	return ""
 }
 
-func (x *HostMessage) GetHello() *HostHello {
+func (x *Host) GetIsConnected() bool {
 	if x != nil {
-		if x, ok := x.Body.(*HostMessage_Hello); ok {
-			return x.Hello
-		}
+		return x.IsConnected
 	}
-	return nil
+	return false
 }
 
-func (x *HostMessage) GetHeartbeat() *HostHeartbeat {
+func (x *Host) GetIsCordoned() bool {
 	if x != nil {
-		if x, ok := x.Body.(*HostMessage_Heartbeat); ok {
-			return x.Heartbeat
-		}
+		return x.IsCordoned
 	}
-	return nil
+	return false
 }
 
-func (x *HostMessage) GetCopy() *CopyReport {
+func (x *Host) GetIsConfirmedDown() bool {
 	if x != nil {
-		if x, ok := x.Body.(*HostMessage_Copy); ok {
-			return x.Copy
-		}
+		return x.IsConfirmedDown
 	}
-	return nil
+	return false
 }
 
-func (x *HostMessage) GetResult() *AttemptResult {
+func (x *Host) GetIsSafeToReboot() bool {
 	if x != nil {
-		if x, ok := x.Body.(*HostMessage_Result); ok {
-			return x.Result
-		}
+		return x.IsSafeToReboot
 	}
-	return nil
+	return false
 }
 
-func (x *HostMessage) GetReply() *CommandReply {
+func (x *Host) GetUnsafeReason() string {
 	if x != nil {
-		if x, ok := x.Body.(*HostMessage_Reply); ok {
-			return x.Reply
-		}
+		return x.UnsafeReason
 	}
-	return nil
+	return ""
 }
 
-type isHostMessage_Body interface {
-	isHostMessage_Body()
-}
-
-type HostMessage_Hello struct {
-	Hello *HostHello `protobuf:"bytes,1,opt,name=hello,proto3,oneof"`
-}
-
-type HostMessage_Heartbeat struct {
-	Heartbeat *HostHeartbeat `protobuf:"bytes,2,opt,name=heartbeat,proto3,oneof"`
-}
-
-type HostMessage_Copy struct {
-	Copy *CopyReport `protobuf:"bytes,3,opt,name=copy,proto3,oneof"`
-}
-
-type HostMessage_Result struct {
-	// Repeated in each Hello until AcknowledgeResult.
-	Result *AttemptResult `protobuf:"bytes,4,opt,name=result,proto3,oneof"`
-}
-
-type HostMessage_Reply struct {
-	Reply *CommandReply `protobuf:"bytes,5,opt,name=reply,proto3,oneof"`
-}
-
-func (*HostMessage_Hello) isHostMessage_Body() {}
-
-func (*HostMessage_Heartbeat) isHostMessage_Body() {}
-
-func (*HostMessage_Copy) isHostMessage_Body() {}
-
-func (*HostMessage_Result) isHostMessage_Body() {}
-
-func (*HostMessage_Reply) isHostMessage_Body() {}
-
-type HostHello struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Changes when the host loses its runtime directory, and so its guests.
-	BootId         uint64            `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	HandoffAddress string            `protobuf:"bytes,2,opt,name=handoff_address,json=handoffAddress,proto3" json:"handoff_address,omitempty"`
-	MemoryBytes    uint64            `protobuf:"varint,3,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
-	CpuCount       uint32            `protobuf:"varint,4,opt,name=cpu_count,json=cpuCount,proto3" json:"cpu_count,omitempty"`
-	FailureDomain  string            `protobuf:"bytes,5,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
-	Labels         map[string]string `protobuf:"bytes,6,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// Every VM for which the host has a copy or an unacknowledged peer.
-	Copies        []*CopyReport    `protobuf:"bytes,7,rep,name=copies,proto3" json:"copies,omitempty"`
-	Results       []*AttemptResult `protobuf:"bytes,8,rep,name=results,proto3" json:"results,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HostHello) Reset() {
-	*x = HostHello{}
-	mi := &file_api_v1_host_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HostHello) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HostHello) ProtoMessage() {}
-
-func (x *HostHello) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_host_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HostHello.ProtoReflect.Descriptor instead.
-func (*HostHello) Descriptor() ([]byte, []int) {
-	return file_api_v1_host_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *HostHello) GetBootId() uint64 {
+func (x *Host) GetBootId() uint64 {
 	if x != nil {
 		return x.BootId
 	}
 	return 0
 }
 
-func (x *HostHello) GetHandoffAddress() string {
+func (x *Host) GetHandoffAddress() string {
 	if x != nil {
 		return x.HandoffAddress
 	}
 	return ""
 }
 
-func (x *HostHello) GetMemoryBytes() uint64 {
-	if x != nil {
-		return x.MemoryBytes
-	}
-	return 0
-}
-
-func (x *HostHello) GetCpuCount() uint32 {
-	if x != nil {
-		return x.CpuCount
-	}
-	return 0
-}
-
-func (x *HostHello) GetFailureDomain() string {
+func (x *Host) GetFailureDomain() string {
 	if x != nil {
 		return x.FailureDomain
 	}
 	return ""
 }
 
-func (x *HostHello) GetLabels() map[string]string {
+func (x *Host) GetLabels() map[string]string {
 	if x != nil {
 		return x.Labels
 	}
 	return nil
 }
 
-func (x *HostHello) GetCopies() []*CopyReport {
+func (x *Host) GetMemoryBytes() uint64 {
 	if x != nil {
-		return x.Copies
+		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *Host) GetCpuCount() uint32 {
+	if x != nil {
+		return x.CpuCount
+	}
+	return 0
+}
+
+func (x *Host) GetUsedMemoryBytes() uint64 {
+	if x != nil {
+		return x.UsedMemoryBytes
+	}
+	return 0
+}
+
+func (x *Host) GetUsedVcpuCount() uint32 {
+	if x != nil {
+		return x.UsedVcpuCount
+	}
+	return 0
+}
+
+func (x *Host) GetVmCount() uint32 {
+	if x != nil {
+		return x.VmCount
+	}
+	return 0
+}
+
+func (x *Host) GetIncomingCount() uint32 {
+	if x != nil {
+		return x.IncomingCount
+	}
+	return 0
+}
+
+func (x *Host) GetOutgoingCount() uint32 {
+	if x != nil {
+		return x.OutgoingCount
+	}
+	return 0
+}
+
+func (x *Host) GetDrainId() uint64 {
+	if x != nil {
+		return x.DrainId
+	}
+	return 0
+}
+
+func (x *Host) GetController() string {
+	if x != nil {
+		return x.Controller
+	}
+	return ""
+}
+
+type ListHostsRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Page       *Page                  `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	NamePrefix string                 `protobuf:"bytes,2,opt,name=name_prefix,json=namePrefix,proto3" json:"name_prefix,omitempty"`
+	// Hosts that have all of these labels.
+	Labels           map[string]string `protobuf:"bytes,3,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	OnlyCordoned     bool              `protobuf:"varint,4,opt,name=only_cordoned,json=onlyCordoned,proto3" json:"only_cordoned,omitempty"`
+	OnlyDisconnected bool              `protobuf:"varint,5,opt,name=only_disconnected,json=onlyDisconnected,proto3" json:"only_disconnected,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ListHostsRequest) Reset() {
+	*x = ListHostsRequest{}
+	mi := &file_api_v1_host_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHostsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHostsRequest) ProtoMessage() {}
+
+func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_host_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
+func (*ListHostsRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_host_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ListHostsRequest) GetPage() *Page {
+	if x != nil {
+		return x.Page
 	}
 	return nil
 }
 
-func (x *HostHello) GetResults() []*AttemptResult {
+func (x *ListHostsRequest) GetNamePrefix() string {
 	if x != nil {
-		return x.Results
+		return x.NamePrefix
+	}
+	return ""
+}
+
+func (x *ListHostsRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
 	}
 	return nil
 }
 
-type HostHeartbeat struct {
+func (x *ListHostsRequest) GetOnlyCordoned() bool {
+	if x != nil {
+		return x.OnlyCordoned
+	}
+	return false
+}
+
+func (x *ListHostsRequest) GetOnlyDisconnected() bool {
+	if x != nil {
+		return x.OnlyDisconnected
+	}
+	return false
+}
+
+type ListHostsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hosts         []*Host                `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *HostHeartbeat) Reset() {
-	*x = HostHeartbeat{}
+func (x *ListHostsResponse) Reset() {
+	*x = ListHostsResponse{}
 	mi := &file_api_v1_host_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *HostHeartbeat) String() string {
+func (x *ListHostsResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*HostHeartbeat) ProtoMessage() {}
+func (*ListHostsResponse) ProtoMessage() {}
 
-func (x *HostHeartbeat) ProtoReflect() protoreflect.Message {
+func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_api_v1_host_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -353,58 +327,46 @@ func (x *HostHeartbeat) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use HostHeartbeat.ProtoReflect.Descriptor instead.
-func (*HostHeartbeat) Descriptor() ([]byte, []int) {
+// Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
+func (*ListHostsResponse) Descriptor() ([]byte, []int) {
 	return file_api_v1_host_proto_rawDescGZIP(), []int{2}
 }
 
-// CopyReport is everything that a host knows about one VM. It replaces the
-// previous report, and is sent whenever it changes.
-type CopyReport struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	VmId  uint64                 `protobuf:"fixed64,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
-	State CopyState              `protobuf:"varint,2,opt,name=state,proto3,enum=drainless.v1.CopyState" json:"state,omitempty"`
-	// The grant of the copy or, without a copy, of the last one.
-	GrantNumber uint32 `protobuf:"varint,3,opt,name=grant_number,json=grantNumber,proto3" json:"grant_number,omitempty"`
-	// The attempt or cold start that created that copy.
-	AttemptId uint64 `protobuf:"fixed64,4,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
-	// Every disk has been held under grant_number.
-	IsHeld bool `protobuf:"varint,5,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
-	// From the first step of an incoming guest until is_held.
-	HoldNs int64 `protobuf:"varint,6,opt,name=hold_ns,json=holdNs,proto3" json:"hold_ns,omitempty"`
-	// The open attempt of which this host is the source.
-	OutgoingAttemptId uint64       `protobuf:"fixed64,7,opt,name=outgoing_attempt_id,json=outgoingAttemptId,proto3" json:"outgoing_attempt_id,omitempty"`
-	OutgoingPhase     HandoffPhase `protobuf:"varint,8,opt,name=outgoing_phase,json=outgoingPhase,proto3,enum=drainless.v1.HandoffPhase" json:"outgoing_phase,omitempty"`
-	OutgoingSentBytes uint64       `protobuf:"varint,9,opt,name=outgoing_sent_bytes,json=outgoingSentBytes,proto3" json:"outgoing_sent_bytes,omitempty"`
-	// Why the guest is paused, or why the last copy ended.
-	Reason string `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
-	// Without a copy: the last one had the right to run and ended here, instead
-	// of moving to another host.
-	HasEndedHere bool `protobuf:"varint,11,opt,name=has_ended_here,json=hasEndedHere,proto3" json:"has_ended_here,omitempty"`
-	// Hosts that have yet to acknowledge an outcome. They may depend on it, so
-	// this host is not safe to reboot unless they are confirmed down.
-	UnacknowledgedPeers []string `protobuf:"bytes,12,rep,name=unacknowledged_peers,json=unacknowledgedPeers,proto3" json:"unacknowledged_peers,omitempty"`
-	// In the first report with has_ended_here: the store client's final state of
-	// each disk, in the order of the spec.
-	StoreStates   [][]byte `protobuf:"bytes,13,rep,name=store_states,json=storeStates,proto3" json:"store_states,omitempty"`
+func (x *ListHostsResponse) GetHosts() []*Host {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *ListHostsResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+type GetHostRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *CopyReport) Reset() {
-	*x = CopyReport{}
+func (x *GetHostRequest) Reset() {
+	*x = GetHostRequest{}
 	mi := &file_api_v1_host_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *CopyReport) String() string {
+func (x *GetHostRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*CopyReport) ProtoMessage() {}
+func (*GetHostRequest) ProtoMessage() {}
 
-func (x *CopyReport) ProtoReflect() protoreflect.Message {
+func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_api_v1_host_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -416,137 +378,40 @@ func (x *CopyReport) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use CopyReport.ProtoReflect.Descriptor instead.
-func (*CopyReport) Descriptor() ([]byte, []int) {
+// Deprecated: Use GetHostRequest.ProtoReflect.Descriptor instead.
+func (*GetHostRequest) Descriptor() ([]byte, []int) {
 	return file_api_v1_host_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *CopyReport) GetVmId() uint64 {
+func (x *GetHostRequest) GetName() string {
 	if x != nil {
-		return x.VmId
-	}
-	return 0
-}
-
-func (x *CopyReport) GetState() CopyState {
-	if x != nil {
-		return x.State
-	}
-	return CopyState_COPY_STATE_UNSPECIFIED
-}
-
-func (x *CopyReport) GetGrantNumber() uint32 {
-	if x != nil {
-		return x.GrantNumber
-	}
-	return 0
-}
-
-func (x *CopyReport) GetAttemptId() uint64 {
-	if x != nil {
-		return x.AttemptId
-	}
-	return 0
-}
-
-func (x *CopyReport) GetIsHeld() bool {
-	if x != nil {
-		return x.IsHeld
-	}
-	return false
-}
-
-func (x *CopyReport) GetHoldNs() int64 {
-	if x != nil {
-		return x.HoldNs
-	}
-	return 0
-}
-
-func (x *CopyReport) GetOutgoingAttemptId() uint64 {
-	if x != nil {
-		return x.OutgoingAttemptId
-	}
-	return 0
-}
-
-func (x *CopyReport) GetOutgoingPhase() HandoffPhase {
-	if x != nil {
-		return x.OutgoingPhase
-	}
-	return HandoffPhase_HANDOFF_PHASE_UNSPECIFIED
-}
-
-func (x *CopyReport) GetOutgoingSentBytes() uint64 {
-	if x != nil {
-		return x.OutgoingSentBytes
-	}
-	return 0
-}
-
-func (x *CopyReport) GetReason() string {
-	if x != nil {
-		return x.Reason
+		return x.Name
 	}
 	return ""
 }
 
-func (x *CopyReport) GetHasEndedHere() bool {
-	if x != nil {
-		return x.HasEndedHere
-	}
-	return false
-}
-
-func (x *CopyReport) GetUnacknowledgedPeers() []string {
-	if x != nil {
-		return x.UnacknowledgedPeers
-	}
-	return nil
-}
-
-func (x *CopyReport) GetStoreStates() [][]byte {
-	if x != nil {
-		return x.StoreStates
-	}
-	return nil
-}
-
-type HostCommand struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Not zero if the controller expects a CommandReply.
-	CommandId uint64 `protobuf:"varint,1,opt,name=command_id,json=commandId,proto3" json:"command_id,omitempty"`
-	// Types that are valid to be assigned to Body:
-	//
-	//	*HostCommand_Start
-	//	*HostCommand_Stop
-	//	*HostCommand_Revoke
-	//	*HostCommand_Migrate
-	//	*HostCommand_Cancel
-	//	*HostCommand_ReleaseBarrier
-	//	*HostCommand_Acknowledge
-	//	*HostCommand_UpdateSegments
-	//	*HostCommand_ControlGuest
-	//	*HostCommand_Describe
-	Body          isHostCommand_Body `protobuf_oneof:"body"`
+type CordonHostsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Names         []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *HostCommand) Reset() {
-	*x = HostCommand{}
+func (x *CordonHostsRequest) Reset() {
+	*x = CordonHostsRequest{}
 	mi := &file_api_v1_host_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *HostCommand) String() string {
+func (x *CordonHostsRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*HostCommand) ProtoMessage() {}
+func (*CordonHostsRequest) ProtoMessage() {}
 
-func (x *HostCommand) ProtoReflect() protoreflect.Message {
+func (x *CordonHostsRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_api_v1_host_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -558,208 +423,45 @@ func (x *HostCommand) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use HostCommand.ProtoReflect.Descriptor instead.
-func (*HostCommand) Descriptor() ([]byte, []int) {
+// Deprecated: Use CordonHostsRequest.ProtoReflect.Descriptor instead.
+func (*CordonHostsRequest) Descriptor() ([]byte, []int) {
 	return file_api_v1_host_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *HostCommand) GetCommandId() uint64 {
+func (x *CordonHostsRequest) GetRequestId() uint64 {
 	if x != nil {
-		return x.CommandId
+		return x.RequestId
 	}
 	return 0
 }
 
-func (x *HostCommand) GetBody() isHostCommand_Body {
+func (x *CordonHostsRequest) GetNames() []string {
 	if x != nil {
-		return x.Body
+		return x.Names
 	}
 	return nil
 }
 
-func (x *HostCommand) GetStart() *StartCopy {
-	if x != nil {
-		if x, ok := x.Body.(*HostCommand_Start); ok {
-			return x.Start
-		}
-	}
-	return nil
-}
-
-func (x *HostCommand) GetStop() *StopCopy {
-	if x != nil {
-		if x, ok := x.Body.(*HostCommand_Stop); ok {
-			return x.Stop
-		}
-	}
-	return nil
-}
-
-func (x *HostCommand) GetRevoke() *RevokeGrants {
-	if x != nil {
-		if x, ok := x.Body.(*HostCommand_Revoke); ok {
-			return x.Revoke
-		}
-	}
-	return nil
-}
-
-func (x *HostCommand) GetMigrate() *StartAttempt {
-	if x != nil {
-		if x, ok := x.Body.(*HostCommand_Migrate); ok {
-			return x.Migrate
-		}
-	}
-	return nil
-}
-
-func (x *HostCommand) GetCancel() *CancelAttempt {
-	if x != nil {
-		if x, ok := x.Body.(*HostCommand_Cancel); ok {
-			return x.Cancel
-		}
-	}
-	return nil
-}
-
-func (x *HostCommand) GetReleaseBarrier() *ReleaseBarrier {
-	if x != nil {
-		if x, ok := x.Body.(*HostCommand_ReleaseBarrier); ok {
-			return x.ReleaseBarrier
-		}
-	}
-	return nil
-}
-
-func (x *HostCommand) GetAcknowledge() *AcknowledgeResult {
-	if x != nil {
-		if x, ok := x.Body.(*HostCommand_Acknowledge); ok {
-			return x.Acknowledge
-		}
-	}
-	return nil
-}
-
-func (x *HostCommand) GetUpdateSegments() *UpdateSegments {
-	if x != nil {
-		if x, ok := x.Body.(*HostCommand_UpdateSegments); ok {
-			return x.UpdateSegments
-		}
-	}
-	return nil
-}
-
-func (x *HostCommand) GetControlGuest() *ControlCopy {
-	if x != nil {
-		if x, ok := x.Body.(*HostCommand_ControlGuest); ok {
-			return x.ControlGuest
-		}
-	}
-	return nil
-}
-
-func (x *HostCommand) GetDescribe() *DescribeCopy {
-	if x != nil {
-		if x, ok := x.Body.(*HostCommand_Describe); ok {
-			return x.Describe
-		}
-	}
-	return nil
-}
-
-type isHostCommand_Body interface {
-	isHostCommand_Body()
-}
-
-type HostCommand_Start struct {
-	Start *StartCopy `protobuf:"bytes,2,opt,name=start,proto3,oneof"`
-}
-
-type HostCommand_Stop struct {
-	Stop *StopCopy `protobuf:"bytes,3,opt,name=stop,proto3,oneof"`
-}
-
-type HostCommand_Revoke struct {
-	Revoke *RevokeGrants `protobuf:"bytes,4,opt,name=revoke,proto3,oneof"`
-}
-
-type HostCommand_Migrate struct {
-	Migrate *StartAttempt `protobuf:"bytes,5,opt,name=migrate,proto3,oneof"`
-}
-
-type HostCommand_Cancel struct {
-	Cancel *CancelAttempt `protobuf:"bytes,6,opt,name=cancel,proto3,oneof"`
-}
-
-type HostCommand_ReleaseBarrier struct {
-	ReleaseBarrier *ReleaseBarrier `protobuf:"bytes,7,opt,name=release_barrier,json=releaseBarrier,proto3,oneof"`
-}
-
-type HostCommand_Acknowledge struct {
-	Acknowledge *AcknowledgeResult `protobuf:"bytes,8,opt,name=acknowledge,proto3,oneof"`
-}
-
-type HostCommand_UpdateSegments struct {
-	UpdateSegments *UpdateSegments `protobuf:"bytes,9,opt,name=update_segments,json=updateSegments,proto3,oneof"`
-}
-
-type HostCommand_ControlGuest struct {
-	ControlGuest *ControlCopy `protobuf:"bytes,10,opt,name=control_guest,json=controlGuest,proto3,oneof"`
-}
-
-type HostCommand_Describe struct {
-	Describe *DescribeCopy `protobuf:"bytes,11,opt,name=describe,proto3,oneof"`
-}
-
-func (*HostCommand_Start) isHostCommand_Body() {}
-
-func (*HostCommand_Stop) isHostCommand_Body() {}
-
-func (*HostCommand_Revoke) isHostCommand_Body() {}
-
-func (*HostCommand_Migrate) isHostCommand_Body() {}
-
-func (*HostCommand_Cancel) isHostCommand_Body() {}
-
-func (*HostCommand_ReleaseBarrier) isHostCommand_Body() {}
-
-func (*HostCommand_Acknowledge) isHostCommand_Body() {}
-
-func (*HostCommand_UpdateSegments) isHostCommand_Body() {}
-
-func (*HostCommand_ControlGuest) isHostCommand_Body() {}
-
-func (*HostCommand_Describe) isHostCommand_Body() {}
-
-// Assignment is what one boot of one host needs to hold one copy of a VM.
-type Assignment struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Spec  *VmSpec                `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
-	// Random. Names the handoff attempt or the cold start.
-	AttemptId uint64 `protobuf:"fixed64,2,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
-	// The same for all disks of the VM.
-	GrantNumber uint32 `protobuf:"varint,3,opt,name=grant_number,json=grantNumber,proto3" json:"grant_number,omitempty"`
-	BootId      uint64 `protobuf:"fixed64,4,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	// In the order of spec.disks.
-	Disks         []*DiskAssignment `protobuf:"bytes,5,rep,name=disks,proto3" json:"disks,omitempty"`
+type CordonHostsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Assignment) Reset() {
-	*x = Assignment{}
+func (x *CordonHostsResponse) Reset() {
+	*x = CordonHostsResponse{}
 	mi := &file_api_v1_host_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Assignment) String() string {
+func (x *CordonHostsResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Assignment) ProtoMessage() {}
+func (*CordonHostsResponse) ProtoMessage() {}
 
-func (x *Assignment) ProtoReflect() protoreflect.Message {
+func (x *CordonHostsResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_api_v1_host_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -771,73 +473,33 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
-func (*Assignment) Descriptor() ([]byte, []int) {
+// Deprecated: Use CordonHostsResponse.ProtoReflect.Descriptor instead.
+func (*CordonHostsResponse) Descriptor() ([]byte, []int) {
 	return file_api_v1_host_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Assignment) GetSpec() *VmSpec {
-	if x != nil {
-		return x.Spec
-	}
-	return nil
+type UncordonHostsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Names         []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Assignment) GetAttemptId() uint64 {
-	if x != nil {
-		return x.AttemptId
-	}
-	return 0
-}
-
-func (x *Assignment) GetGrantNumber() uint32 {
-	if x != nil {
-		return x.GrantNumber
-	}
-	return 0
-}
-
-func (x *Assignment) GetBootId() uint64 {
-	if x != nil {
-		return x.BootId
-	}
-	return 0
-}
-
-func (x *Assignment) GetDisks() []*DiskAssignment {
-	if x != nil {
-		return x.Disks
-	}
-	return nil
-}
-
-type DiskAssignment struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// A signed vdisk.Grant.
-	Grant []byte `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
-	// Signed vdisk.SegmentConfig tokens, by segment index.
-	Segments [][]byte `protobuf:"bytes,2,rep,name=segments,proto3" json:"segments,omitempty"`
-	// In a cold start: the store client's final state under an earlier grant, if
-	// there is one. Its positions reveal a store node that was rolled back since.
-	PreviousStoreState []byte `protobuf:"bytes,3,opt,name=previous_store_state,json=previousStoreState,proto3" json:"previous_store_state,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
-}
-
-func (x *DiskAssignment) Reset() {
-	*x = DiskAssignment{}
+func (x *UncordonHostsRequest) Reset() {
+	*x = UncordonHostsRequest{}
 	mi := &file_api_v1_host_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *DiskAssignment) String() string {
+func (x *UncordonHostsRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*DiskAssignment) ProtoMessage() {}
+func (*UncordonHostsRequest) ProtoMessage() {}
 
-func (x *DiskAssignment) ProtoReflect() protoreflect.Message {
+func (x *UncordonHostsRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_api_v1_host_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -849,57 +511,45 @@ func (x *DiskAssignment) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use DiskAssignment.ProtoReflect.Descriptor instead.
-func (*DiskAssignment) Descriptor() ([]byte, []int) {
+// Deprecated: Use UncordonHostsRequest.ProtoReflect.Descriptor instead.
+func (*UncordonHostsRequest) Descriptor() ([]byte, []int) {
 	return file_api_v1_host_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *DiskAssignment) GetGrant() []byte {
+func (x *UncordonHostsRequest) GetRequestId() uint64 {
 	if x != nil {
-		return x.Grant
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *UncordonHostsRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
 	}
 	return nil
 }
 
-func (x *DiskAssignment) GetSegments() [][]byte {
-	if x != nil {
-		return x.Segments
-	}
-	return nil
-}
-
-func (x *DiskAssignment) GetPreviousStoreState() []byte {
-	if x != nil {
-		return x.PreviousStoreState
-	}
-	return nil
-}
-
-// StartCopy is a cold start. The reply comes when the guest runs, or when the
-// start has failed. The same assignment may be sent again with more cleared_hosts.
-type StartCopy struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Assignment *Assignment            `protobuf:"bytes,1,opt,name=assignment,proto3" json:"assignment,omitempty"`
-	// Hosts that gave a binding answer for this grant number or are confirmed down.
-	ClearedHosts  []string `protobuf:"bytes,2,rep,name=cleared_hosts,json=clearedHosts,proto3" json:"cleared_hosts,omitempty"`
+type UncordonHostsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *StartCopy) Reset() {
-	*x = StartCopy{}
+func (x *UncordonHostsResponse) Reset() {
+	*x = UncordonHostsResponse{}
 	mi := &file_api_v1_host_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *StartCopy) String() string {
+func (x *UncordonHostsResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*StartCopy) ProtoMessage() {}
+func (*UncordonHostsResponse) ProtoMessage() {}
 
-func (x *StartCopy) ProtoReflect() protoreflect.Message {
+func (x *UncordonHostsResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_api_v1_host_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -911,51 +561,34 @@ func (x *StartCopy) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use StartCopy.ProtoReflect.Descriptor instead.
-func (*StartCopy) Descriptor() ([]byte, []int) {
+// Deprecated: Use UncordonHostsResponse.ProtoReflect.Descriptor instead.
+func (*UncordonHostsResponse) Descriptor() ([]byte, []int) {
 	return file_api_v1_host_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *StartCopy) GetAssignment() *Assignment {
-	if x != nil {
-		return x.Assignment
-	}
-	return nil
-}
-
-func (x *StartCopy) GetClearedHosts() []string {
-	if x != nil {
-		return x.ClearedHosts
-	}
-	return nil
-}
-
-// StopCopy powers off the running copy, if its grant is at most grant_number.
-// It fails while the copy is released.
-type StopCopy struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	VmId        uint64                 `protobuf:"fixed64,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
-	GrantNumber uint32                 `protobuf:"varint,2,opt,name=grant_number,json=grantNumber,proto3" json:"grant_number,omitempty"`
-	// Kill the VMM without waiting for the guest.
-	Force         bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
+type ConfirmHostDownRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The host must be disconnected. The confirmation lasts until it reconnects.
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *StopCopy) Reset() {
-	*x = StopCopy{}
+func (x *ConfirmHostDownRequest) Reset() {
+	*x = ConfirmHostDownRequest{}
 	mi := &file_api_v1_host_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *StopCopy) String() string {
+func (x *ConfirmHostDownRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*StopCopy) ProtoMessage() {}
+func (*ConfirmHostDownRequest) ProtoMessage() {}
 
-func (x *StopCopy) ProtoReflect() protoreflect.Message {
+func (x *ConfirmHostDownRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_api_v1_host_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -967,59 +600,48 @@ func (x *StopCopy) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use StopCopy.ProtoReflect.Descriptor instead.
-func (*StopCopy) Descriptor() ([]byte, []int) {
+// Deprecated: Use ConfirmHostDownRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmHostDownRequest) Descriptor() ([]byte, []int) {
 	return file_api_v1_host_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *StopCopy) GetVmId() uint64 {
+func (x *ConfirmHostDownRequest) GetRequestId() uint64 {
 	if x != nil {
-		return x.VmId
+		return x.RequestId
 	}
 	return 0
 }
 
-func (x *StopCopy) GetGrantNumber() uint32 {
+func (x *ConfirmHostDownRequest) GetName() string {
 	if x != nil {
-		return x.GrantNumber
+		return x.Name
 	}
-	return 0
+	return ""
 }
 
-func (x *StopCopy) GetForce() bool {
-	if x != nil {
-		return x.Force
-	}
-	return false
+type WaitForSafeHostsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Names []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// After this long the response is empty. Zero waits until the call's deadline.
+	TimeoutNs     int64 `protobuf:"varint,2,opt,name=timeout_ns,json=timeoutNs,proto3" json:"timeout_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-// RevokeGrants asks for a binding answer. A reply without an error means that
-// the host has aborted its attempts, has no copy below grant_number, and
-// refuses every lower grant. It fails if such a copy is running, or is
-// released and discard_released is false.
-type RevokeGrants struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	VmId            uint64                 `protobuf:"fixed64,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
-	GrantNumber     uint32                 `protobuf:"varint,2,opt,name=grant_number,json=grantNumber,proto3" json:"grant_number,omitempty"`
-	DiscardReleased bool                   `protobuf:"varint,3,opt,name=discard_released,json=discardReleased,proto3" json:"discard_released,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *RevokeGrants) Reset() {
-	*x = RevokeGrants{}
+func (x *WaitForSafeHostsRequest) Reset() {
+	*x = WaitForSafeHostsRequest{}
 	mi := &file_api_v1_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RevokeGrants) String() string {
+func (x *WaitForSafeHostsRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RevokeGrants) ProtoMessage() {}
+func (*WaitForSafeHostsRequest) ProtoMessage() {}
 
-func (x *RevokeGrants) ProtoReflect() protoreflect.Message {
+func (x *WaitForSafeHostsRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_api_v1_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1031,59 +653,46 @@ func (x *RevokeGrants) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RevokeGrants.ProtoReflect.Descriptor instead.
-func (*RevokeGrants) Descriptor() ([]byte, []int) {
+// Deprecated: Use WaitForSafeHostsRequest.ProtoReflect.Descriptor instead.
+func (*WaitForSafeHostsRequest) Descriptor() ([]byte, []int) {
 	return file_api_v1_host_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *RevokeGrants) GetVmId() uint64 {
+func (x *WaitForSafeHostsRequest) GetNames() []string {
 	if x != nil {
-		return x.VmId
+		return x.Names
+	}
+	return nil
+}
+
+func (x *WaitForSafeHostsRequest) GetTimeoutNs() int64 {
+	if x != nil {
+		return x.TimeoutNs
 	}
 	return 0
 }
 
-func (x *RevokeGrants) GetGrantNumber() uint32 {
-	if x != nil {
-		return x.GrantNumber
-	}
-	return 0
+type WaitForSafeHostsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SafeNames     []string               `protobuf:"bytes,1,rep,name=safe_names,json=safeNames,proto3" json:"safe_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RevokeGrants) GetDiscardReleased() bool {
-	if x != nil {
-		return x.DiscardReleased
-	}
-	return false
-}
-
-// StartAttempt goes to the source. It always leads to an AttemptResult, unless
-// the result was already acknowledged.
-type StartAttempt struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// For the destination.
-	Assignment         *Assignment     `protobuf:"bytes,1,opt,name=assignment,proto3" json:"assignment,omitempty"`
-	Destination        string          `protobuf:"bytes,2,opt,name=destination,proto3" json:"destination,omitempty"`
-	DestinationAddress string          `protobuf:"bytes,3,opt,name=destination_address,json=destinationAddress,proto3" json:"destination_address,omitempty"`
-	Options            *HandoffOptions `protobuf:"bytes,4,opt,name=options,proto3" json:"options,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
-}
-
-func (x *StartAttempt) Reset() {
-	*x = StartAttempt{}
+func (x *WaitForSafeHostsResponse) Reset() {
+	*x = WaitForSafeHostsResponse{}
 	mi := &file_api_v1_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *StartAttempt) String() string {
+func (x *WaitForSafeHostsResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*StartAttempt) ProtoMessage() {}
+func (*WaitForSafeHostsResponse) ProtoMessage() {}
 
-func (x *StartAttempt) ProtoReflect() protoreflect.Message {
+func (x *WaitForSafeHostsResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_api_v1_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1095,451 +704,14 @@ func (x *StartAttempt) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use StartAttempt.ProtoReflect.Descriptor instead.
-func (*StartAttempt) Descriptor() ([]byte, []int) {
+// Deprecated: Use WaitForSafeHostsResponse.ProtoReflect.Descriptor instead.
+func (*WaitForSafeHostsResponse) Descriptor() ([]byte, []int) {
 	return file_api_v1_host_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *StartAttempt) GetAssignment() *Assignment {
+func (x *WaitForSafeHostsResponse) GetSafeNames() []string {
 	if x != nil {
-		return x.Assignment
-	}
-	return nil
-}
-
-func (x *StartAttempt) GetDestination() string {
-	if x != nil {
-		return x.Destination
-	}
-	return ""
-}
-
-func (x *StartAttempt) GetDestinationAddress() string {
-	if x != nil {
-		return x.DestinationAddress
-	}
-	return ""
-}
-
-func (x *StartAttempt) GetOptions() *HandoffOptions {
-	if x != nil {
-		return x.Options
-	}
-	return nil
-}
-
-// CancelAttempt has no effect once the source has released the VM.
-type CancelAttempt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VmId          uint64                 `protobuf:"fixed64,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
-	AttemptId     uint64                 `protobuf:"fixed64,2,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CancelAttempt) Reset() {
-	*x = CancelAttempt{}
-	mi := &file_api_v1_host_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CancelAttempt) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CancelAttempt) ProtoMessage() {}
-
-func (x *CancelAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_host_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CancelAttempt.ProtoReflect.Descriptor instead.
-func (*CancelAttempt) Descriptor() ([]byte, []int) {
-	return file_api_v1_host_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *CancelAttempt) GetVmId() uint64 {
-	if x != nil {
-		return x.VmId
-	}
-	return 0
-}
-
-func (x *CancelAttempt) GetAttemptId() uint64 {
-	if x != nil {
-		return x.AttemptId
-	}
-	return 0
-}
-
-type ReleaseBarrier struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	AttemptIds []uint64               `protobuf:"fixed64,1,rep,packed,name=attempt_ids,json=attemptIds,proto3" json:"attempt_ids,omitempty"`
-	// The pause time on the controller's clock. It corrects delay_ns for a slow
-	// delivery, if the clocks roughly agree.
-	PauseUnixNs int64 `protobuf:"varint,2,opt,name=pause_unix_ns,json=pauseUnixNs,proto3" json:"pause_unix_ns,omitempty"`
-	// How long after the receipt of this command to pause. Zero is at once.
-	DelayNs       int64 `protobuf:"varint,3,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReleaseBarrier) Reset() {
-	*x = ReleaseBarrier{}
-	mi := &file_api_v1_host_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReleaseBarrier) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReleaseBarrier) ProtoMessage() {}
-
-func (x *ReleaseBarrier) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_host_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReleaseBarrier.ProtoReflect.Descriptor instead.
-func (*ReleaseBarrier) Descriptor() ([]byte, []int) {
-	return file_api_v1_host_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *ReleaseBarrier) GetAttemptIds() []uint64 {
-	if x != nil {
-		return x.AttemptIds
-	}
-	return nil
-}
-
-func (x *ReleaseBarrier) GetPauseUnixNs() int64 {
-	if x != nil {
-		return x.PauseUnixNs
-	}
-	return 0
-}
-
-func (x *ReleaseBarrier) GetDelayNs() int64 {
-	if x != nil {
-		return x.DelayNs
-	}
-	return 0
-}
-
-type AcknowledgeResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VmId          uint64                 `protobuf:"fixed64,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
-	AttemptId     uint64                 `protobuf:"fixed64,2,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AcknowledgeResult) Reset() {
-	*x = AcknowledgeResult{}
-	mi := &file_api_v1_host_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AcknowledgeResult) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AcknowledgeResult) ProtoMessage() {}
-
-func (x *AcknowledgeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_host_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AcknowledgeResult.ProtoReflect.Descriptor instead.
-func (*AcknowledgeResult) Descriptor() ([]byte, []int) {
-	return file_api_v1_host_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *AcknowledgeResult) GetVmId() uint64 {
-	if x != nil {
-		return x.VmId
-	}
-	return 0
-}
-
-func (x *AcknowledgeResult) GetAttemptId() uint64 {
-	if x != nil {
-		return x.AttemptId
-	}
-	return 0
-}
-
-// UpdateSegments passes newer signed configurations for a disk of a VM.
-type UpdateSegments struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VmId          uint64                 `protobuf:"fixed64,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
-	DiskId        uint64                 `protobuf:"fixed64,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	Segments      [][]byte               `protobuf:"bytes,3,rep,name=segments,proto3" json:"segments,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *UpdateSegments) Reset() {
-	*x = UpdateSegments{}
-	mi := &file_api_v1_host_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *UpdateSegments) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*UpdateSegments) ProtoMessage() {}
-
-func (x *UpdateSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_host_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use UpdateSegments.ProtoReflect.Descriptor instead.
-func (*UpdateSegments) Descriptor() ([]byte, []int) {
-	return file_api_v1_host_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *UpdateSegments) GetVmId() uint64 {
-	if x != nil {
-		return x.VmId
-	}
-	return 0
-}
-
-func (x *UpdateSegments) GetDiskId() uint64 {
-	if x != nil {
-		return x.DiskId
-	}
-	return 0
-}
-
-func (x *UpdateSegments) GetSegments() [][]byte {
-	if x != nil {
-		return x.Segments
-	}
-	return nil
-}
-
-type ControlCopy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VmId          uint64                 `protobuf:"fixed64,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
-	Action        GuestAction            `protobuf:"varint,2,opt,name=action,proto3,enum=drainless.v1.GuestAction" json:"action,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ControlCopy) Reset() {
-	*x = ControlCopy{}
-	mi := &file_api_v1_host_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ControlCopy) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ControlCopy) ProtoMessage() {}
-
-func (x *ControlCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_host_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ControlCopy.ProtoReflect.Descriptor instead.
-func (*ControlCopy) Descriptor() ([]byte, []int) {
-	return file_api_v1_host_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *ControlCopy) GetVmId() uint64 {
-	if x != nil {
-		return x.VmId
-	}
-	return 0
-}
-
-func (x *ControlCopy) GetAction() GuestAction {
-	if x != nil {
-		return x.Action
-	}
-	return GuestAction_GUEST_ACTION_UNSPECIFIED
-}
-
-// DescribeCopy asks for the assignment of a copy, from which a controller
-// rebuilds a record that a restore of etcd has lost.
-type DescribeCopy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VmId          uint64                 `protobuf:"fixed64,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DescribeCopy) Reset() {
-	*x = DescribeCopy{}
-	mi := &file_api_v1_host_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DescribeCopy) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DescribeCopy) ProtoMessage() {}
-
-func (x *DescribeCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_host_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DescribeCopy.ProtoReflect.Descriptor instead.
-func (*DescribeCopy) Descriptor() ([]byte, []int) {
-	return file_api_v1_host_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *DescribeCopy) GetVmId() uint64 {
-	if x != nil {
-		return x.VmId
-	}
-	return 0
-}
-
-// CommandReply follows the CopyReport that shows the command's effect.
-type CommandReply struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	CommandId uint64                 `protobuf:"varint,1,opt,name=command_id,json=commandId,proto3" json:"command_id,omitempty"`
-	// Empty on success.
-	Error string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	// StartCopy: holders of grants that the replicas know, missing from cleared_hosts.
-	UnclearedHosts []string `protobuf:"bytes,3,rep,name=uncleared_hosts,json=unclearedHosts,proto3" json:"uncleared_hosts,omitempty"`
-	// StartCopy: not zero if the next grant must be above this.
-	HighestGrantNumber uint32       `protobuf:"varint,4,opt,name=highest_grant_number,json=highestGrantNumber,proto3" json:"highest_grant_number,omitempty"`
-	GuestStatus        *GuestStatus `protobuf:"bytes,5,opt,name=guest_status,json=guestStatus,proto3" json:"guest_status,omitempty"`
-	// DescribeCopy.
-	Assignment    *Assignment `protobuf:"bytes,6,opt,name=assignment,proto3" json:"assignment,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CommandReply) Reset() {
-	*x = CommandReply{}
-	mi := &file_api_v1_host_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CommandReply) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CommandReply) ProtoMessage() {}
-
-func (x *CommandReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_host_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CommandReply.ProtoReflect.Descriptor instead.
-func (*CommandReply) Descriptor() ([]byte, []int) {
-	return file_api_v1_host_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *CommandReply) GetCommandId() uint64 {
-	if x != nil {
-		return x.CommandId
-	}
-	return 0
-}
-
-func (x *CommandReply) GetError() string {
-	if x != nil {
-		return x.Error
-	}
-	return ""
-}
-
-func (x *CommandReply) GetUnclearedHosts() []string {
-	if x != nil {
-		return x.UnclearedHosts
-	}
-	return nil
-}
-
-func (x *CommandReply) GetHighestGrantNumber() uint32 {
-	if x != nil {
-		return x.HighestGrantNumber
-	}
-	return 0
-}
-
-func (x *CommandReply) GetGuestStatus() *GuestStatus {
-	if x != nil {
-		return x.GuestStatus
-	}
-	return nil
-}
-
-func (x *CommandReply) GetAssignment() *Assignment {
-	if x != nil {
-		return x.Assignment
+		return x.SafeNames
 	}
 	return nil
 }
@@ -1548,132 +720,70 @@ var File_api_v1_host_proto protoreflect.FileDescriptor
 
 const file_api_v1_host_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/v1/host.proto\x12\fdrainless.v1\x1a\x12api/v1/types.proto\"\x9e\x02\n" +
-	"\vHostMessage\x12/\n" +
-	"\x05hello\x18\x01 \x01(\v2\x17.drainless.v1.HostHelloH\x00R\x05hello\x12;\n" +
-	"\theartbeat\x18\x02 \x01(\v2\x1b.drainless.v1.HostHeartbeatH\x00R\theartbeat\x12.\n" +
-	"\x04copy\x18\x03 \x01(\v2\x18.drainless.v1.CopyReportH\x00R\x04copy\x125\n" +
-	"\x06result\x18\x04 \x01(\v2\x1b.drainless.v1.AttemptResultH\x00R\x06result\x122\n" +
-	"\x05reply\x18\x05 \x01(\v2\x1a.drainless.v1.CommandReplyH\x00R\x05replyB\x06\n" +
-	"\x04body\"\x95\x03\n" +
-	"\tHostHello\x12\x17\n" +
-	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12'\n" +
-	"\x0fhandoff_address\x18\x02 \x01(\tR\x0ehandoffAddress\x12!\n" +
-	"\fmemory_bytes\x18\x03 \x01(\x04R\vmemoryBytes\x12\x1b\n" +
-	"\tcpu_count\x18\x04 \x01(\rR\bcpuCount\x12%\n" +
-	"\x0efailure_domain\x18\x05 \x01(\tR\rfailureDomain\x12;\n" +
-	"\x06labels\x18\x06 \x03(\v2#.drainless.v1.HostHello.LabelsEntryR\x06labels\x120\n" +
-	"\x06copies\x18\a \x03(\v2\x18.drainless.v1.CopyReportR\x06copies\x125\n" +
-	"\aresults\x18\b \x03(\v2\x1b.drainless.v1.AttemptResultR\aresults\x1a9\n" +
+	"\x11api/v1/host.proto\x12\fdrainless.v1\x1a\x11api/v1/page.proto\"\xee\x05\n" +
+	"\x04Host\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
+	"\fis_connected\x18\x02 \x01(\bR\visConnected\x12\x1f\n" +
+	"\vis_cordoned\x18\x03 \x01(\bR\n" +
+	"isCordoned\x12*\n" +
+	"\x11is_confirmed_down\x18\x04 \x01(\bR\x0fisConfirmedDown\x12)\n" +
+	"\x11is_safe_to_reboot\x18\x05 \x01(\bR\x0eisSafeToReboot\x12#\n" +
+	"\runsafe_reason\x18\x06 \x01(\tR\funsafeReason\x12\x17\n" +
+	"\aboot_id\x18\a \x01(\x06R\x06bootId\x12'\n" +
+	"\x0fhandoff_address\x18\b \x01(\tR\x0ehandoffAddress\x12%\n" +
+	"\x0efailure_domain\x18\t \x01(\tR\rfailureDomain\x126\n" +
+	"\x06labels\x18\n" +
+	" \x03(\v2\x1e.drainless.v1.Host.LabelsEntryR\x06labels\x12!\n" +
+	"\fmemory_bytes\x18\v \x01(\x04R\vmemoryBytes\x12\x1b\n" +
+	"\tcpu_count\x18\f \x01(\rR\bcpuCount\x12*\n" +
+	"\x11used_memory_bytes\x18\r \x01(\x04R\x0fusedMemoryBytes\x12&\n" +
+	"\x0fused_vcpu_count\x18\x0e \x01(\rR\rusedVcpuCount\x12\x19\n" +
+	"\bvm_count\x18\x0f \x01(\rR\avmCount\x12%\n" +
+	"\x0eincoming_count\x18\x10 \x01(\rR\rincomingCount\x12%\n" +
+	"\x0eoutgoing_count\x18\x11 \x01(\rR\routgoingCount\x12\x19\n" +
+	"\bdrain_id\x18\x12 \x01(\x06R\adrainId\x12\x1e\n" +
+	"\n" +
+	"controller\x18\x13 \x01(\tR\n" +
+	"controller\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x0f\n" +
-	"\rHostHeartbeat\"\xfb\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xac\x02\n" +
+	"\x10ListHostsRequest\x12&\n" +
+	"\x04page\x18\x01 \x01(\v2\x12.drainless.v1.PageR\x04page\x12\x1f\n" +
+	"\vname_prefix\x18\x02 \x01(\tR\n" +
+	"namePrefix\x12B\n" +
+	"\x06labels\x18\x03 \x03(\v2*.drainless.v1.ListHostsRequest.LabelsEntryR\x06labels\x12#\n" +
+	"\ronly_cordoned\x18\x04 \x01(\bR\fonlyCordoned\x12+\n" +
+	"\x11only_disconnected\x18\x05 \x01(\bR\x10onlyDisconnected\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"e\n" +
+	"\x11ListHostsResponse\x12(\n" +
+	"\x05hosts\x18\x01 \x03(\v2\x12.drainless.v1.HostR\x05hosts\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"$\n" +
+	"\x0eGetHostRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"I\n" +
+	"\x12CordonHostsRequest\x12\x1d\n" +
 	"\n" +
-	"CopyReport\x12\x13\n" +
-	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x12-\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x17.drainless.v1.CopyStateR\x05state\x12!\n" +
-	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12\x1d\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x14\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\x15\n" +
+	"\x13CordonHostsResponse\"K\n" +
+	"\x14UncordonHostsRequest\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x04 \x01(\x06R\tattemptId\x12\x17\n" +
-	"\ais_held\x18\x05 \x01(\bR\x06isHeld\x12\x17\n" +
-	"\ahold_ns\x18\x06 \x01(\x03R\x06holdNs\x12.\n" +
-	"\x13outgoing_attempt_id\x18\a \x01(\x06R\x11outgoingAttemptId\x12A\n" +
-	"\x0eoutgoing_phase\x18\b \x01(\x0e2\x1a.drainless.v1.HandoffPhaseR\routgoingPhase\x12.\n" +
-	"\x13outgoing_sent_bytes\x18\t \x01(\x04R\x11outgoingSentBytes\x12\x16\n" +
-	"\x06reason\x18\n" +
-	" \x01(\tR\x06reason\x12$\n" +
-	"\x0ehas_ended_here\x18\v \x01(\bR\fhasEndedHere\x121\n" +
-	"\x14unacknowledged_peers\x18\f \x03(\tR\x13unacknowledgedPeers\x12!\n" +
-	"\fstore_states\x18\r \x03(\fR\vstoreStates\"\x8b\x05\n" +
-	"\vHostCommand\x12\x1d\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x14\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\x17\n" +
+	"\x15UncordonHostsResponse\"K\n" +
+	"\x16ConfirmHostDownRequest\x12\x1d\n" +
 	"\n" +
-	"command_id\x18\x01 \x01(\x04R\tcommandId\x12/\n" +
-	"\x05start\x18\x02 \x01(\v2\x17.drainless.v1.StartCopyH\x00R\x05start\x12,\n" +
-	"\x04stop\x18\x03 \x01(\v2\x16.drainless.v1.StopCopyH\x00R\x04stop\x124\n" +
-	"\x06revoke\x18\x04 \x01(\v2\x1a.drainless.v1.RevokeGrantsH\x00R\x06revoke\x126\n" +
-	"\amigrate\x18\x05 \x01(\v2\x1a.drainless.v1.StartAttemptH\x00R\amigrate\x125\n" +
-	"\x06cancel\x18\x06 \x01(\v2\x1b.drainless.v1.CancelAttemptH\x00R\x06cancel\x12G\n" +
-	"\x0frelease_barrier\x18\a \x01(\v2\x1c.drainless.v1.ReleaseBarrierH\x00R\x0ereleaseBarrier\x12C\n" +
-	"\vacknowledge\x18\b \x01(\v2\x1f.drainless.v1.AcknowledgeResultH\x00R\vacknowledge\x12G\n" +
-	"\x0fupdate_segments\x18\t \x01(\v2\x1c.drainless.v1.UpdateSegmentsH\x00R\x0eupdateSegments\x12@\n" +
-	"\rcontrol_guest\x18\n" +
-	" \x01(\v2\x19.drainless.v1.ControlCopyH\x00R\fcontrolGuest\x128\n" +
-	"\bdescribe\x18\v \x01(\v2\x1a.drainless.v1.DescribeCopyH\x00R\bdescribeB\x06\n" +
-	"\x04body\"\xc5\x01\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"N\n" +
+	"\x17WaitForSafeHostsRequest\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12\x1d\n" +
 	"\n" +
-	"Assignment\x12(\n" +
-	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12\x1d\n" +
+	"timeout_ns\x18\x02 \x01(\x03R\ttimeoutNs\"9\n" +
+	"\x18WaitForSafeHostsResponse\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x02 \x01(\x06R\tattemptId\x12!\n" +
-	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12\x17\n" +
-	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\x122\n" +
-	"\x05disks\x18\x05 \x03(\v2\x1c.drainless.v1.DiskAssignmentR\x05disks\"t\n" +
-	"\x0eDiskAssignment\x12\x14\n" +
-	"\x05grant\x18\x01 \x01(\fR\x05grant\x12\x1a\n" +
-	"\bsegments\x18\x02 \x03(\fR\bsegments\x120\n" +
-	"\x14previous_store_state\x18\x03 \x01(\fR\x12previousStoreState\"j\n" +
-	"\tStartCopy\x128\n" +
-	"\n" +
-	"assignment\x18\x01 \x01(\v2\x18.drainless.v1.AssignmentR\n" +
-	"assignment\x12#\n" +
-	"\rcleared_hosts\x18\x02 \x03(\tR\fclearedHosts\"X\n" +
-	"\bStopCopy\x12\x13\n" +
-	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x12!\n" +
-	"\fgrant_number\x18\x02 \x01(\rR\vgrantNumber\x12\x14\n" +
-	"\x05force\x18\x03 \x01(\bR\x05force\"q\n" +
-	"\fRevokeGrants\x12\x13\n" +
-	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x12!\n" +
-	"\fgrant_number\x18\x02 \x01(\rR\vgrantNumber\x12)\n" +
-	"\x10discard_released\x18\x03 \x01(\bR\x0fdiscardReleased\"\xd3\x01\n" +
-	"\fStartAttempt\x128\n" +
-	"\n" +
-	"assignment\x18\x01 \x01(\v2\x18.drainless.v1.AssignmentR\n" +
-	"assignment\x12 \n" +
-	"\vdestination\x18\x02 \x01(\tR\vdestination\x12/\n" +
-	"\x13destination_address\x18\x03 \x01(\tR\x12destinationAddress\x126\n" +
-	"\aoptions\x18\x04 \x01(\v2\x1c.drainless.v1.HandoffOptionsR\aoptions\"C\n" +
-	"\rCancelAttempt\x12\x13\n" +
-	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x12\x1d\n" +
-	"\n" +
-	"attempt_id\x18\x02 \x01(\x06R\tattemptId\"p\n" +
-	"\x0eReleaseBarrier\x12\x1f\n" +
-	"\vattempt_ids\x18\x01 \x03(\x06R\n" +
-	"attemptIds\x12\"\n" +
-	"\rpause_unix_ns\x18\x02 \x01(\x03R\vpauseUnixNs\x12\x19\n" +
-	"\bdelay_ns\x18\x03 \x01(\x03R\adelayNs\"G\n" +
-	"\x11AcknowledgeResult\x12\x13\n" +
-	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x12\x1d\n" +
-	"\n" +
-	"attempt_id\x18\x02 \x01(\x06R\tattemptId\"Z\n" +
-	"\x0eUpdateSegments\x12\x13\n" +
-	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x12\x17\n" +
-	"\adisk_id\x18\x02 \x01(\x06R\x06diskId\x12\x1a\n" +
-	"\bsegments\x18\x03 \x03(\fR\bsegments\"U\n" +
-	"\vControlCopy\x12\x13\n" +
-	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x121\n" +
-	"\x06action\x18\x02 \x01(\x0e2\x19.drainless.v1.GuestActionR\x06action\"#\n" +
-	"\fDescribeCopy\x12\x13\n" +
-	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\"\x96\x02\n" +
-	"\fCommandReply\x12\x1d\n" +
-	"\n" +
-	"command_id\x18\x01 \x01(\x04R\tcommandId\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\x12'\n" +
-	"\x0funcleared_hosts\x18\x03 \x03(\tR\x0eunclearedHosts\x120\n" +
-	"\x14highest_grant_number\x18\x04 \x01(\rR\x12highestGrantNumber\x12<\n" +
-	"\fguest_status\x18\x05 \x01(\v2\x19.drainless.v1.GuestStatusR\vguestStatus\x128\n" +
-	"\n" +
-	"assignment\x18\x06 \x01(\v2\x18.drainless.v1.AssignmentR\n" +
-	"assignment*\xa1\x01\n" +
-	"\tCopyState\x12\x1a\n" +
-	"\x16COPY_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +
-	"\x13COPY_STATE_STARTING\x10\x01\x12\x16\n" +
-	"\x12COPY_STATE_RUNNING\x10\x02\x12\x17\n" +
-	"\x13COPY_STATE_RELEASED\x10\x03\x12\x17\n" +
-	"\x13COPY_STATE_INCOMING\x10\x04\x12\x15\n" +
-	"\x11COPY_STATE_LOADED\x10\x052V\n" +
-	"\vHostService\x12G\n" +
-	"\vConnectHost\x12\x19.drainless.v1.HostMessage\x1a\x19.drainless.v1.HostCommand(\x010\x01B\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
+	"safe_names\x18\x01 \x03(\tR\tsafeNamesB\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_host_proto_rawDescOnce sync.Once
@@ -1687,72 +797,33 @@ func file_api_v1_host_proto_rawDescGZIP() []byte {
 	return file_api_v1_host_proto_rawDescData
 }
 
-var file_api_v1_host_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_api_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_v1_host_proto_goTypes = []any{
-	(CopyState)(0),            // 0: drainless.v1.CopyState
-	(*HostMessage)(nil),       // 1: drainless.v1.HostMessage
-	(*HostHello)(nil),         // 2: drainless.v1.HostHello
-	(*HostHeartbeat)(nil),     // 3: drainless.v1.HostHeartbeat
-	(*CopyReport)(nil),        // 4: drainless.v1.CopyReport
-	(*HostCommand)(nil),       // 5: drainless.v1.HostCommand
-	(*Assignment)(nil),        // 6: drainless.v1.Assignment
-	(*DiskAssignment)(nil),    // 7: drainless.v1.DiskAssignment
-	(*StartCopy)(nil),         // 8: drainless.v1.StartCopy
-	(*StopCopy)(nil),          // 9: drainless.v1.StopCopy
-	(*RevokeGrants)(nil),      // 10: drainless.v1.RevokeGrants
-	(*StartAttempt)(nil),      // 11: drainless.v1.StartAttempt
-	(*CancelAttempt)(nil),     // 12: drainless.v1.CancelAttempt
-	(*ReleaseBarrier)(nil),    // 13: drainless.v1.ReleaseBarrier
-	(*AcknowledgeResult)(nil), // 14: drainless.v1.AcknowledgeResult
-	(*UpdateSegments)(nil),    // 15: drainless.v1.UpdateSegments
-	(*ControlCopy)(nil),       // 16: drainless.v1.ControlCopy
-	(*DescribeCopy)(nil),      // 17: drainless.v1.DescribeCopy
-	(*CommandReply)(nil),      // 18: drainless.v1.CommandReply
-	nil,                       // 19: drainless.v1.HostHello.LabelsEntry
-	(*AttemptResult)(nil),     // 20: drainless.v1.AttemptResult
-	(HandoffPhase)(0),         // 21: drainless.v1.HandoffPhase
-	(*VmSpec)(nil),            // 22: drainless.v1.VmSpec
-	(*HandoffOptions)(nil),    // 23: drainless.v1.HandoffOptions
-	(GuestAction)(0),          // 24: drainless.v1.GuestAction
-	(*GuestStatus)(nil),       // 25: drainless.v1.GuestStatus
+	(*Host)(nil),                     // 0: drainless.v1.Host
+	(*ListHostsRequest)(nil),         // 1: drainless.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),        // 2: drainless.v1.ListHostsResponse
+	(*GetHostRequest)(nil),           // 3: drainless.v1.GetHostRequest
+	(*CordonHostsRequest)(nil),       // 4: drainless.v1.CordonHostsRequest
+	(*CordonHostsResponse)(nil),      // 5: drainless.v1.CordonHostsResponse
+	(*UncordonHostsRequest)(nil),     // 6: drainless.v1.UncordonHostsRequest
+	(*UncordonHostsResponse)(nil),    // 7: drainless.v1.UncordonHostsResponse
+	(*ConfirmHostDownRequest)(nil),   // 8: drainless.v1.ConfirmHostDownRequest
+	(*WaitForSafeHostsRequest)(nil),  // 9: drainless.v1.WaitForSafeHostsRequest
+	(*WaitForSafeHostsResponse)(nil), // 10: drainless.v1.WaitForSafeHostsResponse
+	nil,                              // 11: drainless.v1.Host.LabelsEntry
+	nil,                              // 12: drainless.v1.ListHostsRequest.LabelsEntry
+	(*Page)(nil),                     // 13: drainless.v1.Page
 }
 var file_api_v1_host_proto_depIdxs = []int32{
-	2,  // 0: drainless.v1.HostMessage.hello:type_name -> drainless.v1.HostHello
-	3,  // 1: drainless.v1.HostMessage.heartbeat:type_name -> drainless.v1.HostHeartbeat
-	4,  // 2: drainless.v1.HostMessage.copy:type_name -> drainless.v1.CopyReport
-	20, // 3: drainless.v1.HostMessage.result:type_name -> drainless.v1.AttemptResult
-	18, // 4: drainless.v1.HostMessage.reply:type_name -> drainless.v1.CommandReply
-	19, // 5: drainless.v1.HostHello.labels:type_name -> drainless.v1.HostHello.LabelsEntry
-	4,  // 6: drainless.v1.HostHello.copies:type_name -> drainless.v1.CopyReport
-	20, // 7: drainless.v1.HostHello.results:type_name -> drainless.v1.AttemptResult
-	0,  // 8: drainless.v1.CopyReport.state:type_name -> drainless.v1.CopyState
-	21, // 9: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
-	8,  // 10: drainless.v1.HostCommand.start:type_name -> drainless.v1.StartCopy
-	9,  // 11: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
-	10, // 12: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
-	11, // 13: drainless.v1.HostCommand.migrate:type_name -> drainless.v1.StartAttempt
-	12, // 14: drainless.v1.HostCommand.cancel:type_name -> drainless.v1.CancelAttempt
-	13, // 15: drainless.v1.HostCommand.release_barrier:type_name -> drainless.v1.ReleaseBarrier
-	14, // 16: drainless.v1.HostCommand.acknowledge:type_name -> drainless.v1.AcknowledgeResult
-	15, // 17: drainless.v1.HostCommand.update_segments:type_name -> drainless.v1.UpdateSegments
-	16, // 18: drainless.v1.HostCommand.control_guest:type_name -> drainless.v1.ControlCopy
-	17, // 19: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
-	22, // 20: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
-	7,  // 21: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
-	6,  // 22: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
-	6,  // 23: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
-	23, // 24: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
-	24, // 25: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
-	25, // 26: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
-	6,  // 27: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
-	1,  // 28: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
-	5,  // 29: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
-	29, // [29:30] is the sub-list for method output_type
-	28, // [28:29] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	11, // 0: drainless.v1.Host.labels:type_name -> drainless.v1.Host.LabelsEntry
+	13, // 1: drainless.v1.ListHostsRequest.page:type_name -> drainless.v1.Page
+	12, // 2: drainless.v1.ListHostsRequest.labels:type_name -> drainless.v1.ListHostsRequest.LabelsEntry
+	0,  // 3: drainless.v1.ListHostsResponse.hosts:type_name -> drainless.v1.Host
+	4,  // [4:4] is the sub-list for method output_type
+	4,  // [4:4] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_host_proto_init() }
@@ -1760,39 +831,19 @@ func file_api_v1_host_proto_init() {
 	if File_api_v1_host_proto != nil {
 		return
 	}
-	file_api_v1_types_proto_init()
-	file_api_v1_host_proto_msgTypes[0].OneofWrappers = []any{
-		(*HostMessage_Hello)(nil),
-		(*HostMessage_Heartbeat)(nil),
-		(*HostMessage_Copy)(nil),
-		(*HostMessage_Result)(nil),
-		(*HostMessage_Reply)(nil),
-	}
-	file_api_v1_host_proto_msgTypes[4].OneofWrappers = []any{
-		(*HostCommand_Start)(nil),
-		(*HostCommand_Stop)(nil),
-		(*HostCommand_Revoke)(nil),
-		(*HostCommand_Migrate)(nil),
-		(*HostCommand_Cancel)(nil),
-		(*HostCommand_ReleaseBarrier)(nil),
-		(*HostCommand_Acknowledge)(nil),
-		(*HostCommand_UpdateSegments)(nil),
-		(*HostCommand_ControlGuest)(nil),
-		(*HostCommand_Describe)(nil),
-	}
+	file_api_v1_page_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_host_proto_rawDesc), len(file_api_v1_host_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   19,
+			NumEnums:      0,
+			NumMessages:   13,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   0,
 		},
 		GoTypes:           file_api_v1_host_proto_goTypes,
 		DependencyIndexes: file_api_v1_host_proto_depIdxs,
-		EnumInfos:         file_api_v1_host_proto_enumTypes,
 		MessageInfos:      file_api_v1_host_proto_msgTypes,
 	}.Build()
 	File_api_v1_host_proto = out.File

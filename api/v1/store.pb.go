@@ -4,8 +4,7 @@
 // 	protoc        (unknown)
 // source: api/v1/store.proto
 
-// The protocol between a store node and a controller. The controller is never
-// on the I/O path: it assigns segments and remembers each node's position.
+// The operator API's messages about store nodes.
 
 package apiv1
 
@@ -24,114 +23,105 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type StoreMessage struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Types that are valid to be assigned to Body:
-	//
-	//	*StoreMessage_Hello
-	//	*StoreMessage_Heartbeat
-	Body          isStoreMessage_Body `protobuf_oneof:"body"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
+type StoreState int32
 
-func (x *StoreMessage) Reset() {
-	*x = StoreMessage{}
-	mi := &file_api_v1_store_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
+const (
+	StoreState_STORE_STATE_UNSPECIFIED  StoreState = 0
+	StoreState_STORE_STATE_CONNECTED    StoreState = 1
+	StoreState_STORE_STATE_DISCONNECTED StoreState = 2
+	// Disconnected for longer than --store-dead-after: its replicas are being replaced.
+	StoreState_STORE_STATE_DEAD StoreState = 3
+	// Removed, and it still has replicas, or their replacements do not vote yet.
+	StoreState_STORE_STATE_REMOVING StoreState = 4
+	StoreState_STORE_STATE_REMOVED  StoreState = 5
+)
 
-func (x *StoreMessage) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StoreMessage) ProtoMessage() {}
-
-func (x *StoreMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_store_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
+// Enum value maps for StoreState.
+var (
+	StoreState_name = map[int32]string{
+		0: "STORE_STATE_UNSPECIFIED",
+		1: "STORE_STATE_CONNECTED",
+		2: "STORE_STATE_DISCONNECTED",
+		3: "STORE_STATE_DEAD",
+		4: "STORE_STATE_REMOVING",
+		5: "STORE_STATE_REMOVED",
 	}
-	return mi.MessageOf(x)
+	StoreState_value = map[string]int32{
+		"STORE_STATE_UNSPECIFIED":  0,
+		"STORE_STATE_CONNECTED":    1,
+		"STORE_STATE_DISCONNECTED": 2,
+		"STORE_STATE_DEAD":         3,
+		"STORE_STATE_REMOVING":     4,
+		"STORE_STATE_REMOVED":      5,
+	}
+)
+
+func (x StoreState) Enum() *StoreState {
+	p := new(StoreState)
+	*p = x
+	return p
 }
 
-// Deprecated: Use StoreMessage.ProtoReflect.Descriptor instead.
-func (*StoreMessage) Descriptor() ([]byte, []int) {
+func (x StoreState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StoreState) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_v1_store_proto_enumTypes[0].Descriptor()
+}
+
+func (StoreState) Type() protoreflect.EnumType {
+	return &file_api_v1_store_proto_enumTypes[0]
+}
+
+func (x StoreState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StoreState.Descriptor instead.
+func (StoreState) EnumDescriptor() ([]byte, []int) {
 	return file_api_v1_store_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *StoreMessage) GetBody() isStoreMessage_Body {
-	if x != nil {
-		return x.Body
-	}
-	return nil
-}
-
-func (x *StoreMessage) GetHello() *StoreHello {
-	if x != nil {
-		if x, ok := x.Body.(*StoreMessage_Hello); ok {
-			return x.Hello
-		}
-	}
-	return nil
-}
-
-func (x *StoreMessage) GetHeartbeat() *StoreHeartbeat {
-	if x != nil {
-		if x, ok := x.Body.(*StoreMessage_Heartbeat); ok {
-			return x.Heartbeat
-		}
-	}
-	return nil
-}
-
-type isStoreMessage_Body interface {
-	isStoreMessage_Body()
-}
-
-type StoreMessage_Hello struct {
-	Hello *StoreHello `protobuf:"bytes,1,opt,name=hello,proto3,oneof"`
-}
-
-type StoreMessage_Heartbeat struct {
-	Heartbeat *StoreHeartbeat `protobuf:"bytes,2,opt,name=heartbeat,proto3,oneof"`
-}
-
-func (*StoreMessage_Hello) isStoreMessage_Body() {}
-
-func (*StoreMessage_Heartbeat) isStoreMessage_Body() {}
-
-// StorePosition only grows within one incarnation. A node that reports less
-// than others remember of it was rolled back.
-type StorePosition struct {
+type Store struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	BootCount     uint64                 `protobuf:"varint,2,opt,name=boot_count,json=bootCount,proto3" json:"boot_count,omitempty"`
-	LogPosition   uint64                 `protobuf:"varint,3,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	State         StoreState             `protobuf:"varint,2,opt,name=state,proto3,enum=drainless.v1.StoreState" json:"state,omitempty"`
+	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	FailureDomain string                 `protobuf:"bytes,4,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	CapacityBytes uint64                 `protobuf:"varint,6,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	UsedBytes     uint64                 `protobuf:"varint,7,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	// Segments of which it is a member.
+	SegmentCount uint32 `protobuf:"varint,8,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
+	// Those of them in which it does not vote yet.
+	RebuildingSegmentCount uint32 `protobuf:"varint,9,opt,name=rebuilding_segment_count,json=rebuildingSegmentCount,proto3" json:"rebuilding_segment_count,omitempty"`
+	// Those of them in which any member is disconnected or does not vote.
+	DegradedSegmentCount uint32 `protobuf:"varint,10,opt,name=degraded_segment_count,json=degradedSegmentCount,proto3" json:"degraded_segment_count,omitempty"`
+	// Replicas of disks that the controller has no record of. They are never deleted automatically.
+	OrphanSegmentCount uint32 `protobuf:"varint,11,opt,name=orphan_segment_count,json=orphanSegmentCount,proto3" json:"orphan_segment_count,omitempty"`
+	// From the node's last heartbeat.
+	StaleWriteCount    uint64 `protobuf:"varint,12,opt,name=stale_write_count,json=staleWriteCount,proto3" json:"stale_write_count,omitempty"`
+	RepairedBlockCount uint64 `protobuf:"varint,13,opt,name=repaired_block_count,json=repairedBlockCount,proto3" json:"repaired_block_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
-func (x *StorePosition) Reset() {
-	*x = StorePosition{}
-	mi := &file_api_v1_store_proto_msgTypes[1]
+func (x *Store) Reset() {
+	*x = Store{}
+	mi := &file_api_v1_store_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *StorePosition) String() string {
+func (x *Store) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*StorePosition) ProtoMessage() {}
+func (*Store) ProtoMessage() {}
 
-func (x *StorePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_store_proto_msgTypes[1]
+func (x *Store) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_store_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -142,224 +132,280 @@ func (x *StorePosition) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use StorePosition.ProtoReflect.Descriptor instead.
-func (*StorePosition) Descriptor() ([]byte, []int) {
-	return file_api_v1_store_proto_rawDescGZIP(), []int{1}
+// Deprecated: Use Store.ProtoReflect.Descriptor instead.
+func (*Store) Descriptor() ([]byte, []int) {
+	return file_api_v1_store_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *StorePosition) GetIncarnation() uint64 {
+func (x *Store) GetName() string {
 	if x != nil {
-		return x.Incarnation
+		return x.Name
 	}
-	return 0
+	return ""
 }
 
-func (x *StorePosition) GetBootCount() uint64 {
+func (x *Store) GetState() StoreState {
 	if x != nil {
-		return x.BootCount
+		return x.State
 	}
-	return 0
+	return StoreState_STORE_STATE_UNSPECIFIED
 }
 
-func (x *StorePosition) GetLogPosition() uint64 {
-	if x != nil {
-		return x.LogPosition
-	}
-	return 0
-}
-
-type StoreHello struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	FailureDomain string                 `protobuf:"bytes,2,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
-	// The durable position now.
-	Position *StorePosition `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
-	// The position that the node found on its disk when this process started.
-	RecoveredPosition *StorePosition `protobuf:"bytes,4,opt,name=recovered_position,json=recoveredPosition,proto3" json:"recovered_position,omitempty"`
-	// Every segment that the node has.
-	Segments      []*SegmentReport `protobuf:"bytes,5,rep,name=segments,proto3" json:"segments,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StoreHello) Reset() {
-	*x = StoreHello{}
-	mi := &file_api_v1_store_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StoreHello) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StoreHello) ProtoMessage() {}
-
-func (x *StoreHello) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_store_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StoreHello.ProtoReflect.Descriptor instead.
-func (*StoreHello) Descriptor() ([]byte, []int) {
-	return file_api_v1_store_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *StoreHello) GetAddress() string {
+func (x *Store) GetAddress() string {
 	if x != nil {
 		return x.Address
 	}
 	return ""
 }
 
-func (x *StoreHello) GetFailureDomain() string {
+func (x *Store) GetFailureDomain() string {
 	if x != nil {
 		return x.FailureDomain
 	}
 	return ""
 }
 
-func (x *StoreHello) GetPosition() *StorePosition {
+func (x *Store) GetIncarnation() uint64 {
 	if x != nil {
-		return x.Position
+		return x.Incarnation
 	}
-	return nil
+	return 0
 }
 
-func (x *StoreHello) GetRecoveredPosition() *StorePosition {
-	if x != nil {
-		return x.RecoveredPosition
-	}
-	return nil
-}
-
-func (x *StoreHello) GetSegments() []*SegmentReport {
-	if x != nil {
-		return x.Segments
-	}
-	return nil
-}
-
-type StoreHeartbeat struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	Position           *StorePosition         `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
-	CapacityBytes      uint64                 `protobuf:"varint,2,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
-	UsedBytes          uint64                 `protobuf:"varint,3,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
-	StaleWriteCount    uint64                 `protobuf:"varint,4,opt,name=stale_write_count,json=staleWriteCount,proto3" json:"stale_write_count,omitempty"`
-	RepairedBlockCount uint64                 `protobuf:"varint,5,opt,name=repaired_block_count,json=repairedBlockCount,proto3" json:"repaired_block_count,omitempty"`
-	// The segments whose report changed since the previous message.
-	Segments      []*SegmentReport `protobuf:"bytes,6,rep,name=segments,proto3" json:"segments,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StoreHeartbeat) Reset() {
-	*x = StoreHeartbeat{}
-	mi := &file_api_v1_store_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StoreHeartbeat) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StoreHeartbeat) ProtoMessage() {}
-
-func (x *StoreHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_store_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StoreHeartbeat.ProtoReflect.Descriptor instead.
-func (*StoreHeartbeat) Descriptor() ([]byte, []int) {
-	return file_api_v1_store_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *StoreHeartbeat) GetPosition() *StorePosition {
-	if x != nil {
-		return x.Position
-	}
-	return nil
-}
-
-func (x *StoreHeartbeat) GetCapacityBytes() uint64 {
+func (x *Store) GetCapacityBytes() uint64 {
 	if x != nil {
 		return x.CapacityBytes
 	}
 	return 0
 }
 
-func (x *StoreHeartbeat) GetUsedBytes() uint64 {
+func (x *Store) GetUsedBytes() uint64 {
 	if x != nil {
 		return x.UsedBytes
 	}
 	return 0
 }
 
-func (x *StoreHeartbeat) GetStaleWriteCount() uint64 {
+func (x *Store) GetSegmentCount() uint32 {
+	if x != nil {
+		return x.SegmentCount
+	}
+	return 0
+}
+
+func (x *Store) GetRebuildingSegmentCount() uint32 {
+	if x != nil {
+		return x.RebuildingSegmentCount
+	}
+	return 0
+}
+
+func (x *Store) GetDegradedSegmentCount() uint32 {
+	if x != nil {
+		return x.DegradedSegmentCount
+	}
+	return 0
+}
+
+func (x *Store) GetOrphanSegmentCount() uint32 {
+	if x != nil {
+		return x.OrphanSegmentCount
+	}
+	return 0
+}
+
+func (x *Store) GetStaleWriteCount() uint64 {
 	if x != nil {
 		return x.StaleWriteCount
 	}
 	return 0
 }
 
-func (x *StoreHeartbeat) GetRepairedBlockCount() uint64 {
+func (x *Store) GetRepairedBlockCount() uint64 {
 	if x != nil {
 		return x.RepairedBlockCount
 	}
 	return 0
 }
 
-func (x *StoreHeartbeat) GetSegments() []*SegmentReport {
-	if x != nil {
-		return x.Segments
-	}
-	return nil
-}
-
-type SegmentReport struct {
-	state                protoimpl.MessageState `protogen:"open.v1"`
-	DiskId               uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	Index                uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	ConfigurationVersion uint32                 `protobuf:"varint,3,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
-	// False while the member rebuilds.
-	IsVoting bool `protobuf:"varint,4,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
-	// The signed configuration, only in answer to an InstallSegments with a lower
-	// version, as a controller sends after its state was restored from a backup.
-	Configuration []byte `protobuf:"bytes,5,opt,name=configuration,proto3" json:"configuration,omitempty"`
+type ListStoresRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Page          *Page                  `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	NamePrefix    string                 `protobuf:"bytes,2,opt,name=name_prefix,json=namePrefix,proto3" json:"name_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SegmentReport) Reset() {
-	*x = SegmentReport{}
+func (x *ListStoresRequest) Reset() {
+	*x = ListStoresRequest{}
+	mi := &file_api_v1_store_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListStoresRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListStoresRequest) ProtoMessage() {}
+
+func (x *ListStoresRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_store_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListStoresRequest.ProtoReflect.Descriptor instead.
+func (*ListStoresRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_store_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ListStoresRequest) GetPage() *Page {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *ListStoresRequest) GetNamePrefix() string {
+	if x != nil {
+		return x.NamePrefix
+	}
+	return ""
+}
+
+type ListStoresResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stores        []*Store               `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`
+	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListStoresResponse) Reset() {
+	*x = ListStoresResponse{}
+	mi := &file_api_v1_store_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListStoresResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListStoresResponse) ProtoMessage() {}
+
+func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_store_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListStoresResponse.ProtoReflect.Descriptor instead.
+func (*ListStoresResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_store_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ListStoresResponse) GetStores() []*Store {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
+func (x *ListStoresResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+type AddStoreRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddStoreRequest) Reset() {
+	*x = AddStoreRequest{}
+	mi := &file_api_v1_store_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddStoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddStoreRequest) ProtoMessage() {}
+
+func (x *AddStoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_store_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddStoreRequest.ProtoReflect.Descriptor instead.
+func (*AddStoreRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_store_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AddStoreRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *AddStoreRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type RemoveStoreRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveStoreRequest) Reset() {
+	*x = RemoveStoreRequest{}
 	mi := &file_api_v1_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SegmentReport) String() string {
+func (x *RemoveStoreRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SegmentReport) ProtoMessage() {}
+func (*RemoveStoreRequest) ProtoMessage() {}
 
-func (x *SegmentReport) ProtoReflect() protoreflect.Message {
+func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_api_v1_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -371,331 +417,69 @@ func (x *SegmentReport) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SegmentReport.ProtoReflect.Descriptor instead.
-func (*SegmentReport) Descriptor() ([]byte, []int) {
+// Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
+func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
 	return file_api_v1_store_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *SegmentReport) GetDiskId() uint64 {
+func (x *RemoveStoreRequest) GetRequestId() uint64 {
 	if x != nil {
-		return x.DiskId
+		return x.RequestId
 	}
 	return 0
 }
 
-func (x *SegmentReport) GetIndex() uint32 {
+func (x *RemoveStoreRequest) GetName() string {
 	if x != nil {
-		return x.Index
+		return x.Name
 	}
-	return 0
-}
-
-func (x *SegmentReport) GetConfigurationVersion() uint32 {
-	if x != nil {
-		return x.ConfigurationVersion
-	}
-	return 0
-}
-
-func (x *SegmentReport) GetIsVoting() bool {
-	if x != nil {
-		return x.IsVoting
-	}
-	return false
-}
-
-func (x *SegmentReport) GetConfiguration() []byte {
-	if x != nil {
-		return x.Configuration
-	}
-	return nil
-}
-
-type StoreCommand struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Types that are valid to be assigned to Body:
-	//
-	//	*StoreCommand_Admit
-	//	*StoreCommand_Install
-	//	*StoreCommand_Delete
-	Body          isStoreCommand_Body `protobuf_oneof:"body"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StoreCommand) Reset() {
-	*x = StoreCommand{}
-	mi := &file_api_v1_store_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StoreCommand) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StoreCommand) ProtoMessage() {}
-
-func (x *StoreCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_store_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StoreCommand.ProtoReflect.Descriptor instead.
-func (*StoreCommand) Descriptor() ([]byte, []int) {
-	return file_api_v1_store_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *StoreCommand) GetBody() isStoreCommand_Body {
-	if x != nil {
-		return x.Body
-	}
-	return nil
-}
-
-func (x *StoreCommand) GetAdmit() *AdmitStore {
-	if x != nil {
-		if x, ok := x.Body.(*StoreCommand_Admit); ok {
-			return x.Admit
-		}
-	}
-	return nil
-}
-
-func (x *StoreCommand) GetInstall() *InstallSegments {
-	if x != nil {
-		if x, ok := x.Body.(*StoreCommand_Install); ok {
-			return x.Install
-		}
-	}
-	return nil
-}
-
-func (x *StoreCommand) GetDelete() *DeleteDisks {
-	if x != nil {
-		if x, ok := x.Body.(*StoreCommand_Delete); ok {
-			return x.Delete
-		}
-	}
-	return nil
-}
-
-type isStoreCommand_Body interface {
-	isStoreCommand_Body()
-}
-
-type StoreCommand_Admit struct {
-	Admit *AdmitStore `protobuf:"bytes,1,opt,name=admit,proto3,oneof"`
-}
-
-type StoreCommand_Install struct {
-	Install *InstallSegments `protobuf:"bytes,2,opt,name=install,proto3,oneof"`
-}
-
-type StoreCommand_Delete struct {
-	Delete *DeleteDisks `protobuf:"bytes,3,opt,name=delete,proto3,oneof"`
-}
-
-func (*StoreCommand_Admit) isStoreCommand_Body() {}
-
-func (*StoreCommand_Install) isStoreCommand_Body() {}
-
-func (*StoreCommand_Delete) isStoreCommand_Body() {}
-
-// AdmitStore answers Hello.
-type AdmitStore struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The node is behind what the controller remembers. It must take a new
-	// incarnation and send a new Hello.
-	IsRolledBack  bool `protobuf:"varint,1,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AdmitStore) Reset() {
-	*x = AdmitStore{}
-	mi := &file_api_v1_store_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AdmitStore) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AdmitStore) ProtoMessage() {}
-
-func (x *AdmitStore) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_store_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AdmitStore.ProtoReflect.Descriptor instead.
-func (*AdmitStore) Descriptor() ([]byte, []int) {
-	return file_api_v1_store_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *AdmitStore) GetIsRolledBack() bool {
-	if x != nil {
-		return x.IsRolledBack
-	}
-	return false
-}
-
-// InstallSegments carries signed vdisk.SegmentConfig tokens. A configuration
-// that no longer names the node tells it to drop its replica; the controller
-// sends that only once all members of the configuration vote.
-type InstallSegments struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Segments      [][]byte               `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *InstallSegments) Reset() {
-	*x = InstallSegments{}
-	mi := &file_api_v1_store_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *InstallSegments) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*InstallSegments) ProtoMessage() {}
-
-func (x *InstallSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_store_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use InstallSegments.ProtoReflect.Descriptor instead.
-func (*InstallSegments) Descriptor() ([]byte, []int) {
-	return file_api_v1_store_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *InstallSegments) GetSegments() [][]byte {
-	if x != nil {
-		return x.Segments
-	}
-	return nil
-}
-
-type DeleteDisks struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DiskIds       []uint64               `protobuf:"fixed64,1,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DeleteDisks) Reset() {
-	*x = DeleteDisks{}
-	mi := &file_api_v1_store_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DeleteDisks) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DeleteDisks) ProtoMessage() {}
-
-func (x *DeleteDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_store_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DeleteDisks.ProtoReflect.Descriptor instead.
-func (*DeleteDisks) Descriptor() ([]byte, []int) {
-	return file_api_v1_store_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *DeleteDisks) GetDiskIds() []uint64 {
-	if x != nil {
-		return x.DiskIds
-	}
-	return nil
+	return ""
 }
 
 var File_api_v1_store_proto protoreflect.FileDescriptor
 
 const file_api_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/store.proto\x12\fdrainless.v1\"\x86\x01\n" +
-	"\fStoreMessage\x120\n" +
-	"\x05hello\x18\x01 \x01(\v2\x18.drainless.v1.StoreHelloH\x00R\x05hello\x12<\n" +
-	"\theartbeat\x18\x02 \x01(\v2\x1c.drainless.v1.StoreHeartbeatH\x00R\theartbeatB\x06\n" +
-	"\x04body\"s\n" +
-	"\rStorePosition\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1d\n" +
+	"\x12api/v1/store.proto\x12\fdrainless.v1\x1a\x11api/v1/page.proto\"\x99\x04\n" +
+	"\x05Store\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x18.drainless.v1.StoreStateR\x05state\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x12%\n" +
+	"\x0efailure_domain\x18\x04 \x01(\tR\rfailureDomain\x12 \n" +
+	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\x12%\n" +
+	"\x0ecapacity_bytes\x18\x06 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
-	"boot_count\x18\x02 \x01(\x04R\tbootCount\x12!\n" +
-	"\flog_position\x18\x03 \x01(\x04R\vlogPosition\"\x8b\x02\n" +
+	"used_bytes\x18\a \x01(\x04R\tusedBytes\x12#\n" +
+	"\rsegment_count\x18\b \x01(\rR\fsegmentCount\x128\n" +
+	"\x18rebuilding_segment_count\x18\t \x01(\rR\x16rebuildingSegmentCount\x124\n" +
+	"\x16degraded_segment_count\x18\n" +
+	" \x01(\rR\x14degradedSegmentCount\x120\n" +
+	"\x14orphan_segment_count\x18\v \x01(\rR\x12orphanSegmentCount\x12*\n" +
+	"\x11stale_write_count\x18\f \x01(\x04R\x0fstaleWriteCount\x120\n" +
+	"\x14repaired_block_count\x18\r \x01(\x04R\x12repairedBlockCount\"\\\n" +
+	"\x11ListStoresRequest\x12&\n" +
+	"\x04page\x18\x01 \x01(\v2\x12.drainless.v1.PageR\x04page\x12\x1f\n" +
+	"\vname_prefix\x18\x02 \x01(\tR\n" +
+	"namePrefix\"i\n" +
+	"\x12ListStoresResponse\x12+\n" +
+	"\x06stores\x18\x01 \x03(\v2\x13.drainless.v1.StoreR\x06stores\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"D\n" +
+	"\x0fAddStoreRequest\x12\x1d\n" +
 	"\n" +
-	"StoreHello\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
-	"\x0efailure_domain\x18\x02 \x01(\tR\rfailureDomain\x127\n" +
-	"\bposition\x18\x03 \x01(\v2\x1b.drainless.v1.StorePositionR\bposition\x12J\n" +
-	"\x12recovered_position\x18\x04 \x01(\v2\x1b.drainless.v1.StorePositionR\x11recoveredPosition\x127\n" +
-	"\bsegments\x18\x05 \x03(\v2\x1b.drainless.v1.SegmentReportR\bsegments\"\xa6\x02\n" +
-	"\x0eStoreHeartbeat\x127\n" +
-	"\bposition\x18\x01 \x01(\v2\x1b.drainless.v1.StorePositionR\bposition\x12%\n" +
-	"\x0ecapacity_bytes\x18\x02 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"G\n" +
+	"\x12RemoveStoreRequest\x12\x1d\n" +
 	"\n" +
-	"used_bytes\x18\x03 \x01(\x04R\tusedBytes\x12*\n" +
-	"\x11stale_write_count\x18\x04 \x01(\x04R\x0fstaleWriteCount\x120\n" +
-	"\x14repaired_block_count\x18\x05 \x01(\x04R\x12repairedBlockCount\x127\n" +
-	"\bsegments\x18\x06 \x03(\v2\x1b.drainless.v1.SegmentReportR\bsegments\"\xb6\x01\n" +
-	"\rSegmentReport\x12\x17\n" +
-	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\rR\x05index\x123\n" +
-	"\x15configuration_version\x18\x03 \x01(\rR\x14configurationVersion\x12\x1b\n" +
-	"\tis_voting\x18\x04 \x01(\bR\bisVoting\x12$\n" +
-	"\rconfiguration\x18\x05 \x01(\fR\rconfiguration\"\xb8\x01\n" +
-	"\fStoreCommand\x120\n" +
-	"\x05admit\x18\x01 \x01(\v2\x18.drainless.v1.AdmitStoreH\x00R\x05admit\x129\n" +
-	"\ainstall\x18\x02 \x01(\v2\x1d.drainless.v1.InstallSegmentsH\x00R\ainstall\x123\n" +
-	"\x06delete\x18\x03 \x01(\v2\x19.drainless.v1.DeleteDisksH\x00R\x06deleteB\x06\n" +
-	"\x04body\"2\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name*\xab\x01\n" +
 	"\n" +
-	"AdmitStore\x12$\n" +
-	"\x0eis_rolled_back\x18\x01 \x01(\bR\fisRolledBack\"-\n" +
-	"\x0fInstallSegments\x12\x1a\n" +
-	"\bsegments\x18\x01 \x03(\fR\bsegments\"(\n" +
-	"\vDeleteDisks\x12\x19\n" +
-	"\bdisk_ids\x18\x01 \x03(\x06R\adiskIds2Z\n" +
-	"\fStoreService\x12J\n" +
-	"\fConnectStore\x12\x1a.drainless.v1.StoreMessage\x1a\x1a.drainless.v1.StoreCommand(\x010\x01B\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
+	"StoreState\x12\x1b\n" +
+	"\x17STORE_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15STORE_STATE_CONNECTED\x10\x01\x12\x1c\n" +
+	"\x18STORE_STATE_DISCONNECTED\x10\x02\x12\x14\n" +
+	"\x10STORE_STATE_DEAD\x10\x03\x12\x18\n" +
+	"\x14STORE_STATE_REMOVING\x10\x04\x12\x17\n" +
+	"\x13STORE_STATE_REMOVED\x10\x05B\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_store_proto_rawDescOnce sync.Once
@@ -709,36 +493,26 @@ func file_api_v1_store_proto_rawDescGZIP() []byte {
 	return file_api_v1_store_proto_rawDescData
 }
 
-var file_api_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_api_v1_store_proto_goTypes = []any{
-	(*StoreMessage)(nil),    // 0: drainless.v1.StoreMessage
-	(*StorePosition)(nil),   // 1: drainless.v1.StorePosition
-	(*StoreHello)(nil),      // 2: drainless.v1.StoreHello
-	(*StoreHeartbeat)(nil),  // 3: drainless.v1.StoreHeartbeat
-	(*SegmentReport)(nil),   // 4: drainless.v1.SegmentReport
-	(*StoreCommand)(nil),    // 5: drainless.v1.StoreCommand
-	(*AdmitStore)(nil),      // 6: drainless.v1.AdmitStore
-	(*InstallSegments)(nil), // 7: drainless.v1.InstallSegments
-	(*DeleteDisks)(nil),     // 8: drainless.v1.DeleteDisks
+	(StoreState)(0),            // 0: drainless.v1.StoreState
+	(*Store)(nil),              // 1: drainless.v1.Store
+	(*ListStoresRequest)(nil),  // 2: drainless.v1.ListStoresRequest
+	(*ListStoresResponse)(nil), // 3: drainless.v1.ListStoresResponse
+	(*AddStoreRequest)(nil),    // 4: drainless.v1.AddStoreRequest
+	(*RemoveStoreRequest)(nil), // 5: drainless.v1.RemoveStoreRequest
+	(*Page)(nil),               // 6: drainless.v1.Page
 }
 var file_api_v1_store_proto_depIdxs = []int32{
-	2,  // 0: drainless.v1.StoreMessage.hello:type_name -> drainless.v1.StoreHello
-	3,  // 1: drainless.v1.StoreMessage.heartbeat:type_name -> drainless.v1.StoreHeartbeat
-	1,  // 2: drainless.v1.StoreHello.position:type_name -> drainless.v1.StorePosition
-	1,  // 3: drainless.v1.StoreHello.recovered_position:type_name -> drainless.v1.StorePosition
-	4,  // 4: drainless.v1.StoreHello.segments:type_name -> drainless.v1.SegmentReport
-	1,  // 5: drainless.v1.StoreHeartbeat.position:type_name -> drainless.v1.StorePosition
-	4,  // 6: drainless.v1.StoreHeartbeat.segments:type_name -> drainless.v1.SegmentReport
-	6,  // 7: drainless.v1.StoreCommand.admit:type_name -> drainless.v1.AdmitStore
-	7,  // 8: drainless.v1.StoreCommand.install:type_name -> drainless.v1.InstallSegments
-	8,  // 9: drainless.v1.StoreCommand.delete:type_name -> drainless.v1.DeleteDisks
-	0,  // 10: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
-	5,  // 11: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
-	11, // [11:12] is the sub-list for method output_type
-	10, // [10:11] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	0, // 0: drainless.v1.Store.state:type_name -> drainless.v1.StoreState
+	6, // 1: drainless.v1.ListStoresRequest.page:type_name -> drainless.v1.Page
+	1, // 2: drainless.v1.ListStoresResponse.stores:type_name -> drainless.v1.Store
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_store_proto_init() }
@@ -746,27 +520,20 @@ func file_api_v1_store_proto_init() {
 	if File_api_v1_store_proto != nil {
 		return
 	}
-	file_api_v1_store_proto_msgTypes[0].OneofWrappers = []any{
-		(*StoreMessage_Hello)(nil),
-		(*StoreMessage_Heartbeat)(nil),
-	}
-	file_api_v1_store_proto_msgTypes[5].OneofWrappers = []any{
-		(*StoreCommand_Admit)(nil),
-		(*StoreCommand_Install)(nil),
-		(*StoreCommand_Delete)(nil),
-	}
+	file_api_v1_page_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_store_proto_rawDesc), len(file_api_v1_store_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   9,
+			NumEnums:      1,
+			NumMessages:   5,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   0,
 		},
 		GoTypes:           file_api_v1_store_proto_goTypes,
 		DependencyIndexes: file_api_v1_store_proto_depIdxs,
+		EnumInfos:         file_api_v1_store_proto_enumTypes,
 		MessageInfos:      file_api_v1_store_proto_msgTypes,
 	}.Build()
 	File_api_v1_store_proto = out.File

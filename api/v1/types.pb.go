@@ -240,187 +240,6 @@ func (GuestPhase) EnumDescriptor() ([]byte, []int) {
 	return file_api_v1_types_proto_rawDescGZIP(), []int{3}
 }
 
-type HandoffMode int32
-
-const (
-	// Same as HANDOFF_MODE_DRAINLESS.
-	HandoffMode_HANDOFF_MODE_UNSPECIFIED HandoffMode = 0
-	HandoffMode_HANDOFF_MODE_DRAINLESS   HandoffMode = 1
-	// The baseline: the source waits inside the pause for its pending requests,
-	// with no pause deadline.
-	HandoffMode_HANDOFF_MODE_DRAIN HandoffMode = 2
-)
-
-// Enum value maps for HandoffMode.
-var (
-	HandoffMode_name = map[int32]string{
-		0: "HANDOFF_MODE_UNSPECIFIED",
-		1: "HANDOFF_MODE_DRAINLESS",
-		2: "HANDOFF_MODE_DRAIN",
-	}
-	HandoffMode_value = map[string]int32{
-		"HANDOFF_MODE_UNSPECIFIED": 0,
-		"HANDOFF_MODE_DRAINLESS":   1,
-		"HANDOFF_MODE_DRAIN":       2,
-	}
-)
-
-func (x HandoffMode) Enum() *HandoffMode {
-	p := new(HandoffMode)
-	*p = x
-	return p
-}
-
-func (x HandoffMode) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (HandoffMode) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_types_proto_enumTypes[4].Descriptor()
-}
-
-func (HandoffMode) Type() protoreflect.EnumType {
-	return &file_api_v1_types_proto_enumTypes[4]
-}
-
-func (x HandoffMode) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use HandoffMode.Descriptor instead.
-func (HandoffMode) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{4}
-}
-
-// HandoffPhase is the progress of an attempt on its source.
-type HandoffPhase int32
-
-const (
-	HandoffPhase_HANDOFF_PHASE_UNSPECIFIED HandoffPhase = 0
-	HandoffPhase_HANDOFF_PHASE_PREPARE     HandoffPhase = 1
-	HandoffPhase_HANDOFF_PHASE_PRECOPY     HandoffPhase = 2
-	// Ready and converged, waiting for the barrier.
-	HandoffPhase_HANDOFF_PHASE_PREPARED HandoffPhase = 3
-	HandoffPhase_HANDOFF_PHASE_PAUSED   HandoffPhase = 4
-	// Released, with no answer to Commit yet. The source keeps asking.
-	HandoffPhase_HANDOFF_PHASE_IN_DOUBT HandoffPhase = 5
-	// Released, and the destination has lost its memory of the attempt. Only an
-	// operator can resolve it.
-	HandoffPhase_HANDOFF_PHASE_UNRESOLVABLE HandoffPhase = 6
-)
-
-// Enum value maps for HandoffPhase.
-var (
-	HandoffPhase_name = map[int32]string{
-		0: "HANDOFF_PHASE_UNSPECIFIED",
-		1: "HANDOFF_PHASE_PREPARE",
-		2: "HANDOFF_PHASE_PRECOPY",
-		3: "HANDOFF_PHASE_PREPARED",
-		4: "HANDOFF_PHASE_PAUSED",
-		5: "HANDOFF_PHASE_IN_DOUBT",
-		6: "HANDOFF_PHASE_UNRESOLVABLE",
-	}
-	HandoffPhase_value = map[string]int32{
-		"HANDOFF_PHASE_UNSPECIFIED":  0,
-		"HANDOFF_PHASE_PREPARE":      1,
-		"HANDOFF_PHASE_PRECOPY":      2,
-		"HANDOFF_PHASE_PREPARED":     3,
-		"HANDOFF_PHASE_PAUSED":       4,
-		"HANDOFF_PHASE_IN_DOUBT":     5,
-		"HANDOFF_PHASE_UNRESOLVABLE": 6,
-	}
-)
-
-func (x HandoffPhase) Enum() *HandoffPhase {
-	p := new(HandoffPhase)
-	*p = x
-	return p
-}
-
-func (x HandoffPhase) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (HandoffPhase) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_types_proto_enumTypes[5].Descriptor()
-}
-
-func (HandoffPhase) Type() protoreflect.EnumType {
-	return &file_api_v1_types_proto_enumTypes[5]
-}
-
-func (x HandoffPhase) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use HandoffPhase.Descriptor instead.
-func (HandoffPhase) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{5}
-}
-
-type AttemptOutcome int32
-
-const (
-	AttemptOutcome_ATTEMPT_OUTCOME_UNSPECIFIED AttemptOutcome = 0
-	// The destination took the VM, and the source's copy is destroyed.
-	AttemptOutcome_ATTEMPT_OUTCOME_COMPLETED AttemptOutcome = 1
-	// The guest was paused and runs on the source again.
-	AttemptOutcome_ATTEMPT_OUTCOME_ROLLED_BACK AttemptOutcome = 2
-	// The attempt ended before the pause.
-	AttemptOutcome_ATTEMPT_OUTCOME_REFUSED   AttemptOutcome = 3
-	AttemptOutcome_ATTEMPT_OUTCOME_CANCELLED AttemptOutcome = 4
-	// The source's copy ended before the attempt did: it was stopped, it exited,
-	// or an operator discarded it while in doubt.
-	AttemptOutcome_ATTEMPT_OUTCOME_ABANDONED AttemptOutcome = 5
-)
-
-// Enum value maps for AttemptOutcome.
-var (
-	AttemptOutcome_name = map[int32]string{
-		0: "ATTEMPT_OUTCOME_UNSPECIFIED",
-		1: "ATTEMPT_OUTCOME_COMPLETED",
-		2: "ATTEMPT_OUTCOME_ROLLED_BACK",
-		3: "ATTEMPT_OUTCOME_REFUSED",
-		4: "ATTEMPT_OUTCOME_CANCELLED",
-		5: "ATTEMPT_OUTCOME_ABANDONED",
-	}
-	AttemptOutcome_value = map[string]int32{
-		"ATTEMPT_OUTCOME_UNSPECIFIED": 0,
-		"ATTEMPT_OUTCOME_COMPLETED":   1,
-		"ATTEMPT_OUTCOME_ROLLED_BACK": 2,
-		"ATTEMPT_OUTCOME_REFUSED":     3,
-		"ATTEMPT_OUTCOME_CANCELLED":   4,
-		"ATTEMPT_OUTCOME_ABANDONED":   5,
-	}
-)
-
-func (x AttemptOutcome) Enum() *AttemptOutcome {
-	p := new(AttemptOutcome)
-	*p = x
-	return p
-}
-
-func (x AttemptOutcome) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (AttemptOutcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_types_proto_enumTypes[6].Descriptor()
-}
-
-func (AttemptOutcome) Type() protoreflect.EnumType {
-	return &file_api_v1_types_proto_enumTypes[6]
-}
-
-func (x AttemptOutcome) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use AttemptOutcome.Descriptor instead.
-func (AttemptOutcome) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{6}
-}
-
 // VmSpec is the immutable definition of a VM.
 type VmSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1058,334 +877,6 @@ func (x *GuestStatus) GetConsoleEndOffset() uint64 {
 	return 0
 }
 
-type HandoffOptions struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Mode  HandoffMode            `protobuf:"varint,1,opt,name=mode,proto3,enum=drainless.v1.HandoffMode" json:"mode,omitempty"`
-	// The pause deadline. Zero selects the source host's --max-pause.
-	MaxPauseNs int64 `protobuf:"varint,2,opt,name=max_pause_ns,json=maxPauseNs,proto3" json:"max_pause_ns,omitempty"`
-	// Stay in HANDOFF_PHASE_PREPARED until ReleaseBarrier.
-	WaitForBarrier bool `protobuf:"varint,3,opt,name=wait_for_barrier,json=waitForBarrier,proto3" json:"wait_for_barrier,omitempty"`
-	// Limit on pre-copy traffic. Zero is no limit.
-	BandwidthBytesPerSecond uint64 `protobuf:"varint,4,opt,name=bandwidth_bytes_per_second,json=bandwidthBytesPerSecond,proto3" json:"bandwidth_bytes_per_second,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
-}
-
-func (x *HandoffOptions) Reset() {
-	*x = HandoffOptions{}
-	mi := &file_api_v1_types_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HandoffOptions) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HandoffOptions) ProtoMessage() {}
-
-func (x *HandoffOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_types_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HandoffOptions.ProtoReflect.Descriptor instead.
-func (*HandoffOptions) Descriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *HandoffOptions) GetMode() HandoffMode {
-	if x != nil {
-		return x.Mode
-	}
-	return HandoffMode_HANDOFF_MODE_UNSPECIFIED
-}
-
-func (x *HandoffOptions) GetMaxPauseNs() int64 {
-	if x != nil {
-		return x.MaxPauseNs
-	}
-	return 0
-}
-
-func (x *HandoffOptions) GetWaitForBarrier() bool {
-	if x != nil {
-		return x.WaitForBarrier
-	}
-	return false
-}
-
-func (x *HandoffOptions) GetBandwidthBytesPerSecond() uint64 {
-	if x != nil {
-		return x.BandwidthBytesPerSecond
-	}
-	return 0
-}
-
-// AttemptResult is the source's account of one attempt.
-type AttemptResult struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	AttemptId   uint64                 `protobuf:"fixed64,1,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
-	VmId        uint64                 `protobuf:"fixed64,2,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
-	GrantNumber uint32                 `protobuf:"varint,3,opt,name=grant_number,json=grantNumber,proto3" json:"grant_number,omitempty"`
-	Destination string                 `protobuf:"bytes,4,opt,name=destination,proto3" json:"destination,omitempty"`
-	Outcome     AttemptOutcome         `protobuf:"varint,5,opt,name=outcome,proto3,enum=drainless.v1.AttemptOutcome" json:"outcome,omitempty"`
-	Reason      string                 `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
-	// Not zero if a replica or the destination refused grant_number: the next
-	// grant must be above this.
-	HighestGrantNumber uint32          `protobuf:"varint,7,opt,name=highest_grant_number,json=highestGrantNumber,proto3" json:"highest_grant_number,omitempty"`
-	WasInDoubt         bool            `protobuf:"varint,8,opt,name=was_in_doubt,json=wasInDoubt,proto3" json:"was_in_doubt,omitempty"`
-	Metrics            *AttemptMetrics `protobuf:"bytes,9,opt,name=metrics,proto3" json:"metrics,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
-}
-
-func (x *AttemptResult) Reset() {
-	*x = AttemptResult{}
-	mi := &file_api_v1_types_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AttemptResult) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AttemptResult) ProtoMessage() {}
-
-func (x *AttemptResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_types_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AttemptResult.ProtoReflect.Descriptor instead.
-func (*AttemptResult) Descriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *AttemptResult) GetAttemptId() uint64 {
-	if x != nil {
-		return x.AttemptId
-	}
-	return 0
-}
-
-func (x *AttemptResult) GetVmId() uint64 {
-	if x != nil {
-		return x.VmId
-	}
-	return 0
-}
-
-func (x *AttemptResult) GetGrantNumber() uint32 {
-	if x != nil {
-		return x.GrantNumber
-	}
-	return 0
-}
-
-func (x *AttemptResult) GetDestination() string {
-	if x != nil {
-		return x.Destination
-	}
-	return ""
-}
-
-func (x *AttemptResult) GetOutcome() AttemptOutcome {
-	if x != nil {
-		return x.Outcome
-	}
-	return AttemptOutcome_ATTEMPT_OUTCOME_UNSPECIFIED
-}
-
-func (x *AttemptResult) GetReason() string {
-	if x != nil {
-		return x.Reason
-	}
-	return ""
-}
-
-func (x *AttemptResult) GetHighestGrantNumber() uint32 {
-	if x != nil {
-		return x.HighestGrantNumber
-	}
-	return 0
-}
-
-func (x *AttemptResult) GetWasInDoubt() bool {
-	if x != nil {
-		return x.WasInDoubt
-	}
-	return false
-}
-
-func (x *AttemptResult) GetMetrics() *AttemptMetrics {
-	if x != nil {
-		return x.Metrics
-	}
-	return nil
-}
-
-// AttemptMetrics is measured on the source. It is empty after an agent restart.
-type AttemptMetrics struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	StartUnixNs int64                  `protobuf:"varint,1,opt,name=start_unix_ns,json=startUnixNs,proto3" json:"start_unix_ns,omitempty"`
-	// Zero if the guest was never paused.
-	PauseStartUnixNs int64 `protobuf:"varint,2,opt,name=pause_start_unix_ns,json=pauseStartUnixNs,proto3" json:"pause_start_unix_ns,omitempty"`
-	// From the order to pause until the source knows that the guest has stepped.
-	PauseNs int64 `protobuf:"varint,3,opt,name=pause_ns,json=pauseNs,proto3" json:"pause_ns,omitempty"`
-	// Consecutive parts of pause_ns.
-	StopNs              int64  `protobuf:"varint,4,opt,name=stop_ns,json=stopNs,proto3" json:"stop_ns,omitempty"`
-	TransferNs          int64  `protobuf:"varint,5,opt,name=transfer_ns,json=transferNs,proto3" json:"transfer_ns,omitempty"`
-	LoadNs              int64  `protobuf:"varint,6,opt,name=load_ns,json=loadNs,proto3" json:"load_ns,omitempty"`
-	CommitNs            int64  `protobuf:"varint,7,opt,name=commit_ns,json=commitNs,proto3" json:"commit_ns,omitempty"`
-	CarriedRequestCount uint32 `protobuf:"varint,8,opt,name=carried_request_count,json=carriedRequestCount,proto3" json:"carried_request_count,omitempty"`
-	SentBytes           uint64 `protobuf:"varint,9,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
-	PauseSentBytes      uint64 `protobuf:"varint,10,opt,name=pause_sent_bytes,json=pauseSentBytes,proto3" json:"pause_sent_bytes,omitempty"`
-	PrecopyRoundCount   uint32 `protobuf:"varint,11,opt,name=precopy_round_count,json=precopyRoundCount,proto3" json:"precopy_round_count,omitempty"`
-	// The largest fraction of time for which the vCPUs were throttled.
-	MaxThrottle float64 `protobuf:"fixed64,12,opt,name=max_throttle,json=maxThrottle,proto3" json:"max_throttle,omitempty"`
-	// The shortest round trip to the destination before the pause.
-	RoundTripNs   int64 `protobuf:"varint,13,opt,name=round_trip_ns,json=roundTripNs,proto3" json:"round_trip_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AttemptMetrics) Reset() {
-	*x = AttemptMetrics{}
-	mi := &file_api_v1_types_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AttemptMetrics) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AttemptMetrics) ProtoMessage() {}
-
-func (x *AttemptMetrics) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_types_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AttemptMetrics.ProtoReflect.Descriptor instead.
-func (*AttemptMetrics) Descriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *AttemptMetrics) GetStartUnixNs() int64 {
-	if x != nil {
-		return x.StartUnixNs
-	}
-	return 0
-}
-
-func (x *AttemptMetrics) GetPauseStartUnixNs() int64 {
-	if x != nil {
-		return x.PauseStartUnixNs
-	}
-	return 0
-}
-
-func (x *AttemptMetrics) GetPauseNs() int64 {
-	if x != nil {
-		return x.PauseNs
-	}
-	return 0
-}
-
-func (x *AttemptMetrics) GetStopNs() int64 {
-	if x != nil {
-		return x.StopNs
-	}
-	return 0
-}
-
-func (x *AttemptMetrics) GetTransferNs() int64 {
-	if x != nil {
-		return x.TransferNs
-	}
-	return 0
-}
-
-func (x *AttemptMetrics) GetLoadNs() int64 {
-	if x != nil {
-		return x.LoadNs
-	}
-	return 0
-}
-
-func (x *AttemptMetrics) GetCommitNs() int64 {
-	if x != nil {
-		return x.CommitNs
-	}
-	return 0
-}
-
-func (x *AttemptMetrics) GetCarriedRequestCount() uint32 {
-	if x != nil {
-		return x.CarriedRequestCount
-	}
-	return 0
-}
-
-func (x *AttemptMetrics) GetSentBytes() uint64 {
-	if x != nil {
-		return x.SentBytes
-	}
-	return 0
-}
-
-func (x *AttemptMetrics) GetPauseSentBytes() uint64 {
-	if x != nil {
-		return x.PauseSentBytes
-	}
-	return 0
-}
-
-func (x *AttemptMetrics) GetPrecopyRoundCount() uint32 {
-	if x != nil {
-		return x.PrecopyRoundCount
-	}
-	return 0
-}
-
-func (x *AttemptMetrics) GetMaxThrottle() float64 {
-	if x != nil {
-		return x.MaxThrottle
-	}
-	return 0
-}
-
-func (x *AttemptMetrics) GetRoundTripNs() int64 {
-	if x != nil {
-		return x.RoundTripNs
-	}
-	return 0
-}
-
 var File_api_v1_types_proto protoreflect.FileDescriptor
 
 const file_api_v1_types_proto_rawDesc = "" +
@@ -1451,42 +942,7 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\verror_count\x18\x05 \x01(\x04R\n" +
 	"errorCount\x12\x18\n" +
 	"\aconsole\x18\x06 \x01(\fR\aconsole\x12,\n" +
-	"\x12console_end_offset\x18\a \x01(\x04R\x10consoleEndOffset\"\xc8\x01\n" +
-	"\x0eHandoffOptions\x12-\n" +
-	"\x04mode\x18\x01 \x01(\x0e2\x19.drainless.v1.HandoffModeR\x04mode\x12 \n" +
-	"\fmax_pause_ns\x18\x02 \x01(\x03R\n" +
-	"maxPauseNs\x12(\n" +
-	"\x10wait_for_barrier\x18\x03 \x01(\bR\x0ewaitForBarrier\x12;\n" +
-	"\x1abandwidth_bytes_per_second\x18\x04 \x01(\x04R\x17bandwidthBytesPerSecond\"\xe4\x02\n" +
-	"\rAttemptResult\x12\x1d\n" +
-	"\n" +
-	"attempt_id\x18\x01 \x01(\x06R\tattemptId\x12\x13\n" +
-	"\x05vm_id\x18\x02 \x01(\x06R\x04vmId\x12!\n" +
-	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12 \n" +
-	"\vdestination\x18\x04 \x01(\tR\vdestination\x126\n" +
-	"\aoutcome\x18\x05 \x01(\x0e2\x1c.drainless.v1.AttemptOutcomeR\aoutcome\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\tR\x06reason\x120\n" +
-	"\x14highest_grant_number\x18\a \x01(\rR\x12highestGrantNumber\x12 \n" +
-	"\fwas_in_doubt\x18\b \x01(\bR\n" +
-	"wasInDoubt\x126\n" +
-	"\ametrics\x18\t \x01(\v2\x1c.drainless.v1.AttemptMetricsR\ametrics\"\xe2\x03\n" +
-	"\x0eAttemptMetrics\x12\"\n" +
-	"\rstart_unix_ns\x18\x01 \x01(\x03R\vstartUnixNs\x12-\n" +
-	"\x13pause_start_unix_ns\x18\x02 \x01(\x03R\x10pauseStartUnixNs\x12\x19\n" +
-	"\bpause_ns\x18\x03 \x01(\x03R\apauseNs\x12\x17\n" +
-	"\astop_ns\x18\x04 \x01(\x03R\x06stopNs\x12\x1f\n" +
-	"\vtransfer_ns\x18\x05 \x01(\x03R\n" +
-	"transferNs\x12\x17\n" +
-	"\aload_ns\x18\x06 \x01(\x03R\x06loadNs\x12\x1b\n" +
-	"\tcommit_ns\x18\a \x01(\x03R\bcommitNs\x122\n" +
-	"\x15carried_request_count\x18\b \x01(\rR\x13carriedRequestCount\x12\x1d\n" +
-	"\n" +
-	"sent_bytes\x18\t \x01(\x04R\tsentBytes\x12(\n" +
-	"\x10pause_sent_bytes\x18\n" +
-	" \x01(\x04R\x0epauseSentBytes\x12.\n" +
-	"\x13precopy_round_count\x18\v \x01(\rR\x11precopyRoundCount\x12!\n" +
-	"\fmax_throttle\x18\f \x01(\x01R\vmaxThrottle\x12\"\n" +
-	"\rround_trip_ns\x18\r \x01(\x03R\vroundTripNs*T\n" +
+	"\x12console_end_offset\x18\a \x01(\x04R\x10consoleEndOffset*T\n" +
 	"\vAccelerator\x12\x1b\n" +
 	"\x17ACCELERATOR_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fACCELERATOR_KVM\x10\x01\x12\x13\n" +
@@ -1508,26 +964,7 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\x13GUEST_PHASE_WAITING\x10\x02\x12\x17\n" +
 	"\x13GUEST_PHASE_RUNNING\x10\x03\x12\x19\n" +
 	"\x15GUEST_PHASE_FINISHING\x10\x04\x12\x18\n" +
-	"\x14GUEST_PHASE_FINISHED\x10\x05*_\n" +
-	"\vHandoffMode\x12\x1c\n" +
-	"\x18HANDOFF_MODE_UNSPECIFIED\x10\x00\x12\x1a\n" +
-	"\x16HANDOFF_MODE_DRAINLESS\x10\x01\x12\x16\n" +
-	"\x12HANDOFF_MODE_DRAIN\x10\x02*\xd5\x01\n" +
-	"\fHandoffPhase\x12\x1d\n" +
-	"\x19HANDOFF_PHASE_UNSPECIFIED\x10\x00\x12\x19\n" +
-	"\x15HANDOFF_PHASE_PREPARE\x10\x01\x12\x19\n" +
-	"\x15HANDOFF_PHASE_PRECOPY\x10\x02\x12\x1a\n" +
-	"\x16HANDOFF_PHASE_PREPARED\x10\x03\x12\x18\n" +
-	"\x14HANDOFF_PHASE_PAUSED\x10\x04\x12\x1a\n" +
-	"\x16HANDOFF_PHASE_IN_DOUBT\x10\x05\x12\x1e\n" +
-	"\x1aHANDOFF_PHASE_UNRESOLVABLE\x10\x06*\xcc\x01\n" +
-	"\x0eAttemptOutcome\x12\x1f\n" +
-	"\x1bATTEMPT_OUTCOME_UNSPECIFIED\x10\x00\x12\x1d\n" +
-	"\x19ATTEMPT_OUTCOME_COMPLETED\x10\x01\x12\x1f\n" +
-	"\x1bATTEMPT_OUTCOME_ROLLED_BACK\x10\x02\x12\x1b\n" +
-	"\x17ATTEMPT_OUTCOME_REFUSED\x10\x03\x12\x1d\n" +
-	"\x19ATTEMPT_OUTCOME_CANCELLED\x10\x04\x12\x1d\n" +
-	"\x19ATTEMPT_OUTCOME_ABANDONED\x10\x05B\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
+	"\x14GUEST_PHASE_FINISHED\x10\x05B\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_types_proto_rawDescOnce sync.Once
@@ -1541,44 +978,35 @@ func file_api_v1_types_proto_rawDescGZIP() []byte {
 	return file_api_v1_types_proto_rawDescData
 }
 
-var file_api_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_api_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_api_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_api_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_api_v1_types_proto_goTypes = []any{
 	(Accelerator)(0),        // 0: drainless.v1.Accelerator
 	(AccessPattern)(0),      // 1: drainless.v1.AccessPattern
 	(GuestAction)(0),        // 2: drainless.v1.GuestAction
 	(GuestPhase)(0),         // 3: drainless.v1.GuestPhase
-	(HandoffMode)(0),        // 4: drainless.v1.HandoffMode
-	(HandoffPhase)(0),       // 5: drainless.v1.HandoffPhase
-	(AttemptOutcome)(0),     // 6: drainless.v1.AttemptOutcome
-	(*VmSpec)(nil),          // 7: drainless.v1.VmSpec
-	(*DiskSpec)(nil),        // 8: drainless.v1.DiskSpec
-	(*StandinSpec)(nil),     // 9: drainless.v1.StandinSpec
-	(*QemuSpec)(nil),        // 10: drainless.v1.QemuSpec
-	(*Burst)(nil),           // 11: drainless.v1.Burst
-	(*BlockSizeWeight)(nil), // 12: drainless.v1.BlockSizeWeight
-	(*GuestStatus)(nil),     // 13: drainless.v1.GuestStatus
-	(*HandoffOptions)(nil),  // 14: drainless.v1.HandoffOptions
-	(*AttemptResult)(nil),   // 15: drainless.v1.AttemptResult
-	(*AttemptMetrics)(nil),  // 16: drainless.v1.AttemptMetrics
+	(*VmSpec)(nil),          // 4: drainless.v1.VmSpec
+	(*DiskSpec)(nil),        // 5: drainless.v1.DiskSpec
+	(*StandinSpec)(nil),     // 6: drainless.v1.StandinSpec
+	(*QemuSpec)(nil),        // 7: drainless.v1.QemuSpec
+	(*Burst)(nil),           // 8: drainless.v1.Burst
+	(*BlockSizeWeight)(nil), // 9: drainless.v1.BlockSizeWeight
+	(*GuestStatus)(nil),     // 10: drainless.v1.GuestStatus
 }
 var file_api_v1_types_proto_depIdxs = []int32{
-	8,  // 0: drainless.v1.VmSpec.disks:type_name -> drainless.v1.DiskSpec
-	9,  // 1: drainless.v1.VmSpec.standin:type_name -> drainless.v1.StandinSpec
-	10, // 2: drainless.v1.VmSpec.qemu:type_name -> drainless.v1.QemuSpec
-	11, // 3: drainless.v1.StandinSpec.burst:type_name -> drainless.v1.Burst
-	12, // 4: drainless.v1.StandinSpec.block_sizes:type_name -> drainless.v1.BlockSizeWeight
-	1,  // 5: drainless.v1.StandinSpec.access_pattern:type_name -> drainless.v1.AccessPattern
-	0,  // 6: drainless.v1.QemuSpec.accelerator:type_name -> drainless.v1.Accelerator
-	3,  // 7: drainless.v1.GuestStatus.phase:type_name -> drainless.v1.GuestPhase
-	4,  // 8: drainless.v1.HandoffOptions.mode:type_name -> drainless.v1.HandoffMode
-	6,  // 9: drainless.v1.AttemptResult.outcome:type_name -> drainless.v1.AttemptOutcome
-	16, // 10: drainless.v1.AttemptResult.metrics:type_name -> drainless.v1.AttemptMetrics
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	5, // 0: drainless.v1.VmSpec.disks:type_name -> drainless.v1.DiskSpec
+	6, // 1: drainless.v1.VmSpec.standin:type_name -> drainless.v1.StandinSpec
+	7, // 2: drainless.v1.VmSpec.qemu:type_name -> drainless.v1.QemuSpec
+	8, // 3: drainless.v1.StandinSpec.burst:type_name -> drainless.v1.Burst
+	9, // 4: drainless.v1.StandinSpec.block_sizes:type_name -> drainless.v1.BlockSizeWeight
+	1, // 5: drainless.v1.StandinSpec.access_pattern:type_name -> drainless.v1.AccessPattern
+	0, // 6: drainless.v1.QemuSpec.accelerator:type_name -> drainless.v1.Accelerator
+	3, // 7: drainless.v1.GuestStatus.phase:type_name -> drainless.v1.GuestPhase
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_types_proto_init() }
@@ -1595,8 +1023,8 @@ func file_api_v1_types_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_types_proto_rawDesc), len(file_api_v1_types_proto_rawDesc)),
-			NumEnums:      7,
-			NumMessages:   10,
+			NumEnums:      4,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

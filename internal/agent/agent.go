@@ -14,10 +14,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	apiv1 "drainless/api/v1"
 	"drainless/internal/handoff"
 	"drainless/internal/platform/telemetry"
 	"drainless/internal/rpc/nodelink"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/store/pool"
 	"drainless/internal/vmm"
@@ -159,12 +159,12 @@ func (a *agent) listVMs() []*vm {
 
 // attachSession directs all reports to session, and returns the Hello that
 // precedes them.
-func (a *agent) attachSession(session *controlSession) *apiv1.HostHello {
+func (a *agent) attachSession(session *controlSession) *nodepb.HostHello {
 	a.mutex.Lock()
 	a.session = session
 	a.mutex.Unlock()
 
-	hello := &apiv1.HostHello{
+	hello := &nodepb.HostHello{
 		BootId:         a.runtime.bootID,
 		HandoffAddress: a.config.AdvertiseAddress,
 		MemoryBytes:    a.memoryBytes,

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"math"
 
-	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/vmm/monitors"
 )
@@ -13,7 +13,7 @@ import (
 // verifyAssignment checks that a controller has signed a grant of this
 // assignment for each disk. An assignment may come from another host, whose word
 // alone must not create a copy or raise a grant floor.
-func (a *agent) verifyAssignment(assignment *apiv1.Assignment) error {
+func (a *agent) verifyAssignment(assignment *nodepb.Assignment) error {
 	spec := assignment.GetSpec()
 	if spec.GetId() == 0 || assignment.GrantNumber == 0 || assignment.GrantNumber == math.MaxUint32 {
 		return errors.New("the assignment has no VM id or no valid grant number")

@@ -7,6 +7,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/handoff"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/pki/pkitest"
 	"drainless/internal/rpc/vdisk"
@@ -20,8 +21,8 @@ func TestAssignmentNeedsASignedGrantForThisHostAndAttempt(t *testing.T) {
 		require.NoError(t, err)
 		grant := vdisk.Grant{Disk: 2, Number: 3, Host: "host-0", BootID: 4, Attempt: 5}
 		modify(&grant)
-		return a.verifyAssignment(&apiv1.Assignment{
-			GrantNumber: 3, BootId: 4, AttemptId: 5, Disks: []*apiv1.DiskAssignment{{Grant: vdisk.SignToken(sign, grant)}},
+		return a.verifyAssignment(&nodepb.Assignment{
+			GrantNumber: 3, BootId: 4, AttemptId: 5, Disks: []*nodepb.DiskAssignment{{Grant: vdisk.SignToken(sign, grant)}},
 			Spec: &apiv1.VmSpec{
 				Id: 1, MemoryBytes: 16 << 20, Disks: []*apiv1.DiskSpec{{Id: 2, SizeBytes: 1 << 20, QueueCount: 1, QueueDepth: 1}},
 				Vmm: &apiv1.VmSpec_Standin{Standin: &apiv1.StandinSpec{

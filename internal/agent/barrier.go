@@ -4,8 +4,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	apiv1 "drainless/api/v1"
 	"drainless/internal/handoff"
+	"drainless/internal/rpc/nodepb"
 )
 
 const (
@@ -19,7 +19,7 @@ const (
 	maxTurnDelay = 65 * time.Millisecond
 )
 
-func (a *agent) releaseBarrier(command *apiv1.ReleaseBarrier) {
+func (a *agent) releaseBarrier(command *nodepb.ReleaseBarrier) {
 	// The delay is too long by the command's time in transit, and the wall-clock time
 	// is off by the skew. Beyond a tolerance, their difference is taken for transit,
 	// unless it is implausibly large.

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 
-	apiv1 "drainless/api/v1"
 	"drainless/internal/handoff"
 	"drainless/internal/rpc/nodelink"
+	"drainless/internal/rpc/nodepb"
 )
 
 // maxQueuedMessages bounds the reports that wait for a slow controller.
@@ -15,13 +15,13 @@ const maxQueuedMessages = 4096
 
 // controlSession is one connection to a controller.
 type controlSession struct {
-	queue  chan *apiv1.HostMessage
+	queue  chan *nodepb.HostMessage
 	cancel context.CancelCauseFunc
 }
 
 // enqueue never blocks. A full queue ends the session, which loses nothing: the
 // next Hello carries the whole state.
-func (s *controlSession) enqueue(message *apiv1.HostMessage) {
+func (s *controlSession) enqueue(message *nodepb.HostMessage) {
 	if s == nil {
 		return
 	}
@@ -35,8 +35,8 @@ func (s *controlSession) enqueue(message *apiv1.HostMessage) {
 func (a *agent) serveController(ctx context.Context, link nodelink.HostStream) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	session := &controlSession{queue: make(chan *apiv1.HostMessage, maxQueuedMessages), cancel: cancel}
-	message := &apiv1.HostMessage{Body: &apiv1.HostMessage_Hello{Hello: a.attachSession(session)}}
+	session := &controlSession{queue: make(chan *nodepb.HostMessage, maxQueuedMessages), cancel: cancel}
+	message := &nodepb.HostMessage{Body: &nodepb.HostMessage_Hello{Hello: a.attachSession(session)}}
 	go func() {
 		for {
 			command, err := link.Recv()
@@ -57,7 +57,7 @@ func (a *agent) serveController(ctx context.Context, link nodelink.HostStream) e
 		case message = <-session.queue:
 		case <-heartbeat.C:
 			heartbeat.ScheduleNext()
-			message = &apiv1.HostMessage{Body: &apiv1.HostMessage_Heartbeat{Heartbeat: &apiv1.HostHeartbeat{}}}
+			message = &nodepb.HostMessage{Body: &nodepb.HostMessage_Heartbeat{Heartbeat: &nodepb.HostHeartbeat{}}}
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
@@ -70,7 +70,7 @@ func (a *agent) serveController(ctx context.Context, link nodelink.HostStream) e
 	}
 }
 
-func (a *agent) handleCommand(session *controlSession, command *apiv1.HostCommand) {
+func (a *agent) handleCommand(session *controlSession, command *nodepb.HostCommand) {
 	reply := handoff.NewReplySender(command, session.enqueue)
 	if start := command.GetStart(); start != nil {
 		if err := a.verifyAssignment(start.Assignment); err != nil {
@@ -88,18 +88,18 @@ func (a *agent) handleCommand(session *controlSession, command *apiv1.HostComman
 	}
 	var err error
 	switch body := command.Body.(type) {
-	case *apiv1.HostCommand_ControlGuest:
+	case *nodepb.HostCommand_ControlGuest:
 		go func() { reply(a.controlGuest(body.ControlGuest)) }()
 		return
-	case *apiv1.HostCommand_Describe:
+	case *nodepb.HostCommand_Describe:
 		if current := a.getVM(body.Describe.VmId).getCopy(); current != nil {
-			go func() { reply(&apiv1.CommandReply{Assignment: current.cloneAssignment()}) }()
+			go func() { reply(&nodepb.CommandReply{Assignment: current.cloneAssignment()}) }()
 			return
 		}
 		err = fmt.Errorf("%s has no copy of the VM", a.machineConfig.Host)
-	case *apiv1.HostCommand_ReleaseBarrier:
+	case *nodepb.HostCommand_ReleaseBarrier:
 		a.releaseBarrier(body.ReleaseBarrier)
-	case *apiv1.HostCommand_UpdateSegments:
+	case *nodepb.HostCommand_UpdateSegments:
 		if current := a.getVM(body.UpdateSegments.VmId).getCopy(); current != nil {
 			go current.updateSegments(body.UpdateSegments.DiskId, body.UpdateSegments.Segments)
 		}
@@ -109,7 +109,7 @@ func (a *agent) handleCommand(session *controlSession, command *apiv1.HostComman
 	reply(handoff.NewReply(err))
 }
 
-func (a *agent) controlGuest(command *apiv1.ControlCopy) *apiv1.CommandReply {
+func (a *agent) controlGuest(command *nodepb.ControlCopy) *nodepb.CommandReply {
 	current := a.getVM(command.VmId).getCopy()
 	if current == nil {
 		return handoff.NewReply(fmt.Errorf("the VM is not running on %s", a.machineConfig.Host))

@@ -15,6 +15,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/handoff"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
 	"drainless/internal/vmm"
@@ -30,7 +31,7 @@ const (
 // vmCopy is one VMM process with its disks. It implements handoff.Copy.
 type vmCopy struct {
 	vm         *vm
-	assignment *apiv1.Assignment
+	assignment *nodepb.Assignment
 	directory  string
 	// ctx ends when the copy is destroyed.
 	ctx    context.Context
@@ -61,7 +62,7 @@ type vmCopy struct {
 	segmentMutex sync.Mutex
 }
 
-func newCopy(v *vm, assignment *apiv1.Assignment) *vmCopy {
+func newCopy(v *vm, assignment *nodepb.Assignment) *vmCopy {
 	c := &vmCopy{
 		vm:         v,
 		assignment: assignment,
@@ -80,20 +81,20 @@ func adoptCopy(v *vm, record *handoff.Record) (*vmCopy, error) {
 	contents, err := os.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) && record.IsStopping {
 		// The earlier agent had already destroyed the guest and its files.
-		c := newCopy(v, &apiv1.Assignment{GrantNumber: record.GrantNumber})
+		c := newCopy(v, &nodepb.Assignment{GrantNumber: record.GrantNumber})
 		c.openErr = vmm.ErrNotRunning
 		close(c.opened)
 		return c, nil
 	} else if err != nil {
 		return nil, err
 	}
-	assignment := &apiv1.Assignment{}
+	assignment := &nodepb.Assignment{}
 	if err := proto.Unmarshal(contents, assignment); err != nil {
 		return nil, fmt.Errorf("decode %s: %w", path, err)
 	}
 	c := newCopy(v, assignment)
 	// A running guest reconnects and starts its devices without waiting for Resume.
-	c.isRunnable.Store(record.State == apiv1.CopyState_COPY_STATE_RUNNING)
+	c.isRunnable.Store(record.State == nodepb.CopyState_COPY_STATE_RUNNING)
 	if err := c.openDisks(); err != nil {
 		return nil, err
 	}
@@ -335,7 +336,7 @@ func (c *vmCopy) QueryFence(done func(grantNumber uint32)) {
 }
 
 // StartTransfer implements handoff.Copy.
-func (c *vmCopy) StartTransfer(command *apiv1.StartAttempt) handoff.Transfer {
+func (c *vmCopy) StartTransfer(command *nodepb.StartAttempt) handoff.Transfer {
 	c.transfer = startTransfer(c, command, c.transfer)
 	return c.transfer
 }

@@ -14,6 +14,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/handoff"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
 	"drainless/internal/virtio/blk"
@@ -60,7 +61,7 @@ func openDisk(owner *vmCopy, index int) (*disk, error) {
 	return d, nil
 }
 
-func (d *disk) attachStorage(statePath string, assignment *apiv1.DiskAssignment) error {
+func (d *disk) attachStorage(statePath string, assignment *nodepb.DiskAssignment) error {
 	state, err := openMappedFile(statePath, client.StateBytes)
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/virtio/blk"
 	"drainless/internal/virtio/inflight"
@@ -16,7 +17,7 @@ import (
 // measureStartDeferral starts a disk with a large replay during another VM's pause.
 func measureStartDeferral(t *testing.T, spec *apiv1.VmSpec) time.Duration {
 	const queueSize = 2 * maxUndeferredReplay
-	d := &disk{owner: &vmCopy{ctx: t.Context(), vm: &vm{agent: &agent{}}, assignment: &apiv1.Assignment{Spec: spec}}}
+	d := &disk{owner: &vmCopy{ctx: t.Context(), vm: &vm{agent: &agent{}}, assignment: &nodepb.Assignment{Spec: spec}}}
 	logBytes := make([]byte, blk.GetLogBytes(1, queueSize))
 	log, err := inflight.Open(logBytes, 1, queueSize)
 	require.NoError(t, err)

@@ -5,7 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/vmm"
 )
@@ -30,7 +30,7 @@ func (c *vmCopy) updateSegments(diskID uint64, tokens [][]byte) {
 }
 
 // cloneAssignment returns the assignment with the latest segment configurations.
-func (c *vmCopy) cloneAssignment() *apiv1.Assignment {
+func (c *vmCopy) cloneAssignment() *nodepb.Assignment {
 	c.segmentMutex.Lock()
 	defer c.segmentMutex.Unlock()
 	return proto.CloneOf(c.assignment)

@@ -11,6 +11,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/handoff"
 	"drainless/internal/platform/processors"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/testing/fault"
 	"drainless/internal/vmm"
 )
@@ -24,7 +25,7 @@ const (
 // transfer is the source's goroutine for one attempt. It implements handoff.Transfer.
 type transfer struct {
 	source    *vmCopy
-	command   *apiv1.StartAttempt
+	command   *nodepb.StartAttempt
 	attemptID uint64
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -50,7 +51,7 @@ type transfer struct {
 }
 
 // startTransfer starts the goroutine, which first waits for previous to close.
-func startTransfer(source *vmCopy, command *apiv1.StartAttempt, previous *transfer) *transfer {
+func startTransfer(source *vmCopy, command *nodepb.StartAttempt, previous *transfer) *transfer {
 	t := &transfer{
 		source:    source,
 		command:   command,
@@ -160,7 +161,7 @@ func (t *transfer) run(instance vmm.Instance) (err error) {
 	return nil
 }
 
-func newPhaseEvent(assignment *apiv1.Assignment, source, destination string) *fault.PhaseEvent {
+func newPhaseEvent(assignment *nodepb.Assignment, source, destination string) *fault.PhaseEvent {
 	return &fault.PhaseEvent{
 		Phase:       fault.PhasePrepare,
 		VMName:      assignment.Spec.Name,

@@ -8,6 +8,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/handoff"
+	"drainless/internal/rpc/nodepb"
 )
 
 // vm serializes the Machine of one VM, and is its handoff.Environment. Whatever
@@ -106,7 +107,7 @@ func (v *vm) restore(record *handoff.Record) (err error) {
 func (v *vm) SaveRecord(record *handoff.Record) {
 	err := v.records.save(record)
 	// A result is followed by its acknowledgement, which comes after the host's other pauses.
-	if err == nil && record.State == apiv1.CopyState_COPY_STATE_UNSPECIFIED && len(record.Results) == 0 {
+	if err == nil && record.State == nodepb.CopyState_COPY_STATE_UNSPECIFIED && len(record.Results) == 0 {
 		err = v.records.close()
 	}
 	if err != nil {
@@ -133,23 +134,23 @@ func (v *vm) Schedule(delay time.Duration, callback func()) {
 }
 
 // CreateCopy implements handoff.Environment.
-func (v *vm) CreateCopy(assignment *apiv1.Assignment, isIncoming bool, done func(error)) handoff.Copy {
+func (v *vm) CreateCopy(assignment *nodepb.Assignment, isIncoming bool, done func(error)) handoff.Copy {
 	created := newCopy(v, assignment)
 	go v.runWork(func() error { return created.launch(isIncoming) }, done)
 	return created
 }
 
 // ReportCopy implements handoff.Environment.
-func (v *vm) ReportCopy(report *apiv1.CopyReport) {
+func (v *vm) ReportCopy(report *nodepb.CopyReport) {
 	if report.HasEndedHere {
 		report.StoreStates = v.finalStoreStates
 	}
-	v.session.enqueue(&apiv1.HostMessage{Body: &apiv1.HostMessage_Copy{Copy: report}})
+	v.session.enqueue(&nodepb.HostMessage{Body: &nodepb.HostMessage_Copy{Copy: report}})
 }
 
 // ReportResult implements handoff.Environment.
 func (v *vm) ReportResult(result *apiv1.AttemptResult) {
-	v.session.enqueue(&apiv1.HostMessage{Body: &apiv1.HostMessage_Result{Result: result}})
+	v.session.enqueue(&nodepb.HostMessage{Body: &nodepb.HostMessage_Result{Result: result}})
 	go func() {
 		v.agent.priority.waitForPauses(v.agent.ctx)
 		v.logger.Info("attempt ended", "migration_id", formatID(result.AttemptId), "destination", result.Destination,

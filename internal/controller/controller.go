@@ -26,6 +26,7 @@ import (
 	"drainless/internal/controller/leader"
 	"drainless/internal/controller/metrics"
 	"drainless/internal/controller/relay"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 	"drainless/internal/rpc/vdisk"
@@ -90,8 +91,8 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 	// A fixed window keeps a gateway's backlog in its own queue, where it can see it.
 	server := grpc.NewServer(append(options, grpc.ReadBufferSize(0), grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(streamWindowBytes))...)
 	apiv1.RegisterOperatorServiceServer(server, d.service)
-	apiv1.RegisterHostServiceServer(server, nodeGateway)
-	apiv1.RegisterStoreServiceServer(server, nodeGateway)
+	nodepb.RegisterHostServiceServer(server, nodeGateway)
+	nodepb.RegisterStoreServiceServer(server, nodeGateway)
 	apiv1.RegisterBackupServiceServer(server, backupService{client: client})
 	relay.RegisterRelayServiceServer(server, d)
 	d.registerTelemetry()

@@ -21,6 +21,7 @@ import (
 	"drainless/internal/controller"
 	"drainless/internal/controller/relay"
 	"drainless/internal/handoff"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 	"drainless/internal/testing/simhost"
@@ -198,8 +199,8 @@ func TestEachRoleReachesOnlyItsService(t *testing.T) {
 				getError(operator.GetClusterStatus(c.ctx, &apiv1.GetClusterStatusRequest{})),
 				getError(operator.CordonHosts(c.ctx, &apiv1.CordonHostsRequest{Names: []string{"host-0"}})),
 			},
-			pki.RoleHost:  {getStreamError(apiv1.NewHostServiceClient(connection).ConnectHost(c.ctx))},
-			pki.RoleStore: {getStreamError(apiv1.NewStoreServiceClient(connection).ConnectStore(c.ctx))},
+			pki.RoleHost:  {getStreamError(nodepb.NewHostServiceClient(connection).ConnectHost(c.ctx))},
+			pki.RoleStore: {getStreamError(nodepb.NewStoreServiceClient(connection).ConnectStore(c.ctx))},
 			pki.RoleController: {
 				getStreamError(relay.NewRelayServiceClient(connection).Relay(c.ctx)),
 				getError(relay.NewRelayServiceClient(connection).ReplaceMember(c.ctx, &relay.ReplaceMemberRequest{})),
@@ -221,15 +222,15 @@ func TestDelayedHelloDoesNotReplaceALaterStream(t *testing.T) {
 	require.NoError(t, err)
 	defer connection.Close()
 	for _, test := range []struct {
-		message *apiv1.HostMessage
+		message *nodepb.HostMessage
 		text    string
 	}{
 		// A stream without a stamp is earlier than any other.
-		{&apiv1.HostMessage{Body: &apiv1.HostMessage_Hello{Hello: &apiv1.HostHello{BootId: 1, HandoffAddress: "host-0:1"}}}, "later stream"},
-		{&apiv1.HostMessage{Body: &apiv1.HostMessage_Hello{Hello: &apiv1.HostHello{HandoffAddress: "no-port"}}}, "HOST:PORT"},
-		{&apiv1.HostMessage{}, "must be a Hello"},
+		{&nodepb.HostMessage{Body: &nodepb.HostMessage_Hello{Hello: &nodepb.HostHello{BootId: 1, HandoffAddress: "host-0:1"}}}, "later stream"},
+		{&nodepb.HostMessage{Body: &nodepb.HostMessage_Hello{Hello: &nodepb.HostHello{HandoffAddress: "no-port"}}}, "HOST:PORT"},
+		{&nodepb.HostMessage{}, "must be a Hello"},
 	} {
-		stream, err := apiv1.NewHostServiceClient(connection).ConnectHost(c.ctx)
+		stream, err := nodepb.NewHostServiceClient(connection).ConnectHost(c.ctx)
 		require.NoError(t, err)
 		require.NoError(t, stream.Send(test.message))
 		require.ErrorContains(t, getError(stream.Recv()), test.text)

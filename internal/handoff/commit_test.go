@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/nodepb"
 )
 
 // commitToFrozenVMM runs an attempt until b has Commit, and its Resume has not ended.
@@ -71,7 +71,7 @@ func TestCommitIsFinalOnceAnotherNodeKnowsThatTheVMRuns(t *testing.T) {
 		"attempt": func(b *testHost) { b.startAttempt(b.network.bootHost("c"), 3, nil) },
 		"revoke":  func(b *testHost) { require.Error(t, b.revokeGrants(3, true)) },
 		"stop": func(b *testHost) {
-			b.machine.StopCopy(&apiv1.StopCopy{GrantNumber: 2}, func(*apiv1.CommandReply) {})
+			b.machine.StopCopy(&nodepb.StopCopy{GrantNumber: 2}, func(*nodepb.CommandReply) {})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

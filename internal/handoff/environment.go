@@ -6,6 +6,7 @@ import (
 	"time"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/nodepb"
 )
 
 // ErrNeverRan is the error of a Copy.Resume that has neither run the guest nor
@@ -25,9 +26,9 @@ type Environment interface {
 	// Schedule runs callback after delay.
 	Schedule(delay time.Duration, callback func())
 	// CreateCopy attaches the disks and launches the VMM with its guest paused.
-	CreateCopy(assignment *apiv1.Assignment, isIncoming bool, done func(error)) Copy
+	CreateCopy(assignment *nodepb.Assignment, isIncoming bool, done func(error)) Copy
 	// ReportCopy and ReportResult queue a message to the controller, if one is connected.
-	ReportCopy(report *apiv1.CopyReport)
+	ReportCopy(report *nodepb.CopyReport)
 	ReportResult(result *apiv1.AttemptResult)
 }
 
@@ -49,7 +50,7 @@ type Copy interface {
 	// QueryFence returns the highest grant number that a replica has as its fence.
 	QueryFence(done func(grantNumber uint32))
 	// StartTransfer begins the source's side of an attempt.
-	StartTransfer(command *apiv1.StartAttempt) Transfer
+	StartTransfer(command *nodepb.StartAttempt) Transfer
 	// Destroy ends the copy, after a bounded wait for the guest's shutdown if
 	// isGraceful, and calls done when the guest can execute nothing more.
 	Destroy(isGraceful bool, done func())

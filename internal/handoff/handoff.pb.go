@@ -10,6 +10,7 @@ package handoff
 
 import (
 	v1 "drainless/api/v1"
+	nodepb "drainless/internal/rpc/nodepb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -121,7 +122,7 @@ type Message struct {
 	VmId      uint64                 `protobuf:"fixed64,2,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
 	AttemptId uint64                 `protobuf:"fixed64,3,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
 	// Prepare.
-	Assignment *v1.Assignment `protobuf:"bytes,4,opt,name=assignment,proto3" json:"assignment,omitempty"`
+	Assignment *nodepb.Assignment `protobuf:"bytes,4,opt,name=assignment,proto3" json:"assignment,omitempty"`
 	// Prepare: where the source accepts connections.
 	SourceAddress string `protobuf:"bytes,5,opt,name=source_address,json=sourceAddress,proto3" json:"source_address,omitempty"`
 	// State, in the order of the VM's disks.
@@ -185,7 +186,7 @@ func (x *Message) GetAttemptId() uint64 {
 	return 0
 }
 
-func (x *Message) GetAssignment() *v1.Assignment {
+func (x *Message) GetAssignment() *nodepb.Assignment {
 	if x != nil {
 		return x.Assignment
 	}
@@ -331,10 +332,10 @@ type Record struct {
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	VmId          uint64                 `protobuf:"fixed64,2,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
 	// The lowest grant number that this host still accepts for the VM.
-	GrantFloor  uint32       `protobuf:"varint,3,opt,name=grant_floor,json=grantFloor,proto3" json:"grant_floor,omitempty"`
-	State       v1.CopyState `protobuf:"varint,4,opt,name=state,proto3,enum=drainless.v1.CopyState" json:"state,omitempty"`
-	GrantNumber uint32       `protobuf:"varint,5,opt,name=grant_number,json=grantNumber,proto3" json:"grant_number,omitempty"`
-	AttemptId   uint64       `protobuf:"fixed64,6,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
+	GrantFloor  uint32           `protobuf:"varint,3,opt,name=grant_floor,json=grantFloor,proto3" json:"grant_floor,omitempty"`
+	State       nodepb.CopyState `protobuf:"varint,4,opt,name=state,proto3,enum=drainless.v1.CopyState" json:"state,omitempty"`
+	GrantNumber uint32           `protobuf:"varint,5,opt,name=grant_number,json=grantNumber,proto3" json:"grant_number,omitempty"`
+	AttemptId   uint64           `protobuf:"fixed64,6,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
 	// The host that the copy comes from. Absent after a cold start.
 	Source *Peer `protobuf:"bytes,7,opt,name=source,proto3" json:"source,omitempty"`
 	IsHeld bool  `protobuf:"varint,8,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
@@ -404,11 +405,11 @@ func (x *Record) GetGrantFloor() uint32 {
 	return 0
 }
 
-func (x *Record) GetState() v1.CopyState {
+func (x *Record) GetState() nodepb.CopyState {
 	if x != nil {
 		return x.State
 	}
-	return v1.CopyState(0)
+	return nodepb.CopyState(0)
 }
 
 func (x *Record) GetGrantNumber() uint32 {
@@ -620,7 +621,7 @@ var File_internal_handoff_handoff_proto protoreflect.FileDescriptor
 
 const file_internal_handoff_handoff_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/handoff/handoff.proto\x12\x14drainless.handoff.v1\x1a\x11api/v1/host.proto\x1a\x12api/v1/types.proto\"\xcf\x02\n" +
+	"\x1einternal/handoff/handoff.proto\x12\x14drainless.handoff.v1\x1a\x14api/v1/handoff.proto\x1a\x1einternal/rpc/nodepb/host.proto\"\xcf\x02\n" +
 	"\aMessage\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.drainless.handoff.v1.KindR\x04kind\x12\x13\n" +
 	"\x05vm_id\x18\x02 \x01(\x06R\x04vmId\x12\x1d\n" +
@@ -704,16 +705,16 @@ func file_internal_handoff_handoff_proto_rawDescGZIP() []byte {
 var file_internal_handoff_handoff_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_handoff_handoff_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_handoff_handoff_proto_goTypes = []any{
-	(Kind)(0),                // 0: drainless.handoff.v1.Kind
-	(*Message)(nil),          // 1: drainless.handoff.v1.Message
-	(*DiskState)(nil),        // 2: drainless.handoff.v1.DiskState
-	(*Peer)(nil),             // 3: drainless.handoff.v1.Peer
-	(*Record)(nil),           // 4: drainless.handoff.v1.Record
-	(*OutgoingAttempt)(nil),  // 5: drainless.handoff.v1.OutgoingAttempt
-	(*Outcome)(nil),          // 6: drainless.handoff.v1.Outcome
-	(*v1.Assignment)(nil),    // 7: drainless.v1.Assignment
-	(v1.CopyState)(0),        // 8: drainless.v1.CopyState
-	(*v1.AttemptResult)(nil), // 9: drainless.v1.AttemptResult
+	(Kind)(0),                 // 0: drainless.handoff.v1.Kind
+	(*Message)(nil),           // 1: drainless.handoff.v1.Message
+	(*DiskState)(nil),         // 2: drainless.handoff.v1.DiskState
+	(*Peer)(nil),              // 3: drainless.handoff.v1.Peer
+	(*Record)(nil),            // 4: drainless.handoff.v1.Record
+	(*OutgoingAttempt)(nil),   // 5: drainless.handoff.v1.OutgoingAttempt
+	(*Outcome)(nil),           // 6: drainless.handoff.v1.Outcome
+	(*nodepb.Assignment)(nil), // 7: drainless.v1.Assignment
+	(nodepb.CopyState)(0),     // 8: drainless.v1.CopyState
+	(*v1.AttemptResult)(nil),  // 9: drainless.v1.AttemptResult
 }
 var file_internal_handoff_handoff_proto_depIdxs = []int32{
 	0,  // 0: drainless.handoff.v1.Message.kind:type_name -> drainless.handoff.v1.Kind

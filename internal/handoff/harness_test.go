@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/nodepb"
 )
 
 const (
@@ -164,8 +165,8 @@ func (n *network) releaseAttempt(source, destination *testHost, grantNumber uint
 	n.deliverKinds(Kind_KIND_LOADED)
 }
 
-func (h *testHost) newAssignment(grantNumber uint32) *apiv1.Assignment {
-	return &apiv1.Assignment{
+func (h *testHost) newAssignment(grantNumber uint32) *nodepb.Assignment {
+	return &nodepb.Assignment{
 		Spec:        &apiv1.VmSpec{Id: testVMID},
 		AttemptId:   uint64(grantNumber),
 		GrantNumber: grantNumber,
@@ -173,15 +174,15 @@ func (h *testHost) newAssignment(grantNumber uint32) *apiv1.Assignment {
 	}
 }
 
-func (h *testHost) startCopy(grantNumber uint32, clearedHosts ...string) (reply *apiv1.CommandReply) {
-	command := &apiv1.StartCopy{Assignment: h.newAssignment(grantNumber), ClearedHosts: clearedHosts}
-	h.machine.StartCopy(command, func(r *apiv1.CommandReply) { reply = r })
+func (h *testHost) startCopy(grantNumber uint32, clearedHosts ...string) (reply *nodepb.CommandReply) {
+	command := &nodepb.StartCopy{Assignment: h.newAssignment(grantNumber), ClearedHosts: clearedHosts}
+	h.machine.StartCopy(command, func(r *nodepb.CommandReply) { reply = r })
 	h.runPending()
 	return reply
 }
 
 func (h *testHost) startAttempt(destination *testHost, grantNumber uint32, options *apiv1.HandoffOptions) {
-	h.machine.StartAttempt(&apiv1.StartAttempt{
+	h.machine.StartAttempt(&nodepb.StartAttempt{
 		Assignment: destination.newAssignment(grantNumber), Destination: destination.config.Host, Options: options,
 	})
 }
@@ -196,7 +197,7 @@ func (h *testHost) pauseGuest(grantNumber uint32) {
 
 func (h *testHost) revokeGrants(grantNumber uint32, discardReleased bool) error {
 	defer h.runPending()
-	return h.machine.RevokeGrants(&apiv1.RevokeGrants{GrantNumber: grantNumber, DiscardReleased: discardReleased})
+	return h.machine.RevokeGrants(&nodepb.RevokeGrants{GrantNumber: grantNumber, DiscardReleased: discardReleased})
 }
 
 func (h *testHost) restartAgent() {
@@ -262,13 +263,13 @@ func (h *testHost) Schedule(delay time.Duration, callback func()) {
 	h.timers = append(h.timers, timer{deadline: h.Now().Add(delay), callback: callback})
 }
 
-func (h *testHost) CreateCopy(_ *apiv1.Assignment, _ bool, done func(error)) Copy {
+func (h *testHost) CreateCopy(_ *nodepb.Assignment, _ bool, done func(error)) Copy {
 	h.copies = append(h.copies, &testCopy{host: h})
 	h.pending = append(h.pending, func() { done(nil) })
 	return h.getLastCopy()
 }
 
-func (h *testHost) ReportCopy(*apiv1.CopyReport) {
+func (h *testHost) ReportCopy(*nodepb.CopyReport) {
 	h.externalCalls = append(h.externalCalls, "ReportCopy")
 }
 
@@ -310,7 +311,7 @@ func (c *testCopy) QueryFence(done func(uint32)) {
 	h.pending = append(h.pending, func() { done(h.network.fenceGrant) })
 }
 
-func (c *testCopy) StartTransfer(command *apiv1.StartAttempt) Transfer {
+func (c *testCopy) StartTransfer(command *nodepb.StartAttempt) Transfer {
 	prepare := &Message{Kind: Kind_KIND_PREPARE, VmId: testVMID, AttemptId: command.Assignment.AttemptId, Assignment: command.Assignment}
 	c.host.Send(&Peer{Name: command.Destination}, prepare)
 	return testTransfer{}

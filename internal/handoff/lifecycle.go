@@ -7,12 +7,13 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/nodepb"
 )
 
 var errGuestExited = errors.New("the VMM process exited")
 
 // Reply answers one command of the controller.
-type Reply func(*apiv1.CommandReply)
+type Reply func(*nodepb.CommandReply)
 
 // coldStartState is the volatile state of a cold start.
 type coldStartState struct {
@@ -24,16 +25,16 @@ type coldStartState struct {
 }
 
 // NewReply returns the answer to a command that ended with err, which may be nil.
-func NewReply(err error) *apiv1.CommandReply {
+func NewReply(err error) *nodepb.CommandReply {
 	if err == nil {
-		return &apiv1.CommandReply{}
+		return &nodepb.CommandReply{}
 	}
-	return &apiv1.CommandReply{Error: err.Error(), HighestGrantNumber: getHighestGrantNumber(err)}
+	return &nodepb.CommandReply{Error: err.Error(), HighestGrantNumber: getHighestGrantNumber(err)}
 }
 
 // StartCopy boots the VM, once every other host that the replicas name is
 // cleared. The caller has verified the grants.
-func (m *Machine) StartCopy(command *apiv1.StartCopy, reply Reply) {
+func (m *Machine) StartCopy(command *nodepb.StartCopy, reply Reply) {
 	assignment := command.Assignment
 	switch {
 	case m.record.AttemptId != assignment.AttemptId || m.record.State == stateNoCopy:
@@ -87,7 +88,7 @@ func (m *Machine) continueColdStart(knownHosts []string, err error) {
 		testhook.MarkBranch("handoff.uncleared_hosts")
 		slices.Sort(unclearedHosts)
 		unclearedHosts = slices.Compact(unclearedHosts)
-		coldStart.sendReplies(&apiv1.CommandReply{
+		coldStart.sendReplies(&nodepb.CommandReply{
 			Error:          fmt.Sprintf("hosts %v might run the VM and have given no binding answer", unclearedHosts),
 			UnclearedHosts: unclearedHosts,
 		})
@@ -110,7 +111,7 @@ func (m *Machine) failColdStart(cause error) {
 	coldStart.sendReplies(NewReply(cause))
 }
 
-func (c *coldStartState) sendReplies(answer *apiv1.CommandReply) {
+func (c *coldStartState) sendReplies(answer *nodepb.CommandReply) {
 	for _, reply := range c.replies {
 		reply(answer)
 	}
@@ -118,7 +119,7 @@ func (c *coldStartState) sendReplies(answer *apiv1.CommandReply) {
 }
 
 // StopCopy powers the VM off.
-func (m *Machine) StopCopy(command *apiv1.StopCopy, reply Reply) {
+func (m *Machine) StopCopy(command *nodepb.StopCopy, reply Reply) {
 	const reason = "stopped by the controller"
 	switch {
 	case m.record.State == stateNoCopy:
@@ -139,7 +140,7 @@ func (m *Machine) StopCopy(command *apiv1.StopCopy, reply Reply) {
 
 // RevokeGrants gives a binding answer: if it returns nil, this boot of the host
 // will never run the VM under a grant below command.GrantNumber.
-func (m *Machine) RevokeGrants(command *apiv1.RevokeGrants) error {
+func (m *Machine) RevokeGrants(command *nodepb.RevokeGrants) error {
 	if m.record.State != stateNoCopy && m.record.GrantNumber > command.GrantNumber {
 		return &StaleGrantError{HighestGrantNumber: m.record.GrantNumber}
 	}

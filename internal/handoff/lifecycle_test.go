@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/nodepb"
 )
 
 func TestColdStartWaitsForEveryHostThatTheReplicasName(t *testing.T) {
@@ -39,9 +39,9 @@ func TestColdStartDoesNotBootFromAnOldRegistration(t *testing.T) {
 
 func TestGrantOfAnEarlierBootIsRefused(t *testing.T) {
 	n, _, b := newNetwork(t)
-	command := &apiv1.StartCopy{Assignment: b.newAssignment(2)}
-	var reply *apiv1.CommandReply
-	n.bootHost("b").machine.StartCopy(command, func(r *apiv1.CommandReply) { reply = r })
+	command := &nodepb.StartCopy{Assignment: b.newAssignment(2)}
+	var reply *nodepb.CommandReply
+	n.bootHost("b").machine.StartCopy(command, func(r *nodepb.CommandReply) { reply = r })
 	require.Contains(t, reply.Error, "boot")
 }
 
@@ -79,7 +79,7 @@ func TestDeposedCopyStopsBeforeItsHostIsBound(t *testing.T) {
 	n, a, b := newNetwork(t)
 	n.prepareAttempt(a, b, 2)
 	a.machine.HandleDeposed(a.getLastCopy(), 5)
-	require.Error(t, a.machine.RevokeGrants(&apiv1.RevokeGrants{GrantNumber: 5}), "the guest still executes")
+	require.Error(t, a.machine.RevokeGrants(&nodepb.RevokeGrants{GrantNumber: 5}), "the guest still executes")
 	a.restartAgent()
 	n.deliverAll()
 	n.requireRunningOn()
@@ -93,8 +93,8 @@ func TestStopCopyLeavesANewerCopy(t *testing.T) {
 	n, a, b := newNetwork(t)
 	n.loadAttempt(a, b, 2)
 	n.deliverAll()
-	stopCopy := func(grantNumber uint32) (reply *apiv1.CommandReply) {
-		b.machine.StopCopy(&apiv1.StopCopy{GrantNumber: grantNumber}, func(r *apiv1.CommandReply) { reply = r })
+	stopCopy := func(grantNumber uint32) (reply *nodepb.CommandReply) {
+		b.machine.StopCopy(&nodepb.StopCopy{GrantNumber: grantNumber}, func(r *nodepb.CommandReply) { reply = r })
 		b.runPending()
 		return reply
 	}

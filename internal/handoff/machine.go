@@ -30,16 +30,17 @@ import (
 	"time"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/nodepb"
 )
 
 // The states of a copy.
 const (
-	stateNoCopy   = apiv1.CopyState_COPY_STATE_UNSPECIFIED
-	stateStarting = apiv1.CopyState_COPY_STATE_STARTING
-	stateRunning  = apiv1.CopyState_COPY_STATE_RUNNING
-	stateReleased = apiv1.CopyState_COPY_STATE_RELEASED
-	stateIncoming = apiv1.CopyState_COPY_STATE_INCOMING
-	stateLoaded   = apiv1.CopyState_COPY_STATE_LOADED
+	stateNoCopy   = nodepb.CopyState_COPY_STATE_UNSPECIFIED
+	stateStarting = nodepb.CopyState_COPY_STATE_STARTING
+	stateRunning  = nodepb.CopyState_COPY_STATE_RUNNING
+	stateReleased = nodepb.CopyState_COPY_STATE_RELEASED
+	stateIncoming = nodepb.CopyState_COPY_STATE_INCOMING
+	stateLoaded   = nodepb.CopyState_COPY_STATE_LOADED
 )
 
 // retryInterval is the time between repetitions of an unanswered message.
@@ -145,7 +146,7 @@ func (m *Machine) GetCopy() Copy {
 
 // createCopy records and creates a copy, then registers its grant. registered
 // runs only if the copy is still current, and with the first error of either step.
-func (m *Machine) createCopy(assignment *apiv1.Assignment, source *Peer, registered func(knownHosts []string, err error)) {
+func (m *Machine) createCopy(assignment *nodepb.Assignment, source *Peer, registered func(knownHosts []string, err error)) {
 	m.record.State = stateStarting
 	if source != nil {
 		m.record.State = stateIncoming
@@ -175,7 +176,7 @@ func (m *Machine) createCopy(assignment *apiv1.Assignment, source *Peer, registe
 }
 
 // admitAssignment makes room for the copy of assignment, or says why it cannot.
-func (m *Machine) admitAssignment(assignment *apiv1.Assignment) error {
+func (m *Machine) admitAssignment(assignment *nodepb.Assignment) error {
 	switch {
 	case assignment.BootId != m.config.BootID:
 		return fmt.Errorf("the grant is for boot %016x of %s, which is now boot %016x",

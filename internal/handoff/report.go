@@ -5,12 +5,13 @@ import (
 	"slices"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/nodepb"
 )
 
 // GetReport returns the VM's state for the controller.
-func (m *Machine) GetReport() *apiv1.CopyReport {
+func (m *Machine) GetReport() *nodepb.CopyReport {
 	record := m.record
-	report := &apiv1.CopyReport{
+	report := &nodepb.CopyReport{
 		VmId:         record.VmId,
 		State:        record.State,
 		GrantNumber:  record.GrantNumber,
@@ -50,7 +51,7 @@ func (m *Machine) GetReport() *apiv1.CopyReport {
 func (m *Machine) GetResults() []*apiv1.AttemptResult { return slices.Clone(m.record.Results) }
 
 // AddToHello adds the VM's results to hello, and its report unless that says nothing.
-func (m *Machine) AddToHello(hello *apiv1.HostHello) {
+func (m *Machine) AddToHello(hello *nodepb.HostHello) {
 	hello.Results = append(hello.Results, m.GetResults()...)
 	if report := m.GetReport(); m.GetCopy() != nil || report.HasEndedHere || len(report.UnacknowledgedPeers) > 0 {
 		hello.Copies = append(hello.Copies, report)

@@ -6,6 +6,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/nodepb"
 )
 
 // attemptState is the volatile state of the outgoing attempt. After a crash it
@@ -26,7 +27,7 @@ type attemptState struct {
 }
 
 // StartAttempt begins a handoff of the running copy.
-func (m *Machine) StartAttempt(command *apiv1.StartAttempt) {
+func (m *Machine) StartAttempt(command *nodepb.StartAttempt) {
 	assignment := command.Assignment
 	if index := m.findResult(assignment.AttemptId); index >= 0 {
 		m.environment.ReportResult(m.record.Results[index])

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 	"drainless/internal/testing/cluster"
@@ -80,9 +81,9 @@ func TestLimitsRefuseUnderAMemoryCap(t *testing.T) {
 	}})
 	require.Contains(t, status.Convert(err).Message(), "at most 16384")
 
-	stream, err := apiv1.NewHostServiceClient(connectController(t, cluster, s.issueTransport(pki.RoleHost))).ConnectHost(t.Context())
+	stream, err := nodepb.NewHostServiceClient(connectController(t, cluster, s.issueTransport(pki.RoleHost))).ConnectHost(t.Context())
 	require.NoError(t, err)
-	require.NoError(t, stream.Send(&apiv1.HostMessage{Body: &apiv1.HostMessage_Hello{Hello: &apiv1.HostHello{
+	require.NoError(t, stream.Send(&nodepb.HostMessage{Body: &nodepb.HostMessage_Hello{Hello: &nodepb.HostHello{
 		BootId: 1, HandoffAddress: "127.0.0.1:1", FailureDomain: strings.Repeat("a", 1<<20),
 	}}}))
 	for err == nil {
@@ -90,10 +91,10 @@ func TestLimitsRefuseUnderAMemoryCap(t *testing.T) {
 	}
 	require.ErrorContains(t, err, "at most 8192")
 
-	storeStream, err := apiv1.NewStoreServiceClient(connectController(t, cluster, s.issueTransport(pki.RoleStore))).ConnectStore(t.Context())
+	storeStream, err := nodepb.NewStoreServiceClient(connectController(t, cluster, s.issueTransport(pki.RoleStore))).ConnectStore(t.Context())
 	require.NoError(t, err)
-	require.NoError(t, storeStream.Send(&apiv1.StoreMessage{Body: &apiv1.StoreMessage_Hello{Hello: &apiv1.StoreHello{
-		Position: &apiv1.StorePosition{}, Address: "127.0.0.1:1", FailureDomain: strings.Repeat("a", 1<<20),
+	require.NoError(t, storeStream.Send(&nodepb.StoreMessage{Body: &nodepb.StoreMessage_Hello{Hello: &nodepb.StoreHello{
+		Position: &nodepb.StorePosition{}, Address: "127.0.0.1:1", FailureDomain: strings.Repeat("a", 1<<20),
 	}}}))
 	for err == nil {
 		_, err = storeStream.Recv()

@@ -19,6 +19,7 @@ import (
 	"drainless/internal/rpc/pki/pkitest"
 	"drainless/internal/rpc/transport"
 	"drainless/internal/testing/cluster"
+	"drainless/internal/testing/fault/faultpb"
 )
 
 var allRoles = []pki.Role{pki.RoleOperator, pki.RoleController, pki.RoleHost, pki.RoleStore}
@@ -92,7 +93,7 @@ func TestFaultInjectionIsUnreachableByDefault(t *testing.T) {
 		require.ErrorContains(t, err, "connection refused", node.Name)
 	}
 	connection := connectController(t, cluster, cluster.Transport)
-	service := &apiv1.FaultService_ServiceDesc
+	service := &faultpb.FaultService_ServiceDesc
 	require.Equal(t, codes.Unimplemented, callMethod(t, connection, service, service.Methods[0]))
 
 	const run = `drainless store run --pki-directory "$CLUSTER/pki/store-0" --data-directory data --dry-run`

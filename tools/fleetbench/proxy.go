@@ -17,10 +17,10 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protodelim"
 
-	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/relay"
 	"drainless/internal/platform/rawsocket"
 	"drainless/internal/rpc/nodelink"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 	"drainless/internal/testing/simhost"
@@ -128,7 +128,7 @@ func startProxy(fleet *simhost.Fleet, config proxyConfig) (*proxyProcess, error)
 	}
 	type session struct {
 		number uint64
-		link   *simhost.Link[apiv1.HostMessage]
+		link   *simhost.Link[nodepb.HostMessage]
 	}
 	sessions := map[string]session{}
 	var handle func(*simhost.World, *relay.Envelope)
@@ -144,7 +144,7 @@ func startProxy(fleet *simhost.Fleet, config proxyConfig) (*proxyProcess, error)
 			// The proxy reconnects during a reboot, and the Hello follows at its end.
 			world.Schedule(pollInterval, func() { handle(world, envelope) })
 		default:
-			link := &simhost.Link[apiv1.HostMessage]{OnClose: end, Send: func(message *apiv1.HostMessage) {
+			link := &simhost.Link[nodepb.HostMessage]{OnClose: end, Send: func(message *nodepb.HostMessage) {
 				p.outgoing <- &relay.Envelope{Session: number, Body: &relay.Envelope_HostMessage{HostMessage: message}}
 			}}
 			sessions[h.Name] = session{number, link}
@@ -183,7 +183,7 @@ type proxy struct {
 }
 
 type proxySession struct {
-	messages chan *apiv1.HostMessage
+	messages chan *nodepb.HostMessage
 	cancel   context.CancelFunc
 }
 
@@ -253,7 +253,7 @@ func (p *proxy) deliverEnvelope(envelope *relay.Envelope) {
 func (p *proxy) serveStream(ctx context.Context, name string, stream nodelink.HostStream) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	number, session := p.lastSession.Add(1), &proxySession{messages: make(chan *apiv1.HostMessage, sessionQueueCount), cancel: cancel}
+	number, session := p.lastSession.Add(1), &proxySession{messages: make(chan *nodepb.HostMessage, sessionQueueCount), cancel: cancel}
 	p.sessions.Store(number, session)
 	defer p.sessions.Delete(number)
 	p.outgoing <- &relay.Envelope{Session: number, Node: name}
@@ -267,9 +267,9 @@ func (p *proxy) serveStream(ctx context.Context, name string, stream nodelink.Ho
 			p.outgoing <- &relay.Envelope{Session: number, Node: name, Body: &relay.Envelope_HostCommand{HostCommand: command}}
 		}
 	}()
-	heartbeat := &apiv1.HostMessage{Body: &apiv1.HostMessage_Heartbeat{Heartbeat: &apiv1.HostHeartbeat{}}}
+	heartbeat := &nodepb.HostMessage{Body: &nodepb.HostMessage_Heartbeat{Heartbeat: &nodepb.HostHeartbeat{}}}
 	// Heartbeats start after the first message, which is the Hello.
-	var message *apiv1.HostMessage
+	var message *nodepb.HostMessage
 	select {
 	case <-ctx.Done():
 		return ctx.Err()

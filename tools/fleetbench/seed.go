@@ -14,6 +14,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/etcd"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 	"drainless/internal/rpc/vdisk"
@@ -97,8 +98,8 @@ func (s *seeder) addVM(h *simhost.Host, group string) {
 	s.addRecord(&record.Vm{Spec: spec, CreateUnixNs: disk.CreateUnixNs, LastGrantNumber: 1, IsActive: true, Owner: owner})
 	grant := vdisk.Grant{Disk: vdisk.ID(disk.Id), Number: 1, Host: h.Name, BootID: owner.BootId, Attempt: owner.AttemptId}
 	// A host that has never connected has the nil link.
-	h.HandleCommand(nil, &apiv1.HostCommand{Body: &apiv1.HostCommand_Start{Start: &apiv1.StartCopy{Assignment: &apiv1.Assignment{
-		Spec: spec, AttemptId: owner.AttemptId, GrantNumber: 1, BootId: owner.BootId, Disks: []*apiv1.DiskAssignment{{Grant: vdisk.SignToken(signInsecurely, grant)}},
+	h.HandleCommand(nil, &nodepb.HostCommand{Body: &nodepb.HostCommand_Start{Start: &nodepb.StartCopy{Assignment: &nodepb.Assignment{
+		Spec: spec, AttemptId: owner.AttemptId, GrantNumber: 1, BootId: owner.BootId, Disks: []*nodepb.DiskAssignment{{Grant: vdisk.SignToken(signInsecurely, grant)}},
 	}}}})
 }
 
@@ -113,7 +114,7 @@ func (s *seeder) addDisk(name string) *record.Disk {
 		config.Members[index] = vdisk.Member{Node: store.Name, Address: store.Address, Incarnation: store.GetIncarnation(), JoinedVersion: 1}
 		segment.Members = append(segment.Members, &record.Member{Store: store.Name, Address: store.Address, Incarnation: store.GetIncarnation(), JoinedVersion: 1})
 	}
-	install := &apiv1.StoreCommand{Body: &apiv1.StoreCommand_Install{Install: &apiv1.InstallSegments{Segments: [][]byte{vdisk.SignToken(signInsecurely, config)}}}}
+	install := &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Install{Install: &nodepb.InstallSegments{Segments: [][]byte{vdisk.SignToken(signInsecurely, config)}}}}
 	for _, member := range config.Members {
 		s.world.GetStore(member.Node).HandleCommand(nil, install)
 	}

@@ -10,6 +10,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/record"
 	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
 
@@ -60,10 +61,10 @@ func (c *Core) reconcileUnknownVM(placeholder *vm) {
 }
 
 // requireDescription asks h for the assignment of the copy in report. It returns nil until h has replied with success.
-func (c *Core) requireDescription(v *vm, h *host, report *apiv1.CopyReport) *apiv1.CommandReply {
+func (c *Core) requireDescription(v *vm, h *host, report *nodepb.CopyReport) *nodepb.CommandReply {
 	k := c.requireCall(v, callKey{host: h, kind: callDescribe, number: uint64(report.GrantNumber)})
-	if !c.sendUntilSuccess(k, func() *apiv1.HostCommand {
-		return &apiv1.HostCommand{Body: &apiv1.HostCommand_Describe{Describe: &apiv1.DescribeCopy{VmId: v.Spec.Id}}}
+	if !c.sendUntilSuccess(k, func() *nodepb.HostCommand {
+		return &nodepb.HostCommand{Body: &nodepb.HostCommand_Describe{Describe: &nodepb.DescribeCopy{VmId: v.Spec.Id}}}
 	}) {
 		return nil
 	}
@@ -79,14 +80,14 @@ func (c *Core) isAwaitingDescription(v *vm) bool {
 }
 
 // isGrantOfCopy reports whether token is a signed grant of diskID for the copy in report, on this boot of h.
-func (c *Core) isGrantOfCopy(token []byte, diskID uint64, h *host, report *apiv1.CopyReport) bool {
+func (c *Core) isGrantOfCopy(token []byte, diskID uint64, h *host, report *nodepb.CopyReport) bool {
 	expected := vdisk.Grant{Disk: vdisk.ID(diskID), Number: report.GrantNumber, Host: h.Name, BootID: h.BootId, Attempt: report.AttemptId}
 	grant, err := vdisk.VerifyToken[vdisk.Grant](c.config.Verifier, token)
 	return err == nil && grant == expected
 }
 
 // isGrantRecorded reports whether the records show that the grant in report was issued to this boot of h.
-func isGrantRecorded(v *vm, h *host, report *apiv1.CopyReport) bool {
+func isGrantRecorded(v *vm, h *host, report *nodepb.CopyReport) bool {
 	isReporter := func(holder *record.Holder) bool {
 		return holder != nil && holder.Host == h.Name && holder.BootId == h.BootId &&
 			holder.GrantNumber == report.GrantNumber && holder.AttemptId == report.AttemptId
@@ -96,7 +97,7 @@ func isGrantRecorded(v *vm, h *host, report *apiv1.CopyReport) bool {
 
 // requireSignedGrants reports whether h has shown a signed grant of each disk of v for the
 // copy in report. Until it has, that copy is neither made the owner nor stopped.
-func (c *Core) requireSignedGrants(v *vm, h *host, report *apiv1.CopyReport) bool {
+func (c *Core) requireSignedGrants(v *vm, h *host, report *nodepb.CopyReport) bool {
 	reply := c.requireDescription(v, h, report)
 	if reply.GetAssignment() == nil {
 		return false
@@ -115,7 +116,7 @@ func (c *Core) requireSignedGrants(v *vm, h *host, report *apiv1.CopyReport) boo
 }
 
 // adoptVM writes the records of a VM and its disks in one group, and moves the placeholder's reporters to it.
-func (c *Core) adoptVM(placeholder *vm, h *host, assignment *apiv1.Assignment) error {
+func (c *Core) adoptVM(placeholder *vm, h *host, assignment *nodepb.Assignment) error {
 	report := h.reports[placeholder.Spec.Id]
 	diskRecords, err := c.verifyAssignment(h, report, assignment)
 	if err != nil {
@@ -174,7 +175,7 @@ func (c *Core) claimOrphans(d *disk) {
 
 // verifyAssignment returns the records of the assignment's disks. The spec is only the host's
 // word, so each disk needs a signed grant for the reported copy that no record has superseded.
-func (c *Core) verifyAssignment(h *host, report *apiv1.CopyReport, assignment *apiv1.Assignment) (diskRecords []*record.Disk, err error) {
+func (c *Core) verifyAssignment(h *host, report *nodepb.CopyReport, assignment *nodepb.Assignment) (diskRecords []*record.Disk, err error) {
 	spec := assignment.GetSpec()
 	if spec.GetId() != report.VmId || len(assignment.GetDisks()) != len(spec.GetDisks()) {
 		return nil, fmt.Errorf("the assignment has VM id %s and grants for %d of %d disks", formatID(spec.GetId()), len(assignment.GetDisks()), len(spec.GetDisks()))

@@ -14,6 +14,7 @@ import (
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/record"
 	"drainless/internal/handoff"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
 
@@ -109,10 +110,10 @@ func TestAdoptionWaitsUntilTheRecordReleasesItsDisk(t *testing.T) {
 // commandSink keeps the last command to a host.
 type commandSink struct {
 	discardSink
-	last *apiv1.HostCommand
+	last *nodepb.HostCommand
 }
 
-func (s *commandSink) SendToHost(_ core.Session, command *apiv1.HostCommand) { s.last = command }
+func (s *commandSink) SendToHost(_ core.Session, command *nodepb.HostCommand) { s.last = command }
 
 func TestAssignmentWithoutACurrentGrantIsNotAdopted(t *testing.T) {
 	const vmID, diskID, grantNumber, attemptID = 1, 2, 3, 4
@@ -126,27 +127,27 @@ func TestAssignmentWithoutACurrentGrantIsNotAdopted(t *testing.T) {
 		return vdisk.SignToken(signInsecurely, vdisk.Grant{Disk: diskID, Number: grantNumber, Host: host, BootID: 1, Attempt: attemptID})
 	}
 	for expected, test := range map[string]struct {
-		change   func(*apiv1.Assignment)
+		change   func(*nodepb.Assignment)
 		stored   record.Record
 		isForged bool
 	}{
 		"1 VMs are on the host":       {},
 		"has no signed grant 3":       {isForged: true},
-		"no signed grant 3 for this":  {change: func(a *apiv1.Assignment) { a.Disks[0].Grant = signGrant("other") }},
+		"no signed grant 3 for this":  {change: func(a *nodepb.Assignment) { a.Disks[0].Grant = signGrant("other") }},
 		"has been deleted":            {stored: &record.Tombstone{Id: diskID}},
 		"has had grant 3":             {stored: &record.Disk{Id: diskID, Name: "disk", LastGrantNumber: grantNumber, Segments: []*record.Segment{stored}}},
-		"grants for 0 of 0 disks":     {change: func(a *apiv1.Assignment) { a.Reset() }},
-		"has no signed configuration": {change: func(a *apiv1.Assignment) { a.Spec.Disks[0].SizeBytes *= 2 }},
-		"do not cover":                {change: func(a *apiv1.Assignment) { a.Disks[0].Segments = nil }},
-		"must be 1 to 63 letters":     {change: func(a *apiv1.Assignment) { a.Spec.Name = "a/b" }},
-		"memory_bytes is 0":           {change: func(a *apiv1.Assignment) { a.Spec.MemoryBytes = 0 }},
-		`names disk "disk" twice`: {change: func(a *apiv1.Assignment) {
+		"grants for 0 of 0 disks":     {change: func(a *nodepb.Assignment) { a.Reset() }},
+		"has no signed configuration": {change: func(a *nodepb.Assignment) { a.Spec.Disks[0].SizeBytes *= 2 }},
+		"do not cover":                {change: func(a *nodepb.Assignment) { a.Disks[0].Segments = nil }},
+		"must be 1 to 63 letters":     {change: func(a *nodepb.Assignment) { a.Spec.Name = "a/b" }},
+		"memory_bytes is 0":           {change: func(a *nodepb.Assignment) { a.Spec.MemoryBytes = 0 }},
+		`names disk "disk" twice`: {change: func(a *nodepb.Assignment) {
 			a.Spec.Disks, a.Disks = append(a.Spec.Disks, a.Spec.Disks[0]), append(a.Disks, a.Disks[0])
 		}},
 	} {
-		assignment := &apiv1.Assignment{
+		assignment := &nodepb.Assignment{
 			Spec:  &apiv1.VmSpec{Id: vmID, Name: "vm", MemoryBytes: mebibyte, Disks: []*apiv1.DiskSpec{{Id: diskID, Name: "disk", SizeBytes: 4096}}},
-			Disks: []*apiv1.DiskAssignment{{Grant: signGrant("host"), Segments: [][]byte{vdisk.SignToken(signInsecurely, segment)}}},
+			Disks: []*nodepb.DiskAssignment{{Grant: signGrant("host"), Segments: [][]byte{vdisk.SignToken(signInsecurely, segment)}}},
 		}
 		if test.change != nil {
 			test.change(assignment)
@@ -157,11 +158,11 @@ func TestAssignmentWithoutACurrentGrantIsNotAdopted(t *testing.T) {
 			Verifier: func(_, _ []byte) bool { return !test.isForged }, ValidateSpec: func(*apiv1.VmSpec) error { return nil },
 		}, []record.Record{&record.Host{Name: "host", IsCordoned: true}, test.stored}, time.Unix(1, 0))
 		require.NoError(t, err)
-		leader.ConnectHost("host", "", 1, &apiv1.HostHello{BootId: 1, Copies: []*apiv1.CopyReport{
-			{VmId: vmID, State: apiv1.CopyState_COPY_STATE_RUNNING, GrantNumber: grantNumber, AttemptId: attemptID},
+		leader.ConnectHost("host", "", 1, &nodepb.HostHello{BootId: 1, Copies: []*nodepb.CopyReport{
+			{VmId: vmID, State: nodepb.CopyState_COPY_STATE_RUNNING, GrantNumber: grantNumber, AttemptId: attemptID},
 		}})
 		leader.Settle()
-		leader.HandleHostMessage("host", &apiv1.HostMessage{Body: &apiv1.HostMessage_Reply{Reply: &apiv1.CommandReply{CommandId: sink.last.CommandId, Assignment: assignment}}})
+		leader.HandleHostMessage("host", &nodepb.HostMessage{Body: &nodepb.HostMessage_Reply{Reply: &nodepb.CommandReply{CommandId: sink.last.CommandId, Assignment: assignment}}})
 		leader.Settle()
 		h, err := leader.GetHost(&apiv1.GetHostRequest{Name: "host"})
 		require.NoError(t, err)

@@ -13,6 +13,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/nodepb"
 )
 
 const (
@@ -326,8 +327,8 @@ func (c *Core) ControlGuest(request *apiv1.ControlGuestRequest) (query Query[*ap
 			if k.host != owner {
 				k = &call{vm: v, callKey: callKey{host: owner, kind: callControlGuest}}
 			}
-			c.sendRequest(k, func() *apiv1.HostCommand {
-				return &apiv1.HostCommand{Body: &apiv1.HostCommand_ControlGuest{ControlGuest: &apiv1.ControlCopy{VmId: v.Spec.Id, Action: request.Action}}}
+			c.sendRequest(k, func() *nodepb.HostCommand {
+				return &nodepb.HostCommand{Body: &nodepb.HostCommand_ControlGuest{ControlGuest: &nodepb.ControlCopy{VmId: v.Spec.Id, Action: request.Action}}}
 			})
 			c.endGroup()
 		}

@@ -10,6 +10,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/record"
 	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/nodepb"
 )
 
 const (
@@ -133,7 +134,7 @@ func (c *Core) noteMoveFailure(v *vm, reason string) {
 
 // handleUnexpectedAttempt deals with an attempt that the owner has open and the
 // record does not: the source was wrongly confirmed down, or etcd was restored.
-func (c *Core) handleUnexpectedAttempt(v *vm, source *host, report *apiv1.CopyReport) {
+func (c *Core) handleUnexpectedAttempt(v *vm, source *host, report *nodepb.CopyReport) {
 	a := c.attempts[report.OutgoingAttemptId]
 	switch {
 	case a != nil && (a.Result != nil || a.VmId != v.Spec.Id):
@@ -152,8 +153,8 @@ func (c *Core) handleUnexpectedAttempt(v *vm, source *host, report *apiv1.CopyRe
 }
 
 func (c *Core) requireCancellation(v *vm, source *host, attemptID uint64) {
-	c.sendOnce(c.requireCall(v, callKey{host: source, kind: callCancel, number: attemptID}), func() *apiv1.HostCommand {
-		return &apiv1.HostCommand{Body: &apiv1.HostCommand_Cancel{Cancel: &apiv1.CancelAttempt{VmId: v.Spec.Id, AttemptId: attemptID}}}
+	c.sendOnce(c.requireCall(v, callKey{host: source, kind: callCancel, number: attemptID}), func() *nodepb.HostCommand {
+		return &nodepb.HostCommand{Body: &nodepb.HostCommand_Cancel{Cancel: &nodepb.CancelAttempt{VmId: v.Spec.Id, AttemptId: attemptID}}}
 	})
 }
 
@@ -181,8 +182,8 @@ func (c *Core) applyResult(h *host, result *apiv1.AttemptResult) {
 }
 
 func (c *Core) acknowledgeResult(source *host, result *apiv1.AttemptResult) {
-	c.sendToHost(source, &apiv1.HostCommand{Body: &apiv1.HostCommand_Acknowledge{
-		Acknowledge: &apiv1.AcknowledgeResult{VmId: result.VmId, AttemptId: result.AttemptId},
+	c.sendToHost(source, &nodepb.HostCommand{Body: &nodepb.HostCommand_Acknowledge{
+		Acknowledge: &nodepb.AcknowledgeResult{VmId: result.VmId, AttemptId: result.AttemptId},
 	}})
 }
 
@@ -228,8 +229,8 @@ func (c *Core) advanceSource(v *vm, a *attempt) bool {
 	} else if a.destination == nil {
 		return source.isConnected()
 	}
-	c.sendOnce(k, func() *apiv1.HostCommand {
-		return &apiv1.HostCommand{Body: &apiv1.HostCommand_Migrate{Migrate: &apiv1.StartAttempt{
+	c.sendOnce(k, func() *nodepb.HostCommand {
+		return &nodepb.HostCommand{Body: &nodepb.HostCommand_Migrate{Migrate: &nodepb.StartAttempt{
 			Assignment: c.buildAssignment(v, a.getDestinationHolder()), Options: a.Options,
 			Destination: a.Destination, DestinationAddress: a.destination.HandoffAddress,
 		}}}
@@ -241,7 +242,7 @@ func (c *Core) advanceSource(v *vm, a *attempt) bool {
 		c.requireRevocation(v, source, a.GrantNumber, true, 0)
 	}
 	if isReported && a.Phase == apiv1.HandoffPhase_HANDOFF_PHASE_PREPARED && a.BarrierUnixNs != 0 {
-		c.sendOnce(c.requireBarrierCall(v, a), func() *apiv1.HostCommand { return c.newBarrierCommand([]uint64{a.Id}, a.BarrierUnixNs) })
+		c.sendOnce(c.requireBarrierCall(v, a), func() *nodepb.HostCommand { return c.newBarrierCommand([]uint64{a.Id}, a.BarrierUnixNs) })
 	}
 	return !isReported && k.isSent() && c.waitUntil(v, k.sendTime.Add(silentSourceTimeout))
 }

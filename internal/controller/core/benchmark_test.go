@@ -15,25 +15,26 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/nodepb"
 )
 
 type discardingSink struct{}
 
-func (discardingSink) Write([]record.Change)                         {}
-func (discardingSink) SendToHost(core.Session, *apiv1.HostCommand)   {}
-func (discardingSink) SendToStore(core.Session, *apiv1.StoreCommand) {}
-func (discardingSink) Notify(core.Topic)                             {}
+func (discardingSink) Write([]record.Change)                          {}
+func (discardingSink) SendToHost(core.Session, *nodepb.HostCommand)   {}
+func (discardingSink) SendToStore(core.Session, *nodepb.StoreCommand) {}
+func (discardingSink) Notify(core.Topic)                              {}
 
-func buildFleet(b *testing.B, hostCount, vmsPerHost, storeCount int) ([]record.Record, []*apiv1.HostHello) {
+func buildFleet(b *testing.B, hostCount, vmsPerHost, storeCount int) ([]record.Record, []*nodepb.HostHello) {
 	var records []record.Record
 	add := func(value record.Record) { records = append(records, value) }
-	hellos := make([]*apiv1.HostHello, hostCount)
+	hellos := make([]*nodepb.HostHello, hostCount)
 	for index := range storeCount {
 		add(&record.Store{Name: fmt.Sprintf("store-%d", index)})
 	}
 	for hostIndex := range hellos {
 		host := fmt.Sprintf("host-%d", hostIndex)
-		hellos[hostIndex] = &apiv1.HostHello{BootId: 1, MemoryBytes: 64 << 30, CpuCount: 32}
+		hellos[hostIndex] = &nodepb.HostHello{BootId: 1, MemoryBytes: 64 << 30, CpuCount: 32}
 		add(&record.Host{Name: host, BootId: 1, MemoryBytes: 64 << 30, CpuCount: 32})
 		for index := range vmsPerHost {
 			id, name := rand.Uint64(), fmt.Sprintf("vm-%d-%d", index, hostIndex)
@@ -45,7 +46,7 @@ func buildFleet(b *testing.B, hostCount, vmsPerHost, storeCount int) ([]record.R
 			add(&record.Disk{Id: id, Name: name, SizeBytes: 64 * mebibyte, SegmentBytes: 64 * mebibyte, Segments: []*record.Segment{segment}})
 			spec := &apiv1.VmSpec{Id: id, Name: name, MemoryBytes: 1 << 30, VcpuCount: 1, Disks: []*apiv1.DiskSpec{{Id: id, Name: name}}}
 			add(&record.Vm{Spec: spec, LastGrantNumber: 1, IsActive: true, Owner: &record.Holder{Host: host, BootId: 1, GrantNumber: 1, AttemptId: 1}})
-			hellos[hostIndex].Copies = append(hellos[hostIndex].Copies, &apiv1.CopyReport{VmId: id, State: apiv1.CopyState_COPY_STATE_RUNNING, GrantNumber: 1, AttemptId: 1})
+			hellos[hostIndex].Copies = append(hellos[hostIndex].Copies, &nodepb.CopyReport{VmId: id, State: nodepb.CopyState_COPY_STATE_RUNNING, GrantNumber: 1, AttemptId: 1})
 		}
 	}
 	// A follower's cache has decoded records in key order.
@@ -62,8 +63,8 @@ func buildFleet(b *testing.B, hostCount, vmsPerHost, storeCount int) ([]record.R
 	return records, hellos
 }
 
-func buildStoreHellos(records []record.Record) map[string]*apiv1.StoreHello {
-	hellos := map[string]*apiv1.StoreHello{}
+func buildStoreHellos(records []record.Record) map[string]*nodepb.StoreHello {
+	hellos := map[string]*nodepb.StoreHello{}
 	for _, value := range records {
 		disk, isDisk := value.(*record.Disk)
 		if !isDisk {
@@ -71,10 +72,10 @@ func buildStoreHellos(records []record.Record) map[string]*apiv1.StoreHello {
 		}
 		for _, member := range disk.Segments[0].Members {
 			if hellos[member.Store] == nil {
-				hellos[member.Store] = &apiv1.StoreHello{Address: member.Address, Position: &apiv1.StorePosition{Incarnation: member.Incarnation}}
+				hellos[member.Store] = &nodepb.StoreHello{Address: member.Address, Position: &nodepb.StorePosition{Incarnation: member.Incarnation}}
 			}
 			hello := hellos[member.Store]
-			hello.Segments = append(hello.Segments, &apiv1.SegmentReport{DiskId: disk.Id, ConfigurationVersion: 1, IsVoting: true})
+			hello.Segments = append(hello.Segments, &nodepb.SegmentReport{DiskId: disk.Id, ConfigurationVersion: 1, IsVoting: true})
 		}
 	}
 	return hellos

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/nodepb"
 )
 
 // callRetryDelay is the time between a failed command and its repetition.
@@ -43,7 +43,7 @@ type call struct {
 	session             Session
 	commandID           uint64
 	sendTime, replyTime time.Time
-	reply               *apiv1.CommandReply
+	reply               *nodepb.CommandReply
 }
 
 func (k *call) isSent() bool { return k.host.isConnected() && k.session == k.host.session }
@@ -72,7 +72,7 @@ func (c *Core) dropUnrequiredCalls(v *vm) {
 }
 
 // sendOnce sends a command that has no reply, unless this session has had it.
-func (c *Core) sendOnce(k *call, build func() *apiv1.HostCommand) {
+func (c *Core) sendOnce(k *call, build func() *nodepb.HostCommand) {
 	if k.host.isConnected() && !k.isSent() {
 		k.session, k.sendTime = k.host.session, c.now
 		c.sendToHost(k.host, build())
@@ -80,11 +80,11 @@ func (c *Core) sendOnce(k *call, build func() *apiv1.HostCommand) {
 }
 
 // sendRequest is sendOnce for a command that has a reply. A reply outlasts its session.
-func (c *Core) sendRequest(k *call, build func() *apiv1.HostCommand) {
+func (c *Core) sendRequest(k *call, build func() *nodepb.HostCommand) {
 	if k.reply != nil {
 		return
 	}
-	c.sendOnce(k, func() *apiv1.HostCommand {
+	c.sendOnce(k, func() *nodepb.HostCommand {
 		c.lastCommandID++
 		k.commandID = c.lastCommandID
 		if k.host.calls == nil {
@@ -98,7 +98,7 @@ func (c *Core) sendRequest(k *call, build func() *apiv1.HostCommand) {
 }
 
 // sendUntilSuccess repeats a request after each failure, and reports whether it has succeeded.
-func (c *Core) sendUntilSuccess(k *call, build func() *apiv1.HostCommand) bool {
+func (c *Core) sendUntilSuccess(k *call, build func() *nodepb.HostCommand) bool {
 	if k.reply != nil && k.reply.Error == "" {
 		return true
 	}
@@ -114,29 +114,29 @@ func (c *Core) sendUntilSuccess(k *call, build func() *apiv1.HostCommand) bool {
 func (c *Core) requireRevocation(v *vm, h *host, grantNumber uint32, discardReleased bool, delay time.Duration) bool {
 	k := c.requireCall(v, callKey{host: h, kind: callRevoke, number: uint64(grantNumber), flag: discardReleased})
 	return c.waitUntil(v, k.createTime.Add(delay)) &&
-		c.sendUntilSuccess(k, func() *apiv1.HostCommand { return newRevokeCommand(v.Spec.Id, grantNumber, discardReleased) })
+		c.sendUntilSuccess(k, func() *nodepb.HostCommand { return newRevokeCommand(v.Spec.Id, grantNumber, discardReleased) })
 }
 
 // requireStop powers off the copy that h has under grantNumber.
 func (c *Core) requireStop(v *vm, h *host, grantNumber uint32, force bool) {
 	k := c.requireCall(v, callKey{host: h, kind: callStop, number: uint64(grantNumber), flag: force})
-	c.sendUntilSuccess(k, func() *apiv1.HostCommand { return newStopCommand(v.Spec.Id, grantNumber, force) })
+	c.sendUntilSuccess(k, func() *nodepb.HostCommand { return newStopCommand(v.Spec.Id, grantNumber, force) })
 }
 
-func (c *Core) sendToHost(h *host, hostCommand *apiv1.HostCommand) {
+func (c *Core) sendToHost(h *host, hostCommand *nodepb.HostCommand) {
 	if h.isConnected() {
 		c.commands = append(c.commands, command{session: h.session, toHost: hostCommand})
 	}
 }
 
-func newRevokeCommand(vmID uint64, grantNumber uint32, discardReleased bool) *apiv1.HostCommand {
-	return &apiv1.HostCommand{Body: &apiv1.HostCommand_Revoke{
-		Revoke: &apiv1.RevokeGrants{VmId: vmID, GrantNumber: grantNumber, DiscardReleased: discardReleased},
+func newRevokeCommand(vmID uint64, grantNumber uint32, discardReleased bool) *nodepb.HostCommand {
+	return &nodepb.HostCommand{Body: &nodepb.HostCommand_Revoke{
+		Revoke: &nodepb.RevokeGrants{VmId: vmID, GrantNumber: grantNumber, DiscardReleased: discardReleased},
 	}}
 }
 
-func newStopCommand(vmID uint64, grantNumber uint32, force bool) *apiv1.HostCommand {
-	return &apiv1.HostCommand{Body: &apiv1.HostCommand_Stop{
-		Stop: &apiv1.StopCopy{VmId: vmID, GrantNumber: grantNumber, Force: force},
+func newStopCommand(vmID uint64, grantNumber uint32, force bool) *nodepb.HostCommand {
+	return &nodepb.HostCommand{Body: &nodepb.HostCommand_Stop{
+		Stop: &nodepb.StopCopy{VmId: vmID, GrantNumber: grantNumber, Force: force},
 	}}
 }

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/record"
 	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/nodepb"
 )
 
 const (
@@ -46,7 +46,7 @@ func (c *Core) advanceStart(v *vm) {
 	}
 
 	k := c.requireCall(v, callKey{host: target, kind: callStart, number: start.Target.AttemptId + uint64(len(start.RequiredHosts))})
-	c.sendRequest(k, func() *apiv1.HostCommand {
+	c.sendRequest(k, func() *nodepb.HostCommand {
 		for _, name := range start.RequiredHosts {
 			if c.hosts[name].IsConfirmedDown {
 				start.PresumedDownHosts = addItem(start.PresumedDownHosts, name)
@@ -54,8 +54,8 @@ func (c *Core) advanceStart(v *vm) {
 				c.save(v.Vm)
 			}
 		}
-		return &apiv1.HostCommand{Body: &apiv1.HostCommand_Start{
-			Start: &apiv1.StartCopy{Assignment: c.buildAssignment(v, start.Target), ClearedHosts: slices.Clone(start.RequiredHosts)},
+		return &nodepb.HostCommand{Body: &nodepb.HostCommand_Start{
+			Start: &nodepb.StartCopy{Assignment: c.buildAssignment(v, start.Target), ClearedHosts: slices.Clone(start.RequiredHosts)},
 		}}
 	})
 	if k.reply != nil {
@@ -104,7 +104,7 @@ func (c *Core) clearRequiredHosts(v *vm, target *host) bool {
 	return isCleared
 }
 
-func (c *Core) applyStartReply(v *vm, reply *apiv1.CommandReply) {
+func (c *Core) applyStartReply(v *vm, reply *nodepb.CommandReply) {
 	start := v.Start
 	v.noteGrantNumber(reply.HighestGrantNumber)
 	requiredCount := len(start.RequiredHosts)

@@ -12,6 +12,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/testing/simhost"
 )
 
@@ -54,7 +55,7 @@ func TestPresumedDownCopyStaysSupersededAfterTheLastFailedStart(t *testing.T) {
 			session := c.term.sessions[target.Name]
 			receive := c.term.receivers[session]
 			c.term.receivers[session] = func(command proto.Message) {
-				target.FailsLaunches = command.(*apiv1.HostCommand).GetStart().GetAssignment().GetGrantNumber() != test.bootedGrantNumber
+				target.FailsLaunches = command.(*nodepb.HostCommand).GetStart().GetAssignment().GetGrantNumber() != test.bootedGrantNumber
 				if !target.FailsLaunches {
 					c.setReachable(target, false)
 				}

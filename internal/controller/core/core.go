@@ -25,6 +25,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
 
@@ -56,8 +57,8 @@ type Sink interface {
 	Write(changes []record.Change)
 	// SendToHost and SendToStore deliver a command once all earlier writes are
 	// committed, or drop it if the session has ended.
-	SendToHost(session Session, command *apiv1.HostCommand)
-	SendToStore(session Session, command *apiv1.StoreCommand)
+	SendToHost(session Session, command *nodepb.HostCommand)
+	SendToStore(session Session, command *nodepb.StoreCommand)
 	// Notify reports that the result of a Query on topic may have changed.
 	Notify(topic Topic)
 }
@@ -152,8 +153,8 @@ type counts struct {
 
 type command struct {
 	session Session
-	toHost  *apiv1.HostCommand
-	toStore *apiv1.StoreCommand
+	toHost  *nodepb.HostCommand
+	toStore *nodepb.StoreCommand
 }
 
 type timer struct {

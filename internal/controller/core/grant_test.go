@@ -10,6 +10,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
 
@@ -44,7 +45,7 @@ func (c *cluster) exitGuestWithState(running *apiv1.Vm, state []byte) {
 	c.sleep(time.Second)
 	c.world.GetHost(running.Host).ExitGuest(running.Spec.Id)
 	c.term.apply(func(leader *core.Core) {
-		leader.HandleHostMessage(running.Host, &apiv1.HostMessage{Body: &apiv1.HostMessage_Copy{Copy: &apiv1.CopyReport{
+		leader.HandleHostMessage(running.Host, &nodepb.HostMessage{Body: &nodepb.HostMessage_Copy{Copy: &nodepb.CopyReport{
 			VmId: running.Spec.Id, GrantNumber: running.GrantNumber, HasEndedHere: true, StoreStates: [][]byte{state},
 		}}})
 	})

@@ -19,6 +19,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/testing/simhost"
 )
 
@@ -222,9 +223,11 @@ func (t *term) send(session core.Session, command proto.Message) {
 	t.world.Schedule(commitLatency, t.commitNext)
 }
 
-func (t *term) SendToHost(session core.Session, command *apiv1.HostCommand) { t.send(session, command) }
+func (t *term) SendToHost(session core.Session, command *nodepb.HostCommand) {
+	t.send(session, command)
+}
 
-func (t *term) SendToStore(session core.Session, command *apiv1.StoreCommand) {
+func (t *term) SendToStore(session core.Session, command *nodepb.StoreCommand) {
 	t.send(session, command)
 }
 
@@ -239,7 +242,7 @@ func (c *cluster) connectNodes() {
 		return
 	}
 	for _, h := range c.hosts {
-		connectNode(c.term, h.Name, h, (*core.Core).DisconnectHost, func(c *core.Core, session core.Session, message *apiv1.HostMessage) {
+		connectNode(c.term, h.Name, h, (*core.Core).DisconnectHost, func(c *core.Core, session core.Session, message *nodepb.HostMessage) {
 			if hello := message.GetHello(); hello != nil {
 				c.ConnectHost(h.Name, "controller", session, hello)
 			} else {
@@ -248,7 +251,7 @@ func (c *cluster) connectNodes() {
 		})
 	}
 	for _, s := range c.stores {
-		connectNode(c.term, s.Name, s, (*core.Core).DisconnectStore, func(c *core.Core, session core.Session, message *apiv1.StoreMessage) {
+		connectNode(c.term, s.Name, s, (*core.Core).DisconnectStore, func(c *core.Core, session core.Session, message *nodepb.StoreMessage) {
 			if hello := message.GetHello(); hello != nil {
 				c.ConnectStore(s.Name, session, hello)
 			} else {

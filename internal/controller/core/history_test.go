@@ -16,6 +16,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/handoff"
+	"drainless/internal/rpc/nodepb"
 )
 
 // maxResidentCount is the latest attempts, and those that do not fill an archive yet.
@@ -172,8 +173,8 @@ func TestStaleReportDoesNotAdoptAnArchivedAttempt(t *testing.T) {
 	archived := c.migrateVM("vm-1", "host-1").Attempts[0]
 	c.migrateRepeatedly("vm-0", 2*maxResidentCount)
 	c.term.apply(func(running *core.Core) {
-		running.HandleHostMessage("host-1", &apiv1.HostMessage{Body: &apiv1.HostMessage_Copy{Copy: &apiv1.CopyReport{
-			VmId: archived.VmId, State: apiv1.CopyState_COPY_STATE_RELEASED, GrantNumber: archived.GrantNumber,
+		running.HandleHostMessage("host-1", &nodepb.HostMessage{Body: &nodepb.HostMessage_Copy{Copy: &nodepb.CopyReport{
+			VmId: archived.VmId, State: nodepb.CopyState_COPY_STATE_RELEASED, GrantNumber: archived.GrantNumber,
 			AttemptId: archived.Id, OutgoingAttemptId: archived.Id,
 		}}})
 	})

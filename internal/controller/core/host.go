@@ -10,8 +10,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/nodepb"
 )
 
 // maxReasonBytes bounds a node's text in a record.
@@ -28,7 +28,7 @@ type host struct {
 	disconnectTime time.Time
 	connectTime    time.Time
 	// reports is keyed by VM id, and is empty while the host is disconnected.
-	reports map[uint64]*apiv1.CopyReport
+	reports map[uint64]*nodepb.CopyReport
 	// calls is keyed by command id.
 	calls map[uint64]*call
 
@@ -89,7 +89,7 @@ func (c *Core) getOrAddHost(name string) *host {
 
 // ConnectHost starts a session, which replaces any earlier one of the host.
 // controller names the gateway that holds the stream.
-func (c *Core) ConnectHost(name, controller string, session Session, hello *apiv1.HostHello) {
+func (c *Core) ConnectHost(name, controller string, session Session, hello *nodepb.HostHello) {
 	c.DisconnectHost(name)
 	h := c.getOrAddHost(name)
 	updated := &record.Host{
@@ -103,7 +103,7 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *apiv
 		c.save(h.Host)
 	}
 	h.session, h.controller, h.connectTime = session, controller, c.now
-	h.reports = make(map[uint64]*apiv1.CopyReport, len(hello.Copies))
+	h.reports = make(map[uint64]*nodepb.CopyReport, len(hello.Copies))
 	c.counts.connectedHosts++
 	for _, report := range hello.Copies {
 		c.applyCopyReport(h, report)
@@ -151,14 +151,14 @@ func (c *Core) queueHostAndVMs(h *host) {
 }
 
 // HandleHostMessage applies a message of the host's current session.
-func (c *Core) HandleHostMessage(name string, message *apiv1.HostMessage) {
+func (c *Core) HandleHostMessage(name string, message *nodepb.HostMessage) {
 	h := c.hosts[name]
 	switch body := message.Body.(type) {
-	case *apiv1.HostMessage_Copy:
+	case *nodepb.HostMessage_Copy:
 		c.applyCopyReport(h, body.Copy)
-	case *apiv1.HostMessage_Result:
+	case *nodepb.HostMessage_Result:
 		c.applyResult(h, body.Result)
-	case *apiv1.HostMessage_Reply:
+	case *nodepb.HostMessage_Reply:
 		if answered := h.calls[body.Reply.CommandId]; answered != nil {
 			delete(h.calls, body.Reply.CommandId)
 			answered.reply, answered.replyTime = body.Reply, c.now
@@ -171,7 +171,7 @@ func (c *Core) HandleHostMessage(name string, message *apiv1.HostMessage) {
 	}
 }
 
-func (c *Core) applyCopyReport(h *host, report *apiv1.CopyReport) {
+func (c *Core) applyCopyReport(h *host, report *nodepb.CopyReport) {
 	isRetained := hasCopy(report) || len(report.UnacknowledgedPeers) > 0
 	if isRetained {
 		h.reports[report.VmId] = report

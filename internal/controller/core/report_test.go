@@ -14,16 +14,17 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
 
 // recordingSink keeps the commands to each session.
 type recordingSink struct {
 	discardSink
-	commands map[core.Session][]*apiv1.HostCommand
+	commands map[core.Session][]*nodepb.HostCommand
 }
 
-func (s recordingSink) SendToHost(session core.Session, command *apiv1.HostCommand) {
+func (s recordingSink) SendToHost(session core.Session, command *nodepb.HostCommand) {
 	s.commands[session] = append(s.commands[session], command)
 }
 
@@ -34,7 +35,7 @@ type scriptedLeader struct {
 }
 
 func loadLeader(t *testing.T, verifier vdisk.Verifier, records []record.Record) scriptedLeader {
-	sink := recordingSink{commands: map[core.Session][]*apiv1.HostCommand{}}
+	sink := recordingSink{commands: map[core.Session][]*nodepb.HostCommand{}}
 	loaded, err := core.New(core.Config{
 		Sink: sink, Random: rand.New(rand.NewPCG(1, 1)), Signer: signInsecurely, Verifier: verifier,
 		Logger: slog.New(slog.DiscardHandler), MigrationHistory: 10,
@@ -44,21 +45,21 @@ func loadLeader(t *testing.T, verifier vdisk.Verifier, records []record.Record) 
 }
 
 // connectAndDescribe sends hello, and answers each DescribeCopy with grants.
-func (l scriptedLeader) connectAndDescribe(name string, session core.Session, hello *apiv1.HostHello, grants ...vdisk.Grant) {
+func (l scriptedLeader) connectAndDescribe(name string, session core.Session, hello *nodepb.HostHello, grants ...vdisk.Grant) {
 	l.ConnectHost(name, "", session, hello)
 	l.describeCopies(name, session, grants...)
 }
 
 func (l scriptedLeader) describeCopies(name string, session core.Session, grants ...vdisk.Grant) {
-	assignment := &apiv1.Assignment{}
+	assignment := &nodepb.Assignment{}
 	for _, grant := range grants {
-		assignment.Disks = append(assignment.Disks, &apiv1.DiskAssignment{Grant: vdisk.SignToken(signInsecurely, grant)})
+		assignment.Disks = append(assignment.Disks, &nodepb.DiskAssignment{Grant: vdisk.SignToken(signInsecurely, grant)})
 	}
 	l.Settle()
 	for _, command := range l.sink.commands[session] {
 		if command.GetDescribe() != nil {
-			reply := &apiv1.CommandReply{CommandId: command.CommandId, Assignment: assignment}
-			l.HandleHostMessage(name, &apiv1.HostMessage{Body: &apiv1.HostMessage_Reply{Reply: reply}})
+			reply := &nodepb.CommandReply{CommandId: command.CommandId, Assignment: assignment}
+			l.HandleHostMessage(name, &nodepb.HostMessage{Body: &nodepb.HostMessage_Reply{Reply: reply}})
 		}
 	}
 	l.Settle()
@@ -71,9 +72,9 @@ func (l scriptedLeader) getVM(t *testing.T) *apiv1.Vm {
 	return view
 }
 
-func newRunningHello(vmID uint64, grant vdisk.Grant) *apiv1.HostHello {
-	return &apiv1.HostHello{BootId: grant.BootID, Copies: []*apiv1.CopyReport{
-		{VmId: vmID, State: apiv1.CopyState_COPY_STATE_RUNNING, GrantNumber: grant.Number, AttemptId: grant.Attempt},
+func newRunningHello(vmID uint64, grant vdisk.Grant) *nodepb.HostHello {
+	return &nodepb.HostHello{BootId: grant.BootID, Copies: []*nodepb.CopyReport{
+		{VmId: vmID, State: nodepb.CopyState_COPY_STATE_RUNNING, GrantNumber: grant.Number, AttemptId: grant.Attempt},
 	}}
 }
 
@@ -139,10 +140,10 @@ func TestGrantUnderTheEarlierVMOfADiskDoesNotMakeAnOwner(t *testing.T) {
 }
 
 func TestDestinationCannotRaiseTheGrantOfItsAttempt(t *testing.T) {
-	for _, report := range []*apiv1.CopyReport{{HasEndedHere: true}, {State: apiv1.CopyState_COPY_STATE_RUNNING}} {
+	for _, report := range []*nodepb.CopyReport{{HasEndedHere: true}, {State: nodepb.CopyState_COPY_STATE_RUNNING}} {
 		leader := loadOpenAttempt(t)
 		report.VmId, report.AttemptId, report.GrantNumber = staleVMID, staleAttemptID, math.MaxUint32
-		leader.ConnectHost("destination", "", 1, &apiv1.HostHello{BootId: 1, Copies: []*apiv1.CopyReport{report}})
+		leader.ConnectHost("destination", "", 1, &nodepb.HostHello{BootId: 1, Copies: []*nodepb.CopyReport{report}})
 		require.EqualValues(t, 4, leader.getVM(t).GrantNumber)
 	}
 }
@@ -165,7 +166,7 @@ func TestStopWaitsForTheDescriptionOfAnUnrecordedCopy(t *testing.T) {
 			},
 		})
 		leader.ConnectHost("actual", "", 1, newRunningHello(staleVMID, vdisk.Grant{BootID: 1, Number: 5, Attempt: 50}))
-		leader.connectAndDescribe("recorded", 2, &apiv1.HostHello{BootId: 1})
+		leader.connectAndDescribe("recorded", 2, &nodepb.HostHello{BootId: 1})
 		require.Equal(t, apiv1.VmState_VM_STATE_STOPPING, leader.getVM(t).State)
 		if !isDescribed {
 			leader.SetTime(time.Unix(60, 0))

@@ -8,6 +8,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/nodepb"
 )
 
 // These tests start a leader from records that the hosts' reports contradict.
@@ -16,10 +17,10 @@ const staleVMID, staleAttemptID = 1, 70
 
 type discardSink struct{}
 
-func (discardSink) Write([]record.Change)                         {}
-func (discardSink) SendToHost(core.Session, *apiv1.HostCommand)   {}
-func (discardSink) SendToStore(core.Session, *apiv1.StoreCommand) {}
-func (discardSink) Notify(core.Topic)                             {}
+func (discardSink) Write([]record.Change)                          {}
+func (discardSink) SendToHost(core.Session, *nodepb.HostCommand)   {}
+func (discardSink) SendToStore(core.Session, *nodepb.StoreCommand) {}
+func (discardSink) Notify(core.Topic)                              {}
 
 // loadOpenAttempt returns a leader whose records say that the VM runs on source
 // under grant 4 and is moving to destination under grant 7.
@@ -47,10 +48,10 @@ func requireVMState(t *testing.T, leader scriptedLeader, state apiv1.VmState, mi
 
 func TestAttemptEndsWhenItsDestinationRunsTheVMUnderALowerGrant(t *testing.T) {
 	leader := loadOpenAttempt(t)
-	leader.connectAndDescribe("destination", 1, &apiv1.HostHello{BootId: 1, Copies: []*apiv1.CopyReport{
-		{VmId: staleVMID, State: apiv1.CopyState_COPY_STATE_RUNNING, GrantNumber: 6, AttemptId: 60},
+	leader.connectAndDescribe("destination", 1, &nodepb.HostHello{BootId: 1, Copies: []*nodepb.CopyReport{
+		{VmId: staleVMID, State: nodepb.CopyState_COPY_STATE_RUNNING, GrantNumber: 6, AttemptId: 60},
 	}})
-	leader.connectAndDescribe("source", 2, &apiv1.HostHello{BootId: 1, Results: []*apiv1.AttemptResult{
+	leader.connectAndDescribe("source", 2, &nodepb.HostHello{BootId: 1, Results: []*apiv1.AttemptResult{
 		{VmId: staleVMID, AttemptId: staleAttemptID, GrantNumber: 7, Outcome: apiv1.AttemptOutcome_ATTEMPT_OUTCOME_ABANDONED},
 	}})
 	requireVMState(t, leader, stateRunning, 0)
@@ -59,8 +60,8 @@ func TestAttemptEndsWhenItsDestinationRunsTheVMUnderALowerGrant(t *testing.T) {
 func TestAttemptInDoubtIsAdoptedAfterAStaleOneCloses(t *testing.T) {
 	const laterAttemptID = 90
 	leader := loadOpenAttempt(t)
-	leader.connectAndDescribe("source", 1, &apiv1.HostHello{BootId: 2, Copies: []*apiv1.CopyReport{{
-		VmId: staleVMID, State: apiv1.CopyState_COPY_STATE_RELEASED, GrantNumber: 8, AttemptId: 80,
+	leader.connectAndDescribe("source", 1, &nodepb.HostHello{BootId: 2, Copies: []*nodepb.CopyReport{{
+		VmId: staleVMID, State: nodepb.CopyState_COPY_STATE_RELEASED, GrantNumber: 8, AttemptId: 80,
 		OutgoingAttemptId: laterAttemptID, OutgoingPhase: apiv1.HandoffPhase_HANDOFF_PHASE_UNRESOLVABLE,
 	}}})
 	requireVMState(t, leader, statePaused, laterAttemptID)
@@ -77,8 +78,8 @@ func TestPresumedDownCopyStaysSupersededAfterItsSuccessorIsGivenUp(t *testing.T)
 			Start: &record.StartRequest{RequiredHosts: []string{"old", "target"}, PresumedDownHosts: []string{"old"}, FailedHost: "target"},
 		},
 	})
-	leader.connectAndDescribe("old", 1, &apiv1.HostHello{BootId: 1, Copies: []*apiv1.CopyReport{
-		{VmId: staleVMID, State: apiv1.CopyState_COPY_STATE_RUNNING, GrantNumber: 4, AttemptId: 40},
+	leader.connectAndDescribe("old", 1, &nodepb.HostHello{BootId: 1, Copies: []*nodepb.CopyReport{
+		{VmId: staleVMID, State: nodepb.CopyState_COPY_STATE_RUNNING, GrantNumber: 4, AttemptId: 40},
 	}})
 	requireVMState(t, leader, apiv1.VmState_VM_STATE_STARTING, 0)
 }

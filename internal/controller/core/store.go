@@ -7,9 +7,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/record"
 	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/nodepb"
 )
 
 const (
@@ -29,7 +29,7 @@ type store struct {
 	session Session
 	isDead  bool
 	// heartbeat is the last one, without its segments.
-	heartbeat         *apiv1.StoreHeartbeat
+	heartbeat         *nodepb.StoreHeartbeat
 	savedLogPosition  uint64
 	positionSaveTime  time.Time
 	disconnectedCount int
@@ -41,7 +41,7 @@ type store struct {
 	// replacedCount is the number of segments that it has left and that have not had three voters since.
 	replacedCount int
 	// orphans are its replicas of disks that have no record and no tombstone.
-	orphans   map[orphanKey]*apiv1.SegmentReport
+	orphans   map[orphanKey]*nodepb.SegmentReport
 	isOrdered bool
 
 	// Commands that wait for the end of Settle's segment work.
@@ -137,12 +137,12 @@ func (c *Core) chooseStores(count int, peers []*store, isAllowed func(*store) bo
 
 // ConnectStore starts a session, which replaces any earlier one of the store.
 // A store that was rolled back is not admitted until its next Hello.
-func (c *Core) ConnectStore(name string, session Session, hello *apiv1.StoreHello) {
+func (c *Core) ConnectStore(name string, session Session, hello *nodepb.StoreHello) {
 	c.DisconnectStore(name)
 	s := c.getOrAddStore(name)
 	isRolledBack := s.isRolledBack(hello)
-	c.commands = append(c.commands, command{session: session, toStore: &apiv1.StoreCommand{
-		Body: &apiv1.StoreCommand_Admit{Admit: &apiv1.AdmitStore{IsRolledBack: isRolledBack}},
+	c.commands = append(c.commands, command{session: session, toStore: &nodepb.StoreCommand{
+		Body: &nodepb.StoreCommand_Admit{Admit: &nodepb.AdmitStore{IsRolledBack: isRolledBack}},
 	}})
 	defer c.endGroup()
 	if isRolledBack {
@@ -170,7 +170,7 @@ func (c *Core) ConnectStore(name string, session Session, hello *apiv1.StoreHell
 }
 
 // isRolledBack reports whether the store has lost something that it reported as durable.
-func (s *store) isRolledBack(hello *apiv1.StoreHello) bool {
+func (s *store) isRolledBack(hello *nodepb.StoreHello) bool {
 	remembered, current := s.Position, hello.Position
 	switch {
 	case slices.Contains(s.RetiredIncarnations, current.GetIncarnation()):
@@ -216,7 +216,7 @@ func (c *Core) DisconnectStore(name string) {
 }
 
 // HandleStoreHeartbeat applies a heartbeat of the store's current session.
-func (c *Core) HandleStoreHeartbeat(name string, heartbeat *apiv1.StoreHeartbeat) {
+func (c *Core) HandleStoreHeartbeat(name string, heartbeat *nodepb.StoreHeartbeat) {
 	s, _ := c.stores.Get(name)
 	// A node that takes a new incarnation sends a new Hello.
 	if !s.isConnected() || heartbeat.Position.GetIncarnation() != s.Position.GetIncarnation() {
@@ -228,7 +228,7 @@ func (c *Core) HandleStoreHeartbeat(name string, heartbeat *apiv1.StoreHeartbeat
 	if s.savedLogPosition != s.Position.GetLogPosition() && c.now.Sub(s.positionSaveTime) >= positionSaveInterval {
 		c.savePosition(s)
 	}
-	s.heartbeat = &apiv1.StoreHeartbeat{
+	s.heartbeat = &nodepb.StoreHeartbeat{
 		CapacityBytes: heartbeat.CapacityBytes, UsedBytes: heartbeat.UsedBytes,
 		StaleWriteCount: heartbeat.StaleWriteCount, RepairedBlockCount: heartbeat.RepairedBlockCount,
 	}
@@ -239,7 +239,7 @@ func (c *Core) HandleStoreHeartbeat(name string, heartbeat *apiv1.StoreHeartbeat
 	c.endGroup()
 }
 
-func (c *Core) applySegmentReport(s *store, report *apiv1.SegmentReport) {
+func (c *Core) applySegmentReport(s *store, report *nodepb.SegmentReport) {
 	d := c.disks[report.DiskId]
 	switch {
 	case d == nil && c.hasTombstone(report.DiskId):
@@ -247,7 +247,7 @@ func (c *Core) applySegmentReport(s *store, report *apiv1.SegmentReport) {
 		return
 	case d == nil || int(report.Index) >= len(d.segments):
 		if s.orphans == nil {
-			s.orphans = map[orphanKey]*apiv1.SegmentReport{}
+			s.orphans = map[orphanKey]*nodepb.SegmentReport{}
 		}
 		s.orphans[orphanKey{report.DiskId, report.Index}] = report
 		return
@@ -288,16 +288,16 @@ func (c *Core) sendStoreCommands(s *store) {
 		return installed.disk.isDeleted || installed.isDegraded && installed.findMember(s) < 0
 	})
 	for chunk := range slices.Chunk(pending, maxTokensPerCommand) {
-		install := &apiv1.InstallSegments{}
+		install := &nodepb.InstallSegments{}
 		for _, installed := range chunk {
 			install.Segments = append(install.Segments, c.signSegment(installed))
 		}
-		c.commands = append(c.commands, command{session: s.session, toStore: &apiv1.StoreCommand{Body: &apiv1.StoreCommand_Install{Install: install}}})
+		c.commands = append(c.commands, command{session: s.session, toStore: &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Install{Install: install}}})
 	}
 	if len(s.pendingDiskIDs) > 0 {
 		slices.Sort(s.pendingDiskIDs)
-		deletion := &apiv1.DeleteDisks{DiskIds: slices.Compact(s.pendingDiskIDs)}
-		c.commands = append(c.commands, command{session: s.session, toStore: &apiv1.StoreCommand{Body: &apiv1.StoreCommand_Delete{Delete: deletion}}})
+		deletion := &nodepb.DeleteDisks{DiskIds: slices.Compact(s.pendingDiskIDs)}
+		c.commands = append(c.commands, command{session: s.session, toStore: &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Delete{Delete: deletion}}})
 	}
 	s.pendingSegments, s.pendingDiskIDs = nil, nil
 }

@@ -10,6 +10,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/record"
 	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
 
@@ -21,8 +22,8 @@ const (
 )
 
 const (
-	copyRunning  = apiv1.CopyState_COPY_STATE_RUNNING
-	copyReleased = apiv1.CopyState_COPY_STATE_RELEASED
+	copyRunning  = nodepb.CopyState_COPY_STATE_RUNNING
+	copyReleased = nodepb.CopyState_COPY_STATE_RELEASED
 )
 
 type vm struct {
@@ -53,12 +54,12 @@ type vm struct {
 	group *group
 }
 
-func hasCopy(report *apiv1.CopyReport) bool {
-	return report.GetState() != apiv1.CopyState_COPY_STATE_UNSPECIFIED
+func hasCopy(report *nodepb.CopyReport) bool {
+	return report.GetState() != nodepb.CopyState_COPY_STATE_UNSPECIFIED
 }
 
 // hasRightToRun reports whether the copy runs, or is released and may run again.
-func hasRightToRun(report *apiv1.CopyReport) bool {
+func hasRightToRun(report *nodepb.CopyReport) bool {
 	return report.GetState() == copyRunning || report.GetState() == copyReleased
 }
 
@@ -95,7 +96,7 @@ func (c *Core) getOwner(v *vm) *host {
 }
 
 // getOwnerReport returns nil if the VM is not active or its owner is disconnected.
-func (c *Core) getOwnerReport(v *vm) *apiv1.CopyReport {
+func (c *Core) getOwnerReport(v *vm) *nodepb.CopyReport {
 	if owner := c.getOwner(v); owner != nil {
 		return owner.reports[v.Spec.Id]
 	}
@@ -122,7 +123,7 @@ func (v *vm) noteGrantNumber(grantNumber uint32) {
 }
 
 // noteCopyReport keeps what only this report says, since a report without a copy is not retained.
-func (c *Core) noteCopyReport(v *vm, h *host, report *apiv1.CopyReport) {
+func (c *Core) noteCopyReport(v *vm, h *host, report *nodepb.CopyReport) {
 	v.noteGrantNumber(report.GrantNumber)
 	c.vmQueue.push(v)
 	if !report.HasEndedHere || hasCopy(report) {
@@ -215,14 +216,14 @@ func (c *Core) updateOwner(v *vm) {
 
 // isSuperseded reports whether a later copy has run or, because an operator
 // confirmed h down, was told to start, or a stop has completed without this copy.
-func isSuperseded(v *vm, h *host, report *apiv1.CopyReport) bool {
+func isSuperseded(v *vm, h *host, report *nodepb.CopyReport) bool {
 	// A target that was given up may have started all the same.
 	startGrantNumber := cmp.Or(v.Start.GetTarget().GetGrantNumber(), v.LastGrantNumber)
 	return report.GrantNumber < v.Owner.GetGrantNumber() || report.GrantNumber <= v.getStoppedGrantNumberOn(h) ||
 		slices.Contains(v.Start.GetPresumedDownHosts(), h.Name) && report.GrantNumber < startGrantNumber
 }
 
-func (c *Core) setOwner(v *vm, h *host, report *apiv1.CopyReport) {
+func (c *Core) setOwner(v *vm, h *host, report *nodepb.CopyReport) {
 	v.Owner = &record.Holder{Host: h.Name, BootId: h.BootId, GrantNumber: report.GrantNumber, AttemptId: report.AttemptId}
 	v.IsActive, v.IsLost, v.Reason = true, false, ""
 	v.FailedAttemptCount, v.FailedDestinations, v.retryTime = 0, nil, time.Time{}
@@ -383,11 +384,11 @@ func (c *Core) issueGrant(v *vm, h *host) *record.Holder {
 	return &record.Holder{Host: h.Name, BootId: h.BootId, GrantNumber: v.LastGrantNumber, AttemptId: c.newID()}
 }
 
-func (c *Core) buildAssignment(v *vm, holder *record.Holder) *apiv1.Assignment {
-	assignment := &apiv1.Assignment{Spec: v.Spec, AttemptId: holder.AttemptId, GrantNumber: holder.GrantNumber, BootId: holder.BootId}
+func (c *Core) buildAssignment(v *vm, holder *record.Holder) *nodepb.Assignment {
+	assignment := &nodepb.Assignment{Spec: v.Spec, AttemptId: holder.AttemptId, GrantNumber: holder.GrantNumber, BootId: holder.BootId}
 	for _, d := range v.disks {
 		grant := vdisk.Grant{Disk: vdisk.ID(d.Id), Number: holder.GrantNumber, Host: holder.Host, BootID: holder.BootId, Attempt: holder.AttemptId}
-		diskAssignment := &apiv1.DiskAssignment{Grant: vdisk.SignToken(c.config.Signer, grant)}
+		diskAssignment := &nodepb.DiskAssignment{Grant: vdisk.SignToken(c.config.Signer, grant)}
 		if holder.AttemptId == v.Start.GetTarget().GetAttemptId() {
 			diskAssignment.PreviousStoreState = d.StoreState
 		}
@@ -414,14 +415,14 @@ func (c *Core) requireSegmentUpdates(v *vm, h *host) {
 	}
 	k.session = h.session
 	for _, d := range v.disks {
-		update := &apiv1.UpdateSegments{VmId: v.Spec.Id, DiskId: d.Id}
+		update := &nodepb.UpdateSegments{VmId: v.Spec.Id, DiskId: d.Id}
 		for _, s := range d.segments {
 			if s.Version > 1 {
 				update.Segments = append(update.Segments, c.signSegment(s))
 			}
 		}
 		if len(update.Segments) > 0 {
-			c.sendToHost(h, &apiv1.HostCommand{Body: &apiv1.HostCommand_UpdateSegments{UpdateSegments: update}})
+			c.sendToHost(h, &nodepb.HostCommand{Body: &nodepb.HostCommand_UpdateSegments{UpdateSegments: update}})
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/nodepb"
 )
 
 const (
@@ -301,8 +302,8 @@ func (c *Core) requireBarrierCall(v *vm, a *attempt) *call {
 }
 
 // newBarrierCommand states the pause time also as a delay, since a host's clock may differ from the leader's.
-func (c *Core) newBarrierCommand(attemptIDs []uint64, pauseUnixNs int64) *apiv1.HostCommand {
-	return &apiv1.HostCommand{Body: &apiv1.HostCommand_ReleaseBarrier{
-		ReleaseBarrier: &apiv1.ReleaseBarrier{AttemptIds: attemptIDs, PauseUnixNs: pauseUnixNs, DelayNs: max(0, pauseUnixNs-c.now.UnixNano())},
+func (c *Core) newBarrierCommand(attemptIDs []uint64, pauseUnixNs int64) *nodepb.HostCommand {
+	return &nodepb.HostCommand{Body: &nodepb.HostCommand_ReleaseBarrier{
+		ReleaseBarrier: &nodepb.ReleaseBarrier{AttemptIds: attemptIDs, PauseUnixNs: pauseUnixNs, DelayNs: max(0, pauseUnixNs-c.now.UnixNano())},
 	}}
 }

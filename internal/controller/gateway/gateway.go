@@ -13,9 +13,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/record"
 	"drainless/internal/controller/relay"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 )
@@ -49,8 +49,8 @@ type Config struct {
 
 // Gateway implements the host and store services.
 type Gateway struct {
-	apiv1.UnimplementedHostServiceServer
-	apiv1.UnimplementedStoreServiceServer
+	nodepb.UnimplementedHostServiceServer
+	nodepb.UnimplementedStoreServiceServer
 	config Config
 
 	// link is nil while no leader has answered.
@@ -145,11 +145,11 @@ func (g *Gateway) runLink(ctx context.Context, leadership *record.Leadership, te
 }
 
 // ConnectHost implements apiv1.HostServiceServer.
-func (g *Gateway) ConnectHost(stream apiv1.HostService_ConnectHostServer) error {
+func (g *Gateway) ConnectHost(stream nodepb.HostService_ConnectHostServer) error {
 	return serveNode(g, pki.RoleHost, stream, &hostMirror{})
 }
 
 // ConnectStore implements apiv1.StoreServiceServer.
-func (g *Gateway) ConnectStore(stream apiv1.StoreService_ConnectStoreServer) error {
+func (g *Gateway) ConnectStore(stream nodepb.StoreService_ConnectStoreServer) error {
 	return serveNode(g, pki.RoleStore, stream, &storeMirror{})
 }

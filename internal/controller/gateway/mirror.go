@@ -11,6 +11,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/relay"
+	"drainless/internal/rpc/nodepb"
 )
 
 // Bounds on what a node can make the controllers store.
@@ -32,25 +33,25 @@ func validateDescription(description proto.Message, address string) error {
 
 type hostMirror struct {
 	// description is the Hello without its copies and results.
-	description *apiv1.HostHello
+	description *nodepb.HostHello
 	// copies is keyed by VM id, and results by attempt id.
-	copies  map[uint64]*apiv1.CopyReport
+	copies  map[uint64]*nodepb.CopyReport
 	results map[uint64]*apiv1.AttemptResult
 }
 
-func wrapHostMessage(message *apiv1.HostMessage) *relay.Envelope {
+func wrapHostMessage(message *nodepb.HostMessage) *relay.Envelope {
 	return &relay.Envelope{Body: &relay.Envelope_HostMessage{HostMessage: message}}
 }
 
-func (*hostMirror) classify(message *apiv1.HostMessage) (isHello, isHeartbeat bool) {
+func (*hostMirror) classify(message *nodepb.HostMessage) (isHello, isHeartbeat bool) {
 	return message.GetHello() != nil, message.GetHeartbeat() != nil
 }
 
-func (m *hostMirror) apply(message *apiv1.HostMessage) (*relay.Envelope, error) {
+func (m *hostMirror) apply(message *nodepb.HostMessage) (*relay.Envelope, error) {
 	switch body := message.Body.(type) {
-	case *apiv1.HostMessage_Heartbeat:
+	case *nodepb.HostMessage_Heartbeat:
 		return nil, nil
-	case *apiv1.HostMessage_Hello:
+	case *nodepb.HostMessage_Hello:
 		copies, results := body.Hello.Copies, body.Hello.Results
 		body.Hello.Copies, body.Hello.Results = nil, nil
 		m.description = proto.CloneOf(body.Hello)
@@ -58,16 +59,16 @@ func (m *hostMirror) apply(message *apiv1.HostMessage) (*relay.Envelope, error) 
 		if err := validateDescription(m.description, m.description.HandoffAddress); err != nil {
 			return nil, err
 		}
-		m.copies, m.results = map[uint64]*apiv1.CopyReport{}, map[uint64]*apiv1.AttemptResult{}
+		m.copies, m.results = map[uint64]*nodepb.CopyReport{}, map[uint64]*apiv1.AttemptResult{}
 		for _, report := range copies {
 			m.applyCopy(report)
 		}
 		for _, result := range results {
 			m.results[result.AttemptId] = result
 		}
-	case *apiv1.HostMessage_Copy:
+	case *nodepb.HostMessage_Copy:
 		m.applyCopy(body.Copy)
-	case *apiv1.HostMessage_Result:
+	case *nodepb.HostMessage_Result:
 		m.results[body.Result.AttemptId] = body.Result
 	}
 	if entryCount := len(m.copies) + len(m.results); entryCount > maxHostEntryCount {
@@ -76,8 +77,8 @@ func (m *hostMirror) apply(message *apiv1.HostMessage) (*relay.Envelope, error) 
 	return wrapHostMessage(message), nil
 }
 
-func (m *hostMirror) applyCopy(report *apiv1.CopyReport) {
-	if report.State != apiv1.CopyState_COPY_STATE_UNSPECIFIED || report.HasEndedHere || len(report.UnacknowledgedPeers) > 0 {
+func (m *hostMirror) applyCopy(report *nodepb.CopyReport) {
+	if report.State != nodepb.CopyState_COPY_STATE_UNSPECIFIED || report.HasEndedHere || len(report.UnacknowledgedPeers) > 0 {
 		m.copies[report.VmId] = report
 	} else {
 		delete(m.copies, report.VmId)
@@ -87,7 +88,7 @@ func (m *hostMirror) applyCopy(report *apiv1.CopyReport) {
 func (m *hostMirror) getReplayBacklog() int {
 	isBusy := len(m.results) > 0
 	for _, report := range m.copies {
-		isBusy = isBusy || report.OutgoingAttemptId != 0 || report.State != apiv1.CopyState_COPY_STATE_RUNNING
+		isBusy = isBusy || report.OutgoingAttemptId != 0 || report.State != nodepb.CopyState_COPY_STATE_RUNNING
 	}
 	if isBusy {
 		return busyHostReplayBacklog
@@ -98,10 +99,10 @@ func (m *hostMirror) getReplayBacklog() int {
 func (m *hostMirror) buildHello() *relay.Envelope {
 	hello := proto.CloneOf(m.description)
 	hello.Copies, hello.Results = slices.Collect(maps.Values(m.copies)), slices.Collect(maps.Values(m.results))
-	return wrapHostMessage(&apiv1.HostMessage{Body: &apiv1.HostMessage_Hello{Hello: hello}})
+	return wrapHostMessage(&nodepb.HostMessage{Body: &nodepb.HostMessage_Hello{Hello: hello}})
 }
 
-func (m *hostMirror) unwrap(envelope *relay.Envelope) *apiv1.HostCommand {
+func (m *hostMirror) unwrap(envelope *relay.Envelope) *nodepb.HostCommand {
 	command := envelope.GetHostCommand()
 	if acknowledgement := command.GetAcknowledge(); acknowledgement != nil {
 		delete(m.results, acknowledgement.AttemptId)
@@ -111,21 +112,21 @@ func (m *hostMirror) unwrap(envelope *relay.Envelope) *apiv1.HostCommand {
 
 type storeMirror struct {
 	// description is the Hello without its segments.
-	description *apiv1.StoreHello
+	description *nodepb.StoreHello
 	// segments is keyed by disk id and then by index.
-	segments   map[uint64]map[uint32]*apiv1.SegmentReport
+	segments   map[uint64]map[uint32]*nodepb.SegmentReport
 	isAdmitted bool
 }
 
-func wrapStoreMessage(message *apiv1.StoreMessage) *relay.Envelope {
+func wrapStoreMessage(message *nodepb.StoreMessage) *relay.Envelope {
 	return &relay.Envelope{Body: &relay.Envelope_StoreMessage{StoreMessage: message}}
 }
 
-func (*storeMirror) classify(message *apiv1.StoreMessage) (isHello, isHeartbeat bool) {
+func (*storeMirror) classify(message *nodepb.StoreMessage) (isHello, isHeartbeat bool) {
 	return message.GetHello() != nil, message.GetHeartbeat() != nil
 }
 
-func (m *storeMirror) apply(message *apiv1.StoreMessage) (*relay.Envelope, error) {
+func (m *storeMirror) apply(message *nodepb.StoreMessage) (*relay.Envelope, error) {
 	reports := message.GetHeartbeat().GetSegments()
 	if hello := message.GetHello(); hello != nil {
 		reports, hello.Segments = hello.Segments, nil
@@ -137,14 +138,14 @@ func (m *storeMirror) apply(message *apiv1.StoreMessage) (*relay.Envelope, error
 		if err := validateDescription(m.description, hello.Address); err != nil {
 			return nil, err
 		}
-		m.segments, m.isAdmitted = map[uint64]map[uint32]*apiv1.SegmentReport{}, false
+		m.segments, m.isAdmitted = map[uint64]map[uint32]*nodepb.SegmentReport{}, false
 	}
 	if position := message.GetHeartbeat().GetPosition(); position != nil && position.Incarnation == m.description.Position.Incarnation {
 		m.description.Position = position
 	}
 	for _, report := range reports {
 		if m.segments[report.DiskId] == nil {
-			m.segments[report.DiskId] = map[uint32]*apiv1.SegmentReport{}
+			m.segments[report.DiskId] = map[uint32]*nodepb.SegmentReport{}
 		}
 		m.segments[report.DiskId][report.Index] = report
 	}
@@ -158,10 +159,10 @@ func (m *storeMirror) buildHello() *relay.Envelope {
 	for _, reports := range m.segments {
 		hello.Segments = slices.AppendSeq(hello.Segments, maps.Values(reports))
 	}
-	return wrapStoreMessage(&apiv1.StoreMessage{Body: &apiv1.StoreMessage_Hello{Hello: hello}})
+	return wrapStoreMessage(&nodepb.StoreMessage{Body: &nodepb.StoreMessage_Hello{Hello: hello}})
 }
 
-func (m *storeMirror) unwrap(envelope *relay.Envelope) *apiv1.StoreCommand {
+func (m *storeMirror) unwrap(envelope *relay.Envelope) *nodepb.StoreCommand {
 	command := envelope.GetStoreCommand()
 	for _, diskID := range command.GetDelete().GetDiskIds() {
 		delete(m.segments, diskID)

@@ -7,14 +7,15 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/relay"
+	"drainless/internal/rpc/nodepb"
 )
 
-var heartbeat = &apiv1.HostMessage{Body: &apiv1.HostMessage_Heartbeat{Heartbeat: &apiv1.HostHeartbeat{}}}
+var heartbeat = &nodepb.HostMessage{Body: &nodepb.HostMessage_Heartbeat{Heartbeat: &nodepb.HostHeartbeat{}}}
 
-func connectHost(t *testing.T, g *Gateway, results ...*apiv1.AttemptResult) *session[apiv1.HostMessage, apiv1.HostCommand] {
+func connectHost(t *testing.T, g *Gateway, results ...*apiv1.AttemptResult) *session[nodepb.HostMessage, nodepb.HostCommand] {
 	// With isSending set, the answers to heartbeats stay in commands.
-	s := &session[apiv1.HostMessage, apiv1.HostCommand]{gateway: g, mirror: &hostMirror{}, isSending: true}
-	require.NoError(t, s.relayMessage(&apiv1.HostMessage{Body: &apiv1.HostMessage_Hello{Hello: &apiv1.HostHello{HandoffAddress: "host:1", Results: results}}}))
+	s := &session[nodepb.HostMessage, nodepb.HostCommand]{gateway: g, mirror: &hostMirror{}, isSending: true}
+	require.NoError(t, s.relayMessage(&nodepb.HostMessage{Body: &nodepb.HostMessage_Hello{Hello: &nodepb.HostHello{HandoffAddress: "host:1", Results: results}}}))
 	return s
 }
 
@@ -30,7 +31,7 @@ func TestOnlyIdleHostsWaitForABackloggedLeader(t *testing.T) {
 	require.NoError(t, idle.relayMessage(heartbeat))
 	require.Len(t, link.queue, backlog)
 	require.Len(t, idle.commands, 1)
-	require.NoError(t, active.relayMessage(&apiv1.HostMessage{Body: &apiv1.HostMessage_Result{Result: &apiv1.AttemptResult{AttemptId: 1}}}))
+	require.NoError(t, active.relayMessage(&nodepb.HostMessage{Body: &nodepb.HostMessage_Result{Result: &apiv1.AttemptResult{AttemptId: 1}}}))
 	require.Len(t, link.queue, backlog+2)
 
 	for len(link.queue) > 0 {

@@ -18,6 +18,7 @@ import (
 	"drainless/internal/controller/etcd"
 	"drainless/internal/controller/record"
 	"drainless/internal/controller/relay"
+	"drainless/internal/rpc/nodepb"
 )
 
 const (
@@ -233,13 +234,13 @@ func (s sink) Write(changes []record.Change) {
 	signal(s.writeQueued)
 }
 
-func (s sink) SendToHost(session core.Session, command *apiv1.HostCommand) {
+func (s sink) SendToHost(session core.Session, command *nodepb.HostCommand) {
 	s.runWhenCommitted(func() {
 		s.sendToNode(session, &relay.Envelope{Body: &relay.Envelope_HostCommand{HostCommand: command}})
 	})
 }
 
-func (s sink) SendToStore(session core.Session, command *apiv1.StoreCommand) {
+func (s sink) SendToStore(session core.Session, command *nodepb.StoreCommand) {
 	s.runWhenCommitted(func() {
 		s.sendToNode(session, &relay.Envelope{Body: &relay.Envelope_StoreCommand{StoreCommand: command}})
 	})

@@ -9,11 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/etcd"
 	"drainless/internal/controller/leader"
 	"drainless/internal/controller/relay"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/pki/pkitest"
 	"drainless/internal/rpc/transport"
@@ -73,7 +73,7 @@ func TestGatewayHearsTheLeaderDuringItsIndexing(t *testing.T) {
 		return current.Run(ctx, core.Config{Random: rand.New(source), Logger: logger}, records, func() {})
 	})
 	group.Go(func() error { return current.ServeGateway("gateway", stream) })
-	hello := &apiv1.StoreMessage{Body: &apiv1.StoreMessage_Hello{Hello: &apiv1.StoreHello{Position: &apiv1.StorePosition{Incarnation: 1}}}}
+	hello := &nodepb.StoreMessage{Body: &nodepb.StoreMessage_Hello{Hello: &nodepb.StoreHello{Position: &nodepb.StorePosition{Incarnation: 1}}}}
 	stream.toLeader <- &relay.Batch{Envelopes: []*relay.Envelope{{Session: 7, Node: "store", Body: &relay.Envelope_StoreMessage{StoreMessage: hello}}}}
 	for range 3 {
 		require.Empty(t, (<-stream.fromLeader).Envelopes)

@@ -9,7 +9,7 @@
 package relay
 
 import (
-	v1 "drainless/api/v1"
+	nodepb "drainless/internal/rpc/nodepb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -155,7 +155,7 @@ func (x *Envelope) GetBody() isEnvelope_Body {
 	return nil
 }
 
-func (x *Envelope) GetHostMessage() *v1.HostMessage {
+func (x *Envelope) GetHostMessage() *nodepb.HostMessage {
 	if x != nil {
 		if x, ok := x.Body.(*Envelope_HostMessage); ok {
 			return x.HostMessage
@@ -164,7 +164,7 @@ func (x *Envelope) GetHostMessage() *v1.HostMessage {
 	return nil
 }
 
-func (x *Envelope) GetHostCommand() *v1.HostCommand {
+func (x *Envelope) GetHostCommand() *nodepb.HostCommand {
 	if x != nil {
 		if x, ok := x.Body.(*Envelope_HostCommand); ok {
 			return x.HostCommand
@@ -173,7 +173,7 @@ func (x *Envelope) GetHostCommand() *v1.HostCommand {
 	return nil
 }
 
-func (x *Envelope) GetStoreMessage() *v1.StoreMessage {
+func (x *Envelope) GetStoreMessage() *nodepb.StoreMessage {
 	if x != nil {
 		if x, ok := x.Body.(*Envelope_StoreMessage); ok {
 			return x.StoreMessage
@@ -182,7 +182,7 @@ func (x *Envelope) GetStoreMessage() *v1.StoreMessage {
 	return nil
 }
 
-func (x *Envelope) GetStoreCommand() *v1.StoreCommand {
+func (x *Envelope) GetStoreCommand() *nodepb.StoreCommand {
 	if x != nil {
 		if x, ok := x.Body.(*Envelope_StoreCommand); ok {
 			return x.StoreCommand
@@ -196,19 +196,19 @@ type isEnvelope_Body interface {
 }
 
 type Envelope_HostMessage struct {
-	HostMessage *v1.HostMessage `protobuf:"bytes,4,opt,name=host_message,json=hostMessage,proto3,oneof"`
+	HostMessage *nodepb.HostMessage `protobuf:"bytes,4,opt,name=host_message,json=hostMessage,proto3,oneof"`
 }
 
 type Envelope_HostCommand struct {
-	HostCommand *v1.HostCommand `protobuf:"bytes,5,opt,name=host_command,json=hostCommand,proto3,oneof"`
+	HostCommand *nodepb.HostCommand `protobuf:"bytes,5,opt,name=host_command,json=hostCommand,proto3,oneof"`
 }
 
 type Envelope_StoreMessage struct {
-	StoreMessage *v1.StoreMessage `protobuf:"bytes,6,opt,name=store_message,json=storeMessage,proto3,oneof"`
+	StoreMessage *nodepb.StoreMessage `protobuf:"bytes,6,opt,name=store_message,json=storeMessage,proto3,oneof"`
 }
 
 type Envelope_StoreCommand struct {
-	StoreCommand *v1.StoreCommand `protobuf:"bytes,7,opt,name=store_command,json=storeCommand,proto3,oneof"`
+	StoreCommand *nodepb.StoreCommand `protobuf:"bytes,7,opt,name=store_command,json=storeCommand,proto3,oneof"`
 }
 
 func (*Envelope_HostMessage) isEnvelope_Body() {}
@@ -295,7 +295,7 @@ var File_internal_controller_relay_relay_proto protoreflect.FileDescriptor
 
 const file_internal_controller_relay_relay_proto_rawDesc = "" +
 	"\n" +
-	"%internal/controller/relay/relay.proto\x12\x12drainless.relay.v1\x1a\x11api/v1/host.proto\x1a\x12api/v1/store.proto\"]\n" +
+	"%internal/controller/relay/relay.proto\x12\x12drainless.relay.v1\x1a\x1einternal/rpc/nodepb/host.proto\x1a\x1finternal/rpc/nodepb/store.proto\"]\n" +
 	"\x05Batch\x12:\n" +
 	"\tenvelopes\x18\x01 \x03(\v2\x1c.drainless.relay.v1.EnvelopeR\tenvelopes\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xdc\x02\n" +
@@ -332,10 +332,10 @@ var file_internal_controller_relay_relay_proto_goTypes = []any{
 	(*Envelope)(nil),              // 1: drainless.relay.v1.Envelope
 	(*ReplaceMemberRequest)(nil),  // 2: drainless.relay.v1.ReplaceMemberRequest
 	(*ReplaceMemberResponse)(nil), // 3: drainless.relay.v1.ReplaceMemberResponse
-	(*v1.HostMessage)(nil),        // 4: drainless.v1.HostMessage
-	(*v1.HostCommand)(nil),        // 5: drainless.v1.HostCommand
-	(*v1.StoreMessage)(nil),       // 6: drainless.v1.StoreMessage
-	(*v1.StoreCommand)(nil),       // 7: drainless.v1.StoreCommand
+	(*nodepb.HostMessage)(nil),    // 4: drainless.v1.HostMessage
+	(*nodepb.HostCommand)(nil),    // 5: drainless.v1.HostCommand
+	(*nodepb.StoreMessage)(nil),   // 6: drainless.v1.StoreMessage
+	(*nodepb.StoreCommand)(nil),   // 7: drainless.v1.StoreCommand
 }
 var file_internal_controller_relay_relay_proto_depIdxs = []int32{
 	1, // 0: drainless.relay.v1.Batch.envelopes:type_name -> drainless.relay.v1.Envelope

@@ -24,9 +24,9 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
-	apiv1 "drainless/api/v1"
 	"drainless/internal/platform/clock"
 	"drainless/internal/platform/telemetry"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 )
@@ -74,22 +74,22 @@ type Stream[Message, Command any] interface {
 var errUnanswered = errors.New("no controller answers this node")
 
 // HostStream is the Stream of a host.
-type HostStream = Stream[apiv1.HostMessage, apiv1.HostCommand]
+type HostStream = Stream[nodepb.HostMessage, nodepb.HostCommand]
 
 // StoreStream is the Stream of a store node.
-type StoreStream = Stream[apiv1.StoreMessage, apiv1.StoreCommand]
+type StoreStream = Stream[nodepb.StoreMessage, nodepb.StoreCommand]
 
 // Opener starts the streaming call on a connection.
 type Opener[Message, Command any] func(context.Context, grpc.ClientConnInterface) (Stream[Message, Command], error)
 
 // OpenHost is the Opener of a host.
 func OpenHost(ctx context.Context, connection grpc.ClientConnInterface) (HostStream, error) {
-	return apiv1.NewHostServiceClient(connection).ConnectHost(ctx)
+	return nodepb.NewHostServiceClient(connection).ConnectHost(ctx)
 }
 
 // OpenStore is the Opener of a store node.
 func OpenStore(ctx context.Context, connection grpc.ClientConnInterface) (StoreStream, error) {
-	return apiv1.NewStoreServiceClient(connection).ConnectStore(ctx)
+	return nodepb.NewStoreServiceClient(connection).ConnectStore(ctx)
 }
 
 // Run calls serve once for each connection, never concurrently, until ctx ends,

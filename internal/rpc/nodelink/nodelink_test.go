@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	apiv1 "drainless/api/v1"
 	"drainless/internal/rpc/nodelink"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/pki/pkitest"
 	"drainless/internal/rpc/transport"
@@ -18,13 +18,13 @@ import (
 // hostService says nothing on its first stream, and on later ones sends an
 // empty command and then one with the stream's stamp.
 type hostService struct {
-	apiv1.UnimplementedHostServiceServer
+	nodepb.UnimplementedHostServiceServer
 	streamCount atomic.Int32
 }
 
-func (s *hostService) ConnectHost(stream apiv1.HostService_ConnectHostServer) error {
+func (s *hostService) ConnectHost(stream nodepb.HostService_ConnectHostServer) error {
 	if s.streamCount.Add(1) > 1 {
-		for _, command := range []*apiv1.HostCommand{{}, {CommandId: uint64(nodelink.GetStamp(stream.Context()))}} {
+		for _, command := range []*nodepb.HostCommand{{}, {CommandId: uint64(nodelink.GetStamp(stream.Context()))}} {
 			if err := stream.Send(command); err != nil {
 				return err
 			}
@@ -40,14 +40,14 @@ func TestRunLeavesASilentControllerAndHidesEmptyCommands(t *testing.T) {
 	require.NoError(t, err)
 	server := transport.New(authority.Issue(pki.RoleController, "controller"), nil).NewServer(pki.RoleHost)
 	service := &hostService{}
-	apiv1.RegisterHostServiceServer(server, service)
+	nodepb.RegisterHostServiceServer(server, service)
 	go server.Serve(listener) //nolint:errcheck // It ends with Stop.
 	defer server.Stop()
 
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	config := nodelink.Config{Transport: transport.New(authority.Issue(pki.RoleHost, "host"), nil), Addresses: []string{listener.Addr().String()}}
-	var command *apiv1.HostCommand
+	var command *nodepb.HostCommand
 	require.NoError(t, nodelink.Run(ctx, config, nodelink.OpenHost, func(_ context.Context, stream nodelink.HostStream) (err error) {
 		if command, err = stream.Recv(); err == nil {
 			cancel()

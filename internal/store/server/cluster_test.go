@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
-	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/pki/pkitest"
 	"drainless/internal/rpc/transport"
@@ -43,24 +43,24 @@ func receiveValue[T any](t testing.TB, values <-chan T) T {
 
 // storeView is what the fake controller knows of one node.
 type storeView struct {
-	stream    grpc.BidiStreamingServer[apiv1.StoreMessage, apiv1.StoreCommand]
-	hello     *apiv1.StoreHello
-	heartbeat *apiv1.StoreHeartbeat
-	reports   map[vdisk.ID]*apiv1.SegmentReport
+	stream    grpc.BidiStreamingServer[nodepb.StoreMessage, nodepb.StoreCommand]
+	hello     *nodepb.StoreHello
+	heartbeat *nodepb.StoreHeartbeat
+	reports   map[vdisk.ID]*nodepb.SegmentReport
 }
 
 // fakeController admits every node and records what it reports.
 type fakeController struct {
-	apiv1.UnimplementedStoreServiceServer
+	nodepb.UnimplementedStoreServiceServer
 	mutex sync.Mutex
 	views map[string]*storeView
 }
 
-func (c *fakeController) ConnectStore(stream grpc.BidiStreamingServer[apiv1.StoreMessage, apiv1.StoreCommand]) error {
+func (c *fakeController) ConnectStore(stream grpc.BidiStreamingServer[nodepb.StoreMessage, nodepb.StoreCommand]) error {
 	peer, err := transport.GetPeer(stream.Context())
-	view := &storeView{stream: stream, reports: map[vdisk.ID]*apiv1.SegmentReport{}}
+	view := &storeView{stream: stream, reports: map[vdisk.ID]*nodepb.SegmentReport{}}
 	for err == nil {
-		var message *apiv1.StoreMessage
+		var message *nodepb.StoreMessage
 		if message, err = stream.Recv(); err == nil {
 			err = c.handleMessage(peer.Name, view, message)
 		}
@@ -68,13 +68,13 @@ func (c *fakeController) ConnectStore(stream grpc.BidiStreamingServer[apiv1.Stor
 	return err
 }
 
-func (c *fakeController) handleMessage(name string, view *storeView, message *apiv1.StoreMessage) error {
+func (c *fakeController) handleMessage(name string, view *storeView, message *nodepb.StoreMessage) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	answer, reports := &apiv1.StoreCommand{}, message.GetHeartbeat().GetSegments()
+	answer, reports := &nodepb.StoreCommand{}, message.GetHeartbeat().GetSegments()
 	if hello := message.GetHello(); hello != nil {
 		c.views[name], view.hello, reports = view, hello, hello.GetSegments()
-		answer.Body = &apiv1.StoreCommand_Admit{Admit: &apiv1.AdmitStore{}}
+		answer.Body = &nodepb.StoreCommand_Admit{Admit: &nodepb.AdmitStore{}}
 	}
 	view.heartbeat = message.GetHeartbeat()
 	for _, report := range reports {
@@ -109,7 +109,7 @@ func newTestCluster(t testing.TB) *testCluster {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := transport.New(credentials, nil).NewServer(pki.RoleStore)
-	apiv1.RegisterStoreServiceServer(server, c.controller)
+	nodepb.RegisterStoreServiceServer(server, c.controller)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
 
@@ -167,18 +167,18 @@ func (c *testCluster) waitForView(n *testNode, description string, condition fun
 	})
 }
 
-func (c *testCluster) getHello(n *testNode) (hello *apiv1.StoreHello) {
+func (c *testCluster) getHello(n *testNode) (hello *nodepb.StoreHello) {
 	c.waitForView(n, "hello", func(view *storeView) bool { hello = view.hello; return true })
 	return hello
 }
 
-func (c *testCluster) sendCommand(n *testNode, command *apiv1.StoreCommand) {
+func (c *testCluster) sendCommand(n *testNode, command *nodepb.StoreCommand) {
 	c.waitForView(n, "command sent", func(view *storeView) bool { return view.stream.Send(command) == nil })
 }
 
 func (c *testCluster) sendSegment(n *testNode, config vdisk.SegmentConfig) {
-	install := &apiv1.InstallSegments{Segments: [][]byte{vdisk.SignToken(c.sign, config)}}
-	c.sendCommand(n, &apiv1.StoreCommand{Body: &apiv1.StoreCommand_Install{Install: install}})
+	install := &nodepb.InstallSegments{Segments: [][]byte{vdisk.SignToken(c.sign, config)}}
+	c.sendCommand(n, &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Install{Install: install}})
 }
 
 // installSegment returns the next version of config, which names the current

@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
-	apiv1 "drainless/api/v1"
 	"drainless/internal/platform/buffer"
 	"drainless/internal/rpc/frame"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/wire"
@@ -137,7 +137,7 @@ func TestSpaceIsReclaimed(t *testing.T) {
 	disk.requireContents()
 
 	n := c.nodes[0]
-	c.sendCommand(n, &apiv1.StoreCommand{Body: &apiv1.StoreCommand_Delete{Delete: &apiv1.DeleteDisks{DiskIds: []uint64{1}}}})
+	c.sendCommand(n, &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Delete{Delete: &nodepb.DeleteDisks{DiskIds: []uint64{1}}}})
 	newTestDisk(c, 2) // Commands apply in order.
 	n.stop()
 	c.startNodes(n)
@@ -177,7 +177,7 @@ func TestRolledBackNodeTakesNewIncarnation(t *testing.T) {
 	n := c.nodes[0]
 	c.startNodes(n)
 	first := c.getHello(n)
-	c.sendCommand(n, &apiv1.StoreCommand{Body: &apiv1.StoreCommand_Admit{Admit: &apiv1.AdmitStore{IsRolledBack: true}}})
+	c.sendCommand(n, &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Admit{Admit: &nodepb.AdmitStore{IsRolledBack: true}}})
 	c.waitForView(n, "new incarnation", func(view *storeView) bool {
 		return view.hello.GetPosition().GetIncarnation() != first.GetPosition().GetIncarnation()
 	})

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	apiv1 "drainless/api/v1"
 	"drainless/internal/rpc/nodelink"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/replica"
@@ -24,7 +24,7 @@ func (d *daemon) serveController(ctx context.Context, stream nodelink.StoreStrea
 	}
 	state := d.engine.GetNodeState()
 	d.replicas.TakeChangedReports()
-	hello := &apiv1.StoreHello{
+	hello := &nodepb.StoreHello{
 		Address:           address,
 		FailureDomain:     d.config.FailureDomain,
 		Position:          encodePosition(state),
@@ -37,13 +37,13 @@ func (d *daemon) serveController(ctx context.Context, stream nodelink.StoreStrea
 	if err != nil {
 		return err
 	}
-	if err := stream.Send(&apiv1.StoreMessage{Body: &apiv1.StoreMessage_Hello{Hello: hello}}); err != nil {
+	if err := stream.Send(&nodepb.StoreMessage{Body: &nodepb.StoreMessage_Hello{Hello: hello}}); err != nil {
 		return err
 	}
 
 	// Recv ends when this function returns, so commands are applied here, where
 	// none can outlive the stream.
-	commands, receiveErrors := make(chan *apiv1.StoreCommand), make(chan error, 1)
+	commands, receiveErrors := make(chan *nodepb.StoreCommand), make(chan error, 1)
 	go func() { receiveErrors <- receiveCommands(ctx, stream, commands) }()
 	ticker := time.NewTicker(replica.TickInterval)
 	defer ticker.Stop()
@@ -71,7 +71,7 @@ func (d *daemon) serveController(ctx context.Context, stream nodelink.StoreStrea
 	}
 }
 
-func receiveCommands(ctx context.Context, stream nodelink.StoreStream, commands chan<- *apiv1.StoreCommand) error {
+func receiveCommands(ctx context.Context, stream nodelink.StoreStream, commands chan<- *nodepb.StoreCommand) error {
 	for {
 		command, err := stream.Recv()
 		if err != nil {
@@ -87,7 +87,7 @@ func receiveCommands(ctx context.Context, stream nodelink.StoreStream, commands 
 
 // applyCommand returns an error only if the command should be repeated. The
 // controller does that after the next Hello.
-func (d *daemon) applyCommand(command *apiv1.StoreCommand, incarnation uint64) error {
+func (d *daemon) applyCommand(command *nodepb.StoreCommand, incarnation uint64) error {
 	if admit := command.GetAdmit(); admit != nil {
 		d.replicas.Admit(incarnation, admit.GetIsRolledBack())
 	}
@@ -116,7 +116,7 @@ func (d *daemon) sendHeartbeat(stream nodelink.StoreStream, incarnation uint64, 
 		return err
 	}
 	statistics, counters := d.engine.GetStatistics(), d.replicas.GetCounters()
-	heartbeat := &apiv1.StoreHeartbeat{
+	heartbeat := &nodepb.StoreHeartbeat{
 		Position:           encodePosition(state),
 		CapacityBytes:      statistics.FileBytes + availableBytes,
 		UsedBytes:          statistics.FileBytes,
@@ -124,17 +124,17 @@ func (d *daemon) sendHeartbeat(stream nodelink.StoreStream, incarnation uint64, 
 		RepairedBlockCount: counters.RepairedBlockCount,
 		Segments:           encodeReports(reports),
 	}
-	return stream.Send(&apiv1.StoreMessage{Body: &apiv1.StoreMessage_Heartbeat{Heartbeat: heartbeat}})
+	return stream.Send(&nodepb.StoreMessage{Body: &nodepb.StoreMessage_Heartbeat{Heartbeat: heartbeat}})
 }
 
-func encodePosition(state engine.NodeState) *apiv1.StorePosition {
-	return &apiv1.StorePosition{Incarnation: state.Incarnation, BootCount: state.BootCount, LogPosition: state.Position}
+func encodePosition(state engine.NodeState) *nodepb.StorePosition {
+	return &nodepb.StorePosition{Incarnation: state.Incarnation, BootCount: state.BootCount, LogPosition: state.Position}
 }
 
-func encodeReports(reports []replica.Report) []*apiv1.SegmentReport {
-	encoded := make([]*apiv1.SegmentReport, len(reports))
+func encodeReports(reports []replica.Report) []*nodepb.SegmentReport {
+	encoded := make([]*nodepb.SegmentReport, len(reports))
 	for i, report := range reports {
-		encoded[i] = &apiv1.SegmentReport{
+		encoded[i] = &nodepb.SegmentReport{
 			DiskId:               uint64(report.Key.Disk),
 			Index:                report.Key.Index,
 			ConfigurationVersion: report.ConfigVersion,

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	apiv1 "drainless/api/v1"
 	"drainless/internal/platform/clock"
+	"drainless/internal/testing/bench/benchpb"
 	"drainless/internal/testing/bench/inject"
 	"drainless/internal/testing/bench/machine"
 )
@@ -26,7 +26,7 @@ type member struct {
 	nodes   []inject.Node
 
 	// The fleet's mutex guards these.
-	status       *apiv1.MachineStatus
+	status       *benchpb.MachineStatus
 	restartCount int
 	// clockOffset is how far the machine's wall clock is ahead of machine 0's, from
 	// the call with the shortest round trip.

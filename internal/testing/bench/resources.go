@@ -10,9 +10,9 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	apiv1 "drainless/api/v1"
 	"drainless/internal/cli/htmlreport"
 	"drainless/internal/platform/clock"
+	"drainless/internal/testing/bench/benchpb"
 )
 
 const (
@@ -61,7 +61,7 @@ func (run *coordinator) sampleResources(ctx context.Context) {
 func (machines *fleet) sumResourceUsage(ctx context.Context) (map[string]ResourceUsage, error) {
 	ctx, cancel := context.WithTimeout(ctx, briefCallTimeout)
 	defer cancel()
-	responses := make([]*apiv1.MachineResourceUsage, len(machines.members))
+	responses := make([]*benchpb.MachineResourceUsage, len(machines.members))
 	err := machines.forEachMember(func(index int, target *member) (err error) {
 		responses[index], err = target.GetResourceUsage(ctx)
 		return err

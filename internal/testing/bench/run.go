@@ -15,6 +15,7 @@ import (
 	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/apiclient"
 	"drainless/internal/rpc/pki"
+	"drainless/internal/testing/bench/benchpb"
 	"drainless/internal/testing/bench/inject"
 	"drainless/internal/testing/bench/machine"
 	"drainless/internal/testing/fault"
@@ -161,7 +162,7 @@ func listNames(nodes []inject.Node) []string {
 	return names
 }
 
-func (run *coordinator) applyNodeAction(ctx context.Context, request *apiv1.NodeActionRequest) error {
+func (run *coordinator) applyNodeAction(ctx context.Context, request *benchpb.NodeActionRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, max(run.stallTimeout, baseStallTimeout))
 	defer cancel()
 	return run.machines.owners[request.Node].ApplyAction(ctx, request)

@@ -9,9 +9,9 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 
-	apiv1 "drainless/api/v1"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
+	"drainless/internal/testing/fault/faultpb"
 )
 
 // reconnectDelay is short so that a restarted host misses few phase events.
@@ -22,7 +22,7 @@ const reconnectDelay = 50 * time.Millisecond
 type Client struct {
 	address    string
 	connection *grpc.ClientConn
-	service    apiv1.FaultServiceClient
+	service    faultpb.FaultServiceClient
 }
 
 // NewClient returns a client of the daemon with role whose --fault-listen is
@@ -33,7 +33,7 @@ func NewClient(operator *transport.Transport, address string, role pki.Role) (*C
 	if err != nil {
 		return nil, err
 	}
-	return &Client{address: address, connection: connection, service: apiv1.NewFaultServiceClient(connection)}, nil
+	return &Client{address: address, connection: connection, service: faultpb.NewFaultServiceClient(connection)}, nil
 }
 
 // Close ends the client's calls and subscriptions.
@@ -52,7 +52,7 @@ func (c *Client) Apply(ctx context.Context, settings Settings) error {
 // in a new goroutine for each event, and the attempt waits until it returns.
 // A daemon has one subscriber: an earlier subscription gets no further event.
 func (c *Client) SubscribePhases(ctx context.Context, phases []Phase, handle func(PhaseEvent)) error {
-	request := &apiv1.FaultPhaseRequest{}
+	request := &faultpb.FaultPhaseRequest{}
 	for _, phase := range phases {
 		request.Phases = append(request.Phases, string(phase))
 	}
@@ -73,7 +73,7 @@ func (c *Client) SubscribePhases(ctx context.Context, phases []Phase, handle fun
 	return nil
 }
 
-func (c *Client) openPhaseStream(ctx context.Context, request *apiv1.FaultPhaseRequest) (apiv1.FaultService_WatchPhasesClient, error) {
+func (c *Client) openPhaseStream(ctx context.Context, request *faultpb.FaultPhaseRequest) (faultpb.FaultService_WatchPhasesClient, error) {
 	stream, err := c.service.WatchPhases(ctx)
 	if err != nil {
 		return nil, err
@@ -84,7 +84,7 @@ func (c *Client) openPhaseStream(ctx context.Context, request *apiv1.FaultPhaseR
 }
 
 // dispatchEvents returns when stream ends.
-func dispatchEvents(stream apiv1.FaultService_WatchPhasesClient, handle func(PhaseEvent)) {
+func dispatchEvents(stream faultpb.FaultService_WatchPhasesClient, handle func(PhaseEvent)) {
 	var sendMutex sync.Mutex
 	for {
 		event, err := stream.Recv()
@@ -99,7 +99,7 @@ func dispatchEvents(stream apiv1.FaultService_WatchPhasesClient, handle func(Pha
 			sendMutex.Lock()
 			defer sendMutex.Unlock()
 			// Send fails if handle has killed the daemon.
-			_ = stream.Send(&apiv1.FaultPhaseRequest{AnsweredEventId: event.EventId})
+			_ = stream.Send(&faultpb.FaultPhaseRequest{AnsweredEventId: event.EventId})
 		}()
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	apiv1 "drainless/api/v1"
+	"drainless/internal/testing/fault/faultpb"
 )
 
 // Phase is a position in a handoff at which a subscriber can inject a fault.
@@ -45,7 +45,7 @@ func (i *Injector) ReachPhase(event PhaseEvent) {
 // phaseSubscriber is the daemon's side of one WatchPhases stream.
 type phaseSubscriber struct {
 	phases []string
-	stream apiv1.FaultService_WatchPhasesServer
+	stream faultpb.FaultService_WatchPhasesServer
 
 	// mutex also serializes stream.Send.
 	mutex       sync.Mutex
@@ -58,7 +58,7 @@ func (s *phaseSubscriber) waitForAnswer(event PhaseEvent) {
 	s.mutex.Lock()
 	s.lastEventID++
 	s.answers[s.lastEventID] = answer
-	err := s.stream.Send(&apiv1.FaultPhaseEvent{
+	err := s.stream.Send(&faultpb.FaultPhaseEvent{
 		EventId: s.lastEventID, Phase: string(event.Phase), VmName: event.VMName,
 		AttemptId: event.AttemptID, Source: event.Source, Destination: event.Destination,
 	})

@@ -8,9 +8,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	apiv1 "drainless/api/v1"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
+	"drainless/internal/testing/fault/faultpb"
 )
 
 // Serve lets operators control the Injector through listener, a plain TCP
@@ -18,7 +18,7 @@ import (
 // The receiver must not be nil.
 func (i *Injector) Serve(ctx context.Context, listener net.Listener, credentials *pki.Credentials) error {
 	server := transport.New(credentials, nil).NewServer(pki.RoleOperator)
-	apiv1.RegisterFaultServiceServer(server, &service{injector: i})
+	faultpb.RegisterFaultServiceServer(server, &service{injector: i})
 	defer context.AfterFunc(ctx, server.Stop)()
 	if err := server.Serve(listener); ctx.Err() == nil {
 		return err
@@ -27,18 +27,18 @@ func (i *Injector) Serve(ctx context.Context, listener net.Listener, credentials
 }
 
 type service struct {
-	apiv1.UnimplementedFaultServiceServer
+	faultpb.UnimplementedFaultServiceServer
 	injector *Injector
 }
 
-func (s *service) ApplyFaults(_ context.Context, message *apiv1.FaultSettings) (*apiv1.ApplyFaultsResponse, error) {
+func (s *service) ApplyFaults(_ context.Context, message *faultpb.FaultSettings) (*faultpb.ApplyFaultsResponse, error) {
 	if err := s.injector.Apply(decodeSettings(message)); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	return &apiv1.ApplyFaultsResponse{}, nil
+	return &faultpb.ApplyFaultsResponse{}, nil
 }
 
-func (s *service) WatchPhases(stream apiv1.FaultService_WatchPhasesServer) error {
+func (s *service) WatchPhases(stream faultpb.FaultService_WatchPhasesServer) error {
 	request, err := stream.Recv()
 	if err != nil {
 		return err
@@ -52,7 +52,7 @@ func (s *service) WatchPhases(stream apiv1.FaultService_WatchPhasesServer) error
 	// The lock keeps events behind the confirmation.
 	subscriber.mutex.Lock()
 	s.injector.subscriber.Store(subscriber)
-	err = stream.Send(&apiv1.FaultPhaseEvent{})
+	err = stream.Send(&faultpb.FaultPhaseEvent{})
 	subscriber.mutex.Unlock()
 	defer s.injector.subscriber.CompareAndSwap(subscriber, nil)
 	for err == nil {

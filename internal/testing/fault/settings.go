@@ -6,7 +6,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
-	apiv1 "drainless/api/v1"
+	"drainless/internal/testing/fault/faultpb"
 )
 
 // maxDelay bounds each configured duration, so that their sums cannot overflow.
@@ -65,7 +65,7 @@ func (s Settings) String() string { return protojson.MarshalOptions{}.Format(s.e
 
 // ParseSettings decodes a FaultSettings message in JSON.
 func ParseSettings(text string) (Settings, error) {
-	var message apiv1.FaultSettings
+	var message faultpb.FaultSettings
 	if err := protojson.Unmarshal([]byte(text), &message); err != nil {
 		return Settings{}, err
 	}
@@ -73,8 +73,8 @@ func ParseSettings(text string) (Settings, error) {
 	return settings, settings.Validate()
 }
 
-func (s Settings) encodeMessage() *apiv1.FaultSettings {
-	message := &apiv1.FaultSettings{
+func (s Settings) encodeMessage() *faultpb.FaultSettings {
+	message := &faultpb.FaultSettings{
 		Seed:                   s.Seed,
 		StorageLatencyNs:       int64(s.Storage.Latency),
 		StorageTailProbability: s.Storage.TailProbability,
@@ -82,12 +82,12 @@ func (s Settings) encodeMessage() *apiv1.FaultSettings {
 		StorageTailMaxNs:       int64(s.Storage.TailMax),
 	}
 	for _, link := range s.Links {
-		message.Links = append(message.Links, &apiv1.FaultLink{Peer: link.Peer, DelayNs: int64(link.Delay), IsPartitioned: link.IsPartitioned})
+		message.Links = append(message.Links, &faultpb.FaultLink{Peer: link.Peer, DelayNs: int64(link.Delay), IsPartitioned: link.IsPartitioned})
 	}
 	return message
 }
 
-func decodeSettings(message *apiv1.FaultSettings) Settings {
+func decodeSettings(message *faultpb.FaultSettings) Settings {
 	settings := Settings{Seed: message.Seed, Storage: StorageLatency{
 		Latency:         time.Duration(message.StorageLatencyNs),
 		TailProbability: message.StorageTailProbability,

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	apiv1 "drainless/api/v1"
 	"drainless/internal/rpc/nodelink"
+	"drainless/internal/rpc/nodepb"
 )
 
 const (
@@ -59,7 +59,7 @@ type node[Message, Command any] interface {
 // ConnectHost keeps h connected whenever it is up, until ctx ends.
 // config.Transport must have the host's name.
 func (f *Fleet) ConnectHost(ctx context.Context, config nodelink.Config, h *Host) error {
-	heartbeat := &apiv1.HostMessage{Body: &apiv1.HostMessage_Heartbeat{Heartbeat: &apiv1.HostHeartbeat{}}}
+	heartbeat := &nodepb.HostMessage{Body: &nodepb.HostMessage_Heartbeat{Heartbeat: &nodepb.HostHeartbeat{}}}
 	return nodelink.Run(ctx, config, nodelink.OpenHost, func(ctx context.Context, stream nodelink.HostStream) error {
 		return serveStream(ctx, f, h, stream, func() error { return stream.Send(heartbeat) })
 	})

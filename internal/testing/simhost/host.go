@@ -10,6 +10,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/handoff"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
 
@@ -37,7 +38,7 @@ type Host struct {
 	// agent numbers the agent's process, and is zero while there is none.
 	agent, lastAgent int
 	vms              btree.Map[uint64, *hostVM]
-	link             *Link[apiv1.HostMessage]
+	link             *Link[nodepb.HostMessage]
 }
 
 // Link is a node's connection to a controller.
@@ -104,12 +105,12 @@ func (h *Host) ExitGuest(vmID uint64) {
 // FindDependent returns why a power-off would harm a guest now, or nil.
 func (h *Host) FindDependent() error {
 	for _, v := range h.vms.Values() {
-		if state := v.saved.GetState(); state == apiv1.CopyState_COPY_STATE_RUNNING || state == apiv1.CopyState_COPY_STATE_RELEASED {
+		if state := v.saved.GetState(); state == nodepb.CopyState_COPY_STATE_RUNNING || state == nodepb.CopyState_COPY_STATE_RELEASED {
 			return fmt.Errorf("%s has VM %016x in state %s", h.Name, v.id, state)
 		}
 		for _, other := range h.world.hostsByVM[v.id] {
 			peer, _ := other.vms.Get(v.id)
-			if peer != nil && !other.MayBeSuperseded && peer.saved.GetState() == apiv1.CopyState_COPY_STATE_RELEASED && peer.saved.Outgoing.Destination.Name == h.Name {
+			if peer != nil && !other.MayBeSuperseded && peer.saved.GetState() == nodepb.CopyState_COPY_STATE_RELEASED && peer.saved.Outgoing.Destination.Name == h.Name {
 				return fmt.Errorf("%s waits for an answer from %s about VM %016x", other.Name, h.Name, v.id)
 			}
 		}
@@ -118,27 +119,27 @@ func (h *Host) FindDependent() error {
 }
 
 // Connect replaces the host's connection and sends a Hello on it.
-func (h *Host) Connect(link *Link[apiv1.HostMessage]) {
+func (h *Host) Connect(link *Link[nodepb.HostMessage]) {
 	h.link = link
-	hello := &apiv1.HostHello{BootId: h.bootID, HandoffAddress: h.Name + ":1", MemoryBytes: h.MemoryBytes, CpuCount: h.CPUCount, FailureDomain: h.FailureDomain, Labels: h.Labels}
+	hello := &nodepb.HostHello{BootId: h.bootID, HandoffAddress: h.Name + ":1", MemoryBytes: h.MemoryBytes, CpuCount: h.CPUCount, FailureDomain: h.FailureDomain, Labels: h.Labels}
 	for _, v := range h.vms.Values() {
 		v.machine.AddToHello(hello)
 	}
-	link.Send(&apiv1.HostMessage{Body: &apiv1.HostMessage_Hello{Hello: hello}})
+	link.Send(&nodepb.HostMessage{Body: &nodepb.HostMessage_Hello{Hello: hello}})
 }
 
-func (h *Host) send(message *apiv1.HostMessage) {
+func (h *Host) send(message *nodepb.HostMessage) {
 	if h.link != nil {
 		h.link.Send(message)
 	}
 }
 
 // HandleCommand executes a command that arrived on link.
-func (h *Host) HandleCommand(link *Link[apiv1.HostMessage], command *apiv1.HostCommand) {
+func (h *Host) HandleCommand(link *Link[nodepb.HostMessage], command *nodepb.HostCommand) {
 	if h.link != link {
 		return
 	}
-	reply := handoff.NewReplySender(command, func(message *apiv1.HostMessage) {
+	reply := handoff.NewReplySender(command, func(message *nodepb.HostMessage) {
 		if h.link == link {
 			h.send(message)
 		}
@@ -148,30 +149,30 @@ func (h *Host) HandleCommand(link *Link[apiv1.HostMessage], command *apiv1.HostC
 		return
 	}
 	switch body := command.Body.(type) {
-	case *apiv1.HostCommand_ReleaseBarrier:
+	case *nodepb.HostCommand_ReleaseBarrier:
 		for _, v := range h.vms.Values() {
 			for _, attemptID := range body.ReleaseBarrier.AttemptIds {
 				v.machine.ReleaseBarrier(attemptID, h.world.now.Add(time.Duration(body.ReleaseBarrier.DelayNs)))
 			}
 		}
-	case *apiv1.HostCommand_UpdateSegments:
+	case *nodepb.HostCommand_UpdateSegments:
 		h.updateSegments(body.UpdateSegments)
-	case *apiv1.HostCommand_Describe:
+	case *nodepb.HostCommand_Describe:
 		if current, ok := h.getVM(body.Describe.VmId).machine.GetCopy().(*simulatedCopy); !ok {
 			reply(handoff.NewReply(errors.New("the host has no copy of the VM")))
 		} else {
-			reply(&apiv1.CommandReply{Assignment: current.assignment})
+			reply(&nodepb.CommandReply{Assignment: current.assignment})
 		}
-	case *apiv1.HostCommand_ControlGuest:
+	case *nodepb.HostCommand_ControlGuest:
 		if current := h.getVM(body.ControlGuest.VmId).copy; current == nil || !current.isRunning {
 			reply(handoff.NewReply(errors.New("the guest is not running")))
 		} else {
-			reply(&apiv1.CommandReply{GuestStatus: &apiv1.GuestStatus{Phase: apiv1.GuestPhase_GUEST_PHASE_RUNNING}})
+			reply(&nodepb.CommandReply{GuestStatus: &apiv1.GuestStatus{Phase: apiv1.GuestPhase_GUEST_PHASE_RUNNING}})
 		}
 	}
 }
 
-func (h *Host) updateSegments(update *apiv1.UpdateSegments) {
+func (h *Host) updateSegments(update *nodepb.UpdateSegments) {
 	if h.SegmentVersions == nil {
 		h.SegmentVersions = map[uint64]uint32{}
 	}

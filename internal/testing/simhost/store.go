@@ -7,7 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
 
@@ -24,7 +24,7 @@ type simulatedReplica struct {
 
 // StoreImage is the contents of a store node's disk.
 type StoreImage struct {
-	position *apiv1.StorePosition
+	position *nodepb.StorePosition
 	replicas map[segmentKey]simulatedReplica
 }
 
@@ -37,8 +37,8 @@ type Store struct {
 	world     *World
 	isUp      bool
 	image     StoreImage
-	recovered *apiv1.StorePosition
-	link      *Link[apiv1.StoreMessage]
+	recovered *nodepb.StorePosition
+	link      *Link[nodepb.StoreMessage]
 }
 
 // AddStore returns a new store node that runs and is not connected.
@@ -76,7 +76,7 @@ func (s *Store) Kill() {
 
 // Wipe kills the node and empties its disk.
 func (s *Store) Wipe() {
-	s.Restore(StoreImage{position: &apiv1.StorePosition{Incarnation: s.world.Random.Uint64()}, replicas: map[segmentKey]simulatedReplica{}})
+	s.Restore(StoreImage{position: &nodepb.StorePosition{Incarnation: s.world.Random.Uint64()}, replicas: map[segmentKey]simulatedReplica{}})
 }
 
 // CopyImage returns a copy of the node's disk.
@@ -103,26 +103,26 @@ func (s *Store) listKeys() []segmentKey {
 }
 
 // Connect replaces the node's connection and sends a Hello on it.
-func (s *Store) Connect(link *Link[apiv1.StoreMessage]) {
+func (s *Store) Connect(link *Link[nodepb.StoreMessage]) {
 	s.link = link
-	hello := &apiv1.StoreHello{Address: s.Address, FailureDomain: s.FailureDomain, Position: proto.CloneOf(s.image.position), RecoveredPosition: s.recovered}
+	hello := &nodepb.StoreHello{Address: s.Address, FailureDomain: s.FailureDomain, Position: proto.CloneOf(s.image.position), RecoveredPosition: s.recovered}
 	for _, key := range s.listKeys() {
 		hello.Segments = append(hello.Segments, s.buildReport(key))
 	}
-	link.Send(&apiv1.StoreMessage{Body: &apiv1.StoreMessage_Hello{Hello: hello}})
+	link.Send(&nodepb.StoreMessage{Body: &nodepb.StoreMessage_Hello{Hello: hello}})
 }
 
 // SendHeartbeat advances the node's log and reports it, with any changed segments.
-func (s *Store) SendHeartbeat(reports ...*apiv1.SegmentReport) {
+func (s *Store) SendHeartbeat(reports ...*nodepb.SegmentReport) {
 	if s.link != nil {
 		s.image.position.LogPosition++
-		heartbeat := &apiv1.StoreHeartbeat{Position: proto.CloneOf(s.image.position), CapacityBytes: 1 << 50, Segments: reports}
-		s.link.Send(&apiv1.StoreMessage{Body: &apiv1.StoreMessage_Heartbeat{Heartbeat: heartbeat}})
+		heartbeat := &nodepb.StoreHeartbeat{Position: proto.CloneOf(s.image.position), CapacityBytes: 1 << 50, Segments: reports}
+		s.link.Send(&nodepb.StoreMessage{Body: &nodepb.StoreMessage_Heartbeat{Heartbeat: heartbeat}})
 	}
 }
 
-func (s *Store) buildReport(key segmentKey) *apiv1.SegmentReport {
-	return &apiv1.SegmentReport{DiskId: uint64(key.disk), Index: key.index, ConfigurationVersion: s.image.replicas[key].config.Version, IsVoting: s.isVoting(key)}
+func (s *Store) buildReport(key segmentKey) *nodepb.SegmentReport {
+	return &nodepb.SegmentReport{DiskId: uint64(key.disk), Index: key.index, ConfigurationVersion: s.image.replicas[key].config.Version, IsVoting: s.isVoting(key)}
 }
 
 func (s *Store) findMember(config vdisk.SegmentConfig) int {
@@ -136,7 +136,7 @@ func (s *Store) isVoting(key segmentKey) bool {
 }
 
 // HandleCommand executes a command that arrived on link.
-func (s *Store) HandleCommand(link *Link[apiv1.StoreMessage], command *apiv1.StoreCommand) {
+func (s *Store) HandleCommand(link *Link[nodepb.StoreMessage], command *nodepb.StoreCommand) {
 	if s.link != link {
 		return
 	}
@@ -144,7 +144,7 @@ func (s *Store) HandleCommand(link *Link[apiv1.StoreMessage], command *apiv1.Sto
 		s.image.position.Incarnation = s.world.Random.Uint64()
 		s.Connect(link)
 	}
-	var reports []*apiv1.SegmentReport
+	var reports []*nodepb.SegmentReport
 	for _, token := range command.GetInstall().GetSegments() {
 		if report := s.installSegment(token); report != nil {
 			reports = append(reports, report)
@@ -158,7 +158,7 @@ func (s *Store) HandleCommand(link *Link[apiv1.StoreMessage], command *apiv1.Sto
 	}
 }
 
-func (s *Store) installSegment(token []byte) *apiv1.SegmentReport {
+func (s *Store) installSegment(token []byte) *nodepb.SegmentReport {
 	config, err := vdisk.VerifyToken[vdisk.SegmentConfig](s.world.config.Verifier, token)
 	if err != nil {
 		s.world.addViolation("%s received an invalid configuration: %v", s.Name, err)

@@ -9,6 +9,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/handoff"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
 
@@ -102,15 +103,15 @@ func (v *hostVM) watchStream(peer *Host, isOpen func() bool, fail func()) {
 	v.Schedule(0, check)
 }
 
-func (v *hostVM) ReportCopy(report *apiv1.CopyReport) {
-	v.host.send(&apiv1.HostMessage{Body: &apiv1.HostMessage_Copy{Copy: report}})
+func (v *hostVM) ReportCopy(report *nodepb.CopyReport) {
+	v.host.send(&nodepb.HostMessage{Body: &nodepb.HostMessage_Copy{Copy: report}})
 }
 
 func (v *hostVM) ReportResult(result *apiv1.AttemptResult) {
-	v.host.send(&apiv1.HostMessage{Body: &apiv1.HostMessage_Result{Result: result}})
+	v.host.send(&nodepb.HostMessage{Body: &nodepb.HostMessage_Result{Result: result}})
 }
 
-func (v *hostVM) CreateCopy(assignment *apiv1.Assignment, isIncoming bool, done func(error)) handoff.Copy {
+func (v *hostVM) CreateCopy(assignment *nodepb.Assignment, isIncoming bool, done func(error)) handoff.Copy {
 	h := v.host
 	created := &simulatedCopy{vm: v, assignment: assignment}
 	v.copy = created
@@ -127,7 +128,7 @@ func (v *hostVM) CreateCopy(assignment *apiv1.Assignment, isIncoming bool, done 
 	}
 	v.Schedule(0, func() { done(err) })
 	if isIncoming {
-		isOpen := func() bool { return v.copy == created && v.saved.State == apiv1.CopyState_COPY_STATE_INCOMING }
+		isOpen := func() bool { return v.copy == created && v.saved.State == nodepb.CopyState_COPY_STATE_INCOMING }
 		v.watchStream(h.world.hosts[v.saved.Source.Name], isOpen, func() { v.machine.FailIncoming(assignment.AttemptId, errStreamBroken) })
 	}
 	return created
@@ -136,7 +137,7 @@ func (v *hostVM) CreateCopy(assignment *apiv1.Assignment, isIncoming bool, done 
 // simulatedCopy is a handoff.Copy.
 type simulatedCopy struct {
 	vm                  *hostVM
-	assignment          *apiv1.Assignment
+	assignment          *nodepb.Assignment
 	grants              []vdisk.Grant
 	isRunning, hasEnded bool
 }
@@ -232,7 +233,7 @@ func (c *simulatedCopy) Destroy(_ bool, done func()) {
 	c.vm.Schedule(0, done)
 }
 
-func (c *simulatedCopy) StartTransfer(command *apiv1.StartAttempt) handoff.Transfer {
+func (c *simulatedCopy) StartTransfer(command *nodepb.StartAttempt) handoff.Transfer {
 	v, world := c.vm, c.vm.host.world
 	t := &simulatedTransfer{copy: c, attemptID: command.Assignment.AttemptId, peer: &handoff.Peer{Name: command.Destination}}
 	v.Send(t.peer, &handoff.Message{Kind: handoff.Kind_KIND_PREPARE, VmId: v.id, AttemptId: t.attemptID, Assignment: command.Assignment})

@@ -11,6 +11,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/store/storetest"
 )
 
@@ -41,7 +42,7 @@ type controller struct {
 
 type sentCommand struct {
 	hostName string
-	command  *apiv1.HostCommand
+	command  *nodepb.HostCommand
 }
 
 // session is an ordered stream between a node and one leader.
@@ -145,7 +146,7 @@ func (c *controller) Write(changes []record.Change) {
 
 // SendToHost implements core.Sink. A command that has left still arrives after
 // its stream has ended, as one of a deposed leader would.
-func (c *controller) SendToHost(id core.Session, command *apiv1.HostCommand) {
+func (c *controller) SendToHost(id core.Session, command *nodepb.HostCommand) {
 	c.queueEffect(func() {
 		s := c.findSession(id)
 		if s == nil {
@@ -157,7 +158,7 @@ func (c *controller) SendToHost(id core.Session, command *apiv1.HostCommand) {
 }
 
 // SendToStore implements core.Sink.
-func (c *controller) SendToStore(id core.Session, command *apiv1.StoreCommand) {
+func (c *controller) SendToStore(id core.Session, command *nodepb.StoreCommand) {
 	c.queueEffect(func() {
 		if s := c.findSession(id); s != nil {
 			s.sendOrdered(&s.downlinkTime, func() { s.store.handleCommand(s, command) })

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"slices"
 
-	apiv1 "drainless/api/v1"
 	"drainless/internal/handoff"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
 	"drainless/internal/store/storetest"
@@ -22,7 +22,7 @@ var (
 
 // copyDirectory is what remains of a copy after a crash of its agent.
 type copyDirectory struct {
-	assignment       *apiv1.Assignment
+	assignment       *nodepb.Assignment
 	segments         [][]byte
 	clientState, log []byte
 	guest            *guest
@@ -45,7 +45,7 @@ type vmCopy struct {
 }
 
 // CreateCopy implements handoff.Environment.
-func (a *agent) CreateCopy(assignment *apiv1.Assignment, isIncoming bool, done func(error)) handoff.Copy {
+func (a *agent) CreateCopy(assignment *nodepb.Assignment, isIncoming bool, done func(error)) handoff.Copy {
 	c := &vmCopy{agent: a, world: a.world}
 	if !isIncoming {
 		a.world.beginColdStart(a.host)
@@ -76,7 +76,7 @@ func adoptCopy(a *agent, record *handoff.Record, directory *copyDirectory) *vmCo
 		c.isOpened = true
 		return c
 	}
-	c.isRunnable = record.State == apiv1.CopyState_COPY_STATE_RUNNING
+	c.isRunnable = record.State == nodepb.CopyState_COPY_STATE_RUNNING
 	c.openDisk()
 	a.scheduleStep(func() {
 		c.finishOpening()

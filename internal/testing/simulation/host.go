@@ -13,6 +13,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/handoff"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/store/storetest"
 )
 
@@ -189,14 +190,14 @@ func (a *agent) connect() {
 	}
 	s := a.session
 	s.agent = a
-	hello := &apiv1.HostHello{BootId: a.host.bootID, HandoffAddress: a.host.name, MemoryBytes: 1 << 30, CpuCount: 1}
+	hello := &nodepb.HostHello{BootId: a.host.bootID, HandoffAddress: a.host.name, MemoryBytes: 1 << 30, CpuCount: 1}
 	if a.machine != nil {
 		a.machine.AddToHello(hello)
 	}
 	s.sendHello(func(leader *core.Core) { leader.ConnectHost(s.name, controllerName, s.id, hello) })
 }
 
-func (a *agent) sendToController(s *session, message *apiv1.HostMessage) {
+func (a *agent) sendToController(s *session, message *nodepb.HostMessage) {
 	if a.world.isTraced() && s.isOpen() {
 		a.world.recordEvent("%s tells the controller %v", a.host.name, message)
 	}
@@ -204,28 +205,28 @@ func (a *agent) sendToController(s *session, message *apiv1.HostMessage) {
 }
 
 // handleCommand replies on s, which may be nil.
-func (a *agent) handleCommand(s *session, command *apiv1.HostCommand) {
+func (a *agent) handleCommand(s *session, command *nodepb.HostCommand) {
 	if a.world.isTraced() {
 		a.world.recordEvent("%s receives %v", a.host.name, summarizeCommand(command))
 	}
-	reply := handoff.NewReplySender(command, func(message *apiv1.HostMessage) { a.sendToController(s, message) })
+	reply := handoff.NewReplySender(command, func(message *nodepb.HostMessage) { a.sendToController(s, message) })
 	if vmID, execute := handoff.BindCommand(command, reply); execute != nil {
 		execute(a.getMachine(vmID))
 		return
 	}
 	switch body := command.Body.(type) {
-	case *apiv1.HostCommand_UpdateSegments:
+	case *nodepb.HostCommand_UpdateSegments:
 		if current, ok := a.getMachine(body.UpdateSegments.VmId).GetCopy().(*vmCopy); ok {
 			current.updateSegments(body.UpdateSegments.Segments)
 		}
-	case *apiv1.HostCommand_Describe:
+	case *nodepb.HostCommand_Describe:
 		switch current, ok := a.getMachine(body.Describe.VmId).GetCopy().(*vmCopy); {
 		case !ok:
-			reply(&apiv1.CommandReply{Error: a.host.name + " has no copy of the VM"})
+			reply(&nodepb.CommandReply{Error: a.host.name + " has no copy of the VM"})
 		case current.directory == nil:
-			reply(&apiv1.CommandReply{Assignment: &apiv1.Assignment{}})
+			reply(&nodepb.CommandReply{Assignment: &nodepb.Assignment{}})
 		default:
-			reply(&apiv1.CommandReply{Assignment: current.directory.assignment})
+			reply(&nodepb.CommandReply{Assignment: current.directory.assignment})
 		}
 		return
 	default:
@@ -235,9 +236,9 @@ func (a *agent) handleCommand(s *session, command *apiv1.HostCommand) {
 }
 
 // summarizeCommand returns command without its spec and tokens.
-func summarizeCommand(command *apiv1.HostCommand) *apiv1.HostCommand {
+func summarizeCommand(command *nodepb.HostCommand) *nodepb.HostCommand {
 	summary := proto.CloneOf(command)
-	for _, assignment := range []*apiv1.Assignment{summary.GetStart().GetAssignment(), summary.GetMigrate().GetAssignment()} {
+	for _, assignment := range []*nodepb.Assignment{summary.GetStart().GetAssignment(), summary.GetMigrate().GetAssignment()} {
 		if assignment != nil {
 			assignment.Spec, assignment.Disks = nil, nil
 		}
@@ -295,12 +296,12 @@ func (a *agent) Schedule(delay time.Duration, callback func()) {
 }
 
 // ReportCopy implements handoff.Environment.
-func (a *agent) ReportCopy(report *apiv1.CopyReport) {
-	a.sendToController(a.session, &apiv1.HostMessage{Body: &apiv1.HostMessage_Copy{Copy: report}})
+func (a *agent) ReportCopy(report *nodepb.CopyReport) {
+	a.sendToController(a.session, &nodepb.HostMessage{Body: &nodepb.HostMessage_Copy{Copy: report}})
 }
 
 // ReportResult implements handoff.Environment.
 func (a *agent) ReportResult(result *apiv1.AttemptResult) {
 	a.world.finishHandoff(result)
-	a.sendToController(a.session, &apiv1.HostMessage{Body: &apiv1.HostMessage_Result{Result: result}})
+	a.sendToController(a.session, &nodepb.HostMessage{Body: &nodepb.HostMessage_Result{Result: result}})
 }

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/replica"
 	"drainless/internal/store/storetest"
@@ -66,7 +66,7 @@ func (d *storeDaemon) connect() {
 	d.incarnation = state.Incarnation
 	node.Replica.TakeChangedReports()
 	reports := node.Replica.ListReports()
-	hello := &apiv1.StoreHello{
+	hello := &nodepb.StoreHello{
 		Address: d.name, Position: encodePosition(state), RecoveredPosition: encodePosition(d.engine.GetRecoveredState()),
 		Segments: encodeReports(reports),
 	}
@@ -78,7 +78,7 @@ func (d *storeDaemon) connect() {
 	d.noteChange()
 }
 
-func (d *storeDaemon) handleCommand(s *session, command *apiv1.StoreCommand) {
+func (d *storeDaemon) handleCommand(s *session, command *nodepb.StoreCommand) {
 	node := d.getNode()
 	if node == nil || !s.isOpen() {
 		return
@@ -121,7 +121,7 @@ func (d *storeDaemon) sendHeartbeat() {
 		d.session.close()
 		return
 	}
-	heartbeat := &apiv1.StoreHeartbeat{Position: encodePosition(state)}
+	heartbeat := &nodepb.StoreHeartbeat{Position: encodePosition(state)}
 	if len(reports) > 0 {
 		d.recordEvent("%s reports %+v", d.name, reports)
 		heartbeat.Segments = encodeReports(reports)
@@ -132,14 +132,14 @@ func (d *storeDaemon) sendHeartbeat() {
 	d.session.sendToLeader(func(leader *core.Core) { leader.HandleStoreHeartbeat(d.name, heartbeat) })
 }
 
-func encodePosition(state engine.NodeState) *apiv1.StorePosition {
-	return &apiv1.StorePosition{Incarnation: state.Incarnation, BootCount: state.BootCount, LogPosition: state.Position}
+func encodePosition(state engine.NodeState) *nodepb.StorePosition {
+	return &nodepb.StorePosition{Incarnation: state.Incarnation, BootCount: state.BootCount, LogPosition: state.Position}
 }
 
-func encodeReports(reports []replica.Report) []*apiv1.SegmentReport {
-	var encoded []*apiv1.SegmentReport
+func encodeReports(reports []replica.Report) []*nodepb.SegmentReport {
+	var encoded []*nodepb.SegmentReport
 	for _, report := range reports {
-		encoded = append(encoded, &apiv1.SegmentReport{
+		encoded = append(encoded, &nodepb.SegmentReport{
 			DiskId: uint64(report.Key.Disk), Index: report.Key.Index,
 			ConfigurationVersion: report.ConfigVersion, IsVoting: report.IsVoting, Configuration: report.Config,
 		})

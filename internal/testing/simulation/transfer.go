@@ -9,6 +9,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/handoff"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/store/client"
 	"drainless/internal/store/storetest"
 )
@@ -22,7 +23,7 @@ var errStreamEnded = errors.New("the stream ended")
 // implements handoff.Transfer.
 type stream struct {
 	world     *world
-	command   *apiv1.StartAttempt
+	command   *nodepb.StartAttempt
 	attemptID uint64
 	// destination is nil if no agent was running there at the dial.
 	source, destination *agent
@@ -36,7 +37,7 @@ type stream struct {
 }
 
 // StartTransfer implements handoff.Copy.
-func (c *vmCopy) StartTransfer(command *apiv1.StartAttempt) handoff.Transfer {
+func (c *vmCopy) StartTransfer(command *nodepb.StartAttempt) handoff.Transfer {
 	w := c.world
 	s := &stream{world: w, command: command, attemptID: command.Assignment.AttemptId, source: c.agent, outgoing: c}
 	w.streams = append(w.streams, s)

@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	apiv1 "drainless/api/v1"
 	"drainless/internal/rpc/pki"
+	"drainless/internal/testing/bench/benchpb"
 	"drainless/internal/testing/fault"
 	"drainless/internal/testing/scenario"
 )
@@ -46,17 +46,17 @@ func startInjector(t *testing.T, faults ...string) (*Injector, *fakeCluster) {
 	return injector, cluster
 }
 
-func (cluster *fakeCluster) applyAction(_ context.Context, request *apiv1.NodeActionRequest) (err error) {
+func (cluster *fakeCluster) applyAction(_ context.Context, request *benchpb.NodeActionRequest) (err error) {
 	cluster.mutex.Lock()
 	defer cluster.mutex.Unlock()
-	if request.Action == apiv1.NodeAction_NODE_ACTION_SET_FAULTS {
+	if request.Action == benchpb.NodeAction_NODE_ACTION_SET_FAULTS {
 		if cluster.isFrozen[request.Node] {
 			return errors.New("a frozen node cannot answer")
 		}
 		cluster.settings[request.Node], err = fault.ParseSettings(request.FaultSettings)
 		return err
 	}
-	cluster.isFrozen[request.Node] = request.Action == apiv1.NodeAction_NODE_ACTION_FREEZE
+	cluster.isFrozen[request.Node] = request.Action == benchpb.NodeAction_NODE_ACTION_FREEZE
 	name := strings.TrimPrefix(request.Action.String(), "NODE_ACTION_")
 	cluster.actions[request.Node] = append(cluster.actions[request.Node], fmt.Sprintf("%s %s", time.Since(cluster.start), name))
 	return nil
@@ -119,8 +119,8 @@ func TestLinkFaultsAndLatencyCombine(t *testing.T) {
 		cluster.advanceTo(5 * time.Second)
 		expected := fault.Settings{Storage: fault.StorageLatency{Latency: time.Millisecond}, Links: []fault.LinkFault{delay}}
 		require.Equal(t, expected, cluster.getSettings("store-1"))
-		require.NoError(t, cluster.applyAction(t.Context(), &apiv1.NodeActionRequest{
-			Node: "store-1", Action: apiv1.NodeAction_NODE_ACTION_SET_FAULTS, FaultSettings: "{}",
+		require.NoError(t, cluster.applyAction(t.Context(), &benchpb.NodeActionRequest{
+			Node: "store-1", Action: benchpb.NodeAction_NODE_ACTION_SET_FAULTS, FaultSettings: "{}",
 		}))
 		require.NoError(t, injector.RestoreNodes([]Node{NewNode(pki.RoleStore, 1)}))
 		require.Equal(t, expected, cluster.getSettings("store-1"))

@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
-	apiv1 "drainless/api/v1"
 	"drainless/internal/rpc/pki"
+	"drainless/internal/testing/bench/benchpb"
 	"drainless/internal/testing/fault"
 	"drainless/internal/testing/scenario"
 )
@@ -22,11 +22,11 @@ const phaseLeaderTimeout = time.Second
 // errNoLeader means that a fault on the leader has no target, and does not fire.
 var errNoLeader = errors.New("no controller is the leader")
 
-var outageActions = map[scenario.Action]apiv1.NodeAction{
-	scenario.ActionKill:     apiv1.NodeAction_NODE_ACTION_KILL,
-	scenario.ActionPowerOff: apiv1.NodeAction_NODE_ACTION_POWER_OFF,
-	scenario.ActionWipe:     apiv1.NodeAction_NODE_ACTION_WIPE_DISK,
-	scenario.ActionRollback: apiv1.NodeAction_NODE_ACTION_RESTORE_DISK,
+var outageActions = map[scenario.Action]benchpb.NodeAction{
+	scenario.ActionKill:     benchpb.NodeAction_NODE_ACTION_KILL,
+	scenario.ActionPowerOff: benchpb.NodeAction_NODE_ACTION_POWER_OFF,
+	scenario.ActionWipe:     benchpb.NodeAction_NODE_ACTION_WIPE_DISK,
+	scenario.ActionRollback: benchpb.NodeAction_NODE_ACTION_RESTORE_DISK,
 }
 
 // Config is what an Injector acts on.
@@ -119,7 +119,7 @@ func (injector *Injector) SaveDisks() error {
 				continue
 			}
 			isSaved[node] = true
-			if err := injector.nodes[node.Name].runActions(injector.ctx, apiv1.NodeAction_NODE_ACTION_SAVE_DISK); err != nil {
+			if err := injector.nodes[node.Name].runActions(injector.ctx, benchpb.NodeAction_NODE_ACTION_SAVE_DISK); err != nil {
 				return err
 			}
 		}
@@ -141,7 +141,7 @@ func (injector *Injector) RebootHost(ctx context.Context, name string, duration 
 	node := injector.nodes[name]
 	entryIndex := injector.openEntry(Entry{FaultIndex: RebootIndex, Action: scenario.ActionPowerOff, Node: node.Node})
 	defer injector.closeEntry(entryIndex)
-	err := node.takeDown(injector.ctx, apiv1.NodeAction_NODE_ACTION_POWER_OFF)
+	err := node.takeDown(injector.ctx, benchpb.NodeAction_NODE_ACTION_POWER_OFF)
 	select {
 	case <-time.After(duration):
 	case <-ctx.Done():

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sync"
 
-	apiv1 "drainless/api/v1"
 	"drainless/internal/rpc/pki"
+	"drainless/internal/testing/bench/benchpb"
 	"drainless/internal/testing/cluster"
 	"drainless/internal/testing/fault"
 	"drainless/internal/testing/scenario"
@@ -35,7 +35,7 @@ func ListNodes(cluster scenario.Cluster, role pki.Role) []Node {
 }
 
 // Driver performs one idempotent action on a node, on whichever machine runs it.
-type Driver func(ctx context.Context, request *apiv1.NodeActionRequest) error
+type Driver func(ctx context.Context, request *benchpb.NodeActionRequest) error
 
 // nodeState combines the overlapping faults of one node: it is down while any
 // of them has it down, and frozen while it is up and any of them has it frozen.
@@ -52,10 +52,10 @@ type nodeState struct {
 	links map[int][]fault.LinkFault
 }
 
-func (node *nodeState) runActions(ctx context.Context, actions ...apiv1.NodeAction) error {
+func (node *nodeState) runActions(ctx context.Context, actions ...benchpb.NodeAction) error {
 	for _, action := range actions {
-		request := &apiv1.NodeActionRequest{Node: node.Name, Action: action}
-		if action == apiv1.NodeAction_NODE_ACTION_SET_FAULTS {
+		request := &benchpb.NodeActionRequest{Node: node.Name, Action: action}
+		if action == benchpb.NodeAction_NODE_ACTION_SET_FAULTS {
 			settings := node.settings
 			settings.Links = slices.Concat(slices.Collect(maps.Values(node.links))...)
 			request.FaultSettings = settings.String()
@@ -68,7 +68,7 @@ func (node *nodeState) runActions(ctx context.Context, actions ...apiv1.NodeActi
 }
 
 // takeDown performs an action that leaves the node down until a matching bringUp.
-func (node *nodeState) takeDown(ctx context.Context, action apiv1.NodeAction) error {
+func (node *nodeState) takeDown(ctx context.Context, action benchpb.NodeAction) error {
 	node.mutex.Lock()
 	defer node.mutex.Unlock()
 	node.downCount++
@@ -83,9 +83,9 @@ func (node *nodeState) bringUp(ctx context.Context) error {
 	case node.downCount > 0:
 		return nil
 	case node.freezeCount > 0:
-		return node.runActions(ctx, apiv1.NodeAction_NODE_ACTION_SET_FAULTS, apiv1.NodeAction_NODE_ACTION_START, apiv1.NodeAction_NODE_ACTION_FREEZE)
+		return node.runActions(ctx, benchpb.NodeAction_NODE_ACTION_SET_FAULTS, benchpb.NodeAction_NODE_ACTION_START, benchpb.NodeAction_NODE_ACTION_FREEZE)
 	default:
-		return node.runActions(ctx, apiv1.NodeAction_NODE_ACTION_START)
+		return node.runActions(ctx, benchpb.NodeAction_NODE_ACTION_START)
 	}
 }
 
@@ -95,7 +95,7 @@ func (node *nodeState) freeze(ctx context.Context) error {
 	if node.freezeCount++; node.freezeCount > 1 || node.downCount > 0 {
 		return nil
 	}
-	return node.runActions(ctx, apiv1.NodeAction_NODE_ACTION_FREEZE)
+	return node.runActions(ctx, benchpb.NodeAction_NODE_ACTION_FREEZE)
 }
 
 func (node *nodeState) thaw(ctx context.Context) error {
@@ -104,9 +104,9 @@ func (node *nodeState) thaw(ctx context.Context) error {
 	if node.freezeCount--; node.freezeCount > 0 {
 		return nil
 	}
-	actions := []apiv1.NodeAction{apiv1.NodeAction_NODE_ACTION_SET_FAULTS}
+	actions := []benchpb.NodeAction{benchpb.NodeAction_NODE_ACTION_SET_FAULTS}
 	if node.downCount == 0 {
-		actions = slices.Insert(actions, 0, apiv1.NodeAction_NODE_ACTION_THAW)
+		actions = slices.Insert(actions, 0, benchpb.NodeAction_NODE_ACTION_THAW)
 	}
 	return node.runActions(ctx, actions...)
 }
@@ -119,7 +119,7 @@ func (node *nodeState) updateSettings(ctx context.Context, update func()) error 
 	if update(); node.freezeCount > 0 {
 		return nil
 	}
-	return node.runActions(ctx, apiv1.NodeAction_NODE_ACTION_SET_FAULTS)
+	return node.runActions(ctx, benchpb.NodeAction_NODE_ACTION_SET_FAULTS)
 }
 
 // restore puts exactly the current faults on a node whose state is unknown.
@@ -127,11 +127,11 @@ func (node *nodeState) restore(ctx context.Context) error {
 	node.mutex.Lock()
 	defer node.mutex.Unlock()
 	if node.downCount > 0 {
-		return node.runActions(ctx, apiv1.NodeAction_NODE_ACTION_KILL, apiv1.NodeAction_NODE_ACTION_SET_FAULTS)
+		return node.runActions(ctx, benchpb.NodeAction_NODE_ACTION_KILL, benchpb.NodeAction_NODE_ACTION_SET_FAULTS)
 	}
-	actions := []apiv1.NodeAction{apiv1.NodeAction_NODE_ACTION_THAW, apiv1.NodeAction_NODE_ACTION_SET_FAULTS, apiv1.NodeAction_NODE_ACTION_START}
+	actions := []benchpb.NodeAction{benchpb.NodeAction_NODE_ACTION_THAW, benchpb.NodeAction_NODE_ACTION_SET_FAULTS, benchpb.NodeAction_NODE_ACTION_START}
 	if node.freezeCount > 0 {
-		actions = append(actions, apiv1.NodeAction_NODE_ACTION_FREEZE)
+		actions = append(actions, benchpb.NodeAction_NODE_ACTION_FREEZE)
 	}
 	return node.runActions(ctx, actions...)
 }

@@ -11,12 +11,12 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
-	apiv1 "drainless/api/v1"
+	"drainless/internal/testing/bench/benchpb"
 	"drainless/internal/testing/scenario"
 )
 
 // describeHardware fills in the constant parts of a status.
-func describeHardware(status *apiv1.MachineStatus) error {
+func describeHardware(status *benchpb.MachineStatus) error {
 	var system unix.Sysinfo_t
 	if err := unix.Sysinfo(&system); err != nil {
 		return os.NewSyscallError("sysinfo", err)
@@ -44,7 +44,7 @@ func describeHardware(status *apiv1.MachineStatus) error {
 
 // checkMemory refuses a scenario whose guests alone exceed this machine's memory.
 func checkMemory(planned *scenario.Scenario) error {
-	var status apiv1.MachineStatus
+	var status benchpb.MachineStatus
 	if err := describeHardware(&status); err != nil {
 		return err
 	}

@@ -16,10 +16,10 @@ import (
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
-	apiv1 "drainless/api/v1"
 	"drainless/internal/controller"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/vdisk"
+	"drainless/internal/testing/bench/benchpb"
 	"drainless/internal/testing/cluster"
 	"drainless/internal/testing/fault"
 	"drainless/internal/testing/scenario"
@@ -33,9 +33,9 @@ const (
 
 // Machine is the share of one machine, local or remote.
 type Machine interface {
-	GetStatus(ctx context.Context, includeCPUTime bool) (*apiv1.MachineStatus, error)
-	GetResourceUsage(ctx context.Context) (*apiv1.MachineResourceUsage, error)
-	ApplyAction(ctx context.Context, request *apiv1.NodeActionRequest) error
+	GetStatus(ctx context.Context, includeCPUTime bool) (*benchpb.MachineStatus, error)
+	GetResourceUsage(ctx context.Context) (*benchpb.MachineResourceUsage, error)
+	ApplyAction(ctx context.Context, request *benchpb.NodeActionRequest) error
 	// CollectHistory stops the nodes for good, and returns once their records are
 	// in machine 0's history directory.
 	CollectHistory(ctx context.Context) error
@@ -107,14 +107,14 @@ type Local struct {
 
 	// ownedDirectories are removed by Stop.
 	ownedDirectories []string
-	status           *apiv1.MachineStatus
+	status           *benchpb.MachineStatus
 }
 
 // StartLocal starts this machine's nodes. Across machines, it reuses the data
 // that an earlier process with the same runID has left in the configured
 // directories. After a successful call the caller must call Stop.
 func StartLocal(config Config, runID uint64) (_ *Local, err error) {
-	local := &Local{status: &apiv1.MachineStatus{SessionId: rand.Uint64() | 1}}
+	local := &Local{status: &benchpb.MachineStatus{SessionId: rand.Uint64() | 1}}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, local.Stop(false))
@@ -240,7 +240,7 @@ func (local *Local) powerOffNodes() error {
 func (local *Local) CollectHistory(context.Context) error { return local.powerOffNodes() }
 
 // GetStatus implements Machine.
-func (local *Local) GetStatus(_ context.Context, includeCPUTime bool) (*apiv1.MachineStatus, error) {
+func (local *Local) GetStatus(_ context.Context, includeCPUTime bool) (*benchpb.MachineStatus, error) {
 	status := proto.CloneOf(local.status)
 	status.CrashCounts = map[string]uint32{}
 	for _, node := range local.Cluster.Nodes {
@@ -262,11 +262,11 @@ func (local *Local) GetStatus(_ context.Context, includeCPUTime bool) (*apiv1.Ma
 }
 
 // GetResourceUsage implements Machine.
-func (local *Local) GetResourceUsage(context.Context) (*apiv1.MachineResourceUsage, error) {
-	result := &apiv1.MachineResourceUsage{}
+func (local *Local) GetResourceUsage(context.Context) (*benchpb.MachineResourceUsage, error) {
+	result := &benchpb.MachineResourceUsage{}
 	for _, node := range local.Cluster.Nodes {
 		usage := node.GetResourceUsage()
-		result.Nodes = append(result.Nodes, &apiv1.NodeResourceUsage{
+		result.Nodes = append(result.Nodes, &benchpb.NodeResourceUsage{
 			Role: string(node.Role), MemoryBytes: usage.MemoryBytes, DescriptorCount: usage.DescriptorCount, FileBytes: usage.FileBytes,
 		})
 	}
@@ -274,34 +274,34 @@ func (local *Local) GetResourceUsage(context.Context) (*apiv1.MachineResourceUsa
 }
 
 // ApplyAction implements Machine.
-func (local *Local) ApplyAction(ctx context.Context, request *apiv1.NodeActionRequest) error {
+func (local *Local) ApplyAction(ctx context.Context, request *benchpb.NodeActionRequest) error {
 	node := local.Cluster.GetNode(request.Node)
 	if node == nil {
 		return fmt.Errorf("node %q does not run on this machine", request.Node)
 	}
 	switch request.Action {
-	case apiv1.NodeAction_NODE_ACTION_SET_FAULTS:
+	case benchpb.NodeAction_NODE_ACTION_SET_FAULTS:
 		settings, err := fault.ParseSettings(request.FaultSettings)
 		if err != nil {
 			return err
 		}
 		return node.UpdateFaults(ctx, func(current *fault.Settings) { *current = settings })
-	case apiv1.NodeAction_NODE_ACTION_KILL:
+	case benchpb.NodeAction_NODE_ACTION_KILL:
 		node.Kill()
 		return nil
-	case apiv1.NodeAction_NODE_ACTION_POWER_OFF:
+	case benchpb.NodeAction_NODE_ACTION_POWER_OFF:
 		return node.PowerOff()
-	case apiv1.NodeAction_NODE_ACTION_START:
+	case benchpb.NodeAction_NODE_ACTION_START:
 		return node.Start(ctx)
-	case apiv1.NodeAction_NODE_ACTION_FREEZE:
+	case benchpb.NodeAction_NODE_ACTION_FREEZE:
 		return node.Signal(syscall.SIGSTOP)
-	case apiv1.NodeAction_NODE_ACTION_THAW:
+	case benchpb.NodeAction_NODE_ACTION_THAW:
 		return node.Signal(syscall.SIGCONT)
-	case apiv1.NodeAction_NODE_ACTION_SAVE_DISK:
+	case benchpb.NodeAction_NODE_ACTION_SAVE_DISK:
 		return node.SnapshotData()
-	case apiv1.NodeAction_NODE_ACTION_RESTORE_DISK:
+	case benchpb.NodeAction_NODE_ACTION_RESTORE_DISK:
 		return node.RollBackData()
-	case apiv1.NodeAction_NODE_ACTION_WIPE_DISK:
+	case benchpb.NodeAction_NODE_ACTION_WIPE_DISK:
 		return node.WipeData()
 	default:
 		return fmt.Errorf("action %s is unknown", request.Action)

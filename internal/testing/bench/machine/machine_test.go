@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	apiv1 "drainless/api/v1"
+	"drainless/internal/testing/bench/benchpb"
 	"drainless/internal/testing/scenario"
 )
 
@@ -50,11 +50,11 @@ func TestLayoutRejectsBadEntries(t *testing.T) {
 }
 
 func receiveChunks(directory string, end error, chunks ...[2]string) error {
-	return receiveFiles(directory, func() (*apiv1.HistoryChunk, error) {
+	return receiveFiles(directory, func() (*benchpb.HistoryChunk, error) {
 		if len(chunks) == 0 {
 			return nil, end
 		}
-		chunk := &apiv1.HistoryChunk{FileName: chunks[0][0], Data: []byte(chunks[0][1])}
+		chunk := &benchpb.HistoryChunk{FileName: chunks[0][0], Data: []byte(chunks[0][1])}
 		chunks = chunks[1:]
 		return chunk, nil
 	})

@@ -13,9 +13,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	apiv1 "drainless/api/v1"
 	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/pki"
+	"drainless/internal/testing/bench/benchpb"
 	"drainless/internal/testing/history"
 )
 
@@ -35,7 +35,7 @@ type Remote struct {
 	runID            uint64
 	historyDirectory string
 	connection       *grpc.ClientConn
-	client           apiv1.BenchServiceClient
+	client           benchpb.BenchServiceClient
 }
 
 // NewRemote returns the client of a machine for local, which is machine 0's share.
@@ -44,7 +44,7 @@ func NewRemote(local *Local, layout *Layout, index int, runID uint64) (*Remote, 
 	if err != nil {
 		return nil, err
 	}
-	return &Remote{layout, index, runID, local.HistoryDirectory, connection, apiv1.NewBenchServiceClient(connection)}, nil
+	return &Remote{layout, index, runID, local.HistoryDirectory, connection, benchpb.NewBenchServiceClient(connection)}, nil
 }
 
 func (remote *Remote) retryCall(ctx context.Context, timeout time.Duration, call func(ctx context.Context, timer *time.Timer) error) error {
@@ -71,8 +71,8 @@ func (remote *Remote) retryCall(ctx context.Context, timeout time.Duration, call
 }
 
 // GetStatus implements Machine. It makes a machine that has just started run its nodes.
-func (remote *Remote) GetStatus(ctx context.Context, includeCPUTime bool) (result *apiv1.MachineStatus, err error) {
-	request := &apiv1.GetMachineStatusRequest{
+func (remote *Remote) GetStatus(ctx context.Context, includeCPUTime bool) (result *benchpb.MachineStatus, err error) {
+	request := &benchpb.GetMachineStatusRequest{
 		RunId: remote.runID, PlanHash: remote.layout.hash, MachineIndex: uint32(remote.index), IncludeCpuTime: includeCPUTime,
 	}
 	err = remote.retryCall(ctx, statusTimeout, func(ctx context.Context, _ *time.Timer) (err error) {
@@ -83,12 +83,12 @@ func (remote *Remote) GetStatus(ctx context.Context, includeCPUTime bool) (resul
 }
 
 // GetResourceUsage implements Machine. Unlike the other calls it is not repeated.
-func (remote *Remote) GetResourceUsage(ctx context.Context) (*apiv1.MachineResourceUsage, error) {
-	return remote.client.GetResourceUsage(ctx, &apiv1.GetResourceUsageRequest{})
+func (remote *Remote) GetResourceUsage(ctx context.Context) (*benchpb.MachineResourceUsage, error) {
+	return remote.client.GetResourceUsage(ctx, &benchpb.GetResourceUsageRequest{})
 }
 
 // ApplyAction implements Machine.
-func (remote *Remote) ApplyAction(ctx context.Context, request *apiv1.NodeActionRequest) error {
+func (remote *Remote) ApplyAction(ctx context.Context, request *benchpb.NodeActionRequest) error {
 	return remote.retryCall(ctx, actionTimeout, func(ctx context.Context, _ *time.Timer) error {
 		_, err := remote.client.ApplyNodeAction(ctx, request)
 		return err
@@ -103,11 +103,11 @@ func (remote *Remote) CollectHistory(ctx context.Context) error {
 		return err
 	}
 	return remote.retryCall(ctx, chunkTimeout, func(ctx context.Context, timer *time.Timer) error {
-		stream, err := remote.client.CollectHistory(ctx, &apiv1.CollectHistoryRequest{})
+		stream, err := remote.client.CollectHistory(ctx, &benchpb.CollectHistoryRequest{})
 		if err != nil {
 			return err
 		}
-		return receiveFiles(directory, func() (*apiv1.HistoryChunk, error) {
+		return receiveFiles(directory, func() (*benchpb.HistoryChunk, error) {
 			timer.Reset(chunkTimeout)
 			return stream.Recv()
 		})
@@ -115,7 +115,7 @@ func (remote *Remote) CollectHistory(ctx context.Context) error {
 }
 
 // receiveFiles stores chunks until receive returns io.EOF. Each file appears only when it is complete.
-func receiveFiles(directory string, receive func() (*apiv1.HistoryChunk, error)) error {
+func receiveFiles(directory string, receive func() (*benchpb.HistoryChunk, error)) error {
 	partialPath := filepath.Join(directory, "partial")
 	chunk, err := receive()
 	for err == nil {
@@ -147,7 +147,7 @@ func receiveFiles(directory string, receive func() (*apiv1.HistoryChunk, error))
 func (remote *Remote) EndRun(ctx context.Context, hasPassed bool) error {
 	defer remote.connection.Close()
 	return remote.retryCall(ctx, statusTimeout, func(ctx context.Context, _ *time.Timer) error {
-		_, err := remote.client.EndRun(ctx, &apiv1.EndRunRequest{HasPassed: hasPassed})
+		_, err := remote.client.EndRun(ctx, &benchpb.EndRunRequest{HasPassed: hasPassed})
 		return err
 	})
 }

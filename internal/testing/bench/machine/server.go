@@ -15,9 +15,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	apiv1 "drainless/api/v1"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
+	"drainless/internal/testing/bench/benchpb"
 	"drainless/internal/testing/history/catalog"
 )
 
@@ -51,7 +51,7 @@ func Serve(ctx context.Context, config Config) error {
 	service.silenceTimer = time.AfterFunc(SilenceTimeout, func() { endRun(fmt.Errorf("machine 0 has been silent for %s", SilenceTimeout)) })
 	defer service.silenceTimer.Stop()
 	server := transport.New(credentials, nil).NewServer(pki.RoleOperator)
-	apiv1.RegisterBenchServiceServer(server, service)
+	benchpb.RegisterBenchServiceServer(server, service)
 	go func() { endRun(server.Serve(listener)) }()
 	config.PrintLine("waiting for machine 0 on %s", listener.Addr())
 
@@ -65,7 +65,7 @@ func Serve(ctx context.Context, config Config) error {
 var errPassed = errors.New("the run has passed")
 
 type service struct {
-	apiv1.UnimplementedBenchServiceServer
+	benchpb.UnimplementedBenchServiceServer
 	config       Config
 	endRun       context.CancelCauseFunc
 	silenceTimer *time.Timer
@@ -94,7 +94,7 @@ func (service *service) stopNodes(cause error, isInterrupted bool) error {
 
 // joinRun starts the nodes on the first call, and ends this process's run if
 // machine 0 is in another.
-func (service *service) joinRun(request *apiv1.GetMachineStatusRequest) (*Local, error) {
+func (service *service) joinRun(request *benchpb.GetMachineStatusRequest) (*Local, error) {
 	service.mutex.Lock()
 	defer service.mutex.Unlock()
 	var err error
@@ -129,7 +129,7 @@ func (service *service) getLocal() (*Local, error) {
 	return service.local, nil
 }
 
-func (service *service) GetMachineStatus(ctx context.Context, request *apiv1.GetMachineStatusRequest) (*apiv1.MachineStatus, error) {
+func (service *service) GetMachineStatus(ctx context.Context, request *benchpb.GetMachineStatusRequest) (*benchpb.MachineStatus, error) {
 	local, err := service.joinRun(request)
 	if err != nil {
 		return nil, err
@@ -137,7 +137,7 @@ func (service *service) GetMachineStatus(ctx context.Context, request *apiv1.Get
 	return local.GetStatus(ctx, request.IncludeCpuTime)
 }
 
-func (service *service) GetResourceUsage(ctx context.Context, _ *apiv1.GetResourceUsageRequest) (*apiv1.MachineResourceUsage, error) {
+func (service *service) GetResourceUsage(ctx context.Context, _ *benchpb.GetResourceUsageRequest) (*benchpb.MachineResourceUsage, error) {
 	local, err := service.getLocal()
 	if err != nil {
 		return nil, err
@@ -145,15 +145,15 @@ func (service *service) GetResourceUsage(ctx context.Context, _ *apiv1.GetResour
 	return local.GetResourceUsage(ctx)
 }
 
-func (service *service) ApplyNodeAction(ctx context.Context, request *apiv1.NodeActionRequest) (*apiv1.NodeActionResponse, error) {
+func (service *service) ApplyNodeAction(ctx context.Context, request *benchpb.NodeActionRequest) (*benchpb.NodeActionResponse, error) {
 	local, err := service.getLocal()
 	if err != nil {
 		return nil, err
 	}
-	return &apiv1.NodeActionResponse{}, local.ApplyAction(ctx, request)
+	return &benchpb.NodeActionResponse{}, local.ApplyAction(ctx, request)
 }
 
-func (service *service) CollectHistory(_ *apiv1.CollectHistoryRequest, stream apiv1.BenchService_CollectHistoryServer) error {
+func (service *service) CollectHistory(_ *benchpb.CollectHistoryRequest, stream benchpb.BenchService_CollectHistoryServer) error {
 	local, err := service.getLocal()
 	if err != nil {
 		return err
@@ -173,7 +173,7 @@ func (service *service) CollectHistory(_ *apiv1.CollectHistoryRequest, stream ap
 	return err
 }
 
-func sendFile(stream apiv1.BenchService_CollectHistoryServer, path string) error {
+func sendFile(stream benchpb.BenchService_CollectHistoryServer, path string) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -184,17 +184,17 @@ func sendFile(stream apiv1.BenchService_CollectHistoryServer, path string) error
 		if err != nil || len(data) == 0 {
 			return err
 		}
-		if err := stream.Send(&apiv1.HistoryChunk{FileName: filepath.Base(path), Data: data}); err != nil {
+		if err := stream.Send(&benchpb.HistoryChunk{FileName: filepath.Base(path), Data: data}); err != nil {
 			return err
 		}
 	}
 }
 
-func (service *service) EndRun(_ context.Context, request *apiv1.EndRunRequest) (*apiv1.EndRunResponse, error) {
+func (service *service) EndRun(_ context.Context, request *benchpb.EndRunRequest) (*benchpb.EndRunResponse, error) {
 	if request.HasPassed {
 		service.endRun(errPassed)
 	} else {
 		service.endRun(errors.New("the run has failed; machine 0 has the report"))
 	}
-	return &apiv1.EndRunResponse{}, nil
+	return &benchpb.EndRunResponse{}, nil
 }

@@ -2,13 +2,13 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: api/v1/bench.proto
+// source: internal/testing/bench/benchpb/bench.proto
 
 // The API through which machine 0 of a benchmark drives the other machines.
 // Only `drainless bench --machines` serves it, and only to the operator role.
 // No request carries a path or a command. Every call is idempotent.
 
-package apiv1
+package benchpb
 
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
@@ -84,11 +84,11 @@ func (x NodeAction) String() string {
 }
 
 func (NodeAction) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_bench_proto_enumTypes[0].Descriptor()
+	return file_internal_testing_bench_benchpb_bench_proto_enumTypes[0].Descriptor()
 }
 
 func (NodeAction) Type() protoreflect.EnumType {
-	return &file_api_v1_bench_proto_enumTypes[0]
+	return &file_internal_testing_bench_benchpb_bench_proto_enumTypes[0]
 }
 
 func (x NodeAction) Number() protoreflect.EnumNumber {
@@ -97,7 +97,7 @@ func (x NodeAction) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeAction.Descriptor instead.
 func (NodeAction) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_bench_proto_rawDescGZIP(), []int{0}
+	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{0}
 }
 
 type GetMachineStatusRequest struct {
@@ -117,7 +117,7 @@ type GetMachineStatusRequest struct {
 
 func (x *GetMachineStatusRequest) Reset() {
 	*x = GetMachineStatusRequest{}
-	mi := &file_api_v1_bench_proto_msgTypes[0]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -129,7 +129,7 @@ func (x *GetMachineStatusRequest) String() string {
 func (*GetMachineStatusRequest) ProtoMessage() {}
 
 func (x *GetMachineStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_bench_proto_msgTypes[0]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -142,7 +142,7 @@ func (x *GetMachineStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMachineStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetMachineStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_bench_proto_rawDescGZIP(), []int{0}
+	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *GetMachineStatusRequest) GetRunId() uint64 {
@@ -195,7 +195,7 @@ type MachineStatus struct {
 
 func (x *MachineStatus) Reset() {
 	*x = MachineStatus{}
-	mi := &file_api_v1_bench_proto_msgTypes[1]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -207,7 +207,7 @@ func (x *MachineStatus) String() string {
 func (*MachineStatus) ProtoMessage() {}
 
 func (x *MachineStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_bench_proto_msgTypes[1]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -220,7 +220,7 @@ func (x *MachineStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineStatus.ProtoReflect.Descriptor instead.
 func (*MachineStatus) Descriptor() ([]byte, []int) {
-	return file_api_v1_bench_proto_rawDescGZIP(), []int{1}
+	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *MachineStatus) GetSessionId() uint64 {
@@ -294,7 +294,7 @@ type GetResourceUsageRequest struct {
 
 func (x *GetResourceUsageRequest) Reset() {
 	*x = GetResourceUsageRequest{}
-	mi := &file_api_v1_bench_proto_msgTypes[2]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +306,7 @@ func (x *GetResourceUsageRequest) String() string {
 func (*GetResourceUsageRequest) ProtoMessage() {}
 
 func (x *GetResourceUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_bench_proto_msgTypes[2]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +319,7 @@ func (x *GetResourceUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResourceUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetResourceUsageRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_bench_proto_rawDescGZIP(), []int{2}
+	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{2}
 }
 
 type MachineResourceUsage struct {
@@ -331,7 +331,7 @@ type MachineResourceUsage struct {
 
 func (x *MachineResourceUsage) Reset() {
 	*x = MachineResourceUsage{}
-	mi := &file_api_v1_bench_proto_msgTypes[3]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -343,7 +343,7 @@ func (x *MachineResourceUsage) String() string {
 func (*MachineResourceUsage) ProtoMessage() {}
 
 func (x *MachineResourceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_bench_proto_msgTypes[3]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -356,7 +356,7 @@ func (x *MachineResourceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineResourceUsage.ProtoReflect.Descriptor instead.
 func (*MachineResourceUsage) Descriptor() ([]byte, []int) {
-	return file_api_v1_bench_proto_rawDescGZIP(), []int{3}
+	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *MachineResourceUsage) GetNodes() []*NodeResourceUsage {
@@ -380,7 +380,7 @@ type NodeResourceUsage struct {
 
 func (x *NodeResourceUsage) Reset() {
 	*x = NodeResourceUsage{}
-	mi := &file_api_v1_bench_proto_msgTypes[4]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +392,7 @@ func (x *NodeResourceUsage) String() string {
 func (*NodeResourceUsage) ProtoMessage() {}
 
 func (x *NodeResourceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_bench_proto_msgTypes[4]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +405,7 @@ func (x *NodeResourceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeResourceUsage.ProtoReflect.Descriptor instead.
 func (*NodeResourceUsage) Descriptor() ([]byte, []int) {
-	return file_api_v1_bench_proto_rawDescGZIP(), []int{4}
+	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NodeResourceUsage) GetRole() string {
@@ -448,7 +448,7 @@ type NodeActionRequest struct {
 
 func (x *NodeActionRequest) Reset() {
 	*x = NodeActionRequest{}
-	mi := &file_api_v1_bench_proto_msgTypes[5]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +460,7 @@ func (x *NodeActionRequest) String() string {
 func (*NodeActionRequest) ProtoMessage() {}
 
 func (x *NodeActionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_bench_proto_msgTypes[5]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +473,7 @@ func (x *NodeActionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeActionRequest.ProtoReflect.Descriptor instead.
 func (*NodeActionRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_bench_proto_rawDescGZIP(), []int{5}
+	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeActionRequest) GetNode() string {
@@ -505,7 +505,7 @@ type NodeActionResponse struct {
 
 func (x *NodeActionResponse) Reset() {
 	*x = NodeActionResponse{}
-	mi := &file_api_v1_bench_proto_msgTypes[6]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +517,7 @@ func (x *NodeActionResponse) String() string {
 func (*NodeActionResponse) ProtoMessage() {}
 
 func (x *NodeActionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_bench_proto_msgTypes[6]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +530,7 @@ func (x *NodeActionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeActionResponse.ProtoReflect.Descriptor instead.
 func (*NodeActionResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_bench_proto_rawDescGZIP(), []int{6}
+	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{6}
 }
 
 type CollectHistoryRequest struct {
@@ -541,7 +541,7 @@ type CollectHistoryRequest struct {
 
 func (x *CollectHistoryRequest) Reset() {
 	*x = CollectHistoryRequest{}
-	mi := &file_api_v1_bench_proto_msgTypes[7]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +553,7 @@ func (x *CollectHistoryRequest) String() string {
 func (*CollectHistoryRequest) ProtoMessage() {}
 
 func (x *CollectHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_bench_proto_msgTypes[7]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +566,7 @@ func (x *CollectHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectHistoryRequest.ProtoReflect.Descriptor instead.
 func (*CollectHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_bench_proto_rawDescGZIP(), []int{7}
+	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{7}
 }
 
 type HistoryChunk struct {
@@ -580,7 +580,7 @@ type HistoryChunk struct {
 
 func (x *HistoryChunk) Reset() {
 	*x = HistoryChunk{}
-	mi := &file_api_v1_bench_proto_msgTypes[8]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +592,7 @@ func (x *HistoryChunk) String() string {
 func (*HistoryChunk) ProtoMessage() {}
 
 func (x *HistoryChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_bench_proto_msgTypes[8]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +605,7 @@ func (x *HistoryChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryChunk.ProtoReflect.Descriptor instead.
 func (*HistoryChunk) Descriptor() ([]byte, []int) {
-	return file_api_v1_bench_proto_rawDescGZIP(), []int{8}
+	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HistoryChunk) GetFileName() string {
@@ -632,7 +632,7 @@ type EndRunRequest struct {
 
 func (x *EndRunRequest) Reset() {
 	*x = EndRunRequest{}
-	mi := &file_api_v1_bench_proto_msgTypes[9]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +644,7 @@ func (x *EndRunRequest) String() string {
 func (*EndRunRequest) ProtoMessage() {}
 
 func (x *EndRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_bench_proto_msgTypes[9]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +657,7 @@ func (x *EndRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRunRequest.ProtoReflect.Descriptor instead.
 func (*EndRunRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_bench_proto_rawDescGZIP(), []int{9}
+	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EndRunRequest) GetHasPassed() bool {
@@ -675,7 +675,7 @@ type EndRunResponse struct {
 
 func (x *EndRunResponse) Reset() {
 	*x = EndRunResponse{}
-	mi := &file_api_v1_bench_proto_msgTypes[10]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +687,7 @@ func (x *EndRunResponse) String() string {
 func (*EndRunResponse) ProtoMessage() {}
 
 func (x *EndRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_bench_proto_msgTypes[10]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,14 +700,14 @@ func (x *EndRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRunResponse.ProtoReflect.Descriptor instead.
 func (*EndRunResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_bench_proto_rawDescGZIP(), []int{10}
+	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{10}
 }
 
-var File_api_v1_bench_proto protoreflect.FileDescriptor
+var File_internal_testing_bench_benchpb_bench_proto protoreflect.FileDescriptor
 
-const file_api_v1_bench_proto_rawDesc = "" +
+const file_internal_testing_bench_benchpb_bench_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/bench.proto\x12\fdrainless.v1\"\x9c\x01\n" +
+	"*internal/testing/bench/benchpb/bench.proto\x12\fdrainless.v1\"\x9c\x01\n" +
 	"\x17GetMachineStatusRequest\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x1b\n" +
 	"\tplan_hash\x18\x02 \x01(\x06R\bplanHash\x12#\n" +
@@ -770,23 +770,23 @@ const file_api_v1_bench_proto_rawDesc = "" +
 	"\x10GetResourceUsage\x12%.drainless.v1.GetResourceUsageRequest\x1a\".drainless.v1.MachineResourceUsage\x12T\n" +
 	"\x0fApplyNodeAction\x12\x1f.drainless.v1.NodeActionRequest\x1a .drainless.v1.NodeActionResponse\x12S\n" +
 	"\x0eCollectHistory\x12#.drainless.v1.CollectHistoryRequest\x1a\x1a.drainless.v1.HistoryChunk0\x01\x12C\n" +
-	"\x06EndRun\x12\x1b.drainless.v1.EndRunRequest\x1a\x1c.drainless.v1.EndRunResponseB\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
+	"\x06EndRun\x12\x1b.drainless.v1.EndRunRequest\x1a\x1c.drainless.v1.EndRunResponseB*Z(drainless/internal/testing/bench/benchpbb\x06proto3"
 
 var (
-	file_api_v1_bench_proto_rawDescOnce sync.Once
-	file_api_v1_bench_proto_rawDescData []byte
+	file_internal_testing_bench_benchpb_bench_proto_rawDescOnce sync.Once
+	file_internal_testing_bench_benchpb_bench_proto_rawDescData []byte
 )
 
-func file_api_v1_bench_proto_rawDescGZIP() []byte {
-	file_api_v1_bench_proto_rawDescOnce.Do(func() {
-		file_api_v1_bench_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_api_v1_bench_proto_rawDesc), len(file_api_v1_bench_proto_rawDesc)))
+func file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP() []byte {
+	file_internal_testing_bench_benchpb_bench_proto_rawDescOnce.Do(func() {
+		file_internal_testing_bench_benchpb_bench_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_testing_bench_benchpb_bench_proto_rawDesc), len(file_internal_testing_bench_benchpb_bench_proto_rawDesc)))
 	})
-	return file_api_v1_bench_proto_rawDescData
+	return file_internal_testing_bench_benchpb_bench_proto_rawDescData
 }
 
-var file_api_v1_bench_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_v1_bench_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
-var file_api_v1_bench_proto_goTypes = []any{
+var file_internal_testing_bench_benchpb_bench_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_testing_bench_benchpb_bench_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_testing_bench_benchpb_bench_proto_goTypes = []any{
 	(NodeAction)(0),                 // 0: drainless.v1.NodeAction
 	(*GetMachineStatusRequest)(nil), // 1: drainless.v1.GetMachineStatusRequest
 	(*MachineStatus)(nil),           // 2: drainless.v1.MachineStatus
@@ -802,7 +802,7 @@ var file_api_v1_bench_proto_goTypes = []any{
 	nil,                             // 12: drainless.v1.MachineStatus.CpuNsEntry
 	nil,                             // 13: drainless.v1.MachineStatus.CrashCountsEntry
 }
-var file_api_v1_bench_proto_depIdxs = []int32{
+var file_internal_testing_bench_benchpb_bench_proto_depIdxs = []int32{
 	12, // 0: drainless.v1.MachineStatus.cpu_ns:type_name -> drainless.v1.MachineStatus.CpuNsEntry
 	13, // 1: drainless.v1.MachineStatus.crash_counts:type_name -> drainless.v1.MachineStatus.CrashCountsEntry
 	5,  // 2: drainless.v1.MachineResourceUsage.nodes:type_name -> drainless.v1.NodeResourceUsage
@@ -824,27 +824,27 @@ var file_api_v1_bench_proto_depIdxs = []int32{
 	0,  // [0:4] is the sub-list for field type_name
 }
 
-func init() { file_api_v1_bench_proto_init() }
-func file_api_v1_bench_proto_init() {
-	if File_api_v1_bench_proto != nil {
+func init() { file_internal_testing_bench_benchpb_bench_proto_init() }
+func file_internal_testing_bench_benchpb_bench_proto_init() {
+	if File_internal_testing_bench_benchpb_bench_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_bench_proto_rawDesc), len(file_api_v1_bench_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_testing_bench_benchpb_bench_proto_rawDesc), len(file_internal_testing_bench_benchpb_bench_proto_rawDesc)),
 			NumEnums:      1,
 			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_api_v1_bench_proto_goTypes,
-		DependencyIndexes: file_api_v1_bench_proto_depIdxs,
-		EnumInfos:         file_api_v1_bench_proto_enumTypes,
-		MessageInfos:      file_api_v1_bench_proto_msgTypes,
+		GoTypes:           file_internal_testing_bench_benchpb_bench_proto_goTypes,
+		DependencyIndexes: file_internal_testing_bench_benchpb_bench_proto_depIdxs,
+		EnumInfos:         file_internal_testing_bench_benchpb_bench_proto_enumTypes,
+		MessageInfos:      file_internal_testing_bench_benchpb_bench_proto_msgTypes,
 	}.Build()
-	File_api_v1_bench_proto = out.File
-	file_api_v1_bench_proto_goTypes = nil
-	file_api_v1_bench_proto_depIdxs = nil
+	File_internal_testing_bench_benchpb_bench_proto = out.File
+	file_internal_testing_bench_benchpb_bench_proto_goTypes = nil
+	file_internal_testing_bench_benchpb_bench_proto_depIdxs = nil
 }

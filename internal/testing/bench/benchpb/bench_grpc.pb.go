@@ -2,13 +2,13 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             (unknown)
-// source: api/v1/bench.proto
+// source: internal/testing/bench/benchpb/bench.proto
 
 // The API through which machine 0 of a benchmark drives the other machines.
 // Only `drainless bench --machines` serves it, and only to the operator role.
 // No request carries a path or a command. Every call is idempotent.
 
-package apiv1
+package benchpb
 
 import (
 	context "context"
@@ -283,5 +283,5 @@ var BenchService_ServiceDesc = grpc.ServiceDesc{
 			ServerStreams: true,
 		},
 	},
-	Metadata: "api/v1/bench.proto",
+	Metadata: "internal/testing/bench/benchpb/bench.proto",
 }

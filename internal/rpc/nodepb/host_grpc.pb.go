@@ -2,13 +2,13 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             (unknown)
-// source: api/v1/host.proto
+// source: internal/rpc/nodepb/host.proto
 
 // The protocol between a host agent and a controller. Reports describe state,
 // not events, and every command is idempotent, so after a reconnect the
 // controller sends again whatever the host's Hello does not show as done.
 
-package apiv1
+package nodepb
 
 import (
 	context "context"
@@ -117,5 +117,5 @@ var HostService_ServiceDesc = grpc.ServiceDesc{
 			ClientStreams: true,
 		},
 	},
-	Metadata: "api/v1/host.proto",
+	Metadata: "internal/rpc/nodepb/host.proto",
 }

@@ -2,12 +2,12 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             (unknown)
-// source: api/v1/store.proto
+// source: internal/rpc/nodepb/store.proto
 
 // The protocol between a store node and a controller. The controller is never
 // on the I/O path: it assigns segments and remembers each node's position.
 
-package apiv1
+package nodepb
 
 import (
 	context "context"
@@ -116,5 +116,5 @@ var StoreService_ServiceDesc = grpc.ServiceDesc{
 			ClientStreams: true,
 		},
 	},
-	Metadata: "api/v1/store.proto",
+	Metadata: "internal/rpc/nodepb/store.proto",
 }

@@ -2,12 +2,12 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             (unknown)
-// source: api/v1/fault.proto
+// source: internal/testing/fault/faultpb/fault.proto
 
 // Fault injection. A daemon serves it only when started with --fault-listen,
 // and only to the operator role.
 
-package apiv1
+package faultpb
 
 import (
 	context "context"
@@ -161,5 +161,5 @@ var FaultService_ServiceDesc = grpc.ServiceDesc{
 			ClientStreams: true,
 		},
 	},
-	Metadata: "api/v1/fault.proto",
+	Metadata: "internal/testing/fault/faultpb/fault.proto",
 }

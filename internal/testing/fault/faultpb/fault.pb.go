@@ -2,12 +2,12 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: api/v1/fault.proto
+// source: internal/testing/fault/faultpb/fault.proto
 
 // Fault injection. A daemon serves it only when started with --fault-listen,
 // and only to the operator role.
 
-package apiv1
+package faultpb
 
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
@@ -39,7 +39,7 @@ type FaultSettings struct {
 
 func (x *FaultSettings) Reset() {
 	*x = FaultSettings{}
-	mi := &file_api_v1_fault_proto_msgTypes[0]
+	mi := &file_internal_testing_fault_faultpb_fault_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -51,7 +51,7 @@ func (x *FaultSettings) String() string {
 func (*FaultSettings) ProtoMessage() {}
 
 func (x *FaultSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_fault_proto_msgTypes[0]
+	mi := &file_internal_testing_fault_faultpb_fault_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -64,7 +64,7 @@ func (x *FaultSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FaultSettings.ProtoReflect.Descriptor instead.
 func (*FaultSettings) Descriptor() ([]byte, []int) {
-	return file_api_v1_fault_proto_rawDescGZIP(), []int{0}
+	return file_internal_testing_fault_faultpb_fault_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *FaultSettings) GetSeed() uint64 {
@@ -121,7 +121,7 @@ type FaultLink struct {
 
 func (x *FaultLink) Reset() {
 	*x = FaultLink{}
-	mi := &file_api_v1_fault_proto_msgTypes[1]
+	mi := &file_internal_testing_fault_faultpb_fault_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -133,7 +133,7 @@ func (x *FaultLink) String() string {
 func (*FaultLink) ProtoMessage() {}
 
 func (x *FaultLink) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_fault_proto_msgTypes[1]
+	mi := &file_internal_testing_fault_faultpb_fault_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -146,7 +146,7 @@ func (x *FaultLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FaultLink.ProtoReflect.Descriptor instead.
 func (*FaultLink) Descriptor() ([]byte, []int) {
-	return file_api_v1_fault_proto_rawDescGZIP(), []int{1}
+	return file_internal_testing_fault_faultpb_fault_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *FaultLink) GetPeer() string {
@@ -178,7 +178,7 @@ type ApplyFaultsResponse struct {
 
 func (x *ApplyFaultsResponse) Reset() {
 	*x = ApplyFaultsResponse{}
-	mi := &file_api_v1_fault_proto_msgTypes[2]
+	mi := &file_internal_testing_fault_faultpb_fault_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -190,7 +190,7 @@ func (x *ApplyFaultsResponse) String() string {
 func (*ApplyFaultsResponse) ProtoMessage() {}
 
 func (x *ApplyFaultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_fault_proto_msgTypes[2]
+	mi := &file_internal_testing_fault_faultpb_fault_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -203,7 +203,7 @@ func (x *ApplyFaultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyFaultsResponse.ProtoReflect.Descriptor instead.
 func (*ApplyFaultsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_fault_proto_rawDescGZIP(), []int{2}
+	return file_internal_testing_fault_faultpb_fault_proto_rawDescGZIP(), []int{2}
 }
 
 type FaultPhaseRequest struct {
@@ -216,7 +216,7 @@ type FaultPhaseRequest struct {
 
 func (x *FaultPhaseRequest) Reset() {
 	*x = FaultPhaseRequest{}
-	mi := &file_api_v1_fault_proto_msgTypes[3]
+	mi := &file_internal_testing_fault_faultpb_fault_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -228,7 +228,7 @@ func (x *FaultPhaseRequest) String() string {
 func (*FaultPhaseRequest) ProtoMessage() {}
 
 func (x *FaultPhaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_fault_proto_msgTypes[3]
+	mi := &file_internal_testing_fault_faultpb_fault_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -241,7 +241,7 @@ func (x *FaultPhaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FaultPhaseRequest.ProtoReflect.Descriptor instead.
 func (*FaultPhaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_fault_proto_rawDescGZIP(), []int{3}
+	return file_internal_testing_fault_faultpb_fault_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FaultPhaseRequest) GetPhases() []string {
@@ -272,7 +272,7 @@ type FaultPhaseEvent struct {
 
 func (x *FaultPhaseEvent) Reset() {
 	*x = FaultPhaseEvent{}
-	mi := &file_api_v1_fault_proto_msgTypes[4]
+	mi := &file_internal_testing_fault_faultpb_fault_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -284,7 +284,7 @@ func (x *FaultPhaseEvent) String() string {
 func (*FaultPhaseEvent) ProtoMessage() {}
 
 func (x *FaultPhaseEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_fault_proto_msgTypes[4]
+	mi := &file_internal_testing_fault_faultpb_fault_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -297,7 +297,7 @@ func (x *FaultPhaseEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FaultPhaseEvent.ProtoReflect.Descriptor instead.
 func (*FaultPhaseEvent) Descriptor() ([]byte, []int) {
-	return file_api_v1_fault_proto_rawDescGZIP(), []int{4}
+	return file_internal_testing_fault_faultpb_fault_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FaultPhaseEvent) GetEventId() uint64 {
@@ -342,11 +342,11 @@ func (x *FaultPhaseEvent) GetDestination() string {
 	return ""
 }
 
-var File_api_v1_fault_proto protoreflect.FileDescriptor
+var File_internal_testing_fault_faultpb_fault_proto protoreflect.FileDescriptor
 
-const file_api_v1_fault_proto_rawDesc = "" +
+const file_internal_testing_fault_faultpb_fault_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/fault.proto\x12\fdrainless.v1\"\x98\x02\n" +
+	"*internal/testing/fault/faultpb/fault.proto\x12\fdrainless.v1\"\x98\x02\n" +
 	"\rFaultSettings\x12\x12\n" +
 	"\x04seed\x18\x01 \x01(\x04R\x04seed\x12,\n" +
 	"\x12storage_latency_ns\x18\x02 \x01(\x03R\x10storageLatencyNs\x128\n" +
@@ -372,29 +372,29 @@ const file_api_v1_fault_proto_rawDesc = "" +
 	"\vdestination\x18\x06 \x01(\tR\vdestination2\xb0\x01\n" +
 	"\fFaultService\x12M\n" +
 	"\vApplyFaults\x12\x1b.drainless.v1.FaultSettings\x1a!.drainless.v1.ApplyFaultsResponse\x12Q\n" +
-	"\vWatchPhases\x12\x1f.drainless.v1.FaultPhaseRequest\x1a\x1d.drainless.v1.FaultPhaseEvent(\x010\x01B\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
+	"\vWatchPhases\x12\x1f.drainless.v1.FaultPhaseRequest\x1a\x1d.drainless.v1.FaultPhaseEvent(\x010\x01B*Z(drainless/internal/testing/fault/faultpbb\x06proto3"
 
 var (
-	file_api_v1_fault_proto_rawDescOnce sync.Once
-	file_api_v1_fault_proto_rawDescData []byte
+	file_internal_testing_fault_faultpb_fault_proto_rawDescOnce sync.Once
+	file_internal_testing_fault_faultpb_fault_proto_rawDescData []byte
 )
 
-func file_api_v1_fault_proto_rawDescGZIP() []byte {
-	file_api_v1_fault_proto_rawDescOnce.Do(func() {
-		file_api_v1_fault_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_api_v1_fault_proto_rawDesc), len(file_api_v1_fault_proto_rawDesc)))
+func file_internal_testing_fault_faultpb_fault_proto_rawDescGZIP() []byte {
+	file_internal_testing_fault_faultpb_fault_proto_rawDescOnce.Do(func() {
+		file_internal_testing_fault_faultpb_fault_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_testing_fault_faultpb_fault_proto_rawDesc), len(file_internal_testing_fault_faultpb_fault_proto_rawDesc)))
 	})
-	return file_api_v1_fault_proto_rawDescData
+	return file_internal_testing_fault_faultpb_fault_proto_rawDescData
 }
 
-var file_api_v1_fault_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
-var file_api_v1_fault_proto_goTypes = []any{
+var file_internal_testing_fault_faultpb_fault_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_testing_fault_faultpb_fault_proto_goTypes = []any{
 	(*FaultSettings)(nil),       // 0: drainless.v1.FaultSettings
 	(*FaultLink)(nil),           // 1: drainless.v1.FaultLink
 	(*ApplyFaultsResponse)(nil), // 2: drainless.v1.ApplyFaultsResponse
 	(*FaultPhaseRequest)(nil),   // 3: drainless.v1.FaultPhaseRequest
 	(*FaultPhaseEvent)(nil),     // 4: drainless.v1.FaultPhaseEvent
 }
-var file_api_v1_fault_proto_depIdxs = []int32{
+var file_internal_testing_fault_faultpb_fault_proto_depIdxs = []int32{
 	1, // 0: drainless.v1.FaultSettings.links:type_name -> drainless.v1.FaultLink
 	0, // 1: drainless.v1.FaultService.ApplyFaults:input_type -> drainless.v1.FaultSettings
 	3, // 2: drainless.v1.FaultService.WatchPhases:input_type -> drainless.v1.FaultPhaseRequest
@@ -407,26 +407,26 @@ var file_api_v1_fault_proto_depIdxs = []int32{
 	0, // [0:1] is the sub-list for field type_name
 }
 
-func init() { file_api_v1_fault_proto_init() }
-func file_api_v1_fault_proto_init() {
-	if File_api_v1_fault_proto != nil {
+func init() { file_internal_testing_fault_faultpb_fault_proto_init() }
+func file_internal_testing_fault_faultpb_fault_proto_init() {
+	if File_internal_testing_fault_faultpb_fault_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_fault_proto_rawDesc), len(file_api_v1_fault_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_testing_fault_faultpb_fault_proto_rawDesc), len(file_internal_testing_fault_faultpb_fault_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_api_v1_fault_proto_goTypes,
-		DependencyIndexes: file_api_v1_fault_proto_depIdxs,
-		MessageInfos:      file_api_v1_fault_proto_msgTypes,
+		GoTypes:           file_internal_testing_fault_faultpb_fault_proto_goTypes,
+		DependencyIndexes: file_internal_testing_fault_faultpb_fault_proto_depIdxs,
+		MessageInfos:      file_internal_testing_fault_faultpb_fault_proto_msgTypes,
 	}.Build()
-	File_api_v1_fault_proto = out.File
-	file_api_v1_fault_proto_goTypes = nil
-	file_api_v1_fault_proto_depIdxs = nil
+	File_internal_testing_fault_faultpb_fault_proto = out.File
+	file_internal_testing_fault_faultpb_fault_proto_goTypes = nil
+	file_internal_testing_fault_faultpb_fault_proto_depIdxs = nil
 }
