@@ -37,9 +37,9 @@ func (a *agent) releaseBarrier(command *nodepb.ReleaseBarrier) {
 	}
 }
 
-// meetBarrier returns when the guest should pause for a barrier at pauseTime.
+// waitForBarrier returns when the guest should pause for a barrier at pauseTime.
 // Thousands of attempts may share it, so all that it does runs with priority.
-func (t *transfer) meetBarrier(policy *convergence, pauseTime time.Time) error {
+func (t *transfer) waitForBarrier(policy *convergence, pauseTime time.Time) error {
 	if err := t.idleUntil(policy, pauseTime.Add(-maxPauseNotice)); err != nil {
 		return err
 	}

@@ -41,7 +41,7 @@ func (t *transfer) precopy(releaseSlot func()) error {
 			err = t.converge(policy, false) // A burst may have begun during the announcement.
 		}
 	} else {
-		err = t.meetBarrier(policy, notBefore)
+		err = t.waitForBarrier(policy, notBefore)
 	}
 	if err != nil {
 		return err

@@ -45,22 +45,22 @@ type announcedPause struct{ startTime time.Time }
 // slow the host's other work.
 func limitPriority(delay time.Duration, release func()) func() {
 	release = sync.OnceFunc(release)
-	timeout := time.AfterFunc(clampNotice(delay)+maxDeferral, release)
+	timeout := time.AfterFunc(clampLeadTime(delay)+maxDeferral, release)
 	return func() {
 		timeout.Stop()
 		release()
 	}
 }
 
-func clampNotice(delay time.Duration) time.Duration { return min(max(delay, 0), maxPauseNotice) }
+func clampLeadTime(delay time.Duration) time.Duration { return min(max(delay, 0), maxPauseNotice) }
 
 // beginPause counts a pause, which begins after delay, until end is called.
 // end may be called more than once.
 func (p *pausePriority) beginPause(delay time.Duration) (end func()) {
 	if delay > 0 {
-		go suspendCollector(clampNotice(delay) + maxDeferral)
+		go suspendCollector(clampLeadTime(delay) + maxDeferral)
 	}
-	pause := &announcedPause{startTime: time.Now().Add(clampNotice(delay))}
+	pause := &announcedPause{startTime: time.Now().Add(clampLeadTime(delay))}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.pauses = append(p.pauses, pause)

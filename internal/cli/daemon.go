@@ -103,7 +103,7 @@ func newDaemonCommand(role pki.Role, summary string, bindFlags func(*pflag.FlagS
 			group.Go(func() error { return injector.Serve(ctx, listener, credentials) })
 		}
 		if role != pki.RoleController {
-			group.Go(func() error { processors.Govern(ctx); return nil })
+			group.Go(func() error { processors.AdjustMaxProcs(ctx); return nil })
 		}
 		group.Go(func() error {
 			defer cancel()

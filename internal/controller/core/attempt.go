@@ -207,7 +207,7 @@ func (c *Core) advanceAttempt(v *vm) {
 			"vm", a.VmName, "migration_id", formatID(a.Id), "state", a.State.String())
 		// A source that merely has not answered yet has paused nothing.
 		if !isSourceSettled || !v.IsActive {
-			c.chargeLongPause(a)
+			c.countLongPause(a)
 		}
 		// A new leader must show this even while the source is disconnected.
 		c.save(a.stored)
@@ -337,7 +337,7 @@ func (c *Core) closeAttempt(v *vm, a *attempt, state apiv1.MigrationState, reaso
 			w.FailedCount++
 		}
 		if w.patch != nil && a.Result.GetMetrics().GetPauseNs() > w.patch.PauseLimitNs {
-			c.chargeLongPause(a)
+			c.countLongPause(a)
 		}
 		c.save(w.stored)
 		c.setSlot(a, slotNone)

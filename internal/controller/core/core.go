@@ -92,15 +92,14 @@ type Core struct {
 	// startTime is when the nodes could first report.
 	now, startTime time.Time
 
+	storageState
+	schedulerState
+
 	hosts       map[string]*host
 	hostsByName btree.Map[string, *host]
 	vms         map[uint64]*vm
 	vmsByName   btree.Map[string, *vm]
 	unknownVMs  map[uint64]*vm
-	disks       map[uint64]*disk
-	disksByName btree.Map[string, *disk]
-	stores      btree.Map[string, *store]
-	waves       btree.Map[uint64, *wave]
 	controllers btree.Map[string, *record.Controller]
 	// attempts has the resident attempts by id; see history.go.
 	attempts map[uint64]*attempt
@@ -112,23 +111,10 @@ type Core struct {
 	archives             btree.Map[uint64, *record.Archive]
 	archivedAttemptCount int
 
-	groups map[string]*group
-	// fleetLimitedWaves wait for Config.MaxMigrations.
-	fleetLimitedWaves []*wave
-
-	placement hostPlacement
-	// storeOrder has the stores that can take a replica, least loaded first.
-	storeOrder *btree.BTreeG[*store]
-	// blockedSegments wait for a store that can take a replica.
-	blockedSegments []*segment
-
 	// The queues of Settle, in its order.
-	segmentQueue workQueue[*segment]
-	storeQueue   workQueue[*store]
-	vmQueue      workQueue[*vm]
-	hostQueue    workQueue[*host]
-	waveQueue    workQueue[*wave]
-	timers       *btree.BTreeG[timer]
+	vmQueue   workQueue[*vm]
+	hostQueue workQueue[*host]
+	timers    *btree.BTreeG[timer]
 
 	// The effects of the current atomic group.
 	savedRecords   []record.Record
@@ -217,9 +203,8 @@ func (c *Core) Settle() {
 	c.updateWarmup()
 	for {
 		c.endGroup()
-		if !c.segmentQueue.runNext(c.reconcileSegment) && !c.storeQueue.runNext(c.sendStoreCommands) &&
-			!c.vmQueue.runNext(c.reconcileVM) && !c.hostQueue.runNext(c.reconcileHost) &&
-			!c.waveQueue.runNext(c.reconcileWave) {
+		if !c.reconcileNextStorageObject() && !c.vmQueue.runNext(c.reconcileVM) &&
+			!c.hostQueue.runNext(c.reconcileHost) && !c.waveQueue.runNext(c.reconcileWave) {
 			return
 		}
 	}
@@ -266,7 +251,7 @@ func (c *Core) finishWarmup() {
 func (c *Core) enableScheduling() {
 	if !c.isSchedulingEnabled {
 		c.isSchedulingEnabled = true
-		c.noteCapacityGain()
+		c.requeueUnplacedVMs()
 	}
 }
 

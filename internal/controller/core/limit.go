@@ -49,7 +49,7 @@ func (c *Core) leaveGroup(v *vm) {
 		delete(c.groups, v.Spec.Group)
 	}
 	// Its host may now take a peer.
-	c.noteCapacityGain()
+	c.requeueUnplacedVMs()
 }
 
 // listPeerHosts returns the hosts that have, or are receiving, another VM of its group.
@@ -135,7 +135,7 @@ func (c *Core) addOccupiedSlots(a *attempt, delta int) {
 		return
 	}
 	c.queueLimitedVMs(&a.source.limitedVMs)
-	c.noteCapacityGain()
+	c.requeueUnplacedVMs()
 	// The first wave takes the slot and then waits last, so the waves take turns.
 	for _, w := range c.fleetLimitedWaves {
 		c.waveQueue.push(w)

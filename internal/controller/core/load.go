@@ -27,19 +27,17 @@ var ErrInconsistent = errors.New("the records in etcd contradict each other")
 func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 	vmRecords, diskRecords := selectRecords[*record.Vm](records), selectRecords[*record.Disk](records)
 	c := &Core{
-		config:     config,
-		now:        now,
-		hosts:      map[string]*host{},
-		vms:        make(map[uint64]*vm, len(vmRecords)),
-		disks:      make(map[uint64]*disk, len(diskRecords)),
-		unknownVMs: map[uint64]*vm{},
-		attempts:   map[uint64]*attempt{},
-		groups:     map[string]*group{},
-		requests:   newBoundedSet(selectRecords[*record.Request](records), maxRequestCount),
-		tombstones: newBoundedSet(selectRecords[*record.Tombstone](records), maxTombstoneCount),
-		placement:  hostPlacement{order: newOrderedSet(isHostPreferred), unplaceableBytes: map[string]uint64{}},
-		storeOrder: newOrderedSet(isStorePreferred),
-		timers:     newOrderedSet(isTimerEarlier),
+		config:         config,
+		now:            now,
+		storageState:   newStorageState(len(diskRecords)),
+		schedulerState: newSchedulerState(),
+		hosts:          map[string]*host{},
+		vms:            make(map[uint64]*vm, len(vmRecords)),
+		unknownVMs:     map[uint64]*vm{},
+		attempts:       map[uint64]*attempt{},
+		requests:       newBoundedSet(selectRecords[*record.Request](records), maxRequestCount),
+		tombstones:     newBoundedSet(selectRecords[*record.Tombstone](records), maxTombstoneCount),
+		timers:         newOrderedSet(isTimerEarlier),
 		// A reply to a command of an earlier term must match no call of this one.
 		lastCommandID: config.Random.Uint64() >> 1,
 	}
@@ -52,17 +50,10 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 	for _, value := range selectRecords[*record.Host](records) {
 		c.addHost(value)
 	}
-	for _, value := range selectRecords[*record.WaveHost](records) {
-		w := c.getWave(value.WaveId)
-		if w == nil || w.patch == nil {
-			return nil, fmt.Errorf("%w: host %q is in wave %016x, which has no record", ErrInconsistent, value.Host.Name, value.WaveId)
-		}
-		c.addWaveHost(w, value)
+	if err := c.loadWaveHosts(records); err != nil {
+		return nil, err
 	}
-	c.updateRollout()
-	for _, value := range selectRecords[*record.Store](records) {
-		c.addStore(value)
-	}
+	c.loadStores(records)
 	if err := c.loadDisksAndVMs(diskRecords, vmRecords); err != nil {
 		return nil, err
 	}

@@ -140,8 +140,8 @@ func (c *Core) failWaveHost(member *waveHost, reason string) {
 	}
 }
 
-// chargeLongPause counts an open attempt against its wave's pause budget, once. The caller saves the attempt.
-func (c *Core) chargeLongPause(a *attempt) {
+// countLongPause counts an open attempt against its wave's pause budget, once. The caller saves the attempt.
+func (c *Core) countLongPause(a *attempt) {
 	w := a.wave
 	if w == nil || w.patch == nil || a.stored.IsLongPause {
 		return

@@ -91,7 +91,7 @@ func (c *Core) updatePlacement(h *host) {
 		score += patchedScore
 	}
 	if isPlaceable && (!load.isPlaceable || freeBytes > load.freeBytes) {
-		c.noteCapacityGain()
+		c.requeueUnplacedVMs()
 	}
 	if isPlaceable != load.isPlaceable || score != load.score {
 		if load.isPlaceable {
@@ -248,7 +248,7 @@ func (c *Core) parkUnplacedVM(v *vm, reason string) {
 	}
 }
 
-func (c *Core) noteCapacityGain() {
+func (c *Core) requeueUnplacedVMs() {
 	placement := &c.placement
 	clear(placement.unplaceableBytes)
 	if len(placement.unplacedVMs) == 0 || placement.isRetryScheduled {

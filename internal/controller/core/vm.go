@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// strayCopyDelay is how long the hosts get to remove a leftover copy themselves.
-	strayCopyDelay = 3 * time.Second
+	// orphanCleanupDelay is how long the hosts get to remove a leftover copy themselves.
+	orphanCleanupDelay = 3 * time.Second
 	// maxReportedGrantNumber keeps a corrupt report from exhausting a disk's grant numbers.
 	maxReportedGrantNumber = math.MaxInt32
 )
@@ -275,10 +275,10 @@ func (c *Core) reconcileCopies(v *vm) {
 			}
 		case report.GetState() == copyReleased:
 			if isSuperseded(v, h, report) {
-				c.requireRevocation(v, h, report.GrantNumber+1, true, strayCopyDelay)
+				c.requireRevocation(v, h, report.GrantNumber+1, true, orphanCleanupDelay)
 			}
 		case v.IsActive || report.AttemptId != v.Start.GetTarget().GetAttemptId():
-			c.requireRevocation(v, h, report.GrantNumber+1, false, strayCopyDelay)
+			c.requireRevocation(v, h, report.GrantNumber+1, false, orphanCleanupDelay)
 		}
 	}
 }

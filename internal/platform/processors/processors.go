@@ -72,14 +72,14 @@ func (p *policy) recordSample(usedCPUs float64, runnableCount int) {
 // governor is global because GOMAXPROCS is.
 var governor struct {
 	mutex sync.Mutex
-	// policy is nil unless Govern is running.
+	// policy is nil unless AdjustMaxProcs is running.
 	policy           *policy
 	reservationCount int
 }
 
-// Govern adjusts GOMAXPROCS, up to its value at the call, until ctx ends. A
+// AdjustMaxProcs adjusts GOMAXPROCS, up to its value at the call, until ctx ends. A
 // process calls it at most once at a time.
-func Govern(ctx context.Context) {
+func AdjustMaxProcs(ctx context.Context) {
 	maxCount := runtime.GOMAXPROCS(0)
 	setPolicy(&policy{count: 1, maxCount: maxCount})
 	defer runtime.GOMAXPROCS(maxCount)

@@ -64,7 +64,7 @@ func TestReservationKeepsAllProcessors(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(maxCount))
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
-	running.Go(func() { Govern(ctx) })
+	running.Go(func() { AdjustMaxProcs(ctx) })
 	waitForOneProcessor := func() {
 		require.Eventually(t, func() bool { return runtime.GOMAXPROCS(0) == 1 }, time.Minute, 10*time.Millisecond)
 	}

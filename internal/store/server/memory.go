@@ -20,8 +20,8 @@ func computeGCPercent(indexBytes uint64) int {
 	return int(max(minGCPercent, defaultGCPercent*maxIndexGarbageBytes/max(indexBytes, maxIndexGarbageBytes)))
 }
 
-// limitGarbage leaves GOGC alone until the index exceeds maxIndexGarbageBytes.
-func (d *daemon) limitGarbage(ctx context.Context) {
+// adjustGCPercent leaves GOGC alone until the index exceeds maxIndexGarbageBytes.
+func (d *daemon) adjustGCPercent(ctx context.Context) {
 	ticker := time.NewTicker(10 * time.Second)
 	defer ticker.Stop()
 	for currentPercent := defaultGCPercent; ; {

@@ -122,7 +122,7 @@ func (d *daemon) serve(ctx context.Context) error {
 	group.Go(func() error { return d.runCommits(ctx) })
 	group.Go(func() error { d.runMaintenance(ctx); return nil })
 	group.Go(func() error { d.runTicks(ctx); return nil })
-	group.Go(func() error { d.limitGarbage(ctx); return nil })
+	group.Go(func() error { d.adjustGCPercent(ctx); return nil })
 	group.Go(func() error { d.acceptConnections(ctx, listener); return nil })
 	group.Go(func() error {
 		linkConfig := nodelink.Config{Transport: d.config.Transport, Addresses: d.config.ControllerAddresses, Logger: d.logger, Telemetry: d.config.Telemetry}

@@ -174,7 +174,7 @@ func (run *coordinator) addVerdict(report *Report, attempts []attempt, log injec
 	if verdict.OverlappingBootCount > 0 {
 		report.addViolations(check.DualRun, verdict.OverlappingBootCount, "a VM was cold-started while its previous boot still ran")
 	}
-	report.judgeLosses(verdict.LostGuests, run.getColdStarts(), attempts, log)
+	report.classifyLostGuests(verdict.LostGuests, run.getColdStarts(), attempts, log)
 }
 
 func (report *Report) addViolations(kind check.Kind, count uint64, example string) {
@@ -184,8 +184,8 @@ func (report *Report) addViolations(kind check.Kind, count uint64, example strin
 	report.Violations[kind] += count
 }
 
-// judgeLosses counts each boot that did not finish as lost to a power_off, or as a violation.
-func (report *Report) judgeLosses(losses []check.LostGuest, coldStarts []coldStart, attempts []attempt, log inject.Log) {
+// classifyLostGuests counts each boot that did not finish as lost to a power_off, or as a violation.
+func (report *Report) classifyLostGuests(losses []check.LostGuest, coldStarts []coldStart, attempts []attempt, log inject.Log) {
 	var unfinishedNames []string
 	for _, lost := range losses {
 		start := coldStart{orderTime: time.Now()}
@@ -196,7 +196,7 @@ func (report *Report) judgeLosses(losses []check.LostGuest, coldStarts []coldSta
 		switch {
 		case index < 0 && !lost.WasRestarted:
 			unfinishedNames = append(unfinishedNames, lost.VMName)
-		case !report.AreExemptionsKnown || isLossExcused(lost, start.orderTime, attempts, log):
+		case !report.AreExemptionsKnown || isLossExpected(lost, start.orderTime, attempts, log):
 			report.LostGuestCount++
 			report.LostRequestCount += lost.PendingCount
 		default:
@@ -209,9 +209,9 @@ func (report *Report) judgeLosses(losses []check.LostGuest, coldStarts []coldSta
 	}
 }
 
-// isLossExcused reports whether a power_off, between the guest's last record and
+// isLossExpected reports whether a power_off, between the guest's last record and
 // noticeTime, killed the guest or the destination that it was being handed to.
-func isLossExcused(lost check.LostGuest, noticeTime time.Time, attempts []attempt, log inject.Log) bool {
+func isLossExpected(lost check.LostGuest, noticeTime time.Time, attempts []attempt, log inject.Log) bool {
 	if log.HasPowerOff(lost.Host, lost.Time, noticeTime) {
 		return true
 	}

@@ -113,7 +113,7 @@ func TestOnlyAPowerOffExcusesALostGuest(t *testing.T) {
 	} {
 		report := &Report{Violations: check.Violations{}, AreExemptionsKnown: !test.areExemptionsUnstated}
 		lost := check.LostGuest{VMID: 1, VMName: "vm-0", Host: "host-0", GrantNumber: 1, Time: getTime(100), WasPaused: test.wasPaused, PendingCount: 7}
-		report.judgeLosses([]check.LostGuest{lost}, []coldStart{{vmName: "vm-0", orderTime: getTime(300)}},
+		report.classifyLostGuests([]check.LostGuest{lost}, []coldStart{{vmName: "vm-0", orderTime: getTime(300)}},
 			[]attempt{{Migration: newMigration(test.state, 60, 300)}}, inject.Log{test.entry})
 		if test.isExcused {
 			require.Equal(t, []uint64{1, 7, 0}, []uint64{uint64(report.LostGuestCount), report.LostRequestCount, report.Violations.GetTotal()}, name)

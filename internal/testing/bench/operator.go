@@ -32,7 +32,7 @@ func (run *coordinator) getColdStarts() []coldStart {
 }
 
 // runOperator cold-starts every VM that is lost or in doubt for good, until ctx
-// ends. judgeLosses later decides whether each loss was a violation.
+// ends. classifyLostGuests later decides whether each loss was a violation.
 func (run *coordinator) runOperator(ctx context.Context) {
 	var startingVMs sync.Map
 	var starts sync.WaitGroup

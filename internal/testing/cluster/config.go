@@ -123,15 +123,15 @@ func (n *Node) buildArguments(faults fault.Settings) []string {
 	return append(arguments, config.Flags[n.Role]...)
 }
 
-// crowdedNodeCount is the number of nodes of one role from which they compete for
+// oversubscriptionThreshold is the number of nodes of one role from which they compete for
 // one machine's CPUs so much that a second Go processor only adds wake-ups.
-const crowdedNodeCount = 128
+const oversubscriptionThreshold = 128
 
 // raiseServiceWeight gives a node the share of a crowded machine that a machine of
 // its own would give it. Linux otherwise divides the CPUs equally among sessions,
 // and each guest is one. See journal/pause-priority.md for the values.
 func (n *Node) raiseServiceWeight() {
-	if len(n.cluster.GetNodes(pki.RoleHost)) < crowdedNodeCount {
+	if len(n.cluster.GetNodes(pki.RoleHost)) < oversubscriptionThreshold {
 		return
 	}
 	niceValue := "-20"
@@ -148,7 +148,7 @@ func (n *Node) raiseServiceWeight() {
 func (c *Cluster) buildEnvironment(role pki.Role) []string {
 	cpuCount := min(c.getCPUSet(role).Count(), runtime.GOMAXPROCS(0))
 	processorCount := max(2, min(cpuCount, 2*cpuCount/len(c.GetNodes(role))))
-	if len(c.GetNodes(role)) >= crowdedNodeCount {
+	if len(c.GetNodes(role)) >= oversubscriptionThreshold {
 		processorCount = 1
 	}
 	// The settings of a daemon that is installed on this machine do not apply here.
