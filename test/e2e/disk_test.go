@@ -94,11 +94,6 @@ func (c *testCluster) liftStorageLatency() {
 }
 
 func TestFailedSyncEndsTheNodeAndLosesNothing(t *testing.T) {
-	var status unix.Statfs_t
-	require.NoError(t, unix.Statfs(t.TempDir(), &status))
-	if status.Type == unix.TMPFS_MAGIC {
-		t.Skip("TMPDIR is on tmpfs, where the engine does not call fdatasync")
-	}
 	c, liftFault := startWithDiskFault(t, unix.SYS_FDATASYNC, unix.EIO)
 	liftFault()
 	c.liftStorageLatency()

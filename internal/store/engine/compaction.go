@@ -115,21 +115,18 @@ func (e *Engine) selectVictim() *logFile {
 
 // stepLimits are the page counts that bound one step of compaction.
 type stepLimits struct {
-	// maxReadCount bounds all reads, maxSpanCount one read, and maxGapCount a run of
-	// dead pages inside a read.
-	maxReadCount, maxSpanCount, maxGapCount int
+	// maxReadCount bounds all reads, and maxSpanCount one read.
+	maxReadCount, maxSpanCount int
 }
 
 func (e *Engine) getStepLimits() stepLimits {
 	switch {
-	case e.files.system.IsMemory():
-		return stepLimits{stepPageCount, stepPageCount, 0}
 	case e.meanCommitBytes >= largeCommitBytes:
-		return stepLimits{largeStepPageCount, largeStepPageCount, maxGapPageCount}
+		return stepLimits{largeStepPageCount, largeStepPageCount}
 	case e.getSlack() > 0:
-		return stepLimits{stepPageCount, pacedSpanPageCount, maxGapPageCount}
+		return stepLimits{stepPageCount, pacedSpanPageCount}
 	}
-	return stepLimits{stepPageCount, stepPageCount, maxGapPageCount}
+	return stepLimits{stepPageCount, stepPageCount}
 }
 
 // movePages copies the next live pages of the victim to the destination, syncs
@@ -231,7 +228,7 @@ func (p *compactionProgress) selectPages(maxCount int, limits stepLimits) []uint
 			continue
 		}
 		if readCount++; len(p.pages) > 0 {
-			if gapCount := int(page - p.pages[len(p.pages)-1] - 1); gapCount <= limits.maxGapCount {
+			if gapCount := int(page - p.pages[len(p.pages)-1] - 1); gapCount <= maxGapPageCount {
 				readCount += gapCount
 			}
 		}
@@ -247,7 +244,7 @@ func (p *compactionProgress) selectPages(maxCount int, limits stepLimits) []uint
 func gatherPages(file *logFile, pages []uint32, limits stepLimits) (*buffer.Buffer, error) {
 	data := buffer.Get(limits.maxReadCount * pageBytes)
 	for start, end := 0, 1; start < len(pages); start, end = end, end+1 {
-		for end < len(pages) && int(pages[end]-pages[end-1]-1) <= limits.maxGapCount && int(pages[end]-pages[start]) < limits.maxSpanCount {
+		for end < len(pages) && int(pages[end]-pages[end-1]-1) <= maxGapPageCount && int(pages[end]-pages[start]) < limits.maxSpanCount {
 			end++
 		}
 		span := data.Bytes[start*pageBytes:][:int(pages[end-1]-pages[start]+1)*pageBytes]

@@ -25,11 +25,9 @@ var (
 	transferBuffers = sync.Pool{New: func() any { return (*[transferBytes]byte)(allocateAligned(transferBytes)) }}
 )
 
-// Directory is the FileSystem of a real directory. It uses O_DIRECT, except on
-// tmpfs, where the page cache is the storage.
+// Directory is the FileSystem of a real directory. It uses O_DIRECT.
 type Directory struct {
 	path        string
-	isMemory    bool
 	descriptors *descriptorCache
 }
 
@@ -42,20 +40,13 @@ func OpenDirectory(path string) (*Directory, error) {
 	if err := atomicfile.SyncPath(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
-	status, err := statFileSystem(path)
-	if err != nil {
-		return nil, err
-	}
 	var limit unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
 		return nil, os.NewSyscallError("getrlimit", err)
 	}
 	descriptors := descriptorCache{maxCount: int(min(limit.Cur/2, maxDescriptorCount))}
-	return &Directory{path: path, isMemory: status.Type == unix.TMPFS_MAGIC, descriptors: &descriptors}, nil
+	return &Directory{path: path, descriptors: &descriptors}, nil
 }
-
-// IsMemory implements FileSystem. It is true on tmpfs.
-func (d *Directory) IsMemory() bool { return d.isMemory }
 
 // GetAvailableBytes returns the free space of the file system.
 func (d *Directory) GetAvailableBytes() (uint64, error) {
@@ -85,7 +76,7 @@ func (d *Directory) Open(name string) (File, int64, error) {
 	if err != nil {
 		return nil, 0, errors.Join(err, file.Close())
 	}
-	return d.wrapFile(file, info.Size(), info.Size()), info.Size(), nil
+	return file, info.Size(), nil
 }
 
 // Create implements FileSystem.
@@ -95,7 +86,7 @@ func (d *Directory) Create(name string, sizeBytes int64, isZeroFilled bool) (Fil
 	if err == nil {
 		defer file.releaseHandle()
 		if err = d.allocateFile(handle, sizeBytes, isZeroFilled); err == nil {
-			return d.wrapFile(file, sizeBytes, 0), nil
+			return file, nil
 		}
 		err = errors.Join(err, file.Close(), d.Remove(name))
 	}
@@ -109,10 +100,7 @@ func (d *Directory) Create(name string, sizeBytes int64, isZeroFilled bool) (Fil
 func (d *Directory) Remove(name string) error { return os.Remove(filepath.Join(d.path, name)) }
 
 func (d *Directory) newFile(name string) *directoryFile {
-	flags := os.O_RDWR | unix.O_NOATIME
-	if !d.isMemory {
-		flags |= unix.O_DIRECT
-	}
+	const flags = os.O_RDWR | unix.O_NOATIME | unix.O_DIRECT
 	return &directoryFile{cachedFile{cache: d.descriptors, path: filepath.Join(d.path, name), flags: flags}}
 }
 
@@ -121,7 +109,7 @@ func (d *Directory) allocateFile(handle *os.File, sizeBytes int64, isZeroFilled 
 	if err != nil {
 		return &os.PathError{Op: "fallocate", Path: handle.Name(), Err: err}
 	}
-	for offset := int64(0); isZeroFilled && !d.isMemory && offset < sizeBytes; offset += transferBytes {
+	for offset := int64(0); isZeroFilled && offset < sizeBytes; offset += transferBytes {
 		if _, err := handle.WriteAt(getZeroBytes()[:min(transferBytes, sizeBytes-offset)], offset); err != nil {
 			return err
 		}
@@ -134,17 +122,13 @@ func (d *Directory) allocateFile(handle *os.File, sizeBytes int64, isZeroFilled 
 
 type directoryFile struct{ cachedFile }
 
-func (f *directoryFile) canTransfer(data []byte) bool {
-	return f.flags&unix.O_DIRECT == 0 || isAligned(data)
-}
-
 func (f *directoryFile) ReadAt(data []byte, offset int64) (int, error) {
 	handle, err := f.acquireHandle(0)
 	if err != nil {
 		return 0, err
 	}
 	defer f.releaseHandle()
-	if f.canTransfer(data) {
+	if isAligned(data) {
 		return handle.ReadAt(data, offset)
 	}
 	return transferUnaligned(data, func(piece, aligned []byte, start int64) error {
@@ -161,7 +145,7 @@ func (f *directoryFile) WriteAt(data []byte, offset int64) (int, error) {
 	}
 	defer f.releaseHandle()
 	defer f.isDirty.Store(true)
-	if f.canTransfer(data) {
+	if isAligned(data) {
 		return handle.WriteAt(data, offset)
 	}
 	return transferUnaligned(data, func(piece, aligned []byte, start int64) error {

@@ -19,8 +19,6 @@ type FileSystem interface {
 	Create(name string, sizeBytes int64, isZeroFilled bool) (File, error)
 	// Remove deletes a file. The removal need not survive a crash.
 	Remove(name string) error
-	// IsMemory reports whether a read costs its bytes, with no device to wait for.
-	IsMemory() bool
 }
 
 // File is an open file. Its methods may be called concurrently.

@@ -150,7 +150,7 @@ func (e *Engine) adjustFreeFiles() (bool, error) {
 	isLoadLight := e.meanCommitBytes < zeroFillCommitBytes
 	// Spare files that were created under a heavy load would slow the next
 	// thousands of small commits.
-	needsWrittenFile := isLoadLight && freeCount == target && !e.files.free[freeCount-1].isWritten && !e.files.system.IsMemory()
+	needsWrittenFile := isLoadLight && freeCount == target && !e.files.free[freeCount-1].isWritten
 	switch {
 	case freeCount > target+1+e.getLiveFileCount(10):
 		e.files.isFull = false

@@ -177,9 +177,6 @@ func (m *MemoryFileSystem) countOperation() error {
 	return nil
 }
 
-// IsMemory implements FileSystem.
-func (m *MemoryFileSystem) IsMemory() bool { return true }
-
 // List implements FileSystem.
 func (m *MemoryFileSystem) List() ([]string, error) {
 	m.mutex.Lock()

@@ -12,7 +12,7 @@ import (
 const confirmInterval = time.Second
 
 const (
-	// maxDelayRatio is the delay after a step of maintenance on a disk, as a multiple
+	// maxDelayRatio is the delay after a step of maintenance, as a multiple
 	// of the step's duration, while the engine has its full slack.
 	maxDelayRatio = 3
 	// A step under minPacedStep did not wait for the disk.
@@ -78,7 +78,7 @@ func (d *daemon) runMaintenance(ctx context.Context) {
 // slower and so delays longer, until the engine's slack is used up. See
 // journal/disk-path.md.
 func (d *daemon) paceMaintenance(stepDuration time.Duration) {
-	if stepDuration >= minPacedStep && !d.directory.IsMemory() {
+	if stepDuration >= minPacedStep {
 		time.Sleep(time.Duration(float64(min(maxDelayRatio*stepDuration, maxStepDelay)) * d.engine.GetSlack()))
 	}
 }

@@ -84,15 +84,13 @@ func Run(ctx context.Context, config Config) (err error) {
 		defer func() { err = errors.Join(err, recorder.Close()) }()
 		replicaConfig.Recorder = recorder
 	}
-	if !d.directory.IsMemory() {
-		defer processors.Reserve()() // A processor is lost to each blocking call for a while.
-		readQueue, err := engine.NewReadQueue()
-		if err != nil {
-			return err
-		}
-		defer readQueue.Close()
-		replicaConfig.RunRead = func(job *replica.ReadJob) { readQueue.Submit(job) }
+	defer processors.Reserve()() // A processor is lost to each blocking call for a while.
+	readQueue, err := engine.NewReadQueue()
+	if err != nil {
+		return err
 	}
+	defer readQueue.Close()
+	replicaConfig.RunRead = func(job *replica.ReadJob) { readQueue.Submit(job) }
 	dialer := link.NewDialer(config.Transport, d.logger)
 	replicaConfig.Dial = dialer.Dial
 	defer dialer.Close()
