@@ -23,6 +23,64 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// GuestState is what a VMM knows about the guest's operating system. A pause for a
+// handoff does not change it.
+type GuestState int32
+
+const (
+	// None of the others.
+	GuestState_GUEST_STATE_UNSPECIFIED GuestState = 0
+	// Suspended to RAM. A migration or a stop wakes it.
+	GuestState_GUEST_STATE_SUSPENDED GuestState = 1
+	// It has reported a panic and has not been reset since, or its vCPUs have failed.
+	GuestState_GUEST_STATE_CRASHED GuestState = 2
+	// It has powered itself off.
+	GuestState_GUEST_STATE_POWERED_OFF GuestState = 3
+)
+
+// Enum value maps for GuestState.
+var (
+	GuestState_name = map[int32]string{
+		0: "GUEST_STATE_UNSPECIFIED",
+		1: "GUEST_STATE_SUSPENDED",
+		2: "GUEST_STATE_CRASHED",
+		3: "GUEST_STATE_POWERED_OFF",
+	}
+	GuestState_value = map[string]int32{
+		"GUEST_STATE_UNSPECIFIED": 0,
+		"GUEST_STATE_SUSPENDED":   1,
+		"GUEST_STATE_CRASHED":     2,
+		"GUEST_STATE_POWERED_OFF": 3,
+	}
+)
+
+func (x GuestState) Enum() *GuestState {
+	p := new(GuestState)
+	*p = x
+	return p
+}
+
+func (x GuestState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (GuestState) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_v1_types_proto_enumTypes[0].Descriptor()
+}
+
+func (GuestState) Type() protoreflect.EnumType {
+	return &file_api_v1_types_proto_enumTypes[0]
+}
+
+func (x GuestState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use GuestState.Descriptor instead.
+func (GuestState) EnumDescriptor() ([]byte, []int) {
+	return file_api_v1_types_proto_rawDescGZIP(), []int{0}
+}
+
 type Accelerator int32
 
 const (
@@ -57,11 +115,11 @@ func (x Accelerator) String() string {
 }
 
 func (Accelerator) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_types_proto_enumTypes[0].Descriptor()
+	return file_api_v1_types_proto_enumTypes[1].Descriptor()
 }
 
 func (Accelerator) Type() protoreflect.EnumType {
-	return &file_api_v1_types_proto_enumTypes[0]
+	return &file_api_v1_types_proto_enumTypes[1]
 }
 
 func (x Accelerator) Number() protoreflect.EnumNumber {
@@ -70,7 +128,7 @@ func (x Accelerator) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Accelerator.Descriptor instead.
 func (Accelerator) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{0}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{1}
 }
 
 type AccessPattern int32
@@ -109,11 +167,11 @@ func (x AccessPattern) String() string {
 }
 
 func (AccessPattern) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_types_proto_enumTypes[1].Descriptor()
+	return file_api_v1_types_proto_enumTypes[2].Descriptor()
 }
 
 func (AccessPattern) Type() protoreflect.EnumType {
-	return &file_api_v1_types_proto_enumTypes[1]
+	return &file_api_v1_types_proto_enumTypes[2]
 }
 
 func (x AccessPattern) Number() protoreflect.EnumNumber {
@@ -122,7 +180,7 @@ func (x AccessPattern) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AccessPattern.Descriptor instead.
 func (AccessPattern) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{1}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{2}
 }
 
 // GuestAction is an idempotent command for the workload of a stand-in guest.
@@ -166,11 +224,11 @@ func (x GuestAction) String() string {
 }
 
 func (GuestAction) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_types_proto_enumTypes[2].Descriptor()
+	return file_api_v1_types_proto_enumTypes[3].Descriptor()
 }
 
 func (GuestAction) Type() protoreflect.EnumType {
-	return &file_api_v1_types_proto_enumTypes[2]
+	return &file_api_v1_types_proto_enumTypes[3]
 }
 
 func (x GuestAction) Number() protoreflect.EnumNumber {
@@ -179,7 +237,7 @@ func (x GuestAction) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GuestAction.Descriptor instead.
 func (GuestAction) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{2}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{3}
 }
 
 type GuestPhase int32
@@ -224,11 +282,11 @@ func (x GuestPhase) String() string {
 }
 
 func (GuestPhase) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_types_proto_enumTypes[3].Descriptor()
+	return file_api_v1_types_proto_enumTypes[4].Descriptor()
 }
 
 func (GuestPhase) Type() protoreflect.EnumType {
-	return &file_api_v1_types_proto_enumTypes[3]
+	return &file_api_v1_types_proto_enumTypes[4]
 }
 
 func (x GuestPhase) Number() protoreflect.EnumNumber {
@@ -237,7 +295,7 @@ func (x GuestPhase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GuestPhase.Descriptor instead.
 func (GuestPhase) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{4}
 }
 
 // VmSpec is the immutable definition of a VM.
@@ -672,6 +730,114 @@ func (x *QemuSpec) GetCpuModel() string {
 	return ""
 }
 
+// QemuMachine is the virtual hardware that a guest has seen since its cold start.
+// Every destination of a migration must provide the same.
+type QemuMachine struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Such as "pc-q35-7.2".
+	MachineType string `protobuf:"bytes,1,opt,name=machine_type,json=machineType,proto3" json:"machine_type,omitempty"`
+	CpuModel    string `protobuf:"bytes,2,opt,name=cpu_model,json=cpuModel,proto3" json:"cpu_model,omitempty"`
+	CpuVendor   string `protobuf:"bytes,3,opt,name=cpu_vendor,json=cpuVendor,proto3" json:"cpu_vendor,omitempty"`
+	// QEMU's names, sorted.
+	CpuFeatures []string `protobuf:"bytes,4,rep,name=cpu_features,json=cpuFeatures,proto3" json:"cpu_features,omitempty"`
+	// The firmware itself moves with the guest's memory.
+	FirmwareBytes uint64 `protobuf:"varint,5,opt,name=firmware_bytes,json=firmwareBytes,proto3" json:"firmware_bytes,omitempty"`
+	// Memory beyond VmSpec.memory_bytes, which TCG needs before QEMU 9.0.
+	MemoryPaddingBytes uint64 `protobuf:"varint,6,opt,name=memory_padding_bytes,json=memoryPaddingBytes,proto3" json:"memory_padding_bytes,omitempty"`
+	// The virtio features that the disks offer, such as "VIRTIO_BLK_F_DISCARD", sorted.
+	DiskFeatures []string `protobuf:"bytes,7,rep,name=disk_features,json=diskFeatures,proto3" json:"disk_features,omitempty"`
+	// The guest has a pvpanic device, through which it reports a kernel panic.
+	HasPanicDevice bool `protobuf:"varint,8,opt,name=has_panic_device,json=hasPanicDevice,proto3" json:"has_panic_device,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *QemuMachine) Reset() {
+	*x = QemuMachine{}
+	mi := &file_api_v1_types_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QemuMachine) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QemuMachine) ProtoMessage() {}
+
+func (x *QemuMachine) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_types_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QemuMachine.ProtoReflect.Descriptor instead.
+func (*QemuMachine) Descriptor() ([]byte, []int) {
+	return file_api_v1_types_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *QemuMachine) GetMachineType() string {
+	if x != nil {
+		return x.MachineType
+	}
+	return ""
+}
+
+func (x *QemuMachine) GetCpuModel() string {
+	if x != nil {
+		return x.CpuModel
+	}
+	return ""
+}
+
+func (x *QemuMachine) GetCpuVendor() string {
+	if x != nil {
+		return x.CpuVendor
+	}
+	return ""
+}
+
+func (x *QemuMachine) GetCpuFeatures() []string {
+	if x != nil {
+		return x.CpuFeatures
+	}
+	return nil
+}
+
+func (x *QemuMachine) GetFirmwareBytes() uint64 {
+	if x != nil {
+		return x.FirmwareBytes
+	}
+	return 0
+}
+
+func (x *QemuMachine) GetMemoryPaddingBytes() uint64 {
+	if x != nil {
+		return x.MemoryPaddingBytes
+	}
+	return 0
+}
+
+func (x *QemuMachine) GetDiskFeatures() []string {
+	if x != nil {
+		return x.DiskFeatures
+	}
+	return nil
+}
+
+func (x *QemuMachine) GetHasPanicDevice() bool {
+	if x != nil {
+		return x.HasPanicDevice
+	}
+	return false
+}
+
 type Burst struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	EveryNs       int64                  `protobuf:"varint,1,opt,name=every_ns,json=everyNs,proto3" json:"every_ns,omitempty"`
@@ -683,7 +849,7 @@ type Burst struct {
 
 func (x *Burst) Reset() {
 	*x = Burst{}
-	mi := &file_api_v1_types_proto_msgTypes[4]
+	mi := &file_api_v1_types_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +861,7 @@ func (x *Burst) String() string {
 func (*Burst) ProtoMessage() {}
 
 func (x *Burst) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_types_proto_msgTypes[4]
+	mi := &file_api_v1_types_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +874,7 @@ func (x *Burst) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Burst.ProtoReflect.Descriptor instead.
 func (*Burst) Descriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Burst) GetEveryNs() int64 {
@@ -742,7 +908,7 @@ type BlockSizeWeight struct {
 
 func (x *BlockSizeWeight) Reset() {
 	*x = BlockSizeWeight{}
-	mi := &file_api_v1_types_proto_msgTypes[5]
+	mi := &file_api_v1_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +920,7 @@ func (x *BlockSizeWeight) String() string {
 func (*BlockSizeWeight) ProtoMessage() {}
 
 func (x *BlockSizeWeight) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_types_proto_msgTypes[5]
+	mi := &file_api_v1_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +933,7 @@ func (x *BlockSizeWeight) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockSizeWeight.ProtoReflect.Descriptor instead.
 func (*BlockSizeWeight) Descriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BlockSizeWeight) GetSizeBytes() uint32 {
@@ -794,13 +960,15 @@ type GuestStatus struct {
 	// The end of the console log, and the bytes that it has had since the cold start.
 	Console          []byte `protobuf:"bytes,6,opt,name=console,proto3" json:"console,omitempty"`
 	ConsoleEndOffset uint64 `protobuf:"varint,7,opt,name=console_end_offset,json=consoleEndOffset,proto3" json:"console_end_offset,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Only of a QEMU guest.
+	QemuMachine   *QemuMachine `protobuf:"bytes,8,opt,name=qemu_machine,json=qemuMachine,proto3" json:"qemu_machine,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GuestStatus) Reset() {
 	*x = GuestStatus{}
-	mi := &file_api_v1_types_proto_msgTypes[6]
+	mi := &file_api_v1_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +980,7 @@ func (x *GuestStatus) String() string {
 func (*GuestStatus) ProtoMessage() {}
 
 func (x *GuestStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_types_proto_msgTypes[6]
+	mi := &file_api_v1_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +993,7 @@ func (x *GuestStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestStatus.ProtoReflect.Descriptor instead.
 func (*GuestStatus) Descriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GuestStatus) GetPhase() GuestPhase {
@@ -877,6 +1045,13 @@ func (x *GuestStatus) GetConsoleEndOffset() uint64 {
 	return 0
 }
 
+func (x *GuestStatus) GetQemuMachine() *QemuMachine {
+	if x != nil {
+		return x.QemuMachine
+	}
+	return nil
+}
+
 var File_api_v1_types_proto protoreflect.FileDescriptor
 
 const file_api_v1_types_proto_rawDesc = "" +
@@ -924,7 +1099,17 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\x06kernel\x18\x02 \x01(\tR\x06kernel\x12\x16\n" +
 	"\x06initrd\x18\x03 \x01(\tR\x06initrd\x12.\n" +
 	"\x13kernel_command_line\x18\x04 \x01(\tR\x11kernelCommandLine\x12\x1b\n" +
-	"\tcpu_model\x18\x05 \x01(\tR\bcpuModel\"W\n" +
+	"\tcpu_model\x18\x05 \x01(\tR\bcpuModel\"\xb7\x02\n" +
+	"\vQemuMachine\x12!\n" +
+	"\fmachine_type\x18\x01 \x01(\tR\vmachineType\x12\x1b\n" +
+	"\tcpu_model\x18\x02 \x01(\tR\bcpuModel\x12\x1d\n" +
+	"\n" +
+	"cpu_vendor\x18\x03 \x01(\tR\tcpuVendor\x12!\n" +
+	"\fcpu_features\x18\x04 \x03(\tR\vcpuFeatures\x12%\n" +
+	"\x0efirmware_bytes\x18\x05 \x01(\x04R\rfirmwareBytes\x120\n" +
+	"\x14memory_padding_bytes\x18\x06 \x01(\x04R\x12memoryPaddingBytes\x12#\n" +
+	"\rdisk_features\x18\a \x03(\tR\fdiskFeatures\x12(\n" +
+	"\x10has_panic_device\x18\b \x01(\bR\x0ehasPanicDevice\"W\n" +
 	"\x05Burst\x12\x19\n" +
 	"\bevery_ns\x18\x01 \x01(\x03R\aeveryNs\x12\x1b\n" +
 	"\tlength_ns\x18\x02 \x01(\x03R\blengthNs\x12\x16\n" +
@@ -932,7 +1117,7 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\x0fBlockSizeWeight\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\rR\tsizeBytes\x12\x16\n" +
-	"\x06weight\x18\x02 \x01(\x01R\x06weight\"\x97\x02\n" +
+	"\x06weight\x18\x02 \x01(\x01R\x06weight\"\xd5\x02\n" +
 	"\vGuestStatus\x12.\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x18.drainless.v1.GuestPhaseR\x05phase\x12\x1d\n" +
 	"\n" +
@@ -942,7 +1127,14 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\verror_count\x18\x05 \x01(\x04R\n" +
 	"errorCount\x12\x18\n" +
 	"\aconsole\x18\x06 \x01(\fR\aconsole\x12,\n" +
-	"\x12console_end_offset\x18\a \x01(\x04R\x10consoleEndOffset*T\n" +
+	"\x12console_end_offset\x18\a \x01(\x04R\x10consoleEndOffset\x12<\n" +
+	"\fqemu_machine\x18\b \x01(\v2\x19.drainless.v1.QemuMachineR\vqemuMachine*z\n" +
+	"\n" +
+	"GuestState\x12\x1b\n" +
+	"\x17GUEST_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15GUEST_STATE_SUSPENDED\x10\x01\x12\x17\n" +
+	"\x13GUEST_STATE_CRASHED\x10\x02\x12\x1b\n" +
+	"\x17GUEST_STATE_POWERED_OFF\x10\x03*T\n" +
 	"\vAccelerator\x12\x1b\n" +
 	"\x17ACCELERATOR_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fACCELERATOR_KVM\x10\x01\x12\x13\n" +
@@ -978,35 +1170,38 @@ func file_api_v1_types_proto_rawDescGZIP() []byte {
 	return file_api_v1_types_proto_rawDescData
 }
 
-var file_api_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_api_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_api_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_api_v1_types_proto_goTypes = []any{
-	(Accelerator)(0),        // 0: drainless.v1.Accelerator
-	(AccessPattern)(0),      // 1: drainless.v1.AccessPattern
-	(GuestAction)(0),        // 2: drainless.v1.GuestAction
-	(GuestPhase)(0),         // 3: drainless.v1.GuestPhase
-	(*VmSpec)(nil),          // 4: drainless.v1.VmSpec
-	(*DiskSpec)(nil),        // 5: drainless.v1.DiskSpec
-	(*StandinSpec)(nil),     // 6: drainless.v1.StandinSpec
-	(*QemuSpec)(nil),        // 7: drainless.v1.QemuSpec
-	(*Burst)(nil),           // 8: drainless.v1.Burst
-	(*BlockSizeWeight)(nil), // 9: drainless.v1.BlockSizeWeight
-	(*GuestStatus)(nil),     // 10: drainless.v1.GuestStatus
+	(GuestState)(0),         // 0: drainless.v1.GuestState
+	(Accelerator)(0),        // 1: drainless.v1.Accelerator
+	(AccessPattern)(0),      // 2: drainless.v1.AccessPattern
+	(GuestAction)(0),        // 3: drainless.v1.GuestAction
+	(GuestPhase)(0),         // 4: drainless.v1.GuestPhase
+	(*VmSpec)(nil),          // 5: drainless.v1.VmSpec
+	(*DiskSpec)(nil),        // 6: drainless.v1.DiskSpec
+	(*StandinSpec)(nil),     // 7: drainless.v1.StandinSpec
+	(*QemuSpec)(nil),        // 8: drainless.v1.QemuSpec
+	(*QemuMachine)(nil),     // 9: drainless.v1.QemuMachine
+	(*Burst)(nil),           // 10: drainless.v1.Burst
+	(*BlockSizeWeight)(nil), // 11: drainless.v1.BlockSizeWeight
+	(*GuestStatus)(nil),     // 12: drainless.v1.GuestStatus
 }
 var file_api_v1_types_proto_depIdxs = []int32{
-	5, // 0: drainless.v1.VmSpec.disks:type_name -> drainless.v1.DiskSpec
-	6, // 1: drainless.v1.VmSpec.standin:type_name -> drainless.v1.StandinSpec
-	7, // 2: drainless.v1.VmSpec.qemu:type_name -> drainless.v1.QemuSpec
-	8, // 3: drainless.v1.StandinSpec.burst:type_name -> drainless.v1.Burst
-	9, // 4: drainless.v1.StandinSpec.block_sizes:type_name -> drainless.v1.BlockSizeWeight
-	1, // 5: drainless.v1.StandinSpec.access_pattern:type_name -> drainless.v1.AccessPattern
-	0, // 6: drainless.v1.QemuSpec.accelerator:type_name -> drainless.v1.Accelerator
-	3, // 7: drainless.v1.GuestStatus.phase:type_name -> drainless.v1.GuestPhase
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	6,  // 0: drainless.v1.VmSpec.disks:type_name -> drainless.v1.DiskSpec
+	7,  // 1: drainless.v1.VmSpec.standin:type_name -> drainless.v1.StandinSpec
+	8,  // 2: drainless.v1.VmSpec.qemu:type_name -> drainless.v1.QemuSpec
+	10, // 3: drainless.v1.StandinSpec.burst:type_name -> drainless.v1.Burst
+	11, // 4: drainless.v1.StandinSpec.block_sizes:type_name -> drainless.v1.BlockSizeWeight
+	2,  // 5: drainless.v1.StandinSpec.access_pattern:type_name -> drainless.v1.AccessPattern
+	1,  // 6: drainless.v1.QemuSpec.accelerator:type_name -> drainless.v1.Accelerator
+	4,  // 7: drainless.v1.GuestStatus.phase:type_name -> drainless.v1.GuestPhase
+	9,  // 8: drainless.v1.GuestStatus.qemu_machine:type_name -> drainless.v1.QemuMachine
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_types_proto_init() }
@@ -1023,8 +1218,8 @@ func file_api_v1_types_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_types_proto_rawDesc), len(file_api_v1_types_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   7,
+			NumEnums:      5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
