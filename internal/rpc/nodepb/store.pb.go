@@ -177,7 +177,11 @@ type StoreHello struct {
 	// The position that the node found on its disk when this process started.
 	RecoveredPosition *StorePosition `protobuf:"bytes,4,opt,name=recovered_position,json=recoveredPosition,proto3" json:"recovered_position,omitempty"`
 	// Every segment that the node has.
-	Segments      []*SegmentReport `protobuf:"bytes,5,rep,name=segments,proto3" json:"segments,omitempty"`
+	Segments []*SegmentReport `protobuf:"bytes,5,rep,name=segments,proto3" json:"segments,omitempty"`
+	// The boots of this data directory, oldest first. The last is this process.
+	Boots []*StoreBoot `protobuf:"bytes,10,rep,name=boots,proto3" json:"boots,omitempty"`
+	// The mount point of the file system that has the data directory.
+	MountPoint    string `protobuf:"bytes,11,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,6 +251,74 @@ func (x *StoreHello) GetSegments() []*SegmentReport {
 	return nil
 }
 
+func (x *StoreHello) GetBoots() []*StoreBoot {
+	if x != nil {
+		return x.Boots
+	}
+	return nil
+}
+
+func (x *StoreHello) GetMountPoint() string {
+	if x != nil {
+		return x.MountPoint
+	}
+	return ""
+}
+
+type StoreBoot struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The wire.Position.Boot of a process.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The log position that the next boot recovered. Zero for the running process.
+	EndPosition   uint64 `protobuf:"varint,2,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreBoot) Reset() {
+	*x = StoreBoot{}
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreBoot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreBoot) ProtoMessage() {}
+
+func (x *StoreBoot) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreBoot.ProtoReflect.Descriptor instead.
+func (*StoreBoot) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StoreBoot) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *StoreBoot) GetEndPosition() uint64 {
+	if x != nil {
+		return x.EndPosition
+	}
+	return 0
+}
+
 type StoreHeartbeat struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Position           *StorePosition         `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -255,14 +327,23 @@ type StoreHeartbeat struct {
 	StaleWriteCount    uint64                 `protobuf:"varint,4,opt,name=stale_write_count,json=staleWriteCount,proto3" json:"stale_write_count,omitempty"`
 	RepairedBlockCount uint64                 `protobuf:"varint,5,opt,name=repaired_block_count,json=repairedBlockCount,proto3" json:"repaired_block_count,omitempty"`
 	// The segments whose report changed since the previous message.
-	Segments      []*SegmentReport `protobuf:"bytes,6,rep,name=segments,proto3" json:"segments,omitempty"`
+	Segments []*SegmentReport `protobuf:"bytes,6,rep,name=segments,proto3" json:"segments,omitempty"`
+	// The part of used_bytes that compaction cannot reclaim.
+	LiveBytes *uint64 `protobuf:"varint,7,opt,name=live_bytes,json=liveBytes,proto3,oneof" json:"live_bytes,omitempty"`
+	// The node defers writes for lack of space.
+	IsFull bool `protobuf:"varint,8,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
+	// The total time, since the process started, in which the node could not
+	// answer promptly: a commit or a read was overdue, or the process did not run.
+	StalledNs uint64 `protobuf:"varint,9,opt,name=stalled_ns,json=stalledNs,proto3" json:"stalled_ns,omitempty"`
+	// Why the node's disk cannot serve requests now, or empty.
+	DiskError     string `protobuf:"bytes,10,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreHeartbeat) Reset() {
 	*x = StoreHeartbeat{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[3]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +355,7 @@ func (x *StoreHeartbeat) String() string {
 func (*StoreHeartbeat) ProtoMessage() {}
 
 func (x *StoreHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[3]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +368,7 @@ func (x *StoreHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreHeartbeat.ProtoReflect.Descriptor instead.
 func (*StoreHeartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{3}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StoreHeartbeat) GetPosition() *StorePosition {
@@ -332,23 +413,66 @@ func (x *StoreHeartbeat) GetSegments() []*SegmentReport {
 	return nil
 }
 
+func (x *StoreHeartbeat) GetLiveBytes() uint64 {
+	if x != nil && x.LiveBytes != nil {
+		return *x.LiveBytes
+	}
+	return 0
+}
+
+func (x *StoreHeartbeat) GetIsFull() bool {
+	if x != nil {
+		return x.IsFull
+	}
+	return false
+}
+
+func (x *StoreHeartbeat) GetStalledNs() uint64 {
+	if x != nil {
+		return x.StalledNs
+	}
+	return 0
+}
+
+func (x *StoreHeartbeat) GetDiskError() string {
+	if x != nil {
+		return x.DiskError
+	}
+	return ""
+}
+
 type SegmentReport struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	DiskId               uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	Index                uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	ConfigurationVersion uint32                 `protobuf:"varint,3,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
-	// False while the member rebuilds.
+	// False for a learner, and while a member rebuilds.
 	IsVoting bool `protobuf:"varint,4,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
-	// The signed configuration, only in answer to an InstallSegments with a lower
-	// version, as a controller sends after its state was restored from a backup.
+	// The signed configuration, in answer to DescribeSegments or to a command with a
+	// lower version, as a controller sends after its state was restored from a backup.
 	Configuration []byte `protobuf:"bytes,5,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	// The learner has copied from two voters under configuration_version.
+	IsCopied bool `protobuf:"varint,6,opt,name=is_copied,json=isCopied,proto3" json:"is_copied,omitempty"`
+	// The durable state of the Paxos acceptor for the successor of configuration_version.
+	PromisedBallot    uint64 `protobuf:"varint,7,opt,name=promised_ballot,json=promisedBallot,proto3" json:"promised_ballot,omitempty"`
+	AcceptedBallot    uint64 `protobuf:"varint,8,opt,name=accepted_ballot,json=acceptedBallot,proto3" json:"accepted_ballot,omitempty"`
+	AcceptedSuccessor []byte `protobuf:"bytes,9,opt,name=accepted_successor,json=acceptedSuccessor,proto3" json:"accepted_successor,omitempty"`
+	// The voter lacks writes that its peers have, or has not compared with them since it may have missed some.
+	IsBehind bool `protobuf:"varint,10,opt,name=is_behind,json=isBehind,proto3" json:"is_behind,omitempty"`
+	// The stored data. A change of less than an eighth causes no report.
+	LiveBytes uint64 `protobuf:"varint,11,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
+	// Not zero while the replica serves no copy because the holder of this grant
+	// has not checked this boot for a rollback. See ReleaseOwners.
+	AwaitedGrantNumber uint32 `protobuf:"varint,12,opt,name=awaited_grant_number,json=awaitedGrantNumber,proto3" json:"awaited_grant_number,omitempty"`
+	// Only in answer to DescribeSegments.
+	Description   *SegmentDescription `protobuf:"bytes,13,opt,name=description,proto3" json:"description,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SegmentReport) Reset() {
 	*x = SegmentReport{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[4]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +484,7 @@ func (x *SegmentReport) String() string {
 func (*SegmentReport) ProtoMessage() {}
 
 func (x *SegmentReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[4]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,7 +497,7 @@ func (x *SegmentReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentReport.ProtoReflect.Descriptor instead.
 func (*SegmentReport) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{4}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SegmentReport) GetDiskId() uint64 {
@@ -411,6 +535,149 @@ func (x *SegmentReport) GetConfiguration() []byte {
 	return nil
 }
 
+func (x *SegmentReport) GetIsCopied() bool {
+	if x != nil {
+		return x.IsCopied
+	}
+	return false
+}
+
+func (x *SegmentReport) GetPromisedBallot() uint64 {
+	if x != nil {
+		return x.PromisedBallot
+	}
+	return 0
+}
+
+func (x *SegmentReport) GetAcceptedBallot() uint64 {
+	if x != nil {
+		return x.AcceptedBallot
+	}
+	return 0
+}
+
+func (x *SegmentReport) GetAcceptedSuccessor() []byte {
+	if x != nil {
+		return x.AcceptedSuccessor
+	}
+	return nil
+}
+
+func (x *SegmentReport) GetIsBehind() bool {
+	if x != nil {
+		return x.IsBehind
+	}
+	return false
+}
+
+func (x *SegmentReport) GetLiveBytes() uint64 {
+	if x != nil {
+		return x.LiveBytes
+	}
+	return 0
+}
+
+func (x *SegmentReport) GetAwaitedGrantNumber() uint32 {
+	if x != nil {
+		return x.AwaitedGrantNumber
+	}
+	return 0
+}
+
+func (x *SegmentReport) GetDescription() *SegmentDescription {
+	if x != nil {
+		return x.Description
+	}
+	return nil
+}
+
+type SegmentDescription struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	RequestId          uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	HighestGrantNumber uint32                 `protobuf:"varint,2,opt,name=highest_grant_number,json=highestGrantNumber,proto3" json:"highest_grant_number,omitempty"`
+	// A vdisk.Epoch.
+	Fence uint64 `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	// The vdisk.Version up to which the replica knows that writes are settled.
+	WatermarkEpoch    uint64 `protobuf:"varint,4,opt,name=watermark_epoch,json=watermarkEpoch,proto3" json:"watermark_epoch,omitempty"`
+	WatermarkSequence uint64 `protobuf:"varint,5,opt,name=watermark_sequence,json=watermarkSequence,proto3" json:"watermark_sequence,omitempty"`
+	// The replica has voted or finished a copy since it was last empty.
+	WasComplete   bool `protobuf:"varint,6,opt,name=was_complete,json=wasComplete,proto3" json:"was_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SegmentDescription) Reset() {
+	*x = SegmentDescription{}
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SegmentDescription) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SegmentDescription) ProtoMessage() {}
+
+func (x *SegmentDescription) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SegmentDescription.ProtoReflect.Descriptor instead.
+func (*SegmentDescription) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SegmentDescription) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *SegmentDescription) GetHighestGrantNumber() uint32 {
+	if x != nil {
+		return x.HighestGrantNumber
+	}
+	return 0
+}
+
+func (x *SegmentDescription) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
+func (x *SegmentDescription) GetWatermarkEpoch() uint64 {
+	if x != nil {
+		return x.WatermarkEpoch
+	}
+	return 0
+}
+
+func (x *SegmentDescription) GetWatermarkSequence() uint64 {
+	if x != nil {
+		return x.WatermarkSequence
+	}
+	return 0
+}
+
+func (x *SegmentDescription) GetWasComplete() bool {
+	if x != nil {
+		return x.WasComplete
+	}
+	return false
+}
+
 type StoreCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Body:
@@ -418,6 +685,10 @@ type StoreCommand struct {
 	//	*StoreCommand_Admit
 	//	*StoreCommand_Install
 	//	*StoreCommand_Delete
+	//	*StoreCommand_Refuse
+	//	*StoreCommand_Propose
+	//	*StoreCommand_ReleaseOwners
+	//	*StoreCommand_Describe
 	Body          isStoreCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -425,7 +696,7 @@ type StoreCommand struct {
 
 func (x *StoreCommand) Reset() {
 	*x = StoreCommand{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[5]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +708,7 @@ func (x *StoreCommand) String() string {
 func (*StoreCommand) ProtoMessage() {}
 
 func (x *StoreCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[5]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +721,7 @@ func (x *StoreCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreCommand.ProtoReflect.Descriptor instead.
 func (*StoreCommand) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{5}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoreCommand) GetBody() isStoreCommand_Body {
@@ -487,6 +758,42 @@ func (x *StoreCommand) GetDelete() *DeleteDisks {
 	return nil
 }
 
+func (x *StoreCommand) GetRefuse() *RefuseStore {
+	if x != nil {
+		if x, ok := x.Body.(*StoreCommand_Refuse); ok {
+			return x.Refuse
+		}
+	}
+	return nil
+}
+
+func (x *StoreCommand) GetPropose() *ProposeSuccessors {
+	if x != nil {
+		if x, ok := x.Body.(*StoreCommand_Propose); ok {
+			return x.Propose
+		}
+	}
+	return nil
+}
+
+func (x *StoreCommand) GetReleaseOwners() *ReleaseOwners {
+	if x != nil {
+		if x, ok := x.Body.(*StoreCommand_ReleaseOwners); ok {
+			return x.ReleaseOwners
+		}
+	}
+	return nil
+}
+
+func (x *StoreCommand) GetDescribe() *DescribeSegments {
+	if x != nil {
+		if x, ok := x.Body.(*StoreCommand_Describe); ok {
+			return x.Describe
+		}
+	}
+	return nil
+}
+
 type isStoreCommand_Body interface {
 	isStoreCommand_Body()
 }
@@ -503,11 +810,35 @@ type StoreCommand_Delete struct {
 	Delete *DeleteDisks `protobuf:"bytes,3,opt,name=delete,proto3,oneof"`
 }
 
+type StoreCommand_Refuse struct {
+	Refuse *RefuseStore `protobuf:"bytes,4,opt,name=refuse,proto3,oneof"`
+}
+
+type StoreCommand_Propose struct {
+	Propose *ProposeSuccessors `protobuf:"bytes,5,opt,name=propose,proto3,oneof"`
+}
+
+type StoreCommand_ReleaseOwners struct {
+	ReleaseOwners *ReleaseOwners `protobuf:"bytes,6,opt,name=release_owners,json=releaseOwners,proto3,oneof"`
+}
+
+type StoreCommand_Describe struct {
+	Describe *DescribeSegments `protobuf:"bytes,7,opt,name=describe,proto3,oneof"`
+}
+
 func (*StoreCommand_Admit) isStoreCommand_Body() {}
 
 func (*StoreCommand_Install) isStoreCommand_Body() {}
 
 func (*StoreCommand_Delete) isStoreCommand_Body() {}
+
+func (*StoreCommand_Refuse) isStoreCommand_Body() {}
+
+func (*StoreCommand_Propose) isStoreCommand_Body() {}
+
+func (*StoreCommand_ReleaseOwners) isStoreCommand_Body() {}
+
+func (*StoreCommand_Describe) isStoreCommand_Body() {}
 
 // AdmitStore answers Hello.
 type AdmitStore struct {
@@ -521,7 +852,7 @@ type AdmitStore struct {
 
 func (x *AdmitStore) Reset() {
 	*x = AdmitStore{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[6]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +864,7 @@ func (x *AdmitStore) String() string {
 func (*AdmitStore) ProtoMessage() {}
 
 func (x *AdmitStore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[6]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +877,7 @@ func (x *AdmitStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitStore.ProtoReflect.Descriptor instead.
 func (*AdmitStore) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{6}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AdmitStore) GetIsRolledBack() bool {
@@ -568,7 +899,7 @@ type InstallSegments struct {
 
 func (x *InstallSegments) Reset() {
 	*x = InstallSegments{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[7]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +911,7 @@ func (x *InstallSegments) String() string {
 func (*InstallSegments) ProtoMessage() {}
 
 func (x *InstallSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[7]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +924,7 @@ func (x *InstallSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallSegments.ProtoReflect.Descriptor instead.
 func (*InstallSegments) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{7}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *InstallSegments) GetSegments() [][]byte {
@@ -612,7 +943,7 @@ type DeleteDisks struct {
 
 func (x *DeleteDisks) Reset() {
 	*x = DeleteDisks{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[8]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +955,7 @@ func (x *DeleteDisks) String() string {
 func (*DeleteDisks) ProtoMessage() {}
 
 func (x *DeleteDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[8]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +968,7 @@ func (x *DeleteDisks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDisks.ProtoReflect.Descriptor instead.
 func (*DeleteDisks) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{8}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeleteDisks) GetDiskIds() []uint64 {
@@ -645,6 +976,392 @@ func (x *DeleteDisks) GetDiskIds() []uint64 {
 		return x.DiskIds
 	}
 	return nil
+}
+
+// RefuseStore answers the Hello of a process that may not act under its name.
+// The node changes nothing, logs the reason and connects again later.
+type RefuseStore struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reason        string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefuseStore) Reset() {
+	*x = RefuseStore{}
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefuseStore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefuseStore) ProtoMessage() {}
+
+func (x *RefuseStore) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefuseStore.ProtoReflect.Descriptor instead.
+func (*RefuseStore) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RefuseStore) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+// ProposeSuccessors runs single-decree Paxos among the voters of a configuration.
+// The answer to each proposal, also a rejection, is the segment's next report.
+type ProposeSuccessors struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Proposals     []*SuccessorProposal   `protobuf:"bytes,1,rep,name=proposals,proto3" json:"proposals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProposeSuccessors) Reset() {
+	*x = ProposeSuccessors{}
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProposeSuccessors) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProposeSuccessors) ProtoMessage() {}
+
+func (x *ProposeSuccessors) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProposeSuccessors.ProtoReflect.Descriptor instead.
+func (*ProposeSuccessors) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ProposeSuccessors) GetProposals() []*SuccessorProposal {
+	if x != nil {
+		return x.Proposals
+	}
+	return nil
+}
+
+type SuccessorProposal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The signed configuration whose successor is being chosen.
+	Configuration []byte `protobuf:"bytes,1,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	// No two proposers use the same ballot.
+	Ballot uint64 `protobuf:"varint,2,opt,name=ballot,proto3" json:"ballot,omitempty"`
+	// Empty asks for a promise. Otherwise it is the value to accept, which is opaque to the node.
+	Successor     []byte `protobuf:"bytes,3,opt,name=successor,proto3" json:"successor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuccessorProposal) Reset() {
+	*x = SuccessorProposal{}
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuccessorProposal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuccessorProposal) ProtoMessage() {}
+
+func (x *SuccessorProposal) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuccessorProposal.ProtoReflect.Descriptor instead.
+func (*SuccessorProposal) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SuccessorProposal) GetConfiguration() []byte {
+	if x != nil {
+		return x.Configuration
+	}
+	return nil
+}
+
+func (x *SuccessorProposal) GetBallot() uint64 {
+	if x != nil {
+		return x.Ballot
+	}
+	return 0
+}
+
+func (x *SuccessorProposal) GetSuccessor() []byte {
+	if x != nil {
+		return x.Successor
+	}
+	return nil
+}
+
+// ReleaseOwners answers SegmentReport.awaited_grant_number.
+type ReleaseOwners struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Releases      []*OwnerRelease        `protobuf:"bytes,1,rep,name=releases,proto3" json:"releases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseOwners) Reset() {
+	*x = ReleaseOwners{}
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseOwners) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseOwners) ProtoMessage() {}
+
+func (x *ReleaseOwners) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseOwners.ProtoReflect.Descriptor instead.
+func (*ReleaseOwners) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ReleaseOwners) GetReleases() []*OwnerRelease {
+	if x != nil {
+		return x.Releases
+	}
+	return nil
+}
+
+// OwnerRelease states that every holder of a grant up to grant_number has ended,
+// is superseded or is confirmed down.
+type OwnerRelease struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	DiskId      uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	Index       uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	GrantNumber uint32                 `protobuf:"varint,3,opt,name=grant_number,json=grantNumber,proto3" json:"grant_number,omitempty"`
+	// The positions that those holders left with the controller. The node checks those of its incarnation.
+	Positions     []*WitnessedPosition `protobuf:"bytes,4,rep,name=positions,proto3" json:"positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwnerRelease) Reset() {
+	*x = OwnerRelease{}
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnerRelease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnerRelease) ProtoMessage() {}
+
+func (x *OwnerRelease) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnerRelease.ProtoReflect.Descriptor instead.
+func (*OwnerRelease) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *OwnerRelease) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
+func (x *OwnerRelease) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *OwnerRelease) GetGrantNumber() uint32 {
+	if x != nil {
+		return x.GrantNumber
+	}
+	return 0
+}
+
+func (x *OwnerRelease) GetPositions() []*WitnessedPosition {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+// WitnessedPosition is a wire.Position.
+type WitnessedPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	BootId        uint64                 `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	LogPosition   uint64                 `protobuf:"varint,3,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessedPosition) Reset() {
+	*x = WitnessedPosition{}
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessedPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessedPosition) ProtoMessage() {}
+
+func (x *WitnessedPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessedPosition.ProtoReflect.Descriptor instead.
+func (*WitnessedPosition) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *WitnessedPosition) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *WitnessedPosition) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *WitnessedPosition) GetLogPosition() uint64 {
+	if x != nil {
+		return x.LogPosition
+	}
+	return 0
+}
+
+// DescribeSegments asks for a report, with configuration and description, of
+// every segment of a disk of which the node has data, whether it votes or not.
+type DescribeSegments struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DiskId        uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	RequestId     uint64                 `protobuf:"fixed64,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeSegments) Reset() {
+	*x = DescribeSegments{}
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeSegments) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeSegments) ProtoMessage() {}
+
+func (x *DescribeSegments) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeSegments.ProtoReflect.Descriptor instead.
+func (*DescribeSegments) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *DescribeSegments) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
+func (x *DescribeSegments) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
 }
 
 var File_internal_rpc_nodepb_store_proto protoreflect.FileDescriptor
@@ -660,14 +1377,21 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1d\n" +
 	"\n" +
 	"boot_count\x18\x02 \x01(\x04R\tbootCount\x12!\n" +
-	"\flog_position\x18\x03 \x01(\x04R\vlogPosition\"\x8b\x02\n" +
+	"\flog_position\x18\x03 \x01(\x04R\vlogPosition\"\xdb\x02\n" +
 	"\n" +
 	"StoreHello\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
 	"\x0efailure_domain\x18\x02 \x01(\tR\rfailureDomain\x127\n" +
 	"\bposition\x18\x03 \x01(\v2\x1b.drainless.v1.StorePositionR\bposition\x12J\n" +
 	"\x12recovered_position\x18\x04 \x01(\v2\x1b.drainless.v1.StorePositionR\x11recoveredPosition\x127\n" +
-	"\bsegments\x18\x05 \x03(\v2\x1b.drainless.v1.SegmentReportR\bsegments\"\xa6\x02\n" +
+	"\bsegments\x18\x05 \x03(\v2\x1b.drainless.v1.SegmentReportR\bsegments\x12-\n" +
+	"\x05boots\x18\n" +
+	" \x03(\v2\x17.drainless.v1.StoreBootR\x05boots\x12\x1f\n" +
+	"\vmount_point\x18\v \x01(\tR\n" +
+	"mountPoint\">\n" +
+	"\tStoreBoot\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
+	"\fend_position\x18\x02 \x01(\x04R\vendPosition\"\xb0\x03\n" +
 	"\x0eStoreHeartbeat\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.drainless.v1.StorePositionR\bposition\x12%\n" +
 	"\x0ecapacity_bytes\x18\x02 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
@@ -675,17 +1399,48 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"used_bytes\x18\x03 \x01(\x04R\tusedBytes\x12*\n" +
 	"\x11stale_write_count\x18\x04 \x01(\x04R\x0fstaleWriteCount\x120\n" +
 	"\x14repaired_block_count\x18\x05 \x01(\x04R\x12repairedBlockCount\x127\n" +
-	"\bsegments\x18\x06 \x03(\v2\x1b.drainless.v1.SegmentReportR\bsegments\"\xb6\x01\n" +
+	"\bsegments\x18\x06 \x03(\v2\x1b.drainless.v1.SegmentReportR\bsegments\x12\"\n" +
+	"\n" +
+	"live_bytes\x18\a \x01(\x04H\x00R\tliveBytes\x88\x01\x01\x12\x17\n" +
+	"\ais_full\x18\b \x01(\bR\x06isFull\x12\x1d\n" +
+	"\n" +
+	"stalled_ns\x18\t \x01(\x04R\tstalledNs\x12\x1d\n" +
+	"\n" +
+	"disk_error\x18\n" +
+	" \x01(\tR\tdiskErrorB\r\n" +
+	"\v_live_bytes\"\x86\x04\n" +
 	"\rSegmentReport\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x123\n" +
 	"\x15configuration_version\x18\x03 \x01(\rR\x14configurationVersion\x12\x1b\n" +
 	"\tis_voting\x18\x04 \x01(\bR\bisVoting\x12$\n" +
-	"\rconfiguration\x18\x05 \x01(\fR\rconfiguration\"\xb8\x01\n" +
+	"\rconfiguration\x18\x05 \x01(\fR\rconfiguration\x12\x1b\n" +
+	"\tis_copied\x18\x06 \x01(\bR\bisCopied\x12'\n" +
+	"\x0fpromised_ballot\x18\a \x01(\x04R\x0epromisedBallot\x12'\n" +
+	"\x0faccepted_ballot\x18\b \x01(\x04R\x0eacceptedBallot\x12-\n" +
+	"\x12accepted_successor\x18\t \x01(\fR\x11acceptedSuccessor\x12\x1b\n" +
+	"\tis_behind\x18\n" +
+	" \x01(\bR\bisBehind\x12\x1d\n" +
+	"\n" +
+	"live_bytes\x18\v \x01(\x04R\tliveBytes\x120\n" +
+	"\x14awaited_grant_number\x18\f \x01(\rR\x12awaitedGrantNumber\x12B\n" +
+	"\vdescription\x18\r \x01(\v2 .drainless.v1.SegmentDescriptionR\vdescription\"\xf6\x01\n" +
+	"\x12SegmentDescription\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x120\n" +
+	"\x14highest_grant_number\x18\x02 \x01(\rR\x12highestGrantNumber\x12\x14\n" +
+	"\x05fence\x18\x03 \x01(\x04R\x05fence\x12'\n" +
+	"\x0fwatermark_epoch\x18\x04 \x01(\x04R\x0ewatermarkEpoch\x12-\n" +
+	"\x12watermark_sequence\x18\x05 \x01(\x04R\x11watermarkSequence\x12!\n" +
+	"\fwas_complete\x18\x06 \x01(\bR\vwasComplete\"\xae\x03\n" +
 	"\fStoreCommand\x120\n" +
 	"\x05admit\x18\x01 \x01(\v2\x18.drainless.v1.AdmitStoreH\x00R\x05admit\x129\n" +
 	"\ainstall\x18\x02 \x01(\v2\x1d.drainless.v1.InstallSegmentsH\x00R\ainstall\x123\n" +
-	"\x06delete\x18\x03 \x01(\v2\x19.drainless.v1.DeleteDisksH\x00R\x06deleteB\x06\n" +
+	"\x06delete\x18\x03 \x01(\v2\x19.drainless.v1.DeleteDisksH\x00R\x06delete\x123\n" +
+	"\x06refuse\x18\x04 \x01(\v2\x19.drainless.v1.RefuseStoreH\x00R\x06refuse\x12;\n" +
+	"\apropose\x18\x05 \x01(\v2\x1f.drainless.v1.ProposeSuccessorsH\x00R\apropose\x12D\n" +
+	"\x0erelease_owners\x18\x06 \x01(\v2\x1b.drainless.v1.ReleaseOwnersH\x00R\rreleaseOwners\x12<\n" +
+	"\bdescribe\x18\a \x01(\v2\x1e.drainless.v1.DescribeSegmentsH\x00R\bdescribeB\x06\n" +
 	"\x04body\"2\n" +
 	"\n" +
 	"AdmitStore\x12$\n" +
@@ -693,7 +1448,30 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x0fInstallSegments\x12\x1a\n" +
 	"\bsegments\x18\x01 \x03(\fR\bsegments\"(\n" +
 	"\vDeleteDisks\x12\x19\n" +
-	"\bdisk_ids\x18\x01 \x03(\x06R\adiskIds2Z\n" +
+	"\bdisk_ids\x18\x01 \x03(\x06R\adiskIds\"%\n" +
+	"\vRefuseStore\x12\x16\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\"R\n" +
+	"\x11ProposeSuccessors\x12=\n" +
+	"\tproposals\x18\x01 \x03(\v2\x1f.drainless.v1.SuccessorProposalR\tproposals\"o\n" +
+	"\x11SuccessorProposal\x12$\n" +
+	"\rconfiguration\x18\x01 \x01(\fR\rconfiguration\x12\x16\n" +
+	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\x12\x1c\n" +
+	"\tsuccessor\x18\x03 \x01(\fR\tsuccessor\"G\n" +
+	"\rReleaseOwners\x126\n" +
+	"\breleases\x18\x01 \x03(\v2\x1a.drainless.v1.OwnerReleaseR\breleases\"\x9f\x01\n" +
+	"\fOwnerRelease\x12\x17\n" +
+	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12!\n" +
+	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12=\n" +
+	"\tpositions\x18\x04 \x03(\v2\x1f.drainless.v1.WitnessedPositionR\tpositions\"q\n" +
+	"\x11WitnessedPosition\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x17\n" +
+	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
+	"\flog_position\x18\x03 \x01(\x04R\vlogPosition\"J\n" +
+	"\x10DescribeSegments\x12\x17\n" +
+	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\x06R\trequestId2Z\n" +
 	"\fStoreService\x12J\n" +
 	"\fConnectStore\x12\x1a.drainless.v1.StoreMessage\x1a\x1a.drainless.v1.StoreCommand(\x010\x01B\x1fZ\x1ddrainless/internal/rpc/nodepbb\x06proto3"
 
@@ -709,36 +1487,54 @@ func file_internal_rpc_nodepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_rpc_nodepb_store_proto_rawDescData
 }
 
-var file_internal_rpc_nodepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_rpc_nodepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_rpc_nodepb_store_proto_goTypes = []any{
-	(*StoreMessage)(nil),    // 0: drainless.v1.StoreMessage
-	(*StorePosition)(nil),   // 1: drainless.v1.StorePosition
-	(*StoreHello)(nil),      // 2: drainless.v1.StoreHello
-	(*StoreHeartbeat)(nil),  // 3: drainless.v1.StoreHeartbeat
-	(*SegmentReport)(nil),   // 4: drainless.v1.SegmentReport
-	(*StoreCommand)(nil),    // 5: drainless.v1.StoreCommand
-	(*AdmitStore)(nil),      // 6: drainless.v1.AdmitStore
-	(*InstallSegments)(nil), // 7: drainless.v1.InstallSegments
-	(*DeleteDisks)(nil),     // 8: drainless.v1.DeleteDisks
+	(*StoreMessage)(nil),       // 0: drainless.v1.StoreMessage
+	(*StorePosition)(nil),      // 1: drainless.v1.StorePosition
+	(*StoreHello)(nil),         // 2: drainless.v1.StoreHello
+	(*StoreBoot)(nil),          // 3: drainless.v1.StoreBoot
+	(*StoreHeartbeat)(nil),     // 4: drainless.v1.StoreHeartbeat
+	(*SegmentReport)(nil),      // 5: drainless.v1.SegmentReport
+	(*SegmentDescription)(nil), // 6: drainless.v1.SegmentDescription
+	(*StoreCommand)(nil),       // 7: drainless.v1.StoreCommand
+	(*AdmitStore)(nil),         // 8: drainless.v1.AdmitStore
+	(*InstallSegments)(nil),    // 9: drainless.v1.InstallSegments
+	(*DeleteDisks)(nil),        // 10: drainless.v1.DeleteDisks
+	(*RefuseStore)(nil),        // 11: drainless.v1.RefuseStore
+	(*ProposeSuccessors)(nil),  // 12: drainless.v1.ProposeSuccessors
+	(*SuccessorProposal)(nil),  // 13: drainless.v1.SuccessorProposal
+	(*ReleaseOwners)(nil),      // 14: drainless.v1.ReleaseOwners
+	(*OwnerRelease)(nil),       // 15: drainless.v1.OwnerRelease
+	(*WitnessedPosition)(nil),  // 16: drainless.v1.WitnessedPosition
+	(*DescribeSegments)(nil),   // 17: drainless.v1.DescribeSegments
 }
 var file_internal_rpc_nodepb_store_proto_depIdxs = []int32{
 	2,  // 0: drainless.v1.StoreMessage.hello:type_name -> drainless.v1.StoreHello
-	3,  // 1: drainless.v1.StoreMessage.heartbeat:type_name -> drainless.v1.StoreHeartbeat
+	4,  // 1: drainless.v1.StoreMessage.heartbeat:type_name -> drainless.v1.StoreHeartbeat
 	1,  // 2: drainless.v1.StoreHello.position:type_name -> drainless.v1.StorePosition
 	1,  // 3: drainless.v1.StoreHello.recovered_position:type_name -> drainless.v1.StorePosition
-	4,  // 4: drainless.v1.StoreHello.segments:type_name -> drainless.v1.SegmentReport
-	1,  // 5: drainless.v1.StoreHeartbeat.position:type_name -> drainless.v1.StorePosition
-	4,  // 6: drainless.v1.StoreHeartbeat.segments:type_name -> drainless.v1.SegmentReport
-	6,  // 7: drainless.v1.StoreCommand.admit:type_name -> drainless.v1.AdmitStore
-	7,  // 8: drainless.v1.StoreCommand.install:type_name -> drainless.v1.InstallSegments
-	8,  // 9: drainless.v1.StoreCommand.delete:type_name -> drainless.v1.DeleteDisks
-	0,  // 10: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
-	5,  // 11: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
-	11, // [11:12] is the sub-list for method output_type
-	10, // [10:11] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	5,  // 4: drainless.v1.StoreHello.segments:type_name -> drainless.v1.SegmentReport
+	3,  // 5: drainless.v1.StoreHello.boots:type_name -> drainless.v1.StoreBoot
+	1,  // 6: drainless.v1.StoreHeartbeat.position:type_name -> drainless.v1.StorePosition
+	5,  // 7: drainless.v1.StoreHeartbeat.segments:type_name -> drainless.v1.SegmentReport
+	6,  // 8: drainless.v1.SegmentReport.description:type_name -> drainless.v1.SegmentDescription
+	8,  // 9: drainless.v1.StoreCommand.admit:type_name -> drainless.v1.AdmitStore
+	9,  // 10: drainless.v1.StoreCommand.install:type_name -> drainless.v1.InstallSegments
+	10, // 11: drainless.v1.StoreCommand.delete:type_name -> drainless.v1.DeleteDisks
+	11, // 12: drainless.v1.StoreCommand.refuse:type_name -> drainless.v1.RefuseStore
+	12, // 13: drainless.v1.StoreCommand.propose:type_name -> drainless.v1.ProposeSuccessors
+	14, // 14: drainless.v1.StoreCommand.release_owners:type_name -> drainless.v1.ReleaseOwners
+	17, // 15: drainless.v1.StoreCommand.describe:type_name -> drainless.v1.DescribeSegments
+	13, // 16: drainless.v1.ProposeSuccessors.proposals:type_name -> drainless.v1.SuccessorProposal
+	15, // 17: drainless.v1.ReleaseOwners.releases:type_name -> drainless.v1.OwnerRelease
+	16, // 18: drainless.v1.OwnerRelease.positions:type_name -> drainless.v1.WitnessedPosition
+	0,  // 19: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
+	7,  // 20: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
+	20, // [20:21] is the sub-list for method output_type
+	19, // [19:20] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_store_proto_init() }
@@ -750,10 +1546,15 @@ func file_internal_rpc_nodepb_store_proto_init() {
 		(*StoreMessage_Hello)(nil),
 		(*StoreMessage_Heartbeat)(nil),
 	}
-	file_internal_rpc_nodepb_store_proto_msgTypes[5].OneofWrappers = []any{
+	file_internal_rpc_nodepb_store_proto_msgTypes[4].OneofWrappers = []any{}
+	file_internal_rpc_nodepb_store_proto_msgTypes[7].OneofWrappers = []any{
 		(*StoreCommand_Admit)(nil),
 		(*StoreCommand_Install)(nil),
 		(*StoreCommand_Delete)(nil),
+		(*StoreCommand_Refuse)(nil),
+		(*StoreCommand_Propose)(nil),
+		(*StoreCommand_ReleaseOwners)(nil),
+		(*StoreCommand_Describe)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -761,7 +1562,7 @@ func file_internal_rpc_nodepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_nodepb_store_proto_rawDesc), len(file_internal_rpc_nodepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
