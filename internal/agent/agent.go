@@ -36,7 +36,6 @@ type agent struct {
 	monitor                      vmm.Monitor
 	priority                     pausePriority
 	launchSlots, firstRoundSlots slots
-	turns                        *pauseTurns
 
 	mutex sync.Mutex
 	// vms keeps every VM that this boot has seen, because its grant floor must
@@ -89,7 +88,6 @@ func Run(ctx context.Context, config Config) error {
 			Standin: standin.Config{GuestBinary: config.GuestBinary, HistoryDirectory: config.HistoryDirectory},
 			QEMU:    config.QEMU,
 		}),
-		turns:           newPauseTurns(),
 		launchSlots:     newSlots(bulkSlotCount),
 		firstRoundSlots: newSlots(bulkSlotCount),
 		vms:             map[uint64]*vm{},

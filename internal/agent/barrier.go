@@ -15,8 +15,6 @@ const (
 	// The last two rounds start at most this long before a barrier's time.
 	earlyRoundLead = 600 * time.Millisecond
 	lastRoundLead  = 160 * time.Millisecond
-	// maxTurnDelay is how long after a barrier's time a pause stops waiting for its turn.
-	maxTurnDelay = 65 * time.Millisecond
 )
 
 func (a *agent) releaseBarrier(command *nodepb.ReleaseBarrier) {
@@ -38,14 +36,8 @@ func (a *agent) releaseBarrier(command *nodepb.ReleaseBarrier) {
 }
 
 // waitForBarrier returns when the guest should pause for a barrier at pauseTime.
-// Thousands of attempts may share it, so all that it does runs with priority.
+// Until then it keeps the dirty set small.
 func (t *transfer) waitForBarrier(policy *convergence, pauseTime time.Time) error {
-	if err := t.idleUntil(policy, pauseTime.Add(-maxPauseNotice)); err != nil {
-		return err
-	}
-	if err := t.announcePause(time.Until(pauseTime)); err != nil {
-		return err
-	}
 	if err := t.converge(policy, true); err != nil {
 		return err
 	}
@@ -56,16 +48,7 @@ func (t *transfer) waitForBarrier(policy *convergence, pauseTime time.Time) erro
 	if err := t.sendRoundAhead(policy, pauseTime, lastRoundLead, 0); err != nil {
 		return err
 	}
-	turns := t.source.vm.agent.turns
-	turns.announcePause()
-	err := t.idleUntil(policy, pauseTime)
-	// A guest in a burst would need another round after its turn, and so pause late.
-	isUrgent := func() bool { return t.outgoing.GetRemainingBytes() > maxIdleBytes }
-	turns.waitForTurn(t.ctx, time.Until(pauseTime.Add(maxTurnDelay)), policy.getMaxIdleTime(), isUrgent)
-	if err != nil {
-		return err
-	}
-	return t.converge(policy, true)
+	return t.idleUntil(policy, pauseTime)
 }
 
 // sendRoundAhead sends a round, if more than minBytes are dirty, between lead and

@@ -6,7 +6,7 @@ import "time"
 const (
 	// negligibleBytes of dirty memory cost less than the rest of the pause.
 	negligibleBytes = 128 << 10
-	// maxIdleBytes may become dirty while a pause waits for its barrier or its turn.
+	// maxIdleBytes may become dirty while a pause waits for its barrier.
 	maxIdleBytes = 1 << 20
 	// A round makes progress if it leaves at most this share of the least dirty
 	// memory seen so far.

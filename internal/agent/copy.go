@@ -283,11 +283,10 @@ func (c *vmCopy) Resume(done func(error)) {
 	})
 }
 
-// raiseGuest gives the guest priority for a pause that begins after delay, until
-// it has resumed or is about to be destroyed.
-func (c *vmCopy) raiseGuest(instance vmm.Instance, delay time.Duration) {
+// raiseGuest gives the guest priority until it has resumed or is about to be destroyed.
+func (c *vmCopy) raiseGuest(instance vmm.Instance) {
 	c.lowerGuest()
-	lower := c.vm.agent.priority.raiseGuest(instance, delay)
+	lower := c.vm.agent.priority.raiseGuest(instance)
 	c.endGuestPriority.Store(&lower)
 }
 

@@ -28,7 +28,7 @@ func measureStartDeferral(t *testing.T, spec *apiv1.VmSpec) time.Duration {
 	d.device, err = blk.New(blk.Config{SizeBytes: 1 << 20, QueueCount: 1, QueueSize: queueSize, Log: logBytes, Storage: d})
 	require.NoError(t, err)
 
-	defer d.owner.vm.agent.priority.beginPause(0)()
+	defer d.owner.vm.agent.priority.beginPause()()
 	startTime := time.Now()
 	_, err = d.Start(vdisk.StartReplay, nil)
 	require.ErrorIs(t, err, errNotRunnable)

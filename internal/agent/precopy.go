@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -32,16 +31,18 @@ func (t *transfer) precopy(releaseSlot func()) error {
 	if err != nil {
 		return err
 	}
-	if notBefore.IsZero() {
-		err = t.converge(policy, false)
-		if err == nil {
-			err = t.announcePause(0)
-		}
-		if err == nil {
-			err = t.converge(policy, false) // A burst may have begun during the announcement.
-		}
-	} else {
+	hasBarrier := !notBefore.IsZero()
+	if hasBarrier {
 		err = t.waitForBarrier(policy, notBefore)
+	}
+	if err == nil {
+		err = t.converge(policy, hasBarrier)
+	}
+	if err == nil {
+		err = t.announcePause()
+	}
+	if err == nil {
+		err = t.converge(policy, hasBarrier) // A burst may have begun during the announcement.
 	}
 	if err != nil {
 		return err
@@ -95,12 +96,12 @@ func (t *transfer) applyThrottle(throttle float64) error {
 	return t.outgoing.SetThrottle(t.ctx, throttle)
 }
 
-// announcePause gives both agents priority for a pause that begins after delay.
+// announcePause gives both agents priority for the pause.
 // The answer also shows that the destination is responsive.
-func (t *transfer) announcePause(delay time.Duration) error {
+func (t *transfer) announcePause() error {
 	// The guest keeps its own priority for as long as it runs.
-	context.AfterFunc(t.ctx, t.source.vm.agent.priority.beginPause(delay))
-	if err := t.stream.writeFrame(framePauseNotice, false, binary.AppendVarint(nil, int64(delay))); err != nil {
+	context.AfterFunc(t.ctx, t.source.vm.agent.priority.beginPause())
+	if err := t.stream.writeFrame(framePauseNotice, false); err != nil {
 		return err
 	}
 	return t.synchronize()
@@ -109,8 +110,8 @@ func (t *transfer) announcePause(delay time.Duration) error {
 func (t *transfer) requestPause() (err error) {
 	t.endPrecopy()
 	// The announcement may have timed out, or a VMM that pauses itself made none.
-	context.AfterFunc(t.ctx, t.source.vm.agent.priority.beginPause(0))
-	t.source.raiseGuest(t.source.instance, 0)
+	context.AfterFunc(t.ctx, t.source.vm.agent.priority.beginPause())
+	t.source.raiseGuest(t.source.instance)
 	t.source.vm.update(func(machine *handoff.Machine) {
 		if !machine.RequestPause(t.attemptID) {
 			err = errors.New("the attempt has ended before the pause")

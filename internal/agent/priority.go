@@ -3,7 +3,6 @@ package agent
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -14,8 +13,6 @@ import (
 const (
 	// maxDeferral bounds the time for which other work waits for the pauses.
 	maxDeferral = 300 * time.Millisecond
-	// maxPauseNotice bounds how long before its start a pause has priority.
-	maxPauseNotice = 900 * time.Millisecond
 	// maxUndeferredReplay is the number of requests up to which a replay costs
 	// less than a pause, and so starts at once.
 	maxUndeferredReplay = 128
@@ -32,53 +29,44 @@ type pausePriority struct {
 	// isRealtime is true if the agent may and should raise itself and the guests.
 	isRealtime bool
 
-	mutex  sync.Mutex
-	pauses []*announcedPause
-	// idle is closed when no pause is past its start, and nil while nothing waits for that.
+	mutex      sync.Mutex
+	pauseCount int
+	// idle is closed when pauseCount reaches zero, and nil while nothing waits for that.
 	idle chan struct{}
 }
 
-type announcedPause struct{ startTime time.Time }
-
-// limitPriority returns a function that calls release once. A timer calls it when
-// a pause that begins after delay has lasted maxDeferral: a stuck pause must not
-// slow the host's other work.
-func limitPriority(delay time.Duration, release func()) func() {
+// limitPriority returns a function that calls release once. A timer calls it after
+// maxDeferral: a stuck pause must not slow the host's other work.
+func limitPriority(release func()) func() {
 	release = sync.OnceFunc(release)
-	timeout := time.AfterFunc(clampLeadTime(delay)+maxDeferral, release)
+	timeout := time.AfterFunc(maxDeferral, release)
 	return func() {
 		timeout.Stop()
 		release()
 	}
 }
 
-func clampLeadTime(delay time.Duration) time.Duration { return min(max(delay, 0), maxPauseNotice) }
-
-// beginPause counts a pause, which begins after delay, until end is called.
-// end may be called more than once.
-func (p *pausePriority) beginPause(delay time.Duration) (end func()) {
-	if delay > 0 {
-		go suspendCollector(clampLeadTime(delay) + maxDeferral)
-	}
-	pause := &announcedPause{startTime: time.Now().Add(clampLeadTime(delay))}
+// beginPause counts a pause until end is called. end may be called more than once.
+func (p *pausePriority) beginPause() (end func()) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.pauses = append(p.pauses, pause)
-	if p.isRealtime && len(p.pauses) == 1 {
+	if p.pauseCount++; p.isRealtime && p.pauseCount == 1 {
 		_ = realtime.SetProcessRaised(true) // It succeeded in enableRealtime.
 	}
-	return limitPriority(delay, func() { p.endPause(pause) })
+	return limitPriority(p.endPause)
 }
 
-func (p *pausePriority) endPause(pause *announcedPause) {
+func (p *pausePriority) endPause() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.pauses = slices.DeleteFunc(p.pauses, func(other *announcedPause) bool { return other == pause })
-	if p.idle != nil && p.countStartedPauses() == 0 {
+	if p.pauseCount--; p.pauseCount > 0 {
+		return
+	}
+	if p.idle != nil {
 		close(p.idle)
 		p.idle = nil
 	}
-	if p.isRealtime && len(p.pauses) == 0 {
+	if p.isRealtime {
 		_ = realtime.SetProcessRaised(false) // It succeeded in enableRealtime.
 	}
 }
@@ -86,24 +74,13 @@ func (p *pausePriority) endPause(pause *announcedPause) {
 func (p *pausePriority) getPauseCount() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.countStartedPauses()
+	return p.pauseCount
 }
 
-func (p *pausePriority) countStartedPauses() (count int) {
-	now := time.Now()
-	for _, pause := range p.pauses {
-		if !pause.startTime.After(now) {
-			count++
-		}
-	}
-	return count
-}
-
-// raiseGuest gives a guest priority for a pause that begins after delay. lower
-// may be called more than once.
-func (p *pausePriority) raiseGuest(guest vmm.Instance, delay time.Duration) (lower func()) {
+// raiseGuest gives a guest priority for its pause. lower may be called more than once.
+func (p *pausePriority) raiseGuest(guest vmm.Instance) (lower func()) {
 	if prioritizable, ok := guest.(vmm.Prioritizable); ok && p.isRealtime {
-		return limitPriority(delay, prioritizable.RaisePriority())
+		return limitPriority(prioritizable.RaisePriority())
 	}
 	return func() {}
 }
@@ -115,7 +92,7 @@ func (p *pausePriority) enableRealtime() error {
 	return err
 }
 
-// waitForPauses returns when no pause is past its start, or after maxDeferral.
+// waitForPauses returns when no pause is open, or after maxDeferral.
 func (p *pausePriority) waitForPauses(ctx context.Context) { p.waitIfPausesExceed(ctx, 0) }
 
 // waitToReplay is waitForPauses for a device that starts with requestCount
@@ -130,7 +107,7 @@ func (p *pausePriority) waitToReplay(ctx context.Context, requestCount int) {
 
 func (p *pausePriority) waitIfPausesExceed(ctx context.Context, maxCount int) {
 	p.mutex.Lock()
-	if p.countStartedPauses() <= maxCount {
+	if p.pauseCount <= maxCount {
 		p.mutex.Unlock()
 		return
 	}

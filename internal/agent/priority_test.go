@@ -20,25 +20,13 @@ func TestOtherWorkWaitsForPausesForABoundedTime(t *testing.T) {
 		var priority pausePriority
 		require.Zero(t, measureDeferral(t, &priority))
 
-		time.AfterFunc(time.Millisecond, priority.beginPause(0))
-		time.AfterFunc(3*time.Millisecond, priority.beginPause(0))
+		time.AfterFunc(time.Millisecond, priority.beginPause())
+		time.AfterFunc(3*time.Millisecond, priority.beginPause())
 		require.Equal(t, 3*time.Millisecond, measureDeferral(t, &priority))
 
-		end := priority.beginPause(maxPauseNotice)
-		require.Zero(t, measureDeferral(t, &priority), "the pause is only announced")
-		time.Sleep(maxPauseNotice)
+		end := priority.beginPause()
 		require.Equal(t, maxDeferral, measureDeferral(t, &priority), "the pause is stuck")
 		end()
-		require.Zero(t, measureDeferral(t, &priority))
-	})
-}
-
-func TestAnnouncedPauseDoesNotProlongTheWaitForAnother(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var priority pausePriority
-		defer priority.beginPause(maxPauseNotice)()
-		time.AfterFunc(time.Millisecond, priority.beginPause(0))
-		require.Equal(t, time.Millisecond, measureDeferral(t, &priority))
 		require.Zero(t, measureDeferral(t, &priority))
 	})
 }
@@ -48,7 +36,7 @@ func TestSmallReplayWaitsOnlyForManyPauses(t *testing.T) {
 		var priority pausePriority
 		measureWait := func(pauseCount, requestCount int) time.Duration {
 			for range pauseCount {
-				time.AfterFunc(time.Millisecond, priority.beginPause(0))
+				time.AfterFunc(time.Millisecond, priority.beginPause())
 			}
 			defer time.Sleep(maxDeferral)
 			startTime := time.Now()

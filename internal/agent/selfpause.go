@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"encoding/binary"
 	"fmt"
 	"sync"
 	"time"
@@ -29,7 +28,7 @@ func (t *transfer) precopySelfPausing(outgoing vmm.SelfPausingOutgoing) error {
 		if err := t.requestPause(); err != nil {
 			return err
 		}
-		return t.stream.writeFrame(framePauseNotice, true, binary.AppendVarint(nil, 0))
+		return t.stream.writeFrame(framePauseNotice, true)
 	})
 	go func() {
 		select {

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
@@ -35,8 +34,7 @@ const (
 	// frameSync asks for frameSynced once all earlier chunks are applied.
 	frameSync
 	frameSynced
-	// framePauseNotice holds the nanoseconds until the pause, as a varint, so that the
-	// destination raises its priority first.
+	// framePauseNotice precedes the pause, so that the destination raises its priority first.
 	framePauseNotice
 	// frameLaunched says that the destination's VMM can take chunks.
 	frameLaunched
@@ -238,8 +236,7 @@ func (s *stream) handleFrame(kind byte, payload []byte) error {
 		notify(s.launched)
 		return nil
 	case kind == framePauseNotice:
-		delayNs, _ := binary.Varint(payload)
-		s.beginIncomingPause(time.Duration(delayNs))
+		s.beginIncomingPause()
 		return nil
 	case kind != frameChunk && kind != frameSync:
 		return fmt.Errorf("unknown frame kind %d", kind)
@@ -263,11 +260,11 @@ func (s *stream) handleFrame(kind byte, payload []byte) error {
 	return nil
 }
 
-func (s *stream) beginIncomingPause(delay time.Duration) {
+func (s *stream) beginIncomingPause() {
 	if s.endPause == nil && s.incoming != nil {
 		_ = s.incoming.useInstance(func(instance vmm.Instance) error { // A destroyed copy has no pause.
-			s.endPause = s.agent.priority.beginPause(delay)
-			s.incoming.raiseGuest(instance, delay)
+			s.endPause = s.agent.priority.beginPause()
+			s.incoming.raiseGuest(instance)
 			return nil
 		})
 	}
