@@ -1,9 +1,12 @@
 package core
 
 import (
+	"fmt"
+
 	"github.com/tidwall/btree"
 
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/vdisk"
 )
 
 // storageState is the part of Core that places segments on store nodes.
@@ -33,4 +36,31 @@ func (c *Core) loadStores(records []record.Record) {
 // reconcileNextStorageObject reports whether a segment or a store was queued.
 func (c *Core) reconcileNextStorageObject() bool {
 	return c.segmentQueue.runNext(c.reconcileSegment) || c.storeQueue.runNext(c.sendStoreCommands)
+}
+
+// listStoresOnMachine returns the names of the store nodes that last ran on machineID.
+func (c *Core) listStoresOnMachine(machineID string) (names []string) {
+	for _, s := range c.stores.Values() {
+		if machineID != "" && s.MachineId == machineID {
+			names = append(names, s.Name)
+		}
+	}
+	return names
+}
+
+// findStoreOutageCause returns why store node name may not stop while those for which
+// isDown is true are down too, or "" if every segment keeps its quorum.
+func (c *Core) findStoreOutageCause(name string, isDown func(name string) bool) string {
+	candidate, _ := c.stores.Get(name)
+	if candidate == nil {
+		return ""
+	}
+	for _, s := range candidate.segments {
+		for slot := range vdisk.ReplicaCount {
+			if peer := s.replicas[slot].store; peer != candidate && (isDown(peer.Name) || !s.isVoting(slot)) {
+				return fmt.Sprintf("disk %q has no quorum without store node %s until %s votes", s.disk.Name, name, peer.Name)
+			}
+		}
+	}
+	return ""
 }

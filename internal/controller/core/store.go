@@ -156,7 +156,7 @@ func (c *Core) ConnectStore(name string, session Session, hello *nodepb.StoreHel
 		c.config.Logger.Warn("a store node has a new incarnation; rebuilding its replicas", "store", name, "segments", len(s.segments))
 		s.retireIncarnation(s.Position.Incarnation)
 	}
-	s.Address, s.FailureDomain = hello.Address, hello.FailureDomain
+	s.Address, s.FailureDomain, s.MachineId = hello.Address, hello.FailureDomain, hello.MachineId
 	s.Position, s.RecoveredPosition = hello.Position, hello.RecoveredPosition
 	c.savePosition(s)
 

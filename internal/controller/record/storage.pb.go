@@ -293,6 +293,7 @@ type Store struct {
 	// Incarnations that were replaced or found rolled back, oldest first.
 	RetiredIncarnations []uint64 `protobuf:"fixed64,6,rep,packed,name=retired_incarnations,json=retiredIncarnations,proto3" json:"retired_incarnations,omitempty"`
 	IsRemoved           bool     `protobuf:"varint,7,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
+	MachineId           string   `protobuf:"bytes,8,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -376,6 +377,13 @@ func (x *Store) GetIsRemoved() bool {
 	return false
 }
 
+func (x *Store) GetMachineId() string {
+	if x != nil {
+		return x.MachineId
+	}
+	return ""
+}
+
 var File_internal_controller_record_storage_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_storage_proto_rawDesc = "" +
@@ -403,7 +411,7 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12%\n" +
-	"\x0ejoined_version\x18\x04 \x01(\rR\rjoinedVersion\"\xb3\x02\n" +
+	"\x0ejoined_version\x18\x04 \x01(\rR\rjoinedVersion\"\xd2\x02\n" +
 	"\x05Store\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -412,7 +420,9 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\x12recovered_position\x18\x05 \x01(\v2\x1b.drainless.v1.StorePositionR\x11recoveredPosition\x121\n" +
 	"\x14retired_incarnations\x18\x06 \x03(\x06R\x13retiredIncarnations\x12\x1d\n" +
 	"\n" +
-	"is_removed\x18\a \x01(\bR\tisRemovedB&Z$drainless/internal/controller/recordb\x06proto3"
+	"is_removed\x18\a \x01(\bR\tisRemoved\x12\x1d\n" +
+	"\n" +
+	"machine_id\x18\b \x01(\tR\tmachineIdB&Z$drainless/internal/controller/recordb\x06proto3"
 
 var (
 	file_internal_controller_record_storage_proto_rawDescOnce sync.Once

@@ -181,7 +181,9 @@ type StoreHello struct {
 	// The boots of this data directory, oldest first. The last is this process.
 	Boots []*StoreBoot `protobuf:"bytes,10,rep,name=boots,proto3" json:"boots,omitempty"`
 	// The mount point of the file system that has the data directory.
-	MountPoint    string `protobuf:"bytes,11,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
+	MountPoint string `protobuf:"bytes,11,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
+	// Identifies the machine, which the node may share with a host.
+	MachineId     string `protobuf:"bytes,12,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +263,13 @@ func (x *StoreHello) GetBoots() []*StoreBoot {
 func (x *StoreHello) GetMountPoint() string {
 	if x != nil {
 		return x.MountPoint
+	}
+	return ""
+}
+
+func (x *StoreHello) GetMachineId() string {
+	if x != nil {
+		return x.MachineId
 	}
 	return ""
 }
@@ -1377,7 +1386,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1d\n" +
 	"\n" +
 	"boot_count\x18\x02 \x01(\x04R\tbootCount\x12!\n" +
-	"\flog_position\x18\x03 \x01(\x04R\vlogPosition\"\xdb\x02\n" +
+	"\flog_position\x18\x03 \x01(\x04R\vlogPosition\"\xfa\x02\n" +
 	"\n" +
 	"StoreHello\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
@@ -1388,7 +1397,9 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x05boots\x18\n" +
 	" \x03(\v2\x17.drainless.v1.StoreBootR\x05boots\x12\x1f\n" +
 	"\vmount_point\x18\v \x01(\tR\n" +
-	"mountPoint\">\n" +
+	"mountPoint\x12\x1d\n" +
+	"\n" +
+	"machine_id\x18\f \x01(\tR\tmachineId\">\n" +
 	"\tStoreBoot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\fend_position\x18\x02 \x01(\x04R\vendPosition\"\xb0\x03\n" +
