@@ -16,7 +16,6 @@ import (
 	"drainless/internal/platform/telemetry"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
-	"drainless/internal/testing/fault"
 	"drainless/internal/vmm/qemu"
 )
 
@@ -24,10 +23,11 @@ import (
 type Config struct {
 	Transport   *transport.Transport
 	Credentials *pki.Credentials
-	Injector    *fault.Injector
 	Logger      *slog.Logger
 	// Telemetry may be nil.
 	Telemetry *telemetry.Endpoint
+	// OnPhase is called at each phase of an attempt, which waits for it to return. It may be nil.
+	OnPhase func(PhaseEvent)
 
 	ListenAddress       string
 	AdvertiseAddress    string
@@ -81,6 +81,9 @@ func (c *Config) applyDefaults() error {
 		return err
 	}
 	c.AdvertiseAddress = cmp.Or(c.AdvertiseAddress, c.ListenAddress)
+	if c.OnPhase == nil {
+		c.OnPhase = func(PhaseEvent) {}
+	}
 	if c.FailureDomain == "" {
 		c.FailureDomain = c.Credentials.Identity().Name
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"drainless/internal/handoff"
-	"drainless/internal/testing/fault"
 	"drainless/internal/vmm"
 )
 
@@ -135,7 +134,7 @@ func (t *transfer) sendRound(policy *convergence) error {
 		return nil
 	}
 	t.source.vm.update(func(machine *handoff.Machine) { machine.ReportProgress(t.attemptID) })
-	t.stream.reachPhase(fault.PhasePrecopy)
+	t.stream.reachPhase(PhasePrecopy)
 	return t.synchronize() // With no data ahead of it, this measures the round trip.
 }
 

@@ -15,7 +15,6 @@ import (
 	"drainless/internal/rpc/frame"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
-	"drainless/internal/testing/fault"
 	"drainless/internal/vmm"
 )
 
@@ -73,8 +72,8 @@ type stream struct {
 	incoming *vmCopy
 	// endPause is not nil while the incoming pause has priority. Only the reader uses it.
 	endPause func()
-	// phaseEvent describes the attempt to the fault injector, on its own stream only.
-	phaseEvent *fault.PhaseEvent
+	// phaseEvent describes the attempt to Config.OnPhase, on its own stream only.
+	phaseEvent *PhaseEvent
 
 	writeMutex sync.Mutex
 	writer     *frame.Writer
@@ -163,11 +162,11 @@ func (s *stream) sendMessage(message *handoff.Message) error {
 		return err
 	}
 	if s.phaseEvent != nil && message.Kind == getCommitPhaseMessage(message.AttemptId) {
-		s.reachPhase(fault.PhaseCommit)
+		s.reachPhase(PhaseCommit)
 	}
 	err = s.writeFrame(frameMessage, true, payload)
 	if s.phaseEvent != nil && message.Kind == handoff.Kind_KIND_RUNNING {
-		s.reachPhase(fault.PhaseReplay)
+		s.reachPhase(PhaseReplay)
 	}
 	return err
 }
@@ -181,10 +180,10 @@ func getCommitPhaseMessage(attemptID uint64) handoff.Kind {
 	return handoff.Kind_KIND_RUNNING
 }
 
-func (s *stream) reachPhase(phase fault.Phase) {
+func (s *stream) reachPhase(phase Phase) {
 	event := *s.phaseEvent
 	event.Phase = phase
-	s.agent.config.Injector.ReachPhase(event)
+	s.agent.config.OnPhase(event)
 }
 
 var errExchangeFinished = errors.New("the exchange has finished")

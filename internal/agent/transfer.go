@@ -12,7 +12,6 @@ import (
 	"drainless/internal/handoff"
 	"drainless/internal/platform/processors"
 	"drainless/internal/rpc/nodepb"
-	"drainless/internal/testing/fault"
 	"drainless/internal/vmm"
 )
 
@@ -115,7 +114,7 @@ func (t *transfer) run(instance vmm.Instance) (err error) {
 	defer processors.Reserve()() // Disk requests must not wait behind the TLS handshake.
 	v, command := t.source.vm, t.command
 	event := newPhaseEvent(command.Assignment, v.agent.machineConfig.Host, command.Destination)
-	v.agent.config.Injector.ReachPhase(*event)
+	v.agent.config.OnPhase(*event)
 	destination := &handoff.Peer{Name: command.Destination, Address: command.DestinationAddress}
 	if t.stream, err = v.agent.dialStream(t.ctx, destination, peerTimeout); err != nil {
 		return err
@@ -161,9 +160,9 @@ func (t *transfer) run(instance vmm.Instance) (err error) {
 	return nil
 }
 
-func newPhaseEvent(assignment *nodepb.Assignment, source, destination string) *fault.PhaseEvent {
-	return &fault.PhaseEvent{
-		Phase:       fault.PhasePrepare,
+func newPhaseEvent(assignment *nodepb.Assignment, source, destination string) *PhaseEvent {
+	return &PhaseEvent{
+		Phase:       PhasePrepare,
 		VMName:      assignment.Spec.Name,
 		AttemptID:   assignment.AttemptId,
 		Source:      source,
@@ -210,7 +209,7 @@ func (t *transfer) pauseAndSend(instance vmm.Instance) error {
 	}
 	stopTime := time.Now()
 	t.stopNs.Store(int64(stopTime.Sub(pauseTime)))
-	t.stream.reachPhase(fault.PhasePaused)
+	t.stream.reachPhase(PhasePaused)
 	if err := t.outgoing.SendFinal(t.ctx); err != nil {
 		return err
 	}

@@ -1,0 +1,22 @@
+package agent
+
+// Phase is a position in a handoff.
+type Phase string
+
+// The phases, in the order of a handoff.
+const (
+	PhasePrepare Phase = "prepare"
+	PhasePrecopy Phase = "precopy"
+	PhasePaused  Phase = "paused"
+	PhaseCommit  Phase = "commit"
+	PhaseReplay  Phase = "replay"
+)
+
+// PhaseEvent reports that an attempt has reached a phase.
+type PhaseEvent struct {
+	Phase       Phase
+	VMName      string
+	AttemptID   uint64
+	Source      string
+	Destination string
+}
