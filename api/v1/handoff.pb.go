@@ -204,6 +204,59 @@ func (AttemptOutcome) EnumDescriptor() ([]byte, []int) {
 	return file_api_v1_handoff_proto_rawDescGZIP(), []int{2}
 }
 
+// FailureSide names the host that caused an attempt to fail.
+type FailureSide int32
+
+const (
+	// No failure, a cause that cannot be attributed, such as the link between the
+	// hosts, or a host that does not report the side.
+	FailureSide_FAILURE_SIDE_UNSPECIFIED FailureSide = 0
+	// The source host, or the VM itself.
+	FailureSide_FAILURE_SIDE_SOURCE      FailureSide = 1
+	FailureSide_FAILURE_SIDE_DESTINATION FailureSide = 2
+)
+
+// Enum value maps for FailureSide.
+var (
+	FailureSide_name = map[int32]string{
+		0: "FAILURE_SIDE_UNSPECIFIED",
+		1: "FAILURE_SIDE_SOURCE",
+		2: "FAILURE_SIDE_DESTINATION",
+	}
+	FailureSide_value = map[string]int32{
+		"FAILURE_SIDE_UNSPECIFIED": 0,
+		"FAILURE_SIDE_SOURCE":      1,
+		"FAILURE_SIDE_DESTINATION": 2,
+	}
+)
+
+func (x FailureSide) Enum() *FailureSide {
+	p := new(FailureSide)
+	*p = x
+	return p
+}
+
+func (x FailureSide) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (FailureSide) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_v1_handoff_proto_enumTypes[3].Descriptor()
+}
+
+func (FailureSide) Type() protoreflect.EnumType {
+	return &file_api_v1_handoff_proto_enumTypes[3]
+}
+
+func (x FailureSide) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use FailureSide.Descriptor instead.
+func (FailureSide) EnumDescriptor() ([]byte, []int) {
+	return file_api_v1_handoff_proto_rawDescGZIP(), []int{3}
+}
+
 type HandoffOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Mode  HandoffMode            `protobuf:"varint,1,opt,name=mode,proto3,enum=drainless.v1.HandoffMode" json:"mode,omitempty"`
@@ -289,6 +342,10 @@ type AttemptResult struct {
 	HighestGrantNumber uint32          `protobuf:"varint,7,opt,name=highest_grant_number,json=highestGrantNumber,proto3" json:"highest_grant_number,omitempty"`
 	WasInDoubt         bool            `protobuf:"varint,8,opt,name=was_in_doubt,json=wasInDoubt,proto3" json:"was_in_doubt,omitempty"`
 	Metrics            *AttemptMetrics `protobuf:"bytes,9,opt,name=metrics,proto3" json:"metrics,omitempty"`
+	FailureSide        FailureSide     `protobuf:"varint,10,opt,name=failure_side,json=failureSide,proto3,enum=drainless.v1.FailureSide" json:"failure_side,omitempty"`
+	// An attempt with the same options would fail again: to any destination if
+	// failure_side is the source, and otherwise to this one.
+	IsFailurePermanent bool `protobuf:"varint,11,opt,name=is_failure_permanent,json=isFailurePermanent,proto3" json:"is_failure_permanent,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -384,6 +441,20 @@ func (x *AttemptResult) GetMetrics() *AttemptMetrics {
 		return x.Metrics
 	}
 	return nil
+}
+
+func (x *AttemptResult) GetFailureSide() FailureSide {
+	if x != nil {
+		return x.FailureSide
+	}
+	return FailureSide_FAILURE_SIDE_UNSPECIFIED
+}
+
+func (x *AttemptResult) GetIsFailurePermanent() bool {
+	if x != nil {
+		return x.IsFailurePermanent
+	}
+	return false
 }
 
 // AttemptMetrics is measured on the source. It is empty after an agent restart.
@@ -542,7 +613,7 @@ const file_api_v1_handoff_proto_rawDesc = "" +
 	"\fmax_pause_ns\x18\x02 \x01(\x03R\n" +
 	"maxPauseNs\x12(\n" +
 	"\x10wait_for_barrier\x18\x03 \x01(\bR\x0ewaitForBarrier\x12;\n" +
-	"\x1abandwidth_bytes_per_second\x18\x04 \x01(\x04R\x17bandwidthBytesPerSecond\"\xe4\x02\n" +
+	"\x1abandwidth_bytes_per_second\x18\x04 \x01(\x04R\x17bandwidthBytesPerSecond\"\xd4\x03\n" +
 	"\rAttemptResult\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x01 \x01(\x06R\tattemptId\x12\x13\n" +
@@ -554,7 +625,10 @@ const file_api_v1_handoff_proto_rawDesc = "" +
 	"\x14highest_grant_number\x18\a \x01(\rR\x12highestGrantNumber\x12 \n" +
 	"\fwas_in_doubt\x18\b \x01(\bR\n" +
 	"wasInDoubt\x126\n" +
-	"\ametrics\x18\t \x01(\v2\x1c.drainless.v1.AttemptMetricsR\ametrics\"\xe2\x03\n" +
+	"\ametrics\x18\t \x01(\v2\x1c.drainless.v1.AttemptMetricsR\ametrics\x12<\n" +
+	"\ffailure_side\x18\n" +
+	" \x01(\x0e2\x19.drainless.v1.FailureSideR\vfailureSide\x120\n" +
+	"\x14is_failure_permanent\x18\v \x01(\bR\x12isFailurePermanent\"\xe2\x03\n" +
 	"\x0eAttemptMetrics\x12\"\n" +
 	"\rstart_unix_ns\x18\x01 \x01(\x03R\vstartUnixNs\x12-\n" +
 	"\x13pause_start_unix_ns\x18\x02 \x01(\x03R\x10pauseStartUnixNs\x12\x19\n" +
@@ -590,7 +664,11 @@ const file_api_v1_handoff_proto_rawDesc = "" +
 	"\x1bATTEMPT_OUTCOME_ROLLED_BACK\x10\x02\x12\x1b\n" +
 	"\x17ATTEMPT_OUTCOME_REFUSED\x10\x03\x12\x1d\n" +
 	"\x19ATTEMPT_OUTCOME_CANCELLED\x10\x04\x12\x1d\n" +
-	"\x19ATTEMPT_OUTCOME_ABANDONED\x10\x05B\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
+	"\x19ATTEMPT_OUTCOME_ABANDONED\x10\x05*b\n" +
+	"\vFailureSide\x12\x1c\n" +
+	"\x18FAILURE_SIDE_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13FAILURE_SIDE_SOURCE\x10\x01\x12\x1c\n" +
+	"\x18FAILURE_SIDE_DESTINATION\x10\x02B\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_handoff_proto_rawDescOnce sync.Once
@@ -604,25 +682,27 @@ func file_api_v1_handoff_proto_rawDescGZIP() []byte {
 	return file_api_v1_handoff_proto_rawDescData
 }
 
-var file_api_v1_handoff_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_api_v1_handoff_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_api_v1_handoff_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_api_v1_handoff_proto_goTypes = []any{
 	(HandoffMode)(0),       // 0: drainless.v1.HandoffMode
 	(HandoffPhase)(0),      // 1: drainless.v1.HandoffPhase
 	(AttemptOutcome)(0),    // 2: drainless.v1.AttemptOutcome
-	(*HandoffOptions)(nil), // 3: drainless.v1.HandoffOptions
-	(*AttemptResult)(nil),  // 4: drainless.v1.AttemptResult
-	(*AttemptMetrics)(nil), // 5: drainless.v1.AttemptMetrics
+	(FailureSide)(0),       // 3: drainless.v1.FailureSide
+	(*HandoffOptions)(nil), // 4: drainless.v1.HandoffOptions
+	(*AttemptResult)(nil),  // 5: drainless.v1.AttemptResult
+	(*AttemptMetrics)(nil), // 6: drainless.v1.AttemptMetrics
 }
 var file_api_v1_handoff_proto_depIdxs = []int32{
 	0, // 0: drainless.v1.HandoffOptions.mode:type_name -> drainless.v1.HandoffMode
 	2, // 1: drainless.v1.AttemptResult.outcome:type_name -> drainless.v1.AttemptOutcome
-	5, // 2: drainless.v1.AttemptResult.metrics:type_name -> drainless.v1.AttemptMetrics
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 2: drainless.v1.AttemptResult.metrics:type_name -> drainless.v1.AttemptMetrics
+	3, // 3: drainless.v1.AttemptResult.failure_side:type_name -> drainless.v1.FailureSide
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_handoff_proto_init() }
@@ -635,7 +715,7 @@ func file_api_v1_handoff_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_handoff_proto_rawDesc), len(file_api_v1_handoff_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
