@@ -194,6 +194,11 @@ type ClusterStatus struct {
 	EtcdWriteCount uint64 `protobuf:"varint,19,opt,name=etcd_write_count,json=etcdWriteCount,proto3" json:"etcd_write_count,omitempty"`
 	// Messages from hosts, without heartbeats.
 	HostMessageCount uint64 `protobuf:"varint,20,opt,name=host_message_count,json=hostMessageCount,proto3" json:"host_message_count,omitempty"`
+	// The features of the leader's build.
+	Features []*FeatureStatus `protobuf:"bytes,21,rep,name=features,proto3" json:"features,omitempty"`
+	// Nodes that this leader has refused and not admitted since, and the causes for up to 10 of them.
+	RefusedNodeCount uint32   `protobuf:"varint,22,opt,name=refused_node_count,json=refusedNodeCount,proto3" json:"refused_node_count,omitempty"`
+	Refusals         []string `protobuf:"bytes,23,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -368,6 +373,97 @@ func (x *ClusterStatus) GetHostMessageCount() uint64 {
 	return 0
 }
 
+func (x *ClusterStatus) GetFeatures() []*FeatureStatus {
+	if x != nil {
+		return x.Features
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetRefusedNodeCount() uint32 {
+	if x != nil {
+		return x.RefusedNodeCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetRefusals() []string {
+	if x != nil {
+		return x.Refusals
+	}
+	return nil
+}
+
+// FeatureStatus describes behaviour that a node of an earlier release would misread.
+type FeatureStatus struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	IsEnabled bool                   `protobuf:"varint,2,opt,name=is_enabled,json=isEnabled,proto3" json:"is_enabled,omitempty"`
+	// The live nodes that have not reported it, and the names of up to 10 of them.
+	BlockingNodeCount uint32   `protobuf:"varint,3,opt,name=blocking_node_count,json=blockingNodeCount,proto3" json:"blocking_node_count,omitempty"`
+	BlockingNodes     []string `protobuf:"bytes,4,rep,name=blocking_nodes,json=blockingNodes,proto3" json:"blocking_nodes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *FeatureStatus) Reset() {
+	*x = FeatureStatus{}
+	mi := &file_api_v1_cluster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeatureStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeatureStatus) ProtoMessage() {}
+
+func (x *FeatureStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_cluster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeatureStatus.ProtoReflect.Descriptor instead.
+func (*FeatureStatus) Descriptor() ([]byte, []int) {
+	return file_api_v1_cluster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FeatureStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *FeatureStatus) GetIsEnabled() bool {
+	if x != nil {
+		return x.IsEnabled
+	}
+	return false
+}
+
+func (x *FeatureStatus) GetBlockingNodeCount() uint32 {
+	if x != nil {
+		return x.BlockingNodeCount
+	}
+	return 0
+}
+
+func (x *FeatureStatus) GetBlockingNodes() []string {
+	if x != nil {
+		return x.BlockingNodes
+	}
+	return nil
+}
+
 type ControllerStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -382,7 +478,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_api_v1_cluster_proto_msgTypes[4]
+	mi := &file_api_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +490,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_cluster_proto_msgTypes[4]
+	mi := &file_api_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +503,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_api_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_api_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ControllerStatus) GetName() string {
@@ -456,7 +552,7 @@ const file_api_v1_cluster_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x17\n" +
 	"\ais_self\x18\x04 \x01(\bR\x06isSelf\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\xb6\x06\n" +
+	"\x17GetClusterStatusRequest\"\xb9\a\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12@\n" +
@@ -481,7 +577,16 @@ const file_api_v1_cluster_proto_rawDesc = "" +
 	"\x0eapi_call_count\x18\x11 \x01(\x04R\fapiCallCount\x12&\n" +
 	"\x0fetcd_call_count\x18\x12 \x01(\x04R\retcdCallCount\x12(\n" +
 	"\x10etcd_write_count\x18\x13 \x01(\x04R\x0eetcdWriteCount\x12,\n" +
-	"\x12host_message_count\x18\x14 \x01(\x04R\x10hostMessageCount\"\x9f\x01\n" +
+	"\x12host_message_count\x18\x14 \x01(\x04R\x10hostMessageCount\x127\n" +
+	"\bfeatures\x18\x15 \x03(\v2\x1b.drainless.v1.FeatureStatusR\bfeatures\x12,\n" +
+	"\x12refused_node_count\x18\x16 \x01(\rR\x10refusedNodeCount\x12\x1a\n" +
+	"\brefusals\x18\x17 \x03(\tR\brefusals\"\x99\x01\n" +
+	"\rFeatureStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"is_enabled\x18\x02 \x01(\bR\tisEnabled\x12.\n" +
+	"\x13blocking_node_count\x18\x03 \x01(\rR\x11blockingNodeCount\x12%\n" +
+	"\x0eblocking_nodes\x18\x04 \x03(\tR\rblockingNodes\"\x9f\x01\n" +
 	"\x10ControllerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1b\n" +
@@ -502,21 +607,23 @@ func file_api_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_api_v1_cluster_proto_rawDescData
 }
 
-var file_api_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_api_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_api_v1_cluster_proto_goTypes = []any{
 	(*GetLeaderRequest)(nil),        // 0: drainless.v1.GetLeaderRequest
 	(*GetLeaderResponse)(nil),       // 1: drainless.v1.GetLeaderResponse
 	(*GetClusterStatusRequest)(nil), // 2: drainless.v1.GetClusterStatusRequest
 	(*ClusterStatus)(nil),           // 3: drainless.v1.ClusterStatus
-	(*ControllerStatus)(nil),        // 4: drainless.v1.ControllerStatus
+	(*FeatureStatus)(nil),           // 4: drainless.v1.FeatureStatus
+	(*ControllerStatus)(nil),        // 5: drainless.v1.ControllerStatus
 }
 var file_api_v1_cluster_proto_depIdxs = []int32{
-	4, // 0: drainless.v1.ClusterStatus.controllers:type_name -> drainless.v1.ControllerStatus
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	5, // 0: drainless.v1.ClusterStatus.controllers:type_name -> drainless.v1.ControllerStatus
+	4, // 1: drainless.v1.ClusterStatus.features:type_name -> drainless.v1.FeatureStatus
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_cluster_proto_init() }
@@ -530,7 +637,7 @@ func file_api_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_cluster_proto_rawDesc), len(file_api_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

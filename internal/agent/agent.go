@@ -16,6 +16,7 @@ import (
 
 	"drainless/internal/handoff"
 	"drainless/internal/platform/telemetry"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodelink"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
@@ -163,6 +164,7 @@ func (a *agent) attachSession(session *controlSession) *nodepb.HostHello {
 	a.mutex.Unlock()
 
 	hello := &nodepb.HostHello{
+		Features:       feature.ListNames(),
 		BootId:         a.runtime.bootID,
 		HandoffAddress: a.config.AdvertiseAddress,
 		MemoryBytes:    a.memoryBytes,

@@ -25,6 +25,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
@@ -75,6 +76,9 @@ type Config struct {
 	// OnAttemptEnded, if not nil, gets a copy of each attempt after the Sink.Write that makes it final.
 	OnAttemptEnded func(*apiv1.Migration)
 
+	// Features are those that the core enables once the nodes support them.
+	Features []feature.Feature
+
 	StoreDeadAfter   time.Duration
 	MaxRebuilds      int
 	MigrationHistory int
@@ -94,6 +98,7 @@ type Core struct {
 
 	storageState
 	schedulerState
+	featureState
 
 	hosts       map[string]*host
 	hostsByName btree.Map[string, *host]
@@ -201,6 +206,7 @@ func (c *Core) SetTime(now time.Time) {
 // Settle reconciles everything that the inputs since the last call have changed.
 func (c *Core) Settle() {
 	c.updateWarmup()
+	c.enableSupportedFeatures()
 	for {
 		c.endGroup()
 		if !c.reconcileNextStorageObject() && !c.vmQueue.runNext(c.reconcileVM) &&

@@ -95,7 +95,7 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 	updated := &record.Host{
 		Name: name, BootId: hello.BootId, HandoffAddress: hello.HandoffAddress,
 		MemoryBytes: hello.MemoryBytes, CpuCount: hello.CpuCount, FailureDomain: hello.FailureDomain, Labels: hello.Labels,
-		IsCordoned: h.IsCordoned, WaveId: h.WaveId, Rollout: h.Rollout,
+		IsCordoned: h.IsCordoned, WaveId: h.WaveId, Rollout: h.Rollout, Features: hello.Features,
 	}
 	if !proto.Equal(h.Host, updated) {
 		updateFlag(&h.IsConfirmedDown, false, &c.counts.confirmedDownHosts)

@@ -31,6 +31,7 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 		now:            now,
 		storageState:   newStorageState(len(diskRecords)),
 		schedulerState: newSchedulerState(),
+		featureState:   newFeatureState(records),
 		hosts:          map[string]*host{},
 		vms:            make(map[uint64]*vm, len(vmRecords)),
 		unknownVMs:     map[uint64]*vm{},

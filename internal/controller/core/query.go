@@ -124,6 +124,7 @@ func (c *Core) GetClusterStatus() *apiv1.ClusterStatus {
 		LostVmCount:        uint32(counts.vmsByState[apiv1.VmState_VM_STATE_LOST]),
 		OpenMigrationCount: uint32(c.openAttempts.Len()),
 	}
+	c.describeFeatures(result)
 	for _, known := range c.controllers.Values() {
 		result.Controllers = append(result.Controllers, &apiv1.ControllerStatus{Name: known.Name, Address: known.Address})
 	}

@@ -157,6 +157,7 @@ func (c *Core) ConnectStore(name string, session Session, hello *nodepb.StoreHel
 		s.retireIncarnation(s.Position.Incarnation)
 	}
 	s.Address, s.FailureDomain, s.MachineId = hello.Address, hello.FailureDomain, hello.MachineId
+	s.Features = hello.Features
 	s.Position, s.RecoveredPosition = hello.Position, hello.RecoveredPosition
 	c.savePosition(s)
 

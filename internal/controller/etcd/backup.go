@@ -43,7 +43,7 @@ func ExportRecords(ctx context.Context, client *clientv3.Client, request *apiv1.
 	} else if err != nil {
 		return nil, status.Errorf(codes.Unavailable, "read etcd: %v", err)
 	}
-	page := &apiv1.RecordPage{RecordFormatVersion: record.FormatVersion, Revision: request.Revision}
+	page := &apiv1.RecordPage{RecordFormatVersion: record.OldestFormatVersion, Revision: request.Revision}
 	if page.Revision <= 0 {
 		page.Revision = response.Header.Revision
 	}
@@ -56,6 +56,7 @@ func ExportRecords(ctx context.Context, client *clientv3.Client, request *apiv1.
 		}
 		pageBytes += len(entry.Value)
 		if string(entry.Key) != leaderKey {
+			page.RecordFormatVersion = max(page.RecordFormatVersion, record.GetFormatVersion(key))
 			page.Records = append(page.Records, &apiv1.ExportedRecord{Key: key, Value: entry.Value})
 		}
 		if response.More {
@@ -120,12 +121,14 @@ func RestoreBackup(ctx context.Context, client *clientv3.Client, path string) er
 		}
 		return ctx.Err()
 	}
+	formatVersion := uint32(record.OldestFormatVersion)
 	isRestoring := []clientv3.Cmp{isAbsent(leaderKey), isThisBackup}
 
 	err = commit([]clientv3.Cmp{isAbsent(leaderKey), isAbsent(restoredKey)}, clientv3.OpPut(restoredKey, digest), clientv3.OpPut(unfinishedKey, digest))
 	if err == nil || errors.Is(err, errRestoreEnded) {
 		var copiedDigest string
 		copiedDigest, err = readBackup(path, func(page *apiv1.RecordPage) error {
+			formatVersion = max(formatVersion, page.RecordFormatVersion)
 			for remaining := page.Records; len(remaining) > 0; {
 				var changes []record.Change
 				changes, remaining = takeRestoreBatch(remaining)
@@ -140,7 +143,7 @@ func RestoreBackup(ctx context.Context, client *clientv3.Client, path string) er
 		}
 	}
 	if err == nil {
-		nobody := encodeLeadership(&record.Leadership{FormatVersion: record.FormatVersion})
+		nobody := encodeLeadership(&record.Leadership{FormatVersion: formatVersion})
 		err = commit(isRestoring, clientv3.OpDelete(unfinishedKey), clientv3.OpPut(leaderKey, string(nobody)))
 	}
 	if errors.Is(err, errRestoreEnded) {

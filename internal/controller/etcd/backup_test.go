@@ -17,6 +17,7 @@ import (
 	"drainless/internal/controller/backup"
 	"drainless/internal/controller/etcd"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/feature"
 )
 
 // exportClient calls afterPage between the pages of a backup.
@@ -84,38 +85,36 @@ func TestBackupIsOneRevisionAndItsRestoreResumes(t *testing.T) {
 	}
 }
 
-// version1Client exports what a controller of format version 1 would.
-type version1Client struct{ client *clientv3.Client }
-
-func (c version1Client) ExportRecords(ctx context.Context, request *apiv1.ExportRecordsRequest, _ ...grpc.CallOption) (*apiv1.RecordPage, error) {
-	page, err := etcd.ExportRecords(ctx, c.client, request)
-	if err == nil {
-		page.RecordFormatVersion = 1
-	}
-	return page, err
-}
-
-func TestStateAndBackupOfFormatVersion1AreUpgraded(t *testing.T) {
-	ctx, source, target, path := t.Context(), dialExternalEtcd(t), dialExternalEtcd(t), filepath.Join(t.TempDir(), "backup")
-	// The leader key has only format_version 1, and the attempt has sequence 1 and the VM name "vm".
+func TestFormatVersionRisesWithTheFirstFeature(t *testing.T) {
+	ctx, source := t.Context(), dialExternalEtcd(t)
+	// The leader key has only format_version 2, and the attempt has sequence 1 and the VM name "vm".
 	attempt := record.Change{Key: "attempt/0000000000000001", Value: []byte("\x0a\x06\x10\x01\x22\x02vm")}
-	_, err := source.Txn(ctx).Then(clientv3.OpPut("/drainless/leader", "\x08\x01"), clientv3.OpPut("/drainless/"+attempt.Key, string(attempt.Value))).Commit()
+	_, err := source.Txn(ctx).Then(clientv3.OpPut("/drainless/leader", "\x08\x02"), clientv3.OpPut("/drainless/"+attempt.Key, string(attempt.Value))).Commit()
 	require.NoError(t, err)
-	_, err = backup.Save(ctx, version1Client{source}, path)
-	require.NoError(t, err)
-	require.NoError(t, etcd.RestoreBackup(ctx, target, path))
 
-	for _, client := range []*clientv3.Client{source, target} {
-		_, records, err := newElection(client, "first").WaitForTerm(ctx)
+	// requireVersion checks a new term of source, which it returns, and of a restored backup.
+	requireVersion := func(expected uint32) (term *etcd.Term) {
+		target, path := dialExternalEtcd(t), filepath.Join(t.TempDir(), "backup")
+		_, err := backup.Save(ctx, exportClient{source, func() {}}, path)
 		require.NoError(t, err)
-		require.Len(t, records, 1)
-		require.Equal(t, attempt, record.Encode(records[0]))
-		response, err := client.Get(ctx, "/drainless/leader")
-		require.NoError(t, err)
-		leadership, err := record.DecodeLeadership(response.Kvs[0].Value)
-		require.NoError(t, err)
-		require.EqualValues(t, record.FormatVersion, leadership.FormatVersion)
+		require.NoError(t, etcd.RestoreBackup(ctx, target, path))
+		for _, client := range []*clientv3.Client{target, source} {
+			var records []record.Record
+			term, records, err = newElection(client, "first").WaitForTerm(ctx)
+			require.NoError(t, err)
+			require.Equal(t, attempt, record.Encode(records[0]))
+			response, err := client.Get(ctx, "/drainless/leader")
+			require.NoError(t, err)
+			leadership, err := record.DecodeLeadership(response.Kvs[0].Value)
+			require.NoError(t, err)
+			require.Equal(t, expected, leadership.FormatVersion)
+		}
+		return term
 	}
+	require.NoError(t, requireVersion(2).Commit(ctx, []record.Change{record.Encode(&record.Feature{Name: feature.Records3.Name})}))
+	require.NoError(t, requireVersion(3).Commit(ctx, []record.Change{record.Encode(&record.Feature{Name: "later"})}))
+	_, _, err = newElection(source, "first").WaitForTerm(ctx)
+	require.ErrorContains(t, err, `"feature/later": this controller lacks the feature`)
 }
 
 func TestArchiveContentIsBackedUpButNotCached(t *testing.T) {

@@ -222,7 +222,7 @@ func (e *Election) load(ctx context.Context) (*cache, int64, error) {
 func (e *Election) claimTerm(ctx context.Context, state *cache) (*Term, error) {
 	// The clock keeps terms rising even after etcd was restored from a backup.
 	number := max(state.leadership.Term+1, uint64(time.Now().UnixMilli()))
-	term := &Term{election: e, Number: number, leaderRevision: state.leaderRevision}
+	term := &Term{election: e, Number: number, leaderRevision: state.leaderRevision, formatVersion: max(state.leadership.FormatVersion, record.OldestFormatVersion)}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	leadership := term.newLeadership(e.name)

@@ -40,6 +40,7 @@ type Term struct {
 
 	election       *Election
 	sequence       uint64
+	formatVersion  uint32
 	leaderRevision int64
 }
 
@@ -48,6 +49,9 @@ type Term struct {
 // may or may not be applied, and the term is over.
 func (t *Term) Commit(ctx context.Context, changes []record.Change) error {
 	operations := buildOperations(changes)
+	for _, change := range changes {
+		t.formatVersion = max(t.formatVersion, record.GetFormatVersion(change.Key))
+	}
 	leadership := t.newLeadership(t.election.name)
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
@@ -114,7 +118,7 @@ func (t *Term) End(resign bool) {
 
 func (t *Term) newLeadership(name string) *record.Leadership {
 	t.sequence++
-	return &record.Leadership{FormatVersion: record.FormatVersion, Name: name, Address: t.election.address, Term: t.Number, Sequence: t.sequence}
+	return &record.Leadership{FormatVersion: t.formatVersion, Name: name, Address: t.election.address, Term: t.Number, Sequence: t.sequence}
 }
 
 func (t *Term) sendTransaction(ctx context.Context, leadership *record.Leadership, operations []clientv3.Op) (*clientv3.TxnResponse, error) {

@@ -15,6 +15,7 @@ import (
 
 	"drainless/internal/controller/record"
 	"drainless/internal/controller/relay"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
@@ -125,7 +126,7 @@ func (g *Gateway) runLink(ctx context.Context, leadership *record.Leadership, te
 	if err != nil {
 		return err
 	}
-	if err := stream.Send(&relay.Batch{Address: g.config.Address}); err != nil {
+	if err := stream.Send(&relay.Batch{Address: g.config.Address, Features: feature.ListNames()}); err != nil {
 		return err
 	}
 	link := &leaderLink{ctx: ctx, queue: make(chan *relay.Envelope, maxQueuedEnvelopes)}

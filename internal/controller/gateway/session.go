@@ -185,6 +185,8 @@ func (s *session[Message, Command]) deliver(link *leaderLink, envelope *relay.En
 	defer s.mutex.Unlock()
 	switch {
 	case link != s.link:
+	case envelope.Refusal != "":
+		s.cancel(status.Error(codes.FailedPrecondition, envelope.Refusal))
 	case envelope.Body == nil:
 		s.cancel(errReplaced)
 	default:

@@ -26,6 +26,8 @@ type gatewayLink struct {
 	controller string
 	queue      chan *relay.Envelope
 	cancel     context.CancelCauseFunc
+	// isRegistered is set by its first batch.
+	isRegistered bool
 	// nodes is keyed by the gateway's session number, and is nil once the link has ended.
 	nodes map[uint64]*node
 }
@@ -89,6 +91,9 @@ func (l *Leader) ServeGateway(name string, stream relay.RelayService_RelayServer
 		for _, gatewaySession := range slices.Sorted(maps.Keys(link.nodes)) {
 			l.endSession(link.nodes[gatewaySession])
 		}
+		if link.isRegistered {
+			l.core.DisconnectController(name)
+		}
 		l.core.StartWarmup()
 		link.nodes = nil
 		delete(l.links, link)
@@ -102,9 +107,11 @@ func (l *Leader) applyBatch(link *gatewayLink, batch *relay.Batch) {
 		return
 	}
 	l.links[link] = struct{}{}
-	if batch.Address != "" {
+	if batch.Address != "" && !link.isRegistered {
+		link.isRegistered = true
 		clear(l.movedHosts)
 		l.core.RegisterController(link.controller, batch.Address)
+		l.core.ConnectController(link.controller, batch.Features)
 	}
 	for _, envelope := range batch.Envelopes {
 		hostMessage, storeMessage := envelope.GetHostMessage(), envelope.GetStoreMessage()
@@ -113,11 +120,11 @@ func (l *Leader) applyBatch(link *gatewayLink, batch *relay.Batch) {
 		}
 		switch sender := link.nodes[envelope.Session]; {
 		case hostMessage.GetHello() != nil:
-			if sender = l.startSession(link, envelope, pki.RoleHost); sender != nil {
+			if sender = l.startSession(link, envelope, pki.RoleHost, hostMessage.GetHello().Features); sender != nil {
 				l.core.ConnectHost(sender.Name, link.controller, sender.session, hostMessage.GetHello())
 			}
 		case storeMessage.GetHello() != nil:
-			if sender = l.startSession(link, envelope, pki.RoleStore); sender != nil {
+			if sender = l.startSession(link, envelope, pki.RoleStore, storeMessage.GetHello().Features); sender != nil {
 				l.core.ConnectStore(sender.Name, sender.session, storeMessage.GetHello())
 			}
 		case sender == nil:
@@ -131,12 +138,16 @@ func (l *Leader) applyBatch(link *gatewayLink, batch *relay.Batch) {
 	}
 }
 
-// startSession returns nil if the node has opened a later stream, whose state this Hello must not replace.
-func (l *Leader) startSession(link *gatewayLink, envelope *relay.Envelope, role pki.Role) *node {
+// startSession returns nil if the node is refused or has opened a later stream, whose state this Hello must not replace.
+func (l *Leader) startSession(link *gatewayLink, envelope *relay.Envelope, role pki.Role, features []string) *node {
 	identity := pki.Identity{Name: envelope.Node, Role: role}
 	previous := l.nodes[identity]
 	if previous != nil && previous.stamp > envelope.Stamp && (previous.link != nil || time.Since(previous.endTime) < stampLifetime) {
 		link.send(&relay.Envelope{Session: envelope.Session})
+		return nil
+	}
+	if err := l.core.AdmitFeatures(identity, features); err != nil {
+		link.send(&relay.Envelope{Session: envelope.Session, Refusal: err.Error()})
 		return nil
 	}
 	if previous != nil && previous.link != nil {

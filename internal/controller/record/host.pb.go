@@ -36,7 +36,9 @@ type Host struct {
 	IsConfirmedDown bool                   `protobuf:"varint,9,opt,name=is_confirmed_down,json=isConfirmedDown,proto3" json:"is_confirmed_down,omitempty"`
 	WaveId          uint64                 `protobuf:"fixed64,10,opt,name=wave_id,json=waveId,proto3" json:"wave_id,omitempty"`
 	// The rollout of the last wave that patched it.
-	Rollout       string `protobuf:"bytes,11,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	Rollout string `protobuf:"bytes,11,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	// From its last Hello.
+	Features      []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -148,11 +150,18 @@ func (x *Host) GetRollout() string {
 	return ""
 }
 
+func (x *Host) GetFeatures() []string {
+	if x != nil {
+		return x.Features
+	}
+	return nil
+}
+
 var File_internal_controller_record_host_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_host_proto_rawDesc = "" +
 	"\n" +
-	"%internal/controller/record/host.proto\x12\x13drainless.record.v1\"\xbd\x03\n" +
+	"%internal/controller/record/host.proto\x12\x13drainless.record.v1\"\xd9\x03\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12'\n" +
@@ -166,7 +175,8 @@ const file_internal_controller_record_host_proto_rawDesc = "" +
 	"\x11is_confirmed_down\x18\t \x01(\bR\x0fisConfirmedDown\x12\x17\n" +
 	"\awave_id\x18\n" +
 	" \x01(\x06R\x06waveId\x12\x18\n" +
-	"\arollout\x18\v \x01(\tR\arollout\x1a9\n" +
+	"\arollout\x18\v \x01(\tR\arollout\x12\x1a\n" +
+	"\bfeatures\x18\x0f \x03(\tR\bfeatures\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B&Z$drainless/internal/controller/recordb\x06proto3"

@@ -10,17 +10,30 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/vdisk"
 )
 
-// FormatVersion is the version of every key and value. The leader key carries it.
-// Version 2 added Archive and ArchiveContent, so a state of version 1 is also one of version 2.
-const FormatVersion = 2
+// The leader key carries the lowest version that can read every record. A state of
+// OldestFormatVersion is also one of FormatVersion, and keeps the lower number until its first
+// Feature record, so that controllers of both releases can lead during an upgrade.
+const (
+	OldestFormatVersion = 2
+	FormatVersion       = 3
+)
+
+// GetFormatVersion returns the lowest version of a state that has key.
+func GetFormatVersion(key string) uint32 {
+	if strings.HasPrefix(key, featurePrefix) {
+		return FormatVersion
+	}
+	return OldestFormatVersion
+}
 
 // CheckFormatVersion returns an error unless this program can read records of version.
 func CheckFormatVersion(version uint32) error {
-	if version < 1 || version > FormatVersion {
-		return fmt.Errorf("the controller's records have format version %d, expected 1 to %d", version, FormatVersion)
+	if version < OldestFormatVersion || version > FormatVersion {
+		return fmt.Errorf("the controller's records have format version %d, expected %d to %d", version, OldestFormatVersion, FormatVersion)
 	}
 	return nil
 }
@@ -76,6 +89,11 @@ func (r *Request) GetKey() string { return formatKey("request", r.Id) }
 // GetKey implements Record.
 func (r *Tombstone) GetKey() string { return formatKey("tombstone", r.Id) }
 
+const featurePrefix = "feature/"
+
+// GetKey implements Record.
+func (r *Feature) GetKey() string { return featurePrefix + r.Name }
+
 func formatKey(kind string, number uint64) string { return fmt.Sprintf("%s/%016x", kind, number) }
 
 var constructors = map[string]func() Record{
@@ -84,6 +102,7 @@ var constructors = map[string]func() Record{
 	"attempt":        func() Record { return &Attempt{} },
 	"controller":     func() Record { return &Controller{} },
 	"disk":           func() Record { return &Disk{} },
+	"feature":        func() Record { return &Feature{} },
 	"host":           func() Record { return &Host{} },
 	"request":        func() Record { return &Request{} },
 	"store":          func() Record { return &Store{} },
@@ -125,6 +144,10 @@ func validate(key string, value Record) error {
 		return fmt.Errorf("the value belongs to key %q", value.GetKey())
 	}
 	switch value := value.(type) {
+	case *Feature:
+		if !slices.Contains(feature.ListNames(), value.Name) {
+			return errors.New("this controller lacks the feature, which the cluster has enabled; upgrade it")
+		}
 	case *Vm:
 		if value.Spec == nil || value.IsActive && value.Owner == nil {
 			return errors.New("the VM has no spec, or is active without an owner")

@@ -294,8 +294,10 @@ type Store struct {
 	RetiredIncarnations []uint64 `protobuf:"fixed64,6,rep,packed,name=retired_incarnations,json=retiredIncarnations,proto3" json:"retired_incarnations,omitempty"`
 	IsRemoved           bool     `protobuf:"varint,7,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
 	MachineId           string   `protobuf:"bytes,8,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From its last Hello.
+	Features      []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Store) Reset() {
@@ -384,6 +386,13 @@ func (x *Store) GetMachineId() string {
 	return ""
 }
 
+func (x *Store) GetFeatures() []string {
+	if x != nil {
+		return x.Features
+	}
+	return nil
+}
+
 var File_internal_controller_record_storage_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_storage_proto_rawDesc = "" +
@@ -411,7 +420,7 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12%\n" +
-	"\x0ejoined_version\x18\x04 \x01(\rR\rjoinedVersion\"\xd2\x02\n" +
+	"\x0ejoined_version\x18\x04 \x01(\rR\rjoinedVersion\"\xee\x02\n" +
 	"\x05Store\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -422,7 +431,8 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\n" +
 	"is_removed\x18\a \x01(\bR\tisRemoved\x12\x1d\n" +
 	"\n" +
-	"machine_id\x18\b \x01(\tR\tmachineIdB&Z$drainless/internal/controller/recordb\x06proto3"
+	"machine_id\x18\b \x01(\tR\tmachineId\x12\x1a\n" +
+	"\bfeatures\x18\x0f \x03(\tR\bfeaturesB&Z$drainless/internal/controller/recordb\x06proto3"
 
 var (
 	file_internal_controller_record_storage_proto_rawDescOnce sync.Once

@@ -28,7 +28,9 @@ type Batch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Envelopes []*Envelope            `protobuf:"bytes,1,rep,name=envelopes,proto3" json:"envelopes,omitempty"`
 	// In a gateway's first batch: the address that it advertises.
-	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// With address: the features of its build.
+	Features      []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -77,6 +79,13 @@ func (x *Batch) GetAddress() string {
 	return ""
 }
 
+func (x *Batch) GetFeatures() []string {
+	if x != nil {
+		return x.Features
+	}
+	return nil
+}
+
 type Envelope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Numbers the node's stream within its gateway.
@@ -84,6 +93,8 @@ type Envelope struct {
 	// These two accompany a Hello. stamp orders the streams of one node.
 	Node  string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	Stamp int64  `protobuf:"varint,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// Without a body: the cause for which the leader refuses the node.
+	Refusal string `protobuf:"bytes,15,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// Absent when the stream has ended, or must end.
 	//
 	// Types that are valid to be assigned to Body:
@@ -146,6 +157,13 @@ func (x *Envelope) GetStamp() int64 {
 		return x.Stamp
 	}
 	return 0
+}
+
+func (x *Envelope) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
 }
 
 func (x *Envelope) GetBody() isEnvelope_Body {
@@ -295,14 +313,16 @@ var File_internal_controller_relay_relay_proto protoreflect.FileDescriptor
 
 const file_internal_controller_relay_relay_proto_rawDesc = "" +
 	"\n" +
-	"%internal/controller/relay/relay.proto\x12\x12drainless.relay.v1\x1a\x1einternal/rpc/nodepb/host.proto\x1a\x1finternal/rpc/nodepb/store.proto\"]\n" +
+	"%internal/controller/relay/relay.proto\x12\x12drainless.relay.v1\x1a\x1einternal/rpc/nodepb/host.proto\x1a\x1finternal/rpc/nodepb/store.proto\"y\n" +
 	"\x05Batch\x12:\n" +
 	"\tenvelopes\x18\x01 \x03(\v2\x1c.drainless.relay.v1.EnvelopeR\tenvelopes\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xdc\x02\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1a\n" +
+	"\bfeatures\x18\x0f \x03(\tR\bfeatures\"\xf6\x02\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
-	"\x05stamp\x18\x03 \x01(\x03R\x05stamp\x12>\n" +
+	"\x05stamp\x18\x03 \x01(\x03R\x05stamp\x12\x18\n" +
+	"\arefusal\x18\x0f \x01(\tR\arefusal\x12>\n" +
 	"\fhost_message\x18\x04 \x01(\v2\x19.drainless.v1.HostMessageH\x00R\vhostMessage\x12>\n" +
 	"\fhost_command\x18\x05 \x01(\v2\x19.drainless.v1.HostCommandH\x00R\vhostCommand\x12A\n" +
 	"\rstore_message\x18\x06 \x01(\v2\x1a.drainless.v1.StoreMessageH\x00R\fstoreMessage\x12A\n" +

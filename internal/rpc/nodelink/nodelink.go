@@ -20,8 +20,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"drainless/internal/platform/clock"
@@ -106,6 +109,7 @@ func Run[Message, Command any](ctx context.Context, config Config, open Opener[M
 	config.Telemetry.SetReadinessCheck(func() error { return errUnanswered })
 	backoff, connectTimeout := minBackoff, SilenceTimeout
 	isFailureLogged := false
+	refusalLog := rate.Sometimes{Interval: time.Minute}
 	for {
 		for _, index := range rand.Perm(len(config.Addresses)) {
 			address := config.Addresses[index]
@@ -118,7 +122,9 @@ func Run[Message, Command any](ctx context.Context, config Config, open Opener[M
 			} else if errors.Is(err, errSilent) {
 				connectTimeout = min(2*connectTimeout, maxConnectTimeout)
 			}
-			if !isFailureLogged {
+			if status.Code(err) == codes.FailedPrecondition {
+				refusalLog.Do(func() { logger.Error("the controller refuses this node", "cause", status.Convert(err).Message()) })
+			} else if !isFailureLogged {
 				logger.Info("controller stream ended; reconnecting", "address", address, "error", err)
 				isFailureLogged = true
 			}

@@ -231,8 +231,10 @@ type HostHello struct {
 	FailureDomain  string            `protobuf:"bytes,5,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
 	Labels         map[string]string `protobuf:"bytes,6,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Every VM for which the host has a copy or an unacknowledged peer.
-	Copies        []*CopyReport       `protobuf:"bytes,7,rep,name=copies,proto3" json:"copies,omitempty"`
-	Results       []*v1.AttemptResult `protobuf:"bytes,8,rep,name=results,proto3" json:"results,omitempty"`
+	Copies  []*CopyReport       `protobuf:"bytes,7,rep,name=copies,proto3" json:"copies,omitempty"`
+	Results []*v1.AttemptResult `protobuf:"bytes,8,rep,name=results,proto3" json:"results,omitempty"`
+	// The features of the agent's build.
+	Features      []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,6 +321,13 @@ func (x *HostHello) GetCopies() []*CopyReport {
 func (x *HostHello) GetResults() []*v1.AttemptResult {
 	if x != nil {
 		return x.Results
+	}
+	return nil
+}
+
+func (x *HostHello) GetFeatures() []string {
+	if x != nil {
+		return x.Features
 	}
 	return nil
 }
@@ -1556,7 +1565,7 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x04copy\x18\x03 \x01(\v2\x18.drainless.v1.CopyReportH\x00R\x04copy\x125\n" +
 	"\x06result\x18\x04 \x01(\v2\x1b.drainless.v1.AttemptResultH\x00R\x06result\x122\n" +
 	"\x05reply\x18\x05 \x01(\v2\x1a.drainless.v1.CommandReplyH\x00R\x05replyB\x06\n" +
-	"\x04body\"\x95\x03\n" +
+	"\x04body\"\xb1\x03\n" +
 	"\tHostHello\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12'\n" +
 	"\x0fhandoff_address\x18\x02 \x01(\tR\x0ehandoffAddress\x12!\n" +
@@ -1565,7 +1574,8 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x05 \x01(\tR\rfailureDomain\x12;\n" +
 	"\x06labels\x18\x06 \x03(\v2#.drainless.v1.HostHello.LabelsEntryR\x06labels\x120\n" +
 	"\x06copies\x18\a \x03(\v2\x18.drainless.v1.CopyReportR\x06copies\x125\n" +
-	"\aresults\x18\b \x03(\v2\x1b.drainless.v1.AttemptResultR\aresults\x1a9\n" +
+	"\aresults\x18\b \x03(\v2\x1b.drainless.v1.AttemptResultR\aresults\x12\x1a\n" +
+	"\bfeatures\x18\x0f \x03(\tR\bfeatures\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x0f\n" +

@@ -183,7 +183,9 @@ type StoreHello struct {
 	// The mount point of the file system that has the data directory.
 	MountPoint string `protobuf:"bytes,11,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
 	// Identifies the machine, which the node may share with a host.
-	MachineId     string `protobuf:"bytes,12,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
+	MachineId string `protobuf:"bytes,12,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
+	// The features of the node's build.
+	Features      []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +274,13 @@ func (x *StoreHello) GetMachineId() string {
 		return x.MachineId
 	}
 	return ""
+}
+
+func (x *StoreHello) GetFeatures() []string {
+	if x != nil {
+		return x.Features
+	}
+	return nil
 }
 
 type StoreBoot struct {
@@ -1386,7 +1395,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1d\n" +
 	"\n" +
 	"boot_count\x18\x02 \x01(\x04R\tbootCount\x12!\n" +
-	"\flog_position\x18\x03 \x01(\x04R\vlogPosition\"\xfa\x02\n" +
+	"\flog_position\x18\x03 \x01(\x04R\vlogPosition\"\x96\x03\n" +
 	"\n" +
 	"StoreHello\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
@@ -1399,7 +1408,8 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\vmount_point\x18\v \x01(\tR\n" +
 	"mountPoint\x12\x1d\n" +
 	"\n" +
-	"machine_id\x18\f \x01(\tR\tmachineId\">\n" +
+	"machine_id\x18\f \x01(\tR\tmachineId\x12\x1a\n" +
+	"\bfeatures\x18\x0f \x03(\tR\bfeatures\">\n" +
 	"\tStoreBoot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\fend_position\x18\x02 \x01(\x04R\vendPosition\"\xb0\x03\n" +

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodelink"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
@@ -25,6 +26,7 @@ func (d *daemon) serveController(ctx context.Context, stream nodelink.StoreStrea
 	state := d.engine.GetNodeState()
 	d.replicas.TakeChangedReports()
 	hello := &nodepb.StoreHello{
+		Features:          feature.ListNames(),
 		Address:           address,
 		FailureDomain:     d.config.FailureDomain,
 		Position:          encodePosition(state),

@@ -10,6 +10,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/handoff"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
@@ -121,7 +122,7 @@ func (h *Host) FindDependent() error {
 // Connect replaces the host's connection and sends a Hello on it.
 func (h *Host) Connect(link *Link[nodepb.HostMessage]) {
 	h.link = link
-	hello := &nodepb.HostHello{BootId: h.bootID, HandoffAddress: h.Name + ":1", MemoryBytes: h.MemoryBytes, CpuCount: h.CPUCount, FailureDomain: h.FailureDomain, Labels: h.Labels}
+	hello := &nodepb.HostHello{Features: feature.ListNames(), BootId: h.bootID, HandoffAddress: h.Name + ":1", MemoryBytes: h.MemoryBytes, CpuCount: h.CPUCount, FailureDomain: h.FailureDomain, Labels: h.Labels}
 	for _, v := range h.vms.Values() {
 		v.machine.AddToHello(hello)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
@@ -105,7 +106,7 @@ func (s *Store) listKeys() []segmentKey {
 // Connect replaces the node's connection and sends a Hello on it.
 func (s *Store) Connect(link *Link[nodepb.StoreMessage]) {
 	s.link = link
-	hello := &nodepb.StoreHello{Address: s.Address, FailureDomain: s.FailureDomain, Position: proto.CloneOf(s.image.position), RecoveredPosition: s.recovered}
+	hello := &nodepb.StoreHello{Features: feature.ListNames(), Address: s.Address, FailureDomain: s.FailureDomain, Position: proto.CloneOf(s.image.position), RecoveredPosition: s.recovered}
 	for _, key := range s.listKeys() {
 		hello.Segments = append(hello.Segments, s.buildReport(key))
 	}

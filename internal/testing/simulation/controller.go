@@ -11,6 +11,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/store/storetest"
 )
@@ -77,7 +78,8 @@ func (c *controller) start() {
 		records = append(records, value)
 	}
 	leader, err := core.New(core.Config{
-		Sink: c, Random: c.Random, Signer: storetest.Sign, Verifier: storetest.Verify,
+		Features: feature.List(),
+		Sink:     c, Random: c.Random, Signer: storetest.Sign, Verifier: storetest.Verify,
 		ValidateSpec: func(*apiv1.VmSpec) error { return nil }, Logger: slog.New(slog.DiscardHandler),
 		StoreDeadAfter: storeDeadAfter, MaxRebuilds: 4, MigrationHistory: 6, ArchiveSize: 1,
 	}, records, c.getWallTime())

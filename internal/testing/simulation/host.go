@@ -13,6 +13,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/handoff"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/store/storetest"
 )
@@ -190,7 +191,7 @@ func (a *agent) connect() {
 	}
 	s := a.session
 	s.agent = a
-	hello := &nodepb.HostHello{BootId: a.host.bootID, HandoffAddress: a.host.name, MemoryBytes: 1 << 30, CpuCount: 1}
+	hello := &nodepb.HostHello{Features: feature.ListNames(), BootId: a.host.bootID, HandoffAddress: a.host.name, MemoryBytes: 1 << 30, CpuCount: 1}
 	if a.machine != nil {
 		a.machine.AddToHello(hello)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"drainless/internal/controller/core"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/replica"
@@ -67,7 +68,8 @@ func (d *storeDaemon) connect() {
 	node.Replica.TakeChangedReports()
 	reports := node.Replica.ListReports()
 	hello := &nodepb.StoreHello{
-		Address: d.name, Position: encodePosition(state), RecoveredPosition: encodePosition(d.engine.GetRecoveredState()),
+		Features: feature.ListNames(),
+		Address:  d.name, Position: encodePosition(state), RecoveredPosition: encodePosition(d.engine.GetRecoveredState()),
 		Segments: encodeReports(reports),
 	}
 	// The controller must not learn of an incarnation that a crash could undo.

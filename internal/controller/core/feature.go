@@ -1,0 +1,146 @@
+package core
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/record"
+	"drainless/internal/rpc/feature"
+	"drainless/internal/rpc/pki"
+)
+
+// maxListedNodeCount bounds each list of nodes in the cluster's status.
+const maxListedNodeCount = 10
+
+// featureState is the part of Core that lets releases run side by side.
+type featureState struct {
+	enabledFeatures map[string]bool
+	// featureBlockers has, by the name of a feature that is off, one node that lacked it.
+	// The fleet is scanned again only once that node no longer does.
+	featureBlockers map[string]pki.Identity
+	controllerLinks map[string]controllerLink
+	// refusals has the cause for each node whose latest Hello was refused in this term.
+	refusals map[string]string
+}
+
+type controllerLink struct {
+	// openCount can exceed 1 while an abandoned link has not ended yet.
+	openCount      int
+	disconnectTime time.Time
+}
+
+func newFeatureState(records []record.Record) featureState {
+	state := featureState{
+		enabledFeatures: map[string]bool{}, featureBlockers: map[string]pki.Identity{},
+		controllerLinks: map[string]controllerLink{}, refusals: map[string]string{},
+	}
+	for _, value := range selectRecords[*record.Feature](records) {
+		state.enabledFeatures[value.Name] = true
+	}
+	return state
+}
+
+// isFeatureEnabled never becomes false again, except by a restore of an earlier backup.
+func (c *Core) isFeatureEnabled(f feature.Feature) bool { return c.enabledFeatures[f.Name] }
+
+func (h *host) supports(f feature.Feature) bool { return slices.Contains(h.Features, f.Name) }
+
+// isFeatureBlockedBy reports whether node lacks f and is not removed, dead or confirmed down.
+func (c *Core) isFeatureBlockedBy(f feature.Feature, node pki.Identity) bool {
+	switch node.Role {
+	case pki.RoleHost:
+		h := c.hosts[node.Name]
+		return h != nil && !h.supports(f) && !h.IsConfirmedDown
+	case pki.RoleStore:
+		s, _ := c.stores.Get(node.Name)
+		// A removed node counts for as long as it serves replicas.
+		return s != nil && !slices.Contains(s.Features, f.Name) && !s.isDead && (!s.IsRemoved || len(s.segments) > 0)
+	default:
+		known, _ := c.controllers.Get(node.Name)
+		link := c.controllerLinks[node.Name]
+		isDead := link.openCount == 0 && c.now.Sub(cmp.Or(link.disconnectTime, c.startTime)) > max(c.config.StoreDeadAfter, warmupTimeout)
+		return known != nil && !slices.Contains(known.Features, f.Name) && !isDead
+	}
+}
+
+func (c *Core) findFeatureBlockers(f feature.Feature) iter.Seq[pki.Identity] {
+	return func(yield func(pki.Identity) bool) {
+		scan := func(role pki.Role, listNames func() []string) bool {
+			return !f.Touches(role) || !slices.ContainsFunc(listNames(), func(name string) bool {
+				node := pki.Identity{Name: name, Role: role}
+				return c.isFeatureBlockedBy(f, node) && !yield(node)
+			})
+		}
+		_ = scan(pki.RoleController, c.controllers.Keys) && scan(pki.RoleStore, c.stores.Keys) && scan(pki.RoleHost, c.hostsByName.Keys)
+	}
+}
+
+// enableSupportedFeatures enables each feature that no node blocks.
+func (c *Core) enableSupportedFeatures() {
+nextFeature:
+	for _, f := range c.config.Features {
+		if c.isFeatureEnabled(f) || c.isFeatureBlockedBy(f, c.featureBlockers[f.Name]) {
+			continue
+		}
+		for blocker := range c.findFeatureBlockers(f) {
+			c.featureBlockers[f.Name] = blocker
+			continue nextFeature
+		}
+		c.enabledFeatures[f.Name] = true
+		c.save(&record.Feature{Name: f.Name})
+		c.config.Logger.Info("every live node supports a feature; enabling it", "feature", f.Name)
+		for _, s := range c.stores.Values() {
+			c.queueSegments(s)
+		}
+	}
+}
+
+// AdmitFeatures returns the cause for which node must be refused, given the features that
+// its Hello reports, or nil. It precedes ConnectHost and ConnectStore.
+func (c *Core) AdmitFeatures(node pki.Identity, features []string) error {
+	delete(c.refusals, node.Name)
+	for _, f := range c.config.Features {
+		if c.isFeatureEnabled(f) && f.Touches(node.Role) && !slices.Contains(features, f.Name) {
+			err := fmt.Errorf("%s %s lacks the feature %q, which this cluster has enabled; upgrade it", node.Role, node.Name, f.Name)
+			c.refusals[node.Name] = err.Error()
+			return err
+		}
+	}
+	return nil
+}
+
+// ConnectController records the start of a link from a controller that RegisterController has named.
+func (c *Core) ConnectController(name string, features []string) {
+	c.controllerLinks[name] = controllerLink{openCount: c.controllerLinks[name].openCount + 1}
+	if known, _ := c.controllers.Get(name); !slices.Equal(known.Features, features) {
+		known.Features = features
+		c.save(known)
+	}
+}
+
+// DisconnectController records the end of a link that ConnectController has started.
+func (c *Core) DisconnectController(name string) {
+	c.controllerLinks[name] = controllerLink{openCount: c.controllerLinks[name].openCount - 1, disconnectTime: c.now}
+}
+
+func (c *Core) describeFeatures(result *apiv1.ClusterStatus) {
+	for _, f := range c.config.Features {
+		described := &apiv1.FeatureStatus{Name: f.Name, IsEnabled: c.isFeatureEnabled(f)}
+		result.Features = append(result.Features, described)
+		if described.IsEnabled {
+			continue
+		}
+		for blocker := range c.findFeatureBlockers(f) {
+			if described.BlockingNodeCount++; described.BlockingNodeCount <= maxListedNodeCount {
+				described.BlockingNodes = append(described.BlockingNodes, blocker.Name)
+			}
+		}
+	}
+	causes := slices.Sorted(maps.Values(c.refusals))
+	result.RefusedNodeCount, result.Refusals = uint32(len(causes)), causes[:min(len(causes), maxListedNodeCount)]
+}

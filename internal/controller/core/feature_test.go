@@ -1,0 +1,62 @@
+//go:build testhooks
+
+package core_test
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"drainless/internal/controller/core"
+	"drainless/internal/controller/record"
+	"drainless/internal/rpc/feature"
+	"drainless/internal/rpc/pki"
+)
+
+func TestOnlyLiveNodesBlockAFeature(t *testing.T) {
+	const deadAfter = time.Minute
+	supported, everyRole := []string{"test"}, []pki.Role{pki.RoleHost, pki.RoleStore}
+	for name, test := range map[string]struct {
+		node                            record.Record
+		roles                           []pki.Role
+		isEnabledAtOnce, isEnabledLater bool
+	}{
+		"new host":            {&record.Host{Name: "node", Features: supported}, everyRole, true, true},
+		"old host":            {&record.Host{Name: "node"}, everyRole, false, false},
+		"confirmed-down host": {&record.Host{Name: "node", IsConfirmedDown: true}, everyRole, true, true},
+		"untouched host":      {&record.Host{Name: "node"}, []pki.Role{pki.RoleStore}, true, true},
+		"new store":           {&record.Store{Name: "node", Features: supported}, everyRole, true, true},
+		"old store":           {&record.Store{Name: "node"}, everyRole, false, true},
+		"removed store":       {&record.Store{Name: "node", IsRemoved: true}, everyRole, true, true},
+		"new controller":      {&record.Controller{Name: "node", Features: supported}, nil, true, true},
+		"old controller":      {&record.Controller{Name: "node"}, nil, false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			startTime := time.Unix(1, 0)
+			leader, err := core.New(core.Config{
+				Sink: discardSink{}, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
+				StoreDeadAfter: deadAfter, Features: []feature.Feature{feature.NewTestFeature("test", test.roles...)},
+			}, []record.Record{test.node}, startTime)
+			require.NoError(t, err)
+			leader.Start(startTime)
+			requireState := func(elapsed time.Duration, isEnabled bool) {
+				leader.SetTime(startTime.Add(elapsed))
+				leader.Settle()
+				status := leader.GetClusterStatus().Features[0]
+				require.Equal(t, isEnabled, status.IsEnabled)
+				if !isEnabled {
+					require.Equal(t, []string{"node"}, status.BlockingNodes)
+				}
+			}
+			requireState(deadAfter-time.Second, test.isEnabledAtOnce)
+			requireState(deadAfter+time.Second, test.isEnabledLater)
+
+			host := pki.Identity{Name: "other", Role: pki.RoleHost}
+			require.NoError(t, leader.AdmitFeatures(host, supported))
+			require.Equal(t, test.isEnabledLater && len(test.roles) == len(everyRole), leader.AdmitFeatures(host, nil) != nil)
+		})
+	}
+}
