@@ -233,6 +233,11 @@ type HostHello struct {
 	// Every VM for which the host has a copy or an unacknowledged peer.
 	Copies  []*CopyReport       `protobuf:"bytes,7,rep,name=copies,proto3" json:"copies,omitempty"`
 	Results []*v1.AttemptResult `protobuf:"bytes,8,rep,name=results,proto3" json:"results,omitempty"`
+	Origin  *Origin             `protobuf:"bytes,9,opt,name=origin,proto3" json:"origin,omitempty"`
+	// In a Hello that answers CheckBoot.
+	BootCheck *BootCheck `protobuf:"bytes,10,opt,name=boot_check,json=bootCheck,proto3" json:"boot_check,omitempty"`
+	// The highest HostCommand.term that the host enforces.
+	HighestTerm uint64 `protobuf:"varint,11,opt,name=highest_term,json=highestTerm,proto3" json:"highest_term,omitempty"`
 	// The features of the agent's build.
 	Features      []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -325,11 +330,86 @@ func (x *HostHello) GetResults() []*v1.AttemptResult {
 	return nil
 }
 
+func (x *HostHello) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+func (x *HostHello) GetBootCheck() *BootCheck {
+	if x != nil {
+		return x.BootCheck
+	}
+	return nil
+}
+
+func (x *HostHello) GetHighestTerm() uint64 {
+	if x != nil {
+		return x.HighestTerm
+	}
+	return 0
+}
+
 func (x *HostHello) GetFeatures() []string {
 	if x != nil {
 		return x.Features
 	}
 	return nil
+}
+
+// BootCheck is what a host has found of an earlier boot on its machine.
+type BootCheck struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	BootId uint64                 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// Describes an agent or a guest of that boot that still runs. Empty if there is none.
+	RemainingProcess string `protobuf:"bytes,2,opt,name=remaining_process,json=remainingProcess,proto3" json:"remaining_process,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *BootCheck) Reset() {
+	*x = BootCheck{}
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BootCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BootCheck) ProtoMessage() {}
+
+func (x *BootCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BootCheck.ProtoReflect.Descriptor instead.
+func (*BootCheck) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BootCheck) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *BootCheck) GetRemainingProcess() string {
+	if x != nil {
+		return x.RemainingProcess
+	}
+	return ""
 }
 
 type HostHeartbeat struct {
@@ -340,7 +420,7 @@ type HostHeartbeat struct {
 
 func (x *HostHeartbeat) Reset() {
 	*x = HostHeartbeat{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[2]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +432,7 @@ func (x *HostHeartbeat) String() string {
 func (*HostHeartbeat) ProtoMessage() {}
 
 func (x *HostHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[2]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +445,7 @@ func (x *HostHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHeartbeat.ProtoReflect.Descriptor instead.
 func (*HostHeartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{2}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{3}
 }
 
 // CopyReport is everything that a host knows about one VM. It replaces the
@@ -396,14 +476,19 @@ type CopyReport struct {
 	UnacknowledgedPeers []string `protobuf:"bytes,12,rep,name=unacknowledged_peers,json=unacknowledgedPeers,proto3" json:"unacknowledged_peers,omitempty"`
 	// In the first report with has_ended_here: the store client's final state of
 	// each disk, in the order of the spec.
-	StoreStates   [][]byte `protobuf:"bytes,13,rep,name=store_states,json=storeStates,proto3" json:"store_states,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StoreStates [][]byte `protobuf:"bytes,13,rep,name=store_states,json=storeStates,proto3" json:"store_states,omitempty"`
+	// Of a running copy or, with has_ended_here, of the last one when it ended.
+	GuestState       v1.GuestState `protobuf:"varint,14,opt,name=guest_state,json=guestState,proto3,enum=drainless.v1.GuestState" json:"guest_state,omitempty"`
+	GuestStateDetail string        `protobuf:"bytes,15,opt,name=guest_state_detail,json=guestStateDetail,proto3" json:"guest_state_detail,omitempty"`
+	// Why a disk's requests or its fence have waited for seconds. Otherwise empty.
+	DiskStallReason string `protobuf:"bytes,16,opt,name=disk_stall_reason,json=diskStallReason,proto3" json:"disk_stall_reason,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CopyReport) Reset() {
 	*x = CopyReport{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[3]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +500,7 @@ func (x *CopyReport) String() string {
 func (*CopyReport) ProtoMessage() {}
 
 func (x *CopyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[3]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +513,7 @@ func (x *CopyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyReport.ProtoReflect.Descriptor instead.
 func (*CopyReport) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{3}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CopyReport) GetVmId() uint64 {
@@ -522,6 +607,27 @@ func (x *CopyReport) GetStoreStates() [][]byte {
 	return nil
 }
 
+func (x *CopyReport) GetGuestState() v1.GuestState {
+	if x != nil {
+		return x.GuestState
+	}
+	return v1.GuestState(0)
+}
+
+func (x *CopyReport) GetGuestStateDetail() string {
+	if x != nil {
+		return x.GuestStateDetail
+	}
+	return ""
+}
+
+func (x *CopyReport) GetDiskStallReason() string {
+	if x != nil {
+		return x.DiskStallReason
+	}
+	return ""
+}
+
 type HostCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Not zero if the controller expects a CommandReply.
@@ -538,14 +644,19 @@ type HostCommand struct {
 	//	*HostCommand_UpdateSegments
 	//	*HostCommand_ControlGuest
 	//	*HostCommand_Describe
-	Body          isHostCommand_Body `protobuf_oneof:"body"`
+	//	*HostCommand_CheckHealth
+	//	*HostCommand_CheckBoot
+	Body isHostCommand_Body `protobuf_oneof:"body"`
+	// The leader's term, or zero from a release that sends none. A host refuses a
+	// command for a VM once it has had one of a higher term for that VM.
+	Term          uint64 `protobuf:"varint,15,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostCommand) Reset() {
 	*x = HostCommand{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[4]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +668,7 @@ func (x *HostCommand) String() string {
 func (*HostCommand) ProtoMessage() {}
 
 func (x *HostCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[4]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +681,7 @@ func (x *HostCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostCommand.ProtoReflect.Descriptor instead.
 func (*HostCommand) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{4}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HostCommand) GetCommandId() uint64 {
@@ -677,6 +788,31 @@ func (x *HostCommand) GetDescribe() *DescribeCopy {
 	return nil
 }
 
+func (x *HostCommand) GetCheckHealth() *CheckHealth {
+	if x != nil {
+		if x, ok := x.Body.(*HostCommand_CheckHealth); ok {
+			return x.CheckHealth
+		}
+	}
+	return nil
+}
+
+func (x *HostCommand) GetCheckBoot() *CheckBoot {
+	if x != nil {
+		if x, ok := x.Body.(*HostCommand_CheckBoot); ok {
+			return x.CheckBoot
+		}
+	}
+	return nil
+}
+
+func (x *HostCommand) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 type isHostCommand_Body interface {
 	isHostCommand_Body()
 }
@@ -721,6 +857,14 @@ type HostCommand_Describe struct {
 	Describe *DescribeCopy `protobuf:"bytes,11,opt,name=describe,proto3,oneof"`
 }
 
+type HostCommand_CheckHealth struct {
+	CheckHealth *CheckHealth `protobuf:"bytes,12,opt,name=check_health,json=checkHealth,proto3,oneof"`
+}
+
+type HostCommand_CheckBoot struct {
+	CheckBoot *CheckBoot `protobuf:"bytes,13,opt,name=check_boot,json=checkBoot,proto3,oneof"`
+}
+
 func (*HostCommand_Start) isHostCommand_Body() {}
 
 func (*HostCommand_Stop) isHostCommand_Body() {}
@@ -741,6 +885,119 @@ func (*HostCommand_ControlGuest) isHostCommand_Body() {}
 
 func (*HostCommand_Describe) isHostCommand_Body() {}
 
+func (*HostCommand_CheckHealth) isHostCommand_Body() {}
+
+func (*HostCommand_CheckBoot) isHostCommand_Body() {}
+
+// CheckHealth asks whether the host can run VMs. The reply comes within 30 s.
+type CheckHealth struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each kind of VMM that the host must be able to run.
+	Specs []*v1.VmSpec `protobuf:"bytes,1,rep,name=specs,proto3" json:"specs,omitempty"`
+	// Signed vdisk.SegmentConfig tokens. A quorum of each must echo full-size messages.
+	Segments      [][]byte `protobuf:"bytes,2,rep,name=segments,proto3" json:"segments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckHealth) Reset() {
+	*x = CheckHealth{}
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckHealth) ProtoMessage() {}
+
+func (x *CheckHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckHealth.ProtoReflect.Descriptor instead.
+func (*CheckHealth) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CheckHealth) GetSpecs() []*v1.VmSpec {
+	if x != nil {
+		return x.Specs
+	}
+	return nil
+}
+
+func (x *CheckHealth) GetSegments() [][]byte {
+	if x != nil {
+		return x.Segments
+	}
+	return nil
+}
+
+// CheckBoot answers a Hello with a new boot id. The host is not admitted until a
+// further Hello on the stream shows that nothing is left of the recorded boot.
+type CheckBoot struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	BootId           uint64                 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	RuntimeDirectory string                 `protobuf:"bytes,2,opt,name=runtime_directory,json=runtimeDirectory,proto3" json:"runtime_directory,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *CheckBoot) Reset() {
+	*x = CheckBoot{}
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckBoot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckBoot) ProtoMessage() {}
+
+func (x *CheckBoot) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckBoot.ProtoReflect.Descriptor instead.
+func (*CheckBoot) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CheckBoot) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *CheckBoot) GetRuntimeDirectory() string {
+	if x != nil {
+		return x.RuntimeDirectory
+	}
+	return ""
+}
+
 // Assignment is what one boot of one host needs to hold one copy of a VM.
 type Assignment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -758,7 +1015,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[5]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +1027,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[5]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +1040,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{5}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Assignment) GetSpec() *v1.VmSpec {
@@ -836,7 +1093,7 @@ type DiskAssignment struct {
 
 func (x *DiskAssignment) Reset() {
 	*x = DiskAssignment{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[6]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +1105,7 @@ func (x *DiskAssignment) String() string {
 func (*DiskAssignment) ProtoMessage() {}
 
 func (x *DiskAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[6]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +1118,7 @@ func (x *DiskAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskAssignment.ProtoReflect.Descriptor instead.
 func (*DiskAssignment) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{6}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DiskAssignment) GetGrant() []byte {
@@ -898,7 +1155,7 @@ type StartCopy struct {
 
 func (x *StartCopy) Reset() {
 	*x = StartCopy{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[7]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1167,7 @@ func (x *StartCopy) String() string {
 func (*StartCopy) ProtoMessage() {}
 
 func (x *StartCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[7]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1180,7 @@ func (x *StartCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartCopy.ProtoReflect.Descriptor instead.
 func (*StartCopy) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{7}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StartCopy) GetAssignment() *Assignment {
@@ -946,15 +1203,17 @@ type StopCopy struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	VmId        uint64                 `protobuf:"fixed64,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
 	GrantNumber uint32                 `protobuf:"varint,2,opt,name=grant_number,json=grantNumber,proto3" json:"grant_number,omitempty"`
-	// Kill the VMM without waiting for the guest.
-	Force         bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
+	// Kill the VMM at once. Otherwise the host asks the guest to shut down.
+	Force bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
+	// Without force: after this long the command fails, and the guest runs on. Zero selects 10 s.
+	TimeoutNs     int64 `protobuf:"varint,4,opt,name=timeout_ns,json=timeoutNs,proto3" json:"timeout_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StopCopy) Reset() {
 	*x = StopCopy{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[8]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1225,7 @@ func (x *StopCopy) String() string {
 func (*StopCopy) ProtoMessage() {}
 
 func (x *StopCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[8]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1238,7 @@ func (x *StopCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopCopy.ProtoReflect.Descriptor instead.
 func (*StopCopy) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{8}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StopCopy) GetVmId() uint64 {
@@ -1003,6 +1262,13 @@ func (x *StopCopy) GetForce() bool {
 	return false
 }
 
+func (x *StopCopy) GetTimeoutNs() int64 {
+	if x != nil {
+		return x.TimeoutNs
+	}
+	return 0
+}
+
 // RevokeGrants asks for a binding answer. A reply without an error means that
 // the host has aborted its attempts, has no copy below grant_number, and
 // refuses every lower grant. It fails if such a copy is running, or is
@@ -1018,7 +1284,7 @@ type RevokeGrants struct {
 
 func (x *RevokeGrants) Reset() {
 	*x = RevokeGrants{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[9]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1296,7 @@ func (x *RevokeGrants) String() string {
 func (*RevokeGrants) ProtoMessage() {}
 
 func (x *RevokeGrants) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[9]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1309,7 @@ func (x *RevokeGrants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeGrants.ProtoReflect.Descriptor instead.
 func (*RevokeGrants) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{9}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RevokeGrants) GetVmId() uint64 {
@@ -1082,7 +1348,7 @@ type StartAttempt struct {
 
 func (x *StartAttempt) Reset() {
 	*x = StartAttempt{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[10]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1360,7 @@ func (x *StartAttempt) String() string {
 func (*StartAttempt) ProtoMessage() {}
 
 func (x *StartAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[10]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1373,7 @@ func (x *StartAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartAttempt.ProtoReflect.Descriptor instead.
 func (*StartAttempt) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{10}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StartAttempt) GetAssignment() *Assignment {
@@ -1149,7 +1415,7 @@ type CancelAttempt struct {
 
 func (x *CancelAttempt) Reset() {
 	*x = CancelAttempt{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[11]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1427,7 @@ func (x *CancelAttempt) String() string {
 func (*CancelAttempt) ProtoMessage() {}
 
 func (x *CancelAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[11]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1440,7 @@ func (x *CancelAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelAttempt.ProtoReflect.Descriptor instead.
 func (*CancelAttempt) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{11}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CancelAttempt) GetVmId() uint64 {
@@ -1205,7 +1471,7 @@ type ReleaseBarrier struct {
 
 func (x *ReleaseBarrier) Reset() {
 	*x = ReleaseBarrier{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[12]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1483,7 @@ func (x *ReleaseBarrier) String() string {
 func (*ReleaseBarrier) ProtoMessage() {}
 
 func (x *ReleaseBarrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[12]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1496,7 @@ func (x *ReleaseBarrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseBarrier.ProtoReflect.Descriptor instead.
 func (*ReleaseBarrier) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{12}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReleaseBarrier) GetAttemptIds() []uint64 {
@@ -1264,7 +1530,7 @@ type AcknowledgeResult struct {
 
 func (x *AcknowledgeResult) Reset() {
 	*x = AcknowledgeResult{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[13]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1542,7 @@ func (x *AcknowledgeResult) String() string {
 func (*AcknowledgeResult) ProtoMessage() {}
 
 func (x *AcknowledgeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[13]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1555,7 @@ func (x *AcknowledgeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeResult.ProtoReflect.Descriptor instead.
 func (*AcknowledgeResult) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{13}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AcknowledgeResult) GetVmId() uint64 {
@@ -1318,7 +1584,7 @@ type UpdateSegments struct {
 
 func (x *UpdateSegments) Reset() {
 	*x = UpdateSegments{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1596,7 @@ func (x *UpdateSegments) String() string {
 func (*UpdateSegments) ProtoMessage() {}
 
 func (x *UpdateSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1609,7 @@ func (x *UpdateSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSegments.ProtoReflect.Descriptor instead.
 func (*UpdateSegments) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{14}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UpdateSegments) GetVmId() uint64 {
@@ -1377,7 +1643,7 @@ type ControlCopy struct {
 
 func (x *ControlCopy) Reset() {
 	*x = ControlCopy{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1655,7 @@ func (x *ControlCopy) String() string {
 func (*ControlCopy) ProtoMessage() {}
 
 func (x *ControlCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1668,7 @@ func (x *ControlCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlCopy.ProtoReflect.Descriptor instead.
 func (*ControlCopy) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{15}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ControlCopy) GetVmId() uint64 {
@@ -1430,7 +1696,7 @@ type DescribeCopy struct {
 
 func (x *DescribeCopy) Reset() {
 	*x = DescribeCopy{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1708,7 @@ func (x *DescribeCopy) String() string {
 func (*DescribeCopy) ProtoMessage() {}
 
 func (x *DescribeCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1721,7 @@ func (x *DescribeCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeCopy.ProtoReflect.Descriptor instead.
 func (*DescribeCopy) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{16}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DescribeCopy) GetVmId() uint64 {
@@ -1484,7 +1750,7 @@ type CommandReply struct {
 
 func (x *CommandReply) Reset() {
 	*x = CommandReply{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1762,7 @@ func (x *CommandReply) String() string {
 func (*CommandReply) ProtoMessage() {}
 
 func (x *CommandReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1775,7 @@ func (x *CommandReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandReply.ProtoReflect.Descriptor instead.
 func (*CommandReply) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{17}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CommandReply) GetCommandId() uint64 {
@@ -1558,14 +1824,14 @@ var File_internal_rpc_nodepb_host_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/rpc/nodepb/host.proto\x12\fdrainless.v1\x1a\x14api/v1/handoff.proto\x1a\x12api/v1/types.proto\"\x9e\x02\n" +
+	"\x1einternal/rpc/nodepb/host.proto\x12\fdrainless.v1\x1a\x14api/v1/handoff.proto\x1a\x12api/v1/types.proto\x1a internal/rpc/nodepb/origin.proto\"\x9e\x02\n" +
 	"\vHostMessage\x12/\n" +
 	"\x05hello\x18\x01 \x01(\v2\x17.drainless.v1.HostHelloH\x00R\x05hello\x12;\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1b.drainless.v1.HostHeartbeatH\x00R\theartbeat\x12.\n" +
 	"\x04copy\x18\x03 \x01(\v2\x18.drainless.v1.CopyReportH\x00R\x04copy\x125\n" +
 	"\x06result\x18\x04 \x01(\v2\x1b.drainless.v1.AttemptResultH\x00R\x06result\x122\n" +
 	"\x05reply\x18\x05 \x01(\v2\x1a.drainless.v1.CommandReplyH\x00R\x05replyB\x06\n" +
-	"\x04body\"\xb1\x03\n" +
+	"\x04body\"\xba\x04\n" +
 	"\tHostHello\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12'\n" +
 	"\x0fhandoff_address\x18\x02 \x01(\tR\x0ehandoffAddress\x12!\n" +
@@ -1574,12 +1840,20 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x05 \x01(\tR\rfailureDomain\x12;\n" +
 	"\x06labels\x18\x06 \x03(\v2#.drainless.v1.HostHello.LabelsEntryR\x06labels\x120\n" +
 	"\x06copies\x18\a \x03(\v2\x18.drainless.v1.CopyReportR\x06copies\x125\n" +
-	"\aresults\x18\b \x03(\v2\x1b.drainless.v1.AttemptResultR\aresults\x12\x1a\n" +
+	"\aresults\x18\b \x03(\v2\x1b.drainless.v1.AttemptResultR\aresults\x12,\n" +
+	"\x06origin\x18\t \x01(\v2\x14.drainless.v1.OriginR\x06origin\x126\n" +
+	"\n" +
+	"boot_check\x18\n" +
+	" \x01(\v2\x17.drainless.v1.BootCheckR\tbootCheck\x12!\n" +
+	"\fhighest_term\x18\v \x01(\x04R\vhighestTerm\x12\x1a\n" +
 	"\bfeatures\x18\x0f \x03(\tR\bfeatures\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x0f\n" +
-	"\rHostHeartbeat\"\xfb\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"Q\n" +
+	"\tBootCheck\x12\x17\n" +
+	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12+\n" +
+	"\x11remaining_process\x18\x02 \x01(\tR\x10remainingProcess\"\x0f\n" +
+	"\rHostHeartbeat\"\x90\x05\n" +
 	"\n" +
 	"CopyReport\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x12-\n" +
@@ -1596,7 +1870,11 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	" \x01(\tR\x06reason\x12$\n" +
 	"\x0ehas_ended_here\x18\v \x01(\bR\fhasEndedHere\x121\n" +
 	"\x14unacknowledged_peers\x18\f \x03(\tR\x13unacknowledgedPeers\x12!\n" +
-	"\fstore_states\x18\r \x03(\fR\vstoreStates\"\x8b\x05\n" +
+	"\fstore_states\x18\r \x03(\fR\vstoreStates\x129\n" +
+	"\vguest_state\x18\x0e \x01(\x0e2\x18.drainless.v1.GuestStateR\n" +
+	"guestState\x12,\n" +
+	"\x12guest_state_detail\x18\x0f \x01(\tR\x10guestStateDetail\x12*\n" +
+	"\x11disk_stall_reason\x18\x10 \x01(\tR\x0fdiskStallReason\"\x99\x06\n" +
 	"\vHostCommand\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\x04R\tcommandId\x12/\n" +
@@ -1610,8 +1888,18 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x0fupdate_segments\x18\t \x01(\v2\x1c.drainless.v1.UpdateSegmentsH\x00R\x0eupdateSegments\x12@\n" +
 	"\rcontrol_guest\x18\n" +
 	" \x01(\v2\x19.drainless.v1.ControlCopyH\x00R\fcontrolGuest\x128\n" +
-	"\bdescribe\x18\v \x01(\v2\x1a.drainless.v1.DescribeCopyH\x00R\bdescribeB\x06\n" +
-	"\x04body\"\xc5\x01\n" +
+	"\bdescribe\x18\v \x01(\v2\x1a.drainless.v1.DescribeCopyH\x00R\bdescribe\x12>\n" +
+	"\fcheck_health\x18\f \x01(\v2\x19.drainless.v1.CheckHealthH\x00R\vcheckHealth\x128\n" +
+	"\n" +
+	"check_boot\x18\r \x01(\v2\x17.drainless.v1.CheckBootH\x00R\tcheckBoot\x12\x12\n" +
+	"\x04term\x18\x0f \x01(\x04R\x04termB\x06\n" +
+	"\x04body\"U\n" +
+	"\vCheckHealth\x12*\n" +
+	"\x05specs\x18\x01 \x03(\v2\x14.drainless.v1.VmSpecR\x05specs\x12\x1a\n" +
+	"\bsegments\x18\x02 \x03(\fR\bsegments\"Q\n" +
+	"\tCheckBoot\x12\x17\n" +
+	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12+\n" +
+	"\x11runtime_directory\x18\x02 \x01(\tR\x10runtimeDirectory\"\xc5\x01\n" +
 	"\n" +
 	"Assignment\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12\x1d\n" +
@@ -1628,11 +1916,13 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x18.drainless.v1.AssignmentR\n" +
 	"assignment\x12#\n" +
-	"\rcleared_hosts\x18\x02 \x03(\tR\fclearedHosts\"X\n" +
+	"\rcleared_hosts\x18\x02 \x03(\tR\fclearedHosts\"w\n" +
 	"\bStopCopy\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x12!\n" +
 	"\fgrant_number\x18\x02 \x01(\rR\vgrantNumber\x12\x14\n" +
-	"\x05force\x18\x03 \x01(\bR\x05force\"q\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\x12\x1d\n" +
+	"\n" +
+	"timeout_ns\x18\x04 \x01(\x03R\ttimeoutNs\"q\n" +
 	"\fRevokeGrants\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x12!\n" +
 	"\fgrant_number\x18\x02 \x01(\rR\vgrantNumber\x12)\n" +
@@ -1699,71 +1989,82 @@ func file_internal_rpc_nodepb_host_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rpc_nodepb_host_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rpc_nodepb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_rpc_nodepb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_rpc_nodepb_host_proto_goTypes = []any{
 	(CopyState)(0),            // 0: drainless.v1.CopyState
 	(*HostMessage)(nil),       // 1: drainless.v1.HostMessage
 	(*HostHello)(nil),         // 2: drainless.v1.HostHello
-	(*HostHeartbeat)(nil),     // 3: drainless.v1.HostHeartbeat
-	(*CopyReport)(nil),        // 4: drainless.v1.CopyReport
-	(*HostCommand)(nil),       // 5: drainless.v1.HostCommand
-	(*Assignment)(nil),        // 6: drainless.v1.Assignment
-	(*DiskAssignment)(nil),    // 7: drainless.v1.DiskAssignment
-	(*StartCopy)(nil),         // 8: drainless.v1.StartCopy
-	(*StopCopy)(nil),          // 9: drainless.v1.StopCopy
-	(*RevokeGrants)(nil),      // 10: drainless.v1.RevokeGrants
-	(*StartAttempt)(nil),      // 11: drainless.v1.StartAttempt
-	(*CancelAttempt)(nil),     // 12: drainless.v1.CancelAttempt
-	(*ReleaseBarrier)(nil),    // 13: drainless.v1.ReleaseBarrier
-	(*AcknowledgeResult)(nil), // 14: drainless.v1.AcknowledgeResult
-	(*UpdateSegments)(nil),    // 15: drainless.v1.UpdateSegments
-	(*ControlCopy)(nil),       // 16: drainless.v1.ControlCopy
-	(*DescribeCopy)(nil),      // 17: drainless.v1.DescribeCopy
-	(*CommandReply)(nil),      // 18: drainless.v1.CommandReply
-	nil,                       // 19: drainless.v1.HostHello.LabelsEntry
-	(*v1.AttemptResult)(nil),  // 20: drainless.v1.AttemptResult
-	(v1.HandoffPhase)(0),      // 21: drainless.v1.HandoffPhase
-	(*v1.VmSpec)(nil),         // 22: drainless.v1.VmSpec
-	(*v1.HandoffOptions)(nil), // 23: drainless.v1.HandoffOptions
-	(v1.GuestAction)(0),       // 24: drainless.v1.GuestAction
-	(*v1.GuestStatus)(nil),    // 25: drainless.v1.GuestStatus
+	(*BootCheck)(nil),         // 3: drainless.v1.BootCheck
+	(*HostHeartbeat)(nil),     // 4: drainless.v1.HostHeartbeat
+	(*CopyReport)(nil),        // 5: drainless.v1.CopyReport
+	(*HostCommand)(nil),       // 6: drainless.v1.HostCommand
+	(*CheckHealth)(nil),       // 7: drainless.v1.CheckHealth
+	(*CheckBoot)(nil),         // 8: drainless.v1.CheckBoot
+	(*Assignment)(nil),        // 9: drainless.v1.Assignment
+	(*DiskAssignment)(nil),    // 10: drainless.v1.DiskAssignment
+	(*StartCopy)(nil),         // 11: drainless.v1.StartCopy
+	(*StopCopy)(nil),          // 12: drainless.v1.StopCopy
+	(*RevokeGrants)(nil),      // 13: drainless.v1.RevokeGrants
+	(*StartAttempt)(nil),      // 14: drainless.v1.StartAttempt
+	(*CancelAttempt)(nil),     // 15: drainless.v1.CancelAttempt
+	(*ReleaseBarrier)(nil),    // 16: drainless.v1.ReleaseBarrier
+	(*AcknowledgeResult)(nil), // 17: drainless.v1.AcknowledgeResult
+	(*UpdateSegments)(nil),    // 18: drainless.v1.UpdateSegments
+	(*ControlCopy)(nil),       // 19: drainless.v1.ControlCopy
+	(*DescribeCopy)(nil),      // 20: drainless.v1.DescribeCopy
+	(*CommandReply)(nil),      // 21: drainless.v1.CommandReply
+	nil,                       // 22: drainless.v1.HostHello.LabelsEntry
+	(*v1.AttemptResult)(nil),  // 23: drainless.v1.AttemptResult
+	(*Origin)(nil),            // 24: drainless.v1.Origin
+	(v1.HandoffPhase)(0),      // 25: drainless.v1.HandoffPhase
+	(v1.GuestState)(0),        // 26: drainless.v1.GuestState
+	(*v1.VmSpec)(nil),         // 27: drainless.v1.VmSpec
+	(*v1.HandoffOptions)(nil), // 28: drainless.v1.HandoffOptions
+	(v1.GuestAction)(0),       // 29: drainless.v1.GuestAction
+	(*v1.GuestStatus)(nil),    // 30: drainless.v1.GuestStatus
 }
 var file_internal_rpc_nodepb_host_proto_depIdxs = []int32{
 	2,  // 0: drainless.v1.HostMessage.hello:type_name -> drainless.v1.HostHello
-	3,  // 1: drainless.v1.HostMessage.heartbeat:type_name -> drainless.v1.HostHeartbeat
-	4,  // 2: drainless.v1.HostMessage.copy:type_name -> drainless.v1.CopyReport
-	20, // 3: drainless.v1.HostMessage.result:type_name -> drainless.v1.AttemptResult
-	18, // 4: drainless.v1.HostMessage.reply:type_name -> drainless.v1.CommandReply
-	19, // 5: drainless.v1.HostHello.labels:type_name -> drainless.v1.HostHello.LabelsEntry
-	4,  // 6: drainless.v1.HostHello.copies:type_name -> drainless.v1.CopyReport
-	20, // 7: drainless.v1.HostHello.results:type_name -> drainless.v1.AttemptResult
-	0,  // 8: drainless.v1.CopyReport.state:type_name -> drainless.v1.CopyState
-	21, // 9: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
-	8,  // 10: drainless.v1.HostCommand.start:type_name -> drainless.v1.StartCopy
-	9,  // 11: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
-	10, // 12: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
-	11, // 13: drainless.v1.HostCommand.migrate:type_name -> drainless.v1.StartAttempt
-	12, // 14: drainless.v1.HostCommand.cancel:type_name -> drainless.v1.CancelAttempt
-	13, // 15: drainless.v1.HostCommand.release_barrier:type_name -> drainless.v1.ReleaseBarrier
-	14, // 16: drainless.v1.HostCommand.acknowledge:type_name -> drainless.v1.AcknowledgeResult
-	15, // 17: drainless.v1.HostCommand.update_segments:type_name -> drainless.v1.UpdateSegments
-	16, // 18: drainless.v1.HostCommand.control_guest:type_name -> drainless.v1.ControlCopy
-	17, // 19: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
-	22, // 20: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
-	7,  // 21: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
-	6,  // 22: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
-	6,  // 23: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
-	23, // 24: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
-	24, // 25: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
-	25, // 26: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
-	6,  // 27: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
-	1,  // 28: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
-	5,  // 29: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
-	29, // [29:30] is the sub-list for method output_type
-	28, // [28:29] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	4,  // 1: drainless.v1.HostMessage.heartbeat:type_name -> drainless.v1.HostHeartbeat
+	5,  // 2: drainless.v1.HostMessage.copy:type_name -> drainless.v1.CopyReport
+	23, // 3: drainless.v1.HostMessage.result:type_name -> drainless.v1.AttemptResult
+	21, // 4: drainless.v1.HostMessage.reply:type_name -> drainless.v1.CommandReply
+	22, // 5: drainless.v1.HostHello.labels:type_name -> drainless.v1.HostHello.LabelsEntry
+	5,  // 6: drainless.v1.HostHello.copies:type_name -> drainless.v1.CopyReport
+	23, // 7: drainless.v1.HostHello.results:type_name -> drainless.v1.AttemptResult
+	24, // 8: drainless.v1.HostHello.origin:type_name -> drainless.v1.Origin
+	3,  // 9: drainless.v1.HostHello.boot_check:type_name -> drainless.v1.BootCheck
+	0,  // 10: drainless.v1.CopyReport.state:type_name -> drainless.v1.CopyState
+	25, // 11: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
+	26, // 12: drainless.v1.CopyReport.guest_state:type_name -> drainless.v1.GuestState
+	11, // 13: drainless.v1.HostCommand.start:type_name -> drainless.v1.StartCopy
+	12, // 14: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
+	13, // 15: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
+	14, // 16: drainless.v1.HostCommand.migrate:type_name -> drainless.v1.StartAttempt
+	15, // 17: drainless.v1.HostCommand.cancel:type_name -> drainless.v1.CancelAttempt
+	16, // 18: drainless.v1.HostCommand.release_barrier:type_name -> drainless.v1.ReleaseBarrier
+	17, // 19: drainless.v1.HostCommand.acknowledge:type_name -> drainless.v1.AcknowledgeResult
+	18, // 20: drainless.v1.HostCommand.update_segments:type_name -> drainless.v1.UpdateSegments
+	19, // 21: drainless.v1.HostCommand.control_guest:type_name -> drainless.v1.ControlCopy
+	20, // 22: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
+	7,  // 23: drainless.v1.HostCommand.check_health:type_name -> drainless.v1.CheckHealth
+	8,  // 24: drainless.v1.HostCommand.check_boot:type_name -> drainless.v1.CheckBoot
+	27, // 25: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
+	27, // 26: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
+	10, // 27: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
+	9,  // 28: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
+	9,  // 29: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
+	28, // 30: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
+	29, // 31: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
+	30, // 32: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
+	9,  // 33: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
+	1,  // 34: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
+	6,  // 35: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
+	35, // [35:36] is the sub-list for method output_type
+	34, // [34:35] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_host_proto_init() }
@@ -1771,6 +2072,7 @@ func file_internal_rpc_nodepb_host_proto_init() {
 	if File_internal_rpc_nodepb_host_proto != nil {
 		return
 	}
+	file_internal_rpc_nodepb_origin_proto_init()
 	file_internal_rpc_nodepb_host_proto_msgTypes[0].OneofWrappers = []any{
 		(*HostMessage_Hello)(nil),
 		(*HostMessage_Heartbeat)(nil),
@@ -1778,7 +2080,7 @@ func file_internal_rpc_nodepb_host_proto_init() {
 		(*HostMessage_Result)(nil),
 		(*HostMessage_Reply)(nil),
 	}
-	file_internal_rpc_nodepb_host_proto_msgTypes[4].OneofWrappers = []any{
+	file_internal_rpc_nodepb_host_proto_msgTypes[5].OneofWrappers = []any{
 		(*HostCommand_Start)(nil),
 		(*HostCommand_Stop)(nil),
 		(*HostCommand_Revoke)(nil),
@@ -1789,6 +2091,8 @@ func file_internal_rpc_nodepb_host_proto_init() {
 		(*HostCommand_UpdateSegments)(nil),
 		(*HostCommand_ControlGuest)(nil),
 		(*HostCommand_Describe)(nil),
+		(*HostCommand_CheckHealth)(nil),
+		(*HostCommand_CheckBoot)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1796,7 +2100,7 @@ func file_internal_rpc_nodepb_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_nodepb_host_proto_rawDesc), len(file_internal_rpc_nodepb_host_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
