@@ -109,10 +109,12 @@ func (*StoreMessage_Heartbeat) isStoreMessage_Body() {}
 // StorePosition only grows within one incarnation. A node that reports less
 // than others remember of it was rolled back.
 type StorePosition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	BootCount     uint64                 `protobuf:"varint,2,opt,name=boot_count,json=bootCount,proto3" json:"boot_count,omitempty"`
-	LogPosition   uint64                 `protobuf:"varint,3,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	BootCount   uint64                 `protobuf:"varint,2,opt,name=boot_count,json=bootCount,proto3" json:"boot_count,omitempty"`
+	LogPosition uint64                 `protobuf:"varint,3,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
+	// Set only in the controller's records: the StoreBoot.id of the process that reported it.
+	BootId        uint64 `protobuf:"fixed64,4,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -164,6 +166,13 @@ func (x *StorePosition) GetBootCount() uint64 {
 func (x *StorePosition) GetLogPosition() uint64 {
 	if x != nil {
 		return x.LogPosition
+	}
+	return 0
+}
+
+func (x *StorePosition) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
 	}
 	return 0
 }
@@ -619,7 +628,9 @@ type SegmentDescription struct {
 	WatermarkEpoch    uint64 `protobuf:"varint,4,opt,name=watermark_epoch,json=watermarkEpoch,proto3" json:"watermark_epoch,omitempty"`
 	WatermarkSequence uint64 `protobuf:"varint,5,opt,name=watermark_sequence,json=watermarkSequence,proto3" json:"watermark_sequence,omitempty"`
 	// The replica has voted or finished a copy since it was last empty.
-	WasComplete   bool `protobuf:"varint,6,opt,name=was_complete,json=wasComplete,proto3" json:"was_complete,omitempty"`
+	WasComplete bool `protobuf:"varint,6,opt,name=was_complete,json=wasComplete,proto3" json:"was_complete,omitempty"`
+	// The vdisk.Grant.Host of the grants that it knows, from its fence upward.
+	GrantHolders  []string `protobuf:"bytes,7,rep,name=grant_holders,json=grantHolders,proto3" json:"grant_holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -694,6 +705,13 @@ func (x *SegmentDescription) GetWasComplete() bool {
 		return x.WasComplete
 	}
 	return false
+}
+
+func (x *SegmentDescription) GetGrantHolders() []string {
+	if x != nil {
+		return x.GrantHolders
+	}
+	return nil
 }
 
 type StoreCommand struct {
@@ -1390,12 +1408,13 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\fStoreMessage\x120\n" +
 	"\x05hello\x18\x01 \x01(\v2\x18.drainless.v1.StoreHelloH\x00R\x05hello\x12<\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1c.drainless.v1.StoreHeartbeatH\x00R\theartbeatB\x06\n" +
-	"\x04body\"s\n" +
+	"\x04body\"\x8c\x01\n" +
 	"\rStorePosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1d\n" +
 	"\n" +
 	"boot_count\x18\x02 \x01(\x04R\tbootCount\x12!\n" +
-	"\flog_position\x18\x03 \x01(\x04R\vlogPosition\"\x96\x03\n" +
+	"\flog_position\x18\x03 \x01(\x04R\vlogPosition\x12\x17\n" +
+	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\"\x96\x03\n" +
 	"\n" +
 	"StoreHello\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
@@ -1445,7 +1464,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\n" +
 	"live_bytes\x18\v \x01(\x04R\tliveBytes\x120\n" +
 	"\x14awaited_grant_number\x18\f \x01(\rR\x12awaitedGrantNumber\x12B\n" +
-	"\vdescription\x18\r \x01(\v2 .drainless.v1.SegmentDescriptionR\vdescription\"\xf6\x01\n" +
+	"\vdescription\x18\r \x01(\v2 .drainless.v1.SegmentDescriptionR\vdescription\"\x9b\x02\n" +
 	"\x12SegmentDescription\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x120\n" +
@@ -1453,7 +1472,8 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x05fence\x18\x03 \x01(\x04R\x05fence\x12'\n" +
 	"\x0fwatermark_epoch\x18\x04 \x01(\x04R\x0ewatermarkEpoch\x12-\n" +
 	"\x12watermark_sequence\x18\x05 \x01(\x04R\x11watermarkSequence\x12!\n" +
-	"\fwas_complete\x18\x06 \x01(\bR\vwasComplete\"\xae\x03\n" +
+	"\fwas_complete\x18\x06 \x01(\bR\vwasComplete\x12#\n" +
+	"\rgrant_holders\x18\a \x03(\tR\fgrantHolders\"\xae\x03\n" +
 	"\fStoreCommand\x120\n" +
 	"\x05admit\x18\x01 \x01(\v2\x18.drainless.v1.AdmitStoreH\x00R\x05admit\x129\n" +
 	"\ainstall\x18\x02 \x01(\v2\x1d.drainless.v1.InstallSegmentsH\x00R\ainstall\x123\n" +
