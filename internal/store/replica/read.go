@@ -3,7 +3,6 @@ package replica
 import (
 	"slices"
 	"sync"
-	"time"
 
 	"drainless/internal/platform/buffer"
 	"drainless/internal/platform/testhook"
@@ -11,10 +10,6 @@ import (
 	"drainless/internal/store/engine"
 	"drainless/internal/store/wire"
 )
-
-// slowReadDelay is the storage latency from which a read returns its payload
-// unasked. The host then completes on the two fastest replicas, whichever they are.
-const slowReadDelay = 2 * time.Millisecond
 
 // ReadJob is the I/O of one read.
 type ReadJob struct {
@@ -55,7 +50,7 @@ func (h *handler) newReadJob(request *wire.Message, s *segment) *ReadJob {
 	reply := &j.reply.message
 	*reply = request.NewReply(wire.StatusOK)
 	var data []byte
-	if request.Flags&wire.FlagData != 0 || request.Delay >= slowReadDelay {
+	if request.Flags&wire.FlagData != 0 {
 		reply.Flags |= wire.FlagData
 		reply.Data = buffer.Get(len(j.blocks) * vdisk.BlockBytes)
 		data = reply.Data.Bytes

@@ -137,7 +137,6 @@ func (c *connection) handleDataGroup(ctx context.Context, requests []wire.Messag
 func omitPayloads(requests []wire.Message) {
 	for i := range requests {
 		requests[i].Flags &^= wire.FlagData
-		requests[i].Delay = 0
 	}
 }
 

@@ -111,10 +111,11 @@ func (q *delayQueue) holdRequests(ctx context.Context, c *connection, requests [
 	immediate := requests[:0]
 	for i := range requests {
 		message := &requests[i]
+		var delay time.Duration
 		if message.Kind.IsFromHost() {
-			message.Delay = q.injector.DrawStorageDelay()
+			delay = q.injector.DrawStorageDelay()
 		}
-		if message.Delay == 0 {
+		if delay == 0 {
 			immediate = append(immediate, *message)
 			continue
 		}
@@ -123,7 +124,7 @@ func (q *delayQueue) holdRequests(ctx context.Context, c *connection, requests [
 		*request = delayedRequest{c, *message}
 		q.heldBytes.Add(request.getMemoryBytes())
 		q.arrivalCount++
-		if entry := (deadlineEntry{now + message.Delay, q.arrivalCount, request}); message.Kind.IsData() {
+		if entry := (deadlineEntry{now + delay, q.arrivalCount, request}); message.Kind.IsData() {
 			q.data.add(entry)
 		} else {
 			q.control.add(entry)

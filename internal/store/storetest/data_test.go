@@ -1,7 +1,6 @@
 package storetest_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -77,22 +76,6 @@ func TestHealthyReadSendsItsPayloadOnce(t *testing.T) {
 		f.read(o, 0, 1)
 	}
 	require.Len(t, *payloads, readCount)
-}
-
-func TestReadOverSlowStorageCostsTheSecondFastestReplica(t *testing.T) {
-	f := newFixture(t)
-	o := f.coldStart("a")
-	f.write(o, 0, 1)
-	for rotation := range vdisk.ReplicaCount {
-		f.observe = func(packet *storetest.Packet) {
-			if index := slices.Index(f.Nodes, f.GetNode(packet.To)); packet.From == "a" {
-				packet.Delay = time.Duration(1+(index+rotation)%3) * time.Second
-			}
-		}
-		startTime := f.Now()
-		require.Equal(t, []value{1}, f.read(o, 0, 1))
-		require.InDelta(t, 2*time.Second, f.Now()-startTime, float64(time.Millisecond))
-	}
 }
 
 func TestFrozenReplicaDelaysAtMostTheFirstRead(t *testing.T) {
@@ -256,7 +239,11 @@ func TestCorruptCopyIsRepairedAndNeverReturned(t *testing.T) {
 		o := f.coldStart("a")
 		f.write(o, 0, 1)
 		f.corruptStored(index, 1)
-		f.observe = func(packet *storetest.Packet) { packet.Delay = 5 * time.Millisecond } // Every replica reads its data.
+		f.observe = func(packet *storetest.Packet) {
+			if packet.From == "a" && packet.Message.Kind == wire.KindRead {
+				packet.Message.Flags |= wire.FlagData // Every replica reads its data.
+			}
+		}
 		f.requireEveryPairReads(o, 0, 1)
 		f.waitForIntactCopy(index, 0, 1)
 		require.Equal(t, uint64(1), f.Nodes[index].Replica.GetCounters().RepairedBlockCount)

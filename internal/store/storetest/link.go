@@ -130,7 +130,6 @@ func (c *connection) deliverPacket(packet *Packet) {
 		c.link.endpoint.Receive(batch)
 		c.link.owner.noteActivity()
 	case !isReply && !c.server.isDead:
-		batch[0].Delay = packet.Delay
 		c.accepted.Handle(batch)
 		c.server.noteActivity()
 	default:

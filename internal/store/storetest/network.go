@@ -31,8 +31,7 @@ const (
 type Packet struct {
 	From, To string
 	Message  wire.Message
-	// Delay is the drawn delay, which a Filter may replace. A replica sees the
-	// delay of a host's request as storage latency.
+	// Delay is the drawn delay, which a Filter may replace.
 	Delay time.Duration
 
 	connection *connection

@@ -9,7 +9,6 @@ package wire
 import (
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"drainless/internal/platform/buffer"
 	"drainless/internal/rpc/vdisk"
@@ -172,7 +171,7 @@ type Message struct {
 	Flags  Flags
 
 	// Slack is zero except in reads and writes over slow storage. A reply has
-	// that of its request, or more after a Delay.
+	// that of its request.
 	Slack Slack
 
 	// The reply repeats the fields from Attachment to Epoch.
@@ -199,11 +198,6 @@ type Message struct {
 	Data    *buffer.Buffer
 	// Body is nil in reads, writes and their successful replies. It is immutable.
 	Body *Body
-
-	// Delay is not transmitted. A node sets it to the time for which storage
-	// latency held the request. A read that was slow returns its payload
-	// unasked, because a second round trip would cost more than the bytes.
-	Delay time.Duration
 }
 
 // IsReply reports whether the message answers a request.
@@ -224,12 +218,8 @@ func (m *Message) SetPosition(position Position, tag uint64) { m.Position, m.Seq
 
 // NewReply returns the reply to m, without a payload.
 func (m *Message) NewReply(status Status) Message {
-	slack := m.Slack
-	if m.Kind.IsData() {
-		slack = max(slack, NewSlack(m.Delay))
-	}
 	return Message{
-		Kind: m.Kind, Status: status, Flags: FlagReply, Slack: slack,
+		Kind: m.Kind, Status: status, Flags: FlagReply, Slack: m.Slack,
 		Attachment: m.Attachment, ID: m.ID, Disk: m.Disk, Segment: m.Segment,
 		ConfigVersion: m.ConfigVersion, Epoch: m.Epoch,
 	}
