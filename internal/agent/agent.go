@@ -63,7 +63,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := growDescriptorTable(runtime.lock.Fd()); err != nil {
 		return err
 	}
-	listener, err := config.Transport.Listen(config.ListenAddress, pki.RoleHost)
+	listener, err := config.Transport.WithProtocols(handoffProtocol.ListNames()).Listen(config.ListenAddress, pki.RoleHost)
 	if err != nil {
 		return err
 	}

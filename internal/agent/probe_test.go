@@ -23,6 +23,8 @@ type recordingConn struct {
 
 func (c *recordingConn) SetWriteDeadline(time.Time) error { return nil }
 
+func (c *recordingConn) NegotiatedProtocol() string { return handoffProtocol.ListNames()[0] }
+
 func (c *recordingConn) Write(data []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -24,6 +24,8 @@ const (
 	HandoffProtocolVersion = 1
 )
 
+var handoffProtocol = frame.Protocol{Name: protocolName, MinVersion: 1, MaxVersion: HandoffProtocolVersion}
+
 // The frames between two hosts.
 const (
 	// frameMessage holds a handoff.Message.
@@ -60,6 +62,8 @@ const (
 type stream struct {
 	agent *agent
 	conn  transport.Conn
+	// version is the highest protocol version that both hosts have.
+	version uint32
 	// attemptID and owner are set when the stream becomes owner.stream.
 	attemptID uint64
 	owner     *vm
@@ -81,14 +85,15 @@ type stream struct {
 
 func (a *agent) newStream(conn transport.Conn) *stream {
 	s := &stream{agent: a, conn: conn, writer: frame.NewWriter(conn), synced: make(chan struct{}, 1), launched: make(chan struct{}, 1)}
-	_ = s.writer.WritePreamble(protocolName, HandoffProtocolVersion) // The first Flush returns any error.
+	s.version = handoffProtocol.SelectVersion(conn.NegotiatedProtocol())
+	_ = s.writer.WritePreamble(protocolName, s.version) // The first Flush returns any error.
 	return s
 }
 
 func (a *agent) dialStream(ctx context.Context, peer *handoff.Peer, timeout time.Duration) (*stream, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	conn, err := a.config.Transport.WithUnsentLimit(maxUnsentBytes).Dial(ctx, peer.Address, pki.RoleHost, peer.Name)
+	conn, err := a.config.Transport.WithProtocols(handoffProtocol.ListNames()).WithUnsentLimit(maxUnsentBytes).Dial(ctx, peer.Address, pki.RoleHost, peer.Name)
 	if err != nil {
 		return nil, fmt.Errorf("%s is unreachable: %w", peer.Name, err)
 	}
@@ -205,7 +210,7 @@ func (s *stream) readFrames(timeout time.Duration) error {
 	reader := frame.NewReader(s.conn, maxFrameBytes)
 	err := s.conn.SetReadDeadline(time.Now().Add(timeout))
 	if err == nil {
-		err = reader.ReadPreamble(protocolName, HandoffProtocolVersion)
+		err = reader.ReadPreamble(protocolName, s.version)
 	}
 	for err == nil {
 		var kind byte

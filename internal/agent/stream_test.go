@@ -18,6 +18,8 @@ type pipeConn struct{ net.Conn }
 func (pipeConn) Peer() pki.Identity { return pki.Identity{Role: pki.RoleHost, Name: "destination"} }
 
 // The destination sends nothing until the round has ended.
+func (pipeConn) NegotiatedProtocol() string { return handoffProtocol.ListNames()[0] }
+
 func TestStreamOutlastsItsIdleTimeoutOnlyWhileItSendsChunks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		local, remote := net.Pipe()

@@ -42,6 +42,8 @@ func newSecureConn(ctx context.Context, tcp net.Conn, newSide func(net.Conn, *tl
 
 func (c *secureConn) Peer() pki.Identity { return c.peer }
 
+func (c *secureConn) NegotiatedProtocol() string { return c.tls.ConnectionState().NegotiatedProtocol }
+
 // Read waits for one record, and then adds the records that have already left the kernel.
 func (c *secureConn) Read(destination []byte) (int, error) {
 	c.readMutex.Lock()

@@ -53,6 +53,7 @@ func (t *Transport) Listen(address string, allowedRoles ...pki.Role) (*Listener,
 		accepted:  make(chan Conn),
 		logLimit:  rate.Sometimes{Interval: time.Second},
 	}
+	l.config.NextProtos = t.protocols
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.workers.Go(l.acceptSockets)
 	return l, nil

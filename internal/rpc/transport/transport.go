@@ -27,6 +27,8 @@ type Conn interface {
 	net.Conn
 	// Peer returns the verified identity of the other side.
 	Peer() pki.Identity
+	// NegotiatedProtocol returns the ALPN result, which is empty if either side offered no name.
+	NegotiatedProtocol() string
 }
 
 // LinkFaults disturbs the traffic from chosen peers. *fault.Injector implements it.
@@ -42,6 +44,7 @@ type Transport struct {
 	credentials *pki.Credentials
 	faults      LinkFaults
 	dialer      net.Dialer
+	protocols   []string
 }
 
 // New returns a Transport. faults may be nil.
@@ -62,6 +65,13 @@ func (t *Transport) WithUnsentLimit(limitBytes int) *Transport {
 	return &limited
 }
 
+// WithProtocols returns a copy of t whose Dial and Listen offer the ALPN names, in order of preference.
+func (t *Transport) WithProtocols(names []string) *Transport {
+	negotiating := *t
+	negotiating.protocols = names
+	return &negotiating
+}
+
 // Identity returns the identity that the Transport presents.
 func (t *Transport) Identity() pki.Identity { return t.credentials.Identity() }
 
@@ -76,7 +86,9 @@ func (t *Transport) Dial(ctx context.Context, address string, role pki.Role, nam
 	if err != nil {
 		return nil, err
 	}
-	return t.secureClient(ctx, socket, t.credentials.NewClientTLSConfig(role, name))
+	config := t.credentials.NewClientTLSConfig(role, name)
+	config.NextProtos = t.protocols
+	return t.secureClient(ctx, socket, config)
 }
 
 func (t *Transport) secureClient(ctx context.Context, socket net.Conn, config *tls.Config) (Conn, error) {

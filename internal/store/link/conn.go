@@ -16,6 +16,9 @@ import (
 	"drainless/internal/store/wire"
 )
 
+// Protocol has the versions of the store protocol. A store node listens with its names.
+var Protocol = frame.Protocol{Name: wire.ProtocolName, MinVersion: wire.MinProtocolVersion, MaxVersion: wire.ProtocolVersion}
+
 // maxBatchCount bounds the messages of one Collect or one delivery.
 const maxBatchCount = 256
 
@@ -25,6 +28,7 @@ var batchPool = sync.Pool{New: func() any { return new([maxBatchCount]wire.Messa
 // Conn is one connection of the store protocol.
 type Conn struct {
 	socket   transport.Conn
+	version  uint32
 	reader   *frame.Reader
 	writer   *frame.Writer
 	liveness liveness
@@ -37,6 +41,7 @@ type Conn struct {
 
 func newConn(socket transport.Conn, dialerName string, isDialer bool, wakeSignal chan struct{}) *Conn {
 	c := &Conn{socket: socket, wakeSignal: wakeSignal, liveness: liveness{isDialer: isDialer}}
+	c.version = Protocol.SelectVersion(socket.NegotiatedProtocol())
 	c.schedule = newFlushSchedule(dialerName, c.Wake)
 	stream := &observedStream{socket: socket, liveness: &c.liveness}
 	c.reader, c.writer = frame.NewReader(stream, wire.MaxFrameBytes), frame.NewWriter(stream)
@@ -64,6 +69,9 @@ func (c *Conn) Serve(source wire.Source, receive func(requests []wire.Message)) 
 	}
 	return c.run(source, receive)
 }
+
+// GetVersion returns the protocol version of the connection.
+func (c *Conn) GetVersion() uint32 { return c.version }
 
 // Wake announces that the source has messages. It never blocks.
 func (c *Conn) Wake() { signalWake(c.wakeSignal) }
@@ -98,11 +106,11 @@ func (c *Conn) exchangePreambles(deadline time.Time) error {
 	var readErr error
 	if !c.liveness.isDialer {
 		// The acceptor also answers a wrong version, so that both sides can report it.
-		readErr = c.reader.ReadPreamble(wire.ProtocolName, wire.ProtocolVersion)
+		readErr = c.reader.ReadPreamble(wire.ProtocolName, c.version)
 	}
-	writeErr := cmp.Or(c.writer.WritePreamble(wire.ProtocolName, wire.ProtocolVersion), c.writer.Flush())
+	writeErr := cmp.Or(c.writer.WritePreamble(wire.ProtocolName, c.version), c.writer.Flush())
 	if c.liveness.isDialer && writeErr == nil {
-		readErr = c.reader.ReadPreamble(wire.ProtocolName, wire.ProtocolVersion)
+		readErr = c.reader.ReadPreamble(wire.ProtocolName, c.version)
 	}
 	return cmp.Or(readErr, writeErr, c.socket.SetDeadline(time.Time{}))
 }
@@ -117,7 +125,7 @@ func (c *Conn) run(source wire.Source, receive func([]wire.Message)) error {
 }
 
 func (c *Conn) writeMessages(source wire.Source) error {
-	var encoder wire.Encoder
+	encoder := wire.Encoder{Version: c.version}
 	for c.ctx.Err() == nil {
 		if err := c.writePending(&encoder, source); err != nil {
 			return err
@@ -153,7 +161,7 @@ func (c *Conn) writePending(encoder *wire.Encoder, source wire.Source) (err erro
 }
 
 func (c *Conn) readMessages(receive func([]wire.Message)) error {
-	decoder := wire.Decoder{BorrowsData: !c.liveness.isDialer}
+	decoder := wire.Decoder{Version: c.version, BorrowsData: !c.liveness.isDialer}
 	for {
 		kind, payload, err := c.reader.Next()
 		if err != nil {

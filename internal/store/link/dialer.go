@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"drainless/internal/platform/clock"
@@ -35,7 +36,7 @@ type Dialer struct {
 
 // NewDialer returns a Dialer. A nil logger selects the default one.
 func NewDialer(nodeTransport *transport.Transport, logger *slog.Logger) *Dialer {
-	d := &Dialer{transport: nodeTransport, logger: cmp.Or(logger, slog.Default())}
+	d := &Dialer{transport: nodeTransport.WithProtocols(Protocol.ListNames()), logger: cmp.Or(logger, slog.Default())}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	return d
 }
@@ -67,10 +68,13 @@ type outgoingLink struct {
 	// wakeSignal is shared by the successive connections.
 	wakeSignal chan struct{}
 	cancel     context.CancelFunc
+	version    atomic.Uint32
 }
 
 func (l *outgoingLink) Wake()  { signalWake(l.wakeSignal) }
 func (l *outgoingLink) Close() { l.cancel() }
+
+func (l *outgoingLink) GetVersion() uint32 { return l.version.Load() }
 
 // maintain connects and reconnects until ctx ends.
 func (l *outgoingLink) maintain(ctx context.Context) {
@@ -117,6 +121,7 @@ func (l *outgoingLink) runConnection(ctx context.Context, onConnected func()) er
 	if err := conn.exchangePreambles(deadline); err != nil {
 		return conn.fail(err)
 	}
+	l.version.Store(conn.version)
 	onConnected()
 	return conn.run(l.endpoint, l.endpoint.Receive)
 }

@@ -70,7 +70,7 @@ type fixture struct {
 func newFixture(t testing.TB) *fixture {
 	authority := pkitest.NewAuthority(t)
 	f := &fixture{storeInjector: fault.NewInjector("store-0"), hostInjector: fault.NewInjector("host-0"), replyIDs: make(chan uint64, 1<<14)}
-	listener, err := transport.New(authority.Issue(pki.RoleStore, "store-0"), f.storeInjector).Listen("127.0.0.1:0", pki.RoleHost)
+	listener, err := transport.New(authority.Issue(pki.RoleStore, "store-0"), f.storeInjector).WithProtocols(Protocol.ListNames()).Listen("127.0.0.1:0", pki.RoleHost)
 	require.NoError(t, err)
 	var servers sync.WaitGroup
 	servers.Go(func() {

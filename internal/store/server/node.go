@@ -103,7 +103,7 @@ func Run(ctx context.Context, config Config) (err error) {
 }
 
 func (d *daemon) serve(ctx context.Context) error {
-	listener, err := d.config.Transport.Listen(d.config.ListenAddress, pki.RoleHost, pki.RoleStore, pki.RoleOperator)
+	listener, err := d.config.Transport.WithProtocols(link.Protocol.ListNames()).Listen(d.config.ListenAddress, pki.RoleHost, pki.RoleStore, pki.RoleOperator)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}

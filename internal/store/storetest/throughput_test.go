@@ -25,6 +25,8 @@ type codecLink struct {
 	frame    []byte
 }
 
+func (*codecLink) GetVersion() uint32 { return wire.ProtocolVersion }
+
 func (*codecLink) Wake()  {}
 func (*codecLink) Close() {}
 

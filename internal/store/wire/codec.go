@@ -59,6 +59,9 @@ func (x *Context) code(c *Coder) {
 // Encoder encodes the messages of one direction of one connection. The zero
 // value is ready. It is not safe for concurrent use.
 type Encoder struct {
+	// Version is the protocol version of the connection. Zero means ProtocolVersion.
+	Version uint32
+
 	coder    Coder
 	slots    map[*Context]uint32
 	contexts []*Context
@@ -137,6 +140,8 @@ func (e *Encoder) encodeBlocks(m *Message) {
 // Decoder decodes the frames of one direction of one connection, in order. The
 // zero value is ready. It is not safe for concurrent use.
 type Decoder struct {
+	// Version is the protocol version of the connection. Zero means ProtocolVersion.
+	Version uint32
 	// BorrowsData makes Message.Data a buffer.Borrow of the payload, which saves a copy.
 	BorrowsData bool
 

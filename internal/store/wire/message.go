@@ -18,6 +18,8 @@ import (
 const (
 	ProtocolName    = "drainless-store"
 	ProtocolVersion = 2
+	// MinProtocolVersion is the lowest version that a link negotiates.
+	MinProtocolVersion = 2
 )
 
 // MaxFrameBytes bounds the header and payload of one encoded message.

@@ -27,6 +27,8 @@ type pipeConn struct{ net.Conn }
 
 func (pipeConn) Peer() pki.Identity { return pki.Identity{Name: senderName, Role: pki.RoleHost} }
 
+func (pipeConn) NegotiatedProtocol() string { return "" }
+
 // newPipe returns an in-memory connection, for tests on synctest's clock.
 func newPipe(t *testing.T) (injector *Injector, sender, receiver net.Conn) {
 	injector = NewInjector("store-0")
