@@ -2,14 +2,19 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"drainless/internal/agent"
 	"drainless/internal/controller"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/store/server"
 	"drainless/internal/testing/fault"
+	"drainless/internal/testing/history"
+	"drainless/internal/testing/storehooks"
 )
 
 func newControllerRunCommand() *cobra.Command {
@@ -37,9 +42,35 @@ func newHostRunCommand() *cobra.Command {
 
 func newStoreRunCommand() *cobra.Command {
 	var config server.Config
-	return newDaemonCommand(pki.RoleStore, "Run a store node", config.BindFlags, func(dependencies daemonDependencies) (runFunc, error) {
-		config.Transport, config.Credentials, config.Injector = dependencies.transport, dependencies.credentials, dependencies.injector
+	var historyDirectory string
+	var hasVolatileWrites bool
+	bindFlags := func(flags *pflag.FlagSet) {
+		config.BindFlags(flags)
+		flags.StringVar(&historyDirectory, "history-directory", "", "record accepted and rejected epochs there, for drainless check")
+		flags.BoolVar(&hasVolatileWrites, "volatile-writes", false, "keep unsynced writes in memory, so that SIGKILL acts as a power loss (needs --fault-listen)")
+	}
+	run := func(ctx context.Context) error {
+		if historyDirectory == "" {
+			return server.Run(ctx, config)
+		}
+		recorder, err := history.NewReplicaWriter(historyDirectory, config.Credentials.Identity().Name)
+		if err != nil {
+			return fmt.Errorf("--history-directory %q: %w", historyDirectory, err)
+		}
+		config.Hooks.Recorder = recorder
+		return errors.Join(server.Run(ctx, config), recorder.Close())
+	}
+	return newDaemonCommand(pki.RoleStore, "Run a store node", bindFlags, func(dependencies daemonDependencies) (runFunc, error) {
+		config.Transport, config.Credentials = dependencies.transport, dependencies.credentials
 		config.Logger, config.Telemetry = dependencies.logger, dependencies.telemetry
-		return func(ctx context.Context) error { return server.Run(ctx, config) }, config.Validate()
+		if dependencies.injector != nil {
+			config.Hooks.Delayer = storehooks.NewDelayQueue(dependencies.injector)
+		} else if hasVolatileWrites {
+			return nil, errors.New("--volatile-writes needs --fault-listen")
+		}
+		if hasVolatileWrites {
+			config.Hooks.WrapFileSystem = storehooks.NewVolatileFileSystem
+		}
+		return run, config.Validate()
 	})
 }

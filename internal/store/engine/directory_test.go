@@ -27,7 +27,7 @@ func openTestDirectory(t testing.TB, path string) *Directory {
 func TestConcurrentUse(t *testing.T) {
 	const blockCount, writeCount = 200, 4000
 	directory := openTestDirectory(t, t.TempDir())
-	e := openEngine(t, NewVolatileFileSystem(directory), 4*MinFileBytes)
+	e := openEngine(t, directory, 4*MinFileBytes)
 	var latest [blockCount]atomic.Uint64
 	var isDone atomic.Bool
 	var group errgroup.Group
@@ -118,28 +118,6 @@ func TestConcurrentWriters(t *testing.T) {
 	for block := range uint64(blockCount) {
 		requireData(t, e, block, block+1)
 	}
-}
-
-func TestVolatileWritesReachBaseOnlyAtSync(t *testing.T) {
-	base := NewMemoryFileSystem()
-	file, err := NewVolatileFileSystem(base).Create("file", 2*pageBytes, false)
-	require.NoError(t, err)
-	baseFile, _, err := base.Open("file")
-	require.NoError(t, err)
-	page := newBlockData(testKey, 1, newVersion(1, 1))
-	readSecondPage := func(file File) []byte {
-		data := make([]byte, 2*pageBytes)
-		_, err := file.ReadAt(data, 0)
-		require.NoError(t, err)
-		return getPage(data, 1)
-	}
-	_, err = file.WriteAt(page, pageBytes)
-	require.NoError(t, err)
-	require.Equal(t, page, readSecondPage(file))
-	require.Equal(t, make([]byte, pageBytes), readSecondPage(baseFile))
-	require.NoError(t, file.Sync())
-	base.Crash(nil)
-	require.Equal(t, page, readSecondPage(baseFile))
 }
 
 func TestInterruptedFileCreationIsCleanedUp(t *testing.T) {

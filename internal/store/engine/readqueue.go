@@ -122,8 +122,8 @@ func (q *ReadQueue) runSubmitter() {
 // prepareTransfer adds a run to the batch, or leaves it to Finish.
 func (q *ReadQueue) prepareTransfer(read *queuedRead, blocks []Block, data []byte) {
 	stored := blocks[0].file.File
-	if volatile, isVolatile := stored.(*volatileFile); isVolatile {
-		stored = volatile.File // A pinned page has been synced.
+	if wrapper, isWrapper := stored.(FileWrapper); isWrapper {
+		stored = wrapper.Unwrap() // A pinned page has been synced.
 	}
 	file, isDirectoryFile := stored.(*directoryFile)
 	if !isDirectoryFile {

@@ -53,7 +53,7 @@ func TestReadQueueWithFewDescriptors(t *testing.T) {
 	}
 	require.NoError(t, e.Close())
 	require.Zero(t, countOpenFiles(t, path))
-	e = openEngine(t, NewVolatileFileSystem(directory), MinFileBytes)
+	e = openEngine(t, directory, MinFileBytes)
 	defer e.Close()
 	require.Greater(t, len(e.files.slots), 10*maxOpenCount)
 	require.LessOrEqual(t, countOpenFiles(t, path), maxOpenCount)

@@ -19,7 +19,6 @@ import (
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/wire"
-	"drainless/internal/testing/history"
 )
 
 // TickInterval is the period at which a node calls Tick.
@@ -27,8 +26,8 @@ const TickInterval = 20 * time.Millisecond
 
 // Recorder receives the history of a node. *history.ReplicaWriter implements it.
 type Recorder interface {
-	RecordWrite(history.Replica, history.Write)
-	RecordFence(history.Replica)
+	RecordWrite(vdisk.RecordedReplica, vdisk.RecordedWrite)
+	RecordFence(vdisk.RecordedReplica)
 }
 
 // Config has the dependencies of a Node. Its functions may be called with locks

@@ -10,7 +10,6 @@ import (
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/wire"
-	"drainless/internal/testing/history"
 )
 
 // errSealMissing reports a seal that inherits one which this replica never got.
@@ -104,8 +103,8 @@ func (s *segment) getState() wire.SegmentState {
 	return state
 }
 
-func (s *segment) getHistoryState() history.Replica {
-	return history.Replica{
+func (s *segment) getHistoryState() vdisk.RecordedReplica {
+	return vdisk.RecordedReplica{
 		DiskID: uint64(s.key.Disk), Segment: s.key.Index, ConfigVersion: s.config.Version,
 		JoinedVersion: s.joinedVersion, IsVoting: s.phase == phaseVoting, Fence: uint64(s.state.Fence),
 	}

@@ -5,7 +5,6 @@ import (
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/wire"
-	"drainless/internal/testing/history"
 )
 
 // writeBatch is the reusable memory of storeWrites. writes[i] is requests[i].
@@ -76,7 +75,7 @@ func (s *segment) writeToEngine(writes []engine.Write) (position engine.Position
 
 func (s *segment) recordWrite(request *wire.Message, isAccepted bool) {
 	if recorder := s.node.config.Recorder; recorder != nil {
-		recorder.RecordWrite(s.getHistoryState(), history.Write{
+		recorder.RecordWrite(s.getHistoryState(), vdisk.RecordedWrite{
 			Epoch: uint64(request.Epoch), Sequence: request.Sequence,
 			FirstBlock: request.FirstBlock, BlockCount: request.BlockCount, IsAccepted: isAccepted,
 		})

@@ -21,6 +21,7 @@ import (
 	"drainless/internal/store/client"
 	"drainless/internal/store/pool"
 	"drainless/internal/testing/fault"
+	"drainless/internal/testing/storehooks"
 )
 
 const testTimeout = 60 * time.Second
@@ -85,9 +86,10 @@ func (c *fakeController) handleMessage(name string, view *storeView, message *no
 
 // testNode is one daemon, which keeps its address across restarts.
 type testNode struct {
-	name   string
-	config Config
-	stop   func()
+	name     string
+	config   Config
+	injector *fault.Injector
+	stop     func()
 }
 
 // testCluster is three real daemons, a fake controller and the real client, over TLS.
@@ -117,10 +119,11 @@ func newTestCluster(t testing.TB) *testCluster {
 	for i := range c.nodes {
 		name := fmt.Sprint("store-", i)
 		credentials := c.authority.Issue(pki.RoleStore, name)
-		c.nodes[i] = &testNode{name: name, config: Config{
+		injector := fault.NewInjector(name)
+		c.nodes[i] = &testNode{name: name, injector: injector, config: Config{
 			Transport:   transport.New(credentials, nil),
 			Credentials: credentials,
-			Injector:    fault.NewInjector(name),
+			Hooks:       Hooks{Delayer: storehooks.NewDelayQueue(injector)},
 			Logger:      slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelError})),
 			// Outgoing connections come from 127.0.0.1, so none takes this port
 			// while the node is down.
@@ -209,7 +212,7 @@ func (c *testCluster) createDisk(disk vdisk.ID, blockCount uint64) vdisk.Segment
 
 func (c *testCluster) setLatency(latency time.Duration) {
 	for _, n := range c.nodes {
-		require.NoError(c.t, n.config.Injector.Apply(fault.Settings{Storage: fault.StorageLatency{Latency: latency}}))
+		require.NoError(c.t, n.injector.Apply(fault.Settings{Storage: fault.StorageLatency{Latency: latency}}))
 	}
 }
 

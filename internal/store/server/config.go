@@ -12,33 +12,28 @@ import (
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 	"drainless/internal/store/engine"
-	"drainless/internal/testing/fault"
 )
 
 // Config has the dependencies and settings of a store node.
 type Config struct {
 	Transport   *transport.Transport
 	Credentials *pki.Credentials
-	// Injector and Logger may be nil.
-	Injector *fault.Injector
-	Logger   *slog.Logger
-	// Telemetry may be nil.
+	// Logger and Telemetry may be nil.
+	Logger    *slog.Logger
 	Telemetry *telemetry.Endpoint
+	Hooks     Hooks
 
 	ListenAddress string
 	// AdvertiseAddress defaults to the listening address.
 	AdvertiseAddress    string
 	ControllerAddresses []string
 	DataDirectory       string
-	// HistoryDirectory is empty unless the node records its history.
-	HistoryDirectory string
-	FailureDomain    string
+	FailureDomain       string
 	// RepairRate and ScrubRate are per second. Zero lifts the limit on repair, and
 	// disables the scrub.
 	RepairRate, ScrubRate settings.ByteCount
 	// LogFileSize applies to a new data directory. Zero selects the default.
-	LogFileSize       settings.ByteCount
-	HasVolatileWrites bool
+	LogFileSize settings.ByteCount
 }
 
 // BindFlags declares the command-line flags and sets their defaults.
@@ -48,12 +43,10 @@ func (c *Config) BindFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.AdvertiseAddress, "advertise", "", "address at which others reach this node (default: --listen)")
 	flags.StringSliceVar(&c.ControllerAddresses, "controllers", []string{"127.0.0.1:7400"}, "controller addresses")
 	flags.StringVar(&c.DataDirectory, "data-directory", "", "directory of the replicas (required)")
-	flags.StringVar(&c.HistoryDirectory, "history-directory", "", "record accepted and rejected epochs there, for drainless check")
 	flags.StringVar(&c.FailureDomain, "failure-domain", "", "rack or zone; a segment's replicas are in different ones (default: the node alone)")
 	flags.Var(&c.RepairRate, "repair-rate", "bytes per second that the node may copy from its peers, 0 for no limit")
 	flags.Var(&c.ScrubRate, "scrub-rate", "bytes per second of background verification, 0 to disable it")
 	flags.Var(&c.LogFileSize, "log-file-size", "size of the log files of a new data directory")
-	flags.BoolVar(&c.HasVolatileWrites, "volatile-writes", false, "keep unsynced writes in memory, so that SIGKILL acts as a power loss (needs --fault-listen)")
 }
 
 // Validate returns the error that Run would return for an invalid setting.
@@ -65,8 +58,6 @@ func (c *Config) Validate() error {
 		return errors.New("--data-directory is required")
 	case len(c.ControllerAddresses) == 0:
 		return errors.New("--controllers is empty")
-	case c.HasVolatileWrites && c.Injector == nil:
-		return errors.New("--volatile-writes needs --fault-listen")
 	}
 	if c.LogFileSize != 0 {
 		if err := engine.ValidateFileBytes(int64(c.LogFileSize)); err != nil {

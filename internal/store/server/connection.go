@@ -74,8 +74,8 @@ func (c *connection) Collect(batch []wire.Message) []wire.Message {
 }
 
 func (c *connection) receive(ctx context.Context, requests []wire.Message) {
-	if delays := c.daemon.delays; delays != nil {
-		requests = delays.holdRequests(ctx, c, requests)
+	if delayer := c.daemon.config.Hooks.Delayer; delayer != nil {
+		requests = delayer.HoldRequests(ctx, c, requests)
 	}
 	controlCount := moveControlFirst(requests)
 	if controlCount > 0 {
@@ -140,10 +140,10 @@ func omitPayloads(requests []wire.Message) {
 	}
 }
 
-// handleDelayed handles requests whose injected latency has passed. It serves
+// HandleDelayed implements DelayedConnection. Its caller serves
 // all connections, so it does not wait for replies to drain: the reader of a
 // backlogged connection has stopped admitting requests.
-func handleDelayed(ctx context.Context, c *connection, requests []wire.Message) {
+func (c *connection) HandleDelayed(ctx context.Context, requests []wire.Message) {
 	if !requests[0].Kind.IsData() {
 		c.replica.Handle(requests)
 		return

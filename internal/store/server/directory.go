@@ -85,8 +85,8 @@ func (d *daemon) openLog(path string) (err error) {
 		return err
 	}
 	var fileSystem engine.FileSystem = d.directory
-	if d.config.HasVolatileWrites {
-		fileSystem = engine.NewVolatileFileSystem(fileSystem)
+	if wrap := d.config.Hooks.WrapFileSystem; wrap != nil {
+		fileSystem = wrap(fileSystem)
 	}
 	d.engine, err = engine.Open(fileSystem, engine.Options{FileBytes: int64(d.config.LogFileSize), Random: generateRandom})
 	return err

@@ -9,7 +9,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -23,7 +22,6 @@ import (
 	"drainless/internal/store/engine"
 	"drainless/internal/store/link"
 	"drainless/internal/store/replica"
-	"drainless/internal/testing/history"
 )
 
 type daemon struct {
@@ -32,8 +30,6 @@ type daemon struct {
 	directory *engine.Directory
 	engine    *engine.Engine
 	replicas  *replica.Node
-	// delays is nil without an injector.
-	delays *delayQueue
 
 	commitSignal, maintenanceSignal, incarnationSignal signal
 	// progress fires after each commit and each step of maintenance.
@@ -72,17 +68,10 @@ func Run(ctx context.Context, config Config) (err error) {
 		Random:               generateRandom,
 		RequestCommit:        d.commitSignal.raise,
 		OnIncarnation:        d.incarnationSignal.raise,
+		Recorder:             config.Hooks.Recorder,
 		Logger:               d.logger,
 		RepairBytesPerSecond: int64(config.RepairRate),
 		ScrubBytesPerSecond:  int64(config.ScrubRate),
-	}
-	if config.HistoryDirectory != "" {
-		recorder, openErr := history.NewReplicaWriter(config.HistoryDirectory, name)
-		if openErr != nil {
-			return fmt.Errorf("--history-directory %q: %w", config.HistoryDirectory, openErr)
-		}
-		defer func() { err = errors.Join(err, recorder.Close()) }()
-		replicaConfig.Recorder = recorder
 	}
 	defer processors.Reserve()() // A processor is lost to each blocking call for a while.
 	readQueue, err := engine.NewReadQueue()
@@ -113,9 +102,8 @@ func (d *daemon) serve(ctx context.Context) error {
 		"boot_count", state.BootCount, "live_bytes", d.engine.GetStatistics().LiveBytes)
 
 	group, ctx := errgroup.WithContext(ctx)
-	if d.config.Injector != nil {
-		d.delays = newDelayQueue(d.config.Injector)
-		group.Go(func() error { d.delays.run(ctx, handleDelayed); return nil })
+	if delayer := d.config.Hooks.Delayer; delayer != nil {
+		group.Go(func() error { delayer.Run(ctx); return nil })
 	}
 	group.Go(func() error { return d.runCommits(ctx) })
 	group.Go(func() error { d.runMaintenance(ctx); return nil })

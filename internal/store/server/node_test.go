@@ -20,7 +20,7 @@ import (
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/wire"
-	"drainless/internal/testing/fault"
+	"drainless/internal/testing/storehooks"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -92,9 +92,8 @@ func (d *testDisk) requireContents() {
 
 func TestDataSurvivesRestartsUnderLoad(t *testing.T) {
 	c := newTestCluster(t)
-	c.nodes[0].config.HasVolatileWrites = true
-	c.nodes[1].config.HistoryDirectory = t.TempDir()
-	c.nodes[2].config.Injector = nil
+	c.nodes[0].config.Hooks.WrapFileSystem = storehooks.NewVolatileFileSystem
+	c.nodes[2].config.Hooks.Delayer = nil
 	c.startNodes(c.nodes[:]...)
 	disk := newTestDisk(c, 1)
 	disk.attach(c.startHost("host-0"), 1)
@@ -302,30 +301,6 @@ func TestControlRequestsGoFirst(t *testing.T) {
 	}
 }
 
-func TestDelayQueueReleasesControlThenDataByDeadline(t *testing.T) {
-	injector := fault.NewInjector("store-0")
-	queue := newDelayQueue(injector)
-	hold := func(latency time.Duration, kind wire.Kind, id uint64) []wire.Message {
-		require.NoError(t, injector.Apply(fault.Settings{Storage: fault.StorageLatency{Latency: latency}}))
-		return queue.holdRequests(t.Context(), nil, []wire.Message{{Kind: kind, ID: id}})
-	}
-	require.Empty(t, hold(time.Hour, wire.KindWrite, 3))
-	require.Empty(t, hold(time.Nanosecond, wire.KindRead, 2))
-	require.Empty(t, hold(time.Nanosecond, wire.KindFence, 1))
-	require.Len(t, hold(time.Nanosecond, wire.KindCompare, 0), 1, "repair is not delayed")
-	for id := range uint64(3) {
-		if id == 2 {
-			due, remaining := queue.takeDue(nil)
-			require.Empty(t, due)
-			require.Greater(t, remaining, 30*time.Minute)
-			queue.limitDeadlines()
-		}
-		due, _ := queue.takeDue(nil)
-		require.Len(t, due, 1)
-		require.Equal(t, id+1, due[0].message.ID)
-	}
-}
-
 func TestInvalidSettingsAreRefused(t *testing.T) {
 	c := newTestCluster(t)
 	running, stopped := c.nodes[0], c.nodes[1]
@@ -335,7 +310,6 @@ func TestInvalidSettingsAreRefused(t *testing.T) {
 		"--data-directory is required":   func(config *Config) { config.DataDirectory = "" },
 		"another store node is using it": func(config *Config) { config.DataDirectory = running.config.DataDirectory },
 		`belongs to node "store-1"`:      func(config *Config) { config.DataDirectory = stopped.config.DataDirectory },
-		"needs --fault-listen":           func(config *Config) { config.HasVolatileWrites, config.Injector = true, nil },
 		"--log-file-size":                func(config *Config) { config.LogFileSize = 1000 },
 		`--advertise "0.0.0.0:1"`:        func(config *Config) { config.AdvertiseAddress = "0.0.0.0:1" },
 		"--listen":                       func(config *Config) { config.ListenAddress = running.config.ListenAddress },

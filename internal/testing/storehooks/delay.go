@@ -1,13 +1,16 @@
-package server
+// Package storehooks implements the hooks with which tests delay a store node's
+// requests and simulate a power loss.
+package storehooks
 
 import (
 	"container/heap"
 	"context"
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 	"unsafe"
+
+	"golang.org/x/sync/semaphore"
 
 	"drainless/internal/platform/clock"
 	"drainless/internal/store/wire"
@@ -24,13 +27,21 @@ const (
 	maxReleaseCount = 256
 )
 
+// Connection is server.DelayedConnection.
+type Connection = interface {
+	HandleDelayed(ctx context.Context, requests []wire.Message)
+}
+
 type delayedRequest struct {
-	connection *connection
+	connection Connection
 	message    wire.Message
 }
 
-func (r *delayedRequest) getMemoryBytes() int64 {
-	return int64(unsafe.Sizeof(*r)) + int64(r.message.GetPayloadBytes())
+func countMemoryBytes(requests []wire.Message) (memoryBytes int64) {
+	for i := range requests {
+		memoryBytes += int64(unsafe.Sizeof(delayedRequest{})) + int64(requests[i].GetPayloadBytes())
+	}
+	return memoryBytes
 }
 
 var delayedRequestPool = sync.Pool{New: func() any { return new(delayedRequest) }}
@@ -76,13 +87,12 @@ func (h *deadlineHeap) getNextDeadline() time.Duration {
 	return (*h)[0].deadline
 }
 
-// delayQueue holds requests for the injected storage latency, with one timer.
-type delayQueue struct {
+// DelayQueue holds requests for the injected storage latency, with one timer.
+type DelayQueue struct {
 	injector   *fault.Injector
-	wakeSignal signal
-	heldBytes  atomic.Int64
-	// released fires when heldBytes has dropped.
-	released broadcast
+	wakeSignal chan struct{}
+	// memory has one unit for each byte of the held requests.
+	memory *semaphore.Weighted
 
 	mutex sync.Mutex
 	// Due control requests go ahead of due data.
@@ -90,20 +100,30 @@ type delayQueue struct {
 	arrivalCount  uint64
 }
 
-func newDelayQueue(injector *fault.Injector) *delayQueue {
-	return &delayQueue{injector: injector, wakeSignal: newSignal()}
+// NewDelayQueue returns a server.RequestDelayer that draws its delays from injector.
+func NewDelayQueue(injector *fault.Injector) *DelayQueue {
+	return &DelayQueue{injector: injector, wakeSignal: make(chan struct{}, 1), memory: semaphore.NewWeighted(maxDelayedBytes)}
 }
 
-func (q *delayQueue) getNextDeadline() time.Duration {
+func (q *DelayQueue) wakeRunner() {
+	select {
+	case q.wakeSignal <- struct{}{}:
+	default:
+	}
+}
+
+func (q *DelayQueue) getNextDeadline() time.Duration {
 	return min(q.control.getNextDeadline(), q.data.getNextDeadline())
 }
 
-// holdRequests takes the requests that draw a delay, and returns the others.
-func (q *delayQueue) holdRequests(ctx context.Context, c *connection, requests []wire.Message) []wire.Message {
+// HoldRequests takes the requests that draw a delay, and returns the others.
+func (q *DelayQueue) HoldRequests(ctx context.Context, c Connection, requests []wire.Message) []wire.Message {
 	if q.injector.GetStorageLatency() == (fault.StorageLatency{}) {
 		return requests
 	}
-	q.released.waitWhile(ctx.Done(), func() bool { return q.heldBytes.Load() >= maxDelayedBytes })
+	if q.memory.Acquire(ctx, countMemoryBytes(requests)) != nil {
+		return requests
+	}
 	// Drawing under the mutex orders each request before or after limitDeadlines.
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -122,7 +142,6 @@ func (q *delayQueue) holdRequests(ctx context.Context, c *connection, requests [
 		message.Data = message.Data.Detach()
 		request := delayedRequestPool.Get().(*delayedRequest)
 		*request = delayedRequest{c, *message}
-		q.heldBytes.Add(request.getMemoryBytes())
 		q.arrivalCount++
 		if entry := (deadlineEntry{now + delay, q.arrivalCount, request}); message.Kind.IsData() {
 			q.data.add(entry)
@@ -131,14 +150,15 @@ func (q *delayQueue) holdRequests(ctx context.Context, c *connection, requests [
 		}
 	}
 	if q.getNextDeadline() < previousDeadline {
-		q.wakeSignal.raise()
+		q.wakeRunner()
 	}
+	q.memory.Release(countMemoryBytes(immediate))
 	return immediate
 }
 
 // limitDeadlines lets no request wait longer than the current latency could
 // delay a new one, so lifting the latency releases them all.
-func (q *delayQueue) limitDeadlines() {
+func (q *DelayQueue) limitDeadlines() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	latency := q.injector.GetStorageLatency()
@@ -152,12 +172,12 @@ func (q *delayQueue) limitDeadlines() {
 		}
 		heap.Init(entries)
 	}
-	q.wakeSignal.raise()
+	q.wakeRunner()
 }
 
 // takeDue appends due requests, either control or data, and returns the time
 // until the next deadline.
-func (q *delayQueue) takeDue(due []*delayedRequest) ([]*delayedRequest, time.Duration) {
+func (q *DelayQueue) takeDue(due []*delayedRequest) ([]*delayedRequest, time.Duration) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	now, entries := clock.Now(), &q.data
@@ -170,9 +190,9 @@ func (q *delayQueue) takeDue(due []*delayedRequest) ([]*delayedRequest, time.Dur
 	return due, q.getNextDeadline() - now
 }
 
-// run passes due requests to handle until ctx ends. The requests of one call
+// Run passes due requests to HandleDelayed until ctx ends. The requests of one call
 // are all control or all data, and their connection may have closed.
-func (q *delayQueue) run(ctx context.Context, handle func(context.Context, *connection, []wire.Message)) {
+func (q *DelayQueue) Run(ctx context.Context) {
 	defer q.injector.NotifyStorageChange(q.limitDeadlines)()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -192,14 +212,13 @@ func (q *delayQueue) run(ctx context.Context, handle func(context.Context, *conn
 		for i, request := range due {
 			c := request.connection
 			batch = append(batch, request.message)
-			q.heldBytes.Add(-request.getMemoryBytes())
 			*request = delayedRequest{}
 			delayedRequestPool.Put(request)
 			if i == len(due)-1 || due[i+1].connection != c {
-				handle(ctx, c, batch)
+				q.memory.Release(countMemoryBytes(batch))
+				c.HandleDelayed(ctx, batch)
 				batch = batch[:0]
 			}
 		}
-		q.released.notifyAll()
 	}
 }
