@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"log/slog"
 	"os"
 
@@ -23,23 +21,28 @@ import (
 )
 
 func newDiskImportCommand() *cobra.Command {
-	command, setRun := newOperatorCommand("import NAME FILE", "Create a disk from a raw image")
+	command, setRun := newOperatorCommand("import NAME FILE", "Create a disk from an image: raw, or a format that qemu-img reads")
 	request := &apiv1.CreateDiskRequest{}
 	command.Flags().Var(newAlignedSizeValue(&request.SizeBytes, 0), "size", "size of the new disk (default: that of the image)")
 	overwrite := command.Flags().Bool("overwrite", false, "replace the contents of an existing disk that is not in use")
+	isRaw := command.Flags().Bool("raw", false, "copy the bytes of FILE, without converting or checking them")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
-		file, imageBytes, err := openRawImage(arguments[1])
+		source, err := openImageSource(command, arguments[1], *isRaw)
 		if err != nil {
 			return newUsageError(err)
 		}
+		file, imageBytes := source.File, source.SizeBytes
 		defer file.Close()
 		request.Name, request.SizeBytes = arguments[0], cmp.Or(request.SizeBytes, uint64(imageBytes+vdisk.BlockBytes-1)&^(vdisk.BlockBytes-1))
 		if request.SizeBytes < uint64(imageBytes) {
-			return formatUsageError("--size is %d bytes, and %s has %d", request.SizeBytes, file.Name(), imageBytes)
+			return formatUsageError("--size is %d bytes, and %s has %d", request.SizeBytes, arguments[1], imageBytes)
 		}
-		if _, err := client.CreateDisk(command.Context(), request); status.Code(err) == codes.AlreadyExists && !*overwrite {
-			return fmt.Errorf("disk %q already exists; pass --overwrite to replace its contents", request.Name)
-		} else if err != nil && status.Code(err) != codes.AlreadyExists {
+		if _, err = client.CreateDisk(command.Context(), request); status.Code(err) == codes.AlreadyExists && !*overwrite {
+			err = fmt.Errorf("disk %q already exists; pass --overwrite to replace its contents", request.Name)
+		} else if status.Code(err) == codes.AlreadyExists {
+			err = checkExistingDiskSize(command, client, request)
+		}
+		if err != nil {
 			return err
 		}
 		return copyDisk(command, client, request.Name, "Imported", func(disk *image.Disk, progress *image.Progress) error {
@@ -52,27 +55,33 @@ func newDiskImportCommand() *cobra.Command {
 	})
 }
 
-// openRawImage opens a regular file or a block device, and returns its size.
-func openRawImage(path string) (file *os.File, sizeBytes int64, err error) {
-	if info, err := os.Stat(path); err != nil {
-		return nil, 0, err
-	} else if !info.Mode().IsRegular() && info.Mode().Type() != fs.ModeDevice {
-		return nil, 0, fmt.Errorf("%s is neither a regular file nor a block device", path)
+func openImageSource(command *cobra.Command, path string, isRaw bool) (*image.Source, error) {
+	if isRaw {
+		return image.OpenRawSource(path)
 	}
-	if file, err = os.Open(path); err != nil {
-		return nil, 0, err
+	source, err := image.OpenSource(command.Context(), path, func(formatName string) {
+		printProgress(command, "Converting %s from %s.", path, formatName)
+	})
+	if errors.Is(err, image.ErrUnsuitable) {
+		err = fmt.Errorf("%w (--raw copies the file's bytes as they are)", err)
 	}
-	var magic [4]byte
-	if _, err := file.ReadAt(magic[:], 0); err == nil && string(magic[:]) == "QFI\xfb" {
-		return nil, 0, errors.Join(fmt.Errorf("%s is a qcow2 image; convert it with 'qemu-img convert -O raw'", path), file.Close())
+	return source, err
+}
+
+// checkExistingDiskSize runs before the disk is fenced, so a refusal changes nothing.
+func checkExistingDiskSize(command *cobra.Command, client *apiclient.Client, request *apiv1.CreateDiskRequest) error {
+	disks, err := client.ListAllDisks(command.Context(), &apiv1.ListDisksRequest{NamePrefix: request.Name})
+	for _, disk := range disks {
+		switch {
+		case disk.Name != request.Name:
+		case command.Flags().Changed("size") && disk.SizeBytes != request.SizeBytes:
+			return fmt.Errorf("--size is %d bytes, and disk %q has %d, which cannot change; omit --size, or import under a new name",
+				request.SizeBytes, disk.Name, disk.SizeBytes)
+		case disk.SizeBytes < request.SizeBytes:
+			return fmt.Errorf("disk %s: the image has %d bytes, and the disk only %d", disk.Name, request.SizeBytes, disk.SizeBytes)
+		}
 	}
-	if sizeBytes, err = file.Seek(0, io.SeekEnd); err == nil && sizeBytes == 0 {
-		err = fmt.Errorf("%s is empty", path)
-	}
-	if err != nil {
-		return nil, 0, errors.Join(err, file.Close())
-	}
-	return file, sizeBytes, nil
+	return err
 }
 
 func newDiskExportCommand() *cobra.Command {
@@ -80,7 +89,9 @@ func newDiskExportCommand() *cobra.Command {
 	overwrite := command.Flags().Bool("overwrite", false, "replace FILE if it exists")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
 		path := arguments[1]
-		if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		if info, err := os.Lstat(path); path == "-" {
+			return formatUsageError("FILE is -, but a sparse image cannot go to standard output; name a file")
+		} else if err == nil && !info.Mode().IsRegular() {
 			return formatUsageError("%s exists and is not a regular file", path)
 		} else if err == nil && !*overwrite {
 			return formatUsageError("%s exists; pass --overwrite to replace it", path)

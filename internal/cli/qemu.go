@@ -22,7 +22,7 @@ type qemuFlags struct {
 
 func bindQEMUFlags(flags *pflag.FlagSet) *qemuFlags {
 	f := &qemuFlags{vmm: newChoiceValue("standin", "qemu"), accelerator: newChoiceValue("kvm", "tcg"), flags: pflag.NewFlagSet("qemu", pflag.ContinueOnError)}
-	flags.Var(f.vmm, "vmm", "virtual machine monitor: standin or qemu")
+	flags.Var(f.vmm, "vmm", "virtual machine monitor: standin or qemu; required with --attach")
 	f.flags.Var(f.accelerator, "accelerator", "QEMU's accelerator: kvm, or tcg for software emulation")
 	f.flags.StringVar(&f.spec.CpuModel, "cpu-model", qemu.DefaultCPUModel, "QEMU's CPU model, which every host of the VM must support")
 	f.flags.StringVar(&f.spec.Kernel, "kernel", "", "kernel in the hosts' --image-directory (default: boot from the first disk)")
@@ -34,6 +34,9 @@ func bindQEMUFlags(flags *pflag.FlagSet) *qemuFlags {
 
 // applyVMM makes the VM a QEMU VM if --vmm says so, and refuses the other VMM's flags.
 func (f *vmSpecFlags) applyVMM() (err error) {
+	if len(f.existingDisks) > 0 && !f.flags.Changed("vmm") {
+		return formatUsageError("--attach needs --vmm: pass --vmm qemu to boot from disk %q, or --vmm standin to let a test workload overwrite it", f.existingDisks[0])
+	}
 	otherFlags := f.qemu.flags
 	if f.qemu.vmm.value == "qemu" {
 		otherFlags = f.workloadFlags

@@ -41,7 +41,7 @@ func bindVMSpecFlags(flags *pflag.FlagSet) *vmSpecFlags {
 	flags.StringVar(&f.vm.Pool, "pool", "", "run only on hosts with the label pool=VALUE (default: the pool of --host, else hosts without that label)")
 	flags.Uint8Var(&f.newDiskCount, "disks", 1, "number of new disks; the default is 0 with --attach")
 	flags.Var(newAlignedSizeValue(&f.newDisk.SizeBytes, defaultDiskBytes), "disk-size", "size of each new disk")
-	flags.StringArrayVar(&f.existingDisks, "attach", nil, "existing disk to attach, which a stand-in workload overwrites; repeatable")
+	flags.StringArrayVar(&f.existingDisks, "attach", nil, "existing disk to attach, which needs --vmm; repeatable")
 	flags.Uint32Var(&f.newDisk.QueueCount, "queues", 8, "queues per disk")
 	flags.Uint32Var(&f.newDisk.QueueDepth, "queue-depth", 128, "requests per queue")
 	f.qemu = bindQEMUFlags(flags)

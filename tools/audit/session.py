@@ -55,7 +55,7 @@ class Session:
         self.read_disks_back()
 
     def create_vm(self, name: str, disks: str) -> None:
-        self.run_command(f"vm create {name} {WORKLOAD} {disks}")
+        self.run_command(f"vm create {name} --vmm standin {WORKLOAD} {disks}")
         self.vm_names.append(name)
         self.wait_for_completions(name)
 
@@ -285,7 +285,7 @@ class Session:
         disks = self.run_command("disk list")
         attachments = " ".join(f"--attach {disk['name']}" for disk in disks)
         workload = "--memory 16MiB --queues 1 --iops 0 --flush-ratio 0 --read-ratio 1 --access sequential"
-        self.run_command(f"vm create reader {workload} {attachments}")
+        self.run_command(f"vm create reader --vmm standin {workload} {attachments}")
         self.wait_for_completions("reader", 4 * len(disks) * DISK_BLOCK_COUNT)
         self.run_command("vm stop reader")
 

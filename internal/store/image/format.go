@@ -1,0 +1,146 @@
+package image
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"regexp"
+)
+
+const (
+	// headerBytes covers every signature, and the part of a VMDK descriptor that QEMU reads.
+	headerBytes = 16 << 10
+	sectorBytes = 512
+)
+
+// format is a file format other than raw.
+type format struct {
+	// name is qemu-img's, if it can read the format.
+	name string
+	// signature is at offset in the file or, with isInLastSector, in its last sector.
+	signature      string
+	offset         int
+	isInLastSector bool
+	// checkHeader, if not nil, refuses a file that cannot be converted by itself. It
+	// runs before qemu-img, which opens any file or URL that a header names.
+	checkHeader func(header []byte) error
+}
+
+var (
+	errBackingFile = errors.New("it has a backing file, which an import never opens; merge the two with 'qemu-img convert -O raw'")
+	errOtherFiles  = errors.New("its data is in several files, and an import opens only one; merge them with 'qemu-img convert -O raw'")
+	errEncrypted   = errors.New("it is encrypted; decrypt it with 'qemu-img convert -O raw'")
+	errCompressed  = errors.New("it is compressed; decompress it first")
+	errArchive     = errors.New("it is an archive; extract the disk image first")
+)
+
+var formats = []format{
+	{name: "qcow", signature: "QFI\xfb\x00\x00\x00\x01", checkHeader: checkQCOWHeader},
+	{name: "qcow2", signature: "QFI\xfb", checkHeader: checkQCOWHeader},
+	{name: "qed", signature: "QED\x00", checkHeader: checkQEDHeader},
+	{name: "vmdk", signature: "KDMV", checkHeader: checkVMDKHeader},
+	{name: "vmdk", signature: "# Disk DescriptorFile", checkHeader: refuseWith(errOtherFiles)},
+	{name: "vmdk", signature: "# Disk DescriptorFile", offset: len("\ufeff"), checkHeader: refuseWith(errOtherFiles)},
+	{name: "vmdk", signature: "COWD", checkHeader: refuseWith(errBackingFile)},
+	{name: "vmdk", signature: "\xbe\xba\xfe\xca\x00\x00\x00\x00", checkHeader: refuseWith(errBackingFile)},
+	{name: "vpc", signature: "conectix", checkHeader: checkVHDFooter},
+	// qemu-img refuses the differencing images of these formats by itself.
+	{name: "vhdx", signature: "vhdxfile"},
+	{name: "vdi", signature: "\x7f\x10\xda\xbe", offset: 64},
+	{name: "parallels", signature: "WithoutFreeSpace"},
+	{name: "parallels", signature: "WithouFreSpacExt"},
+	{name: "bochs", signature: "Bochs Virtual HD Image"},
+	{name: "cloop", signature: "#!/bin/sh\n#V2.0 Format\n"},
+
+	{name: "gzip", signature: "\x1f\x8b\x08", checkHeader: refuseWith(errCompressed)},
+	{name: "compress", signature: "\x1f\x9d\x90", checkHeader: refuseWith(errCompressed)},
+	{name: "xz", signature: "\xfd7zXZ\x00", checkHeader: refuseWith(errCompressed)},
+	{name: "lzma", signature: "\x5d\x00\x00\x80\x00", checkHeader: refuseWith(errCompressed)},
+	{name: "zstd", signature: "\x28\xb5\x2f\xfd", checkHeader: refuseWith(errCompressed)},
+	{name: "zstd", signature: "\x50\x2a\x4d\x18", checkHeader: refuseWith(errCompressed)},
+	{name: "bzip2", signature: "1AY&SY", offset: 4, checkHeader: refuseWith(errCompressed)},
+	{name: "lz4", signature: "\x04\x22\x4d\x18", checkHeader: refuseWith(errCompressed)},
+	{name: "lzip", signature: "LZIP", checkHeader: refuseWith(errCompressed)},
+	{name: "lzop", signature: "\x89LZO\x00", checkHeader: refuseWith(errCompressed)},
+	{name: "Android sparse", signature: "\x3a\xff\x26\xed", checkHeader: refuseWith(errCompressed)},
+	{name: "tar", signature: "ustar", offset: 257, checkHeader: refuseWith(errArchive)},
+	{name: "cpio", signature: "07070", checkHeader: refuseWith(errArchive)},
+	{name: "zip", signature: "PK\x03\x04", checkHeader: refuseWith(errArchive)},
+	{name: "7z", signature: "7z\xbc\xaf\x27\x1c", checkHeader: refuseWith(errArchive)},
+	{name: "rar", signature: "Rar!\x1a\x07", checkHeader: refuseWith(errArchive)},
+	{name: "vma", signature: "VMA\x00", checkHeader: refuseWith(errArchive)},
+	{name: "ewf", signature: "EVF\x09\x0d\x0a", checkHeader: refuseWith(errArchive)},
+	{name: "wim", signature: "MSWIM\x00", checkHeader: refuseWith(errArchive)},
+	{name: "partclone", signature: "partclone-image", checkHeader: refuseWith(errArchive)},
+
+	{name: "vpc", signature: "conectix", isInLastSector: true, checkHeader: checkVHDFooter},
+	{name: "dmg", signature: "koly\x00\x00\x00\x04", isInLastSector: true},
+}
+
+// detectFormat returns the name of a file's format, which is empty for a raw image,
+// and an error if the file cannot be converted.
+func detectFormat(header, lastSector []byte) (string, error) {
+	for _, candidate := range formats {
+		contents := header
+		if candidate.isInLastSector {
+			contents = lastSector
+		}
+		if !bytes.HasPrefix(contents[candidate.offset:], []byte(candidate.signature)) {
+			continue
+		}
+		if candidate.checkHeader == nil {
+			return candidate.name, nil
+		}
+		return candidate.name, candidate.checkHeader(contents)
+	}
+	return "", nil
+}
+
+func refuseWith(err error) func([]byte) error { return func([]byte) error { return err } }
+
+func checkQCOWHeader(header []byte) error {
+	const externalDataFeature = 1 << 2
+	version, encryptionOffset := binary.BigEndian.Uint32(header[4:]), 32
+	if version == 1 {
+		encryptionOffset = 36
+	}
+	switch backingNameOffset, incompatibleFeatures := binary.BigEndian.Uint64(header[8:]), binary.BigEndian.Uint64(header[72:]); {
+	case backingNameOffset != 0:
+		return errBackingFile
+	case version >= 3 && incompatibleFeatures&externalDataFeature != 0:
+		return errOtherFiles
+	case binary.BigEndian.Uint32(header[encryptionOffset:]) != 0:
+		return errEncrypted
+	}
+	return nil
+}
+
+func checkQEDHeader(header []byte) error {
+	const backingFileFeature = 1 << 0
+	if features := binary.LittleEndian.Uint64(header[16:]); features&backingFileFeature != 0 {
+		return errBackingFile
+	}
+	return nil
+}
+
+var singleFileVMDKPattern = regexp.MustCompile(`(?i)createType\s*=\s*"(monolithicSparse|streamOptimized)"`)
+
+func checkVMDKHeader(header []byte) error {
+	switch capacitySectors := binary.LittleEndian.Uint64(header[12:]); {
+	case bytes.Contains(header, []byte("parentFileNameHint")):
+		return errBackingFile
+	// Without a capacity, QEMU opens the extents that the descriptor names.
+	case capacitySectors == 0 || !singleFileVMDKPattern.Match(header):
+		return errOtherFiles
+	}
+	return nil
+}
+
+// checkVHDFooter refuses a differencing image, whose missing parts qemu-img would read as zeros.
+func checkVHDFooter(footer []byte) error {
+	const differencingType = 4
+	if diskType := binary.BigEndian.Uint32(footer[60:]); diskType == differencingType {
+		return errBackingFile
+	}
+	return nil
+}

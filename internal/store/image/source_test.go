@@ -1,0 +1,190 @@
+package image
+
+import (
+	"archive/tar"
+	"archive/zip"
+	"bytes"
+	"compress/gzip"
+	"encoding/binary"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// createRawImage writes disk.raw in a new working directory, and returns its contents.
+func createRawImage(t *testing.T) []byte {
+	t.Chdir(t.TempDir())
+	contents := make([]byte, 16<<20)
+	random := rand.NewChaCha8([32]byte{})
+	_, _ = random.Read(contents[:300<<10])
+	_, _ = random.Read(contents[13<<20:])
+	writeFile(t, "disk.raw", contents)
+	return contents
+}
+
+func writeFile(t *testing.T, path string, contents []byte) {
+	require.NoError(t, os.WriteFile(path, contents, 0o600))
+}
+
+func patchFile(t *testing.T, path string, offset int, replacement string) {
+	contents, err := os.ReadFile(path)
+	require.NoError(t, err)
+	copy(contents[offset:], replacement)
+	writeFile(t, path, contents)
+}
+
+func runQEMUImage(t *testing.T, arguments string) {
+	if _, err := exec.LookPath("qemu-img"); err != nil {
+		t.Skip(err)
+	}
+	output, err := exec.CommandContext(t.Context(), "qemu-img", strings.Fields(arguments)...).CombinedOutput()
+	require.NoError(t, err, string(output))
+}
+
+func readSource(t *testing.T, path string) ([]byte, error) {
+	source, err := OpenSource(t.Context(), path, func(string) {})
+	if err != nil {
+		return nil, err
+	}
+	defer source.File.Close()
+	return io.ReadAll(io.NewSectionReader(source.File, 0, source.SizeBytes))
+}
+
+func requireRefusal(t *testing.T, path, cause string) {
+	t.Helper()
+	_, err := readSource(t, path)
+	require.ErrorIs(t, err, ErrUnsuitable, path)
+	require.ErrorContains(t, err, cause)
+}
+
+func TestImageFormatsAreConverted(t *testing.T) {
+	expected := createRawImage(t)
+	temporaryDirectory := t.TempDir()
+	t.Setenv("TMPDIR", temporaryDirectory)
+	for _, options := range []string{
+		"raw", "qcow", "qcow2", "qcow2 -c", "qcow2 -o compat=0.10", "qed", "vdi", "vhdx", "parallels", "vmdk",
+		"vmdk -o subformat=streamOptimized", "vpc -o force_size=on", "vpc -o force_size=on,subformat=fixed",
+	} {
+		runQEMUImage(t, "convert -f raw -O "+options+" disk.raw converted")
+		const path = "-file:with,separators"
+		require.NoError(t, os.Rename("converted", path))
+		actual, err := readSource(t, path)
+		require.NoError(t, err, options)
+		require.True(t, bytes.Equal(expected, actual), "the contents of %s differ", options)
+	}
+	entries, err := os.ReadDir(temporaryDirectory)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+}
+
+func TestExternalReferencesAreRefusedWithoutBeingOpened(t *testing.T) {
+	createRawImage(t)
+	runQEMUImage(t, "convert -O vmdk disk.raw base.vmdk")
+	causes := map[string]string{}
+	for _, image := range []struct{ path, options, cause string }{
+		{"child.qcow2", "qcow2 -b disk.raw -F raw", "backing file"},
+		{"child.qcow", "qcow -b disk.raw -F raw", "backing file"},
+		{"child.qed", "qed -b disk.raw -F raw", "backing file"},
+		{"child.vmdk", "vmdk -b base.vmdk -F vmdk", "backing file"},
+		{"child.vhd", "vpc", "backing file"},
+		{"external.qcow2", "qcow2 -o data_file=data", "several files"},
+		{"descriptor.vmdk", "vmdk -o subformat=monolithicFlat", "several files"},
+		{"split.vmdk", "vmdk -o subformat=twoGbMaxExtentSparse", "several files"},
+		{"no-capacity.vmdk", "vmdk", "several files"},
+		{"encrypted.qcow2", "qcow2", "encrypted"},
+	} {
+		runQEMUImage(t, "create -f "+image.options+" "+image.path+" 16M")
+		causes[image.path] = image.cause
+	}
+	causes["split-s001.vmdk"] = "several files"
+	patchFile(t, "child.vhd", 63, "\x04")
+	patchFile(t, "no-capacity.vmdk", 12, string(make([]byte, 8)))
+	patchFile(t, "encrypted.qcow2", 35, "\x02")
+	// An open of one of these FIFOs would block.
+	for _, path := range []string{"disk.raw", "base.vmdk", "data", "descriptor-flat.vmdk"} {
+		require.NoError(t, os.Remove(path))
+		require.NoError(t, unix.Mkfifo(path, 0o600))
+	}
+	for path, cause := range causes {
+		requireRefusal(t, path, cause)
+	}
+}
+
+func TestContainersAreRefused(t *testing.T) {
+	contents := createRawImage(t)[:1<<20]
+	var compressed, tarArchive, zipArchive bytes.Buffer
+	gzipWriter, tarWriter, zipWriter := gzip.NewWriter(&compressed), tar.NewWriter(&tarArchive), zip.NewWriter(&zipArchive)
+	require.NoError(t, tarWriter.WriteHeader(&tar.Header{Name: "disk.raw", Size: int64(len(contents))}))
+	zipMember, err := zipWriter.Create("disk.raw")
+	require.NoError(t, err)
+	_, err = io.MultiWriter(gzipWriter, tarWriter, zipMember).Write(contents)
+	require.NoError(t, err)
+	for cause, container := range map[string][]byte{
+		"gzip file cannot be imported: it is compressed": compressed.Bytes(),
+		"xz file cannot be imported: it is compressed":   []byte("\xfd7zXZ\x00\x00\x04"),
+		"tar file cannot be imported: it is an archive":  tarArchive.Bytes(),
+		"zip file cannot be imported: it is an archive":  zipArchive.Bytes(),
+	} {
+		writeFile(t, "disk.raw", container)
+		requireRefusal(t, "disk.raw", cause)
+	}
+}
+
+func TestTruncatedImagesAreRefused(t *testing.T) {
+	createRawImage(t)
+	for _, options := range []string{"qcow", "qcow2", "qcow2 -c", "qed", "vmdk", "vmdk -o subformat=streamOptimized", "vhdx", "vpc", "vdi", "parallels"} {
+		runQEMUImage(t, "convert -f raw -O "+options+" disk.raw truncated")
+		info, err := os.Stat("truncated")
+		require.NoError(t, err)
+		require.NoError(t, os.Truncate("truncated", info.Size()-2<<20))
+		_, err = readSource(t, "truncated")
+		require.ErrorContains(t, err, "convert this", options)
+	}
+}
+
+func TestConversionWithoutQEMUImageNamesThePackage(t *testing.T) {
+	createRawImage(t)
+	runQEMUImage(t, "convert -O qcow2 disk.raw disk.qcow2")
+	t.Setenv("PATH", "")
+	_, err := readSource(t, "disk.qcow2")
+	require.ErrorContains(t, err, "qemu-utils")
+	_, err = readSource(t, "disk.raw")
+	require.NoError(t, err)
+}
+
+func TestPartitionTablesForLargerSectorsAreRefused(t *testing.T) {
+	t.Chdir(t.TempDir())
+	const startSector, superblockOffset = 256, 1024
+	for name, test := range map[string]struct {
+		fields    map[int]string
+		isRefused bool
+	}{
+		"GPT for 512":     {map[int]string{512: gptSignature}, false},
+		"GPT for both":    {map[int]string{512: gptSignature, 4096: gptSignature}, false},
+		"GPT for 4096":    {map[int]string{4096: gptSignature}, true},
+		"MBR for 512":     {map[int]string{startSector*512 + superblockOffset: "superblock", startSector * 4096: "data"}, false},
+		"MBR for 4096":    {map[int]string{startSector*4096 + superblockOffset: "superblock"}, true},
+		"MBR unformatted": {nil, false},
+	} {
+		contents := make([]byte, 16<<20)
+		copy(contents[mbrSignatureOffset:], mbrSignature)
+		binary.LittleEndian.PutUint32(contents[mbrEntriesOffset+8:], startSector)
+		binary.LittleEndian.PutUint32(contents[mbrEntriesOffset+12:], 3000)
+		for offset, text := range test.fields {
+			copy(contents[offset:], text)
+		}
+		writeFile(t, name, contents)
+		if test.isRefused {
+			requireRefusal(t, name, "sector size of 4096 bytes")
+		} else {
+			_, err := readSource(t, name)
+			require.NoError(t, err)
+		}
+	}
+}
