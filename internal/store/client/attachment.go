@@ -32,6 +32,8 @@ type Config struct {
 	OnDeposed func(vdisk.Epoch)
 	// OnSegment fires for each newer configuration that a replica reports.
 	OnSegment func(token []byte)
+	// OnStall fires when the reason why the disk waits changes, and with the zero Stall when the wait ends.
+	OnStall func(Stall)
 }
 
 // Attachment is one disk under one grant. It implements vdisk.Storage.
@@ -47,17 +49,19 @@ type Attachment struct {
 	state    durableState
 	segments []segment
 	lanes    []*lane
-	// session is nil unless one is running.
-	session      *session
-	registration *registration
-	query        *fenceQuery
-	// lastRoundID numbers the registrations and queries.
+	// session is nil unless one is running. lastSession outlasts Stop.
+	session, lastSession *session
+	probe                *probe
+	registration         *registration
+	query                *fenceQuery
+	// lastRoundID numbers the registrations, queries, probes and settlements.
 	lastRoundID uint64
 	// startErr is set once the attachment is closed or deposed.
 	startErr error
 	isClosed bool
 
-	retryDeadline time.Duration
+	retryDeadline, stallDeadline time.Duration
+	reportedStall                Stall
 	// callbacks wait for unlockAndNotify.
 	callbacks []func()
 }
@@ -72,7 +76,11 @@ func (c *Client) Attach(config Config) (*Attachment, error) {
 		return nil, fmt.Errorf("grant of disk %s has the number 0, expected at least 1", grant.Disk)
 	}
 	config.Grant = slices.Clone(config.Grant)
-	a := &Attachment{client: c, config: config, grant: grant, retryDeadline: noDeadline}
+	return c.attachGrant(grant, config)
+}
+
+func (c *Client) attachGrant(grant vdisk.Grant, config Config) (*Attachment, error) {
+	a := &Attachment{client: c, config: config, grant: grant, retryDeadline: noDeadline, stallDeadline: noDeadline}
 	configs, err := a.verifyAllConfigs(config.Segments)
 	if err != nil {
 		return nil, err
@@ -145,6 +153,8 @@ func (a *Attachment) Start(mode vdisk.StartMode, complete vdisk.Completer) (vdis
 	epoch := max(previous, vdisk.NewEpoch(a.grant.Number, 0)) + 1
 	a.state.setEpoch(epoch)
 	a.session = newSession(a, epoch, complete)
+	a.lastSession = a.session
+	a.scheduleStallCheck(a.session.startTime)
 	for index := range a.segments {
 		a.queueControlToAll(&a.segments[index], a.session.getFenceKind(index))
 	}
@@ -173,7 +183,7 @@ func (a *Attachment) HasQuorum() bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for index := range a.segments {
-		if !a.segments[index].getSlotsInState(linkUp).isQuorum() {
+		if seg := &a.segments[index]; !seg.isQuorum(seg.dataSlots & seg.getSlotsInState(linkUp)) {
 			return false
 		}
 	}
@@ -188,7 +198,7 @@ func (a *Attachment) ExportState() []byte {
 	if a.isClosed {
 		return nil
 	}
-	return a.state.export()
+	return a.state.takeSnapshot().encode()
 }
 
 // ImportState adopts the result of ExportState, before the first Start.
@@ -212,10 +222,11 @@ func (a *Attachment) ImportPositions(exported []byte) error {
 	if len(exported) == 0 || a.state.getEpoch() != 0 {
 		return nil
 	}
-	if err := a.state.checkExported(exported, a.grant.Disk); err != nil {
+	previous, err := decodeSnapshot(exported, a.grant.Disk, len(a.segments))
+	if err != nil {
 		return err
 	}
-	a.state.adoptPositions(exported)
+	a.state.adoptPositions(previous)
 	return nil
 }
 
@@ -244,7 +255,8 @@ func (a *Attachment) verifyConfig(token []byte) (vdisk.SegmentConfig, error) {
 	return config, a.checkGeometry(&config)
 }
 
-// Close stops the session. Config.State is not accessed after it returns.
+// Close stops the session, and sends its last watermarks without waiting for an
+// answer. Config.State is not accessed after it returns.
 func (a *Attachment) Close() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -253,7 +265,9 @@ func (a *Attachment) Close() {
 	}
 	a.isClosed, a.startErr = true, ErrClosed
 	a.stopSession()
-	a.registration, a.query, a.callbacks, a.retryDeadline = nil, nil, nil, noDeadline
+	a.sendFinalWatermarks()
+	a.lastSession, a.registration, a.query, a.probe, a.callbacks = nil, nil, nil, nil, nil
+	a.retryDeadline, a.stallDeadline = noDeadline, noDeadline
 	for _, l := range a.lanes {
 		l.isClosed = true
 		a.client.closeLane(l)
@@ -276,6 +290,7 @@ func (a *Attachment) tick(now time.Duration) {
 		a.session.sendHedges(now)
 		a.session.sendIdleWatermarks(now)
 	}
+	a.checkStall(now)
 	a.unlockAndNotify(nil)
 }
 

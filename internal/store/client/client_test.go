@@ -1,7 +1,6 @@
 package client
 
 import (
-	"encoding/binary"
 	"fmt"
 	"runtime"
 	"testing"
@@ -254,7 +253,7 @@ func TestExportCarriesTheCurrentPositionsAndTheirTags(t *testing.T) {
 	for member := range memberCount {
 		for step := range member%2 + 1 { // The members end in alternate banks.
 			position, tag := getExpected(member, step)
-			source.state.raisePosition(member/vdisk.ReplicaCount, member%vdisk.ReplicaCount, position, tag)
+			source.state.setPosition(member/vdisk.ReplicaCount, member%vdisk.ReplicaCount, taggedPosition{position, tag})
 		}
 	}
 	exported := source.ExportState()
@@ -262,27 +261,7 @@ func TestExportCarriesTheCurrentPositionsAndTheirTags(t *testing.T) {
 	require.NoError(t, destination.ImportState(exported))
 	for member := range memberCount {
 		expectedPosition, expectedTag := getExpected(member, member%2)
-		position, tag := destination.state.getPosition(member/vdisk.ReplicaCount, member%vdisk.ReplicaCount)
-		require.Equal(t, []any{expectedPosition, expectedTag}, []any{position, tag})
-	}
-}
-
-func TestStateOfVersion1IsOpenedAndImported(t *testing.T) {
-	epoch := vdisk.NewEpoch(1, 4)
-	version1, err := binary.Append(nil, binary.LittleEndian, []uint64{1, 1, uint64(epoch), 1, 5, 4, 3, 2, 11, 12, 13, 21, 22, 23, 31, 32, 33})
-	require.NoError(t, err)
-	h := newHarness(t)
-	config := newTestConfig(1, 1, 1)
-	copy(config.State, version1)
-	opened, imported := h.attach(config), h.attach(newTestConfig(1, 2, 1))
-	require.NoError(t, imported.ImportState(version1))
-	for _, a := range []*Attachment{opened, imported} {
-		require.Equal(t, epoch, a.GetEpoch())
-		require.False(t, a.state.isRecoveryPending())
-		require.Equal(t, wire.Seal{Epoch: 5, Watermark: vdisk.Version{Epoch: 4, Sequence: 3}, Previous: 2}, a.state.getSeal(0))
-		position, tag := a.state.getPosition(0, 2)
-		require.Equal(t, wire.Position{Incarnation: 31, Boot: 32, Log: 33}, position)
-		require.Zero(t, tag)
+		require.Equal(t, taggedPosition{expectedPosition, expectedTag}, destination.state.getPosition(member/vdisk.ReplicaCount, member%vdisk.ReplicaCount))
 	}
 }
 

@@ -47,18 +47,18 @@ func TestCrashNeverLeavesAPositionThatTheNodeDidNotHave(t *testing.T) {
 	state := newHarness(t).attach(config).state
 	// The tag of each is its index.
 	reached := []wire.Position{
-		{}, {Incarnation: 1, Boot: 1, Log: 50}, {Incarnation: 1, Boot: 1, Log: 60}, {Incarnation: 1, Boot: 2, Log: 90},
+		{}, {Incarnation: 1, Boot: 1, Log: 50}, {Incarnation: 1, Boot: 1, Log: 60}, {Incarnation: 1, Boot: 2, Log: 1<<63 + 90},
 		{Incarnation: 1, Boot: 3, Log: 20}, {Incarnation: 2, Boot: 1, Log: 7},
 	}
 	for index := 1; index < len(reached); index++ {
-		for _, crashed := range listCrashStates(t, config.State, func() { state.raisePosition(0, 0, reached[index], uint64(index)) }) {
-			claimed, tag := crashed.getPosition(0, 0)
+		for _, crashed := range listCrashStates(t, config.State, func() { state.setPosition(0, 0, taggedPosition{reached[index], uint64(index)}) }) {
+			claimed := crashed.getPosition(0, 0)
 			if claimed.Incarnation == 0 {
 				require.NotEqual(t, reached[index-1].Incarnation, reached[index].Incarnation, "the evidence was lost")
 				continue
 			}
-			require.Contains(t, reached[index-1:index+1], claimed)
-			require.Equal(t, reached[tag], claimed)
+			require.Contains(t, reached[index-1:index+1], claimed.Position)
+			require.Equal(t, reached[claimed.tag], claimed.Position)
 		}
 	}
 }

@@ -83,16 +83,14 @@ func sliceBlocks(data *buffer.Buffer, offset, blockCount uint32) *buffer.Buffer 
 func (s *session) newOperation(seg *segment, firstBlock uint64, blockCount uint32) *operation {
 	op := s.operations.allocate()
 	op.segment, op.firstBlock, op.blockCount = seg, firstBlock, blockCount
-	op.sendTime = s.now
+	op.startTime, op.sendTime = s.now, s.now
 	return op
 }
 
 // sendOperation queues op for every member that it does not omit.
 func sendOperation(op *operation) {
-	for slot := range op.sends {
-		if !op.omitted.has(slot) {
-			op.segment.members[slot].lane.enqueue(&op.sends[slot])
-		}
+	for slot := range op.getAwaitedSlots().iterate {
+		op.segment.members[slot].lane.enqueue(&op.sends[slot])
 	}
 }
 

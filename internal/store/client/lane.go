@@ -20,7 +20,7 @@ type lane struct {
 	peer       *peer
 	state      linkState
 	isClosed   bool
-	// memberCount is the number of segments that have a member on the node.
+	// memberCount is the number of members on the node, in all segments.
 	memberCount int
 	// isReady is true while the lane is in the peer's queue of that priority.
 	isReady [priorityCount]bool
@@ -31,6 +31,7 @@ type lane struct {
 	trailingBytes int64
 	// avoidUntil is the time until which reads prefer another node's payload.
 	avoidUntil time.Duration
+	echo       echoState
 }
 
 func (l *lane) markReady(class priority) {
@@ -96,15 +97,18 @@ func (l *lane) collectData(batch []wire.Message, remainingBytes *int) []wire.Mes
 }
 
 func (l *lane) collectControl(batch []wire.Message) []wire.Message {
+	batch = l.collectEcho(batch)
 	for l.controlSegments != 0 && !l.isClosed {
 		index := bits.TrailingZeros64(l.controlSegments)
 		seg := &l.attachment.segments[index]
-		for slot := seg.findSlot(l); slot >= 0 && seg.members[slot].queuedKinds != 0; {
-			if len(batch) == cap(batch) {
-				l.markReady(priorityControl)
-				return batch
+		for slot := range seg.members {
+			for m := &seg.members[slot]; m.lane == l && m.queuedKinds != 0; {
+				if len(batch) == cap(batch) {
+					l.markReady(priorityControl)
+					return batch
+				}
+				batch = l.attachment.appendControlRequest(batch, seg, slot, m.queuedKinds.takeFirst())
 			}
-			batch = l.attachment.appendControlRequest(batch, seg, slot, seg.members[slot].queuedKinds.takeFirst())
 		}
 		l.controlSegments &^= 1 << index
 	}

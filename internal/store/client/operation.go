@@ -1,23 +1,12 @@
 package client
 
 import (
-	"math/bits"
 	"time"
 
 	"drainless/internal/platform/buffer"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/wire"
 )
-
-// slotSet is a set of indexes into the members of a segment.
-type slotSet uint8
-
-const allSlots slotSet = 1<<vdisk.ReplicaCount - 1
-
-func (s slotSet) has(slot int) bool { return s&(1<<slot) != 0 }
-func (s *slotSet) add(slot int)     { *s |= 1 << slot }
-func (s slotSet) getFirst() int     { return bits.TrailingZeros8(uint8(s)) }
-func (s slotSet) isQuorum() bool    { return bits.OnesCount8(uint8(s)) >= vdisk.Quorum }
 
 // operation is the part of a request that lies in one segment.
 type operation struct {
@@ -39,6 +28,7 @@ type operation struct {
 	firstBlock uint64
 	blockCount uint32
 	sequence   uint64
+	startTime  time.Duration
 	// sendTime is that of the latest hedge, if there was one. A latency sample that
 	// included the hedge delay would raise that delay without bound.
 	sendTime  time.Duration
@@ -50,12 +40,12 @@ type operation struct {
 	split   *splitRequest
 
 	// sends link the operation into the lanes of the members.
-	sends [vdisk.ReplicaCount]listNode
+	sends [maxMemberCount]listNode
 	// order links a write into its segment's unfinished writes, and a read into
 	// the session's hedge queue.
 	order listNode
 	// copies has the replies to a read. A write keeps its payload in the first.
-	copies [vdisk.ReplicaCount]blockCopy
+	copies [maxMemberCount]blockCopy
 }
 
 // blockCopy is one replica's view of an operation's blocks.
@@ -87,9 +77,9 @@ func (op *operation) getMemoryBytes() int64 {
 	return overheadBytes
 }
 
-// isAwaiting reports whether the operation still needs a reply from a member.
-func (op *operation) isAwaiting(slot int) bool {
-	return !(op.answered | op.omitted).has(slot) || (op.dataRequested &^ op.dataAnswered).has(slot)
+// getAwaitedSlots returns the members from which the operation still expects a reply.
+func (op *operation) getAwaitedSlots() slotSet {
+	return op.segment.dataSlots&^(op.answered|op.omitted) | op.dataRequested&^op.dataAnswered
 }
 
 // operationTable allocates operations and finds them by id.

@@ -48,6 +48,8 @@ type peer struct {
 	state      linkState
 	lanes      map[uint32]*lane
 	readyLanes [priorityCount][]*lane
+	// finalMessages has the last watermarks of closed attachments.
+	finalMessages []wire.Message
 }
 
 func (p *peer) isLinkTo(member vdisk.Member) bool {
@@ -99,6 +101,24 @@ func (p *peer) popReadyLane() (*lane, priority) {
 	return nil, 0
 }
 
+func (p *peer) pushFinalMessage(message wire.Message) {
+	p.mutex.Lock()
+	p.finalMessages = append(p.finalMessages, message)
+	p.mutex.Unlock()
+	p.link.Wake()
+}
+
+func (p *peer) collectFinalMessages(batch []wire.Message) []wire.Message {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	count := min(len(p.finalMessages), cap(batch)-len(batch))
+	batch = append(batch, p.finalMessages[:count]...)
+	if p.finalMessages = p.finalMessages[count:]; len(p.finalMessages) == 0 {
+		p.finalMessages = nil
+	}
+	return batch
+}
+
 // SetConnected implements wire.Endpoint.
 func (p *peer) SetConnected(isConnected bool) {
 	state := linkDown
@@ -107,7 +127,7 @@ func (p *peer) SetConnected(isConnected bool) {
 	}
 	p.mutex.Lock()
 	wasDown := p.state == linkDown
-	p.state = state
+	p.state, p.finalMessages = state, nil
 	lanes := listByKey(p.lanes)
 	p.mutex.Unlock()
 	if wasDown && !isConnected {
@@ -144,7 +164,7 @@ func (p *peer) Collect(batch []wire.Message) []wire.Message {
 			addChecksums(&batch[index])
 		}
 	}
-	return batch
+	return p.collectFinalMessages(batch)
 }
 
 // Receive implements wire.Endpoint.

@@ -26,20 +26,21 @@ var zeroBlock [vdisk.BlockBytes]byte
 func isZeroBlock(data []byte) bool { return bytes.Equal(data, zeroBlock[:]) }
 
 // startRead asks one replica for the payload and another for its versions. If
-// storage is slow, or its latency unknown, it asks the third as well. One
+// storage is slow, its latency unknown or the configuration joint, it asks all. One
 // replica would not do: it may have missed the fence. See journal/read-quorum.md.
 func (s *session) startRead(op *operation) {
 	op.kind = wire.KindRead
 	slots, preferredCount := s.rankMembers(op)
 	op.dataRequested.add(slots[0])
-	if latency := s.latency.readMean; preferredCount >= vdisk.Quorum && latency > 0 && latency < slowReadLatency {
+	isFast := s.latency.readMean > 0 && s.latency.readMean < slowReadLatency
+	if isFast && preferredCount >= vdisk.Quorum && op.segment.sharedSlots == 0 {
 		op.omitted.add(slots[vdisk.Quorum])
 		s.scheduleHedge(op)
 	}
 	sendOperation(op)
 }
 
-// rankMembers orders the members for a read, and counts those that are
+// rankMembers orders the voters for a read, and counts those that are
 // connected and not avoided.
 func (s *session) rankMembers(op *operation) (slots [vdisk.ReplicaCount]int, preferredCount int) {
 	first := (uint64(s.attachment.grant.Disk) + op.firstBlock/payloadStripeBlocks) % vdisk.ReplicaCount
@@ -47,8 +48,12 @@ func (s *session) rankMembers(op *operation) (slots [vdisk.ReplicaCount]int, pre
 	for rank := range slots {
 		slot := (int(first) + rank) % vdisk.ReplicaCount
 		slots[rank], usableTimes[slot] = slot, noDeadline
-		if l := op.segment.members[slot].lane; l.state == linkUp {
+		switch l := op.segment.members[slot].lane; {
+		case !op.segment.dataSlots.has(slot):
+		case l.state == linkUp:
 			usableTimes[slot] = max(l.avoidUntil, s.now)
+		default:
+			usableTimes[slot]--
 		}
 		if usableTimes[slot] == s.now {
 			preferredCount++
@@ -69,7 +74,7 @@ func (s *session) scheduleHedge(op *operation) {
 // restartRead discards the replies, and asks every replica for the payload.
 func restartRead(op *operation) {
 	op.order.unlink()
-	op.answered, op.omitted, op.dataAnswered, op.dataRequested = 0, 0, 0, allSlots
+	op.answered, op.omitted, op.dataAnswered, op.dataRequested = 0, 0, 0, op.segment.dataSlots
 	for slot := range op.copies {
 		op.copies[slot].release()
 	}
@@ -89,7 +94,7 @@ func (s *session) handleReadReply(op *operation, slot int, reply *wire.Message) 
 	op.copies[slot].release()
 	op.copies[slot] = blockCopy{blocks: reply.Blocks, data: reply.Data}
 	reply.Blocks, reply.Data = wire.BlockTable{}, nil
-	if !op.answered.isQuorum() {
+	if !op.segment.isQuorum(op.answered) {
 		return
 	}
 
@@ -97,22 +102,22 @@ func (s *session) handleReadReply(op *operation, slot int, reply *wire.Message) 
 	switch {
 	case data != nil:
 		s.finishOperation(op, data, nil)
-	case op.dataAnswered == allSlots:
+	case op.dataAnswered == op.segment.dataSlots:
 		s.reportDataLoss(op, missingIndex)
 	case op.dataRequested&^op.dataAnswered == 0:
 		testhook.MarkBranch("client.payload-stale")
 		s.hedgeRead(op, s.now)
-	case op.dataRequested != allSlots && !op.order.isLinked():
+	case op.dataRequested != op.segment.dataSlots && !op.order.isLinked():
 		s.scheduleHedge(op)
 	}
 }
 
 // findSources returns the replies whose copy of a block the read may return.
-// A copy qualifies if it is intact and at least as new as another replica's,
-// because it is then the highest version of that pair. A corrupt copy still
+// A copy qualifies if it is intact and at least as new as those of a quorum,
+// because it is then the highest version of that quorum. A corrupt copy still
 // counts with its version, so it never lets an older copy win against it.
 func findSources(op *operation, index int) slotSet {
-	var blocks [vdisk.ReplicaCount]wire.Block
+	var blocks [maxMemberCount]wire.Block
 	for slot := range blocks {
 		if op.answered.has(slot) {
 			blocks[slot] = op.copies[slot].blocks.Get(index)
@@ -124,10 +129,14 @@ func findSources(op *operation, index int) slotSet {
 		if !op.answered.has(slot) || !isIntact {
 			continue
 		}
+		var notNewer slotSet
 		for other := range blocks {
-			if other != slot && op.answered.has(other) && !block.Version.Less(blocks[other].Version) {
-				sources.add(slot)
+			if op.answered.has(other) && !block.Version.Less(blocks[other].Version) {
+				notNewer.add(other)
 			}
+		}
+		if op.segment.isQuorum(notNewer) {
+			sources.add(slot)
 		}
 	}
 	return sources
@@ -136,7 +145,7 @@ func findSources(op *operation, index int) slotSet {
 // assembleRead returns a reference to the result, or nil and the index of the
 // first block that has no source yet.
 func assembleRead(op *operation) (data *buffer.Buffer, missingIndex int) {
-	common := allSlots
+	common := op.answered
 	for index := range int(op.blockCount) {
 		sources := findSources(op, index)
 		if sources == 0 {
@@ -168,7 +177,7 @@ func (s *session) reportDataLoss(op *operation, index int) {
 		// A seal without this rewrite would silently expose older data, so the
 		// recovery waits for a repair instead.
 		restartRead(op)
-		op.deferred = allSlots
+		op.deferred = op.segment.dataSlots
 		a.armDeadline(&a.retryDeadline, retryDelay)
 		return
 	}
@@ -180,10 +189,10 @@ func (s *session) reportDataLoss(op *operation, index int) {
 // away from one that owes it.
 func (s *session) hedgeRead(op *operation, now time.Duration) {
 	op.order.unlink()
-	if op.dataRequested == allSlots {
+	if op.dataRequested == op.segment.dataSlots {
 		return
 	}
-	for slot := range op.sends {
+	for slot := range op.segment.dataSlots.iterate {
 		l := op.segment.members[slot].lane
 		switch {
 		case op.dataAnswered.has(slot):
@@ -193,7 +202,7 @@ func (s *session) hedgeRead(op *operation, now time.Duration) {
 			l.enqueue(&op.sends[slot])
 		}
 	}
-	op.dataRequested, op.omitted, op.sendTime = allSlots, 0, now
+	op.dataRequested, op.omitted, op.sendTime = op.segment.dataSlots, 0, now
 }
 
 // askOmittedMember adds the third replica to a read, and steers later reads away
@@ -202,11 +211,9 @@ func (s *session) askOmittedMember(op *operation, now time.Duration) {
 	testhook.MarkBranch("client.third-replica-asked")
 	op.order.unlink()
 	if op.answered != 0 {
-		lateSlots := allSlots &^ (op.omitted | op.answered)
-		for slot := range op.sends {
-			if lateSlots.has(slot) {
-				op.segment.members[slot].lane.avoidUntil = now + avoidDuration
-			}
+		lateSlots := op.segment.dataSlots &^ (op.omitted | op.answered)
+		for slot := range lateSlots.iterate {
+			op.segment.members[slot].lane.avoidUntil = now + avoidDuration
 		}
 		if op.dataAnswered == 0 {
 			op.dataRequested |= op.omitted
@@ -223,7 +230,7 @@ func (s *session) sendHedges(now time.Duration) {
 			s.attachment.client.scheduleTick(node.operation.hedgeTime)
 			return
 		}
-		if op := node.operation; op.omitted != 0 && !op.answered.isQuorum() {
+		if op := node.operation; op.omitted != 0 && !op.segment.isQuorum(op.answered) {
 			s.askOmittedMember(op, now)
 			continue
 		}

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"slices"
+
 	"drainless/internal/platform/buffer"
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/vdisk"
@@ -20,53 +22,112 @@ const (
 //  1. Collect: fence two replicas, and get their watermarks, their seals and the
 //     blocks that have unsettled writes.
 //  2. Rewrite: read those blocks under the highest seal, which makes the replicas
-//     discard what it voids, and write them again at the new epoch.
+//     discard what it voids, and write them again at the new epoch. A block whose
+//     unsettled writes are all zero ranges needs no read, so those stay ranges.
 //  3. Seal: void every older write above the highest collected watermark.
 type recovery struct {
-	collected slotSet
+	collected   slotSet
+	isCollected bool
 	// inherited is the chain that ends in the highest collected seal.
 	inherited wire.SegmentState
 	watermark vdisk.Version
-	// ranges has the blocks that have not been read yet.
-	ranges         []wire.Range
+	// zeroWrites has the collected zero ranges.
+	zeroWrites []wire.Extent
+	// ranges has the blocks that have not been read yet, and zeroRanges those that have not been zeroed.
+	ranges, zeroRanges []wire.Range
+	// inFlightBlocks counts at most rewriteBlocks per operation.
 	inFlightBlocks int
 }
 
 func (s *session) handleCollectReply(seg *segment, slot int, body *wire.Body) {
 	state := &s.segments[seg.index]
 	r := state.recovery
-	if r == nil || r.collected.isQuorum() || r.collected.has(slot) {
+	if r == nil || r.isCollected || r.collected.has(slot) {
 		return
 	}
-	for _, blocks := range body.Ranges {
-		if !blocks.IsWithin(seg.blockCount) {
-			s.deferRequest(seg, slot, nil)
-			return
-		}
+	isInvalid := func(blocks wire.Range) bool { return !blocks.IsWithin(seg.blockCount) }
+	if slices.ContainsFunc(body.Ranges, isInvalid) || slices.ContainsFunc(body.Extents, func(zero wire.Extent) bool { return isInvalid(getExtentRange(zero)) }) {
+		s.deferRequest(seg, slot, nil)
+		return
 	}
-	r.ranges = append(r.ranges, body.Ranges...)
+	r.ranges, r.zeroWrites = append(r.ranges, body.Ranges...), append(r.zeroWrites, body.Extents...)
 	if r.watermark.Less(body.State.Watermark) {
 		r.watermark = body.State.Watermark
 	}
 	if body.State.GetSeal().Epoch > r.inherited.GetSeal().Epoch && !testhook.IsMutated(testhook.DropSealInheritance) {
 		r.inherited.Seals = body.State.Seals
 	}
-	if r.collected.add(slot); !r.collected.isQuorum() {
+	if r.collected.add(slot); !seg.isQuorum(r.collected) {
 		return
 	}
+	r.isCollected = true
 	state.seal, state.inherited = r.inherited.GetSeal(), &wire.Body{State: r.inherited}
 	r.ranges = wire.MergeRanges(r.ranges)
+	r.zeroRanges, r.zeroWrites = subtractRanges(r.listValidZeroRanges(), r.ranges), nil
 	if testhook.IsMutated(testhook.DropRecoveryRewrite) {
-		r.ranges = nil
+		r.ranges, r.zeroRanges = nil, nil
 	}
 	s.advanceRecovery(seg)
+}
+
+func getExtentRange(extent wire.Extent) wire.Range {
+	return wire.Range{FirstBlock: extent.FirstBlock, BlockCount: uint64(extent.BlockCount)}
+}
+
+// listValidZeroRanges returns the blocks of the zero ranges that the new seal voids
+// and no earlier one does. No collected member has a higher settled version of
+// those blocks, and a higher unsettled one with data is in r.ranges.
+func (r *recovery) listValidZeroRanges() []wire.Range {
+	// MergeRanges must not have to add blocks.
+	const _ = uint(wire.MaxRangeCount - maxMemberCount*wire.MaxExtentCount)
+	var ranges []wire.Range
+	for _, zero := range r.zeroWrites {
+		isVoidedBy := func(seal wire.Seal) bool { return seal.Watermark.Less(zero.Version) && zero.Version.Epoch < seal.Epoch }
+		if r.watermark.Less(zero.Version) && !slices.ContainsFunc(r.inherited.Seals, isVoidedBy) {
+			ranges = append(ranges, getExtentRange(zero))
+		}
+	}
+	return wire.MergeRanges(ranges)
+}
+
+// subtractRanges returns the blocks of ranges that are not in removed. Both are sorted and disjoint.
+func subtractRanges(ranges, removed []wire.Range) []wire.Range {
+	var remaining []wire.Range
+	for _, blocks := range ranges {
+		for start := blocks.FirstBlock; start < blocks.GetEnd(); {
+			if len(removed) > 0 && removed[0].GetEnd() <= start {
+				removed = removed[1:]
+				continue
+			}
+			end, next := blocks.GetEnd(), blocks.GetEnd()
+			if len(removed) > 0 && removed[0].FirstBlock < end {
+				end, next = removed[0].FirstBlock, removed[0].GetEnd()
+			}
+			if start < end {
+				remaining = append(remaining, wire.Range{FirstBlock: start, BlockCount: end - start})
+			}
+			start = next
+		}
+	}
+	return remaining
+}
+
+// takeBlocks removes up to maxBlocks from the first of ranges.
+func takeBlocks(ranges *[]wire.Range, maxBlocks uint64) (firstBlock uint64, blockCount uint32) {
+	first := &(*ranges)[0]
+	firstBlock, count := first.FirstBlock, min(first.BlockCount, maxBlocks)
+	first.FirstBlock += count
+	if first.BlockCount -= count; first.BlockCount == 0 {
+		*ranges = (*ranges)[1:]
+	}
+	return firstBlock, uint32(count)
 }
 
 // continueRecovery follows a finished read, which passes a reference to its
 // data, or a finished rewrite.
 func (s *session) continueRecovery(seg *segment, firstBlock uint64, blockCount uint32, data *buffer.Buffer) {
 	if data == nil {
-		s.segments[seg.index].recovery.inFlightBlocks -= int(blockCount)
+		s.segments[seg.index].recovery.inFlightBlocks -= min(int(blockCount), rewriteBlocks)
 		s.advanceRecovery(seg)
 		return
 	}
@@ -90,15 +151,17 @@ func (s *session) continueRecovery(seg *segment, firstBlock uint64, blockCount u
 // advanceRecovery fills the window of rewrites, and seals after the last one.
 func (s *session) advanceRecovery(seg *segment) {
 	r := s.segments[seg.index].recovery
-	for len(r.ranges) > 0 && r.inFlightBlocks < rewriteWindowBlocks/len(s.segments) {
-		next := &r.ranges[0]
-		blockCount := min(next.BlockCount, rewriteBlocks)
-		s.startRead(s.newOperation(seg, next.FirstBlock, uint32(blockCount)))
-		r.inFlightBlocks += int(blockCount)
-		next.FirstBlock += blockCount
-		if next.BlockCount -= blockCount; next.BlockCount == 0 {
-			r.ranges = r.ranges[1:]
+	for len(r.ranges)+len(r.zeroRanges) > 0 && r.inFlightBlocks < rewriteWindowBlocks/len(s.segments) {
+		if len(r.ranges) > 0 {
+			firstBlock, blockCount := takeBlocks(&r.ranges, rewriteBlocks)
+			s.startRead(s.newOperation(seg, firstBlock, blockCount))
+			r.inFlightBlocks += int(blockCount)
+			continue
 		}
+		testhook.MarkBranch("client.recovery-zero-range")
+		firstBlock, blockCount := takeBlocks(&r.zeroRanges, vdisk.MaxZeroBlocks)
+		s.startWrite(s.newOperation(seg, firstBlock, blockCount), nil)
+		r.inFlightBlocks += min(int(blockCount), rewriteBlocks)
 	}
 	if r.inFlightBlocks > 0 {
 		return
@@ -108,7 +171,7 @@ func (s *session) advanceRecovery(seg *segment) {
 	// so its own quorum makes the seal durable.
 	state := &s.segments[seg.index]
 	state.seal = wire.Seal{Epoch: s.epoch, Watermark: r.watermark, Previous: state.seal.Epoch}
-	state.recovery = nil
+	state.recovery, state.fenceTime = nil, s.now
 	s.attachment.state.setSeal(seg.index, state.seal)
 	s.advanceWatermark(state)
 	s.attachment.queueControlToAll(seg, wire.KindFence)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/vdisk"
@@ -31,9 +32,10 @@ type Registration struct {
 // registration is one round of KindRegister. After it has succeeded, it stays
 // until the third replicas have it too.
 type registration struct {
-	id       uint64
-	segments []segmentRegistration
-	grants   []vdisk.Grant
+	id        uint64
+	startTime time.Duration
+	segments  []segmentRegistration
+	grants    []vdisk.Grant
 	// waiters is empty once the round has succeeded.
 	waiters []func(Registration, error)
 }
@@ -64,7 +66,8 @@ func (a *Attachment) Register(done func(Registration, error)) {
 		return
 	}
 	a.lastRoundID++
-	r := &registration{id: a.lastRoundID, segments: make([]segmentRegistration, len(a.segments))}
+	r := &registration{id: a.lastRoundID, startTime: a.client.environment.Now(), segments: make([]segmentRegistration, len(a.segments))}
+	a.scheduleStallCheck(r.startTime)
 	if a.registration != nil {
 		r.waiters = a.registration.waiters
 	}
@@ -111,12 +114,13 @@ func (a *Attachment) checkRegistration() {
 	}
 	isComplete, isUnused := true, true
 	for index, progress := range r.segments {
-		if possible := progress.accepted | allSlots&^a.segments[index].getSlotsInState(linkDown); !possible.isQuorum() {
-			a.endRegistration(fmt.Errorf("segment %d of disk %s: %w", index, a.grant.Disk, ErrUnreachable))
+		seg := &a.segments[index]
+		if down := seg.getSlotsInState(linkDown); !seg.isQuorum(progress.accepted | seg.dataSlots&^down) {
+			a.endRegistration(fmt.Errorf("segment %d of disk %s: %w: no link to %v", index, a.grant.Disk, ErrUnreachable, seg.listNodes(down)))
 			return
 		}
-		isComplete = isComplete && progress.accepted.isQuorum()
-		isUnused = isUnused && progress.unused.isQuorum()
+		isComplete = isComplete && seg.isQuorum(progress.accepted)
+		isUnused = isUnused && seg.isQuorum(progress.unused)
 	}
 	if !isComplete {
 		return
@@ -179,7 +183,7 @@ func (a *Attachment) checkQuery() {
 		return
 	}
 	for index, answered := range q.answered {
-		if answered|a.segments[index].getSlotsInState(linkDown) != allSlots {
+		if seg := &a.segments[index]; seg.dataSlots&^(answered|seg.getSlotsInState(linkDown)) != 0 {
 			return
 		}
 	}
@@ -193,4 +197,5 @@ func (a *Attachment) checkQuery() {
 func (a *Attachment) checkRounds() {
 	a.checkRegistration()
 	a.checkQuery()
+	a.advanceProbe()
 }

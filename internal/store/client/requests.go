@@ -67,9 +67,8 @@ func (a *Attachment) initializeRequest(message *wire.Message, kind wire.Kind, se
 		Kind: kind, Attachment: a.id, Disk: a.grant.Disk, Segment: uint32(seg.index), ConfigVersion: seg.version,
 		Context: seg.context,
 	}
-	if position, tag := a.state.getPosition(seg.index, slot); position.Incarnation == seg.members[slot].incarnation {
-		message.SetPosition(position, tag)
-	}
+	position := a.getWitnessedPosition(seg, slot)
+	message.SetPosition(position.Position, position.tag)
 }
 
 // appendControlRequest appends nothing if the request has become obsolete.
@@ -85,7 +84,14 @@ func (a *Attachment) appendControlRequest(batch []wire.Message, seg *segment, sl
 	case (kind == wire.KindFence || kind == wire.KindCollect) && a.session != nil:
 		a.session.initializeRequest(&message, a.session.getFenceKind(seg.index), seg, slot)
 		// The reply thereby tells which seal the replica has applied.
-		message.ID, message.Body = uint64(message.Context.Seal.Epoch), a.session.segments[seg.index].inherited
+		state := &a.session.segments[seg.index]
+		message.ID, message.Body = uint64(state.seal.Epoch), state.inherited
+		if message.Kind == wire.KindCollect && seg.members[slot].lane.peer.link.GetVersion() > wire.MinProtocolVersion {
+			message.Flags |= wire.FlagZeroExtents
+		}
+		if state.isSettling {
+			message.ID = a.session.settlement.id
+		}
 	default:
 		return batch
 	}
@@ -94,19 +100,43 @@ func (a *Attachment) appendControlRequest(batch []wire.Message, seg *segment, sl
 
 // handleReply discards what answers an earlier configuration, round or session.
 func (a *Attachment) handleReply(l *lane, reply *wire.Message) {
+	if reply.Kind == wire.KindPing {
+		a.handleEchoReply(l, reply)
+		return
+	}
 	if !reply.IsReply() || reply.Disk != a.grant.Disk || int64(reply.Segment) >= int64(len(a.segments)) {
 		return
 	}
 	seg := &a.segments[reply.Segment]
-	slot := seg.findSlot(l)
-	if slot < 0 || reply.ConfigVersion != seg.version {
+	slots := seg.findSlots(l)
+	if reply.Kind.IsData() {
+		slots &= seg.dataSlots
+	}
+	if slots == 0 || reply.ConfigVersion != seg.version {
 		return
+	}
+	// A vote is that of one incarnation. Any other reply is the node's.
+	if reply.Status == wire.StatusOK && reply.Kind != wire.KindQuery {
+		if voter := slots & seg.findIncarnation(reply.Position.Incarnation); voter != 0 {
+			slots = voter
+		} else {
+			reply.Status = wire.StatusUnavailable
+		}
 	}
 	if reply.Body == nil && (reply.Status != wire.StatusOK || !reply.Kind.IsData()) {
 		reply.Body = &emptyBody
 	}
 	if reply.Status == wire.StatusStaleConfig && a.adoptReportedConfig(seg, reply.Body.Config) {
 		return
+	}
+	for slot := range slots.iterate {
+		a.handleMemberReply(seg, slot, reply)
+	}
+}
+
+func (a *Attachment) handleMemberReply(seg *segment, slot int, reply *wire.Message) {
+	if reply.Status != wire.StatusOK {
+		a.recordRefusal(&seg.members[slot], reply)
 	}
 	switch {
 	case reply.Kind == wire.KindRegister:

@@ -15,7 +15,13 @@ type segment struct {
 	version    uint32
 	blockCount uint64
 	token      []byte
-	members    [vdisk.ReplicaCount]member
+	// members has the voters, then the learner of a joint configuration.
+	members []member
+	// sharedSlots has the learner and the voter that it replaces, or is empty.
+	sharedSlots slotSet
+	// dataSlots has the members that get reads and writes: all but a voter whose
+	// node is the learner's, since a node has one incarnation at a time.
+	dataSlots slotSet
 	// context is the one that the latest request used, or nil.
 	context *wire.Context
 }
@@ -26,6 +32,7 @@ type member struct {
 	// queuedKinds has the control requests to send, and deferredKinds those that
 	// wait for a retry. A request takes its contents when it is sent.
 	queuedKinds, deferredKinds kindSet
+	refusal                    refusal
 }
 
 type kindSet uint16
@@ -36,26 +43,6 @@ func (s *kindSet) takeFirst() wire.Kind {
 	kind := wire.Kind(bits.TrailingZeros16(uint16(*s)))
 	*s &^= 1 << kind
 	return kind
-}
-
-// findSlot returns -1 if the lane leads to no member.
-func (seg *segment) findSlot(l *lane) int {
-	for slot := range seg.members {
-		if seg.members[slot].lane == l {
-			return slot
-		}
-	}
-	return -1
-}
-
-func (seg *segment) getSlotsInState(state linkState) slotSet {
-	var slots slotSet
-	for slot := range seg.members {
-		if seg.members[slot].lane.state == state {
-			slots.add(slot)
-		}
-	}
-	return slots
 }
 
 // installConfig adopts a configuration if it is newer. A quorum counts replies
@@ -72,9 +59,7 @@ func (a *Attachment) installConfig(config *vdisk.SegmentConfig, token []byte) (i
 	previousMembers := seg.members
 	seg.context.Retire()
 	*seg = segment{index: int(config.Index), version: config.Version, blockCount: wire.GetSegmentBlocks(config), token: slices.Clone(token)}
-	for slot, configured := range config.Members {
-		seg.members[slot] = member{lane: a.acquireLane(configured), incarnation: configured.Incarnation}
-	}
+	a.openMembers(seg, config)
 	for _, previous := range previousMembers {
 		a.releaseLane(previous.lane)
 	}
@@ -88,10 +73,17 @@ func (a *Attachment) installConfig(config *vdisk.SegmentConfig, token []byte) (i
 		a.resendControl(seg, slot)
 	}
 	if a.session != nil {
-		a.session.resendOperations(func(op *operation, _ int) bool { return op.segment == seg })
+		a.session.restartOperations(seg)
 	}
 	a.checkRounds()
 	return true
+}
+
+func (a *Attachment) openMembers(seg *segment, config *vdisk.SegmentConfig) {
+	for slot, configured := range config.Members {
+		seg.members = append(seg.members, member{lane: a.acquireLane(configured), incarnation: configured.Incarnation})
+		seg.dataSlots.add(slot)
+	}
 }
 
 func (a *Attachment) acquireLane(configured vdisk.Member) *lane {
@@ -105,9 +97,6 @@ func (a *Attachment) acquireLane(configured vdisk.Member) *lane {
 }
 
 func (a *Attachment) releaseLane(l *lane) {
-	if l == nil {
-		return
-	}
 	if l.memberCount--; l.memberCount == 0 {
 		l.isClosed = true
 		a.client.closeLane(l)
@@ -126,12 +115,13 @@ func (a *Attachment) setLinkState(l *lane, state linkState) {
 		return
 	}
 	for index := range a.segments {
-		if slot := a.segments[index].findSlot(l); slot >= 0 {
+		for slot := range a.segments[index].findSlots(l).iterate {
 			a.resendControl(&a.segments[index], slot)
 		}
 	}
 	if a.session != nil {
 		a.session.resendOperations(func(op *operation, slot int) bool { return op.segment.members[slot].lane == l })
 	}
+	a.advanceProbe()
 	l.peer.link.Wake()
 }

@@ -16,6 +16,7 @@ type session struct {
 	complete   vdisk.Completer
 	segments   []segmentSession
 	operations operationTable
+	startTime  time.Duration
 	// now is the time of the latest Submit or batch of replies.
 	now     time.Duration
 	latency latencyEstimate
@@ -33,6 +34,7 @@ type session struct {
 	// hedges has the reads that may need another replica, oldest first.
 	hedges            operationList
 	watermarkDeadline time.Duration
+	settlement        settlement
 }
 
 // segmentSession is the state of one segment in one session.
@@ -44,9 +46,11 @@ type segmentSession struct {
 	// carry them, because the one replica that had them may fail.
 	inherited *wire.Body
 	// fenced has the members that have acknowledged the epoch, and the seal too
-	// if the session made it.
-	fenced slotSet
-	isHeld bool
+	// if the session made it. While isSettling, they have acknowledged the watermark.
+	fenced             slotSet
+	isHeld, isSettling bool
+	// fenceTime is when the latest of those rounds began.
+	fenceTime time.Duration
 
 	lastSequence uint64
 	// replaySequence is the lastSequence at EndReplay.
@@ -60,7 +64,7 @@ type segmentSession struct {
 
 func newSession(a *Attachment, epoch vdisk.Epoch, complete vdisk.Completer) *session {
 	s := &session{
-		attachment: a, epoch: epoch, complete: complete, watermarkDeadline: noDeadline,
+		attachment: a, epoch: epoch, complete: complete, watermarkDeadline: noDeadline, startTime: a.client.environment.Now(),
 		segments: make([]segmentSession, len(a.segments)), unheldCount: len(a.segments),
 	}
 	s.hedges.reset()
@@ -74,6 +78,7 @@ func newSession(a *Attachment, epoch vdisk.Epoch, complete vdisk.Completer) *ses
 	}
 	for index := range s.segments {
 		s.segments[index].unfinishedWrites.reset()
+		s.segments[index].fenceTime = s.startTime
 		if recoveries != nil {
 			s.segments[index].recovery = &recoveries[index]
 		} else {
@@ -92,6 +97,7 @@ func (s *session) Submit(requests []*vdisk.Request) {
 		return
 	}
 	s.now = a.client.environment.Now()
+	a.scheduleStallCheck(s.now)
 	for _, request := range requests {
 		if request.Err = a.checkRequest(request); request.Err != nil {
 			s.finished = append(s.finished, request)
@@ -134,7 +140,7 @@ func (s *session) Stop() {
 
 // getFenceKind returns the control request that fences a segment now.
 func (s *session) getFenceKind(segmentIndex int) wire.Kind {
-	if r := s.segments[segmentIndex].recovery; r != nil && !r.collected.isQuorum() {
+	if r := s.segments[segmentIndex].recovery; r != nil && !r.isCollected {
 		return wire.KindCollect
 	}
 	return wire.KindFence
@@ -174,15 +180,16 @@ func (s *session) handleReply(seg *segment, slot int, reply *wire.Message) {
 			return
 		}
 	}
-	if reply.Status != wire.StatusOK {
+	if reply.Status != wire.StatusOK || !s.attachment.storeReplyPosition(seg, slot, reply) {
 		s.deferRequest(seg, slot, op)
 		return
 	}
-	s.attachment.state.raisePosition(seg.index, slot, reply.Position, reply.GetPositionTag())
 	s.acknowledgeFence(seg, slot, reply)
 	switch {
 	case reply.Kind == wire.KindCollect:
 		s.handleCollectReply(seg, slot, reply.Body)
+	case reply.Kind == wire.KindFence:
+		s.acknowledgeSettlement(seg, slot, reply)
 	case op == nil:
 	case op.kind == wire.KindRead:
 		s.handleReadReply(op, slot, reply)
@@ -215,7 +222,7 @@ func (s *session) acknowledgeFence(seg *segment, slot int, reply *wire.Message) 
 	if isOwnSeal := state.seal.Epoch == s.epoch; isOwnSeal && (reply.Kind != wire.KindFence || reply.ID != uint64(s.epoch)) {
 		return
 	}
-	if state.fenced.add(slot); !state.fenced.isQuorum() {
+	if state.fenced.add(slot); !seg.isQuorum(state.fenced) {
 		return
 	}
 	state.isHeld = true
@@ -231,8 +238,8 @@ func (s *session) resendOperations(isSelected func(op *operation, slot int) bool
 		if !op.isActive || op.isFinished {
 			continue
 		}
-		for slot := range op.sends {
-			if op.isAwaiting(slot) && isSelected(op, slot) {
+		for slot := range op.getAwaitedSlots().iterate {
+			if isSelected(op, slot) {
 				op.deferred &^= 1 << slot
 				op.segment.members[slot].lane.enqueue(&op.sends[slot])
 			}
@@ -244,7 +251,7 @@ func (s *session) resendOperations(isSelected func(op *operation, slot int) bool
 func (s *session) forgetReplies(seg *segment) {
 	state := &s.segments[seg.index]
 	state.fenced = 0
-	if r := state.recovery; r != nil && !r.collected.isQuorum() {
+	if r := state.recovery; r != nil && !r.isCollected {
 		*r = recovery{}
 	}
 	for _, op := range s.operations.all {
@@ -252,13 +259,22 @@ func (s *session) forgetReplies(seg *segment) {
 			continue
 		}
 		op.answered, op.deferred = 0, 0
-		if op.kind == wire.KindRead {
-			restartRead(op)
-		}
 		for slot := range op.sends {
 			if op.sends[slot].isLinked() {
 				seg.members[slot].lane.dequeue(&op.sends[slot])
 			}
+		}
+	}
+}
+
+// restartOperations sends a segment's unfinished operations under its new configuration.
+func (s *session) restartOperations(seg *segment) {
+	for _, op := range s.operations.all {
+		if op.isActive && !op.isFinished && op.segment == seg {
+			if op.kind == wire.KindRead {
+				restartRead(op)
+			}
+			sendOperation(op)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"encoding/binary"
 	"fmt"
 	"sync/atomic"
 	"unsafe"
@@ -12,17 +11,21 @@ import (
 )
 
 // StateBytes is the length of Config.State.
-const StateBytes = 12288
+const StateBytes = 16384
 
-// StateFormatVersion is the version of an attachment's saved state.
-// Version 1 ends after the segments' records. Extended with zeros, it is a state
-// of version 2 in which no position has a tag.
-// The controller calls MergeStates, so it must know a version before any host exports it.
-const StateFormatVersion = 2
+// StateFormatVersion is the version of an attachment's saved state. Version 2 has
+// three positions per segment. Extended with zeros, it is a state of version 3.
+const (
+	StateFormatVersion    = 3
+	minStateFormatVersion = 2
+)
 
-// The state is an array of 64-bit words: a header, one record per segment, then
-// one extension per member. The exported form is the header and the records,
-// followed by one tag per member, in little-endian order.
+// The state is an array of 64-bit words: a header, then one record per segment in
+// each of three tables.
+//
+//	first   the seal; incarnation, first boot and log position of entries 0 to 2
+//	second  first tag, second boot and second tag of entries 0 to 2
+//	third   those six words of entry 3; the configuration version; the high bits
 const (
 	wordFormat = iota
 	wordDisk
@@ -33,24 +36,32 @@ const (
 	headerWordCount
 )
 
-// A segment's record is its seal, then the last position of each member:
-// incarnation, boot and log position.
-//
-// A tag is valid only with its boot and log position, so the three must change in
-// one store. The boot and the tag therefore have two banks, and bankBit of the
-// log position selects the current one. A member's extension has the tag of the
-// first bank, then the boot and the tag of the second.
+// An entry has the last position that one incarnation acknowledged. A tag is valid
+// only with its boot and log position, so the three must change in one store. The
+// boot and the tag therefore have two banks, and bankBit of the log position's word
+// selects the current one. The segment's word of high bits has the displaced bit of
+// each bank.
 const (
 	sealWordCount      = 4
-	positionWordCount  = 3
-	segmentWordCount   = sealWordCount + vdisk.ReplicaCount*positionWordCount
-	extensionWordCount = 3
+	halfEntryWordCount = 3
+	firstWordCount     = sealWordCount + vdisk.ReplicaCount*halfEntryWordCount
+	secondWordCount    = vdisk.ReplicaCount * halfEntryWordCount
+	wordConfigVersion  = 2 * halfEntryWordCount
+	wordHighBits       = wordConfigVersion + 1
+	thirdWordCount     = wordHighBits + 1
 	wordBytes          = 8
-	bankBit            = 1 << 63
+	bankShift          = 63
+	bankBit            = 1 << bankShift
 )
 
 // Every segment fits.
-const _ = uint(StateBytes/wordBytes - headerWordCount - vdisk.MaxSegmentCount*(segmentWordCount+vdisk.ReplicaCount*extensionWordCount))
+const _ = uint(StateBytes/wordBytes - headerWordCount - vdisk.MaxSegmentCount*(firstWordCount+secondWordCount+thirdWordCount))
+
+// taggedPosition is a position with the node's proof of it.
+type taggedPosition struct {
+	wire.Position
+	tag uint64
+}
 
 // durableState is what an attachment must remember across a crash of the
 // process. It is consistent after every store of one word.
@@ -75,8 +86,8 @@ func openState(memory []byte, disk vdisk.ID, segmentCount int) (durableState, er
 }
 
 func checkStateHeader(format uint64, disk, expectedDisk vdisk.ID) error {
-	if format == 0 || format > StateFormatVersion {
-		return fmt.Errorf("store state has format version %d, expected 1 to %d", format, StateFormatVersion)
+	if format < minStateFormatVersion || format > StateFormatVersion {
+		return fmt.Errorf("store state has format version %d, expected %d to %d", format, minStateFormatVersion, StateFormatVersion)
 	}
 	if disk != expectedDisk {
 		return fmt.Errorf("store state belongs to disk %s, expected %s", disk, expectedDisk)
@@ -97,10 +108,10 @@ func (s durableState) isRecoveryPending() bool    { return s.words[wordIsRecover
 func (s durableState) markRecoveryPending()       { s.store(wordIsRecovered, 0) }
 func (s durableState) markRecovered()             { s.store(wordIsRecovered, 1) }
 
-func getSealIndex(segmentIndex int) int { return headerWordCount + segmentIndex*segmentWordCount }
+func getSealIndex(segmentIndex int) int { return headerWordCount + segmentIndex*firstWordCount }
 
-func getPositionIndex(segmentIndex, slot int) int {
-	return getSealIndex(segmentIndex) + sealWordCount + slot*positionWordCount
+func (s durableState) getThirdRecordIndex(segmentIndex int) int {
+	return headerWordCount + s.segmentCount*(firstWordCount+secondWordCount) + segmentIndex*thirdWordCount
 }
 
 func (s durableState) getSeal(segmentIndex int) wire.Seal {
@@ -121,167 +132,72 @@ func (s durableState) setSeal(segmentIndex int, seal wire.Seal) {
 	s.store(index+3, uint64(seal.Previous))
 }
 
-// getBankIndexes returns the words of the bank that logWord selects.
-func (s durableState) getBankIndexes(segmentIndex, slot int, logWord uint64) (bootIndex, tagIndex int) {
-	extensionIndex := getSealIndex(s.segmentCount) + (segmentIndex*vdisk.ReplicaCount+slot)*extensionWordCount
-	if logWord&bankBit == 0 {
-		return getPositionIndex(segmentIndex, slot) + 1, extensionIndex
-	}
-	return extensionIndex + 1, extensionIndex + 2
+// getConfigVersion returns the version under which an entry was last assigned.
+func (s durableState) getConfigVersion(segmentIndex int) uint64 {
+	return s.words[s.getThirdRecordIndex(segmentIndex)+wordConfigVersion].Load()
 }
 
-// getPosition returns the last position that a member acknowledged.
-func (s durableState) getPosition(segmentIndex, slot int) (position wire.Position, tag uint64) {
-	index := getPositionIndex(segmentIndex, slot)
-	logWord := s.words[index+2].Load()
-	bootIndex, tagIndex := s.getBankIndexes(segmentIndex, slot, logWord)
-	position = wire.Position{Incarnation: s.words[index].Load(), Boot: s.words[bootIndex].Load(), Log: logWord &^ bankBit}
-	return position, s.words[tagIndex].Load()
+func (s durableState) setConfigVersion(segmentIndex int, version uint64) {
+	s.store(s.getThirdRecordIndex(segmentIndex)+wordConfigVersion, version)
 }
 
-// raisePosition keeps the later position. One of a later boot covers those of the
-// earlier boots, because that boot has checked them before it voted. A crash
-// leaves the previous position, the new one, or one of no incarnation.
-func (s durableState) raisePosition(segmentIndex, slot int, position wire.Position, tag uint64) {
-	previous, _ := s.getPosition(segmentIndex, slot)
-	if !position.IsAfter(previous) {
-		return
-	}
-	index := getPositionIndex(segmentIndex, slot)
-	if previous.Incarnation != position.Incarnation {
-		s.store(index, 0)
-	}
-	logWord := position.Log&^bankBit | ^s.words[index+2].Load()&bankBit
-	bootIndex, tagIndex := s.getBankIndexes(segmentIndex, slot, logWord)
-	s.store(bootIndex, position.Boot)
-	s.store(tagIndex, tag)
-	s.store(index+2, logWord)
-	s.store(index, position.Incarnation)
+// entryWords has the indexes of an entry's words. Those of boots and tags are per bank.
+type entryWords struct {
+	incarnation, log, highBits int
+	boots, tags                [2]int
 }
 
-// getExportedBytes returns the length of the exported form of a format version.
-func (s durableState) getExportedBytes(format uint64) int {
-	wordCount := getSealIndex(s.segmentCount)
-	if format != 1 {
-		wordCount += s.segmentCount * vdisk.ReplicaCount
+func (s durableState) locateEntry(segmentIndex, entry int) entryWords {
+	third := s.getThirdRecordIndex(segmentIndex)
+	first, second := third, third+halfEntryWordCount
+	if entry < vdisk.ReplicaCount {
+		first = getSealIndex(segmentIndex) + sealWordCount + entry*halfEntryWordCount
+		second = getSealIndex(s.segmentCount) + segmentIndex*secondWordCount + entry*halfEntryWordCount
 	}
-	return wordCount * wordBytes
+	return entryWords{
+		incarnation: first, log: first + 2, highBits: third + wordHighBits,
+		boots: [2]int{first + 1, second + 1}, tags: [2]int{second, second + 2},
+	}
 }
 
-func (s durableState) getExportedTagIndex(segmentIndex, slot int) int {
-	return getSealIndex(s.segmentCount) + segmentIndex*vdisk.ReplicaCount + slot
+func (s durableState) getIncarnation(segmentIndex, entry int) uint64 {
+	return s.words[s.locateEntry(segmentIndex, entry).incarnation].Load()
 }
 
-func (s durableState) export() []byte {
-	exported := make(exportedState, s.getExportedBytes(StateFormatVersion))
-	for index := range getSealIndex(s.segmentCount) {
-		exported.setWord(index, s.words[index].Load())
-	}
-	for segmentIndex := range s.segmentCount {
-		for slot := range vdisk.ReplicaCount {
-			position, tag := s.getPosition(segmentIndex, slot)
-			s.setExportedPosition(exported, segmentIndex, slot, position, tag)
+// findEntry returns the entry of an incarnation, or -1. It tries firstEntry first.
+func (s durableState) findEntry(segmentIndex, firstEntry int, incarnation uint64) int {
+	for offset := range maxMemberCount {
+		if entry := (firstEntry + offset) % maxMemberCount; s.getIncarnation(segmentIndex, entry) == incarnation {
+			return entry
 		}
 	}
-	return exported
+	return -1
 }
 
-// exportedState is the result of export.
-type exportedState []byte
-
-// getWord returns zero beyond the end, as for the tags of version 1.
-func (e exportedState) getWord(index int) uint64 {
-	if (index+1)*wordBytes > len(e) {
-		return 0
-	}
-	return binary.LittleEndian.Uint64(e[index*wordBytes:])
-}
-
-func (e exportedState) setWord(index int, value uint64) {
-	binary.LittleEndian.PutUint64(e[index*wordBytes:], value)
-}
-
-func (s durableState) getExportedPosition(exported exportedState, segmentIndex, slot int) (position wire.Position, tag uint64) {
-	index := getPositionIndex(segmentIndex, slot)
-	position = wire.Position{Incarnation: exported.getWord(index), Boot: exported.getWord(index + 1), Log: exported.getWord(index + 2)}
-	return position, exported.getWord(s.getExportedTagIndex(segmentIndex, slot))
-}
-
-func (s durableState) setExportedPosition(exported exportedState, segmentIndex, slot int, position wire.Position, tag uint64) {
-	index := getPositionIndex(segmentIndex, slot)
-	exported.setWord(index, position.Incarnation)
-	exported.setWord(index+1, position.Boot)
-	exported.setWord(index+2, position.Log)
-	exported.setWord(s.getExportedTagIndex(segmentIndex, slot), tag)
-}
-
-func (s durableState) checkExported(exported exportedState, disk vdisk.ID) error {
-	if err := checkStateHeader(exported.getWord(wordFormat), vdisk.ID(exported.getWord(wordDisk)), disk); err != nil {
-		return err
-	}
-	if expectedBytes := s.getExportedBytes(exported.getWord(wordFormat)); len(exported) != expectedBytes {
-		return fmt.Errorf("exported store state has %d bytes, expected %d", len(exported), expectedBytes)
-	}
-	return nil
-}
-
-func (s durableState) adoptPositions(exported exportedState) {
-	for segmentIndex := range s.segmentCount {
-		for slot := range vdisk.ReplicaCount {
-			position, tag := s.getExportedPosition(exported, segmentIndex, slot)
-			s.raisePosition(segmentIndex, slot, position, tag)
-		}
+func (s durableState) getPosition(segmentIndex, entry int) taggedPosition {
+	words := s.locateEntry(segmentIndex, entry)
+	logWord := s.words[words.log].Load()
+	bank := int(logWord >> bankShift)
+	highBit := s.words[words.highBits].Load() >> (2*entry + bank) << bankShift
+	return taggedPosition{
+		Position: wire.Position{Incarnation: s.words[words.incarnation].Load(), Boot: s.words[words.boots[bank]].Load(), Log: logWord&^bankBit | highBit},
+		tag:      s.words[words.tags[bank]].Load(),
 	}
 }
 
-// adopt replaces the state with that of the holder of a lower grant. A crash in
-// the middle leaves recovery pending.
-func (s durableState) adopt(exported exportedState, grant vdisk.Grant) error {
-	if err := s.checkExported(exported, grant.Disk); err != nil {
-		return err
+// setPosition replaces an entry. A crash leaves the previous position, the new
+// one, or one of no incarnation.
+func (s durableState) setPosition(segmentIndex, entry int, position taggedPosition) {
+	words := s.locateEntry(segmentIndex, entry)
+	if s.words[words.incarnation].Load() != position.Incarnation {
+		s.store(words.incarnation, 0)
 	}
-	if epoch := max(vdisk.Epoch(exported.getWord(wordEpoch)), s.getEpoch()); epoch.GrantNumber() >= grant.Number {
-		return fmt.Errorf("cannot import store state at epoch %s under grant %d", epoch, grant.Number)
-	}
-	s.markRecoveryPending()
-	for segmentIndex := range s.segmentCount {
-		for index := getSealIndex(segmentIndex); index < getSealIndex(segmentIndex)+sealWordCount; index++ {
-			s.store(index, exported.getWord(index))
-		}
-	}
-	s.adoptPositions(exported)
-	s.store(wordEpoch, exported.getWord(wordEpoch))
-	s.store(wordIsRecovered, exported.getWord(wordIsRecovered))
-	return nil
-}
-
-// MergeStates combines two results of ExportState into one for ImportPositions,
-// which has the later position of each member. Incarnations have no order, so the
-// state with the higher epoch decides between two. MergeStates returns an error if
-// received is invalid, and ignores stored if that is empty or invalid.
-func MergeStates(disk vdisk.ID, segmentCount int, stored, received []byte) ([]byte, error) {
-	layout := durableState{segmentCount: segmentCount}
-	if err := layout.checkExported(received, disk); err != nil {
-		return nil, err
-	}
-	if layout.checkExported(stored, disk) != nil {
-		return received, nil
-	}
-	older, newer := exportedState(received), exportedState(stored)
-	if older.getWord(wordEpoch) > newer.getWord(wordEpoch) {
-		older, newer = newer, older
-	}
-	merged := make(exportedState, layout.getExportedBytes(StateFormatVersion))
-	copy(merged, newer)
-	merged.setWord(wordFormat, StateFormatVersion)
-	for segmentIndex := range segmentCount {
-		for slot := range vdisk.ReplicaCount {
-			current, _ := layout.getExportedPosition(merged, segmentIndex, slot)
-			position, tag := layout.getExportedPosition(older, segmentIndex, slot)
-			if current.Incarnation == 0 || position.Incarnation == current.Incarnation && position.IsAfter(current) {
-				layout.setExportedPosition(merged, segmentIndex, slot, position, tag)
-			}
-		}
-	}
-	return merged, nil
+	logWord := position.Log&^bankBit | ^s.words[words.log].Load()&bankBit
+	bank := int(logWord >> bankShift)
+	shift := 2*entry + bank
+	s.store(words.highBits, s.words[words.highBits].Load()&^(1<<shift)|position.Log>>bankShift<<shift)
+	s.store(words.boots[bank], position.Boot)
+	s.store(words.tags[bank], position.tag)
+	s.store(words.log, logWord)
+	s.store(words.incarnation, position.Incarnation)
 }

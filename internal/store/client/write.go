@@ -1,10 +1,7 @@
 package client
 
 import (
-	"time"
-
 	"drainless/internal/platform/buffer"
-	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/wire"
 )
 
@@ -32,42 +29,9 @@ func addChecksums(message *wire.Message) {
 }
 
 func (s *session) handleWriteReply(op *operation, slot int) {
-	if op.answered.add(slot); op.answered.isQuorum() {
+	if op.answered.add(slot); op.segment.isQuorum(op.answered) {
 		state := &s.segments[op.segment.index]
 		s.finishOperation(op, nil, nil)
 		s.advanceWatermark(state)
-	}
-}
-
-// advanceWatermark raises the watermark to just below the oldest unfinished
-// write. Any watermark of this epoch also settles the earlier epochs, so there
-// is none until their writes are superseded by a replay or void by a seal.
-func (s *session) advanceWatermark(state *segmentSession) {
-	watermark := vdisk.Version{Epoch: s.epoch, Sequence: state.lastSequence}
-	if oldest := state.unfinishedWrites.getFront(); oldest != nil {
-		watermark.Sequence = oldest.operation.sequence - 1
-	}
-	if !s.isReplayEnded || state.recovery != nil || watermark.Sequence < state.replaySequence || watermark == state.watermark {
-		return
-	}
-	state.watermark, state.watermarkSent = watermark, 0
-	s.attachment.armDeadline(&s.watermarkDeadline, watermarkDelay)
-}
-
-// sendIdleWatermarks sends the watermarks that no request has carried.
-func (s *session) sendIdleWatermarks(now time.Duration) {
-	a := s.attachment
-	if now < s.watermarkDeadline {
-		a.client.scheduleTick(s.watermarkDeadline)
-		return
-	}
-	s.watermarkDeadline = noDeadline
-	for index := range s.segments {
-		state := &s.segments[index]
-		for slot := range vdisk.ReplicaCount {
-			if state.watermark.Epoch != 0 && !state.watermarkSent.has(slot) {
-				a.queueControl(&a.segments[index], slot, wire.KindFence)
-			}
-		}
 	}
 }

@@ -17,7 +17,7 @@ import (
 	"drainless/internal/store/pool"
 )
 
-// quorumTimeout is how long a copy waits while a quorum of some segment is unreachable.
+// quorumTimeout is how long a copy waits for a quorum to answer one request.
 const quorumTimeout = 30 * time.Second
 
 // Disk is a disk that this process has fenced.
@@ -79,15 +79,21 @@ func (d *Disk) ExportState() []byte { return d.attachment.ExportState() }
 
 // watchQuorum fails a copy that would otherwise wait for the store without limit.
 func watchQuorum(ctx context.Context, attachment *client.Attachment, fail context.CancelCauseFunc) {
-	for lastQuorumTime := time.Now(); time.Since(lastQuorumTime) < quorumTimeout; {
-		if clock.Sleep(ctx, time.Second) != nil {
-			return
-		}
-		if attachment.HasQuorum() {
-			lastQuorumTime = time.Now()
+	for clock.Sleep(ctx, time.Second) == nil {
+		switch stall, duration := attachment.GetStall(); {
+		case stall.Reason == client.StallDenied:
+			fail(fmt.Errorf("the store refuses the disk: %s", stall.Detail))
+		case duration >= quorumTimeout:
+			fail(fmt.Errorf("no store quorum has answered for %s: %s", quorumTimeout, stall))
 		}
 	}
-	fail(fmt.Errorf("%w for %s", client.ErrUnreachable, quorumTimeout))
+}
+
+// settle returns once the store treats every finished write as settled.
+func (d *Disk) settle() error {
+	done := make(chan struct{})
+	d.attachment.Settle(func() { close(done) })
+	return d.wait(done)
 }
 
 func (d *Disk) wait(done <-chan struct{}) error {

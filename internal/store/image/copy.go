@@ -51,7 +51,10 @@ func (d *Disk) Import(image *os.File, imageBytes int64, progress *Progress) erro
 		group.Go(func() error { return d.importChunk(io.NewSectionReader(image, 0, imageBytes), start, length, progress) })
 		offset += length
 	}
-	return waitForCopy(d.ctx, group)
+	if err := waitForCopy(d.ctx, group); err != nil {
+		return err
+	}
+	return d.settle()
 }
 
 func waitForCopy(ctx context.Context, group *errgroup.Group) error {

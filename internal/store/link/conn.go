@@ -61,8 +61,8 @@ func Accept(socket transport.Conn) *Conn {
 //
 // receive is called from one goroutine. It owns the messages, but must neither
 // retain the slice nor, without Detach, their Data. It never sees a
-// wire.KindPing. It may block to apply backpressure, until Done is closed; the
-// peer still sees the node as live.
+// wire.KindPing without an ID. It may block to apply backpressure, until Done is
+// closed; the peer still sees the node as live.
 func (c *Conn) Serve(source wire.Source, receive func(requests []wire.Message)) error {
 	if err := c.exchangePreambles(time.Now().Add(acceptorSilenceTicks * tickInterval)); err != nil {
 		return c.fail(err)
@@ -183,7 +183,7 @@ func (c *Conn) deliverBatch(decoder *wire.Decoder, kind byte, payload []byte, re
 		if err = decoder.Decode(kind, payload, message); err != nil {
 			break
 		}
-		if message.Kind == wire.KindPing {
+		if message.Kind == wire.KindPing && message.ID == 0 {
 			message.Release()
 			if !c.liveness.isDialer {
 				c.requestPing()

@@ -47,6 +47,11 @@ func (p *Pool) Attach(config client.Config) (*client.Attachment, error) {
 	return p.client.Attach(config)
 }
 
+// ProbeSegments is client.Client.ProbeSegments.
+func (p *Pool) ProbeSegments(tokens [][]byte, done func(error)) error {
+	return p.client.ProbeSegments(tokens, done)
+}
+
 // Close closes every attachment and connection. It must not be called from a
 // callback of an attachment.
 func (p *Pool) Close() {

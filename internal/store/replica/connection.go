@@ -100,7 +100,8 @@ func (h *handler) handleRequest(request *wire.Message) {
 	switch {
 	case request.IsReply():
 	case request.Kind == wire.KindPing:
-		h.addReply(request, wire.StatusOK, nil, 0)
+		reply := h.addReply(request, wire.StatusOK, nil, 0)
+		reply.Blocks, reply.Data, request.Data = request.Blocks.Retain(), request.Data.Detach(), nil
 	case request.Kind.IsFromHost() != (h.role == RoleHost):
 		h.denyRequest(request, fmt.Errorf("the role of node %q may not send %s", h.name, request.Kind))
 	case request.Kind == wire.KindWitness:

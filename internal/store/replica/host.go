@@ -65,7 +65,7 @@ func (h *handler) serveHostRequest(request *wire.Message, s *segment, grant *vdi
 		h.storeWrites(run, s)
 		h.beginReads(run, s)
 	case request.Kind == wire.KindCollect:
-		h.addVote(request, s, status, s.position).Body = &wire.Body{State: s.getState(), Ranges: s.listUnsettledRanges()}
+		h.addVote(request, s, status, s.position).Body = s.describeUnsettled(request.Flags&wire.FlagZeroExtents != 0)
 	default:
 		h.addVote(request, s, status, s.statePosition)
 	}
@@ -155,13 +155,4 @@ func (s *segment) admitEpoch(request *wire.Message, grant *vdisk.Grant) (wire.St
 		return wire.StatusOK, err
 	}
 	return wire.StatusOK, sealErr
-}
-
-func (s *segment) listUnsettledRanges() []wire.Range {
-	extents := s.node.engine.ListUnsettled(s.key)
-	ranges := make([]wire.Range, len(extents))
-	for index, extent := range extents {
-		ranges[index] = wire.Range{FirstBlock: extent.FirstBlock, BlockCount: uint64(extent.BlockCount)}
-	}
-	return wire.MergeRanges(ranges)
 }

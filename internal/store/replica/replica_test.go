@@ -241,7 +241,7 @@ func TestNoWriteLandsBehindAConcurrentFence(t *testing.T) {
 	}
 	collected := exchangeRequest(t, n.Accept(RoleHost, "host", func() {}), collect).Body.Ranges
 	writers.Wait()
-	require.Equal(t, collected, n.findSegment(getConfigKey(&testConfig)).listUnsettledRanges())
+	require.Equal(t, collected, n.findSegment(getConfigKey(&testConfig)).describeUnsettled(false).Ranges)
 }
 
 func TestGrantListKeepsOneGrantPerHostBootAndTheFenceHolder(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/link"
 	"drainless/internal/store/wire"
 	"drainless/internal/testing/storehooks"
 )
@@ -216,7 +217,7 @@ type rawConnection struct {
 }
 
 func dialRaw(t *testing.T, host *testHost, n *testNode, config vdisk.SegmentConfig) *rawConnection {
-	socket, err := host.transport.Dial(t.Context(), n.config.ListenAddress, pki.RoleStore, n.name)
+	socket, err := host.transport.WithProtocols(link.Protocol.ListNames()).Dial(t.Context(), n.config.ListenAddress, pki.RoleStore, n.name)
 	require.NoError(t, err)
 	t.Cleanup(func() { socket.Close() })
 	require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))

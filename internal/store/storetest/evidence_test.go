@@ -114,59 +114,40 @@ func (f *fixture) restartWithMetadataVersion1(nodeIndex int) (rollBack func()) {
 	return func() { node.RollBack(snapshot) }
 }
 
-// restartWithStateVersion1 restarts an agent from the state of a program that kept no tags.
-func (f *fixture) restartWithStateVersion1(o *owner) {
-	const version1Bytes = 32 + 104
-	exported := o.attachment.ExportState()
-	clear(o.state)
-	copy(o.state, exported[:version1Bytes])
-	binary.LittleEndian.PutUint64(o.state, 1)
-	o.restartAgent()
-	f.start(o)
-}
-
 func TestHostDetectsARollbackToBeforeTheTagKey(t *testing.T) {
-	for name, hasTags := range map[string]bool{"with tags of the lost key": true, "without tags": false} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t)
-			f.Authority.SetDown(true)
-			o := f.coldStart("a")
-			f.hold(isRepair)
-			f.write(o, 0, 1)
-			f.RunFor(quietPeriod)
-			// The peers confirm each boot, but learn no position.
-			f.observe = func(packet *storetest.Packet) {
-				if packet.Message.Kind == wire.KindWitness {
-					packet.Message.Position = wire.Position{}
-				}
-			}
-			incarnations := f.listIncarnations()
-			rollBack := f.restartWithMetadataVersion1(1)
-			f.writeWithout(o, 2, 0, 2)
-			require.Equal(t, incarnations, f.listIncarnations(), "an upgrade is not a rollback")
-			rollBack()
-			if !hasTags {
-				f.restartWithStateVersion1(o)
-			}
-			// The new key does not end the period, even after another restart.
-			f.Nodes[1].Start()
-			f.restartNode(1)
-			f.RunFor(quietPeriod)
-			require.NotEqual(t, incarnations[1], f.listIncarnations()[1])
-
-			f.Authority.SetDown(false)
-			f.releaseAll()
-			f.waitForRebuild()
-			f.requireEveryPairReads(o, 0, 2)
-		})
+	f := newFixture(t)
+	f.Authority.SetDown(true)
+	o := f.coldStart("a")
+	f.hold(isRepair)
+	f.write(o, 0, 1)
+	f.RunFor(quietPeriod)
+	// The peers confirm each boot, but learn no position.
+	f.observe = func(packet *storetest.Packet) {
+		if packet.Message.Kind == wire.KindWitness {
+			packet.Message.Position = wire.Position{}
+		}
 	}
+	incarnations := f.listIncarnations()
+	rollBack := f.restartWithMetadataVersion1(1)
+	f.writeWithout(o, 2, 0, 2)
+	require.Equal(t, incarnations, f.listIncarnations(), "an upgrade is not a rollback")
+	rollBack()
+	// The new key does not end the period, even after another restart.
+	f.Nodes[1].Start()
+	f.restartNode(1)
+	f.RunFor(quietPeriod)
+	require.NotEqual(t, incarnations[1], f.listIncarnations()[1])
+
+	f.Authority.SetDown(false)
+	f.releaseAll()
+	f.waitForRebuild()
+	f.requireEveryPairReads(o, 0, 2)
 }
 
 func TestUpgradedNodeRequiresTagsAfterItsFirstHour(t *testing.T) {
 	f := newFixture(t)
 	o := f.coldStart("a")
 	f.write(o, 0, 1)
-	f.restartWithStateVersion1(o)
 	for index := range vdisk.ReplicaCount {
 		f.restartWithMetadataVersion1(index)
 	}

@@ -17,7 +17,7 @@ import (
 // ProtocolName and ProtocolVersion belong in the preamble of a connection.
 const (
 	ProtocolName    = "drainless-store"
-	ProtocolVersion = 2
+	ProtocolVersion = 3
 	// MinProtocolVersion is the lowest version that a link negotiates.
 	MinProtocolVersion = 2
 )
@@ -29,7 +29,7 @@ const MaxFrameBytes = vdisk.MaxDataBlocks*vdisk.BlockBytes + 512<<10
 type Kind uint8
 
 const (
-	// KindPing probes a link. The reply has no other field.
+	// KindPing probes a link. From version 3 on, the reply to one with an ID repeats its Data.
 	KindPing Kind = iota + 1
 
 	// KindRegister registers the grant. The reply has Body.State.
@@ -126,6 +126,8 @@ const (
 	// FlagMore marks a repair reply that stopped at a size limit. FirstBlock and
 	// Body.Cursor tell where to continue.
 	FlagMore
+	// FlagZeroExtents asks a collect to list zero ranges in Body.Extents instead of Body.Ranges. It needs version 3.
+	FlagZeroExtents
 
 	flagsEnd
 )
