@@ -56,7 +56,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	runtime, err := openRuntimeDirectory(config.RuntimeDirectory)
+	runtime, err := openRuntimeDirectory(config.RuntimeDirectory, config.Credentials.Identity().Name)
 	if err != nil {
 		return err
 	}

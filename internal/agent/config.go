@@ -14,6 +14,7 @@ import (
 
 	"drainless/internal/platform/settings"
 	"drainless/internal/platform/telemetry"
+	"drainless/internal/rpc/origin"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 	"drainless/internal/vmm/qemu"
@@ -41,6 +42,7 @@ type Config struct {
 	Memory              string
 	CPUCount            uint32
 	FailureDomain       string
+	MachineID           origin.MachineID
 	Labels              map[string]string
 }
 
@@ -59,6 +61,7 @@ func (c *Config) BindFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.Memory, "memory", "", "memory offered to VMs, such as 256GiB (default: all)")
 	flags.Uint32Var(&c.CPUCount, "cpus", uint32(runtime.NumCPU()), "CPUs offered to VMs")
 	flags.StringVar(&c.FailureDomain, "failure-domain", "", "failure domain, such as a rack (default: the host's name)")
+	c.MachineID.BindFlag(flags)
 	flags.StringToStringVar(&c.Labels, "label", nil, "label as key=value; repeatable")
 }
 

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"drainless/internal/handoff"
 	"drainless/internal/rpc/nodelink"
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/origin"
 )
 
 // maxQueuedMessages bounds the reports that wait for a slow controller.
@@ -35,8 +37,15 @@ func (s *controlSession) enqueue(message *nodepb.HostMessage) {
 func (a *agent) serveController(ctx context.Context, link nodelink.HostStream) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	session := &controlSession{queue: make(chan *nodepb.HostMessage, maxQueuedMessages), cancel: cancel}
-	message := &nodepb.HostMessage{Body: &nodepb.HostMessage_Hello{Hello: a.attachSession(session)}}
+	// Each Hello has a new queue, so that no older report follows it.
+	var session atomic.Pointer[controlSession]
+	buildHello := func(bootCheck *nodepb.BootCheck) *nodepb.HostMessage {
+		session.Store(&controlSession{queue: make(chan *nodepb.HostMessage, maxQueuedMessages), cancel: cancel})
+		hello := a.attachSession(session.Load())
+		hello.Origin, hello.BootCheck = origin.New(a.config.MachineID, a.runtime.path), bootCheck
+		return &nodepb.HostMessage{Body: &nodepb.HostMessage_Hello{Hello: hello}}
+	}
+	message, bootChecks := buildHello(nil), make(chan *nodepb.BootCheck)
 	go func() {
 		for {
 			command, err := link.Recv()
@@ -44,7 +53,14 @@ func (a *agent) serveController(ctx context.Context, link nodelink.HostStream) e
 				cancel(err)
 				return
 			}
-			a.handleCommand(session, command)
+			if command.GetCheckBoot() == nil {
+				a.handleCommand(session.Load(), command)
+				continue
+			}
+			select {
+			case bootChecks <- checkBoot(command.GetCheckBoot()):
+			case <-ctx.Done():
+			}
 		}
 	}()
 	heartbeat := nodelink.NewHeartbeatTimer()
@@ -54,7 +70,9 @@ func (a *agent) serveController(ctx context.Context, link nodelink.HostStream) e
 			return err
 		}
 		select {
-		case message = <-session.queue:
+		case message = <-session.Load().queue:
+		case bootCheck := <-bootChecks:
+			message = buildHello(bootCheck)
 		case <-heartbeat.C:
 			heartbeat.ScheduleNext()
 			message = &nodepb.HostMessage{Body: &nodepb.HostMessage_Heartbeat{Heartbeat: &nodepb.HostHeartbeat{}}}
@@ -65,7 +83,7 @@ func (a *agent) serveController(ctx context.Context, link nodelink.HostStream) e
 		// with continuous pauses still reports at full rate.
 		if undeferredCount--; undeferredCount < 0 {
 			a.priority.waitForPauses(ctx)
-			undeferredCount = len(session.queue)
+			undeferredCount = len(session.Load().queue)
 		}
 	}
 }

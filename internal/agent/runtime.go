@@ -3,8 +3,6 @@ package agent
 import (
 	"errors"
 	"fmt"
-	"io/fs"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -19,6 +17,7 @@ import (
 // RuntimeFormatVersion covers the layout of the runtime directory:
 //
 //	boot                   format version and boot id
+//	owner                  the host and the location that the directory was made for
 //	records/VM             its recordLog
 //	copies/VM-GRANT/       one copy: its assignment, its VMM's files, and for each
 //	                       disk N the files N.log, N.state and N.sock
@@ -27,10 +26,7 @@ import (
 // on tmpfs: after a power loss, a record on a disk could be an old one.
 const RuntimeFormatVersion = 1
 
-const (
-	bootFileFormat  = "drainless runtime %d\nboot %x\n"
-	temporarySuffix = ".new"
-)
+const temporarySuffix = ".new"
 
 // runtimeDirectory is the state that survives a crash of the agent.
 type runtimeDirectory struct {
@@ -39,7 +35,7 @@ type runtimeDirectory struct {
 	lock   *os.File
 }
 
-func openRuntimeDirectory(path string) (*runtimeDirectory, error) {
+func openRuntimeDirectory(path, hostName string) (*runtimeDirectory, error) {
 	path, err := filepath.Abs(path)
 	if err != nil {
 		return nil, err
@@ -52,14 +48,14 @@ func openRuntimeDirectory(path string) (*runtimeDirectory, error) {
 		return nil, err
 	}
 	r := &runtimeDirectory{path: path, lock: lock}
-	if err := r.initialize(); err != nil {
+	if err := r.initialize(hostName); err != nil {
 		lock.Close()
 		return nil, fmt.Errorf("--runtime-directory %s: %w", path, err)
 	}
 	return r, nil
 }
 
-func (r *runtimeDirectory) initialize() error {
+func (r *runtimeDirectory) initialize(hostName string) error {
 	var fileSystem unix.Statfs_t
 	if err := unix.Fstatfs(int(r.lock.Fd()), &fileSystem); err != nil {
 		return err
@@ -77,31 +73,15 @@ func (r *runtimeDirectory) initialize() error {
 	if err := unix.Flock(int(r.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		return fmt.Errorf("another agent is using it: %w", err)
 	}
+	if err := r.claim(hostName, info.Sys().(*syscall.Stat_t)); err != nil {
+		return err
+	}
 	for _, name := range []string{"records", "copies"} {
 		if err := os.MkdirAll(filepath.Join(r.path, name), 0o700); err != nil {
 			return err
 		}
 	}
 	return r.loadBootID()
-}
-
-func (r *runtimeDirectory) loadBootID() error {
-	path := filepath.Join(r.path, "boot")
-	contents, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		r.bootID = rand.Uint64() | 1
-		return replaceFile(path, fmt.Appendf(nil, bootFileFormat, RuntimeFormatVersion, r.bootID))
-	} else if err != nil {
-		return err
-	}
-	var version int
-	if _, err := fmt.Sscanf(string(contents), bootFileFormat, &version, &r.bootID); err != nil {
-		return fmt.Errorf("parse %s: %w", path, err)
-	}
-	if version != RuntimeFormatVersion {
-		return fmt.Errorf("it has format version %d, expected %d", version, RuntimeFormatVersion)
-	}
-	return nil
 }
 
 func (r *runtimeDirectory) getRecordPath(vmID uint64) string {

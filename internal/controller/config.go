@@ -12,6 +12,7 @@ import (
 	"drainless/internal/controller/etcd"
 	"drainless/internal/platform/settings"
 	"drainless/internal/platform/telemetry"
+	"drainless/internal/rpc/origin"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 )
@@ -39,6 +40,7 @@ type Config struct {
 	Listen string
 	// Advertise is the address at which others reach Listen.
 	Advertise string
+	MachineID origin.MachineID
 	// DataDirectory holds the embedded etcd member.
 	DataDirectory string
 	// EtcdPeerListen serves the other embedded etcd members.
@@ -67,6 +69,7 @@ type Config struct {
 func (c *Config) BindFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.Listen, "listen", DefaultListen, "address for operators, hosts, store nodes and other controllers")
 	flags.StringVar(&c.Advertise, "advertise", "", "address at which others reach --listen (default: the same)")
+	c.MachineID.BindFlag(flags)
 	flags.StringVar(&c.DataDirectory, "data-directory", "", "directory of the embedded etcd member")
 	flags.StringVar(&c.EtcdPeerListen, "etcd-peer-listen", DefaultEtcdPeerListen, "address for the other members of --etcd-cluster")
 	flags.StringSliceVar(&c.EtcdCluster, "etcd-cluster", nil, "all embedded etcd members, as NAME=HOST:PORT,... (default: only this controller)")

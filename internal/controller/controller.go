@@ -28,6 +28,7 @@ import (
 	"drainless/internal/controller/relay"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/origin"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 	"drainless/internal/rpc/vdisk"
@@ -84,9 +85,12 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 	}
 
 	name := config.Credentials.Identity().Name
-	election := etcd.NewElection(client, name, config.Advertise, config.Logger)
+	processOrigin := origin.New(config.MachineID, config.DataDirectory)
+	election := etcd.NewElection(client, name, config.Advertise, processOrigin, config.Logger)
 	d.service = &leader.Service{Name: name, Election: election}
-	nodeGateway := gateway.New(gateway.Config{Transport: config.Transport, Logger: config.Logger, Address: config.Advertise, GetLeader: election.GetLeader})
+	nodeGateway := gateway.New(gateway.Config{
+		Transport: config.Transport, Logger: config.Logger, Address: config.Advertise, Origin: processOrigin, GetLeader: election.GetLeader,
+	})
 	options := config.Transport.GetServerOptions(pki.RoleOperator, pki.RoleHost, pki.RoleStore, pki.RoleController)
 	// With tens of thousands of mostly idle connections, their buffers are the largest cost.
 	// A fixed window keeps a gateway's backlog in its own queue, where it can see it.
@@ -105,10 +109,7 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 		defer server.Stop()
 		return d.runTerms(ctx, election)
 	})
-	group.Go(func() error {
-		nodeGateway.Run(ctx)
-		return nil
-	})
+	group.Go(func() error { return nodeGateway.Run(ctx) })
 	if d.member != nil {
 		group.Go(func() error {
 			select {
@@ -155,7 +156,7 @@ func (d *daemon) runTerms(ctx context.Context, election *etcd.Election) error {
 		err = current.Run(ctx, core.Config{
 			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 			Signer: d.signer, Verifier: config.Credentials.GrantVerifier(), ValidateSpec: monitors.ValidateSpec, Logger: config.Logger,
-			Features:       feature.List(),
+			Features: feature.List(), EtcdMembers: d.member.ListNames(),
 			StoreDeadAfter: config.StoreDeadAfter, MaxRebuilds: config.MaxRebuilds, MigrationHistory: config.MigrationHistory,
 			MaxMigrations: config.MaxMigrations, AttemptTimeout: config.AttemptTimeout, OnAttemptEnded: d.attemptObserver.ObserveFinalAttempt,
 		}, records, func() {

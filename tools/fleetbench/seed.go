@@ -154,7 +154,7 @@ func (b *benchmark) seedEtcd(ctx context.Context, plan *cluster.Plan, records []
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	term, _, err := etcd.NewElection(members[0].Client, "seed", controllers[0].Address, logger).WaitForTerm(ctx)
+	term, _, err := etcd.NewElection(members[0].Client, "seed", controllers[0].Address, nil, logger).WaitForTerm(ctx)
 	if err != nil {
 		return err
 	}

@@ -27,6 +27,7 @@ import (
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/vdisk"
 )
 
@@ -79,6 +80,9 @@ type Config struct {
 	// Features are those that the core enables once the nodes support them.
 	Features []feature.Feature
 
+	// EtcdMembers names the controllers that embed etcd. It is empty with an external etcd.
+	EtcdMembers []string
+
 	StoreDeadAfter   time.Duration
 	MaxRebuilds      int
 	MigrationHistory int
@@ -99,13 +103,15 @@ type Core struct {
 	storageState
 	schedulerState
 	featureState
+	controllerState
+	// processRefusals has the nodes of which a second process has been refused lately.
+	processRefusals map[pki.Identity]processRefusal
 
 	hosts       map[string]*host
 	hostsByName btree.Map[string, *host]
 	vms         map[uint64]*vm
 	vmsByName   btree.Map[string, *vm]
 	unknownVMs  map[uint64]*vm
-	controllers btree.Map[string, *record.Controller]
 	// attempts has the resident attempts by id; see history.go.
 	attempts map[uint64]*attempt
 	// Both are keyed by sequence.
@@ -322,13 +328,4 @@ func updateFlag(flag *bool, value bool, count *int) {
 		*count--
 	}
 	*flag = value
-}
-
-// RegisterController remembers a controller for the cluster's status.
-func (c *Core) RegisterController(name, address string) {
-	if known, _ := c.controllers.Get(name); known == nil || known.Address != address {
-		known = &record.Controller{Name: name, Address: address}
-		c.controllers.Set(name, known)
-		c.save(known)
-	}
 }

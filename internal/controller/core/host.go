@@ -93,7 +93,7 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 	c.DisconnectHost(name)
 	h := c.getOrAddHost(name)
 	updated := &record.Host{
-		Name: name, BootId: hello.BootId, HandoffAddress: hello.HandoffAddress,
+		Name: name, BootId: hello.BootId, HandoffAddress: hello.HandoffAddress, Origin: hello.Origin,
 		MemoryBytes: hello.MemoryBytes, CpuCount: hello.CpuCount, FailureDomain: hello.FailureDomain, Labels: hello.Labels,
 		IsCordoned: h.IsCordoned, WaveId: h.WaveId, Rollout: h.Rollout, Features: hello.Features,
 	}

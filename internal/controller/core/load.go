@@ -11,6 +11,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/pki"
 )
 
 // Counts of the most recent records that are kept.
@@ -27,24 +28,23 @@ var ErrInconsistent = errors.New("the records in etcd contradict each other")
 func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 	vmRecords, diskRecords := selectRecords[*record.Vm](records), selectRecords[*record.Disk](records)
 	c := &Core{
-		config:         config,
-		now:            now,
-		storageState:   newStorageState(len(diskRecords)),
-		schedulerState: newSchedulerState(),
-		featureState:   newFeatureState(records),
-		hosts:          map[string]*host{},
-		vms:            make(map[uint64]*vm, len(vmRecords)),
-		unknownVMs:     map[uint64]*vm{},
-		attempts:       map[uint64]*attempt{},
-		requests:       newBoundedSet(selectRecords[*record.Request](records), maxRequestCount),
-		tombstones:     newBoundedSet(selectRecords[*record.Tombstone](records), maxTombstoneCount),
-		timers:         newOrderedSet(isTimerEarlier),
+		config:          config,
+		now:             now,
+		storageState:    newStorageState(len(diskRecords)),
+		schedulerState:  newSchedulerState(),
+		featureState:    newFeatureState(records),
+		processRefusals: map[pki.Identity]processRefusal{},
+		hosts:           map[string]*host{},
+		vms:             make(map[uint64]*vm, len(vmRecords)),
+		unknownVMs:      map[uint64]*vm{},
+		attempts:        map[uint64]*attempt{},
+		requests:        newBoundedSet(selectRecords[*record.Request](records), maxRequestCount),
+		tombstones:      newBoundedSet(selectRecords[*record.Tombstone](records), maxTombstoneCount),
+		timers:          newOrderedSet(isTimerEarlier),
 		// A reply to a command of an earlier term must match no call of this one.
 		lastCommandID: config.Random.Uint64() >> 1,
 	}
-	for _, value := range selectRecords[*record.Controller](records) {
-		c.controllers.Load(value.Name, value)
-	}
+	c.loadControllers(records)
 	for _, value := range selectRecords[*record.Wave](records) {
 		c.addWave(value)
 	}

@@ -8,9 +8,11 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"strings"
 	"sync"
@@ -21,6 +23,7 @@ import (
 
 	"drainless/internal/controller/record"
 	"drainless/internal/platform/clock"
+	"drainless/internal/rpc/nodepb"
 )
 
 const (
@@ -45,6 +48,7 @@ type unreadableError struct{ error }
 type Election struct {
 	client        *clientv3.Client
 	name, address string
+	originHash    uint32
 	logger        *slog.Logger
 
 	mutex       sync.Mutex
@@ -55,9 +59,10 @@ type Election struct {
 }
 
 // NewElection returns the election of the controller with name, which others reach at address.
-func NewElection(client *clientv3.Client, name, address string, logger *slog.Logger) *Election {
+func NewElection(client *clientv3.Client, name, address string, processOrigin *nodepb.Origin, logger *slog.Logger) *Election {
+	location := fmt.Appendln(nil, address, processOrigin.GetMachineId(), processOrigin.GetHardwareIds(), processOrigin.GetDirectory())
 	return &Election{
-		client: client, name: name, address: address, logger: logger,
+		client: client, name: name, address: address, originHash: crc32.ChecksumIEEE(location), logger: logger,
 		leadership: &record.Leadership{}, termChanged: make(chan struct{}),
 	}
 }
@@ -80,9 +85,15 @@ func (e *Election) setLeader(leadership *record.Leadership) {
 	e.leadership, e.renewalTime = leadership, time.Now()
 }
 
+// isOwn reports whether this process, or one that it has replaced, wrote leadership.
+// A second process with the same name must not depose the first.
+func (e *Election) isOwn(leadership *record.Leadership) bool {
+	return leadership.Name == e.name && leadership.Address == e.address && cmp.Or(leadership.OriginHash, e.originHash) == e.originHash
+}
+
 // followLeader ignores a leader key that an earlier term of this controller wrote.
 func (e *Election) followLeader(state *cache) {
-	if state.leadership.Name != e.name {
+	if !e.isOwn(state.leadership) {
 		e.setLeader(state.leadership)
 	}
 }
@@ -177,7 +188,7 @@ func (e *Election) loadAndFollow(ctx context.Context) (*Term, []record.Record, e
 
 // getTakeoverDelay is zero if nobody leads, or if an earlier process of this controller did.
 func (e *Election) getTakeoverDelay(state *cache) time.Duration {
-	if name := state.leadership.Name; name == "" || name == e.name {
+	if state.leadership.Name == "" || e.isOwn(state.leadership) {
 		return 0
 	}
 	return takeoverDelay

@@ -28,7 +28,7 @@ func dialExternalEtcd(t *testing.T) *clientv3.Client {
 }
 
 func newElection(client *clientv3.Client, name string) *etcd.Election {
-	return etcd.NewElection(client, name, name+":1", slog.New(slog.DiscardHandler))
+	return etcd.NewElection(client, name, name+":1", nil, slog.New(slog.DiscardHandler))
 }
 
 func TestSuccessorHasEveryCommitAndDeposesTheLeader(t *testing.T) {

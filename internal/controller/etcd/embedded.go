@@ -23,6 +23,7 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 
+	"drainless/internal/platform/filelock"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 )
@@ -62,8 +63,10 @@ type MemberConfig struct {
 
 // Member is an embedded etcd member. It has no client port: its only client is in this process.
 type Member struct {
-	Client *clientv3.Client
-	etcd   *embed.Etcd
+	Client        *clientv3.Client
+	etcd          *embed.Etcd
+	credentials   *pki.Credentials
+	directoryLock *os.File
 	// peerAddresses is keyed by member name.
 	peerAddresses map[string]string
 }
@@ -75,9 +78,19 @@ func StartMember(ctx context.Context, config MemberConfig) (*Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
-		return nil, fmt.Errorf("create --data-directory: %w", err)
+	lock, err := filelock.ClaimDirectory(config.DataDirectory, name)
+	if err != nil {
+		return nil, fmt.Errorf("--data-directory %s: %w", config.DataDirectory, err)
 	}
+	member, err := startEtcd(ctx, config, peerAddresses)
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	member.directoryLock = lock
+	return member, nil
+}
+
+func startEtcd(ctx context.Context, config MemberConfig, peerAddresses map[string]string) (*Member, error) {
 	// etcd listens only on an IP address, and not on a DNS name.
 	peerListen, err := net.ResolveTCPAddr("tcp", config.PeerListen)
 	if err != nil {
@@ -96,7 +109,7 @@ func StartMember(ctx context.Context, config MemberConfig) (*Member, error) {
 	}
 	select {
 	case <-etcd.Server.ReadyNotify():
-		return &Member{Client: v3client.New(etcd.Server), etcd: etcd, peerAddresses: peerAddresses}, nil
+		return &Member{Client: v3client.New(etcd.Server), etcd: etcd, credentials: config.Credentials, peerAddresses: peerAddresses}, nil
 	case <-etcd.Server.StopNotify():
 		err = errors.New("etcd stopped before it joined its cluster")
 	case <-ctx.Done():
@@ -108,9 +121,17 @@ func StartMember(ctx context.Context, config MemberConfig) (*Member, error) {
 		if err := markRolledBack(config); err != nil {
 			return nil, err
 		}
-		return StartMember(ctx, config)
+		return startEtcd(ctx, config, peerAddresses)
 	}
 	return nil, err
+}
+
+// ListNames returns the names of all members, or none for a nil Member.
+func (m *Member) ListNames() []string {
+	if m == nil {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(m.peerAddresses))
 }
 
 // Stopped is closed when the member has stopped, also by itself.
@@ -122,6 +143,7 @@ func (m *Member) Close() {
 	m.Client.Close()
 	m.etcd.Server.HardStop()
 	m.etcd.Close()
+	m.directoryLock.Close()
 }
 
 // DialExternal returns a client for an etcd that presents a certificate of the controller role.

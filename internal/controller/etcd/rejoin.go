@@ -2,13 +2,11 @@ package etcd
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"log"
 	"net"
 	"net/http"
 	"os"
@@ -76,31 +74,23 @@ func isMemberReplaced(ctx context.Context, config MemberConfig, peerAddresses ma
 func prepareToJoin(ctx context.Context, config MemberConfig, peerAddresses map[string]string) (string, error) {
 	directory := getEtcdDirectory(config)
 	markerPath := filepath.Join(directory, rolledBackFile)
-	if _, err := os.Stat(markerPath); errors.Is(err, fs.ErrNotExist) && wal.Exist(datadir.ToWALDir(directory)) {
-		return embed.ClusterStateFlagExisting, nil
-	} else if err == nil {
+	if _, err := os.Stat(markerPath); err == nil {
 		config.Logger.Warn("the etcd member was rolled back; discarding it and joining again", "directory", directory)
 		if err := errors.Join(os.RemoveAll(datadir.ToMemberDir(directory)), os.Remove(markerPath)); err != nil {
 			return "", err
 		}
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return "", err
 	}
-
-	// Until etcd starts, the peer port says that this member is empty too.
-	listener, err := tls.Listen("tcp", config.PeerListen, config.Credentials.NewServerTLSConfig(pki.RoleController))
+	isEmpty := !wal.Exist(datadir.ToWALDir(directory))
+	releasePeerAddress, err := holdPeerAddress(ctx, config, peerAddresses[config.Credentials.Identity().Name], isEmpty)
 	if err != nil {
-		return "", fmt.Errorf("listen on --etcd-peer-listen: %w", err)
+		return "", err
 	}
-	server := &http.Server{ReadHeaderTimeout: peerTimeout, ErrorLog: log.New(io.Discard, "", 0), Handler: http.HandlerFunc(
-		func(writer http.ResponseWriter, request *http.Request) {
-			if request.URL.Path != membersPath {
-				http.Error(writer, "etcd has not started", http.StatusServiceUnavailable)
-				return
-			}
-			fmt.Fprint(writer, "[]")
-		})}
-	go server.Serve(listener) //nolint:errcheck // It ends with Close.
-	defer listener.Close()
-	defer server.Close()
+	defer releasePeerAddress()
+	if !isEmpty {
+		return embed.ClusterStateFlagExisting, nil
+	}
 
 	for tryCount := 1; ctx.Err() == nil; tryCount++ {
 		state, err := negotiateMembership(ctx, config, peerAddresses)
@@ -148,13 +138,22 @@ func negotiateMembership(ctx context.Context, config MemberConfig, peerAddresses
 	return embed.ClusterStateFlagNew, errors.Join(failures...)
 }
 
-func fetchMembers(ctx context.Context, credentials *pki.Credentials, name, address string) ([]peerMember, error) {
+func fetchMembers(ctx context.Context, credentials *pki.Credentials, name, address string) (members []peerMember, err error) {
+	body, err := fetchPeerPath(ctx, credentials, name, address, membersPath)
+	if err == nil {
+		err = json.Unmarshal(body, &members)
+	}
+	return members, err
+}
+
+// fetchPeerPath returns the body of any response of the peer port of controller name.
+func fetchPeerPath(ctx context.Context, credentials *pki.Credentials, name, address, path string) ([]byte, error) {
 	client := &http.Client{Timeout: peerTimeout, Transport: &http.Transport{
 		DialContext:       (&net.Dialer{}).DialContext,
 		TLSClientConfig:   credentials.NewClientTLSConfig(pki.RoleController, name),
 		DisableKeepAlives: true,
 	}}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, formatURL(address)+membersPath, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, formatURL(address)+path, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -163,9 +162,7 @@ func fetchMembers(ctx context.Context, credentials *pki.Credentials, name, addre
 		return nil, err
 	}
 	defer response.Body.Close()
-	var members []peerMember
-	err = json.NewDecoder(io.LimitReader(response.Body, maxMembersBytes)).Decode(&members)
-	return members, err
+	return io.ReadAll(io.LimitReader(response.Body, maxMembersBytes))
 }
 
 func requestReplacement(ctx context.Context, config MemberConfig, controllerAddress string) error {
@@ -185,6 +182,12 @@ func (m *Member) ReplaceMember(ctx context.Context, name string) error {
 	address, ok := m.peerAddresses[name]
 	if !ok || name == m.etcd.Config().Name {
 		return fmt.Errorf("%q is not another member of --etcd-cluster", name)
+	}
+	// Only the process at the member's own address can say that its data is gone.
+	if members, err := fetchMembers(ctx, m.credentials, name, address); err != nil {
+		return fmt.Errorf("ask %s at %s whether it is empty: %w", name, address, err)
+	} else if len(members) > 0 {
+		return fmt.Errorf("the etcd member of %s is running at %s", name, address)
 	}
 	list, err := m.Client.MemberList(ctx)
 	if err != nil {

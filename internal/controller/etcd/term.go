@@ -118,7 +118,7 @@ func (t *Term) End(resign bool) {
 
 func (t *Term) newLeadership(name string) *record.Leadership {
 	t.sequence++
-	return &record.Leadership{FormatVersion: t.formatVersion, Name: name, Address: t.election.address, Term: t.Number, Sequence: t.sequence}
+	return &record.Leadership{FormatVersion: t.formatVersion, Name: name, Address: t.election.address, OriginHash: t.election.originHash, Term: t.Number, Sequence: t.sequence}
 }
 
 func (t *Term) sendTransaction(ctx context.Context, leadership *record.Leadership, operations []clientv3.Op) (*clientv3.TxnResponse, error) {

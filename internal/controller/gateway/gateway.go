@@ -8,13 +8,18 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"drainless/internal/controller/record"
 	"drainless/internal/controller/relay"
+	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
@@ -36,6 +41,7 @@ const (
 	// isolationTimeout is how long a gateway without a leader keeps its nodes.
 	isolationTimeout = 6 * time.Second
 	relinkDelay      = 50 * time.Millisecond
+	healthInterval   = 200 * time.Millisecond
 )
 
 // Config is the environment of a Gateway.
@@ -44,7 +50,8 @@ type Config struct {
 	Logger    *slog.Logger
 	// Address is where the others reach this controller.
 	Address string
-	// GetLeader is etcdstore.Election.GetLeader.
+	Origin  *nodepb.Origin
+	// GetLeader is etcd.Election.GetLeader.
 	GetLeader func() (leadership *record.Leadership, isLive bool, termChanged <-chan struct{})
 }
 
@@ -91,12 +98,15 @@ func New(config Config) *Gateway {
 
 func (g *Gateway) isIsolated() bool { return time.Since(*g.contactTime.Load()) > isolationTimeout }
 
-// Run keeps a link to the leader until ctx ends.
-func (g *Gateway) Run(ctx context.Context) {
+// Run keeps a link to the leader until ctx ends. It fails if the leader refuses this controller.
+func (g *Gateway) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		leadership, _, termChanged := g.config.GetLeader()
 		if leadership.Name != "" {
 			err := g.runLink(ctx, leadership, termChanged)
+			if status.Code(err) == codes.FailedPrecondition {
+				return fmt.Errorf("the leader refuses this controller: %s", status.Convert(err).Message())
+			}
 			g.config.Logger.Debug("the link to the leader ended", "leader", leadership.Name, "error", err)
 		}
 		select {
@@ -105,6 +115,7 @@ func (g *Gateway) Run(ctx context.Context) {
 		case <-time.After(relinkDelay):
 		}
 	}
+	return nil
 }
 
 func (g *Gateway) runLink(ctx context.Context, leadership *record.Leadership, termChanged <-chan struct{}) error {
@@ -126,12 +137,13 @@ func (g *Gateway) runLink(ctx context.Context, leadership *record.Leadership, te
 	if err != nil {
 		return err
 	}
-	if err := stream.Send(&relay.Batch{Address: g.config.Address, Features: feature.ListNames()}); err != nil {
+	if err := stream.Send(&relay.Batch{Address: g.config.Address, Origin: g.config.Origin, Term: leadership.Term, Features: feature.ListNames()}); err != nil {
 		return err
 	}
 	link := &leaderLink{ctx: ctx, queue: make(chan *relay.Envelope, maxQueuedEnvelopes)}
 	g.link.Store(link)
 	defer g.link.Store(nil)
+	go g.reportHealth(link)
 	return relay.Exchange(ctx, stream, link.queue, func(batch *relay.Batch) {
 		g.contactTime.Store(new(time.Now()))
 		for _, envelope := range batch.Envelopes {
@@ -145,12 +157,22 @@ func (g *Gateway) runLink(ctx context.Context, leadership *record.Leadership, te
 	})
 }
 
-// ConnectHost implements apiv1.HostServiceServer.
+// reportHealth tells the leader whether its writes still reach this controller through etcd.
+func (g *Gateway) reportHealth(link *leaderLink) {
+	for wasLive := true; clock.Sleep(link.ctx, healthInterval) == nil; {
+		if _, isLive, _ := g.config.GetLeader(); isLive != wasLive {
+			wasLive = isLive
+			link.send(&relay.Envelope{Body: &relay.Envelope_GatewayHealth{GatewayHealth: &relay.GatewayHealth{IsBehind: !isLive}}})
+		}
+	}
+}
+
+// ConnectHost implements nodepb.HostServiceServer.
 func (g *Gateway) ConnectHost(stream nodepb.HostService_ConnectHostServer) error {
 	return serveNode(g, pki.RoleHost, stream, &hostMirror{})
 }
 
-// ConnectStore implements apiv1.StoreServiceServer.
+// ConnectStore implements nodepb.StoreServiceServer.
 func (g *Gateway) ConnectStore(stream nodepb.StoreService_ConnectStoreServer) error {
 	return serveNode(g, pki.RoleStore, stream, &storeMirror{})
 }

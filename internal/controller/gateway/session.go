@@ -51,6 +51,8 @@ type session[Message, Command any] struct {
 	// relayMutex orders what is sent to the leader. It is taken before mutex.
 	relayMutex sync.Mutex
 	hasHello   bool
+	// helloCount is the number of Hellos that have gone to a leader.
+	helloCount uint64
 	isClosed   bool
 	// deferralCount is the number of consecutive messages at which the Hello was deferred.
 	deferralCount int
@@ -143,7 +145,8 @@ func (s *session[Message, Command]) relayMessage(message *Message) error {
 		return err
 	}
 	if hello != nil {
-		hello.Session, hello.Node, hello.Stamp = s.id, s.node, s.stamp
+		s.helloCount++
+		hello.Session, hello.Node, hello.Stamp, hello.HelloNumber = s.id, s.node, s.stamp, s.helloCount
 		link.send(hello)
 	}
 	if envelope != nil {

@@ -52,8 +52,8 @@ func (s gatewayStream) Recv() (*relay.Batch, error) {
 	}
 }
 
-// A gateway that hears no leader drops its nodes, and in a large fleet the indexing can take that long.
-func TestGatewayHearsTheLeaderDuringItsIndexing(t *testing.T) {
+// A gateway that receives nothing from the leader drops its nodes, and in a large fleet the indexing can take that long.
+func TestGatewayReceivesLeaderHeartbeatsDuringIndexing(t *testing.T) {
 	logger, credentials := slog.New(slog.DiscardHandler), pkitest.NewAuthority(t).Issue(pki.RoleController, "controller")
 	member, err := etcd.StartMember(t.Context(), etcd.MemberConfig{
 		Credentials: credentials, Transport: transport.New(credentials, nil), Logger: logger,
@@ -61,7 +61,7 @@ func TestGatewayHearsTheLeaderDuringItsIndexing(t *testing.T) {
 	})
 	require.NoError(t, err)
 	defer member.Close()
-	term, records, err := etcd.NewElection(member.Client, "controller", "127.0.0.1:1", logger).WaitForTerm(t.Context())
+	term, records, err := etcd.NewElection(member.Client, "controller", "127.0.0.1:1", nil, logger).WaitForTerm(t.Context())
 	require.NoError(t, err)
 
 	ctx, cancel := context.WithCancel(t.Context())

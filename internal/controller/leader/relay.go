@@ -26,8 +26,9 @@ type gatewayLink struct {
 	controller string
 	queue      chan *relay.Envelope
 	cancel     context.CancelCauseFunc
-	// isRegistered is set by its first batch.
-	isRegistered bool
+	// process is set by its first batch.
+	process  process
+	isBehind bool
 	// nodes is keyed by the gateway's session number, and is nil once the link has ended.
 	nodes map[uint64]*node
 }
@@ -43,8 +44,11 @@ func (g *gatewayLink) send(envelope *relay.Envelope) {
 // node is the latest stream of a host or a store node.
 type node struct {
 	pki.Identity
-	stamp   int64
-	endTime time.Time
+	process process
+	// These two order the node's Hellos.
+	stamp       int64
+	helloNumber uint64
+	endTime     time.Time
 	// link is nil once the stream has ended.
 	link           *gatewayLink
 	gatewaySession uint64
@@ -91,27 +95,28 @@ func (l *Leader) ServeGateway(name string, stream relay.RelayService_RelayServer
 		for _, gatewaySession := range slices.Sorted(maps.Keys(link.nodes)) {
 			l.endSession(link.nodes[gatewaySession])
 		}
-		if link.isRegistered {
-			l.core.DisconnectController(name)
-		}
-		l.core.StartWarmup()
 		link.nodes = nil
-		delete(l.links, link)
+		if _, isRegistered := l.links[link]; isRegistered {
+			delete(l.links, link)
+			l.core.DisconnectController(name)
+			l.updateControllerHealth(name)
+			l.core.StartWarmup()
+		}
 	})
 	slog.Info("the link of a gateway has ended", "controller", name, "error", err)
 	return err
 }
 
 func (l *Leader) applyBatch(link *gatewayLink, batch *relay.Batch) {
-	if link.nodes == nil {
-		return
-	}
-	l.links[link] = struct{}{}
-	if batch.Address != "" && !link.isRegistered {
-		link.isRegistered = true
-		clear(l.movedHosts)
-		l.core.RegisterController(link.controller, batch.Address)
-		l.core.ConnectController(link.controller, batch.Features)
+	if _, isRegistered := l.links[link]; !isRegistered {
+		if link.nodes == nil {
+			return
+		}
+		if err := l.registerLink(link, batch); err != nil {
+			link.nodes = nil
+			link.cancel(err)
+			return
+		}
 	}
 	for _, envelope := range batch.Envelopes {
 		hostMessage, storeMessage := envelope.GetHostMessage(), envelope.GetStoreMessage()
@@ -120,13 +125,12 @@ func (l *Leader) applyBatch(link *gatewayLink, batch *relay.Batch) {
 		}
 		switch sender := link.nodes[envelope.Session]; {
 		case hostMessage.GetHello() != nil:
-			if sender = l.startSession(link, envelope, pki.RoleHost, hostMessage.GetHello().Features); sender != nil {
-				l.core.ConnectHost(sender.Name, link.controller, sender.session, hostMessage.GetHello())
-			}
+			l.applyHostHello(link, envelope, hostMessage.GetHello())
 		case storeMessage.GetHello() != nil:
-			if sender = l.startSession(link, envelope, pki.RoleStore, storeMessage.GetHello().Features); sender != nil {
-				l.core.ConnectStore(sender.Name, sender.session, storeMessage.GetHello())
-			}
+			l.applyStoreHello(link, envelope, storeMessage.GetHello())
+		case envelope.GetGatewayHealth() != nil:
+			link.isBehind = envelope.GetGatewayHealth().IsBehind
+			l.updateControllerHealth(link.controller)
 		case sender == nil:
 		case envelope.Body == nil:
 			l.endSession(sender)
@@ -136,30 +140,6 @@ func (l *Leader) applyBatch(link *gatewayLink, batch *relay.Batch) {
 			l.core.HandleStoreHeartbeat(sender.Name, storeMessage.GetHeartbeat())
 		}
 	}
-}
-
-// startSession returns nil if the node is refused or has opened a later stream, whose state this Hello must not replace.
-func (l *Leader) startSession(link *gatewayLink, envelope *relay.Envelope, role pki.Role, features []string) *node {
-	identity := pki.Identity{Name: envelope.Node, Role: role}
-	previous := l.nodes[identity]
-	if previous != nil && previous.stamp > envelope.Stamp && (previous.link != nil || time.Since(previous.endTime) < stampLifetime) {
-		link.send(&relay.Envelope{Session: envelope.Session})
-		return nil
-	}
-	if err := l.core.AdmitFeatures(identity, features); err != nil {
-		link.send(&relay.Envelope{Session: envelope.Session, Refusal: err.Error()})
-		return nil
-	}
-	if previous != nil && previous.link != nil {
-		if previous.link != link || previous.gatewaySession != envelope.Session {
-			previous.link.send(&relay.Envelope{Session: previous.gatewaySession})
-		}
-		l.endSession(previous)
-	}
-	l.lastSession++
-	started := &node{Identity: identity, stamp: envelope.Stamp, link: link, gatewaySession: envelope.Session, session: l.lastSession}
-	l.nodes[identity], l.sessions[started.session], link.nodes[envelope.Session] = started, started, started
-	return started
 }
 
 func (l *Leader) endSession(ended *node) {

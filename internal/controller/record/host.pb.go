@@ -9,6 +9,7 @@
 package record
 
 import (
+	nodepb "drainless/internal/rpc/nodepb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -37,6 +38,8 @@ type Host struct {
 	WaveId          uint64                 `protobuf:"fixed64,10,opt,name=wave_id,json=waveId,proto3" json:"wave_id,omitempty"`
 	// The rollout of the last wave that patched it.
 	Rollout string `protobuf:"bytes,11,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	// Absent for an agent that reports none.
+	Origin *nodepb.Origin `protobuf:"bytes,14,opt,name=origin,proto3" json:"origin,omitempty"`
 	// From its last Hello.
 	Features      []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -150,6 +153,13 @@ func (x *Host) GetRollout() string {
 	return ""
 }
 
+func (x *Host) GetOrigin() *nodepb.Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
 func (x *Host) GetFeatures() []string {
 	if x != nil {
 		return x.Features
@@ -161,7 +171,7 @@ var File_internal_controller_record_host_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_host_proto_rawDesc = "" +
 	"\n" +
-	"%internal/controller/record/host.proto\x12\x13drainless.record.v1\"\xd9\x03\n" +
+	"%internal/controller/record/host.proto\x12\x13drainless.record.v1\x1a internal/rpc/nodepb/origin.proto\"\x87\x04\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12'\n" +
@@ -175,7 +185,8 @@ const file_internal_controller_record_host_proto_rawDesc = "" +
 	"\x11is_confirmed_down\x18\t \x01(\bR\x0fisConfirmedDown\x12\x17\n" +
 	"\awave_id\x18\n" +
 	" \x01(\x06R\x06waveId\x12\x18\n" +
-	"\arollout\x18\v \x01(\tR\arollout\x12\x1a\n" +
+	"\arollout\x18\v \x01(\tR\arollout\x12,\n" +
+	"\x06origin\x18\x0e \x01(\v2\x14.drainless.v1.OriginR\x06origin\x12\x1a\n" +
 	"\bfeatures\x18\x0f \x03(\tR\bfeatures\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -195,16 +206,18 @@ func file_internal_controller_record_host_proto_rawDescGZIP() []byte {
 
 var file_internal_controller_record_host_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_controller_record_host_proto_goTypes = []any{
-	(*Host)(nil), // 0: drainless.record.v1.Host
-	nil,          // 1: drainless.record.v1.Host.LabelsEntry
+	(*Host)(nil),          // 0: drainless.record.v1.Host
+	nil,                   // 1: drainless.record.v1.Host.LabelsEntry
+	(*nodepb.Origin)(nil), // 2: drainless.v1.Origin
 }
 var file_internal_controller_record_host_proto_depIdxs = []int32{
 	1, // 0: drainless.record.v1.Host.labels:type_name -> drainless.record.v1.Host.LabelsEntry
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 1: drainless.record.v1.Host.origin:type_name -> drainless.v1.Origin
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_record_host_proto_init() }

@@ -33,7 +33,9 @@ type Leadership struct {
 	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	Term    uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	// Counts the transactions of the term, so that each writes a distinct value.
-	Sequence      uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Tells a restart of the leader from a second process with its name.
+	OriginHash    uint32 `protobuf:"fixed32,6,opt,name=origin_hash,json=originHash,proto3" json:"origin_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,6 +101,13 @@ func (x *Leadership) GetTerm() uint64 {
 func (x *Leadership) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Leadership) GetOriginHash() uint32 {
+	if x != nil {
+		return x.OriginHash
 	}
 	return 0
 }
@@ -219,9 +228,10 @@ func (x *Tombstone) GetCreateUnixNs() int64 {
 }
 
 type Controller struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address   string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	MachineId string                 `protobuf:"bytes,3,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
 	// From its last link to a leader.
 	Features      []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -268,6 +278,13 @@ func (x *Controller) GetName() string {
 func (x *Controller) GetAddress() string {
 	if x != nil {
 		return x.Address
+	}
+	return ""
+}
+
+func (x *Controller) GetMachineId() string {
+	if x != nil {
+		return x.MachineId
 	}
 	return ""
 }
@@ -328,25 +345,29 @@ var File_internal_controller_record_record_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\n" +
-	"'internal/controller/record/record.proto\x12\x13drainless.record.v1\"\x91\x01\n" +
+	"'internal/controller/record/record.proto\x12\x13drainless.record.v1\"\xb2\x01\n" +
 	"\n" +
 	"Leadership\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bsequence\x18\x05 \x01(\x04R\bsequence\"\\\n" +
+	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x1f\n" +
+	"\vorigin_hash\x18\x06 \x01(\aR\n" +
+	"originHash\"\\\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
 	"\tobject_id\x18\x02 \x01(\x06R\bobjectId\x12$\n" +
 	"\x0ecreate_unix_ns\x18\x03 \x01(\x03R\fcreateUnixNs\"A\n" +
 	"\tTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12$\n" +
-	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\"V\n" +
+	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\"u\n" +
 	"\n" +
 	"Controller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1a\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
+	"\n" +
+	"machine_id\x18\x03 \x01(\tR\tmachineId\x12\x1a\n" +
 	"\bfeatures\x18\x0f \x03(\tR\bfeatures\"\x1d\n" +
 	"\aFeature\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04nameB&Z$drainless/internal/controller/recordb\x06proto3"

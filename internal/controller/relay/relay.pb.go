@@ -29,6 +29,9 @@ type Batch struct {
 	Envelopes []*Envelope            `protobuf:"bytes,1,rep,name=envelopes,proto3" json:"envelopes,omitempty"`
 	// In a gateway's first batch: the address that it advertises.
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// With address: where it runs, and the term of the leader that it has dialed.
+	Origin *nodepb.Origin `protobuf:"bytes,3,opt,name=origin,proto3" json:"origin,omitempty"`
+	Term   uint64         `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	// With address: the features of its build.
 	Features      []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -79,6 +82,20 @@ func (x *Batch) GetAddress() string {
 	return ""
 }
 
+func (x *Batch) GetOrigin() *nodepb.Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+func (x *Batch) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 func (x *Batch) GetFeatures() []string {
 	if x != nil {
 		return x.Features
@@ -93,6 +110,8 @@ type Envelope struct {
 	// These two accompany a Hello. stamp orders the streams of one node.
 	Node  string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	Stamp int64  `protobuf:"varint,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// With a Hello: counts those that the gateway has sent for the stream, on any link.
+	HelloNumber uint64 `protobuf:"varint,8,opt,name=hello_number,json=helloNumber,proto3" json:"hello_number,omitempty"`
 	// Without a body: the cause for which the leader refuses the node.
 	Refusal string `protobuf:"bytes,15,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// Absent when the stream has ended, or must end.
@@ -103,6 +122,7 @@ type Envelope struct {
 	//	*Envelope_HostCommand
 	//	*Envelope_StoreMessage
 	//	*Envelope_StoreCommand
+	//	*Envelope_GatewayHealth
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -159,6 +179,13 @@ func (x *Envelope) GetStamp() int64 {
 	return 0
 }
 
+func (x *Envelope) GetHelloNumber() uint64 {
+	if x != nil {
+		return x.HelloNumber
+	}
+	return 0
+}
+
 func (x *Envelope) GetRefusal() string {
 	if x != nil {
 		return x.Refusal
@@ -209,6 +236,15 @@ func (x *Envelope) GetStoreCommand() *nodepb.StoreCommand {
 	return nil
 }
 
+func (x *Envelope) GetGatewayHealth() *GatewayHealth {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_GatewayHealth); ok {
+			return x.GatewayHealth
+		}
+	}
+	return nil
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -229,6 +265,11 @@ type Envelope_StoreCommand struct {
 	StoreCommand *nodepb.StoreCommand `protobuf:"bytes,7,opt,name=store_command,json=storeCommand,proto3,oneof"`
 }
 
+type Envelope_GatewayHealth struct {
+	// Has no session.
+	GatewayHealth *GatewayHealth `protobuf:"bytes,9,opt,name=gateway_health,json=gatewayHealth,proto3,oneof"`
+}
+
 func (*Envelope_HostMessage) isEnvelope_Body() {}
 
 func (*Envelope_HostCommand) isEnvelope_Body() {}
@@ -236,6 +277,54 @@ func (*Envelope_HostCommand) isEnvelope_Body() {}
 func (*Envelope_StoreMessage) isEnvelope_Body() {}
 
 func (*Envelope_StoreCommand) isEnvelope_Body() {}
+
+func (*Envelope_GatewayHealth) isEnvelope_Body() {}
+
+// GatewayHealth is sent when it changes. A link starts as healthy.
+type GatewayHealth struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The controller's etcd member no longer shows it the leader's writes.
+	IsBehind      bool `protobuf:"varint,1,opt,name=is_behind,json=isBehind,proto3" json:"is_behind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GatewayHealth) Reset() {
+	*x = GatewayHealth{}
+	mi := &file_internal_controller_relay_relay_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GatewayHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GatewayHealth) ProtoMessage() {}
+
+func (x *GatewayHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_relay_relay_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GatewayHealth.ProtoReflect.Descriptor instead.
+func (*GatewayHealth) Descriptor() ([]byte, []int) {
+	return file_internal_controller_relay_relay_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GatewayHealth) GetIsBehind() bool {
+	if x != nil {
+		return x.IsBehind
+	}
+	return false
+}
 
 type ReplaceMemberRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -245,7 +334,7 @@ type ReplaceMemberRequest struct {
 
 func (x *ReplaceMemberRequest) Reset() {
 	*x = ReplaceMemberRequest{}
-	mi := &file_internal_controller_relay_relay_proto_msgTypes[2]
+	mi := &file_internal_controller_relay_relay_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -257,7 +346,7 @@ func (x *ReplaceMemberRequest) String() string {
 func (*ReplaceMemberRequest) ProtoMessage() {}
 
 func (x *ReplaceMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_relay_relay_proto_msgTypes[2]
+	mi := &file_internal_controller_relay_relay_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -270,7 +359,7 @@ func (x *ReplaceMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceMemberRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceMemberRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_relay_relay_proto_rawDescGZIP(), []int{2}
+	return file_internal_controller_relay_relay_proto_rawDescGZIP(), []int{3}
 }
 
 type ReplaceMemberResponse struct {
@@ -281,7 +370,7 @@ type ReplaceMemberResponse struct {
 
 func (x *ReplaceMemberResponse) Reset() {
 	*x = ReplaceMemberResponse{}
-	mi := &file_internal_controller_relay_relay_proto_msgTypes[3]
+	mi := &file_internal_controller_relay_relay_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +382,7 @@ func (x *ReplaceMemberResponse) String() string {
 func (*ReplaceMemberResponse) ProtoMessage() {}
 
 func (x *ReplaceMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_relay_relay_proto_msgTypes[3]
+	mi := &file_internal_controller_relay_relay_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,28 +395,34 @@ func (x *ReplaceMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceMemberResponse.ProtoReflect.Descriptor instead.
 func (*ReplaceMemberResponse) Descriptor() ([]byte, []int) {
-	return file_internal_controller_relay_relay_proto_rawDescGZIP(), []int{3}
+	return file_internal_controller_relay_relay_proto_rawDescGZIP(), []int{4}
 }
 
 var File_internal_controller_relay_relay_proto protoreflect.FileDescriptor
 
 const file_internal_controller_relay_relay_proto_rawDesc = "" +
 	"\n" +
-	"%internal/controller/relay/relay.proto\x12\x12drainless.relay.v1\x1a\x1einternal/rpc/nodepb/host.proto\x1a\x1finternal/rpc/nodepb/store.proto\"y\n" +
+	"%internal/controller/relay/relay.proto\x12\x12drainless.relay.v1\x1a\x1einternal/rpc/nodepb/host.proto\x1a internal/rpc/nodepb/origin.proto\x1a\x1finternal/rpc/nodepb/store.proto\"\xbb\x01\n" +
 	"\x05Batch\x12:\n" +
 	"\tenvelopes\x18\x01 \x03(\v2\x1c.drainless.relay.v1.EnvelopeR\tenvelopes\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1a\n" +
-	"\bfeatures\x18\x0f \x03(\tR\bfeatures\"\xf6\x02\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12,\n" +
+	"\x06origin\x18\x03 \x01(\v2\x14.drainless.v1.OriginR\x06origin\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1a\n" +
+	"\bfeatures\x18\x0f \x03(\tR\bfeatures\"\xe5\x03\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
-	"\x05stamp\x18\x03 \x01(\x03R\x05stamp\x12\x18\n" +
+	"\x05stamp\x18\x03 \x01(\x03R\x05stamp\x12!\n" +
+	"\fhello_number\x18\b \x01(\x04R\vhelloNumber\x12\x18\n" +
 	"\arefusal\x18\x0f \x01(\tR\arefusal\x12>\n" +
 	"\fhost_message\x18\x04 \x01(\v2\x19.drainless.v1.HostMessageH\x00R\vhostMessage\x12>\n" +
 	"\fhost_command\x18\x05 \x01(\v2\x19.drainless.v1.HostCommandH\x00R\vhostCommand\x12A\n" +
 	"\rstore_message\x18\x06 \x01(\v2\x1a.drainless.v1.StoreMessageH\x00R\fstoreMessage\x12A\n" +
-	"\rstore_command\x18\a \x01(\v2\x1a.drainless.v1.StoreCommandH\x00R\fstoreCommandB\x06\n" +
-	"\x04body\"\x16\n" +
+	"\rstore_command\x18\a \x01(\v2\x1a.drainless.v1.StoreCommandH\x00R\fstoreCommand\x12J\n" +
+	"\x0egateway_health\x18\t \x01(\v2!.drainless.relay.v1.GatewayHealthH\x00R\rgatewayHealthB\x06\n" +
+	"\x04body\",\n" +
+	"\rGatewayHealth\x12\x1b\n" +
+	"\tis_behind\x18\x01 \x01(\bR\bisBehind\"\x16\n" +
 	"\x14ReplaceMemberRequest\"\x17\n" +
 	"\x15ReplaceMemberResponse2\xb7\x01\n" +
 	"\fRelayService\x12A\n" +
@@ -346,32 +441,36 @@ func file_internal_controller_relay_relay_proto_rawDescGZIP() []byte {
 	return file_internal_controller_relay_relay_proto_rawDescData
 }
 
-var file_internal_controller_relay_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_controller_relay_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_controller_relay_relay_proto_goTypes = []any{
 	(*Batch)(nil),                 // 0: drainless.relay.v1.Batch
 	(*Envelope)(nil),              // 1: drainless.relay.v1.Envelope
-	(*ReplaceMemberRequest)(nil),  // 2: drainless.relay.v1.ReplaceMemberRequest
-	(*ReplaceMemberResponse)(nil), // 3: drainless.relay.v1.ReplaceMemberResponse
-	(*nodepb.HostMessage)(nil),    // 4: drainless.v1.HostMessage
-	(*nodepb.HostCommand)(nil),    // 5: drainless.v1.HostCommand
-	(*nodepb.StoreMessage)(nil),   // 6: drainless.v1.StoreMessage
-	(*nodepb.StoreCommand)(nil),   // 7: drainless.v1.StoreCommand
+	(*GatewayHealth)(nil),         // 2: drainless.relay.v1.GatewayHealth
+	(*ReplaceMemberRequest)(nil),  // 3: drainless.relay.v1.ReplaceMemberRequest
+	(*ReplaceMemberResponse)(nil), // 4: drainless.relay.v1.ReplaceMemberResponse
+	(*nodepb.Origin)(nil),         // 5: drainless.v1.Origin
+	(*nodepb.HostMessage)(nil),    // 6: drainless.v1.HostMessage
+	(*nodepb.HostCommand)(nil),    // 7: drainless.v1.HostCommand
+	(*nodepb.StoreMessage)(nil),   // 8: drainless.v1.StoreMessage
+	(*nodepb.StoreCommand)(nil),   // 9: drainless.v1.StoreCommand
 }
 var file_internal_controller_relay_relay_proto_depIdxs = []int32{
 	1, // 0: drainless.relay.v1.Batch.envelopes:type_name -> drainless.relay.v1.Envelope
-	4, // 1: drainless.relay.v1.Envelope.host_message:type_name -> drainless.v1.HostMessage
-	5, // 2: drainless.relay.v1.Envelope.host_command:type_name -> drainless.v1.HostCommand
-	6, // 3: drainless.relay.v1.Envelope.store_message:type_name -> drainless.v1.StoreMessage
-	7, // 4: drainless.relay.v1.Envelope.store_command:type_name -> drainless.v1.StoreCommand
-	0, // 5: drainless.relay.v1.RelayService.Relay:input_type -> drainless.relay.v1.Batch
-	2, // 6: drainless.relay.v1.RelayService.ReplaceMember:input_type -> drainless.relay.v1.ReplaceMemberRequest
-	0, // 7: drainless.relay.v1.RelayService.Relay:output_type -> drainless.relay.v1.Batch
-	3, // 8: drainless.relay.v1.RelayService.ReplaceMember:output_type -> drainless.relay.v1.ReplaceMemberResponse
-	7, // [7:9] is the sub-list for method output_type
-	5, // [5:7] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 1: drainless.relay.v1.Batch.origin:type_name -> drainless.v1.Origin
+	6, // 2: drainless.relay.v1.Envelope.host_message:type_name -> drainless.v1.HostMessage
+	7, // 3: drainless.relay.v1.Envelope.host_command:type_name -> drainless.v1.HostCommand
+	8, // 4: drainless.relay.v1.Envelope.store_message:type_name -> drainless.v1.StoreMessage
+	9, // 5: drainless.relay.v1.Envelope.store_command:type_name -> drainless.v1.StoreCommand
+	2, // 6: drainless.relay.v1.Envelope.gateway_health:type_name -> drainless.relay.v1.GatewayHealth
+	0, // 7: drainless.relay.v1.RelayService.Relay:input_type -> drainless.relay.v1.Batch
+	3, // 8: drainless.relay.v1.RelayService.ReplaceMember:input_type -> drainless.relay.v1.ReplaceMemberRequest
+	0, // 9: drainless.relay.v1.RelayService.Relay:output_type -> drainless.relay.v1.Batch
+	4, // 10: drainless.relay.v1.RelayService.ReplaceMember:output_type -> drainless.relay.v1.ReplaceMemberResponse
+	9, // [9:11] is the sub-list for method output_type
+	7, // [7:9] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_relay_relay_proto_init() }
@@ -384,6 +483,7 @@ func file_internal_controller_relay_relay_proto_init() {
 		(*Envelope_HostCommand)(nil),
 		(*Envelope_StoreMessage)(nil),
 		(*Envelope_StoreCommand)(nil),
+		(*Envelope_GatewayHealth)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -391,7 +491,7 @@ func file_internal_controller_relay_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_relay_relay_proto_rawDesc), len(file_internal_controller_relay_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -109,7 +109,7 @@ func Run[Message, Command any](ctx context.Context, config Config, open Opener[M
 	config.Telemetry.SetReadinessCheck(func() error { return errUnanswered })
 	backoff, connectTimeout := minBackoff, SilenceTimeout
 	isFailureLogged := false
-	refusalLog := rate.Sometimes{Interval: time.Minute}
+	loggedCause, refusalLog := "", &rate.Sometimes{Interval: time.Minute}
 	for {
 		for _, index := range rand.Perm(len(config.Addresses)) {
 			address := config.Addresses[index]
@@ -117,13 +117,19 @@ func Run[Message, Command any](ctx context.Context, config Config, open Opener[M
 			if ctx.Err() != nil {
 				return nil
 			}
-			if wasAnswered {
+			isRefused := status.Code(err) == codes.FailedPrecondition
+			if wasAnswered && !isRefused {
 				backoff, connectTimeout, isFailureLogged = minBackoff, SilenceTimeout, false
 			} else if errors.Is(err, errSilent) {
 				connectTimeout = min(2*connectTimeout, maxConnectTimeout)
 			}
-			if status.Code(err) == codes.FailedPrecondition {
-				refusalLog.Do(func() { logger.Error("the controller refuses this node", "cause", status.Convert(err).Message()) })
+			if isRefused {
+				cause := status.Convert(err).Message()
+				config.Telemetry.SetReadinessCheck(func() error { return errors.New(cause) })
+				if cause != loggedCause {
+					loggedCause, refusalLog = cause, &rate.Sometimes{Interval: time.Minute}
+				}
+				refusalLog.Do(func() { logger.Error("the controller refuses this node", "cause", cause) })
 			} else if !isFailureLogged {
 				logger.Info("controller stream ended; reconnecting", "address", address, "error", err)
 				isFailureLogged = true

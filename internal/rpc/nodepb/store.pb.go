@@ -192,7 +192,8 @@ type StoreHello struct {
 	// The mount point of the file system that has the data directory.
 	MountPoint string `protobuf:"bytes,11,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
 	// Identifies the machine, which the node may share with a host.
-	MachineId string `protobuf:"bytes,12,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
+	MachineId string  `protobuf:"bytes,12,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
+	Origin    *Origin `protobuf:"bytes,14,opt,name=origin,proto3" json:"origin,omitempty"`
 	// The features of the node's build.
 	Features      []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -283,6 +284,13 @@ func (x *StoreHello) GetMachineId() string {
 		return x.MachineId
 	}
 	return ""
+}
+
+func (x *StoreHello) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
 }
 
 func (x *StoreHello) GetFeatures() []string {
@@ -1404,7 +1412,7 @@ var File_internal_rpc_nodepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/rpc/nodepb/store.proto\x12\fdrainless.v1\"\x86\x01\n" +
+	"\x1finternal/rpc/nodepb/store.proto\x12\fdrainless.v1\x1a internal/rpc/nodepb/origin.proto\"\x86\x01\n" +
 	"\fStoreMessage\x120\n" +
 	"\x05hello\x18\x01 \x01(\v2\x18.drainless.v1.StoreHelloH\x00R\x05hello\x12<\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1c.drainless.v1.StoreHeartbeatH\x00R\theartbeatB\x06\n" +
@@ -1414,7 +1422,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\n" +
 	"boot_count\x18\x02 \x01(\x04R\tbootCount\x12!\n" +
 	"\flog_position\x18\x03 \x01(\x04R\vlogPosition\x12\x17\n" +
-	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\"\x96\x03\n" +
+	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\"\xc4\x03\n" +
 	"\n" +
 	"StoreHello\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
@@ -1427,7 +1435,8 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\vmount_point\x18\v \x01(\tR\n" +
 	"mountPoint\x12\x1d\n" +
 	"\n" +
-	"machine_id\x18\f \x01(\tR\tmachineId\x12\x1a\n" +
+	"machine_id\x18\f \x01(\tR\tmachineId\x12,\n" +
+	"\x06origin\x18\x0e \x01(\v2\x14.drainless.v1.OriginR\x06origin\x12\x1a\n" +
 	"\bfeatures\x18\x0f \x03(\tR\bfeatures\">\n" +
 	"\tStoreBoot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
@@ -1548,6 +1557,7 @@ var file_internal_rpc_nodepb_store_proto_goTypes = []any{
 	(*OwnerRelease)(nil),       // 15: drainless.v1.OwnerRelease
 	(*WitnessedPosition)(nil),  // 16: drainless.v1.WitnessedPosition
 	(*DescribeSegments)(nil),   // 17: drainless.v1.DescribeSegments
+	(*Origin)(nil),             // 18: drainless.v1.Origin
 }
 var file_internal_rpc_nodepb_store_proto_depIdxs = []int32{
 	2,  // 0: drainless.v1.StoreMessage.hello:type_name -> drainless.v1.StoreHello
@@ -1556,26 +1566,27 @@ var file_internal_rpc_nodepb_store_proto_depIdxs = []int32{
 	1,  // 3: drainless.v1.StoreHello.recovered_position:type_name -> drainless.v1.StorePosition
 	5,  // 4: drainless.v1.StoreHello.segments:type_name -> drainless.v1.SegmentReport
 	3,  // 5: drainless.v1.StoreHello.boots:type_name -> drainless.v1.StoreBoot
-	1,  // 6: drainless.v1.StoreHeartbeat.position:type_name -> drainless.v1.StorePosition
-	5,  // 7: drainless.v1.StoreHeartbeat.segments:type_name -> drainless.v1.SegmentReport
-	6,  // 8: drainless.v1.SegmentReport.description:type_name -> drainless.v1.SegmentDescription
-	8,  // 9: drainless.v1.StoreCommand.admit:type_name -> drainless.v1.AdmitStore
-	9,  // 10: drainless.v1.StoreCommand.install:type_name -> drainless.v1.InstallSegments
-	10, // 11: drainless.v1.StoreCommand.delete:type_name -> drainless.v1.DeleteDisks
-	11, // 12: drainless.v1.StoreCommand.refuse:type_name -> drainless.v1.RefuseStore
-	12, // 13: drainless.v1.StoreCommand.propose:type_name -> drainless.v1.ProposeSuccessors
-	14, // 14: drainless.v1.StoreCommand.release_owners:type_name -> drainless.v1.ReleaseOwners
-	17, // 15: drainless.v1.StoreCommand.describe:type_name -> drainless.v1.DescribeSegments
-	13, // 16: drainless.v1.ProposeSuccessors.proposals:type_name -> drainless.v1.SuccessorProposal
-	15, // 17: drainless.v1.ReleaseOwners.releases:type_name -> drainless.v1.OwnerRelease
-	16, // 18: drainless.v1.OwnerRelease.positions:type_name -> drainless.v1.WitnessedPosition
-	0,  // 19: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
-	7,  // 20: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
-	20, // [20:21] is the sub-list for method output_type
-	19, // [19:20] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	18, // 6: drainless.v1.StoreHello.origin:type_name -> drainless.v1.Origin
+	1,  // 7: drainless.v1.StoreHeartbeat.position:type_name -> drainless.v1.StorePosition
+	5,  // 8: drainless.v1.StoreHeartbeat.segments:type_name -> drainless.v1.SegmentReport
+	6,  // 9: drainless.v1.SegmentReport.description:type_name -> drainless.v1.SegmentDescription
+	8,  // 10: drainless.v1.StoreCommand.admit:type_name -> drainless.v1.AdmitStore
+	9,  // 11: drainless.v1.StoreCommand.install:type_name -> drainless.v1.InstallSegments
+	10, // 12: drainless.v1.StoreCommand.delete:type_name -> drainless.v1.DeleteDisks
+	11, // 13: drainless.v1.StoreCommand.refuse:type_name -> drainless.v1.RefuseStore
+	12, // 14: drainless.v1.StoreCommand.propose:type_name -> drainless.v1.ProposeSuccessors
+	14, // 15: drainless.v1.StoreCommand.release_owners:type_name -> drainless.v1.ReleaseOwners
+	17, // 16: drainless.v1.StoreCommand.describe:type_name -> drainless.v1.DescribeSegments
+	13, // 17: drainless.v1.ProposeSuccessors.proposals:type_name -> drainless.v1.SuccessorProposal
+	15, // 18: drainless.v1.ReleaseOwners.releases:type_name -> drainless.v1.OwnerRelease
+	16, // 19: drainless.v1.OwnerRelease.positions:type_name -> drainless.v1.WitnessedPosition
+	0,  // 20: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
+	7,  // 21: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
+	21, // [21:22] is the sub-list for method output_type
+	20, // [20:21] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_store_proto_init() }
@@ -1583,6 +1594,7 @@ func file_internal_rpc_nodepb_store_proto_init() {
 	if File_internal_rpc_nodepb_store_proto != nil {
 		return
 	}
+	file_internal_rpc_nodepb_origin_proto_init()
 	file_internal_rpc_nodepb_store_proto_msgTypes[0].OneofWrappers = []any{
 		(*StoreMessage_Hello)(nil),
 		(*StoreMessage_Heartbeat)(nil),

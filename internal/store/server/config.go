@@ -9,6 +9,7 @@ import (
 
 	"drainless/internal/platform/settings"
 	"drainless/internal/platform/telemetry"
+	"drainless/internal/rpc/origin"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 	"drainless/internal/store/engine"
@@ -29,6 +30,7 @@ type Config struct {
 	ControllerAddresses []string
 	DataDirectory       string
 	FailureDomain       string
+	MachineID           origin.MachineID
 	// RepairRate and ScrubRate are per second. Zero lifts the limit on repair, and
 	// disables the scrub.
 	RepairRate, ScrubRate settings.ByteCount
@@ -44,6 +46,7 @@ func (c *Config) BindFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&c.ControllerAddresses, "controllers", []string{"127.0.0.1:7400"}, "controller addresses")
 	flags.StringVar(&c.DataDirectory, "data-directory", "", "directory of the replicas (required)")
 	flags.StringVar(&c.FailureDomain, "failure-domain", "", "rack or zone; a segment's replicas are in different ones (default: the node alone)")
+	c.MachineID.BindFlag(flags)
 	flags.Var(&c.RepairRate, "repair-rate", "bytes per second that the node may copy from its peers, 0 for no limit")
 	flags.Var(&c.ScrubRate, "scrub-rate", "bytes per second of background verification, 0 to disable it")
 	flags.Var(&c.LogFileSize, "log-file-size", "size of the log files of a new data directory")

@@ -8,6 +8,7 @@ import (
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodelink"
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/origin"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/replica"
@@ -33,6 +34,8 @@ func (d *daemon) serveController(ctx context.Context, stream nodelink.StoreStrea
 		RecoveredPosition: encodePosition(d.engine.GetRecoveredState()),
 		Segments:          encodeReports(d.replicas.ListReports()),
 	}
+	hello.Origin = origin.New(d.config.MachineID, d.config.DataDirectory)
+	hello.MachineId = hello.Origin.MachineId
 	// The controller must not learn of an incarnation that a crash could undo.
 	_, err := d.engine.Commit()
 	d.commitSignal.raise()

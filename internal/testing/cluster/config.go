@@ -45,6 +45,8 @@ type Config struct {
 	Binary string
 	// Flags are added to each node of a role, and override the defaults.
 	Flags map[pki.Role][]string
+	// MachineIDs is keyed by node name. By default each node is a machine of its own.
+	MachineIDs map[string]string
 	// StoreCPUs, if not empty, are the only CPUs of the store nodes, and all other
 	// nodes and guests get the remaining ones.
 	StoreCPUs []int
@@ -106,6 +108,7 @@ func (n *Node) buildArguments(faults fault.Settings) []string {
 	addFlag("pki-directory", n.CredentialsDirectory)
 	addFlag("listen", n.Address)
 	addFlag("advertise", n.Address)
+	addFlag("machine-id", cmp.Or(config.MachineIDs[n.Name], n.Name))
 	addFlag("data-directory", n.DataDirectory)
 	addFlag("runtime-directory", n.RuntimeDirectory)
 	if n.Role != pki.RoleController {

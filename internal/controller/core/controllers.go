@@ -1,0 +1,105 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tidwall/btree"
+
+	"drainless/internal/controller/record"
+)
+
+// controllerState is the part of Core that knows the controllers.
+type controllerState struct {
+	controllers btree.Map[string, *record.Controller]
+	// healthyControllers are linked to the leader and see its writes in etcd.
+	healthyControllers btree.Set[string]
+}
+
+func (c *Core) loadControllers(records []record.Record) {
+	for _, value := range selectRecords[*record.Controller](records) {
+		c.controllers.Load(value.Name, value)
+	}
+}
+
+// RegisterController remembers where a controller runs.
+func (c *Core) RegisterController(name, address, machineID string) {
+	known, _ := c.controllers.Get(name)
+	if known == nil {
+		known = &record.Controller{Name: name}
+		c.controllers.Set(name, known)
+	}
+	if known.Address != address || known.MachineId != machineID {
+		known.Address, known.MachineId = address, machineID
+		c.save(known)
+	}
+}
+
+// SetControllerHealth records whether a controller is linked to the leader and sees its writes in etcd.
+func (c *Core) SetControllerHealth(name string, isHealthy bool) {
+	switch {
+	case isHealthy == c.healthyControllers.Contains(name):
+		return
+	case isHealthy:
+		c.healthyControllers.Insert(name)
+	default:
+		c.healthyControllers.Delete(name)
+	}
+	c.queueCordonedHosts()
+	for _, w := range c.waves.Values() {
+		if w.EndUnixNs == 0 {
+			c.waveQueue.push(w)
+		}
+	}
+}
+
+func (c *Core) queueCordonedHosts() {
+	for _, h := range c.hostsByName.Values() {
+		if h.IsCordoned {
+			c.hostQueue.push(h)
+		}
+	}
+}
+
+func (c *Core) getControllerMachineID(name string) string {
+	known, _ := c.controllers.Get(name)
+	return known.GetMachineId()
+}
+
+// listControllersOnMachine returns the names of the controllers that last ran on machineID.
+func (c *Core) listControllersOnMachine(machineID string) []string {
+	return slices.DeleteFunc(c.controllers.Keys(), func(name string) bool {
+		return machineID == "" || c.getControllerMachineID(name) != machineID
+	})
+}
+
+// getControllerQuorum returns the controllers of which requiredCount must run for there to be a leader.
+func (c *Core) getControllerQuorum() (names []string, requiredCount int) {
+	if members := c.config.EtcdMembers; len(members) > 0 {
+		return members, len(members)/2 + 1
+	}
+	return c.controllers.Keys(), 1
+}
+
+// hasSpareController is false for a cluster that has no leader while any one controller is down.
+func (c *Core) hasSpareController() bool {
+	names, requiredCount := c.getControllerQuorum()
+	return len(names) > requiredCount
+}
+
+// findControllerOutageCause returns why controller name may not stop while those for which
+// isDown is true are down too, or "" if the cluster can then still have a leader.
+func (c *Core) findControllerOutageCause(name string, isDown func(name string) bool) string {
+	names, requiredCount := c.getControllerQuorum()
+	unavailable := slices.DeleteFunc(slices.Clone(names), func(other string) bool {
+		return other == name || c.healthyControllers.Contains(other) && !isDown(other)
+	})
+	switch {
+	case !slices.Contains(names, name) || len(names)-1-len(unavailable) >= requiredCount:
+		return ""
+	case len(unavailable) == 0:
+		return fmt.Sprintf("the cluster needs %d of its %d controllers, so it has no leader without %s", requiredCount, len(names), name)
+	}
+	return fmt.Sprintf("the controllers have no quorum without %s until %s is back", name, strings.Join(unavailable, " or "))
+}
