@@ -99,6 +99,9 @@ func (s *session) finishOperation(op *operation, data *buffer.Buffer, err error)
 	seg, firstBlock, blockCount, request, split := op.segment, op.firstBlock, op.blockCount, op.request, op.split
 	op.isFinished, op.request, op.split = true, nil, nil
 	op.order.unlink()
+	if op.isRedundant {
+		s.redundantBlocks -= blockCount
+	}
 	s.latency.recordSample(op.kind, s.now-op.sendTime)
 	for slot := range op.sends {
 		if send := &op.sends[slot]; send.isLinked() && (op.kind == wire.KindRead || !seg.members[slot].lane.keepTrailing(op)) {

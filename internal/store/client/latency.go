@@ -6,6 +6,14 @@ import (
 	"drainless/internal/store/wire"
 )
 
+// A store may be slow from overload, so the reads that ask every replica for the payload
+// are limited in size, and per disk in rate and memory. See journal/slow-reads.md.
+const (
+	maxRedundantReadBlocks   = 16
+	redundantBlocksPerSecond = 8000
+	maxRedundantBlocks       = 2048
+)
+
 // latencyEstimate follows the time that a session's operations take.
 type latencyEstimate struct {
 	// floor drops to each lower sample at once, and rises gradually.
@@ -32,3 +40,8 @@ func (e *latencyEstimate) recordSample(kind wire.Kind, latency time.Duration) {
 
 // getSlack is zero for a new session, so a replay is never held.
 func (e *latencyEstimate) getSlack() wire.Slack { return wire.NewSlack(e.floor) }
+
+// getRedundancyLimit returns how many blocks of pending reads may ask every replica for the payload.
+func (e *latencyEstimate) getRedundancyLimit() uint32 {
+	return uint32(min(max(e.readMean, slowReadLatency)/(time.Second/redundantBlocksPerSecond), maxRedundantBlocks))
+}

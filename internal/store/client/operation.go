@@ -16,6 +16,8 @@ type operation struct {
 	kind       wire.Kind
 	isActive   bool
 	isFinished bool
+	// isRedundant marks a read that counts in session.redundantBlocks.
+	isRedundant bool
 	// answered has the members that have replied under the current configuration,
 	// and deferred those that wait for a retry.
 	answered, deferred slotSet
@@ -130,7 +132,7 @@ func (t *operationTable) freeIfUnqueued(op *operation) {
 		op.copies[slot].release()
 	}
 	op.id += 1 << 32
-	op.isActive, op.isFinished = false, false
+	op.isActive, op.isFinished, op.isRedundant = false, false, false
 	op.answered, op.deferred, op.omitted, op.dataRequested, op.dataAnswered = 0, 0, 0, 0, 0
 	t.free = append(t.free, op)
 }

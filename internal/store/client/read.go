@@ -25,9 +25,10 @@ var zeroBlock [vdisk.BlockBytes]byte
 
 func isZeroBlock(data []byte) bool { return bytes.Equal(data, zeroBlock[:]) }
 
-// startRead asks one replica for the payload and another for its versions. If
-// storage is slow, its latency unknown or the configuration joint, it asks all. One
+// startRead asks one replica for the payload and another for its versions. One
 // replica would not do: it may have missed the fence. See journal/read-quorum.md.
+// In a joint configuration it asks all for their versions. If storage is slow, or
+// its latency unknown, it asks all for the payload too, so the fastest quorum decides.
 func (s *session) startRead(op *operation) {
 	op.kind = wire.KindRead
 	slots, preferredCount := s.rankMembers(op)
@@ -36,6 +37,10 @@ func (s *session) startRead(op *operation) {
 	if isFast && preferredCount >= vdisk.Quorum && op.segment.sharedSlots == 0 {
 		op.omitted.add(slots[vdisk.Quorum])
 		s.scheduleHedge(op)
+	}
+	if !isFast && op.blockCount <= maxRedundantReadBlocks && s.redundantBlocks+op.blockCount <= s.latency.getRedundancyLimit() {
+		op.isRedundant, op.dataRequested = true, op.segment.dataSlots
+		s.redundantBlocks += op.blockCount
 	}
 	sendOperation(op)
 }

@@ -31,6 +31,8 @@ type session struct {
 	waiting       []*vdisk.Request
 	isReplayEnded bool
 
+	// redundantBlocks is the size of the reads that began by asking every member for the payload.
+	redundantBlocks uint32
 	// hedges has the reads that may need another replica, oldest first.
 	hedges            operationList
 	watermarkDeadline time.Duration

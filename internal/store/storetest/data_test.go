@@ -70,6 +70,7 @@ func TestHealthyReadSendsItsPayloadOnce(t *testing.T) {
 	f := newFixture(t)
 	o := f.coldStart("a")
 	f.write(o, 0, 1)
+	f.read(o, 0, 1) // The session learns that storage is fast.
 	f.RunFor(quietPeriod)
 	payloads := f.recordPackets(func(packet *storetest.Packet) bool { return packet.Message.Data != nil })
 	for range readCount {

@@ -1,0 +1,67 @@
+package storetest_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/storetest"
+)
+
+func TestReadOverSlowStorageCostsTheSecondFastestReplica(t *testing.T) {
+	f := newFixture(t)
+	o := f.coldStart("a")
+	f.write(o, 0, 1)
+	for rotation := range vdisk.ReplicaCount {
+		f.observe = func(packet *storetest.Packet) {
+			if index := slices.Index(f.Nodes, f.GetNode(packet.To)); packet.From == "a" {
+				packet.Delay = time.Duration(1+(index+rotation)%3) * time.Second
+			}
+		}
+		startTime := f.Now()
+		require.Equal(t, []value{1}, f.read(o, 0, 1))
+		require.InDelta(t, 2*time.Second, f.Now()-startTime, float64(time.Millisecond))
+	}
+}
+
+func TestReadOverSlowDisksDoesNotWaitForTheSlowestPayload(t *testing.T) {
+	f := newFixture(t)
+	o := f.coldStart("a")
+	f.write(o, 0, 1)
+	for rotation := range 2 * vdisk.ReplicaCount {
+		// Versions come from memory, so only a reply with a payload is slow.
+		f.observe = func(packet *storetest.Packet) {
+			if packet.To == "a" && packet.Message.Data != nil {
+				packet.Delay = time.Duration(1+(slices.Index(f.Nodes, f.GetNode(packet.From))+rotation)%3) * 50 * time.Millisecond
+			}
+		}
+		startTime := f.Now()
+		require.Equal(t, []value{1}, f.read(o, 0, 1))
+		require.InDelta(t, 100*time.Millisecond, f.Now()-startTime, float64(time.Millisecond))
+	}
+}
+
+func TestDeepQueueOverSlowStorageRequestsFewRedundantPayloads(t *testing.T) {
+	const readCount = 1024
+	f := newFixture(t)
+	o := f.coldStart("a")
+	f.write(o, 0, 1)
+	// The limit is 8 blocks per millisecond of latency, which is first unknown and then 40 ms.
+	for _, redundantCount := range []int{160, 320} {
+		payloadCount := 0
+		f.observe = func(packet *storetest.Packet) {
+			if packet.Delay = 20 * time.Millisecond; packet.Message.Data != nil {
+				payloadCount++
+			}
+		}
+		reads := make([]*vdisk.Request, readCount)
+		for index := range reads {
+			reads[index] = f.submit(o, newRead(0, 1))
+		}
+		f.waitFor(reads...)
+		require.Equal(t, readCount+2*redundantCount, payloadCount)
+	}
+}
