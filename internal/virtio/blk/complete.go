@@ -19,8 +19,7 @@ func (r *run) finishOperations(finished []*vdisk.Request) {
 
 // finishAndComplete returns true if the caller has become the dispatcher.
 func (r *run) finishAndComplete(finished []*vdisk.Request) bool {
-	r.device.mutex.Lock()
-	defer r.device.unlock()
+	defer r.device.unlockGuestMemory(r.device.lockGuestMemory())
 	for _, operation := range finished {
 		if !r.isOpen() {
 			return false
@@ -44,20 +43,27 @@ func (r *run) finishOperation(operation *vdisk.Request) {
 	case req.isReadingPartialBlocks() && isOK:
 		testhook.MarkBranch("blockdev.read-modify-write")
 		req.hasPartialBlocks = true
-		r.merged.pushRequest(req)
+		r.continued.pushRequest(req)
 		return
-	case req.isReadingPartialBlocks():
+	case req.isReadingPartialBlocks(), req.isWrite() && !isOK && !req.isLastWindow():
 		r.recordSubmission(req)
 	case req.operation == vdisk.OperationRead && isOK:
 		// The driver may not use the data before used.idx advances, so it is copied
 		// now. A read that waits for a write then holds no buffer that the write needs.
-		if !r.copyToGuest(req, req.chain.ReadableBytes, req.getPayload()) {
+		if !r.copyWindow(req) {
 			return
 		}
-		req.writtenBytes = uint32(req.length)
 		r.orderRead(req)
+		if req.isLastWindow() {
+			req.writtenBytes = uint32(req.length)
+		}
 	}
-	r.dispatchedBytes -= req.getBufferBytes()
+	if isOK && !req.isLastWindow() {
+		req.advanceWindow()
+		r.continued.pushRequest(req)
+		return
+	}
+	r.dispatchedBytes -= req.getChargedBytes()
 	req.releaseBuffers()
 	r.finishRequest(req)
 }
@@ -142,5 +148,6 @@ func (r *run) retireRequest(req *request) {
 		r.replayCount--
 	}
 	r.pendingCount--
-	r.freeRequests.pushRequest(req)
+	r.segmentCount -= len(req.chain.Segments)
+	r.freeRequest(req)
 }

@@ -10,10 +10,14 @@ import (
 	"drainless/internal/virtio/virtqueue"
 )
 
-// Features are the virtio features that every Device offers.
+// Features are the virtio features that every Device offers. SIZE_MAX is not among them,
+// because a guest that has it cannot move to QEMU 11.1.
 const Features = virtqueue.FeatureVersion1 | virtqueue.FeatureIndirectDescriptors | virtqueue.FeatureEventIndex |
-	virtioblk.FeatureSizeMax | virtioblk.FeatureSegmentMax | virtioblk.FeatureBlockSize | virtioblk.FeatureFlush |
+	virtioblk.FeatureSegmentMax | virtioblk.FeatureBlockSize | virtioblk.FeatureFlush |
 	virtioblk.FeatureTopology | virtioblk.FeatureMultiqueue | virtioblk.FeatureDiscard | virtioblk.FeatureWriteZeroes
+
+// MaxQueueSize is the size of the largest ring.
+const MaxQueueSize = inflight.MaxQueueSize
 
 // DefaultMaxDispatchedBytes keeps 1,024 unaligned requests of 128 KiB in flight.
 const DefaultMaxDispatchedBytes = 160 << 20
@@ -22,8 +26,8 @@ const (
 	sectorsPerBlockExponent = 3
 	sectorsPerBlock         = vdisk.BlockBytes / virtioblk.SectorBytes
 	maxZeroSectors          = vdisk.MaxZeroBlocks * sectorsPerBlock
-	// The product of these two limits fits vdisk.MaxDataBlocks at any alignment.
-	maxSegmentCount = 126
+	maxSegmentCount         = 126
+	// maxSegmentBytes matters only to a driver with SIZE_MAX.
 	maxSegmentBytes = 32 << 10
 )
 
@@ -34,14 +38,18 @@ type Config struct {
 	SizeBytes uint64
 	// Serial is the answer to GET_ID, of at most virtioblk.SerialBytes.
 	Serial string
-	// QueueCount and QueueSize are upper limits; a driver may use less.
+	// A driver may use fewer queues than QueueCount, and any ring size that fits Log.
 	QueueCount int
 	QueueSize  int
-	// Log is GetLogBytes(QueueCount, QueueSize) bytes of memory that survives a
+	// ExtraFeatures are offered beside Features.
+	ExtraFeatures uint64
+	// Log is at least GetLogBytes(QueueCount, QueueSize) bytes of memory that survives a
 	// crash of the process. All zeroes means never used.
 	Log     []byte
 	Storage vdisk.Storage
 	// OnFailure, if not nil, is called when a malformed ring has stopped the device.
+	// A guest can repeat that without end, so after maxReportedFailureCount failures it
+	// is called only when their count reaches a power of two.
 	OnFailure func(error)
 	// MaxDispatchedBytes bounds the payload of the requests that are in storage.
 	// Further requests wait in the log. 0 selects DefaultMaxDispatchedBytes.
@@ -66,8 +74,11 @@ func (c *Config) validate() error {
 // GetQueueCount returns Config.QueueCount.
 func (d *Device) GetQueueCount() int { return d.config.QueueCount }
 
-// GetQueueSize returns Config.QueueSize.
-func (d *Device) GetQueueSize() int { return d.config.QueueSize }
+// GetMaxRingSize returns the size of the largest ring that fits Config.Log.
+func (d *Device) GetMaxRingSize() int { return d.log.GetMaxRingSize() }
+
+// GetFeatures returns the virtio features that the device offers.
+func (d *Device) GetFeatures() uint64 { return Features | d.config.ExtraFeatures }
 
 // GetConfigSpace returns the virtio configuration space.
 func (d *Device) GetConfigSpace() virtioblk.ConfigSpace {

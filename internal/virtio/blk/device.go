@@ -13,7 +13,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"drainless/internal/platform/testhook"
 	"drainless/internal/virtio/guestmem"
 	"drainless/internal/virtio/inflight"
 )
@@ -33,6 +32,7 @@ type Device struct {
 	// bases has the next available index of each queue at its last stop.
 	bases         []uint16
 	hasFailed     bool
+	failureCount  uint64
 	drainWaiters  []func()
 	replayWaiters []func()
 	// callbacks run when mutex is released.
@@ -116,17 +116,6 @@ func (d *Device) stopRun() {
 	d.callbacks = append(d.callbacks, r.session.Stop)
 }
 
-// failQueue stops the device because the driver broke the rules of a queue.
-func (d *Device) failQueue(q *queue, cause error) {
-	testhook.MarkBranch("blockdev.malformed-ring")
-	d.stopRun()
-	d.hasFailed = true
-	if onFailure := d.config.OnFailure; onFailure != nil {
-		d.callbacks = append(d.callbacks, func() { onFailure(fmt.Errorf("queue %d is malformed: %w", q.index, cause)) })
-	}
-	d.notifyWaiters()
-}
-
 // GetBase returns the index of the first request that a queue had not taken
 // when it last stopped.
 func (d *Device) GetBase(queueIndex int) uint16 {
@@ -162,7 +151,7 @@ func (d *Device) Reset() {
 	d.notifyWaiters()
 }
 
-// SetLogShared records in the log that the front end holds it.
+// SetLogShared records in the log that the front end holds an in-flight region.
 func (d *Device) SetLogShared() {
 	d.mutex.Lock()
 	defer d.unlock()

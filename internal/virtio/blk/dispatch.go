@@ -3,7 +3,6 @@ package blk
 import (
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/vdisk"
-	"drainless/internal/virtio/virtioblk"
 )
 
 // A batch is the work of one Session.Submit call. Device.mutex is released
@@ -19,9 +18,9 @@ const (
 type dispatcher struct {
 	isDispatching bool
 	// ready holds the requests that wait only for Config.MaxDispatchedBytes, and
-	// merged the partial writes that hold their share and have read their blocks.
-	ready, merged   requestList
-	dispatchedBytes uint64
+	// continued those that hold their share and have another stage.
+	ready, continued requestList
+	dispatchedBytes  uint64
 	// unsubmittedReplayCount counts the replayed writes that EndReplay waits for.
 	unsubmittedReplayCount int
 	hasEndedReplay         bool
@@ -37,13 +36,13 @@ func (r *run) claimDispatcher() bool {
 	if r.isDispatching || !r.isOpen() {
 		return false
 	}
-	r.isDispatching = r.merged.first != nil || r.canDispatchReady() || r.canEndReplay()
+	r.isDispatching = r.continued.first != nil || r.canDispatchReady() || r.canEndReplay() || r.canTakeBacklog()
 	return r.isDispatching
 }
 
 func (r *run) canDispatchReady() bool {
 	req := r.ready.first
-	return req != nil && (r.dispatchedBytes == 0 || r.dispatchedBytes+req.getBufferBytes() <= r.device.config.MaxDispatchedBytes)
+	return req != nil && (r.dispatchedBytes == 0 || r.dispatchedBytes+req.getChargedBytes() <= r.device.config.MaxDispatchedBytes)
 }
 
 func (r *run) canEndReplay() bool { return !r.hasEndedReplay && r.unsubmittedReplayCount == 0 }
@@ -88,8 +87,10 @@ func (r *run) dispatchBatch() bool {
 
 // selectBatch fills r.batch and reports whether EndReplay follows its submission.
 func (r *run) selectBatch() (endsReplay bool) {
-	r.device.mutex.Lock()
-	defer r.device.unlock()
+	defer r.device.unlockGuestMemory(r.device.lockGuestMemory())
+	if r.canTakeBacklog() {
+		r.takeBacklog()
+	}
 	r.batch = r.batch[:0]
 	for payloadBytes := uint64(0); r.isOpen() && len(r.batch) < maxBatchRequests && payloadBytes < maxBatchPayloadBytes; {
 		req := r.popDispatchable()
@@ -98,8 +99,12 @@ func (r *run) selectBatch() (endsReplay bool) {
 		}
 		r.batch = append(r.batch, req)
 		if req.isWrite() && !req.isReadingPartialBlocks() {
-			payloadBytes += req.getBufferBytes()
-			r.recordSubmission(req)
+			if req.operation == vdisk.OperationWrite {
+				payloadBytes += req.getChargedBytes()
+			}
+			if req.isLastWindow() {
+				r.recordSubmission(req)
+			}
 		}
 	}
 	endsReplay = r.canEndReplay()
@@ -108,24 +113,23 @@ func (r *run) selectBatch() (endsReplay bool) {
 }
 
 func (r *run) popDispatchable() *request {
-	if r.merged.first != nil {
-		return r.merged.popRequest()
+	if r.continued.first != nil {
+		return r.continued.popRequest()
 	}
 	if !r.canDispatchReady() {
 		return nil
 	}
 	req := r.ready.popRequest()
-	r.dispatchedBytes += req.getBufferBytes()
+	r.dispatchedBytes += req.getChargedBytes()
 	return req
 }
 
 // copyBatchPayloads copies each write's payload out of guest memory, once for
 // this attempt. It returns false if the run has stopped.
 func (r *run) copyBatchPayloads() bool {
-	r.device.mutex.Lock()
-	defer r.device.unlock()
+	defer r.device.unlockGuestMemory(r.device.lockGuestMemory())
 	for _, req := range r.batch {
-		if req.operation == vdisk.OperationWrite && !req.isReadingPartialBlocks() && !r.copyFromGuest(req, virtioblk.HeaderBytes, req.getPayload()) {
+		if req.operation == vdisk.OperationWrite && !req.isReadingPartialBlocks() && !r.copyWindow(req) {
 			return false
 		}
 	}

@@ -1,6 +1,11 @@
 package blk
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"drainless/internal/rpc/vdisk"
+	"drainless/internal/virtio/virtioblk"
+)
 
 // copyChunkBytes is the most payload that is copied between two checks of the gate.
 const copyChunkBytes = 32 << 10
@@ -26,6 +31,24 @@ func (r *run) copyFromGuest(req *request, offset uint64, destination []byte) boo
 // the run has stopped.
 func (r *run) copyToGuest(req *request, offset uint64, source []byte) bool {
 	return r.copyPayload(req, offset, source, true)
+}
+
+// copyWindow copies the payload of a read's operations to the guest, or that of a
+// write's operations from it. It returns false if the run has stopped.
+func (r *run) copyWindow(req *request) bool {
+	isRead, chainOffset := req.operation == vdisk.OperationRead, uint64(virtioblk.HeaderBytes)
+	if isRead {
+		chainOffset = req.chain.ReadableBytes
+	}
+	for index := range req.operations {
+		operation := &req.operations[index]
+		bufferOffset, bytes := operation.FirstBlock*vdisk.BlockBytes, operation.Data.Bytes
+		start, end := max(req.offset, bufferOffset), min(req.offset+req.length, bufferOffset+uint64(operation.BlockCount)*vdisk.BlockBytes)
+		if !r.copyPayload(req, chainOffset+start-req.offset, bytes[start-bufferOffset:end-bufferOffset], isRead) {
+			return false
+		}
+	}
+	return true
 }
 
 func (r *run) copyPayload(req *request, offset uint64, bytes []byte, isToGuest bool) bool {

@@ -3,11 +3,24 @@ package blk
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/virtio/virtioblk"
+)
+
+// These bound the memory that a driver can make a device use for descriptions of
+// requests. Further requests wait in their rings.
+const (
+	maxPendingCount        = 4096
+	maxPendingSegmentCount = maxPendingCount * (maxSegmentCount + 2)
+	// A replay reads each chain again. It exceeds this only if the driver has extended
+	// the chains of pending requests.
+	maxReplaySegmentCount = 4 * maxPendingSegmentCount
+	// backlogTurnCount is how many requests a queue gives before the next one has its turn.
+	backlogTurnCount = 32
 )
 
 func (r *run) scanAllQueues() { r.scanQueues(r.queues) }
@@ -21,8 +34,7 @@ func (r *run) scanQueues(queues []*queue) {
 
 // takeAndComplete returns true if the caller has become the dispatcher.
 func (r *run) takeAndComplete(queues []*queue) bool {
-	r.device.mutex.Lock()
-	defer r.device.unlock()
+	defer r.device.unlockGuestMemory(r.device.lockGuestMemory())
 	if !r.isOpen() {
 		return false
 	}
@@ -32,7 +44,11 @@ func (r *run) takeAndComplete(queues []*queue) bool {
 		queues = r.queues
 	}
 	for _, q := range queues {
-		r.takeRequests(q)
+		if len(r.backlog) == 0 {
+			r.takeRequests(q, maxPendingCount)
+		} else if !q.isInBacklog {
+			r.takeRequests(q, 0)
+		}
 	}
 	// The previous run may have stopped between a completion and its interrupt.
 	r.completeRequests(isFirstScan)
@@ -66,6 +82,10 @@ func (r *run) admitReplays() {
 		if req == nil {
 			return
 		}
+		if r.segmentCount > maxReplaySegmentCount {
+			r.device.failQueue(req.queue, fmt.Errorf("the pending requests have more than %d buffers", maxReplaySegmentCount))
+			return
+		}
 		if req.isReplayed = true; req.isWrite() {
 			r.unsubmittedReplayCount++
 		}
@@ -73,10 +93,27 @@ func (r *run) admitReplays() {
 	}
 }
 
-// takeRequests logs and admits the available requests of q. A malformed
-// request stays in the ring, so every marked head gets one used element.
-func (r *run) takeRequests(q *queue) {
-	for r.isOpen() {
+func (r *run) canTakeRequest() bool {
+	return r.pendingCount < maxPendingCount && r.segmentCount < maxPendingSegmentCount
+}
+
+func (r *run) canTakeBacklog() bool { return len(r.backlog) > 0 && r.canTakeRequest() }
+
+// takeBacklog takes requests from the waiting queues in turn.
+func (r *run) takeBacklog() {
+	for r.isOpen() && r.canTakeBacklog() {
+		q := r.backlog[0]
+		r.backlog, q.isInBacklog = r.backlog[1:], false
+		r.takeRequests(q, backlogTurnCount)
+	}
+	r.completeRequests(false)
+}
+
+// takeRequests logs and admits up to maxCount available requests of q, and adds q
+// to the backlog if it has more. A malformed request stays in the ring, so every
+// marked head gets one used element.
+func (r *run) takeRequests(q *queue, maxCount int) {
+	for takenCount := 0; r.isOpen(); takenCount++ {
 		head, isAvailable, err := q.ring.PeekHead()
 		if isAvailable && q.log.IsMarked(head) {
 			err = fmt.Errorf("head %d is already in flight", head)
@@ -86,6 +123,10 @@ func (r *run) takeRequests(q *queue) {
 			return
 		}
 		if !isAvailable {
+			return
+		}
+		if takenCount == maxCount || !r.canTakeRequest() {
+			r.backlog, q.isInBacklog = append(r.backlog, q), true
 			return
 		}
 		req := r.parseRequest(q, head)
@@ -126,6 +167,7 @@ func (r *run) parseRequest(q *queue, head uint16) *request {
 		r.device.failQueue(q, fmt.Errorf("head %d: %w", head, err))
 		return nil
 	}
+	r.segmentCount += len(chain.Segments)
 	var headerBytes [virtioblk.HeaderBytes]byte
 	if !r.copyFromGuest(req, 0, headerBytes[:]) {
 		return nil
@@ -180,11 +222,12 @@ func (r *run) parseZeroRequest(req *request, payloadBytes uint64, allowedFlags u
 func (r *run) setRange(req *request, operation vdisk.Operation, sector, length uint64) {
 	capacitySectors := r.device.config.SizeBytes / virtioblk.SectorBytes
 	req.offset, req.length = sector*virtioblk.SectorBytes, length
-	first, end := req.getBlocks()
+	req.windowFirst, _ = req.getBlocks()
+	req.windowBlockCount = min(max(r.device.config.MaxDispatchedBytes/vdisk.BlockBytes, 1), maxWindowBlockCount)
 	switch {
 	case length%virtioblk.SectorBytes != 0,
 		sector > capacitySectors || length/virtioblk.SectorBytes > capacitySectors-sector,
-		operation != vdisk.OperationZero && end-first > vdisk.MaxDataBlocks:
+		length >= math.MaxUint32:
 		req.status = virtioblk.StatusIOError
 	case length > 0:
 		req.operation = operation

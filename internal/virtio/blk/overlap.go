@@ -11,8 +11,8 @@ type overlapState struct {
 	completionWaiters []*request
 
 	// isDeferred is true for a write that could not join the ready queue when it
-	// was admitted, until it is submitted. Writes take versions in submission
-	// order, so each later overlapping write is deferred behind it.
+	// was admitted or has several windows, until all of it is submitted. Writes take
+	// versions in submission order, so each later overlapping write is deferred behind it.
 	isDeferred               bool
 	deferredPredecessorCount int
 	submissionWaiters        []*request
@@ -48,15 +48,15 @@ func (r *run) orderWrite(req *request) {
 			}
 		})
 	}
-	req.isDeferred = isPartial || req.deferredPredecessorCount > 0
-	if !req.isDeferred || isPartial && req.predecessorCount == 0 {
+	req.isDeferred = isPartial || req.deferredPredecessorCount > 0 || !req.isLastWindow()
+	if req.deferredPredecessorCount == 0 && (!isPartial || req.predecessorCount == 0) {
 		r.ready.pushRequest(req)
 	}
 }
 
-// orderRead puts a read whose data has arrived behind the pending writes that overlap it.
+// orderRead puts a read behind the pending writes that overlap the window that has arrived.
 func (r *run) orderRead(req *request) {
-	first, end := req.getBlocks()
+	first, end := req.getWindow()
 	for e := r.writes.findExtent(first); e != nil && e.first < end; e = r.writes.findExtent(e.end) {
 		testhook.MarkBranch("blockdev.read-waits")
 		req.waitForCompletion(e.owner)

@@ -7,6 +7,16 @@ import (
 	"drainless/internal/virtio/virtqueue"
 )
 
+const (
+	// maxWindowBlockCount bounds the part of one read or write that is in storage at once.
+	maxWindowBlockCount = 4 * vdisk.MaxDataBlocks
+	// A zero request has no payload, but its work in storage grows with its range. It
+	// counts as a write of at most maxChargedZeroBlockCount.
+	maxChargedZeroBlockCount = vdisk.MaxDataBlocks
+	// maxReusedCapacity bounds the slices of a request that is kept for reuse.
+	maxReusedCapacity = 256
+)
+
 // request is one pending virtio-blk request. "Write" in this package includes
 // discard and write-zeroes.
 type request struct {
@@ -18,10 +28,13 @@ type request struct {
 	// its range on the disk, in bytes.
 	operation      vdisk.Operation
 	offset, length uint64
-	head           uint16
-	status         virtioblk.Status
-	isReplayed     bool
-	writtenBytes   uint32
+	// A read or a write with data goes to storage in windows of windowBlockCount
+	// blocks, one at a time. windowFirst is the first block of the current one.
+	windowFirst, windowBlockCount uint64
+	head                          uint16
+	status                        virtioblk.Status
+	isReplayed                    bool
+	writtenBytes                  uint32
 
 	// operations are the storage requests that carry out the request, and
 	// partialReads those that first fetch its partly covered blocks.
@@ -72,6 +85,15 @@ func (r *run) allocateRequest(q *queue, head uint16) *request {
 	return req
 }
 
+func (r *run) freeRequest(req *request) {
+	if cap(req.chain.Segments)+cap(req.completionWaiters)+cap(req.submissionWaiters)+cap(req.extents) <= maxReusedCapacity {
+		r.freeRequests.pushRequest(req)
+		return
+	}
+	// The spare capacity of other slices may still point to req.
+	req.chain.Segments, req.overlapState = nil, overlapState{}
+}
+
 func (req *request) isWrite() bool {
 	return req.operation == vdisk.OperationWrite || req.operation == vdisk.OperationZero
 }
@@ -98,17 +120,30 @@ func (req *request) isReadingPartialBlocks() bool {
 	return req.isPartialWrite() && !req.hasPartialBlocks
 }
 
-// getBufferBytes returns the request's share of Config.MaxDispatchedBytes.
-func (req *request) getBufferBytes() uint64 {
-	const maxPartialBytes = 2 * vdisk.BlockBytes
+// getWindow returns the half-open range of the blocks of the current stage of a read
+// or a write with data.
+func (req *request) getWindow() (first, end uint64) {
+	_, end = req.getBlocks()
+	return req.windowFirst, min(end, req.windowFirst+req.windowBlockCount)
+}
+
+func (req *request) isLastWindow() bool {
+	_, end := req.getBlocks()
+	return req.operation == vdisk.OperationZero || req.windowFirst+req.windowBlockCount >= end
+}
+
+func (req *request) advanceWindow() {
+	req.operations = releaseOperations(req.operations)
+	req.windowFirst += req.windowBlockCount
+}
+
+// getChargedBytes returns the request's share of Config.MaxDispatchedBytes.
+func (req *request) getChargedBytes() uint64 {
 	first, end := req.getBlocks()
-	switch {
-	case req.operation != vdisk.OperationZero:
-		return (end - first) * vdisk.BlockBytes
-	case req.isPartialWrite():
-		return maxPartialBytes
+	if req.operation == vdisk.OperationZero {
+		return min(end-first, maxChargedZeroBlockCount) * vdisk.BlockBytes
 	}
-	return 0
+	return min(end-first, req.windowBlockCount) * vdisk.BlockBytes
 }
 
 func (req *request) newOperation(operation vdisk.Operation, first, end uint64) vdisk.Request {
@@ -134,12 +169,7 @@ func (req *request) buildOperations() []vdisk.Request {
 		return req.partialReads
 	}
 	if req.operation != vdisk.OperationZero {
-		operation := req.newOperation(req.operation, first, end)
-		for _, read := range req.partialReads {
-			copy(operation.Data.Bytes[(read.FirstBlock-first)*vdisk.BlockBytes:], read.Data.Bytes)
-		}
-		req.operations = append(req.operations, operation)
-		return req.operations
+		return req.buildWindowOperations()
 	}
 	for _, read := range req.partialReads {
 		write := req.newOperation(vdisk.OperationWrite, read.FirstBlock, read.FirstBlock+1)
@@ -154,10 +184,17 @@ func (req *request) buildOperations() []vdisk.Request {
 	return req.operations
 }
 
-// getPayload returns the bytes of the host buffer that correspond to the
-// guest's buffers, for a read or a write with data.
-func (req *request) getPayload() []byte {
-	return req.operations[0].Data.Bytes[req.offset%vdisk.BlockBytes:][:req.length]
+func (req *request) buildWindowOperations() []vdisk.Request {
+	for first, end := req.getWindow(); first < end; first += vdisk.MaxDataBlocks {
+		operation := req.newOperation(req.operation, first, min(end, first+vdisk.MaxDataBlocks))
+		for _, read := range req.partialReads {
+			if blockIndex := read.FirstBlock - first; blockIndex < uint64(operation.BlockCount) {
+				copy(operation.Data.Bytes[blockIndex*vdisk.BlockBytes:], read.Data.Bytes)
+			}
+		}
+		req.operations = append(req.operations, operation)
+	}
+	return req.operations
 }
 
 func (req *request) releaseBuffers() {

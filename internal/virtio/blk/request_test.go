@@ -57,7 +57,6 @@ func TestStatusOfRequestsThatNeverReachStorage(t *testing.T) {
 		"read beyond the end":  {blktest.NewRead(0, diskBytes-512, 1024), virtioblk.StatusIOError},
 		"sector overflow":      {&blktest.Request{Sector: math.MaxUint64/512 + 1, ReadBytes: 512}, virtioblk.StatusIOError},
 		"partial sector":       {blktest.NewWrite(0, 0, make([]byte, 100)), virtioblk.StatusIOError},
-		"too many blocks":      {blktest.NewRead(0, 512, guestConfig.MaxDataBytes), virtioblk.StatusIOError},
 		"empty read":           {blktest.NewRead(0, 0, 0), virtioblk.StatusOK},
 		"unknown type":         {&blktest.Request{Type: 99}, virtioblk.StatusUnsupported},
 		"discard with unmap":   {blktest.NewZero(0, virtioblk.TypeDiscard, 0, 512, virtioblk.FlagUnmap), virtioblk.StatusUnsupported},

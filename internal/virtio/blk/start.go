@@ -15,6 +15,9 @@ import (
 // ErrStartInterrupted reports that Suspend, Reset or ImportLog overtook a Start.
 var ErrStartInterrupted = errors.New("the device was stopped during its start")
 
+// ErrQueueMissing reports a start without a queue that has requests to replay.
+var ErrQueueMissing = errors.New("is not part of the start")
+
 // QueueConfig describes one queue that the driver uses.
 type QueueConfig struct {
 	Index  int
@@ -58,6 +61,10 @@ type run struct {
 	// pendingCount counts the logged requests, and replayCount the replays among them.
 	pendingCount int
 	replayCount  int
+	// segmentCount counts the buffers of the pending requests.
+	segmentCount int
+	// backlog has the queues in which requests wait for canTakeRequest, in the order of their turns.
+	backlog      []*queue
 	freeRequests requestList
 	writes       overlapIndex
 	dispatcher
@@ -76,6 +83,7 @@ type queue struct {
 	batch []uint16
 	// hasPublished is true until the interrupt for published elements is decided.
 	hasPublished bool
+	isInBacklog  bool
 }
 
 func (q *queue) getIdentity() inflight.Ring {
@@ -132,12 +140,12 @@ func (d *Device) newRun(config StartConfig) (*run, error) {
 		if index < 0 || index >= d.config.QueueCount || containsQueue(r.queues, index) {
 			return nil, fmt.Errorf("queue index %d is repeated or not below the queue count %d", index, d.config.QueueCount)
 		}
-		if int(queueConfig.Layout.Size) > d.config.QueueSize {
-			return nil, fmt.Errorf("queue %d: size %d exceeds the configured size %d", index, queueConfig.Layout.Size, d.config.QueueSize)
+		if int(queueConfig.Layout.Size) > d.GetMaxRingSize() {
+			return nil, fmt.Errorf("%w: queue %d: size %d exceeds the configured size %d", ErrMalformedRing, index, queueConfig.Layout.Size, d.GetMaxRingSize())
 		}
 		ring, err := virtqueue.NewDevice(config.Memory, queueConfig.Layout, config.Features&virtqueue.FeatureEventIndex != 0)
 		if err != nil {
-			return nil, fmt.Errorf("queue %d: %w", index, err)
+			return nil, fmt.Errorf("%w: queue %d: %w", ErrMalformedRing, index, err)
 		}
 		r.queues = append(r.queues, &queue{index: index, ring: ring, log: d.log.GetQueue(index)})
 	}
@@ -162,7 +170,7 @@ func (d *Device) planStart(queues []*queue, configs []QueueConfig) (startPlan, e
 		// destination causes no reset message on either host. It shows only as
 		// unused rings that contradict the log.
 		if !areUnused(queues, configs) {
-			return startPlan{}, err
+			return startPlan{}, fmt.Errorf("%w: %w", ErrMalformedRing, err)
 		}
 		testhook.MarkBranch("blockdev.inferred-reset")
 		clear(plan.repairs)
@@ -178,7 +186,7 @@ func (d *Device) planStart(queues []*queue, configs []QueueConfig) (startPlan, e
 	}
 	for index := range d.config.QueueCount {
 		if !plan.isLogVoid && !containsQueue(queues, index) && d.log.GetQueue(index).CountMarked() > 0 {
-			return startPlan{}, fmt.Errorf("queue %d has requests in the in-flight log, but is not part of the start", index)
+			return startPlan{}, fmt.Errorf("queue %d has requests in the in-flight log, but %w", index, ErrQueueMissing)
 		}
 	}
 	return plan, nil

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -55,6 +56,34 @@ func Map(regions []Region, fds []int) (*Memory, error) {
 		}
 	}
 	return memory, nil
+}
+
+// CountRegions returns the number of regions.
+func (m *Memory) CountRegions() int { return len(m.regions) }
+
+// AddRegion returns a table that also maps region from fd. That table takes over the
+// mappings of m, which stays usable until they are closed.
+func (m *Memory) AddRegion(region Region, fd int) (*Memory, error) {
+	extended := &Memory{regions: slices.Clone(m.regions), mappings: slices.Clone(m.mappings)}
+	if err := extended.mapRegion(region, fd); err != nil {
+		return nil, err
+	}
+	m.mappings = nil
+	return extended, nil
+}
+
+// RemoveRegion returns a table without region. That table takes over the other
+// mappings of m, so m.Close unmaps only region.
+func (m *Memory) RemoveRegion(region Region) (*Memory, error) {
+	index := slices.IndexFunc(m.regions, func(r mappedRegion) bool {
+		return r.GuestAddress == region.GuestAddress && r.SizeBytes == region.SizeBytes
+	})
+	if index < 0 {
+		return nil, fmt.Errorf("no memory region has guest address %#x and size %d", region.GuestAddress, region.SizeBytes)
+	}
+	reduced := &Memory{regions: slices.Delete(slices.Clone(m.regions), index, index+1), mappings: slices.Delete(slices.Clone(m.mappings), index, index+1)}
+	m.mappings = m.mappings[index : index+1]
+	return reduced, nil
 }
 
 func (m *Memory) mapRegion(region Region, fd int) error {
@@ -204,4 +233,15 @@ func Prefault(bytes []byte) {
 		sum += bytes[offset]
 	}
 	runtime.KeepAlive(sum)
+}
+
+// ConvertFault takes the result of recover under debug.SetPanicOnFault. It returns
+// an error for a memory fault, and continues any other panic.
+func ConvertFault(recovered any) error {
+	if fault, isFault := recovered.(interface{ Addr() uintptr }); isFault {
+		return fmt.Errorf("memory fault at host address %#x: a file of the front end has shrunk", fault.Addr())
+	} else if recovered != nil {
+		panic(recovered)
+	}
+	return nil
 }

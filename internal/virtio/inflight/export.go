@@ -13,7 +13,7 @@ import (
 
 // An exported log is a sequence of unsigned varints, then their CRC-32C:
 //
-//	magic, version, queue count, queue size, flags
+//	magic, version, queue count, queue size or that of a larger ring, flags
 //	for each queue, unless there is a flag:
 //	  ring size; nothing else if it is 0
 //	  descriptor address, used index
@@ -40,7 +40,11 @@ func (l *Log) Export() []byte {
 	const typicalQueueBytes, typicalEntryBytes = 24, 6
 	flags := l.header.flags.Load() & (flagAbandoned | flagImporting)
 	bytes := make([]byte, 0, (1+len(l.queues))*typicalQueueBytes+l.CountMarked()*typicalEntryBytes)
-	bytes = appendVarints(bytes, logMagic, FormatVersion, uint64(len(l.queues)), uint64(l.queueSize), uint64(flags))
+	queueSize := l.queueSize
+	for index := range l.queues {
+		queueSize = max(queueSize, int(l.queues[index].getSize()))
+	}
+	bytes = appendVarints(bytes, logMagic, FormatVersion, uint64(len(l.queues)), uint64(queueSize), uint64(flags))
 	if flags == 0 {
 		for index := range l.queues {
 			bytes = l.queues[index].appendExport(bytes)
@@ -83,7 +87,7 @@ func (l *Log) Import(exported []byte) error {
 	queues := make([]exportedQueue, len(l.queues))
 	if !isAbandoned {
 		for index := range queues {
-			queues[index] = decoder.readQueue(l.queueSize)
+			queues[index] = decoder.readQueue(l.maxRingSize)
 		}
 	}
 	if decoder.err != nil {
@@ -106,7 +110,7 @@ func (l *Log) decodeHeader(decoder *exportDecoder) (isAbandoned bool, err error)
 	if flags == flagImporting {
 		return false, ErrIncompleteImport
 	}
-	return flags != 0, errors.Join(decoder.err, l.checkGeometry(queueCount, queueSize))
+	return flags != 0, errors.Join(decoder.err, l.checkGeometry(queueCount, queueSize, l.maxRingSize))
 }
 
 func (l *Log) storeQueues(queues []exportedQueue, isAbandoned bool) {

@@ -1,8 +1,8 @@
 // Package inflight implements the in-flight log of a disk: the vhost-user
 // in-flight region of each split queue, behind a header for the whole disk.
 // The log is in shared memory and is consistent after every store, so it
-// survives a crash of the process at any instruction. The front end can write
-// to it too, so every value read from it is bounds-checked.
+// survives a crash of the process at any instruction. Every value read from it
+// is bounds-checked.
 //
 // A Log is not safe for concurrent use.
 package inflight
@@ -37,7 +37,7 @@ const (
 	flagAbandoned = 1 << iota
 	// flagImporting is set while Import overwrites the queues.
 	flagImporting
-	// flagShared records that the front end holds the region.
+	// flagShared records that the front end holds an in-flight region.
 	flagShared
 )
 
@@ -55,9 +55,10 @@ var ErrIncompleteImport = errors.New("the import of the in-flight log was interr
 
 // Log is the in-flight log of one disk.
 type Log struct {
-	header    *logHeader
-	queues    []Queue
-	queueSize int
+	header *logHeader
+	queues []Queue
+	// queueSize is the disk's setting, and maxRingSize the largest ring that fits.
+	queueSize, maxRingSize int
 }
 
 // GetBytes returns the size of a log.
@@ -66,7 +67,7 @@ func GetBytes(queueCount, queueSize int) int {
 }
 
 // Open uses bytes, which must be 8-byte aligned, as a log. It formats a region
-// of zeroes and refuses one of another version or geometry.
+// of zeroes for the largest rings that fit, and refuses one of another version or geometry.
 func Open(bytes []byte, queueCount, queueSize int) (*Log, error) {
 	if queueCount < 1 || queueCount > MaxQueueCount {
 		return nil, fmt.Errorf("queue count %d is not between 1 and %d", queueCount, MaxQueueCount)
@@ -75,24 +76,28 @@ func Open(bytes []byte, queueCount, queueSize int) (*Log, error) {
 		return nil, fmt.Errorf("queue size %d is not a power of 2 of at most %d", queueSize, MaxQueueSize)
 	}
 	pointer := unsafe.Pointer(unsafe.SliceData(bytes))
-	if expected := GetBytes(queueCount, queueSize); len(bytes) != expected || uintptr(pointer)%8 != 0 {
-		return nil, fmt.Errorf("the in-flight log has %d bytes, expected %d with 8-byte alignment", len(bytes), expected)
+	if expected := GetBytes(queueCount, queueSize); len(bytes) < expected || uintptr(pointer)%8 != 0 {
+		return nil, fmt.Errorf("the in-flight log has %d bytes, expected at least %d with 8-byte alignment", len(bytes), expected)
 	}
 	guestmem.Prefault(bytes)
 	header := (*logHeader)(pointer)
+	fittingSize := MaxQueueSize
+	for GetBytes(queueCount, fittingSize) > len(bytes) {
+		fittingSize /= 2
+	}
 	if header.magic.Load() == 0 {
-		header.version, header.queueCount, header.queueSize = FormatVersion, uint16(queueCount), uint16(queueSize)
+		header.version, header.queueCount, header.queueSize = FormatVersion, uint16(queueCount), uint16(fittingSize)
 		header.magic.Store(logMagic)
 	}
 	if err := checkFormat(header.magic.Load(), header.version); err != nil {
 		return nil, err
 	}
-	log := &Log{header: header, queues: make([]Queue, queueCount), queueSize: queueSize}
-	if err := log.checkGeometry(uint64(header.queueCount), uint64(header.queueSize)); err != nil {
+	log := &Log{header: header, queues: make([]Queue, queueCount), queueSize: queueSize, maxRingSize: int(header.queueSize)}
+	if err := log.checkGeometry(uint64(header.queueCount), uint64(log.maxRingSize), fittingSize); err != nil {
 		return nil, err
 	}
 	for index := range log.queues {
-		log.queues[index] = newQueue(bytes[GetBytes(index, queueSize):], queueSize)
+		log.queues[index] = newQueue(bytes[GetBytes(index, log.maxRingSize):], log.maxRingSize)
 	}
 	return log, nil
 }
@@ -104,12 +109,15 @@ func checkFormat(magic, version uint32) error {
 	return nil
 }
 
-func (l *Log) checkGeometry(queueCount, queueSize uint64) error {
-	if queueCount != uint64(len(l.queues)) || queueSize != uint64(l.queueSize) {
-		return fmt.Errorf("the in-flight log has %d queues of size %d, expected %d of size %d", queueCount, queueSize, len(l.queues), l.queueSize)
+func (l *Log) checkGeometry(queueCount, queueSize uint64, maxSize int) error {
+	if queueCount != uint64(len(l.queues)) || queueSize < uint64(l.queueSize) || queueSize > uint64(maxSize) {
+		return fmt.Errorf("the in-flight log has %d queues of size %d, expected %d of size %d to %d", queueCount, queueSize, len(l.queues), l.queueSize, maxSize)
 	}
 	return nil
 }
+
+// GetMaxRingSize returns the size of the largest ring that a queue can describe.
+func (l *Log) GetMaxRingSize() int { return l.maxRingSize }
 
 // GetQueue returns the part of the log for one queue.
 func (l *Log) GetQueue(index int) *Queue { return &l.queues[index] }
@@ -119,7 +127,7 @@ func (l *Log) hasFlag(flag uint32) bool { return l.header.flags.Load()&flag != 0
 // IsShared reports whether SetShared was ever called on this region.
 func (l *Log) IsShared() bool { return l.hasFlag(flagShared) }
 
-// SetShared records that the front end holds the region. It is local to the
+// SetShared records that the front end holds an in-flight region. It is local to the
 // host: Export and Import ignore it.
 func (l *Log) SetShared() { l.header.flags.Or(flagShared) }
 

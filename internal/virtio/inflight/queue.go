@@ -87,7 +87,7 @@ func (q *Queue) IsInitialized() bool { return q.getSize() != 0 }
 func (q *Queue) Initialize(ring Ring, usedIndex uint16) {
 	q.invalidate()
 	testhook.ReachCrashPoint("inflight.initialize")
-	clear(q.entries)
+	clear(q.entries[:ring.Size])
 	q.trailer.descriptorAddress = ring.DescriptorAddress
 	q.trailer.batchLength.Store(0)
 	q.header.batchHeadAndUsedIndex.Store(packUint16s(0, usedIndex))

@@ -12,33 +12,40 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	"drainless/internal/virtio/blk"
 )
 
-// acceptRetryInterval is the delay after accept failed for lack of descriptors.
-const acceptRetryInterval = 100 * time.Millisecond
+const (
+	// acceptRetryInterval is the delay after accept failed for lack of descriptors.
+	acceptRetryInterval = 100 * time.Millisecond
+	// A back end logs logBurstCount lines at once, and then one per logInterval.
+	logBurstCount = 10
+	logInterval   = time.Minute
+)
 
 // Backend serves one block device to one front end at a time. A front end may
 // reconnect, and a disconnect suspends the device.
 type Backend struct {
-	device  *blk.Device
-	logFile *os.File
-	logger  *slog.Logger
-	closing context.Context
-	cancel  context.CancelFunc
+	device *blk.Device
+	logger *slog.Logger
+	// logLimiter bounds the log lines that a front end or its guest can cause.
+	logLimiter *rate.Limiter
+	// droppedLineCount is used only by the goroutine that serves a socket.
+	droppedLineCount int
+	closing          context.Context
+	cancel           context.CancelFunc
 	// serving is held for the duration of Serve.
 	serving sync.Mutex
 }
 
-// NewBackend returns a back end for device. logFile is the file whose start is
-// mapped as the device's Config.Log, and stays open until Close has returned.
-// A nil logger selects slog.Default.
-func NewBackend(device *blk.Device, logFile *os.File, logger *slog.Logger) *Backend {
+// NewBackend returns a back end for device. A nil logger selects slog.Default.
+func NewBackend(device *blk.Device, _ *os.File, logger *slog.Logger) *Backend {
 	if logger == nil {
 		logger = slog.Default()
 	}
-	b := &Backend{device: device, logFile: logFile, logger: logger}
+	b := &Backend{device: device, logger: logger, logLimiter: rate.NewLimiter(rate.Every(logInterval), logBurstCount)}
 	b.closing, b.cancel = context.WithCancel(context.Background())
 	return b
 }
@@ -57,7 +64,7 @@ func (b *Backend) Serve(listener net.Listener) error {
 			b.serveSocket(accepted)
 		case b.closing.Err() != nil:
 		case errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE):
-			b.logger.Warn("cannot accept a vhost-user front end", "error", err)
+			b.logProblem(slog.LevelWarn, "cannot accept a vhost-user front end", err)
 			time.Sleep(acceptRetryInterval)
 		default:
 			return fmt.Errorf("accept of a vhost-user front end: %w", err)
@@ -75,8 +82,17 @@ func (b *Backend) serveSocket(accepted net.Conn) {
 	}
 	isDisconnect := errors.Is(err, io.EOF) || errors.Is(err, unix.ECONNRESET) || errors.Is(err, unix.EPIPE)
 	if !isDisconnect && b.closing.Err() == nil {
-		b.logger.Error("closed the vhost-user connection", "error", err)
+		b.logProblem(slog.LevelError, "closed the vhost-user connection", err)
 	}
+}
+
+func (b *Backend) logProblem(level slog.Level, text string, cause error) {
+	if !b.logLimiter.Allow() {
+		b.droppedLineCount++
+		return
+	}
+	b.logger.Log(b.closing, level, text, "error", cause, "dropped_line_count", b.droppedLineCount)
+	b.droppedLineCount = 0
 }
 
 // Close disconnects the front end and waits for Serve. Afterwards the device is

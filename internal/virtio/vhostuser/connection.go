@@ -1,10 +1,15 @@
 package vhostuser
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
+	"runtime/debug"
 	"slices"
+
+	"golang.org/x/sys/unix"
 
 	"drainless/internal/virtio/blk"
 	"drainless/internal/virtio/guestmem"
@@ -12,9 +17,10 @@ import (
 )
 
 const (
-	offeredFeatures = blk.Features | featureLogAll | featureProtocolFeatures
+	backendFeatures = featureLogAll | featureProtocolFeatures
 	// No stop drains. The last two bits say so to a front end that can ask.
 	offeredProtocolFeatures = requiredProtocolFeatures | protocolVringBaseInflight | protocolSkipDrain
+	inflightRegionBytes     = guestmem.PageBytes
 )
 
 // errStartRefused marks the one error that keeps the connection open. After a
@@ -36,17 +42,22 @@ type connection struct {
 	// hasNegotiated stays false if the front end has not noticed that it reconnected.
 	// QEMU before 9.1 notices no disconnect after one that found the device stopped.
 	hasNegotiated bool
+	hasOwner      bool
+	// inflightRegion is what GET_INFLIGHT_FD returns, or noFD.
+	inflightRegion int
 }
 
 // serveConnection handles requests until the first error, which it returns. It
 // answers all requests that arrived together with one write.
-func serveConnection(backend *Backend, socket *net.UnixConn) error {
+func serveConnection(backend *Backend, socket *net.UnixConn) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() { err = cmp.Or(guestmem.ConvertFault(recover()), err) }()
 	queueCount := backend.device.GetQueueCount()
 	kicks, err := newKickPoller(queueCount, backend.device.KickAll)
 	if err != nil {
 		return err
 	}
-	c := &connection{Backend: backend, writer: messageWriter{socket: socket}, rings: make([]ring, queueCount), kicks: kicks}
+	c := &connection{Backend: backend, writer: messageWriter{socket: socket}, rings: make([]ring, queueCount), kicks: kicks, inflightRegion: noFD}
 	c.calls.fds = slices.Repeat([]int{noFD}, queueCount)
 	defer c.releaseResources()
 	reader := newMessageReader(socket)
@@ -68,6 +79,7 @@ func (c *connection) releaseResources() {
 	c.suspendDevice()
 	c.kicks.close()
 	closeFDs(c.calls.fds...)
+	closeFDs(c.inflightRegion)
 	c.unmapUnused(c.memory, c.dirtyLog)
 }
 
@@ -92,6 +104,14 @@ func (c *connection) answerRequest(request *message) error {
 	reply := message{code: request.code, flags: flagReply}
 	err := c.handleRequest(request, &reply)
 	closeFDs(request.fds...)
+	if errors.Is(err, errStartRefused) {
+		c.logProblem(slog.LevelWarn, "refused to start the disk", err)
+	}
+	// After an error QEMU would no longer ask for the bases when it stops, and without
+	// valid bases it cannot migrate.
+	if errors.Is(err, blk.ErrMalformedRing) {
+		err = nil
+	}
 	switch hasReply := requestTypes[request.code].hasReply; {
 	case hasReply && (err == nil || errors.Is(err, errStartRefused)):
 		c.writer.addMessage(reply)
@@ -101,9 +121,7 @@ func (c *connection) answerRequest(request *message) error {
 		}
 		c.writer.addMessage(reply)
 	}
-	if errors.Is(err, errStartRefused) {
-		c.logger.Warn("refused to start the disk", "error", err)
-	} else if err != nil {
+	if err != nil && !errors.Is(err, errStartRefused) {
 		return fmt.Errorf("%v: %w", request.code, err)
 	}
 	return nil
@@ -114,17 +132,21 @@ func (c *connection) answerRequest(request *message) error {
 func (c *connection) handleRequest(request, reply *message) error {
 	switch request.code {
 	case getFeatures:
-		reply.payload = encodeWords(offeredFeatures)
+		reply.payload = encodeWords(c.device.GetFeatures() | backendFeatures)
 	case getProtocolFeatures:
-		reply.payload = encodeWords(offeredProtocolFeatures)
+		reply.payload = encodeWords(c.getProtocolFeatures())
 	case getQueueCount:
 		reply.payload = encodeWords(uint64(len(c.rings)))
 	case setFeatures:
 		return c.setFeatures(request.getUint64(0))
 	case setProtocolFeatures:
-		c.protocolFeatures, c.hasNegotiated = request.getUint64(0)&offeredProtocolFeatures, true
+		c.protocolFeatures, c.hasNegotiated = request.getUint64(0)&c.getProtocolFeatures(), true
 	case setMemoryTable:
 		return c.setMemoryTable(request)
+	case getMaxMemorySlots:
+		reply.payload = encodeWords(maxMemorySlotCount)
+	case addMemoryRegion, removeMemoryRegion:
+		return c.changeMemorySlot(request)
 	case setLogBase:
 		reply.payload = encodeWords(0)
 		return c.setLogBase(request)
@@ -136,12 +158,24 @@ func (c *connection) handleRequest(request, reply *message) error {
 		// The device always uses its own log. A region that QEMU copied from the
 		// source is ignored, because the handoff imports the same requests.
 		c.device.SetLogShared()
-	case setOwner, setLogFD, setConfig:
+	case setOwner:
+		c.hasOwner = true
+	case setLogFD, setConfig:
 		// No field of the configuration space is writable.
 	default:
 		return c.handleRingRequest(request, reply)
 	}
 	return nil
+}
+
+// getProtocolFeatures offers memory slots only after SET_OWNER, which libblkio sends
+// first and QEMU's device afterwards. With slots, a QEMU that has missed a reconnect
+// would never send its memory again.
+func (c *connection) getProtocolFeatures() uint64 {
+	if c.hasOwner {
+		return offeredProtocolFeatures | protocolMemorySlots
+	}
+	return offeredProtocolFeatures
 }
 
 // setFeatures ignores unknown bits: QEMU passes on the transport's features too.
@@ -170,6 +204,25 @@ func (c *connection) setMemoryTable(request *message) error {
 	return c.updateDevice()
 }
 
+func (c *connection) changeMemorySlot(request *message) (err error) {
+	previous, region := cmp.Or(c.memory, &guestmem.Memory{}), decodeRegion(request, 8)
+	var memory *guestmem.Memory
+	switch {
+	case request.code == removeMemoryRegion:
+		memory, err = previous.RemoveRegion(region)
+	case previous.CountRegions() >= maxMemorySlotCount:
+		err = fmt.Errorf("all %d memory slots are in use", maxMemorySlotCount)
+	default:
+		memory, err = previous.AddRegion(region, request.fds[0])
+	}
+	if err != nil {
+		return err
+	}
+	defer c.unmapUnused(previous, nil)
+	c.memory = memory
+	return c.updateDevice()
+}
+
 func (c *connection) setLogBase(request *message) error {
 	dirtyLog, err := guestmem.MapDirtyLog(request.fds[0], request.getUint64(8), request.getUint64(0))
 	if err != nil {
@@ -191,14 +244,15 @@ func (c *connection) getConfig(request, reply *message) error {
 	return nil
 }
 
-// getInflightFD returns the device's log. A front end discards the region only
+// getInflightFD returns a region that the back end never reads, so that a front end
+// cannot damage the device's log. A front end discards the region only
 // at a device reset, so a request from one that held it means a reset. "Held"
 // is recorded at SET_INFLIGHT_FD, not here: if this reply is lost in a crash,
 // the repeated request must not erase an imported log.
 func (c *connection) getInflightFD(request, reply *message) error {
 	geometry := request.getUint32(16)
 	queueCount, queueSize := uint16(geometry), uint16(geometry>>16)
-	maxQueueCount, maxQueueSize := c.device.GetQueueCount(), c.device.GetQueueSize()
+	maxQueueCount, maxQueueSize := c.device.GetQueueCount(), c.device.GetMaxRingSize()
 	if int(queueCount) > maxQueueCount || int(queueSize) > maxQueueSize {
 		return fmt.Errorf("%d queues of size %d exceed the disk's %d of size %d", queueCount, queueSize, maxQueueCount, maxQueueSize)
 	}
@@ -207,7 +261,15 @@ func (c *connection) getInflightFD(request, reply *message) error {
 		c.disableRings()
 		c.device.Reset()
 	}
-	reply.payload = encodeInflight(uint64(blk.GetLogBytes(maxQueueCount, maxQueueSize)), 0, queueCount, queueSize)
-	reply.fds = []int{int(c.logFile.Fd())}
+	if c.inflightRegion == noFD {
+		fd, err := unix.MemfdCreate("inflight", unix.MFD_CLOEXEC)
+		if err == nil {
+			c.inflightRegion, err = fd, unix.Ftruncate(fd, inflightRegionBytes)
+		}
+		if err != nil {
+			return fmt.Errorf("create the in-flight region: %w", err)
+		}
+	}
+	reply.payload, reply.fds = encodeInflight(inflightRegionBytes, 0, queueCount, queueSize), []int{c.inflightRegion}
 	return nil
 }

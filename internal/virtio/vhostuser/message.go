@@ -1,5 +1,5 @@
 // Package vhostuser implements the vhost-user protocol for a block device: the
-// messages, a back end that serves a blockdev.Device, and a front end.
+// messages, a back end that serves a blk.Device, and a front end.
 package vhostuser
 
 import (
@@ -22,6 +22,7 @@ const (
 	protocolReplyAck          uint64 = 1 << 3
 	protocolConfig            uint64 = 1 << 9
 	protocolInflight          uint64 = 1 << 12
+	protocolMemorySlots       uint64 = 1 << 15
 	protocolVringBaseInflight uint64 = 1 << 20
 	protocolSkipDrain         uint64 = 1 << 23
 
@@ -53,6 +54,9 @@ const (
 	setConfig             requestCode = 25
 	getInflightFD         requestCode = 31
 	setInflightFD         requestCode = 32
+	getMaxMemorySlots     requestCode = 36
+	addMemoryRegion       requestCode = 37
+	removeMemoryRegion    requestCode = 38
 	getVringBaseSkipDrain requestCode = 45
 )
 
@@ -87,6 +91,9 @@ var requestTypes = map[requestCode]requestType{
 	setConfig:             {"SET_CONFIG", configHeaderBytes, false},
 	getInflightFD:         {"GET_INFLIGHT_FD", 20, true},
 	setInflightFD:         {"SET_INFLIGHT_FD", 20, false},
+	getMaxMemorySlots:     {"GET_MAX_MEM_SLOTS", 0, true},
+	addMemoryRegion:       {"ADD_MEM_REG", 8 + regionBytes, false},
+	removeMemoryRegion:    {"REM_MEM_REG", 8 + regionBytes, false},
 	getVringBaseSkipDrain: {"GET_VRING_BASE_SKIP_DRAIN", 8, true},
 }
 
@@ -106,12 +113,13 @@ const (
 )
 
 const (
-	headerBytes       = 12
-	configHeaderBytes = 12
-	maxConfigBytes    = 256
-	maxPayloadBytes   = configHeaderBytes + maxConfigBytes
-	maxRegionCount    = 8
-	regionBytes       = 32
+	headerBytes        = 12
+	configHeaderBytes  = 12
+	maxConfigBytes     = 256
+	maxPayloadBytes    = configHeaderBytes + maxConfigBytes
+	maxRegionCount     = 8
+	maxMemorySlotCount = 32
+	regionBytes        = 32
 	// The payload of SET_VRING_KICK, SET_VRING_CALL and SET_VRING_ERR.
 	vringIndexMask = 0xff
 	vringFlagNoFD  = 0x100
@@ -141,7 +149,7 @@ func (m *message) countFDs() int {
 		return 0
 	}
 	switch m.code {
-	case setLogBase, setLogFD, setInflightFD:
+	case setLogBase, setLogFD, setInflightFD, addMemoryRegion:
 		return 1
 	case setMemoryTable:
 		return int(m.getUint32(0))
@@ -188,13 +196,16 @@ func decodeMemoryTable(m *message) ([]guestmem.Region, error) {
 	}
 	regions := make([]guestmem.Region, regionCount)
 	for index := range regions {
-		offset := 8 + index*regionBytes
-		regions[index] = guestmem.Region{
-			GuestAddress: m.getUint64(offset),
-			SizeBytes:    m.getUint64(offset + 8),
-			UserAddress:  m.getUint64(offset + 16),
-			FileOffset:   m.getUint64(offset + 24),
-		}
+		regions[index] = decodeRegion(m, 8+index*regionBytes)
 	}
 	return regions, nil
+}
+
+func decodeRegion(m *message, offset int) guestmem.Region {
+	return guestmem.Region{
+		GuestAddress: m.getUint64(offset),
+		SizeBytes:    m.getUint64(offset + 8),
+		UserAddress:  m.getUint64(offset + 16),
+		FileOffset:   m.getUint64(offset + 24),
+	}
 }

@@ -21,7 +21,7 @@ type ring struct {
 	base           uint16
 	hasBase        bool
 	// isArmed is true from SET_VRING_KICK to GET_VRING_BASE. A front end arms only
-	// the rings that the driver uses, and arms them all before it enables any.
+	// the rings that the driver uses.
 	isArmed   bool
 	isEnabled bool
 	// runningLayout is the ring's guest layout while isRunning.
@@ -126,15 +126,18 @@ func (c *connection) armRing(index, kickFD int) error {
 	if err := c.kicks.setFD(index, kickFD); err != nil {
 		return err
 	}
-	if r := &c.rings[index]; r.isRunning {
+	r := &c.rings[index]
+	if r.isRunning {
 		// The previous descriptor may have had an unhandled kick.
 		scheduleTask(c.device.KickAll)
-	} else if !r.isArmed {
-		// QEMU also enables rings that the driver does not use. That must not count
-		// when a later driver uses them.
-		r.isArmed, r.isEnabled = true, false
+		return nil
 	}
-	return nil
+	r.isArmed = true
+	// Without protocol features there is no SET_VRING_ENABLE.
+	if !r.isEnabled && (c.hasNegotiated || c.features&featureProtocolFeatures != 0) {
+		return nil
+	}
+	return c.enableRing(r, true)
 }
 
 func (c *connection) enableRing(r *ring, isEnabled bool) error {
@@ -151,13 +154,26 @@ func (c *connection) enableRing(r *ring, isEnabled bool) error {
 // descriptor stays registered, which keeps system calls out of the pause.
 func (c *connection) stopRing(r *ring) uint16 {
 	c.suspendDevice()
-	r.isArmed, r.isEnabled = false, false
-	if !r.hasBase {
-		if queue, err := c.openRing(r); err == nil {
-			return queue.GetUsedIndex()
-		}
+	r.isArmed = false
+	// QEMU also enables rings that the driver does not use. That must not count when a
+	// later driver uses them.
+	for index := range c.rings {
+		c.rings[index].isEnabled = c.rings[index].isEnabled && c.rings[index].isArmed
+	}
+	// A guest can overwrite used.idx, and QEMU cannot load a base that is out of its range.
+	if usedIndex, err := c.readUsedIndex(r); err == nil && (!r.hasBase || r.base-usedIndex > r.userLayout.Size) {
+		return usedIndex
 	}
 	return r.base
+}
+
+// readUsedIndex also works for a ring that is otherwise invalid.
+func (c *connection) readUsedIndex(r *ring) (uint16, error) {
+	layout, err := c.translateLayout(r)
+	if err != nil {
+		return 0, err
+	}
+	return virtqueue.ReadUsedIndex(c.memory, layout)
 }
 
 func (c *connection) disableRings() {
@@ -201,7 +217,8 @@ func (c *connection) updateDevice() error {
 	if !c.areRingsEnabled() {
 		return nil
 	}
-	if err := c.startDevice(); err != nil {
+	// A front end that starts its rings one at a time has yet to start the missing one.
+	if err := c.startDevice(); err != nil && !errors.Is(err, blk.ErrQueueMissing) {
 		c.disableRings()
 		return fmt.Errorf("%w: %w", errStartRefused, err)
 	}
@@ -232,8 +249,8 @@ func (c *connection) getMemoryView() (*guestmem.Memory, error) {
 // have stopped the ring on a connection that knew nothing of it, and got zero.
 func (c *connection) getStartBase(r *ring) uint16 {
 	if !c.hasNegotiated {
-		if queue, err := c.openRing(r); err == nil {
-			return queue.GetUsedIndex()
+		if usedIndex, err := c.readUsedIndex(r); err == nil {
+			return usedIndex
 		}
 	}
 	return r.base
@@ -245,7 +262,7 @@ func (c *connection) startDevice() error {
 		if r := &c.rings[index]; r.isArmed {
 			layout, err := c.translateLayout(r)
 			if err != nil {
-				return fmt.Errorf("queue %d: %w", index, err)
+				return fmt.Errorf("%w: queue %d: %w", blk.ErrMalformedRing, index, err)
 			}
 			queues = append(queues, blk.QueueConfig{Index: index, Layout: layout, Base: c.getStartBase(r)})
 		}

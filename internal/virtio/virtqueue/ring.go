@@ -168,6 +168,13 @@ func (q *queue) GetAvailableIndex() uint16 { return q.available.index.Load() }
 // GetUsedIndex returns used.idx from guest memory.
 func (q *queue) GetUsedIndex() uint16 { return q.used.index.Load() }
 
+// ReadUsedIndex returns used.idx of a stopped queue, whose layout need not be valid.
+func ReadUsedIndex(memory *guestmem.Memory, layout Layout) (uint16, error) {
+	var header [ringHeaderBytes]byte
+	err := memory.Read(layout.UsedAddress, header[:])
+	return binary.LittleEndian.Uint16(header[2:]), err
+}
+
 func (q *queue) getElementOffset(index uint16, elementBytes uint64) uint64 {
 	return uint64(index&(q.layout.Size-1)) * elementBytes
 }
