@@ -1,11 +1,10 @@
-// Command drainless runs the nodes of a cluster and operates it.
+// Command drainless operates a cluster, and executes the programs of its nodes and of the test tools.
 package main
 
 import (
 	"os"
 
 	"drainless/internal/cli"
-	"drainless/internal/platform/startup"
 )
 
-func main() { os.Exit(cli.Execute(os.Args[1:], startup.LimitRuntime())) }
+func main() { os.Exit(cli.Execute(cli.NewCommands()...)) }

@@ -2,28 +2,24 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
-	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
-	"time"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
-	"golang.org/x/sync/errgroup"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/testing/cluster"
+	"drainless/internal/cli/localcluster"
+	"drainless/internal/rpc/apiclient"
 )
 
 const (
 	clusterDirectoryFlag     = "cluster-directory"
 	clusterDirectoryVariable = "DRAINLESS_CLUSTER_DIRECTORY"
-	// vmStopTimeout bounds the clean shutdown of the guests in cluster down.
-	vmStopTimeout        = 10 * time.Second
-	maxConcurrentVMStops = 256
 )
 
 // bindClusterDirectoryFlag returns the function that resolves the flag to an absolute path.
@@ -47,219 +43,94 @@ func bindClusterDirectoryFlag(flags *pflag.FlagSet) func() (string, error) {
 }
 
 func newClusterCommand() *cobra.Command {
-	return newGroupCommand("cluster", "Run a whole cluster on this machine",
-		newClusterUpCommand(), newClusterStatusCommand(), newClusterDownCommand(), newSuperviseCommand(), newWatchdogCommand())
-}
-
-// newLocalClusterCommand returns a command whose body gets the cluster's directory.
-func newLocalClusterCommand(use, summary string, run func(command *cobra.Command, directory string) error) *cobra.Command {
-	command := &cobra.Command{Use: use, Short: summary, Args: checkArguments}
-	getDirectory := bindClusterDirectoryFlag(command.Flags())
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		directory, err := getDirectory()
-		if err != nil {
-			return err
-		}
-		return run(command, directory)
-	}
-	return command
-}
-
-func newClusterUpCommand() *cobra.Command {
-	var settings cluster.Settings
-	timeout := 2 * time.Minute
-	command := newLocalClusterCommand("up", "Start every node as its own process, with its earlier data", func(command *cobra.Command, directory string) error {
-		state, err := cluster.ReadState(directory)
-		if err == nil {
-			err = inheritSettings(command.Flags(), &settings, state)
-		}
-		if err != nil && !errors.Is(err, cluster.ErrNoCluster) {
-			return err
-		}
-		if err := settings.Validate(); err != nil {
-			return newUsageError(err)
-		}
-		if !state.IsRunning() {
-			size := settings.Size
-			printProgress(command, "Starting the cluster in %s (hosts: %d, store nodes: %d, controllers: %d).",
-				directory, size.HostCount, size.StoreCount, size.ControllerCount)
-			ctx, cancel := context.WithTimeout(command.Context(), timeout)
-			defer cancel()
-			if err := cluster.StartSupervisor(ctx, directory, settings); err != nil {
-				return err
-			}
-		}
-		return printClusterStatus(command, directory)
-	})
-	flags := command.Flags()
-	flags.IntVar(&settings.Size.HostCount, "hosts", 3, "number of hosts")
-	flags.IntVar(&settings.Size.StoreCount, "stores", 3, "number of store nodes")
-	flags.IntVar(&settings.Size.ControllerCount, "controllers", 1, "number of controllers")
-	flags.IntVar(&settings.BasePort, "base-port", 0, "first of the nodes' consecutive loopback ports (default: free ones)")
-	flags.StringVar(&settings.HistoryDirectory, "history", "", "directory in which to record requests for 'drainless check' (default: none)")
-	flags.StringVar(&settings.ImageDirectory, "image-directory", "", "directory of the kernels and initrds that QEMU VMs may name (default: none)")
-	flags.Var((*durationValue)(&settings.StorageLatency), "storage-latency", "latency to add to every storage request (default: none)")
-	flags.Var((*durationValue)(&timeout), "timeout", "fail if the cluster is not ready after this long")
-	command.PreRunE = func(*cobra.Command, []string) (err error) {
-		if settings.HistoryDirectory != "" {
-			settings.HistoryDirectory, err = filepath.Abs(settings.HistoryDirectory)
-		}
-		if err == nil && settings.ImageDirectory != "" {
-			settings.ImageDirectory, err = filepath.Abs(settings.ImageDirectory)
-		}
-		return err
-	}
-	return command
-}
-
-// inheritSettings gives the flags that are not set the values of the existing
-// cluster, and refuses changes that it cannot take.
-func inheritSettings(flags *pflag.FlagSet, settings *cluster.Settings, state cluster.State) error {
-	saved := state.Settings
-	const needsNewCluster = "run 'drainless cluster down --delete' first, or pass another --" + clusterDirectoryFlag
-	needsRestart := ""
-	if state.IsRunning() {
-		needsRestart = "run 'drainless cluster down' first"
-	}
-	return cmp.Or(
-		inheritSetting(flags, "hosts", &settings.Size.HostCount, saved.Size.HostCount, needsNewCluster),
-		inheritSetting(flags, "stores", &settings.Size.StoreCount, saved.Size.StoreCount, needsNewCluster),
-		inheritSetting(flags, "controllers", &settings.Size.ControllerCount, saved.Size.ControllerCount, needsNewCluster),
-		inheritSetting(flags, "base-port", &settings.BasePort, saved.BasePort, needsNewCluster),
-		inheritSetting(flags, "history", &settings.HistoryDirectory, saved.HistoryDirectory, needsNewCluster),
-		inheritSetting(flags, "image-directory", &settings.ImageDirectory, saved.ImageDirectory, needsRestart),
-		inheritSetting(flags, "storage-latency", &settings.StorageLatency, saved.StorageLatency, needsRestart),
-	)
-}
-
-// inheritSetting allows a change only if remedy is empty.
-func inheritSetting[T comparable](flags *pflag.FlagSet, name string, value *T, saved T, remedy string) error {
-	if !flags.Changed(name) {
-		*value = saved
-	}
-	if *value != saved && remedy != "" {
-		return formatUsageError("--%s is %v, but the existing cluster has %q; %s", name, *value, fmt.Sprint(saved), remedy)
-	}
-	return nil
+	return newGroupCommand("cluster", "Show a cluster, or run a whole one on this machine",
+		newDelegatedCommand(TestingProgram, "up", "Start every node as its own process, with its earlier data"),
+		newClusterStatusCommand(),
+		newDelegatedCommand(TestingProgram, "down", "Stop the VMs and nodes of the local cluster, and keep its data"))
 }
 
 func newClusterStatusCommand() *cobra.Command {
-	return newLocalClusterCommand("status", "Show the nodes of the local cluster; fail if it is not running", printClusterStatus)
+	command := &cobra.Command{Use: "status", Short: "Show the leader, the nodes and the progress of an upgrade", Args: checkArguments}
+	connection := bindConnectionFlags(command.Flags())
+	return connection.setRun(command, func(command *cobra.Command, client *apiclient.Client, _ []string) error {
+		return printClusterStatus(command, client, connection.localDirectory)
+	})
 }
 
-func printClusterStatus(command *cobra.Command, directory string) error {
+func printLocalClusterStatus(command *cobra.Command, directory string) error {
 	client, err := connectLocal(directory)
 	if err != nil {
 		return err
 	}
 	defer client.Close()
+	return printClusterStatus(command, client, directory)
+}
+
+// printClusterStatus also lists the processes of the cluster in localDirectory, unless
+// that is empty. It does so even if no controller answers.
+func printClusterStatus(command *cobra.Command, client *apiclient.Client, localDirectory string) error {
 	status, statusErr := client.GetClusterStatus(command.Context(), &apiv1.GetClusterStatusRequest{})
-	state, err := cluster.ReadState(directory)
-	if err != nil {
-		return err
-	}
-	logDirectory := cluster.GetDefaultLogDirectory(directory)
-	if isJSONOutput(command) {
-		object := map[string]any{
-			"directory": directory, "log_directory": logDirectory, "pki_directory": cluster.GetOperatorDirectory(directory),
-			"supervisor_pid": state.SupervisorPID, "controller_addresses": state.ControllerAddresses, "nodes": state.Nodes, "status": nil,
+	object := map[string]any{"status": nil}
+	var fields, nodes table
+	switch {
+	case localDirectory != "":
+		state, err := localcluster.ReadState(localDirectory)
+		if err != nil {
+			return err
 		}
-		if statusErr == nil {
-			object["status"] = convertMessage(status)
+		logDirectory := localcluster.GetLogDirectory(localDirectory)
+		maps.Copy(object, map[string]any{
+			"directory": localDirectory, "log_directory": logDirectory, "pki_directory": localcluster.GetOperatorDirectory(localDirectory),
+			"supervisor_pid": state.SupervisorPID, "controller_addresses": state.ControllerAddresses, "nodes": state.Nodes,
+		})
+		fields.addField("Directory", localDirectory)
+		fields.addField("Logs", logDirectory)
+		nodes = newProcessTable(state.Nodes)
+	case statusErr != nil:
+		return statusErr
+	default:
+		nodes = newTable("CONTROLLER", "CONNECTED", "NODES", "ADDRESS")
+		for _, controller := range status.Controllers {
+			nodes.addRow(controller.Name, controller.IsConnected, controller.NodeCount, controller.Address)
 		}
-		return errors.Join(printJSON(command, object), statusErr)
 	}
-	var fields table
-	fields.addField("Directory", directory)
-	fields.addField("Logs", logDirectory)
 	if statusErr == nil {
-		fields.addField("Leader", status.Leader)
-		fields.addField("Hosts", fmt.Sprintf("%d of %d connected, %d cordoned", status.ConnectedHostCount, status.HostCount, status.CordonedHostCount))
-		fields.addField("Store nodes", fmt.Sprintf("%d of %d connected", status.ConnectedStoreCount, status.StoreCount))
-		fields.addField("Disks", fmt.Sprintf("%d, with %d of %d segments degraded", status.DiskCount, status.DegradedSegmentCount, status.SegmentCount))
-		fields.addField("VMs", fmt.Sprintf("%d of %d running, %d paused, %d lost", status.RunningVmCount, status.VmCount, status.PausedVmCount, status.LostVmCount))
+		object["status"] = convertMessage(status)
+		addClusterFields(&fields, status)
 	}
-	nodes := newTable("NODE", "PID", "CRASHES", "ADDRESS")
-	for _, node := range state.Nodes {
-		var pid any = node.PID
-		if node.PID == 0 {
-			pid = "down"
-		}
-		nodes.addRow(node.Name, pid, node.CrashCount, node.Address)
+	if isJSONOutput(command) {
+		return errors.Join(printJSON(command, object), statusErr)
 	}
 	return errors.Join(printTables(command, fields, nodes), statusErr)
 }
 
-func newClusterDownCommand() *cobra.Command {
-	var shouldDelete bool
-	command := newLocalClusterCommand("down", "Stop the VMs and nodes of the local cluster, and keep its data", func(command *cobra.Command, directory string) error {
-		result := map[string]any{"directory": directory, "is_deleted": false}
-		state, err := cluster.ReadState(directory)
-		if errors.Is(err, cluster.ErrNoCluster) {
-			return printResult(command, result, "There is no cluster in %s.", directory)
+func newProcessTable(nodes []localcluster.NodeState) table {
+	processes := newTable("NODE", "PID", "CRASHES", "ADDRESS")
+	for _, node := range nodes {
+		var pid any = node.PID
+		if node.PID == 0 {
+			pid = "down"
 		}
-		if err != nil {
-			return err
-		}
-		if state.IsRunning() && !shouldDelete {
-			if err := stopVMs(command.Context(), directory); err != nil {
-				printProgress(command, "Powering off the remaining VMs, which will be listed as lost: %s", formatError(err))
-			}
-		}
-		if err := cluster.StopSupervisor(command.Context(), directory); err != nil {
-			return err
-		}
-		if !shouldDelete {
-			return printResult(command, result, "The cluster is stopped. Its data is kept in %s.", directory)
-		}
-		if err := cluster.DeleteCluster(directory); err != nil {
-			return err
-		}
-		result["is_deleted"] = true
-		return printResult(command, result, "Deleted the cluster in %s.", directory)
-	})
-	command.Flags().BoolVar(&shouldDelete, "delete", false, "also delete its disks, records, certificates and logs")
-	return command
+		processes.addRow(node.Name, pid, node.CrashCount, node.Address)
+	}
+	return processes
 }
 
-// stopVMs shuts down the running guests, so that they finish their pending requests.
-func stopVMs(ctx context.Context, directory string) error {
-	client, err := connectLocal(directory)
-	if err != nil {
-		return err
+func addClusterFields(fields *table, status *apiv1.ClusterStatus) {
+	fields.addField("Leader", status.Leader)
+	fields.addField("Hosts", fmt.Sprintf("%d of %d connected, %d cordoned", status.ConnectedHostCount, status.HostCount, status.CordonedHostCount))
+	fields.addField("Store nodes", fmt.Sprintf("%d of %d connected", status.ConnectedStoreCount, status.StoreCount))
+	fields.addField("Disks", fmt.Sprintf("%d, with %d of %d segments degraded", status.DiskCount, status.DegradedSegmentCount, status.SegmentCount))
+	fields.addField("VMs", fmt.Sprintf("%d of %d running, %d paused, %d lost", status.RunningVmCount, status.VmCount, status.PausedVmCount, status.LostVmCount))
+	for _, feature := range status.Features {
+		if !feature.IsEnabled {
+			fields.addField("Upgrade", fmt.Sprintf("%s waits for %d nodes, such as %s", feature.Name, feature.BlockingNodeCount, strings.Join(feature.BlockingNodes, ", ")))
+		}
 	}
-	defer client.Close()
-	ctx, cancel := context.WithTimeout(ctx, vmStopTimeout)
-	defer cancel()
-	vms, err := client.ListAllVms(ctx, &apiv1.ListVmsRequest{States: []apiv1.VmState{apiv1.VmState_VM_STATE_STARTING, apiv1.VmState_VM_STATE_RUNNING}})
-	if err != nil {
-		return err
+	for _, cause := range status.Refusals {
+		fields.addField("Refused", cause)
 	}
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentVMStops)
-	for _, vm := range vms {
-		group.Go(func() error {
-			_, err := client.StopVm(ctx, &apiv1.StopVmRequest{Name: vm.Spec.Name, Wait: true})
-			return err
-		})
-	}
-	return group.Wait()
-}
-
-func newSuperviseCommand() *cobra.Command {
-	return &cobra.Command{
-		Use: "supervise DIRECTORY SETTINGS", Short: "The process that 'cluster up' leaves running", Hidden: true, Args: checkArguments,
-		RunE: func(command *cobra.Command, arguments []string) error {
-			return cluster.RunSupervisor(command.Context(), arguments[0], arguments[1], newLogger(command, slog.LevelInfo))
-		},
-	}
-}
-
-func newWatchdogCommand() *cobra.Command {
-	return &cobra.Command{
-		Use: "watchdog DIRECTORY...", Short: "The process that cleans up after a local cluster", Hidden: true, Args: checkArguments,
-		RunE: func(command *cobra.Command, arguments []string) error {
-			return cluster.RunWatchdog(command.InOrStdin(), arguments[0], arguments[1:])
-		},
+	if unlistedCount := int(status.RefusedNodeCount) - len(status.Refusals); unlistedCount > 0 {
+		fields.addField("Refused", fmt.Sprintf("%d more nodes", unlistedCount))
 	}
 }

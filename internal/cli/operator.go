@@ -11,11 +11,12 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
+	"drainless/internal/cli/localcluster"
 	"drainless/internal/rpc/apiclient"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
-	"drainless/internal/testing/cluster"
 )
 
 // The environment variables that supply the defaults of the connection flags.
@@ -27,58 +28,69 @@ const (
 // leaderTimeout is how long a command waits while no controller leads.
 const leaderTimeout = 15 * time.Second
 
-// operatorAnnotation marks the commands of newOperatorCommand.
-const operatorAnnotation = "operator"
-
 // operatorFunc is the body of a command that calls the controllers.
 type operatorFunc func(command *cobra.Command, client *apiclient.Client, arguments []string) error
 
 // newOperatorCommand returns a command with the connection flags. The caller
 // adds its own flags, and passes the body to setRun.
 func newOperatorCommand(use, summary string) (command *cobra.Command, setRun func(operatorFunc) *cobra.Command) {
-	command = &cobra.Command{Use: use, Short: summary, Args: checkArguments, Annotations: map[string]string{operatorAnnotation: "true"}}
-	flags := command.Flags()
-	getClusterDirectory := bindClusterDirectoryFlag(flags)
-	controllers := flags.String("controllers", "", "HOST:PORT,... of the controllers (default: $"+controllersVariable+", else the local cluster)")
-	pkiDirectory := flags.String("pki-directory", "", "operator credentials for --controllers (default: $"+pkiDirectoryVariable+")")
-	var timeout time.Duration
-	flags.Var((*durationValue)(&timeout), "timeout", "fail if the command has not finished after this long (default: none)")
+	command = &cobra.Command{Use: use, Short: summary, Args: checkArguments}
+	connection := bindConnectionFlags(command.Flags())
+	return command, func(run operatorFunc) *cobra.Command { return connection.setRun(command, run) }
+}
 
-	connect := func() (*apiclient.Client, error) {
-		addresses := *controllers
-		if !flags.Changed(clusterDirectoryFlag) {
-			addresses = cmp.Or(addresses, os.Getenv(controllersVariable))
-		}
-		if addresses != "" {
-			return connectRemote(strings.Split(addresses, ","), cmp.Or(*pkiDirectory, os.Getenv(pkiDirectoryVariable)))
-		}
-		if *pkiDirectory != "" {
-			return nil, formatUsageError("--pki-directory needs --controllers")
-		}
-		directory, err := getClusterDirectory()
+// connectionFlags select the cluster of an operator command.
+type connectionFlags struct {
+	getClusterDirectory       func() (string, error)
+	controllers, pkiDirectory string
+	timeout                   time.Duration
+	// localDirectory is set by connect if it has selected the local cluster.
+	localDirectory string
+}
+
+func bindConnectionFlags(flags *pflag.FlagSet) *connectionFlags {
+	values := &connectionFlags{getClusterDirectory: bindClusterDirectoryFlag(flags)}
+	flags.StringVar(&values.controllers, "controllers", "", "HOST:PORT,... of the controllers (default: $"+controllersVariable+", else the local cluster)")
+	flags.StringVar(&values.pkiDirectory, "pki-directory", "", "operator credentials for --controllers (default: $"+pkiDirectoryVariable+")")
+	flags.Var((*durationValue)(&values.timeout), "timeout", "fail if the command has not finished after this long (default: none)")
+	return values
+}
+
+func (values *connectionFlags) connect(flags *pflag.FlagSet) (client *apiclient.Client, err error) {
+	addresses := values.controllers
+	if !flags.Changed(clusterDirectoryFlag) {
+		addresses = cmp.Or(addresses, os.Getenv(controllersVariable))
+	}
+	if addresses != "" {
+		return connectRemote(strings.Split(addresses, ","), cmp.Or(values.pkiDirectory, os.Getenv(pkiDirectoryVariable)))
+	}
+	if values.pkiDirectory != "" {
+		return nil, formatUsageError("--pki-directory needs --controllers")
+	}
+	if values.localDirectory, err = values.getClusterDirectory(); err != nil {
+		return nil, err
+	}
+	return connectLocal(values.localDirectory)
+}
+
+// setRun makes run the body of command, which it returns.
+func (values *connectionFlags) setRun(command *cobra.Command, run operatorFunc) *cobra.Command {
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		client, err := values.connect(command.Flags())
 		if err != nil {
-			return nil, err
+			return err
 		}
-		return connectLocal(directory)
-	}
-	return command, func(run operatorFunc) *cobra.Command {
-		command.RunE = func(command *cobra.Command, arguments []string) error {
-			client, err := connect()
-			if err != nil {
-				return err
-			}
-			// The exit of the process closes the connections sooner than client.Close would.
-			ctx := command.Context()
-			if timeout > 0 {
-				var cancel context.CancelFunc
-				ctx, cancel = context.WithTimeout(ctx, timeout)
-				defer cancel()
-				command.SetContext(ctx)
-			}
-			return explainCancellation(ctx, timeout, run(command, client, arguments))
+		// The exit of the process closes the connections sooner than client.Close would.
+		ctx := command.Context()
+		if values.timeout > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, values.timeout)
+			defer cancel()
+			command.SetContext(ctx)
 		}
-		return command
+		return explainCancellation(ctx, values.timeout, run(command, client, arguments))
 	}
+	return command
 }
 
 // explainCancellation replaces the error of a call that ctx has ended.
@@ -118,14 +130,14 @@ func connectRemote(addresses []string, pkiDirectory string) (*apiclient.Client, 
 }
 
 func connectLocal(directory string) (*apiclient.Client, error) {
-	state, err := cluster.ReadState(directory)
-	if err != nil && !errors.Is(err, cluster.ErrNoCluster) {
+	state, err := localcluster.ReadState(directory)
+	if err != nil && !errors.Is(err, localcluster.ErrNoCluster) {
 		return nil, err
 	}
 	if !state.IsRunning() {
 		return nil, fmt.Errorf("no local cluster is running in %s; start one with 'drainless cluster up', or pass --controllers", directory)
 	}
-	return connectRemote(state.ControllerAddresses, cluster.GetOperatorDirectory(directory))
+	return connectRemote(state.ControllerAddresses, localcluster.GetOperatorDirectory(directory))
 }
 
 // loadCredentials loads the value of --pki-directory and checks its role.

@@ -14,7 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"drainless/internal/platform/settings"
-	"drainless/internal/testing/history/metrics"
+	"drainless/internal/platform/stats"
 )
 
 const (
@@ -134,7 +134,7 @@ func parseID(text, group string) (uint64, error) {
 func formatBytes(byteCount uint64) string { return settings.FormatBytes(byteCount) }
 
 func formatNanoseconds(nanoseconds int64) string {
-	return fmt.Sprintf("%.2fms", metrics.ToMilliseconds(time.Duration(nanoseconds)))
+	return fmt.Sprintf("%.2fms", stats.ToMilliseconds(time.Duration(nanoseconds)))
 }
 
 func formatUnixTime(unixNanoseconds int64) string {

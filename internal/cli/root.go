@@ -9,7 +9,6 @@ import (
 	"os/signal"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -21,9 +20,6 @@ const (
 	exitFailure = 1
 	exitUsage   = 2
 )
-
-// shortCommandDuration is how long an operator command runs before restoreRuntime. Other commands call it first.
-const shortCommandDuration = 250 * time.Millisecond
 
 // usageError marks bad usage or input.
 type usageError struct{ error }
@@ -37,27 +33,19 @@ func formatUsageError(format string, arguments ...any) error {
 	return newUsageError(fmt.Errorf(format, arguments...))
 }
 
-// Execute runs the command line and returns the exit code. The first SIGINT or
+// Execute runs the one of commands that os.Args selects, and returns the exit code. The first SIGINT or
 // SIGTERM cancels the command's context, and a second one ends the process.
-// restoreRuntime is the result of startup.LimitRuntime. The caller exits afterwards,
+// The caller exits afterwards,
 // which closes the command's connections.
-func Execute(arguments []string, restoreRuntime func()) int {
+func Execute(commands ...*cobra.Command) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
 
-	root := newRootCommand()
+	root := newRootCommand(commands)
 	registerChoiceCompletions(root)
-	root.SetArgs(arguments)
 	hasRun := false
-	addRunHook(root, func(command *cobra.Command) {
-		hasRun = true
-		if command.Annotations[operatorAnnotation] != "" {
-			time.AfterFunc(shortCommandDuration, restoreRuntime)
-		} else {
-			restoreRuntime()
-		}
-	})
+	addRunHook(root, func() { hasRun = true })
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return 0
@@ -75,10 +63,10 @@ func Execute(arguments []string, restoreRuntime func()) int {
 
 // addRunHook calls onRun when a command's own code starts. Every earlier error
 // comes from cobra's parsing.
-func addRunHook(command *cobra.Command, onRun func(*cobra.Command)) {
+func addRunHook(command *cobra.Command, onRun func()) {
 	if run := command.RunE; run != nil {
 		command.RunE = func(command *cobra.Command, arguments []string) error {
-			onRun(command)
+			onRun()
 			return run(command, arguments)
 		}
 	}
@@ -99,8 +87,9 @@ func formatError(err error) string {
 	return err.Error()
 }
 
-func newRootCommand() *cobra.Command {
-	root := newGroupCommand("drainless", "Live migration of VMs without draining their disk requests",
+// NewCommands returns the commands of the drainless program.
+func NewCommands() []*cobra.Command {
+	return []*cobra.Command{
 		newClusterCommand(),
 		newDiskCommand(),
 		newVMCommand(),
@@ -109,12 +98,16 @@ func newRootCommand() *cobra.Command {
 		newMigrationCommand(),
 		newStoreCommand(),
 		newControllerCommand(),
-		newDemoCommand(),
-		newBenchCommand(),
-		newCheckCommand(),
+		newDelegatedCommand(TestingProgram, "demo", "Evacuate a host with draining and without, and compare the two"),
+		newDelegatedCommand(TestingProgram, "bench", "Run a scenario on a real cluster, check its history and report its figures"),
+		newDelegatedCommand(TestingProgram, "check", "Check a recorded history against the promises"),
 		newPKICommand(),
 		newVersionCommand(),
-	)
+	}
+}
+
+func newRootCommand(commands []*cobra.Command) *cobra.Command {
+	root := newGroupCommand("drainless", "Live migration of VMs without draining their disk requests", commands...)
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.SetFlagErrorFunc(explainFlagError)
 	root.PersistentFlags().VarP(newChoiceValue(textFormat, jsonFormat), outputFlag, "o", "output format: text or json")

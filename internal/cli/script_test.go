@@ -15,6 +15,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 	"golang.org/x/sys/unix"
 
+	"drainless/internal/cli/localcluster"
 	"drainless/internal/testing/cluster"
 	"drainless/internal/testing/cluster/clustertest"
 )
@@ -78,9 +79,9 @@ func waitUntilOutputMatches(script *testscript.TestScript, _ bool, arguments []s
 
 // signalNode is "signalnode KILL|STOP|CONT NODE", for a node of the script's cluster.
 func signalNode(script *testscript.TestScript, _ bool, arguments []string) {
-	state, err := cluster.ReadState(script.Getenv("CLUSTER"))
+	state, err := localcluster.ReadState(script.Getenv("CLUSTER"))
 	script.Check(err)
-	index := slices.IndexFunc(state.Nodes, func(node cluster.NodeState) bool { return node.Name == arguments[1] && node.PID > 0 })
+	index := slices.IndexFunc(state.Nodes, func(node localcluster.NodeState) bool { return node.Name == arguments[1] && node.PID > 0 })
 	if index < 0 {
 		script.Fatalf("node %q is not running", arguments[1])
 	}

@@ -18,7 +18,6 @@ import (
 	"drainless/internal/store/engine"
 	"drainless/internal/store/replica"
 	"drainless/internal/store/wire"
-	"drainless/internal/testing/history"
 	"drainless/internal/virtio/inflight"
 	guestspec "drainless/internal/vmm/standin/spec"
 )
@@ -30,7 +29,7 @@ var formatVersions = map[string]int{
 	"grant":              vdisk.TokenFormatVersion,
 	"handoff_protocol":   agent.HandoffProtocolVersion,
 	"handoff_record":     handoff.RecordFormatVersion,
-	"history":            history.FormatVersion,
+	"history":            vdisk.HistoryFormatVersion,
 	"inflight_log":       inflight.FormatVersion,
 	"runtime_directory":  agent.RuntimeFormatVersion,
 	"standin_guest":      guestspec.LayoutVersion,
@@ -40,7 +39,8 @@ var formatVersions = map[string]int{
 	"store_protocol":     wire.ProtocolVersion,
 }
 
-func getVersion() string {
+// GetVersion returns the version that Go has derived from git.
+func GetVersion() string {
 	if info, ok := debug.ReadBuildInfo(); ok {
 		return info.Main.Version
 	}
@@ -55,13 +55,13 @@ func newVersionCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			platform := runtime.GOOS + "/" + runtime.GOARCH
 			if isJSONOutput(command) {
-				return printJSON(command, map[string]any{"version": getVersion(), "go_version": runtime.Version(), "platform": platform, "formats": formatVersions})
+				return printJSON(command, map[string]any{"version": GetVersion(), "go_version": runtime.Version(), "platform": platform, "formats": formatVersions})
 			}
 			formats := newTable("FORMAT", "VERSION")
 			for _, name := range slices.Sorted(maps.Keys(formatVersions)) {
 				formats.addRow(name, formatVersions[name])
 			}
-			return printTables(command, newTable(fmt.Sprintf("drainless %s, %s, %s", getVersion(), runtime.Version(), platform)), formats)
+			return printTables(command, newTable(fmt.Sprintf("drainless %s, %s, %s", GetVersion(), runtime.Version(), platform)), formats)
 		},
 	}
 }

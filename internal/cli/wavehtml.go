@@ -10,7 +10,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/cli/htmlreport"
-	"drainless/internal/testing/history/metrics"
+	"drainless/internal/platform/stats"
 )
 
 func buildWavePage(wave *apiv1.Wave, hosts []*apiv1.WaveHost, migrations []*apiv1.Migration, report *waveReport) *htmlreport.Page {
@@ -19,10 +19,10 @@ func buildWavePage(wave *apiv1.Wave, hosts []*apiv1.WaveHost, migrations []*apiv
 		var values []float64
 		for _, migration := range migrations {
 			if migration.State == apiv1.MigrationState_MIGRATION_STATE_COMPLETED && migration.Result.GetMetrics().GetPauseNs() > 0 {
-				values = append(values, metrics.ToMilliseconds(time.Duration(getNanoseconds(migration))))
+				values = append(values, stats.ToMilliseconds(time.Duration(getNanoseconds(migration))))
 			}
 		}
-		return htmlreport.NamedDistribution{Name: name, Distribution: metrics.NewDistribution(values)}
+		return htmlreport.NamedDistribution{Name: name, Distribution: stats.NewDistribution(values)}
 	}
 	phases := []htmlreport.NamedDistribution{
 		{Name: "pause", Distribution: report.Pause},

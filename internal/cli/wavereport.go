@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/platform/stats"
 	"drainless/internal/rpc/apiclient"
-	"drainless/internal/testing/history/metrics"
 )
 
 // waveReport summarizes the attempts of a wave that the controller still has.
@@ -18,14 +18,14 @@ type waveReport struct {
 	Wave  map[string]any   `json:"wave"`
 	Hosts []map[string]any `json:"hosts"`
 	// AttemptCounts is keyed by migration state.
-	AttemptCounts       map[string]int       `json:"attempt_counts"`
-	MovedVMCount        int                  `json:"moved_vm_count"`
-	MovedAgainVMCount   int                  `json:"moved_again_vm_count"`
-	CarriedRequestCount uint64               `json:"carried_request_count"`
-	SentBytes           uint64               `json:"sent_bytes"`
-	Pause               metrics.Distribution `json:"pause_ms"`
-	Drain               metrics.Distribution `json:"host_drain_ms"`
-	Patch               metrics.Distribution `json:"host_patch_ms"`
+	AttemptCounts       map[string]int     `json:"attempt_counts"`
+	MovedVMCount        int                `json:"moved_vm_count"`
+	MovedAgainVMCount   int                `json:"moved_again_vm_count"`
+	CarriedRequestCount uint64             `json:"carried_request_count"`
+	SentBytes           uint64             `json:"sent_bytes"`
+	Pause               stats.Distribution `json:"pause_ms"`
+	Drain               stats.Distribution `json:"host_drain_ms"`
+	Patch               stats.Distribution `json:"host_patch_ms"`
 }
 
 func buildWaveReport(wave *apiv1.Wave, hosts []*apiv1.WaveHost, migrations []*apiv1.Migration) *waveReport {
@@ -37,7 +37,7 @@ func buildWaveReport(wave *apiv1.Wave, hosts []*apiv1.WaveHost, migrations []*ap
 		report.SentBytes += migration.SentBytes
 		measured := migration.Result.GetMetrics()
 		if measured.GetPauseStartUnixNs() != 0 {
-			pauses = append(pauses, metrics.ToMilliseconds(time.Duration(measured.PauseNs)))
+			pauses = append(pauses, stats.ToMilliseconds(time.Duration(measured.PauseNs)))
 		}
 		if migration.State == apiv1.MigrationState_MIGRATION_STATE_COMPLETED {
 			report.CarriedRequestCount += uint64(measured.GetCarriedRequestCount())
@@ -49,14 +49,14 @@ func buildWaveReport(wave *apiv1.Wave, hosts []*apiv1.WaveHost, migrations []*ap
 	for _, member := range hosts {
 		report.Hosts = append(report.Hosts, convertMessage(member))
 		if member.SafeUnixNs != 0 {
-			drains = append(drains, metrics.ToMilliseconds(time.Duration(member.SafeUnixNs-member.DrainUnixNs)))
+			drains = append(drains, stats.ToMilliseconds(time.Duration(member.SafeUnixNs-member.DrainUnixNs)))
 		}
 		if member.Phase == apiv1.WaveHostPhase_WAVE_HOST_PHASE_DONE {
-			patches = append(patches, metrics.ToMilliseconds(time.Duration(member.EndUnixNs-member.SafeUnixNs)))
+			patches = append(patches, stats.ToMilliseconds(time.Duration(member.EndUnixNs-member.SafeUnixNs)))
 		}
 	}
 	report.MovedVMCount = len(moveCounts)
-	report.Pause, report.Drain, report.Patch = metrics.NewDistribution(pauses), metrics.NewDistribution(drains), metrics.NewDistribution(patches)
+	report.Pause, report.Drain, report.Patch = stats.NewDistribution(pauses), stats.NewDistribution(drains), stats.NewDistribution(patches)
 	return report
 }
 
@@ -118,7 +118,7 @@ func buildWaveReportFields(wave *apiv1.Wave, report *waveReport) table {
 func printWaveReport(command *cobra.Command, wave *apiv1.Wave, hosts []*apiv1.WaveHost, report *waveReport) error {
 	fields := buildWaveReportFields(wave, report)
 	times := newTable("TIME", "COUNT", "P50", "P99", "MAX")
-	addTimes := func(label string, distribution metrics.Distribution, unit time.Duration) {
+	addTimes := func(label string, distribution stats.Distribution, unit time.Duration) {
 		round := func(milliseconds float64) time.Duration {
 			return time.Duration(milliseconds * float64(time.Millisecond)).Round(unit)
 		}

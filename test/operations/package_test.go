@@ -25,8 +25,8 @@ func TestPackagedFilesRunOutsideTheCheckout(t *testing.T) {
 	s := newShell(t)
 	s.buildPackage()
 	s.runScript(`
-		dpkg-deb --extract dist/*.deb root
-		mkdir tarball && tar --extract --file dist/*.tar.gz --directory tarball
+		dpkg-deb --extract dist/drainless_*.deb root
+		mkdir tarball && tar --extract --file dist/drainless_*.tar.gz --directory tarball
 		diff --recursive root tarball
 		test -s root/usr/share/bash-completion/completions/drainless
 		drainless pki init --authority-directory ca
@@ -36,6 +36,16 @@ func TestPackagedFilesRunOutsideTheCheckout(t *testing.T) {
 			root/usr/bin/drainless $role run --config settings.yaml --dry-run
 		done`)
 	require.Contains(t, s.runScript("root/usr/bin/drainless __complete vm migrate a --handoff ''"), "drainless\ndrain\n")
+
+	s.requireUsageError("root/usr/bin/drainless demo", "install the package drainless-testing")
+	s.requireUsageError("root/usr/bin/drainless host run --config settings.yaml --fault-listen 127.0.0.1:0", "install the package drainless-testing")
+
+	s.runScript(`
+		dpkg-deb --extract dist/drainless-testing_*.deb root
+		tar --extract --file dist/drainless-testing_*.tar.gz --directory tarball
+		diff --recursive root tarball`)
+	require.Contains(t, s.runScript("root/usr/bin/drainless __complete bench a --handoff ''"), "drainless\ndrain\n")
+	require.Contains(t, s.runScript("root/usr/bin/drainless help store run"), "--data-directory")
 
 	// The settings of an installed daemon must not reach the nodes of a benchmark.
 	s.environment = append(s.environment, "DRAINLESS_CONFIG=/nonexistent", "DRAINLESS_HOST_MEMORY=1")

@@ -79,7 +79,7 @@ func TestSystemdUnits(t *testing.T) {
 		"systemctl restart drainless-host",
 		"systemctl stop drainless-host; systemctl start drainless-host",
 		"systemctl kill --kill-who main --signal KILL drainless-host",
-		"dpkg --install drainless_*.deb",
+		"dpkg --install drainless*.deb",
 	} {
 		oldAgent, oldGuest := getProcessIDs()
 		d.runScript(formatRootScript(1, script))

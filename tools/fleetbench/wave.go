@@ -17,9 +17,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/platform/stats"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/testing/cluster"
-	"drainless/internal/testing/history/metrics"
 	"drainless/internal/testing/simhost"
 )
 
@@ -223,7 +223,7 @@ func (b *benchmark) runUnevenWave(ctx context.Context) error {
 				if err := next.run(ctx); err != nil {
 					return err
 				}
-				milliseconds := metrics.ToMilliseconds(time.Since(start))
+				milliseconds := stats.ToMilliseconds(time.Since(start))
 				if next.latencies = append(next.latencies, milliseconds); milliseconds > maxAnswerMilliseconds {
 					b.printProgress("%s: %.0f ms from %s", next.label, milliseconds, start.Format(time.StampMilli))
 				}
@@ -241,7 +241,7 @@ func (b *benchmark) runUnevenWave(ctx context.Context) error {
 	b.printTarget(utilization >= 0.9, "slots with an open attempt, until the last start", "%.1f%%", 100*utilization)
 	printFigure("slots with a pre-copy running on a host", "%.1f%%", 100*getUtilization(result.transfers, b.getConcurrency()))
 	for _, next := range probes {
-		latency := metrics.NewDistribution(next.latencies)
+		latency := stats.NewDistribution(next.latencies)
 		slowCount := len(slices.DeleteFunc(next.latencies, func(milliseconds float64) bool { return milliseconds <= maxAnswerMilliseconds }))
 		b.printTarget(slowCount == 0 || !next.hasTarget, next.label, "p50 %.0f ms, maximum %.0f ms, %d of %d above %d ms", latency.P50, latency.Max, slowCount, latency.Count, maxAnswerMilliseconds)
 	}

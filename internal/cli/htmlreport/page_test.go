@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/html"
 
-	"drainless/internal/testing/history/metrics"
+	"drainless/internal/platform/stats"
 )
 
 func renderPage(t *testing.T, page Page) string {
@@ -26,7 +26,7 @@ func renderPage(t *testing.T, page Page) string {
 func TestNamesStayText(t *testing.T) {
 	for _, name := range []string{"<script>", `"></title></svg><script src=x></script><img src=x>`} {
 		pauses := []Pause{{VMName: name, Source: name, ResumeHost: name, Duration: time.Millisecond}}
-		distribution := NamedDistribution{name, metrics.NewDistribution([]float64{0})}
+		distribution := NamedDistribution{name, stats.NewDistribution([]float64{0})}
 		document, err := html.Parse(strings.NewReader(renderPage(t, Page{
 			Title: name, Subtitle: name, Verdict: name, Figures: []Figure{{name, name}}, Problems: []string{name},
 			Plots:  []Plot{NewPausePlot(pauses), NewPercentilePlot(name, distribution)},

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"time"
 
-	"drainless/internal/testing/history/metrics"
+	"drainless/internal/platform/stats"
 )
 
 const longestPauseCount = 10
@@ -24,7 +24,7 @@ type Pause struct {
 // NamedDistribution is a row of a table or a line of a plot.
 type NamedDistribution struct {
 	Name string
-	metrics.Distribution
+	stats.Distribution
 }
 
 // FormatMilliseconds returns a time with its unit.
@@ -38,7 +38,7 @@ func NewPausePlot(pauses []Pause) Plot {
 		if pause.ResumeHost == pause.Source {
 			target = &series[1]
 		}
-		milliseconds := metrics.ToMilliseconds(pause.Duration)
+		milliseconds := stats.ToMilliseconds(pause.Duration)
 		target.Points = append(target.Points, Point{pause.Start.Seconds(), milliseconds, pause.VMName + ": " + FormatMilliseconds(milliseconds)})
 	}
 	return Plot{Title: "Guest pauses (ms)", XLabel: "seconds from the start", Series: series}
@@ -51,7 +51,7 @@ func NewLongestPauseTable(pauses []Pause) Table {
 	for _, pause := range sorted[:min(len(sorted), longestPauseCount)] {
 		table.Rows = append(table.Rows, []string{
 			pause.VMName, pause.Source, pause.ResumeHost,
-			fmt.Sprintf("%.2f", pause.Start.Seconds()), fmt.Sprintf("%.2f", metrics.ToMilliseconds(pause.Duration)), fmt.Sprint(pause.CarriedCount),
+			fmt.Sprintf("%.2f", pause.Start.Seconds()), fmt.Sprintf("%.2f", stats.ToMilliseconds(pause.Duration)), fmt.Sprint(pause.CarriedCount),
 		})
 	}
 	return table

@@ -24,3 +24,6 @@ type RecordedWrite struct {
 	BlockCount uint32
 	IsAccepted bool
 }
+
+// HistoryFormatVersion is the version of the files that record guests and replicas.
+const HistoryFormatVersion = 1

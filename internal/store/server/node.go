@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"drainless/internal/platform/clock"
-	"drainless/internal/platform/processors"
 	"drainless/internal/rpc/nodelink"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/store/engine"
@@ -73,7 +72,6 @@ func Run(ctx context.Context, config Config) (err error) {
 		RepairBytesPerSecond: int64(config.RepairRate),
 		ScrubBytesPerSecond:  int64(config.ScrubRate),
 	}
-	defer processors.Reserve()() // A processor is lost to each blocking call for a while.
 	readQueue, err := engine.NewReadQueue()
 	if err != nil {
 		return err

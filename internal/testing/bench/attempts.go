@@ -8,6 +8,7 @@ import (
 	"time"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/platform/stats"
 	"drainless/internal/testing/bench/inject"
 	"drainless/internal/testing/history/metrics"
 	"drainless/internal/testing/scenario"
@@ -123,16 +124,16 @@ func (report *Report) summarizeMetrics(attempts []attempt) {
 	timed := slices.DeleteFunc(slices.Clone(attempts), func(current attempt) bool {
 		return !current.isCompleted() || current.isExempt() || current.GetResult().GetMetrics().GetPauseNs() == 0
 	})
-	summarize := func(getValue func(attempt) float64) metrics.Distribution {
+	summarize := func(getValue func(attempt) float64) stats.Distribution {
 		values := make([]float64, len(timed))
 		for index, current := range timed {
 			values[index] = getValue(current)
 		}
-		return metrics.NewDistribution(values)
+		return stats.NewDistribution(values)
 	}
-	summarizeTime := func(getNs func(*apiv1.AttemptMetrics) int64) metrics.Distribution {
+	summarizeTime := func(getNs func(*apiv1.AttemptMetrics) int64) stats.Distribution {
 		return summarize(func(current attempt) float64 {
-			return metrics.ToMilliseconds(time.Duration(getNs(current.Result.Metrics)))
+			return stats.ToMilliseconds(time.Duration(getNs(current.Result.Metrics)))
 		})
 	}
 	report.PausePhases = PausePhases{
@@ -143,7 +144,7 @@ func (report *Report) summarizeMetrics(attempts []attempt) {
 		Total:    summarizeTime((*apiv1.AttemptMetrics).GetPauseNs),
 	}
 	report.RoundTrip = summarizeTime((*apiv1.AttemptMetrics).GetRoundTripNs)
-	report.TimeToHold = summarize(func(current attempt) float64 { return metrics.ToMilliseconds(time.Duration(current.HoldNs)) })
+	report.TimeToHold = summarize(func(current attempt) float64 { return stats.ToMilliseconds(time.Duration(current.HoldNs)) })
 	report.PrecopyRounds = summarize(func(current attempt) float64 { return float64(current.Result.Metrics.PrecopyRoundCount) })
 	report.PauseSentBytes = summarize(func(current attempt) float64 { return float64(current.Result.Metrics.PauseSentBytes) })
 }

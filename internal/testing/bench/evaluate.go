@@ -10,6 +10,7 @@ import (
 	"time"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/platform/stats"
 	"drainless/internal/testing/bench/inject"
 	"drainless/internal/testing/history/check"
 	"drainless/internal/testing/history/metrics"
@@ -133,7 +134,7 @@ func (run *coordinator) describeMachines(report *Report) {
 		report.Hardware = append(report.Hardware, MachineSummary{
 			Address: target.address, CPUModel: status.GetCpuModel(), CPUCount: status.GetCpuCount(), MemoryBytes: status.GetMemoryBytes(),
 			Kernel: status.GetKernel(), StoreFileSystem: status.GetStoreFileSystem(), Nodes: listNames(target.nodes),
-			RestartCount: target.restartCount, ClockOffset: metrics.ToMilliseconds(target.clockOffset),
+			RestartCount: target.restartCount, ClockOffset: stats.ToMilliseconds(target.clockOffset),
 		})
 		maps.Copy(report.UnexpectedExits, status.GetCrashCounts())
 		if name := status.GetStoreFileSystem(); name != "" && !slices.Contains(fileSystems, name) {
@@ -245,16 +246,16 @@ func (run *coordinator) addFigures(report *Report, attempts []attempt) {
 	wave := run.scenario.Wave
 	report.IOPSBefore = result.GetIOPS(run.state.Start.Add(-wave.Warmup/2), run.state.Start)
 	if recovery, hasRecovered := result.GetRecoveryTime(recoveredIOPSRatio * report.IOPSBefore); hasRecovered && report.IOPSBefore > 0 {
-		report.IOPSRecovery = new(metrics.ToMilliseconds(recovery))
+		report.IOPSRecovery = new(stats.ToMilliseconds(recovery))
 	}
 
 	pauses := run.alignPauses(result.Pauses)
 	report.timeline = timeline{start: run.state.Start, pauses: pauses, samples: result.Samples}
 	report.Handoffs.PeakPaused = countPeakPaused(pauses)
-	report.LongestPauseAfterHeal = metrics.ToMilliseconds(measurePauseAfterHeal(pauses, attempts))
+	report.LongestPauseAfterHeal = stats.ToMilliseconds(measurePauseAfterHeal(pauses, attempts))
 	if wave.IsSynchronized {
 		spread := measureStartSpread(pauses, attempts, wave.Concurrency)
-		if report.PauseStartSpread = metrics.ToMilliseconds(spread); spread > maxPauseStartSpread {
+		if report.PauseStartSpread = stats.ToMilliseconds(spread); spread > maxPauseStartSpread {
 			report.addExemptionDependentReason(fmt.Sprintf("the synchronized pauses of a round began %s apart, and at most %s may",
 				spread.Round(time.Microsecond), maxPauseStartSpread))
 		}

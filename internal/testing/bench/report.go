@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"drainless/internal/platform/stats"
 	"drainless/internal/testing/history/check"
 	"drainless/internal/testing/history/metrics"
 )
@@ -36,11 +37,11 @@ type Report struct {
 	metrics.Figures                                  // The figures of all VMs.
 	Groups                map[string]metrics.Figures `json:"groups"`
 	PausePhases           PausePhases                `json:"pause_phases_ms"`
-	TimeToHold            metrics.Distribution       `json:"time_to_hold_ms"`
+	TimeToHold            stats.Distribution         `json:"time_to_hold_ms"`
 	Throttling            Throttling                 `json:"throttling"`
-	PrecopyRounds         metrics.Distribution       `json:"precopy_rounds"`
-	PauseSentBytes        metrics.Distribution       `json:"pause_sent_bytes"`
-	RoundTrip             metrics.Distribution       `json:"host_round_trip_ms"`
+	PrecopyRounds         stats.Distribution         `json:"precopy_rounds"`
+	PauseSentBytes        stats.Distribution         `json:"pause_sent_bytes"`
+	RoundTrip             stats.Distribution         `json:"host_round_trip_ms"`
 	PauseStartSpread      float64                    `json:"pause_start_spread_ms"`
 	LongestPauseAfterHeal float64                    `json:"paused_after_heal_max_ms"`
 	IOPSBefore            float64                    `json:"iops_before"`
@@ -95,11 +96,11 @@ type HandoffCounts struct {
 
 // PausePhases splits the pauses of the completed, non-exempt attempts, as their sources timed them.
 type PausePhases struct {
-	Stop     metrics.Distribution `json:"stop"`
-	Transfer metrics.Distribution `json:"transfer"`
-	Load     metrics.Distribution `json:"load"`
-	Commit   metrics.Distribution `json:"commit"`
-	Total    metrics.Distribution `json:"total"`
+	Stop     stats.Distribution `json:"stop"`
+	Transfer stats.Distribution `json:"transfer"`
+	Load     stats.Distribution `json:"load"`
+	Commit   stats.Distribution `json:"commit"`
+	Total    stats.Distribution `json:"total"`
 }
 
 // Throttling describes the attempts that slowed their guest's vCPUs.

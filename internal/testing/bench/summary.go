@@ -11,7 +11,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"drainless/internal/testing/history/metrics"
+	"drainless/internal/platform/stats"
 )
 
 // DescribeVerdict returns the validity and the checker's result in a few words.
@@ -79,7 +79,7 @@ func (report *Report) WriteProblems(text *bytes.Buffer) {
 }
 
 func (report *Report) writeDistributions(text *bytes.Buffer) {
-	addRow := func(name string, values metrics.Distribution, precision int) {
+	addRow := func(name string, values stats.Distribution, precision int) {
 		if values.Count > 0 {
 			fmt.Fprintf(text, "%-32s %10d %10.*f %10.*f %10.*f %10.*f\n", name, values.Count,
 				precision, values.P50, precision, values.P99, precision, values.P999, precision, values.Max)

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/cli/localcluster"
 	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/apiclient"
 	"drainless/internal/rpc/pki"
@@ -29,7 +30,6 @@ import (
 )
 
 const (
-	operatorName   = "operator"
 	tmpfsDirectory = "/dev/shm"
 	// stopGracePeriod is the time between SIGTERM and SIGKILL.
 	stopGracePeriod = 3 * time.Second
@@ -141,7 +141,7 @@ func (c *Cluster) createOperator() error {
 		return err
 	}
 	directory := GetOperatorDirectory(c.config.Directory)
-	if err := pki.Issue(c.config.AuthorityDirectory, directory, pki.RoleOperator, operatorName); err != nil {
+	if err := pki.Issue(c.config.AuthorityDirectory, directory, pki.RoleOperator, localcluster.OperatorName); err != nil {
 		return err
 	}
 	credentials, err := pki.Load(directory)
@@ -156,7 +156,7 @@ func (c *Cluster) createOperator() error {
 func (c *Cluster) addNode(plan NodePlan) (err error) {
 	node := &Node{
 		NodePlan:             plan,
-		CredentialsDirectory: getCredentialsDirectory(c.config.Directory, plan.Name),
+		CredentialsDirectory: localcluster.GetCredentialsDirectory(c.config.Directory, plan.Name),
 		LogPath:              filepath.Join(c.config.LogDirectory, plan.Name+".log"),
 		cluster:              c,
 		faults:               c.config.Faults,

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/cli/localcluster"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/testing/cluster"
 	"drainless/internal/testing/cluster/clustertest"
@@ -202,7 +203,7 @@ func TestNothingRemainsAfterTheSupervisorIsKilled(t *testing.T) {
 	runCommand("cluster", "up", "--hosts", "1")
 	defer runCommand("cluster", "down")
 	runCommand("vm", "create", "vm", "--memory", "16MiB")
-	state, err := cluster.ReadState(directory)
+	state, err := localcluster.ReadState(directory)
 	require.NoError(t, err)
 
 	hostArguments := getArguments(t, state.Nodes[len(state.Nodes)-1].PID)

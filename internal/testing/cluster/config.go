@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"drainless/internal/cli/localcluster"
 	"drainless/internal/platform/settings"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/testing/fault"
@@ -41,7 +42,7 @@ type Config struct {
 	// TemporaryDirectories are removed by Stop, or after this process has died.
 	TemporaryDirectories []string
 
-	// Binary is the drainless executable. The default is the running one.
+	// Binary is the drainless executable, beside the other programs. The default is in the running one's directory.
 	Binary string
 	// Flags are added to each node of a role, and override the defaults.
 	Flags map[pki.Role][]string
@@ -63,16 +64,16 @@ type Config struct {
 // applyDefaults fills in the empty paths and makes all of them absolute.
 func (c *Config) applyDefaults() error {
 	if c.Directory == "" {
-		return errors.New("localcluster.Config.Directory is empty")
+		return errors.New("cluster.Config.Directory is empty")
 	}
 	executable, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	c.Binary = cmp.Or(c.Binary, executable)
+	c.Binary = cmp.Or(c.Binary, filepath.Join(filepath.Dir(executable), "drainless"))
 	c.AuthorityDirectory = cmp.Or(c.AuthorityDirectory, filepath.Join(c.Directory, "authority"))
 	c.StoreDirectory = cmp.Or(c.StoreDirectory, filepath.Join(c.Directory, "data"))
-	c.LogDirectory = cmp.Or(c.LogDirectory, GetDefaultLogDirectory(c.Directory))
+	c.LogDirectory = cmp.Or(c.LogDirectory, localcluster.GetLogDirectory(c.Directory))
 	for _, path := range []*string{&c.Binary, &c.Directory, &c.AuthorityDirectory, &c.StoreDirectory, &c.LogDirectory, &c.HistoryDirectory} {
 		if *path == "" {
 			continue
@@ -84,16 +85,9 @@ func (c *Config) applyDefaults() error {
 	return c.Faults.Validate()
 }
 
-// GetDefaultLogDirectory returns the default LogDirectory of a cluster in directory.
-func GetDefaultLogDirectory(directory string) string { return filepath.Join(directory, "logs") }
-
 // GetOperatorDirectory returns the directory of the operator's credentials for a cluster in directory.
 func GetOperatorDirectory(directory string) string {
-	return getCredentialsDirectory(directory, operatorName)
-}
-
-func getCredentialsDirectory(directory, name string) string {
-	return filepath.Join(directory, "pki", name)
+	return localcluster.GetOperatorDirectory(directory)
 }
 
 // buildArguments returns the command line of the node, without the executable.

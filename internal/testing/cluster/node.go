@@ -312,4 +312,4 @@ func (n *Node) SubscribePhases(ctx context.Context, phases []fault.Phase, handle
 	return n.faultClient.SubscribePhases(ctx, phases, handle)
 }
 
-var errFaultsDisabled = errors.New("the cluster was started without localcluster.Config.EnableFaults")
+var errFaultsDisabled = errors.New("the cluster was started without cluster.Config.EnableFaults")

@@ -3,7 +3,6 @@ package cluster
 import (
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"strconv"
 	"testing"
@@ -77,21 +76,4 @@ func TestReservationRefusesPortInUse(t *testing.T) {
 	port := listener.Addr().(*net.TCPAddr).Port
 	_, err = reservePorts(port, 1)
 	require.ErrorContains(t, err, strconv.Itoa(port)+": bind: address already in use")
-}
-
-func TestStateFileIsValidated(t *testing.T) {
-	directory := t.TempDir()
-	_, err := ReadState(directory)
-	require.ErrorIs(t, err, ErrNoCluster)
-
-	require.NoError(t, writeState(directory, State{Version: stateVersion, SupervisorPID: os.Getpid(), IsReady: true}))
-	state, err := ReadState(directory)
-	require.NoError(t, err)
-	require.False(t, state.IsRunning(), "a process id without the lock is stale")
-
-	require.NoError(t, writeState(directory, State{Version: 2}))
-	_, err = ReadState(directory)
-	require.ErrorContains(t, err, "format version 2, expected 1")
-	require.Error(t, DeleteCluster(directory), "a directory without the lock file is not a cluster's")
-	require.DirExists(t, directory)
 }

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"drainless/internal/cli/localcluster"
 	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/pki"
 )
@@ -23,7 +24,7 @@ const publishInterval = 250 * time.Millisecond
 // StartSupervisor starts a detached process that runs a cluster in directory,
 // and returns once the cluster is ready. If ctx ends first, it stops that process.
 func StartSupervisor(ctx context.Context, directory string, settings Settings) error {
-	if err := claimDirectory(directory); err != nil {
+	if err := localcluster.ClaimDirectory(directory); err != nil {
 		return err
 	}
 	executable, err := os.Executable()
@@ -34,7 +35,7 @@ func StartSupervisor(ctx context.Context, directory string, settings Settings) e
 	if err != nil {
 		return err
 	}
-	logDirectory := GetDefaultLogDirectory(directory)
+	logDirectory := localcluster.GetLogDirectory(directory)
 	if err := os.MkdirAll(logDirectory, 0o700); err != nil {
 		return err
 	}
@@ -63,7 +64,7 @@ func StartSupervisor(ctx context.Context, directory string, settings Settings) e
 			return fmt.Errorf("the cluster was stopped before it was ready; the logs are in %s: %w", logDirectory, context.Cause(ctx))
 		case <-time.After(statusInterval):
 		}
-		if state, err := ReadState(directory); err == nil && state.IsReady && state.SupervisorPID == command.Process.Pid {
+		if state, err := localcluster.ReadState(directory); err == nil && state.IsReady && state.SupervisorPID == command.Process.Pid {
 			return nil
 		}
 	}
@@ -71,7 +72,7 @@ func StartSupervisor(ctx context.Context, directory string, settings Settings) e
 
 // StopSupervisor returns once no supervisor, and so no node or guest, runs in directory.
 func StopSupervisor(ctx context.Context, directory string) error {
-	pid, err := getSupervisorPID(directory)
+	pid, err := localcluster.GetSupervisorPID(directory)
 	if err != nil || pid == 0 {
 		return err
 	}
@@ -79,7 +80,7 @@ func StopSupervisor(ctx context.Context, directory string) error {
 		return fmt.Errorf("signal the supervisor, process %d: %w", pid, err)
 	}
 	for {
-		if currentPID, err := getSupervisorPID(directory); err != nil || currentPID != pid {
+		if currentPID, err := localcluster.GetSupervisorPID(directory); err != nil || currentPID != pid {
 			return err
 		}
 		if clock.Sleep(ctx, statusInterval) != nil {
@@ -95,7 +96,7 @@ func RunSupervisor(ctx context.Context, directory, settingsJSON string, logger *
 	if err := json.Unmarshal([]byte(settingsJSON), &settings); err != nil {
 		return fmt.Errorf("decode the cluster's settings: %w", err)
 	}
-	lock, err := lockDirectory(directory)
+	lock, err := localcluster.LockDirectory(directory)
 	if err != nil {
 		return err
 	}
@@ -112,7 +113,7 @@ func RunSupervisor(ctx context.Context, directory, settingsJSON string, logger *
 	defer func() { err = errors.Join(err, cluster.Stop()) }()
 	settings.BasePort = cluster.Plan.BasePort
 	published := cluster.buildState(settings, false)
-	if err := writeState(directory, published); err != nil {
+	if err := localcluster.WriteState(directory, published); err != nil {
 		return err
 	}
 	if err := cluster.WaitUntilReady(ctx); err != nil {
@@ -121,7 +122,7 @@ func RunSupervisor(ctx context.Context, directory, settingsJSON string, logger *
 	for {
 		if state := cluster.buildState(settings, true); !reflect.DeepEqual(state, published) {
 			// A full disk must not stop a running cluster.
-			if err := writeState(directory, state); err != nil {
+			if err := localcluster.WriteState(directory, state); err != nil {
 				logger.Error("cannot publish the cluster's state", "error", err)
 			}
 			published = state
@@ -132,13 +133,14 @@ func RunSupervisor(ctx context.Context, directory, settingsJSON string, logger *
 	}
 }
 
-func (c *Cluster) buildState(settings Settings, isReady bool) State {
-	state := State{
-		Version: stateVersion, Settings: settings, ControllerAddresses: c.Plan.GetControllerAddresses(),
+func (c *Cluster) buildState(settings Settings, isReady bool) localcluster.State {
+	settingsJSON, _ := json.Marshal(settings) // Settings has only strings and integers.
+	state := localcluster.State{
+		Version: localcluster.StateVersion, Settings: settingsJSON, ControllerAddresses: c.Plan.GetControllerAddresses(),
 		SupervisorPID: os.Getpid(), IsReady: isReady,
 	}
 	for _, node := range c.Nodes {
-		state.Nodes = append(state.Nodes, NodeState{Name: node.Name, Address: node.Address, PID: node.GetPID(), CrashCount: node.GetCrashCount()})
+		state.Nodes = append(state.Nodes, localcluster.NodeState{Name: node.Name, Address: node.Address, PID: node.GetPID(), CrashCount: node.GetCrashCount()})
 	}
 	return state
 }

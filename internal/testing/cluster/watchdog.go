@@ -38,7 +38,7 @@ func startWatchdog(config *Config, runtimeDirectory string) (*watchdog, error) {
 	}
 	defer reader.Close()
 	arguments := append([]string{"cluster", "watchdog", "--", runtimeDirectory}, config.TemporaryDirectories...)
-	command := exec.Command(config.Binary, arguments...)
+	command := exec.Command(filepath.Join(filepath.Dir(config.Binary), "drainless-testing"), arguments...)
 	command.Stdin = reader
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := command.Start(); err != nil {

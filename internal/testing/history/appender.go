@@ -7,6 +7,8 @@ import (
 	"hash/crc32"
 	"os"
 	"syscall"
+
+	"drainless/internal/rpc/vdisk"
 )
 
 // A file is the magic string, the format version and records. A record is its
@@ -16,7 +18,7 @@ import (
 const (
 	fileMagic = "DLHIST\n"
 	// FormatVersion is the version of the history files.
-	FormatVersion = 1
+	FormatVersion = vdisk.HistoryFormatVersion
 	preambleBytes = len(fileMagic) + 1
 	fileExtension = ".history"
 

@@ -39,7 +39,7 @@ func Main(m *testing.M) {
 }
 
 // Build returns the path of a drainless executable with the build tags, beside
-// its drainless-guest. Each set of tags is built once per test process.
+// the other programs. Each set of tags is built once per test process.
 func Build(t testing.TB, tags ...string) string {
 	t.Helper()
 	buildMutex.Lock()
@@ -49,8 +49,7 @@ func Build(t testing.TB, tags ...string) string {
 	directory := filepath.Join(buildRoot, "tags="+tagList)
 	err, isBuilt := buildErrors[tagList]
 	if !isBuilt {
-		command := exec.Command("go", "build", "-buildvcs=false", "-tags="+tagList, "-o", directory+"/",
-			"drainless/cmd/drainless", "drainless/cmd/drainless-guest")
+		command := exec.Command("go", "build", "-buildvcs=false", "-tags="+tagList, "-o", directory+"/", "drainless/cmd/...")
 		command.Env = append(os.Environ(), "CGO_ENABLED=0")
 		var output []byte
 		if output, err = command.CombinedOutput(); err != nil {

@@ -1,6 +1,10 @@
 package metrics
 
-import "time"
+import (
+	"time"
+
+	"drainless/internal/platform/stats"
+)
 
 // accumulator collects the measurements of a set of VMs.
 type accumulator struct {
@@ -54,25 +58,25 @@ func (a *accumulator) getFigures(duration time.Duration) Figures {
 		if !pause.HasResumed {
 			continue
 		}
-		allPauses = append(allPauses, ToMilliseconds(pause.Duration))
-		allStalls = append(allStalls, ToMilliseconds(pause.IOStall))
-		brownouts = append(brownouts, ToMilliseconds(pause.BrownoutStall))
+		allPauses = append(allPauses, stats.ToMilliseconds(pause.Duration))
+		allStalls = append(allStalls, stats.ToMilliseconds(pause.IOStall))
+		brownouts = append(brownouts, stats.ToMilliseconds(pause.BrownoutStall))
 		carriedCounts = append(carriedCounts, float64(pause.CarriedCount))
 		if !pause.IsExempt {
-			pauses = append(pauses, ToMilliseconds(pause.Duration))
-			stalls = append(stalls, ToMilliseconds(pause.IOStall))
+			pauses = append(pauses, stats.ToMilliseconds(pause.Duration))
+			stalls = append(stalls, stats.ToMilliseconds(pause.IOStall))
 		}
 	}
 	for _, stall := range a.controlStalls {
-		stalls, allStalls = append(stalls, ToMilliseconds(stall)), append(allStalls, ToMilliseconds(stall))
+		stalls, allStalls = append(stalls, stats.ToMilliseconds(stall)), append(allStalls, stats.ToMilliseconds(stall))
 	}
 	figures := Figures{
-		Pause:            NewDistribution(pauses),
-		PauseAll:         NewDistribution(allPauses),
-		IOStall:          NewDistribution(allStalls),
-		IOStallNonExempt: NewDistribution(stalls),
-		BrownoutStall:    NewDistribution(brownouts),
-		CarriedRequests:  NewDistribution(carriedCounts),
+		Pause:            stats.NewDistribution(pauses),
+		PauseAll:         stats.NewDistribution(allPauses),
+		IOStall:          stats.NewDistribution(allStalls),
+		IOStallNonExempt: stats.NewDistribution(stalls),
+		BrownoutStall:    stats.NewDistribution(brownouts),
+		CarriedRequests:  stats.NewDistribution(carriedCounts),
 		CarriedLatency:   a.carriedLatency.getDistribution(),
 		RequestLatency:   a.requestLatency.getDistribution(),
 		BystanderLatency: a.bystanderLatency.getDistribution(),

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"drainless/internal/platform/stats"
 	"drainless/internal/testing/history/catalog"
 )
 
@@ -72,17 +73,17 @@ type Pause struct {
 // benchmark's report, and distributions of times are in milliseconds.
 type Figures struct {
 	// Pause and IOStallNonExempt omit exempt attempts. Nothing else does.
-	Pause            Distribution `json:"pause_ms"`
-	PauseAll         Distribution `json:"pause_all_ms"`
-	IOStall          Distribution `json:"io_stall_ms"`
-	IOStallNonExempt Distribution `json:"io_stall_non_exempt_ms"`
-	BrownoutStall    Distribution `json:"io_stall_brownout_ms"`
-	CarriedRequests  Distribution `json:"carried_requests"`
-	CarriedLatency   Distribution `json:"carried_latency_ms"`
-	RequestLatency   Distribution `json:"request_latency_ms"`
-	BystanderLatency Distribution `json:"bystander_latency_ms"`
-	SlowRequestCount uint64       `json:"requests_over_200ms"`
-	IOPS             float64      `json:"iops"`
+	Pause            stats.Distribution `json:"pause_ms"`
+	PauseAll         stats.Distribution `json:"pause_all_ms"`
+	IOStall          stats.Distribution `json:"io_stall_ms"`
+	IOStallNonExempt stats.Distribution `json:"io_stall_non_exempt_ms"`
+	BrownoutStall    stats.Distribution `json:"io_stall_brownout_ms"`
+	CarriedRequests  stats.Distribution `json:"carried_requests"`
+	CarriedLatency   stats.Distribution `json:"carried_latency_ms"`
+	RequestLatency   stats.Distribution `json:"request_latency_ms"`
+	BystanderLatency stats.Distribution `json:"bystander_latency_ms"`
+	SlowRequestCount uint64             `json:"requests_over_200ms"`
+	IOPS             float64            `json:"iops"`
 	// ProgressRatio is zero if no VM migrated.
 	ProgressRatio float64 `json:"guest_progress_ratio"`
 }

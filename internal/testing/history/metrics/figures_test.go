@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"drainless/internal/platform/stats"
 	"drainless/internal/testing/history"
 	"drainless/internal/testing/history/historytest"
 )
@@ -82,9 +83,9 @@ func TestPausesMatchTheirAttempts(t *testing.T) {
 	require.Equal(t, Pause{VMID: historytest.VMID, VMName: "vm", SourceHost: "host-a", Start: getWallTime(30 * second),
 		CarriedCount: 900, HasResumed: true, ResumeHost: "host-a", Duration: 3 * millisecond}, result.Pauses[4])
 	require.False(t, result.Pauses[5].HasResumed)
-	require.Equal(t, Distribution{Count: 4, P50: 60, P99: 80, P999: 80, Max: 80}, result.Overall.Pause)
-	require.Equal(t, Distribution{Count: 5, P50: 70, P99: 500, P999: 500, Max: 500}, result.Overall.PauseAll)
-	require.Equal(t, Distribution{Count: 5, P99: 900, P999: 900, Max: 900}, result.Overall.CarriedRequests)
+	require.Equal(t, stats.Distribution{Count: 4, P50: 60, P99: 80, P999: 80, Max: 80}, result.Overall.Pause)
+	require.Equal(t, stats.Distribution{Count: 5, P50: 70, P99: 500, P999: 500, Max: 500}, result.Overall.PauseAll)
+	require.Equal(t, stats.Distribution{Count: 5, P99: 900, P999: 900, Max: 900}, result.Overall.CarriedRequests)
 }
 
 func TestSkewedClocksAddNoLatency(t *testing.T) {
@@ -107,7 +108,7 @@ func TestSkewedClocksAddNoLatency(t *testing.T) {
 	result := computeFigures(t, directory, first, skewed)
 	require.Equal(t, 2*millisecond, result.Pauses[0].Duration)
 	require.Equal(t, 10*millisecond, result.Pauses[0].IOStall)
-	require.Equal(t, Distribution{Count: 1, P50: 10, P99: 10, P999: 10, Max: 10}, result.Overall.CarriedLatency)
+	require.Equal(t, stats.Distribution{Count: 1, P50: 10, P99: 10, P999: 10, Max: 10}, result.Overall.CarriedLatency)
 	require.Equal(t, 40*millisecond, result.Pauses[1].BrownoutStall)
 }
 
@@ -187,7 +188,7 @@ func TestControlRunSamplesWindows(t *testing.T) {
 	runRequest(g, 9*second, 10*second)
 	result, err := Compute(directory, Options{Start: getWallTime(0), End: getWallTime(10 * second), IsControl: true})
 	require.NoError(t, err)
-	require.Equal(t, Distribution{Count: 3, P50: 200, P99: 300, P999: 300, Max: 300}, result.Overall.IOStall)
+	require.Equal(t, stats.Distribution{Count: 3, P50: 200, P99: 300, P999: 300, Max: 300}, result.Overall.IOStall)
 }
 
 func TestLatencyAndThroughput(t *testing.T) {
@@ -211,8 +212,8 @@ func TestLatencyAndThroughput(t *testing.T) {
 	result, err := Compute(directory, Options{Start: getWallTime(2 * second), End: getWallTime(12 * second),
 		GetGroup: func(name string) string { return name }, Attempts: []Attempt{newAttempt(2, 4*second, 6*second)}})
 	require.NoError(t, err)
-	require.Equal(t, Distribution{Count: 4, P50: 1, P99: 300, P999: 300, Max: 300}, result.Overall.RequestLatency)
-	require.Equal(t, Distribution{Count: 3, P50: 1, P99: 2, P999: 2, Max: 2}, result.Overall.BystanderLatency)
+	require.Equal(t, stats.Distribution{Count: 4, P50: 1, P99: 300, P999: 300, Max: 300}, result.Overall.RequestLatency)
+	require.Equal(t, stats.Distribution{Count: 3, P50: 1, P99: 2, P999: 2, Max: 2}, result.Overall.BystanderLatency)
 	require.EqualValues(t, 1, result.Overall.SlowRequestCount)
 	require.InDelta(t, 0.4, result.Overall.IOPS, 1e-9)
 	require.InDelta(t, 0.1, result.Groups["quiet"].IOPS, 1e-9)
@@ -248,9 +249,9 @@ func TestHistogramAgreesWithExactDistribution(t *testing.T) {
 		for index := range count {
 			latency := time.Duration(index*index+1000) * time.Microsecond
 			latencies.addLatency(latency)
-			values = append(values, ToMilliseconds(latency))
+			values = append(values, stats.ToMilliseconds(latency))
 		}
-		expected, actual := NewDistribution(values), latencies.getDistribution()
+		expected, actual := stats.NewDistribution(values), latencies.getDistribution()
 		require.InEpsilonSlice(t, []float64{expected.P50, expected.P99, expected.P999}, []float64{actual.P50, actual.P99, actual.P999}, 0.001)
 		require.Equal(t, expected.Max, actual.Max)
 	}

@@ -1,4 +1,4 @@
-package cli
+package commands
 
 import (
 	"context"
@@ -10,20 +10,21 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"drainless/internal/cli"
 	"drainless/internal/testing/history/catalog"
 	"drainless/internal/testing/history/check"
 	"drainless/internal/testing/history/export"
 )
 
 func newCheckCommand() *cobra.Command {
-	command := &cobra.Command{Use: "check DIRECTORY", Short: "Check a recorded history against the promises", Args: checkArguments}
+	command := &cobra.Command{Use: "check DIRECTORY", Short: "Check a recorded history against the promises", Args: cli.CheckArguments}
 	shouldExport := command.Flags().Bool("export", false, "print the records as JSON Lines instead")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		// Reading a history takes no context and needs no cleanup, so a signal may end the process.
 		signal.Reset(os.Interrupt, syscall.SIGTERM)
 		directory := arguments[0]
 		if _, _, err := catalog.ListFiles(directory); err != nil {
-			return newUsageError(err)
+			return cli.NewUsageError(err)
 		}
 		if *shouldExport {
 			return export.WriteJSONLines(command.OutOrStdout(), directory)
@@ -35,16 +36,16 @@ func newCheckCommand() *cobra.Command {
 
 func checkHistory(command *cobra.Command, directory string) error {
 	startTime := time.Now()
-	stopProgress := startProgress(command, func(context.Context) string {
-		return fmt.Sprintf("Checking %s, for %s so far.", directory, max(progressInterval, time.Since(startTime).Truncate(10*time.Second)))
+	stopProgress := cli.StartProgress(command, func(context.Context) string {
+		return fmt.Sprintf("Checking %s, for %s so far.", directory, max(cli.ProgressInterval, time.Since(startTime).Truncate(10*time.Second)))
 	})
 	report, err := check.Run(directory)
 	stopProgress()
 	if err != nil {
 		return err
 	}
-	if isJSONOutput(command) {
-		err = printJSON(command, report)
+	if cli.IsJSONOutput(command) {
+		err = cli.PrintJSON(command, report)
 	} else {
 		err = report.WriteText(command.OutOrStdout())
 	}

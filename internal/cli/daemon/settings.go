@@ -1,4 +1,4 @@
-package cli
+package daemon
 
 import (
 	"cmp"
@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"drainless/internal/cli"
 	"drainless/internal/platform/settings"
 	"drainless/internal/rpc/pki"
 )
@@ -62,15 +63,15 @@ func checkAddressFlag(flag *pflag.Flag) error {
 
 // printSettings writes the node's name and the value of each flag.
 func printSettings(command *cobra.Command, identity pki.Identity) error {
-	values, rows := map[string]string{}, newTable("SETTING", "VALUE")
+	values, rows := map[string]string{}, [][]string{{"SETTING", "VALUE"}}
 	command.Flags().VisitAll(func(flag *pflag.Flag) {
 		if flag.Name != "help" && flag.Name != "dry-run" && flag.Name != "config" {
 			values[flag.Name] = flag.Value.String()
-			rows.addRow(flag.Name, flag.Value)
+			rows = append(rows, []string{flag.Name, cmp.Or(cli.EscapeText(flag.Value.String()), "-")})
 		}
 	})
-	if isJSONOutput(command) {
-		return printJSON(command, map[string]any{"name": identity.Name, "settings": values})
+	if cli.IsJSONOutput(command) {
+		return cli.PrintJSON(command, map[string]any{"name": identity.Name, "settings": values})
 	}
-	return printTables(command, rows, newTable(fmt.Sprintf("The settings of %s are valid.", identity)))
+	return cli.PrintTables(command, rows, [][]string{{fmt.Sprintf("The settings of %s are valid.", identity)}})
 }

@@ -1,4 +1,4 @@
-package cli
+package commands
 
 import (
 	"encoding/json"
@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/pflag"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/cli"
 	"drainless/internal/testing/bench"
 	"drainless/internal/testing/bench/machine"
 	"drainless/internal/testing/scenario"
@@ -43,10 +44,10 @@ invalid run, and 2 for bad usage or input.`,
   drainless bench scenarios/slow-tail.yaml --handoff drain
   drainless bench wave.yaml --machines a=controller,b=store,c=host,d=host \
       --machine-index 2 --authority-directory ca`,
-		Args: checkArguments,
+		Args: cli.CheckArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if err := values.completeOptions(command.Flags(), arguments[0]); err != nil {
-				return newUsageError(err)
+				return cli.NewUsageError(err)
 			}
 			return values.runBenchmark(command)
 		},
@@ -55,7 +56,7 @@ invalid run, and 2 for bad usage or input.`,
 	flags.SortFlags = false
 	flags.StringVar(&values.reportPath, "report", "", "write the report to this JSON file")
 	flags.StringVar(&values.htmlPath, "html", "", "write the report with plots to this HTML file")
-	values.getHandoffMode = bindHandoffModeFlag(flags)
+	values.getHandoffMode = cli.BindHandoffModeFlag(flags)
 	flags.BoolVar(&values.isControl, "control", false, "run the load and the store faults with no wave")
 	flags.DurationVar(&values.duration, "duration", bench.DefaultControlDuration, "length of a --control run")
 	flags.Uint64Var(&values.seed, "seed", 0, "replace the scenario's seed")
@@ -92,7 +93,7 @@ func (values *benchFlags) completeOptions(flags *pflag.FlagSet, scenarioPath str
 	}
 	for name, path := range map[string]string{"report": values.reportPath, "html": values.htmlPath} {
 		if path != "" && options.Index == 0 {
-			if err := checkWritableFile(path); err != nil {
+			if err := cli.CheckWritableFile(path); err != nil {
 				return fmt.Errorf("--%s %s: %w", name, path, err)
 			}
 		}
@@ -134,8 +135,8 @@ func (values *benchFlags) runBenchmark(command *cobra.Command) error {
 	if values.htmlPath != "" {
 		err = errors.Join(err, report.WriteHTML(values.htmlPath))
 	}
-	if isJSONOutput(command) {
-		err = errors.Join(err, printJSON(command, report))
+	if cli.IsJSONOutput(command) {
+		err = errors.Join(err, cli.PrintJSON(command, report))
 	} else {
 		err = errors.Join(err, report.WriteSummary(command.OutOrStdout()))
 	}

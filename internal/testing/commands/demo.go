@@ -1,10 +1,11 @@
-package cli
+package commands
 
 import (
 	"errors"
 
 	"github.com/spf13/cobra"
 
+	"drainless/internal/cli"
 	"drainless/internal/testing/demo"
 )
 
@@ -15,14 +16,14 @@ func newDemoCommand() *cobra.Command {
 		Long: `Starts a local cluster over slow storage, evacuates a host with draining and
 then without, and prints the pauses and the checker's verdict side by side.
 It takes under a minute and leaves nothing running.`,
-		Args: checkArguments,
+		Args: cli.CheckArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			result, err := demo.Run(command.Context(), "", command.ErrOrStderr())
 			if err != nil {
 				return err
 			}
-			if isJSONOutput(command) {
-				err = printJSON(command, result)
+			if cli.IsJSONOutput(command) {
+				err = cli.PrintJSON(command, result)
 			} else {
 				err = result.WriteComparison(command.OutOrStdout())
 			}

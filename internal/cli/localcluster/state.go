@@ -1,22 +1,22 @@
-package cluster
+// Package localcluster is the directory of the cluster that "drainless cluster up" runs.
+// Its supervisor writes it, and operator commands find the controllers through it.
+package localcluster
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
 	"drainless/internal/platform/atomicfile"
 	"drainless/internal/platform/filelock"
-	"drainless/internal/testing/fault"
 )
 
 const (
-	stateVersion  = 1
+	// StateVersion is the version of the state file.
+	StateVersion  = 1
 	stateFileName = "cluster.json"
 	// lockFileName marks a directory as a cluster's. The supervisor holds a POSIX
 	// lock on it, which also tells others its process id.
@@ -25,26 +25,6 @@ const (
 
 // ErrNoCluster reports that no supervisor has ever run in a directory.
 var ErrNoCluster = errors.New("the directory contains no cluster")
-
-// Settings define a supervised cluster.
-type Settings struct {
-	Size Size `json:"size"`
-	// BasePort is zero until the first start has selected it.
-	BasePort         int           `json:"base_port"`
-	HistoryDirectory string        `json:"history_directory"`
-	ImageDirectory   string        `json:"image_directory"`
-	StorageLatency   time.Duration `json:"storage_latency_ns"`
-}
-
-// Validate returns an error that names the first invalid value.
-func (s Settings) Validate() error {
-	_, err := NewPlan(s.Size, cmp.Or(s.BasePort, firstAutomaticPort), nil)
-	return cmp.Or(err, s.getFaults().Validate())
-}
-
-func (s Settings) getFaults() fault.Settings {
-	return fault.Settings{Storage: fault.StorageLatency{Latency: s.StorageLatency}}
-}
 
 // NodeState is the supervisor's view of one node.
 type NodeState struct {
@@ -57,9 +37,10 @@ type NodeState struct {
 
 // State is what a supervisor publishes in its directory.
 type State struct {
-	Version             int      `json:"version"`
-	Settings            Settings `json:"settings"`
-	ControllerAddresses []string `json:"controller_addresses"`
+	Version int `json:"version"`
+	// Settings are the supervisor's own.
+	Settings            json.RawMessage `json:"settings"`
+	ControllerAddresses []string        `json:"controller_addresses"`
 	// The remaining fields are zero unless the supervisor that wrote them still runs.
 	SupervisorPID int         `json:"supervisor_pid"`
 	IsReady       bool        `json:"is_ready"`
@@ -83,19 +64,19 @@ func ReadState(directory string) (State, error) {
 	if err := json.Unmarshal(contents, &state); err != nil {
 		return State{}, fmt.Errorf("decode %s: %w", path, err)
 	}
-	if state.Version != stateVersion {
-		return State{}, fmt.Errorf("%s has format version %d, expected %d", path, state.Version, stateVersion)
+	if state.Version != StateVersion {
+		return State{}, fmt.Errorf("%s has format version %d, expected %d", path, state.Version, StateVersion)
 	}
-	pid, err := getSupervisorPID(directory)
+	pid, err := GetSupervisorPID(directory)
 	if pid != state.SupervisorPID {
 		state.SupervisorPID, state.IsReady, state.Nodes = 0, false, nil
 	}
 	return state, err
 }
 
-// writeState replaces the state file atomically and durably: without the base
+// WriteState replaces the state file atomically and durably: without the base
 // port in it, the nodes' data would be unusable.
-func writeState(directory string, state State) error {
+func WriteState(directory string, state State) error {
 	contents, err := json.MarshalIndent(state, "", "  ")
 	if err != nil {
 		return err
@@ -103,9 +84,9 @@ func writeState(directory string, state State) error {
 	return atomicfile.ReplaceDurably(filepath.Join(directory, stateFileName), atomicfile.WriteBytes(contents))
 }
 
-// getSupervisorPID returns zero if no supervisor runs. The supervisor itself
+// GetSupervisorPID returns zero if no supervisor runs. The supervisor itself
 // must not call it, because closing any descriptor of the file drops its lock.
-func getSupervisorPID(directory string) (int, error) {
+func GetSupervisorPID(directory string) (int, error) {
 	file, err := os.Open(filepath.Join(directory, lockFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
@@ -117,8 +98,8 @@ func getSupervisorPID(directory string) (int, error) {
 	return filelock.GetHolder(int(file.Fd()))
 }
 
-// lockDirectory makes this process the only user of directory until the file is closed.
-func lockDirectory(directory string) (*os.File, error) {
+// LockDirectory makes this process the only user of directory until the file is closed.
+func LockDirectory(directory string) (*os.File, error) {
 	file, err := os.OpenFile(filepath.Join(directory, lockFileName), os.O_RDWR, 0)
 	if err != nil {
 		return nil, err
@@ -130,9 +111,9 @@ func lockDirectory(directory string) (*os.File, error) {
 	return file, nil
 }
 
-// claimDirectory creates directory and its lock file. It refuses a directory
+// ClaimDirectory creates directory and its lock file. It refuses a directory
 // with other contents, since DeleteCluster would remove them.
-func claimDirectory(directory string) error {
+func ClaimDirectory(directory string) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
@@ -152,10 +133,26 @@ func claimDirectory(directory string) error {
 
 // DeleteCluster removes the directory of a supervised cluster that is stopped.
 func DeleteCluster(directory string) error {
-	lock, err := lockDirectory(directory)
+	lock, err := LockDirectory(directory)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
 	return os.RemoveAll(directory)
+}
+
+// OperatorName is the name in the operator's certificate.
+const OperatorName = "operator"
+
+// GetLogDirectory returns the directory of the nodes' logs.
+func GetLogDirectory(directory string) string { return filepath.Join(directory, "logs") }
+
+// GetOperatorDirectory returns the directory of the operator's credentials.
+func GetOperatorDirectory(directory string) string {
+	return GetCredentialsDirectory(directory, OperatorName)
+}
+
+// GetCredentialsDirectory returns the directory of the credentials of the node with name.
+func GetCredentialsDirectory(directory, name string) string {
+	return filepath.Join(directory, "pki", name)
 }

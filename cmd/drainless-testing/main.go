@@ -1,0 +1,12 @@
+// Command drainless-testing has the benchmark, the history checker, the local cluster, and
+// the daemons with fault injection. The drainless command executes it.
+package main
+
+import (
+	"os"
+
+	"drainless/internal/cli"
+	"drainless/internal/testing/commands"
+)
+
+func main() { os.Exit(cli.Execute(commands.New()...)) }

@@ -1,0 +1,141 @@
+// Package daemon is what the run commands of all roles share: settings, credentials, logs and metrics.
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"syscall"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
+
+	"drainless/internal/cli"
+	"drainless/internal/platform/settings"
+	"drainless/internal/platform/telemetry"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/transport"
+)
+
+// Dependencies is what every daemon gets from the common flags.
+type Dependencies struct {
+	Transport   *transport.Transport
+	Credentials *pki.Credentials
+	Logger      *slog.Logger
+	// Telemetry is nil without --metrics-listen.
+	Telemetry *telemetry.Endpoint
+	// TestFlags is zero without Role.HasTestHooks.
+	TestFlags TestFlags
+}
+
+// RunFunc serves until ctx ends.
+type RunFunc func(ctx context.Context) error
+
+// WithListener returns a RunFunc that also serves address, the value of the flag with flagName, while run runs.
+func (run RunFunc) WithListener(flagName, address string, serve func(context.Context, net.Listener) error) RunFunc {
+	return func(ctx context.Context) error {
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			return fmt.Errorf("--%s: %w", flagName, err)
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		group, ctx := errgroup.WithContext(ctx)
+		group.Go(func() error { return serve(ctx, listener) })
+		group.Go(func() error {
+			defer cancel()
+			return run(ctx)
+		})
+		return group.Wait()
+	}
+}
+
+// Role is one kind of daemon.
+type Role struct {
+	Name      pki.Role
+	BindFlags func(*pflag.FlagSet)
+	// Prepare starts nothing. Its error is an invalid setting.
+	Prepare func(Dependencies) (RunFunc, error)
+	// HasTestHooks states that Prepare implements TestFlags. Otherwise any of them executes the test build.
+	HasTestHooks bool
+}
+
+// NewCommand returns the role's command group, with its run command.
+func (role Role) NewCommand() *cobra.Command {
+	command := &cobra.Command{Use: "run", Short: "Run a " + string(role.Name) + " daemon", Args: cli.CheckArguments}
+	flags := command.Flags()
+	role.BindFlags(flags)
+	configPath := flags.String("config", "", "YAML file whose '"+string(role.Name)+"' section sets these flags (default: $"+settings.FileVariable+")")
+	isDryRun := flags.Bool("dry-run", false, "check and print the settings, and exit")
+	pkiDirectory := flags.String("pki-directory", "", "directory of the node's certificate and keys; the certificate names the node (required)")
+	metricsAddress := flags.String("metrics-listen", "", "address of /metrics, /healthz and /readyz, over HTTP with no authentication (default: none)")
+	var testFlags TestFlags
+	testFlags.bind(flags, role.Name)
+	var level slog.Level
+	flags.TextVar(&level, "log-level", slog.LevelInfo, "debug, info, warn or error")
+
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := cmp.Or(applySettings(flags, role.Name, *configPath), testFlags.validate()); err != nil {
+			return cli.NewUsageError(err)
+		}
+		if testFlags != (TestFlags{}) && !role.HasTestHooks {
+			return cli.ExecProgram(cli.TestingProgram)
+		}
+		if *pkiDirectory == "" {
+			return cli.FormatUsageError(`required flag "pki-directory" not set, on the command line, in the environment or in --config`)
+		}
+		credentials, err := cli.LoadCredentials(*pkiDirectory, role.Name)
+		if err != nil {
+			return err
+		}
+		logger := NewLogger(command, level).With("node", credentials.Identity().Name)
+		slog.SetDefault(logger)
+		dependencies := Dependencies{Transport: transport.New(credentials, nil), Credentials: credentials, Logger: logger, TestFlags: testFlags}
+		if *metricsAddress != "" {
+			dependencies.Telemetry = newTelemetryEndpoint(credentials)
+		}
+		run, err := role.Prepare(dependencies)
+		if err != nil {
+			return cli.NewUsageError(err)
+		}
+		if *isDryRun {
+			return printSettings(command, credentials.Identity())
+		}
+		if dependencies.Telemetry != nil {
+			run = run.WithListener("metrics-listen", *metricsAddress, func(ctx context.Context, listener net.Listener) error {
+				logger.Info("serving metrics", "address", listener.Addr().String())
+				return dependencies.Telemetry.Serve(ctx, listener)
+			})
+		}
+
+		// Sockets, and the files of a VMM, take their mode from the umask alone.
+		syscall.Umask(0o077)
+		if err := run(command.Context()); command.Context().Err() == nil || !errors.Is(err, context.Canceled) {
+			return err
+		}
+		return nil
+	}
+	return cli.NewGroupCommand(string(role.Name), command.Short, command)
+}
+
+func newTelemetryEndpoint(credentials *pki.Credentials) *telemetry.Endpoint {
+	endpoint, identity := telemetry.NewEndpoint(), credentials.Identity()
+	endpoint.Register(telemetry.CollectorFunc(func(gauges telemetry.GaugeWriter) {
+		gauges.Write("node_info", "Always 1.", 1, "node", identity.Name, "role", string(identity.Role), "version", cli.GetVersion())
+		gauges.Write("certificate_expiry_timestamp_seconds", "When the node's certificate or one of its issuers expires.",
+			float64(credentials.GetExpiryTime().Unix()))
+	}))
+	return endpoint
+}
+
+// NewLogger logs to standard error, in the format of --output.
+func NewLogger(command *cobra.Command, level slog.Level) *slog.Logger {
+	options := &slog.HandlerOptions{Level: level}
+	if cli.IsJSONOutput(command) {
+		return slog.New(slog.NewJSONHandler(command.ErrOrStderr(), options))
+	}
+	return slog.New(slog.NewTextHandler(command.ErrOrStderr(), options))
+}

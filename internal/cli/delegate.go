@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// TestingProgram is the program, and the package, of the test tools.
+const TestingProgram = "drainless-testing"
+
+// ExecProgram replaces this process by program, from the directory of this executable, with the same arguments.
+func ExecProgram(program string) error {
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(filepath.Dir(executable), program)
+	err = syscall.Exec(path, os.Args, os.Environ())
+	if errors.Is(err, fs.ErrNotExist) && program == TestingProgram {
+		return formatUsageError("%s does not exist; install the package %s", path, TestingProgram)
+	}
+	return fmt.Errorf("execute %s: %w", path, err)
+}
+
+// newDelegatedCommand returns a command that program implements, with its help and its completions.
+func newDelegatedCommand(program, use, summary string) *cobra.Command {
+	command := &cobra.Command{
+		Use: use, Short: summary, DisableFlagParsing: true,
+		RunE: func(*cobra.Command, []string) error { return ExecProgram(program) },
+		ValidArgsFunction: func(*cobra.Command, []string, string) ([]cobra.Completion, cobra.ShellCompDirective) {
+			cobra.CompErrorln(ExecProgram(program).Error())
+			return nil, cobra.ShellCompDirectiveError
+		},
+	}
+	command.SetHelpFunc(func(*cobra.Command, []string) { cobra.CheckErr(ExecProgram(program)) })
+	return command
+}
+
+func newControllerRunCommand() *cobra.Command {
+	return newDelegatedCommand("drainless-controller", "run", "Run a controller")
+}
+
+func newHostRunCommand() *cobra.Command {
+	return newDelegatedCommand("drainless-host", "run", "Run a host agent")
+}
+
+func newStoreRunCommand() *cobra.Command {
+	return newDelegatedCommand("drainless-store", "run", "Run a store node")
+}
