@@ -9,4 +9,7 @@ import (
 	"drainless/internal/testing/commands"
 )
 
-func main() { os.Exit(cli.Execute(commands.New()...)) }
+func main() {
+	cli.UnlockMainThread()
+	os.Exit(cli.Execute(commands.New()...))
+}

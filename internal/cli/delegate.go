@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -13,6 +14,13 @@ import (
 
 // TestingProgram is the program, and the package, of the test tools.
 const TestingProgram = "drainless-testing"
+
+// An exec keeps the attributes of the calling thread, and only the main thread has the
+// parent-death signal that a supervisor may have set.
+func init() { runtime.LockOSThread() }
+
+// UnlockMainThread lets a command that will not call ExecProgram run on any thread.
+func UnlockMainThread() { runtime.UnlockOSThread() }
 
 // ExecProgram replaces this process by program, from the directory of this executable, with the same arguments.
 func ExecProgram(program string) error {

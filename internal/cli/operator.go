@@ -76,6 +76,7 @@ func (values *connectionFlags) connect(flags *pflag.FlagSet) (client *apiclient.
 // setRun makes run the body of command, which it returns.
 func (values *connectionFlags) setRun(command *cobra.Command, run operatorFunc) *cobra.Command {
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		UnlockMainThread()
 		client, err := values.connect(command.Flags())
 		if err != nil {
 			return err

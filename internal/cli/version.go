@@ -29,7 +29,7 @@ var formatVersions = map[string]int{
 	"grant":              vdisk.TokenFormatVersion,
 	"handoff_protocol":   agent.HandoffProtocolVersion,
 	"handoff_record":     handoff.RecordFormatVersion,
-	"history":            vdisk.HistoryFormatVersion,
+	"history":            1, // Only the test tools link its package.
 	"inflight_log":       inflight.FormatVersion,
 	"runtime_directory":  agent.RuntimeFormatVersion,
 	"standin_guest":      guestspec.LayoutVersion,

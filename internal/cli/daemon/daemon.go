@@ -84,6 +84,7 @@ func (role Role) NewCommand() *cobra.Command {
 		if testFlags != (TestFlags{}) && !role.HasTestHooks {
 			return cli.ExecProgram(cli.TestingProgram)
 		}
+		cli.UnlockMainThread()
 		if *pkiDirectory == "" {
 			return cli.FormatUsageError(`required flag "pki-directory" not set, on the command line, in the environment or in --config`)
 		}

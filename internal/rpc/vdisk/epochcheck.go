@@ -24,6 +24,3 @@ type RecordedWrite struct {
 	BlockCount uint32
 	IsAccepted bool
 }
-
-// HistoryFormatVersion is the version of the files that record guests and replicas.
-const HistoryFormatVersion = 1

@@ -12,7 +12,6 @@ import (
 	"drainless/internal/store/replica"
 	"drainless/internal/store/storetest"
 	"drainless/internal/store/wire"
-	"drainless/internal/testing/history"
 )
 
 func TestFenceRejectsReadsAndWritesOfADeposedOwner(t *testing.T) {
@@ -85,11 +84,11 @@ func TestWriteIsAcknowledgedOnlyWhenDurableOnTwoReplicas(t *testing.T) {
 // historyLog is a replica.Recorder.
 type historyLog []string
 
-func (l *historyLog) RecordFence(state history.Replica) {
+func (l *historyLog) RecordFence(state vdisk.RecordedReplica) {
 	*l = append(*l, fmt.Sprintf("fence %s", vdisk.Epoch(state.Fence)))
 }
 
-func (l *historyLog) RecordWrite(state history.Replica, write history.Write) {
+func (l *historyLog) RecordWrite(state vdisk.RecordedReplica, write vdisk.RecordedWrite) {
 	*l = append(*l, fmt.Sprintf("write %s at fence %s: %t", vdisk.Epoch(write.Epoch), vdisk.Epoch(state.Fence), write.IsAccepted))
 }
 

@@ -15,7 +15,6 @@ import (
 	"drainless/internal/store/engine"
 	"drainless/internal/store/replica"
 	"drainless/internal/store/storetest"
-	"drainless/internal/testing/history"
 )
 
 var (
@@ -108,9 +107,9 @@ func (s *simulation) report(err error) {
 	}
 }
 
-func (s *simulation) RecordFence(history.Replica) {}
+func (s *simulation) RecordFence(vdisk.RecordedReplica) {}
 
-func (s *simulation) RecordWrite(state history.Replica, write history.Write) {
+func (s *simulation) RecordWrite(state vdisk.RecordedReplica, write vdisk.RecordedWrite) {
 	if write.IsAccepted && write.Epoch < state.Fence {
 		s.report(fmt.Errorf("%w: a replica accepted epoch %s below its fence %s", errWrongAnswer, vdisk.Epoch(write.Epoch), vdisk.Epoch(state.Fence)))
 	}

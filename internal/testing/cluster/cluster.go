@@ -159,6 +159,7 @@ func (c *Cluster) addNode(plan NodePlan) (err error) {
 		CredentialsDirectory: localcluster.GetCredentialsDirectory(c.config.Directory, plan.Name),
 		LogPath:              filepath.Join(c.config.LogDirectory, plan.Name+".log"),
 		cluster:              c,
+		program:              c.config.InitialProgram,
 		faults:               c.config.Faults,
 	}
 	switch plan.Role {

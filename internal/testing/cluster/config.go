@@ -44,6 +44,8 @@ type Config struct {
 
 	// Binary is the drainless executable, beside the other programs. The default is in the running one's directory.
 	Binary string
+	// InitialProgram, if not zero, is what the nodes run instead of Binary until Node.Restart.
+	InitialProgram Program
 	// Flags are added to each node of a role, and override the defaults.
 	Flags map[pki.Role][]string
 	// MachineIDs is keyed by node name. By default each node is a machine of its own.
@@ -59,6 +61,15 @@ type Config struct {
 	// OnCrash is called, from any goroutine, when a node has exited without a
 	// call of Kill, PowerOff or Stop. The node then restarts. It may be nil.
 	OnCrash func(node *Node, err error)
+}
+
+// Program is one build of the daemons.
+type Program struct {
+	Binary string
+	// Environment is added to the node's.
+	Environment []string
+	// UnknownFlags names the default flags of a node that this build lacks.
+	UnknownFlags []string
 }
 
 // applyDefaults fills in the empty paths and makes all of them absolute.
@@ -82,6 +93,7 @@ func (c *Config) applyDefaults() error {
 			return err
 		}
 	}
+	c.InitialProgram.Binary = cmp.Or(c.InitialProgram.Binary, c.Binary)
 	return c.Faults.Validate()
 }
 
@@ -95,7 +107,7 @@ func (n *Node) buildArguments(faults fault.Settings) []string {
 	config, plan := &n.cluster.config, n.cluster.Plan
 	arguments := []string{string(n.Role), "run"}
 	addFlag := func(name, value string) {
-		if value != "" {
+		if value != "" && !slices.Contains(n.program.UnknownFlags, name) {
 			arguments = append(arguments, "--"+name+"="+value)
 		}
 	}

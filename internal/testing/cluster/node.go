@@ -48,6 +48,7 @@ type Node struct {
 	mutex sync.Mutex
 	// process is nil while the node is down.
 	process         *process
+	program         Program
 	shouldRun       bool
 	isSuspended     bool
 	faults          fault.Settings
@@ -100,6 +101,17 @@ func (n *Node) Start(ctx context.Context) error {
 	}
 }
 
+// Restart ends the daemon with SIGTERM and starts program, as a package upgrade does.
+func (n *Node) Restart(ctx context.Context, program Program) error {
+	n.operationMutex.Lock()
+	n.terminate(stopGracePeriod)
+	n.mutex.Lock()
+	n.program = program
+	n.mutex.Unlock()
+	n.operationMutex.Unlock()
+	return n.Start(ctx)
+}
+
 func (n *Node) launch() (*process, error) {
 	n.operationMutex.Lock()
 	defer n.operationMutex.Unlock()
@@ -126,8 +138,8 @@ func (n *Node) spawn() error {
 		return err
 	}
 	defer logFile.Close()
-	command := exec.Command(n.cluster.config.Binary, n.buildArguments(n.faults)...)
-	command.Env = n.cluster.buildEnvironment(n.Role)
+	command := exec.Command(n.program.Binary, n.buildArguments(n.faults)...)
+	command.Env = append(n.cluster.buildEnvironment(n.Role), n.program.Environment...)
 	command.Stdout, command.Stderr = n.cluster.watchdog.livenessPipe, logFile
 	if n.process, err = startProcess(command, n.cluster.getCPUSet(n.Role)); err != nil {
 		return fmt.Errorf("start %s: %w", n.Name, err)

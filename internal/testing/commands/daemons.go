@@ -81,7 +81,7 @@ func newStoreCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("--history-directory %q: %w", historyDirectory, err)
 			}
-			config.Hooks.Recorder = recorder
+			config.Hooks.Recorder = storehooks.Recorder{Writer: recorder}
 			return errors.Join(run(ctx), recorder.Close())
 		}, err
 	}

@@ -7,8 +7,6 @@ import (
 	"hash/crc32"
 	"os"
 	"syscall"
-
-	"drainless/internal/rpc/vdisk"
 )
 
 // A file is the magic string, the format version and records. A record is its
@@ -18,7 +16,7 @@ import (
 const (
 	fileMagic = "DLHIST\n"
 	// FormatVersion is the version of the history files.
-	FormatVersion = vdisk.HistoryFormatVersion
+	FormatVersion = 1
 	preambleBytes = len(fileMagic) + 1
 	fileExtension = ".history"
 

@@ -3,8 +3,6 @@ package history
 import (
 	"strconv"
 	"time"
-
-	"drainless/internal/rpc/vdisk"
 )
 
 // Limits of the format.
@@ -169,10 +167,29 @@ type ReplicaHeader struct {
 }
 
 // Replica is the state of one replica of a segment at the time of a record.
-type Replica = vdisk.RecordedReplica
+// Epochs have the grant number in the high 32 bits and the start count in the
+// low 32 bits.
+type Replica struct {
+	DiskID  uint64
+	Segment uint32
+	// ConfigVersion is the installed version of the segment's membership, and
+	// JoinedVersion the version that added this member.
+	ConfigVersion uint32
+	JoinedVersion uint32
+	// IsVoting is false while the replica's replies do not count for a quorum.
+	IsVoting bool
+	// Fence is the lowest epoch that the replica accepts.
+	Fence uint64
+}
 
 // Write is a host's write request and the result of its epoch check.
-type Write = vdisk.RecordedWrite
+type Write struct {
+	Epoch      uint64
+	Sequence   uint64
+	FirstBlock uint64
+	BlockCount uint32
+	IsAccepted bool
+}
 
 // ReplicaRecord is a decoded record of a replica file.
 type ReplicaRecord struct {

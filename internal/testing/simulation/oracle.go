@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"drainless/internal/rpc/vdisk"
-	"drainless/internal/testing/history"
 	"drainless/internal/virtio/virtioblk"
 )
 
@@ -260,7 +259,7 @@ type replicaObserver struct {
 }
 
 // RecordFence implements replica.Recorder.
-func (r *replicaObserver) RecordFence(state history.Replica) {
+func (r *replicaObserver) RecordFence(state vdisk.RecordedReplica) {
 	if w := r.oracle.world; w.isTraced() && w.Cluster != nil {
 		w.recordEvent("%s has fence %s in %+v", r.node, vdisk.Epoch(state.Fence), state)
 	}
@@ -268,7 +267,7 @@ func (r *replicaObserver) RecordFence(state history.Replica) {
 
 // RecordWrite implements replica.Recorder. After a hold, only the one replica
 // that the fence has not reached may accept an older write.
-func (r *replicaObserver) RecordWrite(state history.Replica, write history.Write) {
+func (r *replicaObserver) RecordWrite(state vdisk.RecordedReplica, write vdisk.RecordedWrite) {
 	o, epoch := r.oracle, vdisk.Epoch(write.Epoch)
 	w := o.world
 	if w.isTraced() {

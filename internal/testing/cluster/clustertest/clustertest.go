@@ -23,7 +23,7 @@ var (
 	buildMutex sync.Mutex
 	// buildRoot is empty unless Main runs.
 	buildRoot string
-	// buildErrors has the result of each build, by its list of tags.
+	// buildErrors has the result of each build, by its name.
 	buildErrors = map[string]error{}
 )
 
@@ -42,23 +42,31 @@ func Main(m *testing.M) {
 // the other programs. Each set of tags is built once per test process.
 func Build(t testing.TB, tags ...string) string {
 	t.Helper()
+	tagFlag := "-tags=" + strings.Join(tags, ",")
+	return filepath.Join(buildOnce(t, tagFlag[1:], func(directory string) *exec.Cmd {
+		return exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", tagFlag, "-o", directory+"/", "drainless/cmd/...")
+	}), "drainless")
+}
+
+// buildOnce runs the build with name unless this process has, and returns its output directory.
+func buildOnce(t testing.TB, name string, newCommand func(directory string) *exec.Cmd) string {
+	t.Helper()
 	buildMutex.Lock()
 	defer buildMutex.Unlock()
 	require.NotEmpty(t, buildRoot, "TestMain must call clustertest.Main")
-	tagList := strings.Join(tags, ",")
-	directory := filepath.Join(buildRoot, "tags="+tagList)
-	err, isBuilt := buildErrors[tagList]
+	directory := filepath.Join(buildRoot, name)
+	err, isBuilt := buildErrors[name]
 	if !isBuilt {
-		command := exec.Command("go", "build", "-buildvcs=false", "-tags="+tagList, "-o", directory+"/", "drainless/cmd/...")
+		command := newCommand(directory)
 		command.Env = append(os.Environ(), "CGO_ENABLED=0")
 		var output []byte
 		if output, err = command.CombinedOutput(); err != nil {
-			err = fmt.Errorf("go build: %w\n%s", err, output)
+			err = fmt.Errorf("build %s: %w\n%s", name, err, output)
 		}
-		buildErrors[tagList] = err
+		buildErrors[name] = err
 	}
 	require.NoError(t, err)
-	return filepath.Join(directory, "drainless")
+	return directory
 }
 
 // Start returns a ready cluster that stops when the test ends, and logs the end
