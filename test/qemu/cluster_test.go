@@ -56,9 +56,11 @@ type testCluster struct {
 	*cluster.Cluster
 	t         *testing.T
 	directory string
+	// binary is the operator's command.
+	binary string
 }
 
-func startCluster(t *testing.T) *testCluster {
+func startCluster(t *testing.T, adjustments ...func(*cluster.Config)) *testCluster {
 	directory := t.TempDir()
 	wrapperPath := filepath.Join(directory, "qemu")
 	require.NoError(t, os.WriteFile(wrapperPath, []byte(wrapperScript), 0o700))
@@ -66,13 +68,16 @@ func startCluster(t *testing.T) *testCluster {
 	require.NoError(t, err)
 	storeDirectory, err := os.MkdirTemp("/dev/shm", "drainless-qemu-") //nolint:usetesting // The store must be on tmpfs.
 	require.NoError(t, err)
-	cluster := clustertest.Start(t, cluster.Config{
+	config := cluster.Config{
 		Directory: directory, StoreDirectory: storeDirectory, TemporaryDirectories: []string{storeDirectory}, EnableFaults: true,
 		Flags: map[pki.Role][]string{pki.RoleHost: {
 			"--qemu-binary=" + wrapperPath, "--image-directory=" + imageDirectory,
 		}},
-	})
-	return &testCluster{Cluster: cluster, t: t, directory: directory}
+	}
+	for _, adjust := range adjustments {
+		adjust(&config)
+	}
+	return &testCluster{Cluster: clustertest.Start(t, config), t: t, directory: directory, binary: clustertest.Build(t)}
 }
 
 func (c *testCluster) getContext() context.Context {
@@ -90,7 +95,7 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 
 // tryCommand runs the drainless command as an operator would.
 func (c *testCluster) tryCommand(arguments ...string) (string, error) {
-	command := exec.CommandContext(c.getContext(), clustertest.Build(c.t), arguments...)
+	command := exec.CommandContext(c.getContext(), c.binary, arguments...)
 	command.Env = append(os.Environ(),
 		"DRAINLESS_CONTROLLERS="+strings.Join(c.Plan.GetControllerAddresses(), ","),
 		"DRAINLESS_PKI_DIRECTORY="+cluster.GetOperatorDirectory(c.directory))
