@@ -49,9 +49,11 @@ type Host struct {
 	// The drain or the wave in which the host remains, or zero.
 	DrainId uint64 `protobuf:"fixed64,18,opt,name=drain_id,json=drainId,proto3" json:"drain_id,omitempty"`
 	// The controller at which its stream ends.
-	Controller    string `protobuf:"bytes,19,opt,name=controller,proto3" json:"controller,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Controller string `protobuf:"bytes,19,opt,name=controller,proto3" json:"controller,omitempty"`
+	// Why a wave has left the host cordoned.
+	MaintenanceReason string `protobuf:"bytes,30,opt,name=maintenance_reason,json=maintenanceReason,proto3" json:"maintenance_reason,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Host) Reset() {
@@ -213,6 +215,13 @@ func (x *Host) GetDrainId() uint64 {
 func (x *Host) GetController() string {
 	if x != nil {
 		return x.Controller
+	}
+	return ""
+}
+
+func (x *Host) GetMaintenanceReason() string {
+	if x != nil {
+		return x.MaintenanceReason
 	}
 	return ""
 }
@@ -479,9 +488,11 @@ func (*CordonHostsResponse) Descriptor() ([]byte, []int) {
 }
 
 type UncordonHostsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Names         []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Names     []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	// Also uncordon a host that a wave has released for a reboot that is not proven yet.
+	Force         bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -528,6 +539,13 @@ func (x *UncordonHostsRequest) GetNames() []string {
 		return x.Names
 	}
 	return nil
+}
+
+func (x *UncordonHostsRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type UncordonHostsResponse struct {
@@ -720,7 +738,7 @@ var File_api_v1_host_proto protoreflect.FileDescriptor
 
 const file_api_v1_host_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/v1/host.proto\x12\fdrainless.v1\x1a\x11api/v1/page.proto\"\xee\x05\n" +
+	"\x11api/v1/host.proto\x12\fdrainless.v1\x1a\x11api/v1/page.proto\"\x9d\x06\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fis_connected\x18\x02 \x01(\bR\visConnected\x12\x1f\n" +
@@ -744,7 +762,8 @@ const file_api_v1_host_proto_rawDesc = "" +
 	"\bdrain_id\x18\x12 \x01(\x06R\adrainId\x12\x1e\n" +
 	"\n" +
 	"controller\x18\x13 \x01(\tR\n" +
-	"controller\x1a9\n" +
+	"controller\x12-\n" +
+	"\x12maintenance_reason\x18\x1e \x01(\tR\x11maintenanceReason\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xac\x02\n" +
@@ -767,11 +786,12 @@ const file_api_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\"\x15\n" +
-	"\x13CordonHostsResponse\"K\n" +
+	"\x13CordonHostsResponse\"a\n" +
 	"\x14UncordonHostsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\x17\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\x12\x14\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\"\x17\n" +
 	"\x15UncordonHostsResponse\"K\n" +
 	"\x16ConfirmHostDownRequest\x12\x1d\n" +
 	"\n" +

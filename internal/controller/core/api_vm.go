@@ -76,7 +76,7 @@ func (c *Core) CreateVM(request *apiv1.CreateVmRequest) (Query[*apiv1.Vm], error
 			spec.Pool = h.getPool()
 		}
 		value := &record.Vm{Spec: spec, CreateUnixNs: c.now.UnixNano()}
-		if err := c.checkPlacement(&vm{Vm: value, group: c.groups[spec.Group]}, request.Host); err != nil {
+		if err := c.checkPlacement(&vm{Vm: value, vmSchedule: vmSchedule{group: c.groups[spec.Group]}}, request.Host); err != nil {
 			return 0, err
 		}
 		spec.Id = c.newID()

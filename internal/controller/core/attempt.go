@@ -330,36 +330,16 @@ func (c *Core) closeAttempt(v *vm, a *attempt, state apiv1.MigrationState, reaso
 	if a.Result != nil {
 		c.acknowledgeResult(a.source, a.Result)
 	}
-	if w := a.wave; w != nil {
-		if state == migrationCompleted {
-			w.CompletedCount++
-		} else {
-			w.FailedCount++
-		}
-		if w.patch != nil && a.Result.GetMetrics().GetPauseNs() > w.patch.PauseLimitNs {
-			c.countLongPause(a)
-		}
-		c.save(w.stored)
-		c.setSlot(a, slotNone)
-		w.attempts.Delete(a.Sequence)
-		a.wave = nil
-	}
 	switch {
 	case state == migrationCompleted:
 		v.MigrationCount++
 		v.Move = nil
-		c.noteDestinationOutcome(a.destination, true)
 	case v.IsActive:
 		c.config.Logger.Info("an attempt has failed", "vm", a.VmName, "migration_id", formatID(a.Id), "reason", reason)
 		c.noteMoveFailure(v, fmt.Sprintf("the attempt to move to %s failed: %s", a.Destination, reason))
-		if a.stored.IsCancelRequested {
-			v.retryTime = c.now.Add(maxAttemptBackoff)
-			return
-		}
-		v.FailedDestinations = append(removeItem(v.FailedDestinations, a.Destination), a.Destination)
-		v.FailedDestinations = v.FailedDestinations[max(0, len(v.FailedDestinations)-avoidedDestinationCount):]
-		c.noteDestinationOutcome(a.destination, false)
 	case v.Stop == nil:
 		c.config.Logger.Warn("a VM is lost", "vm", a.VmName, "migration_id", formatID(a.Id), "reason", v.Reason)
+		c.onVMLost(v, a)
 	}
+	c.onAttemptClosed(v, a)
 }

@@ -33,16 +33,8 @@ type host struct {
 	calls map[uint64]*call
 
 	// vms are those for which it is the owner, a start's target or a side of an open attempt.
-	vms  []*vm
-	load hostLoad
-	// queuedCount is the number of VMs that it has put in its wave's queue.
-	queuedCount int
-	// waveHost is nil unless the host remains in a wave that has a policy.
-	waveHost *waveHost
-	// These count the attempts that occupy a slot.
-	outgoingSlotCount, incomingSlotCount int
-	// limitedVMs wait for one of its outgoing slots.
-	limitedVMs []*vm
+	vms []*vm
+	hostSchedule
 }
 
 func (h *host) isConnected() bool { return h.session != 0 }
@@ -95,7 +87,7 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 	updated := &record.Host{
 		Name: name, BootId: hello.BootId, HandoffAddress: hello.HandoffAddress, Origin: hello.Origin,
 		MemoryBytes: hello.MemoryBytes, CpuCount: hello.CpuCount, FailureDomain: hello.FailureDomain, Labels: hello.Labels,
-		IsCordoned: h.IsCordoned, WaveId: h.WaveId, Rollout: h.Rollout, Features: hello.Features,
+		IsCordoned: h.IsCordoned, WaveId: h.WaveId, Rollout: h.Rollout, Maintenance: h.Maintenance, Features: hello.Features,
 	}
 	if !proto.Equal(h.Host, updated) {
 		updateFlag(&h.IsConfirmedDown, false, &c.counts.confirmedDownHosts)
@@ -111,6 +103,7 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 	for _, result := range hello.Results {
 		c.applyResult(h, result)
 	}
+	c.onHostConnected(h)
 	c.queueHostAndVMs(h)
 	c.endGroup()
 }
@@ -163,6 +156,8 @@ func (c *Core) HandleHostMessage(name string, message *nodepb.HostMessage) {
 			delete(h.calls, body.Reply.CommandId)
 			answered.reply, answered.replyTime = body.Reply, c.now
 			c.vmQueue.push(answered.vm)
+		} else {
+			c.onHostReply(h, body.Reply)
 		}
 	}
 	// A later report replaces this one, and must not hide what it proves.
@@ -199,56 +194,6 @@ func (c *Core) applyCopyReport(h *host, report *nodepb.CopyReport) {
 	} else {
 		v.reporters = removeItem(v.reporters, h)
 	}
-}
-
-func (c *Core) reconcileHost(h *host) {
-	c.updatePlacement(h)
-	if !h.IsCordoned || c.findUnsafeCause(h) != nil {
-		return
-	}
-	c.config.Sink.Notify(Topic{host: h.Name})
-	if h.waveHost != nil {
-		c.noteHostSafe(h.waveHost)
-	} else if w := c.getWave(h.WaveId); w != nil {
-		w.EmptiedHostCount++
-		c.setWave(h, nil)
-	}
-}
-
-// findUnsafeCause returns nil if the host is safe to reboot, and otherwise a
-// function that describes why not.
-func (c *Core) findUnsafeCause(h *host) func() string {
-	switch {
-	case !h.IsCordoned:
-		return func() string { return "the host is not cordoned" }
-	case len(h.vms) > 0:
-		return func() string { return c.describeBoundVMs(h) }
-	case !h.isConnected() && !h.IsConfirmedDown:
-		return func() string { return "the host is disconnected, so its state is unknown" }
-	}
-	for _, vmID := range slices.Sorted(maps.Keys(h.reports)) {
-		report := h.reports[vmID]
-		if hasCopy(report) {
-			return func() string { return "the host still has a copy of " + c.describeVM(vmID) }
-		}
-		for _, name := range report.UnacknowledgedPeers {
-			if peer := c.hosts[name]; peer == nil || !peer.IsConfirmedDown {
-				return func() string {
-					return fmt.Sprintf("%s has not acknowledged the outcome of its handoff of %s", name, c.describeVM(vmID))
-				}
-			}
-		}
-	}
-	return nil
-}
-
-func (c *Core) describeBoundVMs(h *host) string {
-	first := h.vms[0]
-	description := fmt.Sprintf("%d VMs are on the host or in a handoff with it, such as %s", len(h.vms), first.Spec.Name)
-	if reason, _ := c.explainVM(first); reason != "" {
-		description += ": " + reason
-	}
-	return description
 }
 
 func (c *Core) describeVM(vmID uint64) string {

@@ -154,7 +154,7 @@ func (c *Core) chooseHost(v *vm, requestedName string, avoidedNames []string, ma
 	if limit := c.placement.unplaceableBytes[pool]; limit == 0 || memoryBytes < limit {
 		owner, peerHosts := c.getOwner(v), v.listPeerHosts()
 		remainingCount := maxDomainSearchCount
-		c.placement.order.Ascend(&host{load: hostLoad{pool: pool, score: math.Inf(-1)}}, func(h *host) bool {
+		c.placement.order.Ascend(&host{hostSchedule: hostSchedule{load: hostLoad{pool: pool, score: math.Inf(-1)}}}, func(h *host) bool {
 			if h.load.pool != pool {
 				return false
 			}

@@ -45,13 +45,7 @@ type vm struct {
 	wakeTimerNumber     uint64
 	// waitReason says why a start or a move cannot begin now.
 	waitReason string
-	waveEntry  waveEntry
-	// isUnplaced is set while it is in hostPlacement.unplacedVMs.
-	isUnplaced bool
-	// isLimited is set while only a cap or its group's budget keeps it from moving.
-	isLimited bool
-	// group is nil if the spec names none.
-	group *group
+	vmSchedule
 }
 
 func hasCopy(report *nodepb.CopyReport) bool {
@@ -185,9 +179,7 @@ func (c *Core) reconcileVM(v *vm) {
 	c.updateWaveEntry(v, readyWave)
 	c.dropUnrequiredCalls(v)
 	c.updateIndexes(v)
-	if v.group != nil && !v.isDisrupted() && slices.Contains(v.group.disruptedVMs, v) {
-		c.releaseGroup(v.group)
-	}
+	c.onVMReconciled(v)
 	c.config.Sink.Notify(Topic{vmID: v.Spec.Id})
 }
 
@@ -251,6 +243,7 @@ func (c *Core) endOwner(v *vm, reason string) {
 	c.save(v.Vm)
 	if v.Stop == nil {
 		c.config.Logger.Warn("a VM is lost", "vm", v.Spec.Name, "reason", reason)
+		c.onVMLost(v, nil)
 	}
 }
 

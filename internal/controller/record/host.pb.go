@@ -37,7 +37,8 @@ type Host struct {
 	IsConfirmedDown bool                   `protobuf:"varint,9,opt,name=is_confirmed_down,json=isConfirmedDown,proto3" json:"is_confirmed_down,omitempty"`
 	WaveId          uint64                 `protobuf:"fixed64,10,opt,name=wave_id,json=waveId,proto3" json:"wave_id,omitempty"`
 	// The rollout of the last wave that patched it.
-	Rollout string `protobuf:"bytes,11,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	Rollout     string           `protobuf:"bytes,11,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	Maintenance *HostMaintenance `protobuf:"bytes,20,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
 	// Absent for an agent that reports none.
 	Origin *nodepb.Origin `protobuf:"bytes,14,opt,name=origin,proto3" json:"origin,omitempty"`
 	// From its last Hello.
@@ -153,6 +154,13 @@ func (x *Host) GetRollout() string {
 	return ""
 }
 
+func (x *Host) GetMaintenance() *HostMaintenance {
+	if x != nil {
+		return x.Maintenance
+	}
+	return nil
+}
+
 func (x *Host) GetOrigin() *nodepb.Origin {
 	if x != nil {
 		return x.Origin
@@ -171,7 +179,7 @@ var File_internal_controller_record_host_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_host_proto_rawDesc = "" +
 	"\n" +
-	"%internal/controller/record/host.proto\x12\x13drainless.record.v1\x1a internal/rpc/nodepb/origin.proto\"\x87\x04\n" +
+	"%internal/controller/record/host.proto\x12\x13drainless.record.v1\x1a%internal/controller/record/wave.proto\x1a internal/rpc/nodepb/origin.proto\"\xcf\x04\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12'\n" +
@@ -185,7 +193,8 @@ const file_internal_controller_record_host_proto_rawDesc = "" +
 	"\x11is_confirmed_down\x18\t \x01(\bR\x0fisConfirmedDown\x12\x17\n" +
 	"\awave_id\x18\n" +
 	" \x01(\x06R\x06waveId\x12\x18\n" +
-	"\arollout\x18\v \x01(\tR\arollout\x12,\n" +
+	"\arollout\x18\v \x01(\tR\arollout\x12F\n" +
+	"\vmaintenance\x18\x14 \x01(\v2$.drainless.record.v1.HostMaintenanceR\vmaintenance\x12,\n" +
 	"\x06origin\x18\x0e \x01(\v2\x14.drainless.v1.OriginR\x06origin\x12\x1a\n" +
 	"\bfeatures\x18\x0f \x03(\tR\bfeatures\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
@@ -206,18 +215,20 @@ func file_internal_controller_record_host_proto_rawDescGZIP() []byte {
 
 var file_internal_controller_record_host_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_controller_record_host_proto_goTypes = []any{
-	(*Host)(nil),          // 0: drainless.record.v1.Host
-	nil,                   // 1: drainless.record.v1.Host.LabelsEntry
-	(*nodepb.Origin)(nil), // 2: drainless.v1.Origin
+	(*Host)(nil),            // 0: drainless.record.v1.Host
+	nil,                     // 1: drainless.record.v1.Host.LabelsEntry
+	(*HostMaintenance)(nil), // 2: drainless.record.v1.HostMaintenance
+	(*nodepb.Origin)(nil),   // 3: drainless.v1.Origin
 }
 var file_internal_controller_record_host_proto_depIdxs = []int32{
 	1, // 0: drainless.record.v1.Host.labels:type_name -> drainless.record.v1.Host.LabelsEntry
-	2, // 1: drainless.record.v1.Host.origin:type_name -> drainless.v1.Origin
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 1: drainless.record.v1.Host.maintenance:type_name -> drainless.record.v1.HostMaintenance
+	3, // 2: drainless.record.v1.Host.origin:type_name -> drainless.v1.Origin
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_record_host_proto_init() }
@@ -225,6 +236,7 @@ func file_internal_controller_record_host_proto_init() {
 	if File_internal_controller_record_host_proto != nil {
 		return
 	}
+	file_internal_controller_record_wave_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

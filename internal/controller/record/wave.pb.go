@@ -201,6 +201,43 @@ func (x *WaveHost) GetClaimId() uint64 {
 	return 0
 }
 
+// HostMaintenance is what waves know about a host. It outlasts them.
+type HostMaintenance struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostMaintenance) Reset() {
+	*x = HostMaintenance{}
+	mi := &file_internal_controller_record_wave_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostMaintenance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostMaintenance) ProtoMessage() {}
+
+func (x *HostMaintenance) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_record_wave_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostMaintenance.ProtoReflect.Descriptor instead.
+func (*HostMaintenance) Descriptor() ([]byte, []int) {
+	return file_internal_controller_record_wave_proto_rawDescGZIP(), []int{2}
+}
+
 var File_internal_controller_record_wave_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_wave_proto_rawDesc = "" +
@@ -220,7 +257,8 @@ const file_internal_controller_record_wave_proto_rawDesc = "" +
 	"\x0estays_cordoned\x18\x03 \x01(\bR\rstaysCordoned\x12 \n" +
 	"\fsafe_boot_id\x18\x04 \x01(\x06R\n" +
 	"safeBootId\x12\x19\n" +
-	"\bclaim_id\x18\x05 \x01(\x06R\aclaimIdB&Z$drainless/internal/controller/recordb\x06proto3"
+	"\bclaim_id\x18\x05 \x01(\x06R\aclaimId\"\x11\n" +
+	"\x0fHostMaintenanceB&Z$drainless/internal/controller/recordb\x06proto3"
 
 var (
 	file_internal_controller_record_wave_proto_rawDescOnce sync.Once
@@ -234,20 +272,21 @@ func file_internal_controller_record_wave_proto_rawDescGZIP() []byte {
 	return file_internal_controller_record_wave_proto_rawDescData
 }
 
-var file_internal_controller_record_wave_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_controller_record_wave_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_controller_record_wave_proto_goTypes = []any{
-	(*Wave)(nil),          // 0: drainless.record.v1.Wave
-	(*WaveHost)(nil),      // 1: drainless.record.v1.WaveHost
-	(*v1.Drain)(nil),      // 2: drainless.v1.Drain
-	(*v1.WavePolicy)(nil), // 3: drainless.v1.WavePolicy
-	(v1.WaveState)(0),     // 4: drainless.v1.WaveState
-	(*v1.WaveHost)(nil),   // 5: drainless.v1.WaveHost
+	(*Wave)(nil),            // 0: drainless.record.v1.Wave
+	(*WaveHost)(nil),        // 1: drainless.record.v1.WaveHost
+	(*HostMaintenance)(nil), // 2: drainless.record.v1.HostMaintenance
+	(*v1.Drain)(nil),        // 3: drainless.v1.Drain
+	(*v1.WavePolicy)(nil),   // 4: drainless.v1.WavePolicy
+	(v1.WaveState)(0),       // 5: drainless.v1.WaveState
+	(*v1.WaveHost)(nil),     // 6: drainless.v1.WaveHost
 }
 var file_internal_controller_record_wave_proto_depIdxs = []int32{
-	2, // 0: drainless.record.v1.Wave.drain:type_name -> drainless.v1.Drain
-	3, // 1: drainless.record.v1.Wave.policy:type_name -> drainless.v1.WavePolicy
-	4, // 2: drainless.record.v1.Wave.state:type_name -> drainless.v1.WaveState
-	5, // 3: drainless.record.v1.WaveHost.host:type_name -> drainless.v1.WaveHost
+	3, // 0: drainless.record.v1.Wave.drain:type_name -> drainless.v1.Drain
+	4, // 1: drainless.record.v1.Wave.policy:type_name -> drainless.v1.WavePolicy
+	5, // 2: drainless.record.v1.Wave.state:type_name -> drainless.v1.WaveState
+	6, // 3: drainless.record.v1.WaveHost.host:type_name -> drainless.v1.WaveHost
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
@@ -266,7 +305,7 @@ func file_internal_controller_record_wave_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_record_wave_proto_rawDesc), len(file_internal_controller_record_wave_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
