@@ -124,8 +124,9 @@ type cluster struct {
 	client      *apiclient.Client
 	fleet       *simhost.Fleet
 	hostCount   int
-	// etcd is nil if the controllers embed theirs.
-	etcd *etcdtest.Server
+	// etcd is nil if the controllers embed theirs. otherEndpoints are its other members.
+	etcd           *etcdtest.Server
+	otherEndpoints []string
 }
 
 func newCluster(t testing.TB) *cluster {
@@ -211,7 +212,7 @@ func (c *cluster) startControllers(count int) {
 		if c.etcd == nil {
 			p.arguments = append(p.arguments, "--etcd-cluster", strings.Join(members, ","))
 		} else {
-			p.arguments = append(p.arguments[:2], "--etcd-endpoints", c.etcd.Address)
+			p.arguments = append(p.arguments[:2], "--etcd-endpoints", strings.Join(append(c.otherEndpoints, c.etcd.Address), ","))
 		}
 		p.start()
 		c.t.Cleanup(func() {

@@ -10,6 +10,7 @@ package etcd
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -20,6 +21,8 @@ import (
 
 	"github.com/tidwall/btree"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/metadata"
 
 	"drainless/internal/controller/record"
 	"drainless/internal/platform/clock"
@@ -34,6 +37,8 @@ const (
 	RenewalInterval = 300 * time.Millisecond
 	// takeoverDelay is how long the leader key may stay unchanged.
 	takeoverDelay = 1500 * time.Millisecond
+	// minWatchSilence is how long a watch may show no renewal before it moves to another member of etcd.
+	minWatchSilence = 700 * time.Millisecond
 	// requestTimeout ends a request that a change of etcd's own leader has lost.
 	requestTimeout = 500 * time.Millisecond
 	retryDelay     = 50 * time.Millisecond
@@ -50,6 +55,7 @@ type Election struct {
 	name, address string
 	originHash    uint32
 	logger        *slog.Logger
+	warnings      rate.Sometimes
 
 	mutex       sync.Mutex
 	leadership  *record.Leadership
@@ -63,7 +69,7 @@ func NewElection(client *clientv3.Client, name, address string, processOrigin *n
 	location := fmt.Appendln(nil, address, processOrigin.GetMachineId(), processOrigin.GetHardwareIds(), processOrigin.GetDirectory())
 	return &Election{
 		client: client, name: name, address: address, originHash: crc32.ChecksumIEEE(location), logger: logger,
-		leadership: &record.Leadership{}, termChanged: make(chan struct{}),
+		leadership: &record.Leadership{}, termChanged: make(chan struct{}), warnings: rate.Sometimes{Interval: commitTimeout},
 	}
 }
 
@@ -103,6 +109,23 @@ type cache struct {
 	records        btree.Map[string, record.Record]
 	leadership     *record.Leadership
 	leaderRevision int64
+	// revision is that of the last change that was applied.
+	revision   int64
+	updateTime time.Time
+}
+
+func (c *cache) applyEvents(events []*clientv3.Event) error {
+	for _, event := range events {
+		value := event.Kv.Value
+		if event.Type == clientv3.EventTypeDelete {
+			value = nil
+		}
+		if err := c.apply(string(event.Kv.Key), value, event.Kv.ModRevision); err != nil {
+			return err
+		}
+		c.revision, c.updateTime = event.Kv.ModRevision, time.Now()
+	}
+	return nil
 }
 
 // apply stores one key, or deletes it if value is nil.
@@ -131,55 +154,68 @@ func (c *cache) apply(key string, value []byte, revision int64) (err error) {
 // WaitForTerm follows the leader until this controller becomes it. It returns the new term and
 // every record except those of ReadArchive, in key order. It fails only if ctx ends or the state is unreadable.
 func (e *Election) WaitForTerm(ctx context.Context) (*Term, []record.Record, error) {
-	for warningTime := time.Now(); ; {
+	ctx = clientv3.WithRequireLeader(ctx)
+	for {
 		term, records, err := e.loadAndFollow(ctx)
 		if _, isUnreadable := errors.AsType[unreadableError](err); err == nil || isUnreadable || ctx.Err() != nil {
 			return term, records, err
 		}
-		if time.Since(warningTime) > commitTimeout {
-			e.logger.Warn("reading etcd fails; retrying", "error", err)
-			warningTime = time.Now()
-		}
+		e.warnings.Do(func() { e.logger.Warn("reading etcd fails; retrying", "error", err) })
 		_ = clock.Sleep(ctx, retryDelay)
 	}
 }
 
 func (e *Election) loadAndFollow(ctx context.Context) (*Term, []record.Record, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	state, revision, err := e.load(ctx)
+	state, err := e.load(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	events := e.client.Watch(ctx, keyPrefix, clientv3.WithPrefix(), clientv3.WithRev(revision+1))
 	takeover := time.NewTimer(e.getTakeoverDelay(state))
 	defer takeover.Stop()
+	for silenceTimeout := minWatchSilence; ; {
+		previousRevision := state.revision
+		term, err := e.followWatch(ctx, state, takeover, silenceTimeout)
+		if err != nil {
+			return nil, nil, err
+		}
+		if term != nil {
+			return term, state.records.Values(), nil
+		}
+		// A member may need longer to find the events of a watch that is far behind.
+		if silenceTimeout = min(silenceTimeout*5/4, commitTimeout); state.revision != previousRevision {
+			silenceTimeout = minWatchSilence
+		}
+	}
+}
+
+// followWatch applies the events of one watch, and claims a term whenever takeover expires. It returns
+// neither a term nor an error if the watch has ended or is silent: its member may be cut off from the rest.
+func (e *Election) followWatch(ctx context.Context, state *cache, takeover *time.Timer, silenceTimeout time.Duration) (*Term, error) {
+	// Watches with equal metadata share a stream, and so a member.
+	watchCtx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, "drainless-watch", rand.Text()))
+	defer cancel()
+	silence := time.AfterFunc(silenceTimeout, cancel)
+	defer silence.Stop()
+	events := e.client.Watch(watchCtx, keyPrefix, clientv3.WithPrefix(), clientv3.WithRev(state.revision+1))
 	for {
 		select {
-		case <-ctx.Done():
-			return nil, nil, ctx.Err()
-		case response, ok := <-events:
-			if !ok || response.Err() != nil {
-				return nil, nil, fmt.Errorf("the watch ended: %w", errors.Join(response.Err(), ctx.Err()))
+		case response, isOpen := <-events:
+			if response.CompactRevision != 0 {
+				return nil, fmt.Errorf("the watch ended: %w", response.Err())
 			}
-			for _, event := range response.Events {
-				value := event.Kv.Value
-				if event.Type == clientv3.EventTypeDelete {
-					value = nil
-				}
-				if err := state.apply(string(event.Kv.Key), value, event.Kv.ModRevision); err != nil {
-					return nil, nil, err
-				}
+			if !isOpen || response.Err() != nil {
+				return nil, clock.Sleep(ctx, retryDelay)
+			}
+			silence.Stop()
+			if err := state.applyEvents(response.Events); err != nil {
+				return nil, err
 			}
 			e.followLeader(state)
 			takeover.Reset(e.getTakeoverDelay(state))
+			silence.Reset(minWatchSilence)
 		case <-takeover.C:
-			term, err := e.claimTerm(ctx, state)
-			if err != nil {
-				return nil, nil, err
-			}
-			if term != nil {
-				return term, state.records.Values(), nil
+			if term, err := e.claimTerm(ctx, state); term != nil || err != nil {
+				return term, err
 			}
 			takeover.Reset(retryDelay)
 		}
@@ -194,33 +230,34 @@ func (e *Election) getTakeoverDelay(state *cache) time.Duration {
 	return takeoverDelay
 }
 
-func (e *Election) load(ctx context.Context) (*cache, int64, error) {
+func (e *Election) load(ctx context.Context) (*cache, error) {
 	// The leader key comes first, because it has the format version.
 	state := &cache{leadership: &record.Leadership{}}
 	leaderCtx, cancel := context.WithTimeout(ctx, 4*requestTimeout)
 	response, err := e.client.Get(leaderCtx, leaderKey)
 	cancel()
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
-	revision := response.Header.Revision
+	state.revision = response.Header.Revision
 	for firstKey, isLastPage := keyPrefix, false; ; isLastPage = !response.More {
 		for _, entry := range response.Kvs {
 			if err := state.apply(string(entry.Key), entry.Value, entry.ModRevision); err != nil {
-				return nil, 0, err
+				return nil, err
 			}
 		}
 		// The gateway would drop its nodes if it had to wait for the records of a large fleet.
 		e.followLeader(state)
 		if isLastPage {
-			return state, revision, nil
+			state.updateTime = time.Now()
+			return state, nil
 		}
 		pageCtx, cancel := context.WithTimeout(ctx, loadTimeout)
 		response, err = e.client.Get(pageCtx, firstKey,
-			clientv3.WithRange(clientv3.GetPrefixRangeEnd(keyPrefix)), clientv3.WithRev(revision), clientv3.WithLimit(loadPageSize))
+			clientv3.WithRange(clientv3.GetPrefixRangeEnd(keyPrefix)), clientv3.WithRev(state.revision), clientv3.WithLimit(loadPageSize))
 		cancel()
 		if err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 		if response.More {
 			firstKey = string(response.Kvs[len(response.Kvs)-1].Key) + "\x00"
@@ -240,13 +277,19 @@ func (e *Election) claimTerm(ctx context.Context, state *cache) (*Term, error) {
 	response, err := term.sendTransaction(ctx, leadership, nil)
 	switch {
 	case err != nil:
-		e.logger.Debug("a claim of the leadership got no answer", "error", err)
+		e.warnings.Do(func() {
+			e.logger.Warn("no leader is renewing its term, and etcd does not answer a claim", "error", err)
+		})
 	case response.Succeeded:
 		term.leaderRevision = response.Header.Revision
 		e.setLeader(leadership)
 		return term, nil
 	case response.Header.Revision < state.leaderRevision:
 		return nil, fmt.Errorf("etcd is at revision %d, behind the cached %d", response.Header.Revision, state.leaderRevision)
+	case time.Since(state.updateTime) > 2*takeoverDelay:
+		e.warnings.Do(func() {
+			e.logger.Warn("this controller's watch is behind etcd", "revision", state.revision, "etcd_revision", response.Header.Revision)
+		})
 	}
 	return nil, nil
 }

@@ -149,11 +149,12 @@ func (m *Member) Close() {
 // DialExternal returns a client for an etcd that presents a certificate of the controller role.
 func DialExternal(credentials *pki.Credentials, endpoints []string) (*clientv3.Client, error) {
 	return clientv3.New(clientv3.Config{
-		Endpoints:         endpoints,
-		TLS:               credentials.NewClientTLSConfig(pki.RoleController, ""),
-		DialOptions:       []grpc.DialOption{grpc.WithAuthority(pki.RoleController.GetServerName()), grpc.WithNoProxy()},
-		DialKeepAliveTime: 10 * time.Second,
-		Logger:            zap.NewNop(),
+		Endpoints:            endpoints,
+		TLS:                  credentials.NewClientTLSConfig(pki.RoleController, ""),
+		DialOptions:          []grpc.DialOption{grpc.WithAuthority(pki.RoleController.GetServerName()), grpc.WithNoProxy()},
+		DialKeepAliveTime:    10 * time.Second,
+		DialKeepAliveTimeout: commitTimeout,
+		Logger:               zap.NewNop(),
 	})
 }
 

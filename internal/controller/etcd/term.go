@@ -122,7 +122,7 @@ func (t *Term) newLeadership(name string) *record.Leadership {
 }
 
 func (t *Term) sendTransaction(ctx context.Context, leadership *record.Leadership, operations []clientv3.Op) (*clientv3.TxnResponse, error) {
-	return t.election.client.Txn(ctx).
+	return t.election.client.Txn(clientv3.WithRequireLeader(ctx)).
 		If(clientv3.Compare(clientv3.ModRevision(leaderKey), "=", t.leaderRevision)).
 		Then(append(operations, clientv3.OpPut(leaderKey, string(encodeLeadership(leadership))))...).
 		Else(clientv3.OpGet(leaderKey)).

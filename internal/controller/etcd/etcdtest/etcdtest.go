@@ -3,6 +3,7 @@ package etcdtest
 
 import (
 	"net/url"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,18 +27,49 @@ type Server struct {
 
 // Start returns a Server that listens on address until the test ends.
 func Start(t testing.TB, authority *pkitest.Authority, address string) *Server {
+	s := newServer(t, authority, address)
+	s.config.ListenPeerUrls = nil
+	s.startMember()
+	return s
+}
+
+// StartCluster returns one member of a cluster for each of peerAddresses.
+func StartCluster(t testing.TB, authority *pkitest.Authority, peerAddresses ...string) (servers []*Server) {
+	var members []string
+	for _, address := range peerAddresses {
+		members = append(members, address+"=http://"+address)
+	}
+	for _, address := range peerAddresses {
+		s := newServer(t, authority, "127.0.0.1:0")
+		peerURLs := []url.URL{{Scheme: "http", Host: address}}
+		s.config.Name, s.config.ListenPeerUrls, s.config.AdvertisePeerUrls = address, peerURLs, peerURLs
+		s.config.InitialCluster, s.config.ElectionMs = strings.Join(members, ","), 500
+		s.startMember()
+		servers = append(servers, s)
+	}
+	return servers
+}
+
+func newServer(t testing.TB, authority *pkitest.Authority, address string) *Server {
 	credentials, config := authority.Issue(pki.RoleController, "etcd"), embed.NewConfig()
 	config.Dir, config.ZapLoggerBuilder = t.TempDir(), embed.NewZapLoggerBuilder(zap.NewNop())
 	config.TickMs, config.ElectionMs, config.EnableGRPCGateway = 20, 100, false
-	config.ListenPeerUrls, config.SocketOpts.ReuseAddress = nil, true
+	config.SocketOpts.ReuseAddress = true
 	config.ClientTLSInfo = etcdtransport.TLSInfo{
 		CertFile: credentials.CertificatePath(), KeyFile: credentials.KeyPath(), TrustedCAFile: credentials.AuthorityPath(),
 		ClientCertAuth: true, AllowedHostnames: []string{pki.RoleController.GetServerName()},
 	}
 	s := &Server{Address: address, t: t, config: config}
-	s.startMember()
 	t.Cleanup(func() { s.etcd.Close() })
 	return s
+}
+
+// Partition drops every message between s and peers. Its clients can still reach it.
+func (s *Server) Partition(peers []*Server) {
+	for _, peer := range peers {
+		s.etcd.Server.CutPeer(peer.etcd.Server.MemberID())
+		peer.etcd.Server.CutPeer(s.etcd.Server.MemberID())
+	}
 }
 
 func (s *Server) startMember() {
