@@ -99,9 +99,31 @@ func newDiskExportCommand() *cobra.Command {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 		return copyDisk(command, client, arguments[0], "Exported", func(disk *image.Disk, progress *image.Progress) error {
-			return atomicfile.ReplaceDurably(path, func(file *os.File) error { return disk.Export(file, progress) })
+			return exportToFile(command, disk, path, progress)
 		})
 	})
+}
+
+// exportToFile keeps an image with lost blocks, unless it would replace a file, which
+// may have the last copy of them.
+func exportToFile(command *cobra.Command, disk *image.Disk, path string, progress *image.Progress) error {
+	err := atomicfile.ReplaceDurably(path, func(file *os.File) error {
+		if err := disk.Export(file, progress); err != nil {
+			return err
+		}
+		if _, err := os.Lstat(path); err == nil && len(progress.ListLostOffsets()) > 0 {
+			return fmt.Errorf("it has lost blocks, so %s is not replaced; export to a new file", path)
+		}
+		return nil
+	})
+	lostOffsets := progress.ListLostOffsets()
+	if err != nil || len(lostOffsets) == 0 {
+		return err
+	}
+	for _, offset := range lostOffsets {
+		command.PrintErrf("Lost %d bytes at offset %d.\n", vdisk.BlockBytes, offset)
+	}
+	return fmt.Errorf("%d blocks have no intact copy; %s has zeros for them, and all other data", len(lostOffsets), path)
 }
 
 // copyDisk attaches the disk under a new grant, and runs copyData with progress output.

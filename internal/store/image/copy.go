@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"os"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -28,7 +29,12 @@ const (
 var zeroBlock [blockBytes]byte
 
 // Progress counts the bytes of a copy that are done, and those of them that are not zero blocks.
-type Progress struct{ DoneBytes, DataBytes atomic.Uint64 }
+type Progress struct {
+	DoneBytes, DataBytes atomic.Uint64
+
+	mutex       sync.Mutex
+	lostOffsets []int64
+}
 
 // Import replaces the contents of the disk with the first imageBytes of image,
 // followed by zeros. Holes and zero blocks take no space. Every byte is durable
@@ -129,36 +135,4 @@ func splitRuns(blocks []byte) iter.Seq2[[]byte, bool] {
 			}
 		}
 	}
-}
-
-// Export writes the disk to image, an empty regular file, with a hole for each zero block.
-func (d *Disk) Export(image *os.File, progress *Progress) error {
-	if err := image.Truncate(d.sizeBytes); err != nil {
-		return err
-	}
-	group, ctx := errgroup.WithContext(d.ctx)
-	group.SetLimit(chunkCount)
-	for offset := int64(0); offset < d.sizeBytes && ctx.Err() == nil; offset += chunkBytes {
-		group.Go(func() error { return d.exportChunk(image, offset, min(d.sizeBytes-offset, chunkBytes), progress) })
-	}
-	return waitForCopy(d.ctx, group)
-}
-
-func (d *Disk) exportChunk(image io.WriterAt, offset, length int64, progress *Progress) error {
-	request := newRequest(vdisk.OperationRead, offset, length)
-	if err := d.execute(request); err != nil {
-		return fmt.Errorf("read the disk at offset %d: %w", offset, err)
-	}
-	defer request.Data.Release()
-	for run, isZero := range splitRuns(request.Data.Bytes) {
-		if !isZero {
-			if _, err := image.WriteAt(run, offset); err != nil {
-				return err
-			}
-			progress.DataBytes.Add(uint64(len(run)))
-		}
-		offset += int64(len(run))
-	}
-	progress.DoneBytes.Add(uint64(length))
-	return nil
 }
