@@ -28,7 +28,6 @@ func TestFollowersTakeOverAfterTheirEtcdMemberFails(t *testing.T) {
 				c.waitUntil("each controller has a connection to each member", func() bool { return len(proxies[index].ListConnections()) >= 3 })
 			}
 
-			leader := c.findLeader()
 			members[0].Partition(members[1:])
 			if failure == "frozen" {
 				proxies[0].SetTarget("")
@@ -36,6 +35,9 @@ func TestFollowersTakeOverAfterTheirEtcdMemberFails(t *testing.T) {
 					defer connection.DelayRequests()()
 				}
 			}
+			// The failed member misses the writes of this call.
+			c.createVMs(1, 1)
+			leader := c.findLeader()
 			leader.kill()
 			startTime := time.Now()
 			require.NotEqual(t, leader.name, c.getStatus().Leader)
@@ -44,7 +46,7 @@ func TestFollowersTakeOverAfterTheirEtcdMemberFails(t *testing.T) {
 				status := c.getStatus()
 				return status.ConnectedHostCount == 1 && status.ConnectedStoreCount == storeCount
 			})
-			c.createVMs(1, 1)
+			c.requireAgreement(1)
 		})
 	}
 }

@@ -40,7 +40,7 @@ func (c *Core) reconcileUnknownVM(placeholder *vm) {
 		if !hasRightToRun(report) {
 			continue
 		}
-		reply := c.requireDescription(placeholder, h, report)
+		reply := c.requireDescription(placeholder, h)
 		if reply == nil {
 			continue
 		}
@@ -52,7 +52,7 @@ func (c *Core) reconcileUnknownVM(placeholder *vm) {
 			placeholder.Reason = reason
 			c.config.Logger.Warn("a VM that has no record cannot be adopted", "host", h.Name, "vm_id", formatID(vmID), "reason", reason)
 		}
-		c.waitUntil(placeholder, c.now.Add(adoptionRetryDelay))
+		c.scheduleReconcile(placeholder, c.now.Add(adoptionRetryDelay))
 	}
 	if len(placeholder.reporters) == 0 {
 		placeholder.isDeleted = true
@@ -60,12 +60,14 @@ func (c *Core) reconcileUnknownVM(placeholder *vm) {
 	}
 }
 
-// requireDescription asks h for the assignment of the copy in report. It returns nil until h has replied with success.
-func (c *Core) requireDescription(v *vm, h *host, report *nodepb.CopyReport) *nodepb.CommandReply {
-	k := c.requireCall(v, callKey{host: h, kind: callDescribe, number: uint64(report.GrantNumber)})
-	if !c.sendUntilSuccess(k, func() *nodepb.HostCommand {
+// requireDescription asks h for the assignment of its copy. It returns nil until h has replied with success.
+func (c *Core) requireDescription(v *vm, h *host) *nodepb.CommandReply {
+	k := c.requireCall(v, callKey{host: h, kind: callDescribe, number: uint64(h.reports[v.Spec.Id].GrantNumber)})
+	c.sendUntilSuccess(k, func() *nodepb.HostCommand {
 		return &nodepb.HostCommand{Body: &nodepb.HostCommand_Describe{Describe: &nodepb.DescribeCopy{VmId: v.Spec.Id}}}
-	}) {
+	})
+	if !k.hasSucceeded() {
+		c.scheduleReconcile(v, k.createTime.Add(arrivalDelay))
 		return nil
 	}
 	return k.reply
@@ -75,7 +77,7 @@ func (c *Core) requireDescription(v *vm, h *host, report *nodepb.CopyReport) *no
 // attempt may take the VM to have none. A host that does not answer delays them by arrivalDelay.
 func (c *Core) isAwaitingDescription(v *vm) bool {
 	return slices.ContainsFunc(v.calls, func(k *call) bool {
-		return k.kind == callDescribe && k.isRequired && k.reply == nil && !c.waitUntil(v, k.createTime.Add(arrivalDelay))
+		return k.kind == callDescribe && k.isRequired && k.reply == nil && !c.isDeadlineReached(k.createTime.Add(arrivalDelay))
 	})
 }
 
@@ -86,19 +88,10 @@ func (c *Core) isGrantOfCopy(token []byte, diskID uint64, h *host, report *nodep
 	return err == nil && grant == expected
 }
 
-// isGrantRecorded reports whether the records show that the grant in report was issued to this boot of h.
-func isGrantRecorded(v *vm, h *host, report *nodepb.CopyReport) bool {
-	isReporter := func(holder *record.Holder) bool {
-		return holder != nil && holder.Host == h.Name && holder.BootId == h.BootId &&
-			holder.GrantNumber == report.GrantNumber && holder.AttemptId == report.AttemptId
-	}
-	return isReporter(v.Owner) || isReporter(v.Start.GetTarget()) || v.attempt != nil && isReporter(v.attempt.getDestinationHolder())
-}
-
-// requireSignedGrants reports whether h has shown a signed grant of each disk of v for the
-// copy in report. Until it has, that copy is neither made the owner nor stopped.
-func (c *Core) requireSignedGrants(v *vm, h *host, report *nodepb.CopyReport) bool {
-	reply := c.requireDescription(v, h, report)
+// verifyGrants checks that reply has a signed grant of each disk of v for the copy
+// on h. It discards an assignment that fails the check.
+func (c *Core) verifyGrants(v *vm, h *host, reply *nodepb.CommandReply) (isValid bool) {
+	report := h.reports[v.Spec.Id]
 	if reply.GetAssignment() == nil {
 		return false
 	}
@@ -140,7 +133,7 @@ func (c *Core) adoptVM(placeholder *vm, h *host, assignment *nodepb.Assignment) 
 	}
 	v := c.addVM(&record.Vm{
 		Spec: spec, CreateUnixNs: c.now.UnixNano(), IsActive: true,
-		Owner: &record.Holder{Host: h.Name, BootId: h.BootId, GrantNumber: report.GrantNumber, AttemptId: report.AttemptId},
+		Owner: h.getFacts(placeholder).GetHolder(),
 	})
 	c.attachDisks(v)
 	c.save(v.Vm)

@@ -147,34 +147,6 @@ func (c *Core) listBlockers(h *host) []*apiv1.DrainBlocker {
 	return blockers
 }
 
-// ConfirmHostDown implements the operator API.
-func (c *Core) ConfirmHostDown(request *apiv1.ConfirmHostDownRequest) (query Query[*apiv1.Host], err error) {
-	h, err := c.findHost(request.Name)
-	if err != nil {
-		return query, err
-	}
-	_, err = c.applyOnce(request.RequestId, func() (uint64, error) {
-		if h.isConnected() {
-			return 0, newStateError("host %s is connected, so it is not down", h.Name)
-		}
-		c.config.Logger.Warn("an operator has confirmed a host down", "host", h.Name, "boot_id", formatID(h.BootId))
-		updateFlag(&h.IsConfirmedDown, true, &c.counts.confirmedDownHosts)
-		c.save(h.Host)
-		c.queueHostAndVMs(h)
-		// Any cordoned host may have been waiting for an acknowledgement from h.
-		for _, other := range c.hostsByName.Values() {
-			if other.IsCordoned {
-				c.hostQueue.push(other)
-			}
-		}
-		return 0, nil
-	})
-	if err != nil {
-		return query, err
-	}
-	return newImmediateQuery(func() *apiv1.Host { return c.buildHostView(h) })
-}
-
 // WaitForSafeHosts implements the operator API. The caller applies the timeout.
 func (c *Core) WaitForSafeHosts(request *apiv1.WaitForSafeHostsRequest) (query Query[*apiv1.WaitForSafeHostsResponse], err error) {
 	hosts, err := c.findHosts(request.Names)

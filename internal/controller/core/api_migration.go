@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/archive"
 	"drainless/internal/controller/record"
 )
 
@@ -62,12 +63,12 @@ func (c *Core) MigrateVM(request *apiv1.MigrateVmRequest) (Query[*apiv1.MigrateV
 			return nil, false, nil
 		}
 		requestHash := record.HashRequestID(requestID)
-		archives = c.selectArchives(func(archive *record.Archive) bool { return archive.HasFilterHash(requestHash) })
+		archives = c.archives.Select(func(candidate *record.Archive) bool { return candidate.HasFilterHash(requestHash) })
 		return &apiv1.MigrateVmResponse{Vm: c.buildVMView(v), Attempts: c.listRequestAttempts(requestID)}, true, nil
 	}
-	addArchived := func(response *apiv1.MigrateVmResponse, readArchive ArchiveReader) (_ *apiv1.MigrateVmResponse, err error) {
-		scan := historyScan{maxSequence: math.MaxUint64, maxCount: math.MaxInt, matches: func(m *apiv1.Migration) bool { return m.RequestId == requestID }}
-		if response.Attempts, err = scan.mergeArchives(response.Attempts, archives, readArchive); err != nil {
+	addArchived := func(response *apiv1.MigrateVmResponse, readArchive archive.Reader) (_ *apiv1.MigrateVmResponse, err error) {
+		scan := archive.Scan{MaxSequence: math.MaxUint64, MaxCount: math.MaxInt, Matches: func(m *apiv1.Migration) bool { return m.RequestId == requestID }}
+		if response.Attempts, err = scan.MergeArchives(response.Attempts, archives, readArchive); err != nil {
 			return nil, err
 		}
 		if request.Wait && !slices.ContainsFunc(response.Attempts, func(m *apiv1.Migration) bool { return m.State == migrationCompleted }) {
@@ -122,13 +123,13 @@ func (c *Core) GetMigration(request *apiv1.GetMigrationRequest) (query Query[*ap
 	if a := c.attempts[request.Id]; a != nil {
 		return NewReadyQuery(c.buildMigrationView(a)), nil
 	}
-	archive := c.findArchive(request.Id)
-	if archive == nil {
+	found := c.archives.Find(request.Id)
+	if found == nil {
 		return query, newMissingMigrationError(request.Id)
 	}
 	query = NewReadyQuery[*apiv1.Migration](nil)
-	query.AddArchived = func(_ *apiv1.Migration, readArchive ArchiveReader) (*apiv1.Migration, error) {
-		migrations, err := readArchive(archive)
+	query.AddArchived = func(_ *apiv1.Migration, readArchive archive.Reader) (*apiv1.Migration, error) {
+		migrations, err := readArchive(found)
 		if index := slices.IndexFunc(migrations, func(m *apiv1.Migration) bool { return m.Id == request.Id }); index >= 0 {
 			return migrations[index], nil
 		}
@@ -157,8 +158,7 @@ func (c *Core) CancelMigration(request *apiv1.CancelMigrationRequest) (query Que
 			c.save(v.Vm)
 		}
 		if open := v.attempt; open == a || open != nil && hasRetries {
-			open.stored.IsCancelRequested = true
-			c.save(open.stored)
+			c.requestCancellation(open)
 		}
 		c.vmQueue.push(v)
 		return a.Id, nil
@@ -173,7 +173,7 @@ func (c *Core) ResolveMigration(request *apiv1.ResolveMigrationRequest) (Query[*
 	vmID, err := c.applyOnce(request.RequestId, func() (uint64, error) {
 		a := c.attempts[request.Id]
 		switch {
-		case a == nil && c.findArchive(request.Id) == nil:
+		case a == nil && c.archives.Find(request.Id) == nil:
 			return 0, newMissingMigrationError(request.Id)
 		case !request.Restart:
 			return 0, newInvalidError("restart must be true: resolving discards the guest's memory and its pending requests")
@@ -205,30 +205,30 @@ func (c *Core) ListMigrations(request *apiv1.ListMigrationsRequest) (query Query
 	var archives []*record.Archive
 	if !request.OnlyOpen && (len(request.States) == 0 || slices.ContainsFunc(request.States, isFinal)) {
 		index = &c.residentAttempts
-		archives = filterArchives(c.selectArchives(func(archive *record.Archive) bool {
-			return scan.overlapsRange(archive.FirstSequence, archive.LastSequence)
+		archives = archive.FilterArchives(c.archives.Select(func(candidate *record.Archive) bool {
+			return scan.OverlapsRange(candidate.FirstSequence, candidate.LastSequence)
 		}), request)
 	}
-	iterate, startSequence := index.Ascend, scan.minSequence
-	if scan.isDescending {
-		iterate, startSequence = index.Descend, scan.maxSequence
+	iterate, startSequence := index.Ascend, scan.MinSequence
+	if scan.IsDescending {
+		iterate, startSequence = index.Descend, scan.MaxSequence
 	}
 	var views []*apiv1.Migration
 	iterate(startSequence, func(sequence uint64, a *attempt) bool {
-		if !scan.overlapsRange(sequence, sequence) {
+		if !scan.OverlapsRange(sequence, sequence) {
 			return false
 		}
-		if scan.matches(a.Migration) {
+		if scan.Matches(a.Migration) {
 			views = append(views, c.buildMigrationView(a))
 		}
-		return len(views) < scan.maxCount
+		return len(views) < scan.MaxCount
 	})
 	query = NewReadyQuery(&apiv1.ListMigrationsResponse{Migrations: views})
-	query.AddArchived = func(response *apiv1.ListMigrationsResponse, readArchive ArchiveReader) (_ *apiv1.ListMigrationsResponse, err error) {
-		if response.Migrations, err = scan.mergeArchives(response.Migrations, archives, readArchive); err != nil {
+	query.AddArchived = func(response *apiv1.ListMigrationsResponse, readArchive archive.Reader) (_ *apiv1.ListMigrationsResponse, err error) {
+		if response.Migrations, err = scan.MergeArchives(response.Migrations, archives, readArchive); err != nil {
 			return nil, err
 		}
-		if pageSize := scan.maxCount - 1; len(response.Migrations) > pageSize {
+		if pageSize := scan.MaxCount - 1; len(response.Migrations) > pageSize {
 			response.NextPageToken = strconv.FormatUint(response.Migrations[pageSize].Sequence, 10)
 			response.Migrations = response.Migrations[:pageSize]
 		}
@@ -238,11 +238,11 @@ func (c *Core) ListMigrations(request *apiv1.ListMigrationsRequest) (query Query
 }
 
 // newPageScan selects the attempts of the requested page, and the first one of the next page.
-func newPageScan(request *apiv1.ListMigrationsRequest) (historyScan, error) {
+func newPageScan(request *apiv1.ListMigrationsRequest) (archive.Scan, error) {
 	pageSize, err := getPageSize(request.Page)
-	scan := historyScan{
-		minSequence: request.AfterSequence, maxSequence: math.MaxUint64, isDescending: request.NewestFirst, maxCount: pageSize + 1,
-		matches: func(m *apiv1.Migration) bool { return matchesFilter(m, request) },
+	scan := archive.Scan{
+		MinSequence: request.AfterSequence, MaxSequence: math.MaxUint64, IsDescending: request.NewestFirst, MaxCount: pageSize + 1,
+		Matches: func(m *apiv1.Migration) bool { return archive.MatchesFilter(m, request) },
 	}
 	token := request.Page.GetToken()
 	if err != nil || token == "" {
@@ -251,44 +251,12 @@ func newPageScan(request *apiv1.ListMigrationsRequest) (historyScan, error) {
 	switch startSequence, err := strconv.ParseUint(token, 10, 64); {
 	case err != nil:
 		return scan, newInvalidError("page token %.100q is not from a list of migrations", token)
-	case scan.isDescending:
-		scan.maxSequence = startSequence
+	case scan.IsDescending:
+		scan.MaxSequence = startSequence
 	default:
-		scan.minSequence = startSequence
+		scan.MinSequence = startSequence
 	}
 	return scan, nil
-}
-
-func matchesFilter(m *apiv1.Migration, filter *apiv1.ListMigrationsRequest) bool {
-	return m.Sequence > filter.AfterSequence &&
-		(filter.VmName == "" || m.VmName == filter.VmName) &&
-		(filter.Host == "" || m.Source == filter.Host || m.Destination == filter.Host) &&
-		(filter.DrainId == 0 || m.DrainId == filter.DrainId) &&
-		(len(filter.States) == 0 || slices.Contains(filter.States, m.State))
-}
-
-// filterArchives removes, in place, the archives whose hashes show that no attempt in them matches filter.
-func filterArchives(archives []*record.Archive, filter *apiv1.ListMigrationsRequest) []*record.Archive {
-	requireAnyHash := func(hashes ...uint32) {
-		archives = slices.DeleteFunc(archives, func(archive *record.Archive) bool { return !slices.ContainsFunc(hashes, archive.HasFilterHash) })
-	}
-	if filter.VmName != "" {
-		requireAnyHash(record.HashVMName(filter.VmName))
-	}
-	if filter.Host != "" {
-		requireAnyHash(record.HashHostName(filter.Host))
-	}
-	if filter.DrainId != 0 {
-		requireAnyHash(record.HashDrainID(filter.DrainId))
-	}
-	if len(filter.States) > 0 {
-		var stateHashes []uint32
-		for _, state := range filter.States {
-			stateHashes = append(stateHashes, record.HashState(state))
-		}
-		requireAnyHash(stateHashes...)
-	}
-	return archives
 }
 
 func (c *Core) buildMigrationView(a *attempt) *apiv1.Migration {

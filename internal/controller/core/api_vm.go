@@ -212,12 +212,6 @@ func (c *Core) StopVM(request *apiv1.StopVmRequest) (Query[*apiv1.Vm], error) {
 	return c.newVMQuery(vmID, request.Wait, func(v *vm) (bool, error) { return v.Stop == nil, nil }), err
 }
 
-func (c *Core) requestStop(v *vm) *record.StopRequest {
-	v.Stop = cmp.Or(v.Stop, &record.StopRequest{})
-	c.save(v.Vm)
-	return v.Stop
-}
-
 // DeleteVM implements the operator API.
 func (c *Core) DeleteVM(request *apiv1.DeleteVmRequest) (Query[*apiv1.DeleteVmResponse], error) {
 	vmID, err := c.mutateVM(request.RequestId, request.Name, func(v *vm) error {
@@ -311,14 +305,16 @@ func (c *Core) ControlGuest(request *apiv1.ControlGuestRequest) (query Query[*ap
 			return cmp.Or(k.reply.GuestStatus, &apiv1.GuestStatus{}), true, nil
 		}
 		reason, _ := c.explainVM(v)
+		c.scheduleReconcile(v, deadline)
 		switch {
 		case v.isDeleted || !v.IsActive && v.attempt == nil && v.Start == nil:
 			return nil, true, newStateError("VM %q is not running: %s", request.Name, cmp.Or(reason, "it is stopped"))
-		case c.waitUntil(v, deadline):
+		case c.isDeadlineReached(deadline):
 			return nil, true, newStateError("VM %q has not answered within %s: %s", request.Name, guestCallTimeout, cmp.Or(reason, lastError))
 		case k.reply != nil:
 			lastError = k.reply.Error
-			if !c.waitUntil(v, k.replyTime.Add(guestCallRetryDelay)) {
+			if retryTime := k.replyTime.Add(guestCallRetryDelay); !c.isDeadlineReached(retryTime) {
+				c.scheduleReconcile(v, retryTime)
 				return nil, false, nil
 			}
 			k = &call{vm: v}

@@ -1,13 +1,13 @@
 package core
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/ownership"
 	"drainless/internal/controller/record"
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
@@ -31,13 +31,6 @@ const (
 	avoidedDestinationCount = 3
 )
 
-// retainedStates are the outcomes after which the destination can never run the VM.
-var retainedStates = map[apiv1.AttemptOutcome]apiv1.MigrationState{
-	apiv1.AttemptOutcome_ATTEMPT_OUTCOME_ROLLED_BACK: apiv1.MigrationState_MIGRATION_STATE_ROLLED_BACK,
-	apiv1.AttemptOutcome_ATTEMPT_OUTCOME_REFUSED:     apiv1.MigrationState_MIGRATION_STATE_REFUSED,
-	apiv1.AttemptOutcome_ATTEMPT_OUTCOME_CANCELLED:   apiv1.MigrationState_MIGRATION_STATE_CANCELLED,
-}
-
 type attempt struct {
 	*apiv1.Migration
 	stored *record.Attempt
@@ -52,8 +45,14 @@ type attempt struct {
 
 func isFinal(state apiv1.MigrationState) bool { return state >= migrationCompleted }
 
-func (a *attempt) isInDoubt() bool {
-	return a.State == migrationInDoubt || a.State == migrationUnresolvable
+func (a *attempt) isInDoubt() bool { return ownership.IsInDoubt(a.State) }
+
+// getRecord returns nil for a nil attempt.
+func (a *attempt) getRecord() *record.Attempt {
+	if a == nil {
+		return nil
+	}
+	return a.stored
 }
 
 func (c *Core) addAttempt(stored *record.Attempt) *attempt {
@@ -101,44 +100,13 @@ func (c *Core) createAttempt(v *vm, migration *apiv1.Migration) *attempt {
 	return a
 }
 
-// advanceMove starts the next attempt of an operator's request to move the VM.
-func (c *Core) advanceMove(v *vm) {
-	if !c.isSchedulingEnabled {
-		c.parkUnplacedVM(v, "the leader is waiting for the hosts to report")
-		return
-	}
-	if !c.waitUntil(v, v.retryTime) {
-		return
-	}
-	move := v.Move
-	destination, err := c.chooseHost(v, move.Destination, v.FailedDestinations, 0)
-	if err != nil {
-		c.noteMoveFailure(v, err.Error())
-		c.vmQueue.push(v)
-		return
-	}
-	c.startAttempt(v, destination, &apiv1.Migration{RequestId: move.RequestId, Options: move.Options})
-}
-
-func (c *Core) noteMoveFailure(v *vm, reason string) {
-	v.Reason = reason
-	v.retryTime = c.now.Add(c.getBackoff(v.FailedAttemptCount, maxAttemptBackoff))
-	v.FailedAttemptCount++
-	if move := v.Move; move != nil {
-		if move.RemainingAttemptCount--; move.RemainingAttemptCount == 0 {
-			v.Move = nil
-		}
-	}
-	c.save(v.Vm)
-}
-
 // handleUnexpectedAttempt deals with an attempt that the owner has open and the
 // record does not: the source was wrongly confirmed down, or etcd was restored.
 func (c *Core) handleUnexpectedAttempt(v *vm, source *host, report *nodepb.CopyReport) {
 	a := c.attempts[report.OutgoingAttemptId]
 	switch {
 	case a != nil && (a.Result != nil || a.VmId != v.Spec.Id):
-	case a == nil && c.findArchive(report.OutgoingAttemptId) != nil:
+	case a == nil && c.archives.Find(report.OutgoingAttemptId) != nil:
 	case report.State != copyReleased:
 		c.requireCancellation(v, source, report.OutgoingAttemptId)
 	case a == nil:
@@ -193,15 +161,23 @@ func (c *Core) advanceAttempt(v *vm) {
 	if report := c.getOwnerReport(v); report.GetAttemptId() == a.Id && report.IsHeld {
 		a.stored.IsHeld, a.HoldNs = true, report.HoldNs
 	}
-	isSourceSettled := a.Result != nil || a.source.hasLostBoot(a.stored.SourceBootId) || c.advanceSource(v, a)
+	isSourceSettled := a.Result != nil || a.source.hasLostBoot(a.stored.SourceBootId)
+	if !isSourceSettled {
+		isSourceSettled = c.advanceSource(v, a)
+	}
 	if isSourceSettled {
-		if state, reason := c.findOutcome(v, a); isFinal(state) {
-			c.closeAttempt(v, a, state, reason)
+		if c.settleDestination(v, a); isFinal(a.State) {
 			return
 		}
 	}
+	c.scheduleReconcile(v, c.getAttemptDeadline(a))
+	for _, h := range []*host{a.source, a.destination} {
+		if h != nil && !h.isConnected() {
+			c.scheduleReconcile(v, c.getUnreachableTime(h))
+		}
+	}
 	previousState := a.State
-	a.State = c.computeOpenState(v, a, isSourceSettled)
+	a.State = ownership.GetOpenState(v.Vm, a.stored, a.source.getFacts(v), isSourceSettled)
 	if a.State != previousState && a.isInDoubt() {
 		c.config.Logger.Warn("a VM is paused by a handoff in doubt",
 			"vm", a.VmName, "migration_id", formatID(a.Id), "state", a.State.String())
@@ -231,11 +207,11 @@ func (c *Core) advanceSource(v *vm, a *attempt) bool {
 	}
 	c.sendOnce(k, func() *nodepb.HostCommand {
 		return &nodepb.HostCommand{Body: &nodepb.HostCommand_Migrate{Migrate: &nodepb.StartAttempt{
-			Assignment: c.buildAssignment(v, a.getDestinationHolder()), Options: a.Options,
+			Assignment: c.buildAssignment(v, ownership.GetDestinationHolder(a.stored)), Options: a.Options,
 			Destination: a.Destination, DestinationAddress: a.destination.HandoffAddress,
 		}}}
 	})
-	if a.stored.IsCancelRequested || v.Stop != nil || isReported && a.Phase <= apiv1.HandoffPhase_HANDOFF_PHASE_PREPARED && c.hasTimedOut(v, a) {
+	if a.stored.IsCancelRequested || v.Stop != nil || isReported && a.Phase <= apiv1.HandoffPhase_HANDOFF_PHASE_PREPARED && c.hasTimedOut(a) {
 		c.requireCancellation(v, source, a.Id)
 	}
 	if report.GetState() == copyReleased && (a.stored.IsDiscardRequested || v.Stop.GetForce()) {
@@ -244,72 +220,52 @@ func (c *Core) advanceSource(v *vm, a *attempt) bool {
 	if isReported && a.Phase == apiv1.HandoffPhase_HANDOFF_PHASE_PREPARED && a.BarrierUnixNs != 0 {
 		c.sendOnce(c.requireBarrierCall(v, a), func() *nodepb.HostCommand { return c.newBarrierCommand([]uint64{a.Id}, a.BarrierUnixNs) })
 	}
-	return !isReported && k.isSent() && c.waitUntil(v, k.sendTime.Add(silentSourceTimeout))
-}
-
-func (a *attempt) getDestinationHolder() *record.Holder {
-	return &record.Holder{Host: a.Destination, BootId: a.stored.DestinationBootId, GrantNumber: a.GrantNumber, AttemptId: a.Id}
+	if isReported || !k.isSent() {
+		return false
+	}
+	deadline := k.sendTime.Add(silentSourceTimeout)
+	c.scheduleReconcile(v, deadline)
+	return c.isDeadlineReached(deadline)
 }
 
 // hasTimedOut reports whether an attempt has been open for Config.AttemptTimeout.
-func (c *Core) hasTimedOut(v *vm, a *attempt) bool {
-	return c.config.AttemptTimeout > 0 && c.waitUntil(v, time.Unix(0, a.StartUnixNs).Add(c.config.AttemptTimeout))
+func (c *Core) hasTimedOut(a *attempt) bool {
+	return c.config.AttemptTimeout > 0 && c.isDeadlineReached(c.getAttemptDeadline(a))
 }
 
-// findOutcome returns a final state once the destination of an attempt with a settled source is settled too.
-func (c *Core) findOutcome(v *vm, a *attempt) (apiv1.MigrationState, string) {
-	if a.stored.HasArrived {
-		switch {
-		case a.stored.IsHeld:
-			return migrationCompleted, ""
-		case v.IsActive && v.Owner.AttemptId == a.Id:
-			return migrationFinishing, ""
-		}
-		return migrationAbandoned, cmp.Or(v.Reason, "the VM left the destination") + " before its disks were held"
-	}
-	if state, ok := retainedStates[a.Result.GetOutcome()]; ok {
-		return state, a.Result.Reason
-	}
-	// After a wrong confirm-down, a delayed cold start can run the VM on the destination
-	// under a lower grant. That host takes no other copy and can give no binding answer.
-	isDestinationOccupied := v.IsActive && c.getOwner(v) == a.destination &&
-		a.Result.GetOutcome() != apiv1.AttemptOutcome_ATTEMPT_OUTCOME_COMPLETED
-	if v.Owner.GrantNumber > a.GrantNumber || isDestinationOccupied {
-		return migrationAbandoned, fmt.Sprintf("the VM has since run on %s under grant %d", v.Owner.Host, v.Owner.GrantNumber)
-	}
-	reason := cmp.Or(a.Result.GetReason(), v.Reason, "the source has no record of the attempt")
-	var delay time.Duration
-	if a.Result.GetOutcome() == apiv1.AttemptOutcome_ATTEMPT_OUTCOME_COMPLETED {
-		reason, delay = a.Destination+" lost the VM after the handoff", arrivalDelay
-	}
-	// The destination may yet receive a Commit, or run the VM without having said so.
-	if a.destination == nil || a.destination.hasLostBoot(a.stored.DestinationBootId) ||
-		c.requireRevocation(v, a.destination, a.GrantNumber+1, false, delay) {
-		if !v.IsActive {
-			v.Reason = reason
-		}
-		return migrationAbandoned, reason
-	}
-	return migrationInDoubt, ""
+func (c *Core) getAttemptDeadline(a *attempt) time.Time {
+	return time.Unix(0, a.StartUnixNs).Add(c.config.AttemptTimeout)
 }
 
-func (c *Core) computeOpenState(v *vm, a *attempt, isSourceSettled bool) apiv1.MigrationState {
-	switch {
-	case a.stored.HasArrived && v.IsActive:
-		return migrationFinishing
-	case a.Result.GetOutcome() == apiv1.AttemptOutcome_ATTEMPT_OUTCOME_COMPLETED:
-		return migrationFinishing
-	case isSourceSettled:
-		return migrationInDoubt
-	case !v.IsActive && a.source.isConnected() && a.source.reports[v.Spec.Id].GetOutgoingAttemptId() != a.Id:
-		// The source's copy is gone, and its result is the next message.
-		return migrationFinishing
-	case a.Phase == apiv1.HandoffPhase_HANDOFF_PHASE_UNRESOLVABLE:
-		return migrationUnresolvable
-	case a.Phase == apiv1.HandoffPhase_HANDOFF_PHASE_IN_DOUBT || a.stored.HasArrived:
-		return migrationInDoubt
+// requestCancellation ends an open attempt unless its source has released the VM.
+func (c *Core) requestCancellation(a *attempt) {
+	a.stored.IsCancelRequested = true
+	c.save(a.stored)
+	c.vmQueue.push(c.vms[a.VmId])
+}
+
+// settleDestination closes an attempt with a settled source once its destination is settled too.
+func (c *Core) settleDestination(v *vm, a *attempt) {
+	var destination *record.Host
+	if a.destination != nil {
+		destination = a.destination.Host
 	}
-	return migrationInProgress
+	outcome := ownership.FindOutcome(v.Vm, a.stored, destination)
+	if outcome.NeedsRevocation {
+		var delay time.Duration
+		if ownership.IsHandedOver(a.stored) {
+			delay = arrivalDelay
+		}
+		if revocation := c.requireRevocation(v, a.destination, a.GrantNumber+1, false, delay); !revocation.hasSucceeded() {
+			return
+		}
+	}
+	if outcome.IsUndelivered && !v.IsActive {
+		v.Reason = outcome.Reason
+	}
+	if isFinal(outcome.State) {
+		c.closeAttempt(v, a, outcome.State, outcome.Reason)
+	}
 }
 
 func (c *Core) closeAttempt(v *vm, a *attempt, state apiv1.MigrationState, reason string) {

@@ -29,7 +29,8 @@ type callKey struct {
 	host   *host
 	kind   callKind
 	number uint64
-	flag   bool
+	// force is StopCopy.force, or RevokeGrants.discard_released.
+	force bool
 }
 
 // call is a command that a VM's reconciliation requires. It is sent once per
@@ -47,6 +48,8 @@ type call struct {
 }
 
 func (k *call) isSent() bool { return k.host.isConnected() && k.session == k.host.session }
+
+func (k *call) hasSucceeded() bool { return k.reply != nil && k.reply.Error == "" }
 
 // requireCall returns the VM's call with key, and keeps it until the next reconciliation.
 func (c *Core) requireCall(v *vm, key callKey) *call {
@@ -97,29 +100,31 @@ func (c *Core) sendRequest(k *call, build func() *nodepb.HostCommand) {
 	})
 }
 
-// sendUntilSuccess repeats a request after each failure, and reports whether it has succeeded.
-func (c *Core) sendUntilSuccess(k *call, build func() *nodepb.HostCommand) bool {
-	if k.reply != nil && k.reply.Error == "" {
-		return true
-	}
-	if k.reply != nil && c.waitUntil(k.vm, k.replyTime.Add(callRetryDelay)) {
-		k.reply, k.session = nil, 0
+// sendUntilSuccess repeats a request after each failure.
+func (c *Core) sendUntilSuccess(k *call, build func() *nodepb.HostCommand) {
+	if k.reply.GetError() != "" {
+		retryTime := k.replyTime.Add(callRetryDelay)
+		if c.scheduleReconcile(k.vm, retryTime); c.isDeadlineReached(retryTime) {
+			k.reply, k.session = nil, 0
+		}
 	}
 	c.sendRequest(k, build)
-	return false
 }
 
 // requireRevocation asks h, after delay, for a binding answer about the grants
-// below grantNumber, and reports whether h has given it.
-func (c *Core) requireRevocation(v *vm, h *host, grantNumber uint32, discardReleased bool, delay time.Duration) bool {
-	k := c.requireCall(v, callKey{host: h, kind: callRevoke, number: uint64(grantNumber), flag: discardReleased})
-	return c.waitUntil(v, k.createTime.Add(delay)) &&
+// below grantNumber. h has given it once the returned call has succeeded.
+func (c *Core) requireRevocation(v *vm, h *host, grantNumber uint32, discardReleased bool, delay time.Duration) *call {
+	k := c.requireCall(v, callKey{host: h, kind: callRevoke, number: uint64(grantNumber), force: discardReleased})
+	sendTime := k.createTime.Add(delay)
+	if c.scheduleReconcile(v, sendTime); c.isDeadlineReached(sendTime) {
 		c.sendUntilSuccess(k, func() *nodepb.HostCommand { return newRevokeCommand(v.Spec.Id, grantNumber, discardReleased) })
+	}
+	return k
 }
 
 // requireStop powers off the copy that h has under grantNumber.
 func (c *Core) requireStop(v *vm, h *host, grantNumber uint32, force bool) {
-	k := c.requireCall(v, callKey{host: h, kind: callStop, number: uint64(grantNumber), flag: force})
+	k := c.requireCall(v, callKey{host: h, kind: callStop, number: uint64(grantNumber), force: force})
 	c.sendUntilSuccess(k, func() *nodepb.HostCommand { return newStopCommand(v.Spec.Id, grantNumber, force) })
 }
 

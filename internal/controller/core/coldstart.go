@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"drainless/internal/controller/core/ownership"
 	"drainless/internal/controller/record"
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
@@ -69,7 +70,8 @@ func (c *Core) chooseStartTarget(v *vm) bool {
 		c.parkUnplacedVM(v, "the leader is waiting for the hosts to report")
 		return false
 	}
-	if !c.waitUntil(v, v.retryTime) {
+	if !c.isDeadlineReached(v.retryTime) {
+		c.scheduleReconcile(v, v.retryTime)
 		return false
 	}
 	target, err := c.chooseHost(v, start.RequestedHost, []string{start.FailedHost}, 0)
@@ -91,14 +93,14 @@ func (c *Core) clearRequiredHosts(v *vm, target *host) bool {
 	isCleared := true
 	for _, name := range v.Start.RequiredHosts {
 		h := c.getOrAddHost(name)
-		if h == target || h.IsConfirmedDown || c.requireRevocation(v, h, v.Start.Target.GrantNumber, false, 0) {
+		if h == target || h.IsConfirmedDown || c.requireRevocation(v, h, v.Start.Target.GrantNumber, false, 0).hasSucceeded() {
 			continue
 		}
 		isCleared = false
 		v.waitReason = fmt.Sprintf("%s might run the VM and has given no binding answer", name)
 		if !h.isConnected() {
 			// h is not bound to the VM, so its return or confirm-down does not queue it.
-			c.waitUntil(v, c.now.Add(blockedStartInterval))
+			c.scheduleReconcile(v, c.now.Add(blockedStartInterval))
 		}
 	}
 	return isCleared
@@ -146,7 +148,7 @@ func (c *Core) failStart(v *vm, reason string) {
 // supersedePresumedDownCopies keeps the copies on v.Start.PresumedDownHosts superseded once
 // v.Start is gone. A copy under the last grant has no successor, so it can still become the owner.
 func (v *vm) supersedePresumedDownCopies() {
-	if !v.hasStopScope() {
+	if ownership.GetStopScope(v.Vm) == nil {
 		v.StopScope = &record.StopScope{OtherHostsGrantNumber: v.StoppedGrantNumber}
 	}
 	for _, name := range v.Start.PresumedDownHosts {
@@ -154,16 +156,4 @@ func (v *vm) supersedePresumedDownCopies() {
 	}
 	v.StoppedGrantNumber = max(v.StoppedGrantNumber, v.LastGrantNumber-1)
 	v.StopScope.StoppedGrantNumber = v.StoppedGrantNumber
-}
-
-func (v *vm) hasStopScope() bool {
-	return v.StopScope != nil && v.StopScope.StoppedGrantNumber == v.StoppedGrantNumber
-}
-
-// getStoppedGrantNumberOn returns the v.StoppedGrantNumber that applies to a copy on h.
-func (v *vm) getStoppedGrantNumberOn(h *host) uint32 {
-	if v.hasStopScope() && !slices.Contains(v.StopScope.Hosts, h.Name) {
-		return v.StopScope.OtherHostsGrantNumber
-	}
-	return v.StoppedGrantNumber
 }

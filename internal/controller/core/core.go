@@ -10,13 +10,11 @@
 // Invariants:
 //   - A command follows the write of every record that justifies it.
 //   - Each write is one atomic group, and every prefix of the writes is a valid state.
-//   - A host becomes a VM's owner only by its own report, and stops being the owner
-//     only by its own report, a new boot id, a higher grant or confirm-down.
+//   - A VM's owner changes only as package ownership decides, or when it reports its copy's end.
 //   - A record field that the hosts will report again may change without a write.
 package core
 
 import (
-	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -97,9 +95,10 @@ type Config struct {
 // Core is the state of one leader's term. It is not safe for concurrent use.
 type Core struct {
 	config Config
-	// startTime is when the nodes could first report.
-	now, startTime time.Time
 
+	timerState
+	writeGroup
+	attemptLog
 	storageState
 	schedulerState
 	featureState
@@ -112,28 +111,14 @@ type Core struct {
 	vms         map[uint64]*vm
 	vmsByName   btree.Map[string, *vm]
 	unknownVMs  map[uint64]*vm
-	// attempts has the resident attempts by id; see history.go.
-	attempts map[uint64]*attempt
-	// Both are keyed by sequence.
-	residentAttempts, openAttempts btree.Map[uint64, *attempt]
-	requests                       boundedSet[*record.Request]
-	tombstones                     boundedSet[*record.Tombstone]
-	// archives is keyed by last sequence.
-	archives             btree.Map[uint64, *record.Archive]
-	archivedAttemptCount int
+	requests    boundedSet[*record.Request]
+	tombstones  boundedSet[*record.Tombstone]
 
 	// The queues of Settle, in its order.
 	vmQueue   workQueue[*vm]
 	hostQueue workQueue[*host]
-	timers    *btree.BTreeG[timer]
 
-	// The effects of the current atomic group.
-	savedRecords   []record.Record
-	deletedRecords []record.Record
-	commands       []command
-	endedAttempts  []*apiv1.Migration
-
-	lastTimerNumber, lastCommandID, lastSequence uint64
+	lastCommandID uint64
 	// isWarm is set once nearly all nodes have reported, or warmupTimeout has passed.
 	isWarm, isSchedulingEnabled bool
 	warmupDeadline              time.Time
@@ -146,22 +131,6 @@ type counts struct {
 	connectedStores, segments, degradedSegments       int
 	occupiedSlots                                     int
 	vmsByState                                        [apiv1.VmState_VM_STATE_LOST + 1]int
-}
-
-type command struct {
-	session Session
-	toHost  *nodepb.HostCommand
-	toStore *nodepb.StoreCommand
-}
-
-type timer struct {
-	deadline time.Time
-	number   uint64
-	callback func()
-}
-
-func isTimerEarlier(a, b timer) bool {
-	return cmp.Or(a.deadline.Compare(b.deadline), cmp.Compare(a.number, b.number)) < 0
 }
 
 // queueEntry is embedded in every object that Settle reconciles.
@@ -194,19 +163,6 @@ func (q *workQueue[T]) runNext(reconcile func(T)) bool {
 	item.getQueueEntry().isQueued = false
 	reconcile(item)
 	return true
-}
-
-// SetTime advances the clock and fires the timers that are due.
-func (c *Core) SetTime(now time.Time) {
-	c.now = now
-	for {
-		next, ok := c.timers.Min()
-		if !ok || next.deadline.After(now) {
-			return
-		}
-		c.timers.PopMin()
-		next.callback()
-	}
 }
 
 // Settle reconciles everything that the inputs since the last call have changed.
@@ -267,57 +223,8 @@ func (c *Core) enableScheduling() {
 	}
 }
 
-func (c *Core) schedule(deadline time.Time, callback func()) {
-	c.lastTimerNumber++
-	c.timers.Set(timer{deadline: deadline, number: c.lastTimerNumber, callback: callback})
-}
-
-// save adds a record, as it is at the end of the group, to the current group.
-func (c *Core) save(value record.Record) {
-	c.savedRecords = addItem(c.savedRecords, value)
-}
-
-// deleteRecord removes a record in the current group, even if the group saves it.
-func (c *Core) deleteRecord(value record.Record) {
-	c.deletedRecords = append(c.deletedRecords, value)
-}
-
-// endGroup emits the group's write and then its commands.
-func (c *Core) endGroup() {
-	if changeCount := len(c.savedRecords) + len(c.deletedRecords); changeCount > 0 {
-		changes := make([]record.Change, 0, changeCount)
-		for _, value := range c.savedRecords {
-			changes = append(changes, record.Encode(value))
-		}
-		for _, value := range c.deletedRecords {
-			changes = append(changes, record.Change{Key: value.GetKey()})
-		}
-		c.savedRecords, c.deletedRecords = c.savedRecords[:0], c.deletedRecords[:0]
-		c.config.Sink.Write(changes)
-	}
-	for _, next := range c.commands {
-		if next.toHost != nil {
-			c.config.Sink.SendToHost(next.session, next.toHost)
-		} else {
-			c.config.Sink.SendToStore(next.session, next.toStore)
-		}
-	}
-	clear(c.commands)
-	c.commands = c.commands[:0]
-	for _, migration := range c.endedAttempts {
-		c.config.OnAttemptEnded(migration)
-	}
-	c.endedAttempts = nil
-}
-
 // newID returns a random id that is not zero.
 func (c *Core) newID() uint64 { return max(c.config.Random.Uint64(), 1) }
-
-// getBackoff returns a jittered delay that doubles with failureCount up to limit.
-func (c *Core) getBackoff(failureCount uint32, limit time.Duration) time.Duration {
-	delay := min(50*time.Millisecond<<min(failureCount, 10), limit)
-	return delay/2 + time.Duration(c.config.Random.Int64N(int64(delay/2)))
-}
 
 // updateFlag sets a flag and keeps the count of such flags current.
 func updateFlag(flag *bool, value bool, count *int) {

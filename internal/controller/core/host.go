@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"drainless/internal/controller/core/ownership"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
 )
@@ -39,8 +40,7 @@ type host struct {
 
 func (h *host) isConnected() bool { return h.session != 0 }
 
-// hasLostBoot reports whether the host can no longer use a grant for bootID.
-func (h *host) hasLostBoot(bootID uint64) bool { return h.BootId != bootID || h.IsConfirmedDown }
+func (h *host) hasLostBoot(bootID uint64) bool { return ownership.HasLostBoot(h.Host, bootID) }
 
 func (c *Core) isUnreachable(h *host) bool {
 	return !h.isConnected() && !c.now.Before(c.getUnreachableTime(h))

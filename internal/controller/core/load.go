@@ -29,7 +29,7 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 	vmRecords, diskRecords := selectRecords[*record.Vm](records), selectRecords[*record.Disk](records)
 	c := &Core{
 		config:          config,
-		now:             now,
+		timerState:      timerState{now: now, timers: newOrderedSet(isTimerEarlier)},
 		storageState:    newStorageState(len(diskRecords)),
 		schedulerState:  newSchedulerState(),
 		featureState:    newFeatureState(records),
@@ -37,10 +37,8 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 		hosts:           map[string]*host{},
 		vms:             make(map[uint64]*vm, len(vmRecords)),
 		unknownVMs:      map[uint64]*vm{},
-		attempts:        map[uint64]*attempt{},
 		requests:        newBoundedSet(selectRecords[*record.Request](records), maxRequestCount),
 		tombstones:      newBoundedSet(selectRecords[*record.Tombstone](records), maxTombstoneCount),
-		timers:          newOrderedSet(isTimerEarlier),
 		// A reply to a command of an earlier term must match no call of this one.
 		lastCommandID: config.Random.Uint64() >> 1,
 	}
@@ -58,18 +56,8 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 	if err := c.loadDisksAndVMs(diskRecords, vmRecords); err != nil {
 		return nil, err
 	}
-	for _, value := range selectRecords[*record.Archive](records) {
-		c.addArchive(value)
-	}
-	for _, value := range selectRecords[*record.Attempt](records) {
-		if !isFinal(value.Migration.State) && c.vms[value.Migration.VmId] == nil {
-			return nil, fmt.Errorf("%w: open attempt %016x names VM %q, which has no record", ErrInconsistent, value.Migration.Id, value.Migration.VmName)
-		}
-		// An arrival causes no write, so a later write of the VM may be its only record.
-		if v := c.vms[value.Migration.VmId]; v != nil && v.Owner.GetAttemptId() == value.Migration.Id {
-			value.HasArrived = true
-		}
-		c.addAttempt(value)
+	if err := c.loadAttempts(records); err != nil {
+		return nil, err
 	}
 	return c, nil
 }

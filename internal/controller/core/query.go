@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/archive"
 	"drainless/internal/controller/record"
 )
 
@@ -23,7 +24,7 @@ type Query[T any] struct {
 	Poll func() (result T, isReady bool, err error)
 	// AddArchived, if not nil, turns the last result of Poll into the answer. It is called once
 	// the writes before that Poll are committed. It does not use the core, so it needs no lock.
-	AddArchived func(result T, readArchive ArchiveReader) (T, error)
+	AddArchived func(result T, readArchive archive.Reader) (T, error)
 }
 
 // NewReadyQuery returns a Query that has its result already.

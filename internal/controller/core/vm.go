@@ -8,6 +8,7 @@ import (
 	"time"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/ownership"
 	"drainless/internal/controller/record"
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
@@ -48,15 +49,6 @@ type vm struct {
 	vmSchedule
 }
 
-func hasCopy(report *nodepb.CopyReport) bool {
-	return report.GetState() != nodepb.CopyState_COPY_STATE_UNSPECIFIED
-}
-
-// hasRightToRun reports whether the copy runs, or is released and may run again.
-func hasRightToRun(report *nodepb.CopyReport) bool {
-	return report.GetState() == copyRunning || report.GetState() == copyReleased
-}
-
 // attachDisks completes addVM. It returns the first disk that has no record, or nil.
 func (c *Core) attachDisks(v *vm) *apiv1.DiskSpec {
 	for index, spec := range v.Spec.Disks {
@@ -79,36 +71,6 @@ func (c *Core) addVM(value *record.Vm) *vm {
 		c.vmQueue.push(v)
 	}
 	return v
-}
-
-// getOwner returns the host of the active copy, or nil.
-func (c *Core) getOwner(v *vm) *host {
-	if !v.IsActive {
-		return nil
-	}
-	return c.getOrAddHost(v.Owner.Host)
-}
-
-// getOwnerReport returns nil if the VM is not active or its owner is disconnected.
-func (c *Core) getOwnerReport(v *vm) *nodepb.CopyReport {
-	if owner := c.getOwner(v); owner != nil {
-		return owner.reports[v.Spec.Id]
-	}
-	return nil
-}
-
-// waitUntil reports whether deadline has passed, and otherwise queues the VM then.
-func (c *Core) waitUntil(v *vm, deadline time.Time) bool {
-	if !deadline.After(c.now) {
-		return true
-	}
-	if !v.wakeTime.After(c.now) || deadline.Before(v.wakeTime) {
-		// The earlier reconciliation sets the later deadline again if the VM still needs it.
-		c.timers.Delete(timer{deadline: v.wakeTime, number: v.wakeTimerNumber})
-		c.schedule(deadline, func() { c.vmQueue.push(v) })
-		v.wakeTime, v.wakeTimerNumber = deadline, c.lastTimerNumber
-	}
-	return false
 }
 
 // noteGrantNumber makes the next grant exceed one that a host or a replica knows.
@@ -146,8 +108,7 @@ func (c *Core) reconcileVM(v *vm) {
 		return
 	}
 	v.waitReason, v.isLimited = "", false
-	c.updateOwner(v)
-	c.reconcileCopies(v)
+	c.reconcileOwnership(v)
 	isOwnerUndecided := !v.IsActive && c.isAwaitingDescription(v)
 	if v.attempt != nil && !isOwnerUndecided {
 		c.advanceAttempt(v)
@@ -174,6 +135,7 @@ func (c *Core) reconcileVM(v *vm) {
 			c.advanceMove(v)
 		} else {
 			readyWave = c.getDrainingWave(v)
+			c.scheduleReconcile(v, v.retryTime)
 		}
 	}
 	c.updateWaveEntry(v, readyWave)
@@ -181,123 +143,6 @@ func (c *Core) reconcileVM(v *vm) {
 	c.updateIndexes(v)
 	c.onVMReconciled(v)
 	c.config.Sink.Notify(Topic{vmID: v.Spec.Id})
-}
-
-// updateOwner follows the hosts' word on where the VM runs, for grants that a controller issued to them.
-func (c *Core) updateOwner(v *vm) {
-	if owner := c.getOwner(v); owner != nil {
-		report := owner.reports[v.Spec.Id]
-		switch {
-		case owner.IsConfirmedDown:
-			c.endOwner(v, owner.Name+" was confirmed down")
-			v.HasUnconfirmedCopy = true
-		case owner.BootId != v.Owner.BootId:
-			c.endOwner(v, owner.Name+" has rebooted")
-		case owner.isConnected() && !hasRightToRun(report):
-			c.endOwner(v, owner.Name+" no longer has the VM")
-		}
-	}
-	for _, h := range v.reporters {
-		report := h.reports[v.Spec.Id]
-		isLatest := hasRightToRun(report) && !isSuperseded(v, h, report) && (!v.IsActive || report.GrantNumber > v.Owner.GrantNumber)
-		if isLatest && (isGrantRecorded(v, h, report) || c.requireSignedGrants(v, h, report)) {
-			c.setOwner(v, h, report)
-		}
-	}
-}
-
-// isSuperseded reports whether a later copy has run or, because an operator
-// confirmed h down, was told to start, or a stop has completed without this copy.
-func isSuperseded(v *vm, h *host, report *nodepb.CopyReport) bool {
-	// A target that was given up may have started all the same.
-	startGrantNumber := cmp.Or(v.Start.GetTarget().GetGrantNumber(), v.LastGrantNumber)
-	return report.GrantNumber < v.Owner.GetGrantNumber() || report.GrantNumber <= v.getStoppedGrantNumberOn(h) ||
-		slices.Contains(v.Start.GetPresumedDownHosts(), h.Name) && report.GrantNumber < startGrantNumber
-}
-
-func (c *Core) setOwner(v *vm, h *host, report *nodepb.CopyReport) {
-	v.Owner = &record.Holder{Host: h.Name, BootId: h.BootId, GrantNumber: report.GrantNumber, AttemptId: report.AttemptId}
-	v.IsActive, v.IsLost, v.Reason = true, false, ""
-	v.FailedAttemptCount, v.FailedDestinations, v.retryTime = 0, nil, time.Time{}
-	switch a := v.attempt; {
-	case a != nil && a.Id == report.AttemptId:
-		a.stored.HasArrived = true
-	case v.Start.GetTarget().GetAttemptId() == report.AttemptId:
-		v.Start = nil
-		c.save(v.Vm)
-	default:
-		testhook.MarkBranch("controller.corrected_owner")
-		c.config.Logger.Warn("a host runs a VM that the record placed elsewhere; correcting the record",
-			"vm", v.Spec.Name, "host", h.Name, "grant", report.GrantNumber)
-		v.Move = nil
-		c.save(v.Vm)
-	}
-}
-
-// endOwner records that the owner's copy is gone. An open attempt writes the VM when it closes.
-func (c *Core) endOwner(v *vm, reason string) {
-	v.IsActive, v.IsLost, v.Reason = false, true, reason
-	if v.attempt != nil {
-		return
-	}
-	c.save(v.Vm)
-	if v.Stop == nil {
-		c.config.Logger.Warn("a VM is lost", "vm", v.Spec.Name, "reason", reason)
-		c.onVMLost(v, nil)
-	}
-}
-
-// reconcileCopies updates the segments of the expected copies and removes the others.
-func (c *Core) reconcileCopies(v *vm) {
-	for _, h := range v.reporters {
-		report := h.reports[v.Spec.Id]
-		a := v.attempt
-		isInAttempt := a != nil && (h == a.source && report.GrantNumber < a.GrantNumber || report.AttemptId == a.Id)
-		isOwner := h == c.getOwner(v)
-		switch {
-		case !hasCopy(report):
-		case isOwner || isInAttempt:
-			c.requireSegmentUpdates(v, h)
-			if isOwner && a == nil && report.OutgoingAttemptId != 0 {
-				c.handleUnexpectedAttempt(v, h, report)
-			}
-		case report.GetState() == copyRunning:
-			if isSuperseded(v, h, report) {
-				testhook.MarkBranch("controller.stop_superseded")
-				c.requireStop(v, h, report.GrantNumber, true)
-			}
-		case report.GetState() == copyReleased:
-			if isSuperseded(v, h, report) {
-				c.requireRevocation(v, h, report.GrantNumber+1, true, orphanCleanupDelay)
-			}
-		case v.IsActive || report.AttemptId != v.Start.GetTarget().GetAttemptId():
-			c.requireRevocation(v, h, report.GrantNumber+1, false, orphanCleanupDelay)
-		}
-	}
-}
-
-// advanceStop ends the VM's copy once no attempt or cold start can create another.
-func (c *Core) advanceStop(v *vm) {
-	if report := c.getOwnerReport(v); report.GetState() == copyRunning && (v.attempt == nil || v.attempt.stored.HasArrived) {
-		c.requireStop(v, c.getOwner(v), v.Owner.GrantNumber, v.Stop.Force)
-	}
-	if v.IsActive || v.attempt != nil {
-		return
-	}
-	if target := v.Start.GetTarget(); target != nil {
-		h := c.getOrAddHost(target.Host)
-		if !h.hasLostBoot(target.BootId) && !c.requireRevocation(v, h, target.GrantNumber+1, false, 0) {
-			return
-		}
-		v.HasUnconfirmedCopy = v.HasUnconfirmedCopy || h.IsConfirmedDown
-	}
-	request := v.Stop
-	v.Start, v.Stop, v.IsLost, v.Reason = nil, nil, false, ""
-	v.StoppedGrantNumber = v.LastGrantNumber
-	c.save(v.Vm)
-	if request.DeleteVm {
-		c.removeVM(v, request.DeleteDisks)
-	}
 }
 
 func (c *Core) removeVM(v *vm, deleteDisks bool) {
@@ -325,7 +170,9 @@ func (c *Core) removeVM(v *vm, deleteDisks bool) {
 // updateIndexes brings the VM's state and its hosts' accounting up to date.
 func (c *Core) updateIndexes(v *vm) {
 	c.counts.vmsByState[v.state]--
-	v.state = c.computeVMState(v)
+	if v.state = ownership.GetVMState(v.Vm, v.attempt.getRecord()); v.isDeleted {
+		v.state = apiv1.VmState_VM_STATE_UNSPECIFIED
+	}
 	c.counts.vmsByState[v.state]++
 
 	expected := make([]*host, 0, 4)
@@ -349,25 +196,6 @@ func (c *Core) updateIndexes(v *vm) {
 		}
 	}
 	v.boundHosts = append(v.boundHosts[:0], expected...)
-}
-
-func (c *Core) computeVMState(v *vm) apiv1.VmState {
-	a := v.attempt
-	switch {
-	case v.isDeleted:
-		return apiv1.VmState_VM_STATE_UNSPECIFIED
-	case v.Stop != nil:
-		return apiv1.VmState_VM_STATE_STOPPING
-	case v.Start != nil:
-		return apiv1.VmState_VM_STATE_STARTING
-	case a != nil && a.isInDoubt():
-		return apiv1.VmState_VM_STATE_PAUSED
-	case v.IsActive || a != nil && a.State == migrationFinishing && !a.stored.HasArrived:
-		return apiv1.VmState_VM_STATE_RUNNING
-	case v.IsLost:
-		return apiv1.VmState_VM_STATE_LOST
-	}
-	return apiv1.VmState_VM_STATE_STOPPED
 }
 
 // issueGrant reserves the next grant number of the VM's disks for h.

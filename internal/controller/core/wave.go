@@ -152,7 +152,7 @@ func (c *Core) getDrainingWave(v *vm) *wave {
 
 // updateWaveEntry offers the VM to w, or with a nil w withdraws it.
 func (c *Core) updateWaveEntry(v *vm, w *wave) {
-	isRetrying := w != nil && !c.waitUntil(v, v.retryTime)
+	isRetrying := w != nil && !c.isDeadlineReached(v.retryTime)
 	if isRetrying && v.FailedAttemptCount > maxBarrierRetryCount {
 		w, isRetrying = nil, false
 	}
@@ -195,7 +195,7 @@ func (c *Core) updateSlot(v *vm, a *attempt) {
 		awaited = a.destination
 	}
 	switch {
-	case a.isInDoubt() || c.hasTimedOut(v, a) || !awaited.isConnected() && c.waitUntil(v, c.getUnreachableTime(awaited)):
+	case a.isInDoubt() || c.hasTimedOut(a) || c.isUnreachable(awaited):
 		c.setSlot(a, slotNone)
 	case a.BarrierUnixNs != 0 || a.State != migrationInProgress || a.Phase > apiv1.HandoffPhase_HANDOFF_PHASE_PREPARED:
 		c.setSlot(a, slotPastBarrier)

@@ -1,0 +1,117 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"drainless/internal/controller/core/ownership"
+	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/nodepb"
+)
+
+func hasCopy(report *nodepb.CopyReport) bool { return ownership.HasCopy(report) }
+
+func hasRightToRun(report *nodepb.CopyReport) bool { return ownership.HasRightToRun(report) }
+
+// getFacts returns what package ownership needs to know about h for v.
+func (h *host) getFacts(v *vm) ownership.Host {
+	return ownership.Host{Host: h.Host, IsConnected: h.isConnected(), Report: h.reports[v.Spec.Id]}
+}
+
+// reconcileOwnership applies ownership.Decide to the VM's record and to its copies.
+func (c *Core) reconcileOwnership(v *vm) {
+	hosts, owner := v.reporters, c.getOwner(v)
+	if owner != nil {
+		hosts = addItem(slices.Clip(hosts), owner)
+	}
+	facts := make([]ownership.Host, 0, 4)
+	for _, h := range hosts {
+		facts = append(facts, h.getFacts(v))
+	}
+	decision := ownership.Decide(v.Vm, v.attempt.getRecord(), facts)
+	for index, h := range hosts {
+		if decision.Copies[index].Claim == ownership.UnprovenClaim {
+			facts[index].HasSignedGrants = c.verifyGrants(v, h, c.requireDescription(v, h))
+			decision = ownership.Decide(v.Vm, v.attempt.getRecord(), facts)
+		}
+	}
+
+	hasSuccessor := slices.ContainsFunc(decision.Copies, func(d ownership.CopyDecision) bool { return d.Claim == ownership.AcceptedClaim })
+	if decision.OwnerEndReason != "" {
+		v.HasUnconfirmedCopy = v.HasUnconfirmedCopy || owner.IsConfirmedDown
+		if !hasSuccessor {
+			c.endOwner(v, decision.OwnerEndReason)
+		}
+	}
+	for index, h := range hosts {
+		if decision.Copies[index].Claim == ownership.AcceptedClaim {
+			c.setOwner(v, h, facts[index].Report)
+		}
+	}
+	for index, h := range hosts {
+		c.applyCopyAction(v, h, decision.Copies[index].Action)
+	}
+}
+
+func (c *Core) applyCopyAction(v *vm, h *host, action ownership.Action) {
+	switch report := h.reports[v.Spec.Id]; action {
+	case ownership.Keep:
+		c.requireSegmentUpdates(v, h)
+		if h == c.getOwner(v) && v.attempt == nil && report.OutgoingAttemptId != 0 {
+			c.handleUnexpectedAttempt(v, h, report)
+		}
+	case ownership.Stop:
+		testhook.MarkBranch("controller.stop_superseded")
+		c.requireStop(v, h, report.GrantNumber, true)
+	case ownership.Discard, ownership.Revoke:
+		c.requireRevocation(v, h, report.GrantNumber+1, action == ownership.Discard, orphanCleanupDelay)
+	}
+}
+
+// getOwner returns the host of the active copy, or nil.
+func (c *Core) getOwner(v *vm) *host {
+	if !v.IsActive {
+		return nil
+	}
+	return c.getOrAddHost(v.Owner.Host)
+}
+
+// getOwnerReport returns nil if the VM is not active or its owner is disconnected.
+func (c *Core) getOwnerReport(v *vm) *nodepb.CopyReport {
+	if owner := c.getOwner(v); owner != nil {
+		return owner.reports[v.Spec.Id]
+	}
+	return nil
+}
+
+func (c *Core) setOwner(v *vm, h *host, report *nodepb.CopyReport) {
+	v.Owner = ownership.Host{Host: h.Host, Report: report}.GetHolder()
+	v.IsActive, v.IsLost, v.Reason = true, false, ""
+	v.FailedAttemptCount, v.FailedDestinations, v.retryTime = 0, nil, time.Time{}
+	switch a := v.attempt; {
+	case a != nil && a.Id == report.AttemptId:
+		a.stored.HasArrived = true
+	case v.Start.GetTarget().GetAttemptId() == report.AttemptId:
+		v.Start = nil
+		c.save(v.Vm)
+	default:
+		testhook.MarkBranch("controller.corrected_owner")
+		c.config.Logger.Warn("a host runs a VM that the record placed elsewhere; correcting the record",
+			"vm", v.Spec.Name, "host", h.Name, "grant", report.GrantNumber)
+		v.Move = nil
+		c.save(v.Vm)
+	}
+}
+
+// endOwner records that the owner's copy is gone. An open attempt writes the VM when it closes.
+func (c *Core) endOwner(v *vm, reason string) {
+	v.IsActive, v.IsLost, v.Reason = false, true, reason
+	if v.attempt != nil {
+		return
+	}
+	c.save(v.Vm)
+	if v.Stop == nil {
+		c.config.Logger.Warn("a VM is lost", "vm", v.Spec.Name, "reason", reason)
+		c.onVMLost(v, nil)
+	}
+}

@@ -1,0 +1,190 @@
+// Package ownership decides which host has a VM, from the controller's records and the
+// hosts' reports. Its functions are pure: the core applies what they return.
+//
+// A host becomes the owner only by its own report, under a grant that a controller issued to
+// that boot. It stops being the owner only by its own report, a new boot id, a higher grant or
+// an operator's confirm-down. No timeout is an input.
+package ownership
+
+import (
+	"cmp"
+	"slices"
+
+	"drainless/internal/controller/record"
+	"drainless/internal/rpc/nodepb"
+)
+
+// Host is what the leader knows about one host and its copy of the VM.
+type Host struct {
+	*record.Host
+	IsConnected bool
+	// Report is nil if the host is disconnected or reports nothing about the VM.
+	Report *nodepb.CopyReport
+	// HasSignedGrants is set once the host has shown the grants of the copy in Report.
+	HasSignedGrants bool
+}
+
+// HasLostBoot reports whether the host can no longer use a grant for bootID.
+func HasLostBoot(h *record.Host, bootID uint64) bool { return h.BootId != bootID || h.IsConfirmedDown }
+
+// HasCopy reports whether the host of report has a VMM process for the VM.
+func HasCopy(report *nodepb.CopyReport) bool {
+	return report.GetState() != nodepb.CopyState_COPY_STATE_UNSPECIFIED
+}
+
+// HasRightToRun reports whether the copy runs, or is released and may run again.
+func HasRightToRun(report *nodepb.CopyReport) bool {
+	return report.GetState() == nodepb.CopyState_COPY_STATE_RUNNING || report.GetState() == nodepb.CopyState_COPY_STATE_RELEASED
+}
+
+// GetHolder returns the grant of the copy in h.Report.
+func (h Host) GetHolder() *record.Holder {
+	return &record.Holder{Host: h.Name, BootId: h.BootId, GrantNumber: h.Report.GrantNumber, AttemptId: h.Report.AttemptId}
+}
+
+func (h Host) isHolder(holder *record.Holder) bool {
+	return holder != nil && holder.Host == h.Name && holder.BootId == h.BootId &&
+		holder.GrantNumber == h.Report.GrantNumber && holder.AttemptId == h.Report.AttemptId
+}
+
+// Claim is the answer to a copy that has the right to run.
+type Claim uint8
+
+const (
+	// NoClaim leaves the owner as it is.
+	NoClaim Claim = iota
+	// UnprovenClaim would make the copy the owner, but the records do not show its grant.
+	UnprovenClaim
+	// AcceptedClaim makes the copy the owner. Of several, the last has the highest grant.
+	AcceptedClaim
+)
+
+// Action is what must happen to a copy.
+type Action uint8
+
+const (
+	// Ignore is for no copy, one that is starting, and one whose claim is unproven.
+	Ignore Action = iota
+	// Keep is for the owner's copy and for those of the open attempt.
+	Keep
+	// Stop is for a running copy that is superseded.
+	Stop
+	// Discard is for a released copy that is superseded.
+	Discard
+	// Revoke is for a copy that has never run and that nothing will complete.
+	Revoke
+)
+
+// CopyDecision is the part of a Decision about one host.
+type CopyDecision struct {
+	Claim  Claim
+	Action Action
+}
+
+// Decision is the result of Decide.
+type Decision struct {
+	// OwnerEndReason is empty unless the copy of the recorded owner is gone.
+	OwnerEndReason string
+	// Copies is in the order of the hosts.
+	Copies []CopyDecision
+}
+
+// Decide compares the records with the hosts' reports. attempt is the open attempt, or nil.
+// hosts has each host that reports the VM and, if the VM is active, its owner.
+func Decide(vm *record.Vm, attempt *record.Attempt, hosts []Host) Decision {
+	decision := Decision{Copies: make([]CopyDecision, len(hosts))}
+	s := state{vm: vm, attempt: attempt, owner: vm.Owner, isActive: vm.IsActive, start: vm.Start}
+	for _, h := range hosts {
+		if s.isOwner(h) {
+			decision.OwnerEndReason = findEndReason(s.owner, h)
+			s.isActive = decision.OwnerEndReason == ""
+		}
+	}
+	for index, h := range hosts {
+		if decision.Copies[index].Claim = s.evaluateClaim(h); decision.Copies[index].Claim == AcceptedClaim {
+			s.owner, s.isActive = h.GetHolder(), true
+			if s.start.GetTarget().GetAttemptId() == h.Report.AttemptId {
+				s.start = nil
+			}
+		}
+	}
+	for index, h := range hosts {
+		decision.Copies[index].Action = s.chooseAction(h)
+	}
+	return decision
+}
+
+// state is the records with the part of the decision that has been made so far.
+type state struct {
+	vm       *record.Vm
+	attempt  *record.Attempt
+	owner    *record.Holder
+	isActive bool
+	start    *record.StartRequest
+}
+
+func (s *state) isOwner(h Host) bool { return s.isActive && s.owner.Host == h.Name }
+
+func findEndReason(owner *record.Holder, h Host) string {
+	switch {
+	case h.IsConfirmedDown:
+		return h.Name + " was confirmed down"
+	case h.BootId != owner.BootId:
+		return h.Name + " has rebooted"
+	case h.IsConnected && !HasRightToRun(h.Report):
+		return h.Name + " no longer has the VM"
+	}
+	return ""
+}
+
+func (s *state) evaluateClaim(h Host) Claim {
+	switch {
+	case !HasRightToRun(h.Report) || s.isSuperseded(h) || s.isActive && h.Report.GrantNumber <= s.owner.GrantNumber:
+		return NoClaim
+	case h.HasSignedGrants || h.isHolder(s.owner) || h.isHolder(s.start.GetTarget()) || s.attempt != nil && h.isHolder(GetDestinationHolder(s.attempt)):
+		return AcceptedClaim
+	}
+	return UnprovenClaim
+}
+
+// isSuperseded reports whether a later copy has run or, because an operator
+// confirmed h down, was told to start, or a stop has completed without this copy.
+func (s *state) isSuperseded(h Host) bool {
+	grantNumber := h.Report.GrantNumber
+	// A target that was given up may have started all the same.
+	startGrantNumber := cmp.Or(s.start.GetTarget().GetGrantNumber(), s.vm.LastGrantNumber)
+	return grantNumber < s.owner.GetGrantNumber() || grantNumber <= getStoppedGrantNumber(s.vm, h.Name) ||
+		slices.Contains(s.start.GetPresumedDownHosts(), h.Name) && grantNumber < startGrantNumber
+}
+
+func (s *state) chooseAction(h Host) Action {
+	report, migration := h.Report, s.attempt.GetMigration()
+	switch {
+	case !HasCopy(report):
+		return Ignore
+	case s.isOwner(h) || migration != nil && (report.AttemptId == migration.Id || h.Name == migration.Source && report.GrantNumber < migration.GrantNumber):
+		return Keep
+	case !HasRightToRun(report) && (s.isActive || report.AttemptId != s.start.GetTarget().GetAttemptId()):
+		return Revoke
+	case !HasRightToRun(report) || !s.isSuperseded(h):
+		return Ignore
+	case report.State == nodepb.CopyState_COPY_STATE_RELEASED:
+		return Discard
+	}
+	return Stop
+}
+
+// GetStopScope returns the scope of vm.StoppedGrantNumber, or nil if that applies to every host.
+func GetStopScope(vm *record.Vm) *record.StopScope {
+	if vm.StopScope.GetStoppedGrantNumber() != vm.StoppedGrantNumber {
+		return nil
+	}
+	return vm.StopScope
+}
+
+func getStoppedGrantNumber(vm *record.Vm, hostName string) uint32 {
+	if scope := GetStopScope(vm); scope != nil && !slices.Contains(scope.Hosts, hostName) {
+		return scope.OtherHostsGrantNumber
+	}
+	return vm.StoppedGrantNumber
+}
