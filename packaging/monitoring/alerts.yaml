@@ -52,14 +52,21 @@ groups:
           summary: "{{ $value }} segments have fewer than three voting replicas."
           runbook: runbook.md#a-lost-store-node
       - alert: DrainlessStoreAlmostFull
-        expr: drainless_store_available_bytes / (drainless_store_available_bytes + drainless_store_file_bytes) < 0.15
+        expr: drainless_store_used_bytes / drainless_store_capacity_bytes > 0.7
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has less than 15% of its space free."
+          summary: "{{ $labels.instance }} uses more than 70% of its capacity."
+          runbook: runbook.md#a-full-or-failing-store-disk
+      - alert: DrainlessStoreFullOrFailing
+        expr: drainless_store_full + drainless_store_disk_failing > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is full, or its disk hangs or fails."
           runbook: runbook.md#a-full-or-failing-store-disk
       - alert: DrainlessCorruptBlocks
-        expr: increase(drainless_store_corrupt_blocks_total[1h]) > 0
+        expr: increase(drainless_store_corrupt_blocks_total[1h]) + increase(drainless_store_corrupt_metadata_total[1h]) > 0
         for: 0s
         labels: {severity: warning}
         annotations:

@@ -6,7 +6,7 @@ import "github.com/prometheus/client_golang/prometheus"
 const Namespace = "drainless"
 
 // NewCounter returns a counter that calls getTotal at each scrape.
-func NewCounter(name, help string, getTotal func() uint64) prometheus.Collector {
+func NewCounter[T uint64 | float64](name, help string, getTotal func() T) prometheus.Collector {
 	options := prometheus.CounterOpts{Namespace: Namespace, Name: name, Help: help}
 	return prometheus.NewCounterFunc(options, func() float64 { return float64(getTotal()) })
 }

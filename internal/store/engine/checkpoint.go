@@ -1,10 +1,6 @@
 package engine
 
-import (
-	"fmt"
-
-	"drainless/internal/platform/testhook"
-)
+import "drainless/internal/platform/testhook"
 
 // checkpointInterval is the length of the log between the starts of two
 // checkpoints, as a multiple of the size of one. It trades write amplification
@@ -38,7 +34,12 @@ type checkpointProgress struct {
 // isInTail reports whether replay would read the file.
 func (e *Engine) isInTail(file *logFile) bool { return file.lastCommit >= e.superblock.startCommit }
 
+func (e *Engine) hasUnprotectedCommit() bool { return e.unprotectedCommit >= e.superblock.startCommit }
+
 func (e *Engine) isCheckpointDue() bool {
+	if e.hasUnprotectedCommit() {
+		return true
+	}
 	// Without this condition, checkpoints and compaction could trigger each other forever.
 	if e.appliedPosition == e.checkpoint.startPosition {
 		return false
@@ -70,6 +71,7 @@ func (e *Engine) advanceCheckpoint() (bool, error) {
 	// The files before the start are reused, so neither copy may refer to them.
 	err := e.updateSuperblock(superblockCopyCount, func(next *superblock) {
 		next.start, next.startCommit = progress.start, progress.startCommit
+		next.hasLostCommits = false
 		next.confirmedCommit = max(next.confirmedCommit, e.log.durableCommit)
 	})
 	if err != nil {
@@ -83,6 +85,7 @@ func (e *Engine) advanceCheckpoint() (bool, error) {
 
 func (e *Engine) startCheckpoint() error {
 	e.record = append(e.record[:0], byte(recordCheckpointStart))
+	e.record = appendScrubCursorRecord(e.record, e.index.scrubCursor)
 	if err := e.appendImage(appendNodeRecord(e.record, e.index.incarnation, e.index.bootCount, e.index.nodeMetadata)); err != nil {
 		return err
 	}
@@ -124,7 +127,7 @@ func (r *replayedCheckpoint) recordImage(s *segment, nextChunk uint64) {
 func (e *Engine) resumeCheckpoint() {
 	replayed := e.index.replayed
 	e.index.replayed = nil
-	if replayed == nil || replayed.start.commit == e.superblock.startCommit {
+	if replayed == nil || e.superblock.hasLostCommits || replayed.start.commit == e.superblock.startCommit {
 		return
 	}
 	testhook.MarkBranch("engine.checkpoint-resumed")
@@ -176,42 +179,5 @@ func (e *Engine) appendImage(records []byte) error {
 	}
 	e.appendRecords(records)
 	e.maintenanceBytes += len(records)
-	return nil
-}
-
-// Confirm records in the superblock which commits are durable. From then on,
-// recovery reports damage to the last of them as corruption, even if its parity
-// page cannot restore it. An error is fatal, as for Commit.
-func (e *Engine) Confirm() error {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.failure != nil || e.superblock.confirmedCommit >= e.log.durableCommit {
-		return e.failure
-	}
-	return e.confirmCommit(e.log.durableCommit)
-}
-
-// confirmCommit records that commit has been synced.
-func (e *Engine) confirmCommit(commit uint64) error {
-	return e.updateSuperblock(1, func(next *superblock) { next.confirmedCommit = max(next.confirmedCommit, commit) })
-}
-
-// updateSuperblock replaces copyCount copies. It releases the caller's hold on
-// e.mutex meanwhile.
-func (e *Engine) updateSuperblock(copyCount int, update func(next *superblock)) error {
-	e.runUnlocked(e.superblockMutex.Lock)
-	defer e.superblockMutex.Unlock()
-	if e.failure != nil {
-		return e.failure
-	}
-	next := e.superblock
-	update(&next)
-	var err error
-	e.runUnlocked(func() { err = e.writeSuperblock(next, copyCount) })
-	if err != nil {
-		e.failure = fmt.Errorf("write superblock: %w", err)
-		return e.failure
-	}
-	e.superblock = next
 	return nil
 }

@@ -10,8 +10,8 @@ import (
 const (
 	// Compaction runs while the files in use exceed targetSpacePercent of the live
 	// data. From maxSpacePercent on, writers wait for it.
-	targetSpacePercent = 160
-	maxSpacePercent    = 175
+	targetSpacePercent = 165
+	maxSpacePercent    = 180
 	// victimSampleCount bounds the candidates that are compared for one victim.
 	victimSampleCount = 2048
 	// stepPageCount bounds the pages that one step reads, and so the time that a
@@ -172,7 +172,9 @@ func (e *Engine) movePages() error {
 			e.index.findPageEntry(s, block, from).location = to
 			e.files.releasePage(from)
 			e.files.claimPage(destination, progress.destinationPage, owner)
-			records = appendMoveRecord(records, s.key, block, from, to)
+			if !s.isDeleted {
+				records = appendMoveRecord(records, s.key, block, from, to)
+			}
 		}
 		progress.nextPage = page + 1
 		progress.destinationPage++

@@ -19,7 +19,8 @@ type descriptorCache struct {
 // cachedFile is a file whose descriptor may be closed between two uses.
 type cachedFile struct {
 	cache *descriptorCache
-	path  string
+	root  *os.Root
+	name  string
 	flags int
 
 	mutex sync.Mutex
@@ -71,7 +72,7 @@ func (f *cachedFile) acquireHandle(extraFlags int) (handle *os.File, err error) 
 	}
 	if f.handle == nil {
 		f.cache.admitFile(f)
-		if f.handle, err = os.OpenFile(f.path, f.flags|extraFlags, 0o600); err != nil {
+		if f.handle, err = f.root.OpenFile(f.name, f.flags|extraFlags, 0o600); err != nil {
 			return nil, err
 		}
 		f.descriptor = int(f.handle.Fd())

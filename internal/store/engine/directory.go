@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
@@ -25,9 +26,12 @@ var (
 	transferBuffers = sync.Pool{New: func() any { return (*[transferBytes]byte)(allocateAligned(transferBytes)) }}
 )
 
-// Directory is the FileSystem of a real directory. It uses O_DIRECT.
+// Directory is the FileSystem of a real directory. It uses O_DIRECT. It holds the
+// directory open, so that it never writes to another one that is moved to its
+// path or mounted there.
 type Directory struct {
-	path        string
+	root        *os.Root
+	handle      *os.File
 	descriptors *descriptorCache
 }
 
@@ -44,19 +48,32 @@ func OpenDirectory(path string) (*Directory, error) {
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
 		return nil, os.NewSyscallError("getrlimit", err)
 	}
-	descriptors := descriptorCache{maxCount: int(min(limit.Cur/2, maxDescriptorCount))}
-	return &Directory{path: path, descriptors: &descriptors}, nil
+	root, err := os.OpenRoot(path)
+	if err != nil {
+		return nil, err
+	}
+	handle, err := root.Open(".")
+	if err != nil {
+		return nil, errors.Join(err, root.Close())
+	}
+	return &Directory{root, handle, &descriptorCache{maxCount: int(min(limit.Cur/2, maxDescriptorCount))}}, nil
 }
 
-// GetAvailableBytes returns the free space of the file system.
+// Close releases the directory. It does not close the files.
+func (d *Directory) Close() error { return errors.Join(d.handle.Close(), d.root.Close()) }
+
+// GetAvailableBytes implements FileSystem.
 func (d *Directory) GetAvailableBytes() (uint64, error) {
-	status, err := statFileSystem(d.path)
-	return status.Bavail * uint64(status.Bsize), err
+	var status unix.Statfs_t
+	if err := unix.Fstatfs(int(d.handle.Fd()), &status); err != nil {
+		return 0, &os.PathError{Op: "fstatfs", Path: d.root.Name(), Err: err}
+	}
+	return status.Bavail * uint64(status.Bsize), nil
 }
 
 // List implements FileSystem.
 func (d *Directory) List() ([]string, error) {
-	entries, err := os.ReadDir(d.path)
+	entries, err := fs.ReadDir(d.root.FS(), ".")
 	names := make([]string, len(entries))
 	for i, entry := range entries {
 		names[i] = entry.Name()
@@ -96,12 +113,21 @@ func (d *Directory) Create(name string, sizeBytes int64, isZeroFilled bool) (Fil
 	return nil, err
 }
 
+// Extend implements FileSystem.
+func (d *Directory) Extend(name string, sizeBytes int64) error {
+	handle, err := d.root.OpenFile(name, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.allocateFile(handle, sizeBytes, false), handle.Close())
+}
+
 // Remove implements FileSystem.
-func (d *Directory) Remove(name string) error { return os.Remove(filepath.Join(d.path, name)) }
+func (d *Directory) Remove(name string) error { return d.root.Remove(name) }
 
 func (d *Directory) newFile(name string) *directoryFile {
 	const flags = os.O_RDWR | unix.O_NOATIME | unix.O_DIRECT
-	return &directoryFile{cachedFile{cache: d.descriptors, path: filepath.Join(d.path, name), flags: flags}}
+	return &directoryFile{cachedFile{cache: d.descriptors, root: d.root, name: name, flags: flags}}
 }
 
 func (d *Directory) allocateFile(handle *os.File, sizeBytes int64, isZeroFilled bool) error {
@@ -117,7 +143,7 @@ func (d *Directory) allocateFile(handle *os.File, sizeBytes int64, isZeroFilled 
 	if err := handle.Sync(); err != nil {
 		return err
 	}
-	return atomicfile.SyncPath(d.path)
+	return d.handle.Sync()
 }
 
 type directoryFile struct{ cachedFile }
@@ -156,13 +182,14 @@ func (f *directoryFile) WriteAt(data []byte, offset int64) (int, error) {
 }
 
 func (f *directoryFile) Sync() error {
-	if _, err := f.acquireHandle(0); err != nil {
+	handle, err := f.acquireHandle(0)
+	if err != nil {
 		return err
 	}
 	defer f.releaseHandle()
 	f.isDirty.Store(false)
 	if err := retryInterrupted(func() error { return unix.Fdatasync(f.descriptor) }); err != nil {
-		return &os.PathError{Op: "fdatasync", Path: f.path, Err: err}
+		return &os.PathError{Op: "fdatasync", Path: handle.Name(), Err: err}
 	}
 	return nil
 }
@@ -200,12 +227,4 @@ func retryInterrupted(call func() error) error {
 			return err
 		}
 	}
-}
-
-func statFileSystem(path string) (unix.Statfs_t, error) {
-	var status unix.Statfs_t
-	if err := unix.Statfs(path, &status); err != nil {
-		return status, &os.PathError{Op: "statfs", Path: path, Err: err}
-	}
-	return status, nil
 }

@@ -40,7 +40,8 @@ type Options struct {
 	// FileBytes is the size of the files of a new log. Zero selects
 	// DefaultFileBytes. An existing log keeps its size.
 	FileBytes int64
-	// Random supplies the incarnation and the secret id of a new log.
+	// Random supplies the incarnation and the secret id of a new log, and the
+	// incarnation of one that has lost commits.
 	Random func() uint64
 }
 
@@ -54,7 +55,7 @@ func ValidateFileBytes(fileBytes int64) error {
 
 // Engine is the block map of one store node.
 type Engine struct {
-	// Lock order: maintenanceMutex, commitMutex, superblockMutex, mutex.
+	// Lock order: scrub.mutex, maintenanceMutex, commitMutex, superblockMutex, mutex.
 	maintenanceMutex sync.Mutex
 	commitMutex      sync.Mutex
 	superblockMutex  sync.Mutex
@@ -70,9 +71,12 @@ type Engine struct {
 	deletePosition  Position
 	durablePosition atomic.Uint64
 	recovered       NodeState
+	damage          Damage
+	scrub           scrubProgress
 	// failure is set for good once the log on the disk may differ from the index.
 	failure error
 
+	space space
 	maintenance
 }
 
@@ -80,6 +84,14 @@ type Engine struct {
 type Statistics struct {
 	// LiveBytes is the data of all stored versions, and FileBytes the size of all files.
 	LiveBytes, FileBytes uint64
+	// UsedBytes is LiveBytes and the space that checkpoints need. It has no garbage.
+	// CapacityBytes is FileBytes and the free space, without the fixed reserve.
+	UsedBytes, CapacityBytes uint64
+	// RefusedRepairCount counts the writes with PurposeRepair that got ErrFull, and
+	// RefusedWriteCount the others.
+	RefusedWriteCount, RefusedRepairCount uint64
+	// CorruptMetadataCount is the number of damaged parts that Open and the scrub found.
+	CorruptMetadataCount uint64
 	// WrittenBytes counts everything written since Open, of which
 	// compaction moved MovedBytes.
 	WrittenBytes, MovedBytes uint64
@@ -92,13 +104,18 @@ type Statistics struct {
 func (e *Engine) GetStatistics() Statistics {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	fileCount := e.files.inUseCount + len(e.files.retired) + len(e.files.free)
+	fileCount := e.files.getFileCount()
 	return Statistics{
-		LiveBytes:       uint64(e.files.livePageCount) * pageBytes,
-		FileBytes:       uint64(fileCount) * uint64(e.files.getFileBytes()),
-		WrittenBytes:    (e.log.writtenPageCount + e.movedPageCount) * pageBytes,
-		MovedBytes:      e.movedPageCount * pageBytes,
-		CheckpointCount: e.checkpointCount,
+		CorruptMetadataCount: uint64(e.damage.RestoredBatchCount+e.damage.LostCommitCount) + e.scrub.metadataErrorCount,
+		UsedBytes:            e.getUsedBytes(),
+		CapacityBytes:        e.space.capacityBytes,
+		RefusedWriteCount:    e.space.refusedWriteCount,
+		RefusedRepairCount:   e.space.refusedRepairCount,
+		LiveBytes:            uint64(e.files.livePageCount) * pageBytes,
+		FileBytes:            uint64(fileCount) * uint64(e.files.getFileBytes()),
+		WrittenBytes:         (e.log.writtenPageCount + e.movedPageCount) * pageBytes,
+		MovedBytes:           e.movedPageCount * pageBytes,
+		CheckpointCount:      e.checkpointCount,
 		IndexBytes: uint64(len(e.index.leaves.slabs))*slabLength*uint64(unsafe.Sizeof(leaf{})) +
 			uint64(fileCount)*uint64(e.files.pagesPerFile)*uint64(unsafe.Sizeof(pageOwner(0))),
 	}
@@ -106,8 +123,9 @@ func (e *Engine) GetStatistics() Statistics {
 
 // Close makes all mutations durable and closes the files. No read may be pending.
 func (e *Engine) Close() error {
+	e.saveScrubCursor()
 	_, err := e.Commit()
-	if err == nil {
+	for copyCount := 0; err == nil && copyCount < superblockCopyCount; copyCount++ {
 		err = e.Confirm()
 	}
 	e.mutex.Lock()
@@ -125,7 +143,7 @@ func (e *Engine) closeFiles() error {
 }
 
 // Commit makes all earlier mutations durable, with one write and one sync per
-// file touched, and returns the durable position. A commit without a parity page
+// file touched, and returns the durable position. A commit without parityFull
 // takes one more of each, for the superblock. It does no I/O if nothing is
 // pending. After an error every call fails: a failed sync cannot be retried, so
 // the process must exit and recover from the disk.
@@ -139,12 +157,12 @@ func (e *Engine) Commit() (Position, error) {
 	}
 	position := e.appliedPosition
 	e.recordCommitSize(e.log.pendingBytes)
-	commit, hasParity := e.log.commit, e.canUseParity()
-	e.log.sealCommit(position, hasParity)
+	commit, hasFullParity := e.log.commit, e.canUseFullParity()
+	e.log.sealCommit(position, hasFullParity)
 	e.mutex.Unlock()
 	err := e.log.flushCommit()
 	e.mutex.Lock()
-	if err == nil && !hasParity {
+	if err == nil && !hasFullParity {
 		err = e.confirmCommit(commit)
 	}
 	if err != nil {
@@ -239,14 +257,15 @@ func (e *Engine) Void(key SegmentKey, low, high vdisk.Version) (Position, error)
 	return e.mutateSegment(key, record, e.getMetadataReserve(), true)
 }
 
-// DeleteSegment drops the segment's blocks, watermark and metadata.
+// DeleteSegment drops the segment's blocks, watermark and metadata. It takes constant
+// time for the settled blocks, whose space Maintain frees, and may use every reserve.
 func (e *Engine) DeleteSegment(key SegmentKey) (Position, error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.index.segments[key] == nil {
 		return e.deletePosition, e.failure
 	}
-	position, err := e.mutate(appendPrefix(e.record[:0], recordDelete, key), e.getMetadataReserve())
+	position, err := e.mutate(appendPrefix(e.record[:0], recordDelete, key), 0)
 	e.deletePosition = max(e.deletePosition, position)
 	return position, err
 }

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"errors"
-	"slices"
 	"testing"
 
 	"github.com/cespare/xxhash/v2"
@@ -36,7 +35,7 @@ func TestFailedSyncIsFatalAndLosesNothingAcknowledged(t *testing.T) {
 }
 
 // TestNoCorruptByteYieldsOlderVersion damages each page of a log in turn. The
-// engine must refuse to open, or report the latest version of every block.
+// engine must report the latest version of every block.
 func TestNoCorruptByteYieldsOlderVersion(t *testing.T) {
 	const blockCount, writeCount = 10, 67
 	system := NewMemoryFileSystem()
@@ -51,19 +50,14 @@ func TestNoCorruptByteYieldsOlderVersion(t *testing.T) {
 	}
 	require.NoError(t, e.Confirm())
 
-	refusedCount, corruptCount := 0, 0
+	restoredCount, corruptCount := 0, 0
 	for _, file := range system.files {
 		for page := range file.durable {
 			for _, offset := range []int{0, 9, batchHeaderBytes + 20} {
 				damaged := system.Clone()
 				damaged.CorruptByte(file.name, int64(page*pageBytes+offset))
-				e, err := Open(damaged, Options{})
-				if err != nil {
-					require.ErrorIs(t, err, ErrCorruptLog)
-					require.NotEqual(t, superblockName, file.name, "the second copy is intact")
-					refusedCount++
-					continue
-				}
+				e := reopenWithoutLoss(t, damaged)
+				restoredCount += e.GetDamage().RestoredBatchCount
 				for sequence := uint64(writeCount - blockCount); sequence < writeCount; sequence++ {
 					blocks := make([]Block, 1)
 					e.Read(testKey, sequence%blockCount, blocks, make([]byte, pageBytes))
@@ -77,7 +71,7 @@ func TestNoCorruptByteYieldsOlderVersion(t *testing.T) {
 			}
 		}
 	}
-	require.Positive(t, refusedCount)
+	require.Positive(t, restoredCount)
 	require.Equal(t, 3*blockCount, corruptCount)
 }
 
@@ -95,43 +89,13 @@ func TestTornTailDiffersFromCorruption(t *testing.T) {
 	flushWithoutConfirmation(t, e)
 	for i, header := range headers {
 		damaged := system.Clone()
-		// The second page keeps a parity page from restoring the header.
-		for page := header.page; page < min(header.page+2, e.files.pagesPerFile); page++ {
-			damaged.CorruptByte(formatFileName(header.slot), int64(page)*pageBytes+8)
-		}
-		before := damaged.Clone()
-		e, err := Open(damaged, Options{})
+		// The parity page is the second or the third.
+		damaged.zeroPages(namedPage{formatFileName(header.slot), int(header.page)}, 3)
 		if i == len(headers)-1 {
-			require.NoError(t, err)
-			requireData(t, e, 0, 19)
-			continue
+			requireData(t, reopenWithoutLoss(t, damaged), 0, 19)
+		} else {
+			requireData(t, reopenAfterLoss(t, damaged, e), 0, 20)
 		}
-		require.ErrorIs(t, err, ErrCorruptLog, "commit %d", i)
-		for j, file := range damaged.files {
-			require.True(t, slices.Equal(before.files[j].cached, file.cached), "%s was changed", file.name)
-		}
-	}
-}
-
-func TestMissingFileIsCorruption(t *testing.T) {
-	system := NewMemoryFileSystem()
-	e := openEngine(t, system, MinFileBytes)
-	for block := range uint64(40) {
-		writeBlock(t, e, block, block+1)
-		runUntilIdle(t, e)
-	}
-	names := []string{superblockName}
-	for _, file := range e.files.slots {
-		if file.livePageCount > 0 {
-			names = append(names, formatFileName(file.slot))
-		}
-	}
-	require.Greater(t, len(names), 3)
-	for _, name := range names {
-		damaged := system.Clone()
-		require.NoError(t, damaged.Remove(name))
-		_, err := Open(damaged, Options{})
-		require.ErrorIs(t, err, ErrCorruptLog, name)
 	}
 }
 

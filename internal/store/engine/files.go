@@ -54,6 +54,8 @@ func (t *fileTable) getFileBytes() int64 { return int64(t.pagesPerFile) * pageBy
 
 func (t *fileTable) getMaxSlotCount() uint32 { return math.MaxUint32 / t.pagesPerFile }
 
+func (t *fileTable) getFileCount() int { return t.inUseCount + len(t.retired) + len(t.free) }
+
 // getFile returns the file of a slot, or nil.
 func (t *fileTable) getFile(slot uint32) *logFile {
 	if int(slot) >= len(t.slots) {

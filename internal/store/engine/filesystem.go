@@ -13,6 +13,10 @@ type FileSystem interface {
 	// also writes the zeros, so that a later Sync has no file metadata to
 	// journal. If space is lacking, the error wraps ErrFull.
 	Create(name string, sizeBytes int64, isZeroFilled bool) (File, error)
+	// Extend durably lengthens a file, which may be absent, with zeros.
+	Extend(name string, sizeBytes int64) error
+	// GetAvailableBytes returns the space that is left for more files.
+	GetAvailableBytes() (uint64, error)
 	// Remove deletes a file. The removal need not survive a crash.
 	Remove(name string) error
 }

@@ -15,22 +15,42 @@ import (
 // little-endian.
 const (
 	// FormatVersion is the version of the log files.
-	FormatVersion = 2
-	pageBytes     = vdisk.BlockBytes
+	FormatVersion = 3
+	// minFormatVersion is read too. Its batches lack batchFlagFirst and batchFlagMetadataParity.
+	minFormatVersion = 2
+	pageBytes        = vdisk.BlockBytes
 
 	superblockName      = "superblock"
 	superblockMagic     = "drainlog"
 	superblockBytes     = 56
 	superblockCopyCount = 2
-	logFileSuffix       = ".log"
+	// superblockFlagLoss shares a field with the number of pages per file.
+	superblockFlagLoss = 1 << 31
+	logFileSuffix      = ".log"
 
 	batchHeaderBytes = 80
 	// inlineRecordBytes is the part of a batch's records that shares a page with
 	// the header. The rest follows the data pages.
 	inlineRecordBytes = pageBytes - batchHeaderBytes
 
-	batchFlagLast   = 1
-	batchFlagParity = 2
+	// minBatchPageCount is a header page and a parity page.
+	minBatchPageCount = 2
+
+	batchFlagLast           = 1
+	batchFlagFullParity     = 2
+	batchFlagFirst          = 4
+	batchFlagMetadataParity = 8
+)
+
+// parityKind tells which pages of a batch its last page can restore.
+type parityKind uint32
+
+const (
+	parityNone parityKind = 0
+	// parityFull covers every page of a batch that is a whole commit.
+	parityFull parityKind = batchFlagFullParity
+	// parityMetadata covers the pages of the header and the records.
+	parityMetadata parityKind = batchFlagMetadataParity
 )
 
 var littleEndian = binary.LittleEndian
@@ -68,30 +88,37 @@ type superblock struct {
 	startCommit uint64
 	// confirmedCommit is known to have been durable.
 	confirmedCommit uint64
+	// hasLostCommits is set from the discovery of a loss until the next checkpoint.
+	hasLostCommits bool
 }
 
 func (s superblock) encode(page []byte) {
 	clear(page)
 	encoded := page[:copy(page, superblockMagic)]
-	encoded = appendUint32s(encoded, FormatVersion, s.pagesPerFile, s.start.slot, s.start.page)
+	encoded = appendUint32s(encoded, FormatVersion, s.pagesPerFile|uint32(encodeBool(s.hasLostCommits))*superblockFlagLoss, s.start.slot, s.start.page)
 	encoded = appendUint64s(encoded, s.logID, s.startCommit, s.confirmedCommit)
 	littleEndian.PutUint64(page[len(encoded):], xxhash.Sum64(encoded))
 }
 
 // decodeSuperblock returns isValid false for a torn or corrupt copy, and an
-// error for an intact one that this build cannot use.
+// error for an intact one that this build cannot use. It corrects one flipped bit.
 func decodeSuperblock(page []byte) (s superblock, isValid bool, err error) {
-	if !hasValidChecksum(page[:superblockBytes]) || string(page[:len(superblockMagic)]) != superblockMagic {
+	if !correctChecksummedBytes(page[:superblockBytes]) || string(page[:len(superblockMagic)]) != superblockMagic {
 		return s, false, nil
 	}
 	d := decoder{remaining: page[len(superblockMagic):]}
-	if version := d.readUint32(); version != FormatVersion {
-		return s, false, fmt.Errorf("log has format version %d, expected %d", version, FormatVersion)
+	if version := d.readUint32(); !isVersionSupported(version) {
+		return s, false, fmt.Errorf("log has format version %d, expected %d to %d", version, minFormatVersion, FormatVersion)
 	}
-	s.pagesPerFile = d.readUint32()
+	sizeField := d.readUint32()
+	s.pagesPerFile, s.hasLostCommits = sizeField&^superblockFlagLoss, sizeField&superblockFlagLoss != 0
 	s.start = address{d.readUint32(), d.readUint32()}
 	s.logID, s.startCommit, s.confirmedCommit = d.readUint64(), d.readUint64(), d.readUint64()
 	return s, true, ValidateFileBytes(int64(s.pagesPerFile) * pageBytes)
+}
+
+func isVersionSupported(version uint32) bool {
+	return minFormatVersion <= version && version <= FormatVersion
 }
 
 // hasValidChecksum reports whether the last eight bytes are the hash of the rest.
@@ -113,15 +140,15 @@ type batchHeader struct {
 	next             address
 	dataPageCount    uint32
 	recordBytes      uint32
-	isLast           bool
-	// hasParity is true if the batch is a whole commit and ends in a parity page.
-	hasParity bool
+	// isFirst and isLast refer to the batches of the commit.
+	isFirst, isLast bool
+	parity          parityKind
 	// checksum is set by encode and by decodeBatchHeader.
 	checksum uint64
 }
 
 func (h *batchHeader) countPages(recordBytes int) int {
-	return int(h.dataPageCount) + divideRoundingUp(batchHeaderBytes+recordBytes, pageBytes) + int(encodeBool(h.hasParity))
+	return int(h.dataPageCount) + divideRoundingUp(batchHeaderBytes+recordBytes, pageBytes) + int(encodeBool(h.parity != parityNone))
 }
 
 func (h *batchHeader) getPageCount() int {
@@ -135,8 +162,8 @@ func extendDataDigest(digest uint64, checksum uint32) uint64 {
 
 func (h *batchHeader) encode(page []byte, logID uint64) {
 	encoded := appendUint64s(page[:0], logID, h.commit, h.position, h.previousChecksum, h.dataDigest, h.recordsChecksum)
-	flags := encodeBool(h.isLast)*batchFlagLast | encodeBool(h.hasParity)*batchFlagParity
-	encoded = appendUint32s(encoded, FormatVersion, h.next.slot, h.next.page, h.dataPageCount, h.recordBytes, uint32(flags))
+	flags := encodeBool(h.isLast)*batchFlagLast | encodeBool(h.isFirst)*batchFlagFirst
+	encoded = appendUint32s(encoded, FormatVersion, h.next.slot, h.next.page, h.dataPageCount, h.recordBytes, uint32(flags)|uint32(h.parity))
 	h.checksum = xxhash.Sum64(encoded)
 	littleEndian.PutUint64(page[len(encoded):], h.checksum)
 }
@@ -152,9 +179,10 @@ func decodeBatchHeader(page []byte, logID uint64) (h batchHeader, isValid bool) 
 	h.next = address{d.readUint32(), d.readUint32()}
 	h.dataPageCount, h.recordBytes = d.readUint32(), d.readUint32()
 	flags := d.readUint32()
-	h.isLast, h.hasParity = flags&batchFlagLast != 0, flags&batchFlagParity != 0
+	h.isFirst, h.isLast = flags&batchFlagFirst != 0, flags&batchFlagLast != 0
+	h.parity = parityKind(flags) & (parityFull | parityMetadata)
 	h.checksum = d.readUint64()
-	return h, version == FormatVersion
+	return h, isVersionSupported(version)
 }
 
 func appendUint32s(encoded []byte, values ...uint32) []byte {

@@ -3,6 +3,7 @@ package engine
 import (
 	"iter"
 	"maps"
+	"math"
 	"slices"
 
 	"drainless/internal/platform/testhook"
@@ -47,16 +48,23 @@ func (s *segment) getOwner(block uint64) pageOwner {
 type index struct {
 	// replayed is nil except during recovery, from the start of a checkpoint on.
 	replayed *replayedCheckpoint
+	// highestBeforeLoss is nil except during recovery, after a lost commit. It has
+	// the highest unsettled version that each segment had before that commit.
+	highestBeforeLoss map[*segment]vdisk.Version
 
 	incarnation, bootCount uint64
 	nodeMetadata           []byte
+	// scrubCursor is where the scrub continues after a restart. It is zero between passes.
+	scrubCursor blockAddress
 
 	segments map[SegmentKey]*segment
 	// handles[h-1] is the segment with handle h.
 	handles     []*segment
 	freeHandles []uint32
-	leaves      arena[leaf]
-	nodes       arena[unsettledNode]
+	// deleted has the deleted segments that still have a handle and may own pages.
+	deleted []*segment
+	leaves  arena[leaf]
+	nodes   arena[unsettledNode]
 	// imageBytes is the size of a checkpoint, without leaves and nodes.
 	imageBytes int
 	// files is told of every page that loses its entry. It is nil during replay,
@@ -106,16 +114,35 @@ func (x *index) setMetadata(s *segment, metadata []byte) {
 	s.metadata = slices.Clone(metadata)
 }
 
+// deleteSegment leaves the chunks to releaseDeletedChunks, except during replay.
 func (x *index) deleteSegment(s *segment) {
 	x.dropUnsettled(s, matchEveryVersion)
-	for i := range s.chunks {
-		x.dropEntries(&s.chunks[i], matchEveryVersion)
-	}
-	x.imageBytes -= segmentImageBytes + len(s.metadata) + len(s.chunks)*chunkImageBytes
+	x.imageBytes -= segmentImageBytes + len(s.metadata)
 	delete(x.segments, s.key)
-	x.handles[s.handle-1] = nil
-	x.freeHandles = append(x.freeHandles, s.handle)
-	s.isDeleted = true
+	s.isDeleted, x.deleted = true, append(x.deleted, s)
+	if x.files == nil {
+		x.releaseDeletedChunks(math.MaxInt)
+	}
+}
+
+// releaseDeletedChunks frees chunks of deleted segments, up to about maxBlockCount
+// entries. It reports whether there were any such segments.
+func (x *index) releaseDeletedChunks(maxBlockCount int) bool {
+	hasSegments := len(x.deleted) > 0
+	for blockCount := 0; len(x.deleted) > 0 && blockCount < maxBlockCount; blockCount++ {
+		s := x.deleted[0]
+		if last := len(s.chunks) - 1; last >= 0 {
+			blockCount += s.chunks[last].countLeafBlocks()
+			x.resetChunk(&s.chunks[last], vdisk.Version{})
+			x.imageBytes -= chunkImageBytes
+			s.chunks = s.chunks[:last]
+			continue
+		}
+		x.handles[s.handle-1] = nil
+		x.freeHandles = append(x.freeHandles, s.handle)
+		x.deleted[0], x.deleted = nil, x.deleted[1:]
+	}
+	return hasSegments
 }
 
 func matchEveryVersion(vdisk.Version) bool { return true }

@@ -11,7 +11,7 @@ import (
 const maxIdleBatchCount = 3
 
 // batch is the part of a commit that goes into one file with one write: a page
-// with the header and the first records, the data pages, and further records or
+// with the header and the first records, the data pages, further records, and
 // a parity page.
 type batch struct {
 	file      *logFile
@@ -81,6 +81,10 @@ func (w *logWriter) startBatch(file *logFile, firstPage uint32) *batch {
 		b = &batch{}
 	}
 	*b = batch{file: file, firstPage: firstPage, pages: b.pages[:0], records: b.records[:0]}
+	// Only a log of minFormatVersion can continue on the last page of a file.
+	if int(w.files.pagesPerFile-firstPage) >= minBatchPageCount {
+		b.header.parity = parityMetadata
+	}
 	file.lastCommit = w.commit
 	w.open = append(w.open, b)
 	return b
@@ -89,10 +93,10 @@ func (w *logWriter) startBatch(file *logFile, firstPage uint32) *batch {
 // reserveSpace ensures that the pages and records can be appended and
 // committed, and that keptFileCount files are still free afterwards.
 func (w *logWriter) reserveSpace(dataPageCount, recordBytes, keptFileCount int) error {
-	// The extra page is the header of the next commit.
-	missingPageCount := dataPageCount + divideRoundingUp(recordBytes, pageBytes) + 1 - w.getFreePageCount(w.getCurrentBatch())
+	// The extra pages are the empty batch of the next commit.
+	missingPageCount := dataPageCount + divideRoundingUp(recordBytes, pageBytes) + minBatchPageCount - w.getFreePageCount(w.getCurrentBatch())
 	if missingPageCount > 0 {
-		keptFileCount += divideRoundingUp(missingPageCount, int(w.files.pagesPerFile)-1)
+		keptFileCount += divideRoundingUp(missingPageCount, int(w.files.pagesPerFile)-minBatchPageCount)
 	}
 	return w.files.ensureFreeFiles(keptFileCount)
 }
@@ -152,7 +156,7 @@ func (w *logWriter) appendPage(data []byte, checksum uint32, owner pageOwner, co
 func (w *logWriter) appendRecords(records []byte) {
 	w.pendingBytes += len(records)
 	for b := w.getCurrentBatch(); ; b = w.startBatch(w.files.takeFreeFile(), 0) {
-		capacityBytes := int(w.files.pagesPerFile-b.firstPage-b.header.dataPageCount)*pageBytes - batchHeaderBytes
+		capacityBytes := (int(w.files.pagesPerFile-b.firstPage)-b.header.countPages(0))*pageBytes + inlineRecordBytes
 		byteCount := min(len(records), capacityBytes-len(b.records))
 		b.records = append(b.records, records[:byteCount]...)
 		if records = records[byteCount:]; len(records) == 0 {
@@ -175,14 +179,16 @@ func (w *logWriter) findPendingPage(file *logFile, page uint32) []byte {
 }
 
 // sealCommit turns the open commit into the flushing one and opens the next.
-func (w *logWriter) sealCommit(position Position, hasParity bool) {
+func (w *logWriter) sealCommit(position Position, hasFullParity bool) {
 	last := w.getCurrentBatch()
-	last.header.hasParity = hasParity
+	if hasFullParity {
+		last.header.parity = parityFull
+	}
 	w.flushing, w.open = w.open, w.flushing[:0]
 	sealedCommit := w.commit
 	w.commit++
 	w.pendingBytes = 0
-	if w.getFreePageCount(last) == 0 {
+	if w.getFreePageCount(last) < minBatchPageCount {
 		w.startBatch(w.files.takeFreeFile(), 0)
 	} else {
 		w.startBatch(last.file, last.firstPage+uint32(last.getPageCount()))
@@ -193,7 +199,7 @@ func (w *logWriter) sealCommit(position Position, hasParity bool) {
 			next = w.flushing[i+1]
 		}
 		b.header.commit, b.header.position, b.header.next = sealedCommit, position, next.getAddress()
-		b.header.recordBytes, b.header.isLast = uint32(len(b.records)), b == last
+		b.header.recordBytes, b.header.isFirst, b.header.isLast = uint32(len(b.records)), i == 0, b == last
 		b.resizePages(b.getPageCount())
 		w.writtenPageCount += uint64(b.getPageCount())
 	}
@@ -211,8 +217,8 @@ func (w *logWriter) flushCommit() error {
 		b.header.previousChecksum, b.header.recordsChecksum = w.previousChecksum, xxhash.Sum64(b.records)
 		b.header.encode(b.pages, w.logID)
 		w.previousChecksum = b.header.checksum
-		if b.header.hasParity {
-			restorePage(b.pages, b.getPageCount()-1)
+		if b.header.parity != parityNone {
+			b.header.addCoveredPages(getPage(b.pages, b.getPageCount()-1), b.pages)
 		}
 		if _, err := b.file.WriteAt(b.pages, int64(b.firstPage)*pageBytes); err != nil {
 			return err

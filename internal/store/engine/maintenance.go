@@ -13,6 +13,10 @@ const (
 	// journal write with which a file system marks an extent as written.
 	zeroFillCommitBytes = 256 << 10
 	maxSpareFileCount   = 8
+	// fixedReserveFileCount is the data reserve of an empty index.
+	fixedReserveFileCount = 4
+	// deletionStepBlockCount entries take about a millisecond to free.
+	deletionStepBlockCount = 8192
 	// maxPacedFraction is the part of the spare files, and of the space between
 	// targetSpacePercent and maxSpacePercent, that postponed maintenance may use up.
 	maxPacedFraction = 0.75
@@ -25,8 +29,14 @@ type maintenance struct {
 	// guarded by superblockMutex.
 	superblockFile File
 	olderCopy      int
-	// superblock is the newer copy. The other differs at most in confirmedCommit.
-	superblock superblock
+	// superblock is the newer copy. The other differs at most in confirmedCommit,
+	// which is at least olderConfirmedCommit.
+	superblock           superblock
+	olderConfirmedCommit uint64
+
+	// unprotectedCommit is the latest commit whose metadata is damaged or has no
+	// parity page. A checkpoint is due until replay starts after it.
+	unprotectedCommit uint64
 
 	checkpoint checkpointProgress
 	compaction compactionProgress
@@ -62,7 +72,7 @@ func (e *Engine) getCheckpointFileCount() int {
 
 func (e *Engine) getMetadataReserve() int { return e.getCheckpointFileCount() + 2 }
 func (e *Engine) getDiscardReserve() int  { return 2*e.getCheckpointFileCount() + 3 }
-func (e *Engine) getDataReserve() int     { return 2*e.getCheckpointFileCount() + 4 }
+func (e *Engine) getDataReserve() int     { return 2*e.getCheckpointFileCount() + fixedReserveFileCount }
 
 // getLiveFileCount returns the number of files that the live data and a
 // checkpoint would fill, multiplied by percent/100.
@@ -116,24 +126,35 @@ func (e *Engine) getSlack() float64 {
 func (e *Engine) IsCongested() bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return e.log.pendingBytes-e.maintenanceBytes >= maxPendingBytes ||
-		e.isCompactionBehind() && len(e.files.free) <= e.getDataReserve() && !e.files.isFull
+	if e.log.pendingBytes-e.maintenanceBytes >= maxPendingBytes {
+		return true
+	}
+	if e.files.isFull {
+		// The file that compaction is freeing comes sooner than the retry after ErrFull.
+		isFreeingFile := len(e.files.retired) > 0 || e.compaction.victim != nil && len(e.files.free) >= e.getMetadataReserve()
+		return isFreeingFile && len(e.files.free) <= e.getDataReserve()
+	}
+	return e.isCompactionBehind() && len(e.files.free) <= e.getDataReserve()
 }
 
-// Maintain does one bounded step of checkpointing, of compaction and of creating
+// Maintain does one bounded step of deletion, checkpointing, compaction and creating
 // or removing files, and reports whether it did anything. Call it until it
 // reports false, and again after each Commit; what it appends needs a Commit
 // too. An error is fatal only if Commit returns it as well.
 func (e *Engine) Maintain() (bool, error) {
 	e.maintenanceMutex.Lock()
 	defer e.maintenanceMutex.Unlock()
+	availableBytes, stepErrors := e.files.system.GetAvailableBytes()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.failure != nil {
 		return false, e.failure
 	}
+	if stepErrors == nil {
+		e.updateCapacity(availableBytes)
+	}
 	hasProgressed := e.files.recycleFiles(e.log.durableCommit)
-	var stepErrors error
+	hasProgressed = e.index.releaseDeletedChunks(deletionStepBlockCount) || hasProgressed
 	for _, step := range [...]func(*Engine) (bool, error){(*Engine).adjustFreeFiles, (*Engine).advanceCheckpoint, (*Engine).advanceCompaction} {
 		hasStepped, err := step(e)
 		if err != nil && !errors.Is(err, ErrFull) {

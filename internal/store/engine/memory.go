@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,7 +12,11 @@ import (
 	"sync"
 )
 
-const sectorBytes = 512
+const (
+	sectorBytes = 512
+	// defaultMemoryCapacityBytes is the reported size of a file system without a limit.
+	defaultMemoryCapacityBytes = 1 << 44
+)
 
 // ErrInjected is the error of a MemoryFileSystem after FailAfter.
 var ErrInjected = errors.New("injected I/O error")
@@ -123,6 +128,61 @@ func (m *MemoryFileSystem) CorruptByte(name string, offset int64) {
 	m.files[index].flipBit(offset)
 }
 
+// CorruptMetadata damages a random superblock copy, or a random header, record or
+// parity page that replay would read. It flips one bit if pageCount is zero, and
+// otherwise zeroes up to pageCount consecutive pages.
+func (m *MemoryFileSystem) CorruptMetadata(random *rand.Rand, pageCount int) {
+	pages := listMetadataPages(m.Clone())
+	if len(pages) == 0 {
+		return
+	}
+	target := pages[random.IntN(len(pages))]
+	if pageCount == 0 {
+		m.CorruptByte(target.name, int64(target.page)*pageBytes+random.Int64N(2*batchHeaderBytes))
+	}
+	m.zeroPages(target, pageCount)
+}
+
+type namedPage struct {
+	name string
+	page int
+}
+
+// listMetadataPages stops at the first lost commit.
+func listMetadataPages(system FileSystem) (pages []namedPage) {
+	e := newEngine(system)
+	names, _ := system.List()
+	if validCopy, _ := e.loadSuperblock(names); validCopy < 0 || e.openLogFiles(names) != nil {
+		return nil
+	}
+	pages = []namedPage{{superblockName, 0}, {superblockName, 1}}
+	reader := e.newLogReader()
+	for cursor := e.superblock.getStartCursor(); ; {
+		commit, _ := e.readCommit(reader, cursor)
+		if commit == nil {
+			return pages
+		}
+		for _, b := range commit.batches {
+			for index := range b.header.getPageCount() {
+				if !b.header.isDataPage(index) {
+					pages = append(pages, namedPage{formatFileName(b.file.slot), int(b.firstPage) + index})
+				}
+			}
+		}
+		cursor = commit.next
+	}
+}
+
+func (m *MemoryFileSystem) zeroPages(first namedPage, pageCount int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	index, _ := m.findFile(first.name)
+	file := m.files[index]
+	for page := first.page; page < min(first.page+pageCount, len(file.durable)); page++ {
+		file.cached[page], file.durable[page] = nil, nil
+	}
+}
+
 func (f *memoryFile) flipBit(offset int64) {
 	page := offset / pageBytes
 	corrupt := copyPage(f.durable[page])
@@ -218,6 +278,30 @@ func (m *MemoryFileSystem) Create(name string, sizeBytes int64, _ bool) (File, e
 	file := &memoryFile{system: m, name: name, cached: pages[:pageCount], durable: pages[pageCount:]}
 	m.files = slices.Insert(m.files, index, file)
 	return file, nil
+}
+
+// Extend implements FileSystem.
+func (m *MemoryFileSystem) Extend(name string, sizeBytes int64) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if err := m.countOperation(); err != nil {
+		return err
+	}
+	index, isFound := m.findFile(name)
+	if !isFound {
+		m.files = slices.Insert(m.files, index, &memoryFile{system: m, name: name})
+	}
+	file := m.files[index]
+	added := make([]memoryPage, int(sizeBytes/pageBytes)-len(file.cached))
+	file.cached, file.durable = slices.Concat(file.cached, added), slices.Concat(file.durable, added)
+	return nil
+}
+
+// GetAvailableBytes implements FileSystem.
+func (m *MemoryFileSystem) GetAvailableBytes() (uint64, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return uint64(max(0, cmp.Or(m.capacityBytes, defaultMemoryCapacityBytes)-m.sumFileBytes())), nil
 }
 
 // Remove implements FileSystem.

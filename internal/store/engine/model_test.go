@@ -200,7 +200,15 @@ func computeDigest(extents []Extent) (digest uint64) {
 // requireAccounting recomputes the counters that the engine keeps incrementally.
 func requireAccounting(t testing.TB, e *Engine) {
 	t.Helper()
-	pageCount := 0
+	pageCount, deletedImageBytes := 0, 0
+	for _, s := range e.index.deleted {
+		for range e.index.iterateEntries(s) {
+			pageCount++
+		}
+		for i := range s.chunks {
+			deletedImageBytes += len(e.index.appendChunkImage(nil, s.key, &s.chunks[i]))
+		}
+	}
 	checkpoint := appendNodeRecord(nil, 0, 0, e.index.nodeMetadata)
 	for _, s := range e.index.segments {
 		for block, stored := range e.index.iterateEntries(s) {
@@ -217,5 +225,5 @@ func requireAccounting(t testing.TB, e *Engine) {
 		}
 	}
 	require.Equal(t, pageCount, e.files.livePageCount)
-	require.Equal(t, len(checkpoint), e.index.getCheckpointBytes())
+	require.Equal(t, len(checkpoint)+deletedImageBytes, e.index.getCheckpointBytes())
 }

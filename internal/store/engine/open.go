@@ -3,28 +3,34 @@ package engine
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
-
-	"drainless/internal/platform/buffer"
 )
 
 // Open recovers the log, or creates one, and makes a higher boot count durable.
-// The error wraps ErrCorruptLog if acknowledged mutations may be missing; in
-// that case no file has been changed.
+// If acknowledged mutations may be missing, it keeps the others and takes a new
+// incarnation; see GetDamage. If the error wraps ErrCorruptLog, no file has changed.
 func Open(fileSystem FileSystem, options Options) (*Engine, error) {
 	options.FileBytes = cmp.Or(options.FileBytes, DefaultFileBytes)
 	if err := ValidateFileBytes(options.FileBytes); err != nil {
 		return nil, err
 	}
+	e := newEngine(fileSystem)
+	err := e.load(options)
+	if err == nil {
+		err = e.recordBoot(options.Random)
+	}
+	if err != nil {
+		return nil, errors.Join(err, e.closeFiles())
+	}
+	return e, nil
+}
+
+func newEngine(fileSystem FileSystem) *Engine {
 	e := &Engine{}
 	e.index.segments = map[SegmentKey]*segment{}
 	e.files.system = fileSystem
 	e.log.files = &e.files
-	if err := e.load(options); err != nil {
-		return nil, errors.Join(err, e.closeFiles())
-	}
-	return e, nil
+	return e
 }
 
 func (e *Engine) load(options Options) error {
@@ -36,99 +42,53 @@ func (e *Engine) load(options Options) error {
 	if err != nil {
 		return err
 	}
-	if validCopy >= 0 {
-		err = e.recoverLog(names, validCopy)
-	} else {
-		err = e.createLog(names, options)
+	if validCopy < 0 {
+		if isUnused, err := e.isDirectoryUnused(names); err != nil {
+			return err
+		} else if isUnused {
+			return e.createLog(options)
+		}
 	}
+	return e.recoverLog(names, validCopy)
+}
+
+func (e *Engine) recordBoot(generateRandom func() uint64) error {
+	e.index.files = &e.files
+	availableBytes, err := e.files.system.GetAvailableBytes()
 	if err != nil {
 		return err
 	}
-	e.index.files = &e.files
-	if e.index.bootCount == 0 {
-		e.index.incarnation = max(options.Random(), 1)
+	e.updateCapacity(availableBytes)
+	hasLostCommits := e.damage.LostCommitCount > 0
+	if e.index.bootCount == 0 || hasLostCommits {
+		e.index.incarnation = max(generateRandom(), 1)
+	}
+	if hasLostCommits {
+		e.index.bootCount = max(e.index.bootCount, 1)
 	}
 	e.recovered = NodeState{e.index.incarnation, e.index.bootCount, e.appliedPosition}
 	if _, err := e.mutate(appendNodeRecord(nil, e.index.incarnation, e.index.bootCount+1, e.index.nodeMetadata), 0); err != nil {
 		return err
 	}
-	_, err = e.Commit()
-	return err
-}
-
-// loadSuperblock reads the newest valid copy and returns its index, or -1.
-func (e *Engine) loadSuperblock(names []string) (validCopy int, err error) {
-	validCopy = -1
-	if !slices.Contains(names, superblockName) {
-		return validCopy, nil
-	}
-	file, sizeBytes, err := e.files.system.Open(superblockName)
-	if err != nil {
-		return validCopy, err
-	}
-	e.superblockFile = file
-	if sizeBytes != superblockCopyCount*pageBytes {
-		return validCopy, nil
-	}
-	page := buffer.Get(pageBytes)
-	defer page.Release()
-	var readError error
-	for copyIndex := range superblockCopyCount {
-		if _, err := file.ReadAt(page.Bytes, int64(copyIndex)*pageBytes); err != nil {
-			readError = err
-			continue
-		}
-		candidate, isValid, err := decodeSuperblock(page.Bytes)
-		if err != nil {
-			return -1, err
-		}
-		order := cmp.Or(cmp.Compare(candidate.confirmedCommit, e.superblock.confirmedCommit), cmp.Compare(candidate.startCommit, e.superblock.startCommit))
-		if isValid && (validCopy < 0 || order > 0) {
-			e.superblock, validCopy = candidate, copyIndex
-		}
-	}
-	if validCopy < 0 {
-		return validCopy, readError
-	}
-	return validCopy, nil
-}
-
-// writeSuperblock replaces copyCount copies, one after the other and the older
-// first, so that a torn write leaves the latest confirmation intact.
-func (e *Engine) writeSuperblock(s superblock, copyCount int) error {
-	page := buffer.Get(pageBytes)
-	defer page.Release()
-	s.encode(page.Bytes)
-	for range copyCount {
-		if _, err := e.superblockFile.WriteAt(page.Bytes, int64(e.olderCopy)*pageBytes); err != nil {
+	// The next boot must not find the lost commits again. On a full disk, a
+	// checkpoint or a compaction that was interrupted holds the metadata reserve.
+	for hasProgressed := true; ; {
+		_, err := e.Commit()
+		isReady := (!hasLostCommits || !e.hasUnprotectedCommit()) && e.files.ensureFreeFiles(e.getMetadataReserve()+1) == nil
+		if err != nil || isReady || !hasProgressed {
 			return err
 		}
-		if err := e.superblockFile.Sync(); err != nil {
-			return err
-		}
-		e.olderCopy = (e.olderCopy + 1) % superblockCopyCount
-	}
-	return nil
-}
-
-// createLog formats a directory that has no valid superblock.
-func (e *Engine) createLog(names []string, options Options) error {
-	for _, name := range names {
-		if _, isLogFile := parseFileName(name); isLogFile {
-			if err := e.requireUnwritten(name); err != nil {
-				return err
-			}
-		}
-	}
-	if e.superblockFile != nil {
-		if err := e.superblockFile.Close(); err != nil {
+		if hasProgressed, err = e.Maintain(); err != nil && e.failure != nil {
 			return err
 		}
 	}
+}
+
+// createLog formats a directory that isDirectoryUnused has accepted.
+func (e *Engine) createLog(options Options) error {
 	e.files.pagesPerFile = uint32(options.FileBytes / pageBytes)
 	e.superblock = superblock{pagesPerFile: e.files.pagesPerFile, logID: options.Random(), startCommit: 1}
-	var err error
-	if e.superblockFile, err = e.files.system.Create(superblockName, superblockCopyCount*pageBytes, true); err != nil {
+	if err := e.createSuperblock(); err != nil {
 		return err
 	}
 	if err := e.files.createFile(true, runDirectly); err != nil {
@@ -139,21 +99,29 @@ func (e *Engine) createLog(names []string, options Options) error {
 	return e.writeSuperblock(e.superblock, superblockCopyCount)
 }
 
-// requireUnwritten accepts only a file that an interrupted createLog left behind.
-func (e *Engine) requireUnwritten(name string) error {
-	file, sizeBytes, err := e.files.system.Open(name)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	page := make([]byte, pageBytes)
-	if sizeBytes >= pageBytes {
-		if _, err := file.ReadAt(page, 0); err != nil {
-			return err
+// isDirectoryUnused reports whether it has at most what an interrupted createLog leaves.
+func (e *Engine) isDirectoryUnused(names []string) (bool, error) {
+	for _, name := range names {
+		if slot, isLogFile := parseFileName(name); isLogFile && slot > 0 {
+			return false, nil
 		}
 	}
-	if name != formatFileName(0) || slices.Max(page) != 0 {
-		return fmt.Errorf("%w: file %s exists, but no valid superblock does", ErrCorruptLog, name)
+	if !slices.Contains(names, formatFileName(0)) {
+		return true, nil
 	}
-	return nil
+	page, _, err := e.readFirstPage(formatFileName(0))
+	return err == nil && slices.Max(page) == 0, err
+}
+
+// readFirstPage returns zeros for a file that is shorter than a page.
+func (e *Engine) readFirstPage(name string) (page []byte, sizeBytes int64, err error) {
+	file, sizeBytes, err := e.files.system.Open(name)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer file.Close()
+	if page = make([]byte, pageBytes); sizeBytes >= pageBytes {
+		_, err = file.ReadAt(page, 0)
+	}
+	return page, sizeBytes, err
 }

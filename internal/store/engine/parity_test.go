@@ -14,7 +14,7 @@ import (
 // anything proves that it is durable. The engine must not be used again.
 func flushWithoutConfirmation(t *testing.T, e *Engine) {
 	t.Helper()
-	e.log.sealCommit(e.appliedPosition, e.canUseParity())
+	e.log.sealCommit(e.appliedPosition, e.canUseFullParity())
 	require.NoError(t, e.log.flushCommit())
 }
 
@@ -34,7 +34,7 @@ func TestCorruptPageNeverDiscardsLastCommit(t *testing.T) {
 				}
 				position, err := e.SetMetadata(testKey, fmt.Append(nil, sequence))
 				require.NoError(t, err)
-				hasParity := e.canUseParity()
+				hasParity := e.canUseFullParity()
 				pages := map[string][]uint32{superblockName: {0, 1}}
 				commitLog(t, e)
 				if hasParity {
@@ -61,15 +61,11 @@ func TestCorruptPageNeverDiscardsLastCommit(t *testing.T) {
 }
 
 // requireCommitSurvives opens the log twice, since a restored page must be
-// durable too. Refusing the log is correct: the node then rebuilds.
+// durable too.
 func requireCommitSurvives(t *testing.T, system *MemoryFileSystem, position Position, sequence uint64, blockCount uint32, hasParity bool) {
 	t.Helper()
 	for range 2 {
-		e, err := Open(system, Options{})
-		if err != nil {
-			require.ErrorIs(t, err, ErrCorruptLog)
-			return
-		}
+		e := reopenWithoutLoss(t, system)
 		require.GreaterOrEqual(t, e.GetRecoveredState().Position, position)
 		require.Equal(t, fmt.Sprint(sequence), string(e.GetMetadata(testKey)))
 		for block := range uint64(blockCount) {

@@ -33,6 +33,8 @@ type ReadQueue struct {
 	// submitted has one element for each transfer that the reaper must collect.
 	submitted  chan struct{}
 	goroutines sync.WaitGroup
+
+	submittedCount, completedCount atomic.Uint64
 }
 
 // transfer is one run of consecutive pages. Its first field is struct iocb of
@@ -64,12 +66,13 @@ type queuedRead struct {
 
 var queuedReadPool = sync.Pool{New: func() any { return &queuedRead{} }}
 
-func (r *queuedRead) release() {
+func (q *ReadQueue) releaseRead(r *queuedRead) {
 	if r.referenceCount.Add(-1) == 0 {
 		job := r.job
 		r.job = nil
 		queuedReadPool.Put(r)
 		job.Run()
+		q.completedCount.Add(1)
 	}
 }
 
@@ -94,7 +97,15 @@ func NewReadQueue() (*ReadQueue, error) {
 
 // Submit has the queue call job.Run once the pages are loaded. It blocks while
 // the queue is full.
-func (q *ReadQueue) Submit(job ReadJob) { q.jobs <- job }
+func (q *ReadQueue) Submit(job ReadJob) {
+	q.submittedCount.Add(1)
+	q.jobs <- job
+}
+
+// GetCounts returns the number of jobs that have been submitted, and that have run.
+func (q *ReadQueue) GetCounts() (submittedCount, completedCount uint64) {
+	return q.submittedCount.Load(), q.completedCount.Load()
+}
 
 // Close runs the remaining jobs. No call of Submit may be running or follow.
 func (q *ReadQueue) Close() {
@@ -112,7 +123,7 @@ func (q *ReadQueue) runSubmitter() {
 		for blocks, data := range pending.iterateRuns() {
 			q.prepareTransfer(read, blocks, data)
 		}
-		read.release()
+		q.releaseRead(read)
 		if len(q.jobs) == 0 {
 			q.submitBatch()
 		}
@@ -188,5 +199,5 @@ func (q *ReadQueue) completeTransfer(t *transfer, resultBytes int64) {
 	t.blocks[0].isLoaded = resultBytes == int64(t.control.sizeBytes)
 	t.file, t.blocks = nil, nil
 	q.idle <- t
-	read.release()
+	q.releaseRead(read)
 }

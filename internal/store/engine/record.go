@@ -25,6 +25,7 @@ const (
 	recordSegmentImage                          // watermark, blob; empties the unsettled set
 	recordChunkImage                            // index, base, leaf mask, per leaf: entry mask, entries
 	recordCheckpointStart                       // no fields
+	recordScrubCursor                           // block; does not create the segment
 )
 
 const (
@@ -76,6 +77,10 @@ func appendMoveRecord(record []byte, key SegmentKey, block uint64, from, to loca
 	return appendUint32s(record, uint32(from), uint32(to))
 }
 
+func appendScrubCursorRecord(record []byte, cursor blockAddress) []byte {
+	return littleEndian.AppendUint64(appendPrefix(record, recordScrubCursor, cursor.key), cursor.block)
+}
+
 // appendSegmentImage encodes all of a segment except its settled versions.
 func (x *index) appendSegmentImage(record []byte, s *segment) []byte {
 	record = appendBlob(appendVersion(appendPrefix(record, recordSegmentImage, s.key), s.watermark), s.metadata)
@@ -104,6 +109,9 @@ func (x *index) appendChunkImage(record []byte, key SegmentKey, c *chunk) []byte
 		record = appendBlockReference(appendVersion(record, stored.version), *stored)
 	}
 	littleEndian.PutUint64(record[leafMaskOffset:], leafMask)
+	for _, run := range c.listRuns() {
+		record = appendExtentRecord(record, key, c.getExtent(run), true)
+	}
 	return record
 }
 
@@ -142,12 +150,19 @@ func (x *index) applyRecord(d *decoder) error {
 		x.replayed = &replayedCheckpoint{imaged: map[*segment]bool{}}
 		return nil
 	}
-	s := x.ensureSegment(SegmentKey{Disk: vdisk.ID(d.readUint64()), Index: d.readUint32()})
+	key := SegmentKey{Disk: vdisk.ID(d.readUint64()), Index: d.readUint32()}
+	if kind == recordScrubCursor {
+		x.scrubCursor = blockAddress{key, d.readUint64()}
+		return nil
+	}
+	s := x.ensureSegment(key)
 	switch kind {
 	case recordWrite, recordZero:
 		return x.applyExtentRecord(d, s, kind == recordZero)
 	case recordSettle:
-		x.settle(s, d.readVersion())
+		watermark := d.readVersion()
+		x.dropPossiblyVoid(s, watermark)
+		x.settle(s, watermark)
 	case recordVoid:
 		x.void(s, d.readVersion(), d.readVersion())
 	case recordMetadata:
@@ -157,11 +172,12 @@ func (x *index) applyRecord(d *decoder) error {
 	case recordMove:
 		// The entry is absent if a later image in the same checkpoint supplies it.
 		stored, to := x.findPageEntry(s, d.readUint64(), location(d.readUint32())), location(d.readUint32())
-		if stored != nil {
+		if stored != nil && to.hasPage() {
 			stored.location = to
 		}
 	case recordSegmentImage:
 		x.replayed.recordImage(s, 0)
+		delete(x.highestBeforeLoss, s)
 		x.dropUnsettled(s, matchEveryVersion)
 		s.watermark = d.readVersion()
 		x.setMetadata(s, d.readBlob())
@@ -183,8 +199,12 @@ func (x *index) applyExtentRecord(d *decoder, s *segment, isZero bool) error {
 		x.putZero(s, extent, isSettled)
 		return nil
 	}
-	for block := extent.FirstBlock; block < extent.getEnd() && !d.isTruncated; block++ {
-		x.putBlock(s, block, d.readEntry(extent.Version), isSettled)
+	for block := extent.FirstBlock; block < extent.getEnd(); block++ {
+		stored := d.readEntry(extent.Version)
+		if !stored.location.hasPage() {
+			return fmt.Errorf("write of block %d has no location", block)
+		}
+		x.putBlock(s, block, stored, isSettled)
 	}
 	return nil
 }
@@ -196,12 +216,15 @@ func (x *index) applyChunkImage(d *decoder, s *segment) error {
 	}
 	x.replayed.recordImage(s, chunkIndex+1)
 	c := x.ensureChunk(s, chunkIndex)
-	x.dropEntries(c, matchEveryVersion)
-	x.setBase(c, d.readVersion())
+	x.resetChunk(c, d.readVersion())
 	for leafMask := d.readUint64(); leafMask != 0; leafMask &= leafMask - 1 {
-		firstBlock := chunkIndex*ChunkBlocks + uint64(bits.TrailingZeros64(leafMask))*leafBlocks
 		for entryMask := d.readUint16(); entryMask != 0; entryMask &= entryMask - 1 {
-			x.putChunkEntry(c, firstBlock+uint64(bits.TrailingZeros16(entryMask)), d.readEntry(d.readVersion()), true)
+			offset, stored := uint16(bits.TrailingZeros64(leafMask)*leafBlocks+bits.TrailingZeros16(entryMask)), d.readEntry(d.readVersion())
+			if stored.location.hasPage() {
+				x.putChunkEntry(c, uint64(offset), stored, true)
+			} else { // Only minFormatVersion has entries for zeros.
+				x.putZeroRun(c, zeroRun{stored.version, offset, offset + 1})
+			}
 		}
 	}
 	return nil

@@ -2,86 +2,94 @@ package engine
 
 import (
 	"fmt"
+	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
-	"drainless/internal/platform/buffer"
 	"drainless/internal/platform/testhook"
 )
-
-// scanPageCount is the size of the reads that search for headers.
-const scanPageCount = 64
-
-// logCursor identifies a commit in the chain of batches.
-type logCursor struct {
-	address
-	commit           uint64
-	previousChecksum uint64
-}
-
-type storedBatch struct {
-	file      *logFile
-	firstPage uint32
-	header    batchHeader
-	// restoredPages is the whole batch if the file has a damaged page of it.
-	restoredPages []byte
-}
 
 type storedCommit struct {
 	batches []storedBatch
 	records []byte
-	// next is the cursor of the following commit.
-	next logCursor
+	// cursor is that of this commit, and next that of the following one.
+	cursor, next logCursor
 }
 
-// recoverLog replays the log from the latest checkpoint.
+// recoverLog replays the log from the latest checkpoint. validCopy is the result
+// of loadSuperblock.
 //
 // A commit is written only after its predecessor is durable. So only the last
-// commit can be torn, and damage to an earlier one is corruption: a header of
-// commit n, or the superblock's confirmedCommit, proves which ones were durable.
-// A commit that Commit has reported has such a proof or a parity page.
+// commit can be torn, and damage to an earlier one is a loss: a header of commit n,
+// or the superblock's confirmedCommit, proves which ones were durable. A commit
+// that Commit has reported has such a proof or parityFull.
 func (e *Engine) recoverLog(names []string, validCopy int) error {
-	e.files.pagesPerFile, e.log.logID = e.superblock.pagesPerFile, e.superblock.logID
-	incompleteNames, err := e.openLogFiles(names)
+	if validCopy < 0 {
+		if err := e.identifyLog(names); err != nil {
+			return err
+		}
+	}
+	if err := e.openLogFiles(names); err != nil {
+		return err
+	}
+	reader := e.newLogReader()
+	if validCopy < 0 {
+		e.findReplayStart(reader)
+	} else if e.superblock.hasLostCommits {
+		e.recordLoss(e.superblock.confirmedCommit+1, 1)
+	}
+	end, unconfirmed, err := e.replayCommits(reader)
 	if err != nil {
 		return err
 	}
-	end, unconfirmed, err := e.replayCommits()
-	if err != nil {
-		return err
-	}
-	if err := e.rebuildFileTable(end); err != nil {
+	e.rebuildFileTable(reader, end)
+	if err := reader.checkDevice(); err != nil {
 		return err
 	}
 
-	// After a process crash or a failed sync, what was read may be in a cache
-	// only. Writing it again makes it durable before anything depends on it.
-	if err := e.rewriteCommit(unconfirmed); err != nil {
+	// No file has changed up to here. After a process crash or a failed sync, what
+	// was read may be in a cache only. Writing it again makes it durable before
+	// anything depends on it.
+	if err := rewriteCommit(unconfirmed); err != nil {
 		return err
 	}
-	if err := e.superblockFile.Sync(); err != nil {
+	if validCopy < 0 {
+		err = e.createSuperblock()
+	} else {
+		err = e.superblockFile.Sync()
+	}
+	if err != nil {
 		return err
 	}
 	e.superblock.confirmedCommit, e.olderCopy = end.commit-1, (validCopy+1)%superblockCopyCount
 	if err := e.writeSuperblock(e.superblock, superblockCopyCount); err != nil {
 		return err
 	}
-	for _, name := range incompleteNames {
-		if err := e.files.system.Remove(name); err != nil {
-			return err
-		}
+	if err := e.repairShortFiles(); err != nil {
+		return err
 	}
 	e.resumeDestination()
 	e.resumeCheckpoint()
+	e.resumeScrub()
+	return e.resumeLog(end)
+}
+
+// resumeLog opens the commit at end, in a free file if end has lostAddress.
+func (e *Engine) resumeLog(end logCursor) error {
 	e.log.commit, e.log.durableCommit, e.log.previousChecksum = end.commit, end.commit-1, end.previousChecksum
-	e.log.startBatch(e.files.slots[end.slot], end.page)
 	e.durablePosition.Store(e.appliedPosition)
+	if end.address != lostAddress {
+		e.log.startBatch(e.files.slots[end.slot], end.page)
+		return nil
+	}
+	if err := e.files.ensureFreeFiles(1); err != nil {
+		return err
+	}
+	e.log.startBatch(e.files.takeFreeFile(), 0)
 	return nil
 }
 
-// openLogFiles fills the file table, and returns the names of the files that a
-// crash left with the wrong size.
-func (e *Engine) openLogFiles(names []string) (incompleteNames []string, err error) {
+// openLogFiles fills the file table.
+func (e *Engine) openLogFiles(names []string) error {
+	e.files.pagesPerFile, e.log.logID = e.superblock.pagesPerFile, e.superblock.logID
 	for _, name := range names {
 		slot, isLogFile := parseFileName(name)
 		if !isLogFile || slot >= e.files.getMaxSlotCount() {
@@ -89,230 +97,168 @@ func (e *Engine) openLogFiles(names []string) (incompleteNames []string, err err
 		}
 		file, sizeBytes, err := e.files.system.Open(name)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if sizeBytes != e.files.getFileBytes() {
-			incompleteNames = append(incompleteNames, name)
-			if err := file.Close(); err != nil {
-				return nil, err
-			}
-			continue
+		if sizeBytes < e.files.getFileBytes() {
+			file = shortFile{file, uint32(sizeBytes / pageBytes)}
 		}
-		for len(e.files.slots) <= int(slot) {
-			e.files.slots = append(e.files.slots, nil)
-		}
-		e.files.slots[slot] = &logFile{File: file, slot: slot, durablePageCount: e.files.pagesPerFile}
+		e.files.addRecoveredFile(slot, file)
 	}
-	return incompleteNames, nil
+	return nil
+}
+
+func (t *fileTable) addRecoveredFile(slot uint32, file File) {
+	for len(t.slots) <= int(slot) {
+		t.slots = append(t.slots, nil)
+	}
+	t.slots[slot] = &logFile{File: file, slot: slot, durablePageCount: t.pagesPerFile}
 }
 
 // replayCommits applies every intact commit and returns the end of the log, and
 // the last commit if nothing proves that it is durable.
-func (e *Engine) replayCommits() (end logCursor, unconfirmed *storedCommit, err error) {
-	end = logCursor{address: e.superblock.start, commit: e.superblock.startCommit}
-	// last is read but not applied, and end is its cursor.
-	var last *storedCommit
-	cursor := end
-	var breakAddress address
-	var reader replayReader
-	for {
-		var next *storedCommit
-		if next, breakAddress, err = e.readCommit(&reader, cursor); err == nil && next == nil {
-			next, err = e.restoreCommit(cursor)
-		}
+func (e *Engine) replayCommits(reader *logReader) (end logCursor, unconfirmed *storedCommit, err error) {
+	for end = e.superblock.getStartCursor(); end.address != lostAddress; {
+		last, breakAddress, err := e.replayChain(reader, end)
 		if err != nil {
 			return end, nil, err
-		} else if next == nil {
-			break
+		}
+		if last != nil {
+			end = last.next
+		}
+		later := e.listLaterBatches(reader, breakAddress, end.commit)
+		durableCommit := e.superblock.confirmedCommit
+		for _, b := range later {
+			durableCommit = max(durableCommit, b.header.commit-1)
+		}
+		if e.canHideCommit(reader, breakAddress) {
+			durableCommit = max(durableCommit, end.commit)
+		}
+		if last != nil && last.cursor.commit > durableCommit {
+			if unconfirmed = verifyLastCommit(reader, last); unconfirmed == nil {
+				testhook.MarkBranch("engine.torn-data")
+				return last.cursor, nil, nil
+			}
+			return end, unconfirmed, e.applyCommit(unconfirmed)
+		}
+		if err := e.applyCommit(last); err != nil || end.commit > durableCommit {
+			return end, nil, err
+		}
+		end = e.skipLostCommits(end.commit, durableCommit, later)
+	}
+	return end, nil, nil
+}
+
+// replayChain reads the commits from cursor up to the batch at breakAddress, which
+// is absent or damaged. It applies all but the last, which may be nil.
+func (e *Engine) replayChain(reader *logReader, cursor logCursor) (last *storedCommit, breakAddress address, err error) {
+	for {
+		next, breakAddress := e.readCommit(reader, cursor)
+		if next == nil {
+			return last, breakAddress, reader.checkDevice()
 		}
 		if last != nil {
 			if err := e.applyCommit(last); err != nil {
-				return end, nil, err
+				return nil, breakAddress, err
 			}
 			reader.spareRecords = last.records[:0]
 		}
-		end, last, cursor = cursor, next, next.next
+		last, cursor = next, next.next
 	}
-
-	highestCommit, err := e.findHighestCommit(breakAddress, cursor.commit)
-	if err != nil {
-		return end, nil, err
-	}
-	durableCommit := max(e.superblock.confirmedCommit, max(highestCommit, 1)-1)
-	if cursor.commit <= durableCommit {
-		return end, nil, fmt.Errorf("%w: commit %d is damaged at page %d of %s, but commit %d was durable",
-			ErrCorruptLog, cursor.commit, breakAddress.page, formatFileName(breakAddress.slot), durableCommit)
-	}
-	if last == nil {
-		return end, nil, nil
-	}
-	if end.commit > durableCommit {
-		isIntact, err := e.verifyCommitData(last)
-		if err == nil && !isIntact {
-			last, err = e.restoreCommit(end)
-		}
-		if err != nil || last == nil {
-			testhook.MarkBranch("engine.torn-data")
-			return end, nil, err
-		}
-		unconfirmed = last
-	}
-	return last.next, unconfirmed, e.applyCommit(last)
 }
 
 // readCommit returns the commit at cursor, or nil and the address of its first
-// batch that is absent or damaged.
-func (e *Engine) readCommit(reader *replayReader, cursor logCursor) (*storedCommit, address, error) {
-	commit := &storedCommit{records: reader.spareRecords}
+// batch that is absent or cannot be restored.
+func (e *Engine) readCommit(reader *logReader, cursor logCursor) (*storedCommit, address) {
+	commit := &storedCommit{cursor: cursor, records: reader.spareRecords}
 	reader.spareRecords = nil
-	for {
-		file := e.files.getFile(cursor.slot)
+	for isLast := false; !isLast; {
+		file := e.files.ensureRecoveredFile(cursor.slot)
 		if file == nil || cursor.page >= e.files.pagesPerFile {
-			return nil, cursor.address, fmt.Errorf("%w: commit %d is at page %d of %s, which is missing or truncated",
-				ErrCorruptLog, cursor.commit, cursor.page, formatFileName(cursor.slot))
+			return nil, cursor.address
 		}
-		header, isValid, err := e.readBatch(reader, file, cursor, commit)
-		if err != nil || !isValid {
-			return nil, cursor.address, err
-		}
-		commit.batches = append(commit.batches, storedBatch{file: file, firstPage: cursor.page, header: header})
-		cursor.address, cursor.previousChecksum = header.next, header.checksum
-		if header.isLast {
-			cursor.commit++
-			commit.next = cursor
-			return commit, cursor.address, nil
-		}
-	}
-}
-
-// readBatch appends the records of the batch at cursor to commit.
-func (e *Engine) readBatch(reader *replayReader, file *logFile, cursor logCursor, commit *storedCommit) (header batchHeader, isValid bool, err error) {
-	firstPage, err := reader.readPages(file, cursor.page, 1)
-	if err != nil {
-		return header, false, err
-	}
-	if header, isValid = e.decodeHeaderAt(firstPage, cursor, len(commit.batches) == 0); !isValid {
-		return header, false, nil
-	}
-	reader.recordBatchSize(header.getPageCount())
-	start, inlineBytes := len(commit.records), min(int(header.recordBytes), inlineRecordBytes)
-	commit.records = append(commit.records, firstPage[batchHeaderBytes:][:inlineBytes]...)
-	if overflowBytes := int(header.recordBytes) - inlineBytes; overflowBytes > 0 {
-		overflow, err := reader.readPages(file, cursor.page+1+header.dataPageCount, divideRoundingUp(overflowBytes, pageBytes))
-		if err != nil {
-			return header, false, err
-		}
-		commit.records = append(commit.records, overflow[:overflowBytes]...)
-	}
-	return header, xxhash.Sum64(commit.records[start:]) == header.recordsChecksum, nil
-}
-
-// decodeHeaderAt accepts only a header that continues the log at cursor.
-func (e *Engine) decodeHeaderAt(page []byte, cursor logCursor, isFirstBatch bool) (header batchHeader, isValid bool) {
-	header, isValid = decodeBatchHeader(page, e.log.logID)
-	isChained := header.previousChecksum == cursor.previousChecksum || cursor.commit == e.superblock.startCommit && isFirstBatch
-	return header, isValid && isChained && header.commit == cursor.commit && int(cursor.page)+header.getPageCount() <= int(e.files.pagesPerFile)
-}
-
-// readFilePages returns a buffer to release, with an error too.
-func readFilePages(file *logFile, firstPage uint32, pageCount int) (*buffer.Buffer, error) {
-	pages := buffer.Get(pageCount * pageBytes)
-	_, err := file.ReadAt(pages.Bytes, int64(firstPage)*pageBytes)
-	return pages, err
-}
-
-func (e *Engine) applyCommit(commit *storedCommit) error {
-	for _, b := range commit.batches {
-		b.file.lastCommit = b.header.commit
-		e.appliedPosition = b.header.position
-		e.log.writtenPageCount += uint64(b.header.getPageCount())
-	}
-	if err := e.index.applyRecords(commit.records); err != nil {
-		return fmt.Errorf("%w: commit %d: %w", ErrCorruptLog, commit.next.commit-1, err)
-	}
-	if replayed := e.index.replayed; replayed != nil && replayed.start.commit == 0 {
-		first := commit.batches[0]
-		replayed.start = logCursor{address: address{first.file.slot, first.firstPage}, commit: first.header.commit}
-		replayed.startPageCount = e.log.writtenPageCount
-	}
-	return nil
-}
-
-// findHighestCommit returns the highest commit number in any header that may
-// have been written after the batch at breakAddress, which belongs to commit.
-func (e *Engine) findHighestCommit(breakAddress address, commit uint64) (highestCommit uint64, err error) {
-	for _, file := range e.files.slots {
-		if file == nil {
-			continue
-		}
-		firstPage := breakAddress.page
-		if file.slot != breakAddress.slot {
-			if firstCommit, err := e.scanHeaders(file, 0, 1); err != nil {
-				return 0, err
-			} else if firstCommit < commit {
-				continue
+		b, records, isIntact := reader.readBatch(file, cursor, commit.records)
+		if !isIntact {
+			if b, records, isIntact = reader.restoreBatch(file, cursor, records); !isIntact {
+				return nil, cursor.address
 			}
-			firstPage = 0
 		}
-		fileCommit, err := e.scanHeaders(file, firstPage, e.files.pagesPerFile)
-		if err != nil {
-			return 0, err
-		}
-		highestCommit = max(highestCommit, fileCommit)
+		commit.batches, commit.records = append(commit.batches, b), records
+		cursor, isLast = b.getNextCursor(), b.header.isLast
 	}
-	return highestCommit, nil
+	commit.next = cursor
+	return commit, cursor.address
 }
 
-// scanHeaders returns the highest commit number among the headers in a range of pages.
-func (e *Engine) scanHeaders(file *logFile, firstPage, endPage uint32) (highestCommit uint64, err error) {
-	err = visitPages(file, firstPage, endPage, func(page []byte) {
-		if header, isValid := decodeBatchHeader(page, e.log.logID); isValid {
-			highestCommit = max(highestCommit, header.commit)
-		}
-	})
-	return highestCommit, err
-}
-
-func visitPages(file *logFile, firstPage, endPage uint32, visit func(page []byte)) error {
-	for ; firstPage < endPage; firstPage += scanPageCount {
-		pageCount := int(min(scanPageCount, endPage-firstPage))
-		pages, err := readFilePages(file, firstPage, pageCount)
-		if err != nil {
-			return err
-		}
-		for i := range pageCount {
-			visit(getPage(pages.Bytes, i))
-		}
-		pages.Release()
-	}
-	return nil
-}
-
-func (e *Engine) verifyCommitData(commit *storedCommit) (isIntact bool, err error) {
-	for _, b := range commit.batches {
-		var digest uint64
-		err := visitPages(b.file, b.firstPage+1, b.firstPage+1+b.header.dataPageCount, func(page []byte) {
-			digest = extendDataDigest(digest, ComputeChecksum(page))
-		})
-		if err != nil || digest != b.header.dataDigest {
-			return false, err
-		}
-	}
-	return true, nil
-}
-
-func (e *Engine) rewriteCommit(commit *storedCommit) error {
+// applyCommit accepts nil.
+func (e *Engine) applyCommit(commit *storedCommit) error {
 	if commit == nil {
 		return nil
 	}
 	for _, b := range commit.batches {
-		pages, err := readFilePages(b.file, b.firstPage, b.header.getPageCount())
-		if err == nil {
-			copy(pages.Bytes, b.restoredPages)
-			_, err = b.file.WriteAt(pages.Bytes, int64(b.firstPage)*pageBytes)
+		b.file.lastCommit = b.header.commit
+		e.appliedPosition = b.header.position
+		e.log.writtenPageCount += uint64(b.header.getPageCount())
+		if b.restoredPages != nil || b.header.parity == parityNone {
+			e.unprotectedCommit = max(e.unprotectedCommit, b.header.commit)
 		}
-		pages.Release()
-		if err != nil {
+		// Damage to an unconfirmed commit is usually a torn write.
+		if b.restoredPages != nil && b.header.commit <= e.superblock.confirmedCommit {
+			e.damage.RestoredBatchCount++
+		}
+	}
+	if err := e.index.applyRecords(commit.records); err != nil {
+		return fmt.Errorf("%w: commit %d: %w", ErrCorruptLog, commit.cursor.commit, err)
+	}
+	if replayed := e.index.replayed; replayed != nil && replayed.start.commit == 0 {
+		replayed.start, replayed.startPageCount = commit.cursor, e.log.writtenPageCount
+	}
+	return nil
+}
+
+// listLaterBatches returns the batches that may have been written after the one at
+// breakAddress, which belongs to commit.
+func (e *Engine) listLaterBatches(reader *logReader, breakAddress address, commit uint64) (batches []storedBatch) {
+	isEarlier := func(b storedBatch) bool { return b.header.commit < commit }
+	for _, file := range e.files.slots {
+		switch {
+		case file == nil:
+		case file.slot == breakAddress.slot:
+			batches = append(batches, reader.listHeaders(file, breakAddress.page, e.files.pagesPerFile)...)
+		case len(slices.DeleteFunc(reader.listHeaders(file, 0, 1), isEarlier)) > 0:
+			batches = append(batches, reader.listHeaders(file, 0, e.files.pagesPerFile)...)
+		}
+	}
+	return slices.DeleteFunc(batches, isEarlier)
+}
+
+// verifyLastCommit returns commit with intact data, or nil if it is torn.
+func verifyLastCommit(reader *logReader, commit *storedCommit) *storedCommit {
+	for index, b := range commit.batches {
+		isIntact := reader.hasIntactData(b)
+		if !isIntact && b.header.parity == parityFull {
+			commit.batches[index], _, isIntact = reader.restoreBatch(b.file, commit.cursor, nil)
+		}
+		if !isIntact {
+			return nil
+		}
+	}
+	return commit
+}
+
+// rewriteCommit accepts nil.
+func rewriteCommit(commit *storedCommit) error {
+	if commit == nil {
+		return nil
+	}
+	for _, b := range commit.batches {
+		pages := b.restoredPages
+		if pages == nil {
+			pages = allocateAligned(b.header.getPageCount() * pageBytes)
+			if _, err := b.file.ReadAt(pages, int64(b.firstPage)*pageBytes); err != nil {
+				return err
+			}
+		}
+		if _, err := b.file.WriteAt(pages, int64(b.firstPage)*pageBytes); err != nil {
 			return err
 		}
 		if err := b.file.Sync(); err != nil {
@@ -322,39 +268,44 @@ func (e *Engine) rewriteCommit(commit *storedCommit) error {
 	return nil
 }
 
-// rebuildFileTable derives the live pages and the free files from the index.
-func (e *Engine) rebuildFileTable(end logCursor) error {
-	head := e.files.slots[end.slot]
-	head.lastCommit, head.durablePageCount = end.commit, end.page
+// rebuildFileTable derives the live pages and the files in use from the index.
+func (e *Engine) rebuildFileTable(reader *logReader, end logCursor) {
+	if end.address != lostAddress {
+		head := e.files.slots[end.slot]
+		head.lastCommit, head.durablePageCount = end.commit, end.page
+	}
+	var conflicts []pageReference
 	for _, s := range e.index.handles {
 		if s == nil {
 			continue
 		}
 		for block, stored := range e.index.iterateEntries(s) {
-			if !stored.location.hasPage() {
-				continue
+			if stored.location.hasPage() && !e.claimRecoveredPage(s, block, stored.location) {
+				conflicts = append(conflicts, pageReference{s, block, stored.location})
 			}
-			file, page := e.files.resolveLocation(stored.location)
-			if file != nil && !file.isInUse {
-				e.files.markInUse(file)
-			}
-			if file == nil || page >= file.durablePageCount || file.owners[page] != 0 {
-				return fmt.Errorf("%w: block %d of segment %s is at page %d of %s, which is missing or holds other data",
-					ErrCorruptLog, block, s.key, page, formatFileName(uint32(stored.location)/e.files.pagesPerFile))
-			}
-			e.files.claimPage(file, page, s.getOwner(block))
 		}
 	}
-	for slot, file := range e.files.slots {
-		switch {
-		case file == nil:
-			e.files.unusedSlots = append(e.files.unusedSlots, uint32(slot))
-		case file.isInUse:
-		case e.isInTail(file):
+	e.resolveConflicts(reader, conflicts, end.commit)
+	for _, file := range e.files.slots {
+		if file != nil && !file.isInUse && e.isInTail(file) {
 			e.files.markInUse(file)
-		default:
-			e.files.free = append(e.files.free, file)
 		}
 	}
-	return nil
+	e.listDamagedSegments()
+}
+
+// claimRecoveredPage reports false if the page is unwritten or has another owner.
+func (e *Engine) claimRecoveredPage(s *segment, block uint64, l location) bool {
+	file, page := e.files.ensureRecoveredFile(uint32(l)/e.files.pagesPerFile), uint32(l)%e.files.pagesPerFile
+	if file != nil && !file.isInUse {
+		e.files.markInUse(file)
+	}
+	if file == nil || page >= file.durablePageCount || file.owners[page] != 0 {
+		return false
+	}
+	e.files.claimPage(file, page, s.getOwner(block))
+	if short, isShort := file.File.(shortFile); isShort && page >= short.pageCount {
+		e.scrub.missingBlocks = append(e.scrub.missingBlocks, blockAddress{s.key, block})
+	}
+	return true
 }

@@ -13,20 +13,34 @@ const (
 	chunkLeaves = ChunkBlocks / leafBlocks
 )
 
-// leaf holds the settled versions of consecutive blocks. An entry with the zero
-// version is absent.
+// leaf holds the settled versions with data of consecutive blocks. An entry with
+// the zero version is absent.
 type leaf [leafBlocks]entry
 
 // chunk holds the settled versions of ChunkBlocks blocks.
 type chunk struct {
 	index uint32
 	// base is the highest zero range that covers the whole chunk. It is the
-	// version of every block without an entry, and lower than every entry.
+	// version of every block without an entry or a run, and lower than all of those.
 	base vdisk.Version
 	// digest is the sum over all blocks of blockWeights[offset]*hashVersion(version).
 	// Being linear, it is updated in constant time for one block or for base.
 	digest uint64
-	leaves *[chunkLeaves]uint32
+	// detail is nil if every block has the version base.
+	detail *chunkDetail
+}
+
+type chunkDetail struct {
+	// runs is ordered and has no overlaps. An entry is higher than the run beneath it.
+	runs   []zeroRun
+	leaves [chunkLeaves]uint32
+}
+
+func (c *chunk) ensureDetail() *chunkDetail {
+	if c.detail == nil {
+		c.detail = &chunkDetail{}
+	}
+	return c.detail
 }
 
 var blockWeights, totalWeight = computeWeights()
@@ -100,10 +114,10 @@ func (x *index) ensureChunk(s *segment, chunkIndex uint64) *chunk {
 // locateEntry returns the storage for the entry of block without reading it, or
 // nil if there is none. The chunk may be nil.
 func (x *index) locateEntry(c *chunk, block uint64) *entry {
-	if c == nil || c.leaves == nil {
+	if c == nil || c.detail == nil {
 		return nil
 	}
-	reference := c.leaves[block%ChunkBlocks/leafBlocks]
+	reference := c.detail.leaves[block%ChunkBlocks/leafBlocks]
 	if reference == 0 {
 		return nil
 	}
@@ -126,21 +140,21 @@ func (x *index) getSettled(c *chunk, block uint64) entry {
 	if c == nil {
 		return entry{}
 	}
-	return entry{version: c.base}
+	return entry{version: c.getZeroRun(uint16(block % ChunkBlocks)).version}
 }
 
 // iterateChunk yields the entries of a chunk, in the order of their blocks.
 func (x *index) iterateChunk(c *chunk) iter.Seq2[uint64, *entry] {
 	return func(yield func(uint64, *entry) bool) {
-		if c.leaves == nil {
+		if c.detail == nil {
 			return
 		}
-		for leafIndex, reference := range c.leaves {
+		for leafIndex, reference := range c.detail.leaves {
 			if reference == 0 {
 				continue
 			}
 			entries := x.leaves.get(reference)
-			firstBlock := uint64(c.index)*ChunkBlocks + uint64(leafIndex)*leafBlocks
+			firstBlock := c.getFirstBlock() + uint64(leafIndex)*leafBlocks
 			for i := range entries {
 				if !isZeroVersion(entries[i].version) && !yield(firstBlock+uint64(i), &entries[i]) {
 					return
@@ -159,86 +173,58 @@ func (x *index) putSettled(s *segment, block uint64, stored entry, isReplacement
 func (x *index) putChunkEntry(c *chunk, block uint64, stored entry, isReplacement bool) {
 	previous := x.getSettled(c, block)
 	order := stored.version.Compare(previous.version)
-	if order < 0 || order == 0 && (!isReplacement || stored.version == c.base) {
+	if order < 0 || order == 0 && (!isReplacement || !previous.location.hasPage()) {
 		x.releasePage(stored.location)
 		return
 	}
-	if c.leaves == nil {
-		c.leaves = new([chunkLeaves]uint32)
-	}
-	reference := &c.leaves[block%ChunkBlocks/leafBlocks]
+	reference := &c.ensureDetail().leaves[block%ChunkBlocks/leafBlocks]
 	if *reference == 0 {
 		*reference = x.leaves.allocate(leaf{})
 	}
 	x.leaves.get(*reference)[block%leafBlocks] = stored
-	if previous.version == c.base {
+	if !previous.location.hasPage() {
 		x.imageBytes += entryImageBytes
 	}
 	c.digest += blockWeights[block%ChunkBlocks] * (hashVersion(stored.version) - hashVersion(previous.version))
 	x.releasePage(previous.location)
 }
 
-// putSettledZero stores a zero range. A chunk that it covers completely costs
-// constant time and memory, apart from the entries that it drops.
-func (x *index) putSettledZero(s *segment, extent Extent) {
-	chunks := x.ensureChunks(s, extent.FirstBlock/ChunkBlocks, (extent.getEnd()-1)/ChunkBlocks)
-	for i := range chunks {
-		c := &chunks[i]
-		if !c.base.Less(extent.Version) {
-			continue
+// resetChunk makes base the version of every block.
+func (x *index) resetChunk(c *chunk, base vdisk.Version) {
+	if c.detail != nil {
+		for _, stored := range x.iterateChunk(c) {
+			x.clearEntry(stored)
 		}
-		chunkStart := uint64(c.index) * ChunkBlocks
-		start, end := max(chunkStart, extent.FirstBlock), min(chunkStart+ChunkBlocks, extent.getEnd())
-		if end-start == ChunkBlocks {
-			x.dropEntries(c, func(version vdisk.Version) bool { return !extent.Version.Less(version) })
-			x.setBase(c, extent.Version)
-			continue
-		}
-		for block := start; block < end; block++ {
-			x.putChunkEntry(c, block, entry{version: extent.Version}, false)
-		}
+		x.setRuns(c, nil)
+		x.freeEmptyLeaves(c, 0, ChunkBlocks)
 	}
-}
-
-// setBase replaces the base, which must be lower than every entry.
-func (x *index) setBase(c *chunk, base vdisk.Version) {
-	baseWeight := totalWeight
-	for block := range x.iterateChunk(c) {
-		baseWeight -= blockWeights[block%ChunkBlocks]
-	}
-	c.digest += baseWeight * (hashVersion(base) - hashVersion(c.base))
-	c.base = base
+	c.base, c.digest = base, totalWeight*hashVersion(base)
 }
 
 func (x *index) dropEntry(c *chunk, block uint64, stored *entry) {
-	c.digest += blockWeights[block%ChunkBlocks] * (hashVersion(c.base) - hashVersion(stored.version))
+	offset := uint16(block % ChunkBlocks)
+	c.digest += blockWeights[offset] * (hashVersion(c.getZeroRun(offset).version) - hashVersion(stored.version))
+	x.clearEntry(stored)
+}
+
+func (x *index) clearEntry(stored *entry) {
 	x.releasePage(stored.location)
 	x.imageBytes -= entryImageBytes
 	*stored = entry{}
 }
 
-// dropEntries removes the matching entries of a chunk and frees empty leaves.
-func (x *index) dropEntries(c *chunk, isDropped func(vdisk.Version) bool) {
-	if c.leaves == nil {
-		return
-	}
-	for block, stored := range x.iterateChunk(c) {
-		if isDropped(stored.version) {
-			x.dropEntry(c, block, stored)
-		}
-	}
-	x.freeEmptyLeaves(c)
-}
-
-func (x *index) freeEmptyLeaves(c *chunk) {
-	for i, reference := range c.leaves {
+// freeEmptyLeaves checks the leaves of the blocks from offset start to before end.
+// The chunk must have a detail.
+func (x *index) freeEmptyLeaves(c *chunk, start, end uint16) {
+	references := c.detail.leaves[start/leafBlocks : (end+leafBlocks-1)/leafBlocks]
+	for i, reference := range references {
 		if reference != 0 && *x.leaves.get(reference) == (leaf{}) {
 			x.leaves.free(reference)
-			c.leaves[i] = 0
+			references[i] = 0
 		}
 	}
-	if *c.leaves == [chunkLeaves]uint32{} {
-		c.leaves = nil
+	if len(c.detail.runs) == 0 && c.detail.leaves == [chunkLeaves]uint32{} {
+		c.detail = nil
 	}
 }
 
@@ -247,16 +233,16 @@ func (x *index) eraseSettled(s *segment, block uint64, isErased func(vdisk.Versi
 	c := s.findChunk(block / ChunkBlocks)
 	if stored := x.findEntry(c, block); stored != nil && isErased(stored.version) {
 		x.dropEntry(c, block, stored)
-		x.freeEmptyLeaves(c)
+		x.freeEmptyLeaves(c, 0, ChunkBlocks)
 	}
 }
 
 // countLeafBlocks returns the number of blocks that the chunk's leaves cover.
 func (c *chunk) countLeafBlocks() (blockCount int) {
-	if c.leaves == nil {
+	if c.detail == nil {
 		return 0
 	}
-	for _, reference := range c.leaves {
+	for _, reference := range c.detail.leaves {
 		if reference != 0 {
 			blockCount += leafBlocks
 		}
@@ -267,18 +253,21 @@ func (c *chunk) countLeafBlocks() (blockCount int) {
 func (x *index) listSettled(c *chunk) []Extent {
 	// Growing the list step by step would take most of the hold on the engine's mutex.
 	extents := slices.Grow([]Extent(nil), c.countLeafBlocks())
-	next := uint64(c.index) * ChunkBlocks
-	chunkEnd := next + ChunkBlocks
-	appendBase := func(end uint64) {
-		if next < end && !isZeroVersion(c.base) {
-			extents = appendExtent(extents, Extent{c.base, next, uint32(end - next), true})
+	var next uint16
+	appendZeros := func(end uint16) {
+		for next < end {
+			run := c.getZeroRun(next)
+			if run.end = min(run.end, end); !isZeroVersion(run.version) {
+				extents = appendExtent(extents, c.getExtent(run))
+			}
+			next = run.end
 		}
 	}
 	for block, stored := range x.iterateChunk(c) {
-		appendBase(block)
-		extents = appendExtent(extents, Extent{stored.version, block, 1, stored.location == zeroLocation})
-		next = block + 1
+		appendZeros(uint16(block % ChunkBlocks))
+		extents = appendExtent(extents, Extent{stored.version, block, 1, false})
+		next++
 	}
-	appendBase(chunkEnd)
+	appendZeros(ChunkBlocks)
 	return extents
 }

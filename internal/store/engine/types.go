@@ -27,8 +27,8 @@ var (
 	ErrFull = errors.New("store disk is full")
 	// ErrChecksum reports a write whose data does not match its checksums.
 	ErrChecksum = errors.New("data does not match its checksum")
-	// ErrCorruptLog reports that Open found damage that may hide acknowledged
-	// mutations. The node must not serve from these files.
+	// ErrCorruptLog reports that Open found no commit that it can use, or records
+	// that are invalid despite their checksum.
 	ErrCorruptLog = errors.New("log is corrupt")
 )
 
@@ -76,6 +76,7 @@ type Write struct {
 	Data []byte
 	// Checksums has one ComputeChecksum per block of Data. The engine verifies them.
 	Checksums []uint32
+	Purpose   Purpose
 }
 
 // Extent is a run of consecutive blocks that have one version.

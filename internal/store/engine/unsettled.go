@@ -80,6 +80,9 @@ func (x *index) putUnsettledZero(s *segment, extent Extent) {
 	if offset, isFound := slices.BinarySearchFunc(s.unsettled.zeros, extent, compareExtents); !isFound {
 		s.unsettled.zeros = slices.Insert(s.unsettled.zeros, offset, extent)
 		x.imageBytes += writeRecordBytes
+		// The index grows now, while the write can be refused. Settling it cannot.
+		first, last := extent.getChunkRange()
+		x.ensureChunks(s, first, last)
 	}
 }
 

@@ -23,6 +23,7 @@ func (e *Engine) WriteBatch(key SegmentKey, writes []Write) (position Position, 
 // WriteSettled stores a settled version in each block whose settled version is
 // not higher. It replaces a copy of the same version, which may be corrupt.
 func (e *Engine) WriteSettled(key SegmentKey, write Write) (Position, error) {
+	write.Purpose = max(write.Purpose, PurposeRepair)
 	position, _, err := e.storeWrites(key, []Write{write}, true)
 	return position, err
 }
@@ -45,6 +46,7 @@ func (e *Engine) storeWrites(key SegmentKey, writes []Write, isSettled bool) (po
 	defer e.mutex.Unlock()
 	for index := range writes {
 		if err := e.storeWrite(key, &writes[index], isSettled, copier); err != nil {
+			e.space.countRefusal(writes[index].Purpose, err)
 			return position, index, err
 		}
 		position = e.appliedPosition
@@ -56,11 +58,17 @@ func (e *Engine) storeWrite(key SegmentKey, write *Write, isSettled bool, copier
 	extent := write.getExtent()
 	record := appendExtentRecord(e.record[:0], key, extent, isSettled)
 	if extent.IsZero {
+		if err := e.checkZeroLimit(e.getSegment(key), write); err != nil {
+			return err
+		}
 		// A discard is how a guest frees space, so it may use the reserve.
 		_, err := e.mutateSegment(key, record, e.getDiscardReserve(), true)
 		return err
 	}
 	if err := e.checkSegmentCount(key); err != nil {
+		return err
+	}
+	if err := e.checkDataLimit(e.getSegment(key), write); err != nil {
 		return err
 	}
 	if err := e.reserveSpace(len(write.Checksums), len(record)+len(write.Checksums)*blockReferenceBytes, e.getDataReserve()); err != nil {

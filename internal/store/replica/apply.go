@@ -154,6 +154,7 @@ func (s *segment) applyDataExtent(extent wire.Extent, reply *wire.Message, paylo
 }
 
 func (s *segment) storeCopy(write engine.Write, isSettled bool) error {
+	write.Purpose = engine.PurposeRepair
 	if isSettled {
 		testhook.MarkBranch("replica.copied-settled")
 		return s.noteMutation(s.node.engine.WriteSettled(s.key, write))

@@ -17,8 +17,8 @@ const (
 	scrubStepBlocks    = 64
 )
 
-// scrubber verifies every stored block in the background, and hands the corrupt
-// ones to repair.
+// scrubber verifies the engine's metadata and blocks in the background, and hands the
+// corrupt blocks to repair.
 type scrubber struct {
 	node     *Node
 	interval time.Duration
@@ -26,9 +26,6 @@ type scrubber struct {
 	mutex        sync.Mutex
 	budget       byteBudget
 	nextPassTime time.Duration
-	// remaining has the segments of the current pass, the first from nextBlock on.
-	remaining []*segment
-	nextBlock uint64
 }
 
 func (c *scrubber) initialize(n *Node) {
@@ -46,21 +43,24 @@ func (c *scrubber) tick(now time.Duration) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.budget.refill(now)
-	if len(c.remaining) == 0 && now >= c.nextPassTime {
-		c.remaining, c.nextPassTime = c.node.listSegments(), now+c.interval
+	store := c.node.engine
+	if now >= c.nextPassTime && !store.IsScrubRunning() {
+		store.StartScrub()
 	}
-	for len(c.remaining) > 0 && c.budget.isAvailable() {
-		s := c.remaining[0]
-		result := c.node.engine.Scrub(s.key, c.nextBlock, scrubStepBlocks)
-		c.budget.addBytes(-int64(max(result.VerifiedCount, 1)) * vdisk.BlockBytes)
-		s.mutex.Lock()
-		for _, corrupt := range result.Corrupt {
-			s.noteCorrupt(blockVersion{block: corrupt.Block, version: corrupt.Version})
+	for c.budget.isAvailable() && store.IsScrubRunning() {
+		step := store.AdvanceScrub(scrubStepBlocks)
+		c.budget.addBytes(-int64(max(step.PageCount, 1)) * vdisk.BlockBytes)
+		c.nextPassTime = now + c.interval
+		if step.MetadataError != nil {
+			c.node.config.Logger.Warn("log metadata is corrupt; a checkpoint replaces it", "error", step.MetadataError)
+			c.node.config.RequestCommit()
 		}
-		s.mutex.Unlock()
-		c.nextBlock, c.nextPassTime = result.NextBlock, now+c.interval
-		if result.IsDone {
-			c.remaining, c.nextBlock = c.remaining[1:], 0
+		if s := c.node.findSegment(step.Key); s != nil {
+			s.mutex.Lock()
+			for _, corrupt := range step.Corrupt {
+				s.noteCorrupt(blockVersion{block: corrupt.Block, version: corrupt.Version})
+			}
+			s.mutex.Unlock()
 		}
 	}
 	return true

@@ -19,6 +19,9 @@ func (b *writeBatch) addRequest(request *wire.Message) {
 		Version:    vdisk.Version{Epoch: request.Epoch, Sequence: request.Sequence},
 		FirstBlock: request.FirstBlock, BlockCount: request.BlockCount,
 	}
+	if request.Flags&wire.FlagRecovery != 0 {
+		write.Purpose = engine.PurposeRecovery
+	}
 	if request.Kind == wire.KindWrite {
 		start := len(b.checksums)
 		for index := range request.Blocks.Len() {

@@ -24,7 +24,9 @@ const (
 // next, so a lone write waits for no timer and a busy node syncs rarely.
 func (d *daemon) runCommits(ctx context.Context) error {
 	for {
+		d.health.commit.start()
 		position, err := d.engine.Commit()
+		d.health.commit.stop()
 		if err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/spf13/pflag"
 
@@ -13,6 +14,7 @@ import (
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 	"drainless/internal/store/engine"
+	"drainless/internal/store/replica"
 )
 
 // Config has the dependencies and settings of a store node.
@@ -34,6 +36,8 @@ type Config struct {
 	// RepairRate and ScrubRate are per second. Zero lifts the limit on repair, and
 	// disables the scrub.
 	RepairRate, ScrubRate settings.ByteCount
+	// ScrubInterval is the pause between two passes. Zero selects the default.
+	ScrubInterval time.Duration
 	// LogFileSize applies to a new data directory. Zero selects the default.
 	LogFileSize settings.ByteCount
 }
@@ -49,6 +53,7 @@ func (c *Config) BindFlags(flags *pflag.FlagSet) {
 	c.MachineID.BindFlag(flags)
 	flags.Var(&c.RepairRate, "repair-rate", "bytes per second that the node may copy from its peers, 0 for no limit")
 	flags.Var(&c.ScrubRate, "scrub-rate", "bytes per second of background verification, 0 to disable it")
+	flags.DurationVar(&c.ScrubInterval, "scrub-interval", replica.DefaultScrubInterval, "pause between two passes of background verification")
 	flags.Var(&c.LogFileSize, "log-file-size", "size of the log files of a new data directory")
 }
 
@@ -59,6 +64,8 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("certificate of %q has role %q, expected %q", identity.Name, identity.Role, pki.RoleStore)
 	case c.DataDirectory == "":
 		return errors.New("--data-directory is required")
+	case c.ScrubInterval < 0:
+		return fmt.Errorf("--scrub-interval is %s, expected a positive duration", c.ScrubInterval)
 	case len(c.ControllerAddresses) == 0:
 		return errors.New("--controllers is empty")
 	}

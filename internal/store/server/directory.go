@@ -5,91 +5,126 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
-	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/moby/sys/mountinfo"
 
+	"drainless/internal/platform/filelock"
 	"drainless/internal/store/engine"
 )
 
 const (
-	nameFileName     = "node-name"
 	logDirectoryName = "log"
-	// corruptLogPrefix, with a timestamp, names a log that could not be recovered.
+	// corruptLogPrefix, with a timestamp, names a log that an earlier release has set aside.
 	corruptLogPrefix = "corrupt-log-"
+	// maxLoggedSegmentCount bounds the segments in one log line.
+	maxLoggedSegmentCount = 100
 )
 
-// lockDataDirectory creates the directory if necessary, and holds it for the
-// named node until the returned file is closed.
-func lockDataDirectory(path, nodeName string) (*os.File, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
-		return nil, err
-	}
-	directory, err := os.Open(path)
+// runWithEngine locks the data directory and opens its log for the duration of run.
+func (d *daemon) runWithEngine(run func() error) (err error) {
+	path := d.config.DataDirectory
+	describeError := func(err error) error { return fmt.Errorf("--data-directory %q: %w", path, err) }
+	// The controller would tell this node to drop the replicas of another.
+	lock, err := filelock.ClaimDirectory(path, d.config.Credentials.Identity().Name)
 	if err != nil {
-		return nil, err
+		return describeError(err)
 	}
-	err = unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB)
-	if errors.Is(err, unix.EWOULDBLOCK) {
-		err = errors.New("another store node is using it")
-	} else if err == nil {
-		err = claimDataDirectory(path, nodeName)
-	}
+	defer lock.Close()
+	// The log may be a link or a mount that another data directory has too.
+	logPath := filepath.Join(path, logDirectoryName)
+	logLock, err := filelock.LockDirectory(logPath)
 	if err != nil {
-		return nil, errors.Join(err, directory.Close())
+		return describeError(err)
 	}
-	return directory, nil
+	defer logLock.Close()
+	if d.mountPoint, err = findMountPoint(logPath); err != nil {
+		return describeError(err)
+	}
+	if d.directory, err = engine.OpenDirectory(logPath); err != nil {
+		return describeError(err)
+	}
+	defer d.directory.Close()
+	if err := d.openEngine(); err != nil {
+		return describeError(err)
+	}
+	d.logDamage()
+	if err = run(); err != nil {
+		_ = d.engine.Close()
+		return err
+	}
+	return d.engine.Close()
 }
 
-// claimDataDirectory refuses the directory of another node, whose replicas the
-// controller would tell this node to drop.
-func claimDataDirectory(path, nodeName string) error {
-	namePath := filepath.Join(path, nameFileName)
-	contents, err := os.ReadFile(namePath)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	switch owner := strings.Trim(string(contents), "\n\x00"); owner {
-	case nodeName:
-		return nil
-	case "": // The directory is new, or a power loss interrupted the first start.
-		return os.WriteFile(namePath, []byte(nodeName+"\n"), 0o600)
-	default:
-		return fmt.Errorf("it belongs to node %q according to %s, but the certificate names %q", owner, namePath, nodeName)
-	}
-}
-
-// openEngine recovers the log. A log that may have lost acknowledged writes is
-// kept under another name, and the node starts empty, as a new incarnation that
-// rebuilds from its peers.
-func (d *daemon) openEngine() error {
-	logPath := filepath.Join(d.config.DataDirectory, logDirectoryName)
-	err := d.openLog(logPath)
-	if !errors.Is(err, engine.ErrCorruptLog) {
-		return err
-	}
-	corruptPath := filepath.Join(d.config.DataDirectory, corruptLogPrefix+time.Now().UTC().Format("20060102T150405.000Z"))
-	d.logger.Error("starting empty because the log is corrupt; delete its copy once the node has rebuilt", "error", err, "copy", corruptPath)
-	if err := os.Rename(logPath, corruptPath); err != nil {
-		return err
-	}
-	return d.openLog(logPath)
-}
-
-func (d *daemon) openLog(path string) (err error) {
-	if d.directory, err = engine.OpenDirectory(path); err != nil {
-		return err
-	}
+func (d *daemon) openEngine() (err error) {
 	var fileSystem engine.FileSystem = d.directory
 	if wrap := d.config.Hooks.WrapFileSystem; wrap != nil {
 		fileSystem = wrap(fileSystem)
 	}
 	d.engine, err = engine.Open(fileSystem, engine.Options{FileBytes: int64(d.config.LogFileSize), Random: generateRandom})
+	if errors.Is(err, engine.ErrCorruptLog) {
+		return fmt.Errorf("%w; no file was changed, and the node rebuilds from its peers once %q is moved away", err, logDirectoryName)
+	}
 	return err
+}
+
+func (d *daemon) logDamage() {
+	damage := d.engine.GetDamage()
+	if damage.RestoredBatchCount > 0 {
+		d.logger.Warn("reconstructed corrupt log metadata; nothing is lost", "batch_count", damage.RestoredBatchCount)
+	}
+	if damage.LostCommitCount > 0 {
+		d.logger.Error("commits of the log are corrupt; the replicas keep their other data, and rebuild from their peers before they vote", "commit_count", damage.LostCommitCount)
+	}
+	if damage.MissingBlockCount > 0 {
+		d.logger.Error("log files are missing or truncated; their blocks are corrupt until repair has copied them", "block_count", damage.MissingBlockCount)
+	}
+	for segments := range slices.Chunk(damage.Segments, maxLoggedSegmentCount) {
+		d.logger.Warn("the damage may have touched these segments", "segments", segments)
+	}
+	entries, _ := os.ReadDir(d.config.DataDirectory)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), corruptLogPrefix) {
+			d.logger.Warn("a log that an earlier release set aside takes space; delete it if no disk is degraded, or stop the node and move it back to recover from it",
+				"path", filepath.Join(d.config.DataDirectory, entry.Name()))
+		}
+	}
+}
+
+// findMountPoint returns where the file system of path is mounted.
+func findMountPoint(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	if err == nil {
+		path, err = filepath.EvalSymlinks(path)
+	}
+	if err != nil {
+		return "", err
+	}
+	mounts, err := mountinfo.GetMounts(nil)
+	return selectMountPoint(mounts, path), err
+}
+
+// selectMountPoint ignores a directory that is mounted onto itself. systemd does
+// that to a service's state directory, whether or not the device beneath is mounted.
+func selectMountPoint(mounts []*mountinfo.Info, path string) string {
+	type deviceLocation struct {
+		major, minor int
+		path         string
+	}
+	slices.SortStableFunc(mounts, func(a, b *mountinfo.Info) int { return len(a.Mountpoint) - len(b.Mountpoint) })
+	var selected deviceLocation
+	mountPoint := "/"
+	for _, mount := range mounts {
+		relativePath, err := filepath.Rel(mount.Mountpoint, path)
+		location := deviceLocation{mount.Major, mount.Minor, filepath.Join(mount.Root, relativePath)}
+		if err == nil && filepath.IsLocal(relativePath) && location != selected {
+			selected, mountPoint = location, mount.Mountpoint
+		}
+	}
+	return mountPoint
 }
 
 func generateRandom() uint64 {

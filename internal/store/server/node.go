@@ -3,7 +3,7 @@
 //
 // Each connection has a reader, which handles requests, and a writer, which
 // collects replies. One goroutine commits the engine's log, one maintains it,
-// one ticks the replicas and one talks to the controller.
+// one ticks the replicas, one talks to the controller, and three watch the disk.
 package server
 
 import (
@@ -11,7 +11,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,11 +23,14 @@ import (
 )
 
 type daemon struct {
-	config    Config
-	logger    *slog.Logger
-	directory *engine.Directory
-	engine    *engine.Engine
-	replicas  *replica.Node
+	config     Config
+	logger     *slog.Logger
+	directory  *engine.Directory
+	engine     *engine.Engine
+	replicas   *replica.Node
+	readQueue  *engine.ReadQueue
+	mountPoint string
+	health     health
 
 	commitSignal, maintenanceSignal, incarnationSignal signal
 	// progress fires after each commit and each step of maintenance.
@@ -37,7 +39,7 @@ type daemon struct {
 
 // Run serves until ctx ends, and then returns nil. It returns an error if the
 // node cannot start or its disk fails; the process must exit then.
-func Run(ctx context.Context, config Config) (err error) {
+func Run(ctx context.Context, config Config) error {
 	if err := config.Validate(); err != nil {
 		return err
 	}
@@ -48,19 +50,13 @@ func Run(ctx context.Context, config Config) (err error) {
 		maintenanceSignal: newSignal(),
 		incarnationSignal: newSignal(),
 	}
-	name := config.Credentials.Identity().Name
-	lock, err := lockDataDirectory(config.DataDirectory, name)
-	if err != nil {
-		return fmt.Errorf("--data-directory %q: %w", config.DataDirectory, err)
-	}
-	defer lock.Close()
-	if err := d.openEngine(); err != nil {
-		return fmt.Errorf("--data-directory %q: %w", config.DataDirectory, err)
-	}
-	defer func() { err = cmp.Or(err, d.engine.Close()) }()
+	return d.runWithEngine(func() error { return d.runReplicas(ctx) })
+}
 
+func (d *daemon) runReplicas(ctx context.Context) (err error) {
+	config := &d.config
 	replicaConfig := replica.Config{
-		Name:                 name,
+		Name:                 config.Credentials.Identity().Name,
 		Engine:               d.engine,
 		Verifier:             config.Credentials.GrantVerifier(),
 		Now:                  clock.Now,
@@ -71,13 +67,13 @@ func Run(ctx context.Context, config Config) (err error) {
 		Logger:               d.logger,
 		RepairBytesPerSecond: int64(config.RepairRate),
 		ScrubBytesPerSecond:  int64(config.ScrubRate),
+		ScrubInterval:        config.ScrubInterval,
 	}
-	readQueue, err := engine.NewReadQueue()
-	if err != nil {
+	if d.readQueue, err = engine.NewReadQueue(); err != nil {
 		return err
 	}
-	defer readQueue.Close()
-	replicaConfig.RunRead = func(job *replica.ReadJob) { readQueue.Submit(job) }
+	defer d.readQueue.Close()
+	replicaConfig.RunRead = func(job *replica.ReadJob) { d.readQueue.Submit(job) }
 	dialer := link.NewDialer(config.Transport, d.logger)
 	replicaConfig.Dial = dialer.Dial
 	defer dialer.Close()
@@ -105,7 +101,10 @@ func (d *daemon) serve(ctx context.Context) error {
 	}
 	group.Go(func() error { return d.runCommits(ctx) })
 	group.Go(func() error { d.runMaintenance(ctx); return nil })
-	group.Go(func() error { d.runTicks(ctx); return nil })
+	group.Go(func() error { runPeriodically(ctx, replica.TickInterval, func() { d.replicas.Tick() }); return nil })
+	group.Go(func() error { d.monitorLatency(ctx); return nil })
+	group.Go(func() error { d.monitorSpace(ctx); return nil })
+	group.Go(func() error { d.probeDisk(ctx); return nil })
 	group.Go(func() error { d.adjustGCPercent(ctx); return nil })
 	group.Go(func() error { d.acceptConnections(ctx, listener); return nil })
 	group.Go(func() error {
@@ -115,17 +114,4 @@ func (d *daemon) serve(ctx context.Context) error {
 		})
 	})
 	return group.Wait()
-}
-
-func (d *daemon) runTicks(ctx context.Context) {
-	ticker := time.NewTicker(replica.TickInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			d.replicas.Tick()
-		}
-	}
 }

@@ -155,9 +155,8 @@ func TestCorruptLogIsKeptAndRebuilt(t *testing.T) {
 	require.NoError(t, os.Remove(filepath.Join(n.config.DataDirectory, logDirectoryName, "superblock")))
 	c.startNodes(n)
 	require.NotEqual(t, disk.config.Members[0].Incarnation, c.getHello(n).GetPosition().GetIncarnation())
-	keptFiles, err := filepath.Glob(filepath.Join(n.config.DataDirectory, corruptLogPrefix+"*", "*.log"))
-	require.NoError(t, err)
-	require.NotEmpty(t, keptFiles)
+	c.waitForView(n, "the data is kept", func(view *storeView) bool { return view.heartbeat.GetLiveBytes() >= testBlockCount*vdisk.BlockBytes })
+	disk.writeBlocks(testBlockCount)
 
 	staleConfig := disk.config
 	disk.config = c.installSegment(disk.config)
@@ -308,13 +307,13 @@ func TestInvalidSettingsAreRefused(t *testing.T) {
 	c.startNodes(running, stopped)
 	stopped.stop()
 	for expectedText, change := range map[string]func(*Config){
-		"--data-directory is required":   func(config *Config) { config.DataDirectory = "" },
-		"another store node is using it": func(config *Config) { config.DataDirectory = running.config.DataDirectory },
-		`belongs to node "store-1"`:      func(config *Config) { config.DataDirectory = stopped.config.DataDirectory },
-		"--log-file-size":                func(config *Config) { config.LogFileSize = 1000 },
-		`--advertise "0.0.0.0:1"`:        func(config *Config) { config.AdvertiseAddress = "0.0.0.0:1" },
-		"--listen":                       func(config *Config) { config.ListenAddress = running.config.ListenAddress },
-		`has role "host"`:                func(config *Config) { config.Credentials = c.authority.Issue(pki.RoleHost, "host-0") },
+		"--data-directory is required": func(config *Config) { config.DataDirectory = "" },
+		"another node is using it":     func(config *Config) { config.DataDirectory = running.config.DataDirectory },
+		`belongs to node "store-1"`:    func(config *Config) { config.DataDirectory = stopped.config.DataDirectory },
+		"--log-file-size":              func(config *Config) { config.LogFileSize = 1000 },
+		`--advertise "0.0.0.0:1"`:      func(config *Config) { config.AdvertiseAddress = "0.0.0.0:1" },
+		"--listen":                     func(config *Config) { config.ListenAddress = running.config.ListenAddress },
+		`has role "host"`:              func(config *Config) { config.Credentials = c.authority.Issue(pki.RoleHost, "host-0") },
 	} {
 		config := c.nodes[2].config
 		change(&config)

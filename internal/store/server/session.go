@@ -30,6 +30,7 @@ func (d *daemon) serveController(ctx context.Context, stream nodelink.StoreStrea
 		Features:          feature.ListNames(),
 		Address:           address,
 		FailureDomain:     d.config.FailureDomain,
+		MountPoint:        d.mountPoint,
 		Position:          encodePosition(state),
 		RecoveredPosition: encodePosition(d.engine.GetRecoveredState()),
 		Segments:          encodeReports(d.replicas.ListReports()),
@@ -116,19 +117,14 @@ func (d *daemon) sendHeartbeat(stream nodelink.StoreStream, incarnation uint64, 
 	if state.Incarnation != incarnation {
 		return errNewIncarnation
 	}
-	availableBytes, err := d.directory.GetAvailableBytes()
-	if err != nil {
-		return err
-	}
-	statistics, counters := d.engine.GetStatistics(), d.replicas.GetCounters()
+	counters := d.replicas.GetCounters()
 	heartbeat := &nodepb.StoreHeartbeat{
 		Position:           encodePosition(state),
-		CapacityBytes:      statistics.FileBytes + availableBytes,
-		UsedBytes:          statistics.FileBytes,
 		StaleWriteCount:    counters.StaleWriteCount,
 		RepairedBlockCount: counters.RepairedBlockCount,
 		Segments:           encodeReports(reports),
 	}
+	d.fillHeartbeat(heartbeat)
 	return stream.Send(&nodepb.StoreMessage{Body: &nodepb.StoreMessage_Heartbeat{Heartbeat: heartbeat}})
 }
 

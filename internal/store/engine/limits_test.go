@@ -1,0 +1,131 @@
+package engine
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"drainless/internal/rpc/vdisk"
+)
+
+// fullLog is an engine that a guest has filled with blockCount settled blocks.
+type fullLog struct {
+	*Engine
+	t                    *testing.T
+	system               *MemoryFileSystem
+	blockCount, sequence uint64
+}
+
+func newFullLog(t *testing.T) *fullLog {
+	const fileBytes, fileCount = 1 << 20, 40
+	l := &fullLog{t: t, system: NewMemoryFileSystem()}
+	l.system.SetCapacity(fileCount * fileBytes)
+	l.Engine = openEngine(t, l.system, fileBytes)
+	l.blockCount = fillDisk(t, l.Engine, 64)
+	l.sequence = l.blockCount
+	settleSequence(t, l.Engine, l.sequence)
+	statistics := l.GetStatistics()
+	require.InDelta(t, AllocationLimitPercent, 100*float64(statistics.UsedBytes)/float64(statistics.CapacityBytes), 0.1)
+	return l
+}
+
+// tryWrite writes the next version of one block, once maintenance has caught up.
+func (l *fullLog) tryWrite(block uint64, purpose Purpose) error {
+	if l.sequence++; l.sequence%8 == 0 || l.IsCongested() {
+		runUntilIdle(l.t, l.Engine)
+	}
+	write := newWrite(testKey, Extent{newVersion(1, l.sequence), block, 1, false})
+	write.Purpose = purpose
+	_, err := l.Write(testKey, write)
+	return err
+}
+
+func TestOverwritesAndRecoveryContinueAfterAllocationStops(t *testing.T) {
+	l, random := newFullLog(t), rand.New(rand.NewPCG(1, 0))
+	for range 2000 {
+		require.NoError(t, l.tryWrite(random.Uint64N(l.blockCount), PurposeGuest))
+		settleSequence(t, l.Engine, l.sequence)
+	}
+	require.ErrorContains(t, l.tryWrite(l.blockCount, PurposeGuest), "no new blocks above 90%")
+
+	// The refused write holds the watermark back, so later overwrites free nothing.
+	var backlogCount uint64
+	for l.tryWrite(backlogCount, PurposeGuest) == nil {
+		backlogCount++
+	}
+	require.InDelta(t, maxBacklogCount, backlogCount, 20)
+	for block := range backlogCount {
+		require.NoError(t, l.tryWrite(block, PurposeRecovery))
+	}
+	require.NoError(t, l.tryWrite(l.blockCount, PurposeRecovery))
+}
+
+func TestDiscardSettlesBehindRefusedWrite(t *testing.T) {
+	l := newFullLog(t)
+	refused := newWrite(testKey, Extent{newVersion(1, l.sequence+1), l.blockCount, 1, false})
+	_, err := l.Write(testKey, refused)
+	require.ErrorIs(t, err, ErrFull)
+	l.sequence += 2
+	writeExtent(t, l.Engine, Extent{newVersion(1, l.sequence), 0, 100, true})
+	_, err = l.Write(testKey, refused)
+	require.NoError(t, err)
+	settleSequence(t, l.Engine, l.sequence)
+
+	require.NoError(t, l.tryWrite(0, PurposeGuest))
+	require.ErrorContains(t, l.tryWrite(1, PurposeRepair), "repair adds no blocks above 85%")
+	require.NoError(t, l.tryWrite(100, PurposeRepair))
+	require.EqualValues(t, 1, l.GetStatistics().RefusedRepairCount)
+}
+
+func TestFullLogBootsAndDeletesAfterAnyCrash(t *testing.T) {
+	l, random := newFullLog(t), rand.New(rand.NewPCG(1, 0))
+	otherKey := SegmentKey{Disk: 8}
+	var err error
+	for index := uint64(0); err == nil; index++ {
+		_, err = l.Write(otherKey, Write{Version: newVersion(1, index+1), FirstBlock: index * vdisk.MaxZeroBlocks, BlockCount: vdisk.MaxZeroBlocks})
+	}
+	require.ErrorIs(t, err, errAllocationLimit)
+	for range 60 {
+		l.system.FailAfter(random.IntN(60))
+		for err = nil; err == nil; _, err = l.Commit() {
+			_, _ = l.SetMetadata(testKey, make([]byte, 50_000))
+			_, _ = l.Maintain()
+		}
+		l.system.Crash(random)
+		l.Engine = reopenWithoutLoss(t, l.system)
+		_, err = l.SetNodeMetadata([]byte("boot"))
+		require.NoError(t, err)
+	}
+	_, err = l.DeleteSegment(testKey)
+	require.NoError(t, err)
+	runUntilIdle(t, l.Engine)
+	require.NoError(t, l.tryWrite(0, PurposeRepair))
+}
+
+func TestDeletionFreesBlocksInBoundedSteps(t *testing.T) {
+	const chunkCount = 4 * deletionStepBlockCount / ChunkBlocks
+	system := NewMemoryFileSystem()
+	e := openEngine(t, system, 1<<20)
+	for block := uint64(0); block < chunkCount*ChunkBlocks; block += leafBlocks {
+		writeBlock(t, e, block, block+1)
+	}
+	settleSequence(t, e, chunkCount*ChunkBlocks)
+	leafCount := e.index.leaves.usedCount
+	_, err := e.DeleteSegment(testKey)
+	require.NoError(t, err)
+	require.Equal(t, leafCount, e.index.leaves.usedCount)
+	writeBlock(t, e, 1, 1)
+	for leafCount > 0 {
+		_, err := e.Maintain()
+		require.NoError(t, err)
+		leafCount -= deletionStepBlockCount / leafBlocks
+		require.Equal(t, leafCount, e.index.leaves.usedCount)
+		commitLog(t, e)
+		for _, e := range []*Engine{e, reopenWithoutLoss(t, system.Clone())} {
+			requireBlock(t, e, testKey, ViewHighest, blockVersion{isZero: true})
+			requireData(t, e, 1, 1)
+			requireAccounting(t, e)
+		}
+	}
+}

@@ -1,0 +1,168 @@
+package engine
+
+import (
+	"fmt"
+	"iter"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+const (
+	// readAheadPageCount pages take a disk about three times as long as one page.
+	readAheadPageCount = 64
+	// smallBatchPageCount is the mean batch size up to which reading ahead pays.
+	smallBatchPageCount = 16
+	// These limits separate bad sectors, which recovery skips, from a failing device,
+	// whose data may be readable again later. A file counts if its first page does.
+	maxUnreadablePageCount, maxUnreadableFileCount = 256, 3
+)
+
+// logCursor identifies a batch in the chain of batches.
+type logCursor struct {
+	address
+	commit           uint64
+	previousChecksum uint64
+	// isStart is true where replay starts, and previousChecksum is unknown.
+	isStart bool
+}
+
+type storedBatch struct {
+	file      *logFile
+	firstPage uint32
+	header    batchHeader
+	// restoredPages is the whole batch if the file has a damaged page of it.
+	restoredPages []byte
+}
+
+func (b *storedBatch) getNextCursor() logCursor {
+	return logCursor{address: b.header.next, commit: b.header.commit + uint64(encodeBool(b.header.isLast)), previousChecksum: b.header.checksum}
+}
+
+// logReader reads the headers and records of the log. Where batches are small it
+// reads ahead, data pages included, instead of waiting for the disk per batch. An
+// unreadable page reads as zeros, so that it counts as damaged.
+type logReader struct {
+	superblock superblock
+
+	file      *logFile
+	firstPage uint32
+	pages     []byte
+	// meanBatchBytes is a moving average over the latest batches.
+	meanBatchBytes int
+	// spareRecords is the buffer of a commit that has been applied. Without reuse,
+	// garbage would double the heap while the index is loaded.
+	spareRecords []byte
+
+	unreadablePages     map[address]bool
+	unreadableFileCount int
+	readError           error
+}
+
+func (e *Engine) newLogReader() *logReader {
+	return &logReader{superblock: e.superblock, unreadablePages: map[address]bool{}}
+}
+
+// checkDevice returns an error if too many reads have failed.
+func (r *logReader) checkDevice() error {
+	if len(r.unreadablePages) >= maxUnreadablePageCount || r.unreadableFileCount >= maxUnreadableFileCount {
+		return fmt.Errorf("%d pages of the log are unreadable: %w", len(r.unreadablePages), r.readError)
+	}
+	return nil
+}
+
+// readPages returns pages that are valid until the next call.
+func (r *logReader) readPages(file *logFile, firstPage uint32, pageCount int) []byte {
+	start, sizeBytes := (int(firstPage)-int(r.firstPage))*pageBytes, pageCount*pageBytes
+	if file == r.file && start >= 0 && start+sizeBytes <= len(r.pages) {
+		return r.pages[start:][:sizeBytes]
+	}
+	if r.meanBatchBytes <= smallBatchPageCount*pageBytes {
+		pageCount = max(pageCount, min(readAheadPageCount, int(r.superblock.pagesPerFile-firstPage)))
+	}
+	return r.loadPages(file, firstPage, pageCount)[:sizeBytes]
+}
+
+// loadPages is readPages without reading ahead.
+func (r *logReader) loadPages(file *logFile, firstPage uint32, pageCount int) []byte {
+	if cap(r.pages) < pageCount*pageBytes {
+		r.pages = allocateAligned(pageCount * pageBytes)
+	}
+	r.file, r.firstPage, r.pages = file, firstPage, r.pages[:pageCount*pageBytes]
+	if _, err := file.ReadAt(r.pages, int64(firstPage)*pageBytes); err == nil {
+		return r.pages
+	}
+	clear(r.pages)
+	for index := 0; index < pageCount && r.checkDevice() == nil; index++ {
+		page := firstPage + uint32(index)
+		if _, err := file.ReadAt(getPage(r.pages, index), int64(page)*pageBytes); err != nil {
+			clear(getPage(r.pages, index))
+			if page == 0 && !r.unreadablePages[address{file.slot, page}] {
+				r.unreadableFileCount++
+			}
+			r.unreadablePages[address{file.slot, page}], r.readError = true, err
+		}
+	}
+	return r.pages
+}
+
+// iteratePages yields the pages of a range. The caller must not read meanwhile.
+func (r *logReader) iteratePages(file *logFile, firstPage, endPage uint32) iter.Seq2[uint32, []byte] {
+	return func(yield func(uint32, []byte) bool) {
+		for start := firstPage; start < endPage; start += readAheadPageCount {
+			pageCount := min(readAheadPageCount, endPage-start)
+			pages := r.loadPages(file, start, int(pageCount))
+			for index := range pageCount {
+				if !yield(start+index, getPage(pages, int(index))) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// decodeHeaderAt accepts only a header that continues the log at cursor.
+func (r *logReader) decodeHeaderAt(page []byte, cursor logCursor) (header batchHeader, isValid bool) {
+	header, isValid = decodeBatchHeader(page, r.superblock.logID)
+	isChained := header.previousChecksum == cursor.previousChecksum || cursor.isStart
+	return header, isValid && isChained && header.commit == cursor.commit && int(cursor.page)+header.getPageCount() <= int(r.superblock.pagesPerFile)
+}
+
+// readBatch appends the records of the batch at cursor to records, if its header
+// and its records are intact.
+func (r *logReader) readBatch(file *logFile, cursor logCursor, records []byte) (b storedBatch, _ []byte, isIntact bool) {
+	firstPage := r.readPages(file, cursor.page, 1)
+	header, isValid := r.decodeHeaderAt(firstPage, cursor)
+	if !isValid {
+		return b, records, false
+	}
+	r.meanBatchBytes += (header.getPageCount()*pageBytes - r.meanBatchBytes) / 4
+	start, inlineBytes := len(records), min(int(header.recordBytes), inlineRecordBytes)
+	records = append(records, firstPage[batchHeaderBytes:][:inlineBytes]...)
+	if overflowBytes := int(header.recordBytes) - inlineBytes; overflowBytes > 0 {
+		overflow := r.readPages(file, cursor.page+1+header.dataPageCount, divideRoundingUp(overflowBytes, pageBytes))
+		records = append(records, overflow[:overflowBytes]...)
+	}
+	if xxhash.Sum64(records[start:]) != header.recordsChecksum {
+		return b, records[:start], false
+	}
+	return storedBatch{file: file, firstPage: cursor.page, header: header}, records, true
+}
+
+func (r *logReader) hasIntactData(b storedBatch) bool {
+	if b.restoredPages != nil {
+		return b.header.hasIntactData(b.restoredPages)
+	}
+	return b.header.hasIntactData(r.readPages(b.file, b.firstPage, b.header.getPageCount()))
+}
+
+// listHeaders returns the batches whose headers are in a range of pages.
+func (r *logReader) listHeaders(file *logFile, firstPage, endPage uint32) (batches []storedBatch) {
+	for page, contents := range r.iteratePages(file, firstPage, endPage) {
+		if header, isValid := decodeBatchHeader(contents, r.superblock.logID); isValid {
+			// A commit continues only at the start of a file.
+			header.isFirst = header.isFirst || page > 0
+			batches = append(batches, storedBatch{file: file, firstPage: page, header: header})
+		}
+	}
+	return batches
+}

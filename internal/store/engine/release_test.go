@@ -1,0 +1,91 @@
+package engine
+
+import (
+	"archive/zip"
+	"io/fs"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const releaseWriteCount, releaseSettledCount, releaseBlockCount = 120, 110, 2 * ChunkBlocks
+
+// listReleaseWrites returns the writes of testdata/format-2.zip, a log that the
+// engine of format version 2 wrote. Its checkpoint has several pages, and its next
+// commit starts on the last page of a file.
+func listReleaseWrites() []Extent {
+	random := rand.New(rand.NewPCG(2, 0))
+	extents := make([]Extent, releaseWriteCount)
+	for i := range extents {
+		extents[i] = Extent{newVersion(1, uint64(i+1)), random.Uint64N(releaseBlockCount - 100), 1 + random.Uint32N(3), i%10 == 9}
+		if extents[i].IsZero {
+			extents[i].BlockCount *= 30
+		}
+	}
+	return extents
+}
+
+func loadReleaseLog(t *testing.T) *MemoryFileSystem {
+	t.Helper()
+	archive, err := zip.OpenReader("testdata/format-2.zip")
+	require.NoError(t, err)
+	defer archive.Close()
+	system := NewMemoryFileSystem()
+	for _, archived := range archive.File {
+		contents, err := fs.ReadFile(archive, archived.Name)
+		require.NoError(t, err)
+		file, err := system.Create(archived.Name, int64(len(contents)), false)
+		require.NoError(t, err)
+		_, err = file.WriteAt(contents, 0)
+		require.NoError(t, err)
+		require.NoError(t, file.Sync())
+	}
+	return system
+}
+
+func requireReleaseContents(t *testing.T, e *Engine) {
+	t.Helper()
+	expected := model{}
+	s := expected.ensureSegment(testKey)
+	var blocks []uint64
+	for _, extent := range listReleaseWrites() {
+		s.write(extent, false)
+		blocks = append(blocks, extent.FirstBlock, extent.getEnd()-1, extent.getEnd())
+	}
+	s.settle(newVersion(1, releaseSettledCount))
+	s.metadata = []byte("fence")
+	requireModel(t, e, expected, blocks)
+	require.EqualValues(t, 42, e.GetNodeState().Incarnation)
+}
+
+func TestFormat2OpensWholeWithoutFreeSpace(t *testing.T) {
+	system := loadReleaseLog(t)
+	system.SetCapacity(system.GetUsedBytes())
+	e := reopenWithoutLoss(t, system)
+	requireReleaseContents(t, e)
+	requireReleaseContents(t, reopenWithoutLoss(t, system.Clone()))
+	require.NoError(t, runScrub(e).MetadataError)
+
+	// After its first checkpoint, every batch has a parity page.
+	runUntilIdle(t, e)
+	for _, page := range listMetadataPages(system.Clone()) {
+		damaged := system.Clone()
+		damaged.zeroPages(page, 1)
+		requireReleaseContents(t, reopenWithoutLoss(t, damaged))
+	}
+}
+
+func TestFlippedBitInFormat2IsCorrected(t *testing.T) {
+	system := loadReleaseLog(t)
+	for _, page := range listMetadataPages(system.Clone()) {
+		for _, offset := range []int{0, 50, 72, batchHeaderBytes + 3} {
+			damaged := system.Clone()
+			damaged.CorruptByte(page.name, int64(page.page*pageBytes+offset))
+			if page.name == superblockName {
+				damaged.zeroPages(namedPage{superblockName, 1 - page.page}, 1)
+			}
+			requireReleaseContents(t, reopenWithoutLoss(t, damaged))
+		}
+	}
+}

@@ -1,0 +1,264 @@
+package engine
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/vdisk"
+)
+
+// This file has the part of recovery that continues past damage which no parity
+// page restores. See journal/log-damage.md.
+
+// maxMissingFileCount bounds how far beyond the last file a missing one can be.
+const maxMissingFileCount = 1 << 16
+
+// lostAddress is the end of a log whose last commits are lost.
+var lostAddress = address{math.MaxUint32, math.MaxUint32}
+
+// Damage is what Open found wrong with the log.
+type Damage struct {
+	// RestoredBatchCount is the number of damaged batches that were reconstructed.
+	RestoredBatchCount int
+	// LostCommitCount is not zero if the index may lack acknowledged mutations. The
+	// log then has a new incarnation.
+	LostCommitCount int
+	// MissingBlockCount is the number of stored versions whose file was absent or
+	// truncated. They read as corrupt, and the scrub reports them first.
+	MissingBlockCount int
+	// Segments has the segments that lost commits or missing blocks may have touched.
+	Segments []SegmentKey
+}
+
+// GetDamage returns what Open found.
+func (e *Engine) GetDamage() Damage { return e.damage }
+
+func (e *Engine) listDamagedSegments() {
+	e.index.highestBeforeLoss, e.damage.MissingBlockCount = nil, len(e.scrub.missingBlocks)
+	if e.damage.LostCommitCount > 0 {
+		e.damage.Segments = e.index.listKeys()
+		return
+	}
+	for _, missing := range e.scrub.missingBlocks {
+		e.damage.Segments = append(e.damage.Segments, missing.key)
+	}
+	e.damage.Segments = slices.Clone(slices.Compact(e.damage.Segments))
+}
+
+// recordLoss notes that commitCount commits up to lastCommit are lost. The mark in
+// the superblock keeps a crash of this boot from hiding that.
+func (e *Engine) recordLoss(lastCommit uint64, commitCount int) {
+	testhook.MarkBranch("engine.commit-lost")
+	e.damage.LostCommitCount += commitCount
+	e.unprotectedCommit = max(e.unprotectedCommit, lastCommit)
+	e.superblock.hasLostCommits = true
+}
+
+// skipLostCommits returns the cursor of the first commit among later that follows
+// lostCommit. If there is none, the cursor has lostAddress and an unused number.
+func (e *Engine) skipLostCommits(lostCommit, durableCommit uint64, later []storedBatch) logCursor {
+	next := logCursor{address: lostAddress, commit: durableCommit + 2}
+	for _, b := range later {
+		if b.header.isFirst && lostCommit < b.header.commit && b.header.commit < next.commit {
+			next = logCursor{address: address{b.file.slot, b.firstPage}, commit: b.header.commit, previousChecksum: b.header.previousChecksum}
+		}
+	}
+	e.recordLoss(next.commit-1, int(min(next.commit-1, durableCommit)-lostCommit+1))
+	e.index.replayed = nil // The checkpoint lacks images, so it cannot be resumed.
+	e.index.highestBeforeLoss = map[*segment]vdisk.Version{}
+	for _, s := range e.index.segments {
+		if unsettled := e.index.listUnsettled(s); len(unsettled) > 0 {
+			e.index.highestBeforeLoss[s] = unsettled[len(unsettled)-1].Version
+		}
+	}
+	return next
+}
+
+// dropPossiblyVoid keeps watermark from settling a version that a lost commit may
+// have voided. Only versions of an earlier epoch can be void. Those that were not
+// are on a quorum, so a peer has them.
+func (x *index) dropPossiblyVoid(s *segment, watermark vdisk.Version) {
+	highest, isAffected := x.highestBeforeLoss[s]
+	if !isAffected {
+		return
+	}
+	x.dropUnsettled(s, func(version vdisk.Version) bool { return version.Epoch < watermark.Epoch && !highest.Less(version) })
+	if !watermark.Less(highest) {
+		delete(x.highestBeforeLoss, s)
+	}
+}
+
+// canHideCommit reports whether an acknowledged commit may be at breakAddress
+// although none could be read there.
+func (e *Engine) canHideCommit(reader *logReader, breakAddress address) bool {
+	file := e.files.getFile(breakAddress.slot)
+	if file == nil || breakAddress.page >= e.files.pagesPerFile {
+		return true
+	}
+	_, isShort := file.File.(shortFile)
+	return isShort || reader.unreadablePages[breakAddress]
+}
+
+// pageReference is a stored version of a block, named by its page.
+type pageReference struct {
+	segment  *segment
+	block    uint64
+	location location
+}
+
+// resolveConflicts drops the versions whose page has been reused, because the
+// record that freed or moved it is lost. Of two claims, the checksum decides.
+func (e *Engine) resolveConflicts(reader *logReader, conflicts []pageReference, endCommit uint64) {
+	for _, loser := range conflicts {
+		file, page := e.files.resolveLocation(loser.location)
+		checksum := e.index.findPageEntry(loser.segment, loser.block, loser.location).checksum
+		if file != nil && file.owners[page] != 0 && ComputeChecksum(reader.loadPages(file, page, 1)) == checksum {
+			owner := file.owners[page]
+			file.owners[page] = loser.segment.getOwner(loser.block)
+			loser.segment, loser.block = e.index.resolveOwner(owner)
+		}
+		e.index.dropPageEntry(loser)
+	}
+	if len(conflicts) > 0 && e.damage.LostCommitCount == 0 {
+		e.recordLoss(endCommit-1, 1)
+	}
+}
+
+func (x *index) dropPageEntry(reference pageReference) {
+	s, block := reference.segment, reference.block
+	stored := x.findPageEntry(s, block, reference.location)
+	if c := s.findChunk(block / ChunkBlocks); stored == x.findEntry(c, block) {
+		x.dropEntry(c, block, stored)
+		x.freeEmptyLeaves(c, 0, ChunkBlocks)
+	} else {
+		x.dropNodes(s, func(node *unsettledNode) bool { return &node.entry == stored })
+	}
+}
+
+// shortFile stands in during recovery for a file that is truncated or, with a nil
+// File, absent. Its missing pages read as zeros.
+type shortFile struct {
+	File
+	pageCount uint32
+}
+
+func (f shortFile) ReadAt(data []byte, offset int64) (int, error) {
+	storedBytes := min(int64(len(data)), max(0, int64(f.pageCount)*pageBytes-offset))
+	clear(data[storedBytes:])
+	if storedBytes == 0 {
+		return len(data), nil
+	}
+	_, err := f.File.ReadAt(data[:storedBytes], offset)
+	return len(data), err
+}
+
+func (f shortFile) Close() error {
+	if f.File == nil {
+		return nil
+	}
+	return f.File.Close()
+}
+
+// ensureRecoveredFile returns the file of a slot that the log refers to, or nil if
+// no file can have that slot.
+func (t *fileTable) ensureRecoveredFile(slot uint32) *logFile {
+	if t.getFile(slot) == nil && slot < t.getMaxSlotCount() && int(slot) < len(t.slots)+maxMissingFileCount {
+		t.addRecoveredFile(slot, shortFile{})
+	}
+	return t.getFile(slot)
+}
+
+// repairShortFiles extends the short files that are in use, and removes the others,
+// which a crash leaves. It then lists the free files and slots.
+func (e *Engine) repairShortFiles() error {
+	for slot, file := range e.files.slots {
+		if file != nil {
+			if err := e.files.repairFile(file); err != nil {
+				return err
+			}
+		}
+		if e.files.slots[slot] == nil {
+			e.files.unusedSlots = append(e.files.unusedSlots, uint32(slot))
+		} else if !file.isInUse {
+			e.files.free = append(e.files.free, file)
+		}
+	}
+	return nil
+}
+
+func (t *fileTable) repairFile(file *logFile) (err error) {
+	short, isShort := file.File.(shortFile)
+	if !isShort {
+		return nil
+	}
+	name := formatFileName(file.slot)
+	t.slots[file.slot] = nil
+	if !file.isInUse {
+		if short.File == nil {
+			return nil
+		}
+		return errors.Join(short.Close(), t.system.Remove(name))
+	}
+	if err := errors.Join(short.Close(), t.system.Extend(name, t.getFileBytes())); err != nil {
+		return err
+	}
+	if file.File, _, err = t.system.Open(name); err == nil {
+		t.slots[file.slot] = file
+	}
+	return err
+}
+
+// identifyLog takes the log id and the file size of a log without a superblock from
+// the first pages of its files. No guest can forge a header there.
+func (e *Engine) identifyLog(names []string) error {
+	for _, name := range names {
+		if _, isLogFile := parseFileName(name); !isLogFile {
+			continue
+		}
+		page, sizeBytes, err := e.readFirstPage(name)
+		if err != nil {
+			return err
+		}
+		logID := littleEndian.Uint64(page)
+		if _, isValid := decodeBatchHeader(page, logID); isValid && ValidateFileBytes(sizeBytes) == nil {
+			e.superblock.logID, e.superblock.pagesPerFile = logID, max(e.superblock.pagesPerFile, uint32(sizeBytes/pageBytes))
+		}
+	}
+	if e.superblock.pagesPerFile == 0 {
+		return fmt.Errorf("%w: the superblock and the first page of every file are invalid", ErrCorruptLog)
+	}
+	return nil
+}
+
+// findReplayStart points the superblock at the oldest commit from which the files
+// continue each other up to the newest. That is at or before the latest checkpoint
+// unless files are damaged too, which nothing would show. So it counts as a loss.
+func (e *Engine) findReplayStart(reader *logReader) {
+	var firstBatches []storedBatch
+	for _, file := range e.files.slots {
+		if file != nil {
+			firstBatches = append(firstBatches, reader.listHeaders(file, 0, 1)...)
+		}
+	}
+	slices.SortStableFunc(firstBatches, func(a, b storedBatch) int { return cmp.Compare(b.header.commit, a.header.commit) })
+	e.superblock.start, e.superblock.startCommit = address{}, math.MaxUint64
+	for index, first := range firstBatches {
+		batches := reader.listHeaders(first.file, 0, e.files.pagesPerFile)
+		if index > 0 && !slices.ContainsFunc(batches, func(b storedBatch) bool { return b.header.commit+1 >= firstBatches[index-1].header.commit }) {
+			break
+		}
+		for _, b := range batches {
+			if b.header.isFirst && first.header.commit <= b.header.commit && b.header.commit < e.superblock.startCommit {
+				e.superblock.start, e.superblock.startCommit = address{b.file.slot, b.firstPage}, b.header.commit
+			}
+		}
+	}
+	if e.superblock.startCommit == math.MaxUint64 {
+		e.superblock.startCommit = 1
+	}
+	e.recordLoss(e.superblock.startCommit, 1)
+}

@@ -1,0 +1,136 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"drainless/internal/rpc/vdisk"
+)
+
+// The limits are percentages of Statistics.CapacityBytes that Statistics.UsedBytes
+// may reach. What lies above them is left to overwrites, to a host's recovery and
+// to compaction. See journal/store-space.md.
+const (
+	// RepairLimitPercent applies to blocks that repair adds.
+	RepairLimitPercent = 85
+	// AllocationLimitPercent applies to blocks that a guest adds.
+	AllocationLimitPercent = 90
+	// backlogLimitPercent applies to the overwrites of a segment whose watermark does
+	// not advance, which free nothing. One refused write of the disk has that effect.
+	backlogLimitPercent = 93
+	// discardLimitPercent applies to the writes that keep a discard from settling, and
+	// to the growth of the index by zero ranges.
+	discardLimitPercent = 95
+
+	// maxBacklogCount is the number of earlier unsettled versions from which
+	// backlogLimitPercent applies to a write.
+	maxBacklogCount = 256
+	// checkpointCopyCount is the current checkpoint and the two of the data reserve.
+	checkpointCopyCount = 3
+)
+
+var (
+	errRepairLimit     = fmt.Errorf("%w: repair adds no blocks above %d%% of the capacity", ErrFull, RepairLimitPercent)
+	errAllocationLimit = fmt.Errorf("%w: a disk gets no new blocks above %d%% of the capacity", ErrFull, AllocationLimitPercent)
+)
+
+// Purpose tells why a version is written, which decides how much space it may use.
+type Purpose uint8
+
+const (
+	// PurposeGuest is a write of a guest or of an import.
+	PurposeGuest Purpose = iota
+	// PurposeRepair is a copy from a peer.
+	PurposeRepair
+	// PurposeRecovery is a rewrite by a host's recovery, without which the disk
+	// cannot even be read.
+	PurposeRecovery
+)
+
+// space is the state of the limits. It is guarded by the engine's mutex.
+type space struct {
+	capacityBytes                         uint64
+	refusedWriteCount, refusedRepairCount uint64
+}
+
+// updateCapacity takes the result of FileSystem.GetAvailableBytes.
+func (e *Engine) updateCapacity(availableBytes uint64) {
+	fileBytes := uint64(e.files.getFileBytes())
+	fileCount := min(uint64(e.files.getFileCount())+availableBytes/fileBytes, uint64(e.files.getMaxSlotCount()))
+	// The files that the log and compaction are filling are half empty on average.
+	e.space.capacityBytes = (fileCount - min(fileCount, fixedReserveFileCount+1)) * fileBytes
+}
+
+func (e *Engine) getUsedBytes() uint64 {
+	return uint64(e.files.livePageCount)*pageBytes + checkpointCopyCount*uint64(e.index.getCheckpointBytes())
+}
+
+func (e *Engine) isWithinLimit(addedBytes int, limitPercent uint64) bool {
+	return 100*(e.getUsedBytes()+uint64(addedBytes)) <= limitPercent*e.space.capacityBytes
+}
+
+// checkDataLimit returns an error that wraps ErrFull if a write with data must wait.
+func (e *Engine) checkDataLimit(s *segment, write *Write) error {
+	if write.Purpose == PurposeRecovery || e.isWithinLimit(len(write.Data), RepairLimitPercent) {
+		return nil
+	}
+	isOverwrite := e.index.hasEveryPage(s, write.getExtent())
+	limitPercent := uint64(AllocationLimitPercent)
+	switch zeros := s.unsettled.zeros; {
+	case isOverwrite && (write.Purpose == PurposeRepair || e.index.countBacklog(s, write.Version) < maxBacklogCount):
+		return nil
+	case write.Purpose == PurposeRepair:
+		return errRepairLimit
+	case len(zeros) > 0 && write.Version.Less(zeros[len(zeros)-1].Version):
+		limitPercent = discardLimitPercent
+	case isOverwrite:
+		limitPercent = backlogLimitPercent
+	}
+	if !e.isWithinLimit(len(write.Data), limitPercent) {
+		return errAllocationLimit
+	}
+	return nil
+}
+
+// checkZeroLimit refuses only a zero range that frees nothing and adds many chunks
+// to the index, whose checkpoints would take the space of overwrites.
+func (e *Engine) checkZeroLimit(s *segment, write *Write) error {
+	first, last := write.getExtent().getChunkRange()
+	start, _ := s.searchChunks(first)
+	end, _ := s.searchChunks(last + 1)
+	addedBytes := checkpointCopyCount * chunkImageBytes * (int(last-first+1) - (end - start))
+	if addedBytes <= pageBytes || write.Purpose == PurposeRecovery || e.isWithinLimit(addedBytes, discardLimitPercent) ||
+		slices.ContainsFunc(s.chunks[start:end], func(c chunk) bool { return c.countLeafBlocks() > 0 }) {
+		return nil
+	}
+	return errAllocationLimit
+}
+
+func (s *space) countRefusal(purpose Purpose, err error) {
+	switch {
+	case !errors.Is(err, ErrFull):
+	case purpose == PurposeRepair:
+		s.refusedRepairCount++
+	default:
+		s.refusedWriteCount++
+	}
+}
+
+// hasEveryPage reports whether each block of extent has a version with data.
+func (x *index) hasEveryPage(s *segment, extent Extent) bool {
+	for block := extent.FirstBlock; block < extent.getEnd(); block++ {
+		if x.findEntry(s.findChunk(block/ChunkBlocks), block) == nil && s.unsettled.heads[block] == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// countBacklog returns the number of lower unsettled versions in the epoch of
+// version. Higher ones do not count, since they cannot settle before it.
+func (x *index) countBacklog(s *segment, version vdisk.Version) int {
+	start, _ := x.searchOrder(s.unsettled.order, vdisk.Version{Epoch: version.Epoch}, 0)
+	end, _ := x.searchOrder(s.unsettled.order, version, 0)
+	return end - start
+}
