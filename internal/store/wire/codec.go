@@ -75,6 +75,9 @@ func (e *Encoder) Encode(m *Message) (kind byte, header, data []byte) {
 	c := &e.coder
 	c.bytes = c.bytes[:0]
 	m.codeHeader(c)
+	if m.Status == StatusNoSpace && e.Version == MinProtocolVersion {
+		c.bytes[0] = byte(StatusUnavailable)
+	}
 	sectionsOffset := len(c.bytes)
 	c.bytes = append(c.bytes, 0)
 	var present sections

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"fmt"
-	"slices"
 
 	"drainless/internal/rpc/vdisk"
 )
@@ -16,7 +15,6 @@ func VerifyConfig(verify vdisk.Verifier, token []byte) (vdisk.SegmentConfig, err
 	if err != nil {
 		return config, fmt.Errorf("segment configuration: %w", err)
 	}
-	members := &config.Members
 	switch {
 	case config.SegmentBytes == 0 || config.SegmentBytes%vdisk.BlockBytes != 0 || config.SegmentBytes > maxSegmentBytes:
 		err = fmt.Errorf("segment_bytes %d is not a multiple of %d between 1 and %d", config.SegmentBytes, vdisk.BlockBytes, uint64(maxSegmentBytes))
@@ -26,10 +24,8 @@ func VerifyConfig(verify vdisk.Verifier, token []byte) (vdisk.SegmentConfig, err
 		err = fmt.Errorf("index %d is beyond disk_bytes %d", config.Index, config.DiskBytes)
 	case config.Version == 0:
 		err = fmt.Errorf("version is %d, expected at least 1", config.Version)
-	case members[0].Node == members[1].Node || members[0].Node == members[2].Node || members[1].Node == members[2].Node:
-		err = fmt.Errorf("members %q, %q and %q are not distinct", members[0].Node, members[1].Node, members[2].Node)
-	case config.RetiredVersion != 0 && slices.ContainsFunc(members[:], func(member vdisk.Member) bool { return member.Node == config.Retired.Node }):
-		err = fmt.Errorf("retired node %q is also a member", config.Retired.Node)
+	default:
+		err = config.ValidateMembers()
 	}
 	if err != nil {
 		return config, fmt.Errorf("segment configuration of disk %s: %w", config.Disk, err)

@@ -103,12 +103,16 @@ const (
 	// newer one.
 	StatusStaleConfig
 	// StatusUnavailable means that the replica cannot vote now, because it is
-	// rebuilding, unconfirmed after a restart, full, missing a seal or behind the
-	// request's Position. The sender repeats the request later.
+	// rebuilding, unconfirmed after a restart, missing a seal or behind the
+	// request's Position. The sender repeats the request later. Body.Reason, if
+	// there is a Body, has the cause.
 	StatusUnavailable
 	// StatusDenied rejects a request with invalid tokens or bounds, or for a
 	// deleted disk. Body.Reason has the cause.
 	StatusDenied
+	// StatusNoSpace defers a request for which the node has no space. Version 2
+	// transmits it as StatusUnavailable.
+	StatusNoSpace
 
 	statusEnd
 )
@@ -128,6 +132,9 @@ const (
 	FlagMore
 	// FlagZeroExtents asks a collect to list zero ranges in Body.Extents instead of Body.Ranges. It needs version 3.
 	FlagZeroExtents
+	// FlagLost makes a KindZero of a recovery store a version that reads as
+	// BlockCorrupt until it is overwritten. It needs version 3.
+	FlagLost
 
 	flagsEnd
 )

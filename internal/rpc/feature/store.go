@@ -1,0 +1,7 @@
+package feature
+
+import "drainless/internal/rpc/pki"
+
+// JointConfigurations allows segment configurations with a learner or of a new
+// generation, and the commands that choose and recover them.
+var JointConfigurations = Define("joint-configurations", pki.RoleStore, pki.RoleHost)
