@@ -25,6 +25,9 @@ type Config struct {
 	// State is StateBytes of 8-byte-aligned memory that survives the process.
 	// All zero means a cold start.
 	State []byte
+	// OnFenced fires once, with the grant's number, when a quorum of every segment rejects
+	// the earlier grants. It waits for no recovery, and also counts the replies to stopped sessions.
+	OnFenced func(grantNumber uint32)
 	// OnHeld fires once per session, when it holds every segment and recovery has finished.
 	OnHeld func(vdisk.Epoch)
 	// OnDeposed fires once, with the fence that rejected a live session. That
@@ -49,6 +52,8 @@ type Attachment struct {
 	state    durableState
 	segments []segment
 	lanes    []*lane
+	// unfencedCount is the number of segments whose isFenced is false.
+	unfencedCount int
 	// session is nil unless one is running. lastSession outlasts Stop.
 	session, lastSession *session
 	probe                *probe
@@ -88,7 +93,7 @@ func (c *Client) attachGrant(grant vdisk.Grant, config Config) (*Attachment, err
 	if a.state, err = openState(config.State, grant.Disk, len(configs)); err != nil {
 		return nil, err
 	}
-	a.segments = make([]segment, len(configs))
+	a.segments, a.unfencedCount = make([]segment, len(configs)), len(configs)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if err := c.addAttachment(a); err != nil {

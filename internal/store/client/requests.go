@@ -82,16 +82,7 @@ func (a *Attachment) appendControlRequest(batch []wire.Message, seg *segment, sl
 		a.initializeRequest(&message, kind, seg, slot, wire.Seal{})
 		message.ID = a.query.id
 	case (kind == wire.KindFence || kind == wire.KindCollect) && a.session != nil:
-		a.session.initializeRequest(&message, a.session.getFenceKind(seg.index), seg, slot)
-		// The reply thereby tells which seal the replica has applied.
-		state := &a.session.segments[seg.index]
-		message.ID, message.Body = uint64(state.seal.Epoch), state.inherited
-		if message.Kind == wire.KindCollect && seg.members[slot].lane.peer.link.GetVersion() > wire.MinProtocolVersion {
-			message.Flags |= wire.FlagZeroExtents
-		}
-		if state.isSettling {
-			message.ID = a.session.settlement.id
-		}
+		a.session.buildFenceRequest(&message, seg, slot)
 	default:
 		return batch
 	}
@@ -144,6 +135,7 @@ func (a *Attachment) handleMemberReply(seg *segment, slot int, reply *wire.Messa
 	case reply.Kind == wire.KindQuery:
 		a.handleQueryReply(seg, slot, reply)
 	case a.session == nil || reply.Epoch != a.session.epoch:
+		a.handleStoppedSessionReply(seg, slot, reply)
 	case reply.Status == wire.StatusFenced:
 		a.depose(reply.Body.State.Fence)
 	default:

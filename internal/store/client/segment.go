@@ -22,6 +22,9 @@ type segment struct {
 	// dataSlots has the members that get reads and writes: all but a voter whose
 	// node is the learner's, since a node has one incarnation at a time.
 	dataSlots slotSet
+	// fenced has the members that have answered at any epoch of the grant, until they are a quorum.
+	fenced   slotSet
+	isFenced bool
 	// context is the one that the latest request used, or nil.
 	context *wire.Context
 }
@@ -58,7 +61,10 @@ func (a *Attachment) installConfig(config *vdisk.SegmentConfig, token []byte) (i
 	}
 	previousMembers := seg.members
 	seg.context.Retire()
-	*seg = segment{index: int(config.Index), version: config.Version, blockCount: wire.GetSegmentBlocks(config), token: slices.Clone(token)}
+	*seg = segment{
+		index: int(config.Index), version: config.Version, blockCount: wire.GetSegmentBlocks(config), token: slices.Clone(token),
+		isFenced: seg.isFenced,
+	}
 	a.openMembers(seg, config)
 	for _, previous := range previousMembers {
 		a.releaseLane(previous.lane)

@@ -140,14 +140,6 @@ func (s *session) Stop() {
 	}
 }
 
-// getFenceKind returns the control request that fences a segment now.
-func (s *session) getFenceKind(segmentIndex int) wire.Kind {
-	if r := s.segments[segmentIndex].recovery; r != nil && !r.isCollected {
-		return wire.KindCollect
-	}
-	return wire.KindFence
-}
-
 func (s *session) initializeRequest(message *wire.Message, kind wire.Kind, seg *segment, slot int) {
 	state := &s.segments[seg.index]
 	s.attachment.initializeRequest(message, kind, seg, slot, state.seal)
@@ -186,6 +178,7 @@ func (s *session) handleReply(seg *segment, slot int, reply *wire.Message) {
 		s.deferRequest(seg, slot, op)
 		return
 	}
+	s.attachment.acknowledgeGrantFence(seg, slot)
 	s.acknowledgeFence(seg, slot, reply)
 	switch {
 	case reply.Kind == wire.KindCollect:
@@ -212,25 +205,6 @@ func (s *session) deferRequest(seg *segment, slot int, op *operation) {
 		s.hedgeRead(op, s.now)
 	case op.omitted != 0:
 		s.askOmittedMember(op, s.now)
-	}
-}
-
-func (s *session) acknowledgeFence(seg *segment, slot int, reply *wire.Message) {
-	state := &s.segments[seg.index]
-	if state.isHeld || state.recovery != nil {
-		return
-	}
-	// After a recovery, a late reply may answer a request from before the seal.
-	if isOwnSeal := state.seal.Epoch == s.epoch; isOwnSeal && (reply.Kind != wire.KindFence || reply.ID != uint64(s.epoch)) {
-		return
-	}
-	if state.fenced.add(slot); !seg.isQuorum(state.fenced) {
-		return
-	}
-	state.isHeld = true
-	if s.unheldCount--; s.unheldCount == 0 {
-		s.attachment.state.markRecovered()
-		queueCallback(s.attachment, s.attachment.config.OnHeld, s.epoch)
 	}
 }
 

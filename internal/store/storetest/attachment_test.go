@@ -179,3 +179,22 @@ func TestRecoveryIgnoresAZeroRangeThatIsVoidOrSuperseded(t *testing.T) {
 		f.requireEveryPairReads(f.coldStart("c"), 0, 1)
 	}
 }
+
+func TestResetsFasterThanTheStoreDoNotDelayTheFence(t *testing.T) {
+	f := newFixture(t)
+	previous, isFenced := f.coldStart("a"), false
+	attachment, err := f.NewHost("b").Client.Attach(client.Config{
+		Grant: f.Authority.IssueGrant(f.disk, "b"), Segments: f.disk.Tokens, State: make([]byte, client.StateBytes),
+		OnFenced: func(uint32) { isFenced = true },
+	})
+	require.NoError(t, err)
+	f.observe = func(packet *storetest.Packet) { packet.Delay = 20 * time.Millisecond }
+	for resetting, startTime := (&owner{attachment: attachment}), f.Now(); !isFenced; f.RunFor(time.Millisecond) {
+		require.Less(t, f.Now()-startTime, 50*time.Millisecond)
+		f.startWithoutEndingReplay(resetting, vdisk.StartRecovery)
+		f.RunFor(time.Millisecond)
+		resetting.session.Stop()
+	}
+	f.requirePending(f.submit(previous, newWrite(0, 1, 1)))
+	require.NotZero(t, previous.deposingEpoch)
+}

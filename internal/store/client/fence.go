@@ -1,0 +1,66 @@
+package client
+
+import (
+	"drainless/internal/store/wire"
+)
+
+// handleStoppedSessionReply takes only the acknowledgement of the fence from a reply.
+func (a *Attachment) handleStoppedSessionReply(seg *segment, slot int, reply *wire.Message) {
+	if !seg.isFenced && reply.Status == wire.StatusOK && reply.Epoch.GrantNumber() == a.grant.Number && a.storeReplyPosition(seg, slot, reply) {
+		a.acknowledgeGrantFence(seg, slot)
+	}
+}
+
+// acknowledgeGrantFence records that a member rejects every epoch of an earlier grant.
+func (a *Attachment) acknowledgeGrantFence(seg *segment, slot int) {
+	if seg.isFenced {
+		return
+	}
+	if seg.fenced.add(slot); !seg.isQuorum(seg.fenced) {
+		return
+	}
+	seg.isFenced = true
+	if a.unfencedCount--; a.unfencedCount == 0 {
+		queueCallback(a, a.config.OnFenced, a.grant.Number)
+	}
+}
+
+// getFenceKind returns the control request that fences a segment now.
+func (s *session) getFenceKind(segmentIndex int) wire.Kind {
+	if r := s.segments[segmentIndex].recovery; r != nil && !r.isCollected {
+		return wire.KindCollect
+	}
+	return wire.KindFence
+}
+
+func (s *session) buildFenceRequest(message *wire.Message, seg *segment, slot int) {
+	s.initializeRequest(message, s.getFenceKind(seg.index), seg, slot)
+	state := &s.segments[seg.index]
+	// The reply thereby tells which seal the replica has applied.
+	message.ID, message.Body = uint64(state.seal.Epoch), state.inherited
+	if state.isSettling {
+		message.ID = s.settlement.id
+	}
+	if message.Kind == wire.KindCollect && seg.members[slot].lane.peer.link.GetVersion() > wire.MinProtocolVersion {
+		message.Flags |= wire.FlagZeroExtents
+	}
+}
+
+func (s *session) acknowledgeFence(seg *segment, slot int, reply *wire.Message) {
+	state := &s.segments[seg.index]
+	if state.isHeld || state.recovery != nil {
+		return
+	}
+	// After a recovery, a late reply may answer a request from before the seal.
+	if isOwnSeal := state.seal.Epoch == s.epoch; isOwnSeal && (reply.Kind != wire.KindFence || reply.ID != uint64(s.epoch)) {
+		return
+	}
+	if state.fenced.add(slot); !seg.isQuorum(state.fenced) {
+		return
+	}
+	state.isHeld = true
+	if s.unheldCount--; s.unheldCount == 0 {
+		s.attachment.state.markRecovered()
+		queueCallback(s.attachment, s.attachment.config.OnHeld, s.epoch)
+	}
+}
