@@ -457,7 +457,8 @@ func (x *AttemptResult) GetIsFailurePermanent() bool {
 	return false
 }
 
-// AttemptMetrics is measured on the source. It is empty after an agent restart.
+// AttemptMetrics is measured on the source. After an agent restart it has only
+// the start times, pause_ns and commit_ns.
 type AttemptMetrics struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	StartUnixNs int64                  `protobuf:"varint,1,opt,name=start_unix_ns,json=startUnixNs,proto3" json:"start_unix_ns,omitempty"`

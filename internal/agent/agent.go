@@ -14,32 +14,31 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"drainless/internal/agent/migration"
+	"drainless/internal/agent/priority"
 	"drainless/internal/handoff"
 	"drainless/internal/platform/telemetry"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodelink"
 	"drainless/internal/rpc/nodepb"
-	"drainless/internal/rpc/pki"
 	"drainless/internal/store/pool"
 	"drainless/internal/vmm"
-	"drainless/internal/vmm/monitors"
-	"drainless/internal/vmm/standin"
 )
 
 type agent struct {
-	ctx                          context.Context
-	config                       Config
-	machineConfig                handoff.Config
-	memoryBytes                  uint64
-	logger                       *slog.Logger
-	runtime                      *runtimeDirectory
-	storePool                    *pool.Pool
-	monitor                      vmm.Monitor
-	priority                     pausePriority
-	launchSlots, firstRoundSlots slots
+	config        Config
+	machineConfig handoff.Config
+	memoryBytes   uint64
+	logger        *slog.Logger
+	runtime       *runtimeDirectory
+	storePool     *pool.Pool
+	driver        vmm.Driver
+	endpoint      *migration.Endpoint
+	priority      priority.Pauses
+	descriptors   descriptorBudget
 
 	mutex sync.Mutex
-	// vms keeps every VM that this boot has seen, because its grant floor must
+	// vms keeps every VM that has a record, because its grant floor must
 	// outlast any delayed message.
 	vms map[uint64]*vm
 	// session is the latest connection to a controller, or nil.
@@ -63,14 +62,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := growDescriptorTable(runtime.lock.Fd()); err != nil {
 		return err
 	}
-	listener, err := config.Transport.WithProtocols(handoffProtocol.ListNames()).Listen(config.ListenAddress, pki.RoleHost)
-	if err != nil {
-		return err
-	}
-	defer listener.Close()
-
 	a := &agent{
-		ctx:    ctx,
 		config: config,
 		machineConfig: handoff.Config{
 			Host:     config.Credentials.Identity().Name,
@@ -85,16 +77,20 @@ func Run(ctx context.Context, config Config) error {
 			Verifier:  config.Credentials.GrantVerifier(),
 			Logger:    config.Logger,
 		}),
-		monitor: monitors.New(monitors.Config{
-			Standin: standin.Config{GuestBinary: config.GuestBinary, HistoryDirectory: config.HistoryDirectory},
-			QEMU:    config.QEMU,
-		}),
-		launchSlots:     newSlots(bulkSlotCount),
-		firstRoundSlots: newSlots(bulkSlotCount),
-		vms:             map[uint64]*vm{},
+		driver: newDriver(config),
+		vms:    map[uint64]*vm{},
 	}
+	a.endpoint = migration.NewEndpoint(migration.Config{
+		Host: a.machineConfig.Host, AdvertiseAddress: config.AdvertiseAddress, Transport: config.Transport,
+		Pauses: &a.priority, Logger: a.logger, OnPhase: config.OnPhase, GetVM: a.getVM, VerifyAssignment: a.verifyAssignment,
+	})
+	listener, err := a.endpoint.Listen(config.ListenAddress)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
 	if config.IsRealtimePause {
-		if err := a.priority.enableRealtime(); err != nil {
+		if err := a.priority.EnableRealtime(); err != nil {
 			a.logger.Info("pauses run at normal priority, so they are longer on a busy host", "error", err)
 		}
 	}
@@ -102,7 +98,7 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("adopt the VMs in %s: %w", runtime.path, err)
 	}
 	a.logger.Info("host agent started", "boot_id", formatID(runtime.bootID), "address", config.AdvertiseAddress)
-	go a.acceptStreams(listener)
+	go a.endpoint.Serve(listener)
 	config.Telemetry.Register(telemetry.CollectorFunc(a.writeMetrics))
 	linkConfig := nodelink.Config{Transport: config.Transport, Addresses: config.ControllerAddresses, Logger: a.logger, Telemetry: config.Telemetry}
 	return nodelink.Run(ctx, linkConfig, nodelink.OpenHost, a.serveController)
@@ -125,11 +121,11 @@ func (a *agent) restoreVMs() error {
 			adoptedPath := a.runtime.getCopyPath(record.VmId, record.GrantNumber)
 			orphanPaths = slices.DeleteFunc(orphanPaths, func(path string) bool { return path == adoptedPath })
 		}
-		group.Go(func() error { return a.getVM(record.VmId).restore(record) })
+		group.Go(func() error { return a.findOrCreateVM(record.VmId).restore(record) })
 	}
 	for _, path := range orphanPaths {
 		group.Go(func() error {
-			if err := a.monitor.Destroy(path); err != nil {
+			if err := a.driver.Destroy(path); err != nil {
 				return err
 			}
 			return os.RemoveAll(path)
@@ -138,8 +134,15 @@ func (a *agent) restoreVMs() error {
 	return group.Wait()
 }
 
-// getVM returns the state of a VM, which it creates if the VM is new here.
-func (a *agent) getVM(vmID uint64) *vm {
+func (a *agent) getVM(vmID uint64) migration.VM { return vmHandle{agent: a, id: vmID} }
+
+func (a *agent) removeVM(vmID uint64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	delete(a.vms, vmID)
+}
+
+func (a *agent) findOrCreateVM(vmID uint64) *vm {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	v := a.vms[vmID]

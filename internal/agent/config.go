@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/sys/unix"
 
+	"drainless/internal/agent/migration"
 	"drainless/internal/platform/settings"
 	"drainless/internal/platform/telemetry"
 	"drainless/internal/rpc/origin"
@@ -19,6 +20,12 @@ import (
 	"drainless/internal/rpc/transport"
 	"drainless/internal/vmm/qemu"
 )
+
+// HandoffProtocolVersion is the latest version of the stream between two hosts.
+const HandoffProtocolVersion = migration.ProtocolVersion
+
+// PhaseEvent reports that an attempt has reached a phase.
+type PhaseEvent = migration.PhaseEvent
 
 // Config is the configuration of a host agent.
 type Config struct {
@@ -84,9 +91,6 @@ func (c *Config) applyDefaults() error {
 		return err
 	}
 	c.AdvertiseAddress = cmp.Or(c.AdvertiseAddress, c.ListenAddress)
-	if c.OnPhase == nil {
-		c.OnPhase = func(PhaseEvent) {}
-	}
 	if c.FailureDomain == "" {
 		c.FailureDomain = c.Credentials.Identity().Name
 	}

@@ -2,11 +2,9 @@ package agent
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 
-	"drainless/internal/handoff"
 	"drainless/internal/rpc/nodelink"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/origin"
@@ -82,58 +80,8 @@ func (a *agent) serveController(ctx context.Context, link nodelink.HostStream) e
 		// One wait covers the messages that have queued meanwhile, so that a host
 		// with continuous pauses still reports at full rate.
 		if undeferredCount--; undeferredCount < 0 {
-			a.priority.waitForPauses(ctx)
+			a.priority.WaitForPauses()
 			undeferredCount = len(session.Load().queue)
 		}
 	}
-}
-
-func (a *agent) handleCommand(session *controlSession, command *nodepb.HostCommand) {
-	reply := handoff.NewReplySender(command, session.enqueue)
-	if start := command.GetStart(); start != nil {
-		if err := a.verifyAssignment(start.Assignment); err != nil {
-			reply(handoff.NewReply(err))
-			return
-		}
-	}
-	if vmID, execute := handoff.BindCommand(command, reply); execute != nil {
-		if vmID == 0 {
-			reply(handoff.NewReply(errors.New("the command names no VM")))
-		} else {
-			a.getVM(vmID).update(execute)
-		}
-		return
-	}
-	var err error
-	switch body := command.Body.(type) {
-	case *nodepb.HostCommand_ControlGuest:
-		go func() { reply(a.controlGuest(body.ControlGuest)) }()
-		return
-	case *nodepb.HostCommand_Describe:
-		if current := a.getVM(body.Describe.VmId).getCopy(); current != nil {
-			go func() { reply(&nodepb.CommandReply{Assignment: current.cloneAssignment()}) }()
-			return
-		}
-		err = fmt.Errorf("%s has no copy of the VM", a.machineConfig.Host)
-	case *nodepb.HostCommand_ReleaseBarrier:
-		a.releaseBarrier(body.ReleaseBarrier)
-	case *nodepb.HostCommand_UpdateSegments:
-		if current := a.getVM(body.UpdateSegments.VmId).getCopy(); current != nil {
-			go current.updateSegments(body.UpdateSegments.DiskId, body.UpdateSegments.Segments)
-		}
-	default:
-		err = errors.New("this agent does not know the command")
-	}
-	reply(handoff.NewReply(err))
-}
-
-func (a *agent) controlGuest(command *nodepb.ControlCopy) *nodepb.CommandReply {
-	current := a.getVM(command.VmId).getCopy()
-	if current == nil {
-		return handoff.NewReply(fmt.Errorf("the VM is not running on %s", a.machineConfig.Host))
-	}
-	status, err := current.controlGuest(command.Action)
-	answer := handoff.NewReply(err)
-	answer.GuestStatus = status
-	return answer
 }

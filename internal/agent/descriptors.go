@@ -1,9 +1,14 @@
 package agent
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"sync"
 
 	"golang.org/x/sys/unix"
+
+	apiv1 "drainless/api/v1"
 )
 
 // reservedDescriptorCount is enough for about 400 disks of 8 queues.
@@ -24,3 +29,49 @@ func growDescriptorTable(openDescriptor uintptr) error {
 	}
 	return unix.Close(duplicate)
 }
+
+// An instance's descriptors in the agent are at most these sums.
+const (
+	descriptorsPerInstance = 16
+	descriptorsPerDisk     = 12
+	descriptorsPerQueue    = 2
+	// spareDescriptorCount stays free for the VMs that the host already has: their
+	// store links, device restarts and outgoing migrations.
+	spareDescriptorCount = 64
+)
+
+// descriptorBudget refuses an instance that would bring the agent near its limit.
+// A front end sends its queues' descriptors when it starts them, which on a
+// destination is after the commit, so they are reserved until the disks are held.
+type descriptorBudget struct {
+	// admissionMutex orders the slow counts, which must not delay releaseReservation.
+	admissionMutex sync.Mutex
+	// reservations maps an instance's directory to its descriptor count, an int.
+	reservations sync.Map
+}
+
+func (b *descriptorBudget) addReservation(directory string, spec *apiv1.VmSpec) error {
+	neededCount := descriptorsPerInstance
+	for _, disk := range spec.Disks {
+		neededCount += descriptorsPerDisk + descriptorsPerQueue*int(disk.QueueCount)
+	}
+	b.admissionMutex.Lock()
+	defer b.admissionMutex.Unlock()
+	usedCount := 0
+	for _, reservedCount := range b.reservations.Range {
+		usedCount += reservedCount.(int)
+	}
+	var limit unix.Rlimit
+	entries, err := os.ReadDir("/proc/self/fd")
+	if err := errors.Join(err, unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)); err != nil {
+		return fmt.Errorf("count the agent's file descriptors: %w", err)
+	}
+	if usedCount += len(entries); uint64(usedCount+neededCount+spareDescriptorCount) > limit.Cur {
+		return fmt.Errorf("%w: the VM needs %d file descriptors, and the agent uses %d of its limit of %d and keeps %d spare",
+			unix.EMFILE, neededCount, usedCount, limit.Cur, spareDescriptorCount)
+	}
+	b.reservations.Store(directory, neededCount)
+	return nil
+}
+
+func (b *descriptorBudget) releaseReservation(directory string) { b.reservations.Delete(directory) }

@@ -10,7 +10,7 @@ import (
 
 // writeMetrics takes each VM's mutex, so it first waits for the current pauses.
 func (a *agent) writeMetrics(gauges telemetry.GaugeWriter) {
-	a.priority.waitForPauses(a.ctx)
+	a.priority.WaitForPauses()
 	copyCounts := map[nodepb.CopyState]float64{}
 	for _, v := range a.listVMs() {
 		v.update(func(machine *handoff.Machine) { copyCounts[machine.GetReport().State]++ })

@@ -1,22 +1,28 @@
+//go:build testhooks
+
 package agent
 
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"drainless/internal/handoff"
+	"drainless/internal/platform/testhook"
 )
 
+// saveRecords returns the entries of the log's file.
 func saveRecords(t testing.TB, log *recordLog, firstFloor, lastFloor uint32) []byte {
 	for floor := firstFloor; floor <= lastFloor; floor++ {
 		require.NoError(t, log.save(&handoff.Record{FormatVersion: 1, VmId: 7, GrantFloor: floor}))
 	}
 	contents, err := os.ReadFile(log.path)
 	require.NoError(t, err)
-	return contents
+	requireGrantFloor(t, lastFloor, contents)
+	return contents[:log.usedBytes]
 }
 
 func newTestRecordLog(t testing.TB) *recordLog {
@@ -25,7 +31,7 @@ func newTestRecordLog(t testing.TB) *recordLog {
 	return log
 }
 
-func requireGrantFloor(t *testing.T, expected uint32, contents []byte) {
+func requireGrantFloor(t testing.TB, expected uint32, contents []byte) {
 	t.Helper()
 	record, err := parseRecordLog(contents)
 	require.NoError(t, err)
@@ -44,6 +50,40 @@ func TestInterruptedSaveLeavesThePreviousRecord(t *testing.T) {
 	}
 }
 
+func requireSavedFloor(t *testing.T, expected uint32, log *recordLog) {
+	t.Helper()
+	contents, err := os.ReadFile(log.path)
+	require.NoError(t, err)
+	requireGrantFloor(t, expected, contents)
+}
+
+// The log wraps several times, so the entries overwrite older ones of other sizes.
+func TestSaveTakesEffectOnlyWithItsLastByte(t *testing.T) {
+	log, record := newTestRecordLog(t), &handoff.Record{FormatVersion: 1}
+	require.NoError(t, log.reserve(record, 0))
+	testhook.SetCrashHandler(func(string) { requireSavedFloor(t, record.GrantFloor-1, log) })
+	defer testhook.SetCrashHandler(nil)
+	for index := range 200 {
+		record.GrantFloor, record.EndReason = record.GrantFloor+1, strings.Repeat("x", index*7%300)
+		require.NoError(t, log.save(record))
+		requireSavedFloor(t, record.GrantFloor, log)
+	}
+}
+
+func TestIdleRecordKeepsNoMappingAndTwoPages(t *testing.T) {
+	log := newTestRecordLog(t)
+	require.NoError(t, log.reserve(&handoff.Record{FormatVersion: 1}, handoff.RecordSpareBytes))
+	require.Greater(t, len(saveRecords(t, log, 1, 400)), idleLogBytes)
+	require.NoError(t, log.releaseIfIdle())
+	require.Nil(t, log.current)
+	requireSavedFloor(t, 400, log)
+	for _, path := range []string{log.path, log.getSparePath()} {
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		require.EqualValues(t, idleLogBytes, info.Size())
+	}
+}
+
 func TestDamagedRecordIsAnError(t *testing.T) {
 	contents := saveRecords(t, newTestRecordLog(t), 1, 2)
 	contents[len(contents)-1]++
@@ -53,7 +93,7 @@ func TestDamagedRecordIsAnError(t *testing.T) {
 
 func TestRecordLogStaysBounded(t *testing.T) {
 	contents := saveRecords(t, newTestRecordLog(t), 1, 10000)
-	require.Less(t, len(contents), maxRecordLogBytes+100)
+	require.Less(t, len(contents), idleLogBytes)
 	requireGrantFloor(t, 10000, contents)
 }
 

@@ -143,28 +143,3 @@ func replaceFile(path string, contents []byte) error {
 	}
 	return os.Rename(path+temporarySuffix, path)
 }
-
-// mappedFile is a runtime file whose bytes are used in place.
-type mappedFile struct {
-	file  *os.File
-	bytes []byte
-}
-
-// openMappedFile creates or opens path, with every page allocated and mapped.
-func openMappedFile(path string, sizeBytes int) (*mappedFile, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	var bytes []byte
-	if err = unix.Fallocate(int(file.Fd()), 0, 0, int64(sizeBytes)); err == nil {
-		bytes, err = unix.Mmap(int(file.Fd()), 0, sizeBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_POPULATE)
-	}
-	if err != nil {
-		file.Close()
-		return nil, fmt.Errorf("map %d bytes of %s: %w", sizeBytes, path, err)
-	}
-	return &mappedFile{file: file, bytes: bytes}, nil
-}
-
-func (m *mappedFile) close() error { return errors.Join(unix.Munmap(m.bytes), m.file.Close()) }

@@ -1,149 +1,183 @@
 package agent
 
 import (
+	"context"
 	"fmt"
-	"log/slog"
 	"sync"
 	"time"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/agent/lifecycle"
+	"drainless/internal/agent/task"
 	"drainless/internal/handoff"
 	"drainless/internal/rpc/nodepb"
 )
 
-// vm serializes the Machine of one VM, and is its handoff.Environment. Whatever
-// can block runs in a goroutine without the mutex.
+// vm is the handoff.Environment and the task.Scheduler of one VM. A callback holds
+// the mutex, and work is a goroutine without it.
 type vm struct {
-	agent  *agent
-	id     uint64
-	logger *slog.Logger
+	agent *agent
+	id    uint64
+	host  lifecycle.Host
 
 	mutex   sync.Mutex
-	machine *handoff.Machine
 	records recordLog
 	session *controlSession
-	// stream is the connection of the latest attempt, outgoing or incoming.
-	stream *stream
 	// nextStep is the first blocking step of the exchange that the current holder of
 	// the mutex has requested.
 	nextStep func()
-	// finalStoreStates is set while the Machine handles the end of a copy.
-	finalStoreStates [][]byte
+	// isDiscarded is set once v is no longer in agent.vms.
+	isDiscarded bool
 }
 
 // newVM is called with agent.mutex held.
 func newVM(a *agent, id uint64) *vm {
-	v := &vm{agent: a, id: id, logger: a.logger.With("vm_id", formatID(id)), session: a.session}
+	v := &vm{agent: a, id: id, session: a.session}
 	v.records.path = a.runtime.getRecordPath(id)
-	v.machine = handoff.NewMachine(a.machineConfig, v, id)
+	v.host = lifecycle.Host{
+		Config:    a.machineConfig,
+		Machine:   handoff.NewMachine(a.machineConfig, v, id),
+		Scheduler: v,
+		Driver:    a.driver,
+		Dial:      a.endpoint.Dial,
+		Priority:  &a.priority,
+		Verifier:  a.config.Credentials.GrantVerifier(),
+		Logger:    a.logger.With("vm_id", formatID(id)),
+	}
 	return v
 }
 
-// update runs change with exclusive access to the VM.
-func (v *vm) update(change func(*handoff.Machine)) {
-	if step := v.applyChange(change); step != nil {
-		go step()
-	}
+// vmHandle names a VM that need not be known here. It implements migration.VM.
+type vmHandle struct {
+	agent *agent
+	id    uint64
 }
 
-// updateAndContinue is update for a goroutine that can block. It runs the next
-// step itself, which saves the pause a wake-up for each step.
-func (v *vm) updateAndContinue(change func(*handoff.Machine)) {
-	if step := v.applyChange(change); step != nil {
-		step()
+func (h vmHandle) Update(change func(*handoff.Machine)) { startStep(h.applyChange(change)) }
+
+func (h vmHandle) UpdateAndContinue(change func(*handoff.Machine)) { runStep(h.applyChange(change)) }
+
+// applyChange keeps the state of a VM only if it has a record, so that messages
+// about unknown VMs cost no memory.
+func (h vmHandle) applyChange(change func(*handoff.Machine)) (step func()) {
+	for isApplied := false; !isApplied; {
+		v := h.agent.findOrCreateVM(h.id)
+		step = v.applyCallback(func() {
+			if isApplied = !v.isDiscarded; !isApplied {
+				return
+			}
+			if change(v.host.Machine); !v.records.exists() {
+				v.isDiscarded = true
+				h.agent.removeVM(h.id)
+			}
+		})
 	}
+	return step
 }
 
-func (v *vm) applyChange(change func(*handoff.Machine)) (step func()) {
+// update runs change as a callback.
+func (v *vm) update(change func(*handoff.Machine)) { v.RunCallback(func() { change(v.host.Machine) }) }
+
+// applyCallback runs callback with the mutex, and returns the step that it has added, if any.
+func (v *vm) applyCallback(callback func()) (step func()) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	change(v.machine)
+	callback()
+	if err := v.records.releaseIfIdle(); err != nil {
+		v.host.Logger.Warn("could not release the space of the VM's record", "error", err)
+	}
 	step, v.nextStep = v.nextStep, nil
 	return step
 }
 
-// addStep runs step once the mutex is released.
-func (v *vm) addStep(step func()) {
-	if v.nextStep == nil {
-		v.nextStep = step
-	} else {
+func startStep(step func()) {
+	if step != nil {
 		go step()
 	}
 }
 
-// runCallback runs a callback of the Machine.
-func (v *vm) runCallback(callback func()) { v.update(func(*handoff.Machine) { callback() }) }
+func runStep(step func()) {
+	if step != nil {
+		step()
+	}
+}
 
-// runWork is called without the mutex. It runs work, and then done with the mutex.
+// addStep runs step, which may be nil, once the mutex is released.
+func (v *vm) addStep(step func()) {
+	if v.nextStep == nil {
+		v.nextStep = step
+	} else {
+		startStep(step)
+	}
+}
+
+// Now implements handoff.Environment and task.Scheduler.
+func (v *vm) Now() time.Time { return time.Now() }
+
+// Schedule implements handoff.Environment and task.Scheduler.
+func (v *vm) Schedule(delay time.Duration, callback func()) {
+	time.AfterFunc(delay, func() { runStep(v.applyCallback(callback)) })
+}
+
+// RunCallback implements task.Scheduler.
+func (v *vm) RunCallback(callback func()) { startStep(v.applyCallback(callback)) }
+
+// StartWork implements task.Scheduler.
+func (v *vm) StartWork(work func() error, done func(error)) { go v.runWork(work, done) }
+
+// ContinueWork implements task.Scheduler.
+func (v *vm) ContinueWork(work func() error, done func(error)) {
+	v.addStep(func() { v.runWork(work, done) })
+}
+
 func (v *vm) runWork(work func() error, done func(error)) {
 	err := work()
-	// Once the agent is exiting, an error says nothing about the guest.
-	if v.agent.ctx.Err() == nil {
-		v.updateAndContinue(func(*handoff.Machine) { done(err) })
+	runStep(v.applyCallback(func() { done(err) }))
+}
+
+// WaitForSignal implements task.Scheduler.
+func (v *vm) WaitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Duration) bool {
+	var expired <-chan time.Time
+	if timeout != task.NoTimeout {
+		expired = time.After(timeout)
 	}
+	select {
+	case <-signal:
+		return true
+	case <-expired:
+	case <-ctx.Done():
+	}
+	return false
 }
 
-// getCopy returns the current copy, or nil.
-func (v *vm) getCopy() (current *vmCopy) {
-	v.update(func(machine *handoff.Machine) { current, _ = machine.GetCopy().(*vmCopy) })
-	return current
+// ReserveRecord implements handoff.Environment.
+func (v *vm) ReserveRecord(record *handoff.Record, spareBytes int) error {
+	return v.records.reserve(record, spareBytes)
 }
 
-func (v *vm) restore(record *handoff.Record) (err error) {
-	v.update(func(machine *handoff.Machine) {
-		var adopted handoff.Copy
-		if record.IsAdoptable() {
-			adopted, err = adoptCopy(v, record)
-		}
-		if err == nil {
-			machine.Restore(record, adopted)
-		}
-	})
-	return err
-}
-
-// SaveRecord implements handoff.Environment. Acting on an unsaved state could
+// SaveRecord implements handoff.Environment. It needs no new resource, so it fails
+// only if something else has removed the files. Acting on an unsaved state could
 // run a VM twice, whereas a crash is a case that the next agent handles.
 func (v *vm) SaveRecord(record *handoff.Record) {
-	err := v.records.save(record)
-	// A result is followed by its acknowledgement, which comes after the host's other pauses.
-	if err == nil && record.State == nodepb.CopyState_COPY_STATE_UNSPECIFIED && len(record.Results) == 0 {
-		err = v.records.close()
-	}
-	if err != nil {
+	if err := v.records.save(record); err != nil {
 		panic(fmt.Sprintf("save the record of VM %016x: %v", v.id, err))
 	}
 }
 
-// Send implements handoff.Environment. A message that has to be repeated takes a
-// new connection, because the attempt's own may be stuck in retransmission.
+// Send implements handoff.Environment.
 func (v *vm) Send(peer *handoff.Peer, message *handoff.Message) {
-	if s := v.stream; s != nil && s.attemptID == message.AttemptId && s.claimKind(message.Kind) {
-		v.addStep(func() { _ = s.sendMessage(message) }) // A failure closes the stream, and the Machine retries.
-		return
-	}
-	go v.agent.sendOnNewStream(peer, message)
-}
-
-// Now implements handoff.Environment.
-func (v *vm) Now() time.Time { return time.Now() }
-
-// Schedule implements handoff.Environment.
-func (v *vm) Schedule(delay time.Duration, callback func()) {
-	time.AfterFunc(delay, func() { v.updateAndContinue(func(*handoff.Machine) { callback() }) })
+	v.addStep(v.agent.endpoint.Send(peer, message))
 }
 
 // CreateCopy implements handoff.Environment.
-func (v *vm) CreateCopy(assignment *nodepb.Assignment, isIncoming bool, done func(error)) handoff.Copy {
-	created := newCopy(v, assignment)
-	go v.runWork(func() error { return created.launch(isIncoming) }, done)
-	return created
+func (v *vm) CreateCopy(assignment *nodepb.Assignment, prepare *handoff.Message, done func(error)) handoff.Copy {
+	return lifecycle.Launch(&v.host, v.newDirectory(assignment.GrantNumber), assignment, prepare, done)
 }
 
 // ReportCopy implements handoff.Environment.
 func (v *vm) ReportCopy(report *nodepb.CopyReport) {
-	if report.HasEndedHere {
-		report.StoreStates = v.finalStoreStates
+	if report.IsHeld {
+		v.agent.descriptors.releaseReservation(v.agent.runtime.getCopyPath(v.id, report.GrantNumber))
 	}
 	v.session.enqueue(&nodepb.HostMessage{Body: &nodepb.HostMessage_Copy{Copy: report}})
 }
@@ -152,8 +186,22 @@ func (v *vm) ReportCopy(report *nodepb.CopyReport) {
 func (v *vm) ReportResult(result *apiv1.AttemptResult) {
 	v.session.enqueue(&nodepb.HostMessage{Body: &nodepb.HostMessage_Result{Result: result}})
 	go func() {
-		v.agent.priority.waitForPauses(v.agent.ctx)
-		v.logger.Info("attempt ended", "migration_id", formatID(result.AttemptId), "destination", result.Destination,
+		v.agent.priority.WaitForPauses()
+		v.host.Logger.Info("attempt ended", "migration_id", formatID(result.AttemptId), "destination", result.Destination,
 			"outcome", result.Outcome.String(), "reason", result.Reason, "pause", time.Duration(result.Metrics.GetPauseNs()))
 	}()
+}
+
+func (v *vm) restore(record *handoff.Record) (err error) {
+	v.update(func(machine *handoff.Machine) {
+		if err = v.records.restore(record); err != nil {
+			return
+		}
+		var adopted handoff.Copy
+		if record.IsAdoptable() {
+			adopted = lifecycle.Adopt(&v.host, v.newDirectory(record.GrantNumber), record)
+		}
+		machine.Restore(record, adopted)
+	})
+	return err
 }

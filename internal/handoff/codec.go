@@ -10,6 +10,10 @@ import (
 // RecordFormatVersion is the version of a saved Record.
 const RecordFormatVersion = 1
 
+// RecordSpareBytes is the most that one copy and one attempt add to a Record,
+// besides the names and addresses of their peers.
+const RecordSpareBytes = 4*maxReasonBytes + 1024
+
 // DecodeMessage parses a message and checks what the Machine relies on.
 func DecodeMessage(data []byte) (*Message, error) {
 	message := &Message{}
@@ -62,6 +66,11 @@ func (r *Record) isConsistent() bool {
 		return r.Outgoing == nil && !r.IsStopping
 	}
 	return false
+}
+
+// IsIdle reports whether the record changes only when a command or a Prepare arrives.
+func (r *Record) IsIdle() bool {
+	return r.State == stateNoCopy && len(r.Outcomes) == 0 && len(r.Results) == 0
 }
 
 // IsAdoptable reports whether a restarted agent keeps the record's copy.

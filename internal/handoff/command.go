@@ -1,6 +1,8 @@
 package handoff
 
 import (
+	"fmt"
+
 	"google.golang.org/protobuf/proto"
 
 	"drainless/internal/rpc/nodepb"
@@ -21,6 +23,21 @@ func NewReplySender(command *nodepb.HostCommand, send func(*nodepb.HostMessage))
 // BindCommand returns the VM that command names, and the function that executes it
 // on that VM's Machine. execute is nil for a command that the host handles itself.
 func BindCommand(command *nodepb.HostCommand, reply func(*nodepb.CommandReply)) (vmID uint64, execute func(*Machine)) {
+	vmID, run := bindBody(command, reply)
+	if run == nil {
+		return 0, nil
+	}
+	return vmID, func(m *Machine) {
+		if command.Term != 0 && command.Term < m.record.Term {
+			reply(NewReply(fmt.Errorf("the command is from term %d, and a leader of term %d has replaced it", command.Term, m.record.Term)))
+			return
+		}
+		m.record.Term = max(m.record.Term, command.Term)
+		run(m)
+	}
+}
+
+func bindBody(command *nodepb.HostCommand, reply Reply) (vmID uint64, execute func(*Machine)) {
 	addReply := func(run func(*Machine)) func(*Machine) {
 		return func(m *Machine) {
 			run(m)

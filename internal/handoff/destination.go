@@ -12,11 +12,11 @@ func (m *Machine) handlePrepare(peerName string, message *Message) *Message {
 	if attemptID == m.record.AttemptId && m.record.State != stateNoCopy {
 		return nil
 	}
-	if err := m.admitAssignment(message.Assignment); err != nil {
+	source := &Peer{Name: peerName, Address: message.SourceAddress}
+	if err := m.admitAssignment(message.Assignment, source); err != nil {
 		return m.newFailureMessage(Kind_KIND_REFUSED, attemptID, err)
 	}
-	source := &Peer{Name: peerName, Address: message.SourceAddress}
-	m.createCopy(message.Assignment, source, func(_ []string, err error) {
+	m.createCopy(message.Assignment, source, message, func(_ []string, err error) {
 		if err != nil {
 			m.abortIncoming(err)
 			return
@@ -86,6 +86,7 @@ func (m *Machine) loadState(disks []*DiskState) {
 		default:
 			m.record.State = stateLoaded
 			m.saveRecord()
+			loading.loadTime = m.environment.Now()
 			m.environment.Send(m.record.Source, m.newMessage(Kind_KIND_LOADED, m.record.AttemptId))
 			m.scheduleRetry()
 		}
@@ -100,7 +101,20 @@ func (m *Machine) takeCopy() {
 	m.record.State = stateRunning
 	m.saveRecord()
 	m.copy.withheldOutcome = outcome
-	m.resumeGuest(func() { m.environment.Send(outcome.Source, outcome.Message) })
+	m.resumeGuest(func() {
+		if !m.copy.loadTime.IsZero() {
+			// The environment may still be sending the earlier message.
+			outcome.Message = m.newMessage(Kind_KIND_RUNNING, m.record.AttemptId)
+			outcome.Message.ResumeDelayNs = int64(m.copy.resumeTime.Sub(m.copy.loadTime))
+			m.saveRecord()
+		}
+		m.environment.Send(outcome.Source, outcome.Message)
+	}, func() {
+		if m.isWithheld(outcome) {
+			testhook.MarkBranch("handoff.abort_resume")
+			m.copy.AbortResume()
+		}
+	})
 }
 
 func (m *Machine) isWithheld(outcome *Outcome) bool {
@@ -141,7 +155,8 @@ func (m *Machine) addOutcome(message *Message) *Outcome {
 
 func (m *Machine) newFailureMessage(kind Kind, attemptID uint64, cause error) *Message {
 	message := m.newMessage(kind, attemptID)
-	message.Reason = cause.Error()
+	message.Reason = truncateReason(cause.Error())
+	_, message.IsFailurePermanent = getAttribution(cause)
 	message.HighestGrantNumber = getHighestGrantNumber(cause)
 	return message
 }

@@ -1,24 +1,20 @@
 package handoff
 
 import (
-	"errors"
-	"fmt"
 	"time"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/rpc/nodepb"
 )
 
-// ErrNeverRan is the error of a Copy.Resume that has neither run the guest nor
-// started a disk, and can do neither any more.
-var ErrNeverRan = errors.New("the VMM process exited before the guest ran")
-
 // Environment is the host as one Machine sees it. No method of Environment,
 // Copy or Transfer blocks or calls back into the Machine. Callbacks run later,
 // serialized with the Machine's methods, and at most once.
 type Environment interface {
-	// SaveRecord stores record so that it survives a crash of the agent. It does
-	// not return if it fails.
+	// ReserveRecord obtains all that SaveRecord needs until record has grown by
+	// spareBytes, or IsIdle at the end of a call of the Machine.
+	ReserveRecord(record *Record, spareBytes int) error
+	// SaveRecord stores record so that it survives a crash of the agent.
 	SaveRecord(record *Record)
 	// Send makes one attempt to deliver message.
 	Send(peer *Peer, message *Message)
@@ -26,7 +22,8 @@ type Environment interface {
 	// Schedule runs callback after delay.
 	Schedule(delay time.Duration, callback func())
 	// CreateCopy attaches the disks and launches the VMM with its guest paused.
-	CreateCopy(assignment *nodepb.Assignment, isIncoming bool, done func(error)) Copy
+	// prepare is nil for a cold start.
+	CreateCopy(assignment *nodepb.Assignment, prepare *Message, done func(error)) Copy
 	// ReportCopy and ReportResult queue a message to the controller, if one is connected.
 	ReportCopy(report *nodepb.CopyReport)
 	ReportResult(result *apiv1.AttemptResult)
@@ -45,15 +42,20 @@ type Copy interface {
 	// once it has taken a step. An error means that the VMM is gone. It is
 	// ErrNeverRan only with proof, because a released source then resumes.
 	Resume(done func(error))
+	// AbortResume makes the first Resume fail with ErrNeverRan, unless it is too late for that.
+	AbortResume()
 	// NotifyReplayed calls done when the replays of the last Resume have completed.
 	NotifyReplayed(done func())
 	// QueryFence returns the highest grant number that a replica has as its fence.
 	QueryFence(done func(grantNumber uint32))
 	// StartTransfer begins the source's side of an attempt.
 	StartTransfer(command *nodepb.StartAttempt) Transfer
-	// Destroy ends the copy, after a bounded wait for the guest's shutdown if
-	// isGraceful, and calls done when the guest can execute nothing more.
-	Destroy(isGraceful bool, done func())
+	// Shutdown asks the guest to power off, and gives up silently after timeout. An
+	// error means that the guest runs on.
+	Shutdown(timeout time.Duration, done func(error))
+	// Destroy kills the VMM, and calls done with the store client's final state of
+	// each disk when the guest can execute nothing more.
+	Destroy(done func(storeStates [][]byte))
 }
 
 // Transfer moves the memory of one attempt. It sends Prepare, copies memory
@@ -67,13 +69,4 @@ type Transfer interface {
 	Stop()
 	// GetMetrics returns a snapshot of what the transfer has measured.
 	GetMetrics() *apiv1.AttemptMetrics
-}
-
-// StaleGrantError reports that a grant at or above the offered one is known.
-type StaleGrantError struct {
-	HighestGrantNumber uint32
-}
-
-func (e *StaleGrantError) Error() string {
-	return fmt.Sprintf("the grant number must be above %d", e.HighestGrantNumber)
 }

@@ -131,8 +131,14 @@ type Message struct {
 	Reason string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Refused: not zero if the next grant must be above this.
 	HighestGrantNumber uint32 `protobuf:"varint,8,opt,name=highest_grant_number,json=highestGrantNumber,proto3" json:"highest_grant_number,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Prepare: the source VMM's description of its machine.
+	VmmDescription []byte `protobuf:"bytes,9,opt,name=vmm_description,json=vmmDescription,proto3" json:"vmm_description,omitempty"`
+	// Refused and Aborted: this destination would fail again.
+	IsFailurePermanent bool `protobuf:"varint,10,opt,name=is_failure_permanent,json=isFailurePermanent,proto3" json:"is_failure_permanent,omitempty"`
+	// Running: the time from Loaded until the guest's first step, if it is known.
+	ResumeDelayNs int64 `protobuf:"varint,11,opt,name=resume_delay_ns,json=resumeDelayNs,proto3" json:"resume_delay_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
@@ -217,6 +223,27 @@ func (x *Message) GetReason() string {
 func (x *Message) GetHighestGrantNumber() uint32 {
 	if x != nil {
 		return x.HighestGrantNumber
+	}
+	return 0
+}
+
+func (x *Message) GetVmmDescription() []byte {
+	if x != nil {
+		return x.VmmDescription
+	}
+	return nil
+}
+
+func (x *Message) GetIsFailurePermanent() bool {
+	if x != nil {
+		return x.IsFailurePermanent
+	}
+	return false
+}
+
+func (x *Message) GetResumeDelayNs() int64 {
+	if x != nil {
+		return x.ResumeDelayNs
 	}
 	return 0
 }
@@ -340,16 +367,21 @@ type Record struct {
 	Source *Peer `protobuf:"bytes,7,opt,name=source,proto3" json:"source,omitempty"`
 	IsHeld bool  `protobuf:"varint,8,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
 	HoldNs int64 `protobuf:"varint,9,opt,name=hold_ns,json=holdNs,proto3" json:"hold_ns,omitempty"`
-	// The running copy is being powered off, for end_reason.
-	IsStopping            bool             `protobuf:"varint,10,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
-	EndReason             string           `protobuf:"bytes,11,opt,name=end_reason,json=endReason,proto3" json:"end_reason,omitempty"`
-	HasEndedHere          bool             `protobuf:"varint,12,opt,name=has_ended_here,json=hasEndedHere,proto3" json:"has_ended_here,omitempty"`
+	// The running copy is being killed, for end_reason.
+	IsStopping   bool   `protobuf:"varint,10,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	EndReason    string `protobuf:"bytes,11,opt,name=end_reason,json=endReason,proto3" json:"end_reason,omitempty"`
+	HasEndedHere bool   `protobuf:"varint,12,opt,name=has_ended_here,json=hasEndedHere,proto3" json:"has_ended_here,omitempty"`
+	// What the VMM knew when the running copy exited.
+	EndState              v1.GuestState    `protobuf:"varint,17,opt,name=end_state,json=endState,proto3,enum=drainless.v1.GuestState" json:"end_state,omitempty"`
+	EndDetail             string           `protobuf:"bytes,18,opt,name=end_detail,json=endDetail,proto3" json:"end_detail,omitempty"`
 	Outgoing              *OutgoingAttempt `protobuf:"bytes,13,opt,name=outgoing,proto3" json:"outgoing,omitempty"`
 	LastOutgoingAttemptId uint64           `protobuf:"fixed64,14,opt,name=last_outgoing_attempt_id,json=lastOutgoingAttemptId,proto3" json:"last_outgoing_attempt_id,omitempty"`
 	// Outcomes that their source has not acknowledged.
 	Outcomes []*Outcome `protobuf:"bytes,15,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// Results that the controller has not acknowledged.
-	Results       []*v1.AttemptResult `protobuf:"bytes,16,rep,name=results,proto3" json:"results,omitempty"`
+	Results []*v1.AttemptResult `protobuf:"bytes,16,rep,name=results,proto3" json:"results,omitempty"`
+	// The highest term of a command for this VM.
+	Term          uint64 `protobuf:"varint,19,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +500,20 @@ func (x *Record) GetHasEndedHere() bool {
 	return false
 }
 
+func (x *Record) GetEndState() v1.GuestState {
+	if x != nil {
+		return x.EndState
+	}
+	return v1.GuestState(0)
+}
+
+func (x *Record) GetEndDetail() string {
+	if x != nil {
+		return x.EndDetail
+	}
+	return ""
+}
+
 func (x *Record) GetOutgoing() *OutgoingAttempt {
 	if x != nil {
 		return x.Outgoing
@@ -496,12 +542,23 @@ func (x *Record) GetResults() []*v1.AttemptResult {
 	return nil
 }
 
+func (x *Record) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 type OutgoingAttempt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AttemptId     uint64                 `protobuf:"fixed64,1,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
-	GrantNumber   uint32                 `protobuf:"varint,2,opt,name=grant_number,json=grantNumber,proto3" json:"grant_number,omitempty"`
-	Destination   *Peer                  `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`
-	HasPaused     bool                   `protobuf:"varint,4,opt,name=has_paused,json=hasPaused,proto3" json:"has_paused,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	AttemptId   uint64                 `protobuf:"fixed64,1,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
+	GrantNumber uint32                 `protobuf:"varint,2,opt,name=grant_number,json=grantNumber,proto3" json:"grant_number,omitempty"`
+	Destination *Peer                  `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`
+	HasPaused   bool                   `protobuf:"varint,4,opt,name=has_paused,json=hasPaused,proto3" json:"has_paused,omitempty"`
+	// A restarted agent measures the pause from these. Zero until they have happened.
+	StartUnixNs   int64 `protobuf:"varint,5,opt,name=start_unix_ns,json=startUnixNs,proto3" json:"start_unix_ns,omitempty"`
+	PauseUnixNs   int64 `protobuf:"varint,6,opt,name=pause_unix_ns,json=pauseUnixNs,proto3" json:"pause_unix_ns,omitempty"`
+	ReleaseUnixNs int64 `protobuf:"varint,7,opt,name=release_unix_ns,json=releaseUnixNs,proto3" json:"release_unix_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,6 +621,27 @@ func (x *OutgoingAttempt) GetHasPaused() bool {
 	return false
 }
 
+func (x *OutgoingAttempt) GetStartUnixNs() int64 {
+	if x != nil {
+		return x.StartUnixNs
+	}
+	return 0
+}
+
+func (x *OutgoingAttempt) GetPauseUnixNs() int64 {
+	if x != nil {
+		return x.PauseUnixNs
+	}
+	return 0
+}
+
+func (x *OutgoingAttempt) GetReleaseUnixNs() int64 {
+	if x != nil {
+		return x.ReleaseUnixNs
+	}
+	return 0
+}
+
 type Outcome struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Source *Peer                  `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
@@ -621,7 +699,7 @@ var File_internal_handoff_handoff_proto protoreflect.FileDescriptor
 
 const file_internal_handoff_handoff_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/handoff/handoff.proto\x12\x14drainless.handoff.v1\x1a\x14api/v1/handoff.proto\x1a\x1einternal/rpc/nodepb/host.proto\"\xcf\x02\n" +
+	"\x1einternal/handoff/handoff.proto\x12\x14drainless.handoff.v1\x1a\x14api/v1/handoff.proto\x1a\x12api/v1/types.proto\x1a\x1einternal/rpc/nodepb/host.proto\"\xd2\x03\n" +
 	"\aMessage\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.drainless.handoff.v1.KindR\x04kind\x12\x13\n" +
 	"\x05vm_id\x18\x02 \x01(\x06R\x04vmId\x12\x1d\n" +
@@ -633,13 +711,17 @@ const file_internal_handoff_handoff_proto_rawDesc = "" +
 	"\x0esource_address\x18\x05 \x01(\tR\rsourceAddress\x125\n" +
 	"\x05disks\x18\x06 \x03(\v2\x1f.drainless.handoff.v1.DiskStateR\x05disks\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x120\n" +
-	"\x14highest_grant_number\x18\b \x01(\rR\x12highestGrantNumber\"Q\n" +
+	"\x14highest_grant_number\x18\b \x01(\rR\x12highestGrantNumber\x12'\n" +
+	"\x0fvmm_description\x18\t \x01(\fR\x0evmmDescription\x120\n" +
+	"\x14is_failure_permanent\x18\n" +
+	" \x01(\bR\x12isFailurePermanent\x12&\n" +
+	"\x0fresume_delay_ns\x18\v \x01(\x03R\rresumeDelayNs\"Q\n" +
 	"\tDiskState\x12!\n" +
 	"\finflight_log\x18\x01 \x01(\fR\vinflightLog\x12!\n" +
 	"\fclient_state\x18\x02 \x01(\fR\vclientState\"4\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x90\x05\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xfa\x05\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x13\n" +
 	"\x05vm_id\x18\x02 \x01(\x06R\x04vmId\x12\x1f\n" +
@@ -657,18 +739,25 @@ const file_internal_handoff_handoff_proto_rawDesc = "" +
 	"isStopping\x12\x1d\n" +
 	"\n" +
 	"end_reason\x18\v \x01(\tR\tendReason\x12$\n" +
-	"\x0ehas_ended_here\x18\f \x01(\bR\fhasEndedHere\x12A\n" +
+	"\x0ehas_ended_here\x18\f \x01(\bR\fhasEndedHere\x125\n" +
+	"\tend_state\x18\x11 \x01(\x0e2\x18.drainless.v1.GuestStateR\bendState\x12\x1d\n" +
+	"\n" +
+	"end_detail\x18\x12 \x01(\tR\tendDetail\x12A\n" +
 	"\boutgoing\x18\r \x01(\v2%.drainless.handoff.v1.OutgoingAttemptR\boutgoing\x127\n" +
 	"\x18last_outgoing_attempt_id\x18\x0e \x01(\x06R\x15lastOutgoingAttemptId\x129\n" +
 	"\boutcomes\x18\x0f \x03(\v2\x1d.drainless.handoff.v1.OutcomeR\boutcomes\x125\n" +
-	"\aresults\x18\x10 \x03(\v2\x1b.drainless.v1.AttemptResultR\aresults\"\xb0\x01\n" +
+	"\aresults\x18\x10 \x03(\v2\x1b.drainless.v1.AttemptResultR\aresults\x12\x12\n" +
+	"\x04term\x18\x13 \x01(\x04R\x04term\"\xa0\x02\n" +
 	"\x0fOutgoingAttempt\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x01 \x01(\x06R\tattemptId\x12!\n" +
 	"\fgrant_number\x18\x02 \x01(\rR\vgrantNumber\x12<\n" +
 	"\vdestination\x18\x03 \x01(\v2\x1a.drainless.handoff.v1.PeerR\vdestination\x12\x1d\n" +
 	"\n" +
-	"has_paused\x18\x04 \x01(\bR\thasPaused\"v\n" +
+	"has_paused\x18\x04 \x01(\bR\thasPaused\x12\"\n" +
+	"\rstart_unix_ns\x18\x05 \x01(\x03R\vstartUnixNs\x12\"\n" +
+	"\rpause_unix_ns\x18\x06 \x01(\x03R\vpauseUnixNs\x12&\n" +
+	"\x0frelease_unix_ns\x18\a \x01(\x03R\rreleaseUnixNs\"v\n" +
 	"\aOutcome\x122\n" +
 	"\x06source\x18\x01 \x01(\v2\x1a.drainless.handoff.v1.PeerR\x06source\x127\n" +
 	"\amessage\x18\x02 \x01(\v2\x1d.drainless.handoff.v1.MessageR\amessage*\xde\x01\n" +
@@ -714,7 +803,8 @@ var file_internal_handoff_handoff_proto_goTypes = []any{
 	(*Outcome)(nil),           // 6: drainless.handoff.v1.Outcome
 	(*nodepb.Assignment)(nil), // 7: drainless.v1.Assignment
 	(nodepb.CopyState)(0),     // 8: drainless.v1.CopyState
-	(*v1.AttemptResult)(nil),  // 9: drainless.v1.AttemptResult
+	(v1.GuestState)(0),        // 9: drainless.v1.GuestState
+	(*v1.AttemptResult)(nil),  // 10: drainless.v1.AttemptResult
 }
 var file_internal_handoff_handoff_proto_depIdxs = []int32{
 	0,  // 0: drainless.handoff.v1.Message.kind:type_name -> drainless.handoff.v1.Kind
@@ -722,17 +812,18 @@ var file_internal_handoff_handoff_proto_depIdxs = []int32{
 	2,  // 2: drainless.handoff.v1.Message.disks:type_name -> drainless.handoff.v1.DiskState
 	8,  // 3: drainless.handoff.v1.Record.state:type_name -> drainless.v1.CopyState
 	3,  // 4: drainless.handoff.v1.Record.source:type_name -> drainless.handoff.v1.Peer
-	5,  // 5: drainless.handoff.v1.Record.outgoing:type_name -> drainless.handoff.v1.OutgoingAttempt
-	6,  // 6: drainless.handoff.v1.Record.outcomes:type_name -> drainless.handoff.v1.Outcome
-	9,  // 7: drainless.handoff.v1.Record.results:type_name -> drainless.v1.AttemptResult
-	3,  // 8: drainless.handoff.v1.OutgoingAttempt.destination:type_name -> drainless.handoff.v1.Peer
-	3,  // 9: drainless.handoff.v1.Outcome.source:type_name -> drainless.handoff.v1.Peer
-	1,  // 10: drainless.handoff.v1.Outcome.message:type_name -> drainless.handoff.v1.Message
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 5: drainless.handoff.v1.Record.end_state:type_name -> drainless.v1.GuestState
+	5,  // 6: drainless.handoff.v1.Record.outgoing:type_name -> drainless.handoff.v1.OutgoingAttempt
+	6,  // 7: drainless.handoff.v1.Record.outcomes:type_name -> drainless.handoff.v1.Outcome
+	10, // 8: drainless.handoff.v1.Record.results:type_name -> drainless.v1.AttemptResult
+	3,  // 9: drainless.handoff.v1.OutgoingAttempt.destination:type_name -> drainless.handoff.v1.Peer
+	3,  // 10: drainless.handoff.v1.Outcome.source:type_name -> drainless.handoff.v1.Peer
+	1,  // 11: drainless.handoff.v1.Outcome.message:type_name -> drainless.handoff.v1.Message
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_handoff_handoff_proto_init() }

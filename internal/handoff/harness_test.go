@@ -49,13 +49,14 @@ type testHost struct {
 	pending []func()
 	results []*apiv1.AttemptResult
 	// externalCalls lists the calls to the controller and the store.
-	externalCalls []string
-	registerErr   error
+	externalCalls           []string
+	registerErr, reserveErr error
 }
 
 type testCopy struct {
 	host                   *testHost
 	isRunning, isDestroyed bool
+	ignoresShutdown        bool
 	replayWaiters          []func()
 	// With isFrozen, Resume leaves its callback in finishResume.
 	isFrozen     bool
@@ -238,6 +239,8 @@ func (h *testHost) runPending() {
 	}
 }
 
+func (h *testHost) ReserveRecord(*Record, int) error { return h.reserveErr }
+
 func (h *testHost) SaveRecord(record *Record) {
 	var err error
 	h.saved, err = proto.Marshal(record)
@@ -263,7 +266,7 @@ func (h *testHost) Schedule(delay time.Duration, callback func()) {
 	h.timers = append(h.timers, timer{deadline: h.Now().Add(delay), callback: callback})
 }
 
-func (h *testHost) CreateCopy(_ *nodepb.Assignment, _ bool, done func(error)) Copy {
+func (h *testHost) CreateCopy(_ *nodepb.Assignment, _ *Message, done func(error)) Copy {
 	h.copies = append(h.copies, &testCopy{host: h})
 	h.pending = append(h.pending, func() { done(nil) })
 	return h.getLastCopy()
@@ -317,9 +320,19 @@ func (c *testCopy) StartTransfer(command *nodepb.StartAttempt) Transfer {
 	return testTransfer{}
 }
 
-func (c *testCopy) Destroy(_ bool, done func()) {
+func (c *testCopy) AbortResume() {
+	c.host.pending = append(c.host.pending, func() { c.finishResume(ErrNeverRan) })
+}
+
+func (c *testCopy) Shutdown(time.Duration, func(error)) {
+	if !c.ignoresShutdown {
+		c.host.pending = append(c.host.pending, func() { c.host.machine.HandleGuestExit(c, apiv1.GuestState_GUEST_STATE_POWERED_OFF, "") })
+	}
+}
+
+func (c *testCopy) Destroy(done func([][]byte)) {
 	c.host.pending = append(c.host.pending, func() {
 		c.isRunning, c.isDestroyed = false, true
-		done()
+		done(nil)
 	})
 }

@@ -10,7 +10,8 @@ import (
 	"drainless/internal/rpc/nodepb"
 )
 
-var errGuestExited = errors.New("the VMM process exited")
+// revocationBytes is the most that RevokeGrants adds to an idle record.
+const revocationBytes = 8
 
 // Reply answers one command of the controller.
 type Reply func(*nodepb.CommandReply)
@@ -38,11 +39,11 @@ func (m *Machine) StartCopy(command *nodepb.StartCopy, reply Reply) {
 	assignment := command.Assignment
 	switch {
 	case m.record.AttemptId != assignment.AttemptId || m.record.State == stateNoCopy:
-		if err := m.admitAssignment(assignment); err != nil {
+		if err := m.admitAssignment(assignment, nil); err != nil {
 			reply(NewReply(err))
 			return
 		}
-		m.createCopy(assignment, nil, m.continueColdStart)
+		m.createCopy(assignment, nil, nil, m.continueColdStart)
 		m.copy.coldStart = &coldStartState{isRegistering: true}
 	case m.record.State != stateStarting:
 		reply(NewReply(nil))
@@ -102,7 +103,7 @@ func (m *Machine) continueColdStart(knownHosts []string, err error) {
 	m.resumeGuest(func() {
 		m.reportCopy()
 		coldStart.sendReplies(NewReply(nil))
-	})
+	}, func() { m.killRunningCopy(fmt.Sprintf("the guest could not start: %v", ErrVMMTimeout)) })
 }
 
 func (m *Machine) failColdStart(cause error) {
@@ -118,26 +119,6 @@ func (c *coldStartState) sendReplies(answer *nodepb.CommandReply) {
 	c.replies = nil
 }
 
-// StopCopy powers the VM off.
-func (m *Machine) StopCopy(command *nodepb.StopCopy, reply Reply) {
-	const reason = "stopped by the controller"
-	switch {
-	case m.record.State == stateNoCopy:
-	case m.record.GrantNumber > command.GrantNumber:
-		reply(NewReply(fmt.Errorf("the copy on %s has grant %d, above %d",
-			m.config.Host, m.record.GrantNumber, command.GrantNumber)))
-		return
-	case m.record.State == stateReleased:
-		reply(NewReply(m.newCopyExistsError()))
-		return
-	case m.record.State == stateRunning:
-		m.stopRunningCopy(reason, !command.Force, func() { reply(NewReply(nil)) })
-		return
-	}
-	m.abortUnstartedCopy(errors.New(reason))
-	reply(NewReply(nil))
-}
-
 // RevokeGrants gives a binding answer: if it returns nil, this boot of the host
 // will never run the VM under a grant below command.GrantNumber.
 func (m *Machine) RevokeGrants(command *nodepb.RevokeGrants) error {
@@ -151,6 +132,11 @@ func (m *Machine) RevokeGrants(command *nodepb.RevokeGrants) error {
 		m.confirmCommit()
 		m.reportCopy()
 		return m.newCopyExistsError()
+	}
+	if m.record.IsIdle() {
+		if err := m.reserveRecord(revocationBytes); err != nil {
+			return err
+		}
 	}
 	m.record.GrantFloor = max(m.record.GrantFloor, command.GrantNumber)
 	m.saveRecord()
@@ -178,62 +164,18 @@ func (m *Machine) HandleHeld(source Copy) {
 	m.reportCopy()
 }
 
-// HandleDeposed stops a running copy that a replica rejected for a higher grant.
-func (m *Machine) HandleDeposed(source Copy, grantNumber uint32) {
-	if source == m.GetCopy() && m.record.State == stateRunning {
-		testhook.MarkBranch("handoff.deposed")
-		m.stopRunningCopy(fmt.Sprintf("deposed by grant %d", grantNumber), false, func() {})
-	}
-}
-
-// HandleGuestExit records the end of the VMM process of source. A released copy
-// keeps its attempt, because the destination can still run the VM.
-func (m *Machine) HandleGuestExit(source Copy) {
-	switch {
-	case source != m.GetCopy():
-	case m.copy.withheldOutcome != nil:
-		m.copy.hasExited = true // Only the Resume can tell whether the guest has run.
-	case m.record.State == stateRunning:
-		m.stopRunningCopy(errGuestExited.Error(), false, func() {})
-	default:
-		m.abortUnstartedCopy(errGuestExited)
-	}
-}
-
-// stopRunningCopy destroys a copy that has the right to run. The record keeps
-// state running until the guest is dead, so no binding answer precedes that.
-func (m *Machine) stopRunningCopy(reason string, isGraceful bool, done func()) {
-	m.confirmCommit()
-	m.copy.stopWaiters = append(m.copy.stopWaiters, done)
-	if m.record.IsStopping {
-		return
-	}
-	m.record.IsStopping = true
-	m.record.EndReason = reason
-	outgoing := m.record.Outgoing
-	if outgoing == nil {
-		m.saveRecord()
-	} else {
-		result := m.closeAttempt(&apiv1.AttemptResult{
-			Outcome: apiv1.AttemptOutcome_ATTEMPT_OUTCOME_ABANDONED,
-			Reason:  reason,
-		})
-		m.saveRecord()
-		m.environment.Send(outgoing.Destination, m.newMessage(Kind_KIND_ABORT, outgoing.AttemptId))
-		m.environment.ReportResult(result)
-	}
-	m.destroyRunningCopy(isGraceful && !outgoing.GetHasPaused())
-}
-
-func (m *Machine) destroyRunningCopy(isGraceful bool) {
-	stopping := m.copy
-	stopping.Destroy(isGraceful, func() {
-		m.clearCopy(m.record.EndReason)
-		m.record.HasEndedHere = true
-		m.saveRecord()
+// HandleGuestState records the state of a guest that can still run.
+func (m *Machine) HandleGuestState(source Copy, state apiv1.GuestState, detail string) {
+	if source == m.GetCopy() && (state != m.copy.guestState || detail != m.copy.guestDetail) {
+		m.copy.guestState, m.copy.guestDetail = state, truncateReason(detail)
 		m.reportCopy()
-		for _, done := range stopping.stopWaiters {
-			done()
-		}
-	})
+	}
+}
+
+// HandleDiskStall records why the disks of source wait. An empty reason ends the stall.
+func (m *Machine) HandleDiskStall(source Copy, reason string) {
+	if source == m.GetCopy() && reason != m.copy.diskStallReason {
+		m.copy.diskStallReason = truncateReason(reason)
+		m.reportCopy()
+	}
 }

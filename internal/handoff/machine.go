@@ -24,10 +24,14 @@
 package handoff
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	sync "sync"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/rpc/nodepb"
@@ -71,19 +75,25 @@ type Machine struct {
 // copyState with Machine.copy to detect that the copy has since been dropped.
 type copyState struct {
 	Copy
-	coldStart  *coldStartState
-	isReady    bool
-	isLoading  bool
-	isResuming bool
+	coldStart *coldStartState
+	isReady   bool
+	isLoading bool
+	// isResumeOverdue is set once isResuming has lasted VMMTimeout.
+	isResuming, isResumeOverdue bool
 	// withheldOutcome is the saved Running while it can still become Aborted: from
 	// Commit until the end of the Resume or confirmCommit.
 	withheldOutcome *Outcome
-	// hasExited is set if the VMM exits while an outcome is withheld.
-	hasExited bool
+	// exitErr is not nil once the guest has ended.
+	exitErr error
 	// isReplaying is set from a rollback until its replays have completed.
-	isReplaying bool
-	resumeTime  time.Time
-	stopWaiters []func()
+	isReplaying          bool
+	loadTime, resumeTime time.Time
+	stopWaiters          []func()
+	// shutdownReplies answer the stops that wait for the guest to power off.
+	shutdownReplies []*Reply
+
+	guestState                   apiv1.GuestState
+	guestDetail, diskStallReason string
 }
 
 // NewMachine returns the machine of a VM that this boot of the host has not seen.
@@ -101,7 +111,7 @@ func (m *Machine) Restore(record *Record, adopted Copy) {
 		m.copy = &copyState{Copy: adopted}
 	}
 	if record.Outgoing != nil {
-		m.attempt = &attemptState{}
+		m.attempt = restoreAttempt(record.Outgoing, m.environment.Now())
 	}
 	const reason = "the agent restarted"
 	switch record.State {
@@ -111,9 +121,9 @@ func (m *Machine) Restore(record *Record, adopted Copy) {
 	case stateRunning:
 		switch {
 		case record.IsStopping:
-			m.destroyRunningCopy(false)
+			m.destroyRunningCopy()
 		case record.Outgoing != nil:
-			m.failAttempt(reason)
+			m.failAttempt(AttributeError(SideSource, errors.New(reason)))
 		default:
 			m.resumeAfterSuspend(func() {})
 		}
@@ -146,7 +156,7 @@ func (m *Machine) GetCopy() Copy {
 
 // createCopy records and creates a copy, then registers its grant. registered
 // runs only if the copy is still current, and with the first error of either step.
-func (m *Machine) createCopy(assignment *nodepb.Assignment, source *Peer, registered func(knownHosts []string, err error)) {
+func (m *Machine) createCopy(assignment *nodepb.Assignment, source *Peer, prepare *Message, registered func(knownHosts []string, err error)) {
 	m.record.State = stateStarting
 	if source != nil {
 		m.record.State = stateIncoming
@@ -156,6 +166,7 @@ func (m *Machine) createCopy(assignment *nodepb.Assignment, source *Peer, regist
 	m.record.AttemptId = assignment.AttemptId
 	m.record.Source = source
 	m.record.EndReason, m.record.HasEndedHere = "", false
+	m.record.EndState, m.record.EndDetail = apiv1.GuestState_GUEST_STATE_UNSPECIFIED, ""
 	m.saveRecord()
 
 	created := &copyState{}
@@ -165,7 +176,7 @@ func (m *Machine) createCopy(assignment *nodepb.Assignment, source *Peer, regist
 			registered(knownHosts, err)
 		}
 	}
-	created.Copy = m.environment.CreateCopy(assignment, source != nil, func(err error) {
+	created.Copy = m.environment.CreateCopy(assignment, prepare, func(err error) {
 		if err != nil || m.copy != created {
 			finish(nil, err)
 			return
@@ -176,7 +187,7 @@ func (m *Machine) createCopy(assignment *nodepb.Assignment, source *Peer, regist
 }
 
 // admitAssignment makes room for the copy of assignment, or says why it cannot.
-func (m *Machine) admitAssignment(assignment *nodepb.Assignment) error {
+func (m *Machine) admitAssignment(assignment *nodepb.Assignment, source *Peer) error {
 	switch {
 	case assignment.BootId != m.config.BootID:
 		return fmt.Errorf("the grant is for boot %016x of %s, which is now boot %016x",
@@ -185,6 +196,9 @@ func (m *Machine) admitAssignment(assignment *nodepb.Assignment) error {
 		return &StaleGrantError{HighestGrantNumber: m.record.GrantFloor - 1}
 	case m.record.State == stateRunning || m.record.State == stateReleased:
 		return m.newCopyExistsError()
+	}
+	if err := m.reserveRecord(RecordSpareBytes + maxReasonBytes + 2*proto.Size(source)); err != nil {
+		return err
 	}
 	m.abortUnstartedCopy(fmt.Errorf("superseded by grant %d", assignment.GrantNumber))
 	return nil
@@ -214,7 +228,7 @@ func (m *Machine) dropPausedCopy(reason string) {
 	dropped := m.copy
 	m.clearCopy(reason)
 	m.saveRecord()
-	dropped.Destroy(false, func() {})
+	dropped.Destroy(func([][]byte) {})
 	m.reportCopy()
 }
 
@@ -223,25 +237,32 @@ func (m *Machine) clearCopy(reason string) {
 	m.record.State = stateNoCopy
 	m.record.Source = nil
 	m.record.IsHeld, m.record.HoldNs, m.record.IsStopping = false, 0, false
-	m.record.EndReason = reason
+	m.record.EndReason = truncateReason(reason)
 }
 
-// resumeGuest resumes a copy whose saved state is running. done runs if the
-// guest has stepped and the copy is still current.
-func (m *Machine) resumeGuest(done func()) {
-	resumed := m.copy
+// resumeGuest resumes a copy whose saved state is running. done runs if the guest
+// has stepped and the copy is still current. If that takes VMMTimeout, onTimeout
+// runs first: the Resume stays in effect, so a VMM that recovers runs the guest.
+func (m *Machine) resumeGuest(done, onTimeout func()) {
+	resumed, isFinished := m.copy, false
 	resumed.isResuming = true
-	resumed.Resume(func(err error) {
-		isUndoable := resumed.withheldOutcome != nil && errors.Is(err, ErrNeverRan)
-		if resumed.isResuming = false; err == nil && resumed.hasExited {
-			err = errGuestExited
+	m.environment.Schedule(VMMTimeout, func() {
+		if !isFinished && m.copy == resumed && !m.record.IsStopping {
+			resumed.isResumeOverdue = true
+			onTimeout()
+			m.reportCopy()
 		}
+	})
+	resumed.Resume(func(err error) {
+		isFinished, resumed.isResuming, resumed.isResumeOverdue = true, false, false
+		isUndoable := resumed.withheldOutcome != nil && errors.Is(err, ErrNeverRan)
+		err = cmp.Or(err, resumed.exitErr)
 		switch {
 		case m.copy != resumed || m.record.IsStopping:
 		case isUndoable:
 			m.undoCommit(err)
 		case err != nil:
-			m.stopRunningCopy(fmt.Sprintf("the guest could not resume: %v", err), false, func() {})
+			m.killRunningCopy(fmt.Sprintf("the guest could not resume: %v", err))
 		default:
 			m.confirmCommit()
 			resumed.resumeTime = m.environment.Now()
@@ -254,17 +275,26 @@ func (m *Machine) resumeGuest(done func()) {
 
 // resumeAfterSuspend resumes the guest on the host where its queues were
 // suspended. The next pause waits for the replays, or repeated attempts would
-// starve the disks.
+// starve the disks. done runs once, at the latest after VMMTimeout.
 func (m *Machine) resumeAfterSuspend(done func()) {
 	resumed := m.copy
 	resumed.isReplaying = true
+	done = sync.OnceFunc(done)
 	m.resumeGuest(func() {
 		done()
 		resumed.NotifyReplayed(func() {
 			resumed.isReplaying = false
 			m.wakeTransfer()
 		})
-	})
+	}, done)
+}
+
+// reserveRecord precedes new work, which a host without resources then refuses.
+func (m *Machine) reserveRecord(spareBytes int) error {
+	if err := m.environment.ReserveRecord(m.record, spareBytes); err != nil {
+		return fmt.Errorf("reserve the VM's record on %s: %w", m.config.Host, err)
+	}
+	return nil
 }
 
 func (m *Machine) saveRecord() { m.environment.SaveRecord(m.record) }
@@ -317,12 +347,4 @@ func (m *Machine) findResult(attemptID uint64) int {
 	return slices.IndexFunc(m.record.Results, func(result *apiv1.AttemptResult) bool {
 		return result.AttemptId == attemptID
 	})
-}
-
-// getHighestGrantNumber returns the number that err asks the next grant to exceed, or 0.
-func getHighestGrantNumber(err error) uint32 {
-	if stale, ok := errors.AsType[*StaleGrantError](err); ok {
-		return stale.HighestGrantNumber
-	}
-	return 0
 }

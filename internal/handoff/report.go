@@ -21,6 +21,12 @@ func (m *Machine) GetReport() *nodepb.CopyReport {
 		Reason:       record.EndReason,
 		HasEndedHere: record.HasEndedHere,
 	}
+	if m.copy == nil {
+		report.GuestState, report.GuestStateDetail = record.EndState, record.EndDetail
+	} else {
+		report.GuestState, report.GuestStateDetail = m.copy.guestState, m.copy.guestDetail
+		report.DiskStallReason = m.copy.diskStallReason
+	}
 	for _, outcome := range record.Outcomes {
 		if !slices.Contains(report.UnacknowledgedPeers, outcome.Source.Name) {
 			report.UnacknowledgedPeers = append(report.UnacknowledgedPeers, outcome.Source.Name)
@@ -43,6 +49,8 @@ func (m *Machine) GetReport() *nodepb.CopyReport {
 			record.Outgoing.Destination.Name)
 	case record.State == stateReleased:
 		report.Reason = fmt.Sprintf("%s has not answered Commit", record.Outgoing.Destination.Name)
+	case m.copy != nil && m.copy.isResumeOverdue && !record.IsStopping:
+		report.Reason = ErrVMMTimeout.Error()
 	}
 	return report
 }
@@ -53,6 +61,7 @@ func (m *Machine) GetResults() []*apiv1.AttemptResult { return slices.Clone(m.re
 // AddToHello adds the VM's results to hello, and its report unless that says nothing.
 func (m *Machine) AddToHello(hello *nodepb.HostHello) {
 	hello.Results = append(hello.Results, m.GetResults()...)
+	hello.HighestTerm = max(hello.HighestTerm, m.record.Term)
 	if report := m.GetReport(); m.GetCopy() != nil || report.HasEndedHere || len(report.UnacknowledgedPeers) > 0 {
 		hello.Copies = append(hello.Copies, report)
 	}

@@ -1,8 +1,12 @@
 package handoff
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/platform/testhook"
@@ -10,7 +14,7 @@ import (
 )
 
 // attemptState is the volatile state of the outgoing attempt. After a crash it
-// has no transfer and no times.
+// has no transfer.
 type attemptState struct {
 	transfer Transfer
 	options  *apiv1.HandoffOptions
@@ -24,6 +28,22 @@ type attemptState struct {
 	isQueryingFence bool
 
 	startTime, barrierTime, pauseTime, releaseTime time.Time
+	// resumeDelay is the destination's Message.ResumeDelayNs.
+	resumeDelay time.Duration
+}
+
+func restoreAttempt(outgoing *OutgoingAttempt, now time.Time) *attemptState {
+	restoreTime := func(unixNs int64) time.Time {
+		if unixNs == 0 {
+			return time.Time{}
+		}
+		return time.Unix(0, min(unixNs, now.UnixNano())) // The clock may have been set back.
+	}
+	attempt := &attemptState{startTime: restoreTime(outgoing.StartUnixNs), releaseTime: restoreTime(outgoing.ReleaseUnixNs)}
+	if outgoing.HasPaused {
+		attempt.pauseTime = restoreTime(cmp.Or(outgoing.PauseUnixNs, now.UnixNano()))
+	}
+	return attempt
 }
 
 // StartAttempt begins a handoff of the running copy.
@@ -40,13 +60,15 @@ func (m *Machine) StartAttempt(command *nodepb.StartAttempt) {
 		AttemptId:   assignment.AttemptId,
 		GrantNumber: assignment.GrantNumber,
 		Destination: &Peer{Name: command.Destination, Address: command.DestinationAddress},
+		StartUnixNs: m.environment.Now().UnixNano(),
+	}
+	if err := m.reserveRecord(RecordSpareBytes + proto.Size(outgoing)); err != nil {
+		// If this unsaved result is lost, the controller repeats the command.
+		m.environment.ReportResult(m.completeResult(outgoing, newFailure(outgoing, AttributeError(SideSource, err))))
+		return
 	}
 	if err := m.checkAttempt(outgoing); err != nil {
-		result := m.addResult(outgoing, &apiv1.AttemptResult{
-			Outcome:            apiv1.AttemptOutcome_ATTEMPT_OUTCOME_REFUSED,
-			Reason:             err.Error(),
-			HighestGrantNumber: getHighestGrantNumber(err),
-		})
+		result := m.addResult(outgoing, newFailure(outgoing, err))
 		m.saveRecord()
 		m.environment.ReportResult(result)
 		return
@@ -71,6 +93,8 @@ func (m *Machine) checkAttempt(outgoing *OutgoingAttempt) error {
 		return fmt.Errorf("attempt %016x is still open on %s", m.record.Outgoing.AttemptId, m.config.Host)
 	case m.record.State != stateRunning || m.record.IsStopping:
 		return fmt.Errorf("the VM is not running on %s", m.config.Host)
+	case len(m.copy.shutdownReplies) > 0:
+		return errors.New("the guest is shutting down")
 	case outgoing.Destination.Name == m.config.Host:
 		return fmt.Errorf("the VM is already on %s", m.config.Host)
 	case outgoing.GrantNumber < m.record.GrantFloor:
@@ -130,21 +154,32 @@ func (m *Machine) RequestPause(attemptID uint64) bool {
 	if _, isPermitted := m.CheckPause(attemptID); !isPermitted {
 		return false
 	}
-	m.record.Outgoing.HasPaused = true
-	m.saveRecord()
 	attempt := m.attempt
-	attempt.phase = apiv1.HandoffPhase_HANDOFF_PHASE_PAUSED
-	attempt.pauseTime = m.environment.Now()
+	attempt.phase, attempt.pauseTime = apiv1.HandoffPhase_HANDOFF_PHASE_PAUSED, m.environment.Now()
+	m.record.Outgoing.HasPaused, m.record.Outgoing.PauseUnixNs = true, attempt.pauseTime.UnixNano()
+	m.saveRecord()
 	if attempt.options.GetMode() != apiv1.HandoffMode_HANDOFF_MODE_DRAIN {
+		// After the release, the pause still lasts until Commit has reached the destination.
 		maxPause := m.config.GetMaxPause(attempt.options)
-		m.environment.Schedule(maxPause, func() {
+		m.environment.Schedule(max(0, maxPause-time.Duration(attempt.transfer.GetMetrics().RoundTripNs)/2), func() {
 			if m.isAttemptUndecided(attemptID) {
 				testhook.MarkBranch("handoff.pause_deadline")
-				m.failAttempt(fmt.Sprintf("the destination did not load the VM within the pause deadline of %s", maxPause))
+				m.failAttempt(newDeadlineError(maxPause, attempt.transfer.GetMetrics()))
 			}
 		})
 	}
 	return true
+}
+
+// newDeadlineError names the part of the pause that had not ended at its deadline.
+func newDeadlineError(maxPause time.Duration, metrics *apiv1.AttemptMetrics) error {
+	switch {
+	case metrics.StopNs == 0:
+		return AttributeError(SideSource, fmt.Errorf("the guest did not stop within the pause deadline of %s", maxPause))
+	case metrics.TransferNs == 0:
+		return fmt.Errorf("the VM's last memory was not sent within the pause deadline of %s", maxPause)
+	}
+	return AttributeError(SideDestination, fmt.Errorf("the destination did not load the VM within the pause deadline of %s", maxPause))
 }
 
 // GetMaxPause returns the pause deadline of an attempt with these options.
@@ -159,7 +194,7 @@ func (c Config) GetMaxPause(options *apiv1.HandoffOptions) time.Duration {
 // has no effect: only the destination's answer decides then.
 func (m *Machine) FailTransfer(attemptID uint64, cause error) {
 	if m.isAttemptUndecided(attemptID) {
-		m.failAttempt(cause.Error())
+		m.failAttempt(cause)
 	}
 }
 
@@ -191,11 +226,9 @@ func (m *Machine) handleDestinationMessage(peerName string, message *Message) *M
 		}
 	case Kind_KIND_REFUSED:
 		if isUndecided {
-			m.rollBack(&apiv1.AttemptResult{
-				Outcome:            m.getFailureOutcome(),
-				Reason:             fmt.Sprintf("%s refused the attempt: %s", peerName, message.Reason),
-				HighestGrantNumber: message.HighestGrantNumber,
-			})
+			failure := newFailure(outgoing, newDestinationError(peerName+" refused the attempt", message))
+			failure.HighestGrantNumber = message.HighestGrantNumber
+			m.rollBack(failure)
 		}
 	case Kind_KIND_LOADED:
 		switch {
@@ -207,6 +240,7 @@ func (m *Machine) handleDestinationMessage(peerName string, message *Message) *M
 		return m.newMessage(Kind_KIND_COMMIT, attemptID)
 	case Kind_KIND_RUNNING:
 		if isReleased {
+			m.attempt.resumeDelay = time.Duration(message.ResumeDelayNs)
 			m.discardReleasedCopy(apiv1.AttemptOutcome_ATTEMPT_OUTCOME_COMPLETED, "")
 		}
 		return m.newMessage(Kind_KIND_ACKNOWLEDGE, attemptID)
@@ -217,7 +251,7 @@ func (m *Machine) handleDestinationMessage(peerName string, message *Message) *M
 			m.saveRecord()
 		}
 		if isReleased || isUndecided {
-			m.failAttempt(fmt.Sprintf("%s aborted the attempt: %s", peerName, message.Reason))
+			m.failAttempt(newDestinationError(peerName+" aborted the attempt", message))
 		}
 		return m.newMessage(Kind_KIND_ACKNOWLEDGE, attemptID)
 	case Kind_KIND_UNKNOWN:
@@ -231,9 +265,9 @@ func (m *Machine) handleDestinationMessage(peerName string, message *Message) *M
 
 // releaseCopy gives up the right to run. The caller then sends Commit.
 func (m *Machine) releaseCopy() {
-	m.record.State = stateReleased
-	m.saveRecord()
 	m.attempt.releaseTime = m.environment.Now()
+	m.record.State, m.record.Outgoing.ReleaseUnixNs = stateReleased, m.attempt.releaseTime.UnixNano()
+	m.saveRecord()
 	m.scheduleRetry()
 }
 
@@ -289,87 +323,6 @@ func (m *Machine) discardReleasedCopy(outcome apiv1.AttemptOutcome, reason strin
 // resumedCopy is the mutation ResumeBoth: the released copy runs before it ends.
 type resumedCopy struct{ Copy }
 
-func (c resumedCopy) Destroy(_ bool, done func()) {
-	c.Resume(func(error) { c.Copy.Destroy(true, done) })
-}
-
-func (m *Machine) getFailureOutcome() apiv1.AttemptOutcome {
-	if m.record.Outgoing.HasPaused {
-		return apiv1.AttemptOutcome_ATTEMPT_OUTCOME_ROLLED_BACK
-	}
-	return apiv1.AttemptOutcome_ATTEMPT_OUTCOME_REFUSED
-}
-
-func (m *Machine) failAttempt(reason string) {
-	m.rollBack(&apiv1.AttemptResult{Outcome: m.getFailureOutcome(), Reason: reason})
-}
-
-// rollBack keeps the VM on the source. The decision needs no record of its own,
-// because a restarted agent rolls back every attempt that is open in state running.
-func (m *Machine) rollBack(failure *apiv1.AttemptResult) {
-	m.attempt.failure = failure
-	m.stopTransfer()
-	outgoing := m.record.Outgoing
-	finish := func() {
-		result := m.closeAttempt(failure)
-		m.saveRecord()
-		m.reportCopy()
-		m.environment.ReportResult(result)
-	}
-	// Without a transfer the agent has restarted, which suspends the queues too.
-	if outgoing.HasPaused || m.attempt.transfer == nil {
-		m.resumeAfterSuspend(finish)
-	} else {
-		finish()
-	}
-	m.environment.Send(outgoing.Destination, m.newMessage(Kind_KIND_ABORT, outgoing.AttemptId))
-}
-
-// closeAttempt turns the open attempt into result. The caller saves the record
-// and then reports the result.
-func (m *Machine) closeAttempt(result *apiv1.AttemptResult) *apiv1.AttemptResult {
-	m.stopTransfer()
-	result.WasInDoubt = m.attempt.wasInDoubt
-	result.Metrics = m.attempt.getMetrics(m.environment.Now())
-	m.addResult(m.record.Outgoing, result)
-	m.record.Outgoing, m.attempt = nil, nil
-	return result
-}
-
-func (m *Machine) addResult(outgoing *OutgoingAttempt, result *apiv1.AttemptResult) *apiv1.AttemptResult {
-	result.VmId = m.record.VmId
-	result.AttemptId = outgoing.AttemptId
-	result.GrantNumber = outgoing.GrantNumber
-	result.Destination = outgoing.Destination.Name
-	m.record.Results = append(m.record.Results, result)
-	return result
-}
-
-func (m *Machine) stopTransfer() {
-	if m.attempt.transfer != nil {
-		m.attempt.transfer.Stop()
-	}
-}
-
-func (m *Machine) wakeTransfer() {
-	if m.attempt != nil && m.attempt.transfer != nil {
-		m.attempt.transfer.Wake()
-	}
-}
-
-func (a *attemptState) getMetrics(endTime time.Time) *apiv1.AttemptMetrics {
-	if a.transfer == nil {
-		return nil
-	}
-	metrics := a.transfer.GetMetrics()
-	metrics.StartUnixNs = a.startTime.UnixNano()
-	if !a.pauseTime.IsZero() {
-		metrics.PauseStartUnixNs = a.pauseTime.UnixNano()
-		metrics.PauseNs = int64(endTime.Sub(a.pauseTime))
-	}
-	if !a.releaseTime.IsZero() {
-		metrics.CommitNs = int64(endTime.Sub(a.releaseTime))
-		metrics.LoadNs = metrics.PauseNs - metrics.CommitNs - metrics.TransferNs - metrics.StopNs
-	}
-	return metrics
+func (c resumedCopy) Destroy(done func([][]byte)) {
+	c.Resume(func(error) { c.Shutdown(VMMTimeout, func(error) { c.Copy.Destroy(done) }) })
 }

@@ -1,12 +1,13 @@
 // Package vmm is the interface between the host agent and a virtual machine
-// monitor. The agent serves the disks over vhost-user; a VMM runs the guest
-// and moves its memory.
+// monitor. The agent serves the disks over vhost-user and decides who may run the
+// guest; a driver runs it and moves its memory.
 package vmm
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	apiv1 "drainless/api/v1"
 )
@@ -18,84 +19,116 @@ var ErrNotRunning = errors.New("the VMM process is not running")
 // taken no step since the Launch or Adopt.
 var ErrNeverRan = fmt.Errorf("%w, and its guest has not run", ErrNotRunning)
 
-// MaxChunkBytes bounds one chunk of a migration stream.
-const MaxChunkBytes = 1 << 20
+// ErrIncompatible marks an error that this host will repeat for this VM.
+var ErrIncompatible = errors.New("the host is incompatible with the VM")
 
-// Config describes one copy of a VM on one host.
+// Capabilities describes a kind of VMM.
+type Capabilities struct {
+	Name string
+	// CanDrain is true if the vCPUs can stop while the queues run on.
+	CanDrain bool
+	// CanLeaveDisksStopped is true if a guest can run without starting its disks,
+	// as a real one does before it has loaded a driver.
+	CanLeaveDisksStopped bool
+	// StartsDisksInPause is true if the vCPUs wait for the start of the disks.
+	StartsDisksInPause bool
+	// CanExceedQueueDepth is true if a ring can be larger than the spec's queue depth.
+	CanExceedQueueDepth bool
+}
+
+// CheckHandoffOptions returns an error if no attempt with options can succeed.
+func (c Capabilities) CheckHandoffOptions(options *apiv1.HandoffOptions) error {
+	if options.GetMode() == apiv1.HandoffMode_HANDOFF_MODE_DRAIN && !c.CanDrain {
+		return fmt.Errorf("%s stops vCPUs and queues together, so it has no drain mode; use --handoff drainless", c.Name)
+	}
+	return nil
+}
+
+// Config describes one instance of a VM on one host.
 type Config struct {
 	Spec *apiv1.VmSpec
 	// Host is the name of this host.
 	Host string
-	// GrantNumber identifies the copy: every copy of a VM has a higher one than
-	// the copies before it.
+	// GrantNumber identifies the instance: every instance of a VM has a higher one
+	// than those before it.
 	GrantNumber uint32
-	// Directory is the copy's private runtime directory, on tmpfs.
+	// Directory is the instance's private runtime directory, on tmpfs.
 	Directory string
 	// DiskSockets are the listening vhost-user sockets, in the order of Spec.Disks.
 	DiskSockets []string
 	// IsIncoming is true when the state comes from a migration, not from a boot.
 	IsIncoming bool
+	// Description is the source's Instance.Describe, if it has sent one.
+	Description []byte
+	// OnGuestState is called from one goroutine whenever the state of a guest that
+	// can still run changes. It does not block, and may be nil.
+	OnGuestState func(state apiv1.GuestState, detail string)
 }
 
-// Monitor starts and finds VMM processes. They outlive the agent.
-type Monitor interface {
+// Driver starts and finds VMM processes. They outlive the agent.
+type Driver interface {
+	// GetCapabilities describes the VMM that runs spec.
+	GetCapabilities(spec *apiv1.VmSpec) Capabilities
+	// GetExtraDiskFeatures returns the virtio features that the disks must offer
+	// besides the usual ones, for a Launch with config. It does not block.
+	GetExtraDiskFeatures(config Config) uint64
 	// Launch starts a VMM with its guest paused. When it returns, everything that
 	// the first Resume needs is connected, mapped and populated. ctx bounds the
 	// call, not the process.
 	Launch(ctx context.Context, config Config) (Instance, error)
 	// Adopt connects to the VMM that an earlier agent launched, whatever that
 	// agent was doing, and ends any outgoing migration and throttling. It leaves
-	// the guest paused or running as it was, or returns ErrNotRunning.
+	// the guest paused or running as it was. After any error but ErrNotRunning it
+	// may be called again.
 	Adopt(ctx context.Context, config Config) (Instance, error)
 	// Destroy kills the VMM that was launched in directory, if any, even if its
 	// launch was interrupted, and returns once it can execute nothing more.
 	Destroy(directory string) error
 }
 
-// Instance is a connection to one VMM process. It is safe for concurrent use.
+// Instance is a connection to one VMM process. It is safe for concurrent use. A
+// method returns at the latest when the process has been destroyed, and one
+// without a context waits for it only if its comment says so.
 type Instance interface {
+	// Describe returns what a destination needs to launch the same machine.
+	Describe() []byte
 	// Resume starts the queues and the vCPUs, and returns once the guest has
-	// taken a step. It is idempotent, and is ordered after an earlier Pause even
-	// if that call was cancelled. It returns ErrNeverRan only with proof.
+	// taken a step. It is idempotent, and is ordered after an earlier pause even
+	// if that was cancelled. It returns ErrNeverRan only with proof.
 	Resume(ctx context.Context) error
-	// Pause stops the vCPUs and then the queues, without a drain. When it
-	// returns, nothing modifies guest memory. If drain is not nil, it is called
-	// between the two, and the queues stop after it has returned.
-	Pause(ctx context.Context, drain func() error) error
-	// StartOutgoing starts dirty tracking for a migration to sink.
-	StartOutgoing(ctx context.Context, sink ChunkSink) (Outgoing, error)
-	// LoadChunk applies the next chunk of an incoming migration. It does not
-	// retain chunk.
+	// HasRun reports whether the guest may have taken a step since the Launch or Adopt.
+	HasRun() bool
+	// RaisePriority gives the process real-time priority until lower is called, if
+	// its threads do bounded work per wake-up.
+	RaisePriority() (lower func())
+
+	// Migrate copies the guest to stream until the rest fits the pause, pauses it
+	// and sends the rest. The driver chooses its rounds and any throttling.
+	Migrate(ctx context.Context, stream Stream, options MigrationOptions) error
+	// EndMigration follows each Migrate, once the attempt is decided. It ends dirty
+	// tracking and throttling. After Stream.ConfirmPause, only Resume runs the guest.
+	EndMigration(ctx context.Context) error
+	// GetSelfPauseTime returns when an adopted VMM paused its guest by itself for a
+	// migration, or the zero time.
+	GetSelfPauseTime(ctx context.Context) (time.Time, error)
+	// LoadChunk applies the next chunk of an incoming migration, and may wait a
+	// bounded time for the process. It does not retain chunk.
 	LoadChunk(chunk []byte) error
+	// GetLoadReport returns the reply to the source's Stream.WaitForChunkAck.
+	GetLoadReport() []byte
 	// FinishIncoming returns once all chunks are applied and Resume can succeed,
 	// also from a later agent.
 	FinishIncoming(ctx context.Context) error
-	// ControlGuest sends a workload command and returns the guest's status.
+
+	// ControlGuest sends a workload command and returns the guest's status. Every
+	// action, also the unspecified one, needs an answer from the process.
 	ControlGuest(ctx context.Context, action apiv1.GuestAction) (*apiv1.GuestStatus, error)
 	// Shutdown asks the guest to finish its pending requests and power off.
 	Shutdown(ctx context.Context) error
-	// Exited is closed when the process has ended.
+	// Exited is closed when the guest can never run again.
 	Exited() <-chan struct{}
+	// GetExitCause returns what is known about the end, once Exited is closed.
+	GetExitCause() (state apiv1.GuestState, detail string)
 	// Close releases the agent's resources and leaves the process as it is.
-	Close() error
-}
-
-// ChunkSink sends the concatenation of parts as one chunk of at most
-// MaxChunkBytes. It copies the parts before it returns and blocks for
-// backpressure.
-type ChunkSink func(parts ...[]byte) error
-
-// Outgoing is the source side of one memory transfer. The agent decides when
-// to throttle and when to pause.
-type Outgoing interface {
-	// SendRound sends the memory that is dirty; in the first round, all of it.
-	SendRound(ctx context.Context) error
-	// GetRemainingBytes returns how much memory is dirty now.
-	GetRemainingBytes() uint64
-	// SetThrottle stops the vCPUs for this fraction of the time, in fine slices.
-	SetThrottle(ctx context.Context, fraction float64) error
-	// SendFinal sends the remaining state of the paused guest.
-	SendFinal(ctx context.Context) error
-	// Close ends dirty tracking and throttling. It does not resume the guest.
 	Close() error
 }

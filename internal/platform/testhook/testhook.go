@@ -17,6 +17,8 @@ const (
 	SkipReplay            Mutation = "skip-replay"
 	CompleteTwice         Mutation = "complete-twice"
 	ResumeBoth            Mutation = "resume-both"
+	ResumeAfterStep       Mutation = "resume-after-step"
+	ResumeAfterFence      Mutation = "resume-after-fence"
 	DropOverlapOrder      Mutation = "drop-overlap-order"
 	DropSeal              Mutation = "drop-seal"
 	DropSealInheritance   Mutation = "drop-seal-inheritance"

@@ -45,6 +45,8 @@ func (v *hostVM) restore() {
 	}
 }
 
+func (v *hostVM) ReserveRecord(*handoff.Record, int) error { return nil }
+
 func (v *hostVM) SaveRecord(record *handoff.Record) { v.saved = proto.CloneOf(record) }
 
 func (v *hostVM) Now() time.Time { return v.host.world.now }
@@ -111,7 +113,7 @@ func (v *hostVM) ReportResult(result *apiv1.AttemptResult) {
 	v.host.send(&nodepb.HostMessage{Body: &nodepb.HostMessage_Result{Result: result}})
 }
 
-func (v *hostVM) CreateCopy(assignment *nodepb.Assignment, isIncoming bool, done func(error)) handoff.Copy {
+func (v *hostVM) CreateCopy(assignment *nodepb.Assignment, prepare *handoff.Message, done func(error)) handoff.Copy {
 	h := v.host
 	created := &simulatedCopy{vm: v, assignment: assignment}
 	v.copy = created
@@ -127,7 +129,7 @@ func (v *hostVM) CreateCopy(assignment *nodepb.Assignment, isIncoming bool, done
 		err = errors.New("the VMM could not be launched")
 	}
 	v.Schedule(0, func() { done(err) })
-	if isIncoming {
+	if prepare != nil {
 		isOpen := func() bool { return v.copy == created && v.saved.State == nodepb.CopyState_COPY_STATE_INCOMING }
 		v.watchStream(h.world.hosts[v.saved.Source.Name], isOpen, func() { v.machine.FailIncoming(assignment.AttemptId, errStreamBroken) })
 	}
@@ -228,9 +230,15 @@ func (c *simulatedCopy) QueryFence(done func(grantNumber uint32)) {
 	c.vm.Schedule(world.config.StorageLatency, func() { done(world.getDisk(uint64(c.grants[0].Disk)).fence) })
 }
 
-func (c *simulatedCopy) Destroy(_ bool, done func()) {
+func (c *simulatedCopy) AbortResume() {}
+
+func (c *simulatedCopy) Shutdown(time.Duration, func(error)) {
+	c.vm.Schedule(0, func() { c.vm.machine.HandleGuestExit(c, apiv1.GuestState_GUEST_STATE_POWERED_OFF, "") })
+}
+
+func (c *simulatedCopy) Destroy(done func([][]byte)) {
 	c.end()
-	c.vm.Schedule(0, done)
+	c.vm.Schedule(0, func() { done(nil) })
 }
 
 func (c *simulatedCopy) StartTransfer(command *nodepb.StartAttempt) handoff.Transfer {

@@ -40,6 +40,7 @@ func init() {
 		{name: "fault.power-loss", inject: (*world).cutPower},
 		{name: "fault.wrong-confirm-down", inject: (*world).confirmDownWrongly},
 		{name: "fault.guest-exit", inject: (*world).killRandomGuest},
+		{name: "fault.guest-freeze", inject: (*world).freezeRandomGuest},
 		{name: "fault.store-crash", inject: (*world).crashStores},
 		{name: "fault.store-wipe", inject: (*world).wipeRandomStore},
 		{name: "fault.store-rollback", inject: (*world).rollBackStore},

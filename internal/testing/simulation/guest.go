@@ -5,9 +5,9 @@ package simulation
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 	"time"
 
+	apiv1 "drainless/api/v1"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/virtio/blk"
 	"drainless/internal/virtio/guestmem"
@@ -62,21 +62,23 @@ type guest struct {
 	memory   *guestmem.Memory
 	drivers  [queueCount]*virtqueue.Driver
 	// backend is nil while no agent is connected.
-	backend *vmCopy
+	backend *backend
 
-	isRunning, isKilled, isStepScheduled bool
-}
-
-// memoryPage is one page of a migration stream.
-type memoryPage struct {
-	address uint64
-	bytes   []byte
+	isRunning, hasRun, isKilled, isStepScheduled bool
+	// The process is frozen before thawTime.
+	thawTime time.Duration
+	// selfPause is the signal of a scheduled pause, which a nil cancels.
+	selfPause chan struct{}
+	// selfPauseTime is not zero from that pause until the resume.
+	selfPauseTime time.Time
+	exited        chan struct{}
+	exitState     apiv1.GuestState
 }
 
 var zeroPage [pageBytes]byte
 
 func newGuest(h *host) *guest {
-	g := &guest{world: h.world, host: h, bytes: make([]byte, memoryBytes)}
+	g := &guest{world: h.world, host: h, bytes: make([]byte, memoryBytes), exited: make(chan struct{})}
 	var err error
 	g.dirtyLog, err = guestmem.WrapDirtyLog(make([]byte, guestmem.GetDirtyLogBytes(memoryBytes)))
 	g.checkError("create the dirty log", err)
@@ -118,34 +120,30 @@ func (g *guest) bootIfEmpty(grantNumber uint32) {
 
 // collectPages returns the pages that were written since the last call, or all
 // that are not zero.
-func (g *guest) collectPages(isFirstRound bool) []memoryPage {
+func (g *guest) collectPages(isFirstRound bool) []uint64 {
 	numbers := g.dirtyLog.CollectPages(nil)
 	if isFirstRound {
 		numbers = numbers[:0]
 		for number := range uint64(memoryBytes / pageBytes) {
-			if !bytes.Equal(g.bytes[number*pageBytes:][:pageBytes], zeroPage[:]) {
+			if !bytes.Equal(g.getPage(number), zeroPage[:]) {
 				numbers = append(numbers, number)
 			}
 		}
 	}
-	pages := make([]memoryPage, len(numbers))
-	for index, number := range numbers {
-		pages[index] = memoryPage{address: number * pageBytes, bytes: slices.Clone(g.bytes[number*pageBytes:][:pageBytes])}
-	}
-	return pages
+	return numbers
 }
 
-func (g *guest) loadPages(pages []memoryPage) {
-	for _, page := range pages {
-		copy(g.bytes[page.address:], page.bytes)
-	}
-}
+func (g *guest) getPage(number uint64) []byte { return g.bytes[number*pageBytes:][:pageBytes] }
 
-// saveBases keeps the answers to GET_VRING_BASE.
+// saveBases keeps the answers to GET_VRING_BASE or, without a device, used.idx.
 func (g *guest) saveBases(device *blk.Device) {
 	g.storeWord(basesAddress, 1)
-	for index := range queueCount {
-		g.storeWord(basesAddress+8*uint64(index+1), uint64(device.GetBase(index)))
+	for index, driver := range g.drivers {
+		base := driver.GetUsedIndex()
+		if device != nil {
+			base = device.GetBase(index)
+		}
+		g.storeWord(basesAddress+8*uint64(index+1), uint64(base))
 	}
 }
 
@@ -171,7 +169,7 @@ func (g *guest) resume() {
 	if g.isRunning {
 		return
 	}
-	g.isRunning = true
+	g.isRunning, g.hasRun, g.selfPauseTime = true, true, time.Time{}
 	g.oracle.recordResume(g)
 	g.getBoot().demand += g.Random.IntN(4)
 	g.takeStep()
@@ -185,8 +183,12 @@ func (g *guest) pause() {
 }
 
 func (g *guest) kill() {
-	g.pause()
-	g.isKilled = true
+	if !g.isKilled {
+		g.pause()
+		g.isKilled = true
+		close(g.exited)
+		g.host.wakeAgent()
+	}
 }
 
 // addDemand makes every running guest submit requestCount more requests. The
@@ -204,7 +206,7 @@ func (g *guest) scheduleStep(delay time.Duration) {
 		return
 	}
 	g.isStepScheduled = true
-	g.Schedule(delay, func() {
+	g.scheduleEvent(delay, func() {
 		if g.isStepScheduled = false; g.isRunning {
 			g.takeStep()
 		}

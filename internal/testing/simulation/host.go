@@ -3,14 +3,18 @@
 package simulation
 
 import (
+	"log/slog"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/agent/lifecycle"
+	"drainless/internal/agent/migration"
 	"drainless/internal/controller/core"
 	"drainless/internal/handoff"
 	"drainless/internal/rpc/feature"
@@ -27,7 +31,9 @@ type host struct {
 	// bootID is zero while the host is powered off.
 	bootID      uint64
 	savedRecord []byte
-	directories []*copyDirectory
+	// reservedBytes is the size up to which the record may grow.
+	reservedBytes int
+	directories   []*copyDirectory
 	// agent is nil between a crash and the restart.
 	agent *agent
 
@@ -36,7 +42,8 @@ type host struct {
 	crashCountdown int
 }
 
-// agent is one process of a host. It is the handoff.Environment of the one VM.
+// agent is one process of a host. It is the handoff.Environment and the
+// task.Scheduler of the one VM.
 type agent struct {
 	host      *host
 	world     *world
@@ -44,7 +51,11 @@ type agent struct {
 	storeHost *storetest.Host
 	session   *session
 	// machine is nil until this boot of the host has seen the VM.
-	machine *handoff.Machine
+	machine      *handoff.Machine
+	instanceHost *lifecycle.Host
+	// current is the coroutine that is executing, or nil.
+	current *coroutine
+	waiters []*waiter
 	// openCopyCount counts the copies whose attachment is open.
 	openCopyCount int
 }
@@ -70,7 +81,7 @@ func (h *host) powerOff() {
 	for _, directory := range h.directories {
 		directory.guest.kill()
 	}
-	h.bootID, h.savedRecord, h.directories = 0, nil, nil
+	h.bootID, h.savedRecord, h.reservedBytes, h.directories = 0, nil, 0, nil
 }
 
 // loadRecord returns an empty record if none is saved.
@@ -104,6 +115,7 @@ func (h *host) killAgent() {
 		return
 	}
 	a.isDead, h.agent, h.crashCountdown = true, nil, 0
+	a.stopCoroutines()
 	a.storeHost.Crash()
 	a.session.close()
 	for _, directory := range h.directories {
@@ -149,38 +161,49 @@ func (a *agent) run(step func()) {
 		}
 	}()
 	step()
+	a.wakeWaiters()
 }
 
-// scheduleStep runs step after the time of a local wake-up.
-func (a *agent) scheduleStep(step func()) { a.Schedule(a.world.drawStepDelay(), step) }
+func (h *host) wakeAgent() {
+	if h.agent != nil {
+		h.agent.wakeWaiters()
+	}
+}
 
 func (a *agent) getMachine(vmID uint64) *handoff.Machine {
 	if a.machine == nil {
-		a.machine = handoff.NewMachine(handoff.Config{Host: a.host.name, BootID: a.host.bootID, MaxPause: maxPause}, a, vmID)
+		config := handoff.Config{Host: a.host.name, BootID: a.host.bootID, MaxPause: maxPause}
+		a.machine = handoff.NewMachine(config, a, vmID)
+		a.instanceHost = &lifecycle.Host{
+			Config: config, Machine: a.machine, Scheduler: a, Driver: driver{agent: a}, Dial: a.dial, Priority: a,
+			Verifier: storetest.Verify, Logger: slog.New(violationLogger{Handler: slog.DiscardHandler, host: a.host}),
+		}
 	}
 	return a.machine
 }
 
 // restoreVM adopts the copy that record names and destroys all others.
 func (a *agent) restoreVM(record *handoff.Record) {
-	var kept *copyDirectory
+	machine, kept := a.getMachine(record.VmId), a.openDirectory(record.GrantNumber)
 	for _, directory := range slices.Clone(a.host.directories) {
-		if record.IsAdoptable() && directory.assignment.GrantNumber == record.GrantNumber {
-			kept = directory
-		} else {
-			a.host.removeDirectory(directory)
+		if !record.IsAdoptable() || directory != kept.files {
+			directory.guest.kill()
+			a.host.removeDirectory(directory.path)
 		}
 	}
 	var adopted handoff.Copy
 	if record.IsAdoptable() {
-		adopted = adoptCopy(a, record, kept)
+		adopted = lifecycle.Adopt(a.instanceHost, kept, record)
 	}
-	a.getMachine(record.VmId).Restore(record, adopted)
+	machine.Restore(record, adopted)
 }
 
-func (h *host) removeDirectory(removed *copyDirectory) {
-	removed.guest.kill()
-	h.directories = slices.DeleteFunc(h.directories, func(directory *copyDirectory) bool { return directory == removed })
+// CreateCopy implements handoff.Environment.
+func (a *agent) CreateCopy(assignment *nodepb.Assignment, prepare *handoff.Message, done func(error)) handoff.Copy {
+	if prepare == nil {
+		a.world.beginColdStart(a.host)
+	}
+	return lifecycle.Launch(a.instanceHost, a.openDirectory(assignment.GrantNumber), assignment, prepare, done)
 }
 
 func (a *agent) connect() {
@@ -211,29 +234,11 @@ func (a *agent) handleCommand(s *session, command *nodepb.HostCommand) {
 		a.world.recordEvent("%s receives %v", a.host.name, summarizeCommand(command))
 	}
 	reply := handoff.NewReplySender(command, func(message *nodepb.HostMessage) { a.sendToController(s, message) })
-	if vmID, execute := handoff.BindCommand(command, reply); execute != nil {
+	if vmID, execute := lifecycle.BindCommand(a.host.name, command, reply); execute != nil {
 		execute(a.getMachine(vmID))
 		return
 	}
-	switch body := command.Body.(type) {
-	case *nodepb.HostCommand_UpdateSegments:
-		if current, ok := a.getMachine(body.UpdateSegments.VmId).GetCopy().(*vmCopy); ok {
-			current.updateSegments(body.UpdateSegments.Segments)
-		}
-	case *nodepb.HostCommand_Describe:
-		switch current, ok := a.getMachine(body.Describe.VmId).GetCopy().(*vmCopy); {
-		case !ok:
-			reply(&nodepb.CommandReply{Error: a.host.name + " has no copy of the VM"})
-		case current.directory == nil:
-			reply(&nodepb.CommandReply{Assignment: &nodepb.Assignment{}})
-		default:
-			reply(&nodepb.CommandReply{Assignment: current.directory.assignment})
-		}
-		return
-	default:
-		a.world.reportViolation(Internal, "the simulated agent does not know the command %v", command)
-	}
-	reply(handoff.NewReply(nil))
+	a.world.reportViolation(Internal, "the simulated agent does not support the command %v", command)
 }
 
 // summarizeCommand returns command without its spec and tokens.
@@ -250,13 +255,25 @@ func summarizeCommand(command *nodepb.HostCommand) *nodepb.HostCommand {
 	return summary
 }
 
+// ReserveRecord implements handoff.Environment. The runtime directory is sometimes full.
+func (a *agent) ReserveRecord(record *handoff.Record, spareBytes int) error {
+	if w := a.world; !w.faults.isSettling && w.DrawChance(0.01) {
+		w.incrementCount("record.refused")
+		return syscall.ENOSPC
+	}
+	a.host.reservedBytes = max(a.host.reservedBytes, proto.Size(record)+spareBytes)
+	return nil
+}
+
 // SaveRecord implements handoff.Environment.
 func (a *agent) SaveRecord(record *handoff.Record) {
 	w := a.world
 	w.reachCrashPoint("record.before-save")
 	encoded, err := proto.MarshalOptions{}.MarshalAppend(a.host.savedRecord[:0], record)
 	w.checkError("encode a record", err)
-	a.host.savedRecord = encoded
+	if a.host.savedRecord = encoded; len(encoded) > a.host.reservedBytes {
+		w.reportViolation(Internal, "%s saved a record of %d bytes, but reserved %d", a.host.name, len(encoded), a.host.reservedBytes)
+	}
 	w.addToHash(xxhash.Sum64(encoded))
 	if w.isTraced() {
 		w.recordEvent("%s saves %v grant %d floor %d outgoing {%v}", a.host.name, record.State, record.GrantNumber, record.GrantFloor, record.Outgoing)
@@ -282,18 +299,13 @@ func (a *agent) Send(peer *handoff.Peer, message *handoff.Message) {
 	}
 }
 
-func (a *agent) handleMessage(peerName string, message *handoff.Message) {
-	if answer := a.getMachine(message.VmId).HandleMessage(peerName, message); answer != nil {
+// handleMessage returns the copy that message has created, if any.
+func (a *agent) handleMessage(peerName string, message *handoff.Message) migration.Incoming {
+	answer, created := migration.DeliverMessage(a.getMachine(message.VmId), peerName, message)
+	if answer != nil {
 		a.Send(&handoff.Peer{Name: peerName}, answer)
 	}
-}
-
-// Now implements handoff.Environment.
-func (a *agent) Now() time.Time { return a.world.getWallTime() }
-
-// Schedule implements handoff.Environment.
-func (a *agent) Schedule(delay time.Duration, callback func()) {
-	a.world.Schedule(delay, func() { a.run(callback) })
+	return created
 }
 
 // ReportCopy implements handoff.Environment.
@@ -303,6 +315,7 @@ func (a *agent) ReportCopy(report *nodepb.CopyReport) {
 
 // ReportResult implements handoff.Environment.
 func (a *agent) ReportResult(result *apiv1.AttemptResult) {
+	a.world.result.Counts["request.carried"] += uint64(result.Metrics.GetCarriedRequestCount())
 	a.world.finishHandoff(result)
 	a.sendToController(a.session, &nodepb.HostMessage{Body: &nodepb.HostMessage_Result{Result: result}})
 }

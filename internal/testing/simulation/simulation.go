@@ -90,6 +90,11 @@ func Run(seed uint64, traceOutput io.Writer) (result Result) {
 		if cause := recover(); cause != nil {
 			w.reportViolation(Internal, "panic: %v\n%s", cause, debug.Stack())
 		}
+		for _, h := range w.hosts {
+			if h.agent != nil {
+				h.agent.stopCoroutines()
+			}
+		}
 		result = w.result
 	}()
 	w.startCluster()

@@ -29,6 +29,7 @@ var requiredBranches = []string{
 	"handoff.abort_loaded", "handoff.undo_commit", "handoff.aborted_after_release", "handoff.deposed", "handoff.discard_released",
 	"handoff.in_doubt", "handoff.pause_deadline", "handoff.repeated_commit", "handoff.resolved_by_fence",
 	"handoff.uncleared_hosts", "handoff.unknown_attempt",
+	"handoff.abort_resume", "handoff.unrecorded_pause", "volume.hold_stopped_disk",
 	"replica.copied-settled", "replica.copied-unsettled", "replica.not-voting", "replica.rebuilt", "replica.request-deferred",
 	"replica.rollback-detected", "replica.seal-missing", "replica.seals-pruned", "replica.stale-configuration", "replica.stale-write",
 }
@@ -40,7 +41,7 @@ var requiredCounts = []string{
 	"crash.inflight.linked", "crash.inflight.batch-head-stored", "crash.inflight.batch-begun", "crash.inflight.unmark",
 	"crash.inflight.unmarked", "crash.inflight.used-index-stored", "crash.inflight.import",
 	"outcome.completed", "outcome.rolled_back", "outcome.refused", "outcome.cancelled", "outcome.abandoned",
-	"message.lost", "message.duplicated", "request.carried",
+	"message.lost", "message.duplicated", "request.carried", "record.refused",
 }
 
 func TestMain(m *testing.M) {
@@ -102,6 +103,8 @@ var brokenProperties = map[testhook.Mutation]Property{
 	testhook.SkipReplay:            Liveness,
 	testhook.CompleteTwice:         ExactlyOnce,
 	testhook.ResumeBoth:            SingleRun,
+	testhook.ResumeAfterStep:       SingleRun,
+	testhook.ResumeAfterFence:      SingleRun,
 	testhook.DropOverlapOrder:      Durability,
 	testhook.DropSeal:              Durability,
 	testhook.DropSealInheritance:   Durability,

@@ -7,7 +7,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"os"
 	"sync"
 	"time"
 
@@ -41,7 +40,7 @@ type Backend struct {
 }
 
 // NewBackend returns a back end for device. A nil logger selects slog.Default.
-func NewBackend(device *blk.Device, _ *os.File, logger *slog.Logger) *Backend {
+func NewBackend(device *blk.Device, logger *slog.Logger) *Backend {
 	if logger == nil {
 		logger = slog.Default()
 	}

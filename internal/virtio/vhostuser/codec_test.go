@@ -98,7 +98,7 @@ func FuzzBackend(f *testing.F) {
 		client, server := createSocketPair(t)
 		fdCount := countOpenFDs(t)
 		var group sync.WaitGroup
-		group.Go(func() { NewBackend(device, host.logFile, slog.New(slog.DiscardHandler)).serveSocket(server) })
+		group.Go(func() { NewBackend(device, slog.New(slog.DiscardHandler)).serveSocket(server) })
 		group.Go(func() { _, _ = io.Copy(io.Discard, client) })
 
 		writer := messageWriter{socket: client}

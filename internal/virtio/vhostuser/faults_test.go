@@ -63,7 +63,7 @@ func TestLogLinesAreRateLimited(t *testing.T) {
 	var output strings.Builder
 	vm, host, _ := newRunningVM(t)
 	require.NoError(t, host.backend.Close())
-	backend := NewBackend(host.device, nil, slog.New(slog.NewTextHandler(&output, nil)))
+	backend := NewBackend(host.device, slog.New(slog.NewTextHandler(&output, nil)))
 	vm.Bytes[vm.setup.Queues[0].Layout.UsedAddress+2] = 7
 	for range 10 * logBurstCount {
 		client, server := createSocketPair(t)

@@ -86,7 +86,7 @@ func (h *testHost) restartAgent() {
 	require.NoError(h.t, err)
 	h.device, err = blk.New(h.config)
 	require.NoError(h.t, err)
-	backend := NewBackend(h.device, h.logFile, slog.New(slog.DiscardHandler))
+	backend := NewBackend(h.device, slog.New(slog.DiscardHandler))
 	h.backend = backend
 	served := make(chan error, 1)
 	go func() { served <- backend.Serve(listener) }()

@@ -25,30 +25,39 @@ func ValidateSpec(spec *apiv1.VmSpec) error {
 	return standin.ValidateSpec(spec)
 }
 
-// CanLeaveDisksStopped reports whether the guest of spec can run without starting
-// its disks, as a real one does before it has loaded a driver.
-func CanLeaveDisksStopped(spec *apiv1.VmSpec) bool { return spec.GetQemu() != nil }
+// CheckHandoffOptions returns an error if the VMM of spec cannot migrate with options.
+func CheckHandoffOptions(spec *apiv1.VmSpec, options *apiv1.HandoffOptions) error {
+	return New(Config{}).GetCapabilities(spec).CheckHandoffOptions(options)
+}
 
-type selector struct{ standin, qemu vmm.Monitor }
+type selector struct{ standin, qemu vmm.Driver }
 
-// New returns a Monitor that runs each VM on the VMM that its spec names.
-func New(config Config) vmm.Monitor {
+// New returns a Driver that runs each VM on the VMM that its spec names.
+func New(config Config) vmm.Driver {
 	return &selector{standin: standin.New(config.Standin), qemu: qemu.New(config.QEMU)}
 }
 
-func (s *selector) selectMonitor(spec *apiv1.VmSpec) vmm.Monitor {
+func (s *selector) selectDriver(spec *apiv1.VmSpec) vmm.Driver {
 	if spec.GetQemu() != nil {
 		return s.qemu
 	}
 	return s.standin
 }
 
+func (s *selector) GetCapabilities(spec *apiv1.VmSpec) vmm.Capabilities {
+	return s.selectDriver(spec).GetCapabilities(spec)
+}
+
+func (s *selector) GetExtraDiskFeatures(config vmm.Config) uint64 {
+	return s.selectDriver(config.Spec).GetExtraDiskFeatures(config)
+}
+
 func (s *selector) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, error) {
-	return s.selectMonitor(config.Spec).Launch(ctx, config)
+	return s.selectDriver(config.Spec).Launch(ctx, config)
 }
 
 func (s *selector) Adopt(ctx context.Context, config vmm.Config) (vmm.Instance, error) {
-	return s.selectMonitor(config.Spec).Adopt(ctx, config)
+	return s.selectDriver(config.Spec).Adopt(ctx, config)
 }
 
 // Destroy asks every VMM, because the directory of an orphan may have no spec.

@@ -33,10 +33,7 @@ const (
 	runStatePostMigrate   = "postmigrate"
 )
 
-var (
-	errIncomingUnfinished = errors.New("the guest's incoming migration has not finished")
-	errDrainUnsupported   = errors.New("QEMU stops vCPUs and queues together, so it has no drain mode")
-)
+var errIncomingUnfinished = errors.New("the guest's incoming migration has not finished")
 
 // instance implements vmm.Instance.
 type instance struct {
@@ -222,10 +219,7 @@ func (i *instance) waitForDisks(ctx context.Context) error {
 }
 
 // Pause returns after QEMU has received the base of every queue.
-func (i *instance) Pause(ctx context.Context, drain func() error) error {
-	if drain != nil {
-		return errDrainUnsupported
-	}
+func (i *instance) Pause(ctx context.Context) error {
 	i.mutex.Lock()
 	current := i.outgoing
 	i.mutex.Unlock()
@@ -255,7 +249,7 @@ func (i *instance) waitUntilResumed(ctx context.Context) error {
 	}
 }
 
-func (i *instance) StartOutgoing(ctx context.Context, sink vmm.ChunkSink) (vmm.Outgoing, error) {
+func (i *instance) StartOutgoing(ctx context.Context, sink vmm.ChunkSink) (*outgoing, error) {
 	if err := i.waitUntilResumed(ctx); err != nil {
 		return nil, err
 	}
@@ -330,6 +324,17 @@ func (i *instance) Shutdown(ctx context.Context) error {
 }
 
 func (i *instance) Exited() <-chan struct{} { return i.exited }
+
+func (i *instance) GetExitCause() (apiv1.GuestState, string) {
+	return apiv1.GuestState_GUEST_STATE_UNSPECIFIED, ""
+}
+
+func (i *instance) Describe() []byte { return nil }
+
+func (i *instance) HasRun() bool { return i.hasResumed.Load() }
+
+// RaisePriority does nothing, because a vCPU thread never yields.
+func (i *instance) RaisePriority() (lower func()) { return func() {} }
 
 func (i *instance) Close() error {
 	err := errors.Join(i.qmp.socket.Close(), i.output.Close())

@@ -32,12 +32,9 @@ const (
 const streamBufferBytes = 256 << 10
 
 const (
-	// statusPreSwitchover waits for migrate-continue. Only an agent of an earlier
-	// version starts a migration that reaches it.
-	statusPreSwitchover = "pre-switchover"
-	statusCompleted     = "completed"
-	statusFailed        = "failed"
-	statusCancelled     = "cancelled"
+	statusCompleted = "completed"
+	statusFailed    = "failed"
+	statusCancelled = "cancelled"
 )
 
 func isFinalStatus(status string) bool {
@@ -51,6 +48,7 @@ type migrationInfo struct {
 		RemainingBytes uint64 `json:"remaining"`
 	} `json:"ram"`
 	ThrottlePercentage int    `json:"cpu-throttle-percentage"`
+	DowntimeMs         int64  `json:"downtime"`
 	ErrorDescription   string `json:"error-desc"`
 }
 
@@ -59,12 +57,10 @@ func (i *instance) queryMigration(ctx context.Context) (info migrationInfo, err 
 	return info, err
 }
 
-// setCapabilities also turns off what an agent of an earlier version has turned on.
 func (i *instance) setCapabilities(ctx context.Context) error {
 	return i.qmp.execute(ctx, "migrate-set-capabilities", object{"capabilities": []object{
 		{"capability": "events", "state": true},
 		{"capability": "auto-converge", "state": true},
-		{"capability": "pause-before-switchover", "state": false},
 	}}, nil)
 }
 
@@ -81,15 +77,8 @@ func (i *instance) endMigration(ctx context.Context, discarded <-chan struct{}) 
 			break
 		}
 		runState, err := i.getRunState(ctx)
-		switch {
-		case err != nil:
-		case runState != runStateFinishMigrate:
+		if err == nil && runState != runStateFinishMigrate {
 			err = i.qmp.execute(ctx, "migrate_cancel", nil, nil)
-		case info.Status == statusPreSwitchover:
-			// A refusal means that an earlier migrate-continue has just taken effect.
-			if err = i.qmp.execute(ctx, "migrate-continue", object{"state": statusPreSwitchover}, nil); isRefusal(err) {
-				err = nil
-			}
 		}
 		if err != nil {
 			return err

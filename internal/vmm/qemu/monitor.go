@@ -1,4 +1,4 @@
-// Package qemu implements vmm.Monitor for unmodified QEMU, over QMP. QEMU's own
+// Package qemu implements vmm.Driver for unmodified QEMU, over QMP. QEMU's own
 // migration stream carries memory and device state, and the handoff carries the
 // in-flight logs. docs/qemu.md describes the design.
 //
@@ -19,6 +19,7 @@ import (
 	"io/fs"
 	"os"
 
+	apiv1 "drainless/api/v1"
 	"drainless/internal/vmm"
 	"drainless/internal/vmm/process/launcher"
 )
@@ -26,7 +27,7 @@ import (
 // DefaultBinary is the default of Config.Binary.
 const DefaultBinary = "qemu-system-x86_64"
 
-// Config configures a Monitor. Only Launch uses it.
+// Config configures a Driver. Only Launch uses it.
 type Config struct {
 	// Binary is the path of QEMU, or its name in PATH.
 	Binary string
@@ -36,10 +37,18 @@ type Config struct {
 
 type monitor struct{ config Config }
 
-// New returns a Monitor that runs QEMU.
-func New(config Config) vmm.Monitor { return &monitor{config: config} }
+// New returns a Driver that runs QEMU.
+func New(config Config) vmm.Driver { return &monitor{config: config} }
 
-// Launch implements vmm.Monitor. After an error no process is left.
+// GetCapabilities implements vmm.Driver.
+func (m *monitor) GetCapabilities(*apiv1.VmSpec) vmm.Capabilities {
+	return vmm.Capabilities{Name: "QEMU", CanLeaveDisksStopped: true, StartsDisksInPause: true, CanExceedQueueDepth: true}
+}
+
+// GetExtraDiskFeatures implements vmm.Driver.
+func (m *monitor) GetExtraDiskFeatures(vmm.Config) uint64 { return 0 }
+
+// Launch implements vmm.Driver. After an error no process is left.
 func (m *monitor) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, error) {
 	if err := ValidateSpec(config.Spec); err != nil {
 		return nil, err
@@ -65,7 +74,7 @@ func (m *monitor) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, 
 	return nil, errors.Join(addOutput(fmt.Errorf("launch QEMU: %w", err), output), m.Destroy(config.Directory))
 }
 
-// Adopt implements vmm.Monitor. An unfinished incoming migration cannot continue.
+// Adopt implements vmm.Driver. An unfinished incoming migration cannot continue.
 func (m *monitor) Adopt(ctx context.Context, config vmm.Config) (vmm.Instance, error) {
 	stream, err := openStream(config.Directory)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -85,7 +94,7 @@ func (m *monitor) Adopt(ctx context.Context, config vmm.Config) (vmm.Instance, e
 	return nil, fmt.Errorf("adopt the QEMU in %s: %w", config.Directory, err)
 }
 
-// Destroy implements vmm.Monitor.
+// Destroy implements vmm.Driver.
 func (m *monitor) Destroy(directory string) error {
 	if err := killProcess(directory); err != nil {
 		return fmt.Errorf("destroy the QEMU in %s: %w", directory, err)

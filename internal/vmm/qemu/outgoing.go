@@ -35,7 +35,7 @@ const (
 	throttleTimeout = 3 * time.Second
 )
 
-// outgoing implements vmm.SelfPausingOutgoing. Before the pause, QEMU blocks
+// outgoing implements precopy.Memory. Before the pause, QEMU blocks
 // whenever no method is relaying.
 type outgoing struct {
 	instance *instance
@@ -286,10 +286,6 @@ func (o *outgoing) relayUntil(ctx context.Context, isDone func(pass uint64) bool
 		}
 	}
 }
-
-// Close implements vmm.Outgoing. It undoes a pause that only QEMU asked for, and
-// waits for a frozen QEMU until that is destroyed.
-func (o *outgoing) Close() error { return o.end(context.Background()) }
 
 // end returns once QEMU has ended the migration, completed or not.
 func (o *outgoing) end(ctx context.Context) error {

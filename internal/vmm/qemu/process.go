@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,8 +16,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/platform/filelock"
 	"drainless/internal/vmm"
+	"drainless/internal/vmm/process"
 	"drainless/internal/vmm/process/launcher"
 )
 
@@ -37,7 +36,6 @@ const (
 )
 
 const (
-	destroyTimeout = 30 * time.Second
 	pollInterval   = 2 * time.Millisecond
 	maxOutputBytes = 1024
 )
@@ -120,27 +118,20 @@ func (m *monitor) startProcess(ctx context.Context, config vmm.Config) error {
 		return err
 	}
 	spec := config.Spec.GetQemu()
-	openers := []func() (*os.File, error){
+	openers := []process.Opener{
 		0:                  func() (*os.File, error) { return os.Open(os.DevNull) },
 		1:                  func() (*os.File, error) { return os.OpenFile(os.DevNull, os.O_WRONLY, 0) },
 		2:                  func() (*os.File, error) { return openOutput(config.Directory) },
-		listenerDescriptor: func() (*os.File, error) { return createListener(config.Directory) },
+		listenerDescriptor: func() (*os.File, error) { return process.Listen(config.Directory, socketFileName, unix.SOCK_STREAM) },
 		lockDescriptor:     func() (*os.File, error) { return createLockFile(config.Directory) },
 		kernelDescriptor:   func() (*os.File, error) { return openImage(m.config.ImageDirectory, spec.Kernel) },
 		initrdDescriptor:   func() (*os.File, error) { return openImage(m.config.ImageDirectory, spec.Initrd) },
 	}
-	files := make([]*os.File, len(openers))
-	for descriptor, open := range openers {
-		if files[descriptor], err = open(); err != nil {
-			return err
-		}
-		defer files[descriptor].Close()
-	}
 	// A high descriptor makes the kernel size QEMU's table now. QEMU would otherwise
 	// grow it when it starts its queues, and wait in the pause for an RCU grace period.
-	files = append(files, make([]*os.File, getDescriptorCount(config.Spec)-len(files))...)
-	files[len(files)-1] = files[0]
-	return launcher.Start(ctx, newCommand(config.Directory, binary, buildArguments(config, qemuVersion)...), files)
+	openers = append(openers, make([]process.Opener, getDescriptorCount(config.Spec)-len(openers))...)
+	openers[len(openers)-1] = openers[0]
+	return process.Start(ctx, newCommand(config.Directory, binary, buildArguments(config, qemuVersion)...), openers)
 }
 
 func newCommand(directory, binary string, arguments ...string) launcher.Command {
@@ -189,20 +180,6 @@ func readAvailable(source syscall.Conn, buffer []byte) (count int, err error) {
 	return max(count, 0), errors.Join(controlErr, err)
 }
 
-func createListener(directory string) (*os.File, error) {
-	path := filepath.Join(directory, socketFileName)
-	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: path})
-	if err != nil {
-		return nil, err
-	}
-	defer listener.Close()
-	listener.SetUnlinkOnClose(false)
-	if err := os.Chmod(path, 0o600); err != nil {
-		return nil, err
-	}
-	return listener.File()
-}
-
 func createLockFile(directory string) (*os.File, error) {
 	lock, err := os.OpenFile(filepath.Join(directory, lockFileName), os.O_RDONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
@@ -224,41 +201,13 @@ func killProcess(directory string) error {
 		return err
 	}
 	defer lock.Close()
-	for deadline := time.Now().Add(destroyTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+	for deadline := time.Now().Add(process.KillTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
 		if err := unix.Flock(int(lock.Fd()), unix.LOCK_SH|unix.LOCK_NB); !errors.Is(err, unix.EWOULDBLOCK) {
 			return err
 		}
-		if err := killLockHolder(filepath.Join(directory, pidFileName)); err != nil {
+		if err := process.KillLockHolder(filepath.Join(directory, pidFileName)); err != nil {
 			return err
 		}
 	}
-	return fmt.Errorf("the process has not exited within %s", destroyTimeout)
-}
-
-// killLockHolder sends SIGKILL to the process that has a POSIX lock on path, if any.
-func killLockHolder(path string) error {
-	file, err := os.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer file.Close()
-	pid, err := filelock.GetHolder(int(file.Fd()))
-	if err != nil || pid == 0 {
-		return err
-	}
-	process, err := os.FindProcess(pid)
-	if err != nil {
-		return err
-	}
-	defer process.Release() //nolint:errcheck // It cannot fail on Linux.
-	// If pid still holds the lock, it was not reused before FindProcess opened its pidfd.
-	if holder, err := filelock.GetHolder(int(file.Fd())); err != nil || holder != pid {
-		return err
-	}
-	if err := process.Kill(); !errors.Is(err, os.ErrProcessDone) {
-		return err
-	}
-	return nil
+	return fmt.Errorf("the process has not exited within %s", process.KillTimeout)
 }

@@ -56,8 +56,6 @@ func (q *scriptedQEMU) runCommand(command string) any {
 		return object{"status": q.status}
 	case "migrate_cancel":
 		q.status, q.runState = statusCancelled, "running"
-	case "migrate-continue":
-		q.status, q.runState = statusCompleted, "postmigrate"
 	}
 	q.changes = append(q.changes, command)
 	return object{}
@@ -97,8 +95,8 @@ func newScriptedInstance(t *testing.T) (*instance, *scriptedQEMU) {
 
 func TestOnlyResumeRunsAGuestAfterPause(t *testing.T) {
 	i, q := newScriptedInstance(t)
-	require.NoError(t, i.Pause(t.Context(), nil))
-	require.NoError(t, i.outgoing.Close())
+	require.NoError(t, i.Pause(t.Context()))
+	require.NoError(t, i.EndMigration(t.Context()))
 	require.Empty(t, q.getChanges())
 	require.NoError(t, i.Resume(t.Context()))
 	require.Equal(t, []string{"cont"}, q.getChanges())
@@ -106,25 +104,14 @@ func TestOnlyResumeRunsAGuestAfterPause(t *testing.T) {
 
 func TestCloseUndoesAPauseThatOnlyQEMUAskedFor(t *testing.T) {
 	i, q := newScriptedInstance(t)
-	require.NoError(t, i.outgoing.Close())
+	require.NoError(t, i.EndMigration(t.Context()))
 	require.Equal(t, []string{"cont"}, q.getChanges())
-}
-
-// A cancellation would make QEMU resume the guest.
-func TestMigrationOfAnEarlierVersionIsCompletedAtPreSwitchover(t *testing.T) {
-	i, q := newScriptedInstance(t)
-	q.mutex.Lock()
-	q.status, q.runState = statusPreSwitchover, runStateFinishMigrate
-	q.mutex.Unlock()
-	require.NoError(t, i.Pause(t.Context(), nil))
-	require.NoError(t, i.outgoing.Close())
-	require.Equal(t, []string{"migrate-continue"}, q.getChanges())
 }
 
 // QEMU holds its global lock while it writes, so no QMP command may precede the relay.
 func TestLastStateIsRelayedBeforeSendFinal(t *testing.T) {
 	i, _ := newScriptedInstance(t)
-	require.NoError(t, i.outgoing.Close())
+	require.NoError(t, i.EndMigration(t.Context()))
 	var relayed []byte
 	o, err := createOutgoing(t.Context(), i, func(parts ...[]byte) error {
 		relayed = append(relayed, parts[1]...)

@@ -14,6 +14,7 @@ import (
 
 	"drainless/internal/platform/rawsocket"
 	"drainless/internal/vmm"
+	"drainless/internal/vmm/process"
 	"drainless/internal/vmm/standin/control"
 )
 
@@ -33,7 +34,7 @@ type connection struct {
 
 func dialGuest(directory string) (*connection, error) {
 	c := &connection{callSlot: make(chan struct{}, 1)}
-	err := useSocketPath(directory, func(path string) (err error) {
+	err := process.UseSocketPath(directory, socketFileName, func(path string) (err error) {
 		c.socket, err = net.DialUnix("unixpacket", nil, &net.UnixAddr{Name: path})
 		return err
 	})

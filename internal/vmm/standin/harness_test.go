@@ -193,14 +193,14 @@ func (vm *testVM) readRecords(grantNumber uint32, kind history.Kind) (records []
 // testCopy is one copy of a VM and the part of an agent that serves it.
 type testCopy struct {
 	*testVM
-	monitor vmm.Monitor
+	monitor vmm.Driver
 	config  vmm.Config
 	guest   *instance
 	devices []*blk.Device
 	closers []func() error
 }
 
-// newCopy prepares the next copy, on a Monitor of its own, without launching it.
+// newCopy prepares the next copy, on a Driver of its own, without launching it.
 func (vm *testVM) newCopy(isIncoming bool) *testCopy {
 	vm.lastGrantNumber++
 	name := fmt.Sprintf("host-%d", vm.lastGrantNumber)
@@ -250,7 +250,7 @@ func (c *testCopy) serveDisks() {
 		require.NoError(c.t, err)
 		listener, err := net.Listen("unix", c.config.DiskSockets[index])
 		require.NoError(c.t, err)
-		backend := vhostuser.NewBackend(device, logFile, slog.New(slog.DiscardHandler))
+		backend := vhostuser.NewBackend(device, slog.New(slog.DiscardHandler))
 		served := make(chan error, 1)
 		go func() { served <- backend.Serve(listener) }()
 		c.devices = append(c.devices, device)
@@ -368,7 +368,7 @@ func (c *testCopy) finishWorkload() *apiv1.GuestStatus {
 // testMigration drives one handoff, step by step.
 type testMigration struct {
 	source, destination *testCopy
-	outgoing            vmm.Outgoing
+	outgoing            *outgoing
 	// editChunk, if not nil, may change each chunk in transit.
 	editChunk func(chunk []byte)
 	chunk     []byte

@@ -11,6 +11,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/platform/clock"
 	"drainless/internal/vmm"
+	"drainless/internal/vmm/process"
 	"drainless/internal/vmm/standin/control"
 )
 
@@ -31,6 +32,8 @@ type instance struct {
 	isPaused bool
 	// hasUnreportedSuspend is true while the guest may not know that its devices are suspended.
 	hasUnreportedSuspend atomic.Bool
+	// isShuttingDown is true from a Shutdown on, unless the guest has refused it.
+	isShuttingDown atomic.Bool
 }
 
 func attachInstance(ctx context.Context, config vmm.Config) (*instance, error) {
@@ -45,7 +48,7 @@ func attachInstance(ctx context.Context, config vmm.Config) (*instance, error) {
 	defer closeDescriptors(descriptors[control.AttachedMemory], descriptors[control.AttachedSharedRegion])
 	i := &instance{connection: connection, exited: make(chan struct{})}
 	i.pid, _ = getGuestPID(config.Directory) // Without it, only RaisePriority has no effect.
-	if i.process, err = newPollableFile(descriptors[control.AttachedProcess]); err != nil {
+	if i.process, err = process.WrapPidfd(descriptors[control.AttachedProcess]); err != nil {
 		return nil, errors.Join(err, connection.socket.Close())
 	}
 	i.memory, err = mapMemory(descriptors[control.AttachedMemory], descriptors[control.AttachedSharedRegion], config.Spec.GetMemoryBytes())
@@ -53,7 +56,7 @@ func attachInstance(ctx context.Context, config vmm.Config) (*instance, error) {
 		return nil, errors.Join(err, connection.socket.Close(), i.process.Close())
 	}
 	go func() {
-		if waitForExit(i.process) == nil {
+		if process.WaitForExit(i.process) == nil {
 			close(i.exited)
 		}
 	}()
@@ -69,15 +72,25 @@ func (i *instance) Resume(ctx context.Context) error {
 	i.setPaused(false)
 	defer i.raiseNewThreads()()
 	_, err := i.connection.call(ctx, control.Resume, 0)
-	if errors.Is(err, vmm.ErrNotRunning) && i.memory.retain() == nil {
-		defer i.memory.release()
-		if i.memory.IsBeforeFirstStep() {
-			return vmm.ErrNeverRan
-		}
+	if errors.Is(err, vmm.ErrNotRunning) && !i.HasRun() {
+		return vmm.ErrNeverRan
 	}
 	return err
 }
 
+func (i *instance) HasRun() bool {
+	if i.memory.retain() != nil {
+		return true
+	}
+	defer i.memory.release()
+	return !i.memory.IsBeforeFirstStep()
+}
+
+// Describe returns nothing, because the spec defines the whole machine.
+func (i *instance) Describe() []byte { return nil }
+
+// Pause stops the vCPUs and then the queues. If drain is not nil, it is called
+// between the two.
 func (i *instance) Pause(ctx context.Context, drain func() error) error {
 	if drain != nil {
 		if _, err := i.connection.call(ctx, control.StopCPU, 0); err != nil {
@@ -90,7 +103,8 @@ func (i *instance) Pause(ctx context.Context, drain func() error) error {
 	return i.callPause(ctx, 0)
 }
 
-// SuspendAndPause implements vmm.SuspendFirst.
+// SuspendAndPause is Pause for queues that suspend stops. That saves the pause the
+// guest's exchange with each back end.
 func (i *instance) SuspendAndPause(ctx context.Context, suspend func()) error {
 	i.hasUnreportedSuspend.Store(true)
 	suspend()
@@ -115,7 +129,7 @@ func (i *instance) setPaused(isPaused bool) {
 
 // StartOutgoing sends the guest nothing, because the guest and the back ends
 // always mark the dirty log.
-func (i *instance) StartOutgoing(ctx context.Context, sink vmm.ChunkSink) (vmm.Outgoing, error) {
+func (i *instance) StartOutgoing(ctx context.Context, sink vmm.ChunkSink) (*outgoing, error) {
 	i.listThreads()
 	if err := i.memory.populate(ctx); err != nil {
 		return nil, err
@@ -202,7 +216,9 @@ func (i *instance) ControlGuest(ctx context.Context, action apiv1.GuestAction) (
 
 // Shutdown returns when the guest has exited.
 func (i *instance) Shutdown(ctx context.Context) error {
+	i.isShuttingDown.Store(true)
 	if _, err := i.connection.call(ctx, control.Shutdown, 0); err != nil && !errors.Is(err, vmm.ErrNotRunning) {
+		i.isShuttingDown.Store(ctx.Err() != nil) // An unanswered command is still queued.
 		return err
 	}
 	select {
@@ -214,6 +230,13 @@ func (i *instance) Shutdown(ctx context.Context) error {
 }
 
 func (i *instance) Exited() <-chan struct{} { return i.exited }
+
+func (i *instance) GetExitCause() (apiv1.GuestState, string) {
+	if i.isShuttingDown.Load() {
+		return apiv1.GuestState_GUEST_STATE_POWERED_OFF, ""
+	}
+	return apiv1.GuestState_GUEST_STATE_UNSPECIFIED, ""
+}
 
 // Close does not wait for guest memory to be unmapped.
 func (i *instance) Close() (err error) {

@@ -17,6 +17,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/testing/history"
 	"drainless/internal/vmm"
+	"drainless/internal/vmm/process"
 	"drainless/internal/vmm/standin/control"
 	"drainless/internal/vmm/standin/spec"
 )
@@ -234,7 +235,7 @@ func TestDestroy(t *testing.T) {
 	defer unix.Close(pidfd)
 	current.freezeGuest()
 	require.NoError(t, New(Config{}).Destroy(current.config.Directory))
-	require.True(t, hasExited(uintptr(pidfd)))
+	require.True(t, process.HasExited(uintptr(pidfd)))
 	vm.waitUntil("the launcher has reaped the guest", func() bool { return unix.Kill(pid, 0) == unix.ESRCH })
 	<-current.guest.Exited()
 	_, err = current.monitor.Adopt(vm.ctx, current.config)

@@ -24,7 +24,7 @@ const (
 
 var errOutgoingEnded = errors.New("the outgoing migration has ended")
 
-// outgoing implements vmm.Outgoing.
+// outgoing is the source side of one migration. It implements precopy.Memory.
 type outgoing struct {
 	instance    *instance
 	sink        vmm.ChunkSink

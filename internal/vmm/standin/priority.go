@@ -21,7 +21,7 @@ type guestPriority struct {
 	isRaised bool
 }
 
-// RaisePriority implements vmm.Prioritizable.
+// RaisePriority implements vmm.Instance.
 func (p *guestPriority) RaisePriority() (lower func()) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -1,0 +1,40 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+
+	"drainless/internal/agent/lifecycle"
+	"drainless/internal/handoff"
+	"drainless/internal/rpc/nodepb"
+)
+
+func (a *agent) handleCommand(session *controlSession, command *nodepb.HostCommand) {
+	reply := handoff.NewReplySender(command, session.enqueue)
+	if err := a.executeCommand(command, reply); err != nil {
+		reply(handoff.NewReply(err))
+	}
+}
+
+// executeCommand calls reply unless it returns an error.
+func (a *agent) executeCommand(command *nodepb.HostCommand, reply handoff.Reply) error {
+	switch body := command.Body.(type) {
+	case *nodepb.HostCommand_ReleaseBarrier:
+		a.releaseBarrier(body.ReleaseBarrier)
+		reply(handoff.NewReply(nil))
+		return nil
+	case *nodepb.HostCommand_Start:
+		if err := a.verifyAssignment(body.Start.Assignment); err != nil {
+			return err
+		}
+	}
+	vmID, execute := lifecycle.BindCommand(a.machineConfig.Host, command, reply)
+	switch {
+	case execute == nil:
+		return fmt.Errorf("the agent does not support a command of type %T with the unknown fields %.32x", command.Body, []byte(command.ProtoReflect().GetUnknown()))
+	case vmID == 0:
+		return errors.New("the command names no VM")
+	}
+	a.getVM(vmID).Update(execute)
+	return nil
+}

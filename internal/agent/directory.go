@@ -1,0 +1,63 @@
+package agent
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"google.golang.org/protobuf/proto"
+
+	"drainless/internal/agent/volume"
+	"drainless/internal/rpc/nodepb"
+)
+
+const assignmentFileName = "assignment"
+
+// instanceDirectory implements lifecycle.Directory in the runtime directory.
+type instanceDirectory struct {
+	*volume.Directory
+	path        string
+	descriptors *descriptorBudget
+}
+
+func (v *vm) newDirectory(grantNumber uint32) *instanceDirectory {
+	path := v.agent.runtime.getCopyPath(v.id, grantNumber)
+	return &instanceDirectory{Directory: volume.NewDirectory(path, v.agent.storePool, v.host.Logger), path: path, descriptors: &v.agent.descriptors}
+}
+
+func (d *instanceDirectory) GetPath() string { return d.path }
+
+func (d *instanceDirectory) Create(assignment *nodepb.Assignment) error {
+	if err := d.descriptors.addReservation(d.path, assignment.Spec); err != nil {
+		return err
+	}
+	if err := os.Mkdir(d.path, 0o700); err != nil {
+		return err
+	}
+	return d.SaveAssignment(assignment)
+}
+
+func (d *instanceDirectory) SaveAssignment(assignment *nodepb.Assignment) error {
+	return saveMessage(filepath.Join(d.path, assignmentFileName), assignment)
+}
+
+func (d *instanceDirectory) LoadAssignment() (*nodepb.Assignment, error) {
+	path := filepath.Join(d.path, assignmentFileName)
+	contents, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	assignment := &nodepb.Assignment{}
+	if err := proto.Unmarshal(contents, assignment); err != nil {
+		return nil, fmt.Errorf("decode %s: %w", path, err)
+	}
+	if diskCount := len(assignment.GetSpec().GetDisks()); diskCount == 0 || diskCount != len(assignment.Disks) {
+		return nil, fmt.Errorf("%s has %d disks and %d grants", path, diskCount, len(assignment.Disks))
+	}
+	return assignment, nil
+}
+
+func (d *instanceDirectory) Remove() error {
+	d.descriptors.releaseReservation(d.path)
+	return os.RemoveAll(d.path)
+}

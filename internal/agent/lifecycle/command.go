@@ -1,0 +1,47 @@
+package lifecycle
+
+import (
+	"fmt"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/handoff"
+	"drainless/internal/rpc/nodepb"
+)
+
+// BindCommand is handoff.BindCommand, with the commands for a VM's Instance too.
+func BindCommand(hostName string, command *nodepb.HostCommand, reply handoff.Reply) (vmID uint64, execute func(*handoff.Machine)) {
+	switch body := command.Body.(type) {
+	case *nodepb.HostCommand_ControlGuest:
+		return body.ControlGuest.VmId, func(machine *handoff.Machine) {
+			current, exists := machine.GetCopy().(*Instance)
+			if !exists {
+				reply(handoff.NewReply(fmt.Errorf("the VM is not running on %s", hostName)))
+				return
+			}
+			current.controlGuest(body.ControlGuest.Action, nil, func(status *apiv1.GuestStatus, err error) {
+				answer := handoff.NewReply(err)
+				answer.GuestStatus = status
+				reply(answer)
+			})
+		}
+	case *nodepb.HostCommand_Describe:
+		return body.Describe.VmId, func(machine *handoff.Machine) {
+			switch current, exists := machine.GetCopy().(*Instance); {
+			case !exists:
+				reply(handoff.NewReply(fmt.Errorf("%s has no copy of the VM", hostName)))
+			case current.assignment == nil:
+				reply(&nodepb.CommandReply{Assignment: &nodepb.Assignment{}})
+			default:
+				reply(&nodepb.CommandReply{Assignment: current.assignment})
+			}
+		}
+	case *nodepb.HostCommand_UpdateSegments:
+		return body.UpdateSegments.VmId, func(machine *handoff.Machine) {
+			if current, exists := machine.GetCopy().(*Instance); exists {
+				current.updateSegments(body.UpdateSegments.DiskId, body.UpdateSegments.Segments)
+			}
+			reply(handoff.NewReply(nil))
+		}
+	}
+	return handoff.BindCommand(command, reply)
+}

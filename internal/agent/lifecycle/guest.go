@@ -1,0 +1,111 @@
+package lifecycle
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/handoff"
+	"drainless/internal/platform/testhook"
+	"drainless/internal/vmm"
+)
+
+// Resume implements handoff.Copy.
+func (i *Instance) Resume(done func(error)) {
+	i.isResuming = true
+	i.addCall(&call{
+		needsGuest: true,
+		isReady:    func() bool { return i.outgoing == nil || !i.outgoing.isMigrating },
+		isInPause:  true,
+		begin:      func() { i.volumes.PermitStarts() },
+		work:       func(ctx context.Context) error { return i.guest.Resume(ctx) },
+		done: func(err error) {
+			i.isResuming = false
+			i.restorePriority()
+			if err == nil {
+				i.volumes.HoldStoppedDisks()
+			} else if i.reportExit(); i.state == stateOpen && i.hasNeverRun(err) {
+				err = i.newNeverRanError()
+			}
+			done(err)
+		},
+	})
+}
+
+// hasNeverRun is the check against a second resume: once it is true, a released
+// source runs the VM again. It needs the VMM's proof that the guest took no step,
+// and that no disk has raised its fence or still can.
+func (i *Instance) hasNeverRun(resumeErr error) bool {
+	hasNoStep := errors.Is(resumeErr, vmm.ErrNeverRan) || errors.Is(i.openErr, vmm.ErrNotRunning)
+	hasNoFence := !i.volumes.ForbidStarts()
+	return (hasNoStep || testhook.IsMutated(testhook.ResumeAfterStep)) && (hasNoFence || testhook.IsMutated(testhook.ResumeAfterFence))
+}
+
+func (i *Instance) newNeverRanError() error {
+	if i.isResumeAborted {
+		return fmt.Errorf("%w, and was killed: %w", handoff.ErrVMMTimeout, handoff.ErrNeverRan)
+	}
+	return handoff.ErrNeverRan
+}
+
+// AbortResume implements handoff.Copy. The proof still comes from Resume, after the kill.
+func (i *Instance) AbortResume() {
+	if i.volumes == nil || i.guest != nil && i.guest.HasRun() {
+		return
+	}
+	if hasStarted := i.volumes.ForbidStarts(); hasStarted {
+		i.volumes.PermitStarts()
+		return
+	}
+	i.isResumeAborted = true
+	i.killGuest(func() {})
+}
+
+// RaisePriority gives the guest priority for a pause, until it has resumed or is destroyed.
+func (i *Instance) RaisePriority() {
+	if i.state == stateOpen && i.guest != nil && i.lowerPriority == nil {
+		i.lowerPriority = i.host.Priority.RaiseGuest(i.guest)
+	}
+}
+
+// restorePriority leaves the system calls to a later callback, so that Running is sent first.
+func (i *Instance) restorePriority() {
+	if i.lowerPriority != nil {
+		i.host.Scheduler.Schedule(0, i.lowerPriority)
+		i.lowerPriority = nil
+	}
+}
+
+// Shutdown implements handoff.Copy. It waits for a rollback, since a paused guest cannot shut down.
+func (i *Instance) Shutdown(timeout time.Duration, done func(error)) {
+	i.addCall(&call{
+		timeout:    timeout,
+		needsGuest: true,
+		isReady:    i.isOutsideHandoff,
+		work:       func(ctx context.Context) error { return i.guest.Shutdown(ctx) },
+		done: func(err error) {
+			if i.reportExit(); errors.Is(err, handoff.ErrVMMTimeout) {
+				err = nil
+			}
+			done(err)
+		},
+	})
+}
+
+func (i *Instance) isOutsideHandoff() bool { return i.outgoing == nil && !i.isResuming }
+
+func (i *Instance) controlGuest(action apiv1.GuestAction, isReady func() bool, done func(*apiv1.GuestStatus, error)) {
+	var status *apiv1.GuestStatus
+	i.addCall(&call{
+		timeout:    handoff.VMMTimeout,
+		needsGuest: true,
+		isReady:    isReady,
+		work: func(ctx context.Context) (err error) {
+			status, err = i.guest.ControlGuest(ctx, action)
+			return err
+		},
+		done: func(err error) { done(status, err) },
+	})
+}

@@ -1,0 +1,322 @@
+// Package lifecycle runs one instance of a VM, which is a VMM process with its
+// disks, from its launch or adoption to its destruction. It is deterministic: it
+// has no goroutine, clock or I/O of its own.
+package lifecycle
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/agent/migration"
+	"drainless/internal/agent/task"
+	"drainless/internal/agent/volume"
+	"drainless/internal/handoff"
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/vdisk"
+	"drainless/internal/vmm"
+)
+
+// retryInterval is the time between two tries to adopt or destroy a VMM.
+const retryInterval = time.Second
+
+// Priority puts the host's pauses ahead of its other work. priority.Pauses implements it.
+type Priority interface {
+	RaiseGuest(guest vmm.Instance) (lower func())
+	WaitForPauses()
+	WaitToReplay(requestCount int)
+}
+
+// Directory is the state of one instance that survives the agent.
+type Directory interface {
+	volume.Resources
+	GetPath() string
+	// Create fails if the host lacks the resources for assignment.
+	Create(assignment *nodepb.Assignment) error
+	SaveAssignment(assignment *nodepb.Assignment) error
+	LoadAssignment() (*nodepb.Assignment, error)
+	Remove() error
+}
+
+// Host is what the instances of one VM use of their host.
+type Host struct {
+	Config    handoff.Config
+	Machine   *handoff.Machine
+	Scheduler task.Scheduler
+	Driver    vmm.Driver
+	Dial      migration.Dialer
+	Priority  Priority
+	Verifier  vdisk.Verifier
+	Logger    *slog.Logger
+}
+
+// state only increases.
+type state uint8
+
+const (
+	// stateOpening has neither volumes nor a guest yet, and stateConnecting has volumes.
+	stateOpening state = iota
+	stateConnecting
+	// stateOpen has a guest, unless openErr says why not.
+	stateOpen
+	// stateKilling lasts from Destroy until the VMM is dead and the last call has returned.
+	stateKilling
+	stateReleased
+)
+
+// Instance implements handoff.Copy and migration.Incoming.
+//
+// Invariant: its fields are used only by callbacks of the Scheduler, and the guest
+// and the volumes are used outside them only by a call. They are released after the
+// VMM is dead and the last call has returned, and never earlier.
+//
+// Its methods are for callbacks too, unless their comments say otherwise.
+type Instance struct {
+	host      *Host
+	directory Directory
+	// assignment is replaced, never modified. It is nil until an adoption has read it.
+	assignment *nodepb.Assignment
+	// ctx ends at Destroy.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	state   state
+	volumes *volume.Set
+	guest   vmm.Instance
+	openErr error
+
+	queuedCalls      []*call
+	runningCallCount int
+
+	isRegistered, isResuming, isResumeAborted, isUpdatingSegments bool
+	// outgoing is the transfer that has the guest, from Migrate until EndMigration has returned.
+	outgoing *outgoing
+	// lowerPriority undoes RaisePriority, and may be nil.
+	lowerPriority func()
+}
+
+func newInstance(host *Host, directory Directory, assignment *nodepb.Assignment) *Instance {
+	i := &Instance{host: host, directory: directory, assignment: assignment}
+	i.ctx, i.cancel = context.WithCancel(context.Background())
+	return i
+}
+
+// Launch implements handoff.Environment.CreateCopy.
+func Launch(host *Host, directory Directory, assignment *nodepb.Assignment, prepare *handoff.Message, done func(error)) *Instance {
+	i := newInstance(host, directory, assignment)
+	config := i.newVMMConfig(assignment)
+	config.IsIncoming, config.Description = prepare != nil, prepare.GetVmmDescription()
+	var volumes *volume.Set
+	var guest vmm.Instance
+	i.addCall(&call{work: func(ctx context.Context) (err error) {
+		if err := directory.Create(assignment); err != nil {
+			return err
+		}
+		if volumes, err = i.openVolumes(assignment, host.Driver.GetExtraDiskFeatures(config), false); err != nil {
+			return err
+		}
+		config.DiskSockets = volumes.ListSocketPaths()
+		guest, err = host.Driver.Launch(ctx, config)
+		return err
+	}, done: func(err error) {
+		i.volumes = volumes
+		i.finishOpening(guest, err)
+		done(markIncompatible(handoff.SideDestination, err))
+	}})
+	return i
+}
+
+// Adopt takes over the instance that record names. It works in the background, so
+// that one frozen or damaged instance delays no other. It never gives up on a VMM
+// that exists, because the Machine would then destroy it.
+func Adopt(host *Host, directory Directory, record *handoff.Record) *Instance {
+	assignment, _ := directory.LoadAssignment() // adoptVolumes reports any error.
+	i := newInstance(host, directory, assignment)
+	// A running guest reconnects and starts its devices without waiting for Resume.
+	i.adoptVolumes(record.State == nodepb.CopyState_COPY_STATE_RUNNING && !record.IsStopping)
+	return i
+}
+
+func (i *Instance) adoptVolumes(isRunning bool) {
+	var assignment *nodepb.Assignment
+	var volumes *volume.Set
+	// An instance that is destroyed at once still reports its store states.
+	i.addCall(&call{ctx: context.Background(), work: func(context.Context) (err error) {
+		if assignment, err = i.directory.LoadAssignment(); err == nil {
+			volumes, err = i.openVolumes(assignment, 0, isRunning)
+		}
+		return err
+	}, done: func(err error) {
+		if err != nil {
+			i.host.Machine.HandleDiskStall(i, fmt.Sprintf("the agent cannot open the disks: %v", err))
+			i.retryAdoption(err, func() { i.adoptVolumes(isRunning) })
+			return
+		}
+		i.state, i.assignment, i.volumes = max(i.state, stateConnecting), assignment, volumes
+		i.host.Machine.HandleDiskStall(i, "")
+		i.adoptGuest()
+	}})
+}
+
+func (i *Instance) adoptGuest() {
+	config := i.newVMMConfig(i.assignment)
+	config.DiskSockets = i.volumes.ListSocketPaths()
+	var guest vmm.Instance
+	var pauseTime time.Time
+	i.addCall(&call{work: func(ctx context.Context) (err error) {
+		if guest, err = i.host.Driver.Adopt(ctx, config); err == nil {
+			pauseTime, _ = guest.GetSelfPauseTime(ctx) // Without it, only a metric is missing.
+		}
+		return err
+	}, done: func(err error) {
+		if err != nil && !errors.Is(err, vmm.ErrNotRunning) {
+			i.retryAdoption(err, i.adoptGuest)
+			return
+		}
+		i.finishOpening(guest, err)
+		if err != nil {
+			i.host.Machine.HandleGuestExit(i, apiv1.GuestState_GUEST_STATE_UNSPECIFIED, "")
+		} else if !pauseTime.IsZero() {
+			i.host.Machine.HandleSelfPause(i, pauseTime)
+		}
+	}})
+}
+
+func (i *Instance) retryAdoption(cause error, retry func()) {
+	if i.state < stateKilling {
+		i.host.Logger.Error("could not adopt the VM; retrying", "error", cause)
+		i.host.Scheduler.Schedule(retryInterval, func() {
+			if i.state < stateKilling {
+				retry()
+			}
+		})
+	}
+}
+
+func (i *Instance) newVMMConfig(assignment *nodepb.Assignment) vmm.Config {
+	return vmm.Config{
+		Spec:        assignment.Spec,
+		Host:        i.host.Config.Host,
+		GrantNumber: assignment.GrantNumber,
+		Directory:   i.directory.GetPath(),
+		OnGuestState: func(state apiv1.GuestState, detail string) {
+			i.host.Scheduler.RunCallback(func() { i.host.Machine.HandleGuestState(i, state, detail) })
+		},
+	}
+}
+
+// openVolumes is called from work.
+func (i *Instance) openVolumes(assignment *nodepb.Assignment, extraFeatures uint64, isStartPermitted bool) (*volume.Set, error) {
+	machine, capabilities := i.host.Machine, i.host.Driver.GetCapabilities(assignment.Spec)
+	config := volume.Config{
+		Assignment:          assignment,
+		Resources:           i.directory,
+		Scheduler:           i.host.Scheduler,
+		Logger:              i.host.Logger,
+		ExtraFeatures:       extraFeatures,
+		CanStayStopped:      capabilities.CanLeaveDisksStopped,
+		CanExceedQueueDepth: capabilities.CanExceedQueueDepth,
+		OnHeld:              func() { machine.HandleHeld(i) },
+		OnDeposed:           func(grantNumber uint32) { machine.HandleDeposed(i, grantNumber) },
+		OnSegments:          i.updateSegments,
+	}
+	if !capabilities.StartsDisksInPause {
+		config.WaitToStart = i.host.Priority.WaitToReplay
+	}
+	return volume.Open(config, isStartPermitted)
+}
+
+func (i *Instance) finishOpening(guest vmm.Instance, err error) {
+	if i.state, i.openErr = max(i.state, stateOpen), err; err != nil {
+		return
+	}
+	i.guest = guest
+	i.addCall(&call{work: func(ctx context.Context) error {
+		i.host.Scheduler.WaitForSignal(ctx, guest.Exited(), task.NoTimeout)
+		return nil
+	}, done: func(error) { i.reportExit() }})
+}
+
+// reportExit tells the Machine if the guest has ended. It may be called repeatedly.
+func (i *Instance) reportExit() {
+	if i.state == stateOpen && i.guest != nil && task.PollSignal(i.guest.Exited()) {
+		state, detail := i.guest.GetExitCause()
+		i.host.Machine.HandleGuestExit(i, state, detail)
+	}
+}
+
+// markIncompatible attributes a vmm.ErrIncompatible to side, for good.
+func markIncompatible(side apiv1.FailureSide, err error) error {
+	if errors.Is(err, vmm.ErrIncompatible) {
+		return &handoff.AttemptError{Side: side, IsPermanent: true, Err: err}
+	}
+	return err
+}
+
+// Destroy implements handoff.Copy.
+func (i *Instance) Destroy(done func(storeStates [][]byte)) {
+	wasOpening := i.state < stateOpen
+	i.state = stateKilling
+	i.cancel()
+	i.restorePriority()
+	if i.volumes != nil {
+		i.volumes.ForbidStarts()
+	}
+	release := func() { i.releaseResources(done) }
+	// The kill comes first, because it ends the calls that wait for the VMM.
+	i.killGuest(func() {
+		i.addCall(&call{ctx: context.Background(), isReady: func() bool { return i.runningCallCount == 0 }, done: func(error) {
+			if wasOpening {
+				i.killGuest(release) // The launch may have started its process since.
+			} else {
+				release()
+			}
+		}})
+	})
+	i.startCalls()
+}
+
+// killGuest calls done once the VMM is dead. Until then the record must keep naming it.
+func (i *Instance) killGuest(done func()) {
+	// A dropped instance is paused for good, so freeing its memory can wait.
+	isDropped := i.host.Machine.GetCopy() != handoff.Copy(i)
+	i.host.Scheduler.StartWork(func() error {
+		if isDropped {
+			i.host.Priority.WaitForPauses()
+		}
+		return i.host.Driver.Destroy(i.directory.GetPath())
+	}, func(err error) {
+		if err == nil {
+			done()
+			return
+		}
+		i.host.Logger.Error("could not destroy the guest; retrying", "error", err)
+		i.host.Scheduler.Schedule(retryInterval, func() { i.killGuest(done) })
+	})
+}
+
+func (i *Instance) releaseResources(done func(storeStates [][]byte)) {
+	volumes, guest := i.volumes, i.guest
+	i.state, i.volumes, i.guest = stateReleased, nil, nil
+	var storeStates [][]byte
+	i.host.Scheduler.StartWork(func() error {
+		var errs []error
+		if volumes != nil {
+			volumes.Suspend()
+			storeStates = volumes.ExportStoreStates()
+			errs = append(errs, volumes.Close())
+		}
+		if guest != nil {
+			errs = append(errs, guest.Close())
+		}
+		return errors.Join(append(errs, i.directory.Remove())...)
+	}, func(err error) {
+		if err != nil {
+			i.host.Logger.Warn("could not release all resources of the VM", "error", err)
+		}
+		done(storeStates)
+	})
+}

@@ -1,0 +1,125 @@
+package migration
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"drainless/internal/agent/priority"
+	"drainless/internal/handoff"
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/transport"
+)
+
+// bulkSlotCount is the number of bulk copies that a host sends at once. Each keeps
+// a CPU busy, and more of them only delay the requests of the host's guests. See
+// journal/pause-priority.md.
+const bulkSlotCount = 2
+
+// VM is the serialized access to the handoff.Machine of one VM.
+type VM interface {
+	// Update runs change as a callback.
+	Update(change func(*handoff.Machine))
+	// UpdateAndContinue is Update for a goroutine that may block. It also runs the
+	// next step of the pause.
+	UpdateAndContinue(change func(*handoff.Machine))
+}
+
+// Incoming is a handoff.Copy that a Prepare has created. LoadChunk may block, and
+// the other methods are for callbacks.
+type Incoming interface {
+	// NotifyLaunched runs work once the VMM can take chunks.
+	NotifyLaunched(work func() error)
+	LoadChunk(chunk []byte) error
+	// AcknowledgeChunks returns the VMM's load report, or an error if the VM would
+	// have no storage here.
+	AcknowledgeChunks() (report []byte, err error)
+	RaisePriority()
+}
+
+// Config has the dependencies of an Endpoint.
+type Config struct {
+	Host, AdvertiseAddress string
+	Transport              *transport.Transport
+	Pauses                 *priority.Pauses
+	Logger                 *slog.Logger
+	// OnPhase is called at each phase of an attempt, which waits for it. It may be nil.
+	OnPhase          func(PhaseEvent)
+	GetVM            func(vmID uint64) VM
+	VerifyAssignment func(*nodepb.Assignment) error
+}
+
+// Endpoint is a host's end of all connections to other hosts. It is safe for concurrent use.
+type Endpoint struct {
+	config    Config
+	bulkSlots *semaphore.Weighted
+	// streams maps an attemptKey to the *stream that its Prepare has opened.
+	streams sync.Map
+}
+
+type attemptKey struct{ vmID, attemptID uint64 }
+
+// NewEndpoint returns an Endpoint that does not accept connections yet.
+func NewEndpoint(config Config) *Endpoint {
+	config.Transport = config.Transport.WithProtocols(handoffProtocol.ListNames())
+	return &Endpoint{config: config, bulkSlots: semaphore.NewWeighted(bulkSlotCount)}
+}
+
+// Listen returns the listener for Serve.
+func (e *Endpoint) Listen(address string) (*transport.Listener, error) {
+	return e.config.Transport.Listen(address, pki.RoleHost)
+}
+
+// Serve answers other hosts until listener is closed.
+func (e *Endpoint) Serve(listener *transport.Listener) {
+	for {
+		conn, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		go func() {
+			s := e.newStream(conn)
+			err := s.readFrames(idleTimeout)
+			s.failIncoming(fmt.Errorf("the stream from %s ended: %w", conn.Peer().Name, err))
+		}()
+	}
+}
+
+// Send makes one attempt to deliver message, without blocking. It returns the step
+// that the caller must run if the attempt's own stream can take it, and otherwise nil.
+// A repeated message takes a new connection, because that stream may be stuck in retransmission.
+func (e *Endpoint) Send(peer *handoff.Peer, message *handoff.Message) (step func()) {
+	value, _ := e.streams.Load(attemptKey{message.VmId, message.AttemptId})
+	if s, exists := value.(*stream); exists && s.claimKind(message.Kind) {
+		return func() { _ = s.sendMessage(message) } // A failure closes the stream, and the Machine retries.
+	}
+	go e.sendOnNewStream(peer, message)
+	return nil
+}
+
+// sendOnNewStream makes one attempt to deliver message and process its answers.
+func (e *Endpoint) sendOnNewStream(peer *handoff.Peer, message *handoff.Message) {
+	s, err := e.dialStream(context.Background(), peer, answerTimeout)
+	if err == nil {
+		if err = s.sendMessage(message); err == nil {
+			err = s.readFrames(answerTimeout)
+		}
+	}
+	e.config.Logger.Debug("repeated a handoff message", "migration_id", fmt.Sprintf("%016x", message.AttemptId),
+		"kind", message.Kind.String(), "peer", peer.Name, "end", err)
+}
+
+func (e *Endpoint) dialStream(ctx context.Context, peer *handoff.Peer, timeout time.Duration) (*stream, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	conn, err := e.config.Transport.WithUnsentLimit(maxUnsentBytes).Dial(ctx, peer.Address, pki.RoleHost, peer.Name)
+	if err != nil {
+		return nil, fmt.Errorf("%s is unreachable: %w", peer.Name, err)
+	}
+	return e.newStream(conn), nil
+}

@@ -1,0 +1,160 @@
+package migration
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"drainless/internal/handoff"
+	"drainless/internal/platform/processors"
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/vmm"
+)
+
+// outgoingLink implements Link.
+type outgoingLink struct {
+	*stream
+	ctx context.Context
+	// keepOpen keeps the end of ctx from closing the stream.
+	keepOpen func() bool
+	// limiter is nil without a bandwidth limit. It applies until precopyCtx ends, at the pause.
+	limiter    *rate.Limiter
+	precopyCtx context.Context
+	endPrecopy context.CancelFunc
+	// isInBulk is true during SendBulk.
+	isInBulk, hasAnnouncedPause bool
+}
+
+// Dial is a Dialer.
+func (e *Endpoint) Dial(ctx context.Context, command *nodepb.StartAttempt) (Link, error) {
+	defer processors.Reserve()() // Disk requests must not wait behind the TLS handshake.
+	event := newPhaseEvent(command.Assignment, e.config.Host, command.Destination)
+	e.reachPhase(*event, PhasePrepare)
+	s, err := e.dialStream(ctx, &handoff.Peer{Name: command.Destination, Address: command.DestinationAddress}, peerTimeout)
+	switch {
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return nil, handoff.AttributeError(handoff.SideDestination, err)
+	case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
+		return nil, handoff.AttributeError(handoff.SideSource, err)
+	case err != nil:
+		return nil, err
+	}
+	s.key, s.phaseEvent = attemptKey{command.Assignment.Spec.Id, command.Assignment.AttemptId}, event
+	e.streams.Store(s.key, s)
+	go func() {
+		err := fmt.Errorf("the stream to %s ended: %w", command.Destination, s.readFrames(idleTimeout))
+		e.config.GetVM(s.key.vmID).Update(func(machine *handoff.Machine) { machine.FailTransfer(s.key.attemptID, err) })
+	}()
+	// Closing the stream interrupts a blocked write.
+	l := &outgoingLink{stream: s, ctx: ctx, keepOpen: context.AfterFunc(ctx, s.close)}
+	l.precopyCtx, l.endPrecopy = context.WithCancel(ctx)
+	if limit := command.Options.GetBandwidthBytesPerSecond(); limit > 0 {
+		l.limiter = rate.NewLimiter(rate.Limit(limit), vmm.MaxChunkBytes)
+	}
+	return l, nil
+}
+
+// SendPrepare has no timeout of its own, because allocating a large guest's memory
+// can take longer than peerTimeout. The destination bounds its launch.
+func (l *outgoingLink) SendPrepare(prepare *handoff.Message) error {
+	prepare.SourceAddress = l.endpoint.config.AdvertiseAddress
+	if err := l.sendMessage(prepare); err != nil {
+		return err
+	}
+	return l.waitWithKeepalive(func(ctx context.Context) error {
+		select {
+		case <-l.launched:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
+}
+
+// waitWithKeepalive repeats wait until it succeeds, as long as the destination answers.
+func (l *outgoingLink) waitWithKeepalive(wait func(context.Context) error) error {
+	for {
+		ctx, cancel := context.WithTimeout(l.ctx, keepaliveInterval)
+		err := wait(ctx)
+		if cancel(); err == nil {
+			return nil
+		}
+		if _, err := l.WaitForChunkAck(); err != nil {
+			return err
+		}
+	}
+}
+
+// SendBulk takes no slot if a bandwidth limit already paces the copy.
+func (l *outgoingLink) SendBulk(send func() error) error {
+	if slots := l.endpoint.bulkSlots; l.limiter == nil {
+		if err := l.waitWithKeepalive(func(ctx context.Context) error { return slots.Acquire(ctx, 1) }); err != nil {
+			return err
+		}
+		defer slots.Release(1)
+	}
+	l.isInBulk = true
+	defer func() { l.isInBulk = false }()
+	return send()
+}
+
+func (l *outgoingLink) SendChunk(parts ...[]byte) error {
+	if l.isInBulk {
+		// It would fill the link's queue ahead of other VMs' last messages.
+		l.endpoint.config.Pauses.WaitForPauses()
+	}
+	if l.limiter != nil {
+		if err := l.limiter.WaitN(l.precopyCtx, sumLengths(parts)); err != nil && l.precopyCtx.Err() == nil {
+			return err
+		}
+	}
+	if l.precopyCtx.Err() == nil {
+		defer processors.Yield()
+	}
+	return l.writeFrame(frameChunk, false, parts...)
+}
+
+func (l *outgoingLink) Flush() error { return l.useWriter(l.writer.Flush) }
+
+func (l *outgoingLink) WaitForChunkAck() (report []byte, err error) {
+	if err := l.writeFrame(frameSync, true); err != nil {
+		return nil, err
+	}
+	select {
+	case report := <-l.synced:
+		return report, nil
+	case <-time.After(peerTimeout):
+		return nil, fmt.Errorf("%s is unreachable: no answer within %s", l.conn.Peer().Name, peerTimeout)
+	case <-l.ctx.Done():
+		return nil, l.ctx.Err()
+	}
+}
+
+func (l *outgoingLink) AnnouncePause() error {
+	l.hasAnnouncedPause = true
+	context.AfterFunc(l.ctx, l.endpoint.config.Pauses.BeginPause())
+	return l.writeFrame(framePauseNotice, false)
+}
+
+func (l *outgoingLink) BeginPause() error {
+	l.endPrecopy()
+	// The priority of an announcement may have timed out.
+	context.AfterFunc(l.ctx, l.endpoint.config.Pauses.BeginPause())
+	if l.hasAnnouncedPause {
+		return nil
+	}
+	return l.writeFrame(framePauseNotice, true)
+}
+
+func (l *outgoingLink) SendState(state *handoff.Message, roundTrip time.Duration) error {
+	if err := l.sendMessage(state); err != nil {
+		return err
+	}
+	l.keepOpen()
+	l.startLossProbes(l.ctx, roundTrip, l.endpoint.config.Pauses.GetPauseCount())
+	return nil
+}

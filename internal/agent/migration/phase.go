@@ -1,0 +1,34 @@
+package migration
+
+import "drainless/internal/rpc/nodepb"
+
+// Phase is a position in a handoff.
+type Phase string
+
+// The phases, in the order of a handoff.
+const (
+	PhasePrepare Phase = "prepare"
+	PhasePrecopy Phase = "precopy"
+	PhasePaused  Phase = "paused"
+	PhaseCommit  Phase = "commit"
+	PhaseReplay  Phase = "replay"
+)
+
+// PhaseEvent reports that an attempt has reached a phase.
+type PhaseEvent struct {
+	Phase       Phase
+	VMName      string
+	AttemptID   uint64
+	Source      string
+	Destination string
+}
+
+func newPhaseEvent(assignment *nodepb.Assignment, source, destination string) *PhaseEvent {
+	return &PhaseEvent{VMName: assignment.Spec.Name, AttemptID: assignment.AttemptId, Source: source, Destination: destination}
+}
+
+func (e *Endpoint) reachPhase(event PhaseEvent, phase Phase) {
+	if event.Phase = phase; e.config.OnPhase != nil {
+		e.config.OnPhase(event)
+	}
+}

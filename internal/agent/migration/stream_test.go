@@ -1,0 +1,39 @@
+package migration
+
+import (
+	"io"
+	"net"
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"drainless/internal/rpc/pki"
+)
+
+type pipeConn struct{ net.Conn }
+
+func (pipeConn) Peer() pki.Identity { return pki.Identity{Role: pki.RoleHost, Name: "destination"} }
+
+func (pipeConn) NegotiatedProtocol() string { return handoffProtocol.ListNames()[0] }
+
+// The destination sends nothing until the round has ended.
+func TestStreamOutlastsItsIdleTimeoutOnlyWhileItSendsChunks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		local, remote := net.Pipe()
+		go io.Copy(io.Discard, remote) //nolint:errcheck // It ends when the stream is closed.
+		s := new(Endpoint).newStream(pipeConn{local})
+		ended := make(chan error, 1)
+		go func() { ended <- s.readFrames(idleTimeout) }()
+
+		for startTime := time.Now(); time.Since(startTime) < 3*idleTimeout; {
+			time.Sleep(time.Second)
+			require.NoError(t, s.writeFrame(frameChunk, true, []byte("page")))
+		}
+		lastChunkTime := time.Now()
+		require.ErrorIs(t, <-ended, os.ErrDeadlineExceeded)
+		require.Equal(t, idleTimeout, time.Since(lastChunkTime))
+	})
+}

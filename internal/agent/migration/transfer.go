@@ -1,0 +1,311 @@
+// Package migration moves a VM's state between two hosts. A Transfer is the
+// source's order of events, and is deterministic. An Endpoint has the connections.
+package migration
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/agent/task"
+	"drainless/internal/agent/volume"
+	"drainless/internal/handoff"
+	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/vmm"
+)
+
+const (
+	// keepaliveInterval is the time between two messages of a source that waits.
+	keepaliveInterval = 250 * time.Millisecond
+	// A round trip is too long only if it stays so for this long, and for two samples.
+	roundTripSampleTime = time.Second
+	// minSignificantRoundTrip is the round trip below which scheduling dominates the distance.
+	minSignificantRoundTrip = 5 * time.Millisecond
+	// The guest's stop, last memory and start are expected to take this share of the pause deadline.
+	pauseWorkDivisor = 8
+)
+
+// Link is the source's end of an attempt's connection. Its methods are for work.
+type Link interface {
+	// SendPrepare returns once the destination's VMM can take chunks.
+	SendPrepare(prepare *handoff.Message) error
+	// These are as in vmm.Stream.
+	SendChunk(parts ...[]byte) error
+	Flush() error
+	WaitForChunkAck() (report []byte, err error)
+	SendBulk(send func() error) error
+	// AnnouncePause gives both hosts priority, once something is flushed.
+	AnnouncePause() error
+	// BeginPause lifts the bandwidth limit, and announces the pause unless that is done.
+	BeginPause() error
+	// SendState keeps the connection open for the rest of the exchange.
+	SendState(state *handoff.Message, roundTrip time.Duration) error
+	ReachPhase(phase Phase)
+}
+
+// Dialer connects to the destination of command. The Link fails the attempt if
+// the connection ends, and is closed if ctx ends before SendState.
+type Dialer func(ctx context.Context, command *nodepb.StartAttempt) (Link, error)
+
+// TransferConfig describes one attempt.
+type TransferConfig struct {
+	Command   *nodepb.StartAttempt
+	MaxPause  time.Duration
+	Machine   *handoff.Machine
+	Scheduler task.Scheduler
+	Dial      Dialer
+	// OnPause is a callback that runs when the pause begins.
+	OnPause func()
+}
+
+// Transfer is the source's side of one attempt, up to State. It implements
+// handoff.Transfer, and vmm.Stream for the driver.
+type Transfer struct {
+	config    TransferConfig
+	attemptID uint64
+	ctx       context.Context
+	cancel    context.CancelFunc
+	wake      chan struct{}
+
+	link        Link
+	volumes     *volume.Set
+	isSuspended bool
+	// state is the message that ConfirmPause has prepared.
+	state               *handoff.Message
+	pauseTime, stopTime time.Time
+
+	mutex   sync.Mutex
+	metrics *apiv1.AttemptMetrics
+}
+
+// NewTransfer returns a Transfer that ends with ctx or Stop.
+func NewTransfer(ctx context.Context, config TransferConfig) *Transfer {
+	t := &Transfer{config: config, attemptID: config.Command.Assignment.AttemptId, wake: make(chan struct{}, 1), metrics: &apiv1.AttemptMetrics{}}
+	t.ctx, t.cancel = context.WithCancel(ctx)
+	return t
+}
+
+// Wake implements handoff.Transfer.
+func (t *Transfer) Wake() { task.SendSignal(t.wake) }
+
+// Stop implements handoff.Transfer.
+func (t *Transfer) Stop() { t.cancel() }
+
+// GetMetrics implements handoff.Transfer.
+func (t *Transfer) GetMetrics() (snapshot *apiv1.AttemptMetrics) {
+	t.useMetrics(func(metrics *apiv1.AttemptMetrics) { snapshot = proto.CloneOf(metrics) })
+	return snapshot
+}
+
+func (t *Transfer) useMetrics(use func(*apiv1.AttemptMetrics)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	use(t.metrics)
+}
+
+// Run is the work that sends Prepare, the guest and State.
+func (t *Transfer) Run(guest vmm.Instance, volumes *volume.Set) (err error) {
+	command := t.config.Command
+	if t.link, err = t.config.Dial(t.ctx, command); err != nil {
+		return err
+	}
+	t.volumes = volumes
+	prepare := t.newMessage(handoff.Kind_KIND_PREPARE)
+	prepare.Assignment, prepare.VmmDescription = command.Assignment, guest.Describe()
+	if err := t.link.SendPrepare(prepare); err != nil {
+		return err
+	}
+	if err := t.checkRoundTrip(); err != nil {
+		return err
+	}
+	options := vmm.MigrationOptions{MemoryBytes: command.Assignment.Spec.MemoryBytes, MaxPause: t.config.MaxPause, MustDrain: t.mustDrain()}
+	if err := guest.Migrate(t.ctx, t, options); err != nil {
+		return handoff.AttributeError(handoff.SideSource, err)
+	}
+	var roundTrip time.Duration
+	t.useMetrics(func(metrics *apiv1.AttemptMetrics) {
+		metrics.TransferNs = max(1, int64(t.config.Scheduler.Now().Sub(t.stopTime)))
+		roundTrip = time.Duration(metrics.RoundTripNs)
+	})
+	return t.link.SendState(t.state, roundTrip)
+}
+
+func (t *Transfer) mustDrain() bool {
+	return t.config.Command.Options.GetMode() == apiv1.HandoffMode_HANDOFF_MODE_DRAIN
+}
+
+func (t *Transfer) newMessage(kind handoff.Kind) *handoff.Message {
+	return &handoff.Message{Kind: kind, VmId: t.config.Command.Assignment.Spec.Id, AttemptId: t.attemptID}
+}
+
+// attributeToLink keeps an error that passes through the driver from counting against the source.
+func attributeToLink(err error) error {
+	return handoff.AttributeError(apiv1.FailureSide_FAILURE_SIDE_UNSPECIFIED, err)
+}
+
+// checkRoundTrip refuses a destination that is too far away. State, Loaded and
+// Commit each cross the link inside the pause.
+func (t *Transfer) checkRoundTrip() error {
+	maxPause := t.config.MaxPause
+	limit := max(minSignificantRoundTrip, (maxPause-maxPause/pauseWorkDivisor)/3*2)
+	var sampledTime time.Duration
+	for sampleCount := 1; ; sampleCount++ {
+		startTime := t.config.Scheduler.Now()
+		_, err := t.WaitForChunkAck()
+		roundTrip := t.config.Scheduler.Now().Sub(startTime)
+		if err != nil || roundTrip <= limit || t.mustDrain() {
+			return err
+		}
+		if sampledTime += roundTrip; sampleCount > 1 && sampledTime >= roundTripSampleTime {
+			testhook.MarkBranch("migration.long_round_trip")
+			return attributeToLink(fmt.Errorf("the round trip to %s is %s, and a --max-pause of %s allows at most %s",
+				t.config.Command.Destination, roundTrip.Round(time.Millisecond), maxPause, limit.Truncate(time.Millisecond)))
+		}
+	}
+}
+
+// SendChunk implements vmm.Stream.
+func (t *Transfer) SendChunk(parts ...[]byte) error {
+	if err := t.link.SendChunk(parts...); err != nil {
+		return attributeToLink(err)
+	}
+	chunkBytes := uint64(sumLengths(parts))
+	t.useMetrics(func(metrics *apiv1.AttemptMetrics) {
+		if metrics.SentBytes += chunkBytes; metrics.PauseStartUnixNs != 0 {
+			metrics.PauseSentBytes += chunkBytes
+		}
+	})
+	return nil
+}
+
+func sumLengths(parts [][]byte) (totalBytes int) {
+	for _, part := range parts {
+		totalBytes += len(part)
+	}
+	return totalBytes
+}
+
+// Flush implements vmm.Stream.
+func (t *Transfer) Flush() error { return attributeToLink(t.link.Flush()) }
+
+// SendBulk implements vmm.Stream.
+func (t *Transfer) SendBulk(send func() error) error {
+	return attributeToLink(t.link.SendBulk(func() error { return handoff.AttributeError(handoff.SideSource, send()) }))
+}
+
+// GetSentBytes implements vmm.Stream.
+func (t *Transfer) GetSentBytes() uint64 { return t.GetMetrics().SentBytes }
+
+// WaitForChunkAck implements vmm.Stream.
+func (t *Transfer) WaitForChunkAck() (report []byte, err error) {
+	startTime := t.config.Scheduler.Now()
+	if report, err = t.link.WaitForChunkAck(); err != nil {
+		return nil, attributeToLink(err)
+	}
+	elapsedNs := int64(t.config.Scheduler.Now().Sub(startTime))
+	t.useMetrics(func(metrics *apiv1.AttemptMetrics) {
+		if metrics.RoundTripNs == 0 || elapsedNs < metrics.RoundTripNs {
+			metrics.RoundTripNs = elapsedNs
+		}
+	})
+	return report, nil
+}
+
+// ReportRound implements vmm.Stream.
+func (t *Transfer) ReportRound() {
+	var isFirst bool
+	t.useMetrics(func(metrics *apiv1.AttemptMetrics) {
+		metrics.PrecopyRoundCount++
+		isFirst = metrics.PrecopyRoundCount == 1
+	})
+	if isFirst {
+		t.config.Scheduler.RunCallback(func() { t.config.Machine.ReportProgress(t.attemptID) })
+		t.link.ReachPhase(PhasePrecopy)
+	}
+}
+
+// ReportThrottle implements vmm.Stream.
+func (t *Transfer) ReportThrottle(fraction float64) {
+	t.useMetrics(func(metrics *apiv1.AttemptMetrics) { metrics.MaxThrottle = max(metrics.MaxThrottle, fraction) })
+}
+
+// WaitForPausePermission implements vmm.Stream.
+func (t *Transfer) WaitForPausePermission(timeout time.Duration) (barrierTime time.Time, isPermitted bool, err error) {
+	scheduler := t.config.Scheduler
+	for deadline := scheduler.Now().Add(timeout); ; {
+		scheduler.RunCallback(func() { barrierTime, isPermitted = t.config.Machine.CheckPause(t.attemptID) })
+		if isPermitted || !scheduler.WaitForSignal(t.ctx, t.wake, max(0, deadline.Sub(scheduler.Now()))) {
+			return barrierTime, isPermitted, t.ctx.Err()
+		}
+	}
+}
+
+// AnnouncePause implements vmm.Stream.
+func (t *Transfer) AnnouncePause() error {
+	if err := t.link.AnnouncePause(); err != nil {
+		return attributeToLink(err)
+	}
+	return t.checkRoundTrip()
+}
+
+// BeginPause implements vmm.Stream.
+func (t *Transfer) BeginPause() error {
+	var isPermitted bool
+	t.config.Scheduler.RunCallback(func() {
+		if _, isPermitted = t.config.Machine.CheckPause(t.attemptID); isPermitted {
+			t.config.OnPause()
+			t.config.Machine.RequestPause(t.attemptID)
+		}
+	})
+	if !isPermitted {
+		return errors.New("the attempt has ended before the pause")
+	}
+	t.pauseTime = t.config.Scheduler.Now()
+	t.useMetrics(func(metrics *apiv1.AttemptMetrics) { metrics.PauseStartUnixNs = t.pauseTime.UnixNano() })
+	return attributeToLink(t.link.BeginPause())
+}
+
+// DrainDisks implements vmm.Stream. It waits as long as the destination answers.
+func (t *Transfer) DrainDisks() error {
+	drained := make(chan struct{})
+	t.config.Scheduler.RunCallback(func() { t.volumes.Drain(func() { close(drained) }) })
+	for !t.config.Scheduler.WaitForSignal(t.ctx, drained, keepaliveInterval) {
+		if _, err := t.WaitForChunkAck(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SuspendDisks implements vmm.Stream.
+func (t *Transfer) SuspendDisks() {
+	t.volumes.Suspend()
+	t.isSuspended = true
+}
+
+// ConfirmPause implements vmm.Stream.
+func (t *Transfer) ConfirmPause() error {
+	if !t.isSuspended {
+		// The VMM may have read its last pages already, and would miss a running device's writes.
+		t.volumes.ForbidStarts()
+		if err := t.volumes.CheckStopped(); err != nil {
+			return &handoff.AttemptError{Side: handoff.SideSource, IsPermanent: true, Err: err}
+		}
+		t.SuspendDisks()
+	}
+	var carriedCount int
+	t.state = t.newMessage(handoff.Kind_KIND_STATE)
+	t.state.Disks, carriedCount = t.volumes.ExportState()
+	t.stopTime = t.config.Scheduler.Now()
+	t.useMetrics(func(metrics *apiv1.AttemptMetrics) {
+		metrics.StopNs, metrics.CarriedRequestCount = max(1, int64(t.stopTime.Sub(t.pauseTime))), uint32(carriedCount)
+	})
+	t.link.ReachPhase(PhasePaused)
+	return nil
+}

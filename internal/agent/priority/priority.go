@@ -1,0 +1,124 @@
+// Package priority puts a host's pauses ahead of its other work.
+package priority
+
+import (
+	"cmp"
+	"sync"
+	"time"
+
+	"drainless/internal/platform/realtime"
+	"drainless/internal/vmm"
+)
+
+const (
+	// maxDeferral bounds the time for which other work waits for the pauses.
+	maxDeferral = 300 * time.Millisecond
+	// maxUndeferredReplay is the number of requests up to which a replay costs
+	// less than a pause, and so starts at once.
+	maxUndeferredReplay = 128
+	// maxUndeferredPauses is the number of pauses above which every device start
+	// waits, since their sum would delay the last pause.
+	maxUndeferredPauses = 4
+)
+
+// Pauses puts the host's pauses, outgoing and incoming, ahead of work that
+// no paused guest waits for: reports, the teardown of old copies and large
+// replays. Goroutines have no priorities, so that work waits here. Against other
+// processes, the agent and the paused guests take real-time priority.
+type Pauses struct {
+	// isRealtime is true if the agent may and should raise itself and the guests.
+	isRealtime bool
+
+	mutex      sync.Mutex
+	pauseCount int
+	// idle is closed when pauseCount reaches zero, and nil while nothing waits for that.
+	idle chan struct{}
+}
+
+// limitPriority returns a function that calls release once. A timer calls it after
+// maxDeferral: a stuck pause must not slow the host's other work.
+func limitPriority(release func()) func() {
+	release = sync.OnceFunc(release)
+	timeout := time.AfterFunc(maxDeferral, release)
+	return func() {
+		timeout.Stop()
+		release()
+	}
+}
+
+// BeginPause counts a pause until end is called. end may be called more than once.
+func (p *Pauses) BeginPause() (end func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.pauseCount++; p.isRealtime && p.pauseCount == 1 {
+		_ = realtime.SetProcessRaised(true) // It succeeded in EnableRealtime.
+	}
+	return limitPriority(p.endPause)
+}
+
+func (p *Pauses) endPause() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.pauseCount--; p.pauseCount > 0 {
+		return
+	}
+	if p.idle != nil {
+		close(p.idle)
+		p.idle = nil
+	}
+	if p.isRealtime {
+		_ = realtime.SetProcessRaised(false) // It succeeded in EnableRealtime.
+	}
+}
+
+// GetPauseCount returns the number of open pauses.
+func (p *Pauses) GetPauseCount() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.pauseCount
+}
+
+// RaiseGuest gives a guest priority for its pause. lower may be called more than once.
+func (p *Pauses) RaiseGuest(guest vmm.Instance) (lower func()) {
+	if p.isRealtime {
+		return limitPriority(guest.RaisePriority())
+	}
+	return func() {}
+}
+
+// EnableRealtime returns an error if the agent lacks the permission.
+func (p *Pauses) EnableRealtime() error {
+	err := cmp.Or(realtime.SetProcessRaised(true), realtime.SetProcessRaised(false))
+	p.isRealtime = err == nil
+	return err
+}
+
+// WaitForPauses returns when no pause is open, or after maxDeferral.
+func (p *Pauses) WaitForPauses() { p.waitIfPausesExceed(0) }
+
+// WaitToReplay is WaitForPauses for a device that starts with requestCount
+// requests in its log, unless that start is cheap.
+func (p *Pauses) WaitToReplay(requestCount int) {
+	if requestCount > maxUndeferredReplay {
+		p.WaitForPauses()
+	} else {
+		p.waitIfPausesExceed(maxUndeferredPauses)
+	}
+}
+
+func (p *Pauses) waitIfPausesExceed(maxCount int) {
+	p.mutex.Lock()
+	if p.pauseCount <= maxCount {
+		p.mutex.Unlock()
+		return
+	}
+	if p.idle == nil {
+		p.idle = make(chan struct{})
+	}
+	idle := p.idle
+	p.mutex.Unlock()
+	select {
+	case <-idle:
+	case <-time.After(maxDeferral):
+	}
+}

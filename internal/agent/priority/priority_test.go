@@ -1,0 +1,50 @@
+package priority
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func measureDeferral(t *testing.T, priority *Pauses) time.Duration {
+	startTime := time.Now()
+	priority.WaitForPauses()
+	return time.Since(startTime)
+}
+
+// A large replay, a report and a teardown all wait in WaitForPauses.
+func TestOtherWorkWaitsForPausesForABoundedTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var priority Pauses
+		require.Zero(t, measureDeferral(t, &priority))
+
+		time.AfterFunc(time.Millisecond, priority.BeginPause())
+		time.AfterFunc(3*time.Millisecond, priority.BeginPause())
+		require.Equal(t, 3*time.Millisecond, measureDeferral(t, &priority))
+
+		end := priority.BeginPause()
+		require.Equal(t, maxDeferral, measureDeferral(t, &priority), "the pause is stuck")
+		end()
+		require.Zero(t, measureDeferral(t, &priority))
+	})
+}
+
+func TestSmallReplayWaitsOnlyForManyPauses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var priority Pauses
+		measureWait := func(pauseCount, requestCount int) time.Duration {
+			for range pauseCount {
+				time.AfterFunc(time.Millisecond, priority.BeginPause())
+			}
+			defer time.Sleep(maxDeferral)
+			startTime := time.Now()
+			priority.WaitToReplay(requestCount)
+			return time.Since(startTime)
+		}
+		require.Zero(t, measureWait(maxUndeferredPauses, maxUndeferredReplay))
+		require.Equal(t, time.Millisecond, measureWait(maxUndeferredPauses+1, 0))
+		require.Equal(t, time.Millisecond, measureWait(1, maxUndeferredReplay+1))
+	})
+}

@@ -1,0 +1,133 @@
+package volume
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"drainless/internal/handoff"
+	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/client"
+)
+
+// RegisterGrant is handoff.Copy.RegisterGrant.
+func (s *Set) RegisterGrant(done func(knownHosts []string, err error)) {
+	var knownHosts []string
+	s.runOnAll(func(v *volume, finish func(error)) {
+		v.registerGrant(s.config.Scheduler.Now().Add(redialTimeout), func(registration client.Registration, err error) {
+			for _, grant := range registration.KnownGrants {
+				if !grant.IsForOperator() {
+					knownHosts = append(knownHosts, grant.Host)
+				}
+			}
+			if tooLow, ok := errors.AsType[*client.GrantTooLowError](err); ok {
+				err = &handoff.StaleGrantError{HighestGrantNumber: tooLow.Highest}
+			}
+			if err != nil {
+				err = fmt.Errorf("register the grant of disk %s: %w", v.spec.Name, err)
+			}
+			finish(err)
+		})
+	}, func(err error) { done(knownHosts, err) })
+}
+
+// CheckQuorum returns an error if some segment has no links to a quorum. It sends nothing.
+func (s *Set) CheckQuorum() error {
+	for _, v := range s.volumes {
+		if !v.attachment.HasQuorum() {
+			return fmt.Errorf("disk %s: %w", v.spec.Name, client.ErrUnreachable)
+		}
+	}
+	return nil
+}
+
+// QueryFence is handoff.Copy.QueryFence.
+func (s *Set) QueryFence(done func(grantNumber uint32)) {
+	var highest vdisk.Epoch
+	s.runOnAll(func(v *volume, finish func(error)) {
+		v.attachment.QueryFence(func(fence vdisk.Epoch) {
+			s.postCallback(func() {
+				highest = max(highest, fence)
+				finish(nil)
+			})
+		})
+	}, func(error) { done(highest.GrantNumber()) })
+}
+
+// NotifyReplayed calls done when the replays of the current or next start have
+// completed. A device that stays stopped has no replay running.
+func (s *Set) NotifyReplayed(done func()) {
+	s.runOnAll(func(v *volume, finish func(error)) {
+		isFinished := false
+		finishOnce := sync.OnceFunc(func() {
+			isFinished = true
+			finish(nil)
+		})
+		v.device.NotifyReplayed(func() { s.postCallback(finishOnce) })
+		if s.config.CanStayStopped {
+			s.pollUntil(func() bool {
+				if !v.isDeviceRunning() {
+					finishOnce()
+				}
+				return isFinished
+			})
+		}
+	}, func(error) { done() })
+}
+
+// Drain calls done once no request is pending.
+func (s *Set) Drain(done func()) {
+	s.runOnAll(func(v *volume, finish func(error)) {
+		v.device.Drain(func() { s.postCallback(func() { finish(nil) }) })
+	}, func(error) { done() })
+}
+
+// CheckStopped returns an error if a front end has left a device running.
+func (s *Set) CheckStopped() error {
+	for _, v := range s.volumes {
+		if v.isDeviceRunning() {
+			return fmt.Errorf("the VMM has paused the guest without stopping disk %s", v.spec.Name)
+		}
+	}
+	return nil
+}
+
+// Suspend forbids starts and stops the devices, without waiting for storage.
+// Afterwards nothing accesses guest memory.
+func (s *Set) Suspend() {
+	s.ForbidStarts()
+	for _, v := range s.volumes {
+		v.suspend()
+	}
+}
+
+// ExportState returns the state of the suspended disks, which moves with the VM,
+// and the number of requests in it.
+func (s *Set) ExportState() (states []*handoff.DiskState, carriedCount int) {
+	for _, v := range s.volumes {
+		states = append(states, &handoff.DiskState{InflightLog: v.device.ExportLog(), ClientState: v.attachment.ExportState()})
+		carriedCount += v.device.GetPendingCount()
+	}
+	return states, carriedCount
+}
+
+// ImportState loads the result of the source's ExportState.
+func (s *Set) ImportState(states []*handoff.DiskState) error {
+	if len(states) != len(s.volumes) {
+		return fmt.Errorf("the state has %d disks, expected %d", len(states), len(s.volumes))
+	}
+	for index, v := range s.volumes {
+		if err := v.importState(states[index]); err != nil {
+			return fmt.Errorf("disk %s: %w", v.spec.Name, err)
+		}
+	}
+	return nil
+}
+
+// ExportStoreStates returns the store client's state of each disk.
+func (s *Set) ExportStoreStates() (states [][]byte) {
+	for _, v := range s.volumes {
+		states = append(states, v.attachment.ExportState())
+	}
+	return states
+}

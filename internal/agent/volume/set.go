@@ -1,0 +1,163 @@
+package volume
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"drainless/internal/agent/task"
+	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/nodepb"
+)
+
+// stoppedCheckInterval is how long a device may stay stopped while something waits for its start.
+const stoppedCheckInterval = 250 * time.Millisecond
+
+// Config describes the disks of one VM instance.
+type Config struct {
+	Assignment *nodepb.Assignment
+	Resources  Resources
+	Scheduler  task.Scheduler
+	Logger     *slog.Logger
+	// ExtraFeatures are virtio features that the devices offer besides the usual ones.
+	ExtraFeatures uint64
+	// CanStayStopped is true if a running guest may leave its devices stopped, as in
+	// firmware or without a driver.
+	CanStayStopped bool
+	// CanExceedQueueDepth is true if a front end may use rings of any size.
+	CanExceedQueueDepth bool
+	// WaitToStart may delay the start of a device with replayCount logged requests. It may be nil.
+	WaitToStart func(replayCount int)
+
+	// These run as callbacks of Scheduler. OnHeld reports that every disk has been held.
+	OnHeld     func()
+	OnDeposed  func(grantNumber uint32)
+	OnSegments func(diskID uint64, tokens [][]byte)
+}
+
+// Set is the disks of one VM instance, which a handoff moves together.
+//
+// Invariant: whatever a front end asks for, a disk raises its fence only between
+// PermitStarts and the next ForbidStarts or Suspend.
+//
+// Open and Close may block. HoldStoppedDisks and the methods with a done function
+// are for callbacks of the Scheduler, and the others for any goroutine.
+type Set struct {
+	config  Config
+	volumes []*volume
+	// isHoldScheduled is used by callbacks only.
+	isHoldScheduled bool
+
+	mutex                                  sync.Mutex
+	isStartPermitted, hasStarted, isClosed bool
+}
+
+// Open serves the disks, from the memory of an earlier agent if there is any.
+func Open(config Config, isStartPermitted bool) (*Set, error) {
+	s := &Set{config: config, isStartPermitted: isStartPermitted}
+	for index, spec := range config.Assignment.Spec.Disks {
+		v := &volume{set: s, spec: spec}
+		err := v.attachStorage(index)
+		if err == nil {
+			err = v.serveDevice(index)
+		}
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("open disk %s: %w", spec.Name, err), s.Close())
+		}
+		s.volumes = append(s.volumes, v)
+	}
+	return s, nil
+}
+
+// ListSocketPaths returns the sockets in the order of the disks.
+func (s *Set) ListSocketPaths() (paths []string) {
+	for _, v := range s.volumes {
+		paths = append(paths, v.socketPath)
+	}
+	return paths
+}
+
+// PermitStarts lets the devices start. The saved state of the VM must be running.
+func (s *Set) PermitStarts() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isStartPermitted = true
+}
+
+// ForbidStarts refuses further starts, and reports whether any came before it.
+func (s *Set) ForbidStarts() (hasStarted bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isStartPermitted = false
+	return s.hasStarted
+}
+
+// HoldStoppedDisks fences the disks whose devices stay stopped, because a migration
+// is complete only once they are held. It must follow the guest's first step: an
+// earlier fence would rule out a rollback if the VMM then dies.
+func (s *Set) HoldStoppedDisks() {
+	if !s.config.CanStayStopped || s.isHoldScheduled {
+		return
+	}
+	s.isHoldScheduled = true
+	for _, v := range s.volumes {
+		s.pollUntil(func() bool {
+			if !v.isHeld && !v.isDeviceRunning() {
+				testhook.MarkBranch("volume.hold_stopped_disk")
+				v.startHold()
+			}
+			return v.isHeld
+		})
+	}
+}
+
+func (s *Set) handleHeld(held *volume) {
+	held.isHeld = true
+	if !slices.ContainsFunc(s.volumes, func(v *volume) bool { return !v.isHeld }) {
+		s.config.OnHeld()
+	}
+}
+
+// UpdateSegments installs newer segment configurations of disk index.
+func (s *Set) UpdateSegments(index int, tokens [][]byte) error {
+	return s.volumes[index].attachment.UpdateSegments(tokens)
+}
+
+// Close disconnects the front ends and releases the Resources.
+func (s *Set) Close() error {
+	s.mutex.Lock()
+	s.isStartPermitted, s.isClosed = false, true
+	s.mutex.Unlock()
+	return s.config.Resources.Close()
+}
+
+func (s *Set) postCallback(callback func()) { s.config.Scheduler.Schedule(0, callback) }
+
+// pollUntil runs isDone as a periodic callback until it returns true or s is closed.
+func (s *Set) pollUntil(isDone func() bool) {
+	s.config.Scheduler.Schedule(stoppedCheckInterval, func() {
+		s.mutex.Lock()
+		isClosed := s.isClosed
+		s.mutex.Unlock()
+		if !isClosed && !isDone() {
+			s.pollUntil(isDone)
+		}
+	})
+}
+
+// runOnAll starts an operation on each volume, which calls finish once from a
+// callback. done gets the first error at once, or nil after the last success.
+func (s *Set) runOnAll(start func(v *volume, finish func(error)), done func(error)) {
+	remainingCount := len(s.volumes)
+	for _, v := range s.volumes {
+		start(v, func(err error) {
+			if remainingCount--; remainingCount == 0 || err != nil && remainingCount > 0 {
+				remainingCount = 0
+				done(err)
+			}
+		})
+	}
+}

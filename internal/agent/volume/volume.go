@@ -1,0 +1,211 @@
+// Package volume is the disks' side of a VM on one host: their sockets, devices
+// and store attachments, and their part of a handoff. It knows no VMM.
+package volume
+
+import (
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+	"time"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/handoff"
+	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/client"
+	"drainless/internal/virtio/blk"
+)
+
+const (
+	// redialTimeout is how long a registration waits for links that are down. A link
+	// is down until its next dial, up to 250 ms after the store node has returned.
+	redialTimeout = time.Second
+	// linkCheckInterval is the time between two tries within redialTimeout.
+	linkCheckInterval = 50 * time.Millisecond
+)
+
+// ErrStartForbidden refuses the start of a device.
+var ErrStartForbidden = errors.New("this host does not have the right to run the VM")
+
+// Attachment is the part of client.Attachment that a volume uses.
+type Attachment interface {
+	vdisk.Storage
+	Register(done func(client.Registration, error))
+	QueryFence(done func(vdisk.Epoch))
+	HasQuorum() bool
+	UpdateSegments(tokens [][]byte) error
+	ImportPositions(exported []byte) error
+	ImportState(exported []byte) error
+	ExportState() []byte
+}
+
+// Resources gives the volumes of one Set their memory and connections.
+type Resources interface {
+	// MapState and MapLog return memory of disk index that survives the agent.
+	MapState(index, sizeBytes int) ([]byte, error)
+	MapLog(index, sizeBytes int) ([]byte, error)
+	Attach(config client.Config) (Attachment, error)
+	// ServeDevice offers the device of disk index to a front end.
+	ServeDevice(index int, device *blk.Device) (socketPath string, err error)
+	// Close releases everything that the other methods have returned.
+	Close() error
+}
+
+// volume is the path from one socket to the store.
+type volume struct {
+	set        *Set
+	spec       *apiv1.DiskSpec
+	socketPath string
+	attachment Attachment
+	device     *blk.Device
+	// isHeld is used by callbacks only.
+	isHeld bool
+
+	// Set.mutex guards the sessions, of which at most one is not nil.
+	deviceSession *deviceSession
+	// holdSession fences a disk whose device is stopped. It submits nothing and never
+	// calls EndReplay, so it settles nothing that the device has yet to replay.
+	holdSession vdisk.Session
+}
+
+func (v *volume) attachStorage(index int) error {
+	config := &v.set.config
+	assignment := config.Assignment.Disks[index]
+	state, err := config.Resources.MapState(index, client.StateBytes)
+	if err != nil {
+		return err
+	}
+	// The callbacks run on the goroutine of a store link, which must not wait for a VM.
+	v.attachment, err = config.Resources.Attach(client.Config{
+		Grant:     assignment.Grant,
+		Segments:  slices.Clone(assignment.Segments),
+		State:     state,
+		OnHeld:    func(vdisk.Epoch) { v.set.postCallback(func() { v.set.handleHeld(v) }) },
+		OnDeposed: func(fence vdisk.Epoch) { v.set.postCallback(func() { config.OnDeposed(fence.GrantNumber()) }) },
+		OnSegment: func(token []byte) {
+			tokens := [][]byte{slices.Clone(token)}
+			v.set.postCallback(func() { config.OnSegments(v.spec.Id, tokens) })
+		},
+	})
+	if err != nil {
+		return err
+	}
+	if err := v.attachment.ImportPositions(assignment.PreviousStoreState); err != nil {
+		config.Logger.Warn("ignoring the previous store state", "disk", v.spec.Name, "error", err)
+	}
+	return nil
+}
+
+func (v *volume) serveDevice(index int) error {
+	config := &v.set.config
+	queueCount, queueSize := int(v.spec.QueueCount), 1<<bits.Len32(v.spec.QueueDepth-1)
+	logBytes := blk.GetLogBytes(queueCount, queueSize)
+	if config.CanExceedQueueDepth {
+		logBytes = blk.GetLogBytes(queueCount, blk.MaxQueueSize)
+	}
+	log, err := config.Resources.MapLog(index, logBytes)
+	if err != nil {
+		return err
+	}
+	v.device, err = blk.New(blk.Config{
+		SizeBytes:     v.spec.SizeBytes,
+		Serial:        vdisk.ID(v.spec.Id).String(),
+		QueueCount:    queueCount,
+		QueueSize:     queueSize,
+		Log:           log,
+		Storage:       v,
+		ExtraFeatures: config.ExtraFeatures,
+		OnFailure:     func(err error) { config.Logger.Error("the device has stopped", "disk", v.spec.Name, "error", err) },
+	})
+	if err == nil {
+		v.socketPath, err = config.Resources.ServeDevice(index, v.device)
+	}
+	return err
+}
+
+// registerGrant reports client.ErrUnreachable only if the links are still down at deadline.
+func (v *volume) registerGrant(deadline time.Time, done func(client.Registration, error)) {
+	scheduler := v.set.config.Scheduler
+	v.attachment.Register(func(registration client.Registration, err error) {
+		if errors.Is(err, client.ErrUnreachable) && scheduler.Now().Before(deadline) {
+			scheduler.Schedule(linkCheckInterval, func() { v.registerGrant(deadline, done) })
+		} else {
+			v.set.postCallback(func() { done(registration, err) })
+		}
+	})
+}
+
+// Start implements vdisk.Storage. The device's session replaces any hold.
+func (v *volume) Start(mode vdisk.StartMode, complete vdisk.Completer) (vdisk.Session, error) {
+	if waitToStart := v.set.config.WaitToStart; waitToStart != nil {
+		waitToStart(v.device.GetPendingCount())
+	}
+	v.set.mutex.Lock()
+	defer v.set.mutex.Unlock()
+	session, err := v.startSession(mode, complete)
+	if err != nil {
+		return nil, err
+	}
+	v.deviceSession, v.holdSession = &deviceSession{Session: session, volume: v}, nil
+	return v.deviceSession, nil
+}
+
+// startSession is the only way to raise the fence. It is called with Set.mutex held.
+func (v *volume) startSession(mode vdisk.StartMode, complete vdisk.Completer) (vdisk.Session, error) {
+	if !v.set.isStartPermitted {
+		return nil, ErrStartForbidden
+	}
+	v.set.hasStarted = true
+	return v.attachment.Start(mode, complete)
+}
+
+// deviceSession tells its volume when the device stops.
+type deviceSession struct {
+	vdisk.Session
+	volume *volume
+}
+
+// Stop implements vdisk.Session.
+func (s *deviceSession) Stop() {
+	s.Session.Stop()
+	s.volume.set.mutex.Lock()
+	defer s.volume.set.mutex.Unlock()
+	if s.volume.deviceSession == s {
+		s.volume.deviceSession = nil
+	}
+}
+
+func (v *volume) isDeviceRunning() bool {
+	v.set.mutex.Lock()
+	defer v.set.mutex.Unlock()
+	return v.deviceSession != nil
+}
+
+// startHold fences the disk, unless it has a session or may not start.
+func (v *volume) startHold() {
+	v.set.mutex.Lock()
+	defer v.set.mutex.Unlock()
+	if v.deviceSession != nil || v.holdSession != nil {
+		return
+	}
+	if session, err := v.startSession(vdisk.StartReplay, func([]*vdisk.Request) {}); err == nil {
+		v.holdSession = session
+	}
+}
+
+func (v *volume) suspend() {
+	v.device.Suspend()
+	v.set.mutex.Lock()
+	defer v.set.mutex.Unlock()
+	if v.holdSession != nil {
+		v.holdSession.Stop()
+		v.holdSession = nil
+	}
+}
+
+func (v *volume) importState(state *handoff.DiskState) error {
+	if err := v.attachment.ImportState(state.ClientState); err != nil {
+		return fmt.Errorf("import the store client's state: %w", err)
+	}
+	return v.device.ImportLog(state.InflightLog)
+}

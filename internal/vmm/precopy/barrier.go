@@ -1,0 +1,66 @@
+package precopy
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+)
+
+// The last two rounds start at most this long before a barrier's time.
+const (
+	earlyRoundLead = 600 * time.Millisecond
+	lastRoundLead  = 160 * time.Millisecond
+)
+
+// waitForBarrier returns at pauseTime. Until then it keeps the dirty set small.
+func (c *Copier) waitForBarrier(ctx context.Context, pauseTime time.Time) error {
+	if err := c.Converge(ctx, true); err != nil {
+		return err
+	}
+	// The first round takes what the wait has accumulated, so that the last is short.
+	if err := c.sendRoundAhead(ctx, pauseTime, earlyRoundLead, negligibleBytes); err != nil {
+		return err
+	}
+	if err := c.sendRoundAhead(ctx, pauseTime, lastRoundLead, 0); err != nil {
+		return err
+	}
+	return c.idleUntil(ctx, pauseTime)
+}
+
+// sendRoundAhead sends a round, if more than minBytes are dirty, between lead and
+// half of lead before pauseTime. The time is random, or all attempts would send at once.
+func (c *Copier) sendRoundAhead(ctx context.Context, pauseTime time.Time, lead time.Duration, minBytes uint64) error {
+	if err := c.idleUntil(ctx, pauseTime.Add(rand.N(lead/2)-lead)); err != nil {
+		return err
+	}
+	if time.Until(pauseTime) < lead/8 || c.memory.GetRemainingBytes() <= minBytes {
+		return nil
+	}
+	return c.SendRound(ctx)
+}
+
+// idleUntil waits for endTime, with a round whenever much memory may be dirty.
+func (c *Copier) idleUntil(ctx context.Context, endTime time.Time) error {
+	for time.Until(endTime) > c.policy.getMaxIdleTime() {
+		if err := sleep(ctx, c.policy.getMaxIdleTime()); err != nil {
+			return err
+		}
+		if c.memory.GetRemainingBytes() <= negligibleBytes {
+			continue
+		}
+		if err := c.SendRound(ctx); err != nil {
+			return err
+		}
+	}
+	return sleep(ctx, time.Until(endTime))
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	if duration > 0 {
+		select {
+		case <-time.After(duration):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,116 @@
+package precopy
+
+import "time"
+
+// journal/convergence.md compares these rules with others.
+const (
+	// negligibleBytes of dirty memory cost less than the rest of the pause.
+	negligibleBytes = 128 << 10
+	// maxIdleBytes may become dirty while a pause waits for its barrier.
+	maxIdleBytes = 1 << 20
+	// A round makes progress if it leaves at most this share of the least dirty
+	// memory seen so far.
+	progressRatio = 0.8
+	// acceptanceGrowth raises the dirty set that starts the pause, after each round
+	// that fits the budget and makes no progress.
+	acceptanceGrowth = 1.25
+	// Rounds over the budget and without progress after which more of them are useless.
+	maxStalledRounds = 2
+	// The budget grows by this factor at a barrier, where further rounds would
+	// delay the pause and compete with the host's other pauses.
+	urgentBudgetFactor = 4
+	// Stalled rounds multiply the guest's running time by throttleFactor. A round
+	// that leaves most memory dirty uses the clean share, or at least minThrottleFactor.
+	throttleFactor    = 0.6
+	minThrottleFactor = 0.2
+	maxThrottle       = 0.99
+)
+
+// convergence decides, after each pre-copy round, between another round, more
+// throttling and the pause. It continues while rounds shrink the dirty set,
+// because that shortens the pause at no cost to the guest, and throttles only if
+// the dirty set stays above the budget.
+type convergence struct {
+	// budget is the time that the last pages may take.
+	budget      time.Duration
+	memoryBytes uint64
+	// bytesPerSecond is the best rate of any round. Short rounds are dominated by
+	// the round trip, and slow ones by other work.
+	bytesPerSecond float64
+	// dirtyBytesPerSecond is measured between the starts of the last two rounds.
+	dirtyBytesPerSecond float64
+	lastRoundTime       time.Time
+	// cleanShare is the share of memory that was clean when the last round ended.
+	cleanShare float64
+
+	// acceptedBytes is the largest dirty set that starts the pause.
+	acceptedBytes   uint64
+	leastDirtyBytes uint64
+	// These count the rounds over the budget since the last progress or throttling step.
+	stalledRoundCount int
+	stalledBytes      uint64
+	throttle          float64
+}
+
+func newConvergence(budget time.Duration, memoryBytes uint64) *convergence {
+	return &convergence{budget: budget, memoryBytes: memoryBytes, acceptedBytes: negligibleBytes}
+}
+
+// recordRound takes the dirty set at the end of the round.
+func (c *convergence) recordRound(sentBytes, dirtyBytes uint64, startTime time.Time, duration time.Duration) {
+	c.bytesPerSecond = max(c.bytesPerSecond, float64(sentBytes)/duration.Seconds())
+	c.dirtyBytesPerSecond = float64(sentBytes) / startTime.Sub(c.lastRoundTime).Seconds()
+	c.lastRoundTime = startTime
+	c.cleanShare = 1 - float64(dirtyBytes)/float64(c.memoryBytes)
+}
+
+// getMaxIdleTime returns how long the transfer may wait between its last round
+// and the pause.
+func (c *convergence) getMaxIdleTime() time.Duration {
+	return time.Duration(min(1, maxIdleBytes/c.dirtyBytesPerSecond) * float64(time.Second))
+}
+
+// shouldPause reports whether to pause with dirtyBytes left. If not, it may have
+// raised c.throttle, and a round must precede the next call. isUrgent does not
+// wait for the dirty set to stop shrinking.
+func (c *convergence) shouldPause(dirtyBytes uint64, isUrgent bool) bool {
+	budgetBytes := uint64(c.bytesPerSecond * c.budget.Seconds())
+	switch fitsBudget := dirtyBytes <= budgetBytes; {
+	case dirtyBytes <= c.acceptedBytes, isUrgent && dirtyBytes <= max(2*maxIdleBytes, urgentBudgetFactor*budgetBytes):
+		return true
+	case !fitsBudget && c.cleanShare < 0.5 && c.throttle < maxThrottle:
+		// Each round spent on confirming this would send most of the memory again.
+		c.raiseThrottle(max(minThrottleFactor, c.cleanShare), dirtyBytes)
+	case c.leastDirtyBytes == 0 || float64(dirtyBytes) <= progressRatio*float64(c.leastDirtyBytes):
+		c.restartStallCount(dirtyBytes)
+	case fitsBudget:
+		// I/O dirties memory in bursts, so a later round may leave far less. A
+		// throttled guest would lose more time by waiting for it than it could gain.
+		c.acceptedBytes = min(uint64(acceptanceGrowth*float64(c.acceptedBytes)), budgetBytes)
+		return dirtyBytes <= c.acceptedBytes || c.throttle > 0
+	case !c.countStalledRound(dirtyBytes):
+	case c.throttle == maxThrottle:
+		return true // The pause deadline decides whether the rest fits.
+	default:
+		c.raiseThrottle(throttleFactor, dirtyBytes)
+	}
+	return false
+}
+
+// countStalledRound reports whether further rounds at this throttle are useless.
+// Before the first step they may resend half of the memory, or send for a second,
+// so that a burst does not throttle the guest.
+func (c *convergence) countStalledRound(dirtyBytes uint64) bool {
+	c.stalledRoundCount++
+	c.stalledBytes += dirtyBytes
+	return c.stalledRoundCount >= maxStalledRounds && (c.throttle > 0 || c.stalledBytes >= min(c.memoryBytes/2, uint64(c.bytesPerSecond)))
+}
+
+func (c *convergence) restartStallCount(dirtyBytes uint64) {
+	c.leastDirtyBytes, c.stalledRoundCount, c.stalledBytes = dirtyBytes, 0, 0
+}
+
+func (c *convergence) raiseThrottle(runningTimeFactor float64, dirtyBytes uint64) {
+	c.throttle = min(maxThrottle, 1-(1-c.throttle)*runningTimeFactor)
+	c.restartStallCount(dirtyBytes)
+}

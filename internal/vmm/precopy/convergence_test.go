@@ -1,0 +1,96 @@
+package precopy
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const testLinkBytesPerSecond = 1 << 30
+
+// simulatePrecopy runs the policy against a 1 GiB/s link with a 100 µs round trip.
+// getDirtyBytes returns what the guest dirties in that much running time.
+func simulatePrecopy(t *testing.T, memoryBytes float64, getDirtyBytes func(seconds float64) float64) (policy *convergence, pauseBytes, sentBytes float64) {
+	policy = newConvergence(10*time.Millisecond, uint64(memoryBytes))
+	dirtyBytes := memoryBytes
+	for range 1000 {
+		roundBytes, seconds := dirtyBytes, dirtyBytes/testLinkBytesPerSecond+100e-6
+		sentBytes += roundBytes
+		dirtyBytes = min(memoryBytes, getDirtyBytes(seconds*(1-policy.throttle)))
+		policy.recordRound(uint64(roundBytes), uint64(dirtyBytes), time.Time{}, time.Duration(seconds*float64(time.Second)))
+		if policy.shouldPause(uint64(dirtyBytes), false) {
+			return policy, dirtyBytes, sentBytes
+		}
+	}
+	require.FailNow(t, "pre-copy never ended")
+	return nil, 0, 0
+}
+
+func dirtyAtRate(bytesPerSecond float64) func(float64) float64 {
+	return func(seconds float64) float64 { return seconds * bytesPerSecond }
+}
+
+// dirtyInSequence repeats the last size.
+func dirtyInSequence(sizes ...float64) func(float64) float64 {
+	return func(float64) float64 {
+		size := sizes[0]
+		if len(sizes) > 1 {
+			sizes = sizes[1:]
+		}
+		return size
+	}
+}
+
+func TestConvergingGuestIsNotThrottled(t *testing.T) {
+	policy, pauseBytes, sentBytes := simulatePrecopy(t, 4<<30, dirtyAtRate(500<<20))
+	require.Zero(t, policy.throttle)
+	require.LessOrEqual(t, pauseBytes, float64(256<<10))
+	require.Less(t, sentBytes, float64(3*4<<30))
+}
+
+func TestGuestFasterThanTheLinkIsThrottledAfterOneRound(t *testing.T) {
+	policy, pauseBytes, sentBytes := simulatePrecopy(t, 1<<30, dirtyAtRate(2<<30))
+	require.InDelta(t, 0.8, policy.throttle, 0.001)
+	require.LessOrEqual(t, pauseBytes, float64(256<<10))
+	require.Less(t, sentBytes, float64(3<<30))
+}
+
+func TestSmallWorkingSetIsThrottledUntilItFits(t *testing.T) {
+	policy, pauseBytes, sentBytes := simulatePrecopy(t, 16<<30, func(seconds float64) float64 { return min(64<<20, seconds*(4<<30)) })
+	require.Greater(t, policy.throttle, 0.75)
+	require.LessOrEqual(t, pauseBytes, testLinkBytesPerSecond*policy.budget.Seconds())
+	require.Less(t, sentBytes, float64(18<<30))
+}
+
+func TestPrecopyEndsEvenIfThrottlingCannotHelp(t *testing.T) {
+	policy, _, _ := simulatePrecopy(t, 1<<30, dirtyAtRate(1<<40))
+	require.InDelta(t, maxThrottle, policy.throttle, 0)
+}
+
+func TestBurstIsNeitherThrottledNorSentInThePause(t *testing.T) {
+	policy, pauseBytes, _ := simulatePrecopy(t, 256<<20, dirtyInSequence(1<<20, 4<<20, 8<<20, 20<<20, 30<<20, 20<<20, 4<<20, 64<<10))
+	require.Zero(t, policy.throttle)
+	require.EqualValues(t, 64<<10, pauseBytes)
+}
+
+func TestSteadyDirtySetWithinTheBudgetIsNotThrottled(t *testing.T) {
+	policy, _, sentBytes := simulatePrecopy(t, 8<<20, dirtyInSequence(6<<20))
+	require.Zero(t, policy.throttle)
+	require.Less(t, sentBytes, float64(128<<20))
+}
+
+func TestMemoryDirtiedWhileWaitingDoesNotThrottle(t *testing.T) {
+	policy := newConvergence(10*time.Millisecond, 100<<20)
+	policy.recordRound(100<<20, 20<<20, time.Time{}, 100*time.Millisecond)
+	require.False(t, policy.shouldPause(100<<20, false))
+	require.Zero(t, policy.throttle)
+}
+
+func TestBarrierPauseMayUseHalfOfTheDeadline(t *testing.T) {
+	policy := newConvergence(10*time.Millisecond, 100<<20)
+	policy.recordRound(100<<20, 3<<20, time.Time{}, time.Second)
+	require.False(t, policy.shouldPause(3<<20, false))
+	require.True(t, policy.shouldPause(3<<20, true))
+	require.False(t, policy.shouldPause(5<<20, true))
+}

@@ -1,0 +1,88 @@
+// Package precopy sends rounds of dirty memory until the rest fits a pause. It is
+// a library for VMM drivers.
+package precopy
+
+import (
+	"context"
+	"time"
+
+	"drainless/internal/vmm"
+)
+
+// KeepaliveInterval is the least time between two messages to the destination
+// while the pause is not permitted yet.
+const KeepaliveInterval = 250 * time.Millisecond
+
+// Memory is the memory of a running guest, with dirty tracking.
+type Memory interface {
+	// SendRound sends the memory that is dirty; in the first round, all of it.
+	SendRound(ctx context.Context) error
+	// GetRemainingBytes returns how much memory is dirty now.
+	GetRemainingBytes() uint64
+	// SetThrottle stops the vCPUs for this fraction of the time, in fine slices.
+	SetThrottle(ctx context.Context, fraction float64) error
+}
+
+// Copier is the pre-copy of one attempt. It is not safe for concurrent use.
+type Copier struct {
+	memory Memory
+	stream vmm.Stream
+	policy *convergence
+	// throttle is the fraction that was last passed to SetThrottle.
+	throttle float64
+}
+
+// NewCopier returns a Copier whose last pages may take budget.
+func NewCopier(memory Memory, stream vmm.Stream, memoryBytes uint64, budget time.Duration) *Copier {
+	return &Copier{memory: memory, stream: stream, policy: newConvergence(budget, memoryBytes)}
+}
+
+// SendRound returns once the destination has applied the round, so that no
+// pre-copy data is queued ahead of the pause.
+func (c *Copier) SendRound(ctx context.Context) error {
+	startTime, startBytes := time.Now(), c.stream.GetSentBytes()
+	if err := c.memory.SendRound(ctx); err != nil {
+		return err
+	}
+	if _, err := c.stream.WaitForChunkAck(); err != nil {
+		return err
+	}
+	c.policy.recordRound(c.stream.GetSentBytes()-startBytes, c.memory.GetRemainingBytes(), startTime, time.Since(startTime))
+	c.stream.ReportRound()
+	return nil
+}
+
+// Converge sends rounds, and throttles if it must, until the rest fits the
+// budget. isUrgent does not wait for the dirty set to stop shrinking.
+func (c *Copier) Converge(ctx context.Context, isUrgent bool) error {
+	for !c.policy.shouldPause(c.memory.GetRemainingBytes(), isUrgent) {
+		if c.throttle != c.policy.throttle {
+			c.throttle = c.policy.throttle
+			c.stream.ReportThrottle(c.throttle)
+			if err := c.memory.SetThrottle(ctx, c.throttle); err != nil {
+				return err
+			}
+		}
+		if err := c.SendRound(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// WaitForPauseTime keeps the dirty set small until the pause is permitted and the
+// time of any barrier has come.
+func (c *Copier) WaitForPauseTime(ctx context.Context) (hasBarrier bool, err error) {
+	for timeout := KeepaliveInterval; ; timeout = max(KeepaliveInterval, 2*c.policy.getMaxIdleTime()) {
+		barrierTime, isPermitted, err := c.stream.WaitForPausePermission(timeout)
+		switch {
+		case err != nil, isPermitted && barrierTime.IsZero():
+			return false, err
+		case isPermitted:
+			return true, c.waitForBarrier(ctx, barrierTime)
+		}
+		if err := c.SendRound(ctx); err != nil {
+			return false, err
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package qemu
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"drainless/internal/vmm"
+	"drainless/internal/vmm/precopy"
+)
+
+// The last pages may take this share of the pause deadline. It is large, because
+// QEMU's rounds include a bitmap sync and so understate the link's rate, and each
+// of its throttling steps takes seconds.
+const pauseBudgetDivisor = 2
+
+// Migrate implements vmm.Instance. QEMU pauses the guest by itself once little
+// memory is dirty, so it starts only when the pause is permitted.
+func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.MigrationOptions) error {
+	if err := waitForPauseTime(ctx, stream); err != nil {
+		return err
+	}
+	o, err := i.StartOutgoing(ctx, func(parts ...[]byte) error {
+		if err := stream.SendChunk(parts...); err != nil {
+			return err
+		}
+		return stream.Flush() // The destination loads each device while the source saves the next.
+	})
+	if err != nil {
+		return err
+	}
+	// The pause deadline starts as soon as QEMU has paused, even while the stream is blocked.
+	beginPause := sync.OnceValue(stream.BeginPause)
+	go func() {
+		select {
+		case <-o.Paused():
+			_ = beginPause() // The call below gets the same result.
+		case <-ctx.Done():
+		}
+	}()
+	if err := o.copyUntilPaused(ctx, precopy.NewCopier(o, stream, options.MemoryBytes, options.MaxPause/pauseBudgetDivisor)); err != nil {
+		return err
+	}
+	if err := beginPause(); err != nil {
+		return err
+	}
+	if err := i.Pause(ctx); err != nil {
+		return fmt.Errorf("pause the guest: %w", err)
+	}
+	if err := stream.ConfirmPause(); err != nil {
+		return err
+	}
+	return o.SendFinal(ctx)
+}
+
+func waitForPauseTime(ctx context.Context, stream vmm.Stream) error {
+	for {
+		barrierTime, isPermitted, err := stream.WaitForPausePermission(precopy.KeepaliveInterval)
+		if err != nil {
+			return err
+		}
+		if isPermitted {
+			select {
+			case <-time.After(time.Until(barrierTime)):
+			case <-ctx.Done():
+			}
+			return ctx.Err()
+		}
+		if _, err := stream.WaitForChunkAck(); err != nil {
+			return err
+		}
+	}
+}
+
+func (o *outgoing) copyUntilPaused(ctx context.Context, copier *precopy.Copier) error {
+	if err := copier.SendRound(ctx); err != nil {
+		return err
+	}
+	if err := copier.Converge(ctx, false); err != nil {
+		return err
+	}
+	for !o.isPaused() {
+		if err := o.RaisePauseThreshold(ctx); err != nil {
+			return err
+		}
+		if err := copier.SendRound(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// EndMigration implements vmm.Instance. It undoes a pause that only QEMU asked for.
+func (i *instance) EndMigration(ctx context.Context) error {
+	i.mutex.Lock()
+	current := i.outgoing
+	i.mutex.Unlock()
+	if current == nil {
+		return nil
+	}
+	return current.end(ctx)
+}
+
+// GetSelfPauseTime implements vmm.Instance. A completed migration's downtime ends
+// with QEMU's last write to the FIFO.
+func (i *instance) GetSelfPauseTime(ctx context.Context) (time.Time, error) {
+	if runState, err := i.getRunState(ctx); err != nil || runState != runStatePostMigrate && runState != runStateFinishMigrate {
+		return time.Time{}, err
+	}
+	info, err := i.queryMigration(ctx)
+	if err != nil {
+		return time.Time{}, err
+	}
+	stream, err := os.Stat(filepath.Join(i.directory, streamFileName))
+	if err != nil {
+		return time.Time{}, err
+	}
+	return stream.ModTime().Add(-time.Duration(info.DowntimeMs) * time.Millisecond), nil
+}
+
+// GetLoadReport implements vmm.Instance. QEMU's source needs nothing from its destination.
+func (i *instance) GetLoadReport() []byte { return nil }

@@ -1,0 +1,60 @@
+package vmm
+
+import "time"
+
+// MaxChunkBytes bounds one chunk of a migration stream.
+const MaxChunkBytes = 1 << 20
+
+// ChunkSink sends the concatenation of parts as one chunk of at most
+// MaxChunkBytes. It copies the parts before it returns and blocks for
+// backpressure.
+type ChunkSink func(parts ...[]byte) error
+
+// MigrationOptions are the settings of one attempt.
+type MigrationOptions struct {
+	MemoryBytes uint64
+	// MaxPause is the pause after which the attempt rolls back.
+	MaxPause time.Duration
+	// MustDrain asks for Stream.DrainDisks in the pause. It needs Capabilities.CanDrain.
+	MustDrain bool
+}
+
+// Stream connects the source's driver to the destination's for one attempt. Its
+// methods fail once the attempt has ended.
+//
+// A pause is WaitForPausePermission, BeginPause and ConfirmPause, in this order.
+// The guest may stop at any time after the permission.
+type Stream interface {
+	// SendChunk is a ChunkSink. The chunk may stay in a buffer until Flush,
+	// WaitForChunkAck or the end of Migrate.
+	SendChunk(parts ...[]byte) error
+	Flush() error
+	// GetSentBytes returns the size of all chunks so far.
+	GetSentBytes() uint64
+	// WaitForChunkAck returns the destination's Instance.GetLoadReport once it has
+	// loaded every chunk so far. An older destination reports nothing.
+	WaitForChunkAck() (report []byte, err error)
+	// SendBulk runs send as one of the few bulk copies that a host allows at once.
+	// Its chunks wait for the host's pauses, so the guest must not pause meanwhile.
+	SendBulk(send func() error) error
+	// ReportRound counts a finished round, and ReportThrottle the fraction of time
+	// for which the vCPUs are stopped from now on.
+	ReportRound()
+	ReportThrottle(fraction float64)
+
+	// WaitForPausePermission waits for at most timeout until the destination is
+	// ready and earlier replays have completed. barrierTime is zero without a barrier.
+	WaitForPausePermission(timeout time.Duration) (barrierTime time.Time, isPermitted bool, err error)
+	// AnnouncePause gives both hosts priority ahead of BeginPause, and fails if the
+	// destination is too far away for the pause. It is optional.
+	AnnouncePause() error
+	// BeginPause starts the pause deadline. It may be called while SendChunk blocks.
+	BeginPause() error
+	// DrainDisks waits for every pending request.
+	DrainDisks() error
+	// SuspendDisks stops the disks without the VMM. Afterwards none accesses guest
+	// memory or accepts a start until Resume.
+	SuspendDisks()
+	// ConfirmPause declares that the vCPUs and the disks have stopped.
+	ConfirmPause() error
+}
