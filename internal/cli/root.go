@@ -47,10 +47,13 @@ func Execute(commands ...*cobra.Command) int {
 	hasRun := false
 	addRunHook(root, func() { hasRun = true })
 	command, err := root.ExecuteContextC(ctx)
+	if queue, isQueued := command.ErrOrStderr().(interface{ Flush() }); isQueued {
+		defer queue.Flush()
+	}
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintf(os.Stderr, "drainless: %s\n", escapeLines(formatError(err)))
+	fmt.Fprintf(command.ErrOrStderr(), "drainless: %s\n", escapeLines(formatError(err)))
 	if !hasRun {
 		fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", command.CommandPath())
 		return exitUsage

@@ -81,7 +81,7 @@ func startWithDiskFault(t *testing.T, call int, errno unix.Errno) (c *testCluste
 	t.Setenv(diskFaultVariable, directory)
 	launcher, err := os.Executable()
 	require.NoError(t, err)
-	return startCluster(t, cluster.Config{Binary: launcher, Flags: smallLogFiles}), func() { require.NoError(t, os.Remove(faultPath)) }
+	return startCluster(t, cluster.Config{InitialProgram: cluster.Program{Binary: launcher}, Flags: smallLogFiles}), func() { require.NoError(t, os.Remove(faultPath)) }
 }
 
 func (c *testCluster) liftStorageLatency() {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"drainless/internal/cli"
+	"drainless/internal/platform/logqueue"
 	"drainless/internal/platform/settings"
 	"drainless/internal/platform/telemetry"
 	"drainless/internal/rpc/pki"
@@ -92,11 +93,15 @@ func (role Role) NewCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		directLogger := NewLogger(command, level).With("node", credentials.Identity().Name)
+		logQueue := logqueue.New(command.ErrOrStderr(), func(lineCount uint64) { directLogger.Warn("log lines were dropped", "line_count", lineCount) })
+		command.SetErr(logQueue)
 		logger := NewLogger(command, level).With("node", credentials.Identity().Name)
 		slog.SetDefault(logger)
 		dependencies := Dependencies{Transport: transport.New(credentials, nil), Credentials: credentials, Logger: logger, TestFlags: testFlags}
 		if *metricsAddress != "" {
 			dependencies.Telemetry = newTelemetryEndpoint(credentials)
+			dependencies.Telemetry.Register(telemetry.NewCounter("dropped_log_lines_total", "Lines that standard error did not accept in time.", logQueue.GetDroppedCount))
 		}
 		run, err := role.Prepare(dependencies)
 		if err != nil {
