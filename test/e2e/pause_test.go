@@ -68,7 +68,7 @@ func TestPauseNeedsNoStoreControllerOrFsync(t *testing.T) {
 	require.ErrorContains(t, control.Run(), "bad system call", "the filter must kill a program that syncs")
 
 	t.Setenv(filteredBinaryVariable, clustertest.Build(t))
-	c := startCluster(t, cluster.Config{Binary: launcher})
+	c := startCluster(t, cluster.Config{InitialProgram: cluster.Program{Binary: launcher}})
 	signalServices := func(signal syscall.Signal) {
 		for _, node := range append(c.GetNodes(pki.RoleStore), c.GetNodes(pki.RoleController)...) {
 			assert.NoError(t, node.Signal(signal))
