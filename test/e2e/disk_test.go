@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 	"unsafe"
@@ -24,7 +25,7 @@ import (
 const (
 	// diskFaultVariable makes the test binary a launcher. It names a directory
 	// with a link to the real binary and, while the fault is on, a file with the
-	// numbers of a system call and of its error.
+	// number of a system call, its seccomp action, and a prefix of the nodes' names.
 	diskFaultVariable = "DRAINLESS_TEST_DISK_FAULT"
 	// firstFailingDescriptor is reached once a node has about 24 log files.
 	firstFailingDescriptor = 40
@@ -39,7 +40,7 @@ func init() {
 	}
 }
 
-// execWithDiskFault starts a store node under a seccomp filter that fails one
+// execWithDiskFault starts a store node under a seccomp filter that fails or blocks one
 // system call on the descriptors from firstFailingDescriptor on.
 func execWithDiskFault(directory string) error {
 	runtime.LockOSThread()
@@ -47,37 +48,41 @@ func execWithDiskFault(directory string) error {
 	if err != nil {
 		return err
 	}
-	if contents, err := os.ReadFile(filepath.Join(directory, "fault")); err == nil && os.Args[1] == "store" {
-		var call, errno uint32
-		if _, err := fmt.Sscan(string(contents), &call, &errno); err != nil {
-			return err
-		}
+	var call, action uint32
+	var namePrefix string
+	contents, _ := os.ReadFile(filepath.Join(directory, "fault"))
+	if _, err := fmt.Sscan(string(contents), &call, &action, &namePrefix); err == nil && strings.Contains(strings.Join(os.Args, " "), "--failure-domain="+namePrefix) {
 		const firstArgumentOffset = 16
 		program := []unix.SockFilter{
 			{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS},
 			{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: call, Jf: 3},
 			{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: firstArgumentOffset},
 			{Code: unix.BPF_JMP | unix.BPF_JGE | unix.BPF_K, K: firstFailingDescriptor, Jf: 1},
-			{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ERRNO | errno},
+			{Code: unix.BPF_RET | unix.BPF_K, K: action},
 			{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
 		}
 		if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
 			return err
 		}
 		filter := &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]}
-		if _, _, errno := unix.Syscall(unix.SYS_PRCTL, unix.PR_SET_SECCOMP, unix.SECCOMP_MODE_FILTER, uintptr(unsafe.Pointer(filter))); errno != 0 {
+		listener, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_NEW_LISTENER, uintptr(unsafe.Pointer(filter)))
+		if errno != 0 {
 			return errno
+		}
+		// SECCOMP_RET_USER_NOTIF blocks a call for as long as the listener is open and silent.
+		if _, err := unix.FcntlInt(listener, unix.F_SETFD, 0); err != nil {
+			return err
 		}
 	}
 	return unix.Exec(binary, append([]string{binary}, os.Args[1:]...), os.Environ())
 }
 
 // startWithDiskFault returns a function that lifts the fault for later processes.
-func startWithDiskFault(t *testing.T, call int, errno unix.Errno) (c *testCluster, liftFault func()) {
+func startWithDiskFault(t *testing.T, call int, action uint32, namePrefix string) (c *testCluster, liftFault func()) {
 	directory := t.TempDir()
 	faultPath := filepath.Join(directory, "fault")
 	require.NoError(t, os.Symlink(clustertest.Build(t), filepath.Join(directory, "binary")))
-	require.NoError(t, os.WriteFile(faultPath, fmt.Append(nil, call, uint32(errno)), 0o600))
+	require.NoError(t, os.WriteFile(faultPath, fmt.Appendln(nil, call, action, namePrefix), 0o600))
 	t.Setenv(diskFaultVariable, directory)
 	launcher, err := os.Executable()
 	require.NoError(t, err)
@@ -94,7 +99,7 @@ func (c *testCluster) liftStorageLatency() {
 }
 
 func TestFailedSyncEndsTheNodeAndLosesNothing(t *testing.T) {
-	c, liftFault := startWithDiskFault(t, unix.SYS_FDATASYNC, unix.EIO)
+	c, liftFault := startWithDiskFault(t, unix.SYS_FDATASYNC, unix.SECCOMP_RET_ERRNO|uint32(unix.EIO), "store")
 	liftFault()
 	c.liftStorageLatency()
 	for _, store := range c.GetNodes(pki.RoleStore) {
@@ -105,6 +110,22 @@ func TestFailedSyncEndsTheNodeAndLosesNothing(t *testing.T) {
 	}
 	c.requireProgress()
 	c.expectedStoreCrashCount = 1
+	c.finishAndCheck()
+}
+
+func TestHungSyncIsReportedAndStopsNoRequest(t *testing.T) {
+	c, liftFault := startWithDiskFault(t, unix.SYS_FDATASYNC, unix.SECCOMP_RET_USER_NOTIF, "store-0")
+	liftFault()
+	c.liftStorageLatency()
+	node := c.GetNode("store-0")
+	c.waitUntil("the node reports its disk", func() bool {
+		log, err := os.ReadFile(node.LogPath)
+		require.NoError(t, err)
+		return strings.Contains(string(log), "fdatasync has been running")
+	})
+	c.requireProgress()
+	node.Kill()
+	require.NoError(t, node.Start(c.ctx))
 	c.finishAndCheck()
 }
 
@@ -140,7 +161,7 @@ func TestFullDiskStallsWritesUntilSpaceIsFree(t *testing.T) {
 		c.requireStallAndRecovery(func() { require.NoError(t, os.Remove(paddingPath)) })
 	})
 	t.Run("injected", func(t *testing.T) {
-		c, liftFault := startWithDiskFault(t, unix.SYS_FALLOCATE, unix.ENOSPC)
+		c, liftFault := startWithDiskFault(t, unix.SYS_FALLOCATE, unix.SECCOMP_RET_ERRNO|uint32(unix.ENOSPC), "store")
 		c.requireStallAndRecovery(func() {
 			liftFault()
 			for _, store := range c.GetNodes(pki.RoleStore) {

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"math/bits"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,7 +19,7 @@ const (
 	// hangTimeout is the age from which an operation is an error of the disk.
 	hangTimeout   = 5 * time.Second
 	probeInterval = time.Second
-	// maxProbeFailureCount probes in a row, of different files, are no bad sector.
+	// maxProbeFailureCount failures among eight probes, of different files, are no bad sector.
 	maxProbeFailureCount = 3
 	// refusalRetention outlasts the intervals at which hosts repeat a refused write,
 	// and repairRefusalRetention those of repair.
@@ -106,16 +107,19 @@ func (d *daemon) monitorLatency(ctx context.Context) {
 
 // probeDisk finds a disk whose reads fail, which requests report only as corrupt blocks.
 func (d *daemon) probeDisk(ctx context.Context) {
-	failureCount := 0
+	var failureBits uint8
 	runPeriodically(ctx, probeInterval, func() {
 		d.health.probe.start()
 		err := d.engine.ProbeRead()
 		d.health.probe.stop()
 		d.health.mutex.Lock()
 		defer d.health.mutex.Unlock()
-		if failureCount++; err == nil {
-			failureCount, d.health.probeError = 0, nil
-		} else if failureCount == maxProbeFailureCount {
+		if failureBits <<= 1; err != nil {
+			failureBits |= 1
+		}
+		if bits.OnesCount8(failureBits) < maxProbeFailureCount {
+			d.health.probeError = nil
+		} else if d.health.probeError == nil {
 			d.health.probeError = err
 		}
 	})
