@@ -109,3 +109,12 @@ func (run *coordinator) restartVM(ctx context.Context, vm *apiv1.Vm) {
 		run.progress.printUpdate("retrying the cold start of %s: %v", start.vmName, err)
 	}
 }
+
+func (run *coordinator) setStoreRemoved(ctx context.Context, name string, isRemoved bool) (err error) {
+	if isRemoved {
+		_, err = run.client.RemoveStore(ctx, &apiv1.RemoveStoreRequest{Name: name})
+	} else {
+		_, err = run.client.AddStore(ctx, &apiv1.AddStoreRequest{Name: name})
+	}
+	return err
+}

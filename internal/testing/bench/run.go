@@ -122,7 +122,7 @@ func (run *coordinator) produceReport(ctx context.Context) *Report {
 	defer cancel()
 	run.injector = inject.New(ctx, inject.Config{
 		Cluster: run.scenario.Cluster, Seed: run.scenario.Seed, Faults: run.faults,
-		Driver: run.applyNodeAction, FindLeader: run.findLeader,
+		Driver: run.applyNodeAction, FindLeader: run.findLeader, SetStoreRemoved: run.setStoreRemoved,
 		OnFire: func(fired scenario.Fault, targets []inject.Node) {
 			run.progress.printLine("fault: %s: %s", fired, joinFirstNames(listNames(targets)))
 			if fired.Action == scenario.ActionPowerOff && fired.Target.Role == pki.RoleHost {

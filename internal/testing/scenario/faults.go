@@ -19,7 +19,7 @@ func readFault(value field, cluster Cluster) Fault {
 		Phase: readChoice(fields["phase"], "", fault.Phases...),
 		Every: fields["every"].readInteger(1, 1, math.MaxInt32),
 		Action: readChoice(fields["action"].require(), ActionKill,
-			ActionKill, ActionPowerOff, ActionPause, ActionWipe, ActionRollback, ActionPartition, ActionDelay),
+			ActionKill, ActionPowerOff, ActionPause, ActionWipe, ActionRollback, ActionPartition, ActionDelay, ActionRemove),
 		Target:   readTarget(fields["target"].require(), cluster),
 		Peer:     readTarget(fields["peer"], cluster),
 		Latency:  fields["latency"].readPositiveDuration(),
@@ -53,6 +53,9 @@ func readFault(value field, cluster Cluster) Fault {
 	}
 	if (planned.Action == ActionWipe || planned.Action == ActionRollback) && planned.Target.Role == pki.RoleHost {
 		fields["target"].recordError("action %s needs a node with a disk, and %s is a host; use power_off", planned.Action, planned.Target)
+	}
+	if planned.Action == ActionRemove && planned.Target.Role != pki.RoleStore {
+		fields["target"].recordError("action remove needs a store node, and %s is not one", planned.Target)
 	}
 	return planned
 }

@@ -122,6 +122,7 @@ const (
 	ActionPause     Action = "pause"
 	ActionWipe      Action = "wipe"
 	ActionRollback  Action = "rollback"
+	ActionRemove    Action = "remove"
 	ActionPartition Action = "partition"
 	ActionDelay     Action = "delay"
 )

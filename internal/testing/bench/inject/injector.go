@@ -37,6 +37,8 @@ type Config struct {
 	Driver  Driver
 	// FindLeader returns the name of the leading controller.
 	FindLeader func(ctx context.Context) (string, error)
+	// SetStoreRemoved removes a store node, or returns it to service.
+	SetStoreRemoved func(ctx context.Context, name string, isRemoved bool) error
 	// OnFire is called after a fault has been applied to its targets.
 	OnFire func(fired scenario.Fault, targets []Node)
 }
@@ -346,6 +348,9 @@ func (current firing) apply() error {
 		if current.fault.Action == scenario.ActionPause {
 			return node.freeze(injector.ctx)
 		}
+		if current.fault.Action == scenario.ActionRemove {
+			return injector.config.SetStoreRemoved(injector.ctx, node.Name, true)
+		}
 		return node.takeDown(injector.ctx, outageActions[current.fault.Action])
 	})
 }
@@ -360,6 +365,9 @@ func (current firing) undo() error {
 	return injector.forEachNode(current.targets, func(node *nodeState) error {
 		if current.fault.Action == scenario.ActionPause {
 			return node.thaw(injector.ctx)
+		}
+		if current.fault.Action == scenario.ActionRemove {
+			return injector.config.SetStoreRemoved(injector.ctx, node.Name, false)
 		}
 		return node.bringUp(injector.ctx)
 	})

@@ -38,7 +38,9 @@ func (entry *Entry) overlaps(start, end time.Time) bool {
 }
 
 // isOutage reports whether the entry takes its node down.
-func (entry *Entry) isOutage() bool { return !entry.Action.IsLinkAction() }
+func (entry *Entry) isOutage() bool {
+	return !entry.Action.IsLinkAction() && entry.Action != scenario.ActionRemove
+}
 
 // getUnreachableNodes returns the nodes that host cannot reach because of the entry.
 func (entry *Entry) getUnreachableNodes(host string) []Node {
