@@ -23,6 +23,9 @@ func (a *agent) executeCommand(command *nodepb.HostCommand, reply handoff.Reply)
 		a.releaseBarrier(body.ReleaseBarrier)
 		reply(handoff.NewReply(nil))
 		return nil
+	case *nodepb.HostCommand_CheckHealth:
+		go func() { reply(handoff.NewReply(a.checkHealth(body.CheckHealth))) }()
+		return nil
 	case *nodepb.HostCommand_Start:
 		if err := a.verifyAssignment(body.Start.Assignment); err != nil {
 			return err

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
-	"golang.org/x/sys/unix"
 
 	"drainless/internal/agent/migration"
 	"drainless/internal/platform/settings"
@@ -65,7 +64,7 @@ func (c *Config) BindFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.QEMU.ImageDirectory, "image-directory", "", "directory of the kernels and initrds that QEMU VMs may name (default: none)")
 	flags.DurationVar(&c.MaxPause, "max-pause", 80*time.Millisecond, "pause after which a handoff rolls back")
 	flags.BoolVar(&c.IsRealtimePause, "realtime-pause", true, "run each pause at real-time priority, if the agent has CAP_SYS_NICE")
-	flags.StringVar(&c.Memory, "memory", "", "memory offered to VMs, such as 256GiB (default: all)")
+	flags.StringVar(&c.Memory, "memory", "", "memory offered to VMs, such as 256GiB (default: all but a sixteenth and 1GiB)")
 	flags.Uint32Var(&c.CPUCount, "cpus", uint32(runtime.NumCPU()), "CPUs offered to VMs")
 	flags.StringVar(&c.FailureDomain, "failure-domain", "", "failure domain, such as a rack (default: the host's name)")
 	c.MachineID.BindFlag(flags)
@@ -102,17 +101,4 @@ func (c *Config) applyDefaults() error {
 		c.GuestBinary = filepath.Join(filepath.Dir(executable), "drainless-guest")
 	}
 	return nil
-}
-
-func (c *Config) getMemoryBytes() (uint64, error) {
-	if c.Memory == "" {
-		var info unix.Sysinfo_t
-		err := unix.Sysinfo(&info)
-		return info.Totalram * uint64(info.Unit), err
-	}
-	var memoryBytes settings.ByteCount
-	if memoryBytes.Set(c.Memory) != nil {
-		return 0, fmt.Errorf("--memory is %q, expected a size such as 256GiB", c.Memory)
-	}
-	return uint64(memoryBytes), nil
 }

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 
@@ -20,9 +21,9 @@ type instanceDirectory struct {
 	descriptors *descriptorBudget
 }
 
-func (v *vm) newDirectory(grantNumber uint32) *instanceDirectory {
-	path := v.agent.runtime.getCopyPath(v.id, grantNumber)
-	return &instanceDirectory{Directory: volume.NewDirectory(path, v.agent.storePool, v.host.Logger), path: path, descriptors: &v.agent.descriptors}
+func (a *agent) newDirectory(vmID uint64, grantNumber uint32, logger *slog.Logger) *instanceDirectory {
+	path := a.runtime.getCopyPath(vmID, grantNumber)
+	return &instanceDirectory{Directory: volume.NewDirectory(path, a.storePool, logger), path: path, descriptors: &a.descriptors}
 }
 
 func (d *instanceDirectory) GetPath() string { return d.path }

@@ -3,17 +3,30 @@ package agent
 import (
 	"strings"
 
+	"drainless/internal/agent/lifecycle"
 	"drainless/internal/handoff"
 	"drainless/internal/platform/telemetry"
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/store/client"
 )
 
 // writeMetrics takes each VM's mutex, so it first waits for the current pauses.
 func (a *agent) writeMetrics(gauges telemetry.GaugeWriter) {
 	a.priority.WaitForPauses()
 	copyCounts := map[nodepb.CopyState]float64{}
+	stallCounts := map[client.StallReason]float64{}
 	for _, v := range a.listVMs() {
-		v.update(func(machine *handoff.Machine) { copyCounts[machine.GetReport().State]++ })
+		v.update(func(machine *handoff.Machine) {
+			copyCounts[machine.GetReport().State]++
+			if instance, exists := machine.GetCopy().(*lifecycle.Instance); exists {
+				for _, reason := range instance.ListStallReasons() {
+					stallCounts[reason]++
+				}
+			}
+		})
+	}
+	for _, reason := range []client.StallReason{client.StallNoQuorum, client.StallNoSpace, client.StallDenied, client.StallSlow, client.StallRecovery} {
+		gauges.Write("host_stalled_disks", "Disks on this host that have waited for the store for over a second.", stallCounts[reason], "reason", string(reason))
 	}
 	for number, name := range nodepb.CopyState_name {
 		if state := nodepb.CopyState(number); state != nodepb.CopyState_COPY_STATE_UNSPECIFIED {

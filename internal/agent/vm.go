@@ -171,7 +171,7 @@ func (v *vm) Send(peer *handoff.Peer, message *handoff.Message) {
 
 // CreateCopy implements handoff.Environment.
 func (v *vm) CreateCopy(assignment *nodepb.Assignment, prepare *handoff.Message, done func(error)) handoff.Copy {
-	return lifecycle.Launch(&v.host, v.newDirectory(assignment.GrantNumber), assignment, prepare, done)
+	return lifecycle.Launch(&v.host, v.agent.newDirectory(v.id, assignment.GrantNumber, v.host.Logger), assignment, prepare, done)
 }
 
 // ReportCopy implements handoff.Environment.
@@ -199,7 +199,7 @@ func (v *vm) restore(record *handoff.Record) (err error) {
 		}
 		var adopted handoff.Copy
 		if record.IsAdoptable() {
-			adopted = lifecycle.Adopt(&v.host, v.newDirectory(record.GrantNumber), record)
+			adopted = lifecycle.Adopt(&v.host, v.agent.newDirectory(v.id, record.GrantNumber, v.host.Logger), record)
 		}
 		machine.Restore(record, adopted)
 	})

@@ -30,7 +30,7 @@ func NewReply(err error) *nodepb.CommandReply {
 	if err == nil {
 		return &nodepb.CommandReply{}
 	}
-	return &nodepb.CommandReply{Error: err.Error(), HighestGrantNumber: getHighestGrantNumber(err)}
+	return &nodepb.CommandReply{Error: truncateReason(err.Error()), HighestGrantNumber: getHighestGrantNumber(err)}
 }
 
 // StartCopy boots the VM, once every other host that the replicas name is

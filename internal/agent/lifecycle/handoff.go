@@ -11,11 +11,19 @@ import (
 	"drainless/internal/vmm"
 )
 
-// RegisterGrant implements handoff.Copy.
+// RegisterGrant implements handoff.Copy. A registration's messages are small, so it
+// also proves that the path to the store carries a guest's requests.
 func (i *Instance) RegisterGrant(done func(knownHosts []string, err error)) {
-	i.volumes.RegisterGrant(func(knownHosts []string, err error) {
-		i.isRegistered = err == nil
-		done(knownHosts, err)
+	volumes := i.volumes
+	volumes.ProbeQuorum(func(err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		volumes.RegisterGrant(func(knownHosts []string, err error) {
+			i.isRegistered = err == nil
+			done(knownHosts, err)
+		})
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 	"drainless/internal/handoff"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/client"
 	"drainless/internal/vmm"
 )
 
@@ -221,6 +222,7 @@ func (i *Instance) openVolumes(assignment *nodepb.Assignment, extraFeatures uint
 		CanExceedQueueDepth: capabilities.CanExceedQueueDepth,
 		OnHeld:              func() { machine.HandleHeld(i) },
 		OnDeposed:           func(grantNumber uint32) { machine.HandleDeposed(i, grantNumber) },
+		OnStall:             func(reason string) { machine.HandleDiskStall(i, reason) },
 		OnSegments:          i.updateSegments,
 	}
 	if !capabilities.StartsDisksInPause {
@@ -246,6 +248,14 @@ func (i *Instance) reportExit() {
 		state, detail := i.guest.GetExitCause()
 		i.host.Machine.HandleGuestExit(i, state, detail)
 	}
+}
+
+// ListStallReasons returns one reason for each disk that waits.
+func (i *Instance) ListStallReasons() []client.StallReason {
+	if i.volumes == nil {
+		return nil
+	}
+	return i.volumes.ListStallReasons()
 }
 
 // markIncompatible attributes a vmm.ErrIncompatible to side, for good.

@@ -14,8 +14,14 @@ import (
 func (s *Set) RegisterGrant(done func(knownHosts []string, err error)) {
 	var knownHosts []string
 	s.runOnAll(func(v *volume, finish func(error)) {
-		v.registerGrant(s.config.Scheduler.Now().Add(redialTimeout), func(registration client.Registration, err error) {
-			for _, grant := range registration.KnownGrants {
+		var knownGrants []vdisk.Grant
+		s.runWithRedial(func(finishTry func(error)) {
+			v.attachment.Register(func(registration client.Registration, err error) {
+				knownGrants = registration.KnownGrants
+				finishTry(err)
+			})
+		}, func(err error) {
+			for _, grant := range knownGrants {
 				if !grant.IsForOperator() {
 					knownHosts = append(knownHosts, grant.Host)
 				}

@@ -36,6 +36,8 @@ type Config struct {
 	OnHeld     func()
 	OnDeposed  func(grantNumber uint32)
 	OnSegments func(diskID uint64, tokens [][]byte)
+	// OnStall gets the cause for which a disk cannot complete requests, or "" if none has one.
+	OnStall func(reason string)
 }
 
 // Set is the disks of one VM instance, which a handoff moves together.
@@ -58,16 +60,18 @@ type Set struct {
 // Open serves the disks, from the memory of an earlier agent if there is any.
 func Open(config Config, isStartPermitted bool) (*Set, error) {
 	s := &Set{config: config, isStartPermitted: isStartPermitted}
-	for index, spec := range config.Assignment.Spec.Disks {
-		v := &volume{set: s, spec: spec}
+	// The list is complete before the first volume can cause a callback.
+	for _, spec := range config.Assignment.Spec.Disks {
+		s.volumes = append(s.volumes, &volume{set: s, spec: spec})
+	}
+	for index, v := range s.volumes {
 		err := v.attachStorage(index)
 		if err == nil {
 			err = v.serveDevice(index)
 		}
 		if err != nil {
-			return nil, errors.Join(fmt.Errorf("open disk %s: %w", spec.Name, err), s.Close())
+			return nil, errors.Join(fmt.Errorf("open disk %s: %w", v.spec.Name, err), s.Close())
 		}
-		s.volumes = append(s.volumes, v)
 	}
 	return s, nil
 }

@@ -7,21 +7,13 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
-	"time"
+	"sync/atomic"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/handoff"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
 	"drainless/internal/virtio/blk"
-)
-
-const (
-	// redialTimeout is how long a registration waits for links that are down. A link
-	// is down until its next dial, up to 250 ms after the store node has returned.
-	redialTimeout = time.Second
-	// linkCheckInterval is the time between two tries within redialTimeout.
-	linkCheckInterval = 50 * time.Millisecond
 )
 
 // ErrStartForbidden refuses the start of a device.
@@ -32,6 +24,7 @@ type Attachment interface {
 	vdisk.Storage
 	Register(done func(client.Registration, error))
 	QueryFence(done func(vdisk.Epoch))
+	Probe(done func(error))
 	HasQuorum() bool
 	UpdateSegments(tokens [][]byte) error
 	ImportPositions(exported []byte) error
@@ -53,13 +46,15 @@ type Resources interface {
 
 // volume is the path from one socket to the store.
 type volume struct {
-	set        *Set
-	spec       *apiv1.DiskSpec
-	socketPath string
-	attachment Attachment
-	device     *blk.Device
-	// isHeld is used by callbacks only.
+	set         *Set
+	spec        *apiv1.DiskSpec
+	socketPath  string
+	attachment  Attachment
+	device      *blk.Device
+	latestStall atomic.Pointer[client.Stall]
+	// These are used by callbacks only.
 	isHeld bool
+	stall  client.Stall
 
 	// Set.mutex guards the sessions, of which at most one is not nil.
 	deviceSession *deviceSession
@@ -80,7 +75,8 @@ func (v *volume) attachStorage(index int) error {
 		Grant:     assignment.Grant,
 		Segments:  slices.Clone(assignment.Segments),
 		State:     state,
-		OnHeld:    func(vdisk.Epoch) { v.set.postCallback(func() { v.set.handleHeld(v) }) },
+		OnStall:   v.recordStall,
+		OnFenced:  func(uint32) { v.set.postCallback(func() { v.set.handleHeld(v) }) },
 		OnDeposed: func(fence vdisk.Epoch) { v.set.postCallback(func() { config.OnDeposed(fence.GrantNumber()) }) },
 		OnSegment: func(token []byte) {
 			tokens := [][]byte{slices.Clone(token)}
@@ -98,7 +94,7 @@ func (v *volume) attachStorage(index int) error {
 
 func (v *volume) serveDevice(index int) error {
 	config := &v.set.config
-	queueCount, queueSize := int(v.spec.QueueCount), 1<<bits.Len32(v.spec.QueueDepth-1)
+	queueCount, queueSize := int(v.spec.QueueCount), getQueueSize(v.spec)
 	logBytes := blk.GetLogBytes(queueCount, queueSize)
 	if config.CanExceedQueueDepth {
 		logBytes = blk.GetLogBytes(queueCount, blk.MaxQueueSize)
@@ -123,17 +119,7 @@ func (v *volume) serveDevice(index int) error {
 	return err
 }
 
-// registerGrant reports client.ErrUnreachable only if the links are still down at deadline.
-func (v *volume) registerGrant(deadline time.Time, done func(client.Registration, error)) {
-	scheduler := v.set.config.Scheduler
-	v.attachment.Register(func(registration client.Registration, err error) {
-		if errors.Is(err, client.ErrUnreachable) && scheduler.Now().Before(deadline) {
-			scheduler.Schedule(linkCheckInterval, func() { v.registerGrant(deadline, done) })
-		} else {
-			v.set.postCallback(func() { done(registration, err) })
-		}
-	})
-}
+func getQueueSize(spec *apiv1.DiskSpec) int { return 1 << bits.Len32(spec.QueueDepth-1) }
 
 // Start implements vdisk.Storage. The device's session replaces any hold.
 func (v *volume) Start(mode vdisk.StartMode, complete vdisk.Completer) (vdisk.Session, error) {

@@ -98,11 +98,8 @@ func (b *backend) MapState(_, sizeBytes int) ([]byte, error) {
 func (b *backend) MapLog(_, sizeBytes int) ([]byte, error) { return mapFile(&b.files.log, sizeBytes) }
 
 func (b *backend) Attach(config client.Config) (_ volume.Attachment, err error) {
-	w, onHeld, onDeposed := b.agent.world, config.OnHeld, config.OnDeposed
-	config.OnHeld = func(epoch vdisk.Epoch) {
-		w.oracle.recordHold(b.files.guest.getBoot(), epoch)
-		onHeld(epoch)
-	}
+	w, onDeposed := b.agent.world, config.OnDeposed
+	config.OnHeld = func(epoch vdisk.Epoch) { w.oracle.recordHold(b.files.guest.getBoot(), epoch) }
 	config.OnDeposed = func(fence vdisk.Epoch) {
 		b.isDeposed = true
 		onDeposed(fence)

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 
+	"google.golang.org/protobuf/proto"
+
 	apiv1 "drainless/api/v1"
 	"drainless/internal/vmm"
 	"drainless/internal/vmm/qemu"
@@ -28,6 +30,20 @@ func ValidateSpec(spec *apiv1.VmSpec) error {
 // CheckHandoffOptions returns an error if the VMM of spec cannot migrate with options.
 func CheckHandoffOptions(spec *apiv1.VmSpec, options *apiv1.HandoffOptions) error {
 	return New(Config{}).GetCapabilities(spec).CheckHandoffOptions(options)
+}
+
+// MinimizeSpec returns the smallest VM that needs the same VMM, accelerator and CPU as spec.
+func MinimizeSpec(spec *apiv1.VmSpec) *apiv1.VmSpec {
+	minimal := &apiv1.VmSpec{
+		Id: 1, Name: "health-check", MemoryBytes: 16 << 20, VcpuCount: 1,
+		Disks: []*apiv1.DiskSpec{{Id: 1, Name: "health-check", SizeBytes: 1 << 20, QueueCount: 1, QueueDepth: 4}},
+		Vmm:   &apiv1.VmSpec_Standin{Standin: &apiv1.StandinSpec{}},
+	}
+	if machine := proto.CloneOf(spec.GetQemu()); machine != nil {
+		machine.Kernel, machine.Initrd, machine.KernelCommandLine = "", "", ""
+		minimal.Vmm = &apiv1.VmSpec_Qemu{Qemu: machine}
+	}
+	return minimal
 }
 
 type selector struct{ standin, qemu vmm.Driver }

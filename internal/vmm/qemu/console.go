@@ -65,28 +65,29 @@ func (l *consoleLog) collect(ctx context.Context, qmp *qmpClient) error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.appendText(text)
+	l.appendText(text)
+	return nil
 }
 
 // loadTail adds a result of another host's getTail.
-func (l *consoleLog) loadTail(text []byte, endOffset uint64) error {
+func (l *consoleLog) loadTail(text []byte, endOffset uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if startOffset := endOffset - uint64(len(text)); startOffset != l.endOffset {
 		l.text, l.endOffset = nil, startOffset
 	}
-	return l.appendText(text)
+	l.appendText(text)
 }
 
-func (l *consoleLog) appendText(text []byte) error {
+func (l *consoleLog) appendText(text []byte) {
 	l.endOffset += uint64(len(text))
 	l.text = append(l.text, text...)
 	l.text = l.text[max(0, len(l.text)-maxConsoleBytes):]
 	contents := append(fmt.Appendf(nil, consoleHeaderFormat, consoleFormatVersion, l.endOffset), l.text...)
-	if err := os.WriteFile(l.path+".new", contents, 0o600); err != nil {
-		return err
+	// The file is only for the next agent, and a full runtime directory must not keep the VM from leaving.
+	if os.WriteFile(l.path+".new", contents, 0o600) == nil {
+		_ = os.Rename(l.path+".new", l.path)
 	}
-	return os.Rename(l.path+".new", l.path)
 }
 
 // getTail returns what the log still has from startOffset on.

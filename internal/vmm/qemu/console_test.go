@@ -17,7 +17,7 @@ func TestConsoleLogKeepsABoundedTailAcrossAgents(t *testing.T) {
 	for index := range 5 {
 		text := bytes.Repeat([]byte{'\n', byte(index)}, maxConsoleBytes/4)
 		written = append(written, text...)
-		require.NoError(t, log.loadTail(text, uint64(len(written))))
+		log.loadTail(text, uint64(len(written)))
 	}
 	log, err = openConsoleLog(path)
 	require.NoError(t, err)
@@ -28,7 +28,7 @@ func TestConsoleLogKeepsABoundedTailAcrossAgents(t *testing.T) {
 	require.Equal(t, written[len(written)-3:], text)
 
 	// Text after a gap replaces the log, so that offsets stay exact.
-	require.NoError(t, log.loadTail([]byte("later"), endOffset+100))
+	log.loadTail([]byte("later"), endOffset+100)
 	text, _ = log.getTail(0)
 	require.Equal(t, "later", string(text))
 

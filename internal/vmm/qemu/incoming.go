@@ -59,7 +59,8 @@ func (in *incoming) loadChunk(chunk []byte) error {
 		in.hasEnded.Store(true)
 		return nil
 	case kind == chunkConsole:
-		return in.instance.console.loadTail(payload[8:], binary.LittleEndian.Uint64(payload))
+		in.instance.console.loadTail(payload[8:], binary.LittleEndian.Uint64(payload))
+		return nil
 	}
 	if err = in.stream.SetWriteDeadline(time.Now().Add(loadTimeout)); err == nil {
 		_, err = in.stream.Write(payload)

@@ -18,6 +18,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -37,6 +38,9 @@ type request struct {
 	// Descriptors are the child's numbers for the attached files, in ascending order.
 	Descriptors []int
 }
+
+// replyTimeout is the silence after which the helper is replaced.
+const replyTimeout = 5 * time.Second
 
 // ErrNoReply means that the process may have started.
 var ErrNoReply = errors.New("no reply from " + helperName)
@@ -81,14 +85,16 @@ func callHelper(ctx context.Context, message, rights []byte) error {
 		return ctx.Err()
 	}
 	err := exchangeMessages(ctx, message, rights)
-	if errors.Is(err, unix.EPIPE) || errors.Is(err, unix.ECONNRESET) { // The helper died without reading the request.
+	if ctx.Err() == nil && (errors.Is(err, unix.EPIPE) || errors.Is(err, unix.ECONNRESET)) { // The helper died without reading the request.
 		err = exchangeMessages(ctx, message, rights)
 	}
 	return err
 }
 
-// exchangeMessages ends the helper unless it replies before ctx ends.
+// exchangeMessages ends the helper unless it replies within replyTimeout and before ctx ends.
 func exchangeMessages(ctx context.Context, message, rights []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
+	defer cancel()
 	if helper.socket == nil {
 		if err := startHelper(); err != nil {
 			return fmt.Errorf("start %s: %w", helperName, err)
@@ -103,12 +109,19 @@ func exchangeMessages(ctx context.Context, message, rights []byte) error {
 	}
 	if !cancelKill() || err != nil {
 		stopHelper()
-		return fmt.Errorf("%w: %w", ErrNoReply, cmp.Or(ctx.Err(), err))
+		return newNoReplyError(ctx.Err(), err)
 	}
 	if errno := binary.NativeEndian.Uint32(reply[:]); errno != 0 {
 		return unix.Errno(errno)
 	}
 	return nil
+}
+
+func newNoReplyError(contextErr, socketErr error) error {
+	if contextErr != nil && socketErr != nil {
+		return fmt.Errorf("%w: %w: %w", ErrNoReply, contextErr, socketErr)
+	}
+	return fmt.Errorf("%w: %w", ErrNoReply, cmp.Or(contextErr, socketErr))
 }
 
 func startHelper() error {

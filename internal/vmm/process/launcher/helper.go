@@ -5,9 +5,11 @@ import (
 	"encoding/binary"
 	"encoding/gob"
 	"errors"
+	"fmt"
 	"os"
 	"os/signal"
 	"slices"
+	"strconv"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -27,9 +29,28 @@ const (
 func init() {
 	if len(os.Args) == 1 && os.Args[0] == helperName {
 		_ = realtime.SetProcessRaised(false) // The parent may have been raised, and lowering needs no permission.
+		if err := raiseOOMScore(); err != nil {
+			fmt.Fprintf(os.Stderr, "%s: %v\n", helperName, err)
+		}
 		serveRequests(unix.Stdin)
 		os.Exit(0)
 	}
+}
+
+// raiseOOMScore puts the helper's children ahead of its parent for the OOM killer.
+// An agent maps the memory of all its guests, so it would otherwise be the victim,
+// and its death would free none of that memory.
+func raiseOOMScore() error {
+	const path, maxAdjustment = "/proc/self/oom_score_adj", 1000
+	contents, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	inherited, err := strconv.Atoi(string(bytes.TrimSpace(contents)))
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, []byte(strconv.Itoa(min(inherited+maxAdjustment, maxAdjustment))), 0)
 }
 
 // serveRequests returns when the parent has closed socket.

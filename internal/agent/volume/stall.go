@@ -1,0 +1,46 @@
+package volume
+
+import (
+	"fmt"
+
+	"drainless/internal/store/client"
+)
+
+// needsOperator is false for a store that is only slow.
+func needsOperator(stall client.Stall) bool {
+	return stall.Reason != "" && stall.Reason != client.StallSlow && stall.Reason != client.StallRecovery
+}
+
+// recordStall is client.Config.OnStall. Callbacks may overtake each other, so each reads the latest value.
+func (v *volume) recordStall(stall client.Stall) {
+	v.latestStall.Store(&stall)
+	v.set.postCallback(v.reportStall)
+}
+
+func (v *volume) reportStall() {
+	config, previous := &v.set.config, v.stall
+	switch v.stall = *v.latestStall.Load(); v.stall.Reason {
+	case previous.Reason:
+	case "":
+		config.Logger.Info("the disk is no longer stalled", "disk", v.spec.Name)
+	default:
+		config.Logger.Warn("the disk is stalled", "disk", v.spec.Name, "reason", string(v.stall.Reason), "detail", v.stall.Detail)
+	}
+	for _, stalled := range v.set.volumes {
+		if needsOperator(stalled.stall) {
+			config.OnStall(fmt.Sprintf("disk %s: %s", stalled.spec.Name, stalled.stall))
+			return
+		}
+	}
+	config.OnStall("")
+}
+
+// ListStallReasons returns one reason for each disk that waits. It is for callbacks.
+func (s *Set) ListStallReasons() (reasons []client.StallReason) {
+	for _, v := range s.volumes {
+		if v.stall.Reason != "" {
+			reasons = append(reasons, v.stall.Reason)
+		}
+	}
+	return reasons
+}
