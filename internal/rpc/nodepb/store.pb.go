@@ -638,7 +638,9 @@ type SegmentDescription struct {
 	// The replica has voted or finished a copy since it was last empty.
 	WasComplete bool `protobuf:"varint,6,opt,name=was_complete,json=wasComplete,proto3" json:"was_complete,omitempty"`
 	// The vdisk.Grant.Host of the grants that it knows, from its fence upward.
-	GrantHolders  []string `protobuf:"bytes,7,rep,name=grant_holders,json=grantHolders,proto3" json:"grant_holders,omitempty"`
+	GrantHolders []string `protobuf:"bytes,7,rep,name=grant_holders,json=grantHolders,proto3" json:"grant_holders,omitempty"`
+	// The version in which the replica last became a member. It has the generation of the data.
+	JoinedVersion uint32 `protobuf:"varint,8,opt,name=joined_version,json=joinedVersion,proto3" json:"joined_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -720,6 +722,13 @@ func (x *SegmentDescription) GetGrantHolders() []string {
 		return x.GrantHolders
 	}
 	return nil
+}
+
+func (x *SegmentDescription) GetJoinedVersion() uint32 {
+	if x != nil {
+		return x.JoinedVersion
+	}
+	return 0
 }
 
 type StoreCommand struct {
@@ -889,9 +898,11 @@ type AdmitStore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node is behind what the controller remembers. It must take a new
 	// incarnation and send a new Hello.
-	IsRolledBack  bool `protobuf:"varint,1,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRolledBack bool `protobuf:"varint,1,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
+	// The controller answers SegmentReport.awaited_grant_number. Otherwise the node waits for no owner.
+	CanReleaseOwners bool `protobuf:"varint,2,opt,name=can_release_owners,json=canReleaseOwners,proto3" json:"can_release_owners,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AdmitStore) Reset() {
@@ -927,6 +938,13 @@ func (*AdmitStore) Descriptor() ([]byte, []int) {
 func (x *AdmitStore) GetIsRolledBack() bool {
 	if x != nil {
 		return x.IsRolledBack
+	}
+	return false
+}
+
+func (x *AdmitStore) GetCanReleaseOwners() bool {
+	if x != nil {
+		return x.CanReleaseOwners
 	}
 	return false
 }
@@ -1473,7 +1491,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\n" +
 	"live_bytes\x18\v \x01(\x04R\tliveBytes\x120\n" +
 	"\x14awaited_grant_number\x18\f \x01(\rR\x12awaitedGrantNumber\x12B\n" +
-	"\vdescription\x18\r \x01(\v2 .drainless.v1.SegmentDescriptionR\vdescription\"\x9b\x02\n" +
+	"\vdescription\x18\r \x01(\v2 .drainless.v1.SegmentDescriptionR\vdescription\"\xc2\x02\n" +
 	"\x12SegmentDescription\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x120\n" +
@@ -1482,7 +1500,8 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x0fwatermark_epoch\x18\x04 \x01(\x04R\x0ewatermarkEpoch\x12-\n" +
 	"\x12watermark_sequence\x18\x05 \x01(\x04R\x11watermarkSequence\x12!\n" +
 	"\fwas_complete\x18\x06 \x01(\bR\vwasComplete\x12#\n" +
-	"\rgrant_holders\x18\a \x03(\tR\fgrantHolders\"\xae\x03\n" +
+	"\rgrant_holders\x18\a \x03(\tR\fgrantHolders\x12%\n" +
+	"\x0ejoined_version\x18\b \x01(\rR\rjoinedVersion\"\xae\x03\n" +
 	"\fStoreCommand\x120\n" +
 	"\x05admit\x18\x01 \x01(\v2\x18.drainless.v1.AdmitStoreH\x00R\x05admit\x129\n" +
 	"\ainstall\x18\x02 \x01(\v2\x1d.drainless.v1.InstallSegmentsH\x00R\ainstall\x123\n" +
@@ -1491,10 +1510,11 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\apropose\x18\x05 \x01(\v2\x1f.drainless.v1.ProposeSuccessorsH\x00R\apropose\x12D\n" +
 	"\x0erelease_owners\x18\x06 \x01(\v2\x1b.drainless.v1.ReleaseOwnersH\x00R\rreleaseOwners\x12<\n" +
 	"\bdescribe\x18\a \x01(\v2\x1e.drainless.v1.DescribeSegmentsH\x00R\bdescribeB\x06\n" +
-	"\x04body\"2\n" +
+	"\x04body\"`\n" +
 	"\n" +
 	"AdmitStore\x12$\n" +
-	"\x0eis_rolled_back\x18\x01 \x01(\bR\fisRolledBack\"-\n" +
+	"\x0eis_rolled_back\x18\x01 \x01(\bR\fisRolledBack\x12,\n" +
+	"\x12can_release_owners\x18\x02 \x01(\bR\x10canReleaseOwners\"-\n" +
 	"\x0fInstallSegments\x12\x1a\n" +
 	"\bsegments\x18\x01 \x03(\fR\bsegments\"(\n" +
 	"\vDeleteDisks\x12\x19\n" +
