@@ -165,3 +165,28 @@ func TestCorruptBlockIsReportedUntilRepaired(t *testing.T) {
 	require.Empty(t, corrupt)
 	requireAccounting(t, e)
 }
+
+func TestLostVersionIsCorruptUntilItsDataArrives(t *testing.T) {
+	for _, watermark := range []uint64{1, 2} {
+		system := NewMemoryFileSystem()
+		e := openEngine(t, system, MinFileBytes)
+		writeExtent(t, e, Extent{newVersion(1, 1), 0, 20, false})
+		writeBlock(t, e, 0, 2)
+		_, err := e.Write(testKey, Write{Version: newVersion(1, 2), BlockCount: 3, IsLost: true})
+		require.NoError(t, err)
+		settleSequence(t, e, watermark)
+		writeBlock(t, e, 1, 2)
+		commitLog(t, e)
+		replayed := reopenWithoutLoss(t, system.Clone())
+		runUntilIdle(t, e)
+		for _, e := range []*Engine{e, replayed, reopenWithoutLoss(t, system.Clone())} {
+			requireData(t, e, 0, 2)
+			requireData(t, e, 1, 2)
+			require.Equal(t, []CorruptBlock{{2, newVersion(1, 2)}}, runScrub(e).Corrupt)
+			writeExtent(t, e, Extent{newVersion(1, 3), 2, 1, true})
+			settleSequence(t, e, 3)
+			require.Empty(t, runScrub(e).Corrupt)
+			requireAccounting(t, e)
+		}
+	}
+}

@@ -46,6 +46,8 @@ type fileTable struct {
 	retired       []*logFile
 	inUseCount    int
 	livePageCount int
+	// segmentPageCounts divides livePageCount by segment handle.
+	segmentPageCounts []int
 	// isFull is set while files cannot be created.
 	isFull bool
 }
@@ -76,10 +78,15 @@ func (t *fileTable) claimPage(file *logFile, page uint32, owner pageOwner) {
 	file.owners[page] = owner
 	file.livePageCount++
 	t.livePageCount++
+	for len(t.segmentPageCounts) <= int(owner/MaxBlockCount) {
+		t.segmentPageCounts = append(t.segmentPageCounts, 0)
+	}
+	t.segmentPageCounts[owner/MaxBlockCount]++
 }
 
 func (t *fileTable) releasePage(l location) {
 	file, page := t.resolveLocation(l)
+	t.segmentPageCounts[file.owners[page]/MaxBlockCount]--
 	file.owners[page] = 0
 	file.isUnreadable = false
 	file.livePageCount--

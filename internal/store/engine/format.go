@@ -3,6 +3,7 @@ package engine
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 
@@ -65,7 +66,10 @@ type location uint32
 // zeroLocation marks a block of a zero range. The first page of a file never has data.
 const zeroLocation location = 0
 
-func (l location) hasPage() bool { return l != zeroLocation }
+// lostLocation marks a version whose data no replica has. No slot is that high.
+const lostLocation location = math.MaxUint32
+
+func (l location) hasPage() bool { return l != zeroLocation && l != lostLocation }
 
 // address is the first page of a batch.
 type address struct{ slot, page uint32 }

@@ -211,6 +211,7 @@ func requireAccounting(t testing.TB, e *Engine) {
 	}
 	checkpoint := appendNodeRecord(nil, 0, 0, e.index.nodeMetadata)
 	for _, s := range e.index.segments {
+		previousPageCount := pageCount
 		for block, stored := range e.index.iterateEntries(s) {
 			if stored.location.hasPage() {
 				pageCount++
@@ -219,6 +220,7 @@ func requireAccounting(t testing.TB, e *Engine) {
 				}
 			}
 		}
+		require.EqualValues(t, (pageCount-previousPageCount)*pageBytes, e.GetLiveBytes(s.key))
 		checkpoint = e.index.appendSegmentImage(checkpoint, s)
 		for i := range s.chunks {
 			checkpoint = e.index.appendChunkImage(checkpoint, s.key, &s.chunks[i])

@@ -124,6 +124,9 @@ func (e *Engine) locatePages(read *PendingRead) (isPending bool) {
 		block := &read.blocks[i]
 		stored := location(block.page)
 		block.page = 0
+		if stored == lostLocation {
+			block.State = BlockCorrupt
+		}
 		if !stored.hasPage() {
 			continue
 		}
@@ -154,7 +157,7 @@ func (r PendingRead) Finish() {
 		return
 	}
 	for i := range r.blocks {
-		if r.blocks[i].State == BlockZero {
+		if r.blocks[i].State != BlockData {
 			clear(getPage(r.data, i))
 		}
 	}
@@ -219,6 +222,16 @@ func (e *Engine) GetMetadata(key SegmentKey) []byte {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	return e.getSegment(key).metadata
+}
+
+// GetLiveBytes returns the data of the segment's stored versions.
+func (e *Engine) GetLiveBytes(key SegmentKey) uint64 {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if handle := int(e.getSegment(key).handle); handle < len(e.files.segmentPageCounts) {
+		return uint64(e.files.segmentPageCounts[handle]) * pageBytes
+	}
+	return 0
 }
 
 // ListSegments returns the keys in ascending order.

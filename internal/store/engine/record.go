@@ -201,7 +201,7 @@ func (x *index) applyExtentRecord(d *decoder, s *segment, isZero bool) error {
 	}
 	for block := extent.FirstBlock; block < extent.getEnd(); block++ {
 		stored := d.readEntry(extent.Version)
-		if !stored.location.hasPage() {
+		if stored.location == zeroLocation {
 			return fmt.Errorf("write of block %d has no location", block)
 		}
 		x.putBlock(s, block, stored, isSettled)
@@ -220,7 +220,7 @@ func (x *index) applyChunkImage(d *decoder, s *segment) error {
 	for leafMask := d.readUint64(); leafMask != 0; leafMask &= leafMask - 1 {
 		for entryMask := d.readUint16(); entryMask != 0; entryMask &= entryMask - 1 {
 			offset, stored := uint16(bits.TrailingZeros64(leafMask)*leafBlocks+bits.TrailingZeros16(entryMask)), d.readEntry(d.readVersion())
-			if stored.location.hasPage() {
+			if stored.location != zeroLocation {
 				x.putChunkEntry(c, uint64(offset), stored, true)
 			} else { // Only minFormatVersion has entries for zeros.
 				x.putZeroRun(c, zeroRun{stored.version, offset, offset + 1})

@@ -118,7 +118,8 @@ func (e *Engine) resolveConflicts(reader *logReader, conflicts []pageReference, 
 		checksum := e.index.findPageEntry(loser.segment, loser.block, loser.location).checksum
 		if file != nil && file.owners[page] != 0 && ComputeChecksum(reader.loadPages(file, page, 1)) == checksum {
 			owner := file.owners[page]
-			file.owners[page] = loser.segment.getOwner(loser.block)
+			e.files.releasePage(loser.location)
+			e.files.claimPage(file, page, loser.segment.getOwner(loser.block))
 			loser.segment, loser.block = e.index.resolveOwner(owner)
 		}
 		e.index.dropPageEntry(loser)

@@ -165,7 +165,8 @@ func (x *index) iterateChunk(c *chunk) iter.Seq2[uint64, *entry] {
 }
 
 // putSettled stores an entry unless the block has a higher version, or the same
-// one and isReplacement is false. The loser's page is released.
+// one and isReplacement is false. Data always wins against a lost version. The
+// loser's page is released.
 func (x *index) putSettled(s *segment, block uint64, stored entry, isReplacement bool) {
 	x.putChunkEntry(x.ensureChunk(s, block/ChunkBlocks), block, stored, isReplacement)
 }
@@ -173,7 +174,8 @@ func (x *index) putSettled(s *segment, block uint64, stored entry, isReplacement
 func (x *index) putChunkEntry(c *chunk, block uint64, stored entry, isReplacement bool) {
 	previous := x.getSettled(c, block)
 	order := stored.version.Compare(previous.version)
-	if order < 0 || order == 0 && (!isReplacement || !previous.location.hasPage()) {
+	isReplacement = previous.location == lostLocation || isReplacement && previous.location.hasPage() && stored.location.hasPage()
+	if order < 0 || order == 0 && !isReplacement {
 		x.releasePage(stored.location)
 		return
 	}
@@ -182,7 +184,7 @@ func (x *index) putChunkEntry(c *chunk, block uint64, stored entry, isReplacemen
 		*reference = x.leaves.allocate(leaf{})
 	}
 	x.leaves.get(*reference)[block%leafBlocks] = stored
-	if !previous.location.hasPage() {
+	if previous.location == zeroLocation {
 		x.imageBytes += entryImageBytes
 	}
 	c.digest += blockWeights[block%ChunkBlocks] * (hashVersion(stored.version) - hashVersion(previous.version))

@@ -77,6 +77,9 @@ type Write struct {
 	// Checksums has one ComputeChecksum per block of Data. The engine verifies them.
 	Checksums []uint32
 	Purpose   Purpose
+	// IsLost, without Data, stores a version that reads as BlockCorrupt. It never
+	// replaces data of the same version, and such data replaces it.
+	IsLost bool
 }
 
 // Extent is a run of consecutive blocks that have one version.

@@ -63,9 +63,10 @@ func (x *index) putUnsettled(s *segment, block uint64, stored entry) {
 	set := &s.unsettled
 	offset, isFound := x.searchOrder(set.order, stored.version, block)
 	if isFound {
-		node := x.nodes.get(set.order[offset])
-		x.releasePage(node.location)
-		node.entry = stored
+		if node := x.nodes.get(set.order[offset]); stored.location.hasPage() {
+			x.releasePage(node.location)
+			node.entry = stored
+		}
 		return
 	}
 	if set.heads == nil {

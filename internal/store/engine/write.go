@@ -65,6 +65,13 @@ func (e *Engine) storeWrite(key SegmentKey, write *Write, isSettled bool, copier
 		_, err := e.mutateSegment(key, record, e.getDiscardReserve(), true)
 		return err
 	}
+	if len(write.Data) == 0 {
+		for range write.BlockCount {
+			record = appendBlockReference(record, entry{location: lostLocation})
+		}
+		_, err := e.mutateSegment(key, record, e.getDiscardReserve(), true)
+		return err
+	}
 	if err := e.checkSegmentCount(key); err != nil {
 		return err
 	}
@@ -88,7 +95,7 @@ func (e *Engine) storeWrite(key SegmentKey, write *Write, isSettled bool, copier
 }
 
 func (w *Write) getExtent() Extent {
-	return Extent{w.Version, w.FirstBlock, w.BlockCount, len(w.Data) == 0}
+	return Extent{w.Version, w.FirstBlock, w.BlockCount, len(w.Data) == 0 && !w.IsLost}
 }
 
 func (w *Write) validate() error {
