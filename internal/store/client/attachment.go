@@ -288,7 +288,7 @@ func (a *Attachment) tick(now time.Duration) {
 	a.mutex.Lock()
 	if now >= a.retryDeadline {
 		a.retryDeadline = noDeadline
-		a.retryDeferred()
+		a.retryDeferred(now)
 	}
 	a.client.scheduleTick(a.retryDeadline)
 	if a.session != nil {

@@ -33,6 +33,8 @@ const (
 	avoidDuration = 100 * time.Millisecond
 	// retryDelay separates the attempts at a replica that answered "unavailable".
 	retryDelay = 50 * time.Millisecond
+	// maxFullRetryDelay bounds the backoff of a write that a full node has refused.
+	maxFullRetryDelay = 500 * time.Millisecond
 	// watermarkDelay is how long a new watermark waits for a request to carry it.
 	watermarkDelay = 100 * time.Millisecond
 	// linkLingerDuration is how long a link without attachments stays open.

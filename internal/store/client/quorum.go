@@ -8,10 +8,8 @@ import (
 
 // The voters have the slots below learnerSlot.
 const (
-	learnerSlot    = vdisk.ReplicaCount
+	learnerSlot    = vdisk.LearnerIndex
 	maxMemberCount = learnerSlot + 1
-
-	voterSlots slotSet = 1<<learnerSlot - 1
 )
 
 // slotSet is a set of indexes into the members of a segment.
@@ -31,10 +29,7 @@ func (s slotSet) iterate(yield func(slot int) bool) {
 // isQuorum reports whether slots has two of the voters, and also two of those
 // that vote once the learner is promoted.
 func (seg *segment) isQuorum(slots slotSet) bool {
-	if slots&seg.sharedSlots != seg.sharedSlots {
-		slots &^= seg.sharedSlots
-	}
-	return bits.OnesCount8(uint8(slots&voterSlots)) >= vdisk.Quorum
+	return vdisk.IsQuorum(uint8(slots), uint8(seg.sharedSlots))
 }
 
 func (seg *segment) selectSlots(isSelected func(*member) bool) (slots slotSet) {

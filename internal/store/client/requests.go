@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"time"
 
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/vdisk"
@@ -29,7 +30,7 @@ func (a *Attachment) resendControl(seg *segment, slot int) {
 	if a.registration != nil && !a.registration.segments[seg.index].accepted.has(slot) {
 		a.queueControl(seg, slot, wire.KindRegister)
 	}
-	if a.query != nil && !a.query.answered[seg.index].has(slot) {
+	if a.query != nil && !a.query.answered[seg.index].has(slot) || a.isIdleOwner() {
 		a.queueControl(seg, slot, wire.KindQuery)
 	}
 	if a.session != nil {
@@ -43,7 +44,7 @@ func (a *Attachment) deferControl(seg *segment, slot int, kind wire.Kind) {
 	a.armDeadline(&a.retryDeadline, retryDelay)
 }
 
-func (a *Attachment) retryDeferred() {
+func (a *Attachment) retryDeferred(now time.Duration) {
 	for index := range a.segments {
 		seg := &a.segments[index]
 		for slot := range seg.members {
@@ -53,7 +54,7 @@ func (a *Attachment) retryDeferred() {
 		}
 	}
 	if a.session != nil {
-		a.session.resendOperations(func(op *operation, slot int) bool { return op.deferred.has(slot) })
+		a.session.retryOperations(now)
 	}
 }
 
@@ -67,8 +68,10 @@ func (a *Attachment) initializeRequest(message *wire.Message, kind wire.Kind, se
 		Kind: kind, Attachment: a.id, Disk: a.grant.Disk, Segment: uint32(seg.index), ConfigVersion: seg.version,
 		Context: seg.context,
 	}
-	position := a.getWitnessedPosition(seg, slot)
-	message.SetPosition(position.Position, position.tag)
+	if !testhook.IsMutated(testhook.DropOwnerPositions) {
+		position := a.getWitnessedPosition(seg, slot)
+		message.SetPosition(position.Position, position.tag)
+	}
 }
 
 // appendControlRequest appends nothing if the request has become obsolete.
@@ -78,11 +81,19 @@ func (a *Attachment) appendControlRequest(batch []wire.Message, seg *segment, sl
 	case kind == wire.KindRegister && a.registration != nil:
 		a.initializeRequest(&message, kind, seg, slot, wire.Seal{})
 		message.ID = a.registration.id
-	case kind == wire.KindQuery && a.query != nil:
+	case kind == wire.KindQuery && (a.query != nil || a.isIdleOwner()):
 		a.initializeRequest(&message, kind, seg, slot, wire.Seal{})
-		message.ID = a.query.id
+		if a.query != nil {
+			message.ID = a.query.id
+		}
+		if a.isIdleOwner() {
+			message.Epoch = a.state.getEpoch()
+		}
 	case (kind == wire.KindFence || kind == wire.KindCollect) && a.session != nil:
 		a.session.buildFenceRequest(&message, seg, slot)
+	case a.isIdleOwner():
+		a.deferControl(seg, slot, wire.KindQuery)
+		return batch
 	default:
 		return batch
 	}

@@ -86,9 +86,13 @@ func (a *Attachment) installConfig(config *vdisk.SegmentConfig, token []byte) (i
 }
 
 func (a *Attachment) openMembers(seg *segment, config *vdisk.SegmentConfig) {
-	for slot, configured := range config.Members {
+	for slot, configured := range config.ListMembers() {
 		seg.members = append(seg.members, member{lane: a.acquireLane(configured), incarnation: configured.Incarnation})
 		seg.dataSlots.add(slot)
+	}
+	seg.sharedSlots = slotSet(config.GetSharedMask())
+	if config.IsJoint() && config.Learner.Node == config.Members[config.LearnerSlot].Node {
+		seg.dataSlots &^= 1 << config.LearnerSlot
 	}
 }
 

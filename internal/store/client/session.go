@@ -3,6 +3,7 @@ package client
 import (
 	"time"
 
+	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/wire"
 )
@@ -208,6 +209,23 @@ func (s *session) deferRequest(seg *segment, slot int, op *operation) {
 	}
 }
 
+// retryOperations resends the deferred operations. The writes that a full node has
+// refused back off, because their payloads would crowd out the other disks on its link.
+func (s *session) retryOperations(now time.Duration) {
+	a := s.attachment
+	s.resendOperations(func(op *operation, slot int) bool {
+		if !op.deferred.has(slot) || op.kind != wire.KindWrite || op.segment.members[slot].refusal.reason != StallNoSpace {
+			return op.deferred.has(slot)
+		}
+		if op.sendTime != now && now-op.sendTime < min(op.sendTime-op.startTime, maxFullRetryDelay) {
+			a.armDeadline(&a.retryDeadline, retryDelay)
+			return false
+		}
+		op.sendTime = now
+		return true
+	})
+}
+
 // resendOperations queues the selected sends that still need a reply.
 func (s *session) resendOperations(isSelected func(op *operation, slot int) bool) {
 	for _, op := range s.operations.all {
@@ -234,7 +252,9 @@ func (s *session) forgetReplies(seg *segment) {
 		if !op.isActive || op.segment != seg {
 			continue
 		}
-		op.answered, op.deferred = 0, 0
+		if op.deferred = 0; !testhook.IsMutated(testhook.MixConfigurations) {
+			op.answered = 0
+		}
 		for slot := range op.sends {
 			if op.sends[slot].isLinked() {
 				seg.members[slot].lane.dequeue(&op.sends[slot])

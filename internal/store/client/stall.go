@@ -56,8 +56,11 @@ type refusal struct {
 
 func (a *Attachment) recordRefusal(m *member, reply *wire.Message) {
 	m.refusal = refusal{reason: StallNoQuorum, detail: reply.Body.Reason, expiryTime: a.client.environment.Now() + stallThreshold}
-	if reply.Status == wire.StatusDenied {
+	switch reply.Status {
+	case wire.StatusDenied:
 		m.refusal.reason = StallDenied
+	case wire.StatusNoSpace:
+		m.refusal.reason, m.refusal.detail = StallNoSpace, "full"
 	}
 }
 

@@ -13,6 +13,14 @@ func (a *Attachment) getWitnessedPosition(seg *segment, slot int) taggedPosition
 	return taggedPosition{}
 }
 
+// isIdleOwner reports whether the grant has been used and has no session now. A
+// restarted replica is not copied until the owner has presented its position, so an
+// idle owner does that with a query. A grant that is only prepared must not: it lacks
+// the running owner's positions.
+func (a *Attachment) isIdleOwner() bool {
+	return a.session == nil && a.startErr == nil && a.grant.Number != 0 && a.state.getEpoch().GrantNumber() == a.grant.Number
+}
+
 // storeReplyPosition reports whether a reply may count: its position must be stored,
 // and not be of an earlier boot. A position of a later boot covers those of the
 // earlier boots, because that boot checked them before it answered.
