@@ -31,7 +31,9 @@ type lane struct {
 	trailingBytes int64
 	// avoidUntil is the time until which reads prefer another node's payload.
 	avoidUntil time.Duration
-	echo       echoState
+	// disconnectTime is when the link last went down.
+	disconnectTime time.Duration
+	echo           echoState
 }
 
 func (l *lane) markReady(class priority) {

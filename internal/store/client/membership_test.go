@@ -188,3 +188,18 @@ func TestWritesToFullNodesBackOffAndReportTheCause(t *testing.T) {
 	h.acknowledgeLinks(2)
 	require.Equal(t, 1, h.finishedCount)
 }
+
+func TestRequestThatOutlivesItsConnectionsHasNoQuorum(t *testing.T) {
+	h := newHarness(t)
+	a := h.attach(newTestConfig(1, 1, 1))
+	h.start(a).Submit(newWrites(1, 1))
+	for _, expected := range []StallReason{StallSlow, StallNoQuorum} {
+		h.now += 6 * time.Second
+		stall, _ := a.GetStall()
+		require.Equal(t, expected, stall.Reason)
+		for _, link := range h.links {
+			link.endpoint.SetConnected(false)
+			link.endpoint.SetConnected(true)
+		}
+	}
+}

@@ -118,6 +118,7 @@ func (a *Attachment) releaseLane(l *lane) {
 func (a *Attachment) setLinkState(l *lane, state linkState) {
 	l.state = state
 	if state == linkDown {
+		l.disconnectTime = a.client.environment.Now()
 		for send := l.queue.getFront(); send != nil; send = l.queue.getFront() {
 			l.dequeue(send)
 		}

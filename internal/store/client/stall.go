@@ -127,10 +127,14 @@ func (a *Attachment) explainWait(oldest wait, now time.Duration) Stall {
 	for slot := range (seg.dataSlots &^ oldest.answered).iterate {
 		m := &seg.members[slot]
 		reason, detail := StallSlow, "no answer"
-		if m.lane.state != linkUp {
+		switch {
+		case m.lane.state != linkUp:
 			reason, detail = StallNoQuorum, "unreachable"
-		} else if now < m.refusal.expiryTime {
+		case now < m.refusal.expiryTime:
 			reason, detail = m.refusal.reason, fmt.Sprintf("%q", cmp.Or(m.refusal.detail, "unavailable"))
+		case m.lane.disconnectTime > oldest.startTime:
+			// A link that loses only large packets reconnects at once.
+			reason, detail = StallNoQuorum, "no answer, even after a reconnect; check the path MTU"
 		}
 		slotsByReason[reason] |= 1 << slot
 		details = append(details, fmt.Sprintf("%s (%s)", m.lane.peer.node, detail))
