@@ -50,6 +50,9 @@ type Host struct {
 	DrainId uint64 `protobuf:"fixed64,18,opt,name=drain_id,json=drainId,proto3" json:"drain_id,omitempty"`
 	// The controller at which its stream ends.
 	Controller string `protobuf:"bytes,19,opt,name=controller,proto3" json:"controller,omitempty"`
+	MachineId  string `protobuf:"bytes,20,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
+	// Why the leader refuses a process that has the host's certificate, while one keeps trying.
+	Refusal string `protobuf:"bytes,21,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// Why a wave has left the host cordoned.
 	MaintenanceReason string `protobuf:"bytes,30,opt,name=maintenance_reason,json=maintenanceReason,proto3" json:"maintenance_reason,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -215,6 +218,20 @@ func (x *Host) GetDrainId() uint64 {
 func (x *Host) GetController() string {
 	if x != nil {
 		return x.Controller
+	}
+	return ""
+}
+
+func (x *Host) GetMachineId() string {
+	if x != nil {
+		return x.MachineId
+	}
+	return ""
+}
+
+func (x *Host) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
 	}
 	return ""
 }
@@ -637,6 +654,96 @@ func (x *ConfirmHostDownRequest) GetName() string {
 	return ""
 }
 
+// RemoveHostRequest takes a host that is confirmed down out of the inventory.
+// It joins again if it connects.
+type RemoveHostRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveHostRequest) Reset() {
+	*x = RemoveHostRequest{}
+	mi := &file_api_v1_host_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveHostRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveHostRequest) ProtoMessage() {}
+
+func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_host_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveHostRequest.ProtoReflect.Descriptor instead.
+func (*RemoveHostRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_host_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RemoveHostRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *RemoveHostRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type RemoveHostResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveHostResponse) Reset() {
+	*x = RemoveHostResponse{}
+	mi := &file_api_v1_host_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveHostResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveHostResponse) ProtoMessage() {}
+
+func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_host_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveHostResponse.ProtoReflect.Descriptor instead.
+func (*RemoveHostResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_host_proto_rawDescGZIP(), []int{10}
+}
+
 type WaitForSafeHostsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Names []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
@@ -648,7 +755,7 @@ type WaitForSafeHostsRequest struct {
 
 func (x *WaitForSafeHostsRequest) Reset() {
 	*x = WaitForSafeHostsRequest{}
-	mi := &file_api_v1_host_proto_msgTypes[9]
+	mi := &file_api_v1_host_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +767,7 @@ func (x *WaitForSafeHostsRequest) String() string {
 func (*WaitForSafeHostsRequest) ProtoMessage() {}
 
 func (x *WaitForSafeHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_host_proto_msgTypes[9]
+	mi := &file_api_v1_host_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +780,7 @@ func (x *WaitForSafeHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForSafeHostsRequest.ProtoReflect.Descriptor instead.
 func (*WaitForSafeHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_host_proto_rawDescGZIP(), []int{9}
+	return file_api_v1_host_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WaitForSafeHostsRequest) GetNames() []string {
@@ -699,7 +806,7 @@ type WaitForSafeHostsResponse struct {
 
 func (x *WaitForSafeHostsResponse) Reset() {
 	*x = WaitForSafeHostsResponse{}
-	mi := &file_api_v1_host_proto_msgTypes[10]
+	mi := &file_api_v1_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +818,7 @@ func (x *WaitForSafeHostsResponse) String() string {
 func (*WaitForSafeHostsResponse) ProtoMessage() {}
 
 func (x *WaitForSafeHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_host_proto_msgTypes[10]
+	mi := &file_api_v1_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +831,7 @@ func (x *WaitForSafeHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForSafeHostsResponse.ProtoReflect.Descriptor instead.
 func (*WaitForSafeHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_host_proto_rawDescGZIP(), []int{10}
+	return file_api_v1_host_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WaitForSafeHostsResponse) GetSafeNames() []string {
@@ -738,7 +845,7 @@ var File_api_v1_host_proto protoreflect.FileDescriptor
 
 const file_api_v1_host_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/v1/host.proto\x12\fdrainless.v1\x1a\x11api/v1/page.proto\"\x9d\x06\n" +
+	"\x11api/v1/host.proto\x12\fdrainless.v1\x1a\x11api/v1/page.proto\"\xd6\x06\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fis_connected\x18\x02 \x01(\bR\visConnected\x12\x1f\n" +
@@ -762,7 +869,10 @@ const file_api_v1_host_proto_rawDesc = "" +
 	"\bdrain_id\x18\x12 \x01(\x06R\adrainId\x12\x1e\n" +
 	"\n" +
 	"controller\x18\x13 \x01(\tR\n" +
-	"controller\x12-\n" +
+	"controller\x12\x1d\n" +
+	"\n" +
+	"machine_id\x18\x14 \x01(\tR\tmachineId\x12\x18\n" +
+	"\arefusal\x18\x15 \x01(\tR\arefusal\x12-\n" +
 	"\x12maintenance_reason\x18\x1e \x01(\tR\x11maintenanceReason\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -796,7 +906,12 @@ const file_api_v1_host_proto_rawDesc = "" +
 	"\x16ConfirmHostDownRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"N\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"F\n" +
+	"\x11RemoveHostRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\x14\n" +
+	"\x12RemoveHostResponse\"N\n" +
 	"\x17WaitForSafeHostsRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x1d\n" +
 	"\n" +
@@ -817,7 +932,7 @@ func file_api_v1_host_proto_rawDescGZIP() []byte {
 	return file_api_v1_host_proto_rawDescData
 }
 
-var file_api_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_api_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_api_v1_host_proto_goTypes = []any{
 	(*Host)(nil),                     // 0: drainless.v1.Host
 	(*ListHostsRequest)(nil),         // 1: drainless.v1.ListHostsRequest
@@ -828,16 +943,18 @@ var file_api_v1_host_proto_goTypes = []any{
 	(*UncordonHostsRequest)(nil),     // 6: drainless.v1.UncordonHostsRequest
 	(*UncordonHostsResponse)(nil),    // 7: drainless.v1.UncordonHostsResponse
 	(*ConfirmHostDownRequest)(nil),   // 8: drainless.v1.ConfirmHostDownRequest
-	(*WaitForSafeHostsRequest)(nil),  // 9: drainless.v1.WaitForSafeHostsRequest
-	(*WaitForSafeHostsResponse)(nil), // 10: drainless.v1.WaitForSafeHostsResponse
-	nil,                              // 11: drainless.v1.Host.LabelsEntry
-	nil,                              // 12: drainless.v1.ListHostsRequest.LabelsEntry
-	(*Page)(nil),                     // 13: drainless.v1.Page
+	(*RemoveHostRequest)(nil),        // 9: drainless.v1.RemoveHostRequest
+	(*RemoveHostResponse)(nil),       // 10: drainless.v1.RemoveHostResponse
+	(*WaitForSafeHostsRequest)(nil),  // 11: drainless.v1.WaitForSafeHostsRequest
+	(*WaitForSafeHostsResponse)(nil), // 12: drainless.v1.WaitForSafeHostsResponse
+	nil,                              // 13: drainless.v1.Host.LabelsEntry
+	nil,                              // 14: drainless.v1.ListHostsRequest.LabelsEntry
+	(*Page)(nil),                     // 15: drainless.v1.Page
 }
 var file_api_v1_host_proto_depIdxs = []int32{
-	11, // 0: drainless.v1.Host.labels:type_name -> drainless.v1.Host.LabelsEntry
-	13, // 1: drainless.v1.ListHostsRequest.page:type_name -> drainless.v1.Page
-	12, // 2: drainless.v1.ListHostsRequest.labels:type_name -> drainless.v1.ListHostsRequest.LabelsEntry
+	13, // 0: drainless.v1.Host.labels:type_name -> drainless.v1.Host.LabelsEntry
+	15, // 1: drainless.v1.ListHostsRequest.page:type_name -> drainless.v1.Page
+	14, // 2: drainless.v1.ListHostsRequest.labels:type_name -> drainless.v1.ListHostsRequest.LabelsEntry
 	0,  // 3: drainless.v1.ListHostsResponse.hosts:type_name -> drainless.v1.Host
 	4,  // [4:4] is the sub-list for method output_type
 	4,  // [4:4] is the sub-list for method input_type
@@ -858,7 +975,7 @@ func file_api_v1_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_host_proto_rawDesc), len(file_api_v1_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

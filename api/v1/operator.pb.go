@@ -36,7 +36,7 @@ var File_api_v1_operator_proto protoreflect.FileDescriptor
 
 const file_api_v1_operator_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/v1/operator.proto\x12\fdrainless.v1\x1a\x14api/v1/cluster.proto\x1a\x11api/v1/disk.proto\x1a\x11api/v1/host.proto\x1a\x16api/v1/migration.proto\x1a\x12api/v1/store.proto\x1a\x12api/v1/types.proto\x1a\x0fapi/v1/vm.proto\x1a\x11api/v1/wave.proto2\xcc\x16\n" +
+	"\x15api/v1/operator.proto\x12\fdrainless.v1\x1a\x14api/v1/cluster.proto\x1a\x11api/v1/disk.proto\x1a\x11api/v1/host.proto\x1a\x16api/v1/migration.proto\x1a\x12api/v1/store.proto\x1a\x12api/v1/types.proto\x1a\x0fapi/v1/vm.proto\x1a\x11api/v1/wave.proto2\xda\x17\n" +
 	"\x0fOperatorService\x12L\n" +
 	"\tGetLeader\x12\x1e.drainless.v1.GetLeaderRequest\x1a\x1f.drainless.v1.GetLeaderResponse\x12V\n" +
 	"\x10GetClusterStatus\x12%.drainless.v1.GetClusterStatusRequest\x1a\x1b.drainless.v1.ClusterStatus\x12A\n" +
@@ -49,7 +49,8 @@ const file_api_v1_operator_proto_rawDesc = "" +
 	"\vReleaseDisk\x12 .drainless.v1.ReleaseDiskRequest\x1a!.drainless.v1.ReleaseDiskResponse\x12;\n" +
 	"\bCreateVm\x12\x1d.drainless.v1.CreateVmRequest\x1a\x10.drainless.v1.Vm\x12F\n" +
 	"\aListVms\x12\x1c.drainless.v1.ListVmsRequest\x1a\x1d.drainless.v1.ListVmsResponse\x125\n" +
-	"\x05GetVm\x12\x1a.drainless.v1.GetVmRequest\x1a\x10.drainless.v1.Vm\x12L\n" +
+	"\x05GetVm\x12\x1a.drainless.v1.GetVmRequest\x1a\x10.drainless.v1.Vm\x12;\n" +
+	"\bUpdateVm\x12\x1d.drainless.v1.UpdateVmRequest\x1a\x10.drainless.v1.Vm\x12L\n" +
 	"\tMigrateVm\x12\x1e.drainless.v1.MigrateVmRequest\x1a\x1f.drainless.v1.MigrateVmResponse\x127\n" +
 	"\x06StopVm\x12\x1b.drainless.v1.StopVmRequest\x1a\x10.drainless.v1.Vm\x129\n" +
 	"\aStartVm\x12\x1c.drainless.v1.StartVmRequest\x1a\x10.drainless.v1.Vm\x12I\n" +
@@ -62,7 +63,9 @@ const file_api_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"DrainHosts\x12\x1f.drainless.v1.DrainHostsRequest\x1a\x13.drainless.v1.Drain\x12>\n" +
 	"\bGetDrain\x12\x1d.drainless.v1.GetDrainRequest\x1a\x13.drainless.v1.Drain\x12K\n" +
-	"\x0fConfirmHostDown\x12$.drainless.v1.ConfirmHostDownRequest\x1a\x12.drainless.v1.Host\x12a\n" +
+	"\x0fConfirmHostDown\x12$.drainless.v1.ConfirmHostDownRequest\x1a\x12.drainless.v1.Host\x12O\n" +
+	"\n" +
+	"RemoveHost\x12\x1f.drainless.v1.RemoveHostRequest\x1a .drainless.v1.RemoveHostResponse\x12a\n" +
 	"\x10WaitForSafeHosts\x12%.drainless.v1.WaitForSafeHostsRequest\x1a&.drainless.v1.WaitForSafeHostsResponse\x12A\n" +
 	"\bPlanWave\x12\x1d.drainless.v1.PlanWaveRequest\x1a\x16.drainless.v1.WavePlan\x12?\n" +
 	"\tStartWave\x12\x1e.drainless.v1.StartWaveRequest\x1a\x12.drainless.v1.Wave\x12;\n" +
@@ -92,62 +95,65 @@ var file_api_v1_operator_proto_goTypes = []any{
 	(*CreateVmRequest)(nil),          // 7: drainless.v1.CreateVmRequest
 	(*ListVmsRequest)(nil),           // 8: drainless.v1.ListVmsRequest
 	(*GetVmRequest)(nil),             // 9: drainless.v1.GetVmRequest
-	(*MigrateVmRequest)(nil),         // 10: drainless.v1.MigrateVmRequest
-	(*StopVmRequest)(nil),            // 11: drainless.v1.StopVmRequest
-	(*StartVmRequest)(nil),           // 12: drainless.v1.StartVmRequest
-	(*DeleteVmRequest)(nil),          // 13: drainless.v1.DeleteVmRequest
-	(*ControlGuestRequest)(nil),      // 14: drainless.v1.ControlGuestRequest
-	(*ListHostsRequest)(nil),         // 15: drainless.v1.ListHostsRequest
-	(*GetHostRequest)(nil),           // 16: drainless.v1.GetHostRequest
-	(*CordonHostsRequest)(nil),       // 17: drainless.v1.CordonHostsRequest
-	(*UncordonHostsRequest)(nil),     // 18: drainless.v1.UncordonHostsRequest
-	(*DrainHostsRequest)(nil),        // 19: drainless.v1.DrainHostsRequest
-	(*GetDrainRequest)(nil),          // 20: drainless.v1.GetDrainRequest
-	(*ConfirmHostDownRequest)(nil),   // 21: drainless.v1.ConfirmHostDownRequest
-	(*WaitForSafeHostsRequest)(nil),  // 22: drainless.v1.WaitForSafeHostsRequest
-	(*PlanWaveRequest)(nil),          // 23: drainless.v1.PlanWaveRequest
-	(*StartWaveRequest)(nil),         // 24: drainless.v1.StartWaveRequest
-	(*GetWaveRequest)(nil),           // 25: drainless.v1.GetWaveRequest
-	(*ListWavesRequest)(nil),         // 26: drainless.v1.ListWavesRequest
-	(*ControlWaveRequest)(nil),       // 27: drainless.v1.ControlWaveRequest
-	(*ListWaveHostsRequest)(nil),     // 28: drainless.v1.ListWaveHostsRequest
-	(*ClaimWaveHostsRequest)(nil),    // 29: drainless.v1.ClaimWaveHostsRequest
-	(*AcknowledgePatchRequest)(nil),  // 30: drainless.v1.AcknowledgePatchRequest
-	(*ListMigrationsRequest)(nil),    // 31: drainless.v1.ListMigrationsRequest
-	(*GetMigrationRequest)(nil),      // 32: drainless.v1.GetMigrationRequest
-	(*CancelMigrationRequest)(nil),   // 33: drainless.v1.CancelMigrationRequest
-	(*ResolveMigrationRequest)(nil),  // 34: drainless.v1.ResolveMigrationRequest
-	(*ListStoresRequest)(nil),        // 35: drainless.v1.ListStoresRequest
-	(*AddStoreRequest)(nil),          // 36: drainless.v1.AddStoreRequest
-	(*RemoveStoreRequest)(nil),       // 37: drainless.v1.RemoveStoreRequest
-	(*GetLeaderResponse)(nil),        // 38: drainless.v1.GetLeaderResponse
-	(*ClusterStatus)(nil),            // 39: drainless.v1.ClusterStatus
-	(*Disk)(nil),                     // 40: drainless.v1.Disk
-	(*ListDisksResponse)(nil),        // 41: drainless.v1.ListDisksResponse
-	(*DeleteDiskResponse)(nil),       // 42: drainless.v1.DeleteDiskResponse
-	(*GrantDiskResponse)(nil),        // 43: drainless.v1.GrantDiskResponse
-	(*ReleaseDiskResponse)(nil),      // 44: drainless.v1.ReleaseDiskResponse
-	(*Vm)(nil),                       // 45: drainless.v1.Vm
-	(*ListVmsResponse)(nil),          // 46: drainless.v1.ListVmsResponse
-	(*MigrateVmResponse)(nil),        // 47: drainless.v1.MigrateVmResponse
-	(*DeleteVmResponse)(nil),         // 48: drainless.v1.DeleteVmResponse
-	(*GuestStatus)(nil),              // 49: drainless.v1.GuestStatus
-	(*ListHostsResponse)(nil),        // 50: drainless.v1.ListHostsResponse
-	(*Host)(nil),                     // 51: drainless.v1.Host
-	(*CordonHostsResponse)(nil),      // 52: drainless.v1.CordonHostsResponse
-	(*UncordonHostsResponse)(nil),    // 53: drainless.v1.UncordonHostsResponse
-	(*Drain)(nil),                    // 54: drainless.v1.Drain
-	(*WaitForSafeHostsResponse)(nil), // 55: drainless.v1.WaitForSafeHostsResponse
-	(*WavePlan)(nil),                 // 56: drainless.v1.WavePlan
-	(*Wave)(nil),                     // 57: drainless.v1.Wave
-	(*ListWavesResponse)(nil),        // 58: drainless.v1.ListWavesResponse
-	(*ListWaveHostsResponse)(nil),    // 59: drainless.v1.ListWaveHostsResponse
-	(*ClaimWaveHostsResponse)(nil),   // 60: drainless.v1.ClaimWaveHostsResponse
-	(*AcknowledgePatchResponse)(nil), // 61: drainless.v1.AcknowledgePatchResponse
-	(*ListMigrationsResponse)(nil),   // 62: drainless.v1.ListMigrationsResponse
-	(*Migration)(nil),                // 63: drainless.v1.Migration
-	(*ListStoresResponse)(nil),       // 64: drainless.v1.ListStoresResponse
-	(*Store)(nil),                    // 65: drainless.v1.Store
+	(*UpdateVmRequest)(nil),          // 10: drainless.v1.UpdateVmRequest
+	(*MigrateVmRequest)(nil),         // 11: drainless.v1.MigrateVmRequest
+	(*StopVmRequest)(nil),            // 12: drainless.v1.StopVmRequest
+	(*StartVmRequest)(nil),           // 13: drainless.v1.StartVmRequest
+	(*DeleteVmRequest)(nil),          // 14: drainless.v1.DeleteVmRequest
+	(*ControlGuestRequest)(nil),      // 15: drainless.v1.ControlGuestRequest
+	(*ListHostsRequest)(nil),         // 16: drainless.v1.ListHostsRequest
+	(*GetHostRequest)(nil),           // 17: drainless.v1.GetHostRequest
+	(*CordonHostsRequest)(nil),       // 18: drainless.v1.CordonHostsRequest
+	(*UncordonHostsRequest)(nil),     // 19: drainless.v1.UncordonHostsRequest
+	(*DrainHostsRequest)(nil),        // 20: drainless.v1.DrainHostsRequest
+	(*GetDrainRequest)(nil),          // 21: drainless.v1.GetDrainRequest
+	(*ConfirmHostDownRequest)(nil),   // 22: drainless.v1.ConfirmHostDownRequest
+	(*RemoveHostRequest)(nil),        // 23: drainless.v1.RemoveHostRequest
+	(*WaitForSafeHostsRequest)(nil),  // 24: drainless.v1.WaitForSafeHostsRequest
+	(*PlanWaveRequest)(nil),          // 25: drainless.v1.PlanWaveRequest
+	(*StartWaveRequest)(nil),         // 26: drainless.v1.StartWaveRequest
+	(*GetWaveRequest)(nil),           // 27: drainless.v1.GetWaveRequest
+	(*ListWavesRequest)(nil),         // 28: drainless.v1.ListWavesRequest
+	(*ControlWaveRequest)(nil),       // 29: drainless.v1.ControlWaveRequest
+	(*ListWaveHostsRequest)(nil),     // 30: drainless.v1.ListWaveHostsRequest
+	(*ClaimWaveHostsRequest)(nil),    // 31: drainless.v1.ClaimWaveHostsRequest
+	(*AcknowledgePatchRequest)(nil),  // 32: drainless.v1.AcknowledgePatchRequest
+	(*ListMigrationsRequest)(nil),    // 33: drainless.v1.ListMigrationsRequest
+	(*GetMigrationRequest)(nil),      // 34: drainless.v1.GetMigrationRequest
+	(*CancelMigrationRequest)(nil),   // 35: drainless.v1.CancelMigrationRequest
+	(*ResolveMigrationRequest)(nil),  // 36: drainless.v1.ResolveMigrationRequest
+	(*ListStoresRequest)(nil),        // 37: drainless.v1.ListStoresRequest
+	(*AddStoreRequest)(nil),          // 38: drainless.v1.AddStoreRequest
+	(*RemoveStoreRequest)(nil),       // 39: drainless.v1.RemoveStoreRequest
+	(*GetLeaderResponse)(nil),        // 40: drainless.v1.GetLeaderResponse
+	(*ClusterStatus)(nil),            // 41: drainless.v1.ClusterStatus
+	(*Disk)(nil),                     // 42: drainless.v1.Disk
+	(*ListDisksResponse)(nil),        // 43: drainless.v1.ListDisksResponse
+	(*DeleteDiskResponse)(nil),       // 44: drainless.v1.DeleteDiskResponse
+	(*GrantDiskResponse)(nil),        // 45: drainless.v1.GrantDiskResponse
+	(*ReleaseDiskResponse)(nil),      // 46: drainless.v1.ReleaseDiskResponse
+	(*Vm)(nil),                       // 47: drainless.v1.Vm
+	(*ListVmsResponse)(nil),          // 48: drainless.v1.ListVmsResponse
+	(*MigrateVmResponse)(nil),        // 49: drainless.v1.MigrateVmResponse
+	(*DeleteVmResponse)(nil),         // 50: drainless.v1.DeleteVmResponse
+	(*GuestStatus)(nil),              // 51: drainless.v1.GuestStatus
+	(*ListHostsResponse)(nil),        // 52: drainless.v1.ListHostsResponse
+	(*Host)(nil),                     // 53: drainless.v1.Host
+	(*CordonHostsResponse)(nil),      // 54: drainless.v1.CordonHostsResponse
+	(*UncordonHostsResponse)(nil),    // 55: drainless.v1.UncordonHostsResponse
+	(*Drain)(nil),                    // 56: drainless.v1.Drain
+	(*RemoveHostResponse)(nil),       // 57: drainless.v1.RemoveHostResponse
+	(*WaitForSafeHostsResponse)(nil), // 58: drainless.v1.WaitForSafeHostsResponse
+	(*WavePlan)(nil),                 // 59: drainless.v1.WavePlan
+	(*Wave)(nil),                     // 60: drainless.v1.Wave
+	(*ListWavesResponse)(nil),        // 61: drainless.v1.ListWavesResponse
+	(*ListWaveHostsResponse)(nil),    // 62: drainless.v1.ListWaveHostsResponse
+	(*ClaimWaveHostsResponse)(nil),   // 63: drainless.v1.ClaimWaveHostsResponse
+	(*AcknowledgePatchResponse)(nil), // 64: drainless.v1.AcknowledgePatchResponse
+	(*ListMigrationsResponse)(nil),   // 65: drainless.v1.ListMigrationsResponse
+	(*Migration)(nil),                // 66: drainless.v1.Migration
+	(*ListStoresResponse)(nil),       // 67: drainless.v1.ListStoresResponse
+	(*Store)(nil),                    // 68: drainless.v1.Store
 }
 var file_api_v1_operator_proto_depIdxs = []int32{
 	0,  // 0: drainless.v1.OperatorService.GetLeader:input_type -> drainless.v1.GetLeaderRequest
@@ -160,74 +166,78 @@ var file_api_v1_operator_proto_depIdxs = []int32{
 	7,  // 7: drainless.v1.OperatorService.CreateVm:input_type -> drainless.v1.CreateVmRequest
 	8,  // 8: drainless.v1.OperatorService.ListVms:input_type -> drainless.v1.ListVmsRequest
 	9,  // 9: drainless.v1.OperatorService.GetVm:input_type -> drainless.v1.GetVmRequest
-	10, // 10: drainless.v1.OperatorService.MigrateVm:input_type -> drainless.v1.MigrateVmRequest
-	11, // 11: drainless.v1.OperatorService.StopVm:input_type -> drainless.v1.StopVmRequest
-	12, // 12: drainless.v1.OperatorService.StartVm:input_type -> drainless.v1.StartVmRequest
-	13, // 13: drainless.v1.OperatorService.DeleteVm:input_type -> drainless.v1.DeleteVmRequest
-	14, // 14: drainless.v1.OperatorService.ControlGuest:input_type -> drainless.v1.ControlGuestRequest
-	15, // 15: drainless.v1.OperatorService.ListHosts:input_type -> drainless.v1.ListHostsRequest
-	16, // 16: drainless.v1.OperatorService.GetHost:input_type -> drainless.v1.GetHostRequest
-	17, // 17: drainless.v1.OperatorService.CordonHosts:input_type -> drainless.v1.CordonHostsRequest
-	18, // 18: drainless.v1.OperatorService.UncordonHosts:input_type -> drainless.v1.UncordonHostsRequest
-	19, // 19: drainless.v1.OperatorService.DrainHosts:input_type -> drainless.v1.DrainHostsRequest
-	20, // 20: drainless.v1.OperatorService.GetDrain:input_type -> drainless.v1.GetDrainRequest
-	21, // 21: drainless.v1.OperatorService.ConfirmHostDown:input_type -> drainless.v1.ConfirmHostDownRequest
-	22, // 22: drainless.v1.OperatorService.WaitForSafeHosts:input_type -> drainless.v1.WaitForSafeHostsRequest
-	23, // 23: drainless.v1.OperatorService.PlanWave:input_type -> drainless.v1.PlanWaveRequest
-	24, // 24: drainless.v1.OperatorService.StartWave:input_type -> drainless.v1.StartWaveRequest
-	25, // 25: drainless.v1.OperatorService.GetWave:input_type -> drainless.v1.GetWaveRequest
-	26, // 26: drainless.v1.OperatorService.ListWaves:input_type -> drainless.v1.ListWavesRequest
-	27, // 27: drainless.v1.OperatorService.ControlWave:input_type -> drainless.v1.ControlWaveRequest
-	28, // 28: drainless.v1.OperatorService.ListWaveHosts:input_type -> drainless.v1.ListWaveHostsRequest
-	29, // 29: drainless.v1.OperatorService.ClaimWaveHosts:input_type -> drainless.v1.ClaimWaveHostsRequest
-	30, // 30: drainless.v1.OperatorService.AcknowledgePatch:input_type -> drainless.v1.AcknowledgePatchRequest
-	31, // 31: drainless.v1.OperatorService.ListMigrations:input_type -> drainless.v1.ListMigrationsRequest
-	32, // 32: drainless.v1.OperatorService.GetMigration:input_type -> drainless.v1.GetMigrationRequest
-	33, // 33: drainless.v1.OperatorService.CancelMigration:input_type -> drainless.v1.CancelMigrationRequest
-	34, // 34: drainless.v1.OperatorService.ResolveMigration:input_type -> drainless.v1.ResolveMigrationRequest
-	35, // 35: drainless.v1.OperatorService.ListStores:input_type -> drainless.v1.ListStoresRequest
-	36, // 36: drainless.v1.OperatorService.AddStore:input_type -> drainless.v1.AddStoreRequest
-	37, // 37: drainless.v1.OperatorService.RemoveStore:input_type -> drainless.v1.RemoveStoreRequest
-	38, // 38: drainless.v1.OperatorService.GetLeader:output_type -> drainless.v1.GetLeaderResponse
-	39, // 39: drainless.v1.OperatorService.GetClusterStatus:output_type -> drainless.v1.ClusterStatus
-	40, // 40: drainless.v1.OperatorService.CreateDisk:output_type -> drainless.v1.Disk
-	41, // 41: drainless.v1.OperatorService.ListDisks:output_type -> drainless.v1.ListDisksResponse
-	42, // 42: drainless.v1.OperatorService.DeleteDisk:output_type -> drainless.v1.DeleteDiskResponse
-	43, // 43: drainless.v1.OperatorService.GrantDisk:output_type -> drainless.v1.GrantDiskResponse
-	44, // 44: drainless.v1.OperatorService.ReleaseDisk:output_type -> drainless.v1.ReleaseDiskResponse
-	45, // 45: drainless.v1.OperatorService.CreateVm:output_type -> drainless.v1.Vm
-	46, // 46: drainless.v1.OperatorService.ListVms:output_type -> drainless.v1.ListVmsResponse
-	45, // 47: drainless.v1.OperatorService.GetVm:output_type -> drainless.v1.Vm
-	47, // 48: drainless.v1.OperatorService.MigrateVm:output_type -> drainless.v1.MigrateVmResponse
-	45, // 49: drainless.v1.OperatorService.StopVm:output_type -> drainless.v1.Vm
-	45, // 50: drainless.v1.OperatorService.StartVm:output_type -> drainless.v1.Vm
-	48, // 51: drainless.v1.OperatorService.DeleteVm:output_type -> drainless.v1.DeleteVmResponse
-	49, // 52: drainless.v1.OperatorService.ControlGuest:output_type -> drainless.v1.GuestStatus
-	50, // 53: drainless.v1.OperatorService.ListHosts:output_type -> drainless.v1.ListHostsResponse
-	51, // 54: drainless.v1.OperatorService.GetHost:output_type -> drainless.v1.Host
-	52, // 55: drainless.v1.OperatorService.CordonHosts:output_type -> drainless.v1.CordonHostsResponse
-	53, // 56: drainless.v1.OperatorService.UncordonHosts:output_type -> drainless.v1.UncordonHostsResponse
-	54, // 57: drainless.v1.OperatorService.DrainHosts:output_type -> drainless.v1.Drain
-	54, // 58: drainless.v1.OperatorService.GetDrain:output_type -> drainless.v1.Drain
-	51, // 59: drainless.v1.OperatorService.ConfirmHostDown:output_type -> drainless.v1.Host
-	55, // 60: drainless.v1.OperatorService.WaitForSafeHosts:output_type -> drainless.v1.WaitForSafeHostsResponse
-	56, // 61: drainless.v1.OperatorService.PlanWave:output_type -> drainless.v1.WavePlan
-	57, // 62: drainless.v1.OperatorService.StartWave:output_type -> drainless.v1.Wave
-	57, // 63: drainless.v1.OperatorService.GetWave:output_type -> drainless.v1.Wave
-	58, // 64: drainless.v1.OperatorService.ListWaves:output_type -> drainless.v1.ListWavesResponse
-	57, // 65: drainless.v1.OperatorService.ControlWave:output_type -> drainless.v1.Wave
-	59, // 66: drainless.v1.OperatorService.ListWaveHosts:output_type -> drainless.v1.ListWaveHostsResponse
-	60, // 67: drainless.v1.OperatorService.ClaimWaveHosts:output_type -> drainless.v1.ClaimWaveHostsResponse
-	61, // 68: drainless.v1.OperatorService.AcknowledgePatch:output_type -> drainless.v1.AcknowledgePatchResponse
-	62, // 69: drainless.v1.OperatorService.ListMigrations:output_type -> drainless.v1.ListMigrationsResponse
-	63, // 70: drainless.v1.OperatorService.GetMigration:output_type -> drainless.v1.Migration
-	63, // 71: drainless.v1.OperatorService.CancelMigration:output_type -> drainless.v1.Migration
-	45, // 72: drainless.v1.OperatorService.ResolveMigration:output_type -> drainless.v1.Vm
-	64, // 73: drainless.v1.OperatorService.ListStores:output_type -> drainless.v1.ListStoresResponse
-	65, // 74: drainless.v1.OperatorService.AddStore:output_type -> drainless.v1.Store
-	65, // 75: drainless.v1.OperatorService.RemoveStore:output_type -> drainless.v1.Store
-	38, // [38:76] is the sub-list for method output_type
-	0,  // [0:38] is the sub-list for method input_type
+	10, // 10: drainless.v1.OperatorService.UpdateVm:input_type -> drainless.v1.UpdateVmRequest
+	11, // 11: drainless.v1.OperatorService.MigrateVm:input_type -> drainless.v1.MigrateVmRequest
+	12, // 12: drainless.v1.OperatorService.StopVm:input_type -> drainless.v1.StopVmRequest
+	13, // 13: drainless.v1.OperatorService.StartVm:input_type -> drainless.v1.StartVmRequest
+	14, // 14: drainless.v1.OperatorService.DeleteVm:input_type -> drainless.v1.DeleteVmRequest
+	15, // 15: drainless.v1.OperatorService.ControlGuest:input_type -> drainless.v1.ControlGuestRequest
+	16, // 16: drainless.v1.OperatorService.ListHosts:input_type -> drainless.v1.ListHostsRequest
+	17, // 17: drainless.v1.OperatorService.GetHost:input_type -> drainless.v1.GetHostRequest
+	18, // 18: drainless.v1.OperatorService.CordonHosts:input_type -> drainless.v1.CordonHostsRequest
+	19, // 19: drainless.v1.OperatorService.UncordonHosts:input_type -> drainless.v1.UncordonHostsRequest
+	20, // 20: drainless.v1.OperatorService.DrainHosts:input_type -> drainless.v1.DrainHostsRequest
+	21, // 21: drainless.v1.OperatorService.GetDrain:input_type -> drainless.v1.GetDrainRequest
+	22, // 22: drainless.v1.OperatorService.ConfirmHostDown:input_type -> drainless.v1.ConfirmHostDownRequest
+	23, // 23: drainless.v1.OperatorService.RemoveHost:input_type -> drainless.v1.RemoveHostRequest
+	24, // 24: drainless.v1.OperatorService.WaitForSafeHosts:input_type -> drainless.v1.WaitForSafeHostsRequest
+	25, // 25: drainless.v1.OperatorService.PlanWave:input_type -> drainless.v1.PlanWaveRequest
+	26, // 26: drainless.v1.OperatorService.StartWave:input_type -> drainless.v1.StartWaveRequest
+	27, // 27: drainless.v1.OperatorService.GetWave:input_type -> drainless.v1.GetWaveRequest
+	28, // 28: drainless.v1.OperatorService.ListWaves:input_type -> drainless.v1.ListWavesRequest
+	29, // 29: drainless.v1.OperatorService.ControlWave:input_type -> drainless.v1.ControlWaveRequest
+	30, // 30: drainless.v1.OperatorService.ListWaveHosts:input_type -> drainless.v1.ListWaveHostsRequest
+	31, // 31: drainless.v1.OperatorService.ClaimWaveHosts:input_type -> drainless.v1.ClaimWaveHostsRequest
+	32, // 32: drainless.v1.OperatorService.AcknowledgePatch:input_type -> drainless.v1.AcknowledgePatchRequest
+	33, // 33: drainless.v1.OperatorService.ListMigrations:input_type -> drainless.v1.ListMigrationsRequest
+	34, // 34: drainless.v1.OperatorService.GetMigration:input_type -> drainless.v1.GetMigrationRequest
+	35, // 35: drainless.v1.OperatorService.CancelMigration:input_type -> drainless.v1.CancelMigrationRequest
+	36, // 36: drainless.v1.OperatorService.ResolveMigration:input_type -> drainless.v1.ResolveMigrationRequest
+	37, // 37: drainless.v1.OperatorService.ListStores:input_type -> drainless.v1.ListStoresRequest
+	38, // 38: drainless.v1.OperatorService.AddStore:input_type -> drainless.v1.AddStoreRequest
+	39, // 39: drainless.v1.OperatorService.RemoveStore:input_type -> drainless.v1.RemoveStoreRequest
+	40, // 40: drainless.v1.OperatorService.GetLeader:output_type -> drainless.v1.GetLeaderResponse
+	41, // 41: drainless.v1.OperatorService.GetClusterStatus:output_type -> drainless.v1.ClusterStatus
+	42, // 42: drainless.v1.OperatorService.CreateDisk:output_type -> drainless.v1.Disk
+	43, // 43: drainless.v1.OperatorService.ListDisks:output_type -> drainless.v1.ListDisksResponse
+	44, // 44: drainless.v1.OperatorService.DeleteDisk:output_type -> drainless.v1.DeleteDiskResponse
+	45, // 45: drainless.v1.OperatorService.GrantDisk:output_type -> drainless.v1.GrantDiskResponse
+	46, // 46: drainless.v1.OperatorService.ReleaseDisk:output_type -> drainless.v1.ReleaseDiskResponse
+	47, // 47: drainless.v1.OperatorService.CreateVm:output_type -> drainless.v1.Vm
+	48, // 48: drainless.v1.OperatorService.ListVms:output_type -> drainless.v1.ListVmsResponse
+	47, // 49: drainless.v1.OperatorService.GetVm:output_type -> drainless.v1.Vm
+	47, // 50: drainless.v1.OperatorService.UpdateVm:output_type -> drainless.v1.Vm
+	49, // 51: drainless.v1.OperatorService.MigrateVm:output_type -> drainless.v1.MigrateVmResponse
+	47, // 52: drainless.v1.OperatorService.StopVm:output_type -> drainless.v1.Vm
+	47, // 53: drainless.v1.OperatorService.StartVm:output_type -> drainless.v1.Vm
+	50, // 54: drainless.v1.OperatorService.DeleteVm:output_type -> drainless.v1.DeleteVmResponse
+	51, // 55: drainless.v1.OperatorService.ControlGuest:output_type -> drainless.v1.GuestStatus
+	52, // 56: drainless.v1.OperatorService.ListHosts:output_type -> drainless.v1.ListHostsResponse
+	53, // 57: drainless.v1.OperatorService.GetHost:output_type -> drainless.v1.Host
+	54, // 58: drainless.v1.OperatorService.CordonHosts:output_type -> drainless.v1.CordonHostsResponse
+	55, // 59: drainless.v1.OperatorService.UncordonHosts:output_type -> drainless.v1.UncordonHostsResponse
+	56, // 60: drainless.v1.OperatorService.DrainHosts:output_type -> drainless.v1.Drain
+	56, // 61: drainless.v1.OperatorService.GetDrain:output_type -> drainless.v1.Drain
+	53, // 62: drainless.v1.OperatorService.ConfirmHostDown:output_type -> drainless.v1.Host
+	57, // 63: drainless.v1.OperatorService.RemoveHost:output_type -> drainless.v1.RemoveHostResponse
+	58, // 64: drainless.v1.OperatorService.WaitForSafeHosts:output_type -> drainless.v1.WaitForSafeHostsResponse
+	59, // 65: drainless.v1.OperatorService.PlanWave:output_type -> drainless.v1.WavePlan
+	60, // 66: drainless.v1.OperatorService.StartWave:output_type -> drainless.v1.Wave
+	60, // 67: drainless.v1.OperatorService.GetWave:output_type -> drainless.v1.Wave
+	61, // 68: drainless.v1.OperatorService.ListWaves:output_type -> drainless.v1.ListWavesResponse
+	60, // 69: drainless.v1.OperatorService.ControlWave:output_type -> drainless.v1.Wave
+	62, // 70: drainless.v1.OperatorService.ListWaveHosts:output_type -> drainless.v1.ListWaveHostsResponse
+	63, // 71: drainless.v1.OperatorService.ClaimWaveHosts:output_type -> drainless.v1.ClaimWaveHostsResponse
+	64, // 72: drainless.v1.OperatorService.AcknowledgePatch:output_type -> drainless.v1.AcknowledgePatchResponse
+	65, // 73: drainless.v1.OperatorService.ListMigrations:output_type -> drainless.v1.ListMigrationsResponse
+	66, // 74: drainless.v1.OperatorService.GetMigration:output_type -> drainless.v1.Migration
+	66, // 75: drainless.v1.OperatorService.CancelMigration:output_type -> drainless.v1.Migration
+	47, // 76: drainless.v1.OperatorService.ResolveMigration:output_type -> drainless.v1.Vm
+	67, // 77: drainless.v1.OperatorService.ListStores:output_type -> drainless.v1.ListStoresResponse
+	68, // 78: drainless.v1.OperatorService.AddStore:output_type -> drainless.v1.Store
+	68, // 79: drainless.v1.OperatorService.RemoveStore:output_type -> drainless.v1.Store
+	40, // [40:80] is the sub-list for method output_type
+	0,  // [0:40] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

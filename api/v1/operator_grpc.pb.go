@@ -41,6 +41,7 @@ const (
 	OperatorService_CreateVm_FullMethodName         = "/drainless.v1.OperatorService/CreateVm"
 	OperatorService_ListVms_FullMethodName          = "/drainless.v1.OperatorService/ListVms"
 	OperatorService_GetVm_FullMethodName            = "/drainless.v1.OperatorService/GetVm"
+	OperatorService_UpdateVm_FullMethodName         = "/drainless.v1.OperatorService/UpdateVm"
 	OperatorService_MigrateVm_FullMethodName        = "/drainless.v1.OperatorService/MigrateVm"
 	OperatorService_StopVm_FullMethodName           = "/drainless.v1.OperatorService/StopVm"
 	OperatorService_StartVm_FullMethodName          = "/drainless.v1.OperatorService/StartVm"
@@ -53,6 +54,7 @@ const (
 	OperatorService_DrainHosts_FullMethodName       = "/drainless.v1.OperatorService/DrainHosts"
 	OperatorService_GetDrain_FullMethodName         = "/drainless.v1.OperatorService/GetDrain"
 	OperatorService_ConfirmHostDown_FullMethodName  = "/drainless.v1.OperatorService/ConfirmHostDown"
+	OperatorService_RemoveHost_FullMethodName       = "/drainless.v1.OperatorService/RemoveHost"
 	OperatorService_WaitForSafeHosts_FullMethodName = "/drainless.v1.OperatorService/WaitForSafeHosts"
 	OperatorService_PlanWave_FullMethodName         = "/drainless.v1.OperatorService/PlanWave"
 	OperatorService_StartWave_FullMethodName        = "/drainless.v1.OperatorService/StartWave"
@@ -90,6 +92,7 @@ type OperatorServiceClient interface {
 	CreateVm(ctx context.Context, in *CreateVmRequest, opts ...grpc.CallOption) (*Vm, error)
 	ListVms(ctx context.Context, in *ListVmsRequest, opts ...grpc.CallOption) (*ListVmsResponse, error)
 	GetVm(ctx context.Context, in *GetVmRequest, opts ...grpc.CallOption) (*Vm, error)
+	UpdateVm(ctx context.Context, in *UpdateVmRequest, opts ...grpc.CallOption) (*Vm, error)
 	MigrateVm(ctx context.Context, in *MigrateVmRequest, opts ...grpc.CallOption) (*MigrateVmResponse, error)
 	StopVm(ctx context.Context, in *StopVmRequest, opts ...grpc.CallOption) (*Vm, error)
 	// A cold start of a stopped or lost VM. It has no effect on a VM that runs.
@@ -106,6 +109,7 @@ type OperatorServiceClient interface {
 	DrainHosts(ctx context.Context, in *DrainHostsRequest, opts ...grpc.CallOption) (*Drain, error)
 	GetDrain(ctx context.Context, in *GetDrainRequest, opts ...grpc.CallOption) (*Drain, error)
 	ConfirmHostDown(ctx context.Context, in *ConfirmHostDownRequest, opts ...grpc.CallOption) (*Host, error)
+	RemoveHost(ctx context.Context, in *RemoveHostRequest, opts ...grpc.CallOption) (*RemoveHostResponse, error)
 	// Returns as soon as at least one of the hosts is safe to reboot.
 	WaitForSafeHosts(ctx context.Context, in *WaitForSafeHostsRequest, opts ...grpc.CallOption) (*WaitForSafeHostsResponse, error)
 	// A dry run of StartWave. It changes nothing.
@@ -239,6 +243,16 @@ func (c *operatorServiceClient) GetVm(ctx context.Context, in *GetVmRequest, opt
 	return out, nil
 }
 
+func (c *operatorServiceClient) UpdateVm(ctx context.Context, in *UpdateVmRequest, opts ...grpc.CallOption) (*Vm, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Vm)
+	err := c.cc.Invoke(ctx, OperatorService_UpdateVm_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *operatorServiceClient) MigrateVm(ctx context.Context, in *MigrateVmRequest, opts ...grpc.CallOption) (*MigrateVmResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(MigrateVmResponse)
@@ -353,6 +367,16 @@ func (c *operatorServiceClient) ConfirmHostDown(ctx context.Context, in *Confirm
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Host)
 	err := c.cc.Invoke(ctx, OperatorService_ConfirmHostDown_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorServiceClient) RemoveHost(ctx context.Context, in *RemoveHostRequest, opts ...grpc.CallOption) (*RemoveHostResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RemoveHostResponse)
+	err := c.cc.Invoke(ctx, OperatorService_RemoveHost_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -538,6 +562,7 @@ type OperatorServiceServer interface {
 	CreateVm(context.Context, *CreateVmRequest) (*Vm, error)
 	ListVms(context.Context, *ListVmsRequest) (*ListVmsResponse, error)
 	GetVm(context.Context, *GetVmRequest) (*Vm, error)
+	UpdateVm(context.Context, *UpdateVmRequest) (*Vm, error)
 	MigrateVm(context.Context, *MigrateVmRequest) (*MigrateVmResponse, error)
 	StopVm(context.Context, *StopVmRequest) (*Vm, error)
 	// A cold start of a stopped or lost VM. It has no effect on a VM that runs.
@@ -554,6 +579,7 @@ type OperatorServiceServer interface {
 	DrainHosts(context.Context, *DrainHostsRequest) (*Drain, error)
 	GetDrain(context.Context, *GetDrainRequest) (*Drain, error)
 	ConfirmHostDown(context.Context, *ConfirmHostDownRequest) (*Host, error)
+	RemoveHost(context.Context, *RemoveHostRequest) (*RemoveHostResponse, error)
 	// Returns as soon as at least one of the hosts is safe to reboot.
 	WaitForSafeHosts(context.Context, *WaitForSafeHostsRequest) (*WaitForSafeHostsResponse, error)
 	// A dry run of StartWave. It changes nothing.
@@ -617,6 +643,9 @@ func (UnimplementedOperatorServiceServer) ListVms(context.Context, *ListVmsReque
 func (UnimplementedOperatorServiceServer) GetVm(context.Context, *GetVmRequest) (*Vm, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetVm not implemented")
 }
+func (UnimplementedOperatorServiceServer) UpdateVm(context.Context, *UpdateVmRequest) (*Vm, error) {
+	return nil, status.Error(codes.Unimplemented, "method UpdateVm not implemented")
+}
 func (UnimplementedOperatorServiceServer) MigrateVm(context.Context, *MigrateVmRequest) (*MigrateVmResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method MigrateVm not implemented")
 }
@@ -652,6 +681,9 @@ func (UnimplementedOperatorServiceServer) GetDrain(context.Context, *GetDrainReq
 }
 func (UnimplementedOperatorServiceServer) ConfirmHostDown(context.Context, *ConfirmHostDownRequest) (*Host, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConfirmHostDown not implemented")
+}
+func (UnimplementedOperatorServiceServer) RemoveHost(context.Context, *RemoveHostRequest) (*RemoveHostResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RemoveHost not implemented")
 }
 func (UnimplementedOperatorServiceServer) WaitForSafeHosts(context.Context, *WaitForSafeHostsRequest) (*WaitForSafeHostsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method WaitForSafeHosts not implemented")
@@ -902,6 +934,24 @@ func _OperatorService_GetVm_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _OperatorService_UpdateVm_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UpdateVmRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).UpdateVm(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_UpdateVm_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).UpdateVm(ctx, req.(*UpdateVmRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _OperatorService_MigrateVm_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(MigrateVmRequest)
 	if err := dec(in); err != nil {
@@ -1114,6 +1164,24 @@ func _OperatorService_ConfirmHostDown_Handler(srv interface{}, ctx context.Conte
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(OperatorServiceServer).ConfirmHostDown(ctx, req.(*ConfirmHostDownRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _OperatorService_RemoveHost_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RemoveHostRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).RemoveHost(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_RemoveHost_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).RemoveHost(ctx, req.(*RemoveHostRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1454,6 +1522,10 @@ var OperatorService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _OperatorService_GetVm_Handler,
 		},
 		{
+			MethodName: "UpdateVm",
+			Handler:    _OperatorService_UpdateVm_Handler,
+		},
+		{
 			MethodName: "MigrateVm",
 			Handler:    _OperatorService_MigrateVm_Handler,
 		},
@@ -1500,6 +1572,10 @@ var OperatorService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ConfirmHostDown",
 			Handler:    _OperatorService_ConfirmHostDown_Handler,
+		},
+		{
+			MethodName: "RemoveHost",
+			Handler:    _OperatorService_RemoveHost_Handler,
 		},
 		{
 			MethodName: "WaitForSafeHosts",

@@ -34,8 +34,16 @@ const (
 	VmState_VM_STATE_PAUSED   VmState = 3
 	VmState_VM_STATE_STOPPING VmState = 4
 	VmState_VM_STATE_STOPPED  VmState = 5
-	// Its copy ended without a request. It stays so until StartVm.
+	// Its copy ended, though not by a request or the guest's own power-off. It stays
+	// so until StartVm, unless it has auto_restart.
 	VmState_VM_STATE_LOST VmState = 6
+	// The next three replace VM_STATE_RUNNING while the host reports them. Such a VM
+	// can be migrated and stopped like any that runs.
+	VmState_VM_STATE_SUSPENDED VmState = 7
+	// Its kernel has reported a panic.
+	VmState_VM_STATE_CRASHED VmState = 8
+	// The requests of one of its disks have waited for seconds.
+	VmState_VM_STATE_STALLED VmState = 9
 )
 
 // Enum value maps for VmState.
@@ -48,6 +56,9 @@ var (
 		4: "VM_STATE_STOPPING",
 		5: "VM_STATE_STOPPED",
 		6: "VM_STATE_LOST",
+		7: "VM_STATE_SUSPENDED",
+		8: "VM_STATE_CRASHED",
+		9: "VM_STATE_STALLED",
 	}
 	VmState_value = map[string]int32{
 		"VM_STATE_UNSPECIFIED": 0,
@@ -57,6 +68,9 @@ var (
 		"VM_STATE_STOPPING":    4,
 		"VM_STATE_STOPPED":     5,
 		"VM_STATE_LOST":        6,
+		"VM_STATE_SUSPENDED":   7,
+		"VM_STATE_CRASHED":     8,
+		"VM_STATE_STALLED":     9,
 	}
 )
 
@@ -105,8 +119,12 @@ type Vm struct {
 	// Completed migrations.
 	MigrationCount uint32 `protobuf:"varint,9,opt,name=migration_count,json=migrationCount,proto3" json:"migration_count,omitempty"`
 	CreateUnixNs   int64  `protobuf:"varint,10,opt,name=create_unix_ns,json=createUnixNs,proto3" json:"create_unix_ns,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Where it runs or last ran. Empty if it never has.
+	LastHost string `protobuf:"bytes,11,opt,name=last_host,json=lastHost,proto3" json:"last_host,omitempty"`
+	// It is cold-started whenever it is lost.
+	AutoRestart   bool `protobuf:"varint,12,opt,name=auto_restart,json=autoRestart,proto3" json:"auto_restart,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Vm) Reset() {
@@ -209,6 +227,20 @@ func (x *Vm) GetCreateUnixNs() int64 {
 	return 0
 }
 
+func (x *Vm) GetLastHost() string {
+	if x != nil {
+		return x.LastHost
+	}
+	return ""
+}
+
+func (x *Vm) GetAutoRestart() bool {
+	if x != nil {
+		return x.AutoRestart
+	}
+	return false
+}
+
 type CreateVmRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -220,6 +252,7 @@ type CreateVmRequest struct {
 	Host string `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
 	// Return once the guest runs, or with ABORTED once the start has failed.
 	Wait          bool `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`
+	AutoRestart   bool `protobuf:"varint,5,opt,name=auto_restart,json=autoRestart,proto3" json:"auto_restart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,20 +315,90 @@ func (x *CreateVmRequest) GetWait() bool {
 	return false
 }
 
+func (x *CreateVmRequest) GetAutoRestart() bool {
+	if x != nil {
+		return x.AutoRestart
+	}
+	return false
+}
+
+// UpdateVmRequest changes the settings that are present.
+type UpdateVmRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	AutoRestart   *bool                  `protobuf:"varint,3,opt,name=auto_restart,json=autoRestart,proto3,oneof" json:"auto_restart,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateVmRequest) Reset() {
+	*x = UpdateVmRequest{}
+	mi := &file_api_v1_vm_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateVmRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateVmRequest) ProtoMessage() {}
+
+func (x *UpdateVmRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_vm_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateVmRequest.ProtoReflect.Descriptor instead.
+func (*UpdateVmRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_vm_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *UpdateVmRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *UpdateVmRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *UpdateVmRequest) GetAutoRestart() bool {
+	if x != nil && x.AutoRestart != nil {
+		return *x.AutoRestart
+	}
+	return false
+}
+
 type ListVmsRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Page       *Page                  `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
 	NamePrefix string                 `protobuf:"bytes,2,opt,name=name_prefix,json=namePrefix,proto3" json:"name_prefix,omitempty"`
 	Host       string                 `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
 	// Empty selects all.
-	States        []VmState `protobuf:"varint,4,rep,packed,name=states,proto3,enum=drainless.v1.VmState" json:"states,omitempty"`
+	States []VmState `protobuf:"varint,4,rep,packed,name=states,proto3,enum=drainless.v1.VmState" json:"states,omitempty"`
+	// Only VMs with this Vm.last_host.
+	LastHost      string `protobuf:"bytes,5,opt,name=last_host,json=lastHost,proto3" json:"last_host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListVmsRequest) Reset() {
 	*x = ListVmsRequest{}
-	mi := &file_api_v1_vm_proto_msgTypes[2]
+	mi := &file_api_v1_vm_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +410,7 @@ func (x *ListVmsRequest) String() string {
 func (*ListVmsRequest) ProtoMessage() {}
 
 func (x *ListVmsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_vm_proto_msgTypes[2]
+	mi := &file_api_v1_vm_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -320,7 +423,7 @@ func (x *ListVmsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVmsRequest.ProtoReflect.Descriptor instead.
 func (*ListVmsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_vm_proto_rawDescGZIP(), []int{2}
+	return file_api_v1_vm_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ListVmsRequest) GetPage() *Page {
@@ -351,6 +454,13 @@ func (x *ListVmsRequest) GetStates() []VmState {
 	return nil
 }
 
+func (x *ListVmsRequest) GetLastHost() string {
+	if x != nil {
+		return x.LastHost
+	}
+	return ""
+}
+
 type ListVmsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Vms           []*Vm                  `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
@@ -361,7 +471,7 @@ type ListVmsResponse struct {
 
 func (x *ListVmsResponse) Reset() {
 	*x = ListVmsResponse{}
-	mi := &file_api_v1_vm_proto_msgTypes[3]
+	mi := &file_api_v1_vm_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +483,7 @@ func (x *ListVmsResponse) String() string {
 func (*ListVmsResponse) ProtoMessage() {}
 
 func (x *ListVmsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_vm_proto_msgTypes[3]
+	mi := &file_api_v1_vm_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +496,7 @@ func (x *ListVmsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVmsResponse.ProtoReflect.Descriptor instead.
 func (*ListVmsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_vm_proto_rawDescGZIP(), []int{3}
+	return file_api_v1_vm_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListVmsResponse) GetVms() []*Vm {
@@ -412,7 +522,7 @@ type GetVmRequest struct {
 
 func (x *GetVmRequest) Reset() {
 	*x = GetVmRequest{}
-	mi := &file_api_v1_vm_proto_msgTypes[4]
+	mi := &file_api_v1_vm_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +534,7 @@ func (x *GetVmRequest) String() string {
 func (*GetVmRequest) ProtoMessage() {}
 
 func (x *GetVmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_vm_proto_msgTypes[4]
+	mi := &file_api_v1_vm_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +547,7 @@ func (x *GetVmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVmRequest.ProtoReflect.Descriptor instead.
 func (*GetVmRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_vm_proto_rawDescGZIP(), []int{4}
+	return file_api_v1_vm_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetVmRequest) GetName() string {
@@ -466,7 +576,7 @@ type MigrateVmRequest struct {
 
 func (x *MigrateVmRequest) Reset() {
 	*x = MigrateVmRequest{}
-	mi := &file_api_v1_vm_proto_msgTypes[5]
+	mi := &file_api_v1_vm_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +588,7 @@ func (x *MigrateVmRequest) String() string {
 func (*MigrateVmRequest) ProtoMessage() {}
 
 func (x *MigrateVmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_vm_proto_msgTypes[5]
+	mi := &file_api_v1_vm_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +601,7 @@ func (x *MigrateVmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateVmRequest.ProtoReflect.Descriptor instead.
 func (*MigrateVmRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_vm_proto_rawDescGZIP(), []int{5}
+	return file_api_v1_vm_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MigrateVmRequest) GetRequestId() uint64 {
@@ -547,7 +657,7 @@ type MigrateVmResponse struct {
 
 func (x *MigrateVmResponse) Reset() {
 	*x = MigrateVmResponse{}
-	mi := &file_api_v1_vm_proto_msgTypes[6]
+	mi := &file_api_v1_vm_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +669,7 @@ func (x *MigrateVmResponse) String() string {
 func (*MigrateVmResponse) ProtoMessage() {}
 
 func (x *MigrateVmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_vm_proto_msgTypes[6]
+	mi := &file_api_v1_vm_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +682,7 @@ func (x *MigrateVmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateVmResponse.ProtoReflect.Descriptor instead.
 func (*MigrateVmResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_vm_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_vm_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MigrateVmResponse) GetVm() *Vm {
@@ -593,16 +703,20 @@ type StopVmRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// Kill the VMM without waiting for the guest.
-	Force         bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
-	Wait          bool `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`
+	// Kill the VMM. Otherwise the guest is asked to shut down, and is never killed.
+	Force bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
+	// Return once the VM has stopped, or with ABORTED after timeout_ns.
+	Wait bool `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`
+	// A guest that has not shut down after this long runs on. A stop that has not
+	// reached the guest by then stays requested. Zero selects one minute.
+	TimeoutNs     int64 `protobuf:"varint,5,opt,name=timeout_ns,json=timeoutNs,proto3" json:"timeout_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StopVmRequest) Reset() {
 	*x = StopVmRequest{}
-	mi := &file_api_v1_vm_proto_msgTypes[7]
+	mi := &file_api_v1_vm_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +728,7 @@ func (x *StopVmRequest) String() string {
 func (*StopVmRequest) ProtoMessage() {}
 
 func (x *StopVmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_vm_proto_msgTypes[7]
+	mi := &file_api_v1_vm_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +741,7 @@ func (x *StopVmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopVmRequest.ProtoReflect.Descriptor instead.
 func (*StopVmRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_vm_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_vm_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StopVmRequest) GetRequestId() uint64 {
@@ -658,6 +772,13 @@ func (x *StopVmRequest) GetWait() bool {
 	return false
 }
 
+func (x *StopVmRequest) GetTimeoutNs() int64 {
+	if x != nil {
+		return x.TimeoutNs
+	}
+	return 0
+}
+
 type StartVmRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -673,7 +794,7 @@ type StartVmRequest struct {
 
 func (x *StartVmRequest) Reset() {
 	*x = StartVmRequest{}
-	mi := &file_api_v1_vm_proto_msgTypes[8]
+	mi := &file_api_v1_vm_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +806,7 @@ func (x *StartVmRequest) String() string {
 func (*StartVmRequest) ProtoMessage() {}
 
 func (x *StartVmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_vm_proto_msgTypes[8]
+	mi := &file_api_v1_vm_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +819,7 @@ func (x *StartVmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartVmRequest.ProtoReflect.Descriptor instead.
 func (*StartVmRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_vm_proto_rawDescGZIP(), []int{8}
+	return file_api_v1_vm_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StartVmRequest) GetRequestId() uint64 {
@@ -743,7 +864,7 @@ type DeleteVmRequest struct {
 
 func (x *DeleteVmRequest) Reset() {
 	*x = DeleteVmRequest{}
-	mi := &file_api_v1_vm_proto_msgTypes[9]
+	mi := &file_api_v1_vm_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +876,7 @@ func (x *DeleteVmRequest) String() string {
 func (*DeleteVmRequest) ProtoMessage() {}
 
 func (x *DeleteVmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_vm_proto_msgTypes[9]
+	mi := &file_api_v1_vm_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +889,7 @@ func (x *DeleteVmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVmRequest.ProtoReflect.Descriptor instead.
 func (*DeleteVmRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_vm_proto_rawDescGZIP(), []int{9}
+	return file_api_v1_vm_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeleteVmRequest) GetRequestId() uint64 {
@@ -807,7 +928,7 @@ type DeleteVmResponse struct {
 
 func (x *DeleteVmResponse) Reset() {
 	*x = DeleteVmResponse{}
-	mi := &file_api_v1_vm_proto_msgTypes[10]
+	mi := &file_api_v1_vm_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +940,7 @@ func (x *DeleteVmResponse) String() string {
 func (*DeleteVmResponse) ProtoMessage() {}
 
 func (x *DeleteVmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_vm_proto_msgTypes[10]
+	mi := &file_api_v1_vm_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +953,7 @@ func (x *DeleteVmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVmResponse.ProtoReflect.Descriptor instead.
 func (*DeleteVmResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_vm_proto_rawDescGZIP(), []int{10}
+	return file_api_v1_vm_proto_rawDescGZIP(), []int{11}
 }
 
 type ControlGuestRequest struct {
@@ -845,7 +966,7 @@ type ControlGuestRequest struct {
 
 func (x *ControlGuestRequest) Reset() {
 	*x = ControlGuestRequest{}
-	mi := &file_api_v1_vm_proto_msgTypes[11]
+	mi := &file_api_v1_vm_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +978,7 @@ func (x *ControlGuestRequest) String() string {
 func (*ControlGuestRequest) ProtoMessage() {}
 
 func (x *ControlGuestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_vm_proto_msgTypes[11]
+	mi := &file_api_v1_vm_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +991,7 @@ func (x *ControlGuestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlGuestRequest.ProtoReflect.Descriptor instead.
 func (*ControlGuestRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_vm_proto_rawDescGZIP(), []int{11}
+	return file_api_v1_vm_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ControlGuestRequest) GetName() string {
@@ -891,7 +1012,7 @@ var File_api_v1_vm_proto protoreflect.FileDescriptor
 
 const file_api_v1_vm_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/v1/vm.proto\x12\fdrainless.v1\x1a\x14api/v1/handoff.proto\x1a\x16api/v1/migration.proto\x1a\x11api/v1/page.proto\x1a\x12api/v1/types.proto\"\xe0\x02\n" +
+	"\x0fapi/v1/vm.proto\x12\fdrainless.v1\x1a\x14api/v1/handoff.proto\x1a\x16api/v1/migration.proto\x1a\x11api/v1/page.proto\x1a\x12api/v1/types.proto\"\xa0\x03\n" +
 	"\x02Vm\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.drainless.v1.VmStateR\x05state\x12\x12\n" +
@@ -903,19 +1024,29 @@ const file_api_v1_vm_proto_rawDesc = "" +
 	"\x06remedy\x18\b \x01(\tR\x06remedy\x12'\n" +
 	"\x0fmigration_count\x18\t \x01(\rR\x0emigrationCount\x12$\n" +
 	"\x0ecreate_unix_ns\x18\n" +
-	" \x01(\x03R\fcreateUnixNs\"\x82\x01\n" +
+	" \x01(\x03R\fcreateUnixNs\x12\x1b\n" +
+	"\tlast_host\x18\v \x01(\tR\blastHost\x12!\n" +
+	"\fauto_restart\x18\f \x01(\bR\vautoRestart\"\xa5\x01\n" +
 	"\x0fCreateVmRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12(\n" +
 	"\x04spec\x18\x02 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12\x12\n" +
-	"\x04wait\x18\x04 \x01(\bR\x04wait\"\x9c\x01\n" +
+	"\x04wait\x18\x04 \x01(\bR\x04wait\x12!\n" +
+	"\fauto_restart\x18\x05 \x01(\bR\vautoRestart\"}\n" +
+	"\x0fUpdateVmRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12&\n" +
+	"\fauto_restart\x18\x03 \x01(\bH\x00R\vautoRestart\x88\x01\x01B\x0f\n" +
+	"\r_auto_restart\"\xb9\x01\n" +
 	"\x0eListVmsRequest\x12&\n" +
 	"\x04page\x18\x01 \x01(\v2\x12.drainless.v1.PageR\x04page\x12\x1f\n" +
 	"\vname_prefix\x18\x02 \x01(\tR\n" +
 	"namePrefix\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12-\n" +
-	"\x06states\x18\x04 \x03(\x0e2\x15.drainless.v1.VmStateR\x06states\"]\n" +
+	"\x06states\x18\x04 \x03(\x0e2\x15.drainless.v1.VmStateR\x06states\x12\x1b\n" +
+	"\tlast_host\x18\x05 \x01(\tR\blastHost\"]\n" +
 	"\x0fListVmsResponse\x12\"\n" +
 	"\x03vms\x18\x01 \x03(\v2\x10.drainless.v1.VmR\x03vms\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\"\n" +
@@ -931,13 +1062,15 @@ const file_api_v1_vm_proto_rawDesc = "" +
 	"\x04wait\x18\x06 \x01(\bR\x04wait\"j\n" +
 	"\x11MigrateVmResponse\x12 \n" +
 	"\x02vm\x18\x01 \x01(\v2\x10.drainless.v1.VmR\x02vm\x123\n" +
-	"\battempts\x18\x02 \x03(\v2\x17.drainless.v1.MigrationR\battempts\"l\n" +
+	"\battempts\x18\x02 \x03(\v2\x17.drainless.v1.MigrationR\battempts\"\x8b\x01\n" +
 	"\rStopVmRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\x12\x12\n" +
-	"\x04wait\x18\x04 \x01(\bR\x04wait\"k\n" +
+	"\x04wait\x18\x04 \x01(\bR\x04wait\x12\x1d\n" +
+	"\n" +
+	"timeout_ns\x18\x05 \x01(\x03R\ttimeoutNs\"k\n" +
 	"\x0eStartVmRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
@@ -953,7 +1086,7 @@ const file_api_v1_vm_proto_rawDesc = "" +
 	"\x10DeleteVmResponse\"\\\n" +
 	"\x13ControlGuestRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
-	"\x06action\x18\x02 \x01(\x0e2\x19.drainless.v1.GuestActionR\x06action*\xa5\x01\n" +
+	"\x06action\x18\x02 \x01(\x0e2\x19.drainless.v1.GuestActionR\x06action*\xe9\x01\n" +
 	"\aVmState\x12\x18\n" +
 	"\x14VM_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11VM_STATE_STARTING\x10\x01\x12\x14\n" +
@@ -961,7 +1094,10 @@ const file_api_v1_vm_proto_rawDesc = "" +
 	"\x0fVM_STATE_PAUSED\x10\x03\x12\x15\n" +
 	"\x11VM_STATE_STOPPING\x10\x04\x12\x14\n" +
 	"\x10VM_STATE_STOPPED\x10\x05\x12\x11\n" +
-	"\rVM_STATE_LOST\x10\x06B\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
+	"\rVM_STATE_LOST\x10\x06\x12\x16\n" +
+	"\x12VM_STATE_SUSPENDED\x10\a\x12\x14\n" +
+	"\x10VM_STATE_CRASHED\x10\b\x12\x14\n" +
+	"\x10VM_STATE_STALLED\x10\tB\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_vm_proto_rawDescOnce sync.Once
@@ -976,38 +1112,39 @@ func file_api_v1_vm_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_vm_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_v1_vm_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_api_v1_vm_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_v1_vm_proto_goTypes = []any{
 	(VmState)(0),                // 0: drainless.v1.VmState
 	(*Vm)(nil),                  // 1: drainless.v1.Vm
 	(*CreateVmRequest)(nil),     // 2: drainless.v1.CreateVmRequest
-	(*ListVmsRequest)(nil),      // 3: drainless.v1.ListVmsRequest
-	(*ListVmsResponse)(nil),     // 4: drainless.v1.ListVmsResponse
-	(*GetVmRequest)(nil),        // 5: drainless.v1.GetVmRequest
-	(*MigrateVmRequest)(nil),    // 6: drainless.v1.MigrateVmRequest
-	(*MigrateVmResponse)(nil),   // 7: drainless.v1.MigrateVmResponse
-	(*StopVmRequest)(nil),       // 8: drainless.v1.StopVmRequest
-	(*StartVmRequest)(nil),      // 9: drainless.v1.StartVmRequest
-	(*DeleteVmRequest)(nil),     // 10: drainless.v1.DeleteVmRequest
-	(*DeleteVmResponse)(nil),    // 11: drainless.v1.DeleteVmResponse
-	(*ControlGuestRequest)(nil), // 12: drainless.v1.ControlGuestRequest
-	(*VmSpec)(nil),              // 13: drainless.v1.VmSpec
-	(*Page)(nil),                // 14: drainless.v1.Page
-	(*HandoffOptions)(nil),      // 15: drainless.v1.HandoffOptions
-	(*Migration)(nil),           // 16: drainless.v1.Migration
-	(GuestAction)(0),            // 17: drainless.v1.GuestAction
+	(*UpdateVmRequest)(nil),     // 3: drainless.v1.UpdateVmRequest
+	(*ListVmsRequest)(nil),      // 4: drainless.v1.ListVmsRequest
+	(*ListVmsResponse)(nil),     // 5: drainless.v1.ListVmsResponse
+	(*GetVmRequest)(nil),        // 6: drainless.v1.GetVmRequest
+	(*MigrateVmRequest)(nil),    // 7: drainless.v1.MigrateVmRequest
+	(*MigrateVmResponse)(nil),   // 8: drainless.v1.MigrateVmResponse
+	(*StopVmRequest)(nil),       // 9: drainless.v1.StopVmRequest
+	(*StartVmRequest)(nil),      // 10: drainless.v1.StartVmRequest
+	(*DeleteVmRequest)(nil),     // 11: drainless.v1.DeleteVmRequest
+	(*DeleteVmResponse)(nil),    // 12: drainless.v1.DeleteVmResponse
+	(*ControlGuestRequest)(nil), // 13: drainless.v1.ControlGuestRequest
+	(*VmSpec)(nil),              // 14: drainless.v1.VmSpec
+	(*Page)(nil),                // 15: drainless.v1.Page
+	(*HandoffOptions)(nil),      // 16: drainless.v1.HandoffOptions
+	(*Migration)(nil),           // 17: drainless.v1.Migration
+	(GuestAction)(0),            // 18: drainless.v1.GuestAction
 }
 var file_api_v1_vm_proto_depIdxs = []int32{
-	13, // 0: drainless.v1.Vm.spec:type_name -> drainless.v1.VmSpec
+	14, // 0: drainless.v1.Vm.spec:type_name -> drainless.v1.VmSpec
 	0,  // 1: drainless.v1.Vm.state:type_name -> drainless.v1.VmState
-	13, // 2: drainless.v1.CreateVmRequest.spec:type_name -> drainless.v1.VmSpec
-	14, // 3: drainless.v1.ListVmsRequest.page:type_name -> drainless.v1.Page
+	14, // 2: drainless.v1.CreateVmRequest.spec:type_name -> drainless.v1.VmSpec
+	15, // 3: drainless.v1.ListVmsRequest.page:type_name -> drainless.v1.Page
 	0,  // 4: drainless.v1.ListVmsRequest.states:type_name -> drainless.v1.VmState
 	1,  // 5: drainless.v1.ListVmsResponse.vms:type_name -> drainless.v1.Vm
-	15, // 6: drainless.v1.MigrateVmRequest.options:type_name -> drainless.v1.HandoffOptions
+	16, // 6: drainless.v1.MigrateVmRequest.options:type_name -> drainless.v1.HandoffOptions
 	1,  // 7: drainless.v1.MigrateVmResponse.vm:type_name -> drainless.v1.Vm
-	16, // 8: drainless.v1.MigrateVmResponse.attempts:type_name -> drainless.v1.Migration
-	17, // 9: drainless.v1.ControlGuestRequest.action:type_name -> drainless.v1.GuestAction
+	17, // 8: drainless.v1.MigrateVmResponse.attempts:type_name -> drainless.v1.Migration
+	18, // 9: drainless.v1.ControlGuestRequest.action:type_name -> drainless.v1.GuestAction
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
@@ -1024,13 +1161,14 @@ func file_api_v1_vm_proto_init() {
 	file_api_v1_migration_proto_init()
 	file_api_v1_page_proto_init()
 	file_api_v1_types_proto_init()
+	file_api_v1_vm_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_vm_proto_rawDesc), len(file_api_v1_vm_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,7 +12,8 @@ import (
 
 func newHostCommand() *cobra.Command {
 	return newGroupCommand("host", "Evacuate and run hosts",
-		newHostListCommand(), newHostCordonCommand(), newHostUncordonCommand(), newHostDrainCommand(), newHostConfirmDownCommand(), newHostRunCommand())
+		newHostListCommand(), newHostCordonCommand(), newHostUncordonCommand(), newHostDrainCommand(), newHostConfirmDownCommand(),
+		newHostShowCommand(), newHostRemoveCommand(), newHostRunCommand())
 }
 
 func newHostListCommand() *cobra.Command {
@@ -127,6 +128,6 @@ func newHostConfirmDownCommand() *cobra.Command {
 			return err
 		}
 		return printResult(command, confirmed,
-			"Confirmed that %s is down. 'drainless vm list --state lost' lists the VMs that need 'drainless vm start'.", confirmed.Name)
+			"Confirmed that %s is down. 'drainless vm start-lost --host %[1]s' starts its VMs.", confirmed.Name)
 	})
 }

@@ -11,13 +11,16 @@ import (
 	"drainless/internal/rpc/apiclient"
 )
 
-// guestStatusTimeout keeps vm show responsive when the VM's host is not.
-const guestStatusTimeout = 2 * time.Second
+const (
+	// guestStatusTimeout keeps vm show responsive when the VM's host is not.
+	guestStatusTimeout = 2 * time.Second
+	stopReplyMargin    = time.Second
+)
 
 func newVMCommand() *cobra.Command {
 	return newGroupCommand("vm", "Manage and migrate VMs",
 		newVMCreateCommand(), newVMListCommand(), newVMShowCommand(), newVMMigrateCommand(),
-		newVMStopCommand(), newVMStartCommand(), newVMDeleteCommand(), newVMConsoleCommand())
+		newVMStopCommand(), newVMStartCommand(), newVMStartLostCommand(), newVMUpdateCommand(), newVMDeleteCommand(), newVMConsoleCommand())
 }
 
 func newVMCreateCommand() *cobra.Command {
@@ -25,6 +28,7 @@ func newVMCreateCommand() *cobra.Command {
 	specFlags := bindVMSpecFlags(command.Flags())
 	request := &apiv1.CreateVmRequest{}
 	command.Flags().StringVar(&request.Host, "host", "", "host of the VM (default: the controller's choice)")
+	command.Flags().BoolVar(&request.AutoRestart, autoRestartFlag, false, autoRestartUsage)
 	noWait := bindNoWaitFlag(command.Flags())
 	command.PreRunE = func(_ *cobra.Command, arguments []string) (err error) {
 		request.Spec, err = specFlags.buildSpec(arguments[0])
@@ -66,7 +70,7 @@ func newVMShowCommand() *cobra.Command {
 			return err
 		}
 		var guest *apiv1.GuestStatus
-		if vm.State == apiv1.VmState_VM_STATE_RUNNING && vm.IsHostConnected && vm.Spec.GetStandin() != nil {
+		if vm.State.IsActive() && vm.IsHostConnected && vm.Spec.GetStandin() != nil {
 			ctx, cancel := context.WithTimeout(command.Context(), guestStatusTimeout)
 			defer cancel()
 			if guest, err = client.ControlGuest(ctx, &apiv1.ControlGuestRequest{Name: arguments[0]}); err != nil {
@@ -91,14 +95,18 @@ func printVMDetails(command *cobra.Command, vm *apiv1.Vm, guest *apiv1.GuestStat
 	fields.addField("State", formatEnum(vm.State))
 	fields.addField("Reason", vm.Reason)
 	fields.addField("Remedy", vm.Remedy)
-	if vm.Host != "" && !vm.IsHostConnected {
-		fields.addField("Host", vm.Host+" (disconnected)")
-	} else {
+	switch {
+	case vm.Host == "":
+		fields.addField("Last host", vm.LastHost)
+	case vm.IsHostConnected:
 		fields.addField("Host", vm.Host)
+	default:
+		fields.addField("Host", vm.Host+" (disconnected)")
 	}
 	addQEMUFields(&fields, vm.Spec.GetQemu())
 	fields.addField("Memory", formatBytes(vm.Spec.MemoryBytes))
 	fields.addField("vCPUs", vm.Spec.VcpuCount)
+	fields.addField("Automatic restart", formatYesOrNo(vm.AutoRestart))
 	fields.addField("Grant", vm.GrantNumber)
 	fields.addField("Migrations", vm.MigrationCount)
 	fields.addField("Open migration", formatID(vm.MigrationId))
@@ -139,11 +147,17 @@ func newVMMigrateCommand() *cobra.Command {
 }
 
 func newVMStopCommand() *cobra.Command {
-	command, setRun := newOperatorCommand("stop NAME", "Power off a VM and keep its disks")
-	force := command.Flags().Bool("force", false, "do not wait for the guest's pending requests")
+	command, setRun := newOperatorCommand("stop NAME", "Shut a VM down and keep its disks")
+	command.Flags().Lookup("timeout").Usage = "fail, and leave the guest running, if it has not shut down after this long (default 1m)"
+	force := command.Flags().Bool("force", false, "kill the VM at once, as a power loss would")
 	noWait := bindNoWaitFlag(command.Flags())
 	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
 		request := &apiv1.StopVmRequest{Name: arguments[0], Force: *force, Wait: !*noWait}
+		if deadline, hasDeadline := command.Context().Deadline(); hasDeadline {
+			// The controller's account of a failure must arrive before --timeout ends the call.
+			remaining := time.Until(deadline)
+			request.TimeoutNs = int64(max(remaining-min(stopReplyMargin, remaining/4), 1))
+		}
 		vm, err := callWithProgress(command, newVMProgress(client, request.Name), client.StopVm, request)
 		return printVMResult(command, vm, err)
 	})

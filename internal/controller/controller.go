@@ -153,6 +153,7 @@ func (d *daemon) runTerms(ctx context.Context, election *etcd.Election) error {
 		startTime, recordCount := time.Now(), len(records)
 		current := leader.New(d.service.Name, term)
 		d.elected.Store(current)
+		config.Telemetry.SetHealthCheck(current.CheckHealth)
 		err = current.Run(ctx, core.Config{
 			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 			Signer: d.signer, Verifier: config.Credentials.GrantVerifier(), ValidateSpec: monitors.ValidateSpec, Logger: config.Logger,
@@ -171,6 +172,7 @@ func (d *daemon) runTerms(ctx context.Context, election *etcd.Election) error {
 			return err
 		}
 		config.Logger.Warn("this controller is no longer the leader", "term", term.Number, "error", err)
+		config.Telemetry.SetHealthCheck(func() error { return nil })
 	}
 }
 

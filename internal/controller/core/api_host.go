@@ -200,6 +200,7 @@ func (c *Core) buildHostView(h *host) *apiv1.Host {
 		BootId: h.BootId, HandoffAddress: h.HandoffAddress, FailureDomain: h.FailureDomain, Labels: h.Labels,
 		MemoryBytes: h.MemoryBytes, CpuCount: h.CpuCount, UsedMemoryBytes: h.load.usedBytes, UsedVcpuCount: h.load.usedVCPUs,
 		VmCount: uint32(len(h.vms)), DrainId: h.WaveId, Controller: h.controller,
+		MachineId: h.getMachineID(), Refusal: c.refusals[h.Name],
 	}
 	if describe := c.findUnsafeCause(h); describe != nil {
 		view.UnsafeReason = describe()

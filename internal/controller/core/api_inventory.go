@@ -16,6 +16,7 @@ func (c *Core) ConfirmHostDown(request *apiv1.ConfirmHostDownRequest) (query Que
 		updateFlag(&h.IsConfirmedDown, true, &c.counts.confirmedDownHosts)
 		c.save(h.Host)
 		c.queueHostAndVMs(h)
+		c.advanceUnreportedHost()
 		// Any cordoned host may have been waiting for an acknowledgement from h.
 		c.queueCordonedHosts()
 		return 0, nil
@@ -24,4 +25,29 @@ func (c *Core) ConfirmHostDown(request *apiv1.ConfirmHostDownRequest) (query Que
 		return query, err
 	}
 	return newImmediateQuery(func() *apiv1.Host { return c.buildHostView(h) })
+}
+
+// RemoveHost implements the operator API.
+func (c *Core) RemoveHost(request *apiv1.RemoveHostRequest) (*apiv1.RemoveHostResponse, error) {
+	_, err := c.applyOnce(request.RequestId, func() (uint64, error) {
+		h, err := c.findHost(request.Name)
+		switch {
+		case err != nil:
+			return 0, err
+		case h.isConnected():
+			return 0, newStateError("host %s is connected; drain it, power it off and run `host confirm-down %s` first", h.Name, h.Name)
+		case !h.IsConfirmedDown:
+			return 0, newStateError("host %s might still run; once it is certainly powered off, run `host confirm-down %s` first", h.Name, h.Name)
+		case len(h.vms) > 0:
+			return 0, newStateError("host %s is in an open migration of VM %q", h.Name, h.vms[0].Spec.Name)
+		case h.WaveId != 0:
+			return 0, newStateError("host %s is in wave or drain %s", h.Name, formatID(h.WaveId))
+		}
+		h.IsRemoved = true
+		updateFlag(&h.IsCordoned, false, &c.counts.cordonedHosts)
+		c.hostsByName.Delete(h.Name)
+		c.save(h.Host)
+		return 0, nil
+	})
+	return &apiv1.RemoveHostResponse{}, err
 }

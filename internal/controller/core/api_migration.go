@@ -47,7 +47,7 @@ func (c *Core) MigrateVM(request *apiv1.MigrateVmRequest) (Query[*apiv1.MigrateV
 			RequestId: requestID, Destination: request.Destination, Options: request.Options,
 			RemainingAttemptCount: cmp.Or(request.MaxAttemptCount, defaultMaxAttemptCount),
 		}
-		v.FailedAttemptCount, v.Reason, v.retryTime = 0, "", c.now
+		v.FailedAttemptCount, v.Reason, v.retryTime, v.placementDeadline = 0, "", c.now, time.Time{}
 		c.save(v.Vm)
 		return nil
 	})

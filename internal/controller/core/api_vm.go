@@ -75,7 +75,7 @@ func (c *Core) CreateVM(request *apiv1.CreateVmRequest) (Query[*apiv1.Vm], error
 		if h := c.hosts[request.Host]; h != nil && spec.Pool == "" {
 			spec.Pool = h.getPool()
 		}
-		value := &record.Vm{Spec: spec, CreateUnixNs: c.now.UnixNano()}
+		value := &record.Vm{Spec: spec, CreateUnixNs: c.now.UnixNano(), AutoRestart: request.AutoRestart}
 		if err := c.checkPlacement(&vm{Vm: value, vmSchedule: vmSchedule{group: c.groups[spec.Group]}}, request.Host); err != nil {
 			return 0, err
 		}
@@ -199,17 +199,16 @@ func (c *Core) StartVM(request *apiv1.StartVmRequest) (Query[*apiv1.Vm], error) 
 	return c.newVMQuery(vmID, request.Wait, checkStarted), err
 }
 
-// StopVM implements the operator API.
-func (c *Core) StopVM(request *apiv1.StopVmRequest) (Query[*apiv1.Vm], error) {
+// UpdateVM implements the operator API.
+func (c *Core) UpdateVM(request *apiv1.UpdateVmRequest) (Query[*apiv1.Vm], error) {
 	vmID, err := c.mutateVM(request.RequestId, request.Name, func(v *vm) error {
-		if a := v.attempt; a != nil && a.State == migrationUnresolvable && !request.Force {
-			return newStateError("VM %q is paused by the unresolvable migration %s and cannot shut down; use force", request.Name, formatID(a.Id))
+		if request.AutoRestart != nil {
+			v.AutoRestart = *request.AutoRestart
+			c.save(v.Vm)
 		}
-		stop := c.requestStop(v)
-		stop.Force = stop.Force || request.Force
 		return nil
 	})
-	return c.newVMQuery(vmID, request.Wait, func(v *vm) (bool, error) { return v.Stop == nil, nil }), err
+	return c.newVMQuery(vmID, false, nil), err
 }
 
 // DeleteVM implements the operator API.
@@ -217,6 +216,10 @@ func (c *Core) DeleteVM(request *apiv1.DeleteVmRequest) (Query[*apiv1.DeleteVmRe
 	vmID, err := c.mutateVM(request.RequestId, request.Name, func(v *vm) error {
 		if !request.Force && (v.IsActive || v.Start != nil || v.attempt != nil) {
 			return newStateError("VM %q is not stopped; stop it first, or use force", request.Name)
+		}
+		if !request.Force && v.isStale() {
+			reason, remedy := c.explainStaleness(v)
+			return newStateError("VM %q is not known to be stopped: %s; %s", request.Name, reason, remedy)
 		}
 		stop := c.requestStop(v)
 		stop.Force, stop.DeleteVm, stop.DeleteDisks = true, true, request.DeleteDisks
@@ -238,6 +241,9 @@ func (c *Core) GetVM(request *apiv1.GetVmRequest) (*apiv1.Vm, error) {
 
 // ListVMs implements the operator API.
 func (c *Core) ListVMs(request *apiv1.ListVmsRequest) (*apiv1.ListVmsResponse, error) {
+	if request.LastHost != "" && c.hosts[request.LastHost] == nil {
+		return nil, status.Errorf(codes.NotFound, "host %.100q does not exist", request.LastHost)
+	}
 	index := &c.vmsByName
 	if request.Host != "" {
 		h, err := c.findHost(request.Host)
@@ -252,39 +258,12 @@ func (c *Core) ListVMs(request *apiv1.ListVmsRequest) (*apiv1.ListVmsResponse, e
 		}
 	}
 	views, token, err := listPage(index, request.Page, request.NamePrefix, func(v *vm) *apiv1.Vm {
-		if len(request.States) > 0 && !slices.Contains(request.States, v.state) {
+		if len(request.States) > 0 && !slices.Contains(request.States, v.shownState) || request.LastHost != "" && request.LastHost != v.Owner.GetHost() {
 			return nil
 		}
 		return c.buildVMView(v)
 	})
 	return &apiv1.ListVmsResponse{Vms: views, NextPageToken: token}, err
-}
-
-// getShownHost returns where the VM is, or nil.
-func (c *Core) getShownHost(v *vm) *host {
-	switch a := v.attempt; {
-	case v.IsActive:
-		return c.getOwner(v)
-	case v.Start.GetTarget() != nil:
-		return c.hosts[v.Start.Target.Host]
-	case a != nil && v.state == apiv1.VmState_VM_STATE_RUNNING:
-		return a.destination
-	case a != nil && v.state == apiv1.VmState_VM_STATE_PAUSED:
-		return a.source
-	}
-	return nil
-}
-
-func (c *Core) buildVMView(v *vm) *apiv1.Vm {
-	view := &apiv1.Vm{Spec: v.Spec, State: v.state, GrantNumber: v.Owner.GetGrantNumber(), MigrationCount: v.MigrationCount, CreateUnixNs: v.CreateUnixNs}
-	if h := c.getShownHost(v); h != nil {
-		view.Host, view.IsHostConnected = h.Name, h.isConnected()
-	}
-	if v.attempt != nil {
-		view.MigrationId = v.attempt.Id
-	}
-	view.Reason, view.Remedy = c.explainVM(v)
-	return view
 }
 
 // ControlGuest implements the operator API. It repeats the command on each new

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -292,10 +291,9 @@ func (c *Core) closeAttempt(v *vm, a *attempt, state apiv1.MigrationState, reaso
 		v.Move = nil
 	case v.IsActive:
 		c.config.Logger.Info("an attempt has failed", "vm", a.VmName, "migration_id", formatID(a.Id), "reason", reason)
-		c.noteMoveFailure(v, fmt.Sprintf("the attempt to move to %s failed: %s", a.Destination, reason))
-	case v.Stop == nil:
-		c.config.Logger.Warn("a VM is lost", "vm", a.VmName, "migration_id", formatID(a.Id), "reason", v.Reason)
-		c.onVMLost(v, a)
+		c.recordMoveFailure(v, a)
+	default:
+		c.reportIfLost(v, a)
 	}
 	c.onAttemptClosed(v, a)
 }

@@ -9,6 +9,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/archive"
+	"drainless/internal/controller/core/ownership"
 	"drainless/internal/controller/record"
 )
 
@@ -47,13 +48,21 @@ func (c *Core) loadAttempts(records []record.Record) error {
 		if !isFinal(value.Migration.State) && v == nil {
 			return fmt.Errorf("%w: open attempt %016x names VM %q, which has no record", ErrInconsistent, value.Migration.Id, value.Migration.VmName)
 		}
-		// An arrival causes no write, so a later write of the VM may be its only record.
-		if v != nil && v.Owner.GetAttemptId() == value.Migration.Id {
-			value.HasArrived = true
+		if !isFinal(value.Migration.State) {
+			alignArrival(v.Vm, value)
 		}
 		c.addAttempt(value)
 	}
 	return nil
+}
+
+// alignArrival completes an arrival that only one of the two records has, as
+// earlier releases could write each without the other.
+func alignArrival(v *record.Vm, a *record.Attempt) {
+	if a.HasArrived && v.Owner.GetGrantNumber() < a.Migration.GrantNumber {
+		v.Owner, v.IsActive, v.IsLost, v.Reason = ownership.GetDestinationHolder(a), true, false, ""
+	}
+	a.HasArrived = a.HasArrived || v.Owner.GetAttemptId() == a.Migration.Id
 }
 
 // hasRetries reports whether the request that started an attempt may still start others.

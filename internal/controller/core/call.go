@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -123,13 +124,19 @@ func (c *Core) requireRevocation(v *vm, h *host, grantNumber uint32, discardRele
 }
 
 // requireStop powers off the copy that h has under grantNumber.
-func (c *Core) requireStop(v *vm, h *host, grantNumber uint32, force bool) {
-	k := c.requireCall(v, callKey{host: h, kind: callStop, number: uint64(grantNumber), force: force})
-	c.sendUntilSuccess(k, func() *nodepb.HostCommand { return newStopCommand(v.Spec.Id, grantNumber, force) })
+func (c *Core) requireStop(v *vm, h *host, grantNumber uint32, request *record.StopRequest) *call {
+	k := c.requireCall(v, callKey{host: h, kind: callStop, number: uint64(grantNumber), force: request.Force})
+	c.sendUntilSuccess(k, func() *nodepb.HostCommand {
+		stop := newStopCommand(v.Spec.Id, grantNumber, request.Force)
+		stop.GetStop().TimeoutNs = max(0, request.DeadlineUnixNs-c.now.UnixNano())
+		return stop
+	})
+	return k
 }
 
 func (c *Core) sendToHost(h *host, hostCommand *nodepb.HostCommand) {
 	if h.isConnected() {
+		hostCommand.Term = c.config.Term
 		c.commands = append(c.commands, command{session: h.session, toHost: hostCommand})
 	}
 }

@@ -65,6 +65,8 @@ type Sink interface {
 
 // Config is the environment and the settings of a Core.
 type Config struct {
+	// Term is higher than that of every earlier leader, unless a clock has gone back across a restore.
+	Term     uint64
 	Sink     Sink
 	Random   *rand.Rand
 	Signer   vdisk.Signer
@@ -102,11 +104,13 @@ type Core struct {
 	storageState
 	schedulerState
 	featureState
+	restoreState
 	controllerState
 	// processRefusals has the nodes of which a second process has been refused lately.
 	processRefusals map[pki.Identity]processRefusal
 
-	hosts       map[string]*host
+	hosts map[string]*host
+	// hostsByName lacks the removed hosts.
 	hostsByName btree.Map[string, *host]
 	vms         map[uint64]*vm
 	vmsByName   btree.Map[string, *vm]
@@ -130,7 +134,7 @@ type counts struct {
 	connectedHosts, cordonedHosts, confirmedDownHosts int
 	connectedStores, segments, degradedSegments       int
 	occupiedSlots                                     int
-	vmsByState                                        [apiv1.VmState_VM_STATE_LOST + 1]int
+	vmsByState                                        [apiv1.VmState_VM_STATE_STALLED + 1]int
 }
 
 // queueEntry is embedded in every object that Settle reconciles.

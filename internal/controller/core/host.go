@@ -54,7 +54,9 @@ func (c *Core) getUnreachableTime(h *host) time.Time {
 func (c *Core) addHost(value *record.Host) *host {
 	h := &host{Host: value}
 	c.hosts[h.Name] = h
-	c.hostsByName.Load(h.Name, h)
+	if !h.IsRemoved {
+		c.hostsByName.Load(h.Name, h)
+	}
 	if h.IsCordoned {
 		c.counts.cordonedHosts++
 	}
@@ -97,6 +99,9 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 	h.session, h.controller, h.connectTime = session, controller, c.now
 	h.reports = make(map[uint64]*nodepb.CopyReport, len(hello.Copies))
 	c.counts.connectedHosts++
+	c.hostsByName.Set(name, h)
+	c.adoptFutureTerm(h, hello.HighestTerm)
+	c.advanceUnreportedHost()
 	for _, report := range hello.Copies {
 		c.applyCopyReport(h, report)
 	}

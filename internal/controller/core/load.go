@@ -59,6 +59,8 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 	if err := c.loadAttempts(records); err != nil {
 		return nil, err
 	}
+	_, c.unreportedHost, _ = c.hostsByName.Min()
+	c.advanceUnreportedHost()
 	return c, nil
 }
 

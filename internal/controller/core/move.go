@@ -1,6 +1,18 @@
 package core
 
-import apiv1 "drainless/api/v1"
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	apiv1 "drainless/api/v1"
+)
+
+const (
+	// placementTimeout is how long an operator's move waits for a destination. It covers an agent's restart.
+	placementTimeout       = 30 * time.Second
+	placementRetryInterval = 200 * time.Millisecond
+)
 
 // advanceMove starts the next attempt of an operator's request to move the VM.
 func (c *Core) advanceMove(v *vm) {
@@ -14,22 +26,30 @@ func (c *Core) advanceMove(v *vm) {
 	}
 	move := v.Move
 	destination, err := c.chooseHost(v, move.Destination, v.FailedDestinations, 0)
-	if err != nil {
-		c.noteMoveFailure(v, err.Error())
+	v.placementDeadline = cmp.Or(v.placementDeadline, c.now.Add(placementTimeout))
+	switch {
+	case err == nil:
+		v.placementDeadline = time.Time{}
+		c.startAttempt(v, destination, &apiv1.Migration{RequestId: move.RequestId, Options: move.Options})
+	case c.isDeadlineReached(v.placementDeadline):
+		v.Move = nil
+		v.Reason = fmt.Sprintf("a migration was given up at %s, after %s without a destination: %v", c.now.UTC().Format(time.RFC3339), placementTimeout, err)
+		c.save(v.Vm)
 		c.vmQueue.push(v)
-		return
+	default:
+		v.waitReason = fmt.Sprintf("waiting for a destination: %v", err)
+		c.scheduleReconcile(v, c.now.Add(placementRetryInterval))
 	}
-	c.startAttempt(v, destination, &apiv1.Migration{RequestId: move.RequestId, Options: move.Options})
 }
 
-func (c *Core) noteMoveFailure(v *vm, reason string) {
-	v.Reason = reason
+func (c *Core) recordMoveFailure(v *vm, failed *attempt) {
+	v.Reason = fmt.Sprintf("the attempt to move to %s failed: %s", failed.Destination, failed.Reason)
 	v.retryTime = c.now.Add(c.getBackoff(v.FailedAttemptCount, maxAttemptBackoff))
 	v.FailedAttemptCount++
 	if move := v.Move; move != nil {
-		if move.RemainingAttemptCount--; move.RemainingAttemptCount == 0 {
+		willRepeat := failed.Result.GetIsFailurePermanent() && (move.Destination != "" || failed.Result.FailureSide == apiv1.FailureSide_FAILURE_SIDE_SOURCE)
+		if move.RemainingAttemptCount--; move.RemainingAttemptCount == 0 || willRepeat {
 			v.Move = nil
 		}
 	}
-	c.save(v.Vm)
 }

@@ -1,10 +1,14 @@
 package core
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
+	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/ownership"
+	"drainless/internal/controller/record"
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
 )
@@ -40,7 +44,11 @@ func (c *Core) reconcileOwnership(v *vm) {
 	if decision.OwnerEndReason != "" {
 		v.HasUnconfirmedCopy = v.HasUnconfirmedCopy || owner.IsConfirmedDown
 		if !hasSuccessor {
-			c.endOwner(v, decision.OwnerEndReason)
+			if v.attempt == nil && !owner.hasLostBoot(v.Owner.BootId) {
+				// The copy did not end there, or the owner would have said so.
+				v.Staleness, c.staleVMs = record.Staleness_STALENESS_CERTAIN, append(c.staleVMs, v)
+			}
+			c.endOwner(v, decision.OwnerEndReason, true)
 		}
 	}
 	for index, h := range hosts {
@@ -62,7 +70,7 @@ func (c *Core) applyCopyAction(v *vm, h *host, action ownership.Action) {
 		}
 	case ownership.Stop:
 		testhook.MarkBranch("controller.stop_superseded")
-		c.requireStop(v, h, report.GrantNumber, true)
+		c.requireStop(v, h, report.GrantNumber, &record.StopRequest{Force: true})
 	case ownership.Discard, ownership.Revoke:
 		c.requireRevocation(v, h, report.GrantNumber+1, action == ownership.Discard, orphanCleanupDelay)
 	}
@@ -104,14 +112,29 @@ func (c *Core) setOwner(v *vm, h *host, report *nodepb.CopyReport) {
 }
 
 // endOwner records that the owner's copy is gone. An open attempt writes the VM when it closes.
-func (c *Core) endOwner(v *vm, reason string) {
-	v.IsActive, v.IsLost, v.Reason = false, true, reason
-	if v.attempt != nil {
-		return
+func (c *Core) endOwner(v *vm, reason string, isLost bool) {
+	v.IsActive, v.IsLost, v.Reason = false, isLost, reason
+	if v.attempt == nil {
+		c.save(v.Vm)
+		c.reportIfLost(v, nil)
 	}
-	c.save(v.Vm)
-	if v.Stop == nil {
-		c.config.Logger.Warn("a VM is lost", "vm", v.Spec.Name, "reason", reason)
-		c.onVMLost(v, nil)
+}
+
+// reportIfLost is called once when a VM has neither a copy nor an open attempt left. closed is the attempt that has just ended, or nil.
+func (c *Core) reportIfLost(v *vm, closed *attempt) {
+	if v.IsLost && v.Stop == nil {
+		c.config.Logger.Warn("a VM is lost", "vm", v.Spec.Name, "reason", v.Reason)
+		c.onVMLost(v, closed)
 	}
+}
+
+// describeEnd is for a report with HasEndedHere.
+func describeEnd(h *host, report *nodepb.CopyReport) string {
+	switch report.GuestState {
+	case apiv1.GuestState_GUEST_STATE_POWERED_OFF:
+		return "the guest has powered itself off"
+	case apiv1.GuestState_GUEST_STATE_CRASHED:
+		return fmt.Sprintf("the guest crashed on %s: %s", h.Name, truncateReason(cmp.Or(report.GuestStateDetail, report.Reason)))
+	}
+	return fmt.Sprintf("the VM ended on %s: %s", h.Name, truncateReason(report.Reason))
 }

@@ -116,13 +116,15 @@ func listPage[T, View any](index *btree.Map[string, T], page *apiv1.Page, prefix
 func (c *Core) GetClusterStatus() *apiv1.ClusterStatus {
 	counts := &c.counts
 	result := &apiv1.ClusterStatus{
-		HostCount: uint32(len(c.hosts)), ConnectedHostCount: uint32(counts.connectedHosts), CordonedHostCount: uint32(counts.cordonedHosts),
+		HostCount: uint32(c.hostsByName.Len()), ConnectedHostCount: uint32(counts.connectedHosts), CordonedHostCount: uint32(counts.cordonedHosts),
 		StoreCount: uint32(c.stores.Len()), ConnectedStoreCount: uint32(counts.connectedStores),
 		DiskCount: uint32(len(c.disks)), SegmentCount: uint32(counts.segments), DegradedSegmentCount: uint32(counts.degradedSegments),
 		VmCount:            uint32(len(c.vms)),
 		RunningVmCount:     uint32(counts.vmsByState[apiv1.VmState_VM_STATE_RUNNING]),
 		PausedVmCount:      uint32(counts.vmsByState[apiv1.VmState_VM_STATE_PAUSED]),
 		LostVmCount:        uint32(counts.vmsByState[apiv1.VmState_VM_STATE_LOST]),
+		CrashedVmCount:     uint32(counts.vmsByState[apiv1.VmState_VM_STATE_CRASHED]),
+		StalledVmCount:     uint32(counts.vmsByState[apiv1.VmState_VM_STATE_STALLED]),
 		OpenMigrationCount: uint32(c.openAttempts.Len()),
 	}
 	c.describeFeatures(result)

@@ -170,6 +170,9 @@ func TestStopWaitsForTheDescriptionOfAnUnrecordedCopy(t *testing.T) {
 		require.Equal(t, apiv1.VmState_VM_STATE_STOPPING, leader.getVM(t).State)
 		if !isDescribed {
 			leader.SetTime(time.Unix(60, 0))
+			require.Equal(t, apiv1.VmState_VM_STATE_STOPPING, leader.getVM(t).State, "no timeout makes a reported copy count as stopped")
+			_, err := leader.StopVM(&apiv1.StopVmRequest{Name: "vm", Force: true})
+			require.NoError(t, err)
 			require.Equal(t, apiv1.VmState_VM_STATE_STOPPED, leader.getVM(t).State)
 			continue
 		}

@@ -1,10 +1,52 @@
 package core
 
 import (
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"cmp"
 
+	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/record"
 )
+
+const (
+	defaultStopTimeout = time.Minute
+	maxStopTimeout     = 24 * time.Hour
+	// stopReplyDelay is how long a call waits beyond its timeout for the host's account of the failure.
+	stopReplyDelay = 500 * time.Millisecond
+)
+
+// StopVM implements the operator API.
+func (c *Core) StopVM(request *apiv1.StopVmRequest) (Query[*apiv1.Vm], error) {
+	timeout := min(cmp.Or(time.Duration(request.TimeoutNs), defaultStopTimeout), maxStopTimeout)
+	deadline := c.now.Add(timeout)
+	vmID, err := c.mutateVM(request.RequestId, request.Name, func(v *vm) error {
+		if timeout < 0 {
+			return newInvalidError("timeout_ns is %d, expected zero or more", request.TimeoutNs)
+		}
+		if a := v.attempt; a != nil && a.State == migrationUnresolvable && !request.Force {
+			return newStateError("VM %q is paused by the unresolvable migration %s and cannot shut down; use force", request.Name, formatID(a.Id))
+		}
+		stop := c.requestStop(v)
+		stop.Force, stop.DeadlineUnixNs = stop.Force || request.Force, max(stop.DeadlineUnixNs, deadline.UnixNano())
+		return nil
+	})
+	return c.newVMQuery(vmID, request.Wait, func(v *vm) (bool, error) {
+		switch {
+		case v.Stop == nil && v.IsActive:
+			return false, status.Errorf(codes.Aborted, "VM %q still runs: %s; `vm stop %s --force` kills it", request.Name, cmp.Or(v.Reason, "it was started again"), request.Name)
+		case v.Stop != nil && c.isDeadlineReached(deadline.Add(stopReplyDelay)):
+			reason, remedy := c.explainVM(v)
+			return false, status.Errorf(codes.Aborted, "VM %q has not stopped within %s, and the stop stays requested: %s; %s",
+				request.Name, timeout.Round(time.Second), cmp.Or(reason, "its host has not answered"), cmp.Or(remedy, "`vm show` follows it"))
+		}
+		c.scheduleReconcile(v, deadline.Add(stopReplyDelay))
+		return v.Stop == nil, nil
+	}), err
+}
 
 func (c *Core) requestStop(v *vm) *record.StopRequest {
 	v.Stop = cmp.Or(v.Stop, &record.StopRequest{})
@@ -15,9 +57,14 @@ func (c *Core) requestStop(v *vm) *record.StopRequest {
 // advanceStop ends the VM's copy once no attempt or cold start can create another.
 func (c *Core) advanceStop(v *vm) {
 	if report := c.getOwnerReport(v); report.GetState() == copyRunning && (v.attempt == nil || v.attempt.stored.HasArrived) {
-		c.requireStop(v, c.getOwner(v), v.Owner.GrantNumber, v.Stop.Force)
+		k := c.requireStop(v, c.getOwner(v), v.Owner.GrantNumber, v.Stop)
+		if k.reply.GetError() != "" && !v.Stop.Force && c.isDeadlineReached(time.Unix(0, v.Stop.DeadlineUnixNs).Add(-callRetryDelay)) {
+			v.Stop, v.Reason = nil, "the last stop failed: "+truncateReason(k.reply.Error)
+			c.save(v.Vm)
+			c.vmQueue.push(v)
+		}
 	}
-	if v.IsActive || v.attempt != nil {
+	if v.IsActive || v.attempt != nil || v.isStale() {
 		return
 	}
 	if target := v.Start.GetTarget(); target != nil {

@@ -2,7 +2,6 @@ package core
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -37,8 +36,9 @@ type vm struct {
 	// reporters have an entry for it in host.reports, and boundHosts in host.vms.
 	reporters, boundHosts []*host
 	calls                 []*call
-	state                 apiv1.VmState
-	isDeleted             bool
+	// state follows from the records. shownState also has the condition of a running guest.
+	state, shownState apiv1.VmState
+	isDeleted         bool
 	// isUnknown marks a placeholder in Core.unknownVMs.
 	isUnknown bool
 	// wakeTime is the deadline of the one timer that queues it, and retryTime the end of its backoff.
@@ -46,6 +46,9 @@ type vm struct {
 	wakeTimerNumber     uint64
 	// waitReason says why a start or a move cannot begin now.
 	waitReason string
+	// placementDeadline is zero unless a move is waiting for a destination.
+	placementDeadline time.Time
+	restarts          restartBackoff
 	vmSchedule
 }
 
@@ -64,10 +67,13 @@ func (c *Core) addVM(value *record.Vm) *vm {
 	v := &vm{Vm: value, disks: make([]*disk, len(value.Spec.Disks))}
 	c.vms[v.Spec.Id] = v
 	c.vmsByName.Load(v.Spec.Name, v)
-	c.counts.vmsByState[v.state]++
+	c.counts.vmsByState[v.shownState]++
+	if v.isStale() {
+		c.staleVMs = append(c.staleVMs, v)
+	}
 	c.joinGroup(v)
 	c.updateIndexes(v)
-	if v.Start != nil || v.Stop != nil || v.Move != nil || v.IsActive && c.getOwner(v).hasLostBoot(v.Owner.BootId) {
+	if v.Start != nil || v.Stop != nil || v.Move != nil || v.IsLost && v.AutoRestart || v.IsActive && c.getOwner(v).hasLostBoot(v.Owner.BootId) {
 		c.vmQueue.push(v)
 	}
 	return v
@@ -95,7 +101,7 @@ func (c *Core) noteCopyReport(v *vm, h *host, report *nodepb.CopyReport) {
 				c.config.Logger.Warn("ignoring a host's store state", "host", h.Name, "error", err)
 			}
 		}
-		c.endOwner(v, fmt.Sprintf("the VM ended on %s: %s", h.Name, truncateReason(report.Reason)))
+		c.endOwner(v, describeEnd(h, report), report.GuestState != apiv1.GuestState_GUEST_STATE_POWERED_OFF)
 	}
 }
 
@@ -109,6 +115,7 @@ func (c *Core) reconcileVM(v *vm) {
 	}
 	v.waitReason, v.isLimited = "", false
 	c.reconcileOwnership(v)
+	c.updateStaleness(v)
 	isOwnerUndecided := !v.IsActive && c.isAwaitingDescription(v)
 	if v.attempt != nil && !isOwnerUndecided {
 		c.advanceAttempt(v)
@@ -121,6 +128,9 @@ func (c *Core) reconcileVM(v *vm) {
 	if v.Move != nil && v.attempt == nil && (!v.IsActive || v.Stop != nil) {
 		v.Move = nil
 		c.save(v.Vm)
+	}
+	if !isOwnerUndecided {
+		c.restartIfLost(v)
 	}
 	var readyWave *wave
 	switch {
@@ -169,11 +179,12 @@ func (c *Core) removeVM(v *vm, deleteDisks bool) {
 
 // updateIndexes brings the VM's state and its hosts' accounting up to date.
 func (c *Core) updateIndexes(v *vm) {
-	c.counts.vmsByState[v.state]--
 	if v.state = ownership.GetVMState(v.Vm, v.attempt.getRecord()); v.isDeleted {
 		v.state = apiv1.VmState_VM_STATE_UNSPECIFIED
 	}
-	c.counts.vmsByState[v.state]++
+	c.counts.vmsByState[v.shownState]--
+	v.shownState, _ = v.getCondition()
+	c.counts.vmsByState[v.shownState]++
 
 	expected := make([]*host, 0, 4)
 	if v.IsActive {

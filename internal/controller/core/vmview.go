@@ -3,6 +3,8 @@ package core
 import (
 	"cmp"
 	"fmt"
+	"slices"
+	"time"
 
 	apiv1 "drainless/api/v1"
 )
@@ -13,7 +15,8 @@ func describeReturnOrConfirmation(name string) string {
 
 // explainVM says what keeps the VM from running or moving, and what would end that.
 func (c *Core) explainVM(v *vm) (reason, remedy string) {
-	if v.attempt != nil {
+	// A stalled disk is also why the attempt that brought the VM does not finish.
+	if v.attempt != nil && v.shownState != apiv1.VmState_VM_STATE_STALLED {
 		if reason, remedy = c.explainAttempt(v.attempt); reason != "" {
 			return reason, remedy
 		}
@@ -28,10 +31,44 @@ func (c *Core) explainVM(v *vm) (reason, remedy string) {
 			}
 		}
 	}
-	if v.state == apiv1.VmState_VM_STATE_LOST {
+	switch state, condition := v.getCondition(); {
+	case v.isStale() && !v.IsActive && state != apiv1.VmState_VM_STATE_STARTING:
+		return c.explainStaleness(v)
+	case state == apiv1.VmState_VM_STATE_CRASHED:
+		return condition, fmt.Sprintf("`vm stop %s --force` and `vm start %s` boot it again", v.Spec.Name, v.Spec.Name)
+	case condition != "":
+		return condition, ""
+	case state == apiv1.VmState_VM_STATE_LOST && v.AutoRestart:
+		remedy = fmt.Sprintf("it restarts by itself in %s, or at once with `vm start %s`", v.restarts.nextTime.Sub(c.now).Round(time.Second), v.Spec.Name)
+	case state == apiv1.VmState_VM_STATE_LOST:
 		remedy = fmt.Sprintf("`vm start %s` starts it from its disks", v.Spec.Name)
 	}
 	return cmp.Or(v.waitReason, v.Reason), remedy
+}
+
+// getCondition returns the state to show and, if the owner reports that the guest is not working, why.
+func (v *vm) getCondition() (state apiv1.VmState, reason string) {
+	index := slices.IndexFunc(v.reporters, func(h *host) bool { return h.Name == v.Owner.GetHost() })
+	if index < 0 || !v.IsActive || v.state != apiv1.VmState_VM_STATE_RUNNING {
+		return v.state, ""
+	}
+	switch report := v.reporters[index].reports[v.Spec.Id]; {
+	case report.GetGuestState() == apiv1.GuestState_GUEST_STATE_CRASHED:
+		return apiv1.VmState_VM_STATE_CRASHED, truncateReason(cmp.Or(report.GuestStateDetail, "the guest has crashed"))
+	case report.GetDiskStallReason() != "":
+		return apiv1.VmState_VM_STATE_STALLED, truncateReason(report.DiskStallReason)
+	case report.GetGuestState() == apiv1.GuestState_GUEST_STATE_SUSPENDED:
+		return apiv1.VmState_VM_STATE_SUSPENDED, truncateReason(cmp.Or(report.GuestStateDetail, "the guest has suspended itself"))
+	}
+	return v.state, ""
+}
+
+// getStallReason is empty unless the VM is shown as stalled or crashed.
+func (v *vm) getStallReason() string {
+	if state, reason := v.getCondition(); state != apiv1.VmState_VM_STATE_SUSPENDED {
+		return reason
+	}
+	return ""
 }
 
 // explainAttempt says why an attempt failed or what it waits for, and what would end that.
@@ -65,4 +102,34 @@ func (c *Core) explainAttempt(a *attempt) (reason, remedy string) {
 		return "the attempt is prepared and waits for the drain's barrier", ""
 	}
 	return "", ""
+}
+
+// getShownHost returns where the VM is, or nil.
+func (c *Core) getShownHost(v *vm) *host {
+	switch a := v.attempt; {
+	case v.IsActive:
+		return c.getOwner(v)
+	case v.Start.GetTarget() != nil:
+		return c.hosts[v.Start.Target.Host]
+	case a != nil && v.state == apiv1.VmState_VM_STATE_RUNNING:
+		return a.destination
+	case a != nil && v.state == apiv1.VmState_VM_STATE_PAUSED:
+		return a.source
+	}
+	return nil
+}
+
+func (c *Core) buildVMView(v *vm) *apiv1.Vm {
+	view := &apiv1.Vm{
+		Spec: v.Spec, State: v.shownState, GrantNumber: v.Owner.GetGrantNumber(), MigrationCount: v.MigrationCount, CreateUnixNs: v.CreateUnixNs,
+		LastHost: v.Owner.GetHost(), AutoRestart: v.AutoRestart,
+	}
+	if h := c.getShownHost(v); h != nil {
+		view.Host, view.IsHostConnected = h.Name, h.isConnected()
+	}
+	if v.attempt != nil {
+		view.MigrationId = v.attempt.Id
+	}
+	view.Reason, view.Remedy = c.explainVM(v)
+	return view
 }

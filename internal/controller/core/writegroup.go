@@ -30,8 +30,27 @@ func (c *Core) deleteRecord(value record.Record) {
 	c.deletedRecords = append(c.deletedRecords, value)
 }
 
+// saveCounterparts keeps a VM and its open attempt in one group. Reports change both without
+// a write, so either alone would reach etcd with fields that contradict the other's.
+func (c *Core) saveCounterparts() {
+	for _, value := range c.savedRecords {
+		var v *vm
+		switch value := value.(type) {
+		case *record.Vm:
+			v = c.vms[value.Spec.Id]
+		case *record.Attempt:
+			v = c.vms[value.Migration.VmId]
+		}
+		if v != nil && v.attempt != nil {
+			c.save(v.Vm)
+			c.save(v.attempt.stored)
+		}
+	}
+}
+
 // endGroup emits the group's write and then its commands.
 func (c *Core) endGroup() {
+	c.saveCounterparts()
 	if changeCount := len(c.savedRecords) + len(c.deletedRecords); changeCount > 0 {
 		changes := make([]record.Change, 0, changeCount)
 		for _, value := range c.savedRecords {

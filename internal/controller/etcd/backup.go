@@ -162,7 +162,13 @@ func takeRestoreBatch(records []*apiv1.ExportedRecord) (changes []record.Change,
 		if len(changes) > 0 && (batchBytes > MaxBatchBytes || len(changes) == MaxBatchChanges) {
 			break
 		}
-		changes = append(changes, record.Change{Key: entry.Key, Value: append([]byte{}, entry.Value...)})
+		change := record.Change{Key: entry.Key, Value: append([]byte{}, entry.Value...)}
+		decoded, _ := record.Decode(entry.Key, entry.Value) // VerifyBackup has checked it.
+		if vm, isVM := decoded.(*record.Vm); isVM {
+			vm.Staleness = max(vm.Staleness, record.Staleness_STALENESS_POSSIBLE)
+			change = record.Encode(vm)
+		}
+		changes = append(changes, change)
 	}
 	return changes, records[len(changes):]
 }

@@ -24,8 +24,10 @@ import (
 const (
 	// tickInterval is the resolution of the core's timers.
 	tickInterval = 20 * time.Millisecond
-	// maxBlockedRenewalCount makes a leader whose core is stuck give up its term.
-	maxBlockedRenewalCount = 200
+	// A leader gives up its term once it has renewed it for this long while its core was loading, or blocked.
+	loadTimeout, blockedTimeout = time.Minute, 15 * time.Second
+	// unhealthyDelay is how long the core may be blocked before CheckHealth fails.
+	unhealthyDelay = 5 * time.Second
 )
 
 var errNotLeader = status.Error(codes.Unavailable, "this controller is not the leader")
@@ -39,6 +41,8 @@ type Leader struct {
 	// writeQueued wakes the committer.
 	writeQueued  chan struct{}
 	apiCallCount atomic.Uint64
+	// tickTime is when the core last ran its timers. It is nil until then.
+	tickTime atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	core  *core.Core
@@ -68,13 +72,13 @@ func New(name string, term *etcd.Term) *Leader {
 }
 
 func (l *Leader) loadCore(ctx context.Context, config core.Config, records []record.Record) error {
-	config.Sink = sink{l}
+	config.Sink, config.Term = sink{l}, l.term.Number
 	if onAttemptEnded := config.OnAttemptEnded; onAttemptEnded != nil {
 		// If the write is lost, the next leader ends the attempt again.
 		config.OnAttemptEnded = func(migration *apiv1.Migration) { l.runWhenCommitted(func() { onAttemptEnded(migration) }) }
 	}
 	var loadErr error
-	err := l.runWhileRenewing(ctx, func() {
+	err := l.runWhileRenewing(ctx, loadTimeout, func() {
 		if l.core, loadErr = core.New(config, records, time.Now()); loadErr == nil {
 			l.core.Start(time.Now())
 		}
@@ -96,13 +100,13 @@ func (l *Leader) updateOnceLoaded(change func()) {
 
 // runWhileRenewing keeps the term alive during work, which in a large fleet
 // can take longer than the followers wait. After an error, work may still run.
-func (l *Leader) runWhileRenewing(ctx context.Context, work func()) error {
+func (l *Leader) runWhileRenewing(ctx context.Context, timeout time.Duration, work func()) error {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		work()
 	}()
-	for range maxBlockedRenewalCount {
+	for range timeout / etcd.RenewalInterval {
 		select {
 		case <-done:
 			return nil
@@ -112,11 +116,11 @@ func (l *Leader) runWhileRenewing(ctx context.Context, work func()) error {
 			}
 		}
 	}
-	return fmt.Errorf("the core has been busy for %s", maxBlockedRenewalCount*etcd.RenewalInterval)
+	return fmt.Errorf("the core has been busy for %s", timeout)
 }
 
 // Run builds the core from records, calls onLoaded, and serves the term until ctx ends or a
-// commit fails. It returns the cause. It sets config.Sink, and takes ownership of records.
+// commit fails. It returns the cause. It sets config.Sink and config.Term, and takes ownership of records.
 func (l *Leader) Run(ctx context.Context, config core.Config, records []record.Record, onLoaded func()) error {
 	defer close(l.ended)
 	if err := l.loadCore(ctx, config, records); err != nil {
@@ -129,6 +133,7 @@ func (l *Leader) Run(ctx context.Context, config core.Config, records []record.R
 		defer ticker.Stop()
 		defer balanceTicker.Stop()
 		for {
+			l.tickTime.Store(new(time.Now()))
 			l.update(func() {})
 			select {
 			case <-ticker.C:
@@ -140,6 +145,14 @@ func (l *Leader) Run(ctx context.Context, config core.Config, records []record.R
 		}
 	}()
 	return l.commitWrites(ctx)
+}
+
+// CheckHealth fails while the core is blocked. It does not wait for the core.
+func (l *Leader) CheckHealth() error {
+	if tickTime := l.tickTime.Load(); tickTime != nil && time.Since(*tickTime) > unhealthyDelay {
+		return fmt.Errorf("the leader's core has been blocked for %s", time.Since(*tickTime).Round(time.Second))
+	}
+	return nil
 }
 
 // update runs change on a settled core with the current time, and settles it again.
@@ -158,7 +171,7 @@ func (l *Leader) commitWrites(ctx context.Context) error {
 	var changes []record.Change
 	var groupCount int
 	for {
-		err := l.runWhileRenewing(ctx, func() {
+		err := l.runWhileRenewing(ctx, blockedTimeout, func() {
 			l.mutex.Lock()
 			defer l.mutex.Unlock()
 			l.finishBatch(len(changes), groupCount)

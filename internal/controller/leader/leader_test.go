@@ -52,25 +52,30 @@ func (s gatewayStream) Recv() (*relay.Batch, error) {
 	}
 }
 
-// A gateway that receives nothing from the leader drops its nodes, and in a large fleet the indexing can take that long.
-func TestGatewayReceivesLeaderHeartbeatsDuringIndexing(t *testing.T) {
-	logger, credentials := slog.New(slog.DiscardHandler), pkitest.NewAuthority(t).Issue(pki.RoleController, "controller")
+var logger = slog.New(slog.DiscardHandler)
+
+func electLeader(t *testing.T) *leader.Leader {
+	credentials := pkitest.NewAuthority(t).Issue(pki.RoleController, "controller")
 	member, err := etcd.StartMember(t.Context(), etcd.MemberConfig{
 		Credentials: credentials, Transport: transport.New(credentials, nil), Logger: logger,
 		ControllerAddress: "127.0.0.1:1", DataDirectory: t.TempDir(), PeerListen: "127.0.0.1:0",
 	})
 	require.NoError(t, err)
-	defer member.Close()
-	term, records, err := etcd.NewElection(member.Client, "controller", "127.0.0.1:1", nil, logger).WaitForTerm(t.Context())
+	t.Cleanup(member.Close)
+	term, _, err := etcd.NewElection(member.Client, "controller", "127.0.0.1:1", nil, logger).WaitForTerm(t.Context())
 	require.NoError(t, err)
+	return leader.New("controller", term)
+}
 
+// A gateway that receives nothing from the leader drops its nodes, and in a large fleet the indexing can take that long.
+func TestGatewayReceivesLeaderHeartbeatsDuringIndexing(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	source, current := make(blockedSource), leader.New("controller", term)
+	source, current := make(blockedSource), electLeader(t)
 	stream := gatewayStream{ctx: ctx, toLeader: make(chan *relay.Batch), fromLeader: make(chan *relay.Batch)}
 	var group errgroup.Group
 	group.Go(func() error {
-		return current.Run(ctx, core.Config{Random: rand.New(source), Logger: logger}, records, func() {})
+		return current.Run(ctx, core.Config{Random: rand.New(source), Logger: logger}, nil, func() {})
 	})
 	group.Go(func() error { return current.ServeGateway("gateway", stream) })
 	hello := &nodepb.StoreMessage{Body: &nodepb.StoreMessage_Hello{Hello: &nodepb.StoreHello{Position: &nodepb.StorePosition{Incarnation: 1}}}}
@@ -88,4 +93,15 @@ func TestGatewayReceivesLeaderHeartbeatsDuringIndexing(t *testing.T) {
 	require.NotNil(t, commands[0].GetStoreCommand().GetAdmit())
 	cancel()
 	require.Error(t, group.Wait())
+}
+
+func TestLeaderWithABlockedCoreIsUnhealthyAndEndsItsTerm(t *testing.T) {
+	t.Parallel()
+	current := electLeader(t)
+	err := current.Run(t.Context(), core.Config{Random: rand.New(rand.NewPCG(1, 1)), Logger: logger}, nil, func() {
+		require.NoError(t, current.CheckHealth())
+		go current.Inspect(func(*core.Core) { <-t.Context().Done() })
+	})
+	require.ErrorContains(t, err, "the core has been busy")
+	require.ErrorContains(t, current.CheckHealth(), "blocked")
 }

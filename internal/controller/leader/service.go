@@ -123,6 +123,10 @@ func (s *Service) MigrateVm(ctx context.Context, request *apiv1.MigrateVmRequest
 	return serveQuery(ctx, s, request, callOptions{needsWarmup: true}, (*core.Core).MigrateVM)
 }
 
+func (s *Service) UpdateVm(ctx context.Context, request *apiv1.UpdateVmRequest) (*apiv1.Vm, error) {
+	return serveQuery(ctx, s, request, callOptions{}, (*core.Core).UpdateVM)
+}
+
 func (s *Service) StopVm(ctx context.Context, request *apiv1.StopVmRequest) (*apiv1.Vm, error) {
 	return serveQuery(ctx, s, request, callOptions{}, (*core.Core).StopVM)
 }
@@ -166,6 +170,10 @@ func (s *Service) GetDrain(ctx context.Context, request *apiv1.GetDrainRequest) 
 
 func (s *Service) ConfirmHostDown(ctx context.Context, request *apiv1.ConfirmHostDownRequest) (*apiv1.Host, error) {
 	return serveQuery(ctx, s, request, callOptions{needsWarmup: true}, (*core.Core).ConfirmHostDown)
+}
+
+func (s *Service) RemoveHost(ctx context.Context, request *apiv1.RemoveHostRequest) (*apiv1.RemoveHostResponse, error) {
+	return serveCall(ctx, s, request, callOptions{}, (*core.Core).RemoveHost)
 }
 
 func (s *Service) WaitForSafeHosts(ctx context.Context, request *apiv1.WaitForSafeHostsRequest) (*apiv1.WaitForSafeHostsResponse, error) {

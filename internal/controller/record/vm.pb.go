@@ -24,6 +24,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Staleness is whether a host may run the VM under a grant that its record lacks.
+type Staleness int32
+
+const (
+	Staleness_STALENESS_UNSPECIFIED Staleness = 0
+	// The record is from a backup, and not every host has reported since.
+	Staleness_STALENESS_POSSIBLE Staleness = 1
+	// The owner has handed the VM on in an attempt that the records lack.
+	Staleness_STALENESS_CERTAIN Staleness = 2
+)
+
+// Enum value maps for Staleness.
+var (
+	Staleness_name = map[int32]string{
+		0: "STALENESS_UNSPECIFIED",
+		1: "STALENESS_POSSIBLE",
+		2: "STALENESS_CERTAIN",
+	}
+	Staleness_value = map[string]int32{
+		"STALENESS_UNSPECIFIED": 0,
+		"STALENESS_POSSIBLE":    1,
+		"STALENESS_CERTAIN":     2,
+	}
+)
+
+func (x Staleness) Enum() *Staleness {
+	p := new(Staleness)
+	*p = x
+	return p
+}
+
+func (x Staleness) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Staleness) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_controller_record_vm_proto_enumTypes[0].Descriptor()
+}
+
+func (Staleness) Type() protoreflect.EnumType {
+	return &file_internal_controller_record_vm_proto_enumTypes[0]
+}
+
+func (x Staleness) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Staleness.Descriptor instead.
+func (Staleness) EnumDescriptor() ([]byte, []int) {
+	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{0}
+}
+
 // Holder is the recipient of one grant.
 type Holder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -119,6 +171,8 @@ type Vm struct {
 	// an operator's grant, or a failed start that presumed a host down.
 	StoppedGrantNumber uint32     `protobuf:"varint,15,opt,name=stopped_grant_number,json=stoppedGrantNumber,proto3" json:"stopped_grant_number,omitempty"`
 	StopScope          *StopScope `protobuf:"bytes,16,opt,name=stop_scope,json=stopScope,proto3" json:"stop_scope,omitempty"`
+	AutoRestart        bool       `protobuf:"varint,17,opt,name=auto_restart,json=autoRestart,proto3" json:"auto_restart,omitempty"`
+	Staleness          Staleness  `protobuf:"varint,18,opt,name=staleness,proto3,enum=drainless.record.v1.Staleness" json:"staleness,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -263,6 +317,20 @@ func (x *Vm) GetStopScope() *StopScope {
 		return x.StopScope
 	}
 	return nil
+}
+
+func (x *Vm) GetAutoRestart() bool {
+	if x != nil {
+		return x.AutoRestart
+	}
+	return false
+}
+
+func (x *Vm) GetStaleness() Staleness {
+	if x != nil {
+		return x.Staleness
+	}
+	return Staleness_STALENESS_UNSPECIFIED
 }
 
 // StopScope limits the Vm.stopped_grant_number of a failed start to the hosts that
@@ -418,12 +486,14 @@ func (x *StartRequest) GetFailedHost() string {
 }
 
 type StopRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Force         bool                   `protobuf:"varint,1,opt,name=force,proto3" json:"force,omitempty"`
-	DeleteVm      bool                   `protobuf:"varint,2,opt,name=delete_vm,json=deleteVm,proto3" json:"delete_vm,omitempty"`
-	DeleteDisks   bool                   `protobuf:"varint,3,opt,name=delete_disks,json=deleteDisks,proto3" json:"delete_disks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Force       bool                   `protobuf:"varint,1,opt,name=force,proto3" json:"force,omitempty"`
+	DeleteVm    bool                   `protobuf:"varint,2,opt,name=delete_vm,json=deleteVm,proto3" json:"delete_vm,omitempty"`
+	DeleteDisks bool                   `protobuf:"varint,3,opt,name=delete_disks,json=deleteDisks,proto3" json:"delete_disks,omitempty"`
+	// Without force: the stop is withdrawn if the guest has not shut down by then.
+	DeadlineUnixNs int64 `protobuf:"varint,4,opt,name=deadline_unix_ns,json=deadlineUnixNs,proto3" json:"deadline_unix_ns,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StopRequest) Reset() {
@@ -475,6 +545,13 @@ func (x *StopRequest) GetDeleteDisks() bool {
 		return x.DeleteDisks
 	}
 	return false
+}
+
+func (x *StopRequest) GetDeadlineUnixNs() int64 {
+	if x != nil {
+		return x.DeadlineUnixNs
+	}
+	return 0
 }
 
 type MoveRequest struct {
@@ -658,7 +735,7 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
 	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xd5\x05\n" +
+	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xb6\x06\n" +
 	"\x02Vm\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12$\n" +
 	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\x12*\n" +
@@ -677,7 +754,9 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\x0fmigration_count\x18\x0e \x01(\rR\x0emigrationCount\x120\n" +
 	"\x14stopped_grant_number\x18\x0f \x01(\rR\x12stoppedGrantNumber\x12=\n" +
 	"\n" +
-	"stop_scope\x18\x10 \x01(\v2\x1e.drainless.record.v1.StopScopeR\tstopScope\"\x8c\x01\n" +
+	"stop_scope\x18\x10 \x01(\v2\x1e.drainless.record.v1.StopScopeR\tstopScope\x12!\n" +
+	"\fauto_restart\x18\x11 \x01(\bR\vautoRestart\x12<\n" +
+	"\tstaleness\x18\x12 \x01(\x0e2\x1e.drainless.record.v1.StalenessR\tstaleness\"\x8c\x01\n" +
 	"\tStopScope\x120\n" +
 	"\x14stopped_grant_number\x18\x01 \x01(\rR\x12stoppedGrantNumber\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\x127\n" +
@@ -689,11 +768,12 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\x13presumed_down_hosts\x18\x04 \x03(\tR\x11presumedDownHosts\x12#\n" +
 	"\rfailure_count\x18\x05 \x01(\rR\ffailureCount\x12\x1f\n" +
 	"\vfailed_host\x18\x06 \x01(\tR\n" +
-	"failedHost\"c\n" +
+	"failedHost\"\x8d\x01\n" +
 	"\vStopRequest\x12\x14\n" +
 	"\x05force\x18\x01 \x01(\bR\x05force\x12\x1b\n" +
 	"\tdelete_vm\x18\x02 \x01(\bR\bdeleteVm\x12!\n" +
-	"\fdelete_disks\x18\x03 \x01(\bR\vdeleteDisks\"\xbe\x01\n" +
+	"\fdelete_disks\x18\x03 \x01(\bR\vdeleteDisks\x12(\n" +
+	"\x10deadline_unix_ns\x18\x04 \x01(\x03R\x0edeadlineUnixNs\"\xbe\x01\n" +
 	"\vMoveRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12 \n" +
@@ -709,7 +789,11 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\ais_held\x18\x05 \x01(\bR\x06isHeld\x12.\n" +
 	"\x13is_cancel_requested\x18\x06 \x01(\bR\x11isCancelRequested\x120\n" +
 	"\x14is_discard_requested\x18\a \x01(\bR\x12isDiscardRequested\x12\"\n" +
-	"\ris_long_pause\x18\b \x01(\bR\visLongPauseB&Z$drainless/internal/controller/recordb\x06proto3"
+	"\ris_long_pause\x18\b \x01(\bR\visLongPause*U\n" +
+	"\tStaleness\x12\x19\n" +
+	"\x15STALENESS_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12STALENESS_POSSIBLE\x10\x01\x12\x15\n" +
+	"\x11STALENESS_CERTAIN\x10\x02B&Z$drainless/internal/controller/recordb\x06proto3"
 
 var (
 	file_internal_controller_record_vm_proto_rawDescOnce sync.Once
@@ -723,34 +807,37 @@ func file_internal_controller_record_vm_proto_rawDescGZIP() []byte {
 	return file_internal_controller_record_vm_proto_rawDescData
 }
 
+var file_internal_controller_record_vm_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_controller_record_vm_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_controller_record_vm_proto_goTypes = []any{
-	(*Holder)(nil),            // 0: drainless.record.v1.Holder
-	(*Vm)(nil),                // 1: drainless.record.v1.Vm
-	(*StopScope)(nil),         // 2: drainless.record.v1.StopScope
-	(*StartRequest)(nil),      // 3: drainless.record.v1.StartRequest
-	(*StopRequest)(nil),       // 4: drainless.record.v1.StopRequest
-	(*MoveRequest)(nil),       // 5: drainless.record.v1.MoveRequest
-	(*Attempt)(nil),           // 6: drainless.record.v1.Attempt
-	(*v1.VmSpec)(nil),         // 7: drainless.v1.VmSpec
-	(*v1.HandoffOptions)(nil), // 8: drainless.v1.HandoffOptions
-	(*v1.Migration)(nil),      // 9: drainless.v1.Migration
+	(Staleness)(0),            // 0: drainless.record.v1.Staleness
+	(*Holder)(nil),            // 1: drainless.record.v1.Holder
+	(*Vm)(nil),                // 2: drainless.record.v1.Vm
+	(*StopScope)(nil),         // 3: drainless.record.v1.StopScope
+	(*StartRequest)(nil),      // 4: drainless.record.v1.StartRequest
+	(*StopRequest)(nil),       // 5: drainless.record.v1.StopRequest
+	(*MoveRequest)(nil),       // 6: drainless.record.v1.MoveRequest
+	(*Attempt)(nil),           // 7: drainless.record.v1.Attempt
+	(*v1.VmSpec)(nil),         // 8: drainless.v1.VmSpec
+	(*v1.HandoffOptions)(nil), // 9: drainless.v1.HandoffOptions
+	(*v1.Migration)(nil),      // 10: drainless.v1.Migration
 }
 var file_internal_controller_record_vm_proto_depIdxs = []int32{
-	7, // 0: drainless.record.v1.Vm.spec:type_name -> drainless.v1.VmSpec
-	0, // 1: drainless.record.v1.Vm.owner:type_name -> drainless.record.v1.Holder
-	3, // 2: drainless.record.v1.Vm.start:type_name -> drainless.record.v1.StartRequest
-	4, // 3: drainless.record.v1.Vm.stop:type_name -> drainless.record.v1.StopRequest
-	5, // 4: drainless.record.v1.Vm.move:type_name -> drainless.record.v1.MoveRequest
-	2, // 5: drainless.record.v1.Vm.stop_scope:type_name -> drainless.record.v1.StopScope
-	0, // 6: drainless.record.v1.StartRequest.target:type_name -> drainless.record.v1.Holder
-	8, // 7: drainless.record.v1.MoveRequest.options:type_name -> drainless.v1.HandoffOptions
-	9, // 8: drainless.record.v1.Attempt.migration:type_name -> drainless.v1.Migration
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	8,  // 0: drainless.record.v1.Vm.spec:type_name -> drainless.v1.VmSpec
+	1,  // 1: drainless.record.v1.Vm.owner:type_name -> drainless.record.v1.Holder
+	4,  // 2: drainless.record.v1.Vm.start:type_name -> drainless.record.v1.StartRequest
+	5,  // 3: drainless.record.v1.Vm.stop:type_name -> drainless.record.v1.StopRequest
+	6,  // 4: drainless.record.v1.Vm.move:type_name -> drainless.record.v1.MoveRequest
+	3,  // 5: drainless.record.v1.Vm.stop_scope:type_name -> drainless.record.v1.StopScope
+	0,  // 6: drainless.record.v1.Vm.staleness:type_name -> drainless.record.v1.Staleness
+	1,  // 7: drainless.record.v1.StartRequest.target:type_name -> drainless.record.v1.Holder
+	9,  // 8: drainless.record.v1.MoveRequest.options:type_name -> drainless.v1.HandoffOptions
+	10, // 9: drainless.record.v1.Attempt.migration:type_name -> drainless.v1.Migration
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_record_vm_proto_init() }
@@ -763,13 +850,14 @@ func file_internal_controller_record_vm_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_record_vm_proto_rawDesc), len(file_internal_controller_record_vm_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_controller_record_vm_proto_goTypes,
 		DependencyIndexes: file_internal_controller_record_vm_proto_depIdxs,
+		EnumInfos:         file_internal_controller_record_vm_proto_enumTypes,
 		MessageInfos:      file_internal_controller_record_vm_proto_msgTypes,
 	}.Build()
 	File_internal_controller_record_vm_proto = out.File

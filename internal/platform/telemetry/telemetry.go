@@ -3,6 +3,7 @@
 package telemetry
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,15 +25,16 @@ const (
 	requestTimeout     = 10 * time.Second
 )
 
-// Endpoint is the telemetry of one daemon. Register and SetReadinessCheck do nothing on nil.
+// Endpoint is the telemetry of one daemon. Register and the setters do nothing on nil.
 type Endpoint struct {
-	registry       *prometheus.Registry
-	readinessCheck atomic.Pointer[func() error]
+	registry                    *prometheus.Registry
+	healthCheck, readinessCheck atomic.Pointer[func() error]
 }
 
 // NewEndpoint returns an endpoint that is not ready, with the metrics of the process.
 func NewEndpoint() *Endpoint {
 	e := &Endpoint{registry: prometheus.NewRegistry()}
+	e.SetHealthCheck(func() error { return nil })
 	e.SetReadinessCheck(func() error { return errors.New("the daemon is starting") })
 	e.Register(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		CollectorFunc(func(gauges GaugeWriter) {
@@ -55,20 +57,35 @@ func (e *Endpoint) SetReadinessCheck(check func() error) {
 	}
 }
 
-func (e *Endpoint) checkReadiness() error { return (*e.readinessCheck.Load())() }
+// SetHealthCheck replaces the function that tells why the daemon is stuck, and so not ready either. It must not block.
+func (e *Endpoint) SetHealthCheck(check func() error) {
+	if e != nil {
+		e.healthCheck.Store(&check)
+	}
+}
+
+func (e *Endpoint) checkHealth() error { return (*e.healthCheck.Load())() }
+
+func (e *Endpoint) checkReadiness() error {
+	return cmp.Or(e.checkHealth(), (*e.readinessCheck.Load())())
+}
+
+func newCheckHandler(check func() error) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		if err := check(); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(writer, "ok")
+	}
+}
 
 // Serve answers /metrics, /healthz and /readyz until ctx ends.
 func (e *Endpoint) Serve(ctx context.Context, listener net.Listener) error {
 	routes := http.NewServeMux()
 	routes.Handle("GET /metrics", promhttp.HandlerFor(e.registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapeCount}))
-	routes.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
-	routes.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
-		if err := e.checkReadiness(); err != nil {
-			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		fmt.Fprintln(writer, "ok")
-	})
+	routes.Handle("GET /healthz", newCheckHandler(e.checkHealth))
+	routes.Handle("GET /readyz", newCheckHandler(e.checkReadiness))
 	server := &http.Server{Handler: routes, ReadTimeout: requestTimeout, WriteTimeout: requestTimeout, MaxHeaderBytes: maxHeaderBytes}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(netutil.LimitListener(listener, maxConnectionCount)); ctx.Err() == nil {

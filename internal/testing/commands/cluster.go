@@ -168,7 +168,10 @@ func stopVMs(ctx context.Context, directory string) error {
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, vmStopTimeout)
 	defer cancel()
-	vms, err := client.ListAllVms(ctx, &apiv1.ListVmsRequest{States: []apiv1.VmState{apiv1.VmState_VM_STATE_STARTING, apiv1.VmState_VM_STATE_RUNNING}})
+	vms, err := client.ListAllVms(ctx, &apiv1.ListVmsRequest{States: []apiv1.VmState{
+		apiv1.VmState_VM_STATE_STARTING, apiv1.VmState_VM_STATE_RUNNING,
+		apiv1.VmState_VM_STATE_SUSPENDED, apiv1.VmState_VM_STATE_CRASHED, apiv1.VmState_VM_STATE_STALLED,
+	}})
 	if err != nil {
 		return err
 	}

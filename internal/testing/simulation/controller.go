@@ -30,6 +30,7 @@ type controller struct {
 	*world
 	// core is nil while there is no leader.
 	core *core.Core
+	term uint64
 	etcd map[string][]byte
 	// effects wait, in order, for etcd to commit the writes among them.
 	effects []func()
@@ -77,9 +78,10 @@ func (c *controller) start() {
 		}
 		records = append(records, value)
 	}
+	c.term++
 	leader, err := core.New(core.Config{
-		Features: feature.List(),
-		Sink:     c, Random: c.Random, Signer: storetest.Sign, Verifier: storetest.Verify,
+		Features: feature.List(), Term: c.term,
+		Sink: c, Random: c.Random, Signer: storetest.Sign, Verifier: storetest.Verify,
 		ValidateSpec: func(*apiv1.VmSpec) error { return nil }, Logger: slog.New(slog.DiscardHandler),
 		StoreDeadAfter: storeDeadAfter, MaxRebuilds: 4, MigrationHistory: 6, ArchiveSize: 1,
 	}, records, c.getWallTime())

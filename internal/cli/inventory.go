@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/apiclient"
+)
+
+func newHostShowCommand() *cobra.Command {
+	_, setRun := newOperatorCommand("show HOST", "Show a host, its VMs and whether it is safe to reboot")
+	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
+		host, err := client.GetHost(command.Context(), &apiv1.GetHostRequest{Name: arguments[0]})
+		if err != nil {
+			return err
+		}
+		if isJSONOutput(command) {
+			return printJSON(command, host)
+		}
+		vms, err := client.ListAllVms(command.Context(), &apiv1.ListVmsRequest{Host: host.Name})
+		if err != nil {
+			return err
+		}
+		rows := newTable("VM", "STATE", "MEMORY", "REASON")
+		for _, vm := range vms {
+			rows.addRow(vm.Spec.Name, formatEnum(vm.State), formatBytes(vm.Spec.MemoryBytes), vm.Reason)
+		}
+		return printTables(command, buildHostFields(host), rows)
+	})
+}
+
+func buildHostFields(host *apiv1.Host) (fields table) {
+	var labels []string
+	for _, key := range slices.Sorted(maps.Keys(host.Labels)) {
+		labels = append(labels, key+"="+host.Labels[key])
+	}
+	fields.addField("Name", host.Name)
+	fields.addField("State", formatHostState(host))
+	fields.addField("Refused process", host.Refusal)
+	fields.addField("Safe to reboot", strings.TrimSuffix(formatYesOrNo(host.IsSafeToReboot)+": "+host.UnsafeReason, ": "))
+	fields.addField("Maintenance", host.MaintenanceReason)
+	fields.addField("Drain or wave", formatID(host.DrainId))
+	fields.addField("Address", host.HandoffAddress)
+	fields.addField("Machine", host.MachineId)
+	fields.addField("Boot", formatID(host.BootId))
+	fields.addField("Controller", host.Controller)
+	fields.addField("Failure domain", host.FailureDomain)
+	fields.addField("Labels", strings.Join(labels, ","))
+	fields.addField("Memory", formatBytes(host.UsedMemoryBytes)+" of "+formatBytes(host.MemoryBytes))
+	fields.addField("vCPUs", fmt.Sprintf("%d on %d CPUs", host.UsedVcpuCount, host.CpuCount))
+	fields.addField("Migrations", fmt.Sprintf("%d incoming, %d outgoing", host.IncomingCount, host.OutgoingCount))
+	return fields
+}
+
+func newHostRemoveCommand() *cobra.Command {
+	_, setRun := newOperatorCommand("remove HOST", "Take a host that is confirmed down out of the inventory")
+	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
+		if _, err := client.RemoveHost(command.Context(), &apiv1.RemoveHostRequest{Name: arguments[0]}); err != nil {
+			return err
+		}
+		return printResult(command, map[string]string{"removed": arguments[0]}, "Removed host %s. It joins again if its agent connects.", arguments[0])
+	})
+}

@@ -1,0 +1,133 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/status"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/platform/clock"
+	"drainless/internal/rpc/apiclient"
+)
+
+const (
+	autoRestartFlag  = "auto-restart"
+	autoRestartUsage = "cold-start the VM whenever it is lost"
+	// Concurrent starts share the controller's transactions.
+	maxConcurrentStartCount = 256
+	startPollInterval       = 200 * time.Millisecond
+)
+
+func newVMUpdateCommand() *cobra.Command {
+	command, setRun := newOperatorCommand("update NAME", "Change a VM's settings")
+	autoRestart := command.Flags().Bool(autoRestartFlag, false, autoRestartUsage+"; --auto-restart=false ends that")
+	command.PreRunE = func(command *cobra.Command, _ []string) error {
+		if !command.Flags().Changed(autoRestartFlag) {
+			return formatUsageError("no setting is given; pass --auto-restart or --auto-restart=false")
+		}
+		return nil
+	}
+	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
+		vm, err := client.UpdateVm(command.Context(), &apiv1.UpdateVmRequest{Name: arguments[0], AutoRestart: autoRestart})
+		if err != nil {
+			return err
+		}
+		return printResult(command, vm, "%s Automatic restart: %s.", describeVM(vm), formatYesOrNo(vm.AutoRestart))
+	})
+}
+
+func formatYesOrNo(value bool) string {
+	if value {
+		return "yes"
+	}
+	return "no"
+}
+
+func newVMStartLostCommand() *cobra.Command {
+	command, setRun := newOperatorCommand("start-lost", "Cold-start the lost VMs of a host, a wave or the cluster")
+	filter := &apiv1.ListVmsRequest{States: []apiv1.VmState{apiv1.VmState_VM_STATE_LOST}}
+	command.Flags().StringVar(&filter.LastHost, "host", "", "the VMs that were lost on this host")
+	isAll := command.Flags().Bool("all", false, "every lost VM")
+	noWait := bindNoWaitFlag(command.Flags())
+	command.PreRunE = func(*cobra.Command, []string) (err error) {
+		if *isAll == (filter.LastHost != "") {
+			return formatUsageError("pass either --host, --wave or both, or else --all")
+		}
+		return err
+	}
+	return setRun(func(command *cobra.Command, client *apiclient.Client, _ []string) error {
+		vms, err := client.ListAllVms(command.Context(), filter)
+		if err == nil {
+			err = requestStarts(command.Context(), client, vms)
+		}
+		if err == nil && !*noWait {
+			err = waitForStarts(command, client, vms)
+		}
+		if err == nil {
+			err = printList(command, vms, []string{"NAME", "STATE", "HOST", "REASON"}, func(vm *apiv1.Vm) []any {
+				return []any{vm.Spec.Name, formatEnum(vm.State), vm.Host, vm.Reason}
+			})
+		}
+		if lostCount := len(selectVMs(vms, apiv1.VmState_VM_STATE_LOST)); err == nil && lostCount > 0 {
+			return fmt.Errorf("%d of %d lost VMs did not start", lostCount, len(vms))
+		}
+		return err
+	})
+}
+
+func selectVMs(vms []*apiv1.Vm, state apiv1.VmState) []*apiv1.Vm {
+	return slices.DeleteFunc(slices.Clone(vms), func(vm *apiv1.Vm) bool { return vm.State != state })
+}
+
+// refreshVMs replaces each of vms that is in state with the result of call. A VM
+// whose call the controller refuses counts as lost, with the refusal as its reason.
+func refreshVMs(vms []*apiv1.Vm, state apiv1.VmState, call func(name string) (*apiv1.Vm, error)) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentStartCount)
+	for index, vm := range vms {
+		if vm.State != state {
+			continue
+		}
+		group.Go(func() error {
+			switch current, err := call(vm.Spec.Name); status.Code(err) {
+			case codes.OK:
+				vms[index] = current
+			case codes.ResourceExhausted, codes.FailedPrecondition, codes.NotFound:
+				vm.State, vm.Reason = apiv1.VmState_VM_STATE_LOST, formatError(err)
+			default:
+				return err
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func requestStarts(ctx context.Context, client *apiclient.Client, vms []*apiv1.Vm) error {
+	return refreshVMs(vms, apiv1.VmState_VM_STATE_LOST, func(name string) (*apiv1.Vm, error) {
+		return client.StartVm(ctx, &apiv1.StartVmRequest{Name: name})
+	})
+}
+
+func waitForStarts(command *cobra.Command, client *apiclient.Client, vms []*apiv1.Vm) (err error) {
+	var printer progressPrinter
+	for err == nil {
+		starting := selectVMs(vms, apiv1.VmState_VM_STATE_STARTING)
+		if len(starting) == 0 {
+			break
+		}
+		printer.printNewLines(command, fmt.Sprintf("%d of %d VMs remain. %s", len(starting), len(vms), describeVM(starting[0])), nil)
+		err = cmp.Or(clock.Sleep(command.Context(), startPollInterval), refreshVMs(vms, apiv1.VmState_VM_STATE_STARTING, func(name string) (*apiv1.Vm, error) {
+			return client.GetVm(command.Context(), &apiv1.GetVmRequest{Name: name})
+		}))
+	}
+	return err
+}

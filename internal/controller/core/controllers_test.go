@@ -1,0 +1,33 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestControllerMayStopOnlyIfTheOthersCanLead(t *testing.T) {
+	all := []string{"a", "b", "c"}
+	for name, test := range map[string]struct {
+		etcdMembers, healthy, down []string
+		cause                      string
+	}{
+		"three healthy members":         {all, all, nil, "^$"},
+		"another member is unhealthy":   {all, []string{"a", "b"}, nil, "until c is back"},
+		"another member is about to go": {all, all, []string{"b"}, "until b is back"},
+		"it is the unhealthy member":    {all, []string{"b", "c"}, nil, "^$"},
+		"the only member":               {[]string{"a"}, all, nil, "needs 1 of its 1 controllers"},
+		"an external etcd":              {nil, []string{"a", "b"}, nil, "^$"},
+		"the last on an external etcd":  {nil, []string{"a"}, nil, "until b or c is back"},
+	} {
+		c := newCluster(t, 1, 0, 0)
+		c.config.EtcdMembers, c.term = test.etcdMembers, nil
+		c.startController()
+		for _, controller := range all {
+			c.term.core.RegisterController(controller, controller+":1", controller)
+			c.term.core.SetControllerHealth(controller, slices.Contains(test.healthy, controller))
+		}
+		require.Regexp(t, test.cause, c.term.core.FindControllerOutageCause("a", test.down...), name)
+	}
+}

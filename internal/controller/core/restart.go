@@ -1,0 +1,41 @@
+package core
+
+import (
+	"time"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/ownership"
+)
+
+const (
+	// The time between the automatic restarts of a VM doubles from minRestartInterval
+	// to maxRestartInterval, and starts over once the VM has gone twice that without one.
+	minRestartInterval = 2 * time.Second
+	maxRestartInterval = 5 * time.Minute
+)
+
+// restartBackoff keeps a VM that ends at once, or takes its host down, from restarting in a tight loop.
+type restartBackoff struct {
+	interval time.Duration
+	nextTime time.Time
+}
+
+// restartIfLost requests an ordinary cold start, which waits for the hosts' binding answers.
+// A stale record waits too, since an operator may have stopped the VM after the backup.
+func (c *Core) restartIfLost(v *vm) {
+	if !v.AutoRestart || v.attempt != nil || v.isStale() || ownership.GetVMState(v.Vm, nil) != apiv1.VmState_VM_STATE_LOST {
+		return
+	}
+	backoff := &v.restarts
+	if !c.isDeadlineReached(backoff.nextTime) {
+		c.scheduleReconcile(v, backoff.nextTime)
+		return
+	}
+	if c.isDeadlineReached(backoff.nextTime.Add(2 * maxRestartInterval)) {
+		backoff.interval = 0
+	}
+	backoff.interval = min(max(2*backoff.interval, minRestartInterval), maxRestartInterval)
+	backoff.nextTime = c.now.Add(backoff.interval)
+	c.config.Logger.Info("restarting a lost VM", "vm", v.Spec.Name)
+	c.requestStart(v, "")
+}

@@ -1,0 +1,94 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core"
+	"drainless/internal/controller/record"
+	"drainless/internal/handoff"
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/vdisk"
+)
+
+func newActiveVMRecord() *record.Vm {
+	return &record.Vm{
+		Spec: &apiv1.VmSpec{Id: staleVMID, Name: "vm"}, LastGrantNumber: 4,
+		IsActive: true, Owner: &record.Holder{Host: "source", BootId: 1, GrantNumber: 4, AttemptId: 40},
+	}
+}
+
+func TestGuestConditionIsShown(t *testing.T) {
+	const running = nodepb.CopyState_COPY_STATE_RUNNING
+	for _, test := range []struct {
+		report *nodepb.CopyReport
+		state  apiv1.VmState
+		reason string
+	}{
+		{&nodepb.CopyReport{State: running, GuestState: apiv1.GuestState_GUEST_STATE_SUSPENDED}, apiv1.VmState_VM_STATE_SUSPENDED, "suspended"},
+		{&nodepb.CopyReport{State: running, GuestState: apiv1.GuestState_GUEST_STATE_CRASHED, GuestStateDetail: "panic"}, apiv1.VmState_VM_STATE_CRASHED, "panic"},
+		{&nodepb.CopyReport{State: running, DiskStallReason: "no quorum"}, apiv1.VmState_VM_STATE_STALLED, "no quorum"},
+		{&nodepb.CopyReport{HasEndedHere: true, GuestState: apiv1.GuestState_GUEST_STATE_POWERED_OFF}, apiv1.VmState_VM_STATE_STOPPED, "powered itself off"},
+		{&nodepb.CopyReport{HasEndedHere: true, GuestState: apiv1.GuestState_GUEST_STATE_CRASHED, GuestStateDetail: "KVM error"}, stateLost, "KVM error"},
+	} {
+		leader := loadLeader(t, verifyInsecurely, []record.Record{&record.Host{Name: "source", BootId: 1}, newActiveVMRecord()})
+		test.report.VmId, test.report.GrantNumber, test.report.AttemptId = staleVMID, 4, 40
+		leader.ConnectHost("source", "", 1, &nodepb.HostHello{BootId: 1, Copies: []*nodepb.CopyReport{test.report}})
+		require.Equal(t, test.state, leader.getVM(t).State)
+		require.Contains(t, leader.getVM(t).Reason, test.reason)
+	}
+}
+
+// An earlier release could save an attempt's arrival without the VM's new owner.
+func TestArrivalThatOnlyTheAttemptRecordsMovesTheVM(t *testing.T) {
+	leader := loadLeader(t, verifyInsecurely, []record.Record{
+		&record.Host{Name: "destination", BootId: 1},
+		&record.Host{Name: "source", BootId: 1},
+		newActiveVMRecord(),
+		&record.Attempt{SourceBootId: 1, DestinationBootId: 1, HasArrived: true, Migration: &apiv1.Migration{
+			Id: staleAttemptID, Sequence: 1, VmId: staleVMID, Source: "source", Destination: "destination",
+			GrantNumber: 5, State: apiv1.MigrationState_MIGRATION_STATE_FINISHING,
+		}},
+	})
+	leader.ConnectHost("source", "", 1, &nodepb.HostHello{BootId: 1})
+	requireVMState(t, leader, stateRunning, staleAttemptID)
+	require.Equal(t, "destination", leader.getVM(t).Host)
+}
+
+func TestLeaderAdoptsOnlyATermThatIsAheadOfItsClock(t *testing.T) {
+	// The leader's clock is at 1,000 ms.
+	for hostTerm, expectedTerm := range map[uint64]uint64{999: 0, 5000: 5000} {
+		vm := newActiveVMRecord()
+		vm.Stop = &record.StopRequest{}
+		leader := loadLeader(t, verifyInsecurely, []record.Record{&record.Host{Name: "source", BootId: 1}, vm})
+		hello := newRunningHello(staleVMID, vdisk.Grant{BootID: 1, Number: 4, Attempt: 40})
+		hello.HighestTerm = hostTerm
+		leader.connectAndDescribe("source", 1, hello)
+		require.Equal(t, expectedTerm, leader.sink.commands[1][0].Term)
+	}
+}
+
+func TestMoveWithoutADestinationEndsWithItsCause(t *testing.T) {
+	c := newCluster(t, 1, 2, 3)
+	c.createVM("vm", "host-0")
+	c.hosts[1].OnPhase = func(handoff.Kind) { c.hosts[1].Kill() }
+	request := &apiv1.MigrateVmRequest{Name: "vm", Destination: "host-1", Wait: true}
+	requireRefusal(c, (*core.Core).MigrateVM, request, codes.Aborted, "after 30s without a destination: host host-1 is disconnected")
+}
+
+func TestAutomaticRestartsBackOff(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	vmID := mustCall(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: newSpec("vm"), Wait: true, AutoRestart: true}).Spec.Id
+	var delays []time.Duration
+	for range 5 {
+		grantNumber, exitTime := c.getVM("vm").GrantNumber, c.world.Now()
+		c.hosts[0].ExitGuest(vmID)
+		c.waitUntil("the VM has restarted", func() bool { return c.getVM("vm").GrantNumber > grantNumber })
+		delays = append(delays, c.world.Now().Sub(exitTime).Round(time.Second)/time.Second)
+	}
+	require.Equal(t, []time.Duration{0, 2, 4, 8, 16}, delays)
+}
