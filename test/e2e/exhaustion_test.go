@@ -1,0 +1,71 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/handoff"
+	"drainless/internal/testing/cluster"
+)
+
+// limitDescriptors leaves an agent freeCount descriptors besides its open ones.
+func (c *testCluster) limitDescriptors(name string, freeCount int) {
+	pid := c.GetNode(name).GetPID()
+	entries, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid))
+	require.NoError(c.t, err)
+	var limit unix.Rlimit
+	require.NoError(c.t, unix.Prlimit(pid, unix.RLIMIT_NOFILE, nil, &limit))
+	limit.Cur = uint64(len(entries) + freeCount)
+	require.NoError(c.t, unix.Prlimit(pid, unix.RLIMIT_NOFILE, &limit, nil))
+}
+
+// finishAndCheck requires that no agent has crashed.
+func TestAgentAtItsDescriptorLimitRefusesNewVMsAndServesTheRest(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, cluster.Config{})
+	_, err := c.Operator.CreateVm(c.ctx, &apiv1.CreateVmRequest{Host: "host-1", Wait: true, Spec: &apiv1.VmSpec{
+		Name: "incoming", MemoryBytes: 16 << 20, Disks: []*apiv1.DiskSpec{{SizeBytes: 4 << 20}},
+		Vmm: &apiv1.VmSpec_Standin{Standin: &apiv1.StandinSpec{Iops: 10, ReadRatio: 1}},
+	}})
+	require.NoError(t, err)
+	for _, freeCount := range []int{1, 2, 3, 40} {
+		c.limitDescriptors("host-0", freeCount)
+		response, err := c.Operator.MigrateVm(c.ctx, &apiv1.MigrateVmRequest{Name: "incoming", Destination: "host-0", MaxAttemptCount: 1})
+		require.NoError(t, err)
+		migration := c.waitForMigration(response.Attempts[0].Id, apiv1.MigrationState_MIGRATION_STATE_REFUSED)
+		requireFailure(t, migration, handoff.SideDestination, unix.EMFILE.Error())
+		c.requireProgress()
+	}
+	c.migrateAndWait("host-1")
+	_, err = c.Operator.StopVm(c.ctx, &apiv1.StopVmRequest{Name: "incoming", Wait: true})
+	require.NoError(t, err)
+	c.finishAndCheck()
+}
+
+func TestHostReservesMemoryAndGuestsHaveHigherOOMScoresThanTheAgent(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, cluster.Config{})
+	var info unix.Sysinfo_t
+	require.NoError(t, unix.Sysinfo(&info))
+	totalBytes := info.Totalram * uint64(info.Unit)
+	host, err := c.Operator.GetHost(c.ctx, &apiv1.GetHostRequest{Name: "host-0"})
+	require.NoError(t, err)
+	require.Less(t, host.MemoryBytes, totalBytes-totalBytes/16)
+
+	readAdjustment := func(pid int) int {
+		contents, err := os.ReadFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid))
+		require.NoError(t, err)
+		adjustment, err := strconv.Atoi(strings.TrimSpace(string(contents)))
+		require.NoError(t, err)
+		return adjustment
+	}
+	// A difference of 1,000 outweighs all of the machine's memory.
+	require.Equal(t, min(1000, readAdjustment(c.GetNode("host-0").GetPID())+1000), readAdjustment(c.findGuestPID()))
+}
