@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 
@@ -36,10 +37,10 @@ type agent struct {
 	endpoint      *migration.Endpoint
 	priority      priority.Pauses
 	descriptors   descriptorBudget
+	floors        *floorTable
 
 	mutex sync.Mutex
-	// vms keeps every VM that has a record, because its grant floor must
-	// outlast any delayed message.
+	// vms has every VM that has a record.
 	vms map[uint64]*vm
 	// session is the latest connection to a controller, or nil.
 	session *controlSession
@@ -99,6 +100,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	a.logger.Info("host agent started", "boot_id", formatID(runtime.bootID), "address", config.AdvertiseAddress)
 	go a.endpoint.Serve(listener)
+	go a.runCompaction(ctx)
 	config.Telemetry.Register(telemetry.CollectorFunc(a.writeMetrics))
 	linkConfig := nodelink.Config{Transport: config.Transport, Addresses: config.ControllerAddresses, Logger: a.logger, Telemetry: config.Telemetry}
 	return nodelink.Run(ctx, linkConfig, nodelink.OpenHost, a.serveController)
@@ -109,6 +111,9 @@ func Run(ctx context.Context, config Config) error {
 func (a *agent) restoreVMs() error {
 	records, err := a.runtime.loadRecords()
 	if err != nil {
+		return err
+	}
+	if a.floors, err = loadFloorTable(filepath.Join(a.runtime.path, "floors")); err != nil {
 		return err
 	}
 	orphanPaths, err := a.runtime.listCopyPaths()

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"math/bits"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
@@ -40,9 +41,13 @@ type recordLog struct {
 	// current and spare have equal sizes, and are nil while the record is idle.
 	current, spare mappedfile.Mapping
 	usedBytes      int
+	// idleTime is when the record last became idle in this process.
+	idleTime time.Time
 }
 
 func (l *recordLog) exists() bool { return l.record != nil }
+
+func (l *recordLog) isIdle() bool { return l.exists() && l.record.IsIdle() }
 
 func (l *recordLog) getSparePath() string { return l.path + temporarySuffix }
 
@@ -154,6 +159,7 @@ func (l *recordLog) releaseIfIdle() error {
 	if l.current == nil || !l.record.IsIdle() {
 		return nil
 	}
+	l.idleTime = time.Now()
 	l.usedBytes = len(l.current) // The save then moves the record to the start of a file.
 	if err := l.save(l.record); err != nil {
 		return err

@@ -19,6 +19,7 @@ import (
 //	boot                   format version and boot id
 //	owner                  the host and the location that the directory was made for
 //	records/VM             its recordLog
+//	floors                 the floorTable of VMs without a record
 //	copies/VM-GRANT/       one copy: its assignment, its VMM's files, and for each
 //	                       disk N the files N.log, N.state and N.sock
 //

@@ -44,6 +44,9 @@ func newVM(a *agent, id uint64) *vm {
 		Verifier:  a.config.Credentials.GrantVerifier(),
 		Logger:    a.logger.With("vm_id", formatID(id)),
 	}
+	if record := a.floors.findRecord(id); record != nil {
+		v.host.Machine.Restore(record, nil)
+	}
 	return v
 }
 
@@ -67,12 +70,16 @@ func (h vmHandle) applyChange(change func(*handoff.Machine)) (step func()) {
 				return
 			}
 			if change(v.host.Machine); !v.records.exists() {
-				v.isDiscarded = true
-				h.agent.removeVM(h.id)
+				v.discard()
 			}
 		})
 	}
 	return step
+}
+
+func (v *vm) discard() {
+	v.isDiscarded = true
+	v.agent.removeVM(v.id)
 }
 
 // update runs change as a callback.
