@@ -11,9 +11,9 @@ import (
 )
 
 // verifyAssignment checks that a controller has signed a grant of this
-// assignment for each disk. An assignment may come from another host, whose word
-// alone must not create a copy or raise a grant floor.
-func (a *agent) verifyAssignment(assignment *nodepb.Assignment) error {
+// assignment for each disk. source is the host that has sent it, whose word alone
+// must not create a copy or raise a grant floor, or empty for a controller.
+func (a *agent) verifyAssignment(assignment *nodepb.Assignment, source string) error {
 	spec := assignment.GetSpec()
 	if spec.GetId() == 0 || assignment.GrantNumber == 0 || assignment.GrantNumber == math.MaxUint32 {
 		return errors.New("the assignment has no VM id or no valid grant number")
@@ -35,6 +35,9 @@ func (a *agent) verifyAssignment(assignment *nodepb.Assignment) error {
 			Host:    a.machineConfig.Host,
 			BootID:  assignment.BootId,
 			Attempt: assignment.AttemptId,
+		}
+		if grant.Scope != (vdisk.GrantScope{}) {
+			expected.Scope = vdisk.GrantScope{VM: spec.Id, Source: source}
 		}
 		if grant != expected {
 			return fmt.Errorf("the grant of disk %d is %+v, expected %+v", index, grant, expected)

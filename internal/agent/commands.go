@@ -27,7 +27,7 @@ func (a *agent) executeCommand(command *nodepb.HostCommand, reply handoff.Reply)
 		go func() { reply(handoff.NewReply(a.checkHealth(body.CheckHealth))) }()
 		return nil
 	case *nodepb.HostCommand_Start:
-		if err := a.verifyAssignment(body.Start.Assignment); err != nil {
+		if err := a.verifyAssignment(body.Start.Assignment, ""); err != nil {
 			return err
 		}
 	}

@@ -51,7 +51,7 @@ type Config struct {
 	// OnPhase is called at each phase of an attempt, which waits for it. It may be nil.
 	OnPhase          func(PhaseEvent)
 	GetVM            func(vmID uint64) VM
-	VerifyAssignment func(*nodepb.Assignment) error
+	VerifyAssignment func(assignment *nodepb.Assignment, source string) error
 }
 
 // Endpoint is a host's end of all connections to other hosts. It is safe for concurrent use.

@@ -125,7 +125,7 @@ func (s *stream) handleMessage(message *handoff.Message) error {
 			return errors.New("a second Prepare on one stream")
 		}
 		s.key = attemptKey{message.VmId, message.AttemptId}
-		if err := config.VerifyAssignment(message.Assignment); err != nil {
+		if err := config.VerifyAssignment(message.Assignment, peerName); err != nil {
 			return s.sendMessage(&handoff.Message{
 				Kind: handoff.Kind_KIND_REFUSED, VmId: message.VmId, AttemptId: message.AttemptId, Reason: err.Error(),
 			})

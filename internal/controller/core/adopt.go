@@ -85,7 +85,8 @@ func (c *Core) isAwaitingDescription(v *vm) bool {
 func (c *Core) isGrantOfCopy(token []byte, diskID uint64, h *host, report *nodepb.CopyReport) bool {
 	expected := vdisk.Grant{Disk: vdisk.ID(diskID), Number: report.GrantNumber, Host: h.Name, BootID: h.BootId, Attempt: report.AttemptId}
 	grant, err := vdisk.VerifyToken[vdisk.Grant](c.config.Verifier, token)
-	return err == nil && grant == expected
+	expected.Scope = grant.Scope
+	return err == nil && grant == expected && (grant.Scope.VM == 0 || grant.Scope.VM == report.VmId)
 }
 
 // verifyGrants checks that reply has a signed grant of each disk of v for the copy

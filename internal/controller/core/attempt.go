@@ -206,7 +206,7 @@ func (c *Core) advanceSource(v *vm, a *attempt) bool {
 	}
 	c.sendOnce(k, func() *nodepb.HostCommand {
 		return &nodepb.HostCommand{Body: &nodepb.HostCommand_Migrate{Migrate: &nodepb.StartAttempt{
-			Assignment: c.buildAssignment(v, ownership.GetDestinationHolder(a.stored)), Options: a.Options,
+			Assignment: c.buildAssignment(v, ownership.GetDestinationHolder(a.stored), a.Source), Options: a.Options,
 			Destination: a.Destination, DestinationAddress: a.destination.HandoffAddress,
 		}}}
 	})

@@ -56,7 +56,7 @@ func (c *Core) advanceStart(v *vm) {
 			}
 		}
 		return &nodepb.HostCommand{Body: &nodepb.HostCommand_Start{
-			Start: &nodepb.StartCopy{Assignment: c.buildAssignment(v, start.Target), ClearedHosts: slices.Clone(start.RequiredHosts)},
+			Start: &nodepb.StartCopy{Assignment: c.buildAssignment(v, start.Target, ""), ClearedHosts: slices.Clone(start.RequiredHosts)},
 		}}
 	})
 	if k.reply != nil {

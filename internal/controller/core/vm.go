@@ -216,10 +216,11 @@ func (c *Core) issueGrant(v *vm, h *host) *record.Holder {
 	return &record.Holder{Host: h.Name, BootId: h.BootId, GrantNumber: v.LastGrantNumber, AttemptId: c.newID()}
 }
 
-func (c *Core) buildAssignment(v *vm, holder *record.Holder) *nodepb.Assignment {
+func (c *Core) buildAssignment(v *vm, holder *record.Holder, source string) *nodepb.Assignment {
 	assignment := &nodepb.Assignment{Spec: v.Spec, AttemptId: holder.AttemptId, GrantNumber: holder.GrantNumber, BootId: holder.BootId}
 	for _, d := range v.disks {
 		grant := vdisk.Grant{Disk: vdisk.ID(d.Id), Number: holder.GrantNumber, Host: holder.Host, BootID: holder.BootId, Attempt: holder.AttemptId}
+		grant.Scope = vdisk.GrantScope{VM: v.Spec.Id, Source: source}
 		diskAssignment := &nodepb.DiskAssignment{Grant: vdisk.SignToken(c.config.Signer, grant)}
 		if holder.AttemptId == v.Start.GetTarget().GetAttemptId() {
 			diskAssignment.PreviousStoreState = d.StoreState

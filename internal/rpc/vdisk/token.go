@@ -17,6 +17,16 @@ type Grant struct {
 	// Attempt is the random id of the handoff attempt or cold start. It tells a
 	// repeated registration from a different grant that has the same Number.
 	Attempt uint64 `json:"attempt"`
+	// Scope is zero for an operator's grant, and from a controller that predates it.
+	Scope GrantScope `json:"scope,omitzero"`
+}
+
+// GrantScope limits what a host accepts a grant for. Only that host checks it, so a
+// reader of version 1, which ignores it, misreads nothing.
+type GrantScope struct {
+	VM uint64 `json:"vm"`
+	// Source is the host that may hand the VM over. It is empty for a cold start.
+	Source string `json:"source,omitempty"`
 }
 
 // Claim is a statement that a controller signs.

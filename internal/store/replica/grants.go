@@ -29,6 +29,7 @@ func (c *grantCache) verifyToken(verify vdisk.Verifier, token []byte) (vdisk.Gra
 	if err != nil {
 		return grant, fmt.Errorf("grant: %w", err)
 	}
+	grant.Scope = vdisk.GrantScope{} // The saved grants, with which it is compared, have none.
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.grants == nil || len(c.grants) == maxCachedGrantCount {
