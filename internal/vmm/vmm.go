@@ -30,8 +30,6 @@ type Capabilities struct {
 	// CanLeaveDisksStopped is true if a guest can run without starting its disks,
 	// as a real one does before it has loaded a driver.
 	CanLeaveDisksStopped bool
-	// StartsDisksInPause is true if the vCPUs wait for the start of the disks.
-	StartsDisksInPause bool
 	// CanExceedQueueDepth is true if a ring can be larger than the spec's queue depth.
 	CanExceedQueueDepth bool
 }

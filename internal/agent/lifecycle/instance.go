@@ -28,7 +28,6 @@ const retryInterval = time.Second
 type Priority interface {
 	RaiseGuest(guest vmm.Instance) (lower func())
 	WaitForPauses()
-	WaitToReplay(requestCount int)
 }
 
 // Directory is the state of one instance that survives the agent.
@@ -212,7 +211,7 @@ func (i *Instance) newVMMConfig(assignment *nodepb.Assignment) vmm.Config {
 // openVolumes is called from work.
 func (i *Instance) openVolumes(assignment *nodepb.Assignment, extraFeatures uint64, isStartPermitted bool) (*volume.Set, error) {
 	machine, capabilities := i.host.Machine, i.host.Driver.GetCapabilities(assignment.Spec)
-	config := volume.Config{
+	return volume.Open(volume.Config{
 		Assignment:          assignment,
 		Resources:           i.directory,
 		Scheduler:           i.host.Scheduler,
@@ -224,11 +223,7 @@ func (i *Instance) openVolumes(assignment *nodepb.Assignment, extraFeatures uint
 		OnDeposed:           func(grantNumber uint32) { machine.HandleDeposed(i, grantNumber) },
 		OnStall:             func(reason string) { machine.HandleDiskStall(i, reason) },
 		OnSegments:          i.updateSegments,
-	}
-	if !capabilities.StartsDisksInPause {
-		config.WaitToStart = i.host.Priority.WaitToReplay
-	}
-	return volume.Open(config, isStartPermitted)
+	}, isStartPermitted)
 }
 
 func (i *Instance) finishOpening(guest vmm.Instance, err error) {

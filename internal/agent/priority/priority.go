@@ -10,20 +10,12 @@ import (
 	"drainless/internal/vmm"
 )
 
-const (
-	// maxDeferral bounds the time for which other work waits for the pauses.
-	maxDeferral = 300 * time.Millisecond
-	// maxUndeferredReplay is the number of requests up to which a replay costs
-	// less than a pause, and so starts at once.
-	maxUndeferredReplay = 128
-	// maxUndeferredPauses is the number of pauses above which every device start
-	// waits, since their sum would delay the last pause.
-	maxUndeferredPauses = 4
-)
+// maxDeferral bounds the time for which other work waits for the pauses.
+const maxDeferral = 300 * time.Millisecond
 
 // Pauses puts the host's pauses, outgoing and incoming, ahead of work that
-// no paused guest waits for: reports, the teardown of old copies and large
-// replays. Goroutines have no priorities, so that work waits here. Against other
+// no paused guest waits for: reports, the teardown of old copies and bulk
+// copies. Goroutines have no priorities, so that work waits here. Against other
 // processes, the agent and the paused guests take real-time priority.
 type Pauses struct {
 	// isRealtime is true if the agent may and should raise itself and the guests.
@@ -94,21 +86,9 @@ func (p *Pauses) EnableRealtime() error {
 }
 
 // WaitForPauses returns when no pause is open, or after maxDeferral.
-func (p *Pauses) WaitForPauses() { p.waitIfPausesExceed(0) }
-
-// WaitToReplay is WaitForPauses for a device that starts with requestCount
-// requests in its log, unless that start is cheap.
-func (p *Pauses) WaitToReplay(requestCount int) {
-	if requestCount > maxUndeferredReplay {
-		p.WaitForPauses()
-	} else {
-		p.waitIfPausesExceed(maxUndeferredPauses)
-	}
-}
-
-func (p *Pauses) waitIfPausesExceed(maxCount int) {
+func (p *Pauses) WaitForPauses() {
 	p.mutex.Lock()
-	if p.pauseCount <= maxCount {
+	if p.pauseCount == 0 {
 		p.mutex.Unlock()
 		return
 	}

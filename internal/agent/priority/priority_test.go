@@ -14,7 +14,7 @@ func measureDeferral(t *testing.T, priority *Pauses) time.Duration {
 	return time.Since(startTime)
 }
 
-// A large replay, a report and a teardown all wait in WaitForPauses.
+// A bulk copy, a report and a teardown all wait in WaitForPauses.
 func TestOtherWorkWaitsForPausesForABoundedTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var priority Pauses
@@ -28,23 +28,5 @@ func TestOtherWorkWaitsForPausesForABoundedTime(t *testing.T) {
 		require.Equal(t, maxDeferral, measureDeferral(t, &priority), "the pause is stuck")
 		end()
 		require.Zero(t, measureDeferral(t, &priority))
-	})
-}
-
-func TestSmallReplayWaitsOnlyForManyPauses(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var priority Pauses
-		measureWait := func(pauseCount, requestCount int) time.Duration {
-			for range pauseCount {
-				time.AfterFunc(time.Millisecond, priority.BeginPause())
-			}
-			defer time.Sleep(maxDeferral)
-			startTime := time.Now()
-			priority.WaitToReplay(requestCount)
-			return time.Since(startTime)
-		}
-		require.Zero(t, measureWait(maxUndeferredPauses, maxUndeferredReplay))
-		require.Equal(t, time.Millisecond, measureWait(maxUndeferredPauses+1, 0))
-		require.Equal(t, time.Millisecond, measureWait(1, maxUndeferredReplay+1))
 	})
 }

@@ -29,8 +29,6 @@ type Config struct {
 	CanStayStopped bool
 	// CanExceedQueueDepth is true if a front end may use rings of any size.
 	CanExceedQueueDepth bool
-	// WaitToStart may delay the start of a device with replayCount logged requests. It may be nil.
-	WaitToStart func(replayCount int)
 
 	// These run as callbacks of Scheduler. OnHeld reports that every disk has been held.
 	OnHeld     func()

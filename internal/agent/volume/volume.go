@@ -123,9 +123,6 @@ func getQueueSize(spec *apiv1.DiskSpec) int { return 1 << bits.Len32(spec.QueueD
 
 // Start implements vdisk.Storage. The device's session replaces any hold.
 func (v *volume) Start(mode vdisk.StartMode, complete vdisk.Completer) (vdisk.Session, error) {
-	if waitToStart := v.set.config.WaitToStart; waitToStart != nil {
-		waitToStart(v.device.GetPendingCount())
-	}
 	v.set.mutex.Lock()
 	defer v.set.mutex.Unlock()
 	session, err := v.startSession(mode, complete)

@@ -91,9 +91,10 @@ func (p *process) executeCommand(request control.Request) {
 			reply.Result, reply.Reason = control.ResultFailed, "the guest cannot resume before its incoming migration has finished"
 			break
 		}
-		p.resume()
-		// The pause is over, and the device start must not compete with other pauses.
-		defer realtime.LowerCallingThread()
+		p.isResuming, p.shouldRunQueues, p.mustRecordSuspend, p.waitingRequest = !p.isRunning, true, false, request
+		p.notifyLinks()
+		p.finishCommands()
+		return
 	case control.SetThrottle:
 		p.setThrottle(float64(request.Argument) / control.FullThrottle)
 	case control.GetStatus:
@@ -111,22 +112,18 @@ func (p *process) executeCommand(request control.Request) {
 }
 
 func (p *process) stopCPU() {
-	if p.isRunning {
+	if p.isResuming = false; p.isRunning {
 		p.machine.pause()
 		p.isRunning, p.mustRecordSuspend = false, true
 	}
 }
 
-// resume takes a step at once. The links start the devices afterwards, as the
-// threads of a real VMM would beside its vCPUs.
-func (p *process) resume() {
-	if !p.isRunning {
-		p.mapping.SetBeforeFirstStep(false)
-		p.machine.resume(p.mapping.GetClockShift())
-	}
-	p.isRunning, p.shouldRunQueues, p.mustRecordSuspend = true, true, false
-	p.waitingRequest = control.Request{} // Its caller has given up.
-	p.notifyLinks()
+// startCPU takes the step that ends a pause.
+func (p *process) startCPU() {
+	p.mapping.SetBeforeFirstStep(false)
+	p.machine.resume(p.mapping.GetClockShift())
+	p.isRunning, p.isResuming = true, false
+	rawsocket.SignalEventfd(p.interrupt) // The caller may be a link, while runLoop waits.
 }
 
 func (p *process) notifyLinks() {
@@ -135,13 +132,15 @@ func (p *process) notifyLinks() {
 	}
 }
 
-// finishCommands completes a Pause or a WaitReady, if the links now allow it.
+// finishCommands completes a Pause, a Resume or a WaitReady, if the links now allow it.
 func (p *process) finishCommands() {
-	isSuspended, isConnected := !p.shouldRunQueues, true
+	isSuspended, isConnected, hasFinishedStarts := !p.shouldRunQueues, true, true
 	var connectionFailure string
 	for _, l := range p.links {
 		isSuspended = isSuspended && (l.state == deviceStopped || l.state == deviceSuspended)
 		isConnected = isConnected && l.isConnected
+		// As under QEMU, the guest runs on without a disk that cannot start.
+		hasFinishedStarts = hasFinishedStarts && (l.state == deviceRunning || l.err != nil)
 		if !l.isConnected && l.err != nil && p.waitingRequest.Command == control.WaitReady {
 			connectionFailure = fmt.Sprintf("connect disk %d: %v", l.disk.index, l.err)
 		}
@@ -154,9 +153,14 @@ func (p *process) finishCommands() {
 		}
 		p.machine.history.RecordSuspend(clock.Now(), carriedCount)
 	}
+	if p.isResuming && hasFinishedStarts {
+		p.startCPU()
+	}
 	reply := control.Reply{Sequence: p.waitingRequest.Sequence}
 	switch command := p.waitingRequest.Command; {
 	case command == control.Pause && isSuspended, command == control.WaitReady && isConnected:
+	case command == control.Resume && p.isRunning:
+		defer realtime.LowerCallingThread() // The workload must not compete with other pauses.
 	case connectionFailure != "":
 		reply.Result, reply.Reason = control.ResultFailed, connectionFailure
 	default:

@@ -24,7 +24,7 @@ import (
 // process is the VMM. Its resources last until the process exits.
 type process struct {
 	memoryFile, sharedFile *os.File
-	pidfd                  int
+	pidfd, interrupt       int
 	mapping                *control.Memory
 	poller                 *poller
 	links                  []*link
@@ -32,11 +32,11 @@ type process struct {
 	// mutex guards the fields below and all access to guest memory.
 	mutex   sync.Mutex
 	machine *machine
-	// isRunning is the state of the vCPU.
-	isRunning         bool
-	shouldRunQueues   bool
-	mustRecordSuspend bool
-	connection        int
+	// isRunning is the state of the vCPU, and isResuming is true while its start waits for the disks.
+	isRunning, isResuming bool
+	shouldRunQueues       bool
+	mustRecordSuspend     bool
+	connection            int
 	// waitingRequest is a command whose reply waits for the links, or zero.
 	waitingRequest control.Request
 	message        [control.MaxMessageBytes]byte
@@ -132,19 +132,18 @@ func (p *process) createDevices() (err error) {
 	if p.poller, err = newPoller(); err != nil {
 		return err
 	}
-	interrupt, err := createEventfd()
-	if err != nil {
+	if p.interrupt, err = createEventfd(); err != nil {
 		return err
 	}
 	if err := errors.Join(
 		unix.SetNonblock(control.ListenerDescriptor, true),
 		p.poller.addDescriptor(control.ListenerDescriptor, 0),
-		p.poller.addDescriptor(interrupt, unix.EPOLLET),
+		p.poller.addDescriptor(p.interrupt, unix.EPOLLET),
 	); err != nil {
 		return err
 	}
 	for _, d := range p.machine.disks {
-		l, err := newLink(p, d, interrupt)
+		l, err := newLink(p, d, p.interrupt)
 		if err != nil {
 			return err
 		}
@@ -176,7 +175,6 @@ func (p *process) runLoop() error {
 func (p *process) handleEvents(events []unix.EpollEvent) (wakeTime time.Duration, isPoweredOff bool, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	wasRunning := p.isRunning
 	for _, event := range events {
 		switch int(event.Fd) {
 		case p.connection:
@@ -187,11 +185,8 @@ func (p *process) handleEvents(events []unix.EpollEvent) (wakeTime time.Duration
 			}
 		}
 	}
-	switch {
-	case !p.isRunning:
+	if !p.isRunning {
 		return workload.Never, false, nil
-	case !wasRunning:
-		return 0, false, nil // The links send their start messages before the first batch.
 	}
 	return p.machine.runBatch(), p.machine.isPoweredOff(), nil
 }

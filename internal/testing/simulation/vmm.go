@@ -17,7 +17,7 @@ import (
 //
 //	          stand-in                        QEMU
 //	pause     on request, after the disks     by itself, before the disks and the agent
-//	resume    before the disks                after the disks, which may also stay stopped
+//	resume    before or after the disks       after the disks, which may also stay stopped
 //	adoption  the disks reconnect             also a stop and a start
 type driver struct{ agent *agent }
 
@@ -25,7 +25,7 @@ func (w *world) hasQEMUOrder() bool { return w.seed%2 == 0 }
 
 func (d driver) GetCapabilities(*apiv1.VmSpec) vmm.Capabilities {
 	isQEMU := d.agent.world.hasQEMUOrder()
-	return vmm.Capabilities{Name: "the simulated VMM", CanDrain: !isQEMU, CanLeaveDisksStopped: isQEMU, StartsDisksInPause: isQEMU}
+	return vmm.Capabilities{Name: "the simulated VMM", CanDrain: !isQEMU, CanLeaveDisksStopped: isQEMU}
 }
 
 func (d driver) GetExtraDiskFeatures(vmm.Config) uint64 { return 0 }
@@ -57,10 +57,9 @@ func (d driver) Destroy(path string) error {
 	return nil
 }
 
-// RaiseGuest, WaitForPauses and WaitToReplay implement lifecycle.Priority for a host with one VM.
+// RaiseGuest and WaitForPauses implement lifecycle.Priority for a host with one VM.
 func (a *agent) RaiseGuest(guest vmm.Instance) (lower func()) { return guest.RaisePriority() }
 func (a *agent) WaitForPauses()                               {}
-func (a *agent) WaitToReplay(int)                             {}
 
 // instance implements vmm.Instance.
 type instance struct {
@@ -101,10 +100,10 @@ func (i *instance) resumeGuest(ctx context.Context) error {
 	var startDelay time.Duration
 	steps := []func(){boot, g.resume, func() { g.scheduleDeviceStart(startDelay) }}
 	switch {
-	case !g.hasQEMUOrder():
-	case g.DrawChance(0.05):
+	case !g.hasQEMUOrder() && g.DrawChance(0.5):
+	case g.hasQEMUOrder() && g.DrawChance(0.05):
 		startDelay = g.DrawDuration(0, 500*time.Millisecond)
-	case i.isAdopted:
+	case g.hasQEMUOrder() && i.isAdopted:
 		steps = []func(){boot, g.stopWithDevice, g.backend.startDevice, g.resume}
 	default:
 		steps = []func(){boot, g.backend.startDevice, g.resume}

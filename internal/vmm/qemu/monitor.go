@@ -42,7 +42,7 @@ func New(config Config) vmm.Driver { return &monitor{config: config} }
 
 // GetCapabilities implements vmm.Driver.
 func (m *monitor) GetCapabilities(*apiv1.VmSpec) vmm.Capabilities {
-	return vmm.Capabilities{Name: "QEMU", CanLeaveDisksStopped: true, StartsDisksInPause: true, CanExceedQueueDepth: true}
+	return vmm.Capabilities{Name: "QEMU", CanLeaveDisksStopped: true, CanExceedQueueDepth: true}
 }
 
 // GetExtraDiskFeatures implements vmm.Driver.
