@@ -94,8 +94,10 @@ type Instance interface {
 	// taken a step. It is idempotent, and is ordered after an earlier pause even
 	// if that was cancelled. It returns ErrNeverRan only with proof.
 	Resume(ctx context.Context) error
-	// HasRun reports whether the guest may have taken a step since the Launch or Adopt.
-	HasRun() bool
+	// ForbidFirstStep keeps a guest that has not run since the Launch or Adopt from
+	// running, even for a Resume in progress, and reports whether it came in time. The
+	// caller then destroys the process at once. It blocks for a bounded, short time.
+	ForbidFirstStep() bool
 	// RaisePriority gives the process real-time priority until lower is called, if
 	// its threads do bounded work per wake-up.
 	RaisePriority() (lower func())

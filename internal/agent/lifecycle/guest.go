@@ -17,7 +17,7 @@ func (i *Instance) Resume(done func(error)) {
 	i.isResuming = true
 	i.addCall(&call{
 		needsGuest: true,
-		isReady:    func() bool { return i.outgoing == nil || !i.outgoing.isMigrating },
+		isReady:    func() bool { return !i.isAbortingResume && (i.outgoing == nil || !i.outgoing.isMigrating) },
 		isInPause:  true,
 		begin:      func() { i.volumes.PermitStarts() },
 		work:       func(ctx context.Context) error { return i.guest.Resume(ctx) },
@@ -50,17 +50,26 @@ func (i *Instance) newNeverRanError() error {
 	return handoff.ErrNeverRan
 }
 
-// AbortResume implements handoff.Copy. The proof still comes from Resume, after the kill.
+// AbortResume implements handoff.Copy. It kills the VMM only once the guest cannot
+// step any more, since one that has is the only copy. The Resume then gives the proof.
 func (i *Instance) AbortResume() {
-	if i.volumes == nil || i.guest != nil && i.guest.HasRun() {
+	if i.volumes == nil {
 		return
 	}
-	if hasStarted := i.volumes.ForbidStarts(); hasStarted {
-		i.volumes.PermitStarts()
-		return
-	}
-	i.isResumeAborted = true
-	i.killGuest(func() {})
+	guest := i.guest // During an adoption it is nil, and the Resume waits for isAbortingResume.
+	i.isAbortingResume = true
+	i.addCall(&call{work: func(context.Context) error {
+		if i.volumes.ForbidFirstStart(func() bool { return guest == nil || guest.ForbidFirstStep() }) {
+			i.host.Scheduler.RunCallback(func() { i.isResumeAborted = true })
+			return i.host.Driver.Destroy(i.directory.GetPath())
+		}
+		return nil
+	}, done: func(err error) {
+		if i.isAbortingResume = err != nil && i.state < stateKilling; i.isAbortingResume {
+			i.host.Logger.Error("could not destroy the guest; retrying", "error", err)
+			i.host.Scheduler.Schedule(retryInterval, i.AbortResume)
+		}
+	}})
 }
 
 // RaisePriority gives the guest priority for a pause, until it has resumed or is destroyed.

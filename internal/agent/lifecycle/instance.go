@@ -91,7 +91,9 @@ type Instance struct {
 	queuedCalls      []*call
 	runningCallCount int
 
-	isRegistered, isResuming, isResumeAborted, isUpdatingSegments bool
+	isRegistered, isResuming, isUpdatingSegments bool
+	// isAbortingResume is true during AbortResume, and isResumeAborted once that has come in time.
+	isAbortingResume, isResumeAborted bool
 	// outgoing is the transfer that has the guest, from Migrate until EndMigration has returned.
 	outgoing *outgoing
 	// lowerPriority undoes RaisePriority, and may be nil.

@@ -97,6 +97,18 @@ func (s *Set) ForbidStarts() (hasStarted bool) {
 	return s.hasStarted
 }
 
+// ForbidFirstStart is ForbidStarts, but only if no disk has started and confirm, during
+// which none can, returns true. It reports whether it has forbidden them.
+func (s *Set) ForbidFirstStart(confirm func() bool) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.hasStarted || !confirm() {
+		return false
+	}
+	s.isStartPermitted = false
+	return true
+}
+
 // HoldStoppedDisks fences the disks whose devices stay stopped, because a migration
 // is complete only once they are held. It must follow the guest's first step: an
 // earlier fence would rule out a rollback if the VMM then dies.

@@ -120,7 +120,6 @@ func (p *process) stopCPU() {
 
 // startCPU takes the step that ends a pause.
 func (p *process) startCPU() {
-	p.mapping.SetBeforeFirstStep(false)
 	p.machine.resume(p.mapping.GetClockShift())
 	p.isRunning, p.isResuming = true, false
 	rawsocket.SignalEventfd(p.interrupt) // The caller may be a link, while runLoop waits.
@@ -153,7 +152,7 @@ func (p *process) finishCommands() {
 		}
 		p.machine.history.RecordSuspend(clock.Now(), carriedCount)
 	}
-	if p.isResuming && hasFinishedStarts {
+	if p.isResuming && hasFinishedStarts && p.mapping.ClaimStep() {
 		p.startCPU()
 	}
 	reply := control.Reply{Sequence: p.waitingRequest.Sequence}

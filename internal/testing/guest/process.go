@@ -92,7 +92,7 @@ func (p *process) createMemory(memoryBytes uint64) (err error) {
 	if p.mapping, err = control.MapMemory(int(p.memoryFile.Fd()), int(p.sharedFile.Fd()), memoryBytes); err != nil {
 		return err
 	}
-	p.mapping.SetBeforeFirstStep(true)
+	p.mapping.SetBeforeFirstStep()
 	return p.mapping.Populate(context.Background())
 }
 

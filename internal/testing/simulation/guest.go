@@ -64,7 +64,7 @@ type guest struct {
 	// backend is nil while no agent is connected.
 	backend *backend
 
-	isRunning, hasRun, isKilled, isStepScheduled bool
+	isRunning, hasRun, isStepForbidden, isKilled, isStepScheduled bool
 	// The process is frozen before thawTime.
 	thawTime time.Duration
 	// selfPause is the signal of a scheduled pause, which a nil cancels.
@@ -166,7 +166,7 @@ func (g *guest) takeStartConfig() blk.StartConfig {
 }
 
 func (g *guest) resume() {
-	if g.isRunning {
+	if g.isRunning || g.isStepForbidden {
 		return
 	}
 	g.isRunning, g.hasRun, g.selfPauseTime = true, true, time.Time{}

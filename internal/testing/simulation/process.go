@@ -86,7 +86,7 @@ func (w *world) freezeRandomGuest() bool {
 	}
 	g, duration := h.directories[len(h.directories)-1].guest, w.drawFaultDuration()
 	if w.DrawChance(0.1) {
-		duration += handoff.VMMTimeout
+		duration = handoff.VMMTimeout + drawChoice(w.Scheduler, duration, w.DrawDuration(0, 10*w.profile.maxStepDelay))
 	}
 	w.recordEvent("the guest on %s freezes for %s", h.name, duration)
 	g.thawTime = max(g.thawTime, w.Now()+duration)

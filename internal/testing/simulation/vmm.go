@@ -87,10 +87,15 @@ func (i *instance) waitForProcess(ctx context.Context, delay time.Duration) erro
 func (i *instance) Resume(ctx context.Context) error {
 	i.guest.selfPause, i.canUndoPause = nil, false
 	err := i.resumeGuest(ctx)
-	if errors.Is(err, vmm.ErrNotRunning) && !i.HasRun() {
+	if errors.Is(err, vmm.ErrNotRunning) && !i.guest.hasRun {
 		return vmm.ErrNeverRan
 	}
 	return err
+}
+
+func (i *instance) ForbidFirstStep() bool {
+	i.guest.isStepForbidden = !i.guest.hasRun
+	return i.guest.isStepForbidden
 }
 
 // resumeGuest lets a fault come between any two of its steps, and after the last.
@@ -268,7 +273,6 @@ func (i *instance) Shutdown(ctx context.Context) error {
 
 func (i *instance) GetExitCause() (apiv1.GuestState, string) { return i.guest.exitState, "" }
 func (i *instance) Exited() <-chan struct{}                  { return i.guest.exited }
-func (i *instance) HasRun() bool                             { return i.guest.hasRun }
 func (i *instance) Describe() []byte                         { return nil }
 func (i *instance) GetLoadReport() []byte                    { return nil }
 func (i *instance) RaisePriority() (lower func())            { return func() {} }

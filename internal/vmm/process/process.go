@@ -52,7 +52,10 @@ func GetLockHolder(path string) (int, error) {
 
 // KillLockHolder kills the process that has locked path, if any, and waits for at
 // most KillTimeout until it has exited.
-func KillLockHolder(path string) error {
+func KillLockHolder(path string) error { return SignalLockHolder(path, unix.SIGKILL) }
+
+// SignalLockHolder is KillLockHolder for any signal. It waits only after SIGKILL.
+func SignalLockHolder(path string, signal unix.Signal) error {
 	pid, err := GetLockHolder(path)
 	if err != nil || pid == 0 {
 		return err
@@ -72,8 +75,11 @@ func KillLockHolder(path string) error {
 	if holder, err := GetLockHolder(path); err != nil || holder != pid {
 		return err
 	}
-	if err := unix.PidfdSendSignal(pidfd, unix.SIGKILL, nil, 0); err != nil && !errors.Is(err, unix.ESRCH) {
-		return fmt.Errorf("kill process %d: %w", pid, err)
+	if err := unix.PidfdSendSignal(pidfd, signal, nil, 0); err != nil && !errors.Is(err, unix.ESRCH) {
+		return fmt.Errorf("send %s to process %d: %w", unix.SignalName(signal), pid, err)
+	}
+	if signal != unix.SIGKILL {
+		return nil
 	}
 	if err := errors.Join(process.SetReadDeadline(time.Now().Add(KillTimeout)), WaitForExit(process)); err != nil {
 		return fmt.Errorf("wait %s for process %d to exit: %w", KillTimeout, pid, err)

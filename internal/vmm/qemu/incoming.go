@@ -6,8 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"time"
+
+	"drainless/internal/vmm/process"
 )
 
 // loadTimeout bounds the write of one chunk to a QEMU that does not read.
@@ -97,4 +101,19 @@ func (in *incoming) finish(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// ForbidFirstStep implements vmm.Instance. Nothing withdraws a `cont`, so it stops
+// the process and then looks for the RESUME event that precedes any step.
+func (i *instance) ForbidFirstStep() bool {
+	const eventDelay = 50 * time.Millisecond
+	pidPath := filepath.Join(i.directory, pidFileName)
+	if i.hasResumed.Load() || process.SignalLockHolder(pidPath, syscall.SIGSTOP) != nil {
+		return false
+	}
+	if time.Sleep(eventDelay); i.hasResumed.Load() {
+		_ = process.SignalLockHolder(pidPath, syscall.SIGCONT) // The stop has just succeeded.
+		return false
+	}
+	return true
 }

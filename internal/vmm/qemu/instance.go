@@ -331,8 +331,6 @@ func (i *instance) GetExitCause() (apiv1.GuestState, string) {
 
 func (i *instance) Describe() []byte { return nil }
 
-func (i *instance) HasRun() bool { return i.hasResumed.Load() }
-
 // RaisePriority does nothing, because a vCPU thread never yields.
 func (i *instance) RaisePriority() (lower func()) { return func() {} }
 

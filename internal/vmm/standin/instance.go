@@ -72,13 +72,21 @@ func (i *instance) Resume(ctx context.Context) error {
 	i.setPaused(false)
 	defer i.raiseNewThreads()()
 	_, err := i.connection.call(ctx, control.Resume, 0)
-	if errors.Is(err, vmm.ErrNotRunning) && !i.HasRun() {
+	if errors.Is(err, vmm.ErrNotRunning) && !i.hasRun() {
 		return vmm.ErrNeverRan
 	}
 	return err
 }
 
-func (i *instance) HasRun() bool {
+func (i *instance) ForbidFirstStep() bool {
+	if i.memory.retain() != nil {
+		return false
+	}
+	defer i.memory.release()
+	return i.memory.ForbidFirstStep()
+}
+
+func (i *instance) hasRun() bool {
 	if i.memory.retain() != nil {
 		return true
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -167,6 +168,30 @@ func TestPausedGuestModifiesNothing(t *testing.T) {
 	require.Equal(t, apiv1.GuestPhase_GUEST_PHASE_RUNNING, current.getStatus().Phase)
 	requireEqualPages(t, pausedMemory, current.guest.memory.Guest)
 	require.Len(t, vm.readRecords(1, history.KindPause), 1)
+}
+
+func TestOnlyAGuestThatHasNotRunCanBeKeptFromRunning(t *testing.T) {
+	t.Parallel()
+	require.False(t, newTestVM(t, newTestSpec()).bootCopy().guest.ForbidFirstStep())
+
+	vm := newTestVM(t, newTestSpec())
+	current := vm.launchCopy(false)
+	require.True(t, current.guest.ForbidFirstStep())
+	ctx, cancel := context.WithTimeout(vm.ctx, 200*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, current.guest.Resume(ctx), context.DeadlineExceeded)
+	require.NoError(t, current.monitor.Destroy(current.config.Directory))
+	require.ErrorIs(t, current.guest.Resume(vm.ctx), vmm.ErrNeverRan)
+}
+
+func TestResumeReturnsOnlyAfterTheDisksHaveStarted(t *testing.T) {
+	t.Parallel()
+	vm := newTestVM(t, newTestSpec())
+	for _, device := range vm.bootCopy().devices {
+		var isStarted atomic.Bool
+		device.NotifyReplayed(func() { isStarted.Store(true) })
+		require.True(t, isStarted.Load())
+	}
 }
 
 func TestShutdownWaitsForPendingRequests(t *testing.T) {

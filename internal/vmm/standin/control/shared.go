@@ -38,9 +38,15 @@ type Memory struct {
 type sharedHeader struct {
 	clockShift atomic.Int64
 	isLoaded   atomic.Bool
-	// isBeforeFirstStep is false by default, so a guest that never sets it may have run.
-	isBeforeFirstStep atomic.Bool
+	firstStep  atomic.Uint32
 }
+
+// The values of sharedHeader.firstStep.
+const (
+	firstStepTaken = iota
+	firstStepPending
+	firstStepForbidden
+)
 
 // GetSharedRegionBytes returns the size of a guest's shared region.
 func GetSharedRegionBytes(memoryBytes uint64) uint64 {
@@ -113,12 +119,22 @@ func (m *Memory) SetLoaded(clockShift time.Duration) {
 // IsLoaded reports whether any process has called SetLoaded.
 func (m *Memory) IsLoaded() bool { return m.header.isLoaded.Load() }
 
-// SetBeforeFirstStep is called by the guest: with true at its launch, and with
-// false before it takes a step.
-func (m *Memory) SetBeforeFirstStep(isBefore bool) { m.header.isBeforeFirstStep.Store(isBefore) }
+// SetBeforeFirstStep is called by the guest at its launch.
+func (m *Memory) SetBeforeFirstStep() { m.header.firstStep.Store(firstStepPending) }
+
+// ClaimStep is called by the guest before it resumes, and reports whether it may.
+func (m *Memory) ClaimStep() bool { return m.decideFirstStep(firstStepTaken) }
+
+// ForbidFirstStep reports whether it has come before the first ClaimStep.
+func (m *Memory) ForbidFirstStep() bool { return m.decideFirstStep(firstStepForbidden) }
+
+func (m *Memory) decideFirstStep(decision uint32) bool {
+	m.header.firstStep.CompareAndSwap(firstStepPending, decision)
+	return m.header.firstStep.Load() == decision
+}
 
 // IsBeforeFirstStep also works after the guest's process has ended.
-func (m *Memory) IsBeforeFirstStep() bool { return m.header.isBeforeFirstStep.Load() }
+func (m *Memory) IsBeforeFirstStep() bool { return m.header.firstStep.Load() != firstStepTaken }
 
 // GetClockShift returns the argument of SetLoaded.
 func (m *Memory) GetClockShift() time.Duration { return time.Duration(m.header.clockShift.Load()) }
