@@ -7,7 +7,7 @@ import (
 
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
-	"drainless/internal/vmm/monitors"
+	"drainless/internal/vmm/drivers"
 )
 
 // verifyAssignment checks that a controller has signed a grant of this
@@ -18,7 +18,7 @@ func (a *agent) verifyAssignment(assignment *nodepb.Assignment, source string) e
 	if spec.GetId() == 0 || assignment.GrantNumber == 0 || assignment.GrantNumber == math.MaxUint32 {
 		return errors.New("the assignment has no VM id or no valid grant number")
 	}
-	if err := monitors.ValidateSpec(spec); err != nil {
+	if err := drivers.ValidateSpec(spec); err != nil {
 		return err
 	}
 	if len(assignment.Disks) != len(spec.Disks) {

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"drainless/internal/vmm"
-	"drainless/internal/vmm/monitors"
+	"drainless/internal/vmm/drivers"
 	"drainless/internal/vmm/standin"
 )
 
@@ -29,7 +29,7 @@ type boundedDriver struct {
 }
 
 func newDriver(config Config) vmm.Driver {
-	return &boundedDriver{launchSlots: semaphore.NewWeighted(launchSlotCount), Driver: monitors.New(monitors.Config{
+	return &boundedDriver{launchSlots: semaphore.NewWeighted(launchSlotCount), Driver: drivers.New(drivers.Config{
 		Standin: standin.Config{GuestBinary: config.GuestBinary, HistoryDirectory: config.HistoryDirectory},
 		QEMU:    config.QEMU,
 	})}

@@ -14,7 +14,7 @@ import (
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/vmm"
-	"drainless/internal/vmm/monitors"
+	"drainless/internal/vmm/drivers"
 )
 
 // healthTimeout is below the 30 s within which a controller expects the reply.
@@ -39,7 +39,7 @@ func (a *agent) checkHealth(command *nodepb.CheckHealth) error {
 	}
 	group.Go(func() error {
 		for _, spec := range command.Specs {
-			if err := a.checkVMM(ctx, monitors.MinimizeSpec(spec)); err != nil {
+			if err := a.checkVMM(ctx, drivers.MinimizeSpec(spec)); err != nil {
 				return fmt.Errorf("%s cannot run %s: %w", a.machineConfig.Host, a.driver.GetCapabilities(spec).Name, err)
 			}
 		}

@@ -11,7 +11,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/platform/settings"
-	"drainless/internal/vmm/monitors"
+	"drainless/internal/vmm/drivers"
 	"drainless/internal/vmm/standin/spec"
 )
 
@@ -95,7 +95,7 @@ func (f *vmSpecFlags) buildSpec(name string) (*apiv1.VmSpec, error) {
 		vm.Disks = append(vm.Disks, proto.CloneOf(&f.newDisk))
 	}
 	// Existing disks are validated with --disk-size, since only the controller knows their size.
-	if err := monitors.ValidateSpec(vm); err != nil {
+	if err := drivers.ValidateSpec(vm); err != nil {
 		if fieldError, ok := errors.AsType[*spec.FieldError](err); ok {
 			return nil, formatUsageError("--%s: %s", strings.ReplaceAll(fieldError.Field, "_", "-"), fieldError.Reason)
 		}

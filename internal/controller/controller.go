@@ -32,7 +32,7 @@ import (
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 	"drainless/internal/rpc/vdisk"
-	"drainless/internal/vmm/monitors"
+	"drainless/internal/vmm/drivers"
 )
 
 const streamWindowBytes = 256 << 10
@@ -156,7 +156,7 @@ func (d *daemon) runTerms(ctx context.Context, election *etcd.Election) error {
 		config.Telemetry.SetHealthCheck(current.CheckHealth)
 		err = current.Run(ctx, core.Config{
 			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-			Signer: d.signer, Verifier: config.Credentials.GrantVerifier(), ValidateSpec: monitors.ValidateSpec, Logger: config.Logger,
+			Signer: d.signer, Verifier: config.Credentials.GrantVerifier(), ValidateSpec: drivers.ValidateSpec, Logger: config.Logger,
 			Features: feature.List(), EtcdMembers: d.member.ListNames(),
 			StoreDeadAfter: config.StoreDeadAfter, MaxRebuilds: config.MaxRebuilds, MigrationHistory: config.MigrationHistory,
 			MaxMigrations: config.MaxMigrations, AttemptTimeout: config.AttemptTimeout, OnAttemptEnded: d.attemptObserver.ObserveFinalAttempt,

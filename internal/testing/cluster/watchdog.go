@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"drainless/internal/vmm/monitors"
+	"drainless/internal/vmm/drivers"
 )
 
 // copiesDirectoryName is the part of a host's runtime directory that has one subdirectory per guest.
@@ -77,7 +77,7 @@ func removeClusterState(runtimeDirectory string, temporaryDirectories []string) 
 
 // destroyHostState kills the guests of a host whose agent is dead, and removes its runtime directory.
 func destroyHostState(runtimeDirectory string) error {
-	if err := forEachSubdirectory(filepath.Join(runtimeDirectory, copiesDirectoryName), monitors.New(monitors.Config{}).Destroy); err != nil {
+	if err := forEachSubdirectory(filepath.Join(runtimeDirectory, copiesDirectoryName), drivers.New(drivers.Config{}).Destroy); err != nil {
 		return err
 	}
 	return os.RemoveAll(runtimeDirectory)

@@ -1,5 +1,5 @@
-// Package monitors chooses the VMM of a VM from its spec.
-package monitors
+// Package drivers chooses the VMM of a VM from its spec.
+package drivers
 
 import (
 	"context"
