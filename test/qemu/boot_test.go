@@ -46,8 +46,9 @@ func (v *testVM) requireSpareDescriptors() {
 }
 
 // A halted guest dirties no page, which is when QEMU would end pre-copy by itself.
-func TestHaltedGuestFromABootDiskMigrates(t *testing.T) {
-	c := startCluster(t)
+func TestHaltedGuestFromABootDiskMigrates(t *testing.T) { runOnEachVersion(t, testHaltedGuest) }
+
+func testHaltedGuest(t *testing.T, c *testCluster) {
 	imagePath := filepath.Join(t.TempDir(), "boot.img")
 	require.NoError(t, os.WriteFile(imagePath, buildBootSector(), 0o600))
 	c.runCommand("disk", "import", "boot", imagePath, "--size=16MiB")
@@ -74,8 +75,10 @@ func TestHaltedGuestFromABootDiskMigrates(t *testing.T) {
 	require.Contains(t, output, "expected a name without a directory")
 }
 
-func TestGuestWithoutADriverMigrates(t *testing.T) {
-	v := startCluster(t).createLinuxVM(1, "driver=none")
+func TestGuestWithoutADriverMigrates(t *testing.T) { runOnEachVersion(t, testGuestWithoutADriver) }
+
+func testGuestWithoutADriver(t *testing.T, c *testCluster) {
+	v := c.createLinuxVM(1, "driver=none")
 	v.migrate()
 	v.waitForBootCount(1)
 

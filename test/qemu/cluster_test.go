@@ -24,6 +24,8 @@ import (
 
 var (
 	guestDirectory = flag.String("guest-directory", "../../bin/qemu-guest", "output of guest/build.sh")
+	qemuDirectory  = flag.String("qemu-directory", "../../bin/qemu", "has an output of install.sh for each version")
+	qemuVersions   = flag.String("qemu-versions", "7.2,10.0,11.1", "versions on which to run the tests that need only one")
 	accelerator    = flag.String("accelerator", "tcg", "kvm or tcg")
 	waitTimeout    = flag.Duration("wait-timeout", 3*time.Minute, "limit on each wait")
 )
@@ -34,9 +36,12 @@ const (
 	// exceed the default pause deadline.
 	maxAttemptCount = 10
 	// wrapperScript gives the tests their own monitor and two more serial ports, in
-	// the copy's directory: the guest's shell, and its heartbeat.
+	// the copy's directory: the guest's shell, and its heartbeat. It runs the QEMU
+	// that setQEMU has selected.
 	wrapperScript = `#!/bin/sh
-exec qemu-system-x86_64 "$@" -qmp unix:test.sock,server=on,wait=off \
+runtime_directory=${PWD%/copies/*}
+for program in "$0-${runtime_directory##*/}" "$0-default" qemu-system-x86_64; do [ ! -e "$program" ] || break; done
+exec "$program" "$@" -qmp unix:test.sock,server=on,wait=off \
   -serial unix:shell.sock,server=on,wait=off -serial unix:heartbeat.sock,server=on,wait=off
 `
 )
@@ -58,6 +63,8 @@ type testCluster struct {
 	directory string
 	// binary is the operator's command.
 	binary string
+	// qemuVersion is empty for the QEMU in PATH.
+	qemuVersion string
 }
 
 func startCluster(t *testing.T, adjustments ...func(*cluster.Config)) *testCluster {
@@ -78,6 +85,29 @@ func startCluster(t *testing.T, adjustments ...func(*cluster.Config)) *testClust
 		adjust(&config)
 	}
 	return &testCluster{Cluster: clustertest.Start(t, config), t: t, directory: directory, binary: clustertest.Build(t)}
+}
+
+// runOnEachVersion runs test in parallel on a cluster of each QEMU version.
+func runOnEachVersion(t *testing.T, test func(*testing.T, *testCluster), adjustments ...func(*cluster.Config)) {
+	t.Parallel()
+	for version := range strings.SplitSeq(*qemuVersions, ",") {
+		t.Run(version, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, adjustments...)
+			c.qemuVersion = version
+			c.setQEMU("default", version, "")
+			test(t, c)
+		})
+	}
+}
+
+// setQEMU replaces the QEMU of host, or of "default", as a patch would.
+func (c *testCluster) setQEMU(host, version, extraOptions string) {
+	program, err := filepath.Abs(filepath.Join(*qemuDirectory, version, "qemu-system-x86_64"))
+	require.NoError(c.t, err)
+	require.FileExists(c.t, program, "make test-qemu unpacks it")
+	script := fmt.Sprintf("#!/bin/sh\nexec '%s' %s \"$@\"\n", program, extraOptions)
+	require.NoError(c.t, os.WriteFile(filepath.Join(c.directory, "qemu-"+host), []byte(script), 0o700))
 }
 
 func (c *testCluster) getContext() context.Context {

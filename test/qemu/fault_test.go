@@ -167,8 +167,10 @@ func (v *testVM) runMonitorCommands(commands ...string) {
 	}
 }
 
-func TestFaultsKeepThePromises(t *testing.T) {
-	v := startCluster(t).createLinuxVM(2, "")
+func TestFaultsKeepThePromises(t *testing.T) { runOnEachVersion(t, testFaults) }
+
+func testFaults(t *testing.T, cluster *testCluster) {
+	v := cluster.createLinuxVM(2, "")
 	v.waitForBootCount(1)
 	startLoad := func() {
 		v.startFio(4)

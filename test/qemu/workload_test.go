@@ -17,8 +17,10 @@ import (
 // slowTail keeps the guest's queues full, and some of the source's writes on the wire.
 var slowTail = fault.StorageLatency{Latency: 200 * time.Millisecond, TailProbability: 0.02, TailMin: 500 * time.Millisecond, TailMax: 2 * time.Second}
 
-func TestFioSurvivesMigrationsAndADrain(t *testing.T) {
-	v := startCluster(t).createLinuxVM(selectSize(2, 8), "")
+func TestFioSurvivesMigrationsAndADrain(t *testing.T) { runOnEachVersion(t, testFio) }
+
+func testFio(t *testing.T, c *testCluster) {
+	v := c.createLinuxVM(selectSize(2, 8), "")
 	v.waitForBootCount(1)
 	require.Contains(t, v.runCommand("vm", "console", v.name), readyLine)
 	v.startFio(selectSize(4, 16))
@@ -60,7 +62,11 @@ func TestGuestThatOutrunsTheLinkIsThrottled(t *testing.T) {
 	if testing.Short() {
 		t.Skip("auto-converge takes seconds for each step")
 	}
-	v := startCluster(t).createLinuxVM(1, "")
+	runOnEachVersion(t, testThrottling)
+}
+
+func testThrottling(t *testing.T, c *testCluster) {
+	v := c.createLinuxVM(1, "")
 	v.waitForBootCount(1)
 	v.run("head -c 16777216 /dev/urandom >/tmp/source; md5sum </tmp/source >/tmp/sum")
 	v.run("while :; do dd if=/tmp/source of=/tmp/copy bs=1M conv=notrunc; done >/dev/null 2>&1 &")
@@ -74,6 +80,17 @@ func TestGuestThatOutrunsTheLinkIsThrottled(t *testing.T) {
 	t.Logf("throttle %.2f with a pause deadline of 1 s", metrics.MaxThrottle)
 	require.Positive(t, metrics.MaxThrottle)
 	v.run("md5sum </tmp/copy | cmp - /tmp/sum")
+	v.requireCleanKernelLog()
+}
+
+func TestLargeRequestsSucceed(t *testing.T) { runOnEachVersion(t, testLargeRequests) }
+
+func testLargeRequests(t *testing.T, c *testCluster) {
+	v := c.createLinuxVM(1, "hugepages=24")
+	v.waitForBootCount(1)
+	v.run("workload write-large-blocks")
+	const sectorBytes = 512
+	require.Greater(t, sectorBytes*v.readNumber("awk '{ print int($7 / $5) }' /sys/block/vdb/stat"), 16<<20, "mean bytes per write")
 	v.requireCleanKernelLog()
 }
 
@@ -111,7 +128,11 @@ func TestPostgreSQLKeepsAcknowledgedTransactions(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the short form has no PostgreSQL")
 	}
-	v := startCluster(t).createLinuxVM(2, "")
+	runOnEachVersion(t, testPostgreSQL)
+}
+
+func testPostgreSQL(t *testing.T, c *testCluster) {
+	v := c.createLinuxVM(2, "")
 	v.waitForBootCount(1)
 	v.run("workload create-database")
 	v.run("workload start-pgbench")

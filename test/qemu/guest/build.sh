@@ -4,6 +4,7 @@
 #   vmlinuz   the kernel of linux-image-cloud-amd64
 #   initrd    busybox-static, the virtio modules and the script "init"
 #   root.img  ext4 with the installed fio, e2fsprogs and, if present, PostgreSQL
+#   faulty    the kernel of faulty.c
 set -euo pipefail
 source_directory=$(cd "$(dirname "$0")" && pwd)
 mkdir -p "${1:?usage: build.sh OUTPUT_DIRECTORY}"
@@ -13,7 +14,7 @@ trap 'rm -rf "$work_directory"' EXIT
 cd "$work_directory"
 PATH=$PATH:/usr/sbin:/sbin
 
-for program in fio cpio mkfs.ext4 e2fsck; do
+for program in gcc fio cpio mkfs.ext4 e2fsck; do
   command -v "$program" >/dev/null || { echo "$program is missing; see docs/qemu.md for the packages" >&2; exit 1; }
 done
 
@@ -27,11 +28,14 @@ if [[ ! -d $packages ]]; then
 fi
 cp "$packages"/boot/vmlinuz-* "$output_directory/vmlinuz"
 
+gcc -m32 -O1 -Wall -Werror -ffreestanding -nostdlib -static -fno-pie -fno-stack-protector -fno-toplevel-reorder -mgeneral-regs-only \
+  -Wl,-Ttext-segment=0x100000,--build-id=none,--entry=start_kernel -o "$output_directory/faulty" "$source_directory/faulty.c"
+
 mkdir -p initrd/{bin,modules}
 cp "$packages/bin/busybox" initrd/bin/
 install -m 755 "$source_directory/init" initrd/init
 install -m 755 "$source_directory/workload" initrd/bin/workload
-for module in virtio virtio_ring virtio_pci_modern_dev virtio_pci_legacy_dev virtio_pci virtio_blk evdev button; do
+for module in virtio virtio_ring virtio_pci_modern_dev virtio_pci_legacy_dev virtio_pci virtio_blk evdev button pvpanic pvpanic-mmio; do
   find "$packages/lib/modules" -name "$module.ko" -exec cp {} initrd/modules/ \;
 done
 (cd initrd && find . | cpio --quiet --create --format newc --owner 0:0) >"$output_directory/initrd"
