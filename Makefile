@@ -24,7 +24,10 @@ test:
 # Real Linux guests. docs/qemu.md lists the packages; QEMU_TEST_FLAGS=-short takes minutes.
 test-qemu:
 	test/qemu/guest/build.sh bin/qemu-guest
-	$(GO) test -tags qemu -count 1 -timeout 90m -v ./test/qemu $(QEMU_TEST_FLAGS)
+	test/qemu/install.sh bookworm bin/qemu/7.2
+	test/qemu/install.sh trixie bin/qemu/10.0
+	test/qemu/install.sh trixie-backports bin/qemu/11.1 qemu-utils qemu-block-extra libblkio1
+	$(GO) test -tags qemu -count 1 -timeout 180m -parallel $$((($$(nproc) + 3) / 4)) -v ./test/qemu $(QEMU_TEST_FLAGS)
 
 # The package and its units under systemd, in namespaces. Needs root, systemd and dpkg.
 test-systemd:

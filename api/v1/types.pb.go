@@ -30,7 +30,7 @@ type GuestState int32
 const (
 	// None of the others.
 	GuestState_GUEST_STATE_UNSPECIFIED GuestState = 0
-	// Suspended to RAM. A migration or a stop wakes it.
+	// Suspended to RAM. A migration wakes it.
 	GuestState_GUEST_STATE_SUSPENDED GuestState = 1
 	// It has reported a panic and has not been reset since, or its vCPUs have failed.
 	GuestState_GUEST_STATE_CRASHED GuestState = 2
@@ -659,7 +659,9 @@ type QemuSpec struct {
 	Kernel            string `protobuf:"bytes,2,opt,name=kernel,proto3" json:"kernel,omitempty"`
 	Initrd            string `protobuf:"bytes,3,opt,name=initrd,proto3" json:"initrd,omitempty"`
 	KernelCommandLine string `protobuf:"bytes,4,opt,name=kernel_command_line,json=kernelCommandLine,proto3" json:"kernel_command_line,omitempty"`
-	// A name from `qemu-system-x86_64 -cpu help`. Empty selects Nehalem.
+	// A name from `qemu-system-x86_64 -cpu help`. Every host of the VM must have all
+	// its features. In CreateVm, empty selects Haswell-v4 for KVM and Westmere for TCG.
+	// In an existing VM it means Nehalem.
 	CpuModel      string `protobuf:"bytes,5,opt,name=cpu_model,json=cpuModel,proto3" json:"cpu_model,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -748,8 +750,11 @@ type QemuMachine struct {
 	DiskFeatures []string `protobuf:"bytes,7,rep,name=disk_features,json=diskFeatures,proto3" json:"disk_features,omitempty"`
 	// The guest has a pvpanic device, through which it reports a kernel panic.
 	HasPanicDevice bool `protobuf:"varint,8,opt,name=has_panic_device,json=hasPanicDevice,proto3" json:"has_panic_device,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Not zero once the guest has run on a QEMU that offers rings of this size whatever
+	// DiskSpec.queue_depth is, as 10.0.13 does. Later hosts must offer them too.
+	MinRingSize   uint32 `protobuf:"varint,9,opt,name=min_ring_size,json=minRingSize,proto3" json:"min_ring_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QemuMachine) Reset() {
@@ -836,6 +841,13 @@ func (x *QemuMachine) GetHasPanicDevice() bool {
 		return x.HasPanicDevice
 	}
 	return false
+}
+
+func (x *QemuMachine) GetMinRingSize() uint32 {
+	if x != nil {
+		return x.MinRingSize
+	}
+	return 0
 }
 
 type Burst struct {
@@ -1099,7 +1111,7 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\x06kernel\x18\x02 \x01(\tR\x06kernel\x12\x16\n" +
 	"\x06initrd\x18\x03 \x01(\tR\x06initrd\x12.\n" +
 	"\x13kernel_command_line\x18\x04 \x01(\tR\x11kernelCommandLine\x12\x1b\n" +
-	"\tcpu_model\x18\x05 \x01(\tR\bcpuModel\"\xb7\x02\n" +
+	"\tcpu_model\x18\x05 \x01(\tR\bcpuModel\"\xdb\x02\n" +
 	"\vQemuMachine\x12!\n" +
 	"\fmachine_type\x18\x01 \x01(\tR\vmachineType\x12\x1b\n" +
 	"\tcpu_model\x18\x02 \x01(\tR\bcpuModel\x12\x1d\n" +
@@ -1109,7 +1121,8 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\x0efirmware_bytes\x18\x05 \x01(\x04R\rfirmwareBytes\x120\n" +
 	"\x14memory_padding_bytes\x18\x06 \x01(\x04R\x12memoryPaddingBytes\x12#\n" +
 	"\rdisk_features\x18\a \x03(\tR\fdiskFeatures\x12(\n" +
-	"\x10has_panic_device\x18\b \x01(\bR\x0ehasPanicDevice\"W\n" +
+	"\x10has_panic_device\x18\b \x01(\bR\x0ehasPanicDevice\x12\"\n" +
+	"\rmin_ring_size\x18\t \x01(\rR\vminRingSize\"W\n" +
 	"\x05Burst\x12\x19\n" +
 	"\bevery_ns\x18\x01 \x01(\x03R\aeveryNs\x12\x1b\n" +
 	"\tlength_ns\x18\x02 \x01(\x03R\blengthNs\x12\x16\n" +

@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/pflag"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/vmm/qemu"
 )
 
 const defaultQEMUMemoryBytes = 512 << 20
@@ -24,7 +23,8 @@ func bindQEMUFlags(flags *pflag.FlagSet) *qemuFlags {
 	f := &qemuFlags{vmm: newChoiceValue("standin", "qemu"), accelerator: newChoiceValue("kvm", "tcg"), flags: pflag.NewFlagSet("qemu", pflag.ContinueOnError)}
 	flags.Var(f.vmm, "vmm", "virtual machine monitor: standin or qemu; required with --attach")
 	f.flags.Var(f.accelerator, "accelerator", "QEMU's accelerator: kvm, or tcg for software emulation")
-	f.flags.StringVar(&f.spec.CpuModel, "cpu-model", qemu.DefaultCPUModel, "QEMU's CPU model, which every host of the VM must support")
+	f.flags.StringVar(&f.spec.CpuModel, "cpu-model", "", fmt.Sprintf(
+		"QEMU's CPU model, which every host of the VM must support in full (default: %s, or %s with tcg)", apiv1.DefaultKVMCPUModel, apiv1.DefaultTCGCPUModel))
 	f.flags.StringVar(&f.spec.Kernel, "kernel", "", "kernel in the hosts' --image-directory (default: boot from the first disk)")
 	f.flags.StringVar(&f.spec.Initrd, "initrd", "", "initrd in the hosts' --image-directory")
 	f.flags.StringVar(&f.spec.KernelCommandLine, "kernel-command-line", "", `command line of --kernel (default "console=ttyS0")`)
@@ -58,13 +58,14 @@ func (f *vmSpecFlags) applyVMM() (err error) {
 	return err
 }
 
-// addQEMUFields describes spec, which may be nil.
-func addQEMUFields(fields *table, spec *apiv1.QemuSpec) {
+// addQEMUFields describes spec and machine, which may be nil.
+func addQEMUFields(fields *table, spec *apiv1.QemuSpec, machine *apiv1.QemuMachine) {
 	if spec == nil {
 		return
 	}
 	accelerator := formatEnum(cmp.Or(spec.Accelerator, apiv1.Accelerator_ACCELERATOR_KVM))
-	fields.addField("VMM", fmt.Sprintf("qemu (%s, %s)", accelerator, cmp.Or(spec.CpuModel, qemu.DefaultCPUModel)))
+	fields.addField("VMM", fmt.Sprintf("qemu (%s, %s)", accelerator, spec.GetEffectiveCPUModel()))
+	fields.addField("Machine type", machine.GetMachineType())
 	fields.addField("Kernel", spec.Kernel)
 	fields.addField("Initrd", spec.Initrd)
 	fields.addField("Kernel command line", spec.KernelCommandLine)

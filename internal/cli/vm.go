@@ -70,7 +70,7 @@ func newVMShowCommand() *cobra.Command {
 			return err
 		}
 		var guest *apiv1.GuestStatus
-		if vm.State.IsActive() && vm.IsHostConnected && vm.Spec.GetStandin() != nil {
+		if vm.State.IsActive() && vm.IsHostConnected {
 			ctx, cancel := context.WithTimeout(command.Context(), guestStatusTimeout)
 			defer cancel()
 			if guest, err = client.ControlGuest(ctx, &apiv1.ControlGuestRequest{Name: arguments[0]}); err != nil {
@@ -103,7 +103,7 @@ func printVMDetails(command *cobra.Command, vm *apiv1.Vm, guest *apiv1.GuestStat
 	default:
 		fields.addField("Host", vm.Host+" (disconnected)")
 	}
-	addQEMUFields(&fields, vm.Spec.GetQemu())
+	addQEMUFields(&fields, vm.Spec.GetQemu(), guest.GetQemuMachine())
 	fields.addField("Memory", formatBytes(vm.Spec.MemoryBytes))
 	fields.addField("vCPUs", vm.Spec.VcpuCount)
 	fields.addField("Automatic restart", formatYesOrNo(vm.AutoRestart))
@@ -111,7 +111,7 @@ func printVMDetails(command *cobra.Command, vm *apiv1.Vm, guest *apiv1.GuestStat
 	fields.addField("Migrations", vm.MigrationCount)
 	fields.addField("Open migration", formatID(vm.MigrationId))
 	fields.addField("Created", formatUnixTime(vm.CreateUnixNs))
-	if guest != nil {
+	if guest != nil && vm.Spec.GetStandin() != nil {
 		fields.addField("Workload", formatEnum(guest.Phase))
 		fields.addField("Requests", fmt.Sprintf("%d submitted, %d completed, %d failed", guest.SubmittedCount, guest.CompletedCount, guest.ErrorCount))
 	}

@@ -2,10 +2,12 @@
 # Unpacks the QEMU of a Debian suite, with its libraries and firmware, into
 # OUTPUT_DIRECTORY. It needs no root and leaves the system's apt state unchanged.
 # OUTPUT_DIRECTORY/qemu-system-x86_64 runs that QEMU. If it exists, nothing is done.
+# Each further PACKAGE is added without its dependencies.
 set -euo pipefail
-usage='usage: install.sh SUITE OUTPUT_DIRECTORY'
+usage='usage: install.sh SUITE OUTPUT_DIRECTORY [PACKAGE...]'
 suite=${1:?$usage}
 output_directory=${2:?$usage}
+shift 2
 [[ ! -x $output_directory/qemu-system-x86_64 ]] || exit 0
 
 # shellcheck disable=SC2016 # The format is apt's.
@@ -34,6 +36,7 @@ run_apt() {
 }
 run_apt update
 run_apt install --download-only --no-install-recommends --target-release "$suite" qemu-system-x86
+(($# == 0)) || (cd "$work_directory/cache/archives" && run_apt download --target-release "$suite" "$@")
 
 rm -rf "$output_directory/root"
 mkdir -p "$output_directory/root"
@@ -45,7 +48,8 @@ root=${0%/*}/root
 libraries=$root/usr/lib/x86_64-linux-gnu
 # Before Debian 13, the C library is outside /usr.
 for loader in "$root/lib/x86_64-linux-gnu" "$libraries"; do [ ! -e "$loader/ld-linux-x86-64.so.2" ] || break; done
-QEMU_MODULE_DIR=$libraries/qemu exec "$loader/ld-linux-x86-64.so.2" --library-path "$libraries:$loader" \
-  "$root/usr/bin/qemu-system-x86_64" "$@" -L "$root/usr/share/qemu" -L "$root/usr/share/seabios"
+[ "${0##*/}" = qemu-io ] || set -- "$@" -L "$root/usr/share/qemu" -L "$root/usr/share/seabios"
+QEMU_MODULE_DIR=$libraries/qemu exec "$loader/ld-linux-x86-64.so.2" --library-path "$libraries:$loader" "$root/usr/bin/${0##*/}" "$@"
 WRAPPER
+[[ ! -e $output_directory/root/usr/bin/qemu-io ]] || install -m 755 "$work_directory/wrapper" "$output_directory/qemu-io"
 install -m 755 "$work_directory/wrapper" "$output_directory/qemu-system-x86_64"

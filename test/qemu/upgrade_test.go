@@ -79,7 +79,7 @@ func runRollingUpgrade(t *testing.T, steps []string) {
 
 	require.Positive(t, linux.stopFio())
 	require.Equal(t, 1, strings.Count(linux.readConsole(), readyLine))
-	c.runCommand("disk", "export", "detached", imagePath)
+	c.runCommand("disk", "export", "detached", imagePath, "--overwrite")
 	exported, err := os.ReadFile(imagePath)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(image, exported), "the exported disk differs from the imported one")

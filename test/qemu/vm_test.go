@@ -36,13 +36,18 @@ type testVM struct {
 	consoleOffset uint64
 	// rollbackCount counts the attempts that exceeded the pause deadline.
 	rollbackCount int
+	mayPanic      bool
 }
 
 // createLinuxVM returns once QEMU runs, on host-0. Linux uses one queue per vCPU.
 func (c *testCluster) createLinuxVM(vcpuCount int, kernelParameters string) *testVM {
 	c.runCommand("disk", "import", "root", filepath.Join(*guestDirectory, "root.img"))
-	return c.createVM("linux", vcpuCount, "--attach=root", "--disks=1", "--disk-size=512MiB", fmt.Sprintf("--memory=%dMiB", memoryMiB),
-		"--kernel=vmlinuz", "--initrd=initrd", "--kernel-command-line="+kernelCommandLine+" "+kernelParameters)
+	return c.createVM("linux", vcpuCount, getLinuxFlags(kernelParameters)...)
+}
+
+func getLinuxFlags(kernelParameters string) []string {
+	return []string{"--attach=root", "--disks=1", "--disk-size=512MiB", fmt.Sprintf("--memory=%dMiB", memoryMiB),
+		"--kernel=vmlinuz", "--initrd=initrd", "--kernel-command-line=" + kernelCommandLine + " " + kernelParameters}
 }
 
 func (c *testCluster) createVM(name string, vcpuCount int, flags ...string) *testVM {
@@ -74,6 +79,12 @@ func (v *testVM) run(format string, arguments ...any) string {
 	return runInGuest(v.t, v.getDirectory(), fmt.Sprintf(format, arguments...))
 }
 
+// startCommand runs a command that may never return.
+func (v *testVM) startCommand(command string) {
+	v.t.Helper()
+	v.run("echo '%s' >/tmp/deferred", command)
+}
+
 func (v *testVM) readNumber(command string) int {
 	v.t.Helper()
 	number, err := strconv.Atoi(v.run("%s", command))
@@ -90,7 +101,7 @@ func (v *testVM) readConsole() string {
 	require.LessOrEqual(v.t, newBytes, uint64(len(status.Console)))
 	v.console, v.consoleOffset = append(v.console, status.Console[len(status.Console)-int(newBytes):]...), status.ConsoleEndOffset
 	text := string(v.console)
-	require.False(v.t, strings.Contains(text, "workload failed") || strings.Contains(text, "Kernel panic"), "the console reports a failure")
+	require.False(v.t, strings.Contains(text, "workload failed") || !v.mayPanic && strings.Contains(text, "Kernel panic"), "the console reports a failure")
 	return text
 }
 

@@ -125,6 +125,7 @@ func (c *Core) completeSpec(requested *apiv1.VmSpec) (*apiv1.VmSpec, error) {
 	}
 	spec := proto.CloneOf(requested)
 	spec.Id, spec.VcpuCount = 0, cmp.Or(spec.VcpuCount, 1)
+	spec.GetQemu().SetDefaults()
 	for index, diskSpec := range spec.Disks {
 		diskSpec.Id, diskSpec.Name = 0, cmp.Or(diskSpec.Name, fmt.Sprintf("%s-%d", spec.Name, index))
 		diskSpec.QueueCount, diskSpec.QueueDepth = cmp.Or(diskSpec.QueueCount, defaultQueueCount), cmp.Or(diskSpec.QueueDepth, defaultQueueDepth)

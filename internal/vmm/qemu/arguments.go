@@ -1,14 +1,12 @@
 package qemu
 
 import (
-	"cmp"
 	"fmt"
 	"math/bits"
 	"path/filepath"
 	"strings"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/vmm"
 )
 
 // The descriptors that QEMU inherits.
@@ -17,61 +15,65 @@ const (
 	lockDescriptor
 	kernelDescriptor
 	initrdDescriptor
+	firmwareDescriptor
 )
 
 const (
-	// machineOptions name a versioned machine, so that a VM can move to a newer QEMU.
-	machineOptions = "pc-q35-7.2,memory-backend=memory,sata=off,smbus=off,smm=off,vmport=off,suppress-vmdesc=on"
+	machineOptions = ",memory-backend=" + memoryID + ",sata=off,smbus=off,smm=off,vmport=off,suppress-vmdesc=on"
 	diskIDPrefix   = "disk"
 	consoleID      = "console"
-
-	// tcgPaddingBytes avoids a bug of TCG before QEMU 9.0. If the memory size is a
-	// multiple of 256 KiB, a dirty bitmap sync does not re-arm the TLBs' write
-	// tracking, and the destination gets stale pages. The size is part of the
-	// migration format, so every version gets the padding.
-	tcgPaddingBytes = 8 << 10
+	memoryID       = "memory"
+	panicDeviceID  = "panic"
 )
 
-// version is the version of a QEMU executable.
-type version struct{ major, minor int }
+func getRingSize(disk *apiv1.DiskSpec) uint32 { return 1 << bits.Len32(disk.QueueDepth-1) }
 
-func (v version) isAtLeast(major, minor int) bool {
-	return v.major > major || v.major == major && v.minor >= minor
-}
+func escapeOptionValue(value string) string { return strings.ReplaceAll(value, ",", ",,") }
 
 // buildArguments returns QEMU's command line for a validated spec. The kernel
 // command line is the only free text in it, and is an argument of its own.
-func buildArguments(config vmm.Config, qemuVersion version) []string {
-	spec := config.Spec.GetQemu()
-	accelerator, memoryBytes := "kvm", config.Spec.MemoryBytes
+func buildArguments(plan launchPlan) []string {
+	config, spec := plan.Config, plan.Spec.GetQemu()
+	accelerator, memoryBytes := "kvm", config.Spec.MemoryBytes+plan.machine.MemoryPaddingBytes
 	if spec.Accelerator == apiv1.Accelerator_ACCELERATOR_TCG {
-		accelerator, memoryBytes = "tcg,tb-size=128", memoryBytes+tcgPaddingBytes
+		accelerator = "tcg,tb-size=128"
+	}
+	cpuOptions := []string{spec.GetEffectiveCPUModel()}
+	for _, name := range plan.disabledCPUFeatures {
+		cpuOptions = append(cpuOptions, name+"=off")
 	}
 	arguments := []string{
 		"-S", "-nodefaults", "-no-user-config", "-display", "none",
 		"-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny",
 		"-pidfile", filepath.Join(config.Directory, pidFileName),
-		"-machine", machineOptions,
+		"-machine", plan.machine.MachineType + machineOptions,
 		"-accel", accelerator,
-		"-cpu", cmp.Or(spec.CpuModel, DefaultCPUModel),
+		"-cpu", strings.Join(cpuOptions, ","),
 		"-smp", fmt.Sprint(config.Spec.VcpuCount),
 		"-m", fmt.Sprintf("%dB", memoryBytes),
-		"-object", fmt.Sprintf("memory-backend-memfd,id=memory,size=%d,share=on,prealloc=on", memoryBytes),
+		"-object", fmt.Sprintf("memory-backend-memfd,id=%s,size=%d,share=on,prealloc=on", memoryID, memoryBytes),
 		"-chardev", fmt.Sprintf("socket,id=qmp,fd=%d,server=on,wait=off", listenerDescriptor),
-		"-mon", "chardev=qmp,mode=control",
+		"-qmp", "chardev:qmp",
 		"-chardev", fmt.Sprintf("ringbuf,id=%s,size=%d", consoleID, maxConsoleBytes),
 		"-serial", "chardev:" + consoleID,
 	}
 	reconnectOption := "reconnect=1"
-	if qemuVersion.isAtLeast(9, 2) {
+	if plan.version.isAtLeast(9, 2) {
 		reconnectOption = "reconnect-ms=50"
 	}
 	for index, disk := range config.Spec.Disks {
 		id := fmt.Sprint(diskIDPrefix, index)
 		arguments = append(arguments,
-			"-chardev", fmt.Sprintf("socket,id=%s,path=%s,%s", id, strings.ReplaceAll(config.DiskSockets[index], ",", ",,"), reconnectOption),
-			"-device", fmt.Sprintf("vhost-user-blk-pci,chardev=%s,num-queues=%d,queue-size=%d,bootindex=%d",
-				id, disk.QueueCount, 1<<bits.Len32(disk.QueueDepth-1), index+1))
+			"-chardev", fmt.Sprintf("socket,id=%s,path=%s,%s", id, escapeOptionValue(config.DiskSockets[index]), reconnectOption),
+			"-device", fmt.Sprintf("vhost-user-blk-pci,id=%s,chardev=%[1]s,num-queues=%d,queue-size=%d,bootindex=%d",
+				id, disk.QueueCount, max(getRingSize(disk), plan.machine.MinRingSize), index+1))
+	}
+	if plan.machine.HasPanicDevice {
+		arguments = append(arguments, "-device", "pvpanic,id="+panicDeviceID,
+			"-chardev", "pipe,id=events,path="+escapeOptionValue(filepath.Join(config.Directory, eventsFilePrefix)), "-qmp", "chardev:events")
+	}
+	if plan.machine.FirmwareBytes != 0 {
+		arguments = append(arguments, "-bios", fmt.Sprint("/proc/self/fd/", firmwareDescriptor))
 	}
 	if spec.Kernel != "" {
 		arguments = append(arguments, "-kernel", fmt.Sprint("/proc/self/fd/", kernelDescriptor), "-append", spec.KernelCommandLine)

@@ -46,7 +46,7 @@ func parseChunk(chunk []byte) (kind byte, payload []byte, err error) {
 	}
 	kind, payload = chunk[1], chunk[chunkHeaderBytes:]
 	isConsole := kind == chunkConsole && len(payload) >= 8 && binary.LittleEndian.Uint64(payload) >= uint64(len(payload)-8)
-	if kind == chunkStream || isConsole || kind == chunkEnd && len(payload) == 0 {
+	if kind == chunkStream || isConsole || (kind == chunkEnd || kind == chunkPanicked) && len(payload) == 0 {
 		return kind, payload, nil
 	}
 	return 0, nil, fmt.Errorf("the chunk of kind %d with %d bytes is invalid", kind, len(payload))
@@ -61,6 +61,9 @@ func (in *incoming) loadChunk(chunk []byte) error {
 		return errors.New("a chunk follows the end of the migration")
 	case kind == chunkEnd:
 		in.hasEnded.Store(true)
+		return nil
+	case kind == chunkPanicked:
+		in.instance.setPanicked(true)
 		return nil
 	case kind == chunkConsole:
 		in.instance.console.loadTail(payload[8:], binary.LittleEndian.Uint64(payload))

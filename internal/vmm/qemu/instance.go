@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -24,10 +25,12 @@ const (
 	// reconnectTimeout bounds the wait for an adopted QEMU's disks, which retry every second.
 	reconnectTimeout      = 5 * time.Second
 	reconnectPollInterval = 20 * time.Millisecond
+	exitTimeout           = time.Second
 )
 
 const (
-	runStateRunning = "running"
+	runStateRunning   = "running"
+	runStateSuspended = "suspended"
 	// runStateFinishMigrate lasts from QEMU's own stop of the guest to the end of the migration.
 	runStateFinishMigrate = "finish-migrate"
 	runStatePostMigrate   = "postmigrate"
@@ -37,12 +40,16 @@ var errIncomingUnfinished = errors.New("the guest's incoming migration has not f
 
 // instance implements vmm.Instance.
 type instance struct {
+	*guestState
 	directory string
 	qmp       *qmpClient
-	output    *os.File
+	output    *outputLog
+	// events is QEMU's second monitor, or nil.
+	events *os.File
+	// machine is constant once Launch or Adopt has returned.
+	machine   *apiv1.QemuMachine
 	console   *consoleLog
 	migration *migrationEvents
-	exited    chan struct{}
 	// hasResumed is set by the RESUME event, which QEMU writes to the monitor before
 	// it starts any device or vCPU.
 	hasResumed atomic.Bool
@@ -71,14 +78,14 @@ func connectInstance(ctx context.Context, directory string) (*instance, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	i := &instance{directory: directory, qmp: newQMPClient(socket), console: console, migration: newMigrationEvents(), exited: make(chan struct{})}
-	if i.output, err = openOutput(directory); err != nil {
+	i := &instance{directory: directory, qmp: newQMPClient(socket), console: console, migration: newMigrationEvents(), guestState: newGuestState()}
+	if i.output, err = openOutputLog(directory); err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}
 	go func() {
 		// QEMU closes its monitor only when it exits.
 		if i.qmp.readMessages(i.handleEvent); !errors.Is(i.qmp.endErr, net.ErrClosed) {
-			close(i.exited)
+			i.recordExit(apiv1.GuestState_GUEST_STATE_UNSPECIFIED, "")
 		}
 	}()
 	if err := i.qmp.execute(ctx, "qmp_capabilities", nil, nil); err != nil {
@@ -96,11 +103,18 @@ func (i *instance) handleEvent(name string, data json.RawMessage) {
 	case "STOP":
 		i.isStopped.Store(true)
 	}
+	i.handleStateEvent(name, data)
 	i.migration.handleEvent(name, data)
 }
 
-func (i *instance) prepareLaunch(ctx context.Context, isIncoming bool) (err error) {
-	if err := i.setCapabilities(ctx); err != nil || !isIncoming {
+func (i *instance) prepareLaunch(ctx context.Context, config vmm.Config) (err error) {
+	if err := i.saveMachine(); err != nil {
+		return err
+	}
+	if err := i.startWatching(ctx, config); err != nil {
+		return err
+	}
+	if err := i.setCapabilities(ctx); err != nil || !config.IsIncoming {
 		return err
 	}
 	i.isIncomplete = true
@@ -108,9 +122,32 @@ func (i *instance) prepareLaunch(ctx context.Context, isIncoming bool) (err erro
 	return err
 }
 
-func (i *instance) prepareAdoption(ctx context.Context, discarded <-chan struct{}) error {
+// startWatching makes QEMU outlive a power-off, so that an agent can tell it from a
+// crash, also after a restart.
+func (i *instance) startWatching(ctx context.Context, config vmm.Config) error {
+	if err := i.qmp.execute(ctx, "set-action", object{"shutdown": "pause", "panic": "none"}, nil); err != nil {
+		return err
+	}
+	if err := i.watchPanics(); err != nil {
+		return err
+	}
+	go i.watchState(config.OnGuestState)
+	return nil
+}
+
+func (i *instance) prepareAdoption(ctx context.Context, config vmm.Config, discarded <-chan struct{}) error {
+	if err := i.loadMachine(ctx, config.Spec); err != nil {
+		return err
+	}
+	if err := i.takeOverProcess(ctx, discarded); err != nil {
+		return err
+	}
+	return i.startWatching(ctx, config)
+}
+
+func (i *instance) takeOverProcess(ctx context.Context, discarded <-chan struct{}) error {
 	runState, err := i.getRunState(ctx)
-	if i.isIncomplete = runState == "inmigrate"; err != nil || i.isIncomplete {
+	if i.isIncomplete = runState == "inmigrate"; err != nil || i.isIncomplete || i.checkGuestAlive() != nil {
 		return err
 	}
 	i.isAdopted = true
@@ -133,12 +170,13 @@ func (i *instance) prepareAdoption(ctx context.Context, discarded <-chan struct{
 func (i *instance) getRunState(ctx context.Context) (string, error) {
 	var result struct{ Status string }
 	err := i.qmp.execute(ctx, "query-status", nil, &result)
+	i.recordRunState(result.Status)
 	return result.Status, err
 }
 
 func (i *instance) Resume(ctx context.Context) error {
 	err := i.resumeGuest(ctx)
-	if !errors.Is(err, vmm.ErrNotRunning) {
+	if !errors.Is(err, vmm.ErrNotRunning) || errors.Is(err, errGuestEnded) {
 		return err
 	}
 	// A write can fail before the reader has seen QEMU's last events.
@@ -172,6 +210,9 @@ func (i *instance) resumeGuest(ctx context.Context) error {
 // status and the end of its thread.
 func (i *instance) continueGuest(ctx context.Context) error {
 	for hasLeftMigration := false; ; {
+		if err := i.checkGuestAlive(); err != nil {
+			return err
+		}
 		err := i.qmp.execute(ctx, "cont", nil, nil)
 		if !isRefusal(err) || hasLeftMigration {
 			return err
@@ -232,13 +273,16 @@ func (i *instance) Pause(ctx context.Context) error {
 	return i.qmp.execute(ctx, "stop", nil, nil)
 }
 
-// waitUntilResumed waits for a Resume that is in progress, whose `cont` or
+// waitUntilResumed wakes the guest, and waits for a Resume that is in progress, whose `cont` or
 // `stop` must not meet a migration.
 func (i *instance) waitUntilResumed(ctx context.Context) error {
 	for deadline := time.Now().Add(2 * reconnectTimeout); ; time.Sleep(reconnectPollInterval) {
 		i.mutex.Lock()
 		isAdopted := i.isAdopted
 		i.mutex.Unlock()
+		if err := cmp.Or(i.checkGuestAlive(), i.wakeGuest(ctx)); err != nil {
+			return err
+		}
 		runState, err := i.getRunState(ctx)
 		if err != nil || runState == runStateRunning && !isAdopted {
 			return err
@@ -278,9 +322,19 @@ func (i *instance) LoadChunk(chunk []byte) error {
 		return errors.New("the guest has no open incoming migration")
 	}
 	if err := current.loadChunk(chunk); err != nil {
-		return addOutput(err, i.output)
+		return i.explainLoadError(err)
 	}
 	return nil
+}
+
+// explainLoadError waits briefly for QEMU's exit, because it may close the stream
+// before it prints the cause.
+func (i *instance) explainLoadError(err error) error {
+	select {
+	case <-i.qmp.ended:
+	case <-time.After(exitTimeout):
+	}
+	return addOutput(err, i.output)
 }
 
 func (i *instance) FinishIncoming(ctx context.Context) error {
@@ -292,7 +346,7 @@ func (i *instance) FinishIncoming(ctx context.Context) error {
 		return errors.New("the guest's incoming migration was interrupted")
 	}
 	if err := current.finish(ctx); err != nil {
-		return addOutput(err, i.output)
+		return i.explainLoadError(err)
 	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
@@ -304,7 +358,7 @@ func (i *instance) ControlGuest(ctx context.Context, action apiv1.GuestAction) (
 	switch action {
 	case apiv1.GuestAction_GUEST_ACTION_UNSPECIFIED:
 		_, err := i.getRunState(ctx)
-		return &apiv1.GuestStatus{}, err
+		return &apiv1.GuestStatus{QemuMachine: i.machine}, err
 	case apiv1.GuestAction_GUEST_ACTION_READ_CONSOLE:
 		if err := i.console.collect(ctx, i.qmp); err != nil {
 			return nil, err
@@ -317,25 +371,20 @@ func (i *instance) ControlGuest(ctx context.Context, action apiv1.GuestAction) (
 
 // Shutdown presses the ACPI power button.
 func (i *instance) Shutdown(ctx context.Context) error {
-	if err := i.qmp.execute(ctx, "system_powerdown", nil, nil); !errors.Is(err, vmm.ErrNotRunning) {
+	if err := i.pressPowerButton(ctx); !errors.Is(err, vmm.ErrNotRunning) {
 		return err
 	}
 	return nil
 }
 
-func (i *instance) Exited() <-chan struct{} { return i.exited }
-
-func (i *instance) GetExitCause() (apiv1.GuestState, string) {
-	return apiv1.GuestState_GUEST_STATE_UNSPECIFIED, ""
-}
-
-func (i *instance) Describe() []byte { return nil }
-
 // RaisePriority does nothing, because a vCPU thread never yields.
 func (i *instance) RaisePriority() (lower func()) { return func() {} }
 
 func (i *instance) Close() error {
-	err := errors.Join(i.qmp.socket.Close(), i.output.Close())
+	err := errors.Join(i.qmp.socket.Close(), i.output.fifo.Close())
+	if i.events != nil {
+		err = errors.Join(err, i.events.Close())
+	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	// These may be closed already.

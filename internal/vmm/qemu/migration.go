@@ -25,6 +25,8 @@ const (
 	chunkConsole
 	// chunkEnd says that the source QEMU has reported the migration completed.
 	chunkEnd
+	// chunkPanicked says that the guest has reported a panic, and has not been reset since.
+	chunkPanicked
 )
 
 // streamBufferBytes is the capacity of the pipe to or from QEMU. It bounds how far

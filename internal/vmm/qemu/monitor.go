@@ -21,7 +21,6 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/vmm"
-	"drainless/internal/vmm/process/launcher"
 )
 
 // DefaultBinary is the default of Config.Binary.
@@ -45,35 +44,6 @@ func (m *monitor) GetCapabilities(*apiv1.VmSpec) vmm.Capabilities {
 	return vmm.Capabilities{Name: "QEMU", CanLeaveDisksStopped: true, CanExceedQueueDepth: true}
 }
 
-// GetExtraDiskFeatures implements vmm.Driver.
-func (m *monitor) GetExtraDiskFeatures(vmm.Config) uint64 { return 0 }
-
-// Launch implements vmm.Driver. After an error no process is left.
-func (m *monitor) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, error) {
-	if err := ValidateSpec(config.Spec); err != nil {
-		return nil, err
-	}
-	// An open FIFO keeps the messages of a QEMU that exits at once.
-	output, err := openOutput(config.Directory)
-	if err != nil {
-		return nil, err
-	}
-	defer output.Close()
-	if err := m.startProcess(ctx, config); errors.Is(err, launcher.ErrNoReply) {
-		return nil, errors.Join(err, m.Destroy(config.Directory))
-	} else if err != nil {
-		return nil, fmt.Errorf("launch QEMU: %w", err)
-	}
-	guest, err := connectInstance(ctx, config.Directory)
-	if err == nil {
-		if err = guest.prepareLaunch(ctx, config.IsIncoming); err == nil {
-			return guest, nil
-		}
-		_ = guest.Close()
-	}
-	return nil, errors.Join(addOutput(fmt.Errorf("launch QEMU: %w", err), output), m.Destroy(config.Directory))
-}
-
 // Adopt implements vmm.Driver. An unfinished incoming migration cannot continue.
 func (m *monitor) Adopt(ctx context.Context, config vmm.Config) (vmm.Instance, error) {
 	stream, err := openStream(config.Directory)
@@ -86,7 +56,7 @@ func (m *monitor) Adopt(ctx context.Context, config vmm.Config) (vmm.Instance, e
 	discarded := discardStream(stream)
 	guest, err := connectInstance(ctx, config.Directory)
 	if err == nil {
-		if err = guest.prepareAdoption(ctx, discarded); err == nil {
+		if err = guest.prepareAdoption(ctx, config, discarded); err == nil {
 			return guest, nil
 		}
 		_ = guest.Close()

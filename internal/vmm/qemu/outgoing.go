@@ -238,6 +238,9 @@ func (o *outgoing) SendFinal(ctx context.Context) error {
 	if err := o.sendConsole(); err != nil {
 		return err
 	}
+	if err := o.sendGuestState(); err != nil {
+		return err
+	}
 	return o.sendChunk(chunkEnd)
 }
 

@@ -84,7 +84,7 @@ func newScriptedInstance(t *testing.T) (*instance, *scriptedQEMU) {
 			_ = json.NewEncoder(remote).Encode(object{"id": request.ID, "return": q.runCommand(request.Execute)})
 		}
 	}()
-	i := &instance{directory: t.TempDir(), qmp: newQMPClient(socket.(*net.UnixConn)), migration: newMigrationEvents()}
+	i := &instance{directory: t.TempDir(), qmp: newQMPClient(socket.(*net.UnixConn)), migration: newMigrationEvents(), guestState: newGuestState()}
 	go i.qmp.readMessages(i.handleEvent)
 	i.outgoing, err = createOutgoing(t.Context(), i, nil)
 	require.NoError(t, err)

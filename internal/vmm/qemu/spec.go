@@ -10,12 +10,8 @@ import (
 	apiv1 "drainless/api/v1"
 )
 
-// The defaults and limits of a QEMU VM.
+// The limits of a QEMU VM.
 const (
-	// DefaultCPUModel is the oldest model with x86-64-v2, so that a VM can move
-	// between hosts with different CPUs.
-	DefaultCPUModel = "Nehalem"
-
 	memoryAlignmentBytes = 1 << 20
 	minMemoryBytes       = 16 << 20
 	maxVCPUCount         = 255

@@ -50,7 +50,8 @@ func TestArgumentsKeepTextOutOfOptions(t *testing.T) {
 	const commandLine = "console=ttyS0,115200 -snapshot"
 	config := vmm.Config{Spec: newSpec(), Directory: "/run/a,b", DiskSockets: []string{"/run/a,b/0.sock"}, IsIncoming: true}
 	config.Spec.GetQemu().KernelCommandLine = commandLine
-	arguments := buildArguments(config, version{7, 2})
+	plan := launchPlan{Config: config, version: version{7, 2}, machine: &apiv1.QemuMachine{HasPanicDevice: true}}
+	arguments := buildArguments(plan)
 	getValue := func(option string) string { return arguments[slices.Index(arguments, option)+1] }
 	require.Equal(t, commandLine, getValue("-append"))
 	require.Equal(t, "kvm", getValue("-accel"))
@@ -60,7 +61,9 @@ func TestArgumentsKeepTextOutOfOptions(t *testing.T) {
 	require.Contains(t, arguments, "-S")
 	require.Contains(t, arguments, "socket,id=disk0,path=/run/a,,b/0.sock,reconnect=1")
 	require.NotContains(t, strings.Join(arguments, " "), config.Spec.GetQemu().Kernel)
-	require.Contains(t, buildArguments(config, version{11, 0}), "socket,id=disk0,path=/run/a,,b/0.sock,reconnect-ms=50")
+	require.Contains(t, arguments, "pipe,id=events,path=/run/a,,b/qemu.events")
+	plan.version = version{11, 0}
+	require.Contains(t, buildArguments(plan), "socket,id=disk0,path=/run/a,,b/0.sock,reconnect-ms=50")
 }
 
 func TestOpenImageStaysInTheImageDirectory(t *testing.T) {

@@ -1,0 +1,145 @@
+package qemu
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "drainless/api/v1"
+)
+
+// machineFileName has the result of Describe.
+const machineFileName = "qemu.machine"
+
+// Describe implements vmm.Instance.
+func (i *instance) Describe() []byte {
+	description, _ := proto.Marshal(i.machine) // Its strings are valid UTF-8.
+	return description
+}
+
+func (i *instance) saveMachine() error {
+	return os.WriteFile(filepath.Join(i.directory, machineFileName), i.Describe(), 0o600)
+}
+
+// loadMachine inspects a QEMU whose agent has saved no valid description.
+func (i *instance) loadMachine(ctx context.Context, spec *apiv1.VmSpec) error {
+	description, err := os.ReadFile(filepath.Join(i.directory, machineFileName))
+	if err == nil {
+		i.machine, err = decodeMachine(description)
+	}
+	if err != nil {
+		_, err = i.inspectMachine(ctx, spec)
+	}
+	return err
+}
+
+func (i *instance) getProperty(ctx context.Context, path, name string, value any) error {
+	return i.qmp.execute(ctx, "qom-get", object{"path": path, "property": name}, value)
+}
+
+// inspectMachine sets i.machine from the process itself.
+// It returns the features of the CPU model that the host lacks.
+func (i *instance) inspectMachine(ctx context.Context, spec *apiv1.VmSpec) (unavailableFeatures []string, err error) {
+	var cpus []struct {
+		Path string `json:"qom-path"`
+	}
+	if err := i.qmp.execute(ctx, "query-cpus-fast", nil, &cpus); err != nil || len(cpus) == 0 {
+		return nil, cmp.Or(err, errors.New("QEMU reports no vCPU"))
+	}
+	machine := &apiv1.QemuMachine{CpuModel: spec.GetQemu().GetEffectiveCPUModel()}
+	var memoryBytes uint64
+	type device struct{ Name string }
+	var devices []device
+	if err := cmp.Or(
+		i.getProperty(ctx, "/machine", "type", &machine.MachineType),
+		i.getProperty(ctx, "/objects/"+memoryID, "size", &memoryBytes),
+		i.getProperty(ctx, "pc.bios[0]", "size", &machine.FirmwareBytes),
+		i.getProperty(ctx, cpus[0].Path, "vendor", &machine.CpuVendor),
+		i.getProperty(ctx, cpus[0].Path, "unavailable-features", &unavailableFeatures),
+		i.qmp.execute(ctx, "qom-list", object{"path": "/machine/peripheral"}, &devices),
+		i.inspectCPUFeatures(ctx, cpus[0].Path, machine),
+		i.inspectDiskFeatures(ctx, machine),
+	); err != nil {
+		return nil, err
+	}
+	machine.MachineType = strings.TrimSuffix(machine.MachineType, "-machine")
+	machine.MemoryPaddingBytes = memoryBytes - spec.MemoryBytes
+	machine.HasPanicDevice = slices.Contains(devices, device{panicDeviceID})
+	i.machine = machine
+	return unavailableFeatures, nil
+}
+
+// inspectCPUFeatures asks the vCPU about each feature of its model, since the host or
+// the command line may have removed it.
+func (i *instance) inspectCPUFeatures(ctx context.Context, cpuPath string, machine *apiv1.QemuMachine) error {
+	var expansion struct{ Model struct{ Props object } }
+	if err := i.qmp.execute(ctx, "query-cpu-model-expansion", object{"type": "static", "model": object{"name": machine.CpuModel}}, &expansion); err != nil {
+		return err
+	}
+	for name, value := range expansion.Model.Props {
+		isEnabled, _ := value.(bool)
+		if !isEnabled {
+			continue
+		}
+		if err := i.getProperty(ctx, cpuPath, name, &isEnabled); err != nil {
+			return err
+		} else if isEnabled {
+			machine.CpuFeatures = append(machine.CpuFeatures, name)
+		}
+	}
+	slices.Sort(machine.CpuFeatures)
+	return nil
+}
+
+// inspectDiskFeatures uses commands that QEMU calls unstable. If it refuses them, the
+// features stay unknown, and only the load of a migration checks them.
+func (i *instance) inspectDiskFeatures(ctx context.Context, machine *apiv1.QemuMachine) error {
+	type device struct{ Name, Path string }
+	var devices []device
+	var status struct {
+		Offered struct {
+			Transports []string `json:"transports"`
+			Device     []string `json:"dev-features"`
+		} `json:"host-features"`
+	}
+	err := i.qmp.execute(ctx, "x-query-virtio", nil, &devices)
+	if index := slices.IndexFunc(devices, func(d device) bool { return d.Name == "virtio-blk" }); index >= 0 {
+		err = i.qmp.execute(ctx, "x-query-virtio-status", object{"path": devices[index].Path}, &status)
+	}
+	if isRefusal(err) {
+		return nil
+	}
+	for _, description := range slices.Concat(status.Offered.Transports, status.Offered.Device) {
+		if name, _, _ := strings.Cut(description, ":"); strings.HasPrefix(name, "VIRTIO_") {
+			machine.DiskFeatures = append(machine.DiskFeatures, name)
+		}
+	}
+	slices.Sort(machine.DiskFeatures)
+	return err
+}
+
+// inspectRingSizes sets the machine's MinRingSize. It must precede the first `cont`,
+// because QEMU's command would stop a running ring.
+func (i *instance) inspectRingSizes(ctx context.Context, plan launchPlan) error {
+	i.machine.MinRingSize = plan.machine.MinRingSize
+	for index, disk := range plan.Spec.Disks {
+		var queue struct {
+			Size uint32 `json:"vring-num-default"`
+		}
+		path := fmt.Sprintf("/machine/peripheral/%s%d/virtio-backend", diskIDPrefix, index)
+		if err := i.qmp.execute(ctx, "x-query-virtio-queue-status", object{"path": path, "queue": 0}, &queue); err != nil && !isRefusal(err) {
+			return err
+		}
+		if queue.Size > getRingSize(disk) {
+			i.machine.MinRingSize = max(i.machine.MinRingSize, queue.Size)
+		}
+	}
+	return nil
+}

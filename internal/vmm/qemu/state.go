@@ -1,0 +1,168 @@
+package qemu
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/vmm"
+)
+
+// stateCheckDelay keeps the query that follows a STOP event out of a migration's pause.
+const stateCheckDelay = 250 * time.Millisecond
+
+var (
+	errGuestEnded     = fmt.Errorf("the guest has powered off or crashed, so %w", vmm.ErrNotRunning)
+	errGuestSuspended = errors.New("the guest has suspended itself during the migration")
+)
+
+// guestState is what an instance knows about the guest's operating system.
+type guestState struct {
+	// stateChanged makes watchState look at QEMU again.
+	stateChanged chan struct{}
+	// hasSuspended is true from a SUSPEND event until wakeGuest.
+	hasSuspended atomic.Bool
+	isPanicked   atomic.Bool
+
+	// exited is closed once exitState and exitDetail are set.
+	exited     chan struct{}
+	exitOnce   sync.Once
+	exitState  apiv1.GuestState
+	exitDetail string
+}
+
+func newGuestState() *guestState {
+	return &guestState{stateChanged: make(chan struct{}, 1), exited: make(chan struct{})}
+}
+
+func (s *guestState) requestStateCheck() {
+	select {
+	case s.stateChanged <- struct{}{}:
+	default:
+	}
+}
+
+func (s *guestState) recordExit(state apiv1.GuestState, detail string) {
+	s.exitOnce.Do(func() {
+		s.exitState, s.exitDetail = state, detail
+		close(s.exited)
+	})
+}
+
+// recordRunState records an exit if no `cont` can leave runState.
+func (s *guestState) recordRunState(runState string) {
+	switch runState {
+	case "shutdown":
+		s.recordExit(apiv1.GuestState_GUEST_STATE_POWERED_OFF, "")
+	case "internal-error":
+		s.recordExit(apiv1.GuestState_GUEST_STATE_CRASHED, "a vCPU has had a KVM internal error")
+	}
+}
+
+// checkGuestAlive returns errGuestEnded if the guest has ended, whether or not QEMU has.
+func (s *guestState) checkGuestAlive() error {
+	select {
+	case <-s.exited:
+		if s.exitState != apiv1.GuestState_GUEST_STATE_UNSPECIFIED {
+			return errGuestEnded
+		}
+	default:
+	}
+	return nil
+}
+
+func (s *guestState) handleStateEvent(name string, data json.RawMessage) {
+	switch name {
+	case "SHUTDOWN":
+		var cause struct{ Guest bool }
+		if json.Unmarshal(data, &cause) == nil && cause.Guest {
+			s.recordRunState("shutdown")
+		}
+	case "SUSPEND":
+		s.hasSuspended.Store(true)
+		s.requestStateCheck()
+	case "WAKEUP", "RESET":
+		s.requestStateCheck()
+	case "STOP":
+		// An internal error has no event of its own.
+		time.AfterFunc(stateCheckDelay, s.requestStateCheck)
+	}
+}
+
+// Exited implements vmm.Instance.
+func (s *guestState) Exited() <-chan struct{} { return s.exited }
+
+// GetExitCause implements vmm.Instance.
+func (i *instance) GetExitCause() (apiv1.GuestState, string) {
+	if text := i.output.getErrors(); text != "" && i.exitState == apiv1.GuestState_GUEST_STATE_UNSPECIFIED {
+		return i.exitState, fmt.Sprintf("QEMU printed %q", text)
+	}
+	return i.exitState, i.exitDetail
+}
+
+// watchState calls report, unless it is nil, at each change until the connection ends.
+func (i *instance) watchState(report func(state apiv1.GuestState, detail string)) {
+	var reported apiv1.GuestState
+	for {
+		runState, err := i.getRunState(context.Background())
+		if err != nil {
+			return
+		}
+		state, detail := apiv1.GuestState_GUEST_STATE_UNSPECIFIED, ""
+		if i.isPanicked.Load() {
+			state, detail = apiv1.GuestState_GUEST_STATE_CRASHED, "its kernel has panicked"
+		} else if runState == runStateSuspended {
+			state = apiv1.GuestState_GUEST_STATE_SUSPENDED
+		}
+		if state != reported && report != nil {
+			report(state, detail)
+			reported = state
+		}
+		// This bounds the queries and reports that a guest can cause.
+		time.Sleep(stateCheckDelay)
+		select {
+		case <-i.stateChanged:
+		case <-i.qmp.ended:
+			return
+		}
+	}
+}
+
+// wakeGuest wakes a guest that is suspended to RAM, which QEMU before 9.0 cannot migrate.
+func (i *instance) wakeGuest(ctx context.Context) error {
+	i.hasSuspended.Store(false)
+	if err := i.qmp.execute(ctx, "system_wakeup", nil, nil); !isRefusal(err) {
+		return err
+	}
+	return nil
+}
+
+// sendGuestState precedes chunkEnd. It fails the migration of a guest that the
+// destination's `cont` would not resume correctly.
+func (o *outgoing) sendGuestState() error {
+	switch i, err := o.instance, o.instance.checkGuestAlive(); {
+	case err != nil:
+		return err
+	case i.hasSuspended.Load():
+		return errGuestSuspended
+	case i.isPanicked.Load():
+		return o.sendChunk(chunkPanicked)
+	}
+	return nil
+}
+
+// pressPowerButton does not wake a suspended guest, because SeaBIOS leaves the ACPI
+// registers unmapped after a resume, so that guest could not power off either.
+func (i *instance) pressPowerButton(ctx context.Context) error {
+	if runState, err := i.getRunState(ctx); err != nil {
+		return err
+	} else if runState == runStateSuspended {
+		return errors.New("a guest that is suspended to RAM ignores the power button")
+	}
+	return i.qmp.execute(ctx, "system_powerdown", nil, nil)
+}
