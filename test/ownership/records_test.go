@@ -134,7 +134,7 @@ func TestAbandonedLinkOfAGatewayChangesNothing(t *testing.T) {
 	}
 	signalNodes(syscall.SIGSTOP)
 	connections := proxy.ListConnections()
-	connections[0].DisconnectClient()
+	connections[0].Close()
 	restarted.waitForCause("the link of a gateway has ended")
 	c.waitUntil("the second link is open", func() bool { return c.getStatus().Controllers[0].IsConnected })
 	abandoned := proxy.ListConnections()[len(connections)]
@@ -142,7 +142,7 @@ func TestAbandonedLinkOfAGatewayChangesNothing(t *testing.T) {
 	defer release()
 	signalNodes(syscall.SIGCONT)
 	time.Sleep(nodelink.HeartbeatInterval)
-	abandoned.DisconnectClient()
+	abandoned.Abandon()
 
 	waitForNodes()
 	c.runCommand("vm migrate db" + longPauseFlag)

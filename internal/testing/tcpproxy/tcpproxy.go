@@ -6,10 +6,14 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
+
+// maxDelayedChunkCount is how many reads of a client are buffered before it is blocked.
+const maxDelayedChunkCount = 4096
 
 // Proxy forwards each connection to its target. It is safe for concurrent use.
 type Proxy struct {
@@ -26,6 +30,7 @@ type Connection struct {
 	client, server net.Conn
 	// requestGate is held while the client's bytes are delayed.
 	requestGate sync.Mutex
+	isAbandoned atomic.Bool
 }
 
 // Start returns a Proxy that has no target, and that listens until the test ends.
@@ -66,33 +71,50 @@ func (p *Proxy) forwardConnection(client net.Conn) {
 	}
 	c := &Connection{client: client, server: server}
 	p.connections = append(p.connections, c)
-	// Either copy ends only when a side has closed.
+	requests := make(chan []byte, maxDelayedChunkCount)
+	go c.readRequests(requests)
+	go c.writeRequests(requests)
 	go func() {
-		defer server.Close()
-		_, _ = io.Copy(requestWriter{c}, client)
-	}()
-	go func() {
-		defer client.Close()
+		defer c.Close()
+		// Either copy fails only when a side has closed.
 		_, _ = io.Copy(client, server)
 		_, _ = io.Copy(io.Discard, server)
 	}()
 }
 
-type requestWriter struct{ *Connection }
-
-func (w requestWriter) Write(data []byte) (int, error) {
-	w.requestGate.Lock()
-	defer w.requestGate.Unlock()
-	return w.server.Write(data)
+func (c *Connection) readRequests(requests chan<- []byte) {
+	defer close(requests)
+	buffer := make([]byte, 32<<10)
+	for count, err := c.client.Read(buffer); err == nil; count, err = c.client.Read(buffer) {
+		requests <- slices.Clone(buffer[:count])
+	}
 }
 
-// DelayRequests withholds what the client sends, and its close, until release.
+func (c *Connection) writeRequests(requests <-chan []byte) {
+	for chunk := range requests {
+		c.requestGate.Lock()
+		_, _ = c.server.Write(chunk) // If the server has closed, the client is closed too.
+		c.requestGate.Unlock()
+	}
+	if !c.isAbandoned.Load() {
+		c.server.Close()
+	}
+}
+
+// DelayRequests withholds what the client sends until release.
 func (c *Connection) DelayRequests() (release func()) {
 	c.requestGate.Lock()
 	return sync.OnceFunc(c.requestGate.Unlock)
 }
 
-// DisconnectClient makes the client see the end of the connection. What it has sent is still delivered.
-func (c *Connection) DisconnectClient() {
-	_ = c.client.(*net.TCPConn).CloseWrite() // It fails if the connection has ended already.
+// Abandon closes the client's side. The server gets what the client has sent, and then only silence.
+func (c *Connection) Abandon() {
+	c.isAbandoned.Store(true)
+	c.client.Close()
+}
+
+// Close closes both sides.
+func (c *Connection) Close() {
+	c.client.Close()
+	c.server.Close()
 }
