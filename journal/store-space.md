@@ -12,12 +12,15 @@ live data, so the controller refused rebuilds at 57%.
 |---|---|
 | More reserved files per class of write | Rejected. Free files say how far compaction is, not how full the node is: they run out at 57% too. |
 | Limits only in the controller | Rejected. A thin disk grows without asking it. |
-| **Limits on live data, by the purpose of a write** | Built: 85% for repair, 90% for new blocks, none for overwrites and recovery. |
+| **Limits on live data, by the purpose of a write** | Built: 90% for new blocks, 92% for repair, none for overwrites and recovery. |
 | Count unsettled blocks twice, so that their recovery always fits | Rejected. The oldest write can be refused because of later ones, which cannot settle before it. |
 
 The rejected options were judged on paper. Two consequences of a refused write needed rules of their own. It holds its disk's watermark
 back, so that disk's overwrites free nothing and would fill the rest; they stop at 93%. Only lower versions count as a backlog, or the
 deadlock of the last row returns. And a discard behind it would never settle, so such a write is let in up to 95%.
+
+Repair first stopped at 85%. On real processes, nodes that a guest had filled to 90% then never caught up with each other, and a
+removal onto a node of the same size could not finish. The reserve for rebuilds is the controller's job; the node only protects overwrites.
 
 ## Zero ranges
 

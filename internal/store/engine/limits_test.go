@@ -73,7 +73,17 @@ func TestDiscardSettlesBehindRefusedWrite(t *testing.T) {
 	settleSequence(t, l.Engine, l.sequence)
 
 	require.NoError(t, l.tryWrite(0, PurposeGuest))
-	require.ErrorContains(t, l.tryWrite(1, PurposeRepair), "repair adds no blocks above 85%")
+}
+
+func TestRepairAddsBlocksUpToItsOwnLimit(t *testing.T) {
+	l := newFullLog(t)
+	var err error
+	for ; err == nil; l.blockCount++ {
+		err = l.tryWrite(l.blockCount, PurposeRepair)
+	}
+	require.ErrorIs(t, err, errRepairLimit)
+	statistics := l.GetStatistics()
+	require.InDelta(t, RepairLimitPercent, 100*float64(statistics.UsedBytes)/float64(statistics.CapacityBytes), 0.1)
 	require.NoError(t, l.tryWrite(100, PurposeRepair))
 	require.EqualValues(t, 1, l.GetStatistics().RefusedRepairCount)
 }

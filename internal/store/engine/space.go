@@ -12,10 +12,11 @@ import (
 // may reach. What lies above them is left to overwrites, to a host's recovery and
 // to compaction. See journal/store-space.md.
 const (
-	// RepairLimitPercent applies to blocks that repair adds.
-	RepairLimitPercent = 85
 	// AllocationLimitPercent applies to blocks that a guest adds.
 	AllocationLimitPercent = 90
+	// RepairLimitPercent applies to blocks that repair adds. It is higher, so that a
+	// replica can catch up with peers of its size. The controller stops moves earlier.
+	RepairLimitPercent = 92
 	// backlogLimitPercent applies to the overwrites of a segment whose watermark does
 	// not advance, which free nothing. One refused write of the disk has that effect.
 	backlogLimitPercent = 93
@@ -72,23 +73,23 @@ func (e *Engine) isWithinLimit(addedBytes int, limitPercent uint64) bool {
 
 // checkDataLimit returns an error that wraps ErrFull if a write with data must wait.
 func (e *Engine) checkDataLimit(s *segment, write *Write) error {
-	if write.Purpose == PurposeRecovery || e.isWithinLimit(len(write.Data), RepairLimitPercent) {
+	if write.Purpose == PurposeRecovery || e.isWithinLimit(len(write.Data), AllocationLimitPercent) {
 		return nil
 	}
 	isOverwrite := e.index.hasEveryPage(s, write.getExtent())
-	limitPercent := uint64(AllocationLimitPercent)
+	limitPercent, limitError := uint64(AllocationLimitPercent), errAllocationLimit
 	switch zeros := s.unsettled.zeros; {
 	case isOverwrite && (write.Purpose == PurposeRepair || e.index.countBacklog(s, write.Version) < maxBacklogCount):
 		return nil
 	case write.Purpose == PurposeRepair:
-		return errRepairLimit
+		limitPercent, limitError = RepairLimitPercent, errRepairLimit
 	case len(zeros) > 0 && write.Version.Less(zeros[len(zeros)-1].Version):
 		limitPercent = discardLimitPercent
 	case isOverwrite:
 		limitPercent = backlogLimitPercent
 	}
 	if !e.isWithinLimit(len(write.Data), limitPercent) {
-		return errAllocationLimit
+		return limitError
 	}
 	return nil
 }
