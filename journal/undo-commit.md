@@ -26,7 +26,7 @@ took Commit withholds that outcome, and meanwhile reports the copy as loaded. An
 runs here makes it final. The model fails if Running leaves early, if Aborted needs no proof, or if a restarted agent may
 give it.
 
-The cost: a VMM that freezes at Commit keeps its source in doubt until it wakes or is killed.
+The cost: a VMM that freezes at Commit keeps its source in doubt until it wakes or [is killed](frozen-vmm.md).
 
 ## A miss
 
