@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/handoff"
+	"drainless/internal/rpc/pki"
 	"drainless/internal/testing/fault"
 )
 
@@ -69,6 +71,29 @@ func TestFrozenQEMUIsRefusedAndCanBeKilled(t *testing.T) {
 	v.restartOwnAgent()
 	v.runCommand("vm", "stop", v.name, "--force")
 	v.waitForProcessCount(0)
+}
+
+// An attempt reports the commit phase on its source, and so before Commit, only at random.
+func TestDestinationQEMUThatFreezesBeforeCommitCausesRollback(t *testing.T) {
+	t.Parallel()
+	v := startCluster(t).createHaltedVM()
+	var isFrozen atomic.Bool
+	for _, host := range v.GetNodes(pki.RoleHost) {
+		require.NoError(t, host.SubscribePhases(t.Context(), []fault.Phase{fault.PhaseCommit}, func(event fault.PhaseEvent) {
+			if event.Source == host.Name {
+				isFrozen.Store(v.signalQEMU(event.Destination, syscall.SIGSTOP))
+				time.Sleep(200 * time.Millisecond) // The threads stop one by one.
+			}
+		}))
+	}
+	var migration *apiv1.Migration
+	for !isFrozen.Load() {
+		migration = v.waitForMigration(v.startMigration(heldPauseOptions))
+		v.waitForProcessCount(1)
+	}
+	require.Equal(t, apiv1.MigrationState_MIGRATION_STATE_ROLLED_BACK, migration.State, migration.Reason)
+	require.Contains(t, migration.Reason, handoff.ErrVMMTimeout.Error())
+	waitUntil(t, "the source runs the guest", func() bool { return isGuestRunning(v.getDirectory()) })
 }
 
 // QEMU ends the migration by itself, so no agent sees the start of this pause.

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func measureDeferral(t *testing.T, priority *Pauses) time.Duration {
+func measureDeferral(priority *Pauses) time.Duration {
 	startTime := time.Now()
 	priority.WaitForPauses()
 	return time.Since(startTime)
@@ -18,15 +18,15 @@ func measureDeferral(t *testing.T, priority *Pauses) time.Duration {
 func TestOtherWorkWaitsForPausesForABoundedTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var priority Pauses
-		require.Zero(t, measureDeferral(t, &priority))
+		require.Zero(t, measureDeferral(&priority))
 
 		time.AfterFunc(time.Millisecond, priority.BeginPause())
 		time.AfterFunc(3*time.Millisecond, priority.BeginPause())
-		require.Equal(t, 3*time.Millisecond, measureDeferral(t, &priority))
+		require.Equal(t, 3*time.Millisecond, measureDeferral(&priority))
 
 		end := priority.BeginPause()
-		require.Equal(t, maxDeferral, measureDeferral(t, &priority), "the pause is stuck")
+		require.Equal(t, maxDeferral, measureDeferral(&priority), "the pause is stuck")
 		end()
-		require.Zero(t, measureDeferral(t, &priority))
+		require.Zero(t, measureDeferral(&priority))
 	})
 }
