@@ -61,6 +61,21 @@ func TestStopKillsOnlyWithForce(t *testing.T) {
 	v.waitForProcessCount(0)
 }
 
+func TestDrainModeIsRefusedWithoutAPause(t *testing.T) {
+	t.Parallel()
+	v := startCluster(t).createHaltedVM()
+	output, err := v.tryCommand("vm", "migrate", v.name, "--handoff=drain", "--attempts=1")
+	require.Error(t, err, output)
+	require.Contains(t, output, "no drain mode")
+
+	m, err := dialMonitor(v.getDirectory())
+	require.NoError(t, err)
+	defer m.socket.Close()
+	var migration struct{ Status string }
+	require.NoError(t, m.execute("query-migrate", "{}", &migration))
+	require.Empty(t, migration.Status, "QEMU has started a migration")
+}
+
 func TestFrozenQEMUIsRefusedAndCanBeKilled(t *testing.T) {
 	t.Parallel()
 	v := startCluster(t).createHaltedVM()
