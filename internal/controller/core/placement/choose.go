@@ -1,0 +1,228 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+)
+
+// One search of an index visits at most maxVisitCount hosts, and compares at most
+// maxComparisonCount of those that have no drawback.
+const (
+	maxVisitCount      = 1024
+	maxComparisonCount = 16
+)
+
+// drawback is a set of reasons against a host. A higher value is worse.
+type drawback uint8
+
+const (
+	drawbackPeerDomain drawback = 1 << iota
+	drawbackSuspect
+	drawbackAvoided
+)
+
+// Error says why no host can take a VM.
+type Error struct {
+	VM    *VM
+	cause errorCause
+}
+
+type errorCause uint8
+
+const (
+	causeMemory errorCause = iota
+	causeNoHost
+	causeGroup
+	causeExclusion
+	causeOtherVMs
+)
+
+func (e *Error) Error() string {
+	spec, hosts := e.VM.Spec, "connected, uncordoned host"
+	if len(e.VM.boundHosts) > 0 {
+		hosts = "other " + hosts
+	}
+	if spec.Pool != "" {
+		hosts += fmt.Sprintf(" in pool %q", spec.Pool)
+	}
+	size := humanize.IBytes(spec.MemoryBytes)
+	switch e.cause {
+	case causeNoHost:
+		if spec.Pool == "" {
+			hosts += " without a pool label"
+		}
+		return "there is no " + hosts
+	case causeGroup:
+		return fmt.Sprintf("every host with %s of free memory has a VM of group %s", size, spec.Group)
+	case causeExclusion:
+		return fmt.Sprintf("every host with %s of free memory has refused the VM or still has an earlier copy of it", size)
+	case causeOtherVMs:
+		return fmt.Sprintf("no %s has %s of free memory beside the other VMs that must move", hosts, size)
+	default:
+		return fmt.Sprintf("no %s has %s of free memory", hosts, size)
+	}
+}
+
+// request is one VM's constraints at one moment.
+type request struct {
+	Restrictions
+	vm          *VM
+	peerHosts   []*Host
+	peerDomains []string
+}
+
+func newRequest(v *VM, restrictions Restrictions) *request {
+	r := &request{Restrictions: restrictions, vm: v}
+	if v.Group == nil {
+		return r
+	}
+	for _, peer := range v.Group.VMs {
+		if final := peer.getFinalHost(); peer != v && final != nil {
+			r.peerHosts = append(append(r.peerHosts, peer.boundHosts...), final)
+			if final.FailureDomain != "" {
+				r.peerDomains = append(r.peerDomains, final.FailureDomain)
+			}
+		}
+	}
+	return r
+}
+
+// checkHost reports whether h, which is available and in the VM's pool, can take the VM, and otherwise why not.
+func (r *request) checkHost(h *Host) (errorCause, bool) {
+	switch {
+	case h.GetFreeBytes() < r.vm.Spec.MemoryBytes || slices.Contains(r.vm.boundHosts, h):
+		return causeMemory, false
+	case slices.Contains(r.peerHosts, h):
+		return causeGroup, false
+	}
+	return causeExclusion, !slices.Contains(r.ExcludedHosts, h.Name)
+}
+
+func (r *request) isAcceptedBy(h *Host) bool {
+	_, isAccepted := r.checkHost(h)
+	return isAccepted
+}
+
+func (r *request) findDrawbacks(h *Host) (drawbacks drawback) {
+	if slices.Contains(r.peerDomains, h.FailureDomain) {
+		drawbacks |= drawbackPeerDomain
+	}
+	if h.Tier == TierSuspect {
+		drawbacks |= drawbackSuspect
+	}
+	if slices.Contains(r.AvoidedHosts, h.Name) {
+		drawbacks |= drawbackAvoided
+	}
+	return drawbacks
+}
+
+// search keeps the best host that it has been shown.
+type search struct {
+	*request
+	best          *Host
+	bestDrawbacks drawback
+	bestRank      rank
+	cause         errorCause
+}
+
+// compareHost reports whether h can take the VM without a drawback.
+func (s *search) compareHost(h *Host) bool {
+	if cause, isAccepted := s.checkHost(h); !isAccepted {
+		s.cause = max(s.cause, cause)
+		return false
+	}
+	drawbacks, rankAfterMove := s.findDrawbacks(h), h.computeRank(s.vm.Spec)
+	if s.best == nil || cmp.Or(cmp.Compare(drawbacks, s.bestDrawbacks), rankAfterMove.compare(s.bestRank)) < 0 {
+		s.best, s.bestDrawbacks, s.bestRank = h, drawbacks, rankAfterMove
+	}
+	return drawbacks == 0
+}
+
+func (s *search) hasHostWithoutDrawback() bool { return s.best != nil && s.bestDrawbacks == 0 }
+
+// Choose returns the best host for v as the hosts would be after the move, or an *Error. It prefers
+// one that is not avoided, then one that is not suspect, then a failure domain without a VM of
+// v's group, and then the lowest tier and load. It ignores v's own reservation, and changes nothing.
+func (f *Fleet) Choose(v *VM, restrictions Restrictions) (chosen *Host, err error) {
+	f.Simulate(func() {
+		f.Release(v)
+		chosen, err = f.chooseUnreserved(v, restrictions)
+	})
+	return chosen, err
+}
+
+func (f *Fleet) chooseUnreserved(v *VM, restrictions Restrictions) (*Host, error) {
+	p := f.pools[v.Spec.Pool]
+	if p == nil || p.byRank.Len() <= 1 && !slices.ContainsFunc(p.byRank.Items(), func(h *Host) bool { return !slices.Contains(v.boundHosts, h) }) {
+		return nil, &Error{VM: v, cause: causeNoHost}
+	}
+	if emptiest, _ := p.byFreeBytes.Max(); emptiest.GetFreeBytes() < v.Spec.MemoryBytes {
+		return nil, &Error{VM: v, cause: causeMemory}
+	}
+	s := &search{request: newRequest(v, restrictions)}
+	for tier := TierPatched; tier <= TierSuspect; tier++ {
+		visitCount, comparisonCount := 0, 0
+		p.byRank.Ascend(&Host{rank: rank{tier: tier}}, func(h *Host) bool {
+			// A move never lowers a host's rank.
+			if h.rank.tier != tier || s.hasHostWithoutDrawback() && h.rank.compare(s.bestRank) >= 0 {
+				return false
+			}
+			if visitCount++; s.compareHost(h) {
+				comparisonCount++
+			}
+			return visitCount < maxVisitCount && comparisonCount < maxComparisonCount
+		})
+	}
+	visitCount := 0
+	p.byFreeBytes.Reverse(func(h *Host) bool {
+		visitCount++
+		isDone := s.hasHostWithoutDrawback() || s.best != nil && visitCount > maxVisitCount
+		return !isDone && h.GetFreeBytes() >= v.Spec.MemoryBytes && !s.compareHost(h)
+	})
+	if s.best == nil {
+		return nil, &Error{VM: v, cause: s.cause}
+	}
+	return s.best, nil
+}
+
+// CheckCapacity returns why h cannot take v, or nil. It does not require h to be connected.
+func (h *Host) CheckCapacity(v *VM) error {
+	usedBytes := h.usedBytes
+	if v.reservation == h {
+		usedBytes -= v.Spec.MemoryBytes
+	}
+	switch freeBytes := h.MemoryBytes - min(usedBytes, h.MemoryBytes); {
+	case h.IsCordoned:
+		return fmt.Errorf("host %s is cordoned", h.Name)
+	case h.Pool != v.Spec.Pool:
+		return fmt.Errorf("host %s is in pool %q, and the VM is in pool %q", h.Name, h.Pool, v.Spec.Pool)
+	case freeBytes < v.Spec.MemoryBytes && len(h.reservedVMs) > 0:
+		return fmt.Errorf("host %s has %s of free memory that no drain has reserved, and the VM needs %s", h.Name, humanize.IBytes(freeBytes), humanize.IBytes(v.Spec.MemoryBytes))
+	case freeBytes < v.Spec.MemoryBytes:
+		return fmt.Errorf("host %s has %s of free memory, and the VM needs %s", h.Name, humanize.IBytes(freeBytes), humanize.IBytes(v.Spec.MemoryBytes))
+	case slices.Contains(newRequest(v, Restrictions{}).peerHosts, h):
+		return fmt.Errorf("host %s has another VM of group %s", h.Name, v.Spec.Group)
+	}
+	return nil
+}
+
+// CanReserve reports whether h can take v, which has no reservation and no open move.
+func (f *Fleet) CanReserve(v *VM, h *Host) bool {
+	if v.reservation != nil || len(v.boundHosts) != 1 || !h.IsAvailable() || h.Pool != v.Spec.Pool {
+		return false
+	}
+	r := newRequest(v, f.getRestrictions(v))
+	return !r.IsPinned && r.isAcceptedBy(h)
+}
+
+// ReducesDomainCount reports whether v's reserved move leaves its group in fewer failure domains.
+func (v *VM) ReducesDomainCount() bool {
+	if v.Group == nil || v.reservation == nil {
+		return false
+	}
+	domains := newRequest(v, Restrictions{}).peerDomains
+	return slices.Contains(domains, v.reservation.FailureDomain) && !slices.Contains(domains, v.boundHosts[0].FailureDomain)
+}
