@@ -30,9 +30,9 @@ const (
 	WaveState_WAVE_STATE_RUNNING     WaveState = 1
 	// By an operator. No host, attempt or patch starts; those in progress continue.
 	WaveState_WAVE_STATE_PAUSED WaveState = 2
-	// Paused by an exhausted budget.
+	// Paused by an exhausted budget, a lost or stalled VM, or a failed stage.
 	WaveState_WAVE_STATE_HALTED WaveState = 3
-	// No host remains. Some may have failed.
+	// No host remains. It is a success only if all are done and lost_vm_count is zero.
 	WaveState_WAVE_STATE_FINISHED WaveState = 4
 	WaveState_WAVE_STATE_ABORTED  WaveState = 5
 )
@@ -93,7 +93,8 @@ const (
 	WaveAction_WAVE_ACTION_RESUME WaveAction = 2
 	// WAVE_ACTION_RESUME, and queues the failed hosts again.
 	WaveAction_WAVE_ACTION_RETRY WaveAction = 3
-	// Returns draining hosts to service. Hosts that were reported safe stay cordoned.
+	// Cancels the attempts that have not paused, and returns draining hosts to service.
+	// Hosts that were reported safe stay cordoned.
 	WaveAction_WAVE_ACTION_ABORT WaveAction = 4
 )
 
@@ -155,7 +156,7 @@ const (
 	WaveHostPhase_WAVE_HOST_PHASE_CHECKING WaveHostPhase = 5
 	// The phases below are final.
 	WaveHostPhase_WAVE_HOST_PHASE_DONE WaveHostPhase = 6
-	// It stays cordoned.
+	// It stays cordoned, unless it failed while it was queued.
 	WaveHostPhase_WAVE_HOST_PHASE_FAILED WaveHostPhase = 7
 	// The wave was aborted, or an operator uncordoned or drained the host.
 	WaveHostPhase_WAVE_HOST_PHASE_SKIPPED WaveHostPhase = 8
@@ -212,6 +213,65 @@ func (x WaveHostPhase) Number() protoreflect.EnumNumber {
 // Deprecated: Use WaveHostPhase.Descriptor instead.
 func (WaveHostPhase) EnumDescriptor() ([]byte, []int) {
 	return file_api_v1_wave_proto_rawDescGZIP(), []int{2}
+}
+
+// WaveHostProof is the evidence that a host in WAVE_HOST_PHASE_DONE works.
+type WaveHostProof int32
+
+const (
+	WaveHostProof_WAVE_HOST_PROOF_UNSPECIFIED WaveHostProof = 0
+	// The next stage waits until it has run a migrated VM for the health period.
+	WaveHostProof_WAVE_HOST_PROOF_PENDING WaveHostProof = 1
+	WaveHostProof_WAVE_HOST_PROOF_PROVEN  WaveHostProof = 2
+	// Only the health check: no VM of a queued host could move to it.
+	WaveHostProof_WAVE_HOST_PROOF_NO_VM WaveHostProof = 3
+	// Only the health check: no stage followed.
+	WaveHostProof_WAVE_HOST_PROOF_FINAL_STAGE WaveHostProof = 4
+)
+
+// Enum value maps for WaveHostProof.
+var (
+	WaveHostProof_name = map[int32]string{
+		0: "WAVE_HOST_PROOF_UNSPECIFIED",
+		1: "WAVE_HOST_PROOF_PENDING",
+		2: "WAVE_HOST_PROOF_PROVEN",
+		3: "WAVE_HOST_PROOF_NO_VM",
+		4: "WAVE_HOST_PROOF_FINAL_STAGE",
+	}
+	WaveHostProof_value = map[string]int32{
+		"WAVE_HOST_PROOF_UNSPECIFIED": 0,
+		"WAVE_HOST_PROOF_PENDING":     1,
+		"WAVE_HOST_PROOF_PROVEN":      2,
+		"WAVE_HOST_PROOF_NO_VM":       3,
+		"WAVE_HOST_PROOF_FINAL_STAGE": 4,
+	}
+)
+
+func (x WaveHostProof) Enum() *WaveHostProof {
+	p := new(WaveHostProof)
+	*p = x
+	return p
+}
+
+func (x WaveHostProof) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (WaveHostProof) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_v1_wave_proto_enumTypes[3].Descriptor()
+}
+
+func (WaveHostProof) Type() protoreflect.EnumType {
+	return &file_api_v1_wave_proto_enumTypes[3]
+}
+
+func (x WaveHostProof) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use WaveHostProof.Descriptor instead.
+func (WaveHostProof) EnumDescriptor() ([]byte, []int) {
+	return file_api_v1_wave_proto_rawDescGZIP(), []int{3}
 }
 
 type DrainHostsRequest struct {
@@ -316,7 +376,9 @@ type Drain struct {
 	CompletedCount uint32 `protobuf:"varint,13,opt,name=completed_count,json=completedCount,proto3" json:"completed_count,omitempty"`
 	FailedCount    uint32 `protobuf:"varint,14,opt,name=failed_count,json=failedCount,proto3" json:"failed_count,omitempty"`
 	// Up to 20 of the VMs and hosts that cannot make progress now.
-	Blockers      []*DrainBlocker `protobuf:"bytes,15,rep,name=blockers,proto3" json:"blockers,omitempty"`
+	Blockers []*DrainBlocker `protobuf:"bytes,15,rep,name=blockers,proto3" json:"blockers,omitempty"`
+	// Everything that remains has a blocker with needs_operator.
+	NeedsOperator bool `protobuf:"varint,16,opt,name=needs_operator,json=needsOperator,proto3" json:"needs_operator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,12 +518,21 @@ func (x *Drain) GetBlockers() []*DrainBlocker {
 	return nil
 }
 
+func (x *Drain) GetNeedsOperator() bool {
+	if x != nil {
+		return x.NeedsOperator
+	}
+	return false
+}
+
 type DrainBlocker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Host  string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
 	// Empty if the cause is the host itself.
-	VmName        string `protobuf:"bytes,2,opt,name=vm_name,json=vmName,proto3" json:"vm_name,omitempty"`
-	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	VmName string `protobuf:"bytes,2,opt,name=vm_name,json=vmName,proto3" json:"vm_name,omitempty"`
+	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Waiting does not end it.
+	NeedsOperator bool `protobuf:"varint,4,opt,name=needs_operator,json=needsOperator,proto3" json:"needs_operator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -515,6 +586,13 @@ func (x *DrainBlocker) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *DrainBlocker) GetNeedsOperator() bool {
+	if x != nil {
+		return x.NeedsOperator
+	}
+	return false
 }
 
 type GetDrainRequest struct {
@@ -579,7 +657,8 @@ type WavePolicy struct {
 	MaxHosts uint32 `protobuf:"varint,2,opt,name=max_hosts,json=maxHosts,proto3" json:"max_hosts,omitempty"`
 	// The same within one failure domain. The default is max_hosts.
 	MaxHostsPerDomain uint32 `protobuf:"varint,3,opt,name=max_hosts_per_domain,json=maxHostsPerDomain,proto3" json:"max_hosts_per_domain,omitempty"`
-	// Attempts open at once: in the wave (64), from one host (4), to one host (4) and in one group (1).
+	// Attempts open at once: in the wave (two thirds of its hosts, and at least 64),
+	// from one host (4), to one host (4) and in one group (1).
 	Concurrency       uint32 `protobuf:"varint,4,opt,name=concurrency,proto3" json:"concurrency,omitempty"`
 	MaxPerSource      uint32 `protobuf:"varint,5,opt,name=max_per_source,json=maxPerSource,proto3" json:"max_per_source,omitempty"`
 	MaxPerDestination uint32 `protobuf:"varint,6,opt,name=max_per_destination,json=maxPerDestination,proto3" json:"max_per_destination,omitempty"`
@@ -601,13 +680,17 @@ type WavePolicy struct {
 	StallTimeoutNs int64 `protobuf:"varint,15,opt,name=stall_timeout_ns,json=stallTimeoutNs,proto3" json:"stall_timeout_ns,omitempty"`
 	// A host fails when it is not healthy this long after it was safe (1 hour).
 	PatchTimeoutNs int64 `protobuf:"varint,16,opt,name=patch_timeout_ns,json=patchTimeoutNs,proto3" json:"patch_timeout_ns,omitempty"`
-	// A patched host is healthy once it has stayed connected for this long (10 s).
+	// A patched host must stay connected for this long (2 minutes) before it gets VMs,
+	// and is proven once it has run a migrated VM for as long again.
 	HealthPeriodNs int64 `protobuf:"varint,17,opt,name=health_period_ns,json=healthPeriodNs,proto3" json:"health_period_ns,omitempty"`
 	// Hosts that a wave of the same rollout has patched are the preferred
 	// destinations. The default is the wave's id.
-	Rollout       string `protobuf:"bytes,18,opt,name=rollout,proto3" json:"rollout,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rollout string `protobuf:"bytes,18,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	// The hosts of the first stage (1% of the wave, and at least one). Each later
+	// stage has four hosts for each that the rollout has proven.
+	FirstStageHostCount uint32 `protobuf:"varint,19,opt,name=first_stage_host_count,json=firstStageHostCount,proto3" json:"first_stage_host_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *WavePolicy) Reset() {
@@ -766,6 +849,13 @@ func (x *WavePolicy) GetRollout() string {
 	return ""
 }
 
+func (x *WavePolicy) GetFirstStageHostCount() uint32 {
+	if x != nil {
+		return x.FirstStageHostCount
+	}
+	return 0
+}
+
 type StartWaveRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -908,8 +998,10 @@ type WavePlan struct {
 	// The transfer rate of the estimate, and the recent migrations that it is from. With none, it is assumed.
 	TransferBytesPerSecond uint64 `protobuf:"varint,11,opt,name=transfer_bytes_per_second,json=transferBytesPerSecond,proto3" json:"transfer_bytes_per_second,omitempty"`
 	SampleCount            uint32 `protobuf:"varint,12,opt,name=sample_count,json=sampleCount,proto3" json:"sample_count,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The hosts of each stage.
+	StageHostCounts []uint32 `protobuf:"varint,13,rep,packed,name=stage_host_counts,json=stageHostCounts,proto3" json:"stage_host_counts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WavePlan) Reset() {
@@ -1026,6 +1118,13 @@ func (x *WavePlan) GetSampleCount() uint32 {
 	return 0
 }
 
+func (x *WavePlan) GetStageHostCounts() []uint32 {
+	if x != nil {
+		return x.StageHostCounts
+	}
+	return nil
+}
+
 type Wave struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The request_id of StartWave, and the drain_id of its migrations.
@@ -1046,9 +1145,18 @@ type Wave struct {
 	FailedCount   uint32 `protobuf:"varint,12,opt,name=failed_count,json=failedCount,proto3" json:"failed_count,omitempty"`
 	SkippedCount  uint32 `protobuf:"varint,13,opt,name=skipped_count,json=skippedCount,proto3" json:"skipped_count,omitempty"`
 	// Pauses that counted against the pause budget.
-	LongPauseCount uint32 `protobuf:"varint,14,opt,name=long_pause_count,json=longPauseCount,proto3" json:"long_pause_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	LongPauseCount uint32     `protobuf:"varint,14,opt,name=long_pause_count,json=longPauseCount,proto3" json:"long_pause_count,omitempty"`
+	Stage          *WaveStage `protobuf:"bytes,15,opt,name=stage,proto3" json:"stage,omitempty"`
+	// VMs that were lost on a host that the wave had touched. Each has halted it.
+	LostVmCount uint32 `protobuf:"varint,16,opt,name=lost_vm_count,json=lostVmCount,proto3" json:"lost_vm_count,omitempty"`
+	// VMs that were lost on its other hosts.
+	UntouchedLostVmCount uint32 `protobuf:"varint,17,opt,name=untouched_lost_vm_count,json=untouchedLostVmCount,proto3" json:"untouched_lost_vm_count,omitempty"`
+	// The first 100 of both kinds.
+	LostVms []*LostVm `protobuf:"bytes,18,rep,name=lost_vms,json=lostVms,proto3" json:"lost_vms,omitempty"`
+	// The first 100 hosts that it has cordoned because they seem to harm VMs.
+	SuspectHosts  []string `protobuf:"bytes,19,rep,name=suspect_hosts,json=suspectHosts,proto3" json:"suspect_hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Wave) Reset() {
@@ -1179,9 +1287,185 @@ func (x *Wave) GetLongPauseCount() uint32 {
 	return 0
 }
 
+func (x *Wave) GetStage() *WaveStage {
+	if x != nil {
+		return x.Stage
+	}
+	return nil
+}
+
+func (x *Wave) GetLostVmCount() uint32 {
+	if x != nil {
+		return x.LostVmCount
+	}
+	return 0
+}
+
+func (x *Wave) GetUntouchedLostVmCount() uint32 {
+	if x != nil {
+		return x.UntouchedLostVmCount
+	}
+	return 0
+}
+
+func (x *Wave) GetLostVms() []*LostVm {
+	if x != nil {
+		return x.LostVms
+	}
+	return nil
+}
+
+func (x *Wave) GetSuspectHosts() []string {
+	if x != nil {
+		return x.SuspectHosts
+	}
+	return nil
+}
+
+type WaveStage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1.
+	Number    uint32 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	HostCount uint32 `protobuf:"varint,2,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
+	// It has all the hosts that remain, so it needs no proof.
+	IsFinal bool `protobuf:"varint,3,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	// In the whole rollout, with the hosts that no VM could reach.
+	ProvenCount uint32 `protobuf:"varint,4,opt,name=proven_count,json=provenCount,proto3" json:"proven_count,omitempty"`
+	// What the next stage waits for.
+	Reason        string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaveStage) Reset() {
+	*x = WaveStage{}
+	mi := &file_api_v1_wave_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaveStage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaveStage) ProtoMessage() {}
+
+func (x *WaveStage) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_wave_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaveStage.ProtoReflect.Descriptor instead.
+func (*WaveStage) Descriptor() ([]byte, []int) {
+	return file_api_v1_wave_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *WaveStage) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *WaveStage) GetHostCount() uint32 {
+	if x != nil {
+		return x.HostCount
+	}
+	return 0
+}
+
+func (x *WaveStage) GetIsFinal() bool {
+	if x != nil {
+		return x.IsFinal
+	}
+	return false
+}
+
+func (x *WaveStage) GetProvenCount() uint32 {
+	if x != nil {
+		return x.ProvenCount
+	}
+	return 0
+}
+
+func (x *WaveStage) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+type LostVm struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Host  string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	// The wave had not touched the host.
+	IsUntouched   bool `protobuf:"varint,3,opt,name=is_untouched,json=isUntouched,proto3" json:"is_untouched,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostVm) Reset() {
+	*x = LostVm{}
+	mi := &file_api_v1_wave_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostVm) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostVm) ProtoMessage() {}
+
+func (x *LostVm) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_wave_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostVm.ProtoReflect.Descriptor instead.
+func (*LostVm) Descriptor() ([]byte, []int) {
+	return file_api_v1_wave_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LostVm) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *LostVm) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *LostVm) GetIsUntouched() bool {
+	if x != nil {
+		return x.IsUntouched
+	}
+	return false
+}
+
 type GetWaveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Zero selects the latest wave, here and in the requests below.
+	// Zero selects the latest wave, here and in the requests below. It is refused while an earlier one is open.
 	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Wait at most this long for the wave to stop running. Zero does not wait.
 	TimeoutNs     int64 `protobuf:"varint,2,opt,name=timeout_ns,json=timeoutNs,proto3" json:"timeout_ns,omitempty"`
@@ -1191,7 +1475,7 @@ type GetWaveRequest struct {
 
 func (x *GetWaveRequest) Reset() {
 	*x = GetWaveRequest{}
-	mi := &file_api_v1_wave_proto_msgTypes[9]
+	mi := &file_api_v1_wave_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1487,7 @@ func (x *GetWaveRequest) String() string {
 func (*GetWaveRequest) ProtoMessage() {}
 
 func (x *GetWaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_wave_proto_msgTypes[9]
+	mi := &file_api_v1_wave_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1500,7 @@ func (x *GetWaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWaveRequest.ProtoReflect.Descriptor instead.
 func (*GetWaveRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_wave_proto_rawDescGZIP(), []int{9}
+	return file_api_v1_wave_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetWaveRequest) GetId() uint64 {
@@ -1241,7 +1525,7 @@ type ListWavesRequest struct {
 
 func (x *ListWavesRequest) Reset() {
 	*x = ListWavesRequest{}
-	mi := &file_api_v1_wave_proto_msgTypes[10]
+	mi := &file_api_v1_wave_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1537,7 @@ func (x *ListWavesRequest) String() string {
 func (*ListWavesRequest) ProtoMessage() {}
 
 func (x *ListWavesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_wave_proto_msgTypes[10]
+	mi := &file_api_v1_wave_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1550,7 @@ func (x *ListWavesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWavesRequest.ProtoReflect.Descriptor instead.
 func (*ListWavesRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_wave_proto_rawDescGZIP(), []int{10}
+	return file_api_v1_wave_proto_rawDescGZIP(), []int{12}
 }
 
 type ListWavesResponse struct {
@@ -1279,7 +1563,7 @@ type ListWavesResponse struct {
 
 func (x *ListWavesResponse) Reset() {
 	*x = ListWavesResponse{}
-	mi := &file_api_v1_wave_proto_msgTypes[11]
+	mi := &file_api_v1_wave_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1575,7 @@ func (x *ListWavesResponse) String() string {
 func (*ListWavesResponse) ProtoMessage() {}
 
 func (x *ListWavesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_wave_proto_msgTypes[11]
+	mi := &file_api_v1_wave_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1588,7 @@ func (x *ListWavesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWavesResponse.ProtoReflect.Descriptor instead.
 func (*ListWavesResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_wave_proto_rawDescGZIP(), []int{11}
+	return file_api_v1_wave_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListWavesResponse) GetWaves() []*Wave {
@@ -1325,7 +1609,7 @@ type ControlWaveRequest struct {
 
 func (x *ControlWaveRequest) Reset() {
 	*x = ControlWaveRequest{}
-	mi := &file_api_v1_wave_proto_msgTypes[12]
+	mi := &file_api_v1_wave_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1621,7 @@ func (x *ControlWaveRequest) String() string {
 func (*ControlWaveRequest) ProtoMessage() {}
 
 func (x *ControlWaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_wave_proto_msgTypes[12]
+	mi := &file_api_v1_wave_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1634,7 @@ func (x *ControlWaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlWaveRequest.ProtoReflect.Descriptor instead.
 func (*ControlWaveRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_wave_proto_rawDescGZIP(), []int{12}
+	return file_api_v1_wave_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ControlWaveRequest) GetRequestId() uint64 {
@@ -1381,16 +1665,20 @@ type WaveHost struct {
 	// Why it failed or was skipped, or what it waits for.
 	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Each is zero until it has happened.
-	DrainUnixNs   int64 `protobuf:"varint,4,opt,name=drain_unix_ns,json=drainUnixNs,proto3" json:"drain_unix_ns,omitempty"`
-	SafeUnixNs    int64 `protobuf:"varint,5,opt,name=safe_unix_ns,json=safeUnixNs,proto3" json:"safe_unix_ns,omitempty"`
-	EndUnixNs     int64 `protobuf:"varint,6,opt,name=end_unix_ns,json=endUnixNs,proto3" json:"end_unix_ns,omitempty"`
+	DrainUnixNs int64 `protobuf:"varint,4,opt,name=drain_unix_ns,json=drainUnixNs,proto3" json:"drain_unix_ns,omitempty"`
+	SafeUnixNs  int64 `protobuf:"varint,5,opt,name=safe_unix_ns,json=safeUnixNs,proto3" json:"safe_unix_ns,omitempty"`
+	EndUnixNs   int64 `protobuf:"varint,6,opt,name=end_unix_ns,json=endUnixNs,proto3" json:"end_unix_ns,omitempty"`
+	// Zero while it is queued, and if it ended before it was safe.
+	Stage         uint32        `protobuf:"varint,7,opt,name=stage,proto3" json:"stage,omitempty"`
+	Proof         WaveHostProof `protobuf:"varint,8,opt,name=proof,proto3,enum=drainless.v1.WaveHostProof" json:"proof,omitempty"`
+	LostVmNames   []string      `protobuf:"bytes,9,rep,name=lost_vm_names,json=lostVmNames,proto3" json:"lost_vm_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WaveHost) Reset() {
 	*x = WaveHost{}
-	mi := &file_api_v1_wave_proto_msgTypes[13]
+	mi := &file_api_v1_wave_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1690,7 @@ func (x *WaveHost) String() string {
 func (*WaveHost) ProtoMessage() {}
 
 func (x *WaveHost) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_wave_proto_msgTypes[13]
+	mi := &file_api_v1_wave_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1703,7 @@ func (x *WaveHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaveHost.ProtoReflect.Descriptor instead.
 func (*WaveHost) Descriptor() ([]byte, []int) {
-	return file_api_v1_wave_proto_rawDescGZIP(), []int{13}
+	return file_api_v1_wave_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WaveHost) GetName() string {
@@ -1460,6 +1748,27 @@ func (x *WaveHost) GetEndUnixNs() int64 {
 	return 0
 }
 
+func (x *WaveHost) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
+func (x *WaveHost) GetProof() WaveHostProof {
+	if x != nil {
+		return x.Proof
+	}
+	return WaveHostProof_WAVE_HOST_PROOF_UNSPECIFIED
+}
+
+func (x *WaveHost) GetLostVmNames() []string {
+	if x != nil {
+		return x.LostVmNames
+	}
+	return nil
+}
+
 type ListWaveHostsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Page  *Page                  `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
@@ -1472,7 +1781,7 @@ type ListWaveHostsRequest struct {
 
 func (x *ListWaveHostsRequest) Reset() {
 	*x = ListWaveHostsRequest{}
-	mi := &file_api_v1_wave_proto_msgTypes[14]
+	mi := &file_api_v1_wave_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1793,7 @@ func (x *ListWaveHostsRequest) String() string {
 func (*ListWaveHostsRequest) ProtoMessage() {}
 
 func (x *ListWaveHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_wave_proto_msgTypes[14]
+	mi := &file_api_v1_wave_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1806,7 @@ func (x *ListWaveHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWaveHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListWaveHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_wave_proto_rawDescGZIP(), []int{14}
+	return file_api_v1_wave_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListWaveHostsRequest) GetPage() *Page {
@@ -1531,7 +1840,7 @@ type ListWaveHostsResponse struct {
 
 func (x *ListWaveHostsResponse) Reset() {
 	*x = ListWaveHostsResponse{}
-	mi := &file_api_v1_wave_proto_msgTypes[15]
+	mi := &file_api_v1_wave_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1852,7 @@ func (x *ListWaveHostsResponse) String() string {
 func (*ListWaveHostsResponse) ProtoMessage() {}
 
 func (x *ListWaveHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_wave_proto_msgTypes[15]
+	mi := &file_api_v1_wave_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1865,7 @@ func (x *ListWaveHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWaveHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListWaveHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_wave_proto_rawDescGZIP(), []int{15}
+	return file_api_v1_wave_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListWaveHostsResponse) GetHosts() []*WaveHost {
@@ -1574,17 +1883,21 @@ func (x *ListWaveHostsResponse) GetNextPageToken() string {
 }
 
 type ClaimWaveHostsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
-	MaxCount      uint32                 `protobuf:"varint,3,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Id        uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	MaxCount  uint32                 `protobuf:"varint,3,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
+	// Where the hooks run. A caller that sets it repeats running_names every few seconds.
+	Runner string `protobuf:"bytes,4,opt,name=runner,proto3" json:"runner,omitempty"`
+	// Hosts whose hooks the caller still runs.
+	RunningNames  []string `protobuf:"bytes,5,rep,name=running_names,json=runningNames,proto3" json:"running_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClaimWaveHostsRequest) Reset() {
 	*x = ClaimWaveHostsRequest{}
-	mi := &file_api_v1_wave_proto_msgTypes[16]
+	mi := &file_api_v1_wave_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1909,7 @@ func (x *ClaimWaveHostsRequest) String() string {
 func (*ClaimWaveHostsRequest) ProtoMessage() {}
 
 func (x *ClaimWaveHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_wave_proto_msgTypes[16]
+	mi := &file_api_v1_wave_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1922,7 @@ func (x *ClaimWaveHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimWaveHostsRequest.ProtoReflect.Descriptor instead.
 func (*ClaimWaveHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_wave_proto_rawDescGZIP(), []int{16}
+	return file_api_v1_wave_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClaimWaveHostsRequest) GetRequestId() uint64 {
@@ -1633,6 +1946,20 @@ func (x *ClaimWaveHostsRequest) GetMaxCount() uint32 {
 	return 0
 }
 
+func (x *ClaimWaveHostsRequest) GetRunner() string {
+	if x != nil {
+		return x.Runner
+	}
+	return ""
+}
+
+func (x *ClaimWaveHostsRequest) GetRunningNames() []string {
+	if x != nil {
+		return x.RunningNames
+	}
+	return nil
+}
+
 type ClaimWaveHostsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty unless the wave is running.
@@ -1643,7 +1970,7 @@ type ClaimWaveHostsResponse struct {
 
 func (x *ClaimWaveHostsResponse) Reset() {
 	*x = ClaimWaveHostsResponse{}
-	mi := &file_api_v1_wave_proto_msgTypes[17]
+	mi := &file_api_v1_wave_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1982,7 @@ func (x *ClaimWaveHostsResponse) String() string {
 func (*ClaimWaveHostsResponse) ProtoMessage() {}
 
 func (x *ClaimWaveHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_wave_proto_msgTypes[17]
+	mi := &file_api_v1_wave_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1995,7 @@ func (x *ClaimWaveHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimWaveHostsResponse.ProtoReflect.Descriptor instead.
 func (*ClaimWaveHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_wave_proto_rawDescGZIP(), []int{17}
+	return file_api_v1_wave_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ClaimWaveHostsResponse) GetNames() []string {
@@ -1685,14 +2012,17 @@ type AcknowledgePatchRequest struct {
 	Id    uint64   `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
 	Names []string `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty"`
 	// Not empty if the patch has failed.
-	Failure       string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	Failure string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	// The request_id of the claim whose hook has ended. Zero states that no hook
+	// runs, and is refused while a runner reports one.
+	ClaimId       uint64 `protobuf:"fixed64,5,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AcknowledgePatchRequest) Reset() {
 	*x = AcknowledgePatchRequest{}
-	mi := &file_api_v1_wave_proto_msgTypes[18]
+	mi := &file_api_v1_wave_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +2034,7 @@ func (x *AcknowledgePatchRequest) String() string {
 func (*AcknowledgePatchRequest) ProtoMessage() {}
 
 func (x *AcknowledgePatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_wave_proto_msgTypes[18]
+	mi := &file_api_v1_wave_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +2047,7 @@ func (x *AcknowledgePatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgePatchRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgePatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_wave_proto_rawDescGZIP(), []int{18}
+	return file_api_v1_wave_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AcknowledgePatchRequest) GetRequestId() uint64 {
@@ -1748,6 +2078,13 @@ func (x *AcknowledgePatchRequest) GetFailure() string {
 	return ""
 }
 
+func (x *AcknowledgePatchRequest) GetClaimId() uint64 {
+	if x != nil {
+		return x.ClaimId
+	}
+	return 0
+}
+
 type AcknowledgePatchResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1756,7 +2093,7 @@ type AcknowledgePatchResponse struct {
 
 func (x *AcknowledgePatchResponse) Reset() {
 	*x = AcknowledgePatchResponse{}
-	mi := &file_api_v1_wave_proto_msgTypes[19]
+	mi := &file_api_v1_wave_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +2105,7 @@ func (x *AcknowledgePatchResponse) String() string {
 func (*AcknowledgePatchResponse) ProtoMessage() {}
 
 func (x *AcknowledgePatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_wave_proto_msgTypes[19]
+	mi := &file_api_v1_wave_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +2118,7 @@ func (x *AcknowledgePatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgePatchResponse.ProtoReflect.Descriptor instead.
 func (*AcknowledgePatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_wave_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_wave_proto_rawDescGZIP(), []int{21}
 }
 
 var File_api_v1_wave_proto protoreflect.FileDescriptor
@@ -1795,7 +2132,7 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x126\n" +
 	"\aoptions\x18\x03 \x01(\v2\x1c.drainless.v1.HandoffOptionsR\aoptions\x12 \n" +
 	"\vconcurrency\x18\x04 \x01(\rR\vconcurrency\x12\"\n" +
-	"\fsynchronized\x18\x05 \x01(\bR\fsynchronized\"\xd1\x04\n" +
+	"\fsynchronized\x18\x05 \x01(\bR\fsynchronized\"\xf8\x04\n" +
 	"\x05Drain\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x126\n" +
 	"\aoptions\x18\x02 \x01(\v2\x1c.drainless.v1.HandoffOptionsR\aoptions\x12 \n" +
@@ -1814,15 +2151,17 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	"\x0fpeak_open_count\x18\f \x01(\rR\rpeakOpenCount\x12'\n" +
 	"\x0fcompleted_count\x18\r \x01(\rR\x0ecompletedCount\x12!\n" +
 	"\ffailed_count\x18\x0e \x01(\rR\vfailedCount\x126\n" +
-	"\bblockers\x18\x0f \x03(\v2\x1a.drainless.v1.DrainBlockerR\bblockers\"S\n" +
+	"\bblockers\x18\x0f \x03(\v2\x1a.drainless.v1.DrainBlockerR\bblockers\x12%\n" +
+	"\x0eneeds_operator\x18\x10 \x01(\bR\rneedsOperator\"z\n" +
 	"\fDrainBlocker\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x17\n" +
 	"\avm_name\x18\x02 \x01(\tR\x06vmName\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"@\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12%\n" +
+	"\x0eneeds_operator\x18\x04 \x01(\bR\rneedsOperator\"@\n" +
 	"\x0fGetDrainRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
-	"timeout_ns\x18\x02 \x01(\x03R\ttimeoutNs\"\xa5\x06\n" +
+	"timeout_ns\x18\x02 \x01(\x03R\ttimeoutNs\"\xda\x06\n" +
 	"\n" +
 	"WavePolicy\x126\n" +
 	"\aoptions\x18\x01 \x01(\v2\x1c.drainless.v1.HandoffOptionsR\aoptions\x12\x1b\n" +
@@ -1843,7 +2182,8 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	"\x10stall_timeout_ns\x18\x0f \x01(\x03R\x0estallTimeoutNs\x12(\n" +
 	"\x10patch_timeout_ns\x18\x10 \x01(\x03R\x0epatchTimeoutNs\x12(\n" +
 	"\x10health_period_ns\x18\x11 \x01(\x03R\x0ehealthPeriodNs\x12\x18\n" +
-	"\arollout\x18\x12 \x01(\tR\arolloutB\x11\n" +
+	"\arollout\x18\x12 \x01(\tR\arollout\x123\n" +
+	"\x16first_stage_host_count\x18\x13 \x01(\rR\x13firstStageHostCountB\x11\n" +
 	"\x0f_failure_budgetB\x0f\n" +
 	"\r_pause_budget\"\xf8\x01\n" +
 	"\x10StartWaveRequest\x12\x1d\n" +
@@ -1857,7 +2197,7 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"`\n" +
 	"\x0fPlanWaveRequest\x122\n" +
 	"\x04wave\x18\x01 \x01(\v2\x1e.drainless.v1.StartWaveRequestR\x04wave\x12\x19\n" +
-	"\bpatch_ns\x18\x02 \x01(\x03R\apatchNs\"\x9e\x04\n" +
+	"\bpatch_ns\x18\x02 \x01(\x03R\apatchNs\"\xca\x04\n" +
 	"\bWavePlan\x120\n" +
 	"\x06policy\x18\x01 \x01(\v2\x18.drainless.v1.WavePolicyR\x06policy\x12\x1d\n" +
 	"\n" +
@@ -1872,7 +2212,8 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	"\x15estimated_duration_ns\x18\n" +
 	" \x01(\x03R\x13estimatedDurationNs\x129\n" +
 	"\x19transfer_bytes_per_second\x18\v \x01(\x04R\x16transferBytesPerSecond\x12!\n" +
-	"\fsample_count\x18\f \x01(\rR\vsampleCount\"\x82\x04\n" +
+	"\fsample_count\x18\f \x01(\rR\vsampleCount\x12*\n" +
+	"\x11stage_host_counts\x18\r \x03(\rR\x0fstageHostCounts\"\xe2\x05\n" +
 	"\x04Wave\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.drainless.v1.WaveStateR\x05state\x12\x16\n" +
@@ -1890,7 +2231,23 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	"done_count\x18\v \x01(\rR\tdoneCount\x12!\n" +
 	"\ffailed_count\x18\f \x01(\rR\vfailedCount\x12#\n" +
 	"\rskipped_count\x18\r \x01(\rR\fskippedCount\x12(\n" +
-	"\x10long_pause_count\x18\x0e \x01(\rR\x0elongPauseCount\"?\n" +
+	"\x10long_pause_count\x18\x0e \x01(\rR\x0elongPauseCount\x12-\n" +
+	"\x05stage\x18\x0f \x01(\v2\x17.drainless.v1.WaveStageR\x05stage\x12\"\n" +
+	"\rlost_vm_count\x18\x10 \x01(\rR\vlostVmCount\x125\n" +
+	"\x17untouched_lost_vm_count\x18\x11 \x01(\rR\x14untouchedLostVmCount\x12/\n" +
+	"\blost_vms\x18\x12 \x03(\v2\x14.drainless.v1.LostVmR\alostVms\x12#\n" +
+	"\rsuspect_hosts\x18\x13 \x03(\tR\fsuspectHosts\"\x98\x01\n" +
+	"\tWaveStage\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1d\n" +
+	"\n" +
+	"host_count\x18\x02 \x01(\rR\thostCount\x12\x19\n" +
+	"\bis_final\x18\x03 \x01(\bR\aisFinal\x12!\n" +
+	"\fproven_count\x18\x04 \x01(\rR\vprovenCount\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\"S\n" +
+	"\x06LostVm\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\x12!\n" +
+	"\fis_untouched\x18\x03 \x01(\bR\visUntouched\"?\n" +
 	"\x0eGetWaveRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1902,7 +2259,7 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x120\n" +
-	"\x06action\x18\x03 \x01(\x0e2\x18.drainless.v1.WaveActionR\x06action\"\xcf\x01\n" +
+	"\x06action\x18\x03 \x01(\x0e2\x18.drainless.v1.WaveActionR\x06action\"\xbc\x02\n" +
 	"\bWaveHost\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1b.drainless.v1.WaveHostPhaseR\x05phase\x12\x16\n" +
@@ -1910,27 +2267,33 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	"\rdrain_unix_ns\x18\x04 \x01(\x03R\vdrainUnixNs\x12 \n" +
 	"\fsafe_unix_ns\x18\x05 \x01(\x03R\n" +
 	"safeUnixNs\x12\x1e\n" +
-	"\vend_unix_ns\x18\x06 \x01(\x03R\tendUnixNs\"\x83\x01\n" +
+	"\vend_unix_ns\x18\x06 \x01(\x03R\tendUnixNs\x12\x14\n" +
+	"\x05stage\x18\a \x01(\rR\x05stage\x121\n" +
+	"\x05proof\x18\b \x01(\x0e2\x1b.drainless.v1.WaveHostProofR\x05proof\x12\"\n" +
+	"\rlost_vm_names\x18\t \x03(\tR\vlostVmNames\"\x83\x01\n" +
 	"\x14ListWaveHostsRequest\x12&\n" +
 	"\x04page\x18\x01 \x01(\v2\x12.drainless.v1.PageR\x04page\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x123\n" +
 	"\x06phases\x18\x03 \x03(\x0e2\x1b.drainless.v1.WaveHostPhaseR\x06phases\"m\n" +
 	"\x15ListWaveHostsResponse\x12,\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x16.drainless.v1.WaveHostR\x05hosts\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"c\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xa0\x01\n" +
 	"\x15ClaimWaveHostsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1b\n" +
-	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\".\n" +
+	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\x12\x16\n" +
+	"\x06runner\x18\x04 \x01(\tR\x06runner\x12#\n" +
+	"\rrunning_names\x18\x05 \x03(\tR\frunningNames\".\n" +
 	"\x16ClaimWaveHostsResponse\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"x\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\x93\x01\n" +
 	"\x17AcknowledgePatchRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05names\x18\x03 \x03(\tR\x05names\x12\x18\n" +
-	"\afailure\x18\x04 \x01(\tR\afailure\"\x1a\n" +
+	"\afailure\x18\x04 \x01(\tR\afailure\x12\x19\n" +
+	"\bclaim_id\x18\x05 \x01(\x06R\aclaimId\"\x1a\n" +
 	"\x18AcknowledgePatchResponse*\x9e\x01\n" +
 	"\tWaveState\x12\x1a\n" +
 	"\x16WAVE_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
@@ -1955,7 +2318,13 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	"\x18WAVE_HOST_PHASE_CHECKING\x10\x05\x12\x18\n" +
 	"\x14WAVE_HOST_PHASE_DONE\x10\x06\x12\x1a\n" +
 	"\x16WAVE_HOST_PHASE_FAILED\x10\a\x12\x1b\n" +
-	"\x17WAVE_HOST_PHASE_SKIPPED\x10\bB\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
+	"\x17WAVE_HOST_PHASE_SKIPPED\x10\b*\xa5\x01\n" +
+	"\rWaveHostProof\x12\x1f\n" +
+	"\x1bWAVE_HOST_PROOF_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17WAVE_HOST_PROOF_PENDING\x10\x01\x12\x1a\n" +
+	"\x16WAVE_HOST_PROOF_PROVEN\x10\x02\x12\x19\n" +
+	"\x15WAVE_HOST_PROOF_NO_VM\x10\x03\x12\x1f\n" +
+	"\x1bWAVE_HOST_PROOF_FINAL_STAGE\x10\x04B\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_wave_proto_rawDescOnce sync.Once
@@ -1969,60 +2338,66 @@ func file_api_v1_wave_proto_rawDescGZIP() []byte {
 	return file_api_v1_wave_proto_rawDescData
 }
 
-var file_api_v1_wave_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_v1_wave_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_api_v1_wave_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_api_v1_wave_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_api_v1_wave_proto_goTypes = []any{
 	(WaveState)(0),                   // 0: drainless.v1.WaveState
 	(WaveAction)(0),                  // 1: drainless.v1.WaveAction
 	(WaveHostPhase)(0),               // 2: drainless.v1.WaveHostPhase
-	(*DrainHostsRequest)(nil),        // 3: drainless.v1.DrainHostsRequest
-	(*Drain)(nil),                    // 4: drainless.v1.Drain
-	(*DrainBlocker)(nil),             // 5: drainless.v1.DrainBlocker
-	(*GetDrainRequest)(nil),          // 6: drainless.v1.GetDrainRequest
-	(*WavePolicy)(nil),               // 7: drainless.v1.WavePolicy
-	(*StartWaveRequest)(nil),         // 8: drainless.v1.StartWaveRequest
-	(*PlanWaveRequest)(nil),          // 9: drainless.v1.PlanWaveRequest
-	(*WavePlan)(nil),                 // 10: drainless.v1.WavePlan
-	(*Wave)(nil),                     // 11: drainless.v1.Wave
-	(*GetWaveRequest)(nil),           // 12: drainless.v1.GetWaveRequest
-	(*ListWavesRequest)(nil),         // 13: drainless.v1.ListWavesRequest
-	(*ListWavesResponse)(nil),        // 14: drainless.v1.ListWavesResponse
-	(*ControlWaveRequest)(nil),       // 15: drainless.v1.ControlWaveRequest
-	(*WaveHost)(nil),                 // 16: drainless.v1.WaveHost
-	(*ListWaveHostsRequest)(nil),     // 17: drainless.v1.ListWaveHostsRequest
-	(*ListWaveHostsResponse)(nil),    // 18: drainless.v1.ListWaveHostsResponse
-	(*ClaimWaveHostsRequest)(nil),    // 19: drainless.v1.ClaimWaveHostsRequest
-	(*ClaimWaveHostsResponse)(nil),   // 20: drainless.v1.ClaimWaveHostsResponse
-	(*AcknowledgePatchRequest)(nil),  // 21: drainless.v1.AcknowledgePatchRequest
-	(*AcknowledgePatchResponse)(nil), // 22: drainless.v1.AcknowledgePatchResponse
-	nil,                              // 23: drainless.v1.StartWaveRequest.LabelsEntry
-	(*HandoffOptions)(nil),           // 24: drainless.v1.HandoffOptions
-	(*Page)(nil),                     // 25: drainless.v1.Page
+	(WaveHostProof)(0),               // 3: drainless.v1.WaveHostProof
+	(*DrainHostsRequest)(nil),        // 4: drainless.v1.DrainHostsRequest
+	(*Drain)(nil),                    // 5: drainless.v1.Drain
+	(*DrainBlocker)(nil),             // 6: drainless.v1.DrainBlocker
+	(*GetDrainRequest)(nil),          // 7: drainless.v1.GetDrainRequest
+	(*WavePolicy)(nil),               // 8: drainless.v1.WavePolicy
+	(*StartWaveRequest)(nil),         // 9: drainless.v1.StartWaveRequest
+	(*PlanWaveRequest)(nil),          // 10: drainless.v1.PlanWaveRequest
+	(*WavePlan)(nil),                 // 11: drainless.v1.WavePlan
+	(*Wave)(nil),                     // 12: drainless.v1.Wave
+	(*WaveStage)(nil),                // 13: drainless.v1.WaveStage
+	(*LostVm)(nil),                   // 14: drainless.v1.LostVm
+	(*GetWaveRequest)(nil),           // 15: drainless.v1.GetWaveRequest
+	(*ListWavesRequest)(nil),         // 16: drainless.v1.ListWavesRequest
+	(*ListWavesResponse)(nil),        // 17: drainless.v1.ListWavesResponse
+	(*ControlWaveRequest)(nil),       // 18: drainless.v1.ControlWaveRequest
+	(*WaveHost)(nil),                 // 19: drainless.v1.WaveHost
+	(*ListWaveHostsRequest)(nil),     // 20: drainless.v1.ListWaveHostsRequest
+	(*ListWaveHostsResponse)(nil),    // 21: drainless.v1.ListWaveHostsResponse
+	(*ClaimWaveHostsRequest)(nil),    // 22: drainless.v1.ClaimWaveHostsRequest
+	(*ClaimWaveHostsResponse)(nil),   // 23: drainless.v1.ClaimWaveHostsResponse
+	(*AcknowledgePatchRequest)(nil),  // 24: drainless.v1.AcknowledgePatchRequest
+	(*AcknowledgePatchResponse)(nil), // 25: drainless.v1.AcknowledgePatchResponse
+	nil,                              // 26: drainless.v1.StartWaveRequest.LabelsEntry
+	(*HandoffOptions)(nil),           // 27: drainless.v1.HandoffOptions
+	(*Page)(nil),                     // 28: drainless.v1.Page
 }
 var file_api_v1_wave_proto_depIdxs = []int32{
-	24, // 0: drainless.v1.DrainHostsRequest.options:type_name -> drainless.v1.HandoffOptions
-	24, // 1: drainless.v1.Drain.options:type_name -> drainless.v1.HandoffOptions
-	5,  // 2: drainless.v1.Drain.blockers:type_name -> drainless.v1.DrainBlocker
-	24, // 3: drainless.v1.WavePolicy.options:type_name -> drainless.v1.HandoffOptions
-	23, // 4: drainless.v1.StartWaveRequest.labels:type_name -> drainless.v1.StartWaveRequest.LabelsEntry
-	7,  // 5: drainless.v1.StartWaveRequest.policy:type_name -> drainless.v1.WavePolicy
-	8,  // 6: drainless.v1.PlanWaveRequest.wave:type_name -> drainless.v1.StartWaveRequest
-	7,  // 7: drainless.v1.WavePlan.policy:type_name -> drainless.v1.WavePolicy
-	5,  // 8: drainless.v1.WavePlan.blockers:type_name -> drainless.v1.DrainBlocker
+	27, // 0: drainless.v1.DrainHostsRequest.options:type_name -> drainless.v1.HandoffOptions
+	27, // 1: drainless.v1.Drain.options:type_name -> drainless.v1.HandoffOptions
+	6,  // 2: drainless.v1.Drain.blockers:type_name -> drainless.v1.DrainBlocker
+	27, // 3: drainless.v1.WavePolicy.options:type_name -> drainless.v1.HandoffOptions
+	26, // 4: drainless.v1.StartWaveRequest.labels:type_name -> drainless.v1.StartWaveRequest.LabelsEntry
+	8,  // 5: drainless.v1.StartWaveRequest.policy:type_name -> drainless.v1.WavePolicy
+	9,  // 6: drainless.v1.PlanWaveRequest.wave:type_name -> drainless.v1.StartWaveRequest
+	8,  // 7: drainless.v1.WavePlan.policy:type_name -> drainless.v1.WavePolicy
+	6,  // 8: drainless.v1.WavePlan.blockers:type_name -> drainless.v1.DrainBlocker
 	0,  // 9: drainless.v1.Wave.state:type_name -> drainless.v1.WaveState
-	7,  // 10: drainless.v1.Wave.policy:type_name -> drainless.v1.WavePolicy
-	4,  // 11: drainless.v1.Wave.drain:type_name -> drainless.v1.Drain
-	11, // 12: drainless.v1.ListWavesResponse.waves:type_name -> drainless.v1.Wave
-	1,  // 13: drainless.v1.ControlWaveRequest.action:type_name -> drainless.v1.WaveAction
-	2,  // 14: drainless.v1.WaveHost.phase:type_name -> drainless.v1.WaveHostPhase
-	25, // 15: drainless.v1.ListWaveHostsRequest.page:type_name -> drainless.v1.Page
-	2,  // 16: drainless.v1.ListWaveHostsRequest.phases:type_name -> drainless.v1.WaveHostPhase
-	16, // 17: drainless.v1.ListWaveHostsResponse.hosts:type_name -> drainless.v1.WaveHost
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	8,  // 10: drainless.v1.Wave.policy:type_name -> drainless.v1.WavePolicy
+	5,  // 11: drainless.v1.Wave.drain:type_name -> drainless.v1.Drain
+	13, // 12: drainless.v1.Wave.stage:type_name -> drainless.v1.WaveStage
+	14, // 13: drainless.v1.Wave.lost_vms:type_name -> drainless.v1.LostVm
+	12, // 14: drainless.v1.ListWavesResponse.waves:type_name -> drainless.v1.Wave
+	1,  // 15: drainless.v1.ControlWaveRequest.action:type_name -> drainless.v1.WaveAction
+	2,  // 16: drainless.v1.WaveHost.phase:type_name -> drainless.v1.WaveHostPhase
+	3,  // 17: drainless.v1.WaveHost.proof:type_name -> drainless.v1.WaveHostProof
+	28, // 18: drainless.v1.ListWaveHostsRequest.page:type_name -> drainless.v1.Page
+	2,  // 19: drainless.v1.ListWaveHostsRequest.phases:type_name -> drainless.v1.WaveHostPhase
+	19, // 20: drainless.v1.ListWaveHostsResponse.hosts:type_name -> drainless.v1.WaveHost
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_wave_proto_init() }
@@ -2038,8 +2413,8 @@ func file_api_v1_wave_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_wave_proto_rawDesc), len(file_api_v1_wave_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   21,
+			NumEnums:      4,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -68,9 +68,10 @@ func newHostCordonCommand() *cobra.Command {
 }
 
 func newHostUncordonCommand() *cobra.Command {
-	_, setRun := newOperatorCommand("uncordon HOST...", "Return hosts to service and end their drain")
+	command, setRun := newOperatorCommand("uncordon HOST...", "Return hosts to service, and end their drain and its migrations")
+	force := command.Flags().Bool("force", false, "state that no hook or ordered reboot will reboot the hosts")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, names []string) error {
-		if _, err := client.UncordonHosts(command.Context(), &apiv1.UncordonHostsRequest{Names: names}); err != nil {
+		if _, err := client.UncordonHosts(command.Context(), &apiv1.UncordonHostsRequest{Names: names, Force: *force}); err != nil {
 			return err
 		}
 		return printResult(command, map[string][]string{"uncordoned": names}, "Uncordoned %s.", strings.Join(names, ", "))
@@ -111,6 +112,10 @@ func waitForDrain(command *cobra.Command, client *apiclient.Client, drain *apiv1
 	for drain.EndUnixNs == 0 {
 		printer.printNewLines(command, fmt.Sprintf("%d of %d hosts empty, %d VMs remaining, %d migrations open, %d completed, %d retried",
 			drain.EmptiedHostCount, drain.HostCount, drain.RemainingVmCount, drain.OpenCount, drain.CompletedCount, drain.FailedCount), drain.Blockers)
+		if drain.NeedsOperator {
+			blocker := drain.Blockers[0]
+			return nil, fmt.Errorf("%s is not safe to reboot, and waiting will not change that: %s; it stays cordoned, and 'drainless host list' shows the other hosts", blocker.Host, blocker.Reason)
+		}
 		var err error
 		if drain, err = client.GetDrain(command.Context(), &apiv1.GetDrainRequest{Id: drain.Id, TimeoutNs: int64(progressInterval)}); err != nil {
 			return nil, err

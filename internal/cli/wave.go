@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,14 +22,14 @@ func newWaveCommand() *cobra.Command {
 		newWavePlanCommand(), newWaveStartCommand(), newWaveStatusCommand(), newWaveListCommand(), newWaveHostsCommand(),
 		newWaveControlCommand("pause", "Start no more hosts, migrations or hooks", apiv1.WaveAction_WAVE_ACTION_PAUSE),
 		newWaveResumeCommand(),
-		newWaveControlCommand("abort", "End a wave; hosts that were reported safe stay cordoned", apiv1.WaveAction_WAVE_ACTION_ABORT),
-		newWaveAcknowledgeCommand(), newWaveReportCommand())
+		newWaveControlCommand("abort", "End a wave and cancel its migrations; hosts that were reported safe stay cordoned", apiv1.WaveAction_WAVE_ACTION_ABORT),
+		newWaveAcknowledgeCommand(), newWaveReportCommand(), newHookRunnerCommand())
 }
 
 // newWaveIDCommand is newOperatorCommand for a command whose optional argument is a wave id.
 func newWaveIDCommand(name, summary string, id *uint64) (*cobra.Command, func(operatorFunc) *cobra.Command) {
 	command, setRun := newOperatorCommand(name+" [ID]", summary)
-	command.Long = summary + ".\n\nWithout an ID it applies to the latest wave."
+	command.Long = summary + ".\n\nWithout an ID it applies to the latest wave, unless an earlier one is still open."
 	command.Args = cobra.MatchAll(cobra.MaximumNArgs(1), func(_ *cobra.Command, arguments []string) (err error) {
 		if len(arguments) > 0 {
 			*id, err = parseID(arguments[0], "wave")
@@ -150,6 +151,15 @@ func newWaveResumeCommand() *cobra.Command {
 		if err := hook.validate(); err != nil {
 			return err
 		}
+		if hook.program != "" {
+			wave, err := client.GetWave(command.Context(), &apiv1.GetWaveRequest{Id: request.Id})
+			if err != nil {
+				return err
+			}
+			if request.Id = wave.Id; !wave.Policy.NeedsAcknowledgement {
+				return fmt.Errorf("wave %s was started without --hook or --acknowledge, so it cannot run a hook", formatID(wave.Id))
+			}
+		}
 		if *retryFailed {
 			request.Action = apiv1.WaveAction_WAVE_ACTION_RETRY
 		}
@@ -180,57 +190,57 @@ func newWaveAcknowledgeCommand() *cobra.Command {
 }
 
 // followWave prints the progress and runs the hook until the wave ends or halts.
-// It fails unless every host is done.
-func followWave(command *cobra.Command, client *apiclient.Client, wave *apiv1.Wave, hook *hookFlags) (err error) {
-	stopHooks, hookResult := make(chan struct{}), make(chan error, 1)
-	go func(started *apiv1.Wave) {
-		if hook.program == "" {
-			<-stopHooks
-			hookResult <- nil
-			return
-		}
-		hookResult <- hook.runHooks(command, client, started, stopHooks)
-	}(wave)
+// It fails unless every host is done and no VM was lost.
+func followWave(command *cobra.Command, client *apiclient.Client, wave *apiv1.Wave, hook *hookFlags) error {
 	request := &apiv1.GetWaveRequest{Id: wave.Id}
+	ctx, cancel := context.WithCancelCause(command.Context())
+	defer cancel(nil)
+	stopHooks, err := hook.startRunner(command, wave, cancel)
+	if err != nil {
+		return err
+	}
 	var printer progressPrinter
-	for err == nil && len(hookResult) == 0 && (wave.State == apiv1.WaveState_WAVE_STATE_RUNNING || wave.State == apiv1.WaveState_WAVE_STATE_PAUSED) {
+	for err == nil && (wave.State == apiv1.WaveState_WAVE_STATE_RUNNING || wave.State == apiv1.WaveState_WAVE_STATE_PAUSED) {
 		printer.printNewLines(command, describeWave(wave), wave.Drain.Blockers)
 		if wave.State == apiv1.WaveState_WAVE_STATE_PAUSED {
 			time.Sleep(progressInterval)
 		}
-		wave, err = callThroughOutage(command, client.GetWave, &apiv1.GetWaveRequest{Id: request.Id, TimeoutNs: int64(progressInterval)})
+		wave, err = callThroughOutage(ctx, command, client.GetWave, &apiv1.GetWaveRequest{Id: request.Id, TimeoutNs: int64(progressInterval)})
 	}
-	close(stopHooks)
-	if hookErr := <-hookResult; err == nil {
-		err = hookErr
-	}
-	if err != nil {
+	if err = cmp.Or(stopHooks(), err); err != nil {
 		return err
 	}
 	// The last hooks may have changed the counts.
-	if wave, err = callThroughOutage(command, client.GetWave, request); err != nil {
+	if wave, err = callThroughOutage(command.Context(), command, client.GetWave, request); err != nil {
 		return err
 	}
-	if err = printWave(command, wave); err == nil && wave.DoneCount < wave.Drain.HostCount {
-		err = errors.New(describeIncompleteWave(wave))
-	}
-	return err
+	return cmp.Or(printWave(command, wave), checkWaveSuccess(wave))
 }
 
-func describeIncompleteWave(wave *apiv1.Wave) string {
-	if wave.State == apiv1.WaveState_WAVE_STATE_HALTED {
-		return fmt.Sprintf("the wave has halted; see 'drainless wave report %s', then 'wave resume' or 'wave abort'", formatID(wave.Id))
+func checkWaveSuccess(wave *apiv1.Wave) error {
+	var problems []string
+	id := formatID(wave.Id)
+	if wave.LostVmCount > 0 {
+		problems = append(problems, fmt.Sprintf("VMs lost: %s; 'drainless vm start-lost --wave %s' starts those that are still down", describeLostVMs(wave, false), id))
 	}
-	return fmt.Sprintf("%d of %d hosts are not done; see 'drainless wave report %s'", wave.Drain.HostCount-wave.DoneCount, wave.Drain.HostCount, formatID(wave.Id))
+	if wave.State == apiv1.WaveState_WAVE_STATE_HALTED {
+		problems = append(problems, fmt.Sprintf("the wave has halted; see 'drainless wave report %s', then 'wave resume' or 'wave abort'", id))
+	} else if remainingCount := wave.Drain.HostCount - wave.DoneCount; remainingCount > 0 {
+		problems = append(problems, fmt.Sprintf("%d of %d hosts are not done; see 'drainless wave report %s'", remainingCount, wave.Drain.HostCount, id))
+	}
+	if len(problems) == 0 {
+		return nil
+	}
+	return errors.New(strings.Join(problems, "\n"))
 }
 
 // callThroughOutage repeats a call for as long as no controller leads, since a wave outlasts
 // that. A mutation must have its request id already.
 func callThroughOutage[Request, Response any](
-	command *cobra.Command, call func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
+	ctx context.Context, command *cobra.Command, call func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
 ) (Response, error) {
 	for {
-		response, err := call(command.Context(), request)
+		response, err := call(ctx, request)
 		if status.Code(err) != codes.Unavailable {
 			return response, err
 		}

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -10,18 +9,12 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/rpc/apiclient"
 )
 
-// claimInterval is how often a command with a free hook slot asks for safe hosts.
-const claimInterval = 200 * time.Millisecond
-
-// hookFlags describe the program that patches a host. It runs in this process's
-// session, under the operator's account; the controllers never learn of it.
+// hookFlags describe the program that patches a host. It runs on this machine, under
+// the operator's account; the controllers never learn of it.
 type hookFlags struct {
 	program     string
 	concurrency uint32
@@ -30,7 +23,7 @@ type hookFlags struct {
 func bindHookFlags(flags *pflag.FlagSet) *hookFlags {
 	f := &hookFlags{}
 	flags.StringVar(&f.program, "hook", "", "program to run on this machine for each safe host, with the host's name as its argument")
-	flags.Uint32Var(&f.concurrency, "hook-concurrency", 64, "hooks that run at once")
+	flags.Uint32Var(&f.concurrency, "hook-concurrency", 0, "hooks that run at once (default: the wave's --concurrency, at least 64)")
 	return f
 }
 
@@ -38,67 +31,52 @@ func (f *hookFlags) validate() error {
 	if f.program == "" {
 		return nil
 	}
-	if f.concurrency == 0 {
-		return formatUsageError("--hook-concurrency is 0, expected at least 1")
-	}
 	if _, err := exec.LookPath(f.program); err != nil {
 		return formatUsageError("--hook must be one executable, without arguments: %w", err)
 	}
 	return nil
 }
 
-// runHooks patches the wave's safe hosts until stop is closed or a call fails, and
-// then waits for the hooks that it has started.
-func (f *hookFlags) runHooks(command *cobra.Command, client *apiclient.Client, wave *apiv1.Wave, stop <-chan struct{}) (err error) {
-	results := make(chan error)
-	var runningCount uint32
-	ticker := time.NewTicker(claimInterval)
-	defer ticker.Stop()
-	for isStopped := false; !isStopped || runningCount > 0; {
-		var stepErr error
-		select {
-		case <-stop:
-			isStopped, stop = true, nil
-		case stepErr = <-results:
-			runningCount--
-		case <-ticker.C:
-			if isStopped || runningCount == f.concurrency {
-				continue
-			}
-			var claimed *apiv1.ClaimWaveHostsResponse
-			claimed, stepErr = callThroughOutage(command, client.ClaimWaveHosts,
-				&apiv1.ClaimWaveHostsRequest{RequestId: apiclient.NewRequestID(), Id: wave.Id, MaxCount: f.concurrency - runningCount})
-			for _, name := range claimed.GetNames() {
-				runningCount++
-				go func() { results <- f.patchHost(command, client, wave, name) }()
-			}
-		}
-		if stepErr != nil && err == nil {
-			isStopped, err = true, stepErr
+// startRunner starts the process that claims hosts and runs their hooks. It has its own session, so no
+// terminal's signal reaches it, and it claims no more once its standard input ends: by stop, or by the
+// death of this process. stop returns once the running hooks have ended. onExit is called when the runner exits.
+func (f *hookFlags) startRunner(command *cobra.Command, wave *apiv1.Wave, onExit func(error)) (stop func() error, err error) {
+	if f.program == "" {
+		return func() error { return nil }, nil
+	}
+	executable, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	arguments := []string{"wave", hookRunnerName, formatID(wave.Id)}
+	for _, name := range []string{"hook", "hook-concurrency", "controllers", "pki-directory", clusterDirectoryFlag} {
+		if flag := command.Flags().Lookup(name); flag.Changed {
+			arguments = append(arguments, "--"+name+"="+flag.Value.String())
 		}
 	}
-	return err
-}
-
-// patchHost runs the hook, with no shell, and reports its outcome to the controller.
-func (f *hookFlags) patchHost(command *cobra.Command, client *apiclient.Client, wave *apiv1.Wave, name string) error {
-	ctx, cancel := context.WithTimeout(command.Context(), time.Duration(wave.Policy.PatchTimeoutNs))
-	defer cancel()
-	hook := exec.CommandContext(ctx, f.program, name)
-	hook.Env = append(os.Environ(), "DRAINLESS_HOST="+name, "DRAINLESS_WAVE="+formatID(wave.Id))
-	hook.Stdout, hook.Stderr = os.Stderr, os.Stderr
-	// A child of a cancelled hook must not reboot the host later.
-	hook.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	hook.Cancel = func() error { return syscall.Kill(-hook.Process.Pid, syscall.SIGKILL) }
-	request := &apiv1.AcknowledgePatchRequest{RequestId: apiclient.NewRequestID(), Id: wave.Id, Names: []string{name}}
-	if err := hook.Run(); err != nil {
-		request.Failure = fmt.Sprintf("the hook ended with %q", err)
-		printProgress(command, "%s: %s", name, request.Failure)
+	runner := exec.Command(executable, arguments...)
+	runner.Stderr, runner.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Setsid: true}
+	input, err := runner.StdinPipe()
+	if err == nil {
+		err = runner.Start()
 	}
-	_, err := callThroughOutage(command, client.AcknowledgePatch, request)
-	if status.Code(err) == codes.FailedPrecondition {
-		printProgress(command, "%s", formatError(err))
-		return nil
+	if err != nil {
+		return nil, fmt.Errorf("start the hook runner: %w", err)
 	}
-	return err
+	result := make(chan error, 1)
+	go func() {
+		err := runner.Wait()
+		if err != nil {
+			err = fmt.Errorf("the hook runner has failed: %w; 'wave resume --hook' starts another", err)
+		}
+		result <- err
+		onExit(err)
+	}()
+	return func() error {
+		_ = input.Close() // Wait has closed it if the runner has exited.
+		defer time.AfterFunc(progressInterval, func() {
+			printProgress(command, "Waiting for the running hooks. If this command is ended, process %d still completes them.", runner.Process.Pid)
+		}).Stop()
+		return <-result
+	}, nil
 }

@@ -1,22 +1,67 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
+	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	apiv1 "drainless/api/v1"
 )
 
-var waveHostHeader = []string{"HOST", "PHASE", "REASON"}
+var waveHostHeader = []string{"HOST", "PHASE", "REASON", "STAGE", "PROOF"}
 
 func formatWaveHostRow(member *apiv1.WaveHost) []any {
-	return []any{member.Name, formatEnum(member.Phase), member.Reason}
+	var stage, proof string
+	if member.Stage != 0 {
+		stage = fmt.Sprint(member.Stage)
+	}
+	if member.Proof != apiv1.WaveHostProof_WAVE_HOST_PROOF_UNSPECIFIED {
+		proof = formatEnum(member.Proof)
+	}
+	return []any{member.Name, formatEnum(member.Phase), member.Reason, stage, proof}
 }
 
 func describeWave(wave *apiv1.Wave) string {
-	return fmt.Sprintf("%s; hosts: %s; migrations: %s", formatEnum(wave.State), describeWaveHosts(wave), describeWaveMigrations(wave))
+	return fmt.Sprintf("%s; stage %s; hosts: %s; migrations: %s", formatEnum(wave.State), describeStage(wave.Stage), describeWaveHosts(wave), describeWaveMigrations(wave))
+}
+
+func describeStage(stage *apiv1.WaveStage) string {
+	if stage == nil {
+		return "none, since the leader has an earlier release"
+	}
+	description := fmt.Sprintf("%d, with %s", stage.Number, english.Plural(int(stage.HostCount), "host", ""))
+	switch {
+	case stage.IsFinal:
+		return description + ", final"
+	case stage.Reason != "":
+		return description + ", " + stage.Reason
+	}
+	return description
+}
+
+// describeLostVMs counts and names the lost VMs of one kind. It returns "" if there are none.
+func describeLostVMs(wave *apiv1.Wave, isUntouched bool) string {
+	lostCount := wave.LostVmCount
+	if isUntouched {
+		lostCount = wave.UntouchedLostVmCount
+	}
+	if lostCount == 0 {
+		return ""
+	}
+	var names []string
+	for _, lost := range wave.LostVms {
+		if lost.IsUntouched == isUntouched {
+			names = append(names, lost.Name)
+		}
+	}
+	if len(names) < int(lostCount) {
+		names = append(names, "...")
+	}
+	return fmt.Sprintf("%d (%s)", lostCount, strings.Join(names, ", "))
 }
 
 func describeWaveHosts(wave *apiv1.Wave) string {
@@ -38,7 +83,11 @@ func buildWaveFields(wave *apiv1.Wave) table {
 	if wave.Drain.EndUnixNs != 0 {
 		fields.addField("Duration", time.Duration(wave.Drain.EndUnixNs-wave.Drain.StartUnixNs).Round(time.Millisecond))
 	}
+	fields.addField("Stage", describeStage(wave.Stage))
 	fields.addField("Hosts", describeWaveHosts(wave))
+	fields.addField("Suspect hosts", strings.Join(wave.SuspectHosts, ", "))
+	fields.addField("VMs lost", cmp.Or(describeLostVMs(wave, false), "0"))
+	fields.addField("Lost on untouched hosts", describeLostVMs(wave, true))
 	fields.addField("Migrations", describeWaveMigrations(wave))
 	fields.addField("Long pauses", fmt.Sprintf("%d in doubt or above %s", wave.LongPauseCount, time.Duration(wave.Policy.PauseLimitNs)))
 	return fields
@@ -73,6 +122,7 @@ func printPlan(command *cobra.Command, plan *apiv1.WavePlan, patchTime time.Dura
 	}
 	var fields table
 	fields.addField("Hosts", fmt.Sprintf("%d, at most %d at once", plan.HostCount, plan.Policy.MaxHosts))
+	fields.addField("Hosts per stage", strings.Trim(fmt.Sprint(plan.StageHostCounts), "[]"))
 	fields.addField("VMs", fmt.Sprintf("%d (migrations: %d, at most %d at once)", plan.VmCount, plan.MigrationCount, plan.Policy.Concurrency))
 	fields.addField("Capacity needed", fmt.Sprintf("%s of memory and %d vCPUs", formatBytes(plan.RequiredMemoryBytes), plan.RequiredVcpuCount))
 	fields.addField("Free memory", formatBytes(plan.FreeMemoryBytes))

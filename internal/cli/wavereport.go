@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,7 +19,9 @@ type waveReport struct {
 	Wave  map[string]any   `json:"wave"`
 	Hosts []map[string]any `json:"hosts"`
 	// AttemptCounts is keyed by migration state.
-	AttemptCounts       map[string]int     `json:"attempt_counts"`
+	AttemptCounts map[string]int `json:"attempt_counts"`
+	// ProofCounts has the hosts that are done, by their proof.
+	ProofCounts         map[string]int     `json:"proof_counts"`
 	MovedVMCount        int                `json:"moved_vm_count"`
 	MovedAgainVMCount   int                `json:"moved_again_vm_count"`
 	CarriedRequestCount uint64             `json:"carried_request_count"`
@@ -29,7 +32,7 @@ type waveReport struct {
 }
 
 func buildWaveReport(wave *apiv1.Wave, hosts []*apiv1.WaveHost, migrations []*apiv1.Migration) *waveReport {
-	report := &waveReport{Wave: convertMessage(wave), AttemptCounts: map[string]int{}}
+	report := &waveReport{Wave: convertMessage(wave), AttemptCounts: map[string]int{}, ProofCounts: map[string]int{}}
 	var pauses, drains, patches []float64
 	moveCounts := map[uint64]int{}
 	for _, migration := range migrations {
@@ -52,6 +55,7 @@ func buildWaveReport(wave *apiv1.Wave, hosts []*apiv1.WaveHost, migrations []*ap
 			drains = append(drains, stats.ToMilliseconds(time.Duration(member.SafeUnixNs-member.DrainUnixNs)))
 		}
 		if member.Phase == apiv1.WaveHostPhase_WAVE_HOST_PHASE_DONE {
+			report.ProofCounts[formatEnum(member.Proof)]++
 			patches = append(patches, stats.ToMilliseconds(time.Duration(member.EndUnixNs-member.SafeUnixNs)))
 		}
 	}
@@ -95,10 +99,10 @@ func newWaveReportCommand() *cobra.Command {
 }
 
 func listUnfinishedHosts(hosts []*apiv1.WaveHost) table {
-	unfinished := newTable(waveHostHeader...)
+	unfinished := newTable("HOST", "PHASE", "REASON", "LOST VMS")
 	for _, member := range hosts {
-		if member.Phase > apiv1.WaveHostPhase_WAVE_HOST_PHASE_DONE {
-			unfinished.addRow(formatWaveHostRow(member)...)
+		if member.Phase > apiv1.WaveHostPhase_WAVE_HOST_PHASE_DONE || len(member.LostVmNames) > 0 {
+			unfinished.addRow(member.Name, formatEnum(member.Phase), member.Reason, strings.Join(member.LostVmNames, ", "))
 		}
 	}
 	return unfinished
@@ -110,6 +114,9 @@ func buildWaveReportFields(wave *apiv1.Wave, report *waveReport) table {
 		fields.addField("Attempts "+state, report.AttemptCounts[state])
 	}
 	fields.addField("VMs moved", fmt.Sprintf("%d, of which %d more than once", report.MovedVMCount, report.MovedAgainVMCount))
+	proofs := report.ProofCounts
+	fields.addField("Hosts proven by a VM", fmt.Sprintf("%d, and %d pending", proofs["proven"], proofs["pending"]))
+	fields.addField("Health check only", fmt.Sprintf("%d in the final stage, %d that no VM could reach", proofs["final_stage"], proofs["no_vm"]))
 	fields.addField("Requests carried", report.CarriedRequestCount)
 	fields.addField("Memory sent", formatBytes(report.SentBytes))
 	return fields

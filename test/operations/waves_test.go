@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,7 +15,7 @@ func TestWavesPage(t *testing.T) {
 	s.runScript("chmod +x patch-and-reboot; echo host-0 > hosts.txt; drainless vm create database --host host-0 --memory 8MiB --iops 50")
 	script, outputs := listCodeBlocks(readRepositoryFile(t, "docs/waves.md"), "sh")[0], make(chan string, 1)
 	go func() {
-		output, _ := s.tryScript(script + "echo succeeded")
+		output, _ := s.tryScript(strings.Replace(script, "wave start", "wave start --health-period 1s", 1) + "echo succeeded")
 		outputs <- output
 	}()
 	s.waitForOutput("cat safe-host", "^host-0$")

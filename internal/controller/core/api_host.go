@@ -36,16 +36,22 @@ func (c *Core) findHosts(names []string) ([]*host, error) {
 	return hosts, nil
 }
 
-// mutateHosts applies an idempotent mutate to each host in a group of its own,
-// so that a long list needs no large transaction. A retry completes a partial run.
-func (c *Core) mutateHosts(requestID uint64, names []string, mutate func(h *host, hostCount int)) error {
+// mutateHosts applies an idempotent mutate to each host in a group of its own, so that a long list
+// needs no large transaction. A retry completes a partial run. check, if not nil, may refuse the list.
+func (c *Core) mutateHosts(requestID uint64, names []string, check func([]*host) error, mutate func(h *host, hostCount int)) error {
 	_, err := c.applyOnce(requestID, func() (uint64, error) {
 		hosts, err := c.findHosts(names)
+		if err == nil && check != nil {
+			err = check(hosts)
+		}
+		if err != nil {
+			return 0, err
+		}
 		for _, h := range hosts {
 			c.endGroup()
 			mutate(h, len(hosts))
 		}
-		return 0, err
+		return 0, nil
 	})
 	return err
 }
@@ -59,10 +65,10 @@ func (c *Core) setCordoned(h *host, isCordoned bool) {
 
 // CordonHosts implements the operator API.
 func (c *Core) CordonHosts(request *apiv1.CordonHostsRequest) (*apiv1.CordonHostsResponse, error) {
-	return &apiv1.CordonHostsResponse{}, c.mutateHosts(request.RequestId, request.Names, func(h *host, _ int) {
+	return &apiv1.CordonHostsResponse{}, c.mutateHosts(request.RequestId, request.Names, nil, func(h *host, _ int) {
 		c.setCordoned(h, true)
 		if member := h.waveHost; member != nil {
-			member.stored.StaysCordoned = true
+			member.stored.StaysCordoned, member.candidate.StaysCordoned = true, true
 			c.save(member.stored)
 		}
 	})
@@ -70,7 +76,24 @@ func (c *Core) CordonHosts(request *apiv1.CordonHostsRequest) (*apiv1.CordonHost
 
 // UncordonHosts implements the operator API.
 func (c *Core) UncordonHosts(request *apiv1.UncordonHostsRequest) (*apiv1.UncordonHostsResponse, error) {
-	return &apiv1.UncordonHostsResponse{}, c.mutateHosts(request.RequestId, request.Names, func(h *host, _ int) {
+	checkReboots := func(hosts []*host) error {
+		for _, h := range hosts {
+			if cause := c.findRebootCause(h); cause != "" && !request.Force {
+				return newStateError("host %s may be about to reboot: %s. If it certainly will not, use --force", h.Name, cause)
+			}
+		}
+		return nil
+	}
+	return &apiv1.UncordonHostsResponse{}, c.mutateHosts(request.RequestId, request.Names, checkReboots, func(h *host, _ int) {
+		for _, v := range h.vms {
+			if a := v.attempt; a != nil && a.wave != nil && a.source == h && a.State == migrationInProgress {
+				c.requestCancellation(a)
+				c.endGroup()
+			}
+		}
+		if h.IsCordoned && h.Maintenance != nil {
+			h.Maintenance = &record.HostMaintenance{IsProven: h.Maintenance.IsProven}
+		}
 		c.skipWaveHost(h, "an operator uncordoned the host")
 		c.setCordoned(h, false)
 		c.setWave(h, nil)
@@ -86,7 +109,8 @@ func (c *Core) DrainHosts(request *apiv1.DrainHostsRequest) (query Query[*apiv1.
 		return query, newInvalidError("concurrency is %d, expected at most %d", request.Concurrency, maxConcurrency)
 	}
 	waveID := cmp.Or(request.RequestId, c.newID())
-	err = c.mutateHosts(waveID, request.Names, func(h *host, hostCount int) {
+	checkOptions := func(hosts []*host) error { return c.checkHostOptions(hosts, request.Options) }
+	err = c.mutateHosts(waveID, request.Names, checkOptions, func(h *host, hostCount int) {
 		w := c.getWave(waveID)
 		if w == nil {
 			c.evictWaves(false)
@@ -121,19 +145,29 @@ func (c *Core) buildDrainView(w *wave) *apiv1.Drain {
 	view.RemainingHostCount, view.OpenCount = uint32(w.hosts.Len()), uint32(w.getOpenCount())
 	// A retried request that was applied in part may have counted a host twice.
 	view.EmptiedHostCount = min(view.EmptiedHostCount, view.HostCount-view.RemainingHostCount)
+	view.NeedsOperator = w.patch == nil && w.hosts.Len() > 0
 	for _, h := range w.hosts.Values() {
 		view.RemainingVmCount += uint32(len(h.vms))
-		if len(view.Blockers) < maxBlockerCount && (h.waveHost == nil || h.waveHost.Phase == hostDraining) {
-			view.Blockers = append(view.Blockers, c.listBlockers(h)...)
+		if len(view.Blockers) >= maxBlockerCount && !view.NeedsOperator {
+			continue
 		}
+		blockers := c.listBlockers(h)
+		view.Blockers = append(view.Blockers, blockers...)
+		view.NeedsOperator = view.NeedsOperator && len(blockers) == max(len(h.vms), 1) &&
+			!slices.ContainsFunc(blockers, func(blocker *apiv1.DrainBlocker) bool { return !blocker.NeedsOperator })
 	}
 	view.Blockers = view.Blockers[:min(len(view.Blockers), maxBlockerCount)]
 	return view
 }
 
+// listBlockers returns what keeps a host of a drain or a wave from making progress now.
 func (c *Core) listBlockers(h *host) []*apiv1.DrainBlocker {
+	if member := h.waveHost; member != nil && member.Phase != hostDraining && !c.isSafetyWithdrawn(member) {
+		return c.listPatchBlockers(member)
+	}
 	if describe := c.findUnsafeCause(h); describe != nil && len(h.vms) == 0 {
-		return []*apiv1.DrainBlocker{{Host: h.Name, Reason: describe()}}
+		needsOperator := c.isHookAbandoned(h) || h.waveHost == nil && c.isWarm && c.findGuestCause(h) == nil && c.needsOperatorForMachine(h)
+		return []*apiv1.DrainBlocker{{Host: h.Name, Reason: describe(), NeedsOperator: needsOperator}}
 	}
 	var blockers []*apiv1.DrainBlocker
 	for _, v := range h.vms {
@@ -141,10 +175,24 @@ func (c *Core) listBlockers(h *host) []*apiv1.DrainBlocker {
 			continue
 		}
 		if reason, _ := c.explainVM(v); reason != "" {
-			blockers = append(blockers, &apiv1.DrainBlocker{Host: h.Name, VmName: v.Spec.Name, Reason: reason})
+			needsOperator := v.attempt == nil && v.Stop == nil && c.getMoveFailures(v).GetIsPermanent()
+			blockers = append(blockers, &apiv1.DrainBlocker{Host: h.Name, VmName: v.Spec.Name, Reason: reason, NeedsOperator: needsOperator})
 		}
 	}
 	return blockers
+}
+
+// listPatchBlockers is listBlockers for a host of a wave before or after its drain.
+func (c *Core) listPatchBlockers(member *waveHost) []*apiv1.DrainBlocker {
+	switch h := member.host; {
+	case member.Phase == hostQueued && member.candidate.Cause != nil && member.wave.patch.countOutOfService() == 0 && member.wave.getStageRoom() > 0:
+		return []*apiv1.DrainBlocker{buildAdmissionBlocker(&member.candidate)}
+	case member.Phase == hostPatching && c.isHookAbandoned(h):
+		return []*apiv1.DrainBlocker{{Host: h.Name, Reason: c.describeOpenHook(h), NeedsOperator: true}}
+	case member.Phase == hostChecking && h.isConnected() && c.findAbsentNode(h) != "":
+		return []*apiv1.DrainBlocker{{Host: h.Name, Reason: c.findAbsentNode(h)}}
+	}
+	return nil
 }
 
 // WaitForSafeHosts implements the operator API. The caller applies the timeout.
@@ -198,7 +246,7 @@ func (c *Core) buildHostView(h *host) *apiv1.Host {
 	view := &apiv1.Host{
 		Name: h.Name, IsConnected: h.isConnected(), IsCordoned: h.IsCordoned, IsConfirmedDown: h.IsConfirmedDown,
 		BootId: h.BootId, HandoffAddress: h.HandoffAddress, FailureDomain: h.FailureDomain, Labels: h.Labels,
-		MemoryBytes: h.MemoryBytes, CpuCount: h.CpuCount, UsedMemoryBytes: h.load.usedBytes, UsedVcpuCount: h.load.usedVCPUs,
+		MemoryBytes: h.MemoryBytes, CpuCount: h.CpuCount, MaintenanceReason: c.describeMaintenance(h),
 		VmCount: uint32(len(h.vms)), DrainId: h.WaveId, Controller: h.controller,
 		MachineId: h.getMachineID(), Refusal: c.refusals[h.Name],
 	}
@@ -208,6 +256,8 @@ func (c *Core) buildHostView(h *host) *apiv1.Host {
 		view.IsSafeToReboot = true
 	}
 	for _, v := range h.vms {
+		view.UsedMemoryBytes += v.Spec.MemoryBytes
+		view.UsedVcpuCount += v.Spec.VcpuCount
 		if a := v.attempt; a != nil && a.source == h {
 			view.OutgoingCount++
 		} else if a != nil && a.destination == h {

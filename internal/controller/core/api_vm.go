@@ -156,7 +156,7 @@ func (c *Core) completeSpec(requested *apiv1.VmSpec) (*apiv1.VmSpec, error) {
 // checkPlacement refuses a request at once if no host, or not the requested one, can take the VM.
 func (c *Core) checkPlacement(v *vm, requestedName string) error {
 	if requestedName == "" {
-		if _, err := c.chooseHost(v, "", nil, 0); err != nil {
+		if _, err := c.chooseHost(v, "", nil); err != nil {
 			return status.Error(codes.ResourceExhausted, err.Error())
 		}
 		return nil

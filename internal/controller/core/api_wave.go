@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/admission"
 	"drainless/internal/controller/record"
 )
 
@@ -17,14 +18,15 @@ import (
 const (
 	defaultFleetShareDivisor   = 10
 	defaultFailureShareDivisor = 50
-	defaultWaveConcurrency     = 64
+	defaultFirstStageDivisor   = 100
+	minDefaultConcurrency      = 64
 	defaultMaxPerHost          = 4
 	defaultWaveAttemptCount    = 5
 	defaultPauseBudget         = 10
 	defaultPauseLimit          = 100 * time.Millisecond
 	defaultStallTimeout        = 5 * time.Minute
 	defaultPatchTimeout        = time.Hour
-	defaultHealthPeriod        = 10 * time.Second
+	defaultHealthPeriod        = 2 * time.Minute
 
 	// minAttemptBandwidth is the least share of a wave's bandwidth, in bytes per second, that one attempt may get.
 	minAttemptBandwidth = 1 << 20
@@ -37,7 +39,8 @@ func (c *Core) completePolicy(requested *apiv1.WavePolicy, hostCount int) (*apiv
 	policy.Options = cmp.Or(policy.Options, &apiv1.HandoffOptions{})
 	policy.MaxHosts = cmp.Or(policy.MaxHosts, uint32(len(c.hosts)/defaultFleetShareDivisor), 1)
 	policy.MaxHostsPerDomain = cmp.Or(policy.MaxHostsPerDomain, policy.MaxHosts)
-	policy.Concurrency = cmp.Or(policy.Concurrency, defaultWaveConcurrency)
+	policy.Concurrency = cmp.Or(policy.Concurrency, uint32(min(max(2*hostCount/3, minDefaultConcurrency), maxConcurrency)))
+	policy.FirstStageHostCount = min(cmp.Or(policy.FirstStageHostCount, uint32(hostCount/defaultFirstStageDivisor), 1), uint32(hostCount))
 	policy.MaxPerSource, policy.MaxPerDestination = cmp.Or(policy.MaxPerSource, defaultMaxPerHost), cmp.Or(policy.MaxPerDestination, defaultMaxPerHost)
 	policy.MaxPerGroup = cmp.Or(policy.MaxPerGroup, defaultMaxPerGroup)
 	policy.MaxAttemptCount = cmp.Or(policy.MaxAttemptCount, defaultWaveAttemptCount)
@@ -51,7 +54,7 @@ func (c *Core) completePolicy(requested *apiv1.WavePolicy, hostCount int) (*apiv
 		{"pause_limit_ns", &policy.PauseLimitNs, defaultPauseLimit},
 		{"stall_timeout_ns", &policy.StallTimeoutNs, defaultStallTimeout},
 		{"patch_timeout_ns", &policy.PatchTimeoutNs, defaultPatchTimeout},
-		{"health_period_ns", &policy.HealthPeriodNs, defaultHealthPeriod},
+		{"health_period_ns", &policy.HealthPeriodNs, min(defaultHealthPeriod, cmp.Or(time.Duration(policy.PatchTimeoutNs), defaultPatchTimeout)/4)},
 	} {
 		if *duration.value = cmp.Or(*duration.value, int64(duration.defaultValue)); *duration.value < 0 {
 			return nil, newInvalidError("%s is %d, expected zero or more", duration.name, *duration.value)
@@ -93,8 +96,10 @@ func (c *Core) selectWaveHosts(request *apiv1.StartWaveRequest) (hosts []*host, 
 			return nil, nil, err
 		}
 	}
-	policy, err = c.completePolicy(request.Policy, len(hosts))
-	return hosts, policy, err
+	if policy, err = c.completePolicy(request.Policy, len(hosts)); err != nil {
+		return nil, nil, err
+	}
+	return hosts, policy, c.checkHostOptions(hosts, policy.Options)
 }
 
 // StartWave implements the operator API. Each host joins in a group of its own,
@@ -116,6 +121,9 @@ func (c *Core) StartWave(request *apiv1.StartWaveRequest) (query Query[*apiv1.Wa
 			w = c.addWave(&record.Wave{Policy: policy, State: waveRunning, Drain: &apiv1.Drain{
 				Id: waveID, Options: policy.Options, Concurrency: policy.Concurrency, StartUnixNs: c.now.UnixNano(), HostCount: uint32(len(hosts)),
 			}})
+			provenCount := c.countRolloutProofs(policy.Rollout, hosts)
+			w.stored.InheritedProvenCount = uint32(provenCount)
+			w.stored.StageNumber, w.stored.StageHostCount = 1, uint32(admission.GetStageSize(int(policy.FirstStageHostCount), provenCount, 0))
 			c.updateRollout()
 		} else if w.patch == nil {
 			return 0, newInvalidError("request_id %s is the id of a drain", formatID(waveID))
@@ -137,13 +145,21 @@ func (c *Core) StartWave(request *apiv1.StartWaveRequest) (query Query[*apiv1.Wa
 	return c.GetWave(&apiv1.GetWaveRequest{Id: waveID})
 }
 
-// findPatchWave returns the wave with id, or for zero the latest one.
+// findPatchWave returns the wave with id. Zero means the latest one, unless an earlier one is open and could be meant.
 func (c *Core) findPatchWave(id uint64) (*wave, error) {
 	if id == 0 {
-		if w := c.getLatestPatchWave(); w != nil {
-			return w, nil
+		latest := c.getLatestPatchWave()
+		if latest == nil {
+			return nil, status.Error(codes.NotFound, "no wave has been started")
 		}
-		return nil, status.Error(codes.NotFound, "no wave has been started")
+		var ids []string
+		for _, w := range addItem(c.listOpenPatchWaves(), latest) {
+			ids = append(ids, formatID(w.Id))
+		}
+		if len(ids) > 1 {
+			return nil, newInvalidError("a wave id is required, since the request could mean any of the %s; see `wave list`", describeNames("wave", ids, len(ids)))
+		}
+		return latest, nil
 	}
 	if w := c.getWave(id); w != nil && w.patch != nil {
 		return w, nil
@@ -165,6 +181,8 @@ func (c *Core) buildWaveView(w *wave) *apiv1.Wave {
 		QueuedCount: countHosts(hostQueued), DrainingCount: countHosts(hostDraining), SafeCount: countHosts(hostSafe),
 		PatchingCount: countHosts(hostPatching), CheckingCount: countHosts(hostChecking), DoneCount: countHosts(hostDone),
 		FailedCount: countHosts(hostFailed), SkippedCount: countHosts(hostSkipped), LongPauseCount: w.stored.LongPauseCount,
+		Stage: c.buildStageView(w), LostVmCount: w.stored.LostVmCount, UntouchedLostVmCount: w.stored.UntouchedLostVmCount,
+		LostVms: slices.Clone(w.stored.LostVms), SuspectHosts: slices.Clone(w.stored.SuspectHosts),
 	}
 	view.Drain.EmptiedHostCount = w.EmptiedHostCount
 	return view
@@ -220,6 +238,7 @@ func (c *Core) ControlWave(request *apiv1.ControlWaveRequest) (query Query[*apiv
 				c.updateRollout()
 			}
 			w.stored.ChargedFailureCount, w.stored.ChargedPauseCount = 0, 0
+			c.setPatchSuspect(w, false)
 			c.setWaveState(w, waveRunning, "")
 		default:
 			return 0, newInvalidError("action %d is unknown", request.Action)
@@ -246,80 +265,4 @@ func (c *Core) requeueFailedHosts(w *wave) {
 		c.setWave(member.host, w)
 		c.endGroup()
 	}
-}
-
-// ListWaveHosts implements the operator API.
-func (c *Core) ListWaveHosts(request *apiv1.ListWaveHostsRequest) (*apiv1.ListWaveHostsResponse, error) {
-	w, err := c.findPatchWave(request.Id)
-	if err != nil {
-		return nil, err
-	}
-	views, token, err := listPage(&w.patch.members, request.Page, "", func(member *waveHost) *apiv1.WaveHost {
-		view := proto.CloneOf(member.WaveHost)
-		// A copy that appears on a safe host, as after a restore of etcd, withdraws that report.
-		if member.Phase == hostSafe && member.host.isConnected() && c.findUnsafeCause(member.host) != nil {
-			view.Phase = hostDraining
-		}
-		if len(request.Phases) > 0 && !slices.Contains(request.Phases, view.Phase) {
-			return nil
-		}
-		view.Reason = c.explainWaveHost(member)
-		return view
-	})
-	return &apiv1.ListWaveHostsResponse{Hosts: views, NextPageToken: token}, err
-}
-
-// ClaimWaveHosts implements the operator API. The claims themselves record the request's id.
-func (c *Core) ClaimWaveHosts(request *apiv1.ClaimWaveHostsRequest) (*apiv1.ClaimWaveHostsResponse, error) {
-	w, err := c.findPatchWave(request.Id)
-	if err != nil {
-		return nil, err
-	}
-	if !w.patch.NeedsAcknowledgement {
-		return nil, newStateError("wave %s takes no acknowledgements, so its hosts cannot be claimed", formatID(w.Id))
-	}
-	claimID := cmp.Or(request.RequestId, c.newID())
-	response := &apiv1.ClaimWaveHostsResponse{}
-	for _, member := range w.patch.phases[hostPatching].Values() {
-		if member.stored.ClaimId == claimID {
-			response.Names = append(response.Names, member.Name)
-		}
-	}
-	for _, member := range w.patch.phases[hostSafe].Values() {
-		if w.isRunning() && len(response.Names) < int(request.MaxCount) && c.findUnsafeCause(member.host) == nil {
-			member.stored.ClaimId, member.timeoutStart = claimID, c.now
-			c.setPhase(member, hostPatching)
-			c.endGroup()
-			response.Names = append(response.Names, member.Name)
-		}
-	}
-	return response, nil
-}
-
-// AcknowledgePatch implements the operator API.
-func (c *Core) AcknowledgePatch(request *apiv1.AcknowledgePatchRequest) (*apiv1.AcknowledgePatchResponse, error) {
-	_, err := c.applyOnce(request.RequestId, func() (uint64, error) {
-		hosts, err := c.findHosts(request.Names)
-		if err != nil {
-			return 0, err
-		}
-		for _, h := range hosts {
-			switch member := h.waveHost; {
-			case member == nil || request.Id != 0 && member.wave.Id != request.Id:
-				return 0, newStateError("host %s is not, or no longer, in the wave", h.Name)
-			case member.Phase < hostSafe:
-				return 0, newStateError("host %s has not been reported safe to reboot", h.Name)
-			}
-		}
-		for _, h := range hosts {
-			c.endGroup()
-			if request.Failure != "" {
-				c.failWaveHost(h.waveHost, "the patch failed: "+truncateReason(request.Failure))
-			} else if h.waveHost.Phase != hostChecking {
-				c.startHealthCheck(h.waveHost)
-			}
-		}
-		return 0, nil
-	})
-	return &apiv1.AcknowledgePatchResponse{}, err
 }

@@ -74,7 +74,7 @@ func (c *Core) chooseStartTarget(v *vm) bool {
 		c.scheduleReconcile(v, v.retryTime)
 		return false
 	}
-	target, err := c.chooseHost(v, start.RequestedHost, []string{start.FailedHost}, 0)
+	target, err := c.chooseHost(v, start.RequestedHost, []string{start.FailedHost})
 	if err != nil {
 		c.failStart(v, err.Error())
 		return false

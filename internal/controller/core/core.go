@@ -73,7 +73,9 @@ type Config struct {
 	Verifier vdisk.Verifier
 	// ValidateSpec checks the part of a VM's definition that depends on its VMM.
 	ValidateSpec func(*apiv1.VmSpec) error
-	Logger       *slog.Logger
+	// CheckHandoffOptions, if not nil, returns why a VM's VMM cannot migrate it with the options.
+	CheckHandoffOptions func(*apiv1.VmSpec, *apiv1.HandoffOptions) error
+	Logger              *slog.Logger
 	// OnAttemptEnded, if not nil, gets a copy of each attempt after the Sink.Write that makes it final.
 	OnAttemptEnded func(*apiv1.Migration)
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/placement"
 )
 
 const (
@@ -15,6 +16,7 @@ const (
 
 // group is the VMs whose specs name it.
 type group struct {
+	placement.Group
 	vms []*vm
 	// limitedVMs wait until one of disruptedVMs is no longer disrupted.
 	limitedVMs, disruptedVMs []*vm
@@ -38,32 +40,19 @@ func (c *Core) joinGroup(v *vm) {
 		v.group = &group{}
 		c.groups[v.Spec.Group] = v.group
 	}
-	v.group.vms = append(v.group.vms, v)
+	v.group.vms, v.group.VMs = append(v.group.vms, v), append(v.group.VMs, v.getPlacement())
 }
 
 func (c *Core) leaveGroup(v *vm) {
 	if v.group == nil {
 		return
 	}
+	v.group.VMs = removeItem(v.group.VMs, v.getPlacement())
 	if v.group.vms = removeItem(v.group.vms, v); len(v.group.vms) == 0 {
 		delete(c.groups, v.Spec.Group)
 	}
 	// Its host may now take a peer.
 	c.requeueUnplacedVMs()
-}
-
-// listPeerHosts returns the hosts that have, or are receiving, another VM of its group.
-func (v *vm) listPeerHosts() []*host {
-	if v.group == nil {
-		return nil
-	}
-	var hosts []*host
-	for _, peer := range v.group.vms {
-		if peer != v {
-			hosts = append(hosts, peer.boundHosts...)
-		}
-	}
-	return hosts
 }
 
 // isDisrupted reports whether the VM counts against its group's budget. A stopped
@@ -104,14 +93,13 @@ func (v *vm) isAboutToMove() bool {
 	return v.isLimited || v.waveEntry.wave != nil
 }
 
-// waitForSourceSlot reports whether the VM's owner is at its cap, and then queues the VM again later.
-func (c *Core) waitForSourceSlot(v *vm, w *wave) bool {
-	source := c.getOwner(v)
-	if w.patch == nil || source.outgoingSlotCount < int(w.patch.MaxPerSource) {
+// waitForDestinationSlot reports whether destination is at its cap, and then queues the VM again later.
+func (c *Core) waitForDestinationSlot(v *vm, w *wave, destination *host) bool {
+	if w.patch == nil || destination.incomingSlotCount < int(w.patch.MaxPerDestination) {
 		return false
 	}
-	source.limitedVMs = addItem(source.limitedVMs, v)
-	v.waitReason, v.isLimited = "its host has its maximum of outgoing migrations", true
+	destination.limitedVMs = addItem(destination.limitedVMs, v)
+	v.waitReason, v.isLimited = fmt.Sprintf("its destination %s has its maximum of incoming migrations", destination.Name), true
 	return true
 }
 
@@ -127,21 +115,26 @@ func (c *Core) waitForFleetSlot(w *wave) bool {
 // addOccupiedSlots counts an attempt that takes or frees its slot.
 func (c *Core) addOccupiedSlots(a *attempt, delta int) {
 	c.counts.occupiedSlots += delta
-	a.source.outgoingSlotCount += delta
+	a.source.updateSource(func() { a.source.outgoingSlotCount += delta })
 	if a.destination != nil {
 		a.destination.incomingSlotCount += delta
 	}
 	if delta > 0 {
 		return
 	}
-	c.queueLimitedVMs(&a.source.limitedVMs)
+	if a.destination != nil {
+		c.queueLimitedVMs(&a.destination.limitedVMs)
+	}
 	c.requeueUnplacedVMs()
 	// The first wave takes the slot and then waits last, so the waves take turns.
 	for _, w := range c.fleetLimitedWaves {
 		c.waveQueue.push(w)
 	}
 	if waves := c.fleetLimitedWaves; len(waves) > 0 {
-		c.fleetLimitedWaves = slices.DeleteFunc(append(waves[1:], waves[0]), func(w *wave) bool { return w.ready.Len() == 0 })
+		c.fleetLimitedWaves = slices.DeleteFunc(append(waves[1:], waves[0]), func(w *wave) bool { return w.sources.Len() == 0 })
+	}
+	if w := a.source.readyWave; w != nil {
+		c.waveQueue.push(w)
 	}
 }
 

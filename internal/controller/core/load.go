@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"drainless/internal/controller/core/placement"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/pki"
 )
@@ -42,6 +43,7 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 		// A reply to a command of an earlier term must match no call of this one.
 		lastCommandID: config.Random.Uint64() >> 1,
 	}
+	c.fleet = placement.NewFleet(c.getRestrictions)
 	c.loadControllers(records)
 	for _, value := range selectRecords[*record.Wave](records) {
 		c.addWave(value)

@@ -25,7 +25,7 @@ func (c *Core) advanceMove(v *vm) {
 		return
 	}
 	move := v.Move
-	destination, err := c.chooseHost(v, move.Destination, v.FailedDestinations, 0)
+	destination, err := c.chooseHost(v, move.Destination, v.FailedDestinations)
 	v.placementDeadline = cmp.Or(v.placementDeadline, c.now.Add(placementTimeout))
 	switch {
 	case err == nil:

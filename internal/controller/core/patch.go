@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -8,11 +9,13 @@ import (
 	"github.com/tidwall/btree"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/admission"
 	"drainless/internal/controller/record"
 )
 
 const (
 	waveRunning = apiv1.WaveState_WAVE_STATE_RUNNING
+	waveHalted  = apiv1.WaveState_WAVE_STATE_HALTED
 	waveAborted = apiv1.WaveState_WAVE_STATE_ABORTED
 
 	hostQueued   = apiv1.WaveHostPhase_WAVE_HOST_PHASE_QUEUED
@@ -26,6 +29,8 @@ const (
 
 	// patchCheckInterval is the resolution of a wave's timeouts and health checks.
 	patchCheckInterval = 250 * time.Millisecond
+	// admissionDelayPerHost spaces the admissions that no event asks for, since each may examine every queued host.
+	admissionDelayPerHost = 2 * time.Millisecond
 )
 
 // patchState is what a wave with a policy adds to a drain: it admits its hosts
@@ -35,41 +40,44 @@ type patchState struct {
 	// members has every host of the wave, and phases has them by phase.
 	members btree.Map[string, *waveHost]
 	phases  [hostSkipped + 1]btree.Map[string, *waveHost]
-	// domainCounts counts the hosts that are out of service, by failure domain.
-	domainCounts map[string]int
-	lastRank     int
-	// nextCheckTime is when checkWaveHost runs next, and mayAdmit is set if a queued host may fit.
-	nextCheckTime time.Time
-	mayAdmit      bool
+	// unproven are the hosts in hostDone whose proof is pending.
+	unproven btree.Map[string, *waveHost]
+	queue    *admission.Queue
+	// stageCounts counts the hosts by their stage.
+	stageCounts map[uint32]int
+	lastRank    int
+	// silentHost is a host that has disconnected since its patch, or nil. No other is released meanwhile.
+	silentHost *host
+	// These are when checkWaveHost and admitHosts run next.
+	nextCheckTime, nextAdmissionTime time.Time
+	// idleStart is since when no queued host could be admitted with nothing else in progress, or zero.
+	idleStart time.Time
 }
 
-// waveHost is one host's progress in one wave.
+// waveHost is one host's progress in one wave. Its phase, stage and proof change only through updateMember.
 type waveHost struct {
 	*apiv1.WaveHost
-	stored *record.WaveHost
-	wave   *wave
-	host   *host
-	// rank is its position in the order of admission, and domain is where domainCounts has it.
-	rank   int
-	domain string
+	stored    *record.WaveHost
+	wave      *wave
+	host      *host
+	candidate admission.Candidate
+	probe     healthProbe
 	// timeoutStart is when its current timeout began. A new leader and a resume restart it.
 	timeoutStart time.Time
 	// checkStart is when it entered hostChecking, or zero if that was in an earlier term.
 	checkStart time.Time
+	// proofStart is since when it has run a migrated VM, or zero.
+	proofStart time.Time
+}
+
+func getAdmissionLimits(policy *apiv1.WavePolicy) admission.Limits {
+	return admission.Limits{MaxHosts: int(policy.MaxHosts), MaxHostsPerDomain: int(policy.MaxHostsPerDomain)}
 }
 
 func isOutOfService(phase apiv1.WaveHostPhase) bool { return phase > hostQueued && phase < hostDone }
 
 func (p *patchState) countOutOfService() int {
 	return p.phases[hostDraining].Len() + p.phases[hostSafe].Len() + p.phases[hostPatching].Len() + p.phases[hostChecking].Len()
-}
-
-func (m *waveHost) hasExhaustedAttempts(v *vm) bool {
-	return v.FailedAttemptCount >= m.wave.patch.MaxAttemptCount
-}
-
-func (m *waveHost) isRebootPending() bool {
-	return !m.wave.patch.SkipsReboot && m.host.BootId == m.stored.SafeBootId
 }
 
 func (c *Core) getLatestPatchWave() (latest *wave) {
@@ -83,6 +91,8 @@ func (c *Core) getLatestPatchWave() (latest *wave) {
 
 func (c *Core) addWaveHost(w *wave, stored *record.WaveHost) *waveHost {
 	member := &waveHost{WaveHost: stored.Host, stored: stored, wave: w, host: c.getOrAddHost(stored.Host.Name)}
+	c.updatePlacement(member.host)
+	member.candidate = admission.Candidate{Host: &member.host.load, StaysCordoned: stored.StaysCordoned}
 	w.patch.members.Load(member.Name, member)
 	member.addToIndexes()
 	return member
@@ -91,37 +101,82 @@ func (c *Core) addWaveHost(w *wave, stored *record.WaveHost) *waveHost {
 func (m *waveHost) addToIndexes() {
 	patch := m.wave.patch
 	patch.phases[m.Phase].Set(m.Name, m)
-	patch.mayAdmit = patch.mayAdmit || !isOutOfService(m.Phase)
+	patch.stageCounts[m.Stage]++
+	switch {
+	case m.Phase == hostQueued:
+		patch.queue.Add(&m.candidate)
+	case isOutOfService(m.Phase):
+		patch.queue.MarkOutOfService(&m.candidate)
+	case m.Proof == proofPending:
+		patch.unproven.Set(m.Name, m)
+	}
 	if m.Phase < hostDone {
 		m.host.waveHost = m
 	}
 	if m.Phase == hostDraining {
 		patch.lastRank++
-		m.rank = patch.lastRank
+		m.host.updateSource(func() { m.host.admissionRank = patch.lastRank })
 	}
-	if isOutOfService(m.Phase) {
-		m.domain = m.host.FailureDomain
-		patch.domainCounts[m.domain]++
+}
+
+func (m *waveHost) removeFromIndexes() {
+	patch := m.wave.patch
+	patch.phases[m.Phase].Delete(m.Name)
+	patch.unproven.Delete(m.Name)
+	patch.stageCounts[m.Stage]--
+	if m.Phase == hostQueued {
+		patch.queue.Remove(&m.candidate)
+	} else if isOutOfService(m.Phase) {
+		patch.queue.MarkEnded(&m.candidate)
 	}
+	if m.host.waveHost == m {
+		m.host.waveHost = nil
+	}
+}
+
+func (c *Core) updateMember(member *waveHost, change func()) {
+	member.removeFromIndexes()
+	change()
+	member.addToIndexes()
+	c.save(member.stored)
 }
 
 func (c *Core) setPhase(member *waveHost, phase apiv1.WaveHostPhase) {
-	patch := member.wave.patch
-	patch.phases[member.Phase].Delete(member.Name)
-	if isOutOfService(member.Phase) {
-		patch.domainCounts[member.domain]--
+	w := member.wave
+	c.updateMember(member, func() {
+		member.Phase, member.Proof = phase, apiv1.WaveHostProof_WAVE_HOST_PROOF_UNSPECIFIED
+		switch {
+		case phase == hostDraining:
+			member.Stage = w.stored.StageNumber
+		case phase == hostDone:
+			member.Proof = proofPending
+		case member.SafeUnixNs == 0:
+			// The patch has not reached it, so another host takes its position in the stage.
+			member.Stage = 0
+		}
+	})
+	if !isOutOfService(phase) {
+		w.patch.nextAdmissionTime = c.now
 	}
-	member.Phase, member.host.waveHost = phase, nil
-	member.addToIndexes()
-	c.save(member.stored)
-	c.waveQueue.push(member.wave)
+	c.waveQueue.push(w)
 }
 
-// endWaveHost gives a host its final phase and removes it from the wave.
+// endWaveHost gives a host a final phase and removes it from the wave. A host that is done can still fail.
 func (c *Core) endWaveHost(member *waveHost, phase apiv1.WaveHostPhase, reason string) {
+	isInWave := member.Phase < hostDone
 	member.Reason, member.EndUnixNs = truncateReason(reason), c.now.UnixNano()
 	c.setPhase(member, phase)
-	c.setWave(member.host, nil)
+	if isInWave {
+		c.setWave(member.host, nil)
+	}
+}
+
+func (c *Core) returnToService(member *waveHost) {
+	h := member.host
+	h.Rollout, h.Maintenance, h.destinationFailures = member.wave.patch.Rollout, &record.HostMaintenance{WaveId: member.wave.Id}, destinationFailures{}
+	member.stored.HasReceivedVm, member.timeoutStart, member.proofStart = false, c.now, time.Time{}
+	c.endWaveHost(member, hostDone, "")
+	c.setCordoned(h, member.stored.StaysCordoned)
 }
 
 // skipWaveHost does nothing unless the host remains in a wave with a policy.
@@ -135,6 +190,7 @@ func (c *Core) failWaveHost(member *waveHost, reason string) {
 	w := member.wave
 	c.config.Logger.Warn("a host has failed in a wave", "wave_id", formatID(w.Id), "host", member.Name, "reason", reason)
 	c.endWaveHost(member, hostFailed, reason)
+	c.save(w.stored)
 	if w.stored.ChargedFailureCount++; w.stored.ChargedFailureCount > w.patch.GetFailureBudget() {
 		c.haltWave(w, fmt.Sprintf("the failure budget of %d is exceeded; the last host to fail was %s: %s", w.patch.GetFailureBudget(), member.Name, member.Reason))
 	}
@@ -157,13 +213,25 @@ func (c *Core) countLongPause(a *attempt) {
 
 func (c *Core) haltWave(w *wave, reason string) {
 	if w.isRunning() {
-		c.config.Logger.Warn("a wave has halted", "wave_id", formatID(w.Id), "reason", reason)
-		c.setWaveState(w, apiv1.WaveState_WAVE_STATE_HALTED, reason)
+		c.setWaveState(w, waveHalted, reason)
 	}
 }
 
 func (c *Core) setWaveState(w *wave, state apiv1.WaveState, reason string) {
-	w.stored.State, w.stored.Reason, w.patch.mayAdmit = state, reason, true
+	if state == waveHalted {
+		c.config.Logger.Warn("a wave has halted", "wave_id", formatID(w.Id), "reason", reason)
+	}
+	w.stored.State, w.stored.Reason, w.patch.nextAdmissionTime = state, reason, c.now
+	if !w.isRunning() {
+		// The memory may be needed to start lost VMs.
+		w.hasReservations = false
+		for _, h := range w.hosts.Values() {
+			for _, v := range h.vms {
+				c.releaseReservation(v)
+				c.vmQueue.push(v)
+			}
+		}
+	}
 	c.save(w.stored)
 	c.waveQueue.push(w)
 	c.config.Sink.Notify(Topic{waveID: w.Id})
@@ -171,12 +239,13 @@ func (c *Core) setWaveState(w *wave, state apiv1.WaveState, reason string) {
 
 // noteHostSafe is called whenever a host of the wave is found safe to reboot.
 func (c *Core) noteHostSafe(member *waveHost) {
-	if member.Phase != hostDraining {
+	if member.Phase != hostDraining || member.wave.stored.State == waveAborted {
 		return
 	}
-	member.SafeUnixNs, member.stored.SafeBootId, member.timeoutStart = c.now.UnixNano(), member.host.BootId, c.now
+	member.SafeUnixNs, member.timeoutStart = c.now.UnixNano(), c.now
 	member.wave.EmptiedHostCount++
 	c.save(member.wave.stored)
+	c.releaseMachine(member.host)
 	c.setPhase(member, hostSafe)
 }
 
@@ -186,25 +255,36 @@ func (c *Core) reconcilePatch(w *wave) {
 		return
 	}
 	if w.stored.State == waveAborted {
+		c.cancelWaveAttempts(w, func(*attempt) bool { return true })
 		c.releaseHosts(w)
 		return
 	}
-	if !c.now.Before(patch.nextCheckTime) {
-		patch.nextCheckTime, patch.mayAdmit = c.now.Add(patchCheckInterval), true
+	if c.isDeadlineReached(patch.nextCheckTime) {
+		patch.nextCheckTime = c.now.Add(patchCheckInterval)
 		c.schedule(patch.nextCheckTime, func() { c.waveQueue.push(w) })
-		for phase := hostDraining; phase <= hostChecking; phase++ {
-			for _, member := range patch.phases[phase].Values() {
-				c.checkWaveHost(member)
-				c.endGroup()
-			}
+		c.checkWave(w)
+	}
+	if c.isDeadlineReached(patch.nextAdmissionTime) && w.isRunning() && c.isWarm {
+		c.admitHosts(w)
+		patch.nextAdmissionTime = c.now.Add(max(patchCheckInterval, admissionDelayPerHost*time.Duration(patch.phases[hostQueued].Len())))
+	}
+}
+
+// checkWave applies everything that depends on time.
+func (c *Core) checkWave(w *wave) {
+	c.checkPatchedHosts(w)
+	for phase := hostDraining; phase <= hostChecking; phase++ {
+		for _, member := range w.patch.phases[phase].Values() {
+			c.checkWaveHost(member)
+			c.endGroup()
 		}
 	}
-	if patch.mayAdmit && w.isRunning() && c.isWarm {
-		// A disconnected host would hold its slot until its timeout, so those come last.
-		if hasWaitingHost := c.admitHosts(w, true); !hasWaitingHost {
-			c.admitHosts(w, false)
-		}
-		patch.mayAdmit = false
+	c.advanceStage(w)
+	c.checkQueueProgress(w)
+	if len(w.stored.SuspectHosts) > 0 {
+		c.cancelWaveAttempts(w, func(a *attempt) bool {
+			return a.destination.Maintenance.GetSuspectReason() != "" || w.stored.IsPatchSuspect && a.destination.isPatchedBy(w)
+		})
 	}
 }
 
@@ -215,7 +295,7 @@ func (c *Core) releaseHosts(w *wave) {
 		switch member := h.waveHost; {
 		case member.Phase > hostDraining:
 			reason += " after the host was reported safe, so it stays cordoned"
-		case member.Phase == hostDraining && !member.stored.StaysCordoned && member.stored.SafeBootId == 0:
+		case member.Phase == hostDraining && !member.stored.StaysCordoned && member.stored.SafeBootId == 0 && c.describeMaintenance(h) == "":
 			c.setCordoned(h, false)
 		}
 		c.skipWaveHost(h, reason)
@@ -223,27 +303,29 @@ func (c *Core) releaseHosts(w *wave) {
 	}
 }
 
-// admitHosts starts to drain the queued hosts that are connected, or those that are
-// not. It reports whether a limit has left one of them in the queue.
-func (c *Core) admitHosts(w *wave, isConnected bool) (hasWaitingHost bool) {
-	patch := w.patch
-	patch.members.Ascend(patch.getFirstQueuedName(), func(_ string, member *waveHost) bool {
-		h, isFull := member.host, patch.countOutOfService() >= int(patch.MaxHosts)
-		switch {
-		case member.Phase != hostQueued || h.isConnected() != isConnected:
-		case isFull || h.FailureDomain != "" && patch.domainCounts[h.FailureDomain] >= int(patch.MaxHostsPerDomain):
-			hasWaitingHost = true
-		default:
-			c.admitHost(member)
-		}
-		return !isFull && patch.phases[hostQueued].Len() > 0
-	})
-	return hasWaitingHost
+func (c *Core) admitHosts(w *wave) {
+	for _, candidate := range w.patch.queue.Admit(w.getStageRoom()) {
+		member, _ := w.patch.members.Get(candidate.Name)
+		c.admitHost(member)
+		w.patch.idleStart = time.Time{}
+	}
 }
 
-func (p *patchState) getFirstQueuedName() string {
-	name, _, _ := p.phases[hostQueued].Min()
-	return name
+// checkQueueProgress fails the queued hosts whose VMs have nowhere to go, once nothing in progress can change that.
+func (c *Core) checkQueueProgress(w *wave) {
+	patch, stallTimeout := w.patch, time.Duration(w.patch.StallTimeoutNs)
+	if patch.idleStart.IsZero() || !w.isRunning() || !c.isWarm || w.getStageRoom() == 0 || patch.countOutOfService()+w.getOpenCount() > 0 {
+		patch.idleStart = c.now
+	}
+	if c.now.Sub(patch.idleStart) < stallTimeout {
+		return
+	}
+	for _, member := range patch.phases[hostQueued].Values() {
+		if member.candidate.Cause != nil {
+			c.failWaveHost(member, fmt.Sprintf("no progress for %s: %s", stallTimeout, c.explainWaveHost(member)))
+			c.endGroup()
+		}
+	}
 }
 
 func (c *Core) admitHost(member *waveHost) {
@@ -254,6 +336,9 @@ func (c *Core) admitHost(member *waveHost) {
 			c.save(v.Vm)
 			c.endGroup()
 		}
+	}
+	if len(h.vms) > 0 {
+		member.stored.SampleVmIds = selectSampleVMs(h)
 	}
 	member.DrainUnixNs, member.timeoutStart = c.now.UnixNano(), c.now
 	c.setPhase(member, hostDraining)
@@ -268,35 +353,35 @@ func (c *Core) checkWaveHost(member *waveHost) {
 	if member.timeoutStart.IsZero() || !member.wave.isRunning() {
 		member.timeoutStart = c.now
 	}
-	if member.Phase == hostSafe && !patch.NeedsAcknowledgement && !member.isRebootPending() {
+	if member.Phase == hostDraining {
+		c.checkDrainProgress(member)
+		return
+	}
+	if member.Phase == hostSafe && !patch.NeedsAcknowledgement && !h.isRebootPending() {
 		c.startHealthCheck(member)
 	}
-	waited, healthPeriod := c.now.Sub(member.timeoutStart), time.Duration(patch.HealthPeriodNs)
-	switch {
-	case member.Phase == hostDraining:
-		c.checkDrainProgress(member)
-	case member.Phase == hostChecking && !member.isRebootPending() && h.isConnected() &&
-		c.now.Sub(h.connectTime) >= healthPeriod && c.now.Sub(member.checkStart) >= healthPeriod:
-		h.Rollout = patch.Rollout
-		c.endWaveHost(member, hostDone, "")
-		c.setCordoned(h, member.stored.StaysCordoned)
-	case waited >= time.Duration(patch.PatchTimeoutNs):
-		c.failWaveHost(member, fmt.Sprintf("timed out after %s %s", time.Duration(patch.PatchTimeoutNs), c.explainWaveHost(member)))
+	if member.Phase == hostChecking {
+		c.advanceHealthCheck(member)
+	}
+	if patchTimeout := time.Duration(patch.PatchTimeoutNs); isOutOfService(member.Phase) && c.now.Sub(member.timeoutStart) >= patchTimeout {
+		c.failWaveHost(member, fmt.Sprintf("timed out after %s %s", patchTimeout, c.explainWaveHost(member)))
 	}
 }
 
 func (c *Core) startHealthCheck(member *waveHost) {
-	member.checkStart = c.now
+	member.checkStart, member.probe = c.now, healthProbe{}
 	c.setPhase(member, hostChecking)
 }
 
 // checkDrainProgress fails a host on which no VM can move, so that the next host gets its slot.
 func (c *Core) checkDrainProgress(member *waveHost) {
-	h, stallTimeout := member.host, time.Duration(member.wave.patch.StallTimeoutNs)
-	switch {
-	case slices.ContainsFunc(h.vms, (*vm).isAboutToMove):
+	h, patch := member.host, member.wave.patch
+	// An empty host may be waiting for the store node or the controller of a host that is being patched.
+	awaitsOtherHost := c.findGuestCause(h) == nil && (patch.countOutOfService() > patch.phases[hostDraining].Len() || patch.silentHost != nil || c.isHookReported(h))
+	switch stallTimeout := time.Duration(patch.StallTimeoutNs); {
+	case awaitsOtherHost || slices.ContainsFunc(h.vms, (*vm).isAboutToMove):
 		member.timeoutStart = c.now
-	case len(h.vms) > 0 && !slices.ContainsFunc(h.vms, func(v *vm) bool { return v.attempt != nil || !member.hasExhaustedAttempts(v) }):
+	case len(h.vms) > 0 && !slices.ContainsFunc(h.vms, func(v *vm) bool { return v.attempt != nil || !c.hasExhaustedAttempts(v) }):
 		v := h.vms[0]
 		c.failWaveHost(member, fmt.Sprintf("VM %s has failed %d attempts: %s", v.Spec.Name, v.FailedAttemptCount, v.Reason))
 	case c.now.Sub(member.timeoutStart) >= stallTimeout:
@@ -307,19 +392,29 @@ func (c *Core) checkDrainProgress(member *waveHost) {
 // explainWaveHost says why a host has ended, or what it waits for.
 func (c *Core) explainWaveHost(member *waveHost) string {
 	switch h := member.host; {
+	case member.Phase == hostQueued && member.candidate.Cause != nil:
+		blocker := buildAdmissionBlocker(&member.candidate)
+		if blocker.VmName == "" {
+			return blocker.Reason
+		}
+		return fmt.Sprintf("VM %s has nowhere to go: %s", blocker.VmName, blocker.Reason)
 	case !isOutOfService(member.Phase):
 		return member.Reason
-	case member.Phase == hostDraining:
+	case member.Phase == hostDraining || c.isSafetyWithdrawn(member):
 		if describe := c.findUnsafeCause(h); describe != nil {
 			return describe()
 		}
 		return ""
+	case h.Maintenance.GetHookRunner() != "":
+		return "waiting for the acknowledgement of its patch: " + c.describeOpenHook(h)
 	case member.Phase != hostChecking && member.wave.patch.NeedsAcknowledgement:
 		return "waiting for the acknowledgement of its patch"
-	case !h.isConnected():
-		return "waiting for the host to reconnect"
-	case member.isRebootPending():
-		return "waiting for the host to reboot"
 	}
-	return "waiting for the host to stay connected for the health period"
+	return cmp.Or(c.findHealthCause(member), "waiting for the host to pass its health check")
+}
+
+// isSafetyWithdrawn reports whether a host in hostSafe must not be patched after all, as when its wave
+// has halted, a store node elsewhere has failed, or a copy has appeared after a restore of etcd.
+func (c *Core) isSafetyWithdrawn(member *waveHost) bool {
+	return member.Phase == hostSafe && member.host.isConnected() && c.findUnsafeCause(member.host) != nil
 }

@@ -250,7 +250,7 @@ func TestVMStaysInItsPool(t *testing.T) {
 
 func TestHostReturnsOnlyAfterItsAcknowledgementRebootAndHealthPeriod(t *testing.T) {
 	c := newCluster(t, 1, 2, 3)
-	c.startWave(&apiv1.WavePolicy{NeedsAcknowledgement: true}, "host-0")
+	c.startWave(&apiv1.WavePolicy{NeedsAcknowledgement: true, HealthPeriodNs: int64(10 * time.Second)}, "host-0")
 	c.waitForPhase(hostSafe)
 	require.Equal(t, []string{"host-0"}, c.claimHosts(7))
 	require.Empty(t, c.claimHosts(8))
@@ -298,7 +298,7 @@ func TestStuckHostsFailAndFreeTheirSlots(t *testing.T) {
 
 func TestFailureBudgetHaltsAWave(t *testing.T) {
 	c := newCluster(t, 1, 4, 3)
-	c.startWave(&apiv1.WavePolicy{FailureBudget: new(uint32(1)), PatchTimeoutNs: int64(20 * time.Second)}, "host-0", "host-1", "host-2", "host-3")
+	c.startWave(&apiv1.WavePolicy{FirstStageHostCount: 4, FailureBudget: new(uint32(1)), PatchTimeoutNs: int64(20 * time.Second)}, "host-0", "host-1", "host-2", "host-3")
 	require.Contains(t, c.waitForWave(waveHalted).Reason, "host-1: timed out after 20s waiting for the host to reboot")
 	c.restartController(0)
 	c.sleep(time.Minute)
@@ -326,8 +326,8 @@ func TestAbortUncordonsOnlyHostsThatWereNeverSafe(t *testing.T) {
 	c := newCluster(t, 1, 5, 3)
 	c.createVMs(20, "host-1")
 	c.createVMs(20, "host-2")
+	c.startWave(&apiv1.WavePolicy{FirstStageHostCount: 4, MaxHosts: 3, Concurrency: 1, NeedsAcknowledgement: true}, "host-0", "host-1", "host-2", "host-3")
 	mustCall(c, asQuery((*core.Core).CordonHosts), &apiv1.CordonHostsRequest{Names: []string{"host-2"}})
-	c.startWave(&apiv1.WavePolicy{MaxHosts: 3, Concurrency: 1, NeedsAcknowledgement: true}, "host-0", "host-1", "host-2", "host-3")
 	requireRefusal(c, (*core.Core).StartWave, &apiv1.StartWaveRequest{Names: []string{"host-3"}}, codes.FailedPrecondition, "already in wave")
 	c.controlWave(apiv1.WaveAction_WAVE_ACTION_PAUSE)
 	c.sleep(10 * time.Minute)
@@ -344,7 +344,8 @@ func TestAbortUncordonsOnlyHostsThatWereNeverSafe(t *testing.T) {
 func TestUncordonedHostCannotBeClaimedOrAcknowledged(t *testing.T) {
 	c := newCluster(t, 1, 2, 3)
 	c.startWave(&apiv1.WavePolicy{NeedsAcknowledgement: true}, "host-0")
-	c.uncordonHosts("host-0")
+	requireRefusal(c, asQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"host-0"}}, codes.FailedPrecondition, "may be about to reboot")
+	mustCall(c, asQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"host-0"}, Force: true})
 	require.Empty(t, c.claimHosts(0))
 	requireRefusal(c, asQuery((*core.Core).AcknowledgePatch), &apiv1.AcknowledgePatchRequest{Names: []string{"host-0"}}, codes.FailedPrecondition, "no longer")
 	require.EqualValues(t, 1, c.waitForWave(waveFinished).SkippedCount)
@@ -368,19 +369,24 @@ func TestPlanNamesBlockersAndChangesNothing(t *testing.T) {
 	c.createVMs(20, "host-0")
 	c.createVMs(20, "host-1")
 	planWave := func(maxHosts uint32) *apiv1.WavePlan {
-		wave := &apiv1.StartWaveRequest{Names: []string{"host-0", "host-1"}, Policy: &apiv1.WavePolicy{MaxHosts: maxHosts}}
-		return read(c, (*core.Core).PlanWave, &apiv1.PlanWaveRequest{Wave: wave, PatchNs: int64(time.Minute)})
+		policy := &apiv1.WavePolicy{MaxHosts: maxHosts, FirstStageHostCount: 2, HealthPeriodNs: int64(10 * time.Second)}
+		return read(c, (*core.Core).PlanWave, &apiv1.PlanWaveRequest{Wave: &apiv1.StartWaveRequest{Names: []string{"host-0", "host-1"}, Policy: policy}, PatchNs: int64(time.Minute)})
 	}
 	before := c.listVMs()
-	plan := planWave(1)
-	require.Zero(t, plan.BlockerCount)
-	require.EqualValues(t, 40, plan.MigrationCount)
-	require.EqualValues(t, 20*vmMemoryBytes, plan.RequiredMemoryBytes)
-	require.EqualValues(t, (32+12)*vmMemoryBytes, plan.FreeMemoryBytes)
-	// Each batch has 20 VMs of 64 MiB, 4 at a time at 1 GiB/s, the patch and the health period.
-	require.Equal(t, 2*(5*time.Second/16+70*time.Second), time.Duration(plan.EstimatedDurationNs))
-	plan = planWave(2)
-	require.EqualValues(t, 8, plan.BlockerCount)
+	// The fleet has room for the VMs of only one host at a time, whatever the limit.
+	for maxHosts := range uint32(2) {
+		plan := planWave(maxHosts + 1)
+		require.Zero(t, plan.BlockerCount)
+		require.EqualValues(t, 40, plan.MigrationCount)
+		require.EqualValues(t, 20*vmMemoryBytes, plan.RequiredMemoryBytes)
+		require.EqualValues(t, (32+12)*vmMemoryBytes, plan.FreeMemoryBytes)
+		// Each batch has 20 VMs of 64 MiB, 4 at a time at 1 GiB/s, the patch and the health period.
+		require.Equal(t, 2*(5*time.Second/16+70*time.Second), time.Duration(plan.EstimatedDurationNs))
+	}
+	c.hosts[2].PowerOff()
+	c.sleep(time.Second)
+	plan := planWave(2)
+	require.EqualValues(t, 2, plan.BlockerCount)
 	require.Contains(t, plan.Blockers[0].Reason, "free memory")
 	require.True(t, slices.EqualFunc(before, c.listVMs(), func(a, b *apiv1.Vm) bool { return a.Host == b.Host }))
 	require.Zero(t, c.term.core.GetClusterStatus().CordonedHostCount)

@@ -1,146 +1,97 @@
 package core
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
-	"github.com/dustin/go-humanize"
-	"github.com/tidwall/btree"
+	"drainless/internal/controller/core/placement"
 )
 
 const (
-	// A destination that fails this many attempts in a row is chosen last for
-	// penaltyDuration. Otherwise it would stay the emptiest and attract every retry.
-	penaltyFailureCount = 3
-	penaltyDuration     = 10 * time.Second
 	// unplacedRetryDelay batches the capacity changes that wake unplaced VMs.
 	unplacedRetryDelay = 50 * time.Millisecond
 	poolLabel          = "pool"
-	// maxDomainSearchCount bounds the hosts that one search skips for their failure domain.
-	maxDomainSearchCount = 4096
-
-	// These offsets of a host's score put it in a tier. Its load orders it within the tier.
-	patchedScore = -1 << 10
-	queuedScore  = 1 << 10
-	penaltyScore = 1 << 20
-	// A patched host is preferred until it reaches one of these shares of its memory or CPUs.
-	maxPreferredMemoryShare = 0.9
-	maxPreferredCPUShare    = 4
 )
 
-var errDestinationsBusy = errors.New("every suitable destination has its maximum of incoming migrations")
+func (h *host) getPool() string { return h.Labels[poolLabel] }
 
-// hostPlacement is the index of the hosts that can take a VM.
-type hostPlacement struct {
-	// order is by pool, and then by score.
-	order *btree.BTreeG[*host]
-	// unplaceableBytes has, by pool, a size for which no host has free memory.
-	unplaceableBytes map[string]uint64
-	// unplacedVMs wait for more capacity.
-	unplacedVMs      []*vm
-	isRetryScheduled bool
-	// rollout is that of the latest wave, or empty once a wave without a named rollout has ended.
-	rollout string
-}
-
-// hostLoad is a host's part of hostPlacement.
-type hostLoad struct {
-	usedBytes    uint64
-	usedVCPUs    uint32
-	failureCount int
-	penaltyEnd   time.Time
-
-	// The remaining fields are as of the last updatePlacement.
-	isPlaceable bool
-	pool        string
-	score       float64
-	freeBytes   uint64
-}
-
-func isHostPreferred(a, b *host) bool {
-	if a.load.pool != b.load.pool {
-		return a.load.pool < b.load.pool
+func (v *vm) getPlacement() *placement.VM {
+	if v.placement.Spec = v.Spec; v.group != nil {
+		v.placement.Group = &v.group.Group
 	}
-	if a.load.score != b.load.score {
-		return a.load.score < b.load.score
-	}
-	return a.Name < b.Name
+	return &v.placement
 }
 
-// updatePlacement orders the host by the sum of its used shares of memory and
-// CPUs. Memory is a hard limit; CPUs may be oversubscribed.
+// updatePlacement passes the host's current state to the fleet.
 func (c *Core) updatePlacement(h *host) {
-	load := &h.load
-	isPlaceable := h.isConnected() && !h.IsCordoned
-	if !isPlaceable && !load.isPlaceable {
-		return
-	}
-	freeBytes := h.getFreeBytes()
-	memoryShare, cpuShare := float64(load.usedBytes)/float64(max(h.MemoryBytes, 1)), float64(load.usedVCPUs)/float64(max(h.CpuCount, 1))
-	score := memoryShare + cpuShare
-	switch {
-	case load.penaltyEnd.After(c.now):
-		score += penaltyScore
-	case h.waveHost != nil:
-		score += queuedScore
-	case h.Rollout != "" && h.Rollout == c.placement.rollout && memoryShare < maxPreferredMemoryShare && cpuShare < maxPreferredCPUShare:
-		score += patchedScore
-	}
-	if isPlaceable && (!load.isPlaceable || freeBytes > load.freeBytes) {
+	wasAvailable := h.load.IsAvailable()
+	c.fleet.UpdateHost(&h.load, placement.Properties{
+		Name: h.Name, Pool: h.getPool(), FailureDomain: h.FailureDomain, MemoryBytes: h.MemoryBytes, CPUCount: h.CpuCount,
+		IsConnected: h.isConnected(), IsCordoned: h.IsCordoned, Tier: c.getTier(h),
+	})
+	if h.load.IsAvailable() && !wasAvailable {
 		c.requeueUnplacedVMs()
 	}
-	if isPlaceable != load.isPlaceable || score != load.score {
-		if load.isPlaceable {
-			c.placement.order.Delete(h)
-		}
-		load.score, load.pool = score, h.getPool()
-		if isPlaceable {
-			c.placement.order.Set(h)
-		}
+}
+
+func (c *Core) getTier(h *host) placement.Tier {
+	switch patcher := c.getWave(h.Maintenance.GetWaveId()); {
+	case h.penaltyEnd.After(c.now) || patcher != nil && patcher.stored.IsPatchSuspect:
+		return placement.TierSuspect
+	case h.waveHost != nil:
+		return placement.TierQueued
+	case h.Rollout != "" && h.Rollout == c.rollout:
+		return placement.TierPatched
 	}
-	load.isPlaceable, load.freeBytes = isPlaceable, freeBytes
+	return placement.TierOrdinary
 }
 
 func (c *Core) bindVM(v *vm, h *host) {
 	h.vms = append(h.vms, v)
-	h.load.usedBytes += v.Spec.MemoryBytes
-	h.load.usedVCPUs += v.Spec.VcpuCount
-	c.updatePlacement(h)
+	if v.placement.GetReservation() == &h.load {
+		c.fleet.Release(&v.placement)
+	}
+	c.fleet.Bind(v.getPlacement(), &h.load)
 }
 
 func (c *Core) unbindVM(v *vm, h *host) {
 	h.vms = removeItem(h.vms, v)
-	h.load.usedBytes -= v.Spec.MemoryBytes
-	h.load.usedVCPUs -= v.Spec.VcpuCount
-	c.updatePlacement(h)
+	if c.fleet.Unbind(&v.placement, &h.load); h.load.IsAvailable() {
+		c.requeueUnplacedVMs()
+	}
 	c.hostQueue.push(h)
 }
 
-func (c *Core) noteDestinationOutcome(h *host, isSuccess bool) {
-	switch {
-	case h == nil:
-		return
-	case isSuccess:
-		h.load.failureCount, h.load.penaltyEnd = 0, time.Time{}
-	default:
-		if h.load.failureCount++; h.load.failureCount >= penaltyFailureCount {
-			h.load.penaltyEnd = c.now.Add(penaltyDuration)
-			c.schedule(h.load.penaltyEnd, func() { c.updatePlacement(h) })
+func (c *Core) releaseReservation(v *vm) {
+	if v.placement.GetReservation() != nil {
+		c.fleet.Release(&v.placement)
+		c.requeueUnplacedVMs()
+	}
+}
+
+// listCopyHosts returns the hosts that report a copy of the VM. They cannot take another.
+func (v *vm) listCopyHosts() (names []string) {
+	for _, h := range v.reporters {
+		if hasCopy(h.reports[v.Spec.Id]) && !slices.Contains(v.boundHosts, h) {
+			names = append(names, h.Name)
 		}
 	}
-	c.updatePlacement(h)
+	return names
+}
+
+// getRestrictions returns what applies to the VM's next move in a drain or a wave.
+func (c *Core) getRestrictions(placed *placement.VM) placement.Restrictions {
+	v := c.vms[placed.Spec.Id]
+	failures := c.getMoveFailures(v)
+	return placement.Restrictions{
+		AvoidedHosts: v.FailedDestinations, ExcludedHosts: append(v.listCopyHosts(), failures.GetExcludedDestinations()...), IsPinned: failures.GetIsPermanent(),
+	}
 }
 
 // chooseHost returns requestedName if it is set and can take the VM, and otherwise the
-// first host in the placement order that can. It prefers one that is not in avoidedNames,
-// and then one in a failure domain without a peer of the VM's group. If maxIncoming is
-// not zero, a host with that many incoming attempts is busy.
-func (c *Core) chooseHost(v *vm, requestedName string, avoidedNames []string, maxIncoming int) (*host, error) {
-	memoryBytes, pool := v.Spec.MemoryBytes, v.Spec.Pool
+// best host that can. It prefers one that is not in avoidedNames.
+func (c *Core) chooseHost(v *vm, requestedName string, avoidedNames []string) (*host, error) {
 	if requestedName != "" {
 		h := c.getOrAddHost(requestedName)
 		if !h.isConnected() {
@@ -148,82 +99,14 @@ func (c *Core) chooseHost(v *vm, requestedName string, avoidedNames []string, ma
 		}
 		return h, checkHostCapacity(h, v)
 	}
-
-	var chosen, inPeerDomain, avoided *host
-	var hasFreeMemory, hasPeerHost, hasBusyHost bool
-	if limit := c.placement.unplaceableBytes[pool]; limit == 0 || memoryBytes < limit {
-		owner, peerHosts := c.getOwner(v), v.listPeerHosts()
-		remainingCount := maxDomainSearchCount
-		c.placement.order.Ascend(&host{hostSchedule: hostSchedule{load: hostLoad{pool: pool, score: math.Inf(-1)}}}, func(h *host) bool {
-			if h.load.pool != pool {
-				return false
-			}
-			if h.load.freeBytes < memoryBytes {
-				return true
-			}
-			hasFreeMemory = true
-			switch {
-			case h == owner || slices.Contains(v.reporters, h) && hasCopy(h.reports[v.Spec.Id]):
-			case slices.Contains(peerHosts, h):
-				hasPeerHost = true
-			case hasBusyHost && h.load.score >= queuedScore:
-				// Waiting for a slot is better than a second move or a failing host.
-				return false
-			case slices.Contains(avoidedNames, h.Name):
-				avoided = cmp.Or(avoided, h)
-			case maxIncoming > 0 && h.incomingSlotCount >= maxIncoming:
-				hasBusyHost = true
-			case h.FailureDomain != "" && slices.ContainsFunc(peerHosts, func(peer *host) bool { return peer.FailureDomain == h.FailureDomain }):
-				inPeerDomain = cmp.Or(inPeerDomain, h)
-				remainingCount--
-			default:
-				chosen = h
-			}
-			return chosen == nil && remainingCount > 0
-		})
-		if !hasFreeMemory {
-			c.placement.unplaceableBytes[pool] = memoryBytes
-		}
+	chosen, err := c.fleet.Choose(v.getPlacement(), placement.Restrictions{AvoidedHosts: avoidedNames, ExcludedHosts: v.listCopyHosts()})
+	if err != nil {
+		return nil, err
 	}
-	switch chosen = cmp.Or(chosen, inPeerDomain); {
-	case chosen != nil:
-		return chosen, nil
-	case hasBusyHost || avoided != nil && maxIncoming > 0 && avoided.incomingSlotCount >= maxIncoming:
-		return nil, errDestinationsBusy
-	case avoided != nil:
-		return avoided, nil
-	}
-	return nil, newPlacementError(v, hasPeerHost)
+	return c.hosts[chosen.Name], nil
 }
 
-func newPlacementError(v *vm, hasPeerHost bool) error {
-	if hasPeerHost {
-		return fmt.Errorf("every host with %s of free memory has a VM of group %s", humanize.IBytes(v.Spec.MemoryBytes), v.Spec.Group)
-	}
-	if v.Spec.Pool != "" {
-		return fmt.Errorf("no other connected, uncordoned host in pool %q has %s of free memory", v.Spec.Pool, humanize.IBytes(v.Spec.MemoryBytes))
-	}
-	return fmt.Errorf("no other connected, uncordoned host has %s of free memory", humanize.IBytes(v.Spec.MemoryBytes))
-}
-
-// getPool cannot change while the host is placeable, since labels come with a Hello.
-func (h *host) getPool() string { return h.Labels[poolLabel] }
-
-func (h *host) getFreeBytes() uint64 { return h.MemoryBytes - min(h.load.usedBytes, h.MemoryBytes) }
-
-func checkHostCapacity(h *host, v *vm) error {
-	switch {
-	case h.IsCordoned:
-		return fmt.Errorf("host %s is cordoned", h.Name)
-	case h.getPool() != v.Spec.Pool:
-		return fmt.Errorf("host %s is in pool %q, and the VM is in pool %q", h.Name, h.getPool(), v.Spec.Pool)
-	case h.getFreeBytes() < v.Spec.MemoryBytes:
-		return fmt.Errorf("host %s has %s of free memory, and the VM needs %s", h.Name, humanize.IBytes(h.getFreeBytes()), humanize.IBytes(v.Spec.MemoryBytes))
-	case slices.Contains(v.listPeerHosts(), h):
-		return fmt.Errorf("host %s has another VM of group %s", h.Name, v.Spec.Group)
-	}
-	return nil
-}
+func checkHostCapacity(h *host, v *vm) error { return h.load.CheckCapacity(v.getPlacement()) }
 
 // updateRollout prefers the hosts that the rollout of the latest wave has patched.
 func (c *Core) updateRollout() {
@@ -231,8 +114,8 @@ func (c *Core) updateRollout() {
 	if w := c.getLatestPatchWave(); w != nil && (w.EndUnixNs == 0 || w.patch.Rollout != formatID(w.Id)) {
 		rollout = w.patch.Rollout
 	}
-	if rollout != c.placement.rollout {
-		c.placement.rollout = rollout
+	if rollout != c.rollout {
+		c.rollout = rollout
 		for _, h := range c.hostsByName.Values() {
 			c.updatePlacement(h)
 		}
@@ -244,22 +127,20 @@ func (c *Core) parkUnplacedVM(v *vm, reason string) {
 	v.waitReason = reason
 	if !v.isUnplaced {
 		v.isUnplaced = true
-		c.placement.unplacedVMs = append(c.placement.unplacedVMs, v)
+		c.unplacedVMs = append(c.unplacedVMs, v)
 	}
 }
 
 func (c *Core) requeueUnplacedVMs() {
-	placement := &c.placement
-	clear(placement.unplaceableBytes)
-	if len(placement.unplacedVMs) == 0 || placement.isRetryScheduled {
+	if len(c.unplacedVMs) == 0 || c.isUnplacedRetryScheduled {
 		return
 	}
-	placement.isRetryScheduled = true
+	c.isUnplacedRetryScheduled = true
 	c.schedule(c.now.Add(unplacedRetryDelay), func() {
-		for _, v := range placement.unplacedVMs {
+		for _, v := range c.unplacedVMs {
 			v.isUnplaced = false
 			c.vmQueue.push(v)
 		}
-		placement.unplacedVMs, placement.isRetryScheduled = nil, false
+		c.unplacedVMs, c.isUnplacedRetryScheduled = nil, false
 	})
 }

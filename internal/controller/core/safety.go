@@ -8,7 +8,15 @@ import (
 
 func (c *Core) reconcileHost(h *host) {
 	c.updatePlacement(h)
-	if !h.IsCordoned || c.findUnsafeCause(h) != nil {
+	if !h.IsCordoned || c.findGuestCause(h) != nil {
+		return
+	}
+	if c.findReleaseCause(h) != "" {
+		// Store nodes and other hosts queue no host when they change.
+		if c.isDeadlineReached(h.machineCheckTime) {
+			h.machineCheckTime = c.now.Add(machineCheckInterval)
+			c.schedule(h.machineCheckTime, func() { c.hostQueue.push(h) })
+		}
 		return
 	}
 	c.config.Sink.Notify(Topic{host: h.Name})
@@ -16,6 +24,7 @@ func (c *Core) reconcileHost(h *host) {
 		c.noteHostSafe(h.waveHost)
 	} else if w := c.getWave(h.WaveId); w != nil {
 		w.EmptiedHostCount++
+		c.releaseMachine(h)
 		c.setWave(h, nil)
 	}
 }
@@ -23,6 +32,35 @@ func (c *Core) reconcileHost(h *host) {
 // findUnsafeCause returns nil if the host is safe to reboot, and otherwise a
 // function that describes why not.
 func (c *Core) findUnsafeCause(h *host) func() string {
+	if describe := c.findGuestCause(h); describe != nil {
+		return describe
+	}
+	if cause := c.findReleaseCause(h); cause != "" {
+		return func() string { return cause }
+	}
+	return nil
+}
+
+// findReleaseCause returns why an empty host may not be patched or rebooted yet, or "".
+func (c *Core) findReleaseCause(h *host) string {
+	if member := h.waveHost; member != nil && (member.Phase == hostDraining || member.Phase == hostSafe) {
+		switch w := member.wave; {
+		case w.stored.State == waveHalted:
+			return "its wave has halted"
+		case w.patch.silentHost != nil:
+			return fmt.Sprintf("its wave waits for %s, which has disconnected since its patch", w.patch.silentHost.Name)
+		case h.hasOpenHook():
+			return "an earlier patch has not ended: " + c.describeOpenHook(h)
+		}
+	}
+	if h.IsConfirmedDown {
+		return ""
+	}
+	return c.findMachineCause(h, true)
+}
+
+// findGuestCause is findUnsafeCause for the VMs that depend on the host.
+func (c *Core) findGuestCause(h *host) func() string {
 	switch {
 	case !h.IsCordoned:
 		return func() string { return "the host is not cordoned" }

@@ -3,28 +3,67 @@ package core
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tidwall/btree"
 
+	"drainless/internal/controller/core/placement"
 	"drainless/internal/controller/record"
-	"drainless/internal/rpc/nodepb"
 )
 
 // schedulerState is the part of Core that places VMs and runs drains and waves.
+// The rest of the core reports to it through the functions of this file.
 type schedulerState struct {
-	placement hostPlacement
-	groups    map[string]*group
-	waves     btree.Map[uint64, *wave]
+	// fleet has every host's memory. Its reservations are not stored; a new leader makes them again.
+	fleet *placement.Fleet
+	// unplacedVMs wait for more capacity.
+	unplacedVMs              []*vm
+	isUnplacedRetryScheduled bool
+	// rollout is that of the latest wave, or empty once a wave without a named rollout has ended.
+	rollout        string
+	groups         map[string]*group
+	hostsByMachine map[string][]*host
+	waves          btree.Map[uint64, *wave]
 	// fleetLimitedWaves wait for Config.MaxMigrations.
 	fleetLimitedWaves []*wave
 	waveQueue         workQueue[*wave]
 }
 
+// hostSchedule is the scheduler's part of a host.
+type hostSchedule struct {
+	load placement.Host
+	drainSource
+	destinationFailures
+	// waveHost is nil unless the host remains in a wave that has a policy.
+	waveHost *waveHost
+	// incomingSlotCount counts the attempts to it that occupy a slot, and limitedVMs wait for one to end.
+	incomingSlotCount int
+	limitedVMs        []*vm
+	// machineKey is where hostsByMachine has it, and machineCheckTime is when its machine is checked again.
+	machineKey       string
+	machineCheckTime time.Time
+	// hookReportTime is when a runner last reported its hook, or zero if none has in this term.
+	hookReportTime time.Time
+}
+
+// vmSchedule is the scheduler's part of a VM.
+type vmSchedule struct {
+	placement placement.VM
+	waveEntry waveEntry
+	// group is nil if the spec names none.
+	group *group
+	// arrival is its last completed move in this term, if a wave with a policy made it.
+	arrival *waveArrival
+	// isUnplaced is set while it is in unplacedVMs.
+	isUnplaced bool
+	// isLimited is set while only a cap or its group's budget keeps it from moving.
+	isLimited bool
+	// isStallHandled is set from the first reconciliation of a stall until its end.
+	isStallHandled bool
+}
+
 func newSchedulerState() schedulerState {
-	return schedulerState{
-		groups:    map[string]*group{},
-		placement: hostPlacement{order: newOrderedSet(isHostPreferred), unplaceableBytes: map[string]uint64{}},
-	}
+	return schedulerState{groups: map[string]*group{}, hostsByMachine: map[string][]*host{}}
 }
 
 // loadWaveHosts follows the loading of waves and hosts.
@@ -34,77 +73,65 @@ func (c *Core) loadWaveHosts(records []record.Record) error {
 		if w == nil || w.patch == nil {
 			return fmt.Errorf("%w: host %q is in wave %016x, which has no record", ErrInconsistent, value.Host.Name, value.WaveId)
 		}
+		upgradeWaveHost(w, value, c.getOrAddHost(value.Host.Name))
 		c.addWaveHost(w, value)
+	}
+	for _, h := range c.hostsByName.Values() {
+		c.indexMachine(h)
+		c.updatePlacement(h)
 	}
 	c.updateRollout()
 	return nil
 }
 
-// hostSchedule is the scheduler's part of a host.
-type hostSchedule struct {
-	load hostLoad
-	// queuedCount is the number of VMs that it has put in its wave's queue.
-	queuedCount int
-	// waveHost is nil unless the host remains in a wave that has a policy.
-	waveHost *waveHost
-	// These count the attempts that occupy a slot.
-	outgoingSlotCount, incomingSlotCount int
-	// limitedVMs wait for one of its outgoing slots.
-	limitedVMs []*vm
-}
-
-// vmSchedule is the scheduler's part of a VM.
-type vmSchedule struct {
-	waveEntry waveEntry
-	// isUnplaced is set while it is in hostPlacement.unplacedVMs.
-	isUnplaced bool
-	// isLimited is set while only a cap or its group's budget keeps it from moving.
-	isLimited bool
-	// group is nil if the spec names none.
-	group *group
-}
-
 // onHostConnected follows a Hello, in the group that saves the host.
-func (c *Core) onHostConnected(*host) {}
-
-// onHostReply gets a reply that belongs to no VM's call.
-func (c *Core) onHostReply(*host, *nodepb.CommandReply) {}
-
-// onVMLost is called in the group that records the loss. a is the attempt that ends with it, or nil.
-func (c *Core) onVMLost(*vm, *attempt) {}
+func (c *Core) onHostConnected(h *host) {
+	c.indexMachine(h)
+	c.updatePlacement(h)
+	if member := h.waveHost; member != nil && member.Phase == hostQueued {
+		// Its pool or its memory may have changed.
+		member.removeFromIndexes()
+		member.addToIndexes()
+	} else if w := c.getWave(h.WaveId); w != nil && len(h.vms) > 0 {
+		w.hasReservations = false
+	}
+}
 
 // onVMReconciled ends each reconciliation of a VM, after updateIndexes.
 func (c *Core) onVMReconciled(v *vm) {
 	if v.group != nil && !v.isDisrupted() && slices.Contains(v.group.disruptedVMs, v) {
 		c.releaseGroup(v.group)
 	}
+	c.updateReservation(v)
+	stallReason := v.getStallReason()
+	if stallReason != "" && !v.isStallHandled {
+		c.onVMStalled(v, stallReason)
+	}
+	v.isStallHandled = stallReason != ""
 }
 
 // onAttemptClosed is called last in the group that saves the VM and its final attempt.
 func (c *Core) onAttemptClosed(v *vm, a *attempt) {
-	if w := a.wave; w != nil {
-		if a.State == migrationCompleted {
-			w.CompletedCount++
-		} else {
-			w.FailedCount++
-		}
-		if w.patch != nil && a.Result.GetMetrics().GetPauseNs() > w.patch.PauseLimitNs {
-			c.countLongPause(a)
-		}
-		c.save(w.stored)
-		c.setSlot(a, slotNone)
-		w.attempts.Delete(a.Sequence)
-		a.wave = nil
-	}
 	switch {
 	case a.State == migrationCompleted:
-		c.noteDestinationOutcome(a.destination, true)
-	case !v.IsActive:
-	case a.stored.IsCancelRequested:
-		v.retryTime = c.now.Add(maxAttemptBackoff)
-	default:
-		v.FailedDestinations = append(removeItem(v.FailedDestinations, a.Destination), a.Destination)
-		v.FailedDestinations = v.FailedDestinations[max(0, len(v.FailedDestinations)-avoidedDestinationCount):]
-		c.noteDestinationOutcome(a.destination, false)
+		c.recordArrival(v, a)
+	case v.IsActive:
+		c.attributeFailure(v, a)
 	}
+	w := a.wave
+	if w == nil {
+		return
+	}
+	if a.State == migrationCompleted {
+		w.CompletedCount++
+	} else {
+		w.FailedCount++
+	}
+	if w.patch != nil && a.Result.GetMetrics().GetPauseNs() > w.patch.PauseLimitNs {
+		c.countLongPause(a)
+	}
+	c.save(w.stored)
+	c.setSlot(a, slotNone)
+	w.attempts.Delete(a.Sequence)
+	a.wave = nil
 }

@@ -2,7 +2,6 @@ package core
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
@@ -10,18 +9,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/admission"
 	"drainless/internal/controller/record"
-	"drainless/internal/rpc/nodepb"
 )
 
 const (
-	// A barrier's pause time leaves this long for its commands to reach the hosts.
-	barrierBaseLead       = 50 * time.Millisecond
-	barrierLeadPerAttempt = 500 * time.Microsecond
-	// barrierTimeout releases the prepared attempts if no other has joined them for this long.
-	barrierTimeout = 90 * time.Second
-	// maxBarrierRetryCount is how many failures of one VM the barrier waits for.
-	maxBarrierRetryCount = 3
 	// Counts of the ended drains, and of the ended waves with a policy, that are kept.
 	maxEndedDrainCount = 1000
 	maxEndedPatchCount = 100
@@ -39,7 +31,7 @@ const (
 	slotStateCount
 )
 
-// wave empties a set of hosts. Its VMs enter ready when nothing of their own
+// wave empties a set of hosts. Its VMs are ready when nothing of their own
 // stops them; startReadyAttempts applies the limits that they share.
 type wave struct {
 	*apiv1.Drain
@@ -48,7 +40,10 @@ type wave struct {
 
 	// hosts are those that remain to be emptied.
 	hosts btree.Map[string, *host]
-	ready *btree.BTreeG[*vm]
+	// sources are those with ready VMs.
+	sources *btree.BTreeG[*host]
+	// hasReservations is false until reserveEvacuations has covered its draining hosts.
+	hasReservations bool
 	// attempts are the open ones, by sequence.
 	attempts   btree.Map[uint64, *attempt]
 	slotCounts [slotStateCount]int
@@ -61,29 +56,17 @@ type wave struct {
 	patch *patchState
 }
 
-// waveEntry is a VM's position in the wave that it is ready for, or retrying for.
-type waveEntry struct {
-	wave       *wave
-	isRetrying bool
-	// rank interleaves the hosts of a plain drain, so that the open attempts spread over
-	// the sources. With a cap per source, it finishes the hosts in their order instead.
-	rank int
-}
-
-func isReadyEarlier(a, b *vm) bool {
-	return cmp.Or(cmp.Compare(a.waveEntry.rank, b.waveEntry.rank), cmp.Compare(a.Spec.Name, b.Spec.Name)) < 0
-}
-
 func (w *wave) getOpenCount() int {
 	return w.slotCounts[slotPreparing] + w.slotCounts[slotPrepared] + w.slotCounts[slotPastBarrier]
 }
 
 func (c *Core) addWave(stored *record.Wave) *wave {
-	w := &wave{Drain: stored.Drain, stored: stored, ready: newOrderedSet(isReadyEarlier), attemptOptions: &apiv1.HandoffOptions{}}
+	w := &wave{Drain: stored.Drain, stored: stored, attemptOptions: &apiv1.HandoffOptions{}}
+	w.sources = newOrderedSet(w.isSourceEarlier)
 	proto.Merge(w.attemptOptions, w.Options)
 	w.attemptOptions.WaitForBarrier = w.Synchronized
 	if stored.Policy != nil {
-		w.patch = &patchState{WavePolicy: stored.Policy, domainCounts: map[string]int{}}
+		w.patch = &patchState{WavePolicy: stored.Policy, queue: admission.NewQueue(c.fleet, getAdmissionLimits(stored.Policy)), stageCounts: map[uint32]int{}}
 	}
 	c.waves.Set(w.Id, w)
 	c.waveQueue.push(w)
@@ -128,9 +111,15 @@ func (c *Core) setWave(h *host, w *wave) {
 		c.save(previous.stored)
 		c.waveQueue.push(previous)
 	}
-	h.WaveId, h.queuedCount = 0, 0
+	for _, v := range h.vms {
+		c.updateWaveEntry(v, nil)
+	}
+	if h.Maintenance != nil {
+		h.Maintenance.MoveFailures = nil
+	}
+	h.WaveId, h.startedCount = 0, 0
 	if w != nil {
-		h.WaveId, w.EndUnixNs = w.Id, 0
+		h.WaveId, w.EndUnixNs, w.hasReservations = w.Id, 0, false
 		w.hosts.Set(h.Name, h)
 		c.save(w.stored)
 	}
@@ -140,49 +129,6 @@ func (c *Core) setWave(h *host, w *wave) {
 
 // isRunning reports whether the wave may start anything. A plain drain always may.
 func (w *wave) isRunning() bool { return w.patch == nil || w.stored.State == waveRunning }
-
-// getDrainingWave returns the wave that should move a running VM off its owner, or nil.
-func (c *Core) getDrainingWave(v *vm) *wave {
-	owner := c.getOwner(v)
-	if member := owner.waveHost; member != nil && (member.Phase == hostQueued || member.hasExhaustedAttempts(v)) {
-		return nil
-	}
-	return c.getWave(owner.WaveId)
-}
-
-// updateWaveEntry offers the VM to w, or with a nil w withdraws it.
-func (c *Core) updateWaveEntry(v *vm, w *wave) {
-	isRetrying := w != nil && !c.isDeadlineReached(v.retryTime)
-	if isRetrying && v.FailedAttemptCount > maxBarrierRetryCount {
-		w, isRetrying = nil, false
-	}
-	previous := v.waveEntry
-	if previous.wave == w && previous.isRetrying == isRetrying {
-		return
-	}
-	if previous.wave != nil {
-		if previous.isRetrying {
-			previous.wave.retryingCount--
-		} else {
-			previous.wave.ready.Delete(v)
-		}
-		c.waveQueue.push(previous.wave)
-	}
-	v.waveEntry = waveEntry{wave: w, isRetrying: isRetrying}
-	switch {
-	case isRetrying:
-		w.retryingCount++
-	case w != nil:
-		owner := c.getOwner(v)
-		owner.queuedCount++
-		v.waveEntry.rank = owner.queuedCount
-		if owner.waveHost != nil {
-			v.waveEntry.rank = owner.waveHost.rank
-		}
-		w.ready.Set(v)
-		c.waveQueue.push(w)
-	}
-}
 
 // updateSlot frees the slot of an attempt that only a repair or an operator can
 // end. One that resumes counts again, which delays new attempts.
@@ -226,7 +172,20 @@ func (c *Core) setSlot(a *attempt, slot slotState) {
 	}
 }
 
+// cancelWaveAttempts cancels the open attempts of w for which isSelected is true. One that has paused its VM continues.
+func (c *Core) cancelWaveAttempts(w *wave, isSelected func(*attempt) bool) {
+	for _, a := range w.attempts.Values() {
+		if a.State == migrationInProgress && !a.stored.IsCancelRequested && isSelected(a) {
+			c.requestCancellation(a)
+			c.endGroup()
+		}
+	}
+}
+
 func (c *Core) reconcileWave(w *wave) {
+	if !w.hasReservations && w.isRunning() && c.isWarm {
+		c.reserveEvacuations(w)
+	}
 	if w.patch != nil {
 		c.reconcilePatch(w)
 	}
@@ -240,70 +199,4 @@ func (c *Core) reconcileWave(w *wave) {
 		c.save(w.stored)
 		c.config.Sink.Notify(Topic{waveID: w.Id})
 	}
-}
-
-func (c *Core) startReadyAttempts(w *wave) {
-	for w.isRunning() && w.getOpenCount() < int(w.Concurrency) && w.ready.Len() > 0 && !c.waitForFleetSlot(w) {
-		v, _ := w.ready.PopMin()
-		v.waveEntry = waveEntry{}
-		if !c.isSchedulingEnabled {
-			c.parkUnplacedVM(v, "the leader is waiting for the hosts to report")
-			continue
-		}
-		if c.waitForSourceSlot(v, w) || c.waitForGroupBudget(v, w) {
-			continue
-		}
-		destination, err := c.chooseHost(v, "", v.FailedDestinations, int(w.stored.Policy.GetMaxPerDestination()))
-		if err != nil {
-			c.parkUnplacedVM(v, err.Error())
-			v.isLimited = errors.Is(err, errDestinationsBusy)
-			continue
-		}
-		c.startAttempt(v, destination, &apiv1.Migration{DrainId: w.Id, Options: w.attemptOptions})
-		w.PeakOpenCount = max(w.PeakOpenCount, uint32(w.getOpenCount()))
-		c.endGroup()
-	}
-}
-
-// isBarrierComplete reports whether no further attempt is about to join the prepared ones.
-func (c *Core) isBarrierComplete(w *wave) bool {
-	preparedCount := w.slotCounts[slotPrepared]
-	if preparedCount == 0 {
-		return false
-	}
-	isWaitingForRetry := w.retryingCount > 0 && preparedCount < int(w.Concurrency)
-	return preparedCount == w.getOpenCount() && !isWaitingForRetry || !w.barrierDeadline.After(c.now)
-}
-
-// releaseBarrier gives all prepared attempts one pause time, in one command per source.
-func (c *Core) releaseBarrier(w *wave) {
-	pauseUnixNs := c.now.Add(barrierBaseLead + barrierLeadPerAttempt*time.Duration(w.slotCounts[slotPrepared])).UnixNano()
-	var sources []*host
-	attemptIDs := map[*host][]uint64{}
-	for _, a := range w.attempts.Values() {
-		if a.slot != slotPrepared {
-			continue
-		}
-		a.BarrierUnixNs = pauseUnixNs
-		c.setSlot(a, slotPastBarrier)
-		c.requireBarrierCall(c.vms[a.VmId], a).session = a.source.session
-		if attemptIDs[a.source] == nil {
-			sources = append(sources, a.source)
-		}
-		attemptIDs[a.source] = append(attemptIDs[a.source], a.Id)
-	}
-	for _, source := range sources {
-		c.sendToHost(source, c.newBarrierCommand(attemptIDs[source], pauseUnixNs))
-	}
-}
-
-func (c *Core) requireBarrierCall(v *vm, a *attempt) *call {
-	return c.requireCall(v, callKey{host: a.source, kind: callReleaseBarrier, number: a.Id})
-}
-
-// newBarrierCommand states the pause time also as a delay, since a host's clock may differ from the leader's.
-func (c *Core) newBarrierCommand(attemptIDs []uint64, pauseUnixNs int64) *nodepb.HostCommand {
-	return &nodepb.HostCommand{Body: &nodepb.HostCommand_ReleaseBarrier{
-		ReleaseBarrier: &nodepb.ReleaseBarrier{AttemptIds: attemptIDs, PauseUnixNs: pauseUnixNs, DelayNs: max(0, pauseUnixNs-c.now.UnixNano())},
-	}}
 }

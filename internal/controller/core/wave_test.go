@@ -75,7 +75,7 @@ func TestDrainWaitsForCapacityAndForItsHost(t *testing.T) {
 	require.Contains(t, c.getDrain(drainID).Blockers[0].Reason, "host-0 is disconnected")
 	c.hosts[0].Start()
 	c.sleep(time.Minute)
-	require.Contains(t, c.getDrain(drainID).Blockers[0].Reason, "free memory")
+	require.Contains(t, c.getDrain(drainID).Blockers[0].Reason, "there is no other connected, uncordoned host")
 	c.hosts[1].Start()
 	safe := mustCall(c, (*core.Core).WaitForSafeHosts, &apiv1.WaitForSafeHostsRequest{Names: []string{"host-0", "host-1"}})
 	require.Equal(t, []string{"host-0"}, safe.SafeNames)
@@ -90,7 +90,8 @@ func TestUncordonEndsADrain(t *testing.T) {
 	require.Zero(t, c.waitForDrain(drainID).EmptiedHostCount)
 	c.waitForAgreement()
 	c.sleep(time.Minute)
-	require.EqualValues(t, 4, c.getHost("host-0").VmCount)
+	require.EqualValues(t, 5, c.getHost("host-0").VmCount)
+	require.Equal(t, apiv1.MigrationState_MIGRATION_STATE_CANCELLED, c.getLastMigration().State)
 }
 
 func TestEmptyHostIsNotSafeBeforeItReportsToANewLeader(t *testing.T) {

@@ -66,11 +66,13 @@ func writeWaves(gauges telemetry.GaugeWriter, drains []*apiv1.Drain, waves []*ap
 		remainingVMCount += drain.RemainingVmCount
 	}
 	gauges.Write("open_waves", "Waves and drains that have not ended.", float64(len(drains)))
-	haltedCount := 0.0
+	var haltedCount, lostVMCount float64
 	for _, wave := range waves {
 		haltedCount += telemetry.ConvertBool(wave.State == apiv1.WaveState_WAVE_STATE_HALTED)
+		lostVMCount += float64(wave.LostVmCount)
 	}
-	gauges.Write("halted_waves", "Waves that have exceeded a budget and wait for an operator.", haltedCount)
+	gauges.Write("halted_waves", "Waves that have halted and wait for an operator.", haltedCount)
+	gauges.Write("wave_lost_vms", "VMs lost on hosts that a wave had touched, over the waves that `wave list` shows.", lostVMCount)
 	writeStates(gauges, "wave_hosts", "Hosts of the open waves and drains.", stateCount{"emptied", emptiedHostCount}, stateCount{"remaining", remainingHostCount})
 	gauges.Write("wave_remaining_vms", "VMs on the remaining hosts of the open waves and drains.", float64(remainingVMCount))
 }

@@ -38,8 +38,22 @@ type Wave struct {
 	// What the budgets have been charged since the start or the last resume.
 	ChargedFailureCount uint32 `protobuf:"varint,6,opt,name=charged_failure_count,json=chargedFailureCount,proto3" json:"charged_failure_count,omitempty"`
 	ChargedPauseCount   uint32 `protobuf:"varint,7,opt,name=charged_pause_count,json=chargedPauseCount,proto3" json:"charged_pause_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Both are zero for a wave that has no stages, since an earlier release started it.
+	StageNumber    uint32 `protobuf:"varint,8,opt,name=stage_number,json=stageNumber,proto3" json:"stage_number,omitempty"`
+	StageHostCount uint32 `protobuf:"varint,9,opt,name=stage_host_count,json=stageHostCount,proto3" json:"stage_host_count,omitempty"`
+	// The hosts that earlier waves of its rollout have proven.
+	InheritedProvenCount uint32 `protobuf:"varint,10,opt,name=inherited_proven_count,json=inheritedProvenCount,proto3" json:"inherited_proven_count,omitempty"`
+	// It has halted because its patch seems to harm VMs, and was not resumed.
+	IsPatchSuspect bool `protobuf:"varint,11,opt,name=is_patch_suspect,json=isPatchSuspect,proto3" json:"is_patch_suspect,omitempty"`
+	// As in drainless.v1.Wave.
+	LostVmCount          uint32       `protobuf:"varint,12,opt,name=lost_vm_count,json=lostVmCount,proto3" json:"lost_vm_count,omitempty"`
+	UntouchedLostVmCount uint32       `protobuf:"varint,13,opt,name=untouched_lost_vm_count,json=untouchedLostVmCount,proto3" json:"untouched_lost_vm_count,omitempty"`
+	LostVms              []*v1.LostVm `protobuf:"bytes,14,rep,name=lost_vms,json=lostVms,proto3" json:"lost_vms,omitempty"`
+	SuspectHosts         []string     `protobuf:"bytes,15,rep,name=suspect_hosts,json=suspectHosts,proto3" json:"suspect_hosts,omitempty"`
+	// Hosts outside the wave on which it has lost a VM.
+	OutsideLossHosts []string `protobuf:"bytes,16,rep,name=outside_loss_hosts,json=outsideLossHosts,proto3" json:"outside_loss_hosts,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Wave) Reset() {
@@ -121,6 +135,69 @@ func (x *Wave) GetChargedPauseCount() uint32 {
 	return 0
 }
 
+func (x *Wave) GetStageNumber() uint32 {
+	if x != nil {
+		return x.StageNumber
+	}
+	return 0
+}
+
+func (x *Wave) GetStageHostCount() uint32 {
+	if x != nil {
+		return x.StageHostCount
+	}
+	return 0
+}
+
+func (x *Wave) GetInheritedProvenCount() uint32 {
+	if x != nil {
+		return x.InheritedProvenCount
+	}
+	return 0
+}
+
+func (x *Wave) GetIsPatchSuspect() bool {
+	if x != nil {
+		return x.IsPatchSuspect
+	}
+	return false
+}
+
+func (x *Wave) GetLostVmCount() uint32 {
+	if x != nil {
+		return x.LostVmCount
+	}
+	return 0
+}
+
+func (x *Wave) GetUntouchedLostVmCount() uint32 {
+	if x != nil {
+		return x.UntouchedLostVmCount
+	}
+	return 0
+}
+
+func (x *Wave) GetLostVms() []*v1.LostVm {
+	if x != nil {
+		return x.LostVms
+	}
+	return nil
+}
+
+func (x *Wave) GetSuspectHosts() []string {
+	if x != nil {
+		return x.SuspectHosts
+	}
+	return nil
+}
+
+func (x *Wave) GetOutsideLossHosts() []string {
+	if x != nil {
+		return x.OutsideLossHosts
+	}
+	return nil
+}
+
 // WaveHost is the progress of one host in a wave that has a policy.
 type WaveHost struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -128,10 +205,14 @@ type WaveHost struct {
 	Host   *v1.WaveHost           `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
 	// An operator's cordon outlasts the wave.
 	StaysCordoned bool `protobuf:"varint,3,opt,name=stays_cordoned,json=staysCordoned,proto3" json:"stays_cordoned,omitempty"`
-	// The boot that was reported safe.
+	// The boot that was last reported safe or claimed.
 	SafeBootId uint64 `protobuf:"fixed64,4,opt,name=safe_boot_id,json=safeBootId,proto3" json:"safe_boot_id,omitempty"`
 	// The request_id of the ClaimWaveHosts that took it.
-	ClaimId       uint64 `protobuf:"fixed64,5,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
+	ClaimId uint64 `protobuf:"fixed64,5,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
+	// A VM has migrated to it: by this wave while it is queued, or at all once it is done.
+	HasReceivedVm bool `protobuf:"varint,6,opt,name=has_received_vm,json=hasReceivedVm,proto3" json:"has_received_vm,omitempty"`
+	// One VM of each kind that it ran before its patch, for the health check.
+	SampleVmIds   []uint64 `protobuf:"fixed64,7,rep,packed,name=sample_vm_ids,json=sampleVmIds,proto3" json:"sample_vm_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,9 +282,39 @@ func (x *WaveHost) GetClaimId() uint64 {
 	return 0
 }
 
+func (x *WaveHost) GetHasReceivedVm() bool {
+	if x != nil {
+		return x.HasReceivedVm
+	}
+	return false
+}
+
+func (x *WaveHost) GetSampleVmIds() []uint64 {
+	if x != nil {
+		return x.SampleVmIds
+	}
+	return nil
+}
+
 // HostMaintenance is what waves know about a host. It outlasts them.
 type HostMaintenance struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last wave that reported the host safe.
+	WaveId uint64 `protobuf:"fixed64,1,opt,name=wave_id,json=waveId,proto3" json:"wave_id,omitempty"`
+	// The boot that a drain or a wave last reported safe, and when.
+	ReleasedBootId uint64 `protobuf:"fixed64,2,opt,name=released_boot_id,json=releasedBootId,proto3" json:"released_boot_id,omitempty"`
+	ReleaseUnixNs  int64  `protobuf:"varint,3,opt,name=release_unix_ns,json=releaseUnixNs,proto3" json:"release_unix_ns,omitempty"`
+	// The host takes no VM during this boot, since its reboot may have been ordered.
+	PendingBootId uint64 `protobuf:"fixed64,4,opt,name=pending_boot_id,json=pendingBootId,proto3" json:"pending_boot_id,omitempty"`
+	// The claim whose hook is not known to have ended, and where that runs.
+	HookClaimId uint64 `protobuf:"fixed64,5,opt,name=hook_claim_id,json=hookClaimId,proto3" json:"hook_claim_id,omitempty"`
+	HookRunner  string `protobuf:"bytes,6,opt,name=hook_runner,json=hookRunner,proto3" json:"hook_runner,omitempty"`
+	// The wave has proven the host.
+	IsProven bool `protobuf:"varint,7,opt,name=is_proven,json=isProven,proto3" json:"is_proven,omitempty"`
+	// Why a wave has cordoned the host as harmful to VMs.
+	SuspectReason string `protobuf:"bytes,8,opt,name=suspect_reason,json=suspectReason,proto3" json:"suspect_reason,omitempty"`
+	// In the host's current drain or wave.
+	MoveFailures  []*MoveFailures `protobuf:"bytes,9,rep,name=move_failures,json=moveFailures,proto3" json:"move_failures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -238,11 +349,147 @@ func (*HostMaintenance) Descriptor() ([]byte, []int) {
 	return file_internal_controller_record_wave_proto_rawDescGZIP(), []int{2}
 }
 
+func (x *HostMaintenance) GetWaveId() uint64 {
+	if x != nil {
+		return x.WaveId
+	}
+	return 0
+}
+
+func (x *HostMaintenance) GetReleasedBootId() uint64 {
+	if x != nil {
+		return x.ReleasedBootId
+	}
+	return 0
+}
+
+func (x *HostMaintenance) GetReleaseUnixNs() int64 {
+	if x != nil {
+		return x.ReleaseUnixNs
+	}
+	return 0
+}
+
+func (x *HostMaintenance) GetPendingBootId() uint64 {
+	if x != nil {
+		return x.PendingBootId
+	}
+	return 0
+}
+
+func (x *HostMaintenance) GetHookClaimId() uint64 {
+	if x != nil {
+		return x.HookClaimId
+	}
+	return 0
+}
+
+func (x *HostMaintenance) GetHookRunner() string {
+	if x != nil {
+		return x.HookRunner
+	}
+	return ""
+}
+
+func (x *HostMaintenance) GetIsProven() bool {
+	if x != nil {
+		return x.IsProven
+	}
+	return false
+}
+
+func (x *HostMaintenance) GetSuspectReason() string {
+	if x != nil {
+		return x.SuspectReason
+	}
+	return ""
+}
+
+func (x *HostMaintenance) GetMoveFailures() []*MoveFailures {
+	if x != nil {
+		return x.MoveFailures
+	}
+	return nil
+}
+
+// MoveFailures is what the failed attempts of one VM mean for its next ones.
+type MoveFailures struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The attempt_id of the VM's owner, which another start of the VM changes.
+	OwnerAttemptId uint64 `protobuf:"fixed64,1,opt,name=owner_attempt_id,json=ownerAttemptId,proto3" json:"owner_attempt_id,omitempty"`
+	// No attempt can succeed.
+	IsPermanent bool `protobuf:"varint,2,opt,name=is_permanent,json=isPermanent,proto3" json:"is_permanent,omitempty"`
+	// Destinations to which an attempt would pause the VM and fail again.
+	ExcludedDestinations []string `protobuf:"bytes,3,rep,name=excluded_destinations,json=excludedDestinations,proto3" json:"excluded_destinations,omitempty"`
+	// Destinations that have caused a failure. The first of each does not count against the VM.
+	FaultyDestinations []string `protobuf:"bytes,4,rep,name=faulty_destinations,json=faultyDestinations,proto3" json:"faulty_destinations,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *MoveFailures) Reset() {
+	*x = MoveFailures{}
+	mi := &file_internal_controller_record_wave_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveFailures) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveFailures) ProtoMessage() {}
+
+func (x *MoveFailures) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_record_wave_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveFailures.ProtoReflect.Descriptor instead.
+func (*MoveFailures) Descriptor() ([]byte, []int) {
+	return file_internal_controller_record_wave_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *MoveFailures) GetOwnerAttemptId() uint64 {
+	if x != nil {
+		return x.OwnerAttemptId
+	}
+	return 0
+}
+
+func (x *MoveFailures) GetIsPermanent() bool {
+	if x != nil {
+		return x.IsPermanent
+	}
+	return false
+}
+
+func (x *MoveFailures) GetExcludedDestinations() []string {
+	if x != nil {
+		return x.ExcludedDestinations
+	}
+	return nil
+}
+
+func (x *MoveFailures) GetFaultyDestinations() []string {
+	if x != nil {
+		return x.FaultyDestinations
+	}
+	return nil
+}
+
 var File_internal_controller_record_wave_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_wave_proto_rawDesc = "" +
 	"\n" +
-	"%internal/controller/record/wave.proto\x12\x13drainless.record.v1\x1a\x11api/v1/wave.proto\"\xb8\x02\n" +
+	"%internal/controller/record/wave.proto\x12\x13drainless.record.v1\x1a\x11api/v1/wave.proto\"\xc4\x05\n" +
 	"\x04Wave\x12)\n" +
 	"\x05drain\x18\x01 \x01(\v2\x13.drainless.v1.DrainR\x05drain\x120\n" +
 	"\x06policy\x18\x02 \x01(\v2\x18.drainless.v1.WavePolicyR\x06policy\x12-\n" +
@@ -250,15 +497,42 @@ const file_internal_controller_record_wave_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12(\n" +
 	"\x10long_pause_count\x18\x05 \x01(\rR\x0elongPauseCount\x122\n" +
 	"\x15charged_failure_count\x18\x06 \x01(\rR\x13chargedFailureCount\x12.\n" +
-	"\x13charged_pause_count\x18\a \x01(\rR\x11chargedPauseCount\"\xb3\x01\n" +
+	"\x13charged_pause_count\x18\a \x01(\rR\x11chargedPauseCount\x12!\n" +
+	"\fstage_number\x18\b \x01(\rR\vstageNumber\x12(\n" +
+	"\x10stage_host_count\x18\t \x01(\rR\x0estageHostCount\x124\n" +
+	"\x16inherited_proven_count\x18\n" +
+	" \x01(\rR\x14inheritedProvenCount\x12(\n" +
+	"\x10is_patch_suspect\x18\v \x01(\bR\x0eisPatchSuspect\x12\"\n" +
+	"\rlost_vm_count\x18\f \x01(\rR\vlostVmCount\x125\n" +
+	"\x17untouched_lost_vm_count\x18\r \x01(\rR\x14untouchedLostVmCount\x12/\n" +
+	"\blost_vms\x18\x0e \x03(\v2\x14.drainless.v1.LostVmR\alostVms\x12#\n" +
+	"\rsuspect_hosts\x18\x0f \x03(\tR\fsuspectHosts\x12,\n" +
+	"\x12outside_loss_hosts\x18\x10 \x03(\tR\x10outsideLossHosts\"\xff\x01\n" +
 	"\bWaveHost\x12\x17\n" +
 	"\awave_id\x18\x01 \x01(\x06R\x06waveId\x12*\n" +
 	"\x04host\x18\x02 \x01(\v2\x16.drainless.v1.WaveHostR\x04host\x12%\n" +
 	"\x0estays_cordoned\x18\x03 \x01(\bR\rstaysCordoned\x12 \n" +
 	"\fsafe_boot_id\x18\x04 \x01(\x06R\n" +
 	"safeBootId\x12\x19\n" +
-	"\bclaim_id\x18\x05 \x01(\x06R\aclaimId\"\x11\n" +
-	"\x0fHostMaintenanceB&Z$drainless/internal/controller/recordb\x06proto3"
+	"\bclaim_id\x18\x05 \x01(\x06R\aclaimId\x12&\n" +
+	"\x0fhas_received_vm\x18\x06 \x01(\bR\rhasReceivedVm\x12\"\n" +
+	"\rsample_vm_ids\x18\a \x03(\x06R\vsampleVmIds\"\xf5\x02\n" +
+	"\x0fHostMaintenance\x12\x17\n" +
+	"\awave_id\x18\x01 \x01(\x06R\x06waveId\x12(\n" +
+	"\x10released_boot_id\x18\x02 \x01(\x06R\x0ereleasedBootId\x12&\n" +
+	"\x0frelease_unix_ns\x18\x03 \x01(\x03R\rreleaseUnixNs\x12&\n" +
+	"\x0fpending_boot_id\x18\x04 \x01(\x06R\rpendingBootId\x12\"\n" +
+	"\rhook_claim_id\x18\x05 \x01(\x06R\vhookClaimId\x12\x1f\n" +
+	"\vhook_runner\x18\x06 \x01(\tR\n" +
+	"hookRunner\x12\x1b\n" +
+	"\tis_proven\x18\a \x01(\bR\bisProven\x12%\n" +
+	"\x0esuspect_reason\x18\b \x01(\tR\rsuspectReason\x12F\n" +
+	"\rmove_failures\x18\t \x03(\v2!.drainless.record.v1.MoveFailuresR\fmoveFailures\"\xc1\x01\n" +
+	"\fMoveFailures\x12(\n" +
+	"\x10owner_attempt_id\x18\x01 \x01(\x06R\x0eownerAttemptId\x12!\n" +
+	"\fis_permanent\x18\x02 \x01(\bR\visPermanent\x123\n" +
+	"\x15excluded_destinations\x18\x03 \x03(\tR\x14excludedDestinations\x12/\n" +
+	"\x13faulty_destinations\x18\x04 \x03(\tR\x12faultyDestinationsB&Z$drainless/internal/controller/recordb\x06proto3"
 
 var (
 	file_internal_controller_record_wave_proto_rawDescOnce sync.Once
@@ -272,26 +546,30 @@ func file_internal_controller_record_wave_proto_rawDescGZIP() []byte {
 	return file_internal_controller_record_wave_proto_rawDescData
 }
 
-var file_internal_controller_record_wave_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_controller_record_wave_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_controller_record_wave_proto_goTypes = []any{
 	(*Wave)(nil),            // 0: drainless.record.v1.Wave
 	(*WaveHost)(nil),        // 1: drainless.record.v1.WaveHost
 	(*HostMaintenance)(nil), // 2: drainless.record.v1.HostMaintenance
-	(*v1.Drain)(nil),        // 3: drainless.v1.Drain
-	(*v1.WavePolicy)(nil),   // 4: drainless.v1.WavePolicy
-	(v1.WaveState)(0),       // 5: drainless.v1.WaveState
-	(*v1.WaveHost)(nil),     // 6: drainless.v1.WaveHost
+	(*MoveFailures)(nil),    // 3: drainless.record.v1.MoveFailures
+	(*v1.Drain)(nil),        // 4: drainless.v1.Drain
+	(*v1.WavePolicy)(nil),   // 5: drainless.v1.WavePolicy
+	(v1.WaveState)(0),       // 6: drainless.v1.WaveState
+	(*v1.LostVm)(nil),       // 7: drainless.v1.LostVm
+	(*v1.WaveHost)(nil),     // 8: drainless.v1.WaveHost
 }
 var file_internal_controller_record_wave_proto_depIdxs = []int32{
-	3, // 0: drainless.record.v1.Wave.drain:type_name -> drainless.v1.Drain
-	4, // 1: drainless.record.v1.Wave.policy:type_name -> drainless.v1.WavePolicy
-	5, // 2: drainless.record.v1.Wave.state:type_name -> drainless.v1.WaveState
-	6, // 3: drainless.record.v1.WaveHost.host:type_name -> drainless.v1.WaveHost
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 0: drainless.record.v1.Wave.drain:type_name -> drainless.v1.Drain
+	5, // 1: drainless.record.v1.Wave.policy:type_name -> drainless.v1.WavePolicy
+	6, // 2: drainless.record.v1.Wave.state:type_name -> drainless.v1.WaveState
+	7, // 3: drainless.record.v1.Wave.lost_vms:type_name -> drainless.v1.LostVm
+	8, // 4: drainless.record.v1.WaveHost.host:type_name -> drainless.v1.WaveHost
+	3, // 5: drainless.record.v1.HostMaintenance.move_failures:type_name -> drainless.record.v1.MoveFailures
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_record_wave_proto_init() }
@@ -305,7 +583,7 @@ func file_internal_controller_record_wave_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_record_wave_proto_rawDesc), len(file_internal_controller_record_wave_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -158,6 +158,12 @@ func (h *Host) HandleCommand(link *Link[nodepb.HostMessage], command *nodepb.Hos
 		}
 	case *nodepb.HostCommand_UpdateSegments:
 		h.updateSegments(body.UpdateSegments)
+	case *nodepb.HostCommand_CheckHealth:
+		var err error
+		if h.FailsLaunches && len(body.CheckHealth.Specs) > 0 {
+			err = errors.New("the VMM could not be launched")
+		}
+		reply(handoff.NewReply(err))
 	case *nodepb.HostCommand_Describe:
 		if current, ok := h.getVM(body.Describe.VmId).machine.GetCopy().(*simulatedCopy); !ok {
 			reply(handoff.NewReply(errors.New("the host has no copy of the VM")))

@@ -77,7 +77,7 @@ func (p *poolQueue) reserveWithInvariant(c *Candidate, isIdle bool) (err error) 
 			case !hasRoom:
 			case !p.keepsInvariant(c):
 				err = errLargerHost
-			case !isIdle && slices.ContainsFunc(c.ListVMs(), (*placement.VM).ReducesDomainCount):
+			case !isIdle && slices.ContainsFunc(c.ListVMs(), func(v *placement.VM) bool { return v.ReducesDomainCount(v.GetReservation()) }):
 				err = errFailureDomain
 			}
 			return err == nil
@@ -150,7 +150,8 @@ func (p *poolQueue) exemptLargest() {
 }
 
 // ReserveCanary reserves destination for one VM of a queued host for which isEligible is true, and
-// returns it, or nil if none fits. It prefers a small VM whose move leaves the other hosts a way to be emptied.
+// returns it, or nil if none fits without costing its group a failure domain.
+// It prefers a small VM whose move leaves the other hosts a way to be emptied.
 func (q *Queue) ReserveCanary(destination *placement.Host, isEligible func(*placement.VM) bool) *placement.VM {
 	if !destination.IsAvailable() {
 		return nil
@@ -158,7 +159,9 @@ func (q *Queue) ReserveCanary(destination *placement.Host, isEligible func(*plac
 	p := q.getPool(destination.Pool)
 	var canaries []*placement.VM
 	p.byCapacity.Scan(func(source *Candidate) bool {
-		vms := slices.DeleteFunc(slices.Clone(source.ListVMs()), func(v *placement.VM) bool { return !q.fleet.CanReserve(v, destination) || !isEligible(v) })
+		vms := slices.DeleteFunc(slices.Clone(source.ListVMs()), func(v *placement.VM) bool {
+			return !q.fleet.CanReserve(v, destination) || v.ReducesDomainCount(destination) || !isEligible(v)
+		})
 		slices.SortFunc(vms, func(a, b *placement.VM) int {
 			return cmp.Or(cmp.Compare(a.Spec.MemoryBytes, b.Spec.MemoryBytes), cmp.Compare(a.Spec.Name, b.Spec.Name))
 		})
@@ -172,12 +175,11 @@ func (q *Queue) ReserveCanary(destination *placement.Host, isEligible func(*plac
 		first, _ := p.searchFirstStep(new(maxSearchStepCount))
 		return first != nil
 	}
-	wasSolvable := isSolvable()
-	for _, keepsDomains := range []bool{true, false} {
+	if isSolvable() {
 		for _, v := range canaries[:min(len(canaries), maxCanaryTrialCount)] {
 			isReserved := q.fleet.Try(func() bool {
 				q.fleet.Reserve(v, destination)
-				return v.ReducesDomainCount() != keepsDomains && (!wasSolvable || isSolvable())
+				return isSolvable()
 			})
 			if isReserved {
 				return v

@@ -12,7 +12,6 @@ import (
 	"cmp"
 	"errors"
 	"maps"
-	"slices"
 
 	"github.com/tidwall/btree"
 

@@ -35,6 +35,7 @@ type errorCause uint8
 const (
 	causeMemory errorCause = iota
 	causeNoHost
+	causeOnlyLabelledHosts
 	causeGroup
 	causeExclusion
 	causeOtherVMs
@@ -51,10 +52,9 @@ func (e *Error) Error() string {
 	size := humanize.IBytes(spec.MemoryBytes)
 	switch e.cause {
 	case causeNoHost:
-		if spec.Pool == "" {
-			hosts += " without a pool label"
-		}
 		return "there is no " + hosts
+	case causeOnlyLabelledHosts:
+		return "there is no " + hosts + " without a pool label, and the VM names no pool"
 	case causeGroup:
 		return fmt.Sprintf("every host with %s of free memory has a VM of group %s", size, spec.Group)
 	case causeExclusion:
@@ -157,6 +157,9 @@ func (f *Fleet) Choose(v *VM, restrictions Restrictions) (chosen *Host, err erro
 func (f *Fleet) chooseUnreserved(v *VM, restrictions Restrictions) (*Host, error) {
 	p := f.pools[v.Spec.Pool]
 	if p == nil || p.byRank.Len() <= 1 && !slices.ContainsFunc(p.byRank.Items(), func(h *Host) bool { return !slices.Contains(v.boundHosts, h) }) {
+		if v.Spec.Pool == "" && (len(f.pools) > 1 || len(f.pools) == 1 && p == nil) {
+			return nil, &Error{VM: v, cause: causeOnlyLabelledHosts}
+		}
 		return nil, &Error{VM: v, cause: causeNoHost}
 	}
 	if emptiest, _ := p.byFreeBytes.Max(); emptiest.GetFreeBytes() < v.Spec.MemoryBytes {
@@ -218,11 +221,11 @@ func (f *Fleet) CanReserve(v *VM, h *Host) bool {
 	return !r.IsPinned && r.isAcceptedBy(h)
 }
 
-// ReducesDomainCount reports whether v's reserved move leaves its group in fewer failure domains.
-func (v *VM) ReducesDomainCount() bool {
-	if v.Group == nil || v.reservation == nil {
+// ReducesDomainCount reports whether a move to destination, which may be nil, leaves v's group in fewer failure domains.
+func (v *VM) ReducesDomainCount(destination *Host) bool {
+	if v.Group == nil || destination == nil {
 		return false
 	}
 	domains := newRequest(v, Restrictions{}).peerDomains
-	return slices.Contains(domains, v.reservation.FailureDomain) && !slices.Contains(domains, v.boundHosts[0].FailureDomain)
+	return slices.Contains(domains, destination.FailureDomain) && !slices.Contains(domains, v.boundHosts[0].FailureDomain)
 }

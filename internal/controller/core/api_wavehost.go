@@ -1,0 +1,135 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+
+	apiv1 "drainless/api/v1"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// ListWaveHosts implements the operator API.
+func (c *Core) ListWaveHosts(request *apiv1.ListWaveHostsRequest) (*apiv1.ListWaveHostsResponse, error) {
+	w, err := c.findPatchWave(request.Id)
+	if err != nil {
+		return nil, err
+	}
+	views, token, err := listPage(&w.patch.members, request.Page, "", func(member *waveHost) *apiv1.WaveHost {
+		phase := member.Phase
+		if c.isSafetyWithdrawn(member) {
+			phase = hostDraining
+		}
+		if len(request.Phases) > 0 && !slices.Contains(request.Phases, phase) {
+			return nil
+		}
+		view := proto.CloneOf(member.WaveHost)
+		view.Phase, view.Reason = phase, c.explainWaveHost(member)
+		if view.Proof == proofPending && w.isStageFinal() {
+			view.Proof = apiv1.WaveHostProof_WAVE_HOST_PROOF_FINAL_STAGE
+		}
+		return view
+	})
+	return &apiv1.ListWaveHostsResponse{Hosts: views, NextPageToken: token}, err
+}
+
+// ClaimWaveHosts implements the operator API. The claims themselves record the request's id.
+func (c *Core) ClaimWaveHosts(request *apiv1.ClaimWaveHostsRequest) (*apiv1.ClaimWaveHostsResponse, error) {
+	w, err := c.findPatchWave(request.Id)
+	if err != nil {
+		return nil, err
+	}
+	if !w.patch.NeedsAcknowledgement {
+		return nil, newStateError("wave %s takes no acknowledgements, so its hosts cannot be claimed", formatID(w.Id))
+	}
+	for _, name := range request.RunningNames {
+		if member, _ := w.patch.members.Get(name); member != nil {
+			member.host.hookReportTime = c.now
+		}
+	}
+	claimID := cmp.Or(request.RequestId, c.newID())
+	response := &apiv1.ClaimWaveHostsResponse{}
+	for _, member := range w.patch.phases[hostPatching].Values() {
+		if member.stored.ClaimId == claimID {
+			response.Names = append(response.Names, member.Name)
+		}
+	}
+	for _, member := range w.patch.phases[hostSafe].Values() {
+		if h := member.host; w.isRunning() && len(response.Names) < int(request.MaxCount) && c.findUnsafeCause(h) == nil {
+			// A reboot before the hook does not count.
+			c.releaseMachine(h)
+			h.Maintenance.HookClaimId, h.Maintenance.HookRunner, h.hookReportTime = claimID, truncateReason(request.Runner), c.now
+			member.stored.ClaimId, member.timeoutStart = claimID, c.now
+			c.setPhase(member, hostPatching)
+			c.endGroup()
+			response.Names = append(response.Names, member.Name)
+		}
+	}
+	return response, nil
+}
+
+// AcknowledgePatch implements the operator API.
+func (c *Core) AcknowledgePatch(request *apiv1.AcknowledgePatchRequest) (*apiv1.AcknowledgePatchResponse, error) {
+	_, err := c.applyOnce(request.RequestId, func() (uint64, error) {
+		hosts, err := c.findHosts(request.Names)
+		if err != nil {
+			return 0, err
+		}
+		for _, h := range hosts {
+			if err := c.checkAcknowledgement(h, request); err != nil {
+				return 0, err
+			}
+		}
+		for _, h := range hosts {
+			c.endGroup()
+			c.applyAcknowledgement(h, request.Failure)
+		}
+		return 0, nil
+	})
+	return &apiv1.AcknowledgePatchResponse{}, err
+}
+
+// findPatchingMember returns the entry that an acknowledgement of the host advances, or nil.
+// That includes a host that has failed after it was safe, since it may have been merely late.
+func (c *Core) findPatchingMember(h *host) *waveHost {
+	member := c.getReleasingMember(h)
+	if member == nil || member.SafeUnixNs == 0 {
+		return nil
+	}
+	if member == h.waveHost || member.Phase == hostFailed && h.WaveId == 0 && member.wave.stored.State != waveAborted {
+		return member
+	}
+	return nil
+}
+
+func (c *Core) checkAcknowledgement(h *host, request *apiv1.AcknowledgePatchRequest) error {
+	isPatching := h.hasOpenHook() || c.findPatchingMember(h) != nil
+	switch {
+	case !isPatching && h.waveHost != nil && (request.Id == 0 || request.Id == h.WaveId):
+		return newStateError("host %s has not been reported safe to reboot", h.Name)
+	case !isPatching || request.Id != 0 && request.Id != h.Maintenance.WaveId:
+		return newStateError("host %s is not, or no longer, in the wave", h.Name)
+	case request.ClaimId != 0 && request.ClaimId != h.Maintenance.HookClaimId:
+		return newStateError("claim %s of host %s has already ended", formatID(request.ClaimId), h.Name)
+	case request.ClaimId == 0 && c.isHookReported(h):
+		return newStateError("host %s cannot be acknowledged: %s", h.Name, c.describeOpenHook(h))
+	}
+	return nil
+}
+
+func (c *Core) applyAcknowledgement(h *host, failure string) {
+	maintenance := c.editMaintenance(h)
+	maintenance.HookClaimId, maintenance.HookRunner = 0, ""
+	switch member := c.findPatchingMember(h); {
+	case member == nil || failure != "" && member.Phase == hostFailed:
+	case failure != "":
+		c.failWaveHost(member, "the patch failed: "+failure)
+	case member.Phase == hostFailed:
+		member.Reason, member.EndUnixNs, member.timeoutStart = "", 0, c.now
+		c.startHealthCheck(member)
+		c.setWave(h, member.wave)
+		c.updateRollout()
+	case member.Phase != hostChecking:
+		c.startHealthCheck(member)
+	}
+}

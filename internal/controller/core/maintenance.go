@@ -1,0 +1,113 @@
+package core
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"drainless/internal/controller/record"
+)
+
+// hookReportTimeout is how long a hook counts as certainly running after its runner has reported it.
+const hookReportTimeout = 10 * time.Second
+
+// editMaintenance returns the host's maintenance record, which the current group saves.
+func (c *Core) editMaintenance(h *host) *record.HostMaintenance {
+	h.Maintenance = cmp.Or(h.Maintenance, &record.HostMaintenance{})
+	c.save(h.Host)
+	return h.Maintenance
+}
+
+// getReleasingMember returns the host's entry in the last wave that reported it safe, or nil.
+func (c *Core) getReleasingMember(h *host) *waveHost {
+	w := c.getWave(h.Maintenance.GetWaveId())
+	if w == nil || w.patch == nil {
+		return nil
+	}
+	member, _ := w.patch.members.Get(h.Name)
+	return member
+}
+
+// upgradeWaveHost adds what a leader of release 58714f6 does not record, or drops at a host's Hello.
+func upgradeWaveHost(w *wave, stored *record.WaveHost, h *host) {
+	member := stored.Host
+	if member.Stage == 0 && member.Phase > hostQueued && member.Phase <= hostDone {
+		member.Stage = w.stored.StageNumber
+	}
+	if member.Phase == hostDone {
+		member.Proof = cmp.Or(member.Proof, proofPending)
+	}
+	isReleased := member.Phase >= hostSafe && member.Phase <= hostChecking
+	if !isReleased && (h.Maintenance != nil || !h.IsCordoned || member.Phase == hostDone || stored.SafeBootId != h.BootId) {
+		return
+	}
+	h.Maintenance = cmp.Or(h.Maintenance, &record.HostMaintenance{ReleasedBootId: stored.SafeBootId, ReleaseUnixNs: member.SafeUnixNs})
+	h.Maintenance.WaveId = w.Id
+	if !w.patch.SkipsReboot {
+		h.Maintenance.PendingBootId = stored.SafeBootId
+	}
+	if member.Phase == hostPatching {
+		h.Maintenance.HookClaimId = stored.ClaimId
+	} else {
+		h.Maintenance.HookClaimId = 0
+	}
+}
+
+// releaseMachine records that the host's current boot may end at any time.
+func (c *Core) releaseMachine(h *host) {
+	maintenance := c.editMaintenance(h)
+	maintenance.ReleasedBootId, maintenance.ReleaseUnixNs = h.BootId, c.now.UnixNano()
+	if member := h.waveHost; member != nil {
+		maintenance.WaveId, maintenance.IsProven, member.stored.SafeBootId = member.wave.Id, false, h.BootId
+		if !member.wave.patch.SkipsReboot {
+			maintenance.PendingBootId = h.BootId
+		}
+	}
+}
+
+func (h *host) isRebootPending() bool {
+	return h.BootId != 0 && h.BootId == h.Maintenance.GetPendingBootId()
+}
+
+// hasOpenHook reports whether the host was claimed for a hook that is not known to have ended.
+func (h *host) hasOpenHook() bool { return h.Maintenance.GetHookClaimId() != 0 }
+
+// isHookReported reports whether the host's open hook has a runner that still reports it.
+func (c *Core) isHookReported(h *host) bool {
+	return h.hasOpenHook() && h.Maintenance.HookRunner != "" && c.now.Sub(cmp.Or(h.hookReportTime, c.startTime)) < hookReportTimeout
+}
+
+// isHookAbandoned reports whether only an operator can say that the host's open hook has ended.
+func (c *Core) isHookAbandoned(h *host) bool {
+	return h.hasOpenHook() && h.Maintenance.HookRunner != "" && !c.isHookReported(h)
+}
+
+func (c *Core) describeOpenHook(h *host) string {
+	if c.isHookReported(h) {
+		return "its hook is running in " + h.Maintenance.HookRunner
+	}
+	return fmt.Sprintf("its hook may still run in %s, which does not report; once it has certainly ended, run `wave acknowledge %s`, with --failed if it did not patch the host",
+		cmp.Or(h.Maintenance.HookRunner, "the program that claimed the host"), h.Name)
+}
+
+// findRebootCause returns why the host may be rebooted at any time, or "". Such a host is cordoned,
+// and stays so until this cause has ended or an operator forces it.
+func (c *Core) findRebootCause(h *host) string {
+	switch member := h.waveHost; {
+	case h.hasOpenHook():
+		return c.describeOpenHook(h)
+	case member != nil && member.Phase == hostSafe && member.wave.patch.NeedsAcknowledgement:
+		return fmt.Sprintf("wave %s has reported it safe, and its patch is not acknowledged", formatID(member.wave.Id))
+	case h.isRebootPending():
+		return fmt.Sprintf("wave %s has released it for a reboot, and it has not rebooted since", formatID(h.Maintenance.WaveId))
+	}
+	return ""
+}
+
+// describeMaintenance says why a wave keeps the host cordoned, or returns "".
+func (c *Core) describeMaintenance(h *host) string {
+	if reason := h.Maintenance.GetSuspectReason(); reason != "" {
+		return "suspect: " + reason
+	}
+	return c.findRebootCause(h)
+}

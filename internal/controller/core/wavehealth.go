@@ -1,0 +1,119 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/feature"
+	"drainless/internal/rpc/nodepb"
+)
+
+const (
+	// maxSampleVMCount bounds the kinds of VM that a health check starts.
+	maxSampleVMCount = 4
+	// A host fails after maxProbeFailureCount negative answers, probeRetryDelay apart.
+	maxProbeFailureCount = 3
+	probeRetryDelay      = time.Second
+)
+
+// healthProbe is the CheckHealth command of one session of a patched host.
+type healthProbe struct {
+	session Session
+	// commandID is zero unless a reply is expected.
+	commandID    uint64
+	hasPassed    bool
+	failureCount int
+	failure      string
+	retryTime    time.Time
+}
+
+// selectSampleVMs returns one of the host's VMs for each VMM, accelerator and CPU model.
+func selectSampleVMs(h *host) (ids []uint64) {
+	type kind struct {
+		isQEMU      bool
+		accelerator apiv1.Accelerator
+		cpuModel    string
+	}
+	var kinds []kind
+	for _, v := range h.vms {
+		qemu := v.Spec.GetQemu()
+		if next := (kind{qemu != nil, qemu.GetAccelerator(), qemu.GetCpuModel()}); len(kinds) < maxSampleVMCount && !slices.Contains(kinds, next) {
+			kinds, ids = append(kinds, next), append(ids, v.Spec.Id)
+		}
+	}
+	return ids
+}
+
+// findHealthCause returns what a host in hostChecking waits for before it is probed, or "".
+func (c *Core) findHealthCause(member *waveHost) string {
+	h, healthPeriod := member.host, time.Duration(member.wave.patch.HealthPeriodNs)
+	switch {
+	case !h.isConnected():
+		return "waiting for the host to reconnect"
+	case h.isRebootPending():
+		return "waiting for the host to reboot"
+	case c.now.Sub(h.connectTime) < healthPeriod || c.now.Sub(member.checkStart) < healthPeriod:
+		return "waiting for the host to stay connected for the health period"
+	}
+	return c.findAbsentNode(h)
+}
+
+// advanceHealthCheck returns a healthy host to service, or fails one that cannot run the VMs that it ran before.
+func (c *Core) advanceHealthCheck(member *waveHost) {
+	h, probe := member.host, &member.probe
+	if c.findHealthCause(member) != "" {
+		return
+	}
+	if probe.session != h.session {
+		*probe = healthProbe{session: h.session, hasPassed: !h.supports(feature.HealthCheck)}
+	}
+	switch {
+	case probe.hasPassed:
+		c.returnToService(member)
+	case probe.failureCount >= maxProbeFailureCount:
+		reason := "the health check failed: " + probe.failure
+		c.cordonSuspect(member.wave, h, reason)
+		c.failWaveHost(member, reason)
+	case probe.commandID == 0 && c.isDeadlineReached(probe.retryTime):
+		c.lastCommandID++
+		probe.commandID = c.lastCommandID
+		c.sendToHost(h, &nodepb.HostCommand{CommandId: probe.commandID, Body: &nodepb.HostCommand_CheckHealth{CheckHealth: c.buildHealthCheck(member)}})
+	}
+}
+
+// buildHealthCheck names only a disk with all of its replicas, so that a store outage fails no host.
+func (c *Core) buildHealthCheck(member *waveHost) *nodepb.CheckHealth {
+	check := &nodepb.CheckHealth{}
+	for _, id := range member.stored.SampleVmIds {
+		v := c.vms[id]
+		if v == nil {
+			continue
+		}
+		check.Specs = append(check.Specs, v.Spec)
+		for _, d := range v.disks {
+			if len(check.Segments) == 0 && !slices.ContainsFunc(d.segments, func(s *segment) bool { return s.isDegraded }) {
+				for _, s := range d.segments {
+					check.Segments = append(check.Segments, c.signSegment(s))
+				}
+			}
+		}
+	}
+	return check
+}
+
+// onHostReply gets a reply that belongs to no VM's call.
+func (c *Core) onHostReply(h *host, reply *nodepb.CommandReply) {
+	member := h.waveHost
+	if member == nil || member.Phase != hostChecking || reply.CommandId == 0 || reply.CommandId != member.probe.commandID {
+		return
+	}
+	probe := &member.probe
+	probe.commandID, probe.hasPassed = 0, reply.Error == ""
+	if !probe.hasPassed {
+		probe.failureCount++
+		probe.failure, probe.retryTime = truncateReason(reply.Error), c.now.Add(probeRetryDelay)
+	}
+	c.advanceHealthCheck(member)
+	c.endGroup()
+}

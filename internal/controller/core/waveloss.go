@@ -1,0 +1,218 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	apiv1 "drainless/api/v1"
+)
+
+const (
+	// maxListedLossCount bounds the lost VMs and the suspect hosts in a wave's record, and maxNamedCount those in a sentence.
+	maxListedLossCount = 100
+	maxNamedCount      = 10
+	// minArrivalPeriod is the least time after a move during which its wave answers for the VM.
+	minArrivalPeriod = time.Minute
+	// maxSilence is how long a patched host may be disconnected before it counts as crashed. It covers an agent restart.
+	maxSilence = 30 * time.Second
+)
+
+// waveArrival is a completed move of a wave.
+type waveArrival struct {
+	wave      *wave
+	attemptID uint64
+	time      time.Time
+}
+
+// getPatchedMember returns the host's entry in the open wave that has returned it to service, or nil.
+func (c *Core) getPatchedMember(h *host) *waveHost {
+	if member := c.getReleasingMember(h); member != nil && member.Phase == hostDone && member.wave.EndUnixNs == 0 {
+		return member
+	}
+	return nil
+}
+
+func (c *Core) listOpenPatchWaves() (waves []*wave) {
+	c.waves.Scan(func(_ uint64, w *wave) bool {
+		if w.patch != nil && w.EndUnixNs == 0 {
+			waves = append(waves, w)
+		}
+		return true
+	})
+	return waves
+}
+
+// isPatchedBy reports whether the host is in service with the patch of w.
+func (h *host) isPatchedBy(w *wave) bool { return h.Rollout == w.patch.Rollout }
+
+// hasTouched reports whether the wave has drained or patched the host, or has moved a VM to it while it was queued.
+func (w *wave) hasTouched(h *host) bool {
+	member, isMember := w.patch.members.Get(h.Name)
+	return h.isPatchedBy(w) || isMember && (member.DrainUnixNs != 0 || member.stored.HasReceivedVm)
+}
+
+// hasJustMoved reports whether w has moved the VM to its owner within the last health period.
+func (c *Core) hasJustMoved(w *wave, v *vm) bool {
+	if a := v.attempt; a != nil && a.wave == w && a.stored.HasArrived {
+		return true
+	}
+	return v.arrival != nil && v.arrival.wave == w && v.arrival.attemptID == v.Owner.AttemptId &&
+		c.now.Sub(v.arrival.time) < max(time.Duration(w.patch.HealthPeriodNs), minArrivalPeriod)
+}
+
+// onVMLost is called in the group that records the loss. a is the attempt that ends with it, or nil.
+func (c *Core) onVMLost(v *vm, a *attempt) {
+	h := c.getOrAddHost(v.Owner.Host)
+	if a != nil && a.destination != nil && a.Result.GetOutcome() == apiv1.AttemptOutcome_ATTEMPT_OUTCOME_COMPLETED {
+		h = a.destination
+	}
+	for _, w := range c.listOpenPatchWaves() {
+		isTouched := w.hasTouched(h) || c.hasJustMoved(w, v) || a != nil && a.wave == w
+		member, isMember := w.patch.members.Get(h.Name)
+		switch {
+		case isMember:
+			member.LostVmNames = addItem(member.LostVmNames, v.Spec.Name)
+			c.save(member.stored)
+		case !isTouched:
+			continue
+		case !h.isPatchedBy(w):
+			w.stored.OutsideLossHosts = addItem(w.stored.OutsideLossHosts, h.Name)
+		}
+		c.countLoss(w, &apiv1.LostVm{Name: v.Spec.Name, Host: h.Name, IsUntouched: !isTouched})
+		if isTouched {
+			c.haltForHarm(w, h, h.isPatchedBy(w), fmt.Sprintf("VM %s was lost: %s", v.Spec.Name, v.Reason))
+		}
+	}
+}
+
+func (c *Core) countLoss(w *wave, lost *apiv1.LostVm) {
+	stored := w.stored
+	if lost.IsUntouched {
+		stored.UntouchedLostVmCount++
+		stored.LostVms = append(stored.LostVms, lost)
+	} else {
+		stored.LostVms = slices.Insert(stored.LostVms, min(int(stored.LostVmCount), len(stored.LostVms)), lost)
+		stored.LostVmCount++
+	}
+	stored.LostVms = stored.LostVms[:min(len(stored.LostVms), maxListedLossCount)]
+	c.save(stored)
+}
+
+// onVMStalled halts the waves whose move or patch may have caused the stall.
+func (c *Core) onVMStalled(v *vm, reason string) {
+	h := c.getOwner(v)
+	for _, w := range c.listOpenPatchWaves() {
+		if hasJustMoved := c.hasJustMoved(w, v); hasJustMoved || h.isPatchedBy(w) {
+			c.haltForHarm(w, h, hasJustMoved || !h.Maintenance.GetIsProven(), fmt.Sprintf("VM %s has stalled on %s: %s", v.Spec.Name, h.Name, truncateReason(reason)))
+		}
+	}
+}
+
+// haltForHarm halts a running or paused wave because a VM was harmed on h.
+func (c *Core) haltForHarm(w *wave, h *host, isHostSuspect bool, reason string) {
+	if w.stored.State == waveAborted {
+		return
+	}
+	if w.stored.State != waveHalted {
+		c.setWaveState(w, waveHalted, reason)
+	}
+	if isHostSuspect {
+		c.setPatchSuspect(w, w.stored.IsPatchSuspect || h.isPatchedBy(w))
+		c.cordonSuspect(w, h, reason)
+	}
+}
+
+// setPatchSuspect makes the hosts that the wave has patched the last choice for any VM, or ends that.
+func (c *Core) setPatchSuspect(w *wave, isSuspect bool) {
+	if w.stored.IsPatchSuspect == isSuspect {
+		return
+	}
+	w.stored.IsPatchSuspect = isSuspect
+	c.save(w.stored)
+	for _, member := range w.patch.phases[hostDone].Values() {
+		c.updatePlacement(member.host)
+	}
+}
+
+// cordonSuspect keeps VMs off a host until an operator uncordons it or a wave patches it again.
+func (c *Core) cordonSuspect(w *wave, h *host, reason string) {
+	if h.Maintenance.GetSuspectReason() == "" {
+		c.editMaintenance(h).SuspectReason = truncateReason(reason)
+	}
+	c.setCordoned(h, true)
+	if len(w.stored.SuspectHosts) < maxListedLossCount {
+		w.stored.SuspectHosts = addItem(w.stored.SuspectHosts, h.Name)
+		c.save(w.stored)
+	}
+	if member, _ := w.patch.phases[hostDone].Get(h.Name); member != nil {
+		c.failWaveHost(member, reason)
+	}
+	h.Maintenance.IsProven = false
+}
+
+// failDestination fails a patched host to which no VM could move.
+func (c *Core) failDestination(member *waveHost) {
+	h := member.host
+	c.cordonSuspect(member.wave, h, fmt.Sprintf("%d attempts to move a VM to the host have failed since its patch: %s", h.failureCount, h.lastFailureReason))
+}
+
+// checkPatchedHosts looks for hosts that have crashed after their patch. Their VMs are not
+// lost until they reboot or are confirmed down, which may never happen without an operator.
+func (c *Core) checkPatchedHosts(w *wave) {
+	w.patch.silentHost = nil
+	limit := max(min(maxSilence, time.Duration(w.patch.StallTimeoutNs)), 2*unreachableDelay)
+	for _, member := range w.patch.phases[hostDone].Values() {
+		switch h := member.host; {
+		case h.isConnected() || h.IsCordoned && len(h.vms) == 0:
+		case c.isWarm && c.now.Sub(c.getUnreachableTime(h))+unreachableDelay >= limit:
+			reason := fmt.Sprintf("%s has been disconnected for %s since its patch", h.Name, limit)
+			if len(h.vms) == 0 {
+				c.cordonSuspect(w, h, reason)
+			} else {
+				c.haltForHarm(w, h, true, reason+", and may have lost "+describeNames("VM", listVMNames(h.vms), len(h.vms)))
+			}
+			c.endGroup()
+		default:
+			w.patch.silentHost = h
+		}
+	}
+}
+
+func listVMNames(vms []*vm) []string {
+	names := make([]string, len(vms))
+	for index, v := range vms {
+		names[index] = v.Spec.Name
+	}
+	return names
+}
+
+// describeNames lists the first of totalCount objects of one kind.
+func describeNames(kind string, names []string, totalCount int) string {
+	names = names[:min(len(names), totalCount, maxNamedCount)]
+	if totalCount > 1 {
+		kind += "s"
+	}
+	description := kind + " " + strings.Join(names, ", ")
+	if totalCount > len(names) {
+		description += fmt.Sprintf(" and %d more", totalCount-len(names))
+	}
+	return description
+}
+
+// listLostVMs returns the VMs that are lost now, and last ran on a host of the wave or one that it has touched.
+func (c *Core) listLostVMs(waveID uint64) ([]*vm, error) {
+	w, err := c.findPatchWave(waveID)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(c.vmsByName.Values(), func(v *vm) bool {
+		if v.state != apiv1.VmState_VM_STATE_LOST || v.Owner == nil {
+			return true
+		}
+		_, isMember := w.patch.members.Get(v.Owner.Host)
+		h := c.hosts[v.Owner.Host]
+		return !isMember && (h == nil || !h.isPatchedBy(w)) && !slices.Contains(w.stored.OutsideLossHosts, v.Owner.Host)
+	}), nil
+}

@@ -1,0 +1,172 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/admission"
+	"drainless/internal/controller/core/placement"
+)
+
+const (
+	proofPending = apiv1.WaveHostProof_WAVE_HOST_PROOF_PENDING
+	proofProven  = apiv1.WaveHostProof_WAVE_HOST_PROOF_PROVEN
+	proofNoVM    = apiv1.WaveHostProof_WAVE_HOST_PROOF_NO_VM
+
+	// One in stragglerDivisor hosts of a stage may still be out of service when the next begins.
+	// Otherwise one host that does not boot would delay the wave by its patch timeout.
+	stragglerDivisor = 10
+)
+
+var errCanaryDestinationLost = errors.New("the patched host that the VM was to prove cannot take it any more")
+
+// getStageRoom returns how many more hosts the current stage may admit.
+func (w *wave) getStageRoom() int {
+	if w.stored.StageNumber == 0 {
+		return w.patch.phases[hostQueued].Len()
+	}
+	return max(0, int(w.stored.StageHostCount)-w.patch.stageCounts[w.stored.StageNumber])
+}
+
+func (w *wave) isStageFinal() bool { return w.patch.phases[hostQueued].Len() <= w.getStageRoom() }
+
+// isStagePatched reports whether only proofs remain before the next stage.
+func (w *wave) isStagePatched() bool {
+	return !w.isStageFinal() && w.getStageRoom() == 0 && w.patch.countOutOfService() <= int(w.stored.StageHostCount)/stragglerDivisor
+}
+
+func (w *wave) countProvenHosts() int {
+	return int(w.stored.InheritedProvenCount) + w.patch.phases[hostDone].Len() - w.patch.unproven.Len()
+}
+
+// countRolloutProofs counts the hosts, other than those of a new wave, that rollout has proven.
+// A rollout that has harmed a VM starts over.
+func (c *Core) countRolloutProofs(rollout string, waveHosts []*host) (provenCount int) {
+	if rollout == "" || slices.ContainsFunc(c.waves.Values(), func(w *wave) bool {
+		return w.stored.Policy.GetRollout() == rollout && w.stored.IsPatchSuspect
+	}) {
+		return 0
+	}
+	for delta, hosts := range map[int][]*host{1: c.hostsByName.Values(), -1: waveHosts} {
+		for _, h := range hosts {
+			if h.Rollout == rollout && h.Maintenance.GetIsProven() {
+				provenCount += delta
+			}
+		}
+	}
+	return provenCount
+}
+
+// advanceStage collects proofs, and begins the next stage once it has them all.
+func (c *Core) advanceStage(w *wave) {
+	patch := w.patch
+	needsProofs := w.isRunning() && c.isWarm && w.isStagePatched()
+	for _, member := range patch.unproven.Values() {
+		if c.checkProof(member); needsProofs && member.Proof == proofPending && member.proofStart.IsZero() {
+			c.requireCanary(member)
+		} else {
+			member.timeoutStart = c.now
+		}
+		c.endGroup()
+	}
+	if !needsProofs || !w.isRunning() || patch.unproven.Len() > 0 || patch.silentHost != nil {
+		return
+	}
+	number := w.stored.StageNumber
+	failed := slices.DeleteFunc(patch.phases[hostFailed].Values(), func(member *waveHost) bool { return member.Stage != number })
+	if 2*len(failed) >= patch.stageCounts[number] && len(failed) > 0 && w.stored.ChargedFailureCount > 0 {
+		c.setPatchSuspect(w, true)
+		c.haltWave(w, fmt.Sprintf("%d of the %d hosts of stage %d have failed, such as %s: %s", len(failed), patch.stageCounts[number], number, failed[0].Name, failed[0].Reason))
+		return
+	}
+	w.stored.StageNumber++
+	w.stored.StageHostCount = uint32(admission.GetStageSize(int(patch.FirstStageHostCount), w.countProvenHosts(), patch.countOutOfService()))
+	patch.nextAdmissionTime = c.now
+	c.save(w.stored)
+	c.endGroup()
+}
+
+// checkProof times how long a patched host has run a migrated VM whose disks work.
+func (c *Core) checkProof(member *waveHost) {
+	h := member.host
+	hasWorkingVM := member.stored.HasReceivedVm && slices.ContainsFunc(h.vms, func(v *vm) bool {
+		report := h.reports[v.Spec.Id]
+		return report.GetState() == copyRunning && report.IsHeld
+	})
+	switch {
+	case !hasWorkingVM || slices.ContainsFunc(h.vms, func(v *vm) bool { return v.isStallHandled }):
+		member.proofStart = time.Time{}
+	case member.proofStart.Before(h.connectTime):
+		member.proofStart = c.now
+	case c.now.Sub(member.proofStart) >= time.Duration(member.wave.patch.HealthPeriodNs):
+		c.editMaintenance(h).IsProven = true
+		c.updateMember(member, func() { member.Proof = proofProven })
+	}
+}
+
+// requireCanary moves one VM of a queued host to a patched host that has none to prove it.
+func (c *Core) requireCanary(member *waveHost) {
+	h, w := member.host, member.wave
+	if member.timeoutStart.IsZero() || h.incomingSlotCount > 0 {
+		member.timeoutStart = c.now
+	}
+	stallTimeout := time.Duration(w.patch.StallTimeoutNs)
+	hasTimedOut := c.now.Sub(member.timeoutStart) >= stallTimeout
+	if h.load.HasIncomingVMs() || slices.ContainsFunc(h.vms, func(v *vm) bool { return v.isStallHandled }) {
+		if hasTimedOut && w.getOpenCount() == 0 {
+			c.haltWave(w, fmt.Sprintf("%s has had no working VM to prove it for %s", h.Name, stallTimeout))
+		}
+		return
+	}
+	if !h.isConnected() && !h.IsCordoned {
+		return
+	}
+	hasFittingVM := false
+	// A VM from a host without failures comes first, so that one bad source cannot fail a patched host.
+	for _, allowsFailures := range []bool{false, true} {
+		canary := w.patch.queue.ReserveCanary(&h.load, func(placed *placement.VM) bool {
+			v := c.vms[placed.Spec.Id]
+			hasFittingVM = hasFittingVM || !c.hasExhaustedAttempts(v)
+			return c.canBeCanary(v) && (allowsFailures || !slices.ContainsFunc(c.getOwner(v).vms, func(other *vm) bool { return other.FailedAttemptCount > 0 }))
+		})
+		if canary != nil {
+			c.vmQueue.push(c.vms[canary.Spec.Id])
+			return
+		}
+	}
+	switch {
+	case hasFittingVM && !hasTimedOut:
+	case h.failureCount > 0:
+		c.failDestination(member)
+	default:
+		c.updateMember(member, func() { member.Proof = proofNoVM })
+	}
+}
+
+func (c *Core) canBeCanary(v *vm) bool {
+	return c.getOwnerReport(v).GetState() == copyRunning && v.state == apiv1.VmState_VM_STATE_RUNNING && v.Move == nil &&
+		!v.isStallHandled && c.isDeadlineReached(v.retryTime) && !c.hasExhaustedAttempts(v)
+}
+
+func (c *Core) buildStageView(w *wave) *apiv1.WaveStage {
+	patch, number := w.patch, w.stored.StageNumber
+	view := &apiv1.WaveStage{Number: max(number, 1), HostCount: w.HostCount, IsFinal: w.isStageFinal(), ProvenCount: uint32(w.countProvenHosts())}
+	queuedCount := min(w.getStageRoom(), patch.phases[hostQueued].Len())
+	if number > 0 {
+		view.HostCount = uint32(patch.stageCounts[number] + queuedCount)
+	}
+	_, unproven, _ := patch.unproven.Min()
+	switch healthPeriod := time.Duration(patch.HealthPeriodNs); {
+	case view.IsFinal:
+	case patch.silentHost != nil:
+		view.Reason = fmt.Sprintf("waiting for %s, which has disconnected since its patch", patch.silentHost.Name)
+	case !w.isStagePatched():
+		view.Reason = fmt.Sprintf("waiting for %d of its hosts to be patched", queuedCount+patch.countOutOfService())
+	case unproven != nil:
+		view.Reason = fmt.Sprintf("waiting for %s to run a migrated VM for %s", describeNames("host", patch.unproven.Keys(), patch.unproven.Len()), healthPeriod)
+	}
+	return view
+}
