@@ -32,7 +32,7 @@ func TestVMMThatDiesBeforeItsFirstStepCostsARollback(t *testing.T) {
 	require.Equal(t, stateReleased, a.loadRecord().State, "Running preceded the guest's first step")
 	require.Equal(t, stateLoaded, b.machine.GetReport().State)
 
-	b.machine.HandleGuestExit(b.getLastCopy(), apiv1.GuestState_GUEST_STATE_UNSPECIFIED, "")
+	b.machine.HandleGuestExit(b.getLastCopy(), apiv1.GuestState_GUEST_STATE_UNSPECIFIED, nil)
 	b.getLastCopy().finishResume(ErrNeverRan)
 	n.takeMessage(Kind_KIND_ABORTED)
 	b.restartAgent()
@@ -47,7 +47,7 @@ func TestSourceNeverResumesIfTheDestinationMayHaveRun(t *testing.T) {
 	for name, endGuest := range map[string]func(b *testHost){
 		"no proof": func(b *testHost) { b.getLastCopy().finishResume(errGuestExited) },
 		"exit after the first step": func(b *testHost) {
-			b.machine.HandleGuestExit(b.getLastCopy(), apiv1.GuestState_GUEST_STATE_UNSPECIFIED, "")
+			b.machine.HandleGuestExit(b.getLastCopy(), apiv1.GuestState_GUEST_STATE_UNSPECIFIED, nil)
 			b.getLastCopy().finishResume(nil)
 		},
 		"an earlier agent may have resumed it": func(b *testHost) {

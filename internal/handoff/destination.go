@@ -156,7 +156,7 @@ func (m *Machine) addOutcome(message *Message) *Outcome {
 func (m *Machine) newFailureMessage(kind Kind, attemptID uint64, cause error) *Message {
 	message := m.newMessage(kind, attemptID)
 	message.Reason = truncateReason(cause.Error())
-	_, message.IsFailurePermanent = getAttribution(cause)
+	message.FailureSide, message.IsFailurePermanent = getAttribution(cause)
 	message.HighestGrantNumber = getHighestGrantNumber(cause)
 	return message
 }

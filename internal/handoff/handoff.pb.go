@@ -137,6 +137,8 @@ type Message struct {
 	IsFailurePermanent bool `protobuf:"varint,10,opt,name=is_failure_permanent,json=isFailurePermanent,proto3" json:"is_failure_permanent,omitempty"`
 	// Running: the time from Loaded until the guest's first step, if it is known.
 	ResumeDelayNs int64 `protobuf:"varint,11,opt,name=resume_delay_ns,json=resumeDelayNs,proto3" json:"resume_delay_ns,omitempty"`
+	// Refused and Aborted: unspecified means the destination.
+	FailureSide   v1.FailureSide `protobuf:"varint,12,opt,name=failure_side,json=failureSide,proto3,enum=drainless.v1.FailureSide" json:"failure_side,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +248,13 @@ func (x *Message) GetResumeDelayNs() int64 {
 		return x.ResumeDelayNs
 	}
 	return 0
+}
+
+func (x *Message) GetFailureSide() v1.FailureSide {
+	if x != nil {
+		return x.FailureSide
+	}
+	return v1.FailureSide(0)
 }
 
 type DiskState struct {
@@ -699,7 +708,7 @@ var File_internal_handoff_handoff_proto protoreflect.FileDescriptor
 
 const file_internal_handoff_handoff_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/handoff/handoff.proto\x12\x14drainless.handoff.v1\x1a\x14api/v1/handoff.proto\x1a\x12api/v1/types.proto\x1a\x1einternal/rpc/nodepb/host.proto\"\xd2\x03\n" +
+	"\x1einternal/handoff/handoff.proto\x12\x14drainless.handoff.v1\x1a\x14api/v1/handoff.proto\x1a\x12api/v1/types.proto\x1a\x1einternal/rpc/nodepb/host.proto\"\x90\x04\n" +
 	"\aMessage\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.drainless.handoff.v1.KindR\x04kind\x12\x13\n" +
 	"\x05vm_id\x18\x02 \x01(\x06R\x04vmId\x12\x1d\n" +
@@ -715,7 +724,8 @@ const file_internal_handoff_handoff_proto_rawDesc = "" +
 	"\x0fvmm_description\x18\t \x01(\fR\x0evmmDescription\x120\n" +
 	"\x14is_failure_permanent\x18\n" +
 	" \x01(\bR\x12isFailurePermanent\x12&\n" +
-	"\x0fresume_delay_ns\x18\v \x01(\x03R\rresumeDelayNs\"Q\n" +
+	"\x0fresume_delay_ns\x18\v \x01(\x03R\rresumeDelayNs\x12<\n" +
+	"\ffailure_side\x18\f \x01(\x0e2\x19.drainless.v1.FailureSideR\vfailureSide\"Q\n" +
 	"\tDiskState\x12!\n" +
 	"\finflight_log\x18\x01 \x01(\fR\vinflightLog\x12!\n" +
 	"\fclient_state\x18\x02 \x01(\fR\vclientState\"4\n" +
@@ -802,28 +812,30 @@ var file_internal_handoff_handoff_proto_goTypes = []any{
 	(*OutgoingAttempt)(nil),   // 5: drainless.handoff.v1.OutgoingAttempt
 	(*Outcome)(nil),           // 6: drainless.handoff.v1.Outcome
 	(*nodepb.Assignment)(nil), // 7: drainless.v1.Assignment
-	(nodepb.CopyState)(0),     // 8: drainless.v1.CopyState
-	(v1.GuestState)(0),        // 9: drainless.v1.GuestState
-	(*v1.AttemptResult)(nil),  // 10: drainless.v1.AttemptResult
+	(v1.FailureSide)(0),       // 8: drainless.v1.FailureSide
+	(nodepb.CopyState)(0),     // 9: drainless.v1.CopyState
+	(v1.GuestState)(0),        // 10: drainless.v1.GuestState
+	(*v1.AttemptResult)(nil),  // 11: drainless.v1.AttemptResult
 }
 var file_internal_handoff_handoff_proto_depIdxs = []int32{
 	0,  // 0: drainless.handoff.v1.Message.kind:type_name -> drainless.handoff.v1.Kind
 	7,  // 1: drainless.handoff.v1.Message.assignment:type_name -> drainless.v1.Assignment
 	2,  // 2: drainless.handoff.v1.Message.disks:type_name -> drainless.handoff.v1.DiskState
-	8,  // 3: drainless.handoff.v1.Record.state:type_name -> drainless.v1.CopyState
-	3,  // 4: drainless.handoff.v1.Record.source:type_name -> drainless.handoff.v1.Peer
-	9,  // 5: drainless.handoff.v1.Record.end_state:type_name -> drainless.v1.GuestState
-	5,  // 6: drainless.handoff.v1.Record.outgoing:type_name -> drainless.handoff.v1.OutgoingAttempt
-	6,  // 7: drainless.handoff.v1.Record.outcomes:type_name -> drainless.handoff.v1.Outcome
-	10, // 8: drainless.handoff.v1.Record.results:type_name -> drainless.v1.AttemptResult
-	3,  // 9: drainless.handoff.v1.OutgoingAttempt.destination:type_name -> drainless.handoff.v1.Peer
-	3,  // 10: drainless.handoff.v1.Outcome.source:type_name -> drainless.handoff.v1.Peer
-	1,  // 11: drainless.handoff.v1.Outcome.message:type_name -> drainless.handoff.v1.Message
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	8,  // 3: drainless.handoff.v1.Message.failure_side:type_name -> drainless.v1.FailureSide
+	9,  // 4: drainless.handoff.v1.Record.state:type_name -> drainless.v1.CopyState
+	3,  // 5: drainless.handoff.v1.Record.source:type_name -> drainless.handoff.v1.Peer
+	10, // 6: drainless.handoff.v1.Record.end_state:type_name -> drainless.v1.GuestState
+	5,  // 7: drainless.handoff.v1.Record.outgoing:type_name -> drainless.handoff.v1.OutgoingAttempt
+	6,  // 8: drainless.handoff.v1.Record.outcomes:type_name -> drainless.handoff.v1.Outcome
+	11, // 9: drainless.handoff.v1.Record.results:type_name -> drainless.v1.AttemptResult
+	3,  // 10: drainless.handoff.v1.OutgoingAttempt.destination:type_name -> drainless.handoff.v1.Peer
+	3,  // 11: drainless.handoff.v1.Outcome.source:type_name -> drainless.handoff.v1.Peer
+	1,  // 12: drainless.handoff.v1.Outcome.message:type_name -> drainless.handoff.v1.Message
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_handoff_handoff_proto_init() }

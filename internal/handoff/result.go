@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -28,7 +29,7 @@ func newDestinationError(prefix string, message *Message) error {
 	if message.HighestGrantNumber != 0 {
 		return err
 	}
-	return &AttemptError{Side: SideDestination, IsPermanent: message.IsFailurePermanent, Err: err}
+	return &AttemptError{Side: cmp.Or(message.FailureSide, SideDestination), IsPermanent: message.IsFailurePermanent, Err: err}
 }
 
 func (m *Machine) failAttempt(cause error) { m.rollBack(newFailure(m.record.Outgoing, cause)) }

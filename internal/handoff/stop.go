@@ -70,13 +70,14 @@ func (m *Machine) HandleDeposed(source Copy, grantNumber uint32) {
 // HandleGuestExit records the end of the guest of source, with what its VMM knows
 // about the cause. A released copy keeps its attempt, because the destination can
 // still run the VM.
-func (m *Machine) HandleGuestExit(source Copy, state apiv1.GuestState, detail string) {
+func (m *Machine) HandleGuestExit(source Copy, state apiv1.GuestState, cause error) {
 	if source != m.GetCopy() {
 		return
 	}
+	var detail string
 	m.copy.exitErr = errGuestExited
-	if detail != "" {
-		m.copy.exitErr = fmt.Errorf("%w: %s", errGuestExited, detail)
+	if cause != nil {
+		m.copy.exitErr, detail = fmt.Errorf("%w: %w", errGuestExited, cause), cause.Error()
 	}
 	switch {
 	case m.copy.withheldOutcome != nil: // Only the Resume can tell whether the guest has run.

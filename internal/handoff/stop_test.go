@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -69,7 +70,7 @@ func TestShutdownInThePauseResumesTheGuestFirst(t *testing.T) {
 
 func TestExitCauseSurvivesARestart(t *testing.T) {
 	_, a, _ := newNetwork(t)
-	a.machine.HandleGuestExit(a.getLastCopy(), apiv1.GuestState_GUEST_STATE_CRASHED, "internal error \xff")
+	a.machine.HandleGuestExit(a.getLastCopy(), apiv1.GuestState_GUEST_STATE_CRASHED, errors.New("internal error \xff"))
 	a.restartAgent()
 	report := a.machine.GetReport()
 	require.True(t, report.HasEndedHere)

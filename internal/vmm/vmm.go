@@ -22,6 +22,9 @@ var ErrNeverRan = fmt.Errorf("%w, and its guest has not run", ErrNotRunning)
 // ErrIncompatible marks an error that this host will repeat for this VM.
 var ErrIncompatible = errors.New("the host is incompatible with the VM")
 
+// ErrUnloadable marks a load that would fail on any host, for a state that the guest has caused.
+var ErrUnloadable = errors.New("the guest's driver has left a device in a state that cannot be migrated")
+
 // Capabilities describes a kind of VMM.
 type Capabilities struct {
 	Name string
@@ -128,7 +131,7 @@ type Instance interface {
 	// Exited is closed when the guest can never run again.
 	Exited() <-chan struct{}
 	// GetExitCause returns what is known about the end, once Exited is closed.
-	GetExitCause() (state apiv1.GuestState, detail string)
+	GetExitCause() (state apiv1.GuestState, cause error)
 	// Close releases the agent's resources and leaves the process as it is.
 	Close() error
 }

@@ -72,6 +72,7 @@ func testFaultyDrivers(t *testing.T, c *testCluster) {
 		"discard-and-reset --queues=8 --disk-size=1GiB",
 		"malformed-and-reset",
 		"used-index --queues=2",
+		"ring-outside-memory",
 	} {
 		t.Log(definition)
 		words := strings.Fields(definition)
@@ -81,6 +82,13 @@ func testFaultyDrivers(t *testing.T, c *testCluster) {
 		c.runCommand("vm", "delete", v.name, "--force", "--delete-disks")
 	}
 	c.requireHealthyAgents()
+
+	// No QEMU can load this ring, so the VM is paused only once.
+	v := c.createFaultyVM("used-index-before-start")
+	result := v.waitForMigration(v.startMigration(heldPauseOptions)).Result
+	require.Contains(t, result.Reason, "the guest's driver")
+	require.Equal(t, apiv1.FailureSide_FAILURE_SIDE_SOURCE, result.FailureSide)
+	require.True(t, result.IsFailurePermanent)
 }
 
 func TestRandomRingContentsHarmNoOtherVM(t *testing.T) {

@@ -52,6 +52,13 @@ func (v *testVM) requireRefusalByQEMU(version, extraOptions, cause string) {
 	v.waitForProcessCount(1)
 }
 
+// createLargerFirmware returns the QEMU option that replaces SeaBIOS with a larger file.
+func createLargerFirmware(t *testing.T) string {
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "bios-256k.bin"), make([]byte, 512<<10), 0o600))
+	return "-L " + directory
+}
+
 func (v *testVM) rebootGuest(bootCount int) {
 	v.startCommand("reboot -f")
 	v.waitForBootCount(bootCount)
@@ -100,9 +107,7 @@ func testPatchedHost(t *testing.T, c *testCluster) {
 	hardware := v.describeHardware()
 	require.NotContains(t, hardware, " adx ")
 
-	firmwareDirectory := t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(firmwareDirectory, "bios-256k.bin"), make([]byte, 512<<10), 0o600))
-	v.migrateToQEMU(c.qemuVersion, "-L "+firmwareDirectory)
+	v.migrateToQEMU(c.qemuVersion, createLargerFirmware(t))
 	v.rebootGuest(2)
 	require.Equal(t, hardware, v.describeHardware())
 	v.requireRefusalByQEMU(c.qemuVersion, "-global max-x86_64-cpu.aes=off", "lacks the CPU features aes")
@@ -139,10 +144,21 @@ func TestGuestBootedByTheReleaseMovesWhereItsDisksAreSupported(t *testing.T) {
 	v.waitForBootCount(1)
 	v.run("workload start-fio 1 4")
 	c.binary = clustertest.Build(t)
-	for _, node := range c.Nodes {
+	upgradeNode := func(node *cluster.Node) {
 		require.NoError(t, node.Restart(c.getContext(), cluster.Program{Binary: c.binary}))
 		require.NoError(t, c.WaitUntilReady(c.getContext()))
 	}
+	for _, node := range c.Nodes {
+		if node.Name != "host-0" {
+			upgradeNode(node)
+		}
+	}
+	// The release describes no machine, so only QEMU's load finds this difference.
+	c.setQEMU("host-1", "11.1", createLargerFirmware(t))
+	for range selectSize(3, 40) {
+		require.Contains(t, v.waitForMigration(v.startMigration(heldPauseOptions)).Reason, "Size mismatch: pc.bios")
+	}
+	upgradeNode(c.GetNode("host-0"))
 	require.Equal(t, "Nehalem", v.getMachine().CpuModel)
 	v.requireRefusalByQEMU("11.1", "", "VIRTIO_BLK_F_SIZE_MAX")
 	v.migrateToQEMU("10.0", "")

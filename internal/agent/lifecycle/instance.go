@@ -180,7 +180,7 @@ func (i *Instance) adoptGuest() {
 		}
 		i.finishOpening(guest, err)
 		if err != nil {
-			i.host.Machine.HandleGuestExit(i, apiv1.GuestState_GUEST_STATE_UNSPECIFIED, "")
+			i.host.Machine.HandleGuestExit(i, apiv1.GuestState_GUEST_STATE_UNSPECIFIED, nil)
 		} else if !pauseTime.IsZero() {
 			i.host.Machine.HandleSelfPause(i, pauseTime)
 		}
@@ -242,8 +242,8 @@ func (i *Instance) finishOpening(guest vmm.Instance, err error) {
 // reportExit tells the Machine if the guest has ended. It may be called repeatedly.
 func (i *Instance) reportExit() {
 	if i.state == stateOpen && i.guest != nil && task.PollSignal(i.guest.Exited()) {
-		state, detail := i.guest.GetExitCause()
-		i.host.Machine.HandleGuestExit(i, state, detail)
+		state, cause := i.guest.GetExitCause()
+		i.host.Machine.HandleGuestExit(i, state, markIncompatible(handoff.SideDestination, cause))
 	}
 }
 
@@ -255,8 +255,11 @@ func (i *Instance) ListStallReasons() []client.StallReason {
 	return i.volumes.ListStallReasons()
 }
 
-// markIncompatible attributes a vmm.ErrIncompatible to side, for good.
+// markIncompatible attributes a vmm.ErrIncompatible to side, and a vmm.ErrUnloadable to the VM, for good.
 func markIncompatible(side apiv1.FailureSide, err error) error {
+	if errors.Is(err, vmm.ErrUnloadable) {
+		return &handoff.AttemptError{Side: handoff.SideSource, IsPermanent: true, Err: err}
+	}
 	if errors.Is(err, vmm.ErrIncompatible) {
 		return &handoff.AttemptError{Side: side, IsPermanent: true, Err: err}
 	}

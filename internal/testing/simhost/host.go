@@ -99,7 +99,7 @@ func (h *Host) PowerOff() {
 func (h *Host) ExitGuest(vmID uint64) {
 	if v, _ := h.vms.Get(vmID); v != nil && v.copy != nil && h.IsUp() {
 		v.copy.end()
-		v.machine.HandleGuestExit(v.copy, apiv1.GuestState_GUEST_STATE_UNSPECIFIED, "")
+		v.machine.HandleGuestExit(v.copy, apiv1.GuestState_GUEST_STATE_UNSPECIFIED, nil)
 	}
 }
 

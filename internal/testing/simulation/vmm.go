@@ -271,9 +271,9 @@ func (i *instance) Shutdown(ctx context.Context) error {
 	return err
 }
 
-func (i *instance) GetExitCause() (apiv1.GuestState, string) { return i.guest.exitState, "" }
-func (i *instance) Exited() <-chan struct{}                  { return i.guest.exited }
-func (i *instance) Describe() []byte                         { return nil }
-func (i *instance) GetLoadReport() []byte                    { return nil }
-func (i *instance) RaisePriority() (lower func())            { return func() {} }
-func (i *instance) Close() error                             { return nil }
+func (i *instance) GetExitCause() (apiv1.GuestState, error) { return i.guest.exitState, nil }
+func (i *instance) Exited() <-chan struct{}                 { return i.guest.exited }
+func (i *instance) Describe() []byte                        { return nil }
+func (i *instance) GetLoadReport() []byte                   { return nil }
+func (i *instance) RaisePriority() (lower func())           { return func() {} }
+func (i *instance) Close() error                            { return nil }

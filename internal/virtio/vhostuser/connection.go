@@ -107,8 +107,8 @@ func (c *connection) answerRequest(request *message) error {
 	if errors.Is(err, errStartRefused) {
 		c.logProblem(slog.LevelWarn, "refused to start the disk", err)
 	}
-	// After an error QEMU would no longer ask for the bases when it stops, and without
-	// valid bases it cannot migrate.
+	// After an error reply QEMU cannot migrate: it no longer asks for valid bases, and
+	// version 11.1 fails the stop.
 	if errors.Is(err, blk.ErrMalformedRing) {
 		err = nil
 	}

@@ -85,7 +85,7 @@ func connectInstance(ctx context.Context, directory string) (*instance, error) {
 	go func() {
 		// QEMU closes its monitor only when it exits.
 		if i.qmp.readMessages(i.handleEvent); !errors.Is(i.qmp.endErr, net.ErrClosed) {
-			i.recordExit(apiv1.GuestState_GUEST_STATE_UNSPECIFIED, "")
+			i.recordExit(apiv1.GuestState_GUEST_STATE_UNSPECIFIED)
 		}
 	}()
 	if err := i.qmp.execute(ctx, "qmp_capabilities", nil, nil); err != nil {

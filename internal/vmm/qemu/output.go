@@ -29,7 +29,9 @@ var (
 	warningPattern       = regexp.MustCompile(`(^|: )(warning|info): `)
 	// incompatibilityPattern matches the errors that another launch or load would repeat.
 	incompatibilityPattern = regexp.MustCompile(`(?i)unsupported machine type|unable to find CPU model|Machine type received|` +
-		`Features 0x\w+ unsupported|(Size|Length) mismatch|Unknown (savevm section|section or instance|ramblock)`)
+		`Features 0x\w+ unsupported|(Size|Length) mismatch|Unknown (savevm section|section or instance|ramblock)|exceeds allocated max`)
+	// invalidRingPattern matches the refusal of a ring that the back end has never seen, and so could not correct.
+	invalidRingPattern = regexp.MustCompile(`VQ \d+ (size|address) `)
 )
 
 // outputLog is QEMU's standard error.
@@ -59,9 +61,9 @@ func openOutputLog(directory string) (*outputLog, error) {
 	return &outputLog{fifo: fifo}, err
 }
 
-// getErrors returns QEMU's messages without its warnings. If they are too long, it
+// readMessages returns QEMU's messages without its warnings. If they are too long, it
 // keeps both ends: a failed load names its cause first, and an abort last.
-func (l *outputLog) getErrors() string {
+func (l *outputLog) readMessages() string {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	buffer := make([]byte, fifoCapacityBytes)
@@ -80,14 +82,24 @@ func (l *outputLog) getErrors() string {
 	return text
 }
 
+// getError returns QEMU's messages as an error, or nil if there are none.
+func (l *outputLog) getError() error {
+	switch text := l.readMessages(); {
+	case text == "":
+		return nil
+	case invalidRingPattern.MatchString(text):
+		return fmt.Errorf("%w: QEMU printed %q", vmm.ErrUnloadable, text)
+	case incompatibilityPattern.MatchString(text):
+		return fmt.Errorf("%w: QEMU printed %q", vmm.ErrIncompatible, text)
+	default:
+		return fmt.Errorf("QEMU printed %q", text)
+	}
+}
+
 // addOutput appends QEMU's error messages to cause.
 func addOutput(cause error, output *outputLog) error {
-	switch text := output.getErrors(); {
-	case text == "":
-		return cause
-	case incompatibilityPattern.MatchString(text):
-		return fmt.Errorf("%w: QEMU printed %q; %w", vmm.ErrIncompatible, text, cause)
-	default:
-		return fmt.Errorf("%w; QEMU printed %q", cause, text)
+	if printed := output.getError(); printed != nil {
+		return fmt.Errorf("%w; %w", cause, printed)
 	}
+	return cause
 }

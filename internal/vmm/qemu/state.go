@@ -29,11 +29,10 @@ type guestState struct {
 	hasSuspended atomic.Bool
 	isPanicked   atomic.Bool
 
-	// exited is closed once exitState and exitDetail are set.
-	exited     chan struct{}
-	exitOnce   sync.Once
-	exitState  apiv1.GuestState
-	exitDetail string
+	// exited is closed once exitState is set.
+	exited    chan struct{}
+	exitOnce  sync.Once
+	exitState apiv1.GuestState
 }
 
 func newGuestState() *guestState {
@@ -47,9 +46,9 @@ func (s *guestState) requestStateCheck() {
 	}
 }
 
-func (s *guestState) recordExit(state apiv1.GuestState, detail string) {
+func (s *guestState) recordExit(state apiv1.GuestState) {
 	s.exitOnce.Do(func() {
-		s.exitState, s.exitDetail = state, detail
+		s.exitState = state
 		close(s.exited)
 	})
 }
@@ -58,9 +57,9 @@ func (s *guestState) recordExit(state apiv1.GuestState, detail string) {
 func (s *guestState) recordRunState(runState string) {
 	switch runState {
 	case "shutdown":
-		s.recordExit(apiv1.GuestState_GUEST_STATE_POWERED_OFF, "")
+		s.recordExit(apiv1.GuestState_GUEST_STATE_POWERED_OFF)
 	case "internal-error":
-		s.recordExit(apiv1.GuestState_GUEST_STATE_CRASHED, "a vCPU has had a KVM internal error")
+		s.recordExit(apiv1.GuestState_GUEST_STATE_CRASHED)
 	}
 }
 
@@ -98,11 +97,14 @@ func (s *guestState) handleStateEvent(name string, data json.RawMessage) {
 func (s *guestState) Exited() <-chan struct{} { return s.exited }
 
 // GetExitCause implements vmm.Instance.
-func (i *instance) GetExitCause() (apiv1.GuestState, string) {
-	if text := i.output.getErrors(); text != "" && i.exitState == apiv1.GuestState_GUEST_STATE_UNSPECIFIED {
-		return i.exitState, fmt.Sprintf("QEMU printed %q", text)
+func (i *instance) GetExitCause() (apiv1.GuestState, error) {
+	switch i.exitState {
+	case apiv1.GuestState_GUEST_STATE_POWERED_OFF:
+		return i.exitState, nil
+	case apiv1.GuestState_GUEST_STATE_CRASHED:
+		return i.exitState, errors.New("a vCPU has had a KVM internal error")
 	}
-	return i.exitState, i.exitDetail
+	return i.exitState, i.output.getError()
 }
 
 // watchState calls report, unless it is nil, at each change until the connection ends.

@@ -239,11 +239,11 @@ func (i *instance) Shutdown(ctx context.Context) error {
 
 func (i *instance) Exited() <-chan struct{} { return i.exited }
 
-func (i *instance) GetExitCause() (apiv1.GuestState, string) {
+func (i *instance) GetExitCause() (apiv1.GuestState, error) {
 	if i.isShuttingDown.Load() {
-		return apiv1.GuestState_GUEST_STATE_POWERED_OFF, ""
+		return apiv1.GuestState_GUEST_STATE_POWERED_OFF, nil
 	}
-	return apiv1.GuestState_GUEST_STATE_UNSPECIFIED, ""
+	return apiv1.GuestState_GUEST_STATE_UNSPECIFIED, nil
 }
 
 // Close does not wait for guest memory to be unmapped.

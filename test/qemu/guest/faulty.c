@@ -65,7 +65,7 @@ static void probe_disk(void) {
   capacity_sectors = READ_PORT(uint32_t, first_port + PORT_CAPACITY);
 }
 
-static void restart_disk(void) {
+static void configure_disk(void) {
   WRITE_PORT(uint8_t, first_port + PORT_STATUS, STATUS_RESET);
   WRITE_PORT(uint8_t, first_port + PORT_STATUS, STATUS_DRIVER);
   WRITE_PORT(uint32_t, first_port + PORT_FEATURES, FEATURE_MULTIQUEUE | FEATURE_DISCARD | FEATURE_INDIRECT);
@@ -76,6 +76,16 @@ static void restart_disk(void) {
     get_used_ring(queue)->index = 0;
     WRITE_PORT(uint32_t, first_port + PORT_QUEUE_PAGE, (uintptr_t)queue_memory[queue] / PAGE_BYTES);
   }
+}
+
+static void restart_disk(void) {
+  configure_disk();
+  WRITE_PORT(uint8_t, first_port + PORT_STATUS, STATUS_DRIVER_OK);
+}
+
+static void restart_disk_outside_memory(void) {
+  configure_disk();
+  WRITE_PORT(uint32_t, first_port + PORT_QUEUE_PAGE, 0x80000);
   WRITE_PORT(uint8_t, first_port + PORT_STATUS, STATUS_DRIVER_OK);
 }
 
@@ -181,13 +191,20 @@ void run_kernel(const struct multiboot_information *information) {
   for (const char *character = defect; *character; character++) random_state = 31 * random_state + *character;
   probe_disk();
   restart_disk();
+  if (has_prefix(defect, "used-index-before-start")) {
+    configure_disk();
+    get_used_ring(0)->index = 7;
+  }
+  if (has_prefix(defect, "ring-outside-memory")) restart_disk_outside_memory();
   print_text("driver ready\n");
   if (has_prefix(defect, "long-chains")) flood_queues(add_long_chain, wait_for_completions);
   if (has_prefix(defect, "discard-flood")) flood_queues(add_discard, wait_for_completions);
   if (has_prefix(defect, "write-and-reset")) flood_queues(add_write, abandon_requests);
   if (has_prefix(defect, "discard-and-reset")) flood_queues(add_discard, abandon_requests);
   if (has_prefix(defect, "malformed-and-reset")) flood_queues(add_empty_table, abandon_requests);
+  while (has_prefix(defect, "used-index-before-start")) {}
   while (has_prefix(defect, "used-index")) get_used_ring(0)->index += 7;
+  while (has_prefix(defect, "ring-outside-memory")) notify_queue(0);
   // Any other text is a seed.
   for (;;) take_random_step();
 }
