@@ -140,6 +140,9 @@ func (e *Engine) movePages() error {
 	victim, destination := progress.victim, progress.destination
 	limits := e.getStepLimits()
 	pages := progress.selectPages(int(e.files.pagesPerFile-progress.destinationPage), limits)
+	if len(pages) == 0 {
+		return nil // The remaining pages belong to detached chunks.
+	}
 	var readError, writeError error
 	e.runUnlocked(func() {
 		var data *buffer.Buffer
@@ -165,17 +168,7 @@ func (e *Engine) movePages() error {
 	records := e.record[:0]
 	e.index.prefetchMoves(victim, pages)
 	for _, page := range pages {
-		// The page may have died during the copy.
-		if owner := victim.owners[page]; owner != 0 {
-			s, block := e.index.resolveOwner(owner)
-			from, to := e.files.getLocation(victim, page), e.files.getLocation(destination, progress.destinationPage)
-			e.index.findPageEntry(s, block, from).location = to
-			e.files.releasePage(from)
-			e.files.claimPage(destination, progress.destinationPage, owner)
-			if !s.isDeleted {
-				records = appendMoveRecord(records, s.key, block, from, to)
-			}
-		}
+		records = e.relocatePage(records, page)
 		progress.nextPage = page + 1
 		progress.destinationPage++
 	}
@@ -186,6 +179,26 @@ func (e *Engine) movePages() error {
 		progress.destination = nil
 	}
 	return nil
+}
+
+// relocatePage points the entry of a page of the victim at the destination's next
+// page, and appends the record of that. The entry may have died during the copy.
+func (e *Engine) relocatePage(records []byte, page uint32) []byte {
+	progress := &e.compaction
+	owner := progress.victim.owners[page]
+	if owner == 0 {
+		return records
+	}
+	s, block := e.index.resolveOwner(owner)
+	from, to := e.files.getLocation(progress.victim, page), e.files.getLocation(progress.destination, progress.destinationPage)
+	stored := e.index.findPageEntry(s, block, from)
+	if stored == nil || s.isDeleted {
+		return records
+	}
+	stored.location = to
+	e.files.releasePage(from)
+	e.files.claimPage(progress.destination, progress.destinationPage, owner)
+	return appendMoveRecord(records, s.key, block, from, to)
 }
 
 func (e *Engine) ensureDestination() error {

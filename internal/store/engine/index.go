@@ -63,8 +63,12 @@ type index struct {
 	freeHandles []uint32
 	// deleted has the deleted segments that still have a handle and may own pages.
 	deleted []*segment
-	leaves  arena[leaf]
-	nodes   arena[unsettledNode]
+	// detached has the entries that zero ranges have replaced, once droppedBlockCount
+	// shows that enough were dropped at once since releaseDeletedChunks.
+	detached          []chunk
+	droppedBlockCount int
+	leaves            arena[leaf]
+	nodes             arena[unsettledNode]
 	// imageBytes is the size of a checkpoint, without leaves and nodes.
 	imageBytes int
 	// files is told of every page that loses its entry. It is nil during replay,
@@ -125,11 +129,18 @@ func (x *index) deleteSegment(s *segment) {
 	}
 }
 
-// releaseDeletedChunks frees chunks of deleted segments, up to about maxBlockCount
-// entries. It reports whether there were any such segments.
+// releaseDeletedChunks frees detached chunks and those of deleted segments, up to
+// about maxBlockCount entries. It reports whether there were any.
 func (x *index) releaseDeletedChunks(maxBlockCount int) bool {
-	hasSegments := len(x.deleted) > 0
-	for blockCount := 0; len(x.deleted) > 0 && blockCount < maxBlockCount; blockCount++ {
+	x.droppedBlockCount = 0
+	blockCount := 0
+	// These go first, because their pages name handles that a deletion frees.
+	for last := len(x.detached) - 1; last >= 0 && blockCount < maxBlockCount; last-- {
+		blockCount += 1 + x.detached[last].countLeafBlocks()
+		x.resetChunk(&x.detached[last], vdisk.Version{})
+		x.detached = x.detached[:last]
+	}
+	for ; len(x.deleted) > 0 && blockCount < maxBlockCount; blockCount++ {
 		s := x.deleted[0]
 		if last := len(s.chunks) - 1; last >= 0 {
 			blockCount += s.chunks[last].countLeafBlocks()
@@ -142,7 +153,7 @@ func (x *index) releaseDeletedChunks(maxBlockCount int) bool {
 		x.freeHandles = append(x.freeHandles, s.handle)
 		x.deleted[0], x.deleted = nil, x.deleted[1:]
 	}
-	return hasSegments
+	return blockCount > 0
 }
 
 func matchEveryVersion(vdisk.Version) bool { return true }

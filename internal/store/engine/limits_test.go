@@ -139,3 +139,30 @@ func TestDeletionFreesBlocksInBoundedSteps(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeDiscardFreesBlocksInBoundedSteps(t *testing.T) {
+	const blockCount = 8 * deletionStepBlockCount
+	system := NewMemoryFileSystem()
+	e := openEngine(t, system, 1<<20)
+	// Every file has blocks of every chunk, so compaction meets detached ones.
+	for index, leafIndex := range rand.New(rand.NewPCG(1, 0)).Perm(blockCount / leafBlocks) {
+		writeBlock(t, e, uint64(leafIndex)*leafBlocks, uint64(index+1))
+	}
+	settleSequence(t, e, blockCount-1)
+	runUntilIdle(t, e)
+	writeExtent(t, e, Extent{newVersion(1, blockCount), 0, blockCount, true})
+	writeBlock(t, e, blockCount-1, blockCount+1)
+	settleSequence(t, e, blockCount+1)
+	require.Greater(t, e.index.leaves.usedCount, blockCount/leafBlocks*3/4)
+	requireBlock(t, e, testKey, ViewHighest, blockVersion{blockCount / 2, newVersion(1, blockCount), true})
+	writeBlock(t, e, blockCount/2, blockCount+2)
+	settleSequence(t, e, blockCount+2)
+	runUntilIdle(t, e)
+	require.Positive(t, e.GetStatistics().MovedBytes)
+	for _, e := range []*Engine{e, reopenWithoutLoss(t, system.Clone())} {
+		require.EqualValues(t, 2*pageBytes, e.GetLiveBytes(testKey))
+		requireData(t, e, blockCount-1, blockCount+1)
+		requireData(t, e, blockCount/2, blockCount+2)
+		requireAccounting(t, e)
+	}
+}

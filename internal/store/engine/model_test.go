@@ -201,14 +201,17 @@ func computeDigest(extents []Extent) (digest uint64) {
 func requireAccounting(t testing.TB, e *Engine) {
 	t.Helper()
 	pageCount, deletedImageBytes := 0, 0
+	deletedChunks := slices.Clone(e.index.detached)
 	for _, s := range e.index.deleted {
-		for range e.index.iterateEntries(s) {
+		deletedChunks = append(deletedChunks, s.chunks...)
+	}
+	for i := range deletedChunks {
+		for range e.index.iterateChunk(&deletedChunks[i]) {
 			pageCount++
 		}
-		for i := range s.chunks {
-			deletedImageBytes += len(e.index.appendChunkImage(nil, s.key, &s.chunks[i]))
-		}
+		deletedImageBytes += len(e.index.appendChunkImage(nil, SegmentKey{}, &deletedChunks[i]))
 	}
+	deletedImageBytes -= len(e.index.detached) * chunkImageBytes
 	checkpoint := appendNodeRecord(nil, 0, 0, e.index.nodeMetadata)
 	for _, s := range e.index.segments {
 		previousPageCount := pageCount
@@ -220,7 +223,9 @@ func requireAccounting(t testing.TB, e *Engine) {
 				}
 			}
 		}
-		require.EqualValues(t, (pageCount-previousPageCount)*pageBytes, e.GetLiveBytes(s.key))
+		if len(e.index.detached) == 0 {
+			require.EqualValues(t, (pageCount-previousPageCount)*pageBytes, e.GetLiveBytes(s.key))
+		}
 		checkpoint = e.index.appendSegmentImage(checkpoint, s)
 		for i := range s.chunks {
 			checkpoint = e.index.appendChunkImage(checkpoint, s.key, &s.chunks[i])

@@ -34,11 +34,17 @@ type chunkDetail struct {
 	// runs is ordered and has no overlaps. An entry is higher than the run beneath it.
 	runs   []zeroRun
 	leaves [chunkLeaves]uint32
+	// highest is at least the version of every run and entry.
+	highest vdisk.Version
 }
 
-func (c *chunk) ensureDetail() *chunkDetail {
+// ensureDetail prepares for a run or an entry with version.
+func (c *chunk) ensureDetail(version vdisk.Version) *chunkDetail {
 	if c.detail == nil {
 		c.detail = &chunkDetail{}
+	}
+	if c.detail.highest.Less(version) {
+		c.detail.highest = version
 	}
 	return c.detail
 }
@@ -179,7 +185,7 @@ func (x *index) putChunkEntry(c *chunk, block uint64, stored entry, isReplacemen
 		x.releasePage(stored.location)
 		return
 	}
-	reference := &c.ensureDetail().leaves[block%ChunkBlocks/leafBlocks]
+	reference := &c.ensureDetail(stored.version).leaves[block%ChunkBlocks/leafBlocks]
 	if *reference == 0 {
 		*reference = x.leaves.allocate(leaf{})
 	}

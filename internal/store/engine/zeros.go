@@ -67,10 +67,16 @@ func (x *index) putZeroRun(c *chunk, run zeroRun) {
 	if !c.base.Less(run.version) {
 		return
 	}
+	if isWholeChunk && c.detail != nil && x.files != nil && !run.version.Less(c.detail.highest) {
+		if x.droppedBlockCount += ChunkBlocks; x.droppedBlockCount > deletionStepBlockCount {
+			x.detached, c.detail = append(x.detached, chunk{detail: c.detail}), nil
+		}
+	}
 	if isWholeChunk && c.detail == nil {
 		c.base, c.digest = run.version, totalWeight*hash
 		return
 	}
+	c.ensureDetail(run.version)
 	for offset := uint64(run.start); offset < uint64(run.end); offset++ {
 		if stored := x.findEntry(c, offset); stored != nil && !run.version.Less(stored.version) {
 			x.dropEntry(c, offset, stored)
@@ -90,7 +96,7 @@ func (x *index) putZeroRun(c *chunk, run zeroRun) {
 
 func (x *index) setRuns(c *chunk, runs []zeroRun) {
 	x.imageBytes += (len(runs) - len(c.listRuns())) * writeRecordBytes
-	c.ensureDetail().runs = runs
+	c.detail.runs = runs
 }
 
 // mergeRun returns the chunk's runs with added wherever its version is the highest.
