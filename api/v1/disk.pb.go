@@ -34,8 +34,14 @@ type Disk struct {
 	// Empty if the disk is not attached.
 	VmName string `protobuf:"bytes,7,opt,name=vm_name,json=vmName,proto3" json:"vm_name,omitempty"`
 	// The store nodes that have a replica, sorted.
-	Stores        []string `protobuf:"bytes,8,rep,name=stores,proto3" json:"stores,omitempty"`
-	CreateUnixNs  int64    `protobuf:"varint,9,opt,name=create_unix_ns,json=createUnixNs,proto3" json:"create_unix_ns,omitempty"`
+	Stores       []string `protobuf:"bytes,8,rep,name=stores,proto3" json:"stores,omitempty"`
+	CreateUnixNs int64    `protobuf:"varint,9,opt,name=create_unix_ns,json=createUnixNs,proto3" json:"create_unix_ns,omitempty"`
+	// Its import has not completed, so no VM can use it.
+	IsIncomplete bool `protobuf:"varint,10,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	// The segments whose requests wait, because too few replicas can take them.
+	WaitingSegmentCount uint32 `protobuf:"varint,11,opt,name=waiting_segment_count,json=waitingSegmentCount,proto3" json:"waiting_segment_count,omitempty"`
+	// Why the first waiting segment waits, or else why the first degraded one is degraded.
+	Problem       string `protobuf:"bytes,12,opt,name=problem,proto3" json:"problem,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,14 +139,37 @@ func (x *Disk) GetCreateUnixNs() int64 {
 	return 0
 }
 
+func (x *Disk) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
+}
+
+func (x *Disk) GetWaitingSegmentCount() uint32 {
+	if x != nil {
+		return x.WaitingSegmentCount
+	}
+	return 0
+}
+
+func (x *Disk) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
 type CreateDiskRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// A multiple of 4,096.
-	SizeBytes     uint64 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SizeBytes uint64 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// If set, the disk is incomplete until an import completes, and is placed where this much data fits.
+	ImportDataBytes *uint64 `protobuf:"varint,4,opt,name=import_data_bytes,json=importDataBytes,proto3,oneof" json:"import_data_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CreateDiskRequest) Reset() {
@@ -190,6 +219,13 @@ func (x *CreateDiskRequest) GetName() string {
 func (x *CreateDiskRequest) GetSizeBytes() uint64 {
 	if x != nil {
 		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *CreateDiskRequest) GetImportDataBytes() uint64 {
+	if x != nil && x.ImportDataBytes != nil {
+		return *x.ImportDataBytes
 	}
 	return 0
 }
@@ -446,6 +482,7 @@ type GrantDiskResponse struct {
 	Segments [][]byte `protobuf:"bytes,3,rep,name=segments,proto3" json:"segments,omitempty"`
 	// As in DiskAssignment.
 	PreviousStoreState []byte `protobuf:"bytes,4,opt,name=previous_store_state,json=previousStoreState,proto3" json:"previous_store_state,omitempty"`
+	GrantNumber        uint32 `protobuf:"varint,5,opt,name=grant_number,json=grantNumber,proto3" json:"grant_number,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -508,17 +545,125 @@ func (x *GrantDiskResponse) GetPreviousStoreState() []byte {
 	return nil
 }
 
-type ReleaseDiskRequest struct {
+func (x *GrantDiskResponse) GetGrantNumber() uint32 {
+	if x != nil {
+		return x.GrantNumber
+	}
+	return 0
+}
+
+type RenewDiskGrantRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	DiskId      uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	GrantNumber uint32                 `protobuf:"varint,2,opt,name=grant_number,json=grantNumber,proto3" json:"grant_number,omitempty"`
+	// An import sets it once, before its first write, to the data that it has to write.
+	// That makes the disk incomplete and reserves the space.
+	ImportDataBytes *uint64 `protobuf:"varint,3,opt,name=import_data_bytes,json=importDataBytes,proto3,oneof" json:"import_data_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RenewDiskGrantRequest) Reset() {
+	*x = RenewDiskGrantRequest{}
+	mi := &file_api_v1_disk_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewDiskGrantRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewDiskGrantRequest) ProtoMessage() {}
+
+func (x *RenewDiskGrantRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_disk_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewDiskGrantRequest.ProtoReflect.Descriptor instead.
+func (*RenewDiskGrantRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_disk_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RenewDiskGrantRequest) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
+func (x *RenewDiskGrantRequest) GetGrantNumber() uint32 {
+	if x != nil {
+		return x.GrantNumber
+	}
+	return 0
+}
+
+func (x *RenewDiskGrantRequest) GetImportDataBytes() uint64 {
+	if x != nil && x.ImportDataBytes != nil {
+		return *x.ImportDataBytes
+	}
+	return 0
+}
+
+type RenewDiskGrantResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	DiskId        uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	StoreState    []byte                 `protobuf:"bytes,2,opt,name=store_state,json=storeState,proto3" json:"store_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *RenewDiskGrantResponse) Reset() {
+	*x = RenewDiskGrantResponse{}
+	mi := &file_api_v1_disk_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewDiskGrantResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewDiskGrantResponse) ProtoMessage() {}
+
+func (x *RenewDiskGrantResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_disk_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewDiskGrantResponse.ProtoReflect.Descriptor instead.
+func (*RenewDiskGrantResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_disk_proto_rawDescGZIP(), []int{9}
+}
+
+type ReleaseDiskRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	DiskId      uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	StoreState  []byte                 `protobuf:"bytes,2,opt,name=store_state,json=storeState,proto3" json:"store_state,omitempty"`
+	GrantNumber uint32                 `protobuf:"varint,3,opt,name=grant_number,json=grantNumber,proto3" json:"grant_number,omitempty"`
+	// The import under grant_number has written the whole image.
+	IsImportComplete bool `protobuf:"varint,4,opt,name=is_import_complete,json=isImportComplete,proto3" json:"is_import_complete,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
 func (x *ReleaseDiskRequest) Reset() {
 	*x = ReleaseDiskRequest{}
-	mi := &file_api_v1_disk_proto_msgTypes[8]
+	mi := &file_api_v1_disk_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +675,7 @@ func (x *ReleaseDiskRequest) String() string {
 func (*ReleaseDiskRequest) ProtoMessage() {}
 
 func (x *ReleaseDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_disk_proto_msgTypes[8]
+	mi := &file_api_v1_disk_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +688,7 @@ func (x *ReleaseDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseDiskRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseDiskRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_disk_proto_rawDescGZIP(), []int{8}
+	return file_api_v1_disk_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReleaseDiskRequest) GetDiskId() uint64 {
@@ -560,6 +705,20 @@ func (x *ReleaseDiskRequest) GetStoreState() []byte {
 	return nil
 }
 
+func (x *ReleaseDiskRequest) GetGrantNumber() uint32 {
+	if x != nil {
+		return x.GrantNumber
+	}
+	return 0
+}
+
+func (x *ReleaseDiskRequest) GetIsImportComplete() bool {
+	if x != nil {
+		return x.IsImportComplete
+	}
+	return false
+}
+
 type ReleaseDiskResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -568,7 +727,7 @@ type ReleaseDiskResponse struct {
 
 func (x *ReleaseDiskResponse) Reset() {
 	*x = ReleaseDiskResponse{}
-	mi := &file_api_v1_disk_proto_msgTypes[9]
+	mi := &file_api_v1_disk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +739,7 @@ func (x *ReleaseDiskResponse) String() string {
 func (*ReleaseDiskResponse) ProtoMessage() {}
 
 func (x *ReleaseDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_disk_proto_msgTypes[9]
+	mi := &file_api_v1_disk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,14 +752,458 @@ func (x *ReleaseDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseDiskResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseDiskResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_disk_proto_rawDescGZIP(), []int{9}
+	return file_api_v1_disk_proto_rawDescGZIP(), []int{11}
+}
+
+type RecoverDiskRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// The store nodes whose data may be used. Empty selects every node that has some.
+	Survivors []string `protobuf:"bytes,3,rep,name=survivors,proto3" json:"survivors,omitempty"`
+	// Empty changes nothing. Otherwise it is the confirmation_code of the plan to carry out.
+	ConfirmationCode string `protobuf:"bytes,4,opt,name=confirmation_code,json=confirmationCode,proto3" json:"confirmation_code,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RecoverDiskRequest) Reset() {
+	*x = RecoverDiskRequest{}
+	mi := &file_api_v1_disk_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverDiskRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverDiskRequest) ProtoMessage() {}
+
+func (x *RecoverDiskRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_disk_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverDiskRequest.ProtoReflect.Descriptor instead.
+func (*RecoverDiskRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_disk_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RecoverDiskRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *RecoverDiskRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RecoverDiskRequest) GetSurvivors() []string {
+	if x != nil {
+		return x.Survivors
+	}
+	return nil
+}
+
+func (x *RecoverDiskRequest) GetConfirmationCode() string {
+	if x != nil {
+		return x.ConfirmationCode
+	}
+	return ""
+}
+
+type RecoveryPlan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The segments that have no quorum. The others are not changed.
+	Segments         []*SegmentRecovery `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
+	ConfirmationCode string             `protobuf:"bytes,2,opt,name=confirmation_code,json=confirmationCode,proto3" json:"confirmation_code,omitempty"`
+	IsApplied        bool               `protobuf:"varint,3,opt,name=is_applied,json=isApplied,proto3" json:"is_applied,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RecoveryPlan) Reset() {
+	*x = RecoveryPlan{}
+	mi := &file_api_v1_disk_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryPlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryPlan) ProtoMessage() {}
+
+func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_disk_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryPlan.ProtoReflect.Descriptor instead.
+func (*RecoveryPlan) Descriptor() ([]byte, []int) {
+	return file_api_v1_disk_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RecoveryPlan) GetSegments() []*SegmentRecovery {
+	if x != nil {
+		return x.Segments
+	}
+	return nil
+}
+
+func (x *RecoveryPlan) GetConfirmationCode() string {
+	if x != nil {
+		return x.ConfirmationCode
+	}
+	return ""
+}
+
+func (x *RecoveryPlan) GetIsApplied() bool {
+	if x != nil {
+		return x.IsApplied
+	}
+	return false
+}
+
+type SegmentRecovery struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Index       uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	OffsetBytes uint64                 `protobuf:"varint,2,opt,name=offset_bytes,json=offsetBytes,proto3" json:"offset_bytes,omitempty"`
+	SizeBytes   uint64                 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// The store nodes whose data is merged. If there is none, the segment reads as zeros.
+	Survivors []string `protobuf:"bytes,4,rep,name=survivors,proto3" json:"survivors,omitempty"`
+	// Why the segment has no quorum.
+	Problem string `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
+	// Which writes may be lost.
+	PossibleLoss  string `protobuf:"bytes,6,opt,name=possible_loss,json=possibleLoss,proto3" json:"possible_loss,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SegmentRecovery) Reset() {
+	*x = SegmentRecovery{}
+	mi := &file_api_v1_disk_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SegmentRecovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SegmentRecovery) ProtoMessage() {}
+
+func (x *SegmentRecovery) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_disk_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SegmentRecovery.ProtoReflect.Descriptor instead.
+func (*SegmentRecovery) Descriptor() ([]byte, []int) {
+	return file_api_v1_disk_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SegmentRecovery) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *SegmentRecovery) GetOffsetBytes() uint64 {
+	if x != nil {
+		return x.OffsetBytes
+	}
+	return 0
+}
+
+func (x *SegmentRecovery) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *SegmentRecovery) GetSurvivors() []string {
+	if x != nil {
+		return x.Survivors
+	}
+	return nil
+}
+
+func (x *SegmentRecovery) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
+func (x *SegmentRecovery) GetPossibleLoss() string {
+	if x != nil {
+		return x.PossibleLoss
+	}
+	return ""
+}
+
+// OrphanDisk has replicas on connected store nodes, and no record.
+type OrphanDisk struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The segments of which a replica was found.
+	SegmentCount  uint32   `protobuf:"varint,2,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
+	DataBytes     uint64   `protobuf:"varint,3,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
+	Stores        []string `protobuf:"bytes,4,rep,name=stores,proto3" json:"stores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrphanDisk) Reset() {
+	*x = OrphanDisk{}
+	mi := &file_api_v1_disk_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrphanDisk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrphanDisk) ProtoMessage() {}
+
+func (x *OrphanDisk) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_disk_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrphanDisk.ProtoReflect.Descriptor instead.
+func (*OrphanDisk) Descriptor() ([]byte, []int) {
+	return file_api_v1_disk_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *OrphanDisk) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *OrphanDisk) GetSegmentCount() uint32 {
+	if x != nil {
+		return x.SegmentCount
+	}
+	return 0
+}
+
+func (x *OrphanDisk) GetDataBytes() uint64 {
+	if x != nil {
+		return x.DataBytes
+	}
+	return 0
+}
+
+func (x *OrphanDisk) GetStores() []string {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
+type ListOrphanDisksRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Page          *Page                  `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOrphanDisksRequest) Reset() {
+	*x = ListOrphanDisksRequest{}
+	mi := &file_api_v1_disk_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOrphanDisksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOrphanDisksRequest) ProtoMessage() {}
+
+func (x *ListOrphanDisksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_disk_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOrphanDisksRequest.ProtoReflect.Descriptor instead.
+func (*ListOrphanDisksRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_disk_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ListOrphanDisksRequest) GetPage() *Page {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+type ListOrphanDisksResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Disks         []*OrphanDisk          `protobuf:"bytes,1,rep,name=disks,proto3" json:"disks,omitempty"`
+	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOrphanDisksResponse) Reset() {
+	*x = ListOrphanDisksResponse{}
+	mi := &file_api_v1_disk_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOrphanDisksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOrphanDisksResponse) ProtoMessage() {}
+
+func (x *ListOrphanDisksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_disk_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOrphanDisksResponse.ProtoReflect.Descriptor instead.
+func (*ListOrphanDisksResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_disk_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ListOrphanDisksResponse) GetDisks() []*OrphanDisk {
+	if x != nil {
+		return x.Disks
+	}
+	return nil
+}
+
+func (x *ListOrphanDisksResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+type AdoptDiskRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	DiskId        uint64                 `protobuf:"fixed64,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdoptDiskRequest) Reset() {
+	*x = AdoptDiskRequest{}
+	mi := &file_api_v1_disk_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdoptDiskRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdoptDiskRequest) ProtoMessage() {}
+
+func (x *AdoptDiskRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_disk_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdoptDiskRequest.ProtoReflect.Descriptor instead.
+func (*AdoptDiskRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_disk_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *AdoptDiskRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *AdoptDiskRequest) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
+func (x *AdoptDiskRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 var File_api_v1_disk_proto protoreflect.FileDescriptor
 
 const file_api_v1_disk_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/v1/disk.proto\x12\fdrainless.v1\x1a\x11api/v1/page.proto\"\xa0\x02\n" +
+	"\x11api/v1/disk.proto\x12\fdrainless.v1\x1a\x11api/v1/page.proto\"\x93\x03\n" +
 	"\x04Disk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -611,13 +1214,19 @@ const file_api_v1_disk_proto_rawDesc = "" +
 	"\x16degraded_segment_count\x18\x06 \x01(\rR\x14degradedSegmentCount\x12\x17\n" +
 	"\avm_name\x18\a \x01(\tR\x06vmName\x12\x16\n" +
 	"\x06stores\x18\b \x03(\tR\x06stores\x12$\n" +
-	"\x0ecreate_unix_ns\x18\t \x01(\x03R\fcreateUnixNs\"e\n" +
+	"\x0ecreate_unix_ns\x18\t \x01(\x03R\fcreateUnixNs\x12#\n" +
+	"\ris_incomplete\x18\n" +
+	" \x01(\bR\fisIncomplete\x122\n" +
+	"\x15waiting_segment_count\x18\v \x01(\rR\x13waitingSegmentCount\x12\x18\n" +
+	"\aproblem\x18\f \x01(\tR\aproblem\"\xac\x01\n" +
 	"\x11CreateDiskRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"t\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12/\n" +
+	"\x11import_data_bytes\x18\x04 \x01(\x04H\x00R\x0fimportDataBytes\x88\x01\x01B\x14\n" +
+	"\x12_import_data_bytes\"t\n" +
 	"\x10ListDisksRequest\x12&\n" +
 	"\x04page\x18\x01 \x01(\v2\x12.drainless.v1.PageR\x04page\x12\x1f\n" +
 	"\vname_prefix\x18\x02 \x01(\tR\n" +
@@ -632,17 +1241,62 @@ const file_api_v1_disk_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x14\n" +
 	"\x12DeleteDiskResponse\"&\n" +
 	"\x10GrantDiskRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x9f\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xc2\x01\n" +
 	"\x11GrantDiskResponse\x12&\n" +
 	"\x04disk\x18\x01 \x01(\v2\x12.drainless.v1.DiskR\x04disk\x12\x14\n" +
 	"\x05grant\x18\x02 \x01(\fR\x05grant\x12\x1a\n" +
 	"\bsegments\x18\x03 \x03(\fR\bsegments\x120\n" +
-	"\x14previous_store_state\x18\x04 \x01(\fR\x12previousStoreState\"N\n" +
+	"\x14previous_store_state\x18\x04 \x01(\fR\x12previousStoreState\x12!\n" +
+	"\fgrant_number\x18\x05 \x01(\rR\vgrantNumber\"\x9a\x01\n" +
+	"\x15RenewDiskGrantRequest\x12\x17\n" +
+	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12!\n" +
+	"\fgrant_number\x18\x02 \x01(\rR\vgrantNumber\x12/\n" +
+	"\x11import_data_bytes\x18\x03 \x01(\x04H\x00R\x0fimportDataBytes\x88\x01\x01B\x14\n" +
+	"\x12_import_data_bytes\"\x18\n" +
+	"\x16RenewDiskGrantResponse\"\x9f\x01\n" +
 	"\x12ReleaseDiskRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1f\n" +
 	"\vstore_state\x18\x02 \x01(\fR\n" +
-	"storeState\"\x15\n" +
-	"\x13ReleaseDiskResponseB\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
+	"storeState\x12!\n" +
+	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12,\n" +
+	"\x12is_import_complete\x18\x04 \x01(\bR\x10isImportComplete\"\x15\n" +
+	"\x13ReleaseDiskResponse\"\x92\x01\n" +
+	"\x12RecoverDiskRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
+	"\tsurvivors\x18\x03 \x03(\tR\tsurvivors\x12+\n" +
+	"\x11confirmation_code\x18\x04 \x01(\tR\x10confirmationCode\"\x95\x01\n" +
+	"\fRecoveryPlan\x129\n" +
+	"\bsegments\x18\x01 \x03(\v2\x1d.drainless.v1.SegmentRecoveryR\bsegments\x12+\n" +
+	"\x11confirmation_code\x18\x02 \x01(\tR\x10confirmationCode\x12\x1d\n" +
+	"\n" +
+	"is_applied\x18\x03 \x01(\bR\tisApplied\"\xc6\x01\n" +
+	"\x0fSegmentRecovery\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12!\n" +
+	"\foffset_bytes\x18\x02 \x01(\x04R\voffsetBytes\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12\x1c\n" +
+	"\tsurvivors\x18\x04 \x03(\tR\tsurvivors\x12\x18\n" +
+	"\aproblem\x18\x05 \x01(\tR\aproblem\x12#\n" +
+	"\rpossible_loss\x18\x06 \x01(\tR\fpossibleLoss\"x\n" +
+	"\n" +
+	"OrphanDisk\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
+	"\rsegment_count\x18\x02 \x01(\rR\fsegmentCount\x12\x1d\n" +
+	"\n" +
+	"data_bytes\x18\x03 \x01(\x04R\tdataBytes\x12\x16\n" +
+	"\x06stores\x18\x04 \x03(\tR\x06stores\"@\n" +
+	"\x16ListOrphanDisksRequest\x12&\n" +
+	"\x04page\x18\x01 \x01(\v2\x12.drainless.v1.PageR\x04page\"q\n" +
+	"\x17ListOrphanDisksResponse\x12.\n" +
+	"\x05disks\x18\x01 \x03(\v2\x18.drainless.v1.OrphanDiskR\x05disks\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"^\n" +
+	"\x10AdoptDiskRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x17\n" +
+	"\adisk_id\x18\x02 \x01(\x06R\x06diskId\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04nameB\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_disk_proto_rawDescOnce sync.Once
@@ -656,29 +1310,41 @@ func file_api_v1_disk_proto_rawDescGZIP() []byte {
 	return file_api_v1_disk_proto_rawDescData
 }
 
-var file_api_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_api_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_api_v1_disk_proto_goTypes = []any{
-	(*Disk)(nil),                // 0: drainless.v1.Disk
-	(*CreateDiskRequest)(nil),   // 1: drainless.v1.CreateDiskRequest
-	(*ListDisksRequest)(nil),    // 2: drainless.v1.ListDisksRequest
-	(*ListDisksResponse)(nil),   // 3: drainless.v1.ListDisksResponse
-	(*DeleteDiskRequest)(nil),   // 4: drainless.v1.DeleteDiskRequest
-	(*DeleteDiskResponse)(nil),  // 5: drainless.v1.DeleteDiskResponse
-	(*GrantDiskRequest)(nil),    // 6: drainless.v1.GrantDiskRequest
-	(*GrantDiskResponse)(nil),   // 7: drainless.v1.GrantDiskResponse
-	(*ReleaseDiskRequest)(nil),  // 8: drainless.v1.ReleaseDiskRequest
-	(*ReleaseDiskResponse)(nil), // 9: drainless.v1.ReleaseDiskResponse
-	(*Page)(nil),                // 10: drainless.v1.Page
+	(*Disk)(nil),                    // 0: drainless.v1.Disk
+	(*CreateDiskRequest)(nil),       // 1: drainless.v1.CreateDiskRequest
+	(*ListDisksRequest)(nil),        // 2: drainless.v1.ListDisksRequest
+	(*ListDisksResponse)(nil),       // 3: drainless.v1.ListDisksResponse
+	(*DeleteDiskRequest)(nil),       // 4: drainless.v1.DeleteDiskRequest
+	(*DeleteDiskResponse)(nil),      // 5: drainless.v1.DeleteDiskResponse
+	(*GrantDiskRequest)(nil),        // 6: drainless.v1.GrantDiskRequest
+	(*GrantDiskResponse)(nil),       // 7: drainless.v1.GrantDiskResponse
+	(*RenewDiskGrantRequest)(nil),   // 8: drainless.v1.RenewDiskGrantRequest
+	(*RenewDiskGrantResponse)(nil),  // 9: drainless.v1.RenewDiskGrantResponse
+	(*ReleaseDiskRequest)(nil),      // 10: drainless.v1.ReleaseDiskRequest
+	(*ReleaseDiskResponse)(nil),     // 11: drainless.v1.ReleaseDiskResponse
+	(*RecoverDiskRequest)(nil),      // 12: drainless.v1.RecoverDiskRequest
+	(*RecoveryPlan)(nil),            // 13: drainless.v1.RecoveryPlan
+	(*SegmentRecovery)(nil),         // 14: drainless.v1.SegmentRecovery
+	(*OrphanDisk)(nil),              // 15: drainless.v1.OrphanDisk
+	(*ListOrphanDisksRequest)(nil),  // 16: drainless.v1.ListOrphanDisksRequest
+	(*ListOrphanDisksResponse)(nil), // 17: drainless.v1.ListOrphanDisksResponse
+	(*AdoptDiskRequest)(nil),        // 18: drainless.v1.AdoptDiskRequest
+	(*Page)(nil),                    // 19: drainless.v1.Page
 }
 var file_api_v1_disk_proto_depIdxs = []int32{
-	10, // 0: drainless.v1.ListDisksRequest.page:type_name -> drainless.v1.Page
+	19, // 0: drainless.v1.ListDisksRequest.page:type_name -> drainless.v1.Page
 	0,  // 1: drainless.v1.ListDisksResponse.disks:type_name -> drainless.v1.Disk
 	0,  // 2: drainless.v1.GrantDiskResponse.disk:type_name -> drainless.v1.Disk
-	3,  // [3:3] is the sub-list for method output_type
-	3,  // [3:3] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	14, // 3: drainless.v1.RecoveryPlan.segments:type_name -> drainless.v1.SegmentRecovery
+	19, // 4: drainless.v1.ListOrphanDisksRequest.page:type_name -> drainless.v1.Page
+	15, // 5: drainless.v1.ListOrphanDisksResponse.disks:type_name -> drainless.v1.OrphanDisk
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_disk_proto_init() }
@@ -687,13 +1353,15 @@ func file_api_v1_disk_proto_init() {
 		return
 	}
 	file_api_v1_page_proto_init()
+	file_api_v1_disk_proto_msgTypes[1].OneofWrappers = []any{}
+	file_api_v1_disk_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_disk_proto_rawDesc), len(file_api_v1_disk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -96,15 +96,19 @@ type Store struct {
 	SegmentCount uint32 `protobuf:"varint,8,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
 	// Those of them in which it does not vote yet.
 	RebuildingSegmentCount uint32 `protobuf:"varint,9,opt,name=rebuilding_segment_count,json=rebuildingSegmentCount,proto3" json:"rebuilding_segment_count,omitempty"`
-	// Those of them in which any member is disconnected or does not vote.
+	// Those of them that lack three complete, responsive replicas in three failure domains.
 	DegradedSegmentCount uint32 `protobuf:"varint,10,opt,name=degraded_segment_count,json=degradedSegmentCount,proto3" json:"degraded_segment_count,omitempty"`
 	// Replicas of disks that the controller has no record of. They are never deleted automatically.
 	OrphanSegmentCount uint32 `protobuf:"varint,11,opt,name=orphan_segment_count,json=orphanSegmentCount,proto3" json:"orphan_segment_count,omitempty"`
 	// From the node's last heartbeat.
 	StaleWriteCount    uint64 `protobuf:"varint,12,opt,name=stale_write_count,json=staleWriteCount,proto3" json:"stale_write_count,omitempty"`
 	RepairedBlockCount uint64 `protobuf:"varint,13,opt,name=repaired_block_count,json=repairedBlockCount,proto3" json:"repaired_block_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Why the node degrades its segments or cannot be emptied. Empty if it is healthy.
+	Problem string `protobuf:"bytes,14,opt,name=problem,proto3" json:"problem,omitempty"`
+	// Not zero while the node is in maintenance.
+	MaintenanceEndUnixNs int64 `protobuf:"varint,15,opt,name=maintenance_end_unix_ns,json=maintenanceEndUnixNs,proto3" json:"maintenance_end_unix_ns,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Store) Reset() {
@@ -224,6 +228,20 @@ func (x *Store) GetStaleWriteCount() uint64 {
 func (x *Store) GetRepairedBlockCount() uint64 {
 	if x != nil {
 		return x.RepairedBlockCount
+	}
+	return 0
+}
+
+func (x *Store) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
+func (x *Store) GetMaintenanceEndUnixNs() int64 {
+	if x != nil {
+		return x.MaintenanceEndUnixNs
 	}
 	return 0
 }
@@ -436,11 +454,133 @@ func (x *RemoveStoreRequest) GetName() string {
 	return ""
 }
 
+type SetStoreMaintenanceRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Zero ends the maintenance.
+	DurationNs int64 `protobuf:"varint,3,opt,name=duration_ns,json=durationNs,proto3" json:"duration_ns,omitempty"`
+	// Start it even if a segment would have no quorum without the node.
+	Force         bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetStoreMaintenanceRequest) Reset() {
+	*x = SetStoreMaintenanceRequest{}
+	mi := &file_api_v1_store_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetStoreMaintenanceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetStoreMaintenanceRequest) ProtoMessage() {}
+
+func (x *SetStoreMaintenanceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_store_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetStoreMaintenanceRequest.ProtoReflect.Descriptor instead.
+func (*SetStoreMaintenanceRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_store_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SetStoreMaintenanceRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *SetStoreMaintenanceRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SetStoreMaintenanceRequest) GetDurationNs() int64 {
+	if x != nil {
+		return x.DurationNs
+	}
+	return 0
+}
+
+func (x *SetStoreMaintenanceRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+type ConfirmStoreEmptyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmStoreEmptyRequest) Reset() {
+	*x = ConfirmStoreEmptyRequest{}
+	mi := &file_api_v1_store_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmStoreEmptyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmStoreEmptyRequest) ProtoMessage() {}
+
+func (x *ConfirmStoreEmptyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_store_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmStoreEmptyRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmStoreEmptyRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_store_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ConfirmStoreEmptyRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *ConfirmStoreEmptyRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 var File_api_v1_store_proto protoreflect.FileDescriptor
 
 const file_api_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/store.proto\x12\fdrainless.v1\x1a\x11api/v1/page.proto\"\x99\x04\n" +
+	"\x12api/v1/store.proto\x12\fdrainless.v1\x1a\x11api/v1/page.proto\"\xea\x04\n" +
 	"\x05Store\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.drainless.v1.StoreStateR\x05state\x12\x18\n" +
@@ -456,7 +596,9 @@ const file_api_v1_store_proto_rawDesc = "" +
 	" \x01(\rR\x14degradedSegmentCount\x120\n" +
 	"\x14orphan_segment_count\x18\v \x01(\rR\x12orphanSegmentCount\x12*\n" +
 	"\x11stale_write_count\x18\f \x01(\x04R\x0fstaleWriteCount\x120\n" +
-	"\x14repaired_block_count\x18\r \x01(\x04R\x12repairedBlockCount\"\\\n" +
+	"\x14repaired_block_count\x18\r \x01(\x04R\x12repairedBlockCount\x12\x18\n" +
+	"\aproblem\x18\x0e \x01(\tR\aproblem\x125\n" +
+	"\x17maintenance_end_unix_ns\x18\x0f \x01(\x03R\x14maintenanceEndUnixNs\"\\\n" +
 	"\x11ListStoresRequest\x12&\n" +
 	"\x04page\x18\x01 \x01(\v2\x12.drainless.v1.PageR\x04page\x12\x1f\n" +
 	"\vname_prefix\x18\x02 \x01(\tR\n" +
@@ -469,6 +611,17 @@ const file_api_v1_store_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"G\n" +
 	"\x12RemoveStoreRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\x86\x01\n" +
+	"\x1aSetStoreMaintenanceRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
+	"\vduration_ns\x18\x03 \x01(\x03R\n" +
+	"durationNs\x12\x14\n" +
+	"\x05force\x18\x04 \x01(\bR\x05force\"M\n" +
+	"\x18ConfirmStoreEmptyRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name*\xab\x01\n" +
@@ -494,19 +647,21 @@ func file_api_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_api_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_api_v1_store_proto_goTypes = []any{
-	(StoreState)(0),            // 0: drainless.v1.StoreState
-	(*Store)(nil),              // 1: drainless.v1.Store
-	(*ListStoresRequest)(nil),  // 2: drainless.v1.ListStoresRequest
-	(*ListStoresResponse)(nil), // 3: drainless.v1.ListStoresResponse
-	(*AddStoreRequest)(nil),    // 4: drainless.v1.AddStoreRequest
-	(*RemoveStoreRequest)(nil), // 5: drainless.v1.RemoveStoreRequest
-	(*Page)(nil),               // 6: drainless.v1.Page
+	(StoreState)(0),                    // 0: drainless.v1.StoreState
+	(*Store)(nil),                      // 1: drainless.v1.Store
+	(*ListStoresRequest)(nil),          // 2: drainless.v1.ListStoresRequest
+	(*ListStoresResponse)(nil),         // 3: drainless.v1.ListStoresResponse
+	(*AddStoreRequest)(nil),            // 4: drainless.v1.AddStoreRequest
+	(*RemoveStoreRequest)(nil),         // 5: drainless.v1.RemoveStoreRequest
+	(*SetStoreMaintenanceRequest)(nil), // 6: drainless.v1.SetStoreMaintenanceRequest
+	(*ConfirmStoreEmptyRequest)(nil),   // 7: drainless.v1.ConfirmStoreEmptyRequest
+	(*Page)(nil),                       // 8: drainless.v1.Page
 }
 var file_api_v1_store_proto_depIdxs = []int32{
 	0, // 0: drainless.v1.Store.state:type_name -> drainless.v1.StoreState
-	6, // 1: drainless.v1.ListStoresRequest.page:type_name -> drainless.v1.Page
+	8, // 1: drainless.v1.ListStoresRequest.page:type_name -> drainless.v1.Page
 	1, // 2: drainless.v1.ListStoresResponse.stores:type_name -> drainless.v1.Store
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
@@ -527,7 +682,7 @@ func file_api_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_store_proto_rawDesc), len(file_api_v1_store_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,7 +11,7 @@ import (
 
 func newDiskCommand() *cobra.Command {
 	return newGroupCommand("disk", "Manage replicated disks", newDiskCreateCommand(), newDiskListCommand(), newDiskDeleteCommand(),
-		newDiskImportCommand(), newDiskExportCommand())
+		newDiskImportCommand(), newDiskExportCommand(), newDiskRecoverCommand(), newDiskOrphansCommand(), newDiskAdoptCommand())
 }
 
 func newDiskCreateCommand() *cobra.Command {
@@ -38,8 +38,12 @@ func newDiskListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printList(command, disks, []string{"NAME", "SIZE", "VM", "SEGMENTS", "DEGRADED", "STORES"}, func(disk *apiv1.Disk) []any {
-			return []any{disk.Name, formatBytes(disk.SizeBytes), disk.VmName, disk.SegmentCount, disk.DegradedSegmentCount, strings.Join(disk.Stores, ",")}
+		return printList(command, disks, []string{"NAME", "SIZE", "VM", "SEGMENTS", "DEGRADED", "STORES", "PROBLEM"}, func(disk *apiv1.Disk) []any {
+			problem := disk.Problem
+			if disk.IsIncomplete {
+				problem = strings.TrimSuffix("its import has not completed; "+problem, "; ")
+			}
+			return []any{disk.Name, formatBytes(disk.SizeBytes), disk.VmName, disk.SegmentCount, disk.DegradedSegmentCount, strings.Join(disk.Stores, ","), problem}
 		})
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -17,7 +16,6 @@ import (
 	"drainless/internal/rpc/apiclient"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/image"
-	"drainless/internal/store/pool"
 )
 
 func newDiskImportCommand() *cobra.Command {
@@ -37,7 +35,7 @@ func newDiskImportCommand() *cobra.Command {
 		if request.SizeBytes < uint64(imageBytes) {
 			return formatUsageError("--size is %d bytes, and %s has %d", request.SizeBytes, arguments[1], imageBytes)
 		}
-		if _, err = client.CreateDisk(command.Context(), request); status.Code(err) == codes.AlreadyExists && !*overwrite {
+		if err = createDiskForImport(command.Context(), client, request, source); status.Code(err) == codes.AlreadyExists && !*overwrite {
 			err = fmt.Errorf("disk %q already exists; pass --overwrite to replace its contents", request.Name)
 		} else if status.Code(err) == codes.AlreadyExists {
 			err = checkExistingDiskSize(command, client, request)
@@ -45,7 +43,7 @@ func newDiskImportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return copyDisk(command, client, request.Name, "Imported", func(disk *image.Disk, progress *image.Progress) error {
+		return copyDisk(command, client, request.Name, "Imported", source, func(disk *image.Disk, progress *image.Progress) error {
 			err := disk.Import(file, imageBytes, progress)
 			if err != nil && progress.DoneBytes.Load() > 0 {
 				printProgress(command, "Disk %s is incomplete. Import it again with --overwrite, or delete it.", request.Name)
@@ -98,7 +96,7 @@ func newDiskExportCommand() *cobra.Command {
 		} else if err := checkWritableFile(path); err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
-		return copyDisk(command, client, arguments[0], "Exported", func(disk *image.Disk, progress *image.Progress) error {
+		return copyDisk(command, client, arguments[0], "Exported", nil, func(disk *image.Disk, progress *image.Progress) error {
 			return exportToFile(command, disk, path, progress)
 		})
 	})
@@ -126,35 +124,22 @@ func exportToFile(command *cobra.Command, disk *image.Disk, path string, progres
 	return fmt.Errorf("%d blocks have no intact copy; %s has zeros for them, and all other data", len(lostOffsets), path)
 }
 
-// copyDisk attaches the disk under a new grant, and runs copyData with progress output.
-func copyDisk(command *cobra.Command, client *apiclient.Client, name, pastVerb string, copyData func(*image.Disk, *image.Progress) error) error {
-	ctx, cancel := context.WithCancel(command.Context())
-	defer cancel()
-	grant, err := client.GrantDisk(ctx, &apiv1.GrantDiskRequest{Name: name})
+// copyDisk runs copyData under useDisk, with progress output. source is nil for an export.
+func copyDisk(command *cobra.Command, client *apiclient.Client, name, pastVerb string, source *image.Source, copyData func(*image.Disk, *image.Progress) error) error {
+	var progress image.Progress
+	var sizeBytes uint64
+	describe := func(context.Context) string {
+		return fmt.Sprintf("%s %s of %s of disk %s, with %s of data.", pastVerb,
+			formatBytes(progress.DoneBytes.Load()), formatBytes(sizeBytes), name, formatBytes(progress.DataBytes.Load()))
+	}
+	err := useDisk(command, client, name, source, func(view *apiv1.Disk, disk *image.Disk) error {
+		sizeBytes = view.SizeBytes
+		defer startProgress(command, describe)()
+		return copyData(disk, &progress)
+	})
 	if err != nil {
 		return err
 	}
-	storePool := pool.New(pool.Config{
-		Transport: client.GetTransport(), Verifier: client.GetTransport().GrantVerifier(), Logger: slog.New(slog.DiscardHandler),
-	})
-	defer storePool.Close()
-	var progress image.Progress
-	describe := func(context.Context) string {
-		return fmt.Sprintf("%s %s of %s of disk %s, with %s of data.", pastVerb,
-			formatBytes(progress.DoneBytes.Load()), formatBytes(grant.Disk.SizeBytes), name, formatBytes(progress.DataBytes.Load()))
-	}
-	stopProgress := startProgress(command, describe)
-	disk, err := image.Attach(ctx, storePool, grant)
-	if err == nil {
-		err = copyData(disk, &progress)
-	}
-	stopProgress()
-	if err != nil {
-		return fmt.Errorf("disk %s: %w", name, err)
-	}
-	if _, err := client.ReleaseDisk(ctx, &apiv1.ReleaseDiskRequest{DiskId: grant.Disk.Id, StoreState: disk.ExportState()}); err != nil {
-		command.PrintErrf("The copy is complete, but the controller did not take the store state of disk %s: %v\n", name, err)
-	}
-	result := map[string]any{"disk": name, "size_bytes": grant.Disk.SizeBytes, "data_bytes": progress.DataBytes.Load()}
-	return printResult(command, result, "%s", describe(ctx))
+	result := map[string]any{"disk": name, "size_bytes": sizeBytes, "data_bytes": progress.DataBytes.Load()}
+	return printResult(command, result, "%s", describe(command.Context()))
 }

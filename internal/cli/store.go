@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,7 +17,8 @@ import (
 const pollInterval = 100 * time.Millisecond
 
 func newStoreCommand() *cobra.Command {
-	return newGroupCommand("store", "Manage and run store nodes", newStoreListCommand(), newStoreAddCommand(), newStoreRemoveCommand(), newStoreRunCommand())
+	return newGroupCommand("store", "Manage and run store nodes", newStoreListCommand(), newStoreAddCommand(), newStoreRemoveCommand(),
+		newStoreMaintenanceCommand(), newStoreConfirmEmptyCommand(), newStoreRunCommand())
 }
 
 func newStoreListCommand() *cobra.Command {
@@ -28,10 +30,10 @@ func newStoreListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		header := []string{"NAME", "STATE", "DOMAIN", "USED", "SEGMENTS", "REBUILDING", "DEGRADED", "ADDRESS"}
+		header := []string{"NAME", "STATE", "DOMAIN", "USED", "SEGMENTS", "REBUILDING", "DEGRADED", "ADDRESS", "NOTE"}
 		return printList(command, stores, header, func(store *apiv1.Store) []any {
 			return []any{store.Name, formatEnum(store.State), store.FailureDomain, formatBytes(store.UsedBytes) + "/" + formatBytes(store.CapacityBytes),
-				store.SegmentCount, store.RebuildingSegmentCount, store.DegradedSegmentCount, store.Address}
+				store.SegmentCount, store.RebuildingSegmentCount, store.DegradedSegmentCount, store.Address, describeStoreCondition(store)}
 		})
 	})
 }
@@ -91,6 +93,54 @@ func waitForRemoval(command *cobra.Command, client *apiclient.Client, store *api
 	return store, nil
 }
 
+func newStoreMaintenanceCommand() *cobra.Command {
+	command, setRun := newOperatorCommand("maintenance NAME", "Suspend the replacement of a store node for a planned outage")
+	command.Long = command.Short + ".\n\nIt fails if some segment would have no quorum without the node and those that are already in maintenance."
+	request := &apiv1.SetStoreMaintenanceRequest{}
+	duration := time.Hour
+	command.Flags().Var((*durationValue)(&duration), "duration", "end the maintenance after this long")
+	command.Flags().BoolVar(&request.Force, "force", false, "start it even if a segment needs the node")
+	isEnding := command.Flags().Bool("end", false, "end the maintenance now")
+	command.MarkFlagsMutuallyExclusive("end", "duration")
+	command.MarkFlagsMutuallyExclusive("end", "force")
+	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
+		if duration <= 0 {
+			return formatUsageError("--duration is %s, expected a positive duration", duration)
+		}
+		if request.Name = arguments[0]; !*isEnding {
+			request.DurationNs = int64(duration)
+		}
+		store, err := client.SetStoreMaintenance(command.Context(), request)
+		if err != nil {
+			return err
+		}
+		return printResult(command, store, "%s", describeStore(store))
+	})
+}
+
+func newStoreConfirmEmptyCommand() *cobra.Command {
+	_, setRun := newOperatorCommand("confirm-empty NAME", "Let a store node rebuild although its data directory's mount is gone")
+	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
+		store, err := client.ConfirmStoreEmpty(command.Context(), &apiv1.ConfirmStoreEmptyRequest{Name: arguments[0]})
+		if err != nil {
+			return err
+		}
+		return printResult(command, store, "%s", describeStore(store))
+	})
+}
+
 func describeStore(store *apiv1.Store) string {
-	return fmt.Sprintf("Store node %s is %s, with %d segments.", store.Name, formatEnum(store.State), store.SegmentCount)
+	description := fmt.Sprintf("Store node %s is %s, with %d segments.", store.Name, formatEnum(store.State), store.SegmentCount)
+	if condition := describeStoreCondition(store); condition != "" {
+		description += " It " + condition + "."
+	}
+	return description
+}
+
+// describeStoreCondition returns a predicate for the store's name, or "".
+func describeStoreCondition(store *apiv1.Store) string {
+	if store.MaintenanceEndUnixNs == 0 {
+		return store.Problem
+	}
+	return strings.TrimSuffix("is in maintenance until "+formatUnixTime(store.MaintenanceEndUnixNs)+" and "+store.Problem, " and ")
 }

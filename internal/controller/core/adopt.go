@@ -121,14 +121,12 @@ func (c *Core) adoptVM(placeholder *vm, h *host, assignment *nodepb.Assignment) 
 	if _, isTaken := c.vmsByName.Get(spec.Name); isTaken {
 		spec.Name = formatUniqueName(spec.Name, spec.Id)
 	}
-	var addedDisks []*disk
 	for index, value := range diskRecords {
 		if c.disks[value.Id] == nil {
 			if _, isTaken := c.disksByName.Get(value.Name); isTaken {
 				value.Name = formatUniqueName(value.Name, value.Id)
 			}
-			addedDisks = append(addedDisks, c.addDisk(value))
-			c.save(value)
+			c.addDisk(value)
 		}
 		spec.Disks[index].Name = c.disks[value.Id].Name
 	}
@@ -143,28 +141,11 @@ func (c *Core) adoptVM(placeholder *vm, h *host, assignment *nodepb.Assignment) 
 	for _, reporter := range v.reporters {
 		c.noteCopyReport(v, reporter, reporter.reports[spec.Id])
 	}
-	for _, d := range addedDisks {
-		c.claimOrphans(d)
-	}
 	return nil
 }
 
 func formatUniqueName(name string, id uint64) string {
 	return name[:min(len(name), maxRenamedPrefixLength)] + "-" + formatID(id)
-}
-
-// claimOrphans applies what the store nodes reported of a disk before it had a record.
-func (c *Core) claimOrphans(d *disk) {
-	for _, s := range d.segments {
-		c.segmentQueue.push(s)
-		key := orphanKey{d.Id, s.index}
-		for _, reporter := range c.stores.Values() {
-			if report := reporter.orphans[key]; report != nil {
-				delete(reporter.orphans, key)
-				c.applySegmentReport(reporter, report)
-			}
-		}
-	}
 }
 
 // verifyAssignment returns the records of the assignment's disks. The spec is only the host's
@@ -193,27 +174,11 @@ func (c *Core) verifyAssignment(h *host, report *nodepb.CopyReport, assignment *
 		case known != nil && known.LastGrantNumber >= report.GrantNumber:
 			return nil, fmt.Errorf("disk %q has had grant %d, and the copy has %d", known.Name, known.LastGrantNumber, report.GrantNumber)
 		}
-		value, err := c.rebuildDiskRecord(diskSpec, assignment.Disks[index].Segments)
-		if err != nil {
+		value := &record.Disk{Id: diskSpec.Id, Name: diskSpec.Name, SizeBytes: diskSpec.SizeBytes, CreateUnixNs: c.now.UnixNano()}
+		if err := c.storage.RestoreSegments(value, assignment.Disks[index].Segments); err != nil {
 			return nil, err
 		}
 		diskRecords = append(diskRecords, value)
 	}
 	return diskRecords, c.config.ValidateSpec(spec)
-}
-
-// rebuildDiskRecord uses the host's configurations. The store nodes correct those that are outdated.
-func (c *Core) rebuildDiskRecord(spec *apiv1.DiskSpec, tokens [][]byte) (*record.Disk, error) {
-	value := &record.Disk{Id: spec.Id, Name: spec.Name, SizeBytes: spec.SizeBytes, CreateUnixNs: c.now.UnixNano()}
-	for index, token := range tokens {
-		config, err := vdisk.VerifyToken[vdisk.SegmentConfig](c.config.Verifier, token)
-		if err != nil || uint64(config.Disk) != spec.Id || config.DiskBytes != spec.SizeBytes || int(config.Index) != index {
-			return nil, fmt.Errorf("segment %d of disk %q has no signed configuration", index, spec.Name)
-		}
-		value.SegmentBytes, value.Segments = config.SegmentBytes, append(value.Segments, convertToRecordSegment(config))
-	}
-	if uint64(len(tokens))*value.SegmentBytes < max(spec.SizeBytes, 1) {
-		return nil, fmt.Errorf("disk %q has %d segments, which do not cover its %d bytes", spec.Name, len(tokens), spec.SizeBytes)
-	}
-	return value, nil
 }

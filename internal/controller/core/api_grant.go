@@ -1,53 +1,153 @@
 package core
 
 import (
+	"cmp"
 	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
 )
 
+// operatorGrantTimeout is how long an import or export may fail to renew its grant
+// before a replica that waits for it supersedes it.
+const operatorGrantTimeout = 10 * time.Second
+
 // GrantDisk implements the operator API. A repeated call issues another grant,
 // which is harmless: only its last answer is used.
 func (c *Core) GrantDisk(request *apiv1.GrantDiskRequest, operatorName string) (*apiv1.GrantDiskResponse, error) {
 	d, err := findByName(&c.disksByName, "disk", request.Name)
+	if err == nil {
+		err = d.checkNotInUse()
+	}
 	if err != nil {
 		return nil, err
 	}
-	grant := vdisk.Grant{Disk: vdisk.ID(d.Id), Host: vdisk.GetOperatorHolder(operatorName), Attempt: c.newID()}
-	switch v := d.vm; {
-	case v == nil:
-		d.LastGrantNumber++
-		grant.Number = d.LastGrantNumber
-		c.save(d.Disk)
-	case v.mayUseDisks():
-		return nil, newStateError("disk %q is in use by VM %q; stop the VM first", d.Name, v.Spec.Name)
-	default:
-		// This grant may fence a copy on a host that was wrongly confirmed down, and nobody reports whether it did.
-		v.StoppedGrantNumber = v.LastGrantNumber
-		v.LastGrantNumber++
-		grant.Number = v.LastGrantNumber
-		c.save(v.Vm)
-	}
+	grant := vdisk.Grant{Disk: vdisk.ID(d.Id), Number: c.reserveDiskGrant(d, 0), Host: vdisk.GetOperatorHolder(operatorName), Attempt: c.newID()}
+	d.OperatorGrantNumber, d.renewalTime = grant.Number, c.now
 	c.endGroup()
-	response := &apiv1.GrantDiskResponse{Disk: d.buildView(), Grant: vdisk.SignToken(c.config.Signer, grant), PreviousStoreState: d.StoreState}
-	for _, s := range d.segments {
-		response.Segments = append(response.Segments, c.signSegment(s))
+	return &apiv1.GrantDiskResponse{
+		Disk: d.buildView(), Grant: vdisk.SignToken(c.config.Signer, grant), GrantNumber: grant.Number,
+		Segments: c.storage.SignConfigurations(d.Disk, 0), PreviousStoreState: d.StoreState,
+	}, nil
+}
+
+func (d *disk) checkNotInUse() error {
+	if d.vm != nil && d.vm.mayUseDisks() {
+		return newStateError("disk %q is in use by VM %q; stop the VM first", d.Name, d.vm.Spec.Name)
 	}
-	return response, nil
+	return nil
+}
+
+func (d *disk) getLastGrantNumber() uint32 {
+	if d.vm != nil {
+		return d.vm.LastGrantNumber
+	}
+	return d.LastGrantNumber
+}
+
+// reserveDiskGrant returns a grant number above knownNumber, and above all earlier ones, of a disk that is not in use.
+func (c *Core) reserveDiskGrant(d *disk, knownNumber uint32) uint32 {
+	grantNumber := max(d.getLastGrantNumber(), min(knownNumber, maxReportedGrantNumber)) + 1
+	if v := d.vm; v != nil {
+		// This grant may fence a copy on a host that was wrongly confirmed down, and nobody reports whether it did.
+		v.StoppedGrantNumber, v.LastGrantNumber = grantNumber-1, grantNumber
+		c.save(v.Vm)
+	} else {
+		d.LastGrantNumber = grantNumber
+	}
+	c.endOperatorGrant(d)
+	return grantNumber
+}
+
+func (c *Core) endOperatorGrant(d *disk) {
+	d.OperatorGrantNumber = 0
+	d.EndImport()
+	c.saveDisk(d)
+}
+
+// findGrantedDisk returns the disk of an import or export whose grant is still the latest.
+func (c *Core) findGrantedDisk(diskID uint64, grantNumber uint32) (*disk, error) {
+	d := c.disks[diskID]
+	switch {
+	case d == nil:
+		return nil, status.Error(codes.NotFound, "the disk was deleted")
+	case grantNumber != d.getLastGrantNumber():
+		return nil, newStateError("grant %d has taken over the disk: a VM or another copy has started", d.getLastGrantNumber())
+	case grantNumber != d.OperatorGrantNumber || grantNumber == 0:
+		return nil, newStateError("grant %d has ended, or was not renewed within %s", grantNumber, operatorGrantTimeout)
+	}
+	return d, nil
+}
+
+// RenewDiskGrant implements the operator API.
+func (c *Core) RenewDiskGrant(request *apiv1.RenewDiskGrantRequest) (*apiv1.RenewDiskGrantResponse, error) {
+	defer c.endGroup()
+	d, err := c.findGrantedDisk(request.DiskId, request.GrantNumber)
+	if err != nil {
+		return nil, err
+	}
+	d.renewalTime = c.now
+	if request.ImportDataBytes == nil {
+		return &apiv1.RenewDiskGrantResponse{}, nil
+	}
+	if err := d.BeginImport(min(*request.ImportDataBytes, d.SizeBytes)); err != nil {
+		return nil, status.Error(codes.ResourceExhausted, err.Error())
+	}
+	d.IsIncomplete = true
+	c.saveDisk(d)
+	c.expireImport(d)
+	return &apiv1.RenewDiskGrantResponse{}, nil
+}
+
+// expireImport releases the space of an import once it no longer renews its grant.
+func (c *Core) expireImport(d *disk) {
+	if deadline := d.renewalTime.Add(operatorGrantTimeout); deadline.After(c.now) {
+		c.schedule(deadline, func() { c.expireImport(d) })
+	} else {
+		d.EndImport()
+	}
 }
 
 // ReleaseDisk implements the operator API. The state is merged with the stored
 // one, so a late or repeated call is harmless.
 func (c *Core) ReleaseDisk(request *apiv1.ReleaseDiskRequest) (*apiv1.ReleaseDiskResponse, error) {
 	defer c.endGroup()
-	if d := c.disks[request.DiskId]; d != nil {
+	d := c.disks[request.DiskId]
+	if d != nil {
 		if err := c.saveStoreState(d, request.StoreState); err != nil {
 			return nil, err
 		}
 	}
+	if _, err := c.findGrantedDisk(request.DiskId, request.GrantNumber); err == nil {
+		d.IsIncomplete = d.IsIncomplete && !request.IsImportComplete
+		c.endOperatorGrant(d)
+		storageEnvironment{c}.NotifyDisk(d.Id, false)
+	} else if request.IsImportComplete && (d == nil || d.IsIncomplete) {
+		return nil, err
+	}
 	return &apiv1.ReleaseDiskResponse{}, nil
+}
+
+// hasGrantEnded reports whether no holder of a grant of d up to grantNumber can have a position
+// that the controller lacks. It supersedes an import or export that has stopped renewing its grant.
+func (c *Core) hasGrantEnded(d *disk, grantNumber uint32) bool {
+	if !c.isWarm || d.vm != nil && d.vm.mayUseDisks() {
+		return false
+	}
+	if d.OperatorGrantNumber != 0 {
+		if c.now.Sub(cmp.Or(d.renewalTime, c.startTime)) < operatorGrantTimeout {
+			return false
+		}
+		c.endOperatorGrant(d)
+	}
+	// A grant that was issued after a restored backup may belong to any host.
+	haveAllHostsReported := c.counts.connectedHosts+c.counts.confirmedDownHosts >= len(c.hosts) && len(c.unknownVMs) == 0
+	return grantNumber <= d.getLastGrantNumber() || haveAllHostsReported
 }
 
 // saveStoreState keeps the latest positions that the users of a disk were acknowledged,
@@ -57,12 +157,12 @@ func (c *Core) saveStoreState(d *disk, state []byte) error {
 	if len(state) == 0 || len(state) > maxStoreStateBytes {
 		return newInvalidError("the store state of disk %q has %d bytes, expected 1 to %d", d.Name, len(state), maxStoreStateBytes)
 	}
-	merged, err := client.MergeStates(vdisk.ID(d.Id), len(d.segments), d.StoreState, state)
+	merged, err := client.MergeStates(vdisk.ID(d.Id), len(d.Segments), d.StoreState, state)
 	if err != nil {
 		return newInvalidError("disk %q: %v", d.Name, err)
 	}
 	d.StoreState = merged
-	c.save(d.Disk)
+	c.saveDisk(d)
 	return nil
 }
 

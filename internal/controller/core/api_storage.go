@@ -1,32 +1,19 @@
 package core
 
 import (
-	"slices"
+	"errors"
+	"time"
 
 	"github.com/tidwall/btree"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/rpc/vdisk"
+	"drainless/internal/controller/core/segments"
 )
 
-func (c *Core) validateNewDisk(name string, sizeBytes uint64) error {
-	if err := validateName("disk", name); err != nil {
-		return err
-	}
-	if sizeBytes == 0 || sizeBytes%vdisk.BlockBytes != 0 || sizeBytes > maxDiskBytes {
-		return newInvalidError("disk %q has size_bytes %d, expected a multiple of %d from %d to %d",
-			name, sizeBytes, vdisk.BlockBytes, vdisk.BlockBytes, uint64(maxDiskBytes))
-	}
-	if _, exists := c.disksByName.Get(name); exists {
-		return status.Errorf(codes.AlreadyExists, "disk %q already exists", name)
-	}
-	if err := c.checkStoreCapacity(); err != nil {
-		return status.Error(codes.ResourceExhausted, err.Error())
-	}
-	return nil
-}
+// maxMaintenanceDuration bounds how long a forgotten maintenance can delay a repair.
+const maxMaintenanceDuration = 7 * 24 * time.Hour
 
 // CreateDisk implements the operator API.
 func (c *Core) CreateDisk(request *apiv1.CreateDiskRequest) (query Query[*apiv1.Disk], err error) {
@@ -34,7 +21,12 @@ func (c *Core) CreateDisk(request *apiv1.CreateDiskRequest) (query Query[*apiv1.
 		if err := c.validateNewDisk(request.Name, request.SizeBytes); err != nil {
 			return 0, err
 		}
-		return c.createDisk(request.Name, request.SizeBytes).Id, nil
+		value, err := c.placeDisk(request.Name, request.SizeBytes, request.GetImportDataBytes())
+		if err != nil {
+			return 0, err
+		}
+		value.IsIncomplete = request.ImportDataBytes != nil
+		return c.addDisk(value).Id, nil
 	})
 	if err != nil {
 		return query, err
@@ -82,95 +74,55 @@ func (c *Core) ListDisks(request *apiv1.ListDisksRequest) (*apiv1.ListDisksRespo
 	return &apiv1.ListDisksResponse{Disks: views, NextPageToken: token}, err
 }
 
-func (d *disk) buildView() *apiv1.Disk {
-	view := &apiv1.Disk{
-		Id: d.Id, Name: d.Name, SizeBytes: d.SizeBytes, CreateUnixNs: d.CreateUnixNs,
-		SegmentBytes: d.SegmentBytes, SegmentCount: uint32(len(d.segments)),
-	}
-	if d.vm != nil {
-		view.VmName = d.vm.Spec.Name
-	}
-	for _, s := range d.segments {
-		if s.isDegraded {
-			view.DegradedSegmentCount++
-		}
-		for _, member := range s.Members {
-			view.Stores = addItem(view.Stores, member.Store)
-		}
-	}
-	slices.Sort(view.Stores)
-	return view
-}
-
 // ListStores implements the operator API.
 func (c *Core) ListStores(request *apiv1.ListStoresRequest) (*apiv1.ListStoresResponse, error) {
-	views, token, err := listPage(&c.stores, request.Page, request.NamePrefix, (*store).buildView)
+	views, token, err := listPage(c.storage.GetStores(), request.Page, request.NamePrefix, c.storage.BuildStoreView)
 	return &apiv1.ListStoresResponse{Stores: views, NextPageToken: token}, err
 }
 
 // AddStore implements the operator API.
 func (c *Core) AddStore(request *apiv1.AddStoreRequest) (Query[*apiv1.Store], error) {
-	return c.setStoreRemoved(request.RequestId, request.Name, false)
+	return c.changeStore(request.RequestId, request.Name, func(s *segments.Store) error { return c.storage.SetRemoved(s, false) })
 }
 
 // RemoveStore implements the operator API.
 func (c *Core) RemoveStore(request *apiv1.RemoveStoreRequest) (Query[*apiv1.Store], error) {
-	return c.setStoreRemoved(request.RequestId, request.Name, true)
+	return c.changeStore(request.RequestId, request.Name, func(s *segments.Store) error { return c.storage.SetRemoved(s, true) })
 }
 
-func (c *Core) setStoreRemoved(requestID uint64, name string, isRemoved bool) (query Query[*apiv1.Store], err error) {
-	s, ok := c.stores.Get(name)
-	if !ok {
-		return query, status.Errorf(codes.NotFound, "store %.100q does not exist; a store node joins when `drainless store run` first connects", name)
+// ConfirmStoreEmpty implements the operator API.
+func (c *Core) ConfirmStoreEmpty(request *apiv1.ConfirmStoreEmptyRequest) (Query[*apiv1.Store], error) {
+	return c.changeStore(request.RequestId, request.Name, c.storage.ConfirmEmpty)
+}
+
+// SetStoreMaintenance implements the operator API.
+func (c *Core) SetStoreMaintenance(request *apiv1.SetStoreMaintenanceRequest) (query Query[*apiv1.Store], err error) {
+	duration := time.Duration(request.DurationNs)
+	if duration < 0 || duration > maxMaintenanceDuration {
+		return query, newInvalidError("the duration is %s, expected 0 to %s", duration, maxMaintenanceDuration)
 	}
-	_, err = c.applyOnce(requestID, func() (uint64, error) {
-		if isRemoved && len(s.segments) > 0 {
-			domainCount := len(c.chooseStores(vdisk.ReplicaCount, nil, func(other *store) bool { return other != s }))
-			if domainCount < vdisk.ReplicaCount {
-				return 0, newStateError("without store %q, connected store nodes with free space remain in %d failure domains, and a segment needs %d",
-					name, domainCount, vdisk.ReplicaCount)
+	return c.changeStore(request.RequestId, request.Name, func(s *segments.Store) error {
+		if duration > 0 && s.IsConnected() && !request.Force {
+			isRebooting := func(other *segments.Store) bool {
+				return storageEnvironment{c}.IsMachineUnderMaintenance(other.MachineId)
+			}
+			if cause := c.storage.FindOutageCause(s, isRebooting); cause != "" {
+				return errors.New(cause)
 			}
 		}
-		s.IsRemoved = isRemoved
-		c.save(s.Store)
-		c.addStoreLoad(s, 0)
-		c.queueSegments(s)
-		return 0, nil
+		c.storage.SetMaintenance(s, duration)
+		return nil
 	})
-	if err != nil {
-		return query, err
-	}
-	return newImmediateQuery(s.buildView)
 }
 
-func (s *store) buildView() *apiv1.Store {
-	view := &apiv1.Store{
-		Name: s.Name, State: s.getState(), Address: s.Address, FailureDomain: s.FailureDomain, Incarnation: s.Position.GetIncarnation(),
-		CapacityBytes: s.heartbeat.GetCapacityBytes(), UsedBytes: s.heartbeat.GetUsedBytes(),
-		StaleWriteCount: s.heartbeat.GetStaleWriteCount(), RepairedBlockCount: s.heartbeat.GetRepairedBlockCount(),
-		SegmentCount: uint32(len(s.segments)), RebuildingSegmentCount: uint32(s.rebuildingCount), OrphanSegmentCount: uint32(len(s.orphans)),
+// changeStore applies change, whose error means that the store is in the wrong state.
+func (c *Core) changeStore(requestID uint64, name string, change func(*segments.Store) error) (query Query[*apiv1.Store], err error) {
+	s, exists := c.storage.GetStores().Get(name)
+	if !exists {
+		return query, status.Errorf(codes.NotFound, "store %.100q does not exist; a store node joins when `drainless store run` first connects", name)
 	}
-	if s.IsRemoved {
-		view.SegmentCount += uint32(s.replacedCount)
+	if _, err := c.applyOnce(requestID, func() (uint64, error) { return 0, change(s) }); err != nil {
+		return query, newStateError("%v", err)
 	}
-	for _, member := range s.segments {
-		if member.isDegraded {
-			view.DegradedSegmentCount++
-		}
-	}
-	return view
-}
-
-func (s *store) getState() apiv1.StoreState {
-	switch {
-	case s.IsRemoved && len(s.segments)+s.replacedCount == 0:
-		return apiv1.StoreState_STORE_STATE_REMOVED
-	case s.IsRemoved:
-		return apiv1.StoreState_STORE_STATE_REMOVING
-	case s.isConnected():
-		return apiv1.StoreState_STORE_STATE_CONNECTED
-	case s.isDead:
-		return apiv1.StoreState_STORE_STATE_DEAD
-	}
-	return apiv1.StoreState_STORE_STATE_DISCONNECTED
+	return newImmediateQuery(func() *apiv1.Store { return c.storage.BuildStoreView(s) })
 }

@@ -145,6 +145,9 @@ func (c *Core) completeSpec(requested *apiv1.VmSpec) (*apiv1.VmSpec, error) {
 		if d.vm != nil {
 			return nil, newStateError("disk %q is attached to VM %q", d.Name, d.vm.Spec.Name)
 		}
+		if err := checkImportsComplete(d); err != nil {
+			return nil, err
+		}
 		diskSpec.Id, diskSpec.SizeBytes = d.Id, d.SizeBytes
 	}
 	if err := c.config.ValidateSpec(spec); err != nil {
@@ -188,7 +191,7 @@ func (c *Core) StartVM(request *apiv1.StartVmRequest) (Query[*apiv1.Vm], error) 
 			return newStateError("VM %q is paused by migration %s; `migration resolve %s --restart` discards that copy and starts it",
 				request.Name, formatID(a.Id), formatID(a.Id))
 		case !v.IsActive && a == nil:
-			err = c.checkPlacement(v, request.Host)
+			err = cmp.Or(checkImportsComplete(v.disks...), c.checkPlacement(v, request.Host))
 		case request.Host != "":
 			_, err = c.findHost(request.Host)
 		}

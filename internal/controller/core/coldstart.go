@@ -5,7 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/status"
+
 	"drainless/internal/controller/core/ownership"
+
 	"drainless/internal/controller/record"
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
@@ -29,6 +32,10 @@ func (c *Core) requestStart(v *vm, requestedHost string) {
 // a new grant, a binding answer from every host that might run the VM, then StartCopy.
 func (c *Core) advanceStart(v *vm) {
 	start := v.Start
+	if err := checkImportsComplete(v.disks...); err != nil {
+		v.waitReason = status.Convert(err).Message()
+		return
+	}
 	if start.Target == nil && !c.chooseStartTarget(v) {
 		return
 	}
@@ -41,7 +48,7 @@ func (c *Core) advanceStart(v *vm) {
 	if !c.clearRequiredHosts(v, target) {
 		return
 	}
-	if v.Owner == nil && slices.ContainsFunc(v.disks, func(d *disk) bool { return !d.isInstalled() }) {
+	if v.Owner == nil && slices.ContainsFunc(v.disks, func(d *disk) bool { return !d.IsInstalled() }) {
 		v.waitReason = "waiting for the store nodes to create the disks"
 		return
 	}

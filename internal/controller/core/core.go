@@ -49,6 +49,7 @@ type Topic struct {
 	vmID, waveID uint64
 	host         string
 	isWarmup     bool
+	diskID       uint64
 }
 
 // Sink receives the core's effects. It must not call the core.
@@ -134,7 +135,6 @@ type Core struct {
 // counts are kept current so that the cluster's status needs no scan.
 type counts struct {
 	connectedHosts, cordonedHosts, confirmedDownHosts int
-	connectedStores, segments, degradedSegments       int
 	occupiedSlots                                     int
 	vmsByState                                        [apiv1.VmState_VM_STATE_STALLED + 1]int
 }
@@ -177,7 +177,7 @@ func (c *Core) Settle() {
 	c.enableSupportedFeatures()
 	for {
 		c.endGroup()
-		if !c.reconcileNextStorageObject() && !c.vmQueue.runNext(c.reconcileVM) &&
+		if !c.storage.ReconcileNext() && !c.vmQueue.runNext(c.reconcileVM) &&
 			!c.hostQueue.runNext(c.reconcileHost) && !c.waveQueue.runNext(c.reconcileWave) {
 			return
 		}
@@ -208,8 +208,8 @@ func (c *Core) updateWarmup() {
 	if 100*c.counts.connectedHosts < 99*expectedHosts {
 		return
 	}
-	for _, s := range c.stores.Values() {
-		if !s.IsRemoved && !s.isConnected() {
+	for _, s := range c.storage.GetStores().Values() {
+		if !s.IsRemoved && !s.IsConnected() {
 			return
 		}
 	}

@@ -1,123 +1,115 @@
 package core
 
 import (
-	"fmt"
-	"math/bits"
-	"slices"
+	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/vdisk"
 )
 
-const (
-	// A disk gets a segment per store node if each is at least minSegmentBytes,
-	// and more only to keep them at most preferredSegmentBytes.
-	minSegmentBytes       = 64 << 20
-	preferredSegmentBytes = 4 << 30
-	maxDiskBytes          = 64 << 40
-)
+const maxDiskBytes = 64 << 40
 
 type disk struct {
-	*record.Disk
+	*segments.Disk
 	// vm is nil while the disk is detached.
-	vm       *vm
-	segments []*segment
-	// changeCount is the number of configuration versions after the first, over all segments.
-	changeCount uint64
-	isDeleted   bool
+	vm *vm
+	// renewalTime is when the holder of OperatorGrantNumber last called in this term.
+	renewalTime time.Time
 }
 
-func (c *Core) addDisk(value *record.Disk) *disk {
-	d := &disk{Disk: value, segments: make([]*segment, len(value.Segments))}
+func (c *Core) indexDisk(stored *segments.Disk) *disk {
+	d := &disk{Disk: stored}
 	c.disks[d.Id] = d
 	c.disksByName.Load(d.Name, d)
-	for index, config := range value.Segments {
-		s := &segment{Segment: config, disk: d, index: uint32(index)}
-		d.segments[index] = s
-		d.changeCount += uint64(config.Version - 1)
-		c.counts.segments++
-		c.addReplacedCounts(s, 1)
-		updateFlag(&s.isDegraded, true, &c.counts.degradedSegments)
-		for memberIndex := range s.replicas {
-			c.attachReplica(s, memberIndex)
-		}
-	}
 	return d
 }
 
-// getSegmentBytes returns a power of two that splits a disk into at most vdisk.MaxSegmentCount segments.
-func getSegmentBytes(sizeBytes uint64, storeCount int) uint64 {
-	segmentCount := min(max(uint64(storeCount), divideRoundingUp(sizeBytes, preferredSegmentBytes)), vdisk.MaxSegmentCount)
-	return max(uint64(1)<<bits.Len64(divideRoundingUp(sizeBytes, segmentCount)-1), minSegmentBytes)
+// addDisk saves a new record.
+func (c *Core) addDisk(value *record.Disk) *disk { return c.indexDisk(c.storage.AddDisk(value)) }
+
+func (c *Core) saveDisk(d *disk) { c.save(d.Disk.Disk) }
+
+func (c *Core) validateNewDiskName(name string) error {
+	if _, exists := c.disksByName.Get(name); exists {
+		return status.Errorf(codes.AlreadyExists, "disk %q already exists", name)
+	}
+	return validateName("disk", name)
 }
 
-func divideRoundingUp(dividend, divisor uint64) uint64 { return (dividend + divisor - 1) / divisor }
-
-// checkStoreCapacity returns an error unless createDisk can succeed.
-func (c *Core) checkStoreCapacity() error {
-	if domainCount := len(c.chooseStores(vdisk.ReplicaCount, nil, nil)); domainCount < vdisk.ReplicaCount {
-		return fmt.Errorf("a disk needs connected store nodes with free space in %d failure domains, and there are %d",
-			vdisk.ReplicaCount, domainCount)
+func (c *Core) validateNewDisk(name string, sizeBytes uint64) error {
+	if sizeBytes == 0 || sizeBytes%vdisk.BlockBytes != 0 || sizeBytes > maxDiskBytes {
+		return newInvalidError("disk %.100q has size_bytes %d, expected a multiple of %d from %d to %d",
+			name, sizeBytes, vdisk.BlockBytes, vdisk.BlockBytes, uint64(maxDiskBytes))
+	}
+	if err := c.validateNewDiskName(name); err != nil {
+		return err
+	}
+	if err := c.storage.CheckCapacity(); err != nil {
+		return status.Error(codes.ResourceExhausted, err.Error())
 	}
 	return nil
 }
 
+// placeDisk returns the record of a new disk that has space for dataBytes.
+func (c *Core) placeDisk(name string, sizeBytes, dataBytes uint64) (*record.Disk, error) {
+	value := &record.Disk{Id: c.newID(), Name: name, SizeBytes: sizeBytes, CreateUnixNs: c.now.UnixNano()}
+	if err := c.storage.PlaceSegments(value, min(dataBytes, sizeBytes)); err != nil {
+		return nil, status.Error(codes.ResourceExhausted, err.Error())
+	}
+	return value, nil
+}
+
+// createDisk creates an empty disk that validateNewDisk has accepted.
 func (c *Core) createDisk(name string, sizeBytes uint64) *disk {
-	value := &record.Disk{
-		Id: c.newID(), Name: name, SizeBytes: sizeBytes, CreateUnixNs: c.now.UnixNano(),
-		SegmentBytes: getSegmentBytes(sizeBytes, c.storeOrder.Len()),
+	value, err := c.placeDisk(name, sizeBytes, 0)
+	if err != nil {
+		panic(err) // An empty disk takes no space, so the result of CheckCapacity still holds.
 	}
-	// Each choice must see the load of the earlier segments, before addDisk counts it.
-	var reserved []*store
-	for range divideRoundingUp(sizeBytes, value.SegmentBytes) {
-		config := &record.Segment{Version: 1}
-		for _, member := range c.chooseStores(vdisk.ReplicaCount, nil, nil) {
-			config.Members = append(config.Members, member.newMember(1))
-			c.addStoreLoad(member, int64(value.SegmentBytes))
-			reserved = append(reserved, member)
-		}
-		value.Segments = append(value.Segments, config)
-	}
-	for _, member := range reserved {
-		c.addStoreLoad(member, -int64(value.SegmentBytes))
-	}
-	d := c.addDisk(value)
-	c.save(value)
-	for _, s := range d.segments {
-		c.segmentQueue.push(s)
-	}
-	return d
+	return c.addDisk(value)
 }
 
 func (c *Core) removeDisk(d *disk) {
-	d.isDeleted = true
 	delete(c.disks, d.Id)
 	c.disksByName.Delete(d.Name)
-	c.deleteRecord(d.Disk)
+	c.deleteRecord(d.Disk.Disk)
 	c.addTombstone(d.Id)
-	for _, s := range d.segments {
-		c.counts.segments--
-		c.addReplacedCounts(s, -1)
-		updateFlag(&s.isDegraded, false, &c.counts.degradedSegments)
-		for _, former := range s.formerReplicas {
-			c.queueDiskDeletion(former.store, d.Id)
-		}
-		for memberIndex := range s.replicas {
-			c.queueDiskDeletion(s.replicas[memberIndex].store, d.Id)
-			c.detachReplica(s, memberIndex)
-		}
-	}
+	c.storage.RemoveDisk(d.Disk)
 }
 
-// isInstalled reports whether a quorum of every segment has reported its replica.
-func (d *disk) isInstalled() bool {
-	return !slices.ContainsFunc(d.segments, func(s *segment) bool {
-		installedCount := 0
-		for _, member := range s.replicas {
-			if member.reportedVersion != 0 {
-				installedCount++
-			}
+// checkImportsComplete returns an error if one of disks has only a part of its image.
+func checkImportsComplete(disks ...*disk) error {
+	for _, d := range disks {
+		if d.IsIncomplete {
+			return newStateError("the import of disk %q has not completed; wait for it, or repeat it with --overwrite", d.Name)
 		}
-		return installedCount < vdisk.Quorum
-	})
+	}
+	return nil
+}
+
+func (d *disk) buildView() *apiv1.Disk {
+	view := d.BuildView()
+	if d.vm != nil {
+		view.VmName = d.vm.Spec.Name
+	}
+	return view
+}
+
+const diskWaitRemedy = "restore those store nodes, or add space if they are full; if their data is gone, stop the VM and run `disk recover`"
+
+// describeDiskWait returns why the requests of a running or starting VM wait, or "".
+func (c *Core) describeDiskWait(v *vm) string {
+	if !c.isWarm || !v.IsActive && v.Start == nil {
+		return ""
+	}
+	for _, d := range v.disks {
+		if reason := d.DescribeWait(); reason != "" {
+			return reason
+		}
+	}
+	return ""
 }

@@ -57,9 +57,9 @@ func (c *Core) isFeatureBlockedBy(f feature.Feature, node pki.Identity) bool {
 		h := c.hosts[node.Name]
 		return h != nil && !h.supports(f) && !h.IsConfirmedDown
 	case pki.RoleStore:
-		s, _ := c.stores.Get(node.Name)
+		s, _ := c.storage.GetStores().Get(node.Name)
 		// A removed node counts for as long as it serves replicas.
-		return s != nil && !slices.Contains(s.Features, f.Name) && !s.isDead && (!s.IsRemoved || len(s.segments) > 0)
+		return s != nil && !slices.Contains(s.Features, f.Name) && s.IsInService()
 	default:
 		known, _ := c.controllers.Get(node.Name)
 		link := c.controllerLinks[node.Name]
@@ -76,7 +76,7 @@ func (c *Core) findFeatureBlockers(f feature.Feature) iter.Seq[pki.Identity] {
 				return c.isFeatureBlockedBy(f, node) && !yield(node)
 			})
 		}
-		_ = scan(pki.RoleController, c.controllers.Keys) && scan(pki.RoleStore, c.stores.Keys) && scan(pki.RoleHost, c.hostsByName.Keys)
+		_ = scan(pki.RoleController, c.controllers.Keys) && scan(pki.RoleStore, c.storage.GetStores().Keys) && scan(pki.RoleHost, c.hostsByName.Keys)
 	}
 }
 
@@ -94,9 +94,7 @@ nextFeature:
 		c.enabledFeatures[f.Name] = true
 		c.save(&record.Feature{Name: f.Name})
 		c.config.Logger.Info("every live node supports a feature; enabling it", "feature", f.Name)
-		for _, s := range c.stores.Values() {
-			c.queueSegments(s)
-		}
+		c.storage.QueueAllGroups()
 	}
 }
 

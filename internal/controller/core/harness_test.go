@@ -19,6 +19,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/testing/simhost"
 )
@@ -85,6 +86,7 @@ func newCluster(t testing.TB, seed uint64, hostCount, storeCount int) *cluster {
 	c.config = core.Config{
 		Signer: signInsecurely, Verifier: verifyInsecurely, ValidateSpec: func(*apiv1.VmSpec) error { return nil },
 		Logger: slog.New(slog.DiscardHandler), StoreDeadAfter: storeDeadAfter, MaxRebuilds: 4, MigrationHistory: 100_000, ArchiveSize: archiveSize,
+		Features: feature.List(),
 	}
 	for index := range hostCount {
 		c.hosts = append(c.hosts, c.world.AddHost(fmt.Sprintf("host-%d", index), 32*vmMemoryBytes, 8))

@@ -73,7 +73,7 @@ func (c *Core) loadDisksAndVMs(diskRecords []*record.Disk, vmRecords []*record.V
 	defer diskLoader.Wait()
 	diskLoader.Go(func() {
 		for _, value := range diskRecords {
-			c.addDisk(value)
+			c.indexDisk(c.storage.LoadDisk(value))
 		}
 	})
 	vms := make([]*vm, len(vmRecords))

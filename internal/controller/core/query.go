@@ -114,11 +114,11 @@ func listPage[T, View any](index *btree.Map[string, T], page *apiv1.Page, prefix
 
 // GetClusterStatus returns the counts, and the controllers that have ever connected.
 func (c *Core) GetClusterStatus() *apiv1.ClusterStatus {
-	counts := &c.counts
+	counts, storageCounts := &c.counts, c.storage.GetCounts()
 	result := &apiv1.ClusterStatus{
 		HostCount: uint32(c.hostsByName.Len()), ConnectedHostCount: uint32(counts.connectedHosts), CordonedHostCount: uint32(counts.cordonedHosts),
-		StoreCount: uint32(c.stores.Len()), ConnectedStoreCount: uint32(counts.connectedStores),
-		DiskCount: uint32(len(c.disks)), SegmentCount: uint32(counts.segments), DegradedSegmentCount: uint32(counts.degradedSegments),
+		StoreCount: uint32(c.storage.GetStores().Len()), ConnectedStoreCount: uint32(storageCounts.ConnectedStores),
+		DiskCount: uint32(len(c.disks)), SegmentCount: uint32(storageCounts.Segments), DegradedSegmentCount: uint32(storageCounts.DegradedSegments), WaitingSegmentCount: uint32(storageCounts.WaitingSegments),
 		VmCount:            uint32(len(c.vms)),
 		RunningVmCount:     uint32(counts.vmsByState[apiv1.VmState_VM_STATE_RUNNING]),
 		PausedVmCount:      uint32(counts.vmsByState[apiv1.VmState_VM_STATE_PAUSED]),

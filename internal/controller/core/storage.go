@@ -1,66 +1,94 @@
 package core
 
 import (
-	"fmt"
+	"time"
 
 	"github.com/tidwall/btree"
 
+	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/record"
-	"drainless/internal/rpc/vdisk"
+	"drainless/internal/rpc/feature"
+	"drainless/internal/rpc/nodepb"
 )
 
-// storageState is the part of Core that places segments on store nodes.
+// storageState is the part of Core that connects disks to package segments.
 type storageState struct {
+	storage     *segments.Manager
 	disks       map[uint64]*disk
 	disksByName btree.Map[string, *disk]
-	stores      btree.Map[string, *store]
-	// storeOrder has the stores that can take a replica, least loaded first.
-	storeOrder *btree.BTreeG[*store]
-	// blockedSegments wait for a store that can take a replica.
-	blockedSegments []*segment
-
-	segmentQueue workQueue[*segment]
-	storeQueue   workQueue[*store]
 }
 
 func newStorageState(diskCount int) storageState {
-	return storageState{disks: make(map[uint64]*disk, diskCount), storeOrder: newOrderedSet(isStorePreferred)}
+	return storageState{disks: make(map[uint64]*disk, diskCount)}
 }
 
 func (c *Core) loadStores(records []record.Record) {
-	for _, value := range selectRecords[*record.Store](records) {
-		c.addStore(value)
-	}
+	c.storage = segments.New(segments.Config{
+		Environment: storageEnvironment{c}, Random: c.config.Random, Signer: c.config.Signer, Verifier: c.config.Verifier,
+		Logger: c.config.Logger, DeadAfter: c.config.StoreDeadAfter, MaxRebuilds: c.config.MaxRebuilds,
+	}, selectRecords[*record.Store](records))
 }
 
-// reconcileNextStorageObject reports whether a segment or a store was queued.
-func (c *Core) reconcileNextStorageObject() bool {
-	return c.segmentQueue.runNext(c.reconcileSegment) || c.storeQueue.runNext(c.sendStoreCommands)
+// ConnectStore answers the Hello that starts session.
+func (c *Core) ConnectStore(name string, session Session, hello *nodepb.StoreHello) {
+	c.storage.ConnectStore(name, uint64(session), hello)
+}
+
+// DisconnectStore ends the store's session.
+func (c *Core) DisconnectStore(name string) { c.storage.DisconnectStore(name) }
+
+// HandleStoreHeartbeat applies a heartbeat of the store's current session.
+func (c *Core) HandleStoreHeartbeat(name string, heartbeat *nodepb.StoreHeartbeat) {
+	c.storage.HandleHeartbeat(name, heartbeat)
 }
 
 // listStoresOnMachine returns the names of the store nodes that last ran on machineID.
-func (c *Core) listStoresOnMachine(machineID string) (names []string) {
-	for _, s := range c.stores.Values() {
-		if machineID != "" && s.MachineId == machineID {
-			names = append(names, s.Name)
-		}
-	}
-	return names
+func (c *Core) listStoresOnMachine(machineID string) []string {
+	return c.storage.ListStoresOnMachine(machineID)
 }
 
 // findStoreOutageCause returns why store node name may not stop while those for which
 // isDown is true are down too, or "" if every segment keeps its quorum.
 func (c *Core) findStoreOutageCause(name string, isDown func(name string) bool) string {
-	candidate, _ := c.stores.Get(name)
-	if candidate == nil {
+	s, exists := c.storage.GetStores().Get(name)
+	if !exists {
 		return ""
 	}
-	for _, s := range candidate.segments {
-		for slot := range vdisk.ReplicaCount {
-			if peer := s.replicas[slot].store; peer != candidate && (isDown(peer.Name) || !s.isVoting(slot)) {
-				return fmt.Sprintf("disk %q has no quorum without store node %s until %s votes", s.disk.Name, name, peer.Name)
-			}
-		}
-	}
-	return ""
+	return c.storage.FindOutageCause(s, func(other *segments.Store) bool { return isDown(other.Name) })
 }
+
+// storageEnvironment implements segments.Environment.
+type storageEnvironment struct{ c *Core }
+
+func (e storageEnvironment) GetTime() time.Time               { return e.c.now }
+func (e storageEnvironment) Save(value record.Record)         { e.c.save(value) }
+func (e storageEnvironment) EndWrite()                        { e.c.endGroup() }
+func (e storageEnvironment) IsDiskDeleted(diskID uint64) bool { return e.c.hasTombstone(diskID) }
+
+func (e storageEnvironment) Schedule(deadline time.Time, callback func()) {
+	e.c.schedule(deadline, callback)
+}
+
+func (e storageEnvironment) Send(session uint64, storeCommand *nodepb.StoreCommand) {
+	e.c.commands = append(e.c.commands, command{session: Session(session), toStore: storeCommand})
+}
+
+func (e storageEnvironment) NotifyDisk(diskID uint64, hasNewConfiguration bool) {
+	if v := e.c.disks[diskID].vm; v != nil && (hasNewConfiguration || v.Start != nil) {
+		e.c.vmQueue.push(v)
+	}
+}
+
+func (e storageEnvironment) HasGrantEnded(diskID uint64, grantNumber uint32) bool {
+	return e.c.hasGrantEnded(e.c.disks[diskID], grantNumber)
+}
+
+func (e storageEnvironment) HasJointConfigurations() bool {
+	return e.c.isFeatureEnabled(feature.JointConfigurations)
+}
+
+func (e storageEnvironment) IsMachineUnderMaintenance(machineID string) bool {
+	return false
+}
+
+func divideRoundingUp(dividend, divisor uint64) uint64 { return (dividend + divisor - 1) / divisor }

@@ -11,7 +11,6 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
-	"drainless/internal/controller/record"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/testing/simhost"
 )
@@ -201,33 +200,5 @@ func TestRemovalEndsOnlyOnceTheNewMembersVote(t *testing.T) {
 		c.sleep(100 * time.Millisecond)
 		c.restartController(time.Second)
 		require.Equal(t, apiv1.StoreState_STORE_STATE_REMOVED, c.getStore("store-0").State)
-	}
-}
-
-func TestRetiredMemberBecomesASourceOnlyAfterAPeerIsLost(t *testing.T) {
-	for _, isPeerWiped := range []bool{false, true} {
-		c := newCluster(t, 1, 1, 4)
-		c.createDisks(1)
-		mustCall(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"})
-		c.waitUntil("the rebuild has begun", func() bool { return c.stores[3].GetReplicaCount() == 1 })
-		c.stores[1].Kill()
-		if isPeerWiped {
-			c.stores[1].Wipe()
-		}
-		c.stores[1].Start()
-		var source *record.Member
-		c.waitUntil("the node is empty", func() bool {
-			for _, value := range c.decodeRecords() {
-				if d, isDisk := value.(*record.Disk); isDisk && d.Segments[0].IsRetiredSource {
-					source = d.Segments[0].Retired
-				}
-			}
-			return c.stores[0].GetReplicaCount() == 0
-		})
-		if isPeerWiped {
-			require.Equal(t, "store-0", source.GetStore())
-		} else {
-			require.Nil(t, source)
-		}
 	}
 }

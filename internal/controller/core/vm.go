@@ -161,7 +161,7 @@ func (c *Core) removeVM(v *vm, deleteDisks bool) {
 		if deleteDisks {
 			c.removeDisk(d)
 		} else {
-			c.save(d.Disk)
+			c.saveDisk(d)
 		}
 	}
 	if v.HasUnconfirmedCopy || len(v.reporters) > 0 {
@@ -225,9 +225,7 @@ func (c *Core) buildAssignment(v *vm, holder *record.Holder, source string) *nod
 		if holder.AttemptId == v.Start.GetTarget().GetAttemptId() {
 			diskAssignment.PreviousStoreState = d.StoreState
 		}
-		for _, s := range d.segments {
-			diskAssignment.Segments = append(diskAssignment.Segments, c.signSegment(s))
-		}
+		diskAssignment.Segments = c.storage.SignConfigurations(d.Disk, 0)
 		assignment.Disks = append(assignment.Disks, diskAssignment)
 	}
 	return assignment
@@ -237,7 +235,7 @@ func (c *Core) buildAssignment(v *vm, holder *record.Holder, source string) *nod
 func (c *Core) requireSegmentUpdates(v *vm, h *host) {
 	var changeCount uint64
 	for _, d := range v.disks {
-		changeCount += d.changeCount
+		changeCount += d.GetChangeCount()
 	}
 	if changeCount == 0 {
 		return
@@ -248,12 +246,7 @@ func (c *Core) requireSegmentUpdates(v *vm, h *host) {
 	}
 	k.session = h.session
 	for _, d := range v.disks {
-		update := &nodepb.UpdateSegments{VmId: v.Spec.Id, DiskId: d.Id}
-		for _, s := range d.segments {
-			if s.Version > 1 {
-				update.Segments = append(update.Segments, c.signSegment(s))
-			}
-		}
+		update := &nodepb.UpdateSegments{VmId: v.Spec.Id, DiskId: d.Id, Segments: c.storage.SignConfigurations(d.Disk, 2)}
 		if len(update.Segments) > 0 {
 			c.sendToHost(h, &nodepb.HostCommand{Body: &nodepb.HostCommand_UpdateSegments{UpdateSegments: update}})
 		}

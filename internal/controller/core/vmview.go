@@ -36,6 +36,8 @@ func (c *Core) explainVM(v *vm) (reason, remedy string) {
 		return c.explainStaleness(v)
 	case state == apiv1.VmState_VM_STATE_CRASHED:
 		return condition, fmt.Sprintf("`vm stop %s --force` and `vm start %s` boot it again", v.Spec.Name, v.Spec.Name)
+	case c.describeDiskWait(v) != "":
+		return strings.TrimPrefix(condition+"; "+c.describeDiskWait(v), "; "), diskWaitRemedy
 	case condition != "":
 		return condition, ""
 	case state == apiv1.VmState_VM_STATE_LOST && v.AutoRestart:

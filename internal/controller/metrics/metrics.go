@@ -54,7 +54,8 @@ func writeInventory(gauges telemetry.GaugeWriter, status *apiv1.ClusterStatus) {
 		stateCount{"other", status.VmCount - status.RunningVmCount - status.PausedVmCount - status.LostVmCount - status.CrashedVmCount - status.StalledVmCount})
 	gauges.Write("open_migrations", "Attempts that are not final.", float64(status.OpenMigrationCount))
 	gauges.Write("segments", "Segments of all disks.", float64(status.SegmentCount))
-	gauges.Write("degraded_segments", "Segments with a member that is disconnected or does not vote.", float64(status.DegradedSegmentCount))
+	gauges.Write("degraded_segments", "Segments that lack three complete, responsive replicas in three failure domains.", float64(status.DegradedSegmentCount))
+	gauges.Write("waiting_segments", "Segments whose requests wait, because too few replicas can take them.", float64(status.WaitingSegmentCount))
 }
 
 // writeWaves reports sums, since an id as a label would add series without bound.

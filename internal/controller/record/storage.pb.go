@@ -35,9 +35,13 @@ type Disk struct {
 	LastGrantNumber uint32     `protobuf:"varint,6,opt,name=last_grant_number,json=lastGrantNumber,proto3" json:"last_grant_number,omitempty"`
 	Segments        []*Segment `protobuf:"bytes,7,rep,name=segments,proto3" json:"segments,omitempty"`
 	// The merged final states of the store clients that have reported one.
-	StoreState    []byte `protobuf:"bytes,8,opt,name=store_state,json=storeState,proto3" json:"store_state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StoreState []byte `protobuf:"bytes,8,opt,name=store_state,json=storeState,proto3" json:"store_state,omitempty"`
+	// An import has begun and has not completed.
+	IsIncomplete bool `protobuf:"varint,9,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	// The grant of an import or export that is neither released nor superseded, or zero.
+	OperatorGrantNumber uint32 `protobuf:"varint,10,opt,name=operator_grant_number,json=operatorGrantNumber,proto3" json:"operator_grant_number,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Disk) Reset() {
@@ -126,20 +130,39 @@ func (x *Disk) GetStoreState() []byte {
 	return nil
 }
 
+func (x *Disk) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
+}
+
+func (x *Disk) GetOperatorGrantNumber() uint32 {
+	if x != nil {
+		return x.OperatorGrantNumber
+	}
+	return 0
+}
+
 type Segment struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Members []*Member              `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	// The stores whose replicas were replaced since all members last voted.
 	ReplacedStores []string `protobuf:"bytes,3,rep,name=replaced_stores,json=replacedStores,proto3" json:"replaced_stores,omitempty"`
-	// The member that version retired_version replaced, if that is the latest
-	// change of members and it chose another store.
-	Retired        *Member `protobuf:"bytes,4,opt,name=retired,proto3" json:"retired,omitempty"`
-	RetiredVersion uint32  `protobuf:"varint,5,opt,name=retired_version,json=retiredVersion,proto3" json:"retired_version,omitempty"`
-	// Whether the signed configuration names retired as a source of the rebuild.
-	IsRetiredSource bool `protobuf:"varint,6,opt,name=is_retired_source,json=isRetiredSource,proto3" json:"is_retired_source,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Only release 58714f6 sets these three. They remain so that its tokens can be signed again.
+	Retired         *Member `protobuf:"bytes,4,opt,name=retired,proto3" json:"retired,omitempty"`
+	RetiredVersion  uint32  `protobuf:"varint,5,opt,name=retired_version,json=retiredVersion,proto3" json:"retired_version,omitempty"`
+	IsRetiredSource bool    `protobuf:"varint,6,opt,name=is_retired_source,json=isRetiredSource,proto3" json:"is_retired_source,omitempty"`
+	// In a joint configuration: the member that shares learner_slot until it is promoted.
+	Learner     *Member `protobuf:"bytes,7,opt,name=learner,proto3" json:"learner,omitempty"`
+	LearnerSlot uint32  `protobuf:"varint,8,opt,name=learner_slot,json=learnerSlot,proto3" json:"learner_slot,omitempty"`
+	// In the first version of a generation: the slots of the survivors, as a
+	// bit mask, and the grant number that fences every earlier owner.
+	SeedSlots           uint32 `protobuf:"varint,9,opt,name=seed_slots,json=seedSlots,proto3" json:"seed_slots,omitempty"`
+	RecoveryGrantNumber uint32 `protobuf:"varint,10,opt,name=recovery_grant_number,json=recoveryGrantNumber,proto3" json:"recovery_grant_number,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -212,6 +235,34 @@ func (x *Segment) GetIsRetiredSource() bool {
 		return x.IsRetiredSource
 	}
 	return false
+}
+
+func (x *Segment) GetLearner() *Member {
+	if x != nil {
+		return x.Learner
+	}
+	return nil
+}
+
+func (x *Segment) GetLearnerSlot() uint32 {
+	if x != nil {
+		return x.LearnerSlot
+	}
+	return 0
+}
+
+func (x *Segment) GetSeedSlots() uint32 {
+	if x != nil {
+		return x.SeedSlots
+	}
+	return 0
+}
+
+func (x *Segment) GetRecoveryGrantNumber() uint32 {
+	if x != nil {
+		return x.RecoveryGrantNumber
+	}
+	return 0
 }
 
 type Member struct {
@@ -290,10 +341,18 @@ type Store struct {
 	Position      *nodepb.StorePosition  `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
 	// Identifies the process that reported position.
 	RecoveredPosition *nodepb.StorePosition `protobuf:"bytes,5,opt,name=recovered_position,json=recoveredPosition,proto3" json:"recovered_position,omitempty"`
-	// Incarnations that were replaced or found rolled back, oldest first.
+	// Incarnations that release 58714f6 retired. It kept no position of them, so they cannot vote again.
 	RetiredIncarnations []uint64 `protobuf:"fixed64,6,rep,packed,name=retired_incarnations,json=retiredIncarnations,proto3" json:"retired_incarnations,omitempty"`
 	IsRemoved           bool     `protobuf:"varint,7,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
 	MachineId           string   `protobuf:"bytes,8,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
+	// The node's other incarnations, which may return. The oldest is first.
+	FormerIncarnations []*FormerIncarnation `protobuf:"bytes,9,rep,name=former_incarnations,json=formerIncarnations,proto3" json:"former_incarnations,omitempty"`
+	// The mount point of the data directory, and the incarnation that was there.
+	MountPoint         string `protobuf:"bytes,10,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
+	MountedIncarnation uint64 `protobuf:"fixed64,11,opt,name=mounted_incarnation,json=mountedIncarnation,proto3" json:"mounted_incarnation,omitempty"`
+	// Until then the node's replicas are not replaced automatically.
+	MaintenanceEndUnixNs int64          `protobuf:"varint,12,opt,name=maintenance_end_unix_ns,json=maintenanceEndUnixNs,proto3" json:"maintenance_end_unix_ns,omitempty"`
+	Origin               *nodepb.Origin `protobuf:"bytes,13,opt,name=origin,proto3" json:"origin,omitempty"`
 	// From its last Hello.
 	Features      []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -386,9 +445,96 @@ func (x *Store) GetMachineId() string {
 	return ""
 }
 
+func (x *Store) GetFormerIncarnations() []*FormerIncarnation {
+	if x != nil {
+		return x.FormerIncarnations
+	}
+	return nil
+}
+
+func (x *Store) GetMountPoint() string {
+	if x != nil {
+		return x.MountPoint
+	}
+	return ""
+}
+
+func (x *Store) GetMountedIncarnation() uint64 {
+	if x != nil {
+		return x.MountedIncarnation
+	}
+	return 0
+}
+
+func (x *Store) GetMaintenanceEndUnixNs() int64 {
+	if x != nil {
+		return x.MaintenanceEndUnixNs
+	}
+	return 0
+}
+
+func (x *Store) GetOrigin() *nodepb.Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
 func (x *Store) GetFeatures() []string {
 	if x != nil {
 		return x.Features
+	}
+	return nil
+}
+
+type FormerIncarnation struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Position          *nodepb.StorePosition  `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	RecoveredPosition *nodepb.StorePosition  `protobuf:"bytes,2,opt,name=recovered_position,json=recoveredPosition,proto3" json:"recovered_position,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *FormerIncarnation) Reset() {
+	*x = FormerIncarnation{}
+	mi := &file_internal_controller_record_storage_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerIncarnation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerIncarnation) ProtoMessage() {}
+
+func (x *FormerIncarnation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_record_storage_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerIncarnation.ProtoReflect.Descriptor instead.
+func (*FormerIncarnation) Descriptor() ([]byte, []int) {
+	return file_internal_controller_record_storage_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FormerIncarnation) GetPosition() *nodepb.StorePosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *FormerIncarnation) GetRecoveredPosition() *nodepb.StorePosition {
+	if x != nil {
+		return x.RecoveredPosition
 	}
 	return nil
 }
@@ -397,7 +543,7 @@ var File_internal_controller_record_storage_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\n" +
-	"(internal/controller/record/storage.proto\x12\x13drainless.record.v1\x1a\x1finternal/rpc/nodepb/store.proto\"\x9b\x02\n" +
+	"(internal/controller/record/storage.proto\x12\x13drainless.record.v1\x1a internal/rpc/nodepb/origin.proto\x1a\x1finternal/rpc/nodepb/store.proto\"\xf4\x02\n" +
 	"\x04Disk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -408,19 +554,28 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\x11last_grant_number\x18\x06 \x01(\rR\x0flastGrantNumber\x128\n" +
 	"\bsegments\x18\a \x03(\v2\x1c.drainless.record.v1.SegmentR\bsegments\x12\x1f\n" +
 	"\vstore_state\x18\b \x01(\fR\n" +
-	"storeState\"\x8f\x02\n" +
+	"storeState\x12#\n" +
+	"\ris_incomplete\x18\t \x01(\bR\fisIncomplete\x122\n" +
+	"\x15operator_grant_number\x18\n" +
+	" \x01(\rR\x13operatorGrantNumber\"\xbc\x03\n" +
 	"\aSegment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x125\n" +
 	"\amembers\x18\x02 \x03(\v2\x1b.drainless.record.v1.MemberR\amembers\x12'\n" +
 	"\x0freplaced_stores\x18\x03 \x03(\tR\x0ereplacedStores\x125\n" +
 	"\aretired\x18\x04 \x01(\v2\x1b.drainless.record.v1.MemberR\aretired\x12'\n" +
 	"\x0fretired_version\x18\x05 \x01(\rR\x0eretiredVersion\x12*\n" +
-	"\x11is_retired_source\x18\x06 \x01(\bR\x0fisRetiredSource\"\x81\x01\n" +
+	"\x11is_retired_source\x18\x06 \x01(\bR\x0fisRetiredSource\x125\n" +
+	"\alearner\x18\a \x01(\v2\x1b.drainless.record.v1.MemberR\alearner\x12!\n" +
+	"\flearner_slot\x18\b \x01(\rR\vlearnerSlot\x12\x1d\n" +
+	"\n" +
+	"seed_slots\x18\t \x01(\rR\tseedSlots\x122\n" +
+	"\x15recovery_grant_number\x18\n" +
+	" \x01(\rR\x13recoveryGrantNumber\"\x81\x01\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12%\n" +
-	"\x0ejoined_version\x18\x04 \x01(\rR\rjoinedVersion\"\xee\x02\n" +
+	"\x0ejoined_version\x18\x04 \x01(\rR\rjoinedVersion\"\xfe\x04\n" +
 	"\x05Store\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -431,8 +586,18 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\n" +
 	"is_removed\x18\a \x01(\bR\tisRemoved\x12\x1d\n" +
 	"\n" +
-	"machine_id\x18\b \x01(\tR\tmachineId\x12\x1a\n" +
-	"\bfeatures\x18\x0f \x03(\tR\bfeaturesB&Z$drainless/internal/controller/recordb\x06proto3"
+	"machine_id\x18\b \x01(\tR\tmachineId\x12W\n" +
+	"\x13former_incarnations\x18\t \x03(\v2&.drainless.record.v1.FormerIncarnationR\x12formerIncarnations\x12\x1f\n" +
+	"\vmount_point\x18\n" +
+	" \x01(\tR\n" +
+	"mountPoint\x12/\n" +
+	"\x13mounted_incarnation\x18\v \x01(\x06R\x12mountedIncarnation\x125\n" +
+	"\x17maintenance_end_unix_ns\x18\f \x01(\x03R\x14maintenanceEndUnixNs\x12,\n" +
+	"\x06origin\x18\r \x01(\v2\x14.drainless.v1.OriginR\x06origin\x12\x1a\n" +
+	"\bfeatures\x18\x0f \x03(\tR\bfeatures\"\x98\x01\n" +
+	"\x11FormerIncarnation\x127\n" +
+	"\bposition\x18\x01 \x01(\v2\x1b.drainless.v1.StorePositionR\bposition\x12J\n" +
+	"\x12recovered_position\x18\x02 \x01(\v2\x1b.drainless.v1.StorePositionR\x11recoveredPositionB&Z$drainless/internal/controller/recordb\x06proto3"
 
 var (
 	file_internal_controller_record_storage_proto_rawDescOnce sync.Once
@@ -446,25 +611,32 @@ func file_internal_controller_record_storage_proto_rawDescGZIP() []byte {
 	return file_internal_controller_record_storage_proto_rawDescData
 }
 
-var file_internal_controller_record_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_controller_record_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_controller_record_storage_proto_goTypes = []any{
 	(*Disk)(nil),                 // 0: drainless.record.v1.Disk
 	(*Segment)(nil),              // 1: drainless.record.v1.Segment
 	(*Member)(nil),               // 2: drainless.record.v1.Member
 	(*Store)(nil),                // 3: drainless.record.v1.Store
-	(*nodepb.StorePosition)(nil), // 4: drainless.v1.StorePosition
+	(*FormerIncarnation)(nil),    // 4: drainless.record.v1.FormerIncarnation
+	(*nodepb.StorePosition)(nil), // 5: drainless.v1.StorePosition
+	(*nodepb.Origin)(nil),        // 6: drainless.v1.Origin
 }
 var file_internal_controller_record_storage_proto_depIdxs = []int32{
-	1, // 0: drainless.record.v1.Disk.segments:type_name -> drainless.record.v1.Segment
-	2, // 1: drainless.record.v1.Segment.members:type_name -> drainless.record.v1.Member
-	2, // 2: drainless.record.v1.Segment.retired:type_name -> drainless.record.v1.Member
-	4, // 3: drainless.record.v1.Store.position:type_name -> drainless.v1.StorePosition
-	4, // 4: drainless.record.v1.Store.recovered_position:type_name -> drainless.v1.StorePosition
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	1,  // 0: drainless.record.v1.Disk.segments:type_name -> drainless.record.v1.Segment
+	2,  // 1: drainless.record.v1.Segment.members:type_name -> drainless.record.v1.Member
+	2,  // 2: drainless.record.v1.Segment.retired:type_name -> drainless.record.v1.Member
+	2,  // 3: drainless.record.v1.Segment.learner:type_name -> drainless.record.v1.Member
+	5,  // 4: drainless.record.v1.Store.position:type_name -> drainless.v1.StorePosition
+	5,  // 5: drainless.record.v1.Store.recovered_position:type_name -> drainless.v1.StorePosition
+	4,  // 6: drainless.record.v1.Store.former_incarnations:type_name -> drainless.record.v1.FormerIncarnation
+	6,  // 7: drainless.record.v1.Store.origin:type_name -> drainless.v1.Origin
+	5,  // 8: drainless.record.v1.FormerIncarnation.position:type_name -> drainless.v1.StorePosition
+	5,  // 9: drainless.record.v1.FormerIncarnation.recovered_position:type_name -> drainless.v1.StorePosition
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_record_storage_proto_init() }
@@ -478,7 +650,7 @@ func file_internal_controller_record_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_record_storage_proto_rawDesc), len(file_internal_controller_record_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

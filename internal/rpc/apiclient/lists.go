@@ -15,6 +15,11 @@ func (c *Client) ListAllDisks(ctx context.Context, request *apiv1.ListDisksReque
 	return collectPages(ctx, c.ListDisks, request, (*apiv1.ListDisksResponse).GetDisks)
 }
 
+// ListAllOrphanDisks returns every page of ListOrphanDisks.
+func (c *Client) ListAllOrphanDisks(ctx context.Context, request *apiv1.ListOrphanDisksRequest) ([]*apiv1.OrphanDisk, error) {
+	return collectPages(ctx, c.ListOrphanDisks, request, (*apiv1.ListOrphanDisksResponse).GetDisks)
+}
+
 // ListAllVms returns every page of ListVms.
 func (c *Client) ListAllVms(ctx context.Context, request *apiv1.ListVmsRequest) ([]*apiv1.Vm, error) {
 	return collectPages(ctx, c.ListVms, request, (*apiv1.ListVmsResponse).GetVms)

@@ -17,23 +17,25 @@ type segmentKey struct {
 	index uint32
 }
 
-type simulatedReplica struct {
-	config   vdisk.SegmentConfig
-	token    []byte
-	isVoting bool
-}
-
 // StoreImage is the contents of a store node's disk.
 type StoreImage struct {
 	position *nodepb.StorePosition
+	boots    []*nodepb.StoreBoot
 	replicas map[segmentKey]simulatedReplica
 }
 
 // Store is a simulated store node. It has configurations and no data.
 type Store struct {
 	Name string
-	// Address and FailureDomain go into its next Hello.
-	Address, FailureDomain string
+	// These go into its next Hello.
+	Address, FailureDomain, MountPoint string
+	Origin                             *nodepb.Origin
+	Features                           []string
+	// Health has the fields of its heartbeats that describe its disk. Each replica adds ReplicaBytes to LiveBytes.
+	Health       *nodepb.StoreHeartbeat
+	ReplicaBytes uint64
+	// Refusal is the reason of the last RefuseStore.
+	Refusal string
 
 	world     *World
 	isUp      bool
@@ -44,7 +46,8 @@ type Store struct {
 
 // AddStore returns a new store node that runs and is not connected.
 func (w *World) AddStore(name, failureDomain string) *Store {
-	s := &Store{Name: name, Address: name + ":1", FailureDomain: failureDomain, world: w}
+	s := &Store{Name: name, Address: name + ":1", FailureDomain: failureDomain, Features: feature.ListNames(), world: w}
+	s.Health = &nodepb.StoreHeartbeat{CapacityBytes: 1 << 50}
 	w.stores[name] = s
 	s.Wipe()
 	s.Start()
@@ -61,6 +64,11 @@ func (s *Store) Start() {
 	}
 	s.isUp, s.recovered = true, proto.CloneOf(s.image.position)
 	s.image.position.BootCount++
+	s.image.boots = slices.Clone(s.image.boots)
+	if last := len(s.image.boots) - 1; last >= 0 {
+		s.image.boots[last] = &nodepb.StoreBoot{Id: s.image.boots[last].Id, EndPosition: s.recovered.LogPosition}
+	}
+	s.image.boots = append(s.image.boots, &nodepb.StoreBoot{Id: s.world.Random.Uint64()})
 	for _, key := range s.listKeys() {
 		s.scheduleRebuild(key)
 	}
@@ -82,7 +90,7 @@ func (s *Store) Wipe() {
 
 // CopyImage returns a copy of the node's disk.
 func (s *Store) CopyImage() StoreImage {
-	return StoreImage{position: proto.CloneOf(s.image.position), replicas: maps.Clone(s.image.replicas)}
+	return StoreImage{position: proto.CloneOf(s.image.position), boots: s.image.boots, replicas: maps.Clone(s.image.replicas)}
 }
 
 // Restore kills the node and replaces its disk with image.
@@ -106,7 +114,10 @@ func (s *Store) listKeys() []segmentKey {
 // Connect replaces the node's connection and sends a Hello on it.
 func (s *Store) Connect(link *Link[nodepb.StoreMessage]) {
 	s.link = link
-	hello := &nodepb.StoreHello{Features: feature.ListNames(), Address: s.Address, FailureDomain: s.FailureDomain, Position: proto.CloneOf(s.image.position), RecoveredPosition: s.recovered}
+	hello := &nodepb.StoreHello{
+		Features: s.Features, Address: s.Address, FailureDomain: s.FailureDomain, MountPoint: s.MountPoint, Origin: s.Origin, MachineId: s.Origin.GetMachineId(),
+		Position: proto.CloneOf(s.image.position), RecoveredPosition: s.recovered, Boots: s.image.boots,
+	}
 	for _, key := range s.listKeys() {
 		hello.Segments = append(hello.Segments, s.buildReport(key))
 	}
@@ -117,23 +128,11 @@ func (s *Store) Connect(link *Link[nodepb.StoreMessage]) {
 func (s *Store) SendHeartbeat(reports ...*nodepb.SegmentReport) {
 	if s.link != nil {
 		s.image.position.LogPosition++
-		heartbeat := &nodepb.StoreHeartbeat{Position: proto.CloneOf(s.image.position), CapacityBytes: 1 << 50, Segments: reports}
+		heartbeat := proto.CloneOf(s.Health)
+		heartbeat.Position, heartbeat.Segments = proto.CloneOf(s.image.position), reports
+		heartbeat.LiveBytes = new(heartbeat.GetLiveBytes() + uint64(len(s.image.replicas))*s.ReplicaBytes)
 		s.link.Send(&nodepb.StoreMessage{Body: &nodepb.StoreMessage_Heartbeat{Heartbeat: heartbeat}})
 	}
-}
-
-func (s *Store) buildReport(key segmentKey) *nodepb.SegmentReport {
-	return &nodepb.SegmentReport{DiskId: uint64(key.disk), Index: key.index, ConfigurationVersion: s.image.replicas[key].config.Version, IsVoting: s.isVoting(key)}
-}
-
-func (s *Store) findMember(config vdisk.SegmentConfig) int {
-	return slices.IndexFunc(config.Members[:], func(member vdisk.Member) bool {
-		return member.Node == s.Name && member.Incarnation == s.GetIncarnation()
-	})
-}
-
-func (s *Store) isVoting(key segmentKey) bool {
-	return s.image.replicas[key].isVoting && s.findMember(s.image.replicas[key].config) >= 0
 }
 
 // HandleCommand executes a command that arrived on link.
@@ -145,7 +144,16 @@ func (s *Store) HandleCommand(link *Link[nodepb.StoreMessage], command *nodepb.S
 		s.image.position.Incarnation = s.world.Random.Uint64()
 		s.Connect(link)
 	}
-	var reports []*nodepb.SegmentReport
+	if refusal := command.GetRefuse(); refusal != nil {
+		s.Refusal, s.link = refusal.Reason, nil
+		link.OnClose()
+	}
+	reports := s.describeSegments(command.GetDescribe())
+	for _, proposal := range command.GetPropose().GetProposals() {
+		if report := s.answerProposal(proposal); report != nil {
+			reports = append(reports, report)
+		}
+	}
 	for _, token := range command.GetInstall().GetSegments() {
 		if report := s.installSegment(token); report != nil {
 			reports = append(reports, report)
@@ -156,81 +164,5 @@ func (s *Store) HandleCommand(link *Link[nodepb.StoreMessage], command *nodepb.S
 	}
 	if len(reports) > 0 {
 		s.SendHeartbeat(reports...)
-	}
-}
-
-func (s *Store) installSegment(token []byte) *nodepb.SegmentReport {
-	config, err := vdisk.VerifyToken[vdisk.SegmentConfig](s.world.config.Verifier, token)
-	if err != nil {
-		s.world.addViolation("%s received an invalid configuration: %v", s.Name, err)
-		return nil
-	}
-	key := segmentKey{config.Disk, config.Index}
-	s.world.checkConfiguration(key, config)
-	previous, exists := s.image.replicas[key]
-	memberIndex := s.findMember(config)
-	switch {
-	case config.Version < previous.config.Version:
-		report := s.buildReport(key)
-		report.Configuration = previous.token
-		return report
-	case memberIndex < 0:
-		if exists && s.world.countVoters(key, config, -1) < vdisk.Quorum {
-			s.world.addViolation("%s was told to drop its replica of %v, which has no quorum without it", s.Name, key)
-		}
-		delete(s.image.replicas, key)
-		return nil
-	}
-	joinedVersion := config.Members[memberIndex].JoinedVersion
-	isVoting := joinedVersion == 1 || s.isVoting(key) && previous.config.Version >= joinedVersion
-	s.image.replicas[key] = simulatedReplica{config: config, token: token, isVoting: isVoting}
-	s.scheduleRebuild(key)
-	return s.buildReport(key)
-}
-
-func (s *Store) scheduleRebuild(key segmentKey) {
-	started := s.image.replicas[key]
-	if started.isVoting {
-		return
-	}
-	s.world.Schedule(s.world.config.RebuildTime, func() {
-		if current := s.image.replicas[key]; s.isUp && current.config == started.config && !current.isVoting {
-			current.isVoting = true
-			s.image.replicas[key] = current
-			s.SendHeartbeat(s.buildReport(key))
-		}
-	})
-}
-
-// countVoters counts the members of config, other than skippedIndex, that have their data.
-func (w *World) countVoters(key segmentKey, config vdisk.SegmentConfig, skippedIndex int) int {
-	voterCount := 0
-	for index, member := range config.Members {
-		if s := w.stores[member.Node]; index != skippedIndex && s.GetIncarnation() == member.Incarnation && s.isVoting(key) {
-			voterCount++
-		}
-	}
-	return voterCount
-}
-
-// checkConfiguration checks a new version against the one before it.
-func (w *World) checkConfiguration(key segmentKey, config vdisk.SegmentConfig) {
-	previous := w.segments[key]
-	if config.Version == previous.Version && config != previous {
-		w.addViolation("segment %v has two configurations with version %d", key, config.Version)
-	}
-	if config.Version <= previous.Version {
-		return
-	}
-	w.segments[key] = config
-	domains := map[string]bool{}
-	for index, member := range config.Members {
-		domains[cmp.Or(w.stores[member.Node].FailureDomain, member.Node)] = true
-		if previous.Version > 0 && member.JoinedVersion > previous.Version && w.countVoters(key, config, index) < vdisk.Quorum {
-			w.addViolation("version %d of segment %v replaces member %d while another does not vote", config.Version, key, index)
-		}
-	}
-	if len(domains) < vdisk.ReplicaCount {
-		w.addViolation("version %d of segment %v has members in one failure domain", config.Version, key)
 	}
 }

@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/platform/clock"
+	"drainless/internal/rpc/apiclient"
+	"drainless/internal/store/image"
+	"drainless/internal/store/pool"
+)
+
+const grantRenewalInterval = time.Second
+
+// useDisk attaches a disk under a new grant, runs use and releases the disk. source is nil unless use imports it.
+func useDisk(command *cobra.Command, client *apiclient.Client, name string, source *image.Source, use func(*apiv1.Disk, *image.Disk) error) error {
+	ctx, fail := context.WithCancelCause(command.Context())
+	defer fail(nil)
+	grant, err := client.GrantDisk(ctx, &apiv1.GrantDiskRequest{Name: name})
+	if err != nil {
+		return err
+	}
+	if grant.Disk.IsIncomplete && source == nil {
+		command.PrintErrf("The import of disk %s has not completed, so it has only a part of its image.\n", name)
+	}
+	go renewDiskGrant(ctx, client, grant, fail)
+	storePool := pool.New(pool.Config{
+		Transport: client.GetTransport(), Verifier: client.GetTransport().GrantVerifier(), Logger: slog.New(slog.DiscardHandler),
+	})
+	defer storePool.Close()
+	disk, err := image.Attach(ctx, storePool, grant)
+	if err != nil {
+		return fmt.Errorf("disk %s: %w", name, err)
+	}
+	if source != nil {
+		err = beginImport(ctx, client, grant, source)
+	}
+	if err == nil {
+		err = use(grant.Disk, disk)
+	}
+	release := &apiv1.ReleaseDiskRequest{
+		DiskId: grant.Disk.Id, StoreState: disk.ExportState(), GrantNumber: grant.GrantNumber, IsImportComplete: source != nil && err == nil,
+	}
+	switch _, releaseErr := client.ReleaseDisk(ctx, release); {
+	case err != nil:
+		return fmt.Errorf("disk %s: %w", name, err)
+	case releaseErr != nil && release.IsImportComplete:
+		return fmt.Errorf("the controller has not recorded the import of disk %s as complete: %w", name, releaseErr)
+	case releaseErr != nil:
+		command.PrintErrf("The copy is complete, but the controller did not take the store state of disk %s: %v\n", name, releaseErr)
+	}
+	return nil
+}
+
+// renewDiskGrant runs until ctx ends, or until it has called fail because the disk was deleted or the grant superseded.
+func renewDiskGrant(ctx context.Context, client *apiclient.Client, grant *apiv1.GrantDiskResponse, fail context.CancelCauseFunc) {
+	for clock.Sleep(ctx, grantRenewalInterval) == nil {
+		_, err := client.RenewDiskGrant(ctx, &apiv1.RenewDiskGrantRequest{DiskId: grant.Disk.Id, GrantNumber: grant.GrantNumber})
+		if code := status.Code(err); code == codes.NotFound || code == codes.FailedPrecondition {
+			fail(err)
+		}
+	}
+}
+
+// requestImportSpace calls request with the amount of data in source. It reads the
+// whole image for the exact amount only if there is no space for the estimate.
+func requestImportSpace(ctx context.Context, source *image.Source, request func(dataBytes *uint64) error) error {
+	estimatedBytes := source.EstimateDataBytes()
+	if err := request(&estimatedBytes); status.Code(err) != codes.ResourceExhausted {
+		return err
+	}
+	dataBytes, err := source.CountDataBytes(ctx)
+	if err != nil {
+		return err
+	}
+	return request(&dataBytes)
+}
+
+// createDiskForImport creates a disk that no VM can use until an import has completed.
+func createDiskForImport(ctx context.Context, client *apiclient.Client, request *apiv1.CreateDiskRequest, source *image.Source) error {
+	return requestImportSpace(ctx, source, func(dataBytes *uint64) error {
+		request.ImportDataBytes = dataBytes
+		_, err := client.CreateDisk(ctx, request)
+		return err
+	})
+}
+
+// beginImport must precede the first write.
+func beginImport(ctx context.Context, client *apiclient.Client, grant *apiv1.GrantDiskResponse, source *image.Source) error {
+	if grant.GrantNumber == 0 {
+		return nil // The controller is of a release that does not track imports.
+	}
+	return requestImportSpace(ctx, source, func(dataBytes *uint64) error {
+		_, err := client.RenewDiskGrant(ctx, &apiv1.RenewDiskGrantRequest{DiskId: grant.Disk.Id, GrantNumber: grant.GrantNumber, ImportDataBytes: dataBytes})
+		return err
+	})
+}

@@ -1,0 +1,155 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/segments"
+	"drainless/internal/controller/record"
+	"drainless/internal/rpc/vdisk"
+)
+
+// newSurveyQuery answers with the result of apply, once the store nodes have described the disk.
+func newSurveyQuery[T any](c *Core, diskID uint64, apply func(*segments.Survey) (T, error)) Query[T] {
+	var result T
+	var resultErr error
+	isReady, topic := false, Topic{diskID: diskID}
+	c.storage.StartSurvey(diskID, func(survey *segments.Survey, err error) {
+		if isReady = true; err != nil {
+			resultErr = newStateError("%v", err)
+		} else {
+			result, resultErr = apply(survey)
+		}
+		c.config.Sink.Notify(topic)
+	})
+	return Query[T]{Topics: []Topic{topic}, Poll: func() (T, bool, error) { return result, isReady, resultErr }}
+}
+
+// checkUnrecordedGrants returns an error if a host may use the disk under a grant above
+// lastGrantNumber. Only records that were restored from a backup lack one.
+func (c *Core) checkUnrecordedGrants(survey *segments.Survey, lastGrantNumber uint32) error {
+	if survey.HighestGrantNumber <= lastGrantNumber {
+		return nil
+	}
+	for _, name := range survey.GrantHolders {
+		if validateName("host", name) != nil {
+			continue // An operator runs no VM.
+		}
+		h := c.getOrAddHost(name)
+		if !h.isConnected() && !h.IsConfirmedDown {
+			return newStateError("%s has a grant of the disk and might use it; %s", name, describeReturnOrConfirmation(name))
+		}
+		for _, placeholder := range c.unknownVMs {
+			if slices.Contains(placeholder.reporters, h) {
+				return newStateError("%s has a grant of the disk, and a VM that has no record; the controller's log says why that VM is not adopted", name)
+			}
+		}
+	}
+	return nil
+}
+
+// RecoverDisk implements the operator API.
+func (c *Core) RecoverDisk(request *apiv1.RecoverDiskRequest) (query Query[*apiv1.RecoveryPlan], err error) {
+	if c.requests.byID[request.RequestId] != nil {
+		return NewReadyQuery(&apiv1.RecoveryPlan{ConfirmationCode: request.ConfirmationCode, IsApplied: true}), nil
+	}
+	d, err := findByName(&c.disksByName, "disk", request.Name)
+	if err != nil {
+		return query, err
+	}
+	if err := c.checkRecoverySupport(); err != nil {
+		return query, err
+	}
+	return newSurveyQuery(c, d.Id, func(survey *segments.Survey) (*apiv1.RecoveryPlan, error) { return c.recoverDisk(d, survey, request) }), nil
+}
+
+func (c *Core) checkRecoverySupport() error {
+	if !(storageEnvironment{c}).HasJointConfigurations() {
+		return newStateError("this needs every live node to be upgraded; `cluster status` lists those that are not")
+	}
+	return nil
+}
+
+func (c *Core) recoverDisk(d *disk, survey *segments.Survey, request *apiv1.RecoverDiskRequest) (*apiv1.RecoveryPlan, error) {
+	if c.disks[d.Id] != d {
+		return nil, status.Errorf(codes.NotFound, "disk %q has been deleted", d.Name)
+	}
+	if err := cmp.Or(d.checkNotInUse(), c.checkUnrecordedGrants(survey, d.getLastGrantNumber())); err != nil {
+		return nil, err
+	}
+	plan, err := c.storage.PlanRecovery(d.Disk, survey, request.Survivors)
+	switch {
+	case err != nil:
+		return nil, newStateError("%v", err)
+	case len(plan.View.Segments) == 0:
+		if survey.HighestGrantNumber > d.getLastGrantNumber() {
+			c.reserveDiskGrant(d, survey.HighestGrantNumber)
+		}
+		return plan.View, nil
+	case request.ConfirmationCode == "":
+		return plan.View, nil
+	case !strings.EqualFold(request.ConfirmationCode, plan.View.ConfirmationCode):
+		return nil, newStateError("confirmation_code %.100q is not that of the current plan for disk %q; read the plan again", request.ConfirmationCode, d.Name)
+	}
+	_, err = c.applyOnce(request.RequestId, func() (uint64, error) {
+		c.config.Logger.Warn("an operator has confirmed the recovery of a disk", "disk", d.Name, "segments", len(plan.View.Segments))
+		c.storage.ApplyRecovery(plan, c.reserveDiskGrant(d, survey.HighestGrantNumber))
+		return d.Id, nil
+	})
+	plan.View.IsApplied = true
+	return plan.View, err
+}
+
+// ListOrphanDisks implements the operator API.
+func (c *Core) ListOrphanDisks(request *apiv1.ListOrphanDisksRequest) (*apiv1.ListOrphanDisksResponse, error) {
+	views, token, err := listPage(c.storage.ListOrphanDisks(), request.Page, "", func(view *apiv1.OrphanDisk) *apiv1.OrphanDisk { return view })
+	return &apiv1.ListOrphanDisksResponse{Disks: views, NextPageToken: token}, err
+}
+
+// AdoptDisk implements the operator API.
+func (c *Core) AdoptDisk(request *apiv1.AdoptDiskRequest) (query Query[*apiv1.Disk], err error) {
+	if err := c.checkRecoverySupport(); err != nil {
+		return query, err
+	}
+	query = newSurveyQuery(c, request.DiskId, func(survey *segments.Survey) (*apiv1.Disk, error) {
+		_, err := c.applyOnce(request.RequestId, func() (uint64, error) { return request.DiskId, c.adoptDisk(survey, request) })
+		return nil, err
+	})
+	pollAdoption := query.Poll
+	// The view must follow Settle, which applies the stores' reports.
+	query.Poll = func() (*apiv1.Disk, bool, error) {
+		if _, isReady, err := pollAdoption(); !isReady || err != nil {
+			return nil, isReady, err
+		}
+		if d := c.disks[request.DiskId]; d != nil {
+			return d.buildView(), true, nil
+		}
+		return nil, true, status.Errorf(codes.NotFound, "disk %q was adopted and has since been deleted", request.Name)
+	}
+	return query, nil
+}
+
+func (c *Core) adoptDisk(survey *segments.Survey, request *apiv1.AdoptDiskRequest) error {
+	if known := c.disks[request.DiskId]; known != nil {
+		return status.Errorf(codes.AlreadyExists, "disk %s has a record, under the name %q", vdisk.ID(known.Id), known.Name)
+	}
+	if err := c.validateNewDiskName(request.Name); err != nil {
+		return err
+	}
+	value := &record.Disk{
+		Id: request.DiskId, Name: request.Name, CreateUnixNs: c.now.UnixNano(), LastGrantNumber: min(survey.HighestGrantNumber, maxReportedGrantNumber),
+	}
+	if err := survey.RestoreSegments(value); err != nil {
+		return status.Error(codes.NotFound, err.Error())
+	}
+	if err := c.checkUnrecordedGrants(survey, 0); err != nil {
+		return err
+	}
+	c.addDisk(value)
+	return nil
+}

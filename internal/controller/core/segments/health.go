@@ -1,0 +1,218 @@
+package segments
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"drainless/internal/rpc/nodepb"
+)
+
+const (
+	healthCheckInterval = 500 * time.Millisecond
+	waitLogInterval     = 10 * time.Second
+
+	// A node is slow once it has been stalled for slowShare of the last stallWindow, on
+	// average, and for slowPeerRatio times as long as the median node. It recovers at half of that.
+	stallWindow   = 20 * time.Second
+	slowShare     = 0.25
+	slowPeerRatio = 4
+
+	// A node flaps once it has had flapCount more sessions in a row that were shorter
+	// than stableSessionTime than the median node. A longer session ends that.
+	stableSessionTime = 15 * time.Second
+	flapCount         = 3
+
+	// storesPerFailingStore caps the nodes that are replaced for being unhealthy
+	// rather than dead, so that a fault of the whole cluster moves little.
+	storesPerFailingStore = 50
+)
+
+// storeHealth is what this term has observed of a store.
+type storeHealth struct {
+	// absenceTime is when it was last present, and connectTime when its session began.
+	absenceTime, connectTime time.Time
+	// stalledTime decays with stallWindow. heartbeatTime is zero until the session's first heartbeat.
+	stalledTime       time.Duration
+	heartbeatTime     time.Time
+	shortSessionCount int
+	// unhealthyTime grows while it is absent or unresponsive, and shrinks otherwise.
+	unhealthyTime time.Duration
+	// failedMoveTime is when a learner on it was last abandoned for making no progress.
+	failedMoveTime time.Time
+
+	isMountMissing, isSlow, isFlapping bool
+	// The replicas of a dead or failing store are replaced. Only the failing ones are capped.
+	isDead, isFailing bool
+}
+
+func (s *Store) isPresent() bool { return s.IsConnected() && !s.isMountMissing }
+
+// canWrite reports whether the store acknowledges writes, however slowly.
+func (s *Store) canWrite() bool {
+	return s.isPresent() && !s.heartbeat.GetIsFull() && s.heartbeat.GetDiskError() == ""
+}
+
+func (s *Store) isResponsive() bool {
+	return s.isPresent() && !s.isSlow && !s.isFlapping && s.heartbeat.GetDiskError() == ""
+}
+
+func (s *Store) isHealthy() bool { return s.isResponsive() && s.canWrite() }
+
+// describeProblem returns a predicate for the store's name, or "" if it is healthy.
+func (s *Store) describeProblem() string {
+	switch {
+	case !s.IsConnected() && s.refusal != "":
+		return "is refused: " + s.refusal
+	case !s.IsConnected():
+		return "is disconnected"
+	case s.isMountMissing:
+		return fmt.Sprintf("has an empty data directory, and %s is not mounted; mount it and restart the node, or run `store confirm-empty %s`", s.MountPoint, s.Name)
+	case s.heartbeat.GetDiskError() != "":
+		return fmt.Sprintf("has a failing disk: %.200s", s.heartbeat.DiskError)
+	case s.heartbeat.GetIsFull():
+		return "is full"
+	case s.isSlow:
+		return "is slower than its peers"
+	case s.isFlapping:
+		return "disconnects repeatedly"
+	}
+	return ""
+}
+
+func (m *Manager) isInMaintenance(s *Store) bool {
+	return s.MaintenanceEndUnixNs > m.config.GetTime().UnixNano()
+}
+
+func (m *Manager) isOutagePlanned(s *Store) bool {
+	return m.isInMaintenance(s) || s.MachineId != "" && m.config.IsMachineUnderMaintenance(s.MachineId)
+}
+
+func (m *Manager) noteSessionStart(s *Store) {
+	s.connectTime, s.heartbeatTime = m.config.GetTime(), time.Time{}
+}
+
+func (m *Manager) noteSessionEnd(s *Store) {
+	if !s.isMountMissing {
+		s.absenceTime = m.config.GetTime()
+	}
+	if m.getTimeSince(s.connectTime) < stableSessionTime && !m.isOutagePlanned(s) {
+		s.shortSessionCount++
+	}
+}
+
+func (m *Manager) setHeartbeat(s *Store, heartbeat *nodepb.StoreHeartbeat) {
+	previous := s.heartbeat
+	if !s.heartbeatTime.IsZero() && heartbeat.StalledNs > previous.GetStalledNs() {
+		s.stalledTime += time.Duration(min(heartbeat.StalledNs-previous.GetStalledNs(), uint64(stallWindow)))
+	}
+	s.heartbeat, s.heartbeatTime = heartbeat, m.config.GetTime()
+	if heartbeat.IsFull != previous.GetIsFull() || (heartbeat.DiskError == "") != (previous.GetDiskError() == "") {
+		m.noteHealthChange(s)
+	}
+}
+
+func (m *Manager) noteHealthChange(s *Store) {
+	if problem := s.describeProblem(); problem != "" {
+		m.config.Logger.Warn("a store node is unhealthy", "store", s.Name, "problem", problem, "segments", len(s.replicas))
+	} else {
+		m.config.Logger.Info("a store node is healthy again", "store", s.Name)
+	}
+	m.updateStoreOrder(s, 0)
+	m.queueGroupsOf(s)
+}
+
+// getPeerMedian returns the median over the stores, without the one that has the highest value.
+func getPeerMedian[T cmp.Ordered](stores []*Store, getValue func(*Store) T) T {
+	values := make([]T, len(stores))
+	for index, s := range stores {
+		values[index] = getValue(s)
+	}
+	slices.Sort(values)
+	return values[max(len(values)-2, 0)/2]
+}
+
+// checkHealth runs every healthCheckInterval.
+func (m *Manager) checkHealth() {
+	// A longer gap is a stall of the controller, which has observed nothing in it.
+	elapsed := min(m.getTimeSince(m.healthCheckTime), 2*healthCheckInterval)
+	m.healthCheckTime = m.config.GetTime()
+	m.scheduleAfter(healthCheckInterval, m.checkHealth)
+	m.logWaitingSegments()
+	stores := slices.DeleteFunc(m.stores.Values(), func(s *Store) bool { return !s.IsInService() })
+	if len(stores) == 0 {
+		return
+	}
+	medianStalledTime := getPeerMedian(stores, func(s *Store) time.Duration { return s.stalledTime })
+	medianSessionCount := getPeerMedian(stores, func(s *Store) int { return s.shortSessionCount })
+	failingBudget := max(len(stores)/storesPerFailingStore, 1)
+	for _, s := range stores {
+		if s.isFailing && len(s.replicas) > 0 {
+			failingBudget--
+		}
+	}
+	for _, s := range stores {
+		m.compareWithPeers(s, medianStalledTime, medianSessionCount)
+		s.stalledTime -= time.Duration(float64(s.stalledTime) * float64(elapsed) / float64(stallWindow))
+		if m.updateReplacement(s, elapsed, failingBudget > 0) {
+			failingBudget--
+		}
+		m.queueEviction(s)
+	}
+}
+
+func (m *Manager) compareWithPeers(s *Store, medianStalledTime time.Duration, medianSessionCount int) {
+	if s.IsConnected() && m.getTimeSince(s.connectTime) >= stableSessionTime {
+		s.shortSessionCount = 0
+	}
+	slowThreshold := max(time.Duration(slowShare*float64(stallWindow)), slowPeerRatio*medianStalledTime)
+	if s.isSlow {
+		slowThreshold /= 2
+	}
+	isSlow, isFlapping := s.stalledTime > slowThreshold, s.shortSessionCount >= medianSessionCount+flapCount
+	if isSlow != s.isSlow || isFlapping != s.isFlapping {
+		s.isSlow, s.isFlapping = isSlow, isFlapping
+		m.noteHealthChange(s)
+	}
+}
+
+// updateReplacement decides whether the replicas of s are replaced, and reports whether s has begun to fail.
+func (m *Manager) updateReplacement(s *Store, elapsed time.Duration, mayFail bool) bool {
+	if s.isResponsive() || m.isOutagePlanned(s) {
+		s.unhealthyTime, s.isFailing = max(s.unhealthyTime-elapsed, 0), false
+		return false
+	}
+	s.unhealthyTime = min(s.unhealthyTime+elapsed, m.config.DeadAfter)
+	switch {
+	case !s.isPresent() && m.getTimeSince(s.absenceTime) >= m.config.DeadAfter:
+		s.isDead, s.isFailing, s.unhealthyTime = true, false, 0
+	case s.unhealthyTime == m.config.DeadAfter && !s.isFailing && mayFail:
+		s.isFailing = true
+	default:
+		return false
+	}
+	if !s.IsRemoved {
+		m.config.Logger.Warn("replacing the replicas of a store node", "store", s.Name, "problem", s.describeProblem(), "segments", len(s.replicas))
+	}
+	m.updateStoreOrder(s, 0)
+	m.queueGroupsOf(s)
+	return s.isFailing
+}
+
+// logWaitingSegments gives one example, since an outage can stop millions of segments.
+func (m *Manager) logWaitingSegments() {
+	if m.counts.WaitingSegments == 0 || m.getTimeSince(m.waitLogTime) < waitLogInterval {
+		return
+	}
+	m.waitLogTime = m.config.GetTime()
+	m.stores.Scan(func(_ string, s *Store) bool {
+		index := slices.IndexFunc(s.replicas, func(r *replica) bool { return r.group.isWaiting })
+		if index >= 0 {
+			g := s.replicas[index].group
+			m.config.Logger.Warn("requests wait because segments have no quorum", "segments", m.counts.WaitingSegments,
+				"example_disk", g.disk.Name, "problem", g.describeProblem())
+		}
+		return index < 0
+	})
+}

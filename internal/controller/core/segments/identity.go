@@ -1,0 +1,167 @@
+package segments
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"drainless/internal/controller/record"
+	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/origin"
+)
+
+const (
+	// maxFormerIncarnations bounds those that no configuration names.
+	maxFormerIncarnations = 16
+	// originChangeDelay lets a node reconnect, as after a failover, before a copy of it can take its name.
+	originChangeDelay = 5 * time.Second
+)
+
+// verdict compares a Hello with what the controller remembers of its incarnation.
+type verdict uint8
+
+const (
+	verdictCurrent verdict = iota
+	// verdictLate is for a Hello that later messages of the same process have overtaken.
+	verdictLate
+	// verdictUndecided is for a node that reports no boot ids, whose Hello is either late
+	// or from a copy of the directory as the previous process found it. Its peers decide.
+	verdictUndecided
+	// verdictRolledBack is for a process that started without a position that another has reported.
+	verdictRolledBack
+)
+
+// getBootID returns zero for a node of a release without boot ids.
+func getBootID(hello *nodepb.StoreHello) uint64 {
+	if len(hello.Boots) == 0 {
+		return 0
+	}
+	return hello.Boots[len(hello.Boots)-1].Id
+}
+
+// findIncarnation returns nil if s is nil or has never had incarnation.
+func (s *Store) findIncarnation(incarnation uint64) *record.FormerIncarnation {
+	if s == nil || s.Position == nil {
+		return nil
+	}
+	if s.Position.Incarnation == incarnation {
+		return &record.FormerIncarnation{Position: s.Position, RecoveredPosition: s.RecoveredPosition}
+	}
+	for _, former := range s.FormerIncarnations {
+		if former.Position.GetIncarnation() == incarnation {
+			return former
+		}
+	}
+	return nil
+}
+
+func judgeHello(s *Store, remembered *record.FormerIncarnation, hello *nodepb.StoreHello) verdict {
+	if remembered == nil {
+		if s != nil && slices.Contains(s.RetiredIncarnations, hello.Position.GetIncarnation()) {
+			return verdictRolledBack
+		}
+		return verdictCurrent
+	}
+	witnessed := remembered.Position
+	hasBootIDs := witnessed.BootId != 0 && len(hello.Boots) > 0
+	isSameProcess := witnessed.BootCount == hello.Position.GetBootCount() && proto.Equal(remembered.RecoveredPosition, hello.RecoveredPosition) &&
+		(!hasBootIDs || witnessed.BootId == getBootID(hello))
+	switch {
+	case !isSameProcess && lacksPosition(hello, witnessed),
+		witnessed != s.Position && testhook.IsMutated(testhook.RetireFormerIncarnations):
+		return verdictRolledBack
+	case !isSameProcess || hello.Position.GetLogPosition() >= witnessed.LogPosition:
+		return verdictCurrent
+	case testhook.IsMutated(testhook.BelieveLateHello):
+		return verdictRolledBack
+	case hasBootIDs:
+		return verdictLate
+	}
+	return verdictUndecided
+}
+
+// lacksPosition reports whether the sender of hello cannot descend from the process that reported witnessed.
+func lacksPosition(hello *nodepb.StoreHello, witnessed *nodepb.StorePosition) bool {
+	if hello.Position.GetBootCount() <= witnessed.BootCount || hello.RecoveredPosition.GetLogPosition() < witnessed.LogPosition {
+		return true
+	}
+	// Later boots without a controller may have advanced the log past witnessed.
+	return witnessed.BootId != 0 && slices.ContainsFunc(hello.Boots, func(boot *nodepb.StoreBoot) bool {
+		return boot.Id == witnessed.BootId && boot.EndPosition < witnessed.LogPosition
+	})
+}
+
+// findRefusalCause returns why the sender of hello may not act as store name, or "".
+func (m *Manager) findRefusalCause(name string, hello *nodepb.StoreHello, result verdict) string {
+	if owner := m.incarnations[hello.Position.GetIncarnation()]; owner != nil && owner.Name != name {
+		return fmt.Sprintf("the data directory of store node %s belongs to %s, or is a copy of that node's; use the credentials of %[2]s, or an empty directory", name, owner.Name)
+	}
+	s, _ := m.stores.Get(name)
+	if s == nil || s.isDead || s.IsRemoved {
+		return ""
+	}
+	switch difference := origin.Compare(s.Origin, hello.Origin); {
+	case difference == "":
+	case result == verdictRolledBack:
+		return fmt.Sprintf("store node %s runs %s, on an outdated copy of its data directory; start the original, or use an empty directory", name, difference)
+	case s.IsConnected() || m.getTimeSince(s.absenceTime) < originChangeDelay:
+		return fmt.Sprintf("store node %s runs %s, where another process with its certificate may still run; it is admitted once that has been absent for %s",
+			name, difference, originChangeDelay)
+	}
+	return ""
+}
+
+// setIncarnation makes position the current one, and keeps that of the previous incarnation.
+func (m *Manager) setIncarnation(s *Store, position, recoveredPosition *nodepb.StorePosition) {
+	if s.Position != nil && s.Position.Incarnation != position.Incarnation {
+		m.config.Logger.Warn("a store node has another incarnation", "store", s.Name,
+			"has_returned", s.findIncarnation(position.Incarnation) != nil, "segments", len(s.replicas))
+		s.FormerIncarnations = slices.DeleteFunc(append(s.FormerIncarnations, s.findIncarnation(s.Position.Incarnation)),
+			func(former *record.FormerIncarnation) bool {
+				return former.Position.GetIncarnation() == position.Incarnation
+			})
+		m.pruneFormerIncarnations(s)
+		s.heartbeat = nil
+	}
+	s.Position, s.RecoveredPosition = position, recoveredPosition
+	m.incarnations[position.Incarnation] = s
+}
+
+func (m *Manager) pruneFormerIncarnations(s *Store) {
+	if len(s.FormerIncarnations) <= maxFormerIncarnations {
+		return
+	}
+	isNamed := map[uint64]bool{}
+	for _, r := range s.replicas {
+		isNamed[r.getMember().Incarnation] = true
+	}
+	for index, former := range s.FormerIncarnations {
+		if incarnation := former.Position.GetIncarnation(); !isNamed[incarnation] {
+			delete(m.incarnations, incarnation)
+			s.FormerIncarnations = slices.Delete(s.FormerIncarnations, index, index+1)
+			return
+		}
+	}
+}
+
+// checkMountPoint suspects a missing mount if another incarnation appears on a file system
+// above the recorded one. Replicas that were rebuilt there would be hidden when the mount returns.
+func (m *Manager) checkMountPoint(s *Store) {
+	reported := s.reportedMountPoint
+	s.isMountMissing = s.Position.Incarnation != s.MountedIncarnation && reported != "" && reported != s.MountPoint &&
+		strings.HasPrefix(s.MountPoint, strings.TrimSuffix(reported, "/")+"/") && !testhook.IsMutated(testhook.IgnoreMissingMount)
+	if s.isMountMissing {
+		m.config.Logger.Warn("a store node takes no replicas", "store", s.Name, "problem", s.describeProblem())
+		return
+	}
+	s.acceptMountPoint()
+}
+
+func (s *Store) acceptMountPoint() {
+	s.MountPoint, s.MountedIncarnation = s.reportedMountPoint, s.Position.Incarnation
+	s.isMountMissing, s.isDead = false, false
+}

@@ -1,0 +1,198 @@
+// Package segments is the storage side of the controller's core. It admits store
+// nodes, places the segments of disks on them, and keeps three replicas of each.
+//
+// Like the core it is a deterministic state machine. An input changes facts and queues
+// the replica groups that depend on them, and ReconcileNext issues what is missing.
+// It knows nothing of VMs and hosts.
+//
+// Invariants:
+//   - No message of a node makes its data unusable. A node's incarnation votes whenever
+//     a configuration names it and it has every position that it ever reported.
+//   - With joint configurations, a version is signed only once two voters of its
+//     predecessor have chosen it, or an operator has confirmed a recovery.
+//   - A node is told to drop a replica only while three others vote.
+package segments
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"drainless/internal/controller/record"
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/vdisk"
+)
+
+// Environment is what a Manager needs of the core. Its methods must not change the Manager.
+type Environment interface {
+	GetTime() time.Time
+	Schedule(deadline time.Time, callback func())
+	// Save adds a record to the current atomic write.
+	Save(value record.Record)
+	// Send delivers a command once the current write and all earlier ones are committed.
+	Send(session uint64, command *nodepb.StoreCommand)
+	// EndWrite emits the current write and starts the next.
+	EndWrite()
+	// NotifyDisk reports that the replicas of a disk, or also its configurations, have changed.
+	NotifyDisk(diskID uint64, hasNewConfiguration bool)
+	// HasGrantEnded reports whether every holder of the disk's grants up to
+	// grantNumber has ended, is superseded or is confirmed down.
+	HasGrantEnded(diskID uint64, grantNumber uint32) bool
+	// IsDiskDeleted reports whether there is proof that the disk was deleted.
+	IsDiskDeleted(diskID uint64) bool
+	// HasJointConfigurations reports whether every live node supports learners and Paxos.
+	HasJointConfigurations() bool
+	IsMachineUnderMaintenance(machineID string) bool
+}
+
+// Config is the environment and the settings of a Manager.
+type Config struct {
+	Environment
+	Random   *rand.Rand
+	Signer   vdisk.Signer
+	Verifier vdisk.Verifier
+	Logger   *slog.Logger
+	// DeadAfter is how long a node may be absent or unhealthy before its replicas are replaced.
+	DeadAfter time.Duration
+	// MaxRebuilds bounds the replicas that move to one node at once.
+	MaxRebuilds int
+}
+
+// Counts are kept current, so that the cluster's status needs no scan.
+type Counts struct {
+	ConnectedStores, Segments, DegradedSegments, WaitingSegments int
+}
+
+// Manager has the store nodes and the replica groups of one leader's term.
+type Manager struct {
+	config Config
+	counts Counts
+
+	disks           map[uint64]*Disk
+	stores          btree.Map[string, *Store]
+	storesByMachine map[string][]string
+	// incarnations has the store of each current or former incarnation.
+	incarnations map[uint64]*Store
+	// storeOrder has the stores that can take a replica, least loaded first.
+	storeOrder *btree.BTreeG[*Store]
+	surveys    map[uint64]*Survey
+	// orphanDiskIDs has every disk that some store has had among its orphans.
+	orphanDiskIDs map[uint64]bool
+
+	queuedGroups []*group
+	// blockedGroups wait for something that does not queue them, such as free space.
+	blockedGroups []*group
+	// queuedStores have an outbox that is not empty.
+	queuedStores []*Store
+
+	healthCheckTime, waitLogTime time.Time
+}
+
+// New returns a Manager with the stores of the records, all disconnected, and no disks.
+func New(config Config, stores []*record.Store) *Manager {
+	config.DeadAfter = max(config.DeadAfter, reconnectTimeout)
+	m := &Manager{
+		config: config, disks: map[uint64]*Disk{}, storesByMachine: map[string][]string{},
+		incarnations: map[uint64]*Store{}, surveys: map[uint64]*Survey{}, orphanDiskIDs: map[uint64]bool{},
+		storeOrder:      btree.NewBTreeGOptions(isStorePreferred, btree.Options{NoLocks: true}),
+		healthCheckTime: config.GetTime(), waitLogTime: config.GetTime(),
+	}
+	for _, value := range stores {
+		m.addStore(value)
+	}
+	m.scheduleAfter(healthCheckInterval, m.checkHealth)
+	return m
+}
+
+// GetCounts returns the current totals.
+func (m *Manager) GetCounts() Counts { return m.counts }
+
+// GetStores returns the index of the stores by name, which the caller must not change.
+func (m *Manager) GetStores() *btree.Map[string, *Store] { return &m.stores }
+
+// ListStoresOnMachine returns the names of the stores that last ran on machineID.
+func (m *Manager) ListStoresOnMachine(machineID string) []string { return m.storesByMachine[machineID] }
+
+// ReconcileNext handles one queued group or, after those, one store's commands.
+// It reports whether there was any.
+func (m *Manager) ReconcileNext() bool {
+	switch {
+	case len(m.queuedGroups) > 0:
+		g := m.queuedGroups[0]
+		m.queuedGroups, g.isQueued = m.queuedGroups[1:], false
+		m.reconcileGroup(g)
+	case len(m.queuedStores) > 0:
+		s := m.queuedStores[0]
+		m.queuedStores = m.queuedStores[1:]
+		m.flushOutbox(s)
+	default:
+		return false
+	}
+	return true
+}
+
+// QueueAllGroups follows a change of the Environment's features.
+func (m *Manager) QueueAllGroups() {
+	for _, s := range m.stores.Values() {
+		m.queueGroupsOf(s)
+	}
+}
+
+func (m *Manager) queueGroup(g *group) {
+	if !g.isQueued {
+		g.isQueued = true
+		m.queuedGroups = append(m.queuedGroups, g)
+	}
+}
+
+func (m *Manager) queueGroupsOf(s *Store) {
+	for _, r := range s.replicas {
+		m.queueGroup(r.group)
+	}
+}
+
+// Blocked groups are reconciled again at this rate.
+const (
+	blockedGroupInterval  = 100 * time.Millisecond
+	blockedGroupBatchSize = 256
+)
+
+func (m *Manager) retryGroupLater(g *group) {
+	if g.isBlocked {
+		return
+	}
+	g.isBlocked = true
+	if m.blockedGroups = append(m.blockedGroups, g); len(m.blockedGroups) == 1 {
+		m.scheduleAfter(blockedGroupInterval, m.retryBlockedGroups)
+	}
+}
+
+func (m *Manager) retryBlockedGroups() {
+	retriedCount := min(len(m.blockedGroups), blockedGroupBatchSize)
+	for _, g := range m.blockedGroups[:retriedCount] {
+		g.isBlocked = false
+		m.queueGroup(g)
+	}
+	if m.blockedGroups = m.blockedGroups[retriedCount:]; len(m.blockedGroups) > 0 {
+		m.scheduleAfter(blockedGroupInterval, m.retryBlockedGroups)
+	}
+}
+
+func (m *Manager) scheduleAfter(delay time.Duration, callback func()) {
+	m.config.Schedule(m.config.GetTime().Add(delay), callback)
+}
+
+func (m *Manager) getTimeSince(start time.Time) time.Duration { return m.config.GetTime().Sub(start) }
+
+// updateFlag sets a flag and keeps the count of such flags current.
+func updateFlag(flag *bool, value bool, count *int) {
+	switch {
+	case value && !*flag:
+		*count++
+	case !value && *flag:
+		*count--
+	}
+	*flag = value
+}

@@ -1,0 +1,187 @@
+package segments
+
+import (
+	"slices"
+	"time"
+
+	"drainless/internal/controller/record"
+	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/vdisk"
+)
+
+// learnerTimeout is how long a move waits for a learner that fails while no request depends on it.
+const learnerTimeout = 30 * time.Second
+
+// advanceMembership takes the group one step toward three healthy voters.
+func (m *Manager) advanceMembership(g *group) {
+	if g.election != nil {
+		m.advanceElection(g)
+		return
+	}
+	// After a restore of a backup from before the feature, the members show that it was enabled.
+	isJoint := m.config.HasJointConfigurations() || g.Learner != nil || g.countVoters(func(r *replica) bool { return r.hasPromise }) > 0
+	if !isJoint {
+		if next := m.chooseDirectSuccessor(g); next != nil {
+			m.setConfiguration(g, next)
+		}
+		return
+	}
+	if g.countVoters((*replica).isVoting) < vdisk.Quorum {
+		return
+	}
+	if next := m.chooseSuccessor(g); next != nil && testhook.IsMutated(testhook.DropConsensus) {
+		m.setConfiguration(g, next)
+	} else if next != nil {
+		m.startElection(g, next, 0)
+	}
+}
+
+// newSuccessor returns the next version with the same voters and no learner.
+func (g *group) newSuccessor() *record.Segment {
+	return &record.Segment{Version: g.Version + 1, Members: slices.Clone(g.Members)}
+}
+
+// chooseSuccessor returns the version to propose, or nil.
+func (m *Manager) chooseSuccessor(g *group) *record.Segment {
+	if g.Learner != nil {
+		if next := m.chooseEndOfMove(g); next != nil {
+			return next
+		}
+	} else if slot, target := m.chooseMove(g, true); target != nil {
+		next := g.newSuccessor()
+		next.Learner, next.LearnerSlot = target.newMember(next.Version), uint32(slot)
+		return next
+	}
+	return g.chooseAddressChange()
+}
+
+// chooseDirectSuccessor is chooseSuccessor while some node lacks joint configurations. The new
+// member replaces the old one at once, so this is only for a member that no longer votes.
+func (m *Manager) chooseDirectSuccessor(g *group) *record.Segment {
+	slot, target := m.chooseMove(g, false)
+	if target == nil {
+		return g.chooseAddressChange()
+	}
+	next := g.newSuccessor()
+	next.Members[slot] = target.newMember(next.Version)
+	return next
+}
+
+// chooseEndOfMove returns the promotion or the abandonment of the learner, or nil.
+func (m *Manager) chooseEndOfMove(g *group) *record.Segment {
+	learner := &g.replicas[learnerIndex]
+	if m.shouldAbandonMove(g) && !testhook.IsMutated(testhook.DropAbandonment) {
+		testhook.MarkBranch("controller.abandon_move")
+		return g.newSuccessor()
+	}
+	isCopied := learner.isCopied || testhook.IsMutated(testhook.PromoteWithoutReport)
+	if !learner.isCurrent() || !isCopied || learner.reportedVersion != g.Version {
+		return nil
+	}
+	testhook.MarkBranch("controller.promote_learner")
+	m.saveChangedPosition(learner.store)
+	next := g.newSuccessor()
+	next.Members[g.LearnerSlot] = g.Learner
+	return next
+}
+
+func (m *Manager) shouldAbandonMove(g *group) bool {
+	learner, leaving := &g.replicas[learnerIndex], &g.replicas[g.LearnerSlot]
+	s := learner.store
+	if s.isDead || s.IsConnected() && !learner.isCurrent() {
+		return true
+	}
+	if s == leaving.store {
+		// A rebuild in place would only start again, unless the slot can move elsewhere.
+		return (s.IsRemoved || s.isFailing || s.isAboveMoveLimit()) && !learner.isCopied && m.chooseTarget(g, int(g.LearnerSlot)) != nil
+	}
+	if s.IsRemoved || s.isFailing || s.isAboveMoveLimit() && !learner.isCopied {
+		return true
+	}
+	m.updateMove(g)
+	if learner.canWrite() && !learner.isBehind {
+		g.move.failureTime = time.Time{}
+		return false
+	}
+	if g.move.failureTime.IsZero() {
+		g.move.failureTime = m.config.GetTime()
+	}
+	m.retryGroupLater(g)
+	timeout := learnerTimeout
+	if first, second := g.getPeers(int(g.LearnerSlot)); !first.canWrite() || !second.canWrite() {
+		// Requests wait for this learner.
+		timeout = time.Second
+	}
+	if m.getTimeSince(g.move.failureTime) < timeout {
+		return false
+	}
+	s.failedMoveTime = m.config.GetTime()
+	return true
+}
+
+// chooseMove returns a slot whose voter is to be replaced and the store to replace it with, or a nil store.
+// The other two must vote: they are the sources, and no request then depends on the new member.
+func (m *Manager) chooseMove(g *group, mayReplaceVoter bool) (slot int, target *Store) {
+	for slot := vdisk.ReplicaCount - 1; slot >= 0; slot-- {
+		r := &g.replicas[slot]
+		s := r.store
+		if first, second := g.getPeers(slot); !first.isVoting() || !second.isVoting() {
+			continue
+		}
+		isLost := s.isPresent() && !r.isCurrent()
+		mustLeave := s.isDead || s.IsRemoved || s.isFailing || g.findDomainPeer(slot) != nil || g.liveBytes > 0 && m.needsEviction(s)
+		if mustLeave && (mayReplaceVoter || isLost || m.isAbsent(s)) {
+			target = m.chooseTarget(g, slot)
+		}
+		if target == nil && isLost {
+			// A rebuild in place is not rate-limited here: it moves no load, the node paces
+			// its own repair, and a delay would only widen the window for a second fault.
+			target = s
+		}
+		if target != nil {
+			testhook.MarkBranch("controller.replace_member")
+			return slot, target
+		}
+		if mustLeave {
+			m.retryGroupLater(g)
+		}
+	}
+	return 0, nil
+}
+
+func (m *Manager) isAbsent(s *Store) bool {
+	return !s.isPresent() && m.getTimeSince(s.absenceTime) >= reconnectTimeout
+}
+
+// chooseAddressChange returns a successor with the new address of one member, or nil.
+func (g *group) chooseAddressChange() *record.Segment {
+	for index := range g.getMembers() {
+		r := &g.replicas[index]
+		if !r.isCurrent() || r.store.Address == r.getMember().Address {
+			continue
+		}
+		next, member := g.newSuccessor(), r.store.newMember(r.getMember().JoinedVersion)
+		if next.Learner, next.LearnerSlot = g.Learner, g.LearnerSlot; index == learnerIndex {
+			next.Learner = member
+		} else {
+			next.Members[index] = member
+		}
+		return next
+	}
+	return nil
+}
+
+// isValidSuccessor reports whether chooseSuccessor can have returned next, in any term.
+func (g *group) isValidSuccessor(next *record.Segment) bool {
+	if next.Version != g.Version+1 || len(next.Members) != vdisk.ReplicaCount || next.LearnerSlot >= vdisk.ReplicaCount ||
+		next.RecoveryGrantNumber != 0 || next.SeedSlots != 0 || next.IsRetiredSource {
+		return false
+	}
+	for slot, member := range next.Members {
+		isPromoted := g.Learner != nil && next.Learner == nil && uint32(slot) == g.LearnerSlot && isSameMember(member, g.Learner)
+		if !isPromoted && !isSameMember(member, g.Members[slot]) {
+			return false
+		}
+	}
+	return true
+}

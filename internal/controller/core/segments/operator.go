@@ -1,0 +1,162 @@
+package segments
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/vdisk"
+)
+
+// SetRemoved starts to move every replica off s, or returns s to service.
+func (m *Manager) SetRemoved(s *Store, isRemoved bool) error {
+	if isRemoved && !s.IsRemoved && len(s.replicas) > 0 {
+		if cause := m.findRemovalObstacle(s); cause != "" {
+			return fmt.Errorf("store node %q cannot be emptied: %s", s.Name, cause)
+		}
+	}
+	s.IsRemoved = isRemoved
+	m.applyStoreChange(s)
+	return nil
+}
+
+func (m *Manager) applyStoreChange(s *Store) {
+	m.config.Save(s.Store)
+	m.updateStoreOrder(s, 0)
+	m.queueGroupsOf(s)
+}
+
+// findRemovalObstacle returns why no replica of s can move, or "".
+func (m *Manager) findRemovalObstacle(s *Store) string {
+	if domainCount := len(m.extendMembers(nil, func(other *Store) bool { return other != s })); domainCount < vdisk.ReplicaCount {
+		// The peers that stay need no free space.
+		for _, r := range s.replicas {
+			first, second := r.group.getPeers(int(r.index))
+			if r.index != learnerIndex && len(m.extendMembers([]*Store{first.store, second.store}, func(other *Store) bool { return other != s })) < vdisk.ReplicaCount {
+				return fmt.Sprintf("without it, connected store nodes with free space remain in %d failure domains, and a segment needs %d", domainCount, vdisk.ReplicaCount)
+			}
+		}
+	}
+	if domainCount := m.countDomainsWithout(s); domainCount < vdisk.ReplicaCount {
+		return fmt.Sprintf("without it, store nodes remain in %d failure domains, and a segment needs %d", domainCount, vdisk.ReplicaCount)
+	}
+	if s.isPresent() && !m.config.HasJointConfigurations() {
+		return "its replicas cannot be copied before they are replaced until every node is upgraded, as `cluster status` shows; finish the upgrade, or stop the node first"
+	}
+	return ""
+}
+
+// countDomainsWithout counts, up to three, the failure domains of the stores other than excluded that are not removed.
+func (m *Manager) countDomainsWithout(excluded *Store) int {
+	var found []*Store
+	m.stores.Scan(func(_ string, s *Store) bool {
+		if s != excluded && !s.IsRemoved && !slices.ContainsFunc(found, s.sharesDomain) {
+			found = append(found, s)
+		}
+		return len(found) < vdisk.ReplicaCount
+	})
+	return len(found)
+}
+
+// SetMaintenance suspends the automatic replacement of the replicas of s for duration. Zero resumes it.
+func (m *Manager) SetMaintenance(s *Store, duration time.Duration) {
+	if s.MaintenanceEndUnixNs = 0; duration > 0 {
+		s.MaintenanceEndUnixNs = m.config.GetTime().Add(duration).UnixNano()
+		s.isDead, s.isFailing = false, false
+	}
+	m.applyStoreChange(s)
+}
+
+// ConfirmEmpty lets s rebuild in a data directory that looks like a missing mount.
+func (m *Manager) ConfirmEmpty(s *Store) error {
+	if !s.IsConnected() || !s.isMountMissing {
+		return fmt.Errorf("store node %q is not connected with a data directory that needs a confirmation", s.Name)
+	}
+	s.acceptMountPoint()
+	m.applyStoreChange(s)
+	return nil
+}
+
+// FindOutageCause returns why s may not stop now, or "" if every segment keeps a quorum of healthy
+// members. The stores for which isDown is true count as stopped, and so do those in maintenance.
+func (m *Manager) FindOutageCause(s *Store, isDown func(other *Store) bool) string {
+	isStopped := map[*Store]bool{s: true}
+	remains := func(r *replica) bool {
+		if _, isKnown := isStopped[r.store]; !isKnown {
+			isStopped[r.store] = m.isInMaintenance(r.store) || isDown(r.store)
+		}
+		return !isStopped[r.store] && r.isHealthy()
+	}
+	for _, own := range s.replicas {
+		g := own.group
+		if g.countSlots(remains) >= vdisk.Quorum {
+			continue
+		}
+		for index := range g.getMembers() {
+			if r := &g.replicas[index]; r.store != s && !remains(r) {
+				return fmt.Sprintf("disk %q needs store node %s, because %s", g.disk.Name, s.Name, cmp.Or(r.describeProblem(), r.store.Name+" is in maintenance"))
+			}
+		}
+	}
+	return ""
+}
+
+// BuildStoreView returns s as the operator API shows it.
+func (m *Manager) BuildStoreView(s *Store) *apiv1.Store {
+	view := &apiv1.Store{
+		Name: s.Name, State: s.getState(), Address: s.Address, FailureDomain: s.FailureDomain, Incarnation: s.Position.GetIncarnation(),
+		CapacityBytes: s.heartbeat.GetCapacityBytes(), UsedBytes: uint64(s.getLiveBytes()),
+		StaleWriteCount: s.heartbeat.GetStaleWriteCount(), RepairedBlockCount: s.heartbeat.GetRepairedBlockCount(),
+	}
+	if s.IsConnected() || s.refusal != "" {
+		view.Problem = s.describeProblem()
+	}
+	if m.isInMaintenance(s) {
+		view.MaintenanceEndUnixNs = s.MaintenanceEndUnixNs
+	}
+	if s.IsRemoved {
+		view.SegmentCount = uint32(s.replacedCount)
+		view.Problem = cmp.Or(m.describeStalledRemoval(s), view.Problem)
+	}
+	for _, reports := range s.orphans {
+		view.OrphanSegmentCount += uint32(len(reports))
+	}
+	for _, r := range s.replicas {
+		if r.isCurrent() && !r.hasVote && r.getMember().JoinedVersion > 1 {
+			view.RebuildingSegmentCount++
+		}
+		if g := r.group; r.index != learnerIndex || g.replicas[g.LearnerSlot].store != s {
+			if view.SegmentCount++; g.isDegraded {
+				view.DegradedSegmentCount++
+			}
+		}
+	}
+	return view
+}
+
+// describeStalledRemoval returns "" if a replica of the removed store s is moving, or none is left.
+func (m *Manager) describeStalledRemoval(s *Store) string {
+	if len(s.replicas) == 0 || slices.ContainsFunc(s.replicas, func(r *replica) bool { return r.group.move != nil }) {
+		return ""
+	}
+	r := s.replicas[0]
+	first, second := r.group.getPeers(int(r.index))
+	return "cannot be emptied now: " + cmp.Or(m.findRemovalObstacle(s), first.describeProblem(), second.describeProblem(),
+		fmt.Sprintf("no other store node can take the %d bytes of segment %d of disk %q", r.group.estimateLiveBytes(), r.group.index, r.group.disk.Name))
+}
+
+func (s *Store) getState() apiv1.StoreState {
+	switch {
+	case s.IsRemoved && len(s.replicas)+s.replacedCount == 0:
+		return apiv1.StoreState_STORE_STATE_REMOVED
+	case s.IsRemoved:
+		return apiv1.StoreState_STORE_STATE_REMOVING
+	case s.IsConnected():
+		return apiv1.StoreState_STORE_STATE_CONNECTED
+	case s.isDead:
+		return apiv1.StoreState_STORE_STATE_DEAD
+	}
+	return apiv1.StoreState_STORE_STATE_DISCONNECTED
+}

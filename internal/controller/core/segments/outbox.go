@@ -1,0 +1,89 @@
+package segments
+
+import (
+	"slices"
+
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/client"
+)
+
+const maxItemsPerCommand = 1024
+
+// outbox batches a store's commands until no group is queued.
+type outbox struct {
+	installations []installation
+	proposals     []*nodepb.SuccessorProposal
+	releases      []*nodepb.OwnerRelease
+	diskIDs       []uint64
+}
+
+type installation struct {
+	group   *group
+	version uint32
+	// isDrop is set if the configuration is to make the store drop its replica.
+	isDrop bool
+}
+
+// getOutbox returns one that is discarded if s is not connected. Its next Hello shows what is missing.
+func (m *Manager) getOutbox(s *Store) *outbox {
+	if !s.IsConnected() {
+		return &outbox{}
+	}
+	if s.outbox == nil {
+		s.outbox = &outbox{}
+		m.queuedStores = append(m.queuedStores, s)
+	}
+	return s.outbox
+}
+
+func (m *Manager) queueInstallation(s *Store, g *group, isDrop bool) {
+	box := m.getOutbox(s)
+	box.installations = append(box.installations, installation{group: g, version: g.Version, isDrop: isDrop})
+}
+
+func (m *Manager) queueDiskDeletion(s *Store, diskID uint64) {
+	box := m.getOutbox(s)
+	box.diskIDs = append(box.diskIDs, diskID)
+}
+
+func (m *Manager) queueOwnerRelease(r *replica) {
+	d := r.group.disk
+	release := &nodepb.OwnerRelease{DiskId: d.Id, Index: r.group.index, GrantNumber: r.awaitedGrantNumber}
+	for _, position := range client.ListPositions(vdisk.ID(d.Id), len(d.groups), d.StoreState, int(r.group.index)) {
+		release.Positions = append(release.Positions, &nodepb.WitnessedPosition{Incarnation: position.Incarnation, BootId: position.Boot, LogPosition: position.Log})
+	}
+	box := m.getOutbox(r.store)
+	box.releases = append(box.releases, release)
+}
+
+func (m *Manager) flushOutbox(s *Store) {
+	box := s.outbox
+	if box == nil {
+		return
+	}
+	s.outbox = nil
+	var tokens [][]byte
+	for _, next := range box.installations {
+		switch g := next.group; {
+		case g.disk.isDeleted:
+		case g.Version == next.version && (!next.isDrop || g.isComplete()):
+			tokens = append(tokens, m.signConfiguration(g))
+		case next.isDrop && !g.hasMember(s):
+			g.formerReplicas = append(g.formerReplicas, formerReplica{store: s})
+		}
+	}
+	for chunk := range slices.Chunk(tokens, maxItemsPerCommand) {
+		m.config.Send(s.session, &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Install{Install: &nodepb.InstallSegments{Segments: chunk}}})
+	}
+	for chunk := range slices.Chunk(box.releases, maxItemsPerCommand) {
+		m.config.Send(s.session, &nodepb.StoreCommand{Body: &nodepb.StoreCommand_ReleaseOwners{ReleaseOwners: &nodepb.ReleaseOwners{Releases: chunk}}})
+	}
+	for chunk := range slices.Chunk(box.proposals, maxItemsPerCommand) {
+		m.config.Send(s.session, &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Propose{Propose: &nodepb.ProposeSuccessors{Proposals: chunk}}})
+	}
+	if len(box.diskIDs) > 0 {
+		slices.Sort(box.diskIDs)
+		m.config.Send(s.session, &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Delete{Delete: &nodepb.DeleteDisks{DiskIds: slices.Compact(box.diskIDs)}}})
+	}
+}

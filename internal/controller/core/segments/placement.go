@@ -1,0 +1,189 @@
+package segments
+
+import (
+	"cmp"
+	"hash/crc32"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"drainless/internal/rpc/vdisk"
+)
+
+// Limits on a store's live data, as shares of its capacity. A node itself refuses
+// copies at 85% and a guest's new blocks at 90%, and never refuses an overwrite.
+const (
+	// newDiskShare bounds new disks and imports. The space up to moveShare is reserved for rebuilds.
+	newDiskShare = 0.75
+	// A move starts only if it leaves its target below moveShare, and is abandoned at abandonShare.
+	moveShare    = 0.82
+	abandonShare = 0.84
+	// Above evictionShare a store gives up replicas to others, one at a time.
+	evictionShare = 0.87
+)
+
+const (
+	// failedMoveBackoff is how long other targets are preferred to one whose learner has failed.
+	failedMoveBackoff = 5 * time.Minute
+	evictionInterval  = 3 * time.Second
+)
+
+// move is the reservation for a replica that is being copied, or is proposed to be.
+type move struct {
+	// source is nil if the member that it replaces is gone.
+	source, target *Store
+	reservedBytes  int64
+	// proposedBytes counts toward the assigned bytes of target until that is a member.
+	proposedBytes int64
+	// failureTime is when the learner stopped making progress, or zero.
+	failureTime time.Time
+}
+
+// sharesDomain treats a store that names no failure domain as its own.
+func (s *Store) sharesDomain(other *Store) bool {
+	return s == other || s.FailureDomain != "" && s.FailureDomain == other.FailureDomain
+}
+
+func (s *Store) getLiveBytes() int64 {
+	if s.heartbeat != nil && s.heartbeat.LiveBytes != nil {
+		return int64(*s.heartbeat.LiveBytes)
+	}
+	return int64(s.heartbeat.GetUsedBytes())
+}
+
+// exceedsShare reports whether addedBytes would take the live data above share. It is false before the first heartbeat.
+func (s *Store) exceedsShare(addedBytes int64, share float64) bool {
+	capacityBytes := s.heartbeat.GetCapacityBytes()
+	return capacityBytes > 0 && float64(s.getLiveBytes()+addedBytes) > share*float64(capacityBytes)
+}
+
+func (s *Store) hasSpace(addedBytes int64, share float64) bool {
+	return !s.exceedsShare(s.reservedBytes+addedBytes, share)
+}
+
+func (s *Store) isAboveMoveLimit() bool { return s.exceedsShare(0, abandonShare) }
+
+// needsEviction waits after each move for a heartbeat that shows its effect.
+func (m *Manager) needsEviction(s *Store) bool {
+	return s.outgoingCount == 0 && s.isPresent() && s.exceedsShare(0, evictionShare) && m.getTimeSince(s.moveEndTime) >= evictionInterval
+}
+
+// queueEviction offers a few of an overfull store's replicas for a move.
+func (m *Manager) queueEviction(s *Store) {
+	const candidateCount = 8
+	if len(s.replicas) > 0 && m.needsEviction(s) {
+		for range candidateCount {
+			m.queueGroup(s.replicas[m.config.Random.IntN(len(s.replicas))].group)
+		}
+	}
+}
+
+func isStorePreferred(a, b *Store) bool {
+	return cmp.Or(cmp.Compare(a.assignedBytes, b.assignedBytes), cmp.Compare(a.tieBreaker, b.tieBreaker), cmp.Compare(a.Name, b.Name)) < 0
+}
+
+// updateStoreOrder changes the store's assigned bytes, and its entry in storeOrder.
+func (m *Manager) updateStoreOrder(s *Store, deltaBytes int64) {
+	if s.isOrdered {
+		m.storeOrder.Delete(s)
+	}
+	s.assignedBytes += deltaBytes
+	if s.isOrdered = s.canWrite() && !s.IsRemoved && !s.exceedsShare(0, moveShare); s.isOrdered {
+		s.tieBreaker = computeTieBreaker(s)
+		m.storeOrder.Set(s)
+	}
+}
+
+// computeTieBreaker gives each level of load another order. With one order the same three
+// stores would share all their segments, and a rebuild could use neither peer as a target.
+func computeTieBreaker(s *Store) uint64 {
+	if s.assignedBytes == 0 {
+		return 0
+	}
+	return rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(s.Name))), uint64(s.assignedBytes)).Uint64()
+}
+
+// extendMembers adds the least loaded stores that isAllowed accepts, each in a failure domain of
+// its own, until there are three members. It prefers those that are responsive.
+func (m *Manager) extendMembers(members []*Store, isAllowed func(*Store) bool) []*Store {
+	for _, isStrict := range [...]bool{true, false} {
+		m.storeOrder.Scan(func(candidate *Store) bool {
+			if len(members) < vdisk.ReplicaCount && (!isStrict || candidate.isResponsive() && m.getTimeSince(candidate.failedMoveTime) > failedMoveBackoff) &&
+				!slices.ContainsFunc(members, candidate.sharesDomain) && isAllowed(candidate) {
+				members = append(members, candidate)
+			}
+			return len(members) < vdisk.ReplicaCount
+		})
+	}
+	return members
+}
+
+// estimateLiveBytes assumes an average replica if the members are of a release that reports no sizes.
+func (g *group) estimateLiveBytes() int64 {
+	estimate := g.liveBytes
+	for _, r := range g.getVoters() {
+		if s := r.store; g.liveBytes == 0 && s.heartbeat != nil && s.heartbeat.LiveBytes == nil {
+			estimate = max(estimate, min(s.getLiveBytes()/int64(len(s.replicas)), int64(g.disk.SegmentBytes)))
+		}
+	}
+	return estimate
+}
+
+// chooseTarget returns a store that can take over slot now, or nil.
+func (m *Manager) chooseTarget(g *group, slot int) *Store {
+	first, second := g.getPeers(slot)
+	liveBytes := g.estimateLiveBytes()
+	members := m.extendMembers([]*Store{first.store, second.store}, func(candidate *Store) bool {
+		return candidate != g.replicas[slot].store && candidate.incomingCount < m.config.MaxRebuilds && !candidate.isFailing &&
+			candidate.heartbeat != nil && candidate.hasSpace(liveBytes, moveShare) && !m.isOutagePlanned(candidate)
+	})
+	if len(members) < vdisk.ReplicaCount {
+		return nil
+	}
+	return members[vdisk.ReplicaCount-1]
+}
+
+// findMove returns the ends of the group's running or proposed move. The target is nil if there is none.
+func (m *Manager) findMove(g *group) (source, target *Store) {
+	switch {
+	case g.disk.isDeleted:
+		return nil, nil
+	case g.Learner != nil:
+		return g.replicas[g.LearnerSlot].store, g.replicas[learnerIndex].store
+	case g.election != nil && g.election.proposal.Learner != nil:
+		target, _ = m.stores.Get(g.election.proposal.Learner.Store)
+		return g.replicas[g.election.proposal.LearnerSlot].store, target
+	}
+	for slot := range g.getVoters() {
+		if r := &g.replicas[slot]; !r.hasVote && r.isCurrent() && r.getMember().JoinedVersion > 1 {
+			return nil, r.store
+		}
+	}
+	return nil, nil
+}
+
+// updateMove keeps the stores' reservations equal to the group's move.
+func (m *Manager) updateMove(g *group) {
+	source, target := m.findMove(g)
+	var proposedBytes int64
+	if target != nil && !g.hasMember(target) {
+		proposedBytes = int64(g.disk.SegmentBytes)
+	}
+	if g.move != nil && (g.move.target != target || g.move.proposedBytes != proposedBytes) {
+		m.addReservation(g.move, -1)
+		g.move = nil
+	}
+	if g.move == nil && target != nil {
+		g.move = &move{source: source, target: target, reservedBytes: g.estimateLiveBytes(), proposedBytes: proposedBytes}
+		m.addReservation(g.move, 1)
+	}
+}
+
+func (m *Manager) addReservation(reserved *move, delta int) {
+	reserved.target.incomingCount += delta
+	reserved.target.reservedBytes += int64(delta) * reserved.reservedBytes
+	m.updateStoreOrder(reserved.target, int64(delta)*reserved.proposedBytes)
+	if source := reserved.source; source != nil {
+		source.outgoingCount, source.moveEndTime = source.outgoingCount+delta, m.config.GetTime()
+	}
+}

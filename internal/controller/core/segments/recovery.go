@@ -1,0 +1,155 @@
+package segments
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/record"
+	"drainless/internal/rpc/vdisk"
+)
+
+// Recovery is a plan that gives each segment without a quorum a new generation, made of its survivors' data.
+type Recovery struct {
+	// View is the plan as the operator must confirm it.
+	View   *apiv1.RecoveryPlan
+	groups []groupRecovery
+}
+
+type groupRecovery struct {
+	group *group
+	// members begins with the survivors.
+	members       []*Store
+	survivorCount int
+	generation    uint32
+}
+
+// PlanRecovery changes nothing. allowedNames, unless it is empty, limits the stores whose data is used.
+func (m *Manager) PlanRecovery(d *Disk, survey *Survey, allowedNames []string) (*Recovery, error) {
+	plan := &Recovery{View: &apiv1.RecoveryPlan{}}
+	digest := sha256.New()
+	isUsed := map[string]bool{}
+	for _, g := range d.groups {
+		if g.countVoters((*replica).hasData) >= vdisk.Quorum {
+			continue
+		}
+		found := survey.replicas[g.index]
+		survivors := selectSurvivors(found, allowedNames)
+		recovered := groupRecovery{group: g, survivorCount: len(survivors), generation: vdisk.GetGeneration(g.Version) + 1}
+		for _, r := range found {
+			recovered.generation = max(recovered.generation, vdisk.GetGeneration(r.config.Version)+1)
+			isUsed[r.store.Name] = true
+		}
+		offsetBytes := uint64(g.index) * d.SegmentBytes
+		view := &apiv1.SegmentRecovery{
+			Index: g.index, OffsetBytes: offsetBytes, SizeBytes: min(d.SegmentBytes, d.SizeBytes-offsetBytes),
+			Problem: g.describeProblem(), PossibleLoss: describeLoss(survivors, found),
+		}
+		for _, r := range survivors {
+			recovered.members, view.Survivors = append(recovered.members, r.store), append(view.Survivors, r.store.Name)
+		}
+		if err := m.completeRecoveredMembers(&recovered); err != nil {
+			return nil, err
+		}
+		// The later segments must see this one's load.
+		for _, s := range recovered.members[len(survivors):] {
+			m.updateStoreOrder(s, int64(d.SegmentBytes))
+			defer m.updateStoreOrder(s, -int64(d.SegmentBytes))
+		}
+		plan.groups, plan.View.Segments = append(plan.groups, recovered), append(plan.View.Segments, view)
+		fmt.Fprintln(digest, d.Id, g.index, g.Version, view.Survivors, view.PossibleLoss)
+	}
+	if len(plan.groups) == 0 {
+		return plan, nil
+	}
+	for _, name := range allowedNames {
+		if !isUsed[name] {
+			return nil, fmt.Errorf("store node %.100q is not connected, or has no data of the segments of disk %q that lack a quorum", name, d.Name)
+		}
+	}
+	plan.View.ConfirmationCode = fmt.Sprintf("%x", digest.Sum(nil)[:4])
+	return plan, nil
+}
+
+func (m *Manager) completeRecoveredMembers(recovered *groupRecovery) error {
+	g := recovered.group
+	if recovered.generation > vdisk.MaxGeneration {
+		return fmt.Errorf("segment %d of disk %q has been recovered %d times, which is the limit", g.index, g.disk.Name, vdisk.MaxGeneration)
+	}
+	// A node that had the segment before it was wiped has had the space for it.
+	recovered.members = m.extendMembers(recovered.members, func(s *Store) bool { return g.hasMember(s) || s.hasSpace(g.estimateLiveBytes(), moveShare) })
+	if len(recovered.members) < vdisk.ReplicaCount {
+		return fmt.Errorf("segment %d of disk %q needs connected store nodes with free space in %d failure domains, and there are %d: %s",
+			g.index, g.disk.Name, vdisk.ReplicaCount, len(recovered.members), g.describeProblem())
+	}
+	return nil
+}
+
+func (r surveyedReplica) getWatermark() vdisk.Version {
+	return vdisk.Version{Epoch: vdisk.Epoch(r.WatermarkEpoch), Sequence: r.WatermarkSequence}
+}
+
+// selectSurvivors returns up to three replicas of one generation, the most complete first.
+func selectSurvivors(found []surveyedReplica, allowedNames []string) []surveyedReplica {
+	survivors := slices.DeleteFunc(slices.Clone(found), func(r surveyedReplica) bool {
+		return len(allowedNames) > 0 && !slices.Contains(allowedNames, r.store.Name)
+	})
+	if len(survivors) == 0 {
+		return nil
+	}
+	getGeneration := func(r surveyedReplica) uint32 { return vdisk.GetGeneration(r.config.Version) }
+	slices.SortFunc(survivors, func(a, b surveyedReplica) int {
+		switch {
+		case a.WasComplete && !b.WasComplete:
+			return -1
+		case b.WasComplete && !a.WasComplete:
+			return 1
+		}
+		return cmp.Or(cmp.Compare(getGeneration(b), getGeneration(a)), b.getWatermark().Compare(a.getWatermark()), cmp.Compare(a.store.Name, b.store.Name))
+	})
+	generation := getGeneration(survivors[0])
+	survivors = slices.DeleteFunc(survivors, func(r surveyedReplica) bool { return getGeneration(r) != generation })
+	return survivors[:min(len(survivors), vdisk.ReplicaCount)]
+}
+
+func describeLoss(survivors, found []surveyedReplica) string {
+	var usedNames, unusedNames []string
+	for _, r := range survivors {
+		usedNames = append(usedNames, r.store.Name)
+	}
+	for _, r := range found {
+		if !slices.Contains(usedNames, r.store.Name) {
+			unusedNames = append(unusedNames, r.store.Name)
+		}
+	}
+	var loss string
+	switch {
+	case len(survivors) == 0:
+		loss = "every write: the segment will read as zeros"
+	case !survivors[0].WasComplete:
+		loss = "any write: no survivor had finished its copy"
+	default:
+		loss = fmt.Sprintf("the writes that did not reach %s: any after version %s, and earlier ones that were missed in an outage and not yet caught up",
+			strings.Join(usedNames, " or "), survivors[0].getWatermark())
+	}
+	if slices.Sort(unusedNames); len(unusedNames) > 0 {
+		loss += "; the data on " + strings.Join(unusedNames, " and ") + " is discarded"
+	}
+	return loss
+}
+
+// ApplyRecovery carries out a plan that was just made. Its members reject every grant below grantNumber.
+func (m *Manager) ApplyRecovery(plan *Recovery, grantNumber uint32) {
+	for _, recovered := range plan.groups {
+		next := &record.Segment{
+			Version: vdisk.GetFirstVersion(recovered.generation), SeedSlots: 1<<recovered.survivorCount - 1, RecoveryGrantNumber: grantNumber,
+		}
+		for _, s := range recovered.members {
+			next.Members = append(next.Members, s.newMember(next.Version))
+		}
+		m.setConfiguration(recovered.group, next)
+	}
+}

@@ -1,0 +1,215 @@
+package segments
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"drainless/internal/controller/record"
+	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/nodepb"
+)
+
+const (
+	// positionSaveInterval bounds how much of a store's position a failover forgets.
+	positionSaveInterval = 2 * time.Second
+	// reconnectTimeout covers a restart of a node and a failover of the controller.
+	reconnectTimeout = 3 * time.Second
+)
+
+// Store is a store node.
+type Store struct {
+	*record.Store
+	storeHealth
+
+	// session is zero unless the store is admitted.
+	session uint64
+	// reportedMountPoint is that of the latest admitted Hello.
+	reportedMountPoint string
+	// refusal is the cause for which a process under this name was last refused, until one is admitted.
+	refusal string
+	// heartbeat is the last one of the incarnation, without its segments.
+	heartbeat        *nodepb.StoreHeartbeat
+	savedLogPosition uint64
+	positionSaveTime time.Time
+
+	// replicas are its memberships, in no order.
+	replicas []*replica
+	// orphans are its replicas of disks that have no record, by disk id and segment index.
+	orphans map[uint64]map[uint32]*nodepb.SegmentReport
+	// assignedBytes is the size of its segments, and reservedBytes the data that moves and imports will add.
+	assignedBytes, reservedBytes int64
+	// incomingCount and outgoingCount are the moves, proposed or running, to and from it.
+	incomingCount, outgoingCount int
+	// moveEndTime is when outgoingCount last changed.
+	moveEndTime time.Time
+	// tieBreaker orders the stores that have equal assignedBytes.
+	tieBreaker uint64
+	// replacedCount is the number of groups that it has left and that have not had three voters since.
+	replacedCount int
+	isOrdered     bool
+	outbox        *outbox
+}
+
+// IsConnected reports whether the store has an admitted session.
+func (s *Store) IsConnected() bool { return s.session != 0 }
+
+// IsInService reports whether the store is neither dead nor removed and empty.
+func (s *Store) IsInService() bool { return !s.isDead && (!s.IsRemoved || len(s.replicas) > 0) }
+
+func (s *Store) newMember(version uint32) *record.Member {
+	return &record.Member{Store: s.Name, Address: s.Address, Incarnation: s.Position.GetIncarnation(), JoinedVersion: version}
+}
+
+func (m *Manager) addStore(value *record.Store) *Store {
+	s := &Store{Store: value, savedLogPosition: value.Position.GetLogPosition()}
+	s.absenceTime = m.config.GetTime()
+	m.stores.Set(s.Name, s)
+	m.setMachineID(s, s.MachineId)
+	for _, former := range s.FormerIncarnations {
+		m.incarnations[former.Position.GetIncarnation()] = s
+	}
+	if s.Position != nil {
+		m.incarnations[s.Position.Incarnation] = s
+	}
+	return s
+}
+
+func (m *Manager) getOrAddStore(name string) *Store {
+	s, _ := m.stores.Get(name)
+	if s == nil {
+		s = m.addStore(&record.Store{Name: name})
+		m.config.Save(s.Store)
+	}
+	return s
+}
+
+func (m *Manager) setMachineID(s *Store, machineID string) {
+	if names := m.storesByMachine[s.MachineId]; len(names) > 0 {
+		m.storesByMachine[s.MachineId] = slices.DeleteFunc(names, func(name string) bool { return name == s.Name })
+	}
+	if s.MachineId = machineID; machineID != "" {
+		m.storesByMachine[machineID] = append(m.storesByMachine[machineID], s.Name)
+	}
+}
+
+// ConnectStore answers a Hello. If it admits the sender, session replaces any earlier one.
+// Otherwise no record changes, because the Hello may be the late message of an ended process.
+func (m *Manager) ConnectStore(name string, session uint64, hello *nodepb.StoreHello) {
+	defer m.config.EndWrite()
+	s, _ := m.stores.Get(name)
+	remembered := s.findIncarnation(hello.Position.GetIncarnation())
+	verdict := judgeHello(s, remembered, hello)
+	switch cause := m.findRefusalCause(name, hello, verdict); {
+	case cause != "":
+		m.refuseStore(name, session, cause)
+		return
+	case verdict == verdictRolledBack:
+		testhook.MarkBranch("controller.store_rolled_back")
+		m.config.Logger.Warn("a store process lacks a position that its node has reported; if it still runs, it was rolled back",
+			"store", name, "remembered", remembered.GetPosition().String(), "recovered", hello.RecoveredPosition.String())
+		m.sendAdmission(session, true)
+		return
+	case verdict != verdictCurrent && s.IsConnected():
+		return
+	case verdict != verdictUndecided:
+		m.sendAdmission(session, false)
+	}
+
+	m.DisconnectStore(name)
+	s = m.getOrAddStore(name)
+	position := proto.CloneOf(hello.Position)
+	position.BootId, position.LogPosition = getBootID(hello), max(position.LogPosition, remembered.GetPosition().GetLogPosition())
+	m.setIncarnation(s, position, hello.RecoveredPosition)
+	m.setMachineID(s, hello.MachineId)
+	s.Address, s.FailureDomain, s.Features, s.Origin = hello.Address, hello.FailureDomain, hello.Features, hello.Origin
+	s.session, s.refusal, s.reportedMountPoint = session, "", hello.MountPoint
+	m.counts.ConnectedStores++
+	m.noteSessionStart(s)
+	m.checkMountPoint(s)
+	m.savePosition(s)
+	m.updateStoreOrder(s, 0)
+	m.queueGroupsOf(s)
+	m.applyReports(s, hello.Segments)
+}
+
+func (m *Manager) sendAdmission(session uint64, isRolledBack bool) {
+	m.config.Send(session, &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Admit{Admit: &nodepb.AdmitStore{IsRolledBack: isRolledBack}}})
+}
+
+func (m *Manager) refuseStore(name string, session uint64, cause string) {
+	m.config.Logger.Warn("refusing a store node", "store", name, "cause", cause)
+	if s, _ := m.stores.Get(name); s != nil {
+		s.refusal = cause
+	}
+	m.config.Send(session, &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Refuse{Refuse: &nodepb.RefuseStore{Reason: cause}}})
+}
+
+func (m *Manager) savePosition(s *Store) {
+	s.savedLogPosition, s.positionSaveTime = s.Position.GetLogPosition(), m.config.GetTime()
+	m.config.Save(s.Store)
+}
+
+// saveChangedPosition makes the controller a witness of everything that s has reported.
+func (m *Manager) saveChangedPosition(s *Store) {
+	if s.savedLogPosition != s.Position.GetLogPosition() {
+		m.savePosition(s)
+	}
+}
+
+// DisconnectStore ends the store's session.
+func (m *Manager) DisconnectStore(name string) {
+	s, _ := m.stores.Get(name)
+	if s == nil || !s.IsConnected() {
+		return
+	}
+	s.session, s.orphans, s.outbox = 0, nil, nil
+	m.counts.ConnectedStores--
+	m.noteSessionEnd(s)
+	m.updateStoreOrder(s, 0)
+	for _, r := range s.replicas {
+		r.replicaState = replicaState{}
+		m.endElection(r.group)
+	}
+	m.saveChangedPosition(s)
+	m.config.EndWrite()
+}
+
+// HandleHeartbeat applies a heartbeat of the store's current session.
+func (m *Manager) HandleHeartbeat(name string, heartbeat *nodepb.StoreHeartbeat) {
+	s, _ := m.stores.Get(name)
+	// A node that takes a new incarnation sends a new Hello.
+	if s == nil || !s.IsConnected() || heartbeat.Position.GetIncarnation() != s.Position.GetIncarnation() {
+		return
+	}
+	s.Position.LogPosition = max(s.Position.LogPosition, heartbeat.Position.GetLogPosition())
+	if m.getTimeSince(s.positionSaveTime) >= positionSaveInterval {
+		m.saveChangedPosition(s)
+	}
+	m.setHeartbeat(s, &nodepb.StoreHeartbeat{
+		CapacityBytes: heartbeat.CapacityBytes, UsedBytes: heartbeat.UsedBytes, LiveBytes: heartbeat.LiveBytes,
+		StaleWriteCount: heartbeat.StaleWriteCount, RepairedBlockCount: heartbeat.RepairedBlockCount,
+		IsFull: heartbeat.IsFull, StalledNs: heartbeat.StalledNs, DiskError: heartbeat.DiskError,
+	})
+	m.updateStoreOrder(s, 0)
+	m.applyReports(s, heartbeat.Segments)
+	m.config.EndWrite()
+}
+
+func (m *Manager) applyReports(s *Store, reports []*nodepb.SegmentReport) {
+	for _, report := range reports {
+		switch d := m.disks[report.DiskId]; {
+		case d != nil && int(report.Index) < len(d.groups):
+			m.applyReport(s, d.groups[report.Index], report)
+		case d != nil:
+		case m.config.IsDiskDeleted(report.DiskId):
+			m.queueDiskDeletion(s, report.DiskId)
+		default:
+			m.addOrphan(s, report)
+		}
+		if report.Description != nil {
+			m.applyDescription(s, report)
+		}
+	}
+}

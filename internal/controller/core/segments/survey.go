@@ -1,0 +1,115 @@
+package segments
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/vdisk"
+)
+
+const surveyTimeout = 10 * time.Second
+
+// Survey is what the connected store nodes have of one disk, whether they vote or not.
+type Survey struct {
+	// HighestGrantNumber and GrantHolders cover the grants that any replica knows from its fence upward.
+	HighestGrantNumber uint32
+	GrantHolders       []string
+
+	diskID uint64
+	// replicas is keyed by segment index.
+	replicas map[uint32][]surveyedReplica
+	// pending has the replicas that have been reported and are not described yet.
+	pending map[replicaKey]bool
+	onDone  func(*Survey, error)
+}
+
+type replicaKey struct {
+	store string
+	index uint32
+}
+
+type surveyedReplica struct {
+	*nodepb.SegmentDescription
+	store  *Store
+	config *vdisk.SegmentConfig
+}
+
+// StartSurvey asks the stores about a disk, and calls onDone once, possibly before it returns.
+func (m *Manager) StartSurvey(diskID uint64, onDone func(*Survey, error)) {
+	survey := &Survey{diskID: diskID, replicas: map[uint32][]surveyedReplica{}, pending: map[replicaKey]bool{}, onDone: onDone}
+	requestID := m.config.Random.Uint64()
+	m.surveys[requestID] = survey
+	isAsked := map[*Store]bool{}
+	m.visitReportedReplicas(diskID, func(s *Store, index uint32) {
+		survey.pending[replicaKey{s.Name, index}] = true
+		if !isAsked[s] {
+			isAsked[s] = true
+			m.config.Send(s.session, &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Describe{Describe: &nodepb.DescribeSegments{DiskId: diskID, RequestId: requestID}}})
+		}
+	})
+	if len(survey.pending) == 0 {
+		m.finishSurvey(requestID)
+	}
+	m.scheduleAfter(surveyTimeout, func() { m.finishSurvey(requestID) })
+}
+
+func (m *Manager) visitReportedReplicas(diskID uint64, visit func(s *Store, index uint32)) {
+	d := m.disks[diskID]
+	if d == nil {
+		for _, s := range m.stores.Values() {
+			for index := range s.orphans[diskID] {
+				visit(s, index)
+			}
+		}
+		return
+	}
+	for _, g := range d.groups {
+		for _, r := range g.getMembers() {
+			if r.reportedVersion != 0 {
+				visit(r.store, g.index)
+			}
+		}
+		for _, former := range g.formerReplicas {
+			if former.reportedVersion != 0 && former.store.IsConnected() && former.session == former.store.session {
+				visit(former.store, g.index)
+			}
+		}
+	}
+}
+
+func (m *Manager) applyDescription(s *Store, report *nodepb.SegmentReport) {
+	description, key := report.Description, replicaKey{s.Name, report.Index}
+	survey := m.surveys[description.RequestId]
+	if survey == nil || !survey.pending[key] {
+		return
+	}
+	delete(survey.pending, key)
+	if config, err := m.verifyToken(report.Configuration, survey.diskID, report.Index); err == nil {
+		survey.replicas[report.Index] = append(survey.replicas[report.Index], surveyedReplica{SegmentDescription: description, store: s, config: config})
+		survey.HighestGrantNumber = max(survey.HighestGrantNumber, description.HighestGrantNumber, vdisk.Epoch(description.Fence).GrantNumber())
+		survey.GrantHolders = append(survey.GrantHolders, description.GrantHolders...)
+	}
+	if len(survey.pending) == 0 {
+		m.finishSurvey(description.RequestId)
+	}
+}
+
+func (m *Manager) finishSurvey(requestID uint64) {
+	survey := m.surveys[requestID]
+	if survey == nil {
+		return
+	}
+	delete(m.surveys, requestID)
+	slices.Sort(survey.GrantHolders)
+	survey.GrantHolders = slices.Compact(survey.GrantHolders)
+	var err error
+	if len(survey.pending) > 0 {
+		silent := slices.MinFunc(slices.Collect(maps.Keys(survey.pending)), func(a, b replicaKey) int { return cmp.Compare(a.store, b.store) })
+		err = fmt.Errorf("store node %s has not described its replicas of disk %s within %s; repeat the command, or stop that node", silent.store, vdisk.ID(survey.diskID), surveyTimeout)
+	}
+	survey.onDone(survey, err)
+}

@@ -1,0 +1,81 @@
+package segments
+
+import (
+	"fmt"
+
+	"drainless/internal/controller/record"
+	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/wire"
+)
+
+func (m *Manager) signConfiguration(g *group) []byte {
+	d := g.disk
+	config := vdisk.SegmentConfig{
+		Disk: vdisk.ID(d.Id), DiskBytes: d.SizeBytes, SegmentBytes: d.SegmentBytes, Index: g.index, Version: g.Version,
+		Learner: convertToConfigMember(g.Learner), LearnerSlot: uint8(g.LearnerSlot),
+		SeedSlots: uint8(g.SeedSlots), RecoveryGrant: g.RecoveryGrantNumber,
+	}
+	for slot, member := range g.Members {
+		config.Members[slot] = convertToConfigMember(member)
+	}
+	if g.IsRetiredSource {
+		config.Retired, config.RetiredVersion = convertToConfigMember(g.Retired), g.RetiredVersion
+	}
+	return vdisk.SignToken(m.config.Signer, config)
+}
+
+// SignConfigurations returns the tokens of the segments of d that have at least minVersion, in order.
+func (m *Manager) SignConfigurations(d *Disk, minVersion uint32) (tokens [][]byte) {
+	for _, g := range d.groups {
+		if g.Version >= minVersion {
+			tokens = append(tokens, m.signConfiguration(g))
+		}
+	}
+	return tokens
+}
+
+func (m *Manager) verifyToken(token []byte, diskID uint64, index uint32) (*vdisk.SegmentConfig, error) {
+	config, err := wire.VerifyConfig(m.config.Verifier, token)
+	if err == nil && (uint64(config.Disk) != diskID || config.Index != index) {
+		err = fmt.Errorf("the token is for segment %d of disk %s, expected segment %d of disk %s", config.Index, config.Disk, index, vdisk.ID(diskID))
+	}
+	return &config, err
+}
+
+// RestoreSegments gives a disk's record the segments of tokens. The store nodes correct those that are outdated.
+func (m *Manager) RestoreSegments(value *record.Disk, tokens [][]byte) error {
+	for index, token := range tokens {
+		config, err := m.verifyToken(token, value.Id, uint32(index))
+		if err != nil || config.DiskBytes != value.SizeBytes {
+			return fmt.Errorf("segment %d of disk %q has no signed configuration", index, value.Name)
+		}
+		value.SegmentBytes, value.Segments = config.SegmentBytes, append(value.Segments, convertToRecord(config))
+	}
+	if uint64(len(tokens))*value.SegmentBytes < max(value.SizeBytes, 1) {
+		return fmt.Errorf("disk %q has %d segments, which do not cover its %d bytes", value.Name, len(tokens), value.SizeBytes)
+	}
+	return nil
+}
+
+func convertToConfigMember(member *record.Member) vdisk.Member {
+	return vdisk.Member{Node: member.GetStore(), Address: member.GetAddress(), Incarnation: member.GetIncarnation(), JoinedVersion: member.GetJoinedVersion()}
+}
+
+func convertToRecordMember(member vdisk.Member) *record.Member {
+	if member.Node == "" {
+		return nil
+	}
+	return &record.Member{Store: member.Node, Address: member.Address, Incarnation: member.Incarnation, JoinedVersion: member.JoinedVersion}
+}
+
+func convertToRecord(config *vdisk.SegmentConfig) *record.Segment {
+	value := &record.Segment{
+		Version: config.Version, Learner: convertToRecordMember(config.Learner), LearnerSlot: uint32(config.LearnerSlot),
+		SeedSlots: uint32(config.SeedSlots), RecoveryGrantNumber: config.RecoveryGrant,
+		Retired: convertToRecordMember(config.Retired), RetiredVersion: config.RetiredVersion, IsRetiredSource: config.RetiredVersion != 0,
+	}
+	for _, member := range config.Members {
+		value.Members = append(value.Members, convertToRecordMember(member))
+	}
+	return value
+}

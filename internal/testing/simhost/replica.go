@@ -1,0 +1,158 @@
+package simhost
+
+import (
+	"slices"
+
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/vdisk"
+)
+
+type simulatedReplica struct {
+	config vdisk.SegmentConfig
+	token  []byte
+	// hasData is set for a founding member, and once a later one has copied.
+	hasData bool
+
+	promisedBallot, acceptedBallot uint64
+	acceptedSuccessor              []byte
+}
+
+func (s *Store) isMember(member vdisk.Member) bool {
+	return member.Node == s.Name && member.Incarnation == s.GetIncarnation()
+}
+
+// getJoinedVersion returns zero unless config names the node's incarnation, as a voter or as the learner.
+func (s *Store) getJoinedVersion(config vdisk.SegmentConfig) uint32 {
+	for _, member := range append(config.Members[:], config.Learner) {
+		if s.isMember(member) {
+			return member.JoinedVersion
+		}
+	}
+	return 0
+}
+
+func (s *Store) buildReport(key segmentKey) *nodepb.SegmentReport {
+	r := s.image.replicas[key]
+	return &nodepb.SegmentReport{
+		DiskId: uint64(key.disk), Index: key.index, ConfigurationVersion: r.config.Version, LiveBytes: s.ReplicaBytes,
+		IsVoting: r.hasData && slices.ContainsFunc(r.config.Members[:], s.isMember), IsCopied: r.hasData && s.isMember(r.config.Learner),
+		PromisedBallot: r.promisedBallot, AcceptedBallot: r.acceptedBallot, AcceptedSuccessor: r.acceptedSuccessor,
+	}
+}
+
+func (s *Store) installSegment(token []byte) *nodepb.SegmentReport {
+	config, err := vdisk.VerifyToken[vdisk.SegmentConfig](s.world.config.Verifier, token)
+	if err != nil {
+		s.world.addViolation("%s received an invalid configuration: %v", s.Name, err)
+		return nil
+	}
+	key := segmentKey{config.Disk, config.Index}
+	s.world.checkConfiguration(key, config)
+	previous, exists := s.image.replicas[key]
+	joinedVersion := s.getJoinedVersion(config)
+	isNamed := slices.ContainsFunc(append(config.Members[:], config.Learner), func(member vdisk.Member) bool { return member.Node == s.Name })
+	switch {
+	case config.Version < previous.config.Version:
+		report := s.buildReport(key)
+		report.Configuration = previous.token
+		return report
+	case !isNamed:
+		if exists && s.world.countCompleteVoters(key, config, -1) < vdisk.Quorum {
+			s.world.addViolation("%s was told to drop its replica of %v, which has no quorum without it", s.Name, key)
+		}
+		delete(s.image.replicas, key)
+		return nil
+	case config.Version > previous.config.Version:
+		hasData := joinedVersion == 1 || previous.hasData && s.getJoinedVersion(previous.config) == joinedVersion
+		s.image.replicas[key] = simulatedReplica{config: config, token: token, hasData: hasData}
+		s.scheduleRebuild(key)
+	}
+	return s.buildReport(key)
+}
+
+func (s *Store) scheduleRebuild(key segmentKey) {
+	started := s.image.replicas[key]
+	if started.hasData {
+		return
+	}
+	s.world.Schedule(s.world.config.RebuildTime, func() {
+		if current := s.image.replicas[key]; s.isUp && current.config == started.config && !current.hasData {
+			current.hasData = true
+			s.image.replicas[key] = current
+			s.SendHeartbeat(s.buildReport(key))
+		}
+	})
+}
+
+func (s *Store) answerProposal(proposal *nodepb.SuccessorProposal) *nodepb.SegmentReport {
+	report := s.installSegment(proposal.Configuration)
+	if report == nil || report.Configuration != nil || proposal.Ballot < report.PromisedBallot {
+		return report
+	}
+	key := segmentKey{vdisk.ID(report.DiskId), report.Index}
+	r := s.image.replicas[key]
+	if r.promisedBallot = proposal.Ballot; len(proposal.Successor) > 0 {
+		r.acceptedBallot, r.acceptedSuccessor = proposal.Ballot, proposal.Successor
+	}
+	s.image.replicas[key] = r
+	return s.buildReport(key)
+}
+
+// describeSegments returns nil for a nil request.
+func (s *Store) describeSegments(request *nodepb.DescribeSegments) (reports []*nodepb.SegmentReport) {
+	for index := uint32(0); request != nil && index < vdisk.MaxSegmentCount; index++ {
+		key := segmentKey{vdisk.ID(request.DiskId), index}
+		if r, exists := s.image.replicas[key]; exists {
+			report := s.buildReport(key)
+			report.Configuration, report.Description = r.token, &nodepb.SegmentDescription{RequestId: request.RequestId, WasComplete: r.hasData}
+			reports = append(reports, report)
+		}
+	}
+	return reports
+}
+
+func (w *World) hasData(key segmentKey, member vdisk.Member) bool {
+	s := w.stores[member.Node]
+	r := s.image.replicas[key]
+	return s.isMember(member) && r.hasData && s.getJoinedVersion(r.config) == member.JoinedVersion
+}
+
+// countCompleteVoters counts the voters of config, other than skippedSlot, that have their data.
+func (w *World) countCompleteVoters(key segmentKey, config vdisk.SegmentConfig, skippedSlot int) (voterCount int) {
+	for slot, member := range config.Members {
+		if slot != skippedSlot && w.hasData(key, member) {
+			voterCount++
+		}
+	}
+	return voterCount
+}
+
+// checkConfiguration checks a new version against the one before it.
+func (w *World) checkConfiguration(key segmentKey, config vdisk.SegmentConfig) {
+	previous := w.segments[key]
+	if config.Version == previous.Version && config != previous {
+		w.addViolation("segment %v has two configurations with version %d", key, config.Version)
+	}
+	if config.Version <= previous.Version {
+		return
+	}
+	w.segments[key] = config
+	for slot, member := range config.Members {
+		if member.JoinedVersion == previous.Members[slot].JoinedVersion {
+			continue
+		}
+		domain := w.stores[member.Node].FailureDomain
+		if slices.ContainsFunc(slices.Delete(slices.Clone(config.Members[:]), slot, slot+1), func(other vdisk.Member) bool {
+			return other.Node == member.Node || domain != "" && w.stores[other.Node].FailureDomain == domain
+		}) {
+			w.addViolation("version %d of segment %v adds a member to a failure domain that has one", config.Version, key)
+		}
+		switch {
+		case previous.Version == 0 || config.RecoveryGrant != 0:
+		case member == previous.Learner && !w.hasData(key, member):
+			w.addViolation("version %d of segment %v promotes a learner that has not copied", config.Version, key)
+		case member != previous.Learner && w.countCompleteVoters(key, config, slot) < vdisk.Quorum:
+			w.addViolation("version %d of segment %v replaces member %d while another does not vote", config.Version, key, slot)
+		}
+	}
+}
