@@ -44,6 +44,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no contact with a controller."
           runbook: runbook.md#a-node-that-does-not-connect
+      - alert: DrainlessSegmentsWithoutQuorum
+        expr: max(drainless_waiting_segments) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Requests wait for {{ $value }} segments that have no quorum."
+          runbook: runbook.md#a-disk-without-a-quorum
       - alert: DrainlessSegmentsDegraded
         expr: max(drainless_degraded_segments) > 0
         for: 10m

@@ -36,6 +36,12 @@ func TestRunbookPage(t *testing.T) {
 	runProcedure("A lost store node", "store-0")
 	require.NotContains(t, s.runScript("drainless disk list"), "store-0")
 	runProcedure("A full or failing store disk", "store-1")
+	s.waitForOutput("drainless disk list --output json", `"degraded_segment_count": 0`)
+	runProcedure("Rebooting a store node", "is in maintenance until")
+
+	wipeNodes(t, cluster, "store-2", "store-3")
+	s.waitForOutput("drainless disk list", "has lost its replica.*has lost its replica")
+	runProcedure("A disk without a quorum", "Recovered disk database-0")
 
 	// TestDeploymentPage performs the restore itself.
 	runProcedure("Backing up the controllers", "Saved")
