@@ -100,7 +100,7 @@ func selectSurvivors(found []surveyedReplica, allowedNames []string) []surveyedR
 	if len(survivors) == 0 {
 		return nil
 	}
-	getGeneration := func(r surveyedReplica) uint32 { return vdisk.GetGeneration(r.config.Version) }
+	getGeneration := func(r surveyedReplica) uint32 { return vdisk.GetGeneration(r.JoinedVersion) }
 	slices.SortFunc(survivors, func(a, b surveyedReplica) int {
 		switch {
 		case a.WasComplete && !b.WasComplete:
