@@ -114,8 +114,7 @@ type storeMirror struct {
 	// description is the Hello without its segments.
 	description *nodepb.StoreHello
 	// segments is keyed by disk id and then by index.
-	segments   map[uint64]map[uint32]*nodepb.SegmentReport
-	isAdmitted bool
+	segments map[uint64]map[uint32]*nodepb.SegmentReport
 }
 
 func wrapStoreMessage(message *nodepb.StoreMessage) *relay.Envelope {
@@ -138,7 +137,7 @@ func (m *storeMirror) apply(message *nodepb.StoreMessage) (*relay.Envelope, erro
 		if err := validateDescription(m.description, hello.Address); err != nil {
 			return nil, err
 		}
-		m.segments, m.isAdmitted = map[uint64]map[uint32]*nodepb.SegmentReport{}, false
+		m.segments = map[uint64]map[uint32]*nodepb.SegmentReport{}
 	}
 	if position := message.GetHeartbeat().GetPosition(); position != nil && position.Incarnation == m.description.Position.Incarnation {
 		m.description.Position = position
@@ -166,13 +165,6 @@ func (m *storeMirror) unwrap(envelope *relay.Envelope) *nodepb.StoreCommand {
 	command := envelope.GetStoreCommand()
 	for _, diskID := range command.GetDelete().GetDiskIds() {
 		delete(m.segments, diskID)
-	}
-	// Each new leader answers the mirrored Hello, and the node expects one answer.
-	if admission := command.GetAdmit(); admission != nil && !admission.IsRolledBack {
-		if m.isAdmitted {
-			return nil
-		}
-		m.isAdmitted = true
 	}
 	return command
 }

@@ -81,6 +81,11 @@ func (s *Store) describeProblem() string {
 	return ""
 }
 
+// isSilent detects a frozen store before its session times out.
+func (m *Manager) isSilent(s *Store) bool {
+	return m.getTimeSince(cmp.Or(s.heartbeatTime, s.connectTime)) > reconnectTimeout
+}
+
 func (m *Manager) isInMaintenance(s *Store) bool {
 	return s.MaintenanceEndUnixNs > m.config.GetTime().UnixNano()
 }

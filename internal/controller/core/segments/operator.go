@@ -85,7 +85,7 @@ func (m *Manager) FindOutageCause(s *Store, isDown func(other *Store) bool) stri
 	isStopped := map[*Store]bool{s: true}
 	remains := func(r *replica) bool {
 		if _, isKnown := isStopped[r.store]; !isKnown {
-			isStopped[r.store] = m.isInMaintenance(r.store) || isDown(r.store)
+			isStopped[r.store] = m.isInMaintenance(r.store) || isDown(r.store) || m.isSilent(r.store)
 		}
 		return !isStopped[r.store] && r.isHealthy()
 	}
@@ -96,7 +96,11 @@ func (m *Manager) FindOutageCause(s *Store, isDown func(other *Store) bool) stri
 		}
 		for index := range g.getMembers() {
 			if r := &g.replicas[index]; r.store != s && !remains(r) {
-				return fmt.Sprintf("disk %q needs store node %s, because %s", g.disk.Name, s.Name, cmp.Or(r.describeProblem(), r.store.Name+" is in maintenance"))
+				outage := r.store.Name + " is in maintenance"
+				if m.isSilent(r.store) {
+					outage = r.store.Name + " has stopped sending heartbeats"
+				}
+				return fmt.Sprintf("disk %q needs store node %s, because %s", g.disk.Name, s.Name, cmp.Or(r.describeProblem(), outage))
 			}
 		}
 	}

@@ -22,7 +22,8 @@ type Survey struct {
 	diskID uint64
 	// replicas is keyed by segment index.
 	replicas map[uint32][]surveyedReplica
-	// pending has the replicas that have been reported and are not described yet.
+	// pending has the replicas that have been reported and are not described yet. The value is false for
+	// a former member, which may have dropped its replica since a gateway mirrored its report.
 	pending map[replicaKey]bool
 	onDone  func(*Survey, error)
 }
@@ -44,8 +45,8 @@ func (m *Manager) StartSurvey(diskID uint64, onDone func(*Survey, error)) {
 	requestID := m.config.Random.Uint64()
 	m.surveys[requestID] = survey
 	isAsked := map[*Store]bool{}
-	m.visitReportedReplicas(diskID, func(s *Store, index uint32) {
-		survey.pending[replicaKey{s.Name, index}] = true
+	m.visitReportedReplicas(diskID, func(s *Store, index uint32, isRequired bool) {
+		survey.pending[replicaKey{s.Name, index}] = isRequired
 		if !isAsked[s] {
 			isAsked[s] = true
 			m.config.Send(s.session, &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Describe{Describe: &nodepb.DescribeSegments{DiskId: diskID, RequestId: requestID}}})
@@ -57,12 +58,12 @@ func (m *Manager) StartSurvey(diskID uint64, onDone func(*Survey, error)) {
 	m.scheduleAfter(surveyTimeout, func() { m.finishSurvey(requestID) })
 }
 
-func (m *Manager) visitReportedReplicas(diskID uint64, visit func(s *Store, index uint32)) {
+func (m *Manager) visitReportedReplicas(diskID uint64, visit func(s *Store, index uint32, isRequired bool)) {
 	d := m.disks[diskID]
 	if d == nil {
 		for _, s := range m.stores.Values() {
 			for index := range s.orphans[diskID] {
-				visit(s, index)
+				visit(s, index, true)
 			}
 		}
 		return
@@ -70,12 +71,12 @@ func (m *Manager) visitReportedReplicas(diskID uint64, visit func(s *Store, inde
 	for _, g := range d.groups {
 		for _, r := range g.getMembers() {
 			if r.reportedVersion != 0 {
-				visit(r.store, g.index)
+				visit(r.store, g.index, true)
 			}
 		}
 		for _, former := range g.formerReplicas {
 			if former.reportedVersion != 0 && former.store.IsConnected() && former.session == former.store.session {
-				visit(former.store, g.index)
+				visit(former.store, g.index, false)
 			}
 		}
 	}
@@ -84,7 +85,10 @@ func (m *Manager) visitReportedReplicas(diskID uint64, visit func(s *Store, inde
 func (m *Manager) applyDescription(s *Store, report *nodepb.SegmentReport) {
 	description, key := report.Description, replicaKey{s.Name, report.Index}
 	survey := m.surveys[description.RequestId]
-	if survey == nil || !survey.pending[key] {
+	if survey == nil {
+		return
+	}
+	if _, isPending := survey.pending[key]; !isPending {
 		return
 	}
 	delete(survey.pending, key)
@@ -107,6 +111,7 @@ func (m *Manager) finishSurvey(requestID uint64) {
 	slices.Sort(survey.GrantHolders)
 	survey.GrantHolders = slices.Compact(survey.GrantHolders)
 	var err error
+	maps.DeleteFunc(survey.pending, func(_ replicaKey, isRequired bool) bool { return !isRequired })
 	if len(survey.pending) > 0 {
 		silent := slices.MinFunc(slices.Collect(maps.Keys(survey.pending)), func(a, b replicaKey) int { return cmp.Compare(a.store, b.store) })
 		err = fmt.Errorf("store node %s has not described its replicas of disk %s within %s; repeat the command, or stop that node", silent.store, vdisk.ID(survey.diskID), surveyTimeout)
