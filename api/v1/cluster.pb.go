@@ -186,8 +186,10 @@ type ClusterStatus struct {
 	StalledVmCount      uint32 `protobuf:"varint,41,opt,name=stalled_vm_count,json=stalledVmCount,proto3" json:"stalled_vm_count,omitempty"`
 	OpenMigrationCount  uint32 `protobuf:"varint,14,opt,name=open_migration_count,json=openMigrationCount,proto3" json:"open_migration_count,omitempty"`
 	SegmentCount        uint32 `protobuf:"varint,15,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
-	// Segments with a member that is disconnected or does not vote.
+	// Segments that lack three complete, responsive replicas in three failure domains.
 	DegradedSegmentCount uint32 `protobuf:"varint,16,opt,name=degraded_segment_count,json=degradedSegmentCount,proto3" json:"degraded_segment_count,omitempty"`
+	// Segments whose requests wait, because too few replicas can take them.
+	WaitingSegmentCount uint32 `protobuf:"varint,24,opt,name=waiting_segment_count,json=waitingSegmentCount,proto3" json:"waiting_segment_count,omitempty"`
 	// The counters below start at zero with each term.
 	ApiCallCount uint64 `protobuf:"varint,17,opt,name=api_call_count,json=apiCallCount,proto3" json:"api_call_count,omitempty"`
 	// Transactions that changed records. Leadership renewals are not counted.
@@ -357,6 +359,13 @@ func (x *ClusterStatus) GetSegmentCount() uint32 {
 func (x *ClusterStatus) GetDegradedSegmentCount() uint32 {
 	if x != nil {
 		return x.DegradedSegmentCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetWaitingSegmentCount() uint32 {
+	if x != nil {
+		return x.WaitingSegmentCount
 	}
 	return 0
 }
@@ -568,7 +577,7 @@ const file_api_v1_cluster_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x17\n" +
 	"\ais_self\x18\x04 \x01(\bR\x06isSelf\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\x8d\b\n" +
+	"\x17GetClusterStatusRequest\"\xc1\b\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12@\n" +
@@ -591,7 +600,8 @@ const file_api_v1_cluster_proto_rawDesc = "" +
 	"\x10stalled_vm_count\x18) \x01(\rR\x0estalledVmCount\x120\n" +
 	"\x14open_migration_count\x18\x0e \x01(\rR\x12openMigrationCount\x12#\n" +
 	"\rsegment_count\x18\x0f \x01(\rR\fsegmentCount\x124\n" +
-	"\x16degraded_segment_count\x18\x10 \x01(\rR\x14degradedSegmentCount\x12$\n" +
+	"\x16degraded_segment_count\x18\x10 \x01(\rR\x14degradedSegmentCount\x122\n" +
+	"\x15waiting_segment_count\x18\x18 \x01(\rR\x13waitingSegmentCount\x12$\n" +
 	"\x0eapi_call_count\x18\x11 \x01(\x04R\fapiCallCount\x12&\n" +
 	"\x0fetcd_call_count\x18\x12 \x01(\x04R\retcdCallCount\x12(\n" +
 	"\x10etcd_write_count\x18\x13 \x01(\x04R\x0eetcdWriteCount\x12,\n" +

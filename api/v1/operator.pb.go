@@ -36,7 +36,7 @@ var File_api_v1_operator_proto protoreflect.FileDescriptor
 
 const file_api_v1_operator_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/v1/operator.proto\x12\fdrainless.v1\x1a\x14api/v1/cluster.proto\x1a\x11api/v1/disk.proto\x1a\x11api/v1/host.proto\x1a\x16api/v1/migration.proto\x1a\x12api/v1/store.proto\x1a\x12api/v1/types.proto\x1a\x0fapi/v1/vm.proto\x1a\x11api/v1/wave.proto2\xda\x17\n" +
+	"\x15api/v1/operator.proto\x12\fdrainless.v1\x1a\x14api/v1/cluster.proto\x1a\x11api/v1/disk.proto\x1a\x11api/v1/host.proto\x1a\x16api/v1/migration.proto\x1a\x12api/v1/store.proto\x1a\x12api/v1/types.proto\x1a\x0fapi/v1/vm.proto\x1a\x11api/v1/wave.proto2\xcd\x1b\n" +
 	"\x0fOperatorService\x12L\n" +
 	"\tGetLeader\x12\x1e.drainless.v1.GetLeaderRequest\x1a\x1f.drainless.v1.GetLeaderResponse\x12V\n" +
 	"\x10GetClusterStatus\x12%.drainless.v1.GetClusterStatusRequest\x1a\x1b.drainless.v1.ClusterStatus\x12A\n" +
@@ -45,8 +45,12 @@ const file_api_v1_operator_proto_rawDesc = "" +
 	"\tListDisks\x12\x1e.drainless.v1.ListDisksRequest\x1a\x1f.drainless.v1.ListDisksResponse\x12O\n" +
 	"\n" +
 	"DeleteDisk\x12\x1f.drainless.v1.DeleteDiskRequest\x1a .drainless.v1.DeleteDiskResponse\x12L\n" +
-	"\tGrantDisk\x12\x1e.drainless.v1.GrantDiskRequest\x1a\x1f.drainless.v1.GrantDiskResponse\x12R\n" +
-	"\vReleaseDisk\x12 .drainless.v1.ReleaseDiskRequest\x1a!.drainless.v1.ReleaseDiskResponse\x12;\n" +
+	"\tGrantDisk\x12\x1e.drainless.v1.GrantDiskRequest\x1a\x1f.drainless.v1.GrantDiskResponse\x12[\n" +
+	"\x0eRenewDiskGrant\x12#.drainless.v1.RenewDiskGrantRequest\x1a$.drainless.v1.RenewDiskGrantResponse\x12R\n" +
+	"\vReleaseDisk\x12 .drainless.v1.ReleaseDiskRequest\x1a!.drainless.v1.ReleaseDiskResponse\x12K\n" +
+	"\vRecoverDisk\x12 .drainless.v1.RecoverDiskRequest\x1a\x1a.drainless.v1.RecoveryPlan\x12^\n" +
+	"\x0fListOrphanDisks\x12$.drainless.v1.ListOrphanDisksRequest\x1a%.drainless.v1.ListOrphanDisksResponse\x12?\n" +
+	"\tAdoptDisk\x12\x1e.drainless.v1.AdoptDiskRequest\x1a\x12.drainless.v1.Disk\x12;\n" +
 	"\bCreateVm\x12\x1d.drainless.v1.CreateVmRequest\x1a\x10.drainless.v1.Vm\x12F\n" +
 	"\aListVms\x12\x1c.drainless.v1.ListVmsRequest\x1a\x1d.drainless.v1.ListVmsResponse\x125\n" +
 	"\x05GetVm\x12\x1a.drainless.v1.GetVmRequest\x1a\x10.drainless.v1.Vm\x12;\n" +
@@ -82,78 +86,89 @@ const file_api_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"ListStores\x12\x1f.drainless.v1.ListStoresRequest\x1a .drainless.v1.ListStoresResponse\x12>\n" +
 	"\bAddStore\x12\x1d.drainless.v1.AddStoreRequest\x1a\x13.drainless.v1.Store\x12D\n" +
-	"\vRemoveStore\x12 .drainless.v1.RemoveStoreRequest\x1a\x13.drainless.v1.StoreB\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
+	"\vRemoveStore\x12 .drainless.v1.RemoveStoreRequest\x1a\x13.drainless.v1.Store\x12T\n" +
+	"\x13SetStoreMaintenance\x12(.drainless.v1.SetStoreMaintenanceRequest\x1a\x13.drainless.v1.Store\x12P\n" +
+	"\x11ConfirmStoreEmpty\x12&.drainless.v1.ConfirmStoreEmptyRequest\x1a\x13.drainless.v1.StoreB\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
 
 var file_api_v1_operator_proto_goTypes = []any{
-	(*GetLeaderRequest)(nil),         // 0: drainless.v1.GetLeaderRequest
-	(*GetClusterStatusRequest)(nil),  // 1: drainless.v1.GetClusterStatusRequest
-	(*CreateDiskRequest)(nil),        // 2: drainless.v1.CreateDiskRequest
-	(*ListDisksRequest)(nil),         // 3: drainless.v1.ListDisksRequest
-	(*DeleteDiskRequest)(nil),        // 4: drainless.v1.DeleteDiskRequest
-	(*GrantDiskRequest)(nil),         // 5: drainless.v1.GrantDiskRequest
-	(*ReleaseDiskRequest)(nil),       // 6: drainless.v1.ReleaseDiskRequest
-	(*CreateVmRequest)(nil),          // 7: drainless.v1.CreateVmRequest
-	(*ListVmsRequest)(nil),           // 8: drainless.v1.ListVmsRequest
-	(*GetVmRequest)(nil),             // 9: drainless.v1.GetVmRequest
-	(*UpdateVmRequest)(nil),          // 10: drainless.v1.UpdateVmRequest
-	(*MigrateVmRequest)(nil),         // 11: drainless.v1.MigrateVmRequest
-	(*StopVmRequest)(nil),            // 12: drainless.v1.StopVmRequest
-	(*StartVmRequest)(nil),           // 13: drainless.v1.StartVmRequest
-	(*DeleteVmRequest)(nil),          // 14: drainless.v1.DeleteVmRequest
-	(*ControlGuestRequest)(nil),      // 15: drainless.v1.ControlGuestRequest
-	(*ListHostsRequest)(nil),         // 16: drainless.v1.ListHostsRequest
-	(*GetHostRequest)(nil),           // 17: drainless.v1.GetHostRequest
-	(*CordonHostsRequest)(nil),       // 18: drainless.v1.CordonHostsRequest
-	(*UncordonHostsRequest)(nil),     // 19: drainless.v1.UncordonHostsRequest
-	(*DrainHostsRequest)(nil),        // 20: drainless.v1.DrainHostsRequest
-	(*GetDrainRequest)(nil),          // 21: drainless.v1.GetDrainRequest
-	(*ConfirmHostDownRequest)(nil),   // 22: drainless.v1.ConfirmHostDownRequest
-	(*RemoveHostRequest)(nil),        // 23: drainless.v1.RemoveHostRequest
-	(*WaitForSafeHostsRequest)(nil),  // 24: drainless.v1.WaitForSafeHostsRequest
-	(*PlanWaveRequest)(nil),          // 25: drainless.v1.PlanWaveRequest
-	(*StartWaveRequest)(nil),         // 26: drainless.v1.StartWaveRequest
-	(*GetWaveRequest)(nil),           // 27: drainless.v1.GetWaveRequest
-	(*ListWavesRequest)(nil),         // 28: drainless.v1.ListWavesRequest
-	(*ControlWaveRequest)(nil),       // 29: drainless.v1.ControlWaveRequest
-	(*ListWaveHostsRequest)(nil),     // 30: drainless.v1.ListWaveHostsRequest
-	(*ClaimWaveHostsRequest)(nil),    // 31: drainless.v1.ClaimWaveHostsRequest
-	(*AcknowledgePatchRequest)(nil),  // 32: drainless.v1.AcknowledgePatchRequest
-	(*ListMigrationsRequest)(nil),    // 33: drainless.v1.ListMigrationsRequest
-	(*GetMigrationRequest)(nil),      // 34: drainless.v1.GetMigrationRequest
-	(*CancelMigrationRequest)(nil),   // 35: drainless.v1.CancelMigrationRequest
-	(*ResolveMigrationRequest)(nil),  // 36: drainless.v1.ResolveMigrationRequest
-	(*ListStoresRequest)(nil),        // 37: drainless.v1.ListStoresRequest
-	(*AddStoreRequest)(nil),          // 38: drainless.v1.AddStoreRequest
-	(*RemoveStoreRequest)(nil),       // 39: drainless.v1.RemoveStoreRequest
-	(*GetLeaderResponse)(nil),        // 40: drainless.v1.GetLeaderResponse
-	(*ClusterStatus)(nil),            // 41: drainless.v1.ClusterStatus
-	(*Disk)(nil),                     // 42: drainless.v1.Disk
-	(*ListDisksResponse)(nil),        // 43: drainless.v1.ListDisksResponse
-	(*DeleteDiskResponse)(nil),       // 44: drainless.v1.DeleteDiskResponse
-	(*GrantDiskResponse)(nil),        // 45: drainless.v1.GrantDiskResponse
-	(*ReleaseDiskResponse)(nil),      // 46: drainless.v1.ReleaseDiskResponse
-	(*Vm)(nil),                       // 47: drainless.v1.Vm
-	(*ListVmsResponse)(nil),          // 48: drainless.v1.ListVmsResponse
-	(*MigrateVmResponse)(nil),        // 49: drainless.v1.MigrateVmResponse
-	(*DeleteVmResponse)(nil),         // 50: drainless.v1.DeleteVmResponse
-	(*GuestStatus)(nil),              // 51: drainless.v1.GuestStatus
-	(*ListHostsResponse)(nil),        // 52: drainless.v1.ListHostsResponse
-	(*Host)(nil),                     // 53: drainless.v1.Host
-	(*CordonHostsResponse)(nil),      // 54: drainless.v1.CordonHostsResponse
-	(*UncordonHostsResponse)(nil),    // 55: drainless.v1.UncordonHostsResponse
-	(*Drain)(nil),                    // 56: drainless.v1.Drain
-	(*RemoveHostResponse)(nil),       // 57: drainless.v1.RemoveHostResponse
-	(*WaitForSafeHostsResponse)(nil), // 58: drainless.v1.WaitForSafeHostsResponse
-	(*WavePlan)(nil),                 // 59: drainless.v1.WavePlan
-	(*Wave)(nil),                     // 60: drainless.v1.Wave
-	(*ListWavesResponse)(nil),        // 61: drainless.v1.ListWavesResponse
-	(*ListWaveHostsResponse)(nil),    // 62: drainless.v1.ListWaveHostsResponse
-	(*ClaimWaveHostsResponse)(nil),   // 63: drainless.v1.ClaimWaveHostsResponse
-	(*AcknowledgePatchResponse)(nil), // 64: drainless.v1.AcknowledgePatchResponse
-	(*ListMigrationsResponse)(nil),   // 65: drainless.v1.ListMigrationsResponse
-	(*Migration)(nil),                // 66: drainless.v1.Migration
-	(*ListStoresResponse)(nil),       // 67: drainless.v1.ListStoresResponse
-	(*Store)(nil),                    // 68: drainless.v1.Store
+	(*GetLeaderRequest)(nil),           // 0: drainless.v1.GetLeaderRequest
+	(*GetClusterStatusRequest)(nil),    // 1: drainless.v1.GetClusterStatusRequest
+	(*CreateDiskRequest)(nil),          // 2: drainless.v1.CreateDiskRequest
+	(*ListDisksRequest)(nil),           // 3: drainless.v1.ListDisksRequest
+	(*DeleteDiskRequest)(nil),          // 4: drainless.v1.DeleteDiskRequest
+	(*GrantDiskRequest)(nil),           // 5: drainless.v1.GrantDiskRequest
+	(*RenewDiskGrantRequest)(nil),      // 6: drainless.v1.RenewDiskGrantRequest
+	(*ReleaseDiskRequest)(nil),         // 7: drainless.v1.ReleaseDiskRequest
+	(*RecoverDiskRequest)(nil),         // 8: drainless.v1.RecoverDiskRequest
+	(*ListOrphanDisksRequest)(nil),     // 9: drainless.v1.ListOrphanDisksRequest
+	(*AdoptDiskRequest)(nil),           // 10: drainless.v1.AdoptDiskRequest
+	(*CreateVmRequest)(nil),            // 11: drainless.v1.CreateVmRequest
+	(*ListVmsRequest)(nil),             // 12: drainless.v1.ListVmsRequest
+	(*GetVmRequest)(nil),               // 13: drainless.v1.GetVmRequest
+	(*UpdateVmRequest)(nil),            // 14: drainless.v1.UpdateVmRequest
+	(*MigrateVmRequest)(nil),           // 15: drainless.v1.MigrateVmRequest
+	(*StopVmRequest)(nil),              // 16: drainless.v1.StopVmRequest
+	(*StartVmRequest)(nil),             // 17: drainless.v1.StartVmRequest
+	(*DeleteVmRequest)(nil),            // 18: drainless.v1.DeleteVmRequest
+	(*ControlGuestRequest)(nil),        // 19: drainless.v1.ControlGuestRequest
+	(*ListHostsRequest)(nil),           // 20: drainless.v1.ListHostsRequest
+	(*GetHostRequest)(nil),             // 21: drainless.v1.GetHostRequest
+	(*CordonHostsRequest)(nil),         // 22: drainless.v1.CordonHostsRequest
+	(*UncordonHostsRequest)(nil),       // 23: drainless.v1.UncordonHostsRequest
+	(*DrainHostsRequest)(nil),          // 24: drainless.v1.DrainHostsRequest
+	(*GetDrainRequest)(nil),            // 25: drainless.v1.GetDrainRequest
+	(*ConfirmHostDownRequest)(nil),     // 26: drainless.v1.ConfirmHostDownRequest
+	(*RemoveHostRequest)(nil),          // 27: drainless.v1.RemoveHostRequest
+	(*WaitForSafeHostsRequest)(nil),    // 28: drainless.v1.WaitForSafeHostsRequest
+	(*PlanWaveRequest)(nil),            // 29: drainless.v1.PlanWaveRequest
+	(*StartWaveRequest)(nil),           // 30: drainless.v1.StartWaveRequest
+	(*GetWaveRequest)(nil),             // 31: drainless.v1.GetWaveRequest
+	(*ListWavesRequest)(nil),           // 32: drainless.v1.ListWavesRequest
+	(*ControlWaveRequest)(nil),         // 33: drainless.v1.ControlWaveRequest
+	(*ListWaveHostsRequest)(nil),       // 34: drainless.v1.ListWaveHostsRequest
+	(*ClaimWaveHostsRequest)(nil),      // 35: drainless.v1.ClaimWaveHostsRequest
+	(*AcknowledgePatchRequest)(nil),    // 36: drainless.v1.AcknowledgePatchRequest
+	(*ListMigrationsRequest)(nil),      // 37: drainless.v1.ListMigrationsRequest
+	(*GetMigrationRequest)(nil),        // 38: drainless.v1.GetMigrationRequest
+	(*CancelMigrationRequest)(nil),     // 39: drainless.v1.CancelMigrationRequest
+	(*ResolveMigrationRequest)(nil),    // 40: drainless.v1.ResolveMigrationRequest
+	(*ListStoresRequest)(nil),          // 41: drainless.v1.ListStoresRequest
+	(*AddStoreRequest)(nil),            // 42: drainless.v1.AddStoreRequest
+	(*RemoveStoreRequest)(nil),         // 43: drainless.v1.RemoveStoreRequest
+	(*SetStoreMaintenanceRequest)(nil), // 44: drainless.v1.SetStoreMaintenanceRequest
+	(*ConfirmStoreEmptyRequest)(nil),   // 45: drainless.v1.ConfirmStoreEmptyRequest
+	(*GetLeaderResponse)(nil),          // 46: drainless.v1.GetLeaderResponse
+	(*ClusterStatus)(nil),              // 47: drainless.v1.ClusterStatus
+	(*Disk)(nil),                       // 48: drainless.v1.Disk
+	(*ListDisksResponse)(nil),          // 49: drainless.v1.ListDisksResponse
+	(*DeleteDiskResponse)(nil),         // 50: drainless.v1.DeleteDiskResponse
+	(*GrantDiskResponse)(nil),          // 51: drainless.v1.GrantDiskResponse
+	(*RenewDiskGrantResponse)(nil),     // 52: drainless.v1.RenewDiskGrantResponse
+	(*ReleaseDiskResponse)(nil),        // 53: drainless.v1.ReleaseDiskResponse
+	(*RecoveryPlan)(nil),               // 54: drainless.v1.RecoveryPlan
+	(*ListOrphanDisksResponse)(nil),    // 55: drainless.v1.ListOrphanDisksResponse
+	(*Vm)(nil),                         // 56: drainless.v1.Vm
+	(*ListVmsResponse)(nil),            // 57: drainless.v1.ListVmsResponse
+	(*MigrateVmResponse)(nil),          // 58: drainless.v1.MigrateVmResponse
+	(*DeleteVmResponse)(nil),           // 59: drainless.v1.DeleteVmResponse
+	(*GuestStatus)(nil),                // 60: drainless.v1.GuestStatus
+	(*ListHostsResponse)(nil),          // 61: drainless.v1.ListHostsResponse
+	(*Host)(nil),                       // 62: drainless.v1.Host
+	(*CordonHostsResponse)(nil),        // 63: drainless.v1.CordonHostsResponse
+	(*UncordonHostsResponse)(nil),      // 64: drainless.v1.UncordonHostsResponse
+	(*Drain)(nil),                      // 65: drainless.v1.Drain
+	(*RemoveHostResponse)(nil),         // 66: drainless.v1.RemoveHostResponse
+	(*WaitForSafeHostsResponse)(nil),   // 67: drainless.v1.WaitForSafeHostsResponse
+	(*WavePlan)(nil),                   // 68: drainless.v1.WavePlan
+	(*Wave)(nil),                       // 69: drainless.v1.Wave
+	(*ListWavesResponse)(nil),          // 70: drainless.v1.ListWavesResponse
+	(*ListWaveHostsResponse)(nil),      // 71: drainless.v1.ListWaveHostsResponse
+	(*ClaimWaveHostsResponse)(nil),     // 72: drainless.v1.ClaimWaveHostsResponse
+	(*AcknowledgePatchResponse)(nil),   // 73: drainless.v1.AcknowledgePatchResponse
+	(*ListMigrationsResponse)(nil),     // 74: drainless.v1.ListMigrationsResponse
+	(*Migration)(nil),                  // 75: drainless.v1.Migration
+	(*ListStoresResponse)(nil),         // 76: drainless.v1.ListStoresResponse
+	(*Store)(nil),                      // 77: drainless.v1.Store
 }
 var file_api_v1_operator_proto_depIdxs = []int32{
 	0,  // 0: drainless.v1.OperatorService.GetLeader:input_type -> drainless.v1.GetLeaderRequest
@@ -162,82 +177,94 @@ var file_api_v1_operator_proto_depIdxs = []int32{
 	3,  // 3: drainless.v1.OperatorService.ListDisks:input_type -> drainless.v1.ListDisksRequest
 	4,  // 4: drainless.v1.OperatorService.DeleteDisk:input_type -> drainless.v1.DeleteDiskRequest
 	5,  // 5: drainless.v1.OperatorService.GrantDisk:input_type -> drainless.v1.GrantDiskRequest
-	6,  // 6: drainless.v1.OperatorService.ReleaseDisk:input_type -> drainless.v1.ReleaseDiskRequest
-	7,  // 7: drainless.v1.OperatorService.CreateVm:input_type -> drainless.v1.CreateVmRequest
-	8,  // 8: drainless.v1.OperatorService.ListVms:input_type -> drainless.v1.ListVmsRequest
-	9,  // 9: drainless.v1.OperatorService.GetVm:input_type -> drainless.v1.GetVmRequest
-	10, // 10: drainless.v1.OperatorService.UpdateVm:input_type -> drainless.v1.UpdateVmRequest
-	11, // 11: drainless.v1.OperatorService.MigrateVm:input_type -> drainless.v1.MigrateVmRequest
-	12, // 12: drainless.v1.OperatorService.StopVm:input_type -> drainless.v1.StopVmRequest
-	13, // 13: drainless.v1.OperatorService.StartVm:input_type -> drainless.v1.StartVmRequest
-	14, // 14: drainless.v1.OperatorService.DeleteVm:input_type -> drainless.v1.DeleteVmRequest
-	15, // 15: drainless.v1.OperatorService.ControlGuest:input_type -> drainless.v1.ControlGuestRequest
-	16, // 16: drainless.v1.OperatorService.ListHosts:input_type -> drainless.v1.ListHostsRequest
-	17, // 17: drainless.v1.OperatorService.GetHost:input_type -> drainless.v1.GetHostRequest
-	18, // 18: drainless.v1.OperatorService.CordonHosts:input_type -> drainless.v1.CordonHostsRequest
-	19, // 19: drainless.v1.OperatorService.UncordonHosts:input_type -> drainless.v1.UncordonHostsRequest
-	20, // 20: drainless.v1.OperatorService.DrainHosts:input_type -> drainless.v1.DrainHostsRequest
-	21, // 21: drainless.v1.OperatorService.GetDrain:input_type -> drainless.v1.GetDrainRequest
-	22, // 22: drainless.v1.OperatorService.ConfirmHostDown:input_type -> drainless.v1.ConfirmHostDownRequest
-	23, // 23: drainless.v1.OperatorService.RemoveHost:input_type -> drainless.v1.RemoveHostRequest
-	24, // 24: drainless.v1.OperatorService.WaitForSafeHosts:input_type -> drainless.v1.WaitForSafeHostsRequest
-	25, // 25: drainless.v1.OperatorService.PlanWave:input_type -> drainless.v1.PlanWaveRequest
-	26, // 26: drainless.v1.OperatorService.StartWave:input_type -> drainless.v1.StartWaveRequest
-	27, // 27: drainless.v1.OperatorService.GetWave:input_type -> drainless.v1.GetWaveRequest
-	28, // 28: drainless.v1.OperatorService.ListWaves:input_type -> drainless.v1.ListWavesRequest
-	29, // 29: drainless.v1.OperatorService.ControlWave:input_type -> drainless.v1.ControlWaveRequest
-	30, // 30: drainless.v1.OperatorService.ListWaveHosts:input_type -> drainless.v1.ListWaveHostsRequest
-	31, // 31: drainless.v1.OperatorService.ClaimWaveHosts:input_type -> drainless.v1.ClaimWaveHostsRequest
-	32, // 32: drainless.v1.OperatorService.AcknowledgePatch:input_type -> drainless.v1.AcknowledgePatchRequest
-	33, // 33: drainless.v1.OperatorService.ListMigrations:input_type -> drainless.v1.ListMigrationsRequest
-	34, // 34: drainless.v1.OperatorService.GetMigration:input_type -> drainless.v1.GetMigrationRequest
-	35, // 35: drainless.v1.OperatorService.CancelMigration:input_type -> drainless.v1.CancelMigrationRequest
-	36, // 36: drainless.v1.OperatorService.ResolveMigration:input_type -> drainless.v1.ResolveMigrationRequest
-	37, // 37: drainless.v1.OperatorService.ListStores:input_type -> drainless.v1.ListStoresRequest
-	38, // 38: drainless.v1.OperatorService.AddStore:input_type -> drainless.v1.AddStoreRequest
-	39, // 39: drainless.v1.OperatorService.RemoveStore:input_type -> drainless.v1.RemoveStoreRequest
-	40, // 40: drainless.v1.OperatorService.GetLeader:output_type -> drainless.v1.GetLeaderResponse
-	41, // 41: drainless.v1.OperatorService.GetClusterStatus:output_type -> drainless.v1.ClusterStatus
-	42, // 42: drainless.v1.OperatorService.CreateDisk:output_type -> drainless.v1.Disk
-	43, // 43: drainless.v1.OperatorService.ListDisks:output_type -> drainless.v1.ListDisksResponse
-	44, // 44: drainless.v1.OperatorService.DeleteDisk:output_type -> drainless.v1.DeleteDiskResponse
-	45, // 45: drainless.v1.OperatorService.GrantDisk:output_type -> drainless.v1.GrantDiskResponse
-	46, // 46: drainless.v1.OperatorService.ReleaseDisk:output_type -> drainless.v1.ReleaseDiskResponse
-	47, // 47: drainless.v1.OperatorService.CreateVm:output_type -> drainless.v1.Vm
-	48, // 48: drainless.v1.OperatorService.ListVms:output_type -> drainless.v1.ListVmsResponse
-	47, // 49: drainless.v1.OperatorService.GetVm:output_type -> drainless.v1.Vm
-	47, // 50: drainless.v1.OperatorService.UpdateVm:output_type -> drainless.v1.Vm
-	49, // 51: drainless.v1.OperatorService.MigrateVm:output_type -> drainless.v1.MigrateVmResponse
-	47, // 52: drainless.v1.OperatorService.StopVm:output_type -> drainless.v1.Vm
-	47, // 53: drainless.v1.OperatorService.StartVm:output_type -> drainless.v1.Vm
-	50, // 54: drainless.v1.OperatorService.DeleteVm:output_type -> drainless.v1.DeleteVmResponse
-	51, // 55: drainless.v1.OperatorService.ControlGuest:output_type -> drainless.v1.GuestStatus
-	52, // 56: drainless.v1.OperatorService.ListHosts:output_type -> drainless.v1.ListHostsResponse
-	53, // 57: drainless.v1.OperatorService.GetHost:output_type -> drainless.v1.Host
-	54, // 58: drainless.v1.OperatorService.CordonHosts:output_type -> drainless.v1.CordonHostsResponse
-	55, // 59: drainless.v1.OperatorService.UncordonHosts:output_type -> drainless.v1.UncordonHostsResponse
-	56, // 60: drainless.v1.OperatorService.DrainHosts:output_type -> drainless.v1.Drain
-	56, // 61: drainless.v1.OperatorService.GetDrain:output_type -> drainless.v1.Drain
-	53, // 62: drainless.v1.OperatorService.ConfirmHostDown:output_type -> drainless.v1.Host
-	57, // 63: drainless.v1.OperatorService.RemoveHost:output_type -> drainless.v1.RemoveHostResponse
-	58, // 64: drainless.v1.OperatorService.WaitForSafeHosts:output_type -> drainless.v1.WaitForSafeHostsResponse
-	59, // 65: drainless.v1.OperatorService.PlanWave:output_type -> drainless.v1.WavePlan
-	60, // 66: drainless.v1.OperatorService.StartWave:output_type -> drainless.v1.Wave
-	60, // 67: drainless.v1.OperatorService.GetWave:output_type -> drainless.v1.Wave
-	61, // 68: drainless.v1.OperatorService.ListWaves:output_type -> drainless.v1.ListWavesResponse
-	60, // 69: drainless.v1.OperatorService.ControlWave:output_type -> drainless.v1.Wave
-	62, // 70: drainless.v1.OperatorService.ListWaveHosts:output_type -> drainless.v1.ListWaveHostsResponse
-	63, // 71: drainless.v1.OperatorService.ClaimWaveHosts:output_type -> drainless.v1.ClaimWaveHostsResponse
-	64, // 72: drainless.v1.OperatorService.AcknowledgePatch:output_type -> drainless.v1.AcknowledgePatchResponse
-	65, // 73: drainless.v1.OperatorService.ListMigrations:output_type -> drainless.v1.ListMigrationsResponse
-	66, // 74: drainless.v1.OperatorService.GetMigration:output_type -> drainless.v1.Migration
-	66, // 75: drainless.v1.OperatorService.CancelMigration:output_type -> drainless.v1.Migration
-	47, // 76: drainless.v1.OperatorService.ResolveMigration:output_type -> drainless.v1.Vm
-	67, // 77: drainless.v1.OperatorService.ListStores:output_type -> drainless.v1.ListStoresResponse
-	68, // 78: drainless.v1.OperatorService.AddStore:output_type -> drainless.v1.Store
-	68, // 79: drainless.v1.OperatorService.RemoveStore:output_type -> drainless.v1.Store
-	40, // [40:80] is the sub-list for method output_type
-	0,  // [0:40] is the sub-list for method input_type
+	6,  // 6: drainless.v1.OperatorService.RenewDiskGrant:input_type -> drainless.v1.RenewDiskGrantRequest
+	7,  // 7: drainless.v1.OperatorService.ReleaseDisk:input_type -> drainless.v1.ReleaseDiskRequest
+	8,  // 8: drainless.v1.OperatorService.RecoverDisk:input_type -> drainless.v1.RecoverDiskRequest
+	9,  // 9: drainless.v1.OperatorService.ListOrphanDisks:input_type -> drainless.v1.ListOrphanDisksRequest
+	10, // 10: drainless.v1.OperatorService.AdoptDisk:input_type -> drainless.v1.AdoptDiskRequest
+	11, // 11: drainless.v1.OperatorService.CreateVm:input_type -> drainless.v1.CreateVmRequest
+	12, // 12: drainless.v1.OperatorService.ListVms:input_type -> drainless.v1.ListVmsRequest
+	13, // 13: drainless.v1.OperatorService.GetVm:input_type -> drainless.v1.GetVmRequest
+	14, // 14: drainless.v1.OperatorService.UpdateVm:input_type -> drainless.v1.UpdateVmRequest
+	15, // 15: drainless.v1.OperatorService.MigrateVm:input_type -> drainless.v1.MigrateVmRequest
+	16, // 16: drainless.v1.OperatorService.StopVm:input_type -> drainless.v1.StopVmRequest
+	17, // 17: drainless.v1.OperatorService.StartVm:input_type -> drainless.v1.StartVmRequest
+	18, // 18: drainless.v1.OperatorService.DeleteVm:input_type -> drainless.v1.DeleteVmRequest
+	19, // 19: drainless.v1.OperatorService.ControlGuest:input_type -> drainless.v1.ControlGuestRequest
+	20, // 20: drainless.v1.OperatorService.ListHosts:input_type -> drainless.v1.ListHostsRequest
+	21, // 21: drainless.v1.OperatorService.GetHost:input_type -> drainless.v1.GetHostRequest
+	22, // 22: drainless.v1.OperatorService.CordonHosts:input_type -> drainless.v1.CordonHostsRequest
+	23, // 23: drainless.v1.OperatorService.UncordonHosts:input_type -> drainless.v1.UncordonHostsRequest
+	24, // 24: drainless.v1.OperatorService.DrainHosts:input_type -> drainless.v1.DrainHostsRequest
+	25, // 25: drainless.v1.OperatorService.GetDrain:input_type -> drainless.v1.GetDrainRequest
+	26, // 26: drainless.v1.OperatorService.ConfirmHostDown:input_type -> drainless.v1.ConfirmHostDownRequest
+	27, // 27: drainless.v1.OperatorService.RemoveHost:input_type -> drainless.v1.RemoveHostRequest
+	28, // 28: drainless.v1.OperatorService.WaitForSafeHosts:input_type -> drainless.v1.WaitForSafeHostsRequest
+	29, // 29: drainless.v1.OperatorService.PlanWave:input_type -> drainless.v1.PlanWaveRequest
+	30, // 30: drainless.v1.OperatorService.StartWave:input_type -> drainless.v1.StartWaveRequest
+	31, // 31: drainless.v1.OperatorService.GetWave:input_type -> drainless.v1.GetWaveRequest
+	32, // 32: drainless.v1.OperatorService.ListWaves:input_type -> drainless.v1.ListWavesRequest
+	33, // 33: drainless.v1.OperatorService.ControlWave:input_type -> drainless.v1.ControlWaveRequest
+	34, // 34: drainless.v1.OperatorService.ListWaveHosts:input_type -> drainless.v1.ListWaveHostsRequest
+	35, // 35: drainless.v1.OperatorService.ClaimWaveHosts:input_type -> drainless.v1.ClaimWaveHostsRequest
+	36, // 36: drainless.v1.OperatorService.AcknowledgePatch:input_type -> drainless.v1.AcknowledgePatchRequest
+	37, // 37: drainless.v1.OperatorService.ListMigrations:input_type -> drainless.v1.ListMigrationsRequest
+	38, // 38: drainless.v1.OperatorService.GetMigration:input_type -> drainless.v1.GetMigrationRequest
+	39, // 39: drainless.v1.OperatorService.CancelMigration:input_type -> drainless.v1.CancelMigrationRequest
+	40, // 40: drainless.v1.OperatorService.ResolveMigration:input_type -> drainless.v1.ResolveMigrationRequest
+	41, // 41: drainless.v1.OperatorService.ListStores:input_type -> drainless.v1.ListStoresRequest
+	42, // 42: drainless.v1.OperatorService.AddStore:input_type -> drainless.v1.AddStoreRequest
+	43, // 43: drainless.v1.OperatorService.RemoveStore:input_type -> drainless.v1.RemoveStoreRequest
+	44, // 44: drainless.v1.OperatorService.SetStoreMaintenance:input_type -> drainless.v1.SetStoreMaintenanceRequest
+	45, // 45: drainless.v1.OperatorService.ConfirmStoreEmpty:input_type -> drainless.v1.ConfirmStoreEmptyRequest
+	46, // 46: drainless.v1.OperatorService.GetLeader:output_type -> drainless.v1.GetLeaderResponse
+	47, // 47: drainless.v1.OperatorService.GetClusterStatus:output_type -> drainless.v1.ClusterStatus
+	48, // 48: drainless.v1.OperatorService.CreateDisk:output_type -> drainless.v1.Disk
+	49, // 49: drainless.v1.OperatorService.ListDisks:output_type -> drainless.v1.ListDisksResponse
+	50, // 50: drainless.v1.OperatorService.DeleteDisk:output_type -> drainless.v1.DeleteDiskResponse
+	51, // 51: drainless.v1.OperatorService.GrantDisk:output_type -> drainless.v1.GrantDiskResponse
+	52, // 52: drainless.v1.OperatorService.RenewDiskGrant:output_type -> drainless.v1.RenewDiskGrantResponse
+	53, // 53: drainless.v1.OperatorService.ReleaseDisk:output_type -> drainless.v1.ReleaseDiskResponse
+	54, // 54: drainless.v1.OperatorService.RecoverDisk:output_type -> drainless.v1.RecoveryPlan
+	55, // 55: drainless.v1.OperatorService.ListOrphanDisks:output_type -> drainless.v1.ListOrphanDisksResponse
+	48, // 56: drainless.v1.OperatorService.AdoptDisk:output_type -> drainless.v1.Disk
+	56, // 57: drainless.v1.OperatorService.CreateVm:output_type -> drainless.v1.Vm
+	57, // 58: drainless.v1.OperatorService.ListVms:output_type -> drainless.v1.ListVmsResponse
+	56, // 59: drainless.v1.OperatorService.GetVm:output_type -> drainless.v1.Vm
+	56, // 60: drainless.v1.OperatorService.UpdateVm:output_type -> drainless.v1.Vm
+	58, // 61: drainless.v1.OperatorService.MigrateVm:output_type -> drainless.v1.MigrateVmResponse
+	56, // 62: drainless.v1.OperatorService.StopVm:output_type -> drainless.v1.Vm
+	56, // 63: drainless.v1.OperatorService.StartVm:output_type -> drainless.v1.Vm
+	59, // 64: drainless.v1.OperatorService.DeleteVm:output_type -> drainless.v1.DeleteVmResponse
+	60, // 65: drainless.v1.OperatorService.ControlGuest:output_type -> drainless.v1.GuestStatus
+	61, // 66: drainless.v1.OperatorService.ListHosts:output_type -> drainless.v1.ListHostsResponse
+	62, // 67: drainless.v1.OperatorService.GetHost:output_type -> drainless.v1.Host
+	63, // 68: drainless.v1.OperatorService.CordonHosts:output_type -> drainless.v1.CordonHostsResponse
+	64, // 69: drainless.v1.OperatorService.UncordonHosts:output_type -> drainless.v1.UncordonHostsResponse
+	65, // 70: drainless.v1.OperatorService.DrainHosts:output_type -> drainless.v1.Drain
+	65, // 71: drainless.v1.OperatorService.GetDrain:output_type -> drainless.v1.Drain
+	62, // 72: drainless.v1.OperatorService.ConfirmHostDown:output_type -> drainless.v1.Host
+	66, // 73: drainless.v1.OperatorService.RemoveHost:output_type -> drainless.v1.RemoveHostResponse
+	67, // 74: drainless.v1.OperatorService.WaitForSafeHosts:output_type -> drainless.v1.WaitForSafeHostsResponse
+	68, // 75: drainless.v1.OperatorService.PlanWave:output_type -> drainless.v1.WavePlan
+	69, // 76: drainless.v1.OperatorService.StartWave:output_type -> drainless.v1.Wave
+	69, // 77: drainless.v1.OperatorService.GetWave:output_type -> drainless.v1.Wave
+	70, // 78: drainless.v1.OperatorService.ListWaves:output_type -> drainless.v1.ListWavesResponse
+	69, // 79: drainless.v1.OperatorService.ControlWave:output_type -> drainless.v1.Wave
+	71, // 80: drainless.v1.OperatorService.ListWaveHosts:output_type -> drainless.v1.ListWaveHostsResponse
+	72, // 81: drainless.v1.OperatorService.ClaimWaveHosts:output_type -> drainless.v1.ClaimWaveHostsResponse
+	73, // 82: drainless.v1.OperatorService.AcknowledgePatch:output_type -> drainless.v1.AcknowledgePatchResponse
+	74, // 83: drainless.v1.OperatorService.ListMigrations:output_type -> drainless.v1.ListMigrationsResponse
+	75, // 84: drainless.v1.OperatorService.GetMigration:output_type -> drainless.v1.Migration
+	75, // 85: drainless.v1.OperatorService.CancelMigration:output_type -> drainless.v1.Migration
+	56, // 86: drainless.v1.OperatorService.ResolveMigration:output_type -> drainless.v1.Vm
+	76, // 87: drainless.v1.OperatorService.ListStores:output_type -> drainless.v1.ListStoresResponse
+	77, // 88: drainless.v1.OperatorService.AddStore:output_type -> drainless.v1.Store
+	77, // 89: drainless.v1.OperatorService.RemoveStore:output_type -> drainless.v1.Store
+	77, // 90: drainless.v1.OperatorService.SetStoreMaintenance:output_type -> drainless.v1.Store
+	77, // 91: drainless.v1.OperatorService.ConfirmStoreEmpty:output_type -> drainless.v1.Store
+	46, // [46:92] is the sub-list for method output_type
+	0,  // [0:46] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -31,46 +31,52 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	OperatorService_GetLeader_FullMethodName        = "/drainless.v1.OperatorService/GetLeader"
-	OperatorService_GetClusterStatus_FullMethodName = "/drainless.v1.OperatorService/GetClusterStatus"
-	OperatorService_CreateDisk_FullMethodName       = "/drainless.v1.OperatorService/CreateDisk"
-	OperatorService_ListDisks_FullMethodName        = "/drainless.v1.OperatorService/ListDisks"
-	OperatorService_DeleteDisk_FullMethodName       = "/drainless.v1.OperatorService/DeleteDisk"
-	OperatorService_GrantDisk_FullMethodName        = "/drainless.v1.OperatorService/GrantDisk"
-	OperatorService_ReleaseDisk_FullMethodName      = "/drainless.v1.OperatorService/ReleaseDisk"
-	OperatorService_CreateVm_FullMethodName         = "/drainless.v1.OperatorService/CreateVm"
-	OperatorService_ListVms_FullMethodName          = "/drainless.v1.OperatorService/ListVms"
-	OperatorService_GetVm_FullMethodName            = "/drainless.v1.OperatorService/GetVm"
-	OperatorService_UpdateVm_FullMethodName         = "/drainless.v1.OperatorService/UpdateVm"
-	OperatorService_MigrateVm_FullMethodName        = "/drainless.v1.OperatorService/MigrateVm"
-	OperatorService_StopVm_FullMethodName           = "/drainless.v1.OperatorService/StopVm"
-	OperatorService_StartVm_FullMethodName          = "/drainless.v1.OperatorService/StartVm"
-	OperatorService_DeleteVm_FullMethodName         = "/drainless.v1.OperatorService/DeleteVm"
-	OperatorService_ControlGuest_FullMethodName     = "/drainless.v1.OperatorService/ControlGuest"
-	OperatorService_ListHosts_FullMethodName        = "/drainless.v1.OperatorService/ListHosts"
-	OperatorService_GetHost_FullMethodName          = "/drainless.v1.OperatorService/GetHost"
-	OperatorService_CordonHosts_FullMethodName      = "/drainless.v1.OperatorService/CordonHosts"
-	OperatorService_UncordonHosts_FullMethodName    = "/drainless.v1.OperatorService/UncordonHosts"
-	OperatorService_DrainHosts_FullMethodName       = "/drainless.v1.OperatorService/DrainHosts"
-	OperatorService_GetDrain_FullMethodName         = "/drainless.v1.OperatorService/GetDrain"
-	OperatorService_ConfirmHostDown_FullMethodName  = "/drainless.v1.OperatorService/ConfirmHostDown"
-	OperatorService_RemoveHost_FullMethodName       = "/drainless.v1.OperatorService/RemoveHost"
-	OperatorService_WaitForSafeHosts_FullMethodName = "/drainless.v1.OperatorService/WaitForSafeHosts"
-	OperatorService_PlanWave_FullMethodName         = "/drainless.v1.OperatorService/PlanWave"
-	OperatorService_StartWave_FullMethodName        = "/drainless.v1.OperatorService/StartWave"
-	OperatorService_GetWave_FullMethodName          = "/drainless.v1.OperatorService/GetWave"
-	OperatorService_ListWaves_FullMethodName        = "/drainless.v1.OperatorService/ListWaves"
-	OperatorService_ControlWave_FullMethodName      = "/drainless.v1.OperatorService/ControlWave"
-	OperatorService_ListWaveHosts_FullMethodName    = "/drainless.v1.OperatorService/ListWaveHosts"
-	OperatorService_ClaimWaveHosts_FullMethodName   = "/drainless.v1.OperatorService/ClaimWaveHosts"
-	OperatorService_AcknowledgePatch_FullMethodName = "/drainless.v1.OperatorService/AcknowledgePatch"
-	OperatorService_ListMigrations_FullMethodName   = "/drainless.v1.OperatorService/ListMigrations"
-	OperatorService_GetMigration_FullMethodName     = "/drainless.v1.OperatorService/GetMigration"
-	OperatorService_CancelMigration_FullMethodName  = "/drainless.v1.OperatorService/CancelMigration"
-	OperatorService_ResolveMigration_FullMethodName = "/drainless.v1.OperatorService/ResolveMigration"
-	OperatorService_ListStores_FullMethodName       = "/drainless.v1.OperatorService/ListStores"
-	OperatorService_AddStore_FullMethodName         = "/drainless.v1.OperatorService/AddStore"
-	OperatorService_RemoveStore_FullMethodName      = "/drainless.v1.OperatorService/RemoveStore"
+	OperatorService_GetLeader_FullMethodName           = "/drainless.v1.OperatorService/GetLeader"
+	OperatorService_GetClusterStatus_FullMethodName    = "/drainless.v1.OperatorService/GetClusterStatus"
+	OperatorService_CreateDisk_FullMethodName          = "/drainless.v1.OperatorService/CreateDisk"
+	OperatorService_ListDisks_FullMethodName           = "/drainless.v1.OperatorService/ListDisks"
+	OperatorService_DeleteDisk_FullMethodName          = "/drainless.v1.OperatorService/DeleteDisk"
+	OperatorService_GrantDisk_FullMethodName           = "/drainless.v1.OperatorService/GrantDisk"
+	OperatorService_RenewDiskGrant_FullMethodName      = "/drainless.v1.OperatorService/RenewDiskGrant"
+	OperatorService_ReleaseDisk_FullMethodName         = "/drainless.v1.OperatorService/ReleaseDisk"
+	OperatorService_RecoverDisk_FullMethodName         = "/drainless.v1.OperatorService/RecoverDisk"
+	OperatorService_ListOrphanDisks_FullMethodName     = "/drainless.v1.OperatorService/ListOrphanDisks"
+	OperatorService_AdoptDisk_FullMethodName           = "/drainless.v1.OperatorService/AdoptDisk"
+	OperatorService_CreateVm_FullMethodName            = "/drainless.v1.OperatorService/CreateVm"
+	OperatorService_ListVms_FullMethodName             = "/drainless.v1.OperatorService/ListVms"
+	OperatorService_GetVm_FullMethodName               = "/drainless.v1.OperatorService/GetVm"
+	OperatorService_UpdateVm_FullMethodName            = "/drainless.v1.OperatorService/UpdateVm"
+	OperatorService_MigrateVm_FullMethodName           = "/drainless.v1.OperatorService/MigrateVm"
+	OperatorService_StopVm_FullMethodName              = "/drainless.v1.OperatorService/StopVm"
+	OperatorService_StartVm_FullMethodName             = "/drainless.v1.OperatorService/StartVm"
+	OperatorService_DeleteVm_FullMethodName            = "/drainless.v1.OperatorService/DeleteVm"
+	OperatorService_ControlGuest_FullMethodName        = "/drainless.v1.OperatorService/ControlGuest"
+	OperatorService_ListHosts_FullMethodName           = "/drainless.v1.OperatorService/ListHosts"
+	OperatorService_GetHost_FullMethodName             = "/drainless.v1.OperatorService/GetHost"
+	OperatorService_CordonHosts_FullMethodName         = "/drainless.v1.OperatorService/CordonHosts"
+	OperatorService_UncordonHosts_FullMethodName       = "/drainless.v1.OperatorService/UncordonHosts"
+	OperatorService_DrainHosts_FullMethodName          = "/drainless.v1.OperatorService/DrainHosts"
+	OperatorService_GetDrain_FullMethodName            = "/drainless.v1.OperatorService/GetDrain"
+	OperatorService_ConfirmHostDown_FullMethodName     = "/drainless.v1.OperatorService/ConfirmHostDown"
+	OperatorService_RemoveHost_FullMethodName          = "/drainless.v1.OperatorService/RemoveHost"
+	OperatorService_WaitForSafeHosts_FullMethodName    = "/drainless.v1.OperatorService/WaitForSafeHosts"
+	OperatorService_PlanWave_FullMethodName            = "/drainless.v1.OperatorService/PlanWave"
+	OperatorService_StartWave_FullMethodName           = "/drainless.v1.OperatorService/StartWave"
+	OperatorService_GetWave_FullMethodName             = "/drainless.v1.OperatorService/GetWave"
+	OperatorService_ListWaves_FullMethodName           = "/drainless.v1.OperatorService/ListWaves"
+	OperatorService_ControlWave_FullMethodName         = "/drainless.v1.OperatorService/ControlWave"
+	OperatorService_ListWaveHosts_FullMethodName       = "/drainless.v1.OperatorService/ListWaveHosts"
+	OperatorService_ClaimWaveHosts_FullMethodName      = "/drainless.v1.OperatorService/ClaimWaveHosts"
+	OperatorService_AcknowledgePatch_FullMethodName    = "/drainless.v1.OperatorService/AcknowledgePatch"
+	OperatorService_ListMigrations_FullMethodName      = "/drainless.v1.OperatorService/ListMigrations"
+	OperatorService_GetMigration_FullMethodName        = "/drainless.v1.OperatorService/GetMigration"
+	OperatorService_CancelMigration_FullMethodName     = "/drainless.v1.OperatorService/CancelMigration"
+	OperatorService_ResolveMigration_FullMethodName    = "/drainless.v1.OperatorService/ResolveMigration"
+	OperatorService_ListStores_FullMethodName          = "/drainless.v1.OperatorService/ListStores"
+	OperatorService_AddStore_FullMethodName            = "/drainless.v1.OperatorService/AddStore"
+	OperatorService_RemoveStore_FullMethodName         = "/drainless.v1.OperatorService/RemoveStore"
+	OperatorService_SetStoreMaintenance_FullMethodName = "/drainless.v1.OperatorService/SetStoreMaintenance"
+	OperatorService_ConfirmStoreEmpty_FullMethodName   = "/drainless.v1.OperatorService/ConfirmStoreEmpty"
 )
 
 // OperatorServiceClient is the client API for OperatorService service.
@@ -86,8 +92,15 @@ type OperatorServiceClient interface {
 	// Gives the caller the next grant of a disk that is not in use, for an import or
 	// an export. Any later grant, such as that of a VM's start, fences it.
 	GrantDisk(ctx context.Context, in *GrantDiskRequest, opts ...grpc.CallOption) (*GrantDiskResponse, error)
+	// The holder of that grant calls it every second. It fails once the disk is deleted or the grant superseded.
+	RenewDiskGrant(ctx context.Context, in *RenewDiskGrantRequest, opts ...grpc.CallOption) (*RenewDiskGrantResponse, error)
 	// Ends an import or an export, and keeps its store state for the disk's next user.
 	ReleaseDisk(ctx context.Context, in *ReleaseDiskRequest, opts ...grpc.CallOption) (*ReleaseDiskResponse, error)
+	// Plans, or with a confirmation carries out, the rebuild of segments that have no quorum. It can lose writes.
+	RecoverDisk(ctx context.Context, in *RecoverDiskRequest, opts ...grpc.CallOption) (*RecoveryPlan, error)
+	ListOrphanDisks(ctx context.Context, in *ListOrphanDisksRequest, opts ...grpc.CallOption) (*ListOrphanDisksResponse, error)
+	// Gives an orphan disk a record.
+	AdoptDisk(ctx context.Context, in *AdoptDiskRequest, opts ...grpc.CallOption) (*Disk, error)
 	// Concurrent calls share etcd transactions, so create many VMs with many calls at once.
 	CreateVm(ctx context.Context, in *CreateVmRequest, opts ...grpc.CallOption) (*Vm, error)
 	ListVms(ctx context.Context, in *ListVmsRequest, opts ...grpc.CallOption) (*ListVmsResponse, error)
@@ -133,6 +146,10 @@ type OperatorServiceClient interface {
 	AddStore(ctx context.Context, in *AddStoreRequest, opts ...grpc.CallOption) (*Store, error)
 	// Moves every replica off the node. It is empty when segment_count is zero.
 	RemoveStore(ctx context.Context, in *RemoveStoreRequest, opts ...grpc.CallOption) (*Store, error)
+	// Suspends the automatic replacement of a node's replicas, for a planned reboot.
+	SetStoreMaintenance(ctx context.Context, in *SetStoreMaintenanceRequest, opts ...grpc.CallOption) (*Store, error)
+	// States that a node's empty data directory is not caused by a missing mount.
+	ConfirmStoreEmpty(ctx context.Context, in *ConfirmStoreEmptyRequest, opts ...grpc.CallOption) (*Store, error)
 }
 
 type operatorServiceClient struct {
@@ -203,10 +220,50 @@ func (c *operatorServiceClient) GrantDisk(ctx context.Context, in *GrantDiskRequ
 	return out, nil
 }
 
+func (c *operatorServiceClient) RenewDiskGrant(ctx context.Context, in *RenewDiskGrantRequest, opts ...grpc.CallOption) (*RenewDiskGrantResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RenewDiskGrantResponse)
+	err := c.cc.Invoke(ctx, OperatorService_RenewDiskGrant_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *operatorServiceClient) ReleaseDisk(ctx context.Context, in *ReleaseDiskRequest, opts ...grpc.CallOption) (*ReleaseDiskResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReleaseDiskResponse)
 	err := c.cc.Invoke(ctx, OperatorService_ReleaseDisk_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorServiceClient) RecoverDisk(ctx context.Context, in *RecoverDiskRequest, opts ...grpc.CallOption) (*RecoveryPlan, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecoveryPlan)
+	err := c.cc.Invoke(ctx, OperatorService_RecoverDisk_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorServiceClient) ListOrphanDisks(ctx context.Context, in *ListOrphanDisksRequest, opts ...grpc.CallOption) (*ListOrphanDisksResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListOrphanDisksResponse)
+	err := c.cc.Invoke(ctx, OperatorService_ListOrphanDisks_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorServiceClient) AdoptDisk(ctx context.Context, in *AdoptDiskRequest, opts ...grpc.CallOption) (*Disk, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Disk)
+	err := c.cc.Invoke(ctx, OperatorService_AdoptDisk_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -543,6 +600,26 @@ func (c *operatorServiceClient) RemoveStore(ctx context.Context, in *RemoveStore
 	return out, nil
 }
 
+func (c *operatorServiceClient) SetStoreMaintenance(ctx context.Context, in *SetStoreMaintenanceRequest, opts ...grpc.CallOption) (*Store, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Store)
+	err := c.cc.Invoke(ctx, OperatorService_SetStoreMaintenance_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorServiceClient) ConfirmStoreEmpty(ctx context.Context, in *ConfirmStoreEmptyRequest, opts ...grpc.CallOption) (*Store, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Store)
+	err := c.cc.Invoke(ctx, OperatorService_ConfirmStoreEmpty_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // OperatorServiceServer is the server API for OperatorService service.
 // All implementations must embed UnimplementedOperatorServiceServer
 // for forward compatibility.
@@ -556,8 +633,15 @@ type OperatorServiceServer interface {
 	// Gives the caller the next grant of a disk that is not in use, for an import or
 	// an export. Any later grant, such as that of a VM's start, fences it.
 	GrantDisk(context.Context, *GrantDiskRequest) (*GrantDiskResponse, error)
+	// The holder of that grant calls it every second. It fails once the disk is deleted or the grant superseded.
+	RenewDiskGrant(context.Context, *RenewDiskGrantRequest) (*RenewDiskGrantResponse, error)
 	// Ends an import or an export, and keeps its store state for the disk's next user.
 	ReleaseDisk(context.Context, *ReleaseDiskRequest) (*ReleaseDiskResponse, error)
+	// Plans, or with a confirmation carries out, the rebuild of segments that have no quorum. It can lose writes.
+	RecoverDisk(context.Context, *RecoverDiskRequest) (*RecoveryPlan, error)
+	ListOrphanDisks(context.Context, *ListOrphanDisksRequest) (*ListOrphanDisksResponse, error)
+	// Gives an orphan disk a record.
+	AdoptDisk(context.Context, *AdoptDiskRequest) (*Disk, error)
 	// Concurrent calls share etcd transactions, so create many VMs with many calls at once.
 	CreateVm(context.Context, *CreateVmRequest) (*Vm, error)
 	ListVms(context.Context, *ListVmsRequest) (*ListVmsResponse, error)
@@ -603,6 +687,10 @@ type OperatorServiceServer interface {
 	AddStore(context.Context, *AddStoreRequest) (*Store, error)
 	// Moves every replica off the node. It is empty when segment_count is zero.
 	RemoveStore(context.Context, *RemoveStoreRequest) (*Store, error)
+	// Suspends the automatic replacement of a node's replicas, for a planned reboot.
+	SetStoreMaintenance(context.Context, *SetStoreMaintenanceRequest) (*Store, error)
+	// States that a node's empty data directory is not caused by a missing mount.
+	ConfirmStoreEmpty(context.Context, *ConfirmStoreEmptyRequest) (*Store, error)
 	mustEmbedUnimplementedOperatorServiceServer()
 }
 
@@ -631,8 +719,20 @@ func (UnimplementedOperatorServiceServer) DeleteDisk(context.Context, *DeleteDis
 func (UnimplementedOperatorServiceServer) GrantDisk(context.Context, *GrantDiskRequest) (*GrantDiskResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GrantDisk not implemented")
 }
+func (UnimplementedOperatorServiceServer) RenewDiskGrant(context.Context, *RenewDiskGrantRequest) (*RenewDiskGrantResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RenewDiskGrant not implemented")
+}
 func (UnimplementedOperatorServiceServer) ReleaseDisk(context.Context, *ReleaseDiskRequest) (*ReleaseDiskResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReleaseDisk not implemented")
+}
+func (UnimplementedOperatorServiceServer) RecoverDisk(context.Context, *RecoverDiskRequest) (*RecoveryPlan, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecoverDisk not implemented")
+}
+func (UnimplementedOperatorServiceServer) ListOrphanDisks(context.Context, *ListOrphanDisksRequest) (*ListOrphanDisksResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListOrphanDisks not implemented")
+}
+func (UnimplementedOperatorServiceServer) AdoptDisk(context.Context, *AdoptDiskRequest) (*Disk, error) {
+	return nil, status.Error(codes.Unimplemented, "method AdoptDisk not implemented")
 }
 func (UnimplementedOperatorServiceServer) CreateVm(context.Context, *CreateVmRequest) (*Vm, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateVm not implemented")
@@ -732,6 +832,12 @@ func (UnimplementedOperatorServiceServer) AddStore(context.Context, *AddStoreReq
 }
 func (UnimplementedOperatorServiceServer) RemoveStore(context.Context, *RemoveStoreRequest) (*Store, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveStore not implemented")
+}
+func (UnimplementedOperatorServiceServer) SetStoreMaintenance(context.Context, *SetStoreMaintenanceRequest) (*Store, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetStoreMaintenance not implemented")
+}
+func (UnimplementedOperatorServiceServer) ConfirmStoreEmpty(context.Context, *ConfirmStoreEmptyRequest) (*Store, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfirmStoreEmpty not implemented")
 }
 func (UnimplementedOperatorServiceServer) mustEmbedUnimplementedOperatorServiceServer() {}
 func (UnimplementedOperatorServiceServer) testEmbeddedByValue()                         {}
@@ -862,6 +968,24 @@ func _OperatorService_GrantDisk_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _OperatorService_RenewDiskGrant_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RenewDiskGrantRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).RenewDiskGrant(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_RenewDiskGrant_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).RenewDiskGrant(ctx, req.(*RenewDiskGrantRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _OperatorService_ReleaseDisk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReleaseDiskRequest)
 	if err := dec(in); err != nil {
@@ -876,6 +1000,60 @@ func _OperatorService_ReleaseDisk_Handler(srv interface{}, ctx context.Context, 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(OperatorServiceServer).ReleaseDisk(ctx, req.(*ReleaseDiskRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _OperatorService_RecoverDisk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecoverDiskRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).RecoverDisk(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_RecoverDisk_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).RecoverDisk(ctx, req.(*RecoverDiskRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _OperatorService_ListOrphanDisks_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListOrphanDisksRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).ListOrphanDisks(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_ListOrphanDisks_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).ListOrphanDisks(ctx, req.(*ListOrphanDisksRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _OperatorService_AdoptDisk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AdoptDiskRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).AdoptDisk(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_AdoptDisk_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).AdoptDisk(ctx, req.(*AdoptDiskRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1474,6 +1652,42 @@ func _OperatorService_RemoveStore_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _OperatorService_SetStoreMaintenance_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetStoreMaintenanceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).SetStoreMaintenance(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_SetStoreMaintenance_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).SetStoreMaintenance(ctx, req.(*SetStoreMaintenanceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _OperatorService_ConfirmStoreEmpty_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ConfirmStoreEmptyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).ConfirmStoreEmpty(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_ConfirmStoreEmpty_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).ConfirmStoreEmpty(ctx, req.(*ConfirmStoreEmptyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // OperatorService_ServiceDesc is the grpc.ServiceDesc for OperatorService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1506,8 +1720,24 @@ var OperatorService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _OperatorService_GrantDisk_Handler,
 		},
 		{
+			MethodName: "RenewDiskGrant",
+			Handler:    _OperatorService_RenewDiskGrant_Handler,
+		},
+		{
 			MethodName: "ReleaseDisk",
 			Handler:    _OperatorService_ReleaseDisk_Handler,
+		},
+		{
+			MethodName: "RecoverDisk",
+			Handler:    _OperatorService_RecoverDisk_Handler,
+		},
+		{
+			MethodName: "ListOrphanDisks",
+			Handler:    _OperatorService_ListOrphanDisks_Handler,
+		},
+		{
+			MethodName: "AdoptDisk",
+			Handler:    _OperatorService_AdoptDisk_Handler,
 		},
 		{
 			MethodName: "CreateVm",
@@ -1640,6 +1870,14 @@ var OperatorService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RemoveStore",
 			Handler:    _OperatorService_RemoveStore_Handler,
+		},
+		{
+			MethodName: "SetStoreMaintenance",
+			Handler:    _OperatorService_SetStoreMaintenance_Handler,
+		},
+		{
+			MethodName: "ConfirmStoreEmpty",
+			Handler:    _OperatorService_ConfirmStoreEmpty_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -91,6 +91,16 @@ func checkImportsComplete(disks ...*disk) error {
 	return nil
 }
 
+// markImportsComplete is for a VM that runs. Only a backup from during an import can call its disks incomplete.
+func (c *Core) markImportsComplete(v *vm) {
+	for _, d := range v.disks {
+		if d.IsIncomplete {
+			d.IsIncomplete = false
+			c.endOperatorGrant(d)
+		}
+	}
+}
+
 func (d *disk) buildView() *apiv1.Disk {
 	view := d.BuildView()
 	if d.vm != nil {
