@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 
 	"drainless/internal/platform/testhook"
@@ -32,54 +33,50 @@ func splitExtent(extent engine.Extent, isSelected func(block uint64) bool) iter.
 	}
 }
 
-// listIntactSettled describes a chunk to a peer. It leaves out the corrupt
-// blocks, so that the peer sends them.
-func (s *segment) listIntactSettled(chunk uint32) []wire.Extent {
-	isIntact := func(block uint64) bool {
-		return !slices.ContainsFunc(s.corrupt, func(damaged blockVersion) bool { return damaged.block == block })
-	}
-	settled := s.node.engine.ListSettled(s.key, chunk)
-	extents := slices.Grow([]wire.Extent(nil), len(settled))
-	for _, extent := range settled {
-		for run := range splitExtent(extent, isIntact) {
-			extents = append(extents, wire.Extent{Version: run.Version, FirstBlock: run.FirstBlock, BlockCount: run.BlockCount})
-		}
-	}
-	return extents
+// describeExtent returns the form in which a request lists what its sender has.
+func describeExtent(extent engine.Extent) wire.Extent {
+	return wire.Extent{Version: extent.Version, FirstBlock: extent.FirstBlock, BlockCount: extent.BlockCount}
 }
 
-// listDifferingChunks returns the chunks to pull after one page of digests.
-func (s *segment) listDifferingChunks(digests []wire.Digest) ([]uint32, error) {
-	if err := s.forgetReplacedDamage(); err != nil || len(digests) == 0 {
-		return nil, err
+// describeIntact lists stored extents for a peer, as far as they fit a request. It
+// leaves out the corrupt blocks, so that the peer sends them.
+func (s *segment) describeIntact(stored []engine.Extent) []wire.Extent {
+	stored = stored[:min(len(stored), wire.MaxExtentCount)]
+	extents := slices.Grow([]wire.Extent(nil), len(stored))
+	for _, extent := range stored {
+		if extent.IsZero || len(s.corrupt) == 0 {
+			extents = append(extents, describeExtent(extent))
+			continue
+		}
+		for run := range splitExtent(extent, func(block uint64) bool { return !s.corrupt[blockVersion{block, extent.Version}] }) {
+			extents = append(extents, describeExtent(run))
+		}
+	}
+	return extents[:min(len(extents), wire.MaxExtentCount)]
+}
+
+// listDifferingChunks returns those of one page of a peer's digests whose chunks must be pulled.
+func (s *segment) listDifferingChunks(digests []wire.Digest) []wire.Digest {
+	maps.DeleteFunc(s.corrupt, func(damaged blockVersion, _ bool) bool { return !s.hasVersion(damaged) })
+	if len(digests) == 0 {
+		return nil
 	}
 	damagedChunks := map[uint32]bool{}
-	for _, damaged := range s.corrupt {
+	for damaged := range s.corrupt {
 		damagedChunks[getChunk(damaged.block)] = true
 	}
 	// A chunk beyond the local page only looks different, which costs one pull.
 	local := s.node.engine.ListDigests(s.key, digests[0].Chunk, 2*wire.MaxDigestCount)
-	var chunks []uint32
+	var chunks []wire.Digest
 	for _, digest := range digests {
 		for len(local) > 0 && local[0].Chunk < digest.Chunk {
 			local = local[1:]
 		}
 		if len(local) == 0 || local[0] != (engine.ChunkDigest{Chunk: digest.Chunk, Digest: digest.Value}) || damagedChunks[digest.Chunk] {
-			chunks = append(chunks, digest.Chunk)
+			chunks = append(chunks, digest)
 		}
 	}
-	return chunks, nil
-}
-
-// forgetReplacedDamage drops the corrupt and lost versions that no longer matter.
-func (s *segment) forgetReplacedDamage() error {
-	s.corrupt = slices.DeleteFunc(s.corrupt, func(damaged blockVersion) bool { return !s.hasVersion(damaged) })
-	next := s.metadata
-	next.lost = slices.DeleteFunc(slices.Clone(s.lost), s.hasSettled)
-	if len(next.lost) == len(s.lost) {
-		return nil
-	}
-	return s.saveMetadata(next)
+	return chunks
 }
 
 // hasSettled reports whether the block's settled version is at least that one.
@@ -90,7 +87,7 @@ func (s *segment) hasSettled(stored blockVersion) bool {
 // applyExtents stores the extents of a repair reply whose state has been merged.
 func (s *segment) applyExtents(reply *wire.Message) error {
 	isSettled := reply.Kind != wire.KindPullUnsettled
-	if !isSettled && reply.Body.State.GetSeal().Epoch < s.state.GetSeal().Epoch {
+	if !isSettled && reply.Body.State.GetSeal().Epoch < s.state.GetSeal().Epoch && !testhook.IsMutated(testhook.DropCopyFilter) {
 		// Its unsettled writes may be void.
 		testhook.MarkBranch("replica.peer-seal-behind")
 		return errSealBehind
@@ -131,7 +128,7 @@ func (s *segment) applyDataExtent(extent wire.Extent, reply *wire.Message, paylo
 			return false
 		}
 		// Under load, most differences are writes that were in flight.
-		return !s.hasSettled(stored) || slices.Contains(s.corrupt, stored)
+		return s.corrupt[stored] || !s.hasSettled(stored) && (isSettled || !s.hasVersion(stored))
 	}
 	for run := range splitExtent(engine.Extent{Version: extent.Version, FirstBlock: extent.FirstBlock, BlockCount: extent.BlockCount}, isNeeded) {
 		start, end := getIndex(run.FirstBlock), getIndex(run.FirstBlock)+int(run.BlockCount)
@@ -146,15 +143,18 @@ func (s *segment) applyDataExtent(extent wire.Extent, reply *wire.Message, paylo
 			return err
 		}
 		s.node.repairedBlockCount.Add(uint64(run.BlockCount))
-		s.corrupt = slices.DeleteFunc(s.corrupt, func(damaged blockVersion) bool {
-			return damaged.version == run.Version && damaged.block-run.FirstBlock < uint64(run.BlockCount)
-		})
+		for offset := range uint64(run.BlockCount) {
+			delete(s.corrupt, blockVersion{block: run.FirstBlock + offset, version: run.Version})
+		}
 	}
 	return sourceErr
 }
 
 func (s *segment) storeCopy(write engine.Write, isSettled bool) error {
 	write.Purpose = engine.PurposeRepair
+	if s.lag.noteRepair(write.Version) {
+		s.updateReport()
+	}
 	if isSettled {
 		testhook.MarkBranch("replica.copied-settled")
 		return s.noteMutation(s.node.engine.WriteSettled(s.key, write))
@@ -164,17 +164,24 @@ func (s *segment) storeCopy(write engine.Write, isSettled bool) error {
 }
 
 // noteCorruptSource handles a version that the peer has no intact copy of. A
-// voting replica may simply lag. A rebuilding one replaces a member that may have
-// acknowledged that version, so it must not answer with an older one.
+// voter may simply lag. A copy replaces a member that may have acknowledged that
+// version, so it must not answer with an older one.
 func (s *segment) noteCorruptSource(damaged blockVersion, isSettled bool) error {
-	if s.phase != phaseRebuilding || s.hasSettled(damaged) || s.hasVersion(damaged) || slices.Contains(s.lost, damaged) {
+	if !s.needsCopy() {
 		return nil
 	}
 	testhook.MarkBranch("replica.corrupt-source")
-	if !isSettled || len(s.lost) == maxDamagedCount {
-		return fmt.Errorf("version %s of block %d is corrupt on the peer", damaged.version, damaged.block)
+	return s.storeLost(damaged, isSettled)
+}
+
+// storeLost stores a version without its data, which a peer may still supply.
+func (s *segment) storeLost(lost blockVersion, isSettled bool) error {
+	if s.hasSettled(lost) || s.hasVersion(lost) {
+		return nil
 	}
-	next := s.metadata
-	next.lost = append(slices.Clone(s.lost), damaged)
-	return s.saveMetadata(next)
+	if err := s.storeCopy(engine.Write{Version: lost.version, FirstBlock: lost.block, BlockCount: 1, IsLost: true}, isSettled); err != nil {
+		return err
+	}
+	s.noteCorrupt(lost)
+	return nil
 }

@@ -194,6 +194,12 @@ func (c *Connection) Close() {
 	c.queuedBytes.Store(0)
 }
 
+func (c *Connection) isOpen() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return !c.isClosed
+}
+
 // replyQueue is a FIFO queue that reuses its memory.
 type replyQueue struct {
 	replies []heldReply

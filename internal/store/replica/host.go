@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -38,13 +39,16 @@ func (h *handler) serveHostRequest(request *wire.Message, s *segment, grant *vdi
 		h.node.config.Logger.Warn("refusing a host that remembers a position which this disk lacks, without a valid tag",
 			"host", h.name, "segment", s.key, "position", request.Position)
 	}
+	if !isUnproven {
+		s.noteOwnerRequest(request, grant)
+	}
 	if request.Kind == wire.KindQuery {
 		h.addVote(request, s, wire.StatusOK, s.statePosition).Body = &wire.Body{State: s.getState()}
 		return
 	}
 	if isUnproven || !s.canVote() {
 		testhook.MarkBranch("replica.not-voting")
-		h.addReply(request, wire.StatusUnavailable, nil, 0)
+		h.addReply(request, wire.StatusUnavailable, &wire.Body{Reason: s.explainRefusal()}, 0)
 		return
 	}
 
@@ -52,12 +56,12 @@ func (h *handler) serveHostRequest(request *wire.Message, s *segment, grant *vdi
 	var err error
 	if request.Kind == wire.KindRegister {
 		status, err = s.registerGrant(grant)
-	} else {
-		status, err = s.admitEpoch(request, grant)
+	} else if status, err = s.admitEpoch(request, grant); status == wire.StatusOK {
+		s.lag.setConnection(h.Connection, s.watermark)
 	}
 	switch {
 	case err != nil:
-		h.deferRequest(request)
+		h.deferRequest(request, err)
 	case status != wire.StatusOK || request.Kind == wire.KindRegister:
 		h.addVote(request, s, status, s.statePosition).Body = &wire.Body{State: s.getState()}
 	case request.Kind.IsData():
@@ -71,9 +75,26 @@ func (h *handler) serveHostRequest(request *wire.Message, s *segment, grant *vdi
 	}
 }
 
-func (h *handler) deferRequest(request *wire.Message) {
+// explainRefusal tells a host why the replica does not vote for its request.
+func (s *segment) explainRefusal() string {
+	switch {
+	case !s.isMember():
+		return "the configuration does not name the incarnation of the node's data directory"
+	case s.phase == phaseRebuilding || s.phase == phaseSeeding:
+		return "the replica is rebuilding"
+	case !s.isBootConfirmed():
+		return "no peer or controller has checked the node since its restart"
+	}
+	return "the node lacks the position that the host remembers"
+}
+
+func (h *handler) deferRequest(request *wire.Message, cause error) {
 	testhook.MarkBranch("replica.request-deferred")
-	h.addReply(request, wire.StatusUnavailable, nil, 0)
+	status := wire.StatusUnavailable
+	if errors.Is(cause, engine.ErrFull) {
+		status = wire.StatusNoSpace
+	}
+	h.addReply(request, status, wire.NewReasonBody(cause), 0)
 }
 
 // addVote adds a reply that tells the host the position that it depends on.
@@ -106,7 +127,7 @@ func checkHostRequest(request *wire.Message, config *vdisk.SegmentConfig) error 
 		return nil
 	}
 	maxBlocks := uint32(vdisk.MaxDataBlocks)
-	if request.Kind == wire.KindZero {
+	if request.Kind == wire.KindZero && request.Flags&wire.FlagLost == 0 {
 		maxBlocks = vdisk.MaxZeroBlocks
 	}
 	blocks, segmentBlocks := wire.Range{FirstBlock: request.FirstBlock, BlockCount: uint64(request.BlockCount)}, wire.GetSegmentBlocks(config)
@@ -153,6 +174,9 @@ func (s *segment) admitEpoch(request *wire.Message, grant *vdisk.Grant) (wire.St
 	}
 	if err := s.mergeState(&update); err != nil {
 		return wire.StatusOK, err
+	}
+	if s.phase == phaseRebuilding {
+		return wire.StatusOK, errSealMissing
 	}
 	return wire.StatusOK, sealErr
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"drainless/internal/platform/testhook"
@@ -38,14 +37,16 @@ func getRequestKey(request *wire.Message) engine.SegmentKey {
 	return engine.SegmentKey{Disk: request.Disk, Index: request.Segment}
 }
 
-// findMember returns nil if the configuration does not name the node.
-func findMember(config *vdisk.SegmentConfig, node string) *vdisk.Member {
-	for slot := range config.Members {
-		if config.Members[slot].Node == node {
-			return &config.Members[slot]
-		}
-	}
-	return nil
+// hasNode reports whether the configuration names any incarnation of the node.
+func hasNode(config *vdisk.SegmentConfig, node string) bool {
+	return slices.ContainsFunc(config.ListMembers(), func(member vdisk.Member) bool { return member.Node == node })
+}
+
+// findSelf returns the index of this node's incarnation in config.ListMembers, or -1.
+func (n *Node) findSelf(config *vdisk.SegmentConfig) int {
+	return slices.IndexFunc(config.ListMembers(), func(member vdisk.Member) bool {
+		return member.Node == n.config.Name && member.Incarnation == n.witness.incarnation.Load()
+	})
 }
 
 // verifyRequestConfig checks that a request's token is the configuration that its header names.
@@ -65,7 +66,7 @@ func (h *handler) lockSegment(request *wire.Message, s *segment) *segment {
 	var config *vdisk.SegmentConfig
 	var err error
 	if s == nil {
-		if config, err = h.node.verifyRequestConfig(request); err == nil && findMember(config, h.node.config.Name) == nil {
+		if config, err = h.node.verifyRequestConfig(request); err == nil && !hasNode(config, h.node.config.Name) {
 			err = fmt.Errorf("the configuration of segment %s does not name node %q", getConfigKey(config), h.node.config.Name)
 		}
 		if err == nil {
@@ -98,17 +99,17 @@ func (h *handler) checkConfig(request *wire.Message, s *segment, config *vdisk.S
 			h.denyRequest(request, err)
 			return false
 		}
-		if s.installConfig(config, request.Context.Config) == nil {
+		if err = s.installConfig(config, request.Context.Config); err == nil {
 			return true
 		}
-		h.addReply(request, wire.StatusUnavailable, nil, 0)
+		h.deferRequest(request, err)
 	case request.ConfigVersion < s.config.Version:
 		if h.role == RoleHost && testhook.IsMutated(testhook.DropConfigurationRule) {
 			return true
 		}
 		testhook.MarkBranch("replica.stale-configuration")
 		h.addReply(request, wire.StatusStaleConfig, &wire.Body{Config: s.token}, 0)
-	case s.phase == phaseAbsent || !bytes.Equal(request.Context.Config, s.token):
+	case s.token == nil || !bytes.Equal(request.Context.Config, s.token):
 		h.denyRequest(request, fmt.Errorf("segment %s has another configuration with version %d", s.key, s.config.Version))
 	default:
 		return true
@@ -119,49 +120,87 @@ func (h *handler) checkConfig(request *wire.Message, s *segment, config *vdisk.S
 // installConfig adopts a configuration whose version is higher than the current one.
 func (s *segment) installConfig(config *vdisk.SegmentConfig, token []byte) error {
 	next := s.metadata
-	next.token = slices.Clone(token)
-	switch self := findMember(config, s.node.config.Name); {
-	case self == nil || self.Incarnation != s.node.witness.incarnation.Load():
-		if s.phase == phaseVoting && s.isMember() {
-			previous := s.config
-			s.lastVotingConfig = &previous
-		}
+	switch index := s.node.findSelf(config); {
+	case index < 0:
 		if next.phase != phaseDropped {
 			next.phase = phaseRemoved
 		}
-	case s.isMember() && self.JoinedVersion == s.joinedVersion:
-	default:
-		// A founding member that has no record of the segment never answered for
-		// it, so it is only a replica that has missed every write so far.
-		isFounding := s.phase == phaseAbsent && self.JoinedVersion <= 1
-		next.phase, next.incarnation, next.joinedVersion = phaseRebuilding, self.Incarnation, self.JoinedVersion
-		if isFounding || testhook.IsMutated(testhook.VoteBeforeRebuild) {
-			next.phase = phaseVoting
-		}
-		if err := s.discardUnsettled(); err != nil {
+	case !s.isMember() || config.ListMembers()[index].JoinedVersion != s.joinedVersion:
+		var err error
+		if next, err = s.prepareJoin(config, index); err != nil {
 			return err
 		}
+	case index == vdisk.LearnerIndex:
+	case s.needsCopy():
+		next.phase = phaseRebuilding
+	default:
+		next.phase = phaseVoting
 	}
+	next.token, next.acceptor = slices.Clone(token), acceptor{}
+	next.isCopied = next.phase == phaseLearning && next.wasComplete && testhook.IsMutated(testhook.KeepEarlierCopy)
 	return s.saveConfig(config, next)
 }
 
-// discardUnsettled prepares the data of an earlier membership for a rebuild.
-// Settled versions stay valid and save copying. Unsettled ones may be void under
-// a seal that the members have since forgotten.
-func (s *segment) discardUnsettled() error {
-	if s.phase == phaseAbsent || s.phase == phaseDropped {
-		return nil
+// prepareJoin returns the metadata with which the replica becomes entry index of
+// config.ListMembers. The data of an earlier membership in the same generation
+// stays, and saves copying.
+func (s *segment) prepareJoin(config *vdisk.SegmentConfig, index int) (metadata, error) {
+	self := config.ListMembers()[index]
+	// A founding member that has no record of the segment never answered for
+	// it, so it is only a replica that has missed every write so far.
+	isFounding := s.phase == phaseAbsent && self.JoinedVersion <= 1
+	var err error
+	switch {
+	case s.phase == phaseAbsent || s.phase == phaseDropped || config.IsSeed(index):
+	case vdisk.GetGeneration(s.joinedVersion) != vdisk.GetGeneration(config.Version) && !testhook.IsMutated(testhook.KeepOldGeneration):
+		testhook.MarkBranch("replica.generation-discarded")
+		err = s.discardData()
+	default:
+		// The replica's seal has settled or voided these writes, unless the engine lost that record.
+		err = s.noteMutation(s.node.engine.Void(s.key, s.watermark, vdisk.Version{Epoch: s.state.GetSeal().Epoch}))
 	}
-	return s.noteMutation(s.node.engine.Void(s.key, s.watermark, vdisk.Version{Epoch: math.MaxUint64}))
+	next := s.metadata
+	next.incarnation, next.joinedVersion = self.Incarnation, self.JoinedVersion
+	if !testhook.IsMutated(testhook.DropGenerationFence) {
+		next.state.Fence = max(next.state.Fence, vdisk.NewEpoch(config.RecoveryGrant, 0))
+	}
+	hasNoOtherSeed := config.RecoveryGrant != 0 && config.SeedSlots&^(1<<index) == 0
+	switch {
+	case index == vdisk.LearnerIndex:
+		next.phase = phaseLearning
+	case isFounding || hasNoOtherSeed || testhook.IsMutated(testhook.VoteBeforeRebuild):
+		next.phase, next.wasComplete = phaseVoting, true
+	case config.RecoveryGrant != 0:
+		next.phase = phaseSeeding
+	default:
+		next.phase = phaseRebuilding
+	}
+	return next, err
 }
 
+// discardData empties the replica. The tombstone covers a crash before the next configuration is saved.
+func (s *segment) discardData() error {
+	if s.token != nil {
+		if err := s.saveConfig(&s.config, metadata{token: s.token, phase: phaseDropped}); err != nil {
+			return err
+		}
+	}
+	s.watermark = vdisk.Version{}
+	return s.noteMutation(s.node.engine.DeleteSegment(s.key))
+}
+
+// saveConfig also restarts the segment's transfers.
 func (s *segment) saveConfig(config *vdisk.SegmentConfig, next metadata) error {
 	if err := s.saveMetadata(next); err != nil {
 		return err
 	}
-	s.config = *config
-	s.markChanged(next.phase == phaseRebuilding)
-	s.updateReport(nil)
+	s.config, s.isCopyBlocked = *config, false
+	s.repairRound++
+	if s.phase == phaseDropped {
+		s.watermark, s.corrupt, s.lag = vdisk.Version{}, nil, lagTracker{}
+	}
+	s.markChanged(s.needsCopy() || s.lag.isBehind)
+	s.queueReport()
 	return nil
 }
 
@@ -169,6 +208,17 @@ func (s *segment) saveConfig(config *vdisk.SegmentConfig, next metadata) error {
 // does not name the node drops the replica. If the node has a newer or a
 // conflicting configuration, the segment's next Report carries it.
 func (n *Node) InstallSegment(token []byte) error {
+	return n.applyControllerToken(token, func(s *segment) error {
+		if hasNode(&s.config, n.config.Name) || s.phase == phaseDropped {
+			return nil
+		}
+		return s.saveConfig(&s.config, metadata{token: s.token, phase: phaseDropped})
+	})
+}
+
+// applyControllerToken installs token if it is newer. If it is the segment's
+// configuration then, it runs command under the segment's mutex. A report follows in any case.
+func (n *Node) applyControllerToken(token []byte, command func(*segment) error) error {
 	config, err := wire.VerifyConfig(n.config.Verifier, token)
 	if err != nil {
 		return err
@@ -180,24 +230,26 @@ func (n *Node) InstallSegment(token []byte) error {
 	defer n.commitSegments()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	switch {
-	case s.isDeleted:
-	case config.Version <= s.config.Version && !bytes.Equal(token, s.token):
-		s.updateReport(s.token)
-	case findMember(&config, n.config.Name) == nil:
-		if s.phase != phaseDropped || config.Version > s.config.Version {
-			if err = s.saveConfig(&config, metadata{token: slices.Clone(token), phase: phaseDropped}); err == nil {
-				s.watermark, s.corrupt = vdisk.Version{}, nil
-			}
-		}
-	case config.Version > s.config.Version:
+	if s.isDeleted {
+		return nil
+	}
+	if s.phase == phaseAbsent {
+		s.lag.markBehind()
+	}
+	if config.Version > s.config.Version || testhook.IsMutated(testhook.AcceptStaleDrop) && !hasNode(&config, n.config.Name) {
 		err = s.installConfig(&config, token)
+	}
+	switch {
+	case err != nil:
+	case bytes.Equal(token, s.token):
+		err = command(s)
 	default:
-		s.updateReport(nil)
+		s.isTokenRequested = true
 	}
 	if err != nil {
-		return fmt.Errorf("install version %d of segment %s: %w", config.Version, s.key, err)
+		return fmt.Errorf("apply version %d of segment %s: %w", config.Version, s.key, err)
 	}
+	s.queueReport()
 	return nil
 }
 

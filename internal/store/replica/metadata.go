@@ -10,8 +10,11 @@ import (
 )
 
 // MetadataFormatVersion is the version of the metadata of nodes and segments.
-// Version 2 added the tag key to nodeMetadata. Version 1 is still read.
-const MetadataFormatVersion = 2
+// Version 3 added learners and the acceptor, and moved lost blocks into the engine.
+const (
+	MetadataFormatVersion    = 3
+	minMetadataFormatVersion = 2
+)
 
 // A tombstone keeps a late request from creating a founding member again, empty.
 // It has its own engine key, because deleting a segment deletes its metadata.
@@ -27,10 +30,15 @@ const (
 	// phaseAbsent is a replica that has no configuration yet, or whose disk was deleted.
 	phaseAbsent phase = iota
 	phaseVoting
+	// phaseRebuilding is a voter without its data. It answers no host until it has copied from both peers.
 	phaseRebuilding
 	// phaseRemoved keeps its data until the controller orders phaseDropped.
 	phaseRemoved
 	phaseDropped
+	// phaseLearning is the learner of a joint configuration.
+	phaseLearning
+	// phaseSeeding is phaseRebuilding in the first version of a generation, with the seeds as sources.
+	phaseSeeding
 	phaseEnd
 )
 
@@ -43,9 +51,11 @@ type metadata struct {
 	joinedVersion uint32
 	// state has a zero Watermark: the engine stores the watermark.
 	state wire.SegmentState
-	// lost has the settled versions that a rebuild found only corrupt copies of.
-	// They read as corrupt here too, never as an older version.
-	lost []blockVersion
+	// isCopied is true once a learner has copied under token.
+	isCopied bool
+	// wasComplete is true if the replica has voted or finished a copy since it was last empty.
+	wasComplete bool
+	acceptor    acceptor
 }
 
 // blockVersion is one version of one block.
@@ -54,28 +64,37 @@ type blockVersion struct {
 	version vdisk.Version
 }
 
-// maxDamagedCount bounds the lost and the corrupt blocks that a replica tracks.
-const maxDamagedCount = 1024
+// maxCorruptCount bounds the corrupt blocks that a replica tracks. Reads and the scrub find the others again.
+const maxCorruptCount = 1 << 16
 
 func codeFormatVersion(c *wire.Coder) uint32 {
 	version := uint32(MetadataFormatVersion)
-	if wire.CodeUint32(c, &version); version == 0 || version > MetadataFormatVersion {
-		c.Fail(fmt.Errorf("metadata has format version %d, expected 1 to %d", version, MetadataFormatVersion))
+	if wire.CodeUint32(c, &version); version < minMetadataFormatVersion || version > MetadataFormatVersion {
+		c.Fail(fmt.Errorf("metadata has format version %d, expected %d to %d", version, minMetadataFormatVersion, MetadataFormatVersion))
 	}
 	return version
 }
 
-func (m *metadata) code(c *wire.Coder) {
-	codeFormatVersion(c)
+// serializeFields returns the lost blocks of version 2.
+func (m *metadata) serializeFields(c *wire.Coder) (lostBlocks []blockVersion) {
+	version := codeFormatVersion(c)
 	wire.CodeBytes(c, &m.token, vdisk.MaxTokenBytes)
 	wire.CodeEnum(c, &m.phase, phaseEnd)
 	wire.CodeUint64(c, &m.incarnation)
 	wire.CodeUint32(c, &m.joinedVersion)
 	m.state.Code(c)
-	wire.CodeList(c, &m.lost, maxDamagedCount, func(lost *blockVersion, c *wire.Coder) {
-		wire.CodeUint64(c, &lost.block)
-		wire.CodeVersion(c, &lost.version)
-	})
+	if version == minMetadataFormatVersion {
+		m.wasComplete = m.phase == phaseVoting || m.phase == phaseRemoved && m.joinedVersion != 0
+		wire.CodeList(c, &lostBlocks, maxCorruptCount, func(lost *blockVersion, c *wire.Coder) {
+			wire.CodeUint64(c, &lost.block)
+			wire.CodeVersion(c, &lost.version)
+		})
+		return lostBlocks
+	}
+	wire.CodeBool(c, &m.isCopied)
+	wire.CodeBool(c, &m.wasComplete)
+	m.acceptor.serializeFields(c)
+	return nil
 }
 
 func getTombstoneKey(key engine.SegmentKey) engine.SegmentKey {
@@ -87,8 +106,13 @@ func (s *segment) saveMetadata(next metadata) error {
 	key, obsoleteKey := s.key, getTombstoneKey(s.key)
 	if next.phase == phaseDropped {
 		key, obsoleteKey = obsoleteKey, key
+	} else if s.phase == phaseDropped {
+		// The blocks remain if their deletion failed after the drop.
+		if err := s.noteMutation(s.node.engine.DeleteSegment(key)); err != nil {
+			return err
+		}
 	}
-	if err := s.noteMutation(s.node.engine.SetMetadata(key, wire.Marshal(next.code))); err != nil {
+	if err := s.noteMutation(s.node.engine.SetMetadata(key, wire.Marshal(func(c *wire.Coder) { next.serializeFields(c) }))); err != nil {
 		return err
 	}
 	previous := s.metadata
@@ -132,6 +156,7 @@ func (n *Node) loadSegments() error {
 		}
 	}
 	for _, s := range n.listSegments() {
+		s.lag.markBehind()
 		s.durableReport = s.buildReport()
 		s.report = s.durableReport
 		s.markChanged(true)
@@ -143,11 +168,13 @@ func (n *Node) loadSegments() error {
 func (n *Node) loadSegment(storedKey engine.SegmentKey) error {
 	blob := n.engine.GetMetadata(storedKey)
 	if len(blob) == 0 {
-		n.deleteObsoleteKey(storedKey)
+		// The engine has lost the record of the metadata. The blocks can still seed a copy.
+		n.segments[storedKey] = &segment{node: n, key: storedKey, metadata: metadata{phase: phaseRemoved}, watermark: n.engine.GetWatermark(storedKey)}
 		return nil
 	}
+	var lostBlocks []blockVersion
 	s := &segment{node: n, key: engine.SegmentKey{Disk: storedKey.Disk, Index: storedKey.Index &^ tombstoneIndexBit}}
-	if err := wire.Unmarshal(blob, s.code); err != nil {
+	if err := wire.Unmarshal(blob, func(c *wire.Coder) { lostBlocks = s.serializeFields(c) }); err != nil {
 		return err
 	}
 	// The signature was verified before the token was stored.
@@ -164,5 +191,10 @@ func (n *Node) loadSegment(storedKey engine.SegmentKey) error {
 		n.deleteObsoleteKey(s.key)
 	}
 	n.segments[s.key] = s
+	for _, lost := range lostBlocks {
+		if err := s.storeLost(lost, true); err != nil {
+			return err
+		}
+	}
 	return nil
 }

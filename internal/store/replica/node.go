@@ -45,6 +45,8 @@ type Config struct {
 	// OnIncarnation reports that the node found itself rolled back and that its
 	// new incarnation is durable. The controller needs a new Hello. It may be nil.
 	OnIncarnation func()
+	// OnReport announces that a changed Report is durable. It may be nil.
+	OnReport func()
 	// RunRead takes a read that needs I/O, and must call its Run once, on any
 	// goroutine. It is called with no lock held and may block. If it is nil,
 	// Handle reads inline.
@@ -59,6 +61,8 @@ type Config struct {
 	// ScrubInterval is the pause between two passes of the scrub. Zero selects
 	// DefaultScrubInterval.
 	ScrubInterval time.Duration
+	// MaxSealCount bounds a segment's chain of seals. Zero selects defaultMaxSealCount.
+	MaxSealCount int
 }
 
 // Node has the replicas of one store node. It is safe for concurrent use.

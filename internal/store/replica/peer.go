@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
 
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/wire"
 )
@@ -18,9 +20,14 @@ type peer struct {
 	isConnected   bool
 	isClosed      bool
 	pairCount     int
+	// connectDeadline is when copies stop waiting for the first connection.
+	connectDeadline time.Duration
 
 	// waiting and running have the pairs with a scheduled and a running transfer.
 	waiting, running []*pair
+	// queuedProbes and sentProbes have the pairs whose isProbing is set.
+	queuedProbes []*pair
+	sentProbes   []sentProbe
 	// requests has not been collected yet. The transfers' windows bound it.
 	requests    []wire.Message
 	outstanding map[uint64]outstandingRequest
@@ -35,8 +42,12 @@ type peer struct {
 
 type outstandingRequest struct {
 	transfer      *transfer
-	kind          wire.Kind
+	step          step
 	reservedBytes int64
+}
+
+func (p *peer) isLinkTo(member vdisk.Member) bool {
+	return p.name == member.Node && p.address == member.Address
 }
 
 func (p *peer) close() {
@@ -58,9 +69,13 @@ func (p *peer) SetConnected(isConnected bool) {
 		p.endTransfer(interrupted)
 		p.schedulePair(interrupted, now)
 	}
-	p.isConnected, p.requests = isConnected, nil
+	for _, sent := range p.sentProbes {
+		p.queuedProbes = append(p.queuedProbes, sent.pair)
+	}
+	p.isConnected, p.requests, p.sentProbes, p.connectDeadline = isConnected, nil, nil, 0
 	p.reportID, p.reported, p.nextReportTime = 0, wire.Position{}, 0
 	p.reportPosition(now)
+	p.sendProbes()
 }
 
 // Collect implements wire.Source.
@@ -124,17 +139,21 @@ func (p *peer) handleReply(reply *wire.Message, now time.Duration) {
 		}
 		return
 	}
+	if p.handleProbeReply(reply) {
+		return
+	}
 	request, isOutstanding := p.outstanding[reply.ID]
-	if !isOutstanding || reply.Kind != request.kind {
+	if !isOutstanding || reply.Kind != request.step.kind {
 		return
 	}
 	delete(p.outstanding, reply.ID)
 	r.budget.addBytes(request.reservedBytes - int64(reply.GetPayloadBytes()))
 	t := request.transfer
-	if err := t.handleReply(reply); err != nil {
+	t.activityTime = now
+	if err := t.handleReply(request.step, reply); err != nil {
 		p.failTransfer(t.pair, err, now)
 	} else if t.isDone() {
-		t.pair.failureCount = 0
+		t.pair.failureCount, t.pair.isOutOfSpace = 0, false
 		p.endTransfer(t.pair)
 	}
 	p.advanceTransfers(now)
@@ -156,6 +175,10 @@ func (p *peer) removePair(removed *pair) {
 	if removed.isWaiting {
 		p.waiting = slices.DeleteFunc(p.waiting, func(other *pair) bool { return other == removed })
 	}
+	if removed.isProbing {
+		p.queuedProbes = slices.DeleteFunc(p.queuedProbes, func(other *pair) bool { return other == removed })
+	}
+	removed.context.Retire()
 	p.pairCount--
 }
 
@@ -174,14 +197,13 @@ func (p *peer) failTransfer(failed *pair, err error, now time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !failed.isCurrent() {
-		s.markChanged(s.phase == phaseRebuilding)
+		s.markChanged(false)
 		return
 	}
 	s.node.config.Logger.Debug("repair is postponed", "segment", s.key, "peer", p.name, "error", err)
 	p.schedulePair(failed, now+minRetryDelay<<min(failed.failureCount, maxRetryDoublings))
-	if failed.failureCount++; s.phase == phaseRebuilding {
-		s.markChanged(false)
-	}
+	failed.failureCount++
+	failed.isOutOfSpace = errors.Is(err, engine.ErrFull)
 }
 
 // advanceTransfers starts the due transfers, oldest first, and fills their windows.
@@ -189,9 +211,10 @@ func (p *peer) advanceTransfers(now time.Duration) {
 	if !p.isConnected {
 		return
 	}
+	p.sendProbes()
 	if len(p.running) < maxTransfersPerPeer {
 		p.waiting = slices.DeleteFunc(p.waiting, func(next *pair) bool {
-			if len(p.running) == maxTransfersPerPeer || now < next.dueTime || next.transfer != nil {
+			if len(p.running) == maxTransfersPerPeer || now < next.dueTime || next.transfer != nil || next.isCopy && !next.canStartCopy(now) {
 				return false
 			}
 			next.isWaiting, next.transfer = false, newTransfer(next)
@@ -200,18 +223,19 @@ func (p *peer) advanceTransfers(now time.Duration) {
 		})
 	}
 	for _, running := range slices.Clone(p.running) {
-		if err := p.fillWindow(running.transfer); err != nil {
+		if err := p.fillWindow(running.transfer, now); err != nil {
 			p.failTransfer(running, err, now)
 		}
 	}
 }
 
-func (p *peer) fillWindow(t *transfer) error {
+func (p *peer) fillWindow(t *transfer, now time.Duration) error {
 	budget := &p.repairer.budget
 	for len(t.steps) > 0 && t.outstandingCount < maxRequestsPerTransfer {
 		var reservedBytes int64
-		// A comparison is exempt: it also fetches the seals that requests wait for.
-		if t.steps[0].kind != wire.KindCompare {
+		next := t.steps[0]
+		// A comparison is exempt: it has no payload, and the replica is reported as behind until it ends.
+		if next.kind != wire.KindCompare {
 			if !budget.isAvailable() {
 				break
 			}
@@ -222,7 +246,8 @@ func (p *peer) fillWindow(t *transfer) error {
 			return err
 		}
 		budget.addBytes(-reservedBytes)
-		p.outstanding[p.sendRequest(request)] = outstandingRequest{transfer: t, kind: request.Kind, reservedBytes: reservedBytes}
+		p.outstanding[p.sendRequest(request)] = outstandingRequest{transfer: t, step: next, reservedBytes: reservedBytes}
+		t.activityTime = now
 	}
 	return nil
 }

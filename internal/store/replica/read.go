@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"drainless/internal/platform/buffer"
-	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/wire"
@@ -19,7 +18,6 @@ type ReadJob struct {
 	firstBlock uint64
 	pending    engine.PendingRead
 	blocks     []engine.Block
-	lost       []blockVersion
 }
 
 var readJobPool = sync.Pool{New: func() any { return &ReadJob{} }}
@@ -45,7 +43,7 @@ func (h *handler) beginReads(run []wire.Message, s *segment) {
 
 func (h *handler) newReadJob(request *wire.Message, s *segment) *ReadJob {
 	j := readJobPool.Get().(*ReadJob)
-	j.connection, j.segment, j.firstBlock, j.lost = h.Connection, s, request.FirstBlock, s.lost
+	j.connection, j.segment, j.firstBlock = h.Connection, s, request.FirstBlock
 	j.blocks = slices.Grow(j.blocks, int(request.BlockCount))[:request.BlockCount]
 	reply := &j.reply.message
 	*reply = request.NewReply(wire.StatusOK)
@@ -87,12 +85,6 @@ func (j *ReadJob) Run() {
 func (j *ReadJob) finish() heldReply {
 	j.pending.Finish()
 	j.segment.reportCorruptBlocks(j.firstBlock, j.blocks)
-	for _, lost := range j.lost {
-		if index := lost.block - j.firstBlock; index < uint64(len(j.blocks)) && j.blocks[index].Version.Less(lost.version) {
-			testhook.MarkBranch("replica.lost-block-read")
-			j.blocks[index] = engine.Block{Version: lost.version, State: engine.BlockCorrupt}
-		}
-	}
 	reply := j.reply
 	reply.message.Blocks = convertBlocks(j.blocks)
 	if !slices.ContainsFunc(j.blocks, func(block engine.Block) bool { return block.State == engine.BlockData }) {

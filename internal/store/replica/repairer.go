@@ -34,6 +34,8 @@ type repairer struct {
 	peers         []*peer
 	budget        byteBudget
 	lastRequestID uint64
+	// watched has the segments whose health can change with time alone.
+	watched []*segment
 }
 
 func (r *repairer) initialize(n *Node) {
@@ -61,6 +63,10 @@ func (r *repairer) tick(now time.Duration) bool {
 	for _, s := range r.node.changedSegments.takeAll() {
 		r.scheduleSegment(s, now)
 	}
+	r.watched = slices.DeleteFunc(r.watched, func(s *segment) bool {
+		s.isWatched = s.updateHealth(now)
+		return !s.isWatched
+	})
 	r.peers = slices.DeleteFunc(r.peers, func(p *peer) bool {
 		if p.pairCount == 0 {
 			p.close()
@@ -72,7 +78,7 @@ func (r *repairer) tick(now time.Duration) bool {
 		first := r.peers[0]
 		r.peers = append(slices.Delete(r.peers, 0, 1), first)
 	}
-	hasWork := false
+	hasWork := len(r.watched) > 0
 	for _, p := range r.peers {
 		isReportDue := p.reportPosition(now)
 		p.advanceTransfers(now)
@@ -98,43 +104,76 @@ func (r *repairer) scheduleSegment(s *segment, now time.Duration) {
 		s.pairs = nil
 	}
 	if len(s.pairs) == 0 && s.isMember() {
-		context := &wire.Context{Config: s.token}
-		sources := s.config.Members[:]
-		isRebuildOnly := s.phase == phaseRebuilding && isSuccessor(&s.config, s.joinedVersion)
-		if isRebuildOnly {
-			sources = append(slices.Clone(sources), s.config.Retired)
-		}
-		for _, member := range sources {
-			if member.Node != r.node.config.Name {
-				p := &pair{segment: s, peer: r.ensurePeer(member), context: context, version: s.config.Version, isRebuildOnly: isRebuildOnly}
-				p.peer.pairCount++
-				s.pairs = append(s.pairs, p)
-			}
-		}
-		if (uint64(s.key.Disk)+uint64(s.key.Index))%2 == 1 {
-			slices.Reverse(s.pairs) // Spread the rebuilds of a node over both peers.
-		}
+		r.createPairs(s)
+		s.needsProbe = s.needsProbe || s.needsCopy() || !s.isBootConfirmed()
 	}
 	for _, p := range s.pairs {
-		if s.phase == phaseVoting || (!p.isCopied && p.transfer == nil) {
-			p.peer.schedulePair(p, dueTime)
+		if s.needsProbe {
+			p.peer.queueProbe(p)
 		}
-		// A rebuild copies from one peer after the other, so the second sends only
-		// the difference. If the first fails, the second may have what it lacks.
-		// Of three sources one is lost and may never connect, so all start at once.
-		if s.phase == phaseRebuilding && !p.isCopied && p.failureCount == 0 && !p.isRebuildOnly {
-			break
+		switch {
+		case !p.isSource:
+		case !p.isCopy:
+			p.peer.schedulePair(p, dueTime)
+		case !p.isCopied && !p.isWaiting && p.transfer == nil:
+			p.peer.schedulePair(p, now)
 		}
 	}
+	s.needsProbe = false
+	r.watchSegment(s)
+}
+
+// watchSegment makes the next tick call updateHealth.
+func (r *repairer) watchSegment(s *segment) {
+	if !s.isWatched {
+		s.isWatched, r.watched = true, append(r.watched, s)
+	}
+}
+
+// createPairs gives the segment a pair with each other node of its configuration, sources first.
+func (r *repairer) createPairs(s *segment) {
+	context := &wire.Context{Config: s.token}
+	sources := listSources(&s.config, s.phase == phaseSeeding)
+	for index, member := range slices.Concat(sources, s.config.ListMembers()) {
+		if member.Node == r.node.config.Name || slices.ContainsFunc(s.pairs, func(p *pair) bool { return p.peer.isLinkTo(member) }) {
+			continue
+		}
+		p := &pair{segment: s, peer: r.ensurePeer(member), context: context, round: s.repairRound, isSource: index < len(sources), isCopy: s.needsCopy()}
+		p.peer.pairCount++
+		s.pairs = append(s.pairs, p)
+	}
+}
+
+// updateHealth reports a change of the replica's lag, and returns whether time alone can cause another.
+func (s *segment) updateHealth(now time.Duration) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isMember() {
+		return false
+	}
+	if s.needsCopy() {
+		_ = s.finishCopy() // The next tick repeats it.
+		if isBlocked := s.needsCopy() && s.lacksSources(now); isBlocked != s.isCopyBlocked {
+			s.isCopyBlocked = isBlocked
+			s.updateReport()
+		}
+		return true
+	}
+	if hasMissed, isCertain := s.lag.detectMissedWrites(s.watermark, now); hasMissed {
+		s.markChanged(isCertain)
+	}
+	s.updateReport()
+	return s.lag.hasGap() && !s.lag.isBehind || s.isChanged
 }
 
 func (r *repairer) ensurePeer(member vdisk.Member) *peer {
 	for _, p := range r.peers {
-		if p.name == member.Node && p.address == member.Address {
+		if p.isLinkTo(member) {
 			return p
 		}
 	}
 	p := &peer{repairer: r, name: member.Node, address: member.Address, outstanding: map[uint64]outstandingRequest{}}
+	p.connectDeadline = r.node.config.Now() + sourceTimeout
 	r.peers = append(r.peers, p)
 	p.link = r.node.config.Dial(member.Node, member.Address, p)
 	return p

@@ -270,7 +270,7 @@ func TestBootFinishesAnInterruptedDrop(t *testing.T) {
 	replaced := testConfig
 	replaced.Version, replaced.Members[0].Node = 2, "fourth"
 	tombstone := metadata{token: vdisk.SignToken(signToken, replaced), phase: phaseDropped}
-	_, err := n.engine.SetMetadata(getTombstoneKey(getConfigKey(&replaced)), wire.Marshal(tombstone.code))
+	_, err := n.engine.SetMetadata(getTombstoneKey(getConfigKey(&replaced)), wire.Marshal(func(c *wire.Coder) { tombstone.serializeFields(c) }))
 	require.NoError(t, err)
 
 	n, err = New(newTestConfig(n.engine))

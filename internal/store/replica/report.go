@@ -1,15 +1,29 @@
 package replica
 
-import "drainless/internal/store/engine"
+import (
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/store/engine"
+)
 
-// Report is the durable state of one replica.
+// liveBytesDivisor selects the share by which a replica's live bytes must change to cause a report.
+const liveBytesDivisor = 8
+
+// Report is the durable state of one replica. nodepb.SegmentReport describes the fields.
 type Report struct {
-	Key           engine.SegmentKey
-	ConfigVersion uint32
-	IsVoting      bool
-	// Config is the replica's token if the controller sent an older or a
-	// conflicting one, and nil otherwise.
-	Config []byte
+	Key                          engine.SegmentKey
+	ConfigVersion                uint32
+	IsVoting, IsCopied, IsBehind bool
+	AwaitedGrant                 uint32
+	LiveBytes                    uint64
+	acceptor                     acceptor
+}
+
+func (r *Report) encode() *nodepb.SegmentReport {
+	return &nodepb.SegmentReport{
+		DiskId: uint64(r.Key.Disk), Index: r.Key.Index, ConfigurationVersion: r.ConfigVersion,
+		IsVoting: r.IsVoting, IsCopied: r.IsCopied, IsBehind: r.IsBehind, AwaitedGrantNumber: r.AwaitedGrant, LiveBytes: r.LiveBytes,
+		PromisedBallot: r.acceptor.promisedBallot, AcceptedBallot: r.acceptor.acceptedBallot, AcceptedSuccessor: []byte(r.acceptor.acceptedSuccessor),
+	}
 }
 
 // ListReports returns a Report for every replica that the node has.
@@ -17,22 +31,27 @@ func (n *Node) ListReports() []Report {
 	var reports []Report
 	for _, s := range n.listSegments() {
 		s.mutex.Lock()
-		reports = s.appendDurableReport(reports)
+		if report, exists := s.getDurableReport(); exists {
+			reports = append(reports, report)
+		}
 		s.mutex.Unlock()
 	}
 	return reports
 }
 
-// TakeChangedReports returns the reports that changed since the previous call.
-func (n *Node) TakeChangedReports() []Report {
-	var reports []Report
+// takeChangedReports returns the queued reports that are durable.
+func (n *Node) takeChangedReports() []*nodepb.SegmentReport {
+	var reports []*nodepb.SegmentReport
 	for _, s := range n.changedReports.takeAll() {
 		s.mutex.Lock()
-		if n.isDurable(s.reportPosition) {
-			s.isReportQueued = false
-			reports = s.appendDurableReport(reports)
-		} else {
+		if s.isReportQueued = !n.isDurable(s.reportPosition); s.isReportQueued {
 			n.changedReports.add(s)
+		} else if report, exists := s.getDurableReport(); exists || s.isTokenRequested && !s.isDeleted {
+			encoded := report.encode()
+			if s.isTokenRequested {
+				encoded.Configuration, s.isTokenRequested = s.token, false
+			}
+			reports = append(reports, encoded)
 		}
 		s.mutex.Unlock()
 	}
@@ -40,30 +59,50 @@ func (n *Node) TakeChangedReports() []Report {
 }
 
 func (s *segment) buildReport() Report {
-	return Report{Key: s.key, ConfigVersion: s.config.Version, IsVoting: s.phase == phaseVoting}
+	report := Report{
+		Key: s.key, ConfigVersion: s.config.Version, IsVoting: s.phase == phaseVoting, IsCopied: s.isCopied,
+		IsBehind: s.isCopyBlocked || s.phase == phaseVoting && s.lag.isBehind, LiveBytes: s.node.engine.GetLiveBytes(s.key), acceptor: s.acceptor,
+	}
+	if s.owner.isAwaited {
+		report.AwaitedGrant = s.getUncheckedGrant()
+	}
+	if previous := s.report.LiveBytes; max(previous, report.LiveBytes)-min(previous, report.LiveBytes) < previous/liveBytesDivisor {
+		report.LiveBytes = previous
+	}
+	return report
 }
 
-// updateReport follows a change of the configuration or of the phase.
-func (s *segment) updateReport(token []byte) {
+// updateReport queues a report if it differs from the previous one.
+func (s *segment) updateReport() {
+	if s.buildReport() != s.report {
+		s.queueReport()
+	}
+}
+
+// queueReport makes the replica's current state leave once it is durable.
+func (s *segment) queueReport() {
 	if s.node.isDurable(s.reportPosition) {
 		s.durableReport = s.report
 	}
-	s.report, s.reportPosition = s.buildReport(), s.statePosition
-	s.report.Config = token
+	s.report, s.reportPosition = s.buildReport(), s.position
 	if !s.isReportQueued {
 		s.isReportQueued = true
 		s.node.changedReports.add(s)
 	}
+	if callback := s.node.config.OnReport; callback != nil {
+		s.node.runWhenDurable(durabilityWaiter{position: s.position, action: callback})
+	}
 }
 
-func (s *segment) appendDurableReport(reports []Report) []Report {
-	report := s.durableReport
-	if s.node.isDurable(s.reportPosition) {
+// getDurableReport also returns whether the node has the replica.
+func (s *segment) getDurableReport() (report Report, exists bool) {
+	if report = s.durableReport; s.node.isDurable(s.reportPosition) {
 		report = s.report
 	}
-	if report.ConfigVersion == 0 || s.phase == phaseAbsent || (s.phase == phaseDropped && report.Config == nil) {
-		return reports
+	exists = report != Report{} && s.phase != phaseAbsent && s.phase != phaseDropped
+	// A report from before the replica joined describes an earlier membership.
+	if !s.isMember() || report.ConfigVersion < s.joinedVersion {
+		report = Report{Key: s.key, ConfigVersion: report.ConfigVersion, LiveBytes: report.LiveBytes}
 	}
-	report.IsVoting = report.IsVoting && s.phase == phaseVoting && s.isMember()
-	return append(reports, report)
+	return report, exists
 }

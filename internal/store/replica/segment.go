@@ -1,19 +1,14 @@
 package replica
 
 import (
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/wire"
 )
-
-// errSealMissing reports a seal that inherits one which this replica never got.
-var errSealMissing = errors.New("an inherited seal is missing")
 
 // segment is this node's replica of one segment.
 type segment struct {
@@ -21,30 +16,42 @@ type segment struct {
 	key  engine.SegmentKey
 	// authorization caches the latest verified grant.
 	authorization atomic.Pointer[authorization]
-	// pairs is guarded by repairer.mutex.
-	pairs []*pair
+	// pairs and isWatched are guarded by repairer.mutex.
+	pairs     []*pair
+	isWatched bool
 
 	mutex sync.Mutex
 	metadata
 	config    vdisk.SegmentConfig
 	watermark vdisk.Version
-	isDeleted bool
+	// lastDiscard is the highest version of a zero range from a host.
+	lastDiscard vdisk.Version
+	isDeleted   bool
 	// isConfirmed caches that the witnesses have confirmed this boot.
 	isConfirmed bool
-	// lastVotingConfig is set when a voting member is replaced. It is not durable,
-	// because hosts and peers do not check a replaced member for a rollback.
-	lastVotingConfig *vdisk.SegmentConfig
+	// answeredPeers has the peers that have shown, before that, that they have no newer configuration.
+	answeredPeers []string
+	owner         ownerCheck
+	lag           lagTracker
+	// repairRound rises when the transfers so far stop counting.
+	repairRound uint64
+	// isCopyBlocked is true while a copy lacks sources or space.
+	isCopyBlocked bool
 	// position is that of the latest mutation, and statePosition that of the metadata.
 	position, statePosition engine.Position
 	// corrupt has the stored versions that failed verification.
-	corrupt []blockVersion
+	corrupt map[blockVersion]bool
 
 	// isChanged is true while the segment is in Node.changedSegments.
 	isChanged, isUrgent bool
+	// needsProbe asks the repairer for the state of every peer.
+	needsProbe bool
 	// report becomes durable at reportPosition. Until then durableReport applies.
 	report, durableReport Report
 	reportPosition        engine.Position
 	isReportQueued        bool
+	// isTokenRequested adds the token to the next report.
+	isTokenRequested bool
 	// arrivalSequence serves only the mutation DropVersions.
 	arrivalSequence uint64
 }
@@ -69,32 +76,22 @@ func (s *segment) markChanged(isUrgent bool) {
 
 // isMember is false once the node has a new incarnation.
 func (s *segment) isMember() bool {
-	return (s.phase == phaseVoting || s.phase == phaseRebuilding) && s.incarnation == s.node.witness.incarnation.Load()
+	return s.phase != phaseAbsent && s.phase != phaseRemoved && s.phase != phaseDropped && s.incarnation == s.node.witness.incarnation.Load()
 }
 
-func (s *segment) canVote() bool {
-	if s.phase != phaseVoting || !s.isMember() {
-		return false
+// needsCopy reports whether a member has yet to copy the segment under its configuration.
+func (s *segment) needsCopy() bool { return s.phase != phaseVoting && !s.isCopied }
+
+func (s *segment) isBootConfirmed() bool {
+	if !s.isConfirmed && s.node.witness.isBootConfirmed(&s.config, s.answeredPeers) {
+		s.isConfirmed, s.answeredPeers = true, nil
 	}
-	s.isConfirmed = s.isConfirmed || s.node.witness.isBootConfirmed(&s.config)
 	return s.isConfirmed
 }
 
-// canServeSuccessor reports whether this replica is the configuration's retired
-// member, has everything that it acknowledged, and was replaced by requester.
-func (s *segment) canServeSuccessor(requester *vdisk.Member) bool {
-	if s.phase != phaseRemoved || s.lastVotingConfig == nil || !isSuccessor(&s.config, requester.JoinedVersion) {
-		return false
-	}
-	retired, voter := &s.config.Retired, findMember(s.lastVotingConfig, s.node.config.Name)
-	return retired.Node == voter.Node && retired.JoinedVersion == voter.JoinedVersion && retired.JoinedVersion == s.joinedVersion &&
-		retired.Incarnation == voter.Incarnation && retired.Incarnation == s.node.witness.incarnation.Load() &&
-		s.node.witness.isBootConfirmed(s.lastVotingConfig)
-}
-
-// isSuccessor reports whether the member that joined in joinedVersion replaced config.Retired.
-func isSuccessor(config *vdisk.SegmentConfig, joinedVersion uint32) bool {
-	return config.RetiredVersion != 0 && config.RetiredVersion == joinedVersion
+// canVote reports whether the replica answers hosts.
+func (s *segment) canVote() bool {
+	return (s.phase == phaseVoting || s.phase == phaseLearning) && s.isMember() && s.isBootConfirmed()
 }
 
 func (s *segment) getState() wire.SegmentState {
@@ -121,16 +118,16 @@ func (s *segment) recordFence() {
 // mergeState adopts everything in other that is newer. The seals come first,
 // because the watermark must not settle a write that they void.
 func (s *segment) mergeState(other *wire.SegmentState) error {
+	isSealNewer := other.GetSeal().Epoch > s.state.GetSeal().Epoch
+	if isSealNewer {
+		if err := s.applySeals(other.Seals); err != nil {
+			return err
+		}
+	}
 	next := s.metadata
 	state := &next.state
-	isSealNewer := other.GetSeal().Epoch > state.GetSeal().Epoch
 	if isSealNewer {
-		for _, seal := range other.Seals {
-			if err := s.voidWrites(seal); err != nil {
-				return err
-			}
-		}
-		state.Seals = other.Seals
+		state.Seals = s.node.truncateSeals(other.Seals)
 	}
 	state.Fence = max(state.Fence, other.Fence, state.GetSeal().Epoch)
 	state.Grants = mergeGrants(state.Grants, other.Grants, state.Fence)
@@ -148,28 +145,6 @@ func (s *segment) mergeState(other *wire.SegmentState) error {
 	return s.settle(other.Watermark)
 }
 
-func (s *segment) voidWrites(seal wire.Seal) error {
-	if testhook.IsMutated(testhook.DropSeal) || slices.Contains(s.state.Seals, seal) {
-		return nil
-	}
-	return s.noteMutation(s.node.engine.Void(s.key, seal.Watermark, vdisk.Version{Epoch: seal.Epoch}))
-}
-
-// extendSeals returns the chain that ends in a host's newer seal, from the known
-// seals. If they lack the one that it inherits, a peer must supply the chain.
-func (s *segment) extendSeals(known []wire.Seal, seal wire.Seal) ([]wire.Seal, error) {
-	if index := slices.Index(known, seal); index >= 0 {
-		return known[:index+1], nil
-	}
-	keptCount := 1 + slices.IndexFunc(known, func(earlier wire.Seal) bool { return earlier.Epoch == seal.Previous })
-	if (keptCount == 0 && seal.Previous != 0) || keptCount == wire.MaxSealCount {
-		testhook.MarkBranch("replica.seal-missing")
-		s.markChanged(true)
-		return nil, errSealMissing
-	}
-	return append(slices.Clone(known[:keptCount]), seal), nil
-}
-
 func (s *segment) settle(watermark vdisk.Version) error {
 	if !s.watermark.Less(watermark) {
 		return nil
@@ -184,10 +159,14 @@ func (s *segment) settle(watermark vdisk.Version) error {
 
 // noteCorrupt schedules the repair of a stored version.
 func (s *segment) noteCorrupt(damaged blockVersion) {
-	if len(s.corrupt) < maxDamagedCount && !slices.Contains(s.corrupt, damaged) {
+	if len(s.corrupt) < maxCorruptCount && !s.corrupt[damaged] {
 		s.node.config.Logger.Warn("block is corrupt", "segment", s.key, "block", damaged.block, "version", damaged.version)
 		s.node.corruptBlockCount.Add(1)
-		s.corrupt = append(s.corrupt, damaged)
+		if s.corrupt == nil {
+			s.corrupt = map[blockVersion]bool{}
+		}
+		s.corrupt[damaged] = true
+		s.lag.markBehind()
 		s.markChanged(true)
 	}
 }

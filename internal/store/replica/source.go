@@ -32,21 +32,28 @@ func (h *handler) handlePeerRequest(request *wire.Message) {
 // servePeerRequest adds the reply. It returns the reads that complete it, if any.
 func (h *handler) servePeerRequest(request *wire.Message, s *segment) *pullReply {
 	segmentBlocks := wire.GetSegmentBlocks(&s.config)
-	switch requester := findMember(&s.config, h.name); {
-	case requester == nil:
+	switch {
+	case !hasNode(&s.config, h.name):
 		h.denyRequest(request, fmt.Errorf("node %q is not a member of segment %s", h.name, s.key))
 		return nil
 	case request.FirstBlock >= segmentBlocks:
 		h.denyRequest(request, fmt.Errorf("%s starts at block %d, expected less than %d", request.Kind, request.FirstBlock, segmentBlocks))
 		return nil
-	case (!s.canVote() && !s.canServeSuccessor(requester)) || s.mergeState(&request.Body.State) != nil:
+	case !s.admitPeerRequest(request, h.name):
 		h.addReply(request, wire.StatusUnavailable, nil, 0)
 		return nil
 	}
-	// The position covers the configuration too, so a rebuild sees nothing of
+	// The position covers the configuration too, so a copy sees nothing of
 	// this replica before it durably rejects the older configurations.
 	reply := h.addReply(request, wire.StatusOK, &wire.Body{State: s.getState()}, s.position)
+	if reply.Position = h.node.witness.getReport(h.name); reply.Position.Boot != 0 {
+		reply.Position.Log = max(reply.Position.Log, s.position)
+	}
 	if request.Kind == wire.KindCompare {
+		reply.Body.Limit = s.getHighestUnsettled()
+		if reply.Body.Limit.Less(request.Body.Limit) && s.watermark.Less(request.Body.Limit) {
+			s.markChanged(false)
+		}
 		s.listDigests(request, reply)
 		return nil
 	}
@@ -60,6 +67,34 @@ func (h *handler) servePeerRequest(request *wire.Message, s *segment) *pullReply
 	return pull
 }
 
+// admitPeerRequest merges the peer's state, and reports whether the replica may serve the request.
+func (s *segment) admitPeerRequest(request *wire.Message, requester string) bool {
+	// The merge can make a voter rebuild.
+	if !s.isSource() || s.mergeState(&request.Body.State) != nil || s.phase == phaseRebuilding {
+		return false
+	}
+	// A copy starts with this request, and does not outlast its connection.
+	isCopy := request.Kind == wire.KindPullUnsettled && request.Flags&wire.FlagCatchUp == 0
+	return !isCopy || s.canServeCopy(requester)
+}
+
+// isSource reports whether peers may pull from the replica.
+func (s *segment) isSource() bool {
+	if s.phase == phaseSeeding {
+		index := s.node.findSelf(&s.config)
+		return index >= 0 && s.config.IsSeed(index)
+	}
+	return s.phase == phaseVoting && s.canVote()
+}
+
+// getHighestUnsettled returns the zero Version if every write is settled.
+func (s *segment) getHighestUnsettled() vdisk.Version {
+	if extents := s.node.engine.ListUnsettled(s.key); len(extents) > 0 {
+		return extents[len(extents)-1].Version
+	}
+	return vdisk.Version{}
+}
+
 func (s *segment) listDigests(request, reply *wire.Message) {
 	digests := s.node.engine.ListDigests(s.key, getChunk(request.FirstBlock), wire.MaxDigestCount+1)
 	if len(digests) > wire.MaxDigestCount {
@@ -69,9 +104,6 @@ func (s *segment) listDigests(request, reply *wire.Message) {
 	}
 	for _, digest := range digests {
 		reply.Body.Digests = append(reply.Body.Digests, wire.Digest{Chunk: digest.Chunk, Value: digest.Digest})
-	}
-	for _, lost := range s.lost {
-		reply.Body.Extents = append(reply.Body.Extents, wire.Extent{Version: lost.version, FirstBlock: lost.block, BlockCount: 1, State: wire.BlockCorrupt})
 	}
 }
 
@@ -92,6 +124,14 @@ type pullReply struct {
 // where to continue and returns false.
 func (p *pullReply) addExtent(extent engine.Extent) bool {
 	body := p.message.Body
+	if count := len(body.Extents); count > 0 && extent.IsZero {
+		last := &body.Extents[count-1]
+		if last.State == wire.BlockZero && last.Version == extent.Version && last.FirstBlock+uint64(last.BlockCount) == extent.FirstBlock &&
+			last.BlockCount+extent.BlockCount <= vdisk.MaxZeroBlocks {
+			last.BlockCount += extent.BlockCount
+			return true
+		}
+	}
 	added := wire.Extent{Version: extent.Version, FirstBlock: extent.FirstBlock, BlockCount: extent.BlockCount, State: wire.BlockZero}
 	switch {
 	case len(body.Extents) == wire.MaxExtentCount:
@@ -111,9 +151,18 @@ func (p *pullReply) addExtent(extent engine.Extent) bool {
 	return false
 }
 
-// selectSettled selects, from the request's first block to the end of its chunk,
-// the settled versions that are higher than the requester's.
+// selectSettled selects the settled versions of the request's range that are higher than the requester's.
 func (p *pullReply) selectSettled(request *wire.Message) {
+	end := request.FirstBlock + uint64(min(max(request.BlockCount, 1), vdisk.MaxZeroBlocks))
+	for chunk := getChunk(request.FirstBlock); getChunkStart(chunk) < end; chunk++ {
+		if !p.selectChunk(request, chunk) {
+			return
+		}
+	}
+}
+
+// selectChunk returns false if the reply is full.
+func (p *pullReply) selectChunk(request *wire.Message, chunk uint32) bool {
 	known := request.Body.Extents
 	isNeeded := func(block uint64, version vdisk.Version) bool {
 		for len(known) > 0 && known[0].FirstBlock+uint64(known[0].BlockCount) <= block {
@@ -121,17 +170,24 @@ func (p *pullReply) selectSettled(request *wire.Message) {
 		}
 		return block >= request.FirstBlock && (len(known) == 0 || known[0].FirstBlock > block || known[0].Version.Less(version))
 	}
-	for _, extent := range p.segment.node.engine.ListSettled(p.segment.key, getChunk(request.FirstBlock)) {
+	for _, extent := range p.segment.node.engine.ListSettled(p.segment.key, chunk) {
+		if len(known) == 0 && extent.FirstBlock >= request.FirstBlock {
+			if !p.addExtent(extent) {
+				return false
+			}
+			continue
+		}
 		for run := range splitExtent(extent, func(block uint64) bool { return isNeeded(block, extent.Version) }) {
 			if !p.addExtent(run) {
-				return
+				return false
 			}
 		}
 	}
+	return true
 }
 
 // selectUnsettled stops at the highest version that existed at the first
-// request, so that a stream of new writes cannot prolong a rebuild.
+// request, so that a stream of new writes cannot prolong a transfer.
 func (p *pullReply) selectUnsettled(request *wire.Message) {
 	extents := p.segment.node.engine.ListUnsettled(p.segment.key)
 	cursor, limit := request.Body.Cursor, request.Body.Limit
@@ -139,7 +195,14 @@ func (p *pullReply) selectUnsettled(request *wire.Message) {
 		limit = extents[len(extents)-1].Version
 	}
 	p.message.Body.Limit = limit
+	known := make(map[wire.Extent]bool, len(request.Body.Extents))
+	for _, extent := range request.Body.Extents {
+		known[extent] = true
+	}
 	for _, extent := range extents {
+		if known[describeExtent(extent)] {
+			continue
+		}
 		end := extent.FirstBlock + uint64(extent.BlockCount)
 		if extent.Version.Less(cursor) || (extent.Version == cursor && end <= request.FirstBlock) {
 			continue

@@ -8,21 +8,24 @@ import (
 
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/engine"
 	"drainless/internal/store/wire"
 )
 
 var errConfigChanged = errors.New("the configuration changed")
 
-// pair is one replica together with one of its two peers, under one
-// configuration. The repairer's mutex guards it.
+// pair is one replica together with one of its peers, in one segment.repairRound.
+// The repairer's mutex guards it.
 type pair struct {
 	segment *segment
 	peer    *peer
 	context *wire.Context
-	version uint32
-	// isRebuildOnly marks the three pairs of a rebuild that may also copy from the
-	// retired member. They end when the replica votes.
-	isRebuildOnly bool
+	round   uint64
+	// isSource is false for a peer that is only a witness, such as a learner.
+	isSource bool
+	// isCopy is true if the transfer is part of a copy, and isCopied once it has finished.
+	isCopy, isCopied bool
+	isProbing        bool
 
 	// isWaiting is true while the pair is in peer.waiting, until dueTime.
 	isWaiting bool
@@ -30,8 +33,8 @@ type pair struct {
 	// transfer is nil unless one runs.
 	transfer     *transfer
 	failureCount int
-	// isCopied is true once a rebuild has everything from this peer.
-	isCopied bool
+	// isOutOfSpace is true if this node had no space for the latest transfer.
+	isOutOfSpace bool
 	// peerSeal is the highest seal that the peer has reported as a voting member.
 	peerSeal vdisk.Epoch
 }
@@ -39,95 +42,82 @@ type pair struct {
 // transfer is one pass that pulls from a peer whatever it has that is newer.
 // Each request and reply also exchanges the state of the two replicas.
 //
-// A catch-up compares digests and pulls the settled versions of the chunks that
-// differ. A rebuild pulls the unsettled writes before that: a write only ever
-// moves from unsettled to settled, so this order cannot miss one.
+// A catch-up compares digests, and pulls the settled versions of the chunks that
+// differ and the unsettled writes, if the peer has any. A copy pulls the unsettled
+// writes first: a write only ever moves from unsettled to settled, so this order
+// cannot miss one.
 type transfer struct {
-	pair      *pair
-	isRebuild bool
+	pair *pair
 	// steps has the requests that have not been sent.
 	steps            []step
 	outstandingCount int
+	// activityTime is that of the latest request or reply.
+	activityTime time.Duration
+	// missCount and watermark are the arguments of lagTracker.finishTransfer.
+	missCount uint64
+	watermark vdisk.Version
 }
 
 type step struct {
-	kind          wire.Kind
-	firstBlock    uint64
+	kind       wire.Kind
+	firstBlock uint64
+	// endBlock is zero unless a pull of settled versions spans several chunks.
+	endBlock      uint64
 	cursor, limit vdisk.Version
 }
 
 func newTransfer(p *pair) *transfer {
 	p.segment.mutex.Lock()
 	defer p.segment.mutex.Unlock()
-	if p.segment.phase == phaseRebuilding {
-		return &transfer{pair: p, isRebuild: true, steps: []step{{kind: wire.KindPullUnsettled}}}
+	first := step{kind: wire.KindCompare}
+	if p.pullsUnsettledFirst() {
+		first.kind = wire.KindPullUnsettled
 	}
-	return &transfer{pair: p, steps: []step{{kind: wire.KindCompare}}}
+	return &transfer{pair: p, steps: []step{first}, missCount: p.segment.lag.missCount}
+}
+
+func (p *pair) pullsUnsettledFirst() bool {
+	return p.isCopy && !testhook.IsMutated(testhook.CopySettledFirst)
 }
 
 func (t *transfer) isDone() bool { return len(t.steps) == 0 && t.outstandingCount == 0 }
 
-// isCurrent requires the segment's mutex.
-func (p *pair) isCurrent() bool {
-	return p.segment.isMember() && p.segment.config.Version == p.version && (!p.isRebuildOnly || p.segment.phase == phaseRebuilding)
-}
+// isCurrent requires the segment's mutex, as do the other methods of pair in this file.
+func (p *pair) isCurrent() bool { return p.segment.isMember() && p.segment.repairRound == p.round }
 
-func (t *transfer) takeRequest() (wire.Message, error) {
-	next, s := t.steps[0], t.pair.segment
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !t.pair.isCurrent() {
-		return wire.Message{}, errConfigChanged
-	}
-	t.steps = t.steps[1:]
-	t.outstandingCount++
-	body := &wire.Body{State: s.getState(), Cursor: next.cursor, Limit: next.limit}
-	if next.kind == wire.KindPullSettled {
-		body.Extents = s.listIntactSettled(getChunk(next.firstBlock))
-	}
+func (p *pair) newRequest(kind wire.Kind, firstBlock uint64) wire.Message {
+	s := p.segment
 	return wire.Message{
-		Kind: next.kind, Disk: s.key.Disk, Segment: s.key.Index, ConfigVersion: t.pair.version,
-		FirstBlock: next.firstBlock, Context: t.pair.context, Body: body,
-	}, nil
+		Kind: kind, Disk: s.key.Disk, Segment: s.key.Index, ConfigVersion: s.config.Version,
+		FirstBlock: firstBlock, Context: p.context, Body: &wire.Body{State: s.getState()},
+	}
 }
 
-func (t *transfer) handleReply(reply *wire.Message) error {
-	t.outstandingCount--
-	s := t.pair.segment
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+// mergeReply adopts the configuration or the state of a reply. Its extents count only if it returns nil.
+func (p *pair) mergeReply(reply *wire.Message) error {
+	s := p.segment
 	switch {
-	case !t.pair.isCurrent():
+	case !p.isCurrent():
 		return errConfigChanged
 	case reply.Status == wire.StatusStaleConfig && reply.Body != nil:
 		return errors.Join(errConfigChanged, s.installReportedConfig(reply.Body.Config))
 	case reply.Status != wire.StatusOK || reply.Body == nil:
 		return fmt.Errorf("the peer answered %s with status %d", reply.Kind, reply.Status)
 	}
-	if err := s.mergeState(&reply.Body.State); err != nil {
+	if p.isCopy && !testhook.IsMutated(testhook.DropLearnerWitness) {
+		s.node.witness.exchangePosition(p.peer.name, reply.Position)
+	}
+	state := reply.Body.State
+	if testhook.IsMutated(testhook.DropFenceCopy) {
+		state.Fence, state.Grants = 0, nil
+	}
+	if err := s.mergeState(&state); err != nil {
 		return err
 	}
-	t.pair.peerSeal = max(t.pair.peerSeal, reply.Body.State.GetSeal().Epoch)
-	if err := s.applyExtents(reply); err != nil {
-		return err
+	if !p.isCurrent() {
+		return errConfigChanged
 	}
-	if reply.Kind == wire.KindCompare {
-		chunks, err := s.listDifferingChunks(reply.Body.Digests)
-		if err != nil {
-			return err
-		}
-		for _, chunk := range chunks {
-			t.steps = append(t.steps, step{kind: wire.KindPullSettled, firstBlock: getChunkStart(chunk)})
-		}
-	}
-	if reply.Flags&wire.FlagMore != 0 {
-		t.steps = append(t.steps, step{kind: reply.Kind, firstBlock: reply.FirstBlock, cursor: reply.Body.Cursor, limit: reply.Body.Limit})
-	} else if reply.Kind == wire.KindPullUnsettled {
-		t.steps = append(t.steps, step{kind: wire.KindCompare})
-	}
-	if t.isDone() {
-		return t.finish()
-	}
+	p.peerSeal = max(p.peerSeal, state.GetSeal().Epoch)
 	return nil
 }
 
@@ -139,31 +129,96 @@ func (s *segment) installReportedConfig(token []byte) error {
 	return s.installConfig(&config, token)
 }
 
-// finish lets a replica vote once it has everything from two members of the
-// configuration before it joined, which intersect each of its quorums. It forgets
-// the inherited seals once all three members have applied the current one.
-func (t *transfer) finish() error {
-	s := t.pair.segment
-	t.pair.isCopied = t.pair.isCopied || t.isRebuild
-	next, seal := s.metadata, s.state.GetSeal()
-	switch {
-	case s.phase == phaseRebuilding:
-		// Next is the other peer or, after both, the writes that went only to them.
-		s.markChanged(true)
-		if !slices.ContainsFunc(s.pairs, func(p *pair) bool { return p != t.pair && p.isCopied }) || !t.pair.isCopied {
-			return nil
+func (t *transfer) takeRequest() (wire.Message, error) {
+	next, s := t.steps[0], t.pair.segment
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !t.pair.isCurrent() {
+		return wire.Message{}, errConfigChanged
+	}
+	t.steps = t.steps[1:]
+	t.outstandingCount++
+	request := t.pair.newRequest(next.kind, next.firstBlock)
+	switch body := request.Body; {
+	case next.kind == wire.KindCompare:
+		body.Limit = s.getHighestUnsettled()
+	case next.kind == wire.KindPullUnsettled:
+		unsettled := slices.DeleteFunc(s.node.engine.ListUnsettled(s.key), func(extent engine.Extent) bool { return extent.Version.Less(next.cursor) })
+		body.Cursor, body.Limit, body.Extents = next.cursor, next.limit, s.describeIntact(unsettled)
+		if !t.pair.isCopy {
+			request.Flags = wire.FlagCatchUp
 		}
-		testhook.MarkBranch("replica.rebuilt")
-		next.phase = phaseVoting
-		if err := s.saveMetadata(next); err != nil {
+	case next.endBlock > next.firstBlock:
+		request.BlockCount = uint32(next.endBlock - next.firstBlock)
+	default:
+		body.Extents = s.describeIntact(s.node.engine.ListSettled(s.key, getChunk(next.firstBlock)))
+	}
+	return request, nil
+}
+
+func (t *transfer) handleReply(sent step, reply *wire.Message) error {
+	t.outstandingCount--
+	s := t.pair.segment
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := t.pair.mergeReply(reply); err != nil {
+		return err
+	}
+	if reply.Kind != wire.KindPullUnsettled || !testhook.IsMutated(testhook.DropUnsettledCopy) {
+		if err := s.applyExtents(reply); err != nil {
 			return err
 		}
-		s.node.config.Logger.Debug("replica is rebuilt", "segment", s.key, "configuration", s.config.Version)
-		s.updateReport(nil)
-	case len(s.state.Seals) > 1 && !slices.ContainsFunc(s.pairs, func(p *pair) bool { return p.peerSeal != seal.Epoch }):
-		testhook.MarkBranch("replica.seals-pruned")
-		next.state.Seals = []wire.Seal{seal}
-		return s.saveMetadata(next)
 	}
-	return nil
+	if reply.Kind == wire.KindCompare {
+		if sent.firstBlock == 0 {
+			t.watermark = reply.Body.State.Watermark
+			if !t.pair.pullsUnsettledFirst() && reply.Body.Limit != (vdisk.Version{}) {
+				t.steps = append(t.steps, step{kind: wire.KindPullUnsettled, limit: reply.Body.Limit})
+			}
+		}
+		t.addPulls(s.listDifferingChunks(reply.Body.Digests))
+	}
+	if reply.Flags&wire.FlagMore != 0 {
+		sent.firstBlock, sent.cursor, sent.limit = reply.FirstBlock, reply.Body.Cursor, reply.Body.Limit
+		t.steps = append(t.steps, sent)
+	} else if reply.Kind == wire.KindPullUnsettled && t.pair.pullsUnsettledFirst() {
+		t.steps = append(t.steps, step{kind: wire.KindCompare})
+	}
+	if !t.isDone() {
+		return nil
+	}
+	s.lag.finishTransfer(t.missCount, t.watermark)
+	t.pair.peer.repairer.watchSegment(s)
+	if t.pair.isCopied = t.pair.isCopy; t.pair.isCopy {
+		return s.finishCopy()
+	}
+	return s.pruneSeals()
+}
+
+// addPulls adds a step per chunk. Adjacent chunks have equal digests if one zero
+// range covers them, and share a step.
+func (t *transfer) addPulls(digests []wire.Digest) {
+	canSpanChunks := t.pair.peer.link.GetVersion() > wire.MinProtocolVersion
+	for len(digests) > 0 {
+		first, count := digests[0], uint32(1)
+		next := step{kind: wire.KindPullSettled, firstBlock: getChunkStart(first.Chunk)}
+		for canSpanChunks && int(count) < min(len(digests), vdisk.MaxZeroBlocks/engine.ChunkBlocks) &&
+			digests[count] == (wire.Digest{Chunk: first.Chunk + count, Value: first.Value}) {
+			count++
+			next.endBlock = getChunkStart(first.Chunk + count)
+		}
+		t.steps, digests = append(t.steps, next), digests[count:]
+	}
+}
+
+// pruneSeals forgets the inherited seals once every member has applied the current
+// one. A learner does not report its seal, so a joint configuration keeps them.
+func (s *segment) pruneSeals() error {
+	next, seal := s.metadata, s.state.GetSeal()
+	if len(s.state.Seals) <= 1 || s.config.IsJoint() || slices.ContainsFunc(s.pairs, func(p *pair) bool { return p.peerSeal != seal.Epoch }) {
+		return nil
+	}
+	testhook.MarkBranch("replica.seals-pruned")
+	next.state.Seals = []wire.Seal{seal}
+	return s.saveMetadata(next)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/wire"
@@ -16,11 +17,8 @@ const (
 	// witnessInterval is the least time between two reports of this node's
 	// position, and between two saves of the positions of its peers.
 	witnessInterval = 200 * time.Millisecond
-	// confirmationGrace is how long after a restart a replica insists on both peers.
+	// confirmationGrace is how long after a restart a replica waits for all of its peers.
 	confirmationGrace = time.Second
-	// UntaggedEvidencePeriod is the uptime after which a disk that was written
-	// without a tag key stops believing the positions that it cannot verify.
-	UntaggedEvidencePeriod = time.Hour
 
 	maxBootCount           = 64
 	maxIncarnationsPerPeer = 4
@@ -51,9 +49,11 @@ type witness struct {
 	isNewIncarnation     bool
 	isIncarnationUnsaved bool
 	isAdmitted           bool
-	confirmedPeers       map[string]bool
-	isMetadataUnsaved    bool
-	nextSaveTime         time.Duration
+	// canReleaseOwners is false under a controller of the previous release.
+	canReleaseOwners  bool
+	confirmedPeers    map[string]bool
+	isMetadataUnsaved bool
+	nextSaveTime      time.Duration
 }
 
 type nodeMetadata struct {
@@ -62,9 +62,6 @@ type nodeMetadata struct {
 	// remembered is ordered by first report.
 	remembered []peerPosition
 	tagKey     tagKey
-	// acceptsUntaggedEvidence is set when a used disk gets its key. Hosts then have
-	// positions without a tag, or with that of a key which a rollback has lost.
-	acceptsUntaggedEvidence bool
 }
 
 type bootRecord struct {
@@ -78,7 +75,7 @@ type peerPosition struct {
 	position wire.Position
 }
 
-func (m *nodeMetadata) code(c *wire.Coder) {
+func (m *nodeMetadata) serializeFields(c *wire.Coder) {
 	version := codeFormatVersion(c)
 	wire.CodeList(c, &m.boots, maxBootCount, func(record *bootRecord, c *wire.Coder) {
 		wire.CodeUint64(c, &record.boot)
@@ -88,16 +85,16 @@ func (m *nodeMetadata) code(c *wire.Coder) {
 		wire.CodeString(c, &peer.node, maxNodeNameBytes)
 		peer.position.Code(c)
 	})
-	if version >= 2 {
-		wire.CodeUint64(c, &m.tagKey[0])
-		wire.CodeUint64(c, &m.tagKey[1])
-		wire.CodeBool(c, &m.acceptsUntaggedEvidence)
+	wire.CodeUint64(c, &m.tagKey[0])
+	wire.CodeUint64(c, &m.tagKey[1])
+	if version == minMetadataFormatVersion {
+		wire.CodeBool(c, new(bool)) // Unused.
 	}
 }
 
 func (w *witness) load(n *Node) error {
 	if blob := n.engine.GetNodeMetadata(); len(blob) > 0 {
-		if err := wire.Unmarshal(blob, w.code); err != nil {
+		if err := wire.Unmarshal(blob, w.serializeFields); err != nil {
 			return err
 		}
 	}
@@ -105,20 +102,19 @@ func (w *witness) load(n *Node) error {
 	w.node, w.bootTime, w.confirmedPeers = n, n.config.Now(), map[string]bool{}
 	w.boot = state.BootCount<<32 | n.config.Random()>>32
 	w.incarnation.Store(state.Incarnation)
-	w.isNewIncarnation = state.BootCount == 1
+	w.isNewIncarnation = state.BootCount == 1 || n.engine.GetDamage().LostCommitCount > 0
 	if last := len(w.boots) - 1; last >= 0 {
 		w.boots[last].end = n.engine.GetRecoveredState().Position
 	}
 	w.boots = append(w.boots[max(0, len(w.boots)-maxBootCount+1):], bootRecord{boot: w.boot})
 	if w.tagKey == (tagKey{}) {
-		w.tagKey, w.acceptsUntaggedEvidence = tagKey{n.config.Random(), n.config.Random()}, !w.isNewIncarnation
+		w.tagKey = tagKey{n.config.Random(), n.config.Random()}
 	}
 	var err error
 	if w.tagger, err = newTagger(w.tagKey); err != nil {
 		return err
 	}
-	_, err = n.engine.SetNodeMetadata(wire.Marshal(w.code))
-	return err
+	return w.saveMetadata()
 }
 
 // isForeignBoot reports whether position names a boot other than this process.
@@ -149,7 +145,7 @@ func (w *witness) checkHostEvidence(remembered wire.Position, tag uint64, host s
 	if !w.lacksPosition(remembered) {
 		return false
 	}
-	if !w.acceptsUntaggedEvidence && tag != w.tagger.computeTag(remembered, new(tagBuffer)) {
+	if tag != w.tagger.computeTag(remembered, new(tagBuffer)) {
 		return true
 	}
 	w.replaceIncarnation(host)
@@ -177,47 +173,66 @@ func (w *witness) saveIncarnation() {
 	w.node.config.RequestCommit()
 }
 
-// Admit applies the controller's answer to a Hello that reported incarnation. If
-// isRolledBack, the node takes a new incarnation, unless it already has.
-func (n *Node) Admit(incarnation uint64, isRolledBack bool) {
-	w := &n.witness
+// applyAdmission applies the controller's answer to a Hello that reported incarnation. If
+// it was rolled back, the node takes a new incarnation, unless it already has.
+func (w *witness) applyAdmission(incarnation uint64, admission *nodepb.AdmitStore) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	switch {
 	case incarnation != w.incarnation.Load():
-	case isRolledBack:
+	case admission.GetIsRolledBack():
 		w.replaceIncarnation("controller")
 	default:
-		w.isAdmitted = true
+		w.isAdmitted, w.canReleaseOwners = true, admission.GetCanReleaseOwners()
 	}
 }
 
-// confirmBoot takes what a peer remembers of this node.
-func (w *witness) confirmBoot(peer string, remembered wire.Position) {
+// checkPosition takes a new incarnation if the disk lacks a position that the controller relays.
+func (w *witness) checkPosition(remembered wire.Position) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.lacksPosition(remembered) {
+		w.replaceIncarnation("controller")
+	}
+}
+
+// confirmBoot takes what a peer remembers of this node. Only its first answer is
+// evidence: a foreign position after it comes from a copy of the disk that runs elsewhere.
+func (w *witness) confirmBoot(peer string, remembered wire.Position) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !w.confirmedPeers[peer] && w.lacksPosition(remembered) {
 		w.replaceIncarnation(peer)
 	}
 	w.confirmedPeers[peer] = true
 }
 
-// isBootConfirmed reports whether a replica of the configuration may vote. Both
-// peers must have been asked. After the grace period one witness suffices, so
-// that neither a dead peer nor a dead controller blocks the segment.
-func (w *witness) isBootConfirmed(config *vdisk.SegmentConfig) bool {
+// isBootConfirmed reports whether a replica of the configuration may answer hosts.
+// Every peer must have confirmed the boot, and be among answeredPeers, since a newer
+// configuration may name another witness. After the grace period one witness
+// suffices, so that neither a dead peer nor a dead controller blocks the segment.
+func (w *witness) isBootConfirmed(config *vdisk.SegmentConfig, answeredPeers []string) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	peerCount := 0
-	for _, member := range config.Members {
-		if w.confirmedPeers[member.Node] {
-			peerCount++
+	hasAllPeers, hasWitness := true, w.isAdmitted
+	for _, member := range config.ListMembers() {
+		if member.Node != w.node.config.Name {
+			hasAllPeers = hasAllPeers && w.confirmedPeers[member.Node] && slices.Contains(answeredPeers, member.Node)
+			hasWitness = hasWitness || w.confirmedPeers[member.Node]
 		}
 	}
-	if w.isNewIncarnation || peerCount == vdisk.ReplicaCount-1 {
-		return true
+	return w.isNewIncarnation || hasAllPeers || hasWitness && w.node.config.Now() >= w.bootTime+confirmationGrace
+}
+
+// checkCopyWitnesses reports whether the controller and the requester of a copy have
+// checked this boot, and whether the disk's owner must do so too.
+func (w *witness) checkCopyWitnesses(requester string) (isChecked, needsOwner bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.isNewIncarnation {
+		return true, false
 	}
-	return (peerCount > 0 || w.isAdmitted) && w.node.config.Now() >= w.bootTime+confirmationGrace
+	return w.isAdmitted && w.confirmedPeers[requester], w.canReleaseOwners
 }
 
 // getReport returns the position to report to a peer. Until that peer has
@@ -263,6 +278,22 @@ func (w *witness) exchangePosition(peer string, reported wire.Position) wire.Pos
 	return wire.Position{}
 }
 
+func (w *witness) saveMetadata() error {
+	_, err := w.node.engine.SetNodeMetadata(wire.Marshal(w.serializeFields))
+	w.isMetadataUnsaved = err != nil
+	return err
+}
+
+// savePositions logs the positions of the peers ahead of the caller's next mutation.
+func (w *witness) savePositions() error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !w.isMetadataUnsaved {
+		return nil
+	}
+	return w.saveMetadata()
+}
+
 // tick reports whether something is still unsaved.
 func (w *witness) tick(now time.Duration) bool {
 	w.mutex.Lock()
@@ -270,12 +301,9 @@ func (w *witness) tick(now time.Duration) bool {
 	if w.isIncarnationUnsaved {
 		w.saveIncarnation()
 	}
-	if w.acceptsUntaggedEvidence && now >= w.bootTime+UntaggedEvidencePeriod {
-		w.acceptsUntaggedEvidence, w.isMetadataUnsaved = false, true
-	}
 	if w.isMetadataUnsaved && now >= w.nextSaveTime {
-		_, err := w.node.engine.SetNodeMetadata(wire.Marshal(w.code))
-		w.isMetadataUnsaved, w.nextSaveTime = err != nil, now+witnessInterval
+		_ = w.saveMetadata() // A later tick repeats it.
+		w.nextSaveTime = now + witnessInterval
 		w.node.config.RequestCommit()
 	}
 	return w.isIncarnationUnsaved || w.isMetadataUnsaved

@@ -14,13 +14,18 @@ type writeBatch struct {
 	checksums []uint32
 }
 
-func (b *writeBatch) addRequest(request *wire.Message) {
+func (b *writeBatch) addRequest(request *wire.Message, s *segment) {
 	write := engine.Write{
 		Version:    vdisk.Version{Epoch: request.Epoch, Sequence: request.Sequence},
 		FirstBlock: request.FirstBlock, BlockCount: request.BlockCount,
+		IsLost: request.Kind == wire.KindZero && request.Flags&wire.FlagLost != 0,
 	}
-	if request.Flags&wire.FlagRecovery != 0 {
+	// A discard frees nothing until the watermark passes it, which needs every earlier write.
+	if request.Flags&wire.FlagRecovery != 0 || s.watermark.Less(write.Version) && write.Version.Less(s.lastDiscard) {
 		write.Purpose = engine.PurposeRecovery
+	}
+	if request.Kind == wire.KindZero && s.lastDiscard.Less(write.Version) {
+		s.lastDiscard = write.Version
 	}
 	if request.Kind == wire.KindWrite {
 		start := len(b.checksums)
@@ -45,7 +50,7 @@ func (h *handler) storeWrites(run []wire.Message, s *segment) {
 	defer batch.reset()
 	for index := range run {
 		if run[index].Kind.IsWrite() {
-			batch.addRequest(&run[index])
+			batch.addRequest(&run[index], s)
 		}
 	}
 	for next := 0; next < len(batch.writes); {
@@ -54,10 +59,13 @@ func (h *handler) storeWrites(run []wire.Message, s *segment) {
 		s.node.acceptedWriteCount.Add(uint64(storedCount))
 		for _, request := range batch.requests[next : next+storedCount] {
 			s.recordWrite(request, true)
+			s.lag.addWrite(vdisk.Version{Epoch: request.Epoch, Sequence: request.Sequence})
 			h.addVote(request, s, wire.StatusOK, s.position)
 		}
+		s.markChanged(false)
 		if next += storedCount; err != nil {
-			h.deferRequest(batch.requests[next])
+			s.lag.markBehind()
+			h.deferRequest(batch.requests[next], err)
 			next++
 		}
 	}

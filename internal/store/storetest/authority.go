@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
 )
@@ -13,9 +14,15 @@ const reconcileDelay = 10 * time.Millisecond
 
 // Authority stands in for the controller. It signs grants and configurations,
 // remembers each node's durable position, lets a node with a new incarnation
-// rejoin its segments, and drops the replicas that were replaced. It is not
-// subject to the network's faults, and it tells hosts nothing.
+// rejoin its segments, promotes learners and drops the replicas that were replaced.
+// It is the only proposer, so it runs no Paxos. It is not subject to the network's faults, and it tells hosts nothing.
 type Authority struct {
+	// IsPreviousRelease selects the behaviour of a controller without learners, which releases no owner.
+	IsPreviousRelease bool
+	// IsPromotionPaused keeps joint configurations joint.
+	IsPromotionPaused bool
+
+	ignoresHeartbeats    bool
 	cluster              *Cluster
 	disks                []*Disk
 	isDown               bool
@@ -29,6 +36,8 @@ type Disk struct {
 	Configs         []vdisk.SegmentConfig
 	Tokens          [][]byte
 	LastGrantNumber uint32
+	// releasedGrantNumber is the argument of the latest ReleaseOwners.
+	releasedGrantNumber uint32
 }
 
 // GetKey returns the key of a segment in the engines.
@@ -70,35 +79,66 @@ func (a *Authority) IssueGrant(d *Disk, host string) []byte {
 	return vdisk.SignToken(Sign, vdisk.Grant{Disk: d.ID, Number: d.LastGrantNumber, Host: host, BootID: 1, Attempt: a.cluster.Random.Uint64()})
 }
 
-// ReplaceMember makes node a new member of a segment, in place of the one in slot.
+// signSuccessor signs the next version of a segment, after change.
+func (a *Authority) signSuccessor(d *Disk, segmentIndex int, change func(*vdisk.SegmentConfig)) {
+	config := &d.Configs[segmentIndex]
+	config.Version++
+	config.Learner, config.LearnerSlot, config.RecoveryGrant, config.SeedSlots = vdisk.Member{}, 0, 0, 0
+	change(config)
+	d.Tokens[segmentIndex] = vdisk.SignToken(Sign, *config)
+	a.scheduleReconcile()
+}
+
+// ReplaceMember makes node the voter of slot at once, as in a cluster without joint configurations.
 func (a *Authority) ReplaceMember(d *Disk, segmentIndex, slot int, node *Node) {
-	config := &d.Configs[segmentIndex]
-	config.Version++
-	config.Members[slot] = node.newMember(config.Version)
-	if config.RetiredVersion != 0 && config.Retired.Node == node.Name {
-		config.Retired, config.RetiredVersion = vdisk.Member{}, 0
+	a.signSuccessor(d, segmentIndex, func(config *vdisk.SegmentConfig) { config.Members[slot] = node.newMember(config.Version) })
+}
+
+// AddLearner starts to move slot to node.
+func (a *Authority) AddLearner(d *Disk, segmentIndex, slot int, node *Node) {
+	a.signSuccessor(d, segmentIndex, func(config *vdisk.SegmentConfig) {
+		config.Learner, config.LearnerSlot = node.newMember(config.Version), uint8(slot)
+	})
+}
+
+// MoveSlot is AddLearner, or ReplaceMember if IsPreviousRelease.
+func (a *Authority) MoveSlot(d *Disk, segmentIndex, slot int, node *Node) {
+	if a.IsPreviousRelease {
+		a.ReplaceMember(d, segmentIndex, slot, node)
+	} else {
+		a.AddLearner(d, segmentIndex, slot, node)
 	}
-	d.Tokens[segmentIndex] = vdisk.SignToken(Sign, *config)
+}
+
+// AbandonLearner ends a move without a change of voters.
+func (a *Authority) AbandonLearner(d *Disk, segmentIndex int) {
+	a.signSuccessor(d, segmentIndex, func(*vdisk.SegmentConfig) {})
+}
+
+// RecoverSegment starts a generation on nodes, from the data of those in seedSlots. Only later grants are valid in it.
+func (a *Authority) RecoverSegment(d *Disk, segmentIndex int, seedSlots uint8, nodes ...*Node) {
+	a.signSuccessor(d, segmentIndex, func(config *vdisk.SegmentConfig) {
+		config.Version = vdisk.GetFirstVersion(vdisk.GetGeneration(config.Version) + 1)
+		config.RecoveryGrant, config.SeedSlots = d.LastGrantNumber+1, seedSlots
+		for slot, node := range nodes {
+			config.Members[slot] = node.newMember(config.Version)
+		}
+	})
+}
+
+// ReleaseOwners declares that the holders of all grants up to grantNumber have ended.
+func (a *Authority) ReleaseOwners(d *Disk, grantNumber uint32) {
+	d.releasedGrantNumber = grantNumber
 	a.scheduleReconcile()
 }
 
-// NameRetiredSource lets the member that joined in retiredVersion rebuild from
-// retired, the member that it replaced.
-func (a *Authority) NameRetiredSource(d *Disk, segmentIndex int, retired vdisk.Member, retiredVersion uint32) {
-	config := &d.Configs[segmentIndex]
-	config.Version++
-	config.Retired, config.RetiredVersion = retired, retiredVersion
-	d.Tokens[segmentIndex] = vdisk.SignToken(Sign, *config)
-	a.scheduleReconcile()
-}
-
-// IsFullyReplicated reports whether every member of every changed segment is
+// IsFullyReplicated reports whether no segment has a learner, whether every member of every changed segment is
 // running and votes under the current configuration, and whether every founding
 // member still has its incarnation.
 func (a *Authority) IsFullyReplicated() bool {
 	for _, d := range a.disks {
 		for index := range d.Configs {
-			if !a.areMembersVoting(d, index) {
+			if d.Configs[index].IsJoint() || !a.areMembersVoting(d, index) {
 				return false
 			}
 		}
@@ -110,54 +150,14 @@ func (a *Authority) areMembersVoting(d *Disk, segmentIndex int) bool {
 	config := &d.Configs[segmentIndex]
 	for _, member := range config.Members {
 		n := a.cluster.GetNode(member.Node)
-		if !n.IsRunning() || !n.isAdmitted || n.Engine.GetNodeState().Incarnation != member.Incarnation {
+		if !n.IsRunning() || n.session == nil || n.Engine.GetNodeState().Incarnation != member.Incarnation {
 			return false
 		}
-		if version, isVoting := n.getReport(d.GetKey(segmentIndex)); config.Version > 1 && (version != config.Version || !isVoting) {
+		if report := n.GetReport(d.GetKey(segmentIndex)); (config.Version > 1 || report.ConfigVersion > 0) && (report.ConfigVersion != config.Version || !report.IsVoting) {
 			return false
 		}
 	}
 	return true
-}
-
-// getReport returns version zero if the node has no replica of the segment.
-func (n *Node) getReport(key engine.SegmentKey) (version uint32, isVoting bool) {
-	for _, report := range n.Replica.ListReports() {
-		if report.Key == key {
-			return report.ConfigVersion, report.IsVoting
-		}
-	}
-	return 0, false
-}
-
-// admitNode compares a new process of a node with what the authority remembers.
-func (a *Authority) admitNode(n *Node) {
-	if n.isAdmitted || (a.isDown && n.remembered.Incarnation != 0) {
-		return
-	}
-	n.isAdmitted = true
-	recovered, known := n.Engine.GetRecoveredState(), n.remembered
-	isBehind := recovered.Incarnation == known.Incarnation && recovered.Position < known.Position
-	n.Replica.Admit(recovered.Incarnation, isBehind || slices.Contains(n.retiredIncarnations, recovered.Incarnation))
-	n.rememberState()
-	n.ScheduleTick()
-}
-
-func (n *Node) rememberState() {
-	state := n.Engine.GetNodeState()
-	if state.Incarnation != n.remembered.Incarnation {
-		n.retiredIncarnations = append(n.retiredIncarnations, n.remembered.Incarnation)
-	}
-	n.remembered = state
-}
-
-func (a *Authority) noteCommit(n *Node) {
-	if n.isAdmitted {
-		n.rememberState()
-	}
-	if !a.isDown && len(n.Replica.TakeChangedReports()) > 0 {
-		a.scheduleReconcile()
-	}
 }
 
 func (a *Authority) scheduleReconcile() {
@@ -182,27 +182,42 @@ func (a *Authority) scheduleReconcile() {
 	})
 }
 
-func (a *Authority) reconcileSegment(d *Disk, segmentIndex int) {
+func (a *Authority) updateMembers(d *Disk, segmentIndex int) {
 	config := &d.Configs[segmentIndex]
-	for slot, member := range config.Members {
-		if n := a.cluster.GetNode(member.Node); n.remembered.Incarnation != member.Incarnation {
-			a.ReplaceMember(d, segmentIndex, slot, n)
+	if learner, slot := config.Learner, config.LearnerSlot; config.IsJoint() {
+		n := a.cluster.GetNode(learner.Node)
+		switch report := n.GetReport(d.GetKey(segmentIndex)); {
+		case n.remembered.Incarnation != learner.Incarnation:
+			a.AbandonLearner(d, segmentIndex)
+		case report.IsCopied && report.ConfigVersion == config.Version && !a.IsPromotionPaused:
+			n.reportedPosition = n.Engine.GetDurablePosition()
+			a.signSuccessor(d, segmentIndex, func(config *vdisk.SegmentConfig) { config.Members[slot] = learner })
 		}
-	}
-	if config.Version == 1 {
 		return
 	}
+	for slot, member := range config.Members {
+		if n := a.cluster.GetNode(member.Node); n.remembered.Incarnation != member.Incarnation && !config.IsJoint() {
+			a.MoveSlot(d, segmentIndex, slot, n)
+		}
+	}
+}
+
+func (a *Authority) reconcileSegment(d *Disk, segmentIndex int) {
+	a.updateMembers(d, segmentIndex)
+	config := &d.Configs[segmentIndex]
 	for _, n := range a.cluster.Nodes {
 		if !n.IsRunning() {
 			continue
 		}
-		version, _ := n.getReport(d.GetKey(segmentIndex))
-		isMember := slices.ContainsFunc(config.Members[:], func(member vdisk.Member) bool { return member.Node == n.Name })
-		if (isMember && version < config.Version) || (!isMember && version != 0 && a.areMembersVoting(d, segmentIndex)) {
-			if n.Replica.InstallSegment(d.Tokens[segmentIndex]) != nil {
-				a.scheduleReconcile()
-			}
-			n.ScheduleTick()
+		report := n.GetReport(d.GetKey(segmentIndex))
+		if report.AwaitedGrant != 0 && report.AwaitedGrant <= d.releasedGrantNumber {
+			release := &nodepb.OwnerRelease{DiskId: uint64(d.ID), Index: uint32(segmentIndex), GrantNumber: d.releasedGrantNumber}
+			n.ApplyCommand(&nodepb.StoreCommand{Body: &nodepb.StoreCommand_ReleaseOwners{ReleaseOwners: &nodepb.ReleaseOwners{Releases: []*nodepb.OwnerRelease{release}}}})
+		}
+		isMember := slices.ContainsFunc(config.ListMembers(), func(member vdisk.Member) bool { return member.Node == n.Name })
+		isObsolete := !isMember && report.ConfigVersion != 0 && a.areMembersVoting(d, segmentIndex)
+		if config.Version > 1 && (isMember && report.ConfigVersion < config.Version || isObsolete) {
+			n.ApplyCommand(&nodepb.StoreCommand{Body: &nodepb.StoreCommand_Install{Install: &nodepb.InstallSegments{Segments: [][]byte{d.Tokens[segmentIndex]}}}})
 		}
 	}
 }

@@ -1,14 +1,10 @@
 package storetest_test
 
 import (
-	"encoding/binary"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"drainless/internal/rpc/vdisk"
-	"drainless/internal/store/replica"
 	"drainless/internal/store/storetest"
 	"drainless/internal/store/wire"
 )
@@ -96,62 +92,4 @@ func TestProofOfARollbackIsNotValidForTheNextIncarnation(t *testing.T) {
 	f.handOff(o, "a")
 	f.RunFor(quietPeriod)
 	require.Equal(t, incarnations, f.listIncarnations())
-}
-
-// restartWithMetadataVersion1 restarts a node from the node metadata of a program
-// that made no tags. rollBack returns the disk to its state before that restart.
-func (f *fixture) restartWithMetadataVersion1(nodeIndex int) (rollBack func()) {
-	const version2FieldBytes = 17
-	node := f.Nodes[nodeIndex]
-	blob := slices.Clone(node.Engine.GetNodeMetadata())
-	binary.LittleEndian.PutUint32(blob, 1)
-	_, err := node.Engine.SetNodeMetadata(blob[:len(blob)-version2FieldBytes])
-	require.NoError(f.t, err)
-	_, err = node.Engine.Commit()
-	require.NoError(f.t, err)
-	snapshot := node.FileSystem.Clone()
-	f.restartNode(nodeIndex)
-	return func() { node.RollBack(snapshot) }
-}
-
-func TestHostDetectsARollbackToBeforeTheTagKey(t *testing.T) {
-	f := newFixture(t)
-	f.Authority.SetDown(true)
-	o := f.coldStart("a")
-	f.hold(isRepair)
-	f.write(o, 0, 1)
-	f.RunFor(quietPeriod)
-	// The peers confirm each boot, but learn no position.
-	f.observe = func(packet *storetest.Packet) {
-		if packet.Message.Kind == wire.KindWitness {
-			packet.Message.Position = wire.Position{}
-		}
-	}
-	incarnations := f.listIncarnations()
-	rollBack := f.restartWithMetadataVersion1(1)
-	f.writeWithout(o, 2, 0, 2)
-	require.Equal(t, incarnations, f.listIncarnations(), "an upgrade is not a rollback")
-	rollBack()
-	// The new key does not end the period, even after another restart.
-	f.Nodes[1].Start()
-	f.restartNode(1)
-	f.RunFor(quietPeriod)
-	require.NotEqual(t, incarnations[1], f.listIncarnations()[1])
-
-	f.Authority.SetDown(false)
-	f.releaseAll()
-	f.waitForRebuild()
-	f.requireEveryPairReads(o, 0, 2)
-}
-
-func TestUpgradedNodeRequiresTagsAfterItsFirstHour(t *testing.T) {
-	f := newFixture(t)
-	o := f.coldStart("a")
-	f.write(o, 0, 1)
-	for index := range vdisk.ReplicaCount {
-		f.restartWithMetadataVersion1(index)
-	}
-	f.requireEveryPairReads(o, 0, 1)
-	f.RunFor(replica.UntaggedEvidencePeriod)
-	f.requireFalsePositionsAreRefused(o, raiseLogPosition)
 }

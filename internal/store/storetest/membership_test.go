@@ -38,14 +38,23 @@ func TestLaggingReplicaCatchesUpWithWritesOfFencedEpochs(t *testing.T) {
 	f.waitUntil(func() bool { return f.getStored(2, 1199) == 1 && checkConvergence(f.Cluster, f.disk) == nil })
 }
 
-func TestRepairCopiesSealsButNoUnsettledWrites(t *testing.T) {
+func TestRepairCopiesSealsAndLeavesUnsettledWritesUnsettled(t *testing.T) {
 	f := newFixture(t)
 	f.abandonWrite()
 	f.RunFor(3 * replica.CompareDelay)
-	require.Equal(t, value(1), f.getStored(0, 0))
+	for _, index := range allNodes {
+		settled, _ := f.readStored(index, engine.ViewSettled, 0)
+		require.Equal(t, []value{1, 2}, []value{settled, f.getStored(index, 0)})
+	}
+
+	f = newFixture(t)
+	f.abandonWrite()
 	f.Network.Cut("b", "store-2")
-	f.coldStart("b")
+	o := f.coldStart("b")
 	f.waitUntil(func() bool { return f.getStored(2, 0) == 1 })
+	f.RunFor(3 * replica.CompareDelay)
+	f.Network.Heal()
+	f.requireEveryPairReads(o, 0, 1)
 }
 
 func TestRebuildKeepsToItsRateLimit(t *testing.T) {
@@ -205,8 +214,9 @@ func TestNodeReportsItsConfigurationToAControllerWithAnOlderOne(t *testing.T) {
 	f.Authority.ReplaceMember(f.disk, 0, 2, f.Nodes[3])
 	f.waitForRebuild()
 	require.NoError(t, f.Nodes[3].Replica.InstallSegment(older))
-	expected := replica.Report{Key: f.disk.GetKey(0), ConfigVersion: 2, IsVoting: true, Config: f.disk.Tokens[0]}
-	require.Equal(t, []replica.Report{expected}, f.Nodes[3].Replica.TakeChangedReports())
+	reports := f.Nodes[3].TakeReports()
+	require.Len(t, reports, 1)
+	require.Equal(t, []any{uint32(2), true, f.disk.Tokens[0]}, []any{reports[0].ConfigurationVersion, reports[0].IsVoting, reports[0].Configuration})
 }
 
 func TestHandoffProceedsDuringARebuild(t *testing.T) {

@@ -17,11 +17,7 @@ type Node struct {
 
 	cluster *Cluster
 	process *process
-	// remembered is what the authority knows of the node's disk, and
-	// isAdmitted whether it has checked the current process against that.
-	remembered          engine.NodeState
-	isAdmitted          bool
-	retiredIncarnations []uint64
+	admission
 
 	isCommitScheduled, isTickScheduled bool
 	isCommitStalled                    bool
@@ -42,10 +38,11 @@ func (n *Node) Start() {
 		panic(fmt.Errorf("open the engine of %s: %w", n.Name, err))
 	}
 	n.Engine, n.process = opened, &process{name: n.Name, role: replica.RoleStore, afterReceive: n.ScheduleTick}
-	n.isCommitScheduled, n.isTickScheduled, n.isCommitStalled, n.isAdmitted = false, false, false, false
+	n.isCommitScheduled, n.isTickScheduled, n.isCommitStalled, n.session = false, false, false, nil
 	config := replica.Config{
 		Name: n.Name, Engine: opened, Verifier: Verify, Dial: c.Network.newDialer(n.process),
 		Now: c.Now, Random: c.Random.Uint64, RequestCommit: n.scheduleCommit, OnIncarnation: c.Authority.scheduleReconcile,
+		OnReport: c.Authority.scheduleReconcile,
 	}
 	if c.config.ConfigureNode != nil {
 		c.config.ConfigureNode(&config)

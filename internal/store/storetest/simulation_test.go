@@ -45,11 +45,11 @@ type simulation struct {
 	snapshots []snapshot
 	// coldStartCount tells whether the guest's state has all that hosts ever saw.
 	coldStartCount int
-	// isAuthorityDown marks a rollback that only hosts and peers can detect.
-	isAuthorityDown bool
-	// hasRestarts is false if the mix never restarts a retired member.
-	hasRestarts bool
-	violation   error
+	// hasHiddenRollback marks a rollback that only hosts and peers can detect.
+	hasHiddenRollback bool
+	// unmounted has the real directories of the nodes that run on an empty one.
+	unmounted map[*storetest.Node]*engine.MemoryFileSystem
+	violation error
 }
 
 type snapshot struct {
@@ -61,7 +61,7 @@ func pick[T any](s *storetest.Scheduler, choices ...T) T { return choices[s.Rand
 
 func newSimulation(seed uint64) *simulation {
 	scheduler := storetest.NewScheduler(seed)
-	s := &simulation{}
+	s := &simulation{unmounted: map[*storetest.Node]*engine.MemoryFileSystem{}}
 	s.Cluster = storetest.New(scheduler, storetest.Config{
 		NodeCount:      pick(scheduler, 3, 4, 4, 5),
 		MaxCommitDelay: pick(scheduler, 50*time.Microsecond, 5*time.Millisecond),
@@ -72,6 +72,7 @@ func newSimulation(seed uint64) *simulation {
 		},
 		ConfigureNode: func(config *replica.Config) { config.Recorder = s },
 	})
+	s.Authority.IsPreviousRelease = s.DrawChance(0.2)
 	blockCount := pick(scheduler, 3, 12, 40)
 	s.disk = s.Authority.CreateDisk(uint64(blockCount), uint64(pick(scheduler, blockCount, blockCount, blockCount/2)))
 	s.model, s.snapshots = newModel(blockCount), make([]snapshot, len(s.Nodes))
@@ -89,7 +90,7 @@ func newSimulation(seed uint64) *simulation {
 		s.addAction(s.corruptBlock, 5)
 		return s
 	}
-	for _, fault := range []func(){s.crashNode, s.wipeNode, s.rollBackNode, s.replaceMember, s.fillDisk} {
+	for _, fault := range []func(){s.crashNode, s.wipeNode, s.rollBackNode, s.replaceMember, s.abandonMove, s.unmountDirectory, s.fillDisk} {
 		s.addAction(fault, 0, 0, 1, 3)
 	}
 	return s
@@ -309,7 +310,7 @@ func (s *simulation) handOff() {
 // coldStart either kills the guest or leaves it running as a zombie. A zombie
 // stays the model's guest until its successor holds the disk.
 func (s *simulation) coldStart() {
-	if s.isAuthorityDown {
+	if s.hasHiddenRollback {
 		return
 	}
 	s.coldStartCount++
@@ -375,8 +376,10 @@ func (s *simulation) isolateNode() {
 
 func (s *simulation) heal() {
 	s.Network.Heal()
-	s.isAuthorityDown = false
+	s.hasHiddenRollback = false
+	s.Authority.SetIgnoresHeartbeats(false)
 	s.Authority.SetDown(false)
+	s.remountDirectories()
 	for _, node := range s.Nodes {
 		s.startNode(node)
 	}
@@ -399,7 +402,7 @@ func (s *simulation) fillDisk() { pick(s.Scheduler, s.Nodes...).SetFull(true) }
 
 // wipeNode and the other faults that lose a member wait for the previous rebuild.
 func (s *simulation) wipeNode() {
-	if node := pick(s.Scheduler, s.Nodes...); s.Authority.IsFullyReplicated() && !s.isAuthorityDown {
+	if node := pick(s.Scheduler, s.Nodes...); s.Authority.IsFullyReplicated() && !s.hasHiddenRollback && len(s.unmounted) == 0 {
 		node.Wipe()
 		node.Start()
 	}
@@ -408,6 +411,9 @@ func (s *simulation) wipeNode() {
 func (s *simulation) rollBackNode() {
 	index := s.Random.IntN(len(s.Nodes))
 	node, taken := s.Nodes[index], s.snapshots[index]
+	if len(s.unmounted) > 0 {
+		return
+	}
 	if taken.files == nil {
 		s.snapshots[index] = snapshot{files: node.FileSystem.Clone(), coldStartCount: s.coldStartCount}
 		if s.candidate != nil {
@@ -415,44 +421,56 @@ func (s *simulation) rollBackNode() {
 		}
 		return
 	}
-	if !s.Authority.IsFullyReplicated() || s.isAuthorityDown {
+	if !s.Authority.IsFullyReplicated() || s.hasHiddenRollback {
 		return
 	}
 	s.snapshots[index] = snapshot{}
-	s.isAuthorityDown = taken.coldStartCount == s.coldStartCount && s.guest != nil
-	s.Authority.SetDown(s.isAuthorityDown)
+	s.hasHiddenRollback = taken.coldStartCount == s.coldStartCount && s.guest != nil
+	if s.Authority.IsPreviousRelease || s.DrawChance(0.3) {
+		s.Authority.SetDown(s.hasHiddenRollback)
+	} else {
+		s.Authority.SetIgnoresHeartbeats(s.hasHiddenRollback)
+	}
 	node.RollBack(taken.files)
 	s.startNode(node)
 }
 
+// replaceMember needs no healthy segment if the move has a learner.
 func (s *simulation) replaceMember() {
 	index, node := s.Random.IntN(len(s.disk.Configs)), pick(s.Scheduler, s.Nodes...)
-	isMember := slices.ContainsFunc(s.disk.Configs[index].Members[:], func(member vdisk.Member) bool { return member.Node == node.Name })
-	if !isMember && s.Authority.IsFullyReplicated() && !s.isAuthorityDown {
-		s.Authority.ReplaceMember(s.disk, index, s.Random.IntN(vdisk.ReplicaCount), node)
+	config := &s.disk.Configs[index]
+	isMember := slices.ContainsFunc(config.Members[:], func(member vdisk.Member) bool { return member.Node == node.Name })
+	if !isMember && !config.IsJoint() && (!s.Authority.IsPreviousRelease || s.Authority.IsFullyReplicated() && !s.hasHiddenRollback) {
+		s.Authority.MoveSlot(s.disk, index, s.Random.IntN(vdisk.ReplicaCount), node)
 	}
 }
 
-// replaceMemberAndLosePeer names the retired member as a source at a random point
-// of the rebuild, or after it. One peer is wiped, isolated or falsely declared dead.
-func (s *simulation) replaceMemberAndLosePeer() {
-	config := &s.disk.Configs[0]
-	previous := *config
-	if s.replaceMember(); config.Version == previous.Version {
-		return
+func (s *simulation) abandonMove() {
+	if index := s.Random.IntN(len(s.disk.Configs)); s.disk.Configs[index].IsJoint() {
+		s.Authority.AbandonLearner(s.disk, index)
 	}
-	retiredVersion := config.Version
-	slot := slices.IndexFunc(config.Members[:], func(member vdisk.Member) bool { return member.JoinedVersion == retiredVersion })
-	peer := s.GetNode(config.Members[(slot+1+s.Random.IntN(2))%vdisk.ReplicaCount].Node)
-	s.RunFor(s.DrawDuration(0, pick(s.Scheduler, time.Millisecond, 100*time.Millisecond)))
-	s.Authority.NameRetiredSource(s.disk, 0, previous.Members[slot], retiredVersion)
-	switch {
-	case !s.hasRestarts && len(s.disk.Configs) == 1 && s.DrawChance(0.5):
-		peer.Wipe()
-		peer.Start()
-	case s.DrawChance(0.8):
-		s.Network.Isolate(peer.Name)
+}
+
+// unmountDirectory restarts a node, any number of them at once, on an empty directory.
+// Nothing is promoted meanwhile, since the mount's return would hide it.
+func (s *simulation) unmountDirectory() {
+	if node := pick(s.Scheduler, s.Nodes...); s.unmounted[node] == nil && !s.Authority.IsPreviousRelease {
+		s.Authority.IsPromotionPaused = true
+		node.Crash()
+		s.unmounted[node] = node.FileSystem
+		node.Wipe()
+		node.Start()
 	}
+}
+
+func (s *simulation) remountDirectories() {
+	for _, node := range s.Nodes {
+		if files := s.unmounted[node]; files != nil {
+			node.RollBack(files)
+		}
+	}
+	clear(s.unmounted)
+	s.Authority.IsPromotionPaused = false
 }
 
 // corruptBlock damages only the first node, so an intact copy always exists.
@@ -465,29 +483,6 @@ func (s *simulation) corruptBlock() {
 func TestSimulationMatchesModel(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		require.NoError(t, newSimulation(seed).run(), "replay with -first-seed=%d -seed-count=1", seed)
-	}
-}
-
-func TestSimulationWithRetiredSourcesMatchesModel(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		s := newSimulation(seed)
-		if len(s.Nodes) == vdisk.ReplicaCount {
-			continue
-		}
-		s.actions, s.hasRestarts = nil, s.DrawChance(0.3)
-		s.addAction(s.submitRead, 20)
-		s.addAction(s.submitWrite, 15, 30)
-		s.addAction(s.submitZombieWrite, 5)
-		s.addAction(s.replaceMemberAndLosePeer, 5)
-		s.addAction(s.heal, 1, 4)
-		s.addAction(func() { s.RunFor(s.DrawDuration(0, time.Second)) }, 3)
-		for _, fault := range []func(){s.handOff, s.coldStart, s.restartAgent, s.restartDevice, s.cutLink, s.isolateNode} {
-			s.addAction(fault, 0, 1, 3)
-		}
-		if s.hasRestarts {
-			s.addAction(s.crashNode, 1, 3)
-		}
-		require.NoError(t, s.run(), "replay with -first-seed=%d -seed-count=1", seed)
 	}
 }
 

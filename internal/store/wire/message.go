@@ -53,12 +53,14 @@ const (
 	// Position that the peer remembers of the sender.
 	KindWitness
 	// KindCompare exchanges Body.State and returns Body.Digests from FirstBlock on.
+	// From version 3 on, Body.Limit is the highest unsettled version of each side.
 	KindCompare
-	// KindPullSettled returns the settled versions of a range that are higher
-	// than those in the request's Body.Extents.
+	// KindPullSettled returns the settled versions that are higher than those in
+	// the request's Body.Extents, from FirstBlock to the end of its chunk. From
+	// version 3 on, BlockCount extends the range over further chunks.
 	KindPullSettled
 	// KindPullUnsettled returns the unsettled writes from Body.Cursor and
-	// FirstBlock up to Body.Limit.
+	// FirstBlock up to Body.Limit. It may omit those in the request's Body.Extents.
 	KindPullUnsettled
 
 	kindEnd
@@ -135,6 +137,9 @@ const (
 	// FlagLost makes a KindZero of a recovery store a version that reads as
 	// BlockCorrupt until it is overwritten. It needs version 3.
 	FlagLost
+	// FlagCatchUp marks a KindPullUnsettled that is no part of a copy, so a restarted
+	// source need not wait for its witnesses. It needs version 3.
+	FlagCatchUp
 
 	flagsEnd
 )

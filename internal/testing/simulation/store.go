@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"drainless/internal/controller/core"
-	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/replica"
@@ -20,11 +19,10 @@ const heartbeatInterval = 500 * time.Millisecond
 // storeDaemon is the stream from one process of a store node to the controller.
 type storeDaemon struct {
 	*world
-	name    string
-	engine  *engine.Engine
-	session *session
-	// incarnation is that of the last Hello.
-	incarnation   uint64
+	name          string
+	engine        *engine.Engine
+	session       *session
+	nodeSession   *replica.Session
 	heartbeatTime time.Duration
 	// hasChanged is set by a mutation, whose report is due once it is durable.
 	hasChanged, isHeartbeatScheduled bool
@@ -39,6 +37,7 @@ func (w *world) configureStore(scheduler *storetest.Scheduler, config *replica.C
 		requestCommit()
 		d.noteChange()
 	}
+	config.OnReport = d.noteChange
 	config.OnIncarnation = func() { d.session.close() }
 	config.Recorder = &replicaObserver{oracle: &w.oracle, node: d.name}
 	scheduler.Schedule(0, d.connect)
@@ -63,19 +62,11 @@ func (d *storeDaemon) connect() {
 	}
 	s := d.session
 	s.store = d
-	state := d.engine.GetNodeState()
-	d.incarnation = state.Incarnation
-	node.Replica.TakeChangedReports()
-	reports := node.Replica.ListReports()
-	hello := &nodepb.StoreHello{
-		Features: feature.ListNames(),
-		Address:  d.name, Position: encodePosition(state), RecoveredPosition: encodePosition(d.engine.GetRecoveredState()),
-		Segments: encodeReports(reports),
-	}
-	// The controller must not learn of an incarnation that a crash could undo.
+	nodeSession, hello := node.Replica.OpenSession()
+	d.nodeSession, hello.Address = nodeSession, d.name
 	_, err := d.engine.Commit()
 	d.checkError("commit before a Hello", err)
-	d.recordEvent("%s connects with %+v %+v", d.name, state, reports)
+	d.recordEvent("%s connects with %+v %+v", d.name, d.engine.GetNodeState(), node.Replica.ListReports())
 	s.sendHello(func(leader *core.Core) { leader.ConnectStore(d.name, s.id, hello) })
 	d.noteChange()
 }
@@ -85,16 +76,14 @@ func (d *storeDaemon) handleCommand(s *session, command *nodepb.StoreCommand) {
 	if node == nil || !s.isOpen() {
 		return
 	}
-	if admit := command.GetAdmit(); admit != nil {
-		node.Replica.Admit(d.incarnation, admit.IsRolledBack)
-	}
 	for _, token := range command.GetInstall().GetSegments() {
 		if d.isTraced() {
 			d.recordEvent("%s installs %s", d.name, token[2:bytes.LastIndex(token, []byte("]}"))+2])
 		}
-		if err := node.Replica.InstallSegment(token); err != nil {
-			d.recordEvent("%s refuses the configuration: %v", d.name, err)
-		}
+	}
+	if err := d.nodeSession.ApplyCommand(command); err != nil {
+		d.recordEvent("%s ends its stream: %v", d.name, err)
+		s.close()
 	}
 	node.ScheduleTick()
 	d.noteChange()
@@ -118,33 +107,16 @@ func (d *storeDaemon) sendHeartbeat() {
 		d.noteChange()
 		d.hasChanged = false
 	}
-	state, reports := d.engine.GetNodeState(), node.Replica.TakeChangedReports()
-	if state.Incarnation != d.incarnation {
+	heartbeat, err := d.nodeSession.CreateHeartbeat()
+	if err != nil {
 		d.session.close()
 		return
 	}
-	heartbeat := &nodepb.StoreHeartbeat{Position: encodePosition(state)}
-	if len(reports) > 0 {
-		d.recordEvent("%s reports %+v", d.name, reports)
-		heartbeat.Segments = encodeReports(reports)
+	if len(heartbeat.Segments) > 0 {
+		d.recordEvent("%s reports %+v", d.name, node.Replica.ListReports())
 	} else if d.Now()-d.heartbeatTime < heartbeatInterval {
 		return
 	}
 	d.heartbeatTime = d.Now()
 	d.session.sendToLeader(func(leader *core.Core) { leader.HandleStoreHeartbeat(d.name, heartbeat) })
-}
-
-func encodePosition(state engine.NodeState) *nodepb.StorePosition {
-	return &nodepb.StorePosition{Incarnation: state.Incarnation, BootCount: state.BootCount, LogPosition: state.Position}
-}
-
-func encodeReports(reports []replica.Report) []*nodepb.SegmentReport {
-	var encoded []*nodepb.SegmentReport
-	for _, report := range reports {
-		encoded = append(encoded, &nodepb.SegmentReport{
-			DiskId: uint64(report.Key.Disk), Index: report.Key.Index,
-			ConfigurationVersion: report.ConfigVersion, IsVoting: report.IsVoting, Configuration: report.Config,
-		})
-	}
-	return encoded
 }

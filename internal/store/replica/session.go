@@ -1,0 +1,127 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"drainless/internal/rpc/feature"
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/engine"
+)
+
+// ErrNewIncarnation ends a Session, so that every command belongs to the incarnation of its Hello.
+var ErrNewIncarnation = errors.New("the node has taken a new incarnation")
+
+// Session is the node's side of one stream to a controller. It does no I/O, and is
+// not safe for concurrent use. After an error the stream must end; the controller
+// repeats its commands after the next Hello.
+type Session struct {
+	node        *Node
+	incarnation uint64
+	// descriptionRequests wait for the next heartbeat.
+	descriptionRequests []*nodepb.DescribeSegments
+}
+
+// OpenSession returns a session, which replaces the previous one, and its Hello. The
+// caller adds the node's location. It must commit the engine before it sends the
+// Hello, or the controller could learn of an incarnation that a crash undoes.
+func (n *Node) OpenSession() (*Session, *nodepb.StoreHello) {
+	session := &Session{node: n, incarnation: n.engine.GetNodeState().Incarnation}
+	hello := &nodepb.StoreHello{Features: feature.ListNames(), RecoveredPosition: encodePosition(n.engine.GetRecoveredState())}
+	n.takeChangedReports()
+	for _, report := range n.ListReports() {
+		hello.Segments = append(hello.Segments, report.encode())
+	}
+	// The position is read last, so that it covers the reports.
+	hello.Position = encodePosition(n.engine.GetNodeState())
+	hello.Position.Incarnation = session.incarnation
+	for _, record := range n.witness.boots {
+		hello.Boots = append(hello.Boots, &nodepb.StoreBoot{Id: record.boot, EndPosition: record.end})
+	}
+	return session, hello
+}
+
+func encodePosition(state engine.NodeState) *nodepb.StorePosition {
+	return &nodepb.StorePosition{Incarnation: state.Incarnation, BootCount: state.BootCount, LogPosition: state.Position}
+}
+
+// ApplyCommand executes a command of the controller. Later heartbeats have the answers.
+func (s *Session) ApplyCommand(command *nodepb.StoreCommand) error {
+	n := s.node
+	switch body := command.GetBody().(type) {
+	case *nodepb.StoreCommand_Refuse:
+		return fmt.Errorf("the controller refused this store node: %s", body.Refuse.GetReason())
+	case *nodepb.StoreCommand_Admit:
+		n.witness.applyAdmission(s.incarnation, body.Admit)
+	case *nodepb.StoreCommand_Describe:
+		s.descriptionRequests = append(s.descriptionRequests, body.Describe)
+	}
+	for _, release := range command.GetReleaseOwners().GetReleases() {
+		n.releaseOwner(release)
+	}
+	// A segment without space does not hold up the others, whose drops may free some.
+	var spaceErr error
+	checkError := func(err error) {
+		if errors.Is(err, engine.ErrFull) {
+			spaceErr = err
+		} else if err != nil {
+			n.config.Logger.Error("cannot apply a command of the controller", "error", err)
+		}
+	}
+	for _, token := range command.GetInstall().GetSegments() {
+		checkError(n.InstallSegment(token))
+	}
+	for _, proposal := range command.GetPropose().GetProposals() {
+		checkError(n.proposeSuccessor(proposal.GetConfiguration(), proposal.GetBallot(), proposal.GetSuccessor()))
+	}
+	for _, disk := range command.GetDelete().GetDiskIds() {
+		checkError(n.DeleteDisk(vdisk.ID(disk)))
+	}
+	return spaceErr
+}
+
+// CreateHeartbeat returns the node's position and the reports that changed since the
+// previous call. The caller adds the state of the node's disk. It must send a heartbeat that has reports.
+func (s *Session) CreateHeartbeat() (*nodepb.StoreHeartbeat, error) {
+	n := s.node
+	reports := n.takeChangedReports()
+	for _, request := range s.descriptionRequests {
+		for index := range uint32(vdisk.MaxSegmentCount) {
+			if found := n.findSegment(engine.SegmentKey{Disk: vdisk.ID(request.GetDiskId()), Index: index}); found != nil {
+				reports = found.appendDescription(reports, request.GetRequestId())
+			}
+		}
+	}
+	s.descriptionRequests = nil
+	state := n.engine.GetNodeState()
+	if state.Incarnation != s.incarnation {
+		return nil, ErrNewIncarnation
+	}
+	return &nodepb.StoreHeartbeat{
+		Position: encodePosition(state), Segments: reports,
+		StaleWriteCount: n.staleWriteCount.Load(), RepairedBlockCount: n.repairedBlockCount.Load(),
+	}, nil
+}
+
+// appendDescription omits a replica that has only ever stored a configuration that does not name it.
+func (s *segment) appendDescription(reports []*nodepb.SegmentReport, requestID uint64) []*nodepb.SegmentReport {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	report, exists := s.getDurableReport()
+	report.LiveBytes = s.node.engine.GetLiveBytes(s.key)
+	if !exists || s.joinedVersion == 0 && report.LiveBytes == 0 {
+		return reports
+	}
+	encoded := report.encode()
+	encoded.Configuration = s.token
+	encoded.Description = &nodepb.SegmentDescription{
+		RequestId: requestID, HighestGrantNumber: s.state.GetHighestGrant(), Fence: uint64(s.state.Fence),
+		WatermarkEpoch: uint64(s.watermark.Epoch), WatermarkSequence: s.watermark.Sequence,
+		WasComplete: s.wasComplete, JoinedVersion: s.joinedVersion,
+	}
+	for _, grant := range s.state.Grants {
+		encoded.Description.GrantHolders = append(encoded.Description.GrantHolders, grant.Host)
+	}
+	return append(reports, encoded)
+}
