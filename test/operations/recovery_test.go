@@ -50,7 +50,7 @@ func TestDiskIsRecoveredFromOneSurvivorRepeatedly(t *testing.T) {
 		s.runScript("drainless disk export data exported --overwrite; cmp image exported")
 		s.waitForOutput("drainless disk list --output json", `"degraded_segment_count": 0`)
 	}
-	s.runScript("drainless vm create database --memory 16MiB --attach data --iops 50 --read-ratio 0")
+	s.runScript("drainless vm create database --memory 16MiB --vmm standin --attach data --iops 50 --read-ratio 0")
 	s.requireGuestProgress()
 }
 
@@ -89,7 +89,7 @@ func TestDiskWithoutARecordIsAdoptedAndExported(t *testing.T) {
 	t.Parallel()
 	c, s := startCluster(t, cluster.Config{})
 	s.importImage()
-	s.runScript("drainless vm create database --host host-0 --memory 16MiB --attach data --read-ratio 1 --iops 50; drainless vm stop database")
+	s.runScript("drainless vm create database --host host-0 --memory 16MiB --vmm standin --attach data --read-ratio 1 --iops 50; drainless vm stop database")
 	c.GetNode("host-0").Kill()
 	wipeNodes(t, c, "controller-0")
 	s.waitForOutput("drainless disk orphans", "store-0,store-1,store-2")
@@ -111,7 +111,7 @@ func TestUnfinishedImportBlocksVMsAndEndsWithItsDisk(t *testing.T) {
 		importOutput <- output
 	}()
 	s.waitForOutput("drainless disk list", "its import has not completed")
-	output, err := s.tryScript("drainless vm create database --attach data")
+	output, err := s.tryScript("drainless vm create database --vmm standin --attach data")
 	require.Error(t, err)
 	require.Contains(t, output, `the import of disk "data" has not completed`)
 	s.runScript("drainless disk delete data")

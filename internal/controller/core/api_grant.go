@@ -22,7 +22,7 @@ const operatorGrantTimeout = 10 * time.Second
 func (c *Core) GrantDisk(request *apiv1.GrantDiskRequest, operatorName string) (*apiv1.GrantDiskResponse, error) {
 	d, err := findByName(&c.disksByName, "disk", request.Name)
 	if err == nil {
-		err = d.checkNotInUse()
+		err = c.checkNotInUse(d)
 	}
 	if err != nil {
 		return nil, err
@@ -36,7 +36,11 @@ func (c *Core) GrantDisk(request *apiv1.GrantDiskRequest, operatorName string) (
 	}, nil
 }
 
-func (d *disk) checkNotInUse() error {
+func (c *Core) checkNotInUse(d *disk) error {
+	if d.vm != nil && d.vm.isStale() && !d.vm.IsActive {
+		reason, remedy := c.explainStaleness(d.vm)
+		return newStateError("disk %q may be in use by VM %q: %s; %s", d.Name, d.vm.Spec.Name, reason, remedy)
+	}
 	if d.vm != nil && d.vm.mayUseDisks() {
 		return newStateError("disk %q is in use by VM %q; stop the VM first", d.Name, d.vm.Spec.Name)
 	}
@@ -168,6 +172,6 @@ func (c *Core) saveStoreState(d *disk, state []byte) error {
 
 // mayUseDisks reports whether a copy of the VM runs, may run again or is about to.
 func (v *vm) mayUseDisks() bool {
-	return v.IsActive || v.Start != nil || v.attempt != nil ||
+	return v.IsActive || v.Start != nil || v.attempt != nil || v.isStale() ||
 		slices.ContainsFunc(v.reporters, func(h *host) bool { return hasRightToRun(h.reports[v.Spec.Id]) })
 }

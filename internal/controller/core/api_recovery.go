@@ -79,7 +79,7 @@ func (c *Core) recoverDisk(d *disk, survey *segments.Survey, request *apiv1.Reco
 	if c.disks[d.Id] != d {
 		return nil, status.Errorf(codes.NotFound, "disk %q has been deleted", d.Name)
 	}
-	if err := cmp.Or(d.checkNotInUse(), c.checkUnrecordedGrants(survey, d.getLastGrantNumber())); err != nil {
+	if err := cmp.Or(c.checkNotInUse(d), c.checkUnrecordedGrants(survey, d.getLastGrantNumber())); err != nil {
 		return nil, err
 	}
 	plan, err := c.storage.PlanRecovery(d.Disk, survey, request.Survivors)

@@ -110,7 +110,7 @@ func (s *segment) appendDescription(reports []*nodepb.SegmentReport, requestID u
 	defer s.mutex.Unlock()
 	report, exists := s.getDurableReport()
 	report.LiveBytes = s.node.engine.GetLiveBytes(s.key)
-	if !exists || s.joinedVersion == 0 && report.LiveBytes == 0 {
+	if !exists {
 		return reports
 	}
 	encoded := report.encode()

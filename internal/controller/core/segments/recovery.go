@@ -36,11 +36,11 @@ func (m *Manager) PlanRecovery(d *Disk, survey *Survey, allowedNames []string) (
 		if g.countVoters((*replica).hasData) >= vdisk.Quorum {
 			continue
 		}
-		found := survey.replicas[g.index]
+		found := slices.DeleteFunc(slices.Clone(survey.replicas[g.index]), func(r surveyedReplica) bool { return r.isEmpty })
 		survivors := selectSurvivors(found, allowedNames)
+		// The survey has given the record the highest version that any store has.
 		recovered := groupRecovery{group: g, survivorCount: len(survivors), generation: vdisk.GetGeneration(g.Version) + 1}
 		for _, r := range found {
-			recovered.generation = max(recovered.generation, vdisk.GetGeneration(r.config.Version)+1)
 			isUsed[r.store.Name] = true
 		}
 		offsetBytes := uint64(g.index) * d.SegmentBytes

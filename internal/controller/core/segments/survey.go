@@ -37,6 +37,8 @@ type surveyedReplica struct {
 	*nodepb.SegmentDescription
 	store  *Store
 	config *vdisk.SegmentConfig
+	// isEmpty is set if the store has only learned the configuration, as after a wipe.
+	isEmpty bool
 }
 
 // StartSurvey asks the stores about a disk, and calls onDone once, possibly before it returns.
@@ -93,7 +95,9 @@ func (m *Manager) applyDescription(s *Store, report *nodepb.SegmentReport) {
 	}
 	delete(survey.pending, key)
 	if config, err := m.verifyToken(report.Configuration, survey.diskID, report.Index); err == nil {
-		survey.replicas[report.Index] = append(survey.replicas[report.Index], surveyedReplica{SegmentDescription: description, store: s, config: config})
+		survey.replicas[report.Index] = append(survey.replicas[report.Index], surveyedReplica{
+			SegmentDescription: description, store: s, config: config, isEmpty: description.JoinedVersion == 0 && report.LiveBytes == 0,
+		})
 		survey.HighestGrantNumber = max(survey.HighestGrantNumber, description.HighestGrantNumber, vdisk.Epoch(description.Fence).GrantNumber())
 		survey.GrantHolders = append(survey.GrantHolders, description.GrantHolders...)
 	}
