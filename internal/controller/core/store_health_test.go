@@ -140,3 +140,17 @@ func TestMaintenanceSuspendsReplacementAndProtectsTheQuorum(t *testing.T) {
 	c.waitForRedundancy()
 	require.Zero(t, c.getStore("store-0").MaintenanceEndUnixNs)
 }
+
+func TestEvictionDoesNotBlockARemoval(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	c.setSpace(100, c.stores...)
+	c.createDisks(9)
+	c.setSpace(10, c.stores...)
+	added := c.world.AddStore("added", "")
+	c.setSpace(100, added)
+	c.stores = append(c.stores, added)
+	c.sleep(10 * time.Second)
+	require.Equal(t, 3, added.GetReplicaCount())
+	mustCall(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"})
+	c.waitForRemoval("store-0")
+}

@@ -192,6 +192,8 @@ func (m *Manager) updateReplacement(s *Store, elapsed time.Duration, mayFail boo
 	switch {
 	case !s.isPresent() && m.getTimeSince(s.absenceTime) >= m.config.DeadAfter:
 		s.isDead, s.isFailing, s.unhealthyTime = true, false, 0
+	case !s.isPresent() && m.getTimeSince(s.absenceTime) >= m.config.DeadAfter-2*healthCheckInterval:
+		return false // It is about to be dead, which needs no budget.
 	case s.unhealthyTime == m.config.DeadAfter && !s.isFailing && mayFail:
 		s.isFailing = true
 	default:

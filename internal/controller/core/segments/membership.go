@@ -91,15 +91,16 @@ func (m *Manager) shouldAbandonMove(g *group) bool {
 	if s.isDead || s.IsConnected() && !learner.isCurrent() {
 		return true
 	}
+	lacksSpace := s.exceedsShare(0, s.getMoveShare(leaving.store)+abandonMargin)
 	if s == leaving.store {
 		// A rebuild in place would only start again, unless the slot can move elsewhere.
-		return (s.IsRemoved || s.isFailing || s.isAboveMoveLimit()) && !learner.isCopied && m.chooseTarget(g, int(g.LearnerSlot)) != nil
+		return (s.IsRemoved || s.isFailing || lacksSpace) && !learner.isCopied && m.chooseTarget(g, int(g.LearnerSlot)) != nil
 	}
-	if s.IsRemoved || s.isFailing || s.isAboveMoveLimit() && !learner.isCopied {
+	if s.IsRemoved || s.isFailing || lacksSpace && !learner.isCopied {
 		return true
 	}
 	m.updateMove(g)
-	if learner.canWrite() && !learner.isBehind {
+	if learner.isCurrent() && s.heartbeat.GetDiskError() == "" && !learner.isBehind {
 		g.move.failureTime = time.Time{}
 		return false
 	}

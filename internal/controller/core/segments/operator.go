@@ -28,19 +28,18 @@ func (m *Manager) applyStoreChange(s *Store) {
 	m.queueGroupsOf(s)
 }
 
-// findRemovalObstacle returns why no replica of s can move, or "".
+// findRemovalObstacle returns why some replica of s cannot move, or "".
 func (m *Manager) findRemovalObstacle(s *Store) string {
-	if domainCount := len(m.extendMembers(nil, func(other *Store) bool { return other != s })); domainCount < vdisk.ReplicaCount {
-		// The peers that stay need no free space.
-		for _, r := range s.replicas {
-			first, second := r.group.getPeers(int(r.index))
-			if r.index != learnerIndex && len(m.extendMembers([]*Store{first.store, second.store}, func(other *Store) bool { return other != s })) < vdisk.ReplicaCount {
-				return fmt.Sprintf("without it, connected store nodes with free space remain in %d failure domains, and a segment needs %d", domainCount, vdisk.ReplicaCount)
-			}
-		}
-	}
 	if domainCount := m.countDomainsWithout(s); domainCount < vdisk.ReplicaCount {
 		return fmt.Sprintf("without it, store nodes remain in %d failure domains, and a segment needs %d", domainCount, vdisk.ReplicaCount)
+	}
+	isTarget := func(other *Store) bool { return other != s && !other.exceedsShare(0, moveShare) }
+	for _, r := range s.replicas {
+		first, second := r.group.getPeers(int(r.index))
+		if r.group.Learner == nil && len(m.extendMembers([]*Store{first.store, second.store}, isTarget)) < vdisk.ReplicaCount {
+			return fmt.Sprintf("segment %d of disk %q needs a connected store node with free space outside the failure domains of %s and %s",
+				r.group.index, r.group.disk.Name, first.store.Name, second.store.Name)
+		}
 	}
 	if s.isPresent() && !m.config.HasJointConfigurations() {
 		return "its replicas cannot be copied before they are replaced until every node is upgraded, as `cluster status` shows; finish the upgrade, or stop the node first"

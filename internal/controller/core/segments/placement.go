@@ -11,15 +11,18 @@ import (
 )
 
 // Limits on a store's live data, as shares of its capacity. A node itself refuses
-// copies at 85% and a guest's new blocks at 90%, and never refuses an overwrite.
+// a guest's new blocks at 90% and copies at 92%, and never refuses an overwrite.
 const (
 	// newDiskShare bounds new disks and imports. The space up to moveShare is reserved for rebuilds.
 	newDiskShare = 0.75
-	// A move starts only if it leaves its target below moveShare, and is abandoned at abandonShare.
-	moveShare    = 0.82
-	abandonShare = 0.84
+	// A move starts only if it leaves its target below moveShare, and is abandoned abandonMargin above that.
+	moveShare     = 0.82
+	abandonMargin = 0.02
 	// Above evictionShare a store gives up replicas to others, one at a time.
 	evictionShare = 0.87
+	// A store that has been above it takes those of a removed one up to maxShare. Otherwise
+	// evictions could use up a node that the operator added for the removal.
+	maxShare = 0.92
 )
 
 const (
@@ -61,7 +64,13 @@ func (s *Store) hasSpace(addedBytes int64, share float64) bool {
 	return !s.exceedsShare(s.reservedBytes+addedBytes, share)
 }
 
-func (s *Store) isAboveMoveLimit() bool { return s.exceedsShare(0, abandonShare) }
+// getMoveShare returns how far the replicas of source may fill s.
+func (s *Store) getMoveShare(source *Store) float64 {
+	if source.IsRemoved && s.wasOverfull {
+		return maxShare
+	}
+	return moveShare
+}
 
 // needsEviction waits after each move for a heartbeat that shows its effect.
 func (m *Manager) needsEviction(s *Store) bool {
@@ -72,6 +81,7 @@ func (m *Manager) needsEviction(s *Store) bool {
 func (m *Manager) queueEviction(s *Store) {
 	const candidateCount = 8
 	if len(s.replicas) > 0 && m.needsEviction(s) {
+		s.wasOverfull = true
 		for range candidateCount {
 			m.queueGroup(s.replicas[m.config.Random.IntN(len(s.replicas))].group)
 		}
@@ -88,7 +98,7 @@ func (m *Manager) updateStoreOrder(s *Store, deltaBytes int64) {
 		m.storeOrder.Delete(s)
 	}
 	s.assignedBytes += deltaBytes
-	if s.isOrdered = s.canWrite() && !s.IsRemoved && !s.exceedsShare(0, moveShare); s.isOrdered {
+	if s.isOrdered = s.canWrite() && !s.IsRemoved; s.isOrdered {
 		s.tieBreaker = computeTieBreaker(s)
 		m.storeOrder.Set(s)
 	}
@@ -132,15 +142,21 @@ func (g *group) estimateLiveBytes() int64 {
 // chooseTarget returns a store that can take over slot now, or nil.
 func (m *Manager) chooseTarget(g *group, slot int) *Store {
 	first, second := g.getPeers(slot)
-	liveBytes := g.estimateLiveBytes()
-	members := m.extendMembers([]*Store{first.store, second.store}, func(candidate *Store) bool {
-		return candidate != g.replicas[slot].store && candidate.incomingCount < m.config.MaxRebuilds && !candidate.isFailing &&
-			candidate.heartbeat != nil && candidate.hasSpace(liveBytes, moveShare) && !m.isOutagePlanned(candidate)
-	})
-	if len(members) < vdisk.ReplicaCount {
-		return nil
+	source, liveBytes := g.replicas[slot].store, g.estimateLiveBytes()
+	for _, isLastResort := range [...]bool{false, true} {
+		members := m.extendMembers([]*Store{first.store, second.store}, func(candidate *Store) bool {
+			hasSpace := candidate.hasSpace(liveBytes, moveShare) || isLastResort && candidate.hasSpace(liveBytes, candidate.getMoveShare(source))
+			return hasSpace && candidate != source && candidate.incomingCount < m.config.MaxRebuilds && !candidate.isFailing &&
+				candidate.heartbeat != nil && !m.isOutagePlanned(candidate)
+		})
+		if len(members) == vdisk.ReplicaCount {
+			return members[vdisk.ReplicaCount-1]
+		}
+		if !source.IsRemoved {
+			break
+		}
 	}
-	return members[vdisk.ReplicaCount-1]
+	return nil
 }
 
 // findMove returns the ends of the group's running or proposed move. The target is nil if there is none.

@@ -44,6 +44,8 @@ type Store struct {
 	incomingCount, outgoingCount int
 	// moveEndTime is when outgoingCount last changed.
 	moveEndTime time.Time
+	// wasOverfull is set once it has been above evictionShare in this term.
+	wasOverfull bool
 	// tieBreaker orders the stores that have equal assignedBytes.
 	tieBreaker uint64
 	// replacedCount is the number of groups that it has left and that have not had three voters since.
