@@ -44,7 +44,7 @@ func (c *Core) completePolicy(requested *apiv1.WavePolicy, hostCount int) (*apiv
 	policy.MaxPerSource, policy.MaxPerDestination = cmp.Or(policy.MaxPerSource, defaultMaxPerHost), cmp.Or(policy.MaxPerDestination, defaultMaxPerHost)
 	policy.MaxPerGroup = cmp.Or(policy.MaxPerGroup, defaultMaxPerGroup)
 	policy.MaxAttemptCount = cmp.Or(policy.MaxAttemptCount, defaultWaveAttemptCount)
-	policy.FailureBudget = cmp.Or(policy.FailureBudget, new(uint32(divideRoundingUp(uint64(hostCount), defaultFailureShareDivisor))))
+	policy.FailureBudget = cmp.Or(policy.FailureBudget, new(uint32((hostCount+defaultFailureShareDivisor-1)/defaultFailureShareDivisor)))
 	policy.PauseBudget = cmp.Or(policy.PauseBudget, new(uint32(defaultPauseBudget)))
 	for _, duration := range []struct {
 		name         string

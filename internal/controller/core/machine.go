@@ -85,7 +85,7 @@ func (c *Core) findMachineCause(h *host, countsReleased bool) string {
 }
 
 func (c *Core) getStoreMachineID(name string) string {
-	if s, _ := c.stores.Get(name); s != nil {
+	if s, _ := c.storage.GetStores().Get(name); s != nil {
 		return s.MachineId
 	}
 	return ""
@@ -101,7 +101,7 @@ func (c *Core) needsOperatorForMachine(h *host) bool {
 func (c *Core) findAbsentNode(h *host) string {
 	stores, controllers := c.listMachineNodes(h)
 	for _, name := range stores {
-		if s, _ := c.stores.Get(name); !s.isConnected() && !s.IsRemoved {
+		if s, _ := c.storage.GetStores().Get(name); !s.IsConnected() && !s.IsRemoved {
 			return fmt.Sprintf("waiting for store node %s on its machine to reconnect", name)
 		}
 	}

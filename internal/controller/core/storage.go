@@ -88,7 +88,5 @@ func (e storageEnvironment) HasJointConfigurations() bool {
 }
 
 func (e storageEnvironment) IsMachineUnderMaintenance(machineID string) bool {
-	return false
+	return machineID != "" && e.c.isMachineUnderMaintenance(machineID)
 }
-
-func divideRoundingUp(dividend, divisor uint64) uint64 { return (dividend + divisor - 1) / divisor }

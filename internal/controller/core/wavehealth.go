@@ -92,10 +92,8 @@ func (c *Core) buildHealthCheck(member *waveHost) *nodepb.CheckHealth {
 		}
 		check.Specs = append(check.Specs, v.Spec)
 		for _, d := range v.disks {
-			if len(check.Segments) == 0 && !slices.ContainsFunc(d.segments, func(s *segment) bool { return s.isDegraded }) {
-				for _, s := range d.segments {
-					check.Segments = append(check.Segments, c.signSegment(s))
-				}
+			if len(check.Segments) == 0 && !d.IsDegraded() {
+				check.Segments = c.storage.SignConfigurations(d.Disk, 0)
 			}
 		}
 	}

@@ -3,7 +3,7 @@
 package simulation
 
 import (
-	"bytes"
+	"crypto/ed25519"
 	"slices"
 	"time"
 
@@ -78,7 +78,7 @@ func (d *storeDaemon) handleCommand(s *session, command *nodepb.StoreCommand) {
 	}
 	for _, token := range command.GetInstall().GetSegments() {
 		if d.isTraced() {
-			d.recordEvent("%s installs %s", d.name, token[2:bytes.LastIndex(token, []byte("]}"))+2])
+			d.recordEvent("%s installs %s", d.name, token[2:len(token)-ed25519.SignatureSize])
 		}
 	}
 	if err := d.nodeSession.ApplyCommand(command); err != nil {

@@ -176,6 +176,11 @@ func (d *Disk) IsInstalled() bool {
 	})
 }
 
+// IsDegraded reports whether some segment is.
+func (d *Disk) IsDegraded() bool {
+	return slices.ContainsFunc(d.groups, func(g *group) bool { return g.isDegraded })
+}
+
 // DescribeWait returns why requests of d wait, as far as the store nodes' reports show, or "".
 func (d *Disk) DescribeWait() string {
 	for _, g := range d.groups {

@@ -33,7 +33,7 @@ func (m *Manager) findRemovalObstacle(s *Store) string {
 	if domainCount := m.countDomainsWithout(s); domainCount < vdisk.ReplicaCount {
 		return fmt.Sprintf("without it, store nodes remain in %d failure domains, and a segment needs %d", domainCount, vdisk.ReplicaCount)
 	}
-	isTarget := func(other *Store) bool { return other != s && !other.exceedsShare(0, moveShare) }
+	isTarget := func(other *Store) bool { return other != s && (other.wasOverfull || !other.exceedsShare(0, moveShare)) }
 	for _, r := range s.replicas {
 		first, second := r.group.getPeers(int(r.index))
 		if r.group.Learner == nil && len(m.extendMembers([]*Store{first.store, second.store}, isTarget)) < vdisk.ReplicaCount {
