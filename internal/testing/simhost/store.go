@@ -37,11 +37,12 @@ type Store struct {
 	// Refusal is the reason of the last RefuseStore.
 	Refusal string
 
-	world     *World
-	isUp      bool
-	image     StoreImage
-	recovered *nodepb.StorePosition
-	link      *Link[nodepb.StoreMessage]
+	world      *World
+	startCount uint64
+	isUp       bool
+	image      StoreImage
+	recovered  *nodepb.StorePosition
+	link       *Link[nodepb.StoreMessage]
 }
 
 // AddStore returns a new store node that runs and is not connected.
@@ -68,7 +69,8 @@ func (s *Store) Start() {
 	if last := len(s.image.boots) - 1; last >= 0 {
 		s.image.boots[last] = &nodepb.StoreBoot{Id: s.image.boots[last].Id, EndPosition: s.recovered.LogPosition}
 	}
-	s.image.boots = append(s.image.boots, &nodepb.StoreBoot{Id: s.world.Random.Uint64()})
+	s.startCount++
+	s.image.boots = append(s.image.boots, &nodepb.StoreBoot{Id: s.startCount})
 	for _, key := range s.listKeys() {
 		s.scheduleRebuild(key)
 	}
