@@ -66,3 +66,25 @@ func TestSimulationReachesRareBranches(t *testing.T) {
 		require.Greater(t, after[branch], before[branch], branch)
 	}
 }
+
+// failureRecorder ends a scenario at its first failed assertion, without failing the test.
+type failureRecorder struct {
+	testing.TB
+	hasFailed bool
+}
+
+func (r *failureRecorder) Errorf(string, ...any) { r.hasFailed = true }
+func (r *failureRecorder) FailNow()              { runtime.Goexit() }
+
+func TestEachMembershipScenarioFailsWithoutItsRule(t *testing.T) {
+	defer testhook.SetMutation("")
+	for mutation, checkRule := range membershipRules {
+		testhook.SetMutation(mutation)
+		recorder := &failureRecorder{TB: t}
+		var scenario sync.WaitGroup
+		scenario.Go(func() { checkRule(recorder) })
+		if scenario.Wait(); !recorder.hasFailed {
+			t.Errorf("the scenario passes with the mutation %s", mutation)
+		}
+	}
+}

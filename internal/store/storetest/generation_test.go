@@ -1,0 +1,114 @@
+package storetest_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/store/storetest"
+)
+
+func (f *fixture) recoverSegment(seedSlots uint8, nodeIndexes ...int) {
+	var nodes []*storetest.Node
+	for _, index := range nodeIndexes {
+		nodes = append(nodes, f.Nodes[index])
+	}
+	f.Authority.RecoverSegment(f.disk, 0, seedSlots, nodes...)
+}
+
+func TestGenerationHasEveryWriteOfItsOnlySeed(t *testing.T) {
+	f := newFixture(t)
+	o := f.coldStart("a")
+	f.write(o, 0, 1)
+	f.writeWithout(o, 0, 1, 2)
+	f.writeWithout(o, 1, 2, 3)
+	o.host.Crash()
+	f.wipeNode(1)
+	f.wipeNode(2)
+	f.restartNode(0)
+	f.RunFor(quietPeriod)
+	f.recoverSegment(0b001, 0, 1, 2)
+	f.waitForRebuild()
+	f.requireEveryPairReads(f.coldStart("b"), 0, 1, 0, 3)
+}
+
+func TestGenerationMergesItsSeedsEvenIfTheyAreSuspected(t *testing.T) {
+	f := newMoveFixture(t)
+	o := f.coldStart("a")
+	f.writeWithout(o, 0, 0, 1)
+	f.writeWithout(o, 1, 1, 2)
+	o.host.Crash()
+	f.Nodes[2].Wipe()
+	for index := range 2 {
+		f.Nodes[index].ApplyCommand(&nodepb.StoreCommand{Body: &nodepb.StoreCommand_Admit{Admit: &nodepb.AdmitStore{IsRolledBack: true}}})
+	}
+	f.RunFor(scriptTimeout)
+	f.hold(isPull)
+	f.recoverSegment(0b011, 0, 1, 3)
+	f.RunFor(quietPeriod)
+	require.False(t, f.isVoting(0) || f.isVoting(1) || f.isVoting(3))
+	f.restartNode(0)
+	f.resumeRepair()
+	f.waitForRebuild()
+	f.requireEveryPairReads(f.coldStart("b"), 0, 1, 2)
+}
+
+func TestGenerationWithoutASeedIsEmpty(t *testing.T) {
+	f := newFixture(t)
+	f.write(f.coldStart("a"), 0, 1)
+	f.recoverSegment(0, 0, 1, 2)
+	f.requireEveryPairReads(f.coldStart("b"), 0, 0)
+}
+
+func checkOlderGenerationNeverSeeds(t testing.TB) {
+	f := newMoveFixture(t)
+	o := f.coldStart("a")
+	f.write(o, 0, 1)
+	f.writeWithout(o, 0, 0, 2)
+	f.RunFor(quietPeriod)
+	o.host.Crash()
+	f.Nodes[1].Crash()
+	f.Nodes[2].Crash()
+	f.recoverSegment(0b001, 0, 3, 4)
+	f.waitForRebuild()
+	o = f.coldStart("b")
+	require.Equal(t, []value{1}, f.read(o, 0, 1))
+	f.Nodes[1].Start()
+	f.Authority.AddLearner(f.disk, 0, 2, f.Nodes[1])
+	f.waitForRebuild()
+	f.restartNode(1)
+	f.requireEveryPairReads(o, 0, 1)
+}
+
+func checkGenerationFencesEarlierGrants(t testing.TB) {
+	f := newMoveFixture(t)
+	o := f.coldStart("a")
+	f.recoverSegment(0b001, 0, 3, 4)
+	f.waitForRebuild()
+	f.requirePending(f.submit(o, newWrite(0, 1, 1)))
+	require.NotZero(t, o.deposingEpoch)
+}
+
+func TestNodeDescribesDataThatDoesNotVote(t *testing.T) {
+	f := newFixture(t)
+	o := f.coldStart("a")
+	f.write(o, 0, 1)
+	f.RunFor(quietPeriod)
+	f.wipeNode(0)
+	f.wipeNode(1)
+	f.Nodes[2].ApplyCommand(&nodepb.StoreCommand{Body: &nodepb.StoreCommand_Admit{Admit: &nodepb.AdmitStore{IsRolledBack: true}}})
+	f.RunFor(quietPeriod)
+	describeSegments := func(nodeIndex int) []*nodepb.SegmentReport {
+		f.Nodes[nodeIndex].TakeReports()
+		f.Nodes[nodeIndex].ApplyCommand(&nodepb.StoreCommand{Body: &nodepb.StoreCommand_Describe{Describe: &nodepb.DescribeSegments{DiskId: uint64(f.disk.ID), RequestId: 7}}})
+		return f.Nodes[nodeIndex].TakeReports()
+	}
+	require.Empty(t, describeSegments(1))
+	reports := describeSegments(2)
+	require.Len(t, reports, 1)
+	description := reports[0].Description
+	require.Equal(t, []any{false, f.disk.Tokens[0], uint64(4096)}, []any{reports[0].IsVoting, reports[0].Configuration, reports[0].LiveBytes})
+	require.Equal(t, []any{uint64(7), true, uint64(o.heldEpoch), uint64(1), []string{"a"}},
+		[]any{description.RequestId, description.WasComplete, description.Fence, description.WatermarkSequence, description.GrantHolders})
+}
