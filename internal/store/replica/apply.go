@@ -102,7 +102,7 @@ func (s *segment) applyExtents(reply *wire.Message) error {
 		switch extent.State {
 		case wire.BlockZero:
 			err = s.storeCopy(engine.Write{Version: extent.Version, FirstBlock: extent.FirstBlock, BlockCount: extent.BlockCount}, isSettled)
-		case wire.BlockCorrupt:
+		case wire.BlockCorrupt: // Only protocol version 2 lists lost blocks this way.
 			err = s.noteCorruptSource(blockVersion{block: extent.FirstBlock, version: extent.Version}, isSettled)
 		case wire.BlockData:
 			err = s.applyDataExtent(extent, reply, payloadIndex, isSettled)
@@ -161,27 +161,4 @@ func (s *segment) storeCopy(write engine.Write, isSettled bool) error {
 	}
 	testhook.MarkBranch("replica.copied-unsettled")
 	return s.noteMutation(s.node.engine.Write(s.key, write))
-}
-
-// noteCorruptSource handles a version that the peer has no intact copy of. A
-// voter may simply lag. A copy replaces a member that may have acknowledged that
-// version, so it must not answer with an older one.
-func (s *segment) noteCorruptSource(damaged blockVersion, isSettled bool) error {
-	if !s.needsCopy() {
-		return nil
-	}
-	testhook.MarkBranch("replica.corrupt-source")
-	return s.storeLost(damaged, isSettled)
-}
-
-// storeLost stores a version without its data, which a peer may still supply.
-func (s *segment) storeLost(lost blockVersion, isSettled bool) error {
-	if s.hasSettled(lost) || s.hasVersion(lost) {
-		return nil
-	}
-	if err := s.storeCopy(engine.Write{Version: lost.version, FirstBlock: lost.block, BlockCount: 1, IsLost: true}, isSettled); err != nil {
-		return err
-	}
-	s.noteCorrupt(lost)
-	return nil
 }

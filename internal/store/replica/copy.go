@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"time"
 
 	"drainless/internal/platform/testhook"
@@ -86,9 +87,7 @@ func (s *segment) isCopyComplete() bool {
 	case copiedCount < vdisk.Quorum:
 		return false
 	}
-	// The third voter may have the only intact copy of a block, and is dropped after a promotion.
-	now := s.node.config.Now()
-	return len(s.corrupt) == 0 || s.countSources(func(p *pair) bool { return !p.isCopied && p.isUsable(now) }) == 0
+	return copiedCount == s.countSources(func(*pair) bool { return true }) || !s.awaitsMissingBlocks()
 }
 
 // finishCopy lets a learner report its copy, and any other member vote, once the copy is complete.
@@ -96,7 +95,7 @@ func (s *segment) finishCopy() error {
 	if len(s.pairs) == 0 || !s.pairs[0].isCurrent() || !s.isCopyComplete() {
 		return nil
 	}
-	if err := s.node.witness.savePositions(); err != nil {
+	if err := errors.Join(s.storeMissingBlocks(), s.node.witness.savePositions()); err != nil {
 		return err
 	}
 	testhook.MarkBranch("replica.rebuilt")

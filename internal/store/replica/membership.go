@@ -194,7 +194,7 @@ func (s *segment) saveConfig(config *vdisk.SegmentConfig, next metadata) error {
 	if err := s.saveMetadata(next); err != nil {
 		return err
 	}
-	s.config, s.isCopyBlocked = *config, false
+	s.config, s.isCopyBlocked, s.missing = *config, false, missingBlocks{}
 	s.repairRound++
 	if s.phase == phaseDropped {
 		s.watermark, s.corrupt, s.lag = vdisk.Version{}, nil, lagTracker{}

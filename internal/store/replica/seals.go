@@ -49,6 +49,12 @@ func (s *segment) applySeals(chain []wire.Seal) error {
 	if testhook.IsMutated(testhook.DropSeal) {
 		return nil
 	}
+	if len(s.missing.isSettled) > 0 {
+		// The chain may void some of them, so the copy starts again.
+		if err := s.saveConfig(&s.config, s.metadata); err != nil {
+			return err
+		}
+	}
 	decidedEpoch := s.state.GetSeal().Epoch
 	for _, seal := range chain {
 		if seal.Previous > decidedEpoch && !testhook.IsMutated(testhook.IgnoreSealGap) {

@@ -37,6 +37,7 @@ type segment struct {
 	repairRound uint64
 	// isCopyBlocked is true while a copy lacks sources or space.
 	isCopyBlocked bool
+	missing       missingBlocks
 	// position is that of the latest mutation, and statePosition that of the metadata.
 	position, statePosition engine.Position
 	// corrupt has the stored versions that failed verification.

@@ -58,7 +58,9 @@ func (f *fixture) startMove(slot int) {
 
 func (f *fixture) waitForCopy() {
 	f.t.Helper()
-	f.waitUntil(func() bool { return f.getReport(3).IsCopied && f.getReport(3).ConfigVersion == f.disk.Configs[0].Version })
+	f.waitUntil(func() bool {
+		return f.getReport(3).IsCopied && f.getReport(3).ConfigVersion == f.disk.Configs[0].Version
+	})
 }
 
 func (f *fixture) finishMove() {
@@ -319,11 +321,28 @@ func TestLearnerTakesTheOnlyIntactCopyFromTheLeavingVoter(t *testing.T) {
 	f.write(o, 0, 1)
 	f.corruptStored(0, 1)
 	f.corruptStored(1, 1)
-	f.startMove(2)
+	f.Nodes[2].Crash()
+	f.Authority.AddLearner(f.disk, 0, 2, f.Nodes[3])
+	f.RunFor(scriptTimeout)
+	f.restartNode(3)
+	f.RunFor(scriptTimeout)
+	f.Nodes[2].Start()
 	f.finishMove()
 	for _, index := range []int{3, 0, 1} {
 		f.waitForIntactCopy(index, 0, 1)
 	}
+}
+
+func TestLostBlockDelaysTheReplacementOfADeadVoterOnlyUntilATimeout(t *testing.T) {
+	f := newMoveFixture(t)
+	o := f.coldStart("a")
+	f.writeWithout(o, 1, 0, 1)
+	f.corruptStored(0, 1)
+	f.Nodes[2].Crash()
+	f.Authority.AddLearner(f.disk, 0, 2, f.Nodes[3])
+	f.RunFor(replica.MissingBlockTimeout)
+	f.waitForRebuild()
+	f.requireDataLoss(o, 0)
 }
 
 func TestLearnerReportsThatItLacksSourcesOrSpace(t *testing.T) {

@@ -4,6 +4,8 @@ package storetest_test
 
 import (
 	"errors"
+	"runtime"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,7 +13,7 @@ import (
 	"drainless/internal/platform/testhook"
 )
 
-// newFocusedSimulation makes the faults more frequent that two of the mutations
+// newFocusedSimulation makes the faults more frequent that some of the mutations
 // need in combination. The plain mix takes hundreds of seeds to find them.
 func newFocusedSimulation(seed uint64, mutation testhook.Mutation) *simulation {
 	s := newSimulation(seed)
@@ -22,6 +24,9 @@ func newFocusedSimulation(seed uint64, mutation testhook.Mutation) *simulation {
 	case testhook.DropConfigurationRule:
 		s.addAction(s.replaceMember, 10)
 		s.addAction(s.handOff, 5)
+	case testhook.DropOldMajority, testhook.DropNewMajority, testhook.CopyFromOneSource, testhook.DropUnsettledCopy, testhook.KeepEarlierCopy:
+		s.addAction(s.replaceMember, 6)
+		s.addAction(s.submitWrite, 10)
 	}
 	return s
 }
@@ -31,6 +36,7 @@ func TestSimulationDetectsEveryMutation(t *testing.T) {
 	for _, mutation := range []testhook.Mutation{
 		testhook.DropFence, testhook.DropVersions, testhook.DropSeal, testhook.DropSealInheritance,
 		testhook.DropRecoveryRewrite, testhook.DropPreviousData, testhook.VoteBeforeRebuild, testhook.DropConfigurationRule,
+		testhook.DropOldMajority, testhook.DropNewMajority, testhook.CopyFromOneSource, testhook.DropUnsettledCopy, testhook.KeepEarlierCopy,
 	} {
 		t.Run(string(mutation), func(t *testing.T) {
 			testhook.SetMutation(mutation)
@@ -55,7 +61,7 @@ func TestSimulationReachesRareBranches(t *testing.T) {
 		"client.payload-stale", "client.recovery-rewrite", "replica.copied-settled", "replica.copied-unsettled",
 		"replica.not-voting", "replica.rebuilt", "replica.request-deferred", "replica.rollback-detected",
 		"replica.seal-missing", "replica.seals-pruned", "replica.stale-configuration", "replica.stale-write",
-		"engine.read-corrupt",
+		"replica.owner-awaited", "engine.read-corrupt",
 	}
 	before := testhook.GetBranchCounts()
 	for seed := range uint64(60) {

@@ -217,7 +217,7 @@ func TestFullNodesRecoverMoveAndDropReplicas(t *testing.T) {
 	f.waitUntil(func() bool { return f.Nodes[2].Engine.GetStatistics().LiveBytes == 0 })
 	f.requireEveryPairReads(o, 0, 1)
 	require.NoError(t, f.Nodes[0].Replica.DeleteDisk(f.disk.ID))
-	require.Zero(t, f.Nodes[0].Engine.GetStatistics().LiveBytes)
+	f.waitUntil(func() bool { return f.Nodes[0].Engine.GetStatistics().LiveBytes == 0 })
 }
 
 func TestNodeWithUnreconstructableRecordsKeepsItsDataAndRejoins(t *testing.T) {
@@ -240,9 +240,15 @@ func TestNodeWithUnreconstructableRecordsKeepsItsDataAndRejoins(t *testing.T) {
 			damagedCount++
 			require.False(t, f.isVoting(2))
 		}
+		var missingCount uint64
+		for block := range expected {
+			if stored, state := f.readStored(2, engine.ViewHighest, uint64(block)); stored != expected[block] || state != engine.BlockData {
+				missingCount++
+			}
+		}
 		f.RunFor(quietPeriod)
 		f.waitForRebuild()
-		require.Less(t, f.Nodes[2].Replica.GetCounters().RepairedBlockCount, uint64(blockCount/2))
+		require.GreaterOrEqual(t, missingCount, f.Nodes[2].Replica.GetCounters().RepairedBlockCount)
 		f.requireEveryPairReads(o, 0, expected...)
 	}
 }

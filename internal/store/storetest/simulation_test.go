@@ -62,6 +62,11 @@ func pick[T any](s *storetest.Scheduler, choices ...T) T { return choices[s.Rand
 func newSimulation(seed uint64) *simulation {
 	scheduler := storetest.NewScheduler(seed)
 	s := &simulation{unmounted: map[*storetest.Node]*engine.MemoryFileSystem{}}
+	// A corrupt copy, or a rebuild after a truncated seal, together with a lost disk is real data loss.
+	keepsAllDisks, maxSealCount := scheduler.DrawChance(0.2), 0
+	if keepsAllDisks {
+		maxSealCount = pick(scheduler, 0, 2, 4)
+	}
 	s.Cluster = storetest.New(scheduler, storetest.Config{
 		NodeCount:      pick(scheduler, 3, 4, 4, 5),
 		MaxCommitDelay: pick(scheduler, 50*time.Microsecond, 5*time.Millisecond),
@@ -70,7 +75,7 @@ func newSimulation(seed uint64) *simulation {
 			TailProbability: pick(scheduler, 0, 0.05, 0.3), MaxTailDelay: pick(scheduler, 20*time.Millisecond, 500*time.Millisecond),
 			LossProbability: pick(scheduler, 0, 0, 0.01, 0.1), DuplicateProbability: pick(scheduler, 0, 0.05),
 		},
-		ConfigureNode: func(config *replica.Config) { config.Recorder = s },
+		ConfigureNode: func(config *replica.Config) { config.Recorder, config.MaxSealCount = s, maxSealCount },
 	})
 	s.Authority.IsPreviousRelease = s.DrawChance(0.2)
 	blockCount := pick(scheduler, 3, 12, 40)
@@ -85,9 +90,11 @@ func newSimulation(seed uint64) *simulation {
 	for _, fault := range []func(){s.handOff, s.coldStart, s.restartAgent, s.restartDevice, s.cutLink, s.isolateNode} {
 		s.addAction(fault, 0, 1, 3)
 	}
-	// A corrupt copy together with a lost disk is real data loss.
-	if s.DrawChance(0.15) {
-		s.addAction(s.corruptBlock, 5)
+	if keepsAllDisks {
+		s.addAction(s.corruptBlock, 0, 5, 5, 5)
+		if !s.Authority.IsPreviousRelease {
+			s.addAction(s.replaceMember, 0, 3)
+		}
 		return s
 	}
 	for _, fault := range []func(){s.crashNode, s.wipeNode, s.rollBackNode, s.replaceMember, s.abandonMove, s.unmountDirectory, s.fillDisk} {

@@ -22,7 +22,9 @@ func (f *fixture) rollBackSource(o *owner) (acknowledged wire.Position) {
 	f.write(o, 0, 1)
 	f.RunFor(20 * time.Second)
 	snapshot := f.Nodes[1].FileSystem.Clone()
-	replies := f.recordPackets(func(packet *storetest.Packet) bool { return packet.From == "store-1" && packet.Message.Kind == wire.KindWrite })
+	replies := f.recordPackets(func(packet *storetest.Packet) bool {
+		return packet.From == "store-1" && packet.Message.Kind == wire.KindWrite
+	})
 	f.writeWithout(o, 0, 0, 2)
 	f.Network.Isolate(o.host.Name)
 	f.Authority.SetIgnoresHeartbeats(true)
@@ -133,7 +135,9 @@ func checkLearnerDetectsARolledBackSource(t testing.TB) {
 	f.startMove(2)
 	require.NoError(t, f.Nodes[3].Replica.InstallSegment(f.disk.Tokens[0]))
 	f.Nodes[3].ScheduleTick()
-	f.hold(func(packet *storetest.Packet) bool { return packet.To == "store-2" && packet.Message.ConfigVersion == 2 })
+	f.hold(func(packet *storetest.Packet) bool {
+		return packet.To == "store-2" && packet.Message.ConfigVersion == 2
+	})
 	f.waitForCopy()
 	f.restartNode(3)
 	f.Nodes[1].RollBack(snapshot)
