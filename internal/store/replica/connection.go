@@ -40,10 +40,11 @@ type Connection struct {
 	// replies whose ReadJob has not finished.
 	queuedBytes, readingBytes atomic.Int64
 	hasLoggedUnprovenPosition atomic.Bool
+	// isClosed is a separate allocation, so that a segment can keep it without the connection's memory.
+	isClosed *atomic.Bool
 
-	mutex    sync.Mutex
-	isClosed bool
-	queues   [queueCount]replyQueue
+	mutex  sync.Mutex
+	queues [queueCount]replyQueue
 }
 
 // heldReply may leave once position is durable.
@@ -75,7 +76,7 @@ var handlerPool = sync.Pool{New: func() any { return &handler{} }}
 // Accept returns the state of a new incoming connection. wake announces that
 // Collect has replies; like the functions of Config it must not block.
 func (n *Node) Accept(role Role, name string, wake func()) *Connection {
-	return &Connection{node: n, role: role, name: name, wake: wake}
+	return &Connection{node: n, role: role, name: name, wake: wake, isClosed: new(atomic.Bool)}
 }
 
 // Handle processes requests in any order, from any number of goroutines, and
@@ -135,7 +136,7 @@ func (c *Connection) queueReplies(replies []heldReply) {
 	c.mutex.Lock()
 	for index := range replies {
 		reply := &replies[index]
-		if c.isClosed {
+		if c.isClosed.Load() {
 			reply.message.Release()
 			continue
 		}
@@ -190,14 +191,9 @@ func (c *Connection) GetQueuedBytes() int { return int(c.queuedBytes.Load() + c.
 func (c *Connection) Close() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.isClosed, c.queues = true, [queueCount]replyQueue{}
+	c.isClosed.Store(true)
+	c.queues = [queueCount]replyQueue{}
 	c.queuedBytes.Store(0)
-}
-
-func (c *Connection) isOpen() bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return !c.isClosed
 }
 
 // replyQueue is a FIFO queue that reuses its memory.

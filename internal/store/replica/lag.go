@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"drainless/internal/rpc/vdisk"
@@ -29,10 +30,10 @@ type lagTracker struct {
 	// gapWatermark was found to be above complete at gapTime.
 	gapWatermark vdisk.Version
 	gapTime      time.Duration
-	// connection is the owner's latest one. connectWatermark is the watermark of its
-	// first request: no write up to that version follows on it.
-	connection       *Connection
-	connectWatermark vdisk.Version
+	// isConnectionClosed belongs to the owner's latest connection. connectWatermark is the
+	// watermark of its first request: no write up to that version follows on it.
+	isConnectionClosed *atomic.Bool
+	connectWatermark   vdisk.Version
 }
 
 type sequenceRun struct{ first, last uint64 }
@@ -45,9 +46,9 @@ func (l *lagTracker) markBehind() {
 
 func (l *lagTracker) hasGap() bool { return l.complete.Less(l.gapWatermark) }
 
-func (l *lagTracker) setConnection(connection *Connection, watermark vdisk.Version) {
-	if connection != l.connection {
-		l.connection, l.connectWatermark = connection, watermark
+func (l *lagTracker) setConnection(isClosed *atomic.Bool, watermark vdisk.Version) {
+	if isClosed != l.isConnectionClosed {
+		l.isConnectionClosed, l.connectWatermark = isClosed, watermark
 	}
 }
 
@@ -117,7 +118,7 @@ func (l *lagTracker) detectMissedWrites(watermark vdisk.Version, now time.Durati
 	if !l.hasGap() || l.isBehind {
 		return false, false
 	}
-	isCertain = l.connection == nil || l.connectWatermark.Sequence > 0 && l.complete.Less(l.connectWatermark) || !l.connection.isOpen()
+	isCertain = l.isConnectionClosed == nil || l.isConnectionClosed.Load() || l.connectWatermark.Sequence > 0 && l.complete.Less(l.connectWatermark)
 	l.isBehind = isCertain || now >= l.gapTime+gapTimeout
 	return l.isBehind, isCertain
 }
