@@ -104,7 +104,6 @@ func (s *Session) CreateHeartbeat() (*nodepb.StoreHeartbeat, error) {
 	}, nil
 }
 
-// appendDescription omits a replica that has only ever stored a configuration that does not name it.
 func (s *segment) appendDescription(reports []*nodepb.SegmentReport, requestID uint64) []*nodepb.SegmentReport {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

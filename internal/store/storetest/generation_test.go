@@ -104,7 +104,8 @@ func TestNodeDescribesDataThatDoesNotVote(t *testing.T) {
 		f.Nodes[nodeIndex].ApplyCommand(&nodepb.StoreCommand{Body: &nodepb.StoreCommand_Describe{Describe: &nodepb.DescribeSegments{DiskId: uint64(f.disk.ID), RequestId: 7}}})
 		return f.Nodes[nodeIndex].TakeReports()
 	}
-	require.Empty(t, describeSegments(1))
+	empty := describeSegments(1)[0]
+	require.Equal(t, []any{uint64(0), uint32(0), false}, []any{empty.LiveBytes, empty.Description.JoinedVersion, empty.Description.WasComplete})
 	reports := describeSegments(2)
 	require.Len(t, reports, 1)
 	description := reports[0].Description
