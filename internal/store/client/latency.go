@@ -38,8 +38,8 @@ func (e *latencyEstimate) recordSample(kind wire.Kind, latency time.Duration) {
 	}
 }
 
-// getSlack is zero for a new session, so a replay is never held.
-func (e *latencyEstimate) getSlack() wire.Slack { return wire.NewSlack(e.floor) }
+// getBatchDelay is zero for a new session, so a replay is never held.
+func (e *latencyEstimate) getBatchDelay() wire.BatchDelay { return wire.NewBatchDelay(e.floor) }
 
 // getRedundancyLimit returns how many blocks of pending reads may ask every replica for the payload.
 func (e *latencyEstimate) getRedundancyLimit() uint32 {

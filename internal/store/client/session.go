@@ -154,7 +154,7 @@ func (s *session) initializeRequest(message *wire.Message, kind wire.Kind, seg *
 func (s *session) buildDataRequest(message *wire.Message, op *operation, slot int) {
 	s.initializeRequest(message, op.kind, op.segment, slot)
 	message.ID, message.FirstBlock, message.BlockCount = op.id, op.firstBlock, op.blockCount
-	message.Slack = s.latency.getSlack()
+	message.MaxBatchDelay = s.latency.getBatchDelay()
 	switch op.kind {
 	case wire.KindWrite:
 		message.Sequence, message.Data = op.sequence, op.copies[0].data.Retain()

@@ -29,9 +29,9 @@ func (s *snapshot) serializeFields(c *wire.Coder) {
 	wire.CodeUint64(c, &s.epoch)
 	wire.CodeUint64(c, &s.isRecovered)
 	for index := range s.segments {
-		s.segments[index].seal.Code(c)
+		s.segments[index].seal.SerializeFields(c)
 		for entry := range vdisk.ReplicaCount {
-			s.segments[index].positions[entry].Code(c)
+			s.segments[index].positions[entry].SerializeFields(c)
 		}
 	}
 	for index := range s.segments {
@@ -40,7 +40,7 @@ func (s *snapshot) serializeFields(c *wire.Coder) {
 			wire.CodeUint64(c, &seg.positions[entry].tag)
 		}
 		if s.format > minStateFormatVersion {
-			seg.positions[learnerSlot].Code(c)
+			seg.positions[learnerSlot].SerializeFields(c)
 			wire.CodeUint64(c, &seg.positions[learnerSlot].tag)
 			wire.CodeUint64(c, &seg.configVersion)
 		}

@@ -8,15 +8,15 @@ import (
 	"drainless/internal/store/wire"
 )
 
-// flushSchedule decides when buffered messages leave. A message with a slack
-// waits for the next multiple of that slack on the wall clock, shifted by a
+// flushSchedule decides when buffered messages leave. A message with a batch delay
+// waits for the next multiple of that batch delay on the wall clock, shifted by a
 // phase that depends on the dialer's name. All links of one host thus flush
 // together in both directions, and those of different hosts do not. Clock skew
 // changes only the phase.
 type flushSchedule struct {
 	phase uint64
-	// slack is the lowest one among the buffered messages.
-	slack       wire.Slack
+	// batchDelay is the lowest one among the buffered messages.
+	batchDelay  wire.BatchDelay
 	hasBuffered bool
 	// flushTime is zero unless timer is set.
 	flushTime time.Time
@@ -29,9 +29,9 @@ func newFlushSchedule(dialerName string, wake func()) *flushSchedule {
 	return s
 }
 
-func (s *flushSchedule) addMessage(slack wire.Slack) {
-	if !s.hasBuffered || slack < s.slack {
-		s.slack, s.hasBuffered = slack, true
+func (s *flushSchedule) addMessage(batchDelay wire.BatchDelay) {
+	if !s.hasBuffered || batchDelay < s.batchDelay {
+		s.batchDelay, s.hasBuffered = batchDelay, true
 	}
 }
 
@@ -41,8 +41,8 @@ func (s *flushSchedule) shouldFlush() bool {
 	if !s.hasBuffered {
 		return false
 	}
-	if s.slack > 0 {
-		now, period := time.Now(), uint64(s.slack.GetDuration())
+	if s.batchDelay > 0 {
+		now, period := time.Now(), uint64(s.batchDelay.GetDuration())
 		remaining := time.Duration(period - (uint64(now.UnixNano())+s.phase)%period)
 		if s.flushTime.IsZero() || s.flushTime.Sub(now) > remaining+time.Millisecond/2 {
 			s.flushTime = now.Add(remaining)

@@ -151,7 +151,7 @@ func (c *Conn) writePending(encoder *wire.Encoder, source wire.Source) (err erro
 			return c.writer.Flush()
 		}
 		for index := range batch {
-			c.schedule.addMessage(batch[index].Slack)
+			c.schedule.addMessage(batch[index].MaxBatchDelay)
 			kind, header, data := encoder.Encode(&batch[index])
 			err = c.writer.Write(kind, header, data) // A frame.Writer repeats its first error.
 			batch[index].Release()

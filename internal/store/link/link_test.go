@@ -64,7 +64,7 @@ type fixture struct {
 	isConnected     atomic.Bool
 	connectCount    atomic.Int32
 	replyIDs        chan uint64
-	slack           wire.Slack
+	batchDelay      wire.BatchDelay
 }
 
 func newFixture(t testing.TB) *fixture {
@@ -128,7 +128,7 @@ func (f *fixture) sendWrite(id uint64, blockCount int) {
 	for filled := 1; filled < len(data.Bytes); filled *= 2 {
 		copy(data.Bytes[filled:], data.Bytes[:filled])
 	}
-	f.add(wire.Message{Kind: wire.KindWrite, Slack: f.slack, ID: id, Blocks: wire.NewBlockTable(blockCount), Data: data})
+	f.add(wire.Message{Kind: wire.KindWrite, MaxBatchDelay: f.batchDelay, ID: id, Blocks: wire.NewBlockTable(blockCount), Data: data})
 	f.link.Wake()
 }
 
@@ -158,10 +158,10 @@ func TestMessagesArriveInOrder(t *testing.T) {
 	f.requireReplies(t, requestCount)
 }
 
-func TestMessagesWithSlackArriveWithoutFurtherTraffic(t *testing.T) {
+func TestMessagesWithBatchDelayArriveWithoutFurtherTraffic(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	f.slack = wire.NewSlack(time.Hour)
+	f.batchDelay = wire.NewBatchDelay(time.Hour)
 	const requestCount = 200
 	for id := range uint64(requestCount) {
 		f.sendWrite(id, 1)
@@ -169,30 +169,30 @@ func TestMessagesWithSlackArriveWithoutFurtherTraffic(t *testing.T) {
 	f.requireReplies(t, requestCount)
 }
 
-func TestFlushWaitsOnlyIfEveryMessageHasSlack(t *testing.T) {
+func TestFlushWaitsOnlyIfEveryMessageHasBatchDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		wakeSignal := make(chan struct{}, 1)
 		schedule := newFlushSchedule("host-0", func() { signalWake(wakeSignal) })
-		requireWait := func(slack wire.Slack) time.Duration {
+		requireWait := func(batchDelay wire.BatchDelay) time.Duration {
 			startTime := time.Now()
-			schedule.addMessage(slack)
+			schedule.addMessage(batchDelay)
 			require.False(t, schedule.shouldFlush())
 			<-wakeSignal
 			require.True(t, schedule.shouldFlush())
 			return time.Since(startTime)
 		}
-		longSlack, shortSlack := wire.NewSlack(time.Hour), wire.NewSlack(200*time.Millisecond)
-		require.LessOrEqual(t, requireWait(longSlack), 64*time.Millisecond)
-		require.Equal(t, 64*time.Millisecond, requireWait(longSlack))
+		longBatchDelay, shortBatchDelay := wire.NewBatchDelay(time.Hour), wire.NewBatchDelay(200*time.Millisecond)
+		require.LessOrEqual(t, requireWait(longBatchDelay), 64*time.Millisecond)
+		require.Equal(t, 64*time.Millisecond, requireWait(longBatchDelay))
 
-		schedule.addMessage(longSlack)
+		schedule.addMessage(longBatchDelay)
 		require.False(t, schedule.shouldFlush())
-		require.Equal(t, 2*time.Millisecond, requireWait(shortSlack))
+		require.Equal(t, 2*time.Millisecond, requireWait(shortBatchDelay))
 
-		schedule.addMessage(longSlack)
+		schedule.addMessage(longBatchDelay)
 		require.False(t, schedule.shouldFlush())
 		schedule.addMessage(0)
-		schedule.addMessage(longSlack)
+		schedule.addMessage(longBatchDelay)
 		require.True(t, schedule.shouldFlush(), "a fence must not wait")
 	})
 }

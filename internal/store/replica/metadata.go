@@ -82,7 +82,7 @@ func (m *metadata) serializeFields(c *wire.Coder) (lostBlocks []blockVersion) {
 	wire.CodeEnum(c, &m.phase, phaseEnd)
 	wire.CodeUint64(c, &m.incarnation)
 	wire.CodeUint32(c, &m.joinedVersion)
-	m.state.Code(c)
+	m.state.SerializeFields(c)
 	if version == minMetadataFormatVersion {
 		m.wasComplete = m.phase == phaseVoting || m.phase == phaseRemoved && m.joinedVersion != 0
 		wire.CodeList(c, &lostBlocks, maxCorruptCount, func(lost *blockVersion, c *wire.Coder) {

@@ -83,7 +83,7 @@ func (m *nodeMetadata) serializeFields(c *wire.Coder) {
 	})
 	wire.CodeList(c, &m.remembered, maxRememberedCount, func(peer *peerPosition, c *wire.Coder) {
 		wire.CodeString(c, &peer.node, maxNodeNameBytes)
-		peer.position.Code(c)
+		peer.position.SerializeFields(c)
 	})
 	wire.CodeUint64(c, &m.tagKey[0])
 	wire.CodeUint64(c, &m.tagKey[1])

@@ -137,30 +137,30 @@ func TestDeposedOwnerCannotReadFromAReplicaThatMissedTheFence(t *testing.T) {
 	}
 }
 
-func TestMessagesHaveSlackOnlyWhileStorageIsSlow(t *testing.T) {
+func TestMessagesHaveBatchDelayOnlyWhileStorageIsSlow(t *testing.T) {
 	f := newFixture(t)
 	o := f.coldStart("a")
-	var latency, slack time.Duration
+	var latency, batchDelay time.Duration
 	f.observe = func(packet *storetest.Packet) {
 		if !packet.Message.Kind.IsData() {
-			require.Zero(t, packet.Message.Slack, "%s", packet.Message.Kind)
+			require.Zero(t, packet.Message.MaxBatchDelay, "%s", packet.Message.Kind)
 		} else if packet.From == "a" {
-			packet.Delay, slack = latency, packet.Message.Slack.GetDuration()
+			packet.Delay, batchDelay = latency, packet.Message.MaxBatchDelay.GetDuration()
 		}
 	}
 	latency = 700 * time.Millisecond
 	for range 50 {
 		f.write(o, 0, 1)
 	}
-	require.Equal(t, 8*time.Millisecond, slack)
+	require.Equal(t, 8*time.Millisecond, batchDelay)
 	f.start(o)
 	f.write(o, 0, 1)
-	require.Zero(t, slack, "a replay must not wait")
+	require.Zero(t, batchDelay, "a replay must not wait")
 	latency = 0
 	f.write(o, 0, 1)
-	require.Positive(t, slack)
+	require.Positive(t, batchDelay)
 	f.write(o, 0, 1)
-	require.Zero(t, slack)
+	require.Zero(t, batchDelay)
 }
 
 func TestRequestsAreResentAfterAReconnect(t *testing.T) {

@@ -97,25 +97,25 @@ type Body struct {
 	Limit  vdisk.Version
 }
 
-// Code encodes or decodes the seal.
-func (s *Seal) Code(c *Coder) {
+// SerializeFields encodes or decodes the seal.
+func (s *Seal) SerializeFields(c *Coder) {
 	CodeUint64(c, &s.Epoch)
 	CodeVersion(c, &s.Watermark)
 	CodeUint64(c, &s.Previous)
 }
 
-// Code encodes or decodes the position.
-func (p *Position) Code(c *Coder) {
+// SerializeFields encodes or decodes the position.
+func (p *Position) SerializeFields(c *Coder) {
 	CodeUint64(c, &p.Incarnation)
 	CodeUint64(c, &p.Boot)
 	CodeUint64(c, &p.Log)
 }
 
-// Code encodes or decodes the state.
-func (s *SegmentState) Code(c *Coder) {
+// SerializeFields encodes or decodes the state.
+func (s *SegmentState) SerializeFields(c *Coder) {
 	CodeUint64(c, &s.Fence)
 	CodeVersion(c, &s.Watermark)
-	CodeList(c, &s.Seals, MaxSealCount, (*Seal).Code)
+	CodeList(c, &s.Seals, MaxSealCount, (*Seal).SerializeFields)
 	CodeList(c, &s.Grants, MaxGrantCount, func(grant *vdisk.Grant, c *Coder) {
 		CodeUint64(c, &grant.Disk)
 		CodeUint32(c, &grant.Number)
@@ -126,8 +126,8 @@ func (s *SegmentState) Code(c *Coder) {
 	CodeUint32(c, &s.LowestGrant)
 }
 
-func (b *Body) code(c *Coder) {
-	b.State.Code(c)
+func (b *Body) serializeFields(c *Coder) {
+	b.State.SerializeFields(c)
 	CodeBytes(c, &b.Config, vdisk.MaxTokenBytes)
 	CodeString(c, &b.Reason, maxTextBytes)
 	CodeList(c, &b.Ranges, MaxRangeCount, func(r *Range, c *Coder) {

@@ -36,7 +36,7 @@ const contextSlotCount = 2048
 func (m *Message) codeHeader(c *Coder) {
 	CodeEnum(c, &m.Status, statusEnd)
 	CodeEnum(c, &m.Flags, flagsEnd)
-	CodeEnum(c, &m.Slack, slackEnd)
+	CodeEnum(c, &m.MaxBatchDelay, batchDelayEnd)
 	CodeUint32(c, &m.Attachment)
 	CodeUint64(c, &m.ID)
 	CodeUint64(c, &m.Disk)
@@ -47,13 +47,13 @@ func (m *Message) codeHeader(c *Coder) {
 	CodeVersion(c, &m.Watermark)
 	CodeUint64(c, &m.FirstBlock)
 	CodeUint32(c, &m.BlockCount)
-	m.Position.Code(c)
+	m.Position.SerializeFields(c)
 }
 
-func (x *Context) code(c *Coder) {
+func (x *Context) serializeFields(c *Coder) {
 	CodeBytes(c, &x.Grant, vdisk.MaxTokenBytes)
 	CodeBytes(c, &x.Config, vdisk.MaxTokenBytes)
-	x.Seal.Code(c)
+	x.Seal.SerializeFields(c)
 }
 
 // Encoder encodes the messages of one direction of one connection. The zero
@@ -90,7 +90,7 @@ func (e *Encoder) Encode(m *Message) (kind byte, header, data []byte) {
 	}
 	if m.Body != nil {
 		present |= sectionBody
-		m.Body.code(c)
+		m.Body.serializeFields(c)
 	}
 	c.bytes[sectionsOffset] = byte(present)
 	if m.Data != nil {
@@ -111,7 +111,7 @@ func (e *Encoder) encodeContext(context *Context) sections {
 	delete(e.slots, e.contexts[slot])
 	e.slots[context], e.contexts[slot] = slot, context
 	CodeUint32(&e.coder, &slot)
-	context.code(&e.coder)
+	context.serializeFields(&e.coder)
 	return sectionContextSlot | sectionContext
 }
 
@@ -172,7 +172,7 @@ func (d *Decoder) Decode(kind byte, payload []byte, m *Message) error {
 	}
 	if present&sectionBody != 0 {
 		m.Body = &Body{}
-		m.Body.code(c)
+		m.Body.serializeFields(c)
 	}
 	if length := len(c.bytes); length > 0 && length != m.Blocks.Len()*vdisk.BlockBytes {
 		c.Fail(fmt.Errorf("%d bytes of data do not match %d blocks", length, m.Blocks.Len()))
@@ -204,7 +204,7 @@ func (d *Decoder) decodeContext(isDefinition bool) *Context {
 	}
 	if isDefinition {
 		d.contexts[slot] = &Context{}
-		d.contexts[slot].code(c)
+		d.contexts[slot].serializeFields(c)
 	}
 	return d.contexts[slot]
 }

@@ -186,9 +186,9 @@ type Message struct {
 	Status Status
 	Flags  Flags
 
-	// Slack is zero except in reads and writes over slow storage. A reply has
+	// MaxBatchDelay is zero except in reads and writes over slow storage. A reply has
 	// that of its request.
-	Slack Slack
+	MaxBatchDelay BatchDelay
 
 	// The reply repeats the fields from Attachment to Epoch.
 	Attachment    uint32
@@ -235,7 +235,7 @@ func (m *Message) SetPosition(position Position, tag uint64) { m.Position, m.Seq
 // NewReply returns the reply to m, without a payload.
 func (m *Message) NewReply(status Status) Message {
 	return Message{
-		Kind: m.Kind, Status: status, Flags: FlagReply, Slack: m.Slack,
+		Kind: m.Kind, Status: status, Flags: FlagReply, MaxBatchDelay: m.MaxBatchDelay,
 		Attachment: m.Attachment, ID: m.ID, Disk: m.Disk, Segment: m.Segment,
 		ConfigVersion: m.ConfigVersion, Epoch: m.Epoch,
 	}
