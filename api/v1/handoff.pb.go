@@ -478,9 +478,13 @@ type AttemptMetrics struct {
 	// The largest fraction of time for which the vCPUs were throttled.
 	MaxThrottle float64 `protobuf:"fixed64,12,opt,name=max_throttle,json=maxThrottle,proto3" json:"max_throttle,omitempty"`
 	// The shortest round trip to the destination before the pause.
-	RoundTripNs   int64 `protobuf:"varint,13,opt,name=round_trip_ns,json=roundTripNs,proto3" json:"round_trip_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RoundTripNs int64 `protobuf:"varint,13,opt,name=round_trip_ns,json=roundTripNs,proto3" json:"round_trip_ns,omitempty"`
+	// Network frames that reached the source for the stopped guest, and were delivered on the destination.
+	ForwardedFrameCount uint64 `protobuf:"varint,30,opt,name=forwarded_frame_count,json=forwardedFrameCount,proto3" json:"forwarded_frame_count,omitempty"`
+	// Frames for which a queue had no room, or whose delivery the destination did not confirm.
+	DroppedFrameCount uint64 `protobuf:"varint,31,opt,name=dropped_frame_count,json=droppedFrameCount,proto3" json:"dropped_frame_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AttemptMetrics) Reset() {
@@ -604,6 +608,20 @@ func (x *AttemptMetrics) GetRoundTripNs() int64 {
 	return 0
 }
 
+func (x *AttemptMetrics) GetForwardedFrameCount() uint64 {
+	if x != nil {
+		return x.ForwardedFrameCount
+	}
+	return 0
+}
+
+func (x *AttemptMetrics) GetDroppedFrameCount() uint64 {
+	if x != nil {
+		return x.DroppedFrameCount
+	}
+	return 0
+}
+
 var File_api_v1_handoff_proto protoreflect.FileDescriptor
 
 const file_api_v1_handoff_proto_rawDesc = "" +
@@ -629,7 +647,7 @@ const file_api_v1_handoff_proto_rawDesc = "" +
 	"\ametrics\x18\t \x01(\v2\x1c.drainless.v1.AttemptMetricsR\ametrics\x12<\n" +
 	"\ffailure_side\x18\n" +
 	" \x01(\x0e2\x19.drainless.v1.FailureSideR\vfailureSide\x120\n" +
-	"\x14is_failure_permanent\x18\v \x01(\bR\x12isFailurePermanent\"\xe2\x03\n" +
+	"\x14is_failure_permanent\x18\v \x01(\bR\x12isFailurePermanent\"\xc6\x04\n" +
 	"\x0eAttemptMetrics\x12\"\n" +
 	"\rstart_unix_ns\x18\x01 \x01(\x03R\vstartUnixNs\x12-\n" +
 	"\x13pause_start_unix_ns\x18\x02 \x01(\x03R\x10pauseStartUnixNs\x12\x19\n" +
@@ -646,7 +664,9 @@ const file_api_v1_handoff_proto_rawDesc = "" +
 	" \x01(\x04R\x0epauseSentBytes\x12.\n" +
 	"\x13precopy_round_count\x18\v \x01(\rR\x11precopyRoundCount\x12!\n" +
 	"\fmax_throttle\x18\f \x01(\x01R\vmaxThrottle\x12\"\n" +
-	"\rround_trip_ns\x18\r \x01(\x03R\vroundTripNs*_\n" +
+	"\rround_trip_ns\x18\r \x01(\x03R\vroundTripNs\x122\n" +
+	"\x15forwarded_frame_count\x18\x1e \x01(\x04R\x13forwardedFrameCount\x12.\n" +
+	"\x13dropped_frame_count\x18\x1f \x01(\x04R\x11droppedFrameCount*_\n" +
 	"\vHandoffMode\x12\x1c\n" +
 	"\x18HANDOFF_MODE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16HANDOFF_MODE_DRAINLESS\x10\x01\x12\x16\n" +

@@ -38,8 +38,10 @@ type Host struct {
 	HandoffAddress string            `protobuf:"bytes,8,opt,name=handoff_address,json=handoffAddress,proto3" json:"handoff_address,omitempty"`
 	FailureDomain  string            `protobuf:"bytes,9,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
 	Labels         map[string]string `protobuf:"bytes,10,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	MemoryBytes    uint64            `protobuf:"varint,11,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
-	CpuCount       uint32            `protobuf:"varint,12,opt,name=cpu_count,json=cpuCount,proto3" json:"cpu_count,omitempty"`
+	// The networks to which it can connect a NIC.
+	Networks    []string `protobuf:"bytes,40,rep,name=networks,proto3" json:"networks,omitempty"`
+	MemoryBytes uint64   `protobuf:"varint,11,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	CpuCount    uint32   `protobuf:"varint,12,opt,name=cpu_count,json=cpuCount,proto3" json:"cpu_count,omitempty"`
 	// The next three include starting and incoming VMs.
 	UsedMemoryBytes uint64 `protobuf:"varint,13,opt,name=used_memory_bytes,json=usedMemoryBytes,proto3" json:"used_memory_bytes,omitempty"`
 	UsedVcpuCount   uint32 `protobuf:"varint,14,opt,name=used_vcpu_count,json=usedVcpuCount,proto3" json:"used_vcpu_count,omitempty"`
@@ -155,6 +157,13 @@ func (x *Host) GetFailureDomain() string {
 func (x *Host) GetLabels() map[string]string {
 	if x != nil {
 		return x.Labels
+	}
+	return nil
+}
+
+func (x *Host) GetNetworks() []string {
+	if x != nil {
+		return x.Networks
 	}
 	return nil
 }
@@ -845,7 +854,7 @@ var File_api_v1_host_proto protoreflect.FileDescriptor
 
 const file_api_v1_host_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/v1/host.proto\x12\fdrainless.v1\x1a\x11api/v1/page.proto\"\xd6\x06\n" +
+	"\x11api/v1/host.proto\x12\fdrainless.v1\x1a\x11api/v1/page.proto\"\xf2\x06\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fis_connected\x18\x02 \x01(\bR\visConnected\x12\x1f\n" +
@@ -858,7 +867,8 @@ const file_api_v1_host_proto_rawDesc = "" +
 	"\x0fhandoff_address\x18\b \x01(\tR\x0ehandoffAddress\x12%\n" +
 	"\x0efailure_domain\x18\t \x01(\tR\rfailureDomain\x126\n" +
 	"\x06labels\x18\n" +
-	" \x03(\v2\x1e.drainless.v1.Host.LabelsEntryR\x06labels\x12!\n" +
+	" \x03(\v2\x1e.drainless.v1.Host.LabelsEntryR\x06labels\x12\x1a\n" +
+	"\bnetworks\x18( \x03(\tR\bnetworks\x12!\n" +
 	"\fmemory_bytes\x18\v \x01(\x04R\vmemoryBytes\x12\x1b\n" +
 	"\tcpu_count\x18\f \x01(\rR\bcpuCount\x12*\n" +
 	"\x11used_memory_bytes\x18\r \x01(\x04R\x0fusedMemoryBytes\x12&\n" +

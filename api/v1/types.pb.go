@@ -317,7 +317,9 @@ type VmSpec struct {
 	Group string `protobuf:"bytes,8,opt,name=group,proto3" json:"group,omitempty"`
 	// The VM runs only on hosts whose label "pool" has this value, such as those with
 	// one CPU model. When a VM is created on a named host, empty selects that host's pool.
-	Pool          string `protobuf:"bytes,9,opt,name=pool,proto3" json:"pool,omitempty"`
+	Pool string `protobuf:"bytes,9,opt,name=pool,proto3" json:"pool,omitempty"`
+	// At most 8, and only with qemu. The VM runs only on hosts that have all their networks.
+	Nics          []*NicSpec `protobuf:"bytes,12,rep,name=nics,proto3" json:"nics,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -426,6 +428,13 @@ func (x *VmSpec) GetPool() string {
 	return ""
 }
 
+func (x *VmSpec) GetNics() []*NicSpec {
+	if x != nil {
+		return x.Nics
+	}
+	return nil
+}
+
 type isVmSpec_Vmm interface {
 	isVmSpec_Vmm()
 }
@@ -441,6 +450,61 @@ type VmSpec_Qemu struct {
 func (*VmSpec_Standin) isVmSpec_Vmm() {}
 
 func (*VmSpec_Qemu) isVmSpec_Vmm() {}
+
+// NicSpec is a virtio-net device. Its PCI slot is 0x17 plus its index.
+type NicSpec struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A name that hosts declare with --network.
+	Network string `protobuf:"bytes,1,opt,name=network,proto3" json:"network,omitempty"`
+	// Such as "02:00:5e:10:00:01", and unique on the network. In CreateVm, empty selects a random one.
+	MacAddress    string `protobuf:"bytes,2,opt,name=mac_address,json=macAddress,proto3" json:"mac_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NicSpec) Reset() {
+	*x = NicSpec{}
+	mi := &file_api_v1_types_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NicSpec) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NicSpec) ProtoMessage() {}
+
+func (x *NicSpec) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_types_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NicSpec.ProtoReflect.Descriptor instead.
+func (*NicSpec) Descriptor() ([]byte, []int) {
+	return file_api_v1_types_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NicSpec) GetNetwork() string {
+	if x != nil {
+		return x.Network
+	}
+	return ""
+}
+
+func (x *NicSpec) GetMacAddress() string {
+	if x != nil {
+		return x.MacAddress
+	}
+	return ""
+}
 
 // DiskSpec is a disk as one VM sees it.
 type DiskSpec struct {
@@ -458,7 +522,7 @@ type DiskSpec struct {
 
 func (x *DiskSpec) Reset() {
 	*x = DiskSpec{}
-	mi := &file_api_v1_types_proto_msgTypes[1]
+	mi := &file_api_v1_types_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +534,7 @@ func (x *DiskSpec) String() string {
 func (*DiskSpec) ProtoMessage() {}
 
 func (x *DiskSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_types_proto_msgTypes[1]
+	mi := &file_api_v1_types_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +547,7 @@ func (x *DiskSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskSpec.ProtoReflect.Descriptor instead.
 func (*DiskSpec) Descriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{1}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *DiskSpec) GetId() uint64 {
@@ -546,7 +610,7 @@ type StandinSpec struct {
 
 func (x *StandinSpec) Reset() {
 	*x = StandinSpec{}
-	mi := &file_api_v1_types_proto_msgTypes[2]
+	mi := &file_api_v1_types_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +622,7 @@ func (x *StandinSpec) String() string {
 func (*StandinSpec) ProtoMessage() {}
 
 func (x *StandinSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_types_proto_msgTypes[2]
+	mi := &file_api_v1_types_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +635,7 @@ func (x *StandinSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandinSpec.ProtoReflect.Descriptor instead.
 func (*StandinSpec) Descriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{2}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StandinSpec) GetSeed() uint64 {
@@ -669,7 +733,7 @@ type QemuSpec struct {
 
 func (x *QemuSpec) Reset() {
 	*x = QemuSpec{}
-	mi := &file_api_v1_types_proto_msgTypes[3]
+	mi := &file_api_v1_types_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +745,7 @@ func (x *QemuSpec) String() string {
 func (*QemuSpec) ProtoMessage() {}
 
 func (x *QemuSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_types_proto_msgTypes[3]
+	mi := &file_api_v1_types_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +758,7 @@ func (x *QemuSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QemuSpec.ProtoReflect.Descriptor instead.
 func (*QemuSpec) Descriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *QemuSpec) GetAccelerator() Accelerator {
@@ -759,7 +823,7 @@ type QemuMachine struct {
 
 func (x *QemuMachine) Reset() {
 	*x = QemuMachine{}
-	mi := &file_api_v1_types_proto_msgTypes[4]
+	mi := &file_api_v1_types_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +835,7 @@ func (x *QemuMachine) String() string {
 func (*QemuMachine) ProtoMessage() {}
 
 func (x *QemuMachine) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_types_proto_msgTypes[4]
+	mi := &file_api_v1_types_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +848,7 @@ func (x *QemuMachine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QemuMachine.ProtoReflect.Descriptor instead.
 func (*QemuMachine) Descriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *QemuMachine) GetMachineType() string {
@@ -861,7 +925,7 @@ type Burst struct {
 
 func (x *Burst) Reset() {
 	*x = Burst{}
-	mi := &file_api_v1_types_proto_msgTypes[5]
+	mi := &file_api_v1_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +937,7 @@ func (x *Burst) String() string {
 func (*Burst) ProtoMessage() {}
 
 func (x *Burst) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_types_proto_msgTypes[5]
+	mi := &file_api_v1_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +950,7 @@ func (x *Burst) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Burst.ProtoReflect.Descriptor instead.
 func (*Burst) Descriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Burst) GetEveryNs() int64 {
@@ -920,7 +984,7 @@ type BlockSizeWeight struct {
 
 func (x *BlockSizeWeight) Reset() {
 	*x = BlockSizeWeight{}
-	mi := &file_api_v1_types_proto_msgTypes[6]
+	mi := &file_api_v1_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +996,7 @@ func (x *BlockSizeWeight) String() string {
 func (*BlockSizeWeight) ProtoMessage() {}
 
 func (x *BlockSizeWeight) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_types_proto_msgTypes[6]
+	mi := &file_api_v1_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1009,7 @@ func (x *BlockSizeWeight) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockSizeWeight.ProtoReflect.Descriptor instead.
 func (*BlockSizeWeight) Descriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BlockSizeWeight) GetSizeBytes() uint32 {
@@ -980,7 +1044,7 @@ type GuestStatus struct {
 
 func (x *GuestStatus) Reset() {
 	*x = GuestStatus{}
-	mi := &file_api_v1_types_proto_msgTypes[7]
+	mi := &file_api_v1_types_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1056,7 @@ func (x *GuestStatus) String() string {
 func (*GuestStatus) ProtoMessage() {}
 
 func (x *GuestStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_types_proto_msgTypes[7]
+	mi := &file_api_v1_types_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1069,7 @@ func (x *GuestStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestStatus.ProtoReflect.Descriptor instead.
 func (*GuestStatus) Descriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GuestStatus) GetPhase() GuestPhase {
@@ -1068,7 +1132,7 @@ var File_api_v1_types_proto protoreflect.FileDescriptor
 
 const file_api_v1_types_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/types.proto\x12\fdrainless.v1\"\xb2\x02\n" +
+	"\x12api/v1/types.proto\x12\fdrainless.v1\"\xdd\x02\n" +
 	"\x06VmSpec\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -1079,8 +1143,13 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\astandin\x18\x06 \x01(\v2\x19.drainless.v1.StandinSpecH\x00R\astandin\x12,\n" +
 	"\x04qemu\x18\a \x01(\v2\x16.drainless.v1.QemuSpecH\x00R\x04qemu\x12\x14\n" +
 	"\x05group\x18\b \x01(\tR\x05group\x12\x12\n" +
-	"\x04pool\x18\t \x01(\tR\x04poolB\x05\n" +
-	"\x03vmm\"\x8f\x01\n" +
+	"\x04pool\x18\t \x01(\tR\x04pool\x12)\n" +
+	"\x04nics\x18\f \x03(\v2\x15.drainless.v1.NicSpecR\x04nicsB\x05\n" +
+	"\x03vmm\"D\n" +
+	"\aNicSpec\x12\x18\n" +
+	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x1f\n" +
+	"\vmac_address\x18\x02 \x01(\tR\n" +
+	"macAddress\"\x8f\x01\n" +
 	"\bDiskSpec\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1184,7 +1253,7 @@ func file_api_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_api_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_v1_types_proto_goTypes = []any{
 	(GuestState)(0),         // 0: drainless.v1.GuestState
 	(Accelerator)(0),        // 1: drainless.v1.Accelerator
@@ -1192,29 +1261,31 @@ var file_api_v1_types_proto_goTypes = []any{
 	(GuestAction)(0),        // 3: drainless.v1.GuestAction
 	(GuestPhase)(0),         // 4: drainless.v1.GuestPhase
 	(*VmSpec)(nil),          // 5: drainless.v1.VmSpec
-	(*DiskSpec)(nil),        // 6: drainless.v1.DiskSpec
-	(*StandinSpec)(nil),     // 7: drainless.v1.StandinSpec
-	(*QemuSpec)(nil),        // 8: drainless.v1.QemuSpec
-	(*QemuMachine)(nil),     // 9: drainless.v1.QemuMachine
-	(*Burst)(nil),           // 10: drainless.v1.Burst
-	(*BlockSizeWeight)(nil), // 11: drainless.v1.BlockSizeWeight
-	(*GuestStatus)(nil),     // 12: drainless.v1.GuestStatus
+	(*NicSpec)(nil),         // 6: drainless.v1.NicSpec
+	(*DiskSpec)(nil),        // 7: drainless.v1.DiskSpec
+	(*StandinSpec)(nil),     // 8: drainless.v1.StandinSpec
+	(*QemuSpec)(nil),        // 9: drainless.v1.QemuSpec
+	(*QemuMachine)(nil),     // 10: drainless.v1.QemuMachine
+	(*Burst)(nil),           // 11: drainless.v1.Burst
+	(*BlockSizeWeight)(nil), // 12: drainless.v1.BlockSizeWeight
+	(*GuestStatus)(nil),     // 13: drainless.v1.GuestStatus
 }
 var file_api_v1_types_proto_depIdxs = []int32{
-	6,  // 0: drainless.v1.VmSpec.disks:type_name -> drainless.v1.DiskSpec
-	7,  // 1: drainless.v1.VmSpec.standin:type_name -> drainless.v1.StandinSpec
-	8,  // 2: drainless.v1.VmSpec.qemu:type_name -> drainless.v1.QemuSpec
-	10, // 3: drainless.v1.StandinSpec.burst:type_name -> drainless.v1.Burst
-	11, // 4: drainless.v1.StandinSpec.block_sizes:type_name -> drainless.v1.BlockSizeWeight
-	2,  // 5: drainless.v1.StandinSpec.access_pattern:type_name -> drainless.v1.AccessPattern
-	1,  // 6: drainless.v1.QemuSpec.accelerator:type_name -> drainless.v1.Accelerator
-	4,  // 7: drainless.v1.GuestStatus.phase:type_name -> drainless.v1.GuestPhase
-	9,  // 8: drainless.v1.GuestStatus.qemu_machine:type_name -> drainless.v1.QemuMachine
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	7,  // 0: drainless.v1.VmSpec.disks:type_name -> drainless.v1.DiskSpec
+	8,  // 1: drainless.v1.VmSpec.standin:type_name -> drainless.v1.StandinSpec
+	9,  // 2: drainless.v1.VmSpec.qemu:type_name -> drainless.v1.QemuSpec
+	6,  // 3: drainless.v1.VmSpec.nics:type_name -> drainless.v1.NicSpec
+	11, // 4: drainless.v1.StandinSpec.burst:type_name -> drainless.v1.Burst
+	12, // 5: drainless.v1.StandinSpec.block_sizes:type_name -> drainless.v1.BlockSizeWeight
+	2,  // 6: drainless.v1.StandinSpec.access_pattern:type_name -> drainless.v1.AccessPattern
+	1,  // 7: drainless.v1.QemuSpec.accelerator:type_name -> drainless.v1.Accelerator
+	4,  // 8: drainless.v1.GuestStatus.phase:type_name -> drainless.v1.GuestPhase
+	10, // 9: drainless.v1.GuestStatus.qemu_machine:type_name -> drainless.v1.QemuMachine
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_types_proto_init() }
@@ -1232,7 +1303,7 @@ func file_api_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_types_proto_rawDesc), len(file_api_v1_types_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"drainless/internal/agent/migration"
+	"drainless/internal/agent/network"
 	"drainless/internal/agent/priority"
 	"drainless/internal/handoff"
 	"drainless/internal/platform/telemetry"
@@ -34,6 +35,8 @@ type agent struct {
 	runtime       *runtimeDirectory
 	storePool     *pool.Pool
 	driver        vmm.Driver
+	network       *network.Driver
+	frames        frameTotals
 	endpoint      *migration.Endpoint
 	priority      priority.Pauses
 	descriptors   descriptorBudget
@@ -78,12 +81,14 @@ func Run(ctx context.Context, config Config) error {
 			Verifier:  config.Credentials.GrantVerifier(),
 			Logger:    config.Logger,
 		}),
-		driver: newDriver(config),
-		vms:    map[uint64]*vm{},
+		vms: map[uint64]*vm{},
 	}
+	a.network = a.newNetworkDriver(newDriver(config))
+	a.driver = a.network
 	a.endpoint = migration.NewEndpoint(migration.Config{
 		Host: a.machineConfig.Host, AdvertiseAddress: config.AdvertiseAddress, Transport: config.Transport,
 		Pauses: &a.priority, Logger: a.logger, OnPhase: config.OnPhase, GetVM: a.getVM, VerifyAssignment: a.verifyAssignment,
+		OtherProtocols: network.Protocol.ListNames(), ServeOther: a.network.ServeConnection,
 	})
 	listener, err := a.endpoint.Listen(config.ListenAddress)
 	if err != nil {
@@ -179,11 +184,13 @@ func (a *agent) attachSession(session *controlSession) *nodepb.HostHello {
 		CpuCount:       a.config.CPUCount,
 		FailureDomain:  a.config.FailureDomain,
 		Labels:         a.config.Labels,
+		Networks:       slices.Sorted(maps.Keys(a.config.Networks)),
 	}
 	for _, v := range a.listVMs() {
 		v.update(func(machine *handoff.Machine) {
 			v.session = session
 			machine.AddToHello(hello)
+			v.removeWithheldResult(hello)
 		})
 	}
 	return hello

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"drainless/internal/agent/migration"
+	"drainless/internal/agent/network"
 	"drainless/internal/platform/settings"
 	"drainless/internal/platform/telemetry"
 	"drainless/internal/rpc/origin"
@@ -50,6 +51,7 @@ type Config struct {
 	FailureDomain       string
 	MachineID           origin.MachineID
 	Labels              map[string]string
+	Networks            map[string]string
 }
 
 // BindFlags declares the agent's flags and their defaults.
@@ -69,6 +71,7 @@ func (c *Config) BindFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.FailureDomain, "failure-domain", "", "failure domain, such as a rack (default: the host's name)")
 	c.MachineID.BindFlag(flags)
 	flags.StringToStringVar(&c.Labels, "label", nil, "label as key=value; repeatable")
+	flags.StringToStringVar(&c.Networks, "network", nil, "network for NICs, as NAME=bridge:INTERFACE or NAME=program:PATH; repeatable")
 }
 
 // Validate returns the error that Run would return for an invalid setting.
@@ -87,6 +90,9 @@ func (c *Config) applyDefaults() error {
 		return fmt.Errorf("--max-pause is %s, expected a positive duration", c.MaxPause)
 	}
 	if err := settings.CheckAdvertiseAddress(c.ListenAddress, c.AdvertiseAddress); err != nil {
+		return err
+	}
+	if _, err := network.ParseNetworks(c.Networks); err != nil {
 		return err
 	}
 	c.AdvertiseAddress = cmp.Or(c.AdvertiseAddress, c.ListenAddress)

@@ -35,6 +35,7 @@ const (
 	descriptorsPerInstance = 16
 	descriptorsPerDisk     = 12
 	descriptorsPerQueue    = 2
+	descriptorsPerNIC      = 3
 	// spareDescriptorCount stays free for the VMs that the host already has: their
 	// store links, device restarts and outgoing migrations.
 	spareDescriptorCount = 64
@@ -51,7 +52,7 @@ type descriptorBudget struct {
 }
 
 func (b *descriptorBudget) addReservation(directory string, spec *apiv1.VmSpec) error {
-	neededCount := descriptorsPerInstance
+	neededCount := descriptorsPerInstance + descriptorsPerNIC*len(spec.Nics)
 	for _, disk := range spec.Disks {
 		neededCount += descriptorsPerDisk + descriptorsPerQueue*int(disk.QueueCount)
 	}

@@ -28,6 +28,10 @@ type vm struct {
 	nextStep func()
 	// isDiscarded is set once v is no longer in agent.vms.
 	isDiscarded bool
+	// withheldResult is that of a completed attempt whose frames are still forwarded, or nil.
+	withheldResult *apiv1.AttemptResult
+	// countedAttemptID is the latest attempt whose result has its frame counts.
+	countedAttemptID uint64
 }
 
 // newVM is called with agent.mutex held.
@@ -43,6 +47,8 @@ func newVM(a *agent, id uint64) *vm {
 		Priority:  &a.priority,
 		Verifier:  a.config.Credentials.GrantVerifier(),
 		Logger:    a.logger.With("vm_id", formatID(id)),
+
+		WaitForFrames: a.waitForFrames,
 	}
 	if record := a.floors.findRecord(id); record != nil {
 		v.host.Machine.Restore(record, nil)
@@ -183,6 +189,9 @@ func (v *vm) CreateCopy(assignment *nodepb.Assignment, prepare *handoff.Message,
 
 // ReportCopy implements handoff.Environment.
 func (v *vm) ReportCopy(report *nodepb.CopyReport) {
+	if v.isReportWithheld(report) {
+		return
+	}
 	if report.IsHeld {
 		v.agent.descriptors.releaseReservation(v.agent.runtime.getCopyPath(v.id, report.GrantNumber))
 	}
@@ -191,6 +200,9 @@ func (v *vm) ReportCopy(report *nodepb.CopyReport) {
 
 // ReportResult implements handoff.Environment.
 func (v *vm) ReportResult(result *apiv1.AttemptResult) {
+	if v.withholdResult(result) {
+		return
+	}
 	v.session.enqueue(&nodepb.HostMessage{Body: &nodepb.HostMessage_Result{Result: result}})
 	go func() {
 		v.agent.priority.WaitForPauses()

@@ -51,6 +51,7 @@ func buildHostFields(host *apiv1.Host) (fields table) {
 	fields.addField("Controller", host.Controller)
 	fields.addField("Failure domain", host.FailureDomain)
 	fields.addField("Labels", strings.Join(labels, ","))
+	fields.addField("Networks", strings.Join(host.Networks, ","))
 	fields.addField("Memory", formatBytes(host.UsedMemoryBytes)+" of "+formatBytes(host.MemoryBytes))
 	fields.addField("vCPUs", fmt.Sprintf("%d on %d CPUs", host.UsedVcpuCount, host.CpuCount))
 	fields.addField("Migrations", fmt.Sprintf("%d incoming, %d outgoing", host.IncomingCount, host.OutgoingCount))

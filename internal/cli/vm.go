@@ -106,6 +106,7 @@ func printVMDetails(command *cobra.Command, vm *apiv1.Vm, guest *apiv1.GuestStat
 	addQEMUFields(&fields, vm.Spec.GetQemu(), guest.GetQemuMachine())
 	fields.addField("Memory", formatBytes(vm.Spec.MemoryBytes))
 	fields.addField("vCPUs", vm.Spec.VcpuCount)
+	addNICFields(&fields, vm.Spec.Nics)
 	fields.addField("Automatic restart", formatYesOrNo(vm.AutoRestart))
 	fields.addField("Grant", vm.GrantNumber)
 	fields.addField("Migrations", vm.MigrationCount)

@@ -44,6 +44,7 @@ func bindVMSpecFlags(flags *pflag.FlagSet) *vmSpecFlags {
 	flags.StringArrayVar(&f.existingDisks, "attach", nil, "existing disk to attach, which needs --vmm; repeatable")
 	flags.Uint32Var(&f.newDisk.QueueCount, "queues", 8, "queues per disk")
 	flags.Uint32Var(&f.newDisk.QueueDepth, "queue-depth", 128, "requests per queue")
+	flags.Var((*nicsValue)(&f.vm.Nics), "nic", "NIC on a network that hosts declare with --network, which needs --vmm qemu; repeatable")
 	f.qemu = bindQEMUFlags(flags)
 	f.workloadFlags = pflag.NewFlagSet("workload", pflag.ContinueOnError)
 	f.bindWorkloadFlags(f.workloadFlags)

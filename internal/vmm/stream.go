@@ -1,6 +1,10 @@
 package vmm
 
-import "time"
+import (
+	"time"
+
+	"drainless/internal/rpc/nodepb"
+)
 
 // MaxChunkBytes bounds one chunk of a migration stream.
 const MaxChunkBytes = 1 << 20
@@ -12,6 +16,8 @@ type ChunkSink func(parts ...[]byte) error
 
 // MigrationOptions are the settings of one attempt.
 type MigrationOptions struct {
+	// Command names the attempt and its destination.
+	Command     *nodepb.StartAttempt
 	MemoryBytes uint64
 	// MaxPause is the pause after which the attempt rolls back.
 	MaxPause time.Duration

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	apiv1 "drainless/api/v1"
@@ -57,6 +58,11 @@ type Config struct {
 	Directory string
 	// DiskSockets are the listening vhost-user sockets, in the order of Spec.Disks.
 	DiskSockets []string
+	// Taps are the open tap devices for a Launch, in the order of Spec.Nics. The caller closes them.
+	Taps []*os.File
+	// BeforeStop precedes a stop of the guest that is not part of a migration, and its result
+	// follows that stop. Both may block. It may be nil.
+	BeforeStop func() (afterStop func())
 	// IsIncoming is true when the state comes from a migration, not from a boot.
 	IsIncoming bool
 	// Description is the source's Instance.Describe, if it has sent one.
@@ -85,6 +91,13 @@ type Driver interface {
 	// Destroy kills the VMM that was launched in directory, if any, even if its
 	// launch was interrupted, and returns once it can execute nothing more.
 	Destroy(directory string) error
+}
+
+// Announcer is an Instance that can have NICs. While paused, it sends no frame unasked.
+type Announcer interface {
+	// AnnounceAddresses broadcasts one frame from each NIC's address without waiting for
+	// the guest, and asks the guest to announce its other addresses.
+	AnnounceAddresses(ctx context.Context) error
 }
 
 // Instance is a connection to one VMM process. It is safe for concurrent use. A

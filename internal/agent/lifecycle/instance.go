@@ -51,6 +51,8 @@ type Host struct {
 	Priority  Priority
 	Verifier  vdisk.Verifier
 	Logger    *slog.Logger
+	// WaitForFrames is work that precedes the kill of a dropped instance. It may be nil.
+	WaitForFrames func(directory string)
 }
 
 // state only increases.
@@ -295,6 +297,9 @@ func (i *Instance) killGuest(done func()) {
 	isDropped := i.host.Machine.GetCopy() != handoff.Copy(i)
 	i.host.Scheduler.StartWork(func() error {
 		if isDropped {
+			if i.host.WaitForFrames != nil {
+				i.host.WaitForFrames(i.directory.GetPath())
+			}
 			i.host.Priority.WaitForPauses()
 		}
 		return i.host.Driver.Destroy(i.directory.GetPath())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -52,6 +53,9 @@ type Config struct {
 	OnPhase          func(PhaseEvent)
 	GetVM            func(vmID uint64) VM
 	VerifyAssignment func(assignment *nodepb.Assignment, source string) error
+	// ServeOther takes the connections that have negotiated one of OtherProtocols.
+	OtherProtocols []string
+	ServeOther     func(transport.Conn)
 }
 
 // Endpoint is a host's end of all connections to other hosts. It is safe for concurrent use.
@@ -66,7 +70,7 @@ type attemptKey struct{ vmID, attemptID uint64 }
 
 // NewEndpoint returns an Endpoint that does not accept connections yet.
 func NewEndpoint(config Config) *Endpoint {
-	config.Transport = config.Transport.WithProtocols(handoffProtocol.ListNames())
+	config.Transport = config.Transport.WithProtocols(append(handoffProtocol.ListNames(), config.OtherProtocols...))
 	return &Endpoint{config: config, bulkSlots: semaphore.NewWeighted(bulkSlotCount)}
 }
 
@@ -81,6 +85,10 @@ func (e *Endpoint) Serve(listener *transport.Listener) {
 		conn, err := listener.Accept()
 		if err != nil {
 			return
+		}
+		if slices.Contains(e.config.OtherProtocols, conn.NegotiatedProtocol()) {
+			go e.config.ServeOther(conn)
+			continue
 		}
 		go func() {
 			s := e.newStream(conn)

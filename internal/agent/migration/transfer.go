@@ -124,7 +124,7 @@ func (t *Transfer) Run(guest vmm.Instance, volumes *volume.Set) (err error) {
 	if err := t.checkRoundTrip(); err != nil {
 		return err
 	}
-	options := vmm.MigrationOptions{MemoryBytes: command.Assignment.Spec.MemoryBytes, MaxPause: t.config.MaxPause, MustDrain: t.mustDrain()}
+	options := vmm.MigrationOptions{Command: command, MemoryBytes: command.Assignment.Spec.MemoryBytes, MaxPause: t.config.MaxPause, MustDrain: t.mustDrain()}
 	if err := guest.Migrate(t.ctx, t, options); err != nil {
 		return handoff.AttributeError(handoff.SideSource, err)
 	}

@@ -245,7 +245,7 @@ func (h *host) hasLabels(labels map[string]string) bool {
 func (c *Core) buildHostView(h *host) *apiv1.Host {
 	view := &apiv1.Host{
 		Name: h.Name, IsConnected: h.isConnected(), IsCordoned: h.IsCordoned, IsConfirmedDown: h.IsConfirmedDown,
-		BootId: h.BootId, HandoffAddress: h.HandoffAddress, FailureDomain: h.FailureDomain, Labels: h.Labels,
+		BootId: h.BootId, HandoffAddress: h.HandoffAddress, FailureDomain: h.FailureDomain, Labels: h.Labels, Networks: h.Networks,
 		MemoryBytes: h.MemoryBytes, CpuCount: h.CpuCount, MaintenanceReason: c.describeMaintenance(h),
 		VmCount: uint32(len(h.vms)), DrainId: h.WaveId, Controller: h.controller,
 		MachineId: h.getMachineID(), Refusal: c.refusals[h.Name],

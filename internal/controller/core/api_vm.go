@@ -153,7 +153,7 @@ func (c *Core) completeSpec(requested *apiv1.VmSpec) (*apiv1.VmSpec, error) {
 	if err := c.config.ValidateSpec(spec); err != nil {
 		return nil, newInvalidError("VM %q: %v", spec.Name, err)
 	}
-	return spec, nil
+	return spec, c.completeNICs(spec)
 }
 
 // checkPlacement refuses a request at once if no host, or not the requested one, can take the VM.

@@ -117,6 +117,7 @@ type Core struct {
 	hostsByName btree.Map[string, *host]
 	vms         map[uint64]*vm
 	vmsByName   btree.Map[string, *vm]
+	vmsByNIC    map[nicKey]*vm
 	unknownVMs  map[uint64]*vm
 	requests    boundedSet[*record.Request]
 	tombstones  boundedSet[*record.Tombstone]

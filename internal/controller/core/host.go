@@ -87,7 +87,7 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 	c.DisconnectHost(name)
 	h := c.getOrAddHost(name)
 	updated := &record.Host{
-		Name: name, BootId: hello.BootId, HandoffAddress: hello.HandoffAddress, Origin: hello.Origin,
+		Name: name, BootId: hello.BootId, HandoffAddress: hello.HandoffAddress, Origin: hello.Origin, Networks: hello.Networks,
 		MemoryBytes: hello.MemoryBytes, CpuCount: hello.CpuCount, FailureDomain: hello.FailureDomain, Labels: hello.Labels,
 		IsCordoned: h.IsCordoned, WaveId: h.WaveId, Rollout: h.Rollout, Maintenance: h.Maintenance, Features: hello.Features,
 	}

@@ -28,7 +28,7 @@ func (c *Core) updatePlacement(h *host) {
 	wasAvailable := h.load.IsAvailable()
 	c.fleet.UpdateHost(&h.load, placement.Properties{
 		Name: h.Name, Pool: h.getPool(), FailureDomain: h.FailureDomain, MemoryBytes: h.MemoryBytes, CPUCount: h.CpuCount,
-		IsConnected: h.isConnected(), IsCordoned: h.IsCordoned, Tier: c.getTier(h),
+		IsConnected: h.isConnected(), IsCordoned: h.IsCordoned, Tier: c.getTier(h), Networks: placement.NewNetworkSet(h.Networks),
 	})
 	if h.load.IsAvailable() && !wasAvailable {
 		c.requeueUnplacedVMs()

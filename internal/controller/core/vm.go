@@ -67,6 +67,7 @@ func (c *Core) addVM(value *record.Vm) *vm {
 	v := &vm{Vm: value, disks: make([]*disk, len(value.Spec.Disks))}
 	c.vms[v.Spec.Id] = v
 	c.vmsByName.Load(v.Spec.Name, v)
+	c.indexNICs(v)
 	c.counts.vmsByState[v.shownState]++
 	if v.isStale() {
 		c.staleVMs = append(c.staleVMs, v)
@@ -171,6 +172,7 @@ func (c *Core) removeVM(v *vm, deleteDisks bool) {
 	c.leaveGroup(v)
 	delete(c.vms, v.Spec.Id)
 	c.vmsByName.Delete(v.Spec.Name)
+	c.unindexNICs(v)
 	c.deleteRecord(v.Vm)
 	for _, h := range v.reporters {
 		c.applyCopyReport(h, h.reports[v.Spec.Id])

@@ -33,6 +33,7 @@ type Host struct {
 	CpuCount        uint32                 `protobuf:"varint,5,opt,name=cpu_count,json=cpuCount,proto3" json:"cpu_count,omitempty"`
 	FailureDomain   string                 `protobuf:"bytes,6,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
 	Labels          map[string]string      `protobuf:"bytes,7,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Networks        []string               `protobuf:"bytes,30,rep,name=networks,proto3" json:"networks,omitempty"`
 	IsCordoned      bool                   `protobuf:"varint,8,opt,name=is_cordoned,json=isCordoned,proto3" json:"is_cordoned,omitempty"`
 	IsConfirmedDown bool                   `protobuf:"varint,9,opt,name=is_confirmed_down,json=isConfirmedDown,proto3" json:"is_confirmed_down,omitempty"`
 	WaveId          uint64                 `protobuf:"fixed64,10,opt,name=wave_id,json=waveId,proto3" json:"wave_id,omitempty"`
@@ -128,6 +129,13 @@ func (x *Host) GetLabels() map[string]string {
 	return nil
 }
 
+func (x *Host) GetNetworks() []string {
+	if x != nil {
+		return x.Networks
+	}
+	return nil
+}
+
 func (x *Host) GetIsCordoned() bool {
 	if x != nil {
 		return x.IsCordoned
@@ -188,7 +196,7 @@ var File_internal_controller_record_host_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_host_proto_rawDesc = "" +
 	"\n" +
-	"%internal/controller/record/host.proto\x12\x13drainless.record.v1\x1a%internal/controller/record/wave.proto\x1a internal/rpc/nodepb/origin.proto\"\xee\x04\n" +
+	"%internal/controller/record/host.proto\x12\x13drainless.record.v1\x1a%internal/controller/record/wave.proto\x1a internal/rpc/nodepb/origin.proto\"\x8a\x05\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12'\n" +
@@ -196,7 +204,8 @@ const file_internal_controller_record_host_proto_rawDesc = "" +
 	"\fmemory_bytes\x18\x04 \x01(\x04R\vmemoryBytes\x12\x1b\n" +
 	"\tcpu_count\x18\x05 \x01(\rR\bcpuCount\x12%\n" +
 	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\x12=\n" +
-	"\x06labels\x18\a \x03(\v2%.drainless.record.v1.Host.LabelsEntryR\x06labels\x12\x1f\n" +
+	"\x06labels\x18\a \x03(\v2%.drainless.record.v1.Host.LabelsEntryR\x06labels\x12\x1a\n" +
+	"\bnetworks\x18\x1e \x03(\tR\bnetworks\x12\x1f\n" +
 	"\vis_cordoned\x18\b \x01(\bR\n" +
 	"isCordoned\x12*\n" +
 	"\x11is_confirmed_down\x18\t \x01(\bR\x0fisConfirmedDown\x12\x17\n" +

@@ -230,6 +230,7 @@ type HostHello struct {
 	CpuCount       uint32            `protobuf:"varint,4,opt,name=cpu_count,json=cpuCount,proto3" json:"cpu_count,omitempty"`
 	FailureDomain  string            `protobuf:"bytes,5,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
 	Labels         map[string]string `protobuf:"bytes,6,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Networks       []string          `protobuf:"bytes,20,rep,name=networks,proto3" json:"networks,omitempty"`
 	// Every VM for which the host has a copy or an unacknowledged peer.
 	Copies  []*CopyReport       `protobuf:"bytes,7,rep,name=copies,proto3" json:"copies,omitempty"`
 	Results []*v1.AttemptResult `protobuf:"bytes,8,rep,name=results,proto3" json:"results,omitempty"`
@@ -312,6 +313,13 @@ func (x *HostHello) GetFailureDomain() string {
 func (x *HostHello) GetLabels() map[string]string {
 	if x != nil {
 		return x.Labels
+	}
+	return nil
+}
+
+func (x *HostHello) GetNetworks() []string {
+	if x != nil {
+		return x.Networks
 	}
 	return nil
 }
@@ -1831,14 +1839,15 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x04copy\x18\x03 \x01(\v2\x18.drainless.v1.CopyReportH\x00R\x04copy\x125\n" +
 	"\x06result\x18\x04 \x01(\v2\x1b.drainless.v1.AttemptResultH\x00R\x06result\x122\n" +
 	"\x05reply\x18\x05 \x01(\v2\x1a.drainless.v1.CommandReplyH\x00R\x05replyB\x06\n" +
-	"\x04body\"\xba\x04\n" +
+	"\x04body\"\xd6\x04\n" +
 	"\tHostHello\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12'\n" +
 	"\x0fhandoff_address\x18\x02 \x01(\tR\x0ehandoffAddress\x12!\n" +
 	"\fmemory_bytes\x18\x03 \x01(\x04R\vmemoryBytes\x12\x1b\n" +
 	"\tcpu_count\x18\x04 \x01(\rR\bcpuCount\x12%\n" +
 	"\x0efailure_domain\x18\x05 \x01(\tR\rfailureDomain\x12;\n" +
-	"\x06labels\x18\x06 \x03(\v2#.drainless.v1.HostHello.LabelsEntryR\x06labels\x120\n" +
+	"\x06labels\x18\x06 \x03(\v2#.drainless.v1.HostHello.LabelsEntryR\x06labels\x12\x1a\n" +
+	"\bnetworks\x18\x14 \x03(\tR\bnetworks\x120\n" +
 	"\x06copies\x18\a \x03(\v2\x18.drainless.v1.CopyReportR\x06copies\x125\n" +
 	"\aresults\x18\b \x03(\v2\x1b.drainless.v1.AttemptResultR\aresults\x12,\n" +
 	"\x06origin\x18\t \x01(\v2\x14.drainless.v1.OriginR\x06origin\x126\n" +

@@ -48,6 +48,8 @@ type Config struct {
 	InitialProgram Program
 	// Flags are added to each node of a role, and override the defaults.
 	Flags map[pki.Role][]string
+	// NodeFlags is keyed by node name, and follows Flags.
+	NodeFlags map[string][]string
 	// MachineIDs is keyed by node name. By default each node is a machine of its own.
 	MachineIDs map[string]string
 	// StoreCPUs, if not empty, are the only CPUs of the store nodes, and all other
@@ -129,7 +131,7 @@ func (n *Node) buildArguments(faults fault.Settings) []string {
 		addFlag("fault-listen", n.FaultAddress)
 		addFlag("fault-settings", faults.String())
 	}
-	return append(arguments, config.Flags[n.Role]...)
+	return slices.Concat(arguments, config.Flags[n.Role], config.NodeFlags[n.Name])
 }
 
 // oversubscriptionThreshold is the number of nodes of one role from which they compete for

@@ -21,6 +21,9 @@ type Config struct {
 
 // ValidateSpec returns an error if the VMM that spec names cannot run it.
 func ValidateSpec(spec *apiv1.VmSpec) error {
+	if err := spec.ValidateNICs(); err != nil {
+		return err
+	}
 	if spec.GetQemu() != nil {
 		return qemu.ValidateSpec(spec)
 	}

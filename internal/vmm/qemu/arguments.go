@@ -68,6 +68,7 @@ func buildArguments(plan launchPlan) []string {
 			"-device", fmt.Sprintf("vhost-user-blk-pci,id=%s,chardev=%[1]s,num-queues=%d,queue-size=%d,bootindex=%d",
 				id, disk.QueueCount, max(getRingSize(disk), plan.machine.MinRingSize), index+1))
 	}
+	arguments = append(arguments, buildNICArguments(plan)...)
 	if plan.machine.HasPanicDevice {
 		arguments = append(arguments, "-device", "pvpanic,id="+panicDeviceID,
 			"-chardev", "pipe,id=events,path="+escapeOptionValue(filepath.Join(config.Directory, eventsFilePrefix)), "-qmp", "chardev:events")

@@ -172,6 +172,7 @@ func (m *monitor) startProcess(ctx context.Context, plan launchPlan) error {
 	// grow it when it starts its queues, and wait in the pause for an RCU grace period.
 	openers = append(openers, make([]process.Opener, getDescriptorCount(plan.Spec)-len(openers))...)
 	openers[len(openers)-1] = openers[0]
+	copy(openers[firstTapDescriptor:], listTapOpeners(plan.Taps))
 	return process.Start(ctx, newCommand(plan.Directory, plan.binary, buildArguments(plan)...), openers)
 }
 

@@ -36,6 +36,7 @@ const (
 	causeMemory errorCause = iota
 	causeNoHost
 	causeOnlyLabelledHosts
+	causeNetwork
 	causeGroup
 	causeExclusion
 	causeOtherVMs
@@ -55,6 +56,8 @@ func (e *Error) Error() string {
 		return "there is no " + hosts
 	case causeOnlyLabelledHosts:
 		return "there is no " + hosts + " without a pool label, and the VM names no pool"
+	case causeNetwork:
+		return fmt.Sprintf("no %s with %s of free memory has %s", hosts, size, formatNetworks(spec))
 	case causeGroup:
 		return fmt.Sprintf("every host with %s of free memory has a VM of group %s", size, spec.Group)
 	case causeExclusion:
@@ -95,6 +98,8 @@ func (r *request) checkHost(h *Host) (errorCause, bool) {
 	switch {
 	case h.GetFreeBytes() < r.vm.Spec.MemoryBytes || slices.Contains(r.vm.boundHosts, h):
 		return causeMemory, false
+	case h.Networks.findMissing(r.vm.Spec) != "":
+		return causeNetwork, false
 	case slices.Contains(r.peerHosts, h):
 		return causeGroup, false
 	}
@@ -202,6 +207,8 @@ func (h *Host) CheckCapacity(v *VM) error {
 		return fmt.Errorf("host %s is cordoned", h.Name)
 	case h.Pool != v.Spec.Pool:
 		return fmt.Errorf("host %s is in pool %q, and the VM is in pool %q", h.Name, h.Pool, v.Spec.Pool)
+	case h.Networks.findMissing(v.Spec) != "":
+		return fmt.Errorf("host %s does not have network %s", h.Name, h.Networks.findMissing(v.Spec))
 	case freeBytes < v.Spec.MemoryBytes && len(h.reservedVMs) > 0:
 		return fmt.Errorf("host %s has %s of free memory that no drain has reserved, and the VM needs %s", h.Name, humanize.IBytes(freeBytes), humanize.IBytes(v.Spec.MemoryBytes))
 	case freeBytes < v.Spec.MemoryBytes:

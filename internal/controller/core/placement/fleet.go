@@ -44,6 +44,7 @@ type Properties struct {
 	CPUCount                  uint32
 	IsConnected, IsCordoned   bool
 	Tier                      Tier
+	Networks                  NetworkSet
 }
 
 // Host is a host's memory and VMs. Its zero value takes no VM until Fleet.UpdateHost.

@@ -1,0 +1,198 @@
+package network
+
+import (
+	"bytes"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/vishvananda/netlink"
+
+	"drainless/internal/agent/task"
+)
+
+// capture mirrors the taps of a migration's source. It takes nothing from their
+// queues, so a rollback finds them intact, even after a crash of the agent.
+type capture struct {
+	nics []*capturedNIC
+	// hasFrames is signalled for each frame after the freeze.
+	hasFrames chan struct{}
+
+	// mutex orders the samples.
+	mutex    sync.Mutex
+	isFrozen bool
+}
+
+// capturedNIC is guarded by its mirror's mutex.
+type capturedNIC struct {
+	nic
+	mirror          *mirror
+	backlog         backlog
+	uncertainFrames [][]byte
+	// hasMoved is set by a frame that the guest has sent from its destination.
+	hasMoved bool
+	// lastActivityTime is that of the first such frame, or of a later one to the NIC's address.
+	lastActivityTime time.Time
+}
+
+func startCapture(nics []nic, priority uint16) (*capture, error) {
+	c := &capture{hasFrames: make(chan struct{}, 1)}
+	for _, device := range nics {
+		captured := &capturedNIC{nic: device}
+		// With other offloads, the two taps would split a packet into different numbers of frames.
+		offloads, err := getOffloads(device.tapName)
+		if err == nil {
+			captured.mirror, err = startMirror(device.tapName, priority, offloads,
+				func(frame []byte) { c.handleFrame(captured, frame) }, netlink.HANDLE_MIN_EGRESS)
+		}
+		if err != nil {
+			c.close()
+			return nil, err
+		}
+		c.nics = append(c.nics, captured)
+	}
+	c.sampleTaps(false)
+	return c, nil
+}
+
+func (n *nic) isSenderOf(frame []byte) bool { return bytes.Equal(getSourceAddress(frame), n.address) }
+
+func (c *capture) handleFrame(n *capturedNIC, frame []byte) {
+	now := time.Now()
+	if n.backlog.addFrame(frame, now); !n.backlog.isFrozen {
+		return
+	}
+	if !n.hasMoved && n.isSenderOf(frame) {
+		n.hasMoved, n.lastActivityTime = true, now
+	} else if bytes.Equal(getDestinationAddress(frame), n.address) {
+		n.lastActivityTime = now
+	}
+	task.SendSignal(c.hasFrames)
+}
+
+// readInterfaceCounters returns nothing after an error. Unlike netlink, it does not
+// wait for the kernel's lock, which the deletion of any tap holds for milliseconds.
+func readInterfaceCounters() procfs.NetDev {
+	process, err := procfs.Self()
+	if err != nil {
+		return nil
+	}
+	counters, _ := process.NetDev()
+	return counters
+}
+
+// sampleTaps forgets the frames that the guest has received. The sample that isLast
+// follows the guest's stop, and later ones do nothing.
+func (c *capture) sampleTaps(isLast bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isFrozen {
+		return
+	}
+	c.isFrozen = isLast
+	samples, isNeeded := make([]tapSample, len(c.nics)), false
+	for index, n := range c.nics {
+		n.mirror.runAfterReading(func() {
+			samples[index].earlierNextIndex = n.backlog.nextIndex
+			isNeeded = isNeeded || len(n.backlog.frames) > 0 || n.backlog.lastSample == nil
+		})
+	}
+	var counters procfs.NetDev
+	if isNeeded {
+		counters = readInterfaceCounters()
+	}
+	for index, n := range c.nics {
+		n.mirror.runAfterReading(func() {
+			if line, exists := counters[n.tapName]; exists {
+				sample := samples[index]
+				sample.readCount, sample.droppedCount, sample.time = int64(line.TxPackets), int64(line.TxDropped), time.Now()
+				n.backlog.applySample(sample)
+			}
+			if isLast {
+				n.uncertainFrames = n.backlog.freeze()
+			}
+		})
+	}
+}
+
+// requeueFrames returns to the taps what the stop may have discarded, for a rollback.
+func (c *capture) requeueFrames() {
+	c.sampleTaps(true)
+	for _, n := range c.nics {
+		n.mirror.runAfterReading(func() {
+			for _, frame := range n.uncertainFrames {
+				if n.mirror.injectFrame(frame) != nil {
+					n.backlog.droppedCount++
+				}
+			}
+			n.uncertainFrames = nil
+		})
+	}
+}
+
+// captureStop is vmm.Config.BeforeStop.
+func (i *instance) captureStop() (afterStop func()) {
+	const sampleCount, interval = 10, 2 * time.Millisecond
+	c, err := startCapture(i.nics, stopPriority)
+	if err != nil {
+		i.logger.Warn("could not mirror the taps, so the guest may lose a frame", "error", err)
+		return func() {}
+	}
+	for range sampleCount {
+		time.Sleep(interval)
+		c.sampleTaps(false)
+	}
+	return func() {
+		c.requeueFrames()
+		go c.close()
+	}
+}
+
+// sendFrames empties the backlogs into peer.
+func (c *capture) sendFrames(peer *connection) (sentCount uint64, err error) {
+	for index, n := range c.nics {
+		var frames []indexedFrame
+		n.mirror.runAfterReading(func() { frames = n.backlog.takeFrames() })
+		for _, frame := range frames {
+			if !n.isSenderOf(frame.data) {
+				sentCount++
+				_ = peer.writer.Write(messageFrame, []byte{byte(index)}, frame.data) // Flush returns any error.
+			}
+		}
+	}
+	return sentCount, peer.writer.Flush()
+}
+
+// hasNetworkFollowed reports whether every NIC has been heard from elsewhere, and has
+// had no frame here for quietTime.
+func (c *capture) hasNetworkFollowed(quietTime time.Duration) bool {
+	hasFollowed := true
+	for _, n := range c.nics {
+		n.mirror.runAfterReading(func() { hasFollowed = hasFollowed && n.hasMoved && time.Since(n.lastActivityTime) >= quietTime })
+	}
+	return hasFollowed
+}
+
+// countDroppedFrames includes those that the mirrors had no room for.
+func (c *capture) countDroppedFrames() (droppedCount uint64) {
+	counters := readInterfaceCounters()
+	for _, n := range c.nics {
+		n.mirror.runAfterReading(func() { droppedCount += n.backlog.droppedCount + counters[n.mirror.file.Name()].TxDropped })
+	}
+	return droppedCount
+}
+
+// countRefusedFrames returns how many frames the guest's taps have had no room for, in their lifetime.
+func countRefusedFrames(nics []nic) (refusedCount uint64) {
+	counters := readInterfaceCounters()
+	for _, device := range nics {
+		refusedCount += counters[device.tapName].TxDropped
+	}
+	return refusedCount
+}
+
+func (c *capture) close() {
+	for _, n := range c.nics {
+		n.mirror.close()
+	}
+}

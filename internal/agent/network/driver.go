@@ -1,0 +1,172 @@
+package network
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/transport"
+	"drainless/internal/vmm"
+)
+
+// Config has the dependencies of a Driver.
+type Config struct {
+	Networks  map[string]Network
+	Transport *transport.Transport
+	Logger    *slog.Logger
+	// LoadSpec returns the VM of the instance in directory, or nil.
+	LoadSpec func(directory string) *apiv1.VmSpec
+	// FindIncoming returns the directory of the instance that an attempt from source has created, or "".
+	FindIncoming func(vmID, attemptID uint64, source string) (directory string)
+}
+
+// Driver is a vmm.Driver that adds NICs to the instances of another.
+type Driver struct {
+	vmm.Driver
+	config Config
+	// instances maps a directory to its *instance, if the VM has NICs.
+	instances sync.Map
+}
+
+// NewDriver wraps driver, whose instances with NICs must implement vmm.Announcer.
+func NewDriver(driver vmm.Driver, config Config) *Driver {
+	return &Driver{Driver: driver, config: config}
+}
+
+// nic is one NIC of one instance.
+type nic struct {
+	vm      *apiv1.VmSpec
+	index   int
+	address net.HardwareAddr
+	tapName string
+	// network is zero if this host does not have it.
+	network Network
+}
+
+func (d *Driver) listNICs(directory string, spec *apiv1.VmSpec) (nics []nic) {
+	for index, nicSpec := range spec.GetNics() {
+		address, _ := net.ParseMAC(nicSpec.MacAddress) // The spec has been validated.
+		nics = append(nics, nic{vm: spec, index: index, address: address, tapName: getTapName(directory, index), network: d.config.Networks[nicSpec.Network]})
+	}
+	return nics
+}
+
+func (n *nic) attachTap(ctx context.Context, device *tap) error {
+	switch {
+	case n.network.Bridge != "":
+		return device.joinBridge(n.network.Bridge)
+	case n.network.Program != "":
+		return n.runProgram(ctx, actionAttach)
+	}
+	return fmt.Errorf("%w: it has no such --network", vmm.ErrIncompatible)
+}
+
+// Launch implements vmm.Driver.
+func (d *Driver) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, error) {
+	nics := d.listNICs(config.Directory, config.Spec)
+	var taps []*tap
+	defer func() {
+		for _, device := range taps {
+			device.file.Close()
+		}
+	}()
+	for index := range nics {
+		device, err := createTap(nics[index].tapName)
+		if err != nil {
+			return nil, err
+		}
+		taps, config.Taps = append(taps, device), append(config.Taps, device.file)
+		if err := nics[index].attachTap(ctx, device); err != nil {
+			return nil, fmt.Errorf("connect NIC %d to network %s: %w", index, config.Spec.Nics[index].Network, err)
+		}
+	}
+	guest, err := d.Driver.Launch(ctx, config)
+	if err != nil || len(nics) == 0 {
+		return guest, err
+	}
+	launched := d.newInstance(guest, config)
+	if config.IsIncoming {
+		if launched.receiver, err = startReceiver(launched.ctx, nics, taps); err != nil {
+			return nil, errors.Join(err, launched.Close())
+		}
+		taps = nil
+	}
+	d.instances.Store(config.Directory, launched)
+	return launched, nil
+}
+
+// Adopt implements vmm.Driver.
+func (d *Driver) Adopt(ctx context.Context, config vmm.Config) (vmm.Instance, error) {
+	if len(config.Spec.Nics) == 0 {
+		return d.Driver.Adopt(ctx, config)
+	}
+	var adopted *instance
+	config.BeforeStop = func() func() { return adopted.captureStop() }
+	guest, err := d.Driver.Adopt(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	adopted = d.newInstance(guest, config)
+	d.instances.Store(config.Directory, adopted)
+	return adopted, nil
+}
+
+// Destroy implements vmm.Driver. A failure of the operator's program does not keep the instance.
+func (d *Driver) Destroy(directory string) error {
+	if err := d.Driver.Destroy(directory); err != nil || len(d.config.Networks) == 0 {
+		return err
+	}
+	if destroyed := d.findInstance(directory); destroyed != nil {
+		destroyed.endAnnouncement(context.Background())
+	}
+	var group sync.WaitGroup
+	for _, device := range d.listNICs(directory, d.config.LoadSpec(directory)) {
+		group.Go(func() {
+			if err := device.runProgram(context.Background(), actionDetach); err != nil {
+				d.config.Logger.Warn("could not detach a NIC", "vm", device.vm.Name, "error", err)
+			}
+		})
+	}
+	group.Wait()
+	return nil
+}
+
+func (d *Driver) findInstance(directory string) *instance {
+	value, _ := d.instances.Load(directory)
+	found, _ := value.(*instance)
+	return found
+}
+
+// FindForwarder returns that of the latest attempt of the instance in directory, or nil.
+func (d *Driver) FindForwarder(directory string) *Forwarder {
+	if source := d.findInstance(directory); source != nil {
+		return source.forwarder.Load()
+	}
+	return nil
+}
+
+// ServeConnection receives one attempt's frames on a connection of Protocol, and closes it.
+func (d *Driver) ServeConnection(conn transport.Conn) {
+	defer conn.Close()
+	d.config.Logger.Debug("frame forwarding has ended", "source", conn.Peer().Name, "end", d.receiveFrames(conn))
+}
+
+func (d *Driver) receiveFrames(conn transport.Conn) error {
+	peer, err := exchangePreambles(conn)
+	if err != nil {
+		return err
+	}
+	var request openRequest
+	if err := peer.receiveMessage(messageOpen, &request); err != nil {
+		return err
+	}
+	destination := d.findInstance(d.config.FindIncoming(request.VMID, request.AttemptID, conn.Peer().Name))
+	if destination == nil || destination.receiver == nil {
+		return fmt.Errorf("attempt %016x is not one from this peer", request.AttemptID)
+	}
+	return destination.receiver.receiveFrames(peer)
+}

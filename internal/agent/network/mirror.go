@@ -1,0 +1,139 @@
+package network
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/safchain/ethtool"
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	maxTapMTU = 65535 - ethernetHeaderBytes
+	// The priorities of each role's filters, which follow those of the operator.
+	receiverPriority  = 0xfff0
+	forwarderPriority = 0xfff1
+	stopPriority      = 0xfff2
+	allOffloads       = unix.TUN_F_CSUM | unix.TUN_F_TSO4 | unix.TUN_F_TSO6 | unix.TUN_F_TSO_ECN
+)
+
+// mirror is the agent's access to a tap whose descriptor only the VMM has. It is a
+// second tap that gets a copy of the first one's frames, and whose writes go to the
+// guest alone. A packet socket would need CAP_NET_RAW.
+type mirror struct {
+	*tap
+	guestLink netlink.Link
+	filters   []netlink.Filter
+
+	// mutex guards reads, and whatever handleFrame uses.
+	mutex       sync.Mutex
+	buffer      []byte
+	handleFrame func(frame []byte)
+}
+
+// startMirror passes handleFrame each frame that crosses one of hooks on the tap
+// guestName. Frames for the guest cross netlink.HANDLE_MIN_EGRESS.
+func startMirror(guestName string, priority uint16, offloads int, handleFrame func([]byte), hooks ...uint32) (*mirror, error) {
+	guestLink, err := netlink.LinkByName(guestName)
+	if err != nil {
+		return nil, fmt.Errorf("tap %s: %w", guestName, err)
+	}
+	m := &mirror{guestLink: guestLink, buffer: make([]byte, maxFrameBytes), handleFrame: handleFrame}
+	if m.tap, err = createTap("dlmirror%d"); err != nil {
+		return nil, err
+	}
+	if err := m.addFilters(priority, offloads, hooks); err != nil {
+		m.close()
+		return nil, fmt.Errorf("mirror tap %s, which needs the kernel's sch_ingress, cls_u32 and act_mirred: %w", guestName, err)
+	}
+	go m.readUntilClosed()
+	return m, nil
+}
+
+func (m *mirror) addFilters(priority uint16, offloads int, hooks []uint32) error {
+	if err := errors.Join(
+		m.useDescriptor(func(descriptor int) error { return unix.IoctlSetInt(descriptor, unix.TUNSETOFFLOAD, offloads) }),
+		netlink.LinkSetMTU(m.link, maxTapMTU), addFilterHooks(m.link), addFilterHooks(m.guestLink),
+		netlink.FilterAdd(newFilter(m.link, netlink.HANDLE_MIN_INGRESS, priority, netlink.NewMirredAction(m.guestLink.Attrs().Index))),
+	); err != nil {
+		return err
+	}
+	action := netlink.NewMirredAction(m.link.Attrs().Index)
+	action.MirredAction, action.Action = netlink.TCA_EGRESS_MIRROR, netlink.TC_ACT_UNSPEC
+	for _, hook := range hooks {
+		filter := newFilter(m.guestLink, hook, priority, action)
+		_ = netlink.FilterDel(filter) // Only a crashed agent leaves one.
+		if err := netlink.FilterAdd(filter); err != nil {
+			return err
+		}
+		m.filters = append(m.filters, filter)
+	}
+	return nil
+}
+
+func addFilterHooks(link netlink.Link) error {
+	return netlink.QdiscReplace(&netlink.Clsact{QdiscAttrs: netlink.QdiscAttrs{
+		LinkIndex: link.Attrs().Index, Parent: netlink.HANDLE_CLSACT, Handle: netlink.MakeHandle(0xffff, 0),
+	}})
+}
+
+// newFilter returns a filter that matches every frame.
+func newFilter(link netlink.Link, hook uint32, priority uint16, action netlink.Action) netlink.Filter {
+	return &netlink.U32{
+		FilterAttrs: netlink.FilterAttrs{LinkIndex: link.Attrs().Index, Parent: hook, Priority: priority, Protocol: unix.ETH_P_ALL},
+		Actions:     []netlink.Action{action},
+	}
+}
+
+// getOffloads returns the segmentation offloads that the guest has enabled on its tap.
+func getOffloads(tapName string) (int, error) {
+	handle, err := ethtool.NewEthtool()
+	if err != nil {
+		return 0, err
+	}
+	defer handle.Close()
+	features, err := handle.Features(tapName)
+	offloads := unix.TUN_F_CSUM
+	for name, flag := range map[string]int{
+		"tx-tcp-segmentation": unix.TUN_F_TSO4, "tx-tcp6-segmentation": unix.TUN_F_TSO6, "tx-tcp-ecn-segmentation": unix.TUN_F_TSO_ECN,
+	} {
+		if features[name] {
+			offloads |= flag
+		}
+	}
+	return offloads, err
+}
+
+func (m *mirror) readUntilClosed() {
+	raw, err := m.file.SyscallConn()
+	for err == nil {
+		err = raw.Read(func(uintptr) bool {
+			m.mutex.Lock()
+			defer m.mutex.Unlock()
+			return m.readQueuedFrames(m.buffer, m.handleFrame)
+		})
+	}
+}
+
+// runAfterReading runs use with the mutex, once handleFrame has had every frame so far.
+func (m *mirror) runAfterReading(use func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.readQueuedFrames(m.buffer, m.handleFrame)
+	use()
+}
+
+// injectFrame appends frame to the queue of the guest's tap.
+func (m *mirror) injectFrame(frame []byte) error {
+	_, err := m.file.Write(frame)
+	return err
+}
+
+func (m *mirror) close() {
+	for _, filter := range m.filters {
+		_ = netlink.FilterDel(filter) // The guest's tap may have ended.
+	}
+	_ = m.file.Close()
+}
