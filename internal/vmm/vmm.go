@@ -60,9 +60,6 @@ type Config struct {
 	DiskSockets []string
 	// Taps are the open tap devices for a Launch, in the order of Spec.Nics. The caller closes them.
 	Taps []*os.File
-	// BeforeStop precedes a stop of the guest that is not part of a migration, and its result
-	// follows that stop. Both may block. It may be nil.
-	BeforeStop func() (afterStop func())
 	// IsIncoming is true when the state comes from a migration, not from a boot.
 	IsIncoming bool
 	// Description is the source's Instance.Describe, if it has sent one.

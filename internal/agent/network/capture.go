@@ -35,14 +35,14 @@ type capturedNIC struct {
 	lastActivityTime time.Time
 }
 
-func startCapture(nics []nic, priority uint16) (*capture, error) {
+func startCapture(nics []nic) (*capture, error) {
 	c := &capture{hasFrames: make(chan struct{}, 1)}
 	for _, device := range nics {
 		captured := &capturedNIC{nic: device}
 		// With other offloads, the two taps would split a packet into different numbers of frames.
 		offloads, err := getOffloads(device.tapName)
 		if err == nil {
-			captured.mirror, err = startMirror(device.tapName, priority, offloads,
+			captured.mirror, err = startMirror(device.tapName, forwarderPriority, offloads,
 				func(frame []byte) { c.handleFrame(captured, frame) }, netlink.HANDLE_MIN_EGRESS)
 		}
 		if err != nil {
@@ -127,24 +127,6 @@ func (c *capture) requeueFrames() {
 			}
 			n.uncertainFrames = nil
 		})
-	}
-}
-
-// captureStop is vmm.Config.BeforeStop.
-func (i *instance) captureStop() (afterStop func()) {
-	const sampleCount, interval = 10, 2 * time.Millisecond
-	c, err := startCapture(i.nics, stopPriority)
-	if err != nil {
-		i.logger.Warn("could not mirror the taps, so the guest may lose a frame", "error", err)
-		return func() {}
-	}
-	for range sampleCount {
-		time.Sleep(interval)
-		c.sampleTaps(false)
-	}
-	return func() {
-		c.requeueFrames()
-		go c.close()
 	}
 }
 

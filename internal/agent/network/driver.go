@@ -83,6 +83,10 @@ func (d *Driver) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, e
 		if err := nics[index].attachTap(ctx, device); err != nil {
 			return nil, fmt.Errorf("connect NIC %d to network %s: %w", index, config.Spec.Nics[index].Network, err)
 		}
+		// A tap drops its frames while it gets these hooks, so a migration would be too late.
+		if err := addFilterHooks(device.link); err != nil {
+			return nil, fmt.Errorf("add a clsact qdisc to tap %s: %w", device.file.Name(), err)
+		}
 	}
 	guest, err := d.Driver.Launch(ctx, config)
 	if err != nil || len(nics) == 0 {
@@ -101,16 +105,11 @@ func (d *Driver) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, e
 
 // Adopt implements vmm.Driver.
 func (d *Driver) Adopt(ctx context.Context, config vmm.Config) (vmm.Instance, error) {
-	if len(config.Spec.Nics) == 0 {
-		return d.Driver.Adopt(ctx, config)
-	}
-	var adopted *instance
-	config.BeforeStop = func() func() { return adopted.captureStop() }
 	guest, err := d.Driver.Adopt(ctx, config)
-	if err != nil {
-		return nil, err
+	if err != nil || len(config.Spec.Nics) == 0 {
+		return guest, err
 	}
-	adopted = d.newInstance(guest, config)
+	adopted := d.newInstance(guest, config)
 	d.instances.Store(config.Directory, adopted)
 	return adopted, nil
 }

@@ -15,7 +15,6 @@ const (
 	// The priorities of each role's filters, which follow those of the operator.
 	receiverPriority  = 0xfff0
 	forwarderPriority = 0xfff1
-	stopPriority      = 0xfff2
 	allOffloads       = unix.TUN_F_CSUM | unix.TUN_F_TSO4 | unix.TUN_F_TSO6 | unix.TUN_F_TSO_ECN
 )
 
@@ -73,6 +72,7 @@ func (m *mirror) addFilters(priority uint16, offloads int, hooks []uint32) error
 	return nil
 }
 
+// addFilterHooks changes nothing if link has them.
 func addFilterHooks(link netlink.Link) error {
 	return netlink.QdiscReplace(&netlink.Clsact{QdiscAttrs: netlink.QdiscAttrs{
 		LinkIndex: link.Attrs().Index, Parent: netlink.HANDLE_CLSACT, Handle: netlink.MakeHandle(0xffff, 0),

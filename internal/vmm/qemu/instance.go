@@ -50,8 +50,6 @@ type instance struct {
 	machine   *apiv1.QemuMachine
 	console   *consoleLog
 	migration *migrationEvents
-	// beforeStop is that of the adoption's vmm.Config.
-	beforeStop func() (afterStop func())
 	// hasResumed is set by the RESUME event, which QEMU writes to the monitor before
 	// it starts any device or vCPU.
 	hasResumed atomic.Bool
@@ -138,7 +136,6 @@ func (i *instance) startWatching(ctx context.Context, config vmm.Config) error {
 }
 
 func (i *instance) prepareAdoption(ctx context.Context, config vmm.Config, discarded <-chan struct{}) error {
-	i.beforeStop = config.BeforeStop
 	if err := i.loadMachine(ctx, config.Spec); err != nil {
 		return err
 	}
@@ -233,7 +230,7 @@ func (i *instance) continueGuest(ctx context.Context) error {
 // whose disconnect QEMU has missed, as versions before 9.1 can, or one that it
 // started while paused and the agent refused.
 func (i *instance) restartDisks(ctx context.Context) error {
-	if err := i.stopOutsideMigration(ctx); err != nil {
+	if err := i.qmp.execute(ctx, "stop", nil, nil); err != nil {
 		return err
 	}
 	if err := i.continueGuest(ctx); err != nil {

@@ -51,14 +51,6 @@ func listTapOpeners(taps []*os.File) (openers []process.Opener) {
 	return openers
 }
 
-// stopOutsideMigration lets the agent restore the frame that a stop may discard.
-func (i *instance) stopOutsideMigration(ctx context.Context) error {
-	if i.beforeStop != nil {
-		defer i.beforeStop()()
-	}
-	return i.qmp.execute(ctx, "stop", nil, nil)
-}
-
 // AnnounceAddresses implements vmm.Announcer. QEMU's own repetitions would go on after a stop.
 func (i *instance) AnnounceAddresses(ctx context.Context) error {
 	return i.qmp.execute(ctx, "announce-self", object{"rounds": 1, "initial": 1, "step": 1, "max": 1}, nil)
