@@ -1,0 +1,108 @@
+package storage
+
+import (
+	"fmt"
+	"os/exec"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSegmentIsDegradedWhileFullNodeLacksItsData(t *testing.T) {
+	c := startCluster(t, clusterOptions{capacitiesMiB: []int{64, 64, 8}})
+	c.createVM("vm", "--disk-size=12MiB", "--prefill", "--read-ratio=1")
+	c.waitUntil("the disk is written", func() bool { return c.getStore(c.stores[0]).UsedBytes >= 12<<20 })
+	c.runCommand("vm", "stop", "vm")
+	c.waitUntilDegraded("vm-0")
+	// The new process has refused no write of the guest.
+	c.killStores(c.stores[2])
+	c.startStores(c.stores[2])
+	for deadline := time.Now().Add(3 * time.Second); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		require.Positive(t, c.getDisk("vm-0").DegradedSegmentCount)
+	}
+}
+
+func TestReplicasLeaveSharedFailureDomain(t *testing.T) {
+	c := startCluster(t, clusterOptions{storeCount: 4})
+	expected := c.importDisk("data", 2)
+	members, others := c.splitStores("data")
+	c.killStores(others[0], members[0])
+	c.restartNode(members[0], "--failure-domain="+members[1].Name)
+	c.startStores(members[0])
+	time.Sleep(2 * time.Second)
+	require.Positive(t, c.getDisk("data").DegradedSegmentCount)
+	c.startStores(others[0])
+	c.waitForRedundancy()
+	require.Contains(t, c.getDisk("data").Stores, others[0].Name)
+	c.killStores(members[:2]...)
+	c.requireContents("data", expected)
+}
+
+func TestSegmentIsDegradedUntilReturnedNodeHasCaughtUp(t *testing.T) {
+	const sizeMiB = 12
+	c := startCluster(t, clusterOptions{storeFlags: []string{"--repair-rate=4MiB"}})
+	c.runCommand("disk", "create", "data", fmt.Sprint("--size=", sizeMiB, "MiB"))
+	c.waitForRedundancy()
+	c.killStores(c.stores[2])
+	expected := c.importDisk("data", sizeMiB, "--overwrite")
+	c.startStores(c.stores[2])
+	c.waitForRedundancy()
+	c.stores[2].Kill()
+	for offset := 1<<20 - pageBytes; offset < len(expected); offset += 1 << 20 {
+		c.corruptBlock(c.stores[2], expected[offset:][:pageBytes]) // It requires a copy of the block.
+	}
+}
+
+func TestMostlyStoppedNodeIsReportedAndReplaced(t *testing.T) {
+	c := startCluster(t, clusterOptions{storeCount: 4, controllerFlags: []string{"--store-dead-after=3s"}})
+	expected := c.importDisk("data", 2)
+	c.waitForRedundancy()
+	members, _ := c.splitStores("data")
+	wasDegraded := false
+	c.waitUntil("the node has no replica", func() bool {
+		require.NoError(t, members[0].Signal(syscall.SIGSTOP))
+		time.Sleep(900 * time.Millisecond)
+		require.NoError(t, members[0].Signal(syscall.SIGCONT))
+		time.Sleep(90 * time.Millisecond)
+		wasDegraded = wasDegraded || c.getDisk("data").DegradedSegmentCount > 0
+		return c.getStore(members[0]).SegmentCount == 0
+	})
+	require.True(t, wasDegraded)
+	c.requireContents("data", expected)
+}
+
+func requireExitCodeOne(t *testing.T, err error) {
+	t.Helper()
+	var exitError *exec.ExitError
+	require.ErrorAs(t, err, &exitError)
+	require.Equal(t, 1, exitError.ExitCode())
+}
+
+func TestExportWithoutQuorumFails(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	c.importDisk("data", 1)
+	c.killStores(c.stores[:2]...)
+	c.wipeStore(c.stores[0])
+	c.wipeStore(c.stores[1])
+	output, err := c.tryCommand("disk", "export", "data", c.directory+"/export")
+	requireExitCodeOne(t, err)
+	require.Contains(t, output, "quorum")
+}
+
+func TestDeletingDiskEndsItsImport(t *testing.T) {
+	c := startCluster(t, clusterOptions{storageLatency: 2 * time.Second})
+	path, _ := c.createImage(64)
+	var output string
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		output, err = c.tryCommand("disk", "import", "data", path)
+		result <- err
+	}()
+	c.waitUntil("the import writes", func() bool { return c.getStore(c.stores[0]).UsedBytes >= 1<<20 })
+	c.runCommand("disk", "delete", "data")
+	requireExitCodeOne(t, <-result)
+	require.Regexp(t, "deleted|does not exist|not found", output)
+}

@@ -1,0 +1,121 @@
+package storage
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/testing/cluster"
+	"drainless/internal/testing/cluster/clustertest"
+)
+
+func TestSparseDiskStaysCompactOnSmallNodes(t *testing.T) {
+	c := startCluster(t, clusterOptions{capacitiesMiB: []int{16, 16, 16}})
+	expected := c.importDisk("other", 4)
+	c.importDisk("sparse", 1, "--size=64GiB")
+	c.createVM("vm", "--attach=sparse", "--read-ratio=1")
+	c.waitForRequests("vm", 20)
+	c.killStores(c.stores...)
+	c.startStores(c.stores...)
+	c.waitForRequests("vm", 20)
+	c.runCommand("vm", "delete", "vm", "--force", "--delete-disks")
+	c.requireContents("other", expected)
+}
+
+func TestRebuildLeavesSpaceForOverwrites(t *testing.T) {
+	c := startCluster(t, clusterOptions{capacitiesMiB: []int{32, 32, 32, 32}, controllerFlags: []string{"--store-dead-after=3s"}})
+	c.importDisk("database", 2)
+	// Thin disks can fill the nodes beyond the share at which no new disk is placed.
+	const diskCount = 14
+	for index := range diskCount {
+		c.runCommand("disk", "create", fmt.Sprint("thin-", index), "--size=2MiB")
+	}
+	flags := []string{"--prefill", "--read-ratio=1"}
+	for index := range diskCount {
+		flags = append(flags, fmt.Sprint("--attach=thin-", index))
+	}
+	c.createVM("filler", flags...)
+	c.waitUntil("the disks are full", func() bool {
+		var usedBytes uint64
+		for _, node := range c.stores {
+			usedBytes += c.getStore(node).UsedBytes
+		}
+		return usedBytes >= 3*2*(diskCount+1)<<20
+	})
+	c.createVM("vm", "--attach=database", "--read-ratio=0", "--block-sizes=4KiB", "--iops=20")
+	c.killStores(c.stores[3])
+	c.waitUntil("the node is dead", func() bool { return c.getStore(c.stores[3]).State == apiv1.StoreState_STORE_STATE_DEAD })
+	time.Sleep(2 * time.Second)
+	c.waitForRequests("vm", 40)
+	c.startStores(c.stores[3])
+	c.waitForRequests("vm", 40)
+	c.waitForRedundancy()
+}
+
+func TestFullStoreStopsOnlyNewBlocksAndCanBeEmptied(t *testing.T) {
+	c := startCluster(t, clusterOptions{capacitiesMiB: []int{24, 24, 24, 128}})
+	full, spare := c.stores[:3], c.stores[3]
+	c.killStores(spare)
+	c.importDisk("database", 1)
+	c.createVM("neighbor", "--attach=database", "--read-ratio=0")
+	c.createVM("filler", "--disk-size=48MiB", "--read-ratio=0", "--iops=0")
+	c.waitUntil("vm show gives the reason", func() bool { return strings.Contains(c.runCommand("vm", "show", "filler"), "is full") })
+	require.Positive(t, c.countLogLines(full[0], "the store node is full")+c.countLogLines(full[1], "the store node is full"))
+	c.waitForRequests("neighbor", 400)
+
+	c.runCommand("vm", "stop", "filler", "--force")
+	c.killStores(full...)
+	c.startStores(full...)
+	expected := c.exportDisk("filler-0")
+	c.startStores(spare)
+	c.runCommand("store", "remove", full[0].Name)
+	c.requireContents("filler-0", expected)
+
+	emptyPath, _ := c.createImage(0)
+	require.NoError(t, os.Truncate(emptyPath, 48<<20))
+	c.runCommand("disk", "import", "filler-0", emptyPath, "--overwrite")
+	c.waitUntil("the discard has freed the space", func() bool { return c.getStore(full[1]).UsedBytes < 4<<20 })
+	c.waitForRedundancy()
+}
+
+func TestGarbageDoesNotPreventRebuild(t *testing.T) {
+	c := startCluster(t, clusterOptions{capacitiesMiB: []int{16, 16, 16, 16, 16, 16}, controllerFlags: []string{"--store-dead-after=3s"}})
+	c.createVM("vm", "--disks=15", "--disk-size=1MiB", "--prefill", "--read-ratio=0", "--block-sizes=16KiB", "--iops=0")
+	c.waitForRequests("vm", 4000)
+	c.runCommand("vm", "stop", "vm")
+	expected := c.exportDisk("vm-0")
+	c.waitUntil("the nodes have reported that the last writes are settled", func() bool {
+		_, err := c.tryCommand("disk", "create", "new", "--size=1MiB")
+		return err == nil
+	})
+	members, _ := c.splitStores("vm-0")
+	c.killStores(members[0])
+	c.waitForRedundancy()
+	c.requireContents("vm-0", expected)
+}
+
+func TestReleaseLogsOpenOnNodesWithoutFreeSpace(t *testing.T) {
+	if !*usesRelease {
+		t.Skip("it needs -release, which builds the previous release")
+	}
+	c := startCluster(t, clusterOptions{capacitiesMiB: []int{64, 64, 64}})
+	expected := c.importDisk("data", 8)
+	// With 62% live data, garbage takes the rest of each file system.
+	c.createVM("vm", "--disk-size=32MiB", "--prefill", "--read-ratio=0.2", "--block-sizes=16KiB", "--iops=0")
+	c.waitForRequests("vm", 10_000)
+	for _, node := range c.stores {
+		incarnation := c.getStore(node).Incarnation
+		c.killStores(node)
+		require.NoError(t, node.Restart(t.Context(), cluster.Program{Binary: clustertest.Build(t)}))
+		c.startStores(node)
+		c.waitForRequests("vm", 2000)
+		require.Equal(t, incarnation, c.getStore(node).Incarnation)
+		require.Zero(t, c.countLogLines(node, "corrupt"))
+	}
+	c.requireContents("data", expected)
+}
