@@ -94,22 +94,26 @@ func sendOperation(op *operation) {
 	}
 }
 
-// finishOperation takes over the reference to the data of a successful read.
-func (s *session) finishOperation(op *operation, data *buffer.Buffer, err error) {
-	seg, firstBlock, blockCount, request, split := op.segment, op.firstBlock, op.blockCount, op.request, op.split
+// retireOperation ends the retries of op, which must not be used afterwards.
+func (s *session) retireOperation(op *operation) {
 	op.isFinished, op.request, op.split = true, nil, nil
 	op.order.unlink()
 	if op.isRedundant {
-		s.redundantBlocks -= blockCount
+		s.redundantBlocks -= op.blockCount
 	}
 	s.latency.recordSample(op.kind, s.now-op.sendTime)
 	for slot := range op.sends {
-		if send := &op.sends[slot]; send.isLinked() && (op.kind == wire.KindRead || !seg.members[slot].lane.keepTrailing(op)) {
+		if send := &op.sends[slot]; send.isLinked() && (op.kind == wire.KindRead || !op.segment.members[slot].lane.keepTrailing(op)) {
 			send.unlink()
 		}
 	}
 	s.operations.freeIfUnqueued(op)
+}
 
+// finishOperation takes over the reference to the data of a successful read.
+func (s *session) finishOperation(op *operation, data *buffer.Buffer, err error) {
+	seg, firstBlock, blockCount, request, split := op.segment, op.firstBlock, op.blockCount, op.request, op.split
+	s.retireOperation(op)
 	switch {
 	case request == nil:
 		s.continueRecovery(seg, firstBlock, blockCount, data)

@@ -18,6 +18,8 @@ type operation struct {
 	isFinished bool
 	// isRedundant marks a read that counts in session.redundantBlocks.
 	isRedundant bool
+	// isLost marks a zero request that stores its blocks as lost instead.
+	isLost bool
 	// answered has the members that have replied under the current configuration,
 	// and deferred those that wait for a retry.
 	answered, deferred slotSet
@@ -132,7 +134,7 @@ func (t *operationTable) freeIfUnqueued(op *operation) {
 		op.copies[slot].release()
 	}
 	op.id += 1 << 32
-	op.isActive, op.isFinished, op.isRedundant = false, false, false
+	op.isActive, op.isFinished, op.isRedundant, op.isLost = false, false, false, false
 	op.answered, op.deferred, op.omitted, op.dataRequested, op.dataAnswered = 0, 0, 0, 0, 0
 	t.free = append(t.free, op)
 }

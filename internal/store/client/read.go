@@ -179,11 +179,7 @@ func (s *session) reportDataLoss(op *operation, index int) {
 	testhook.MarkBranch("client.data-loss")
 	a := s.attachment
 	if op.request == nil {
-		// A seal without this rewrite would silently expose older data, so the
-		// recovery waits for a repair instead.
-		restartRead(op)
-		op.deferred = op.segment.dataSlots
-		a.armDeadline(&a.retryDeadline, retryDelay)
+		s.rewriteLostBlocks(op)
 		return
 	}
 	block := uint64(op.segment.index)*a.strideBlocks + op.firstBlock + uint64(index)

@@ -133,19 +133,42 @@ func (s *session) continueRecovery(seg *segment, firstBlock uint64, blockCount u
 	}
 	testhook.MarkBranch("client.recovery-rewrite")
 	isZeroAt := func(offset uint32) bool { return isZeroBlock(wire.GetBlockBytes(data.Bytes, int(offset))) }
-	for start := uint32(0); start < blockCount; {
-		isZero, end := isZeroAt(start), start+1
-		for end < blockCount && isZeroAt(end) == isZero {
-			end++
-		}
+	visitRuns(blockCount, isZeroAt, func(offset, runBlocks uint32, isZero bool) {
 		var payload *buffer.Buffer
 		if !isZero {
-			payload = sliceBlocks(data, start, end-start)
+			payload = sliceBlocks(data, offset, runBlocks)
 		}
-		s.startWrite(s.newOperation(seg, firstBlock+uint64(start), end-start), payload)
+		s.startWrite(s.newOperation(seg, firstBlock+uint64(offset), runBlocks), payload)
+	})
+	data.Release()
+}
+
+// rewriteLostBlocks replaces a read of the recovery that has found blocks without an
+// intact copy. It rewrites those as lost, because the seal would otherwise expose
+// their older data, and reads the others again.
+func (s *session) rewriteLostBlocks(read *operation) {
+	isLostAt := func(offset uint32) bool { return findSources(read, int(offset)) == 0 }
+	visitRuns(read.blockCount, isLostAt, func(offset, blockCount uint32, isLost bool) {
+		op := s.newOperation(read.segment, read.firstBlock+uint64(offset), blockCount)
+		if op.isLost = isLost; isLost {
+			s.startWrite(op, nil)
+		} else {
+			s.startRead(op)
+		}
+	})
+	s.retireOperation(read)
+}
+
+// visitRuns visits the maximal runs of offsets below blockCount for which classify has one result.
+func visitRuns(blockCount uint32, classify func(offset uint32) bool, visit func(offset, blockCount uint32, class bool)) {
+	for start := uint32(0); start < blockCount; {
+		class, end := classify(start), start+1
+		for end < blockCount && classify(end) == class {
+			end++
+		}
+		visit(start, end-start, class)
 		start = end
 	}
-	data.Release()
 }
 
 // advanceRecovery fills the window of rewrites, and seals after the last one.

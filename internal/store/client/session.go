@@ -159,7 +159,9 @@ func (s *session) buildDataRequest(message *wire.Message, op *operation, slot in
 	case wire.KindWrite:
 		message.Sequence, message.Data = op.sequence, op.copies[0].data.Retain()
 	case wire.KindZero:
-		message.Sequence = op.sequence
+		if message.Sequence = op.sequence; op.isLost {
+			message.Flags |= wire.FlagLost
+		}
 	default:
 		if op.dataRequested.has(slot) {
 			message.Flags |= wire.FlagData

@@ -198,3 +198,27 @@ func TestResetsFasterThanTheStoreDoNotDelayTheFence(t *testing.T) {
 	f.requirePending(f.submit(previous, newWrite(0, 1, 1)))
 	require.NotZero(t, previous.deposingEpoch)
 }
+
+func TestRecoveryTurnsALostUnsettledBlockIntoAReadErrorOfThatBlock(t *testing.T) {
+	f := newFixture(t)
+	lost := f.coldStart("a")
+	f.waitFor(f.submit(lost, newWrite(0, 3, 1)))
+	f.RunFor(quietPeriod)
+	f.hold(f.selectRequests("a", []int{2}))
+	f.waitFor(f.submit(lost, newWrite(0, 1, 2)), f.submit(lost, newWrite(1, 1, 3)), f.submit(lost, newWrite(2, 1, 4)))
+	lost.host.Crash()
+	f.corruptStored(0, 3)
+	f.corruptStored(1, 3)
+
+	var o *owner
+	for _, host := range []string{"b", "c"} {
+		o = f.coldStart(host)
+		read := f.submit(o, newRead(1, 1))
+		f.waitUntil(func() bool { return f.finished[read] })
+		require.ErrorIs(t, read.Err, client.ErrDataLoss)
+		f.requireEveryPairReads(o, 0, 2)
+		f.requireEveryPairReads(o, 2, 4)
+	}
+	f.write(o, 1, 5)
+	f.requireEveryPairReads(o, 0, 2, 5, 4)
+}
