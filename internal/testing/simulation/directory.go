@@ -117,9 +117,13 @@ type observedAttachment struct {
 }
 
 func (a observedAttachment) Start(mode vdisk.StartMode, complete vdisk.Completer) (vdisk.Session, error) {
-	session, err := a.Attachment.Start(mode, complete)
-	if err == nil {
-		a.guest.oracle.recordStart(a.guest.getBoot(), a.GetEpoch())
+	var epoch vdisk.Epoch
+	session, err := a.Attachment.Start(mode, func(finished []*vdisk.Request) {
+		a.guest.members.recordCompletions(epoch, finished)
+		complete(finished)
+	})
+	if epoch = a.GetEpoch(); err == nil {
+		a.guest.oracle.recordStart(a.guest.getBoot(), epoch)
 	}
 	return session, err
 }

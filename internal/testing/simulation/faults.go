@@ -3,13 +3,10 @@
 package simulation
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
-	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/storetest"
 )
 
@@ -20,6 +17,9 @@ type faultKind struct {
 	inject func(*world) bool
 	// isDeferred marks a fault that waits for a message or a crash point.
 	isDeferred bool
+	// isMembership marks a fault of the members of a segment. These last longer than
+	// a handoff, so half of the seeds draw none.
+	isMembership bool
 }
 
 // The first unconditionalFaultCount of faultKinds are always possible.
@@ -46,12 +46,26 @@ func init() {
 		{name: "fault.store-rollback", inject: (*world).rollBackStore},
 		{name: "fault.store-corruption", inject: (*world).corruptBlock},
 		{name: "fault.last-commit-corruption", inject: (*world).armLastCommitCorruption, isDeferred: true},
-		{name: "fault.membership-change", inject: (*world).changeMembership},
 		{name: "fault.minority-write", inject: (*world).strandWrites},
 		{name: "fault.controller-crash", inject: (*world).crashController},
 		{name: "fault.etcd-restore", inject: (*world).restoreEtcd},
 		{name: "fault.stale-command", inject: (*world).repeatCommand},
 		{name: "fault.operator", inject: (*world).interruptAsOperator},
+
+		{name: "fault.store-destruction", inject: (*world).destroyStore, isMembership: true},
+		{name: "fault.store-dead", inject: (*world).crashStoreUntilDead, isMembership: true},
+		{name: "fault.store-full", inject: (*world).fillStores, isMembership: true},
+		{name: "fault.missing-mount", inject: (*world).unmountStores, isMembership: true},
+		{name: "fault.old-directory", inject: (*world).swapDirectory, isMembership: true},
+		{name: "fault.metadata-damage", inject: (*world).damageMetadata, isMembership: true},
+		{name: "fault.metadata-loss", inject: (*world).destroyMetadata, isMembership: true},
+		{name: "fault.store-removal", inject: (*world).removeStore, isMembership: true},
+		{name: "fault.disturbed-copy", inject: (*world).disturbCopy, isMembership: true},
+		{name: "fault.source-rollback", inject: (*world).rollBackSource, isMembership: true},
+		{name: "fault.restore-during-removal", inject: (*world).restoreDuringRemoval, isMembership: true},
+		{name: "fault.late-hello", inject: (*world).repeatHellos, isMembership: true},
+		{name: "fault.stale-store-command", inject: (*world).repeatStoreCommands, isMembership: true},
+		{name: "fault.voided-copy", inject: (*world).voidCopiedWrites, isMembership: true},
 	}
 }
 
@@ -66,8 +80,6 @@ func (w *world) drawHost() *host {
 	f := &w.faults
 	return drawChoice(w.Scheduler, f.source, f.source, f.destination, f.destination, drawChoice(w.Scheduler, w.hosts...))
 }
-
-func (w *world) drawStore() *storetest.Node { return drawChoice(w.Scheduler, w.Nodes...) }
 
 // cutPair cuts one direction or both.
 func (w *world) cutPair(a, b string) {
@@ -191,156 +203,6 @@ func (w *world) confirmDownWrongly() bool {
 	return true
 }
 
-// crashStore is a power loss of node, which starts again after duration.
-func (w *world) crashStore(node *storetest.Node, duration time.Duration) {
-	w.recordEvent("%s crashes for %s", node.Name, duration)
-	node.Crash()
-	w.controller.closeSessions(func(s *session) bool { return s.name == node.Name })
-	w.Schedule(duration, node.Start)
-}
-
-func (w *world) crashStores() bool {
-	nodes := []*storetest.Node{w.drawStore()}
-	if w.DrawChance(0.2) {
-		nodes = w.Nodes
-	}
-	hasCrashed := false
-	for _, node := range nodes {
-		if node.IsRunning() {
-			hasCrashed = true
-			w.crashStore(node, w.drawFaultDuration())
-		}
-	}
-	return hasCrashed
-}
-
-// permitReplicaLoss allows one loss of a replica while all three members vote.
-func (w *world) permitReplicaLoss() bool {
-	f := &w.faults
-	if f.hasReducedRedundancy || w.profile.hasCorruption || !w.isFullyReplicated() {
-		return false
-	}
-	f.hasReducedRedundancy = true
-	return true
-}
-
-func (w *world) wipeRandomStore() bool { return w.wipeStore(w.drawStore(), w.drawFaultDuration()) }
-
-func (w *world) wipeStore(node *storetest.Node, duration time.Duration) bool {
-	if !w.permitReplicaLoss() {
-		return false
-	}
-	w.crashStore(node, duration)
-	node.Wipe()
-	return true
-}
-
-// rollBackStore restores a snapshot from the guest's current boot, or takes one.
-func (w *world) rollBackStore() bool {
-	f := &w.faults
-	if f.mayLoseGuest {
-		return false
-	}
-	if f.storeSnapshot == nil || f.storeSnapshotBoot != len(w.oracle.boots) {
-		f.storeSnapshotIndex, f.storeSnapshotBoot = w.Random.IntN(len(w.Nodes)), len(w.oracle.boots)
-		f.storeSnapshot = w.Nodes[f.storeSnapshotIndex].FileSystem.Clone()
-		return false
-	}
-	if !w.permitReplicaLoss() {
-		return false
-	}
-	node := w.Nodes[f.storeSnapshotIndex]
-	w.crashStore(node, w.drawFaultDuration())
-	node.RollBack(f.storeSnapshot)
-	f.storeSnapshot, f.hasStoreRollback = nil, true
-	return true
-}
-
-// corruptBlock damages only the first node, so an intact copy always exists.
-func (w *world) corruptBlock() bool {
-	if !w.profile.hasCorruption || w.oracle.lastBlockValue == 0 {
-		return false
-	}
-	block := make([]byte, vdisk.BlockBytes)
-	fillWords(block, w.oracle.lastBlockValue)
-	return w.Nodes[0].FileSystem.CorruptData(block) > 0
-}
-
-// armLastCommitCorruption keeps writes from one store, and makes the completion of
-// the next one trigger corruptLastCommit.
-func (w *world) armLastCommitCorruption() bool {
-	const duration = 100 * time.Millisecond
-	if !w.profile.hasCorruption || len(w.oracle.runningGuests) == 0 {
-		return false
-	}
-	g := w.oracle.runningGuests[0]
-	w.network.slowDownRoute(g.host.name, drawChoice(w.Scheduler, w.Nodes[1:]...).Name, duration, true)
-	w.faults.lastCommitCorruptionEndTime = w.Now() + duration
-	g.getBoot().forcedWriteCount = 1 + w.Random.IntN(2)
-	w.addDemand(2)
-	return true
-}
-
-// corruptLastCommit damages the write that has just completed on the first node,
-// and cuts the power of that node and of the host, the only witness of its commit.
-func (w *world) corruptLastCommit() {
-	running := w.oracle.runningGuests
-	if len(running) == 0 || !w.Nodes[0].IsRunning() || !w.corruptBlock() {
-		return
-	}
-	w.crashStore(w.Nodes[0], time.Millisecond)
-	w.cutHostPower(running[0].host)
-}
-
-// changeMembership removes a store, or keeps it down until the controller replaces it.
-func (w *world) changeMembership() bool {
-	if len(w.Nodes) == vdisk.ReplicaCount || !w.permitReplicaLoss() {
-		return false
-	}
-	node := w.drawStore()
-	if w.DrawChance(0.2) {
-		w.crashStore(node, storeDeadAfter+w.drawFaultDuration())
-		return true
-	}
-	return w.callAPI("remove "+node.Name, func(leader *core.Core) error {
-		_, err := leader.RemoveStore(&apiv1.RemoveStoreRequest{Name: node.Name})
-		return err
-	})
-}
-
-// strandWrites lets a few writes reach only one store for a long time, and then
-// takes away that store's disk or the guest. Independent faults rarely line up
-// like this, and it is the case that seals and configuration versions exist for.
-func (w *world) strandWrites() bool {
-	const minDuration, maxDuration = 100 * time.Millisecond, 500 * time.Millisecond
-	if len(w.oracle.runningGuests) == 0 {
-		return false
-	}
-	g, receiver := w.oracle.runningGuests[0], w.drawStore()
-	for _, node := range w.Nodes {
-		if node != receiver {
-			w.network.slowDownRoute(g.host.name, node.Name, w.DrawDuration(minDuration, maxDuration), true)
-		}
-	}
-	g.getBoot().forcedWriteCount, w.faults.readOnlyEndTime = 2, w.Now()+maxDuration
-	w.addDemand(2)
-	for range 8 {
-		w.Schedule(w.DrawDuration(minDuration, maxDuration), func() { w.addDemand(2) })
-	}
-	w.scheduleFault(w.DrawDuration(0, 4*w.profile.storeConditions.MaxDelay+w.profile.maxCommitDelay), func() {
-		if w.DrawChance(0.6) && w.wipeStore(receiver, time.Millisecond) {
-			// The host keeps its old configuration.
-			w.network.cutRoute(controllerName, g.host.name, w.DrawDuration(minDuration, maxDuration))
-			return
-		}
-		duration := w.DrawDuration(0, maxDuration)
-		w.network.cutRoute(drawChoice(w.Scheduler, "", "", g.host.name), receiver.Name, duration)
-		w.killRunningGuest()
-		w.scheduleFault(duration-w.DrawDuration(0, storetest.RedialDelay), w.killRunningGuest)
-	})
-	return true
-}
-
 // scheduleFault runs inject after delay, unless the faults have stopped meanwhile.
 func (w *world) scheduleFault(delay time.Duration, inject func()) {
 	w.Schedule(delay, func() {
@@ -362,24 +224,6 @@ func (w *world) crashController() bool {
 	}
 	w.controller.crash()
 	w.Schedule(w.drawFaultDuration(), w.controller.start)
-	return true
-}
-
-// restoreEtcd gives the next leader stale records, or takes their backup. A
-// backup with an operator's order to stop or discard the guest would repeat it.
-func (w *world) restoreEtcd() bool {
-	f := &w.faults
-	if f.etcdBackup == nil {
-		if !f.mayLoseGuest && !f.hasReducedRedundancy && !slices.ContainsFunc(w.hosts, w.mayBeConfirmedDown) {
-			f.etcdBackup = maps.Clone(w.controller.etcd)
-		}
-		return false
-	}
-	// The controller may be the only witness of a rollback.
-	if f.hasStoreRollback || !w.crashController() {
-		return false
-	}
-	w.controller.etcd, f.etcdBackup, f.hasReducedRedundancy = f.etcdBackup, nil, true
 	return true
 }
 

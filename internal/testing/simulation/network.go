@@ -21,6 +21,8 @@ type network struct {
 	slowRoutes []*slowRoute
 	// messageFaults apply to the next messages between hosts, one each.
 	messageFaults []messageFault
+	// Until lateRepairEndTime, some messages between store nodes are very late.
+	lateRepairEndTime time.Duration
 }
 
 // route selects the traffic from one name to another. An empty name matches all.
@@ -59,13 +61,20 @@ func (n *network) canConnect(a, b string) bool { return n.canPass(a, b) && n.can
 // cutRoute stops the traffic from one name to another for duration.
 func (n *network) cutRoute(from, to string, duration time.Duration) {
 	n.recordEvent("cut from %q to %q for %s", from, to, duration)
+	cut := n.addCut(from, to)
+	n.Schedule(duration, func() { n.removeCut(cut) })
+}
+
+func (n *network) addCut(from, to string) *route {
 	cut := &route{from: from, to: to}
 	n.cuts = append(n.cuts, cut)
 	n.applyCuts()
-	n.Schedule(duration, func() {
-		n.cuts = slices.DeleteFunc(n.cuts, func(other *route) bool { return other == cut })
-		n.applyCuts()
-	})
+	return cut
+}
+
+func (n *network) removeCut(cut *route) {
+	n.cuts = slices.DeleteFunc(n.cuts, func(other *route) bool { return other == cut })
+	n.applyCuts()
 }
 
 func (n *network) applyCuts() {
@@ -109,6 +118,10 @@ func (n *network) getSlowRouteEndTime() time.Duration {
 }
 
 func (n *network) filterStorePacket(packet *storetest.Packet) storetest.Verdict {
+	n.members.recordRequest(&packet.Message)
+	if n.Now() < n.lateRepairEndTime && packet.Message.Kind > wire.KindWitness && (packet.Message.Kind == wire.KindPullUnsettled || n.DrawChance(0.2)) {
+		packet.Delay += n.DrawDuration(0, 400*time.Millisecond)
+	}
 	for _, slow := range n.slowRoutes {
 		if slow.endTime > n.Now() && slow.matches(packet.From, packet.To) && (!slow.isWriteOnly || packet.Message.Kind == wire.KindWrite) {
 			packet.Delay += slow.endTime - n.Now()

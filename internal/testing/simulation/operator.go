@@ -10,8 +10,6 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
-	"drainless/internal/rpc/vdisk"
-	"drainless/internal/store/engine"
 	"drainless/internal/virtio/virtioblk"
 )
 
@@ -54,9 +52,10 @@ func (w *world) waitUntil(condition string, check func() bool) {
 	deadline := w.Now() + livenessTimeout
 	for interval := time.Millisecond; !w.hasFailed() && !check(); interval = min(interval*3/2, maxPollInterval) {
 		if w.Now() > deadline {
-			w.reportViolation(Liveness, "timeout until %s; leak: %q; VM: %v", condition, w.findLeak(), w.getVM())
+			w.reportViolation(Liveness, "timeout until %s; leak: %q; VM: %v%s", condition, w.findLeak(), w.getVM(), w.describeStores())
 		}
 		w.RunUntil(interval, w.hasFailed)
+		w.members.checkQuorums()
 	}
 }
 
@@ -177,15 +176,7 @@ func (w *world) settleCluster(isFinal bool) {
 	for _, h := range w.hosts {
 		h.crashCountdown = 0
 	}
-	if f.hasReducedRedundancy {
-		w.waitUntil("a leader is elected", func() bool { return w.controller.core != nil })
-		for _, node := range w.Nodes {
-			w.callAPI("add "+node.Name, func(leader *core.Core) error {
-				_, err := leader.AddStore(&apiv1.AddStoreRequest{Name: node.Name})
-				return err
-			})
-		}
-	}
+	w.settleStores()
 	if f.hasWrongConfirmation {
 		// A delayed command of the wrongly informed leader can still end a guest.
 		w.RunUntil(w.profile.maxFaultDuration+w.profile.hostConditions.MaxTailDelay, w.hasFailed)
@@ -206,7 +197,7 @@ func (w *world) settleCluster(isFinal bool) {
 	}
 	w.oracle.dropEndedRequests()
 	clear(w.oracle.lateWrites)
-	f.isSettling, f.mayLoseGuest, f.hasWrongConfirmation, f.hasReducedRedundancy, f.hasStoreRollback = false, false, false, false, false
+	f.isSettling, f.mayLoseGuest, f.hasWrongConfirmation, f.storeFaultState = false, false, false, storeFaultState{}
 	w.network.setConditions(w.profile.storeConditions, w.profile.hostConditions)
 	w.recordEvent("the cluster has settled")
 }
@@ -220,22 +211,31 @@ func (w *world) waitUntilSettled() {
 	w.waitUntil("the cluster has settled", func() bool { return w.isMigratable() && w.findLeak() == "" })
 }
 
-// findLeak returns the first difference from a settled cluster, or "".
-func (w *world) findLeak() string {
+// findGuestLeak returns "" if one guest runs, holds its disk and has no request pending.
+func (w *world) findGuestLeak() string {
 	o := &w.oracle
 	if len(o.runningGuests) != 1 {
 		return fmt.Sprintf("%d guests are running", len(o.runningGuests))
 	}
-	running := o.runningGuests[0]
-	b := running.getBoot()
+	b := o.runningGuests[0].getBoot()
 	if index := slices.IndexFunc(o.pending, func(r *request) bool { return r.boot == b }); index >= 0 {
 		return o.pending[index].String() + " is pending"
 	}
-	switch {
-	case b.demand > 0 || b.endTime != never || b.epoch != o.heldEpoch:
+	if b.demand > 0 || b.endTime != never || b.epoch != o.heldEpoch {
 		return "the guest is busy or does not hold its disk"
-	case len(w.network.cuts) > 0 || len(w.streams) > 0:
-		return "a partition or a stream remains"
+	}
+	return ""
+}
+
+// findLeak returns the first difference from a settled cluster, or "".
+func (w *world) findLeak() string {
+	if leak := w.findGuestLeak(); leak != "" {
+		return leak
+	}
+	running := w.oracle.runningGuests[0]
+	switch {
+	case len(w.network.cuts) > 0 || len(w.streams) > 0 || w.faults.lastingCount > 0:
+		return "a partition, a stream or a store's fault remains"
 	case !w.isFullyReplicated():
 		return "a segment has fewer than three voters"
 	case w.getVM().Host != running.host.name || len(w.controller.effects) > 0:
@@ -256,33 +256,4 @@ func (w *world) findLeak() string {
 		}
 	}
 	return ""
-}
-
-// isFullyReplicated reports whether the leader and the nodes agree that every
-// segment has three voters in one configuration.
-func (w *world) isFullyReplicated() bool {
-	if w.controller.core == nil {
-		return false
-	}
-	type configuration struct {
-		key     engine.SegmentKey
-		version uint32
-	}
-	voterCounts := map[configuration]int{}
-	completeCount := uint32(0)
-	for _, d := range w.stores {
-		node := d.getNode()
-		if node == nil || !d.session.isOpen() || w.controller.connected[d.name] != d.session {
-			return false
-		}
-		for _, report := range node.Replica.ListReports() {
-			if key := (configuration{report.Key, report.ConfigVersion}); report.IsVoting {
-				if voterCounts[key]++; voterCounts[key] == vdisk.ReplicaCount {
-					completeCount++
-				}
-			}
-		}
-	}
-	status := w.controller.core.GetClusterStatus()
-	return status.DegradedSegmentCount == 0 && completeCount == status.SegmentCount
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/engine"
 	"drainless/internal/virtio/virtioblk"
 )
 
@@ -256,10 +257,12 @@ func (o *oracle) checkRead(r *request, data []byte) {
 type replicaObserver struct {
 	oracle *oracle
 	node   string
+	engine *engine.Engine
 }
 
 // RecordFence implements replica.Recorder.
 func (r *replicaObserver) RecordFence(state vdisk.RecordedReplica) {
+	r.oracle.world.members.getSegment(state.Segment).fences[r.engine.GetNodeState().Incarnation] = vdisk.Epoch(state.Fence)
 	if w := r.oracle.world; w.isTraced() && w.Cluster != nil {
 		w.recordEvent("%s has fence %s in %+v", r.node, vdisk.Epoch(state.Fence), state)
 	}
@@ -272,6 +275,9 @@ func (r *replicaObserver) RecordWrite(state vdisk.RecordedReplica, write vdisk.R
 	w := o.world
 	if w.isTraced() {
 		w.recordEvent("%s gets write %s/%d of %d blocks at %d, accepted: %t", r.node, epoch, write.Sequence, write.BlockCount, write.FirstBlock, write.IsAccepted)
+	}
+	if write.IsAccepted {
+		w.members.recordAcceptance(state.Segment, write)
 	}
 	// A rolled-back node has forgotten its fence until it is detected.
 	if !write.IsAccepted || !state.IsVoting || epoch >= o.heldEpoch || w.faults.hasStoreRollback {

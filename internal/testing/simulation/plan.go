@@ -10,6 +10,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/handoff"
 	"drainless/internal/store/engine"
+	"drainless/internal/store/storetest"
 )
 
 // phase is a point of a handoff or cold start at which planned faults are injected.
@@ -54,13 +55,18 @@ type faultState struct {
 	lastCommitCorruptionEndTime time.Duration
 
 	mayLoseGuest, hasWrongConfirmation bool
-	// hasReducedRedundancy limits the loss of replicas to one between two settled states.
-	hasReducedRedundancy, hasStoreRollback bool
+	storeFaultState
+	// interruptionEndTime is the time until which a command to a store may trigger interruptRemoval.
+	interruptionEndTime time.Duration
+	// lastingCount is the number of faults of store nodes that have yet to end.
+	lastingCount int
+	// membershipFaultBudget bounds the faults that the steps of moves trigger, since those cause further moves.
+	membershipFaultBudget int
 
-	storeSnapshot      *engine.MemoryFileSystem
-	storeSnapshotIndex int
-	storeSnapshotBoot  int
-	etcdBackup         map[string][]byte
+	storeSnapshot     *engine.MemoryFileSystem
+	storeSnapshotNode *storetest.Node
+	storeSnapshotBoot int
+	etcdBackup        map[string][]byte
 }
 
 func getMessagePhase(kind handoff.Kind) phase {
@@ -86,6 +92,7 @@ func (w *world) beginHandoff(attemptID uint64, source, destination *host) {
 	}
 	f.source, f.destination, f.attemptID = source, destination, attemptID
 	f.firstPhase, f.furtherPhases = drawChoice(w.Scheduler, handoffPhases...), nil
+	f.membershipFaultBudget = 4
 	for w.DrawChance(0.5) {
 		f.furtherPhases = append(f.furtherPhases, drawChoice(w.Scheduler, handoffPhases...))
 	}

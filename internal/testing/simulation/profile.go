@@ -31,12 +31,21 @@ type profile struct {
 	hasCorruption bool
 	// coldStartFaultProbability is the share of cold starts that get faults of their own.
 	coldStartFaultProbability float64
+	// membershipFaultProbability is the same for the steps of a move.
+	membershipFaultProbability float64
+	// maxSealCount, unless it is zero, makes nodes truncate their chains of seals early.
+	// A node may then have to rebuild, so it excludes the loss of a store's disk.
+	maxSealCount int
+	// hasDiskRecovery ends the run with the loss of two voters and `disk recover`.
+	hasDiskRecovery bool
+	// skipsQuorumChecks lets a test follow a defect until the guest sees it.
+	skipsQuorumChecks bool
 }
 
 func drawProfile(s *storetest.Scheduler) profile {
 	p := profile{
 		hostCount:      drawChoice(s, 2, 3, 3, 4),
-		storeCount:     drawChoice(s, 3, 4),
+		storeCount:     drawChoice(s, 3, 4, 4, 5),
 		hasTwoSegments: s.DrawChance(0.2),
 		hasEventIndex:  s.DrawChance(0.7),
 		firstRingIndex: drawChoice[uint16](s, 0, 65500),
@@ -56,14 +65,22 @@ func drawProfile(s *storetest.Scheduler) profile {
 			LossProbability:      drawChoice(s, 0, 0, 0.005, 0.02),
 			DuplicateProbability: drawChoice(s, 0, 0.1),
 		},
-		maxCommitDelay:            drawChoice(s, 50*time.Microsecond, 5*time.Millisecond),
-		maxStepDelay:              drawChoice(s, 20*time.Microsecond, time.Millisecond),
-		maxFaultDuration:          drawChoice(s, 20*time.Millisecond, 200*time.Millisecond, 1500*time.Millisecond),
-		hasCorruption:             s.DrawChance(0.15),
-		coldStartFaultProbability: drawChoice(s, 0, 0.3, 0.7),
+		maxCommitDelay:             drawChoice(s, 50*time.Microsecond, 5*time.Millisecond),
+		maxStepDelay:               drawChoice(s, 20*time.Microsecond, time.Millisecond),
+		maxFaultDuration:           drawChoice(s, 20*time.Millisecond, 200*time.Millisecond, 1500*time.Millisecond),
+		hasCorruption:              s.DrawChance(0.15),
+		coldStartFaultProbability:  drawChoice(s, 0, 0.3, 0.7),
+		membershipFaultProbability: drawChoice(s, 0, 0.1, 0.4),
+		maxSealCount:               drawChoice(s, 0, 0, 0, 0, 0, 0, 0, 2),
+		hasDiskRecovery:            s.DrawChance(0.2),
 	}
-	for len(p.faultIndexes) == 0 {
-		for index := range faultKinds {
+	// The survivor must have an intact copy of the whole disk.
+	p.hasDiskRecovery = p.hasDiskRecovery && !p.hasTwoSegments && !p.hasCorruption
+	for hasMembershipFaults := s.DrawChance(0.5); len(p.faultIndexes) == 0; {
+		for index, kind := range faultKinds {
+			if kind.isMembership && !hasMembershipFaults {
+				continue
+			}
 			for range drawChoice(s, 0, 0, 1, 4) {
 				p.faultIndexes = append(p.faultIndexes, index)
 			}

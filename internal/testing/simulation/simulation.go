@@ -33,6 +33,8 @@ const (
 	Fencing Property = "P3"
 	// SingleRun is P4: a guest runs on one host, and is lost only by a fault that destroys it.
 	SingleRun Property = "P4"
+	// Membership means that a segment has one configuration per version, in which two voters have each completed write.
+	Membership Property = "membership"
 	// Liveness means that the cluster settles, without leaks, after the faults stop.
 	Liveness Property = "liveness"
 	// Internal covers panics, unexpected errors and broken rules of the simulation.
@@ -70,19 +72,25 @@ type world struct {
 	// traceOutput is nil unless the run is traced.
 	traceOutput io.Writer
 
-	network    network
-	controller controller
-	hosts      []*host
-	stores     []*storeDaemon
-	streams    []*stream
-	oracle     oracle
-	faults     faultState
+	network       network
+	controller    controller
+	hosts         []*host
+	stores        []*storeDaemon
+	streams       []*stream
+	oracle        oracle
+	members       membershipOracle
+	storeMachines []storeMachine
+	faults        faultState
 	// activeAgent is the agent whose code is executing, or nil.
 	activeAgent *agent
 }
 
 // Run simulates one seed. It writes the events to traceOutput, which may be nil.
-func Run(seed uint64, traceOutput io.Writer) (result Result) {
+func Run(seed uint64, traceOutput io.Writer) Result {
+	return runWithProfile(seed, traceOutput, drawProfile)
+}
+
+func runWithProfile(seed uint64, traceOutput io.Writer, createProfile func(*storetest.Scheduler) profile) (result Result) {
 	w := &world{seed: seed, traceOutput: traceOutput, result: Result{Counts: map[string]uint64{}}}
 	testhook.SetCrashHandler(w.reachCrashPoint)
 	defer func() {
@@ -97,16 +105,19 @@ func Run(seed uint64, traceOutput io.Writer) (result Result) {
 		}
 		result = w.result
 	}()
-	w.startCluster()
-	w.runHandoffs()
+	w.startCluster(createProfile)
+	if w.runHandoffs(); w.profile.hasDiskRecovery && !w.hasFailed() {
+		w.recoverDisk()
+	}
 	w.result.Counts["event"] = w.GetEventCount()
 	w.addToHash(w.Random.Uint64())
 	return w.result
 }
 
-func (w *world) startCluster() {
+func (w *world) startCluster(createProfile func(*storetest.Scheduler) profile) {
 	scheduler := storetest.NewScheduler(w.seed)
-	w.profile = drawProfile(scheduler)
+	w.profile = createProfile(scheduler)
+	w.members.world, w.storeMachines = w, make([]storeMachine, w.profile.storeCount)
 	w.oracle.initialize(w)
 	w.controller.world, w.network.world = w, w
 	w.Cluster = storetest.New(scheduler, storetest.Config{

@@ -4,11 +4,8 @@ package simulation
 
 import (
 	"io"
-	"maps"
 	"os"
-	"regexp"
 	"runtime/debug"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,6 +27,8 @@ var requiredBranches = []string{
 	"handoff.in_doubt", "handoff.pause_deadline", "handoff.repeated_commit", "handoff.resolved_by_fence",
 	"handoff.uncleared_hosts", "handoff.unknown_attempt",
 	"handoff.abort_resume", "handoff.unrecorded_pause", "volume.hold_stopped_disk",
+	"client.recovery-zero-range", "controller.abandon_move", "controller.adopted_successor", "controller.promote_learner",
+	"engine.commit-lost", "replica.ballot-rejected", "replica.generation-discarded", "replica.owner-awaited", "replica.peer-seal-behind",
 	"replica.copied-settled", "replica.copied-unsettled", "replica.not-voting", "replica.rebuilt", "replica.request-deferred",
 	"replica.rollback-detected", "replica.seal-missing", "replica.seals-pruned", "replica.stale-configuration", "replica.stale-write",
 }
@@ -41,7 +40,7 @@ var requiredCounts = []string{
 	"crash.inflight.linked", "crash.inflight.batch-head-stored", "crash.inflight.batch-begun", "crash.inflight.unmark",
 	"crash.inflight.unmarked", "crash.inflight.used-index-stored", "crash.inflight.import",
 	"outcome.completed", "outcome.rolled_back", "outcome.refused", "outcome.cancelled", "outcome.abandoned",
-	"message.lost", "message.duplicated", "request.carried", "record.refused",
+	"message.lost", "message.duplicated", "request.carried", "disk-recovery", "record.refused",
 }
 
 func TestMain(m *testing.M) {
@@ -93,53 +92,4 @@ func TestSeedReplaysExactlyWithAndWithoutATrace(t *testing.T) {
 		hashes[first.TraceHash] = true
 	}
 	require.Len(t, hashes, 20, "different seeds have different hashes")
-}
-
-// brokenProperties has what each mutation must break. A timeout is accepted only
-// where the defect is a request that never completes.
-var brokenProperties = map[testhook.Mutation]Property{
-	testhook.DropFence:             Fencing,
-	testhook.DropVersions:          Durability,
-	testhook.SkipReplay:            Liveness,
-	testhook.CompleteTwice:         ExactlyOnce,
-	testhook.ResumeBoth:            SingleRun,
-	testhook.ResumeAfterStep:       SingleRun,
-	testhook.ResumeAfterFence:      SingleRun,
-	testhook.DropOverlapOrder:      Durability,
-	testhook.DropSeal:              Durability,
-	testhook.DropSealInheritance:   Durability,
-	testhook.DropRecoveryRewrite:   Durability,
-	testhook.DropPreviousData:      Durability,
-	testhook.VoteBeforeRebuild:     Durability,
-	testhook.DropConfigurationRule: Durability,
-}
-
-// listMutations reads the declarations, so that a new mutation needs an entry in brokenProperties.
-func listMutations(t *testing.T) []testhook.Mutation {
-	source, err := os.ReadFile("../../platform/testhook/testhook.go")
-	require.NoError(t, err)
-	var mutations []testhook.Mutation
-	for _, match := range regexp.MustCompile(`\sMutation = "(.+)"`).FindAllSubmatch(source, -1) {
-		mutations = append(mutations, testhook.Mutation(match[1]))
-	}
-	return mutations
-}
-
-func TestEveryMutationBreaksAPromise(t *testing.T) {
-	const maxSeedCount = 500
-	mutations := listMutations(t)
-	require.ElementsMatch(t, mutations, slices.Collect(maps.Keys(brokenProperties)))
-	for _, mutation := range mutations {
-		t.Run(string(mutation), func(t *testing.T) {
-			testhook.SetMutation(mutation)
-			defer testhook.SetMutation("")
-			for seed := uint64(1); seed <= maxSeedCount; seed++ {
-				if violation := Run(seed, nil).Violation; violation != nil && violation.Property == brokenProperties[mutation] {
-					t.Logf("%.200s", violation)
-					return
-				}
-			}
-			t.Fatalf("none of %d seeds violated %s", maxSeedCount, brokenProperties[mutation])
-		})
-	}
 }

@@ -3,7 +3,7 @@
 package simulation
 
 import (
-	"crypto/ed25519"
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -14,7 +14,19 @@ import (
 	"drainless/internal/store/storetest"
 )
 
-const heartbeatInterval = 500 * time.Millisecond
+const (
+	heartbeatInterval  = 500 * time.Millisecond
+	retainedHelloCount = 3
+)
+
+type sentHello struct {
+	session *session
+	hello   *nodepb.StoreHello
+}
+
+func appendBounded[T any](values []T, value T, maxCount int) []T {
+	return append(values[max(0, len(values)+1-maxCount):], value)
+}
 
 // storeDaemon is the stream from one process of a store node to the controller.
 type storeDaemon struct {
@@ -24,6 +36,8 @@ type storeDaemon struct {
 	session       *session
 	nodeSession   *replica.Session
 	heartbeatTime time.Duration
+	// reports has the latest one of each segment in this session.
+	reports map[uint32]*nodepb.SegmentReport
 	// hasChanged is set by a mutation, whose report is due once it is durable.
 	hasChanged, isHeartbeatScheduled bool
 }
@@ -39,7 +53,8 @@ func (w *world) configureStore(scheduler *storetest.Scheduler, config *replica.C
 	}
 	config.OnReport = d.noteChange
 	config.OnIncarnation = func() { d.session.close() }
-	config.Recorder = &replicaObserver{oracle: &w.oracle, node: d.name}
+	config.Recorder = &replicaObserver{oracle: &w.oracle, node: d.name, engine: config.Engine}
+	config.MaxSealCount = w.profile.maxSealCount
 	scheduler.Schedule(0, d.connect)
 }
 
@@ -61,12 +76,19 @@ func (d *storeDaemon) connect() {
 		return
 	}
 	s := d.session
-	s.store = d
+	s.store, d.reports = d, map[uint32]*nodepb.SegmentReport{}
 	nodeSession, hello := node.Replica.OpenSession()
-	d.nodeSession, hello.Address = nodeSession, d.name
+	d.nodeSession, d.heartbeatTime, hello.Address, hello.MountPoint = nodeSession, -heartbeatInterval, d.name, "/data"
+	machine := d.getStoreMachine(node)
+	if machine.isUnmounted {
+		hello.MountPoint = "/"
+	}
+	machine.hellos = appendBounded(machine.hellos, sentHello{s, hello}, retainedHelloCount)
 	_, err := d.engine.Commit()
 	d.checkError("commit before a Hello", err)
-	d.recordEvent("%s connects with %+v %+v", d.name, d.engine.GetNodeState(), node.Replica.ListReports())
+	if d.isTraced() {
+		d.recordEvent("%s connects at %+v", describeNode(node), d.engine.GetNodeState())
+	}
 	s.sendHello(func(leader *core.Core) { leader.ConnectStore(d.name, s.id, hello) })
 	d.noteChange()
 }
@@ -76,10 +98,23 @@ func (d *storeDaemon) handleCommand(s *session, command *nodepb.StoreCommand) {
 	if node == nil || !s.isOpen() {
 		return
 	}
+	if command.GetInstall() != nil || command.GetPropose() != nil {
+		machine := d.getStoreMachine(node)
+		machine.commands = appendBounded(machine.commands, command, retainedCommandCount)
+	} else {
+		d.recordEvent("%s receives %v", d.name, command)
+	}
+	configCount := d.result.Counts["configuration"]
 	for _, token := range command.GetInstall().GetSegments() {
-		if d.isTraced() {
-			d.recordEvent("%s installs %s", d.name, token[2:len(token)-ed25519.SignatureSize])
+		if config := d.members.recordToken(token); d.isTraced() {
+			d.recordEvent("%s receives %s", d.name, describeConfig(&config))
 		}
+	}
+	for _, proposal := range command.GetPropose().GetProposals() {
+		config := d.members.recordToken(proposal.Configuration)
+		d.recordEvent("%s receives ballot %x after version %d of segment %d, with value %08x",
+			d.name, proposal.Ballot, config.Version, config.Index, crc32.ChecksumIEEE(proposal.Successor))
+		d.reachMembershipStep()
 	}
 	if err := d.nodeSession.ApplyCommand(command); err != nil {
 		d.recordEvent("%s ends its stream: %v", d.name, err)
@@ -87,6 +122,7 @@ func (d *storeDaemon) handleCommand(s *session, command *nodepb.StoreCommand) {
 	}
 	node.ScheduleTick()
 	d.noteChange()
+	d.interruptRemoval(d.name, d.result.Counts["configuration"] > configCount)
 }
 
 func (d *storeDaemon) noteChange() {
@@ -112,11 +148,58 @@ func (d *storeDaemon) sendHeartbeat() {
 		d.session.close()
 		return
 	}
-	if len(heartbeat.Segments) > 0 {
-		d.recordEvent("%s reports %+v", d.name, node.Replica.ListReports())
-	} else if d.Now()-d.heartbeatTime < heartbeatInterval {
+	if len(heartbeat.Segments) == 0 && d.Now()-d.heartbeatTime < heartbeatInterval {
 		return
+	}
+	if len(heartbeat.Segments) > 0 && d.isTraced() {
+		d.recordEvent("%s reports", describeNode(node))
+	}
+	for _, report := range heartbeat.Segments {
+		d.checkPromise(report)
 	}
 	d.heartbeatTime = d.Now()
 	d.session.sendToLeader(func(leader *core.Core) { leader.HandleStoreHeartbeat(d.name, heartbeat) })
+}
+
+// checkPromise requires that an acceptor accepts no ballot below one that it has promised.
+func (d *storeDaemon) checkPromise(report *nodepb.SegmentReport) {
+	previous := d.reports[report.Index]
+	d.reports[report.Index] = report
+	if previous.GetConfigurationVersion() == report.ConfigurationVersion && report.AcceptedBallot != 0 &&
+		report.AcceptedBallot != previous.GetAcceptedBallot() && report.AcceptedBallot < previous.GetPromisedBallot() {
+		d.reportViolation(Membership, "%s accepted ballot %x after it promised %x", d.name, report.AcceptedBallot, previous.PromisedBallot)
+	}
+}
+
+// repeatHellos delivers Hellos again, as the abandoned link of a follower might: that
+// of a node's current stream, or of an earlier one or an earlier process. The
+// leader's answer reaches the stream if it is open, and the node then reconnects.
+func (w *world) repeatHellos() bool {
+	c := &w.controller
+	return w.injectIntoStores(func(node *storetest.Node) bool {
+		hellos := w.getStoreMachine(node).hellos
+		sent, current := drawChoice(w.Scheduler, hellos[len(hellos)-1], drawChoice(w.Scheduler, hellos...)), c.connected[node.Name]
+		if c.core == nil {
+			return false
+		}
+		w.recordEvent("the leader gets a late Hello of %s at %v", node.Name, sent.hello.Position)
+		c.applyInput(func(leader *core.Core) { leader.ConnectStore(node.Name, sent.session.id, sent.hello) })
+		w.scheduleFaultEnd(w.drawFaultDuration(), func() {
+			if current.close(); c.connected[node.Name] == nil {
+				c.applyInput(func(leader *core.Core) { leader.DisconnectStore(node.Name) })
+			}
+		})
+		return true
+	})
+}
+
+// repeatStoreCommands delivers old configurations, orders to drop and proposals, as a deposed leader might.
+func (w *world) repeatStoreCommands() (isInjected bool) {
+	for _, d := range w.stores {
+		if commands := w.getStoreMachine(w.GetNode(d.name)).commands; len(commands) > 0 && d.session.isOpen() {
+			d.handleCommand(d.session, drawChoice(w.Scheduler, commands[w.Random.IntN(len(commands)):]...))
+			isInjected = true
+		}
+	}
+	return isInjected
 }

@@ -1,0 +1,134 @@
+//go:build testhooks
+
+package simulation
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"testing"
+
+	"drainless/internal/platform/testhook"
+
+	"github.com/stretchr/testify/require"
+
+	"drainless/internal/store/storetest"
+)
+
+// detection is what a mutation must break. A timeout is accepted only where the
+// defect is a request, a disk or a repair that waits for ever.
+type detection struct {
+	property Property
+	// faults, unless it is empty, are the only ones drawn, and adjustProfile may be nil.
+	// Both only shorten the search: ordinary runs draw the same faults, among many others.
+	faults        []string
+	adjustProfile func(*profile)
+}
+
+func useFiveStores(p *profile) { p.storeCount, p.hasCorruption, p.maxSealCount = 5, false, 0 }
+
+func useDiskRecovery(p *profile) {
+	p.hasDiskRecovery, p.hasTwoSegments, p.hasCorruption = true, false, false
+}
+
+func omitMembershipFaults(p *profile) {
+	p.faultIndexes = append(slices.DeleteFunc(p.faultIndexes, func(index int) bool { return faultKinds[index].isMembership }), 0)
+}
+
+var detections = map[testhook.Mutation]detection{
+	testhook.DropFence:             {property: Fencing},
+	testhook.DropVersions:          {property: Durability},
+	testhook.SkipReplay:            {property: Liveness},
+	testhook.CompleteTwice:         {property: ExactlyOnce},
+	testhook.ResumeBoth:            {property: SingleRun},
+	testhook.ResumeAfterStep:       {SingleRun, nil, omitMembershipFaults},
+	testhook.ResumeAfterFence:      {SingleRun, nil, omitMembershipFaults},
+	testhook.DropOverlapOrder:      {property: Durability},
+	testhook.DropSeal:              {property: Durability},
+	testhook.DropSealInheritance:   {Durability, []string{"minority-write"}, nil},
+	testhook.DropRecoveryRewrite:   {property: Durability},
+	testhook.DropPreviousData:      {property: Durability},
+	testhook.VoteBeforeRebuild:     {property: Durability},
+	testhook.DropConfigurationRule: {Durability, []string{"minority-write"}, useFiveStores},
+
+	testhook.DropOldMajority:          {Membership, []string{"disturbed-copy"}, useFiveStores},
+	testhook.DropNewMajority:          {Membership, []string{"disturbed-copy"}, useFiveStores},
+	testhook.MixConfigurations:        {Membership, []string{"disturbed-copy"}, useFiveStores},
+	testhook.CopyFromOneSource:        {Membership, []string{"disturbed-copy"}, useFiveStores},
+	testhook.DropUnsettledCopy:        {Membership, []string{"disturbed-copy"}, useFiveStores},
+	testhook.CopySettledFirst:         {Membership, []string{"disturbed-copy"}, useFiveStores},
+	testhook.DropFenceCopy:            {Membership, []string{"disturbed-copy"}, useFiveStores},
+	testhook.KeepEarlierCopy:          {Membership, []string{"disturbed-copy", "store-dead"}, useFiveStores},
+	testhook.PromoteWithoutReport:     {Membership, []string{"disturbed-copy"}, useFiveStores},
+	testhook.AcceptStaleDrop:          {Membership, []string{"disturbed-copy", "stale-store-command"}, useFiveStores},
+	testhook.IgnorePromise:            {Membership, []string{"restore-during-removal"}, useFiveStores},
+	testhook.DropConsensus:            {Membership, []string{"restore-during-removal"}, useFiveStores},
+	testhook.DropAcceptedSuccessor:    {Membership, []string{"restore-during-removal"}, useFiveStores},
+	testhook.DropOwnerWitness:         {Membership, []string{"source-rollback"}, useFiveStores},
+	testhook.DropOwnerPositions:       {Durability, []string{"source-rollback"}, useFiveStores},
+	testhook.DropCopyFilter:           {Durability, []string{"voided-copy"}, useFiveStores},
+	testhook.IgnoreSealGap:            {Durability, []string{"voided-copy"}, func(p *profile) { p.maxSealCount = 2 }},
+	testhook.KeepOldGeneration:        {Durability, nil, useDiskRecovery},
+	testhook.DropGenerationFence:      {Fencing, nil, useDiskRecovery},
+	testhook.DropAbandonment:          {Liveness, []string{"disturbed-copy", "store-destruction"}, useFiveStores},
+	testhook.BelieveLateHello:         {Liveness, []string{"late-hello"}, nil},
+	testhook.RetireFormerIncarnations: {Liveness, []string{"missing-mount"}, nil},
+	testhook.IgnoreMissingMount:       {Liveness, []string{"missing-mount"}, nil},
+}
+
+// redundantMutations remove a rule that others cover in every run that the simulation draws.
+// A restarted source asks its learner for the configuration too, and reports its position to it anyway.
+var redundantMutations = []testhook.Mutation{testhook.DropLearnerWitness}
+
+func (d detection) createProfile(s *storetest.Scheduler) profile {
+	p := drawProfile(s)
+	if p.skipsQuorumChecks = d.property != Membership; d.adjustProfile != nil {
+		d.adjustProfile(&p)
+	}
+	if len(d.faults) > 0 {
+		p.faultIndexes = nil
+	}
+	for _, name := range d.faults {
+		p.faultIndexes = append(p.faultIndexes, slices.IndexFunc(faultKinds, func(kind faultKind) bool { return kind.name == "fault."+name }))
+	}
+	return p
+}
+
+// listMutations reads the declarations, so that a new mutation needs an entry in detections.
+func listMutations(t *testing.T) []testhook.Mutation {
+	paths, err := filepath.Glob("../../platform/testhook/*.go")
+	require.NoError(t, err)
+	var mutations []testhook.Mutation
+	for _, path := range paths {
+		source, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for _, match := range regexp.MustCompile(`\sMutation = "(.+)"`).FindAllSubmatch(source, -1) {
+			mutations = append(mutations, testhook.Mutation(match[1]))
+		}
+	}
+	return mutations
+}
+
+func TestEveryMutationBreaksAPromise(t *testing.T) {
+	const maxSeedCount = 500
+	mutations := slices.Sorted(maps.Keys(detections))
+	require.ElementsMatch(t, listMutations(t), slices.Concat(mutations, redundantMutations))
+	for _, mutation := range mutations {
+		t.Run(string(mutation), func(t *testing.T) {
+			testhook.SetMutation(mutation)
+			defer testhook.SetMutation("")
+			expected := detections[mutation]
+			for seed := uint64(1); seed <= maxSeedCount; seed++ {
+				if violation := runWithProfile(seed, nil, expected.createProfile).Violation; violation != nil && violation.Property == expected.property {
+					t.Logf("%.200s", violation)
+					testhook.SetMutation("")
+					require.Nil(t, runWithProfile(seed, nil, expected.createProfile).Violation, "without the mutation")
+					return
+				}
+			}
+			t.Fatalf("none of %d seeds violated %s", maxSeedCount, expected.property)
+		})
+	}
+}
