@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -142,15 +143,24 @@ func TestMaintenanceSuspendsReplacementAndProtectsTheQuorum(t *testing.T) {
 }
 
 func TestEvictionDoesNotBlockARemoval(t *testing.T) {
-	c := newCluster(t, 1, 1, 3)
-	c.setSpace(100, c.stores...)
-	c.createDisks(9)
-	c.setSpace(10, c.stores...)
-	added := c.world.AddStore("added", "")
-	c.setSpace(100, added)
-	c.stores = append(c.stores, added)
-	c.sleep(10 * time.Second)
-	require.Equal(t, 3, added.GetReplicaCount())
-	mustCall(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"})
-	c.waitForRemoval("store-0")
+	// With one added node an old one must be refilled. With two, one can make space, and is too small to be refilled.
+	for addedCount, capacityBytes := range map[int]uint64{1: 22 * mebibyte, 2: 21 * mebibyte} {
+		for seed := range uint64(20) {
+			c := newCluster(t, seed, 1, 3)
+			c.setSpace(100, c.stores...)
+			c.createDisks(2)
+			for _, s := range c.stores {
+				s.Health.CapacityBytes = capacityBytes
+			}
+			for index := range addedCount {
+				c.stores = append(c.stores, c.world.AddStore(fmt.Sprint("added-", index), ""))
+			}
+			c.setSpace(100, c.stores[3:]...)
+			c.sleep(10 * time.Second)
+			require.NotZero(t, c.stores[3].GetReplicaCount())
+			name := c.stores[seed%3].Name
+			mustCall(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: name})
+			c.waitForRemoval(name)
+		}
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	apiv1 "drainless/api/v1"
@@ -38,7 +37,7 @@ func (c *Core) explainVM(v *vm) (reason, remedy string) {
 	case state == apiv1.VmState_VM_STATE_CRASHED:
 		return condition, fmt.Sprintf("`vm stop %s --force` and `vm start %s` boot it again", v.Spec.Name, v.Spec.Name)
 	case c.describeDiskWait(v) != "":
-		return strings.TrimPrefix(condition+"; "+c.describeDiskWait(v), "; "), diskWaitRemedy
+		return cmp.Or(condition, c.describeDiskWait(v)), diskWaitRemedy
 	case condition != "":
 		return condition, ""
 	case state == apiv1.VmState_VM_STATE_LOST && v.AutoRestart:

@@ -214,12 +214,14 @@ func (m *Manager) logWaitingSegments() {
 	}
 	m.waitLogTime = m.config.GetTime()
 	m.stores.Scan(func(_ string, s *Store) bool {
-		index := slices.IndexFunc(s.replicas, func(r *replica) bool { return r.group.isWaiting })
-		if index >= 0 {
-			g := s.replicas[index].group
-			m.config.Logger.Warn("requests wait because segments have no quorum", "segments", m.counts.WaitingSegments,
-				"example_disk", g.disk.Name, "problem", g.describeProblem())
+		for _, r := range s.replicas {
+			if m.loggedGroup != nil && m.loggedGroup.isWaiting {
+				return false
+			}
+			m.loggedGroup = r.group
 		}
-		return index < 0
+		return true
 	})
+	m.config.Logger.Warn("requests wait because segments have no quorum", "segments", m.counts.WaitingSegments,
+		"example_disk", m.loggedGroup.disk.Name, "problem", m.loggedGroup.describeProblem())
 }

@@ -88,6 +88,8 @@ type Manager struct {
 	queuedStores []*Store
 
 	healthCheckTime, waitLogTime time.Time
+	// loggedGroup is the last example of a waiting group. While it waits, no scan is needed for another.
+	loggedGroup *group
 }
 
 // New returns a Manager with the stores of the records, all disconnected, and no disks.

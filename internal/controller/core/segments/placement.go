@@ -74,14 +74,15 @@ func (s *Store) getMoveShare(source *Store) float64 {
 
 // needsEviction waits after each move for a heartbeat that shows its effect.
 func (m *Manager) needsEviction(s *Store) bool {
-	return s.outgoingCount == 0 && s.isPresent() && s.exceedsShare(0, evictionShare) && m.getTimeSince(s.moveEndTime) >= evictionInterval
+	needsSpace := s.exceedsShare(0, evictionShare) || m.getTimeSince(s.spaceRequestTime) < evictionInterval
+	return needsSpace && s.outgoingCount == 0 && s.isPresent() && m.getTimeSince(s.moveEndTime) >= evictionInterval
 }
 
 // queueEviction offers a few of an overfull store's replicas for a move.
 func (m *Manager) queueEviction(s *Store) {
 	const candidateCount = 8
+	s.wasOverfull = s.wasOverfull || s.exceedsShare(0, evictionShare)
 	if len(s.replicas) > 0 && m.needsEviction(s) {
-		s.wasOverfull = true
 		for range candidateCount {
 			m.queueGroup(s.replicas[m.config.Random.IntN(len(s.replicas))].group)
 		}
@@ -139,24 +140,31 @@ func (g *group) estimateLiveBytes() int64 {
 	return estimate
 }
 
-// chooseTarget returns a store that can take over slot now, or nil.
-func (m *Manager) chooseTarget(g *group, slot int) *Store {
+// findTarget returns the preferred store for slot among those that isAllowed accepts, or nil.
+func (m *Manager) findTarget(g *group, slot int, isAllowed func(*Store) bool) *Store {
 	first, second := g.getPeers(slot)
+	members := m.extendMembers([]*Store{first.store, second.store}, func(s *Store) bool {
+		return s != g.replicas[slot].store && !s.isFailing && s.heartbeat != nil && isAllowed(s) && !m.isOutagePlanned(s)
+	})
+	if len(members) < vdisk.ReplicaCount {
+		return nil
+	}
+	return members[vdisk.ReplicaCount-1]
+}
+
+// chooseTarget returns a store that can take over slot now, or nil. If a removal
+// finds no store with space, it asks one to give up replicas of other groups.
+func (m *Manager) chooseTarget(g *group, slot int) *Store {
 	source, liveBytes := g.replicas[slot].store, g.estimateLiveBytes()
-	for _, isLastResort := range [...]bool{false, true} {
-		members := m.extendMembers([]*Store{first.store, second.store}, func(candidate *Store) bool {
-			hasSpace := candidate.hasSpace(liveBytes, moveShare) || isLastResort && candidate.hasSpace(liveBytes, candidate.getMoveShare(source))
-			return hasSpace && candidate != source && candidate.incomingCount < m.config.MaxRebuilds && !candidate.isFailing &&
-				candidate.heartbeat != nil && !m.isOutagePlanned(candidate)
-		})
-		if len(members) == vdisk.ReplicaCount {
-			return members[vdisk.ReplicaCount-1]
-		}
-		if !source.IsRemoved {
-			break
+	hasSpace := func(s *Store) bool { return s.hasSpace(liveBytes, moveShare) }
+	if source.IsRemoved && m.findTarget(g, slot, hasSpace) == nil {
+		hasSpace = func(s *Store) bool { return s.hasSpace(liveBytes, s.getMoveShare(source)) }
+		isLargeEnough := func(s *Store) bool { return s.hasSpace(liveBytes-s.getLiveBytes(), moveShare) }
+		if s := m.findTarget(g, slot, isLargeEnough); s != nil {
+			s.spaceRequestTime = m.config.GetTime()
 		}
 	}
-	return nil
+	return m.findTarget(g, slot, func(s *Store) bool { return s.incomingCount < m.config.MaxRebuilds && hasSpace(s) })
 }
 
 // findMove returns the ends of the group's running or proposed move. The target is nil if there is none.

@@ -44,6 +44,8 @@ type Store struct {
 	incomingCount, outgoingCount int
 	// moveEndTime is when outgoingCount last changed.
 	moveEndTime time.Time
+	// spaceRequestTime is when a removal last needed space on it.
+	spaceRequestTime time.Time
 	// wasOverfull is set once it has been above evictionShare in this term.
 	wasOverfull bool
 	// tieBreaker orders the stores that have equal assignedBytes.
