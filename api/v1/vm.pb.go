@@ -391,7 +391,9 @@ type ListVmsRequest struct {
 	// Empty selects all.
 	States []VmState `protobuf:"varint,4,rep,packed,name=states,proto3,enum=drainless.v1.VmState" json:"states,omitempty"`
 	// Only VMs with this Vm.last_host.
-	LastHost      string `protobuf:"bytes,5,opt,name=last_host,json=lastHost,proto3" json:"last_host,omitempty"`
+	LastHost string `protobuf:"bytes,5,opt,name=last_host,json=lastHost,proto3" json:"last_host,omitempty"`
+	// Only VMs that are lost, and last ran on a host that this wave has touched.
+	LostInWaveId  uint64 `protobuf:"fixed64,6,opt,name=lost_in_wave_id,json=lostInWaveId,proto3" json:"lost_in_wave_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,6 +461,13 @@ func (x *ListVmsRequest) GetLastHost() string {
 		return x.LastHost
 	}
 	return ""
+}
+
+func (x *ListVmsRequest) GetLostInWaveId() uint64 {
+	if x != nil {
+		return x.LostInWaveId
+	}
+	return 0
 }
 
 type ListVmsResponse struct {
@@ -1039,14 +1048,15 @@ const file_api_v1_vm_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12&\n" +
 	"\fauto_restart\x18\x03 \x01(\bH\x00R\vautoRestart\x88\x01\x01B\x0f\n" +
-	"\r_auto_restart\"\xb9\x01\n" +
+	"\r_auto_restart\"\xe0\x01\n" +
 	"\x0eListVmsRequest\x12&\n" +
 	"\x04page\x18\x01 \x01(\v2\x12.drainless.v1.PageR\x04page\x12\x1f\n" +
 	"\vname_prefix\x18\x02 \x01(\tR\n" +
 	"namePrefix\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12-\n" +
 	"\x06states\x18\x04 \x03(\x0e2\x15.drainless.v1.VmStateR\x06states\x12\x1b\n" +
-	"\tlast_host\x18\x05 \x01(\tR\blastHost\"]\n" +
+	"\tlast_host\x18\x05 \x01(\tR\blastHost\x12%\n" +
+	"\x0flost_in_wave_id\x18\x06 \x01(\x06R\flostInWaveId\"]\n" +
 	"\x0fListVmsResponse\x12\"\n" +
 	"\x03vms\x18\x01 \x03(\v2\x10.drainless.v1.VmR\x03vms\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\"\n" +

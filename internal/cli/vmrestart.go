@@ -55,11 +55,15 @@ func newVMStartLostCommand() *cobra.Command {
 	command, setRun := newOperatorCommand("start-lost", "Cold-start the lost VMs of a host, a wave or the cluster")
 	filter := &apiv1.ListVmsRequest{States: []apiv1.VmState{apiv1.VmState_VM_STATE_LOST}}
 	command.Flags().StringVar(&filter.LastHost, "host", "", "the VMs that were lost on this host")
+	waveID := command.Flags().String("wave", "", "the VMs that were lost on the hosts of the wave with this id")
 	isAll := command.Flags().Bool("all", false, "every lost VM")
 	noWait := bindNoWaitFlag(command.Flags())
 	command.PreRunE = func(*cobra.Command, []string) (err error) {
-		if *isAll == (filter.LastHost != "") {
+		if *isAll == (filter.LastHost != "" || *waveID != "") {
 			return formatUsageError("pass either --host, --wave or both, or else --all")
+		}
+		if *waveID != "" {
+			filter.LostInWaveId, err = parseID(*waveID, "wave")
 		}
 		return err
 	}

@@ -1,6 +1,9 @@
 package ownership
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -31,6 +34,33 @@ func TestOneCommandStartsTheLostVMsOfAHost(t *testing.T) {
 	c.runCommand("vm start-lost --all")
 	c.requireProgress("other")
 	require.Equal(t, apiv1.VmState_VM_STATE_STOPPED, c.getVM("stopped").State)
+}
+
+func TestOneCommandStartsTheLostVMsOfAWave(t *testing.T) {
+	c := startCluster(t, cluster.Config{Size: cluster.Size{HostCount: 3, StoreCount: 3, ControllerCount: 1}})
+	c.runCommand("vm create unrelated --host host-2" + smallVMFlags)
+	c.powerOffHost("host-2")
+	c.runCommand("host confirm-down host-2")
+	hostList := filepath.Join(t.TempDir(), "hosts")
+	require.NoError(t, os.WriteFile(hostList, []byte("host-0"), 0o600))
+	c.runCommand("wave start --no-wait --bandwidth 64KiB --hosts " + hostList)
+	c.waitUntil("the wave moves the VM", func() bool { return c.getVM("db").MigrationId != 0 })
+	waveID := c.getHost("host-0").DrainId
+	c.powerOffHost("host-0")
+	c.startNode("host-0")
+	c.waitForState("db", stateLost)
+
+	c.requireFailure("vm start-lost --wave 1", "does not exist")
+	c.runCommand(fmt.Sprintf("vm start-lost --wave %016x", waveID))
+	c.requireProgress("db")
+	require.Equal(t, stateLost, c.getVM("unrelated").State)
+}
+
+func TestRefusedCreationNamesItsCause(t *testing.T) {
+	c := startCluster(t, cluster.Config{Size: cluster.Size{HostCount: 1, StoreCount: 3, ControllerCount: 1}})
+	c.requireFailure("vm create other --pool missing"+smallVMFlags, `no connected, uncordoned host in pool "missing"\n`)
+	c.powerOffHost("host-0")
+	c.requireFailure("vm create other"+smallVMFlags, `no connected, uncordoned host[^\d]*\n`)
 }
 
 func TestAutomaticRestartNeedsProofThatTheVMHasEnded(t *testing.T) {

@@ -92,6 +92,9 @@ func (c *Core) checkMove(v *vm, request *apiv1.MigrateVmRequest) error {
 	case request.Destination == owner.Name:
 		return newStateError("VM %q is already on %s", request.Name, owner.Name)
 	}
+	if err := c.checkVMOptions(v, request.Options); err != nil {
+		return newStateError("VM %q: %v", request.Name, err)
+	}
 	return c.checkPlacement(v, request.Destination)
 }
 

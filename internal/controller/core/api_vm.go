@@ -245,29 +245,44 @@ func (c *Core) GetVM(request *apiv1.GetVmRequest) (*apiv1.Vm, error) {
 
 // ListVMs implements the operator API.
 func (c *Core) ListVMs(request *apiv1.ListVmsRequest) (*apiv1.ListVmsResponse, error) {
-	if request.LastHost != "" && c.hosts[request.LastHost] == nil {
-		return nil, status.Errorf(codes.NotFound, "host %.100q does not exist", request.LastHost)
-	}
-	index := &c.vmsByName
-	if request.Host != "" {
-		h, err := c.findHost(request.Host)
-		if err != nil {
-			return nil, err
-		}
-		index = &btree.Map[string, *vm]{}
-		for _, v := range h.vms {
-			if c.getShownHost(v) == h {
-				index.Set(v.Spec.Name, v)
-			}
-		}
+	index, err := c.selectListedVMs(request)
+	if err != nil {
+		return nil, err
 	}
 	views, token, err := listPage(index, request.Page, request.NamePrefix, func(v *vm) *apiv1.Vm {
-		if len(request.States) > 0 && !slices.Contains(request.States, v.shownState) || request.LastHost != "" && request.LastHost != v.Owner.GetHost() {
-			return nil
+		switch {
+		case len(request.States) > 0 && !slices.Contains(request.States, v.shownState):
+		case request.Host != "" && c.getShownHost(v) != c.hosts[request.Host]:
+		case request.LastHost != "" && request.LastHost != v.Owner.GetHost():
+		default:
+			return c.buildVMView(v)
 		}
-		return c.buildVMView(v)
+		return nil
 	})
 	return &apiv1.ListVmsResponse{Vms: views, NextPageToken: token}, err
+}
+
+// selectListedVMs returns an index, by name, of a superset of the VMs that match request.
+func (c *Core) selectListedVMs(request *apiv1.ListVmsRequest) (index *btree.Map[string, *vm], err error) {
+	for _, name := range []string{request.Host, request.LastHost} {
+		if name != "" && c.hosts[name] == nil {
+			return nil, status.Errorf(codes.NotFound, "host %.100q does not exist", name)
+		}
+	}
+	var vms []*vm
+	switch {
+	case request.LostInWaveId != 0:
+		vms, err = c.listLostVMs(request.LostInWaveId)
+	case request.Host != "":
+		vms = c.hosts[request.Host].vms
+	default:
+		return &c.vmsByName, nil
+	}
+	index = &btree.Map[string, *vm]{}
+	for _, v := range vms {
+		index.Set(v.Spec.Name, v)
+	}
+	return index, err
 }
 
 // ControlGuest implements the operator API. It repeats the command on each new
