@@ -41,3 +41,7 @@ A host keeps the highest term per VM, in the record that it already saves before
 ## A follower's watch
 
 A follower whose etcd member was cut off never saw the leader's last writes, so each of its claims failed. `WithRequireLeader` ends such a watch only if the member still answers, and a reload of 600,000 records takes too long to use as the remedy. The follower now reopens a watch that is silent for 0.7 s, from its last revision. Before, the test had no leader after 60 s; now the takeover takes 1.5 to 1.8 s in six runs. The first version of that test passed on the old code, because no write fell between the partition and the leader's death.
+
+## Random operators
+
+`test/operators` failed 3 of 20 seeds before waves held their hosts until a proven reboot: twice two hooks ran for one host, and once a VM was lost without a power loss. Since then it has passed 50 of 50, with about 3,200 commands, 700 signals, 155 reboots and 206 node faults. Its first version signalled 30% of the commands at a random time and reached 4 of 94, because most commands end within 30 ms.

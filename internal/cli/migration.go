@@ -158,7 +158,7 @@ func newMigrationCancelCommand() *cobra.Command {
 		switch migration.State {
 		case apiv1.MigrationState_MIGRATION_STATE_COMPLETED, apiv1.MigrationState_MIGRATION_STATE_FINISHING,
 			apiv1.MigrationState_MIGRATION_STATE_IN_DOUBT, apiv1.MigrationState_MIGRATION_STATE_UNRESOLVABLE:
-			return fmt.Errorf("the source has already released the VM. %s", describeMigration(migration))
+			return fmt.Errorf("the attempt can no longer be cancelled. %s", describeMigration(migration))
 		}
 		return printResult(command, migration, "%s", describeMigration(migration))
 	})
