@@ -28,7 +28,11 @@ The same rule lets a suspected replica keep its unsettled writes when it rejoins
 
 The design made Paxos wait for the owner, as copies do. If all three nodes restart on new addresses, the owner cannot
 reach them until a version with those addresses is chosen, which is a deadlock. Only the controller witnesses promises,
-so an acceptor waits for the controller alone.
+so an acceptor waits for the controller alone. An exhaustive search with such an acceptor (one rollback, one write, two
+ballots, 38 million states) found no violation. It finds one if that replica also serves copies.
+
+The first guess for an interrupted import was that it only forfeits its writes. The search refuted that in 12 steps: with
+a rollback, two quorums read different data after the recovery. Such a disk must be rewritten before a VM uses it.
 
 Copies wait for the owner without a timeout, but only under a controller that says it can release an ended owner.
 Under a controller of the release, the disks of stopped VMs would never be repaired.
