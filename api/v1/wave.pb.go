@@ -379,6 +379,10 @@ type Drain struct {
 	Blockers []*DrainBlocker `protobuf:"bytes,15,rep,name=blockers,proto3" json:"blockers,omitempty"`
 	// Everything that remains has a blocker with needs_operator.
 	NeedsOperator bool `protobuf:"varint,16,opt,name=needs_operator,json=needsOperator,proto3" json:"needs_operator,omitempty"`
+	// VMs that were lost while it was open: on its hosts, in its attempts, or within a minute of their move.
+	LostVmCount uint32 `protobuf:"varint,17,opt,name=lost_vm_count,json=lostVmCount,proto3" json:"lost_vm_count,omitempty"`
+	// The first 100 of them. A wave has its own list instead.
+	LostVms       []*LostVm `protobuf:"bytes,18,rep,name=lost_vms,json=lostVms,proto3" json:"lost_vms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,6 +527,20 @@ func (x *Drain) GetNeedsOperator() bool {
 		return x.NeedsOperator
 	}
 	return false
+}
+
+func (x *Drain) GetLostVmCount() uint32 {
+	if x != nil {
+		return x.LostVmCount
+	}
+	return 0
+}
+
+func (x *Drain) GetLostVms() []*LostVm {
+	if x != nil {
+		return x.LostVms
+	}
+	return nil
 }
 
 type DrainBlocker struct {
@@ -2132,7 +2150,7 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x126\n" +
 	"\aoptions\x18\x03 \x01(\v2\x1c.drainless.v1.HandoffOptionsR\aoptions\x12 \n" +
 	"\vconcurrency\x18\x04 \x01(\rR\vconcurrency\x12\"\n" +
-	"\fsynchronized\x18\x05 \x01(\bR\fsynchronized\"\xf8\x04\n" +
+	"\fsynchronized\x18\x05 \x01(\bR\fsynchronized\"\xcd\x05\n" +
 	"\x05Drain\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x126\n" +
 	"\aoptions\x18\x02 \x01(\v2\x1c.drainless.v1.HandoffOptionsR\aoptions\x12 \n" +
@@ -2152,7 +2170,9 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	"\x0fcompleted_count\x18\r \x01(\rR\x0ecompletedCount\x12!\n" +
 	"\ffailed_count\x18\x0e \x01(\rR\vfailedCount\x126\n" +
 	"\bblockers\x18\x0f \x03(\v2\x1a.drainless.v1.DrainBlockerR\bblockers\x12%\n" +
-	"\x0eneeds_operator\x18\x10 \x01(\bR\rneedsOperator\"z\n" +
+	"\x0eneeds_operator\x18\x10 \x01(\bR\rneedsOperator\x12\"\n" +
+	"\rlost_vm_count\x18\x11 \x01(\rR\vlostVmCount\x12/\n" +
+	"\blost_vms\x18\x12 \x03(\v2\x14.drainless.v1.LostVmR\alostVms\"z\n" +
 	"\fDrainBlocker\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x17\n" +
 	"\avm_name\x18\x02 \x01(\tR\x06vmName\x12\x16\n" +
@@ -2375,29 +2395,30 @@ var file_api_v1_wave_proto_depIdxs = []int32{
 	27, // 0: drainless.v1.DrainHostsRequest.options:type_name -> drainless.v1.HandoffOptions
 	27, // 1: drainless.v1.Drain.options:type_name -> drainless.v1.HandoffOptions
 	6,  // 2: drainless.v1.Drain.blockers:type_name -> drainless.v1.DrainBlocker
-	27, // 3: drainless.v1.WavePolicy.options:type_name -> drainless.v1.HandoffOptions
-	26, // 4: drainless.v1.StartWaveRequest.labels:type_name -> drainless.v1.StartWaveRequest.LabelsEntry
-	8,  // 5: drainless.v1.StartWaveRequest.policy:type_name -> drainless.v1.WavePolicy
-	9,  // 6: drainless.v1.PlanWaveRequest.wave:type_name -> drainless.v1.StartWaveRequest
-	8,  // 7: drainless.v1.WavePlan.policy:type_name -> drainless.v1.WavePolicy
-	6,  // 8: drainless.v1.WavePlan.blockers:type_name -> drainless.v1.DrainBlocker
-	0,  // 9: drainless.v1.Wave.state:type_name -> drainless.v1.WaveState
-	8,  // 10: drainless.v1.Wave.policy:type_name -> drainless.v1.WavePolicy
-	5,  // 11: drainless.v1.Wave.drain:type_name -> drainless.v1.Drain
-	13, // 12: drainless.v1.Wave.stage:type_name -> drainless.v1.WaveStage
-	14, // 13: drainless.v1.Wave.lost_vms:type_name -> drainless.v1.LostVm
-	12, // 14: drainless.v1.ListWavesResponse.waves:type_name -> drainless.v1.Wave
-	1,  // 15: drainless.v1.ControlWaveRequest.action:type_name -> drainless.v1.WaveAction
-	2,  // 16: drainless.v1.WaveHost.phase:type_name -> drainless.v1.WaveHostPhase
-	3,  // 17: drainless.v1.WaveHost.proof:type_name -> drainless.v1.WaveHostProof
-	28, // 18: drainless.v1.ListWaveHostsRequest.page:type_name -> drainless.v1.Page
-	2,  // 19: drainless.v1.ListWaveHostsRequest.phases:type_name -> drainless.v1.WaveHostPhase
-	19, // 20: drainless.v1.ListWaveHostsResponse.hosts:type_name -> drainless.v1.WaveHost
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	14, // 3: drainless.v1.Drain.lost_vms:type_name -> drainless.v1.LostVm
+	27, // 4: drainless.v1.WavePolicy.options:type_name -> drainless.v1.HandoffOptions
+	26, // 5: drainless.v1.StartWaveRequest.labels:type_name -> drainless.v1.StartWaveRequest.LabelsEntry
+	8,  // 6: drainless.v1.StartWaveRequest.policy:type_name -> drainless.v1.WavePolicy
+	9,  // 7: drainless.v1.PlanWaveRequest.wave:type_name -> drainless.v1.StartWaveRequest
+	8,  // 8: drainless.v1.WavePlan.policy:type_name -> drainless.v1.WavePolicy
+	6,  // 9: drainless.v1.WavePlan.blockers:type_name -> drainless.v1.DrainBlocker
+	0,  // 10: drainless.v1.Wave.state:type_name -> drainless.v1.WaveState
+	8,  // 11: drainless.v1.Wave.policy:type_name -> drainless.v1.WavePolicy
+	5,  // 12: drainless.v1.Wave.drain:type_name -> drainless.v1.Drain
+	13, // 13: drainless.v1.Wave.stage:type_name -> drainless.v1.WaveStage
+	14, // 14: drainless.v1.Wave.lost_vms:type_name -> drainless.v1.LostVm
+	12, // 15: drainless.v1.ListWavesResponse.waves:type_name -> drainless.v1.Wave
+	1,  // 16: drainless.v1.ControlWaveRequest.action:type_name -> drainless.v1.WaveAction
+	2,  // 17: drainless.v1.WaveHost.phase:type_name -> drainless.v1.WaveHostPhase
+	3,  // 18: drainless.v1.WaveHost.proof:type_name -> drainless.v1.WaveHostProof
+	28, // 19: drainless.v1.ListWaveHostsRequest.page:type_name -> drainless.v1.Page
+	2,  // 20: drainless.v1.ListWaveHostsRequest.phases:type_name -> drainless.v1.WaveHostPhase
+	19, // 21: drainless.v1.ListWaveHostsResponse.hosts:type_name -> drainless.v1.WaveHost
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_wave_proto_init() }

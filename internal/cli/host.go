@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	apiv1 "drainless/api/v1"
@@ -98,12 +99,24 @@ func newHostDrainCommand() *cobra.Command {
 		if drain, err = waitForDrain(command, client, drain); err != nil {
 			return err
 		}
+		if drain.LostVmCount > 0 {
+			return fmt.Errorf("%s; %d of %d hosts are safe to reboot", describeDrainLosses(drain), drain.EmptiedHostCount, drain.HostCount)
+		}
 		if drain.EmptiedHostCount < drain.HostCount {
 			return fmt.Errorf("%d of %d hosts were uncordoned or moved to another drain before they were empty; see 'drainless host list'",
 				drain.HostCount-drain.EmptiedHostCount, drain.HostCount)
 		}
 		return printResult(command, drain, "Safe to reboot: %s. Migrations: %d completed, %d retried.", hostList, drain.CompletedCount, drain.FailedCount)
 	})
+}
+
+func describeDrainLosses(drain *apiv1.Drain) string {
+	var names []string
+	for _, lost := range drain.LostVms {
+		names = append(names, lost.Name+" on "+lost.Host)
+	}
+	return fmt.Sprintf("%s lost during the drain: %s; 'drainless vm show' has the cause, and 'drainless vm start' boots a lost VM",
+		english.Plural(int(drain.LostVmCount), "VM was", "VMs were"), strings.Join(names, ", "))
 }
 
 // waitForDrain prints the drain's progress and blockers until it has ended.
@@ -113,6 +126,9 @@ func waitForDrain(command *cobra.Command, client *apiclient.Client, drain *apiv1
 		printer.printNewLines(command, fmt.Sprintf("%d of %d hosts empty, %d VMs remaining, %d migrations open, %d completed, %d retried",
 			drain.EmptiedHostCount, drain.HostCount, drain.RemainingVmCount, drain.OpenCount, drain.CompletedCount, drain.FailedCount), drain.Blockers)
 		if drain.NeedsOperator {
+			if drain.LostVmCount > 0 {
+				printProgress(command, "%s.", describeDrainLosses(drain))
+			}
 			blocker := drain.Blockers[0]
 			return nil, fmt.Errorf("%s is not safe to reboot, and waiting will not change that: %s; it stays cordoned, and 'drainless host list' shows the other hosts", blocker.Host, blocker.Reason)
 		}

@@ -145,6 +145,9 @@ func (c *Core) buildDrainView(w *wave) *apiv1.Drain {
 	view.RemainingHostCount, view.OpenCount = uint32(w.hosts.Len()), uint32(w.getOpenCount())
 	// A retried request that was applied in part may have counted a host twice.
 	view.EmptiedHostCount = min(view.EmptiedHostCount, view.HostCount-view.RemainingHostCount)
+	if view.LostVmCount = w.stored.LostVmCount; w.patch == nil {
+		view.LostVms = slices.Clone(w.stored.LostVms)
+	}
 	view.NeedsOperator = w.patch == nil && w.hosts.Len() > 0
 	for _, h := range w.hosts.Values() {
 		view.RemainingVmCount += uint32(len(h.vms))

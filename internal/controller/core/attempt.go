@@ -289,6 +289,7 @@ func (c *Core) closeAttempt(v *vm, a *attempt, state apiv1.MigrationState, reaso
 	case state == migrationCompleted:
 		v.MigrationCount++
 		v.Move = nil
+		c.reportIfLost(v, a) // The copy may have ended before the source's result came.
 	case v.IsActive:
 		c.config.Logger.Info("an attempt has failed", "vm", a.VmName, "migration_id", formatID(a.Id), "reason", reason)
 		c.recordMoveFailure(v, a)

@@ -118,7 +118,7 @@ func (c *Core) recordArrival(v *vm, a *attempt) {
 	h.destinationFailures = destinationFailures{}
 	c.updatePlacement(h)
 	member := c.getPatchedMember(h)
-	if a.wave != nil && a.wave.patch != nil {
+	if a.wave != nil {
 		v.arrival = &waveArrival{wave: a.wave, attemptID: a.Id, time: c.now}
 		if h.waveHost != nil && h.waveHost.wave == a.wave {
 			member = h.waveHost

@@ -59,7 +59,7 @@ func (c *Core) hasJustMoved(w *wave, v *vm) bool {
 		return true
 	}
 	return v.arrival != nil && v.arrival.wave == w && v.arrival.attemptID == v.Owner.AttemptId &&
-		c.now.Sub(v.arrival.time) < max(time.Duration(w.patch.HealthPeriodNs), minArrivalPeriod)
+		c.now.Sub(v.arrival.time) < max(time.Duration(w.stored.Policy.GetHealthPeriodNs()), minArrivalPeriod)
 }
 
 // onVMLost is called in the group that records the loss. a is the attempt that ends with it, or nil.
@@ -67,6 +67,9 @@ func (c *Core) onVMLost(v *vm, a *attempt) {
 	h := c.getOrAddHost(v.Owner.Host)
 	if a != nil && a.destination != nil && a.Result.GetOutcome() == apiv1.AttemptOutcome_ATTEMPT_OUTCOME_COMPLETED {
 		h = a.destination
+	}
+	if w := c.findResponsibleDrain(v, a, h); w != nil {
+		c.countLoss(w, &apiv1.LostVm{Name: v.Spec.Name, Host: h.Name})
 	}
 	for _, w := range c.listOpenPatchWaves() {
 		isTouched := w.hasTouched(h) || c.hasJustMoved(w, v) || a != nil && a.wave == w
@@ -85,6 +88,20 @@ func (c *Core) onVMLost(v *vm, a *attempt) {
 			c.haltForHarm(w, h, h.isPatchedBy(w), fmt.Sprintf("VM %s was lost: %s", v.Spec.Name, v.Reason))
 		}
 	}
+}
+
+// findResponsibleDrain returns the open plain drain that must report the loss of v on h, or nil.
+func (c *Core) findResponsibleDrain(v *vm, a *attempt, h *host) *wave {
+	w := c.getWave(h.WaveId)
+	if a != nil && a.wave != nil {
+		w = a.wave
+	} else if w == nil && v.arrival != nil && c.hasJustMoved(v.arrival.wave, v) {
+		w = v.arrival.wave
+	}
+	if w == nil || w.patch != nil || w.EndUnixNs != 0 {
+		return nil
+	}
+	return w
 }
 
 func (c *Core) countLoss(w *wave, lost *apiv1.LostVm) {
