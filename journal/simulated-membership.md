@@ -35,3 +35,7 @@ None of these was detected in 400 seeds. The last column counts the seeds that d
 ## Found
 
 `disk recover` failed for good after two wipes: an empty node reported the segment, which a peer had installed, but did not describe it.
+
+Eight of the first 25,000 seeds ended with a chosen move that no live node knew as a configuration: etcd was restored, and the learner
+that alone had the token was wiped. The cluster looked healthy, but the next election, perhaps for a dead voter, would have had to adopt
+that move first. A leader now finishes an election as soon as a voter reports an accepted value.

@@ -94,14 +94,14 @@ func (m *membershipOracle) recordToken(token []byte) vdisk.SegmentConfig {
 }
 
 func describeConfig(config *vdisk.SegmentConfig) string {
-	description := fmt.Sprintf("version %d of segment %d:", config.Version, config.Index)
+	parts := []string{fmt.Sprintf("version %d of segment %d:", config.Version, config.Index)}
 	for index, member := range config.ListMembers() {
 		if index == vdisk.LearnerIndex {
-			description += fmt.Sprintf(", learner in slot %d", config.LearnerSlot)
+			parts = append(parts, fmt.Sprintf("and in slot %d the learner", config.LearnerSlot))
 		}
-		description += fmt.Sprintf(" %s/%04x", member.Node, uint16(member.Incarnation))
+		parts = append(parts, fmt.Sprintf("%s/%04x", member.Node, uint16(member.Incarnation)))
 	}
-	return description
+	return strings.Join(parts, " ")
 }
 
 // visitHotBlocks takes block numbers of the disk.
@@ -218,10 +218,10 @@ func (w *world) describeStores() string {
 }
 
 func describeNode(node *storetest.Node) string {
-	description := fmt.Sprintf("%s/%04x", node.Name, uint16(node.Engine.GetNodeState().Incarnation))
+	parts := []string{fmt.Sprintf("%s/%04x", node.Name, uint16(node.Engine.GetNodeState().Incarnation))}
 	for _, r := range node.Replica.ListReports() {
-		description += fmt.Sprintf(" {segment %d version %d voting %t copied %t behind %t awaited grant %d}",
-			r.Key.Index, r.ConfigVersion, r.IsVoting, r.IsCopied, r.IsBehind, r.AwaitedGrant)
+		parts = append(parts, fmt.Sprintf("{segment %d version %d voting %t copied %t behind %t awaited grant %d}",
+			r.Key.Index, r.ConfigVersion, r.IsVoting, r.IsCopied, r.IsBehind, r.AwaitedGrant))
 	}
-	return description
+	return strings.Join(parts, " ")
 }

@@ -45,8 +45,8 @@ type replica struct {
 
 // replicaState is what the current session of a member's store has shown.
 type replicaState struct {
-	hasVote, isCopied, isBehind, hasPromise          bool
-	reportedVersion, sentVersion, awaitedGrantNumber uint32
+	hasVote, isCopied, isBehind, hasPromise, hasAcceptance bool
+	reportedVersion, sentVersion, awaitedGrantNumber       uint32
 }
 
 type formerReplica struct {
@@ -262,6 +262,7 @@ func (m *Manager) applyReport(s *Store, g *group, report *nodepb.SegmentReport) 
 		// A report from before the store rejoined describes its previous replica.
 		r.hasVote = report.IsVoting && report.ConfigurationVersion >= r.getMember().JoinedVersion
 		r.isCopied, r.isBehind, r.hasPromise = report.IsCopied, report.IsBehind, report.PromisedBallot != 0
+		r.hasAcceptance = report.AcceptedBallot != 0
 		if r.hasData() && (!r.isBehind || g.liveBytes == 0) {
 			g.liveBytes = int64(min(report.LiveBytes, 2*g.disk.SegmentBytes))
 		}
