@@ -1,0 +1,102 @@
+package core_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core"
+)
+
+var fleetCount = flag.Int("fleets", 100, "random fleets with a passing plan that TestWaveFinishesIfItsPlanPasses runs")
+
+// newRandomFleet returns a cluster with uneven hosts and VMs, pools, groups and up to 85% of each pool's memory used.
+func newRandomFleet(t *testing.T, seed uint64) *cluster {
+	random := rand.New(rand.NewPCG(seed, 1))
+	c := newCluster(t, seed, 6+random.IntN(25), 3)
+	poolCount, capacityCount, rackCount := 1+random.IntN(len(c.hosts)/8+1), 1+random.IntN(3), 2+random.IntN(6)
+	share := min(0.85, 0.55+0.4*random.Float64())
+	remainingBytes := map[string]float64{}
+	for index, h := range c.hosts {
+		h.MemoryBytes = []uint64{32, 48, 24}[random.IntN(capacityCount)] * vmMemoryBytes
+		h.FailureDomain, h.Labels = fmt.Sprint("rack-", random.IntN(rackCount)), map[string]string{"pool": fmt.Sprint("pool-", index%poolCount)}
+		remainingBytes[h.Labels["pool"]] += share * float64(h.MemoryBytes)
+	}
+	c.reconnectHosts()
+	for index := range 12 * len(c.hosts) {
+		h, spec := c.hosts[random.IntN(len(c.hosts))], newSpec(fmt.Sprint("vm-", index))
+		spec.MemoryBytes = []uint64{1, 2, 3, 4, 4, 6, 8, 8, 12, 16, 22, 28}[random.IntN(12)] * vmMemoryBytes
+		if random.IntN(3) == 0 {
+			spec.Group = fmt.Sprint("group-", random.IntN(len(c.hosts)/2))
+		}
+		if pool := h.Labels["pool"]; float64(spec.MemoryBytes) <= remainingBytes[pool] {
+			if _, err := call(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: spec, Host: h.Name}); err == nil {
+				remainingBytes[pool] -= float64(spec.MemoryBytes)
+			}
+		}
+	}
+	c.waitForAgreement()
+	return c
+}
+
+// rebootClaimedHosts acts as the hook of the latest wave until it ends or halts. It calls patch, if not nil, while a host is off.
+func (c *cluster) rebootClaimedHosts(maxRebootTime time.Duration, patch func(name string)) *apiv1.Wave {
+	c.t.Helper()
+	for deadline := c.world.Now().Add(time.Hour); c.world.Now().Before(deadline); c.sleep(100 * time.Millisecond) {
+		if wave := mustCall(c, (*core.Core).GetWave, &apiv1.GetWaveRequest{}); wave.State != apiv1.WaveState_WAVE_STATE_RUNNING {
+			return wave
+		}
+		for _, name := range c.claimHosts(0) {
+			h := c.world.GetHost(name)
+			require.NoError(c.t, h.FindDependent())
+			if h.PowerOff(); patch != nil {
+				patch(name)
+			}
+			c.world.Schedule(time.Duration(c.world.Random.Int64N(int64(maxRebootTime))), h.Start)
+			c.acknowledgePatch(name)
+		}
+	}
+	require.FailNow(c.t, "the wave has neither ended nor halted", "%v", c.listWaveHosts())
+	return nil
+}
+
+func TestWaveFinishesIfItsPlanPasses(t *testing.T) {
+	passedCount, seed := 0, uint64(0)
+	for ; passedCount < *fleetCount; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			c := newRandomFleet(t, seed)
+			random := c.world.Random
+			request := &apiv1.StartWaveRequest{Policy: &apiv1.WavePolicy{
+				MaxHosts: random.Uint32N(8), MaxHostsPerDomain: random.Uint32N(3), MaxPerDestination: random.Uint32N(3),
+				NeedsAcknowledgement: true, HealthPeriodNs: int64(300 * time.Millisecond), StallTimeoutNs: int64(10 * time.Second),
+			}}
+			includesAll := random.IntN(3) > 0
+			for index, h := range c.hosts {
+				if includesAll || index == 0 || random.IntN(2) == 0 {
+					request.Names = append(request.Names, h.Name)
+				}
+			}
+			if read(c, (*core.Core).PlanWave, &apiv1.PlanWaveRequest{Wave: request}).BlockerCount > 0 {
+				return
+			}
+			passedCount++
+			mustCall(c, (*core.Core).StartWave, request)
+			wave := c.rebootClaimedHosts(2*time.Second, nil)
+			require.EqualValues(t, len(request.Names), wave.DoneCount, "%v", c.listWaveHosts(hostFailed))
+			groupHosts := map[[2]string]bool{}
+			for _, v := range c.listVMs() {
+				require.Equal(t, apiv1.VmState_VM_STATE_RUNNING, v.State)
+				require.False(t, groupHosts[[2]string{v.Spec.Group, v.Host}], "%s has two VMs of group %s", v.Host, v.Spec.Group)
+				groupHosts[[2]string{v.Spec.Group, v.Host}] = v.Spec.Group != ""
+				require.LessOrEqual(t, c.getHost(v.Host).UsedMemoryBytes, c.getHost(v.Host).MemoryBytes)
+			}
+		})
+		require.Less(t, seed, uint64(2**fleetCount+10), "the plan rejects most fleets")
+	}
+	t.Logf("the plan passed for %d of %d fleets", passedCount, seed)
+}
