@@ -1,0 +1,70 @@
+package waves
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"drainless/internal/testing/cluster"
+)
+
+// startSharedMachines returns three machines with one node of each role, a fourth with only a host, and one VM.
+func startSharedMachines(t *testing.T) *testCluster {
+	machineIDs := map[string]string{}
+	for index := range 3 {
+		for _, role := range []string{"host-", "store-", "controller-"} {
+			machineIDs[fmt.Sprint(role, index)] = fmt.Sprint("machine-", index)
+		}
+	}
+	c := startConfiguredCluster(t, cluster.Config{Size: cluster.Size{HostCount: 4, StoreCount: 3, ControllerCount: 3}, MachineIDs: machineIDs})
+	c.fillHosts(1, 1)
+	return c
+}
+
+func TestWaveWaitsForTheOtherNodesOfAMachine(t *testing.T) {
+	for absentRole, expected := range map[string]string{"store": "also runs store node", "controller": "also runs controller"} {
+		t.Run(absentRole, func(t *testing.T) {
+			c := startSharedMachines(t)
+			wave := c.startWave(3, "--first-stage 3 --max-hosts 3")
+			started := c.waitForHook()
+			absentNode := strings.Replace(started.host, "host", absentRole, 1)
+			rebootMachine := func(host string) {
+				for _, role := range []string{"store", "controller"} {
+					node := c.GetNode(strings.Replace(host, "host", role, 1))
+					if node.Kill(); node.Name != absentNode {
+						require.NoError(t, node.Start(t.Context()))
+					}
+				}
+				c.rebootHost(host)
+				require.Nil(t, c.takeHook(), "two machines are being patched at once")
+			}
+			rebootMachine(started.host)
+			started.finish(0)
+			wave.waitForOutput(absentNode + " on its machine to reconnect")
+			time.Sleep(observationTime)
+			require.Nil(t, c.takeHook())
+
+			// The next machine waits even once the first has left the wave.
+			c.runCommand(0, "host uncordon %s", started.host)
+			wave.waitForOutput(expected)
+			time.Sleep(observationTime)
+			require.Nil(t, c.takeHook())
+			require.NoError(t, c.GetNode(absentNode).Start(t.Context()))
+			c.serveHooks(wave, rebootMachine, nil)
+			require.Contains(t, wave.waitForExit(1), "2 of 3 done")
+			c.requireRunningCount(1)
+		})
+	}
+}
+
+func TestDrainReportsOnlyOneMachineOfAQuorumSafe(t *testing.T) {
+	c := startSharedMachines(t)
+	c.runCommand(0, "host drain host-0 --max-pause 30s")
+	require.Contains(t, c.runCommand(1, "host drain host-1"), "host-1 is not safe to reboot")
+	require.False(t, c.getHost("host-1").IsSafeToReboot)
+	c.runCommand(0, "host uncordon host-0")
+	require.Contains(t, c.runCommand(0, "host drain host-1"), "Safe to reboot: host-1")
+}

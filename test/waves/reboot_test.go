@@ -1,0 +1,141 @@
+package waves
+
+import (
+	"fmt"
+	"regexp"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/testing/cluster/clustertest"
+)
+
+// observationTime is how long a test watches for something that must not happen. It is ten health periods.
+const observationTime = time.Second
+
+func TestHookOutlivesItsCommandAndRunsOnce(t *testing.T) {
+	for _, signal := range []syscall.Signal{syscall.SIGHUP, syscall.SIGKILL} {
+		t.Run(signal.String(), func(t *testing.T) {
+			c := startCluster(t, 3)
+			c.fillHosts(2, 1)
+			first := c.startWave(2, "")
+			started := c.waitForHook()
+			require.NoError(t, first.Process.Signal(signal))
+			first.waitForExit(-1)
+			require.Contains(t, c.runCommand(1, "wave acknowledge host-0 --failed interrupted"), "its hook is running")
+			require.Contains(t, c.runCommand(1, "host uncordon host-0"), "its hook is running")
+
+			second := c.startCommand("wave resume --retry-failed --hook ./hook")
+			time.Sleep(observationTime)
+			require.Nil(t, c.takeHook())
+			c.rebootHost("host-0")
+			started.finish(0)
+			c.serveHooks(second, c.rebootHost, nil)
+			second.waitForExit(0)
+			require.Equal(t, []string{"host-0", "host-1"}, c.patchedHosts)
+			c.requireRunningCount(2)
+		})
+	}
+}
+
+func TestHookWithoutARunnerKeepsItsHostCordoned(t *testing.T) {
+	c := startCluster(t, 2)
+	wave := c.startWave(1, "--patch-timeout 8s")
+	c.waitForHook()
+	runnerPID, err := strconv.Atoi(regexp.MustCompile(`process (\d+)`).FindStringSubmatch(c.listWaveHosts()[0].Reason)[1])
+	require.NoError(t, err)
+	require.NoError(t, syscall.Kill(runnerPID, syscall.SIGKILL))
+	require.Contains(t, wave.waitForExit(1), "the hook runner has failed")
+	c.rebootHost("host-0")
+	c.waitForPhase(apiv1.WaveHostPhase_WAVE_HOST_PHASE_FAILED)
+
+	wave = c.startCommand("wave resume --retry-failed --hook ./hook")
+	wave.waitForOutput("host-0 is blocked: an earlier patch has not ended: its hook may still run")
+	require.Nil(t, c.takeHook())
+	c.runCommand(1, "host uncordon host-0")
+	c.runCommand(0, "wave acknowledge host-0 --failed killed")
+	require.Equal(t, "host-0", c.waitForHook().host)
+}
+
+func TestHostThatMayRebootIsUncordonedOnlyByForce(t *testing.T) {
+	c := startCluster(t, 3)
+	wave := c.startWave(2, "--first-stage 2 --max-hosts 2")
+	failed, succeeded := c.waitForHook(), c.waitForHook()
+	c.runCommand(0, "wave abort")
+	c.runCommand(1, "host uncordon %s", failed.host)
+	failed.finish(1)
+	succeeded.finish(0)
+	require.Contains(t, wave.waitForExit(1), failed.host+`: the hook ended with "exit status 1"; its last output: last line of the hook`)
+	c.runCommand(0, "host drain host-0 host-1")
+	for _, name := range c.patchedHosts {
+		require.Contains(t, c.runCommand(1, "host uncordon %s", name), "has not rebooted since")
+	}
+	c.rebootHost("host-0")
+	c.runCommand(0, "host uncordon host-0")
+	c.runCommand(0, "host uncordon host-1 --force")
+	c.fillHosts(2, 1)
+}
+
+func TestRebootBeforeTheHookDoesNotCount(t *testing.T) {
+	c := startCluster(t, 2)
+	c.fillHosts(2, 1)
+	c.runCommand(0, "wave start --acknowledge --no-wait --health-period 100ms %s %s", c.writeHostList(2), tolerantFlags)
+	c.waitForPhase(hostSafe)
+	c.rebootHost("host-0")
+	wave := c.startCommand("wave resume --hook ./hook")
+	c.waitForHook().finish(0)
+	c.waitForPhase(apiv1.WaveHostPhase_WAVE_HOST_PHASE_CHECKING)
+	time.Sleep(observationTime)
+	require.Equal(t, "waiting for the host to reboot", c.listWaveHosts()[0].Reason)
+	c.rebootHost("host-0")
+	c.serveHooks(wave, c.rebootHost, nil)
+	wave.waitForExit(0)
+	c.requireRunningCount(2)
+}
+
+func TestInterruptedCommandLetsItsHooksFinish(t *testing.T) {
+	for flags, expected := range map[string]string{"": "interrupted", "--timeout 8s": "--timeout 8s has passed"} {
+		t.Run(expected, func(t *testing.T) {
+			c := startCluster(t, 2)
+			wave := c.startWave(2, "--no-reboot "+flags)
+			started := c.waitForHook()
+			if flags == "" {
+				require.NoError(t, wave.Process.Signal(syscall.SIGINT))
+			}
+			wave.waitForOutput("Waiting for the running hooks")
+			started.finish(0)
+			output := wave.waitForExit(1)
+			require.Contains(t, output, "host-0: last line of the hook\n")
+			require.Contains(t, output, expected)
+			c.waitForPhase(hostSafe)
+			require.EqualValues(t, 1, c.getWave().DoneCount)
+			require.Nil(t, c.takeHook())
+		})
+	}
+}
+
+func TestHostThatReturnsLateCanBeAcknowledged(t *testing.T) {
+	c := startCluster(t, 1)
+	require.Contains(t, c.runCommand(1, "wave start --acknowledge --patch-timeout 3s --health-period 100ms %s", c.writeHostList(1)), "1 failed")
+	c.rebootHost("host-0")
+	c.runCommand(0, "wave acknowledge host-0")
+	c.runCommand(0, "wave status --watch")
+	require.False(t, c.getHost("host-0").IsCordoned)
+}
+
+func TestCommandThatCouldMeanTwoWavesRequiresAnID(t *testing.T) {
+	c := startCluster(t, 2)
+	c.runCommand(0, "wave start --no-wait %s", c.writeNames("host-0"))
+	firstID := fmt.Sprintf("%016x", c.getWave().Id)
+	c.runCommand(0, "wave start --no-wait %s", c.writeNames("host-1"))
+	for _, name := range []string{"abort", "pause", "resume", "status", "hosts", "report"} {
+		require.Regexp(t, "a wave id is required.*"+firstID, c.runCommand(2, "wave %s", name))
+	}
+	c.runCommand(0, "wave abort %s", firstID)
+	clustertest.WaitUntil(t, "the first wave has released its host", func() bool { return c.getHost("host-0").DrainId == 0 })
+	require.Regexp(t, "State: +running", c.runCommand(0, "wave status"))
+}
