@@ -52,11 +52,11 @@ func TestAbortAndUncordonCancelThrottledMigrations(t *testing.T) {
 	for _, command := range []string{"wave abort", "host uncordon host-0"} {
 		t.Run(command, func(t *testing.T) {
 			c := startCluster(t, 2)
-			c.createVM("busy", "host-0", "--dirty-rate 1GiB")
-			wave := c.startWave(1, "--bandwidth 8MiB --max-pause 80ms")
+			c.createVM("busy", "host-0", "--memory 32MiB --dirty-rate 1GiB")
+			wave := c.startWave(1, "--bandwidth 16MiB --max-pause 20ms")
 			clustertest.WaitUntil(t, "the pre-copy has repeated", func() bool {
 				migrations := c.listMigrations()
-				return len(migrations) > 0 && migrations[0].SentBytes > 24<<20
+				return len(migrations) > 0 && migrations[0].SentBytes > 72<<20
 			})
 			c.runCommand(0, "%s", command)
 			wave.waitForExit(1)

@@ -70,7 +70,8 @@ func (b *benchmark) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for _, step := range []func(context.Context) error{
-		b.startFleet, b.createRealVMs, b.measurePlan, b.runFaultyWave, b.runInstantWave, b.runUnevenWave, b.reconnectAllHosts, b.verifyRecords, b.verifyGuests,
+		b.startFleet, b.createRealVMs, b.measurePlan, b.runFaultyWave, b.runInstantWave, b.runUnevenWave, b.reconnectAllHosts,
+		b.runDefaultWave, b.runCrashingWaves, b.verifyRecords, b.verifyGuests,
 	} {
 		if err := step(ctx); err != nil {
 			return err

@@ -26,7 +26,7 @@ func (b *benchmark) runFaultyWave(ctx context.Context) error {
 	setFailing(true)
 	defer setFailing(false)
 	var kills []interval
-	result, err := b.runWave(ctx, 0, true, func(waveCtx context.Context) error {
+	setup := b.newThroughputSetup(0, b.medianTransfer, func(waveCtx context.Context) error {
 		for _, share := range []float64{0.2, 0.6} {
 			if err := b.waitForMigrationCount(waveCtx, uint32(share*vmsPerHost*float64(b.getWaveHostCount()))); err != nil {
 				return err
@@ -51,6 +51,8 @@ func (b *benchmark) runFaultyWave(ctx context.Context) error {
 		}
 		return nil
 	})
+	// The failing hosts of the wave itself fail their health check.
+	result, err := b.runCompleteWave(ctx, setup, (b.getWaveHostCount()+failingHostDivisor-1)/failingHostDivisor)
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 type settings struct {
 	hostCount, controllerCount, realHostCount int
 	binary, directory                         string
+	timeScale                                 float64
 	medianTransfer                            time.Duration
 }
 
@@ -43,8 +44,11 @@ func run() error {
 	flag.StringVar(&s.binary, "binary", "bin/drainless", "the drainless executable")
 	flag.StringVar(&s.directory, "directory", "", "directory for etcd's data and the logs, which is kept (default: a temporary one)")
 	flag.DurationVar(&s.medianTransfer, "median-transfer", 2*time.Second, "median of the uneven pre-copy times")
+	flag.Float64Var(&s.timeScale, "time-scale", 10, "divisor of the reboots, pre-copies, health period and crash delay in the staged waves")
 	flag.Parse()
 	switch {
+	case s.timeScale < 1:
+		return fmt.Errorf("-time-scale is %g, expected at least 1", s.timeScale)
 	case s.hostCount < 80 || s.hostCount%2 != 0:
 		return fmt.Errorf("-hosts is %d, expected an even number of at least 80", s.hostCount)
 	case s.controllerCount < 3:

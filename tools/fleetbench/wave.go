@@ -38,15 +38,14 @@ type interval struct{ start, end time.Time }
 
 // transferLog has the simulated pre-copies of the current wave, as the hosts saw them.
 type transferLog struct {
-	isUneven  bool
+	// median is zero for instant handoffs.
+	median    time.Duration
 	intervals []interval
 }
 
 // drawTransferTime runs under the mutex of the fleet.
-func (b *benchmark) drawTransferTime(random *rand.Rand, _ *apiv1.VmSpec) (duration time.Duration) {
-	if b.transfers.isUneven {
-		duration = time.Duration(float64(b.medianTransfer) * min(math.Exp(transferSigma*random.NormFloat64()), maxTransferFactor))
-	}
+func (b *benchmark) drawTransferTime(random *rand.Rand, _ *apiv1.VmSpec) time.Duration {
+	duration := time.Duration(float64(b.transfers.median) * min(math.Exp(transferSigma*random.NormFloat64()), maxTransferFactor))
 	now := time.Now()
 	b.transfers.intervals = append(b.transfers.intervals, interval{now, now.Add(duration)})
 	return duration
@@ -74,22 +73,39 @@ func (b *benchmark) runCommand(ctx context.Context, arguments ...string) (time.D
 	return time.Since(start), nil
 }
 
-// writeHostList returns the flags of a wave over the waveIndex-th share of the simulated hosts and one real host.
-func (b *benchmark) writeHostList(waveIndex int) ([]string, error) {
-	names := []string{cluster.FormatNodeName(pki.RoleHost, waveIndex%b.realHostCount)}
+// waveSetup describes a wave over the index-th share of the simulated hosts and one real host.
+type waveSetup struct {
+	index int
+	// flags are added to those that select the hosts and ask for acknowledgements.
+	flags                      []string
+	medianTransfer, rebootTime time.Duration
+	// patchHost, if not nil, runs under the mutex of the fleet while a simulated host is off.
+	patchHost func(*simhost.Host)
+	// companion, if not nil, runs beside the wave. Its context ends with the wave.
+	companion func(context.Context) error
+}
+
+// newThroughputSetup returns a wave with one stage and short reboots, in which the controller's own delays weigh most.
+func (b *benchmark) newThroughputSetup(index int, medianTransfer time.Duration, companion func(context.Context) error) waveSetup {
+	hostCount := b.getWaveHostCount() + 1
+	return waveSetup{index: index, medianTransfer: medianTransfer, rebootTime: rebootTime, companion: companion, flags: []string{
+		fmt.Sprint("--max-hosts=", hostCount), fmt.Sprint("--first-stage=", hostCount), fmt.Sprint("--concurrency=", b.getConcurrency()),
+		fmt.Sprint("--max-per-source=", maxPerSource), fmt.Sprint("--health-period=", healthPeriod), "--rollout=benchmark",
+	}}
+}
+
+// writeHostList returns all the flags of the wave.
+func (b *benchmark) writeHostList(setup waveSetup) ([]string, error) {
+	names := []string{cluster.FormatNodeName(pki.RoleHost, setup.index%b.realHostCount)}
 	for index := range b.getWaveHostCount() {
-		names = append(names, formatHostName(waveIndex*b.getWaveHostCount()+index))
+		names = append(names, formatHostName(setup.index*b.getWaveHostCount()+index))
 	}
 	path := filepath.Join(b.directory, "hosts.txt")
-	flags := []string{
-		"--hosts", path, fmt.Sprint("--max-hosts=", len(names)), fmt.Sprint("--concurrency=", b.getConcurrency()), fmt.Sprint("--max-per-source=", maxPerSource),
-		"--acknowledge", fmt.Sprint("--health-period=", healthPeriod), "--rollout=benchmark",
-	}
-	return flags, os.WriteFile(path, []byte(strings.Join(names, "\n")), 0o600)
+	return append([]string{"--hosts", path, "--acknowledge"}, setup.flags...), os.WriteFile(path, []byte(strings.Join(names, "\n")), 0o600)
 }
 
 func (b *benchmark) measurePlan(ctx context.Context) error {
-	flags, err := b.writeHostList(0)
+	flags, err := b.writeHostList(waveSetup{})
 	if err != nil {
 		return err
 	}
@@ -98,21 +114,21 @@ func (b *benchmark) measurePlan(ctx context.Context) error {
 	return err
 }
 
-// waveResult is a finished wave, with its attempts and its simulated pre-copies.
+// waveResult is a wave that has finished or halted, with its attempts and its simulated pre-copies.
 type waveResult struct {
 	*apiv1.Wave
 	migrations []*apiv1.Migration
 	transfers  []interval
 }
 
-// runWave runs a wave, and beside it companion, whose context ends with the wave.
-func (b *benchmark) runWave(ctx context.Context, waveIndex int, isUneven bool, companion func(context.Context) error) (*waveResult, error) {
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+// runWave runs a wave until it has finished or halted.
+func (b *benchmark) runWave(ctx context.Context, setup waveSetup) (*waveResult, error) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout+b.scaleTime(time.Hour))
 	defer cancel()
 	// A collection of the simulated fleet takes every CPU, and the runtime forces one after two minutes.
 	runtime.GC()
-	b.fleet.Update(func(*simhost.World) { b.transfers = transferLog{isUneven: isUneven} })
-	flags, err := b.writeHostList(waveIndex)
+	b.fleet.Update(func(*simhost.World) { b.transfers = transferLog{median: setup.medianTransfer} })
+	flags, err := b.writeHostList(setup)
 	if err == nil {
 		_, err = b.runCommand(ctx, append([]string{"wave", "start", "--no-wait"}, flags...)...)
 	}
@@ -122,7 +138,11 @@ func (b *benchmark) runWave(ctx context.Context, waveIndex int, isUneven bool, c
 	result, operator := &waveResult{}, b.cluster.Operator
 	group, groupCtx := errgroup.WithContext(ctx)
 	waveCtx, endWave := context.WithCancel(groupCtx)
-	for _, task := range []func(context.Context) error{companion, b.patchSafeHosts} {
+	tasks := []func(context.Context) error{func(ctx context.Context) error { return b.patchSafeHosts(ctx, setup) }}
+	if setup.companion != nil {
+		tasks = append(tasks, setup.companion)
+	}
+	for _, task := range tasks {
 		group.Go(func() error {
 			if err := task(waveCtx); waveCtx.Err() == nil {
 				return err
@@ -147,12 +167,7 @@ func (b *benchmark) runWave(ctx context.Context, waveIndex int, isUneven bool, c
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	if result.State != apiv1.WaveState_WAVE_STATE_FINISHED {
-		return nil, fmt.Errorf("the wave is in state %s: %s", result.State, result.Reason)
-	}
 	drain := result.Drain
-	b.printTarget(result.DoneCount == drain.HostCount, "hosts emptied, rebooted and back in service", "%d of %d (1 real) in %.1f s",
-		result.DoneCount, drain.HostCount, time.Duration(drain.EndUnixNs-drain.StartUnixNs).Seconds())
 	b.fleet.Update(func(*simhost.World) { result.transfers = b.transfers.intervals })
 	result.migrations, err = operator.ListAllMigrations(ctx, &apiv1.ListMigrationsRequest{DrainId: result.Id})
 	movedVMs, realCount := map[string]bool{}, 0
@@ -167,8 +182,23 @@ func (b *benchmark) runWave(ctx context.Context, waveIndex int, isUneven bool, c
 	return result, err
 }
 
+// runCompleteWave runs a wave that must finish, with expectedFailedCount failed hosts.
+func (b *benchmark) runCompleteWave(ctx context.Context, setup waveSetup, expectedFailedCount int) (*waveResult, error) {
+	result, err := b.runWave(ctx, setup)
+	if err != nil {
+		return nil, err
+	}
+	if result.State != apiv1.WaveState_WAVE_STATE_FINISHED {
+		return nil, fmt.Errorf("the wave is in state %s: %s", result.State, result.Reason)
+	}
+	drain := result.Drain
+	b.printTarget(int(drain.HostCount-result.DoneCount) == expectedFailedCount, "hosts emptied, rebooted and back in service", "%d of %d (1 real) in %.1f s; %d cannot run a VM",
+		result.DoneCount, drain.HostCount, time.Duration(drain.EndUnixNs-drain.StartUnixNs).Seconds(), expectedFailedCount)
+	return result, nil
+}
+
 // patchSafeHosts powers each host off as soon as it is reported safe, and starts it again.
-func (b *benchmark) patchSafeHosts(ctx context.Context) error {
+func (b *benchmark) patchSafeHosts(ctx context.Context, setup waveSetup) error {
 	for ; ; time.Sleep(pollInterval) {
 		claimed, err := b.cluster.Operator.ClaimWaveHosts(ctx, &apiv1.ClaimWaveHostsRequest{MaxCount: math.MaxInt32})
 		if err != nil {
@@ -185,8 +215,9 @@ func (b *benchmark) patchSafeHosts(ctx context.Context) error {
 			b.fleet.Update(func(world *simhost.World) {
 				h := world.GetHost(name)
 				err = errors.Join(err, h.FindDependent())
-				h.PowerOff()
-				world.Schedule(rebootTime, h.Start)
+				if h.Reboot(setup.rebootTime); setup.patchHost != nil {
+					setup.patchHost(h)
+				}
 			})
 		}
 		if err != nil {
@@ -200,7 +231,7 @@ func (b *benchmark) patchSafeHosts(ctx context.Context) error {
 
 func (b *benchmark) runInstantWave(ctx context.Context) error {
 	fmt.Println("Wave 2: instant simulated handoffs")
-	result, err := b.runWave(ctx, 1, false, func(context.Context) error { return nil })
+	result, err := b.runCompleteWave(ctx, b.newThroughputSetup(1, 0, nil), 0)
 	if err != nil {
 		return err
 	}
@@ -216,7 +247,7 @@ func (b *benchmark) runInstantWave(ctx context.Context) error {
 func (b *benchmark) runUnevenWave(ctx context.Context) error {
 	fmt.Println("Wave 3: as wave 1, with no faults")
 	probes := b.buildProbes()
-	result, err := b.runWave(ctx, 2, true, func(ctx context.Context) error {
+	setup := b.newThroughputSetup(2, b.medianTransfer, func(ctx context.Context) error {
 		for ; ; time.Sleep(5 * pollInterval) {
 			for _, next := range probes {
 				start := time.Now()
@@ -230,6 +261,7 @@ func (b *benchmark) runUnevenWave(ctx context.Context) error {
 			}
 		}
 	})
+	result, err := b.runCompleteWave(ctx, setup, 0)
 	if err != nil {
 		return err
 	}

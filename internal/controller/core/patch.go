@@ -31,6 +31,8 @@ const (
 	patchCheckInterval = 250 * time.Millisecond
 	// admissionDelayPerHost spaces the admissions that no event asks for, since each may examine every queued host.
 	admissionDelayPerHost = 2 * time.Millisecond
+	// minSourceLimit is how many hosts may always have VMs that wait for a slot.
+	minSourceLimit = 64
 )
 
 // patchState is what a wave with a policy adds to a drain: it admits its hosts
@@ -155,7 +157,7 @@ func (c *Core) setPhase(member *waveHost, phase apiv1.WaveHostPhase) {
 			member.Stage = 0
 		}
 	})
-	if !isOutOfService(phase) {
+	if !isOutOfService(phase) || phase == hostSafe {
 		w.patch.nextAdmissionTime = c.now
 	}
 	c.waveQueue.push(w)
@@ -303,8 +305,11 @@ func (c *Core) releaseHosts(w *wave) {
 	}
 }
 
+// admitHosts keeps enough hosts draining to fill the wave's slots twice. The others stay
+// in service meanwhile, and their VMs can then go to the hosts that have been patched.
 func (c *Core) admitHosts(w *wave) {
-	for _, candidate := range w.patch.queue.Admit(w.getStageRoom()) {
+	sourceLimit := max(minSourceLimit, int(2*w.Concurrency/w.patch.MaxPerSource))
+	for _, candidate := range w.patch.queue.Admit(min(w.getStageRoom(), sourceLimit-w.sources.Len())) {
 		member, _ := w.patch.members.Get(candidate.Name)
 		c.admitHost(member)
 		w.patch.idleStart = time.Time{}

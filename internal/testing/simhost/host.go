@@ -95,6 +95,32 @@ func (h *Host) PowerOff() {
 	h.bootID, h.MayBeSuperseded = h.world.Random.Uint64(), false
 }
 
+// Reboot powers the host off, and starts it after downtime.
+func (h *Host) Reboot(downtime time.Duration) {
+	h.PowerOff()
+	h.world.Schedule(downtime, h.Start)
+}
+
+// CrashAfterFirstVM makes the current boot end with Reboot(downtime), about delay after it first runs a VM.
+func (h *Host) CrashAfterFirstVM(delay, downtime time.Duration) {
+	bootID, pollInterval := h.bootID, delay/60
+	var runTime time.Duration
+	var poll func()
+	poll = func() {
+		switch {
+		case h.bootID != bootID:
+			return
+		case runTime >= delay:
+			h.Reboot(downtime)
+			return
+		case runTime > 0 || h.FindDependent() != nil:
+			runTime += pollInterval
+		}
+		h.world.Schedule(pollInterval, poll)
+	}
+	poll()
+}
+
 // ExitGuest ends the VMM process of a VM.
 func (h *Host) ExitGuest(vmID uint64) {
 	if v, _ := h.vms.Get(vmID); v != nil && v.copy != nil && h.IsUp() {

@@ -79,6 +79,11 @@ func NewWorld(config Config, now time.Time) *World {
 	}
 }
 
+// SetTransferTime replaces Config.GetTransferTime.
+func (w *World) SetTransferTime(getTransferTime func(*rand.Rand, *apiv1.VmSpec) time.Duration) {
+	w.config.GetTransferTime = getTransferTime
+}
+
 // Now returns the World's time.
 func (w *World) Now() time.Time { return w.now }
 
