@@ -34,11 +34,11 @@ func describeStage(stage *apiv1.WaveStage) string {
 		return "none, since the leader has an earlier release"
 	}
 	description := fmt.Sprintf("%d, with %s", stage.Number, english.Plural(int(stage.HostCount), "host", ""))
-	switch {
-	case stage.IsFinal:
-		return description + ", final"
-	case stage.Reason != "":
-		return description + ", " + stage.Reason
+	if stage.IsFinal {
+		description += ", final"
+	}
+	if stage.Reason != "" {
+		description += ", " + stage.Reason
 	}
 	return description
 }

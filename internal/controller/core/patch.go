@@ -50,6 +50,8 @@ type patchState struct {
 	lastRank    int
 	// silentHost is a host that has disconnected since its patch, or nil. No other is released meanwhile.
 	silentHost *host
+	// gatingHosts are the hosts of earlier stages whose proofs the current one waits for.
+	gatingHosts []string
 	// These are when checkWaveHost and admitHosts run next.
 	nextCheckTime, nextAdmissionTime time.Time
 	// idleStart is since when no queued host could be admitted with nothing else in progress, or zero.
@@ -382,7 +384,8 @@ func (c *Core) startHealthCheck(member *waveHost) {
 func (c *Core) checkDrainProgress(member *waveHost) {
 	h, patch := member.host, member.wave.patch
 	// An empty host may be waiting for the store node or the controller of a host that is being patched.
-	awaitsOtherHost := c.findGuestCause(h) == nil && (patch.countOutOfService() > patch.phases[hostDraining].Len() || patch.silentHost != nil || c.isHookReported(h))
+	awaitsOtherHost := c.findGuestCause(h) == nil &&
+		(patch.countOutOfService() > patch.phases[hostDraining].Len() || patch.silentHost != nil || len(patch.gatingHosts) > 0 || c.isHookReported(h))
 	switch stallTimeout := time.Duration(patch.StallTimeoutNs); {
 	case awaitsOtherHost || slices.ContainsFunc(h.vms, (*vm).isAboutToMove):
 		member.timeoutStart = c.now

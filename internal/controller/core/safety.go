@@ -49,6 +49,8 @@ func (c *Core) findReleaseCause(h *host) string {
 			return "its wave has halted"
 		case w.patch.silentHost != nil:
 			return fmt.Sprintf("its wave waits for %s, which has disconnected since its patch", w.patch.silentHost.Name)
+		case member.Stage == w.stored.StageNumber && len(w.patch.gatingHosts) > 0:
+			return "its stage is " + w.patch.describeMissingProofs(w.patch.gatingHosts)
 		case h.hasOpenHook():
 			return "an earlier patch has not ended: " + c.describeOpenHook(h)
 		}

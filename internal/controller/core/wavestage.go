@@ -60,21 +60,53 @@ func (c *Core) countRolloutProofs(rollout string, waveHosts []*host) (provenCoun
 	return provenCount
 }
 
-// advanceStage collects proofs, and begins the next stage once it has them all.
+// gatesStage reports whether the current stage may not be patched until this unproven host is proven.
+func (m *waveHost) gatesStage() bool { return m.EndUnixNs <= m.wave.stored.StageStartUnixNs }
+
+// advanceStage collects proofs. The next stage begins to drain once half of the current one is proven, and
+// grows with each further proof, so that the slowest drain and the slowest canary do not add up.
 func (c *Core) advanceStage(w *wave) {
-	patch := w.patch
-	needsProofs := w.isRunning() && c.isWarm && w.isStagePatched()
+	patch, isActive := w.patch, w.isRunning() && c.isWarm
+	needsProofs := !w.isStageFinal() && w.getStageRoom() == 0
 	for _, member := range patch.unproven.Values() {
-		if c.checkProof(member); needsProofs && member.Proof == proofPending && member.proofStart.IsZero() {
+		if c.checkProof(member); isActive && (needsProofs || member.gatesStage()) && member.Proof == proofPending && member.proofStart.IsZero() {
 			c.requireCanary(member)
 		} else {
 			member.timeoutStart = c.now
 		}
 		c.endGroup()
 	}
-	if !needsProofs || !w.isRunning() || patch.unproven.Len() > 0 || patch.silentHost != nil {
-		return
+	if patch.updateGatingHosts(); isActive && w.isRunning() && w.isStagePatched() && patch.silentHost == nil &&
+		len(patch.gatingHosts) == 0 && 2*patch.unproven.Len() < patch.stageCounts[w.stored.StageNumber] {
+		c.beginNextStage(w)
+		patch.updateGatingHosts()
 	}
+}
+
+func (p *patchState) updateGatingHosts() {
+	p.gatingHosts = nil
+	for _, member := range p.unproven.Values() {
+		if member.gatesStage() {
+			p.gatingHosts = append(p.gatingHosts, member.Name)
+		}
+	}
+}
+
+func (c *Core) setProof(member *waveHost, proof apiv1.WaveHostProof) {
+	c.updateMember(member, func() { member.Proof = proof })
+	if member.gatesStage() {
+		member.wave.stored.StageHostCount += admission.StageGrowthFactor
+		c.save(member.wave.stored)
+	}
+}
+
+func (p *patchState) describeMissingProofs(names []string) string {
+	return fmt.Sprintf("waiting for %s to run a migrated VM for %s", describeNames("host", names, len(names)), time.Duration(p.HealthPeriodNs))
+}
+
+// beginNextStage halts the wave instead if half of the current stage has failed.
+func (c *Core) beginNextStage(w *wave) {
+	patch := w.patch
 	number := w.stored.StageNumber
 	failed := slices.DeleteFunc(patch.phases[hostFailed].Values(), func(member *waveHost) bool { return member.Stage != number })
 	if 2*len(failed) >= patch.stageCounts[number] && len(failed) > 0 && w.stored.ChargedFailureCount > 0 {
@@ -82,7 +114,7 @@ func (c *Core) advanceStage(w *wave) {
 		c.haltWave(w, fmt.Sprintf("%d of the %d hosts of stage %d have failed, such as %s: %s", len(failed), patch.stageCounts[number], number, failed[0].Name, failed[0].Reason))
 		return
 	}
-	w.stored.StageNumber++
+	w.stored.StageNumber, w.stored.StageStartUnixNs = number+1, c.now.UnixNano()
 	w.stored.StageHostCount = uint32(admission.GetStageSize(int(patch.FirstStageHostCount), w.countProvenHosts(), patch.countOutOfService()))
 	patch.nextAdmissionTime = c.now
 	c.save(w.stored)
@@ -103,7 +135,7 @@ func (c *Core) checkProof(member *waveHost) {
 		member.proofStart = c.now
 	case c.now.Sub(member.proofStart) >= time.Duration(member.wave.patch.HealthPeriodNs):
 		c.editMaintenance(h).IsProven = true
-		c.updateMember(member, func() { member.Proof = proofProven })
+		c.setProof(member, proofProven)
 	}
 }
 
@@ -142,7 +174,7 @@ func (c *Core) requireCanary(member *waveHost) {
 	case h.failureCount > 0:
 		c.failDestination(member)
 	default:
-		c.updateMember(member, func() { member.Proof = proofNoVM })
+		c.setProof(member, proofNoVM)
 	}
 }
 
@@ -158,15 +190,17 @@ func (c *Core) buildStageView(w *wave) *apiv1.WaveStage {
 	if number > 0 {
 		view.HostCount = uint32(patch.stageCounts[number] + queuedCount)
 	}
-	_, unproven, _ := patch.unproven.Min()
-	switch healthPeriod := time.Duration(patch.HealthPeriodNs); {
-	case view.IsFinal:
+	switch {
+	case w.EndUnixNs != 0:
+	case len(patch.gatingHosts) > 0:
+		view.Reason = patch.describeMissingProofs(patch.gatingHosts)
 	case patch.silentHost != nil:
 		view.Reason = fmt.Sprintf("waiting for %s, which has disconnected since its patch", patch.silentHost.Name)
+	case view.IsFinal:
 	case !w.isStagePatched():
 		view.Reason = fmt.Sprintf("waiting for %d of its hosts to be patched", queuedCount+patch.countOutOfService())
-	case unproven != nil:
-		view.Reason = fmt.Sprintf("waiting for %s to run a migrated VM for %s", describeNames("host", patch.unproven.Keys(), patch.unproven.Len()), healthPeriod)
+	case patch.unproven.Len() > 0:
+		view.Reason = patch.describeMissingProofs(patch.unproven.Keys())
 	}
 	return view
 }

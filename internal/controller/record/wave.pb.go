@@ -52,6 +52,7 @@ type Wave struct {
 	SuspectHosts         []string     `protobuf:"bytes,15,rep,name=suspect_hosts,json=suspectHosts,proto3" json:"suspect_hosts,omitempty"`
 	// Hosts outside the wave on which it has lost a VM.
 	OutsideLossHosts []string `protobuf:"bytes,16,rep,name=outside_loss_hosts,json=outsideLossHosts,proto3" json:"outside_loss_hosts,omitempty"`
+	StageStartUnixNs int64    `protobuf:"varint,17,opt,name=stage_start_unix_ns,json=stageStartUnixNs,proto3" json:"stage_start_unix_ns,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -198,6 +199,13 @@ func (x *Wave) GetOutsideLossHosts() []string {
 	return nil
 }
 
+func (x *Wave) GetStageStartUnixNs() int64 {
+	if x != nil {
+		return x.StageStartUnixNs
+	}
+	return 0
+}
+
 // WaveHost is the progress of one host in a wave that has a policy.
 type WaveHost struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -212,7 +220,9 @@ type WaveHost struct {
 	// A VM has migrated to it: by this wave while it is queued, or at all once it is done.
 	HasReceivedVm bool `protobuf:"varint,6,opt,name=has_received_vm,json=hasReceivedVm,proto3" json:"has_received_vm,omitempty"`
 	// One VM of each kind that it ran before its patch, for the health check.
-	SampleVmIds   []uint64 `protobuf:"fixed64,7,rep,packed,name=sample_vm_ids,json=sampleVmIds,proto3" json:"sample_vm_ids,omitempty"`
+	SampleVmIds []uint64 `protobuf:"fixed64,7,rep,packed,name=sample_vm_ids,json=sampleVmIds,proto3" json:"sample_vm_ids,omitempty"`
+	// Present if the name is that of a store node or a controller.
+	Machine       *HostlessMachine `protobuf:"bytes,8,opt,name=machine,proto3" json:"machine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,6 +306,66 @@ func (x *WaveHost) GetSampleVmIds() []uint64 {
 	return nil
 }
 
+func (x *WaveHost) GetMachine() *HostlessMachine {
+	if x != nil {
+		return x.Machine
+	}
+	return nil
+}
+
+// HostlessMachine has what Host would, for a machine on which no agent runs.
+type HostlessMachine struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsCordoned    bool                   `protobuf:"varint,1,opt,name=is_cordoned,json=isCordoned,proto3" json:"is_cordoned,omitempty"`
+	Maintenance   *HostMaintenance       `protobuf:"bytes,2,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostlessMachine) Reset() {
+	*x = HostlessMachine{}
+	mi := &file_internal_controller_record_wave_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostlessMachine) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostlessMachine) ProtoMessage() {}
+
+func (x *HostlessMachine) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_record_wave_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostlessMachine.ProtoReflect.Descriptor instead.
+func (*HostlessMachine) Descriptor() ([]byte, []int) {
+	return file_internal_controller_record_wave_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *HostlessMachine) GetIsCordoned() bool {
+	if x != nil {
+		return x.IsCordoned
+	}
+	return false
+}
+
+func (x *HostlessMachine) GetMaintenance() *HostMaintenance {
+	if x != nil {
+		return x.Maintenance
+	}
+	return nil
+}
+
 // HostMaintenance is what waves know about a host. It outlasts them.
 type HostMaintenance struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -321,7 +391,7 @@ type HostMaintenance struct {
 
 func (x *HostMaintenance) Reset() {
 	*x = HostMaintenance{}
-	mi := &file_internal_controller_record_wave_proto_msgTypes[2]
+	mi := &file_internal_controller_record_wave_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -333,7 +403,7 @@ func (x *HostMaintenance) String() string {
 func (*HostMaintenance) ProtoMessage() {}
 
 func (x *HostMaintenance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_wave_proto_msgTypes[2]
+	mi := &file_internal_controller_record_wave_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -346,7 +416,7 @@ func (x *HostMaintenance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostMaintenance.ProtoReflect.Descriptor instead.
 func (*HostMaintenance) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_wave_proto_rawDescGZIP(), []int{2}
+	return file_internal_controller_record_wave_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *HostMaintenance) GetWaveId() uint64 {
@@ -429,7 +499,7 @@ type MoveFailures struct {
 
 func (x *MoveFailures) Reset() {
 	*x = MoveFailures{}
-	mi := &file_internal_controller_record_wave_proto_msgTypes[3]
+	mi := &file_internal_controller_record_wave_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +511,7 @@ func (x *MoveFailures) String() string {
 func (*MoveFailures) ProtoMessage() {}
 
 func (x *MoveFailures) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_wave_proto_msgTypes[3]
+	mi := &file_internal_controller_record_wave_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +524,7 @@ func (x *MoveFailures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveFailures.ProtoReflect.Descriptor instead.
 func (*MoveFailures) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_wave_proto_rawDescGZIP(), []int{3}
+	return file_internal_controller_record_wave_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MoveFailures) GetOwnerAttemptId() uint64 {
@@ -489,7 +559,7 @@ var File_internal_controller_record_wave_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_wave_proto_rawDesc = "" +
 	"\n" +
-	"%internal/controller/record/wave.proto\x12\x13drainless.record.v1\x1a\x11api/v1/wave.proto\"\xc4\x05\n" +
+	"%internal/controller/record/wave.proto\x12\x13drainless.record.v1\x1a\x11api/v1/wave.proto\"\xf3\x05\n" +
 	"\x04Wave\x12)\n" +
 	"\x05drain\x18\x01 \x01(\v2\x13.drainless.v1.DrainR\x05drain\x120\n" +
 	"\x06policy\x18\x02 \x01(\v2\x18.drainless.v1.WavePolicyR\x06policy\x12-\n" +
@@ -507,7 +577,8 @@ const file_internal_controller_record_wave_proto_rawDesc = "" +
 	"\x17untouched_lost_vm_count\x18\r \x01(\rR\x14untouchedLostVmCount\x12/\n" +
 	"\blost_vms\x18\x0e \x03(\v2\x14.drainless.v1.LostVmR\alostVms\x12#\n" +
 	"\rsuspect_hosts\x18\x0f \x03(\tR\fsuspectHosts\x12,\n" +
-	"\x12outside_loss_hosts\x18\x10 \x03(\tR\x10outsideLossHosts\"\xff\x01\n" +
+	"\x12outside_loss_hosts\x18\x10 \x03(\tR\x10outsideLossHosts\x12-\n" +
+	"\x13stage_start_unix_ns\x18\x11 \x01(\x03R\x10stageStartUnixNs\"\xbf\x02\n" +
 	"\bWaveHost\x12\x17\n" +
 	"\awave_id\x18\x01 \x01(\x06R\x06waveId\x12*\n" +
 	"\x04host\x18\x02 \x01(\v2\x16.drainless.v1.WaveHostR\x04host\x12%\n" +
@@ -516,7 +587,12 @@ const file_internal_controller_record_wave_proto_rawDesc = "" +
 	"safeBootId\x12\x19\n" +
 	"\bclaim_id\x18\x05 \x01(\x06R\aclaimId\x12&\n" +
 	"\x0fhas_received_vm\x18\x06 \x01(\bR\rhasReceivedVm\x12\"\n" +
-	"\rsample_vm_ids\x18\a \x03(\x06R\vsampleVmIds\"\xf5\x02\n" +
+	"\rsample_vm_ids\x18\a \x03(\x06R\vsampleVmIds\x12>\n" +
+	"\amachine\x18\b \x01(\v2$.drainless.record.v1.HostlessMachineR\amachine\"z\n" +
+	"\x0fHostlessMachine\x12\x1f\n" +
+	"\vis_cordoned\x18\x01 \x01(\bR\n" +
+	"isCordoned\x12F\n" +
+	"\vmaintenance\x18\x02 \x01(\v2$.drainless.record.v1.HostMaintenanceR\vmaintenance\"\xf5\x02\n" +
 	"\x0fHostMaintenance\x12\x17\n" +
 	"\awave_id\x18\x01 \x01(\x06R\x06waveId\x12(\n" +
 	"\x10released_boot_id\x18\x02 \x01(\x06R\x0ereleasedBootId\x12&\n" +
@@ -546,30 +622,33 @@ func file_internal_controller_record_wave_proto_rawDescGZIP() []byte {
 	return file_internal_controller_record_wave_proto_rawDescData
 }
 
-var file_internal_controller_record_wave_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_controller_record_wave_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_controller_record_wave_proto_goTypes = []any{
 	(*Wave)(nil),            // 0: drainless.record.v1.Wave
 	(*WaveHost)(nil),        // 1: drainless.record.v1.WaveHost
-	(*HostMaintenance)(nil), // 2: drainless.record.v1.HostMaintenance
-	(*MoveFailures)(nil),    // 3: drainless.record.v1.MoveFailures
-	(*v1.Drain)(nil),        // 4: drainless.v1.Drain
-	(*v1.WavePolicy)(nil),   // 5: drainless.v1.WavePolicy
-	(v1.WaveState)(0),       // 6: drainless.v1.WaveState
-	(*v1.LostVm)(nil),       // 7: drainless.v1.LostVm
-	(*v1.WaveHost)(nil),     // 8: drainless.v1.WaveHost
+	(*HostlessMachine)(nil), // 2: drainless.record.v1.HostlessMachine
+	(*HostMaintenance)(nil), // 3: drainless.record.v1.HostMaintenance
+	(*MoveFailures)(nil),    // 4: drainless.record.v1.MoveFailures
+	(*v1.Drain)(nil),        // 5: drainless.v1.Drain
+	(*v1.WavePolicy)(nil),   // 6: drainless.v1.WavePolicy
+	(v1.WaveState)(0),       // 7: drainless.v1.WaveState
+	(*v1.LostVm)(nil),       // 8: drainless.v1.LostVm
+	(*v1.WaveHost)(nil),     // 9: drainless.v1.WaveHost
 }
 var file_internal_controller_record_wave_proto_depIdxs = []int32{
-	4, // 0: drainless.record.v1.Wave.drain:type_name -> drainless.v1.Drain
-	5, // 1: drainless.record.v1.Wave.policy:type_name -> drainless.v1.WavePolicy
-	6, // 2: drainless.record.v1.Wave.state:type_name -> drainless.v1.WaveState
-	7, // 3: drainless.record.v1.Wave.lost_vms:type_name -> drainless.v1.LostVm
-	8, // 4: drainless.record.v1.WaveHost.host:type_name -> drainless.v1.WaveHost
-	3, // 5: drainless.record.v1.HostMaintenance.move_failures:type_name -> drainless.record.v1.MoveFailures
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 0: drainless.record.v1.Wave.drain:type_name -> drainless.v1.Drain
+	6, // 1: drainless.record.v1.Wave.policy:type_name -> drainless.v1.WavePolicy
+	7, // 2: drainless.record.v1.Wave.state:type_name -> drainless.v1.WaveState
+	8, // 3: drainless.record.v1.Wave.lost_vms:type_name -> drainless.v1.LostVm
+	9, // 4: drainless.record.v1.WaveHost.host:type_name -> drainless.v1.WaveHost
+	2, // 5: drainless.record.v1.WaveHost.machine:type_name -> drainless.record.v1.HostlessMachine
+	3, // 6: drainless.record.v1.HostlessMachine.maintenance:type_name -> drainless.record.v1.HostMaintenance
+	4, // 7: drainless.record.v1.HostMaintenance.move_failures:type_name -> drainless.record.v1.MoveFailures
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_record_wave_proto_init() }
@@ -583,7 +662,7 @@ func file_internal_controller_record_wave_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_record_wave_proto_rawDesc), len(file_internal_controller_record_wave_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,13 +6,13 @@ import (
 	"drainless/internal/controller/core/placement"
 )
 
-// stageGrowthFactor is the most hosts that a stage may have per proven host.
-const stageGrowthFactor = 4
+// StageGrowthFactor is the most hosts that a stage may have per proven host.
+const StageGrowthFactor = 4
 
 // GetStageSize returns the number of hosts in the stage that follows provenCount proofs.
 // unfinishedCount hosts of earlier stages are still out of service.
 func GetStageSize(firstStageSize, provenCount, unfinishedCount int) int {
-	return max(firstStageSize, stageGrowthFactor*provenCount-unfinishedCount)
+	return max(firstStageSize, StageGrowthFactor*provenCount-unfinishedCount)
 }
 
 // Batch is a set of hosts that a plan takes out of service together.
