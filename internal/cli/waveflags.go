@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"context"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -90,9 +92,31 @@ func (f *waveFlags) readHostNames(command *cobra.Command, client *apiclient.Clie
 	for index, known := range hosts {
 		knownNames[index] = known.Name
 	}
-	names, err := resolveHostList(list, knownNames)
+	if names, err := resolveHostList(list, knownNames); err == nil {
+		return names, nil
+	}
+	nodeNames, err := listStoreAndControllerNames(command.Context(), client)
+	if err != nil {
+		return nil, err
+	}
+	names, err := resolveHostList(list, slices.Compact(slices.Sorted(slices.Values(append(knownNames, nodeNames...)))))
 	if err != nil {
 		return nil, formatUsageError("--hosts %s: %w", f.hostListPath, err)
 	}
 	return names, nil
+}
+
+func listStoreAndControllerNames(ctx context.Context, client *apiclient.Client) (names []string, err error) {
+	stores, err := client.ListAllStores(ctx, &apiv1.ListStoresRequest{})
+	if err != nil {
+		return nil, err
+	}
+	for _, store := range stores {
+		names = append(names, store.Name)
+	}
+	cluster, err := client.GetClusterStatus(ctx, &apiv1.GetClusterStatusRequest{})
+	for _, controller := range cluster.GetControllers() {
+		names = append(names, controller.Name)
+	}
+	return names, err
 }

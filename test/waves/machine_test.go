@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	apiv1 "drainless/api/v1"
 	"drainless/internal/testing/cluster"
 )
 
@@ -62,9 +63,34 @@ func TestWaveWaitsForTheOtherNodesOfAMachine(t *testing.T) {
 
 func TestDrainReportsOnlyOneMachineOfAQuorumSafe(t *testing.T) {
 	c := startSharedMachines(t)
+	require.Contains(t, c.runCommand(1, "wave start %s", c.writeNames("store-0")), "shares its machine with host-0")
 	c.runCommand(0, "host drain host-0 --max-pause 30s")
 	require.Contains(t, c.runCommand(1, "host drain host-1"), "host-1 is not safe to reboot")
 	require.False(t, c.getHost("host-1").IsSafeToReboot)
 	c.runCommand(0, "host uncordon host-0")
 	require.Contains(t, c.runCommand(0, "host drain host-1"), "Safe to reboot: host-1")
+}
+
+func TestWavePatchesStoreNodesAndControllersOneOfAQuorumAtATime(t *testing.T) {
+	c := startConfiguredCluster(t, cluster.Config{Size: cluster.Size{HostCount: 1, StoreCount: 3, ControllerCount: 3}})
+	c.fillHosts(1, 1)
+	require.Contains(t, c.runCommand(2, "wave start %s", c.writeNames("store-0", "host-0")), "cannot be in one list")
+	for _, role := range []string{"store", "controller"} {
+		list := c.writeNames(role+"-0", role+"-1", role+"-2")
+		c.runCommand(0, "wave plan %s", list)
+		wave := c.startCommand("wave start --hook ./hook --health-period 100ms --first-stage 3 --max-hosts 3 %s", list)
+		for range 3 {
+			started := c.waitForHook()
+			started.finish(0)
+			c.waitForPhase(apiv1.WaveHostPhase_WAVE_HOST_PHASE_CHECKING)
+			require.Contains(t, c.runCommand(1, "host uncordon %s", started.host), "has not rebooted since")
+			c.GetNode(started.host).Kill()
+			time.Sleep(observationTime)
+			require.Nil(t, c.takeHook(), "two nodes are being patched at once")
+			require.NoError(t, c.GetNode(started.host).Start(t.Context()))
+		}
+		require.Contains(t, wave.waitForExit(0), "3 of 3 done")
+	}
+	require.NotRegexp(t, "store-|cordoned", c.runCommand(0, "host list"))
+	c.requireRunningCount(1)
 }

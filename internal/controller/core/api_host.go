@@ -36,14 +36,11 @@ func (c *Core) findHosts(names []string) ([]*host, error) {
 	return hosts, nil
 }
 
-// mutateHosts applies an idempotent mutate to each host in a group of its own, so that a long list
-// needs no large transaction. A retry completes a partial run. check, if not nil, may refuse the list.
-func (c *Core) mutateHosts(requestID uint64, names []string, check func([]*host) error, mutate func(h *host, hostCount int)) error {
+// mutateHosts applies an idempotent mutate to each host of selectHosts in a group of its own,
+// so that a long list needs no large transaction. A retry completes a partial run.
+func (c *Core) mutateHosts(requestID uint64, selectHosts func() ([]*host, error), mutate func(h *host, hostCount int)) error {
 	_, err := c.applyOnce(requestID, func() (uint64, error) {
-		hosts, err := c.findHosts(names)
-		if err == nil && check != nil {
-			err = check(hosts)
-		}
+		hosts, err := selectHosts()
 		if err != nil {
 			return 0, err
 		}
@@ -57,15 +54,20 @@ func (c *Core) mutateHosts(requestID uint64, names []string, check func([]*host)
 }
 
 func (c *Core) setCordoned(h *host, isCordoned bool) {
-	updateFlag(&h.IsCordoned, isCordoned, &c.counts.cordonedHosts)
-	c.save(h.Host)
+	if h.isHostless {
+		h.IsCordoned = isCordoned
+	} else {
+		updateFlag(&h.IsCordoned, isCordoned, &c.counts.cordonedHosts)
+	}
+	c.saveHost(h)
 	c.updatePlacement(h)
 	c.hostQueue.push(h)
 }
 
 // CordonHosts implements the operator API.
 func (c *Core) CordonHosts(request *apiv1.CordonHostsRequest) (*apiv1.CordonHostsResponse, error) {
-	return &apiv1.CordonHostsResponse{}, c.mutateHosts(request.RequestId, request.Names, nil, func(h *host, _ int) {
+	selectHosts := func() ([]*host, error) { return c.findHosts(request.Names) }
+	return &apiv1.CordonHostsResponse{}, c.mutateHosts(request.RequestId, selectHosts, func(h *host, _ int) {
 		c.setCordoned(h, true)
 		if member := h.waveHost; member != nil {
 			member.stored.StaysCordoned, member.candidate.StaysCordoned = true, true
@@ -76,15 +78,16 @@ func (c *Core) CordonHosts(request *apiv1.CordonHostsRequest) (*apiv1.CordonHost
 
 // UncordonHosts implements the operator API.
 func (c *Core) UncordonHosts(request *apiv1.UncordonHostsRequest) (*apiv1.UncordonHostsResponse, error) {
-	checkReboots := func(hosts []*host) error {
+	selectHosts := func() ([]*host, error) {
+		hosts, err := c.findMachines(request.Names)
 		for _, h := range hosts {
 			if cause := c.findRebootCause(h); cause != "" && !request.Force {
-				return newStateError("host %s may be about to reboot: %s. If it certainly will not, use --force", h.Name, cause)
+				return nil, newStateError("%s may be about to reboot: %s. If it certainly will not, use --force", h.Name, cause)
 			}
 		}
-		return nil
+		return hosts, err
 	}
-	return &apiv1.UncordonHostsResponse{}, c.mutateHosts(request.RequestId, request.Names, checkReboots, func(h *host, _ int) {
+	return &apiv1.UncordonHostsResponse{}, c.mutateHosts(request.RequestId, selectHosts, func(h *host, _ int) {
 		for _, v := range h.vms {
 			if a := v.attempt; a != nil && a.wave != nil && a.source == h && a.State == migrationInProgress {
 				c.requestCancellation(a)
@@ -109,8 +112,11 @@ func (c *Core) DrainHosts(request *apiv1.DrainHostsRequest) (query Query[*apiv1.
 		return query, newInvalidError("concurrency is %d, expected at most %d", request.Concurrency, maxConcurrency)
 	}
 	waveID := cmp.Or(request.RequestId, c.newID())
-	checkOptions := func(hosts []*host) error { return c.checkHostOptions(hosts, request.Options) }
-	err = c.mutateHosts(waveID, request.Names, checkOptions, func(h *host, hostCount int) {
+	selectHosts := func() ([]*host, error) {
+		hosts, err := c.findHosts(request.Names)
+		return hosts, cmp.Or(err, c.checkHostOptions(hosts, request.Options))
+	}
+	err = c.mutateHosts(waveID, selectHosts, func(h *host, hostCount int) {
 		w := c.getWave(waveID)
 		if w == nil {
 			c.evictWaves(false)

@@ -92,14 +92,14 @@ func (c *Core) selectWaveHosts(request *apiv1.StartWaveRequest) (hosts []*host, 
 			return nil, nil, status.Errorf(codes.NotFound, "no host has the labels %.100q", labels)
 		}
 	default:
-		if hosts, err = c.findHosts(request.GetNames()); err != nil {
+		if hosts, err = c.findMachines(request.GetNames()); err != nil {
 			return nil, nil, err
 		}
 	}
 	if policy, err = c.completePolicy(request.Policy, len(hosts)); err != nil {
 		return nil, nil, err
 	}
-	return hosts, policy, c.checkHostOptions(hosts, policy.Options)
+	return hosts, policy, cmp.Or(c.checkHostless(hosts), c.checkHostOptions(hosts, policy.Options))
 }
 
 // StartWave implements the operator API. Each host joins in a group of its own,
@@ -132,7 +132,7 @@ func (c *Core) StartWave(request *apiv1.StartWaveRequest) (query Query[*apiv1.Wa
 			if _, isMember := w.patch.members.Get(h.Name); !isMember {
 				c.endGroup()
 				stored := &record.WaveHost{WaveId: w.Id, StaysCordoned: h.IsCordoned, Host: &apiv1.WaveHost{Name: h.Name, Phase: hostQueued}}
-				c.save(c.addWaveHost(w, stored).stored)
+				c.save(c.addWaveHost(w, stored, h).stored)
 				c.setWave(h, w)
 			}
 		}

@@ -55,6 +55,9 @@ func (c *Core) ClaimWaveHosts(request *apiv1.ClaimWaveHostsRequest) (*apiv1.Clai
 		}
 	}
 	for _, member := range w.patch.phases[hostSafe].Values() {
+		if member.host.isHostless {
+			c.refreshHostless(member.host)
+		}
 		if h := member.host; w.isRunning() && len(response.Names) < int(request.MaxCount) && c.findUnsafeCause(h) == nil {
 			// A reboot before the hook does not count.
 			c.releaseMachine(h)
@@ -71,7 +74,7 @@ func (c *Core) ClaimWaveHosts(request *apiv1.ClaimWaveHostsRequest) (*apiv1.Clai
 // AcknowledgePatch implements the operator API.
 func (c *Core) AcknowledgePatch(request *apiv1.AcknowledgePatchRequest) (*apiv1.AcknowledgePatchResponse, error) {
 	_, err := c.applyOnce(request.RequestId, func() (uint64, error) {
-		hosts, err := c.findHosts(request.Names)
+		hosts, err := c.findMachines(request.Names)
 		if err != nil {
 			return 0, err
 		}

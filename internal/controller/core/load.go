@@ -98,6 +98,7 @@ func (c *Core) loadDisksAndVMs(diskRecords []*record.Disk, vmRecords []*record.V
 // seconds in a large fleet, so that those do not count against the nodes.
 func (c *Core) Start(now time.Time) {
 	c.now, c.startTime = now, now
+	c.indexHostless()
 	c.StartWarmup()
 }
 

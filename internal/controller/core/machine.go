@@ -20,13 +20,18 @@ func (c *Core) indexMachine(h *host) {
 	}
 }
 
+// occupiesMachine is false for a removed host, and for a hostless one that no wave concerns.
+func (h *host) occupiesMachine() bool {
+	return !h.IsRemoved && (!h.isHostless || h.IsCordoned || h.WaveId != 0)
+}
+
 // getMachineHost returns the host on a machine, or nil. An id that several hosts have names no
 // machine: they are clones of one system image, or the processes of a test cluster.
 func (c *Core) getMachineHost(machineID string) *host {
 	var found *host
 	for _, h := range c.hostsByMachine[machineID] {
 		switch {
-		case h.IsRemoved:
+		case !h.occupiesMachine():
 		case found != nil:
 			return nil
 		default:
@@ -38,7 +43,7 @@ func (c *Core) getMachineHost(machineID string) *host {
 
 // listMachineNodes returns the store nodes and the controllers that a reboot of the host stops.
 func (c *Core) listMachineNodes(h *host) (stores, controllers []string) {
-	if c.getMachineHost(h.machineKey) != h {
+	if !h.isHostless && c.getMachineHost(h.machineKey) != h {
 		return nil, nil
 	}
 	return c.listStoresOnMachine(h.machineKey), c.listControllersOnMachine(h.machineKey)

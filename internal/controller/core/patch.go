@@ -93,8 +93,8 @@ func (c *Core) getLatestPatchWave() (latest *wave) {
 	return latest
 }
 
-func (c *Core) addWaveHost(w *wave, stored *record.WaveHost) *waveHost {
-	member := &waveHost{WaveHost: stored.Host, stored: stored, wave: w, host: c.getOrAddHost(stored.Host.Name)}
+func (c *Core) addWaveHost(w *wave, stored *record.WaveHost, h *host) *waveHost {
+	member := &waveHost{WaveHost: stored.Host, stored: stored, wave: w, host: h}
 	c.updatePlacement(member.host)
 	member.candidate = admission.Candidate{Host: &member.host.load, StaysCordoned: stored.StaysCordoned}
 	w.patch.members.Load(member.Name, member)
@@ -115,7 +115,9 @@ func (m *waveHost) addToIndexes() {
 		patch.unproven.Set(m.Name, m)
 	}
 	if m.Phase < hostDone {
-		m.host.waveHost = m
+		if m.host.waveHost = m; m.host.isHostless {
+			m.host.hostlessRecord = m.stored
+		}
 	}
 	if m.Phase == hostDraining {
 		patch.lastRank++
@@ -276,6 +278,12 @@ func (c *Core) reconcilePatch(w *wave) {
 
 // checkWave applies everything that depends on time.
 func (c *Core) checkWave(w *wave) {
+	w.patch.members.Scan(func(_ string, member *waveHost) bool {
+		if member.host.isHostless {
+			c.refreshHostless(member.host)
+		}
+		return member.host.isHostless
+	})
 	c.checkPatchedHosts(w)
 	for phase := hostDraining; phase <= hostChecking; phase++ {
 		for _, member := range w.patch.phases[phase].Values() {

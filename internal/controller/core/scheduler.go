@@ -23,6 +23,7 @@ type schedulerState struct {
 	rollout        string
 	groups         map[string]*group
 	hostsByMachine map[string][]*host
+	hostlessByName map[string]*host
 	waves          btree.Map[uint64, *wave]
 	// fleetLimitedWaves wait for Config.MaxMigrations.
 	fleetLimitedWaves []*wave
@@ -44,6 +45,9 @@ type hostSchedule struct {
 	machineCheckTime time.Time
 	// hookReportTime is when a runner last reported its hook, or zero if none has in this term.
 	hookReportTime time.Time
+	// hostlessRecord is where a hostless host is saved. It is nil until its first wave.
+	isHostless     bool
+	hostlessRecord *record.WaveHost
 }
 
 // vmSchedule is the scheduler's part of a VM.
@@ -63,7 +67,7 @@ type vmSchedule struct {
 }
 
 func newSchedulerState() schedulerState {
-	return schedulerState{groups: map[string]*group{}, hostsByMachine: map[string][]*host{}}
+	return schedulerState{groups: map[string]*group{}, hostsByMachine: map[string][]*host{}, hostlessByName: map[string]*host{}}
 }
 
 // loadWaveHosts follows the loading of waves and hosts.
@@ -73,8 +77,13 @@ func (c *Core) loadWaveHosts(records []record.Record) error {
 		if w == nil || w.patch == nil {
 			return fmt.Errorf("%w: host %q is in wave %016x, which has no record", ErrInconsistent, value.Host.Name, value.WaveId)
 		}
-		upgradeWaveHost(w, value, c.getOrAddHost(value.Host.Name))
-		c.addWaveHost(w, value)
+		if value.Machine != nil {
+			c.addWaveHost(w, value, c.loadHostless(w, value))
+			continue
+		}
+		h := c.getOrAddHost(value.Host.Name)
+		upgradeWaveHost(w, value, h)
+		c.addWaveHost(w, value, h)
 	}
 	for _, h := range c.hostsByName.Values() {
 		c.indexMachine(h)

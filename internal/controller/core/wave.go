@@ -123,7 +123,7 @@ func (c *Core) setWave(h *host, w *wave) {
 		w.hosts.Set(h.Name, h)
 		c.save(w.stored)
 	}
-	c.save(h.Host)
+	c.saveHost(h)
 	c.queueHostAndVMs(h)
 }
 

@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -137,7 +138,7 @@ func (g *Gateway) runLink(ctx context.Context, leadership *record.Leadership, te
 	if err != nil {
 		return err
 	}
-	if err := stream.Send(&relay.Batch{Address: g.config.Address, Origin: g.config.Origin, Term: leadership.Term, Features: feature.ListNames()}); err != nil {
+	if err := stream.Send(&relay.Batch{Address: g.config.Address, ProcessId: processID, Origin: g.config.Origin, Term: leadership.Term, Features: feature.ListNames()}); err != nil {
 		return err
 	}
 	link := &leaderLink{ctx: ctx, queue: make(chan *relay.Envelope, maxQueuedEnvelopes)}
@@ -176,3 +177,6 @@ func (g *Gateway) ConnectHost(stream nodepb.HostService_ConnectHostServer) error
 func (g *Gateway) ConnectStore(stream nodepb.StoreService_ConnectStoreServer) error {
 	return serveNode(g, pki.RoleStore, stream, &storeMirror{})
 }
+
+// processID lets a wave see that this controller has restarted.
+var processID = rand.Uint64()

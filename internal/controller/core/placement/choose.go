@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/dustin/go-humanize"
@@ -162,7 +163,7 @@ func (f *Fleet) Choose(v *VM, restrictions Restrictions) (chosen *Host, err erro
 func (f *Fleet) chooseUnreserved(v *VM, restrictions Restrictions) (*Host, error) {
 	p := f.pools[v.Spec.Pool]
 	if p == nil || p.byRank.Len() <= 1 && !slices.ContainsFunc(p.byRank.Items(), func(h *Host) bool { return !slices.Contains(v.boundHosts, h) }) {
-		if v.Spec.Pool == "" && (len(f.pools) > 1 || len(f.pools) == 1 && p == nil) {
+		if v.Spec.Pool == "" && slices.ContainsFunc(slices.Collect(maps.Values(f.pools)), func(other *pool) bool { return other != p && other.freeBytes > 0 }) {
 			return nil, &Error{VM: v, cause: causeOnlyLabelledHosts}
 		}
 		return nil, &Error{VM: v, cause: causeNoHost}
