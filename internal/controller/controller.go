@@ -157,7 +157,8 @@ func (d *daemon) runTerms(ctx context.Context, election *etcd.Election) error {
 		err = current.Run(ctx, core.Config{
 			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 			Signer: d.signer, Verifier: config.Credentials.GrantVerifier(), ValidateSpec: drivers.ValidateSpec, Logger: config.Logger,
-			Features: feature.List(), EtcdMembers: d.member.ListNames(),
+			CheckHandoffOptions: drivers.CheckHandoffOptions,
+			Features:            feature.List(), EtcdMembers: d.member.ListNames(),
 			StoreDeadAfter: config.StoreDeadAfter, MaxRebuilds: config.MaxRebuilds, MigrationHistory: config.MigrationHistory,
 			MaxMigrations: config.MaxMigrations, AttemptTimeout: config.AttemptTimeout, OnAttemptEnded: d.attemptObserver.ObserveFinalAttempt,
 		}, records, func() {

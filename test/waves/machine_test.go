@@ -26,6 +26,7 @@ func startSharedMachines(t *testing.T) *testCluster {
 }
 
 func TestWaveWaitsForTheOtherNodesOfAMachine(t *testing.T) {
+	t.Parallel()
 	for absentRole, expected := range map[string]string{"store": "also runs store node", "controller": "also runs controller"} {
 		t.Run(absentRole, func(t *testing.T) {
 			c := startSharedMachines(t)

@@ -17,6 +17,7 @@ import (
 const hostSafe = apiv1.WaveHostPhase_WAVE_HOST_PHASE_SAFE
 
 func TestPatchThatCrashesHostsReachesOnlyTheFirstStage(t *testing.T) {
+	t.Parallel()
 	for _, mode := range []string{"--hook ./hook", "--acknowledge", ""} {
 		t.Run("mode="+mode, func(t *testing.T) {
 			c := startCluster(t, 8)
@@ -97,6 +98,7 @@ func TestPowerLossOfEveryMachineHaltsTheWaveAndNamesTheVMs(t *testing.T) {
 }
 
 func TestPatchThatBreaksTheVMMReachesOnlyTheFirstStage(t *testing.T) {
+	t.Parallel()
 	// The health check of a host that had no VM starts none.
 	for firstHost, expected := range []string{"the health check failed", "attempts to move a VM to the host have failed"} {
 		t.Run(expected, func(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 const observationTime = time.Second
 
 func TestHookOutlivesItsCommandAndRunsOnce(t *testing.T) {
+	t.Parallel()
 	for _, signal := range []syscall.Signal{syscall.SIGHUP, syscall.SIGKILL} {
 		t.Run(signal.String(), func(t *testing.T) {
 			c := startCluster(t, 3)
@@ -98,6 +99,7 @@ func TestRebootBeforeTheHookDoesNotCount(t *testing.T) {
 }
 
 func TestInterruptedCommandLetsItsHooksFinish(t *testing.T) {
+	t.Parallel()
 	for flags, expected := range map[string]string{"": "interrupted", "--timeout 8s": "--timeout 8s has passed"} {
 		t.Run(expected, func(t *testing.T) {
 			c := startCluster(t, 2)

@@ -34,6 +34,7 @@ func TestHostWhoseVMsHaveNowhereToGoFailsUncordoned(t *testing.T) {
 }
 
 func TestSmallVMsLeaveRoomForALargeOne(t *testing.T) {
+	t.Parallel()
 	for _, command := range []string{"wave start --no-reboot --health-period 100ms --hosts host-0-1.txt", "host drain host-0"} {
 		t.Run(command[:10], func(t *testing.T) {
 			c := startCluster(t, 3)
@@ -50,6 +51,7 @@ func TestSmallVMsLeaveRoomForALargeOne(t *testing.T) {
 }
 
 func TestAbortAndUncordonCancelThrottledMigrations(t *testing.T) {
+	t.Parallel()
 	for _, command := range []string{"wave abort", "host uncordon host-0"} {
 		t.Run(command, func(t *testing.T) {
 			c := startCluster(t, 2)
@@ -92,6 +94,7 @@ func TestGroupWaitsForABusyHostInAnUnusedRack(t *testing.T) {
 }
 
 func TestSlowHostLeavesSlotsToTheOthers(t *testing.T) {
+	t.Parallel()
 	for _, command := range []string{"host drain host-0 host-1 host-2", "wave start --first-stage 3 --max-hosts 3 --hosts host-0-3.txt"} {
 		t.Run(command[:10], func(t *testing.T) {
 			c := startCluster(t, 4)

@@ -187,7 +187,7 @@ func (c *Core) advanceAttempt(v *vm) {
 		// A new leader must show this even while the source is disconnected.
 		c.save(a.stored)
 	}
-	c.updateSlot(v, a)
+	c.updateSlot(a)
 }
 
 // advanceSource drives a source that has reported no result, and reports whether it never will.

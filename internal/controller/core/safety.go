@@ -48,7 +48,7 @@ func (c *Core) findReleaseCause(h *host) string {
 		case w.stored.State == waveHalted:
 			return "its wave has halted"
 		case w.patch.silentHost != nil:
-			return fmt.Sprintf("its wave waits for %s, which has disconnected since its patch", w.patch.silentHost.Name)
+			return "its wave is " + w.patch.describeSilentHost()
 		case member.Stage == w.stored.StageNumber && len(w.patch.gatingHosts) > 0:
 			return "its stage is " + w.patch.describeMissingProofs(w.patch.gatingHosts)
 		case h.hasOpenHook():

@@ -132,7 +132,7 @@ func (w *wave) isRunning() bool { return w.patch == nil || w.stored.State == wav
 
 // updateSlot frees the slot of an attempt that only a repair or an operator can
 // end. One that resumes counts again, which delays new attempts.
-func (c *Core) updateSlot(v *vm, a *attempt) {
+func (c *Core) updateSlot(a *attempt) {
 	if a.wave == nil {
 		return
 	}

@@ -55,6 +55,9 @@ func (c *Core) findHealthCause(member *waveHost) string {
 		return "waiting for the host to reboot"
 	case c.now.Sub(h.connectTime) < healthPeriod || c.now.Sub(member.checkStart) < healthPeriod:
 		return "waiting for the host to stay connected for the health period"
+	case member.wave.patch.silentHost != nil:
+		// The wave must not end as a success before that host's VMs are accounted for.
+		return member.wave.patch.describeSilentHost()
 	}
 	return c.findAbsentNode(h)
 }

@@ -197,6 +197,10 @@ func (c *Core) checkPatchedHosts(w *wave) {
 	}
 }
 
+func (p *patchState) describeSilentHost() string {
+	return fmt.Sprintf("waiting for %s, which has disconnected since its patch", p.silentHost.Name)
+}
+
 func listVMNames(vms []*vm) []string {
 	names := make([]string, len(vms))
 	for index, v := range vms {

@@ -195,7 +195,7 @@ func (c *Core) buildStageView(w *wave) *apiv1.WaveStage {
 	case len(patch.gatingHosts) > 0:
 		view.Reason = patch.describeMissingProofs(patch.gatingHosts)
 	case patch.silentHost != nil:
-		view.Reason = fmt.Sprintf("waiting for %s, which has disconnected since its patch", patch.silentHost.Name)
+		view.Reason = patch.describeSilentHost()
 	case view.IsFinal:
 	case !w.isStagePatched():
 		view.Reason = fmt.Sprintf("waiting for %d of its hosts to be patched", queuedCount+patch.countOutOfService())
