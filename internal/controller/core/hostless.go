@@ -55,7 +55,7 @@ func (c *Core) refreshHostless(h *host) {
 	bootID := h.BootId
 	if s, _ := c.storage.GetStores().Get(h.Name); s != nil {
 		h.Origin, h.FailureDomain = &nodepb.Origin{MachineId: s.MachineId}, s.FailureDomain
-		isConnected, bootID = s.IsConnected(), s.Position.GetIncarnation()+uint64(s.Position.GetBootCount())
+		isConnected, bootID = s.IsConnected(), s.Position.GetIncarnation()+s.Position.GetBootCount()
 	} else if known, _ := c.controllers.Get(h.Name); known != nil {
 		h.Origin = &nodepb.Origin{MachineId: known.MachineId}
 		isConnected, bootID = c.healthyControllers.Contains(h.Name), known.ProcessId
