@@ -877,7 +877,8 @@ func (x *WavePolicy) GetFirstStageHostCount() uint32 {
 type StartWaveRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// Exactly one of these selects the hosts. They are taken in the order of their names.
+	// Exactly one of these selects the hosts. Names may instead all be those of store
+	// nodes and controllers on machines without a host.
 	Names         []string          `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
 	Labels        map[string]string `protobuf:"bytes,3,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Policy        *WavePolicy       `protobuf:"bytes,4,opt,name=policy,proto3" json:"policy,omitempty"`
