@@ -29,7 +29,8 @@ type backlog struct {
 	// nextIndex is the number of frames that have entered the tap's queue since the mirror
 	// started, and unreadIndex the first of them that the VMM may not have read.
 	nextIndex, unreadIndex int64
-	// The offset is at least minOffset. It is at most maxOffset if any sample has met an empty queue.
+	// The offset is at least minOffset. It is at most maxOffset if the sample with the fewest
+	// queued and concurrent frames had no queued one. Both are exact after a sample with neither.
 	minOffset, maxOffset int64
 	lastSample           *tapSample
 	lastFrameTime        time.Time

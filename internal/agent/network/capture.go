@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/procfs"
 	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 
 	"drainless/internal/agent/task"
 )
@@ -23,10 +24,13 @@ type capture struct {
 	isFrozen bool
 }
 
-// capturedNIC is guarded by its mirror's mutex.
 type capturedNIC struct {
 	nic
-	mirror          *mirror
+	mirror *mirror
+	// pinnedEntry is in the bridge's forwarding table, or nil.
+	pinnedEntry *netlink.Neigh
+
+	// The mirror's mutex guards the remaining fields.
 	backlog         backlog
 	uncertainFrames [][]byte
 	// hasMoved is set by a frame that the guest has sent from its destination.
@@ -45,14 +49,39 @@ func startCapture(nics []nic) (*capture, error) {
 			captured.mirror, err = startMirror(device.tapName, forwarderPriority, offloads,
 				func(frame []byte) { c.handleFrame(captured, frame) }, netlink.HANDLE_MIN_EGRESS)
 		}
+		if err == nil {
+			c.nics = append(c.nics, captured)
+			err = captured.pinAddress()
+		}
 		if err != nil {
 			c.close()
 			return nil, err
 		}
-		c.nics = append(c.nics, captured)
 	}
 	c.sampleTaps(false)
 	return c, nil
+}
+
+// pinAddress keeps the bridge from learning that the guest has moved. It would then drop
+// the frames of senders that learn it later, which arrive on the guest's new port.
+func (n *capturedNIC) pinAddress() error {
+	if n.network.Bridge == "" {
+		return nil
+	}
+	n.pinnedEntry = &netlink.Neigh{
+		Family: unix.AF_BRIDGE, LinkIndex: n.mirror.guestLink.Attrs().Index, HardwareAddr: n.address,
+		State: netlink.NUD_NOARP, Flags: netlink.NTF_MASTER | netlink.NTF_STICKY,
+	}
+	return netlink.NeighSet(n.pinnedEntry)
+}
+
+func (c *capture) unpinAddresses() {
+	for _, n := range c.nics {
+		if n.pinnedEntry != nil {
+			_ = netlink.NeighDel(n.pinnedEntry) // The entry may have ended with the tap.
+			n.pinnedEntry = nil
+		}
+	}
 }
 
 func (n *nic) isSenderOf(frame []byte) bool { return bytes.Equal(getSourceAddress(frame), n.address) }
@@ -174,6 +203,7 @@ func countRefusedFrames(nics []nic) (refusedCount uint64) {
 }
 
 func (c *capture) close() {
+	c.unpinAddresses()
 	for _, n := range c.nics {
 		n.mirror.close()
 	}

@@ -18,6 +18,8 @@ const (
 	// maxForwardingTime after the source has heard that the guest runs.
 	quietTime         = 200 * time.Millisecond
 	maxForwardingTime = 5 * time.Second
+	// maxPinnedTime is how long senders on the source's own bridge take the detour.
+	maxPinnedTime = time.Second
 )
 
 // Forwarder is the source's side of one attempt, from before pre-copy until the
@@ -118,6 +120,9 @@ func (f *Forwarder) sendUntilFollowed(ticks <-chan time.Time) (totalCount uint64
 			moveTime = time.Now()
 		}
 		isLast := hasMoved && (f.capture.hasNetworkFollowed(quietTime) || time.Since(moveTime) >= maxForwardingTime)
+		if isLast || time.Since(moveTime) >= maxPinnedTime {
+			f.capture.unpinAddresses()
+		}
 		sentCount, err := f.capture.sendFrames(f.peer)
 		if totalCount += sentCount; err != nil || isLast {
 			return totalCount, err

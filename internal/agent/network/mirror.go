@@ -83,7 +83,9 @@ func addFilterHooks(link netlink.Link) error {
 func newFilter(link netlink.Link, hook uint32, priority uint16, action netlink.Action) netlink.Filter {
 	return &netlink.U32{
 		FilterAttrs: netlink.FilterAttrs{LinkIndex: link.Attrs().Index, Parent: hook, Priority: priority, Protocol: unix.ETH_P_ALL},
-		Actions:     []netlink.Action{action},
+		// The default selector has a key, which a frame of under 18 bytes does not match.
+		Sel:     &netlink.TcU32Sel{Flags: netlink.TC_U32_TERMINAL},
+		Actions: []netlink.Action{action},
 	}
 }
 

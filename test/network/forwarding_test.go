@@ -1,0 +1,89 @@
+package network
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"drainless/internal/agent/network"
+)
+
+// stopWithQueuedFrames leaves frames 3 and 4 read by the VMM, and 5 and 6 in the tap.
+func stopWithQueuedFrames(t *testing.T, source, destination *host) {
+	source.uplink.send(clientAddress, guestAddress, "0")
+	source.guest.requireReceived("0")
+	source.migrate(t, destination, func() {
+		source.uplink.send(clientAddress, guestAddress, "1", "2", "3", "4", "5", "6")
+		source.guest.requireReceived("1", "2", "3", "4")
+	})
+}
+
+func TestDestinationGetsEachUndeliveredFrameOnceAndInOrder(t *testing.T) {
+	source, destination := startHosts(t, "source")
+	destination.uplink.send(clientAddress, broadcastAddress, "broadcast before the pause")
+	destination.uplink.send(guestAddress, broadcastAddress, "own frame before the pause")
+	stopWithQueuedFrames(t, source, destination)
+	require.NoError(t, destination.instance.Resume(t.Context()))
+	destination.guest.requireReceived("3", "4", "5", "6")
+
+	destination.uplink.send(clientAddress, broadcastAddress, "broadcast")
+	source.uplink.send(clientAddress, broadcastAddress, "broadcast")
+	source.uplink.send(clientAddress, guestAddress, "same", "same")
+	destination.guest.requireReceived("broadcast", "same", "same")
+
+	destination.guest.send(nestedAddress, broadcastAddress, "own frame")
+	destination.uplink.requireReceived("own frame")
+	source.uplink.send(nestedAddress, broadcastAddress, "own frame")
+	source.uplink.send(guestAddress, broadcastAddress, "announcement")
+	source.uplink.send(clientAddress, guestAddress, "from a sender that has not heard it yet")
+	destination.guest.requireReceived("from a sender that has not heard it yet")
+
+	require.Equal(t, network.Counts{ForwardedCount: 7}, source.getForwarder(t).Finish())
+}
+
+func TestRollbackKeepsTheQueueAndRepeatsWhatTheVMMMayHaveDiscarded(t *testing.T) {
+	source, destination := startHosts(t, "source")
+	stopWithQueuedFrames(t, source, destination)
+	require.NoError(t, destination.instance.Close())
+	source.uplink.send(clientAddress, guestAddress, "7")
+	require.NoError(t, source.instance.Resume(t.Context()))
+	source.uplink.send(clientAddress, guestAddress, "8")
+	source.guest.requireReceived("5", "6", "7", "3", "4", "8")
+	require.Zero(t, source.getForwarder(t).Cancel())
+
+	source.getForwarder(t).Wait()
+	source.uplink.send(guestAddress, broadcastAddress, "the address has moved")
+	source.uplink.send(clientAddress, guestAddress, "arrives only if the address is still pinned")
+	source.uplink.send(clientAddress, broadcastAddress, "last")
+	source.guest.requireReceived("the address has moved", "last")
+}
+
+func TestFramesBeyondTheQueueAreCountedAsDropped(t *testing.T) {
+	const queueLength, excessCount = 4096, 100
+	flood := slices.Repeat([]string{"flood"}, queueLength+excessCount)
+	source, destination := startHosts(t, "source")
+	source.migrate(t, destination, func() {})
+	source.uplink.send(clientAddress, guestAddress, flood...)
+	require.Equal(t, network.Counts{DroppedCount: excessCount}, source.getForwarder(t).Cancel())
+	source.guest.requireReceived(flood[:queueLength]...)
+}
+
+func TestForwardingEndsWithoutAnAnnouncement(t *testing.T) {
+	source, destination := startHosts(t, "source")
+	stopWithQueuedFrames(t, source, destination)
+	require.Equal(t, network.Counts{ForwardedCount: 4}, source.getForwarder(t).Finish())
+}
+
+func TestUnconfirmedFramesAreCountedAsDropped(t *testing.T) {
+	source, destination := startHosts(t, "source")
+	stopWithQueuedFrames(t, source, destination)
+	require.NoError(t, destination.instance.Close())
+	require.Equal(t, network.Counts{DroppedCount: 4}, source.getForwarder(t).Finish())
+}
+
+func TestOnlyTheSourceMayForward(t *testing.T) {
+	other, destination := startHosts(t, "other")
+	other.migrate(t, destination, func() {})
+	require.Nil(t, other.driver.FindForwarder(t.Name()+"other"))
+}
