@@ -193,13 +193,18 @@ func (c *capture) countDroppedFrames() (droppedCount uint64) {
 	return droppedCount
 }
 
-// countRefusedFrames returns how many frames the guest's taps have had no room for, in their lifetime.
-func countRefusedFrames(nics []nic) (refusedCount uint64) {
-	counters := readInterfaceCounters()
-	for _, device := range nics {
-		refusedCount += counters[device.tapName].TxDropped
+// newRefusedFrameCounter counts the frames that the guest's taps have no room for from now on.
+func newRefusedFrameCounter(nics []nic) (countRefusedFrames func() uint64) {
+	earlierCounters := readInterfaceCounters()
+	return func() (refusedCount uint64) {
+		counters := readInterfaceCounters()
+		for _, device := range nics {
+			if line, exists := counters[device.tapName]; exists {
+				refusedCount += line.TxDropped - earlierCounters[device.tapName].TxDropped
+			}
+		}
+		return refusedCount
 	}
-	return refusedCount
 }
 
 func (c *capture) close() {

@@ -25,13 +25,11 @@ const (
 // Forwarder is the source's side of one attempt, from before pre-copy until the
 // network has followed the guest. It is safe for concurrent use.
 type Forwarder struct {
-	AttemptID uint64
-	nics      []nic
-	capture   *capture
-	peer      *connection
-	logger    *slog.Logger
-	// earlierRefusedCount is countRefusedFrames at the start.
-	earlierRefusedCount uint64
+	AttemptID          uint64
+	capture            *capture
+	peer               *connection
+	logger             *slog.Logger
+	countRefusedFrames func() uint64
 
 	// Each context ends when its event has happened.
 	guestStopped, guestMoved, cancelled      context.Context
@@ -42,7 +40,7 @@ type Forwarder struct {
 }
 
 func (i *instance) startForwarder(ctx context.Context, command *nodepb.StartAttempt) (f *Forwarder, err error) {
-	f = &Forwarder{AttemptID: command.Assignment.AttemptId, nics: i.nics, logger: i.logger, earlierRefusedCount: countRefusedFrames(i.nics), ended: make(chan struct{})}
+	f = &Forwarder{AttemptID: command.Assignment.AttemptId, logger: i.logger, countRefusedFrames: newRefusedFrameCounter(i.nics), ended: make(chan struct{})}
 	if f.peer, err = dialReceiver(ctx, i.driver.config.Transport, command); err != nil {
 		return nil, err
 	}
@@ -147,7 +145,7 @@ func (f *Forwarder) Finish() Counts {
 // Cancel follows any other attempt, and does not wait.
 func (f *Forwarder) Cancel() Counts {
 	f.cancel()
-	return Counts{DroppedCount: max(countRefusedFrames(f.nics), f.earlierRefusedCount) - f.earlierRefusedCount}
+	return Counts{DroppedCount: f.countRefusedFrames()}
 }
 
 // Wait returns once the Forwarder no longer needs the guest's taps.

@@ -131,12 +131,13 @@ func (r *receiver) receiveFrames(peer *connection) error {
 		return err
 	}
 	var counts Counts
+	countRefusedFrames := newRefusedFrameCounter(r.nics)
 	for {
 		switch kind, payload, err := peer.reader.Next(); {
 		case err != nil:
 			return err
 		case kind == messageEnd:
-			counts.DroppedCount += countRefusedFrames(r.nics)
+			counts.DroppedCount += countRefusedFrames()
 			return peer.sendMessage(messageEnd, counts)
 		case kind == messageFrame && len(payload) > minFrameBytes && int(payload[0]) < len(r.ports):
 			r.ports[payload[0]].deliverFrame(payload[1:], &counts)
