@@ -2,6 +2,7 @@ package network
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -70,7 +71,7 @@ func TestBacklogHasTheUnreadFramesAndTheLastReadOnes(t *testing.T) {
 		m.takeSample(0)
 		uncertainFrames := m.freeze()
 
-		expected := append(m.readFrames[len(m.readFrames)-uncertainFrameCount:], m.queue...)
+		expected := slices.Concat(m.readFrames[len(m.readFrames)-uncertainFrameCount:], m.queue)
 		extraCount := len(m.frames) - len(expected)
 		require.True(t, extraCount >= 0 && extraCount <= racingCount, "seed %d has %d extra frames", seed, extraCount)
 		require.Equal(t, expected, m.listBacklog()[extraCount:], "seed %d", seed)

@@ -3,6 +3,7 @@ package network
 import (
 	"bytes"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -28,7 +29,7 @@ type capturedNIC struct {
 	nic
 	mirror *mirror
 	// pinnedEntry is in the bridge's forwarding table, or nil.
-	pinnedEntry *netlink.Neigh
+	pinnedEntry atomic.Pointer[netlink.Neigh]
 
 	// The mirror's mutex guards the remaining fields.
 	backlog         backlog
@@ -68,19 +69,23 @@ func (n *capturedNIC) pinAddress() error {
 	if n.network.Bridge == "" {
 		return nil
 	}
-	n.pinnedEntry = &netlink.Neigh{
+	entry := &netlink.Neigh{
 		Family: unix.AF_BRIDGE, LinkIndex: n.mirror.guestLink.Attrs().Index, HardwareAddr: n.address,
 		State: netlink.NUD_NOARP, Flags: netlink.NTF_MASTER | netlink.NTF_STICKY,
 	}
-	return netlink.NeighSet(n.pinnedEntry)
+	n.pinnedEntry.Store(entry)
+	return netlink.NeighSet(entry)
+}
+
+func (n *capturedNIC) unpinAddress() {
+	if entry := n.pinnedEntry.Swap(nil); entry != nil {
+		_ = netlink.NeighDel(entry) // The entry may have ended with the tap.
+	}
 }
 
 func (c *capture) unpinAddresses() {
 	for _, n := range c.nics {
-		if n.pinnedEntry != nil {
-			_ = netlink.NeighDel(n.pinnedEntry) // The entry may have ended with the tap.
-			n.pinnedEntry = nil
-		}
+		n.unpinAddress()
 	}
 }
 
@@ -93,6 +98,7 @@ func (c *capture) handleFrame(n *capturedNIC, frame []byte) {
 	}
 	if !n.hasMoved && n.isSenderOf(frame) {
 		n.hasMoved, n.lastActivityTime = true, now
+		time.AfterFunc(maxPinnedTime, n.unpinAddress)
 	} else if bytes.Equal(getDestinationAddress(frame), n.address) {
 		n.lastActivityTime = now
 	}

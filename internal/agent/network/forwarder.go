@@ -118,7 +118,7 @@ func (f *Forwarder) sendUntilFollowed(ticks <-chan time.Time) (totalCount uint64
 			moveTime = time.Now()
 		}
 		isLast := hasMoved && (f.capture.hasNetworkFollowed(quietTime) || time.Since(moveTime) >= maxForwardingTime)
-		if isLast || time.Since(moveTime) >= maxPinnedTime {
+		if isLast {
 			f.capture.unpinAddresses()
 		}
 		sentCount, err := f.capture.sendFrames(f.peer)
