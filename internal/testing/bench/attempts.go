@@ -90,6 +90,8 @@ func (report *Report) countAttempts(attempts []attempt, vms []scenario.VM) {
 		measured := current.GetResult().GetMetrics()
 		sentBytes := max(measured.GetSentBytes(), current.SentBytes)
 		counts.BytesSent += sentBytes
+		counts.ForwardedFrameCount += measured.GetForwardedFrameCount()
+		counts.DroppedFrameCount += measured.GetDroppedFrameCount()
 		if vmBytes := memoryBytes[current.VmName]; vmBytes > 0 {
 			counts.MaxSentRatio = max(counts.MaxSentRatio, float64(sentBytes)/float64(vmBytes))
 		}

@@ -52,6 +52,7 @@ func (run *coordinator) buildReport(ctx context.Context, hasHistory bool) *Repor
 			return nil
 		}
 	}
+	run.addRealGuestResults(report)
 	report.IsValid = len(report.InvalidReasons) == 0
 	return report
 }
@@ -63,7 +64,7 @@ func (run *coordinator) newReport() *Report {
 		Version: ReportVersion, Scenario: run.options.Name, Seed: run.scenario.Seed, Handoff: "drainless", IsControl: run.options.isControl(),
 		InvalidReasons: append([]string{}, run.failures...), Warnings: []string{},
 		Violations: check.Violations{LostGuest: 0}, ViolationExamples: []check.Example{},
-		Handoffs: HandoffCounts{PeakOpen: run.state.PeakOpenCount}, Groups: map[string]metrics.Figures{},
+		Handoffs: HandoffCounts{PeakOpen: run.state.PeakOpenCount}, Groups: map[string]*GroupFigures{},
 		AreExemptionsKnown: !run.options.HasExternalFaults, Faults: []FaultSummary{}, FaultLog: []FaultLogEntry{},
 		FailureReasons: map[string]int{}, UnexpectedExits: map[string]uint32{},
 		CPUSeconds: map[string]float64{}, Resources: append([]ResourceSample{}, run.resourceSamples...), StoreCPUCount: run.options.StoreCPUCount,
@@ -82,7 +83,7 @@ func (run *coordinator) newReport() *Report {
 		report.Violations[kind] = 0
 	}
 	for _, group := range run.scenario.Groups {
-		report.Groups[group.Name] = metrics.Figures{}
+		report.Groups[group.Name] = &GroupFigures{}
 	}
 	maps.Copy(report.CPUSeconds, run.cpuSeconds)
 	if !report.AreExemptionsKnown {
@@ -165,8 +166,8 @@ func (run *coordinator) addVerdict(report *Report, attempts []attempt, log injec
 	if len(verdict.Damage) > 0 {
 		report.addInvalidReason("the history is damaged: %s", joinFirstNames(verdict.Damage))
 	}
-	if verdict.VMCount != uint64(len(run.vms)) {
-		report.addInvalidReason("the history has %d of %d VMs", verdict.VMCount, len(run.vms))
+	if verdict.VMCount != uint64(len(run.standins)) {
+		report.addInvalidReason("the history has %d of %d VMs", verdict.VMCount, len(run.standins))
 	}
 	if verdict.UnreadBlockCount > 0 {
 		report.addInvalidReason("%d written blocks were not read back", verdict.UnreadBlockCount)
@@ -225,13 +226,9 @@ func isLossExpected(lost check.LostGuest, noticeTime time.Time, attempts []attem
 
 // addFigures computes the figures that come from the guests' records.
 func (run *coordinator) addFigures(report *Report, attempts []attempt) {
-	groupNames := map[string]string{}
-	for _, vm := range run.vms {
-		groupNames[vm.Spec.Name] = vm.Group
-	}
 	options := metrics.Options{
 		Start: run.state.Start, End: run.state.End, IsControl: report.IsControl,
-		GetGroup: func(vmName string) string { return groupNames[vmName] },
+		GetGroup: func(vmName string) string { return run.vmsByName[vmName].Group }, ReportedPauses: run.listRealGuestPauses(),
 	}
 	for _, current := range attempts {
 		options.Attempts = append(options.Attempts, current.convertForFigures())
@@ -242,7 +239,9 @@ func (run *coordinator) addFigures(report *Report, attempts []attempt) {
 		return
 	}
 	report.Figures = result.Overall
-	maps.Copy(report.Groups, result.Groups)
+	for name, figures := range result.Groups {
+		report.Groups[name] = &GroupFigures{Figures: figures}
+	}
 	wave := run.scenario.Wave
 	report.IOPSBefore = result.GetIOPS(run.state.Start.Add(-wave.Warmup/2), run.state.Start)
 	if recovery, hasRecovered := result.GetRecoveryTime(recoveredIOPSRatio * report.IOPSBefore); hasRecovered && report.IOPSBefore > 0 {

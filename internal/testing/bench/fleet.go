@@ -112,6 +112,12 @@ func (machines *fleet) refreshStatus(ctx context.Context, target *member) (hasRe
 	return hasRestarted, nil
 }
 
+func (machines *fleet) getClockOffset(target *member) time.Duration {
+	machines.mutex.Lock()
+	defer machines.mutex.Unlock()
+	return target.clockOffset
+}
+
 // waitForMembers returns once every machine has started its nodes.
 func (machines *fleet) waitForMembers(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, machine.SilenceTimeout)

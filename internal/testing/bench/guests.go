@@ -47,6 +47,11 @@ func (run *coordinator) createVMs(ctx context.Context) error {
 }
 
 func (run *coordinator) createVM(ctx context.Context, vm scenario.VM) error {
+	if vm.RootDiskName != "" {
+		if err := run.machines.local.ImportDisk(ctx, run.options.Config, vm.RootDiskName, scenario.RootImageName); err != nil {
+			return err
+		}
+	}
 	request := &apiv1.CreateVmRequest{Spec: vm.Spec, Host: inject.NewNode(pki.RoleHost, vm.HostIndex).Name, Wait: true}
 	for isRetry := run.isResumed; ; isRetry = true {
 		_, err := run.client.CreateVm(ctx, request)
@@ -65,14 +70,14 @@ func (run *coordinator) createVM(ctx context.Context, vm scenario.VM) error {
 func (run *coordinator) driveGuests(ctx context.Context, action apiv1.GuestAction, phase apiv1.GuestPhase, stage string) error {
 	ctx, markProgress, stop := startWatchdog(ctx, run.stallTimeout)
 	defer stop()
-	errs := make([]error, len(run.vms))
+	errs := make([]error, len(run.standins))
 	var doneCount atomic.Int64
 	var calls sync.WaitGroup
-	for index, vm := range run.vms {
+	for index, vm := range run.standins {
 		calls.Go(func() {
 			errs[index] = run.driveGuest(ctx, vm.Spec.Name, action, phase, func() {
 				markProgress()
-				run.progress.printUpdate("%s: %d of %d VMs are done", stage, doneCount.Load(), len(run.vms))
+				run.progress.printUpdate("%s: %d of %d VMs are done", stage, doneCount.Load(), len(run.standins))
 			})
 			if errs[index] == nil {
 				doneCount.Add(1)
@@ -82,7 +87,7 @@ func (run *coordinator) driveGuests(ctx context.Context, action apiv1.GuestActio
 	calls.Wait()
 	for _, err := range errs {
 		if err != nil {
-			return fmt.Errorf("%s: %d of %d VMs are not done: %w", stage, len(run.vms)-int(doneCount.Load()), len(run.vms), err)
+			return fmt.Errorf("%s: %d of %d VMs are not done: %w", stage, len(run.standins)-int(doneCount.Load()), len(run.standins), err)
 		}
 	}
 	return nil
@@ -107,7 +112,7 @@ func (run *coordinator) driveGuest(ctx context.Context, name string, action apiv
 		} else if ctx.Err() == nil {
 			description = status.Convert(err).Message()
 		}
-		if err := clock.Sleep(ctx, max(pollInterval, guestPollSpacing*time.Duration(len(run.vms)))); err != nil {
+		if err := clock.Sleep(ctx, max(pollInterval, guestPollSpacing*time.Duration(len(run.standins)))); err != nil {
 			return fmt.Errorf("%w: %s: %s", err, name, description)
 		}
 	}

@@ -86,6 +86,12 @@ func (report *Report) WriteHTML(path string) error {
 			htmlreport.NewLongestPauseTable(pauses), report.buildTotalsTable(),
 		},
 	}
+	if report.ClientLatency.Count > 0 {
+		page.Tables = append(page.Tables, htmlreport.NewDistributionTable("Real guests (ms)", distributions{
+			{Name: "guest gap", Distribution: report.GuestGap}, {Name: "longest client request", Distribution: report.LongestRequest},
+			{Name: "client latency", Distribution: report.ClientLatency}, {Name: "commit latency", Distribution: report.CommitLatency},
+		}...))
+	}
 	page.Plots = append(page.Plots, buildResourcePlots(report.Resources)...)
 	if report.Pause.Count > 0 {
 		page.Figures = []htmlreport.Figure{

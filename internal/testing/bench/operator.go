@@ -57,7 +57,7 @@ func (run *coordinator) runOperator(ctx context.Context) {
 			starts.Go(func() {
 				run.restartVM(ctx, vm)
 				startingVMs.Delete(name)
-				if action := apiv1.GuestAction(run.guestAction.Load()); action != apiv1.GuestAction_GUEST_ACTION_UNSPECIFIED {
+				if action := apiv1.GuestAction(run.guestAction.Load()); action != apiv1.GuestAction_GUEST_ACTION_UNSPECIFIED && !run.vmsByName[name].IsReal() {
 					// This fails only when ctx ends.
 					_ = run.driveGuest(ctx, name, action, apiv1.GuestPhase_GUEST_PHASE_RUNNING, func() {})
 				}

@@ -66,6 +66,13 @@ func (options *Options) Validate() error {
 
 func (options *Options) isControl() bool { return options.ControlDuration > 0 }
 
+func (options *Options) getHandoffOptions() *apiv1.HandoffOptions {
+	if options.Handoff == apiv1.HandoffMode_HANDOFF_MODE_DRAIN {
+		return &apiv1.HandoffOptions{Mode: options.Handoff}
+	}
+	return &apiv1.HandoffOptions{Mode: options.Handoff, MaxPauseNs: int64(options.Scenario.Wave.MaxPause)}
+}
+
 // selectFaults returns the faults that the run injects. A control run has only
 // those that involve a store node and fall within its duration.
 func (options *Options) selectFaults() []scenario.Fault {

@@ -22,7 +22,7 @@ const (
 func (wave *waveRunner) patchHosts(ctx context.Context, round int, names []string) error {
 	plan := wave.scenario.Wave
 	current, err := wave.client.StartWave(ctx, &apiv1.StartWaveRequest{Names: names, Policy: &apiv1.WavePolicy{
-		Options: &apiv1.HandoffOptions{Mode: wave.options.Handoff}, MaxHosts: uint32(plan.MaxHostCount), Concurrency: uint32(plan.Concurrency),
+		Options: wave.options.getHandoffOptions(), MaxHosts: uint32(plan.MaxHostCount), Concurrency: uint32(plan.Concurrency),
 		NeedsAcknowledgement: true, HealthPeriodNs: int64(healthPeriod),
 	}})
 	if err != nil {

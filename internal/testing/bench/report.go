@@ -2,6 +2,7 @@ package bench
 
 import (
 	"drainless/internal/platform/stats"
+	"drainless/internal/testing/bench/realguest"
 	"drainless/internal/testing/history/check"
 	"drainless/internal/testing/history/metrics"
 )
@@ -24,27 +25,28 @@ type Report struct {
 	InvalidReasons []string `json:"invalid_reasons"`
 	Warnings       []string `json:"warnings"`
 
-	Violations            check.Violations           `json:"violations"`
-	ViolationExamples     []check.Example            `json:"violation_examples"`
-	CheckedRequestCount   uint64                     `json:"requests_checked"`
-	GuestIOErrorCount     uint64                     `json:"guest_io_errors"`
-	RejectedWriteCount    uint64                     `json:"stale_writes_rejected"`
-	LostGuestCount        int                        `json:"guests_lost"`
-	LostRequestCount      uint64                     `json:"requests_lost_with_guest"`
-	Hosts                 HostCounts                 `json:"hosts"`
-	Handoffs              HandoffCounts              `json:"handoffs"`
-	MeasuredSeconds       float64                    `json:"duration_s"`
-	metrics.Figures                                  // The figures of all VMs.
-	Groups                map[string]metrics.Figures `json:"groups"`
-	PausePhases           PausePhases                `json:"pause_phases_ms"`
-	TimeToHold            stats.Distribution         `json:"time_to_hold_ms"`
-	Throttling            Throttling                 `json:"throttling"`
-	PrecopyRounds         stats.Distribution         `json:"precopy_rounds"`
-	PauseSentBytes        stats.Distribution         `json:"pause_sent_bytes"`
-	RoundTrip             stats.Distribution         `json:"host_round_trip_ms"`
-	PauseStartSpread      float64                    `json:"pause_start_spread_ms"`
-	LongestPauseAfterHeal float64                    `json:"paused_after_heal_max_ms"`
-	IOPSBefore            float64                    `json:"iops_before"`
+	Violations            check.Violations         `json:"violations"`
+	ViolationExamples     []check.Example          `json:"violation_examples"`
+	CheckedRequestCount   uint64                   `json:"requests_checked"`
+	GuestIOErrorCount     uint64                   `json:"guest_io_errors"`
+	RejectedWriteCount    uint64                   `json:"stale_writes_rejected"`
+	LostGuestCount        int                      `json:"guests_lost"`
+	LostRequestCount      uint64                   `json:"requests_lost_with_guest"`
+	Hosts                 HostCounts               `json:"hosts"`
+	Handoffs              HandoffCounts            `json:"handoffs"`
+	MeasuredSeconds       float64                  `json:"duration_s"`
+	metrics.Figures                                // The figures of all VMs.
+	ClientFigures                                  // The figures of all real guests.
+	Groups                map[string]*GroupFigures `json:"groups"`
+	PausePhases           PausePhases              `json:"pause_phases_ms"`
+	TimeToHold            stats.Distribution       `json:"time_to_hold_ms"`
+	Throttling            Throttling               `json:"throttling"`
+	PrecopyRounds         stats.Distribution       `json:"precopy_rounds"`
+	PauseSentBytes        stats.Distribution       `json:"pause_sent_bytes"`
+	RoundTrip             stats.Distribution       `json:"host_round_trip_ms"`
+	PauseStartSpread      float64                  `json:"pause_start_spread_ms"`
+	LongestPauseAfterHeal float64                  `json:"paused_after_heal_max_ms"`
+	IOPSBefore            float64                  `json:"iops_before"`
 	// IOPSRecovery is nil if no guest resumed or the IOPS did not recover.
 	IOPSRecovery *float64 `json:"iops_recovery_ms"`
 
@@ -70,6 +72,15 @@ type Report struct {
 // HasPassed reports whether the run is valid and has no violation.
 func (report *Report) HasPassed() bool { return report.IsValid && report.Violations.GetTotal() == 0 }
 
+// ClientFigures is what the clients of real guests have observed.
+type ClientFigures = realguest.Figures
+
+// GroupFigures are the figures of one VM group.
+type GroupFigures struct {
+	metrics.Figures
+	ClientFigures
+}
+
 // HostCounts counts evacuations, so a host counts once for each round that takes it.
 type HostCounts struct {
 	Requested int `json:"requested"`
@@ -78,18 +89,20 @@ type HostCounts struct {
 
 // HandoffCounts counts attempts. InDoubt and Exempt overlap the outcomes.
 type HandoffCounts struct {
-	Attempted  int     `json:"attempted"`
-	Completed  int     `json:"completed"`
-	RolledBack int     `json:"rolled_back"`
-	Refused    int     `json:"refused"`
-	Cancelled  int     `json:"cancelled"`
-	Abandoned  int     `json:"abandoned"`
-	InDoubt    int     `json:"in_doubt"`
-	Exempt     int     `json:"exempt"`
-	PeakOpen   int     `json:"peak_open"`
-	PeakPaused int     `json:"peak_paused"`
-	PerMinute  float64 `json:"per_minute"`
-	BytesSent  uint64  `json:"bytes_sent"`
+	Attempted           int     `json:"attempted"`
+	Completed           int     `json:"completed"`
+	RolledBack          int     `json:"rolled_back"`
+	Refused             int     `json:"refused"`
+	Cancelled           int     `json:"cancelled"`
+	Abandoned           int     `json:"abandoned"`
+	InDoubt             int     `json:"in_doubt"`
+	Exempt              int     `json:"exempt"`
+	PeakOpen            int     `json:"peak_open"`
+	PeakPaused          int     `json:"peak_paused"`
+	PerMinute           float64 `json:"per_minute"`
+	BytesSent           uint64  `json:"bytes_sent"`
+	ForwardedFrameCount uint64  `json:"frames_forwarded"`
+	DroppedFrameCount   uint64  `json:"frames_dropped"`
 	// MaxSentRatio is the most bytes that one attempt sent, over its VM's memory.
 	MaxSentRatio float64 `json:"max_sent_ratio"`
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"drainless/internal/testing/bench/benchpb"
 	"drainless/internal/testing/bench/inject"
 	"drainless/internal/testing/bench/machine"
+	"drainless/internal/testing/bench/realguest"
 	"drainless/internal/testing/fault"
 	"drainless/internal/testing/scenario"
 )
@@ -27,9 +29,12 @@ const settleTime = 2 * time.Second
 
 // coordinator is machine 0's side of one run.
 type coordinator struct {
-	options      Options
-	scenario     *scenario.Scenario
-	vms          []scenario.VM
+	options   Options
+	scenario  *scenario.Scenario
+	vms       []scenario.VM
+	vmsByName map[string]scenario.VM
+	// standins are the VMs that record a history.
+	standins     []scenario.VM
 	faults       []scenario.Fault
 	progress     *progressLog
 	stallTimeout time.Duration
@@ -52,6 +57,8 @@ type coordinator struct {
 	cpuSeconds      map[string]float64
 	attempts        []*apiv1.Migration
 	resourceSamples []ResourceSample
+	// realResults is indexed like vms, and is nil for the stand-ins.
+	realResults []*realguest.Result
 }
 
 // Serve runs the share of a machine other than 0 until machine 0 ends the run,
@@ -70,6 +77,10 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		scenario: options.Scenario, vms: options.Scenario.BuildVMs(), faults: options.selectFaults(),
 		progress: &progressLog{output: options.Progress, start: time.Now()}, stallTimeout: options.getStallTimeout(),
 		state: runState{RunID: rand.Uint64()},
+	}
+	run.vmsByName, run.standins = map[string]scenario.VM{}, slices.DeleteFunc(slices.Clone(run.vms), scenario.VM.IsReal)
+	for _, vm := range run.vms {
+		run.vmsByName[vm.Spec.Name] = vm
 	}
 	options.PrintLine = run.progress.printLine
 	run.options = options
@@ -199,6 +210,7 @@ func (run *coordinator) runStages(ctx context.Context) {
 	run.recordFailure(ctx, run.injector.Heal())
 	run.recordFailure(ctx, run.injector.SetStorageLatency(fault.StorageLatency{}))
 	if ctx.Err() == nil {
+		run.recordFailure(ctx, run.finishRealGuests(ctx))
 		run.recordFailure(ctx, run.finishGuests(ctx))
 		run.recordFailure(ctx, run.listAttempts(ctx))
 	}
@@ -225,12 +237,18 @@ func (run *coordinator) startWorkloads(ctx context.Context) error {
 		if err := run.driveGuests(ctx, apiv1.GuestAction_GUEST_ACTION_UNSPECIFIED, apiv1.GuestPhase_GUEST_PHASE_WAITING, "prefill"); err != nil {
 			return err
 		}
+		if err := run.driveRealGuests(ctx, benchpb.RealGuestStage_REAL_GUEST_STAGE_PREPARE, "booting and preparing"); err != nil {
+			return err
+		}
 	}
 	if err := run.injector.SetStorageLatency(run.scenario.Storage); err != nil {
 		return err
 	}
 	run.guestAction.Store(int32(apiv1.GuestAction_GUEST_ACTION_START_WORKLOAD))
 	if err := run.driveGuests(ctx, apiv1.GuestAction_GUEST_ACTION_START_WORKLOAD, apiv1.GuestPhase_GUEST_PHASE_RUNNING, "workload start"); err != nil {
+		return err
+	}
+	if err := run.driveRealGuests(ctx, benchpb.RealGuestStage_REAL_GUEST_STAGE_START, "starting the clients"); err != nil {
 		return err
 	}
 	warmup := run.scenario.Wave.Warmup

@@ -99,6 +99,10 @@ func (report *Report) writeDistributions(text *bytes.Buffer) {
 	addRow("carried latency (ms)", report.CarriedLatency, 2)
 	addRow("request latency (ms)", report.RequestLatency, 2)
 	addRow("bystander latency (ms)", report.BystanderLatency, 2)
+	addRow("guest gap (ms)", report.GuestGap, 2)
+	addRow("longest client request (ms)", report.LongestRequest, 2)
+	addRow("client latency (ms)", report.ClientLatency, 2)
+	addRow("commit latency (ms)", report.CommitLatency, 2)
 	if len(report.Groups) > 1 {
 		for _, name := range slices.Sorted(maps.Keys(report.Groups)) {
 			group := report.Groups[name]
@@ -107,6 +111,8 @@ func (report *Report) writeDistributions(text *bytes.Buffer) {
 			addRow("  I/O stall (ms)", group.IOStall, 2)
 			addRow("  carried requests", group.CarriedRequests, 0)
 			addRow("  request latency (ms)", group.RequestLatency, 2)
+			addRow("  guest gap (ms)", group.GuestGap, 2)
+			addRow("  longest client request (ms)", group.LongestRequest, 2)
 		}
 	}
 	text.WriteString("\n")
@@ -129,6 +135,12 @@ func (report *Report) writeTotals(table io.Writer) {
 	}
 	fmt.Fprintf(table, "Requests\t%.0f IOPS, %d over 200 ms, %d checked, %d I/O errors, %d stale writes rejected\n",
 		report.IOPS, report.SlowRequestCount, report.CheckedRequestCount, report.GuestIOErrorCount, report.RejectedWriteCount)
+	if report.ClientLatency.Count > 0 {
+		fmt.Fprintf(table, "Clients\ttimeouts in %d of %d windows, %d requests over 200 ms, %d resets, %d retransmissions, %d retransmission timeouts\n",
+			report.TimeoutCount, report.LongestRequest.Count, report.SlowClientRequestCount, report.ResetCount, report.RetransmissionCount, report.RetransmissionTimeoutCount)
+		fmt.Fprintf(table, "\t%d of %d datagrams lost and %d duplicated, %d frames forwarded and %d dropped\n",
+			report.LostDatagramCount, report.DatagramCount, report.DuplicateDatagramCount, report.Handoffs.ForwardedFrameCount, report.Handoffs.DroppedFrameCount)
+	}
 	if len(report.Faults) > 0 {
 		firingCount := 0
 		for _, planned := range report.Faults {

@@ -46,10 +46,15 @@ func (run *coordinator) runWave(ctx context.Context) error {
 	}
 	if plan.Deadline == 0 || run.options.StallTimeout > 0 {
 		var stop func()
-		drainCtx, wave.markProgress, stop = startWatchdog(drainCtx, run.stallTimeout+plan.Reboot)
+		drainCtx, wave.markProgress, stop = startWatchdog(drainCtx, run.stallTimeout+plan.Reboot+plan.Interval)
 		defer stop()
 	}
 	for round := run.state.RoundCount; round < plan.RoundCount; round++ {
+		if round > 0 && plan.Interval > 0 {
+			if err := clock.Sleep(ctx, plan.Interval); err != nil {
+				return err
+			}
+		}
 		if err := wave.runRound(ctx, drainCtx, round); err != nil {
 			return fmt.Errorf("round %d of %d: %w", round+1, plan.RoundCount, err)
 		}
@@ -102,7 +107,7 @@ func (wave *waveRunner) emptyHosts(ctx context.Context, round int, names []strin
 	remaining := slices.Clone(names)
 	var err error
 	wave.drain, err = wave.client.DrainHosts(ctx, &apiv1.DrainHostsRequest{
-		Names: names, Options: &apiv1.HandoffOptions{Mode: wave.options.Handoff},
+		Names: names, Options: wave.options.getHandoffOptions(),
 		Concurrency: uint32(plan.Concurrency), Synchronized: plan.IsSynchronized,
 	})
 	for err == nil && len(remaining) > 0 {

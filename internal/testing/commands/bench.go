@@ -64,6 +64,9 @@ invalid run, and 2 for bad usage or input.`,
 	flags.StringVar(&options.HistoryDirectory, "history", "", "keep the history in this directory, for drainless check")
 	flags.IntVar(&options.StoreCPUCount, "store-cpus", 0, "reserve this many CPUs for the store nodes (default: all nodes share all CPUs)")
 	flags.DurationVar(&options.StallTimeout, "stall-timeout", 0, "fail a stage that makes no progress for this long (default: derived from the scenario)")
+	flags.StringVar(&options.QEMUBinary, "qemu-binary", "", "QEMU for the real guests (default: qemu/11.1/qemu-system-x86_64 beside this program)")
+	flags.StringVar(&options.GuestDirectory, "guest-directory", "", "kernel, initrd and root image of the real guests (default: qemu-guest beside this program)")
+	flags.StringVar(&options.Bridge, "bridge", "", "existing bridge for the real guests (default: a private network, on one machine only)")
 	flags.StringSliceVar(&values.machines, "machines", nil, "run across these machines, each ADDRESS, ADDRESS=ROLE+ROLE or ADDRESS=none")
 	flags.IntVar(&options.Index, "machine-index", 0, "position of this machine in --machines; machine 0 runs the wave and reports")
 	flags.StringVar(&options.AuthorityDirectory, "authority-directory", "", "directory of the CA, the same on all --machines")
@@ -118,6 +121,9 @@ func (values *benchFlags) completeOptions(flags *pflag.FlagSet, scenarioPath str
 func (values *benchFlags) runBenchmark(command *cobra.Command) error {
 	options := values.options
 	options.Progress = command.ErrOrStderr()
+	if options.NeedsIsolation() {
+		return runIsolated(command.Context())
+	}
 	if options.Index > 0 {
 		return bench.Serve(command.Context(), options)
 	}

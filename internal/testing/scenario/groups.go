@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"strings"
 	"unicode"
@@ -28,6 +29,11 @@ type VM struct {
 	Group     string
 	HostIndex int
 	Spec      *apiv1.VmSpec
+	Seed      uint64
+	// Address is set for a real guest.
+	Address netip.Addr
+	// RootDiskName, if not empty, must be imported from RootImageName before the VM is created.
+	RootDiskName string
 }
 
 // BuildVMs returns every VM, named "vm-0" onward in file order, with a seed
@@ -42,7 +48,12 @@ func (scenario *Scenario) BuildVMs() []VM {
 		for range group.Count {
 			hostIndex := group.Hosts[placedCountByHosts[hostsKey]%len(group.Hosts)]
 			placedCountByHosts[hostsKey]++
-			vms = append(vms, VM{group.Name, hostIndex, group.buildSpec(fmt.Sprintf("vm-%d", len(vms)), random.Uint64())})
+			vm := VM{Group: group.Name, HostIndex: hostIndex, Seed: random.Uint64()}
+			vm.Spec = group.buildSpec(fmt.Sprintf("vm-%d", len(vms)), vm.Seed)
+			if group.Client != nil {
+				group.convertToRealGuest(&vm, len(vms))
+			}
+			vms = append(vms, vm)
 		}
 	}
 	return vms
@@ -82,7 +93,7 @@ func readGroups(value field, cluster Cluster) []Group {
 	lineByName := map[string]int{}
 	for index, item := range value.getItems() {
 		fields := item.getMapping("name", "count", "hosts", "memory", "dirty_rate", "disks", "disk_size", "prefill",
-			"queues", "queue_depth", "iops", "burst", "flush_ratio", "read_ratio", "block_sizes", "access")
+			"queues", "queue_depth", "iops", "burst", "flush_ratio", "read_ratio", "block_sizes", "access", "vmm", "accelerator", "idle", "client")
 		group := readGroup(fields, fmt.Sprintf("group-%d", index), cluster)
 		if firstLine, isDuplicate := lineByName[group.Name]; isDuplicate {
 			fields["name"].recordError("%q is also the name of the group on line %d", group.Name, firstLine)
@@ -94,8 +105,16 @@ func readGroups(value field, cluster Cluster) []Group {
 		if value.hasError() {
 			return nil
 		}
-		if err := standin.ValidateSpec(group.buildSpec(group.Name, 0)); err != nil {
-			recordSpecError(item, fields, err)
+		if readChoice(fields["vmm"], "standin", "standin", "qemu") == "qemu" {
+			if vmCount > maxRealGuestIndex {
+				fields["count"].recordError("only the first %d VMs can have `vmm: qemu`", maxRealGuestIndex)
+			}
+			readRealGroup(item, fields, &group)
+		} else {
+			rejectKeys(fields, "without `vmm: qemu`", "accelerator", "idle", "client")
+			if err := standin.ValidateSpec(group.buildSpec(group.Name, 0)); err != nil {
+				recordSpecError(item, fields, err)
+			}
 		}
 		groups = append(groups, group)
 	}

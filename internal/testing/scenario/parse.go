@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"drainless/internal/platform/yamlfile"
+	"drainless/internal/rpc/pki"
 	"drainless/internal/testing/fault"
 )
 
@@ -44,7 +45,11 @@ func Parse(data []byte) (*Scenario, error) {
 	scenario.Storage = readStorage(fields["storage"])
 	scenario.Wave = readWave(fields["wave"], scenario.Cluster)
 	for _, item := range fields["faults"].getItems() {
-		scenario.Faults = append(scenario.Faults, readFault(item, scenario.Cluster))
+		planned := readFault(item, scenario.Cluster)
+		if planned.Action == ActionPowerOff && planned.Target.Role == pki.RoleHost && scenario.HasRealGuests() {
+			item.recordError("power_off of a host cannot be combined with `vmm: qemu`, whose record of its writes is in its memory")
+		}
+		scenario.Faults = append(scenario.Faults, planned)
 	}
 	if err != nil {
 		return nil, err
@@ -91,7 +96,7 @@ func readStorage(value field) fault.StorageLatency {
 }
 
 func readWave(value field, cluster Cluster) Wave {
-	fields := value.getMapping("warmup", "evacuate", "rounds", "concurrency", "synchronized", "reboot", "deadline", "max_hosts")
+	fields := value.getMapping("warmup", "evacuate", "rounds", "concurrency", "synchronized", "reboot", "deadline", "max_hosts", "interval", "max_pause")
 	wave := Wave{
 		Warmup:         fields["warmup"].readDuration(3 * time.Second),
 		Evacuate:       readHostIndexes(fields["evacuate"], cluster),
@@ -100,6 +105,8 @@ func readWave(value field, cluster Cluster) Wave {
 		IsSynchronized: fields["synchronized"].readBoolean(),
 		HasReboot:      fields["reboot"].isPresent(),
 		Reboot:         fields["reboot"].readDuration(0),
+		Interval:       fields["interval"].readDuration(0),
+		MaxPause:       fields["max_pause"].readPositiveDuration(),
 		Deadline:       fields["deadline"].readPositiveDuration(),
 		MaxHostCount:   fields["max_hosts"].readInteger(0, 1, cluster.HostCount-1),
 	}

@@ -53,6 +53,11 @@ type Group struct {
 	BlockSizes    []BlockSize
 	AccessPattern apiv1.AccessPattern
 	ZipfSkew      float64
+	// Client is nil for stand-ins, to which the fields below do not apply.
+	Client      *Client
+	Accelerator apiv1.Accelerator
+	// IsIdle is true if the guests issue no disk request.
+	IsIdle bool
 }
 
 // Burst multiplies the arrival rate by Factor for Length, once in each Every.
@@ -82,6 +87,10 @@ type Wave struct {
 	// MaxHostCount, if not zero, makes each round an unattended wave with at most
 	// that many hosts out of service.
 	MaxHostCount int
+	// Interval is the time between two rounds.
+	Interval time.Duration
+	// MaxPause is zero for the product's default.
+	MaxPause time.Duration
 	// Deadline is zero if the wave has none.
 	Deadline time.Duration
 }

@@ -34,6 +34,8 @@ gcc -m32 -O1 -Wall -Werror -ffreestanding -nostdlib -static -fno-pie -fno-stack-
 mkdir -p initrd/{bin,modules}
 cp "$packages/bin/busybox" initrd/bin/
 gcc -O2 -Wall -Werror -static -s -o initrd/bin/echoserver "$source_directory/echoserver.c"
+gcc -O2 -Wall -Werror -D_GNU_SOURCE -static -s -o initrd/bin/benchguest "$source_directory"/benchguest/*.c
+install -m 755 "$source_directory/benchdatabase" initrd/bin/
 install -m 755 "$source_directory/init" initrd/init
 install -m 755 "$source_directory/workload" initrd/bin/workload
 for module in virtio virtio_ring virtio_pci_modern_dev virtio_pci_legacy_dev virtio_pci virtio_blk failover net_failover virtio_net evdev button pvpanic pvpanic-mmio; do

@@ -100,6 +100,58 @@ func (NodeAction) EnumDescriptor() ([]byte, []int) {
 	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{0}
 }
 
+type RealGuestStage int32
+
+const (
+	RealGuestStage_REAL_GUEST_STAGE_UNSPECIFIED RealGuestStage = 0
+	RealGuestStage_REAL_GUEST_STAGE_PREPARE     RealGuestStage = 1
+	RealGuestStage_REAL_GUEST_STAGE_START       RealGuestStage = 2
+	RealGuestStage_REAL_GUEST_STAGE_FINISH      RealGuestStage = 3
+)
+
+// Enum value maps for RealGuestStage.
+var (
+	RealGuestStage_name = map[int32]string{
+		0: "REAL_GUEST_STAGE_UNSPECIFIED",
+		1: "REAL_GUEST_STAGE_PREPARE",
+		2: "REAL_GUEST_STAGE_START",
+		3: "REAL_GUEST_STAGE_FINISH",
+	}
+	RealGuestStage_value = map[string]int32{
+		"REAL_GUEST_STAGE_UNSPECIFIED": 0,
+		"REAL_GUEST_STAGE_PREPARE":     1,
+		"REAL_GUEST_STAGE_START":       2,
+		"REAL_GUEST_STAGE_FINISH":      3,
+	}
+)
+
+func (x RealGuestStage) Enum() *RealGuestStage {
+	p := new(RealGuestStage)
+	*p = x
+	return p
+}
+
+func (x RealGuestStage) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RealGuestStage) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_testing_bench_benchpb_bench_proto_enumTypes[1].Descriptor()
+}
+
+func (RealGuestStage) Type() protoreflect.EnumType {
+	return &file_internal_testing_bench_benchpb_bench_proto_enumTypes[1]
+}
+
+func (x RealGuestStage) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RealGuestStage.Descriptor instead.
+func (RealGuestStage) EnumDescriptor() ([]byte, []int) {
+	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{1}
+}
+
 type GetMachineStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random for each run. The first call makes the machine start its nodes, on
@@ -188,7 +240,9 @@ type MachineStatus struct {
 	// CPU time of this session's processes, by role.
 	CpuNs map[string]int64 `protobuf:"bytes,8,rep,name=cpu_ns,json=cpuNs,proto3" json:"cpu_ns,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Exits of this session's nodes that no action caused, by node name.
-	CrashCounts   map[string]uint32 `protobuf:"bytes,9,rep,name=crash_counts,json=crashCounts,proto3" json:"crash_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	CrashCounts map[string]uint32 `protobuf:"bytes,9,rep,name=crash_counts,json=crashCounts,proto3" json:"crash_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// By role, for the roles that the machine has.
+	Settings      map[string]*RoleSettings `protobuf:"bytes,10,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,6 +340,90 @@ func (x *MachineStatus) GetCrashCounts() map[string]uint32 {
 	return nil
 }
 
+func (x *MachineStatus) GetSettings() map[string]*RoleSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+// RoleSettings is how the nodes of one role differ from an installation with default settings.
+type RoleSettings struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	IsTestBuild      bool                   `protobuf:"varint,1,opt,name=is_test_build,json=isTestBuild,proto3" json:"is_test_build,omitempty"`
+	GoProcessorCount uint32                 `protobuf:"varint,2,opt,name=go_processor_count,json=goProcessorCount,proto3" json:"go_processor_count,omitempty"`
+	NiceValue        int32                  `protobuf:"varint,3,opt,name=nice_value,json=niceValue,proto3" json:"nice_value,omitempty"`
+	CpuCount         uint32                 `protobuf:"varint,4,opt,name=cpu_count,json=cpuCount,proto3" json:"cpu_count,omitempty"`
+	Flags            []string               `protobuf:"bytes,5,rep,name=flags,proto3" json:"flags,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RoleSettings) Reset() {
+	*x = RoleSettings{}
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoleSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoleSettings) ProtoMessage() {}
+
+func (x *RoleSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoleSettings.ProtoReflect.Descriptor instead.
+func (*RoleSettings) Descriptor() ([]byte, []int) {
+	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RoleSettings) GetIsTestBuild() bool {
+	if x != nil {
+		return x.IsTestBuild
+	}
+	return false
+}
+
+func (x *RoleSettings) GetGoProcessorCount() uint32 {
+	if x != nil {
+		return x.GoProcessorCount
+	}
+	return 0
+}
+
+func (x *RoleSettings) GetNiceValue() int32 {
+	if x != nil {
+		return x.NiceValue
+	}
+	return 0
+}
+
+func (x *RoleSettings) GetCpuCount() uint32 {
+	if x != nil {
+		return x.CpuCount
+	}
+	return 0
+}
+
+func (x *RoleSettings) GetFlags() []string {
+	if x != nil {
+		return x.Flags
+	}
+	return nil
+}
+
 type GetResourceUsageRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -294,7 +432,7 @@ type GetResourceUsageRequest struct {
 
 func (x *GetResourceUsageRequest) Reset() {
 	*x = GetResourceUsageRequest{}
-	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[2]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +444,7 @@ func (x *GetResourceUsageRequest) String() string {
 func (*GetResourceUsageRequest) ProtoMessage() {}
 
 func (x *GetResourceUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[2]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +457,7 @@ func (x *GetResourceUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResourceUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetResourceUsageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{2}
+	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{3}
 }
 
 type MachineResourceUsage struct {
@@ -331,7 +469,7 @@ type MachineResourceUsage struct {
 
 func (x *MachineResourceUsage) Reset() {
 	*x = MachineResourceUsage{}
-	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[3]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -343,7 +481,7 @@ func (x *MachineResourceUsage) String() string {
 func (*MachineResourceUsage) ProtoMessage() {}
 
 func (x *MachineResourceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[3]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -356,7 +494,7 @@ func (x *MachineResourceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineResourceUsage.ProtoReflect.Descriptor instead.
 func (*MachineResourceUsage) Descriptor() ([]byte, []int) {
-	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{3}
+	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MachineResourceUsage) GetNodes() []*NodeResourceUsage {
@@ -380,7 +518,7 @@ type NodeResourceUsage struct {
 
 func (x *NodeResourceUsage) Reset() {
 	*x = NodeResourceUsage{}
-	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[4]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +530,7 @@ func (x *NodeResourceUsage) String() string {
 func (*NodeResourceUsage) ProtoMessage() {}
 
 func (x *NodeResourceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[4]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +543,7 @@ func (x *NodeResourceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeResourceUsage.ProtoReflect.Descriptor instead.
 func (*NodeResourceUsage) Descriptor() ([]byte, []int) {
-	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{4}
+	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeResourceUsage) GetRole() string {
@@ -448,7 +586,7 @@ type NodeActionRequest struct {
 
 func (x *NodeActionRequest) Reset() {
 	*x = NodeActionRequest{}
-	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[5]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +598,7 @@ func (x *NodeActionRequest) String() string {
 func (*NodeActionRequest) ProtoMessage() {}
 
 func (x *NodeActionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[5]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +611,7 @@ func (x *NodeActionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeActionRequest.ProtoReflect.Descriptor instead.
 func (*NodeActionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{5}
+	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeActionRequest) GetNode() string {
@@ -505,7 +643,7 @@ type NodeActionResponse struct {
 
 func (x *NodeActionResponse) Reset() {
 	*x = NodeActionResponse{}
-	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[6]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +655,7 @@ func (x *NodeActionResponse) String() string {
 func (*NodeActionResponse) ProtoMessage() {}
 
 func (x *NodeActionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[6]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +668,174 @@ func (x *NodeActionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeActionResponse.ProtoReflect.Descriptor instead.
 func (*NodeActionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{6}
+	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{7}
+}
+
+// WallInterval is on the receiver's clock.
+type WallInterval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartUnixNs   int64                  `protobuf:"varint,1,opt,name=start_unix_ns,json=startUnixNs,proto3" json:"start_unix_ns,omitempty"`
+	EndUnixNs     int64                  `protobuf:"varint,2,opt,name=end_unix_ns,json=endUnixNs,proto3" json:"end_unix_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WallInterval) Reset() {
+	*x = WallInterval{}
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WallInterval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WallInterval) ProtoMessage() {}
+
+func (x *WallInterval) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WallInterval.ProtoReflect.Descriptor instead.
+func (*WallInterval) Descriptor() ([]byte, []int) {
+	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *WallInterval) GetStartUnixNs() int64 {
+	if x != nil {
+		return x.StartUnixNs
+	}
+	return 0
+}
+
+func (x *WallInterval) GetEndUnixNs() int64 {
+	if x != nil {
+		return x.EndUnixNs
+	}
+	return 0
+}
+
+type RealGuestRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	VmName string                 `protobuf:"bytes,1,opt,name=vm_name,json=vmName,proto3" json:"vm_name,omitempty"`
+	Stage  RealGuestStage         `protobuf:"varint,2,opt,name=stage,proto3,enum=drainless.v1.RealGuestStage" json:"stage,omitempty"`
+	// For REAL_GUEST_STAGE_FINISH: the measured interval, and the window of each attempt.
+	Measured      *WallInterval   `protobuf:"bytes,3,opt,name=measured,proto3" json:"measured,omitempty"`
+	Windows       []*WallInterval `protobuf:"bytes,4,rep,name=windows,proto3" json:"windows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RealGuestRequest) Reset() {
+	*x = RealGuestRequest{}
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RealGuestRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RealGuestRequest) ProtoMessage() {}
+
+func (x *RealGuestRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RealGuestRequest.ProtoReflect.Descriptor instead.
+func (*RealGuestRequest) Descriptor() ([]byte, []int) {
+	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RealGuestRequest) GetVmName() string {
+	if x != nil {
+		return x.VmName
+	}
+	return ""
+}
+
+func (x *RealGuestRequest) GetStage() RealGuestStage {
+	if x != nil {
+		return x.Stage
+	}
+	return RealGuestStage_REAL_GUEST_STAGE_UNSPECIFIED
+}
+
+func (x *RealGuestRequest) GetMeasured() *WallInterval {
+	if x != nil {
+		return x.Measured
+	}
+	return nil
+}
+
+func (x *RealGuestRequest) GetWindows() []*WallInterval {
+	if x != nil {
+		return x.Windows
+	}
+	return nil
+}
+
+type RealGuestResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For REAL_GUEST_STAGE_FINISH: a realguest.Result.
+	ResultJson    []byte `protobuf:"bytes,1,opt,name=result_json,json=resultJson,proto3" json:"result_json,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RealGuestResponse) Reset() {
+	*x = RealGuestResponse{}
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RealGuestResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RealGuestResponse) ProtoMessage() {}
+
+func (x *RealGuestResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RealGuestResponse.ProtoReflect.Descriptor instead.
+func (*RealGuestResponse) Descriptor() ([]byte, []int) {
+	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RealGuestResponse) GetResultJson() []byte {
+	if x != nil {
+		return x.ResultJson
+	}
+	return nil
 }
 
 type CollectHistoryRequest struct {
@@ -541,7 +846,7 @@ type CollectHistoryRequest struct {
 
 func (x *CollectHistoryRequest) Reset() {
 	*x = CollectHistoryRequest{}
-	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[7]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +858,7 @@ func (x *CollectHistoryRequest) String() string {
 func (*CollectHistoryRequest) ProtoMessage() {}
 
 func (x *CollectHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[7]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +871,7 @@ func (x *CollectHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectHistoryRequest.ProtoReflect.Descriptor instead.
 func (*CollectHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{7}
+	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{11}
 }
 
 type HistoryChunk struct {
@@ -580,7 +885,7 @@ type HistoryChunk struct {
 
 func (x *HistoryChunk) Reset() {
 	*x = HistoryChunk{}
-	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[8]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +897,7 @@ func (x *HistoryChunk) String() string {
 func (*HistoryChunk) ProtoMessage() {}
 
 func (x *HistoryChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[8]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +910,7 @@ func (x *HistoryChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryChunk.ProtoReflect.Descriptor instead.
 func (*HistoryChunk) Descriptor() ([]byte, []int) {
-	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{8}
+	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HistoryChunk) GetFileName() string {
@@ -632,7 +937,7 @@ type EndRunRequest struct {
 
 func (x *EndRunRequest) Reset() {
 	*x = EndRunRequest{}
-	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[9]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +949,7 @@ func (x *EndRunRequest) String() string {
 func (*EndRunRequest) ProtoMessage() {}
 
 func (x *EndRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[9]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +962,7 @@ func (x *EndRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRunRequest.ProtoReflect.Descriptor instead.
 func (*EndRunRequest) Descriptor() ([]byte, []int) {
-	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{9}
+	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EndRunRequest) GetHasPassed() bool {
@@ -675,7 +980,7 @@ type EndRunResponse struct {
 
 func (x *EndRunResponse) Reset() {
 	*x = EndRunResponse{}
-	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[10]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +992,7 @@ func (x *EndRunResponse) String() string {
 func (*EndRunResponse) ProtoMessage() {}
 
 func (x *EndRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[10]
+	mi := &file_internal_testing_bench_benchpb_bench_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +1005,7 @@ func (x *EndRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRunResponse.ProtoReflect.Descriptor instead.
 func (*EndRunResponse) Descriptor() ([]byte, []int) {
-	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{10}
+	return file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP(), []int{14}
 }
 
 var File_internal_testing_bench_benchpb_bench_proto protoreflect.FileDescriptor
@@ -712,7 +1017,7 @@ const file_internal_testing_bench_benchpb_bench_proto_rawDesc = "" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x1b\n" +
 	"\tplan_hash\x18\x02 \x01(\x06R\bplanHash\x12#\n" +
 	"\rmachine_index\x18\x03 \x01(\rR\fmachineIndex\x12(\n" +
-	"\x10include_cpu_time\x18\x04 \x01(\bR\x0eincludeCpuTime\"\xf2\x03\n" +
+	"\x10include_cpu_time\x18\x04 \x01(\bR\x0eincludeCpuTime\"\x92\x05\n" +
 	"\rMachineStatus\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x17\n" +
@@ -723,14 +1028,26 @@ const file_internal_testing_bench_benchpb_bench_proto_rawDesc = "" +
 	"\x06kernel\x18\x06 \x01(\tR\x06kernel\x12*\n" +
 	"\x11store_file_system\x18\a \x01(\tR\x0fstoreFileSystem\x12=\n" +
 	"\x06cpu_ns\x18\b \x03(\v2&.drainless.v1.MachineStatus.CpuNsEntryR\x05cpuNs\x12O\n" +
-	"\fcrash_counts\x18\t \x03(\v2,.drainless.v1.MachineStatus.CrashCountsEntryR\vcrashCounts\x1a8\n" +
+	"\fcrash_counts\x18\t \x03(\v2,.drainless.v1.MachineStatus.CrashCountsEntryR\vcrashCounts\x12E\n" +
+	"\bsettings\x18\n" +
+	" \x03(\v2).drainless.v1.MachineStatus.SettingsEntryR\bsettings\x1a8\n" +
 	"\n" +
 	"CpuNsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a>\n" +
 	"\x10CrashCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x19\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aW\n" +
+	"\rSettingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x120\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.drainless.v1.RoleSettingsR\x05value:\x028\x01\"\xb2\x01\n" +
+	"\fRoleSettings\x12\"\n" +
+	"\ris_test_build\x18\x01 \x01(\bR\visTestBuild\x12,\n" +
+	"\x12go_processor_count\x18\x02 \x01(\rR\x10goProcessorCount\x12\x1d\n" +
+	"\n" +
+	"nice_value\x18\x03 \x01(\x05R\tniceValue\x12\x1b\n" +
+	"\tcpu_count\x18\x04 \x01(\rR\bcpuCount\x12\x14\n" +
+	"\x05flags\x18\x05 \x03(\tR\x05flags\"\x19\n" +
 	"\x17GetResourceUsageRequest\"M\n" +
 	"\x14MachineResourceUsage\x125\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1f.drainless.v1.NodeResourceUsageR\x05nodes\"\x94\x01\n" +
@@ -744,7 +1061,18 @@ const file_internal_testing_bench_benchpb_bench_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x120\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x18.drainless.v1.NodeActionR\x06action\x12%\n" +
 	"\x0efault_settings\x18\x03 \x01(\tR\rfaultSettings\"\x14\n" +
-	"\x12NodeActionResponse\"\x17\n" +
+	"\x12NodeActionResponse\"R\n" +
+	"\fWallInterval\x12\"\n" +
+	"\rstart_unix_ns\x18\x01 \x01(\x03R\vstartUnixNs\x12\x1e\n" +
+	"\vend_unix_ns\x18\x02 \x01(\x03R\tendUnixNs\"\xcd\x01\n" +
+	"\x10RealGuestRequest\x12\x17\n" +
+	"\avm_name\x18\x01 \x01(\tR\x06vmName\x122\n" +
+	"\x05stage\x18\x02 \x01(\x0e2\x1c.drainless.v1.RealGuestStageR\x05stage\x126\n" +
+	"\bmeasured\x18\x03 \x01(\v2\x1a.drainless.v1.WallIntervalR\bmeasured\x124\n" +
+	"\awindows\x18\x04 \x03(\v2\x1a.drainless.v1.WallIntervalR\awindows\"4\n" +
+	"\x11RealGuestResponse\x12\x1f\n" +
+	"\vresult_json\x18\x01 \x01(\fR\n" +
+	"resultJson\"\x17\n" +
 	"\x15CollectHistoryRequest\"?\n" +
 	"\fHistoryChunk\x12\x1b\n" +
 	"\tfile_name\x18\x01 \x01(\tR\bfileName\x12\x12\n" +
@@ -764,11 +1092,17 @@ const file_internal_testing_bench_benchpb_bench_proto_rawDesc = "" +
 	"\x10NODE_ACTION_THAW\x10\x06\x12\x19\n" +
 	"\x15NODE_ACTION_SAVE_DISK\x10\a\x12\x1c\n" +
 	"\x18NODE_ACTION_RESTORE_DISK\x10\b\x12\x19\n" +
-	"\x15NODE_ACTION_WIPE_DISK\x10\t2\xb5\x03\n" +
+	"\x15NODE_ACTION_WIPE_DISK\x10\t*\x89\x01\n" +
+	"\x0eRealGuestStage\x12 \n" +
+	"\x1cREAL_GUEST_STAGE_UNSPECIFIED\x10\x00\x12\x1c\n" +
+	"\x18REAL_GUEST_STAGE_PREPARE\x10\x01\x12\x1a\n" +
+	"\x16REAL_GUEST_STAGE_START\x10\x02\x12\x1b\n" +
+	"\x17REAL_GUEST_STAGE_FINISH\x10\x032\x88\x04\n" +
 	"\fBenchService\x12V\n" +
 	"\x10GetMachineStatus\x12%.drainless.v1.GetMachineStatusRequest\x1a\x1b.drainless.v1.MachineStatus\x12]\n" +
 	"\x10GetResourceUsage\x12%.drainless.v1.GetResourceUsageRequest\x1a\".drainless.v1.MachineResourceUsage\x12T\n" +
-	"\x0fApplyNodeAction\x12\x1f.drainless.v1.NodeActionRequest\x1a .drainless.v1.NodeActionResponse\x12S\n" +
+	"\x0fApplyNodeAction\x12\x1f.drainless.v1.NodeActionRequest\x1a .drainless.v1.NodeActionResponse\x12Q\n" +
+	"\x0eDriveRealGuest\x12\x1e.drainless.v1.RealGuestRequest\x1a\x1f.drainless.v1.RealGuestResponse\x12S\n" +
 	"\x0eCollectHistory\x12#.drainless.v1.CollectHistoryRequest\x1a\x1a.drainless.v1.HistoryChunk0\x01\x12C\n" +
 	"\x06EndRun\x12\x1b.drainless.v1.EndRunRequest\x1a\x1c.drainless.v1.EndRunResponseB*Z(drainless/internal/testing/bench/benchpbb\x06proto3"
 
@@ -784,44 +1118,57 @@ func file_internal_testing_bench_benchpb_bench_proto_rawDescGZIP() []byte {
 	return file_internal_testing_bench_benchpb_bench_proto_rawDescData
 }
 
-var file_internal_testing_bench_benchpb_bench_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_testing_bench_benchpb_bench_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_testing_bench_benchpb_bench_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_testing_bench_benchpb_bench_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_testing_bench_benchpb_bench_proto_goTypes = []any{
 	(NodeAction)(0),                 // 0: drainless.v1.NodeAction
-	(*GetMachineStatusRequest)(nil), // 1: drainless.v1.GetMachineStatusRequest
-	(*MachineStatus)(nil),           // 2: drainless.v1.MachineStatus
-	(*GetResourceUsageRequest)(nil), // 3: drainless.v1.GetResourceUsageRequest
-	(*MachineResourceUsage)(nil),    // 4: drainless.v1.MachineResourceUsage
-	(*NodeResourceUsage)(nil),       // 5: drainless.v1.NodeResourceUsage
-	(*NodeActionRequest)(nil),       // 6: drainless.v1.NodeActionRequest
-	(*NodeActionResponse)(nil),      // 7: drainless.v1.NodeActionResponse
-	(*CollectHistoryRequest)(nil),   // 8: drainless.v1.CollectHistoryRequest
-	(*HistoryChunk)(nil),            // 9: drainless.v1.HistoryChunk
-	(*EndRunRequest)(nil),           // 10: drainless.v1.EndRunRequest
-	(*EndRunResponse)(nil),          // 11: drainless.v1.EndRunResponse
-	nil,                             // 12: drainless.v1.MachineStatus.CpuNsEntry
-	nil,                             // 13: drainless.v1.MachineStatus.CrashCountsEntry
+	(RealGuestStage)(0),             // 1: drainless.v1.RealGuestStage
+	(*GetMachineStatusRequest)(nil), // 2: drainless.v1.GetMachineStatusRequest
+	(*MachineStatus)(nil),           // 3: drainless.v1.MachineStatus
+	(*RoleSettings)(nil),            // 4: drainless.v1.RoleSettings
+	(*GetResourceUsageRequest)(nil), // 5: drainless.v1.GetResourceUsageRequest
+	(*MachineResourceUsage)(nil),    // 6: drainless.v1.MachineResourceUsage
+	(*NodeResourceUsage)(nil),       // 7: drainless.v1.NodeResourceUsage
+	(*NodeActionRequest)(nil),       // 8: drainless.v1.NodeActionRequest
+	(*NodeActionResponse)(nil),      // 9: drainless.v1.NodeActionResponse
+	(*WallInterval)(nil),            // 10: drainless.v1.WallInterval
+	(*RealGuestRequest)(nil),        // 11: drainless.v1.RealGuestRequest
+	(*RealGuestResponse)(nil),       // 12: drainless.v1.RealGuestResponse
+	(*CollectHistoryRequest)(nil),   // 13: drainless.v1.CollectHistoryRequest
+	(*HistoryChunk)(nil),            // 14: drainless.v1.HistoryChunk
+	(*EndRunRequest)(nil),           // 15: drainless.v1.EndRunRequest
+	(*EndRunResponse)(nil),          // 16: drainless.v1.EndRunResponse
+	nil,                             // 17: drainless.v1.MachineStatus.CpuNsEntry
+	nil,                             // 18: drainless.v1.MachineStatus.CrashCountsEntry
+	nil,                             // 19: drainless.v1.MachineStatus.SettingsEntry
 }
 var file_internal_testing_bench_benchpb_bench_proto_depIdxs = []int32{
-	12, // 0: drainless.v1.MachineStatus.cpu_ns:type_name -> drainless.v1.MachineStatus.CpuNsEntry
-	13, // 1: drainless.v1.MachineStatus.crash_counts:type_name -> drainless.v1.MachineStatus.CrashCountsEntry
-	5,  // 2: drainless.v1.MachineResourceUsage.nodes:type_name -> drainless.v1.NodeResourceUsage
-	0,  // 3: drainless.v1.NodeActionRequest.action:type_name -> drainless.v1.NodeAction
-	1,  // 4: drainless.v1.BenchService.GetMachineStatus:input_type -> drainless.v1.GetMachineStatusRequest
-	3,  // 5: drainless.v1.BenchService.GetResourceUsage:input_type -> drainless.v1.GetResourceUsageRequest
-	6,  // 6: drainless.v1.BenchService.ApplyNodeAction:input_type -> drainless.v1.NodeActionRequest
-	8,  // 7: drainless.v1.BenchService.CollectHistory:input_type -> drainless.v1.CollectHistoryRequest
-	10, // 8: drainless.v1.BenchService.EndRun:input_type -> drainless.v1.EndRunRequest
-	2,  // 9: drainless.v1.BenchService.GetMachineStatus:output_type -> drainless.v1.MachineStatus
-	4,  // 10: drainless.v1.BenchService.GetResourceUsage:output_type -> drainless.v1.MachineResourceUsage
-	7,  // 11: drainless.v1.BenchService.ApplyNodeAction:output_type -> drainless.v1.NodeActionResponse
-	9,  // 12: drainless.v1.BenchService.CollectHistory:output_type -> drainless.v1.HistoryChunk
-	11, // 13: drainless.v1.BenchService.EndRun:output_type -> drainless.v1.EndRunResponse
-	9,  // [9:14] is the sub-list for method output_type
-	4,  // [4:9] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	17, // 0: drainless.v1.MachineStatus.cpu_ns:type_name -> drainless.v1.MachineStatus.CpuNsEntry
+	18, // 1: drainless.v1.MachineStatus.crash_counts:type_name -> drainless.v1.MachineStatus.CrashCountsEntry
+	19, // 2: drainless.v1.MachineStatus.settings:type_name -> drainless.v1.MachineStatus.SettingsEntry
+	7,  // 3: drainless.v1.MachineResourceUsage.nodes:type_name -> drainless.v1.NodeResourceUsage
+	0,  // 4: drainless.v1.NodeActionRequest.action:type_name -> drainless.v1.NodeAction
+	1,  // 5: drainless.v1.RealGuestRequest.stage:type_name -> drainless.v1.RealGuestStage
+	10, // 6: drainless.v1.RealGuestRequest.measured:type_name -> drainless.v1.WallInterval
+	10, // 7: drainless.v1.RealGuestRequest.windows:type_name -> drainless.v1.WallInterval
+	4,  // 8: drainless.v1.MachineStatus.SettingsEntry.value:type_name -> drainless.v1.RoleSettings
+	2,  // 9: drainless.v1.BenchService.GetMachineStatus:input_type -> drainless.v1.GetMachineStatusRequest
+	5,  // 10: drainless.v1.BenchService.GetResourceUsage:input_type -> drainless.v1.GetResourceUsageRequest
+	8,  // 11: drainless.v1.BenchService.ApplyNodeAction:input_type -> drainless.v1.NodeActionRequest
+	11, // 12: drainless.v1.BenchService.DriveRealGuest:input_type -> drainless.v1.RealGuestRequest
+	13, // 13: drainless.v1.BenchService.CollectHistory:input_type -> drainless.v1.CollectHistoryRequest
+	15, // 14: drainless.v1.BenchService.EndRun:input_type -> drainless.v1.EndRunRequest
+	3,  // 15: drainless.v1.BenchService.GetMachineStatus:output_type -> drainless.v1.MachineStatus
+	6,  // 16: drainless.v1.BenchService.GetResourceUsage:output_type -> drainless.v1.MachineResourceUsage
+	9,  // 17: drainless.v1.BenchService.ApplyNodeAction:output_type -> drainless.v1.NodeActionResponse
+	12, // 18: drainless.v1.BenchService.DriveRealGuest:output_type -> drainless.v1.RealGuestResponse
+	14, // 19: drainless.v1.BenchService.CollectHistory:output_type -> drainless.v1.HistoryChunk
+	16, // 20: drainless.v1.BenchService.EndRun:output_type -> drainless.v1.EndRunResponse
+	15, // [15:21] is the sub-list for method output_type
+	9,  // [9:15] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_testing_bench_benchpb_bench_proto_init() }
@@ -834,8 +1181,8 @@ func file_internal_testing_bench_benchpb_bench_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_testing_bench_benchpb_bench_proto_rawDesc), len(file_internal_testing_bench_benchpb_bench_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   13,
+			NumEnums:      2,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

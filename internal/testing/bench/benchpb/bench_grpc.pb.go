@@ -26,6 +26,7 @@ const (
 	BenchService_GetMachineStatus_FullMethodName = "/drainless.v1.BenchService/GetMachineStatus"
 	BenchService_GetResourceUsage_FullMethodName = "/drainless.v1.BenchService/GetResourceUsage"
 	BenchService_ApplyNodeAction_FullMethodName  = "/drainless.v1.BenchService/ApplyNodeAction"
+	BenchService_DriveRealGuest_FullMethodName   = "/drainless.v1.BenchService/DriveRealGuest"
 	BenchService_CollectHistory_FullMethodName   = "/drainless.v1.BenchService/CollectHistory"
 	BenchService_EndRun_FullMethodName           = "/drainless.v1.BenchService/EndRun"
 )
@@ -38,6 +39,8 @@ type BenchServiceClient interface {
 	GetResourceUsage(ctx context.Context, in *GetResourceUsageRequest, opts ...grpc.CallOption) (*MachineResourceUsage, error)
 	// Acts on one of the scenario's nodes that this machine runs.
 	ApplyNodeAction(ctx context.Context, in *NodeActionRequest, opts ...grpc.CallOption) (*NodeActionResponse, error)
+	// Runs one stage of a real guest whose clients this machine has.
+	DriveRealGuest(ctx context.Context, in *RealGuestRequest, opts ...grpc.CallOption) (*RealGuestResponse, error)
 	// Stops the machine's nodes for good, then sends the records of its guests and replicas.
 	CollectHistory(ctx context.Context, in *CollectHistoryRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[HistoryChunk], error)
 	// Makes the machine's command exit.
@@ -82,6 +85,16 @@ func (c *benchServiceClient) ApplyNodeAction(ctx context.Context, in *NodeAction
 	return out, nil
 }
 
+func (c *benchServiceClient) DriveRealGuest(ctx context.Context, in *RealGuestRequest, opts ...grpc.CallOption) (*RealGuestResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RealGuestResponse)
+	err := c.cc.Invoke(ctx, BenchService_DriveRealGuest_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *benchServiceClient) CollectHistory(ctx context.Context, in *CollectHistoryRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[HistoryChunk], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &BenchService_ServiceDesc.Streams[0], BenchService_CollectHistory_FullMethodName, cOpts...)
@@ -119,6 +132,8 @@ type BenchServiceServer interface {
 	GetResourceUsage(context.Context, *GetResourceUsageRequest) (*MachineResourceUsage, error)
 	// Acts on one of the scenario's nodes that this machine runs.
 	ApplyNodeAction(context.Context, *NodeActionRequest) (*NodeActionResponse, error)
+	// Runs one stage of a real guest whose clients this machine has.
+	DriveRealGuest(context.Context, *RealGuestRequest) (*RealGuestResponse, error)
 	// Stops the machine's nodes for good, then sends the records of its guests and replicas.
 	CollectHistory(*CollectHistoryRequest, grpc.ServerStreamingServer[HistoryChunk]) error
 	// Makes the machine's command exit.
@@ -141,6 +156,9 @@ func (UnimplementedBenchServiceServer) GetResourceUsage(context.Context, *GetRes
 }
 func (UnimplementedBenchServiceServer) ApplyNodeAction(context.Context, *NodeActionRequest) (*NodeActionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ApplyNodeAction not implemented")
+}
+func (UnimplementedBenchServiceServer) DriveRealGuest(context.Context, *RealGuestRequest) (*RealGuestResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DriveRealGuest not implemented")
 }
 func (UnimplementedBenchServiceServer) CollectHistory(*CollectHistoryRequest, grpc.ServerStreamingServer[HistoryChunk]) error {
 	return status.Error(codes.Unimplemented, "method CollectHistory not implemented")
@@ -223,6 +241,24 @@ func _BenchService_ApplyNodeAction_Handler(srv interface{}, ctx context.Context,
 	return interceptor(ctx, in, info, handler)
 }
 
+func _BenchService_DriveRealGuest_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RealGuestRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BenchServiceServer).DriveRealGuest(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: BenchService_DriveRealGuest_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BenchServiceServer).DriveRealGuest(ctx, req.(*RealGuestRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _BenchService_CollectHistory_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(CollectHistoryRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -270,6 +306,10 @@ var BenchService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ApplyNodeAction",
 			Handler:    _BenchService_ApplyNodeAction_Handler,
+		},
+		{
+			MethodName: "DriveRealGuest",
+			Handler:    _BenchService_DriveRealGuest_Handler,
 		},
 		{
 			MethodName: "EndRun",

@@ -22,9 +22,13 @@ const (
 	// DefaultBasePort is the port of the benchmark's API. The nodes use those after it.
 	DefaultBasePort = 7600
 	// apiVersion changes with any incompatible change of BenchService.
-	apiVersion = 1
+	apiVersion = 2
 	noRoles    = "none"
+	// clientRole marks a machine that runs the clients of real guests.
+	clientRole pki.Role = "client"
 )
+
+var machineRoles = append([]pki.Role{clientRole}, scenario.Roles...)
 
 var hostnamePattern = regexp.MustCompile(`^[A-Za-z0-9]([A-Za-z0-9._-]{0,251}[A-Za-z0-9])?$`)
 
@@ -90,8 +94,8 @@ func parseEntry(entry string) (address string, roles []pki.Role, err error) {
 		return address, nil, nil
 	}
 	for name := range strings.SplitSeq(roleList, "+") {
-		if !slices.Contains(scenario.Roles, pki.Role(name)) {
-			return "", nil, fmt.Errorf("the role is %q, expected host, store or controller, joined by +, or %s", name, noRoles)
+		if !slices.Contains(machineRoles, pki.Role(name)) {
+			return "", nil, fmt.Errorf("the role is %q, expected host, store, controller or client, joined by +, or %s", name, noRoles)
 		}
 		roles = append(roles, pki.Role(name))
 	}
@@ -109,6 +113,14 @@ func (layout *Layout) GetHash() uint64 { return layout.hash }
 // GetOwner returns the index of the machine that runs node.
 func (layout *Layout) GetOwner(node cluster.NodePlan) int {
 	return layout.getMachineIndex(node.Role, node.Index)
+}
+
+// GetClientOwner returns the index of the machine that runs the clients of a VM. layout may be nil.
+func (layout *Layout) GetClientOwner(vmIndex int) int {
+	if layout == nil || len(layout.indexesByRole[clientRole]) == 0 {
+		return 0
+	}
+	return layout.getMachineIndex(clientRole, vmIndex)
 }
 
 func (layout *Layout) getMachineIndex(role pki.Role, nodeIndex int) int {

@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"drainless/internal/testing/scenario"
 )
 
 func FuzzParseEntry(f *testing.F) {
@@ -20,7 +18,7 @@ func FuzzParseEntry(f *testing.F) {
 		}
 		require.NotEmpty(t, address)
 		require.False(t, strings.ContainsAny(address, " \n=,/"), address)
-		require.Subset(t, scenario.Roles, roles)
-		require.LessOrEqual(t, len(roles), len(scenario.Roles))
+		require.Subset(t, machineRoles, roles)
+		require.LessOrEqual(t, len(roles), len(machineRoles))
 	})
 }

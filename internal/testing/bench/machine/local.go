@@ -20,6 +20,7 @@ import (
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/testing/bench/benchpb"
+	"drainless/internal/testing/bench/realguest"
 	"drainless/internal/testing/cluster"
 	"drainless/internal/testing/fault"
 	"drainless/internal/testing/scenario"
@@ -36,6 +37,7 @@ type Machine interface {
 	GetStatus(ctx context.Context, includeCPUTime bool) (*benchpb.MachineStatus, error)
 	GetResourceUsage(ctx context.Context) (*benchpb.MachineResourceUsage, error)
 	ApplyAction(ctx context.Context, request *benchpb.NodeActionRequest) error
+	DriveRealGuest(ctx context.Context, request *benchpb.RealGuestRequest) (*benchpb.RealGuestResponse, error)
 	// CollectHistory stops the nodes for good, and returns once their records are
 	// in machine 0's history directory.
 	CollectHistory(ctx context.Context) error
@@ -56,6 +58,7 @@ type Config struct {
 	StoreCPUCount int
 	// Binary is the drainless executable; the default is the running one.
 	Binary string
+	RealGuestConfig
 	// PrintLine reports progress.
 	PrintLine func(format string, arguments ...any)
 
@@ -74,6 +77,9 @@ func (config *Config) Validate() error {
 		}
 	}
 	if _, err := selectStoreCPUs(config.StoreCPUCount); err != nil {
+		return err
+	}
+	if err := config.validateRealGuests(); err != nil {
 		return err
 	}
 	if config.Layout == nil {
@@ -106,8 +112,11 @@ type Local struct {
 	LogDirectory     string
 
 	// ownedDirectories are removed by Stop.
-	ownedDirectories []string
-	status           *benchpb.MachineStatus
+	ownedDirectories  []string
+	status            *benchpb.MachineStatus
+	operatorDirectory string
+	// sessions has the real guests whose clients run on this machine, by VM name.
+	sessions map[string]*realguest.Session
 }
 
 // StartLocal starts this machine's nodes. Across machines, it reuses the data
@@ -125,6 +134,9 @@ func StartLocal(config Config, runID uint64) (_ *Local, err error) {
 		return nil, err
 	}
 	if err := local.createDirectories(config, runID, &clusterConfig); err != nil {
+		return nil, err
+	}
+	if err := local.addRealGuests(config, &clusterConfig); err != nil {
 		return nil, err
 	}
 	if local.Cluster, err = cluster.Start(clusterConfig); err != nil {
@@ -208,6 +220,7 @@ func (local *Local) createDirectories(config Config, runID uint64, clusterConfig
 	default:
 		local.HistoryDirectory = filepath.Join(config.HistoryDirectory, name)
 	}
+	local.operatorDirectory = cluster.GetOperatorDirectory(clusterConfig.Directory)
 	local.LogDirectory = filepath.Join(diskDirectory, name+"-logs")
 	clusterConfig.HistoryDirectory, clusterConfig.LogDirectory = local.HistoryDirectory, local.LogDirectory
 	return err
@@ -215,6 +228,9 @@ func (local *Local) createDirectories(config Config, runID uint64, clusterConfig
 
 // Stop ends the nodes and guests, and removes their data and temporary history.
 func (local *Local) Stop(keepLogs bool) error {
+	for _, session := range local.sessions {
+		session.Close()
+	}
 	var err error
 	if local.Cluster != nil {
 		err = errors.Join(local.powerOffNodes(), local.Cluster.Stop())

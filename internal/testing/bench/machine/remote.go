@@ -95,6 +95,15 @@ func (remote *Remote) ApplyAction(ctx context.Context, request *benchpb.NodeActi
 	})
 }
 
+// DriveRealGuest implements Machine.
+func (remote *Remote) DriveRealGuest(ctx context.Context, request *benchpb.RealGuestRequest) (response *benchpb.RealGuestResponse, err error) {
+	err = remote.retryCall(ctx, SilenceTimeout, func(ctx context.Context, _ *time.Timer) (err error) {
+		response, err = remote.client.DriveRealGuest(ctx, request)
+		return err
+	})
+	return response, err
+}
+
 // CollectHistory implements Machine. The files get the paths that they have on
 // their machine, so a repeated transfer or a shared directory duplicates nothing.
 func (remote *Remote) CollectHistory(ctx context.Context) error {

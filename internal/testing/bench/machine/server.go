@@ -153,6 +153,14 @@ func (service *service) ApplyNodeAction(ctx context.Context, request *benchpb.No
 	return &benchpb.NodeActionResponse{}, local.ApplyAction(ctx, request)
 }
 
+func (service *service) DriveRealGuest(ctx context.Context, request *benchpb.RealGuestRequest) (*benchpb.RealGuestResponse, error) {
+	local, err := service.getLocal()
+	if err != nil {
+		return nil, err
+	}
+	return local.DriveRealGuest(ctx, request)
+}
+
 func (service *service) CollectHistory(_ *benchpb.CollectHistoryRequest, stream benchpb.BenchService_CollectHistoryServer) error {
 	local, err := service.getLocal()
 	if err != nil {

@@ -59,11 +59,16 @@ func (a *accumulator) getFigures(duration time.Duration) Figures {
 			continue
 		}
 		allPauses = append(allPauses, stats.ToMilliseconds(pause.Duration))
-		allStalls = append(allStalls, stats.ToMilliseconds(pause.IOStall))
-		brownouts = append(brownouts, stats.ToMilliseconds(pause.BrownoutStall))
 		carriedCounts = append(carriedCounts, float64(pause.CarriedCount))
 		if !pause.IsExempt {
 			pauses = append(pauses, stats.ToMilliseconds(pause.Duration))
+		}
+		if pause.isReported {
+			continue
+		}
+		allStalls = append(allStalls, stats.ToMilliseconds(pause.IOStall))
+		brownouts = append(brownouts, stats.ToMilliseconds(pause.BrownoutStall))
+		if !pause.IsExempt {
 			stalls = append(stalls, stats.ToMilliseconds(pause.IOStall))
 		}
 	}

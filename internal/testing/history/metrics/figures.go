@@ -28,6 +28,8 @@ type Options struct {
 	GetGroup func(vmName string) string
 	// Attempts has every handoff attempt, failed ones too, in any order.
 	Attempts []Attempt
+	// ReportedPauses are those of the guests that keep no history. They have no I/O stall.
+	ReportedPauses []Pause
 }
 
 // Attempt is the controller's account of one handoff attempt.
@@ -67,6 +69,9 @@ type Pause struct {
 	Duration      time.Duration
 	IOStall       time.Duration
 	BrownoutStall time.Duration
+
+	// isReported is true for one of Options.ReportedPauses.
+	isReported bool
 }
 
 // Figures are the figures of a set of VMs. The JSON keys are those of the
@@ -137,7 +142,13 @@ func Compute(directory string, options Options) (*Result, error) {
 	if err := cmp.Or(append(files.Damage, errs...)...); err != nil {
 		return nil, err
 	}
-	return buildResult(workerGroups, &options), nil
+	reportedGroups := map[string]*accumulator{}
+	for _, pause := range options.ReportedPauses {
+		pause.isReported, pause.IsExempt = true, options.Attempts[pause.AttemptIndex].IsExempt
+		group := getAccumulator(reportedGroups, options.GetGroup(pause.VMName))
+		group.pauses = append(group.pauses, pause)
+	}
+	return buildResult(append(workerGroups, reportedGroups), &options), nil
 }
 
 func buildResult(workerGroups []map[string]*accumulator, options *Options) *Result {
