@@ -4,7 +4,7 @@ BUF ?= $(GO) run github.com/bufbuild/buf/cmd/buf@v1.75.0
 
 export CGO_ENABLED = 0
 
-.PHONY: build bench-fleet bench-sweep package demo test test-qemu test-systemd simulate lint model generate clean
+.PHONY: build real-guest bench-database bench-fleet bench-sweep package demo test test-qemu test-systemd simulate lint model generate clean
 
 build:
 	$(GO) build -trimpath $(BUILD_FLAGS) -o bin/ ./cmd/...
@@ -21,12 +21,19 @@ demo: build
 test:
 	$(GO) test -tags testhooks -count 1 -timeout 60m ./...
 
-# Real Linux guests. docs/qemu.md lists the packages; QEMU_TEST_FLAGS=-short takes minutes.
-test-qemu:
+# The Linux guest and the QEMU of the benchmark's real guests.
+real-guest:
 	test/qemu/guest/build.sh bin/qemu-guest
+	test/qemu/install.sh trixie-backports bin/qemu/11.1 qemu-utils qemu-block-extra libblkio1
+
+# Networked guests and PostgreSQL, beside plain QEMU. See docs/real-guests.md for the packages and DATABASE_FLAGS.
+bench-database: build real-guest
+	$(GO) run ./tools/databasebench $(DATABASE_FLAGS)
+
+# Real Linux guests. docs/qemu.md lists the packages; QEMU_TEST_FLAGS=-short takes minutes.
+test-qemu: real-guest
 	test/qemu/install.sh bookworm bin/qemu/7.2
 	test/qemu/install.sh trixie bin/qemu/10.0
-	test/qemu/install.sh trixie-backports bin/qemu/11.1 qemu-utils qemu-block-extra libblkio1
 	$(GO) test -tags qemu -count 1 -timeout 180m -parallel $$((($$(nproc) + 3) / 4)) -v ./test/qemu $(QEMU_TEST_FLAGS)
 
 # The package and its units under systemd, in namespaces. Needs root, systemd and dpkg.
