@@ -23,6 +23,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Firmware int32
+
+const (
+	// Same as FIRMWARE_BIOS.
+	Firmware_FIRMWARE_UNSPECIFIED Firmware = 0
+	Firmware_FIRMWARE_BIOS        Firmware = 1
+	Firmware_FIRMWARE_UEFI        Firmware = 2
+)
+
+// Enum value maps for Firmware.
+var (
+	Firmware_name = map[int32]string{
+		0: "FIRMWARE_UNSPECIFIED",
+		1: "FIRMWARE_BIOS",
+		2: "FIRMWARE_UEFI",
+	}
+	Firmware_value = map[string]int32{
+		"FIRMWARE_UNSPECIFIED": 0,
+		"FIRMWARE_BIOS":        1,
+		"FIRMWARE_UEFI":        2,
+	}
+)
+
+func (x Firmware) Enum() *Firmware {
+	p := new(Firmware)
+	*p = x
+	return p
+}
+
+func (x Firmware) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Firmware) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_v1_types_proto_enumTypes[0].Descriptor()
+}
+
+func (Firmware) Type() protoreflect.EnumType {
+	return &file_api_v1_types_proto_enumTypes[0]
+}
+
+func (x Firmware) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Firmware.Descriptor instead.
+func (Firmware) EnumDescriptor() ([]byte, []int) {
+	return file_api_v1_types_proto_rawDescGZIP(), []int{0}
+}
+
 // GuestState is what a VMM knows about the guest's operating system. A pause for a
 // handoff does not change it.
 type GuestState int32
@@ -65,11 +115,11 @@ func (x GuestState) String() string {
 }
 
 func (GuestState) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_types_proto_enumTypes[0].Descriptor()
+	return file_api_v1_types_proto_enumTypes[1].Descriptor()
 }
 
 func (GuestState) Type() protoreflect.EnumType {
-	return &file_api_v1_types_proto_enumTypes[0]
+	return &file_api_v1_types_proto_enumTypes[1]
 }
 
 func (x GuestState) Number() protoreflect.EnumNumber {
@@ -78,7 +128,7 @@ func (x GuestState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GuestState.Descriptor instead.
 func (GuestState) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{0}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{1}
 }
 
 type Accelerator int32
@@ -115,11 +165,11 @@ func (x Accelerator) String() string {
 }
 
 func (Accelerator) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_types_proto_enumTypes[1].Descriptor()
+	return file_api_v1_types_proto_enumTypes[2].Descriptor()
 }
 
 func (Accelerator) Type() protoreflect.EnumType {
-	return &file_api_v1_types_proto_enumTypes[1]
+	return &file_api_v1_types_proto_enumTypes[2]
 }
 
 func (x Accelerator) Number() protoreflect.EnumNumber {
@@ -128,7 +178,7 @@ func (x Accelerator) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Accelerator.Descriptor instead.
 func (Accelerator) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{1}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{2}
 }
 
 type AccessPattern int32
@@ -167,11 +217,11 @@ func (x AccessPattern) String() string {
 }
 
 func (AccessPattern) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_types_proto_enumTypes[2].Descriptor()
+	return file_api_v1_types_proto_enumTypes[3].Descriptor()
 }
 
 func (AccessPattern) Type() protoreflect.EnumType {
-	return &file_api_v1_types_proto_enumTypes[2]
+	return &file_api_v1_types_proto_enumTypes[3]
 }
 
 func (x AccessPattern) Number() protoreflect.EnumNumber {
@@ -180,10 +230,10 @@ func (x AccessPattern) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AccessPattern.Descriptor instead.
 func (AccessPattern) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{2}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{3}
 }
 
-// GuestAction is an idempotent command for the workload of a stand-in guest.
+// GuestAction is a command for the workload of a stand-in guest, or for the console of a QEMU guest.
 type GuestAction int32
 
 const (
@@ -195,6 +245,8 @@ const (
 	GuestAction_GUEST_ACTION_FINISH_WORKLOAD GuestAction = 2
 	// Returns the console log. Only a QEMU guest has one.
 	GuestAction_GUEST_ACTION_READ_CONSOLE GuestAction = 3
+	// Types on the console. The caller sends again what the guest has not accepted.
+	GuestAction_GUEST_ACTION_WRITE_CONSOLE GuestAction = 4
 )
 
 // Enum value maps for GuestAction.
@@ -204,12 +256,14 @@ var (
 		1: "GUEST_ACTION_START_WORKLOAD",
 		2: "GUEST_ACTION_FINISH_WORKLOAD",
 		3: "GUEST_ACTION_READ_CONSOLE",
+		4: "GUEST_ACTION_WRITE_CONSOLE",
 	}
 	GuestAction_value = map[string]int32{
 		"GUEST_ACTION_UNSPECIFIED":     0,
 		"GUEST_ACTION_START_WORKLOAD":  1,
 		"GUEST_ACTION_FINISH_WORKLOAD": 2,
 		"GUEST_ACTION_READ_CONSOLE":    3,
+		"GUEST_ACTION_WRITE_CONSOLE":   4,
 	}
 )
 
@@ -224,11 +278,11 @@ func (x GuestAction) String() string {
 }
 
 func (GuestAction) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_types_proto_enumTypes[3].Descriptor()
+	return file_api_v1_types_proto_enumTypes[4].Descriptor()
 }
 
 func (GuestAction) Type() protoreflect.EnumType {
-	return &file_api_v1_types_proto_enumTypes[3]
+	return &file_api_v1_types_proto_enumTypes[4]
 }
 
 func (x GuestAction) Number() protoreflect.EnumNumber {
@@ -237,7 +291,7 @@ func (x GuestAction) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GuestAction.Descriptor instead.
 func (GuestAction) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{4}
 }
 
 type GuestPhase int32
@@ -282,11 +336,11 @@ func (x GuestPhase) String() string {
 }
 
 func (GuestPhase) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_types_proto_enumTypes[4].Descriptor()
+	return file_api_v1_types_proto_enumTypes[5].Descriptor()
 }
 
 func (GuestPhase) Type() protoreflect.EnumType {
-	return &file_api_v1_types_proto_enumTypes[4]
+	return &file_api_v1_types_proto_enumTypes[5]
 }
 
 func (x GuestPhase) Number() protoreflect.EnumNumber {
@@ -295,7 +349,7 @@ func (x GuestPhase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GuestPhase.Descriptor instead.
 func (GuestPhase) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 // VmSpec is the immutable definition of a VM.
@@ -726,7 +780,8 @@ type QemuSpec struct {
 	// A name from `qemu-system-x86_64 -cpu help`. Every host of the VM must have all
 	// its features. In CreateVm, empty selects Haswell-v4 for KVM and Westmere for TCG.
 	// In an existing VM it means Nehalem.
-	CpuModel      string `protobuf:"bytes,5,opt,name=cpu_model,json=cpuModel,proto3" json:"cpu_model,omitempty"`
+	CpuModel      string   `protobuf:"bytes,5,opt,name=cpu_model,json=cpuModel,proto3" json:"cpu_model,omitempty"`
+	Firmware      Firmware `protobuf:"varint,6,opt,name=firmware,proto3,enum=drainless.v1.Firmware" json:"firmware,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -796,6 +851,13 @@ func (x *QemuSpec) GetCpuModel() string {
 	return ""
 }
 
+func (x *QemuSpec) GetFirmware() Firmware {
+	if x != nil {
+		return x.Firmware
+	}
+	return Firmware_FIRMWARE_UNSPECIFIED
+}
+
 // QemuMachine is the virtual hardware that a guest has seen since its cold start.
 // Every destination of a migration must provide the same.
 type QemuMachine struct {
@@ -816,9 +878,11 @@ type QemuMachine struct {
 	HasPanicDevice bool `protobuf:"varint,8,opt,name=has_panic_device,json=hasPanicDevice,proto3" json:"has_panic_device,omitempty"`
 	// Not zero once the guest has run on a QEMU that offers rings of this size whatever
 	// DiskSpec.queue_depth is, as 10.0.13 does. Later hosts must offer them too.
-	MinRingSize   uint32 `protobuf:"varint,9,opt,name=min_ring_size,json=minRingSize,proto3" json:"min_ring_size,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MinRingSize uint32 `protobuf:"varint,9,opt,name=min_ring_size,json=minRingSize,proto3" json:"min_ring_size,omitempty"`
+	// The size of the flash memory for UEFI variables. Its contents move with the guest.
+	UefiVariablesBytes uint64 `protobuf:"varint,10,opt,name=uefi_variables_bytes,json=uefiVariablesBytes,proto3" json:"uefi_variables_bytes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *QemuMachine) Reset() {
@@ -910,6 +974,13 @@ func (x *QemuMachine) GetHasPanicDevice() bool {
 func (x *QemuMachine) GetMinRingSize() uint32 {
 	if x != nil {
 		return x.MinRingSize
+	}
+	return 0
+}
+
+func (x *QemuMachine) GetUefiVariablesBytes() uint64 {
+	if x != nil {
+		return x.UefiVariablesBytes
 	}
 	return 0
 }
@@ -1037,9 +1108,11 @@ type GuestStatus struct {
 	Console          []byte `protobuf:"bytes,6,opt,name=console,proto3" json:"console,omitempty"`
 	ConsoleEndOffset uint64 `protobuf:"varint,7,opt,name=console_end_offset,json=consoleEndOffset,proto3" json:"console_end_offset,omitempty"`
 	// Only of a QEMU guest.
-	QemuMachine   *QemuMachine `protobuf:"bytes,8,opt,name=qemu_machine,json=qemuMachine,proto3" json:"qemu_machine,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	QemuMachine *QemuMachine `protobuf:"bytes,8,opt,name=qemu_machine,json=qemuMachine,proto3" json:"qemu_machine,omitempty"`
+	// The length of the prefix of console_input that the guest has taken. A paused guest takes none.
+	AcceptedInputBytes uint32 `protobuf:"varint,9,opt,name=accepted_input_bytes,json=acceptedInputBytes,proto3" json:"accepted_input_bytes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GuestStatus) Reset() {
@@ -1128,6 +1201,13 @@ func (x *GuestStatus) GetQemuMachine() *QemuMachine {
 	return nil
 }
 
+func (x *GuestStatus) GetAcceptedInputBytes() uint32 {
+	if x != nil {
+		return x.AcceptedInputBytes
+	}
+	return 0
+}
+
 var File_api_v1_types_proto protoreflect.FileDescriptor
 
 const file_api_v1_types_proto_rawDesc = "" +
@@ -1174,13 +1254,14 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\tzipf_skew\x18\t \x01(\x01R\bzipfSkew\x12\x18\n" +
 	"\aprefill\x18\n" +
 	" \x01(\bR\aprefill\x12$\n" +
-	"\x0ewait_for_start\x18\v \x01(\bR\fwaitForStart\"\xc4\x01\n" +
+	"\x0ewait_for_start\x18\v \x01(\bR\fwaitForStart\"\xf8\x01\n" +
 	"\bQemuSpec\x12;\n" +
 	"\vaccelerator\x18\x01 \x01(\x0e2\x19.drainless.v1.AcceleratorR\vaccelerator\x12\x16\n" +
 	"\x06kernel\x18\x02 \x01(\tR\x06kernel\x12\x16\n" +
 	"\x06initrd\x18\x03 \x01(\tR\x06initrd\x12.\n" +
 	"\x13kernel_command_line\x18\x04 \x01(\tR\x11kernelCommandLine\x12\x1b\n" +
-	"\tcpu_model\x18\x05 \x01(\tR\bcpuModel\"\xdb\x02\n" +
+	"\tcpu_model\x18\x05 \x01(\tR\bcpuModel\x122\n" +
+	"\bfirmware\x18\x06 \x01(\x0e2\x16.drainless.v1.FirmwareR\bfirmware\"\x8d\x03\n" +
 	"\vQemuMachine\x12!\n" +
 	"\fmachine_type\x18\x01 \x01(\tR\vmachineType\x12\x1b\n" +
 	"\tcpu_model\x18\x02 \x01(\tR\bcpuModel\x12\x1d\n" +
@@ -1191,7 +1272,9 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\x14memory_padding_bytes\x18\x06 \x01(\x04R\x12memoryPaddingBytes\x12#\n" +
 	"\rdisk_features\x18\a \x03(\tR\fdiskFeatures\x12(\n" +
 	"\x10has_panic_device\x18\b \x01(\bR\x0ehasPanicDevice\x12\"\n" +
-	"\rmin_ring_size\x18\t \x01(\rR\vminRingSize\"W\n" +
+	"\rmin_ring_size\x18\t \x01(\rR\vminRingSize\x120\n" +
+	"\x14uefi_variables_bytes\x18\n" +
+	" \x01(\x04R\x12uefiVariablesBytes\"W\n" +
 	"\x05Burst\x12\x19\n" +
 	"\bevery_ns\x18\x01 \x01(\x03R\aeveryNs\x12\x1b\n" +
 	"\tlength_ns\x18\x02 \x01(\x03R\blengthNs\x12\x16\n" +
@@ -1199,7 +1282,7 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\x0fBlockSizeWeight\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\rR\tsizeBytes\x12\x16\n" +
-	"\x06weight\x18\x02 \x01(\x01R\x06weight\"\xd5\x02\n" +
+	"\x06weight\x18\x02 \x01(\x01R\x06weight\"\x87\x03\n" +
 	"\vGuestStatus\x12.\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x18.drainless.v1.GuestPhaseR\x05phase\x12\x1d\n" +
 	"\n" +
@@ -1210,7 +1293,12 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"errorCount\x12\x18\n" +
 	"\aconsole\x18\x06 \x01(\fR\aconsole\x12,\n" +
 	"\x12console_end_offset\x18\a \x01(\x04R\x10consoleEndOffset\x12<\n" +
-	"\fqemu_machine\x18\b \x01(\v2\x19.drainless.v1.QemuMachineR\vqemuMachine*z\n" +
+	"\fqemu_machine\x18\b \x01(\v2\x19.drainless.v1.QemuMachineR\vqemuMachine\x120\n" +
+	"\x14accepted_input_bytes\x18\t \x01(\rR\x12acceptedInputBytes*J\n" +
+	"\bFirmware\x12\x18\n" +
+	"\x14FIRMWARE_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rFIRMWARE_BIOS\x10\x01\x12\x11\n" +
+	"\rFIRMWARE_UEFI\x10\x02*z\n" +
 	"\n" +
 	"GuestState\x12\x1b\n" +
 	"\x17GUEST_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
@@ -1225,12 +1313,13 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\x1aACCESS_PATTERN_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16ACCESS_PATTERN_UNIFORM\x10\x01\x12\x17\n" +
 	"\x13ACCESS_PATTERN_ZIPF\x10\x02\x12\x1d\n" +
-	"\x19ACCESS_PATTERN_SEQUENTIAL\x10\x03*\x8d\x01\n" +
+	"\x19ACCESS_PATTERN_SEQUENTIAL\x10\x03*\xad\x01\n" +
 	"\vGuestAction\x12\x1c\n" +
 	"\x18GUEST_ACTION_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bGUEST_ACTION_START_WORKLOAD\x10\x01\x12 \n" +
 	"\x1cGUEST_ACTION_FINISH_WORKLOAD\x10\x02\x12\x1d\n" +
-	"\x19GUEST_ACTION_READ_CONSOLE\x10\x03*\xac\x01\n" +
+	"\x19GUEST_ACTION_READ_CONSOLE\x10\x03\x12\x1e\n" +
+	"\x1aGUEST_ACTION_WRITE_CONSOLE\x10\x04*\xac\x01\n" +
 	"\n" +
 	"GuestPhase\x12\x1b\n" +
 	"\x17GUEST_PHASE_UNSPECIFIED\x10\x00\x12\x1a\n" +
@@ -1252,40 +1341,42 @@ func file_api_v1_types_proto_rawDescGZIP() []byte {
 	return file_api_v1_types_proto_rawDescData
 }
 
-var file_api_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_api_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
 var file_api_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_v1_types_proto_goTypes = []any{
-	(GuestState)(0),         // 0: drainless.v1.GuestState
-	(Accelerator)(0),        // 1: drainless.v1.Accelerator
-	(AccessPattern)(0),      // 2: drainless.v1.AccessPattern
-	(GuestAction)(0),        // 3: drainless.v1.GuestAction
-	(GuestPhase)(0),         // 4: drainless.v1.GuestPhase
-	(*VmSpec)(nil),          // 5: drainless.v1.VmSpec
-	(*NicSpec)(nil),         // 6: drainless.v1.NicSpec
-	(*DiskSpec)(nil),        // 7: drainless.v1.DiskSpec
-	(*StandinSpec)(nil),     // 8: drainless.v1.StandinSpec
-	(*QemuSpec)(nil),        // 9: drainless.v1.QemuSpec
-	(*QemuMachine)(nil),     // 10: drainless.v1.QemuMachine
-	(*Burst)(nil),           // 11: drainless.v1.Burst
-	(*BlockSizeWeight)(nil), // 12: drainless.v1.BlockSizeWeight
-	(*GuestStatus)(nil),     // 13: drainless.v1.GuestStatus
+	(Firmware)(0),           // 0: drainless.v1.Firmware
+	(GuestState)(0),         // 1: drainless.v1.GuestState
+	(Accelerator)(0),        // 2: drainless.v1.Accelerator
+	(AccessPattern)(0),      // 3: drainless.v1.AccessPattern
+	(GuestAction)(0),        // 4: drainless.v1.GuestAction
+	(GuestPhase)(0),         // 5: drainless.v1.GuestPhase
+	(*VmSpec)(nil),          // 6: drainless.v1.VmSpec
+	(*NicSpec)(nil),         // 7: drainless.v1.NicSpec
+	(*DiskSpec)(nil),        // 8: drainless.v1.DiskSpec
+	(*StandinSpec)(nil),     // 9: drainless.v1.StandinSpec
+	(*QemuSpec)(nil),        // 10: drainless.v1.QemuSpec
+	(*QemuMachine)(nil),     // 11: drainless.v1.QemuMachine
+	(*Burst)(nil),           // 12: drainless.v1.Burst
+	(*BlockSizeWeight)(nil), // 13: drainless.v1.BlockSizeWeight
+	(*GuestStatus)(nil),     // 14: drainless.v1.GuestStatus
 }
 var file_api_v1_types_proto_depIdxs = []int32{
-	7,  // 0: drainless.v1.VmSpec.disks:type_name -> drainless.v1.DiskSpec
-	8,  // 1: drainless.v1.VmSpec.standin:type_name -> drainless.v1.StandinSpec
-	9,  // 2: drainless.v1.VmSpec.qemu:type_name -> drainless.v1.QemuSpec
-	6,  // 3: drainless.v1.VmSpec.nics:type_name -> drainless.v1.NicSpec
-	11, // 4: drainless.v1.StandinSpec.burst:type_name -> drainless.v1.Burst
-	12, // 5: drainless.v1.StandinSpec.block_sizes:type_name -> drainless.v1.BlockSizeWeight
-	2,  // 6: drainless.v1.StandinSpec.access_pattern:type_name -> drainless.v1.AccessPattern
-	1,  // 7: drainless.v1.QemuSpec.accelerator:type_name -> drainless.v1.Accelerator
-	4,  // 8: drainless.v1.GuestStatus.phase:type_name -> drainless.v1.GuestPhase
-	10, // 9: drainless.v1.GuestStatus.qemu_machine:type_name -> drainless.v1.QemuMachine
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 0: drainless.v1.VmSpec.disks:type_name -> drainless.v1.DiskSpec
+	9,  // 1: drainless.v1.VmSpec.standin:type_name -> drainless.v1.StandinSpec
+	10, // 2: drainless.v1.VmSpec.qemu:type_name -> drainless.v1.QemuSpec
+	7,  // 3: drainless.v1.VmSpec.nics:type_name -> drainless.v1.NicSpec
+	12, // 4: drainless.v1.StandinSpec.burst:type_name -> drainless.v1.Burst
+	13, // 5: drainless.v1.StandinSpec.block_sizes:type_name -> drainless.v1.BlockSizeWeight
+	3,  // 6: drainless.v1.StandinSpec.access_pattern:type_name -> drainless.v1.AccessPattern
+	2,  // 7: drainless.v1.QemuSpec.accelerator:type_name -> drainless.v1.Accelerator
+	0,  // 8: drainless.v1.QemuSpec.firmware:type_name -> drainless.v1.Firmware
+	5,  // 9: drainless.v1.GuestStatus.phase:type_name -> drainless.v1.GuestPhase
+	11, // 10: drainless.v1.GuestStatus.qemu_machine:type_name -> drainless.v1.QemuMachine
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_types_proto_init() }
@@ -1302,7 +1393,7 @@ func file_api_v1_types_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_types_proto_rawDesc), len(file_api_v1_types_proto_rawDesc)),
-			NumEnums:      5,
+			NumEnums:      6,
 			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,

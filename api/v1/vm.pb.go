@@ -718,7 +718,9 @@ type StopVmRequest struct {
 	Wait bool `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`
 	// A guest that has not shut down after this long runs on. A stop that has not
 	// reached the guest by then stays requested. Zero selects one minute.
-	TimeoutNs     int64 `protobuf:"varint,5,opt,name=timeout_ns,json=timeoutNs,proto3" json:"timeout_ns,omitempty"`
+	TimeoutNs int64 `protobuf:"varint,5,opt,name=timeout_ns,json=timeoutNs,proto3" json:"timeout_ns,omitempty"`
+	// Cold-start the VM once it has stopped. With wait, return once it runs again.
+	Restart       bool `protobuf:"varint,6,opt,name=restart,proto3" json:"restart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -786,6 +788,13 @@ func (x *StopVmRequest) GetTimeoutNs() int64 {
 		return x.TimeoutNs
 	}
 	return 0
+}
+
+func (x *StopVmRequest) GetRestart() bool {
+	if x != nil {
+		return x.Restart
+	}
+	return false
 }
 
 type StartVmRequest struct {
@@ -966,9 +975,14 @@ func (*DeleteVmResponse) Descriptor() ([]byte, []int) {
 }
 
 type ControlGuestRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Action        GuestAction            `protobuf:"varint,2,opt,name=action,proto3,enum=drainless.v1.GuestAction" json:"action,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Action    GuestAction            `protobuf:"varint,2,opt,name=action,proto3,enum=drainless.v1.GuestAction" json:"action,omitempty"`
+	RequestId uint64                 `protobuf:"fixed64,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// GUEST_ACTION_READ_CONSOLE may omit the text before this offset, unless the log ends earlier.
+	ConsoleOffset uint64 `protobuf:"varint,4,opt,name=console_offset,json=consoleOffset,proto3" json:"console_offset,omitempty"`
+	// For GUEST_ACTION_WRITE_CONSOLE, at most 4,096 bytes.
+	ConsoleInput  []byte `protobuf:"bytes,5,opt,name=console_input,json=consoleInput,proto3" json:"console_input,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1015,6 +1029,27 @@ func (x *ControlGuestRequest) GetAction() GuestAction {
 		return x.Action
 	}
 	return GuestAction_GUEST_ACTION_UNSPECIFIED
+}
+
+func (x *ControlGuestRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *ControlGuestRequest) GetConsoleOffset() uint64 {
+	if x != nil {
+		return x.ConsoleOffset
+	}
+	return 0
+}
+
+func (x *ControlGuestRequest) GetConsoleInput() []byte {
+	if x != nil {
+		return x.ConsoleInput
+	}
+	return nil
 }
 
 var File_api_v1_vm_proto protoreflect.FileDescriptor
@@ -1072,7 +1107,7 @@ const file_api_v1_vm_proto_rawDesc = "" +
 	"\x04wait\x18\x06 \x01(\bR\x04wait\"j\n" +
 	"\x11MigrateVmResponse\x12 \n" +
 	"\x02vm\x18\x01 \x01(\v2\x10.drainless.v1.VmR\x02vm\x123\n" +
-	"\battempts\x18\x02 \x03(\v2\x17.drainless.v1.MigrationR\battempts\"\x8b\x01\n" +
+	"\battempts\x18\x02 \x03(\v2\x17.drainless.v1.MigrationR\battempts\"\xa5\x01\n" +
 	"\rStopVmRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
@@ -1080,7 +1115,8 @@ const file_api_v1_vm_proto_rawDesc = "" +
 	"\x05force\x18\x03 \x01(\bR\x05force\x12\x12\n" +
 	"\x04wait\x18\x04 \x01(\bR\x04wait\x12\x1d\n" +
 	"\n" +
-	"timeout_ns\x18\x05 \x01(\x03R\ttimeoutNs\"k\n" +
+	"timeout_ns\x18\x05 \x01(\x03R\ttimeoutNs\x12\x18\n" +
+	"\arestart\x18\x06 \x01(\bR\arestart\"k\n" +
 	"\x0eStartVmRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
@@ -1093,10 +1129,14 @@ const file_api_v1_vm_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\x12!\n" +
 	"\fdelete_disks\x18\x04 \x01(\bR\vdeleteDisks\"\x12\n" +
-	"\x10DeleteVmResponse\"\\\n" +
+	"\x10DeleteVmResponse\"\xc7\x01\n" +
 	"\x13ControlGuestRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
-	"\x06action\x18\x02 \x01(\x0e2\x19.drainless.v1.GuestActionR\x06action*\xe9\x01\n" +
+	"\x06action\x18\x02 \x01(\x0e2\x19.drainless.v1.GuestActionR\x06action\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\x06R\trequestId\x12%\n" +
+	"\x0econsole_offset\x18\x04 \x01(\x04R\rconsoleOffset\x12#\n" +
+	"\rconsole_input\x18\x05 \x01(\fR\fconsoleInput*\xe9\x01\n" +
 	"\aVmState\x12\x18\n" +
 	"\x14VM_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11VM_STATE_STARTING\x10\x01\x12\x14\n" +

@@ -191,6 +191,7 @@ func (a *agent) attachSession(session *controlSession) *nodepb.HostHello {
 			v.session = session
 			machine.AddToHello(hello)
 			v.removeWithheldResult(hello)
+			v.addObservationsToHello(hello)
 		})
 	}
 	return hello

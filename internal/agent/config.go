@@ -63,6 +63,8 @@ func (c *Config) BindFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.GuestBinary, "guest-binary", "", "stand-in guest program (default: drainless-guest beside this executable)")
 	flags.StringVar(&c.HistoryDirectory, "history-directory", "", "directory in which stand-in guests record their requests (default: none)")
 	flags.StringVar(&c.QEMU.Binary, "qemu-binary", qemu.DefaultBinary, "QEMU program, as a path or a name in PATH")
+	flags.StringVar(&c.QEMU.UEFICodePath, "uefi-code", qemu.DefaultUEFICodePath, "firmware of the UEFI VMs that boot here")
+	flags.StringVar(&c.QEMU.UEFIVariablesPath, "uefi-variables", qemu.DefaultUEFIVariablesPath, "initial variables for --uefi-code")
 	flags.StringVar(&c.QEMU.ImageDirectory, "image-directory", "", "directory of the kernels and initrds that QEMU VMs may name (default: none)")
 	flags.DurationVar(&c.MaxPause, "max-pause", 80*time.Millisecond, "pause after which a handoff rolls back")
 	flags.BoolVar(&c.IsRealtimePause, "realtime-pause", true, "run each pause at real-time priority, if the agent has CAP_SYS_NICE")

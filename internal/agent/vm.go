@@ -32,6 +32,7 @@ type vm struct {
 	withheldResult *apiv1.AttemptResult
 	// countedAttemptID is the latest attempt whose result has its frame counts.
 	countedAttemptID uint64
+	observations     observations
 }
 
 // newVM is called with agent.mutex held.
@@ -48,7 +49,8 @@ func newVM(a *agent, id uint64) *vm {
 		Verifier:  a.config.Credentials.GrantVerifier(),
 		Logger:    a.logger.With("vm_id", formatID(id)),
 
-		WaitForFrames: a.waitForFrames,
+		WaitForFrames:   a.waitForFrames,
+		OnUEFIVariables: v.recordUEFIVariables,
 	}
 	if record := a.floors.findRecord(id); record != nil {
 		v.host.Machine.Restore(record, nil)
@@ -192,6 +194,7 @@ func (v *vm) ReportCopy(report *nodepb.CopyReport) {
 	if v.isReportWithheld(report) {
 		return
 	}
+	v.observations.addToReport(report)
 	if report.IsHeld {
 		v.agent.descriptors.releaseReservation(v.agent.runtime.getCopyPath(v.id, report.GrantNumber))
 	}

@@ -2,52 +2,75 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"fmt"
+	"io"
+	"os"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/apiclient"
 )
 
-const consolePollInterval = 250 * time.Millisecond
+const (
+	// The time between two reads of a quiet console doubles from the first of these to the second.
+	minConsolePollInterval = 10 * time.Millisecond
+	maxConsolePollInterval = 250 * time.Millisecond
+	// consoleQuietTimeout is how long the guest must print nothing after the end of standard input.
+	consoleQuietTimeout = 2 * time.Second
+	// detachKey is Ctrl-].
+	detachKey = "\x1d"
+)
+
+// consoleSession reads and writes the console of one VM, on whichever host runs it.
+type consoleSession struct {
+	client *apiclient.Client
+	vmName string
+	// endOffset is the end of the text that readText has returned.
+	endOffset uint64
+}
 
 func newVMConsoleCommand() *cobra.Command {
-	command, setRun := newOperatorCommand("console NAME", "Print the serial console log of a running QEMU VM")
+	command, setRun := newOperatorCommand("console NAME", "Print or use the serial console of a running QEMU VM")
 	follow := command.Flags().BoolP("follow", "f", false, "keep printing new output, also across migrations")
+	isInteractive := command.Flags().BoolP("interactive", "i", false, "also send standard input, and pass control sequences on; Ctrl-] detaches")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
-		ctx := command.Context()
-		vm, err := client.GetVm(ctx, &apiv1.GetVmRequest{Name: arguments[0]})
+		if *isInteractive && isJSONOutput(command) {
+			return formatUsageError("--interactive has no JSON output")
+		}
+		vm, err := client.GetVm(command.Context(), &apiv1.GetVmRequest{Name: arguments[0]})
 		if err != nil {
 			return err
 		}
 		if vm.Spec.GetQemu() == nil {
 			return fmt.Errorf("VM %q is a stand-in VM, which has no console", vm.Spec.Name)
 		}
-		var printedOffset uint64
-		for {
-			guest, err := client.ControlGuest(ctx, &apiv1.ControlGuestRequest{Name: vm.Spec.Name, Action: apiv1.GuestAction_GUEST_ACTION_READ_CONSOLE})
-			if *follow && ctx.Err() != nil {
-				return nil
-			} else if err != nil {
-				return err
-			}
-			text := selectConsoleText(guest, printedOffset)
-			printedOffset = guest.ConsoleEndOffset
-			if len(text) > 0 || !*follow {
-				err = printConsoleText(command, text, printedOffset)
-			}
-			if err != nil || !*follow {
-				return err
-			}
-			if clock.Sleep(ctx, consolePollInterval) != nil {
-				return nil
-			}
+		session := &consoleSession{client: client, vmName: vm.Spec.Name}
+		if *isInteractive {
+			err = session.attachTerminal(command)
+		} else {
+			err = session.printLog(command, *follow)
 		}
+		if (*follow || *isInteractive) && command.Context().Err() != nil {
+			return nil
+		}
+		return err
 	})
+}
+
+func (s *consoleSession) readText(ctx context.Context) ([]byte, error) {
+	guest, err := s.client.ControlGuest(ctx, &apiv1.ControlGuestRequest{Name: s.vmName, Action: apiv1.GuestAction_GUEST_ACTION_READ_CONSOLE, ConsoleOffset: s.endOffset})
+	if err != nil {
+		return nil, err
+	}
+	text := selectConsoleText(guest, s.endOffset)
+	s.endOffset = guest.ConsoleEndOffset
+	return text, nil
 }
 
 // selectConsoleText returns what follows printedOffset, or everything if the log
@@ -59,6 +82,21 @@ func selectConsoleText(guest *apiv1.GuestStatus, printedOffset uint64) []byte {
 	return guest.Console
 }
 
+func (s *consoleSession) printLog(command *cobra.Command, follow bool) error {
+	for {
+		text, err := s.readText(command.Context())
+		if err == nil && (len(text) > 0 || !follow) {
+			err = printConsoleText(command, text, s.endOffset)
+		}
+		if err != nil || !follow {
+			return err
+		}
+		if err := clock.Sleep(command.Context(), maxConsolePollInterval); err != nil {
+			return err
+		}
+	}
+}
+
 // printConsoleText keeps a guest from sending control sequences to the operator's terminal.
 func printConsoleText(command *cobra.Command, text []byte, endOffset uint64) error {
 	if isJSONOutput(command) {
@@ -67,4 +105,82 @@ func printConsoleText(command *cobra.Command, text []byte, endOffset uint64) err
 	lines := strings.ToValidUTF8(string(bytes.ReplaceAll(text, []byte("\r"), nil)), "?")
 	_, err := fmt.Fprint(command.OutOrStdout(), escapeLines(lines))
 	return err
+}
+
+func (s *consoleSession) attachTerminal(command *cobra.Command) error {
+	ctx, detach := context.WithCancel(command.Context())
+	defer detach()
+	var onDetachKey func()
+	if descriptor := int(os.Stdin.Fd()); term.IsTerminal(descriptor) {
+		printProgress(command, "Attached to the console of %s. Ctrl-] detaches.", s.vmName)
+		previousState, err := term.MakeRaw(descriptor)
+		if err != nil {
+			return fmt.Errorf("put the terminal into raw mode: %w", err)
+		}
+		defer func() {
+			_ = term.Restore(descriptor, previousState) // It fails only if the terminal is gone.
+			command.PrintErrln()
+		}()
+		onDetachKey = detach
+	}
+	// The buffer lets the detach key through while the guest takes no input.
+	inputs := make(chan []byte, 1024)
+	go readConsoleInput(os.Stdin, inputs, onDetachKey)
+	if err := s.relayText(ctx, inputs, command.OutOrStdout()); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// readConsoleInput closes inputs at the end of source. Without onDetachKey, that key is ordinary input.
+func readConsoleInput(source io.Reader, inputs chan<- []byte, onDetachKey func()) {
+	defer close(inputs)
+	for buffer := make([]byte, apiv1.MaxConsoleInputBytes); ; {
+		count, err := source.Read(buffer)
+		if onDetachKey != nil && bytes.Contains(buffer[:count], []byte(detachKey)) {
+			onDetachKey()
+			return
+		}
+		if inputs <- bytes.Clone(buffer[:count]); err != nil {
+			return
+		}
+	}
+}
+
+// relayText runs until inputs is closed, the guest has taken all of them and its output has ended.
+func (s *consoleSession) relayText(ctx context.Context, inputs <-chan []byte, output io.Writer) error {
+	var unsent []byte
+	for activeTime := time.Now(); inputs != nil || time.Since(activeTime) < consoleQuietTimeout; {
+		if len(unsent) > 0 {
+			guest, err := s.client.ControlGuest(ctx, &apiv1.ControlGuestRequest{Name: s.vmName, Action: apiv1.GuestAction_GUEST_ACTION_WRITE_CONSOLE, ConsoleInput: unsent})
+			if err != nil {
+				return err
+			}
+			if unsent = unsent[min(int(guest.AcceptedInputBytes), len(unsent)):]; guest.AcceptedInputBytes > 0 {
+				activeTime = time.Now()
+			}
+		}
+		text, err := s.readText(ctx)
+		if err == nil && len(text) > 0 {
+			activeTime = time.Now()
+			_, err = output.Write(text)
+		}
+		if err != nil {
+			return err
+		}
+		nextInputs, isOpen := inputs, true
+		if len(unsent) > 0 {
+			nextInputs = nil
+		}
+		select {
+		case unsent, isOpen = <-nextInputs:
+		case <-time.After(min(max(time.Since(activeTime), minConsolePollInterval), maxConsolePollInterval)):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if !isOpen {
+			inputs = nil
+		}
+	}
+	return nil
 }

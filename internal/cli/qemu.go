@@ -14,9 +14,10 @@ const defaultQEMUMemoryBytes = 512 << 20
 
 // qemuFlags are --vmm, and the flags of vm create that apply only to QEMU.
 type qemuFlags struct {
-	vmm, accelerator *choiceValue
-	flags            *pflag.FlagSet
-	spec             apiv1.QemuSpec
+	vmm, accelerator, firmware *choiceValue
+	cloudInit                  *cloudInitFlags
+	flags                      *pflag.FlagSet
+	spec                       apiv1.QemuSpec
 }
 
 func bindQEMUFlags(flags *pflag.FlagSet) *qemuFlags {
@@ -25,6 +26,8 @@ func bindQEMUFlags(flags *pflag.FlagSet) *qemuFlags {
 	f.flags.Var(f.accelerator, "accelerator", "QEMU's accelerator: kvm, or tcg for software emulation")
 	f.flags.StringVar(&f.spec.CpuModel, "cpu-model", "", fmt.Sprintf(
 		"QEMU's CPU model, which every host of the VM must support in full (default: %s, or %s with tcg)", apiv1.DefaultKVMCPUModel, apiv1.DefaultTCGCPUModel))
+	f.firmware, f.cloudInit = newChoiceValue("bios", "uefi"), bindCloudInitFlags(f.flags)
+	f.flags.Var(f.firmware, "firmware", "QEMU's firmware: bios or uefi")
 	f.flags.StringVar(&f.spec.Kernel, "kernel", "", "kernel in the hosts' --image-directory (default: boot from the first disk)")
 	f.flags.StringVar(&f.spec.Initrd, "initrd", "", "initrd in the hosts' --image-directory")
 	f.flags.StringVar(&f.spec.KernelCommandLine, "kernel-command-line", "", `command line of --kernel (default "console=ttyS0")`)
@@ -42,6 +45,9 @@ func (f *vmSpecFlags) applyVMM() (err error) {
 		otherFlags = f.workloadFlags
 		spec := &f.qemu.spec
 		spec.Accelerator = apiv1.Accelerator(apiv1.Accelerator_value["ACCELERATOR_"+strings.ToUpper(f.qemu.accelerator.value)])
+		if f.qemu.firmware.value == "uefi" {
+			spec.Firmware = apiv1.Firmware_FIRMWARE_UEFI
+		}
 		if spec.Kernel != "" && !f.flags.Changed("kernel-command-line") {
 			spec.KernelCommandLine = "console=ttyS0"
 		}
@@ -66,6 +72,7 @@ func addQEMUFields(fields *table, spec *apiv1.QemuSpec, machine *apiv1.QemuMachi
 	accelerator := formatEnum(cmp.Or(spec.Accelerator, apiv1.Accelerator_ACCELERATOR_KVM))
 	fields.addField("VMM", fmt.Sprintf("qemu (%s, %s)", accelerator, spec.GetEffectiveCPUModel()))
 	fields.addField("Machine type", machine.GetMachineType())
+	fields.addField("Firmware", formatEnum(cmp.Or(spec.Firmware, apiv1.Firmware_FIRMWARE_BIOS)))
 	fields.addField("Kernel", spec.Kernel)
 	fields.addField("Initrd", spec.Initrd)
 	fields.addField("Kernel command line", spec.KernelCommandLine)

@@ -20,7 +20,7 @@ const (
 func newVMCommand() *cobra.Command {
 	return newGroupCommand("vm", "Manage and migrate VMs",
 		newVMCreateCommand(), newVMListCommand(), newVMShowCommand(), newVMMigrateCommand(),
-		newVMStopCommand(), newVMStartCommand(), newVMStartLostCommand(), newVMUpdateCommand(), newVMDeleteCommand(), newVMConsoleCommand())
+		newVMStopCommand(), newVMRebootCommand(), newVMStartCommand(), newVMStartLostCommand(), newVMUpdateCommand(), newVMDeleteCommand(), newVMConsoleCommand())
 }
 
 func newVMCreateCommand() *cobra.Command {
@@ -36,8 +36,10 @@ func newVMCreateCommand() *cobra.Command {
 	}
 	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
 		request.Wait = !*noWait
-		vm, err := callWithProgress(command, newVMProgress(client, arguments[0]), client.CreateVm, request)
-		return printVMResult(command, vm, err)
+		return specFlags.qemu.cloudInit.runWithSeed(command, client, arguments[0], func() error {
+			vm, err := callWithProgress(command, newVMProgress(client, arguments[0]), client.CreateVm, request)
+			return printVMResult(command, vm, err)
+		})
 	})
 }
 
@@ -148,18 +150,30 @@ func newVMMigrateCommand() *cobra.Command {
 }
 
 func newVMStopCommand() *cobra.Command {
-	command, setRun := newOperatorCommand("stop NAME", "Shut a VM down and keep its disks")
+	return newShutdownCommand("stop NAME", "Shut a VM down and keep its disks", false)
+}
+
+func newVMRebootCommand() *cobra.Command {
+	return newShutdownCommand("reboot NAME", "Shut a VM down and cold-start it again", true)
+}
+
+func newShutdownCommand(use, summary string, restart bool) *cobra.Command {
+	command, setRun := newOperatorCommand(use, summary)
 	command.Flags().Lookup("timeout").Usage = "fail, and leave the guest running, if it has not shut down after this long (default 1m)"
 	force := command.Flags().Bool("force", false, "kill the VM at once, as a power loss would")
 	noWait := bindNoWaitFlag(command.Flags())
 	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
-		request := &apiv1.StopVmRequest{Name: arguments[0], Force: *force, Wait: !*noWait}
+		request := &apiv1.StopVmRequest{Name: arguments[0], Force: *force, Wait: !*noWait, Restart: restart}
 		if deadline, hasDeadline := command.Context().Deadline(); hasDeadline {
 			// The controller's account of a failure must arrive before --timeout ends the call.
 			remaining := time.Until(deadline)
 			request.TimeoutNs = int64(max(remaining-min(stopReplyMargin, remaining/4), 1))
 		}
 		vm, err := callWithProgress(command, newVMProgress(client, request.Name), client.StopVm, request)
+		if restart && vm.GetState() == apiv1.VmState_VM_STATE_STOPPED {
+			// A leader of release 58714f6 ignores Restart.
+			vm, err = client.StartVm(command.Context(), &apiv1.StartVmRequest{Name: request.Name, Wait: request.Wait})
+		}
 		return printVMResult(command, vm, err)
 	})
 }

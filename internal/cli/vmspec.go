@@ -95,6 +95,9 @@ func (f *vmSpecFlags) buildSpec(name string) (*apiv1.VmSpec, error) {
 	for range len(f.existingDisks) + int(f.newDiskCount) {
 		vm.Disks = append(vm.Disks, proto.CloneOf(&f.newDisk))
 	}
+	if err := f.qemu.cloudInit.addSeedDisk(vm); err != nil {
+		return nil, err
+	}
 	// Existing disks are validated with --disk-size, since only the controller knows their size.
 	if err := drivers.ValidateSpec(vm); err != nil {
 		if fieldError, ok := errors.AsType[*spec.FieldError](err); ok {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/nodepb"
 )
 
 // ErrNotRunning reports that the VMM process of a VM does not exist.
@@ -67,6 +68,10 @@ type Config struct {
 	// OnGuestState is called from one goroutine whenever the state of a guest that
 	// can still run changes. It does not block, and may be nil.
 	OnGuestState func(state apiv1.GuestState, detail string)
+	// UEFIVariables is the last value of OnUEFIVariables before a cold start, if any.
+	UEFIVariables []byte
+	// OnUEFIVariables gets the variables after a change, at the latest in Instance.Close. It may be nil.
+	OnUEFIVariables func(compressed []byte)
 }
 
 // Driver starts and finds VMM processes. They outlive the agent.
@@ -133,9 +138,9 @@ type Instance interface {
 	// also from a later agent.
 	FinishIncoming(ctx context.Context) error
 
-	// ControlGuest sends a workload command and returns the guest's status. Every
+	// ControlGuest sends a command and returns the guest's status. Every
 	// action, also the unspecified one, needs an answer from the process.
-	ControlGuest(ctx context.Context, action apiv1.GuestAction) (*apiv1.GuestStatus, error)
+	ControlGuest(ctx context.Context, request *nodepb.ControlCopy) (*apiv1.GuestStatus, error)
 	// Shutdown asks the guest to finish its pending requests and power off.
 	Shutdown(ctx context.Context) error
 	// Exited is closed when the guest can never run again.

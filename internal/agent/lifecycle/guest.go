@@ -9,6 +9,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/handoff"
 	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/vmm"
 )
 
@@ -105,14 +106,14 @@ func (i *Instance) Shutdown(timeout time.Duration, done func(error)) {
 
 func (i *Instance) isOutsideHandoff() bool { return i.outgoing == nil && !i.isResuming }
 
-func (i *Instance) controlGuest(action apiv1.GuestAction, isReady func() bool, done func(*apiv1.GuestStatus, error)) {
+func (i *Instance) controlGuest(request *nodepb.ControlCopy, isReady func() bool, done func(*apiv1.GuestStatus, error)) {
 	var status *apiv1.GuestStatus
 	i.addCall(&call{
 		timeout:    handoff.VMMTimeout,
 		needsGuest: true,
 		isReady:    isReady,
 		work: func(ctx context.Context) (err error) {
-			status, err = i.guest.ControlGuest(ctx, action)
+			status, err = i.guest.ControlGuest(ctx, request)
 			return err
 		},
 		done: func(err error) { done(status, err) },

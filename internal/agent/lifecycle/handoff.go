@@ -94,7 +94,7 @@ func (i *Instance) StartTransfer(command *nodepb.StartAttempt) handoff.Transfer 
 		Machine: host.Machine, Scheduler: host.Scheduler, Dial: host.Dial, OnPause: i.RaisePriority,
 	})}
 	attemptID := command.Assignment.AttemptId
-	i.controlGuest(apiv1.GuestAction_GUEST_ACTION_UNSPECIFIED, i.isOutsideHandoff, func(_ *apiv1.GuestStatus, err error) {
+	i.controlGuest(&nodepb.ControlCopy{}, i.isOutsideHandoff, func(_ *apiv1.GuestStatus, err error) {
 		if optionsErr := host.Driver.GetCapabilities(command.Assignment.Spec).CheckHandoffOptions(command.Options); optionsErr != nil {
 			err = &handoff.AttemptError{Side: handoff.SideSource, IsPermanent: true, Err: optionsErr}
 		}

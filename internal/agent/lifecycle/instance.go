@@ -53,6 +53,8 @@ type Host struct {
 	Logger    *slog.Logger
 	// WaitForFrames is work that precedes the kill of a dropped instance. It may be nil.
 	WaitForFrames func(directory string)
+	// OnUEFIVariables is vmm.Config.OnUEFIVariables as a callback.
+	OnUEFIVariables func(grantNumber uint32, compressed []byte)
 }
 
 // state only increases.
@@ -202,10 +204,14 @@ func (i *Instance) retryAdoption(cause error, retry func()) {
 
 func (i *Instance) newVMMConfig(assignment *nodepb.Assignment) vmm.Config {
 	return vmm.Config{
-		Spec:        assignment.Spec,
-		Host:        i.host.Config.Host,
-		GrantNumber: assignment.GrantNumber,
-		Directory:   i.directory.GetPath(),
+		Spec:          assignment.Spec,
+		Host:          i.host.Config.Host,
+		GrantNumber:   assignment.GrantNumber,
+		Directory:     i.directory.GetPath(),
+		UEFIVariables: assignment.UefiVariables,
+		OnUEFIVariables: func(compressed []byte) {
+			i.host.Scheduler.RunCallback(func() { i.host.OnUEFIVariables(assignment.GrantNumber, compressed) })
+		},
 		OnGuestState: func(state apiv1.GuestState, detail string) {
 			i.host.Scheduler.RunCallback(func() { i.host.Machine.HandleGuestState(i, state, detail) })
 		},

@@ -13,6 +13,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -152,6 +153,9 @@ func (c *Core) completeSpec(requested *apiv1.VmSpec) (*apiv1.VmSpec, error) {
 	}
 	if err := c.config.ValidateSpec(spec); err != nil {
 		return nil, newInvalidError("VM %q: %v", spec.Name, err)
+	}
+	if spec.GetQemu().HasUEFI() && !c.isFeatureEnabled(feature.UEFI) {
+		return nil, newStateError("a VM can have UEFI only once every host and controller is upgraded; `cluster status` names the others")
 	}
 	return spec, c.completeNICs(spec)
 }
@@ -295,6 +299,9 @@ func (c *Core) ControlGuest(request *apiv1.ControlGuestRequest) (query Query[*ap
 	if _, ok := apiv1.GuestAction_name[int32(request.Action)]; !ok {
 		return query, newInvalidError("action %d is unknown", request.Action)
 	}
+	if err := c.checkConsoleInput(v, request); err != nil {
+		return query, err
+	}
 	deadline := c.now.Add(guestCallTimeout)
 	k := &call{vm: v}
 	lastError := "its host has not answered"
@@ -318,11 +325,20 @@ func (c *Core) ControlGuest(request *apiv1.ControlGuestRequest) (query Query[*ap
 			k = &call{vm: v}
 		}
 		if owner := c.getOwner(v); owner != nil {
+			if k.host != owner && k.session != 0 && len(request.ConsoleInput) > 0 {
+				// Only the previous owner knows whether the guest has had this input.
+				if k.isSent() {
+					return nil, false, nil
+				}
+				return nil, true, status.Errorf(codes.Aborted, "%s has disconnected, so VM %q may or may not have received the input", k.host.Name, request.Name)
+			}
 			if k.host != owner {
 				k = &call{vm: v, callKey: callKey{host: owner, kind: callControlGuest}}
 			}
 			c.sendRequest(k, func() *nodepb.HostCommand {
-				return &nodepb.HostCommand{Body: &nodepb.HostCommand_ControlGuest{ControlGuest: &nodepb.ControlCopy{VmId: v.Spec.Id, Action: request.Action}}}
+				return &nodepb.HostCommand{Body: &nodepb.HostCommand_ControlGuest{ControlGuest: &nodepb.ControlCopy{
+					VmId: v.Spec.Id, Action: request.Action, RequestId: request.RequestId, ConsoleOffset: request.ConsoleOffset, ConsoleInput: request.ConsoleInput,
+				}}}
 			})
 			c.endGroup()
 		}

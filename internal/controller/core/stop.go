@@ -30,12 +30,18 @@ func (c *Core) StopVM(request *apiv1.StopVmRequest) (Query[*apiv1.Vm], error) {
 		if a := v.attempt; a != nil && a.State == migrationUnresolvable && !request.Force {
 			return newStateError("VM %q is paused by the unresolvable migration %s and cannot shut down; use force", request.Name, formatID(a.Id))
 		}
+		if request.Restart && !v.IsActive && v.attempt == nil {
+			return newStateError("VM %q is not running; `vm start %[1]s` boots it", request.Name)
+		}
 		stop := c.requestStop(v)
+		stop.Restart = request.Restart
 		stop.Force, stop.DeadlineUnixNs = stop.Force || request.Force, max(stop.DeadlineUnixNs, deadline.UnixNano())
 		return nil
 	})
 	return c.newVMQuery(vmID, request.Wait, func(v *vm) (bool, error) {
 		switch {
+		case request.Restart && v.Stop == nil && (!v.IsActive || v.Reason == ""):
+			return checkStarted(v)
 		case v.Stop == nil && v.IsActive:
 			return false, status.Errorf(codes.Aborted, "VM %q still runs: %s; `vm stop %s --force` kills it", request.Name, cmp.Or(v.Reason, "it was started again"), request.Name)
 		case v.Stop != nil && c.isDeadlineReached(deadline.Add(stopReplyDelay)):
@@ -80,5 +86,7 @@ func (c *Core) advanceStop(v *vm) {
 	c.save(v.Vm)
 	if request.DeleteVm {
 		c.removeVM(v, request.DeleteDisks)
+	} else if request.Restart {
+		c.requestStart(v, "")
 	}
 }

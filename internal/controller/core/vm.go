@@ -89,6 +89,7 @@ func (v *vm) noteGrantNumber(grantNumber uint32) {
 func (c *Core) noteCopyReport(v *vm, h *host, report *nodepb.CopyReport) {
 	v.noteGrantNumber(report.GrantNumber)
 	c.vmQueue.push(v)
+	c.saveUEFIVariables(v, h, report)
 	if !report.HasEndedHere || hasCopy(report) {
 		return
 	}
@@ -220,6 +221,9 @@ func (c *Core) issueGrant(v *vm, h *host) *record.Holder {
 
 func (c *Core) buildAssignment(v *vm, holder *record.Holder, source string) *nodepb.Assignment {
 	assignment := &nodepb.Assignment{Spec: v.Spec, AttemptId: holder.AttemptId, GrantNumber: holder.GrantNumber, BootId: holder.BootId}
+	if source == "" {
+		assignment.UefiVariables = v.UefiVariables
+	}
 	for _, d := range v.disks {
 		grant := vdisk.Grant{Disk: vdisk.ID(d.Id), Number: holder.GrantNumber, Host: holder.Host, BootID: holder.BootId, Attempt: holder.AttemptId}
 		grant.Scope = vdisk.GrantScope{VM: v.Spec.Id, Source: source}

@@ -173,8 +173,10 @@ type Vm struct {
 	StopScope          *StopScope `protobuf:"bytes,16,opt,name=stop_scope,json=stopScope,proto3" json:"stop_scope,omitempty"`
 	AutoRestart        bool       `protobuf:"varint,17,opt,name=auto_restart,json=autoRestart,proto3" json:"auto_restart,omitempty"`
 	Staleness          Staleness  `protobuf:"varint,18,opt,name=staleness,proto3,enum=drainless.record.v1.Staleness" json:"staleness,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// As in CopyReport.
+	UefiVariables []byte `protobuf:"bytes,30,opt,name=uefi_variables,json=uefiVariables,proto3" json:"uefi_variables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Vm) Reset() {
@@ -331,6 +333,13 @@ func (x *Vm) GetStaleness() Staleness {
 		return x.Staleness
 	}
 	return Staleness_STALENESS_UNSPECIFIED
+}
+
+func (x *Vm) GetUefiVariables() []byte {
+	if x != nil {
+		return x.UefiVariables
+	}
+	return nil
 }
 
 // StopScope limits the Vm.stopped_grant_number of a failed start to the hosts that
@@ -492,8 +501,10 @@ type StopRequest struct {
 	DeleteDisks bool                   `protobuf:"varint,3,opt,name=delete_disks,json=deleteDisks,proto3" json:"delete_disks,omitempty"`
 	// Without force: the stop is withdrawn if the guest has not shut down by then.
 	DeadlineUnixNs int64 `protobuf:"varint,4,opt,name=deadline_unix_ns,json=deadlineUnixNs,proto3" json:"deadline_unix_ns,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A cold start follows.
+	Restart       bool `protobuf:"varint,5,opt,name=restart,proto3" json:"restart,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StopRequest) Reset() {
@@ -552,6 +563,13 @@ func (x *StopRequest) GetDeadlineUnixNs() int64 {
 		return x.DeadlineUnixNs
 	}
 	return 0
+}
+
+func (x *StopRequest) GetRestart() bool {
+	if x != nil {
+		return x.Restart
+	}
+	return false
 }
 
 type MoveRequest struct {
@@ -735,7 +753,7 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
 	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xb6\x06\n" +
+	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xdd\x06\n" +
 	"\x02Vm\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12$\n" +
 	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\x12*\n" +
@@ -756,7 +774,8 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\n" +
 	"stop_scope\x18\x10 \x01(\v2\x1e.drainless.record.v1.StopScopeR\tstopScope\x12!\n" +
 	"\fauto_restart\x18\x11 \x01(\bR\vautoRestart\x12<\n" +
-	"\tstaleness\x18\x12 \x01(\x0e2\x1e.drainless.record.v1.StalenessR\tstaleness\"\x8c\x01\n" +
+	"\tstaleness\x18\x12 \x01(\x0e2\x1e.drainless.record.v1.StalenessR\tstaleness\x12%\n" +
+	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\"\x8c\x01\n" +
 	"\tStopScope\x120\n" +
 	"\x14stopped_grant_number\x18\x01 \x01(\rR\x12stoppedGrantNumber\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\x127\n" +
@@ -768,12 +787,13 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\x13presumed_down_hosts\x18\x04 \x03(\tR\x11presumedDownHosts\x12#\n" +
 	"\rfailure_count\x18\x05 \x01(\rR\ffailureCount\x12\x1f\n" +
 	"\vfailed_host\x18\x06 \x01(\tR\n" +
-	"failedHost\"\x8d\x01\n" +
+	"failedHost\"\xa7\x01\n" +
 	"\vStopRequest\x12\x14\n" +
 	"\x05force\x18\x01 \x01(\bR\x05force\x12\x1b\n" +
 	"\tdelete_vm\x18\x02 \x01(\bR\bdeleteVm\x12!\n" +
 	"\fdelete_disks\x18\x03 \x01(\bR\vdeleteDisks\x12(\n" +
-	"\x10deadline_unix_ns\x18\x04 \x01(\x03R\x0edeadlineUnixNs\"\xbe\x01\n" +
+	"\x10deadline_unix_ns\x18\x04 \x01(\x03R\x0edeadlineUnixNs\x12\x18\n" +
+	"\arestart\x18\x05 \x01(\bR\arestart\"\xbe\x01\n" +
 	"\vMoveRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12 \n" +

@@ -490,8 +490,10 @@ type CopyReport struct {
 	GuestStateDetail string        `protobuf:"bytes,15,opt,name=guest_state_detail,json=guestStateDetail,proto3" json:"guest_state_detail,omitempty"`
 	// Why a disk's requests or its fence have waited for seconds. Otherwise empty.
 	DiskStallReason string `protobuf:"bytes,16,opt,name=disk_stall_reason,json=diskStallReason,proto3" json:"disk_stall_reason,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The flash memory with the UEFI variables, in the zlib format. Empty if the host has not read it yet.
+	UefiVariables []byte `protobuf:"bytes,30,opt,name=uefi_variables,json=uefiVariables,proto3" json:"uefi_variables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopyReport) Reset() {
@@ -634,6 +636,13 @@ func (x *CopyReport) GetDiskStallReason() string {
 		return x.DiskStallReason
 	}
 	return ""
+}
+
+func (x *CopyReport) GetUefiVariables() []byte {
+	if x != nil {
+		return x.UefiVariables
+	}
+	return nil
 }
 
 type HostCommand struct {
@@ -1016,7 +1025,9 @@ type Assignment struct {
 	GrantNumber uint32 `protobuf:"varint,3,opt,name=grant_number,json=grantNumber,proto3" json:"grant_number,omitempty"`
 	BootId      uint64 `protobuf:"fixed64,4,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	// In the order of spec.disks.
-	Disks         []*DiskAssignment `protobuf:"bytes,5,rep,name=disks,proto3" json:"disks,omitempty"`
+	Disks []*DiskAssignment `protobuf:"bytes,5,rep,name=disks,proto3" json:"disks,omitempty"`
+	// In a cold start: the last CopyReport.uefi_variables.
+	UefiVariables []byte `protobuf:"bytes,30,opt,name=uefi_variables,json=uefiVariables,proto3" json:"uefi_variables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1082,6 +1093,13 @@ func (x *Assignment) GetBootId() uint64 {
 func (x *Assignment) GetDisks() []*DiskAssignment {
 	if x != nil {
 		return x.Disks
+	}
+	return nil
+}
+
+func (x *Assignment) GetUefiVariables() []byte {
+	if x != nil {
+		return x.UefiVariables
 	}
 	return nil
 }
@@ -1642,9 +1660,13 @@ func (x *UpdateSegments) GetSegments() [][]byte {
 }
 
 type ControlCopy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VmId          uint64                 `protobuf:"fixed64,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
-	Action        v1.GuestAction         `protobuf:"varint,2,opt,name=action,proto3,enum=drainless.v1.GuestAction" json:"action,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	VmId   uint64                 `protobuf:"fixed64,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	Action v1.GuestAction         `protobuf:"varint,2,opt,name=action,proto3,enum=drainless.v1.GuestAction" json:"action,omitempty"`
+	// As in ControlGuestRequest.
+	RequestId     uint64 `protobuf:"fixed64,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	ConsoleOffset uint64 `protobuf:"varint,4,opt,name=console_offset,json=consoleOffset,proto3" json:"console_offset,omitempty"`
+	ConsoleInput  []byte `protobuf:"bytes,5,opt,name=console_input,json=consoleInput,proto3" json:"console_input,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1691,6 +1713,27 @@ func (x *ControlCopy) GetAction() v1.GuestAction {
 		return x.Action
 	}
 	return v1.GuestAction(0)
+}
+
+func (x *ControlCopy) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *ControlCopy) GetConsoleOffset() uint64 {
+	if x != nil {
+		return x.ConsoleOffset
+	}
+	return 0
+}
+
+func (x *ControlCopy) GetConsoleInput() []byte {
+	if x != nil {
+		return x.ConsoleInput
+	}
+	return nil
 }
 
 // DescribeCopy asks for the assignment of a copy, from which a controller
@@ -1862,7 +1905,7 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\tBootCheck\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12+\n" +
 	"\x11remaining_process\x18\x02 \x01(\tR\x10remainingProcess\"\x0f\n" +
-	"\rHostHeartbeat\"\x90\x05\n" +
+	"\rHostHeartbeat\"\xb7\x05\n" +
 	"\n" +
 	"CopyReport\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x12-\n" +
@@ -1883,7 +1926,8 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\vguest_state\x18\x0e \x01(\x0e2\x18.drainless.v1.GuestStateR\n" +
 	"guestState\x12,\n" +
 	"\x12guest_state_detail\x18\x0f \x01(\tR\x10guestStateDetail\x12*\n" +
-	"\x11disk_stall_reason\x18\x10 \x01(\tR\x0fdiskStallReason\"\x99\x06\n" +
+	"\x11disk_stall_reason\x18\x10 \x01(\tR\x0fdiskStallReason\x12%\n" +
+	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\"\x99\x06\n" +
 	"\vHostCommand\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\x04R\tcommandId\x12/\n" +
@@ -1908,7 +1952,7 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\bsegments\x18\x02 \x03(\fR\bsegments\"Q\n" +
 	"\tCheckBoot\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12+\n" +
-	"\x11runtime_directory\x18\x02 \x01(\tR\x10runtimeDirectory\"\xc5\x01\n" +
+	"\x11runtime_directory\x18\x02 \x01(\tR\x10runtimeDirectory\"\xec\x01\n" +
 	"\n" +
 	"Assignment\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12\x1d\n" +
@@ -1916,7 +1960,8 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"attempt_id\x18\x02 \x01(\x06R\tattemptId\x12!\n" +
 	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12\x17\n" +
 	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\x122\n" +
-	"\x05disks\x18\x05 \x03(\v2\x1c.drainless.v1.DiskAssignmentR\x05disks\"t\n" +
+	"\x05disks\x18\x05 \x03(\v2\x1c.drainless.v1.DiskAssignmentR\x05disks\x12%\n" +
+	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\"t\n" +
 	"\x0eDiskAssignment\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\fR\x05grant\x12\x1a\n" +
 	"\bsegments\x18\x02 \x03(\fR\bsegments\x120\n" +
@@ -1959,10 +2004,14 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x0eUpdateSegments\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x06R\x06diskId\x12\x1a\n" +
-	"\bsegments\x18\x03 \x03(\fR\bsegments\"U\n" +
+	"\bsegments\x18\x03 \x03(\fR\bsegments\"\xc0\x01\n" +
 	"\vControlCopy\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x121\n" +
-	"\x06action\x18\x02 \x01(\x0e2\x19.drainless.v1.GuestActionR\x06action\"#\n" +
+	"\x06action\x18\x02 \x01(\x0e2\x19.drainless.v1.GuestActionR\x06action\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\x06R\trequestId\x12%\n" +
+	"\x0econsole_offset\x18\x04 \x01(\x04R\rconsoleOffset\x12#\n" +
+	"\rconsole_input\x18\x05 \x01(\fR\fconsoleInput\"#\n" +
 	"\fDescribeCopy\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\"\x96\x02\n" +
 	"\fCommandReply\x12\x1d\n" +

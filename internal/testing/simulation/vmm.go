@@ -10,6 +10,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/handoff"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/vmm"
 )
 
@@ -258,7 +259,7 @@ func (i *instance) LoadChunk(chunk []byte) error {
 
 func (i *instance) FinishIncoming(ctx context.Context) error { return i.waitForProcess(ctx, 0) }
 
-func (i *instance) ControlGuest(ctx context.Context, _ apiv1.GuestAction) (*apiv1.GuestStatus, error) {
+func (i *instance) ControlGuest(ctx context.Context, _ *nodepb.ControlCopy) (*apiv1.GuestStatus, error) {
 	return &apiv1.GuestStatus{}, i.waitForProcess(ctx, 0)
 }
 

@@ -2,6 +2,7 @@
 package drivers
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -25,7 +26,7 @@ func ValidateSpec(spec *apiv1.VmSpec) error {
 		return err
 	}
 	if spec.GetQemu() != nil {
-		return qemu.ValidateSpec(spec)
+		return cmp.Or(qemu.ValidateSpec(spec), qemu.CheckBootMemory(spec))
 	}
 	return standin.ValidateSpec(spec)
 }

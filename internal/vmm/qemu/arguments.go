@@ -16,6 +16,7 @@ const (
 	kernelDescriptor
 	initrdDescriptor
 	firmwareDescriptor
+	variablesDescriptor
 )
 
 const (
@@ -54,7 +55,7 @@ func buildArguments(plan launchPlan) []string {
 		"-object", fmt.Sprintf("memory-backend-memfd,id=%s,size=%d,share=on,prealloc=on", memoryID, memoryBytes),
 		"-chardev", fmt.Sprintf("socket,id=qmp,fd=%d,server=on,wait=off", listenerDescriptor),
 		"-qmp", "chardev:qmp",
-		"-chardev", fmt.Sprintf("ringbuf,id=%s,size=%d", consoleID, maxConsoleBytes),
+		"-chardev", fmt.Sprintf("pipe,id=%s,path=%s", consoleID, escapeOptionValue(filepath.Join(config.Directory, serialFilePrefix))),
 		"-serial", "chardev:" + consoleID,
 	}
 	reconnectOption := "reconnect=1"
@@ -73,7 +74,9 @@ func buildArguments(plan launchPlan) []string {
 		arguments = append(arguments, "-device", "pvpanic,id="+panicDeviceID,
 			"-chardev", "pipe,id=events,path="+escapeOptionValue(filepath.Join(config.Directory, eventsFilePrefix)), "-qmp", "chardev:events")
 	}
-	if plan.machine.FirmwareBytes != 0 {
+	if spec.HasUEFI() {
+		arguments = append(arguments, buildUEFIArguments()...)
+	} else if plan.machine.FirmwareBytes != 0 {
 		arguments = append(arguments, "-bios", fmt.Sprint("/proc/self/fd/", firmwareDescriptor))
 	}
 	if spec.Kernel != "" {

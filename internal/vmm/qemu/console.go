@@ -2,7 +2,6 @@ package qemu
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,7 +10,7 @@ import (
 	"sync"
 )
 
-// maxConsoleBytes bounds both QEMU's ring buffer and the log. It is a power of two.
+// maxConsoleBytes bounds the log.
 const maxConsoleBytes = 128 << 10
 
 // The log's file is this header and the text.
@@ -20,12 +19,10 @@ const (
 	consoleFormatVersion = 1
 )
 
-// consoleLog is the end of the guest's output on its first serial port. The guest
-// writes to a ring buffer in QEMU, which never blocks it and needs no agent. The
-// agent empties the ring into the log on demand, and the log moves with the VM.
+// consoleLog is the end of the guest's output on its first serial port. It moves with the VM.
 type consoleLog struct {
 	path string
-	// collectMutex orders the reads of the ring buffer.
+	// collectMutex orders the reads of the port.
 	collectMutex sync.Mutex
 
 	mutex sync.Mutex
@@ -54,12 +51,11 @@ func openConsoleLog(path string) (*consoleLog, error) {
 	return l, nil
 }
 
-// collect moves the contents of QEMU's ring buffer to the log.
-func (l *consoleLog) collect(ctx context.Context, qmp *qmpClient) error {
+// collect appends the result of readOutput.
+func (l *consoleLog) collect(readOutput func() ([]byte, error)) error {
 	l.collectMutex.Lock()
 	defer l.collectMutex.Unlock()
-	var text []byte
-	err := qmp.execute(ctx, "ringbuf-read", object{"device": consoleID, "size": maxConsoleBytes, "format": "base64"}, &text)
+	text, err := readOutput()
 	if err != nil || len(text) == 0 {
 		return err
 	}

@@ -60,7 +60,7 @@ func (i *instance) inspectMachine(ctx context.Context, spec *apiv1.VmSpec) (unav
 	if err := cmp.Or(
 		i.getProperty(ctx, "/machine", "type", &machine.MachineType),
 		i.getProperty(ctx, "/objects/"+memoryID, "size", &memoryBytes),
-		i.getProperty(ctx, "pc.bios[0]", "size", &machine.FirmwareBytes),
+		i.inspectFirmware(ctx, spec.GetQemu(), machine),
 		i.getProperty(ctx, cpus[0].Path, "vendor", &machine.CpuVendor),
 		i.getProperty(ctx, cpus[0].Path, "unavailable-features", &unavailableFeatures),
 		i.qmp.execute(ctx, "qom-list", object{"path": "/machine/peripheral"}, &devices),
@@ -74,6 +74,15 @@ func (i *instance) inspectMachine(ctx context.Context, spec *apiv1.VmSpec) (unav
 	machine.HasPanicDevice = slices.Contains(devices, device{panicDeviceID})
 	i.machine = machine
 	return unavailableFeatures, nil
+}
+
+func (i *instance) inspectFirmware(ctx context.Context, spec *apiv1.QemuSpec, machine *apiv1.QemuMachine) error {
+	if !spec.HasUEFI() {
+		return i.getProperty(ctx, "pc.bios[0]", "size", &machine.FirmwareBytes)
+	}
+	return cmp.Or(
+		i.getProperty(ctx, "system.flash0[0]", "size", &machine.FirmwareBytes),
+		i.getProperty(ctx, "system.flash1[0]", "size", &machine.UefiVariablesBytes))
 }
 
 // inspectCPUFeatures asks the vCPU about each feature of its model, since the host or

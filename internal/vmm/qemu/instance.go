@@ -18,6 +18,7 @@ import (
 	"time"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/vmm"
 )
 
@@ -47,8 +48,11 @@ type instance struct {
 	// events is QEMU's second monitor, or nil.
 	events *os.File
 	// machine is constant once Launch or Adopt has returned.
-	machine   *apiv1.QemuMachine
-	console   *consoleLog
+	machine *apiv1.QemuMachine
+	console *consoleLog
+	// serial is nil for a QEMU of release 58714f6, and variables without UEFI.
+	serial    *serialPort
+	variables *variablesWatcher
 	migration *migrationEvents
 	// hasResumed is set by the RESUME event, which QEMU writes to the monitor before
 	// it starts any device or vCPU.
@@ -82,6 +86,9 @@ func connectInstance(ctx context.Context, directory string) (*instance, error) {
 	if i.output, err = openOutputLog(directory); err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}
+	if i.serial, err = openSerialPort(directory); err != nil {
+		return nil, errors.Join(err, i.Close())
+	}
 	go func() {
 		// QEMU closes its monitor only when it exits.
 		if i.qmp.readMessages(i.handleEvent); !errors.Is(i.qmp.endErr, net.ErrClosed) {
@@ -108,7 +115,7 @@ func (i *instance) handleEvent(name string, data json.RawMessage) {
 }
 
 func (i *instance) prepareLaunch(ctx context.Context, config vmm.Config) (err error) {
-	if err := i.saveMachine(); err != nil {
+	if err := cmp.Or(i.saveMachine(), shrinkFIFO(i.serial.inputPath)); err != nil {
 		return err
 	}
 	if err := i.startWatching(ctx, config); err != nil {
@@ -132,7 +139,10 @@ func (i *instance) startWatching(ctx context.Context, config vmm.Config) error {
 		return err
 	}
 	go i.watchState(config.OnGuestState)
-	return nil
+	if i.serial != nil {
+		go i.watchConsole()
+	}
+	return i.startWatchingVariables(config)
 }
 
 func (i *instance) prepareAdoption(ctx context.Context, config vmm.Config, discarded <-chan struct{}) error {
@@ -354,19 +364,25 @@ func (i *instance) FinishIncoming(ctx context.Context) error {
 	return nil
 }
 
-func (i *instance) ControlGuest(ctx context.Context, action apiv1.GuestAction) (*apiv1.GuestStatus, error) {
-	switch action {
+func (i *instance) ControlGuest(ctx context.Context, request *nodepb.ControlCopy) (*apiv1.GuestStatus, error) {
+	switch request.Action {
 	case apiv1.GuestAction_GUEST_ACTION_UNSPECIFIED:
 		_, err := i.getRunState(ctx)
 		return &apiv1.GuestStatus{QemuMachine: i.machine}, err
 	case apiv1.GuestAction_GUEST_ACTION_READ_CONSOLE:
-		if err := i.console.collect(ctx, i.qmp); err != nil {
+		if err := i.collectConsole(ctx); err != nil {
 			return nil, err
 		}
-		text, endOffset := i.console.getTail(0)
+		text, endOffset := i.console.getTail(request.ConsoleOffset)
+		if request.ConsoleOffset > endOffset {
+			text, endOffset = i.console.getTail(0)
+		}
 		return &apiv1.GuestStatus{Console: text, ConsoleEndOffset: endOffset}, nil
+	case apiv1.GuestAction_GUEST_ACTION_WRITE_CONSOLE:
+		acceptedBytes, err := i.writeConsole(request.RequestId, request.ConsoleInput)
+		return &apiv1.GuestStatus{AcceptedInputBytes: uint32(acceptedBytes)}, err
 	}
-	return nil, fmt.Errorf("a QEMU guest does not support %s", action)
+	return nil, fmt.Errorf("a QEMU guest does not support %s", request.Action)
 }
 
 // Shutdown presses the ACPI power button.
@@ -381,7 +397,11 @@ func (i *instance) Shutdown(ctx context.Context) error {
 func (i *instance) RaisePriority() (lower func()) { return func() {} }
 
 func (i *instance) Close() error {
-	err := errors.Join(i.qmp.socket.Close(), i.output.fifo.Close())
+	err := errors.Join(i.qmp.socket.Close(), i.output.fifo.Close(), i.variables.Close())
+	if i.serial != nil {
+		err = errors.Join(err, i.serial.output.Close())
+		_ = i.collectConsole(context.Background()) // It waits for a write of the log, which must not follow the directory's removal.
+	}
 	if i.events != nil {
 		err = errors.Join(err, i.events.Close())
 	}

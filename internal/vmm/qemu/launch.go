@@ -83,6 +83,9 @@ func (m *monitor) launchAndCheck(ctx context.Context, plan launchPlan) (*instanc
 		}
 		defer input.Close()
 	}
+	if err := createSerialFIFOs(plan.Directory); err != nil {
+		return nil, err
+	}
 	if err := m.startProcess(ctx, plan); err != nil {
 		return nil, err
 	}
@@ -159,14 +162,15 @@ func getDescriptorCount(spec *apiv1.VmSpec) int {
 func (m *monitor) startProcess(ctx context.Context, plan launchPlan) error {
 	spec := plan.Spec.GetQemu()
 	openers := []process.Opener{
-		0:                  func() (*os.File, error) { return os.Open(os.DevNull) },
-		1:                  func() (*os.File, error) { return os.OpenFile(os.DevNull, os.O_WRONLY, 0) },
-		2:                  func() (*os.File, error) { return openFIFO(filepath.Join(plan.Directory, outputFileName)) },
-		listenerDescriptor: func() (*os.File, error) { return process.Listen(plan.Directory, socketFileName, unix.SOCK_STREAM) },
-		lockDescriptor:     func() (*os.File, error) { return createLockFile(plan.Directory) },
-		kernelDescriptor:   func() (*os.File, error) { return openImage(m.config.ImageDirectory, spec.Kernel) },
-		initrdDescriptor:   func() (*os.File, error) { return openImage(m.config.ImageDirectory, spec.Initrd) },
-		firmwareDescriptor: func() (*os.File, error) { return createFirmwarePlaceholder(plan.machine.FirmwareBytes) },
+		0:                   func() (*os.File, error) { return os.Open(os.DevNull) },
+		1:                   func() (*os.File, error) { return os.OpenFile(os.DevNull, os.O_WRONLY, 0) },
+		2:                   func() (*os.File, error) { return openFIFO(filepath.Join(plan.Directory, outputFileName)) },
+		listenerDescriptor:  func() (*os.File, error) { return process.Listen(plan.Directory, socketFileName, unix.SOCK_STREAM) },
+		lockDescriptor:      func() (*os.File, error) { return createLockFile(plan.Directory) },
+		kernelDescriptor:    func() (*os.File, error) { return openImage(m.config.ImageDirectory, spec.Kernel) },
+		initrdDescriptor:    func() (*os.File, error) { return openImage(m.config.ImageDirectory, spec.Initrd) },
+		firmwareDescriptor:  func() (*os.File, error) { return m.openFirmware(plan) },
+		variablesDescriptor: func() (*os.File, error) { return m.createVariablesFile(plan) },
 	}
 	// A high descriptor makes the kernel size QEMU's table now. QEMU would otherwise
 	// grow it when it starts its queues, and wait in the pause for an RCU grace period.

@@ -71,6 +71,8 @@ func decodeMachine(description []byte) (*apiv1.QemuMachine, error) {
 		return nil, fmt.Errorf("%w: the guest's machine has a property that only a later agent knows", vmm.ErrIncompatible)
 	case !machineTypePattern.MatchString(machine.MachineType):
 		return nil, fmt.Errorf("machine_type is %.100q, expected a match of %s", machine.MachineType, machineTypePattern)
+	case machine.UefiVariablesBytes > maxFirmwareBytes:
+		return nil, fmt.Errorf("uefi_variables_bytes is %d, expected at most %d", machine.UefiVariablesBytes, maxFirmwareBytes)
 	case machine.FirmwareBytes > maxFirmwareBytes || machine.MemoryPaddingBytes > tcgPaddingBytes:
 		return nil, fmt.Errorf("firmware_bytes is %d and memory_padding_bytes %d, expected at most %d and %d",
 			machine.FirmwareBytes, machine.MemoryPaddingBytes, maxFirmwareBytes, tcgPaddingBytes)

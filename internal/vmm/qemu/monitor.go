@@ -32,6 +32,8 @@ type Config struct {
 	Binary string
 	// ImageDirectory has the kernels and initrds that a spec may name. Empty allows none.
 	ImageDirectory string
+	// UEFICodePath and UEFIVariablesPath are the firmware and the initial variables of a UEFI VM.
+	UEFICodePath, UEFIVariablesPath string
 }
 
 type monitor struct{ config Config }

@@ -102,7 +102,7 @@ func createOutgoing(ctx context.Context, i *instance, sink vmm.ChunkSink) (*outg
 // any time afterwards.
 func (o *outgoing) startMigration(ctx context.Context) error {
 	i := o.instance
-	if err := i.console.collect(ctx, i.qmp); err != nil {
+	if err := i.collectConsole(ctx); err != nil {
 		return err
 	}
 	if err := o.sendConsole(); err != nil {
@@ -232,7 +232,7 @@ func (o *outgoing) SendFinal(ctx context.Context) error {
 	if o.relayErr != nil {
 		return o.relayErr
 	}
-	if err := o.instance.console.collect(ctx, o.instance.qmp); err != nil {
+	if err := o.instance.collectConsole(ctx); err != nil {
 		return err
 	}
 	if err := o.sendConsole(); err != nil {

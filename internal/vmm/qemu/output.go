@@ -43,11 +43,18 @@ type outputLog struct {
 	text []byte
 }
 
+func createFIFO(path string) error {
+	if err := unix.Mkfifo(path, 0o600); err != nil && !errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("create %s: %w", path, err)
+	}
+	return nil
+}
+
 // openFIFO creates path if needed, and opens it for reading and writing, so that a
 // write never raises SIGPIPE. os.OpenFile would clear O_NONBLOCK for a child.
 func openFIFO(path string) (*os.File, error) {
-	if err := unix.Mkfifo(path, 0o600); err != nil && !errors.Is(err, fs.ErrExist) {
-		return nil, fmt.Errorf("create %s: %w", path, err)
+	if err := createFIFO(path); err != nil {
+		return nil, err
 	}
 	descriptor, err := unix.Open(path, unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	if err != nil {

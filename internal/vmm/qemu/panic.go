@@ -28,7 +28,8 @@ func createEventFIFOs(directory string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := input.WriteString(`{"execute": "qmp_capabilities"}`); err != nil {
+	_, err = input.WriteString(`{"execute": "qmp_capabilities"}`)
+	if err = errors.Join(err, shrinkFIFO(input.Name())); err != nil {
 		return nil, errors.Join(err, input.Close())
 	}
 	return input, nil

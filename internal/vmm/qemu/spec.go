@@ -14,6 +14,7 @@ import (
 const (
 	memoryAlignmentBytes = 1 << 20
 	minMemoryBytes       = 16 << 20
+	minUEFIMemoryBytes   = 128 << 20
 	maxVCPUCount         = 255
 	maxDiskCount         = 16
 	maxQueueCount        = 256
@@ -42,6 +43,8 @@ func ValidateSpec(vmSpec *apiv1.VmSpec) error {
 	switch {
 	case !isKnownAccelerator:
 		return fmt.Errorf("accelerator is %d, expected KVM or TCG", spec.Accelerator)
+	case apiv1.Firmware_name[int32(spec.Firmware)] == "":
+		return fmt.Errorf("firmware is %d, expected BIOS or UEFI", spec.Firmware)
 	case spec.Kernel == "" && (spec.Initrd != "" || spec.KernelCommandLine != ""):
 		return errors.New("initrd and kernel_command_line need a kernel")
 	case len(spec.KernelCommandLine) > maxCommandLineBytes || strings.ContainsFunc(spec.KernelCommandLine, unicode.IsControl):
@@ -60,6 +63,14 @@ func ValidateSpec(vmSpec *apiv1.VmSpec) error {
 		if disk.QueueDepth < minQueueDepth || disk.QueueDepth > maxQueueDepth {
 			return fmt.Errorf("queue_depth is %d, expected %d to %d", disk.QueueDepth, minQueueDepth, maxQueueDepth)
 		}
+	}
+	return nil
+}
+
+// CheckBootMemory returns an error if the firmware would hang for lack of memory.
+func CheckBootMemory(vmSpec *apiv1.VmSpec) error {
+	if vmSpec.GetQemu().HasUEFI() && vmSpec.MemoryBytes < minUEFIMemoryBytes {
+		return fmt.Errorf("memory is %d MiB, expected at least %d MiB with UEFI", vmSpec.MemoryBytes>>20, minUEFIMemoryBytes>>20)
 	}
 	return nil
 }

@@ -23,6 +23,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/platform/filelock"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/testing/history"
 	"drainless/internal/testing/history/catalog"
 	"drainless/internal/testing/history/check"
@@ -332,7 +333,7 @@ func (c *testCopy) getLayout() *spec.Layout {
 }
 
 func (c *testCopy) controlGuest(action apiv1.GuestAction) *apiv1.GuestStatus {
-	status, err := c.guest.ControlGuest(c.ctx, action)
+	status, err := c.guest.ControlGuest(c.ctx, &nodepb.ControlCopy{Action: action})
 	require.NoError(c.t, err)
 	return status
 }

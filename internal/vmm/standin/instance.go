@@ -10,6 +10,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/platform/clock"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/vmm"
 	"drainless/internal/vmm/process"
 	"drainless/internal/vmm/standin/control"
@@ -210,7 +211,8 @@ var guestCommands = map[apiv1.GuestAction]control.Command{
 	apiv1.GuestAction_GUEST_ACTION_FINISH_WORKLOAD: control.FinishWorkload,
 }
 
-func (i *instance) ControlGuest(ctx context.Context, action apiv1.GuestAction) (*apiv1.GuestStatus, error) {
+func (i *instance) ControlGuest(ctx context.Context, request *nodepb.ControlCopy) (*apiv1.GuestStatus, error) {
+	action := request.Action
 	command, isKnown := guestCommands[action]
 	if !isKnown {
 		return nil, fmt.Errorf("unknown guest action %d", action)

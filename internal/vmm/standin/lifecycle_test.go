@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/testing/history"
 	"drainless/internal/vmm"
 	"drainless/internal/vmm/process"
@@ -161,7 +162,7 @@ func TestPausedGuestModifiesNothing(t *testing.T) {
 	current.waitForCompletions(20)
 	require.NoError(t, current.guest.Pause(vm.ctx, nil))
 	pausedMemory := bytes.Clone(current.guest.memory.Guest)
-	_, err := current.guest.ControlGuest(vm.ctx, apiv1.GuestAction_GUEST_ACTION_FINISH_WORKLOAD)
+	_, err := current.guest.ControlGuest(vm.ctx, &nodepb.ControlCopy{Action: apiv1.GuestAction_GUEST_ACTION_FINISH_WORKLOAD})
 	require.ErrorIs(t, err, ErrPaused)
 	require.ErrorIs(t, current.guest.Shutdown(vm.ctx), ErrPaused)
 	require.NoError(t, current.guest.Pause(vm.ctx, nil))

@@ -38,7 +38,7 @@ gcc -O2 -Wall -Werror -D_GNU_SOURCE -static -s -o initrd/bin/benchguest "$source
 install -m 755 "$source_directory/benchdatabase" initrd/bin/
 install -m 755 "$source_directory/init" initrd/init
 install -m 755 "$source_directory/workload" initrd/bin/workload
-for module in virtio virtio_ring virtio_pci_modern_dev virtio_pci_legacy_dev virtio_pci virtio_blk failover net_failover virtio_net evdev button pvpanic pvpanic-mmio; do
+for module in virtio virtio_ring virtio_pci_modern_dev virtio_pci_legacy_dev virtio_pci virtio_blk failover net_failover virtio_net evdev button pvpanic pvpanic-mmio efivarfs; do
   find "$packages/lib/modules" -name "$module.ko" -exec cp {} initrd/modules/ \;
 done
 (cd initrd && find . | cpio --quiet --create --format newc --owner 0:0) >"$output_directory/initrd"
@@ -48,7 +48,7 @@ copy_programs() {
   { printf '%s\n' "$@"; ldd "$@" | awk '/^\t/ && /\// { print $(NF - 1) }'; } | sort -u | xargs cp --parents --dereference -t root
 }
 mkdir -p root/usr/local/bin
-for program in fio mkfs.ext4 e2fsck; do
+for program in fio mkfs.ext4 e2fsck chattr; do
   path=$(command -v "$program")
   copy_programs "$path"
   ln -s "$path" "root/usr/local/bin/$program"

@@ -1,0 +1,42 @@
+package agent
+
+import (
+	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/nodepb"
+)
+
+// observations are the parts of a VM's report that no decision of its Machine depends on.
+type observations struct {
+	// uefiVariables are the latest of the instance with uefiGrantNumber.
+	uefiVariables   []byte
+	uefiGrantNumber uint32
+}
+
+func (o *observations) addToReport(report *nodepb.CopyReport) {
+	if report.GrantNumber == o.uefiGrantNumber && (report.State == nodepb.CopyState_COPY_STATE_RUNNING || report.HasEndedHere) {
+		report.UefiVariables = o.uefiVariables
+	}
+}
+
+// reportObservations leaves them to the Machine's next report unless the VM runs here.
+func (v *vm) reportObservations() {
+	if report := v.host.Machine.GetReport(); report.State == nodepb.CopyState_COPY_STATE_RUNNING {
+		v.ReportCopy(report)
+	}
+}
+
+func (v *vm) addObservationsToHello(hello *nodepb.HostHello) {
+	if count := len(hello.Copies); count > 0 && hello.Copies[count-1].VmId == v.id {
+		v.observations.addToReport(hello.Copies[count-1])
+	}
+}
+
+func (v *vm) recordUEFIVariables(grantNumber uint32, compressed []byte) {
+	if len(compressed) > apiv1.MaxUEFIVariablesBytes {
+		v.host.Logger.Error("the UEFI variables are too large to save, so a cold start gets the last ones that fitted",
+			"compressed_bytes", len(compressed), "limit_bytes", apiv1.MaxUEFIVariablesBytes)
+	} else if grantNumber >= v.observations.uefiGrantNumber {
+		v.observations.uefiVariables, v.observations.uefiGrantNumber = compressed, grantNumber
+		v.reportObservations()
+	}
+}

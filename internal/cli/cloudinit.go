@@ -1,0 +1,142 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/kdomanski/iso9660"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/apiclient"
+	"drainless/internal/store/image"
+)
+
+const (
+	maxCloudInitFileBytes = 16 << 20
+	seedDiskSuffix        = "-cloud-init"
+	seedCleanupTimeout    = 10 * time.Second
+)
+
+// cloudInitFlags name the files of a NoCloud seed, which is a small disk with the label "cidata".
+type cloudInitFlags struct {
+	// paths is keyed by the name of both the flag and the file in the seed.
+	paths map[string]*string
+	files map[string][]byte
+}
+
+func bindCloudInitFlags(flags *pflag.FlagSet) *cloudInitFlags {
+	f := &cloudInitFlags{paths: map[string]*string{}, files: map[string][]byte{}}
+	for name, usage := range map[string]string{
+		"user-data":      "file with cloud-init's user data, which the VM gets on the further disk NAME" + seedDiskSuffix,
+		"meta-data":      "file with cloud-init's metadata (default: a random instance id, and NAME as the host name)",
+		"network-config": "file with cloud-init's network configuration",
+	} {
+		f.paths[name] = flags.String(name, "", usage)
+	}
+	return f
+}
+
+// addSeedDisk reads the files that the flags name and, if there are any, gives vm their disk.
+func (f *cloudInitFlags) addSeedDisk(vm *apiv1.VmSpec) (err error) {
+	for name, path := range f.paths {
+		if *path == "" {
+			continue
+		}
+		if f.files[name], err = readCloudInitFile(*path); err != nil {
+			return formatUsageError("--%s: %w", name, err)
+		}
+	}
+	if len(f.files) == 0 {
+		return nil
+	}
+	// cloud-init ignores a seed that lacks either of these.
+	for name, contents := range map[string][]byte{"user-data": nil, "meta-data": fmt.Appendf(nil, "instance-id: i-%s\nlocal-hostname: %q\n", rand.Text(), vm.Name)} {
+		if _, exists := f.files[name]; !exists {
+			f.files[name] = contents
+		}
+	}
+	vm.Disks = append(vm.Disks, &apiv1.DiskSpec{Name: vm.Name + seedDiskSuffix, QueueCount: 1, QueueDepth: 128})
+	return nil
+}
+
+// readCloudInitFile removes a byte order mark, behind which cloud-init would not find
+// "#cloud-config", and the carriage returns that would break a script.
+func readCloudInitFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	contents, err := io.ReadAll(io.LimitReader(file, maxCloudInitFileBytes+1))
+	if len(contents) > maxCloudInitFileBytes {
+		return nil, fmt.Errorf("%s is larger than %s", path, formatBytes(maxCloudInitFileBytes))
+	}
+	contents = bytes.TrimPrefix(contents, []byte("\ufeff"))
+	if firstLine, _, _ := bytes.Cut(contents, []byte("\n")); bytes.HasPrefix(firstLine, []byte("#")) && bytes.HasSuffix(firstLine, []byte("\r")) {
+		contents = bytes.ReplaceAll(contents, []byte("\r\n"), []byte("\n"))
+	}
+	return contents, err
+}
+
+func (f *cloudInitFlags) buildSeed() (*image.Source, error) {
+	writer, err := iso9660.NewWriter()
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = writer.Cleanup() }() // It removes only temporary files.
+	for name, contents := range f.files {
+		if err := writer.AddFile(bytes.NewReader(contents), name); err != nil {
+			return nil, err
+		}
+	}
+	file, err := os.CreateTemp("", "drainless-seed-")
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = os.Remove(file.Name()) }() // The source stays open.
+	if err := errors.Join(writer.WriteTo(file, "cidata"), file.Close()); err != nil {
+		return nil, err
+	}
+	return image.OpenRawSource(file.Name())
+}
+
+// runWithSeed imports the seed disk, if the VM has one, and calls createVM. After a
+// failure it deletes the disk, which the controller refuses if the VM exists.
+func (f *cloudInitFlags) runWithSeed(command *cobra.Command, client *apiclient.Client, vmName string, createVM func() error) error {
+	if len(f.files) == 0 {
+		return createVM()
+	}
+	source, err := f.buildSeed()
+	if err != nil {
+		return fmt.Errorf("build the cloud-init disk: %w", err)
+	}
+	defer source.File.Close()
+	request := &apiv1.CreateDiskRequest{Name: vmName + seedDiskSuffix, SizeBytes: uint64(source.SizeBytes>>20+1) << 20}
+	if err := createDiskForImport(command.Context(), client, request, source); status.Code(err) == codes.AlreadyExists {
+		return fmt.Errorf("disk %q already exists; if its VM is deleted, run 'drainless disk delete %[1]s'", request.Name)
+	} else if err != nil {
+		return err
+	}
+	err = useDisk(command, client, request.Name, source, func(_ *apiv1.Disk, disk *image.Disk) error {
+		return disk.Import(source.File, source.SizeBytes, &image.Progress{})
+	})
+	if err == nil {
+		err = createVM()
+	}
+	if err != nil {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(command.Context()), seedCleanupTimeout)
+		defer cancel()
+		_, _ = client.DeleteDisk(ctx, &apiv1.DeleteDiskRequest{Name: request.Name}) // err matters more.
+	}
+	return err
+}

@@ -1,0 +1,164 @@
+package qemu
+
+import (
+	"bytes"
+	"compress/zlib"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+
+	"drainless/internal/vmm"
+)
+
+// The defaults of Config, from Debian's package ovmf.
+const (
+	DefaultUEFICodePath      = "/usr/share/OVMF/OVMF_CODE_4M.fd"
+	DefaultUEFIVariablesPath = "/usr/share/OVMF/OVMF_VARS_4M.fd"
+)
+
+const (
+	// variablesFileName backs the flash memory that has the UEFI variables. A destination's
+	// has zeros until the guest resumes, when QEMU writes what the migration has brought.
+	variablesFileName = "qemu.variables"
+	// variablesPollInterval is also how long the file must stay unchanged before it is read.
+	variablesPollInterval = 500 * time.Millisecond
+	// These bound the writes to etcd that a running guest can cause.
+	variablesReportInterval   = 30 * time.Second
+	variablesReportBurstCount = 10
+)
+
+func buildUEFIArguments() []string {
+	const format = "if=pflash,format=raw,file.locking=off,file.filename=/proc/self/fd/%d,readonly=%s"
+	return []string{"-drive", fmt.Sprintf(format, firmwareDescriptor, "on"), "-drive", fmt.Sprintf(format, variablesDescriptor, "off")}
+}
+
+// openFirmware returns nil if QEMU is to load its own SeaBIOS.
+func (m *monitor) openFirmware(plan launchPlan) (*os.File, error) {
+	if plan.IsIncoming || !plan.Spec.GetQemu().HasUEFI() {
+		return createFirmwarePlaceholder(plan.machine.FirmwareBytes)
+	}
+	file, err := os.Open(m.config.UEFICodePath)
+	if err != nil {
+		return nil, fmt.Errorf("%w: --uefi-code: %w; install the package ovmf", vmm.ErrIncompatible, err)
+	}
+	return file, nil
+}
+
+// createVariablesFile returns nil for a VM without UEFI.
+func (m *monitor) createVariablesFile(plan launchPlan) (file *os.File, err error) {
+	if !plan.Spec.GetQemu().HasUEFI() {
+		return nil, nil
+	}
+	contents := make([]byte, plan.machine.UefiVariablesBytes)
+	if !plan.IsIncoming {
+		if contents, err = loadVariables(m.config.UEFIVariablesPath, plan.UEFIVariables); err != nil {
+			return nil, err
+		}
+	}
+	path := filepath.Join(plan.Directory, variablesFileName)
+	if err := os.WriteFile(path, contents, 0o600); err != nil {
+		return nil, err
+	}
+	return os.OpenFile(path, os.O_RDWR, 0)
+}
+
+// loadVariables returns the flash contents for a cold start: the saved ones, if there are any.
+func loadVariables(templatePath string, saved []byte) ([]byte, error) {
+	template, err := os.ReadFile(templatePath)
+	if err != nil {
+		return nil, fmt.Errorf("%w: --uefi-variables: %w", vmm.ErrIncompatible, err)
+	} else if len(saved) == 0 {
+		return template, nil
+	}
+	var contents []byte
+	reader, err := zlib.NewReader(bytes.NewReader(saved))
+	if err == nil {
+		contents, err = io.ReadAll(io.LimitReader(reader, maxFirmwareBytes))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("decompress the VM's UEFI variables: %w", err)
+	}
+	// Firmware of another layout would erase them.
+	if len(contents) != len(template) {
+		return nil, fmt.Errorf("%w: the VM's UEFI variables have %d bytes, and --uefi-variables %s has %d", vmm.ErrIncompatible, len(contents), templatePath, len(template))
+	}
+	return contents, nil
+}
+
+// variablesWatcher reports the changes that the guest makes to its UEFI variables.
+type variablesWatcher struct {
+	file   *os.File
+	report func(compressed []byte)
+
+	mutex sync.Mutex
+	// reportedTime is the file's modification time at the last report.
+	reportedTime time.Time
+}
+
+func (i *instance) startWatchingVariables(config vmm.Config) error {
+	if !config.Spec.GetQemu().HasUEFI() || config.OnUEFIVariables == nil {
+		return nil
+	}
+	file, err := os.OpenFile(filepath.Join(i.directory, variablesFileName), os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return err
+	}
+	i.variables = &variablesWatcher{file: file, report: config.OnUEFIVariables}
+	go i.variables.pollFile()
+	return nil
+}
+
+// pollFile runs until Close.
+func (w *variablesWatcher) pollFile() {
+	limiter := rate.NewLimiter(rate.Every(variablesReportInterval), variablesReportBurstCount)
+	for previousTime := (time.Time{}); ; time.Sleep(variablesPollInterval) {
+		info, err := w.file.Stat()
+		if err != nil {
+			return
+		}
+		if info.ModTime().Equal(previousTime) {
+			_ = w.reportChange(limiter.Allow) // The next poll tries again.
+		}
+		previousTime = info.ModTime()
+	}
+}
+
+func (w *variablesWatcher) reportChange(isPermitted func() bool) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	before, err := w.file.Stat()
+	if err != nil || before.ModTime().Equal(w.reportedTime) || !isPermitted() {
+		return err
+	}
+	contents, err := io.ReadAll(io.NewSectionReader(w.file, 0, maxFirmwareBytes))
+	if err != nil {
+		return err
+	}
+	if after, err := w.file.Stat(); err != nil || !after.ModTime().Equal(before.ModTime()) {
+		return err
+	}
+	if w.reportedTime = before.ModTime(); len(bytes.TrimLeft(contents, "\x00")) == 0 {
+		return nil
+	}
+	var compressed bytes.Buffer
+	writer := zlib.NewWriter(&compressed)
+	_, _ = writer.Write(contents) // A bytes.Buffer cannot fail.
+	_ = writer.Close()
+	w.report(compressed.Bytes())
+	return nil
+}
+
+// Close reports the last change. It may be called on nil.
+func (w *variablesWatcher) Close() error {
+	if w == nil {
+		return nil
+	}
+	return errors.Join(w.reportChange(func() bool { return true }), w.file.Close())
+}
