@@ -483,8 +483,12 @@ type AttemptMetrics struct {
 	ForwardedFrameCount uint64 `protobuf:"varint,30,opt,name=forwarded_frame_count,json=forwardedFrameCount,proto3" json:"forwarded_frame_count,omitempty"`
 	// Frames for which a queue had no room, or whose delivery the destination did not confirm.
 	DroppedFrameCount uint64 `protobuf:"varint,31,opt,name=dropped_frame_count,json=droppedFrameCount,proto3" json:"dropped_frame_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The source has begun a DiskImpact.
+	IsDiskImpactMeasured bool `protobuf:"varint,40,opt,name=is_disk_impact_measured,json=isDiskImpactMeasured,proto3" json:"is_disk_impact_measured,omitempty"`
+	// The first part of stop_ns, in which a VMM that pauses by itself had not said so yet.
+	SelfStopNs    int64 `protobuf:"varint,41,opt,name=self_stop_ns,json=selfStopNs,proto3" json:"self_stop_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AttemptMetrics) Reset() {
@@ -622,6 +626,101 @@ func (x *AttemptMetrics) GetDroppedFrameCount() uint64 {
 	return 0
 }
 
+func (x *AttemptMetrics) GetIsDiskImpactMeasured() bool {
+	if x != nil {
+		return x.IsDiskImpactMeasured
+	}
+	return false
+}
+
+func (x *AttemptMetrics) GetSelfStopNs() int64 {
+	if x != nil {
+		return x.SelfStopNs
+	}
+	return 0
+}
+
+// DiskImpact covers a VM's reads and writes on both hosts, from the start of an attempt
+// until 2 s after its pause, or until the carried requests have completed if that is later.
+type DiskImpact struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only in a host's report.
+	AttemptId uint64 `protobuf:"fixed64,1,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
+	// The longest time in which a disk had a request pending and completed none.
+	StallNs      int64  `protobuf:"varint,2,opt,name=stall_ns,json=stallNs,proto3" json:"stall_ns,omitempty"`
+	MaxLatencyNs int64  `protobuf:"varint,3,opt,name=max_latency_ns,json=maxLatencyNs,proto3" json:"max_latency_ns,omitempty"`
+	RequestCount uint64 `protobuf:"varint,4,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	// Requests that took over 200 ms.
+	SlowRequestCount uint64 `protobuf:"varint,5,opt,name=slow_request_count,json=slowRequestCount,proto3" json:"slow_request_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *DiskImpact) Reset() {
+	*x = DiskImpact{}
+	mi := &file_api_v1_handoff_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskImpact) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskImpact) ProtoMessage() {}
+
+func (x *DiskImpact) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_handoff_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskImpact.ProtoReflect.Descriptor instead.
+func (*DiskImpact) Descriptor() ([]byte, []int) {
+	return file_api_v1_handoff_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DiskImpact) GetAttemptId() uint64 {
+	if x != nil {
+		return x.AttemptId
+	}
+	return 0
+}
+
+func (x *DiskImpact) GetStallNs() int64 {
+	if x != nil {
+		return x.StallNs
+	}
+	return 0
+}
+
+func (x *DiskImpact) GetMaxLatencyNs() int64 {
+	if x != nil {
+		return x.MaxLatencyNs
+	}
+	return 0
+}
+
+func (x *DiskImpact) GetRequestCount() uint64 {
+	if x != nil {
+		return x.RequestCount
+	}
+	return 0
+}
+
+func (x *DiskImpact) GetSlowRequestCount() uint64 {
+	if x != nil {
+		return x.SlowRequestCount
+	}
+	return 0
+}
+
 var File_api_v1_handoff_proto protoreflect.FileDescriptor
 
 const file_api_v1_handoff_proto_rawDesc = "" +
@@ -647,7 +746,7 @@ const file_api_v1_handoff_proto_rawDesc = "" +
 	"\ametrics\x18\t \x01(\v2\x1c.drainless.v1.AttemptMetricsR\ametrics\x12<\n" +
 	"\ffailure_side\x18\n" +
 	" \x01(\x0e2\x19.drainless.v1.FailureSideR\vfailureSide\x120\n" +
-	"\x14is_failure_permanent\x18\v \x01(\bR\x12isFailurePermanent\"\xc6\x04\n" +
+	"\x14is_failure_permanent\x18\v \x01(\bR\x12isFailurePermanent\"\x9f\x05\n" +
 	"\x0eAttemptMetrics\x12\"\n" +
 	"\rstart_unix_ns\x18\x01 \x01(\x03R\vstartUnixNs\x12-\n" +
 	"\x13pause_start_unix_ns\x18\x02 \x01(\x03R\x10pauseStartUnixNs\x12\x19\n" +
@@ -666,7 +765,18 @@ const file_api_v1_handoff_proto_rawDesc = "" +
 	"\fmax_throttle\x18\f \x01(\x01R\vmaxThrottle\x12\"\n" +
 	"\rround_trip_ns\x18\r \x01(\x03R\vroundTripNs\x122\n" +
 	"\x15forwarded_frame_count\x18\x1e \x01(\x04R\x13forwardedFrameCount\x12.\n" +
-	"\x13dropped_frame_count\x18\x1f \x01(\x04R\x11droppedFrameCount*_\n" +
+	"\x13dropped_frame_count\x18\x1f \x01(\x04R\x11droppedFrameCount\x125\n" +
+	"\x17is_disk_impact_measured\x18( \x01(\bR\x14isDiskImpactMeasured\x12 \n" +
+	"\fself_stop_ns\x18) \x01(\x03R\n" +
+	"selfStopNs\"\xbf\x01\n" +
+	"\n" +
+	"DiskImpact\x12\x1d\n" +
+	"\n" +
+	"attempt_id\x18\x01 \x01(\x06R\tattemptId\x12\x19\n" +
+	"\bstall_ns\x18\x02 \x01(\x03R\astallNs\x12$\n" +
+	"\x0emax_latency_ns\x18\x03 \x01(\x03R\fmaxLatencyNs\x12#\n" +
+	"\rrequest_count\x18\x04 \x01(\x04R\frequestCount\x12,\n" +
+	"\x12slow_request_count\x18\x05 \x01(\x04R\x10slowRequestCount*_\n" +
 	"\vHandoffMode\x12\x1c\n" +
 	"\x18HANDOFF_MODE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16HANDOFF_MODE_DRAINLESS\x10\x01\x12\x16\n" +
@@ -704,7 +814,7 @@ func file_api_v1_handoff_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_handoff_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_v1_handoff_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_api_v1_handoff_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_api_v1_handoff_proto_goTypes = []any{
 	(HandoffMode)(0),       // 0: drainless.v1.HandoffMode
 	(HandoffPhase)(0),      // 1: drainless.v1.HandoffPhase
@@ -713,6 +823,7 @@ var file_api_v1_handoff_proto_goTypes = []any{
 	(*HandoffOptions)(nil), // 4: drainless.v1.HandoffOptions
 	(*AttemptResult)(nil),  // 5: drainless.v1.AttemptResult
 	(*AttemptMetrics)(nil), // 6: drainless.v1.AttemptMetrics
+	(*DiskImpact)(nil),     // 7: drainless.v1.DiskImpact
 }
 var file_api_v1_handoff_proto_depIdxs = []int32{
 	0, // 0: drainless.v1.HandoffOptions.mode:type_name -> drainless.v1.HandoffMode
@@ -737,7 +848,7 @@ func file_api_v1_handoff_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_handoff_proto_rawDesc), len(file_api_v1_handoff_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -133,7 +133,9 @@ type Migration struct {
 	// Why the VM is paused, what the attempt waits for, or why it failed.
 	Reason string `protobuf:"bytes,20,opt,name=reason,proto3" json:"reason,omitempty"`
 	// What would end that condition.
-	Remedy        string `protobuf:"bytes,21,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	Remedy string `protobuf:"bytes,21,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	// It follows the end of the attempt. An agent restart, or an agent of an earlier release, leaves it absent.
+	DiskImpact    *DiskImpact `protobuf:"bytes,40,opt,name=disk_impact,json=diskImpact,proto3" json:"disk_impact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +315,13 @@ func (x *Migration) GetRemedy() string {
 		return x.Remedy
 	}
 	return ""
+}
+
+func (x *Migration) GetDiskImpact() *DiskImpact {
+	if x != nil {
+		return x.DiskImpact
+	}
+	return nil
 }
 
 type ListMigrationsRequest struct {
@@ -651,7 +660,7 @@ var File_api_v1_migration_proto protoreflect.FileDescriptor
 
 const file_api_v1_migration_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/v1/migration.proto\x12\fdrainless.v1\x1a\x14api/v1/handoff.proto\x1a\x11api/v1/page.proto\"\xca\x05\n" +
+	"\x16api/v1/migration.proto\x12\fdrainless.v1\x1a\x14api/v1/handoff.proto\x1a\x11api/v1/page.proto\"\x85\x06\n" +
 	"\tMigration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x13\n" +
@@ -676,7 +685,9 @@ const file_api_v1_migration_proto_rawDesc = "" +
 	"\vend_unix_ns\x18\x12 \x01(\x03R\tendUnixNs\x12&\n" +
 	"\x0fbarrier_unix_ns\x18\x13 \x01(\x03R\rbarrierUnixNs\x12\x16\n" +
 	"\x06reason\x18\x14 \x01(\tR\x06reason\x12\x16\n" +
-	"\x06remedy\x18\x15 \x01(\tR\x06remedy\"\xa4\x02\n" +
+	"\x06remedy\x18\x15 \x01(\tR\x06remedy\x129\n" +
+	"\vdisk_impact\x18( \x01(\v2\x18.drainless.v1.DiskImpactR\n" +
+	"diskImpact\"\xa4\x02\n" +
 	"\x15ListMigrationsRequest\x12&\n" +
 	"\x04page\x18\x01 \x01(\v2\x12.drainless.v1.PageR\x04page\x12\x17\n" +
 	"\avm_name\x18\x02 \x01(\tR\x06vmName\x12\x12\n" +
@@ -741,21 +752,23 @@ var file_api_v1_migration_proto_goTypes = []any{
 	(*HandoffOptions)(nil),          // 7: drainless.v1.HandoffOptions
 	(HandoffPhase)(0),               // 8: drainless.v1.HandoffPhase
 	(*AttemptResult)(nil),           // 9: drainless.v1.AttemptResult
-	(*Page)(nil),                    // 10: drainless.v1.Page
+	(*DiskImpact)(nil),              // 10: drainless.v1.DiskImpact
+	(*Page)(nil),                    // 11: drainless.v1.Page
 }
 var file_api_v1_migration_proto_depIdxs = []int32{
 	7,  // 0: drainless.v1.Migration.options:type_name -> drainless.v1.HandoffOptions
 	0,  // 1: drainless.v1.Migration.state:type_name -> drainless.v1.MigrationState
 	8,  // 2: drainless.v1.Migration.phase:type_name -> drainless.v1.HandoffPhase
 	9,  // 3: drainless.v1.Migration.result:type_name -> drainless.v1.AttemptResult
-	10, // 4: drainless.v1.ListMigrationsRequest.page:type_name -> drainless.v1.Page
-	0,  // 5: drainless.v1.ListMigrationsRequest.states:type_name -> drainless.v1.MigrationState
-	1,  // 6: drainless.v1.ListMigrationsResponse.migrations:type_name -> drainless.v1.Migration
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	10, // 4: drainless.v1.Migration.disk_impact:type_name -> drainless.v1.DiskImpact
+	11, // 5: drainless.v1.ListMigrationsRequest.page:type_name -> drainless.v1.Page
+	0,  // 6: drainless.v1.ListMigrationsRequest.states:type_name -> drainless.v1.MigrationState
+	1,  // 7: drainless.v1.ListMigrationsResponse.migrations:type_name -> drainless.v1.Migration
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_migration_proto_init() }

@@ -707,8 +707,11 @@ type WavePolicy struct {
 	// The hosts of the first stage (1% of the wave, and at least one). Each later
 	// stage has four hosts for each that the rollout has proven.
 	FirstStageHostCount uint32 `protobuf:"varint,19,opt,name=first_stage_host_count,json=firstStageHostCount,proto3" json:"first_stage_host_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The wave halts when more attempts than this (no limit) have a DiskImpact.stall_ns above io_stall_limit_ns (200 ms).
+	IoStallBudget  *uint32 `protobuf:"varint,30,opt,name=io_stall_budget,json=ioStallBudget,proto3,oneof" json:"io_stall_budget,omitempty"`
+	IoStallLimitNs int64   `protobuf:"varint,31,opt,name=io_stall_limit_ns,json=ioStallLimitNs,proto3" json:"io_stall_limit_ns,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WavePolicy) Reset() {
@@ -870,6 +873,20 @@ func (x *WavePolicy) GetRollout() string {
 func (x *WavePolicy) GetFirstStageHostCount() uint32 {
 	if x != nil {
 		return x.FirstStageHostCount
+	}
+	return 0
+}
+
+func (x *WavePolicy) GetIoStallBudget() uint32 {
+	if x != nil && x.IoStallBudget != nil {
+		return *x.IoStallBudget
+	}
+	return 0
+}
+
+func (x *WavePolicy) GetIoStallLimitNs() int64 {
+	if x != nil {
+		return x.IoStallLimitNs
 	}
 	return 0
 }
@@ -1173,9 +1190,11 @@ type Wave struct {
 	// The first 100 of both kinds.
 	LostVms []*LostVm `protobuf:"bytes,18,rep,name=lost_vms,json=lostVms,proto3" json:"lost_vms,omitempty"`
 	// The first 100 hosts that it has cordoned because they seem to harm VMs.
-	SuspectHosts  []string `protobuf:"bytes,19,rep,name=suspect_hosts,json=suspectHosts,proto3" json:"suspect_hosts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SuspectHosts []string `protobuf:"bytes,19,rep,name=suspect_hosts,json=suspectHosts,proto3" json:"suspect_hosts,omitempty"`
+	// Attempts with an I/O stall above the policy's limit.
+	LongIoStallCount uint32 `protobuf:"varint,30,opt,name=long_io_stall_count,json=longIoStallCount,proto3" json:"long_io_stall_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Wave) Reset() {
@@ -1339,6 +1358,13 @@ func (x *Wave) GetSuspectHosts() []string {
 		return x.SuspectHosts
 	}
 	return nil
+}
+
+func (x *Wave) GetLongIoStallCount() uint32 {
+	if x != nil {
+		return x.LongIoStallCount
+	}
+	return 0
 }
 
 type WaveStage struct {
@@ -2182,7 +2208,7 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	"\x0fGetDrainRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
-	"timeout_ns\x18\x02 \x01(\x03R\ttimeoutNs\"\xda\x06\n" +
+	"timeout_ns\x18\x02 \x01(\x03R\ttimeoutNs\"\xc6\a\n" +
 	"\n" +
 	"WavePolicy\x126\n" +
 	"\aoptions\x18\x01 \x01(\v2\x1c.drainless.v1.HandoffOptionsR\aoptions\x12\x1b\n" +
@@ -2204,9 +2230,12 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	"\x10patch_timeout_ns\x18\x10 \x01(\x03R\x0epatchTimeoutNs\x12(\n" +
 	"\x10health_period_ns\x18\x11 \x01(\x03R\x0ehealthPeriodNs\x12\x18\n" +
 	"\arollout\x18\x12 \x01(\tR\arollout\x123\n" +
-	"\x16first_stage_host_count\x18\x13 \x01(\rR\x13firstStageHostCountB\x11\n" +
+	"\x16first_stage_host_count\x18\x13 \x01(\rR\x13firstStageHostCount\x12+\n" +
+	"\x0fio_stall_budget\x18\x1e \x01(\rH\x02R\rioStallBudget\x88\x01\x01\x12)\n" +
+	"\x11io_stall_limit_ns\x18\x1f \x01(\x03R\x0eioStallLimitNsB\x11\n" +
 	"\x0f_failure_budgetB\x0f\n" +
-	"\r_pause_budget\"\xf8\x01\n" +
+	"\r_pause_budgetB\x12\n" +
+	"\x10_io_stall_budget\"\xf8\x01\n" +
 	"\x10StartWaveRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x14\n" +
@@ -2234,7 +2263,7 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	" \x01(\x03R\x13estimatedDurationNs\x129\n" +
 	"\x19transfer_bytes_per_second\x18\v \x01(\x04R\x16transferBytesPerSecond\x12!\n" +
 	"\fsample_count\x18\f \x01(\rR\vsampleCount\x12*\n" +
-	"\x11stage_host_counts\x18\r \x03(\rR\x0fstageHostCounts\"\xe2\x05\n" +
+	"\x11stage_host_counts\x18\r \x03(\rR\x0fstageHostCounts\"\x91\x06\n" +
 	"\x04Wave\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.drainless.v1.WaveStateR\x05state\x12\x16\n" +
@@ -2257,7 +2286,8 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	"\rlost_vm_count\x18\x10 \x01(\rR\vlostVmCount\x125\n" +
 	"\x17untouched_lost_vm_count\x18\x11 \x01(\rR\x14untouchedLostVmCount\x12/\n" +
 	"\blost_vms\x18\x12 \x03(\v2\x14.drainless.v1.LostVmR\alostVms\x12#\n" +
-	"\rsuspect_hosts\x18\x13 \x03(\tR\fsuspectHosts\"\x98\x01\n" +
+	"\rsuspect_hosts\x18\x13 \x03(\tR\fsuspectHosts\x12-\n" +
+	"\x13long_io_stall_count\x18\x1e \x01(\rR\x10longIoStallCount\"\x98\x01\n" +
 	"\tWaveStage\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1d\n" +
 	"\n" +

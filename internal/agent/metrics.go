@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"drainless/internal/agent/lifecycle"
+	"drainless/internal/agent/volume"
 	"drainless/internal/handoff"
 	"drainless/internal/platform/telemetry"
 	"drainless/internal/rpc/nodepb"
@@ -15,16 +16,19 @@ func (a *agent) writeMetrics(gauges telemetry.GaugeWriter) {
 	a.priority.WaitForPauses()
 	copyCounts := map[nodepb.CopyState]float64{}
 	stallCounts := map[client.StallReason]float64{}
+	var latencies []volume.Latencies
 	for _, v := range a.listVMs() {
 		v.update(func(machine *handoff.Machine) {
 			copyCounts[machine.GetReport().State]++
 			if instance, exists := machine.GetCopy().(*lifecycle.Instance); exists {
+				latencies = append(latencies, instance.ListLatencies()...)
 				for _, reason := range instance.ListStallReasons() {
 					stallCounts[reason]++
 				}
 			}
 		})
 	}
+	writeDiskLatencies(gauges, latencies)
 	for _, reason := range []client.StallReason{client.StallNoQuorum, client.StallNoSpace, client.StallDenied, client.StallSlow, client.StallRecovery} {
 		gauges.Write("host_stalled_disks", "Disks on this host that have waited for the store for over a second.", stallCounts[reason], "reason", string(reason))
 	}

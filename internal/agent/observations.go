@@ -10,9 +10,11 @@ type observations struct {
 	// uefiVariables are the latest of the instance with uefiGrantNumber.
 	uefiVariables   []byte
 	uefiGrantNumber uint32
+	diskImpact      *apiv1.DiskImpact
 }
 
 func (o *observations) addToReport(report *nodepb.CopyReport) {
+	report.DiskImpact = o.diskImpact
 	if report.GrantNumber == o.uefiGrantNumber && (report.State == nodepb.CopyState_COPY_STATE_RUNNING || report.HasEndedHere) {
 		report.UefiVariables = o.uefiVariables
 	}
@@ -39,4 +41,9 @@ func (v *vm) recordUEFIVariables(grantNumber uint32, compressed []byte) {
 		v.observations.uefiVariables, v.observations.uefiGrantNumber = compressed, grantNumber
 		v.reportObservations()
 	}
+}
+
+func (v *vm) recordDiskImpact(impact *apiv1.DiskImpact) {
+	v.observations.diskImpact = impact
+	v.reportObservations()
 }

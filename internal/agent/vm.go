@@ -51,6 +51,7 @@ func newVM(a *agent, id uint64) *vm {
 
 		WaitForFrames:   a.waitForFrames,
 		OnUEFIVariables: v.recordUEFIVariables,
+		OnDiskImpact:    v.recordDiskImpact,
 	}
 	if record := a.floors.findRecord(id); record != nil {
 		v.host.Machine.Restore(record, nil)

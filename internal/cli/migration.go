@@ -108,6 +108,7 @@ func buildMigrationFields(migration *apiv1.Migration) table {
 		fields.addField("Pause", formatNanoseconds(metrics.PauseNs))
 		fields.addField("Carried requests", metrics.CarriedRequestCount)
 	}
+	addMigrationImpactFields(&fields, migration)
 	if metrics.GetMaxThrottle() > 0 {
 		fields.addField("Throttled", fmt.Sprintf("up to %.0f%% of the time", 100*metrics.MaxThrottle))
 	}

@@ -118,9 +118,9 @@ func printVMDetails(command *cobra.Command, vm *apiv1.Vm, guest *apiv1.GuestStat
 		fields.addField("Workload", formatEnum(guest.Phase))
 		fields.addField("Requests", fmt.Sprintf("%d submitted, %d completed, %d failed", guest.SubmittedCount, guest.CompletedCount, guest.ErrorCount))
 	}
-	disks := newTable("DISK", "SIZE", "QUEUES", "DEPTH")
+	disks := newTable("DISK", "SIZE", "QUEUES", "DEPTH", "ID")
 	for _, disk := range vm.Spec.Disks {
-		disks.addRow(disk.Name, formatBytes(disk.SizeBytes), disk.QueueCount, disk.QueueDepth)
+		disks.addRow(disk.Name, formatBytes(disk.SizeBytes), disk.QueueCount, disk.QueueDepth, formatID(disk.Id))
 	}
 	return printTables(command, fields, disks)
 }

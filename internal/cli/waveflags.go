@@ -18,6 +18,7 @@ type waveFlags struct {
 	labels                     map[string]string
 	policy                     apiv1.WavePolicy
 	failureBudget, pauseBudget uint32
+	ioStallBudget              uint32
 	getOptions                 func() *apiv1.HandoffOptions
 	hook                       *hookFlags
 }
@@ -40,6 +41,8 @@ func bindWaveFlags(command *cobra.Command) *waveFlags {
 	flags.Uint32Var(&f.failureBudget, "failure-budget", 0, "halt when more hosts than this have failed (default: 2% of the wave, rounded up)")
 	flags.Uint32Var(&f.pauseBudget, "pause-budget", 0, "halt when more pauses than this were in doubt or above --pause-limit (default 10)")
 	flags.Var((*durationValue)(&policy.PauseLimitNs), "pause-limit", "longest pause that does not count against --pause-budget (default 100ms)")
+	flags.Uint32Var(&f.ioStallBudget, "io-stall-budget", 0, "halt when more attempts than this had an I/O stall above --io-stall-limit (default: no limit)")
+	flags.Var((*durationValue)(&policy.IoStallLimitNs), "io-stall-limit", "longest I/O stall that does not count against --io-stall-budget (default 200ms)")
 	flags.BoolVar(&policy.SkipsReboot, "no-reboot", false, "return a host to service without waiting for it to reboot")
 	flags.BoolVar(&policy.NeedsAcknowledgement, "acknowledge", false, "wait for 'wave acknowledge' of each host; --hook implies it")
 	flags.Var((*durationValue)(&policy.StallTimeoutNs), "stall-timeout", "fail a host on which no VM can move for this long (default 5m)")
@@ -62,6 +65,9 @@ func (f *waveFlags) buildRequest(command *cobra.Command, client *apiclient.Clien
 	}
 	if command.Flags().Changed("pause-budget") {
 		policy.PauseBudget = &f.pauseBudget
+	}
+	if command.Flags().Changed("io-stall-budget") {
+		policy.IoStallBudget = &f.ioStallBudget
 	}
 	request = &apiv1.StartWaveRequest{Labels: f.labels, Policy: policy}
 	if len(f.labels) == 0 {

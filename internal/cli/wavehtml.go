@@ -32,6 +32,7 @@ func buildWavePage(wave *apiv1.Wave, hosts []*apiv1.WaveHost, migrations []*apiv
 		measure("commit", func(m *apiv1.Migration) int64 { return m.Result.Metrics.CommitNs }),
 	}
 	latencies := []htmlreport.NamedDistribution{
+		{Name: "I/O stall", Distribution: report.IOStall},
 		measure("time to hold", (*apiv1.Migration).GetHoldNs),
 		measure("migration", func(m *apiv1.Migration) int64 { return m.EndUnixNs - m.StartUnixNs }),
 		{Name: "cordon to safe", Distribution: report.Drain}, {Name: "safe to done", Distribution: report.Patch},

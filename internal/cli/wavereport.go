@@ -16,6 +16,7 @@ import (
 
 // waveReport summarizes the attempts of a wave that the controller still has.
 type waveReport struct {
+	impactReport
 	Wave  map[string]any   `json:"wave"`
 	Hosts []map[string]any `json:"hosts"`
 	// AttemptCounts is keyed by migration state.
@@ -59,7 +60,7 @@ func buildWaveReport(wave *apiv1.Wave, hosts []*apiv1.WaveHost, migrations []*ap
 			patches = append(patches, stats.ToMilliseconds(time.Duration(member.EndUnixNs-member.SafeUnixNs)))
 		}
 	}
-	report.MovedVMCount = len(moveCounts)
+	report.MovedVMCount, report.impactReport = len(moveCounts), buildImpactReport(migrations...)
 	report.Pause, report.Drain, report.Patch = stats.NewDistribution(pauses), stats.NewDistribution(drains), stats.NewDistribution(patches)
 	return report
 }
@@ -118,6 +119,7 @@ func buildWaveReportFields(wave *apiv1.Wave, report *waveReport) table {
 	fields.addField("Hosts proven by a VM", fmt.Sprintf("%d, and %d pending", proofs["proven"], proofs["pending"]))
 	fields.addField("Health check only", fmt.Sprintf("%d in the final stage, %d that no VM could reach", proofs["final_stage"], proofs["no_vm"]))
 	fields.addField("Requests carried", report.CarriedRequestCount)
+	report.addWaveFields(&fields)
 	fields.addField("Memory sent", formatBytes(report.SentBytes))
 	return fields
 }
@@ -132,6 +134,7 @@ func printWaveReport(command *cobra.Command, wave *apiv1.Wave, hosts []*apiv1.Wa
 		times.addRow(label, distribution.Count, round(distribution.P50), round(distribution.P99), round(distribution.Max))
 	}
 	addTimes("pause", report.Pause, 10*time.Microsecond)
+	addTimes("I/O stall", report.IOStall, 10*time.Microsecond)
 	addTimes("cordon to safe", report.Drain, time.Millisecond)
 	addTimes("safe to done", report.Patch, time.Millisecond)
 	unfinished := listUnfinishedHosts(hosts)

@@ -161,6 +161,7 @@ func (d *daemon) runTerms(ctx context.Context, election *etcd.Election) error {
 			Features:            feature.List(), EtcdMembers: d.member.ListNames(),
 			StoreDeadAfter: config.StoreDeadAfter, MaxRebuilds: config.MaxRebuilds, MigrationHistory: config.MigrationHistory,
 			MaxMigrations: config.MaxMigrations, AttemptTimeout: config.AttemptTimeout, OnAttemptEnded: d.attemptObserver.ObserveFinalAttempt,
+			OnDiskImpact: d.attemptObserver.ObserveDiskImpact,
 		}, records, func() {
 			config.Logger.Info("this controller is the leader", "term", term.Number, "records", recordCount, "indexing", time.Since(startTime))
 			d.service.Current.Store(current)

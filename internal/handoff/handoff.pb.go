@@ -261,6 +261,7 @@ type DiskState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	InflightLog   []byte                 `protobuf:"bytes,1,opt,name=inflight_log,json=inflightLog,proto3" json:"inflight_log,omitempty"`
 	ClientState   []byte                 `protobuf:"bytes,2,opt,name=client_state,json=clientState,proto3" json:"client_state,omitempty"`
+	Timing        *DiskTiming            `protobuf:"bytes,10,opt,name=timing,proto3" json:"timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +306,13 @@ func (x *DiskState) GetInflightLog() []byte {
 func (x *DiskState) GetClientState() []byte {
 	if x != nil {
 		return x.ClientState
+	}
+	return nil
+}
+
+func (x *DiskState) GetTiming() *DiskTiming {
+	if x != nil {
+		return x.Timing
 	}
 	return nil
 }
@@ -704,6 +712,76 @@ func (x *Outcome) GetMessage() *Message {
 	return nil
 }
 
+// DiskTiming is a blk.Timing.
+type DiskTiming struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Impact         *v1.DiskImpact         `protobuf:"bytes,1,opt,name=impact,proto3" json:"impact,omitempty"`
+	CurrentStallNs int64                  `protobuf:"varint,2,opt,name=current_stall_ns,json=currentStallNs,proto3" json:"current_stall_ns,omitempty"`
+	AgesUs         []uint32               `protobuf:"fixed32,3,rep,packed,name=ages_us,json=agesUs,proto3" json:"ages_us,omitempty"`
+	// The expected time from the source to the destination.
+	TransitNs     int64 `protobuf:"varint,4,opt,name=transit_ns,json=transitNs,proto3" json:"transit_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskTiming) Reset() {
+	*x = DiskTiming{}
+	mi := &file_internal_handoff_handoff_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskTiming) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskTiming) ProtoMessage() {}
+
+func (x *DiskTiming) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_handoff_handoff_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskTiming.ProtoReflect.Descriptor instead.
+func (*DiskTiming) Descriptor() ([]byte, []int) {
+	return file_internal_handoff_handoff_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *DiskTiming) GetImpact() *v1.DiskImpact {
+	if x != nil {
+		return x.Impact
+	}
+	return nil
+}
+
+func (x *DiskTiming) GetCurrentStallNs() int64 {
+	if x != nil {
+		return x.CurrentStallNs
+	}
+	return 0
+}
+
+func (x *DiskTiming) GetAgesUs() []uint32 {
+	if x != nil {
+		return x.AgesUs
+	}
+	return nil
+}
+
+func (x *DiskTiming) GetTransitNs() int64 {
+	if x != nil {
+		return x.TransitNs
+	}
+	return 0
+}
+
 var File_internal_handoff_handoff_proto protoreflect.FileDescriptor
 
 const file_internal_handoff_handoff_proto_rawDesc = "" +
@@ -725,10 +803,12 @@ const file_internal_handoff_handoff_proto_rawDesc = "" +
 	"\x14is_failure_permanent\x18\n" +
 	" \x01(\bR\x12isFailurePermanent\x12&\n" +
 	"\x0fresume_delay_ns\x18\v \x01(\x03R\rresumeDelayNs\x12<\n" +
-	"\ffailure_side\x18\f \x01(\x0e2\x19.drainless.v1.FailureSideR\vfailureSide\"Q\n" +
+	"\ffailure_side\x18\f \x01(\x0e2\x19.drainless.v1.FailureSideR\vfailureSide\"\x8b\x01\n" +
 	"\tDiskState\x12!\n" +
 	"\finflight_log\x18\x01 \x01(\fR\vinflightLog\x12!\n" +
-	"\fclient_state\x18\x02 \x01(\fR\vclientState\"4\n" +
+	"\fclient_state\x18\x02 \x01(\fR\vclientState\x128\n" +
+	"\x06timing\x18\n" +
+	" \x01(\v2 .drainless.handoff.v1.DiskTimingR\x06timing\"4\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xfa\x05\n" +
@@ -770,7 +850,14 @@ const file_internal_handoff_handoff_proto_rawDesc = "" +
 	"\x0frelease_unix_ns\x18\a \x01(\x03R\rreleaseUnixNs\"v\n" +
 	"\aOutcome\x122\n" +
 	"\x06source\x18\x01 \x01(\v2\x1a.drainless.handoff.v1.PeerR\x06source\x127\n" +
-	"\amessage\x18\x02 \x01(\v2\x1d.drainless.handoff.v1.MessageR\amessage*\xde\x01\n" +
+	"\amessage\x18\x02 \x01(\v2\x1d.drainless.handoff.v1.MessageR\amessage\"\xa0\x01\n" +
+	"\n" +
+	"DiskTiming\x120\n" +
+	"\x06impact\x18\x01 \x01(\v2\x18.drainless.v1.DiskImpactR\x06impact\x12(\n" +
+	"\x10current_stall_ns\x18\x02 \x01(\x03R\x0ecurrentStallNs\x12\x17\n" +
+	"\aages_us\x18\x03 \x03(\aR\x06agesUs\x12\x1d\n" +
+	"\n" +
+	"transit_ns\x18\x04 \x01(\x03R\ttransitNs*\xde\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_PREPARE\x10\x01\x12\x0e\n" +
@@ -802,7 +889,7 @@ func file_internal_handoff_handoff_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_handoff_handoff_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_handoff_handoff_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_handoff_handoff_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_handoff_handoff_proto_goTypes = []any{
 	(Kind)(0),                 // 0: drainless.handoff.v1.Kind
 	(*Message)(nil),           // 1: drainless.handoff.v1.Message
@@ -811,31 +898,35 @@ var file_internal_handoff_handoff_proto_goTypes = []any{
 	(*Record)(nil),            // 4: drainless.handoff.v1.Record
 	(*OutgoingAttempt)(nil),   // 5: drainless.handoff.v1.OutgoingAttempt
 	(*Outcome)(nil),           // 6: drainless.handoff.v1.Outcome
-	(*nodepb.Assignment)(nil), // 7: drainless.v1.Assignment
-	(v1.FailureSide)(0),       // 8: drainless.v1.FailureSide
-	(nodepb.CopyState)(0),     // 9: drainless.v1.CopyState
-	(v1.GuestState)(0),        // 10: drainless.v1.GuestState
-	(*v1.AttemptResult)(nil),  // 11: drainless.v1.AttemptResult
+	(*DiskTiming)(nil),        // 7: drainless.handoff.v1.DiskTiming
+	(*nodepb.Assignment)(nil), // 8: drainless.v1.Assignment
+	(v1.FailureSide)(0),       // 9: drainless.v1.FailureSide
+	(nodepb.CopyState)(0),     // 10: drainless.v1.CopyState
+	(v1.GuestState)(0),        // 11: drainless.v1.GuestState
+	(*v1.AttemptResult)(nil),  // 12: drainless.v1.AttemptResult
+	(*v1.DiskImpact)(nil),     // 13: drainless.v1.DiskImpact
 }
 var file_internal_handoff_handoff_proto_depIdxs = []int32{
 	0,  // 0: drainless.handoff.v1.Message.kind:type_name -> drainless.handoff.v1.Kind
-	7,  // 1: drainless.handoff.v1.Message.assignment:type_name -> drainless.v1.Assignment
+	8,  // 1: drainless.handoff.v1.Message.assignment:type_name -> drainless.v1.Assignment
 	2,  // 2: drainless.handoff.v1.Message.disks:type_name -> drainless.handoff.v1.DiskState
-	8,  // 3: drainless.handoff.v1.Message.failure_side:type_name -> drainless.v1.FailureSide
-	9,  // 4: drainless.handoff.v1.Record.state:type_name -> drainless.v1.CopyState
-	3,  // 5: drainless.handoff.v1.Record.source:type_name -> drainless.handoff.v1.Peer
-	10, // 6: drainless.handoff.v1.Record.end_state:type_name -> drainless.v1.GuestState
-	5,  // 7: drainless.handoff.v1.Record.outgoing:type_name -> drainless.handoff.v1.OutgoingAttempt
-	6,  // 8: drainless.handoff.v1.Record.outcomes:type_name -> drainless.handoff.v1.Outcome
-	11, // 9: drainless.handoff.v1.Record.results:type_name -> drainless.v1.AttemptResult
-	3,  // 10: drainless.handoff.v1.OutgoingAttempt.destination:type_name -> drainless.handoff.v1.Peer
-	3,  // 11: drainless.handoff.v1.Outcome.source:type_name -> drainless.handoff.v1.Peer
-	1,  // 12: drainless.handoff.v1.Outcome.message:type_name -> drainless.handoff.v1.Message
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	9,  // 3: drainless.handoff.v1.Message.failure_side:type_name -> drainless.v1.FailureSide
+	7,  // 4: drainless.handoff.v1.DiskState.timing:type_name -> drainless.handoff.v1.DiskTiming
+	10, // 5: drainless.handoff.v1.Record.state:type_name -> drainless.v1.CopyState
+	3,  // 6: drainless.handoff.v1.Record.source:type_name -> drainless.handoff.v1.Peer
+	11, // 7: drainless.handoff.v1.Record.end_state:type_name -> drainless.v1.GuestState
+	5,  // 8: drainless.handoff.v1.Record.outgoing:type_name -> drainless.handoff.v1.OutgoingAttempt
+	6,  // 9: drainless.handoff.v1.Record.outcomes:type_name -> drainless.handoff.v1.Outcome
+	12, // 10: drainless.handoff.v1.Record.results:type_name -> drainless.v1.AttemptResult
+	3,  // 11: drainless.handoff.v1.OutgoingAttempt.destination:type_name -> drainless.handoff.v1.Peer
+	3,  // 12: drainless.handoff.v1.Outcome.source:type_name -> drainless.handoff.v1.Peer
+	1,  // 13: drainless.handoff.v1.Outcome.message:type_name -> drainless.handoff.v1.Message
+	13, // 14: drainless.handoff.v1.DiskTiming.impact:type_name -> drainless.v1.DiskImpact
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_handoff_handoff_proto_init() }
@@ -849,7 +940,7 @@ func file_internal_handoff_handoff_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_handoff_handoff_proto_rawDesc), len(file_internal_handoff_handoff_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -118,6 +118,9 @@ func (a *attemptState) getMetrics(endTime time.Time) *apiv1.AttemptMetrics {
 	if !a.releaseTime.IsZero() && a.transfer != nil {
 		metrics.LoadNs = metrics.PauseNs - metrics.CommitNs - metrics.TransferNs - metrics.StopNs
 	}
+	metrics.PauseStartUnixNs -= metrics.SelfStopNs
+	metrics.PauseNs += metrics.SelfStopNs
+	metrics.StopNs += metrics.SelfStopNs
 	return metrics
 }
 

@@ -56,6 +56,8 @@ type Stream interface {
 	AnnouncePause() error
 	// BeginPause starts the pause deadline. It may be called while SendChunk blocks.
 	BeginPause() error
+	// ReportSelfStop follows BeginPause if the VMM began to stop by itself. The reported pause then counts from startTime.
+	ReportSelfStop(startTime time.Time)
 	// DrainDisks waits for every pending request.
 	DrainDisks() error
 	// SuspendDisks stops the disks without the VMM. Afterwards none accesses guest

@@ -46,6 +46,7 @@ func checkMetrics(d *deployment) {
 		require.Positive(t, sumSamples(t, exposition, "drainless_pause_seconds_sum"))
 	}
 	require.Equal(t, 1.0, sumSamples(t, exposition, `drainless_host_copies{state="running"}`))
+	waitForMatch(t, `^drainless_host_disk_request_seconds_count\{disk_id="[0-9a-f]{16}",operation="write"\} [1-9]`, d.scrapeAllNodes)
 	waitForMatch(t, `^drainless_store_accepted_writes_total [1-9]`, d.scrapeAllNodes)
 
 	manual := readRepositoryFile(t, "docs/observability.md")

@@ -27,6 +27,7 @@ func (i *Instance) Resume(done func(error)) {
 			i.restorePriority()
 			if err == nil {
 				i.volumes.HoldStoppedDisks()
+				i.scheduleImpactEnd(maxImpactDelay)
 			} else if i.reportExit(); i.state == stateOpen && i.hasNeverRun(err) {
 				err = i.newNeverRanError()
 			}

@@ -69,6 +69,9 @@ func (i *Instance) AcknowledgeChunks() (report []byte, err error) {
 
 // LoadState implements handoff.Copy.
 func (i *Instance) LoadState(disks []*handoff.DiskState, done func(error)) {
+	if len(disks) > 0 && disks[0].Timing != nil {
+		i.measuredAttemptID = i.assignment.GetAttemptId()
+	}
 	i.addCall(&call{timeout: handoff.VMMTimeout, needsGuest: true, isInPause: true, done: done, work: func(ctx context.Context) error {
 		if err := i.volumes.ImportState(disks); err != nil {
 			return &handoff.AttemptError{Side: handoff.SideDestination, IsPermanent: true, Err: err}
@@ -110,6 +113,7 @@ func (i *Instance) StartTransfer(command *nodepb.StartAttempt) handoff.Transfer 
 func (o *outgoing) startMigration(attemptID uint64) {
 	i := o.instance
 	i.outgoing, o.isMigrating = o, true
+	i.beginImpact(attemptID)
 	i.addCall(&call{work: func(context.Context) error { return o.Run(i.guest, i.volumes) }, done: func(err error) {
 		if o.isMigrating = false; o.isStopped {
 			o.endMigration()
@@ -126,6 +130,9 @@ func (o *outgoing) Stop() {
 	}
 	o.isStopped = true
 	o.Transfer.Stop()
+	if o.instance.outgoing == o && o.GetMetrics().PauseStartUnixNs == 0 {
+		o.instance.scheduleImpactEnd(0) // No Resume follows.
+	}
 	if o.instance.outgoing == o && !o.isMigrating {
 		o.endMigration()
 	}

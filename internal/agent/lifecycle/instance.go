@@ -55,6 +55,8 @@ type Host struct {
 	WaitForFrames func(directory string)
 	// OnUEFIVariables is vmm.Config.OnUEFIVariables as a callback.
 	OnUEFIVariables func(grantNumber uint32, compressed []byte)
+	// OnDiskImpact is a callback, and may be nil.
+	OnDiskImpact func(*apiv1.DiskImpact)
 }
 
 // state only increases.
@@ -100,6 +102,8 @@ type Instance struct {
 	isAbortingResume, isResumeAborted bool
 	// outgoing is the transfer that has the guest, from Migrate until EndMigration has returned.
 	outgoing *outgoing
+	// measuredAttemptID is the attempt whose apiv1.DiskImpact the volumes are measuring, or zero.
+	measuredAttemptID uint64
 	// lowerPriority undoes RaisePriority, and may be nil.
 	lowerPriority func()
 }

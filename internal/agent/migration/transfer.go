@@ -86,7 +86,7 @@ type Transfer struct {
 
 // NewTransfer returns a Transfer that ends with ctx or Stop.
 func NewTransfer(ctx context.Context, config TransferConfig) *Transfer {
-	t := &Transfer{config: config, attemptID: config.Command.Assignment.AttemptId, wake: make(chan struct{}, 1), metrics: &apiv1.AttemptMetrics{}}
+	t := &Transfer{config: config, attemptID: config.Command.Assignment.AttemptId, wake: make(chan struct{}, 1), metrics: &apiv1.AttemptMetrics{IsDiskImpactMeasured: true}}
 	t.ctx, t.cancel = context.WithCancel(ctx)
 	return t
 }
@@ -133,6 +133,7 @@ func (t *Transfer) Run(guest vmm.Instance, volumes *volume.Set) (err error) {
 		metrics.TransferNs = max(1, int64(t.config.Scheduler.Now().Sub(t.stopTime)))
 		roundTrip = time.Duration(metrics.RoundTripNs)
 	})
+	volumes.AddTimings(t.state.Disks, roundTrip)
 	return t.link.SendState(t.state, roundTrip)
 }
 
@@ -233,6 +234,11 @@ func (t *Transfer) ReportRound() {
 // ReportThrottle implements vmm.Stream.
 func (t *Transfer) ReportThrottle(fraction float64) {
 	t.useMetrics(func(metrics *apiv1.AttemptMetrics) { metrics.MaxThrottle = max(metrics.MaxThrottle, fraction) })
+}
+
+// ReportSelfStop implements vmm.Stream.
+func (t *Transfer) ReportSelfStop(startTime time.Time) {
+	t.useMetrics(func(metrics *apiv1.AttemptMetrics) { metrics.SelfStopNs = max(0, int64(t.pauseTime.Sub(startTime))) })
 }
 
 // WaitForPausePermission implements vmm.Stream.

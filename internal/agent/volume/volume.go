@@ -104,6 +104,7 @@ func (v *volume) serveDevice(index int) error {
 		return err
 	}
 	v.device, err = blk.New(blk.Config{
+		GetTime:       config.Scheduler.Now,
 		SizeBytes:     v.spec.SizeBytes,
 		Serial:        vdisk.ID(v.spec.Id).String(),
 		QueueCount:    queueCount,
@@ -190,5 +191,9 @@ func (v *volume) importState(state *handoff.DiskState) error {
 	if err := v.attachment.ImportState(state.ClientState); err != nil {
 		return fmt.Errorf("import the store client's state: %w", err)
 	}
-	return v.device.ImportLog(state.InflightLog)
+	if err := v.device.ImportLog(state.InflightLog); err != nil {
+		return err
+	}
+	v.importTiming(state.Timing)
+	return nil
 }

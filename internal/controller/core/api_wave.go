@@ -52,6 +52,7 @@ func (c *Core) completePolicy(requested *apiv1.WavePolicy, hostCount int) (*apiv
 		defaultValue time.Duration
 	}{
 		{"pause_limit_ns", &policy.PauseLimitNs, defaultPauseLimit},
+		{"io_stall_limit_ns", &policy.IoStallLimitNs, defaultIOStallLimit},
 		{"stall_timeout_ns", &policy.StallTimeoutNs, defaultStallTimeout},
 		{"patch_timeout_ns", &policy.PatchTimeoutNs, defaultPatchTimeout},
 		{"health_period_ns", &policy.HealthPeriodNs, min(defaultHealthPeriod, cmp.Or(time.Duration(policy.PatchTimeoutNs), defaultPatchTimeout)/4)},
@@ -182,7 +183,7 @@ func (c *Core) buildWaveView(w *wave) *apiv1.Wave {
 		PatchingCount: countHosts(hostPatching), CheckingCount: countHosts(hostChecking), DoneCount: countHosts(hostDone),
 		FailedCount: countHosts(hostFailed), SkippedCount: countHosts(hostSkipped), LongPauseCount: w.stored.LongPauseCount,
 		Stage: c.buildStageView(w), LostVmCount: w.stored.LostVmCount, UntouchedLostVmCount: w.stored.UntouchedLostVmCount,
-		LostVms: slices.Clone(w.stored.LostVms), SuspectHosts: slices.Clone(w.stored.SuspectHosts),
+		LostVms: slices.Clone(w.stored.LostVms), SuspectHosts: slices.Clone(w.stored.SuspectHosts), LongIoStallCount: w.stored.LongIoStallCount,
 	}
 	view.Drain.EmptiedHostCount = w.EmptiedHostCount
 	return view
@@ -237,7 +238,7 @@ func (c *Core) ControlWave(request *apiv1.ControlWaveRequest) (query Query[*apiv
 				c.requeueFailedHosts(w)
 				c.updateRollout()
 			}
-			w.stored.ChargedFailureCount, w.stored.ChargedPauseCount = 0, 0
+			w.stored.ChargedFailureCount, w.stored.ChargedPauseCount, w.stored.ChargedIoStallCount = 0, 0, 0
 			c.setPatchSuspect(w, false)
 			c.setWaveState(w, waveRunning, "")
 		default:

@@ -74,7 +74,7 @@ func (c *Core) hasRetries(a *attempt) bool {
 // canArchive is false for an attempt without a result, which its source can still
 // complete or reopen, and for one through which an operator can cancel retries.
 func (c *Core) canArchive(a *attempt) bool {
-	return isFinal(a.State) && a.Result != nil && !c.hasRetries(a)
+	return isFinal(a.State) && a.Result != nil && !c.hasRetries(a) && !c.isAwaitingDiskImpact(a)
 }
 
 // archiveAttempts replaces the oldest resident attempts with an archive, in the current group, if they fill one.

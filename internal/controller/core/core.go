@@ -79,6 +79,8 @@ type Config struct {
 	Logger              *slog.Logger
 	// OnAttemptEnded, if not nil, gets a copy of each attempt after the Sink.Write that makes it final.
 	OnAttemptEnded func(*apiv1.Migration)
+	// OnDiskImpact, if not nil, gets the impact of each attempt once in a term.
+	OnDiskImpact func(*apiv1.DiskImpact)
 
 	// Features are those that the core enables once the nodes support them.
 	Features []feature.Feature

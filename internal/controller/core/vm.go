@@ -90,6 +90,7 @@ func (c *Core) noteCopyReport(v *vm, h *host, report *nodepb.CopyReport) {
 	v.noteGrantNumber(report.GrantNumber)
 	c.vmQueue.push(v)
 	c.saveUEFIVariables(v, h, report)
+	c.applyDiskImpact(v, h, report)
 	if !report.HasEndedHere || hasCopy(report) {
 		return
 	}

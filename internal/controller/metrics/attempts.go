@@ -24,6 +24,7 @@ var (
 
 // AttemptObserver counts the attempts that end while this controller leads.
 type AttemptObserver struct {
+	impactObserver
 	outcomes             *prometheus.CounterVec
 	phases               *prometheus.HistogramVec
 	pause, hold, carried prometheus.Histogram
@@ -35,6 +36,7 @@ func NewAttemptObserver() *AttemptObserver {
 		return prometheus.HistogramOpts{Namespace: telemetry.Namespace, Name: name, Help: help, Buckets: buckets}
 	}
 	o := &AttemptObserver{
+		impactObserver: newImpactObserver(),
 		outcomes: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Namespace: telemetry.Namespace, Name: "migrations_total", Help: "Attempts that have ended.",
 		}, []string{"outcome"}),
@@ -54,6 +56,7 @@ func NewAttemptObserver() *AttemptObserver {
 }
 
 func (o *AttemptObserver) collect(metrics chan<- prometheus.Metric) {
+	o.collectImpact(metrics)
 	for _, collector := range []prometheus.Collector{o.outcomes, o.phases, o.pause, o.hold, o.carried} {
 		collector.Collect(metrics)
 	}
@@ -63,6 +66,7 @@ func (o *AttemptObserver) collect(metrics chan<- prometheus.Metric) {
 func (o *AttemptObserver) ObserveFinalAttempt(migration *apiv1.Migration) {
 	o.outcomes.WithLabelValues(outcomeLabels[migration.State]).Inc()
 	measured := migration.GetResult().GetMetrics()
+	o.observeSourceMetrics(measured)
 	if measured.GetPauseNs() > 0 {
 		o.pause.Observe(time.Duration(measured.PauseNs).Seconds())
 	}

@@ -53,8 +53,11 @@ type Wave struct {
 	// Hosts outside the wave on which it has lost a VM.
 	OutsideLossHosts []string `protobuf:"bytes,16,rep,name=outside_loss_hosts,json=outsideLossHosts,proto3" json:"outside_loss_hosts,omitempty"`
 	StageStartUnixNs int64    `protobuf:"varint,17,opt,name=stage_start_unix_ns,json=stageStartUnixNs,proto3" json:"stage_start_unix_ns,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As long_pause_count and charged_pause_count, for I/O stalls.
+	LongIoStallCount    uint32 `protobuf:"varint,30,opt,name=long_io_stall_count,json=longIoStallCount,proto3" json:"long_io_stall_count,omitempty"`
+	ChargedIoStallCount uint32 `protobuf:"varint,31,opt,name=charged_io_stall_count,json=chargedIoStallCount,proto3" json:"charged_io_stall_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Wave) Reset() {
@@ -202,6 +205,20 @@ func (x *Wave) GetOutsideLossHosts() []string {
 func (x *Wave) GetStageStartUnixNs() int64 {
 	if x != nil {
 		return x.StageStartUnixNs
+	}
+	return 0
+}
+
+func (x *Wave) GetLongIoStallCount() uint32 {
+	if x != nil {
+		return x.LongIoStallCount
+	}
+	return 0
+}
+
+func (x *Wave) GetChargedIoStallCount() uint32 {
+	if x != nil {
+		return x.ChargedIoStallCount
 	}
 	return 0
 }
@@ -559,7 +576,7 @@ var File_internal_controller_record_wave_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_wave_proto_rawDesc = "" +
 	"\n" +
-	"%internal/controller/record/wave.proto\x12\x13drainless.record.v1\x1a\x11api/v1/wave.proto\"\xf3\x05\n" +
+	"%internal/controller/record/wave.proto\x12\x13drainless.record.v1\x1a\x11api/v1/wave.proto\"\xd7\x06\n" +
 	"\x04Wave\x12)\n" +
 	"\x05drain\x18\x01 \x01(\v2\x13.drainless.v1.DrainR\x05drain\x120\n" +
 	"\x06policy\x18\x02 \x01(\v2\x18.drainless.v1.WavePolicyR\x06policy\x12-\n" +
@@ -578,7 +595,9 @@ const file_internal_controller_record_wave_proto_rawDesc = "" +
 	"\blost_vms\x18\x0e \x03(\v2\x14.drainless.v1.LostVmR\alostVms\x12#\n" +
 	"\rsuspect_hosts\x18\x0f \x03(\tR\fsuspectHosts\x12,\n" +
 	"\x12outside_loss_hosts\x18\x10 \x03(\tR\x10outsideLossHosts\x12-\n" +
-	"\x13stage_start_unix_ns\x18\x11 \x01(\x03R\x10stageStartUnixNs\"\xbf\x02\n" +
+	"\x13stage_start_unix_ns\x18\x11 \x01(\x03R\x10stageStartUnixNs\x12-\n" +
+	"\x13long_io_stall_count\x18\x1e \x01(\rR\x10longIoStallCount\x123\n" +
+	"\x16charged_io_stall_count\x18\x1f \x01(\rR\x13chargedIoStallCount\"\xbf\x02\n" +
 	"\bWaveHost\x12\x17\n" +
 	"\awave_id\x18\x01 \x01(\x06R\x06waveId\x12*\n" +
 	"\x04host\x18\x02 \x01(\v2\x16.drainless.v1.WaveHostR\x04host\x12%\n" +

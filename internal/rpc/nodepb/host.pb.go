@@ -492,6 +492,8 @@ type CopyReport struct {
 	DiskStallReason string `protobuf:"bytes,16,opt,name=disk_stall_reason,json=diskStallReason,proto3" json:"disk_stall_reason,omitempty"`
 	// The flash memory with the UEFI variables, in the zlib format. Empty if the host has not read it yet.
 	UefiVariables []byte `protobuf:"bytes,30,opt,name=uefi_variables,json=uefiVariables,proto3" json:"uefi_variables,omitempty"`
+	// Of the latest attempt after which the guest ran here.
+	DiskImpact    *v1.DiskImpact `protobuf:"bytes,31,opt,name=disk_impact,json=diskImpact,proto3" json:"disk_impact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -641,6 +643,13 @@ func (x *CopyReport) GetDiskStallReason() string {
 func (x *CopyReport) GetUefiVariables() []byte {
 	if x != nil {
 		return x.UefiVariables
+	}
+	return nil
+}
+
+func (x *CopyReport) GetDiskImpact() *v1.DiskImpact {
+	if x != nil {
+		return x.DiskImpact
 	}
 	return nil
 }
@@ -1905,7 +1914,7 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\tBootCheck\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12+\n" +
 	"\x11remaining_process\x18\x02 \x01(\tR\x10remainingProcess\"\x0f\n" +
-	"\rHostHeartbeat\"\xb7\x05\n" +
+	"\rHostHeartbeat\"\xf2\x05\n" +
 	"\n" +
 	"CopyReport\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x12-\n" +
@@ -1927,7 +1936,9 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"guestState\x12,\n" +
 	"\x12guest_state_detail\x18\x0f \x01(\tR\x10guestStateDetail\x12*\n" +
 	"\x11disk_stall_reason\x18\x10 \x01(\tR\x0fdiskStallReason\x12%\n" +
-	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\"\x99\x06\n" +
+	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\x129\n" +
+	"\vdisk_impact\x18\x1f \x01(\v2\x18.drainless.v1.DiskImpactR\n" +
+	"diskImpact\"\x99\x06\n" +
 	"\vHostCommand\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\x04R\tcommandId\x12/\n" +
@@ -2076,10 +2087,11 @@ var file_internal_rpc_nodepb_host_proto_goTypes = []any{
 	(*Origin)(nil),            // 24: drainless.v1.Origin
 	(v1.HandoffPhase)(0),      // 25: drainless.v1.HandoffPhase
 	(v1.GuestState)(0),        // 26: drainless.v1.GuestState
-	(*v1.VmSpec)(nil),         // 27: drainless.v1.VmSpec
-	(*v1.HandoffOptions)(nil), // 28: drainless.v1.HandoffOptions
-	(v1.GuestAction)(0),       // 29: drainless.v1.GuestAction
-	(*v1.GuestStatus)(nil),    // 30: drainless.v1.GuestStatus
+	(*v1.DiskImpact)(nil),     // 27: drainless.v1.DiskImpact
+	(*v1.VmSpec)(nil),         // 28: drainless.v1.VmSpec
+	(*v1.HandoffOptions)(nil), // 29: drainless.v1.HandoffOptions
+	(v1.GuestAction)(0),       // 30: drainless.v1.GuestAction
+	(*v1.GuestStatus)(nil),    // 31: drainless.v1.GuestStatus
 }
 var file_internal_rpc_nodepb_host_proto_depIdxs = []int32{
 	2,  // 0: drainless.v1.HostMessage.hello:type_name -> drainless.v1.HostHello
@@ -2095,34 +2107,35 @@ var file_internal_rpc_nodepb_host_proto_depIdxs = []int32{
 	0,  // 10: drainless.v1.CopyReport.state:type_name -> drainless.v1.CopyState
 	25, // 11: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
 	26, // 12: drainless.v1.CopyReport.guest_state:type_name -> drainless.v1.GuestState
-	11, // 13: drainless.v1.HostCommand.start:type_name -> drainless.v1.StartCopy
-	12, // 14: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
-	13, // 15: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
-	14, // 16: drainless.v1.HostCommand.migrate:type_name -> drainless.v1.StartAttempt
-	15, // 17: drainless.v1.HostCommand.cancel:type_name -> drainless.v1.CancelAttempt
-	16, // 18: drainless.v1.HostCommand.release_barrier:type_name -> drainless.v1.ReleaseBarrier
-	17, // 19: drainless.v1.HostCommand.acknowledge:type_name -> drainless.v1.AcknowledgeResult
-	18, // 20: drainless.v1.HostCommand.update_segments:type_name -> drainless.v1.UpdateSegments
-	19, // 21: drainless.v1.HostCommand.control_guest:type_name -> drainless.v1.ControlCopy
-	20, // 22: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
-	7,  // 23: drainless.v1.HostCommand.check_health:type_name -> drainless.v1.CheckHealth
-	8,  // 24: drainless.v1.HostCommand.check_boot:type_name -> drainless.v1.CheckBoot
-	27, // 25: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
-	27, // 26: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
-	10, // 27: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
-	9,  // 28: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
-	9,  // 29: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
-	28, // 30: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
-	29, // 31: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
-	30, // 32: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
-	9,  // 33: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
-	1,  // 34: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
-	6,  // 35: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
-	35, // [35:36] is the sub-list for method output_type
-	34, // [34:35] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	27, // 13: drainless.v1.CopyReport.disk_impact:type_name -> drainless.v1.DiskImpact
+	11, // 14: drainless.v1.HostCommand.start:type_name -> drainless.v1.StartCopy
+	12, // 15: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
+	13, // 16: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
+	14, // 17: drainless.v1.HostCommand.migrate:type_name -> drainless.v1.StartAttempt
+	15, // 18: drainless.v1.HostCommand.cancel:type_name -> drainless.v1.CancelAttempt
+	16, // 19: drainless.v1.HostCommand.release_barrier:type_name -> drainless.v1.ReleaseBarrier
+	17, // 20: drainless.v1.HostCommand.acknowledge:type_name -> drainless.v1.AcknowledgeResult
+	18, // 21: drainless.v1.HostCommand.update_segments:type_name -> drainless.v1.UpdateSegments
+	19, // 22: drainless.v1.HostCommand.control_guest:type_name -> drainless.v1.ControlCopy
+	20, // 23: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
+	7,  // 24: drainless.v1.HostCommand.check_health:type_name -> drainless.v1.CheckHealth
+	8,  // 25: drainless.v1.HostCommand.check_boot:type_name -> drainless.v1.CheckBoot
+	28, // 26: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
+	28, // 27: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
+	10, // 28: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
+	9,  // 29: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
+	9,  // 30: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
+	29, // 31: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
+	30, // 32: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
+	31, // 33: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
+	9,  // 34: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
+	1,  // 35: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
+	6,  // 36: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
+	36, // [36:37] is the sub-list for method output_type
+	35, // [35:36] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_host_proto_init() }

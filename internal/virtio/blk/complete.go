@@ -86,6 +86,7 @@ func (r *run) completeRequests(mustInterrupt bool) {
 		if !r.publishRound(round) {
 			return
 		}
+		r.recordCompletions(round)
 		for _, req := range round {
 			if !r.isOpen() {
 				return

@@ -3,6 +3,7 @@ package blk
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/virtio/inflight"
@@ -41,6 +42,8 @@ type Config struct {
 	// A driver may use fewer queues than QueueCount, and any ring size that fits Log.
 	QueueCount int
 	QueueSize  int
+	// GetTime is the clock of the latency measurements. It may be nil.
+	GetTime func() time.Time
 	// ExtraFeatures are offered beside Features.
 	ExtraFeatures uint64
 	// Log is at least GetLogBytes(QueueCount, QueueSize) bytes of memory that survives a

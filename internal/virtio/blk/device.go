@@ -27,6 +27,7 @@ type Device struct {
 	// mutex guards the fields below, the current run, and all access to guest memory.
 	mutex sync.Mutex
 	log   *inflight.Log
+	meter meter
 	// generation changes with everything that invalidates a start in progress.
 	generation uint64
 	// bases has the next available index of each queue at its last stop.
@@ -51,7 +52,7 @@ func New(config Config) (*Device, error) {
 	if config.MaxDispatchedBytes == 0 {
 		config.MaxDispatchedBytes = DefaultMaxDispatchedBytes
 	}
-	return &Device{config: config, log: log, bases: make([]uint16, config.QueueCount)}, nil
+	return &Device{config: config, log: log, meter: newMeter(config.GetTime, config.QueueCount, log.GetMaxRingSize()), bases: make([]uint16, config.QueueCount)}, nil
 }
 
 func (d *Device) unlock() {

@@ -133,6 +133,7 @@ func (r *run) takeRequests(q *queue, maxCount int) {
 		if req == nil {
 			return
 		}
+		r.recordIntake(req, takenCount == 0)
 		q.log.Mark(head, r.nextCounter)
 		q.ring.ConsumeHead()
 		r.nextCounter++
@@ -142,6 +143,9 @@ func (r *run) takeRequests(q *queue, maxCount int) {
 }
 
 func (r *run) admitRequest(req *request) {
+	if req.operation != 0 {
+		r.storageRequestCount++
+	}
 	switch {
 	case req.operation == 0:
 		r.finishRequest(req)

@@ -61,6 +61,8 @@ type run struct {
 	// pendingCount counts the logged requests, and replayCount the replays among them.
 	pendingCount int
 	replayCount  int
+	// storageRequestCount counts the admitted requests that need storage.
+	storageRequestCount int
 	// segmentCount counts the buffers of the pending requests.
 	segmentCount int
 	// backlog has the queues in which requests wait for canTakeRequest, in the order of their turns.

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,7 +21,7 @@ func FuzzDecodeMessages(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		events := newMigrationEvents()
 		events.reset()
-		err := decodeMessages(bytes.NewReader(input), func(message qmpMessage) { events.handleEvent(message.Event, message.Data) })
+		err := decodeMessages(bytes.NewReader(input), func(message qmpMessage) { events.handleEvent(message.Event, message.Data, time.Time{}) })
 		require.True(t, err == nil || len(input) >= maxQMPMessageBytes)
 	})
 }

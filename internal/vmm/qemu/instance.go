@@ -102,7 +102,7 @@ func connectInstance(ctx context.Context, directory string) (*instance, error) {
 	return i, nil
 }
 
-func (i *instance) handleEvent(name string, data json.RawMessage) {
+func (i *instance) handleEvent(name string, data json.RawMessage, eventTime time.Time) {
 	switch name {
 	case "RESUME":
 		i.hasResumed.Store(true)
@@ -111,7 +111,7 @@ func (i *instance) handleEvent(name string, data json.RawMessage) {
 		i.isStopped.Store(true)
 	}
 	i.handleStateEvent(name, data)
-	i.migration.handleEvent(name, data)
+	i.migration.handleEvent(name, data, eventTime)
 }
 
 func (i *instance) prepareLaunch(ctx context.Context, config vmm.Config) (err error) {

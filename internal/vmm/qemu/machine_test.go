@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -51,9 +52,9 @@ func TestEveryObserverOfAFailureGetsItsCauseWithoutWarnings(t *testing.T) {
 func TestGuestThatPowersOffOrSuspendsInPrecopyIsNotHandedOver(t *testing.T) {
 	i, q := newScriptedInstance(t)
 	require.NoError(t, i.outgoing.sendGuestState())
-	i.handleEvent("SUSPEND", nil)
+	i.handleEvent("SUSPEND", nil, time.Time{})
 	require.ErrorIs(t, i.outgoing.sendGuestState(), errGuestSuspended)
-	i.handleEvent("SHUTDOWN", []byte(`{"guest": true}`))
+	i.handleEvent("SHUTDOWN", []byte(`{"guest": true}`), time.Time{})
 	require.ErrorIs(t, i.outgoing.sendGuestState(), errGuestEnded)
 	require.ErrorIs(t, i.Resume(t.Context()), vmm.ErrNotRunning)
 	require.Empty(t, q.getChanges())

@@ -47,6 +47,9 @@ func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.M
 	if err := beginPause(); err != nil {
 		return err
 	}
+	if startTime := i.migration.getStopStartTime(); !startTime.IsZero() {
+		stream.ReportSelfStop(startTime)
+	}
 	if err := i.Pause(ctx); err != nil {
 		return fmt.Errorf("pause the guest: %w", err)
 	}

@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -146,6 +147,9 @@ type migrationEvents struct {
 	// paused is closed and cleared at the STOP event, which follows the stop of the
 	// queues, or at the completion if the guest was stopped before the migration.
 	paused chan struct{}
+	// stopStartTime is the end of the last bitmap sync before STOP, other than that of the
+	// setup. QEMU has no event for its decision to stop, which directly follows that sync.
+	stopStartTime time.Time
 	// changed is cancelled and replaced at each change.
 	changed context.Context
 	notify  context.CancelFunc
@@ -157,7 +161,7 @@ func newMigrationEvents() *migrationEvents {
 	return e
 }
 
-func (e *migrationEvents) handleEvent(name string, data json.RawMessage) {
+func (e *migrationEvents) handleEvent(name string, data json.RawMessage, eventTime time.Time) {
 	var fields struct {
 		Status string
 		Pass   uint64
@@ -171,7 +175,11 @@ func (e *migrationEvents) handleEvent(name string, data json.RawMessage) {
 	case "MIGRATION":
 		e.status = fields.Status
 	case "MIGRATION_PASS":
-		e.pass = fields.Pass
+		if e.pass = fields.Pass; e.pass > 1 && e.paused != nil {
+			e.stopStartTime = eventTime
+		}
+	case "STOP":
+		e.stopStartTime = cmp.Or(e.stopStartTime, eventTime)
 	}
 	if (name == "STOP" || e.status == statusCompleted) && e.paused != nil {
 		close(e.paused)
@@ -185,8 +193,14 @@ func (e *migrationEvents) handleEvent(name string, data json.RawMessage) {
 func (e *migrationEvents) reset() <-chan struct{} {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.status, e.pass, e.paused = "", 0, make(chan struct{})
+	e.status, e.pass, e.paused, e.stopStartTime = "", 0, make(chan struct{}), time.Time{}
 	return e.paused
+}
+
+func (e *migrationEvents) getStopStartTime() time.Time {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.stopStartTime
 }
 
 // getState returns the latest values, and a context that ends when they change.

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -88,7 +89,7 @@ func newScriptedInstance(t *testing.T) (*instance, *scriptedQEMU) {
 	go i.qmp.readMessages(i.handleEvent)
 	i.outgoing, err = createOutgoing(t.Context(), i, nil)
 	require.NoError(t, err)
-	i.handleEvent("STOP", nil)
+	i.handleEvent("STOP", nil, time.Time{})
 	<-i.outgoing.Paused()
 	return i, q
 }
@@ -122,11 +123,11 @@ func TestLastStateIsRelayedBeforeSendFinal(t *testing.T) {
 	remote, err := os.OpenFile(o.stream.Name(), os.O_RDWR, 0)
 	require.NoError(t, err)
 	defer remote.Close()
-	i.handleEvent("STOP", nil)
+	i.handleEvent("STOP", nil, time.Time{})
 	state := bytes.Repeat([]byte("state"), streamBufferBytes)
 	_, err = remote.Write(state)
 	require.NoError(t, err)
-	i.handleEvent("MIGRATION", []byte(`{"status":"completed"}`))
+	i.handleEvent("MIGRATION", []byte(`{"status":"completed"}`), time.Time{})
 	<-o.relayed
 	require.NoError(t, o.relayErr)
 	require.True(t, bytes.Equal(state, relayed))
@@ -159,4 +160,19 @@ func TestDecodeMessagesSkipsFragmentsAndBoundsLines(t *testing.T) {
 	require.NoError(t, decodeMessages(strings.NewReader("1}\r\n{\"id\": 2}\r\n{\"id\": 3"), collect))
 	require.Equal(t, []uint64{2}, ids)
 	require.Error(t, decodeMessages(bytes.NewReader(make([]byte, maxQMPMessageBytes+1)), collect))
+}
+
+func TestStopStartsAtTheLastSyncBeforeTheStopEvent(t *testing.T) {
+	for sequence, expectedIndex := range map[string]int64{"1 2 3 STOP 4": 2, "1 STOP 2": 1} {
+		events := newMigrationEvents()
+		events.reset()
+		for index, word := range strings.Fields(sequence) {
+			name := "MIGRATION_PASS"
+			if word == "STOP" {
+				name = word
+			}
+			events.handleEvent(name, []byte(`{"pass": `+word+`}`), time.Unix(int64(index), 0))
+		}
+		require.Equal(t, expectedIndex, events.getStopStartTime().Unix(), sequence)
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 
 	"drainless/internal/vmm"
 )
@@ -29,6 +30,8 @@ type qmpMessage struct {
 	Error  *commandError   `json:"error"`
 	Event  string          `json:"event"`
 	Data   json.RawMessage `json:"data"`
+	// Timestamp is on the wall clock.
+	Timestamp struct{ Seconds, Microseconds int64 } `json:"timestamp"`
 }
 
 // commandError is QEMU's refusal of a command.
@@ -65,11 +68,11 @@ func newQMPClient(socket *net.UnixConn) *qmpClient {
 
 // readMessages delivers replies and events until the connection ends.
 // handleEvent must not block.
-func (c *qmpClient) readMessages(handleEvent func(name string, data json.RawMessage)) {
+func (c *qmpClient) readMessages(handleEvent func(name string, data json.RawMessage, eventTime time.Time)) {
 	defer close(c.ended)
 	err := decodeMessages(c.socket, func(message qmpMessage) {
 		if message.Event != "" {
-			handleEvent(message.Event, message.Data)
+			handleEvent(message.Event, message.Data, time.Unix(message.Timestamp.Seconds, 1000*message.Timestamp.Microseconds))
 		} else if waiter := c.takeWaiter(message.ID); waiter != nil {
 			waiter <- message
 		}

@@ -1,0 +1,52 @@
+package lifecycle
+
+import (
+	"time"
+
+	"drainless/internal/agent/volume"
+)
+
+// An attempt's apiv1.DiskImpact ends minImpactDelay after the guest has resumed, or as
+// much later as its carried requests need, up to maxImpactDelay.
+const (
+	minImpactDelay = 2 * time.Second
+	maxImpactDelay = 10 * time.Second
+)
+
+// beginImpact starts the measurement of an attempt on its source, and ends that of the previous one.
+func (i *Instance) beginImpact(attemptID uint64) {
+	i.endImpact()
+	i.measuredAttemptID = attemptID
+}
+
+func (i *Instance) endImpact() {
+	impact := i.volumes.TakeImpact()
+	if impact.AttemptId, i.measuredAttemptID = i.measuredAttemptID, 0; impact.AttemptId != 0 && i.host.OnDiskImpact != nil {
+		i.host.OnDiskImpact(impact)
+	}
+}
+
+// scheduleImpactEnd is called on the host where the guest runs after the attempt.
+func (i *Instance) scheduleImpactEnd(remainingDelay time.Duration) {
+	attemptID := i.measuredAttemptID
+	if attemptID == 0 || i.host.OnDiskImpact == nil {
+		return
+	}
+	i.host.Scheduler.Schedule(minImpactDelay, func() {
+		switch {
+		case i.state != stateOpen || i.measuredAttemptID != attemptID:
+		case remainingDelay > minImpactDelay && i.volumes.IsReplaying():
+			i.scheduleImpactEnd(remainingDelay - minImpactDelay)
+		default:
+			i.endImpact()
+		}
+	})
+}
+
+// ListLatencies returns one element for each open disk.
+func (i *Instance) ListLatencies() []volume.Latencies {
+	if i.volumes == nil {
+		return nil
+	}
+	return i.volumes.ListLatencies()
+}

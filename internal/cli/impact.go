@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"fmt"
+	"time"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/platform/stats"
+)
+
+const slowRequestsLabel = "Requests over 200 ms"
+
+// impactReport is what a set of attempts has cost its guests, beyond the pauses.
+type impactReport struct {
+	// IOStall has one sample for each attempt whose disks were measured.
+	IOStall stats.Distribution `json:"io_stall_ms"`
+	// UnmeasuredCount counts the attempts that paused a guest and have no such sample.
+	UnmeasuredCount     int     `json:"unmeasured_attempt_count"`
+	RequestCount        uint64  `json:"request_count"`
+	SlowRequestCount    uint64  `json:"slow_request_count"`
+	MaxLatencyNs        int64   `json:"max_request_latency_ns"`
+	ForwardedFrameCount uint64  `json:"forwarded_frame_count"`
+	DroppedFrameCount   uint64  `json:"dropped_frame_count"`
+	ThrottledCount      int     `json:"throttled_attempt_count"`
+	MaxThrottle         float64 `json:"max_throttle"`
+}
+
+func buildImpactReport(migrations ...*apiv1.Migration) (report impactReport) {
+	var stalls []float64
+	for _, migration := range migrations {
+		measured := migration.Result.GetMetrics()
+		if impact := migration.DiskImpact; impact != nil {
+			stalls = append(stalls, stats.ToMilliseconds(time.Duration(impact.StallNs)))
+			report.RequestCount += impact.RequestCount
+			report.SlowRequestCount += impact.SlowRequestCount
+			report.MaxLatencyNs = max(report.MaxLatencyNs, impact.MaxLatencyNs)
+		} else if measured.GetPauseNs() > 0 {
+			report.UnmeasuredCount++
+		}
+		report.ForwardedFrameCount += measured.GetForwardedFrameCount()
+		report.DroppedFrameCount += measured.GetDroppedFrameCount()
+		if report.MaxThrottle = max(report.MaxThrottle, measured.GetMaxThrottle()); measured.GetMaxThrottle() > 0 {
+			report.ThrottledCount++
+		}
+	}
+	report.IOStall = stats.NewDistribution(stalls)
+	return report
+}
+
+func (r *impactReport) addCountFields(fields *table) {
+	if r.IOStall.Count > 0 {
+		fields.addField(slowRequestsLabel, fmt.Sprintf("%d of %d; the longest took %s", r.SlowRequestCount, r.RequestCount, formatNanoseconds(r.MaxLatencyNs)))
+	}
+	fields.addField("Network frames", fmt.Sprintf("%d forwarded, %d dropped", r.ForwardedFrameCount, r.DroppedFrameCount))
+}
+
+func (r *impactReport) addWaveFields(fields *table) {
+	r.addCountFields(fields)
+	fields.addField("Throttled attempts", fmt.Sprintf("%d, by up to %.0f%%", r.ThrottledCount, 100*r.MaxThrottle))
+	if r.UnmeasuredCount > 0 {
+		fields.addField("I/O not reported", fmt.Sprint(r.UnmeasuredCount, " of the attempts that paused a guest"))
+	}
+}
+
+func addMigrationImpactFields(fields *table, migration *apiv1.Migration) {
+	report := buildImpactReport(migration)
+	switch {
+	case migration.DiskImpact != nil:
+		fields.addField("I/O stall", formatNanoseconds(migration.DiskImpact.StallNs))
+	case report.UnmeasuredCount > 0:
+		fields.addField("I/O stall", "not reported; it is measured until 2s after the pause")
+	default:
+		return
+	}
+	report.addCountFields(fields)
+}

@@ -1,0 +1,175 @@
+package blk
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// SlowRequestLatency is the timeout of a database's clients.
+const SlowRequestLatency = 200 * time.Millisecond
+
+// LatencyBounds are the inclusive upper bounds of a Histogram's buckets.
+var LatencyBounds = [...]time.Duration{
+	250 * time.Microsecond, time.Millisecond, 2500 * time.Microsecond, 10 * time.Millisecond, 25 * time.Millisecond,
+	50 * time.Millisecond, 100 * time.Millisecond, SlowRequestLatency, 500 * time.Millisecond, 2 * time.Second, 10 * time.Second,
+}
+
+// Histogram has the latencies of requests, from their intake to their completion.
+type Histogram struct {
+	// Counts has one more bucket for the latencies above all LatencyBounds.
+	Counts [len(LatencyBounds) + 1]uint64
+	Sum    time.Duration
+}
+
+// Impact summarizes the reads and writes of a period.
+type Impact struct {
+	// Stall is the longest time in which one was pending and none completed.
+	Stall, MaxLatency              time.Duration
+	RequestCount, SlowRequestCount uint64
+}
+
+func (i *Impact) addRequest(latency time.Duration) {
+	i.RequestCount++
+	if i.MaxLatency = max(i.MaxLatency, latency); latency > SlowRequestLatency {
+		i.SlowRequestCount++
+	}
+}
+
+// Timing lets another host continue a measurement. It has only durations, so the clocks need not agree.
+type Timing struct {
+	Impact Impact
+	// CurrentStall matters only if requests are pending.
+	CurrentStall time.Duration
+	// AgesMicroseconds has one element for each request in the log, by queue and head.
+	AgesMicroseconds []uint32
+}
+
+// meter outlasts a device's runs, so a replay's latency includes its pause. Its times
+// are offsets from the device's creation. Device.mutex guards it.
+type meter struct {
+	getTime    func() time.Time
+	createTime time.Time
+	// now is read once for each batch of requests.
+	now time.Duration
+	// intakeTimes is indexed by queue and head.
+	intakeTimes    [][]time.Duration
+	stallStartTime time.Duration
+	impact         Impact
+	reads, writes  Histogram
+}
+
+func newMeter(getTime func() time.Time, queueCount, ringSize int) meter {
+	if getTime == nil {
+		getTime = func() time.Time { return time.Time{} }
+	}
+	intakeTimes := slices.Collect(slices.Chunk(make([]time.Duration, queueCount*ringSize), ringSize))
+	return meter{getTime: getTime, createTime: getTime(), intakeTimes: intakeTimes}
+}
+
+func (m *meter) readClock() { m.now = m.getTime().Sub(m.createTime) }
+
+// recordIntake precedes admitRequest for a request that is not a replay.
+func (r *run) recordIntake(req *request, isFirstOfBatch bool) {
+	m := &r.device.meter
+	if isFirstOfBatch {
+		m.readClock()
+	}
+	if m.intakeTimes[req.queue.index][req.head] = m.now; r.storageRequestCount == 0 {
+		m.stallStartTime = m.now
+	}
+}
+
+func (r *run) recordCompletions(round []*request) {
+	m := &r.device.meter
+	m.readClock()
+	for _, req := range round {
+		if req.operation == 0 {
+			continue
+		}
+		r.storageRequestCount--
+		m.impact.Stall, m.stallStartTime = max(m.impact.Stall, m.now-m.stallStartTime), m.now
+		latency, histogram := m.now-m.intakeTimes[req.queue.index][req.head], &m.reads
+		if req.isWrite() {
+			histogram = &m.writes
+		}
+		bucket, _ := slices.BinarySearch(LatencyBounds[:], latency)
+		histogram.Counts[bucket]++
+		histogram.Sum += latency
+		m.impact.addRequest(latency)
+	}
+}
+
+// iterateIntakeTimes yields those of the requests in the log.
+func (d *Device) iterateIntakeTimes(yield func(*time.Duration) bool) {
+	for index, intakeTimes := range d.meter.intakeTimes {
+		for head := range d.log.GetQueue(index).IterateMarked() {
+			if !yield(&intakeTimes[head]) {
+				return
+			}
+		}
+	}
+}
+
+// GetHistograms covers the requests that this Device has completed.
+func (d *Device) GetHistograms() (reads, writes Histogram) {
+	d.mutex.Lock()
+	defer d.unlock()
+	return d.meter.reads, d.meter.writes
+}
+
+// TakeImpact ends a period and begins the next. A pending request counts once it is slow.
+func (d *Device) TakeImpact() Impact {
+	d.mutex.Lock()
+	defer d.unlock()
+	m := &d.meter
+	impact := m.impact
+	m.impact = Impact{}
+	if r := d.current.Load(); r == nil || r.storageRequestCount == 0 {
+		return impact
+	}
+	m.readClock()
+	impact.Stall = max(impact.Stall, m.now-m.stallStartTime)
+	for intakeTime := range d.iterateIntakeTimes {
+		if age := m.now - *intakeTime; age > SlowRequestLatency {
+			impact.addRequest(age)
+		}
+	}
+	return impact
+}
+
+// IsReplaying reports whether the device runs and has a replay pending.
+func (d *Device) IsReplaying() bool {
+	d.mutex.Lock()
+	defer d.unlock()
+	r := d.current.Load()
+	return r != nil && r.replayCount > 0
+}
+
+// ExportTiming follows ExportLog.
+func (d *Device) ExportTiming() Timing {
+	d.mutex.Lock()
+	defer d.unlock()
+	m := &d.meter
+	m.readClock()
+	timing := Timing{Impact: m.impact, CurrentStall: m.now - m.stallStartTime}
+	for intakeTime := range d.iterateIntakeTimes {
+		timing.AgesMicroseconds = append(timing.AgesMicroseconds, uint32(min((m.now-*intakeTime).Microseconds(), math.MaxUint32)))
+	}
+	return timing
+}
+
+// ImportTiming follows ImportLog. age is the time since ExportTiming.
+func (d *Device) ImportTiming(timing Timing, age time.Duration) {
+	d.mutex.Lock()
+	defer d.unlock()
+	m := &d.meter
+	m.readClock()
+	m.impact, m.stallStartTime = timing.Impact, m.now-age-timing.CurrentStall
+	ages := timing.AgesMicroseconds
+	for intakeTime := range d.iterateIntakeTimes {
+		if *intakeTime = m.now - age; len(ages) > 0 {
+			*intakeTime, ages = *intakeTime-time.Duration(ages[0])*time.Microsecond, ages[1:]
+		}
+	}
+}
