@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 )
 
 // restartAgent runs action while the VM has no agent.
@@ -85,9 +84,7 @@ func testGuestStates(t *testing.T, c *testCluster) {
 }
 
 func TestKVMInternalErrorEndsTheVM(t *testing.T) {
-	if err := unix.Access("/dev/kvm", unix.R_OK|unix.W_OK); err != nil {
-		t.Skip("/dev/kvm: ", err)
-	}
+	skipWithoutKVM(t)
 	runOnEachVersion(t, func(t *testing.T, c *testCluster) {
 		// KVM cannot emulate an x87 load from the unassigned video memory.
 		sector := buildBootSector()

@@ -5,6 +5,7 @@
 #   initrd    busybox-static, the virtio modules and the script "init"
 #   root.img  ext4 with the installed fio, e2fsprogs and, if present, PostgreSQL
 #   faulty    the kernel of faulty.c
+#   memory    the kernel of memory.c
 set -euo pipefail
 source_directory=$(cd "$(dirname "$0")" && pwd)
 mkdir -p "${1:?usage: build.sh OUTPUT_DIRECTORY}"
@@ -28,8 +29,10 @@ if [[ ! -d $packages ]]; then
 fi
 cp "$packages"/boot/vmlinuz-* "$output_directory/vmlinuz"
 
-gcc -m32 -O1 -Wall -Werror -ffreestanding -nostdlib -static -fno-pie -fno-stack-protector -fno-toplevel-reorder -mgeneral-regs-only \
-  -Wl,-Ttext-segment=0x100000,--build-id=none,--entry=start_kernel -o "$output_directory/faulty" "$source_directory/faulty.c"
+for kernel in faulty memory; do
+  gcc -m32 -O1 -Wall -Werror -ffreestanding -nostdlib -static -fno-pie -fno-stack-protector -fno-toplevel-reorder -mgeneral-regs-only \
+    -Wl,-Ttext-segment=0x100000,--build-id=none,--entry=start_kernel -o "$output_directory/$kernel" "$source_directory/$kernel.c"
+done
 
 mkdir -p initrd/{bin,modules}
 cp "$packages/bin/busybox" initrd/bin/
