@@ -9,7 +9,7 @@
 // Only the leader serves it; another controller answers every call except
 // GetLeader with UNAVAILABLE. A mutation carries a random request_id, and a
 // repeated request_id has no second effect, so any call may be retried.
-// internal/rpc/apiclient does all of that for its caller.
+// The Go package drainless/client does all of that for its caller.
 //
 // Errors: INVALID_ARGUMENT for bad input, NOT_FOUND, ALREADY_EXISTS,
 // FAILED_PRECONDITION for an object in the wrong state, RESOURCE_EXHAUSTED
