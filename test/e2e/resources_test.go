@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -41,8 +41,6 @@ func (c *testCluster) listResources() (resources []string) {
 	return resources
 }
 
-// A host repeats a message on a new connection after 500 ms, which a slow machine
-// can cause. A dial or a process start in the normal path shows in every attempt.
 func TestPauseOpensNoConnectionAndStartsNoProcess(t *testing.T) {
 	c := startCluster(t, cluster.Config{})
 	snapshots := make(chan []string, 2)
@@ -50,15 +48,16 @@ func TestPauseOpensNoConnectionAndStartsNoProcess(t *testing.T) {
 		require.NoError(t, host.SubscribePhases(c.ctx, []fault.Phase{fault.PhasePaused, fault.PhaseReplay},
 			func(fault.PhaseEvent) { snapshots <- c.listResources() }))
 	}
-	var added []string
-	for index := range 10 {
-		c.migrateAndWait(fmt.Sprintf("host-%d", (index+1)%2))
+	// After this long a host repeats a message on a new connection, as it should.
+	const retryInterval = 500 * time.Millisecond
+	for index, checkedCount := 0, 0; checkedCount < 10; index++ {
+		migration := c.migrateAndWait(fmt.Sprintf("host-%d", (index+1)%2))
 		before, after := <-snapshots, <-snapshots
 		require.Greater(t, len(before), 2*len(storeNames), "the links to the store are missing")
-		if added = slices.DeleteFunc(after, func(resource string) bool { return slices.Contains(before, resource) }); len(added) == 0 {
-			break
+		if time.Duration(migration.Result.Metrics.PauseNs) < retryInterval {
+			require.Subset(t, before, after)
+			checkedCount++
 		}
 	}
-	require.Empty(t, added)
 	c.finishAndCheck()
 }

@@ -46,28 +46,15 @@ func toTime(unixNs int64) time.Time {
 	return time.Unix(0, unixNs)
 }
 
-// classifyAttempts finds the outages during each attempt. An attempt that is
-// still open ends at now. An outage that begins after the guest has resumed on
-// the destination exempts nothing.
-func classifyAttempts(migrations []*apiv1.Migration, log inject.Log, now time.Time) []attempt {
-	log = log.OmitReboots()
-	attempts := make([]attempt, len(migrations))
-	for index, migration := range migrations {
-		current := attempt{Migration: migration}
-		end := cmp.Or(toTime(migration.EndUnixNs), now)
-		if measured := migration.GetResult().GetMetrics(); current.isCompleted() && measured.GetPauseNs() > 0 {
-			end = toTime(measured.PauseStartUnixNs + measured.PauseNs)
-		}
-		current.outages = log.FindOutages(migration.Source, migration.Destination, toTime(migration.StartUnixNs), end)
-		attempts[index] = current
-	}
-	return attempts
-}
-
-func (current attempt) convertForFigures() metrics.Attempt {
+// convertForFigures lets the guest's own record of the pause replace the source's account of it.
+func (current *attempt) convertForFigures(evidence exemptionEvidence) metrics.Attempt {
 	measured := current.GetResult().GetMetrics()
 	converted := metrics.Attempt{
-		VMID: current.VmId, GrantNumber: current.GrantNumber, IsExempt: current.isExempt(),
+		VMID: current.VmId, GrantNumber: current.GrantNumber,
+		IsExempt: func(pause metrics.Pause) bool {
+			current.outages = evidence.findOutagesInPause(current.Migration, pause)
+			return current.isExempt()
+		},
 		Start: toTime(cmp.Or(measured.GetStartUnixNs(), current.StartUnixNs)), End: toTime(current.EndUnixNs),
 		PauseStart: toTime(measured.GetPauseStartUnixNs()), SourcePause: time.Duration(measured.GetPauseNs()),
 	}
@@ -205,7 +192,10 @@ func measureStartSpread(pauses []metrics.Pause, attempts []attempt, concurrency 
 		barrierUnixNs int64
 	}
 	starts := map[batch][]time.Time{}
-	for _, pause := range pauses {
+	// A controller failover forgets the barriers of the open attempts. Such an attempt shares
+	// the barrier of the first one like it to pause, unless it started after that pause.
+	inferredBarriers := map[uint64]int64{}
+	for _, pause := range slices.SortedFunc(slices.Values(pauses), func(left, right metrics.Pause) int { return left.Start.Compare(right.Start) }) {
 		if pause.AttemptIndex < 0 || pause.IsExempt {
 			continue
 		}
@@ -214,9 +204,11 @@ func measureStartSpread(pauses []metrics.Pause, attempts []attempt, concurrency 
 		if current.AttemptNumber == 1 && vmCounts[current.DrainId] <= concurrency {
 			key.barrierUnixNs = -1
 		}
-		// A controller failover forgets the barriers of the open attempts.
 		if key.barrierUnixNs == 0 {
-			continue
+			if current.StartUnixNs > inferredBarriers[current.DrainId] {
+				inferredBarriers[current.DrainId] = pause.Start.UnixNano()
+			}
+			key.barrierUnixNs = inferredBarriers[current.DrainId]
 		}
 		starts[key] = append(starts[key], pause.Start)
 	}

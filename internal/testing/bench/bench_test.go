@@ -67,7 +67,7 @@ func TestWaveReportsEveryKey(t *testing.T) {
 	t.Parallel()
 	binary, directory := clustertest.Build(t), t.TempDir()
 	reportPath, storeDirectory, historyDirectory := filepath.Join(directory, "report.json"), filepath.Join(directory, "store"), filepath.Join(directory, "history")
-	path := writeScenario(t, "cluster: {hosts: 3}\nwave: {warmup: 1s, rounds: 4, concurrency: 2, reboot: 100ms}"+lightLoad)
+	path := writeScenario(t, "cluster: {hosts: 3}\nwave: {max_pause: 1m, warmup: 1s, rounds: 4, concurrency: 2, reboot: 100ms}"+lightLoad)
 	process := benchtest.Start(t, binary, nil,
 		"bench", path, "--report", reportPath, "--seed", "42", "--store-directory", storeDirectory, "--history", historyDirectory)
 	exitCode := process.Wait()
@@ -108,6 +108,8 @@ func TestWaveReportsEveryKey(t *testing.T) {
 		require.Positive(t, report.Resources[0].Roles[role].FileBytes, role)
 	}
 	require.NotEmpty(t, report.StoreFileSystem)
+	require.True(t, report.Hardware[0].Settings["store"].IsTestBuild)
+	require.Positive(t, report.CheckedReplicaWriteCount)
 
 	entries, err := os.ReadDir(storeDirectory)
 	require.NoError(t, err)
@@ -120,12 +122,45 @@ func TestWaveReportsEveryKey(t *testing.T) {
 
 func TestDrainBaselineCarriesNothing(t *testing.T) {
 	t.Parallel()
-	report := runScenario(t, "cluster: {hosts: 2}\nwave: {warmup: 1s, synchronized: true}"+lightLoad, "--handoff", "drain")
-	benchtest.RequireCorrect(t, report)
+	report := runScenario(t, "cluster: {hosts: 2}\nwave: {max_pause: 1m, warmup: 1s, synchronized: true}"+lightLoad, "--handoff", "drain")
+	benchtest.RequirePromisesKept(t, report)
+	// The spread depends on the machine. It must invalidate the run exactly if it is too large, and nothing else may.
+	require.Len(t, report.InvalidReasons, map[bool]int{false: 0, true: 1}[report.PauseStartSpread > 100])
 	require.Equal(t, "drain", report.Handoff)
 	require.Zero(t, report.CarriedRequests.Max)
 	require.Equal(t, 3, report.Handoffs.PeakOpen)
 	require.Positive(t, report.PauseStartSpread)
+}
+
+func TestScenarioWithoutFaultsRunsProductionPrograms(t *testing.T) {
+	t.Parallel()
+	process := benchtest.Start(t, clustertest.Build(t), nil, "bench", "--output=json",
+		writeScenario(t, "cluster: {hosts: 2}\nvms: [{memory: 8MiB, disk_size: 1MiB, queues: 1, iops: 100}]\nwave: {max_pause: 1m, warmup: 1s, reboot: 100ms}"))
+	process.WaitForProgress("warming up")
+	require.Subset(t, process.ListPrograms(), []string{"drainless-controller", "drainless-host", "drainless-store"})
+	report := waitForReport(t, process)
+	benchtest.RequireCorrect(t, report)
+	require.Len(t, report.Hardware[0].Settings, 3)
+	for role, settings := range report.Hardware[0].Settings {
+		require.False(t, settings.IsTestBuild, role)
+		require.Positive(t, settings.GoProcessorCount, role)
+	}
+}
+
+func TestOnlyAQuorumOfItsOwnSegmentExemptsAnAttempt(t *testing.T) {
+	t.Parallel()
+	// The disk has one segment, whose three nodes include exactly one of the two pairs.
+	report := runScenario(t, `cluster: {hosts: 2, store_nodes: 4}
+vms: [{memory: 8MiB, disk_size: 64KiB, queues: 1, iops: 100}]
+wave: {max_pause: 1m, warmup: 1s, rounds: 3, interval: 2s}
+faults:
+  - {phase: paused, every: 2, action: pause, target: store/0, duration: 500ms}
+  - {phase: paused, every: 2, action: pause, target: store/1, duration: 500ms}
+  - {phase: paused, every: 3, action: pause, target: store/2, duration: 500ms}
+  - {phase: paused, every: 3, action: pause, target: store/3, duration: 500ms}`)
+	benchtest.RequireCorrect(t, report)
+	require.Equal(t, 3, report.Handoffs.Attempted)
+	require.Equal(t, 1, report.Handoffs.Exempt)
 }
 
 func TestControlRunHasStoreFaultsAndNoWave(t *testing.T) {
@@ -206,6 +241,7 @@ func TestEveryFaultActionKeepsThePromises(t *testing.T) {
 		isLosingGuests    bool
 		hasStaleWrites    bool
 		hasControllerTrio bool
+		exceedsMaxPause   bool
 	}{
 		"kill agents": {isExempting: true, faults: []string{
 			"phase: paused, every: 5, action: kill, target: source", "phase: commit, every: 4, action: kill, target: destination",
@@ -213,29 +249,41 @@ func TestEveryFaultActionKeepsThePromises(t *testing.T) {
 		"kill controllers": {hasControllerTrio: true, faults: []string{
 			"phase: prepare, every: 4, action: kill, target: controller/leader", "at: 0s, action: kill, target: controller/all",
 		}},
-		"power off a destination": {isExempting: true, isLosingGuests: true, faults: []string{"phase: commit, every: 4, action: power_off, target: destination"}},
-		"power off a source":      {isExempting: true, isLosingGuests: true, faults: []string{"phase: precopy, every: 4, action: power_off, target: source"}},
-		"power off the store":     {faults: []string{"phase: replay, every: 4, action: power_off, target: store/all"}},
-		"pause": {isExempting: true, faults: []string{
+		"power off a destination": {isExempting: true, isLosingGuests: true, faults: []string{
+			"phase: commit, every: 4, action: power_off, target: destination", "phase: paused, every: 5, action: power_off, target: destination",
+		}},
+		"power off a source":  {isExempting: true, isLosingGuests: true, faults: []string{"phase: precopy, every: 4, action: power_off, target: source"}},
+		"power off the store": {faults: []string{"phase: replay, every: 4, action: power_off, target: store/all"}},
+		"pause": {isExempting: true, exceedsMaxPause: true, faults: []string{
 			"at: 0s, action: pause, target: store/0", "at: 100ms, action: kill, target: store/0", "phase: paused, every: 4, action: pause, target: destination",
 		}},
-		"wipe":      {faults: []string{"at: 0s, action: wipe, target: store/1"}},
-		"rollback":  {faults: []string{"at: 100ms, action: rollback, target: store/2"}},
-		"partition": {isExempting: true, faults: []string{"phase: commit, every: 4, action: partition, target: source, peer: destination"}},
-		"delay":     {hasStaleWrites: true, faults: []string{"phase: precopy, every: 2, action: delay, target: source, peer: store/all, latency: 1s"}},
+		"wipe":     {faults: []string{"at: 0s, action: wipe, target: store/1"}},
+		"rollback": {faults: []string{"at: 100ms, action: rollback, target: store/2"}},
+		"partition": {isExempting: true, faults: []string{
+			"phase: commit, every: 4, action: partition, target: source, peer: destination",
+			"phase: paused, every: 5, action: partition, target: source, peer: destination",
+		}},
+		"delay": {hasStaleWrites: true, faults: []string{"phase: precopy, every: 2, action: delay, target: source, peer: store/all, latency: 1s"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			text := fmt.Sprintf("cluster: {hosts: 2, controllers: %d}\nwave: {warmup: 1s, rounds: 2, concurrency: 1, reboot: 300ms}%sfaults:\n",
-				map[bool]int{false: 1, true: 3}[test.hasControllerTrio], lightLoad)
+			maxPause, duration := time.Minute, 500*time.Millisecond
+			if test.exceedsMaxPause {
+				maxPause, duration = 2*time.Second, 3*time.Second
+			}
+			text := fmt.Sprintf("cluster: {hosts: 2, controllers: %d}\nwave: {max_pause: %s, warmup: 1s, rounds: 2, concurrency: 1, reboot: 300ms}%sfaults:\n",
+				map[bool]int{false: 1, true: 3}[test.hasControllerTrio], maxPause, lightLoad)
 			for _, planned := range test.faults {
-				text += fmt.Sprintf("  - {%s, duration: 500ms}\n", planned)
+				text += fmt.Sprintf("  - {%s, duration: %s}\n", planned, duration)
 			}
 			report := runScenario(t, text)
 			benchtest.RequireCorrect(t, report)
 			require.Equal(t, test.isLosingGuests, report.LostGuestCount > 0)
 			if test.isExempting {
 				require.Positive(t, report.Handoffs.Exempt)
+			}
+			if test.exceedsMaxPause {
+				require.Positive(t, report.Handoffs.RolledBack)
 			}
 			if test.hasStaleWrites {
 				require.Positive(t, report.RejectedWriteCount)
@@ -248,7 +296,7 @@ func TestEveryFaultActionKeepsThePromises(t *testing.T) {
 func TestLongPowerOffIsConfirmedAndDoesNotHoldTheWave(t *testing.T) {
 	t.Parallel()
 	report := runScenario(t, lightLoad+`cluster: {hosts: 3}
-wave: {warmup: 1s, rounds: 2, concurrency: 1, reboot: 100ms}
+wave: {max_pause: 1m, warmup: 1s, rounds: 2, concurrency: 1, reboot: 100ms}
 faults: [{at: 0s, action: power_off, target: host/0, duration: 1h}]`)
 	benchtest.RequireCorrect(t, report)
 	require.Positive(t, report.LostGuestCount)
@@ -258,7 +306,7 @@ faults: [{at: 0s, action: power_off, target: host/0, duration: 1h}]`)
 const overwritingLoad = `cluster: {hosts: 2}
 vms: [{count: 2, hosts: [0], memory: 8MiB, disk_size: 256KiB, queues: 2, queue_depth: 16}]
 storage: {latency: 20ms, tail: {probability: 0.2, min: 100ms, max: 600ms}}
-wave: {warmup: 1s, rounds: 2, concurrency: 2}
+wave: {max_pause: 1m, warmup: 1s, rounds: 2, concurrency: 2}
 faults: [{phase: precopy, action: delay, target: source, peer: store/all, latency: 1s, duration: 500ms}]
 `
 

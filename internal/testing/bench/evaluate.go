@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,6 +13,8 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/platform/stats"
 	"drainless/internal/testing/bench/inject"
+	"drainless/internal/testing/cluster"
+	"drainless/internal/testing/history/catalog"
 	"drainless/internal/testing/history/check"
 	"drainless/internal/testing/history/metrics"
 )
@@ -23,9 +26,37 @@ const (
 
 // buildReport checks the history and applies the validity rules. It returns nil if ctx ends.
 func (run *coordinator) buildReport(ctx context.Context, hasHistory bool) *Report {
+	// Reading the history cannot be cancelled, so an interrupt abandons it.
+	done := make(chan *Report, 1)
+	go func() { done <- run.evaluateRun(hasHistory) }()
+	select {
+	case report := <-done:
+		return report
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+func (run *coordinator) evaluateRun(hasHistory bool) *Report {
 	report := run.newReport()
 	log := run.injector.GetLog()
-	attempts := classifyAttempts(run.attempts, log, time.Now())
+	run.describeFaults(report, log)
+	run.describeMachines(report)
+	attempts := make([]attempt, len(run.attempts))
+	for index, migration := range run.attempts {
+		attempts[index].Migration = migration
+	}
+	var votersByDisk map[uint64][]check.SegmentVoters
+	if hasHistory {
+		run.progress.printLine("checking the history")
+		votersByDisk = run.addVerdict(report, attempts, log)
+	}
+	evidence := run.collectEvidence(log, votersByDisk)
+	evidence.classifyAttempts(attempts)
+	if hasHistory {
+		run.addFigures(report, attempts, evidence)
+	}
+	run.addRealGuestResults(report)
 	report.countAttempts(attempts, run.vms)
 	report.summarizeMetrics(attempts)
 	if run.state.WaveDuration > 0 {
@@ -34,25 +65,6 @@ func (run *coordinator) buildReport(ctx context.Context, hasHistory bool) *Repor
 	if err := checkFailureRate(attempts); err != nil {
 		report.addExemptionDependentReason(err.Error())
 	}
-	run.describeFaults(report, log)
-	run.describeMachines(report)
-
-	if hasHistory {
-		run.progress.printLine("checking the history")
-		// Reading the history cannot be cancelled, so an interrupt abandons it.
-		done := make(chan struct{})
-		go func() {
-			defer close(done)
-			run.addVerdict(report, attempts, log)
-			run.addFigures(report, attempts)
-		}()
-		select {
-		case <-done:
-		case <-ctx.Done():
-			return nil
-		}
-	}
-	run.addRealGuestResults(report)
 	report.IsValid = len(report.InvalidReasons) == 0
 	return report
 }
@@ -84,6 +96,10 @@ func (run *coordinator) newReport() *Report {
 	}
 	for _, group := range run.scenario.Groups {
 		report.Groups[group.Name] = &GroupFigures{}
+	}
+	// Production store nodes keep no records, but count.
+	for _, store := range run.stores {
+		report.RejectedWriteCount += store.StaleWriteCount
 	}
 	maps.Copy(report.CPUSeconds, run.cpuSeconds)
 	if !report.AreExemptionsKnown {
@@ -132,10 +148,14 @@ func (run *coordinator) describeMachines(report *Report) {
 	var fileSystems []string
 	for index, target := range run.machines.members {
 		status := target.status
+		settings := map[string]cluster.RoleSettings{}
+		for role, applied := range status.GetSettings() {
+			settings[role] = cluster.RoleSettings{IsTestBuild: applied.IsTestBuild, GoProcessorCount: int(applied.GoProcessorCount), CPUCount: int(applied.CpuCount), Flags: append([]string{}, applied.Flags...)}
+		}
 		report.Hardware = append(report.Hardware, MachineSummary{
 			Address: target.address, CPUModel: status.GetCpuModel(), CPUCount: status.GetCpuCount(), MemoryBytes: status.GetMemoryBytes(),
 			Kernel: status.GetKernel(), StoreFileSystem: status.GetStoreFileSystem(), Nodes: listNames(target.nodes),
-			RestartCount: target.restartCount, ClockOffset: stats.ToMilliseconds(target.clockOffset),
+			RestartCount: target.restartCount, ClockOffset: stats.ToMilliseconds(target.clockOffset), Settings: settings,
 		})
 		maps.Copy(report.UnexpectedExits, status.GetCrashCounts())
 		if name := status.GetStoreFileSystem(); name != "" && !slices.Contains(fileSystems, name) {
@@ -153,16 +173,20 @@ func (run *coordinator) describeMachines(report *Report) {
 }
 
 // addVerdict runs the checker.
-func (run *coordinator) addVerdict(report *Report, attempts []attempt, log inject.Log) {
+func (run *coordinator) addVerdict(report *Report, attempts []attempt, log inject.Log) (votersByDisk map[uint64][]check.SegmentVoters) {
 	verdict, err := check.Run(run.machines.local.HistoryDirectory)
+	if errors.Is(err, catalog.ErrNoFiles) && len(run.standins) == 0 {
+		return nil
+	}
 	if err != nil {
 		report.addInvalidReason("check the history: %v", err)
-		return
+		return nil
 	}
 	maps.Copy(report.Violations, verdict.Violations)
 	report.ViolationExamples = append(report.ViolationExamples, verdict.Examples...)
 	report.CheckedRequestCount, report.GuestIOErrorCount = verdict.RequestCount, verdict.GuestIOErrorCount
-	report.RejectedWriteCount = verdict.RejectedWriteCount
+	report.RejectedWriteCount = max(report.RejectedWriteCount, verdict.RejectedWriteCount)
+	report.CheckedReplicaWriteCount = verdict.ReplicaWriteCount
 	if len(verdict.Damage) > 0 {
 		report.addInvalidReason("the history is damaged: %s", joinFirstNames(verdict.Damage))
 	}
@@ -177,6 +201,7 @@ func (run *coordinator) addVerdict(report *Report, attempts []attempt, log injec
 		report.addViolations(check.DualRun, verdict.OverlappingBootCount, "a VM was cold-started while its previous boot still ran")
 	}
 	report.classifyLostGuests(verdict.LostGuests, run.getColdStarts(), attempts, log)
+	return verdict.VotersByDisk
 }
 
 func (report *Report) addViolations(kind check.Kind, count uint64, example string) {
@@ -225,13 +250,14 @@ func isLossExpected(lost check.LostGuest, noticeTime time.Time, attempts []attem
 }
 
 // addFigures computes the figures that come from the guests' records.
-func (run *coordinator) addFigures(report *Report, attempts []attempt) {
+func (run *coordinator) addFigures(report *Report, attempts []attempt, evidence exemptionEvidence) {
 	options := metrics.Options{
 		Start: run.state.Start, End: run.state.End, IsControl: report.IsControl,
-		GetGroup: func(vmName string) string { return run.vmsByName[vmName].Group }, ReportedPauses: run.listRealGuestPauses(),
+		GetGroup:       func(vmName string) string { return run.vmsByName[vmName].Group },
+		ReportedPauses: run.listRealGuestPauses(), MayBeEmpty: len(run.standins) == 0,
 	}
-	for _, current := range attempts {
-		options.Attempts = append(options.Attempts, current.convertForFigures())
+	for index := range attempts {
+		options.Attempts = append(options.Attempts, attempts[index].convertForFigures(evidence))
 	}
 	result, err := metrics.Compute(run.machines.local.HistoryDirectory, options)
 	if err != nil {
@@ -248,7 +274,10 @@ func (run *coordinator) addFigures(report *Report, attempts []attempt) {
 		report.IOPSRecovery = new(stats.ToMilliseconds(recovery))
 	}
 
-	pauses := run.alignPauses(result.Pauses)
+	pauses := result.Pauses
+	for index, pause := range pauses {
+		pauses[index].Start = pause.Start.Add(-evidence.clockOffsets[pause.SourceHost])
+	}
 	report.timeline = timeline{start: run.state.Start, pauses: pauses, samples: result.Samples}
 	report.Handoffs.PeakPaused = countPeakPaused(pauses)
 	report.LongestPauseAfterHeal = stats.ToMilliseconds(measurePauseAfterHeal(pauses, attempts))
@@ -259,16 +288,4 @@ func (run *coordinator) addFigures(report *Report, attempts []attempt) {
 				spread.Round(time.Microsecond), maxPauseStartSpread))
 		}
 	}
-}
-
-// alignPauses moves the start of each pause to machine 0's clock.
-func (run *coordinator) alignPauses(pauses []metrics.Pause) []metrics.Pause {
-	run.machines.mutex.Lock()
-	defer run.machines.mutex.Unlock()
-	for index, pause := range pauses {
-		if owner := run.machines.owners[pause.SourceHost]; owner != nil {
-			pauses[index].Start = pause.Start.Add(-owner.clockOffset)
-		}
-	}
-	return pauses
 }

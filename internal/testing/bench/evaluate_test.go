@@ -40,12 +40,36 @@ func newPause(attemptIndex, start, duration int) metrics.Pause {
 	return metrics.Pause{AttemptIndex: attemptIndex, Start: getTime(start), Duration: time.Duration(duration) * time.Millisecond, HasResumed: true}
 }
 
-func TestOutageAfterTheResumeExemptsNothing(t *testing.T) {
-	migration := newMigration(completed, 0, 500)
-	log := inject.Log{newEntry(scenario.ActionKill, 1, 200, 400)}
-	require.True(t, classifyAttempts([]*apiv1.Migration{migration}, log, getTime(1000))[0].isExempt())
-	migration.Result = &apiv1.AttemptResult{Metrics: &apiv1.AttemptMetrics{PauseStartUnixNs: getTime(100).UnixNano(), PauseNs: int64(time.Millisecond)}}
-	require.False(t, classifyAttempts([]*apiv1.Migration{migration}, log, getTime(1000))[0].isExempt())
+func TestOnlyAnOutageInThePauseOrAtTheRefusalExempts(t *testing.T) {
+	// The attempt lasts 5 s, and its pause, if any, from 2 s to 2.1 s.
+	for name, test := range map[string]struct {
+		entry               inject.Entry
+		hasPaused, isExempt bool
+	}{
+		"frozen in the pause":            {newEntry(scenario.ActionPause, 1, 2050, 2060), true, true},
+		"frozen before the pause":        {newEntry(scenario.ActionPause, 1, 100, 1999), true, false},
+		"killed after the resume":        {newEntry(scenario.ActionKill, 1, 2101, 6000), true, false},
+		"frozen at the refusal":          {newEntry(scenario.ActionPause, 1, 100, 6000), false, true},
+		"frozen long before the refusal": {newEntry(scenario.ActionPause, 1, 100, 101), false, false},
+		"ended by a kill":                {newEntry(scenario.ActionKill, 0, 100, 200), false, true},
+		"killed before the attempt":      {newEntry(scenario.ActionKill, 0, -200, -1), false, false},
+	} {
+		attempts := []attempt{{Migration: newMigration(rolledBack, 0, 5000)}}
+		if test.hasPaused {
+			attempts[0].Result = &apiv1.AttemptResult{Metrics: &apiv1.AttemptMetrics{PauseStartUnixNs: getTime(2000).UnixNano(), PauseNs: int64(100 * time.Millisecond)}}
+		}
+		exemptionEvidence{log: inject.Log{test.entry}}.classifyAttempts(attempts)
+		require.Equal(t, test.isExempt, attempts[0].isExempt(), name)
+	}
+}
+
+func TestGuestRecordOfThePauseOverridesTheSource(t *testing.T) {
+	evidence := exemptionEvidence{log: inject.Log{newEntry(scenario.ActionKill, 0, 300, 400)}}
+	attempts := []attempt{{Migration: newMigration(completed, 0, 500)}}
+	evidence.classifyAttempts(attempts)
+	require.True(t, attempts[0].isExempt())
+	require.False(t, attempts[0].convertForFigures(evidence).IsExempt(newPause(0, 100, 150)))
+	require.False(t, attempts[0].isExempt())
 }
 
 func TestFailureRateIsRoundedUpAndOmitsExemptAttempts(t *testing.T) {
@@ -76,9 +100,13 @@ func TestStartSpreadCoversARoundUnlessConcurrencySplitsIt(t *testing.T) {
 	require.Equal(t, 500*time.Millisecond, measureStartSpread(pauses, attempts, 3))
 	require.Equal(t, 30*time.Millisecond, measureStartSpread(pauses, attempts, 2))
 
-	// Two barriers that a failover has forgotten are not one barrier.
-	attempts[2].BarrierUnixNs, attempts[3].BarrierUnixNs = 0, 0
-	require.Equal(t, 500*time.Millisecond, measureStartSpread(pauses, attempts, 3))
+	// After a failover, the attempts that were open at the first pause still count as one barrier.
+	for _, current := range attempts {
+		current.BarrierUnixNs = 0
+	}
+	attempts[3].StartUnixNs = getTime(8000).UnixNano()
+	require.Equal(t, 500*time.Millisecond, measureStartSpread(pauses, attempts, 2))
+	attempts[2].StartUnixNs = getTime(100).UnixNano()
 	require.Equal(t, 30*time.Millisecond, measureStartSpread(pauses, attempts, 2))
 }
 

@@ -61,7 +61,7 @@ func (set *machineSet) startAll() {
 func TestMachinesShareOneRun(t *testing.T) {
 	t.Parallel()
 	set := newMachineSet(t, lightLoad+`cluster: {hosts: 2}
-wave: {warmup: 1s, rounds: 2, concurrency: 1, reboot: 300ms}
+wave: {max_pause: 1m, warmup: 1s, rounds: 2, concurrency: 1, reboot: 300ms}
 faults:
   - {at: 0s, action: rollback, target: store/1, duration: 300ms}
   - {phase: paused, every: 4, action: kill, target: source, duration: 300ms}
@@ -94,7 +94,7 @@ func TestRunSurvivesThePowerLossOfEachMachine(t *testing.T) {
 	t.Parallel()
 	// host-0 has all guests during the warmup, and host-2 keeps one that no round moves.
 	text := strings.Replace(lightLoad, "name: open, hosts: [0]", "name: open, hosts: [2]", 1) +
-		"cluster: {hosts: 3}\nwave: {warmup: 1s, rounds: 2, concurrency: 1, reboot: 4s}"
+		"cluster: {hosts: 3}\nwave: {max_pause: 1m, warmup: 1s, rounds: 2, concurrency: 1, reboot: 4s}"
 	for name, test := range map[string]struct {
 		machineIndex int
 		isWiped      bool

@@ -3,6 +3,7 @@ package bench
 import (
 	"drainless/internal/platform/stats"
 	"drainless/internal/testing/bench/realguest"
+	"drainless/internal/testing/cluster"
 	"drainless/internal/testing/history/check"
 	"drainless/internal/testing/history/metrics"
 )
@@ -25,28 +26,29 @@ type Report struct {
 	InvalidReasons []string `json:"invalid_reasons"`
 	Warnings       []string `json:"warnings"`
 
-	Violations            check.Violations         `json:"violations"`
-	ViolationExamples     []check.Example          `json:"violation_examples"`
-	CheckedRequestCount   uint64                   `json:"requests_checked"`
-	GuestIOErrorCount     uint64                   `json:"guest_io_errors"`
-	RejectedWriteCount    uint64                   `json:"stale_writes_rejected"`
-	LostGuestCount        int                      `json:"guests_lost"`
-	LostRequestCount      uint64                   `json:"requests_lost_with_guest"`
-	Hosts                 HostCounts               `json:"hosts"`
-	Handoffs              HandoffCounts            `json:"handoffs"`
-	MeasuredSeconds       float64                  `json:"duration_s"`
-	metrics.Figures                                // The figures of all VMs.
-	ClientFigures                                  // The figures of all real guests.
-	Groups                map[string]*GroupFigures `json:"groups"`
-	PausePhases           PausePhases              `json:"pause_phases_ms"`
-	TimeToHold            stats.Distribution       `json:"time_to_hold_ms"`
-	Throttling            Throttling               `json:"throttling"`
-	PrecopyRounds         stats.Distribution       `json:"precopy_rounds"`
-	PauseSentBytes        stats.Distribution       `json:"pause_sent_bytes"`
-	RoundTrip             stats.Distribution       `json:"host_round_trip_ms"`
-	PauseStartSpread      float64                  `json:"pause_start_spread_ms"`
-	LongestPauseAfterHeal float64                  `json:"paused_after_heal_max_ms"`
-	IOPSBefore            float64                  `json:"iops_before"`
+	Violations               check.Violations         `json:"violations"`
+	ViolationExamples        []check.Example          `json:"violation_examples"`
+	CheckedRequestCount      uint64                   `json:"requests_checked"`
+	CheckedReplicaWriteCount uint64                   `json:"replica_writes_checked"`
+	GuestIOErrorCount        uint64                   `json:"guest_io_errors"`
+	RejectedWriteCount       uint64                   `json:"stale_writes_rejected"`
+	LostGuestCount           int                      `json:"guests_lost"`
+	LostRequestCount         uint64                   `json:"requests_lost_with_guest"`
+	Hosts                    HostCounts               `json:"hosts"`
+	Handoffs                 HandoffCounts            `json:"handoffs"`
+	MeasuredSeconds          float64                  `json:"duration_s"`
+	metrics.Figures                                   // The figures of all VMs.
+	ClientFigures                                     // The figures of all real guests.
+	Groups                   map[string]*GroupFigures `json:"groups"`
+	PausePhases              PausePhases              `json:"pause_phases_ms"`
+	TimeToHold               stats.Distribution       `json:"time_to_hold_ms"`
+	Throttling               Throttling               `json:"throttling"`
+	PrecopyRounds            stats.Distribution       `json:"precopy_rounds"`
+	PauseSentBytes           stats.Distribution       `json:"pause_sent_bytes"`
+	RoundTrip                stats.Distribution       `json:"host_round_trip_ms"`
+	PauseStartSpread         float64                  `json:"pause_start_spread_ms"`
+	LongestPauseAfterHeal    float64                  `json:"paused_after_heal_max_ms"`
+	IOPSBefore               float64                  `json:"iops_before"`
 	// IOPSRecovery is nil if no guest resumed or the IOPS did not recover.
 	IOPSRecovery *float64 `json:"iops_recovery_ms"`
 
@@ -158,4 +160,6 @@ type MachineSummary struct {
 	Nodes           []string `json:"nodes"`
 	RestartCount    int      `json:"restarts"`
 	ClockOffset     float64  `json:"clock_offset_ms"`
+	// Settings has the roles of the machine's nodes.
+	Settings map[string]cluster.RoleSettings `json:"settings"`
 }

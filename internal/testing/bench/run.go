@@ -42,6 +42,8 @@ type coordinator struct {
 	machines *fleet
 	client   *apiclient.Client
 	injector *inject.Injector
+	// faultClients has the hosts by name, if a fault has a phase.
+	faultClients map[string]*fault.Client
 
 	state runState
 	// isResumed is true if an earlier process has begun the run.
@@ -56,6 +58,8 @@ type coordinator struct {
 	failures        []string
 	cpuSeconds      map[string]float64
 	attempts        []*apiv1.Migration
+	disks           []*apiv1.Disk
+	stores          []*apiv1.Store
 	resourceSamples []ResourceSample
 	// realResults is indexed like vms, and is nil for the stand-ins.
 	realResults []*realguest.Result
@@ -133,7 +137,7 @@ func (run *coordinator) produceReport(ctx context.Context) *Report {
 	defer cancel()
 	run.injector = inject.New(ctx, inject.Config{
 		Cluster: run.scenario.Cluster, Seed: run.scenario.Seed, Faults: run.faults,
-		Driver: run.applyNodeAction, FindLeader: run.findLeader, SetStoreRemoved: run.setStoreRemoved,
+		Driver: run.applyNodeAction, FindLeader: run.findLeader, SetStoreRemoved: run.setStoreRemoved, HoldAttempt: run.holdAttempt,
 		OnFire: func(fired scenario.Fault, targets []inject.Node) {
 			run.progress.printLine("fault: %s: %s", fired, joinFirstNames(listNames(targets)))
 			if fired.Action == scenario.ActionPowerOff && fired.Target.Role == pki.RoleHost {
@@ -213,6 +217,7 @@ func (run *coordinator) runStages(ctx context.Context) {
 		run.recordFailure(ctx, run.finishRealGuests(ctx))
 		run.recordFailure(ctx, run.finishGuests(ctx))
 		run.recordFailure(ctx, run.listAttempts(ctx))
+		run.recordFailure(ctx, run.listStorage(ctx))
 	}
 }
 
@@ -306,33 +311,16 @@ func (run *coordinator) measure(ctx context.Context) error {
 	return errors.Join(err, run.options.saveCheckpoint(run.state))
 }
 
-// subscribePhases has every host report the phases that trigger a fault.
-func (run *coordinator) subscribePhases(ctx context.Context) (unsubscribe func(), err error) {
-	phases := run.injector.GetPhases()
-	ctx, cancel := context.WithCancel(ctx)
-	var clients []*fault.Client
-	unsubscribe = func() {
-		cancel()
-		for _, client := range clients {
-			client.Close()
-		}
+func (run *coordinator) listStorage(ctx context.Context) (err error) {
+	ctx, _, stop := startWatchdog(ctx, run.stallTimeout)
+	defer stop()
+	if run.disks, err = run.client.ListAllDisks(ctx, &apiv1.ListDisksRequest{}); err == nil {
+		run.stores, err = run.client.ListAllStores(ctx, &apiv1.ListStoresRequest{})
 	}
-	defer time.AfterFunc(max(run.stallTimeout, baseStallTimeout), cancel).Stop()
-	cluster := run.machines.local.Cluster
-	for _, node := range cluster.Plan.Nodes {
-		if node.Role != pki.RoleHost || len(phases) == 0 {
-			continue
-		}
-		client, err := fault.NewClient(cluster.Transport, node.FaultAddress, node.Role)
-		if err != nil {
-			return unsubscribe, err
-		}
-		clients = append(clients, client)
-		if err := client.SubscribePhases(ctx, phases, run.injector.HandlePhase); err != nil {
-			return unsubscribe, err
-		}
+	if err != nil {
+		return fmt.Errorf("list the disks and store nodes: %w", explainError(ctx, err))
 	}
-	return unsubscribe, nil
+	return nil
 }
 
 func (run *coordinator) listAttempts(ctx context.Context) (err error) {

@@ -12,6 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"drainless/internal/platform/stats"
+	"drainless/internal/testing/scenario"
 )
 
 // DescribeVerdict returns the validity and the checker's result in a few words.
@@ -164,6 +165,15 @@ func (report *Report) writeTotals(table io.Writer) {
 		cpuSet = fmt.Sprintf("%d CPUs of its own", report.StoreCPUCount)
 	}
 	fmt.Fprintf(table, "Store\ton %s, with %s\n", report.StoreFileSystem, cpuSet)
+	for _, role := range scenario.Roles {
+		var descriptions []string
+		for _, summary := range report.Hardware {
+			if settings, hasRole := summary.Settings[string(role)]; hasRole && !slices.Contains(descriptions, settings.String()) {
+				descriptions = append(descriptions, settings.String())
+			}
+		}
+		fmt.Fprintf(table, "Each %s\t%s\n", role, joinFirstNames(descriptions))
+	}
 	first := report.Hardware[0]
 	fmt.Fprintf(table, "Machines\t%d; machine 0 has %d CPUs (%s), %s, %s\n",
 		len(report.Hardware), first.CPUCount, first.CPUModel, humanize.IBytes(first.MemoryBytes), first.Kernel)

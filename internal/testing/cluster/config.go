@@ -39,6 +39,8 @@ type Config struct {
 	LogDirectory string
 	// HistoryDirectory receives the records of guests and replicas. Empty disables recording.
 	HistoryDirectory string
+	// OmitReplicaRecords lets the store nodes run the production program, which keeps no records.
+	OmitReplicaRecords bool
 	// TemporaryDirectories are removed by Stop, or after this process has died.
 	TemporaryDirectories []string
 
@@ -121,7 +123,7 @@ func (n *Node) buildArguments(faults fault.Settings) []string {
 	addFlag("runtime-directory", n.RuntimeDirectory)
 	if n.Role != pki.RoleController {
 		addFlag("controllers", strings.Join(plan.GetControllerAddresses(), ","))
-		addFlag("history-directory", config.HistoryDirectory)
+		addFlag("history-directory", config.getHistoryDirectory(n.Role))
 		addFlag("failure-domain", n.Name)
 	} else if plan.Size.ControllerCount > 1 {
 		addFlag("etcd-peer-listen", n.EtcdPeerAddress)
@@ -138,30 +140,47 @@ func (n *Node) buildArguments(faults fault.Settings) []string {
 // one machine's CPUs so much that a second Go processor only adds wake-ups.
 const oversubscriptionThreshold = 128
 
-// raiseServiceWeight gives a node the share of a crowded machine that a machine of
-// its own would give it. Linux otherwise divides the CPUs equally among sessions,
-// and each guest is one. See journal/pause-priority.md for the values.
-func (n *Node) raiseServiceWeight() {
-	if len(n.cluster.GetNodes(pki.RoleHost)) < oversubscriptionThreshold {
-		return
-	}
-	niceValue := "-20"
-	if n.Role == pki.RoleHost {
-		niceValue = "-6"
-	}
-	// Without CAP_SYS_NICE this fails, and Config.StoreCPUs is the alternative.
-	_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", n.process.command.Process.Pid), []byte(niceValue), 0)
+// RoleSettings is how the local nodes of one role differ from an installation with default settings.
+type RoleSettings struct {
+	// IsTestBuild is true if the nodes have the fault injector or record a history.
+	IsTestBuild      bool `json:"test_build"`
+	GoProcessorCount int  `json:"gomaxprocs"`
+	// CPUCount is the size of the nodes' CPU set.
+	CPUCount int      `json:"cpus"`
+	Flags    []string `json:"flags"`
 }
 
-// buildEnvironment returns the environment of the local nodes of role. Together
+func (s RoleSettings) String() string {
+	program := "production program"
+	if s.IsTestBuild {
+		program = "test build"
+	}
+	return strings.Join(append([]string{fmt.Sprintf("%s on %d CPUs with GOMAXPROCS=%d", program, s.CPUCount, s.GoProcessorCount)}, s.Flags...), " ")
+}
+
+// GetRoleSettings describes the local nodes of role, of which there must be one. Together
 // they get about twice as many Go processors as there are CPUs, because thread
 // ids are limited and idle processors spin.
-func (c *Cluster) buildEnvironment(role pki.Role) []string {
+func (c *Cluster) GetRoleSettings(role pki.Role) RoleSettings {
 	cpuCount := min(c.getCPUSet(role).Count(), runtime.GOMAXPROCS(0))
 	processorCount := max(2, min(cpuCount, 2*cpuCount/len(c.GetNodes(role))))
 	if len(c.GetNodes(role)) >= oversubscriptionThreshold {
 		processorCount = 1
 	}
+	return RoleSettings{
+		IsTestBuild:      c.config.EnableFaults || role == pki.RoleStore && c.config.getHistoryDirectory(role) != "",
+		GoProcessorCount: processorCount, CPUCount: c.getCPUSet(role).Count(), Flags: c.config.Flags[role],
+	}
+}
+
+func (c *Config) getHistoryDirectory(role pki.Role) string {
+	if role == pki.RoleStore && c.OmitReplicaRecords {
+		return ""
+	}
+	return c.HistoryDirectory
+}
+
+func (c *Cluster) buildEnvironment(role pki.Role) []string {
 	// The settings of a daemon that is installed on this machine do not apply here.
-	return append(slices.DeleteFunc(os.Environ(), settings.IsDaemonVariable), fmt.Sprintf("GOMAXPROCS=%d", processorCount))
+	return append(slices.DeleteFunc(os.Environ(), settings.IsDaemonVariable), fmt.Sprintf("GOMAXPROCS=%d", c.GetRoleSettings(role).GoProcessorCount))
 }

@@ -144,7 +144,6 @@ func (n *Node) spawn() error {
 	if n.process, err = startProcess(command, n.cluster.getCPUSet(n.Role)); err != nil {
 		return fmt.Errorf("start %s: %w", n.Name, err)
 	}
-	n.raiseServiceWeight()
 	n.isSuspended = false
 	go n.supervise(n.process)
 	return nil

@@ -47,15 +47,26 @@ func (c *Client) Apply(ctx context.Context, settings Settings) error {
 	return nil
 }
 
+func encodePhases(phases []Phase) (names []string) {
+	for _, phase := range phases {
+		names = append(names, string(phase))
+	}
+	return names
+}
+
+// HoldAttempt makes an attempt wait for the subscriber at phases, until the daemon exits.
+func (c *Client) HoldAttempt(ctx context.Context, attemptID uint64, phases []Phase) error {
+	_, err := c.service.HoldAttempt(ctx, &faultpb.HoldAttemptRequest{AttemptId: attemptID, Phases: encodePhases(phases)})
+	return err
+}
+
 // SubscribePhases returns once the subscription is active. From then until ctx
 // ends or the client is closed, also across restarts of the daemon, handle runs
 // in a new goroutine for each event, and the attempt waits until it returns.
 // A daemon has one subscriber: an earlier subscription gets no further event.
-func (c *Client) SubscribePhases(ctx context.Context, phases []Phase, handle func(PhaseEvent)) error {
-	request := &faultpb.FaultPhaseRequest{}
-	for _, phase := range phases {
-		request.Phases = append(request.Phases, string(phase))
-	}
+// At notifiedPhases only the attempts that HoldAttempt names wait.
+func (c *Client) SubscribePhases(ctx context.Context, phases []Phase, handle func(PhaseEvent), notifiedPhases ...Phase) error {
+	request := &faultpb.FaultPhaseRequest{Phases: encodePhases(phases), NotifiedPhases: encodePhases(notifiedPhases)}
 	stream, err := c.openPhaseStream(ctx, request)
 	if err != nil {
 		return fmt.Errorf("subscribe to phases at %s: %w", c.address, err)
@@ -94,8 +105,11 @@ func dispatchEvents(stream faultpb.FaultService_WatchPhasesClient, handle func(P
 		go func() {
 			handle(PhaseEvent{
 				Phase: Phase(event.Phase), VMName: event.VmName, AttemptID: event.AttemptId,
-				Source: event.Source, Destination: event.Destination,
+				Source: event.Source, Destination: event.Destination, IsNotification: event.EventId == 0,
 			})
+			if event.EventId == 0 {
+				return
+			}
 			sendMutex.Lock()
 			defer sendMutex.Unlock()
 			// Send fails if handle has killed the daemon.

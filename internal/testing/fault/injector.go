@@ -19,6 +19,8 @@ type Injector struct {
 	state      atomic.Pointer[state]
 	drawCount  atomic.Uint64
 	subscriber atomic.Pointer[phaseSubscriber]
+	// heldPhases is a set of attemptPhase.
+	heldPhases sync.Map
 
 	// mutex orders the calls of Apply and guards storageCallbacks.
 	mutex            sync.Mutex

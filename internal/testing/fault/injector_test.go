@@ -170,6 +170,27 @@ func TestPhaseBlocksUntilAnsweredAndSurvivesRestart(t *testing.T) {
 	<-returned
 }
 
+func TestOnlyAHeldAttemptWaitsAtANotifiedPhase(t *testing.T) {
+	authority := pkitest.NewAuthority(t)
+	injector, address, _ := serveInjector(t, authority.Issue(pki.RoleHost, senderName), "127.0.0.1:0")
+	client := newTestClient(t, authority, pki.RoleOperator, address)
+	events := make(chan PhaseEvent)
+	require.NoError(t, client.SubscribePhases(t.Context(), nil, func(event PhaseEvent) { events <- event }, PhaseCommit))
+	require.NoError(t, client.HoldAttempt(t.Context(), 2, []Phase{PhaseCommit}))
+	injector.ReachPhase(PhaseEvent{Phase: PhaseCommit, AttemptID: 1})
+	require.Equal(t, PhaseEvent{Phase: PhaseCommit, AttemptID: 1, IsNotification: true}, <-events)
+
+	held, returned := PhaseEvent{Phase: PhaseCommit, AttemptID: 2}, make(chan struct{})
+	go func() { injector.ReachPhase(held); close(returned) }()
+	select {
+	case <-returned:
+		t.Fatal("ReachPhase returned before the answer")
+	case <-time.After(20 * time.Millisecond):
+	}
+	require.Equal(t, held, <-events)
+	<-returned
+}
+
 func TestPartitionAppliesToOpenGRPCConnection(t *testing.T) {
 	f := newTLSFixture(t)
 	server := f.store.NewServer(pki.RoleHost)

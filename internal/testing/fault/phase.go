@@ -29,23 +29,35 @@ type PhaseEvent struct {
 	AttemptID   uint64
 	Source      string
 	Destination string
+	// IsNotification is true if the attempt has not waited for the subscriber.
+	IsNotification bool
 }
 
-// ReachPhase returns at once unless event.Phase is subscribed. Otherwise it
-// blocks until the subscriber has answered or disconnected.
+type attemptPhase struct {
+	attemptID uint64
+	phase     Phase
+}
+
+// ReachPhase blocks until the subscriber has answered or disconnected, if it has
+// asked for that at event.Phase. Otherwise it returns at once.
 func (i *Injector) ReachPhase(event PhaseEvent) {
 	if i == nil {
 		return
 	}
-	if subscriber := i.subscriber.Load(); subscriber != nil && slices.Contains(subscriber.phases, string(event.Phase)) {
+	_, isHeld := i.heldPhases.LoadAndDelete(attemptPhase{event.AttemptID, event.Phase})
+	switch subscriber := i.subscriber.Load(); {
+	case subscriber == nil:
+	case isHeld || slices.Contains(subscriber.phases, string(event.Phase)):
 		subscriber.waitForAnswer(event)
+	case slices.Contains(subscriber.notifiedPhases, string(event.Phase)):
+		go subscriber.sendNotification(event)
 	}
 }
 
 // phaseSubscriber is the daemon's side of one WatchPhases stream.
 type phaseSubscriber struct {
-	phases []string
-	stream faultpb.FaultService_WatchPhasesServer
+	phases, notifiedPhases []string
+	stream                 faultpb.FaultService_WatchPhasesServer
 
 	// mutex also serializes stream.Send.
 	mutex       sync.Mutex
@@ -53,15 +65,25 @@ type phaseSubscriber struct {
 	answers     map[uint64]chan struct{}
 }
 
+func (s *phaseSubscriber) sendEvent(eventID uint64, event PhaseEvent) error {
+	return s.stream.Send(&faultpb.FaultPhaseEvent{
+		EventId: eventID, Phase: string(event.Phase), VmName: event.VMName,
+		AttemptId: event.AttemptID, Source: event.Source, Destination: event.Destination,
+	})
+}
+
+func (s *phaseSubscriber) sendNotification(event PhaseEvent) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_ = s.sendEvent(0, event) // It fails if the subscriber has disconnected.
+}
+
 func (s *phaseSubscriber) waitForAnswer(event PhaseEvent) {
 	answer := make(chan struct{})
 	s.mutex.Lock()
 	s.lastEventID++
 	s.answers[s.lastEventID] = answer
-	err := s.stream.Send(&faultpb.FaultPhaseEvent{
-		EventId: s.lastEventID, Phase: string(event.Phase), VmName: event.VMName,
-		AttemptId: event.AttemptID, Source: event.Source, Destination: event.Destination,
-	})
+	err := s.sendEvent(s.lastEventID, event)
 	s.mutex.Unlock()
 	if err != nil {
 		return

@@ -38,17 +38,24 @@ func (s *service) ApplyFaults(_ context.Context, message *faultpb.FaultSettings)
 	return &faultpb.ApplyFaultsResponse{}, nil
 }
 
+func (s *service) HoldAttempt(_ context.Context, request *faultpb.HoldAttemptRequest) (*faultpb.HoldAttemptResponse, error) {
+	for _, phase := range request.Phases {
+		s.injector.heldPhases.Store(attemptPhase{request.AttemptId, Phase(phase)}, struct{}{})
+	}
+	return &faultpb.HoldAttemptResponse{}, nil
+}
+
 func (s *service) WatchPhases(stream faultpb.FaultService_WatchPhasesServer) error {
 	request, err := stream.Recv()
 	if err != nil {
 		return err
 	}
-	for _, phase := range request.Phases {
+	for _, phase := range slices.Concat(request.Phases, request.NotifiedPhases) {
 		if !slices.Contains(Phases, Phase(phase)) {
 			return status.Errorf(codes.InvalidArgument, "phase %q is invalid, expected one of %v", phase, Phases)
 		}
 	}
-	subscriber := &phaseSubscriber{phases: request.Phases, stream: stream, answers: map[uint64]chan struct{}{}}
+	subscriber := &phaseSubscriber{phases: request.Phases, notifiedPhases: request.NotifiedPhases, stream: stream, answers: map[uint64]chan struct{}{}}
 	// The lock keeps events behind the confirmation.
 	subscriber.mutex.Lock()
 	s.injector.subscriber.Store(subscriber)

@@ -352,9 +352,8 @@ type RoleSettings struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	IsTestBuild      bool                   `protobuf:"varint,1,opt,name=is_test_build,json=isTestBuild,proto3" json:"is_test_build,omitempty"`
 	GoProcessorCount uint32                 `protobuf:"varint,2,opt,name=go_processor_count,json=goProcessorCount,proto3" json:"go_processor_count,omitempty"`
-	NiceValue        int32                  `protobuf:"varint,3,opt,name=nice_value,json=niceValue,proto3" json:"nice_value,omitempty"`
-	CpuCount         uint32                 `protobuf:"varint,4,opt,name=cpu_count,json=cpuCount,proto3" json:"cpu_count,omitempty"`
-	Flags            []string               `protobuf:"bytes,5,rep,name=flags,proto3" json:"flags,omitempty"`
+	CpuCount         uint32                 `protobuf:"varint,3,opt,name=cpu_count,json=cpuCount,proto3" json:"cpu_count,omitempty"`
+	Flags            []string               `protobuf:"bytes,4,rep,name=flags,proto3" json:"flags,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -399,13 +398,6 @@ func (x *RoleSettings) GetIsTestBuild() bool {
 func (x *RoleSettings) GetGoProcessorCount() uint32 {
 	if x != nil {
 		return x.GoProcessorCount
-	}
-	return 0
-}
-
-func (x *RoleSettings) GetNiceValue() int32 {
-	if x != nil {
-		return x.NiceValue
 	}
 	return 0
 }
@@ -1040,14 +1032,12 @@ const file_internal_testing_bench_benchpb_bench_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aW\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x120\n" +
-	"\x05value\x18\x02 \x01(\v2\x1a.drainless.v1.RoleSettingsR\x05value:\x028\x01\"\xb2\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.drainless.v1.RoleSettingsR\x05value:\x028\x01\"\x93\x01\n" +
 	"\fRoleSettings\x12\"\n" +
 	"\ris_test_build\x18\x01 \x01(\bR\visTestBuild\x12,\n" +
-	"\x12go_processor_count\x18\x02 \x01(\rR\x10goProcessorCount\x12\x1d\n" +
-	"\n" +
-	"nice_value\x18\x03 \x01(\x05R\tniceValue\x12\x1b\n" +
-	"\tcpu_count\x18\x04 \x01(\rR\bcpuCount\x12\x14\n" +
-	"\x05flags\x18\x05 \x03(\tR\x05flags\"\x19\n" +
+	"\x12go_processor_count\x18\x02 \x01(\rR\x10goProcessorCount\x12\x1b\n" +
+	"\tcpu_count\x18\x03 \x01(\rR\bcpuCount\x12\x14\n" +
+	"\x05flags\x18\x04 \x03(\tR\x05flags\"\x19\n" +
 	"\x17GetResourceUsageRequest\"M\n" +
 	"\x14MachineResourceUsage\x125\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1f.drainless.v1.NodeResourceUsageR\x05nodes\"\x94\x01\n" +

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -79,7 +80,7 @@ func (process *Process) Signal(signal syscall.Signal) {
 func (process *Process) Kill() {
 	_ = process.command.Process.Kill() // It fails if the command has exited.
 	<-process.exited
-	require.Eventually(process.t, func() bool { return process.countDescendants() == 0 }, Timeout, 20*time.Millisecond)
+	require.Eventually(process.t, func() bool { return len(process.ListPrograms()) == 0 }, Timeout, 20*time.Millisecond)
 }
 
 // Wait returns the exit code, and requires that the command has left no process.
@@ -90,7 +91,7 @@ func (process *Process) Wait() int {
 	case <-time.After(Timeout):
 		require.FailNow(process.t, "the command has not exited")
 	}
-	require.Zero(process.t, process.countDescendants())
+	require.Empty(process.t, process.ListPrograms())
 	return process.command.ProcessState.ExitCode()
 }
 
@@ -107,27 +108,32 @@ func (process *Process) WaitForProgress(text string) {
 	}
 }
 
-// countDescendants counts the processes that have inherited the command's TMPDIR.
-func (process *Process) countDescendants() (count int) {
+// ListPrograms returns the executable's name for each process that has inherited the command's TMPDIR.
+func (process *Process) ListPrograms() (names []string) {
 	processes, err := procfs.AllProcs()
 	require.NoError(process.t, err)
 	for _, candidate := range processes {
 		// This fails for the processes of other users, and for those that have exited.
 		if environment, _ := candidate.Environ(); slices.Contains(environment, "TMPDIR="+process.TemporaryDirectory) {
-			count++
+			path, _ := candidate.Executable() // It fails if the process has just exited.
+			names = append(names, filepath.Base(path))
 		}
 	}
-	return count
+	return names
 }
 
-// RequireCorrect requires that a run kept every promise and emptied every host.
-// It tolerates the two invalid reasons that a slow machine causes.
+// RequireCorrect requires that a run is valid, kept every promise and emptied every host. A
+// scenario sets wave.max_pause so that a busy machine causes no rollback.
 func RequireCorrect(t *testing.T, report *bench.Report) {
 	t.Helper()
+	RequirePromisesKept(t, report)
+	require.True(t, report.IsValid, "%v %v", report.InvalidReasons, report.FailureReasons)
+}
+
+// RequirePromisesKept is RequireCorrect for a caller that checks the validity itself.
+func RequirePromisesKept(t *testing.T, report *bench.Report) {
+	t.Helper()
 	require.Zero(t, report.Violations.GetTotal(), "%v", report.ViolationExamples)
-	require.Empty(t, slices.DeleteFunc(slices.Clone(report.InvalidReasons), func(reason string) bool {
-		return strings.Contains(reason, "rolled back or were refused") || strings.Contains(reason, "synchronized pauses")
-	}))
 	require.Equal(t, report.Hosts.Requested, report.Hosts.Emptied)
 	require.Zero(t, report.GuestIOErrorCount)
 	require.Empty(t, report.UnexpectedExits)

@@ -25,9 +25,10 @@ type fakeCluster struct {
 
 	mutex sync.Mutex
 	// actions has the entries "TIME ACTION" of each node, without NODE_ACTION_SET_FAULTS.
-	actions  map[string][]string
-	settings map[string]fault.Settings
-	isFrozen map[string]bool
+	actions        map[string][]string
+	settings       map[string]fault.Settings
+	isFrozen       map[string]bool
+	heldAttemptIDs []uint64
 }
 
 func startInjector(t *testing.T, faults ...string) (*Injector, *fakeCluster) {
@@ -40,7 +41,10 @@ func startInjector(t *testing.T, faults ...string) (*Injector, *fakeCluster) {
 	injector := New(t.Context(), Config{
 		Cluster: planned.Cluster, Faults: planned.Faults, Driver: cluster.applyAction,
 		FindLeader: func(context.Context) (string, error) { return "controller-2", nil },
-		OnFire:     func(scenario.Fault, []Node) {},
+		HoldAttempt: func(_ context.Context, event fault.PhaseEvent, _ []fault.Phase) {
+			cluster.heldAttemptIDs = append(cluster.heldAttemptIDs, event.AttemptID)
+		},
+		OnFire: func(scenario.Fault, []Node) {},
 	})
 	injector.StartTimers(cluster.start)
 	return injector, cluster
@@ -138,6 +142,7 @@ func TestPhaseFaultFiresOnEachNthAttempt(t *testing.T) {
 			"{at: 1h, action: kill, target: store/all, duration: 1s}")
 		require.Equal(t, []fault.Phase{fault.PhaseCommit}, injector.GetPhases())
 		for attemptID := range uint64(7) {
+			injector.HandlePhase(fault.PhaseEvent{Phase: fault.PhasePrepare, AttemptID: attemptID})
 			// A restarted agent may report an attempt twice.
 			for range 2 {
 				injector.HandlePhase(fault.PhaseEvent{Phase: fault.PhaseCommit, AttemptID: attemptID, Source: "host-0", Destination: "host-1"})
@@ -148,7 +153,22 @@ func TestPhaseFaultFiresOnEachNthAttempt(t *testing.T) {
 		require.NoError(t, injector.Heal())
 		require.Equal(t, map[string][]string{"host-1": {"20s KILL", "21s START", "50s KILL", "51s START"}}, cluster.actions)
 		require.Equal(t, []int{2, 0}, injector.GetFiringCounts())
+		require.Equal(t, []uint64{2, 5}, cluster.heldAttemptIDs)
 	})
+}
+
+func TestAttemptThatMissesItsPhasePassesTheFaultOn(t *testing.T) {
+	current := trigger{pending: map[string]candidate{}}
+	newEvent := func(vmName string, attemptID uint64) fault.PhaseEvent {
+		return fault.PhaseEvent{VMName: vmName, AttemptID: attemptID}
+	}
+	require.False(t, current.addAttempt(newEvent("a", 1), 2))
+	require.True(t, current.addAttempt(newEvent("b", 2), 2))
+	require.False(t, current.reachPhase(newEvent("a", 1)))
+	require.True(t, current.addAttempt(newEvent("b", 3), 2), "attempt 2 has failed early")
+	require.False(t, current.reachPhase(fault.PhaseEvent{VMName: "b", AttemptID: 3, IsNotification: true}))
+	require.True(t, current.addAttempt(newEvent("c", 4), 2), "attempt 3 has not waited")
+	require.True(t, current.reachPhase(newEvent("c", 4)))
 }
 
 func TestSaveDisksCoversEveryPossibleTargetOnce(t *testing.T) {
@@ -168,7 +188,7 @@ func TestFindOutages(t *testing.T) {
 	newEntry := func(action scenario.Action, node Node, start, end int64, peers ...Node) Entry {
 		return Entry{Action: action, Node: node, Peers: peers, Start: getTime(start), End: getTime(end)}
 	}
-	hosts, stores := ListNodes(scenario.Cluster{HostCount: 3}, pki.RoleHost), ListNodes(scenario.Cluster{StoreCount: 3}, pki.RoleStore)
+	hosts, stores := ListNodes(scenario.Cluster{HostCount: 3}, pki.RoleHost), ListNodes(scenario.Cluster{StoreCount: 5}, pki.RoleStore)
 	source, destination, other := hosts[0], hosts[1], hosts[2]
 	reboot := newEntry(scenario.ActionPowerOff, source, 12, 15)
 	reboot.FaultIndex = RebootIndex
@@ -185,19 +205,22 @@ func TestFindOutages(t *testing.T) {
 		"one down, one cutoff": {newEntry(scenario.ActionKill, stores[0], 0, 30), newEntry(scenario.ActionPartition, stores[1], 12, 13, source)},
 	}
 	notExempt := map[string]Log{
-		"before and after":      {newEntry(scenario.ActionKill, source, 0, 9), newEntry(scenario.ActionKill, destination, 21, 30)},
-		"reboot":                {reboot},
-		"other host":            {newEntry(scenario.ActionKill, other, 0, 30), newEntry(scenario.ActionPartition, other, 0, 30, slices.Concat(stores, hosts)...)},
-		"controller":            {newEntry(scenario.ActionKill, NewNode(pki.RoleController, 0), 0, 30)},
-		"delay":                 {newEntry(scenario.ActionDelay, source, 0, 30, slices.Concat(stores, hosts)...)},
-		"one store, twice":      {newEntry(scenario.ActionKill, stores[0], 0, 30), newEntry(scenario.ActionPause, stores[0], 12, 13)},
-		"stores one at a time":  {newEntry(scenario.ActionKill, stores[0], 0, 14), newEntry(scenario.ActionKill, stores[1], 15, 30)},
-		"one store from a host": {newEntry(scenario.ActionPartition, source, 0, 30, stores[0]), newEntry(scenario.ActionPartition, destination, 0, 30, stores[1])},
+		"before and after":       {newEntry(scenario.ActionKill, source, 0, 9), newEntry(scenario.ActionKill, destination, 21, 30)},
+		"stores of two segments": {newEntry(scenario.ActionKill, stores[0], 0, 30), newEntry(scenario.ActionKill, stores[3], 0, 30)},
+		"unrelated store":        {newEntry(scenario.ActionKill, stores[1], 0, 30), newEntry(scenario.ActionKill, stores[4], 0, 30)},
+		"reboot":                 {reboot},
+		"other host":             {newEntry(scenario.ActionKill, other, 0, 30), newEntry(scenario.ActionPartition, other, 0, 30, slices.Concat(stores, hosts)...)},
+		"controller":             {newEntry(scenario.ActionKill, NewNode(pki.RoleController, 0), 0, 30)},
+		"delay":                  {newEntry(scenario.ActionDelay, source, 0, 30, slices.Concat(stores, hosts)...)},
+		"one store, twice":       {newEntry(scenario.ActionKill, stores[0], 0, 30), newEntry(scenario.ActionPause, stores[0], 12, 13)},
+		"stores one at a time":   {newEntry(scenario.ActionKill, stores[0], 0, 14), newEntry(scenario.ActionKill, stores[1], 15, 30)},
+		"one store from a host":  {newEntry(scenario.ActionPartition, source, 0, 30, stores[0]), newEntry(scenario.ActionPartition, destination, 0, 30, stores[1])},
 	}
+	replicaSets := [][]string{{"store-0", "store-1", "store-2"}, {"store-1", "store-2", "store-3"}}
 	for name, log := range exempt {
-		require.NotEmpty(t, log.FindOutages(source.Name, destination.Name, getTime(10), getTime(20)), name)
+		require.NotEmpty(t, log.FindOutages(source.Name, destination.Name, replicaSets, getTime(10), getTime(20)), name)
 	}
 	for name, log := range notExempt {
-		require.Empty(t, log.FindOutages(source.Name, destination.Name, getTime(10), getTime(20)), name)
+		require.Empty(t, log.FindOutages(source.Name, destination.Name, replicaSets, getTime(10), getTime(20)), name)
 	}
 }

@@ -39,6 +39,8 @@ type Config struct {
 	FindLeader func(ctx context.Context) (string, error)
 	// SetStoreRemoved removes a store node, or returns it to service.
 	SetStoreRemoved func(ctx context.Context, name string, isRemoved bool) error
+	// HoldAttempt makes the hosts of the event's attempt wait at phases.
+	HoldAttempt func(ctx context.Context, event fault.PhaseEvent, phases []fault.Phase)
 	// OnFire is called after a fault has been applied to its targets.
 	OnFire func(fired scenario.Fault, targets []Node)
 }
@@ -56,16 +58,16 @@ type Injector struct {
 	log          Log
 	firingCounts []int
 	lastFiringID int
-	// reachedAttempts holds the attempts that have reached each phase.
-	reachedAttempts map[fault.Phase]map[uint64]bool
-	errs            []error
+	// triggers has the phase faults, by index.
+	triggers map[int]*trigger
+	errs     []error
 }
 
 // New returns an Injector for a cluster whose nodes are all up and have no fault.
 func New(ctx context.Context, config Config) *Injector {
 	injector := &Injector{
 		config: config, ctx: ctx, nodes: map[string]*nodeState{},
-		firingCounts: make([]int, len(config.Faults)), reachedAttempts: map[fault.Phase]map[uint64]bool{},
+		firingCounts: make([]int, len(config.Faults)), triggers: map[int]*trigger{},
 	}
 	injector.healCtx, injector.cancelFaults = context.WithCancel(ctx)
 	injector.triggerCtx, injector.cancelTriggers = context.WithCancel(injector.healCtx)
@@ -76,9 +78,9 @@ func New(ctx context.Context, config Config) *Injector {
 			}
 		}
 	}
-	for _, planned := range config.Faults {
+	for faultIndex, planned := range config.Faults {
 		if planned.Phase != "" {
-			injector.reachedAttempts[planned.Phase] = map[uint64]bool{}
+			injector.triggers[faultIndex] = &trigger{pending: map[string]candidate{}}
 		}
 	}
 	return injector
@@ -159,13 +161,6 @@ func (injector *Injector) IsDown(name string) bool {
 	return node.downCount > 0
 }
 
-// GetPhases returns the phases whose events HandlePhase needs.
-func (injector *Injector) GetPhases() []fault.Phase {
-	return slices.DeleteFunc(slices.Clone(fault.Phases), func(phase fault.Phase) bool {
-		return injector.reachedAttempts[phase] == nil
-	})
-}
-
 // StartTimers schedules the faults that have a time, counted from start.
 func (injector *Injector) StartTimers(start time.Time) {
 	for faultIndex, planned := range injector.config.Faults {
@@ -180,29 +175,6 @@ func (injector *Injector) StartTimers(start time.Time) {
 			}
 		})
 	}
-}
-
-// HandlePhase counts an attempt that has reached a phase, and returns once the
-// faults that it triggers are in force.
-func (injector *Injector) HandlePhase(event fault.PhaseEvent) {
-	phase := event.Phase
-	injector.mutex.Lock()
-	attempts := injector.reachedAttempts[phase]
-	if attempts == nil || attempts[event.AttemptID] {
-		injector.mutex.Unlock()
-		return
-	}
-	attempts[event.AttemptID] = true
-	attemptCount := len(attempts)
-	injector.mutex.Unlock()
-
-	var calls sync.WaitGroup
-	for faultIndex, planned := range injector.config.Faults {
-		if planned.Phase == phase && attemptCount%planned.Every == 0 {
-			calls.Go(func() { injector.fire(faultIndex, event) })
-		}
-	}
-	calls.Wait()
 }
 
 // StopTriggers lets no further fault fire. Those in force keep their duration.

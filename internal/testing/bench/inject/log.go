@@ -58,13 +58,10 @@ func (entry *Entry) getUnreachableNodes(host string) []Node {
 	return nil
 }
 
-// FindOutages returns the entries that, at some time from start to end, had
-// source or destination down, the two cut off from each other, or a storage
-// quorum unreachable from either. An attempt with any such entry is exempt.
-//
-// The log does not know where the replicas are, so any two store nodes that
-// are unreachable at the same time count as a lost quorum.
-func (log Log) FindOutages(source, destination string, start, end time.Time) []Entry {
+// FindOutages returns the entries that, at some time from start to end, had source or
+// destination down, the two cut off from each other, or two nodes of one of replicaSets
+// unreachable from either.
+func (log Log) FindOutages(source, destination string, replicaSets [][]string, start, end time.Time) []Entry {
 	var outages []Entry
 	type storeOutage struct {
 		entry Entry
@@ -88,6 +85,9 @@ func (log Log) FindOutages(source, destination string, start, end time.Time) []E
 			// Of two intervals that overlap, one contains the start of the other.
 			if slices.ContainsFunc(storeOutages, func(second storeOutage) bool {
 				return second.store != first.store &&
+					slices.ContainsFunc(replicaSets, func(nodes []string) bool {
+						return slices.Contains(nodes, first.store) && slices.Contains(nodes, second.store)
+					}) &&
 					(first.entry.overlaps(second.entry.Start, second.entry.Start) || second.entry.overlaps(first.entry.Start, first.entry.Start))
 			}) {
 				outages = append(outages, first.entry)

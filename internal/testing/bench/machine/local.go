@@ -115,6 +115,7 @@ type Local struct {
 	ownedDirectories  []string
 	status            *benchpb.MachineStatus
 	operatorDirectory string
+	hasInjector       bool
 	// sessions has the real guests whose clients run on this machine, by VM name.
 	sessions map[string]*realguest.Session
 }
@@ -142,6 +143,15 @@ func StartLocal(config Config, runID uint64) (_ *Local, err error) {
 	if local.Cluster, err = cluster.Start(clusterConfig); err != nil {
 		return nil, err
 	}
+	local.hasInjector, local.status.Settings = clusterConfig.EnableFaults, map[string]*benchpb.RoleSettings{}
+	for _, role := range scenario.Roles {
+		if len(local.Cluster.GetNodes(role)) > 0 {
+			settings := local.Cluster.GetRoleSettings(role)
+			local.status.Settings[string(role)] = &benchpb.RoleSettings{
+				IsTestBuild: settings.IsTestBuild, GoProcessorCount: uint32(settings.GoProcessorCount), CpuCount: uint32(settings.CPUCount), Flags: settings.Flags,
+			}
+		}
+	}
 	if len(local.Cluster.GetNodes(pki.RoleStore)) > 0 {
 		if local.status.StoreFileSystem, err = findFileSystem(clusterConfig.Directory); err != nil {
 			return nil, err
@@ -162,8 +172,10 @@ func mayExceedDefaultHistory(config Config) bool {
 
 func buildClusterConfig(config Config) (cluster.Config, error) {
 	storeCPUs, err := selectStoreCPUs(config.StoreCPUCount)
+	needsInjector := len(config.Scenario.Faults) > 0 || config.Scenario.Storage.Latency > 0 || config.Scenario.Storage.TailProbability > 0
 	clusterConfig := cluster.Config{
-		Size: convertSize(config.Scenario.Cluster), Binary: config.Binary, StoreCPUs: storeCPUs, EnableFaults: true,
+		Size: convertSize(config.Scenario.Cluster), Binary: config.Binary, StoreCPUs: storeCPUs,
+		EnableFaults: needsInjector, OmitReplicaRecords: !needsInjector && config.HistoryDirectory == "",
 		Flags:                map[pki.Role][]string{},
 		TemporaryDirectories: config.temporaryDirectories,
 		OnCrash:              func(_ *cluster.Node, err error) { config.PrintLine("unexpected exit: %v", err) },
@@ -298,7 +310,8 @@ func (local *Local) ApplyAction(ctx context.Context, request *benchpb.NodeAction
 	switch request.Action {
 	case benchpb.NodeAction_NODE_ACTION_SET_FAULTS:
 		settings, err := fault.ParseSettings(request.FaultSettings)
-		if err != nil {
+		// A scenario that needs no injector has only empty settings.
+		if err != nil || !local.hasInjector {
 			return err
 		}
 		return node.UpdateFaults(ctx, func(current *fault.Settings) { *current = settings })

@@ -210,8 +210,10 @@ type FaultPhaseRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Phases          []string               `protobuf:"bytes,1,rep,name=phases,proto3" json:"phases,omitempty"`
 	AnsweredEventId uint64                 `protobuf:"varint,2,opt,name=answered_event_id,json=answeredEventId,proto3" json:"answered_event_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The host reports these without blocking, in events with id zero.
+	NotifiedPhases []string `protobuf:"bytes,3,rep,name=notified_phases,json=notifiedPhases,proto3" json:"notified_phases,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FaultPhaseRequest) Reset() {
@@ -258,6 +260,101 @@ func (x *FaultPhaseRequest) GetAnsweredEventId() uint64 {
 	return 0
 }
 
+func (x *FaultPhaseRequest) GetNotifiedPhases() []string {
+	if x != nil {
+		return x.NotifiedPhases
+	}
+	return nil
+}
+
+type HoldAttemptRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AttemptId     uint64                 `protobuf:"fixed64,1,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
+	Phases        []string               `protobuf:"bytes,2,rep,name=phases,proto3" json:"phases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldAttemptRequest) Reset() {
+	*x = HoldAttemptRequest{}
+	mi := &file_internal_testing_fault_faultpb_fault_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldAttemptRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldAttemptRequest) ProtoMessage() {}
+
+func (x *HoldAttemptRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_testing_fault_faultpb_fault_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldAttemptRequest.ProtoReflect.Descriptor instead.
+func (*HoldAttemptRequest) Descriptor() ([]byte, []int) {
+	return file_internal_testing_fault_faultpb_fault_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *HoldAttemptRequest) GetAttemptId() uint64 {
+	if x != nil {
+		return x.AttemptId
+	}
+	return 0
+}
+
+func (x *HoldAttemptRequest) GetPhases() []string {
+	if x != nil {
+		return x.Phases
+	}
+	return nil
+}
+
+type HoldAttemptResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldAttemptResponse) Reset() {
+	*x = HoldAttemptResponse{}
+	mi := &file_internal_testing_fault_faultpb_fault_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldAttemptResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldAttemptResponse) ProtoMessage() {}
+
+func (x *HoldAttemptResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_testing_fault_faultpb_fault_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldAttemptResponse.ProtoReflect.Descriptor instead.
+func (*HoldAttemptResponse) Descriptor() ([]byte, []int) {
+	return file_internal_testing_fault_faultpb_fault_proto_rawDescGZIP(), []int{5}
+}
+
 type FaultPhaseEvent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	EventId       uint64                 `protobuf:"varint,1,opt,name=event_id,json=eventId,proto3" json:"event_id,omitempty"`
@@ -272,7 +369,7 @@ type FaultPhaseEvent struct {
 
 func (x *FaultPhaseEvent) Reset() {
 	*x = FaultPhaseEvent{}
-	mi := &file_internal_testing_fault_faultpb_fault_proto_msgTypes[4]
+	mi := &file_internal_testing_fault_faultpb_fault_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -284,7 +381,7 @@ func (x *FaultPhaseEvent) String() string {
 func (*FaultPhaseEvent) ProtoMessage() {}
 
 func (x *FaultPhaseEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_testing_fault_faultpb_fault_proto_msgTypes[4]
+	mi := &file_internal_testing_fault_faultpb_fault_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -297,7 +394,7 @@ func (x *FaultPhaseEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FaultPhaseEvent.ProtoReflect.Descriptor instead.
 func (*FaultPhaseEvent) Descriptor() ([]byte, []int) {
-	return file_internal_testing_fault_faultpb_fault_proto_rawDescGZIP(), []int{4}
+	return file_internal_testing_fault_faultpb_fault_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FaultPhaseEvent) GetEventId() uint64 {
@@ -358,10 +455,16 @@ const file_internal_testing_fault_faultpb_fault_proto_rawDesc = "" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x19\n" +
 	"\bdelay_ns\x18\x02 \x01(\x03R\adelayNs\x12%\n" +
 	"\x0eis_partitioned\x18\x03 \x01(\bR\risPartitioned\"\x15\n" +
-	"\x13ApplyFaultsResponse\"W\n" +
+	"\x13ApplyFaultsResponse\"\x80\x01\n" +
 	"\x11FaultPhaseRequest\x12\x16\n" +
 	"\x06phases\x18\x01 \x03(\tR\x06phases\x12*\n" +
-	"\x11answered_event_id\x18\x02 \x01(\x04R\x0fansweredEventId\"\xb4\x01\n" +
+	"\x11answered_event_id\x18\x02 \x01(\x04R\x0fansweredEventId\x12'\n" +
+	"\x0fnotified_phases\x18\x03 \x03(\tR\x0enotifiedPhases\"K\n" +
+	"\x12HoldAttemptRequest\x12\x1d\n" +
+	"\n" +
+	"attempt_id\x18\x01 \x01(\x06R\tattemptId\x12\x16\n" +
+	"\x06phases\x18\x02 \x03(\tR\x06phases\"\x15\n" +
+	"\x13HoldAttemptResponse\"\xb4\x01\n" +
 	"\x0fFaultPhaseEvent\x12\x19\n" +
 	"\bevent_id\x18\x01 \x01(\x04R\aeventId\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\tR\x05phase\x12\x17\n" +
@@ -369,10 +472,11 @@ const file_internal_testing_fault_faultpb_fault_proto_rawDesc = "" +
 	"\n" +
 	"attempt_id\x18\x04 \x01(\x06R\tattemptId\x12\x16\n" +
 	"\x06source\x18\x05 \x01(\tR\x06source\x12 \n" +
-	"\vdestination\x18\x06 \x01(\tR\vdestination2\xb0\x01\n" +
+	"\vdestination\x18\x06 \x01(\tR\vdestination2\x84\x02\n" +
 	"\fFaultService\x12M\n" +
 	"\vApplyFaults\x12\x1b.drainless.v1.FaultSettings\x1a!.drainless.v1.ApplyFaultsResponse\x12Q\n" +
-	"\vWatchPhases\x12\x1f.drainless.v1.FaultPhaseRequest\x1a\x1d.drainless.v1.FaultPhaseEvent(\x010\x01B*Z(drainless/internal/testing/fault/faultpbb\x06proto3"
+	"\vWatchPhases\x12\x1f.drainless.v1.FaultPhaseRequest\x1a\x1d.drainless.v1.FaultPhaseEvent(\x010\x01\x12R\n" +
+	"\vHoldAttempt\x12 .drainless.v1.HoldAttemptRequest\x1a!.drainless.v1.HoldAttemptResponseB*Z(drainless/internal/testing/fault/faultpbb\x06proto3"
 
 var (
 	file_internal_testing_fault_faultpb_fault_proto_rawDescOnce sync.Once
@@ -386,22 +490,26 @@ func file_internal_testing_fault_faultpb_fault_proto_rawDescGZIP() []byte {
 	return file_internal_testing_fault_faultpb_fault_proto_rawDescData
 }
 
-var file_internal_testing_fault_faultpb_fault_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_testing_fault_faultpb_fault_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_testing_fault_faultpb_fault_proto_goTypes = []any{
 	(*FaultSettings)(nil),       // 0: drainless.v1.FaultSettings
 	(*FaultLink)(nil),           // 1: drainless.v1.FaultLink
 	(*ApplyFaultsResponse)(nil), // 2: drainless.v1.ApplyFaultsResponse
 	(*FaultPhaseRequest)(nil),   // 3: drainless.v1.FaultPhaseRequest
-	(*FaultPhaseEvent)(nil),     // 4: drainless.v1.FaultPhaseEvent
+	(*HoldAttemptRequest)(nil),  // 4: drainless.v1.HoldAttemptRequest
+	(*HoldAttemptResponse)(nil), // 5: drainless.v1.HoldAttemptResponse
+	(*FaultPhaseEvent)(nil),     // 6: drainless.v1.FaultPhaseEvent
 }
 var file_internal_testing_fault_faultpb_fault_proto_depIdxs = []int32{
 	1, // 0: drainless.v1.FaultSettings.links:type_name -> drainless.v1.FaultLink
 	0, // 1: drainless.v1.FaultService.ApplyFaults:input_type -> drainless.v1.FaultSettings
 	3, // 2: drainless.v1.FaultService.WatchPhases:input_type -> drainless.v1.FaultPhaseRequest
-	2, // 3: drainless.v1.FaultService.ApplyFaults:output_type -> drainless.v1.ApplyFaultsResponse
-	4, // 4: drainless.v1.FaultService.WatchPhases:output_type -> drainless.v1.FaultPhaseEvent
-	3, // [3:5] is the sub-list for method output_type
-	1, // [1:3] is the sub-list for method input_type
+	4, // 3: drainless.v1.FaultService.HoldAttempt:input_type -> drainless.v1.HoldAttemptRequest
+	2, // 4: drainless.v1.FaultService.ApplyFaults:output_type -> drainless.v1.ApplyFaultsResponse
+	6, // 5: drainless.v1.FaultService.WatchPhases:output_type -> drainless.v1.FaultPhaseEvent
+	5, // 6: drainless.v1.FaultService.HoldAttempt:output_type -> drainless.v1.HoldAttemptResponse
+	4, // [4:7] is the sub-list for method output_type
+	1, // [1:4] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
 	1, // [1:1] is the sub-list for extension extendee
 	0, // [0:1] is the sub-list for field type_name
@@ -418,7 +526,7 @@ func file_internal_testing_fault_faultpb_fault_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_testing_fault_faultpb_fault_proto_rawDesc), len(file_internal_testing_fault_faultpb_fault_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	FaultService_ApplyFaults_FullMethodName = "/drainless.v1.FaultService/ApplyFaults"
 	FaultService_WatchPhases_FullMethodName = "/drainless.v1.FaultService/WatchPhases"
+	FaultService_HoldAttempt_FullMethodName = "/drainless.v1.FaultService/HoldAttempt"
 )
 
 // FaultServiceClient is the client API for FaultService service.
@@ -36,6 +37,8 @@ type FaultServiceClient interface {
 	// zero. A host blocks at each later event until its id is sent back, or the
 	// stream ends. A new stream replaces the previous one.
 	WatchPhases(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[FaultPhaseRequest, FaultPhaseEvent], error)
+	// Makes one attempt block at phases of which the stream is otherwise only notified.
+	HoldAttempt(ctx context.Context, in *HoldAttemptRequest, opts ...grpc.CallOption) (*HoldAttemptResponse, error)
 }
 
 type faultServiceClient struct {
@@ -69,6 +72,16 @@ func (c *faultServiceClient) WatchPhases(ctx context.Context, opts ...grpc.CallO
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type FaultService_WatchPhasesClient = grpc.BidiStreamingClient[FaultPhaseRequest, FaultPhaseEvent]
 
+func (c *faultServiceClient) HoldAttempt(ctx context.Context, in *HoldAttemptRequest, opts ...grpc.CallOption) (*HoldAttemptResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(HoldAttemptResponse)
+	err := c.cc.Invoke(ctx, FaultService_HoldAttempt_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // FaultServiceServer is the server API for FaultService service.
 // All implementations must embed UnimplementedFaultServiceServer
 // for forward compatibility.
@@ -79,6 +92,8 @@ type FaultServiceServer interface {
 	// zero. A host blocks at each later event until its id is sent back, or the
 	// stream ends. A new stream replaces the previous one.
 	WatchPhases(grpc.BidiStreamingServer[FaultPhaseRequest, FaultPhaseEvent]) error
+	// Makes one attempt block at phases of which the stream is otherwise only notified.
+	HoldAttempt(context.Context, *HoldAttemptRequest) (*HoldAttemptResponse, error)
 	mustEmbedUnimplementedFaultServiceServer()
 }
 
@@ -94,6 +109,9 @@ func (UnimplementedFaultServiceServer) ApplyFaults(context.Context, *FaultSettin
 }
 func (UnimplementedFaultServiceServer) WatchPhases(grpc.BidiStreamingServer[FaultPhaseRequest, FaultPhaseEvent]) error {
 	return status.Error(codes.Unimplemented, "method WatchPhases not implemented")
+}
+func (UnimplementedFaultServiceServer) HoldAttempt(context.Context, *HoldAttemptRequest) (*HoldAttemptResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method HoldAttempt not implemented")
 }
 func (UnimplementedFaultServiceServer) mustEmbedUnimplementedFaultServiceServer() {}
 func (UnimplementedFaultServiceServer) testEmbeddedByValue()                      {}
@@ -141,6 +159,24 @@ func _FaultService_WatchPhases_Handler(srv interface{}, stream grpc.ServerStream
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type FaultService_WatchPhasesServer = grpc.BidiStreamingServer[FaultPhaseRequest, FaultPhaseEvent]
 
+func _FaultService_HoldAttempt_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(HoldAttemptRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FaultServiceServer).HoldAttempt(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: FaultService_HoldAttempt_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FaultServiceServer).HoldAttempt(ctx, req.(*HoldAttemptRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // FaultService_ServiceDesc is the grpc.ServiceDesc for FaultService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -151,6 +187,10 @@ var FaultService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ApplyFaults",
 			Handler:    _FaultService_ApplyFaults_Handler,
+		},
+		{
+			MethodName: "HoldAttempt",
+			Handler:    _FaultService_HoldAttempt_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -38,6 +38,7 @@ func Run(directory string) (*Report, error) {
 		report.merge(partialReport)
 	}
 	checkQuorums(replicas, report)
+	report.VotersByDisk = collectVoters(replicas)
 	return report, nil
 }
 

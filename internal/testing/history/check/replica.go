@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"drainless/internal/testing/history"
 	"drainless/internal/testing/history/catalog"
@@ -54,6 +55,7 @@ type member struct {
 	// votes has every fence, and of consecutive writes at one epoch in one
 	// configuration the last.
 	votes []vote
+	voter Voter
 }
 
 // replicaSummary is the result of reading one replica file.
@@ -94,6 +96,7 @@ func checkReplicaFile(path string, report *Report) *replicaSummary {
 		}
 		if record.Replica.IsVoting {
 			state.addVote(newVote(header, record))
+			state.voter.addVote(header.Node, time.Unix(0, int64(record.Time+header.Clock.WallOffset)))
 		}
 		return nil
 	}))

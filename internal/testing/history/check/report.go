@@ -83,6 +83,9 @@ type Report struct {
 	ReadBlockCount         uint64      `json:"blocks_read"`
 	ReplicaWriteCount      uint64      `json:"replica_writes"`
 	ReplicaFenceRaiseCount uint64      `json:"replica_fence_raises"`
+
+	// VotersByDisk has the segments of each disk id, from the replicas' records.
+	VotersByDisk map[uint64][]SegmentVoters `json:"-"`
 }
 
 func newReport() *Report {

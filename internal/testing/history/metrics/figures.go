@@ -30,6 +30,8 @@ type Options struct {
 	Attempts []Attempt
 	// ReportedPauses are those of the guests that keep no history. They have no I/O stall.
 	ReportedPauses []Pause
+	// MayBeEmpty accepts a directory with no history file.
+	MayBeEmpty bool
 }
 
 // Attempt is the controller's account of one handoff attempt.
@@ -44,7 +46,12 @@ type Attempt struct {
 	// SourcePause is the pause as the source measured it. It is used only if the
 	// guest resumed on another machine's clock.
 	SourcePause time.Duration
-	IsExempt    bool
+	// IsExempt is called with the attempt's pause, if it has one. It may be nil.
+	IsExempt func(Pause) bool
+}
+
+func (p *Pause) setExemption(attempts []Attempt) {
+	p.IsExempt = p.AttemptIndex >= 0 && attempts[p.AttemptIndex].IsExempt != nil && attempts[p.AttemptIndex].IsExempt(*p)
 }
 
 // Pause is one pause as the guest recorded it.
@@ -117,7 +124,9 @@ func Compute(directory string, options Options) (*Result, error) {
 		return nil, errors.New("the measurement needs a Start and a later End")
 	}
 	files, err := catalog.Load(directory)
-	if err != nil {
+	if errors.Is(err, catalog.ErrNoFiles) && options.MayBeEmpty {
+		files = &catalog.Catalog{}
+	} else if err != nil {
 		return nil, err
 	}
 	attemptIndexes := map[uint64][]int{}
@@ -144,7 +153,8 @@ func Compute(directory string, options Options) (*Result, error) {
 	}
 	reportedGroups := map[string]*accumulator{}
 	for _, pause := range options.ReportedPauses {
-		pause.isReported, pause.IsExempt = true, options.Attempts[pause.AttemptIndex].IsExempt
+		pause.isReported = true
+		pause.setExemption(options.Attempts)
 		group := getAccumulator(reportedGroups, options.GetGroup(pause.VMName))
 		group.pauses = append(group.pauses, pause)
 	}

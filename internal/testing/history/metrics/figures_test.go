@@ -66,7 +66,7 @@ func TestPausesMatchTheirAttempts(t *testing.T) {
 	g.Pause(5)
 
 	exempt := newAttempt(4, 2100*millisecond, 3*second)
-	exempt.IsExempt = true
+	exempt.IsExempt = func(pause Pause) bool { return pause.HasResumed }
 	result := computeFigures(t, directory,
 		Attempt{VMID: historytest.VMID, GrantNumber: 7},
 		exempt,

@@ -65,6 +65,9 @@ func buildTimeline(boot catalog.Boot, attempts []Attempt, attemptIndexes []int) 
 		if child != nil {
 			offset = linkChild(pauses, incarnation, child, attempts, offset)
 		}
+		for _, pause := range pauses {
+			pause.setExemption(attempts)
+		}
 		t.addMigrations(pauses, attempts, ownIndexes, skew)
 	}
 	t.mergeMigrations()
@@ -113,7 +116,7 @@ func getHandoffPause(pauses []*timedPause) *timedPause {
 func matchAttempts(pauses []*timedPause, child *catalog.Incarnation, attempts []Attempt, attemptIndexes []int) {
 	unmatched := slices.Clone(attemptIndexes)
 	assign := func(pause *timedPause, index int) {
-		pause.AttemptIndex, pause.IsExempt = unmatched[index], attempts[unmatched[index]].IsExempt
+		pause.AttemptIndex = unmatched[index]
 		unmatched = slices.Delete(unmatched, index, index+1)
 	}
 	if last := getHandoffPause(pauses); last != nil && child != nil {
