@@ -47,7 +47,8 @@ type instance struct {
 	output    *outputLog
 	// events is QEMU's second monitor, or nil.
 	events *os.File
-	// machine is constant once Launch or Adopt has returned.
+	// threads and machine are constant once Launch or Adopt has returned.
+	threads processThreads
 	machine *apiv1.QemuMachine
 	console *consoleLog
 	// serial is nil for a QEMU of release 58714f6, and variables without UEFI.
@@ -138,6 +139,7 @@ func (i *instance) startWatching(ctx context.Context, config vmm.Config) error {
 	if err := i.watchPanics(); err != nil {
 		return err
 	}
+	i.threads = i.findThreads(ctx)
 	go i.watchState(config.OnGuestState)
 	if i.serial != nil {
 		go i.watchConsole()
@@ -392,9 +394,6 @@ func (i *instance) Shutdown(ctx context.Context) error {
 	}
 	return nil
 }
-
-// RaisePriority does nothing, because a vCPU thread never yields.
-func (i *instance) RaisePriority() (lower func()) { return func() {} }
 
 func (i *instance) Close() error {
 	err := errors.Join(i.qmp.socket.Close(), i.output.fifo.Close(), i.variables.Close())
