@@ -8,9 +8,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
@@ -33,9 +36,7 @@ func buildBootSector() []byte {
 // requireSpareDescriptors requires that QEMU has inherited a descriptor far above
 // those that it uses, so that its table need not grow in a pause.
 func (v *testVM) requireSpareDescriptors() {
-	pid, err := os.ReadFile(filepath.Join(v.getDirectory(), "qemu.pid"))
-	require.NoError(v.t, err)
-	directory := filepath.Join("/proc", strings.TrimSpace(string(pid)), "fd")
+	directory := filepath.Join("/proc", strconv.Itoa(v.getQEMUPID()), "fd")
 	entries, err := os.ReadDir(directory)
 	require.NoError(v.t, err)
 	require.True(v.t, slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
@@ -43,6 +44,37 @@ func (v *testVM) requireSpareDescriptors() {
 		target, _ := os.Readlink(filepath.Join(directory, entry.Name()))
 		return target == os.DevNull && descriptor > 2*len(entries)
 	}))
+}
+
+func (v *testVM) getQEMUPID() int {
+	text, err := os.ReadFile(filepath.Join(v.getDirectory(), "qemu.pid"))
+	require.NoError(v.t, err)
+	pid, err := strconv.Atoi(strings.TrimSpace(string(text)))
+	require.NoError(v.t, err)
+	return pid
+}
+
+func (v *testVM) waitForNormalPriority() {
+	waitUntil(v.t, "no thread of QEMU has real-time priority", func() bool {
+		threads, err := procfs.AllThreads(v.getQEMUPID())
+		require.NoError(v.t, err)
+		return !slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+			status, _ := thread.Stat() // A thread that has exited has no priority.
+			return status.RTPriority != 0
+		})
+	})
+}
+
+func TestDrainNamesAVMWhoseQEMUDies(t *testing.T) {
+	runOnEachVersion(t, func(t *testing.T, c *testCluster) {
+		pid := c.createVM("dying", 1, "--memory=16MiB").getQEMUPID()
+		require.NoError(t, c.GetNode("host-0").SubscribePhases(t.Context(), []fault.Phase{fault.PhasePrepare}, func(fault.PhaseEvent) {
+			assert.NoError(t, syscall.Kill(pid, syscall.SIGKILL))
+		}))
+		output, err := c.tryCommand("host", "drain", "host-0")
+		require.Error(t, err)
+		require.Contains(t, output, "1 VM was lost during the drain: dying on host-0")
+	})
 }
 
 // A halted guest dirties no page, which is when QEMU would end pre-copy by itself.
@@ -55,6 +87,7 @@ func testHaltedGuest(t *testing.T, c *testCluster) {
 	v := c.createVM("halted", 1, "--attach=boot", "--memory=16MiB")
 	v.migrate()
 	v.requireSpareDescriptors()
+	v.waitForNormalPriority()
 	waitUntil(t, "the boot sector has run", func() bool { return strings.Contains(v.readConsole(), "OK") })
 
 	// The guest must keep running while the destination waits for the store.
@@ -73,6 +106,10 @@ func testHaltedGuest(t *testing.T, c *testCluster) {
 	output, err = c.tryCommand("vm", "create", "missing", "--vmm=qemu", "--accelerator=tcg", "--memory=16MiB", "--kernel=../vmlinuz")
 	require.Error(t, err)
 	require.Contains(t, output, "expected a name without a directory")
+	output, err = c.tryCommand("vm", "create", "refused", "--vmm=qemu", "--host=missing", "--network-config="+imagePath)
+	require.Error(t, err)
+	require.Contains(t, output, `"missing" does not exist`)
+	require.NotContains(t, c.runCommand("disk", "list"), "cloud-init")
 }
 
 func TestGuestWithoutADriverMigrates(t *testing.T) { runOnEachVersion(t, testGuestWithoutADriver) }

@@ -19,7 +19,7 @@ func TestDebianImageIsImportedLoggedIntoAndMigrated(t *testing.T) {
 	require.NoError(t, err, "%s", output)
 	runOnEachVersion(t, func(t *testing.T, c *testCluster) {
 		userDataPath := filepath.Join(t.TempDir(), "user-data")
-		require.NoError(t, os.WriteFile(userDataPath, []byte("\ufeff#cloud-config\r\npassword: example\r\nchpasswd: {expire: false}\r\nssh_genkeytypes: []\r\nlocale: false\r\n"), 0o600))
+		require.NoError(t, os.WriteFile(userDataPath, []byte("\ufeff#cloud-config\r\npassword: example\r\nchpasswd: {expire: false}\r\nssh_genkeytypes: [ed25519]\r\nlocale: false\r\n"), 0o600))
 		c.runCommand("disk", "import", "web-root", filepath.Join(*guestDirectory, "debian.qcow2"))
 		v := c.createVM("web", 2, "--attach=web-root", "--firmware=uefi", "--user-data="+userDataPath)
 		logIn := func() *terminal {

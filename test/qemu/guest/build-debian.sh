@@ -18,7 +18,7 @@ cd "$work_directory"
 mirror=$(apt-get indextargets --format '$(REPO_URI)' 'Label: Debian' | sed -n 1p)
 apt-config dump Acquire::http >apt.conf
 mmdebstrap --quiet --variant=apt --aptopt="$PWD/apt.conf" --dpkgopt=force-unsafe-io \
-  --include=linux-image-cloud-amd64,systemd-sysv,systemd-boot-efi,udev,login,cloud-init bookworm root "$mirror"
+  --include=linux-image-cloud-amd64,systemd-sysv,systemd-boot-efi,udev,dbus,login,e2fsprogs,openssh-client,cloud-init bookworm root "$mirror"
 echo 'LABEL=root / ext4 defaults 0 0' >root/etc/fstab
 
 mkdir -p esp/{EFI/BOOT,loader/entries}
