@@ -147,7 +147,11 @@ func (e *Engine) closeFiles() error {
 // takes one more of each, for the superblock. It does no I/O if nothing is
 // pending. After an error every call fails: a failed sync cannot be retried, so
 // the process must exit and recover from the disk.
-func (e *Engine) Commit() (Position, error) {
+func (e *Engine) Commit() (Position, error) { return e.CommitAndNotify(func() {}) }
+
+// CommitAndNotify is Commit. Before any I/O it calls onSealed, from which point mutations
+// join the next commit. onSealed must not commit.
+func (e *Engine) CommitAndNotify(onSealed func()) (Position, error) {
 	e.commitMutex.Lock()
 	defer e.commitMutex.Unlock()
 	e.mutex.Lock()
@@ -159,7 +163,9 @@ func (e *Engine) Commit() (Position, error) {
 	e.recordCommitSize(e.log.pendingBytes)
 	commit, hasFullParity := e.log.commit, e.canUseFullParity()
 	e.log.sealCommit(position, hasFullParity)
+	e.publishWriteLoad()
 	e.mutex.Unlock()
+	onSealed()
 	err := e.log.flushCommit()
 	e.mutex.Lock()
 	if err == nil && !hasFullParity {

@@ -32,7 +32,8 @@ func newFullLog(t *testing.T) *fullLog {
 
 // tryWrite writes the next version of one block, once maintenance has caught up.
 func (l *fullLog) tryWrite(block uint64, purpose Purpose) error {
-	if l.sequence++; l.sequence%8 == 0 || l.IsCongested() {
+	_, spareFileCount := l.GetWriteLoad()
+	if l.sequence++; l.sequence%8 == 0 || spareFileCount <= 0 {
 		runUntilIdle(l.t, l.Engine)
 	}
 	write := newWrite(testKey, Extent{newVersion(1, l.sequence), block, 1, false})

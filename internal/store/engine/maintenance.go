@@ -1,11 +1,12 @@
 package engine
 
-import "errors"
+import (
+	"errors"
+	"math"
+	"sync/atomic"
+)
 
 const (
-	// maxPendingBytes is the size of the open commit from which writers should
-	// wait. It bounds memory, and the time that a fence spends behind data.
-	maxPendingBytes = 4 << 20
 	// stepBytes is about the most that one step of a checkpoint appends.
 	stepBytes = 256 << 10
 	// zeroFillCommitBytes is the mean commit size below which new files are
@@ -46,6 +47,8 @@ type maintenance struct {
 	maintenanceBytes, previousWriteBytes int
 	meanCommitBytes                      int
 	movedPageCount, checkpointCount      uint64
+	// These are the results of GetWriteLoad.
+	pendingWriteBytes, spareFileCount atomic.Int64
 }
 
 func (m *maintenance) recordCommitSize(commitBytes int) {
@@ -121,20 +124,26 @@ func (e *Engine) getSlack() float64 {
 	return max(0, 1-max(usedSpace, usedSpares, 0)/maxPacedFraction)
 }
 
-// IsCongested reports whether writers of data should wait for the next Commit or
-// Maintain. Writing regardless is correct, but lets memory and files grow.
-func (e *Engine) IsCongested() bool {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.log.pendingBytes-e.maintenanceBytes >= maxPendingBytes {
-		return true
-	}
+// GetWriteLoad returns the size of the writes in the open commit, and the number of files
+// that writers of data may fill before they should wait for Maintain. Writing regardless is
+// correct, but lets the files grow. It takes no lock, and has the values of the latest write,
+// commit or Maintain.
+func (e *Engine) GetWriteLoad() (pendingBytes, spareFileCount int) {
+	return int(e.pendingWriteBytes.Load()), int(e.spareFileCount.Load())
+}
+
+func (e *Engine) publishWriteLoad() {
+	awaitsCompaction := e.isCompactionBehind()
 	if e.files.isFull {
 		// The file that compaction is freeing comes sooner than the retry after ErrFull.
-		isFreeingFile := len(e.files.retired) > 0 || e.compaction.victim != nil && len(e.files.free) >= e.getMetadataReserve()
-		return isFreeingFile && len(e.files.free) <= e.getDataReserve()
+		awaitsCompaction = len(e.files.retired) > 0 || e.compaction.victim != nil && len(e.files.free) >= e.getMetadataReserve()
 	}
-	return e.isCompactionBehind() && len(e.files.free) <= e.getDataReserve()
+	spareFileCount := math.MaxInt
+	if awaitsCompaction {
+		spareFileCount = len(e.files.free) - e.getDataReserve()
+	}
+	e.pendingWriteBytes.Store(int64(e.log.pendingBytes - e.maintenanceBytes))
+	e.spareFileCount.Store(int64(spareFileCount))
 }
 
 // Maintain does one bounded step of deletion, checkpointing, compaction and creating
@@ -147,6 +156,7 @@ func (e *Engine) Maintain() (bool, error) {
 	availableBytes, stepErrors := e.files.system.GetAvailableBytes()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	defer e.publishWriteLoad()
 	if e.failure != nil {
 		return false, e.failure
 	}

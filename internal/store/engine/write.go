@@ -44,6 +44,7 @@ func (e *Engine) storeWrites(key SegmentKey, writes []Write, isSettled bool) (po
 	defer copier.finishCopies()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	defer e.publishWriteLoad()
 	for index := range writes {
 		if err := e.storeWrite(key, &writes[index], isSettled, copier); err != nil {
 			e.space.countRefusal(writes[index].Purpose, err)

@@ -51,6 +51,8 @@ type Config struct {
 	// goroutine. It is called with no lock held and may block. If it is nil,
 	// Handle reads inline.
 	RunRead func(*ReadJob)
+	// OnReadFinished is called by each Run, with no lock held, once GetReadingBytes has fallen. It may be nil.
+	OnReadFinished func()
 	// Recorder and Logger may be nil.
 	Recorder Recorder
 	Logger   *slog.Logger
@@ -83,6 +85,9 @@ type Node struct {
 	scrubber        scrubber
 	// changedSegments waits for the repairer, and changedReports for TakeChangedReports.
 	changedSegments, changedReports segmentList
+
+	// readingBytes is the sum of Connection.readingBytes.
+	readingBytes atomic.Int64
 
 	acceptedWriteCount, staleWriteCount, fenceCount atomic.Uint64
 	repairedBlockCount, corruptBlockCount           atomic.Uint64

@@ -61,7 +61,7 @@ func (h *handler) newReadJob(request *wire.Message, s *segment) *ReadJob {
 func (h *handler) runReads() {
 	for _, j := range h.readJobs {
 		if runRead := h.node.config.RunRead; runRead != nil && j.pending.NeedsIO() {
-			h.readingBytes.Add(j.reply.getMemoryBytes())
+			h.addReadingBytes(j.reply.getMemoryBytes())
 			runRead(j)
 		} else {
 			h.replies = append(h.replies, j.finish())
@@ -77,9 +77,20 @@ func (j *ReadJob) GetPendingRead() engine.PendingRead { return j.pending }
 func (j *ReadJob) Run() {
 	connection, reservedBytes := j.connection, j.reply.getMemoryBytes()
 	replies := [...]heldReply{j.finish()}
-	connection.readingBytes.Add(-reservedBytes)
+	connection.addReadingBytes(-reservedBytes)
 	connection.queueReplies(replies[:])
+	if onFinished := connection.node.config.OnReadFinished; onFinished != nil {
+		onFinished()
+	}
 }
+
+func (c *Connection) addReadingBytes(delta int64) {
+	c.readingBytes.Add(delta)
+	c.node.readingBytes.Add(delta)
+}
+
+// GetReadingBytes returns the memory of the replies whose ReadJob has not finished.
+func (n *Node) GetReadingBytes() int { return int(n.readingBytes.Load()) }
 
 // finish returns the reply and recycles the job.
 func (j *ReadJob) finish() heldReply {

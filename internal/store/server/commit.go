@@ -25,13 +25,12 @@ const (
 func (d *daemon) runCommits(ctx context.Context) error {
 	for {
 		d.health.commit.start()
-		position, err := d.engine.Commit()
+		position, err := d.engine.CommitAndNotify(d.writes.notifyCapacity)
 		d.health.commit.stop()
 		if err != nil {
 			return err
 		}
 		d.maintenanceSignal.raise()
-		d.progress.notifyAll()
 		d.replicas.NotifyDurable(position)
 		select {
 		case <-ctx.Done():
@@ -62,7 +61,7 @@ func (d *daemon) runMaintenance(ctx context.Context) {
 			hasProgressed, err = d.engine.Maintain()
 			stepDuration = clock.Now() - startTime
 		}
-		d.progress.notifyAll()
+		d.writes.notifyCapacity()
 		if err != nil && time.Since(lastErrorTime) > confirmInterval {
 			d.logger.Error("log maintenance failed", "error", err)
 			lastErrorTime = time.Now()

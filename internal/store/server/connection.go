@@ -6,31 +6,34 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/fairqueue"
 	"drainless/internal/store/link"
 	"drainless/internal/store/replica"
 	"drainless/internal/store/wire"
 )
 
+// The node stops reading a connection whose requests in the schedulers take maxWaitingBytes,
+// or minWaitingBytes once those of all connections take maxNodeWaitingBytes.
 const (
-	// maxQueuedBytes is the memory of a connection's unsent replies from which the
-	// node stops reading its requests.
-	maxQueuedBytes = 8 << 20
-	// maxGroupBytes bounds the payload that is read or written between two checks
-	// of the limits.
-	maxGroupBytes = 1 << 20
+	minWaitingBytes     = 256 << 10
+	maxWaitingBytes     = 4 << 20
+	maxNodeWaitingBytes = 256 << 20
 )
 
-// connection is one incoming connection from a host or a peer. It waits only for
-// its own replies to drain and for the engine, never for another connection.
+// connection is one incoming connection from a host or a peer. Its reader waits only
+// for its own requests and replies to drain, never for another connection.
 type connection struct {
 	daemon  *daemon
 	link    *link.Conn
 	replica *replica.Connection
-	// drained fires when replies have been collected.
+	// waitingBytes is the memory of its requests in the schedulers.
+	waitingBytes atomic.Int64
+	// drained fires when replies have been collected or waiting requests handled.
 	drained broadcast
 }
 
@@ -58,6 +61,7 @@ func (d *daemon) serveConnection(ctx context.Context, socket transport.Conn) {
 	}
 	c := &connection{daemon: d, link: link.Accept(socket)}
 	c.replica = d.replicas.Accept(role, peer.Name, c.link.Wake)
+	defer d.reads.notifyCapacity()
 	defer c.replica.Close()
 	defer context.AfterFunc(ctx, c.link.Close)()
 	err := c.link.Serve(c, func(requests []wire.Message) { c.receive(ctx, requests) })
@@ -68,8 +72,11 @@ func (d *daemon) serveConnection(ctx context.Context, socket transport.Conn) {
 
 // Collect implements wire.Source.
 func (c *connection) Collect(batch []wire.Message) []wire.Message {
-	batch = c.replica.Collect(batch)
-	c.drained.notifyAll()
+	previousCount := len(batch)
+	if batch = c.replica.Collect(batch); len(batch) > previousCount {
+		c.drained.notifyAll()
+		c.daemon.reads.notifyCapacity()
+	}
 	return batch
 }
 
@@ -81,16 +88,26 @@ func (c *connection) receive(ctx context.Context, requests []wire.Message) {
 	if controlCount > 0 {
 		c.replica.Handle(requests[:controlCount])
 	}
-	for requests = requests[controlCount:]; ; {
-		c.drained.waitWhile(c.link.Done(), c.isBacklogged)
-		if len(requests) == 0 {
-			return
-		}
-		requests = c.handleDataGroup(ctx, requests)
-	}
+	c.scheduleData(requests[controlCount:])
+	c.drained.waitWhile(c.link.Done(), c.isBacklogged)
 }
 
-func (c *connection) isBacklogged() bool { return c.replica.GetQueuedBytes() >= maxQueuedBytes }
+func (c *connection) getReplyCapacity() fairqueue.Capacity {
+	return replyLimits.getCapacity(c.replica.GetQueuedBytes(), false)
+}
+
+func (c *connection) isBacklogged() bool {
+	limitBytes := int64(maxWaitingBytes)
+	if c.daemon.waitingBytes.Load() >= maxNodeWaitingBytes {
+		limitBytes = minWaitingBytes
+	}
+	return c.waitingBytes.Load() >= limitBytes || c.getReplyCapacity().Sparse <= 0
+}
+
+func (c *connection) addWaitingBytes(delta int64) {
+	c.waitingBytes.Add(delta)
+	c.daemon.waitingBytes.Add(delta)
+}
 
 // moveControlFirst moves fences and the other requests without host data to the
 // front, and returns their number. Both parts keep their order.
@@ -109,46 +126,48 @@ func moveControlFirst(requests []wire.Message) (controlCount int) {
 	return controlCount
 }
 
-// handleDataGroup handles about maxGroupBytes of reads and writes, once the
-// engine has room for the writes, and returns the remaining requests.
-func (c *connection) handleDataGroup(ctx context.Context, requests []wire.Message) []wire.Message {
-	count, groupBytes, hasWrite := 0, 0, false
-	for ; count < len(requests) && groupBytes < maxGroupBytes; count++ {
-		request := &requests[count]
-		hasWrite = hasWrite || request.Kind != wire.KindRead
-		if request.Kind != wire.KindZero {
-			groupBytes += int(request.BlockCount) * vdisk.BlockBytes
-		}
+// scheduleData handles the reads and writes that need not wait, and queues the others.
+func (c *connection) scheduleData(requests []wire.Message) {
+	d := c.daemon
+	isCPUBound := d.isCPUBound.Load()
+	requests, readCost := d.reads.admitRequests(c, requests, isCPUBound)
+	requests, writeCost := d.writes.admitRequests(c, requests, isCPUBound)
+	if len(requests) > 0 {
+		c.replica.Handle(requests)
 	}
-	select {
-	case <-c.link.Done():
-		omitPayloads(requests[:count])
-	default:
-	}
-	if hasWrite {
-		c.daemon.progress.waitWhile(ctx.Done(), c.daemon.engine.IsCongested)
-	}
-	c.replica.Handle(requests[:count])
-	return requests[count:]
+	d.reads.finishAdmitted(readCost)
+	d.writes.finishAdmitted(writeCost)
 }
 
-// omitPayloads makes reads whose replies will be discarded skip the disk. They
+// handleQueued handles requests that have left a scheduler.
+func (c *connection) handleQueued(requests []wire.Message) {
+	memoryBytes := countMemoryBytes(requests)
+	c.omitUnusedPayloads(requests)
+	c.replica.Handle(requests)
+	c.addWaitingBytes(-memoryBytes)
+	c.drained.notifyAll()
+}
+
+// omitUnusedPayloads makes the reads of an ended connection skip the disk. They
 // still raise the fence.
-func omitPayloads(requests []wire.Message) {
-	for i := range requests {
-		requests[i].Flags &^= wire.FlagData
+func (c *connection) omitUnusedPayloads(requests []wire.Message) {
+	select {
+	case <-c.link.Done():
+		for i := range requests {
+			requests[i].Flags &^= wire.FlagData
+		}
+	default:
 	}
 }
 
 // HandleDelayed implements DelayedConnection. Its caller serves
-// all connections, so it does not wait for replies to drain: the reader of a
+// all connections, so it does not wait for anything to drain: the reader of a
 // backlogged connection has stopped admitting requests.
-func (c *connection) HandleDelayed(ctx context.Context, requests []wire.Message) {
+func (c *connection) HandleDelayed(_ context.Context, requests []wire.Message) {
 	if !requests[0].Kind.IsData() {
 		c.replica.Handle(requests)
 		return
 	}
-	for len(requests) > 0 {
-		requests = c.handleDataGroup(ctx, requests)
-	}
+	c.omitUnusedPayloads(requests)
+	c.scheduleData(requests)
 }

@@ -25,6 +25,7 @@ func (d *daemon) registerMetrics() {
 			statistics, status := d.engine.GetStatistics(), d.health.getStatus()
 			gauges.Write("store_full", "1 while writes wait for space.", telemetry.ConvertBool(status.isFull))
 			gauges.Write("store_disk_failing", "1 while the disk hangs or its reads fail.", telemetry.ConvertBool(status.diskError != ""))
+			gauges.Write("store_waiting_bytes", "Memory of the reads and writes that wait in the fair queues.", float64(d.waitingBytes.Load()))
 			gauges.Write("store_used_bytes", "Live data and its index, without garbage.", float64(statistics.UsedBytes))
 			gauges.Write("store_capacity_bytes", "Log files and free space, without the fixed reserve.", float64(statistics.CapacityBytes))
 			gauges.Write("store_live_bytes", "Data of all stored versions.", float64(statistics.LiveBytes))

@@ -1,7 +1,7 @@
 // Package server is the store daemon. It gives the replica state machine and the
 // engine their goroutines, sockets, files and clock.
 //
-// Each connection has a reader, which handles requests, and a writer, which
+// Each connection has a reader, which handles or queues requests, and a writer, which
 // collects replies. One goroutine commits the engine's log, one maintains it,
 // one ticks the replicas, one talks to the controller, and three watch the disk.
 package server
@@ -11,6 +11,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -33,8 +34,11 @@ type daemon struct {
 	health     health
 
 	commitSignal, maintenanceSignal, incarnationSignal signal
-	// progress fires after each commit and each step of maintenance.
-	progress broadcast
+
+	reads, writes *scheduler
+	// waitingBytes is the sum of connection.waitingBytes.
+	waitingBytes atomic.Int64
+	isCPUBound   atomic.Bool
 }
 
 // Run serves until ctx ends, and then returns nil. It returns an error if the
@@ -74,6 +78,8 @@ func (d *daemon) runReplicas(ctx context.Context) (err error) {
 	}
 	defer d.readQueue.Close()
 	replicaConfig.RunRead = func(job *replica.ReadJob) { d.readQueue.Submit(job) }
+	d.createSchedulers()
+	replicaConfig.OnReadFinished = d.reads.notifyCapacity
 	dialer := link.NewDialer(config.Transport, d.logger)
 	replicaConfig.Dial = dialer.Dial
 	defer dialer.Close()
@@ -81,6 +87,8 @@ func (d *daemon) runReplicas(ctx context.Context) (err error) {
 		return err
 	}
 	defer d.replicas.Close()
+	defer d.reads.stopWorkers()
+	defer d.writes.stopWorkers()
 	d.registerMetrics()
 	return d.serve(ctx)
 }
@@ -101,7 +109,7 @@ func (d *daemon) serve(ctx context.Context) error {
 	}
 	group.Go(func() error { return d.runCommits(ctx) })
 	group.Go(func() error { d.runMaintenance(ctx); return nil })
-	group.Go(func() error { runPeriodically(ctx, replica.TickInterval, func() { d.replicas.Tick() }); return nil })
+	group.Go(func() error { d.runTicks(ctx); return nil })
 	group.Go(func() error { d.monitorLatency(ctx); return nil })
 	group.Go(func() error { d.monitorSpace(ctx); return nil })
 	group.Go(func() error { d.probeDisk(ctx); return nil })
