@@ -29,6 +29,8 @@ type lane struct {
 	// queue has the unsent operations. It is empty unless the link is up.
 	queue         operationList
 	trailingBytes int64
+	// deficitBytes is what remains of the lane's turn. It is negative after a large write.
+	deficitBytes int
 	// avoidUntil is the time until which reads prefer another node's payload.
 	avoidUntil time.Duration
 	// disconnectTime is when the link last went down.
@@ -48,7 +50,7 @@ func (l *lane) markReady(class priority) {
 func (l *lane) enqueue(send *listNode) {
 	if l.state == linkUp && !send.isLinked() && (!send.operation.isLost || l.peer.link.GetVersion() > wire.MinProtocolVersion) {
 		l.queue.pushBack(send)
-		l.markReady(priorityData)
+		l.markReady(l.getDataPriority())
 	}
 }
 
@@ -81,21 +83,6 @@ func (l *lane) dequeue(send *listNode) {
 func (l *lane) abandonQueue() {
 	l.queue.reset()
 	l.addTrailingBytes(-l.trailingBytes)
-}
-
-func (l *lane) collectData(batch []wire.Message, remainingBytes *int) []wire.Message {
-	for send := l.queue.getFront(); send != nil; send = l.queue.getFront() {
-		if len(batch) == cap(batch) || *remainingBytes <= 0 {
-			l.markReady(priorityData)
-			break
-		}
-		batch = batch[:len(batch)+1]
-		message := &batch[len(batch)-1]
-		l.attachment.session.buildDataRequest(message, send.operation, send.operation.getSlot(send))
-		*remainingBytes -= message.GetPayloadBytes()
-		l.dequeue(send)
-	}
-	return batch
 }
 
 func (l *lane) collectControl(batch []wire.Message) []wire.Message {

@@ -23,17 +23,8 @@ const (
 	linkDown
 )
 
-// priority selects one of a peer's queues of ready lanes.
-type priority uint8
-
-const (
-	priorityControl priority = iota
-	priorityData
-	priorityCount
-)
-
-// peer is the wire.Endpoint of the link to one store node. It serves the lanes
-// of the attachments round robin, all control messages ahead of all data.
+// peer is the wire.SplitEndpoint of the link to one store node. It serves the lanes
+// of the attachments by deficit round robin, all control messages ahead of all data.
 type peer struct {
 	node, address string
 	link          wire.Link
@@ -41,8 +32,8 @@ type peer struct {
 	closeDeadline time.Duration
 	// trailingBytes is the sum of lane.trailingBytes.
 	trailingBytes atomic.Int64
-	// finished is the spare list of Receive.
-	finished []*vdisk.Request
+	// isBulkTurn belongs to the caller of Collect.
+	isBulkTurn bool
 
 	mutex      sync.Mutex
 	state      linkState
@@ -79,26 +70,6 @@ func (p *peer) findLane(attachmentID uint32) *lane {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.lanes[attachmentID]
-}
-
-func (p *peer) pushReadyLane(l *lane, class priority) {
-	p.mutex.Lock()
-	p.readyLanes[class] = append(p.readyLanes[class], l)
-	p.mutex.Unlock()
-	p.link.Wake()
-}
-
-func (p *peer) popReadyLane() (*lane, priority) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for class, ready := range p.readyLanes {
-		if len(ready) > 0 {
-			l := ready[0]
-			p.readyLanes[class] = slices.Delete(ready, 0, 1)
-			return l, priority(class)
-		}
-	}
-	return nil, 0
 }
 
 func (p *peer) pushFinalMessage(message wire.Message) {
@@ -142,31 +113,6 @@ func (p *peer) SetConnected(isConnected bool) {
 	}
 }
 
-// Collect implements wire.Source.
-func (p *peer) Collect(batch []wire.Message) []wire.Message {
-	firstIndex, remainingBytes := len(batch), wire.MaxBatchBytes
-	for len(batch) < cap(batch) && remainingBytes > 0 {
-		l, class := p.popReadyLane()
-		if l == nil {
-			break
-		}
-		l.attachment.mutex.Lock()
-		l.isReady[class] = false
-		if class == priorityControl {
-			batch = l.collectControl(batch)
-		} else {
-			batch = l.collectData(batch, &remainingBytes)
-		}
-		l.attachment.mutex.Unlock()
-	}
-	for index := firstIndex; index < len(batch); index++ {
-		if batch[index].Kind == wire.KindWrite {
-			addChecksums(&batch[index])
-		}
-	}
-	return p.collectFinalMessages(batch)
-}
-
 // Receive implements wire.Endpoint.
 func (p *peer) Receive(replies []wire.Message) {
 	for len(replies) > 0 {
@@ -201,8 +147,12 @@ func (p *peer) deliverReplies(l *lane, replies []wire.Message) {
 			l.attachment.handleReply(l, &replies[index])
 		}
 	}
-	p.finished = l.attachment.unlockAndNotify(p.finished)
+	spare := finishedListPool.Get().(*[]*vdisk.Request)
+	*spare = l.attachment.unlockAndNotify(*spare)
+	finishedListPool.Put(spare)
 }
+
+var finishedListPool = sync.Pool{New: func() any { return new([]*vdisk.Request) }}
 
 func hasValidChecksums(reply *wire.Message) bool {
 	if reply.Data == nil {

@@ -133,6 +133,7 @@ func (l *lane) advanceEcho() {
 		l.echo = echoAnswered
 	default:
 		l.echo = echoQueued
+		l.peer.wakeLink(priorityBulk) // A replay must find the bulk connection open.
 		l.markReady(priorityControl)
 	}
 }

@@ -33,6 +33,9 @@ type Conn struct {
 	writer   *frame.Writer
 	liveness liveness
 	schedule *flushSchedule
+	// processID is that of the acceptor. A dialer knows it once identified is closed.
+	processID  uint64
+	identified chan struct{}
 	// wakeSignal has capacity 1, so any number of calls of Wake cost one wake-up.
 	wakeSignal chan struct{}
 	ctx        context.Context
@@ -40,7 +43,7 @@ type Conn struct {
 }
 
 func newConn(socket transport.Conn, dialerName string, isDialer bool, wakeSignal chan struct{}) *Conn {
-	c := &Conn{socket: socket, wakeSignal: wakeSignal, liveness: liveness{isDialer: isDialer}}
+	c := &Conn{socket: socket, wakeSignal: wakeSignal, identified: make(chan struct{}), liveness: liveness{isDialer: isDialer}}
 	c.version = Protocol.SelectVersion(socket.NegotiatedProtocol())
 	c.schedule = newFlushSchedule(dialerName, c.Wake)
 	stream := &observedStream{socket: socket, liveness: &c.liveness}
@@ -52,7 +55,9 @@ func newConn(socket transport.Conn, dialerName string, isDialer bool, wakeSignal
 // Accept returns the store node's side of an incoming connection. It does no
 // I/O. The caller must call Serve or Close.
 func Accept(socket transport.Conn) *Conn {
-	return newConn(socket, socket.Peer().Name, false, make(chan struct{}, 1))
+	c := newConn(socket, socket.Peer().Name, false, make(chan struct{}, 1))
+	c.processID = processID
+	return c
 }
 
 // Serve sends the replies of source and passes requests to receive, until the
@@ -142,7 +147,7 @@ func (c *Conn) writePending(encoder *wire.Encoder, source wire.Source) (err erro
 	for err == nil {
 		batch := storage[:0]
 		if c.liveness.isPingDue.Swap(false) {
-			batch = append(batch, c.liveness.newPing())
+			batch = append(batch, c.newPing())
 		}
 		if batch = source.Collect(batch); len(batch) == 0 {
 			if !c.schedule.shouldFlush() {
@@ -184,10 +189,8 @@ func (c *Conn) deliverBatch(decoder *wire.Decoder, kind byte, payload []byte, re
 			break
 		}
 		if message.Kind == wire.KindPing && message.ID == 0 {
+			c.handlePing(message)
 			message.Release()
-			if !c.liveness.isDialer {
-				c.requestPing()
-			}
 		} else {
 			count++
 		}

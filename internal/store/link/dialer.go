@@ -44,7 +44,10 @@ func NewDialer(nodeTransport *transport.Transport, logger *slog.Logger) *Dialer 
 // Dial implements wire.Dialer.
 func (d *Dialer) Dial(node, address string, endpoint wire.Endpoint) wire.Link {
 	ctx, cancel := context.WithCancel(d.ctx)
-	l := &outgoingLink{dialer: d, node: node, address: address, endpoint: endpoint, wakeSignal: make(chan struct{}, 1), cancel: cancel}
+	l := &outgoingLink{
+		dialer: d, node: node, address: address, endpoint: endpoint, cancel: cancel,
+		wakeSignal: make(chan struct{}, 1), bulkWakeSignal: make(chan struct{}, 1),
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if ctx.Err() == nil {
@@ -65,10 +68,12 @@ type outgoingLink struct {
 	dialer        *Dialer
 	node, address string
 	endpoint      wire.Endpoint
-	// wakeSignal is shared by the successive connections.
-	wakeSignal chan struct{}
-	cancel     context.CancelFunc
-	version    atomic.Uint32
+	// The signals are shared by the successive connections.
+	wakeSignal, bulkWakeSignal chan struct{}
+	// isSplit is true once the current connection has a bulk connection.
+	isSplit atomic.Bool
+	cancel  context.CancelFunc
+	version atomic.Uint32
 }
 
 func (l *outgoingLink) Wake()  { signalWake(l.wakeSignal) }
@@ -109,19 +114,32 @@ func (l *outgoingLink) maintain(ctx context.Context) {
 
 // runConnection makes one connection and returns the cause of its end.
 func (l *outgoingLink) runConnection(ctx context.Context, onConnected func()) error {
+	conn, err := l.connect(ctx, l.wakeSignal)
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, conn.Close)()
+	l.version.Store(conn.version)
+	onConnected()
+	if endpoint, canSplit := l.endpoint.(wire.SplitEndpoint); canSplit && conn.version > wire.MinProtocolVersion {
+		return l.runSplit(conn, endpoint)
+	}
+	return conn.run(l.endpoint, l.endpoint.Receive)
+}
+
+// connect returns a connection that has exchanged its preambles. ctx bounds only the call.
+func (l *outgoingLink) connect(ctx context.Context, wakeSignal chan struct{}) (*Conn, error) {
 	deadline := time.Now().Add(connectTimeout)
 	dialContext, cancel := context.WithDeadline(ctx, deadline)
 	socket, err := l.dialer.transport.Dial(dialContext, l.address, pki.RoleStore, l.node)
 	cancel()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	conn := newConn(socket, l.dialer.transport.Identity().Name, true, l.wakeSignal)
+	conn := newConn(socket, l.dialer.transport.Identity().Name, true, wakeSignal)
 	defer context.AfterFunc(ctx, conn.Close)()
 	if err := conn.exchangePreambles(deadline); err != nil {
-		return conn.fail(err)
+		return nil, conn.fail(err)
 	}
-	l.version.Store(conn.version)
-	onConnected()
-	return conn.run(l.endpoint, l.endpoint.Receive)
+	return conn, nil
 }

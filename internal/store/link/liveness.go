@@ -5,8 +5,6 @@ import (
 	"io"
 	"sync/atomic"
 	"time"
-
-	"drainless/internal/store/wire"
 )
 
 // Silence is counted in ticks, not in elapsed time, so a process that was
@@ -53,13 +51,6 @@ func (l *liveness) recordTick() (shouldPing bool, err error) {
 		return false, fmt.Errorf("peer has sent nothing for %s", time.Duration(maxSilentTicks)*tickInterval)
 	}
 	return shouldPing, nil
-}
-
-func (l *liveness) newPing() wire.Message {
-	if l.isDialer {
-		return wire.Message{Kind: wire.KindPing}
-	}
-	return wire.Message{Kind: wire.KindPing, Flags: wire.FlagReply}
 }
 
 func (c *Conn) requestPing() {

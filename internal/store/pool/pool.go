@@ -21,7 +21,7 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// Pool has the attachments of one host, which share one connection per store
+// Pool has the attachments of one host, which share one link per store
 // node. It is safe for concurrent use.
 type Pool struct {
 	client *client.Client

@@ -57,7 +57,7 @@ func (h *handler) serveHostRequest(request *wire.Message, s *segment, grant *vdi
 	if request.Kind == wire.KindRegister {
 		status, err = s.registerGrant(grant)
 	} else if status, err = s.admitEpoch(request, grant); status == wire.StatusOK {
-		s.lag.setConnection(h.isClosed, s.watermark)
+		s.lag.setConnection(h.isClosed, request, s.watermark)
 	}
 	switch {
 	case err != nil:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/wire"
 )
 
 const (
@@ -34,6 +35,7 @@ type lagTracker struct {
 	// watermark of its first request: no write up to that version follows on it.
 	isConnectionClosed *atomic.Bool
 	connectWatermark   vdisk.Version
+	connectionEpoch    vdisk.Epoch
 }
 
 type sequenceRun struct{ first, last uint64 }
@@ -46,10 +48,13 @@ func (l *lagTracker) markBehind() {
 
 func (l *lagTracker) hasGap() bool { return l.complete.Less(l.gapWatermark) }
 
-func (l *lagTracker) setConnection(isClosed *atomic.Bool, watermark vdisk.Version) {
-	if isClosed != l.isConnectionClosed {
+// setConnection ignores a bulk connection, which ends with its primary one and carries no fence.
+func (l *lagTracker) setConnection(isClosed *atomic.Bool, request *wire.Message, watermark vdisk.Version) {
+	mayBeBulk := request.Kind.IsData() && request.Epoch == l.connectionEpoch && l.isConnectionClosed != nil && !l.isConnectionClosed.Load()
+	if isClosed != l.isConnectionClosed && !mayBeBulk {
 		l.isConnectionClosed, l.connectWatermark = isClosed, watermark
 	}
+	l.connectionEpoch = request.Epoch
 }
 
 // addWrite records a write that a host has stored.

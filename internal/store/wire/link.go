@@ -42,3 +42,21 @@ type Link interface {
 // Dialer returns a Link that connects to a store node in the background, and
 // reconnects until Close. It neither blocks nor calls endpoint before it returns.
 type Dialer func(node, address string, endpoint Endpoint) Link
+
+// SplitEndpoint is an Endpoint that separates its bulk requests from the others, so that a
+// SplitLink can keep them, and their replies, out of the others' socket buffers.
+// Two calls of Receive may run concurrently.
+type SplitEndpoint interface {
+	Endpoint
+	// CollectSparse and CollectBulk together yield what Collect would, and may run concurrently.
+	CollectSparse(batch []Message) []Message
+	CollectBulk(batch []Message) []Message
+}
+
+// SplitLink is a Link that may add a second connection for the bulk requests of a
+// SplitEndpoint. Both reach the same process, and count as one for SetConnected.
+type SplitLink interface {
+	Link
+	// WakeBulk announces that CollectBulk has messages, or may have soon.
+	WakeBulk()
+}

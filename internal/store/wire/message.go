@@ -29,7 +29,8 @@ const MaxFrameBytes = vdisk.MaxDataBlocks*vdisk.BlockBytes + 512<<10
 type Kind uint8
 
 const (
-	// KindPing probes a link. From version 3 on, the reply to one with an ID repeats its Data.
+	// KindPing probes a link. From version 3 on, the reply to one with an ID repeats its Data,
+	// and the reply to one without has a random id of the node's process in Sequence.
 	KindPing Kind = iota + 1
 
 	// KindRegister registers the grant. The reply has Body.State.
