@@ -16,11 +16,15 @@ import (
 
 	"drainless/internal/cli"
 	"drainless/internal/platform/logqueue"
+	"drainless/internal/platform/realtime"
 	"drainless/internal/platform/settings"
 	"drainless/internal/platform/telemetry"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 )
+
+// niceValues give an agent the CPU weight of 9 guest threads, and what serves many agents that of 28.
+var niceValues = map[pki.Role]int{pki.RoleHost: -10, pki.RoleStore: -15, pki.RoleController: -15}
 
 // Dependencies is what every daemon gets from the common flags.
 type Dependencies struct {
@@ -117,6 +121,9 @@ func (role Role) NewCommand() *cobra.Command {
 			})
 		}
 
+		if err := realtime.RaiseWeight(niceValues[role.Name]); err != nil {
+			logger.Info("the daemon has a normal CPU weight, so it is slower on a busy machine", "error", err)
+		}
 		// Sockets, and the files of a VMM, take their mode from the umask alone.
 		syscall.Umask(0o077)
 		if err := run(command.Context()); command.Context().Err() == nil || !errors.Is(err, context.Canceled) {

@@ -29,6 +29,7 @@ const (
 func init() {
 	if len(os.Args) == 1 && os.Args[0] == helperName {
 		_ = realtime.SetProcessRaised(false) // The parent may have been raised, and lowering needs no permission.
+		realtime.ResetWeight()
 		if err := raiseOOMScore(); err != nil {
 			fmt.Fprintf(os.Stderr, "%s: %v\n", helperName, err)
 		}
