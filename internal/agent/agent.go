@@ -24,6 +24,7 @@ import (
 	"drainless/internal/rpc/nodelink"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/store/pool"
+	"drainless/internal/virtio/blk"
 	"drainless/internal/vmm"
 )
 
@@ -34,6 +35,7 @@ type agent struct {
 	logger        *slog.Logger
 	runtime       *runtimeDirectory
 	storePool     *pool.Pool
+	bufferBudget  *blk.Budget
 	driver        vmm.Driver
 	network       *network.Driver
 	frames        frameTotals
@@ -83,6 +85,7 @@ func Run(ctx context.Context, config Config) error {
 		}),
 		vms: map[uint64]*vm{},
 	}
+	a.bufferBudget = blk.NewBudget(blk.DefaultBudgetBytes)
 	a.network = a.newNetworkDriver(newDriver(config))
 	a.driver = a.network
 	a.endpoint = migration.NewEndpoint(migration.Config{

@@ -50,6 +50,7 @@ func newVM(a *agent, id uint64) *vm {
 		Logger:    a.logger.With("vm_id", formatID(id)),
 
 		WaitForFrames:   a.waitForFrames,
+		BufferAccount:   a.bufferBudget.NewAccount(),
 		OnUEFIVariables: v.recordUEFIVariables,
 		OnDiskImpact:    v.recordDiskImpact,
 	}

@@ -18,6 +18,7 @@ import (
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
+	"drainless/internal/virtio/blk"
 	"drainless/internal/vmm"
 )
 
@@ -51,6 +52,8 @@ type Host struct {
 	Priority  Priority
 	Verifier  vdisk.Verifier
 	Logger    *slog.Logger
+	// BufferAccount bounds the buffers of the disks. It may be nil.
+	BufferAccount *blk.Account
 	// WaitForFrames is work that precedes the kill of a dropped instance. It may be nil.
 	WaitForFrames func(directory string)
 	// OnUEFIVariables is vmm.Config.OnUEFIVariables as a callback.
@@ -228,6 +231,7 @@ func (i *Instance) openVolumes(assignment *nodepb.Assignment, extraFeatures uint
 	return volume.Open(volume.Config{
 		Assignment:          assignment,
 		Resources:           i.directory,
+		BufferAccount:       i.host.BufferAccount,
 		Scheduler:           i.host.Scheduler,
 		Logger:              i.host.Logger,
 		ExtraFeatures:       extraFeatures,

@@ -11,6 +11,7 @@ import (
 	"drainless/internal/agent/task"
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/virtio/blk"
 )
 
 // stoppedCheckInterval is how long a device may stay stopped while something waits for its start.
@@ -22,6 +23,8 @@ type Config struct {
 	Resources  Resources
 	Scheduler  task.Scheduler
 	Logger     *slog.Logger
+	// BufferAccount may be nil.
+	BufferAccount *blk.Account
 	// ExtraFeatures are virtio features that the devices offer besides the usual ones.
 	ExtraFeatures uint64
 	// CanStayStopped is true if a running guest may leave its devices stopped, as in

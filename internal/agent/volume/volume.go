@@ -109,6 +109,7 @@ func (v *volume) serveDevice(index int) error {
 		Serial:        vdisk.ID(v.spec.Id).String(),
 		QueueCount:    queueCount,
 		QueueSize:     queueSize,
+		Account:       config.BufferAccount,
 		Log:           log,
 		Storage:       v,
 		ExtraFeatures: config.ExtraFeatures,

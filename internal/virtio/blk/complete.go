@@ -64,6 +64,7 @@ func (r *run) finishOperation(operation *vdisk.Request) {
 		return
 	}
 	r.dispatchedBytes -= req.getChargedBytes()
+	r.updateAccount()
 	req.releaseBuffers()
 	r.finishRequest(req)
 }

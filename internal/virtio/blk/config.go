@@ -54,6 +54,8 @@ type Config struct {
 	// A guest can repeat that without end, so after maxReportedFailureCount failures it
 	// is called only when their count reaches a power of two.
 	OnFailure func(error)
+	// Account, if not nil, may lower MaxDispatchedBytes down to GuaranteedBytes.
+	Account *Account
 	// MaxDispatchedBytes bounds the payload of the requests that are in storage.
 	// Further requests wait in the log. 0 selects DefaultMaxDispatchedBytes.
 	MaxDispatchedBytes uint64

@@ -111,6 +111,7 @@ func (d *Device) stopRun() {
 		return
 	}
 	r.isClosed.Store(true)
+	r.updateAccount()
 	for _, q := range r.queues {
 		d.bases[q.index] = q.ring.GetNextAvailableIndex()
 	}

@@ -21,6 +21,7 @@ type dispatcher struct {
 	// continued those that hold their share and have another stage.
 	ready, continued requestList
 	dispatchedBytes  uint64
+	accountedBytes   int64
 	// unsubmittedReplayCount counts the replayed writes that EndReplay waits for.
 	unsubmittedReplayCount int
 	hasEndedReplay         bool
@@ -42,7 +43,7 @@ func (r *run) claimDispatcher() bool {
 
 func (r *run) canDispatchReady() bool {
 	req := r.ready.first
-	return req != nil && (r.dispatchedBytes == 0 || r.dispatchedBytes+req.getChargedBytes() <= r.device.config.MaxDispatchedBytes)
+	return req != nil && (r.dispatchedBytes == 0 || r.hasBudgetFor(r.dispatchedBytes+req.getChargedBytes()))
 }
 
 func (r *run) canEndReplay() bool { return !r.hasEndedReplay && r.unsubmittedReplayCount == 0 }
@@ -121,6 +122,7 @@ func (r *run) popDispatchable() *request {
 	}
 	req := r.ready.popRequest()
 	r.dispatchedBytes += req.getChargedBytes()
+	r.updateAccount()
 	return req
 }
 
