@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"drainless/internal/platform/clock"
+	"drainless/internal/platform/processors"
 	"drainless/internal/store/wire"
 )
 
@@ -74,6 +75,7 @@ func (l *outgoingLink) runBulk(primary *Conn, endpoint wire.SplitEndpoint) error
 		return err
 	}
 	defer context.AfterFunc(primary.ctx, bulk.Close)()
+	bulk.stream.reservation = &processorReservation{reserve: processors.Reserve}
 	var check sync.WaitGroup
 	defer check.Wait()
 	check.Go(func() {

@@ -29,6 +29,7 @@ var batchPool = sync.Pool{New: func() any { return new([maxBatchCount]wire.Messa
 type Conn struct {
 	socket   transport.Conn
 	version  uint32
+	stream   observedStream
 	reader   *frame.Reader
 	writer   *frame.Writer
 	liveness liveness
@@ -46,8 +47,8 @@ func newConn(socket transport.Conn, dialerName string, isDialer bool, wakeSignal
 	c := &Conn{socket: socket, wakeSignal: wakeSignal, identified: make(chan struct{}), liveness: liveness{isDialer: isDialer}}
 	c.version = Protocol.SelectVersion(socket.NegotiatedProtocol())
 	c.schedule = newFlushSchedule(dialerName, c.Wake)
-	stream := &observedStream{socket: socket, liveness: &c.liveness}
-	c.reader, c.writer = frame.NewReader(stream, wire.MaxFrameBytes), frame.NewWriter(stream)
+	c.stream = observedStream{socket: socket, liveness: &c.liveness}
+	c.reader, c.writer = frame.NewReader(&c.stream, wire.MaxFrameBytes), frame.NewWriter(&c.stream)
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	return c
 }

@@ -2,7 +2,6 @@ package link
 
 import (
 	"fmt"
-	"io"
 	"sync/atomic"
 	"time"
 )
@@ -74,22 +73,4 @@ func (c *Conn) scheduleTick() {
 		}
 		c.scheduleTick()
 	})
-}
-
-// observedStream records traffic by the byte, so a large frame on a slow
-// network is not mistaken for silence.
-type observedStream struct {
-	socket   io.ReadWriter
-	liveness *liveness
-}
-
-func (s *observedStream) Read(destination []byte) (int, error) {
-	count, err := s.socket.Read(destination)
-	s.liveness.hasReceived.Store(true)
-	return count, err
-}
-
-func (s *observedStream) Write(data []byte) (int, error) {
-	s.liveness.hasSent.Store(true)
-	return s.socket.Write(data)
 }
