@@ -61,25 +61,31 @@ type port struct {
 	file *os.File
 }
 
+// send takes no lock, so that concurrent calls race in the kernel.
 func (p port) send(source, destination net.HardwareAddr, payloads ...string) {
 	for _, payload := range payloads {
-		_, err := p.file.Write(slices.Concat(make([]byte, virtioHeaderBytes), destination, source, etherType, []byte(payload)))
+		_, err := unix.Write(int(p.file.Fd()), slices.Concat(make([]byte, virtioHeaderBytes), destination, source, etherType, []byte(payload)))
 		require.NoError(p.t, err)
 	}
 }
 
-// requireReceived skips the agent's placeholder.
-func (p port) requireReceived(expectedPayloads ...string) {
+// receivePayloads skips the agent's placeholder.
+func (p port) receivePayloads(count int) (payloads []string) {
 	p.t.Helper()
 	require.NoError(p.t, p.file.SetReadDeadline(time.Now().Add(time.Minute)))
-	for buffer := make([]byte, 2048); len(expectedPayloads) > 0; {
+	for buffer := make([]byte, 2048); len(payloads) < count; {
 		frameBytes, err := p.file.Read(buffer)
-		require.NoError(p.t, err, "expected %q", expectedPayloads[0])
+		require.NoError(p.t, err, "received %d of %d frames", len(payloads), count)
 		if slices.Equal(buffer[payloadOffset-2:payloadOffset], etherType) {
-			require.Equal(p.t, expectedPayloads[0], string(buffer[payloadOffset:frameBytes]))
-			expectedPayloads = expectedPayloads[1:]
+			payloads = append(payloads, string(buffer[payloadOffset:frameBytes]))
 		}
 	}
+	return payloads
+}
+
+func (p port) requireReceived(expectedPayloads ...string) {
+	p.t.Helper()
+	require.Equal(p.t, expectedPayloads, p.receivePayloads(len(expectedPayloads)))
 }
 
 // fakeVMM is a driver and its only instance.

@@ -1,7 +1,9 @@
 package network
 
 import (
+	"fmt"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,6 +42,24 @@ func TestDestinationGetsEachUndeliveredFrameOnceAndInOrder(t *testing.T) {
 	destination.guest.requireReceived("from a sender that has not heard it yet")
 
 	require.Equal(t, network.Counts{ForwardedCount: 7}, source.getForwarder(t).Finish())
+}
+
+// The tap's counter selects the right frames only if the mirror has them in the tap's order.
+func TestFramesOfConcurrentSendersAreMirroredInTheOrderOfTheTap(t *testing.T) {
+	const senderCount, framesPerSender = 8, 400
+	source, destination := startHosts(t, "source")
+	source.migrate(t, destination, func() {})
+	require.NoError(t, destination.instance.Resume(t.Context()))
+	var senders sync.WaitGroup
+	for senderIndex := range senderCount {
+		senders.Go(func() {
+			for index := range framesPerSender {
+				source.uplink.send(clientAddress, guestAddress, fmt.Sprint(senderIndex, index))
+			}
+		})
+	}
+	senders.Wait()
+	source.guest.requireReceived(destination.guest.receivePayloads(senderCount * framesPerSender)...)
 }
 
 func TestRollbackKeepsTheQueueAndRepeatsWhatTheVMMMayHaveDiscarded(t *testing.T) {

@@ -33,7 +33,7 @@ const (
 
 var (
 	echoAddress      = netip.AddrPortFrom(testnetwork.GetGuestAddress(0), 7)
-	broadcastAddress = netip.MustParseAddrPort("10.77.255.255:7")
+	broadcastAddress = netip.MustParseAddrPort("198.18.255.255:7")
 )
 
 // traffic is an outside client of the guest's echo server.

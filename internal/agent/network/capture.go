@@ -48,7 +48,7 @@ func startCapture(nics []nic) (*capture, error) {
 		offloads, err := getOffloads(device.tapName)
 		if err == nil {
 			captured.mirror, err = startMirror(device.tapName, forwarderPriority, offloads,
-				func(frame []byte) { c.handleFrame(captured, frame) }, netlink.HANDLE_MIN_EGRESS)
+				func(frame []byte) { c.handleFrame(captured, frame) }, orderedHook)
 		}
 		if err == nil {
 			c.nics = append(c.nics, captured)

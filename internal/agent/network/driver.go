@@ -84,8 +84,8 @@ func (d *Driver) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, e
 			return nil, fmt.Errorf("connect NIC %d to network %s: %w", index, config.Spec.Nics[index].Network, err)
 		}
 		// A tap drops its frames while it gets these hooks, so a migration would be too late.
-		if err := addFilterHooks(device.link); err != nil {
-			return nil, fmt.Errorf("add a clsact qdisc to tap %s: %w", device.file.Name(), err)
+		if err := addGuestHooks(device.link); err != nil {
+			return nil, fmt.Errorf("add the htb and clsact qdiscs to tap %s: %w", device.file.Name(), err)
 		}
 	}
 	guest, err := d.Driver.Launch(ctx, config)

@@ -15,7 +15,10 @@ const (
 	// The priorities of each role's filters, which follow those of the operator.
 	receiverPriority  = 0xfff0
 	forwarderPriority = 0xfff1
-	allOffloads       = unix.TUN_F_CSUM | unix.TUN_F_TSO4 | unix.TUN_F_TSO6 | unix.TUN_F_TSO_ECN
+	// orderedHook is the root qdisc, 1:0. Its filters run under the lock of its queue, so they
+	// see frames in the tap's order. On the egress hook, two CPUs can overtake each other.
+	orderedHook = 1 << 16
+	allOffloads = unix.TUN_F_CSUM | unix.TUN_F_TSO4 | unix.TUN_F_TSO6 | unix.TUN_F_TSO_ECN
 )
 
 // mirror is the agent's access to a tap whose descriptor only the VMM has. It is a
@@ -33,7 +36,7 @@ type mirror struct {
 }
 
 // startMirror passes handleFrame each frame that crosses one of hooks on the tap
-// guestName. Frames for the guest cross netlink.HANDLE_MIN_EGRESS.
+// guestName. Frames for the guest cross netlink.HANDLE_MIN_EGRESS and then orderedHook.
 func startMirror(guestName string, priority uint16, offloads int, handleFrame func([]byte), hooks ...uint32) (*mirror, error) {
 	guestLink, err := netlink.LinkByName(guestName)
 	if err != nil {
@@ -45,7 +48,7 @@ func startMirror(guestName string, priority uint16, offloads int, handleFrame fu
 	}
 	if err := m.addFilters(priority, offloads, hooks); err != nil {
 		m.close()
-		return nil, fmt.Errorf("mirror tap %s, which needs the kernel's sch_ingress, cls_u32 and act_mirred: %w", guestName, err)
+		return nil, fmt.Errorf("mirror tap %s, which needs the kernel's sch_htb, sch_ingress, cls_u32 and act_mirred: %w", guestName, err)
 	}
 	go m.readUntilClosed()
 	return m, nil
@@ -54,7 +57,7 @@ func startMirror(guestName string, priority uint16, offloads int, handleFrame fu
 func (m *mirror) addFilters(priority uint16, offloads int, hooks []uint32) error {
 	if err := errors.Join(
 		m.useDescriptor(func(descriptor int) error { return unix.IoctlSetInt(descriptor, unix.TUNSETOFFLOAD, offloads) }),
-		netlink.LinkSetMTU(m.link, maxTapMTU), addFilterHooks(m.link), addFilterHooks(m.guestLink),
+		netlink.LinkSetMTU(m.link, maxTapMTU), addFilterHooks(m.link), addGuestHooks(m.guestLink),
 		netlink.FilterAdd(newFilter(m.link, netlink.HANDLE_MIN_INGRESS, priority, netlink.NewMirredAction(m.guestLink.Attrs().Index))),
 	); err != nil {
 		return err
@@ -77,6 +80,16 @@ func addFilterHooks(link netlink.Link) error {
 	return netlink.QdiscReplace(&netlink.Clsact{QdiscAttrs: netlink.QdiscAttrs{
 		LinkIndex: link.Attrs().Index, Parent: netlink.HANDLE_CLSACT, Handle: netlink.MakeHandle(0xffff, 0),
 	}})
+}
+
+// addGuestHooks is addFilterHooks with orderedHook. HTB without a class is a plain queue,
+// and a root qdisc of the operator's stays.
+func addGuestHooks(link netlink.Link) error {
+	err := netlink.QdiscAdd(netlink.NewHtb(netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Parent: netlink.HANDLE_ROOT, Handle: orderedHook}))
+	if err != nil && !errors.Is(err, unix.EEXIST) {
+		return err
+	}
+	return addFilterHooks(link)
 }
 
 // newFilter returns a filter that matches every frame.

@@ -52,7 +52,7 @@ func IsIsolated() bool {
 
 // GetGuestAddress returns an address in the client's /16.
 func GetGuestAddress(index int) netip.Addr {
-	return netip.AddrFrom4([4]byte{10, 77, byte(1 + index/250), byte(1 + index%250)})
+	return netip.AddrFrom4([4]byte{198, 18, byte(1 + index/250), byte(1 + index%250)})
 }
 
 // Network lasts as long as the process.
@@ -110,7 +110,7 @@ func enableLink(name, bridgeName string) error {
 }
 
 func configureClient() error {
-	address := &netlink.Addr{IPNet: &net.IPNet{IP: net.IPv4(10, 77, 0, 1), Mask: net.CIDRMask(16, 32)}}
+	address := &netlink.Addr{IPNet: &net.IPNet{IP: net.IPv4(198, 18, 0, 1), Mask: net.CIDRMask(16, 32)}}
 	return errors.Join(netlink.AddrAdd(&netlink.Veth{LinkAttrs: newAttributes(ClientInterface)}, address), enableLink(ClientInterface, ""))
 }
 
