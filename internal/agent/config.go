@@ -18,6 +18,7 @@ import (
 	"drainless/internal/rpc/origin"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
+	"drainless/internal/vmm/process/sandbox"
 	"drainless/internal/vmm/qemu"
 )
 
@@ -44,6 +45,7 @@ type Config struct {
 	GuestBinary         string
 	HistoryDirectory    string
 	QEMU                qemu.Config
+	Sandbox             sandbox.Policy
 	MaxPause            time.Duration
 	IsRealtimePause     bool
 	Memory              string
@@ -66,6 +68,8 @@ func (c *Config) BindFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.QEMU.UEFICodePath, "uefi-code", qemu.DefaultUEFICodePath, "firmware of the UEFI VMs that boot here")
 	flags.StringVar(&c.QEMU.UEFIVariablesPath, "uefi-variables", qemu.DefaultUEFIVariablesPath, "initial variables for --uefi-code")
 	flags.StringVar(&c.QEMU.ImageDirectory, "image-directory", "", "directory of the kernels and initrds that QEMU VMs may name (default: none)")
+	flags.StringSliceVar(&c.Sandbox.SharedPaths, "vmm-path", nil, "further file or directory that VMMs may read; repeatable")
+	flags.BoolVar(&c.Sandbox.IsDisabled, "unconfined-vmms", false, "give VMMs the agent's access to keys and other VMs, on a host without user namespaces")
 	flags.DurationVar(&c.MaxPause, "max-pause", 80*time.Millisecond, "pause after which a handoff rolls back")
 	flags.BoolVar(&c.IsRealtimePause, "realtime-pause", true, "run each pause at real-time priority, if the agent has CAP_SYS_NICE")
 	flags.StringVar(&c.Memory, "memory", "", "memory offered to VMs, such as 256GiB (default: all but a sixteenth and 1GiB)")
@@ -96,6 +100,11 @@ func (c *Config) applyDefaults() error {
 	}
 	if _, err := network.ParseNetworks(c.Networks); err != nil {
 		return err
+	}
+	for _, path := range c.Sandbox.SharedPaths {
+		if _, err := os.Stat(path); err != nil {
+			return fmt.Errorf("--vmm-path: %w", err)
+		}
 	}
 	c.AdvertiseAddress = cmp.Or(c.AdvertiseAddress, c.ListenAddress)
 	if c.FailureDomain == "" {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -29,8 +30,10 @@ type boundedDriver struct {
 }
 
 func newDriver(config Config) vmm.Driver {
+	config.Sandbox.HiddenDirectories = []string{filepath.Dir(config.Credentials.KeyPath()), config.RuntimeDirectory}
+	config.QEMU.Sandbox = config.Sandbox
 	return &boundedDriver{launchSlots: semaphore.NewWeighted(launchSlotCount), Driver: drivers.New(drivers.Config{
-		Standin: standin.Config{GuestBinary: config.GuestBinary, HistoryDirectory: config.HistoryDirectory},
+		Standin: standin.Config{GuestBinary: config.GuestBinary, HistoryDirectory: config.HistoryDirectory, Sandbox: config.Sandbox},
 		QEMU:    config.QEMU,
 	})}
 }

@@ -66,6 +66,7 @@ func TestSystemdUnits(t *testing.T) {
 	d.runScript(formatRootScript(1, installPackage))
 	d.runScript(formatRootScript(2, installPackage))
 	d.runScript(formatRootScript(3, installTarball))
+	d.runOnAllMachines("tar --extract --no-overwrite-dir --directory / --file drainless-testing_*.tar.gz")
 	d.runOnAllMachines("cp -r pki /etc/drainless; cat drainless.yaml > /etc/drainless/drainless.yaml\n" + setOwners + startUnits)
 	d.connectOperator()
 	d.runScript("drainless vm create database --host host-1 --memory 16MiB --iops 50")
@@ -93,6 +94,8 @@ func TestSystemdUnits(t *testing.T) {
 		require.Equal(t, oldGuest, guest, script)
 	}
 
+	d.requirePackagedConfinement(getProcessIDs)
+
 	d.runScript("drainless controller backup controllers.backup; drainless disk create newer; for machine in machine-*; do cp controllers.backup $machine; done")
 	stopController, restoreBackup, _ := strings.Cut(listRootScripts(t, "docs/runbook.md", 1)[0], "\n")
 	d.runOnAllMachines(stopController)
@@ -101,4 +104,16 @@ func TestSystemdUnits(t *testing.T) {
 	require.NotContains(t, d.runScript("drainless disk list"), "newer")
 	d.runScript("drainless vm migrate database --to host-3 --max-pause 1m")
 	d.requireGuestProgress()
+}
+
+// requirePackagedConfinement runs the probe as the QEMU of machine 1.
+func (d *deployment) requirePackagedConfinement(getProcessIDs func() (agent, guest string)) {
+	runAsRoot := func(script string) string { return d.runScript(formatRootScript(1, script)) }
+	d.buildProbe("machine-1")
+	agentPID, guestPID := getProcessIDs()
+	require.Regexp(d.t, `(?s)Uid:\s[1-9].*CapEff:\s0+1000\n`, runAsRoot("cat /proc/"+agentPID+"/status"), "the agent has only CAP_NET_ADMIN")
+	runAsRoot(fmt.Sprintf("KEY=$(find /etc/drainless -name node.key -user drainless-host) RUNTIME=/run/drainless AGENT=%s GUEST=%s ADDRESS=%s\n%s", agentPID, guestPID, d.getHandoffAddress(), listAccessesScript))
+	runAsRoot("install qemu-system-x86_64 accesses /usr/local/bin")
+	controlOutput := runAsRoot("setpriv --reuid drainless-host --regid drainless-host --clear-groups --inh-caps +net_admin --ambient-caps +net_admin /usr/local/bin/qemu-system-x86_64")
+	d.requireDenials(controlOutput, "host-1")
 }

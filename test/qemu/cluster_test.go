@@ -36,7 +36,7 @@ const (
 	// exceed the default pause deadline.
 	maxAttemptCount = 10
 	// wrapperScript gives the tests their own monitor and two more serial ports, in
-	// the copy's directory: the guest's shell, and its heartbeat. It runs the QEMU
+	// QEMU's working directory: the guest's shell, and its heartbeat. It runs the QEMU
 	// that setQEMU has selected.
 	wrapperScript = `#!/bin/sh
 runtime_directory=${PWD%/copies/*}
@@ -70,13 +70,16 @@ type testCluster struct {
 func startCluster(t *testing.T, adjustments ...func(*cluster.Config)) *testCluster {
 	directory := t.TempDir()
 	wrapperPath := filepath.Join(directory, "qemu")
-	require.NoError(t, os.WriteFile(wrapperPath, []byte(wrapperScript), 0o700))
+	require.NoError(t, os.WriteFile(wrapperPath, []byte(wrapperScript), 0o755))
 	imageDirectory, err := filepath.Abs(*guestDirectory)
+	require.NoError(t, err)
+	installationDirectory, err := filepath.Abs(*qemuDirectory)
 	require.NoError(t, err)
 	storeDirectory, err := os.MkdirTemp("/dev/shm", "drainless-qemu-") //nolint:usetesting // The store must be on tmpfs.
 	require.NoError(t, err)
 	config := cluster.Config{
 		Directory: directory, StoreDirectory: storeDirectory, TemporaryDirectories: []string{storeDirectory}, EnableFaults: true,
+		VMMPaths: []string{installationDirectory},
 		Flags: map[pki.Role][]string{pki.RoleHost: {
 			"--qemu-binary=" + wrapperPath, "--image-directory=" + imageDirectory,
 		}},
@@ -107,7 +110,7 @@ func (c *testCluster) setQEMU(host, version, extraOptions string) {
 	require.NoError(c.t, err)
 	require.FileExists(c.t, program, "make test-qemu unpacks it")
 	script := fmt.Sprintf("#!/bin/sh\nexec '%s' %s \"$@\"\n", program, extraOptions)
-	require.NoError(c.t, os.WriteFile(filepath.Join(c.directory, "qemu-"+host), []byte(script), 0o700))
+	require.NoError(c.t, os.WriteFile(filepath.Join(c.directory, "qemu-"+host), []byte(script), 0o755))
 }
 
 func (c *testCluster) getContext() context.Context {

@@ -53,8 +53,9 @@ func (v *testVM) requireRefusalByQEMU(version, extraOptions, cause string) {
 }
 
 // createLargerFirmware returns the QEMU option that replaces SeaBIOS with a larger file.
-func createLargerFirmware(t *testing.T) string {
-	directory := t.TempDir()
+func createLargerFirmware(t *testing.T, wrapperDirectory string) string {
+	directory := filepath.Join(wrapperDirectory, "firmware")
+	require.NoError(t, os.Mkdir(directory, 0o755))
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "bios-256k.bin"), make([]byte, 512<<10), 0o600))
 	return "-L " + directory
 }
@@ -107,7 +108,7 @@ func testPatchedHost(t *testing.T, c *testCluster) {
 	hardware := v.describeHardware()
 	require.NotContains(t, hardware, " adx ")
 
-	v.migrateToQEMU(c.qemuVersion, createLargerFirmware(t))
+	v.migrateToQEMU(c.qemuVersion, createLargerFirmware(t, c.directory))
 	v.rebootGuest(2)
 	require.Equal(t, hardware, v.describeHardware())
 	v.requireRefusalByQEMU(c.qemuVersion, "-global max-x86_64-cpu.aes=off", "lacks the CPU features aes")
@@ -154,7 +155,7 @@ func TestGuestBootedByTheReleaseMovesWhereItsDisksAreSupported(t *testing.T) {
 		}
 	}
 	// The release describes no machine, so only QEMU's load finds this difference.
-	c.setQEMU("host-1", "11.1", createLargerFirmware(t))
+	c.setQEMU("host-1", "11.1", createLargerFirmware(t, c.directory))
 	for range selectSize(3, 40) {
 		require.Contains(t, v.waitForMigration(v.startMigration(heldPauseOptions)).Reason, "Size mismatch: pc.bios")
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -16,7 +17,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// dialSocket connects to a socket in the working directory of the QEMU of directory.
 func dialSocket(directory, name string) (net.Conn, error) {
+	if pid, err := os.ReadFile(filepath.Join(directory, "qemu.pid")); err == nil {
+		directory = filepath.Join("/proc", strings.TrimSpace(string(pid)), "cwd")
+	}
 	socket, err := net.Dial("unix", filepath.Join(directory, name))
 	if err != nil {
 		return nil, err

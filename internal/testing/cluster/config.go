@@ -52,6 +52,8 @@ type Config struct {
 	Flags map[pki.Role][]string
 	// NodeFlags is keyed by node name, and follows Flags.
 	NodeFlags map[string][]string
+	// VMMPaths are the --vmm-path of each host.
+	VMMPaths []string
 	// MachineIDs is keyed by node name. By default each node is a machine of its own.
 	MachineIDs map[string]string
 	// StoreCPUs, if not empty, are the only CPUs of the store nodes, and all other
@@ -128,6 +130,10 @@ func (n *Node) buildArguments(faults fault.Settings) []string {
 	} else if plan.Size.ControllerCount > 1 {
 		addFlag("etcd-peer-listen", n.EtcdPeerAddress)
 		addFlag("etcd-cluster", plan.formatEtcdCluster())
+	}
+	if n.Role == pki.RoleHost {
+		addFlag("vmm-path", strings.Join(config.VMMPaths, ","))
+		addFlag("unconfined-vmms", os.Getenv("DRAINLESS_HOST_UNCONFINED_VMMS")) // It describes the machine, not an installation.
 	}
 	if config.EnableFaults {
 		addFlag("fault-listen", n.FaultAddress)

@@ -1,5 +1,5 @@
 // Package process starts and kills VMM processes, which outlive the agent. A
-// process is identified by its POSIX lock on a file.
+// process is identified by a pid file, or by its POSIX lock on a file.
 package process
 
 import (
@@ -56,7 +56,11 @@ func KillLockHolder(path string) error { return SignalLockHolder(path, unix.SIGK
 
 // SignalLockHolder is KillLockHolder for any signal. It waits only after SIGKILL.
 func SignalLockHolder(path string, signal unix.Signal) error {
-	pid, err := GetLockHolder(path)
+	return signalProcess(func() (int, error) { return GetLockHolder(path) }, signal)
+}
+
+func signalProcess(findPID func() (int, error), signal unix.Signal) error {
+	pid, err := findPID()
 	if err != nil || pid == 0 {
 		return err
 	}
@@ -71,10 +75,11 @@ func SignalLockHolder(path string, signal unix.Signal) error {
 		return err
 	}
 	defer process.Close()
-	// If pid still holds the lock, it was not reused before the pidfd was opened.
-	if holder, err := GetLockHolder(path); err != nil || holder != pid {
+	// If pid is found again, it was not reused before the pidfd was opened.
+	if foundPID, err := findPID(); err != nil || foundPID != pid {
 		return err
 	}
+	_ = unix.Kill(-pid, signal) // The process need not lead a group.
 	if err := unix.PidfdSendSignal(pidfd, signal, nil, 0); err != nil && !errors.Is(err, unix.ESRCH) {
 		return fmt.Errorf("send %s to process %d: %w", unix.SignalName(signal), pid, err)
 	}

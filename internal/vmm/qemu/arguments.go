@@ -12,7 +12,6 @@ import (
 // The descriptors that QEMU inherits.
 const (
 	listenerDescriptor = iota + 3
-	lockDescriptor
 	kernelDescriptor
 	initrdDescriptor
 	firmwareDescriptor
@@ -46,7 +45,6 @@ func buildArguments(plan launchPlan) []string {
 	arguments := []string{
 		"-S", "-nodefaults", "-no-user-config", "-display", "none",
 		"-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny",
-		"-pidfile", filepath.Join(config.Directory, pidFileName),
 		"-machine", plan.machine.MachineType + machineOptions,
 		"-accel", accelerator,
 		"-cpu", strings.Join(cpuOptions, ","),

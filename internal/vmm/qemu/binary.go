@@ -1,15 +1,17 @@
 package qemu
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 
-	"drainless/internal/vmm/process/launcher"
+	"drainless/internal/vmm/process"
+	"drainless/internal/vmm/process/sandbox"
 )
 
 // version is the version of a QEMU executable.
@@ -22,16 +24,20 @@ func (v version) isAtLeast(major, minor int) bool {
 func (v version) String() string { return fmt.Sprintf("%d.%d", v.major, v.minor) }
 
 // findBinary returns the absolute path and the version of a QEMU executable.
-func findBinary(ctx context.Context, directory, name string) (path string, found version, err error) {
+func (m *monitor) findBinary(ctx context.Context, directory string) (path string, found version, err error) {
+	name := m.config.Binary
 	if path, err = exec.LookPath(name); err == nil {
 		path, err = filepath.Abs(path)
 	}
 	var output []byte
 	if err == nil {
-		output, err = readVersionOutput(ctx, directory, path)
+		output, err = m.readVersionOutput(ctx, directory, path)
 	}
 	if err == nil {
-		_, err = fmt.Sscanf(string(output), "QEMU emulator version %d.%d", &found.major, &found.minor)
+		_, text, _ := strings.Cut(string(output), "QEMU emulator version ")
+		if _, err = fmt.Sscanf(text, "%d.%d", &found.major, &found.minor); err != nil {
+			err = fmt.Errorf("--version printed %.*q, expected QEMU's version; --vmm-path shares any file that it lacks", maxOutputBytes, output)
+		}
 	}
 	if err == nil && !found.isAtLeast(7, 2) {
 		err = fmt.Errorf("it has version %d.%d, expected at least 7.2", found.major, found.minor)
@@ -42,15 +48,19 @@ func findBinary(ctx context.Context, directory, name string) (path string, found
 	return path, found, nil
 }
 
-func readVersionOutput(ctx context.Context, directory, binary string) ([]byte, error) {
+func (m *monitor) readVersionOutput(ctx context.Context, directory, binary string) ([]byte, error) {
 	reader, writer, err := os.Pipe()
 	if err != nil {
 		return nil, err
 	}
 	defer reader.Close()
+	defer writer.Close()
 	defer context.AfterFunc(ctx, func() { reader.Close() })()
-	if err := errors.Join(launcher.Start(ctx, newCommand(directory, binary, "--version"), []*os.File{os.Stdin, writer, os.Stderr}), writer.Close()); err != nil {
+	getWriter := func() (*os.File, error) { return writer, nil }
+	openers := []process.Opener{func() (*os.File, error) { return os.Open(os.DevNull) }, getWriter, getWriter}
+	if err := sandbox.Start(ctx, m.newCommand(directory, binary, "--version"), openers); err != nil {
 		return nil, err
 	}
-	return io.ReadAll(io.LimitReader(reader, maxOutputBytes))
+	output, err := io.ReadAll(io.LimitReader(reader, fifoCapacityBytes))
+	return output, cmp.Or(ctx.Err(), err, killProcess(directory))
 }

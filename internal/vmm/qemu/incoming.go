@@ -6,12 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"drainless/internal/vmm/process"
 )
 
 // loadTimeout bounds the write of one chunk to a QEMU that does not read.
@@ -110,12 +107,11 @@ func (in *incoming) finish(ctx context.Context) error {
 // the process and then looks for the RESUME event that precedes any step.
 func (i *instance) ForbidFirstStep() bool {
 	const eventDelay = 50 * time.Millisecond
-	pidPath := filepath.Join(i.directory, pidFileName)
-	if i.hasResumed.Load() || process.SignalLockHolder(pidPath, syscall.SIGSTOP) != nil {
+	if i.hasResumed.Load() || signalProcess(i.directory, syscall.SIGSTOP) != nil {
 		return false
 	}
 	if time.Sleep(eventDelay); i.hasResumed.Load() {
-		_ = process.SignalLockHolder(pidPath, syscall.SIGCONT) // The stop has just succeeded.
+		_ = signalProcess(i.directory, syscall.SIGCONT) // The stop has just succeeded.
 		return false
 	}
 	return true

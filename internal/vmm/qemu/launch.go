@@ -13,7 +13,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/vmm"
 	"drainless/internal/vmm/process"
-	"drainless/internal/vmm/process/launcher"
+	"drainless/internal/vmm/process/sandbox"
 )
 
 // launchPlan has everything that determines a QEMU process.
@@ -51,7 +51,7 @@ func (m *monitor) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, 
 // process may exist.
 func (m *monitor) launchMachine(ctx context.Context, config vmm.Config) (guest *instance, err error) {
 	plan := launchPlan{Config: config}
-	if plan.binary, plan.version, err = findBinary(ctx, config.Directory, m.config.Binary); err != nil {
+	if plan.binary, plan.version, err = m.findBinary(ctx, config.Directory); err != nil {
 		return nil, err
 	}
 	if plan.machine, err = planMachine(config, plan.version); err != nil {
@@ -67,7 +67,7 @@ func (m *monitor) launchMachine(ctx context.Context, config vmm.Config) (guest *
 	if err := errors.Join(guest.Close(), m.Destroy(config.Directory)); err != nil {
 		return nil, err
 	}
-	for _, name := range []string{socketFileName, lockFileName} {
+	for _, name := range []string{socketFileName, pidFileName} {
 		if err := os.Remove(filepath.Join(config.Directory, name)); err != nil {
 			return nil, err
 		}
@@ -166,7 +166,6 @@ func (m *monitor) startProcess(ctx context.Context, plan launchPlan) error {
 		1:                   func() (*os.File, error) { return os.OpenFile(os.DevNull, os.O_WRONLY, 0) },
 		2:                   func() (*os.File, error) { return openFIFO(filepath.Join(plan.Directory, outputFileName)) },
 		listenerDescriptor:  func() (*os.File, error) { return process.Listen(plan.Directory, socketFileName, unix.SOCK_STREAM) },
-		lockDescriptor:      func() (*os.File, error) { return createLockFile(plan.Directory) },
 		kernelDescriptor:    func() (*os.File, error) { return openImage(m.config.ImageDirectory, spec.Kernel) },
 		initrdDescriptor:    func() (*os.File, error) { return openImage(m.config.ImageDirectory, spec.Initrd) },
 		firmwareDescriptor:  func() (*os.File, error) { return m.openFirmware(plan) },
@@ -177,13 +176,5 @@ func (m *monitor) startProcess(ctx context.Context, plan launchPlan) error {
 	openers = append(openers, make([]process.Opener, getDescriptorCount(plan.Spec)-len(openers))...)
 	openers[len(openers)-1] = openers[0]
 	copy(openers[firstTapDescriptor:], listTapOpeners(plan.Taps))
-	return process.Start(ctx, newCommand(plan.Directory, plan.binary, buildArguments(plan)...), openers)
-}
-
-func newCommand(directory, binary string, arguments ...string) launcher.Command {
-	return launcher.Command{
-		Arguments:   append([]string{binary}, arguments...),
-		Environment: []string{"PATH=" + os.Getenv("PATH")},
-		Directory:   directory,
-	}
+	return sandbox.Start(ctx, m.newCommand(plan.Directory, plan.binary, buildArguments(plan)...), openers)
 }

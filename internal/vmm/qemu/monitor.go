@@ -21,6 +21,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/vmm"
+	"drainless/internal/vmm/process/sandbox"
 )
 
 // DefaultBinary is the default of Config.Binary.
@@ -34,6 +35,7 @@ type Config struct {
 	ImageDirectory string
 	// UEFICodePath and UEFIVariablesPath are the firmware and the initial variables of a UEFI VM.
 	UEFICodePath, UEFIVariablesPath string
+	Sandbox                         sandbox.Policy
 }
 
 type monitor struct{ config Config }

@@ -12,13 +12,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"drainless/internal/vmm/process"
+	"drainless/internal/vmm/process/sandbox"
 )
 
 // The files in a copy's directory.
 const (
-	// lockFileName has a flock from before the fork until QEMU has exited.
-	lockFileName = "qemu.lock"
-	// pidFileName has QEMU's own POSIX lock, whose holder the kernel reports.
+	// A QEMU that an agent without a sandbox has started holds a flock of lockFileName from
+	// before its fork, and then a POSIX lock of pidFileName.
+	lockFileName    = "qemu.lock"
 	pidFileName     = "qemu.pid"
 	socketFileName  = "qemu.sock"
 	streamFileName  = "qemu.stream"
@@ -41,23 +42,31 @@ func readAvailable(source syscall.Conn, buffer []byte) (count int, err error) {
 	return max(count, 0), errors.Join(controlErr, err)
 }
 
-func createLockFile(directory string) (*os.File, error) {
-	lock, err := os.OpenFile(filepath.Join(directory, lockFileName), os.O_RDONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return nil, err
+func (m *monitor) newCommand(directory, binary string, arguments ...string) sandbox.Command {
+	return sandbox.Command{
+		Policy:            m.config.Sandbox,
+		Arguments:         append([]string{binary}, arguments...),
+		Environment:       []string{"PATH=" + os.Getenv("PATH")},
+		PIDFile:           filepath.Join(directory, pidFileName),
+		NeedsInstallation: true,
+		WritablePaths:     []string{"/dev/kvm"},
 	}
-	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return nil, errors.Join(fmt.Errorf("lock %s: %w", lock.Name(), err), lock.Close())
-	}
-	return lock, nil
 }
 
-// killProcess kills the QEMU of directory and waits until it has exited. One that
-// has only just been forked holds the lock file, and its pid file follows.
+// signalProcess signals the QEMU of directory, whichever agent has started it.
+func signalProcess(directory string, signal unix.Signal) error {
+	path := filepath.Join(directory, pidFileName)
+	if _, err := os.Stat(filepath.Join(directory, lockFileName)); err == nil {
+		return process.SignalLockHolder(path, signal)
+	}
+	return process.SignalRecorded(path, signal)
+}
+
+// killProcess kills the QEMU of directory and waits until it has exited.
 func killProcess(directory string) error {
 	lock, err := os.Open(filepath.Join(directory, lockFileName))
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) {
-		return nil
+		return signalProcess(directory, unix.SIGKILL)
 	} else if err != nil {
 		return err
 	}
@@ -66,7 +75,7 @@ func killProcess(directory string) error {
 		if err := unix.Flock(int(lock.Fd()), unix.LOCK_SH|unix.LOCK_NB); !errors.Is(err, unix.EWOULDBLOCK) {
 			return err
 		}
-		if err := process.KillLockHolder(filepath.Join(directory, pidFileName)); err != nil {
+		if err := signalProcess(directory, unix.SIGKILL); err != nil {
 			return err
 		}
 	}

@@ -11,7 +11,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/vmm"
-	"drainless/internal/vmm/process/launcher"
+	"drainless/internal/vmm/process/sandbox"
 	"drainless/internal/vmm/standin/control"
 	"drainless/internal/vmm/standin/spec"
 )
@@ -22,6 +22,7 @@ type Config struct {
 	GuestBinary string
 	// HistoryDirectory receives the guests' records. Empty disables recording.
 	HistoryDirectory string
+	Sandbox          sandbox.Policy
 }
 
 type driver struct{ config Config }
@@ -42,6 +43,10 @@ func (d *driver) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, e
 	if err := ValidateSpec(config.Spec); err != nil {
 		return nil, err
 	}
+	historyDirectory, err := d.createHistoryDirectory()
+	if err != nil {
+		return nil, err
+	}
 	guestConfig := &spec.Config{
 		Machine:          convertSpec(config.Spec),
 		VMID:             config.Spec.GetId(),
@@ -50,15 +55,16 @@ func (d *driver) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, e
 		GrantNumber:      config.GrantNumber,
 		IsIncoming:       config.IsIncoming,
 		DiskSockets:      config.DiskSockets,
-		HistoryDirectory: d.config.HistoryDirectory,
+		HistoryDirectory: historyDirectory,
 	}
 	if err := guestConfig.Validate(); err != nil {
 		return nil, err
 	}
-	if err := startProcess(ctx, d.config.GuestBinary, config.Directory, guestConfig); errors.Is(err, launcher.ErrNoReply) {
-		return nil, errors.Join(err, d.Destroy(config.Directory))
-	} else if err != nil {
+	if err := removeEndedGuest(config.Directory); err != nil {
 		return nil, err
+	}
+	if err := d.startProcess(ctx, config.Directory, guestConfig); err != nil {
+		return nil, errors.Join(err, d.Destroy(config.Directory))
 	}
 	guest, err := attachInstance(ctx, config)
 	if err == nil {

@@ -20,6 +20,7 @@ import (
 	"drainless/internal/testing/history"
 	"drainless/internal/vmm"
 	"drainless/internal/vmm/process"
+	"drainless/internal/vmm/process/sandbox"
 	"drainless/internal/vmm/standin/control"
 	"drainless/internal/vmm/standin/spec"
 )
@@ -280,7 +281,7 @@ func TestInterruptedLaunch(t *testing.T) {
 	startCopy := func() *testCopy {
 		c := vm.newCopy(false)
 		config := &spec.Config{Machine: convertSpec(vm.spec), GrantNumber: c.config.GrantNumber, DiskSockets: c.config.DiskSockets}
-		require.NoError(t, startProcess(vm.ctx, guestBinary, c.config.Directory, config))
+		require.NoError(t, (&driver{Config{GuestBinary: guestBinary}}).startProcess(vm.ctx, c.config.Directory, config))
 		return c
 	}
 	// The delays cover the time before and after the guest takes its lock.
@@ -319,7 +320,8 @@ func TestLongDirectoryAndPrivateFiles(t *testing.T) {
 	current.config.Directory = filepath.Join(vm.directory, strings.Repeat("d", 200))
 	require.NoError(t, os.Mkdir(current.config.Directory, 0o700))
 	current.serveDisks()
-	guest, err := current.monitor.Launch(vm.ctx, current.config)
+	policy := sandbox.Policy{SharedPaths: current.config.DiskSockets}
+	guest, err := New(Config{GuestBinary: guestBinary, Sandbox: policy}).Launch(vm.ctx, current.config)
 	require.NoError(t, err)
 	require.NoError(t, guest.Close())
 	for _, name := range []string{configFileName, lockFileName, outputFileName, socketFileName} {

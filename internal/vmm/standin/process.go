@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"drainless/internal/vmm/process"
-	"drainless/internal/vmm/process/launcher"
+	"drainless/internal/vmm/process/sandbox"
 	"drainless/internal/vmm/standin/control"
 	"drainless/internal/vmm/standin/spec"
 )
@@ -23,6 +23,7 @@ const (
 	configFileName = "guest.json"
 	lockFileName   = "guest.lock"
 	outputFileName = "guest.log"
+	pidFileName    = "guest.pid"
 	socketFileName = "guest.sock"
 )
 
@@ -32,7 +33,7 @@ const maxOutputBytes = 1024
 // request, so the collector, with its periodic cycle, is needed only as a limit.
 var guestEnvironment = []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=64MiB"}
 
-func startProcess(ctx context.Context, binary, directory string, config *spec.Config) error {
+func (d *driver) startProcess(ctx context.Context, directory string, config *spec.Config) error {
 	openers := []process.Opener{
 		0:                          func() (*os.File, error) { return createConfigFile(directory, config) },
 		1:                          func() (*os.File, error) { return openOutputFile(directory) },
@@ -40,10 +41,27 @@ func startProcess(ctx context.Context, binary, directory string, config *spec.Co
 		control.ListenerDescriptor: func() (*os.File, error) { return process.Listen(directory, socketFileName, unix.SOCK_SEQPACKET) },
 		control.LockDescriptor:     func() (*os.File, error) { return createLockFile(directory) },
 	}
-	if err := removeEndedGuest(directory); err != nil {
-		return err
+	command := sandbox.Command{
+		Policy:      d.config.Sandbox,
+		Arguments:   []string{d.config.GuestBinary, config.VMName, directory},
+		Environment: guestEnvironment,
+		PIDFile:     filepath.Join(directory, pidFileName),
 	}
-	return process.Start(ctx, launcher.Command{Arguments: []string{binary, config.VMName, directory}, Environment: guestEnvironment}, openers)
+	if config.HistoryDirectory != "" {
+		command.WritablePaths = []string{config.HistoryDirectory}
+	}
+	return sandbox.Start(ctx, command, openers)
+}
+
+// createHistoryDirectory returns the absolute path of the history directory, or "" without one.
+func (d *driver) createHistoryDirectory() (string, error) {
+	if d.config.HistoryDirectory == "" {
+		return "", nil
+	}
+	if err := os.MkdirAll(d.config.HistoryDirectory, 0o700); err != nil {
+		return "", fmt.Errorf("create history directory: %w", err)
+	}
+	return filepath.Abs(d.config.HistoryDirectory)
 }
 
 // getGuestPID returns 0 if the guest of directory has ended.
@@ -98,7 +116,8 @@ func killProcess(directory string) error {
 	if err := control.RevokeLock(int(lock.Fd())); err != nil {
 		return err
 	}
-	return process.KillLockHolder(lock.Name())
+	// The guest of an agent without a sandbox has no pid file.
+	return errors.Join(process.SignalRecorded(filepath.Join(directory, pidFileName), unix.SIGKILL), process.KillLockHolder(lock.Name()))
 }
 
 // readOutputTail returns the end of the guest's output, for an error message.

@@ -30,6 +30,8 @@ trap 'find "$cgroup" -depth -type d -delete' EXIT
   exec unshare --pid --fork --mount --cgroup --uts sh -ec '
     read -r pid _ </proc/self/stat
     mount -t proc proc proc
+    # As on a real host, one procfs is not covered. Without it, no VMM could mount its own.
+    mount -t proc --mkdir proc run/uncovered-proc
     mount --bind -o ro proc/sys proc/sys
     mount -t cgroup2 cgroup2 sys/fs/cgroup
     pivot_root . .

@@ -20,5 +20,5 @@ go build -C "$1/source" -buildvcs=false -trimpath -o "$1/" ./cmd/...`
 	directory := buildOnce(t, "release", func(directory string) *exec.Cmd {
 		return exec.Command("bash", "-euo", "pipefail", "-c", script, "build", directory, releaseCommit)
 	})
-	return cluster.Program{Binary: filepath.Join(directory, "drainless"), UnknownFlags: []string{"machine-id"}}
+	return cluster.Program{Binary: filepath.Join(directory, "drainless"), UnknownFlags: []string{"machine-id", "vmm-path", "unconfined-vmms"}}
 }

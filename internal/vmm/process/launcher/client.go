@@ -18,6 +18,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -25,10 +26,25 @@ import (
 
 // Command describes a process.
 type Command struct {
-	// Arguments begins with the path of the executable.
+	// Executable is a path, and defaults to the first of Arguments.
+	Executable  string
 	Arguments   []string
 	Environment []string
 	Directory   string
+	// HasNamespaces starts it as process 1 of new user and pid namespaces, in which it
+	// is not root but has CAP_SYS_ADMIN.
+	HasNamespaces bool
+}
+
+// startError is the helper's reply for a process that has not started.
+type startError struct{ unix.Errno }
+
+func (e startError) Unwrap() error { return e.Errno }
+
+// IsNamespaceError reports whether err is one with which the kernel refuses Command.HasNamespaces.
+func IsNamespaceError(err error) bool {
+	reply, isReply := errors.AsType[startError](err)
+	return isReply && slices.Contains([]unix.Errno{unix.EPERM, unix.EACCES, unix.ENOSPC, unix.EINVAL}, reply.Errno)
 }
 
 // request is followed by a reply of four bytes, an errno. Both sides are one
@@ -112,7 +128,7 @@ func exchangeMessages(ctx context.Context, message, rights []byte) error {
 		return newNoReplyError(ctx.Err(), err)
 	}
 	if errno := binary.NativeEndian.Uint32(reply[:]); errno != 0 {
-		return unix.Errno(errno)
+		return startError{unix.Errno(errno)}
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package launcher
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/gob"
 	"errors"
@@ -99,11 +100,19 @@ func startChild(message, rights []byte) error {
 		files = append(files, slices.Repeat([]uintptr{closedDescriptor}, number-len(files))...)
 		files = append(files, uintptr(attached[index]))
 	}
-	_, err := syscall.ForkExec(r.Arguments[0], r.Arguments, &syscall.ProcAttr{
+	attributes := &syscall.SysProcAttr{Setsid: true}
+	if r.HasNamespaces {
+		const nobodyID = 65534 // Any but 0, for which exec would restore the capabilities.
+		attributes.Cloneflags = unix.CLONE_NEWUSER | unix.CLONE_NEWPID
+		attributes.UidMappings = []syscall.SysProcIDMap{{ContainerID: nobodyID, HostID: os.Geteuid(), Size: 1}}
+		attributes.GidMappings = []syscall.SysProcIDMap{{ContainerID: nobodyID, HostID: os.Getegid(), Size: 1}}
+		attributes.AmbientCaps = []uintptr{unix.CAP_SYS_ADMIN}
+	}
+	_, err := syscall.ForkExec(cmp.Or(r.Executable, r.Arguments[0]), r.Arguments, &syscall.ProcAttr{
 		Dir:   r.Directory,
 		Env:   r.Environment,
 		Files: files,
-		Sys:   &syscall.SysProcAttr{Setsid: true},
+		Sys:   attributes,
 	})
 	return err
 }

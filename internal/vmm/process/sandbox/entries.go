@@ -1,0 +1,153 @@
+package sandbox
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	readOnlyAttributes = unix.MOUNT_ATTR_RDONLY | unix.MOUNT_ATTR_NOSUID
+	writableAttributes = unix.MOUNT_ATTR_NOSUID
+)
+
+// systemPaths are shared with every VMM if they exist. A read-only mount does not restrict a device.
+var systemPaths = []string{
+	"/usr", "/bin", "/sbin", "/lib", "/lib64", "/opt",
+	"/etc/alternatives", "/etc/ld.so.cache", "/etc/crypto-policies",
+	"/sys/devices/system", "/sys/kernel/mm",
+	"/dev/null", "/dev/zero", "/dev/random", "/dev/urandom",
+}
+
+// entry is a host's file or directory, which has the same absolute path in the sandbox.
+type entry struct {
+	path string
+	// linkTarget is set for a symbolic link. Every other entry is a bind mount.
+	linkTarget string
+	attributes uint64
+	// maskedPaths are the hidden directories below path.
+	maskedPaths []string
+}
+
+// entryList collects the entries of a root file system. A later one covers an earlier one.
+type entryList struct {
+	entries          []entry
+	workingDirectory string
+	// hiddenDirectories have no symbolic links.
+	hiddenDirectories []string
+}
+
+func (c *Command) listEntries() ([]entry, error) {
+	workingDirectory, err := os.Readlink("/proc/self/cwd") // Unlike getcwd, it succeeds in a deleted directory.
+	if err != nil {
+		return nil, err
+	}
+	l := &entryList{workingDirectory: workingDirectory, entries: []entry{
+		{path: "/dev/fd", linkTarget: "/proc/self/fd"}, {path: "/dev/stdin", linkTarget: "fd/0"},
+		{path: "/dev/stdout", linkTarget: "fd/1"}, {path: "/dev/stderr", linkTarget: "fd/2"},
+	}}
+	for _, path := range c.HiddenDirectories {
+		l.hiddenDirectories = append(l.hiddenDirectories, l.resolvePath(path))
+	}
+	for _, path := range systemPaths {
+		l.addLinkOrMount(path)
+	}
+	for _, executable := range slices.Compact([]string{l.resolvePath(c.Arguments[0]), l.makeAbsolute(c.Arguments[0])}) {
+		if c.NeedsInstallation {
+			l.addInstallation(filepath.Dir(executable))
+		}
+		if !l.containsPath(executable) {
+			l.addMount(executable, readOnlyAttributes)
+		}
+	}
+	for _, path := range c.SharedPaths {
+		l.addMount(path, readOnlyAttributes)
+	}
+	for _, path := range c.WritablePaths {
+		l.addMount(path, writableAttributes)
+	}
+	l.addMount(c.getDirectory(), readOnlyAttributes)
+	return l.entries, nil
+}
+
+func isWithin(path, directory string) bool {
+	return strings.HasPrefix(path+"/", strings.TrimSuffix(directory, "/")+"/")
+}
+
+func (l *entryList) containsPath(path string) bool {
+	return slices.ContainsFunc(l.entries, func(e entry) bool { return isWithin(path, e.path) })
+}
+
+func (l *entryList) makeAbsolute(path string) string {
+	if filepath.IsAbs(path) {
+		return filepath.Clean(path)
+	}
+	return filepath.Join(l.workingDirectory, path)
+}
+
+// resolvePath removes the symbolic links of a path that exists.
+func (l *entryList) resolvePath(path string) string {
+	path = l.makeAbsolute(path)
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		return resolved
+	}
+	return path
+}
+
+func (l *entryList) listHiddenPaths(directory string) (paths []string) {
+	resolved := l.resolvePath(directory)
+	for _, hidden := range l.hiddenDirectories {
+		if isWithin(hidden, resolved) {
+			paths = append(paths, filepath.Join(directory, strings.TrimPrefix(hidden, resolved)))
+		}
+	}
+	return paths
+}
+
+func (l *entryList) addMount(path string, attributes uint64) {
+	path = l.makeAbsolute(path)
+	// The target of a link above path need not exist in the sandbox.
+	l.entries = slices.DeleteFunc(l.entries, func(e entry) bool {
+		return e.linkTarget != "" && isWithin(path, e.path) && !slices.Contains(systemPaths, e.path)
+	})
+	l.entries = append(l.entries, entry{path: path, attributes: attributes, maskedPaths: l.listHiddenPaths(path)})
+}
+
+func (l *entryList) addLinkOrMount(path string) {
+	if _, err := os.Readlink(path); err == nil {
+		l.entries = append(l.entries, entry{path: path, linkTarget: l.resolvePath(path)})
+	} else {
+		l.addMount(path, readOnlyAttributes)
+	}
+}
+
+// addInstallation shares what is beside an executable, and the libraries and data of
+// its prefix. That can be a home directory or a cluster's, so it leaves out whatever is
+// private, has a name with a leading dot, or contains a hidden directory.
+func (l *entryList) addInstallation(directory string) {
+	// The files of a directory such as /tmp are unrelated to each other.
+	if info, err := os.Stat(directory); err != nil || info.Mode()&fs.ModeSticky != 0 || l.containsPath(directory) {
+		return
+	}
+	var names []string
+	if filepath.Base(directory) == "bin" {
+		names = []string{"../lib", "../lib64", "../libexec", "../share/qemu", "../share/qemu-firmware", "../share/seabios"}
+	}
+	siblings, _ := os.ReadDir(directory) // Without them the executable reports what it lacks.
+	for _, sibling := range siblings {
+		if !strings.HasPrefix(sibling.Name(), ".") && sibling.Type()&^(fs.ModeDir|fs.ModeSymlink) == 0 {
+			names = append(names, sibling.Name())
+		}
+	}
+	for _, name := range names {
+		path := filepath.Join(directory, name)
+		// The entries of the root directory include /proc, /dev and /home.
+		if info, err := os.Lstat(path); err == nil && info.Mode()&unix.S_IROTH != 0 && filepath.Dir(path) != "/" && len(l.listHiddenPaths(path)) == 0 && !l.containsPath(path) {
+			l.addLinkOrMount(path)
+		}
+	}
+}
