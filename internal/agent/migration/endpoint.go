@@ -62,6 +62,7 @@ type Config struct {
 type Endpoint struct {
 	config    Config
 	bulkSlots *semaphore.Weighted
+	budget    *peerBudget
 	// streams maps an attemptKey to the *stream that its Prepare has opened.
 	streams sync.Map
 }
@@ -71,7 +72,7 @@ type attemptKey struct{ vmID, attemptID uint64 }
 // NewEndpoint returns an Endpoint that does not accept connections yet.
 func NewEndpoint(config Config) *Endpoint {
 	config.Transport = config.Transport.WithProtocols(append(handoffProtocol.ListNames(), config.OtherProtocols...))
-	return &Endpoint{config: config, bulkSlots: semaphore.NewWeighted(bulkSlotCount)}
+	return &Endpoint{config: config, bulkSlots: semaphore.NewWeighted(bulkSlotCount), budget: newPeerBudget()}
 }
 
 // Listen returns the listener for Serve.
@@ -86,16 +87,21 @@ func (e *Endpoint) Serve(listener *transport.Listener) {
 		if err != nil {
 			return
 		}
-		if slices.Contains(e.config.OtherProtocols, conn.NegotiatedProtocol()) {
-			go e.config.ServeOther(conn)
-			continue
-		}
-		go func() {
-			s := e.newStream(conn)
-			err := s.readFrames(idleTimeout)
-			s.failIncoming(fmt.Errorf("the stream from %s ended: %w", conn.Peer().Name, err))
-		}()
+		go e.serveConnection(conn)
 	}
+}
+
+func (e *Endpoint) serveConnection(conn transport.Conn) {
+	unproven := e.budget.admitConnection(conn)
+	defer unproven.release()
+	if slices.Contains(e.config.OtherProtocols, conn.NegotiatedProtocol()) {
+		e.config.ServeOther(conn)
+		return
+	}
+	s := e.newStream(conn)
+	s.unproven = unproven
+	err := s.readFrames(idleTimeout)
+	s.failIncoming(fmt.Errorf("the stream from %s ended: %w", conn.Peer().Name, err))
 }
 
 // Send makes one attempt to deliver message, without blocking. It returns the step

@@ -28,13 +28,8 @@ func (s *stream) readFrames(timeout time.Duration) error {
 		err = reader.ReadPreamble(protocolName, s.version)
 	}
 	for err == nil {
-		var kind byte
-		var payload []byte
-		if err = s.conn.SetReadDeadline(time.Now().Add(timeout)); err != nil {
-			break
-		}
-		if kind, payload, err = reader.Next(); err == nil {
-			err = s.handleFrame(kind, payload)
+		if err = s.conn.SetReadDeadline(time.Now().Add(timeout)); err == nil {
+			err = s.readFrame(reader)
 		}
 	}
 	return err

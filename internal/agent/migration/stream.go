@@ -71,6 +71,8 @@ type stream struct {
 	launched chan struct{}
 	// incoming is the copy that this stream's Prepare created. Only the reader uses it.
 	incoming Incoming
+	// unproven is nil for a dialed stream, and once it has created a copy. Only the reader uses it.
+	unproven *unprovenConnection
 	// endPause is not nil while the incoming pause has priority. Only the reader uses it.
 	endPause func()
 	// phaseEvent describes the attempt to Config.OnPhase, on its own stream only.

@@ -35,6 +35,15 @@ func NewReader(source io.Reader, maxBytes int) *Reader {
 // source, Next can be called again.
 func (r *Reader) Next() (kind byte, payload []byte, err error) { return r.readFrame(r.maxBytes) }
 
+// PeekLength waits for the header of the next frame, and returns the length of its payload.
+// Like Next, it can invalidate earlier payloads.
+func (r *Reader) PeekLength() (int, error) {
+	if err := r.fill(HeaderBytes); err != nil {
+		return 0, err
+	}
+	return int(binary.LittleEndian.Uint32(r.unread)), nil
+}
+
 // HasBuffered reports whether Next will return without reading from the source.
 func (r *Reader) HasBuffered() bool {
 	return len(r.unread) >= HeaderBytes && int64(len(r.unread)-HeaderBytes) >= int64(binary.LittleEndian.Uint32(r.unread))
