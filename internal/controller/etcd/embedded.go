@@ -64,7 +64,7 @@ type MemberConfig struct {
 // Member is an embedded etcd member. It has no client port: its only client is in this process.
 type Member struct {
 	Client        *clientv3.Client
-	etcd          *embed.Etcd
+	etcd          *server
 	credentials   *pki.Credentials
 	directoryLock *os.File
 	// peerAddresses is keyed by member name.
@@ -103,7 +103,7 @@ func startEtcd(ctx context.Context, config MemberConfig, peerAddresses map[strin
 			return nil, err
 		}
 	}
-	etcd, err := embed.StartEtcd(etcdConfig)
+	etcd, err := startServer(config, etcdConfig, len(peerAddresses) > 1)
 	if err != nil {
 		return nil, fmt.Errorf("start etcd in %s: %w", etcdConfig.Dir, err)
 	}
@@ -211,22 +211,18 @@ func newEtcdConfig(config MemberConfig, peerAddresses map[string]string) *embed.
 	c.InitialCluster = strings.Join(members, ",")
 	c.InitialClusterToken = "drainless"
 	c.AdvertisePeerUrls = []url.URL{newURL(peerAddresses[c.Name])}
-	c.ListenPeerUrls = []url.URL{newURL(config.PeerListen)}
-	c.ListenClientUrls = nil
+	c.ListenPeerUrls, c.ListenClientUrls = nil, nil
 	// etcd publishes this once the member has joined. A peer with an empty data
 	// directory learns from it that it was a member, and where to ask for its replacement.
 	c.AdvertiseClientUrls = []url.URL{newURL(config.ControllerAddress)}
-	serverName := pki.RoleController.GetServerName()
 	c.PeerTLSInfo = etcdtransport.TLSInfo{
 		CertFile: config.Credentials.CertificatePath(), KeyFile: config.Credentials.KeyPath(), TrustedCAFile: config.Credentials.AuthorityPath(),
-		ClientCertAuth: true, SkipClientSANVerify: true, ServerName: serverName, AllowedHostnames: []string{serverName},
+		ServerName: pki.RoleController.GetServerName(),
 	}
 	c.TlsMinVersion = "TLS1.3"
-	c.SocketOpts.ReuseAddress = true
 
 	c.TickMs, c.ElectionMs = 50, 500
 	if len(peerAddresses) == 1 {
-		c.ListenPeerUrls = nil
 		c.TickMs, c.ElectionMs = 20, 100
 	}
 	// This check refuses a membership change for 5 s after a peer has connected.

@@ -26,6 +26,9 @@ func LockDirectory(path string) (*os.File, error) {
 	if err = unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		return nil, errors.Join(fmt.Errorf("another node is using it: %w", err), directory.Close())
 	}
+	if err := RestrictDirectory(directory); err != nil {
+		return nil, errors.Join(err, directory.Close())
+	}
 	return directory, nil
 }
 

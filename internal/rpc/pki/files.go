@@ -45,11 +45,14 @@ func copyFiles(sourceDirectory, targetDirectory string, names ...string) error {
 	return nil
 }
 
-// checkPrivate refuses a key that users outside its owner and group can access.
+// checkPrivate refuses a key that users outside its owner and group can access or replace.
 func checkPrivate(path string) error {
 	info, err := os.Stat(path)
 	if err == nil && info.Mode().Perm()&0o007 != 0 {
 		return fmt.Errorf("%s has mode %04o, expected no access for others; run chmod o= on it", path, info.Mode().Perm())
+	}
+	if parent, err := os.Stat(filepath.Dir(path)); err == nil && parent.Mode()&(os.ModeSticky|0o002) == 0o002 {
+		return fmt.Errorf("%s has mode %04o, expected no write access for others; run chmod o-w on it", filepath.Dir(path), parent.Mode().Perm())
 	}
 	return err
 }

@@ -2,8 +2,7 @@
 //
 // A certificate's common name is the node's name, and its DNS name is the
 // server name of the node's role. Peers are verified by those two, never by
-// address. To restrict etcd's peer TLS to controllers, set ServerName and
-// AllowedHostnames to RoleController.GetServerName(), and SkipClientSANVerify.
+// address.
 package pki
 
 import (

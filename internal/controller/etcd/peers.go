@@ -1,0 +1,62 @@
+package etcd
+
+import (
+	"crypto/tls"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"time"
+
+	"drainless/internal/rpc/pki"
+
+	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+)
+
+// peerReadTimeout is etcd's own limit for one request, which may be a copy of the database.
+const peerReadTimeout = 5 * time.Minute
+
+// server is etcd with a peer port that verifies roles as every other port does. etcd's own
+// listener can only match a host name, which a wildcard or a certificate of two roles passes.
+type server struct {
+	*embed.Etcd
+	// peerListener is nil for a single member.
+	peerListener net.Listener
+	peerServer   *http.Server
+}
+
+func startServer(config MemberConfig, etcdConfig *embed.Config, hasPeers bool) (s *server, err error) {
+	s = &server{peerServer: &http.Server{ReadTimeout: peerReadTimeout, ErrorLog: log.New(io.Discard, "", 0)}}
+	if hasPeers {
+		s.peerListener, err = etcdtransport.NewListenerWithOpts(config.PeerListen, "http", etcdtransport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout))
+		if err != nil {
+			return nil, fmt.Errorf("listen on --etcd-peer-listen: %w", err)
+		}
+	}
+	if s.Etcd, err = embed.StartEtcd(etcdConfig); err != nil {
+		s.closePeerPort()
+		return nil, err
+	}
+	if hasPeers {
+		s.peerServer.Handler = etcdhttp.NewPeerHandler(s.GetLogger(), s.Server)
+		go s.peerServer.Serve(tls.NewListener(s.peerListener, config.Credentials.NewServerTLSConfig(pki.RoleController))) //nolint:errcheck // It ends with Close.
+	}
+	return s, nil
+}
+
+func (s *server) closePeerPort() {
+	if s.peerListener != nil {
+		s.peerServer.Close()
+		s.peerListener.Close()
+	}
+}
+
+// Close stops etcd and its peer port.
+func (s *server) Close() {
+	s.Etcd.Close()
+	s.closePeerPort()
+}
