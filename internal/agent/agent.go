@@ -8,12 +8,8 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"drainless/internal/agent/migration"
 	"drainless/internal/agent/network"
@@ -43,6 +39,8 @@ type agent struct {
 	priority      priority.Pauses
 	descriptors   descriptorBudget
 	floors        *floorTable
+	// orphans maps the path of each copy that no record names to its VM id, until it is destroyed.
+	orphans sync.Map
 
 	mutex sync.Mutex
 	// vms has every VM that has a record.
@@ -112,39 +110,6 @@ func Run(ctx context.Context, config Config) error {
 	config.Telemetry.Register(telemetry.CollectorFunc(a.writeMetrics))
 	linkConfig := nodelink.Config{Transport: config.Transport, Addresses: config.ControllerAddresses, Logger: a.logger, Telemetry: config.Telemetry}
 	return nodelink.Run(ctx, linkConfig, nodelink.OpenHost, a.serveController)
-}
-
-// restoreVMs adopts the copies that the records name and destroys all others.
-// It finishes before the agent answers anyone.
-func (a *agent) restoreVMs() error {
-	records, err := a.runtime.loadRecords()
-	if err != nil {
-		return err
-	}
-	if a.floors, err = loadFloorTable(filepath.Join(a.runtime.path, "floors")); err != nil {
-		return err
-	}
-	orphanPaths, err := a.runtime.listCopyPaths()
-	if err != nil {
-		return err
-	}
-	var group errgroup.Group
-	for _, record := range records {
-		if record.IsAdoptable() {
-			adoptedPath := a.runtime.getCopyPath(record.VmId, record.GrantNumber)
-			orphanPaths = slices.DeleteFunc(orphanPaths, func(path string) bool { return path == adoptedPath })
-		}
-		group.Go(func() error { return a.findOrCreateVM(record.VmId).restore(record) })
-	}
-	for _, path := range orphanPaths {
-		group.Go(func() error {
-			if err := a.driver.Destroy(path); err != nil {
-				return err
-			}
-			return os.RemoveAll(path)
-		})
-	}
-	return group.Wait()
 }
 
 func (a *agent) getVM(vmID uint64) migration.VM { return vmHandle{agent: a, id: vmID} }

@@ -43,5 +43,5 @@ func (a *agent) verifyAssignment(assignment *nodepb.Assignment, source string) e
 			return fmt.Errorf("the grant of disk %d is %+v, expected %+v", index, grant, expected)
 		}
 	}
-	return nil
+	return a.checkRecordIntact(spec.Id)
 }

@@ -15,7 +15,7 @@ import (
 
 func TestAssignmentNeedsASignedGrantForThisHostAndAttempt(t *testing.T) {
 	authority := pkitest.NewAuthority(t)
-	a := &agent{config: Config{Credentials: authority.Issue(pki.RoleHost, "host-0")}, machineConfig: handoff.Config{Host: "host-0"}}
+	a := &agent{runtime: &runtimeDirectory{path: t.TempDir()}, config: Config{Credentials: authority.Issue(pki.RoleHost, "host-0")}, machineConfig: handoff.Config{Host: "host-0"}}
 	verifyGrant := func(signer *pkitest.Authority, modify func(*vdisk.Grant)) error {
 		sign, err := signer.Issue(pki.RoleController, "controller-0").GrantSigner()
 		require.NoError(t, err)

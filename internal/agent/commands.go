@@ -26,6 +26,10 @@ func (a *agent) executeCommand(command *nodepb.HostCommand, reply handoff.Reply)
 	case *nodepb.HostCommand_CheckHealth:
 		go func() { reply(handoff.NewReply(a.checkHealth(body.CheckHealth))) }()
 		return nil
+	case *nodepb.HostCommand_Revoke:
+		if err := a.checkRevocable(body.Revoke.VmId); err != nil {
+			return err
+		}
 	case *nodepb.HostCommand_Start:
 		if err := a.verifyAssignment(body.Start.Assignment, ""); err != nil {
 			return err

@@ -51,7 +51,7 @@ func TestCompactedRecordsKeepTheirGrantFloors(t *testing.T) {
 			})
 		}
 		require.NoError(t, a.compactRecords(keptCount))
-		paths, err := listDirectory(filepath.Join(path, "records"))
+		paths, err := os.ReadDir(filepath.Join(path, "records"))
 		require.NoError(t, err)
 		require.Len(t, paths, 2*keptCount)
 		require.FileExists(t, a.runtime.getRecordPath(vmCount))

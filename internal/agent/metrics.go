@@ -32,6 +32,7 @@ func (a *agent) writeMetrics(gauges telemetry.GaugeWriter) {
 	for _, reason := range []client.StallReason{client.StallNoQuorum, client.StallNoSpace, client.StallDenied, client.StallSlow, client.StallRecovery} {
 		gauges.Write("host_stalled_disks", "Disks on this host that have waited for the store for over a second.", stallCounts[reason], "reason", string(reason))
 	}
+	gauges.Write("host_orphans", "Copies that an earlier agent left without a record, and that are not destroyed yet.", float64(len(a.listOrphanVMs())))
 	for number, name := range nodepb.CopyState_name {
 		if state := nodepb.CopyState(number); state != nodepb.CopyState_COPY_STATE_UNSPECIFIED {
 			gauges.Write("host_copies", "Copies of VMs on this host. A released copy is paused.", copyCounts[state],

@@ -27,6 +27,8 @@ const (
 	endMarker       = 0xff
 	// The size of a log is a power of two from idleLogBytes on, so it rarely has to grow.
 	idleLogBytes = 4096
+	// maxTornEntryBytes separates a damaged length from that of an append that a crash has cut off.
+	maxTornEntryBytes = idleLogBytes
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -182,6 +184,9 @@ func parseRecordLog(contents []byte) (*handoff.Record, error) {
 	for len(contents) >= entryHeaderBytes {
 		length, checksum := binary.LittleEndian.Uint32(contents), binary.LittleEndian.Uint32(contents[4:])
 		if contents = contents[entryHeaderBytes:]; uint64(length) > uint64(len(contents)) {
+			if length > maxTornEntryBytes && length>>24 != endMarker {
+				return nil, fmt.Errorf("VM record has an entry of %d bytes", length)
+			}
 			break
 		}
 		last, contents = contents[:length], contents[length:]

@@ -8,10 +8,10 @@ import (
 	"strconv"
 	"syscall"
 
+	"drainless/internal/platform/filelock"
+
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
-
-	"drainless/internal/handoff"
 )
 
 // RuntimeFormatVersion covers the layout of the runtime directory:
@@ -19,6 +19,7 @@ import (
 //	boot                   format version and boot id
 //	owner                  the host and the location that the directory was made for
 //	records/VM             its recordLog
+//	records/VM.damaged     a record that could not be read
 //	floors                 the floorTable of VMs without a record
 //	copies/VM-GRANT/       one copy: its assignment, its VMM's files, and for each
 //	                       disk N the files N.log, N.state and N.sock
@@ -74,6 +75,9 @@ func (r *runtimeDirectory) initialize(hostName string) error {
 	if err := unix.Flock(int(r.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		return fmt.Errorf("another agent is using it: %w", err)
 	}
+	if err := filelock.RestrictDirectory(r.lock); err != nil {
+		return err
+	}
 	if err := r.claim(hostName, info.Sys().(*syscall.Stat_t)); err != nil {
 		return err
 	}
@@ -89,44 +93,29 @@ func (r *runtimeDirectory) getRecordPath(vmID uint64) string {
 	return filepath.Join(r.path, "records", strconv.FormatUint(vmID, 16))
 }
 
-func (r *runtimeDirectory) loadRecords() ([]*handoff.Record, error) {
-	paths, err := listDirectory(filepath.Join(r.path, "records"))
-	if err != nil {
-		return nil, err
-	}
-	var records []*handoff.Record
-	for _, path := range paths {
-		if filepath.Ext(path) == temporarySuffix {
-			continue
-		}
-		contents, err := os.ReadFile(path)
-		if err != nil {
-			return nil, err
-		}
-		record, err := parseRecordLog(contents)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
-		records = append(records, record)
-	}
-	return records, nil
-}
-
 func (r *runtimeDirectory) getCopyPath(vmID uint64, grantNumber uint32) string {
 	return filepath.Join(r.path, "copies", fmt.Sprintf("%x-%d", vmID, grantNumber))
 }
 
-func (r *runtimeDirectory) listCopyPaths() ([]string, error) {
-	return listDirectory(filepath.Join(r.path, "copies"))
-}
-
-func listDirectory(directory string) ([]string, error) {
-	entries, err := os.ReadDir(directory)
-	paths := make([]string, len(entries))
-	for index, entry := range entries {
-		paths[index] = filepath.Join(directory, entry.Name())
+// listVMs maps each VM that has a record or a copy to the grant numbers of its copies.
+// It ignores files with other names.
+func (r *runtimeDirectory) listVMs() (map[uint64][]uint32, error) {
+	grantNumbersByVM := map[uint64][]uint32{}
+	records, recordsErr := os.ReadDir(filepath.Join(r.path, "records"))
+	for _, entry := range records {
+		if vmID, err := strconv.ParseUint(entry.Name(), 16, 64); err == nil {
+			grantNumbersByVM[vmID] = nil
+		}
 	}
-	return paths, err
+	copies, copiesErr := os.ReadDir(filepath.Join(r.path, "copies"))
+	for _, entry := range copies {
+		var vmID uint64
+		var grantNumber uint32
+		if _, err := fmt.Sscanf(entry.Name(), "%x-%d\n", &vmID, &grantNumber); err == nil {
+			grantNumbersByVM[vmID] = append(grantNumbersByVM[vmID], grantNumber)
+		}
+	}
+	return grantNumbersByVM, errors.Join(recordsErr, copiesErr)
 }
 
 func saveMessage(path string, message proto.Message) error {

@@ -10,6 +10,9 @@ import (
 // RecordFormatVersion is the version of a saved Record.
 const RecordFormatVersion = 1
 
+// ErrNewerRecord marks a record that is intact, but that this version cannot read.
+var ErrNewerRecord = errors.New("a newer agent has written the VM record")
+
 // RecordSpareBytes is the most that one copy and one attempt add to a Record,
 // besides the names and addresses of their peers.
 const RecordSpareBytes = 4*maxReasonBytes + 1024
@@ -36,6 +39,9 @@ func DecodeRecord(data []byte) (*Record, error) {
 	record := &Record{}
 	if err := proto.Unmarshal(data, record); err != nil {
 		return nil, fmt.Errorf("decode VM record: %w", err)
+	}
+	if record.FormatVersion > RecordFormatVersion {
+		return nil, fmt.Errorf("%w: it has format version %d, expected %d", ErrNewerRecord, record.FormatVersion, RecordFormatVersion)
 	}
 	if record.FormatVersion != RecordFormatVersion {
 		return nil, fmt.Errorf("VM record has format version %d, expected %d", record.FormatVersion, RecordFormatVersion)
