@@ -42,4 +42,6 @@ Three cases that skipping alone gets wrong:
 The random damage test also lost a last commit silently, after a clean shutdown, by hitting it and the one superblock copy that confirmed it.
 An idle or stopping node now confirms in both.
 
-Not solved: each interrupted start after a loss begins another checkpoint, which on a full file system can use up the reserve.
+At first each interrupted start after a loss began another checkpoint. On a full file system 60 such starts used up the reserve, and the
+node could not start. A checkpoint that began after the lost commits is now resumed like any other, unless the start has dropped an entry
+that it already has.

@@ -122,12 +122,17 @@ func (r *replayedCheckpoint) recordImage(s *segment, nextChunk uint64) {
 	}
 }
 
+// hasImage reports whether the checkpoint has the settled or the unsettled versions of a block.
+func (r *replayedCheckpoint) hasImage(s *segment, block uint64, isSettled bool) bool {
+	return r != nil && r.imaged[s] && (!isSettled || s != r.current || block/ChunkBlocks < r.nextChunk)
+}
+
 // resumeCheckpoint continues a checkpoint that a crash interrupted. A full disk
 // has room for only one, so it could never finish a second that starts over.
 func (e *Engine) resumeCheckpoint() {
 	replayed := e.index.replayed
 	e.index.replayed = nil
-	if replayed == nil || e.superblock.hasLostCommits || replayed.start.commit == e.superblock.startCommit {
+	if replayed == nil || replayed.start.commit == e.superblock.startCommit {
 		return
 	}
 	testhook.MarkBranch("engine.checkpoint-resumed")

@@ -74,7 +74,6 @@ func TestAnyDamageIsAdmittedAndYieldsNoWrongData(t *testing.T) {
 		r := runWithoutFaults(t, seed)
 		for range 10 {
 			damaged := r.system.Clone()
-			damaged.SetCapacity(0) // Each interrupted boot starts another checkpoint.
 			for range 1 + r.random.IntN(2) {
 				damaged.CorruptMetadata(r.random, 2+r.random.IntN(20))
 			}
@@ -294,4 +293,31 @@ func TestScrubCoversUnsettledBacklogAcrossCrashes(t *testing.T) {
 		e = reopenWithoutLoss(t, system)
 	}
 	require.ElementsMatch(t, expected, slices.Compact(found))
+}
+
+func TestFullLogWithLostCommitsStartsAfterInterruptedBoots(t *testing.T) {
+	full := newFullLog(t)
+	for block := range uint64(3000) {
+		require.NoError(t, full.tryWrite(block*7%full.blockCount, PurposeGuest))
+		settleSequence(t, full.Engine, full.sequence)
+	}
+	zeroCommit := commitAndLocate(t, full.Engine)
+	require.NoError(t, full.Close())
+	for seed := range uint64(3) {
+		damaged, random := full.system.Clone(), rand.New(rand.NewPCG(seed, 0))
+		zeroCommit(damaged)
+		damaged.SetCapacity(damaged.GetUsedBytes())
+		// Each boot fails at the same operation, as under a watchdog or a memory limit.
+		for range 60 {
+			damaged.FailAfter(9 + int(seed))
+			_, _ = Open(damaged, Options{Random: random.Uint64})
+			damaged.Crash(random)
+		}
+		e, err := Open(damaged, Options{Random: random.Uint64})
+		require.NoError(t, err, "seed %d", seed)
+		require.NotEqual(t, full.GetNodeState().Incarnation, e.GetNodeState().Incarnation)
+		requireAccounting(t, e)
+		damaged.Crash(nil)
+		requireData(t, reopenWithoutLoss(t, damaged), 0, readVersion(full.Engine, 0).Sequence)
+	}
 }

@@ -34,7 +34,7 @@ func (e *Engine) recoverLog(names []string, validCopy int) error {
 	if validCopy < 0 {
 		e.findReplayStart(reader)
 	} else if e.superblock.hasLostCommits {
-		e.recordLoss(e.superblock.confirmedCommit+1, 1)
+		e.recordLoss(e.superblock.startCommit, 1)
 	}
 	end, unconfirmed, err := e.replayCommits(reader)
 	if err != nil {

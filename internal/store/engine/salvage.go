@@ -132,7 +132,12 @@ func (e *Engine) resolveConflicts(reader *logReader, conflicts []pageReference, 
 func (x *index) dropPageEntry(reference pageReference) {
 	s, block := reference.segment, reference.block
 	stored := x.findPageEntry(s, block, reference.location)
-	if c := s.findChunk(block / ChunkBlocks); stored == x.findEntry(c, block) {
+	c := s.findChunk(block / ChunkBlocks)
+	isSettled := stored == x.findEntry(c, block)
+	if x.replayed.hasImage(s, block, isSettled) {
+		x.replayed = nil // No record drops the entry, so the checkpoint would restore it.
+	}
+	if isSettled {
 		x.dropEntry(c, block, stored)
 		x.freeEmptyLeaves(c, 0, ChunkBlocks)
 	} else {
