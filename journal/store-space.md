@@ -27,3 +27,10 @@ removal onto a node of the same size could not finish. The reserve for rebuilds 
 A zero range cost 24 bytes per block unless it covered a whole chunk of 4 MiB, so a trim in pieces of 1 MiB cost as much index as data.
 Partial ranges are now runs: 24 bytes of memory and 42 of checkpoint per piece, instead of about 6 KiB of each. The index also grew at Settle, which
 cannot be refused, until no checkpoint fitted and the node could neither delete nor start. Chunks are now created when the write is admitted.
+
+## Discards behind a refused write
+
+A discard frees nothing until the watermark passes it, and so needs every earlier write. The replica first exempted those writes from all
+limits, so a guest that followed each write with an empty discard was not limited at all. The exemption also stopped at the reserve of free
+files, where a discard of 256 blocks waited for good behind a write of 8. Now such writes go up to 95%. They go beyond that, and into the
+reserve, only if the pending discards cover at least as many stored blocks as the unsettled writes add.

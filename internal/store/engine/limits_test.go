@@ -167,3 +167,19 @@ func TestLargeDiscardFreesBlocksInBoundedSteps(t *testing.T) {
 		requireAccounting(t, e)
 	}
 }
+
+func TestOnlyADiscardThatFreesEnoughAdmitsWritesAboveItsLimit(t *testing.T) {
+	l := newFullLog(t)
+	for ; l.isWithinLimit(0, discardLimitPercent); l.blockCount++ {
+		require.NoError(t, l.tryWrite(l.blockCount, PurposeRecovery))
+		settleSequence(t, l.Engine, l.sequence)
+	}
+	runUntilIdle(t, l.Engine)
+	refused := newWrite(testKey, Extent{newVersion(1, l.sequence+1), l.blockCount, 4, false})
+	writeExtent(t, l.Engine, Extent{newVersion(1, l.sequence+2), 0, 3, true})
+	_, err := l.Write(testKey, refused)
+	require.ErrorIs(t, err, ErrFull)
+	writeExtent(t, l.Engine, Extent{newVersion(1, l.sequence+3), 3, 1, true})
+	_, err = l.Write(testKey, refused)
+	require.NoError(t, err)
+}

@@ -20,8 +20,8 @@ const (
 	// backlogLimitPercent applies to the overwrites of a segment whose watermark does
 	// not advance, which free nothing. One refused write of the disk has that effect.
 	backlogLimitPercent = 93
-	// discardLimitPercent applies to the writes that keep a discard from settling, and
-	// to the growth of the index by zero ranges.
+	// discardLimitPercent applies to the writes that keep a discard from settling and add
+	// more than it frees, and to the growth of the index by zero ranges.
 	discardLimitPercent = 95
 
 	// maxBacklogCount is the number of earlier unsettled versions from which
@@ -88,7 +88,7 @@ func (e *Engine) checkDataLimit(s *segment, write *Write) error {
 	case isOverwrite:
 		limitPercent = backlogLimitPercent
 	}
-	if !e.isWithinLimit(len(write.Data), limitPercent) {
+	if !e.isWithinLimit(len(write.Data), limitPercent) && !e.index.isOffsetByDiscards(s, write) {
 		return limitError
 	}
 	return nil
@@ -134,4 +134,35 @@ func (x *index) countBacklog(s *segment, version vdisk.Version) int {
 	start, _ := x.searchOrder(s.unsettled.order, vdisk.Version{Epoch: version.Epoch}, 0)
 	end, _ := x.searchOrder(s.unsettled.order, version, 0)
 	return end - start
+}
+
+// isOffsetByDiscards reports whether later zero ranges will free at least as many blocks as write and
+// the other unsettled writes add. They free none until the watermark passes them, which needs write.
+func (x *index) isOffsetByDiscards(s *segment, write *Write) bool {
+	zeros := s.unsettled.zeros
+	if len(zeros) == 0 || write.Purpose == PurposeRepair {
+		return false
+	}
+	blockCount := x.countBacklog(s, zeros[len(zeros)-1].Version) + int(write.BlockCount)
+	for _, zero := range zeros {
+		if !write.Version.Less(zero.Version) {
+			continue
+		}
+		first, last := zero.getChunkRange()
+		start, _ := s.searchChunks(first)
+		end, _ := s.searchChunks(last + 1)
+		for offset := start; offset < end && blockCount > 0; offset++ {
+			c := &s.chunks[offset]
+			if c.countLeafBlocks() == 0 {
+				continue
+			}
+			firstBlock := uint64(c.index) * ChunkBlocks
+			for block := max(firstBlock, zero.FirstBlock); block < min(firstBlock+ChunkBlocks, zero.getEnd()); block++ {
+				if x.findEntry(c, block) != nil {
+					blockCount--
+				}
+			}
+		}
+	}
+	return blockCount <= 0
 }

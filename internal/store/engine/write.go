@@ -79,7 +79,13 @@ func (e *Engine) storeWrite(key SegmentKey, write *Write, isSettled bool, copier
 	if err := e.checkDataLimit(e.getSegment(key), write); err != nil {
 		return err
 	}
-	if err := e.reserveSpace(len(write.Checksums), len(record)+len(write.Checksums)*blockReferenceBytes, e.getDataReserve()); err != nil {
+	recordBytes := len(record) + len(write.Checksums)*blockReferenceBytes
+	err := e.reserveSpace(len(write.Checksums), recordBytes, e.getDataReserve())
+	if err != nil && e.index.isOffsetByDiscards(e.getSegment(key), write) {
+		// Half a file remains for the watermark that frees the blocks.
+		err = e.reserveSpace(len(write.Checksums), recordBytes+int(e.files.getFileBytes()/2), e.getMetadataReserve())
+	}
+	if err != nil {
 		return err
 	}
 	s := e.index.ensureSegment(key)

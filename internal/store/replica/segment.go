@@ -24,9 +24,7 @@ type segment struct {
 	metadata
 	config    vdisk.SegmentConfig
 	watermark vdisk.Version
-	// lastDiscard is the highest version of a zero range from a host.
-	lastDiscard vdisk.Version
-	isDeleted   bool
+	isDeleted bool
 	// isConfirmed caches that the witnesses have confirmed this boot.
 	isConfirmed bool
 	// answeredPeers has the peers that have shown, before that, that they have no newer configuration.

@@ -20,12 +20,8 @@ func (b *writeBatch) addRequest(request *wire.Message, s *segment) {
 		FirstBlock: request.FirstBlock, BlockCount: request.BlockCount,
 		IsLost: request.Kind == wire.KindZero && request.Flags&wire.FlagLost != 0,
 	}
-	// A discard frees nothing until the watermark passes it, which needs every earlier write.
-	if request.Flags&wire.FlagRecovery != 0 || s.watermark.Less(write.Version) && write.Version.Less(s.lastDiscard) {
+	if request.Flags&wire.FlagRecovery != 0 {
 		write.Purpose = engine.PurposeRecovery
-	}
-	if request.Kind == wire.KindZero && s.lastDiscard.Less(write.Version) {
-		s.lastDiscard = write.Version
 	}
 	if request.Kind == wire.KindWrite {
 		start := len(b.checksums)
