@@ -104,6 +104,9 @@ func (w *world) rollBackSource() bool {
 	slots := w.Random.Perm(vdisk.ReplicaCount)
 	getVoter := func(index int) *storetest.Node { return w.GetNode(config.Members[slots[index]].Node) }
 	lagging, rolledBack, removed := getVoter(0), getVoter(1), getVoter(2)
+	if !config.IsJoint() && w.DrawChance(0.25) {
+		return w.rollBackCopiedSource(rolledBack, removed)
+	}
 	w.takeStoreSnapshot(rolledBack)
 	writeDuration := w.DrawDuration(0, 200*time.Millisecond)
 	w.network.cutRoute(rolledBack.Name, controllerName, writeDuration)

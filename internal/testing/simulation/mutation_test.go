@@ -67,6 +67,7 @@ var detections = map[testhook.Mutation]detection{
 	testhook.DropConsensus:            {Membership, []string{"restore-during-removal"}, useFiveStores},
 	testhook.DropAcceptedSuccessor:    {Membership, []string{"restore-during-removal"}, useFiveStores},
 	testhook.DropOwnerWitness:         {Membership, []string{"source-rollback"}, useFiveStores},
+	testhook.DropLearnerWitness:       {Membership, []string{"source-rollback"}, useFiveStores},
 	testhook.DropOwnerPositions:       {Durability, []string{"source-rollback"}, useFiveStores},
 	testhook.DropCopyFilter:           {Durability, []string{"voided-copy"}, useFiveStores},
 	testhook.IgnoreSealGap:            {Durability, []string{"voided-copy"}, func(p *profile) { p.maxSealCount = 2 }},
@@ -77,10 +78,6 @@ var detections = map[testhook.Mutation]detection{
 	testhook.RetireFormerIncarnations: {Liveness, []string{"missing-mount"}, nil},
 	testhook.IgnoreMissingMount:       {Liveness, []string{"missing-mount"}, nil},
 }
-
-// redundantMutations remove a rule that others cover in every run that the simulation draws.
-// A restarted source asks its learner for the configuration too, and reports its position to it anyway.
-var redundantMutations = []testhook.Mutation{testhook.DropLearnerWitness}
 
 func (d detection) createProfile(s *storetest.Scheduler) profile {
 	p := drawProfile(s)
@@ -114,7 +111,7 @@ func listMutations(t *testing.T) []testhook.Mutation {
 func TestEveryMutationBreaksAPromise(t *testing.T) {
 	const maxSeedCount = 500
 	mutations := slices.Sorted(maps.Keys(detections))
-	require.ElementsMatch(t, listMutations(t), slices.Concat(mutations, redundantMutations))
+	require.ElementsMatch(t, listMutations(t), mutations)
 	for _, mutation := range mutations {
 		t.Run(string(mutation), func(t *testing.T) {
 			testhook.SetMutation(mutation)

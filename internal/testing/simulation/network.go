@@ -119,6 +119,7 @@ func (n *network) getSlowRouteEndTime() time.Duration {
 
 func (n *network) filterStorePacket(packet *storetest.Packet) storetest.Verdict {
 	n.members.recordRequest(&packet.Message)
+	n.faults.copiedSource.filterPacket(n.world, packet)
 	if n.Now() < n.lateRepairEndTime && packet.Message.Kind > wire.KindWitness && (packet.Message.Kind == wire.KindPullUnsettled || n.DrawChance(0.2)) {
 		packet.Delay += n.DrawDuration(0, 400*time.Millisecond)
 	}

@@ -23,6 +23,7 @@ type storeFaultState struct {
 	destroyedNode *storetest.Node
 	// rolledBackNode may lack what it has acknowledged.
 	rolledBackNode *storetest.Node
+	copiedSource   *copiedSourceRollback
 }
 
 // storeMachine is the state of one node that outlasts its processes.
