@@ -23,6 +23,27 @@ groups:
         annotations:
           summary: "{{ $value }} VMs have ended without a request."
           runbook: runbook.md#a-dead-host
+      - alert: DrainlessVMCrashed
+        expr: max(drainless_vms{state="crashed"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} guests have reported a kernel panic."
+          runbook: runbook.md#a-crashed-or-stalled-vm
+      - alert: DrainlessVMStalled
+        expr: max(drainless_vms{state="stalled"}) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk requests of {{ $value }} VMs wait for the store."
+          runbook: runbook.md#a-crashed-or-stalled-vm
+      - alert: DrainlessWaveLostVMs
+        expr: max(drainless_wave_lost_vms) > min(min_over_time(drainless_wave_lost_vms[1h]))
+        for: 0s
+        labels: {severity: critical}
+        annotations:
+          summary: "In the last hour a VM was lost on a host that a wave had touched."
+          runbook: runbook.md#slow-or-failing-migrations
       - alert: DrainlessHostDisconnected
         expr: max(drainless_hosts{state="disconnected"}) > 0
         for: 30m
@@ -37,6 +58,20 @@ groups:
         annotations:
           summary: "No controller leads. Guests run, but nothing can be started or moved."
           runbook: runbook.md#lost-controller-state
+      - alert: DrainlessControllerDisconnected
+        expr: max(drainless_controllers{state="disconnected"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} controllers have no link to the leader."
+          runbook: runbook.md#a-node-that-does-not-connect
+      - alert: DrainlessNodeRefused
+        expr: max(drainless_refused_nodes) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The leader refuses a process of {{ $value }} nodes. `cluster status` gives the causes."
+          runbook: runbook.md#a-node-that-does-not-connect
       - alert: DrainlessNodeNotReady
         expr: drainless_ready == 0
         for: 5m

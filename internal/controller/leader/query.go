@@ -126,4 +126,6 @@ func (l *Leader) getClusterStatus() *apiv1.ClusterStatus {
 }
 
 // Inspect runs read with exclusive access to the core, whose latest writes may be uncommitted.
-func (l *Leader) Inspect(read func(*core.Core)) { l.update(func() { read(l.core) }) }
+func (l *Leader) Inspect(read func(*core.Core, *apiv1.ClusterStatus)) {
+	l.update(func() { read(l.core, l.getClusterStatus()) })
+}

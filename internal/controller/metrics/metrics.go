@@ -20,8 +20,8 @@ func NewCollector(getLeader func() *leader.Leader, attempts *AttemptObserver) pr
 			var status *apiv1.ClusterStatus
 			var drains []*apiv1.Drain
 			var waves *apiv1.ListWavesResponse
-			current.Inspect(func(c *core.Core) {
-				status, drains = c.GetClusterStatus(), c.ListOpenDrains()
+			current.Inspect(func(c *core.Core, currentStatus *apiv1.ClusterStatus) {
+				status, drains = currentStatus, c.ListOpenDrains()
 				waves, _ = c.ListWaves(&apiv1.ListWavesRequest{})
 			})
 			writeInventory(gauges, status)
@@ -45,6 +45,13 @@ func writeStates(gauges telemetry.GaugeWriter, name, help string, counts ...stat
 func writeInventory(gauges telemetry.GaugeWriter, status *apiv1.ClusterStatus) {
 	writeStates(gauges, "hosts", "Hosts in the inventory.",
 		stateCount{"connected", status.ConnectedHostCount}, stateCount{"disconnected", status.HostCount - status.ConnectedHostCount})
+	controllerCounts := map[bool]uint32{}
+	for _, controller := range status.Controllers {
+		controllerCounts[controller.IsConnected]++
+	}
+	writeStates(gauges, "controllers", "Controllers, by their link to the leader.",
+		stateCount{"connected", controllerCounts[true]}, stateCount{"disconnected", controllerCounts[false]})
+	gauges.Write("refused_nodes", "Nodes of which the leader refuses a process.", float64(status.RefusedNodeCount))
 	gauges.Write("cordoned_hosts", "Hosts that take no VMs.", float64(status.CordonedHostCount))
 	writeStates(gauges, "stores", "Store nodes in the inventory. Only a connected one can take replicas.",
 		stateCount{"connected", status.ConnectedStoreCount}, stateCount{"other", status.StoreCount - status.ConnectedStoreCount})
