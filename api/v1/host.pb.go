@@ -55,6 +55,9 @@ type Host struct {
 	MachineId  string `protobuf:"bytes,20,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
 	// Why the leader refuses a process that has the host's certificate, while one keeps trying.
 	Refusal string `protobuf:"bytes,21,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// From its last connection. An agent of the previous release reports neither.
+	KernelVersion string `protobuf:"bytes,22,opt,name=kernel_version,json=kernelVersion,proto3" json:"kernel_version,omitempty"`
+	AgentVersion  string `protobuf:"bytes,23,opt,name=agent_version,json=agentVersion,proto3" json:"agent_version,omitempty"`
 	// Why a wave has left the host cordoned.
 	MaintenanceReason string `protobuf:"bytes,30,opt,name=maintenance_reason,json=maintenanceReason,proto3" json:"maintenance_reason,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -241,6 +244,20 @@ func (x *Host) GetMachineId() string {
 func (x *Host) GetRefusal() string {
 	if x != nil {
 		return x.Refusal
+	}
+	return ""
+}
+
+func (x *Host) GetKernelVersion() string {
+	if x != nil {
+		return x.KernelVersion
+	}
+	return ""
+}
+
+func (x *Host) GetAgentVersion() string {
+	if x != nil {
+		return x.AgentVersion
 	}
 	return ""
 }
@@ -854,7 +871,7 @@ var File_api_v1_host_proto protoreflect.FileDescriptor
 
 const file_api_v1_host_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/v1/host.proto\x12\fdrainless.v1\x1a\x11api/v1/page.proto\"\xf2\x06\n" +
+	"\x11api/v1/host.proto\x12\fdrainless.v1\x1a\x11api/v1/page.proto\"\xbe\a\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fis_connected\x18\x02 \x01(\bR\visConnected\x12\x1f\n" +
@@ -882,7 +899,9 @@ const file_api_v1_host_proto_rawDesc = "" +
 	"controller\x12\x1d\n" +
 	"\n" +
 	"machine_id\x18\x14 \x01(\tR\tmachineId\x12\x18\n" +
-	"\arefusal\x18\x15 \x01(\tR\arefusal\x12-\n" +
+	"\arefusal\x18\x15 \x01(\tR\arefusal\x12%\n" +
+	"\x0ekernel_version\x18\x16 \x01(\tR\rkernelVersion\x12#\n" +
+	"\ragent_version\x18\x17 \x01(\tR\fagentVersion\x12-\n" +
 	"\x12maintenance_reason\x18\x1e \x01(\tR\x11maintenanceReason\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -576,6 +576,59 @@ func (x *ConfirmStoreEmptyRequest) GetName() string {
 	return ""
 }
 
+type ConfirmStoreDownRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The node must be disconnected. The confirmation lasts until a process of that name is admitted.
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmStoreDownRequest) Reset() {
+	*x = ConfirmStoreDownRequest{}
+	mi := &file_api_v1_store_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmStoreDownRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmStoreDownRequest) ProtoMessage() {}
+
+func (x *ConfirmStoreDownRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_store_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmStoreDownRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmStoreDownRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_store_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ConfirmStoreDownRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *ConfirmStoreDownRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 var File_api_v1_store_proto protoreflect.FileDescriptor
 
 const file_api_v1_store_proto_rawDesc = "" +
@@ -624,6 +677,10 @@ const file_api_v1_store_proto_rawDesc = "" +
 	"\x18ConfirmStoreEmptyRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"L\n" +
+	"\x17ConfirmStoreDownRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name*\xab\x01\n" +
 	"\n" +
 	"StoreState\x12\x1b\n" +
@@ -647,7 +704,7 @@ func file_api_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_api_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_api_v1_store_proto_goTypes = []any{
 	(StoreState)(0),                    // 0: drainless.v1.StoreState
 	(*Store)(nil),                      // 1: drainless.v1.Store
@@ -657,11 +714,12 @@ var file_api_v1_store_proto_goTypes = []any{
 	(*RemoveStoreRequest)(nil),         // 5: drainless.v1.RemoveStoreRequest
 	(*SetStoreMaintenanceRequest)(nil), // 6: drainless.v1.SetStoreMaintenanceRequest
 	(*ConfirmStoreEmptyRequest)(nil),   // 7: drainless.v1.ConfirmStoreEmptyRequest
-	(*Page)(nil),                       // 8: drainless.v1.Page
+	(*ConfirmStoreDownRequest)(nil),    // 8: drainless.v1.ConfirmStoreDownRequest
+	(*Page)(nil),                       // 9: drainless.v1.Page
 }
 var file_api_v1_store_proto_depIdxs = []int32{
 	0, // 0: drainless.v1.Store.state:type_name -> drainless.v1.StoreState
-	8, // 1: drainless.v1.ListStoresRequest.page:type_name -> drainless.v1.Page
+	9, // 1: drainless.v1.ListStoresRequest.page:type_name -> drainless.v1.Page
 	1, // 2: drainless.v1.ListStoresResponse.stores:type_name -> drainless.v1.Store
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
@@ -682,7 +740,7 @@ func file_api_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_store_proto_rawDesc), len(file_api_v1_store_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

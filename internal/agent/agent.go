@@ -16,6 +16,7 @@ import (
 	"drainless/internal/agent/priority"
 	"drainless/internal/handoff"
 	"drainless/internal/platform/telemetry"
+	"drainless/internal/platform/version"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodelink"
 	"drainless/internal/rpc/nodepb"
@@ -146,6 +147,8 @@ func (a *agent) attachSession(session *controlSession) *nodepb.HostHello {
 
 	hello := &nodepb.HostHello{
 		Features:       feature.ListNames(),
+		KernelVersion:  version.GetKernel(),
+		AgentVersion:   version.GetProgram(),
 		BootId:         a.runtime.bootID,
 		HandoffAddress: a.config.AdvertiseAddress,
 		MemoryBytes:    a.memoryBytes,

@@ -40,10 +40,15 @@ func useDisk(command *cobra.Command, client *apiclient.Client, name string, sour
 		return fmt.Errorf("disk %s: %w", name, err)
 	}
 	if source != nil {
-		err = beginImport(ctx, client, grant, source)
+		if err = beginImport(ctx, client, grant, source); err == nil {
+			err = disk.SetIncomplete(true)
+		}
 	}
 	if err == nil {
 		err = use(grant.Disk, disk)
+	}
+	if err == nil && source != nil {
+		err = disk.SetIncomplete(false)
 	}
 	release := &apiv1.ReleaseDiskRequest{
 		DiskId: grant.Disk.Id, StoreState: disk.ExportState(), GrantNumber: grant.GrantNumber, IsImportComplete: source != nil && err == nil,

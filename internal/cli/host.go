@@ -29,7 +29,7 @@ func newHostListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printList(command, hosts, []string{"NAME", "STATE", "VMS", "MEMORY", "ADDRESS", "SAFE TO REBOOT"}, func(host *apiv1.Host) []any {
+		return printList(command, hosts, []string{"NAME", "STATE", "VMS", "MEMORY", "ADDRESS", "KERNEL", "AGENT", "SAFE TO REBOOT"}, func(host *apiv1.Host) []any {
 			safety := "no"
 			if host.IsSafeToReboot {
 				safety = "yes"
@@ -37,7 +37,7 @@ func newHostListCommand() *cobra.Command {
 				safety = "no: " + host.UnsafeReason
 			}
 			memory := formatBytes(host.UsedMemoryBytes) + "/" + formatBytes(host.MemoryBytes)
-			return []any{host.Name, formatHostState(host), host.VmCount, memory, host.HandoffAddress, safety}
+			return []any{host.Name, formatHostState(host), host.VmCount, memory, host.HandoffAddress, host.KernelVersion, host.AgentVersion, safety}
 		})
 	})
 }

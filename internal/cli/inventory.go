@@ -47,6 +47,8 @@ func buildHostFields(host *apiv1.Host) (fields table) {
 	fields.addField("Drain or wave", formatID(host.DrainId))
 	fields.addField("Address", host.HandoffAddress)
 	fields.addField("Machine", host.MachineId)
+	fields.addField("Kernel", host.KernelVersion)
+	fields.addField("Agent", host.AgentVersion)
 	fields.addField("Boot", formatID(host.BootId))
 	fields.addField("Controller", host.Controller)
 	fields.addField("Failure domain", host.FailureDomain)
@@ -65,5 +67,16 @@ func newHostRemoveCommand() *cobra.Command {
 			return err
 		}
 		return printResult(command, map[string]string{"removed": arguments[0]}, "Removed host %s. It joins again if its agent connects.", arguments[0])
+	})
+}
+
+func newStoreConfirmDownCommand() *cobra.Command {
+	_, setRun := newOperatorCommand("confirm-down NAME", "State that a store node's process has ended, so that it may run elsewhere")
+	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
+		store, err := client.ConfirmStoreDown(command.Context(), &apiv1.ConfirmStoreDownRequest{Name: arguments[0]})
+		if err != nil {
+			return err
+		}
+		return printResult(command, store, "Store node %s may now connect from another machine or directory.", store.Name)
 	})
 }

@@ -18,7 +18,7 @@ const pollInterval = 100 * time.Millisecond
 
 func newStoreCommand() *cobra.Command {
 	return newGroupCommand("store", "Manage and run store nodes", newStoreListCommand(), newStoreAddCommand(), newStoreRemoveCommand(),
-		newStoreMaintenanceCommand(), newStoreConfirmEmptyCommand(), newStoreRunCommand())
+		newStoreMaintenanceCommand(), newStoreConfirmEmptyCommand(), newStoreConfirmDownCommand(), newStoreRunCommand())
 }
 
 func newStoreListCommand() *cobra.Command {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"runtime"
-	"runtime/debug"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -13,6 +12,7 @@ import (
 	"drainless/internal/controller/backup"
 	"drainless/internal/controller/record"
 	"drainless/internal/handoff"
+	"drainless/internal/platform/version"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
 	"drainless/internal/store/engine"
@@ -39,14 +39,6 @@ var formatVersions = map[string]int{
 	"store_protocol":     wire.ProtocolVersion,
 }
 
-// GetVersion returns the version that Go has derived from git.
-func GetVersion() string {
-	if info, ok := debug.ReadBuildInfo(); ok {
-		return info.Main.Version
-	}
-	return "unknown"
-}
-
 func newVersionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "version",
@@ -55,13 +47,13 @@ func newVersionCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			platform := runtime.GOOS + "/" + runtime.GOARCH
 			if isJSONOutput(command) {
-				return printJSON(command, map[string]any{"version": GetVersion(), "go_version": runtime.Version(), "platform": platform, "formats": formatVersions})
+				return printJSON(command, map[string]any{"version": version.GetProgram(), "go_version": runtime.Version(), "platform": platform, "formats": formatVersions})
 			}
 			formats := newTable("FORMAT", "VERSION")
 			for _, name := range slices.Sorted(maps.Keys(formatVersions)) {
 				formats.addRow(name, formatVersions[name])
 			}
-			return printTables(command, newTable(fmt.Sprintf("drainless %s, %s, %s", GetVersion(), runtime.Version(), platform)), formats)
+			return printTables(command, newTable(fmt.Sprintf("drainless %s, %s, %s", version.GetProgram(), runtime.Version(), platform)), formats)
 		},
 	}
 }

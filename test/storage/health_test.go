@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"drainless/internal/testing/fault"
 )
 
 func TestSegmentIsDegradedWhileFullNodeLacksItsData(t *testing.T) {
@@ -105,4 +107,20 @@ func TestDeletingDiskEndsItsImport(t *testing.T) {
 	c.runCommand("disk", "delete", "data")
 	requireExitCodeOne(t, <-result)
 	require.Regexp(t, "deleted|does not exist|not found", output)
+}
+
+func TestNodeWithASlowNetworkPathIsReportedUntilItRecovers(t *testing.T) {
+	c := startCluster(t, clusterOptions{storageLatency: time.Microsecond})
+	c.createVM("vm", "--disk-size=4MiB", "--read-ratio=0", "--iops=20")
+	setDelay := func(delay time.Duration) {
+		require.NoError(t, c.stores[0].UpdateFaults(t.Context(), func(settings *fault.Settings) {
+			settings.Links = []fault.LinkFault{{Peer: "host-0", Delay: delay}, {Peer: "store-1", Delay: delay}, {Peer: "store-2", Delay: delay}}
+		}))
+	}
+	setDelay(150 * time.Millisecond)
+	c.waitUntil("the node is reported", func() bool { return c.getStore(c.stores[0]).Problem == "is slower than its peers" })
+	c.waitUntilDegraded("vm-0")
+	c.runCommand("vm", "stop", "vm")
+	setDelay(0)
+	c.waitForRedundancy()
 }

@@ -19,6 +19,7 @@ import (
 	"drainless/internal/platform/realtime"
 	"drainless/internal/platform/settings"
 	"drainless/internal/platform/telemetry"
+	"drainless/internal/platform/version"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 )
@@ -137,7 +138,7 @@ func (role Role) NewCommand() *cobra.Command {
 func newTelemetryEndpoint(credentials *pki.Credentials) *telemetry.Endpoint {
 	endpoint, identity := telemetry.NewEndpoint(), credentials.Identity()
 	endpoint.Register(telemetry.CollectorFunc(func(gauges telemetry.GaugeWriter) {
-		gauges.Write("node_info", "Always 1.", 1, "node", identity.Name, "role", string(identity.Role), "version", cli.GetVersion())
+		gauges.Write("node_info", "Always 1.", 1, "node", identity.Name, "role", string(identity.Role), "version", version.GetProgram())
 		gauges.Write("certificate_expiry_timestamp_seconds", "When the node's certificate or one of its issuers expires.",
 			float64(credentials.GetExpiryTime().Unix()))
 	}))

@@ -24,6 +24,9 @@ func (c *Core) GrantDisk(request *apiv1.GrantDiskRequest, operatorName string) (
 	if err == nil {
 		err = c.checkNotInUse(d)
 	}
+	if err == nil {
+		err = c.checkRestoredDisks(anyVM, d)
+	}
 	if err != nil {
 		return nil, err
 	}

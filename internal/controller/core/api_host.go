@@ -257,7 +257,7 @@ func (c *Core) buildHostView(h *host) *apiv1.Host {
 		BootId: h.BootId, HandoffAddress: h.HandoffAddress, FailureDomain: h.FailureDomain, Labels: h.Labels, Networks: h.Networks,
 		MemoryBytes: h.MemoryBytes, CpuCount: h.CpuCount, MaintenanceReason: c.describeMaintenance(h),
 		VmCount: uint32(len(h.vms)), DrainId: h.WaveId, Controller: h.controller,
-		MachineId: h.getMachineID(), Refusal: c.refusals[h.Name],
+		MachineId: h.getMachineID(), Refusal: c.refusals[h.Name], KernelVersion: h.KernelVersion, AgentVersion: h.AgentVersion,
 	}
 	if describe := c.findUnsafeCause(h); describe != nil {
 		view.UnsafeReason = describe()

@@ -13,6 +13,7 @@ func (c *Core) ConfirmHostDown(request *apiv1.ConfirmHostDownRequest) (query Que
 			return 0, newStateError("host %s is connected, so it is not down", h.Name)
 		}
 		c.config.Logger.Warn("an operator has confirmed a host down", "host", h.Name, "boot_id", formatID(h.BootId))
+		h.IsConfirmationRestored = false
 		updateFlag(&h.IsConfirmedDown, true, &c.counts.confirmedDownHosts)
 		c.save(h.Host)
 		c.queueHostAndVMs(h)

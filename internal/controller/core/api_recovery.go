@@ -2,7 +2,6 @@ package core
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 
 	"google.golang.org/grpc/codes"
@@ -28,29 +27,6 @@ func newSurveyQuery[T any](c *Core, diskID uint64, apply func(*segments.Survey) 
 		c.config.Sink.Notify(topic)
 	})
 	return Query[T]{Topics: []Topic{topic}, Poll: func() (T, bool, error) { return result, isReady, resultErr }}
-}
-
-// checkUnrecordedGrants returns an error if a host may use the disk under a grant above
-// lastGrantNumber. Only records that were restored from a backup lack one.
-func (c *Core) checkUnrecordedGrants(survey *segments.Survey, lastGrantNumber uint32) error {
-	if survey.HighestGrantNumber <= lastGrantNumber {
-		return nil
-	}
-	for _, name := range survey.GrantHolders {
-		if validateName("host", name) != nil {
-			continue // An operator runs no VM.
-		}
-		h := c.getOrAddHost(name)
-		if !h.isConnected() && !h.IsConfirmedDown {
-			return newStateError("%s has a grant of the disk and might use it; %s", name, describeReturnOrConfirmation(name))
-		}
-		for _, placeholder := range c.unknownVMs {
-			if slices.Contains(placeholder.reporters, h) {
-				return newStateError("%s has a grant of the disk, and a VM that has no record; the controller's log says why that VM is not adopted", name)
-			}
-		}
-	}
-	return nil
 }
 
 // RecoverDisk implements the operator API.
@@ -143,6 +119,7 @@ func (c *Core) adoptDisk(survey *segments.Survey, request *apiv1.AdoptDiskReques
 	}
 	value := &record.Disk{
 		Id: request.DiskId, Name: request.Name, CreateUnixNs: c.now.UnixNano(), LastGrantNumber: min(survey.HighestGrantNumber, maxReportedGrantNumber),
+		IsIncomplete: survey.IsIncomplete,
 	}
 	if err := survey.RestoreSegments(value); err != nil {
 		return status.Error(codes.NotFound, err.Error())

@@ -48,6 +48,9 @@ func (c *Core) DeleteDisk(request *apiv1.DeleteDiskRequest) (query Query[*apiv1.
 		if d.vm != nil {
 			return 0, newStateError("disk %q is attached to VM %q", d.Name, d.vm.Spec.Name)
 		}
+		if err := c.checkRestoredDisks(anyVM, d); err != nil {
+			return 0, err
+		}
 		c.removeDisk(d)
 		return d.Id, nil
 	})
@@ -93,6 +96,11 @@ func (c *Core) RemoveStore(request *apiv1.RemoveStoreRequest) (Query[*apiv1.Stor
 // ConfirmStoreEmpty implements the operator API.
 func (c *Core) ConfirmStoreEmpty(request *apiv1.ConfirmStoreEmptyRequest) (Query[*apiv1.Store], error) {
 	return c.changeStore(request.RequestId, request.Name, c.storage.ConfirmEmpty)
+}
+
+// ConfirmStoreDown implements the operator API.
+func (c *Core) ConfirmStoreDown(request *apiv1.ConfirmStoreDownRequest) (Query[*apiv1.Store], error) {
+	return c.changeStore(request.RequestId, request.Name, c.storage.ConfirmDown)
 }
 
 // SetStoreMaintenance implements the operator API.

@@ -146,7 +146,7 @@ func (c *Core) completeSpec(requested *apiv1.VmSpec) (*apiv1.VmSpec, error) {
 		if d.vm != nil {
 			return nil, newStateError("disk %q is attached to VM %q", d.Name, d.vm.Spec.Name)
 		}
-		if err := checkImportsComplete(d); err != nil {
+		if err := cmp.Or(checkImportsComplete(d), c.checkRestoredDisks(anyVM, d)); err != nil {
 			return nil, err
 		}
 		diskSpec.Id, diskSpec.SizeBytes = d.Id, d.SizeBytes
@@ -228,6 +228,11 @@ func (c *Core) DeleteVM(request *apiv1.DeleteVmRequest) (Query[*apiv1.DeleteVmRe
 		if !request.Force && v.isStale() {
 			reason, remedy := c.explainStaleness(v)
 			return newStateError("VM %q is not known to be stopped: %s; %s", request.Name, reason, remedy)
+		}
+		if !request.Force {
+			if err := c.checkRestoredDisks(selectStopScope(request.DeleteDisks), v.disks...); err != nil {
+				return err
+			}
 		}
 		stop := c.requestStop(v)
 		stop.Force, stop.DeleteVm, stop.DeleteDisks = true, true, request.DeleteDisks

@@ -36,7 +36,7 @@ func (c *Core) advanceStart(v *vm) {
 		v.waitReason = status.Convert(err).Message()
 		return
 	}
-	if start.Target == nil && !c.chooseStartTarget(v) {
+	if start.Target == nil && (c.isAwaitingHolders(v, anyVM) || !c.chooseStartTarget(v)) {
 		return
 	}
 	target := c.getOrAddHost(start.Target.Host)

@@ -20,6 +20,8 @@ type disk struct {
 	vm *vm
 	// renewalTime is when the holder of OperatorGrantNumber last called in this term.
 	renewalTime time.Time
+	// holderSurvey is nil unless IsRestored is set.
+	holderSurvey *holderSurvey
 }
 
 func (c *Core) indexDisk(stored *segments.Disk) *disk {

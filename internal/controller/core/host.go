@@ -90,6 +90,7 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 		Name: name, BootId: hello.BootId, HandoffAddress: hello.HandoffAddress, Origin: hello.Origin, Networks: hello.Networks,
 		MemoryBytes: hello.MemoryBytes, CpuCount: hello.CpuCount, FailureDomain: hello.FailureDomain, Labels: hello.Labels,
 		IsCordoned: h.IsCordoned, WaveId: h.WaveId, Rollout: h.Rollout, Maintenance: h.Maintenance, Features: hello.Features,
+		KernelVersion: truncateReason(hello.KernelVersion), AgentVersion: truncateReason(hello.AgentVersion),
 	}
 	if !proto.Equal(h.Host, updated) {
 		updateFlag(&h.IsConfirmedDown, false, &c.counts.confirmedDownHosts)
@@ -100,7 +101,7 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 	h.reports = make(map[uint64]*nodepb.CopyReport, len(hello.Copies))
 	c.counts.connectedHosts++
 	c.hostsByName.Set(name, h)
-	c.adoptFutureTerm(h, hello.HighestTerm)
+	c.adoptFutureTerm(name, h.Host, hello.HighestTerm)
 	c.advanceUnreportedHost()
 	for _, report := range hello.Copies {
 		c.applyCopyReport(h, report)

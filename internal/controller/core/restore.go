@@ -44,10 +44,13 @@ func (v *vm) isStale() bool { return v.Staleness != record.Staleness_STALENESS_U
 // updateStaleness trusts the record again once its owner runs the VM, or no known host can.
 func (c *Core) updateStaleness(v *vm) {
 	switch {
-	case !v.isStale():
 	case c.getOwnerReport(v).GetState() == copyRunning:
 		// A write for every VM of a restored fleet would delay all others. The host reports this again.
 		v.Staleness = record.Staleness_STALENESS_UNSPECIFIED
+		for _, d := range v.disks {
+			d.IsRestored, d.holderSurvey = false, nil
+		}
+	case !v.isStale():
 	case c.unreportedHost == nil && (v.Staleness == record.Staleness_STALENESS_POSSIBLE || v.Stop.GetForce()):
 		v.Staleness = record.Staleness_STALENESS_UNSPECIFIED
 		c.save(v.Vm)
@@ -60,15 +63,19 @@ func (c *Core) explainStaleness(v *vm) (reason, remedy string) {
 		return fmt.Sprintf("the records were restored, and %s has not reported since and might run the VM", h.Name), describeReturnOrConfirmation(h.Name)
 	}
 	return fmt.Sprintf("the VM left %s in a migration that the restored records lack, and a host that they also lack might run it", v.Owner.GetHost()),
-		fmt.Sprintf("`vm start %s` finds that host or starts the VM, and `vm stop %s --force` records it as stopped", v.Spec.Name, v.Spec.Name)
+		fmt.Sprintf("`vm start %s` finds that host or starts the VM, and `vm stop %s --force` finds it or records the VM as stopped", v.Spec.Name, v.Spec.Name)
 }
 
-// adoptFutureTerm keeps hosts from refusing this leader after a restore, if the clock that numbered an
+// adoptFutureTerm keeps nodes from refusing this leader after a restore, if the clock that numbered an
 // earlier term was ahead. A deposed leader cannot commit the write, so its commands never get the term.
-func (c *Core) adoptFutureTerm(h *host, term uint64) {
-	if term > max(c.config.Term, uint64(c.now.UnixMilli())) {
-		c.config.Logger.Warn("a host enforces a term from the future; using it for commands", "host", h.Name, "term", term)
+func (c *Core) adoptFutureTerm(nodeName string, node record.Record, term uint64) {
+	if c.isFutureTerm(term) {
+		c.config.Logger.Warn("a node enforces a term from the future; using it for commands", "name", nodeName, "term", term)
 		c.config.Term = term
-		c.save(h.Host)
+		c.save(node)
 	}
+}
+
+func (c *Core) isFutureTerm(term uint64) bool {
+	return term > max(c.config.Term, uint64(c.now.UnixMilli()))
 }

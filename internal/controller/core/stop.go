@@ -70,7 +70,7 @@ func (c *Core) advanceStop(v *vm) {
 			c.vmQueue.push(v)
 		}
 	}
-	if v.IsActive || v.attempt != nil || v.isStale() {
+	if v.IsActive || v.attempt != nil || v.isStale() || c.isAwaitingHolders(v, selectStopScope(v.Stop.GetDeleteDisks())) {
 		return
 	}
 	if target := v.Start.GetTarget(); target != nil {

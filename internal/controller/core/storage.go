@@ -9,6 +9,7 @@ import (
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/pki"
 )
 
 // storageState is the part of Core that connects disks to package segments.
@@ -31,6 +32,9 @@ func (c *Core) loadStores(records []record.Record) {
 
 // ConnectStore answers the Hello that starts session.
 func (c *Core) ConnectStore(name string, session Session, hello *nodepb.StoreHello) {
+	if c.isFutureTerm(hello.HighestTerm) {
+		c.adoptFutureTerm(name, c.storage.GetOrAddStore(name).Store, hello.HighestTerm)
+	}
 	c.storage.ConnectStore(name, uint64(session), hello)
 }
 
@@ -70,6 +74,7 @@ func (e storageEnvironment) Schedule(deadline time.Time, callback func()) {
 }
 
 func (e storageEnvironment) Send(session uint64, storeCommand *nodepb.StoreCommand) {
+	storeCommand.Term = e.c.config.Term
 	e.c.commands = append(e.c.commands, command{session: Session(session), toStore: storeCommand})
 }
 
@@ -89,4 +94,8 @@ func (e storageEnvironment) HasJointConfigurations() bool {
 
 func (e storageEnvironment) IsMachineUnderMaintenance(machineID string) bool {
 	return machineID != "" && e.c.isMachineUnderMaintenance(machineID)
+}
+
+func (e storageEnvironment) RecordRefusal(name, cause string) {
+	e.c.RecordRefusal(pki.Identity{Name: name, Role: pki.RoleStore}, cause)
 }

@@ -164,9 +164,8 @@ func takeRestoreBatch(records []*apiv1.ExportedRecord) (changes []record.Change,
 		}
 		change := record.Change{Key: entry.Key, Value: append([]byte{}, entry.Value...)}
 		decoded, _ := record.Decode(entry.Key, entry.Value) // VerifyBackup has checked it.
-		if vm, isVM := decoded.(*record.Vm); isVM {
-			vm.Staleness = max(vm.Staleness, record.Staleness_STALENESS_POSSIBLE)
-			change = record.Encode(vm)
+		if record.MarkRestored(decoded) {
+			change = record.Encode(decoded)
 		}
 		changes = append(changes, change)
 	}

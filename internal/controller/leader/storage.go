@@ -32,3 +32,7 @@ func (s *Service) SetStoreMaintenance(ctx context.Context, request *apiv1.SetSto
 func (s *Service) ConfirmStoreEmpty(ctx context.Context, request *apiv1.ConfirmStoreEmptyRequest) (*apiv1.Store, error) {
 	return serveQuery(ctx, s, request, callOptions{needsWarmup: true}, (*core.Core).ConfirmStoreEmpty)
 }
+
+func (s *Service) ConfirmStoreDown(ctx context.Context, request *apiv1.ConfirmStoreDownRequest) (*apiv1.Store, error) {
+	return serveQuery(ctx, s, request, callOptions{needsWarmup: true}, (*core.Core).ConfirmStoreDown)
+}

@@ -36,7 +36,9 @@ type Host struct {
 	Networks        []string               `protobuf:"bytes,30,rep,name=networks,proto3" json:"networks,omitempty"`
 	IsCordoned      bool                   `protobuf:"varint,8,opt,name=is_cordoned,json=isCordoned,proto3" json:"is_cordoned,omitempty"`
 	IsConfirmedDown bool                   `protobuf:"varint,9,opt,name=is_confirmed_down,json=isConfirmedDown,proto3" json:"is_confirmed_down,omitempty"`
-	WaveId          uint64                 `protobuf:"fixed64,10,opt,name=wave_id,json=waveId,proto3" json:"wave_id,omitempty"`
+	// is_confirmed_down is from a backup, and the host may have returned since.
+	IsConfirmationRestored bool   `protobuf:"varint,17,opt,name=is_confirmation_restored,json=isConfirmationRestored,proto3" json:"is_confirmation_restored,omitempty"`
+	WaveId                 uint64 `protobuf:"fixed64,10,opt,name=wave_id,json=waveId,proto3" json:"wave_id,omitempty"`
 	// The rollout of the last wave that patched it.
 	Rollout     string           `protobuf:"bytes,11,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	Maintenance *HostMaintenance `protobuf:"bytes,20,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
@@ -46,6 +48,8 @@ type Host struct {
 	Origin *nodepb.Origin `protobuf:"bytes,14,opt,name=origin,proto3" json:"origin,omitempty"`
 	// From its last Hello.
 	Features      []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
+	KernelVersion string   `protobuf:"bytes,18,opt,name=kernel_version,json=kernelVersion,proto3" json:"kernel_version,omitempty"`
+	AgentVersion  string   `protobuf:"bytes,19,opt,name=agent_version,json=agentVersion,proto3" json:"agent_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -150,6 +154,13 @@ func (x *Host) GetIsConfirmedDown() bool {
 	return false
 }
 
+func (x *Host) GetIsConfirmationRestored() bool {
+	if x != nil {
+		return x.IsConfirmationRestored
+	}
+	return false
+}
+
 func (x *Host) GetWaveId() uint64 {
 	if x != nil {
 		return x.WaveId
@@ -192,11 +203,25 @@ func (x *Host) GetFeatures() []string {
 	return nil
 }
 
+func (x *Host) GetKernelVersion() string {
+	if x != nil {
+		return x.KernelVersion
+	}
+	return ""
+}
+
+func (x *Host) GetAgentVersion() string {
+	if x != nil {
+		return x.AgentVersion
+	}
+	return ""
+}
+
 var File_internal_controller_record_host_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_host_proto_rawDesc = "" +
 	"\n" +
-	"%internal/controller/record/host.proto\x12\x13drainless.record.v1\x1a%internal/controller/record/wave.proto\x1a internal/rpc/nodepb/origin.proto\"\x8a\x05\n" +
+	"%internal/controller/record/host.proto\x12\x13drainless.record.v1\x1a%internal/controller/record/wave.proto\x1a internal/rpc/nodepb/origin.proto\"\x90\x06\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12'\n" +
@@ -208,7 +233,8 @@ const file_internal_controller_record_host_proto_rawDesc = "" +
 	"\bnetworks\x18\x1e \x03(\tR\bnetworks\x12\x1f\n" +
 	"\vis_cordoned\x18\b \x01(\bR\n" +
 	"isCordoned\x12*\n" +
-	"\x11is_confirmed_down\x18\t \x01(\bR\x0fisConfirmedDown\x12\x17\n" +
+	"\x11is_confirmed_down\x18\t \x01(\bR\x0fisConfirmedDown\x128\n" +
+	"\x18is_confirmation_restored\x18\x11 \x01(\bR\x16isConfirmationRestored\x12\x17\n" +
 	"\awave_id\x18\n" +
 	" \x01(\x06R\x06waveId\x12\x18\n" +
 	"\arollout\x18\v \x01(\tR\arollout\x12F\n" +
@@ -216,7 +242,9 @@ const file_internal_controller_record_host_proto_rawDesc = "" +
 	"\n" +
 	"is_removed\x18\x10 \x01(\bR\tisRemoved\x12,\n" +
 	"\x06origin\x18\x0e \x01(\v2\x14.drainless.v1.OriginR\x06origin\x12\x1a\n" +
-	"\bfeatures\x18\x0f \x03(\tR\bfeatures\x1a9\n" +
+	"\bfeatures\x18\x0f \x03(\tR\bfeatures\x12%\n" +
+	"\x0ekernel_version\x18\x12 \x01(\tR\rkernelVersion\x12#\n" +
+	"\ragent_version\x18\x13 \x01(\tR\fagentVersion\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B&Z$drainless/internal/controller/recordb\x06proto3"

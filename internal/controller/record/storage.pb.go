@@ -40,8 +40,10 @@ type Disk struct {
 	IsIncomplete bool `protobuf:"varint,9,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	// The grant of an import or export that is neither released nor superseded, or zero.
 	OperatorGrantNumber uint32 `protobuf:"varint,10,opt,name=operator_grant_number,json=operatorGrantNumber,proto3" json:"operator_grant_number,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The record is from a backup, and may lack a grant that is in use.
+	IsRestored    bool `protobuf:"varint,11,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Disk) Reset() {
@@ -142,6 +144,13 @@ func (x *Disk) GetOperatorGrantNumber() uint32 {
 		return x.OperatorGrantNumber
 	}
 	return 0
+}
+
+func (x *Disk) GetIsRestored() bool {
+	if x != nil {
+		return x.IsRestored
+	}
+	return false
 }
 
 type Segment struct {
@@ -353,6 +362,8 @@ type Store struct {
 	// Until then the node's replicas are not replaced automatically.
 	MaintenanceEndUnixNs int64          `protobuf:"varint,12,opt,name=maintenance_end_unix_ns,json=maintenanceEndUnixNs,proto3" json:"maintenance_end_unix_ns,omitempty"`
 	Origin               *nodepb.Origin `protobuf:"bytes,13,opt,name=origin,proto3" json:"origin,omitempty"`
+	// An operator has stated that the process at origin has ended. It lasts until the next admission.
+	IsConfirmedDown bool `protobuf:"varint,14,opt,name=is_confirmed_down,json=isConfirmedDown,proto3" json:"is_confirmed_down,omitempty"`
 	// From its last Hello.
 	Features      []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -480,6 +491,13 @@ func (x *Store) GetOrigin() *nodepb.Origin {
 	return nil
 }
 
+func (x *Store) GetIsConfirmedDown() bool {
+	if x != nil {
+		return x.IsConfirmedDown
+	}
+	return false
+}
+
 func (x *Store) GetFeatures() []string {
 	if x != nil {
 		return x.Features
@@ -543,7 +561,7 @@ var File_internal_controller_record_storage_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\n" +
-	"(internal/controller/record/storage.proto\x12\x13drainless.record.v1\x1a internal/rpc/nodepb/origin.proto\x1a\x1finternal/rpc/nodepb/store.proto\"\xf4\x02\n" +
+	"(internal/controller/record/storage.proto\x12\x13drainless.record.v1\x1a internal/rpc/nodepb/origin.proto\x1a\x1finternal/rpc/nodepb/store.proto\"\x95\x03\n" +
 	"\x04Disk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -557,7 +575,9 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"storeState\x12#\n" +
 	"\ris_incomplete\x18\t \x01(\bR\fisIncomplete\x122\n" +
 	"\x15operator_grant_number\x18\n" +
-	" \x01(\rR\x13operatorGrantNumber\"\xbc\x03\n" +
+	" \x01(\rR\x13operatorGrantNumber\x12\x1f\n" +
+	"\vis_restored\x18\v \x01(\bR\n" +
+	"isRestored\"\xbc\x03\n" +
 	"\aSegment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x125\n" +
 	"\amembers\x18\x02 \x03(\v2\x1b.drainless.record.v1.MemberR\amembers\x12'\n" +
@@ -575,7 +595,7 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12%\n" +
-	"\x0ejoined_version\x18\x04 \x01(\rR\rjoinedVersion\"\xfe\x04\n" +
+	"\x0ejoined_version\x18\x04 \x01(\rR\rjoinedVersion\"\xaa\x05\n" +
 	"\x05Store\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -593,7 +613,8 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"mountPoint\x12/\n" +
 	"\x13mounted_incarnation\x18\v \x01(\x06R\x12mountedIncarnation\x125\n" +
 	"\x17maintenance_end_unix_ns\x18\f \x01(\x03R\x14maintenanceEndUnixNs\x12,\n" +
-	"\x06origin\x18\r \x01(\v2\x14.drainless.v1.OriginR\x06origin\x12\x1a\n" +
+	"\x06origin\x18\r \x01(\v2\x14.drainless.v1.OriginR\x06origin\x12*\n" +
+	"\x11is_confirmed_down\x18\x0e \x01(\bR\x0fisConfirmedDown\x12\x1a\n" +
 	"\bfeatures\x18\x0f \x03(\tR\bfeatures\"\x98\x01\n" +
 	"\x11FormerIncarnation\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.drainless.v1.StorePositionR\bposition\x12J\n" +

@@ -192,8 +192,10 @@ type StoreHello struct {
 	// The mount point of the file system that has the data directory.
 	MountPoint string `protobuf:"bytes,11,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
 	// Identifies the machine, which the node may share with a host.
-	MachineId string  `protobuf:"bytes,12,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
-	Origin    *Origin `protobuf:"bytes,14,opt,name=origin,proto3" json:"origin,omitempty"`
+	MachineId string `protobuf:"bytes,12,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
+	// The highest StoreCommand.term that the node enforces.
+	HighestTerm uint64  `protobuf:"varint,13,opt,name=highest_term,json=highestTerm,proto3" json:"highest_term,omitempty"`
+	Origin      *Origin `protobuf:"bytes,14,opt,name=origin,proto3" json:"origin,omitempty"`
 	// The features of the node's build.
 	Features      []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -286,6 +288,13 @@ func (x *StoreHello) GetMachineId() string {
 	return ""
 }
 
+func (x *StoreHello) GetHighestTerm() uint64 {
+	if x != nil {
+		return x.HighestTerm
+	}
+	return 0
+}
+
 func (x *StoreHello) GetOrigin() *Origin {
 	if x != nil {
 		return x.Origin
@@ -371,7 +380,9 @@ type StoreHeartbeat struct {
 	// answer promptly: a commit or a read was overdue, or the process did not run.
 	StalledNs uint64 `protobuf:"varint,9,opt,name=stalled_ns,json=stalledNs,proto3" json:"stalled_ns,omitempty"`
 	// Why the node's disk cannot serve requests now, or empty.
-	DiskError     string `protobuf:"bytes,10,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
+	DiskError string `protobuf:"bytes,10,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
+	// The store nodes to which the round trip is long, while that to at least half of its peers is not.
+	SlowPeers     []string `protobuf:"bytes,11,rep,name=slow_peers,json=slowPeers,proto3" json:"slow_peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,6 +485,13 @@ func (x *StoreHeartbeat) GetDiskError() string {
 		return x.DiskError
 	}
 	return ""
+}
+
+func (x *StoreHeartbeat) GetSlowPeers() []string {
+	if x != nil {
+		return x.SlowPeers
+	}
+	return nil
 }
 
 type SegmentReport struct {
@@ -742,7 +760,9 @@ type StoreCommand struct {
 	//	*StoreCommand_Propose
 	//	*StoreCommand_ReleaseOwners
 	//	*StoreCommand_Describe
-	Body          isStoreCommand_Body `protobuf_oneof:"body"`
+	Body isStoreCommand_Body `protobuf_oneof:"body"`
+	// The leader's term. The node ends the stream at a lower one than it has had, unless that is zero.
+	Term          uint64 `protobuf:"varint,15,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -845,6 +865,13 @@ func (x *StoreCommand) GetDescribe() *DescribeSegments {
 		}
 	}
 	return nil
+}
+
+func (x *StoreCommand) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 type isStoreCommand_Body interface {
@@ -1440,7 +1467,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\n" +
 	"boot_count\x18\x02 \x01(\x04R\tbootCount\x12!\n" +
 	"\flog_position\x18\x03 \x01(\x04R\vlogPosition\x12\x17\n" +
-	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\"\xc4\x03\n" +
+	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\"\xe7\x03\n" +
 	"\n" +
 	"StoreHello\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
@@ -1453,12 +1480,13 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\vmount_point\x18\v \x01(\tR\n" +
 	"mountPoint\x12\x1d\n" +
 	"\n" +
-	"machine_id\x18\f \x01(\tR\tmachineId\x12,\n" +
+	"machine_id\x18\f \x01(\tR\tmachineId\x12!\n" +
+	"\fhighest_term\x18\r \x01(\x04R\vhighestTerm\x12,\n" +
 	"\x06origin\x18\x0e \x01(\v2\x14.drainless.v1.OriginR\x06origin\x12\x1a\n" +
 	"\bfeatures\x18\x0f \x03(\tR\bfeatures\">\n" +
 	"\tStoreBoot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
-	"\fend_position\x18\x02 \x01(\x04R\vendPosition\"\xb0\x03\n" +
+	"\fend_position\x18\x02 \x01(\x04R\vendPosition\"\xcf\x03\n" +
 	"\x0eStoreHeartbeat\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.drainless.v1.StorePositionR\bposition\x12%\n" +
 	"\x0ecapacity_bytes\x18\x02 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
@@ -1474,7 +1502,9 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"stalled_ns\x18\t \x01(\x04R\tstalledNs\x12\x1d\n" +
 	"\n" +
 	"disk_error\x18\n" +
-	" \x01(\tR\tdiskErrorB\r\n" +
+	" \x01(\tR\tdiskError\x12\x1d\n" +
+	"\n" +
+	"slow_peers\x18\v \x03(\tR\tslowPeersB\r\n" +
 	"\v_live_bytes\"\x86\x04\n" +
 	"\rSegmentReport\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
@@ -1501,7 +1531,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x12watermark_sequence\x18\x05 \x01(\x04R\x11watermarkSequence\x12!\n" +
 	"\fwas_complete\x18\x06 \x01(\bR\vwasComplete\x12#\n" +
 	"\rgrant_holders\x18\a \x03(\tR\fgrantHolders\x12%\n" +
-	"\x0ejoined_version\x18\b \x01(\rR\rjoinedVersion\"\xae\x03\n" +
+	"\x0ejoined_version\x18\b \x01(\rR\rjoinedVersion\"\xc2\x03\n" +
 	"\fStoreCommand\x120\n" +
 	"\x05admit\x18\x01 \x01(\v2\x18.drainless.v1.AdmitStoreH\x00R\x05admit\x129\n" +
 	"\ainstall\x18\x02 \x01(\v2\x1d.drainless.v1.InstallSegmentsH\x00R\ainstall\x123\n" +
@@ -1509,7 +1539,8 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x06refuse\x18\x04 \x01(\v2\x19.drainless.v1.RefuseStoreH\x00R\x06refuse\x12;\n" +
 	"\apropose\x18\x05 \x01(\v2\x1f.drainless.v1.ProposeSuccessorsH\x00R\apropose\x12D\n" +
 	"\x0erelease_owners\x18\x06 \x01(\v2\x1b.drainless.v1.ReleaseOwnersH\x00R\rreleaseOwners\x12<\n" +
-	"\bdescribe\x18\a \x01(\v2\x1e.drainless.v1.DescribeSegmentsH\x00R\bdescribeB\x06\n" +
+	"\bdescribe\x18\a \x01(\v2\x1e.drainless.v1.DescribeSegmentsH\x00R\bdescribe\x12\x12\n" +
+	"\x04term\x18\x0f \x01(\x04R\x04termB\x06\n" +
 	"\x04body\"`\n" +
 	"\n" +
 	"AdmitStore\x12$\n" +

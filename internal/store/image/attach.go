@@ -27,15 +27,18 @@ type Disk struct {
 	attachment *client.Attachment
 	session    vdisk.Session
 	sizeBytes  int64
+	// held receives once per session.
+	held         chan struct{}
+	isIncomplete bool
 }
 
 // Attach takes over the disk of a grant, until ctx ends. Closing storePool releases it.
 func Attach(ctx context.Context, storePool *pool.Pool, grant *apiv1.GrantDiskResponse) (*Disk, error) {
 	ctx, fail := context.WithCancelCause(ctx)
-	held := make(chan struct{})
+	held := make(chan struct{}, 1)
 	attachment, err := storePool.Attach(client.Config{
 		Grant: grant.Grant, Segments: grant.Segments, State: make([]byte, client.StateBytes),
-		OnHeld: func(vdisk.Epoch) { close(held) },
+		OnHeld: func(vdisk.Epoch) { held <- struct{}{} },
 		OnDeposed: func(fence vdisk.Epoch) {
 			fail(fmt.Errorf("grant %d has taken over the disk: a VM or another copy has started", fence.GrantNumber()))
 		},
@@ -58,20 +61,41 @@ func Attach(ctx context.Context, storePool *pool.Pool, grant *apiv1.GrantDiskRes
 	if _, isTooLow := errors.AsType[*client.GrantTooLowError](err); isTooLow {
 		err = fmt.Errorf("%w, so the disk may be in use", err)
 	}
-	d := &Disk{ctx: ctx, attachment: attachment, sizeBytes: int64(grant.Disk.GetSizeBytes())}
-	if err == nil {
-		d.session, err = attachment.Start(vdisk.StartRecovery, func(finished []*vdisk.Request) {
-			for _, request := range finished {
-				close(request.Owner.(chan struct{}))
-			}
-		})
-	}
 	if err != nil {
 		fail(err)
 		return nil, err
 	}
+	d := &Disk{ctx: ctx, attachment: attachment, sizeBytes: int64(grant.Disk.GetSizeBytes()), held: held}
+	if err = d.startSession(); err == nil {
+		err = d.SetIncomplete(grant.Disk.GetIsIncomplete())
+	}
+	if err != nil {
+		fail(err)
+	}
+	return d, err
+}
+
+func (d *Disk) startSession() (err error) {
+	d.session, err = d.attachment.Start(vdisk.StartRecovery, func(finished []*vdisk.Request) {
+		for _, request := range finished {
+			close(request.Owner.(chan struct{}))
+		}
+	})
+	if err != nil {
+		return err
+	}
 	d.session.EndReplay()
-	return d, d.wait(held)
+	return d.wait(d.held)
+}
+
+// SetIncomplete sets, and later removes, the mark of vdisk.Grant.IsImportFence, which outlasts the controller's records.
+func (d *Disk) SetIncomplete(isIncomplete bool) error {
+	if isIncomplete == d.isIncomplete {
+		return nil
+	}
+	d.isIncomplete = isIncomplete
+	d.session.Stop()
+	return d.startSession()
 }
 
 // ExportState returns the store state for ReleaseDisk.

@@ -38,6 +38,7 @@ type peer struct {
 	// and reporting the one that it has not yet.
 	reported, reporting wire.Position
 	nextReportTime      time.Duration
+	latency             linkLatency
 }
 
 type outstandingRequest struct {
@@ -111,20 +112,21 @@ func (p *peer) sendRequest(request wire.Message) (id uint64) {
 }
 
 // reportPosition sends this node's position if a segment has changed since the
-// last report. It returns whether a later tick has one to send.
+// last report, or the link is slow. It returns whether a later tick has one to send.
 func (p *peer) reportPosition(now time.Duration) (isDue bool) {
 	n := p.repairer.node
 	var reportedLog engine.Position
 	if p.reported.Incarnation == n.witness.incarnation.Load() {
 		reportedLog = p.reported.Log
 	}
-	if !p.isConnected || p.reportID != 0 || (reportedLog != 0 && reportedLog >= n.segmentPosition.Load()) {
+	if !p.isConnected || p.reportID != 0 || (reportedLog != 0 && reportedLog >= n.segmentPosition.Load() && !p.latency.isSlow()) {
 		return false
 	}
 	if now < p.nextReportTime {
 		return true
 	}
 	p.reporting, p.nextReportTime = n.witness.getReport(p.name), now+witnessInterval
+	p.latency.sendTime = now
 	p.reportID = p.sendRequest(wire.Message{Kind: wire.KindWitness, Position: p.reporting})
 	return false
 }
@@ -133,6 +135,7 @@ func (p *peer) handleReply(reply *wire.Message, now time.Duration) {
 	r := p.repairer
 	if reply.Kind == wire.KindWitness && reply.ID == p.reportID && p.reportID != 0 {
 		p.reportID = 0
+		p.latency.recordReply(now)
 		if reply.Status == wire.StatusOK {
 			p.reported = p.reporting
 			r.node.witness.confirmBoot(p.name, reply.Position)

@@ -29,6 +29,7 @@ type Session struct {
 func (n *Node) OpenSession() (*Session, *nodepb.StoreHello) {
 	session := &Session{node: n, incarnation: n.engine.GetNodeState().Incarnation}
 	hello := &nodepb.StoreHello{Features: feature.ListNames(), RecoveredPosition: encodePosition(n.engine.GetRecoveredState())}
+	hello.HighestTerm = n.witness.getTerm()
 	n.takeChangedReports()
 	for _, report := range n.ListReports() {
 		hello.Segments = append(hello.Segments, report.encode())
@@ -49,6 +50,9 @@ func encodePosition(state engine.NodeState) *nodepb.StorePosition {
 // ApplyCommand executes a command of the controller. Later heartbeats have the answers.
 func (s *Session) ApplyCommand(command *nodepb.StoreCommand) error {
 	n := s.node
+	if err := n.witness.enforceTerm(command.GetTerm()); err != nil {
+		return err
+	}
 	switch body := command.GetBody().(type) {
 	case *nodepb.StoreCommand_Refuse:
 		return fmt.Errorf("the controller refused this store node: %s", body.Refuse.GetReason())
@@ -99,7 +103,7 @@ func (s *Session) CreateHeartbeat() (*nodepb.StoreHeartbeat, error) {
 		return nil, ErrNewIncarnation
 	}
 	return &nodepb.StoreHeartbeat{
-		Position: encodePosition(state), Segments: reports,
+		Position: encodePosition(state), Segments: reports, SlowPeers: n.repairer.listSlowPeers(),
 		StaleWriteCount: n.staleWriteCount.Load(), RepairedBlockCount: n.repairedBlockCount.Load(),
 	}, nil
 }

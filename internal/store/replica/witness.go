@@ -42,6 +42,8 @@ type witness struct {
 	bootTime    time.Duration
 	incarnation atomic.Uint64
 	tagger      tagger
+	// hasHostRequest shows that this process has the address in its configurations.
+	hasHostRequest atomic.Bool
 
 	mutex sync.Mutex
 	nodeMetadata
@@ -62,6 +64,8 @@ type nodeMetadata struct {
 	// remembered is ordered by first report.
 	remembered []peerPosition
 	tagKey     tagKey
+	// term is the highest of any command of a controller.
+	term uint64
 }
 
 type bootRecord struct {
@@ -89,6 +93,8 @@ func (m *nodeMetadata) serializeFields(c *wire.Coder) {
 	wire.CodeUint64(c, &m.tagKey[1])
 	if version == minMetadataFormatVersion {
 		wire.CodeBool(c, new(bool)) // Unused.
+	} else {
+		wire.CodeUint64(c, &m.term)
 	}
 }
 
@@ -137,6 +143,9 @@ func (w *witness) lacksPosition(remembered wire.Position) bool {
 // checkHostEvidence takes a new incarnation if the host proves a position that
 // this disk lacks. It reports whether the host claims one without proof.
 func (w *witness) checkHostEvidence(remembered wire.Position, tag uint64, host string) (isUnproven bool) {
+	if !w.hasHostRequest.Load() {
+		w.hasHostRequest.Store(true)
+	}
 	if !w.isForeignBoot(remembered) {
 		return false
 	}
@@ -237,12 +246,13 @@ func (w *witness) checkCopyWitnesses(requester string) (isChecked, needsOwner bo
 
 // getReport returns the position to report to a peer. Until that peer has
 // confirmed this boot it is only the incarnation, because a report would replace
-// the peer's evidence.
+// the peer's evidence. The same holds until a controller or a host has accepted this
+// process, because the boot of a refused copy would make the original look rolled back.
 func (w *witness) getReport(peer string) wire.Position {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	position := wire.Position{Incarnation: w.incarnation.Load()}
-	if w.isNewIncarnation || w.confirmedPeers[peer] {
+	if w.isNewIncarnation || w.confirmedPeers[peer] && (w.isAdmitted || w.hasHostRequest.Load()) {
 		position.Boot, position.Log = w.boot, w.node.durability.position.Load()
 	}
 	return position

@@ -174,7 +174,7 @@ func (g *group) describeProblem() string {
 }
 
 func (m *Manager) attachReplica(g *group, index int, state replicaState) {
-	s := m.getOrAddStore(getMember(g.Segment, index).Store)
+	s := m.GetOrAddStore(getMember(g.Segment, index).Store)
 	g.replicas[index] = replica{group: g, store: s, listIndex: int32(len(s.replicas)), index: uint8(index), replicaState: state}
 	s.replicas = append(s.replicas, &g.replicas[index])
 	m.updateStoreOrder(s, int64(g.disk.SegmentBytes))
@@ -237,7 +237,7 @@ func (m *Manager) setConfiguration(g *group, next *record.Segment) {
 
 func (m *Manager) addReplacedCounts(g *group, delta int) {
 	for _, name := range g.ReplacedStores {
-		m.getOrAddStore(name).replacedCount += delta
+		m.GetOrAddStore(name).replacedCount += delta
 	}
 }
 

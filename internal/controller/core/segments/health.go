@@ -37,6 +37,8 @@ type storeHealth struct {
 	stalledTime       time.Duration
 	heartbeatTime     time.Time
 	shortSessionCount int
+	// slowLinkCount is the number of stores that have it among their SlowPeers.
+	slowLinkCount int
 	// unhealthyTime grows while it is absent or unresponsive, and shrinks otherwise.
 	unhealthyTime time.Duration
 	// failedMoveTime is when a learner on it was last abandoned for making no progress.
@@ -151,6 +153,8 @@ func (m *Manager) checkHealth() {
 	}
 	medianStalledTime := getPeerMedian(stores, func(s *Store) time.Duration { return s.stalledTime })
 	medianSessionCount := getPeerMedian(stores, func(s *Store) int { return s.shortSessionCount })
+	m.countSlowLinks(stores)
+	medianLinkCount := getPeerMedian(stores, func(s *Store) int { return s.slowLinkCount })
 	failingBudget := max(len(stores)/storesPerFailingStore, 1)
 	for _, s := range stores {
 		if s.isFailing && len(s.replicas) > 0 {
@@ -158,7 +162,7 @@ func (m *Manager) checkHealth() {
 		}
 	}
 	for _, s := range stores {
-		m.compareWithPeers(s, medianStalledTime, medianSessionCount)
+		m.compareWithPeers(s, medianStalledTime, medianSessionCount, medianLinkCount)
 		s.stalledTime -= time.Duration(float64(s.stalledTime) * float64(elapsed) / float64(stallWindow))
 		if m.updateReplacement(s, elapsed, failingBudget > 0) {
 			failingBudget--
@@ -167,7 +171,20 @@ func (m *Manager) checkHealth() {
 	}
 }
 
-func (m *Manager) compareWithPeers(s *Store, medianStalledTime time.Duration, medianSessionCount int) {
+func (m *Manager) countSlowLinks(stores []*Store) {
+	for _, s := range stores {
+		s.slowLinkCount = 0
+	}
+	for _, s := range stores {
+		for _, name := range s.heartbeat.GetSlowPeers() {
+			if peer, exists := m.stores.Get(name); exists && s.IsConnected() {
+				peer.slowLinkCount++
+			}
+		}
+	}
+}
+
+func (m *Manager) compareWithPeers(s *Store, medianStalledTime time.Duration, medianSessionCount, medianLinkCount int) {
 	if s.IsConnected() && m.getTimeSince(s.connectTime) >= stableSessionTime {
 		s.shortSessionCount = 0
 	}
@@ -176,6 +193,8 @@ func (m *Manager) compareWithPeers(s *Store, medianStalledTime time.Duration, me
 		slowThreshold /= 2
 	}
 	isSlow, isFlapping := s.stalledTime > slowThreshold, s.shortSessionCount >= medianSessionCount+flapCount
+	// One slow link could be the fault of either end.
+	isSlow = isSlow || s.slowLinkCount > max(1, slowPeerRatio*medianLinkCount)
 	if isSlow != s.isSlow || isFlapping != s.isFlapping {
 		s.isSlow, s.isFlapping = isSlow, isFlapping
 		m.noteHealthChange(s)

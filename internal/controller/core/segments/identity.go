@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,12 +13,8 @@ import (
 	"drainless/internal/rpc/origin"
 )
 
-const (
-	// maxFormerIncarnations bounds those that no configuration names.
-	maxFormerIncarnations = 16
-	// originChangeDelay lets a node reconnect, as after a failover, before a copy of it can take its name.
-	originChangeDelay = 5 * time.Second
-)
+// maxFormerIncarnations bounds those that no configuration names.
+const maxFormerIncarnations = 16
 
 // verdict compares a Hello with what the controller remembers of its incarnation.
 type verdict uint8
@@ -101,16 +96,16 @@ func (m *Manager) findRefusalCause(name string, hello *nodepb.StoreHello, result
 		return fmt.Sprintf("the data directory of store node %s belongs to %s, or is a copy of that node's; use the credentials of %[2]s, or an empty directory", name, owner.Name)
 	}
 	s, _ := m.stores.Get(name)
-	if s == nil || s.isDead || s.IsRemoved {
+	if s == nil || s.isDead || s.IsRemoved || s.IsConfirmedDown {
 		return ""
 	}
 	switch difference := origin.Compare(s.Origin, hello.Origin); {
 	case difference == "":
 	case result == verdictRolledBack:
 		return fmt.Sprintf("store node %s runs %s, on an outdated copy of its data directory; start the original, or use an empty directory", name, difference)
-	case s.IsConnected() || m.getTimeSince(s.absenceTime) < originChangeDelay:
-		return fmt.Sprintf("store node %s runs %s, where another process with its certificate may still run; it is admitted once that has been absent for %s",
-			name, difference, originChangeDelay)
+	default:
+		return fmt.Sprintf("store node %s runs %s, where another process with its certificate may still run; issue its own certificate or, once that process has certainly ended, run `store confirm-down %[1]s`",
+			name, difference)
 	}
 	return ""
 }

@@ -45,6 +45,8 @@ type Environment interface {
 	// HasJointConfigurations reports whether every live node supports learners and Paxos.
 	HasJointConfigurations() bool
 	IsMachineUnderMaintenance(machineID string) bool
+	// RecordRefusal logs why a process under a store's name is refused, and shows it in the cluster's status.
+	RecordRefusal(name, cause string)
 }
 
 // Config is the environment and the settings of a Manager.

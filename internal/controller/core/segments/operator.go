@@ -78,6 +78,16 @@ func (m *Manager) ConfirmEmpty(s *Store) error {
 	return nil
 }
 
+// ConfirmDown lets a process on another machine or in another directory take the name of s.
+func (m *Manager) ConfirmDown(s *Store) error {
+	if s.IsConnected() {
+		return fmt.Errorf("store node %q is connected, so it is not down", s.Name)
+	}
+	s.IsConfirmedDown = true
+	m.config.Save(s.Store)
+	return nil
+}
+
 // FindOutageCause returns why s may not stop now, or "" if every segment keeps a quorum of healthy
 // members. The stores for which isDown is true count as stopped, and so do those in maintenance.
 func (m *Manager) FindOutageCause(s *Store, isDown func(other *Store) bool) string {

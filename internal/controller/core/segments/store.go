@@ -80,7 +80,8 @@ func (m *Manager) addStore(value *record.Store) *Store {
 	return s
 }
 
-func (m *Manager) getOrAddStore(name string) *Store {
+// GetOrAddStore saves the record of a store that has none.
+func (m *Manager) GetOrAddStore(name string) *Store {
 	s, _ := m.stores.Get(name)
 	if s == nil {
 		s = m.addStore(&record.Store{Name: name})
@@ -122,13 +123,13 @@ func (m *Manager) ConnectStore(name string, session uint64, hello *nodepb.StoreH
 	}
 
 	m.DisconnectStore(name)
-	s = m.getOrAddStore(name)
+	s = m.GetOrAddStore(name)
 	position := proto.CloneOf(hello.Position)
 	position.BootId, position.LogPosition = getBootID(hello), max(position.LogPosition, remembered.GetPosition().GetLogPosition())
 	m.setIncarnation(s, position, hello.RecoveredPosition)
 	m.setMachineID(s, hello.MachineId)
 	s.Address, s.FailureDomain, s.Features, s.Origin = hello.Address, hello.FailureDomain, hello.Features, hello.Origin
-	s.session, s.refusal, s.reportedMountPoint = session, "", hello.MountPoint
+	s.session, s.refusal, s.reportedMountPoint, s.IsConfirmedDown = session, "", hello.MountPoint, false
 	m.counts.ConnectedStores++
 	m.noteSessionStart(s)
 	m.checkMountPoint(s)
@@ -143,7 +144,7 @@ func (m *Manager) sendAdmission(session uint64, isRolledBack bool) {
 }
 
 func (m *Manager) refuseStore(name string, session uint64, cause string) {
-	m.config.Logger.Warn("refusing a store node", "store", name, "cause", cause)
+	m.config.RecordRefusal(name, cause)
 	if s, _ := m.stores.Get(name); s != nil {
 		s.refusal = cause
 	}
@@ -194,7 +195,7 @@ func (m *Manager) HandleHeartbeat(name string, heartbeat *nodepb.StoreHeartbeat)
 	m.setHeartbeat(s, &nodepb.StoreHeartbeat{
 		CapacityBytes: heartbeat.CapacityBytes, UsedBytes: heartbeat.UsedBytes, LiveBytes: heartbeat.LiveBytes,
 		StaleWriteCount: heartbeat.StaleWriteCount, RepairedBlockCount: heartbeat.RepairedBlockCount,
-		IsFull: heartbeat.IsFull, StalledNs: heartbeat.StalledNs, DiskError: heartbeat.DiskError,
+		IsFull: heartbeat.IsFull, StalledNs: heartbeat.StalledNs, DiskError: heartbeat.DiskError, SlowPeers: heartbeat.SlowPeers,
 	})
 	m.updateStoreOrder(s, 0)
 	m.applyReports(s, heartbeat.Segments)

@@ -18,7 +18,10 @@ type Survey struct {
 	// HighestGrantNumber and GrantHolders cover the grants that any replica knows from its fence upward.
 	HighestGrantNumber uint32
 	GrantHolders       []string
+	// IsIncomplete is set if the highest fence is that of an import that has not completed.
+	IsIncomplete bool
 
+	fence  vdisk.Epoch
 	diskID uint64
 	// replicas is keyed by segment index.
 	replicas map[uint32][]surveyedReplica
@@ -58,6 +61,28 @@ func (m *Manager) StartSurvey(diskID uint64, onDone func(*Survey, error)) {
 		m.finishSurvey(requestID)
 	}
 	m.scheduleAfter(surveyTimeout, func() { m.finishSurvey(requestID) })
+}
+
+// StartGrantSurvey is StartSurvey that fails if it may have missed a grant. Each grant that was used is
+// on a quorum of every segment, so one quorum suffices. Without any, it waits only for nodes that may return.
+func (m *Manager) StartGrantSurvey(d *Disk, onDone func(*Survey, error)) {
+	var absent *Store
+	for _, g := range d.groups {
+		if g.countVoters(func(r *replica) bool { return r.isCurrent() && r.hasVote }) >= vdisk.Quorum {
+			absent = nil
+			break
+		}
+		for _, r := range g.getVoters() {
+			if !r.store.IsConnected() && !r.store.isDead && !r.store.IsRemoved && !r.store.IsConfirmedDown {
+				absent = r.store
+			}
+		}
+	}
+	if absent != nil {
+		onDone(nil, fmt.Errorf("no segment has a quorum; start store node %s, or run `store confirm-down %[1]s`", absent.Name))
+		return
+	}
+	m.StartSurvey(d.Id, onDone)
 }
 
 func (m *Manager) visitReportedReplicas(diskID uint64, visit func(s *Store, index uint32, isRequired bool)) {
@@ -100,6 +125,9 @@ func (m *Manager) applyDescription(s *Store, report *nodepb.SegmentReport) {
 		})
 		survey.HighestGrantNumber = max(survey.HighestGrantNumber, description.HighestGrantNumber, vdisk.Epoch(description.Fence).GrantNumber())
 		survey.GrantHolders = append(survey.GrantHolders, description.GrantHolders...)
+		if fence := vdisk.Epoch(description.Fence); fence > survey.fence && len(description.GrantHolders) > 0 {
+			survey.fence, survey.IsIncomplete = fence, vdisk.Grant{Host: description.GrantHolders[0]}.IsImportFence(fence)
+		}
 	}
 	if len(survey.pending) == 0 {
 		m.finishSurvey(description.RequestId)

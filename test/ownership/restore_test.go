@@ -1,0 +1,107 @@
+package ownership
+
+import (
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/testing/cluster"
+)
+
+const holderReason = "host-1 has a grant of the disk"
+
+// restoreWithoutHolder restores a backup whose inventory lacks host-1, while only the guests of that host run.
+func (c *testCluster) restoreWithoutHolder(afterBackup string) {
+	controller, backupPath := c.GetNode("controller-0"), filepath.Join(c.t.TempDir(), "backup")
+	c.powerOffHost("host-1")
+	c.runCommand("host confirm-down host-1")
+	c.runCommand("host remove host-1")
+	c.runCommand("controller backup " + backupPath)
+	c.startNode("host-1")
+	c.waitUntil("host-1 has joined", func() bool { return c.getStatus().ConnectedHostCount == 2 })
+	c.runCommand(afterBackup)
+	c.powerOffHost("host-0")
+	c.startNode("host-0")
+	c.GetNode("host-1").Kill()
+	require.NoError(c.t, controller.WipeData())
+	c.startExtraProcess(controller.Name, "--listen", controller.Address, "--data-directory", controller.DataDirectory, "--restore-from", backupPath)
+	c.waitUntil("the other nodes have connected", func() bool {
+		status := c.getStatus()
+		return status.ConnectedHostCount == 1 && status.ConnectedStoreCount == 3
+	})
+}
+
+func TestStopAfterARestoreWaitsForAHostThatOnlyTheReplicasKnow(t *testing.T) {
+	c := startCluster(t, cluster.Config{})
+	c.restoreWithoutHolder("vm migrate db" + longPauseFlag)
+	c.requireFailure("vm delete db --delete-disks", holderReason)
+	c.requireFailure("disk export db-0 "+filepath.Join(t.TempDir(), "export"), holderReason)
+	c.requireFailure("vm stop db --force --timeout 1s", "timeout|within")
+	require.Contains(t, c.waitForState("db", apiv1.VmState_VM_STATE_STOPPING).Reason, holderReason)
+
+	c.startNode("host-1")
+	c.waitForState("db", apiv1.VmState_VM_STATE_STOPPED)
+	require.Empty(t, c.listGuestPIDs())
+	c.runCommand("vm delete db --delete-disks")
+}
+
+func TestDiskOfAVMThatTheBackupLacksIsNotDeleted(t *testing.T) {
+	c := startCluster(t, cluster.Config{})
+	c.runCommand("disk create used --size 8MiB")
+	c.runCommand("disk create unused --size 8MiB")
+	c.restoreWithoutHolder("vm create web --host host-1 --vmm standin --memory 8MiB --attach used")
+	c.requireFailure("disk delete used", holderReason)
+	c.requireFailure("vm create other --vmm standin --memory 8MiB --attach used", holderReason)
+	c.runCommand("disk delete unused")
+
+	c.startNode("host-1")
+	c.waitUntil("the VM is adopted", func() bool { return strings.Contains(c.runCommand("vm list"), "web") })
+	c.requireFailure("disk delete used", `attached to VM "web"`)
+	c.requireProgress("web")
+}
+
+func TestCopyDoesNotDisplaceAFrozenStoreNode(t *testing.T) {
+	c := startCluster(t, cluster.Config{})
+	store := c.GetNode("store-0")
+	c.runCommand("vm stop db")
+	require.NoError(t, store.Signal(syscall.SIGSTOP))
+	directory := filepath.Join(t.TempDir(), "copy")
+	c.copyDirectory(store.DataDirectory, directory)
+	second := c.startExtraProcess("store-0", "--data-directory", directory)
+	second.waitForCause("store confirm-down store-0")
+	time.Sleep(7 * time.Second) // Several of its attempts to connect.
+	require.EqualValues(t, 2, c.getStatus().ConnectedStoreCount)
+	require.EqualValues(t, 1, c.getStatus().RefusedNodeCount)
+
+	// The copy has left its peers no position that the original lacks.
+	store.Kill()
+	c.startNode("store-0")
+	c.waitUntil("the original has connected", func() bool { return c.getStatus().ConnectedStoreCount == 3 })
+	c.requireFailure("store confirm-down store-0", "is connected")
+	c.GetNode("store-1").Kill()
+	c.runCommand("vm start db")
+	c.requireProgress("db")
+	require.NotContains(t, c.readFile(store.LogPath), "rolled back")
+}
+
+func TestStoreDirectoryMovesAfterAConfirmationButKeepsItsName(t *testing.T) {
+	c := startCluster(t, cluster.Config{})
+	store := c.GetNode("store-0")
+	store.Kill()
+	c.startExtraProcess("store-1", "--data-directory", store.DataDirectory).waitForCause(`it belongs to node "store-0"`)
+	moved := c.startExtraProcess("store-0", "--data-directory", store.DataDirectory, "--machine-id", "other")
+	moved.waitForCause("store confirm-down store-0")
+	c.runCommand("store confirm-down store-0")
+	c.waitUntil("the node votes again", func() bool {
+		status := c.getStatus()
+		return status.ConnectedStoreCount == 3 && status.DegradedSegmentCount == 0
+	})
+	c.GetNode("store-1").Kill()
+	c.requireProgress("db")
+	require.NotContains(t, c.readFile(moved.logPath), "rolled back")
+}

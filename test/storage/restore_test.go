@@ -1,0 +1,47 @@
+package storage
+
+import (
+	"fmt"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/testing/cluster/clustertest"
+	"drainless/internal/testing/fault"
+)
+
+func (c *testCluster) startCommand(arguments ...string) *exec.Cmd {
+	command := clustertest.NewOperatorCommand(c.t.Context(), c.t, c.Cluster, arguments...)
+	require.NoError(c.t, command.Start())
+	return command
+}
+
+func TestAdoptedDiskKeepsTheStateOfItsImport(t *testing.T) {
+	c := startCluster(t, clusterOptions{storageLatency: 500 * time.Millisecond})
+	restore := c.backUpController()
+	path, _ := c.createImage(64)
+	interrupted := c.startCommand("disk", "import", "partial", path)
+	c.waitUntil("the import writes", func() bool { return c.getStore(c.stores[0]).UsedBytes >= 1<<20 })
+	require.NoError(t, interrupted.Process.Kill())
+	require.Error(t, interrupted.Wait())
+	for _, node := range c.stores {
+		require.NoError(t, node.UpdateFaults(t.Context(), func(settings *fault.Settings) { *settings = fault.Settings{} }))
+	}
+	c.exportDisk("partial")
+	c.importDisk("complete", 1)
+	disks := []*apiv1.Disk{c.getDisk("partial"), c.getDisk("complete")}
+
+	restore()
+	require.NoError(t, c.WaitUntilReady(t.Context()))
+	for _, disk := range disks {
+		c.runCommand("disk", "adopt", fmt.Sprintf("%016x", disk.Id), disk.Name)
+	}
+	output, err := c.tryCommand(strings.Fields("vm create vm --vmm=standin --attach=partial")...)
+	require.Error(t, err)
+	require.Contains(t, output, "has not completed")
+	c.createVM("vm", "--attach=complete")
+}
