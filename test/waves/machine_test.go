@@ -9,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/platform/version"
 	"drainless/internal/testing/cluster"
+	"drainless/internal/testing/cluster/clustertest"
 )
 
 // startSharedMachines returns three machines with one node of each role, a fourth with only a host, and one VM.
@@ -94,4 +96,18 @@ func TestWavePatchesStoreNodesAndControllersOneOfAQuorumAtATime(t *testing.T) {
 	}
 	require.NotRegexp(t, "store-|cordoned", c.runCommand(0, "host list"))
 	c.requireRunningCount(1)
+}
+
+func TestCordonedMachinesOfAQuorumAreNotSafeTogether(t *testing.T) {
+	c := startSharedMachines(t)
+	c.runCommand(0, "host cordon host-1")
+	clustertest.WaitUntil(t, "host-1 is safe", func() bool { return c.getHost("host-1").IsSafeToReboot })
+	c.runCommand(0, "host cordon host-2")
+	for _, name := range []string{"host-1", "host-2"} {
+		require.False(t, c.getHost(name).IsSafeToReboot)
+	}
+	require.Contains(t, c.runCommand(0, "host drain host-2"), "Safe to reboot: host-2")
+	require.False(t, c.getHost("host-1").IsSafeToReboot)
+	require.Contains(t, c.runCommand(0, "host list"), version.GetKernel())
+	require.Regexp(t, `Agent: +\S+`, c.runCommand(0, "host show host-1"))
 }

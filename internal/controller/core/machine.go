@@ -70,10 +70,10 @@ func (c *Core) isMachineUnderMaintenance(machineID string) bool {
 }
 
 // findMachineCause returns why a reboot of the host would cost a disk or the controllers their quorum, or "".
-// With countsReleased, every machine that may go down at any time counts as down.
-func (c *Core) findMachineCause(h *host, countsReleased bool) string {
+// Another machine counts as down if isDown is true for its host, which may be nil.
+func (c *Core) findMachineCause(h *host, isDown func(*host) bool) string {
 	isMachineDown := func(machineID string) bool {
-		return machineID == h.machineKey || countsReleased && c.getMachineHost(machineID).isReleased()
+		return machineID == h.machineKey || isDown(c.getMachineHost(machineID))
 	}
 	stores, controllers := c.listMachineNodes(h)
 	for _, name := range stores {
@@ -99,7 +99,7 @@ func (c *Core) getStoreMachineID(name string) string {
 // needsOperatorForMachine reports whether the host's machine cause, which is not empty, cannot end by itself.
 func (c *Core) needsOperatorForMachine(h *host) bool {
 	_, controllers := c.listMachineNodes(h)
-	return len(controllers) > 0 && !c.hasSpareController() || len(c.listOpenPatchWaves()) == 0 && c.findMachineCause(h, false) == ""
+	return len(controllers) > 0 && !c.hasSpareController() || len(c.listOpenPatchWaves()) == 0 && c.findMachineCause(h, func(*host) bool { return false }) == ""
 }
 
 // findAbsentNode says which other node of the host's machine has not returned, or returns "".

@@ -44,7 +44,9 @@ type patchState struct {
 	phases  [hostSkipped + 1]btree.Map[string, *waveHost]
 	// unproven are the hosts in hostDone whose proof is pending.
 	unproven btree.Map[string, *waveHost]
-	queue    *admission.Queue
+	// noVMCount counts the hosts in hostDone that no VM could reach.
+	noVMCount int
+	queue     *admission.Queue
 	// stageCounts counts the hosts by their stage.
 	stageCounts map[uint32]int
 	lastRank    int
@@ -113,6 +115,8 @@ func (m *waveHost) addToIndexes() {
 		patch.queue.MarkOutOfService(&m.candidate)
 	case m.Proof == proofPending:
 		patch.unproven.Set(m.Name, m)
+	case m.Proof == proofNoVM:
+		patch.noVMCount++
 	}
 	if m.Phase < hostDone {
 		if m.host.waveHost = m; m.host.isHostless {
@@ -130,6 +134,9 @@ func (m *waveHost) removeFromIndexes() {
 	patch.phases[m.Phase].Delete(m.Name)
 	patch.unproven.Delete(m.Name)
 	patch.stageCounts[m.Stage]--
+	if m.Proof == proofNoVM {
+		patch.noVMCount--
+	}
 	if m.Phase == hostQueued {
 		patch.queue.Remove(&m.candidate)
 	} else if isOutOfService(m.Phase) {

@@ -58,7 +58,14 @@ func (c *Core) findReleaseCause(h *host) string {
 	if h.IsConfirmedDown {
 		return ""
 	}
-	return c.findMachineCause(h, true)
+	if cause := c.findMachineCause(h, (*host).isReleased); cause != "" || h.WaveId != 0 || h.isReleased() {
+		return cause
+	}
+	// Only a drain or a wave decides which of two cordoned hosts goes first.
+	if c.findMachineCause(h, func(other *host) bool { return other != nil && other.IsCordoned }) != "" {
+		return fmt.Sprintf("its machine and that of another cordoned host are in one quorum; `host drain %s` selects this one", h.Name)
+	}
+	return ""
 }
 
 // findGuestCause is findUnsafeCause for the VMs that depend on the host.

@@ -39,7 +39,20 @@ func (w *wave) isStagePatched() bool {
 }
 
 func (w *wave) countProvenHosts() int {
-	return int(w.stored.InheritedProvenCount) + w.patch.phases[hostDone].Len() - w.patch.unproven.Len()
+	provenCount := int(w.stored.InheritedProvenCount) + w.patch.phases[hostDone].Len() - w.patch.unproven.Len()
+	if w.patch.noVMCount > 0 && w.patch.hasQueuedVMs() {
+		return provenCount - w.patch.noVMCount
+	}
+	return provenCount
+}
+
+// hasQueuedVMs reports whether a VM may yet prove the patch. Until then a health check alone widens no stage.
+func (p *patchState) hasQueuedVMs() (hasVMs bool) {
+	p.phases[hostQueued].Scan(func(_ string, member *waveHost) bool {
+		hasVMs = len(member.host.vms) > 0
+		return !hasVMs
+	})
+	return hasVMs
 }
 
 // countRolloutProofs counts the hosts, other than those of a new wave, that rollout has proven.
@@ -94,7 +107,7 @@ func (p *patchState) updateGatingHosts() {
 
 func (c *Core) setProof(member *waveHost, proof apiv1.WaveHostProof) {
 	c.updateMember(member, func() { member.Proof = proof })
-	if member.gatesStage() {
+	if member.gatesStage() && (proof == proofProven || !member.wave.patch.hasQueuedVMs()) {
 		member.wave.stored.StageHostCount += admission.StageGrowthFactor
 		c.save(member.wave.stored)
 	}

@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math"
@@ -13,6 +14,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
+	"drainless/internal/handoff"
 )
 
 var waveHostCount = flag.Int("wave-hosts", 0, "hosts in the waves of TestCompareStagings, which is skipped without any")
@@ -194,6 +196,34 @@ func TestDrainNeverPausesAVMThatItsOptionsCannotMove(t *testing.T) {
 		c.sleep(time.Minute)
 		require.True(t, c.getDrain(drainID).NeedsOperator)
 		require.Len(t, c.listMigrations(&apiv1.ListMigrationsRequest{}), 1)
+		c.restartController(0)
+	}
+}
+
+func TestHostThatNoVMCanReachWidensNoStage(t *testing.T) {
+	c := newCluster(t, 1, 9, 3)
+	for _, h := range c.hosts[1:] {
+		c.createVMs(2, h.Name)
+	}
+	c.hosts[0].Labels = map[string]string{"pool": "empty"}
+	c.hosts[0].Reboot(0)
+	c.sleep(2 * time.Second)
+	c.startWave(newHookPolicy(100), c.listHostNames(7)...)
+	require.Equal(t, waveFinished, c.rebootClaimedHosts(time.Second, nil).State)
+	require.Equal(t, apiv1.WaveHostProof_WAVE_HOST_PROOF_NO_VM, c.listWaveHosts()[0].Proof)
+	require.Equal(t, []int{1, 1, 4, 1}, c.countStageHosts())
+}
+
+func TestMoveIsNotRepeatedAfterAPermanentFailure(t *testing.T) {
+	c := newCluster(t, 1, 2, 3)
+	c.createVM("vm", "host-0")
+	c.hosts[1].LaunchError = &handoff.AttemptError{Side: handoff.SideSource, IsPermanent: true, Err: errors.New("the ring is corrupt")}
+	requireRefusal(c, (*core.Core).MigrateVM, &apiv1.MigrateVmRequest{Name: "vm", Wait: true}, codes.Aborted, "the ring is corrupt")
+	drainID := c.drainHosts(1, "host-0")
+	for range 2 {
+		c.sleep(time.Minute)
+		require.True(t, c.getDrain(drainID).NeedsOperator)
+		require.Len(t, c.listMigrations(&apiv1.ListMigrationsRequest{}), 2)
 		c.restartController(0)
 	}
 }

@@ -27,6 +27,8 @@ type Host struct {
 	IsIsolated bool
 	// FailsLaunches makes every new copy fail.
 	FailsLaunches bool
+	// LaunchError, if set, does the same with that error.
+	LaunchError error
 	// MayBeSuperseded permits a second copy of its VMs, as after a wrong confirm-down.
 	MayBeSuperseded bool
 	// OnPhase, if set, is called just before the host sends a handoff message.

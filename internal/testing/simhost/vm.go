@@ -127,6 +127,8 @@ func (v *hostVM) CreateCopy(assignment *nodepb.Assignment, prepare *handoff.Mess
 	}
 	if h.FailsLaunches {
 		err = errors.New("the VMM could not be launched")
+	} else if h.LaunchError != nil {
+		err = h.LaunchError
 	}
 	v.Schedule(0, func() { done(err) })
 	if prepare != nil {
