@@ -36,3 +36,10 @@ The first version started the canaries when the whole stage was back, and the ne
 ## Known weakness
 
 A host that no VM can reach counts as proven, or a wave over empty hosts would go one at a time. If that is the whole first stage, the second is patched without evidence. The fleet benchmark showed this at 106 hosts, where the first stage is its one real host: 4 bad hosts were patched instead of 1.
+
+## A reboot during the hook
+
+A host that crashes during its hook, which then orders a reboot and exits, looks the same as a hook that reboots and waits. The health period
+covered only a second reboot within two minutes. Asking the machine for a scheduled shutdown misses `sleep 600; reboot`, and running the hook
+again never ends for one that waits. So a hook that waits must say so with `--hook-awaits-reboot`. Without the flag it blocks its first stage
+with that remedy, which costs time but no VM.

@@ -30,7 +30,7 @@ func TestHookOutlivesItsCommandAndRunsOnce(t *testing.T) {
 			require.Contains(t, c.runCommand(1, "wave acknowledge host-0 --failed interrupted"), "its hook is running")
 			require.Contains(t, c.runCommand(1, "host uncordon host-0"), "its hook is running")
 
-			second := c.startCommand("wave resume --retry-failed --hook ./hook")
+			second := c.startCommand("wave resume --retry-failed --hook ./hook --hook-awaits-reboot")
 			time.Sleep(observationTime)
 			require.Nil(t, c.takeHook())
 			c.rebootHost("host-0")
@@ -54,7 +54,7 @@ func TestHookWithoutARunnerKeepsItsHostCordoned(t *testing.T) {
 	c.rebootHost("host-0")
 	c.waitForPhase(apiv1.WaveHostPhase_WAVE_HOST_PHASE_FAILED)
 
-	wave = c.startCommand("wave resume --retry-failed --hook ./hook")
+	wave = c.startCommand("wave resume --retry-failed --hook ./hook --hook-awaits-reboot")
 	wave.waitForOutput("host-0 is blocked: an earlier patch has not ended: its hook may still run")
 	require.Nil(t, c.takeHook())
 	c.runCommand(1, "host uncordon host-0")
@@ -87,7 +87,7 @@ func TestRebootBeforeTheHookDoesNotCount(t *testing.T) {
 	c.runCommand(0, "wave start --acknowledge --no-wait --health-period 100ms %s %s", c.writeHostList(2), tolerantFlags)
 	c.waitForPhase(hostSafe)
 	c.rebootHost("host-0")
-	wave := c.startCommand("wave resume --hook ./hook")
+	wave := c.startCommand("wave resume --hook ./hook --hook-awaits-reboot")
 	c.waitForHook().finish(0)
 	c.waitForPhase(apiv1.WaveHostPhase_WAVE_HOST_PHASE_CHECKING)
 	time.Sleep(observationTime)
@@ -140,4 +140,25 @@ func TestCommandThatCouldMeanTwoWavesRequiresAnID(t *testing.T) {
 	c.runCommand(0, "wave abort %s", firstID)
 	clustertest.WaitUntil(t, "the first wave has released its host", func() bool { return c.getHost("host-0").DrainId == 0 })
 	require.Regexp(t, "State: +running", c.runCommand(0, "wave status"))
+}
+
+func TestRebootDuringAHookThatDoesNotAwaitOneDoesNotCount(t *testing.T) {
+	c := startCluster(t, 2)
+	c.fillHosts(2, 1)
+	wave := c.startCommand("wave start --hook ./hook --health-period 100ms %s %s", c.writeHostList(2), tolerantFlags)
+	for _, release := range []func(string){c.rebootHost, func(host string) { c.runCommand(0, "wave acknowledge %s", host) }} {
+		started := c.waitForHook()
+		c.rebootHost(started.host)
+		started.finish(0)
+		wave.waitForOutput(started.host + " is blocked: it rebooted before its hook ended")
+		c.GetNode("controller-0").Kill()
+		require.NoError(t, c.GetNode("controller-0").Start(t.Context()))
+		require.NoError(t, c.WaitUntilReady(t.Context()))
+		time.Sleep(observationTime)
+		require.True(t, c.getHost(started.host).IsCordoned)
+		c.runCommand(1, "host uncordon %s", started.host)
+		release(started.host)
+	}
+	wave.waitForExit(0)
+	c.requireRunningCount(2)
 }

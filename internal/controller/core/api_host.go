@@ -198,6 +198,8 @@ func (c *Core) listPatchBlockers(member *waveHost) []*apiv1.DrainBlocker {
 		return []*apiv1.DrainBlocker{buildAdmissionBlocker(&member.candidate)}
 	case member.Phase == hostPatching && c.isHookAbandoned(h):
 		return []*apiv1.DrainBlocker{{Host: h.Name, Reason: c.describeOpenHook(h), NeedsOperator: true}}
+	case member.Phase == hostChecking && h.isConnected() && h.isSecondRebootPending():
+		return []*apiv1.DrainBlocker{{Host: h.Name, Reason: describeSecondReboot(h.Name)}}
 	case member.Phase == hostChecking && h.isConnected() && c.findAbsentNode(h) != "":
 		return []*apiv1.DrainBlocker{{Host: h.Name, Reason: c.findAbsentNode(h)}}
 	}

@@ -85,6 +85,7 @@ func (c *Core) AcknowledgePatch(request *apiv1.AcknowledgePatchRequest) (*apiv1.
 		}
 		for _, h := range hosts {
 			c.endGroup()
+			c.updatePendingReboot(h, request)
 			c.applyAcknowledgement(h, request.Failure)
 		}
 		return 0, nil
@@ -118,6 +119,24 @@ func (c *Core) checkAcknowledgement(h *host, request *apiv1.AcknowledgePatchRequ
 		return newStateError("host %s cannot be acknowledged: %s", h.Name, c.describeOpenHook(h))
 	}
 	return nil
+}
+
+// updatePendingReboot covers a host that has rebooted during its patch. It may have done so
+// by itself, and only the patch's author knows whether another reboot follows.
+func (c *Core) updatePendingReboot(h *host, request *apiv1.AcknowledgePatchRequest) {
+	member, maintenance := c.getReleasingMember(h), c.editMaintenance(h)
+	switch {
+	case member == nil || member.wave.patch.SkipsReboot:
+		return
+	case request.MayHaveOrderedReboot && !h.isRebootPending():
+		maintenance.HookBootId, maintenance.PendingBootId = maintenance.PendingBootId, h.BootId
+	case !request.MayHaveOrderedReboot && request.Failure == "" && h.isSecondRebootPending():
+		maintenance.HookBootId, maintenance.PendingBootId = 0, maintenance.HookBootId
+	default:
+		return
+	}
+	maintenance.ReleasedBootId, member.stored.SafeBootId = maintenance.PendingBootId, maintenance.PendingBootId
+	c.save(member.stored)
 }
 
 func (c *Core) applyAcknowledgement(h *host, failure string) {

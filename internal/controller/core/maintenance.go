@@ -56,7 +56,7 @@ func upgradeWaveHost(w *wave, stored *record.WaveHost, h *host) {
 // releaseMachine records that the host's current boot may end at any time.
 func (c *Core) releaseMachine(h *host) {
 	maintenance := c.editMaintenance(h)
-	maintenance.ReleasedBootId, maintenance.ReleaseUnixNs = h.BootId, c.now.UnixNano()
+	maintenance.ReleasedBootId, maintenance.ReleaseUnixNs, maintenance.HookBootId = h.BootId, c.now.UnixNano(), 0
 	if member := h.waveHost; member != nil {
 		maintenance.WaveId, maintenance.IsProven, member.stored.SafeBootId = member.wave.Id, false, h.BootId
 		if !member.wave.patch.SkipsReboot {
@@ -67,6 +67,14 @@ func (c *Core) releaseMachine(h *host) {
 
 func (h *host) isRebootPending() bool {
 	return h.BootId != 0 && h.BootId == h.Maintenance.GetPendingBootId()
+}
+
+func (h *host) isSecondRebootPending() bool {
+	return h.isRebootPending() && h.Maintenance.HookBootId != 0
+}
+
+func describeSecondReboot(name string) string {
+	return fmt.Sprintf("it rebooted before its hook ended, and the hook may have ordered another reboot; if it has not, run `wave acknowledge %s`, and use --hook-awaits-reboot with this hook", name)
 }
 
 // hasOpenHook reports whether the host was claimed for a hook that is not known to have ended.

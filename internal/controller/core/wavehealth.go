@@ -51,6 +51,8 @@ func (c *Core) findHealthCause(member *waveHost) string {
 	switch {
 	case !h.isConnected():
 		return "waiting for the host to reconnect"
+	case h.isSecondRebootPending():
+		return describeSecondReboot(h.Name)
 	case h.isRebootPending():
 		return "waiting for the host to reboot"
 	case c.now.Sub(h.connectTime) < healthPeriod || c.now.Sub(member.checkStart) < healthPeriod:
