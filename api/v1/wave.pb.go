@@ -2060,9 +2060,12 @@ type AcknowledgePatchRequest struct {
 	Failure string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
 	// The request_id of the claim whose hook has ended. Zero states that no hook
 	// runs, and is refused while a runner reports one.
-	ClaimId       uint64 `protobuf:"fixed64,5,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClaimId uint64 `protobuf:"fixed64,5,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
+	// The patch may have ordered a reboot as it ended, so no reboot before this call counts.
+	// A later call without it withdraws that.
+	MayHaveOrderedReboot bool `protobuf:"varint,6,opt,name=may_have_ordered_reboot,json=mayHaveOrderedReboot,proto3" json:"may_have_ordered_reboot,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *AcknowledgePatchRequest) Reset() {
@@ -2128,6 +2131,13 @@ func (x *AcknowledgePatchRequest) GetClaimId() uint64 {
 		return x.ClaimId
 	}
 	return 0
+}
+
+func (x *AcknowledgePatchRequest) GetMayHaveOrderedReboot() bool {
+	if x != nil {
+		return x.MayHaveOrderedReboot
+	}
+	return false
 }
 
 type AcknowledgePatchResponse struct {
@@ -2337,14 +2347,15 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	"\x06runner\x18\x04 \x01(\tR\x06runner\x12#\n" +
 	"\rrunning_names\x18\x05 \x03(\tR\frunningNames\".\n" +
 	"\x16ClaimWaveHostsResponse\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"\x93\x01\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\xca\x01\n" +
 	"\x17AcknowledgePatchRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05names\x18\x03 \x03(\tR\x05names\x12\x18\n" +
 	"\afailure\x18\x04 \x01(\tR\afailure\x12\x19\n" +
-	"\bclaim_id\x18\x05 \x01(\x06R\aclaimId\"\x1a\n" +
+	"\bclaim_id\x18\x05 \x01(\x06R\aclaimId\x125\n" +
+	"\x17may_have_ordered_reboot\x18\x06 \x01(\bR\x14mayHaveOrderedReboot\"\x1a\n" +
 	"\x18AcknowledgePatchResponse*\x9e\x01\n" +
 	"\tWaveState\x12\x1a\n" +
 	"\x16WAVE_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +

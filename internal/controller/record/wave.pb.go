@@ -401,7 +401,9 @@ type HostMaintenance struct {
 	// Why a wave has cordoned the host as harmful to VMs.
 	SuspectReason string `protobuf:"bytes,8,opt,name=suspect_reason,json=suspectReason,proto3" json:"suspect_reason,omitempty"`
 	// In the host's current drain or wave.
-	MoveFailures  []*MoveFailures `protobuf:"bytes,9,rep,name=move_failures,json=moveFailures,proto3" json:"move_failures,omitempty"`
+	MoveFailures []*MoveFailures `protobuf:"bytes,9,rep,name=move_failures,json=moveFailures,proto3" json:"move_failures,omitempty"`
+	// The boot in which the last hook began, if that ended in pending_boot_id and may have ordered a reboot there.
+	HookBootId    uint64 `protobuf:"fixed64,10,opt,name=hook_boot_id,json=hookBootId,proto3" json:"hook_boot_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -497,6 +499,13 @@ func (x *HostMaintenance) GetMoveFailures() []*MoveFailures {
 		return x.MoveFailures
 	}
 	return nil
+}
+
+func (x *HostMaintenance) GetHookBootId() uint64 {
+	if x != nil {
+		return x.HookBootId
+	}
+	return 0
 }
 
 // MoveFailures is what the failed attempts of one VM mean for its next ones.
@@ -611,7 +620,7 @@ const file_internal_controller_record_wave_proto_rawDesc = "" +
 	"\x0fHostlessMachine\x12\x1f\n" +
 	"\vis_cordoned\x18\x01 \x01(\bR\n" +
 	"isCordoned\x12F\n" +
-	"\vmaintenance\x18\x02 \x01(\v2$.drainless.record.v1.HostMaintenanceR\vmaintenance\"\xf5\x02\n" +
+	"\vmaintenance\x18\x02 \x01(\v2$.drainless.record.v1.HostMaintenanceR\vmaintenance\"\x97\x03\n" +
 	"\x0fHostMaintenance\x12\x17\n" +
 	"\awave_id\x18\x01 \x01(\x06R\x06waveId\x12(\n" +
 	"\x10released_boot_id\x18\x02 \x01(\x06R\x0ereleasedBootId\x12&\n" +
@@ -622,7 +631,10 @@ const file_internal_controller_record_wave_proto_rawDesc = "" +
 	"hookRunner\x12\x1b\n" +
 	"\tis_proven\x18\a \x01(\bR\bisProven\x12%\n" +
 	"\x0esuspect_reason\x18\b \x01(\tR\rsuspectReason\x12F\n" +
-	"\rmove_failures\x18\t \x03(\v2!.drainless.record.v1.MoveFailuresR\fmoveFailures\"\xc1\x01\n" +
+	"\rmove_failures\x18\t \x03(\v2!.drainless.record.v1.MoveFailuresR\fmoveFailures\x12 \n" +
+	"\fhook_boot_id\x18\n" +
+	" \x01(\x06R\n" +
+	"hookBootId\"\xc1\x01\n" +
 	"\fMoveFailures\x12(\n" +
 	"\x10owner_attempt_id\x18\x01 \x01(\x06R\x0eownerAttemptId\x12!\n" +
 	"\fis_permanent\x18\x02 \x01(\bR\visPermanent\x123\n" +

@@ -239,6 +239,9 @@ type HostHello struct {
 	BootCheck *BootCheck `protobuf:"bytes,10,opt,name=boot_check,json=bootCheck,proto3" json:"boot_check,omitempty"`
 	// The highest HostCommand.term that the host enforces.
 	HighestTerm uint64 `protobuf:"varint,11,opt,name=highest_term,json=highestTerm,proto3" json:"highest_term,omitempty"`
+	// As `uname -r` and `drainless version` print them.
+	KernelVersion string `protobuf:"bytes,12,opt,name=kernel_version,json=kernelVersion,proto3" json:"kernel_version,omitempty"`
+	AgentVersion  string `protobuf:"bytes,13,opt,name=agent_version,json=agentVersion,proto3" json:"agent_version,omitempty"`
 	// The features of the agent's build.
 	Features      []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -357,6 +360,20 @@ func (x *HostHello) GetHighestTerm() uint64 {
 		return x.HighestTerm
 	}
 	return 0
+}
+
+func (x *HostHello) GetKernelVersion() string {
+	if x != nil {
+		return x.KernelVersion
+	}
+	return ""
+}
+
+func (x *HostHello) GetAgentVersion() string {
+	if x != nil {
+		return x.AgentVersion
+	}
+	return ""
 }
 
 func (x *HostHello) GetFeatures() []string {
@@ -1891,7 +1908,7 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x04copy\x18\x03 \x01(\v2\x18.drainless.v1.CopyReportH\x00R\x04copy\x125\n" +
 	"\x06result\x18\x04 \x01(\v2\x1b.drainless.v1.AttemptResultH\x00R\x06result\x122\n" +
 	"\x05reply\x18\x05 \x01(\v2\x1a.drainless.v1.CommandReplyH\x00R\x05replyB\x06\n" +
-	"\x04body\"\xd6\x04\n" +
+	"\x04body\"\xa2\x05\n" +
 	"\tHostHello\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12'\n" +
 	"\x0fhandoff_address\x18\x02 \x01(\tR\x0ehandoffAddress\x12!\n" +
@@ -1906,7 +1923,9 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\n" +
 	"boot_check\x18\n" +
 	" \x01(\v2\x17.drainless.v1.BootCheckR\tbootCheck\x12!\n" +
-	"\fhighest_term\x18\v \x01(\x04R\vhighestTerm\x12\x1a\n" +
+	"\fhighest_term\x18\v \x01(\x04R\vhighestTerm\x12%\n" +
+	"\x0ekernel_version\x18\f \x01(\tR\rkernelVersion\x12#\n" +
+	"\ragent_version\x18\r \x01(\tR\fagentVersion\x12\x1a\n" +
 	"\bfeatures\x18\x0f \x03(\tR\bfeatures\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
