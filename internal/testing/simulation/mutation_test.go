@@ -43,7 +43,7 @@ var detections = map[testhook.Mutation]detection{
 	testhook.SkipReplay:            {property: Liveness},
 	testhook.CompleteTwice:         {property: ExactlyOnce},
 	testhook.ResumeBoth:            {property: SingleRun},
-	testhook.ResumeAfterStep:       {SingleRun, nil, omitMembershipFaults},
+	testhook.ResumeAfterStep:       {SingleRun, []string{"guest-exit"}, nil},
 	testhook.ResumeAfterFence:      {SingleRun, nil, omitMembershipFaults},
 	testhook.DropOverlapOrder:      {property: Durability},
 	testhook.DropSeal:              {property: Durability},
