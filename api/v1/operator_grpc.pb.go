@@ -77,6 +77,7 @@ const (
 	OperatorService_RemoveStore_FullMethodName         = "/drainless.v1.OperatorService/RemoveStore"
 	OperatorService_SetStoreMaintenance_FullMethodName = "/drainless.v1.OperatorService/SetStoreMaintenance"
 	OperatorService_ConfirmStoreEmpty_FullMethodName   = "/drainless.v1.OperatorService/ConfirmStoreEmpty"
+	OperatorService_ConfirmStoreDown_FullMethodName    = "/drainless.v1.OperatorService/ConfirmStoreDown"
 )
 
 // OperatorServiceClient is the client API for OperatorService service.
@@ -150,6 +151,8 @@ type OperatorServiceClient interface {
 	SetStoreMaintenance(ctx context.Context, in *SetStoreMaintenanceRequest, opts ...grpc.CallOption) (*Store, error)
 	// States that a node's empty data directory is not caused by a missing mount.
 	ConfirmStoreEmpty(ctx context.Context, in *ConfirmStoreEmptyRequest, opts ...grpc.CallOption) (*Store, error)
+	// Lets a process on another machine or in another directory take the name of a store node.
+	ConfirmStoreDown(ctx context.Context, in *ConfirmStoreDownRequest, opts ...grpc.CallOption) (*Store, error)
 }
 
 type operatorServiceClient struct {
@@ -620,6 +623,16 @@ func (c *operatorServiceClient) ConfirmStoreEmpty(ctx context.Context, in *Confi
 	return out, nil
 }
 
+func (c *operatorServiceClient) ConfirmStoreDown(ctx context.Context, in *ConfirmStoreDownRequest, opts ...grpc.CallOption) (*Store, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Store)
+	err := c.cc.Invoke(ctx, OperatorService_ConfirmStoreDown_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // OperatorServiceServer is the server API for OperatorService service.
 // All implementations must embed UnimplementedOperatorServiceServer
 // for forward compatibility.
@@ -691,6 +704,8 @@ type OperatorServiceServer interface {
 	SetStoreMaintenance(context.Context, *SetStoreMaintenanceRequest) (*Store, error)
 	// States that a node's empty data directory is not caused by a missing mount.
 	ConfirmStoreEmpty(context.Context, *ConfirmStoreEmptyRequest) (*Store, error)
+	// Lets a process on another machine or in another directory take the name of a store node.
+	ConfirmStoreDown(context.Context, *ConfirmStoreDownRequest) (*Store, error)
 	mustEmbedUnimplementedOperatorServiceServer()
 }
 
@@ -838,6 +853,9 @@ func (UnimplementedOperatorServiceServer) SetStoreMaintenance(context.Context, *
 }
 func (UnimplementedOperatorServiceServer) ConfirmStoreEmpty(context.Context, *ConfirmStoreEmptyRequest) (*Store, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConfirmStoreEmpty not implemented")
+}
+func (UnimplementedOperatorServiceServer) ConfirmStoreDown(context.Context, *ConfirmStoreDownRequest) (*Store, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfirmStoreDown not implemented")
 }
 func (UnimplementedOperatorServiceServer) mustEmbedUnimplementedOperatorServiceServer() {}
 func (UnimplementedOperatorServiceServer) testEmbeddedByValue()                         {}
@@ -1688,6 +1706,24 @@ func _OperatorService_ConfirmStoreEmpty_Handler(srv interface{}, ctx context.Con
 	return interceptor(ctx, in, info, handler)
 }
 
+func _OperatorService_ConfirmStoreDown_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ConfirmStoreDownRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).ConfirmStoreDown(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_ConfirmStoreDown_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).ConfirmStoreDown(ctx, req.(*ConfirmStoreDownRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // OperatorService_ServiceDesc is the grpc.ServiceDesc for OperatorService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1878,6 +1914,10 @@ var OperatorService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ConfirmStoreEmpty",
 			Handler:    _OperatorService_ConfirmStoreEmpty_Handler,
+		},
+		{
+			MethodName: "ConfirmStoreDown",
+			Handler:    _OperatorService_ConfirmStoreDown_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
