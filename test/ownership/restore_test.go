@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -104,4 +105,14 @@ func TestStoreDirectoryMovesAfterAConfirmationButKeepsItsName(t *testing.T) {
 	c.GetNode("store-1").Kill()
 	c.requireProgress("db")
 	require.NotContains(t, c.readFile(moved.logPath), "rolled back")
+}
+
+func TestRenamedStoreDirectoryNeedsNoConfirmation(t *testing.T) {
+	c := startCluster(t, cluster.Config{})
+	store := c.GetNode("store-0")
+	store.Kill()
+	require.NoError(t, os.Rename(store.DataDirectory, store.DataDirectory+".renamed"))
+	address := findFreeAddress(t)
+	c.startExtraProcess("store-0", "--data-directory", store.DataDirectory+".renamed", "--listen", address)
+	c.waitUntil("the node is admitted", func() bool { return strings.Contains(c.runCommand("store list"), address) })
 }

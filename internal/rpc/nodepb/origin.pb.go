@@ -32,7 +32,9 @@ type Origin struct {
 	// machine from a clone of its system disk.
 	HardwareIds []string `protobuf:"bytes,2,rep,name=hardware_ids,json=hardwareIds,proto3" json:"hardware_ids,omitempty"`
 	// The runtime or data directory, which one process locks.
-	Directory     string `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
+	Directory string `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
+	// Its device and inode numbers, which a rename keeps and a copy does not.
+	DirectoryId   string `protobuf:"bytes,4,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -88,16 +90,24 @@ func (x *Origin) GetDirectory() string {
 	return ""
 }
 
+func (x *Origin) GetDirectoryId() string {
+	if x != nil {
+		return x.DirectoryId
+	}
+	return ""
+}
+
 var File_internal_rpc_nodepb_origin_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_nodepb_origin_proto_rawDesc = "" +
 	"\n" +
-	" internal/rpc/nodepb/origin.proto\x12\fdrainless.v1\"h\n" +
+	" internal/rpc/nodepb/origin.proto\x12\fdrainless.v1\"\x8b\x01\n" +
 	"\x06Origin\x12\x1d\n" +
 	"\n" +
 	"machine_id\x18\x01 \x01(\tR\tmachineId\x12!\n" +
 	"\fhardware_ids\x18\x02 \x03(\tR\vhardwareIds\x12\x1c\n" +
-	"\tdirectory\x18\x03 \x01(\tR\tdirectoryB\x1fZ\x1ddrainless/internal/rpc/nodepbb\x06proto3"
+	"\tdirectory\x18\x03 \x01(\tR\tdirectory\x12!\n" +
+	"\fdirectory_id\x18\x04 \x01(\tR\vdirectoryIdB\x1fZ\x1ddrainless/internal/rpc/nodepbb\x06proto3"
 
 var (
 	file_internal_rpc_nodepb_origin_proto_rawDescOnce sync.Once

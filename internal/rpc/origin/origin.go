@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/pflag"
 
@@ -49,11 +50,21 @@ func New(machineID MachineID, directory string) *nodepb.Origin {
 	if absolute, err := filepath.Abs(directory); err == nil && directory != "" {
 		directory = absolute
 	}
+	directoryID := readDirectoryID(directory)
 	directory = strings.ToValidUTF8(directory, "?")
 	if machineID != "" {
-		return &nodepb.Origin{MachineId: string(machineID), Directory: directory}
+		return &nodepb.Origin{MachineId: string(machineID), Directory: directory, DirectoryId: directoryID}
 	}
-	return &nodepb.Origin{MachineId: readMachineID(), HardwareIds: listHardwareIDs(), Directory: directory}
+	return &nodepb.Origin{MachineId: readMachineID(), HardwareIds: listHardwareIDs(), Directory: directory, DirectoryId: directoryID}
+}
+
+// readDirectoryID returns "" for a directory that does not exist.
+func readDirectoryID(directory string) string {
+	var status syscall.Stat_t
+	if syscall.Stat(directory, &status) != nil {
+		return ""
+	}
+	return fmt.Sprintf("%d:%d", status.Dev, status.Ino)
 }
 
 // readMachineID returns the host name on a system without an id, as most containers are.
@@ -106,7 +117,8 @@ func Compare(recorded, current *nodepb.Origin) string {
 		return ""
 	}
 	difference := CompareMachines(recorded, current)
-	if difference == "" && recorded.Directory != current.Directory {
+	isRenamed := recorded.DirectoryId != "" && recorded.DirectoryId == current.DirectoryId
+	if difference == "" && recorded.Directory != current.Directory && !isRenamed {
 		return fmt.Sprintf("in the directory %q instead of %q", current.Directory, recorded.Directory)
 	}
 	return difference
