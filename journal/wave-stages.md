@@ -39,7 +39,10 @@ A host that no VM can reach counts as proven, or a wave over empty hosts would g
 
 ## A reboot during the hook
 
-A host that crashes during its hook, which then orders a reboot and exits, looks the same as a hook that reboots and waits. The health period
-covered only a second reboot within two minutes. Asking the machine for a scheduled shutdown misses `sleep 600; reboot`, and running the hook
-again never ends for one that waits. So a hook that waits must say so with `--hook-awaits-reboot`. Without the flag it blocks its first stage
-with that remedy, which costs time but no VM.
+A host that crashes during its hook, which then orders a reboot and exits, looks the same as a hook that reboots and waits.
+
+| Option | Result |
+|---|---|
+| Run the hook again | Dropped on paper: it never ends for a hook that waits |
+| Count no reboot during a hook, unless a flag says that the hook waits | Built, and withdrawn as the default: the release documents hooks that wait, and each would block its first stage. It remains as `--hook-reboots-late` |
+| **A health period from the hook's end, and no scheduled shutdown on the machine** | The default. It covers `reboot` and `shutdown -r +N`, and misses `sleep 600; reboot` after a crash during the hook |

@@ -24,7 +24,7 @@ func (a *agent) executeCommand(command *nodepb.HostCommand, reply handoff.Reply)
 		reply(handoff.NewReply(nil))
 		return nil
 	case *nodepb.HostCommand_CheckHealth:
-		go func() { reply(handoff.NewReply(a.checkHealth(body.CheckHealth))) }()
+		go func() { reply(a.answerHealthCheck(body.CheckHealth)) }()
 		return nil
 	case *nodepb.HostCommand_Revoke:
 		if err := a.checkRevocable(body.Revoke.VmId); err != nil {

@@ -16,16 +16,16 @@ import (
 // hookFlags describe the program that patches a host. It runs on this machine, under
 // the operator's account; the controllers never learn of it.
 type hookFlags struct {
-	program      string
-	concurrency  uint32
-	awaitsReboot bool
+	program     string
+	concurrency uint32
+	rebootsLate bool
 }
 
 func bindHookFlags(flags *pflag.FlagSet) *hookFlags {
 	f := &hookFlags{}
 	flags.StringVar(&f.program, "hook", "", "program to run on this machine for each safe host, with the host's name as its argument")
 	flags.Uint32Var(&f.concurrency, "hook-concurrency", 0, "hooks that run at once (default: the wave's --concurrency, at least 64)")
-	flags.BoolVar(&f.awaitsReboot, "hook-awaits-reboot", false, "the hook exits only after the reboot that it orders, so a reboot during the hook counts")
+	flags.BoolVar(&f.rebootsLate, "hook-reboots-late", false, "the hook exits before the reboot that it orders, so no reboot during the hook counts")
 	return f
 }
 
@@ -51,7 +51,7 @@ func (f *hookFlags) startRunner(command *cobra.Command, wave *apiv1.Wave, onExit
 		return nil, err
 	}
 	arguments := []string{"wave", hookRunnerName, formatID(wave.Id)}
-	for _, name := range []string{"hook", "hook-concurrency", "hook-awaits-reboot", "controllers", "pki-directory", clusterDirectoryFlag} {
+	for _, name := range []string{"hook", "hook-concurrency", "hook-reboots-late", "controllers", "pki-directory", clusterDirectoryFlag} {
 		if flag := command.Flags().Lookup(name); flag.Changed {
 			arguments = append(arguments, "--"+name+"="+flag.Value.String())
 		}

@@ -119,7 +119,7 @@ func (r *hookRunner) runHooks() (err error) {
 
 // patchHost runs the hook and reports its outcome to the controller.
 func (r *hookRunner) patchHost(name string, claimID uint64) error {
-	request := &apiv1.AcknowledgePatchRequest{RequestId: apiclient.NewRequestID(), Id: r.wave.Id, Names: []string{name}, ClaimId: claimID, MayHaveOrderedReboot: !r.awaitsReboot}
+	request := &apiv1.AcknowledgePatchRequest{RequestId: apiclient.NewRequestID(), Id: r.wave.Id, Names: []string{name}, ClaimId: claimID, MayHaveOrderedReboot: r.rebootsLate}
 	if err := r.runHook(name); err != nil {
 		request.Failure = strings.ToValidUTF8(err.Error(), "")
 		r.printers.Go(func() { printProgress(r.command, "%s: %s", name, request.Failure) })

@@ -126,7 +126,7 @@ func (c *testCluster) writeNames(names ...string) string {
 
 // startWave starts a wave with a hook over the first hostCount hosts. flags override a short health period.
 func (c *testCluster) startWave(hostCount int, flags string) *command {
-	return c.startCommand("wave start --hook ./hook --hook-awaits-reboot --health-period 100ms %s %s %s", tolerantFlags, c.writeHostList(hostCount), flags)
+	return c.startCommand("wave start --hook ./hook --health-period 100ms %s %s %s", tolerantFlags, c.writeHostList(hostCount), flags)
 }
 
 // createVM creates a small stand-in guest. flags override its defaults.

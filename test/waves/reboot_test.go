@@ -2,8 +2,12 @@ package waves
 
 import (
 	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -11,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/testing/cluster"
 	"drainless/internal/testing/cluster/clustertest"
 )
 
@@ -30,7 +35,7 @@ func TestHookOutlivesItsCommandAndRunsOnce(t *testing.T) {
 			require.Contains(t, c.runCommand(1, "wave acknowledge host-0 --failed interrupted"), "its hook is running")
 			require.Contains(t, c.runCommand(1, "host uncordon host-0"), "its hook is running")
 
-			second := c.startCommand("wave resume --retry-failed --hook ./hook --hook-awaits-reboot")
+			second := c.startCommand("wave resume --retry-failed --hook ./hook")
 			time.Sleep(observationTime)
 			require.Nil(t, c.takeHook())
 			c.rebootHost("host-0")
@@ -54,7 +59,7 @@ func TestHookWithoutARunnerKeepsItsHostCordoned(t *testing.T) {
 	c.rebootHost("host-0")
 	c.waitForPhase(apiv1.WaveHostPhase_WAVE_HOST_PHASE_FAILED)
 
-	wave = c.startCommand("wave resume --retry-failed --hook ./hook --hook-awaits-reboot")
+	wave = c.startCommand("wave resume --retry-failed --hook ./hook")
 	wave.waitForOutput("host-0 is blocked: an earlier patch has not ended: its hook may still run")
 	require.Nil(t, c.takeHook())
 	c.runCommand(1, "host uncordon host-0")
@@ -87,7 +92,7 @@ func TestRebootBeforeTheHookDoesNotCount(t *testing.T) {
 	c.runCommand(0, "wave start --acknowledge --no-wait --health-period 100ms %s %s", c.writeHostList(2), tolerantFlags)
 	c.waitForPhase(hostSafe)
 	c.rebootHost("host-0")
-	wave := c.startCommand("wave resume --hook ./hook --hook-awaits-reboot")
+	wave := c.startCommand("wave resume --hook ./hook")
 	c.waitForHook().finish(0)
 	c.waitForPhase(apiv1.WaveHostPhase_WAVE_HOST_PHASE_CHECKING)
 	time.Sleep(observationTime)
@@ -142,10 +147,10 @@ func TestCommandThatCouldMeanTwoWavesRequiresAnID(t *testing.T) {
 	require.Regexp(t, "State: +running", c.runCommand(0, "wave status"))
 }
 
-func TestRebootDuringAHookThatDoesNotAwaitOneDoesNotCount(t *testing.T) {
+func TestRebootDuringAHookThatRebootsLateDoesNotCount(t *testing.T) {
 	c := startCluster(t, 2)
 	c.fillHosts(2, 1)
-	wave := c.startCommand("wave start --hook ./hook --health-period 100ms %s %s", c.writeHostList(2), tolerantFlags)
+	wave := c.startWave(2, "--hook-reboots-late")
 	for _, release := range []func(string){c.rebootHost, func(host string) { c.runCommand(0, "wave acknowledge %s", host) }} {
 		started := c.waitForHook()
 		c.rebootHost(started.host)
@@ -161,4 +166,34 @@ func TestRebootDuringAHookThatDoesNotAwaitOneDoesNotCount(t *testing.T) {
 	}
 	wave.waitForExit(0)
 	c.requireRunningCount(2)
+}
+
+func TestHostWithAScheduledShutdownWaitsForIt(t *testing.T) {
+	if exec.Command("unshare", "--mount", "true").Run() != nil {
+		t.Skip("a mount namespace needs CAP_SYS_ADMIN")
+	}
+	c := startCluster(t, 1)
+	runDirectory, wrapper := t.TempDir(), filepath.Join(c.directory, "wrapper")
+	schedulePath := filepath.Join(runDirectory, "systemd/shutdown/scheduled")
+	require.NoError(t, os.MkdirAll(filepath.Dir(schedulePath), 0o755))
+	require.NoError(t, os.WriteFile(schedulePath, []byte("MODE=reboot\n"), 0o600))
+	install := exec.Command("install", "/dev/stdin", wrapper)
+	install.Stdin = strings.NewReader(fmt.Sprintf(
+		"#!/bin/sh\nexec unshare --mount sh -c 'mount --no-mtab --bind \"$0\" /run && exec \"$@\"' %q %q \"$@\"\n", runDirectory, clustertest.Build(t)))
+	require.NoError(t, install.Run())
+	require.NoError(t, c.GetNode("host-0").Restart(t.Context(), cluster.Program{Binary: wrapper}))
+
+	wave := c.startWave(1, "")
+	started := c.waitForHook()
+	c.rebootHost("host-0")
+	started.finish(0)
+	isWaiting := func() bool { return strings.Contains(c.listWaveHosts()[0].Reason, "shutdown that is scheduled") }
+	clustertest.WaitUntil(t, "the host waits for its shutdown", isWaiting)
+	time.Sleep(3 * observationTime) // Three failed probes would fail the host.
+	require.True(t, isWaiting())
+	require.True(t, c.getHost("host-0").IsCordoned)
+	c.GetNode("host-0").Kill()
+	require.NoError(t, os.Remove(schedulePath))
+	c.rebootHost("host-0")
+	wave.waitForExit(0)
 }

@@ -74,7 +74,7 @@ func (h *host) isSecondRebootPending() bool {
 }
 
 func describeSecondReboot(name string) string {
-	return fmt.Sprintf("it rebooted before its hook ended, and the hook may have ordered another reboot; if it has not, run `wave acknowledge %s`, and use --hook-awaits-reboot with this hook", name)
+	return fmt.Sprintf("it rebooted before its hook ended, and the hook may have ordered another reboot; if it has not, run `wave acknowledge %s`", name)
 }
 
 // hasOpenHook reports whether the host was claimed for a hook that is not known to have ended.

@@ -432,6 +432,8 @@ func (c *Core) explainWaveHost(member *waveHost) string {
 		return "waiting for the acknowledgement of its patch: " + c.describeOpenHook(h)
 	case member.Phase != hostChecking && member.wave.patch.NeedsAcknowledgement:
 		return "waiting for the acknowledgement of its patch"
+	case member.probe.isShutdownScheduled && member.probe.session == h.session:
+		return "waiting for the shutdown that is scheduled on the host"
 	}
 	return cmp.Or(c.findHealthCause(member), "waiting for the host to pass its health check")
 }

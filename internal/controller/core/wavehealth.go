@@ -26,6 +26,8 @@ type healthProbe struct {
 	failureCount int
 	failure      string
 	retryTime    time.Time
+	// isShutdownScheduled is from the last reply, which is then no failure.
+	isShutdownScheduled bool
 }
 
 // selectSampleVMs returns one of the host's VMs for each VMM, accelerator and CPU model.
@@ -113,9 +115,10 @@ func (c *Core) onHostReply(h *host, reply *nodepb.CommandReply) {
 	}
 	probe := &member.probe
 	probe.commandID, probe.hasPassed = 0, reply.Error == ""
-	if !probe.hasPassed {
+	probe.isShutdownScheduled, probe.retryTime = reply.IsShutdownScheduled, c.now.Add(probeRetryDelay)
+	if !probe.hasPassed && !probe.isShutdownScheduled {
 		probe.failureCount++
-		probe.failure, probe.retryTime = truncateReason(reply.Error), c.now.Add(probeRetryDelay)
+		probe.failure = truncateReason(reply.Error)
 	}
 	c.advanceHealthCheck(member)
 	c.endGroup()

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/etcd"
 	"drainless/internal/controller/leader"
@@ -100,7 +101,7 @@ func TestLeaderWithABlockedCoreIsUnhealthyAndEndsItsTerm(t *testing.T) {
 	current := electLeader(t)
 	err := current.Run(t.Context(), core.Config{Random: rand.New(rand.NewPCG(1, 1)), Logger: logger}, nil, func() {
 		require.NoError(t, current.CheckHealth())
-		go current.Inspect(func(*core.Core) { <-t.Context().Done() })
+		go current.Inspect(func(*core.Core, *apiv1.ClusterStatus) { <-t.Context().Done() })
 	})
 	require.ErrorContains(t, err, "the core has been busy")
 	require.ErrorContains(t, current.CheckHealth(), "blocked")

@@ -1810,8 +1810,10 @@ func (x *DescribeCopy) GetVmId() uint64 {
 
 // CommandReply follows the CopyReport that shows the command's effect.
 type CommandReply struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	CommandId uint64                 `protobuf:"varint,1,opt,name=command_id,json=commandId,proto3" json:"command_id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// CheckHealth: the error is that the machine is going to shut down.
+	IsShutdownScheduled bool   `protobuf:"varint,30,opt,name=is_shutdown_scheduled,json=isShutdownScheduled,proto3" json:"is_shutdown_scheduled,omitempty"`
+	CommandId           uint64 `protobuf:"varint,1,opt,name=command_id,json=commandId,proto3" json:"command_id,omitempty"`
 	// Empty on success.
 	Error string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// StartCopy: holders of grants that the replicas know, missing from cleared_hosts.
@@ -1853,6 +1855,13 @@ func (x *CommandReply) ProtoReflect() protoreflect.Message {
 // Deprecated: Use CommandReply.ProtoReflect.Descriptor instead.
 func (*CommandReply) Descriptor() ([]byte, []int) {
 	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *CommandReply) GetIsShutdownScheduled() bool {
+	if x != nil {
+		return x.IsShutdownScheduled
+	}
+	return false
 }
 
 func (x *CommandReply) GetCommandId() uint64 {
@@ -2043,8 +2052,9 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x0econsole_offset\x18\x04 \x01(\x04R\rconsoleOffset\x12#\n" +
 	"\rconsole_input\x18\x05 \x01(\fR\fconsoleInput\"#\n" +
 	"\fDescribeCopy\x12\x13\n" +
-	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\"\x96\x02\n" +
-	"\fCommandReply\x12\x1d\n" +
+	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\"\xca\x02\n" +
+	"\fCommandReply\x122\n" +
+	"\x15is_shutdown_scheduled\x18\x1e \x01(\bR\x13isShutdownScheduled\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\x04R\tcommandId\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12'\n" +
