@@ -149,10 +149,14 @@ func (s *segment) prepareJoin(config *vdisk.SegmentConfig, index int) (metadata,
 	// A founding member that has no record of the segment never answered for
 	// it, so it is only a replica that has missed every write so far.
 	isFounding := s.phase == phaseAbsent && self.JoinedVersion <= 1
+	// A log that has lost commits has a new incarnation.
+	generation := vdisk.GetGeneration(config.Version)
+	mayHaveOtherGeneration := vdisk.GetGeneration(s.joinedVersion) != generation || s.hasDeletedGeneration && s.incarnation != self.Incarnation
+	hasDeletedGeneration := s.hasDeletedGeneration || mayHaveOtherGeneration && s.phase != phaseAbsent && !config.IsSeed(index)
 	var err error
 	switch {
 	case s.phase == phaseAbsent || s.phase == phaseDropped || config.IsSeed(index):
-	case vdisk.GetGeneration(s.joinedVersion) != vdisk.GetGeneration(config.Version) && !testhook.IsMutated(testhook.KeepOldGeneration):
+	case mayHaveOtherGeneration && !testhook.IsMutated(testhook.KeepOldGeneration):
 		testhook.MarkBranch("replica.generation-discarded")
 		err = s.discardData()
 	default:
@@ -161,6 +165,7 @@ func (s *segment) prepareJoin(config *vdisk.SegmentConfig, index int) (metadata,
 	}
 	next := s.metadata
 	next.incarnation, next.joinedVersion = self.Incarnation, self.JoinedVersion
+	next.hasDeletedGeneration = hasDeletedGeneration
 	if !testhook.IsMutated(testhook.DropGenerationFence) {
 		next.state.Fence = max(next.state.Fence, vdisk.NewEpoch(config.RecoveryGrant, 0))
 	}

@@ -55,7 +55,10 @@ type metadata struct {
 	isCopied bool
 	// wasComplete is true if the replica has voted or finished a copy since it was last empty.
 	wasComplete bool
-	acceptor    acceptor
+	// hasDeletedGeneration is true if the log may have had data of an older generation
+	// under this key. Losing the commit of its deletion brings that data back.
+	hasDeletedGeneration bool
+	acceptor             acceptor
 }
 
 // blockVersion is one version of one block.
@@ -93,6 +96,7 @@ func (m *metadata) serializeFields(c *wire.Coder) (lostBlocks []blockVersion) {
 	}
 	wire.CodeBool(c, &m.isCopied)
 	wire.CodeBool(c, &m.wasComplete)
+	wire.CodeBool(c, &m.hasDeletedGeneration)
 	m.acceptor.serializeFields(c)
 	return nil
 }
