@@ -36,6 +36,8 @@ const (
 	// warmupTimeout bounds how long a new leader waits for the nodes to report
 	// before it places anything.
 	warmupTimeout = 4 * time.Second
+	// lateHostDelay is how long placement waits for the other hosts once most have reported.
+	lateHostDelay = 100 * time.Millisecond
 	// sufficientHostCount lets the leader of a large fleet schedule before half of the
 	// hosts have reported. Only the VMs of those hosts are ready then, so no host is overloaded.
 	sufficientHostCount = 2000
@@ -131,6 +133,7 @@ type Core struct {
 	lastCommandID uint64
 	// isWarm is set once nearly all nodes have reported, or warmupTimeout has passed.
 	isWarm, isSchedulingEnabled bool
+	hasHostMajority             bool
 	warmupDeadline              time.Time
 	counts                      counts
 }
@@ -205,8 +208,11 @@ func (c *Core) updateWarmup() {
 		return
 	}
 	expectedHosts := len(c.hosts) - c.counts.confirmedDownHosts
-	if 2*c.counts.connectedHosts > expectedHosts || c.counts.connectedHosts >= sufficientHostCount {
+	if c.counts.connectedHosts >= min(max(expectedHosts, 1), sufficientHostCount) {
 		c.enableScheduling()
+	} else if 2*c.counts.connectedHosts > expectedHosts && !c.hasHostMajority {
+		c.hasHostMajority = true
+		c.schedule(c.now.Add(lateHostDelay), c.enableScheduling)
 	}
 	if 100*c.counts.connectedHosts < 99*expectedHosts {
 		return

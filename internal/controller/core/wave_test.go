@@ -27,7 +27,14 @@ func getPeakOpenCount(migrations []*apiv1.Migration) int {
 }
 
 func TestDrainKeepsItsConcurrencyAcrossFailovers(t *testing.T) {
-	c := newCluster(t, 1, 6, 3)
+	// In a few seeds, a destination is the last host to reconnect before the last batch.
+	for seed := range uint64(300) {
+		checkDrainAcrossFailovers(t, seed)
+	}
+}
+
+func checkDrainAcrossFailovers(t *testing.T, seed uint64) {
+	c := newCluster(t, seed, 6, 3)
 	c.createVMs(12, "host-0")
 	c.createVMs(12, "host-1")
 	drainID := c.drainHosts(4, "host-0", "host-1")
@@ -43,7 +50,7 @@ func TestDrainKeepsItsConcurrencyAcrossFailovers(t *testing.T) {
 	require.Equal(t, 4, getPeakOpenCount(migrations))
 	require.NotEqual(t, migrations[0].Source, migrations[1].Source)
 	for _, h := range c.hosts[2:] {
-		require.EqualValues(t, 6, c.getHost(h.Name).VmCount)
+		require.EqualValues(t, 6, c.getHost(h.Name).VmCount, "seed %d", seed)
 	}
 }
 
