@@ -3,6 +3,7 @@ package storage
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,6 +39,8 @@ func TestDiskLossDuringInterruptedRemovalLosesNothing(t *testing.T) {
 			case "removal":
 				c.runCommand("store", "remove", successor.Name, "--no-wait")
 			case "restart":
+				c.restartNode(members[0])
+				time.Sleep(time.Second) // The node compares with its peers, and so has the new configuration.
 				c.restartNode(members[0])
 			case "restore":
 				restoreController()

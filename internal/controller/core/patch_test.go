@@ -341,6 +341,17 @@ func TestAbortUncordonsOnlyHostsThatWereNeverSafe(t *testing.T) {
 	require.Len(t, c.listMigrations(&apiv1.ListMigrationsRequest{}), 1)
 }
 
+func TestAbortKeepsACordonFromBeforeTheWave(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.createVMs(20, "host-0")
+	mustCall(c, asQuery((*core.Core).CordonHosts), &apiv1.CordonHostsRequest{Names: []string{"host-0"}})
+	c.startWave(&apiv1.WavePolicy{Concurrency: 1}, "host-0")
+	require.Len(t, c.listWaveHosts(hostDraining), 1)
+	c.controlWave(apiv1.WaveAction_WAVE_ACTION_ABORT)
+	c.waitForWave(apiv1.WaveState_WAVE_STATE_ABORTED)
+	require.True(t, c.getHost("host-0").IsCordoned)
+}
+
 func TestUncordonedHostCannotBeClaimedOrAcknowledged(t *testing.T) {
 	c := newCluster(t, 1, 2, 3)
 	c.startWave(&apiv1.WavePolicy{NeedsAcknowledgement: true}, "host-0")

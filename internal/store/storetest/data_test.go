@@ -70,9 +70,12 @@ func TestHealthyReadSendsItsPayloadOnce(t *testing.T) {
 	f := newFixture(t)
 	o := f.coldStart("a")
 	f.write(o, 0, 1)
-	f.read(o, 0, 1) // The session learns that storage is fast.
 	f.RunFor(quietPeriod)
 	payloads := f.recordPackets(func(packet *storetest.Packet) bool { return packet.Message.Data != nil })
+	f.read(o, 0, 1)
+	f.RunFor(quietPeriod)
+	require.Len(t, *payloads, vdisk.ReplicaCount, "the session's first read, which has no latency estimate")
+	*payloads = nil
 	for range readCount {
 		f.read(o, 0, 1)
 	}
