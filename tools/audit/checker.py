@@ -7,6 +7,7 @@ from pathlib import Path
 
 from findings import Findings
 from guests import Boot, build_boots
+from quorums import check_write_quorums
 from records import History, SegmentKey, parse_history
 from registers import check_registers
 from replicas import Holds, check_fences, count_rejected_writes
@@ -37,12 +38,13 @@ def check_history(history: History, findings: Findings) -> CheckedHistory:
     boots = build_boots(history, findings)
     read_block_count = check_registers(boots, findings)
     holds = check_fences(history, findings)
+    write_count = check_write_quorums(history, boots, findings)
     findings.require(read_block_count > 0 and holds, "incomplete_history", "there are no reads or no replica records")
-    change_count = sum(max(record.config_version for record in records) - 1 for records in history.segments.values())
+    change_count = sum(len({record.config_version for record in records}) - 1 for records in history.segments.values())
     findings.notes.append(
         f"{sum(len(boot.requests) for boot in boots)} requests, {read_block_count} blocks read, "
         f"{sum(len(boot.pauses_ns) for boot in boots)} pauses, {len(boots)} boots, "
         f"{sum(boot.phase != 'finished' for boot in boots)} unfinished, {count_rejected_writes(history)} writes rejected, "
-        f"{change_count} membership changes"
+        f"{write_count} write quorums, {change_count} configurations after the first"
     )
     return CheckedHistory(history, boots, holds)

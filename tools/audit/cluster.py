@@ -7,7 +7,7 @@ import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -21,11 +21,11 @@ class AuditError(Exception):
     """A command failed or a condition did not come true, so the session cannot continue."""
 
 
-def wait_until(description: str, condition: Callable[[], object]) -> None:
-    deadline = time.monotonic() + TIMEOUT_S
+def wait_until(description: str, condition: Callable[[], object], timeout_s: int = TIMEOUT_S) -> None:
+    deadline = time.monotonic() + timeout_s
     while not condition():
         if time.monotonic() > deadline:
-            raise AuditError(f"timed out after {TIMEOUT_S} s waiting until {description}")
+            raise AuditError(f"timed out after {timeout_s} s waiting until {description}")
         time.sleep(POLL_INTERVAL_S)
 
 
@@ -34,6 +34,10 @@ def _read_arguments(pid: int) -> list[str]:
         return Path(f"/proc/{pid}/cmdline").read_text(errors="replace").split("\0")
     except OSError:
         return []
+
+
+def _is_stopped(pid: int) -> bool:
+    return all(path.read_text().rpartition(")")[2].split()[0] == "T" for path in Path(f"/proc/{pid}/task").glob("*/stat"))
 
 
 class Cluster:
@@ -70,6 +74,14 @@ class Cluster:
     def get_host(self, name: str) -> JsonObject:
         host: JsonObject = self.run_command(f"host list --prefix {name}")[0]
         return host
+
+    def get_store(self, name: str) -> JsonObject:
+        store: JsonObject = self.run_command(f"store list --prefix {name}")[0]
+        return store
+
+    def get_disk(self, name: str) -> JsonObject:
+        disk: JsonObject = self.run_command(f"disk list --prefix {name}")[0]
+        return disk
 
     def get_pid(self, node: str) -> int:
         """Waits until the supervisor has published a live process of `node`."""
@@ -111,7 +123,16 @@ class Cluster:
         self.signal_node(host, signal.SIGKILL)
         wait_until(f"{host} has booted", lambda: self.get_host(host)["boot_id"] != boot_id)
 
+    @contextlib.contextmanager
+    def restart_store(self, store: str) -> Iterator[Path]:
+        """Yields the data directory while the node is stopped, then lets the supervisor start a new process."""
+        pid = self.get_pid(store)
+        os.kill(pid, signal.SIGSTOP)
+        wait_until(f"every thread of {store} has stopped", lambda: _is_stopped(pid))
+        yield self.directory / "cluster" / "data" / store
+        os.kill(pid, signal.SIGKILL)
+        wait_until(f"{store} has a new process", lambda: self.get_pid(store) != pid)
+
     def wipe_store(self, store: str) -> None:
-        self.signal_node(store, signal.SIGSTOP)
-        shutil.rmtree(self.directory / "cluster" / "data" / store)
-        self.signal_node(store, signal.SIGKILL)
+        with self.restart_store(store) as data_directory:
+            shutil.rmtree(data_directory)

@@ -25,6 +25,7 @@ class Request:
     block_count: int
     scheduled_ns: int
     is_workload: bool
+    start_ns: int
     start: float
     end: float = math.inf
     end_ns: int = 0
@@ -123,6 +124,7 @@ def _submit_request(boot: Boot, incarnation: Incarnation, record: JsonObject, po
         record["block_count"],
         record["scheduled_ns"],
         boot.phase == "workload",
+        record["time_ns"],
         position,
     )
     boot.requests.append(request)

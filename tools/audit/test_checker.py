@@ -7,17 +7,18 @@ import unittest
 
 from findings import Findings
 from guests import POSITION_STEP, Boot, Request
+from quorums import check_write_quorums
 from records import Epoch, History, ReplicaRecord
 from registers import INITIAL_VALUE, check_registers
 from replicas import check_fences, check_rebuilds
 
 
 def make_write(write_id: str, start: float, end: float) -> Request:
-    return Request(write_id, "write", "disk", 0, 1, 0, True, start * POSITION_STEP, end * POSITION_STEP)
+    return Request(write_id, "write", "disk", 0, 1, 0, True, 0, start * POSITION_STEP, end * POSITION_STEP)
 
 
 def make_read(value: str, start: float, end: float) -> Request:
-    return Request("read", "read", "disk", 0, 1, 0, True, start * POSITION_STEP, end * POSITION_STEP, stamps=[value])
+    return Request("read", "read", "disk", 0, 1, 0, True, 0, start * POSITION_STEP, end * POSITION_STEP, stamps=[value])
 
 
 def find_kinds(*requests_per_boot: list[Request]) -> set[str]:
@@ -93,3 +94,19 @@ class ReplicaTest(unittest.TestCase):
         findings = Findings()
         check_rebuilds(History(segments={("disk", 0): records}), 0, findings)
         self.assertEqual(set(findings.counts), {"unfinished_rebuild"})
+
+    def test_completed_write_needs_two_voters_of_one_configuration(self) -> None:
+        write = make_write("a", 1, 2)
+        write.start_ns, write.end_ns = 10, 20
+        first, second = (make_record(15, node, (1, 1), (1, 1)) for node in "ab")
+        for records, is_valid in (
+            ([first, second], True),
+            ([first, first], False),
+            ([first, second._replace(is_voting=False)], False),
+            ([first, second._replace(config_version=2)], False),
+            ([first, second._replace(time_ns=21)], False),
+            ([first._replace(time_ns=8), second._replace(time_ns=9)], False),
+        ):
+            findings = Findings()
+            check_write_quorums(History(segments={("disk", 0): records}), [Boot("vm", "vm", 1, 0, requests=[write])], findings)
+            self.assertEqual(not findings.counts, is_valid, records)
