@@ -125,6 +125,9 @@ type Migration struct {
 	Result *AttemptResult `protobuf:"bytes,15,opt,name=result,proto3" json:"result,omitempty"`
 	// From the guest's first step on the destination until its disks were held.
 	HoldNs int64 `protobuf:"varint,16,opt,name=hold_ns,json=holdNs,proto3" json:"hold_ns,omitempty"`
+	// The carried requests that completed with an outcome from the source, before their replays.
+	// A request of over 4 MiB counts once per part.
+	ForwardedCompletionCount uint64 `protobuf:"varint,30,opt,name=forwarded_completion_count,json=forwardedCompletionCount,proto3" json:"forwarded_completion_count,omitempty"`
 	// On the controller's clock. end_unix_ns is zero until the state is final.
 	StartUnixNs int64 `protobuf:"varint,17,opt,name=start_unix_ns,json=startUnixNs,proto3" json:"start_unix_ns,omitempty"`
 	EndUnixNs   int64 `protobuf:"varint,18,opt,name=end_unix_ns,json=endUnixNs,proto3" json:"end_unix_ns,omitempty"`
@@ -278,6 +281,13 @@ func (x *Migration) GetResult() *AttemptResult {
 func (x *Migration) GetHoldNs() int64 {
 	if x != nil {
 		return x.HoldNs
+	}
+	return 0
+}
+
+func (x *Migration) GetForwardedCompletionCount() uint64 {
+	if x != nil {
+		return x.ForwardedCompletionCount
 	}
 	return 0
 }
@@ -660,7 +670,7 @@ var File_api_v1_migration_proto protoreflect.FileDescriptor
 
 const file_api_v1_migration_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/v1/migration.proto\x12\fdrainless.v1\x1a\x14api/v1/handoff.proto\x1a\x11api/v1/page.proto\"\x85\x06\n" +
+	"\x16api/v1/migration.proto\x12\fdrainless.v1\x1a\x14api/v1/handoff.proto\x1a\x11api/v1/page.proto\"\xc3\x06\n" +
 	"\tMigration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x13\n" +
@@ -680,7 +690,8 @@ const file_api_v1_migration_proto_rawDesc = "" +
 	"\n" +
 	"sent_bytes\x18\x0e \x01(\x04R\tsentBytes\x123\n" +
 	"\x06result\x18\x0f \x01(\v2\x1b.drainless.v1.AttemptResultR\x06result\x12\x17\n" +
-	"\ahold_ns\x18\x10 \x01(\x03R\x06holdNs\x12\"\n" +
+	"\ahold_ns\x18\x10 \x01(\x03R\x06holdNs\x12<\n" +
+	"\x1aforwarded_completion_count\x18\x1e \x01(\x04R\x18forwardedCompletionCount\x12\"\n" +
 	"\rstart_unix_ns\x18\x11 \x01(\x03R\vstartUnixNs\x12\x1e\n" +
 	"\vend_unix_ns\x18\x12 \x01(\x03R\tendUnixNs\x12&\n" +
 	"\x0fbarrier_unix_ns\x18\x13 \x01(\x03R\rbarrierUnixNs\x12\x16\n" +

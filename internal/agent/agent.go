@@ -109,6 +109,8 @@ func Run(ctx context.Context, config Config) error {
 	go a.endpoint.Serve(listener)
 	go a.runCompaction(ctx)
 	config.Telemetry.Register(telemetry.CollectorFunc(a.writeMetrics))
+	config.Telemetry.Register(telemetry.NewCounter("host_forwarded_completions_total",
+		"Carried requests that a forwarded outcome has completed on this host, after a handoff or a rollback.", a.storePool.GetForwardedCount))
 	linkConfig := nodelink.Config{Transport: config.Transport, Addresses: config.ControllerAddresses, Logger: a.logger, Telemetry: config.Telemetry}
 	return nodelink.Run(ctx, linkConfig, nodelink.OpenHost, a.serveController)
 }

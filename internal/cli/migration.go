@@ -107,6 +107,7 @@ func buildMigrationFields(migration *apiv1.Migration) table {
 	if metrics.GetPauseNs() > 0 {
 		fields.addField("Pause", formatNanoseconds(metrics.PauseNs))
 		fields.addField("Carried requests", metrics.CarriedRequestCount)
+		fields.addField("Forwarded completions", migration.ForwardedCompletionCount)
 	}
 	addMigrationImpactFields(&fields, migration)
 	if metrics.GetMaxThrottle() > 0 {

@@ -317,6 +317,248 @@ func (x *DiskState) GetTiming() *DiskTiming {
 	return nil
 }
 
+// Completions has outcomes of one disk's carried requests. The source sends them after
+// Running, and any of them may be lost.
+type Completions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AttemptId     uint64                 `protobuf:"fixed64,1,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
+	DiskIndex     uint32                 `protobuf:"varint,2,opt,name=disk_index,json=diskIndex,proto3" json:"disk_index,omitempty"`
+	Completions   []*Completion          `protobuf:"bytes,3,rep,name=completions,proto3" json:"completions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Completions) Reset() {
+	*x = Completions{}
+	mi := &file_internal_handoff_handoff_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Completions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Completions) ProtoMessage() {}
+
+func (x *Completions) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_handoff_handoff_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Completions.ProtoReflect.Descriptor instead.
+func (*Completions) Descriptor() ([]byte, []int) {
+	return file_internal_handoff_handoff_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Completions) GetAttemptId() uint64 {
+	if x != nil {
+		return x.AttemptId
+	}
+	return 0
+}
+
+func (x *Completions) GetDiskIndex() uint32 {
+	if x != nil {
+		return x.DiskIndex
+	}
+	return 0
+}
+
+func (x *Completions) GetCompletions() []*Completion {
+	if x != nil {
+		return x.Completions
+	}
+	return nil
+}
+
+// Completion is a client.Outcome.
+type Completion struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Epoch   uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Counter uint64                 `protobuf:"varint,2,opt,name=counter,proto3" json:"counter,omitempty"`
+	// 1 is a read, 2 a write and 3 a write of zeroes.
+	Operation  uint32 `protobuf:"varint,3,opt,name=operation,proto3" json:"operation,omitempty"`
+	FirstBlock uint64 `protobuf:"varint,4,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"`
+	BlockCount uint32 `protobuf:"varint,5,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
+	// The result of a read, or the SHA-256 digest of a write's payload.
+	Data          []byte  `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
+	Votes         []*Vote `protobuf:"bytes,7,rep,name=votes,proto3" json:"votes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Completion) Reset() {
+	*x = Completion{}
+	mi := &file_internal_handoff_handoff_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Completion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Completion) ProtoMessage() {}
+
+func (x *Completion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_handoff_handoff_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Completion.ProtoReflect.Descriptor instead.
+func (*Completion) Descriptor() ([]byte, []int) {
+	return file_internal_handoff_handoff_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Completion) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Completion) GetCounter() uint64 {
+	if x != nil {
+		return x.Counter
+	}
+	return 0
+}
+
+func (x *Completion) GetOperation() uint32 {
+	if x != nil {
+		return x.Operation
+	}
+	return 0
+}
+
+func (x *Completion) GetFirstBlock() uint64 {
+	if x != nil {
+		return x.FirstBlock
+	}
+	return 0
+}
+
+func (x *Completion) GetBlockCount() uint32 {
+	if x != nil {
+		return x.BlockCount
+	}
+	return 0
+}
+
+func (x *Completion) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *Completion) GetVotes() []*Vote {
+	if x != nil {
+		return x.Votes
+	}
+	return nil
+}
+
+// Vote is a client.Vote.
+type Vote struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	SegmentIndex         uint32                 `protobuf:"varint,1,opt,name=segment_index,json=segmentIndex,proto3" json:"segment_index,omitempty"`
+	ConfigurationVersion uint32                 `protobuf:"varint,2,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
+	Incarnation          uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Boot                 uint64                 `protobuf:"fixed64,4,opt,name=boot,proto3" json:"boot,omitempty"`
+	LogPosition          uint64                 `protobuf:"varint,5,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
+	Tag                  uint64                 `protobuf:"fixed64,6,opt,name=tag,proto3" json:"tag,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *Vote) Reset() {
+	*x = Vote{}
+	mi := &file_internal_handoff_handoff_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vote) ProtoMessage() {}
+
+func (x *Vote) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_handoff_handoff_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vote.ProtoReflect.Descriptor instead.
+func (*Vote) Descriptor() ([]byte, []int) {
+	return file_internal_handoff_handoff_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Vote) GetSegmentIndex() uint32 {
+	if x != nil {
+		return x.SegmentIndex
+	}
+	return 0
+}
+
+func (x *Vote) GetConfigurationVersion() uint32 {
+	if x != nil {
+		return x.ConfigurationVersion
+	}
+	return 0
+}
+
+func (x *Vote) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Vote) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *Vote) GetLogPosition() uint64 {
+	if x != nil {
+		return x.LogPosition
+	}
+	return 0
+}
+
+func (x *Vote) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
 type Peer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -327,7 +569,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_internal_handoff_handoff_proto_msgTypes[2]
+	mi := &file_internal_handoff_handoff_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +581,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_handoff_handoff_proto_msgTypes[2]
+	mi := &file_internal_handoff_handoff_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +594,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_internal_handoff_handoff_proto_rawDescGZIP(), []int{2}
+	return file_internal_handoff_handoff_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Peer) GetName() string {
@@ -381,9 +623,10 @@ type Record struct {
 	GrantNumber uint32           `protobuf:"varint,5,opt,name=grant_number,json=grantNumber,proto3" json:"grant_number,omitempty"`
 	AttemptId   uint64           `protobuf:"fixed64,6,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
 	// The host that the copy comes from. Absent after a cold start.
-	Source *Peer `protobuf:"bytes,7,opt,name=source,proto3" json:"source,omitempty"`
-	IsHeld bool  `protobuf:"varint,8,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
-	HoldNs int64 `protobuf:"varint,9,opt,name=hold_ns,json=holdNs,proto3" json:"hold_ns,omitempty"`
+	Source                   *Peer  `protobuf:"bytes,7,opt,name=source,proto3" json:"source,omitempty"`
+	IsHeld                   bool   `protobuf:"varint,8,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
+	HoldNs                   int64  `protobuf:"varint,9,opt,name=hold_ns,json=holdNs,proto3" json:"hold_ns,omitempty"`
+	ForwardedCompletionCount uint64 `protobuf:"varint,25,opt,name=forwarded_completion_count,json=forwardedCompletionCount,proto3" json:"forwarded_completion_count,omitempty"`
 	// The running copy is being killed, for end_reason.
 	IsStopping   bool   `protobuf:"varint,10,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	EndReason    string `protobuf:"bytes,11,opt,name=end_reason,json=endReason,proto3" json:"end_reason,omitempty"`
@@ -405,7 +648,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_handoff_handoff_proto_msgTypes[3]
+	mi := &file_internal_handoff_handoff_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +660,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_handoff_handoff_proto_msgTypes[3]
+	mi := &file_internal_handoff_handoff_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +673,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_handoff_handoff_proto_rawDescGZIP(), []int{3}
+	return file_internal_handoff_handoff_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Record) GetFormatVersion() uint32 {
@@ -492,6 +735,13 @@ func (x *Record) GetIsHeld() bool {
 func (x *Record) GetHoldNs() int64 {
 	if x != nil {
 		return x.HoldNs
+	}
+	return 0
+}
+
+func (x *Record) GetForwardedCompletionCount() uint64 {
+	if x != nil {
+		return x.ForwardedCompletionCount
 	}
 	return 0
 }
@@ -582,7 +832,7 @@ type OutgoingAttempt struct {
 
 func (x *OutgoingAttempt) Reset() {
 	*x = OutgoingAttempt{}
-	mi := &file_internal_handoff_handoff_proto_msgTypes[4]
+	mi := &file_internal_handoff_handoff_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +844,7 @@ func (x *OutgoingAttempt) String() string {
 func (*OutgoingAttempt) ProtoMessage() {}
 
 func (x *OutgoingAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_handoff_handoff_proto_msgTypes[4]
+	mi := &file_internal_handoff_handoff_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +857,7 @@ func (x *OutgoingAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutgoingAttempt.ProtoReflect.Descriptor instead.
 func (*OutgoingAttempt) Descriptor() ([]byte, []int) {
-	return file_internal_handoff_handoff_proto_rawDescGZIP(), []int{4}
+	return file_internal_handoff_handoff_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OutgoingAttempt) GetAttemptId() uint64 {
@@ -670,7 +920,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_handoff_handoff_proto_msgTypes[5]
+	mi := &file_internal_handoff_handoff_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +932,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_handoff_handoff_proto_msgTypes[5]
+	mi := &file_internal_handoff_handoff_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +945,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_handoff_handoff_proto_rawDescGZIP(), []int{5}
+	return file_internal_handoff_handoff_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Outcome) GetSource() *Peer {
@@ -726,7 +976,7 @@ type DiskTiming struct {
 
 func (x *DiskTiming) Reset() {
 	*x = DiskTiming{}
-	mi := &file_internal_handoff_handoff_proto_msgTypes[6]
+	mi := &file_internal_handoff_handoff_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +988,7 @@ func (x *DiskTiming) String() string {
 func (*DiskTiming) ProtoMessage() {}
 
 func (x *DiskTiming) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_handoff_handoff_proto_msgTypes[6]
+	mi := &file_internal_handoff_handoff_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +1001,7 @@ func (x *DiskTiming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskTiming.ProtoReflect.Descriptor instead.
 func (*DiskTiming) Descriptor() ([]byte, []int) {
-	return file_internal_handoff_handoff_proto_rawDescGZIP(), []int{6}
+	return file_internal_handoff_handoff_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DiskTiming) GetImpact() *v1.DiskImpact {
@@ -808,10 +1058,34 @@ const file_internal_handoff_handoff_proto_rawDesc = "" +
 	"\finflight_log\x18\x01 \x01(\fR\vinflightLog\x12!\n" +
 	"\fclient_state\x18\x02 \x01(\fR\vclientState\x128\n" +
 	"\x06timing\x18\n" +
-	" \x01(\v2 .drainless.handoff.v1.DiskTimingR\x06timing\"4\n" +
+	" \x01(\v2 .drainless.handoff.v1.DiskTimingR\x06timing\"\x8f\x01\n" +
+	"\vCompletions\x12\x1d\n" +
+	"\n" +
+	"attempt_id\x18\x01 \x01(\x06R\tattemptId\x12\x1d\n" +
+	"\n" +
+	"disk_index\x18\x02 \x01(\rR\tdiskIndex\x12B\n" +
+	"\vcompletions\x18\x03 \x03(\v2 .drainless.handoff.v1.CompletionR\vcompletions\"\xe2\x01\n" +
+	"\n" +
+	"Completion\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x1c\n" +
+	"\toperation\x18\x03 \x01(\rR\toperation\x12\x1f\n" +
+	"\vfirst_block\x18\x04 \x01(\x04R\n" +
+	"firstBlock\x12\x1f\n" +
+	"\vblock_count\x18\x05 \x01(\rR\n" +
+	"blockCount\x12\x12\n" +
+	"\x04data\x18\x06 \x01(\fR\x04data\x120\n" +
+	"\x05votes\x18\a \x03(\v2\x1a.drainless.handoff.v1.VoteR\x05votes\"\xcb\x01\n" +
+	"\x04Vote\x12#\n" +
+	"\rsegment_index\x18\x01 \x01(\rR\fsegmentIndex\x123\n" +
+	"\x15configuration_version\x18\x02 \x01(\rR\x14configurationVersion\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x12\n" +
+	"\x04boot\x18\x04 \x01(\x06R\x04boot\x12!\n" +
+	"\flog_position\x18\x05 \x01(\x04R\vlogPosition\x12\x10\n" +
+	"\x03tag\x18\x06 \x01(\x06R\x03tag\"4\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xfa\x05\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xb8\x06\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x13\n" +
 	"\x05vm_id\x18\x02 \x01(\x06R\x04vmId\x12\x1f\n" +
@@ -823,7 +1097,8 @@ const file_internal_handoff_handoff_proto_rawDesc = "" +
 	"attempt_id\x18\x06 \x01(\x06R\tattemptId\x122\n" +
 	"\x06source\x18\a \x01(\v2\x1a.drainless.handoff.v1.PeerR\x06source\x12\x17\n" +
 	"\ais_held\x18\b \x01(\bR\x06isHeld\x12\x17\n" +
-	"\ahold_ns\x18\t \x01(\x03R\x06holdNs\x12\x1f\n" +
+	"\ahold_ns\x18\t \x01(\x03R\x06holdNs\x12<\n" +
+	"\x1aforwarded_completion_count\x18\x19 \x01(\x04R\x18forwardedCompletionCount\x12\x1f\n" +
 	"\vis_stopping\x18\n" +
 	" \x01(\bR\n" +
 	"isStopping\x12\x1d\n" +
@@ -889,44 +1164,49 @@ func file_internal_handoff_handoff_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_handoff_handoff_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_handoff_handoff_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_handoff_handoff_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_handoff_handoff_proto_goTypes = []any{
 	(Kind)(0),                 // 0: drainless.handoff.v1.Kind
 	(*Message)(nil),           // 1: drainless.handoff.v1.Message
 	(*DiskState)(nil),         // 2: drainless.handoff.v1.DiskState
-	(*Peer)(nil),              // 3: drainless.handoff.v1.Peer
-	(*Record)(nil),            // 4: drainless.handoff.v1.Record
-	(*OutgoingAttempt)(nil),   // 5: drainless.handoff.v1.OutgoingAttempt
-	(*Outcome)(nil),           // 6: drainless.handoff.v1.Outcome
-	(*DiskTiming)(nil),        // 7: drainless.handoff.v1.DiskTiming
-	(*nodepb.Assignment)(nil), // 8: drainless.v1.Assignment
-	(v1.FailureSide)(0),       // 9: drainless.v1.FailureSide
-	(nodepb.CopyState)(0),     // 10: drainless.v1.CopyState
-	(v1.GuestState)(0),        // 11: drainless.v1.GuestState
-	(*v1.AttemptResult)(nil),  // 12: drainless.v1.AttemptResult
-	(*v1.DiskImpact)(nil),     // 13: drainless.v1.DiskImpact
+	(*Completions)(nil),       // 3: drainless.handoff.v1.Completions
+	(*Completion)(nil),        // 4: drainless.handoff.v1.Completion
+	(*Vote)(nil),              // 5: drainless.handoff.v1.Vote
+	(*Peer)(nil),              // 6: drainless.handoff.v1.Peer
+	(*Record)(nil),            // 7: drainless.handoff.v1.Record
+	(*OutgoingAttempt)(nil),   // 8: drainless.handoff.v1.OutgoingAttempt
+	(*Outcome)(nil),           // 9: drainless.handoff.v1.Outcome
+	(*DiskTiming)(nil),        // 10: drainless.handoff.v1.DiskTiming
+	(*nodepb.Assignment)(nil), // 11: drainless.v1.Assignment
+	(v1.FailureSide)(0),       // 12: drainless.v1.FailureSide
+	(nodepb.CopyState)(0),     // 13: drainless.v1.CopyState
+	(v1.GuestState)(0),        // 14: drainless.v1.GuestState
+	(*v1.AttemptResult)(nil),  // 15: drainless.v1.AttemptResult
+	(*v1.DiskImpact)(nil),     // 16: drainless.v1.DiskImpact
 }
 var file_internal_handoff_handoff_proto_depIdxs = []int32{
 	0,  // 0: drainless.handoff.v1.Message.kind:type_name -> drainless.handoff.v1.Kind
-	8,  // 1: drainless.handoff.v1.Message.assignment:type_name -> drainless.v1.Assignment
+	11, // 1: drainless.handoff.v1.Message.assignment:type_name -> drainless.v1.Assignment
 	2,  // 2: drainless.handoff.v1.Message.disks:type_name -> drainless.handoff.v1.DiskState
-	9,  // 3: drainless.handoff.v1.Message.failure_side:type_name -> drainless.v1.FailureSide
-	7,  // 4: drainless.handoff.v1.DiskState.timing:type_name -> drainless.handoff.v1.DiskTiming
-	10, // 5: drainless.handoff.v1.Record.state:type_name -> drainless.v1.CopyState
-	3,  // 6: drainless.handoff.v1.Record.source:type_name -> drainless.handoff.v1.Peer
-	11, // 7: drainless.handoff.v1.Record.end_state:type_name -> drainless.v1.GuestState
-	5,  // 8: drainless.handoff.v1.Record.outgoing:type_name -> drainless.handoff.v1.OutgoingAttempt
-	6,  // 9: drainless.handoff.v1.Record.outcomes:type_name -> drainless.handoff.v1.Outcome
-	12, // 10: drainless.handoff.v1.Record.results:type_name -> drainless.v1.AttemptResult
-	3,  // 11: drainless.handoff.v1.OutgoingAttempt.destination:type_name -> drainless.handoff.v1.Peer
-	3,  // 12: drainless.handoff.v1.Outcome.source:type_name -> drainless.handoff.v1.Peer
-	1,  // 13: drainless.handoff.v1.Outcome.message:type_name -> drainless.handoff.v1.Message
-	13, // 14: drainless.handoff.v1.DiskTiming.impact:type_name -> drainless.v1.DiskImpact
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	12, // 3: drainless.handoff.v1.Message.failure_side:type_name -> drainless.v1.FailureSide
+	10, // 4: drainless.handoff.v1.DiskState.timing:type_name -> drainless.handoff.v1.DiskTiming
+	4,  // 5: drainless.handoff.v1.Completions.completions:type_name -> drainless.handoff.v1.Completion
+	5,  // 6: drainless.handoff.v1.Completion.votes:type_name -> drainless.handoff.v1.Vote
+	13, // 7: drainless.handoff.v1.Record.state:type_name -> drainless.v1.CopyState
+	6,  // 8: drainless.handoff.v1.Record.source:type_name -> drainless.handoff.v1.Peer
+	14, // 9: drainless.handoff.v1.Record.end_state:type_name -> drainless.v1.GuestState
+	8,  // 10: drainless.handoff.v1.Record.outgoing:type_name -> drainless.handoff.v1.OutgoingAttempt
+	9,  // 11: drainless.handoff.v1.Record.outcomes:type_name -> drainless.handoff.v1.Outcome
+	15, // 12: drainless.handoff.v1.Record.results:type_name -> drainless.v1.AttemptResult
+	6,  // 13: drainless.handoff.v1.OutgoingAttempt.destination:type_name -> drainless.handoff.v1.Peer
+	6,  // 14: drainless.handoff.v1.Outcome.source:type_name -> drainless.handoff.v1.Peer
+	1,  // 15: drainless.handoff.v1.Outcome.message:type_name -> drainless.handoff.v1.Message
+	16, // 16: drainless.handoff.v1.DiskTiming.impact:type_name -> drainless.v1.DiskImpact
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_handoff_handoff_proto_init() }
@@ -940,7 +1220,7 @@ func file_internal_handoff_handoff_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_handoff_handoff_proto_rawDesc), len(file_internal_handoff_handoff_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -150,6 +150,13 @@ func (m *Machine) RevokeGrants(command *nodepb.RevokeGrants) error {
 	return nil
 }
 
+// RecordForwardedCount precedes HandleHeld, which saves and reports the count.
+func (m *Machine) RecordForwardedCount(source Copy, completionCount uint64) {
+	if source == m.GetCopy() && !m.record.IsHeld {
+		m.record.ForwardedCompletionCount = completionCount
+	}
+}
+
 // HandleHeld records that a quorum of every segment of source has its fence.
 func (m *Machine) HandleHeld(source Copy) {
 	if source != m.GetCopy() || m.record.IsHeld {

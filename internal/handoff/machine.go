@@ -236,7 +236,7 @@ func (m *Machine) clearCopy(reason string) {
 	m.copy = nil
 	m.record.State = stateNoCopy
 	m.record.Source = nil
-	m.record.IsHeld, m.record.HoldNs, m.record.IsStopping = false, 0, false
+	m.record.IsHeld, m.record.HoldNs, m.record.ForwardedCompletionCount, m.record.IsStopping = false, 0, 0, false
 	m.record.EndReason = truncateReason(reason)
 }
 

@@ -20,6 +20,8 @@ func (m *Machine) GetReport() *nodepb.CopyReport {
 		HoldNs:       record.HoldNs,
 		Reason:       record.EndReason,
 		HasEndedHere: record.HasEndedHere,
+
+		ForwardedCompletionCount: record.ForwardedCompletionCount,
 	}
 	if m.copy == nil {
 		report.GuestState, report.GuestStateDetail = record.EndState, record.EndDetail

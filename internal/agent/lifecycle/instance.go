@@ -109,6 +109,9 @@ type Instance struct {
 	measuredAttemptID uint64
 	// lowerPriority undoes RaisePriority, and may be nil.
 	lowerPriority func()
+	// isForwardingEnded is true from the hold or Destroy. onForwardingEnded waits for that, and may be nil.
+	isForwardingEnded bool
+	onForwardingEnded func()
 }
 
 func newInstance(host *Host, directory Directory, assignment *nodepb.Assignment) *Instance {
@@ -237,7 +240,7 @@ func (i *Instance) openVolumes(assignment *nodepb.Assignment, extraFeatures uint
 		ExtraFeatures:       extraFeatures,
 		CanStayStopped:      capabilities.CanLeaveDisksStopped,
 		CanExceedQueueDepth: capabilities.CanExceedQueueDepth,
-		OnHeld:              func() { machine.HandleHeld(i) },
+		OnHeld:              i.handleHeld,
 		OnDeposed:           func(grantNumber uint32) { machine.HandleDeposed(i, grantNumber) },
 		OnStall:             func(reason string) { machine.HandleDiskStall(i, reason) },
 		OnSegments:          i.updateSegments,
@@ -284,6 +287,8 @@ func markIncompatible(side apiv1.FailureSide, err error) error {
 
 // Destroy implements handoff.Copy.
 func (i *Instance) Destroy(done func(storeStates [][]byte)) {
+	i.startForwarding()
+	i.endForwarding()
 	wasOpening := i.state < stateOpen
 	i.state = stateKilling
 	i.cancel()
@@ -305,10 +310,12 @@ func (i *Instance) Destroy(done func(storeStates [][]byte)) {
 	i.startCalls()
 }
 
+func (i *Instance) isDropped() bool { return i.host.Machine.GetCopy() != handoff.Copy(i) }
+
 // killGuest calls done once the VMM is dead. Until then the record must keep naming it.
 func (i *Instance) killGuest(done func()) {
 	// A dropped instance is paused for good, so freeing its memory can wait.
-	isDropped := i.host.Machine.GetCopy() != handoff.Copy(i)
+	isDropped := i.isDropped()
 	i.host.Scheduler.StartWork(func() error {
 		if isDropped {
 			if i.host.WaitForFrames != nil {

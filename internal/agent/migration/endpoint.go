@@ -31,8 +31,8 @@ type VM interface {
 	UpdateAndContinue(change func(*handoff.Machine))
 }
 
-// Incoming is a handoff.Copy that a Prepare has created. LoadChunk may block, and
-// the other methods are for callbacks.
+// Incoming is a handoff.Copy that a Prepare has created. LoadChunk and
+// AcceptCompletions may block, and the other methods are for callbacks.
 type Incoming interface {
 	// NotifyLaunched runs work once the VMM can take chunks.
 	NotifyLaunched(work func() error)
@@ -41,6 +41,9 @@ type Incoming interface {
 	// have no storage here.
 	AcknowledgeChunks() (report []byte, err error)
 	RaisePriority()
+	AcceptCompletions(completions *handoff.Completions)
+	// NotifyForwardingEnded calls done once the disks are held or the copy is destroyed.
+	NotifyForwardingEnded(done func())
 }
 
 // Config has the dependencies of an Endpoint.

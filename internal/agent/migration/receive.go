@@ -58,6 +58,8 @@ func (s *stream) handleFrame(kind byte, payload []byte) error {
 		s.loadChunk(payload)
 	case frameSync:
 		return s.acknowledgeChunks()
+	case frameCompletions:
+		return s.acceptCompletions(payload)
 	default:
 		return fmt.Errorf("unknown frame kind %d", kind)
 	}
@@ -149,7 +151,9 @@ func (s *stream) handleMessage(message *handoff.Message) error {
 		}
 	}
 	switch message.Kind {
-	case handoff.Kind_KIND_ACKNOWLEDGE, handoff.Kind_KIND_ABORT, handoff.Kind_KIND_REFUSED, handoff.Kind_KIND_UNKNOWN:
+	case handoff.Kind_KIND_ACKNOWLEDGE:
+		return s.finishExchange()
+	case handoff.Kind_KIND_ABORT, handoff.Kind_KIND_REFUSED, handoff.Kind_KIND_UNKNOWN:
 		return errExchangeFinished
 	}
 	return nil

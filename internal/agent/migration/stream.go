@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -17,7 +18,7 @@ import (
 const (
 	protocolName = "drainless-handoff"
 	// ProtocolVersion is the version of the stream between two hosts.
-	ProtocolVersion = 1
+	ProtocolVersion = 2
 )
 
 var handoffProtocol = frame.Protocol{Name: protocolName, MinVersion: 1, MaxVersion: ProtocolVersion}
@@ -36,6 +37,8 @@ const (
 	framePauseNotice
 	// frameLaunched says that the destination's VMM can take chunks.
 	frameLaunched
+	// frameCompletions holds a handoff.Completions.
+	frameCompletions
 )
 
 const (
@@ -59,6 +62,9 @@ const (
 type stream struct {
 	endpoint *Endpoint
 	conn     transport.Conn
+	// openCtx ends when the stream is closed.
+	openCtx context.Context
+	cancel  context.CancelFunc
 	// version is the highest protocol version that both hosts have.
 	version uint32
 	// key is the attempt whose Prepare the stream has carried, if any.
@@ -84,6 +90,7 @@ type stream struct {
 
 func (e *Endpoint) newStream(conn transport.Conn) *stream {
 	s := &stream{endpoint: e, conn: conn, writer: frame.NewWriter(conn), synced: make(chan []byte, 1), launched: make(chan struct{}, 1)}
+	s.openCtx, s.cancel = context.WithCancel(context.Background())
 	s.version = handoffProtocol.SelectVersion(conn.NegotiatedProtocol())
 	_ = s.writer.WritePreamble(protocolName, s.version) // The first Flush returns any error.
 	return s
@@ -96,6 +103,7 @@ func (s *stream) claimKind(kind handoff.Kind) bool {
 
 func (s *stream) close() {
 	s.sentKinds.Store(^uint32(0))
+	s.cancel()
 	s.conn.Close()
 }
 

@@ -46,6 +46,10 @@ type Link interface {
 	BeginPause() error
 	// SendState keeps the connection open for the rest of the exchange.
 	SendState(state *handoff.Message, roundTrip time.Duration) error
+	// BeginCompletions reports whether the destination takes completions, and has onClose
+	// called when the connection has ended.
+	BeginCompletions(onClose func()) bool
+	SendCompletions(completions *handoff.Completions) error
 	ReachPhase(phase Phase)
 }
 
@@ -64,7 +68,7 @@ type TransferConfig struct {
 	OnPause func()
 }
 
-// Transfer is the source's side of one attempt, up to State. It implements
+// Transfer is the source's side of one attempt. It implements
 // handoff.Transfer, and vmm.Stream for the driver.
 type Transfer struct {
 	config    TransferConfig
@@ -82,6 +86,8 @@ type Transfer struct {
 
 	mutex   sync.Mutex
 	metrics *apiv1.AttemptMetrics
+	// forwarder is nil until the pause is confirmed.
+	forwarder *volume.Forwarder
 }
 
 // NewTransfer returns a Transfer that ends with ctx or Stop.
@@ -305,6 +311,9 @@ func (t *Transfer) ConfirmPause() error {
 		}
 		t.SuspendDisks()
 	}
+	t.mutex.Lock()
+	t.forwarder = t.volumes.NewForwarder()
+	t.mutex.Unlock()
 	var carriedCount int
 	t.state = t.newMessage(handoff.Kind_KIND_STATE)
 	t.state.Disks, carriedCount = t.volumes.ExportState()

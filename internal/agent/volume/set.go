@@ -33,8 +33,9 @@ type Config struct {
 	// CanExceedQueueDepth is true if a front end may use rings of any size.
 	CanExceedQueueDepth bool
 
-	// These run as callbacks of Scheduler. OnHeld reports that every disk has been held.
-	OnHeld     func()
+	// These run as callbacks of Scheduler. OnHeld reports that every disk has been held,
+	// and how many replays a forwarded outcome has finished.
+	OnHeld     func(forwardedCount uint64)
 	OnDeposed  func(grantNumber uint32)
 	OnSegments func(diskID uint64, tokens [][]byte)
 	// OnStall gets the cause for which a disk cannot complete requests, or "" if none has one.
@@ -134,7 +135,7 @@ func (s *Set) HoldStoppedDisks() {
 func (s *Set) handleHeld(held *volume) {
 	held.isHeld = true
 	if !slices.ContainsFunc(s.volumes, func(v *volume) bool { return !v.isHeld }) {
-		s.config.OnHeld()
+		s.config.OnHeld(s.countForwarded())
 	}
 }
 

@@ -30,6 +30,10 @@ type Attachment interface {
 	ImportPositions(exported []byte) error
 	ImportState(exported []byte) error
 	ExportState() []byte
+	Listen(onReady func()) *client.Listener
+	KeepOutcome(*vdisk.Request)
+	AcceptOutcomes([]client.Outcome)
+	GetForwardedCount() uint64
 }
 
 // Resources gives the volumes of one Set their memory and connections.
@@ -112,6 +116,7 @@ func (v *volume) serveDevice(index int) error {
 		Account:       config.BufferAccount,
 		Log:           log,
 		Storage:       v,
+		KeepOutcome:   v.attachment.KeepOutcome,
 		ExtraFeatures: config.ExtraFeatures,
 		OnFailure:     func(err error) { config.Logger.Error("the device has stopped", "disk", v.spec.Name, "error", err) },
 	})

@@ -158,7 +158,7 @@ func (c *Core) acknowledgeResult(source *host, result *apiv1.AttemptResult) {
 func (c *Core) advanceAttempt(v *vm) {
 	a := v.attempt
 	if report := c.getOwnerReport(v); report.GetAttemptId() == a.Id && report.IsHeld {
-		a.stored.IsHeld, a.HoldNs = true, report.HoldNs
+		a.stored.IsHeld, a.HoldNs, a.ForwardedCompletionCount = true, report.HoldNs, report.ForwardedCompletionCount
 	}
 	isSourceSettled := a.Result != nil || a.source.hasLostBoot(a.stored.SourceBootId)
 	if !isSourceSettled {

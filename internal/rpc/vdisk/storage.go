@@ -34,6 +34,14 @@ type Request struct {
 	Err error
 	// Owner is the caller's state for the request. The session does not use it.
 	Owner any
+
+	// Counter is that of the guest's request in the in-flight log.
+	Counter uint64
+	// IsForwardable lets the request have an outcome after Stop. AcceptsOutcome lets the
+	// previous session's outcome with the same Counter, operation and range finish it.
+	IsForwardable, AcceptsOutcome bool
+	// Epoch is set at completion, to that of the session whose quorum decided the request.
+	Epoch Epoch
 }
 
 // Completer receives finished requests. It is called with no lock of the

@@ -59,9 +59,13 @@ type Attachment struct {
 	probe                *probe
 	registration         *registration
 	query                *fenceQuery
+	// listener is that of the latest stopped session until forwarding ends, or nil.
+	listener       *Listener
+	acceptor       acceptor
+	forwardedCount uint64
 	// lastRoundID numbers the registrations, queries, probes and settlements.
 	lastRoundID uint64
-	// startErr is set once the attachment is closed or deposed.
+	// startErr is set once the attachment is closed, deposed or has resigned.
 	startErr error
 	isClosed bool
 
@@ -159,6 +163,7 @@ func (a *Attachment) Start(mode vdisk.StartMode, complete vdisk.Completer) (vdis
 	a.state.setEpoch(epoch)
 	a.session = newSession(a, epoch, complete)
 	a.lastSession = a.session
+	a.startAcceptor(previous)
 	a.scheduleStallCheck(a.session.startTime)
 	for index := range a.segments {
 		a.queueControlToAll(&a.segments[index], a.session.getFenceKind(index))
@@ -270,6 +275,7 @@ func (a *Attachment) Close() {
 	}
 	a.isClosed, a.startErr = true, ErrClosed
 	a.stopSession()
+	a.endForwarding()
 	a.sendFinalWatermarks()
 	a.lastSession, a.registration, a.query, a.probe, a.callbacks = nil, nil, nil, nil, nil
 	a.retryDeadline, a.stallDeadline = noDeadline, noDeadline

@@ -70,6 +70,8 @@ type Client struct {
 
 	tickMutex    sync.Mutex
 	tickDeadline atomic.Int64
+
+	forwardedCount atomic.Uint64
 }
 
 // New returns a Client without attachments.

@@ -16,6 +16,20 @@ type splitRequest struct {
 	err  error
 }
 
+// addPart counts a finished operation that begins at diskBlock, and takes over the
+// reference to its data, which may be nil. It reports whether that was the last one.
+func (r *splitRequest) addPart(request *vdisk.Request, diskBlock uint64, data *buffer.Buffer) bool {
+	if data != nil {
+		if r.data == nil {
+			r.data = buffer.Get(int(request.BlockCount) * vdisk.BlockBytes)
+		}
+		copy(r.data.Bytes[(diskBlock-request.FirstBlock)*vdisk.BlockBytes:], data.Bytes)
+		data.Release()
+	}
+	r.remainingCount--
+	return r.remainingCount == 0
+}
+
 func (a *Attachment) checkRequest(request *vdisk.Request) error {
 	maxBlocks := uint32(vdisk.MaxDataBlocks)
 	switch request.Operation {
@@ -50,6 +64,7 @@ func (s *session) dispatchRequest(request *vdisk.Request) {
 		seg, firstBlock := &a.segments[block/a.strideBlocks], block%a.strideBlocks
 		op := s.newOperation(seg, firstBlock, uint32(min(uint64(request.BlockCount-offset), seg.blockCount-firstBlock)))
 		op.request, op.split = request, split
+		s.registerReplay(op)
 		if split != nil {
 			split.remainingCount++
 		}
@@ -125,22 +140,14 @@ func (s *session) finishOperation(op *operation, data *buffer.Buffer, err error)
 		if err != nil {
 			split.err = err
 		}
-		if data != nil {
-			if split.data == nil {
-				split.data = buffer.Get(int(request.BlockCount) * vdisk.BlockBytes)
-			}
-			offset := uint64(seg.index)*s.attachment.strideBlocks + firstBlock - request.FirstBlock
-			copy(split.data.Bytes[offset*vdisk.BlockBytes:], data.Bytes)
-			data.Release()
-		}
-		if split.remainingCount--; split.remainingCount == 0 {
+		if split.addPart(request, uint64(seg.index)*s.attachment.strideBlocks+firstBlock, data) {
 			s.finishRequest(request, split.data, split.err)
 		}
 	}
 }
 
 func (s *session) finishRequest(request *vdisk.Request, data *buffer.Buffer, err error) {
-	if request.Err = err; err != nil {
+	if request.Err, request.Epoch = err, s.epoch; err != nil {
 		data.Release()
 	} else if request.Operation == vdisk.OperationRead {
 		request.Data = data

@@ -4,10 +4,13 @@ import (
 	"drainless/internal/store/wire"
 )
 
-// handleStoppedSessionReply takes only the acknowledgement of the fence from a reply.
+// handleStoppedSessionReply takes the acknowledgement of the fence from a reply, and passes it to the listener.
 func (a *Attachment) handleStoppedSessionReply(seg *segment, slot int, reply *wire.Message) {
 	if !seg.isFenced && reply.Status == wire.StatusOK && reply.Epoch.GrantNumber() == a.grant.Number && a.storeReplyPosition(seg, slot, reply) {
 		a.acknowledgeGrantFence(seg, slot)
+	}
+	if a.listener != nil {
+		a.listener.handleReply(seg, slot, reply)
 	}
 }
 
@@ -61,6 +64,7 @@ func (s *session) acknowledgeFence(seg *segment, slot int, reply *wire.Message) 
 	state.isHeld = true
 	if s.unheldCount--; s.unheldCount == 0 {
 		s.attachment.state.markRecovered()
+		s.attachment.endForwarding()
 		queueCallback(s.attachment, s.attachment.config.OnHeld, s.epoch)
 	}
 }

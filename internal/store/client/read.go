@@ -90,16 +90,7 @@ func (s *session) handleReadReply(op *operation, slot int, reply *wire.Message) 
 		s.deferRequest(op.segment, slot, op)
 		return
 	}
-	if reply.Flags&wire.FlagData != 0 {
-		op.dataAnswered.add(slot)
-	} else if op.answered.has(slot) {
-		return
-	}
-	op.answered.add(slot)
-	op.copies[slot].release()
-	op.copies[slot] = blockCopy{blocks: reply.Blocks, data: reply.Data}
-	reply.Blocks, reply.Data = wire.BlockTable{}, nil
-	if !op.segment.isQuorum(op.answered) {
+	if !storeReadReply(op, slot, reply) || !op.segment.isQuorum(op.answered) {
 		return
 	}
 
@@ -115,6 +106,20 @@ func (s *session) handleReadReply(op *operation, slot int, reply *wire.Message) 
 	case op.dataRequested != op.segment.dataSlots && !op.order.isLinked():
 		s.scheduleHedge(op)
 	}
+}
+
+// storeReadReply takes over the blocks of a reply, unless it adds nothing to an earlier one.
+func storeReadReply(op *operation, slot int, reply *wire.Message) (isStored bool) {
+	if reply.Flags&wire.FlagData != 0 {
+		op.dataAnswered.add(slot)
+	} else if op.answered.has(slot) {
+		return false
+	}
+	op.answered.add(slot)
+	op.copies[slot].release()
+	op.copies[slot] = blockCopy{blocks: reply.Blocks, data: reply.Data}
+	reply.Blocks, reply.Data = wire.BlockTable{}, nil
+	return true
 }
 
 // findSources returns the replies whose copy of a block the read may return.

@@ -139,6 +139,8 @@ func (a *Attachment) handleReply(l *lane, reply *wire.Message) {
 func (a *Attachment) handleMemberReply(seg *segment, slot int, reply *wire.Message) {
 	if reply.Status != wire.StatusOK {
 		a.recordRefusal(&seg.members[slot], reply)
+	} else if reply.Kind != wire.KindQuery {
+		seg.members[slot].connectionBoot = reply.Position.Boot
 	}
 	switch {
 	case reply.Kind == wire.KindRegister:

@@ -32,6 +32,8 @@ type segment struct {
 type member struct {
 	lane        *lane
 	incarnation uint64
+	// connectionBoot is the boot of its latest vote on the current connection, or zero.
+	connectionBoot uint64
 	// queuedKinds has the control requests to send, and deferredKinds those that
 	// wait for a retry. A request takes its contents when it is sent.
 	queuedKinds, deferredKinds kindSet
@@ -58,6 +60,9 @@ func (a *Attachment) installConfig(config *vdisk.SegmentConfig, token []byte) (i
 	if a.session != nil {
 		testhook.MarkBranch("client.configuration-changed")
 		a.session.forgetReplies(seg)
+	}
+	if a.listener != nil {
+		a.listener.changedSegments |= 1 << seg.index
 	}
 	previousMembers := seg.members
 	seg.context.Retire()
@@ -117,6 +122,7 @@ func (a *Attachment) releaseLane(l *lane) {
 // setLinkState sends everything that is unanswered on each new connection.
 func (a *Attachment) setLinkState(l *lane, state linkState) {
 	l.state = state
+	a.forgetConnectionBoots(l)
 	if state == linkDown {
 		l.disconnectTime = a.client.environment.Now()
 		for send := l.queue.getFront(); send != nil; send = l.queue.getFront() {

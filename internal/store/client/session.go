@@ -140,6 +140,7 @@ func (s *session) Stop() {
 	defer s.attachment.mutex.Unlock()
 	if s.attachment.session == s {
 		s.attachment.stopSession()
+		s.attachment.startListener(s)
 	}
 }
 

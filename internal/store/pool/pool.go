@@ -52,6 +52,9 @@ func (p *Pool) ProbeSegments(tokens [][]byte, done func(error)) error {
 	return p.client.ProbeSegments(tokens, done)
 }
 
+// GetForwardedCount is client.Client.GetForwardedCount.
+func (p *Pool) GetForwardedCount() uint64 { return p.client.GetForwardedCount() }
+
 // Close closes every attachment and connection. It must not be called from a
 // callback of an attachment.
 func (p *Pool) Close() {

@@ -107,25 +107,7 @@ func (b *backend) Attach(config client.Config) (_ volume.Attachment, err error) 
 	b.attachment, err = b.agent.storeHost.Client.Attach(config)
 	w.checkError("attach the disk", err)
 	b.agent.openCopyCount++
-	return observedAttachment{Attachment: b.attachment, guest: b.files.guest}, err
-}
-
-// observedAttachment tells the oracle about each start.
-type observedAttachment struct {
-	*client.Attachment
-	guest *guest
-}
-
-func (a observedAttachment) Start(mode vdisk.StartMode, complete vdisk.Completer) (vdisk.Session, error) {
-	var epoch vdisk.Epoch
-	session, err := a.Attachment.Start(mode, func(finished []*vdisk.Request) {
-		a.guest.members.recordCompletions(epoch, finished)
-		complete(finished)
-	})
-	if epoch = a.GetEpoch(); err == nil {
-		a.guest.oracle.recordStart(a.guest.getBoot(), epoch)
-	}
-	return session, err
+	return observedAttachment{Attachment: b.attachment, agent: b.agent, guest: b.files.guest}, err
 }
 
 func (b *backend) ServeDevice(_ int, device *blk.Device) (string, error) {
@@ -151,6 +133,9 @@ func (b *backend) startDevice() {
 	err := b.device.Start(config)
 	if b.isStarted = err == nil; err != nil && !b.isDeposed && !errors.Is(err, volume.ErrStartForbidden) {
 		b.agent.world.reportViolation(ExactlyOnce, "the device on %s cannot start: %v", b.agent.host.name, err)
+	}
+	if b.isStarted {
+		b.files.guest.changePendingRequest()
 	}
 }
 

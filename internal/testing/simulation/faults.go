@@ -37,6 +37,9 @@ func init() {
 		{name: "fault.message", inject: (*world).armMessageFault, isDeferred: true},
 		{name: "fault.crash-point", inject: (*world).armCrashPoint, isDeferred: true},
 		{name: "fault.agent-crash", inject: (*world).crashRandomAgent},
+		{name: "fault.agent-freeze", inject: (*world).freezeRandomAgent},
+		{name: "fault.device-restart", inject: (*world).restartDevice, isDeferred: true},
+		{name: "fault.late-replays", inject: (*world).armLateReplays, isDeferred: true},
 		{name: "fault.power-loss", inject: (*world).cutPower},
 		{name: "fault.wrong-confirm-down", inject: (*world).confirmDownWrongly},
 		{name: "fault.guest-exit", inject: (*world).killRandomGuest},
@@ -63,6 +66,7 @@ func init() {
 		{name: "fault.disturbed-copy", inject: (*world).disturbCopy, isMembership: true},
 		{name: "fault.source-rollback", inject: (*world).rollBackSource, isMembership: true},
 		{name: "fault.restore-during-removal", inject: (*world).restoreDuringRemoval, isMembership: true},
+		{name: "fault.voter-rollback", inject: (*world).armVoterRollback, isMembership: true},
 		{name: "fault.late-hello", inject: (*world).repeatHellos, isMembership: true},
 		{name: "fault.stale-store-command", inject: (*world).repeatStoreCommands, isMembership: true},
 		{name: "fault.voided-copy", inject: (*world).voidCopiedWrites, isMembership: true},
@@ -72,7 +76,7 @@ func init() {
 // crashPrefixes select the crash points that a countdown counts. The rare ones
 // have their own entries.
 var crashPrefixes = []string{
-	"", "record.", "record.", "record.", "client.state", "blockdev.", "inflight.", "inflight.", "inflight.import", "inflight.initialize",
+	"", "record.", "record.", "record.", "client.state", "blockdev.", "inflight.", "inflight.", "inflight.import", "inflight.initialize", "inflight.unmark",
 }
 
 // drawHost favours the hosts of the latest handoff.

@@ -226,6 +226,10 @@ func (g *guest) takeStep() {
 			}
 		}
 	}
+	if g.workload != nil {
+		g.submitWorkload(b)
+		return
+	}
 	for b.demand > 0 {
 		slot := g.findFreeSlot()
 		if slot < 0 {
@@ -237,6 +241,16 @@ func (g *guest) takeStep() {
 			g.scheduleStep(g.DrawDuration(0, g.profile.storeConditions.MaxDelay))
 			return
 		}
+	}
+}
+
+func (g *guest) submitWorkload(b *boot) {
+	for slot := g.findFreeSlot(); slot >= 0; slot = g.findFreeSlot() {
+		r := g.workload(b)
+		if r == nil {
+			return
+		}
+		g.submitRequest(slot, r)
 	}
 }
 

@@ -45,9 +45,11 @@ type host struct {
 // agent is one process of a host. It is the handoff.Environment and the
 // task.Scheduler of the one VM.
 type agent struct {
-	host      *host
-	world     *world
-	isDead    bool
+	host   *host
+	world  *world
+	isDead bool
+	// The process is frozen before thawTime.
+	thawTime  time.Duration
 	storeHost *storetest.Host
 	session   *session
 	// machine is nil until this boot of the host has seen the VM.
@@ -291,7 +293,7 @@ func (a *agent) Send(peer *handoff.Peer, message *handoff.Message) {
 	w.reachPhase(getMessagePhase(message.Kind))
 	isSent := w.network.sendBetweenHosts(a.host.name, peer.Name, func() {
 		if other := receiver.agent; other != nil {
-			other.run(func() { other.handleMessage(a.host.name, message) })
+			other.runAfterThaw(func() { other.handleMessage(a.host.name, message) })
 		}
 	})
 	if !isSent {

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"testing"
+	"time"
 
 	"drainless/internal/platform/testhook"
 
@@ -35,6 +36,24 @@ func useDiskRecovery(p *profile) {
 
 func omitMembershipFaults(p *profile) {
 	p.faultIndexes = append(slices.DeleteFunc(p.faultIndexes, func(index int) bool { return faultKinds[index].isMembership }), 0)
+}
+
+var forwardingFaults = []string{"device-restart", "late-replays", "slow-store"}
+
+func useForwarding(p *profile) {
+	p.changeProbability, p.forwardingFaultProbability, p.hasCorruption, p.maxSealCount = 0.5, 0, false, 0
+}
+
+// useSlowStorage leaves only the injected faults, and makes outcomes arrive after the next start.
+func useSlowStorage(p *profile) {
+	useForwarding(p)
+	p.storeConditions, p.hostConditions, p.hasTwoSegments, p.changeProbability = faultFreeConditions, faultFreeConditions, false, 1
+	p.addStorageDelay(10 * time.Millisecond)
+}
+
+func useUnchangedRequests(p *profile) {
+	useSlowStorage(p)
+	p.changeProbability = 0
 }
 
 var detections = map[testhook.Mutation]detection{
@@ -77,6 +96,20 @@ var detections = map[testhook.Mutation]detection{
 	testhook.BelieveLateHello:         {Liveness, []string{"late-hello"}, nil},
 	testhook.RetireFormerIncarnations: {Liveness, []string{"missing-mount"}, nil},
 	testhook.IgnoreMissingMount:       {Liveness, []string{"missing-mount"}, nil},
+
+	testhook.ForwardWithoutQuorum:    {Durability, forwardingFaults, useForwarding},
+	testhook.ForwardOverlappingWrite: {Durability, forwardingFaults, useForwarding},
+	testhook.ForwardAfterOverlapEnds: {Durability, forwardingFaults, useForwarding},
+	testhook.ForwardChangedBytes:     {Durability, forwardingFaults, useForwarding},
+	testhook.ForwardBeforeVersion:    {Durability, forwardingFaults, useForwarding},
+	testhook.ForwardAnyEpoch:         {Durability, []string{"device-restart"}, useSlowStorage},
+	testhook.ForwardAnyCounter:       {Durability, forwardingFaults, useForwarding},
+	testhook.ForwardAnyRange:         {Durability, forwardingFaults, useForwarding},
+	testhook.ForwardToLaterStart:     {Durability, []string{"device-restart"}, useSlowStorage},
+	testhook.ForwardToNewRequest:     {Durability, []string{"device-restart"}, useSlowStorage},
+	testhook.ForwardAnyBoot:          {Durability, []string{"voter-rollback"}, useUnchangedRequests},
+	testhook.ForwardWithoutPositions: {Durability, []string{"voter-rollback"}, useUnchangedRequests},
+	testhook.CopyLateOutcome:         {Durability, forwardingFaults, useForwarding},
 }
 
 func (d detection) createProfile(s *storetest.Scheduler) profile {

@@ -19,6 +19,8 @@ type network struct {
 	conditions storetest.Conditions
 	cuts       []*route
 	slowRoutes []*slowRoute
+	// Each write on scatteredRoute arrives at its own random time before endTime.
+	scatteredRoute slowRoute
 	// messageFaults apply to the next messages between hosts, one each.
 	messageFaults []messageFault
 	// Until lateRepairEndTime, some messages between store nodes are very late.
@@ -122,6 +124,9 @@ func (n *network) filterStorePacket(packet *storetest.Packet) storetest.Verdict 
 	n.faults.copiedSource.filterPacket(n.world, packet)
 	if n.Now() < n.lateRepairEndTime && packet.Message.Kind > wire.KindWitness && (packet.Message.Kind == wire.KindPullUnsettled || n.DrawChance(0.2)) {
 		packet.Delay += n.DrawDuration(0, 400*time.Millisecond)
+	}
+	if r := &n.scatteredRoute; r.endTime > n.Now() && r.matches(packet.From, packet.To) && packet.Message.Kind == wire.KindWrite && n.DrawChance(0.7) {
+		packet.Delay += n.DrawDuration(0, r.endTime-n.Now())
 	}
 	for _, slow := range n.slowRoutes {
 		if slow.endTime > n.Now() && slow.matches(packet.From, packet.To) && (!slow.isWriteOnly || packet.Message.Kind == wire.KindWrite) {

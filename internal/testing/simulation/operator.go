@@ -95,7 +95,7 @@ func (w *world) migrateVM() {
 	if request.Destination == w.getVM().Host {
 		request.Destination = ""
 	}
-	if w.DrawChance(0.03) {
+	if w.workload == nil && w.DrawChance(0.03) {
 		request.Options = &apiv1.HandoffOptions{Mode: apiv1.HandoffMode_HANDOFF_MODE_DRAIN}
 	}
 	w.callAPI("migrate the VM", func(leader *core.Core) error {

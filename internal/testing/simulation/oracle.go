@@ -51,6 +51,10 @@ type request struct {
 	boot                     *boot
 	kind                     virtioblk.RequestType
 	firstSector, sectorCount int
+	// changeIDs has the times at which the guest changed the payload of a write, each to that value.
+	changeIDs []uint64
+	// onCompletion may be nil.
+	onCompletion func()
 }
 
 type lateWrite struct {
@@ -115,7 +119,10 @@ func (o *oracle) endBoot(b *boot) {
 func (o *oracle) endWrite(r *request, isCertain bool) {
 	sectors := o.getSectors(r)
 	for index := range sectors {
-		sectors[index].endWrite(r.id, o.time, isCertain)
+		sectors[index].endWrite(r.id, o.time, isCertain && len(r.changeIDs) == 0)
+		for position, id := range r.changeIDs {
+			sectors[index].endWrite(id, o.time, isCertain && position == len(r.changeIDs)-1)
+		}
 	}
 }
 
@@ -214,6 +221,9 @@ func (o *oracle) recordCompletion(requestID uint64, status virtioblk.Status, dat
 	o.advanceTime()
 	w.addToHash(requestID)
 	w.incrementCount("request.completed")
+	if r.onCompletion != nil {
+		r.onCompletion()
+	}
 	if w.isTraced() {
 		w.recordEvent("guest sees %s complete at logical time %d", r, o.time)
 	}

@@ -49,6 +49,11 @@ type faultState struct {
 	firstPhase    phase
 	furtherPhases []phase
 
+	// beforePause, unless it is nil, is a fault that shapes the requests of the next pause.
+	beforePause func()
+	// No forwarded outcome arrives before completionReleaseTime.
+	completionReleaseTime time.Duration
+
 	// The guest rarely writes before readOnlyEndTime.
 	readOnlyEndTime time.Duration
 	// lastCommitCorruptionEndTime is the time until which a completed write triggers corruptLastCommit.

@@ -51,7 +51,12 @@ func (g *guest) stopWithDevice() {
 
 // addLastRequests adds the requests that a pause has to carry, and returns the time until that pause.
 func (g *guest) addLastRequests() time.Duration {
-	g.addDemand(1 + g.Random.IntN(slotCount))
+	if inject := g.faults.beforePause; inject != nil && !g.faults.isSettling {
+		g.faults.beforePause = nil
+		inject()
+	} else {
+		g.addDemand(1 + g.Random.IntN(slotCount))
+	}
 	return g.DrawDuration(0, g.profile.storeConditions.MaxDelay)
 }
 

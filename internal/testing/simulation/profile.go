@@ -40,6 +40,7 @@ type profile struct {
 	hasDiskRecovery bool
 	// skipsQuorumChecks lets a test follow a defect until the guest sees it.
 	skipsQuorumChecks bool
+	forwardingProfile
 }
 
 func drawProfile(s *storetest.Scheduler) profile {
@@ -74,6 +75,7 @@ func drawProfile(s *storetest.Scheduler) profile {
 		maxSealCount:               drawChoice(s, 0, 0, 0, 0, 0, 0, 0, 2),
 		hasDiskRecovery:            s.DrawChance(0.2),
 	}
+	p.drawForwarding(s)
 	// The survivor must have an intact copy of the whole disk.
 	p.hasDiskRecovery = p.hasDiskRecovery && !p.hasTwoSegments && !p.hasCorruption
 	for hasMembershipFaults := s.DrawChance(0.5); len(p.faultIndexes) == 0; {

@@ -36,7 +36,7 @@ func (a *agent) Now() time.Time { return a.world.getWallTime() }
 // Schedule implements handoff.Environment and task.Scheduler. Each callback also
 // takes the time of a local wake-up.
 func (a *agent) Schedule(delay time.Duration, callback func()) {
-	a.world.Schedule(delay+a.world.drawStepDelay(), func() { a.run(callback) })
+	a.world.Schedule(delay+a.world.drawStepDelay(), func() { a.runAfterThaw(callback) })
 }
 
 func (a *agent) scheduleStep(step func()) { a.Schedule(0, step) }

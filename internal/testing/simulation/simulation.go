@@ -81,6 +81,9 @@ type world struct {
 	members       membershipOracle
 	storeMachines []storeMachine
 	faults        faultState
+	// workload, unless it is nil, replaces the guest's random requests, and gets every free
+	// slot until it returns nil.
+	workload func(*boot) *request
 	// activeAgent is the agent whose code is executing, or nil.
 	activeAgent *agent
 }

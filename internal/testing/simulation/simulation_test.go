@@ -26,6 +26,8 @@ var requiredBranches = []string{
 	"handoff.abort_loaded", "handoff.undo_commit", "handoff.aborted_after_release", "handoff.deposed", "handoff.discard_released",
 	"handoff.in_doubt", "handoff.pause_deadline", "handoff.repeated_commit", "handoff.resolved_by_fence",
 	"handoff.uncleared_hosts", "handoff.unknown_attempt",
+	"blockdev.late-reply", "client.outcome-before-stop", "client.outcome-before-replay", "client.outcome-local", "client.outcome-spans-segments",
+	"client.outcome-of-changed-payload", "client.outcome-of-other-boot", "client.outcome-of-other-configuration", "client.outcome-in-joint-configuration",
 	"handoff.abort_resume", "handoff.unrecorded_pause", "volume.hold_stopped_disk",
 	"client.recovery-zero-range", "controller.abandon_move", "controller.adopted_successor", "controller.promote_learner",
 	"engine.commit-lost", "replica.ballot-rejected", "replica.generation-discarded", "replica.owner-awaited", "replica.peer-seal-behind",
@@ -40,6 +42,7 @@ var requiredCounts = []string{
 	"crash.inflight.linked", "crash.inflight.batch-head-stored", "crash.inflight.batch-begun", "crash.inflight.unmark",
 	"crash.inflight.unmarked", "crash.inflight.used-index-stored", "crash.inflight.import",
 	"outcome.completed", "outcome.rolled_back", "outcome.refused", "outcome.cancelled", "outcome.abandoned",
+	"request.forwarded", "forwarding.fault-at-start", "forwarding.fault-at-send", "forwarding.fault-at-delivery",
 	"message.lost", "message.duplicated", "request.carried", "disk-recovery", "record.refused",
 }
 

@@ -35,6 +35,8 @@ type stream struct {
 	launched, acknowledged chan struct{}
 
 	isClosed, hasSentState bool
+	// onClose ends the forwarding of completions, and may be nil.
+	onClose func()
 }
 
 // dial is a migration.Dialer. Once State is sent, the stream stays open for the rest of the exchange.
@@ -53,10 +55,13 @@ func (a *agent) dial(ctx context.Context, command *nodepb.StartAttempt) (migrati
 		a.WaitForSignal(ctx, nil, task.NoTimeout)
 		return nil
 	}, func(error) {
-		if s.hasSentState {
-			w.Schedule(w.drawFaultDuration(), s.close)
-		} else {
+		switch {
+		case !s.hasSentState:
 			s.close()
+		case !w.faults.isSettling && w.DrawChance(0.3):
+			w.Schedule(w.drawFaultDuration(), s.close)
+		default:
+			s.destination.scheduleStep(func() { s.incoming.NotifyForwardingEnded(s.close) })
 		}
 	})
 	return s, nil
@@ -78,7 +83,11 @@ func (s *stream) close() {
 	w := s.world
 	s.isClosed = true
 	w.streams = slices.DeleteFunc(w.streams, func(other *stream) bool { return other == s })
-	s.source.Schedule(s.drawCloseDelay(), func() { s.source.machine.FailTransfer(s.attemptID, errStreamEnded) })
+	s.source.Schedule(s.drawCloseDelay(), func() {
+		if s.source.machine.FailTransfer(s.attemptID, errStreamEnded); s.onClose != nil {
+			s.onClose()
+		}
+	})
 	if s.incoming != nil {
 		s.failIncoming(errStreamEnded)
 	}
@@ -181,6 +190,27 @@ func (s *stream) SendState(state *handoff.Message, _ time.Duration) error {
 	s.hasSentState = true
 	s.world.reachPhase(phaseState)
 	s.flushChunks(func() { s.destination.handleMessage(s.source.host.name, state) })
+	return nil
+}
+
+// BeginCompletions implements migration.Link.
+func (s *stream) BeginCompletions(onClose func()) bool {
+	s.onClose = onClose
+	s.world.reachForwardingStep("start")
+	return !s.isClosed
+}
+
+// SendCompletions implements migration.Link. Unlike the real stream, it may repeat and reorder them.
+func (s *stream) SendCompletions(completions *handoff.Completions) error {
+	s.world.reachForwardingStep("send")
+	deliver := func() {
+		s.world.reachForwardingStep("delivery")
+		s.destination.Schedule(max(0, s.world.faults.completionReleaseTime-s.world.Now()), func() { s.incoming.AcceptCompletions(completions) })
+	}
+	if s.isClosed || !s.world.network.sendBetweenHosts(s.source.host.name, s.destination.host.name, deliver) {
+		s.close()
+		return errStreamEnded
+	}
 	return nil
 }
 

@@ -107,7 +107,7 @@ func (i *instance) resumeGuest(ctx context.Context) error {
 	steps := []func(){boot, g.resume, func() { g.scheduleDeviceStart(startDelay) }}
 	switch {
 	case !g.hasQEMUOrder() && g.DrawChance(0.5):
-	case g.hasQEMUOrder() && g.DrawChance(0.05):
+	case g.hasQEMUOrder() && g.workload == nil && g.DrawChance(0.05):
 		startDelay = g.DrawDuration(0, 500*time.Millisecond)
 	case g.hasQEMUOrder() && i.isAdopted:
 		steps = []func(){boot, g.stopWithDevice, g.backend.startDevice, g.resume}

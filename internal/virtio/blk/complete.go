@@ -10,6 +10,10 @@ import (
 func (r *run) finishOperations(finished []*vdisk.Request) {
 	if !r.isOpen() {
 		testhook.MarkBranch("blockdev.late-reply")
+		if testhook.IsMutated(testhook.CopyLateOutcome) {
+			copyLateOutcomes(finished)
+		}
+		r.keepOutcomes(finished...)
 		return
 	}
 	if r.finishAndComplete(finished) {
@@ -20,6 +24,7 @@ func (r *run) finishOperations(finished []*vdisk.Request) {
 // finishAndComplete returns true if the caller has become the dispatcher.
 func (r *run) finishAndComplete(finished []*vdisk.Request) bool {
 	defer r.device.unlockGuestMemory(r.device.lockGuestMemory())
+	defer r.keepIfInterrupted(finished)
 	for _, operation := range finished {
 		if !r.isOpen() {
 			return false
@@ -65,7 +70,7 @@ func (r *run) finishOperation(operation *vdisk.Request) {
 	}
 	r.dispatchedBytes -= req.getChargedBytes()
 	r.updateAccount()
-	req.releaseBuffers()
+	r.releaseIfWaiting(req)
 	r.finishRequest(req)
 }
 
@@ -151,5 +156,6 @@ func (r *run) retireRequest(req *request) {
 	}
 	r.pendingCount--
 	r.segmentCount -= len(req.chain.Segments)
+	r.releaseRetired(req)
 	r.freeRequest(req)
 }

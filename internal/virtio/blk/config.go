@@ -56,6 +56,9 @@ type Config struct {
 	OnFailure func(error)
 	// Account, if not nil, may lower MaxDispatchedBytes down to GuaranteedBytes.
 	Account *Account
+	// KeepOutcome, if not nil, gets the finished storage requests that a stop has kept from
+	// completing. It is called like OnFailure, possibly before Session.Stop.
+	KeepOutcome func(*vdisk.Request)
 	// MaxDispatchedBytes bounds the payload of the requests that are in storage.
 	// Further requests wait in the log. 0 selects DefaultMaxDispatchedBytes.
 	MaxDispatchedBytes uint64

@@ -115,7 +115,7 @@ func (d *Device) stopRun() {
 	for _, q := range r.queues {
 		d.bases[q.index] = q.ring.GetNextAvailableIndex()
 	}
-	d.callbacks = append(d.callbacks, r.session.Stop)
+	d.callbacks = append(d.callbacks, r.stopSession)
 }
 
 // GetBase returns the index of the first request that a queue had not taken

@@ -90,6 +90,7 @@ func (r *run) admitReplays() {
 			r.unsubmittedReplayCount++
 		}
 		r.admitRequest(req)
+		req.nameRequest(entry.counter)
 	}
 }
 
@@ -139,6 +140,7 @@ func (r *run) takeRequests(q *queue, maxCount int) {
 		r.nextCounter++
 		r.pendingCount++
 		r.admitRequest(req)
+		req.nameRequest(r.nextCounter - 1)
 	}
 }
 

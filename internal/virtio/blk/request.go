@@ -34,7 +34,9 @@ type request struct {
 	head                          uint16
 	status                        virtioblk.Status
 	isReplayed                    bool
+	acceptsOutcome                bool
 	writtenBytes                  uint32
+	counter                       uint64
 
 	// operations are the storage requests that carry out the request, and
 	// partialReads those that first fetch its partly covered blocks.
@@ -148,6 +150,7 @@ func (req *request) getChargedBytes() uint64 {
 
 func (req *request) newOperation(operation vdisk.Operation, first, end uint64) vdisk.Request {
 	storageRequest := vdisk.Request{Operation: operation, FirstBlock: first, BlockCount: uint32(end - first), Owner: req}
+	storageRequest.Counter, storageRequest.IsForwardable, storageRequest.AcceptsOutcome = req.counter, !req.isPartialWrite(), req.acceptsOutcome
 	if operation == vdisk.OperationWrite {
 		storageRequest.Data = buffer.Get(int(end-first) * vdisk.BlockBytes)
 	}

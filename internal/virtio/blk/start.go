@@ -73,6 +73,8 @@ type run struct {
 	// completable holds the requests that wait for nothing but their used element.
 	completable      []*request
 	spareCompletable []*request
+	// retainedReads are finished, wait for a write, and still have their data.
+	retainedReads []*request
 	// hasCompletedTwice limits the testhook.CompleteTwice mutation to one request.
 	hasCompletedTwice bool
 }
