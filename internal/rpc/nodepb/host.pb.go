@@ -487,6 +487,8 @@ type CopyReport struct {
 	IsHeld bool `protobuf:"varint,5,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
 	// From the first step of an incoming guest until is_held.
 	HoldNs int64 `protobuf:"varint,6,opt,name=hold_ns,json=holdNs,proto3" json:"hold_ns,omitempty"`
+	// With is_held: the replays that the source's outcomes have finished.
+	ForwardedCompletionCount uint64 `protobuf:"varint,25,opt,name=forwarded_completion_count,json=forwardedCompletionCount,proto3" json:"forwarded_completion_count,omitempty"`
 	// The open attempt of which this host is the source.
 	OutgoingAttemptId uint64          `protobuf:"fixed64,7,opt,name=outgoing_attempt_id,json=outgoingAttemptId,proto3" json:"outgoing_attempt_id,omitempty"`
 	OutgoingPhase     v1.HandoffPhase `protobuf:"varint,8,opt,name=outgoing_phase,json=outgoingPhase,proto3,enum=drainless.v1.HandoffPhase" json:"outgoing_phase,omitempty"`
@@ -583,6 +585,13 @@ func (x *CopyReport) GetIsHeld() bool {
 func (x *CopyReport) GetHoldNs() int64 {
 	if x != nil {
 		return x.HoldNs
+	}
+	return 0
+}
+
+func (x *CopyReport) GetForwardedCompletionCount() uint64 {
+	if x != nil {
+		return x.ForwardedCompletionCount
 	}
 	return 0
 }
@@ -1942,7 +1951,7 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\tBootCheck\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12+\n" +
 	"\x11remaining_process\x18\x02 \x01(\tR\x10remainingProcess\"\x0f\n" +
-	"\rHostHeartbeat\"\xf2\x05\n" +
+	"\rHostHeartbeat\"\xb0\x06\n" +
 	"\n" +
 	"CopyReport\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x12-\n" +
@@ -1951,7 +1960,8 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\n" +
 	"attempt_id\x18\x04 \x01(\x06R\tattemptId\x12\x17\n" +
 	"\ais_held\x18\x05 \x01(\bR\x06isHeld\x12\x17\n" +
-	"\ahold_ns\x18\x06 \x01(\x03R\x06holdNs\x12.\n" +
+	"\ahold_ns\x18\x06 \x01(\x03R\x06holdNs\x12<\n" +
+	"\x1aforwarded_completion_count\x18\x19 \x01(\x04R\x18forwardedCompletionCount\x12.\n" +
 	"\x13outgoing_attempt_id\x18\a \x01(\x06R\x11outgoingAttemptId\x12A\n" +
 	"\x0eoutgoing_phase\x18\b \x01(\x0e2\x1a.drainless.v1.HandoffPhaseR\routgoingPhase\x12.\n" +
 	"\x13outgoing_sent_bytes\x18\t \x01(\x04R\x11outgoingSentBytes\x12\x16\n" +
