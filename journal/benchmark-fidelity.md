@@ -44,4 +44,5 @@ waiting. With several attempts open, the Nth is the Nth to start. The gain on se
 | No new socket in the best of ten pauses | In each of ten pauses that are shorter than the retry interval. |
 | `TestDowntime` only logged | `TestGuestGapIsIndependentOfStorageLatency`, with plain QEMU as its control. |
 | 02107fd skipped attempts whose barrier a failover forgot | Their barrier is inferred from their start times. |
+| babd35f ended slow routes before the reads that follow a store rollback | The disk is also read before they end. The wait stays, since it only keeps the next fault from losing a second replica. |
 | 2b72ea9 checked descriptors 3 to 9 only | All are checked. Its other changes follow from the guest's new parent process. |

@@ -73,3 +73,36 @@ that cause at one minute.
 
 One later run stalled in that leg before its first result, and was interrupted before its 3-minute timeout could name the
 wait. Only one QEMU reported the signal, which suggests the boot. The cause is unknown, and a failure now prints the console.
+
+## The last figures of `TestDowntime`
+
+`make bench-database` has replaced that test. The guest has 8 vCPUs and writes 4 KiB blocks at 8 x 128, capped at 2,400
+per second. Plain QEMU has the same machine, `virtio-blk` on `null-co`, a Unix socket and the same rising `downtime-limit`.
+
+**Downtime** lasts from the source's `STOP` event to the destination's `RESUME` event. It omits the stop and the start of
+the queues, about 3 ms each. The **gap** is between the last and the first byte of a heartbeat that the guest writes to a
+serial port every 2 ms, timed outside the guest. A cell has the median of 7 migrations in each run, then the maximum, in
+milliseconds. No attempt rolled back.
+
+| | Storage | Requests carried | Downtime, 10 CPUs | Downtime, 4 CPUs | Guest's gap, 4 CPUs |
+|---|---|---|---|---|---|
+| drainless | idle disk | 0 | 21, 24, 20; 56 | 26; 29 | 72; 85 |
+| drainless | no latency | 0 | 34, 45, 44; 78 | 43; 44 | 139; 167 |
+| drainless | 50 ms | about 120 | 29, 28, 33; 61 | 36; 41 | 145; 168 |
+| drainless | 500 ms | 1,024 | 22, 22, 21; 42 | 28; 33 | 74; 99 |
+| drainless | 2 s | 1,024 | 23, 21, 19; 27 | 28; 34 | 80; 89 |
+| plain QEMU | idle disk | | 18, 18; 27 | 20; 21 | 57; 85 |
+| plain QEMU | no latency | drained | 24, 30; 32 | 29; 36 | 70; 108 |
+| plain QEMU | 500 ms | drained | 864, 877; 902 | 879; 1,021 | 954; 1,083 |
+
+The 4-CPU run is the one above. The 10-CPU runs are three at once on an otherwise idle 32-core AMD EPYC VM, at commit
+`ab015c7`. In the first of them plain QEMU stalled before any result, for an unknown reason.
+
+| Target | Outcome |
+|---|---|
+| Flat from 0 to 2 s of latency | It does not rise with latency or with the requests carried. It is 12 to 25 ms higher on the fastest storage, where the guest dirties the most memory. |
+| Within 10 ms of plain QEMU's idle downtime | Met with an idle disk and at 500 ms and 2 s: 2 to 8 ms above. **Missed on fast storage:** 10 to 16 ms above at 50 ms, and 23 to 27 ms with no latency. That load costs plain QEMU itself 6 to 12 ms. |
+| At least 20 times shorter than draining at 500 ms | Met: 32 to 43 times. |
+
+Of an idle downtime of 18 ms, 10 ms is QEMU loading device state, 5 ms its last bitmap sync, and under 2 ms the exchange
+between the agents with `cont`. Under TCG the sync takes about 15 µs more for each dirty page.

@@ -183,7 +183,9 @@ func (w *world) settleCluster(isFinal bool) {
 	}
 	if f.hasStoreRollback {
 		// A slow route can keep the only witness from the node. Until it gets
-		// there, the replica is lost although it votes.
+		// there, the replica is lost although it votes. Reads must be right meanwhile.
+		w.waitUntilSettled()
+		w.readDisk()
 		w.RunUntil(w.network.getSlowRouteEndTime()-w.Now(), w.hasFailed)
 	}
 	w.waitUntilSettled()

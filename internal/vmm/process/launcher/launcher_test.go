@@ -33,7 +33,8 @@ func runScript(t *testing.T, directory, script string) string {
 func TestProcessGetsItsCommandAndNoOtherDescriptor(t *testing.T) {
 	directory := t.TempDir()
 	require.Equal(t, "a b "+directory, runScript(t, directory, `echo "$VALUE" "$PWD" $GOMAXPROCS`))
-	require.Equal(t, "7", runScript(t, "", "for n in 3 4 5 6 7 8 9; do [ -e /proc/$$/fd/$n ] && echo $n; done"))
+	// The test of -e omits the descriptor with which the shell has listed the directory.
+	require.Equal(t, "0\n1\n2\n7", runScript(t, "", "for path in /proc/self/fd/*; do [ -e $path ] && echo ${path##*/}; done"))
 }
 
 func TestProcessLeadsASessionAndIsReaped(t *testing.T) {
