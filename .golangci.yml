@@ -33,6 +33,7 @@ linters:
           list-mode: lax
           allow:
             - drainless/internal/platform/clock
+            - drainless/internal/platform/stats
             - drainless/internal/testing/history
           deny:
             - pkg: drainless/
