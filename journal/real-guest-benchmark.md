@@ -14,6 +14,9 @@ serving 5 s after `vm create`. The heartbeat is a datagram, so the gap includes 
 The guest first reported its own IOPS, and showed 1,030 where 1,024 requests at 2 s allow 512: it had counted the moments
 after the latency was lifted. Each heartbeat now carries the count.
 
+On an overloaded machine, a run showed no timeout and no latency at all: its clients were 8 s behind, and were stopped
+before they reached the measured interval. Requests that were due and never sent now count.
+
 `TCP_INFO` showed no retransmission timeout for plain QEMU, although each of its three migrations took a request past
 200 ms. It did show 30 retransmissions, presumably tail loss probes, which wait about 200 ms for a lone segment. The
 report has both counts.

@@ -93,6 +93,21 @@ type recording struct {
 	completedCounts []uint64
 }
 
+// addBacklog adds the requests that clients with a rate had not yet sent at stopTime, each with
+// its wait until then. Otherwise a guest that is far behind would seem to have no timeout.
+func (recorded *recording) addBacklog(rate float64, stopTime time.Time) {
+	if len(recorded.requests) == 0 {
+		return
+	}
+	last, intervalNs := slices.MaxFunc(recorded.requests, compareStarts), int64(float64(time.Second)/rate)
+	if last.duration <= clientTimeout {
+		return
+	}
+	for dueNs := last.startUnixNs + intervalNs; dueNs < stopTime.UnixNano(); dueNs += intervalNs {
+		recorded.requests = append(recorded.requests, sample{dueNs, time.Duration(stopTime.UnixNano() - dueNs)})
+	}
+}
+
 // Frequencies counts durations, each rounded up to three significant digits.
 type Frequencies map[time.Duration]uint64
 

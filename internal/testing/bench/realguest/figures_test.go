@@ -40,6 +40,13 @@ func TestEachSlowRequestCountsInOneWindow(t *testing.T) {
 	require.Len(t, ListControlWindows(Interval{getTime(0), getTime(9000)}), 3)
 }
 
+func TestUnsentRequestsCountAsSlow(t *testing.T) {
+	recorded := recording{requests: []sample{newSample(0, 8*time.Second)}}
+	recorded.addBacklog(10, getTime(8000))
+	measured := Interval{getTime(1000), getTime(7000)}
+	require.Equal(t, Counts{TimeoutCount: 2, SlowClientRequestCount: 60}, recorded.evaluate(measured, ListControlWindows(measured)).Counts)
+}
+
 func TestParseTransactionLog(t *testing.T) {
 	transactions, err := parseTransactionLog("3 1 2000 0 1000 5000 70\n")
 	require.NoError(t, err)

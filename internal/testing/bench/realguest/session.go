@@ -75,9 +75,10 @@ type workload interface {
 // Session is the run of one guest. Prepare, Start and Finish are called in that order,
 // and each has no further effect once it has succeeded. It is safe for concurrent use.
 type Session struct {
-	workload workload
-	lifetime context.Context
-	cancel   context.CancelFunc
+	workload    workload
+	requestRate float64
+	lifetime    context.Context
+	cancel      context.CancelFunc
 
 	mutex                 sync.Mutex
 	isPrepared, isStarted bool
@@ -86,7 +87,7 @@ type Session struct {
 
 // NewSession returns a Session that the caller must close.
 func NewSession(config Config) *Session {
-	session := &Session{workload: &echoWorkload{Config: config}}
+	session := &Session{workload: &echoWorkload{Config: config}, requestRate: config.Group.Client.RequestRate}
 	if config.Group.Client.Script != "" {
 		session.workload = &databaseWorkload{Config: config}
 	}
@@ -127,10 +128,12 @@ func (session *Session) Finish(ctx context.Context, measured Interval, windows [
 		return nil, errNotStarted
 	}
 	if session.result == nil {
+		stopTime := time.Now()
 		recorded, checks, err := session.workload.finish(ctx)
 		if err != nil {
 			return nil, err
 		}
+		recorded.addBacklog(session.requestRate, stopTime)
 		session.result = &Result{checks, recorded.evaluate(measured, windows)}
 	}
 	return session.result, nil
