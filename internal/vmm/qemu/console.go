@@ -42,7 +42,7 @@ func openConsoleLog(path string) (*consoleLog, error) {
 	header, text, _ := bytes.Cut(contents, []byte("\n"))
 	var formatVersion int
 	if _, err := fmt.Sscanf(string(header)+"\n", consoleHeaderFormat, &formatVersion, &l.endOffset); err != nil {
-		return nil, fmt.Errorf("parse %s: %w", path, err)
+		return &consoleLog{path: path}, nil //nolint:nilerr // A damaged log must not prevent an adoption.
 	}
 	if formatVersion != consoleFormatVersion {
 		return nil, fmt.Errorf("%s has format version %d, expected %d", path, formatVersion, consoleFormatVersion)

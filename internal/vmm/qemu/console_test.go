@@ -32,6 +32,10 @@ func TestConsoleLogKeepsABoundedTailAcrossAgents(t *testing.T) {
 	text, _ = log.getTail(0)
 	require.Equal(t, "later", string(text))
 
+	require.NoError(t, os.Truncate(path, 5))
+	_, err = openConsoleLog(path)
+	require.NoError(t, err)
+
 	require.NoError(t, os.WriteFile(path, []byte("drainless console 2 end 0\n"), 0o600))
 	_, err = openConsoleLog(path)
 	require.ErrorContains(t, err, "format version 2, expected 1")
