@@ -112,7 +112,7 @@ func (c *Core) SetStoreMaintenance(request *apiv1.SetStoreMaintenanceRequest) (q
 	return c.changeStore(request.RequestId, request.Name, func(s *segments.Store) error {
 		if duration > 0 && s.IsConnected() && !request.Force {
 			isRebooting := func(other *segments.Store) bool {
-				return storageEnvironment{c}.IsMachineUnderMaintenance(other.MachineId)
+				return storageEnvironment{c}.IsMachineUnderMaintenance(other.Origin)
 			}
 			if cause := c.storage.FindOutageCause(s, isRebooting); cause != "" {
 				return errors.New(cause)

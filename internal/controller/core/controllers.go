@@ -8,6 +8,8 @@ import (
 	"github.com/tidwall/btree"
 
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/origin"
 )
 
 // controllerState is the part of Core that knows the controllers.
@@ -24,14 +26,14 @@ func (c *Core) loadControllers(records []record.Record) {
 }
 
 // RegisterController remembers where a controller runs.
-func (c *Core) RegisterController(name, address, machineID string) {
+func (c *Core) RegisterController(name, address string, machine *nodepb.Origin) {
 	known, _ := c.controllers.Get(name)
 	if known == nil {
 		known = &record.Controller{Name: name}
 		c.controllers.Set(name, known)
 	}
-	if known.Address != address || known.MachineId != machineID {
-		known.Address, known.MachineId = address, machineID
+	if known.Address != address || known.MachineId != machine.GetMachineId() || !slices.Equal(known.HardwareIds, machine.GetHardwareIds()) {
+		known.Address, known.MachineId, known.HardwareIds = address, machine.GetMachineId(), machine.GetHardwareIds()
 		c.save(known)
 	}
 }
@@ -62,15 +64,15 @@ func (c *Core) queueCordonedHosts() {
 	}
 }
 
-func (c *Core) getControllerMachineID(name string) string {
+func (c *Core) getControllerMachine(name string) *nodepb.Origin {
 	known, _ := c.controllers.Get(name)
-	return known.GetMachineId()
+	return &nodepb.Origin{MachineId: known.GetMachineId(), HardwareIds: known.GetHardwareIds()}
 }
 
-// listControllersOnMachine returns the names of the controllers that last ran on machineID.
-func (c *Core) listControllersOnMachine(machineID string) []string {
+// listControllersOnMachine returns the names of the controllers that last ran on machine.
+func (c *Core) listControllersOnMachine(machine *nodepb.Origin) []string {
 	return slices.DeleteFunc(c.controllers.Keys(), func(name string) bool {
-		return machineID == "" || c.getControllerMachineID(name) != machineID
+		return !origin.IsSameMachine(machine, c.getControllerMachine(name))
 	})
 }
 

@@ -3,6 +3,9 @@ package core_test
 import (
 	"slices"
 	"testing"
+	"time"
+
+	"drainless/internal/rpc/nodepb"
 
 	"github.com/stretchr/testify/require"
 )
@@ -25,9 +28,31 @@ func TestControllerMayStopOnlyIfTheOthersCanLead(t *testing.T) {
 		c.config.EtcdMembers, c.term = test.etcdMembers, nil
 		c.startController()
 		for _, controller := range all {
-			c.term.core.RegisterController(controller, controller+":1", controller)
+			c.term.core.RegisterController(controller, controller+":1", &nodepb.Origin{MachineId: controller})
 			c.term.core.SetControllerHealth(controller, slices.Contains(test.healthy, controller))
 		}
 		require.Regexp(t, test.cause, c.term.core.FindControllerOutageCause("a", test.down...), name)
 	}
+}
+
+func TestClonesOfOneImageAreToldApartByTheirNetworkCards(t *testing.T) {
+	c := newCluster(t, 1, 4, 3)
+	for index, h := range c.hosts {
+		h.Origin = &nodepb.Origin{MachineId: "image", HardwareIds: []string{h.Name}}
+		h.Reboot(0)
+		if index < len(c.stores) {
+			c.stores[index].Origin = h.Origin
+			c.disconnectStore(c.stores[index])
+		}
+	}
+	c.sleep(2 * time.Second)
+	c.createDisks(1)
+	var safeNames []string
+	for _, h := range c.hosts {
+		c.drainHosts(1, h.Name)
+		if c.sleep(time.Second); c.getHost(h.Name).IsSafeToReboot {
+			safeNames = append(safeNames, h.Name)
+		}
+	}
+	require.Equal(t, []string{"host-0", "host-3"}, safeNames)
 }

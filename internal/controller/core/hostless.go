@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"drainless/internal/controller/record"
-	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/origin"
 )
 
 // A machine that runs a store node or a controller and no agent is in a wave as a hostless
@@ -54,10 +54,10 @@ func (c *Core) refreshHostless(h *host) {
 	var isConnected bool
 	bootID := h.BootId
 	if s, _ := c.storage.GetStores().Get(h.Name); s != nil {
-		h.Origin, h.FailureDomain = &nodepb.Origin{MachineId: s.MachineId}, s.FailureDomain
+		h.Origin, h.FailureDomain = s.Origin, s.FailureDomain
 		isConnected, bootID = s.IsConnected(), s.Position.GetIncarnation()+s.Position.GetBootCount()
 	} else if known, _ := c.controllers.Get(h.Name); known != nil {
-		h.Origin = &nodepb.Origin{MachineId: known.MachineId}
+		h.Origin = c.getControllerMachine(h.Name)
 		isConnected, bootID = c.healthyControllers.Contains(h.Name), known.ProcessId
 	}
 	c.indexMachine(h)
@@ -116,22 +116,17 @@ func (c *Core) findMachines(names []string) ([]*host, error) {
 
 // checkHostless refuses a wave in which a node's reboot would stop a host, or another member.
 func (c *Core) checkHostless(machines []*host) error {
-	names := map[string]string{}
-	for _, h := range machines {
+	for index, h := range machines {
 		if !h.isHostless {
 			continue
 		}
-		if h.machineKey == "" {
+		if h.getMachineID() == "" {
 			return newStateError("%s has reported no machine id; upgrade it first", h.Name)
 		}
-		other := names[h.machineKey]
-		for _, neighbor := range c.hostsByMachine[h.machineKey] {
-			if neighbor != h && neighbor.occupiesMachine() {
-				other = neighbor.Name
+		for _, other := range c.hostsByMachine[h.getMachineID()] {
+			if other != h && origin.IsSameMachine(h.Origin, other.Origin) && (other.occupiesMachine() || slices.Contains(machines[:index], other)) {
+				return newStateError("%s shares its machine with %s; a wave over %s alone covers both", h.Name, other.Name, other.Name)
 			}
-		}
-		if names[h.machineKey] = h.Name; other != "" {
-			return newStateError("%s shares its machine with %s; a wave over %s alone covers both", h.Name, other, other)
 		}
 	}
 	return nil

@@ -40,8 +40,8 @@ type hostSchedule struct {
 	// incomingSlotCount counts the attempts to it that occupy a slot, and limitedVMs wait for one to end.
 	incomingSlotCount int
 	limitedVMs        []*vm
-	// machineKey is where hostsByMachine has it, and machineCheckTime is when its machine is checked again.
-	machineKey       string
+	// machineKeys are where hostsByMachine has it, and machineCheckTime is when its machine is checked again.
+	machineKeys      []string
 	machineCheckTime time.Time
 	// hookReportTime is when a runner last reported its hook, or zero if none has in this term.
 	hookReportTime time.Time

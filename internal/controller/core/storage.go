@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -9,6 +10,7 @@ import (
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/origin"
 	"drainless/internal/rpc/pki"
 )
 
@@ -46,9 +48,11 @@ func (c *Core) HandleStoreHeartbeat(name string, heartbeat *nodepb.StoreHeartbea
 	c.storage.HandleHeartbeat(name, heartbeat)
 }
 
-// listStoresOnMachine returns the names of the store nodes that last ran on machineID.
-func (c *Core) listStoresOnMachine(machineID string) []string {
-	return c.storage.ListStoresOnMachine(machineID)
+// listStoresOnMachine returns the names of the store nodes that last ran on machine.
+func (c *Core) listStoresOnMachine(machine *nodepb.Origin) []string {
+	return slices.DeleteFunc(slices.Clone(c.storage.ListStoresOnMachine(machine.GetMachineId())), func(name string) bool {
+		return !origin.IsSameMachine(machine, c.getStoreMachine(name))
+	})
 }
 
 // findStoreOutageCause returns why store node name may not stop while those for which
@@ -92,8 +96,8 @@ func (e storageEnvironment) HasJointConfigurations() bool {
 	return e.c.isFeatureEnabled(feature.JointConfigurations)
 }
 
-func (e storageEnvironment) IsMachineUnderMaintenance(machineID string) bool {
-	return machineID != "" && e.c.isMachineUnderMaintenance(machineID)
+func (e storageEnvironment) IsMachineUnderMaintenance(machine *nodepb.Origin) bool {
+	return e.c.isMachineUnderMaintenance(machine)
 }
 
 func (e storageEnvironment) RecordRefusal(name, cause string) {

@@ -51,7 +51,7 @@ func (l *Leader) registerLink(link *gatewayLink, batch *relay.Batch) error {
 	}
 	l.links[link] = struct{}{}
 	clear(l.movedHosts)
-	l.core.RegisterController(link.controller, batch.Address, batch.Origin.GetMachineId())
+	l.core.RegisterController(link.controller, batch.Address, batch.Origin)
 	l.core.SetControllerProcess(link.controller, batch.ProcessId)
 	l.core.ConnectController(link.controller, batch.Features)
 	l.updateControllerHealth(link.controller)

@@ -228,11 +228,12 @@ func (x *Tombstone) GetCreateUnixNs() int64 {
 }
 
 type Controller struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Address   string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	MachineId string                 `protobuf:"bytes,3,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
-	ProcessId uint64                 `protobuf:"fixed64,14,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address     string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	MachineId   string                 `protobuf:"bytes,3,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
+	HardwareIds []string               `protobuf:"bytes,4,rep,name=hardware_ids,json=hardwareIds,proto3" json:"hardware_ids,omitempty"`
+	ProcessId   uint64                 `protobuf:"fixed64,14,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// From its last link to a leader.
 	Features      []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -288,6 +289,13 @@ func (x *Controller) GetMachineId() string {
 		return x.MachineId
 	}
 	return ""
+}
+
+func (x *Controller) GetHardwareIds() []string {
+	if x != nil {
+		return x.HardwareIds
+	}
+	return nil
 }
 
 func (x *Controller) GetProcessId() uint64 {
@@ -369,13 +377,14 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\x0ecreate_unix_ns\x18\x03 \x01(\x03R\fcreateUnixNs\"A\n" +
 	"\tTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12$\n" +
-	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\"\x94\x01\n" +
+	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\"\xb7\x01\n" +
 	"\n" +
 	"Controller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"machine_id\x18\x03 \x01(\tR\tmachineId\x12\x1d\n" +
+	"machine_id\x18\x03 \x01(\tR\tmachineId\x12!\n" +
+	"\fhardware_ids\x18\x04 \x03(\tR\vhardwareIds\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x0e \x01(\x06R\tprocessId\x12\x1a\n" +
 	"\bfeatures\x18\x0f \x03(\tR\bfeatures\"\x1d\n" +

@@ -97,14 +97,22 @@ func readValue(path string) string {
 	return string(bytes.TrimSpace(contents))
 }
 
+// IsSameMachine is false for a nil origin. One common network card suffices, since a card can be replaced or lack its driver.
+func IsSameMachine(a, b *nodepb.Origin) bool {
+	return a.GetMachineId() != "" && a.MachineId == b.GetMachineId() && !isClone(a, b)
+}
+
+func isClone(a, b *nodepb.Origin) bool {
+	isCommon := func(id string) bool { return slices.Contains(a.HardwareIds, id) }
+	return len(a.GetHardwareIds()) > 0 && len(b.GetHardwareIds()) > 0 && !slices.ContainsFunc(b.HardwareIds, isCommon)
+}
+
 // CompareMachines says how the machine of current differs from that of recorded, or returns "".
-// One common network card suffices, since a card can be replaced or lack its driver.
 func CompareMachines(recorded, current *nodepb.Origin) string {
-	isCommon := func(id string) bool { return slices.Contains(recorded.GetHardwareIds(), id) }
 	switch {
 	case recorded.GetMachineId() != current.GetMachineId():
 		return fmt.Sprintf("on machine %q instead of %q", current.GetMachineId(), recorded.GetMachineId())
-	case len(recorded.GetHardwareIds()) > 0 && len(current.GetHardwareIds()) > 0 && !slices.ContainsFunc(current.HardwareIds, isCommon):
+	case isClone(recorded, current):
 		return fmt.Sprintf("on a clone of machine %q, with the network cards %v instead of %v", recorded.MachineId, current.HardwareIds, recorded.HardwareIds)
 	}
 	return ""

@@ -23,6 +23,7 @@ type Host struct {
 	MemoryBytes   uint64
 	CPUCount      uint32
 	Labels        map[string]string
+	Origin        *nodepb.Origin
 	// IsIsolated drops every message to and from other hosts.
 	IsIsolated bool
 	// FailsLaunches makes every new copy fail.
@@ -150,7 +151,7 @@ func (h *Host) FindDependent() error {
 // Connect replaces the host's connection and sends a Hello on it.
 func (h *Host) Connect(link *Link[nodepb.HostMessage]) {
 	h.link = link
-	hello := &nodepb.HostHello{Features: feature.ListNames(), BootId: h.bootID, HandoffAddress: h.Name + ":1", MemoryBytes: h.MemoryBytes, CpuCount: h.CPUCount, FailureDomain: h.FailureDomain, Labels: h.Labels}
+	hello := &nodepb.HostHello{Features: feature.ListNames(), BootId: h.bootID, HandoffAddress: h.Name + ":1", MemoryBytes: h.MemoryBytes, CpuCount: h.CPUCount, FailureDomain: h.FailureDomain, Labels: h.Labels, Origin: h.Origin}
 	for _, v := range h.vms.Values() {
 		v.machine.AddToHello(hello)
 	}

@@ -93,7 +93,7 @@ func (m *Manager) isInMaintenance(s *Store) bool {
 }
 
 func (m *Manager) isOutagePlanned(s *Store) bool {
-	return m.isInMaintenance(s) || m.config.IsMachineUnderMaintenance(s.MachineId)
+	return m.isInMaintenance(s) || m.config.IsMachineUnderMaintenance(s.Origin)
 }
 
 func (m *Manager) noteSessionStart(s *Store) {

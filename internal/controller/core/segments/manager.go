@@ -44,7 +44,7 @@ type Environment interface {
 	IsDiskDeleted(diskID uint64) bool
 	// HasJointConfigurations reports whether every live node supports learners and Paxos.
 	HasJointConfigurations() bool
-	IsMachineUnderMaintenance(machineID string) bool
+	IsMachineUnderMaintenance(machine *nodepb.Origin) bool
 	// RecordRefusal logs why a process under a store's name is refused, and shows it in the cluster's status.
 	RecordRefusal(name, cause string)
 }

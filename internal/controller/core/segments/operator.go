@@ -157,7 +157,7 @@ func (m *Manager) describeStalledRemoval(s *Store) string {
 	r := s.replicas[0]
 	first, second := r.group.getPeers(int(r.index))
 	return "cannot be emptied now: " + cmp.Or(m.findRemovalObstacle(s), first.describeProblem(), second.describeProblem(),
-		fmt.Sprintf("no other store node can take the %d bytes of segment %d of disk %q", r.group.estimateLiveBytes(), r.group.index, r.group.disk.Name))
+		fmt.Sprintf("no other store node can take the %d bytes of segment %d of disk %q; it needs a healthy one with space that is not in maintenance", r.group.estimateLiveBytes(), r.group.index, r.group.disk.Name))
 }
 
 func (s *Store) getState() apiv1.StoreState {
