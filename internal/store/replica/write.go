@@ -14,7 +14,7 @@ type writeBatch struct {
 	checksums []uint32
 }
 
-func (b *writeBatch) addRequest(request *wire.Message, s *segment) {
+func (b *writeBatch) addRequest(request *wire.Message) {
 	write := engine.Write{
 		Version:    vdisk.Version{Epoch: request.Epoch, Sequence: request.Sequence},
 		FirstBlock: request.FirstBlock, BlockCount: request.BlockCount,
@@ -46,7 +46,7 @@ func (h *handler) storeWrites(run []wire.Message, s *segment) {
 	defer batch.reset()
 	for index := range run {
 		if run[index].Kind.IsWrite() {
-			batch.addRequest(&run[index], s)
+			batch.addRequest(&run[index])
 		}
 	}
 	for next := 0; next < len(batch.writes); {
