@@ -26,11 +26,15 @@ static int bind_socket(int type) {
   return descriptor;
 }
 
-static void echo_datagram(int descriptor) {
-  struct sockaddr_in sender;
-  socklen_t sender_bytes = sizeof sender;
-  ssize_t byte_count = recvfrom(descriptor, buffer, sizeof buffer, MSG_DONTWAIT, (struct sockaddr *)&sender, &sender_bytes);
-  if (byte_count >= 0) sendto(descriptor, buffer, byte_count, 0, (struct sockaddr *)&sender, sender_bytes);
+// With one datagram per call, a busy guest would serve only its many connections.
+static void echo_datagrams(int descriptor) {
+  for (int count = 0; count < MAX_EVENT_COUNT; count++) {
+    struct sockaddr_in sender;
+    socklen_t sender_bytes = sizeof sender;
+    ssize_t byte_count = recvfrom(descriptor, buffer, sizeof buffer, MSG_DONTWAIT, (struct sockaddr *)&sender, &sender_bytes);
+    if (byte_count < 0) return;
+    sendto(descriptor, buffer, byte_count, 0, (struct sockaddr *)&sender, sender_bytes);
+  }
 }
 
 static void echo_stream(int descriptor) {
@@ -52,7 +56,7 @@ int main(void) {
     for (int index = 0; index < event_count; index++) {
       int descriptor = events[index].data.fd;
       if (descriptor == listener) watch_socket(poller, accept(listener, NULL, NULL));
-      else if (descriptor == datagrams) echo_datagram(descriptor);
+      else if (descriptor == datagrams) echo_datagrams(descriptor);
       else echo_stream(descriptor);
     }
   }
