@@ -29,7 +29,8 @@ A packet socket is the obvious mirror, but needs `CAP_NET_RAW`. A second tap wit
 
 - **Single datagrams, in three runs, just after an agent restart.** The guess was the `stop` and `cont` that restart the disks, and a mirror was built around them. The loss stayed, and 200 such pairs lost nothing. Each loss was at the first mirror of a tap: adding a `clsact` qdisc deactivates the device for a moment. A tap now gets the qdisc before its guest runs, and the extra mirror is deleted.
 - **The guest's first replies**, two datagrams, with a program that connected the tap only at `activate`. No forwarding can help a port that is closed while the guest runs. For switches that open a port on RARP, the destination now announces before `cont`, at the cost of one monitor round trip in the pause.
-- **One datagram in 120 migrations of the benchmark**, whose TCP and UDP clients send at the same instants. The mirror was on the `clsact` egress hook, where two CPUs can pass in one order and reach the tap in the other, so the counter can point at the wrong frame. Eight concurrent senders reproduced the different orders at once. The mirror is now a filter of an HTB root qdisc, which classifies and queues under one lock. A wider margin was the alternative, but it repeats more frames and has no safe width.
+- **One datagram in 120 migrations of the benchmark**, whose TCP and UDP clients send at the same instants. The mirror was on the `clsact` egress hook, where two CPUs can pass in one order and reach the tap in the other, so the counter can point at the wrong frame. Eight concurrent senders reproduced the different orders at once. The mirror is now a filter of an HTB root qdisc, which classifies and queues under one lock. A wider margin was the alternative, but it repeats more frames and has no safe width. Afterwards 140 migrations at 20 IOPS lost none of 253,000 datagrams, and had no retransmission timeout.
+- **A fifth of all datagrams**, in two runs at 500 IOPS and a load average of 150, with the guest two minutes behind its TCP clients. The agents counted 25 drops. The likely cause, not confirmed, is the guest's socket buffer: the echo server read one datagram per 32 TCP requests. It now reads them in batches.
 - **Late frames.** When the source's bridge hears the announcement before a sender does, that sender's frames arrive on the port to which the bridge would send them, and are dropped. This was found by reasoning about VXLAN, and reproduced with hand-ordered frames in `test/network`. The source pins the address to the old tap until a second after the announcement.
 
 Two more were avoided without being measured. QEMU announces a guest as soon as it has loaded it, before Commit, so its own announcements are off and the agent asks for each one. And a paused destination reads one frame ahead, before it knows the guest's header size, so a placeholder goes first.
