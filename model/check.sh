@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Verifies handoff.pml, and that each variant without one rule violates a
-# property. With --large it also runs a search that needs minutes and 6 GiB.
+# Verifies handoff.pml and forwarding.pml, and that each variant without one rule
+# violates a property. With --large it also runs a search that needs minutes and 6 GiB.
 set -euo pipefail
 
 if [[ $# -gt 1 || ($# -eq 1 && $1 != --large) ]]; then
@@ -12,16 +12,17 @@ model_directory=$(cd "$(dirname "$0")" && pwd)
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 
-# run_search EXPECTED OPTIONS... searches the model with the preprocessor
-# OPTIONS. EXPECTED is "verified", or a pattern for the assertion that must fail.
+# run_search EXPECTED OPTIONS... searches handoff.pml, or forwarding.pml with -DFORWARDING, with
+# the preprocessor OPTIONS. EXPECTED is "verified", or a pattern for the assertion that must fail.
 run_search() {
-  local expected=$1 directory result optimization=-O0
+  local expected=$1 directory result optimization=-O0 model=handoff.pml
   shift
+  if [[ $1 == -DFORWARDING ]]; then model=forwarding.pml; fi
   if [[ $expected == verified ]]; then optimization=-O2; fi
   directory=$(mktemp -d "$work_directory/search.XXXXXX")
   cp "$model_directory"/*.pml "$directory"
   (
-    cd "$directory" && spin "$@" -a handoff.pml &&
+    cd "$directory" && spin "$@" -a "$model" &&
       gcc "$optimization" -w -DSAFETY -DNOREDUCE -DNOFAIR -DMEMLIM=16384 -o pan pan.c && ./pan -E -n -w22
   ) >"$directory/output" 2>&1 || true
   result=$(sed -n 's/^pan:1: assertion violated \([a-z_]*\).*/\1/p' "$directory/output")
@@ -58,5 +59,11 @@ no_paused_vm -DRUNNING_BEFORE_RESUME
 no_paused_vm -DFORGET_OUTCOME
 witness_is_unreachable -DWITNESS_TWO_HANDOFFS
 witness_is_unreachable -DWITNESS_COLD_START
+verified -DFORWARDING
+read_is_current -DFORWARDING -DWITHOUT_QUORUM
+read_is_current -DFORWARDING -DOVERLAPPING_WRITE
+read_is_current -DFORWARDING -DAFTER_OVERLAP_ENDS
+read_is_current -DFORWARDING -DCHANGED_BYTES
+read_is_current -DFORWARDING -DBEFORE_VERSION
 SEARCHES
 } | xargs -L 1 -P "$(nproc)" bash -c 'run_search "$@"' run_search

@@ -77,6 +77,8 @@ func (report *Report) countAttempts(attempts []attempt, vms []scenario.VM) {
 		measured := current.GetResult().GetMetrics()
 		sentBytes := max(measured.GetSentBytes(), current.SentBytes)
 		counts.BytesSent += sentBytes
+		counts.CarriedRequestCount += uint64(measured.GetCarriedRequestCount())
+		counts.ForwardedCompletionCount += current.ForwardedCompletionCount
 		counts.ForwardedFrameCount += measured.GetForwardedFrameCount()
 		counts.DroppedFrameCount += measured.GetDroppedFrameCount()
 		if vmBytes := memoryBytes[current.VmName]; vmBytes > 0 {

@@ -91,20 +91,22 @@ type HostCounts struct {
 
 // HandoffCounts counts attempts. InDoubt and Exempt overlap the outcomes.
 type HandoffCounts struct {
-	Attempted           int     `json:"attempted"`
-	Completed           int     `json:"completed"`
-	RolledBack          int     `json:"rolled_back"`
-	Refused             int     `json:"refused"`
-	Cancelled           int     `json:"cancelled"`
-	Abandoned           int     `json:"abandoned"`
-	InDoubt             int     `json:"in_doubt"`
-	Exempt              int     `json:"exempt"`
-	PeakOpen            int     `json:"peak_open"`
-	PeakPaused          int     `json:"peak_paused"`
-	PerMinute           float64 `json:"per_minute"`
-	BytesSent           uint64  `json:"bytes_sent"`
-	ForwardedFrameCount uint64  `json:"frames_forwarded"`
-	DroppedFrameCount   uint64  `json:"frames_dropped"`
+	Attempted                int     `json:"attempted"`
+	Completed                int     `json:"completed"`
+	RolledBack               int     `json:"rolled_back"`
+	Refused                  int     `json:"refused"`
+	Cancelled                int     `json:"cancelled"`
+	Abandoned                int     `json:"abandoned"`
+	InDoubt                  int     `json:"in_doubt"`
+	Exempt                   int     `json:"exempt"`
+	PeakOpen                 int     `json:"peak_open"`
+	PeakPaused               int     `json:"peak_paused"`
+	PerMinute                float64 `json:"per_minute"`
+	BytesSent                uint64  `json:"bytes_sent"`
+	CarriedRequestCount      uint64  `json:"requests_carried"`
+	ForwardedCompletionCount uint64  `json:"completions_forwarded"`
+	ForwardedFrameCount      uint64  `json:"frames_forwarded"`
+	DroppedFrameCount        uint64  `json:"frames_dropped"`
 	// MaxSentRatio is the most bytes that one attempt sent, over its VM's memory.
 	MaxSentRatio float64 `json:"max_sent_ratio"`
 }
