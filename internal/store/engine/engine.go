@@ -147,11 +147,11 @@ func (e *Engine) closeFiles() error {
 // takes one more of each, for the superblock. It does no I/O if nothing is
 // pending. After an error every call fails: a failed sync cannot be retried, so
 // the process must exit and recover from the disk.
-func (e *Engine) Commit() (Position, error) { return e.CommitAndNotify(func() {}) }
+func (e *Engine) Commit() (Position, error) { return e.CommitAndNotify(func(int) {}, func() {}) }
 
-// CommitAndNotify is Commit. Before any I/O it calls onSealed, from which point mutations
-// join the next commit. onSealed must not commit.
-func (e *Engine) CommitAndNotify(onSealed func()) (Position, error) {
+// CommitAndNotify is Commit. If anything is pending, it calls onSealed with the size of the writes
+// once mutations join the next commit, and onSynced before the confirmation. Neither may commit.
+func (e *Engine) CommitAndNotify(onSealed func(writeBytes int), onSynced func()) (Position, error) {
 	e.commitMutex.Lock()
 	defer e.commitMutex.Unlock()
 	e.mutex.Lock()
@@ -164,9 +164,11 @@ func (e *Engine) CommitAndNotify(onSealed func()) (Position, error) {
 	commit, hasFullParity := e.log.commit, e.canUseFullParity()
 	e.log.sealCommit(position, hasFullParity)
 	e.publishWriteLoad()
+	writeBytes := e.previousWriteBytes
 	e.mutex.Unlock()
-	onSealed()
+	onSealed(writeBytes)
 	err := e.log.flushCommit()
+	onSynced()
 	e.mutex.Lock()
 	if err == nil && !hasFullParity {
 		err = e.confirmCommit(commit)

@@ -55,7 +55,7 @@ func (d *daemon) createSchedulers() {
 // getWriteCapacity stops bulk flows first when compaction falls behind, so that only they wait for it.
 func (d *daemon) getWriteCapacity(hasSparseTraffic bool) fairqueue.Capacity {
 	pendingBytes, spareFileCount := d.engine.GetWriteLoad()
-	capacity := commitLimits.getCapacity(pendingBytes, hasSparseTraffic)
+	capacity := d.commitSizer.getLimits().getCapacity(pendingBytes, hasSparseTraffic)
 	switch {
 	case spareFileCount <= 0:
 		return fairqueue.Capacity{}

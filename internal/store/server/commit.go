@@ -23,13 +23,22 @@ const (
 // runCommits is the group commit: whatever arrives during one commit forms the
 // next, so a lone write waits for no timer and a busy node syncs rarely.
 func (d *daemon) runCommits(ctx context.Context) error {
+	var writeBytes int
+	var sealTime, syncTime time.Duration
+	onSealed := func(sealedBytes int) {
+		d.writes.notifyCapacity()
+		writeBytes, sealTime = sealedBytes, clock.Now()
+	}
+	onSynced := func() { syncTime = clock.Now() }
 	for {
+		writeBytes = 0
 		d.health.commit.start()
-		position, err := d.engine.CommitAndNotify(d.writes.notifyCapacity)
+		position, err := d.engine.CommitAndNotify(onSealed, onSynced)
 		d.health.commit.stop()
 		if err != nil {
 			return err
 		}
+		d.commitSizer.recordCommit(writeBytes, syncTime-sealTime, clock.Now()-syncTime)
 		d.maintenanceSignal.raise()
 		d.replicas.NotifyDurable(position)
 		select {

@@ -36,6 +36,7 @@ type daemon struct {
 	commitSignal, maintenanceSignal, incarnationSignal signal
 
 	reads, writes *scheduler
+	commitSizer   commitSizer
 	// waitingBytes is the sum of connection.waitingBytes.
 	waitingBytes atomic.Int64
 	isCPUBound   atomic.Bool
