@@ -6,9 +6,12 @@ import (
 	"drainless/internal/store/wire"
 )
 
-// maxSparseCost is the pending cost above which the requests of a disk are bulk. It is that
-// of 128 requests of one block.
-const maxSparseCost = 1 << 20
+const (
+	// maxSparseBlocks is the size of the largest sparse operation.
+	maxSparseBlocks = 16
+	// maxSparseCost bounds the pending sparse operations of a disk, at 128 of one block.
+	maxSparseCost = 1 << 20
+)
 
 // priority selects one of a peer's queues of ready lanes.
 type priority uint8
@@ -22,12 +25,14 @@ const (
 
 func (op *operation) getCost() int { return wire.GetCost(op.blockCount, true) }
 
-// getDataPriority requires a session.
-func (l *lane) getDataPriority() priority {
-	if l.attachment.session.pendingCost > maxSparseCost || l.trailingBytes > maxSparseCost {
-		return priorityBulk
+// classifyOperation makes only the excess of a disk bulk. If all of a busy disk's operations
+// were, their longer latency could keep it busy after its burst.
+func (s *session) classifyOperation(op *operation) {
+	op.class = priorityBulk
+	if op.blockCount <= maxSparseBlocks && s.pendingCosts[prioritySparse]+op.getCost() <= maxSparseCost {
+		op.class = prioritySparse
 	}
-	return prioritySparse
+	s.pendingCosts[op.class] += op.getCost()
 }
 
 func (p *peer) pushReadyLane(l *lane, class priority) {
@@ -105,19 +110,13 @@ func (p *peer) collectLanes(batch []wire.Message, classes ...priority) []wire.Me
 	return batch
 }
 
-// collectData gives the lane one turn, unless it has changed its class. The excess of a
+// collectData gives the lane one turn. The excess of a
 // write over wire.MaxBatchBytes costs later turns, so all lanes get an equal share of the bytes.
 func (l *lane) collectData(batch []wire.Message, class priority, remainingBytes *int) []wire.Message {
-	if l.queue.getFront() == nil {
-		return batch
-	}
-	if current := l.getDataPriority(); current != class {
-		l.markReady(current)
-		return batch
-	}
-	l.deficitBytes = min(l.deficitBytes, 0) + wire.MaxBatchBytes
-	for send := l.queue.getFront(); send != nil; send = l.queue.getFront() {
-		if len(batch) == cap(batch) || l.deficitBytes <= 0 {
+	queue, deficitBytes := &l.queues[class], &l.deficitBytes[class]
+	*deficitBytes = min(*deficitBytes, 0) + wire.MaxBatchBytes
+	for send := queue.getFront(); send != nil; send = queue.getFront() {
+		if len(batch) == cap(batch) || *deficitBytes <= 0 {
 			l.markReady(class)
 			break
 		}
@@ -125,7 +124,7 @@ func (l *lane) collectData(batch []wire.Message, class priority, remainingBytes 
 		message := &batch[len(batch)-1]
 		l.attachment.session.buildDataRequest(message, send.operation, send.operation.getSlot(send))
 		*remainingBytes -= message.GetPayloadBytes()
-		l.deficitBytes -= message.GetPayloadBytes()
+		*deficitBytes -= message.GetPayloadBytes()
 		l.dequeue(send)
 	}
 	return batch

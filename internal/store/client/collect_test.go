@@ -15,32 +15,36 @@ func (h *harness) startTwoDisks() (first, second vdisk.Session, endpoint wire.Sp
 	return first, second, h.links[0].endpoint.(wire.SplitEndpoint)
 }
 
-func TestOnlyTheDataOfBusyDisksIsBulk(t *testing.T) {
-	h := newHarness(t)
-	busy, quiet, endpoint := h.startTwoDisks()
-	busy.Submit(newWrites(200, 1))
-	quiet.Submit(newWrites(1, 2))
-	h.start(h.attach(newTestConfig(3, 1, 1)))
-
-	sparse := endpoint.CollectSparse(h.batch)
-	require.Len(t, sparse, 2)
-	require.Equal(t, []any{wire.KindFence, wire.KindWrite, vdisk.ID(2)}, []any{sparse[0].Kind, sparse[1].Kind, sparse[1].Disk})
-	bulkCount := 0
-	for batch := endpoint.CollectBulk(h.batch); len(batch) > 0; batch = endpoint.CollectBulk(h.batch) {
-		bulkCount += len(batch)
+func (h *harness) countMessages(collect func([]wire.Message) []wire.Message) map[vdisk.ID]int {
+	counts := map[vdisk.ID]int{}
+	for batch := collect(h.batch); len(batch) > 0; batch = collect(h.batch) {
+		for _, message := range batch {
+			counts[message.Disk]++
+		}
 	}
-	require.Equal(t, 200, bulkCount)
+	return counts
 }
 
-func TestDiskIsSparseAgainAfterItsBurst(t *testing.T) {
+func TestOnlyLargeRequestsAndTheExcessOfADiskAreBulk(t *testing.T) {
+	h := newHarness(t)
+	busy, mixed, endpoint := h.startTwoDisks()
+	busy.Submit(newWrites(200, 1))
+	mixed.Submit(append(newWrites(3, 256), newWrites(2, 2)...))
+	h.start(h.attach(newTestConfig(3, 1, 1))) // It sends one fence.
+	require.Equal(t, map[vdisk.ID]int{1: 72, 2: 3}, h.countMessages(endpoint.CollectBulk))
+	require.Equal(t, map[vdisk.ID]int{1: 128, 2: 2, 3: 1}, h.countMessages(endpoint.CollectSparse))
+}
+
+func TestRequestsAfterABurstAreSparseWhileItsExcessWaits(t *testing.T) {
 	h := newHarness(t)
 	session, _, endpoint := h.startTwoDisks()
-	session.Submit(newWrites(200, 1))
-	for index := range h.links {
+	session.Submit(newWrites(1000, 1))
+	for index, link := range h.links {
+		h.countMessages(link.endpoint.(wire.SplitEndpoint).CollectBulk)
 		h.acknowledgeAll(index)
 	}
+	require.Equal(t, 128, h.finishedCount)
 	session.Submit(newWrites(1, 1))
-	require.Empty(t, endpoint.CollectBulk(h.batch))
 	require.Len(t, endpoint.CollectSparse(h.batch), 1)
 }
 
@@ -62,7 +66,7 @@ func TestClassesAlternateOnASingleConnection(t *testing.T) {
 	h := newHarness(t)
 	bulk, sparse, endpoint := h.startTwoDisks()
 	bulk.Submit(newWrites(100, 64))
-	sparse.Submit(newWrites(3, 64))
+	sparse.Submit(newWrites(12, 16))
 	for round := range 6 {
 		require.Equal(t, vdisk.ID(2-round%2), endpoint.Collect(h.batch)[0].Disk)
 	}

@@ -99,7 +99,7 @@ func (s *session) newOperation(seg *segment, firstBlock uint64, blockCount uint3
 	op := s.operations.allocate()
 	op.segment, op.firstBlock, op.blockCount = seg, firstBlock, blockCount
 	op.startTime, op.sendTime = s.now, s.now
-	s.pendingCost += op.getCost()
+	s.classifyOperation(op)
 	return op
 }
 
@@ -114,7 +114,7 @@ func sendOperation(op *operation) {
 func (s *session) retireOperation(op *operation) {
 	op.isFinished, op.request, op.split = true, nil, nil
 	op.order.unlink()
-	s.pendingCost -= op.getCost()
+	s.pendingCosts[op.class] -= op.getCost()
 	if op.isRedundant {
 		s.redundantBlocks -= op.blockCount
 	}

@@ -26,11 +26,11 @@ type lane struct {
 	isReady [priorityCount]bool
 	// controlSegments has bit i set if segment i has control messages to send.
 	controlSegments uint64
-	// queue has the unsent operations. It is empty unless the link is up.
-	queue         operationList
+	// queues have the unsent operations of each class. They are empty unless the link is up.
+	queues        [priorityCount]operationList
 	trailingBytes int64
-	// deficitBytes is what remains of the lane's turn. It is negative after a large write.
-	deficitBytes int
+	// deficitBytes is what remains of each queue's turn. It is negative after a large write.
+	deficitBytes [priorityCount]int
 	// avoidUntil is the time until which reads prefer another node's payload.
 	avoidUntil time.Duration
 	// disconnectTime is when the link last went down.
@@ -49,8 +49,8 @@ func (l *lane) markReady(class priority) {
 // not up, or its protocol cannot express the operation, a later connection sends it.
 func (l *lane) enqueue(send *listNode) {
 	if l.state == linkUp && !send.isLinked() && (!send.operation.isLost || l.peer.link.GetVersion() > wire.MinProtocolVersion) {
-		l.queue.pushBack(send)
-		l.markReady(l.getDataPriority())
+		l.queues[send.operation.class].pushBack(send)
+		l.markReady(send.operation.class)
 	}
 }
 
@@ -78,10 +78,20 @@ func (l *lane) dequeue(send *listNode) {
 	}
 }
 
-// abandonQueue empties the queue in constant time, leaving its operations to
+func (l *lane) dequeueAll() {
+	for class := range l.queues {
+		for queue := &l.queues[class]; queue.getFront() != nil; {
+			l.dequeue(queue.getFront())
+		}
+	}
+}
+
+// abandonQueue empties the queues in constant time, leaving their operations to
 // the garbage collector.
 func (l *lane) abandonQueue() {
-	l.queue.reset()
+	for class := range l.queues {
+		l.queues[class].reset()
+	}
 	l.addTrailingBytes(-l.trailingBytes)
 }
 

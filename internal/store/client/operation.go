@@ -14,6 +14,7 @@ type operation struct {
 	// earlier uses of that index in the high 32 bits.
 	id         uint64
 	kind       wire.Kind
+	class      priority
 	isActive   bool
 	isFinished bool
 	// isRedundant marks a read that counts in session.redundantBlocks.

@@ -51,7 +51,7 @@ func (p *peer) addLane(attachment *Attachment) *lane {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	l := &lane{attachment: attachment, peer: p, state: p.state}
-	l.queue.reset()
+	l.abandonQueue()
 	p.lanes[attachment.id] = l
 	return l
 }

@@ -125,9 +125,7 @@ func (a *Attachment) setLinkState(l *lane, state linkState) {
 	a.forgetConnectionBoots(l)
 	if state == linkDown {
 		l.disconnectTime = a.client.environment.Now()
-		for send := l.queue.getFront(); send != nil; send = l.queue.getFront() {
-			l.dequeue(send)
-		}
+		l.dequeueAll()
 		a.checkRounds()
 		return
 	}

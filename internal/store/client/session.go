@@ -32,8 +32,8 @@ type session struct {
 	waiting       []*vdisk.Request
 	isReplayEnded bool
 
-	// pendingCost is the cost of the unfinished operations.
-	pendingCost int
+	// pendingCosts has the cost of the unfinished operations of each class.
+	pendingCosts [priorityCount]int
 	// redundantBlocks is the size of the reads that began by asking every member for the payload.
 	redundantBlocks uint32
 	// hedges has the reads that may need another replica, oldest first.
