@@ -21,6 +21,8 @@ const (
 	connectTimeout = 12 * time.Second
 	minRedialDelay = 5 * time.Millisecond
 	maxRedialDelay = 250 * time.Millisecond
+	// maxUnsentBytes keeps the backlog of a slow link in the endpoint, which can still reorder it.
+	maxUnsentBytes = 1 << 20
 )
 
 // Dialer keeps outgoing links to store nodes connected. It is safe for concurrent use.
@@ -36,7 +38,7 @@ type Dialer struct {
 
 // NewDialer returns a Dialer. A nil logger selects the default one.
 func NewDialer(nodeTransport *transport.Transport, logger *slog.Logger) *Dialer {
-	d := &Dialer{transport: nodeTransport.WithProtocols(Protocol.ListNames()), logger: cmp.Or(logger, slog.Default())}
+	d := &Dialer{transport: nodeTransport.WithProtocols(Protocol.ListNames()).WithUnsentLimit(maxUnsentBytes), logger: cmp.Or(logger, slog.Default())}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	return d
 }
