@@ -8,6 +8,7 @@ package fairqueue
 
 import (
 	"container/list"
+	"slices"
 
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/wire"
@@ -17,7 +18,7 @@ const (
 	// maxSparseCost is the waiting cost above which a flow is bulk, until it is empty.
 	maxSparseCost = 128 << 10
 	// quantum is the cost that a bulk flow is served per round.
-	quantum = 256 << 10
+	quantum = 512 << 10
 	// sparseWeight is the cost that sparse flows are served per unit of the waiting bulk
 	// flows' cost, when they could use all of the capacity.
 	sparseWeight = 4
@@ -100,6 +101,9 @@ func (q *Queue[Connection]) Push(connection Connection, request *wire.Message) {
 	if f == nil {
 		f = &flow[Connection]{flowKey: key, deficit: quantum, class: &q.sparse}
 		q.flows[key], f.element = f, q.sparse.PushBack(f)
+	}
+	if length := len(f.requests); length == cap(f.requests) {
+		f.requests = slices.Grow(f.requests, 2*length) // append grows a long slice by only a quarter.
 	}
 	f.requests = append(f.requests, *request)
 	if f.cost += request.GetCost(); f.cost > maxSparseCost && f.class == &q.sparse {

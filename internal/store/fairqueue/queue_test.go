@@ -110,9 +110,9 @@ func TestSparseFlowsCannotStarveABulkFlow(t *testing.T) {
 
 func TestBlockedConnectionDelaysNoOtherAndKeepsItsOrder(t *testing.T) {
 	n := newTestNode()
-	n.pushWrites("slow", 1, 100, 63)
-	n.pushWrites("slow", 2, 100, 63)
-	n.pushWrites("fast", 3, 100, 63)
+	n.pushWrites("slow", 1, 100, quantum/vdisk.BlockBytes-1)
+	n.pushWrites("slow", 2, 100, quantum/vdisk.BlockBytes-1)
+	n.pushWrites("fast", 3, 100, quantum/vdisk.BlockBytes-1)
 	for round := range 10 {
 		n.blockedHosts["slow"] = true
 		for range 1 + round%3 {
