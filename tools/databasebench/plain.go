@@ -67,6 +67,7 @@ func runPlainQEMU(ctx context.Context, options bench.Options) (_ *bench.Report, 
 	if err != nil {
 		return nil, errors.Join(err, context.Cause(ctx))
 	}
+	fmt.Fprintln(options.Progress, result.Checks.Example)
 	return &bench.Report{
 		Version: bench.ReportVersion, Scenario: options.Name, Seed: options.Scenario.Seed, Handoff: systemPlain, IsValid: true,
 		Violations: result.Checks.GetViolations(), CheckedRequestCount: result.Checks.CheckedCount, GuestIOErrorCount: result.Checks.IOErrorCount,

@@ -102,7 +102,7 @@ func (run *coordinator) addRealGuestResults(report *Report) {
 		report.Groups[vm.Group].IOPS += result.Measurement.IOPS
 		for kind, count := range checks.GetViolations() {
 			if count > 0 {
-				report.addViolations(kind, count, fmt.Sprintf("the check of VM %q has found %d", vm.Spec.Name, count))
+				report.addViolations(kind, count, fmt.Sprintf("the check of VM %q has found %d; %s", vm.Spec.Name, count, cmp.Or(checks.Example, "no block was wrong")))
 			}
 		}
 	}

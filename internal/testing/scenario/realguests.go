@@ -17,7 +17,9 @@ import (
 )
 
 const (
-	kernelCommandLine = "console=ttyS0 quiet mitigations=off no_timer_check tsc=reliable cryptomgr.notests"
+	// The second line turns off work for each packet, which is costly under emulation.
+	kernelCommandLine = "console=ttyS0 quiet mitigations=off no_timer_check tsc=reliable cryptomgr.notests " +
+		"init_on_alloc=0 hardened_usercopy=off randomize_kstack_offset=off lsm=capability audit=0 cgroup_disable=memory"
 	// RootImageName is the file in the guest directory that a database guest needs as its first disk.
 	RootImageName = "root.img"
 	// maxRealGuestIndex keeps the guests' addresses within one /16.

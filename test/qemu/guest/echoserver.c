@@ -26,15 +26,11 @@ static int bind_socket(int type) {
   return descriptor;
 }
 
-// With one datagram per call, a busy guest would serve only its many connections.
-static void echo_datagrams(int descriptor) {
-  for (int count = 0; count < MAX_EVENT_COUNT; count++) {
-    struct sockaddr_in sender;
-    socklen_t sender_bytes = sizeof sender;
-    ssize_t byte_count = recvfrom(descriptor, buffer, sizeof buffer, MSG_DONTWAIT, (struct sockaddr *)&sender, &sender_bytes);
-    if (byte_count < 0) return;
-    sendto(descriptor, buffer, byte_count, 0, (struct sockaddr *)&sender, sender_bytes);
-  }
+static void echo_datagram(int descriptor) {
+  struct sockaddr_in sender;
+  socklen_t sender_bytes = sizeof sender;
+  ssize_t byte_count = recvfrom(descriptor, buffer, sizeof buffer, 0, (struct sockaddr *)&sender, &sender_bytes);
+  if (byte_count >= 0) sendto(descriptor, buffer, byte_count, 0, (struct sockaddr *)&sender, sender_bytes);
 }
 
 static void echo_stream(int descriptor) {
@@ -49,14 +45,16 @@ int main(void) {
   set_option(datagrams, SOL_SOCKET, SO_RCVBUFFORCE, DATAGRAM_BUFFER_BYTES);
   if (listen(listener, SOMAXCONN) != 0) err(1, "listen");
   watch_socket(poller, listener);
-  watch_socket(poller, datagrams);
+  // One emulated vCPU is too slow for both protocols.
+  if (fork() == 0) {
+    for (;;) echo_datagram(datagrams);
+  }
   for (;;) {
     struct epoll_event events[MAX_EVENT_COUNT];
     int event_count = epoll_wait(poller, events, MAX_EVENT_COUNT, -1);
     for (int index = 0; index < event_count; index++) {
       int descriptor = events[index].data.fd;
       if (descriptor == listener) watch_socket(poller, accept(listener, NULL, NULL));
-      else if (descriptor == datagrams) echo_datagrams(descriptor);
       else echo_stream(descriptor);
     }
   }

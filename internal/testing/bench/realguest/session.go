@@ -48,6 +48,8 @@ type Checks struct {
 	LostWriteCount         uint64 `json:"lost_writes"`
 	MissingCompletionCount uint64 `json:"missing_completions"`
 	MemoryMismatchCount    uint64 `json:"memory_mismatches"`
+	// Example describes the first wrong block.
+	Example string `json:"example"`
 }
 
 // GetViolations returns the counts by kind.

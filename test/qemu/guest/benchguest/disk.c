@@ -38,6 +38,8 @@ static struct queue *queues;
 static int64_t start_ns;
 static atomic_bool is_stopping;
 static _Atomic uint64_t completed_count, error_count, stale_read_count, lost_write_count, missing_count;
+static char mismatch_example[160];
+static atomic_flag has_example;
 
 static void *allocate_array(size_t count, size_t element_bytes) {
   void *array = aligned_alloc(BLOCK_BYTES, count * element_bytes);
@@ -66,6 +68,13 @@ static void submit_requests(struct queue *queue, int previous_free_count) {
   }
 }
 
+// A block that is newer than expected shows that the guest's memory has lost a write, not its disk.
+static void record_example(uint64_t expected, const struct iocb *request) {
+  if (atomic_flag_test_and_set(&has_example)) return;
+  snprintf(mismatch_example, sizeof mismatch_example, "a %s buffer has block and version %016" PRIx64 ", expected %016" PRIx64,
+           request->aio_lio_opcode == IOCB_CMD_PREAD ? "read" : "write", ((struct sector *)request->aio_buf)->stamp, expected);
+}
+
 // Returns whether a request has completed within timeout_ns. A wrong read adds to mismatch_count.
 static bool reap_completions(struct queue *queue, int64_t timeout_ns, _Atomic uint64_t *mismatch_count) {
   struct io_event events[load.queue_depth];
@@ -75,8 +84,12 @@ static bool reap_completions(struct queue *queue, int64_t timeout_ns, _Atomic ui
     struct iocb *request = (struct iocb *)event->obj;
     bool is_mismatch = false;
     for (int index = 0; index < SECTORS_PER_BLOCK; index++) is_mismatch |= ((struct sector *)request->aio_buf)[index].stamp != get_stamp(queue, event->data);
-    if (event->res != BLOCK_BYTES) error_count++;
-    else if (is_mismatch) ++*mismatch_count;
+    if (event->res != BLOCK_BYTES) {
+      error_count++;
+    } else if (is_mismatch) {
+      ++*mismatch_count;
+      record_example(get_stamp(queue, event->data), request);
+    }
     completed_count++;
     queue->is_busy[event->data] = false;
     queue->requests[queue->free_count++] = request;
@@ -175,6 +188,6 @@ void finish_disk_load(FILE *output) {
   }
   fprintf(output,
           "\"requests_checked\":%" PRIu64 ",\"io_errors\":%" PRIu64 ",\"stale_reads\":%" PRIu64 ",\"lost_writes\":%" PRIu64
-          ",\"missing_completions\":%" PRIu64,
-          completed_count, error_count, stale_read_count, lost_write_count, missing_count);
+          ",\"missing_completions\":%" PRIu64 ",\"example\":\"%s\"",
+          completed_count, error_count, stale_read_count, lost_write_count, missing_count, mismatch_example);
 }
