@@ -8,7 +8,8 @@ vms:
 storage: {latency: 60ms, tail: {probability: 0.1, min: 80ms, max: 400ms}}
 wave: {warmup: 1s, evacuate: [0, 1], rounds: 14, concurrency: 4, reboot: 100ms, deadline: 240s}
 faults:
-  - {phase: commit, every: 2, action: delay, target: destination, peer: store/all, latency: 400ms, duration: 200ms}
+  # Not at commit: the pause would last until the injector had reached a restarting store node.
+  - {phase: precopy, every: 2, action: delay, target: destination, peer: store/all, latency: 400ms, duration: 1200ms}
   - {phase: precopy, every: 5, action: delay, target: source, peer: store/0, latency: 1s, duration: 500ms}
   - {phase: paused, every: 7, action: pause, target: destination, duration: 200ms}
   # These also hit the other handoffs of that host, in the middle of their forwarding.

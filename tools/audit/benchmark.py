@@ -38,6 +38,7 @@ class Run:
     mutation: str = ""
     expected_kind: str = ""
     has_rebuild: bool = False
+    needs_forwarding: bool = False
 
 
 def run_scenario(binary: Path, run: Run, directory: Path, seed: int | None) -> LoadSamples:
@@ -74,6 +75,8 @@ def check_scenario(binary: Path, run: Run, directory: Path, load: LoadSamples) -
     excused = [boot for boot in checked.boots if _is_powered_off(boot, report["fault_log"], wave_start_ns)]
     check_boot_ends(checked.boots, excused, findings)
     _check_report(report, checked.boots, findings)
+    if run.needs_forwarding:
+        findings.require(checked.forwarded_write_count, "incomplete_history", "no write completed with the source's quorum")
     if run.has_rebuild:
         _check_latency(checked, report, wave_start_ns, load, findings)
     return findings

@@ -20,6 +20,7 @@ class CheckedHistory:
     history: History
     boots: list[Boot]
     holds: dict[SegmentKey, Holds]
+    forwarded_write_count: int
 
 
 def read_history(binary: Path, directory: Path) -> History:
@@ -38,13 +39,13 @@ def check_history(history: History, findings: Findings) -> CheckedHistory:
     boots = build_boots(history, findings)
     read_block_count = check_registers(boots, findings)
     holds = check_fences(history, findings)
-    write_count = check_write_quorums(history, boots, findings)
+    write_count, forwarded_count = check_write_quorums(history, boots, findings)
     findings.require(read_block_count > 0 and holds, "incomplete_history", "there are no reads or no replica records")
     change_count = sum(len({record.config_version for record in records}) - 1 for records in history.segments.values())
     findings.notes.append(
         f"{sum(len(boot.requests) for boot in boots)} requests, {read_block_count} blocks read, "
         f"{sum(len(boot.pauses_ns) for boot in boots)} pauses, {len(boots)} boots, "
         f"{sum(boot.phase != 'finished' for boot in boots)} unfinished, {count_rejected_writes(history)} writes rejected, "
-        f"{write_count} write quorums, {change_count} configurations after the first"
+        f"{write_count} write quorums, {forwarded_count} forwarded, {change_count} configurations after the first"
     )
-    return CheckedHistory(history, boots, holds)
+    return CheckedHistory(history, boots, holds, forwarded_count)

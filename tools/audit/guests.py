@@ -29,6 +29,7 @@ class Request:
     start: float
     end: float = math.inf
     end_ns: int = 0
+    end_grant: int = 0
     stamps: list[str] = field(default_factory=list)
 
 
@@ -139,6 +140,7 @@ def _complete_request(boot: Boot, record: JsonObject, position: int, findings: F
         findings.add("io_error", f"{boot}: {record}")
     else:
         request.end, request.end_ns, request.stamps = position, record["time_ns"], record["stamps"]
+        request.end_grant = boot.last_grant
         if request.operation == "read" and len(request.stamps) != request.block_count:
             findings.add("wrong_read", f"{boot}: read {request.id} has {len(request.stamps)} of {request.block_count} blocks")
 
