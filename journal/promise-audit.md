@@ -176,3 +176,44 @@ Two other models, which did not write the changes, checked the tests that change
 - The rebuild check first required every replica of a frozen node to be replaced, and reported 25 in the marked run.
   That node woke while replacements were still being issued, and a node that is back keeps its remaining replicas. The
   check now requires three voters in every segment after the failure, and at least one rebuilt member.
+
+## The audit of learners, recovery, waves and forwarding
+
+A model that wrote none of this code read every test that changed since `a93b0d1`, read the membership code against
+the design's rules, and extended the audit to the new promises. It also made the two fixes below, so those have had no second reader.
+
+| New promise | Checked by |
+|---|---|
+| A removal loses nothing and stalls nothing when one other node fails | `learners`, `paced-removal`, `recovery` |
+| Suspicion destroys no data, and a damaged log yields no wrong block | `recovery` |
+| `disk recover` returns every write of the survivor, and an older generation never returns | `recovery`, whose history is checked across both recoveries |
+| A waiting disk and its VM are reported as such | `recovery` |
+| A host that a wave reports safe has no guest. A bad patch halts in the first stage, with its lost VMs counted and its host suspect | `waves` |
+| A forwarded completion is as good as a quorum | `forwarding`, and a new check of every history: two voters of one configuration accepted each write between its submission and its completion. It skips disks of several segments, and finds `forward-without-quorum`. |
+
+The audit runs only the stand-in. Frames, confinement, QEMU, full nodes, restored controllers and mixed releases have only their authors' tests.
+
+### Findings
+
+| Finding | Found by | Fix and test |
+|---|---|---|
+| **A wrong read.** A node that joins a generation deletes its older data in one commit. If damage later lost that commit, the blocks returned under the new generation's metadata, seeded the learner, and replaced what guests had read since `disk recover`. | Reading what each lost record would undo. The random tests' log files are so small that a checkpoint follows the deletion at once. | Such a replica starts empty when it rejoins with a new incarnation, which happens only while two others vote. Doing so for every recovered segment would discard data without need. `TestLostCommitRestoresNoWriteOfAnOlderGeneration` |
+| `TestDrainKeepsItsConcurrencyAcrossFailovers` placed 7, 7, 6 and 4 VMs, or 7, 6, 6 and 5, in 12 of 600 seeds. A new leader placed its next batch once half of the hosts had reported, as the release does. | Its seed had been shifted by an unrelated change, and shifted back | The leader waits 100 ms for the rest. The test runs 300 seeds. The first guess, reservations on the first host to reconnect, changed no seed. |
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| The engine's random damage test lifted its capacity limit | Weaker, and it hid a fault: a full node with lost commits did not start. The engine is fixed and the limit is back. |
+| `TestHealthyReadSendsItsPayloadOnce` gained a warm-up read | Weaker: the first read was unchecked. It now must fetch exactly three payloads, and each later one still one. |
+| `TestAbortUncordonsOnlyHostsThatWereNeverSafe` cordons after the start | It lost the cordon from before the wave, which `TestAbortKeepsACordonFromBeforeTheWave` now covers. |
+| The `restart` case of `TestDiskLossDuringInterruptedRemovalLosesNothing` passed on the release | It restarted the node before that knew of its removal. With a second restart it fails on the release. |
+| `TestDeletingDiskEndsItsImport` passes on the release | Kept. That fault was only ever suspected, so this is a regression test and proves no fix. |
+| The engine's corruption tests, `TestCorruptLogIsKeptAndRebuilt`, `TestRepairCopiesSeals…`, `TestStopWaitsForTheDescription…`, `TestUncordon…`, `TestPlanNamesBlockers…`, `wave.txtar`, the case "too many blocks" | The behaviour changed on purpose, and each asserts the new one as exactly. The check that an unreadable log is left unchanged moved to the failing-device test. |
+| `TestFailureBudgetHaltsAWave` and the first fleet waves have one stage; two tests name a health period | As strict: they pin settings whose defaults changed. |
+| `TestCorruptCopyIsRepaired…`, `recordlog_test.go`, `requireAccounting`, the exemption and start-spread tests, `TestPauseOpensNoConnection…` | As strict or stricter. The last now needs ten clean pauses instead of one. |
+| The benchmark's tests set `max_pause: 1m` | Stricter overall: runs must now be valid, where any failure rate passed before. A frozen destination must still cause a rollback, and the demo keeps the default deadline. |
+| Both simulations draw new faults, so every seed differs. Some mutations are searched with fewer kinds of fault | As strict for the product. The mutation test now shows that the oracle sees each defect, but no longer that the default mix reaches it in 500 seeds. |
+| `simhost` checks failure domains only for an added member | Accepted, since nodes can be relabelled. It gained a check of promotions. |
+| Deleted: pause turns, replay deferral, the tmpfs mapping, `startup`, the retired source, formats older than the release, pre-switchover | Their code is deleted, and the release never enters pre-switchover. The retired source's cases have learner tests, and the check against a second resume has two mutations. |
+| The first `forwarding.yaml` delayed links at `commit`, and one run had a non-exempt pause of 170 ms | The scenario was wrong: the agent waited in the pause while the injector reached a restarting store node. The delay now starts in pre-copy and lasts longer. Another run was invalid because its removal was rightly refused while the only spare node was off, so this scenario and `learners.yaml` have one more node. |

@@ -1,6 +1,6 @@
 # The destination's replays are slow, so the source's outcomes complete overlapping requests while either side fails.
 seed: 108
-cluster: {hosts: 4, store_nodes: 4, controllers: 1}
+cluster: {hosts: 4, store_nodes: 5, controllers: 1}
 vms:
   - {name: hot, count: 4, memory: 8MiB, disks: 2, disk_size: 512KiB, queues: 2, queue_depth: 16, iops: 0,
      read_ratio: 0.6, block_sizes: {4KiB: 0.7, 12KiB: 0.3}, access: {pattern: zipf, skew: 0.7}}

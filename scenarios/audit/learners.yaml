@@ -1,6 +1,6 @@
 # Overlapping removals keep learners copying, while their sources, the learners, the owners and the controllers fail.
 seed: 107
-cluster: {hosts: 4, store_nodes: 6, controllers: 3}
+cluster: {hosts: 4, store_nodes: 7, controllers: 3}
 vms:
   - {name: hot, count: 6, memory: 8MiB, disks: 3, disk_size: 256KiB, queues: 2, queue_depth: 32, iops: 250,
      block_sizes: {4KiB: 0.6, 24KiB: 0.4}, access: {pattern: zipf, skew: 1.1}}
