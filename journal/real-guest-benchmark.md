@@ -31,3 +31,11 @@ report has both counts.
 
 The third serves fixed latencies, and its defect favors plain QEMU. NBD serves the one case with a tail. Under `quorum` the
 destination could not take the file's lock and never resumed, so locking is off.
+
+## One unexplained violation
+
+At a load of 90 on 32 CPUs, one guest with 4 vCPUs on QEMU 11.1 found 14 stale reads and 29 lost writes after 12
+migrations. No pause had carried more than 2 requests, and no node logged a warning. The guest keeps the expected versions
+in its memory, so one stale page would give the same counts as a fault of the disk path. About 325 further migrations, and
+60 of plain QEMU, had no violation. The guest now reports its first wrong block: a version above the expected one means
+stale memory.
