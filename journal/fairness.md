@@ -24,10 +24,12 @@ the same buffers on the way back, and one goroutine that copied a scan's data to
 | Before | | 31, 207 | 850, 1,752 |
 | Node queues and bulk connection (traced) | 5304f93 | 5.1, 28 | 793, 2,459 |
 | Free processors (the first run traced) | a49d2f1 | 3.6, 16; 3.8, 18 | 873, 1,633; 776, 1,545 |
-| Commits sized by the sync latency | "Size shared commits" | 4.2, 21; 4.5, 23; 19, 84 with 143 runnable threads | 677, 1,215; 718, 1,237; 237, 550 |
+| Commits sized by the sync latency | 847f07c | 4.2, 21; 4.5, 23; 19, 84 with 143 runnable threads | 677, 1,215; 718, 1,237; 237, 550 |
+| All, as the load average rose from 82 to 116 | 0385ec9 | 3.8, 17; 5.9, 39 | 717, 1,574; 394, 696 |
 
-The first two mechanisms were not measured apart. **No run here met the target of 10 ms.** In one of the last, a commit's write took 0.15 ms at
-the median and 0.7 ms at p90, so the rest is probably waiting for a CPU.
+The first two mechanisms were not measured apart. **No run here met the target of 10 ms.** At 847f07c, a commit's write took 0.15 ms at
+the median and 0.7 ms at p90, so the rest is probably waiting for a CPU. The scans may miss their 80% too: neighbouring runs gave 88% and 67%.
+Neither removing the yields nor 16 MiB of pending reads changed that beyond the noise.
 
 A trace found the third step. The governor gave the scan's agent three Go processors, its three bulk readers ran for up to 28 ms at a time, and the
 commit logs' goroutines were runnable for up to 25 ms. It also showed readers waiting for the scheduler's mutex, whose holder was copying a payload
