@@ -24,3 +24,10 @@ silence. The simulation hit it within 300,000 handoffs: a freeze of 10.003 s, a 
 copy. The stand-in's first step is now a compare-and-swap against the agent. QEMU has no such word, so it gets SIGSTOP
 before the check. A SIGCONT from outside between that check and the SIGKILL can still lose the VM, but cannot run it twice,
 because the proof for the source is taken after the process has ended.
+
+## A crash after the kill
+
+One of about 460,000 simulated handoffs lost its VM. The destination killed a frozen VMM, and its agent crashed before it saved Aborted. The next agent
+found Running in the record and sent it, so the source dropped the last copy. The agent now records that the first step is forbidden before it kills. Its successor
+withholds Running again and repeats the Resume, which ends in Aborted if the VMM is gone. It does not answer Aborted at once, because a QEMU that is still alive may have been continued.
+The Promela model does not have this step.

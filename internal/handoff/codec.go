@@ -63,7 +63,7 @@ func (r *Record) isConsistent() bool {
 	}
 	switch r.State {
 	case stateRunning:
-		return true
+		return !r.IsFirstStepForbidden || len(r.Outcomes) > 0
 	case stateReleased:
 		return r.Outgoing != nil
 	case stateIncoming, stateLoaded:

@@ -99,6 +99,21 @@ func (m *Machine) loadState(disks []*DiskState) {
 func (m *Machine) takeCopy() {
 	outcome := m.addOutcome(m.newMessage(Kind_KIND_RUNNING, m.record.AttemptId))
 	m.record.State = stateRunning
+	m.resumeCommitted(outcome)
+}
+
+// RecordForbiddenStep precedes the kill of a VMM that can no longer take its first step. If the
+// agent crashes after that kill, the next one must still answer Aborted, or both copies would be lost.
+func (m *Machine) RecordForbiddenStep(source Copy) {
+	if source == m.GetCopy() && m.copy.withheldOutcome != nil {
+		m.record.IsFirstStepForbidden = true
+		m.saveRecord()
+	}
+}
+
+// resumeCommitted withholds outcome, which is Running, until the guest has stepped.
+func (m *Machine) resumeCommitted(outcome *Outcome) {
+	m.record.IsFirstStepForbidden = false
 	m.saveRecord()
 	m.copy.withheldOutcome = outcome
 	m.resumeGuest(func() {
@@ -123,13 +138,18 @@ func (m *Machine) isWithheld(outcome *Outcome) bool {
 
 // confirmCommit makes a withheld Running final. It precedes every action that
 // tells another node that the VM runs here.
-func (m *Machine) confirmCommit() { m.copy.withheldOutcome = nil }
+func (m *Machine) confirmCommit() {
+	if m.copy.withheldOutcome = nil; m.record.IsFirstStepForbidden {
+		m.record.IsFirstStepForbidden = false
+		m.saveRecord()
+	}
+}
 
 // undoCommit replaces the withheld Running with Aborted, in one saved record.
 func (m *Machine) undoCommit(cause error) {
 	testhook.MarkBranch("handoff.undo_commit")
 	m.record.Outcomes = slices.DeleteFunc(m.record.Outcomes, m.isWithheld)
-	m.record.State = stateLoaded
+	m.record.State, m.record.IsFirstStepForbidden = stateLoaded, false
 	m.abortIncoming(cause)
 }
 

@@ -122,6 +122,8 @@ func (m *Machine) Restore(record *Record, adopted Copy) {
 		switch {
 		case record.IsStopping:
 			m.destroyRunningCopy()
+		case record.IsFirstStepForbidden:
+			m.resumeCommitted(record.Outcomes[len(record.Outcomes)-1])
 		case record.Outgoing != nil:
 			m.failAttempt(AttributeError(SideSource, errors.New(reason)))
 		default:

@@ -62,7 +62,10 @@ func (i *Instance) AbortResume() {
 	i.isAbortingResume = true
 	i.addCall(&call{work: func(context.Context) error {
 		if i.volumes.ForbidFirstStart(func() bool { return guest == nil || guest.ForbidFirstStep() }) {
-			i.host.Scheduler.RunCallback(func() { i.isResumeAborted = true })
+			i.host.Scheduler.RunCallback(func() {
+				i.isResumeAborted = true
+				i.host.Machine.RecordForbiddenStep(i)
+			})
 			return i.host.Driver.Destroy(i.directory.GetPath())
 		}
 		return nil

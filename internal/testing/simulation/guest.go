@@ -64,7 +64,7 @@ type guest struct {
 	// backend is nil while no agent is connected.
 	backend *backend
 
-	isRunning, hasRun, isStepForbidden, isKilled, isStepScheduled bool
+	isRunning, hasRun, isStepForbidden, isKilled, isStepScheduled, isPoweringOff bool
 	// The process is frozen before thawTime.
 	thawTime time.Duration
 	// selfPause is the signal of a scheduled pause, which a nil cancels.
@@ -166,7 +166,10 @@ func (g *guest) takeStartConfig() blk.StartConfig {
 }
 
 func (g *guest) resume() {
-	if g.isRunning || g.isStepForbidden {
+	if g.isStepForbidden {
+		g.kill() // A real one stays silent until the agent kills it.
+	}
+	if g.isRunning || g.isKilled {
 		return
 	}
 	g.isRunning, g.hasRun, g.selfPauseTime = true, true, time.Time{}

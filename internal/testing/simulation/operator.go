@@ -219,6 +219,9 @@ func (w *world) findGuestLeak() string {
 	if len(o.runningGuests) != 1 {
 		return fmt.Sprintf("%d guests are running", len(o.runningGuests))
 	}
+	if o.runningGuests[0].isPoweringOff {
+		return "the guest is powering off"
+	}
 	b := o.runningGuests[0].getBoot()
 	if index := slices.IndexFunc(o.pending, func(r *request) bool { return r.boot == b }); index >= 0 {
 		return o.pending[index].String() + " is pending"

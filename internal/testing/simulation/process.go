@@ -76,6 +76,7 @@ func (g *guest) scheduleSelfPause(delay time.Duration) <-chan struct{} {
 }
 
 func (g *guest) schedulePowerOff() {
+	g.isPoweringOff = true
 	g.scheduleEvent(g.drawFaultDuration(), func() {
 		g.exitState = apiv1.GuestState_GUEST_STATE_POWERED_OFF
 		g.kill()

@@ -1,0 +1,41 @@
+//go:build testhooks
+
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"drainless/internal/handoff"
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/store/storetest"
+)
+
+// The destination kills a VMM that is frozen after Commit. Its second save from then on is that of Aborted.
+func TestAgentCrashAfterTheKillOfAFrozenDestinationKeepsTheGuest(t *testing.T) {
+	for seed := uint64(1); seed <= 2; seed++ {
+		w := &world{seed: seed, result: Result{Counts: map[string]uint64{}}, faults: faultState{isSettling: true, firstPhase: phaseNone}}
+		w.startCluster(func(*storetest.Scheduler) profile {
+			return profile{hostCount: 2, storeCount: 3, maxStepDelay: 20 * time.Microsecond}
+		})
+		w.waitUntil("the VM is created", w.createVM)
+		w.waitUntil("the VM is running", w.isMigratable)
+		source, destination := w.hosts[0], w.hosts[1]
+		if w.getVM().Host != source.name {
+			source, destination = destination, source
+		}
+		w.migrateVM()
+		require.True(t, w.RunUntil(time.Second, func() bool { return destination.loadRecord().State == nodepb.CopyState_COPY_STATE_RUNNING }))
+		destination.directories[0].guest.thawTime = w.Now() + 2*handoff.VMMTimeout
+		destination.crashPrefix, destination.crashCountdown = "record.before-save", 2
+		w.waitUntilSettled()
+
+		requireNoViolation(t, seed, w.result)
+		require.EqualValues(t, 1, w.result.Counts["crash.record.before-save"])
+		require.Equal(t, source.name, w.getVM().Host)
+		source.agent.stopCoroutines()
+		destination.agent.stopCoroutines()
+	}
+}
