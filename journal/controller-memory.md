@@ -59,3 +59,7 @@ Both had one cause that followed the handoffs. Each store connection kept its la
 | Store nodes | 130, 178, 190, 197 | 106, 119, 124, 122 |
 
 The rest is bounded and was left. A store node's cache of verified grants is emptied at 16,384 entries, about 5 MiB. Its buffer pools and queues keep the size of their largest burst. Its descriptors are log files: in the long wave 744 more of them came with 5,952 MiB more files, 8 MiB each, and in the fast run, whose small disks fill at once, they stay at 135.
+
+## A single controller
+
+A report of growth from 9 to 40 MiB over 6,850 migrations fits the causes above. In one run of 9,530 migrations in 560 s, with 16 stand-in guests on two hosts, the peaks by quarter were 34, 37, 42 and 42 MiB. No heap profile was taken.
