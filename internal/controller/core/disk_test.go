@@ -139,6 +139,31 @@ func TestRecoveryNeedsAStoppedVMAndTheCodeOfItsPlan(t *testing.T) {
 	require.Greater(t, mustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm", Wait: true}).GrantNumber, recovered.RecoveryGrantNumber)
 }
 
+func TestConfirmationCodeChangesOnlyWithTheSurvivorsData(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	c.createDisks(1)
+	survivor := c.stores[2]
+	image := survivor.CopyImage()
+	for _, s := range c.stores[:2] {
+		s.Wipe()
+		s.Start()
+	}
+	getCode := func(watermark vdisk.Version) string {
+		survivor.Watermark = watermark
+		c.sleep(5 * time.Second)
+		plan := mustCall(c, (*core.Core).RecoverDisk, &apiv1.RecoverDiskRequest{Name: "disk-0"})
+		require.Equal(t, []string{survivor.Name}, plan.Segments[0].Survivors)
+		return plan.ConfirmationCode
+	}
+	watermark := vdisk.Version{Epoch: vdisk.NewEpoch(1, 0), Sequence: 100}
+	code := getCode(watermark)
+	require.Equal(t, code, getCode(vdisk.Version{Epoch: watermark.Epoch, Sequence: 101}), "the stopped owner's final watermark")
+	require.NotEqual(t, code, getCode(vdisk.Version{Epoch: vdisk.NewEpoch(2, 0), Sequence: 100}), "writes of a later owner")
+	survivor.Restore(image)
+	survivor.Start()
+	require.NotEqual(t, code, getCode(watermark), "a rollback of the survivor")
+}
+
 func TestAdoptedDiskGainsTheSegmentsOfNodesThatReturn(t *testing.T) {
 	c := newCluster(t, 1, 1, 6)
 	backup := maps.Clone(c.etcd)

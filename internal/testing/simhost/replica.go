@@ -104,7 +104,10 @@ func (s *Store) describeSegments(request *nodepb.DescribeSegments) (reports []*n
 		key := segmentKey{vdisk.ID(request.DiskId), index}
 		if r, exists := s.image.replicas[key]; exists {
 			report := s.buildReport(key)
-			report.Configuration, report.Description = r.token, &nodepb.SegmentDescription{RequestId: request.RequestId, WasComplete: r.hasData, JoinedVersion: r.config.Version}
+			report.Configuration, report.Description = r.token, &nodepb.SegmentDescription{
+				RequestId: request.RequestId, WasComplete: r.hasData, JoinedVersion: r.config.Version,
+				WatermarkEpoch: uint64(s.Watermark.Epoch), WatermarkSequence: s.Watermark.Sequence,
+			}
 			reports = append(reports, report)
 		}
 	}

@@ -34,6 +34,8 @@ type Store struct {
 	// Health has the fields of its heartbeats that describe its disk. Each replica adds ReplicaBytes to LiveBytes.
 	Health       *nodepb.StoreHeartbeat
 	ReplicaBytes uint64
+	// Watermark is that of every replica that it describes.
+	Watermark vdisk.Version
 	// Refusal is the reason of the last RefuseStore.
 	Refusal string
 

@@ -60,7 +60,7 @@ func (m *Manager) PlanRecovery(d *Disk, survey *Survey, allowedNames []string) (
 			defer m.updateStoreOrder(s, -int64(d.SegmentBytes))
 		}
 		plan.groups, plan.View.Segments = append(plan.groups, recovered), append(plan.View.Segments, view)
-		fmt.Fprintln(digest, d.Id, g.index, g.Version, view.Survivors, view.PossibleLoss)
+		fmt.Fprintln(digest, d.Id, g.index, g.Version, listConfirmedProperties(survivors, found))
 	}
 	if len(plan.groups) == 0 {
 		return plan, nil
@@ -72,6 +72,18 @@ func (m *Manager) PlanRecovery(d *Disk, survey *Survey, allowedNames []string) (
 	}
 	plan.View.ConfirmationCode = fmt.Sprintf("%x", digest.Sum(nil)[:4])
 	return plan, nil
+}
+
+// listConfirmedProperties returns what the confirmation code covers of a segment's replicas. It omits the sequence of
+// each watermark, and the order of survivors that follows from it: that rises when a stopped owner's last message
+// arrives and can fall when the node restarts, while the data stays the same.
+func listConfirmedProperties(survivors, found []surveyedReplica) (properties []string) {
+	for _, r := range found {
+		isSurvivor := slices.Contains(survivors, r)
+		properties = append(properties, fmt.Sprintln(r.store.Name, r.store.Position.GetIncarnation(), r.WatermarkEpoch, r.WasComplete, isSurvivor))
+	}
+	slices.Sort(properties)
+	return properties
 }
 
 func (m *Manager) completeRecoveredMembers(recovered *groupRecovery) error {
