@@ -65,6 +65,10 @@ func TestFullStoreStopsOnlyNewBlocksAndCanBeEmptied(t *testing.T) {
 	c.createVM("neighbor", "--attach=database", "--read-ratio=0")
 	c.createVM("filler", "--disk-size=48MiB", "--read-ratio=0", "--iops=0")
 	c.waitUntil("vm show gives the reason", func() bool { return strings.Contains(c.runCommand("vm", "show", "filler"), "is full") })
+	c.waitUntil("vm show also gives the host's reason", func() bool {
+		output := c.runCommand("vm", "show", "filler")
+		return strings.Contains(output, "no space") && strings.Contains(output, "is full")
+	})
 	require.Positive(t, c.countLogLines(full[0], "the store node is full")+c.countLogLines(full[1], "the store node is full"))
 	c.waitForRequests("neighbor", 400)
 

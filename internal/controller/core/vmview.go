@@ -31,13 +31,17 @@ func (c *Core) explainVM(v *vm) (reason, remedy string) {
 			}
 		}
 	}
+	diskWait := c.describeDiskWait(v)
 	switch state, condition := v.getCondition(); {
 	case v.isStale() && !v.IsActive && state != apiv1.VmState_VM_STATE_STARTING:
 		return c.explainStaleness(v)
 	case state == apiv1.VmState_VM_STATE_CRASHED:
 		return condition, fmt.Sprintf("`vm stop %s --force` and `vm start %s` boot it again", v.Spec.Name, v.Spec.Name)
-	case c.describeDiskWait(v) != "":
-		return cmp.Or(condition, c.describeDiskWait(v)), diskWaitRemedy
+	case diskWait != "" && condition != "":
+		// The host knows which nodes it waits for, and only the controller knows why they fail.
+		return condition + "; " + diskWait, diskWaitRemedy
+	case diskWait != "":
+		return diskWait, diskWaitRemedy
 	case condition != "":
 		return condition, ""
 	case state == apiv1.VmState_VM_STATE_LOST && v.AutoRestart:
