@@ -151,13 +151,16 @@ func TestCorruptLogIsKeptAndRebuilt(t *testing.T) {
 	disk.attach(c.startHost("host-0"), 1)
 	disk.writeBlocks(testBlockCount)
 	n := c.nodes[0]
-	hasAllBlocks := func(view *storeView) bool { return view.heartbeat.GetLiveBytes() >= testBlockCount*vdisk.BlockBytes }
-	c.waitForView(n, "the writes that the other two nodes completed", hasAllBlocks)
+	// A write completes at a quorum, which need not include n.
+	describe := &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Describe{Describe: &nodepb.DescribeSegments{DiskId: 1}}}
+	c.waitForView(n, "every write has arrived", func(view *storeView) bool {
+		return view.stream.Send(describe) == nil && view.reports[1].GetLiveBytes() == testBlockCount*vdisk.BlockBytes
+	})
 	n.stop()
 	require.NoError(t, os.Remove(filepath.Join(n.config.DataDirectory, logDirectoryName, "superblock")))
 	c.startNodes(n)
 	require.NotEqual(t, disk.config.Members[0].Incarnation, c.getHello(n).GetPosition().GetIncarnation())
-	c.waitForView(n, "the data is kept", hasAllBlocks)
+	c.waitForView(n, "the data is kept", func(view *storeView) bool { return view.heartbeat.GetLiveBytes() >= testBlockCount*vdisk.BlockBytes })
 	disk.writeBlocks(testBlockCount)
 
 	staleConfig := disk.config
