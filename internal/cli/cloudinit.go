@@ -53,7 +53,7 @@ func (f *cloudInitFlags) addSeedDisk(vm *apiv1.VmSpec) (err error) {
 			continue
 		}
 		if f.files[name], err = readCloudInitFile(*path); err != nil {
-			return formatUsageError("--%s: %w", name, err)
+			return FormatUsageError("--%s: %w", name, err)
 		}
 	}
 	if len(f.files) == 0 {

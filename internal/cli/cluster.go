@@ -18,13 +18,14 @@ import (
 )
 
 const (
-	clusterDirectoryFlag     = "cluster-directory"
+	// ClusterDirectoryFlag is the flag that selects a local cluster.
+	ClusterDirectoryFlag     = "cluster-directory"
 	clusterDirectoryVariable = "DRAINLESS_CLUSTER_DIRECTORY"
 )
 
-// bindClusterDirectoryFlag returns the function that resolves the flag to an absolute path.
-func bindClusterDirectoryFlag(flags *pflag.FlagSet) func() (string, error) {
-	value := flags.String(clusterDirectoryFlag, "",
+// BindClusterDirectoryFlag returns the function that resolves the flag to an absolute path.
+func BindClusterDirectoryFlag(flags *pflag.FlagSet) func() (string, error) {
+	value := flags.String(ClusterDirectoryFlag, "",
 		"state of the local cluster (default: $"+clusterDirectoryVariable+", else ~/.local/state/drainless/cluster)")
 	return func() (string, error) {
 		if directory := cmp.Or(*value, os.Getenv(clusterDirectoryVariable)); directory != "" {
@@ -34,7 +35,7 @@ func bindClusterDirectoryFlag(flags *pflag.FlagSet) func() (string, error) {
 		if stateHome == "" {
 			home, err := os.UserHomeDir()
 			if err != nil {
-				return "", formatUsageError("%w; pass --%s", err, clusterDirectoryFlag)
+				return "", FormatUsageError("%w; pass --%s", err, ClusterDirectoryFlag)
 			}
 			stateHome = filepath.Join(home, ".local", "state")
 		}
@@ -43,22 +44,23 @@ func bindClusterDirectoryFlag(flags *pflag.FlagSet) func() (string, error) {
 }
 
 func newClusterCommand() *cobra.Command {
-	return newGroupCommand("cluster", "Show a cluster, or run a whole one on this machine",
+	return NewGroupCommand("cluster", "Show a cluster, or run a whole one on this machine",
 		newDelegatedCommand(TestingProgram, "up", "Start every node as its own process, with its earlier data"),
 		newClusterStatusCommand(),
 		newDelegatedCommand(TestingProgram, "down", "Stop the VMs and nodes of the local cluster, and keep its data"))
 }
 
 func newClusterStatusCommand() *cobra.Command {
-	command := &cobra.Command{Use: "status", Short: "Show the leader, the nodes and the progress of an upgrade", Args: checkArguments}
+	command := &cobra.Command{Use: "status", Short: "Show the leader, the nodes and the progress of an upgrade", Args: CheckArguments}
 	connection := bindConnectionFlags(command.Flags())
 	return connection.setRun(command, func(command *cobra.Command, client *apiclient.Client, _ []string) error {
 		return printClusterStatus(command, client, connection.localDirectory)
 	})
 }
 
-func printLocalClusterStatus(command *cobra.Command, directory string) error {
-	client, err := connectLocal(directory)
+// PrintLocalClusterStatus is "cluster status" for the local cluster in directory.
+func PrintLocalClusterStatus(command *cobra.Command, directory string) error {
+	client, err := ConnectLocal(directory)
 	if err != nil {
 		return err
 	}
@@ -98,10 +100,10 @@ func printClusterStatus(command *cobra.Command, client *apiclient.Client, localD
 		object["status"] = convertMessage(status)
 		addClusterFields(&fields, status)
 	}
-	if isJSONOutput(command) {
-		return errors.Join(printJSON(command, object), statusErr)
+	if IsJSONOutput(command) {
+		return errors.Join(PrintJSON(command, object), statusErr)
 	}
-	return errors.Join(printTables(command, fields, nodes), statusErr)
+	return errors.Join(PrintTables(command, fields, nodes), statusErr)
 }
 
 func newProcessTable(nodes []localcluster.NodeState) table {

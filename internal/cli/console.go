@@ -40,8 +40,8 @@ func newVMConsoleCommand() *cobra.Command {
 	follow := command.Flags().BoolP("follow", "f", false, "keep printing new output, also across migrations")
 	isInteractive := command.Flags().BoolP("interactive", "i", false, "also send standard input, and pass control sequences on; Ctrl-] detaches")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
-		if *isInteractive && isJSONOutput(command) {
-			return formatUsageError("--interactive has no JSON output")
+		if *isInteractive && IsJSONOutput(command) {
+			return FormatUsageError("--interactive has no JSON output")
 		}
 		vm, err := client.GetVm(command.Context(), &apiv1.GetVmRequest{Name: arguments[0]})
 		if err != nil {
@@ -99,8 +99,8 @@ func (s *consoleSession) printLog(command *cobra.Command, follow bool) error {
 
 // printConsoleText keeps a guest from sending control sequences to the operator's terminal.
 func printConsoleText(command *cobra.Command, text []byte, endOffset uint64) error {
-	if isJSONOutput(command) {
-		return printJSON(command, map[string]any{"text": string(text), "end_offset": endOffset})
+	if IsJSONOutput(command) {
+		return PrintJSON(command, map[string]any{"text": string(text), "end_offset": endOffset})
 	}
 	lines := strings.ToValidUTF8(string(bytes.ReplaceAll(text, []byte("\r"), nil)), "?")
 	_, err := fmt.Fprint(command.OutOrStdout(), escapeLines(lines))
@@ -112,7 +112,7 @@ func (s *consoleSession) attachTerminal(command *cobra.Command) error {
 	defer detach()
 	var onDetachKey func()
 	if descriptor := int(os.Stdin.Fd()); term.IsTerminal(descriptor) {
-		printProgress(command, "Attached to the console of %s. Ctrl-] detaches.", s.vmName)
+		PrintProgress(command, "Attached to the console of %s. Ctrl-] detaches.", s.vmName)
 		previousState, err := term.MakeRaw(descriptor)
 		if err != nil {
 			return fmt.Errorf("put the terminal into raw mode: %w", err)

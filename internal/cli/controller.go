@@ -8,20 +8,20 @@ import (
 )
 
 func newControllerCommand() *cobra.Command {
-	return newGroupCommand("controller", "Back up and run controllers", newControllerBackupCommand(), newControllerRunCommand())
+	return NewGroupCommand("controller", "Back up and run controllers", newControllerBackupCommand(), newControllerRunCommand())
 }
 
 func newControllerBackupCommand() *cobra.Command {
 	_, setRun := newOperatorCommand("backup FILE", "Save the controllers' records, for 'controller run --restore-from'")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
 		path := arguments[0]
-		if err := checkWritableFile(path); err != nil {
-			return formatUsageError("%s: %w", path, err)
+		if err := CheckWritableFile(path); err != nil {
+			return FormatUsageError("%s: %w", path, err)
 		}
 		summary, err := backup.Save(command.Context(), client.GetBackupService(), path)
 		if err != nil {
 			return err
 		}
-		return printResult(command, summary, "Saved %d records of revision %d to %s.", summary.RecordCount, summary.Revision, path)
+		return PrintResult(command, summary, "Saved %d records of revision %d to %s.", summary.RecordCount, summary.Revision, path)
 	})
 }

@@ -31,7 +31,7 @@ func ExecProgram(program string) error {
 	path := filepath.Join(filepath.Dir(executable), program)
 	err = syscall.Exec(path, os.Args, os.Environ())
 	if errors.Is(err, fs.ErrNotExist) && program == TestingProgram {
-		return formatUsageError("%s does not exist; install the package %s", path, TestingProgram)
+		return FormatUsageError("%s does not exist; install the package %s", path, TestingProgram)
 	}
 	return fmt.Errorf("execute %s: %w", path, err)
 }

@@ -10,7 +10,7 @@ import (
 )
 
 func newDiskCommand() *cobra.Command {
-	return newGroupCommand("disk", "Manage replicated disks", newDiskCreateCommand(), newDiskListCommand(), newDiskDeleteCommand(),
+	return NewGroupCommand("disk", "Manage replicated disks", newDiskCreateCommand(), newDiskListCommand(), newDiskDeleteCommand(),
 		newDiskImportCommand(), newDiskExportCommand(), newDiskRecoverCommand(), newDiskOrphansCommand(), newDiskAdoptCommand())
 }
 
@@ -24,7 +24,7 @@ func newDiskCreateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printResult(command, disk, "Created disk %s: %s on %s.", disk.Name, formatBytes(disk.SizeBytes), strings.Join(disk.Stores, ", "))
+		return PrintResult(command, disk, "Created disk %s: %s on %s.", disk.Name, formatBytes(disk.SizeBytes), strings.Join(disk.Stores, ", "))
 	})
 }
 
@@ -55,6 +55,6 @@ func newDiskDeleteCommand() *cobra.Command {
 		if _, err := client.DeleteDisk(command.Context(), &apiv1.DeleteDiskRequest{Name: name}); err != nil {
 			return err
 		}
-		return printResult(command, map[string]string{"deleted": name}, "Deleted disk %s.", name)
+		return PrintResult(command, map[string]string{"deleted": name}, "Deleted disk %s.", name)
 	})
 }

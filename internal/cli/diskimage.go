@@ -27,13 +27,13 @@ func newDiskImportCommand() *cobra.Command {
 	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
 		source, err := openImageSource(command, arguments[1], *isRaw)
 		if err != nil {
-			return newUsageError(err)
+			return NewUsageError(err)
 		}
 		file, imageBytes := source.File, source.SizeBytes
 		defer file.Close()
 		request.Name, request.SizeBytes = arguments[0], cmp.Or(request.SizeBytes, uint64(imageBytes+vdisk.BlockBytes-1)&^(vdisk.BlockBytes-1))
 		if request.SizeBytes < uint64(imageBytes) {
-			return formatUsageError("--size is %d bytes, and %s has %d", request.SizeBytes, arguments[1], imageBytes)
+			return FormatUsageError("--size is %d bytes, and %s has %d", request.SizeBytes, arguments[1], imageBytes)
 		}
 		if err = createDiskForImport(command.Context(), client, request, source); status.Code(err) == codes.AlreadyExists && !*overwrite {
 			err = fmt.Errorf("disk %q already exists; pass --overwrite to replace its contents", request.Name)
@@ -46,7 +46,7 @@ func newDiskImportCommand() *cobra.Command {
 		return copyDisk(command, client, request.Name, "Imported", source, func(disk *image.Disk, progress *image.Progress) error {
 			err := disk.Import(file, imageBytes, progress)
 			if err != nil && progress.DoneBytes.Load() > 0 {
-				printProgress(command, "Disk %s is incomplete. Import it again with --overwrite, or delete it.", request.Name)
+				PrintProgress(command, "Disk %s is incomplete. Import it again with --overwrite, or delete it.", request.Name)
 			}
 			return err
 		})
@@ -58,7 +58,7 @@ func openImageSource(command *cobra.Command, path string, isRaw bool) (*image.So
 		return image.OpenRawSource(path)
 	}
 	source, err := image.OpenSource(command.Context(), path, func(formatName string) {
-		printProgress(command, "Converting %s from %s.", path, formatName)
+		PrintProgress(command, "Converting %s from %s.", path, formatName)
 	})
 	if errors.Is(err, image.ErrUnsuitable) {
 		err = fmt.Errorf("%w (--raw copies the file's bytes as they are)", err)
@@ -88,12 +88,12 @@ func newDiskExportCommand() *cobra.Command {
 	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
 		path := arguments[1]
 		if info, err := os.Lstat(path); path == "-" {
-			return formatUsageError("FILE is -, but a sparse image cannot go to standard output; name a file")
+			return FormatUsageError("FILE is -, but a sparse image cannot go to standard output; name a file")
 		} else if err == nil && !info.Mode().IsRegular() {
-			return formatUsageError("%s exists and is not a regular file", path)
+			return FormatUsageError("%s exists and is not a regular file", path)
 		} else if err == nil && !*overwrite {
-			return formatUsageError("%s exists; pass --overwrite to replace it", path)
-		} else if err := checkWritableFile(path); err != nil {
+			return FormatUsageError("%s exists; pass --overwrite to replace it", path)
+		} else if err := CheckWritableFile(path); err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 		return copyDisk(command, client, arguments[0], "Exported", nil, func(disk *image.Disk, progress *image.Progress) error {
@@ -134,12 +134,12 @@ func copyDisk(command *cobra.Command, client *apiclient.Client, name, pastVerb s
 	}
 	err := useDisk(command, client, name, source, func(view *apiv1.Disk, disk *image.Disk) error {
 		sizeBytes = view.SizeBytes
-		defer startProgress(command, describe)()
+		defer StartProgress(command, describe)()
 		return copyData(disk, &progress)
 	})
 	if err != nil {
 		return err
 	}
 	result := map[string]any{"disk": name, "size_bytes": sizeBytes, "data_bytes": progress.DataBytes.Load()}
-	return printResult(command, result, "%s", describe(command.Context()))
+	return PrintResult(command, result, "%s", describe(command.Context()))
 }

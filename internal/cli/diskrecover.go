@@ -30,9 +30,9 @@ func newDiskRecoverCommand() *cobra.Command {
 			if err := finishRecovery(command, client, request.Name); err != nil {
 				return err
 			}
-			return printResult(command, plan, "Recovered disk %s. Check its file systems before you rely on it.", request.Name)
+			return PrintResult(command, plan, "Recovered disk %s. Check its file systems before you rely on it.", request.Name)
 		case len(plan.Segments) == 0:
-			return printResult(command, plan, "Every segment of disk %s has a quorum, so there is nothing to recover.", request.Name)
+			return PrintResult(command, plan, "Every segment of disk %s has a quorum, so there is nothing to recover.", request.Name)
 		}
 		return refuseUnconfirmedRecovery(command, request.Name, plan)
 	})
@@ -50,10 +50,10 @@ func refuseUnconfirmedRecovery(command *cobra.Command, name string, plan *apiv1.
 		fields.addField("May lose", segment.PossibleLoss)
 		tables, survivors = append(tables, fields), append(survivors, segment.Survivors...)
 	}
-	if isJSONOutput(command) {
-		err = printJSON(command, plan)
+	if IsJSONOutput(command) {
+		err = PrintJSON(command, plan)
 	} else {
-		err = printTables(command, tables...)
+		err = PrintTables(command, tables...)
 	}
 	if err != nil {
 		return err
@@ -69,7 +69,7 @@ func refuseUnconfirmedRecovery(command *cobra.Command, name string, plan *apiv1.
 // finishRecovery waits until the new replicas vote, and then fences and seals the disk as a cold start does.
 func finishRecovery(command *cobra.Command, client *apiclient.Client, name string) error {
 	ctx := command.Context()
-	defer startProgress(command, func(ctx context.Context) string {
+	defer StartProgress(command, func(ctx context.Context) string {
 		if disk, err := getDisk(ctx, client, name); err == nil && disk.WaitingSegmentCount > 0 {
 			return fmt.Sprintf("Copying %d segments; %s.", disk.WaitingSegmentCount, disk.Problem)
 		}
@@ -118,15 +118,15 @@ func newDiskAdoptCommand() *cobra.Command {
 	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
 		diskID, err := parseID(arguments[0], "disk")
 		if err != nil {
-			return formatUsageError("ID is %q, expected the 16 hexadecimal digits that 'drainless disk orphans' shows", arguments[0])
+			return FormatUsageError("ID is %q, expected the 16 hexadecimal digits that 'drainless disk orphans' shows", arguments[0])
 		}
 		disk, err := client.AdoptDisk(command.Context(), &apiv1.AdoptDiskRequest{DiskId: diskID, Name: arguments[1]})
 		if err != nil {
 			return err
 		}
 		if disk.WaitingSegmentCount > 0 {
-			printProgress(command, "%d segments have no quorum. Start their store nodes, or run 'drainless disk recover %s'.", disk.WaitingSegmentCount, disk.Name)
+			PrintProgress(command, "%d segments have no quorum. Start their store nodes, or run 'drainless disk recover %s'.", disk.WaitingSegmentCount, disk.Name)
 		}
-		return printResult(command, disk, "Adopted disk %s: %s on %s.", disk.Name, formatBytes(disk.SizeBytes), strings.Join(disk.Stores, ", "))
+		return PrintResult(command, disk, "Adopted disk %s: %s on %s.", disk.Name, formatBytes(disk.SizeBytes), strings.Join(disk.Stores, ", "))
 	})
 }

@@ -59,29 +59,29 @@ func (v alignedSizeValue) Set(text string) error {
 	return nil
 }
 
-// durationValue is a flag for a duration that is not negative.
-type durationValue time.Duration
+// DurationValue is a flag for a duration that is not negative.
+type DurationValue time.Duration
 
-func (v *durationValue) Type() string { return "duration" }
+func (v *DurationValue) Type() string { return "duration" }
 
-func (v *durationValue) String() string {
+func (v *DurationValue) String() string {
 	if *v == 0 {
 		return "0"
 	}
 	return time.Duration(*v).String()
 }
 
-func (v *durationValue) Set(text string) error {
+func (v *DurationValue) Set(text string) error {
 	duration, err := time.ParseDuration(text)
 	if err != nil || duration < 0 {
 		return errors.New("expected a duration such as 80ms or 5m")
 	}
-	*v = durationValue(duration)
+	*v = DurationValue(duration)
 	return nil
 }
 
-// bindHandoffModeFlag declares --handoff, and returns the function that reads it.
-func bindHandoffModeFlag(flags *pflag.FlagSet) func() apiv1.HandoffMode {
+// BindHandoffModeFlag declares --handoff, and returns the function that reads it.
+func BindHandoffModeFlag(flags *pflag.FlagSet) func() apiv1.HandoffMode {
 	mode := newChoiceValue("drainless", "drain")
 	flags.Var(mode, "handoff", "drainless, or drain to wait inside the pause for pending requests")
 	return func() apiv1.HandoffMode {
@@ -95,8 +95,8 @@ func bindHandoffModeFlag(flags *pflag.FlagSet) func() apiv1.HandoffMode {
 // bindHandoffFlags declares the flags of a migration, and returns the function that reads them.
 func bindHandoffFlags(flags *pflag.FlagSet) func() *apiv1.HandoffOptions {
 	options := &apiv1.HandoffOptions{}
-	getMode := bindHandoffModeFlag(flags)
-	flags.Var((*durationValue)(&options.MaxPauseNs), "max-pause", "pause after which an attempt rolls back (default: the source host's --max-pause)")
+	getMode := BindHandoffModeFlag(flags)
+	flags.Var((*DurationValue)(&options.MaxPauseNs), "max-pause", "pause after which an attempt rolls back (default: the source host's --max-pause)")
 	flags.Var((*settings.ByteCount)(&options.BandwidthBytesPerSecond), "bandwidth", "limit on each attempt's pre-copy, per second (default: none)")
 	return func() *apiv1.HandoffOptions {
 		options.Mode = getMode()
@@ -115,8 +115,8 @@ func bindRequiredFlag(command *cobra.Command, name, usage string) *string {
 	return value
 }
 
-// checkWritableFile finds a bad path before a long operation instead of after it.
-func checkWritableFile(path string) error {
+// CheckWritableFile finds a bad path before a long operation instead of after it.
+func CheckWritableFile(path string) error {
 	info, err := os.Stat(path)
 	switch {
 	case errors.Is(err, os.ErrNotExist):

@@ -12,7 +12,7 @@ import (
 )
 
 func newHostCommand() *cobra.Command {
-	return newGroupCommand("host", "Evacuate and run hosts",
+	return NewGroupCommand("host", "Evacuate and run hosts",
 		newHostListCommand(), newHostCordonCommand(), newHostUncordonCommand(), newHostDrainCommand(), newHostConfirmDownCommand(),
 		newHostShowCommand(), newHostRemoveCommand(), newHostRunCommand())
 }
@@ -64,7 +64,7 @@ func newHostCordonCommand() *cobra.Command {
 		if _, err := client.CordonHosts(command.Context(), &apiv1.CordonHostsRequest{Names: names}); err != nil {
 			return err
 		}
-		return printResult(command, map[string][]string{"cordoned": names}, "Cordoned %s.", strings.Join(names, ", "))
+		return PrintResult(command, map[string][]string{"cordoned": names}, "Cordoned %s.", strings.Join(names, ", "))
 	})
 }
 
@@ -75,7 +75,7 @@ func newHostUncordonCommand() *cobra.Command {
 		if _, err := client.UncordonHosts(command.Context(), &apiv1.UncordonHostsRequest{Names: names, Force: *force}); err != nil {
 			return err
 		}
-		return printResult(command, map[string][]string{"uncordoned": names}, "Uncordoned %s.", strings.Join(names, ", "))
+		return PrintResult(command, map[string][]string{"uncordoned": names}, "Uncordoned %s.", strings.Join(names, ", "))
 	})
 }
 
@@ -94,7 +94,7 @@ func newHostDrainCommand() *cobra.Command {
 		}
 		hostList := strings.Join(names, ", ")
 		if *noWait {
-			return printResult(command, drain, "Draining %s.", hostList)
+			return PrintResult(command, drain, "Draining %s.", hostList)
 		}
 		if drain, err = waitForDrain(command, client, drain); err != nil {
 			return err
@@ -106,7 +106,7 @@ func newHostDrainCommand() *cobra.Command {
 			return fmt.Errorf("%d of %d hosts were uncordoned or moved to another drain before they were empty; see 'drainless host list'",
 				drain.HostCount-drain.EmptiedHostCount, drain.HostCount)
 		}
-		return printResult(command, drain, "Safe to reboot: %s. Migrations: %d completed, %d retried.", hostList, drain.CompletedCount, drain.FailedCount)
+		return PrintResult(command, drain, "Safe to reboot: %s. Migrations: %d completed, %d retried.", hostList, drain.CompletedCount, drain.FailedCount)
 	})
 }
 
@@ -127,13 +127,13 @@ func waitForDrain(command *cobra.Command, client *apiclient.Client, drain *apiv1
 			drain.EmptiedHostCount, drain.HostCount, drain.RemainingVmCount, drain.OpenCount, drain.CompletedCount, drain.FailedCount), drain.Blockers)
 		if drain.NeedsOperator {
 			if drain.LostVmCount > 0 {
-				printProgress(command, "%s.", describeDrainLosses(drain))
+				PrintProgress(command, "%s.", describeDrainLosses(drain))
 			}
 			blocker := drain.Blockers[0]
 			return nil, fmt.Errorf("%s is not safe to reboot, and waiting will not change that: %s; it stays cordoned, and 'drainless host list' shows the other hosts", blocker.Host, blocker.Reason)
 		}
 		var err error
-		if drain, err = client.GetDrain(command.Context(), &apiv1.GetDrainRequest{Id: drain.Id, TimeoutNs: int64(progressInterval)}); err != nil {
+		if drain, err = client.GetDrain(command.Context(), &apiv1.GetDrainRequest{Id: drain.Id, TimeoutNs: int64(ProgressInterval)}); err != nil {
 			return nil, err
 		}
 	}
@@ -148,7 +148,7 @@ func newHostConfirmDownCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printResult(command, confirmed,
+		return PrintResult(command, confirmed,
 			"Confirmed that %s is down. 'drainless vm start-lost --host %[1]s' starts its VMs.", confirmed.Name)
 	})
 }

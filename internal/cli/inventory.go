@@ -19,8 +19,8 @@ func newHostShowCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if isJSONOutput(command) {
-			return printJSON(command, host)
+		if IsJSONOutput(command) {
+			return PrintJSON(command, host)
 		}
 		vms, err := client.ListAllVms(command.Context(), &apiv1.ListVmsRequest{Host: host.Name})
 		if err != nil {
@@ -30,7 +30,7 @@ func newHostShowCommand() *cobra.Command {
 		for _, vm := range vms {
 			rows.addRow(vm.Spec.Name, formatEnum(vm.State), formatBytes(vm.Spec.MemoryBytes), vm.Reason)
 		}
-		return printTables(command, buildHostFields(host), rows)
+		return PrintTables(command, buildHostFields(host), rows)
 	})
 }
 
@@ -66,7 +66,7 @@ func newHostRemoveCommand() *cobra.Command {
 		if _, err := client.RemoveHost(command.Context(), &apiv1.RemoveHostRequest{Name: arguments[0]}); err != nil {
 			return err
 		}
-		return printResult(command, map[string]string{"removed": arguments[0]}, "Removed host %s. It joins again if its agent connects.", arguments[0])
+		return PrintResult(command, map[string]string{"removed": arguments[0]}, "Removed host %s. It joins again if its agent connects.", arguments[0])
 	})
 }
 
@@ -77,6 +77,6 @@ func newStoreConfirmDownCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printResult(command, store, "Store node %s may now connect from another machine or directory.", store.Name)
+		return PrintResult(command, store, "Store node %s may now connect from another machine or directory.", store.Name)
 	})
 }

@@ -13,7 +13,7 @@ import (
 )
 
 func newMigrationCommand() *cobra.Command {
-	return newGroupCommand("migration", "Inspect, cancel and resolve handoff attempts",
+	return NewGroupCommand("migration", "Inspect, cancel and resolve handoff attempts",
 		newMigrationListCommand(), newMigrationShowCommand(), newMigrationCancelCommand(), newMigrationResolveCommand())
 }
 
@@ -44,7 +44,7 @@ func newMigrationListCommand() *cobra.Command {
 				break
 			}
 			if *limit > 0 && len(migrations) >= int(*limit) {
-				printProgress(command, "Listing the latest %d attempts; --limit 0 lists all.", *limit)
+				PrintProgress(command, "Listing the latest %d attempts; --limit 0 lists all.", *limit)
 				break
 			}
 		}
@@ -79,10 +79,10 @@ func newMigrationShowCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if isJSONOutput(command) {
-			return printJSON(command, migration)
+		if IsJSONOutput(command) {
+			return PrintJSON(command, migration)
 		}
-		return printTables(command, buildMigrationFields(migration), buildTimeline(migration))
+		return PrintTables(command, buildMigrationFields(migration), buildTimeline(migration))
 	})
 }
 
@@ -162,7 +162,7 @@ func newMigrationCancelCommand() *cobra.Command {
 			apiv1.MigrationState_MIGRATION_STATE_IN_DOUBT, apiv1.MigrationState_MIGRATION_STATE_UNRESOLVABLE:
 			return fmt.Errorf("the attempt can no longer be cancelled. %s", describeMigration(migration))
 		}
-		return printResult(command, migration, "%s", describeMigration(migration))
+		return PrintResult(command, migration, "%s", describeMigration(migration))
 	})
 }
 
@@ -173,7 +173,7 @@ func newMigrationResolveCommand() *cobra.Command {
 	noWait := bindNoWaitFlag(command.Flags())
 	return setRun(func(command *cobra.Command, client *apiclient.Client, _ []string) error {
 		if !request.Restart {
-			return formatUsageError("--restart is required: the paused guest's memory and pending requests are lost, and its saved writes are kept")
+			return FormatUsageError("--restart is required: the paused guest's memory and pending requests are lost, and its saved writes are kept")
 		}
 		migration, err := client.GetMigration(command.Context(), &apiv1.GetMigrationRequest{Id: request.Id})
 		if err != nil {

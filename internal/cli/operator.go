@@ -34,7 +34,7 @@ type operatorFunc func(command *cobra.Command, client *apiclient.Client, argumen
 // newOperatorCommand returns a command with the connection flags. The caller
 // adds its own flags, and passes the body to setRun.
 func newOperatorCommand(use, summary string) (command *cobra.Command, setRun func(operatorFunc) *cobra.Command) {
-	command = &cobra.Command{Use: use, Short: summary, Args: checkArguments}
+	command = &cobra.Command{Use: use, Short: summary, Args: CheckArguments}
 	connection := bindConnectionFlags(command.Flags())
 	return command, func(run operatorFunc) *cobra.Command { return connection.setRun(command, run) }
 }
@@ -49,28 +49,28 @@ type connectionFlags struct {
 }
 
 func bindConnectionFlags(flags *pflag.FlagSet) *connectionFlags {
-	values := &connectionFlags{getClusterDirectory: bindClusterDirectoryFlag(flags)}
+	values := &connectionFlags{getClusterDirectory: BindClusterDirectoryFlag(flags)}
 	flags.StringVar(&values.controllers, "controllers", "", "HOST:PORT,... of the controllers (default: $"+controllersVariable+", else the local cluster)")
 	flags.StringVar(&values.pkiDirectory, "pki-directory", "", "operator credentials for --controllers (default: $"+pkiDirectoryVariable+")")
-	flags.Var((*durationValue)(&values.timeout), "timeout", "fail if the command has not finished after this long (default: none)")
+	flags.Var((*DurationValue)(&values.timeout), "timeout", "fail if the command has not finished after this long (default: none)")
 	return values
 }
 
 func (values *connectionFlags) connect(flags *pflag.FlagSet) (client *apiclient.Client, err error) {
 	addresses := values.controllers
-	if !flags.Changed(clusterDirectoryFlag) {
+	if !flags.Changed(ClusterDirectoryFlag) {
 		addresses = cmp.Or(addresses, os.Getenv(controllersVariable))
 	}
 	if addresses != "" {
 		return connectRemote(strings.Split(addresses, ","), cmp.Or(values.pkiDirectory, os.Getenv(pkiDirectoryVariable)))
 	}
 	if values.pkiDirectory != "" {
-		return nil, formatUsageError("--pki-directory needs --controllers")
+		return nil, FormatUsageError("--pki-directory needs --controllers")
 	}
 	if values.localDirectory, err = values.getClusterDirectory(); err != nil {
 		return nil, err
 	}
-	return connectLocal(values.localDirectory)
+	return ConnectLocal(values.localDirectory)
 }
 
 // setRun makes run the body of command, which it returns.
@@ -113,13 +113,13 @@ func explainCancellation(ctx context.Context, timeout time.Duration, err error) 
 func connectRemote(addresses []string, pkiDirectory string) (*apiclient.Client, error) {
 	for _, address := range addresses {
 		if _, _, err := net.SplitHostPort(address); err != nil {
-			return nil, formatUsageError("--controllers has %q, expected HOST:PORT", address)
+			return nil, FormatUsageError("--controllers has %q, expected HOST:PORT", address)
 		}
 	}
 	if pkiDirectory == "" {
-		return nil, formatUsageError("--controllers needs --pki-directory or $%s, with the operator's credentials", pkiDirectoryVariable)
+		return nil, FormatUsageError("--controllers needs --pki-directory or $%s, with the operator's credentials", pkiDirectoryVariable)
 	}
-	credentials, err := loadCredentials(pkiDirectory, pki.RoleOperator)
+	credentials, err := LoadCredentials(pkiDirectory, pki.RoleOperator)
 	if err != nil {
 		return nil, err
 	}
@@ -130,7 +130,8 @@ func connectRemote(addresses []string, pkiDirectory string) (*apiclient.Client, 
 	return client, err
 }
 
-func connectLocal(directory string) (*apiclient.Client, error) {
+// ConnectLocal returns a client of the local cluster in directory.
+func ConnectLocal(directory string) (*apiclient.Client, error) {
 	state, err := localcluster.ReadState(directory)
 	if err != nil && !errors.Is(err, localcluster.ErrNoCluster) {
 		return nil, err
@@ -141,14 +142,14 @@ func connectLocal(directory string) (*apiclient.Client, error) {
 	return connectRemote(state.ControllerAddresses, localcluster.GetOperatorDirectory(directory))
 }
 
-// loadCredentials loads the value of --pki-directory and checks its role.
-func loadCredentials(directory string, role pki.Role) (*pki.Credentials, error) {
+// LoadCredentials loads the value of --pki-directory and checks its role.
+func LoadCredentials(directory string, role pki.Role) (*pki.Credentials, error) {
 	credentials, err := pki.Load(directory)
 	if err != nil {
-		return nil, formatUsageError("--pki-directory: %w", err)
+		return nil, FormatUsageError("--pki-directory: %w", err)
 	}
 	if identity := credentials.Identity(); identity.Role != role {
-		return nil, formatUsageError("--pki-directory %s has the certificate of %s, expected the role %s", directory, identity, role)
+		return nil, FormatUsageError("--pki-directory %s has the certificate of %s, expected the role %s", directory, identity, role)
 	}
 	return credentials, nil
 }

@@ -23,12 +23,13 @@ const (
 	jsonFormat = "json"
 )
 
-func isJSONOutput(command *cobra.Command) bool {
+// IsJSONOutput reports whether --output selects JSON.
+func IsJSONOutput(command *cobra.Command) bool {
 	return command.Flag(outputFlag).Value.String() == jsonFormat
 }
 
-// printJSON writes value to standard output. A protobuf message goes through convertMessage.
-func printJSON(command *cobra.Command, value any) error {
+// PrintJSON writes value to standard output. A protobuf message goes through convertMessage.
+func PrintJSON(command *cobra.Command, value any) error {
 	if message, ok := value.(proto.Message); ok {
 		value = convertMessage(message)
 	}
@@ -37,29 +38,29 @@ func printJSON(command *cobra.Command, value any) error {
 	return encoder.Encode(value)
 }
 
-// printResult writes value as JSON, or else the formatted line.
-func printResult(command *cobra.Command, value any, format string, arguments ...any) error {
-	if isJSONOutput(command) {
-		return printJSON(command, value)
+// PrintResult writes value as JSON, or else the formatted line.
+func PrintResult(command *cobra.Command, value any, format string, arguments ...any) error {
+	if IsJSONOutput(command) {
+		return PrintJSON(command, value)
 	}
-	_, err := fmt.Fprintln(command.OutOrStdout(), escapeText(fmt.Sprintf(format, arguments...)))
+	_, err := fmt.Fprintln(command.OutOrStdout(), EscapeText(fmt.Sprintf(format, arguments...)))
 	return err
 }
 
 // printList writes messages as a JSON array, or as a table with one row each.
 func printList[M proto.Message](command *cobra.Command, messages []M, header []string, formatRow func(M) []any) error {
-	if isJSONOutput(command) {
+	if IsJSONOutput(command) {
 		converted := make([]any, len(messages))
 		for index, message := range messages {
 			converted[index] = convertMessage(message)
 		}
-		return printJSON(command, converted)
+		return PrintJSON(command, converted)
 	}
 	output := newTable(header...)
 	for _, message := range messages {
 		output.addRow(formatRow(message)...)
 	}
-	return printTables(command, output)
+	return PrintTables(command, output)
 }
 
 // table is rows of cells that are printed in aligned columns.
@@ -71,7 +72,7 @@ func newTable(header ...string) table { return table{header} }
 func (t *table) addRow(cells ...any) {
 	row := make([]string, len(cells))
 	for index, cell := range cells {
-		row[index] = cmp.Or(escapeText(fmt.Sprint(cell)), "-")
+		row[index] = cmp.Or(EscapeText(fmt.Sprint(cell)), "-")
 	}
 	*t = append(*t, row)
 }
@@ -83,8 +84,8 @@ func (t *table) addField(label string, value any) {
 	}
 }
 
-// printTables writes tables to standard output, separated by empty lines.
-func printTables(command *cobra.Command, tables ...table) error {
+// PrintTables writes tables to standard output, separated by empty lines.
+func PrintTables(command *cobra.Command, tables ...table) error {
 	writer := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
 	for index, rows := range tables {
 		if index > 0 {
@@ -97,8 +98,8 @@ func printTables(command *cobra.Command, tables ...table) error {
 	return writer.Flush()
 }
 
-// escapeText keeps names and reasons from acting as terminal control sequences.
-func escapeText(text string) string {
+// EscapeText keeps names and reasons from acting as terminal control sequences.
+func EscapeText(text string) string {
 	if !strings.ContainsFunc(text, unicode.IsControl) {
 		return text
 	}
@@ -109,7 +110,7 @@ func escapeText(text string) string {
 func escapeLines(text string) string {
 	lines := strings.Split(text, "\n")
 	for index, line := range lines {
-		lines[index] = escapeText(strings.ReplaceAll(line, "\t", "    "))
+		lines[index] = EscapeText(strings.ReplaceAll(line, "\t", "    "))
 	}
 	return strings.Join(lines, "\n")
 }

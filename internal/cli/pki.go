@@ -11,12 +11,12 @@ import (
 )
 
 func newPKICommand() *cobra.Command {
-	return newGroupCommand("pki", "Create a certificate authority and node credentials",
+	return NewGroupCommand("pki", "Create a certificate authority and node credentials",
 		newPKIInitCommand(), newPKIIssueCommand(), newPKIRequestCommand(), newPKIShowCommand())
 }
 
 func newPKIInitCommand() *cobra.Command {
-	command := &cobra.Command{Use: "init", Short: "Create a cluster's certificate authority and grant key", Args: checkArguments}
+	command := &cobra.Command{Use: "init", Short: "Create a cluster's certificate authority and grant key", Args: CheckArguments}
 	directory := bindRequiredFlag(command, "authority-directory", "directory to create")
 	certificatePath := command.Flags().String("ca-certificate", "", "PEM certificate of your own CA (default: create a CA)")
 	keyPath := command.Flags().String("ca-key", "", "unencrypted PEM key of --ca-certificate")
@@ -24,14 +24,14 @@ func newPKIInitCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if command.Flags().Changed("ca-certificate") {
 			if err := pki.ImportAuthority(*directory, *certificatePath, *keyPath); err != nil {
-				return newUsageError(err)
+				return NewUsageError(err)
 			}
 		} else if err := pki.CreateAuthority(*directory); errors.Is(err, fs.ErrExist) {
-			return newUsageError(err)
+			return NewUsageError(err)
 		} else if err != nil {
 			return err
 		}
-		return printResult(command, map[string]string{"authority_directory": *directory}, "Created a certificate authority in %s.", *directory)
+		return PrintResult(command, map[string]string{"authority_directory": *directory}, "Created a certificate authority in %s.", *directory)
 	}
 	return command
 }
@@ -40,13 +40,13 @@ func newPKIInitCommand() *cobra.Command {
 func parseIdentity(arguments []string) (pki.Identity, error) {
 	identity := pki.Identity{Role: pki.Role(arguments[0]), Name: arguments[1]}
 	if err := identity.Validate(); err != nil {
-		return identity, newUsageError(err)
+		return identity, NewUsageError(err)
 	}
 	return identity, nil
 }
 
 func newPKIIssueCommand() *cobra.Command {
-	command := &cobra.Command{Use: "issue ROLE NAME", Short: "Write the credentials of a controller, host, store or operator", Args: checkArguments}
+	command := &cobra.Command{Use: "issue ROLE NAME", Short: "Write the credentials of a controller, host, store or operator", Args: CheckArguments}
 	authorityDirectory := bindRequiredFlag(command, "authority-directory", "directory that 'pki init' created")
 	directory := bindRequiredFlag(command, "pki-directory", "directory for the credentials; earlier ones are replaced")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -57,14 +57,14 @@ func newPKIIssueCommand() *cobra.Command {
 		if err := pki.Issue(*authorityDirectory, *directory, identity.Role, identity.Name); err != nil {
 			return err
 		}
-		return printResult(command, map[string]string{"role": string(identity.Role), "name": identity.Name, "pki_directory": *directory},
+		return PrintResult(command, map[string]string{"role": string(identity.Role), "name": identity.Name, "pki_directory": *directory},
 			"Wrote the credentials of %s to %s.", identity, *directory)
 	}
 	return command
 }
 
 func newPKIRequestCommand() *cobra.Command {
-	command := &cobra.Command{Use: "request ROLE NAME", Short: "Write a node's keys and a signing request for an external CA", Args: checkArguments}
+	command := &cobra.Command{Use: "request ROLE NAME", Short: "Write a node's keys and a signing request for an external CA", Args: CheckArguments}
 	authorityDirectory := bindRequiredFlag(command, "authority-directory", "directory that 'pki init' created, for its grant key")
 	directory := bindRequiredFlag(command, "pki-directory", "directory for the credentials; an existing node.key is kept")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -76,14 +76,14 @@ func newPKIRequestCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printResult(command, map[string]string{"role": string(identity.Role), "name": identity.Name, "request_path": path},
+		return PrintResult(command, map[string]string{"role": string(identity.Role), "name": identity.Name, "request_path": path},
 			"Wrote %s. Have it signed for server and client authentication, and add node.crt and ca.crt beside it.", path)
 	}
 	return command
 }
 
 func newPKIShowCommand() *cobra.Command {
-	command := &cobra.Command{Use: "show", Short: "Verify a node's credentials, and print their identity and expiry", Args: checkArguments}
+	command := &cobra.Command{Use: "show", Short: "Verify a node's credentials, and print their identity and expiry", Args: CheckArguments}
 	directory := bindRequiredFlag(command, "pki-directory", "directory of the credentials")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		credentials, err := pki.Load(*directory)
@@ -94,7 +94,7 @@ func newPKIShowCommand() *cobra.Command {
 			return err
 		}
 		identity, expiry := credentials.Identity(), credentials.GetExpiryTime().UTC().Format(time.RFC3339)
-		return printResult(command, map[string]string{"role": string(identity.Role), "name": identity.Name, "expiry_time": expiry},
+		return PrintResult(command, map[string]string{"role": string(identity.Role), "name": identity.Name, "expiry_time": expiry},
 			"The credentials of %s are valid until %s.", identity, expiry)
 	}
 	return command

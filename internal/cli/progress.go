@@ -13,23 +13,24 @@ import (
 	"drainless/internal/platform/clock"
 )
 
-const progressInterval = time.Second
+// ProgressInterval is the time between two lines of progress.
+const ProgressInterval = time.Second
 
-// printProgress writes one line to standard error, so that standard output has only the result.
-func printProgress(command *cobra.Command, format string, arguments ...any) {
-	fmt.Fprintln(command.ErrOrStderr(), escapeText(fmt.Sprintf(format, arguments...)))
+// PrintProgress writes one line to standard error, so that standard output has only the result.
+func PrintProgress(command *cobra.Command, format string, arguments ...any) {
+	fmt.Fprintln(command.ErrOrStderr(), EscapeText(fmt.Sprintf(format, arguments...)))
 }
 
-// startProgress calls describe every progressInterval until stop, and prints
+// StartProgress calls describe every ProgressInterval until stop, and prints
 // each description that is new and not empty.
-func startProgress(command *cobra.Command, describe func(ctx context.Context) string) (stop func()) {
+func StartProgress(command *cobra.Command, describe func(ctx context.Context) string) (stop func()) {
 	ctx, cancel := context.WithCancel(command.Context())
 	var reporter sync.WaitGroup
 	reporter.Go(func() {
 		previous := ""
-		for clock.Sleep(ctx, progressInterval) == nil {
+		for clock.Sleep(ctx, ProgressInterval) == nil {
 			if line := describe(ctx); line != "" && line != previous && ctx.Err() == nil {
-				printProgress(command, "%s", line)
+				PrintProgress(command, "%s", line)
 				previous = line
 			}
 		}
@@ -40,12 +41,12 @@ func startProgress(command *cobra.Command, describe func(ctx context.Context) st
 	}
 }
 
-// callWithProgress makes one long call of the operator API under startProgress.
+// callWithProgress makes one long call of the operator API under StartProgress.
 func callWithProgress[Request, Response any](
 	command *cobra.Command, describe func(ctx context.Context) string,
 	call func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
 ) (Response, error) {
-	defer startProgress(command, describe)()
+	defer StartProgress(command, describe)()
 	return call(command.Context(), request)
 }
 
@@ -64,7 +65,7 @@ func (p *progressPrinter) printNewLines(command *cobra.Command, summary string, 
 	currentLines := map[string]bool{}
 	for _, line := range lines {
 		if currentLines[line] = true; !p.previousLines[line] {
-			printProgress(command, "%s", line)
+			PrintProgress(command, "%s", line)
 		}
 	}
 	p.previousLines = currentLines

@@ -88,7 +88,7 @@ func parseEnums[E interface {
 	for _, name := range names {
 		value, isValid := valuesByName[name]
 		if !isValid {
-			return nil, formatUsageError("--%s is %q, expected one of %s", flagName, name, strings.Join(validNames, ", "))
+			return nil, FormatUsageError("--%s is %q, expected one of %s", flagName, name, strings.Join(validNames, ", "))
 		}
 		values = append(values, value)
 	}

@@ -38,7 +38,7 @@ func bindQEMUFlags(flags *pflag.FlagSet) *qemuFlags {
 // applyVMM makes the VM a QEMU VM if --vmm says so, and refuses the other VMM's flags.
 func (f *vmSpecFlags) applyVMM() (err error) {
 	if len(f.existingDisks) > 0 && !f.flags.Changed("vmm") {
-		return formatUsageError("--attach needs --vmm: pass --vmm qemu to boot from disk %q, or --vmm standin to let a test workload overwrite it", f.existingDisks[0])
+		return FormatUsageError("--attach needs --vmm: pass --vmm qemu to boot from disk %q, or --vmm standin to let a test workload overwrite it", f.existingDisks[0])
 	}
 	otherFlags := f.qemu.flags
 	if f.qemu.vmm.value == "qemu" {
@@ -58,7 +58,7 @@ func (f *vmSpecFlags) applyVMM() (err error) {
 	}
 	otherFlags.VisitAll(func(flag *pflag.Flag) {
 		if flag.Changed {
-			err = formatUsageError("--%s does not apply to --vmm %s", flag.Name, f.qemu.vmm.value)
+			err = FormatUsageError("--%s does not apply to --vmm %s", flag.Name, f.qemu.vmm.value)
 		}
 	})
 	return err

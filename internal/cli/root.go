@@ -26,11 +26,12 @@ type usageError struct{ error }
 
 func (e usageError) Unwrap() error { return e.error }
 
-// newUsageError makes err end the process with exitUsage.
-func newUsageError(err error) error { return usageError{err} }
+// NewUsageError makes err end the process with exitUsage.
+func NewUsageError(err error) error { return usageError{err} }
 
-func formatUsageError(format string, arguments ...any) error {
-	return newUsageError(fmt.Errorf(format, arguments...))
+// FormatUsageError is NewUsageError for a formatted message.
+func FormatUsageError(format string, arguments ...any) error {
+	return NewUsageError(fmt.Errorf(format, arguments...))
 }
 
 // Execute runs the one of commands that os.Args selects, and returns the exit code. The first SIGINT or
@@ -53,7 +54,7 @@ func Execute(commands ...*cobra.Command) int {
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintf(command.ErrOrStderr(), "drainless: %s\n", escapeLines(formatError(err)))
+	fmt.Fprintf(command.ErrOrStderr(), "drainless: %s\n", escapeLines(FormatError(err)))
 	if !hasRun {
 		fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", command.CommandPath())
 		return exitUsage
@@ -78,8 +79,8 @@ func addRunHook(command *cobra.Command, onRun func()) {
 	}
 }
 
-// formatError replaces the text of a gRPC status inside err by its message.
-func formatError(err error) string {
+// FormatError replaces the text of a gRPC status inside err by its message.
+func FormatError(err error) string {
 	type statusError interface {
 		error
 		GRPCStatus() *status.Status
@@ -110,7 +111,7 @@ func NewCommands() []*cobra.Command {
 }
 
 func newRootCommand(commands []*cobra.Command) *cobra.Command {
-	root := newGroupCommand("drainless", "Live migration of VMs without draining their disk requests", commands...)
+	root := NewGroupCommand("drainless", "Live migration of VMs without draining their disk requests", commands...)
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.SetFlagErrorFunc(explainFlagError)
 	root.PersistentFlags().VarP(newChoiceValue(textFormat, jsonFormat), outputFlag, "o", "output format: text or json")
@@ -125,8 +126,8 @@ func explainFlagError(_ *cobra.Command, err error) error {
 	return err
 }
 
-// newGroupCommand returns a command that only has subcommands.
-func newGroupCommand(name, summary string, children ...*cobra.Command) *cobra.Command {
+// NewGroupCommand returns a command that only has subcommands.
+func NewGroupCommand(name, summary string, children ...*cobra.Command) *cobra.Command {
 	group := &cobra.Command{
 		Use:                        name,
 		Short:                      summary,
@@ -147,9 +148,9 @@ func newGroupCommand(name, summary string, children ...*cobra.Command) *cobra.Co
 	return group
 }
 
-// checkArguments accepts the arguments that the command's Use line names: one
+// CheckArguments accepts the arguments that the command's Use line names: one
 // per word after the first, and more if the last word ends in "...".
-func checkArguments(command *cobra.Command, arguments []string) error {
+func CheckArguments(command *cobra.Command, arguments []string) error {
 	names := strings.Fields(command.Use)[1:]
 	if len(arguments) < len(names) {
 		return fmt.Errorf("argument %s is missing", strings.TrimSuffix(names[len(arguments)], "..."))

@@ -17,7 +17,7 @@ import (
 const pollInterval = 100 * time.Millisecond
 
 func newStoreCommand() *cobra.Command {
-	return newGroupCommand("store", "Manage and run store nodes", newStoreListCommand(), newStoreAddCommand(), newStoreRemoveCommand(),
+	return NewGroupCommand("store", "Manage and run store nodes", newStoreListCommand(), newStoreAddCommand(), newStoreRemoveCommand(),
 		newStoreMaintenanceCommand(), newStoreConfirmEmptyCommand(), newStoreConfirmDownCommand(), newStoreRunCommand())
 }
 
@@ -46,7 +46,7 @@ func newStoreAddCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printResult(command, store, "%s", describeStore(store))
+		return PrintResult(command, store, "%s", describeStore(store))
 	})
 }
 
@@ -61,7 +61,7 @@ func newStoreRemoveCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printResult(command, store, "%s", describeStore(store))
+		return PrintResult(command, store, "%s", describeStore(store))
 	})
 }
 
@@ -74,7 +74,7 @@ func waitForRemoval(command *cobra.Command, client *apiclient.Client, store *api
 		}
 		return nil, cmp.Or(err, fmt.Errorf("store node %q no longer exists", name))
 	}
-	defer startProgress(command, func(ctx context.Context) string {
+	defer StartProgress(command, func(ctx context.Context) string {
 		if current, err := getStore(ctx); err == nil {
 			return describeStore(current)
 		}
@@ -98,14 +98,14 @@ func newStoreMaintenanceCommand() *cobra.Command {
 	command.Long = command.Short + ".\n\nIt fails if some segment would have no quorum without the node and those that are already in maintenance."
 	request := &apiv1.SetStoreMaintenanceRequest{}
 	duration := time.Hour
-	command.Flags().Var((*durationValue)(&duration), "duration", "end the maintenance after this long")
+	command.Flags().Var((*DurationValue)(&duration), "duration", "end the maintenance after this long")
 	command.Flags().BoolVar(&request.Force, "force", false, "start it even if a segment needs the node")
 	isEnding := command.Flags().Bool("end", false, "end the maintenance now")
 	command.MarkFlagsMutuallyExclusive("end", "duration")
 	command.MarkFlagsMutuallyExclusive("end", "force")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
 		if duration <= 0 {
-			return formatUsageError("--duration is %s, expected a positive duration", duration)
+			return FormatUsageError("--duration is %s, expected a positive duration", duration)
 		}
 		if request.Name = arguments[0]; !*isEnding {
 			request.DurationNs = int64(duration)
@@ -114,7 +114,7 @@ func newStoreMaintenanceCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printResult(command, store, "%s", describeStore(store))
+		return PrintResult(command, store, "%s", describeStore(store))
 	})
 }
 
@@ -125,7 +125,7 @@ func newStoreConfirmEmptyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printResult(command, store, "%s", describeStore(store))
+		return PrintResult(command, store, "%s", describeStore(store))
 	})
 }
 

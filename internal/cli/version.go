@@ -43,17 +43,17 @@ func newVersionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "version",
 		Short: "Print the version of the program and of each format",
-		Args:  checkArguments,
+		Args:  CheckArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			platform := runtime.GOOS + "/" + runtime.GOARCH
-			if isJSONOutput(command) {
-				return printJSON(command, map[string]any{"version": version.GetProgram(), "go_version": runtime.Version(), "platform": platform, "formats": formatVersions})
+			if IsJSONOutput(command) {
+				return PrintJSON(command, map[string]any{"version": version.GetProgram(), "go_version": runtime.Version(), "platform": platform, "formats": formatVersions})
 			}
 			formats := newTable("FORMAT", "VERSION")
 			for _, name := range slices.Sorted(maps.Keys(formatVersions)) {
 				formats.addRow(name, formatVersions[name])
 			}
-			return printTables(command, newTable(fmt.Sprintf("drainless %s, %s, %s", version.GetProgram(), runtime.Version(), platform)), formats)
+			return PrintTables(command, newTable(fmt.Sprintf("drainless %s, %s, %s", version.GetProgram(), runtime.Version(), platform)), formats)
 		},
 	}
 }

@@ -18,7 +18,7 @@ const (
 )
 
 func newVMCommand() *cobra.Command {
-	return newGroupCommand("vm", "Manage and migrate VMs",
+	return NewGroupCommand("vm", "Manage and migrate VMs",
 		newVMCreateCommand(), newVMListCommand(), newVMShowCommand(), newVMMigrateCommand(),
 		newVMStopCommand(), newVMRebootCommand(), newVMStartCommand(), newVMStartLostCommand(), newVMUpdateCommand(), newVMDeleteCommand(), newVMConsoleCommand())
 }
@@ -76,10 +76,10 @@ func newVMShowCommand() *cobra.Command {
 			ctx, cancel := context.WithTimeout(command.Context(), guestStatusTimeout)
 			defer cancel()
 			if guest, err = client.ControlGuest(ctx, &apiv1.ControlGuestRequest{Name: arguments[0]}); err != nil {
-				printProgress(command, "The guest's counters are unavailable: %s", formatError(err))
+				PrintProgress(command, "The guest's counters are unavailable: %s", FormatError(err))
 			}
 		}
-		if !isJSONOutput(command) {
+		if !IsJSONOutput(command) {
 			return printVMDetails(command, vm, guest)
 		}
 		object := convertMessage(vm)
@@ -87,7 +87,7 @@ func newVMShowCommand() *cobra.Command {
 		if guest != nil {
 			object["guest"] = convertMessage(guest)
 		}
-		return printJSON(command, object)
+		return PrintJSON(command, object)
 	})
 }
 
@@ -122,7 +122,7 @@ func printVMDetails(command *cobra.Command, vm *apiv1.Vm, guest *apiv1.GuestStat
 	for _, disk := range vm.Spec.Disks {
 		disks.addRow(disk.Name, formatBytes(disk.SizeBytes), disk.QueueCount, disk.QueueDepth, formatID(disk.Id))
 	}
-	return printTables(command, fields, disks)
+	return PrintTables(command, fields, disks)
 }
 
 func newVMMigrateCommand() *cobra.Command {
@@ -139,13 +139,13 @@ func newVMMigrateCommand() *cobra.Command {
 			return err
 		}
 		if len(response.Attempts) == 0 {
-			return printResult(command, response, "Requested the migration of %s.", request.Name)
+			return PrintResult(command, response, "Requested the migration of %s.", request.Name)
 		}
 		lastIndex := len(response.Attempts) - 1
 		for _, attempt := range response.Attempts[:lastIndex] {
-			printProgress(command, "%s", describeMigration(attempt))
+			PrintProgress(command, "%s", describeMigration(attempt))
 		}
-		return printResult(command, response, "%s", describeMigration(response.Attempts[lastIndex]))
+		return PrintResult(command, response, "%s", describeMigration(response.Attempts[lastIndex]))
 	})
 }
 
@@ -203,7 +203,7 @@ func newVMDeleteCommand() *cobra.Command {
 		if request.DeleteDisks {
 			disksOutcome = "Its disks are deleted."
 		}
-		return printResult(command, map[string]string{"deleted": request.Name}, "Deleted VM %s. %s", request.Name, disksOutcome)
+		return PrintResult(command, map[string]string{"deleted": request.Name}, "Deleted VM %s. %s", request.Name, disksOutcome)
 	})
 }
 
@@ -212,7 +212,7 @@ func printVMResult(command *cobra.Command, vm *apiv1.Vm, err error) error {
 	if err != nil {
 		return err
 	}
-	return printResult(command, vm, "%s", describeVM(vm))
+	return PrintResult(command, vm, "%s", describeVM(vm))
 }
 
 func describeVM(vm *apiv1.Vm) string {

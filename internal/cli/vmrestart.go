@@ -31,7 +31,7 @@ func newVMUpdateCommand() *cobra.Command {
 	autoRestart := command.Flags().Bool(autoRestartFlag, false, autoRestartUsage+"; --auto-restart=false ends that")
 	command.PreRunE = func(command *cobra.Command, _ []string) error {
 		if !command.Flags().Changed(autoRestartFlag) {
-			return formatUsageError("no setting is given; pass --auto-restart or --auto-restart=false")
+			return FormatUsageError("no setting is given; pass --auto-restart or --auto-restart=false")
 		}
 		return nil
 	}
@@ -40,7 +40,7 @@ func newVMUpdateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printResult(command, vm, "%s Automatic restart: %s.", describeVM(vm), formatYesOrNo(vm.AutoRestart))
+		return PrintResult(command, vm, "%s Automatic restart: %s.", describeVM(vm), formatYesOrNo(vm.AutoRestart))
 	})
 }
 
@@ -60,7 +60,7 @@ func newVMStartLostCommand() *cobra.Command {
 	noWait := bindNoWaitFlag(command.Flags())
 	command.PreRunE = func(*cobra.Command, []string) (err error) {
 		if *isAll == (filter.LastHost != "" || *waveID != "") {
-			return formatUsageError("pass either --host, --wave or both, or else --all")
+			return FormatUsageError("pass either --host, --wave or both, or else --all")
 		}
 		if *waveID != "" {
 			filter.LostInWaveId, err = parseID(*waveID, "wave")
@@ -105,7 +105,7 @@ func refreshVMs(vms []*apiv1.Vm, state apiv1.VmState, call func(name string) (*a
 			case codes.OK:
 				vms[index] = current
 			case codes.ResourceExhausted, codes.FailedPrecondition, codes.NotFound:
-				vm.State, vm.Reason = apiv1.VmState_VM_STATE_LOST, formatError(err)
+				vm.State, vm.Reason = apiv1.VmState_VM_STATE_LOST, FormatError(err)
 			default:
 				return err
 			}

@@ -61,8 +61,8 @@ func (f *vmSpecFlags) bindWorkloadFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&f.blockSizes, "block-sizes", []string{"4KiB=0.7", "16KiB=0.3"}, "request sizes, as SIZE or SIZE=WEIGHT")
 	flags.StringVar(&f.access, "access", "zipf", "access pattern: uniform, zipf or sequential")
 	flags.Float64Var(&f.workload.ZipfSkew, "zipf-skew", 1.1, "skew of --access zipf")
-	flags.Var((*durationValue)(&f.burst.EveryNs), "burst-every", "period of request bursts (default: no bursts)")
-	flags.Var((*durationValue)(&f.burst.LengthNs), "burst-length", "length of each burst")
+	flags.Var((*DurationValue)(&f.burst.EveryNs), "burst-every", "period of request bursts (default: no bursts)")
+	flags.Var((*DurationValue)(&f.burst.LengthNs), "burst-length", "length of each burst")
 	flags.Float64Var(&f.burst.Factor, "burst-factor", 10, "multiplier of --iops during a burst")
 	flags.BoolVar(&f.workload.Prefill, "prefill", false, "write every block before the workload starts")
 	flags.Uint64Var(&f.workload.Seed, "seed", 0, "seed of the workload (default: random)")
@@ -101,9 +101,9 @@ func (f *vmSpecFlags) buildSpec(name string) (*apiv1.VmSpec, error) {
 	// Existing disks are validated with --disk-size, since only the controller knows their size.
 	if err := drivers.ValidateSpec(vm); err != nil {
 		if fieldError, ok := errors.AsType[*spec.FieldError](err); ok {
-			return nil, formatUsageError("--%s: %s", strings.ReplaceAll(fieldError.Field, "_", "-"), fieldError.Reason)
+			return nil, FormatUsageError("--%s: %s", strings.ReplaceAll(fieldError.Field, "_", "-"), fieldError.Reason)
 		}
-		return nil, newUsageError(err)
+		return nil, NewUsageError(err)
 	}
 	for index, diskName := range f.existingDisks {
 		vm.Disks[index].Name, vm.Disks[index].SizeBytes = diskName, 0
@@ -121,7 +121,7 @@ func parseBlockSizes(entries []string) ([]*apiv1.BlockSizeWeight, error) {
 		var sizeBytes settings.ByteCount
 		weight, err := strconv.ParseFloat(weightText, 64)
 		if err != nil || sizeBytes.Set(sizeText) != nil || sizeBytes > spec.MaxRequestBytes {
-			return nil, formatUsageError("--block-sizes has %q, expected a size of at most 1MiB and an optional weight, such as 4KiB=0.7", entry)
+			return nil, FormatUsageError("--block-sizes has %q, expected a size of at most 1MiB and an optional weight, such as 4KiB=0.7", entry)
 		}
 		sizes = append(sizes, &apiv1.BlockSizeWeight{SizeBytes: uint32(sizeBytes), Weight: weight})
 	}

@@ -18,7 +18,7 @@ import (
 )
 
 func newWaveCommand() *cobra.Command {
-	return newGroupCommand("wave", "Drain, patch and return many hosts",
+	return NewGroupCommand("wave", "Drain, patch and return many hosts",
 		newWavePlanCommand(), newWaveStartCommand(), newWaveStatusCommand(), newWaveListCommand(), newWaveHostsCommand(),
 		newWaveControlCommand("pause", "Start no more hosts, migrations or hooks", apiv1.WaveAction_WAVE_ACTION_PAUSE),
 		newWaveResumeCommand(),
@@ -43,7 +43,7 @@ func newWavePlanCommand() *cobra.Command {
 	command, setRun := newOperatorCommand("plan", "Show what a wave would need, and what would block it")
 	flags := bindWaveFlags(command)
 	patchTime := 10 * time.Minute
-	command.Flags().Var((*durationValue)(&patchTime), "patch-time", "time that one host's patch is assumed to take")
+	command.Flags().Var((*DurationValue)(&patchTime), "patch-time", "time that one host's patch is assumed to take")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, _ []string) error {
 		request, err := flags.buildRequest(command, client)
 		if err != nil {
@@ -76,9 +76,9 @@ func newWaveStartCommand() *cobra.Command {
 		}
 		const format = "Started wave %s with %d hosts."
 		if *noWait {
-			return printResult(command, wave, format, formatID(wave.Id), wave.Drain.HostCount)
+			return PrintResult(command, wave, format, formatID(wave.Id), wave.Drain.HostCount)
 		}
-		printProgress(command, format, formatID(wave.Id), wave.Drain.HostCount)
+		PrintProgress(command, format, formatID(wave.Id), wave.Drain.HostCount)
 		return followWave(command, client, wave, flags.hook)
 	})
 }
@@ -180,12 +180,12 @@ func newWaveAcknowledgeCommand() *cobra.Command {
 	failure := command.Flags().String("failed", "", "the patch has failed for this reason; the hosts stay cordoned")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, names []string) error {
 		if command.Flags().Changed("failed") && *failure == "" {
-			return formatUsageError("--failed is empty, expected a reason")
+			return FormatUsageError("--failed is empty, expected a reason")
 		}
 		if _, err := client.AcknowledgePatch(command.Context(), &apiv1.AcknowledgePatchRequest{Names: names, Failure: *failure}); err != nil {
 			return err
 		}
-		return printResult(command, map[string][]string{"acknowledged": names}, "Acknowledged %s.", strings.Join(names, ", "))
+		return PrintResult(command, map[string][]string{"acknowledged": names}, "Acknowledged %s.", strings.Join(names, ", "))
 	})
 }
 
@@ -203,9 +203,9 @@ func followWave(command *cobra.Command, client *apiclient.Client, wave *apiv1.Wa
 	for err == nil && (wave.State == apiv1.WaveState_WAVE_STATE_RUNNING || wave.State == apiv1.WaveState_WAVE_STATE_PAUSED) {
 		printer.printNewLines(command, describeWave(wave), wave.Drain.Blockers)
 		if wave.State == apiv1.WaveState_WAVE_STATE_PAUSED {
-			time.Sleep(progressInterval)
+			time.Sleep(ProgressInterval)
 		}
-		wave, err = callThroughOutage(ctx, command, client.GetWave, &apiv1.GetWaveRequest{Id: request.Id, TimeoutNs: int64(progressInterval)})
+		wave, err = callThroughOutage(ctx, command, client.GetWave, &apiv1.GetWaveRequest{Id: request.Id, TimeoutNs: int64(ProgressInterval)})
 	}
 	if err = cmp.Or(stopHooks(), err); err != nil {
 		return err
@@ -244,6 +244,6 @@ func callThroughOutage[Request, Response any](
 		if status.Code(err) != codes.Unavailable {
 			return response, err
 		}
-		printProgress(command, "%s; retrying", formatError(err))
+		PrintProgress(command, "%s; retrying", FormatError(err))
 	}
 }

@@ -40,14 +40,14 @@ func bindWaveFlags(command *cobra.Command) *waveFlags {
 	flags.Uint32Var(&policy.MaxAttemptCount, "attempts", 0, "attempts per VM before its host fails (default 5)")
 	flags.Uint32Var(&f.failureBudget, "failure-budget", 0, "halt when more hosts than this have failed (default: 2% of the wave, rounded up)")
 	flags.Uint32Var(&f.pauseBudget, "pause-budget", 0, "halt when more pauses than this were in doubt or above --pause-limit (default 10)")
-	flags.Var((*durationValue)(&policy.PauseLimitNs), "pause-limit", "longest pause that does not count against --pause-budget (default 100ms)")
+	flags.Var((*DurationValue)(&policy.PauseLimitNs), "pause-limit", "longest pause that does not count against --pause-budget (default 100ms)")
 	flags.Uint32Var(&f.ioStallBudget, "io-stall-budget", 0, "halt when more attempts than this had an I/O stall above --io-stall-limit (default: no limit)")
-	flags.Var((*durationValue)(&policy.IoStallLimitNs), "io-stall-limit", "longest I/O stall that does not count against --io-stall-budget (default 200ms)")
+	flags.Var((*DurationValue)(&policy.IoStallLimitNs), "io-stall-limit", "longest I/O stall that does not count against --io-stall-budget (default 200ms)")
 	flags.BoolVar(&policy.SkipsReboot, "no-reboot", false, "return a host to service without waiting for it to reboot")
 	flags.BoolVar(&policy.NeedsAcknowledgement, "acknowledge", false, "wait for 'wave acknowledge' of each host; --hook implies it")
-	flags.Var((*durationValue)(&policy.StallTimeoutNs), "stall-timeout", "fail a host on which no VM can move for this long (default 5m)")
-	flags.Var((*durationValue)(&policy.PatchTimeoutNs), "patch-timeout", "fail a host that is not healthy this long after it was safe (default 1h)")
-	flags.Var((*durationValue)(&policy.HealthPeriodNs), "health-period", "how long a patched host must stay connected, and then run a VM to be proven (default 2m)")
+	flags.Var((*DurationValue)(&policy.StallTimeoutNs), "stall-timeout", "fail a host on which no VM can move for this long (default 5m)")
+	flags.Var((*DurationValue)(&policy.PatchTimeoutNs), "patch-timeout", "fail a host that is not healthy this long after it was safe (default 1h)")
+	flags.Var((*DurationValue)(&policy.HealthPeriodNs), "health-period", "how long a patched host must stay connected, and then run a VM to be proven (default 2m)")
 	flags.StringVar(&policy.Rollout, "rollout", "", "share proofs and preferred destinations with the waves of this name (default: only this wave)")
 	command.MarkFlagsOneRequired("hosts", "label")
 	command.MarkFlagsMutuallyExclusive("hosts", "label")
@@ -81,14 +81,14 @@ func (f *waveFlags) readHostNames(command *cobra.Command, client *apiclient.Clie
 	if f.hostListPath != "-" {
 		file, err := os.Open(f.hostListPath)
 		if err != nil {
-			return nil, formatUsageError("--hosts: %w", err)
+			return nil, FormatUsageError("--hosts: %w", err)
 		}
 		defer file.Close()
 		reader = file
 	}
 	list, err := parseHostList(reader)
 	if err != nil {
-		return nil, formatUsageError("--hosts %s: %w", f.hostListPath, err)
+		return nil, FormatUsageError("--hosts %s: %w", f.hostListPath, err)
 	}
 	hosts, err := client.ListAllHosts(command.Context(), &apiv1.ListHostsRequest{Page: &apiv1.Page{Size: apiv1.MaxPageSize}})
 	if err != nil {
@@ -107,7 +107,7 @@ func (f *waveFlags) readHostNames(command *cobra.Command, client *apiclient.Clie
 	}
 	names, err := resolveHostList(list, slices.Compact(slices.Sorted(slices.Values(append(knownNames, nodeNames...)))))
 	if err != nil {
-		return nil, formatUsageError("--hosts %s: %w", f.hostListPath, err)
+		return nil, FormatUsageError("--hosts %s: %w", f.hostListPath, err)
 	}
 	return names, nil
 }

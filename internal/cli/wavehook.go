@@ -34,7 +34,7 @@ func (f *hookFlags) validate() error {
 		return nil
 	}
 	if _, err := exec.LookPath(f.program); err != nil {
-		return formatUsageError("--hook must be one executable, without arguments: %w", err)
+		return FormatUsageError("--hook must be one executable, without arguments: %w", err)
 	}
 	return nil
 }
@@ -51,7 +51,7 @@ func (f *hookFlags) startRunner(command *cobra.Command, wave *apiv1.Wave, onExit
 		return nil, err
 	}
 	arguments := []string{"wave", hookRunnerName, formatID(wave.Id)}
-	for _, name := range []string{"hook", "hook-concurrency", "hook-reboots-late", "controllers", "pki-directory", clusterDirectoryFlag} {
+	for _, name := range []string{"hook", "hook-concurrency", "hook-reboots-late", "controllers", "pki-directory", ClusterDirectoryFlag} {
 		if flag := command.Flags().Lookup(name); flag.Changed {
 			arguments = append(arguments, "--"+name+"="+flag.Value.String())
 		}
@@ -76,8 +76,8 @@ func (f *hookFlags) startRunner(command *cobra.Command, wave *apiv1.Wave, onExit
 	}()
 	return func() error {
 		_ = input.Close() // Wait has closed it if the runner has exited.
-		defer time.AfterFunc(progressInterval, func() {
-			printProgress(command, "Waiting for the running hooks. If this command is ended, process %d still completes them.", runner.Process.Pid)
+		defer time.AfterFunc(ProgressInterval, func() {
+			PrintProgress(command, "Waiting for the running hooks. If this command is ended, process %d still completes them.", runner.Process.Pid)
 		}).Stop()
 		return <-result
 	}, nil

@@ -99,25 +99,25 @@ func buildWaveFields(wave *apiv1.Wave) table {
 // printWithBlockers prints fields, and a table of blockers if there are any.
 func printWithBlockers(command *cobra.Command, fields table, blockers []*apiv1.DrainBlocker) error {
 	if len(blockers) == 0 {
-		return printTables(command, fields)
+		return PrintTables(command, fields)
 	}
 	rows := newTable("HOST", "VM", "BLOCKED BY")
 	for _, blocker := range blockers {
 		rows.addRow(blocker.Host, blocker.VmName, blocker.Reason)
 	}
-	return printTables(command, fields, rows)
+	return PrintTables(command, fields, rows)
 }
 
 func printWave(command *cobra.Command, wave *apiv1.Wave) error {
-	if isJSONOutput(command) {
-		return printJSON(command, wave)
+	if IsJSONOutput(command) {
+		return PrintJSON(command, wave)
 	}
 	return printWithBlockers(command, buildWaveFields(wave), wave.Drain.Blockers)
 }
 
 func printPlan(command *cobra.Command, plan *apiv1.WavePlan, patchTime time.Duration) error {
-	if isJSONOutput(command) {
-		return printJSON(command, plan)
+	if IsJSONOutput(command) {
+		return PrintJSON(command, plan)
 	}
 	basis := "assumed"
 	if plan.SampleCount > 0 {

@@ -84,7 +84,7 @@ func newWaveReportCommand() *cobra.Command {
 			return err
 		}
 		if missingCount := int(wave.Drain.CompletedCount+wave.Drain.FailedCount) - len(migrations); missingCount > 0 {
-			printProgress(command, "The figures omit %d attempts that are beyond the controller's --migration-history.", missingCount)
+			PrintProgress(command, "The figures omit %d attempts that are beyond the controller's --migration-history.", missingCount)
 		}
 		report := buildWaveReport(wave, hosts, migrations)
 		if *htmlPath != "" {
@@ -92,8 +92,8 @@ func newWaveReportCommand() *cobra.Command {
 				return fmt.Errorf("--html: %w", err)
 			}
 		}
-		if isJSONOutput(command) {
-			return printJSON(command, report)
+		if IsJSONOutput(command) {
+			return PrintJSON(command, report)
 		}
 		return printWaveReport(command, wave, hosts, report)
 	})
@@ -139,7 +139,7 @@ func printWaveReport(command *cobra.Command, wave *apiv1.Wave, hosts []*apiv1.Wa
 	addTimes("safe to done", report.Patch, time.Millisecond)
 	unfinished := listUnfinishedHosts(hosts)
 	if len(unfinished) == 1 {
-		return printTables(command, fields, times)
+		return PrintTables(command, fields, times)
 	}
-	return printTables(command, fields, times, unfinished)
+	return PrintTables(command, fields, times, unfinished)
 }

@@ -122,13 +122,13 @@ func (r *hookRunner) patchHost(name string, claimID uint64) error {
 	request := &apiv1.AcknowledgePatchRequest{RequestId: apiclient.NewRequestID(), Id: r.wave.Id, Names: []string{name}, ClaimId: claimID, MayHaveOrderedReboot: r.rebootsLate}
 	if err := r.runHook(name); err != nil {
 		request.Failure = strings.ToValidUTF8(err.Error(), "")
-		r.printers.Go(func() { printProgress(r.command, "%s: %s", name, request.Failure) })
+		r.printers.Go(func() { PrintProgress(r.command, "%s: %s", name, request.Failure) })
 	}
 	ctx, cancel := r.newCallContext()
 	defer cancel()
 	_, err := callThroughOutage(ctx, r.command, r.client.AcknowledgePatch, request)
 	if status.Code(err) == codes.FailedPrecondition {
-		printProgress(r.command, "%s", formatError(err))
+		PrintProgress(r.command, "%s", FormatError(err))
 		return nil
 	}
 	return err
@@ -150,7 +150,7 @@ func (r *hookRunner) runHook(name string) error {
 		defer output.Close()
 		lines := bufio.NewReader(&fileFollower{file: output, closed: exited})
 		for line, _, err := lines.ReadLine(); err == nil; line, _, err = lines.ReadLine() {
-			printProgress(r.command, "%s: %s", name, line)
+			PrintProgress(r.command, "%s: %s", name, line)
 		}
 	})
 
