@@ -31,3 +31,5 @@ One of about 460,000 simulated handoffs lost its VM. The destination killed a fr
 found Running in the record and sent it, so the source dropped the last copy. The agent now records that the first step is forbidden before it kills. Its successor
 withholds Running again and repeats the Resume, which ends in Aborted if the VMM is gone. It does not answer Aborted at once, because a QEMU that is still alive may have been continued.
 The Promela model does not have this step.
+
+A crash between the ban and that record left a guest that could never step, behind a Running that the next agent sends. An adoption without the record now lifts the ban.

@@ -49,6 +49,9 @@ func (c Capabilities) CheckHandoffOptions(options *apiv1.HandoffOptions) error {
 
 // Config describes one instance of a VM on one host.
 type Config struct {
+	// KeepsFirstStepForbidden is for an Adopt after which the source may still resume.
+	KeepsFirstStepForbidden bool
+
 	Spec *apiv1.VmSpec
 	// Host is the name of this host.
 	Host string
@@ -115,6 +118,7 @@ type Instance interface {
 	// ForbidFirstStep keeps a guest that has not run since the Launch or Adopt from
 	// running, even for a Resume in progress, and reports whether it came in time. The
 	// caller then destroys the process at once. It blocks for a bounded, short time.
+	// An Adopt undoes it, unless Config.KeepsFirstStepForbidden is set.
 	ForbidFirstStep() bool
 	// RaisePriority gives the process real-time priority until lower is called, if
 	// its threads do bounded work per wake-up.

@@ -103,6 +103,8 @@ type Instance struct {
 	isRegistered, isResuming, isUpdatingSegments bool
 	// isAbortingResume is true during AbortResume, and isResumeAborted once that has come in time.
 	isAbortingResume, isResumeAborted bool
+	// wasFirstStepForbidden is from the record of an adopted instance.
+	wasFirstStepForbidden bool
 	// outgoing is the transfer that has the guest, from Migrate until EndMigration has returned.
 	outgoing *outgoing
 	// measuredAttemptID is the attempt whose apiv1.DiskImpact the volumes are measuring, or zero.
@@ -151,6 +153,7 @@ func Launch(host *Host, directory Directory, assignment *nodepb.Assignment, prep
 func Adopt(host *Host, directory Directory, record *handoff.Record) *Instance {
 	assignment, _ := directory.LoadAssignment() // adoptVolumes reports any error.
 	i := newInstance(host, directory, assignment)
+	i.wasFirstStepForbidden = record.IsFirstStepForbidden
 	// A running guest reconnects and starts its devices without waiting for Resume.
 	i.adoptVolumes(record.State == nodepb.CopyState_COPY_STATE_RUNNING && !record.IsStopping)
 	return i
@@ -180,6 +183,7 @@ func (i *Instance) adoptVolumes(isRunning bool) {
 func (i *Instance) adoptGuest() {
 	config := i.newVMMConfig(i.assignment)
 	config.DiskSockets = i.volumes.ListSocketPaths()
+	config.KeepsFirstStepForbidden = i.wasFirstStepForbidden
 	var guest vmm.Instance
 	var pauseTime time.Time
 	i.addCall(&call{work: func(ctx context.Context) (err error) {

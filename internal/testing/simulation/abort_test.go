@@ -15,6 +15,15 @@ import (
 
 // The destination kills a VMM that is frozen after Commit. Its second save from then on is that of Aborted.
 func TestAgentCrashAfterTheKillOfAFrozenDestinationKeepsTheGuest(t *testing.T) {
+	checkCrashWithFrozenDestination(t, 2, false)
+}
+
+// The first save is that of the forbidden step. Without it the next agent sends Running, so the guest must run.
+func TestAgentCrashBeforeTheKillOfAFrozenDestinationKeepsTheGuest(t *testing.T) {
+	checkCrashWithFrozenDestination(t, 1, true)
+}
+
+func checkCrashWithFrozenDestination(t *testing.T, saveNumber int, isMoveExpected bool) {
 	for seed := uint64(1); seed <= 2; seed++ {
 		w := &world{seed: seed, result: Result{Counts: map[string]uint64{}}, faults: faultState{isSettling: true, firstPhase: phaseNone}}
 		w.startCluster(func(*storetest.Scheduler) profile {
@@ -29,12 +38,16 @@ func TestAgentCrashAfterTheKillOfAFrozenDestinationKeepsTheGuest(t *testing.T) {
 		w.migrateVM()
 		require.True(t, w.RunUntil(time.Second, func() bool { return destination.loadRecord().State == nodepb.CopyState_COPY_STATE_RUNNING }))
 		destination.directories[0].guest.thawTime = w.Now() + 2*handoff.VMMTimeout
-		destination.crashPrefix, destination.crashCountdown = "record.before-save", 2
+		destination.crashPrefix, destination.crashCountdown = "record.before-save", saveNumber
 		w.waitUntilSettled()
 
 		requireNoViolation(t, seed, w.result)
 		require.EqualValues(t, 1, w.result.Counts["crash.record.before-save"])
-		require.Equal(t, source.name, w.getVM().Host)
+		expectedHost := source
+		if isMoveExpected {
+			expectedHost = destination
+		}
+		require.Equal(t, expectedHost.name, w.getVM().Host)
 		source.agent.stopCoroutines()
 		destination.agent.stopCoroutines()
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -107,6 +108,8 @@ func (in *incoming) finish(ctx context.Context) error {
 // the process and then looks for the RESUME event that precedes any step.
 func (i *instance) ForbidFirstStep() bool {
 	const eventDelay = 50 * time.Millisecond
+	// Without the marker, a crash of the agent leaves QEMU stopped but intact.
+	_ = syscall.Mknod(filepath.Join(i.directory, stopMarkerName), syscall.S_IFREG|0o600, 0)
 	if i.hasResumed.Load() || signalProcess(i.directory, syscall.SIGSTOP) != nil {
 		return false
 	}
@@ -115,4 +118,15 @@ func (i *instance) ForbidFirstStep() bool {
 		return false
 	}
 	return true
+}
+
+// stopMarkerName is an empty file that precedes the SIGSTOP of ForbidFirstStep.
+const stopMarkerName = "qemu.stopped"
+
+// permitFirstStep undoes the ForbidFirstStep of an earlier agent.
+func permitFirstStep(directory string) {
+	path := filepath.Join(directory, stopMarkerName)
+	if _, err := os.Lstat(path); err == nil && signalProcess(directory, syscall.SIGCONT) == nil {
+		_ = os.Remove(path) // Another SIGCONT would be harmless.
+	}
 }

@@ -50,6 +50,9 @@ func (m *monitor) GetCapabilities(*apiv1.VmSpec) vmm.Capabilities {
 
 // Adopt implements vmm.Driver. An unfinished incoming migration cannot continue.
 func (m *monitor) Adopt(ctx context.Context, config vmm.Config) (vmm.Instance, error) {
+	if !config.KeepsFirstStepForbidden {
+		permitFirstStep(config.Directory)
+	}
 	stream, err := openStream(config.Directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		stream, err = os.Open(os.DevNull)

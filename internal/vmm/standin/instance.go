@@ -87,6 +87,13 @@ func (i *instance) ForbidFirstStep() bool {
 	return i.memory.ForbidFirstStep()
 }
 
+func (i *instance) permitFirstStep() {
+	if i.memory.retain() == nil {
+		defer i.memory.release()
+		i.memory.PermitFirstStep()
+	}
+}
+
 func (i *instance) hasRun() bool {
 	if i.memory.retain() != nil {
 		return true

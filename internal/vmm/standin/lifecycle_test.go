@@ -186,6 +186,16 @@ func TestOnlyAGuestThatHasNotRunCanBeKeptFromRunning(t *testing.T) {
 	require.ErrorIs(t, current.guest.Resume(vm.ctx), vmm.ErrNeverRan)
 }
 
+func TestAdoptionLetsAForbiddenGuestRun(t *testing.T) {
+	t.Parallel()
+	vm := newTestVM(t, newTestSpec())
+	current := vm.launchCopy(false)
+	require.True(t, current.guest.ForbidFirstStep())
+	current.restartAgent()
+	require.NoError(t, current.guest.Resume(vm.ctx))
+	current.waitForCompletions(10)
+}
+
 func TestResumeReturnsOnlyAfterTheDisksHaveStarted(t *testing.T) {
 	t.Parallel()
 	vm := newTestVM(t, newTestSpec())

@@ -128,6 +128,11 @@ func (m *Memory) ClaimStep() bool { return m.decideFirstStep(firstStepTaken) }
 // ForbidFirstStep reports whether it has come before the first ClaimStep.
 func (m *Memory) ForbidFirstStep() bool { return m.decideFirstStep(firstStepForbidden) }
 
+// PermitFirstStep undoes ForbidFirstStep.
+func (m *Memory) PermitFirstStep() {
+	m.header.firstStep.CompareAndSwap(firstStepForbidden, firstStepPending)
+}
+
 func (m *Memory) decideFirstStep(decision uint32) bool {
 	m.header.firstStep.CompareAndSwap(firstStepPending, decision)
 	return m.header.firstStep.Load() == decision
