@@ -217,3 +217,35 @@ The audit runs only the stand-in. Frames, confinement, QEMU, full nodes, restore
 | `simhost` checks failure domains only for an added member | Accepted, since nodes can be relabelled. It gained a check of promotions. |
 | Deleted: pause turns, replay deferral, the tmpfs mapping, `startup`, the retired source, formats older than the release, pre-switchover | Their code is deleted, and the release never enters pre-switchover. The retired source's cases have learner tests, and the check against a second resume has two mutations. |
 | The first `forwarding.yaml` delayed links at `commit`, and one run had a non-exempt pause of 170 ms | The scenario was wrong: the agent waited in the pause while the injector reached a restarting store node. The delay now starts in pre-copy and lasts longer. Another run was invalid because its removal was rightly refused while the only spare node was off, so this scenario and `learners.yaml` have one more node. |
+| `TestCorruptLogIsKeptAndRebuilt` waits for the node's copy; the simulation waits for an ordered power-off, and also reads before slow routes end | As strict or stricter. Each wait establishes a precondition. |
+| The simulation's oracle accepts a changed write's earlier payload | Only until that write completes, and only for writes that the guest changes, which are new. |
+| Four forwarding mutations also keep forwarding from ending at the hold | They remove two rules, so they do not show that each is needed alone. |
+| `TestDowntime` is replaced by the benchmark's real guests | Accepted. It asserted only that its migrations complete. |
+| The gap and TPC-B scenarios got lighter clients, because the emulated guests were saturated | They are new measurements, not fault tests. Their figures hold only for those rates. |
+
+### The run at `f547de5`
+
+All 20 stages ran once, as three concurrent runs beside other work. P1 to P5 held in each of the 14 without a mutation,
+with 8.6 million requests and 1,761 pauses, and the checker found all six mutations. Two stages missed the limit of 200 ms:
+
+| Stage | Runnable threads, median | Longest request | When |
+|---|---|---|---|
+| `paced-kill` | 98 | 127 ms | |
+| `paced-pause` | 76 | 112 ms | |
+| `paced-wipe` | 130 | **243 ms** | 28 s after the rebuild, at 301 runnable threads |
+| `paced-removal` | 208 | **14.5 s** | The backlog had reached 4.9 s before the first fault, at up to 717 runnable threads |
+| `paced-removal`, before forwarding | 195 | **299 ms** | In the second after the faults, at 363 threads. It was 274 ms before them. |
+
+Overload is the likely cause of all three, but only an idle machine can show that these limits hold.
+The simulation, with log files of 2 MiB so that lost commits precede their checkpoint, had no violation in 60,000 handoffs.
+
+### Open: two corruptions in emulated guests
+
+Other runs saw a guest on QEMU 11.1 report 29 lost writes and 14 stale reads, and a guest kernel on 7.2 report a corrupt list during the
+rolling upgrade. Both used TCG on an overloaded machine. Stale guest memory was the guess, and the audit could not confirm it:
+
+- `TestDestinationHasTheMemoryOfTheSource` compares all RAM of both copies before Commit. No page differed in 70 migrations on each
+  of 7.2, 10.0 and 11.1, with 4 vCPUs under fio. It had no NIC, release agent or daemon restart. Its first version compared at the
+  `commit` phase and found differences in most migrations, because the destination may already run by then.
+- QEMU's fix of 9.0 re-arms TCG's write tracking only if a sync finds a newly dirty page, which the first sync never does. A boot
+  sector that kept writing one page through the first round still arrived intact on all three versions, with and without padding.
