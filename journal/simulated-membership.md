@@ -39,3 +39,13 @@ None of these was detected in 400 seeds. The last column counts the seeds that d
 Eight of the first 25,000 seeds ended with a chosen move that no live node knew as a configuration: etcd was restored, and the learner
 that alone had the token was wiped. The cluster looked healthy, but the next election, perhaps for a dead voter, would have had to adopt
 that move first. A leader now finishes an election as soon as a voter reports an accepted value.
+
+## A false P3 violation after a promotion
+
+At f547de5, seeds 210002879 and 220004392 reported that two replicas had accepted a write after a higher epoch's hold. In both, learner
+D had replaced C in {A, B, C}, and the new owner held the disk on A and D. B and C still had the joint configuration, and accepted a
+delayed write. The oracle took any two voters for a quorum, but C's slot also needs D, so B is only the third replica that the fence may
+reach late. A scripted test shows that such a write is never acknowledged or read. To prevent the acceptance, a hold would have to
+wait for B or for the removed C, which is often dead, so the product is unchanged. If the promotion precedes the hold, the oracle now
+counts D instead of C. Calling `vdisk.IsQuorum` was rejected: it would also permit B and C after a hold in the joint configuration, and
+the oracle would share that function's mutations.

@@ -44,6 +44,37 @@ func TestDeposedOwnersWriteOnAnUnfencedReplicaIsNeverAcknowledgedOrRead(t *testi
 	f.requireEveryPairReads(successor, 0, 1)
 }
 
+func TestDeposedOwnersWriteOnTwoReplicasThatMissedAPromotionIsNeverAcknowledgedOrRead(t *testing.T) {
+	f := newMoveFixture(t)
+	deposed := f.coldStart("a")
+	f.startMove(2)
+	f.waitForCopy()
+	f.write(deposed, 0, 1)
+	f.RunFor(quietPeriod)
+
+	// Only the successor's requests carry the promotion, and they reach nodes 0 and 3.
+	f.Authority.SetDown(true)
+	isPartitioned := map[string]bool{"a": true, "store-1": true, "store-2": true}
+	f.hold(func(packet *storetest.Packet) bool { return isPartitioned[packet.From] != isPartitioned[packet.To] })
+	config := &f.disk.Configs[0]
+	config.Version++
+	config.Members[2], config.Learner, config.LearnerSlot = config.Learner, vdisk.Member{}, 0
+	f.disk.Tokens[0] = vdisk.SignToken(storetest.Sign, *config)
+	successor := f.coldStart("b")
+
+	lateWrite := f.submit(deposed, newWrite(0, 1, 9))
+	f.requirePending(lateWrite)
+	require.Equal(t, []value{9, 9}, []value{f.getStored(1, 0), f.getStored(2, 0)})
+	f.releaseAll()
+	for _, nodeIndex := range []int{0, 3, 1} {
+		require.Equal(t, []value{1}, f.readWithout(successor, nodeIndex, 0, 1), "without node %d", nodeIndex)
+	}
+	f.requirePending(lateWrite)
+	require.Equal(t, successor.heldEpoch, deposed.deposingEpoch)
+	successor.host.Crash()
+	require.Equal(t, []value{1}, f.read(f.coldStartWithout("c", 0), 0, 1))
+}
+
 func TestNoReplyLeavesBeforeTheFenceIsDurable(t *testing.T) {
 	f := newFixture(t)
 	source := f.coldStart("a")

@@ -29,6 +29,14 @@ type segmentHistory struct {
 	latest vdisk.SegmentConfig
 	// fences has the latest durable fence of each incarnation.
 	fences map[uint64]vdisk.Epoch
+	// configs is indexed by configuration version.
+	configs map[uint32]issuedConfig
+}
+
+// issuedConfig is a configuration and the epoch that held the disk when it left the controller.
+type issuedConfig struct {
+	vdisk.SegmentConfig
+	heldEpoch vdisk.Epoch
 }
 
 // blockHistory bounds the version of a block's latest completed write from below: after
@@ -49,7 +57,7 @@ func (w *world) getSegmentCount() int {
 
 func (m *membershipOracle) getSegment(index uint32) *segmentHistory {
 	for int(index) >= len(m.segments) {
-		m.segments = append(m.segments, &segmentHistory{tokens: map[uint32][]byte{}, fences: map[uint64]vdisk.Epoch{}})
+		m.segments = append(m.segments, &segmentHistory{tokens: map[uint32][]byte{}, fences: map[uint64]vdisk.Epoch{}, configs: map[uint32]issuedConfig{}})
 	}
 	return m.segments[index]
 }
@@ -85,12 +93,30 @@ func (m *membershipOracle) recordToken(token []byte) vdisk.SegmentConfig {
 	}
 	w.recordEvent("the controller has issued %s", describeConfig(&config))
 	w.incrementCount("configuration")
+	seg.configs[config.Version] = issuedConfig{SegmentConfig: config, heldEpoch: w.oracle.heldEpoch}
 	if seg.tokens[config.Version] = token; config.Version > seg.latest.Version {
 		seg.latest = config
 		w.Schedule(0, m.checkQuorums)
 		w.reachMembershipStep()
 	}
 	return config
+}
+
+// isVoterAtHold reports whether node's replica was a voter at the hold that deposed
+// writeEpoch. That is state.IsVoting, unless the replica has missed a promotion that
+// preceded the hold: then the learner counts, and the removed voter does not. Every
+// quorum of the joint configuration includes two of the replicas that count.
+func (m *membershipOracle) isVoterAtHold(node string, state vdisk.RecordedReplica, writeEpoch vdisk.Epoch) bool {
+	configs := m.getSegment(state.Segment).configs
+	installed, successor := configs[state.ConfigVersion], configs[state.ConfigVersion+1]
+	isPromoted := installed.IsJoint() && successor.Members[installed.LearnerSlot] == installed.Learner
+	switch {
+	case !isPromoted || writeEpoch < successor.heldEpoch:
+		return state.IsVoting
+	case node == installed.Learner.Node:
+		return true
+	}
+	return state.IsVoting && node != installed.Members[installed.LearnerSlot].Node
 }
 
 func describeConfig(config *vdisk.SegmentConfig) string {

@@ -278,7 +278,7 @@ func (r *replicaObserver) RecordFence(state vdisk.RecordedReplica) {
 	}
 }
 
-// RecordWrite implements replica.Recorder. After a hold, only the one replica
+// RecordWrite implements replica.Recorder. After a hold, only the one voter
 // that the fence has not reached may accept an older write.
 func (r *replicaObserver) RecordWrite(state vdisk.RecordedReplica, write vdisk.RecordedWrite) {
 	o, epoch := r.oracle, vdisk.Epoch(write.Epoch)
@@ -290,7 +290,7 @@ func (r *replicaObserver) RecordWrite(state vdisk.RecordedReplica, write vdisk.R
 		w.members.recordAcceptance(state.Segment, write)
 	}
 	// A rolled-back node has forgotten its fence until it is detected.
-	if !write.IsAccepted || !state.IsVoting || epoch >= o.heldEpoch || w.faults.hasStoreRollback {
+	if !write.IsAccepted || epoch >= o.heldEpoch || w.faults.hasStoreRollback || !w.members.isVoterAtHold(r.node, state, epoch) {
 		return
 	}
 	key := lateWrite{segment: state.Segment, configVersion: state.ConfigVersion, epoch: write.Epoch, sequence: write.Sequence}
