@@ -7,6 +7,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/signal"
 	"slices"
@@ -31,7 +32,8 @@ func init() {
 	if len(os.Args) == 1 && os.Args[0] == helperName {
 		_ = realtime.SetProcessRaised(false) // The parent may have been raised, and lowering needs no permission.
 		realtime.ResetWeight()
-		if err := raiseOOMScore(); err != nil {
+		// What the agent has inherited must not reach a VMM.
+		if err := errors.Join(unix.CloseRange(uint(unix.Stderr+1), math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC), raiseOOMScore()); err != nil {
 			fmt.Fprintf(os.Stderr, "%s: %v\n", helperName, err)
 		}
 		serveRequests(unix.Stdin)
