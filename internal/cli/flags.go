@@ -62,6 +62,7 @@ func (v alignedSizeValue) Set(text string) error {
 // DurationValue is a flag for a duration that is not negative.
 type DurationValue time.Duration
 
+// Type implements pflag.Value.
 func (v *DurationValue) Type() string { return "duration" }
 
 func (v *DurationValue) String() string {
@@ -71,6 +72,7 @@ func (v *DurationValue) String() string {
 	return time.Duration(*v).String()
 }
 
+// Set implements pflag.Value.
 func (v *DurationValue) Set(text string) error {
 	duration, err := time.ParseDuration(text)
 	if err != nil || duration < 0 {
