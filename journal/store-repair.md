@@ -72,3 +72,14 @@ answer and no stall, at about 12 ms each. The first seed that gives a wrong answ
 
 It loses one member at a time, and combines corruption with no other fault of a node, because anything more is real
 data loss. Scripted tests cover those cases.
+
+## One corrupt copy that failed a read
+
+Three seeds of the cluster simulation failed a read, although only one node had corrupt data. In two, a replay had reached one voter when a forwarded
+outcome finished it. The next host did not repeat it, and its watermark settled it. That copy became corrupt, a learner stored its version as lost, and the
+two outvoted the intact original. A learner now skips a lost version if two other sources gave it all they have of that block, since any two suffice for a copy.
+The first voter keeps its corrupt version until the block is overwritten, so reads of that block need both others.
+
+In the third, a gap in the chain of seals made a voter discard the only intact copy of an acknowledged write. It now retains up to 32 MiB of discarded blocks in
+memory, and stores one again if a source lists its version as corrupt. A restart during that rebuild still loses them. Keeping them on disk needs
+writes that no watermark settles, which the engine does not have.

@@ -85,7 +85,7 @@ func (s *segment) hasSettled(stored blockVersion) bool {
 }
 
 // applyExtents stores the extents of a repair reply whose state has been merged.
-func (s *segment) applyExtents(reply *wire.Message) error {
+func (s *segment) applyExtents(source *pair, reply *wire.Message) error {
 	isSettled := reply.Kind != wire.KindPullUnsettled
 	if !isSettled && reply.Body.State.GetSeal().Epoch < s.state.GetSeal().Epoch && !testhook.IsMutated(testhook.DropCopyFilter) {
 		// Its unsettled writes may be void.
@@ -103,9 +103,9 @@ func (s *segment) applyExtents(reply *wire.Message) error {
 		case wire.BlockZero:
 			err = s.storeCopy(engine.Write{Version: extent.Version, FirstBlock: extent.FirstBlock, BlockCount: extent.BlockCount}, isSettled)
 		case wire.BlockCorrupt: // Only protocol version 2 lists lost blocks this way.
-			err = s.noteCorruptSource(blockVersion{block: extent.FirstBlock, version: extent.Version}, isSettled)
+			err = s.noteCorruptSource(source, blockVersion{block: extent.FirstBlock, version: extent.Version}, isSettled)
 		case wire.BlockData:
-			err = s.applyDataExtent(extent, reply, payloadIndex, isSettled)
+			err = s.applyDataExtent(source, extent, reply, payloadIndex, isSettled)
 			payloadIndex += int(extent.BlockCount)
 		}
 		if err != nil {
@@ -115,7 +115,7 @@ func (s *segment) applyExtents(reply *wire.Message) error {
 	return nil
 }
 
-func (s *segment) applyDataExtent(extent wire.Extent, reply *wire.Message, payloadIndex int, isSettled bool) error {
+func (s *segment) applyDataExtent(source *pair, extent wire.Extent, reply *wire.Message, payloadIndex int, isSettled bool) error {
 	if end := payloadIndex + int(extent.BlockCount); end > reply.Blocks.Len() || end*vdisk.BlockBytes > reply.GetPayloadBytes() {
 		return fmt.Errorf("extents of %d blocks exceed a payload of %d bytes", end, reply.GetPayloadBytes())
 	}
@@ -124,7 +124,7 @@ func (s *segment) applyDataExtent(extent wire.Extent, reply *wire.Message, paylo
 	isNeeded := func(block uint64) bool {
 		stored := blockVersion{block: block, version: extent.Version}
 		if reply.Blocks.Get(getIndex(block)).State != wire.BlockData {
-			sourceErr = errors.Join(sourceErr, s.noteCorruptSource(stored, isSettled))
+			sourceErr = errors.Join(sourceErr, s.noteCorruptSource(source, stored, isSettled))
 			return false
 		}
 		// Under load, most differences are writes that were in flight.

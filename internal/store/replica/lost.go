@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
 )
 
@@ -19,6 +20,8 @@ const MissingBlockTimeout = 5 * time.Minute
 // They are stored as lost when it ends, so a copy that starts again still asks for them.
 type missingBlocks struct {
 	isSettled map[blockVersion]bool
+	// sources has, for each key of isSettled, the pairs that have reported it.
+	sources map[blockVersion][]*pair
 	// deadline is zero until two sources are copied.
 	deadline time.Duration
 }
@@ -30,16 +33,22 @@ func (s *segment) lacksVersion(needed blockVersion) bool {
 // noteCorruptSource handles a version that the peer has no intact copy of. A
 // voter may simply lag. A copy replaces a member that may have acknowledged that
 // version, so it must not answer with an older one.
-func (s *segment) noteCorruptSource(damaged blockVersion, isSettled bool) error {
+func (s *segment) noteCorruptSource(source *pair, damaged blockVersion, isSettled bool) error {
 	if !s.needsCopy() || !s.lacksVersion(damaged) {
 		return nil
 	}
 	testhook.MarkBranch("replica.corrupt-source")
+	if write, isRetained := s.undecidedWrites[damaged]; isRetained {
+		return s.storeCopy(write, isSettled)
+	}
 	if s.missing.isSettled == nil {
-		s.missing.isSettled = map[blockVersion]bool{}
+		s.missing.isSettled, s.missing.sources = map[blockVersion]bool{}, map[blockVersion][]*pair{}
 	}
 	if len(s.missing.isSettled) < maxCorruptCount {
 		s.missing.isSettled[damaged] = isSettled
+		if !slices.Contains(s.missing.sources[damaged], source) {
+			s.missing.sources[damaged] = append(s.missing.sources[damaged], source)
+		}
 		return nil
 	}
 	// A source with that much damage is used only after the others.
@@ -64,11 +73,23 @@ func (s *segment) awaitsMissingBlocks() bool {
 	return len(s.missing.isSettled) > 0 && now < s.missing.deadline
 }
 
+// storeMissingBlocks skips a block that is completely copied from two sources. Its
+// missing version was on no quorum, and a second copy would hide the intact data.
 func (s *segment) storeMissingBlocks() error {
+	incompleteSources := map[uint64][]*pair{}
+	for missing, sources := range s.missing.sources {
+		if s.lacksVersion(missing) {
+			incompleteSources[missing.block] = append(incompleteSources[missing.block], sources...)
+		}
+	}
 	compareBlocks := func(a, b blockVersion) int {
 		return cmp.Or(cmp.Compare(a.block, b.block), a.version.Compare(b.version))
 	}
 	for _, missing := range slices.SortedFunc(maps.Keys(s.missing.isSettled), compareBlocks) {
+		isComplete := func(p *pair) bool { return p.isCopied && !slices.Contains(incompleteSources[missing.block], p) }
+		if s.countSources(isComplete) >= vdisk.Quorum {
+			continue
+		}
 		if err := s.storeLost(missing, s.missing.isSettled[missing]); err != nil {
 			return err
 		}

@@ -201,6 +201,9 @@ func (s *segment) saveConfig(config *vdisk.SegmentConfig, next metadata) error {
 	}
 	s.config, s.isCopyBlocked, s.missing = *config, false, missingBlocks{}
 	s.repairRound++
+	if !s.needsCopy() {
+		s.undecidedWrites = nil
+	}
 	if s.phase == phaseDropped {
 		s.watermark, s.corrupt, s.lag = vdisk.Version{}, nil, lagTracker{}
 	}

@@ -14,6 +14,9 @@ import (
 // defaultMaxSealCount is the default of Config.MaxSealCount.
 const defaultMaxSealCount = 512
 
+// maxUndecidedBlocks bounds segment.undecidedWrites to 32 MiB.
+const maxUndecidedBlocks = 8192
+
 // errSealMissing reports a seal that inherits one which this replica never got.
 var errSealMissing = errors.New("an inherited seal is missing")
 
@@ -78,9 +81,10 @@ func (s *segment) applySeals(chain []wire.Seal) error {
 // seals were pruned or truncated. Some may be valid and acknowledged, so the replica
 // counts as incomplete until it has copied the segment again.
 func (s *segment) discardUndecided(firstEpoch, endEpoch vdisk.Epoch) error {
-	if !slices.ContainsFunc(s.node.engine.ListUnsettled(s.key), func(extent engine.Extent) bool {
-		return firstEpoch <= extent.Version.Epoch && extent.Version.Epoch < endEpoch
-	}) {
+	undecided := slices.DeleteFunc(s.node.engine.ListUnsettled(s.key), func(extent engine.Extent) bool {
+		return extent.Version.Epoch < firstEpoch || endEpoch <= extent.Version.Epoch
+	})
+	if len(undecided) == 0 {
 		return nil
 	}
 	testhook.MarkBranch("replica.seal-gap")
@@ -91,5 +95,28 @@ func (s *segment) discardUndecided(firstEpoch, endEpoch vdisk.Epoch) error {
 	if err := s.saveConfig(&s.config, next); err != nil {
 		return err
 	}
+	s.retainUndecided(undecided)
 	return s.noteMutation(s.node.engine.Void(s.key, vdisk.Version{Epoch: firstEpoch}, vdisk.Version{Epoch: endEpoch}))
+}
+
+// retainUndecided adds the intact blocks of extents to s.undecidedWrites.
+func (s *segment) retainUndecided(extents []engine.Extent) {
+	if s.undecidedWrites == nil {
+		s.undecidedWrites = map[blockVersion]engine.Write{}
+	}
+	for _, extent := range extents {
+		for offset := range uint64(extent.BlockCount) {
+			if extent.IsZero || len(s.undecidedWrites) >= maxUndecidedBlocks {
+				break
+			}
+			var blocks [1]engine.Block
+			block, data := extent.FirstBlock+offset, make([]byte, vdisk.BlockBytes)
+			read := s.node.engine.BeginRead(s.key, engine.NewVersionView(extent.Version), block, blocks[:], data)
+			if read.Finish(); blocks[0].State == engine.BlockData {
+				s.undecidedWrites[blockVersion{block: block, version: extent.Version}] = engine.Write{
+					Version: extent.Version, FirstBlock: block, BlockCount: 1, Data: data, Checksums: []uint32{blocks[0].Checksum},
+				}
+			}
+		}
+	}
 }

@@ -36,6 +36,9 @@ type segment struct {
 	// isCopyBlocked is true while a copy lacks sources or space.
 	isCopyBlocked bool
 	missing       missingBlocks
+	// undecidedWrites has the blocks that discardUndecided has dropped, until the copy ends.
+	// A source that lists one as corrupt proves that no seal voids it.
+	undecidedWrites map[blockVersion]engine.Write
 	// position is that of the latest mutation, and statePosition that of the metadata.
 	position, statePosition engine.Position
 	// corrupt has the stored versions that failed verification.

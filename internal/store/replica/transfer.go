@@ -165,7 +165,7 @@ func (t *transfer) handleReply(sent step, reply *wire.Message) error {
 		return err
 	}
 	if reply.Kind != wire.KindPullUnsettled || !testhook.IsMutated(testhook.DropUnsettledCopy) {
-		if err := s.applyExtents(reply); err != nil {
+		if err := s.applyExtents(t.pair, reply); err != nil {
 			return err
 		}
 	}
