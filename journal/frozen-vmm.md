@@ -33,3 +33,6 @@ withholds Running again and repeats the Resume, which ends in Aborted if the VMM
 The Promela model does not have this step.
 
 A crash between the ban and that record left a guest that could never step, behind a Running that the next agent sends. An adoption without the record now lifts the ban.
+
+A crash between the record and the kill lost a VM too: the VMM thawed, and the next agent's Resume raised the fence of a guest that could not step. Now every
+successful adoption lifts the ban. With the record, it lasts until the driver is connected, so a stopped QEMU, which cannot answer, is still killed after the timeout.

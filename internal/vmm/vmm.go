@@ -50,6 +50,7 @@ func (c Capabilities) CheckHandoffOptions(options *apiv1.HandoffOptions) error {
 // Config describes one instance of a VM on one host.
 type Config struct {
 	// KeepsFirstStepForbidden is for an Adopt after which the source may still resume.
+	// The guest then takes no step before the driver is connected and can observe it.
 	KeepsFirstStepForbidden bool
 
 	Spec *apiv1.VmSpec
@@ -118,7 +119,7 @@ type Instance interface {
 	// ForbidFirstStep keeps a guest that has not run since the Launch or Adopt from
 	// running, even for a Resume in progress, and reports whether it came in time. The
 	// caller then destroys the process at once. It blocks for a bounded, short time.
-	// An Adopt undoes it, unless Config.KeepsFirstStepForbidden is set.
+	// A successful Adopt undoes it.
 	ForbidFirstStep() bool
 	// RaisePriority gives the process real-time priority until lower is called, if
 	// its threads do bounded work per wake-up.

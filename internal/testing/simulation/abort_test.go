@@ -15,15 +15,20 @@ import (
 
 // The destination kills a VMM that is frozen after Commit. Its second save from then on is that of Aborted.
 func TestAgentCrashAfterTheKillOfAFrozenDestinationKeepsTheGuest(t *testing.T) {
-	checkCrashWithFrozenDestination(t, 2, false)
+	checkCrashWithFrozenDestination(t, "record.before-save", 2, 2*handoff.VMMTimeout, false)
 }
 
 // The first save is that of the forbidden step. Without it the next agent sends Running, so the guest must run.
 func TestAgentCrashBeforeTheKillOfAFrozenDestinationKeepsTheGuest(t *testing.T) {
-	checkCrashWithFrozenDestination(t, 1, true)
+	checkCrashWithFrozenDestination(t, "record.before-save", 1, 2*handoff.VMMTimeout, true)
 }
 
-func checkCrashWithFrozenDestination(t *testing.T, saveNumber int, isMoveExpected bool) {
+// The VMM thaws before the next agent times out. Its Resume raises the fence, which rules out Aborted, so the guest must run.
+func TestAgentCrashAfterTheRecordOfAForbiddenStepKeepsTheGuest(t *testing.T) {
+	checkCrashWithFrozenDestination(t, "record.after-save", 1, handoff.VMMTimeout*3/2, true)
+}
+
+func checkCrashWithFrozenDestination(t *testing.T, crashPoint string, saveNumber int, freezeDuration time.Duration, isMoveExpected bool) {
 	for seed := uint64(1); seed <= 2; seed++ {
 		w := &world{seed: seed, result: Result{Counts: map[string]uint64{}}, faults: faultState{isSettling: true, firstPhase: phaseNone}}
 		w.startCluster(func(*storetest.Scheduler) profile {
@@ -37,12 +42,12 @@ func checkCrashWithFrozenDestination(t *testing.T, saveNumber int, isMoveExpecte
 		}
 		w.migrateVM()
 		require.True(t, w.RunUntil(time.Second, func() bool { return destination.loadRecord().State == nodepb.CopyState_COPY_STATE_RUNNING }))
-		destination.directories[0].guest.thawTime = w.Now() + 2*handoff.VMMTimeout
-		destination.crashPrefix, destination.crashCountdown = "record.before-save", saveNumber
+		destination.directories[0].guest.thawTime = w.Now() + freezeDuration
+		destination.crashPrefix, destination.crashCountdown = crashPoint, saveNumber
 		w.waitUntilSettled()
 
 		requireNoViolation(t, seed, w.result)
-		require.EqualValues(t, 1, w.result.Counts["crash.record.before-save"])
+		require.EqualValues(t, 1, w.result.Counts["crash."+crashPoint])
 		expectedHost := source
 		if isMoveExpected {
 			expectedHost = destination

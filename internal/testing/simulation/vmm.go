@@ -45,7 +45,7 @@ func (d driver) connect(ctx context.Context, config vmm.Config, isAdopted bool) 
 	if err := i.waitForProcess(ctx, 0); err != nil {
 		return nil, err
 	}
-	g.selfPause, g.isStepForbidden = nil, g.isStepForbidden && config.KeepsFirstStepForbidden
+	g.selfPause, g.isStepForbidden = nil, false
 	return i, nil
 }
 

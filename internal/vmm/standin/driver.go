@@ -101,9 +101,7 @@ func (d *driver) Adopt(ctx context.Context, config vmm.Config) (vmm.Instance, er
 		return nil, fmt.Errorf("adopt the guest in %s: %w", config.Directory, err)
 	}
 	guest.listThreads()
-	if !config.KeepsFirstStepForbidden {
-		guest.permitFirstStep()
-	}
+	guest.permitFirstStep()
 	guest.lowerPriority() // The earlier agent may have died with the priority raised.
 	return guest, nil
 }

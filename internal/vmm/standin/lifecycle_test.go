@@ -188,12 +188,15 @@ func TestOnlyAGuestThatHasNotRunCanBeKeptFromRunning(t *testing.T) {
 
 func TestAdoptionLetsAForbiddenGuestRun(t *testing.T) {
 	t.Parallel()
-	vm := newTestVM(t, newTestSpec())
-	current := vm.launchCopy(false)
-	require.True(t, current.guest.ForbidFirstStep())
-	current.restartAgent()
-	require.NoError(t, current.guest.Resume(vm.ctx))
-	current.waitForCompletions(10)
+	for _, isRecorded := range []bool{false, true} {
+		vm := newTestVM(t, newTestSpec())
+		current := vm.launchCopy(false)
+		require.True(t, current.guest.ForbidFirstStep())
+		current.config.KeepsFirstStepForbidden = isRecorded
+		current.restartAgent()
+		require.NoError(t, current.guest.Resume(vm.ctx))
+		current.waitForCompletions(10)
+	}
 }
 
 func TestResumeReturnsOnlyAfterTheDisksHaveStarted(t *testing.T) {
