@@ -49,3 +49,11 @@ reach late. A scripted test shows that such a write is never acknowledged or rea
 wait for B or for the removed C, which is often dead, so the product is unchanged. If the promotion precedes the hold, the oracle now
 counts D instead of C. Calling `vdisk.IsQuorum` was rejected: it would also permit B and C after a hold in the joint configuration, and
 the oracle would share that function's mutations.
+
+## An inherited fence that the history omitted
+
+At 8dca126, seeds 215005148 and 195002907 reported that two voters lacked the holder's fence. In both, two nodes in turn took a new
+incarnation within one epoch, after lost metadata or a rollback, and rejoined with their old data. They had the fence, which stays with the
+data. But a replica recorded its fence only when it rose, so the oracle, which tracks fences by incarnation, assumed zero. A replica now also
+records its fence once it has durably joined as a new incarnation. The protocol and the invariant are unchanged. Tracking fences by node
+name was rejected: it would credit a wiped node with the fence that it has lost.

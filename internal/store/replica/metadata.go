@@ -122,6 +122,10 @@ func (s *segment) saveMetadata(next metadata) error {
 	previous := s.metadata
 	s.metadata, s.statePosition = next, s.position
 	if next.state.Fence > previous.state.Fence {
+		s.node.fenceCount.Add(1)
+		s.recordFence()
+	} else if next.state.Fence != 0 && next.incarnation != previous.incarnation {
+		// A new incarnation inherits the fence with the data, so its copy may raise none.
 		s.recordFence()
 	}
 	s.markChanged(false)

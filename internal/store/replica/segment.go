@@ -110,7 +110,6 @@ func (s *segment) getHistoryState() vdisk.RecordedReplica {
 }
 
 func (s *segment) recordFence() {
-	s.node.fenceCount.Add(1)
 	if recorder := s.node.config.Recorder; recorder != nil {
 		state := s.getHistoryState()
 		s.node.runWhenDurable(durabilityWaiter{position: s.statePosition, isRecord: true, action: func() { recorder.RecordFence(state) }})

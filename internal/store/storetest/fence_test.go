@@ -143,6 +143,23 @@ func TestReplicaRecordsFencesAndWritesInLogOrder(t *testing.T) {
 	require.Equal(t, replica.Counters{AcceptedWriteCount: 1, StaleWriteCount: 1, FenceCount: 2}, f.Nodes[0].Replica.GetCounters())
 }
 
+func TestReplicaRecordsTheFenceThatItsNewIncarnationInherits(t *testing.T) {
+	var log historyLog
+	f := newCustomFixture(t, storetest.Config{ConfigureNode: func(config *replica.Config) {
+		if config.Name == "store-1" {
+			config.Recorder = &log
+		}
+	}}, 16, 16)
+	f.rollBackAfterWrite(f.coldStart("a"), true)
+	log = nil
+	f.Nodes[1].Start()
+	f.waitUntil(func() bool { return f.hasDetectedRollback(1) })
+	f.releaseAll()
+	f.waitForRebuild()
+	require.Equal(t, historyLog{"fence 1.1"}, log)
+	require.Zero(t, f.Nodes[1].Replica.GetCounters().FenceCount)
+}
+
 func TestAnyReplyAcknowledgesTheFence(t *testing.T) {
 	f := newFixture(t)
 	source := f.coldStart("a")

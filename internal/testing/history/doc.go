@@ -39,5 +39,6 @@
 //     requests refused for another reason, such as an old configuration, are
 //     not recorded.
 //   - RecordFence, when a raised fence has become durable, before any reply
-//     that acknowledges it.
+//     that acknowledges it. Also when a new incarnation has durably joined a
+//     segment with the fence of the previous one.
 package history
