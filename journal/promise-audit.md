@@ -249,3 +249,11 @@ rolling upgrade. Both used TCG on an overloaded machine. Stale guest memory was 
   `commit` phase and found differences in most migrations, because the destination may already run by then.
 - QEMU's fix of 9.0 re-arms TCG's write tracking only if a sync finds a newly dirty page, which the first sync never does. A boot
   sector that kept writing one page through the first round still arrived intact on all three versions, with and without padding.
+
+Later runs on overloaded machines did find [stale pages on 7.2](tcg-stale-pages.md).
+
+### The last runs
+
+At `8dca126` the 16 stages that judge no timing passed, on machines of 8 cores. `paced-wipe` failed on such a machine: it filled the 16 GiB of
+tmpfs, which damaged its history, and requests passed 200 ms. At `38588f9` on 32 idle cores all four `paced` stages passed. Their longest requests took
+78 (removal), 74 (wipe), 50 (kill) and 74 ms (pause).
