@@ -9,7 +9,7 @@ Keeping them behind a switch was rejected, since no deployment could turn it on.
 
 An otherwise idle virtual machine with 32 AMD EPYC vCPUs and Linux 6.18. Every node and stand-in guest is a real process. 64 GiB of the
 machine's memory were written once beforehand, since the first use of a page is slow. The commits of a comparison ran alternately, three times
-each, and a cell has every run in order. Times are in milliseconds. No run had a violation or a guest I/O error.
+each, and a cell has every run in order. Times are in milliseconds. No finished run had a violation or a guest I/O error.
 
 ```sh
 git checkout COMMIT && make build
@@ -75,3 +75,37 @@ an agent now waits for a CPU at normal priority before it starts a pause. That w
 Neither makes the median run's pause p99 or throughput worse than the earlier range, though one run of 941b52c has a higher p99. The bounds cost a host
 about 4 µs per write. The 105 commits between the two pairs added 0.23 ms to the median pause and 10 µs of store CPU time to a write, and were not
 bisected. One of them, 426e7c0, makes the pause include the start of the guest's disks.
+
+## Against the release
+
+The same method on another machine of that size, whose host was busier. Its vCPUs waited for 14, 6 and 6% of the CPU time used in the release's runs, and
+for 7, 3 and 1% in the others. In the runs above it was under 0.5%. [Performance](../docs/performance.md) has further figures of 8dca126.
+
+| Scenario | Figure | 58714f6 | 8dca126 |
+|---|---|---|---|
+| `paced` | Pause p50 | 0.63, 0.72, 0.60 | 0.94, 0.93, 0.99 |
+| | Pause p99 | 2.6, 2.4, 1.6 | 2.1, 4.7, 3.8 |
+| | I/O stall p99 | 14.9, 10.4, 9.8 | 11.5, 17.4, 12.8 |
+| | Request p99 | 5.1, 4.6, 3.6 | 5.6, 8.7, 6.6 |
+| `brownout` | Requests over 200 ms | 6,063, 5,819, 5,837 | 4, 4, 4 |
+| | The same in a control run | 1, 1, 1 in 10 s | 4, 4, 4 in 30 s |
+| | Carried latency p99 | 296, 288, 290 | 149, 151, 148 |
+| | I/O stall p99 | 282, 283, 282 | 151, 148, 146 |
+| | Pause p99 | 3.4, 1.0, 1.4 | 3.9, 3.8, 2.0 |
+| `noisy-neighbour`, control of 10 s | Commit-log p99 | 170, 175, 174 | 16.6, 10.5, 11.2 |
+| | Scans, MiB/s | 2,040, 2,050, 1,831 | 1,106, 1,829, 1,547 |
+| | Bulk writes, MiB/s | 785, 916, 866 | 610, 845, 759 |
+| `store-write`, control of 6 s | IOPS | 227,706, 245,005, 226,879 | 168,186, 227,557, 219,610 |
+| | Store CPU time per write, µs | 39, 44, 44 | 62, 59, 60 |
+| `extra/store-removal` | Longest request | | 33, 28, 20 |
+
+Waves over slow storage and commit logs beside bulk I/O gain. A healthy paced wave and the store's CPU cost are worse.
+
+### What failed
+
+- `storm-mixed.yaml` has become slower since c69839b, where its wave took 10 s and a whole run 34. Two of three runs passed a timeout of 70 s. In one
+  the wave had taken 48 s. The other had completed no handoff, and did not exit within 15 s of SIGINT, so a hang is not excluded. The third wave took 38 s and was invalid,
+  with a spread of 265. The cause was not looked for.
+- `paced.yaml` beside 128 busy loops, each in its own session, gave no report, because a timeout of 75 s was too short. The runs were in rounds 14, 15 and 18 of 18.
+
+The interrupted runs' histories were not checked. Completion forwarding and the fairness commits were not measured by themselves on an idle machine.
