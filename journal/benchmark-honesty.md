@@ -109,3 +109,14 @@ Waves over slow storage and commit logs beside bulk I/O gain. A healthy paced wa
 - `paced.yaml` beside 128 busy loops, each in its own session, gave no report, because a timeout of 75 s was too short. The runs were in rounds 14, 15 and 18 of 18.
 
 The interrupted runs' histories were not checked. Completion forwarding and the fairness commits were not measured by themselves on an idle machine.
+
+## The storm with and without confinement
+
+One run each of `storm-mixed.yaml` at `38588f9`, on 32 cores. Both were invalid and had no violation.
+
+| VMMs | Wave | Pause p50, p99 | Spread of the starts |
+|---|---|---|---|
+| Confined (the default) | 66 s | 18, 259 ms | 1,278 ms |
+| `DRAINLESS_HOST_UNCONFINED_VMMS=true` | 22 s | 14, 83 ms | 978 ms |
+
+The wave took 10 s at `c69839b`. So creating and destroying 2,010 sets of namespaces in one kernel is the first suspect, and it does not explain all of the loss. Nothing was profiled.
