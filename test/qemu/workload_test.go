@@ -59,10 +59,7 @@ func testFio(t *testing.T, c *testCluster) {
 }
 
 func TestGuestThatOutrunsTheLinkIsThrottled(t *testing.T) {
-	if testing.Short() {
-		t.Skip("auto-converge takes seconds for each step")
-	}
-	runOnEachVersion(t, testThrottling)
+	runWithAndWithoutMultifd(t, testThrottling)
 }
 
 func testThrottling(t *testing.T, c *testCluster) {

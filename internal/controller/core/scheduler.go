@@ -35,6 +35,7 @@ type hostSchedule struct {
 	load placement.Host
 	drainSource
 	destinationFailures
+	survey hostSurvey
 	// waveHost is nil unless the host remains in a wave that has a policy.
 	waveHost *waveHost
 	// incomingSlotCount counts the attempts to it that occupy a slot, and limitedVMs wait for one to end.

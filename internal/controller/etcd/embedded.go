@@ -58,7 +58,8 @@ type MemberConfig struct {
 	DataDirectory     string
 	PeerListen        string
 	// Cluster lists every member as NAME=HOST:PORT. Empty means only this one.
-	Cluster []string
+	Cluster    []string
+	QuotaBytes uint64
 }
 
 // Member is an embedded etcd member. It has no client port: its only client is in this process.
@@ -231,6 +232,6 @@ func newEtcdConfig(config MemberConfig, peerAddresses map[string]string) *embed.
 	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModePeriodic, "2m"
 	c.MaxWalFiles, c.SnapshotCount = walSegmentCount, entriesPerSnapshot
 	c.SnapshotCatchUpEntries = chooseCatchUpEntryCount(c.Dir)
-	c.QuotaBackendBytes = 8 << 30
+	c.QuotaBackendBytes = int64(config.QuotaBytes)
 	return c
 }

@@ -4,6 +4,7 @@ package leader
 
 import (
 	"context"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -14,11 +15,12 @@ import (
 	"drainless/internal/rpc/transport"
 )
 
-// Service is the operator API of one controller, across its terms.
+// Service is the operator API of one controller, across its terms. Its server must have the AuditCall interceptor.
 type Service struct {
 	apiv1.UnimplementedOperatorServiceServer
 	Name     string
 	Election *etcd.Election
+	Logger   *slog.Logger
 	// Current is nil while this controller is not the leader.
 	Current atomic.Pointer[Leader]
 }
@@ -51,7 +53,7 @@ func (s *Service) admitCall(ctx context.Context) (*Leader, error) {
 	if _, err := transport.RequireRole(ctx, pki.RoleOperator); err != nil {
 		return nil, err
 	}
-	l := s.Current.Load()
+	l, _ := ctx.Value(callLeaderKey{}).(*Leader)
 	if l == nil {
 		return nil, errNotLeader
 	}
@@ -182,7 +184,7 @@ func (s *Service) WaitForSafeHosts(ctx context.Context, request *apiv1.WaitForSa
 }
 
 func (s *Service) PlanWave(ctx context.Context, request *apiv1.PlanWaveRequest) (*apiv1.WavePlan, error) {
-	return serveCall(ctx, s, request, callOptions{needsWarmup: true}, (*core.Core).PlanWave)
+	return serveQuery(ctx, s, request, callOptions{needsWarmup: true}, (*core.Core).PlanWave)
 }
 
 func (s *Service) StartWave(ctx context.Context, request *apiv1.StartWaveRequest) (*apiv1.Wave, error) {

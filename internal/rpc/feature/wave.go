@@ -4,3 +4,6 @@ import "drainless/internal/rpc/pki"
 
 // HealthCheck is an agent's answer to CheckHealth.
 var HealthCheck = Define("health-check", pki.RoleHost)
+
+// Survey is an agent's answer to SurveyHost.
+var Survey = Define("host-survey", pki.RoleHost)

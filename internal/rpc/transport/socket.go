@@ -28,7 +28,8 @@ var errBufferEmpty error = syscall.EAGAIN
 // record per call. It borrows its buffers only while they contain data.
 type batchingSocket struct {
 	net.Conn
-	raw syscall.RawConn
+	raw        syscall.RawConn
+	writeBytes int
 
 	// The read fields are guarded by secureConn.readMutex.
 	isBufferOnly bool
@@ -47,13 +48,13 @@ type batchingSocket struct {
 	tryWriteFunc func(descriptor uintptr) bool
 }
 
-func newBatchingSocket(tcp net.Conn) (*batchingSocket, error) {
+func newBatchingSocket(tcp net.Conn, writeBytes int) (*batchingSocket, error) {
 	descriptorConn, ok := tcp.(syscall.Conn)
 	if !ok {
 		return nil, fmt.Errorf("connection of type %T has no file descriptor", tcp)
 	}
 	raw, err := descriptorConn.SyscallConn()
-	socket := &batchingSocket{Conn: tcp, raw: raw}
+	socket := &batchingSocket{Conn: tcp, raw: raw, writeBytes: writeBytes}
 	socket.tryReadFunc, socket.tryWriteFunc = socket.tryRead, socket.tryWrite
 	return socket, err
 }
@@ -106,7 +107,7 @@ func (s *batchingSocket) wrapError(operation string, err error) error {
 func (s *batchingSocket) beginBatch() {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	s.batch = buffer.Get(socketWriteBytes)
+	s.batch = buffer.Get(s.writeBytes)
 	s.batch.Bytes = s.batch.Bytes[:0]
 }
 
@@ -125,7 +126,7 @@ func (s *batchingSocket) Write(record []byte) (int, error) {
 	if s.batch == nil {
 		s.send(record)
 	} else {
-		if len(s.batch.Bytes)+len(record) > socketWriteBytes {
+		if len(s.batch.Bytes)+len(record) > s.writeBytes {
 			s.send(s.batch.Bytes)
 			s.batch.Bytes = s.batch.Bytes[:0]
 		}

@@ -67,7 +67,7 @@ func TestReadQueueWithFewDescriptors(t *testing.T) {
 
 	queue, err := NewReadQueue()
 	require.NoError(t, err)
-	var finished sync.WaitGroup
+	var submitters, finished sync.WaitGroup
 	var jobs []*testReadJob
 	var expectedStates [blockCount]BlockState
 	for index := range 200 {
@@ -84,9 +84,10 @@ func TestReadQueueWithFewDescriptors(t *testing.T) {
 			}
 		}
 		finished.Add(1)
-		queue.Submit(job)
+		submitters.Go(func() { queue.Submit(job) })
 		jobs = append(jobs, job)
 	}
+	submitters.Wait()
 	queue.Close()
 	finished.Wait()
 	for _, job := range jobs {

@@ -68,7 +68,10 @@ type handler struct {
 	// readJobs have begun and not run. pendingReads has a field of each.
 	readJobs     []*ReadJob
 	pendingReads []*engine.PendingRead
-	tagBuffer    tagBuffer
+	// unloadedReads wait for loadReads. unloadedBytes is the memory of their replies.
+	unloadedReads []engine.ReadJob
+	unloadedBytes int64
+	tagBuffer     tagBuffer
 }
 
 var handlerPool = sync.Pool{New: func() any { return &handler{} }}
@@ -90,11 +93,17 @@ func (c *Connection) Handle(requests []wire.Message) {
 	for index := range requests {
 		requests[index].Release()
 	}
-	c.node.commitSegments()
-	c.queueReplies(h.replies)
-	clear(h.replies)
-	h.Connection, h.unhandled, h.replies = nil, nil, h.replies[:0]
+	h.flushReplies()
+	h.Connection, h.unhandled = nil, nil
 	handlerPool.Put(h)
+}
+
+func (h *handler) flushReplies() {
+	h.node.commitSegments()
+	h.loadReads()
+	h.queueReplies(h.replies)
+	clear(h.replies)
+	h.replies = h.replies[:0]
 }
 
 func (h *handler) handleRequest(request *wire.Message) {

@@ -7,6 +7,7 @@ import (
 	"drainless/internal/rpc/nodelink"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/origin"
+	"drainless/internal/rpc/summary"
 	"drainless/internal/store/replica"
 )
 
@@ -17,15 +18,7 @@ func (d *daemon) serveController(ctx context.Context, stream nodelink.StoreStrea
 	default:
 	}
 	session, hello := d.replicas.OpenSession()
-	hello.Address, hello.FailureDomain, hello.MountPoint = address, d.config.FailureDomain, d.mountPoint
-	hello.Origin = origin.New(d.config.MachineID, d.config.DataDirectory)
-	hello.MachineId = hello.Origin.MachineId
-	_, err := d.engine.Commit()
-	d.commitSignal.raise()
-	if err != nil {
-		return err
-	}
-	if err := stream.Send(&nodepb.StoreMessage{Body: &nodepb.StoreMessage_Hello{Hello: hello}}); err != nil {
+	if err := d.sendHello(stream, hello, address); err != nil {
 		return err
 	}
 
@@ -43,7 +36,11 @@ func (d *daemon) serveController(ctx context.Context, stream nodelink.StoreStrea
 		case <-d.incarnationSignal:
 			return replica.ErrNewIncarnation
 		case command := <-commands:
-			if err := session.ApplyCommand(command); err != nil {
+			err := session.ApplyCommand(command)
+			if err == nil && command.GetRequestHello() != nil {
+				err = d.sendHello(stream, session.CreateHello(), address)
+			}
+			if err != nil {
 				return err
 			}
 		case <-ticker.C:
@@ -51,7 +48,7 @@ func (d *daemon) serveController(ctx context.Context, stream nodelink.StoreStrea
 			if err != nil {
 				return err
 			}
-			if len(heartbeat.Segments) == 0 && time.Since(heartbeatTime) < nodelink.HeartbeatInterval {
+			if !summary.HasReports(heartbeat) && time.Since(heartbeatTime) < nodelink.HeartbeatInterval {
 				continue
 			}
 			d.fillHeartbeat(heartbeat)
@@ -61,6 +58,18 @@ func (d *daemon) serveController(ctx context.Context, stream nodelink.StoreStrea
 			heartbeatTime = time.Now()
 		}
 	}
+}
+
+func (d *daemon) sendHello(stream nodelink.StoreStream, hello *nodepb.StoreHello, address string) error {
+	hello.Address, hello.FailureDomain, hello.MountPoint = address, d.config.FailureDomain, d.mountPoint
+	hello.Origin = origin.New(d.config.MachineID, d.config.DataDirectory)
+	hello.MachineId = hello.Origin.MachineId
+	_, err := d.engine.Commit()
+	d.commitSignal.raise()
+	if err != nil {
+		return err
+	}
+	return stream.Send(&nodepb.StoreMessage{Body: &nodepb.StoreMessage_Hello{Hello: hello}})
 }
 
 func receiveCommands(ctx context.Context, stream nodelink.StoreStream, commands chan<- *nodepb.StoreCommand) error {

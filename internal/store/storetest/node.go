@@ -21,6 +21,7 @@ type Node struct {
 
 	isCommitScheduled, isTickScheduled bool
 	isCommitStalled                    bool
+	startCount                         int
 }
 
 // IsRunning reports whether the node has a process.
@@ -33,7 +34,11 @@ func (n *Node) Start() {
 		return
 	}
 	c := n.cluster
-	opened, err := engine.Open(n.FileSystem, engine.Options{FileBytes: engine.MinFileBytes, Random: c.Random.Uint64})
+	var indexCacheBytes int64
+	if n.startCount++; c.config.HasPagedIndexes && n.startCount%3 != 0 {
+		indexCacheBytes = 1
+	}
+	opened, err := engine.Open(n.FileSystem, engine.Options{FileBytes: engine.MinFileBytes, IndexCacheBytes: indexCacheBytes, Random: c.Random.Uint64})
 	if err != nil {
 		panic(fmt.Errorf("open the engine of %s: %w", n.Name, err))
 	}
@@ -137,7 +142,7 @@ func (n *Node) ScheduleTick() {
 			return
 		}
 		n.isTickScheduled = false
-		if n.Replica.Tick() {
+		if isScrubbing := n.Replica.TickScrub(); n.Replica.Tick() || isScrubbing {
 			n.ScheduleTick()
 		}
 	})

@@ -10,7 +10,6 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
-	"drainless/internal/virtio/virtioblk"
 )
 
 const (
@@ -81,7 +80,7 @@ func (w *world) getVM() *apiv1.Vm {
 
 func (w *world) createVM() bool {
 	disk := &apiv1.DiskSpec{
-		SizeBytes:  (w.getFirstHotSector() + hotSectorCount) * virtioblk.SectorBytes,
+		SizeBytes:  w.getLayout().DiskBytes,
 		QueueCount: queueCount, QueueDepth: queueSize,
 	}
 	return w.callAPI("create the VM", func(leader *core.Core) error {

@@ -124,9 +124,10 @@ func (w *world) startCluster(createProfile func(*storetest.Scheduler) profile) {
 	w.oracle.initialize(w)
 	w.controller.world, w.network.world = w, w
 	w.Cluster = storetest.New(scheduler, storetest.Config{
-		NodeCount:      w.profile.storeCount,
-		MaxCommitDelay: w.profile.maxCommitDelay,
-		ConfigureNode:  func(config *replica.Config) { w.configureStore(scheduler, config) },
+		HasPagedIndexes: true,
+		NodeCount:       w.profile.storeCount,
+		MaxCommitDelay:  w.profile.maxCommitDelay,
+		ConfigureNode:   func(config *replica.Config) { w.configureStore(scheduler, config) },
 	})
 	// The production controller admits the nodes and places the segments.
 	w.Authority.SetDown(true)

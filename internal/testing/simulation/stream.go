@@ -13,6 +13,7 @@ import (
 	"drainless/internal/handoff"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/store/storetest"
+	"drainless/internal/vmm"
 )
 
 // peerTimeout bounds the wait for an answer on a stream.
@@ -229,3 +230,6 @@ func (s *stream) SendBulk(send func() error) error { return send() }
 func (s *stream) Flush() error                     { return nil }
 func (s *stream) AnnouncePause() error             { return nil }
 func (s *stream) BeginPause() error                { return nil }
+
+// OpenChannels implements migration.Link. The simulated VMM sends only chunks.
+func (s *stream) OpenChannels(int, func(int)) ([]vmm.Channel, error) { return nil, nil }

@@ -61,6 +61,7 @@ func (r *run) finishOperation(operation *vdisk.Request) {
 		r.orderRead(req)
 		if req.isLastWindow() {
 			req.writtenBytes = uint32(req.length)
+			r.countRead(req)
 		}
 	}
 	if isOK && !req.isLastWindow() {

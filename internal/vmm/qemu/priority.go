@@ -2,11 +2,7 @@ package qemu
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/prometheus/procfs"
 
@@ -25,12 +21,11 @@ func (i *instance) findThreads(ctx context.Context) (found processThreads) {
 		ThreadID uint64 `json:"thread-id"`
 	}
 	var vcpus []vcpu
-	text, err := os.ReadFile(filepath.Join(i.directory, pidFileName))
-	if err != nil || i.qmp.execute(ctx, "query-cpus-fast", nil, &vcpus) != nil {
+	if i.qmp.execute(ctx, "query-cpus-fast", nil, &vcpus) != nil {
 		return found
 	}
 	// After an error in any of these, vCPUs are missing.
-	found.pid, _ = strconv.Atoi(strings.TrimSpace(string(text)))
+	found.pid = readPID(i.directory)
 	threadIDs, _ := realtime.ListThreads(found.pid)
 	for _, threadID := range threadIDs {
 		if slices.Contains(vcpus, vcpu{getInnermostID(threadID)}) {

@@ -33,8 +33,7 @@ type instance struct {
 	isPaused bool
 	// hasUnreportedSuspend is true while the guest may not know that its devices are suspended.
 	hasUnreportedSuspend atomic.Bool
-	// isShuttingDown is true from a Shutdown on, unless the guest has refused it.
-	isShuttingDown atomic.Bool
+	shutdown             shutdownMarker
 }
 
 func attachInstance(ctx context.Context, config vmm.Config) (*instance, error) {
@@ -47,7 +46,7 @@ func attachInstance(ctx context.Context, config vmm.Config) (*instance, error) {
 		return nil, errors.Join(err, connection.socket.Close())
 	}
 	defer closeDescriptors(descriptors[control.AttachedMemory], descriptors[control.AttachedSharedRegion])
-	i := &instance{connection: connection, exited: make(chan struct{})}
+	i := &instance{connection: connection, shutdown: newShutdownMarker(config.Directory), exited: make(chan struct{})}
 	i.pid, _ = getGuestPID(config.Directory) // Without it, only RaisePriority has no effect.
 	if i.process, err = process.WrapPidfd(descriptors[control.AttachedProcess]); err != nil {
 		return nil, errors.Join(err, connection.socket.Close())
@@ -145,11 +144,8 @@ func (i *instance) setPaused(isPaused bool) {
 
 // StartOutgoing sends the guest nothing, because the guest and the back ends
 // always mark the dirty log.
-func (i *instance) StartOutgoing(ctx context.Context, sink vmm.ChunkSink) (*outgoing, error) {
+func (i *instance) StartOutgoing(sink vmm.ChunkSink) (*outgoing, error) {
 	i.listThreads()
-	if err := i.memory.populate(ctx); err != nil {
-		return nil, err
-	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if i.outgoing != nil && !i.outgoing.hasEnded() {
@@ -172,16 +168,25 @@ func (i *instance) StartOutgoing(ctx context.Context, sink vmm.ChunkSink) (*outg
 
 func (i *instance) LoadChunk(chunk []byte) error {
 	receiveTime := clock.Now()
+	return i.useLoader(func(loader *chunkLoader) error { return loader.load(chunk, receiveTime) })
+}
+
+func (i *instance) LoadChannel(_ int, channel vmm.Channel) error {
+	return i.useLoader(func(loader *chunkLoader) error { return loader.loadChannel(channel) })
+}
+
+func (i *instance) useLoader(use func(*chunkLoader) error) error {
 	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	if i.incoming == nil {
+	loader := i.incoming
+	i.mutex.Unlock()
+	if loader == nil {
 		return errors.New("the guest has no open incoming migration")
 	}
 	if err := i.memory.retain(); err != nil {
 		return err
 	}
 	defer i.memory.release()
-	return i.incoming.load(chunk, receiveTime)
+	return use(loader)
 }
 
 // FinishIncoming publishes the result in shared memory, which costs no wake-up
@@ -233,9 +238,11 @@ func (i *instance) ControlGuest(ctx context.Context, request *nodepb.ControlCopy
 
 // Shutdown returns when the guest has exited.
 func (i *instance) Shutdown(ctx context.Context) error {
-	i.isShuttingDown.Store(true)
+	i.shutdown.create()
 	if _, err := i.connection.call(ctx, control.Shutdown, 0); err != nil && !errors.Is(err, vmm.ErrNotRunning) {
-		i.isShuttingDown.Store(ctx.Err() != nil) // An unanswered command is still queued.
+		if ctx.Err() == nil { // An unanswered command is still queued.
+			i.shutdown.remove()
+		}
 		return err
 	}
 	select {
@@ -248,11 +255,11 @@ func (i *instance) Shutdown(ctx context.Context) error {
 
 func (i *instance) Exited() <-chan struct{} { return i.exited }
 
-func (i *instance) GetExitCause() (apiv1.GuestState, error) {
-	if i.isShuttingDown.Load() {
-		return apiv1.GuestState_GUEST_STATE_POWERED_OFF, nil
+func (i *instance) GetExitCause() (nodepb.GuestState, error) {
+	if i.shutdown.exists() {
+		return nodepb.GuestState_GUEST_STATE_POWERED_OFF, nil
 	}
-	return apiv1.GuestState_GUEST_STATE_UNSPECIFIED, nil
+	return nodepb.GuestState_GUEST_STATE_UNSPECIFIED, nil
 }
 
 // Close does not wait for guest memory to be unmapped.

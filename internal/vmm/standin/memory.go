@@ -1,10 +1,11 @@
 package standin
 
 import (
-	"context"
 	"errors"
+	"fmt"
 	"sync"
-	"sync/atomic"
+
+	"golang.org/x/sys/unix"
 
 	"drainless/internal/vmm/standin/control"
 )
@@ -15,7 +16,8 @@ var errClosed = errors.New("the connection to the guest is closed")
 // that close need not wait for a sink that is blocked with a view of it.
 type mappedMemory struct {
 	*control.Memory
-	isPopulated atomic.Bool
+	// descriptor is the file of guest memory.
+	descriptor int
 
 	mutex     sync.Mutex
 	userCount int
@@ -27,7 +29,11 @@ func mapMemory(guestDescriptor, sharedDescriptor int, memoryBytes uint64) (*mapp
 	if err != nil {
 		return nil, err
 	}
-	return &mappedMemory{Memory: memory, userCount: 1}, nil
+	descriptor, err := unix.FcntlInt(uintptr(guestDescriptor), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("duplicate the descriptor of guest memory: %w", err), memory.Unmap())
+	}
+	return &mappedMemory{Memory: memory, descriptor: descriptor, userCount: 1}, nil
 }
 
 // retain keeps the memory mapped until release.
@@ -45,9 +51,9 @@ func (m *mappedMemory) release() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.userCount--; m.userCount == 0 {
-		// The last unmap frees the guest's pages, in time proportional to their
-		// number. It fails only for an invalid range.
-		go func() { _ = m.Unmap() }()
+		// Closing the last reference frees the guest's pages, in time proportional to
+		// their number. The calls fail only for invalid arguments.
+		go func() { _, _ = m.Unmap(), unix.Close(m.descriptor) }()
 	}
 }
 
@@ -59,17 +65,8 @@ func (m *mappedMemory) close() {
 	m.release()
 }
 
-func (m *mappedMemory) populate(ctx context.Context) error {
-	if m.isPopulated.Load() {
-		return nil
-	}
-	if err := m.retain(); err != nil {
-		return err
-	}
-	defer m.release()
-	if err := m.Populate(ctx); err != nil {
-		return err
-	}
-	m.isPopulated.Store(true)
-	return nil
+// isHole reports whether no page of the range is allocated.
+func (m *mappedMemory) isHole(address, sizeBytes uint64) bool {
+	dataOffset, err := unix.Seek(m.descriptor, int64(address), unix.SEEK_DATA)
+	return errors.Is(err, unix.ENXIO) || err == nil && uint64(dataOffset) >= address+sizeBytes
 }

@@ -32,7 +32,8 @@ var accessPatterns = map[apiv1.AccessPattern]spec.Access{
 func convertSpec(vmSpec *apiv1.VmSpec) spec.Machine {
 	standin := vmSpec.GetStandin()
 	machine := spec.Machine{
-		MemoryBytes: vmSpec.GetMemoryBytes(),
+		MemoryBytes:       vmSpec.GetMemoryBytes(),
+		UnusedMemoryBytes: standin.GetUnusedMemoryBytes(),
 		Workload: spec.Workload{
 			Seed:                standin.GetSeed(),
 			DirtyBytesPerSecond: standin.GetDirtyBytesPerSecond(),

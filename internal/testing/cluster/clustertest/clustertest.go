@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -35,7 +36,10 @@ func Main(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(buildRoot)
-	m.Run()
+	printRaceReports := collectRaceReports(buildRoot)
+	if m.Run(); printRaceReports() {
+		panic("a child process has a data race")
+	}
 }
 
 // Build returns the path of a drainless executable with the build tags, beside
@@ -44,7 +48,11 @@ func Build(t testing.TB, tags ...string) string {
 	t.Helper()
 	tagFlag := "-tags=" + strings.Join(tags, ",")
 	return filepath.Join(buildOnce(t, tagFlag[1:], func(directory string) *exec.Cmd {
-		return exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", tagFlag, "-o", directory+"/", "drainless/cmd/...")
+		command := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", fmt.Sprint("-race=", IsRaceBuild()), tagFlag, "-o", directory+"/", "drainless/cmd/...")
+		if IsRaceBuild() {
+			command.Env = []string{"CGO_ENABLED=1"}
+		}
+		return command
 	}), "drainless")
 }
 
@@ -58,7 +66,7 @@ func buildOnce(t testing.TB, name string, newCommand func(directory string) *exe
 	err, isBuilt := buildErrors[name]
 	if !isBuilt {
 		command := newCommand(directory)
-		command.Env = append(os.Environ(), "CGO_ENABLED=0")
+		command.Env = slices.Concat(os.Environ(), []string{"CGO_ENABLED=0"}, command.Env)
 		var output []byte
 		if output, err = command.CombinedOutput(); err != nil {
 			err = fmt.Errorf("build %s: %w\n%s", name, err, output)

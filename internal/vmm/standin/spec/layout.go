@@ -76,12 +76,13 @@ func NewLayout(machine *Machine) (*Layout, error) {
 	}
 	layout.Registers = Area{SizeBytes: nextAddress}
 
-	memoryPages := machine.MemoryBytes / PageBytes
+	usedBytes := machine.MemoryBytes - machine.UnusedMemoryBytes
+	memoryPages := usedBytes / PageBytes
 	requestPages := uint64(machine.Workload.getMaxRequestBytes() / PageBytes)
 	bufferPages := min(max(slotCount*requestPages, preferredBufferPages), memoryPages)
 	layout.BufferBitmap = reserve(getBitmapBytes(bufferPages))
 
-	maxBitmapBytes := max(machine.MemoryBytes/writtenBitmapDivisor/uint64(len(machine.Disks)), cacheLineBytes)
+	maxBitmapBytes := max(usedBytes/writtenBitmapDivisor/uint64(len(machine.Disks)), cacheLineBytes)
 	for index, disk := range machine.Disks {
 		diskLayout := &layout.Disks[index]
 		ringSize := uint16(disk.GetRingSize())
@@ -103,7 +104,7 @@ func NewLayout(machine *Machine) (*Layout, error) {
 	bufferPages = min(bufferPages, freePages-divideRoundingUp(freePages, dataDivisor))
 	if minBufferPages := max(requestPages, BulkRequestBlocks); bufferPages < minBufferPages {
 		return nil, newFieldError("memory", "%d bytes is too small: the queues and tables take %d bytes, and 3/4 of the rest must hold a buffer of %d bytes",
-			machine.MemoryBytes, tablePages*PageBytes, minBufferPages*PageBytes)
+			usedBytes, tablePages*PageBytes, minBufferPages*PageBytes)
 	}
 	layout.Buffers = Area{Address: tablePages * PageBytes, SizeBytes: bufferPages * PageBytes}
 	layout.Data = Area{Address: (tablePages + bufferPages) * PageBytes, SizeBytes: (freePages - bufferPages) * PageBytes}
