@@ -4,7 +4,7 @@ BUF ?= $(GO) run github.com/bufbuild/buf/cmd/buf@v1.75.0
 
 export CGO_ENABLED = 0
 
-.PHONY: build real-guest bench-database bench-qemu bench-fleet bench-sweep package demo test test-race test-qemu test-systemd simulate lint model generate clean
+.PHONY: build real-guest bench-database bench-fleet bench-sweep package demo test test-qemu test-systemd simulate lint model generate clean
 
 build:
 	$(GO) build -trimpath $(BUILD_FLAGS) -o bin/ ./cmd/...
@@ -21,25 +21,16 @@ demo: build
 test:
 	$(GO) test -tags testhooks -count 1 -timeout 60m ./...
 
-# The programs that the tests start have the race detector too. It can find nothing in the two
-# simulations, which run one goroutine at a time. Four packages at once fill 32 cores.
-test-race:
-	CGO_ENABLED=1 $(GO) test -race -tags testhooks -p 4 -count 1 -timeout 60m $$($(GO) list ./... | grep -v -e /simulation -e /storetest)
-
 # The Linux guest and the QEMU of the benchmark's real guests.
 real-guest:
 	test/qemu/guest/build.sh bin/qemu-guest
 	test/qemu/install.sh trixie-backports bin/qemu/11.1 qemu-utils qemu-block-extra libblkio1
 
-# Networked guests and PostgreSQL, beside plain QEMU. See docs/development/real-guests.md for the packages and DATABASE_FLAGS.
+# Networked guests and PostgreSQL, beside plain QEMU. See docs/real-guests.md for the packages and DATABASE_FLAGS.
 bench-database: build real-guest
 	$(GO) run ./tools/databasebench $(DATABASE_FLAGS)
 
-# The memory copy of an 8 GiB guest, beside plain QEMU. See docs/internals/qemu.md for QEMU_BENCH_FLAGS.
-bench-qemu: build real-guest
-	$(GO) run ./tools/qemubench $(QEMU_BENCH_FLAGS)
-
-# Real Linux guests. docs/development/testing.md lists the packages; QEMU_TEST_FLAGS=-short takes minutes.
+# Real Linux guests. docs/qemu.md lists the packages; QEMU_TEST_FLAGS=-short takes minutes.
 test-qemu: real-guest
 	test/qemu/install.sh bookworm bin/qemu/7.2
 	test/qemu/install.sh trixie bin/qemu/10.0
@@ -49,7 +40,7 @@ test-qemu: real-guest
 test-systemd:
 	$(GO) test -tags systemd -count 1 -run SystemdUnits ./test/operations
 
-# One million handoffs, a fault in each. See docs/development/simulation.md for SIMULATE_FLAGS.
+# One million handoffs, a fault in each. See docs/simulation.md for SIMULATE_FLAGS.
 simulate:
 	$(GO) run -tags testhooks ./tools/simulate $(SIMULATE_FLAGS)
 
@@ -57,13 +48,11 @@ simulate:
 bench-fleet: build
 	$(GO) run ./tools/fleetbench $(FLEET_FLAGS)
 
-# The pause by queue depth, storage latency and block size. See docs/development/sweep.md for SWEEP_FLAGS.
+# The pause by queue depth, storage latency and block size. See docs/sweep.md for SWEEP_FLAGS.
 bench-sweep: build
 	$(GO) run ./tools/sweep $(SWEEP_FLAGS)
 
-# Needs mypy.
 lint:
-	cd examples/python && mypy --strict --ignore-missing-imports --cache-dir /dev/null .
 	$(GO) vet ./...
 	$(GOLANGCI_LINT) run ./...
 	$(GOLANGCI_LINT) run --build-tags testhooks,qemu,systemd ./...
@@ -74,7 +63,6 @@ model:
 
 generate:
 	$(BUF) generate
-	$(GO) test ./test/docs -run Reference -update
 
 clean:
 	rm -rf bin dist

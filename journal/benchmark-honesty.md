@@ -119,4 +119,4 @@ One run each of `storm-mixed.yaml` at `38588f9`, on 32 cores. Both were invalid 
 | Confined (the default) | 66 s | 18, 259 ms | 1,278 ms |
 | `DRAINLESS_HOST_UNCONFINED_VMMS=true` | 22 s | 14, 83 ms | 978 ms |
 
-The wave took 10 s at `c69839b`. So creating and destroying 2,010 sets of namespaces in one kernel is the first suspect, and it does not explain all of the loss. [storm.md](storm.md) has the profile.
+The wave took 10 s at `c69839b`. So creating and destroying 2,010 sets of namespaces in one kernel is the first suspect, and it does not explain all of the loss. Nothing was profiled.

@@ -27,13 +27,6 @@ One run on real processes, on a busy 32-core machine: `brownout.yaml` cut to 8 V
 It forwarded 1,537 of 1,558 carried requests, and none of 52,916 requests passed 200 ms. The carried p99 was 152 ms, against 149 ms for
 bystanders, and the longest pause 2.0 ms. With fio in QEMU 7.2 and 11.1 and storage at 1 s, 905 of 905 were forwarded.
 
-The whole of `brownout.yaml`, in three alternating runs of this change and its parent on a shared machine. All were valid. 6458179 needs `buf generate` to compile.
-
-| Commit | Requests over 200 ms | Carried p99 (ms) | I/O stall p99 (ms) | Pause p99 (ms) |
-|---|---|---|---|---|
-| ac228b2, before | 5,845, 5,783, 6,569 | 290, 291, 306 | 285, 279, 285 | 3.5, 2.9, 3.3 |
-| 6458179, forwarding | 4, 4, 4 | 155, 152, 153 | 153, 150, 151 | 2.4, 2.5, 3.9 |
-
 The other figures are virtual time, with everything simulated: 500 handoffs per cell, about one a second
 (`go test -tags testhooks ./internal/testing/simulation -run ComparePolicies -compare-policies -v`). A cell has the share of all requests over 200 ms, and the
 longest in ms. The alternatives are emulated by delays in the simulated network; they were not built in the client or the nodes.

@@ -80,24 +80,6 @@ Measured afterwards, not alternating. In the first run with 50 ms storage, other
 | 128 KiB requests, 50 ms storage | 5.6, 2.0, 2.2 | 0.97, 0.99, 0.99 | 4.8, 1.9, 1.9 |
 | 128 KiB requests, no latency | 11.2, 15.7, 16.3 | 0.67, 0.78, 0.75 | 8.6, 6.5, 6.4 |
 
-## Rounds that gain nothing
-
-The growing threshold took 18 rounds to accept a steady dirty set of 6 MiB. A round is steady if it leaves within a fifth of what it has sent. The bursty guest above, 40 handoffs per run, on a busy machine:
-
-| Pause after this many steady rounds | 1 | 2 | 3 | 4 | Never |
-|---|---|---|---|---|---|
-| Most MB in a pause | 6.9, 7.8, 7.5 | 5.0, 5.2, 5.3 | 3.2, 1.2, 1.6 | 5.7, 1.6, 4.0 | 0.4, 0.5, 0.7 |
-
-The runs for 3 and 4 had a higher load than the others. Stopping at the first round that gains nothing mistakes a burst for a plateau, and makes the longest pause 10 ms. Three is shipped, so up to three rounds may shorten nothing.
-
-## Reads that dirty the memory
-
-A guest with 1,024 reads of 128 KiB pending could not leave over 1 Gbit/s. Even at 1% of its running time it refilled its queues faster than the link sent the buffers.
-
-Holding completions would keep their data in the host's buffers, and the pause would then have to forward it over the same link. So the device holds large reads before storage instead, where they cost nothing and are still carried. A limit in bytes per second takes one step, where a fraction of time took many. With the reads at a share *r* of the link, the slow phase lasts 1/(1 - *r*) times its minimum, so a quarter costs a third more and still completes a read every 4 ms.
-
-That guest now leaves in 4 s and 6 rounds, with no throttle of its vCPUs. Its reads take up to 1.9 s meanwhile. No policy avoids most of that: its 128 MiB of buffers need 1.1 s on this link.
-
 ## Known gaps
 
 - A guest near the link's rate, or one whose small memory is mostly I/O buffers, still sends its memory more than three times.

@@ -63,20 +63,3 @@ package installed with `dpkg --root`, and the unpacked tarball. The last two ran
 | `engine.MemoryFileSystem` and a few accessors serve only tests and the simulation | Other packages' tests import them, and the linker drops the file system. |
 | `inject.ListNodes`, `inject.ListCandidates`, `workload.PermuteIndex` and a few errors are exported for no other package | They are in use, and `internal` already hides them. |
 | API fields that no Go code reads | `--output json` prints them. |
-
-## Data-loss review of the changes since `1396873`
-
-A model that had written none of them read the paged index, replica groups and witnessed positions, the digest tree, sparse
-export, stripes, and both VMMs' memory channels. It found no sequence of events that loses data or gives a wrong answer.
-Only the engine was also run.
-
-The engine's crash test has at most 36 entries per chunk, so a chunk never has a second index page besides its parity. A temporary
-variant that fills a chunk passed 34 seeds. In the first four, 2,035 of 3,600 steps had several pages. The original passed 64 seeds with
-an index cache of 1 byte, and 87 with 512 bytes. A limit of 100 s ended each of the three runs.
-
-| Found by reading, and left | Consequence |
-|---|---|
-| A chunk's index pages and their parity are usually adjacent in one file | Damage to two neighbouring pages ends the process, and every replica of the node rebuilds before it votes. |
-| Any read error of an index page counts as damage, also a failure to reopen its file | A lack of descriptors can end the process. The next start verifies the whole index, and loses nothing. |
-| The kernel resumes throttled vCPUs if the agent dies, but not if it is stopped | A stopped agent can keep the guest stopped until the agent continues or dies. |
-| `dropCoveredState` never drops a state that names an unknown incarnation | It checks that disk again every 4 s, for as long as the state names it. |

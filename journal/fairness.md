@@ -85,36 +85,3 @@ half as much as is free. A refused disk always has a request in storage whose co
 `paced.yaml` cut to 12 VMs, on 4 CPUs with 16 busy loops: the databases' p99 fell from 150 to 22 ms, the maximum of all requests from 224 to 85 ms,
 and those over 200 ms from 10 to 0. A nice value alone does nothing among sessions ([pause-priority.md](pause-priority.md)), so a daemon also sets its autogroup's.
 A permanent real-time class was rejected, since a guest's I/O could then take whole CPUs from the others. Lowering the guests' weight needs no permission, but they would lose to every other process.
-
-## Each mechanism by itself
-
-One mechanism was switched off at a time in the later code, in alternating `--control` runs of 3 to 4 s with no violation. `noisy-neighbour` ran on an idle
-machine with a busy hypervisor (vCPU wait of 11 to 34% of the CPU time), and the others on a shared machine at a load average of 80 to 140. Latencies are in ms.
-
-| Mechanism | Load and figure | With | Without |
-|---|---|---|---|
-| Node queues (8825d9f) | `overloaded-store` on 3 CPUs, quiet VMs' p50 | 13, 13, 18 | 49, 104, 40 |
-| | Busy VMs' IOPS | 73,000, 80,000, 107,000 | 102,000, 56,000, 129,000 |
-| Their sparse class alone | Quiet VMs' p50 | 13, 13, 18 | 52, 55, 46 |
-| | `noisy-neighbour`, commit p99 | 8.9, 12.2, 11.3 | 9.2, 11.8, 10.4 |
-| Bulk connection (4775736) | The same | The same | 37, 46, 49 |
-| CPU weight (5304f93) | The same | The same | 18, 16, 14 |
-| Free processors (a49d2f1) | The same | The same | 25, 26, 27 |
-| Buffer budget (c26dfb2) | One VM with 10 full disks, the agents' MiB, one run | 423 | 1,661 |
-| Commits sized by the sync (847f07c) | `noisy-neighbour`, commit p99 | 8.9, 12.2, 11.3 | 8.3, 14.2, 11.6 |
-| | Its writers on a disk, bulk MiB/s | 367, 330, 516 | 264, 281, 321 |
-| | Commit p99 there | 38, 41, 24 | 15, 17, 14 |
-| Classes per request (fe5f2ff) | `mixed-neighbours`, databases' p99 | 38, 36, 36 | 39, 42, 69 |
-| Unsent limit (2e05bec) | `mixed-neighbours`, large commits' p99 | 13, 12, 13 | 20, 20, 101 |
-| Turns of 512 KiB, not 256 (0385ec9) | `overloaded-store`, busy VMs' IOPS | 73,000, 80,000, 107,000 | 74,000, 70,000, 71,000 |
-
-None was deleted. The sparse class and the commit size gain nothing on `noisy-neighbour` over tmpfs, and matter on a node that is short of CPU time or has slow syncs.
-The commit size is a trade: on that disk it buys 40% more bulk throughput with more than twice the commit latency. The gains of the classes per request and of the longer turns
-are near the noise; the trap that the former prevents needs bulk latencies that this load did not reach.
-
-Timestamps in each message showed where a commit's 3 ms go beside bulk loads: 0.1 in the host's queue, 0.8 on the way to the node, 0.2 to admit it, 0.9 until it is
-durable, and 1.1 to 1.5 on the way back. The slowest 2% spent 7 to 11 ms on the way back, where the reply waits for nothing but threads to be scheduled.
-
-All mechanisms, alternating with db44b7e on an idle machine: commit p99 fell from 185, 150 and 170 ms to 8.2, 7.3 and 7.7. Bulk writes went from 797, 975 and 841 MiB/s to 760, 791
-and 796. Scans went from 1,779, 2,004 and 1,905 to 1,423, 1,284 and 1,334, so **they miss their 80%**. Two probable causes, not verified: the commit logs now complete
-19 times as many requests on the same CPUs, and a trace showed the scanning host's three bulk readers running for 73 to 91% of the time. Several bulk connections per link were not tried.

@@ -127,13 +127,3 @@ The first of four full runs at ef61150 was stopped after 600 s, and its figures 
 Indexing is still on the path of a failover. A follower could start it after two missed renewals and discard it if the leader returns, which should save about 1.4 s. It was not built: on an overloaded cluster every late renewal would start four such builds. Keeping the indexes current on the followers would remove the term altogether.
 
 One leader schedules everything. It did 60,000 to 120,000 migrations a minute against a need of 750, so scheduling was not sharded.
-
-## Real disks
-
-`fleet-placement.md` has the figures of the one run with 7.1 million segments.
-
-**The simulator.** A configuration and a token for each of 21 million replicas would have taken an estimated 8 GB, and 5,000 Hellos would have stopped the simulated hosts for seconds at each failover. A replica is now a map entry without pointers, and the Hellos' sums are kept current. The process took 10 GB. Seeding took 341 s, and 241 s once each node's map was filled at the end instead of in the order of placement. The restarts took another 17 minutes.
-
-**The halted wave was the controller's fault, brought out by an overloaded machine.** The new leader was making progress: 13,556 hosts 11 s after the kill, and 35,851 after 35 s, while migrations completed. The 7 million degraded segments meant only that the store nodes' Hellos come last. But the leader could not tell a node whose Hello a gateway was deferring from one that was gone. After 30 s it halted the wave for a patched host, and declared 4,793 store nodes dead, because the benchmark scales `--store-dead-after` to 30 s. A gateway now tells the leader while it defers Hellos, and neither timeout expires until 5 s after the last deferral. The wave releases no host meanwhile. That has tests on the bare core, and no run of the benchmark.
-
-The cluster's status still counts those segments as degraded during the replay. The leader also lost its term once during the restarts. etcd logged timeouts two minutes later, and its five members shared one busy disk, but the cause was not established.

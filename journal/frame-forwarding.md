@@ -37,4 +37,4 @@ Two more were avoided without being measured. QEMU announces a guest as soon as 
 
 ## Safe to reboot
 
-The agent withholds the attempt's result until forwarding has ended. The controller already waits for that result, so it needs no new state, and the frame counts travel in it. A networked migration therefore keeps its concurrency slot and the source's memory for at least 200 ms longer, and since [the deferred announcement](client-timeouts.md) for 500 ms.
+The agent withholds the attempt's result until forwarding has ended. The controller already waits for that result, so it needs no new state, and the frame counts travel in it. A networked migration therefore keeps its concurrency slot and the source's memory for at least 200 ms longer.

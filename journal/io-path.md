@@ -156,35 +156,3 @@ their CPU time, the others for 3 to 8%. All four together, alternating with d3c8
 A write now costs a replica about 15 µs against the roofline's 8. Fixed at three processors it costs 12, for 221,000 writes; the governor
 gives a node four or five. Still open: `crypto/tls` copies each byte once more in each direction, AES-GCM in Go does not use VAES, and a
 commit on tmpfs could be built in the file's mapping, which would help no real disk. Nothing here changes the cost of sparse requests.
-
-## One path for tmpfs and disks
-
-The mapped files are gone ([benchmark-honesty.md](benchmark-honesty.md)), and with them the store's governor. The machines of this pass were shared or had a busy
-hypervisor: one build read 652,000 and 399,000 per second three minutes apart. Only neighbouring runs of 3 to 4 s are compared. CPU is the store's, in µs per request.
-
-| Change | Load | Before | After |
-|---|---|---|---|
-| A handler submits its reads in batches and takes the ready completions, with the next row | Reads | 485,000, 497,000; 23, 23 | 569,000, 546,000; 16, 17 |
-| A host sends a disk's requests grouped by segment | Writes | 158,000, 188,000, 138,000; 71, 72, 77 | 221,000, 201,000, 207,000; 61, 59, 69 |
-| Commits of 4 MiB unless a disk that is not busy is active (measured with the limit fixed at 4 MiB) | Writes | 231,000, 192,000; 59, 68 | 254,000, 207,000; 50, 61 |
-
-The runs of the earlier pass needed consecutive requests to one segment, so with random offsets their mean length was two at most. The last row is the
-growth that came with the fair queues: without any queues a write cost 50 and 63. A busy disk's small batches counted as sparse traffic, so half of all
-writes were copied into a flow and handled by a worker.
-
-All changes, with the paged index and stripes, alternating with db44b7e (before guest isolation and the fair queues) on an idle machine:
-
-| Load | db44b7e: IOPS; host / store µs | Now |
-|---|---|---|
-| Writes | 213,000, 224,000, 223,000; 28 / 60, 28 / 58, 27 / 58 | 252,000, 260,000, 245,000; 31 / 55, 31 / 55, 32 / 57 |
-| Reads | 447,000, 494,000, 476,000; 19 / 26, 16 / 22, 17 / 23 | 512,000, 600,000, 508,000; 17 / 20, 15 / 17, 17 / 20 |
-
-| Did not help | Result |
-|---|---|
-| A short time slice for the store | 643,000 and 426,000 reads against 652,000 and 399,000; writes and commit logs unchanged too |
-| Socket reads of 64 KiB, one read batch per delivery, six processors for a store or at least six for a host, a 128 MiB heap | Within the noise |
-| One processor for a store, on `paced.yaml` | 196 to 128 µs, and 163 with two; one run. Not kept: on a disk, each sync would hold the only processor, and a node of a real fleet is too busy for one. |
-
-The rest of the profile is flat. Of a node's time for a write, compaction takes 16%, the socket and TLS 19% (AES 8), the commit 11%, the scheduler up to 11%,
-and the checksum, settling and the engine's mutex 5% each. For a read, `io_submit` takes 20%, AES 10% and the scheduler 13%. With 280 hosts a request has its own packet,
-its own `Settle` and its own hold of the engine's mutex, and polling that mutex is 14%.

@@ -63,7 +63,7 @@ Its assertions are unchanged and it covers the same phases, so it is as strict o
 longer migrates twice without progress, and neither version migrated during the drain.
 `TestBackToBackMigrationsDuringDrainAndReadBack` now forces both by holding the storage.
 
-`TestFrozenDestinationCausesRollback` is unchanged. Its SIGSTOP now returns only once the process has stopped, which
+`TestFrozenDestinationCostsARollback` is unchanged. Its SIGSTOP now returns only once the process has stopped, which
 makes the fault certain and so weakens nothing.
 
 A second model, which wrote none of these changes, checked five more by reading each test before and after:
@@ -257,69 +257,3 @@ Later runs on overloaded machines did find [stale pages on 7.2](tcg-stale-pages.
 At `8dca126` the 16 stages that judge no timing passed, on machines of 8 cores. `paced-wipe` failed on such a machine: it filled the 16 GiB of
 tmpfs, which damaged its history, and requests passed 200 ms. At `38588f9` on 32 idle cores all four `paced` stages passed. Their longest requests took
 78 (removal), 74 (wipe), 50 (kill) and 74 ms (pause).
-
-## The audit of stripes, the paged index and the memory copy
-
-A model that wrote none of this code added six stages, and read the tests that changed after `1396873`.
-
-- The benchmark's Linux guests verify themselves and leave no history, so `qemu-clients` relies on their verdict. The stage `qemu`
-  therefore has its own guest, a shell script that prints every read and write.
-- An export enters the register check as one read of the whole disk. The audit regenerates each block, except its 4-byte checksum.
-- The check of write quorums skipped disks of several segments, which now means most disks. It splits writes by stripe unit.
-
-### Findings
-
-| Finding | Found by | State |
-|---|---|---|
-| **`host drain` returned while the host still had VMM processes**, 37 times in 60 s. They were released, paused copies, so a power cut was harmless. The report had always preceded the kill, and `06406cb` delayed the kill by 200 ms. | `operators` | Fixed in `47fde79`. The check is unchanged. |
-| **A pause of over 5 s** on QEMU 11.1, after a kill of the destination's agent at Commit. QEMU disconnects from a disk that may not start yet, and the next agent waited for that connection before the Resume that permits the start. The release has the same wait. The first guess, a kill of a multifd source, did not reproduce it. | `qemu-clients` | The agent waits only for QEMU before 9.1. Over 20 such kills, the longest pause after the agent's return fell from 5,160 to 284 ms. |
-| An agent that freezes while its ptrace throttle has stopped the vCPUs keeps them stopped. Before, a frozen source stopped only the requests. | Reading | Not run. P5 permits it, as a failure of the source. |
-
-### Changed tests
-
-No fault test's limit, timing or seed was loosened.
-
-| Change | Verdict |
-|---|---|
-| `FuzzRecords` skips an input for which the engine aborts | Weaker, and accepted: only a lost index page aborts, by design. Such an input gets no further check. |
-| `TestImagesAreCopiedUnderTheFence` accepts later positions | Follows the design, and a later position detects more. It no longer compares the entries' tags. |
-| `TestLaunchLeavesNoPageFaultOnGuestMemory` first sends a round | Weaker for the launch, on purpose. The pause has the same limit. |
-| `TestOlderQEMURefusesANewerMachine` expects QEMU's own message | The agent's check is deleted. A refusal is still required. |
-| The engine's `requireAccounting` | Mostly stricter. The size of a paged chunk's image is now a bound, and owners are compared only in files that keep them. |
-| `TestUnalignedZeroRangesCostNothingPerBlock` allows 150 bytes a range instead of no leaf | Leaves no longer exist. It still excludes a cost per block. |
-| Both simulations page the index in two of three starts. The handoff simulation has a new fault and new draws | The oracles are as strict or stricter. Its seeds now give other runs. |
-| `TestSilenceIsCountedInTicks` needs an unanswered request or a monitored link | The behaviour changed on purpose: an idle link is down after 26 s, not 6. |
-| `machines/real-guests.yaml` lost its wave | Less coverage: the file alone no longer powers off safe hosts. |
-| `TestLimitsRefuseUnderAMemoryCap` and the simulations are omitted under the race detector | Accepted. They run in the ordinary build. |
-| Segment counts, plan duration, GC percentage, the sweep's stall target, steady rounds | New exact values. |
-| The QEMU fault, throttle and memory tests also use multifd; the membership and crash tests gained checks | Stricter. |
-
-No daemon tests for the benchmark, for loopback or for a store on tmpfs. Under a barrier the stand-in's pre-copy times its last rounds
-for the known pause, and this round refined that. Users get it with `--synchronized`, but QEMU guests do not, so synchronized pauses
-of stand-ins say nothing about theirs. The number of channels follows `GOMAXPROCS`, which a local cluster lowers.
-
-### The runs
-
-The 22 stages that judge no latency ran at `96ca065` on 32 shared cores, with medians of up to 185 runnable threads. The exception is
-`qemu-clients`, which passed twice with the fix above. The checker found all six mutations, and no history broke P1 to P4.
-
-The audit itself was wrong three times:
-
-- `hosts` reported 9 lost guests. The warmup had lasted 2.5 s longer than the scenario says, so the audit's clock was off by more than
-  its tolerance of 2 s. It now reads the warmup's length from the output, and the same history passes with the same tolerance.
-- `exports` required an export to succeed while all store nodes were down. It now repeats an export after that one refusal.
-- `stripes` used `rebalanced_bytes`, which a node's restart resets. It now requires votes of both new nodes in the history.
-
-## Under the race detector
-
-The programs that the tests start have the detector too, which makes them about ten times slower. It found no data race, but the timing found two faults:
-an import returned before its third replicas had the data, while the disk showed as not degraded; and a stand-in that powered off while no agent ran was shown as lost.
-
-At a load average of about 250, `TestUnresolvableMigrationIsExplainedAndResolved` failed once without the detector. Its power-off came over 500 ms late, and the
-source's repeated Commit, which the phase hook does not hold, completed the handoff. The hook is unchanged.
-
-## The timed stages at b539706
-
-One run each on 32 idle CPUs. The longest request took 123 ms. **`paced-pause` fails**, and the other three pass: 16 segments had fewer than three voters
-at the end of its history. No history broke P1 to P4. Replicas were still gaining their votes in its last second, so the rebalance onto the returned
-node may only have been cut short. That is a guess. The check is unchanged, and `tools/audit/run paced-pause` repeats the stage.

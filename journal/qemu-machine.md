@@ -29,8 +29,6 @@ the test reboots on 10.0 too. The ring size is now part of the description, and 
 
 A source of the earlier release sends no description, so 11.1 cannot know whether the guest has `SIZE_MAX`. Refusing
 would block a fleet that already runs 11.1. Trying costs one rollback where the move is impossible anyway, so it tries.
-The start of the stream later turned out to identify a QEMU before 9.1, whose guest is now refused before the pause. Those
-of 10.0 and 11.1 are identical.
 
 ## TCG's padding
 
@@ -42,7 +40,7 @@ The longest gap in a 2 ms heartbeat during pre-copy, for a 1 GiB guest; three mi
 | 10.0 | 8 KiB | 1,364, 1,581, 1,609 ms | 12 to 16 ms |
 | 10.0 | none | 5, 4, 5 ms | 8 to 9 ms |
 
-Boots on 9.0 and later get none. On 7.2 the padding prevented lost pages, until [the agent found them itself](tcg-stale-pages.md).
+Boots on 9.0 and later get none. On 7.2 the padding prevents lost pages, and no cheaper workaround was found.
 
 ## Guest states
 

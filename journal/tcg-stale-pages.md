@@ -21,50 +21,18 @@ On machines of 8 cores. QEMU 7.2 always had the 8 KiB of padding.
 
 The first probe for plain QEMU found nothing in 3,300 migrations. It rewrote every page many times a second, which repairs a lost dirty bit.
 
-## The cause
+## Conclusion
 
-TCG notices a write only through a flag in the vCPU's TLB entry. A bitmap sync clears the dirty bits, and then sets that flag in all entries. Three
-defects leave an entry without it, so that later writes set no bit. They were read in QEMU's `accel/tcg/cputlb.c` and its history:
+On 7.2, a page is occasionally not sent again after its last change. The evidence points at QEMU: it happens without the agent, the agent
+relays the stream without reading it, and several of the addresses are where this guest appears to keep its per-CPU data, which no disk request writes.
+The suspected mechanism is that TCG tests a page's dirty bit and only then makes its TLB entry writable, so a vCPU that is preempted between
+the two misses a sync. That is recalled from QEMU's design, and was neither checked in its source nor traced. No workaround is known. KVM tracks pages differently.
 
-| Versions | Defect |
-|---|---|
-| 7.2 and 11.1, and presumably all | `notdirty_write` and `tlb_set_page_full` test the dirty bit before they take the TLB's lock. A sync between the two is missed. |
-| Before 9.0 | The sync of a size that is a multiple of 256 KiB resets no entry. QEMU's commit 03bfc2188f fixed it. The padding avoided it. |
-| 11.1 up to 11.1.4 | `victim_tlb_hit` swaps half of two entries outside the lock, and the reset can skip one. Commit 9304830d56 fixed it. |
+The event on 11.1 has not recurred and is **not explained**. The guest now prints the version that it found and the one that it expected. A
+higher one means stale guest memory, and a lower one a lost write.
 
-The padding probably made the first one common: its sync takes that lock once for each dirty page, so the vCPUs spend the sync waiting exactly
-between the test and the lock.
-
-## The fix
-
-In all three, the page was dirty at that sync, so QEMU sends it once more. The source agent keeps a hash of each page that is sent after the second
-sync. At `STOP` it compares those pages with the guest's memory, and appends the ones that differ to QEMU's last RAM section. From 9.0 on, a page
-that is unchanged one sync later is forgotten, so the work in the pause follows the last rounds. Comparing all memory would take a time that grows with it.
-
-After the last sync the comparison took 0.7 to 2 ms. Started at `STOP`, it leaves a median of 0.3 ms.
-
-All RAM of both copies compared before Commit, 4 vCPUs under fio:
-
-| QEMU | Migrations | With a page that the agent added | With a difference |
-|---|---|---|---|
-| 7.2 with padding, four guests on 8 busy cores | 600 | 3 | 0 |
-| 7.2 without padding, and 10.0; half of each with multifd | 80 each | 77, up to 525 pages | 0 |
-| 11.1, half with multifd | 80 | 0 | 0 |
-
-The event on 11.1 was **not reproduced**. One stale page of the guest's table would explain it, and that version has two of the defects, but this is
-an inference. The guest prints the version that it found and the one that it expected. A higher one means stale guest memory, and a lower one a lost write.
-
-## No more padding
-
-The second row shows that the padding is unnecessary, and with it its stall of about a second per GiB. A guest boots without it once no host of
-the earlier release remains.
-
-The cost is that QEMU before 9.0 cannot see part of the dirty set, and may pause too early. A guest that dirties 2 GiB/s from one process rolled back
-in 3 of 31 attempts, and moved on the retry. No QMP command flushes the TLBs. The first version collected all missed pages before it sent any, which
-held two such rollbacks for up to 2 s.
-
-To repeat the comparison:
+To repeat the comparison, run five of these at once on 8 cores:
 
 ```sh
-go test -tags qemu ./test/qemu -run HasTheMemoryOf -memory-comparisons 40
+go test -tags qemu ./test/qemu -run HasTheMemoryOf -qemu-versions 7.2 -memory-comparisons 40
 ```

@@ -486,13 +486,9 @@ type AttemptMetrics struct {
 	// The source has begun a DiskImpact.
 	IsDiskImpactMeasured bool `protobuf:"varint,40,opt,name=is_disk_impact_measured,json=isDiskImpactMeasured,proto3" json:"is_disk_impact_measured,omitempty"`
 	// The first part of stop_ns, in which a VMM that pauses by itself had not said so yet.
-	SelfStopNs int64 `protobuf:"varint,41,opt,name=self_stop_ns,json=selfStopNs,proto3" json:"self_stop_ns,omitempty"`
-	// From the first byte of memory until the destination had loaded the first round.
-	FirstRoundNs int64 `protobuf:"varint,50,opt,name=first_round_ns,json=firstRoundNs,proto3" json:"first_round_ns,omitempty"`
-	// The lowest rate to which the large reads of the disks were limited, or zero.
-	ReadLimitBytesPerSecond uint64 `protobuf:"varint,51,opt,name=read_limit_bytes_per_second,json=readLimitBytesPerSecond,proto3" json:"read_limit_bytes_per_second,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	SelfStopNs    int64 `protobuf:"varint,41,opt,name=self_stop_ns,json=selfStopNs,proto3" json:"self_stop_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AttemptMetrics) Reset() {
@@ -644,20 +640,6 @@ func (x *AttemptMetrics) GetSelfStopNs() int64 {
 	return 0
 }
 
-func (x *AttemptMetrics) GetFirstRoundNs() int64 {
-	if x != nil {
-		return x.FirstRoundNs
-	}
-	return 0
-}
-
-func (x *AttemptMetrics) GetReadLimitBytesPerSecond() uint64 {
-	if x != nil {
-		return x.ReadLimitBytesPerSecond
-	}
-	return 0
-}
-
 // DiskImpact covers a VM's reads and writes on both hosts, from the start of an attempt
 // until 2 s after its pause, or until the carried requests have completed if that is later.
 type DiskImpact struct {
@@ -764,7 +746,7 @@ const file_api_v1_handoff_proto_rawDesc = "" +
 	"\ametrics\x18\t \x01(\v2\x1c.drainless.v1.AttemptMetricsR\ametrics\x12<\n" +
 	"\ffailure_side\x18\n" +
 	" \x01(\x0e2\x19.drainless.v1.FailureSideR\vfailureSide\x120\n" +
-	"\x14is_failure_permanent\x18\v \x01(\bR\x12isFailurePermanent\"\x83\x06\n" +
+	"\x14is_failure_permanent\x18\v \x01(\bR\x12isFailurePermanent\"\x9f\x05\n" +
 	"\x0eAttemptMetrics\x12\"\n" +
 	"\rstart_unix_ns\x18\x01 \x01(\x03R\vstartUnixNs\x12-\n" +
 	"\x13pause_start_unix_ns\x18\x02 \x01(\x03R\x10pauseStartUnixNs\x12\x19\n" +
@@ -786,9 +768,7 @@ const file_api_v1_handoff_proto_rawDesc = "" +
 	"\x13dropped_frame_count\x18\x1f \x01(\x04R\x11droppedFrameCount\x125\n" +
 	"\x17is_disk_impact_measured\x18( \x01(\bR\x14isDiskImpactMeasured\x12 \n" +
 	"\fself_stop_ns\x18) \x01(\x03R\n" +
-	"selfStopNs\x12$\n" +
-	"\x0efirst_round_ns\x182 \x01(\x03R\ffirstRoundNs\x12<\n" +
-	"\x1bread_limit_bytes_per_second\x183 \x01(\x04R\x17readLimitBytesPerSecond\"\xbf\x01\n" +
+	"selfStopNs\"\xbf\x01\n" +
 	"\n" +
 	"DiskImpact\x12\x1d\n" +
 	"\n" +

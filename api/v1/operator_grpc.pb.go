@@ -33,7 +33,6 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	OperatorService_GetLeader_FullMethodName           = "/drainless.v1.OperatorService/GetLeader"
 	OperatorService_GetClusterStatus_FullMethodName    = "/drainless.v1.OperatorService/GetClusterStatus"
-	OperatorService_ListAuditEntries_FullMethodName    = "/drainless.v1.OperatorService/ListAuditEntries"
 	OperatorService_CreateDisk_FullMethodName          = "/drainless.v1.OperatorService/CreateDisk"
 	OperatorService_ListDisks_FullMethodName           = "/drainless.v1.OperatorService/ListDisks"
 	OperatorService_DeleteDisk_FullMethodName          = "/drainless.v1.OperatorService/DeleteDisk"
@@ -88,7 +87,6 @@ type OperatorServiceClient interface {
 	// Any controller answers this, from its own view.
 	GetLeader(ctx context.Context, in *GetLeaderRequest, opts ...grpc.CallOption) (*GetLeaderResponse, error)
 	GetClusterStatus(ctx context.Context, in *GetClusterStatusRequest, opts ...grpc.CallOption) (*ClusterStatus, error)
-	ListAuditEntries(ctx context.Context, in *ListAuditEntriesRequest, opts ...grpc.CallOption) (*ListAuditEntriesResponse, error)
 	CreateDisk(ctx context.Context, in *CreateDiskRequest, opts ...grpc.CallOption) (*Disk, error)
 	ListDisks(ctx context.Context, in *ListDisksRequest, opts ...grpc.CallOption) (*ListDisksResponse, error)
 	DeleteDisk(ctx context.Context, in *DeleteDiskRequest, opts ...grpc.CallOption) (*DeleteDiskResponse, error)
@@ -179,16 +177,6 @@ func (c *operatorServiceClient) GetClusterStatus(ctx context.Context, in *GetClu
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ClusterStatus)
 	err := c.cc.Invoke(ctx, OperatorService_GetClusterStatus_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *operatorServiceClient) ListAuditEntries(ctx context.Context, in *ListAuditEntriesRequest, opts ...grpc.CallOption) (*ListAuditEntriesResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ListAuditEntriesResponse)
-	err := c.cc.Invoke(ctx, OperatorService_ListAuditEntries_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -652,7 +640,6 @@ type OperatorServiceServer interface {
 	// Any controller answers this, from its own view.
 	GetLeader(context.Context, *GetLeaderRequest) (*GetLeaderResponse, error)
 	GetClusterStatus(context.Context, *GetClusterStatusRequest) (*ClusterStatus, error)
-	ListAuditEntries(context.Context, *ListAuditEntriesRequest) (*ListAuditEntriesResponse, error)
 	CreateDisk(context.Context, *CreateDiskRequest) (*Disk, error)
 	ListDisks(context.Context, *ListDisksRequest) (*ListDisksResponse, error)
 	DeleteDisk(context.Context, *DeleteDiskRequest) (*DeleteDiskResponse, error)
@@ -734,9 +721,6 @@ func (UnimplementedOperatorServiceServer) GetLeader(context.Context, *GetLeaderR
 }
 func (UnimplementedOperatorServiceServer) GetClusterStatus(context.Context, *GetClusterStatusRequest) (*ClusterStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetClusterStatus not implemented")
-}
-func (UnimplementedOperatorServiceServer) ListAuditEntries(context.Context, *ListAuditEntriesRequest) (*ListAuditEntriesResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method ListAuditEntries not implemented")
 }
 func (UnimplementedOperatorServiceServer) CreateDisk(context.Context, *CreateDiskRequest) (*Disk, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateDisk not implemented")
@@ -926,24 +910,6 @@ func _OperatorService_GetClusterStatus_Handler(srv interface{}, ctx context.Cont
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(OperatorServiceServer).GetClusterStatus(ctx, req.(*GetClusterStatusRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _OperatorService_ListAuditEntries_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ListAuditEntriesRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(OperatorServiceServer).ListAuditEntries(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: OperatorService_ListAuditEntries_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(OperatorServiceServer).ListAuditEntries(ctx, req.(*ListAuditEntriesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1772,10 +1738,6 @@ var OperatorService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetClusterStatus",
 			Handler:    _OperatorService_GetClusterStatus_Handler,
-		},
-		{
-			MethodName: "ListAuditEntries",
-			Handler:    _OperatorService_ListAuditEntries_Handler,
 		},
 		{
 			MethodName: "CreateDisk",

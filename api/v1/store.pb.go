@@ -107,11 +107,8 @@ type Store struct {
 	Problem string `protobuf:"bytes,14,opt,name=problem,proto3" json:"problem,omitempty"`
 	// Not zero while the node is in maintenance.
 	MaintenanceEndUnixNs int64 `protobuf:"varint,15,opt,name=maintenance_end_unix_ns,json=maintenanceEndUnixNs,proto3" json:"maintenance_end_unix_ns,omitempty"`
-	// The set of store nodes with which it shares replica groups, from 1, and the number of those groups.
-	CellId        uint32 `protobuf:"varint,16,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
-	GroupCount    uint32 `protobuf:"varint,17,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Store) Reset() {
@@ -245,20 +242,6 @@ func (x *Store) GetProblem() string {
 func (x *Store) GetMaintenanceEndUnixNs() int64 {
 	if x != nil {
 		return x.MaintenanceEndUnixNs
-	}
-	return 0
-}
-
-func (x *Store) GetCellId() uint32 {
-	if x != nil {
-		return x.CellId
-	}
-	return 0
-}
-
-func (x *Store) GetGroupCount() uint32 {
-	if x != nil {
-		return x.GroupCount
 	}
 	return 0
 }
@@ -650,7 +633,7 @@ var File_api_v1_store_proto protoreflect.FileDescriptor
 
 const file_api_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/store.proto\x12\fdrainless.v1\x1a\x11api/v1/page.proto\"\xa4\x05\n" +
+	"\x12api/v1/store.proto\x12\fdrainless.v1\x1a\x11api/v1/page.proto\"\xea\x04\n" +
 	"\x05Store\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.drainless.v1.StoreStateR\x05state\x12\x18\n" +
@@ -668,10 +651,7 @@ const file_api_v1_store_proto_rawDesc = "" +
 	"\x11stale_write_count\x18\f \x01(\x04R\x0fstaleWriteCount\x120\n" +
 	"\x14repaired_block_count\x18\r \x01(\x04R\x12repairedBlockCount\x12\x18\n" +
 	"\aproblem\x18\x0e \x01(\tR\aproblem\x125\n" +
-	"\x17maintenance_end_unix_ns\x18\x0f \x01(\x03R\x14maintenanceEndUnixNs\x12\x17\n" +
-	"\acell_id\x18\x10 \x01(\rR\x06cellId\x12\x1f\n" +
-	"\vgroup_count\x18\x11 \x01(\rR\n" +
-	"groupCount\"\\\n" +
+	"\x17maintenance_end_unix_ns\x18\x0f \x01(\x03R\x14maintenanceEndUnixNs\"\\\n" +
 	"\x11ListStoresRequest\x12&\n" +
 	"\x04page\x18\x01 \x01(\v2\x12.drainless.v1.PageR\x04page\x12\x1f\n" +
 	"\vname_prefix\x18\x02 \x01(\tR\n" +

@@ -73,6 +73,64 @@ func (Firmware) EnumDescriptor() ([]byte, []int) {
 	return file_api_v1_types_proto_rawDescGZIP(), []int{0}
 }
 
+// GuestState is what a VMM knows about the guest's operating system. A pause for a
+// handoff does not change it.
+type GuestState int32
+
+const (
+	// None of the others.
+	GuestState_GUEST_STATE_UNSPECIFIED GuestState = 0
+	// Suspended to RAM. A migration wakes it.
+	GuestState_GUEST_STATE_SUSPENDED GuestState = 1
+	// It has reported a panic and has not been reset since, or its vCPUs have failed.
+	GuestState_GUEST_STATE_CRASHED GuestState = 2
+	// It has powered itself off.
+	GuestState_GUEST_STATE_POWERED_OFF GuestState = 3
+)
+
+// Enum value maps for GuestState.
+var (
+	GuestState_name = map[int32]string{
+		0: "GUEST_STATE_UNSPECIFIED",
+		1: "GUEST_STATE_SUSPENDED",
+		2: "GUEST_STATE_CRASHED",
+		3: "GUEST_STATE_POWERED_OFF",
+	}
+	GuestState_value = map[string]int32{
+		"GUEST_STATE_UNSPECIFIED": 0,
+		"GUEST_STATE_SUSPENDED":   1,
+		"GUEST_STATE_CRASHED":     2,
+		"GUEST_STATE_POWERED_OFF": 3,
+	}
+)
+
+func (x GuestState) Enum() *GuestState {
+	p := new(GuestState)
+	*p = x
+	return p
+}
+
+func (x GuestState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (GuestState) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_v1_types_proto_enumTypes[1].Descriptor()
+}
+
+func (GuestState) Type() protoreflect.EnumType {
+	return &file_api_v1_types_proto_enumTypes[1]
+}
+
+func (x GuestState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use GuestState.Descriptor instead.
+func (GuestState) EnumDescriptor() ([]byte, []int) {
+	return file_api_v1_types_proto_rawDescGZIP(), []int{1}
+}
+
 type Accelerator int32
 
 const (
@@ -107,11 +165,11 @@ func (x Accelerator) String() string {
 }
 
 func (Accelerator) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_types_proto_enumTypes[1].Descriptor()
+	return file_api_v1_types_proto_enumTypes[2].Descriptor()
 }
 
 func (Accelerator) Type() protoreflect.EnumType {
-	return &file_api_v1_types_proto_enumTypes[1]
+	return &file_api_v1_types_proto_enumTypes[2]
 }
 
 func (x Accelerator) Number() protoreflect.EnumNumber {
@@ -120,7 +178,7 @@ func (x Accelerator) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Accelerator.Descriptor instead.
 func (Accelerator) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{1}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{2}
 }
 
 type AccessPattern int32
@@ -159,11 +217,11 @@ func (x AccessPattern) String() string {
 }
 
 func (AccessPattern) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_types_proto_enumTypes[2].Descriptor()
+	return file_api_v1_types_proto_enumTypes[3].Descriptor()
 }
 
 func (AccessPattern) Type() protoreflect.EnumType {
-	return &file_api_v1_types_proto_enumTypes[2]
+	return &file_api_v1_types_proto_enumTypes[3]
 }
 
 func (x AccessPattern) Number() protoreflect.EnumNumber {
@@ -172,7 +230,7 @@ func (x AccessPattern) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AccessPattern.Descriptor instead.
 func (AccessPattern) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{2}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{3}
 }
 
 // GuestAction is a command for the workload of a stand-in guest, or for the console of a QEMU guest.
@@ -220,11 +278,11 @@ func (x GuestAction) String() string {
 }
 
 func (GuestAction) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_types_proto_enumTypes[3].Descriptor()
+	return file_api_v1_types_proto_enumTypes[4].Descriptor()
 }
 
 func (GuestAction) Type() protoreflect.EnumType {
-	return &file_api_v1_types_proto_enumTypes[3]
+	return &file_api_v1_types_proto_enumTypes[4]
 }
 
 func (x GuestAction) Number() protoreflect.EnumNumber {
@@ -233,7 +291,7 @@ func (x GuestAction) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GuestAction.Descriptor instead.
 func (GuestAction) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{4}
 }
 
 type GuestPhase int32
@@ -278,11 +336,11 @@ func (x GuestPhase) String() string {
 }
 
 func (GuestPhase) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_types_proto_enumTypes[4].Descriptor()
+	return file_api_v1_types_proto_enumTypes[5].Descriptor()
 }
 
 func (GuestPhase) Type() protoreflect.EnumType {
-	return &file_api_v1_types_proto_enumTypes[4]
+	return &file_api_v1_types_proto_enumTypes[5]
 }
 
 func (x GuestPhase) Number() protoreflect.EnumNumber {
@@ -291,7 +349,7 @@ func (x GuestPhase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GuestPhase.Descriptor instead.
 func (GuestPhase) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 // VmSpec is the immutable definition of a VM.
@@ -599,11 +657,9 @@ type StandinSpec struct {
 	// Write every block before the workload starts.
 	Prefill bool `protobuf:"varint,10,opt,name=prefill,proto3" json:"prefill,omitempty"`
 	// After a boot, issue no workload until GUEST_ACTION_START_WORKLOAD.
-	WaitForStart bool `protobuf:"varint,11,opt,name=wait_for_start,json=waitForStart,proto3" json:"wait_for_start,omitempty"`
-	// Memory that the guest never touches, and that therefore stays zero.
-	UnusedMemoryBytes uint64 `protobuf:"varint,12,opt,name=unused_memory_bytes,json=unusedMemoryBytes,proto3" json:"unused_memory_bytes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	WaitForStart  bool `protobuf:"varint,11,opt,name=wait_for_start,json=waitForStart,proto3" json:"wait_for_start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StandinSpec) Reset() {
@@ -711,13 +767,6 @@ func (x *StandinSpec) GetWaitForStart() bool {
 		return x.WaitForStart
 	}
 	return false
-}
-
-func (x *StandinSpec) GetUnusedMemoryBytes() uint64 {
-	if x != nil {
-		return x.UnusedMemoryBytes
-	}
-	return 0
 }
 
 // QemuSpec is a VM that QEMU runs. Without a kernel it boots from its first disk.
@@ -1189,7 +1238,7 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\vqueue_count\x18\x04 \x01(\rR\n" +
 	"queueCount\x12\x1f\n" +
 	"\vqueue_depth\x18\x05 \x01(\rR\n" +
-	"queueDepth\"\xe6\x03\n" +
+	"queueDepth\"\xb6\x03\n" +
 	"\vStandinSpec\x12\x12\n" +
 	"\x04seed\x18\x01 \x01(\x04R\x04seed\x123\n" +
 	"\x16dirty_bytes_per_second\x18\x02 \x01(\x04R\x13dirtyBytesPerSecond\x12\x12\n" +
@@ -1205,8 +1254,7 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\tzipf_skew\x18\t \x01(\x01R\bzipfSkew\x12\x18\n" +
 	"\aprefill\x18\n" +
 	" \x01(\bR\aprefill\x12$\n" +
-	"\x0ewait_for_start\x18\v \x01(\bR\fwaitForStart\x12.\n" +
-	"\x13unused_memory_bytes\x18\f \x01(\x04R\x11unusedMemoryBytes\"\xf8\x01\n" +
+	"\x0ewait_for_start\x18\v \x01(\bR\fwaitForStart\"\xf8\x01\n" +
 	"\bQemuSpec\x12;\n" +
 	"\vaccelerator\x18\x01 \x01(\x0e2\x19.drainless.v1.AcceleratorR\vaccelerator\x12\x16\n" +
 	"\x06kernel\x18\x02 \x01(\tR\x06kernel\x12\x16\n" +
@@ -1250,7 +1298,13 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\bFirmware\x12\x18\n" +
 	"\x14FIRMWARE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rFIRMWARE_BIOS\x10\x01\x12\x11\n" +
-	"\rFIRMWARE_UEFI\x10\x02*T\n" +
+	"\rFIRMWARE_UEFI\x10\x02*z\n" +
+	"\n" +
+	"GuestState\x12\x1b\n" +
+	"\x17GUEST_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15GUEST_STATE_SUSPENDED\x10\x01\x12\x17\n" +
+	"\x13GUEST_STATE_CRASHED\x10\x02\x12\x1b\n" +
+	"\x17GUEST_STATE_POWERED_OFF\x10\x03*T\n" +
 	"\vAccelerator\x12\x1b\n" +
 	"\x17ACCELERATOR_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fACCELERATOR_KVM\x10\x01\x12\x13\n" +
@@ -1287,36 +1341,37 @@ func file_api_v1_types_proto_rawDescGZIP() []byte {
 	return file_api_v1_types_proto_rawDescData
 }
 
-var file_api_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_api_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
 var file_api_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_v1_types_proto_goTypes = []any{
 	(Firmware)(0),           // 0: drainless.v1.Firmware
-	(Accelerator)(0),        // 1: drainless.v1.Accelerator
-	(AccessPattern)(0),      // 2: drainless.v1.AccessPattern
-	(GuestAction)(0),        // 3: drainless.v1.GuestAction
-	(GuestPhase)(0),         // 4: drainless.v1.GuestPhase
-	(*VmSpec)(nil),          // 5: drainless.v1.VmSpec
-	(*NicSpec)(nil),         // 6: drainless.v1.NicSpec
-	(*DiskSpec)(nil),        // 7: drainless.v1.DiskSpec
-	(*StandinSpec)(nil),     // 8: drainless.v1.StandinSpec
-	(*QemuSpec)(nil),        // 9: drainless.v1.QemuSpec
-	(*QemuMachine)(nil),     // 10: drainless.v1.QemuMachine
-	(*Burst)(nil),           // 11: drainless.v1.Burst
-	(*BlockSizeWeight)(nil), // 12: drainless.v1.BlockSizeWeight
-	(*GuestStatus)(nil),     // 13: drainless.v1.GuestStatus
+	(GuestState)(0),         // 1: drainless.v1.GuestState
+	(Accelerator)(0),        // 2: drainless.v1.Accelerator
+	(AccessPattern)(0),      // 3: drainless.v1.AccessPattern
+	(GuestAction)(0),        // 4: drainless.v1.GuestAction
+	(GuestPhase)(0),         // 5: drainless.v1.GuestPhase
+	(*VmSpec)(nil),          // 6: drainless.v1.VmSpec
+	(*NicSpec)(nil),         // 7: drainless.v1.NicSpec
+	(*DiskSpec)(nil),        // 8: drainless.v1.DiskSpec
+	(*StandinSpec)(nil),     // 9: drainless.v1.StandinSpec
+	(*QemuSpec)(nil),        // 10: drainless.v1.QemuSpec
+	(*QemuMachine)(nil),     // 11: drainless.v1.QemuMachine
+	(*Burst)(nil),           // 12: drainless.v1.Burst
+	(*BlockSizeWeight)(nil), // 13: drainless.v1.BlockSizeWeight
+	(*GuestStatus)(nil),     // 14: drainless.v1.GuestStatus
 }
 var file_api_v1_types_proto_depIdxs = []int32{
-	7,  // 0: drainless.v1.VmSpec.disks:type_name -> drainless.v1.DiskSpec
-	8,  // 1: drainless.v1.VmSpec.standin:type_name -> drainless.v1.StandinSpec
-	9,  // 2: drainless.v1.VmSpec.qemu:type_name -> drainless.v1.QemuSpec
-	6,  // 3: drainless.v1.VmSpec.nics:type_name -> drainless.v1.NicSpec
-	11, // 4: drainless.v1.StandinSpec.burst:type_name -> drainless.v1.Burst
-	12, // 5: drainless.v1.StandinSpec.block_sizes:type_name -> drainless.v1.BlockSizeWeight
-	2,  // 6: drainless.v1.StandinSpec.access_pattern:type_name -> drainless.v1.AccessPattern
-	1,  // 7: drainless.v1.QemuSpec.accelerator:type_name -> drainless.v1.Accelerator
+	8,  // 0: drainless.v1.VmSpec.disks:type_name -> drainless.v1.DiskSpec
+	9,  // 1: drainless.v1.VmSpec.standin:type_name -> drainless.v1.StandinSpec
+	10, // 2: drainless.v1.VmSpec.qemu:type_name -> drainless.v1.QemuSpec
+	7,  // 3: drainless.v1.VmSpec.nics:type_name -> drainless.v1.NicSpec
+	12, // 4: drainless.v1.StandinSpec.burst:type_name -> drainless.v1.Burst
+	13, // 5: drainless.v1.StandinSpec.block_sizes:type_name -> drainless.v1.BlockSizeWeight
+	3,  // 6: drainless.v1.StandinSpec.access_pattern:type_name -> drainless.v1.AccessPattern
+	2,  // 7: drainless.v1.QemuSpec.accelerator:type_name -> drainless.v1.Accelerator
 	0,  // 8: drainless.v1.QemuSpec.firmware:type_name -> drainless.v1.Firmware
-	4,  // 9: drainless.v1.GuestStatus.phase:type_name -> drainless.v1.GuestPhase
-	10, // 10: drainless.v1.GuestStatus.qemu_machine:type_name -> drainless.v1.QemuMachine
+	5,  // 9: drainless.v1.GuestStatus.phase:type_name -> drainless.v1.GuestPhase
+	11, // 10: drainless.v1.GuestStatus.qemu_machine:type_name -> drainless.v1.QemuMachine
 	11, // [11:11] is the sub-list for method output_type
 	11, // [11:11] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
@@ -1338,7 +1393,7 @@ func file_api_v1_types_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_types_proto_rawDesc), len(file_api_v1_types_proto_rawDesc)),
-			NumEnums:      5,
+			NumEnums:      6,
 			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,

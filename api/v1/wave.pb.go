@@ -1031,19 +1031,13 @@ type WavePlan struct {
 	// The first 1,000 of them.
 	Blockers            []*DrainBlocker `protobuf:"bytes,9,rep,name=blockers,proto3" json:"blockers,omitempty"`
 	EstimatedDurationNs int64           `protobuf:"varint,10,opt,name=estimated_duration_ns,json=estimatedDurationNs,proto3" json:"estimated_duration_ns,omitempty"`
-	// The mean rate at which one host sends, and the recent migrations that it is from.
-	// With none, it follows from the hosts' link speeds and CPUs.
+	// The transfer rate of the estimate, and the recent migrations that it is from. With none, it is assumed.
 	TransferBytesPerSecond uint64 `protobuf:"varint,11,opt,name=transfer_bytes_per_second,json=transferBytesPerSecond,proto3" json:"transfer_bytes_per_second,omitempty"`
 	SampleCount            uint32 `protobuf:"varint,12,opt,name=sample_count,json=sampleCount,proto3" json:"sample_count,omitempty"`
 	// The hosts of each stage.
 	StageHostCounts []uint32 `protobuf:"varint,13,rep,packed,name=stage_host_counts,json=stageHostCounts,proto3" json:"stage_host_counts,omitempty"`
-	// The part of estimated_duration_ns in which VMs move.
-	EstimatedMigrationNs int64  `protobuf:"varint,14,opt,name=estimated_migration_ns,json=estimatedMigrationNs,proto3" json:"estimated_migration_ns,omitempty"`
-	ThrottledVmCount     uint32 `protobuf:"varint,15,opt,name=throttled_vm_count,json=throttledVmCount,proto3" json:"throttled_vm_count,omitempty"`
-	// The first 1,000 of them.
-	ThrottledVms  []*ThrottledVm `protobuf:"bytes,16,rep,name=throttled_vms,json=throttledVms,proto3" json:"throttled_vms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WavePlan) Reset() {
@@ -1167,97 +1161,6 @@ func (x *WavePlan) GetStageHostCounts() []uint32 {
 	return nil
 }
 
-func (x *WavePlan) GetEstimatedMigrationNs() int64 {
-	if x != nil {
-		return x.EstimatedMigrationNs
-	}
-	return 0
-}
-
-func (x *WavePlan) GetThrottledVmCount() uint32 {
-	if x != nil {
-		return x.ThrottledVmCount
-	}
-	return 0
-}
-
-func (x *WavePlan) GetThrottledVms() []*ThrottledVm {
-	if x != nil {
-		return x.ThrottledVms
-	}
-	return nil
-}
-
-// ThrottledVm changes its memory too fast for pre-copy, by a sample of its pages over one second.
-type ThrottledVm struct {
-	state               protoimpl.MessageState `protogen:"open.v1"`
-	Name                string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Host                string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
-	DirtyBytesPerSecond uint64                 `protobuf:"varint,3,opt,name=dirty_bytes_per_second,json=dirtyBytesPerSecond,proto3" json:"dirty_bytes_per_second,omitempty"`
-	// Its expected share of the host's rate.
-	TransferBytesPerSecond uint64 `protobuf:"varint,4,opt,name=transfer_bytes_per_second,json=transferBytesPerSecond,proto3" json:"transfer_bytes_per_second,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
-}
-
-func (x *ThrottledVm) Reset() {
-	*x = ThrottledVm{}
-	mi := &file_api_v1_wave_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ThrottledVm) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ThrottledVm) ProtoMessage() {}
-
-func (x *ThrottledVm) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_wave_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ThrottledVm.ProtoReflect.Descriptor instead.
-func (*ThrottledVm) Descriptor() ([]byte, []int) {
-	return file_api_v1_wave_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *ThrottledVm) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *ThrottledVm) GetHost() string {
-	if x != nil {
-		return x.Host
-	}
-	return ""
-}
-
-func (x *ThrottledVm) GetDirtyBytesPerSecond() uint64 {
-	if x != nil {
-		return x.DirtyBytesPerSecond
-	}
-	return 0
-}
-
-func (x *ThrottledVm) GetTransferBytesPerSecond() uint64 {
-	if x != nil {
-		return x.TransferBytesPerSecond
-	}
-	return 0
-}
-
 type Wave struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The request_id of StartWave, and the drain_id of its migrations.
@@ -1296,7 +1199,7 @@ type Wave struct {
 
 func (x *Wave) Reset() {
 	*x = Wave{}
-	mi := &file_api_v1_wave_proto_msgTypes[9]
+	mi := &file_api_v1_wave_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1211,7 @@ func (x *Wave) String() string {
 func (*Wave) ProtoMessage() {}
 
 func (x *Wave) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_wave_proto_msgTypes[9]
+	mi := &file_api_v1_wave_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1224,7 @@ func (x *Wave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wave.ProtoReflect.Descriptor instead.
 func (*Wave) Descriptor() ([]byte, []int) {
-	return file_api_v1_wave_proto_rawDescGZIP(), []int{9}
+	return file_api_v1_wave_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Wave) GetId() uint64 {
@@ -1481,7 +1384,7 @@ type WaveStage struct {
 
 func (x *WaveStage) Reset() {
 	*x = WaveStage{}
-	mi := &file_api_v1_wave_proto_msgTypes[10]
+	mi := &file_api_v1_wave_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1396,7 @@ func (x *WaveStage) String() string {
 func (*WaveStage) ProtoMessage() {}
 
 func (x *WaveStage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_wave_proto_msgTypes[10]
+	mi := &file_api_v1_wave_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1409,7 @@ func (x *WaveStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaveStage.ProtoReflect.Descriptor instead.
 func (*WaveStage) Descriptor() ([]byte, []int) {
-	return file_api_v1_wave_proto_rawDescGZIP(), []int{10}
+	return file_api_v1_wave_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WaveStage) GetNumber() uint32 {
@@ -1556,7 +1459,7 @@ type LostVm struct {
 
 func (x *LostVm) Reset() {
 	*x = LostVm{}
-	mi := &file_api_v1_wave_proto_msgTypes[11]
+	mi := &file_api_v1_wave_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1471,7 @@ func (x *LostVm) String() string {
 func (*LostVm) ProtoMessage() {}
 
 func (x *LostVm) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_wave_proto_msgTypes[11]
+	mi := &file_api_v1_wave_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1484,7 @@ func (x *LostVm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostVm.ProtoReflect.Descriptor instead.
 func (*LostVm) Descriptor() ([]byte, []int) {
-	return file_api_v1_wave_proto_rawDescGZIP(), []int{11}
+	return file_api_v1_wave_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LostVm) GetName() string {
@@ -1617,7 +1520,7 @@ type GetWaveRequest struct {
 
 func (x *GetWaveRequest) Reset() {
 	*x = GetWaveRequest{}
-	mi := &file_api_v1_wave_proto_msgTypes[12]
+	mi := &file_api_v1_wave_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1532,7 @@ func (x *GetWaveRequest) String() string {
 func (*GetWaveRequest) ProtoMessage() {}
 
 func (x *GetWaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_wave_proto_msgTypes[12]
+	mi := &file_api_v1_wave_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1545,7 @@ func (x *GetWaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWaveRequest.ProtoReflect.Descriptor instead.
 func (*GetWaveRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_wave_proto_rawDescGZIP(), []int{12}
+	return file_api_v1_wave_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetWaveRequest) GetId() uint64 {
@@ -1667,7 +1570,7 @@ type ListWavesRequest struct {
 
 func (x *ListWavesRequest) Reset() {
 	*x = ListWavesRequest{}
-	mi := &file_api_v1_wave_proto_msgTypes[13]
+	mi := &file_api_v1_wave_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1582,7 @@ func (x *ListWavesRequest) String() string {
 func (*ListWavesRequest) ProtoMessage() {}
 
 func (x *ListWavesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_wave_proto_msgTypes[13]
+	mi := &file_api_v1_wave_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1595,7 @@ func (x *ListWavesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWavesRequest.ProtoReflect.Descriptor instead.
 func (*ListWavesRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_wave_proto_rawDescGZIP(), []int{13}
+	return file_api_v1_wave_proto_rawDescGZIP(), []int{12}
 }
 
 type ListWavesResponse struct {
@@ -1705,7 +1608,7 @@ type ListWavesResponse struct {
 
 func (x *ListWavesResponse) Reset() {
 	*x = ListWavesResponse{}
-	mi := &file_api_v1_wave_proto_msgTypes[14]
+	mi := &file_api_v1_wave_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1620,7 @@ func (x *ListWavesResponse) String() string {
 func (*ListWavesResponse) ProtoMessage() {}
 
 func (x *ListWavesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_wave_proto_msgTypes[14]
+	mi := &file_api_v1_wave_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1633,7 @@ func (x *ListWavesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWavesResponse.ProtoReflect.Descriptor instead.
 func (*ListWavesResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_wave_proto_rawDescGZIP(), []int{14}
+	return file_api_v1_wave_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListWavesResponse) GetWaves() []*Wave {
@@ -1751,7 +1654,7 @@ type ControlWaveRequest struct {
 
 func (x *ControlWaveRequest) Reset() {
 	*x = ControlWaveRequest{}
-	mi := &file_api_v1_wave_proto_msgTypes[15]
+	mi := &file_api_v1_wave_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1666,7 @@ func (x *ControlWaveRequest) String() string {
 func (*ControlWaveRequest) ProtoMessage() {}
 
 func (x *ControlWaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_wave_proto_msgTypes[15]
+	mi := &file_api_v1_wave_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1679,7 @@ func (x *ControlWaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlWaveRequest.ProtoReflect.Descriptor instead.
 func (*ControlWaveRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_wave_proto_rawDescGZIP(), []int{15}
+	return file_api_v1_wave_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ControlWaveRequest) GetRequestId() uint64 {
@@ -1820,7 +1723,7 @@ type WaveHost struct {
 
 func (x *WaveHost) Reset() {
 	*x = WaveHost{}
-	mi := &file_api_v1_wave_proto_msgTypes[16]
+	mi := &file_api_v1_wave_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +1735,7 @@ func (x *WaveHost) String() string {
 func (*WaveHost) ProtoMessage() {}
 
 func (x *WaveHost) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_wave_proto_msgTypes[16]
+	mi := &file_api_v1_wave_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +1748,7 @@ func (x *WaveHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaveHost.ProtoReflect.Descriptor instead.
 func (*WaveHost) Descriptor() ([]byte, []int) {
-	return file_api_v1_wave_proto_rawDescGZIP(), []int{16}
+	return file_api_v1_wave_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WaveHost) GetName() string {
@@ -1923,7 +1826,7 @@ type ListWaveHostsRequest struct {
 
 func (x *ListWaveHostsRequest) Reset() {
 	*x = ListWaveHostsRequest{}
-	mi := &file_api_v1_wave_proto_msgTypes[17]
+	mi := &file_api_v1_wave_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +1838,7 @@ func (x *ListWaveHostsRequest) String() string {
 func (*ListWaveHostsRequest) ProtoMessage() {}
 
 func (x *ListWaveHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_wave_proto_msgTypes[17]
+	mi := &file_api_v1_wave_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +1851,7 @@ func (x *ListWaveHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWaveHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListWaveHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_wave_proto_rawDescGZIP(), []int{17}
+	return file_api_v1_wave_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListWaveHostsRequest) GetPage() *Page {
@@ -1982,7 +1885,7 @@ type ListWaveHostsResponse struct {
 
 func (x *ListWaveHostsResponse) Reset() {
 	*x = ListWaveHostsResponse{}
-	mi := &file_api_v1_wave_proto_msgTypes[18]
+	mi := &file_api_v1_wave_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +1897,7 @@ func (x *ListWaveHostsResponse) String() string {
 func (*ListWaveHostsResponse) ProtoMessage() {}
 
 func (x *ListWaveHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_wave_proto_msgTypes[18]
+	mi := &file_api_v1_wave_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +1910,7 @@ func (x *ListWaveHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWaveHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListWaveHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_wave_proto_rawDescGZIP(), []int{18}
+	return file_api_v1_wave_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListWaveHostsResponse) GetHosts() []*WaveHost {
@@ -2039,7 +1942,7 @@ type ClaimWaveHostsRequest struct {
 
 func (x *ClaimWaveHostsRequest) Reset() {
 	*x = ClaimWaveHostsRequest{}
-	mi := &file_api_v1_wave_proto_msgTypes[19]
+	mi := &file_api_v1_wave_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +1954,7 @@ func (x *ClaimWaveHostsRequest) String() string {
 func (*ClaimWaveHostsRequest) ProtoMessage() {}
 
 func (x *ClaimWaveHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_wave_proto_msgTypes[19]
+	mi := &file_api_v1_wave_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +1967,7 @@ func (x *ClaimWaveHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimWaveHostsRequest.ProtoReflect.Descriptor instead.
 func (*ClaimWaveHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_wave_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_wave_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClaimWaveHostsRequest) GetRequestId() uint64 {
@@ -2112,7 +2015,7 @@ type ClaimWaveHostsResponse struct {
 
 func (x *ClaimWaveHostsResponse) Reset() {
 	*x = ClaimWaveHostsResponse{}
-	mi := &file_api_v1_wave_proto_msgTypes[20]
+	mi := &file_api_v1_wave_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2124,7 +2027,7 @@ func (x *ClaimWaveHostsResponse) String() string {
 func (*ClaimWaveHostsResponse) ProtoMessage() {}
 
 func (x *ClaimWaveHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_wave_proto_msgTypes[20]
+	mi := &file_api_v1_wave_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2137,7 +2040,7 @@ func (x *ClaimWaveHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimWaveHostsResponse.ProtoReflect.Descriptor instead.
 func (*ClaimWaveHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_wave_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_wave_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ClaimWaveHostsResponse) GetNames() []string {
@@ -2167,7 +2070,7 @@ type AcknowledgePatchRequest struct {
 
 func (x *AcknowledgePatchRequest) Reset() {
 	*x = AcknowledgePatchRequest{}
-	mi := &file_api_v1_wave_proto_msgTypes[21]
+	mi := &file_api_v1_wave_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2179,7 +2082,7 @@ func (x *AcknowledgePatchRequest) String() string {
 func (*AcknowledgePatchRequest) ProtoMessage() {}
 
 func (x *AcknowledgePatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_wave_proto_msgTypes[21]
+	mi := &file_api_v1_wave_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2192,7 +2095,7 @@ func (x *AcknowledgePatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgePatchRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgePatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_wave_proto_rawDescGZIP(), []int{21}
+	return file_api_v1_wave_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AcknowledgePatchRequest) GetRequestId() uint64 {
@@ -2245,7 +2148,7 @@ type AcknowledgePatchResponse struct {
 
 func (x *AcknowledgePatchResponse) Reset() {
 	*x = AcknowledgePatchResponse{}
-	mi := &file_api_v1_wave_proto_msgTypes[22]
+	mi := &file_api_v1_wave_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +2160,7 @@ func (x *AcknowledgePatchResponse) String() string {
 func (*AcknowledgePatchResponse) ProtoMessage() {}
 
 func (x *AcknowledgePatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_wave_proto_msgTypes[22]
+	mi := &file_api_v1_wave_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +2173,7 @@ func (x *AcknowledgePatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgePatchResponse.ProtoReflect.Descriptor instead.
 func (*AcknowledgePatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_wave_proto_rawDescGZIP(), []int{22}
+	return file_api_v1_wave_proto_rawDescGZIP(), []int{21}
 }
 
 var File_api_v1_wave_proto protoreflect.FileDescriptor
@@ -2354,7 +2257,7 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"`\n" +
 	"\x0fPlanWaveRequest\x122\n" +
 	"\x04wave\x18\x01 \x01(\v2\x1e.drainless.v1.StartWaveRequestR\x04wave\x12\x19\n" +
-	"\bpatch_ns\x18\x02 \x01(\x03R\apatchNs\"\xee\x05\n" +
+	"\bpatch_ns\x18\x02 \x01(\x03R\apatchNs\"\xca\x04\n" +
 	"\bWavePlan\x120\n" +
 	"\x06policy\x18\x01 \x01(\v2\x18.drainless.v1.WavePolicyR\x06policy\x12\x1d\n" +
 	"\n" +
@@ -2370,15 +2273,7 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	" \x01(\x03R\x13estimatedDurationNs\x129\n" +
 	"\x19transfer_bytes_per_second\x18\v \x01(\x04R\x16transferBytesPerSecond\x12!\n" +
 	"\fsample_count\x18\f \x01(\rR\vsampleCount\x12*\n" +
-	"\x11stage_host_counts\x18\r \x03(\rR\x0fstageHostCounts\x124\n" +
-	"\x16estimated_migration_ns\x18\x0e \x01(\x03R\x14estimatedMigrationNs\x12,\n" +
-	"\x12throttled_vm_count\x18\x0f \x01(\rR\x10throttledVmCount\x12>\n" +
-	"\rthrottled_vms\x18\x10 \x03(\v2\x19.drainless.v1.ThrottledVmR\fthrottledVms\"\xa5\x01\n" +
-	"\vThrottledVm\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04host\x18\x02 \x01(\tR\x04host\x123\n" +
-	"\x16dirty_bytes_per_second\x18\x03 \x01(\x04R\x13dirtyBytesPerSecond\x129\n" +
-	"\x19transfer_bytes_per_second\x18\x04 \x01(\x04R\x16transferBytesPerSecond\"\x91\x06\n" +
+	"\x11stage_host_counts\x18\r \x03(\rR\x0fstageHostCounts\"\x91\x06\n" +
 	"\x04Wave\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.drainless.v1.WaveStateR\x05state\x12\x16\n" +
@@ -2506,7 +2401,7 @@ func file_api_v1_wave_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_wave_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_v1_wave_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_api_v1_wave_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_api_v1_wave_proto_goTypes = []any{
 	(WaveState)(0),                   // 0: drainless.v1.WaveState
 	(WaveAction)(0),                  // 1: drainless.v1.WaveAction
@@ -2520,54 +2415,52 @@ var file_api_v1_wave_proto_goTypes = []any{
 	(*StartWaveRequest)(nil),         // 9: drainless.v1.StartWaveRequest
 	(*PlanWaveRequest)(nil),          // 10: drainless.v1.PlanWaveRequest
 	(*WavePlan)(nil),                 // 11: drainless.v1.WavePlan
-	(*ThrottledVm)(nil),              // 12: drainless.v1.ThrottledVm
-	(*Wave)(nil),                     // 13: drainless.v1.Wave
-	(*WaveStage)(nil),                // 14: drainless.v1.WaveStage
-	(*LostVm)(nil),                   // 15: drainless.v1.LostVm
-	(*GetWaveRequest)(nil),           // 16: drainless.v1.GetWaveRequest
-	(*ListWavesRequest)(nil),         // 17: drainless.v1.ListWavesRequest
-	(*ListWavesResponse)(nil),        // 18: drainless.v1.ListWavesResponse
-	(*ControlWaveRequest)(nil),       // 19: drainless.v1.ControlWaveRequest
-	(*WaveHost)(nil),                 // 20: drainless.v1.WaveHost
-	(*ListWaveHostsRequest)(nil),     // 21: drainless.v1.ListWaveHostsRequest
-	(*ListWaveHostsResponse)(nil),    // 22: drainless.v1.ListWaveHostsResponse
-	(*ClaimWaveHostsRequest)(nil),    // 23: drainless.v1.ClaimWaveHostsRequest
-	(*ClaimWaveHostsResponse)(nil),   // 24: drainless.v1.ClaimWaveHostsResponse
-	(*AcknowledgePatchRequest)(nil),  // 25: drainless.v1.AcknowledgePatchRequest
-	(*AcknowledgePatchResponse)(nil), // 26: drainless.v1.AcknowledgePatchResponse
-	nil,                              // 27: drainless.v1.StartWaveRequest.LabelsEntry
-	(*HandoffOptions)(nil),           // 28: drainless.v1.HandoffOptions
-	(*Page)(nil),                     // 29: drainless.v1.Page
+	(*Wave)(nil),                     // 12: drainless.v1.Wave
+	(*WaveStage)(nil),                // 13: drainless.v1.WaveStage
+	(*LostVm)(nil),                   // 14: drainless.v1.LostVm
+	(*GetWaveRequest)(nil),           // 15: drainless.v1.GetWaveRequest
+	(*ListWavesRequest)(nil),         // 16: drainless.v1.ListWavesRequest
+	(*ListWavesResponse)(nil),        // 17: drainless.v1.ListWavesResponse
+	(*ControlWaveRequest)(nil),       // 18: drainless.v1.ControlWaveRequest
+	(*WaveHost)(nil),                 // 19: drainless.v1.WaveHost
+	(*ListWaveHostsRequest)(nil),     // 20: drainless.v1.ListWaveHostsRequest
+	(*ListWaveHostsResponse)(nil),    // 21: drainless.v1.ListWaveHostsResponse
+	(*ClaimWaveHostsRequest)(nil),    // 22: drainless.v1.ClaimWaveHostsRequest
+	(*ClaimWaveHostsResponse)(nil),   // 23: drainless.v1.ClaimWaveHostsResponse
+	(*AcknowledgePatchRequest)(nil),  // 24: drainless.v1.AcknowledgePatchRequest
+	(*AcknowledgePatchResponse)(nil), // 25: drainless.v1.AcknowledgePatchResponse
+	nil,                              // 26: drainless.v1.StartWaveRequest.LabelsEntry
+	(*HandoffOptions)(nil),           // 27: drainless.v1.HandoffOptions
+	(*Page)(nil),                     // 28: drainless.v1.Page
 }
 var file_api_v1_wave_proto_depIdxs = []int32{
-	28, // 0: drainless.v1.DrainHostsRequest.options:type_name -> drainless.v1.HandoffOptions
-	28, // 1: drainless.v1.Drain.options:type_name -> drainless.v1.HandoffOptions
+	27, // 0: drainless.v1.DrainHostsRequest.options:type_name -> drainless.v1.HandoffOptions
+	27, // 1: drainless.v1.Drain.options:type_name -> drainless.v1.HandoffOptions
 	6,  // 2: drainless.v1.Drain.blockers:type_name -> drainless.v1.DrainBlocker
-	15, // 3: drainless.v1.Drain.lost_vms:type_name -> drainless.v1.LostVm
-	28, // 4: drainless.v1.WavePolicy.options:type_name -> drainless.v1.HandoffOptions
-	27, // 5: drainless.v1.StartWaveRequest.labels:type_name -> drainless.v1.StartWaveRequest.LabelsEntry
+	14, // 3: drainless.v1.Drain.lost_vms:type_name -> drainless.v1.LostVm
+	27, // 4: drainless.v1.WavePolicy.options:type_name -> drainless.v1.HandoffOptions
+	26, // 5: drainless.v1.StartWaveRequest.labels:type_name -> drainless.v1.StartWaveRequest.LabelsEntry
 	8,  // 6: drainless.v1.StartWaveRequest.policy:type_name -> drainless.v1.WavePolicy
 	9,  // 7: drainless.v1.PlanWaveRequest.wave:type_name -> drainless.v1.StartWaveRequest
 	8,  // 8: drainless.v1.WavePlan.policy:type_name -> drainless.v1.WavePolicy
 	6,  // 9: drainless.v1.WavePlan.blockers:type_name -> drainless.v1.DrainBlocker
-	12, // 10: drainless.v1.WavePlan.throttled_vms:type_name -> drainless.v1.ThrottledVm
-	0,  // 11: drainless.v1.Wave.state:type_name -> drainless.v1.WaveState
-	8,  // 12: drainless.v1.Wave.policy:type_name -> drainless.v1.WavePolicy
-	5,  // 13: drainless.v1.Wave.drain:type_name -> drainless.v1.Drain
-	14, // 14: drainless.v1.Wave.stage:type_name -> drainless.v1.WaveStage
-	15, // 15: drainless.v1.Wave.lost_vms:type_name -> drainless.v1.LostVm
-	13, // 16: drainless.v1.ListWavesResponse.waves:type_name -> drainless.v1.Wave
-	1,  // 17: drainless.v1.ControlWaveRequest.action:type_name -> drainless.v1.WaveAction
-	2,  // 18: drainless.v1.WaveHost.phase:type_name -> drainless.v1.WaveHostPhase
-	3,  // 19: drainless.v1.WaveHost.proof:type_name -> drainless.v1.WaveHostProof
-	29, // 20: drainless.v1.ListWaveHostsRequest.page:type_name -> drainless.v1.Page
-	2,  // 21: drainless.v1.ListWaveHostsRequest.phases:type_name -> drainless.v1.WaveHostPhase
-	20, // 22: drainless.v1.ListWaveHostsResponse.hosts:type_name -> drainless.v1.WaveHost
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	0,  // 10: drainless.v1.Wave.state:type_name -> drainless.v1.WaveState
+	8,  // 11: drainless.v1.Wave.policy:type_name -> drainless.v1.WavePolicy
+	5,  // 12: drainless.v1.Wave.drain:type_name -> drainless.v1.Drain
+	13, // 13: drainless.v1.Wave.stage:type_name -> drainless.v1.WaveStage
+	14, // 14: drainless.v1.Wave.lost_vms:type_name -> drainless.v1.LostVm
+	12, // 15: drainless.v1.ListWavesResponse.waves:type_name -> drainless.v1.Wave
+	1,  // 16: drainless.v1.ControlWaveRequest.action:type_name -> drainless.v1.WaveAction
+	2,  // 17: drainless.v1.WaveHost.phase:type_name -> drainless.v1.WaveHostPhase
+	3,  // 18: drainless.v1.WaveHost.proof:type_name -> drainless.v1.WaveHostProof
+	28, // 19: drainless.v1.ListWaveHostsRequest.page:type_name -> drainless.v1.Page
+	2,  // 20: drainless.v1.ListWaveHostsRequest.phases:type_name -> drainless.v1.WaveHostPhase
+	19, // 21: drainless.v1.ListWaveHostsResponse.hosts:type_name -> drainless.v1.WaveHost
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_wave_proto_init() }
@@ -2584,7 +2477,7 @@ func file_api_v1_wave_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_wave_proto_rawDesc), len(file_api_v1_wave_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   24,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -15,7 +15,6 @@ import (
 	"drainless/internal/agent/network"
 	"drainless/internal/agent/priority"
 	"drainless/internal/handoff"
-	"drainless/internal/platform/rawsocket"
 	"drainless/internal/platform/telemetry"
 	"drainless/internal/platform/version"
 	"drainless/internal/rpc/feature"
@@ -65,7 +64,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	if err := rawsocket.GrowDescriptorTable(runtime.lock.Fd()); err != nil {
+	if err := growDescriptorTable(runtime.lock.Fd()); err != nil {
 		return err
 	}
 	a := &agent{

@@ -23,15 +23,8 @@ func (a *agent) executeCommand(command *nodepb.HostCommand, reply handoff.Reply)
 		a.releaseBarrier(body.ReleaseBarrier)
 		reply(handoff.NewReply(nil))
 		return nil
-	case *nodepb.HostCommand_LendBandwidth:
-		a.endpoint.LendBandwidth(body.LendBandwidth)
-		reply(handoff.NewReply(nil))
-		return nil
 	case *nodepb.HostCommand_CheckHealth:
 		go func() { reply(a.answerHealthCheck(body.CheckHealth)) }()
-		return nil
-	case *nodepb.HostCommand_Survey:
-		go func() { reply(&nodepb.CommandReply{Survey: a.surveyHost()}) }()
 		return nil
 	case *nodepb.HostCommand_Revoke:
 		if err := a.checkRevocable(body.Revoke.VmId); err != nil {

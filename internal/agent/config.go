@@ -74,7 +74,6 @@ func (c *Config) BindFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&c.IsRealtimePause, "realtime-pause", true, "run each pause at real-time priority, if the agent has CAP_SYS_NICE")
 	flags.StringVar(&c.Memory, "memory", "", "memory offered to VMs, such as 256GiB (default: all but a sixteenth and 1GiB)")
 	flags.Uint32Var(&c.CPUCount, "cpus", uint32(runtime.NumCPU()), "CPUs offered to VMs")
-	flags.Lookup("cpus").DefValue = "all"
 	flags.StringVar(&c.FailureDomain, "failure-domain", "", "failure domain, such as a rack (default: the host's name)")
 	c.MachineID.BindFlag(flags)
 	flags.StringToStringVar(&c.Labels, "label", nil, "label as key=value; repeatable")

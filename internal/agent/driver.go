@@ -18,8 +18,9 @@ const (
 	// launchSlotCount is the number of incoming launches that a host runs at once. Each
 	// keeps a CPU busy, and more of them only delay the requests of the host's guests.
 	launchSlotCount = 2
-	// launchTimeout is the time for which a launch may make no progress.
-	launchTimeout = 30 * time.Second
+	// A launch allocates the guest's memory, so its timeout grows with that.
+	baseLaunchTimeout   = 30 * time.Second
+	launchTimeoutPerGiB = 5 * time.Second
 )
 
 // boundedDriver limits the number and the duration of launches.
@@ -44,13 +45,11 @@ func (d *boundedDriver) Launch(ctx context.Context, config vmm.Config) (vmm.Inst
 		}
 		defer d.launchSlots.Release(1)
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	timeout := time.AfterFunc(launchTimeout, func() { cancel(context.DeadlineExceeded) })
-	defer timeout.Stop()
-	config.OnLaunchProgress = func() { timeout.Reset(launchTimeout) }
+	timeout := baseLaunchTimeout + launchTimeoutPerGiB*time.Duration(config.Spec.MemoryBytes>>30)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	guest, err := d.Driver.Launch(ctx, config)
-	if err != nil && errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		return nil, fmt.Errorf("the VMM has not started in time: %w", err)
 	}
 	return guest, err

@@ -26,23 +26,18 @@ type floorEntry struct {
 	GrantFloor uint32
 }
 
-// floorTable is a file with one little-endian floorEntry per VM. A VM's record takes precedence
-// over its entry, and is removed only after the entry is written, so an interrupted write is harmless.
+// floorTable is a file of little-endian floorEntry values, of which the last for
+// a VM counts. A VM's record takes precedence over it.
 type floorTable struct {
 	path string
 
 	mutex     sync.Mutex
-	entries   map[uint64]storedFloorEntry
+	entries   map[uint64]floorEntry
 	sizeBytes int64
 }
 
-type storedFloorEntry struct {
-	floorEntry
-	offset int64
-}
-
 func loadFloorTable(path string) (*floorTable, error) {
-	t := &floorTable{path: path, entries: map[uint64]storedFloorEntry{}}
+	t := &floorTable{path: path, entries: map[uint64]floorEntry{}}
 	contents, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -53,7 +48,7 @@ func loadFloorTable(path string) (*floorTable, error) {
 		if err != nil {
 			return t, nil // The next entry overwrites any incomplete one.
 		}
-		t.entries[entry.VMID] = storedFloorEntry{entry, t.sizeBytes}
+		t.entries[entry.VMID] = entry
 		t.sizeBytes += int64(entryBytes)
 	}
 }
@@ -77,15 +72,11 @@ func (t *floorTable) addRecord(record *handoff.Record) error {
 		return err
 	}
 	entry := floorEntry{VMID: record.VmId, Term: record.Term, GrantFloor: record.GrantFloor}
-	offset := t.sizeBytes
-	if previous, exists := t.entries[entry.VMID]; exists {
-		offset = previous.offset
-	}
-	if err := errors.Join(binary.Write(io.NewOffsetWriter(file, offset), binary.LittleEndian, entry), file.Close()); err != nil {
+	if err := errors.Join(binary.Write(io.NewOffsetWriter(file, t.sizeBytes), binary.LittleEndian, entry), file.Close()); err != nil {
 		return err
 	}
-	t.entries[entry.VMID] = storedFloorEntry{entry, offset}
-	t.sizeBytes = max(t.sizeBytes, offset+int64(binary.Size(entry)))
+	t.entries[entry.VMID] = entry
+	t.sizeBytes += int64(binary.Size(entry))
 	return nil
 }
 

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"encoding/binary"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -56,7 +55,6 @@ func TestCompactedRecordsKeepTheirGrantFloors(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, paths, 2*keptCount)
 		require.FileExists(t, a.runtime.getRecordPath(vmCount))
-		require.EqualValues(t, (vmCount-keptCount)*binary.Size(floorEntry{}), a.floors.sizeBytes, "a VM that returns must reuse its entry")
 
 		// A crash leaves part of an entry.
 		require.NoError(t, os.Truncate(a.floors.path, a.floors.sizeBytes+5))

@@ -1,10 +1,7 @@
 package agent
 
 import (
-	"slices"
-
 	apiv1 "drainless/api/v1"
-	"drainless/internal/handoff"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -14,17 +11,10 @@ type observations struct {
 	uefiVariables   []byte
 	uefiGrantNumber uint32
 	diskImpact      *apiv1.DiskImpact
-	// segmentUpdateIDs are those of the instance with segmentGrantNumber.
-	segmentUpdateIDs   []uint64
-	segmentGrantNumber uint32
-	exitingVMMCount    int
 }
 
 func (o *observations) addToReport(report *nodepb.CopyReport) {
-	report.DiskImpact, report.HasExitingVmm = o.diskImpact, o.exitingVMMCount > 0
-	if report.GrantNumber == o.segmentGrantNumber {
-		report.SegmentUpdateIds = slices.Clone(o.segmentUpdateIDs)
-	}
+	report.DiskImpact = o.diskImpact
 	if report.GrantNumber == o.uefiGrantNumber && (report.State == nodepb.CopyState_COPY_STATE_RUNNING || report.HasEndedHere) {
 		report.UefiVariables = o.uefiVariables
 	}
@@ -40,16 +30,6 @@ func (v *vm) reportObservations() {
 func (v *vm) addObservationsToHello(hello *nodepb.HostHello) {
 	if count := len(hello.Copies); count > 0 && hello.Copies[count-1].VmId == v.id {
 		v.observations.addToReport(hello.Copies[count-1])
-	} else if v.observations.exitingVMMCount > 0 {
-		hello.Copies = append(hello.Copies, v.host.Machine.GetReport())
-		v.observations.addToReport(hello.Copies[count])
-	}
-}
-
-func (v *vm) countExitingVMM(delta int) {
-	if v.observations.exitingVMMCount += delta; v.observations.exitingVMMCount == 0 {
-		// v may have been discarded and replaced meanwhile.
-		go v.agent.getVM(v.id).Update((*handoff.Machine).RepeatAbsenceReport)
 	}
 }
 
@@ -65,17 +45,5 @@ func (v *vm) recordUEFIVariables(grantNumber uint32, compressed []byte) {
 
 func (v *vm) recordDiskImpact(impact *apiv1.DiskImpact) {
 	v.observations.diskImpact = impact
-	v.reportObservations()
-}
-
-func (v *vm) recordSegmentUpdate(grantNumber uint32, diskIndex int, updateID uint64) {
-	o := &v.observations
-	if grantNumber != o.segmentGrantNumber {
-		o.segmentUpdateIDs, o.segmentGrantNumber = nil, grantNumber
-	}
-	for len(o.segmentUpdateIDs) <= diskIndex {
-		o.segmentUpdateIDs = append(o.segmentUpdateIDs, 0)
-	}
-	o.segmentUpdateIDs[diskIndex] = updateID
 	v.reportObservations()
 }

@@ -50,12 +50,9 @@ func newVM(a *agent, id uint64) *vm {
 		Logger:    a.logger.With("vm_id", formatID(id)),
 
 		WaitForFrames:   a.waitForFrames,
-		DeferReplay:     a.priority.DeferReplay,
 		BufferAccount:   a.bufferBudget.NewAccount(),
 		OnUEFIVariables: v.recordUEFIVariables,
-		OnExitingVMM:    v.countExitingVMM,
 		OnDiskImpact:    v.recordDiskImpact,
-		OnSegmentUpdate: v.recordSegmentUpdate,
 	}
 	if record := a.floors.findRecord(id); record != nil {
 		v.host.Machine.Restore(record, nil)

@@ -10,9 +10,6 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
-
-	"drainless/internal/platform/rawsocket"
 )
 
 // TestingProgram is the program, and the package, of the test tools.
@@ -32,11 +29,6 @@ func ExecProgram(program string) error {
 		return err
 	}
 	path := filepath.Join(filepath.Dir(executable), program)
-	// A descriptor table that no other thread shares grows without a wait, and the
-	// exec keeps it. That shortens an agent's restart; a failure costs only time.
-	if unix.Unshare(unix.CLONE_FILES) == nil {
-		_ = rawsocket.GrowDescriptorTable(uintptr(unix.Stderr))
-	}
 	err = syscall.Exec(path, os.Args, os.Environ())
 	if errors.Is(err, fs.ErrNotExist) && program == TestingProgram {
 		return FormatUsageError("%s does not exist; install the package %s", path, TestingProgram)

@@ -1,11 +1,9 @@
 package cli
 
 import (
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/rpc/apiclient"
@@ -35,12 +33,8 @@ func newDiskListCommand() *cobra.Command {
 	request := &apiv1.ListDisksRequest{}
 	command.Flags().StringVar(&request.NamePrefix, "prefix", "", "only disks whose name starts with this")
 	command.Flags().StringVar(&request.VmName, "vm", "", "only the disks of this VM")
-	limit := command.Flags().Uint32("limit", 100, "number of disks; 0 lists all, which is the default except for a table on a terminal")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, _ []string) error {
-		if !command.Flags().Changed("limit") && (IsJSONOutput(command) || !term.IsTerminal(int(os.Stdout.Fd()))) {
-			*limit = 0
-		}
-		disks, err := listDisks(command, client, request, int(*limit))
+		disks, err := client.ListAllDisks(command.Context(), request)
 		if err != nil {
 			return err
 		}
@@ -52,22 +46,6 @@ func newDiskListCommand() *cobra.Command {
 			return []any{disk.Name, formatBytes(disk.SizeBytes), disk.VmName, disk.SegmentCount, disk.DegradedSegmentCount, strings.Join(disk.Stores, ","), problem}
 		})
 	})
-}
-
-func listDisks(command *cobra.Command, client *apiclient.Client, request *apiv1.ListDisksRequest, limit int) (disks []*apiv1.Disk, err error) {
-	if limit == 0 {
-		return client.ListAllDisks(command.Context(), request)
-	}
-	for request.Page = (&apiv1.Page{}); len(disks) < limit; {
-		request.Page.Size = uint32(min(limit-len(disks), apiv1.MaxPageSize))
-		response, err := client.ListDisks(command.Context(), request)
-		if disks = append(disks, response.GetDisks()...); response.GetNextPageToken() == "" {
-			return disks, err
-		}
-		request.Page.Token = response.NextPageToken
-	}
-	PrintProgress(command, "Listing the first %d disks; --limit 0 lists all.", limit)
-	return disks, nil
 }
 
 func newDiskDeleteCommand() *cobra.Command {

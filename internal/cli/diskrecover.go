@@ -44,11 +44,7 @@ func refuseUnconfirmedRecovery(command *cobra.Command, name string, plan *apiv1.
 	var survivors []string
 	for _, segment := range plan.Segments {
 		var fields table
-		extent := fmt.Sprintf("%d, %s from offset %d", segment.Index, formatBytes(segment.SizeBytes), segment.OffsetBytes)
-		if segment.StripeBytes != segment.StrideBytes {
-			extent += fmt.Sprintf(", as %s of every %s", formatBytes(segment.StripeBytes), formatBytes(segment.StrideBytes))
-		}
-		fields.addField("Segment", extent)
+		fields.addField("Segment", fmt.Sprintf("%d, %s from offset %d", segment.Index, formatBytes(segment.SizeBytes), segment.OffsetBytes))
 		fields.addField("No quorum", segment.Problem)
 		fields.addField("Survivors", strings.Join(segment.Survivors, ", "))
 		fields.addField("May lose", segment.PossibleLoss)

@@ -39,7 +39,7 @@ func buildImpactReport(migrations ...*apiv1.Migration) (report impactReport) {
 		}
 		report.ForwardedFrameCount += measured.GetForwardedFrameCount()
 		report.DroppedFrameCount += measured.GetDroppedFrameCount()
-		if report.MaxThrottle = max(report.MaxThrottle, measured.GetMaxThrottle()); measured.IsThrottled() {
+		if report.MaxThrottle = max(report.MaxThrottle, measured.GetMaxThrottle()); measured.GetMaxThrottle() > 0 {
 			report.ThrottledCount++
 		}
 	}

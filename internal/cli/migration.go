@@ -113,9 +113,6 @@ func buildMigrationFields(migration *apiv1.Migration) table {
 	if metrics.GetMaxThrottle() > 0 {
 		fields.addField("Throttled", fmt.Sprintf("up to %.0f%% of the time", 100*metrics.MaxThrottle))
 	}
-	if limit := metrics.GetReadLimitBytesPerSecond(); limit > 0 {
-		fields.addField("Large reads", "limited to "+formatBytes(limit)+"/s")
-	}
 	return fields
 }
 

@@ -23,7 +23,7 @@ func newStoreCommand() *cobra.Command {
 
 func newStoreListCommand() *cobra.Command {
 	command, setRun := newOperatorCommand("list", "List store nodes")
-	request := &apiv1.ListStoresRequest{Page: &apiv1.Page{Size: apiv1.MaxPageSize}}
+	request := &apiv1.ListStoresRequest{}
 	command.Flags().StringVar(&request.NamePrefix, "prefix", "", "only store nodes whose name starts with this")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, _ []string) error {
 		stores, err := client.ListAllStores(command.Context(), request)

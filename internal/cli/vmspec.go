@@ -55,7 +55,6 @@ func bindVMSpecFlags(flags *pflag.FlagSet) *vmSpecFlags {
 func (f *vmSpecFlags) bindWorkloadFlags(flags *pflag.FlagSet) {
 	f.workload.DirtyBytesPerSecond = 1 << 20
 	flags.Var((*settings.ByteCount)(&f.workload.DirtyBytesPerSecond), "dirty-rate", "memory that the guest modifies per second")
-	flags.Var((*settings.ByteCount)(&f.workload.UnusedMemoryBytes), "unused-memory", "part of --memory that the guest never touches")
 	flags.Float64Var(&f.workload.Iops, "iops", 200, "requests per second; 0 keeps every queue full")
 	flags.Float64Var(&f.workload.FlushRatio, "flush-ratio", 0.01, "share of flushes among all requests")
 	flags.Float64Var(&f.workload.ReadRatio, "read-ratio", 0.6, "share of reads among the other requests")

@@ -119,7 +119,7 @@ func printPlan(command *cobra.Command, plan *apiv1.WavePlan, patchTime time.Dura
 	if IsJSONOutput(command) {
 		return PrintJSON(command, plan)
 	}
-	basis := "from its link and CPUs"
+	basis := "assumed"
 	if plan.SampleCount > 0 {
 		basis = fmt.Sprintf("from the last %d migrations", plan.SampleCount)
 	}
@@ -129,13 +129,8 @@ func printPlan(command *cobra.Command, plan *apiv1.WavePlan, patchTime time.Dura
 	fields.addField("VMs", fmt.Sprintf("%d (migrations: %d, at most %d at once)", plan.VmCount, plan.MigrationCount, plan.Policy.Concurrency))
 	fields.addField("Capacity needed", fmt.Sprintf("%s of memory and %d vCPUs", formatBytes(plan.RequiredMemoryBytes), plan.RequiredVcpuCount))
 	fields.addField("Free memory", formatBytes(plan.FreeMemoryBytes))
-	fields.addField("Estimated duration", fmt.Sprintf("%s, at %s per patch", time.Duration(plan.EstimatedDurationNs).Round(time.Second), patchTime))
-	fields.addField("Of that, migrations", fmt.Sprintf("%s, at %s/s per host (%s)",
-		time.Duration(plan.EstimatedMigrationNs).Round(100*time.Millisecond), formatBytes(plan.TransferBytesPerSecond), basis))
-	fields.addField("VMs to be throttled", plan.ThrottledVmCount)
-	for _, v := range plan.ThrottledVms {
-		fields.addRow(" ", fmt.Sprintf("%s on %s dirties %s/s, and can send %s/s", v.Name, v.Host, formatBytes(v.DirtyBytesPerSecond), formatBytes(v.TransferBytesPerSecond)))
-	}
+	fields.addField("Estimated duration", fmt.Sprintf("%s, at %s per patch and %s/s per migration (%s)",
+		time.Duration(plan.EstimatedDurationNs).Round(time.Second), patchTime, formatBytes(plan.TransferBytesPerSecond), basis))
 	fields.addField("Blockers", plan.BlockerCount)
 	return printWithBlockers(command, fields, plan.Blockers)
 }

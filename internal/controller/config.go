@@ -19,15 +19,13 @@ import (
 
 // Defaults of the settings. A zero setting in Config selects its default.
 const (
-	DefaultListen            = "127.0.0.1:7400"
-	DefaultEtcdPeerListen    = "127.0.0.1:7401"
-	DefaultEtcdQuotaBytes    = 8 << 30
-	DefaultStoreDeadAfter    = 5 * time.Minute
-	DefaultMigrationHistory  = 100_000
-	DefaultMaxRebalanceMoves = 4
-	DefaultMaxRebuilds       = 16
-	DefaultMaxMigrations     = 5000
-	DefaultAttemptTimeout    = time.Hour
+	DefaultListen           = "127.0.0.1:7400"
+	DefaultEtcdPeerListen   = "127.0.0.1:7401"
+	DefaultStoreDeadAfter   = 5 * time.Minute
+	DefaultMigrationHistory = 100_000
+	DefaultMaxRebuilds      = 16
+	DefaultMaxMigrations    = 5000
+	DefaultAttemptTimeout   = time.Hour
 )
 
 // Config is the configuration of one controller process.
@@ -50,8 +48,6 @@ type Config struct {
 	// EtcdCluster lists every embedded member as NAME=HOST:PORT, where NAME is
 	// the controller's name. Empty means that this controller is the only one.
 	EtcdCluster []string
-	// EtcdQuotaBytes bounds the embedded member's database.
-	EtcdQuotaBytes uint64
 	// EtcdEndpoints selects an external etcd instead of the embedded one.
 	EtcdEndpoints []string
 	// RestorePath names a backup with which to fill an empty etcd.
@@ -61,8 +57,6 @@ type Config struct {
 	StoreDeadAfter time.Duration
 	// MaxRebuilds bounds the replicas that the controller moves to one store node at once.
 	MaxRebuilds int
-	// MaxRebalanceMoves bounds those that a rebalance moves to or from one. Zero turns the rebalance off.
-	MaxRebalanceMoves int
 	// MigrationHistory is the number of finished attempts that are kept.
 	MigrationHistory int
 	// MaxMigrations bounds the open attempts of all drains and waves together.
@@ -79,13 +73,10 @@ func (c *Config) BindFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.DataDirectory, "data-directory", "", "directory of the embedded etcd member")
 	flags.StringVar(&c.EtcdPeerListen, "etcd-peer-listen", DefaultEtcdPeerListen, "address for the other members of --etcd-cluster")
 	flags.StringSliceVar(&c.EtcdCluster, "etcd-cluster", nil, "all embedded etcd members, as NAME=HOST:PORT,... (default: only this controller)")
-	c.EtcdQuotaBytes = DefaultEtcdQuotaBytes
-	flags.Var((*settings.ByteCount)(&c.EtcdQuotaBytes), "etcd-quota", "limit on the embedded etcd member's database")
 	flags.StringSliceVar(&c.EtcdEndpoints, "etcd-endpoints", nil, "HOST:PORT,... of an external etcd, instead of the embedded one")
 	flags.StringVar(&c.RestorePath, "restore-from", "", "fill an empty etcd from this file of 'controller backup'; give every controller the same one")
 	flags.DurationVar(&c.StoreDeadAfter, "store-dead-after", DefaultStoreDeadAfter, "replace the replicas of a store node that is disconnected for this long")
 	flags.IntVar(&c.MaxRebuilds, "max-rebuilds", DefaultMaxRebuilds, "replicas that move to one store node at once")
-	flags.IntVar(&c.MaxRebalanceMoves, "max-rebalance-moves", DefaultMaxRebalanceMoves, "replicas that a rebalance moves to or from one store node at once; 0 turns it off")
 	flags.IntVar(&c.MigrationHistory, "migration-history", DefaultMigrationHistory, "finished migration attempts to keep")
 	flags.IntVar(&c.MaxMigrations, "max-migrations", DefaultMaxMigrations, "attempts open at once over all drains and waves")
 	flags.DurationVar(&c.AttemptTimeout, "attempt-timeout", DefaultAttemptTimeout, "cancel an attempt that has not reached its pause after this long")
@@ -96,7 +87,6 @@ func (c *Config) applyDefaults() error {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.Listen = cmp.Or(c.Listen, DefaultListen)
 	c.EtcdPeerListen = cmp.Or(c.EtcdPeerListen, DefaultEtcdPeerListen)
-	c.EtcdQuotaBytes = cmp.Or(c.EtcdQuotaBytes, DefaultEtcdQuotaBytes)
 	c.StoreDeadAfter = cmp.Or(c.StoreDeadAfter, DefaultStoreDeadAfter)
 	c.MaxRebuilds = cmp.Or(c.MaxRebuilds, DefaultMaxRebuilds)
 	c.MigrationHistory = cmp.Or(c.MigrationHistory, DefaultMigrationHistory)
@@ -112,8 +102,6 @@ func (c *Config) applyDefaults() error {
 		return errors.New("--data-directory is required unless --etcd-endpoints is set")
 	case c.StoreDeadAfter < 0:
 		return fmt.Errorf("--store-dead-after is %s, expected a positive duration", c.StoreDeadAfter)
-	case c.MaxRebalanceMoves < 0:
-		return fmt.Errorf("--max-rebalance-moves is %d, expected 0 or more", c.MaxRebalanceMoves)
 	case c.MaxRebuilds < 0:
 		return fmt.Errorf("--max-rebuilds is %d, expected a positive number", c.MaxRebuilds)
 	case c.MaxMigrations < 0:

@@ -26,7 +26,6 @@ import (
 	"drainless/internal/controller/leader"
 	"drainless/internal/controller/metrics"
 	"drainless/internal/controller/relay"
-	"drainless/internal/platform/gclimit"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/origin"
@@ -88,12 +87,11 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 	name := config.Credentials.Identity().Name
 	processOrigin := origin.New(config.MachineID, config.DataDirectory)
 	election := etcd.NewElection(client, name, config.Advertise, processOrigin, config.Logger)
-	d.service = &leader.Service{Name: name, Election: election, Logger: config.Logger}
+	d.service = &leader.Service{Name: name, Election: election}
 	nodeGateway := gateway.New(gateway.Config{
 		Transport: config.Transport, Logger: config.Logger, Address: config.Advertise, Origin: processOrigin, GetLeader: election.GetLeader,
 	})
 	options := config.Transport.GetServerOptions(pki.RoleOperator, pki.RoleHost, pki.RoleStore, pki.RoleController)
-	options = append(options, grpc.UnaryInterceptor(d.service.AuditCall))
 	// With tens of thousands of mostly idle connections, their buffers are the largest cost.
 	// A fixed window keeps a gateway's backlog in its own queue, where it can see it.
 	server := grpc.NewServer(append(options, grpc.ReadBufferSize(0), grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(streamWindowBytes))...)
@@ -112,16 +110,7 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 		return d.runTerms(ctx, election)
 	})
 	group.Go(func() error { return nodeGateway.Run(ctx) })
-	group.Go(func() error {
-		const maxGarbageBytes = 2 << 30
-		gclimit.AdjustPercent(ctx, gclimit.GetLiveBytes, maxGarbageBytes)
-		return nil
-	})
 	if d.member != nil {
-		group.Go(func() error {
-			d.member.ClearSpaceAlarms(ctx, config.Logger)
-			return nil
-		})
 		group.Go(func() error {
 			select {
 			case <-d.member.Stopped():
@@ -144,7 +133,7 @@ func (d *daemon) openEtcd(ctx context.Context) (client *clientv3.Client, closeEt
 	}
 	d.member, err = etcd.StartMember(ctx, etcd.MemberConfig{
 		Credentials: config.Credentials, Transport: config.Transport, Logger: config.Logger, ControllerAddress: config.Advertise,
-		DataDirectory: config.DataDirectory, PeerListen: config.EtcdPeerListen, Cluster: config.EtcdCluster, QuotaBytes: config.EtcdQuotaBytes,
+		DataDirectory: config.DataDirectory, PeerListen: config.EtcdPeerListen, Cluster: config.EtcdCluster,
 	})
 	if err != nil {
 		return nil, nil, err
@@ -170,9 +159,8 @@ func (d *daemon) runTerms(ctx context.Context, election *etcd.Election) error {
 			Signer: d.signer, Verifier: config.Credentials.GrantVerifier(), ValidateSpec: drivers.ValidateSpec, Logger: config.Logger,
 			CheckHandoffOptions: drivers.CheckHandoffOptions,
 			Features:            feature.List(), EtcdMembers: d.member.ListNames(),
-			StoreDeadAfter: config.StoreDeadAfter, MaxRebuilds: config.MaxRebuilds, MaxRebalanceMoves: config.MaxRebalanceMoves,
-			MigrationHistory: config.MigrationHistory,
-			MaxMigrations:    config.MaxMigrations, AttemptTimeout: config.AttemptTimeout, OnAttemptEnded: d.attemptObserver.ObserveFinalAttempt,
+			StoreDeadAfter: config.StoreDeadAfter, MaxRebuilds: config.MaxRebuilds, MigrationHistory: config.MigrationHistory,
+			MaxMigrations: config.MaxMigrations, AttemptTimeout: config.AttemptTimeout, OnAttemptEnded: d.attemptObserver.ObserveFinalAttempt,
 			OnDiskImpact: d.attemptObserver.ObserveDiskImpact,
 		}, records, func() {
 			config.Logger.Info("this controller is the leader", "term", term.Number, "records", recordCount, "indexing", time.Since(startTime))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	apiv1 "drainless/api/v1"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -25,13 +26,13 @@ func (n *network) retryAndDeliver() {
 	}
 }
 
-func TestVMMThatDiesBeforeItsFirstStepCausesRollback(t *testing.T) {
+func TestVMMThatDiesBeforeItsFirstStepCostsARollback(t *testing.T) {
 	n, a, b := commitToFrozenVMM(t)
 	n.retryAndDeliver()
 	require.Equal(t, stateReleased, a.loadRecord().State, "Running preceded the guest's first step")
 	require.Equal(t, stateLoaded, b.machine.GetReport().State)
 
-	b.machine.HandleGuestExit(b.getLastCopy(), nodepb.GuestState_GUEST_STATE_UNSPECIFIED, nil)
+	b.machine.HandleGuestExit(b.getLastCopy(), apiv1.GuestState_GUEST_STATE_UNSPECIFIED, nil)
 	b.getLastCopy().finishResume(ErrNeverRan)
 	n.takeMessage(Kind_KIND_ABORTED)
 	b.restartAgent()
@@ -46,7 +47,7 @@ func TestSourceNeverResumesIfTheDestinationMayHaveRun(t *testing.T) {
 	for name, endGuest := range map[string]func(b *testHost){
 		"no proof": func(b *testHost) { b.getLastCopy().finishResume(errGuestExited) },
 		"exit after the first step": func(b *testHost) {
-			b.machine.HandleGuestExit(b.getLastCopy(), nodepb.GuestState_GUEST_STATE_UNSPECIFIED, nil)
+			b.machine.HandleGuestExit(b.getLastCopy(), apiv1.GuestState_GUEST_STATE_UNSPECIFIED, nil)
 			b.getLastCopy().finishResume(nil)
 		},
 		"an earlier agent may have resumed it": func(b *testHost) {

@@ -634,10 +634,10 @@ type Record struct {
 	EndReason    string `protobuf:"bytes,11,opt,name=end_reason,json=endReason,proto3" json:"end_reason,omitempty"`
 	HasEndedHere bool   `protobuf:"varint,12,opt,name=has_ended_here,json=hasEndedHere,proto3" json:"has_ended_here,omitempty"`
 	// What the VMM knew when the running copy exited.
-	EndState              nodepb.GuestState `protobuf:"varint,17,opt,name=end_state,json=endState,proto3,enum=drainless.v1.GuestState" json:"end_state,omitempty"`
-	EndDetail             string            `protobuf:"bytes,18,opt,name=end_detail,json=endDetail,proto3" json:"end_detail,omitempty"`
-	Outgoing              *OutgoingAttempt  `protobuf:"bytes,13,opt,name=outgoing,proto3" json:"outgoing,omitempty"`
-	LastOutgoingAttemptId uint64            `protobuf:"fixed64,14,opt,name=last_outgoing_attempt_id,json=lastOutgoingAttemptId,proto3" json:"last_outgoing_attempt_id,omitempty"`
+	EndState              v1.GuestState    `protobuf:"varint,17,opt,name=end_state,json=endState,proto3,enum=drainless.v1.GuestState" json:"end_state,omitempty"`
+	EndDetail             string           `protobuf:"bytes,18,opt,name=end_detail,json=endDetail,proto3" json:"end_detail,omitempty"`
+	Outgoing              *OutgoingAttempt `protobuf:"bytes,13,opt,name=outgoing,proto3" json:"outgoing,omitempty"`
+	LastOutgoingAttemptId uint64           `protobuf:"fixed64,14,opt,name=last_outgoing_attempt_id,json=lastOutgoingAttemptId,proto3" json:"last_outgoing_attempt_id,omitempty"`
 	// Outcomes that their source has not acknowledged.
 	Outcomes []*Outcome `protobuf:"bytes,15,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// Results that the controller has not acknowledged.
@@ -776,11 +776,11 @@ func (x *Record) GetHasEndedHere() bool {
 	return false
 }
 
-func (x *Record) GetEndState() nodepb.GuestState {
+func (x *Record) GetEndState() v1.GuestState {
 	if x != nil {
 		return x.EndState
 	}
-	return nodepb.GuestState(0)
+	return v1.GuestState(0)
 }
 
 func (x *Record) GetEndDetail() string {
@@ -1190,7 +1190,7 @@ var file_internal_handoff_handoff_proto_goTypes = []any{
 	(*nodepb.Assignment)(nil), // 11: drainless.v1.Assignment
 	(v1.FailureSide)(0),       // 12: drainless.v1.FailureSide
 	(nodepb.CopyState)(0),     // 13: drainless.v1.CopyState
-	(nodepb.GuestState)(0),    // 14: drainless.v1.GuestState
+	(v1.GuestState)(0),        // 14: drainless.v1.GuestState
 	(*v1.AttemptResult)(nil),  // 15: drainless.v1.AttemptResult
 	(*v1.DiskImpact)(nil),     // 16: drainless.v1.DiskImpact
 }

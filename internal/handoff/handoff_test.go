@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/rpc/nodepb"
 )
 
 const (
@@ -129,7 +128,7 @@ func TestNoTimeoutRunsAReleasedOrLoadedCopy(t *testing.T) {
 func TestReleasedSourceResumesOnAborted(t *testing.T) {
 	n, a, b := newNetwork(t)
 	n.releaseAttempt(a, b, 2)
-	b.machine.HandleGuestExit(b.getLastCopy(), nodepb.GuestState_GUEST_STATE_UNSPECIFIED, nil)
+	b.machine.HandleGuestExit(b.getLastCopy(), apiv1.GuestState_GUEST_STATE_UNSPECIFIED, nil)
 	n.takeMessage(Kind_KIND_ABORTED)
 	b.restartAgent()
 	n.takeMessage(Kind_KIND_ABORTED)

@@ -326,7 +326,7 @@ func (c *testCopy) AbortResume() {
 
 func (c *testCopy) Shutdown(time.Duration, func(error)) {
 	if !c.ignoresShutdown {
-		c.host.pending = append(c.host.pending, func() { c.host.machine.HandleGuestExit(c, nodepb.GuestState_GUEST_STATE_POWERED_OFF, nil) })
+		c.host.pending = append(c.host.pending, func() { c.host.machine.HandleGuestExit(c, apiv1.GuestState_GUEST_STATE_POWERED_OFF, nil) })
 	}
 }
 

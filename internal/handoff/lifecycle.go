@@ -172,7 +172,7 @@ func (m *Machine) HandleHeld(source Copy) {
 }
 
 // HandleGuestState records the state of a guest that can still run.
-func (m *Machine) HandleGuestState(source Copy, state nodepb.GuestState, detail string) {
+func (m *Machine) HandleGuestState(source Copy, state apiv1.GuestState, detail string) {
 	if source == m.GetCopy() && (state != m.copy.guestState || detail != m.copy.guestDetail) {
 		m.copy.guestState, m.copy.guestDetail = state, truncateReason(detail)
 		m.reportCopy()

@@ -92,7 +92,7 @@ type copyState struct {
 	// shutdownReplies answer the stops that wait for the guest to power off.
 	shutdownReplies []*Reply
 
-	guestState                   nodepb.GuestState
+	guestState                   apiv1.GuestState
 	guestDetail, diskStallReason string
 }
 
@@ -168,7 +168,7 @@ func (m *Machine) createCopy(assignment *nodepb.Assignment, source *Peer, prepar
 	m.record.AttemptId = assignment.AttemptId
 	m.record.Source = source
 	m.record.EndReason, m.record.HasEndedHere = "", false
-	m.record.EndState, m.record.EndDetail = nodepb.GuestState_GUEST_STATE_UNSPECIFIED, ""
+	m.record.EndState, m.record.EndDetail = apiv1.GuestState_GUEST_STATE_UNSPECIFIED, ""
 	m.saveRecord()
 
 	created := &copyState{}
@@ -333,10 +333,7 @@ func (m *Machine) retryMessages() {
 	case stateReleased:
 		m.retryCommit()
 	case stateLoaded:
-		// The timer may be that of an earlier attempt, and a repetition opens a connection.
-		if m.environment.Now().Sub(m.copy.loadTime) >= retryInterval {
-			m.environment.Send(m.record.Source, m.newMessage(Kind_KIND_LOADED, m.record.AttemptId))
-		}
+		m.environment.Send(m.record.Source, m.newMessage(Kind_KIND_LOADED, m.record.AttemptId))
 	}
 }
 

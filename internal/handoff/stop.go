@@ -70,7 +70,7 @@ func (m *Machine) HandleDeposed(source Copy, grantNumber uint32) {
 // HandleGuestExit records the end of the guest of source, with what its VMM knows
 // about the cause. A released copy keeps its attempt, because the destination can
 // still run the VM.
-func (m *Machine) HandleGuestExit(source Copy, state nodepb.GuestState, cause error) {
+func (m *Machine) HandleGuestExit(source Copy, state apiv1.GuestState, cause error) {
 	if source != m.GetCopy() {
 		return
 	}

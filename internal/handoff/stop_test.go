@@ -70,11 +70,11 @@ func TestShutdownInThePauseResumesTheGuestFirst(t *testing.T) {
 
 func TestExitCauseSurvivesARestart(t *testing.T) {
 	_, a, _ := newNetwork(t)
-	a.machine.HandleGuestExit(a.getLastCopy(), nodepb.GuestState_GUEST_STATE_CRASHED, errors.New("internal error \xff"))
+	a.machine.HandleGuestExit(a.getLastCopy(), apiv1.GuestState_GUEST_STATE_CRASHED, errors.New("internal error \xff"))
 	a.restartAgent()
 	report := a.machine.GetReport()
 	require.True(t, report.HasEndedHere)
-	require.Equal(t, nodepb.GuestState_GUEST_STATE_CRASHED, report.GuestState)
+	require.Equal(t, apiv1.GuestState_GUEST_STATE_CRASHED, report.GuestState)
 	require.Equal(t, "internal error ?", report.GuestStateDetail)
 }
 

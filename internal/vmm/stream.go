@@ -1,10 +1,8 @@
 package vmm
 
 import (
-	"io"
 	"time"
 
-	"drainless/internal/platform/processors"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -15,23 +13,6 @@ const MaxChunkBytes = 1 << 20
 // MaxChunkBytes. It copies the parts before it returns and blocks for
 // backpressure.
 type ChunkSink func(parts ...[]byte) error
-
-// MaxChannelCount bounds the channels of one attempt.
-const MaxChannelCount = 16
-
-// GetChannelLimit returns how many channels this host runs at once. Each keeps a CPU
-// busy, and the other half of them stays free for disk requests and pauses.
-func GetChannelLimit() int { return min(max(processors.GetMaxCount()/2, 1), MaxChannelCount) }
-
-// Channel is a further connection of one attempt, for memory: a two-way byte stream
-// whose format the driver defines. It has no order relative to other channels or to
-// chunks, so Instance.FinishIncoming must itself wait for its data.
-//
-// Write buffers nothing, and is most efficient from 256 KiB up. Until the pause, the
-// source's Write waits for bandwidth and for the host's pauses. Calls fail once the
-// attempt has ended, which it does if none of its connections makes progress.
-// One Read and one Write may run at once.
-type Channel = io.ReadWriteCloser
 
 // MigrationOptions are the settings of one attempt.
 type MigrationOptions struct {
@@ -54,10 +35,7 @@ type Stream interface {
 	// WaitForChunkAck or the end of Migrate.
 	SendChunk(parts ...[]byte) error
 	Flush() error
-	// OpenChannels connects count channels, at most MaxChannelCount, or none if the
-	// destination is too old. It may be called once, and not in the pause.
-	OpenChannels(count int) ([]Channel, error)
-	// GetSentBytes returns the size of all chunks and channel writes so far, after any compression.
+	// GetSentBytes returns the size of all chunks so far.
 	GetSentBytes() uint64
 	// WaitForChunkAck returns the destination's Instance.GetLoadReport once it has
 	// loaded every chunk so far. An older destination reports nothing.
@@ -69,10 +47,6 @@ type Stream interface {
 	// for which the vCPUs are stopped from now on.
 	ReportRound()
 	ReportThrottle(fraction float64)
-	// GetLargeReadBytes returns how much guest memory the disks' large reads have written so far.
-	GetLargeReadBytes() uint64
-	// LimitLargeReads paces them until Migrate returns. They stay pending, and the pause carries them.
-	LimitLargeReads(bytesPerSecond uint64)
 
 	// WaitForPausePermission waits for at most timeout until the destination is
 	// ready and earlier replays have completed. barrierTime is zero without a barrier.

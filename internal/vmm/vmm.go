@@ -21,9 +21,6 @@ var ErrNotRunning = errors.New("the VMM process is not running")
 // taken no step since the Launch or Adopt.
 var ErrNeverRan = fmt.Errorf("%w, and its guest has not run", ErrNotRunning)
 
-// ErrPoweredOff reports that the VMM process has ended because its guest powered off.
-var ErrPoweredOff = fmt.Errorf("%w, since its guest has powered off", ErrNotRunning)
-
 // ErrIncompatible marks an error that this host will repeat for this VM.
 var ErrIncompatible = errors.New("the host is incompatible with the VM")
 
@@ -70,15 +67,11 @@ type Config struct {
 	Taps []*os.File
 	// IsIncoming is true when the state comes from a migration, not from a boot.
 	IsIncoming bool
-	// AreTCGPagesVerified is true in a cold start if every host resends the pages whose writes TCG has missed.
-	AreTCGPagesVerified bool
 	// Description is the source's Instance.Describe, if it has sent one.
 	Description []byte
-	// OnLaunchProgress restarts the timeout of a Launch that takes long. It may be nil.
-	OnLaunchProgress func()
 	// OnGuestState is called from one goroutine whenever the state of a guest that
 	// can still run changes. It does not block, and may be nil.
-	OnGuestState func(state nodepb.GuestState, detail string)
+	OnGuestState func(state apiv1.GuestState, detail string)
 	// UEFIVariables is the last value of OnUEFIVariables before a cold start, if any.
 	UEFIVariables []byte
 	// OnUEFIVariables gets the variables after a change, at the latest in Instance.Close. It may be nil.
@@ -93,8 +86,8 @@ type Driver interface {
 	// besides the usual ones, for a Launch with config. It does not block.
 	GetExtraDiskFeatures(config Config) uint64
 	// Launch starts a VMM with its guest paused. When it returns, everything that
-	// the first Resume needs is connected and mapped. Incoming memory may be allocated
-	// as it arrives. ctx bounds the call, not the process.
+	// the first Resume needs is connected, mapped and populated. ctx bounds the
+	// call, not the process.
 	Launch(ctx context.Context, config Config) (Instance, error)
 	// Adopt connects to the VMM that an earlier agent launched, whatever that
 	// agent was doing, and ends any outgoing migration and throttling. It leaves
@@ -144,9 +137,6 @@ type Instance interface {
 	// LoadChunk applies the next chunk of an incoming migration, and may wait a
 	// bounded time for the process. It does not retain chunk.
 	LoadChunk(chunk []byte) error
-	// LoadChannel applies what arrives on the channel at index of the source's
-	// Stream.OpenChannels, until a Read fails. An error fails the attempt.
-	LoadChannel(index int, channel Channel) error
 	// GetLoadReport returns the reply to the source's Stream.WaitForChunkAck.
 	GetLoadReport() []byte
 	// FinishIncoming returns once all chunks are applied and Resume can succeed,
@@ -161,7 +151,7 @@ type Instance interface {
 	// Exited is closed when the guest can never run again.
 	Exited() <-chan struct{}
 	// GetExitCause returns what is known about the end, once Exited is closed.
-	GetExitCause() (state nodepb.GuestState, cause error)
+	GetExitCause() (state apiv1.GuestState, cause error)
 	// Close releases the agent's resources and leaves the process as it is.
 	Close() error
 }

@@ -53,10 +53,6 @@ type testCluster struct {
 }
 
 func startCluster(t *testing.T, config cluster.Config) *testCluster {
-	return startClusterWithMemory(t, config, 16<<20, 0)
-}
-
-func startClusterWithMemory(t *testing.T, config cluster.Config, memoryBytes, unusedBytes uint64) *testCluster {
 	config.EnableFaults = true
 	config.HistoryDirectory = t.TempDir()
 	config.Faults.Storage.Latency = 200 * time.Millisecond
@@ -65,11 +61,10 @@ func startClusterWithMemory(t *testing.T, config cluster.Config, memoryBytes, un
 	c := &testCluster{Cluster: clustertest.Start(t, config), t: t, ctx: ctx, historyDirectory: config.HistoryDirectory}
 	_, err := c.Operator.CreateVm(ctx, &apiv1.CreateVmRequest{Host: "host-0", Wait: true, Spec: &apiv1.VmSpec{
 		Name:        vmName,
-		MemoryBytes: memoryBytes,
+		MemoryBytes: 16 << 20,
 		Disks:       []*apiv1.DiskSpec{{SizeBytes: 32 << 20}},
 		Vmm: &apiv1.VmSpec_Standin{Standin: &apiv1.StandinSpec{
 			Seed:                1,
-			UnusedMemoryBytes:   unusedBytes,
 			DirtyBytesPerSecond: 1 << 20,
 			ReadRatio:           0.5,
 			BlockSizes:          []*apiv1.BlockSizeWeight{{SizeBytes: 4096, Weight: 1}},

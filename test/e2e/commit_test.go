@@ -28,7 +28,7 @@ func isStopped(pid int) bool {
 }
 
 // The destination's guest is frozen before State, so it dies with Resume unread.
-func TestGuestThatDiesAfterCommitAndBeforeItsFirstStepCausesRollback(t *testing.T) {
+func TestGuestThatDiesAfterCommitAndBeforeItsFirstStepCostsARollback(t *testing.T) {
 	c := startCluster(t, cluster.Config{})
 	sourcePIDs, err := c.ListGuestPIDs()
 	require.NoError(t, err)

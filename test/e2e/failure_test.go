@@ -14,7 +14,7 @@ import (
 	"drainless/internal/testing/fault"
 )
 
-func TestFrozenDestinationCausesRollback(t *testing.T) {
+func TestFrozenDestinationCostsARollback(t *testing.T) {
 	c := startCluster(t, cluster.Config{})
 	destination := c.GetNode("host-1")
 	frozen := c.onPhase(fault.PhasePaused, func() { assert.NoError(t, destination.Signal(syscall.SIGSTOP)) })

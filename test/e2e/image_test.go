@@ -11,8 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/rpc/vdisk"
-	"drainless/internal/store/client"
 	"drainless/internal/store/image"
 	"drainless/internal/store/pool"
 	"drainless/internal/testing/cluster"
@@ -87,17 +85,7 @@ func TestImagesAreCopiedUnderTheFence(t *testing.T) {
 	release.StoreState = exporter.ExportState()
 	_, err = cluster.Operator.ReleaseDisk(t.Context(), release)
 	require.NoError(t, err)
-	decodePositions := func(state []byte) []client.SegmentPositions {
-		return client.DecodePositions(vdisk.ID(unused.Disk.Id), len(unused.Segments), state)
-	}
-	granted := decodePositions(requestGrant().PreviousStoreState)
-	for index, released := range decodePositions(release.StoreState) {
-		for entry, position := range released[:vdisk.ReplicaCount] {
-			require.NotZero(t, position.Incarnation)
-			require.Equal(t, [2]uint64{position.Incarnation, position.Boot}, [2]uint64{granted[index][entry].Incarnation, granted[index][entry].Boot})
-			require.GreaterOrEqual(t, granted[index][entry].Log, position.Log)
-		}
-	}
+	require.Equal(t, release.StoreState, requestGrant().PreviousStoreState)
 
 	// A VM's start waits for no operator, and fences it.
 	_, err = cluster.Operator.CreateVm(t.Context(), &apiv1.CreateVmRequest{Wait: true, Spec: &apiv1.VmSpec{

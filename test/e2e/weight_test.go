@@ -27,12 +27,6 @@ func requireNiceValue(t *testing.T, pid, expected int) {
 	}
 }
 
-func getTimeSlice(t *testing.T, pid int) uint64 {
-	attributes, err := unix.SchedGetAttr(pid, 0)
-	require.NoError(t, err)
-	return attributes.Runtime
-}
-
 func TestDaemonsHaveMoreCPUWeightThanGuests(t *testing.T) {
 	if output, _ := exec.CommandContext(t.Context(), "nice", "-n", "-15", "nice").Output(); string(output) != "-15\n" {
 		t.Skip("needs a nice value of 0, and CAP_SYS_NICE or an RLIMIT_NICE of 35")
@@ -42,17 +36,12 @@ func TestDaemonsHaveMoreCPUWeightThanGuests(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, guestPIDs, 1)
 	requireNiceValue(t, guestPIDs[0], 0)
-	require.Equal(t, getTimeSlice(t, 0), getTimeSlice(t, guestPIDs[0]))
 
 	c.migrateAndWait("host-1") // A pause changes the agents' scheduling class.
 	for role, expected := range map[pki.Role]int{pki.RoleHost: -10, pki.RoleStore: -15, pki.RoleController: -15} {
 		for _, node := range c.GetNodes(role) {
 			requireNiceValue(t, node.GetPID(), expected)
 		}
-	}
-	// Linux reports no time slice before 6.12.
-	if defaultSlice := getTimeSlice(t, 0); defaultSlice > 0 {
-		require.Less(t, getTimeSlice(t, c.GetNodes(pki.RoleHost)[0].GetPID()), defaultSlice)
 	}
 	c.finishAndCheck()
 }

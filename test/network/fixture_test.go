@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -95,8 +94,6 @@ type fakeVMM struct {
 	vmm.Instance
 	guest     port
 	onMigrate func()
-	// announcementTime is that of the first AnnounceAddresses.
-	announcementTime atomic.Pointer[time.Time]
 }
 
 func (f *fakeVMM) Launch(_ context.Context, config vmm.Config) (vmm.Instance, error) {
@@ -112,10 +109,7 @@ func (f *fakeVMM) Migrate(context.Context, vmm.Stream, vmm.MigrationOptions) err
 
 func (f *fakeVMM) Resume(context.Context) error { return nil }
 
-func (f *fakeVMM) AnnounceAddresses(context.Context) error {
-	f.announcementTime.CompareAndSwap(nil, new(time.Now()))
-	return nil
-}
+func (f *fakeVMM) AnnounceAddresses(context.Context) error { return nil }
 
 func (f *fakeVMM) Close() error { return f.guest.file.Close() }
 

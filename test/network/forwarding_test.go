@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -88,25 +87,6 @@ func TestFramesBeyondTheQueueAreCountedAsDropped(t *testing.T) {
 	source.uplink.send(clientAddress, guestAddress, flood...)
 	require.Equal(t, network.Counts{DroppedCount: excessCount}, source.getForwarder(t).Cancel())
 	source.guest.requireReceived(flood[:queueLength]...)
-}
-
-func TestAgentAnnouncesAtOnceAndForwardingOutlastsTheGuestsAnnouncement(t *testing.T) {
-	source, destination := startHosts(t, "source")
-	source.migrate(t, destination, func() {})
-	resumeTime := time.Now()
-	require.NoError(t, destination.instance.Resume(t.Context()))
-	buffer := make([]byte, 2048)
-	frameBytes, err := destination.uplink.file.Read(buffer)
-	require.NoError(t, err)
-	require.Equal(t, fmt.Sprintf("ffffffffffff%x80350001080006040003%[1]x00000000%[1]x%044d", []byte(guestAddress), 0),
-		fmt.Sprintf("%x", buffer[virtioHeaderBytes:frameBytes]))
-
-	_, err = source.uplink.file.Write(buffer[:frameBytes])
-	require.NoError(t, err)
-	source.getForwarder(t).Finish()
-	require.Greater(t, time.Since(resumeTime), 500*time.Millisecond)
-	require.Eventually(t, func() bool { return destination.announcementTime.Load() != nil }, time.Minute, time.Millisecond)
-	require.GreaterOrEqual(t, destination.announcementTime.Load().Sub(resumeTime), 300*time.Millisecond)
 }
 
 func TestForwardingEndsWithoutAnAnnouncement(t *testing.T) {

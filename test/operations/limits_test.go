@@ -17,7 +17,6 @@ import (
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 	"drainless/internal/testing/cluster"
-	"drainless/internal/testing/cluster/clustertest"
 )
 
 // memoryCapBytes is the RLIMIT_DATA of each command and of the controller.
@@ -26,9 +25,6 @@ const memoryCapBytes = 512 << 20
 // TestLimitsRefuseUnderAMemoryCap covers the table of limits in docs/security.md,
 // apart from the metrics request, which checkMetrics has, and the limits on a group and a store state.
 func TestLimitsRefuseUnderAMemoryCap(t *testing.T) {
-	if clustertest.IsRaceBuild() {
-		t.Skip("the race detector's own memory exceeds memoryCapBytes")
-	}
 	cluster, s := startCluster(t, cluster.Config{})
 	controller := cluster.GetNode("controller-0")
 	require.NoError(t, unix.Prlimit(controller.GetPID(), unix.RLIMIT_DATA, &unix.Rlimit{Cur: memoryCapBytes, Max: memoryCapBytes}, nil))

@@ -25,11 +25,3 @@ func TestWavesPage(t *testing.T) {
 	require.Contains(t, <-outputs, "succeeded")
 	s.requireGuestProgress()
 }
-
-func TestPlanNamesOnlyTheVMThatWillBeThrottled(t *testing.T) {
-	_, s := startCluster(t, cluster.Config{})
-	s.runScript(`drainless vm create busy --host host-0 --memory 64MiB --iops 10 --dirty-rate 100MiB
-		drainless vm create idle --host host-0 --memory 64MiB --iops 1 --dirty-rate 0`)
-	output := s.runScript("echo host-0 > hosts.txt; drainless wave plan --hosts hosts.txt --bandwidth 2MiB")
-	require.Regexp(t, `VMs to be throttled: +1\n +busy on host-0 dirties .*, and can send 2MiB/s`, output)
-}

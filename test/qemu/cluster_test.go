@@ -65,8 +65,6 @@ type testCluster struct {
 	binary string
 	// qemuVersion is empty for the QEMU in PATH.
 	qemuVersion string
-	// memoryMiB is the memory of a Linux guest.
-	memoryMiB int
 }
 
 func startCluster(t *testing.T, adjustments ...func(*cluster.Config)) *testCluster {
@@ -89,7 +87,7 @@ func startCluster(t *testing.T, adjustments ...func(*cluster.Config)) *testClust
 	for _, adjust := range adjustments {
 		adjust(&config)
 	}
-	return &testCluster{Cluster: clustertest.Start(t, config), t: t, directory: directory, binary: clustertest.Build(t), memoryMiB: defaultMemoryMiB}
+	return &testCluster{Cluster: clustertest.Start(t, config), t: t, directory: directory, binary: clustertest.Build(t)}
 }
 
 // runOnEachVersion runs test in parallel on a cluster of each QEMU version.
@@ -102,19 +100,6 @@ func runOnEachVersion(t *testing.T, test func(*testing.T, *testCluster), adjustm
 			c.qemuVersion = version
 			c.setQEMU("default", version, "")
 			test(t, c)
-		})
-	}
-}
-
-// runWithAndWithoutMultifd is runOnEachVersion for both sizes of a Linux guest.
-func runWithAndWithoutMultifd(t *testing.T, test func(*testing.T, *testCluster)) {
-	t.Parallel()
-	for name, memoryMiB := range map[string]int{"one-stream": defaultMemoryMiB, "multifd": multifdMemoryMiB} {
-		t.Run(name, func(t *testing.T) {
-			runOnEachVersion(t, func(t *testing.T, c *testCluster) {
-				c.memoryMiB = memoryMiB
-				test(t, c)
-			})
 		})
 	}
 }

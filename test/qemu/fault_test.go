@@ -167,7 +167,7 @@ func (v *testVM) runMonitorCommands(commands ...string) {
 	}
 }
 
-func TestFaultsKeepThePromises(t *testing.T) { runWithAndWithoutMultifd(t, testFaults) }
+func TestFaultsKeepThePromises(t *testing.T) { runOnEachVersion(t, testFaults) }
 
 func testFaults(t *testing.T, cluster *testCluster) {
 	v := cluster.createLinuxVM(2, "")

@@ -131,7 +131,7 @@ func TestOlderQEMURefusesANewerMachine(t *testing.T) {
 	v := c.createVM("firmware", 1, "--memory=16MiB", "--accelerator=tcg")
 	require.NotEqual(t, "pc-q35-7.2", v.getMachine().MachineType)
 	require.Zero(t, v.getMachine().MemoryPaddingBytes)
-	v.requireRefusalByQEMU("7.2", "", "unsupported machine type")
+	v.requireRefusalByQEMU("7.2", "", "cannot run on 7.2")
 	v.requireRefusalByQEMU("11.1", `"$@" -machine pc-q35-2.4 #`, "unsupported machine type")
 	v.migrateToQEMU("10.0", "")
 }
@@ -159,10 +159,6 @@ func TestGuestBootedByTheReleaseMovesWhereItsDisksAreSupported(t *testing.T) {
 	for range selectSize(3, 40) {
 		require.Contains(t, v.waitForMigration(v.startMigration(heldPauseOptions)).Reason, "Size mismatch: pc.bios")
 	}
-	c.setQEMU("host-1", "11.1", "")
-	migration := v.waitForMigration(v.startMigration(heldPauseOptions))
-	require.Contains(t, migration.Reason, "VIRTIO_BLK_F_SIZE_MAX")
-	require.Zero(t, migration.Result.Metrics.GetPauseStartUnixNs())
 	upgradeNode(c.GetNode("host-0"))
 	require.Equal(t, "Nehalem", v.getMachine().CpuModel)
 	v.requireRefusalByQEMU("11.1", "", "VIRTIO_BLK_F_SIZE_MAX")

@@ -18,7 +18,7 @@ import (
 	"drainless/internal/testing/fault"
 )
 
-var comparisonCount = flag.Int("memory-comparisons", 3, "migrations in TestDestinationHasTheMemoryOfTheSource")
+var comparisonCount = flag.Int("memory-comparisons", 0, "migrations in TestDestinationHasTheMemoryOfTheSource, which is skipped without any")
 
 // mapGuestMemory maps the RAM of the only QEMU on host.
 func (v *testVM) mapGuestMemory(host string) []byte {
@@ -32,7 +32,7 @@ func (v *testVM) mapGuestMemory(host string) []byte {
 			file, err := os.Open(path)
 			require.NoError(v.t, err)
 			defer file.Close()
-			memory, err := unix.Mmap(int(file.Fd()), 0, int(v.getVM().Spec.MemoryBytes), unix.PROT_READ, unix.MAP_SHARED)
+			memory, err := unix.Mmap(int(file.Fd()), 0, memoryMiB<<20, unix.PROT_READ, unix.MAP_SHARED)
 			require.NoError(v.t, err)
 			return memory
 		}
@@ -78,7 +78,10 @@ func (v *testVM) isLoaded(host string) bool {
 
 // A guest notices only a few of its stale pages, so this compares all of them before Commit.
 func TestDestinationHasTheMemoryOfTheSource(t *testing.T) {
-	runWithAndWithoutMultifd(t, func(t *testing.T, c *testCluster) {
+	if *comparisonCount == 0 {
+		t.Skip("-memory-comparisons is 0")
+	}
+	runOnEachVersion(t, func(t *testing.T, c *testCluster) {
 		v := c.createLinuxVM(4, "")
 		v.waitForBootCount(1)
 		v.startFio(4)

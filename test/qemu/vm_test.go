@@ -19,8 +19,7 @@ import (
 
 const (
 	kernelCommandLine = "console=ttyS0 quiet mitigations=off no_timer_check tsc=reliable cryptomgr.notests"
-	defaultMemoryMiB  = 192
-	multifdMemoryMiB  = 1024
+	memoryMiB         = 192
 	readyLine         = "guest ready: boot"
 )
 
@@ -43,11 +42,11 @@ type testVM struct {
 // createLinuxVM returns once QEMU runs, on host-0. Linux uses one queue per vCPU.
 func (c *testCluster) createLinuxVM(vcpuCount int, kernelParameters string) *testVM {
 	c.runCommand("disk", "import", "root", filepath.Join(*guestDirectory, "root.img"))
-	return c.createVM("linux", vcpuCount, append(getLinuxFlags(kernelParameters), fmt.Sprintf("--memory=%dMiB", c.memoryMiB))...)
+	return c.createVM("linux", vcpuCount, getLinuxFlags(kernelParameters)...)
 }
 
 func getLinuxFlags(kernelParameters string) []string {
-	return []string{"--attach=root", "--disks=1", "--disk-size=512MiB", fmt.Sprintf("--memory=%dMiB", defaultMemoryMiB),
+	return []string{"--attach=root", "--disks=1", "--disk-size=512MiB", fmt.Sprintf("--memory=%dMiB", memoryMiB),
 		"--kernel=vmlinuz", "--initrd=initrd", "--kernel-command-line=" + kernelCommandLine + " " + kernelParameters}
 }
 

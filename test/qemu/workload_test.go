@@ -59,7 +59,10 @@ func testFio(t *testing.T, c *testCluster) {
 }
 
 func TestGuestThatOutrunsTheLinkIsThrottled(t *testing.T) {
-	runWithAndWithoutMultifd(t, testThrottling)
+	if testing.Short() {
+		t.Skip("auto-converge takes seconds for each step")
+	}
+	runOnEachVersion(t, testThrottling)
 }
 
 func testThrottling(t *testing.T, c *testCluster) {

@@ -31,8 +31,6 @@ const commandTimeout = 2 * time.Minute
 
 var usesRelease = flag.Bool("release", false, "run the previous release, to check that the tests detect its faults")
 
-var extraStoreFlags = flag.String("store-flags", "", "further flags of every store node, such as "+pagedIndexFlag)
-
 func TestMain(m *testing.M) {
 	// The tests mostly wait for timers of the daemons.
 	if err := flag.Set("test.parallel", "6"); err != nil {
@@ -69,7 +67,6 @@ func startCluster(t *testing.T, options clusterOptions) *testCluster {
 	for index, capacityMiB := range options.capacitiesMiB {
 		c.mount("tmpfs", filepath.Join(c.directory, "data", fmt.Sprint("store-", index)), 0, fmt.Sprintf("size=%dm,mode=700", capacityMiB))
 	}
-	options.storeFlags = append(strings.Fields(*extraStoreFlags), options.storeFlags...)
 	c.Cluster = clustertest.Start(t, cluster.Config{
 		Size: cluster.Size{
 			StoreCount: max(options.storeCount, len(options.capacitiesMiB), 3), ControllerCount: max(options.controllerCount, 1), HostCount: 1,

@@ -115,7 +115,7 @@ func TestReleaseLogsOpenOnNodesWithoutFreeSpace(t *testing.T) {
 	for _, node := range c.stores {
 		incarnation := c.getStore(node).Incarnation
 		c.killStores(node)
-		require.NoError(t, node.Restart(t.Context(), cluster.Program{Binary: clustertest.Build(t), Environment: []string{"DRAINLESS_STORE_INDEX_CACHE_SIZE=8KiB"}}))
+		require.NoError(t, node.Restart(t.Context(), cluster.Program{Binary: clustertest.Build(t)}))
 		c.startStores(node)
 		c.waitForRequests("vm", 2000)
 		require.Equal(t, incarnation, c.getStore(node).Incarnation)

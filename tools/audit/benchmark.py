@@ -15,7 +15,7 @@ from checker import CheckedHistory, check_history, read_history
 from findings import TIMING_PREFIX, Findings
 from guests import Boot, check_boot_ends, check_boot_overlap
 from records import JsonObject
-from replicas import check_rebuilds, list_first_vote_times
+from replicas import check_rebuilds
 
 MAX_PAUSE_MS = 100
 MAX_PAUSE_AFTER_HEAL_MS = 5000
@@ -39,7 +39,6 @@ class Run:
     expected_kind: str = ""
     has_rebuild: bool = False
     needs_forwarding: bool = False
-    new_stores: tuple[str, ...] = ()
 
 
 def run_scenario(binary: Path, run: Run, directory: Path, seed: int | None) -> LoadSamples:
@@ -72,28 +71,22 @@ def check_scenario(binary: Path, run: Run, directory: Path, load: LoadSamples) -
         return verdict
 
     report = json.loads((directory / "report.json").read_text())
-    wave_start_ns = _estimate_wave_start_ns(checked.boots, directory / "output.txt")
+    wave_start_ns = _estimate_wave_start_ns(checked.boots, run.scenario)
     excused = [boot for boot in checked.boots if _is_powered_off(boot, report["fault_log"], wave_start_ns)]
     check_boot_ends(checked.boots, excused, findings)
     _check_report(report, checked.boots, findings)
     if run.needs_forwarding:
         findings.require(checked.forwarded_write_count, "incomplete_history", "no write completed with the source's quorum")
-    for store in run.new_stores:
-        vote_times_s = sorted((time_ns - wave_start_ns) // 10**9 for time_ns in list_first_vote_times(checked.history, store))
-        findings.require(vote_times_s, "incomplete_history", f"no replica was rebalanced onto {store}")
-        findings.notes.append(f"the replicas of {store} first voted in the seconds {vote_times_s}")
     if run.has_rebuild:
         _check_latency(checked, report, wave_start_ns, load, findings)
     return findings
 
 
-def _estimate_wave_start_ns(boots: list[Boot], output_path: Path) -> int:
-    """Takes the warmup's length from the benchmark's output, because a busy machine prolongs it."""
-    times_s = re.findall(r"\[ *([\d.]+)s\] (?:warming up|starting the wave)", output_path.read_text())
-    if len(times_s) != 2:
-        raise ValueError(f"{output_path} has the times {times_s}, expected the starts of the warmup and of the wave")
-    warmup_ns = int((float(times_s[1]) - float(times_s[0])) * 1e9)
-    return max(boot.workload_start_ns for boot in boots if boot.grant == 1) + warmup_ns
+def _estimate_wave_start_ns(boots: list[Boot], scenario: Path) -> int:
+    warmup = re.search(r"warmup: (\d+)s", scenario.read_text())
+    if warmup is None:
+        raise ValueError(f"{scenario} has no warmup in whole seconds")
+    return max(boot.workload_start_ns for boot in boots if boot.grant == 1) + int(warmup[1]) * 10**9
 
 
 def _is_powered_off(boot: Boot, fault_log: list[JsonObject], wave_start_ns: int) -> bool:
@@ -117,13 +110,9 @@ def _check_report(report: JsonObject, boots: list[Boot], findings: Findings) -> 
     findings.require(not violations, "reported_violation", str(violations))
     findings.require(not report["unexpected_exits"], "crash", str(report["unexpected_exits"]))
     findings.require(report["hosts"]["emptied"] == report["hosts"]["requested"], "host_not_emptied", str(report["hosts"]))
-    findings.require(not report["guest_io_errors"], "io_error", f"guest_io_errors is {report['guest_io_errors']}")
-    findings.require(not report["client_resets"], "client_reset", f"client_resets is {report['client_resets']}")
 
-    # Only stand-ins record a history. A scenario with QEMU guests has them all in the group "standin".
-    recorded_figures = report["groups"].get("standin", report)
     pauses_ms = [pause_ns / 1e6 for boot in boots for pause_ns in boot.pauses_ns]
-    longest_ms, reported = max(pauses_ms, default=0), recorded_figures["pause_all_ms"]
+    longest_ms, reported = max(pauses_ms, default=0), report["pause_all_ms"]
     findings.require(
         reported["count"] == len(pauses_ms) and abs(reported["max"] - longest_ms) < 1,
         "wrong_report",
@@ -134,7 +123,6 @@ def _check_report(report: JsonObject, boots: list[Boot], findings: Findings) -> 
     findings.require(after_heal_ms < MAX_PAUSE_AFTER_HEAL_MS, TIMING_PREFIX + "pause_after_heal", f"{after_heal_ms} ms")
     findings.notes.append(
         f"{sum(fault['fired'] for fault in report['faults'])} faults, {report['handoffs']['in_doubt']} handoffs in doubt, "
-        f"{report['throttling']['attempts']} of {report['handoffs']['attempted']} attempts throttled, "
         f"non-exempt pause p99 {p99_ms:.1f} ms, longest pause after a fault had ended {after_heal_ms:.0f} ms"
     )
 

@@ -2,12 +2,11 @@
 
 import gc
 import subprocess
-from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 from findings import Findings
-from guests import Boot, Request, build_boots
+from guests import Boot, build_boots
 from quorums import check_write_quorums
 from records import History, SegmentKey, parse_history
 from registers import check_registers
@@ -34,11 +33,11 @@ def read_history(binary: Path, directory: Path) -> History:
     return history
 
 
-def check_history(history: History, findings: Findings, exports: Sequence[Request] = ()) -> CheckedHistory:
+def check_history(history: History, findings: Findings) -> CheckedHistory:
     for error in history.damage:
         findings.add("incomplete_history", error)
     boots = build_boots(history, findings)
-    read_block_count = check_registers(boots, findings, exports)
+    read_block_count = check_registers(boots, findings)
     holds = check_fences(history, findings)
     write_count, forwarded_count = check_write_quorums(history, boots, findings)
     findings.require(read_block_count > 0 and holds, "incomplete_history", "there are no reads or no replica records")

@@ -3,7 +3,6 @@
 import contextlib
 import json
 import os
-import shlex
 import shutil
 import signal
 import subprocess
@@ -50,7 +49,7 @@ class Cluster:
         self.history_directory = directory / "history"
 
     def try_command(self, command: str) -> subprocess.CompletedProcess[str]:
-        arguments: list[str | Path] = [self.binary, *shlex.split(command), "--output", "json"]
+        arguments: list[str | Path] = [self.binary, *command.split(), "--output", "json"]
         arguments += ["--cluster-directory", self.directory / "cluster"]
         with (self.directory / "output.txt").open("a") as log:
             print(f"{time.time():.3f} drainless {command}", file=log, flush=True)

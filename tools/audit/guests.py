@@ -55,10 +55,6 @@ class Boot:
         return f"{self.vm_name} boot {self.grant}"
 
 
-def compute_position(time_ns: int, index: int = 0) -> int:
-    return (time_ns << _INDEX_BITS | index) * POSITION_STEP
-
-
 def build_boots(history: History, findings: Findings) -> list[Boot]:
     """Replays each boot in time order, and returns the boots ordered by their start."""
     members: dict[tuple[str, int], list[Incarnation]] = {}
@@ -88,7 +84,7 @@ def _replay_boot(chain: list[Incarnation], findings: Findings) -> Boot:
 
     step, pause_ns, submitted_ids = 0, 0, set[str]()
     for index, (time_ns, incarnation, record) in enumerate(events):
-        kind, position = record["type"], compute_position(time_ns, index)
+        kind, position = record["type"], (time_ns << _INDEX_BITS | index) * POSITION_STEP
         if kind == "suspend":
             continue
         if kind == "resume":

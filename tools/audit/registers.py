@@ -10,9 +10,8 @@ backward zone lies inside a forward zone.
 import math
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Sequence
 from dataclasses import dataclass
-from itertools import chain, pairwise
+from itertools import pairwise
 
 from findings import Findings
 from guests import Boot, Request
@@ -27,11 +26,8 @@ class _Cluster:
     latest_start: float
 
 
-def check_registers(boots: list[Boot], findings: Findings, exports: Sequence[Request] = ()) -> int:
-    """Takes `boots` ordered by their start, and returns the number of blocks that reads returned.
-
-    Each of `exports` is a read of a whole disk that belongs to no boot.
-    """
+def check_registers(boots: list[Boot], findings: Findings) -> int:
+    """Takes `boots` ordered by their start, and returns the number of blocks that reads returned."""
     requests_by_disk: dict[str, list[list[Request]]] = defaultdict(list)
     for boot in boots:
         boot_requests: dict[str, list[Request]] = defaultdict(list)
@@ -40,10 +36,10 @@ def check_registers(boots: list[Boot], findings: Findings, exports: Sequence[Req
                 boot_requests[request.disk_id].append(request)
         for disk_id, requests in boot_requests.items():
             requests_by_disk[disk_id].append(requests)
-    return sum(_check_disk(disk_id, per_boot, exports, findings) for disk_id, per_boot in requests_by_disk.items())
+    return sum(_check_disk(disk_id, per_boot, findings) for disk_id, per_boot in requests_by_disk.items())
 
 
-def _check_disk(disk_id: str, requests_per_boot: list[list[Request]], exports: Sequence[Request], findings: Findings) -> int:
+def _check_disk(disk_id: str, requests_per_boot: list[list[Request]], findings: Findings) -> int:
     clusters: dict[int, dict[str, _Cluster]] = defaultdict(lambda: {INITIAL_VALUE: _Cluster(-2, -1, -2)})
     last_write_ends: dict[int, float] = {}
     # A write takes effect before any request of a later boot, or never. A boot's takeover is only known to precede its
@@ -68,7 +64,7 @@ def _check_disk(disk_id: str, requests_per_boot: list[list[Request]], exports: S
         deadline = min(deadline, first_end - 2)
 
     read_block_count = 0
-    for read in chain(*requests_per_boot, (export for export in exports if export.disk_id == disk_id)):
+    for read in (request for requests in requests_per_boot for request in requests):
         for block, value in enumerate(read.stamps, read.first_block):
             read_block_count += 1
             cluster = clusters[block].get(value)

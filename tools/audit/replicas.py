@@ -50,12 +50,6 @@ def count_rejected_writes(history: History) -> int:
     return sum(record.epoch is not None and not record.is_accepted for records in history.segments.values() for record in records)
 
 
-def list_first_vote_times(history: History, node: str) -> list[int]:
-    """Returns one time for each segment in which `node` has voted."""
-    times = ([item.time_ns for item in records if item.node == node and item.is_voting] for records in history.segments.values())
-    return [min(segment_times) for segment_times in times if segment_times]
-
-
 def check_rebuilds(history: History, failure_ns: int, findings: Findings, wiped_node: str = "") -> list[int]:
     """Requires that some member was rebuilt, and that three members of each segment voted after `failure_ns`.
 

@@ -8,7 +8,7 @@ from pathlib import Path
 from checker import CheckedHistory, check_history, read_history
 from cluster import AuditError, Cluster, wait_until
 from findings import Findings
-from guests import Boot, Request, check_boot_ends, check_boot_overlap
+from guests import Boot, check_boot_ends, check_boot_overlap
 
 HOSTS = [f"host-{index}" for index in range(4)]
 CONTROLLERS = [f"controller-{index}" for index in range(3)]
@@ -31,7 +31,6 @@ class Session(ABC):
         self.random = random.Random(seed)
         self.findings = Findings()
         self.vm_names: list[str] = []
-        self.exports: list[Request] = []
         # Each entry is a VM name and the grant number of the copy that may end without a shutdown.
         self.permitted_losses: set[tuple[str, int]] = set()
         self.wrong_confirmations: set[tuple[str, int]] = set()
@@ -40,9 +39,9 @@ class Session(ABC):
     def run_steps(self) -> None:
         """Starts the cluster and operates it."""
 
-    def start_cluster(self, flags: str = "--storage-latency 30ms") -> None:
+    def start_cluster(self) -> None:
         counts = f"--hosts {len(HOSTS)} --stores {len(self.stores)} --controllers {len(CONTROLLERS)}"
-        self.run_command(f"cluster up {counts} {flags} --history history")
+        self.run_command(f"cluster up {counts} --storage-latency 30ms --history history")
 
     def run_and_check_steps(self, *steps: Callable[[], None]) -> None:
         for step in steps:
@@ -125,7 +124,7 @@ def run_session(session_type: type[Session], binary: Path, directory: Path, seed
         return session.findings
     finally:
         cluster.try_command("cluster down")
-    session.check_boots(check_history(read_history(binary, cluster.history_directory), session.findings, session.exports))
+    session.check_boots(check_history(read_history(binary, cluster.history_directory), session.findings))
     for log in (directory / "cluster" / "logs").iterdir():
         session.findings.require("\npanic: " not in log.read_text(), "crash", f"{log} has a panic")
     return session.findings

@@ -5,7 +5,6 @@ import math
 import random
 import unittest
 
-from consoles import check_consoles, encode_block
 from findings import Findings
 from guests import POSITION_STEP, Boot, Request
 from quorums import check_write_quorums
@@ -72,27 +71,6 @@ class RegisterTest(unittest.TestCase):
     def test_write_that_is_never_read_back_is_reported(self) -> None:
         self.assertEqual(find_kinds([make_write("a", 1, 2)]), {"incomplete_history"})
 
-    def test_export_must_have_every_acknowledged_write(self) -> None:
-        for value, is_stale in (("a", False), ("zero", True)):
-            findings = Findings()
-            check_registers([Boot("vm", "vm", 1, 0, requests=[make_write("a", 1, 2)])], findings, [make_read(value, 3, 4)])
-            self.assertEqual("stale_read" in findings.counts, is_stale)
-
-
-class ConsoleTest(unittest.TestCase):
-    def test_each_defect_is_reported(self) -> None:
-        write, memory = "write 0123abcd 0 0 0 []\n", f"memory 0123abcd {'a' * 32} -\n"
-        for console, exported_value, expected_kinds in (
-            (write + memory, "0123abcd.0.0", ""),
-            (write + memory, "", "wrong_read"),
-            (write + write + memory, "0123abcd.0.0", "dual_run stale_read"),
-            (write + memory + memory.replace("aa", "bb"), "0123abcd.0.0", "memory_mismatch"),
-            (write + memory + "I/O error\n", "0123abcd.0.0", "guest_failure"),
-        ):
-            findings = Findings()
-            check_consoles([console], encode_block(exported_value).ljust(8 << 20, b"\0"), findings)
-            self.assertEqual(sorted(findings.counts), expected_kinds.split())
-
 
 class ReplicaTest(unittest.TestCase):
     def test_only_the_third_replica_may_accept_an_old_write(self) -> None:
@@ -132,14 +110,3 @@ class ReplicaTest(unittest.TestCase):
             findings = Findings()
             check_write_quorums(History(segments={("disk", 0): records}), [Boot("vm", "vm", 1, 0, requests=[write])], findings)
             self.assertEqual(not findings.counts, is_valid, records)
-
-    def test_write_across_stripe_units_needs_a_quorum_in_each_segment(self) -> None:
-        write = make_write("a", 1, 2)
-        write.first_block, write.block_count, write.start_ns, write.end_ns = 2047, 2, 10, 20
-        head, tail = (
-            [make_record(15, node, (1, 1), (1, 1))._replace(blocks=(block, 1)) for node in "ab"] for block in (1023, 1024)
-        )
-        for tail_records, is_valid in ((tail, True), (tail[:1], False)):
-            findings, history = Findings(), History(segments={("disk", 0): tail_records, ("disk", 1): head})
-            check_write_quorums(history, [Boot("vm", "vm", 1, 0, requests=[write])], findings)
-            self.assertEqual(not findings.counts, is_valid)

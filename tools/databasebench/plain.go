@@ -3,13 +3,16 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/vishvananda/netlink"
@@ -18,7 +21,6 @@ import (
 	"drainless/internal/platform/clock"
 	"drainless/internal/testing/bench"
 	"drainless/internal/testing/bench/realguest"
-	"drainless/internal/testing/plainqemu"
 	"drainless/internal/testing/scenario"
 	"drainless/internal/testing/testnetwork"
 )
@@ -82,7 +84,7 @@ func (run *plainRun) runStages(ctx context.Context, markProgress func()) (*realg
 	if err != nil {
 		return nil, err
 	}
-	defer func() { current.Kill() }()
+	defer func() { current.kill() }()
 	// A migration is also the means to apply and to lift the storage latency.
 	moveGuest := func(diskArguments []string) error {
 		destination, err := run.startQEMU(ctx, current.index+1, append(slices.Clone(diskArguments), "-incoming", "unix:migration.sock"))
@@ -90,7 +92,7 @@ func (run *plainRun) runStages(ctx context.Context, markProgress func()) (*realg
 			return err
 		}
 		source := current
-		defer source.Kill()
+		defer source.kill()
 		current = destination
 		markProgress()
 		return source.migrateGuest(ctx, destination)
@@ -130,35 +132,49 @@ func (run *plainRun) runStages(ctx context.Context, markProgress func()) (*realg
 	return session.Finish(ctx, measured, realguest.ListMigrationWindows(migrations))
 }
 
+// qemuProcess is one QEMU and its monitor.
 type qemuProcess struct {
-	*plainqemu.Process
 	// index counts the QEMUs of a run.
-	index int
+	index   int
+	command *exec.Cmd
+	encoder *json.Encoder
+	decoder *json.Decoder
 }
 
 // startQEMU gives the guest the CPU, memory and NIC that an agent would.
 func (run *plainRun) startQEMU(ctx context.Context, index int, extraArguments []string) (*qemuProcess, error) {
 	spec, tapName := run.vm.Spec, fmt.Sprint("tap", index)
-	accelerator := "tcg,tb-size=128"
+	accelerator := "tcg,tb-size=128 -cpu Westmere"
 	if spec.GetQemu().Accelerator == apiv1.Accelerator_ACCELERATOR_KVM {
-		accelerator = "kvm"
+		accelerator = "kvm -cpu Haswell-v4"
 	}
-	arguments := strings.Fields(fmt.Sprintf(`-serial null -accel %s -cpu %s -smp %d -m %[4]dB
+	arguments := strings.Fields(fmt.Sprintf(`-nodefaults -no-user-config -display none -qmp stdio -serial null -accel %s -smp %d -m %[3]dB
 		-machine q35,memory-backend=memory,sata=off,smbus=off,smm=off,vmport=off,suppress-vmdesc=on
-		-object memory-backend-memfd,id=memory,size=%[4]d,share=on,prealloc=on
+		-object memory-backend-memfd,id=memory,size=%[3]d,share=on,prealloc=on
 		-netdev tap,id=tap,ifname=%s,script=no,downscript=no -device virtio-net-pci,netdev=tap,mac=%s,romfile=,rx_queue_size=1024`,
-		accelerator, spec.GetQemu().GetEffectiveCPUModel(), spec.VcpuCount, spec.MemoryBytes, tapName, spec.Nics[0].MacAddress))
+		accelerator, spec.VcpuCount, spec.MemoryBytes, tapName, spec.Nics[0].MacAddress))
 	arguments = append(arguments, "-kernel", filepath.Join(run.GuestDirectory, spec.GetQemu().Kernel),
 		"-initrd", filepath.Join(run.GuestDirectory, spec.GetQemu().Initrd), "-append", spec.GetQemu().KernelCommandLine)
-	process, err := plainqemu.Start(ctx, run.QEMUBinary, run.directory, append(arguments, extraArguments...))
-	if err != nil {
+	command := exec.CommandContext(ctx, run.QEMUBinary, append(arguments, extraArguments...)...)
+	command.Dir, command.Stderr, command.SysProcAttr = run.directory, os.Stderr, &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
+	input, inputErr := command.StdinPipe()
+	output, outputErr := command.StdoutPipe()
+	if err := errors.Join(inputErr, outputErr); err != nil {
 		return nil, err
 	}
-	if err := attachTap(tapName, run.network.GetBridgeName(hostNames[index%len(hostNames)])); err != nil {
-		process.Kill()
-		return nil, fmt.Errorf("attach tap %s: %w", tapName, err)
+	if err := command.Start(); err != nil {
+		return nil, err
 	}
-	return &qemuProcess{process, index}, nil
+	process := &qemuProcess{index, command, json.NewEncoder(input), json.NewDecoder(output)}
+	err := process.executeCommand("qmp_capabilities", object{}, nil)
+	if err == nil {
+		err = attachTap(tapName, run.network.GetBridgeName(hostNames[index%len(hostNames)]))
+	}
+	if err != nil {
+		process.kill()
+		return nil, fmt.Errorf("start QEMU: %w", err)
+	}
+	return process, nil
 }
 
 func attachTap(tapName, bridgeName string) error {
@@ -170,13 +186,32 @@ func attachTap(tapName, bridgeName string) error {
 	return errors.Join(netlink.LinkSetMaster(tap, bridge), netlink.LinkSetUp(tap))
 }
 
+func (process *qemuProcess) kill() {
+	_ = process.command.Process.Kill() // It fails if QEMU has exited.
+	_ = process.command.Wait()         // It reports the signal.
+}
+
+// executeCommand decodes the reply into result, which may be nil.
+func (process *qemuProcess) executeCommand(name string, arguments object, result any) error {
+	err := process.encoder.Encode(object{"execute": name, "arguments": arguments})
+	for err == nil {
+		var message struct{ Return, Error json.RawMessage }
+		if err = process.decoder.Decode(&message); message.Error != nil {
+			err = errors.New(string(message.Error))
+		} else if message.Return != nil {
+			return json.Unmarshal(message.Return, &result)
+		}
+	}
+	return fmt.Errorf("QMP command %s: %w", name, err)
+}
+
 // migrateGuest returns once the guest runs on destination.
 func (process *qemuProcess) migrateGuest(ctx context.Context, destination *qemuProcess) error {
 	setLimit := func(roundCount int) error {
 		limit := initialDowntimeLimit << min(max(0, roundCount-initialRoundCount), 10)
-		return process.ExecuteCommand("migrate-set-parameters", object{"downtime-limit": limit.Milliseconds(), "max-bandwidth": 1 << 40}, nil)
+		return process.executeCommand("migrate-set-parameters", object{"downtime-limit": limit.Milliseconds(), "max-bandwidth": 1 << 40}, nil)
 	}
-	if err := cmp.Or(setLimit(0), process.ExecuteCommand("migrate", object{"uri": "unix:migration.sock"}, nil)); err != nil {
+	if err := cmp.Or(setLimit(0), process.executeCommand("migrate", object{"uri": "unix:migration.sock"}, nil)); err != nil {
 		return err
 	}
 	var migration struct {
@@ -186,7 +221,7 @@ func (process *qemuProcess) migrateGuest(ctx context.Context, destination *qemuP
 		}
 	}
 	for migration.Status != "completed" {
-		if err := cmp.Or(clock.Sleep(ctx, pollInterval), process.ExecuteCommand("query-migrate", object{}, &migration)); err != nil {
+		if err := cmp.Or(clock.Sleep(ctx, pollInterval), process.executeCommand("query-migrate", object{}, &migration)); err != nil {
 			return err
 		}
 		if migration.Status == "failed" {
@@ -197,7 +232,7 @@ func (process *qemuProcess) migrateGuest(ctx context.Context, destination *qemuP
 		}
 	}
 	for status := (struct{ Running bool }{}); !status.Running; {
-		if err := cmp.Or(clock.Sleep(ctx, pollInterval), destination.ExecuteCommand("query-status", object{}, &status)); err != nil {
+		if err := cmp.Or(clock.Sleep(ctx, pollInterval), destination.executeCommand("query-status", object{}, &status)); err != nil {
 			return err
 		}
 	}

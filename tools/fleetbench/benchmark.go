@@ -8,7 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
-	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -16,7 +16,6 @@ import (
 	"drainless/internal/rpc/nodelink"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
-	"drainless/internal/store/replica"
 	"drainless/internal/testing/cluster"
 	"drainless/internal/testing/simhost"
 )
@@ -45,27 +44,6 @@ type benchmark struct {
 	vmCount    int
 	crashCount atomic.Int32
 	missCount  int
-	// stores has the simulated store nodes that are up.
-	stores []*simhost.Store
-	// rebuild is nil until a rack is lost.
-	rebuild *rackRebuild
-	peaks   resourcePeaks
-}
-
-// optionalSteps run in this order.
-var optionalSteps = []struct {
-	name string
-	run  func(*benchmark, context.Context) error
-}{
-	{"restart", (*benchmark).restartAllVMs},
-	{"plan", (*benchmark).measurePlan},
-	{"rack", (*benchmark).loseRack},
-	{"failover", (*benchmark).runFaultyWave},
-	{"instant", (*benchmark).runInstantWave},
-	{"queries", (*benchmark).runUnevenWave},
-	{"reconnect", (*benchmark).reconnectAllHosts},
-	{"default", (*benchmark).runDefaultWave},
-	{"crashes", (*benchmark).runCrashingWaves},
 }
 
 func (b *benchmark) getAuthorityDirectory() string { return filepath.Join(b.directory, "authority") }
@@ -91,13 +69,10 @@ func (b *benchmark) printTarget(isMet bool, label, format string, arguments ...a
 func (b *benchmark) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	steps := []func(context.Context) error{b.startFleet}
-	for _, optional := range optionalSteps {
-		if slices.Contains(b.stepNames, optional.name) {
-			steps = append(steps, func(ctx context.Context) error { return optional.run(b, ctx) })
-		}
-	}
-	for _, step := range append(steps, b.waitForRebuild, b.verifyRecords, b.verifyGuests, b.printPlacement, b.printPeaks) {
+	for _, step := range []func(context.Context) error{
+		b.startFleet, b.createRealVMs, b.measurePlan, b.runFaultyWave, b.runInstantWave, b.runUnevenWave, b.reconnectAllHosts,
+		b.runDefaultWave, b.runCrashingWaves, b.verifyRecords, b.verifyGuests,
+	} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -151,28 +126,17 @@ func (b *benchmark) startFleet(ctx context.Context) (err error) {
 	b.printProgress("creating %d simulated hosts and their VMs", b.hostCount)
 	b.fleet = simhost.NewFleet(simhost.Config{
 		Seed: rand.Uint64(), Verifier: verifyInsecurely, LinkLatency: linkLatency, StorageLatency: storageLatency, GetTransferTime: b.drawTransferTime,
-		GetDataBytes: getDataBytes, RepairBytesPerSecond: replica.DefaultRepairBytesPerSecond * b.timeScale, ExportsStoreState: true,
 	})
 	if err := b.startProxies(plan); err != nil {
 		return err
 	}
 	var seeded *seeder
-	b.fleet.Update(func(world *simhost.World) { seeded, err = seedWorld(world, b.settings) })
-	if err != nil {
-		return err
-	}
+	b.fleet.Update(func(world *simhost.World) { seeded = seedWorld(world, b.settings) })
 	b.printProgress("writing %d records to etcd", len(seeded.records))
 	if err := b.seedEtcd(ctx, plan, seeded.records); err != nil {
 		return fmt.Errorf("seed etcd: %w", err)
 	}
-	b.vmCount, b.stores = seeded.vmCount+guestsPerHost*b.realHostCount, seeded.storage.stores
-	seeded.records, seeded.storage.manager = nil, nil
-	fmt.Println("Fleet")
-	printFigure("real", "%d controllers with etcd, %d hosts, %d guests, 3 store nodes", b.controllerCount, b.realHostCount, guestsPerHost*b.realHostCount)
-	printFigure("simulated, each with its own TLS stream", "%d hosts, %d VMs, %d disks, %d store nodes", b.hostCount, seeded.vmCount, disksPerVM*seeded.vmCount, len(b.stores))
-	if err := b.printPlacement(ctx); err != nil {
-		return err
-	}
+	b.vmCount, seeded.records = seeded.vmCount+guestsPerHost*b.realHostCount, nil
 	debug.FreeOSMemory()
 	go b.fleet.Run(ctx)
 
@@ -180,7 +144,6 @@ func (b *benchmark) startFleet(ctx context.Context) (err error) {
 	b.cluster, err = cluster.Start(cluster.Config{
 		Plan: plan, Directory: b.directory, Binary: b.binary, HistoryDirectory: b.getHistoryDirectory(), TemporaryDirectories: b.temporaryDirectories,
 		StoreDirectory: filepath.Join(b.credentialsDirectory, "stores"),
-		Flags:          map[pki.Role][]string{pki.RoleController: {fmt.Sprint("--store-dead-after=", b.scaleTime(defaultStoreDeadAfter))}},
 		OnCrash: func(node *cluster.Node, err error) {
 			b.crashCount.Add(1)
 			b.printProgress("%s has crashed: %v", node.Name, err)
@@ -190,20 +153,17 @@ func (b *benchmark) startFleet(ctx context.Context) (err error) {
 		return err
 	}
 	b.cluster.Operator.LeaderTimeout = stepTimeout
-	if err := b.waitForStatus(ctx, "the real nodes", func(status *apiv1.ClusterStatus) bool {
-		return countConnected(status) == b.controllerCount && status.ConnectedStoreCount == 3 && int(status.ConnectedHostCount) == b.realHostCount
-	}); err != nil {
+	if err := b.waitForStatus(ctx, "the controllers", func(status *apiv1.ClusterStatus) bool { return countConnected(status) == b.controllerCount }); err != nil {
 		return err
 	}
-	if err := b.createRealVMs(ctx); err != nil {
-		return err
-	}
-	go b.sampleResources(ctx)
 	b.printProgress("connecting the simulated nodes")
-	if err := b.connectNodes(ctx, b.stores); err != nil {
+	if err := b.connectNodes(ctx, seeded.stores); err != nil {
 		return err
 	}
-	return errors.Join(b.waitForAllNodes(ctx), b.printResources(ctx))
+	fmt.Println("Fleet")
+	printFigure("real", "%d controllers with etcd, %d hosts, %d guests, 3 store nodes", b.controllerCount, b.realHostCount, guestsPerHost*b.realHostCount)
+	printFigure("simulated, each with its own TLS stream", "%d hosts, %d VMs, %d store nodes", b.hostCount, seeded.vmCount, b.getStoreCount())
+	return b.waitForAllNodes(ctx)
 }
 
 func (b *benchmark) connectNodes(ctx context.Context, stores []*simhost.Store) error {
@@ -273,12 +233,11 @@ func (b *benchmark) waitForStatus(ctx context.Context, subject string, isDone fu
 
 func (b *benchmark) waitForAllNodes(ctx context.Context) error {
 	return b.waitForStatus(ctx, "every node", func(status *apiv1.ClusterStatus) bool {
-		return int(status.ConnectedHostCount) == b.hostCount+b.realHostCount && int(status.ConnectedStoreCount) == len(b.stores)+3 &&
+		return int(status.ConnectedHostCount) == b.hostCount+b.realHostCount && int(status.ConnectedStoreCount) == b.getStoreCount()+3 &&
 			countConnected(status) == b.controllerCount
 	})
 }
 
-// createRealVMs runs before a simulated store node connects, so that their disks are on the real ones.
 func (b *benchmark) createRealVMs(ctx context.Context) error {
 	for index := range guestsPerHost * b.realHostCount {
 		host := cluster.FormatNodeName(pki.RoleHost, index%b.realHostCount)
@@ -286,5 +245,39 @@ func (b *benchmark) createRealVMs(ctx context.Context) error {
 			return err
 		}
 	}
+	return b.printResources(ctx)
+}
+
+// printResources prints the controllers' anonymous resident memory, which omits etcd's mapped file.
+func (b *benchmark) printResources(ctx context.Context) error {
+	status, err := b.getStatus(ctx)
+	if err != nil {
+		return err
+	}
+	var leaderBytes, followerBytes, etcdBytes int64
+	for _, node := range b.cluster.GetNodes(pki.RoleController) {
+		info, err := os.Stat(filepath.Join(node.DataDirectory, "etcd", "member", "snap", "db"))
+		if err != nil {
+			return err
+		}
+		memoryBytes := int64(node.GetResourceUsage().MemoryBytes)
+		if etcdBytes = max(etcdBytes, info.Size()); node.Name == status.Leader {
+			leaderBytes = memoryBytes
+		} else {
+			followerBytes = max(followerBytes, memoryBytes)
+		}
+	}
+	load, err := os.ReadFile("/proc/loadavg")
+	if err != nil {
+		return err
+	}
+	printFigure("memory of the leader, largest follower", "%d MiB, %d MiB", leaderBytes>>20, followerBytes>>20)
+	var nodeCounts []uint32
+	for _, controller := range status.Controllers {
+		nodeCounts = append(nodeCounts, controller.NodeCount)
+	}
+	printFigure("streams of each controller", "%v", nodeCounts)
+	printFigure("etcd database", "%d MiB", etcdBytes>>20)
+	printFigure("load average of the machine", "%s", strings.Fields(string(load))[0])
 	return nil
 }

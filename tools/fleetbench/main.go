@@ -9,29 +9,22 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"slices"
-	"strings"
 	"syscall"
 	"time"
-
-	"drainless/internal/controller/core/segments"
 )
 
 // settings are the command's flags.
 type settings struct {
 	hostCount, controllerCount, realHostCount int
 	binary, directory                         string
-	stepNames                                 []string
-	timeScale, hostCopyRate                   float64
+	timeScale                                 float64
 	medianTransfer                            time.Duration
-	cellSize, groupsPerStore                  int
-	seed                                      uint64
 }
 
-// The fleet keeps the proportions of 40,000 hosts, 600,000 VMs, 5,000 store nodes, waves of 3,000 hosts and 2,000 open migrations.
+// The fleet keeps the proportions of 40,000 hosts, 600,000 VMs, waves of 3,000 hosts and 2,000 open migrations.
 func (s settings) getWaveHostCount() int { return s.hostCount * 3 / 40 }
 func (s settings) getConcurrency() int   { return s.hostCount / 20 }
-func (s settings) getStoreCount() int    { return max(s.hostCount/8, 5*storesPerRack) }
+func (s settings) getStoreCount() int    { return max(s.hostCount/100, 3) }
 
 func main() {
 	if err := run(); err != nil {
@@ -52,23 +45,8 @@ func run() error {
 	flag.StringVar(&s.directory, "directory", "", "directory for etcd's data and the logs, which is kept (default: a temporary one)")
 	flag.DurationVar(&s.medianTransfer, "median-transfer", 2*time.Second, "median of the uneven pre-copy times")
 	flag.Float64Var(&s.timeScale, "time-scale", 10, "divisor of the reboots, pre-copies, health period and crash delay in the staged waves")
-	flag.Float64Var(&s.hostCopyRate, "host-copy-rate", 2.5, "GiB/s of pre-copy from one host in the staged waves")
-	isPlacementOnly := flag.Bool("placement-only", false, "measure only the placement, rebuilds and a rebalance, in virtual time")
-	flag.Uint64Var(&s.seed, "seed", 1, "with -placement-only: the seed of the disks")
-	flag.IntVar(&s.cellSize, "cell-size", segments.DefaultCellSize, "store nodes of a cell when the disks are placed")
-	flag.IntVar(&s.groupsPerStore, "groups-per-store", segments.DefaultGroupsPerStore, "replica groups of a store node when the disks are placed")
-	var stepNames []string
-	for _, step := range optionalSteps {
-		stepNames = append(stepNames, step.name)
-	}
-	steps := flag.String("steps", strings.Join(stepNames, ","), "the steps to run")
 	flag.Parse()
-	s.stepNames = strings.Split(*steps, ",")
 	switch {
-	case slices.ContainsFunc(s.stepNames, func(name string) bool { return !slices.Contains(stepNames, name) }):
-		return fmt.Errorf("-steps is %q, expected some of %v", *steps, stepNames)
-	case s.hostCopyRate <= 0:
-		return fmt.Errorf("-host-copy-rate is %g, expected a positive number", s.hostCopyRate)
 	case s.timeScale < 1:
 		return fmt.Errorf("-time-scale is %g, expected at least 1", s.timeScale)
 	case s.hostCount < 80 || s.hostCount%2 != 0:
@@ -77,10 +55,6 @@ func run() error {
 		return fmt.Errorf("-controllers is %d, expected at least 3", s.controllerCount)
 	case s.realHostCount < 2:
 		return fmt.Errorf("-real-hosts is %d, expected at least 2", s.realHostCount)
-	case s.cellSize < 1 || s.groupsPerStore < 1:
-		return fmt.Errorf("-cell-size is %d and -groups-per-store is %d, expected positive numbers", s.cellSize, s.groupsPerStore)
-	case *isPlacementOnly:
-		return runPlacementStudy(s)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

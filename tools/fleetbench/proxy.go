@@ -9,7 +9,6 @@ import (
 	"net"
 	"os"
 	"os/exec"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -264,10 +263,6 @@ func (p *proxy) serveStream(ctx context.Context, name string, stream nodelink.Ho
 			command, err := stream.Recv()
 			if err != nil {
 				return
-			}
-			// A simulated host would keep these for each of its VMs, and never read them.
-			for _, disk := range slices.Concat(command.GetStart().GetAssignment().GetDisks(), command.GetMigrate().GetAssignment().GetDisks()) {
-				disk.Segments, disk.PreviousStoreState = nil, nil
 			}
 			p.outgoing <- &relay.Envelope{Session: number, Node: name, Body: &relay.Envelope_HostCommand{HostCommand: command}}
 		}

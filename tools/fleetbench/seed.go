@@ -14,7 +14,6 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/etcd"
 	"drainless/internal/controller/record"
-	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
@@ -27,21 +26,16 @@ const (
 	simulatedPool   = "simulated"
 	vmsPerHost      = 15
 	hostsPerDomain  = 40
-	hostMemoryBytes = 768 << 30
+	hostMemoryBytes = 512 << 30
 	hostCPUCount    = 64
-	maxVCPUCount    = 32
-	disksPerVM      = 2
-	hostsPerLargeVM = 4
+	diskBytes       = 1 << 30
 	// The first VM of each host is in a group with those of groupSize-1 other hosts.
 	groupSize = 3
 	// seedBatchCount records fit one etcd transaction.
 	seedBatchCount = 3000
 )
 
-var (
-	vmGibibytes      = []uint64{2, 2, 2, 4, 4, 4, 4, 8, 8, 16, 32}
-	largeVMGibibytes = []uint64{64, 64, 64, 64, 128, 128, 256}
-)
+var vmGibibytes = []uint64{2, 2, 2, 4, 4, 4, 4, 8, 8, 16, 32}
 
 func formatHostName(index int) string { return fmt.Sprintf("simulated-%05d", index) }
 func formatVMName(index int) string   { return fmt.Sprintf("simulated-vm-%06d", index) }
@@ -53,75 +47,79 @@ func verifyInsecurely(_, _ []byte) bool { return true }
 // seeder gives the simulated nodes their VMs and replicas, and collects the matching records.
 type seeder struct {
 	world   *simhost.World
-	storage *storageSeeder
+	stores  []*simhost.Store
 	records []record.Change
 	vmCount int
 }
 
-func seedWorld(world *simhost.World, s settings) (*seeder, error) {
-	result := &seeder{world: world, storage: newStorageSeeder(world, s)}
+func seedWorld(world *simhost.World, s settings) *seeder {
+	result := &seeder{world: world}
+	for index := range s.getStoreCount() {
+		store := world.AddStore(fmt.Sprintf("simulated-store-%d", index), "")
+		result.stores = append(result.stores, store)
+		result.addRecord(&record.Store{Name: store.Name, Address: store.Address})
+	}
 	deviation := 0
 	for index := range s.hostCount {
 		// Each pair of hosts has twice vmsPerHost.
 		if deviation = -deviation; index%2 == 0 {
 			deviation = world.Random.IntN(11)
 		}
-		if err := result.addHost(index, vmsPerHost+deviation, fmt.Sprintf("group-%d", index%max(s.hostCount/groupSize, 1))); err != nil {
-			return nil, err
-		}
+		result.addHost(index, vmsPerHost+deviation, fmt.Sprintf("group-%d", index%max(s.hostCount/groupSize, 1)))
 		world.RunUntil(time.Now())
 	}
-	world.IndexSegments()
-	for value := range result.storage.saved {
-		result.addRecord(value)
-	}
-	return result, nil
+	return result
 }
 
 func (s *seeder) addRecord(value record.Record) { s.records = append(s.records, record.Encode(value)) }
 
-func (s *seeder) addHost(index, vmCount int, group string) error {
+func (s *seeder) addHost(index, vmCount int, group string) {
 	h := s.world.AddHost(formatHostName(index), hostMemoryBytes, hostCPUCount)
 	h.FailureDomain, h.Labels = fmt.Sprintf("rack-%d", index/hostsPerDomain), map[string]string{"pool": simulatedPool}
 	s.addRecord(&record.Host{
 		Name: h.Name, BootId: h.GetBootID(), HandoffAddress: h.Name + ":1", MemoryBytes: h.MemoryBytes, CpuCount: h.CPUCount, FailureDomain: h.FailureDomain, Labels: h.Labels,
-		Features: feature.ListNames(),
 	})
-	for vmIndex := range vmCount {
-		sizes := vmGibibytes
-		if vmIndex == 1 && s.world.Random.IntN(hostsPerLargeVM) == 0 {
-			sizes = largeVMGibibytes
-		}
-		if err := s.addVM(h, group, sizes[s.world.Random.IntN(len(sizes))]); err != nil {
-			return err
-		}
+	for range vmCount {
+		s.addVM(h, group)
 		group = ""
 	}
-	return nil
 }
 
-func (s *seeder) addVM(h *simhost.Host, group string, gibibytes uint64) error {
+func (s *seeder) addVM(h *simhost.Host, group string) {
 	random := s.world.Random
-	spec := &apiv1.VmSpec{
-		Id: random.Uint64(), Name: formatVMName(s.vmCount), MemoryBytes: gibibytes << 30, VcpuCount: uint32(min(gibibytes/2, maxVCPUCount)), Group: group, Pool: simulatedPool,
-	}
+	name, gibibytes := formatVMName(s.vmCount), vmGibibytes[random.IntN(len(vmGibibytes))]
+	disk := s.addDisk(name + "-0")
 	s.vmCount++
-	owner := &record.Holder{Host: h.Name, BootId: h.GetBootID(), GrantNumber: 1, AttemptId: random.Uint64()}
-	assignment := &nodepb.Assignment{Spec: spec, AttemptId: owner.AttemptId, GrantNumber: 1, BootId: owner.BootId}
-	for index := range disksPerVM {
-		disk, err := s.storage.addDisk(fmt.Sprint(spec.Name, "-", index), h.Name)
-		if err != nil {
-			return err
-		}
-		s.addRecord(disk)
-		spec.Disks = append(spec.Disks, &apiv1.DiskSpec{Id: disk.Id, Name: disk.Name, SizeBytes: disk.SizeBytes, QueueCount: 8, QueueDepth: 128})
-		grant := vdisk.Grant{Disk: vdisk.ID(disk.Id), Number: 1, Host: h.Name, BootID: owner.BootId, Attempt: owner.AttemptId}
-		assignment.Disks = append(assignment.Disks, &nodepb.DiskAssignment{Grant: vdisk.SignToken(signInsecurely, grant)})
+	spec := &apiv1.VmSpec{
+		Id: random.Uint64(), Name: name, MemoryBytes: gibibytes << 30, VcpuCount: uint32(gibibytes / 2), Group: group, Pool: simulatedPool,
+		Disks: []*apiv1.DiskSpec{{Id: disk.Id, Name: disk.Name, SizeBytes: diskBytes, QueueCount: 8, QueueDepth: 128}},
 	}
-	s.addRecord(&record.Vm{Spec: spec, CreateUnixNs: s.world.Now().UnixNano(), LastGrantNumber: 1, IsActive: true, Owner: owner})
+	owner := &record.Holder{Host: h.Name, BootId: h.GetBootID(), GrantNumber: 1, AttemptId: random.Uint64()}
+	s.addRecord(&record.Vm{Spec: spec, CreateUnixNs: disk.CreateUnixNs, LastGrantNumber: 1, IsActive: true, Owner: owner})
+	grant := vdisk.Grant{Disk: vdisk.ID(disk.Id), Number: 1, Host: h.Name, BootID: owner.BootId, Attempt: owner.AttemptId}
 	// A host that has never connected has the nil link.
-	h.HandleCommand(nil, &nodepb.HostCommand{Body: &nodepb.HostCommand_Start{Start: &nodepb.StartCopy{Assignment: assignment}}})
-	return nil
+	h.HandleCommand(nil, &nodepb.HostCommand{Body: &nodepb.HostCommand_Start{Start: &nodepb.StartCopy{Assignment: &nodepb.Assignment{
+		Spec: spec, AttemptId: owner.AttemptId, GrantNumber: 1, BootId: owner.BootId, Disks: []*nodepb.DiskAssignment{{Grant: vdisk.SignToken(signInsecurely, grant)}},
+	}}}})
+}
+
+func (s *seeder) addDisk(name string) *record.Disk {
+	segment := &record.Segment{Version: 1}
+	disk := &record.Disk{
+		Id: s.world.Random.Uint64(), Name: name, SizeBytes: diskBytes, SegmentBytes: diskBytes, CreateUnixNs: s.world.Now().UnixNano(), Segments: []*record.Segment{segment},
+	}
+	config := vdisk.SegmentConfig{Disk: vdisk.ID(disk.Id), DiskBytes: diskBytes, SegmentBytes: diskBytes, Version: 1}
+	for index := range config.Members {
+		store := s.stores[(s.vmCount+index)%len(s.stores)]
+		config.Members[index] = vdisk.Member{Node: store.Name, Address: store.Address, Incarnation: store.GetIncarnation(), JoinedVersion: 1}
+		segment.Members = append(segment.Members, &record.Member{Store: store.Name, Address: store.Address, Incarnation: store.GetIncarnation(), JoinedVersion: 1})
+	}
+	install := &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Install{Install: &nodepb.InstallSegments{Segments: [][]byte{vdisk.SignToken(signInsecurely, config)}}}}
+	for _, member := range config.Members {
+		s.world.GetStore(member.Node).HandleCommand(nil, install)
+	}
+	s.addRecord(disk)
+	return disk
 }
 
 // seedEtcd founds the controllers' etcd cluster in their data directories, and commits records to it.

@@ -14,8 +14,8 @@ import (
 // The times of a real fleet, before -time-scale.
 const (
 	realRebootTime = 5 * time.Minute
-	// defaultMaxPerSource pre-copies share the rate of a host. One that runs alone is no faster here.
-	defaultMaxPerSource = 4
+	// realMedianTransfer makes the drain of 15 VMs, four at a time, take about two minutes.
+	realMedianTransfer  = 20 * time.Second
 	defaultHealthPeriod = 2 * time.Minute
 	crashDelay          = time.Minute
 )
@@ -32,7 +32,7 @@ func (s settings) getUnscaledMinutes(nanoseconds int64) float64 {
 func (b *benchmark) newDefaultSetup(index int) waveSetup {
 	return waveSetup{
 		index: index, flags: []string{fmt.Sprint("--health-period=", b.scaleTime(defaultHealthPeriod))},
-		timePerGibibyte: b.scaleTime(time.Duration(defaultMaxPerSource / b.hostCopyRate * float64(time.Second))), rebootTime: b.scaleTime(realRebootTime),
+		medianTransfer: b.scaleTime(realMedianTransfer), rebootTime: b.scaleTime(realRebootTime),
 	}
 }
 

@@ -38,15 +38,14 @@ type interval struct{ start, end time.Time }
 
 // transferLog has the simulated pre-copies of the current wave, as the hosts saw them.
 type transferLog struct {
-	// A pre-copy takes the sum of an uneven time and one that follows the VM's memory. Either may be zero.
-	median, timePerGibibyte time.Duration
-	intervals               []interval
+	// median is zero for instant handoffs.
+	median    time.Duration
+	intervals []interval
 }
 
 // drawTransferTime runs under the mutex of the fleet.
-func (b *benchmark) drawTransferTime(random *rand.Rand, spec *apiv1.VmSpec) time.Duration {
+func (b *benchmark) drawTransferTime(random *rand.Rand, _ *apiv1.VmSpec) time.Duration {
 	duration := time.Duration(float64(b.transfers.median) * min(math.Exp(transferSigma*random.NormFloat64()), maxTransferFactor))
-	duration += b.transfers.timePerGibibyte * time.Duration(spec.MemoryBytes>>30)
 	now := time.Now()
 	b.transfers.intervals = append(b.transfers.intervals, interval{now, now.Add(duration)})
 	return duration
@@ -78,8 +77,8 @@ func (b *benchmark) runCommand(ctx context.Context, arguments ...string) (time.D
 type waveSetup struct {
 	index int
 	// flags are added to those that select the hosts and ask for acknowledgements.
-	flags                                       []string
-	medianTransfer, timePerGibibyte, rebootTime time.Duration
+	flags                      []string
+	medianTransfer, rebootTime time.Duration
 	// patchHost, if not nil, runs under the mutex of the fleet while a simulated host is off.
 	patchHost func(*simhost.Host)
 	// companion, if not nil, runs beside the wave. Its context ends with the wave.
@@ -128,9 +127,7 @@ func (b *benchmark) runWave(ctx context.Context, setup waveSetup) (*waveResult, 
 	defer cancel()
 	// A collection of the simulated fleet takes every CPU, and the runtime forces one after two minutes.
 	runtime.GC()
-	b.fleet.Update(func(*simhost.World) {
-		b.transfers = transferLog{median: setup.medianTransfer, timePerGibibyte: setup.timePerGibibyte}
-	})
+	b.fleet.Update(func(*simhost.World) { b.transfers = transferLog{median: setup.medianTransfer} })
 	flags, err := b.writeHostList(setup)
 	if err == nil {
 		_, err = b.runCommand(ctx, append([]string{"wave", "start", "--no-wait"}, flags...)...)
@@ -163,8 +160,8 @@ func (b *benchmark) runWave(ctx context.Context, setup waveSetup) (*waveResult, 
 			if err != nil {
 				return err
 			}
-			b.printProgress("%d hosts done, %d migrations completed, %d open; %d hosts and %d store nodes connected, %d segments degraded",
-				result.DoneCount, result.Drain.CompletedCount, result.Drain.OpenCount, status.ConnectedHostCount, status.ConnectedStoreCount, status.DegradedSegmentCount)
+			b.printProgress("%d hosts done, %d migrations completed, %d open; %d hosts and %d store nodes connected",
+				result.DoneCount, result.Drain.CompletedCount, result.Drain.OpenCount, status.ConnectedHostCount, status.ConnectedStoreCount)
 		}
 	})
 	if err := group.Wait(); err != nil {
@@ -182,9 +179,6 @@ func (b *benchmark) runWave(ctx context.Context, setup waveSetup) (*waveResult, 
 		}
 	}
 	printFigure("migrations", "%d (%d real) of %d VMs, %d failed attempts, at most %d open", drain.CompletedCount, realCount, len(movedVMs), drain.FailedCount, drain.PeakOpenCount)
-	if b.rebuild != nil {
-		printFigure("degraded segments at its end", "%d of the rack's %d", b.rebuild.degradedCount.Load(), b.rebuild.lostReplicaCount)
-	}
 	return result, err
 }
 
@@ -296,14 +290,11 @@ type probe struct {
 
 func (b *benchmark) buildProbes() []*probe {
 	drawVMName := func() string { return formatVMName(rand.N(vmsPerHost * b.hostCount)) }
-	newCommandProbe := func(command string) *probe {
-		return &probe{label: command + ", whole command", hasTarget: true, run: func(ctx context.Context) error {
-			_, err := b.runCommand(ctx, strings.Fields(command)...)
-			return err
-		}}
-	}
 	return []*probe{
-		newCommandProbe("wave status"), newCommandProbe("store list"), newCommandProbe("disk list --limit 100"),
+		{label: "wave status, whole command", hasTarget: true, run: func(ctx context.Context) error {
+			_, err := b.runCommand(ctx, "wave", "status")
+			return err
+		}},
 		{label: "vm show, whole command", hasTarget: true, run: func(ctx context.Context) error {
 			_, err := b.runCommand(ctx, "vm", "show", drawVMName())
 			return err

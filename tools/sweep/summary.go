@@ -15,10 +15,6 @@ const (
 
 	maxPauseMs          = 5
 	maxSaturatedPauseMs = 50
-
-	// The I/O stall may exceed that of another mode by this much, or by this share of the round trip.
-	stallToleranceMs    = 10
-	stallToleranceShare = 0.02
 )
 
 // summary has the runs of one cell.
@@ -77,10 +73,7 @@ func (s summary) isPauseMissed(pauseP99 float64) bool {
 }
 
 func (s summary) isStallMissed(stallP99 float64) bool {
-	exceedsMode := func(mode string) bool {
-		return len(s.runs[mode]) > 0 && stallP99 > s.getHighest(mode, getStallP99)+max(stallToleranceMs, stallToleranceShare*s.getRoundTrip())
-	}
-	return exceedsMode(modeDrain) || exceedsMode(modeControl) && !s.isSaturated()
+	return s.getRoundTrip() > 0 && stallP99 > s.getHighest(modeControl, getStallP99)+s.getRoundTrip()
 }
 
 // formatFigure keeps two significant digits, or all digits of an integer part.

@@ -56,16 +56,16 @@ func TestReportMarksSaturationMissesAndFailedRuns(t *testing.T) {
 control,1,50,4,true,0,0,0,0,0,0,55,50,80
 control,128,50,4,true,0,0,0,0,0,0,55,60,8000
 control,1024,50,4,true,0,0,0,0,0,0,20,70,50000
-drainless,128,50,4,true,100,0,128,1,5,9,65,60,8000
-drainless,128,50,4,true,100,0,128,1,6,9,66,60,8000
-drainless,1024,50,4,true,100,0,1024,1,49,60,100,70,50000
-drainless,1024,50,4,true,100,0,1024,1,50,60,101,70,50000
+drainless,128,50,4,true,100,0,128,1,5,9,115,60,8000
+drainless,128,50,4,true,100,0,128,1,6,9,116,60,8000
+drainless,1024,50,4,true,100,0,1024,1,49,60,80,70,50000
+drainless,1024,50,4,true,100,0,1024,1,50,60,80,70,50000
 drain,1024,50,4,false,100,0,0,60,1200,1300,90,70,50000
 `), 0o644))
 	var table strings.Builder
 	require.ErrorContains(t, s.reportResults(&table), "a run was invalid")
-	require.Contains(t, table.String(), "| 4 KiB | 128 | 50 | 60 |  | 128 | 5.0 / **6.0** |  | 65 / **66** | 55 |  |\n")
-	require.Contains(t, table.String(), "| 4 KiB | 1,024 | 50 | 70 | yes | 1,024 | 49 / **50** | **1,200 (failed)** | 100 / **101** | 20 | **90 (failed)** |\n")
+	require.Contains(t, table.String(), "| 4 KiB | 128 | 50 | 60 |  | 128 | 5.0 / **6.0** |  | 115 / **116** | 55 |  |\n")
+	require.Contains(t, table.String(), "| 4 KiB | 1,024 | 50 | 70 | yes | 1,024 | 49 / **50** | **1,200 (failed)** | 80 / 80 | 20 | **90 (failed)** |\n")
 
 	text, err := os.ReadFile(filepath.Join(s.directory, "sweep.svg"))
 	require.NoError(t, err)

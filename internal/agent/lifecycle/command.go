@@ -38,7 +38,7 @@ func BindCommand(hostName string, command *nodepb.HostCommand, reply handoff.Rep
 	case *nodepb.HostCommand_UpdateSegments:
 		return body.UpdateSegments.VmId, func(machine *handoff.Machine) {
 			if current, exists := machine.GetCopy().(*Instance); exists {
-				current.updateSegments(body.UpdateSegments)
+				current.updateSegments(body.UpdateSegments.DiskId, body.UpdateSegments.Segments)
 			}
 			reply(handoff.NewReply(nil))
 		}

@@ -42,16 +42,6 @@ func (i *Instance) NotifyLaunched(work func() error) {
 
 // LoadChunk implements migration.Incoming. It is called from work.
 func (i *Instance) LoadChunk(chunk []byte) error {
-	return i.loadMemory(func(guest vmm.Instance) error { return guest.LoadChunk(chunk) })
-}
-
-// LoadChannel implements migration.Incoming. It is called from work.
-func (i *Instance) LoadChannel(index int, channel vmm.Channel) error {
-	defer context.AfterFunc(i.ctx, func() { channel.Close() })() // Destroy waits for this call.
-	return i.loadMemory(func(guest vmm.Instance) error { return guest.LoadChannel(index, channel) })
-}
-
-func (i *Instance) loadMemory(load func(vmm.Instance) error) error {
 	var guest vmm.Instance
 	i.host.Scheduler.RunCallback(func() {
 		if i.runningCallCount++; i.state == stateOpen {
@@ -60,7 +50,7 @@ func (i *Instance) loadMemory(load func(vmm.Instance) error) error {
 	})
 	err := errors.New("memory has arrived for a VMM that is not running")
 	if guest != nil {
-		err = markIncompatible(handoff.SideDestination, load(guest))
+		err = markIncompatible(handoff.SideDestination, guest.LoadChunk(chunk))
 	}
 	i.host.Scheduler.RunCallback(i.finishCall)
 	return err

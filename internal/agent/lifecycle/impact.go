@@ -43,9 +43,6 @@ func (i *Instance) scheduleImpactEnd(remainingDelay time.Duration) {
 	})
 }
 
-// GetVolumes returns nil until the disks are open.
-func (i *Instance) GetVolumes() *volume.Set { return i.volumes }
-
 // ListLatencies returns one element for each open disk.
 func (i *Instance) ListLatencies() []volume.Latencies {
 	if i.volumes == nil {

@@ -25,10 +25,6 @@ import (
 // retryInterval is the time between two tries to adopt or destroy a VMM.
 const retryInterval = time.Second
 
-// teardownDelay separates the exit of a migrated VMM, which takes more CPU time than its
-// pause, from the forwarding of its completions and from the pauses that began with its own.
-const teardownDelay = 200 * time.Millisecond
-
 // Priority puts the host's pauses ahead of its other work. priority.Pauses implements it.
 type Priority interface {
 	RaiseGuest(guest vmm.Instance) (lower func())
@@ -58,16 +54,10 @@ type Host struct {
 	Logger    *slog.Logger
 	// BufferAccount bounds the buffers of the disks. It may be nil.
 	BufferAccount *blk.Account
-	// DeferReplay is as in blk.Config.
-	DeferReplay func(replay func())
-	// OnExitingVMM gets 1 when an instance is dropped, and -1 when its VMM is dead. It may be nil.
-	OnExitingVMM func(delta int)
 	// WaitForFrames is work that precedes the kill of a dropped instance. It may be nil.
 	WaitForFrames func(directory string)
 	// OnUEFIVariables is vmm.Config.OnUEFIVariables as a callback.
 	OnUEFIVariables func(grantNumber uint32, compressed []byte)
-	// OnSegmentUpdate follows each saved UpdateSegments, and may be nil.
-	OnSegmentUpdate func(grantNumber uint32, diskIndex int, updateID uint64)
 	// OnDiskImpact is a callback, and may be nil.
 	OnDiskImpact func(*apiv1.DiskImpact)
 }
@@ -143,7 +133,7 @@ func Launch(host *Host, directory Directory, assignment *nodepb.Assignment, prep
 		if err := directory.Create(assignment); err != nil {
 			return err
 		}
-		if volumes, err = i.openVolumes(assignment, host.Driver.GetExtraDiskFeatures(config), false, false); err != nil {
+		if volumes, err = i.openVolumes(assignment, host.Driver.GetExtraDiskFeatures(config), false); err != nil {
 			return err
 		}
 		config.DiskSockets = volumes.ListSocketPaths()
@@ -175,7 +165,7 @@ func (i *Instance) adoptVolumes(isRunning bool) {
 	// An instance that is destroyed at once still reports its store states.
 	i.addCall(&call{ctx: context.Background(), work: func(context.Context) (err error) {
 		if assignment, err = i.directory.LoadAssignment(); err == nil {
-			volumes, err = i.openVolumes(assignment, 0, true, isRunning)
+			volumes, err = i.openVolumes(assignment, 0, isRunning)
 		}
 		return err
 	}, done: func(err error) {
@@ -207,12 +197,9 @@ func (i *Instance) adoptGuest() {
 			return
 		}
 		i.finishOpening(guest, err)
-		switch {
-		case errors.Is(err, vmm.ErrPoweredOff):
-			i.host.Machine.HandleGuestExit(i, nodepb.GuestState_GUEST_STATE_POWERED_OFF, nil)
-		case err != nil:
-			i.host.Machine.HandleGuestExit(i, nodepb.GuestState_GUEST_STATE_UNSPECIFIED, nil)
-		case !pauseTime.IsZero():
+		if err != nil {
+			i.host.Machine.HandleGuestExit(i, apiv1.GuestState_GUEST_STATE_UNSPECIFIED, nil)
+		} else if !pauseTime.IsZero() {
 			i.host.Machine.HandleSelfPause(i, pauseTime)
 		}
 	}})
@@ -239,21 +226,19 @@ func (i *Instance) newVMMConfig(assignment *nodepb.Assignment) vmm.Config {
 		OnUEFIVariables: func(compressed []byte) {
 			i.host.Scheduler.RunCallback(func() { i.host.OnUEFIVariables(assignment.GrantNumber, compressed) })
 		},
-		OnGuestState: func(state nodepb.GuestState, detail string) {
+		OnGuestState: func(state apiv1.GuestState, detail string) {
 			i.host.Scheduler.RunCallback(func() { i.host.Machine.HandleGuestState(i, state, detail) })
 		},
-		AreTCGPagesVerified: assignment.AreTcgPagesVerified,
 	}
 }
 
 // openVolumes is called from work.
-func (i *Instance) openVolumes(assignment *nodepb.Assignment, extraFeatures uint64, isAdopted, isStartPermitted bool) (*volume.Set, error) {
+func (i *Instance) openVolumes(assignment *nodepb.Assignment, extraFeatures uint64, isStartPermitted bool) (*volume.Set, error) {
 	machine, capabilities := i.host.Machine, i.host.Driver.GetCapabilities(assignment.Spec)
 	return volume.Open(volume.Config{
 		Assignment:          assignment,
 		Resources:           i.directory,
 		BufferAccount:       i.host.BufferAccount,
-		DeferReplay:         i.host.DeferReplay,
 		Scheduler:           i.host.Scheduler,
 		Logger:              i.host.Logger,
 		ExtraFeatures:       extraFeatures,
@@ -262,10 +247,7 @@ func (i *Instance) openVolumes(assignment *nodepb.Assignment, extraFeatures uint
 		OnHeld:              i.handleHeld,
 		OnDeposed:           func(grantNumber uint32) { machine.HandleDeposed(i, grantNumber) },
 		OnStall:             func(reason string) { machine.HandleDiskStall(i, reason) },
-		OnSegments: func(diskID uint64, tokens [][]byte) {
-			i.updateSegments(&nodepb.UpdateSegments{DiskId: diskID, Segments: tokens})
-		},
-		IsAdopted: isAdopted,
+		OnSegments:          i.updateSegments,
 	}, isStartPermitted)
 }
 
@@ -319,13 +301,6 @@ func (i *Instance) Destroy(done func(storeStates [][]byte)) {
 		i.volumes.ForbidStarts()
 	}
 	release := func() { i.releaseResources(done) }
-	if i.isDropped() && i.host.OnExitingVMM != nil {
-		i.host.OnExitingVMM(1)
-		release = func() {
-			i.host.OnExitingVMM(-1)
-			i.releaseResources(done)
-		}
-	}
 	// The kill comes first, because it ends the calls that wait for the VMM.
 	i.killGuest(func() {
 		i.addCall(&call{ctx: context.Background(), isReady: func() bool { return i.runningCallCount == 0 }, done: func(error) {
@@ -345,11 +320,7 @@ func (i *Instance) isDropped() bool { return i.host.Machine.GetCopy() != handoff
 func (i *Instance) killGuest(done func()) {
 	// A dropped instance is paused for good, so freeing its memory can wait.
 	isDropped := i.isDropped()
-	hasMigrated := isDropped && i.outgoing != nil
 	i.host.Scheduler.StartWork(func() error {
-		if hasMigrated {
-			i.host.Scheduler.WaitForSignal(context.Background(), nil, teardownDelay)
-		}
 		if isDropped {
 			if i.host.WaitForFrames != nil {
 				i.host.WaitForFrames(i.directory.GetPath())

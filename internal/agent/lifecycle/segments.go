@@ -13,15 +13,13 @@ import (
 
 // updateSegments installs newer segment configurations of one disk, and saves
 // them so that a restarted agent finds the members without a controller.
-func (i *Instance) updateSegments(update *nodepb.UpdateSegments) {
-	diskID, tokens := update.DiskId, update.Segments
-	var index int
+func (i *Instance) updateSegments(diskID uint64, tokens [][]byte) {
 	var updated *nodepb.Assignment
 	i.addCall(&call{
 		isReady: func() bool { return i.volumes != nil && !i.isUpdatingSegments },
 		begin:   func() { i.isUpdatingSegments = true },
 		work: func(context.Context) error {
-			index = slices.IndexFunc(i.assignment.Spec.Disks, func(disk *apiv1.DiskSpec) bool { return disk.Id == diskID })
+			index := slices.IndexFunc(i.assignment.Spec.Disks, func(disk *apiv1.DiskSpec) bool { return disk.Id == diskID })
 			if index < 0 {
 				return nil
 			}
@@ -37,9 +35,6 @@ func (i *Instance) updateSegments(update *nodepb.UpdateSegments) {
 		done: func(err error) {
 			if i.isUpdatingSegments = false; updated != nil {
 				i.assignment = updated
-			}
-			if err == nil && updated != nil && update.UpdateId != 0 && i.host.OnSegmentUpdate != nil {
-				i.host.OnSegmentUpdate(updated.GrantNumber, index, update.UpdateId)
 			}
 			if err != nil && i.state < stateKilling {
 				i.host.Logger.Warn("could not update the segment configurations", "disk_id", vdisk.ID(diskID).String(), "error", err)

@@ -10,13 +10,11 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"drainless/internal/agent/pacer"
 	"drainless/internal/agent/priority"
 	"drainless/internal/handoff"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
-	"drainless/internal/vmm"
 )
 
 // bulkSlotCount is the number of bulk copies that a host sends at once. Each keeps
@@ -33,13 +31,12 @@ type VM interface {
 	UpdateAndContinue(change func(*handoff.Machine))
 }
 
-// Incoming is a handoff.Copy that a Prepare has created. LoadChunk, LoadChannel and
+// Incoming is a handoff.Copy that a Prepare has created. LoadChunk and
 // AcceptCompletions may block, and the other methods are for callbacks.
 type Incoming interface {
 	// NotifyLaunched runs work once the VMM can take chunks.
 	NotifyLaunched(work func() error)
 	LoadChunk(chunk []byte) error
-	LoadChannel(index int, channel vmm.Channel) error
 	// AcknowledgeChunks returns the VMM's load report, or an error if the VM would
 	// have no storage here.
 	AcknowledgeChunks() (report []byte, err error)
@@ -69,13 +66,8 @@ type Endpoint struct {
 	config    Config
 	bulkSlots *semaphore.Weighted
 	budget    *peerBudget
-	// channelSlots bounds the channels that use a CPU at once, of all attempts and in both directions.
-	channelSlots *semaphore.Weighted
-	pacer        pacer.Pacer
 	// streams maps an attemptKey to the *stream that its Prepare has opened.
 	streams sync.Map
-	// limits maps the id of an attempt in pre-copy to its *bandwidthLimit, if it has one.
-	limits sync.Map
 }
 
 type attemptKey struct{ vmID, attemptID uint64 }
@@ -83,10 +75,7 @@ type attemptKey struct{ vmID, attemptID uint64 }
 // NewEndpoint returns an Endpoint that does not accept connections yet.
 func NewEndpoint(config Config) *Endpoint {
 	config.Transport = config.Transport.WithProtocols(append(handoffProtocol.ListNames(), config.OtherProtocols...))
-	return &Endpoint{
-		config: config, budget: newPeerBudget(),
-		bulkSlots: semaphore.NewWeighted(bulkSlotCount), channelSlots: semaphore.NewWeighted(int64(vmm.GetChannelLimit())),
-	}
+	return &Endpoint{config: config, bulkSlots: semaphore.NewWeighted(bulkSlotCount), budget: newPeerBudget()}
 }
 
 // Listen returns the listener for Serve.
@@ -143,13 +132,9 @@ func (e *Endpoint) sendOnNewStream(peer *handoff.Peer, message *handoff.Message)
 }
 
 func (e *Endpoint) dialStream(ctx context.Context, peer *handoff.Peer, timeout time.Duration) (*stream, error) {
-	return e.dialStreamWith(ctx, e.config.Transport.WithUnsentLimit(maxUnsentBytes), peer, timeout)
-}
-
-func (e *Endpoint) dialStreamWith(ctx context.Context, dialer *transport.Transport, peer *handoff.Peer, timeout time.Duration) (*stream, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	conn, err := dialer.Dial(ctx, peer.Address, pki.RoleHost, peer.Name)
+	conn, err := e.config.Transport.WithUnsentLimit(maxUnsentBytes).Dial(ctx, peer.Address, pki.RoleHost, peer.Name)
 	if err != nil {
 		return nil, fmt.Errorf("%s is unreachable: %w", peer.Name, err)
 	}

@@ -4,16 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"drainless/internal/agent/pacer"
 	"drainless/internal/handoff"
 	"drainless/internal/platform/processors"
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/vmm"
 )
 
 // outgoingLink implements Link.
@@ -22,12 +21,10 @@ type outgoingLink struct {
 	ctx context.Context
 	// keepOpen keeps the end of ctx from closing the stream.
 	keepOpen func() bool
-	// limiter is nil without a bandwidth limit. It and flow apply until precopyCtx ends, at the pause.
-	limiter           *rate.Limiter
-	flow              *pacer.Flow
-	precopyCtx        context.Context
-	endPrecopy        context.CancelFunc
-	hasSentFirstRound atomic.Bool
+	// limiter is nil without a bandwidth limit. It applies until precopyCtx ends, at the pause.
+	limiter    *rate.Limiter
+	precopyCtx context.Context
+	endPrecopy context.CancelFunc
 	// isInBulk is true during SendBulk.
 	isInBulk, hasAnnouncedPause bool
 }
@@ -55,7 +52,9 @@ func (e *Endpoint) Dial(ctx context.Context, command *nodepb.StartAttempt) (Link
 	// Closing the stream interrupts a blocked write.
 	l := &outgoingLink{stream: s, ctx: ctx, keepOpen: context.AfterFunc(ctx, s.close)}
 	l.precopyCtx, l.endPrecopy = context.WithCancel(ctx)
-	l.startPacing(command)
+	if limit := command.Options.GetBandwidthBytesPerSecond(); limit > 0 {
+		l.limiter = rate.NewLimiter(rate.Limit(limit), vmm.MaxChunkBytes)
+	}
 	return l, nil
 }
 
@@ -78,8 +77,8 @@ func (l *outgoingLink) SendPrepare(prepare *handoff.Message) error {
 
 // waitWithKeepalive repeats wait until it succeeds, as long as the destination answers.
 func (l *outgoingLink) waitWithKeepalive(wait func(context.Context) error) error {
-	for interval := keepaliveInterval; ; interval = min(2*interval, maxKeepaliveInterval) {
-		ctx, cancel := context.WithTimeout(l.ctx, interval)
+	for {
+		ctx, cancel := context.WithTimeout(l.ctx, keepaliveInterval)
 		err := wait(ctx)
 		if cancel(); err == nil {
 			return nil
@@ -108,8 +107,10 @@ func (l *outgoingLink) SendChunk(parts ...[]byte) error {
 		// It would fill the link's queue ahead of other VMs' last messages.
 		l.endpoint.config.Pauses.WaitForPauses()
 	}
-	if err := l.waitForBandwidth(sumLengths(parts)); err != nil {
-		return err
+	if l.limiter != nil {
+		if err := l.limiter.WaitN(l.precopyCtx, sumLengths(parts)); err != nil && l.precopyCtx.Err() == nil {
+			return err
+		}
 	}
 	if l.precopyCtx.Err() == nil {
 		defer processors.Yield()
@@ -135,14 +136,12 @@ func (l *outgoingLink) WaitForChunkAck() (report []byte, err error) {
 
 func (l *outgoingLink) AnnouncePause() error {
 	l.hasAnnouncedPause = true
-	l.endYielding()
 	context.AfterFunc(l.ctx, l.endpoint.config.Pauses.BeginPause())
 	return l.writeFrame(framePauseNotice, false)
 }
 
 func (l *outgoingLink) BeginPause() error {
 	l.endPrecopy()
-	l.endYielding()
 	// The priority of an announcement may have timed out.
 	context.AfterFunc(l.ctx, l.endpoint.config.Pauses.BeginPause())
 	if l.hasAnnouncedPause {

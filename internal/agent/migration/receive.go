@@ -60,8 +60,6 @@ func (s *stream) handleFrame(kind byte, payload []byte) error {
 		return s.acknowledgeChunks()
 	case frameCompletions:
 		return s.acceptCompletions(payload)
-	case frameJoin:
-		return s.serveChannel(payload)
 	default:
 		return fmt.Errorf("unknown frame kind %d", kind)
 	}
@@ -94,7 +92,6 @@ func (s *stream) acknowledgeChunks() (err error) {
 
 func (s *stream) beginIncomingPause() {
 	if s.endPause == nil && s.incoming != nil {
-		s.endYielding()
 		s.endPause = s.endpoint.config.Pauses.BeginPause()
 		s.updateVM(func(*handoff.Machine) { s.incoming.RaisePriority() })
 	}
@@ -137,7 +134,6 @@ func (s *stream) handleMessage(message *handoff.Message) error {
 		var created Incoming
 		if answer, created = DeliverMessage(machine, peerName, message); created != nil {
 			s.incoming = created
-			s.channelTarget.Store(&channelTarget{incoming: created})
 			s.endpoint.streams.Store(s.key, s)
 			created.NotifyLaunched(func() error { return s.writeFrame(frameLaunched, true) })
 		}

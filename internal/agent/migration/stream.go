@@ -3,7 +3,6 @@ package migration
 import (
 	"context"
 	"fmt"
-	"io"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,10 +39,6 @@ const (
 	frameLaunched
 	// frameCompletions holds a handoff.Completions.
 	frameCompletions
-	// frameJoin makes a new connection a channel of an attempt, and frameJoined confirms
-	// that. The bytes after them are those of the VMM's driver, from the source in blocks.
-	frameJoin
-	frameJoined
 )
 
 const (
@@ -70,9 +65,6 @@ type stream struct {
 	// openCtx ends when the stream is closed.
 	openCtx context.Context
 	cancel  context.CancelFunc
-	// yieldCtx ends when the attempt takes priority for its pause.
-	yieldCtx    context.Context
-	endYielding context.CancelFunc
 	// version is the highest protocol version that both hosts have.
 	version uint32
 	// key is the attempt whose Prepare the stream has carried, if any.
@@ -85,8 +77,6 @@ type stream struct {
 	launched chan struct{}
 	// incoming is the copy that this stream's Prepare created. Only the reader uses it.
 	incoming Incoming
-	// channelTarget is set with incoming.
-	channelTarget atomic.Pointer[channelTarget]
 	// unproven is nil for a dialed stream, and once it has created a copy. Only the reader uses it.
 	unproven *unprovenConnection
 	// endPause is not nil while the incoming pause has priority. Only the reader uses it.
@@ -99,20 +89,11 @@ type stream struct {
 }
 
 func (e *Endpoint) newStream(conn transport.Conn) *stream {
-	s := &stream{endpoint: e, conn: conn, synced: make(chan []byte, 1), launched: make(chan struct{}, 1)}
+	s := &stream{endpoint: e, conn: conn, writer: frame.NewWriter(conn), synced: make(chan []byte, 1), launched: make(chan struct{}, 1)}
 	s.openCtx, s.cancel = context.WithCancel(context.Background())
-	s.yieldCtx, s.endYielding = context.WithCancel(s.openCtx)
 	s.version = handoffProtocol.SelectVersion(conn.NegotiatedProtocol())
-	s.setWriter(conn)
-	return s
-}
-
-// setWriter precedes the first frame. output writes to the stream's connection.
-func (s *stream) setWriter(output io.Writer) {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	s.writer = frame.NewWriter(output)
 	_ = s.writer.WritePreamble(protocolName, s.version) // The first Flush returns any error.
+	return s
 }
 
 // claimKind reports whether the stream is open and has not carried kind yet.

@@ -17,8 +17,6 @@ type pipeConn struct{ net.Conn }
 
 func (pipeConn) Peer() pki.Identity { return pki.Identity{Role: pki.RoleHost, Name: "destination"} }
 
-func (pipeConn) GetUnacknowledgedBytes() int { return 0 }
-
 func (pipeConn) NegotiatedProtocol() string { return handoffProtocol.ListNames()[0] }
 
 // The destination sends nothing until the round has ended.

@@ -21,10 +21,8 @@ import (
 )
 
 const (
-	// keepaliveInterval is the time between two messages of a source that waits. In a
-	// queue of the host, it doubles up to maxKeepaliveInterval.
-	keepaliveInterval    = 250 * time.Millisecond
-	maxKeepaliveInterval = 4 * time.Second
+	// keepaliveInterval is the time between two messages of a source that waits.
+	keepaliveInterval = 250 * time.Millisecond
 	// A round trip is too long only if it stays so for this long, and for two samples.
 	roundTripSampleTime = time.Second
 	// minSignificantRoundTrip is the round trip below which scheduling dominates the distance.
@@ -42,8 +40,6 @@ type Link interface {
 	Flush() error
 	WaitForChunkAck() (report []byte, err error)
 	SendBulk(send func() error) error
-	// OpenChannels calls onSent with the bytes that the channels put on the link.
-	OpenChannels(count int, onSent func(byteCount int)) ([]vmm.Channel, error)
 	// AnnouncePause gives both hosts priority, once something is flushed.
 	AnnouncePause() error
 	// BeginPause lifts the bandwidth limit, and announces the pause unless that is done.
@@ -84,15 +80,12 @@ type Transfer struct {
 	link        Link
 	volumes     *volume.Set
 	isSuspended bool
-	// cancelReadLimit is nil until LimitLargeReads.
-	cancelReadLimit context.CancelFunc
 	// state is the message that ConfirmPause has prepared.
 	state               *handoff.Message
 	pauseTime, stopTime time.Time
 
-	mutex         sync.Mutex
-	metrics       *apiv1.AttemptMetrics
-	firstByteTime time.Time
+	mutex   sync.Mutex
+	metrics *apiv1.AttemptMetrics
 	// forwarder is nil until the pause is confirmed.
 	forwarder *volume.Forwarder
 }
@@ -129,7 +122,6 @@ func (t *Transfer) Run(guest vmm.Instance, volumes *volume.Set) (err error) {
 		return err
 	}
 	t.volumes = volumes
-	defer t.endReadLimit()
 	prepare := t.newMessage(handoff.Kind_KIND_PREPARE)
 	prepare.Assignment, prepare.VmmDescription = command.Assignment, guest.Describe()
 	if err := t.link.SendPrepare(prepare); err != nil {
@@ -190,41 +182,13 @@ func (t *Transfer) SendChunk(parts ...[]byte) error {
 	if err := t.link.SendChunk(parts...); err != nil {
 		return attributeToLink(err)
 	}
-	t.countSentBytes(sumLengths(parts))
-	return nil
-}
-
-func (t *Transfer) countSentBytes(byteCount int) {
+	chunkBytes := uint64(sumLengths(parts))
 	t.useMetrics(func(metrics *apiv1.AttemptMetrics) {
-		if metrics.SentBytes == 0 {
-			t.firstByteTime = t.config.Scheduler.Now()
-		}
-		if metrics.SentBytes += uint64(byteCount); metrics.PauseStartUnixNs != 0 {
-			metrics.PauseSentBytes += uint64(byteCount)
+		if metrics.SentBytes += chunkBytes; metrics.PauseStartUnixNs != 0 {
+			metrics.PauseSentBytes += chunkBytes
 		}
 	})
-}
-
-// attributedChannel attributes its errors to the link.
-type attributedChannel struct{ vmm.Channel }
-
-func (c attributedChannel) Write(data []byte) (int, error) {
-	byteCount, err := c.Channel.Write(data)
-	return byteCount, attributeToLink(err)
-}
-
-func (c attributedChannel) Read(data []byte) (int, error) {
-	byteCount, err := c.Channel.Read(data)
-	return byteCount, attributeToLink(err)
-}
-
-// OpenChannels implements vmm.Stream.
-func (t *Transfer) OpenChannels(count int) ([]vmm.Channel, error) {
-	channels, err := t.link.OpenChannels(count, t.countSentBytes)
-	for index, opened := range channels {
-		channels[index] = attributedChannel{opened}
-	}
-	return channels, attributeToLink(err)
+	return nil
 }
 
 func sumLengths(parts [][]byte) (totalBytes int) {
@@ -265,9 +229,7 @@ func (t *Transfer) ReportRound() {
 	var isFirst bool
 	t.useMetrics(func(metrics *apiv1.AttemptMetrics) {
 		metrics.PrecopyRoundCount++
-		if isFirst = metrics.PrecopyRoundCount == 1; isFirst && metrics.SentBytes > 0 {
-			metrics.FirstRoundNs = int64(t.config.Scheduler.Now().Sub(t.firstByteTime))
-		}
+		isFirst = metrics.PrecopyRoundCount == 1
 	})
 	if isFirst {
 		t.config.Scheduler.RunCallback(func() { t.config.Machine.ReportProgress(t.attemptID) })
@@ -323,7 +285,6 @@ func (t *Transfer) BeginPause() error {
 
 // DrainDisks implements vmm.Stream. It waits as long as the destination answers.
 func (t *Transfer) DrainDisks() error {
-	t.endReadLimit()
 	drained := make(chan struct{})
 	t.config.Scheduler.RunCallback(func() { t.volumes.Drain(func() { close(drained) }) })
 	for !t.config.Scheduler.WaitForSignal(t.ctx, drained, keepaliveInterval) {

@@ -36,7 +36,7 @@ type capturedNIC struct {
 	uncertainFrames [][]byte
 	// hasMoved is set by a frame that the guest has sent from its destination.
 	hasMoved bool
-	// lastActivityTime is that of the guest's own announcement, or of a later frame to the NIC's address.
+	// lastActivityTime is that of the first such frame, or of a later one to the NIC's address.
 	lastActivityTime time.Time
 }
 
@@ -97,9 +97,9 @@ func (c *capture) handleFrame(n *capturedNIC, frame []byte) {
 		return
 	}
 	if !n.hasMoved && n.isSenderOf(frame) {
-		n.hasMoved, n.lastActivityTime = true, now.Add(guestAnnouncementDelay)
+		n.hasMoved, n.lastActivityTime = true, now
 		time.AfterFunc(maxPinnedTime, n.unpinAddress)
-	} else if bytes.Equal(getDestinationAddress(frame), n.address) && now.After(n.lastActivityTime) {
+	} else if bytes.Equal(getDestinationAddress(frame), n.address) {
 		n.lastActivityTime = now
 	}
 	task.SendSignal(c.hasFrames)

@@ -11,12 +11,8 @@ import (
 	"drainless/internal/vmm"
 )
 
-// guestAnnouncementDelay is how long a guest that has arrived serves only its clients, before it is
-// asked to announce its VLANs and other addresses. The source forwards their frames until then.
-const guestAnnouncementDelay = 300 * time.Millisecond
-
-// announcementDelays count from the resume. There are several, since a broadcast can be lost.
-var announcementDelays = []time.Duration{50 * time.Millisecond, 150 * time.Millisecond, guestAnnouncementDelay, 450 * time.Millisecond, time.Second}
+// announcementDelays separate the repetitions of an announcement, since a broadcast can be lost.
+var announcementDelays = []time.Duration{50 * time.Millisecond, 100 * time.Millisecond, 250 * time.Millisecond, 600 * time.Millisecond}
 
 // instance is the vmm.Instance of a VM with NICs.
 type instance struct {
@@ -104,9 +100,6 @@ func (i *instance) Resume(ctx context.Context) error {
 }
 
 func (i *instance) announceOnce(ctx context.Context) {
-	if i.receiver != nil && i.receiver.sendAnnouncements() == nil {
-		return
-	}
 	_ = i.Instance.(vmm.Announcer).AnnounceAddresses(ctx) // It fails only if the VMM has ended.
 }
 
@@ -125,13 +118,9 @@ func (i *instance) announceAddresses(ctx context.Context) {
 		}
 	}
 	i.announceOnce(i.ctx)
-	resumeTime := time.Now()
 	for _, delay := range announcementDelays {
-		if clock.Sleep(ctx, delay-time.Since(resumeTime)) != nil {
+		if clock.Sleep(ctx, delay) != nil {
 			return
-		}
-		if i.receiver != nil && delay >= guestAnnouncementDelay {
-			i.receiver.releaseTaps()
 		}
 		i.announceOnce(i.ctx)
 	}

@@ -49,18 +49,17 @@ type receiver struct {
 // receiverPort is guarded by its mirror's mutex.
 type receiverPort struct {
 	mirror *mirror
-	// guestTap is open until releaseTaps.
-	guestTap *tap
-	// isKeepingFrames is false while the guest runs on the source, which receives each flooded frame too.
-	isKeepingFrames bool
-	balance         frameBalance
+	// discardedTap is the guest's tap for as long as the guest runs on the source, which
+	// receives each flooded frame too. Then it is nil.
+	discardedTap *tap
+	balance      frameBalance
 }
 
 // startReceiver takes ownership of taps unless it fails.
 func startReceiver(ctx context.Context, nics []nic, taps []*tap) (*receiver, error) {
 	r := &receiver{nics: nics}
 	for index, device := range nics {
-		port := &receiverPort{guestTap: taps[index], balance: frameBalance{}}
+		port := &receiverPort{discardedTap: taps[index], balance: frameBalance{}}
 		// The guest's own broadcasts, from any address, reach the source and must not return.
 		var err error
 		if port.mirror, err = startMirror(device.tapName, receiverPriority, allOffloads, port.handleFrame, netlink.HANDLE_MIN_EGRESS, netlink.HANDLE_MIN_INGRESS); err != nil {
@@ -75,7 +74,7 @@ func startReceiver(ctx context.Context, nics []nic, taps []*tap) (*receiver, err
 }
 
 func (p *receiverPort) handleFrame(frame []byte) {
-	if !p.isKeepingFrames {
+	if p.discardedTap != nil {
 		p.discardQueuedFrames()
 	} else {
 		p.balance.add(frame, 1)
@@ -84,7 +83,7 @@ func (p *receiverPort) handleFrame(frame []byte) {
 
 func (p *receiverPort) discardQueuedFrames() {
 	var header [minFrameBytes]byte
-	p.guestTap.readQueuedFrames(header[:], func([]byte) {})
+	p.discardedTap.readQueuedFrames(header[:], func([]byte) {})
 }
 
 // keepFrames makes the tap queue its frames for the guest from now on.
@@ -92,14 +91,14 @@ func (p *receiverPort) keepFrames() {
 	m := p.mirror
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if p.isKeepingFrames {
+	if p.discardedTap == nil {
 		return
 	}
 	// In this order, no discarded frame can enter the balance.
 	p.discardQueuedFrames()
 	m.readQueuedFrames(m.buffer, func([]byte) {})
-	_ = m.injectFrame(placeholderFrame) // A failure costs at most one frame.
-	p.isKeepingFrames = true
+	_, _ = m.injectFrame(placeholderFrame), p.discardedTap.file.Close() // A failure costs at most one frame.
+	p.discardedTap = nil
 }
 
 func (r *receiver) keepFrames() {
@@ -148,24 +147,8 @@ func (r *receiver) receiveFrames(peer *connection) error {
 	}
 }
 
-// sendAnnouncements broadcasts from each NIC without involving the VMM. It fails after releaseTaps.
-func (r *receiver) sendAnnouncements() (err error) {
-	for index, port := range r.ports {
-		err = errors.Join(err, port.guestTap.sendFrame(buildAnnouncement(r.nics[index].address)))
-	}
-	return err
-}
-
-// releaseTaps leaves the guest's taps to the VMM. It follows keepFrames, and may be repeated.
-func (r *receiver) releaseTaps() {
-	for _, port := range r.ports {
-		_ = port.guestTap.file.Close()
-	}
-}
-
 func (r *receiver) close() {
 	r.keepFrames()
-	r.releaseTaps()
 	for _, port := range r.ports {
 		port.mirror.close()
 	}

@@ -1,14 +1,12 @@
 package network
 
 import (
-	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net"
 	"os"
-	"slices"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -90,25 +88,6 @@ func (t *tap) joinBridge(name string) error {
 		return err
 	}
 	return netlink.LinkSetMaster(t.link, bridge)
-}
-
-// buildAnnouncement returns a RARP request (RFC 903) from address, as QEMU sends it.
-func buildAnnouncement(address net.HardwareAddr) []byte {
-	broadcastAddress, ipAddress, padding := bytes.Repeat([]byte{0xff}, 6), make([]byte, 4), make([]byte, 18)
-	// The EtherType, hardware type, protocol type, both address lengths and the operation.
-	header := []byte{0x80, 0x35, 0, 1, 0x08, 0, 6, 4, 0, 3}
-	return slices.Concat(broadcastAddress, address, header, address, ipAddress, address, ipAddress, padding)
-}
-
-// sendFrame sends an Ethernet frame as the guest would. The VMM chooses the tap's header size.
-func (t *tap) sendFrame(frame []byte) error {
-	return t.useDescriptor(func(descriptor int) error {
-		headerBytes, err := unix.IoctlGetUint32(descriptor, unix.TUNGETVNETHDRSZ)
-		if err == nil {
-			_, err = unix.Writev(descriptor, [][]byte{make([]byte, headerBytes), frame})
-		}
-		return err
-	})
 }
 
 // useDescriptor runs use unless the tap is closed.

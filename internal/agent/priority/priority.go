@@ -3,7 +3,6 @@ package priority
 
 import (
 	"cmp"
-	"context"
 	"sync"
 	"time"
 
@@ -13,9 +12,6 @@ import (
 
 // maxDeferral bounds the time for which other work waits for the pauses.
 const maxDeferral = 300 * time.Millisecond
-
-// maxReplayDeferral outlasts the default pause deadline. It is no longer, because a guest waits for a replay.
-const maxReplayDeferral = 100 * time.Millisecond
 
 // Pauses puts the host's pauses, outgoing and incoming, ahead of work that
 // no paused guest waits for: reports, the teardown of old copies and bulk
@@ -90,10 +86,7 @@ func (p *Pauses) EnableRealtime() error {
 }
 
 // WaitForPauses returns when no pause is open, or after maxDeferral.
-func (p *Pauses) WaitForPauses() { p.WaitForPausesUntil(nil) }
-
-// WaitForPausesUntil is WaitForPauses, and also returns once done is closed.
-func (p *Pauses) WaitForPausesUntil(done <-chan struct{}) {
+func (p *Pauses) WaitForPauses() {
 	p.mutex.Lock()
 	if p.pauseCount == 0 {
 		p.mutex.Unlock()
@@ -106,17 +99,6 @@ func (p *Pauses) WaitForPausesUntil(done <-chan struct{}) {
 	p.mutex.Unlock()
 	select {
 	case <-idle:
-	case <-done:
 	case <-time.After(maxDeferral):
 	}
-}
-
-// DeferReplay runs replay on another goroutine, once no pause is open or after maxReplayDeferral.
-func (p *Pauses) DeferReplay(replay func()) {
-	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), maxReplayDeferral)
-		defer cancel()
-		p.WaitForPausesUntil(ctx.Done())
-		replay()
-	}()
 }

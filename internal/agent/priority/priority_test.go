@@ -30,21 +30,3 @@ func TestOtherWorkWaitsForPausesForABoundedTime(t *testing.T) {
 		require.Zero(t, measureDeferral(&priority))
 	})
 }
-
-func TestLongReplayWaitsForPausesForABoundedTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var priority Pauses
-		measureReplayDeferral := func() time.Duration {
-			startTime, deferral := time.Now(), make(chan time.Duration)
-			priority.DeferReplay(func() { deferral <- time.Since(startTime) })
-			return <-deferral
-		}
-		require.Zero(t, measureReplayDeferral())
-
-		time.AfterFunc(time.Millisecond, priority.BeginPause())
-		require.Equal(t, time.Millisecond, measureReplayDeferral())
-
-		defer priority.BeginPause()()
-		require.Equal(t, maxReplayDeferral, measureReplayDeferral(), "the pause is stuck")
-	})
-}

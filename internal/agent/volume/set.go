@@ -25,8 +25,6 @@ type Config struct {
 	Logger     *slog.Logger
 	// BufferAccount may be nil.
 	BufferAccount *blk.Account
-	// DeferReplay is as in blk.Config.
-	DeferReplay func(replay func())
 	// ExtraFeatures are virtio features that the devices offer besides the usual ones.
 	ExtraFeatures uint64
 	// CanStayStopped is true if a running guest may leave its devices stopped, as in
@@ -42,8 +40,6 @@ type Config struct {
 	OnSegments func(diskID uint64, tokens [][]byte)
 	// OnStall gets the cause for which a disk cannot complete requests, or "" if none has one.
 	OnStall func(reason string)
-	// IsAdopted is true if an earlier agent has opened these disks.
-	IsAdopted bool
 }
 
 // Set is the disks of one VM instance, which a handoff moves together.

@@ -76,13 +76,12 @@ func (v *volume) attachStorage(index int) error {
 	}
 	// The callbacks run on the goroutine of a store link, which must not wait for a VM.
 	v.attachment, err = config.Resources.Attach(client.Config{
-		Grant:       assignment.Grant,
-		Segments:    slices.Clone(assignment.Segments),
-		State:       state,
-		WasAttached: config.IsAdopted,
-		OnStall:     v.recordStall,
-		OnFenced:    func(uint32) { v.set.postCallback(func() { v.set.handleHeld(v) }) },
-		OnDeposed:   func(fence vdisk.Epoch) { v.set.postCallback(func() { config.OnDeposed(fence.GrantNumber()) }) },
+		Grant:     assignment.Grant,
+		Segments:  slices.Clone(assignment.Segments),
+		State:     state,
+		OnStall:   v.recordStall,
+		OnFenced:  func(uint32) { v.set.postCallback(func() { v.set.handleHeld(v) }) },
+		OnDeposed: func(fence vdisk.Epoch) { v.set.postCallback(func() { config.OnDeposed(fence.GrantNumber()) }) },
 		OnSegment: func(token []byte) {
 			tokens := [][]byte{slices.Clone(token)}
 			v.set.postCallback(func() { config.OnSegments(v.spec.Id, tokens) })
@@ -118,7 +117,6 @@ func (v *volume) serveDevice(index int) error {
 		Log:           log,
 		Storage:       v,
 		KeepOutcome:   v.attachment.KeepOutcome,
-		DeferReplay:   config.DeferReplay,
 		ExtraFeatures: config.ExtraFeatures,
 		OnFailure:     func(err error) { config.Logger.Error("the device has stopped", "disk", v.spec.Name, "error", err) },
 	})

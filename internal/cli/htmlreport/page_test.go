@@ -23,7 +23,7 @@ func renderPage(t *testing.T, page Page) string {
 	return string(contents)
 }
 
-func TestNamesAreHTMLEscaped(t *testing.T) {
+func TestNamesStayText(t *testing.T) {
 	for _, name := range []string{"<script>", `"></title></svg><script src=x></script><img src=x>`} {
 		pauses := []Pause{{VMName: name, Source: name, ResumeHost: name, Duration: time.Millisecond}}
 		distribution := NamedDistribution{name, stats.NewDistribution([]float64{0})}

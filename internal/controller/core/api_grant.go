@@ -35,7 +35,7 @@ func (c *Core) GrantDisk(request *apiv1.GrantDiskRequest, operatorName string) (
 	c.endGroup()
 	return &apiv1.GrantDiskResponse{
 		Disk: d.buildView(), Grant: vdisk.SignToken(c.config.Signer, grant), GrantNumber: grant.Number,
-		Segments: c.storage.SignConfigurations(d.Disk, 0), PreviousStoreState: c.storage.BuildStoreState(d.Disk),
+		Segments: c.storage.SignConfigurations(d.Disk, 0), PreviousStoreState: d.StoreState,
 	}, nil
 }
 
@@ -164,11 +164,12 @@ func (c *Core) saveStoreState(d *disk, state []byte) error {
 	if len(state) == 0 || len(state) > maxStoreStateBytes {
 		return newInvalidError("the store state of disk %q has %d bytes, expected 1 to %d", d.Name, len(state), maxStoreStateBytes)
 	}
-	merged, err := client.MergeStates(vdisk.ID(d.Id), d.GetSegmentCount(), d.StoreState, state)
+	merged, err := client.MergeStates(vdisk.ID(d.Id), len(d.Segments), d.StoreState, state)
 	if err != nil {
 		return newInvalidError("disk %q: %v", d.Name, err)
 	}
-	c.storage.SetStoreState(d.Disk, merged)
+	d.StoreState = merged
+	c.saveDisk(d)
 	return nil
 }
 

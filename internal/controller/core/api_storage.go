@@ -21,7 +21,7 @@ func (c *Core) CreateDisk(request *apiv1.CreateDiskRequest) (query Query[*apiv1.
 		if err := c.validateNewDisk(request.Name, request.SizeBytes); err != nil {
 			return 0, err
 		}
-		value, err := c.placeDisk(request.Name, 0, request.SizeBytes, request.GetImportDataBytes())
+		value, err := c.placeDisk(request.Name, request.SizeBytes, request.GetImportDataBytes())
 		if err != nil {
 			return 0, err
 		}

@@ -77,15 +77,13 @@ func (c *Core) CreateVM(request *apiv1.CreateVmRequest) (Query[*apiv1.Vm], error
 			spec.Pool = h.getPool()
 		}
 		value := &record.Vm{Spec: spec, CreateUnixNs: c.now.UnixNano(), AutoRestart: request.AutoRestart}
-		candidate := &vm{Vm: value, vmSchedule: vmSchedule{group: c.groups[spec.Group]}}
-		if err := c.checkPlacement(candidate, request.Host); err != nil {
+		if err := c.checkPlacement(&vm{Vm: value, vmSchedule: vmSchedule{group: c.groups[spec.Group]}}, request.Host); err != nil {
 			return 0, err
 		}
-		cell := c.chooseDiskCell(candidate, request.Host)
 		spec.Id = c.newID()
 		for _, diskSpec := range spec.Disks {
 			if diskSpec.Id == 0 {
-				diskSpec.Id = c.createDisk(diskSpec.Name, cell, diskSpec.SizeBytes).Id
+				diskSpec.Id = c.createDisk(diskSpec.Name, diskSpec.SizeBytes).Id
 			}
 			value.LastGrantNumber = max(value.LastGrantNumber, c.disks[diskSpec.Id].LastGrantNumber)
 		}
@@ -158,9 +156,6 @@ func (c *Core) completeSpec(requested *apiv1.VmSpec) (*apiv1.VmSpec, error) {
 	}
 	if spec.GetQemu().HasUEFI() && !c.isFeatureEnabled(feature.UEFI) {
 		return nil, newStateError("a VM can have UEFI only once every host and controller is upgraded; `cluster status` names the others")
-	}
-	if spec.GetStandin().GetUnusedMemoryBytes() > 0 && !c.isFeatureEnabled(feature.UnusedMemory) {
-		return nil, newStateError("a stand-in can have unused memory only once every host and controller is upgraded; `cluster status` names the others")
 	}
 	return spec, c.completeNICs(spec)
 }

@@ -78,6 +78,7 @@ func (c *Core) completePolicy(requested *apiv1.WavePolicy, hostCount int) (*apiv
 			return nil, newInvalidError("a bandwidth of %d bytes per second gives each of %d concurrent attempts less than 1 MiB; raise it or lower the concurrency", total, slotCount)
 		}
 		policy.Concurrency = uint32(slotCount)
+		policy.Options.BandwidthBytesPerSecond = min(cmp.Or(policy.Options.BandwidthBytesPerSecond, share), share)
 	}
 	return policy, validateOptions(policy.Options)
 }

@@ -14,11 +14,8 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
-	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
-	"drainless/internal/rpc/summary"
-	"drainless/internal/rpc/vdisk"
 )
 
 type discardingSink struct{}
@@ -35,32 +32,19 @@ func buildFleet(b *testing.B, hostCount, vmsPerHost, storeCount int) ([]record.R
 	for index := range storeCount {
 		add(&record.Store{Name: fmt.Sprintf("store-%d", index)})
 	}
-	groupCount := storeCount * segments.DefaultGroupsPerStore / vdisk.ReplicaCount
-	for index := range groupCount {
-		group := &record.Group{Id: uint32(index + 1)}
-		for slot := range vdisk.ReplicaCount {
-			storeIndex := (index + slot*(1+index/storeCount)) % storeCount
-			group.Members = append(group.Members, &record.Member{
-				Store: fmt.Sprint("store-", storeIndex), Address: "192.0.2.1:7410", Incarnation: uint64(storeIndex + 1), JoinedVersion: 1,
-			})
-		}
-		add(group)
-	}
 	for hostIndex := range hellos {
 		host := fmt.Sprintf("host-%d", hostIndex)
 		hellos[hostIndex] = &nodepb.HostHello{BootId: 1, MemoryBytes: 64 << 30, CpuCount: 32}
 		add(&record.Host{Name: host, BootId: 1, MemoryBytes: 64 << 30, CpuCount: 32})
 		for index := range vmsPerHost {
 			id, name := rand.Uint64(), fmt.Sprintf("vm-%d-%d", index, hostIndex)
-			spec := &apiv1.VmSpec{Id: id, Name: name, MemoryBytes: 1 << 30, VcpuCount: 1}
-			for diskIndex := range 2 {
-				disk := &record.Disk{Id: rand.Uint64(), Name: fmt.Sprint(name, "-", diskIndex), SizeBytes: 6 << 38, SegmentBytes: 1 << 38, StripeBytes: vdisk.DefaultStripeBytes}
-				for range 6 {
-					disk.GroupIds = append(disk.GroupIds, uint32(1+rand.IntN(groupCount)))
-				}
-				add(disk)
-				spec.Disks = append(spec.Disks, &apiv1.DiskSpec{Id: disk.Id, Name: disk.Name})
+			segment := &record.Segment{Version: 1}
+			for offset := range 3 {
+				store := fmt.Sprintf("store-%d", (hostIndex+offset)%storeCount)
+				segment.Members = append(segment.Members, &record.Member{Store: store, Address: "192.0.2.1:7410", Incarnation: 1, JoinedVersion: 1})
 			}
+			add(&record.Disk{Id: id, Name: name, SizeBytes: 64 * mebibyte, SegmentBytes: 64 * mebibyte, Segments: []*record.Segment{segment}})
+			spec := &apiv1.VmSpec{Id: id, Name: name, MemoryBytes: 1 << 30, VcpuCount: 1, Disks: []*apiv1.DiskSpec{{Id: id, Name: name}}}
 			add(&record.Vm{Spec: spec, LastGrantNumber: 1, IsActive: true, Owner: &record.Holder{Host: host, BootId: 1, GrantNumber: 1, AttemptId: 1}})
 			hellos[hostIndex].Copies = append(hellos[hostIndex].Copies, &nodepb.CopyReport{VmId: id, State: nodepb.CopyState_COPY_STATE_RUNNING, GrantNumber: 1, AttemptId: 1})
 		}
@@ -81,35 +65,28 @@ func buildFleet(b *testing.B, hostCount, vmsPerHost, storeCount int) ([]record.R
 
 func buildStoreHellos(records []record.Record) map[string]*nodepb.StoreHello {
 	hellos := map[string]*nodepb.StoreHello{}
-	digests := map[uint32]uint64{}
-	// The disks precede the groups.
 	for _, value := range records {
-		disk, _ := value.(*record.Disk)
-		for index, groupID := range disk.GetGroupIds() {
-			digests[groupID] += summary.HashSegment(disk.Id, uint32(index), 1)
+		disk, isDisk := value.(*record.Disk)
+		if !isDisk {
+			continue
 		}
-		group, _ := value.(*record.Group)
-		var members [vdisk.ReplicaCount]vdisk.Member
-		for slot, member := range group.GetMembers() {
-			members[slot] = vdisk.Member{Node: member.Store, Address: member.Address, Incarnation: member.Incarnation}
-		}
-		for _, member := range group.GetMembers() {
+		for _, member := range disk.Segments[0].Members {
 			if hellos[member.Store] == nil {
 				hellos[member.Store] = &nodepb.StoreHello{Address: member.Address, Position: &nodepb.StorePosition{Incarnation: member.Incarnation}}
 			}
 			hello := hellos[member.Store]
-			hello.Groups = append(hello.Groups, &nodepb.GroupSummary{Key: vdisk.ComputeGroupKey(&members), Digest: digests[group.Id]})
+			hello.Segments = append(hello.Segments, &nodepb.SegmentReport{DiskId: disk.Id, ConfigurationVersion: 1, IsVoting: true})
 		}
 	}
 	return hellos
 }
 
-// BenchmarkTakeover measures a new leader's work for a fleet with 15 VMs per host, each with two disks of six segments. Use -benchtime 1x.
+// BenchmarkTakeover measures a new leader's work for a fleet with 15 VMs per host. Use -benchtime 1x.
 func BenchmarkTakeover(b *testing.B) {
 	for _, hostCount := range []int{4000, 40_000} {
 		b.Run(fmt.Sprint(hostCount), func(b *testing.B) {
 			for b.Loop() {
-				records, hellos := buildFleet(b, hostCount, 15, hostCount/8)
+				records, hellos := buildFleet(b, hostCount, 15, hostCount/100)
 				storeHellos := buildStoreHellos(records)
 				runtime.GC()
 				config := core.Config{Sink: discardingSink{}, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler)}
@@ -127,7 +104,7 @@ func BenchmarkTakeover(b *testing.B) {
 				b.ReportMetric(time.Since(start).Seconds(), "s/hellos")
 
 				start = time.Now()
-				for index := range hostCount / 8 {
+				for index := range hostCount / 100 {
 					name := fmt.Sprintf("store-%d", index)
 					running.ConnectStore(name, core.Session(hostCount+index+1), storeHellos[name])
 					running.Settle()

@@ -50,7 +50,6 @@ func (c *Core) advanceStart(v *vm) {
 	}
 	if v.Owner == nil && slices.ContainsFunc(v.disks, func(d *disk) bool { return !d.IsInstalled() }) {
 		v.waitReason = "waiting for the store nodes to create the disks"
-		c.scheduleReconcile(v, c.now.Add(blockedStartInterval))
 		return
 	}
 

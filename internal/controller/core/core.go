@@ -22,7 +22,6 @@ import (
 	"github.com/tidwall/btree"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
@@ -49,10 +48,10 @@ type Session uint64
 
 // Topic names the object that a waiting call depends on. One field is set.
 type Topic struct {
-	vmID, waveID       uint64
-	host               string
-	isWarmup, isSurvey bool
-	diskID             uint64
+	vmID, waveID uint64
+	host         string
+	isWarmup     bool
+	diskID       uint64
 }
 
 // Sink receives the core's effects. It must not call the core.
@@ -94,9 +93,6 @@ type Config struct {
 	StoreDeadAfter   time.Duration
 	MaxRebuilds      int
 	MigrationHistory int
-	// These are as in segments.Config.
-	MaxRebalanceMoves, CellSize, GroupsPerStore int
-	RebalanceDelay                              time.Duration
 	// ArchiveSize is the number of attempts in an archive. Zero selects defaultArchiveSize.
 	ArchiveSize int
 	// MaxMigrations bounds the open attempts of all drains and waves together. Zero is no limit.
@@ -129,7 +125,6 @@ type Core struct {
 	unknownVMs  map[uint64]*vm
 	requests    boundedSet[*record.Request]
 	tombstones  boundedSet[*record.Tombstone]
-	auditHead   *record.AuditHead
 
 	// The queues of Settle, in its order.
 	vmQueue   workQueue[*vm]
@@ -219,17 +214,15 @@ func (c *Core) updateWarmup() {
 		c.hasHostMajority = true
 		c.schedule(c.now.Add(lateHostDelay), c.enableScheduling)
 	}
-	if 100*c.counts.connectedHosts < 99*expectedHosts || c.storage.GetCounts().UnlistedGroups > 0 {
+	if 100*c.counts.connectedHosts < 99*expectedHosts {
 		return
 	}
-	haveStoresReported := true
-	c.storage.GetStores().Scan(func(_ string, s *segments.Store) bool {
-		haveStoresReported = s.IsRemoved || s.IsConnected()
-		return haveStoresReported
-	})
-	if haveStoresReported {
-		c.finishWarmup()
+	for _, s := range c.storage.GetStores().Values() {
+		if !s.IsRemoved && !s.IsConnected() {
+			return
+		}
 	}
+	c.finishWarmup()
 }
 
 func (c *Core) finishWarmup() {

@@ -58,45 +58,21 @@ func (c *Core) validateNewDisk(name string, sizeBytes uint64) error {
 }
 
 // placeDisk returns the record of a new disk that has space for dataBytes.
-func (c *Core) placeDisk(name string, cell segments.CellID, sizeBytes, dataBytes uint64) (*record.Disk, error) {
+func (c *Core) placeDisk(name string, sizeBytes, dataBytes uint64) (*record.Disk, error) {
 	value := &record.Disk{Id: c.newID(), Name: name, SizeBytes: sizeBytes, CreateUnixNs: c.now.UnixNano()}
-	if err := c.storage.PlaceSegments(value, cell, min(dataBytes, sizeBytes)); err != nil {
+	if err := c.storage.PlaceSegments(value, min(dataBytes, sizeBytes)); err != nil {
 		return nil, status.Error(codes.ResourceExhausted, err.Error())
 	}
 	return value, nil
 }
 
 // createDisk creates an empty disk that validateNewDisk has accepted.
-func (c *Core) createDisk(name string, cell segments.CellID, sizeBytes uint64) *disk {
-	value, err := c.placeDisk(name, cell, sizeBytes, 0)
+func (c *Core) createDisk(name string, sizeBytes uint64) *disk {
+	value, err := c.placeDisk(name, sizeBytes, 0)
 	if err != nil {
 		panic(err) // An empty disk takes no space, so the result of CheckCapacity still holds.
 	}
 	return c.addDisk(value)
-}
-
-// chooseDiskCell returns the cell for the new disks of a new VM: that of its other disks, or else that of its likely host.
-func (c *Core) chooseDiskCell(v *vm, requestedHost string) segments.CellID {
-	for _, spec := range v.Spec.Disks {
-		if d := c.disks[spec.Id]; d != nil {
-			return d.GetCell()
-		}
-	}
-	if requestedHost == "" && c.storage.HasSeveralCells() {
-		if h, err := c.chooseHost(v, "", nil); err == nil {
-			return h.load.Cell
-		}
-		return 0
-	}
-	return c.storage.GetHostCell(requestedHost)
-}
-
-// getCell returns the cell in which the VM should run, or zero.
-func (v *vm) getCell() segments.CellID {
-	if len(v.disks) == 0 || v.isDeleted {
-		return 0
-	}
-	return v.disks[0].GetCell()
 }
 
 func (c *Core) removeDisk(d *disk) {

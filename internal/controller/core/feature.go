@@ -94,7 +94,7 @@ nextFeature:
 		c.enabledFeatures[f.Name] = true
 		c.save(&record.Feature{Name: f.Name})
 		c.config.Logger.Info("every live node supports a feature; enabling it", "feature", f.Name)
-		c.storage.QueueAllSegments()
+		c.storage.QueueAllGroups()
 	}
 }
 

@@ -51,9 +51,6 @@ func (c *Core) getUnreachableTime(h *host) time.Time {
 	return cmp.Or(h.disconnectTime, c.startTime).Add(unreachableDelay)
 }
 
-// NoteDeferredHellos reports that a gateway has connected nodes of which the leader does not know yet.
-func (c *Core) NoteDeferredHellos() { c.storage.NoteDeferredHellos() }
-
 func (c *Core) addHost(value *record.Host) *host {
 	h := &host{Host: value}
 	c.hosts[h.Name] = h
@@ -165,8 +162,6 @@ func (c *Core) HandleHostMessage(name string, message *nodepb.HostMessage) {
 			delete(h.calls, body.Reply.CommandId)
 			answered.reply, answered.replyTime = body.Reply, c.now
 			c.vmQueue.push(answered.vm)
-		} else if body.Reply.CommandId == h.survey.commandID {
-			c.applySurvey(h, body.Reply.Survey)
 		} else {
 			c.onHostReply(h, body.Reply)
 		}
@@ -178,7 +173,7 @@ func (c *Core) HandleHostMessage(name string, message *nodepb.HostMessage) {
 }
 
 func (c *Core) applyCopyReport(h *host, report *nodepb.CopyReport) {
-	isRetained := hasCopy(report) || report.HasExitingVmm || len(report.UnacknowledgedPeers) > 0
+	isRetained := hasCopy(report) || len(report.UnacknowledgedPeers) > 0
 	if isRetained {
 		h.reports[report.VmId] = report
 	} else {

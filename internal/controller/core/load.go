@@ -11,7 +11,6 @@ import (
 	"github.com/tidwall/btree"
 
 	"drainless/internal/controller/core/placement"
-	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/pki"
 )
@@ -41,13 +40,11 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 		unknownVMs:      map[uint64]*vm{},
 		requests:        newBoundedSet(selectRecords[*record.Request](records), maxRequestCount),
 		tombstones:      newBoundedSet(selectRecords[*record.Tombstone](records), maxTombstoneCount),
-		auditHead:       loadAuditHead(records),
 		// A reply to a command of an earlier term must match no call of this one.
 		lastCommandID: config.Random.Uint64() >> 1,
 	}
 	c.fleet = placement.NewFleet(c.getRestrictions)
 	c.loadControllers(records)
-	c.loadStores(records)
 	for _, value := range selectRecords[*record.Wave](records) {
 		c.addWave(value)
 	}
@@ -57,7 +54,8 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 	if err := c.loadWaveHosts(records); err != nil {
 		return nil, err
 	}
-	if err := c.loadDisksAndVMs(selectRecords[*record.Group](records), diskRecords, vmRecords); err != nil {
+	c.loadStores(records)
+	if err := c.loadDisksAndVMs(diskRecords, vmRecords); err != nil {
 		return nil, err
 	}
 	if err := c.loadAttempts(records); err != nil {
@@ -68,20 +66,14 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 	return c, nil
 }
 
-// loadDisksAndVMs is most of a takeover, so it builds the indexes in parallel. The
-// result is deterministic: they share nothing, and only LoadDisks can add a record.
-func (c *Core) loadDisksAndVMs(groupRecords []*record.Group, diskRecords []*record.Disk, vmRecords []*record.Vm) error {
+// loadDisksAndVMs is most of a takeover, so it builds the two indexes in parallel. The
+// result is deterministic: they share nothing, and only the disks' side can add a record.
+func (c *Core) loadDisksAndVMs(diskRecords []*record.Disk, vmRecords []*record.Vm) error {
 	var diskLoader sync.WaitGroup
 	defer diskLoader.Wait()
-	var diskErr error
 	diskLoader.Go(func() {
-		disks := make([]*segments.Disk, len(diskRecords))
-		for index, value := range diskRecords {
-			disks[index] = c.storage.NewDisk(value)
-		}
-		diskLoader.Go(func() { diskErr = c.storage.LoadDisks(groupRecords, disks) })
-		for _, stored := range disks {
-			c.indexDisk(stored)
+		for _, value := range diskRecords {
+			c.indexDisk(c.storage.LoadDisk(value))
 		}
 	})
 	vms := make([]*vm, len(vmRecords))
@@ -93,9 +85,7 @@ func (c *Core) loadDisksAndVMs(groupRecords []*record.Group, diskRecords []*reco
 		}
 		vms[index] = c.addVM(value)
 	}
-	if diskLoader.Wait(); diskErr != nil {
-		return fmt.Errorf("%w: %w", ErrInconsistent, diskErr)
-	}
+	diskLoader.Wait()
 	for _, v := range vms {
 		if missing := c.attachDisks(v); missing != nil {
 			return fmt.Errorf("%w: VM %q names disk %q, which has no record", ErrInconsistent, v.Spec.Name, missing.Name)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/ownership"
 	"drainless/internal/controller/record"
 	"drainless/internal/platform/testhook"
@@ -131,9 +132,9 @@ func (c *Core) reportIfLost(v *vm, closed *attempt) {
 // describeEnd is for a report with HasEndedHere.
 func describeEnd(h *host, report *nodepb.CopyReport) string {
 	switch report.GuestState {
-	case nodepb.GuestState_GUEST_STATE_POWERED_OFF:
+	case apiv1.GuestState_GUEST_STATE_POWERED_OFF:
 		return "the guest has powered itself off"
-	case nodepb.GuestState_GUEST_STATE_CRASHED:
+	case apiv1.GuestState_GUEST_STATE_CRASHED:
 		return fmt.Sprintf("the guest crashed on %s: %s", h.Name, truncateReason(cmp.Or(report.GuestStateDetail, report.Reason)))
 	}
 	return fmt.Sprintf("the VM ended on %s: %s", h.Name, truncateReason(report.Reason))

@@ -381,7 +381,7 @@ func TestPlanNamesBlockersAndChangesNothing(t *testing.T) {
 	c.createVMs(20, "host-1")
 	planWave := func(maxHosts uint32) *apiv1.WavePlan {
 		policy := &apiv1.WavePolicy{MaxHosts: maxHosts, FirstStageHostCount: 2, HealthPeriodNs: int64(10 * time.Second)}
-		return mustCall(c, (*core.Core).PlanWave, &apiv1.PlanWaveRequest{Wave: &apiv1.StartWaveRequest{Names: []string{"host-0", "host-1"}, Policy: policy}, PatchNs: int64(time.Minute)})
+		return read(c, (*core.Core).PlanWave, &apiv1.PlanWaveRequest{Wave: &apiv1.StartWaveRequest{Names: []string{"host-0", "host-1"}, Policy: policy}, PatchNs: int64(time.Minute)})
 	}
 	before := c.listVMs()
 	// The fleet has room for the VMs of only one host at a time, whatever the limit.
@@ -391,8 +391,8 @@ func TestPlanNamesBlockersAndChangesNothing(t *testing.T) {
 		require.EqualValues(t, 40, plan.MigrationCount)
 		require.EqualValues(t, 20*vmMemoryBytes, plan.RequiredMemoryBytes)
 		require.EqualValues(t, (32+12)*vmMemoryBytes, plan.FreeMemoryBytes)
-		// Each batch has 20 VMs of 64 MiB at 2 GiB/s, their setup 4 at a time, the patch and the health period.
-		require.Equal(t, 2*(5*time.Second/8+5*time.Second/4+70*time.Second), time.Duration(plan.EstimatedDurationNs))
+		// Each batch has 20 VMs of 64 MiB, 4 at a time at 1 GiB/s, the patch and the health period.
+		require.Equal(t, 2*(5*time.Second/16+70*time.Second), time.Duration(plan.EstimatedDurationNs))
 	}
 	c.hosts[2].PowerOff()
 	c.sleep(time.Second)

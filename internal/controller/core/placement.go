@@ -29,7 +29,6 @@ func (c *Core) updatePlacement(h *host) {
 	c.fleet.UpdateHost(&h.load, placement.Properties{
 		Name: h.Name, Pool: h.getPool(), FailureDomain: h.FailureDomain, MemoryBytes: h.MemoryBytes, CPUCount: h.CpuCount,
 		IsConnected: h.isConnected(), IsCordoned: h.IsCordoned, Tier: c.getTier(h), Networks: placement.NewNetworkSet(h.Networks),
-		Cell: c.storage.GetHostCell(h.Name),
 	})
 	if h.load.IsAvailable() && !wasAvailable {
 		c.requeueUnplacedVMs()
@@ -87,7 +86,6 @@ func (c *Core) getRestrictions(placed *placement.VM) placement.Restrictions {
 	failures := c.getMoveFailures(v)
 	return placement.Restrictions{
 		AvoidedHosts: v.FailedDestinations, ExcludedHosts: append(v.listCopyHosts(), failures.GetExcludedDestinations()...), IsPinned: failures.GetIsPermanent(),
-		PreferredCell: v.getCell(),
 	}
 }
 
@@ -101,7 +99,7 @@ func (c *Core) chooseHost(v *vm, requestedName string, avoidedNames []string) (*
 		}
 		return h, checkHostCapacity(h, v)
 	}
-	chosen, err := c.fleet.Choose(v.getPlacement(), placement.Restrictions{AvoidedHosts: avoidedNames, ExcludedHosts: v.listCopyHosts(), PreferredCell: v.getCell()})
+	chosen, err := c.fleet.Choose(v.getPlacement(), placement.Restrictions{AvoidedHosts: avoidedNames, ExcludedHosts: v.listCopyHosts()})
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -11,35 +12,24 @@ import (
 	"drainless/internal/controller/core/placement"
 )
 
-const maxPlanListLength = 1000
+const (
+	maxPlanBlockerCount = 1000
+	// The estimate uses the last maxSampleCount completed attempts that are resident, and without any assumedTransferRate.
+	maxSampleCount      = 1000
+	assumedTransferRate = 1 << 30
+)
 
 // PlanWave implements the operator API.
-func (c *Core) PlanWave(request *apiv1.PlanWaveRequest) (query Query[*apiv1.WavePlan], err error) {
-	hosts, policy, err := c.selectWaveHosts(request.Wave)
-	if err != nil {
-		return query, err
-	}
-	if request.PatchNs < 0 || request.PatchNs > policy.PatchTimeoutNs {
-		return query, newInvalidError("the patch time is %s, expected at most the patch timeout of %s", time.Duration(request.PatchNs), time.Duration(policy.PatchTimeoutNs))
-	}
-	areSurveysDone := c.startSurveys(hosts)
-	return Query[*apiv1.WavePlan]{Topics: []Topic{{isSurvey: true}}, Poll: func() (*apiv1.WavePlan, bool, error) {
-		if !areSurveysDone() {
-			return nil, false, nil
-		}
-		plan, err := c.buildPlan(request)
-		return plan, true, err
-	}}, nil
-}
-
-// buildPlan selects the hosts again, since they may have changed during the surveys.
-func (c *Core) buildPlan(request *apiv1.PlanWaveRequest) (*apiv1.WavePlan, error) {
+func (c *Core) PlanWave(request *apiv1.PlanWaveRequest) (*apiv1.WavePlan, error) {
 	hosts, policy, err := c.selectWaveHosts(request.Wave)
 	if err != nil {
 		return nil, err
 	}
+	if request.PatchNs < 0 || request.PatchNs > policy.PatchTimeoutNs {
+		return nil, newInvalidError("the patch time is %s, expected at most the patch timeout of %s", time.Duration(request.PatchNs), time.Duration(policy.PatchTimeoutNs))
+	}
 	plan := &apiv1.WavePlan{Policy: policy, HostCount: uint32(len(hosts)), StageHostCounts: []uint32{0}}
-	estimates := c.newEstimator(plan, hosts)
+	c.measureTransferRate(plan)
 	var candidates []*admission.Candidate
 	for _, h := range hosts {
 		for _, v := range h.vms {
@@ -57,14 +47,14 @@ func (c *Core) buildPlan(request *apiv1.PlanWaveRequest) (*apiv1.WavePlan, error
 		if index == 0 {
 			plan.FreeMemoryBytes = batch.FreeBytes
 		}
-		addPlanBatch(plan, batch, estimates)
+		c.addPlanBatch(plan, batch)
 		plan.EstimatedDurationNs += request.PatchNs + policy.HealthPeriodNs
 	}
 	for _, candidate := range blocked {
 		plan.Blockers = append(plan.Blockers, buildAdmissionBlocker(candidate))
 	}
 	plan.BlockerCount = uint32(len(plan.Blockers))
-	plan.Blockers = plan.Blockers[:min(len(plan.Blockers), maxPlanListLength)]
+	plan.Blockers = plan.Blockers[:min(len(plan.Blockers), maxPlanBlockerCount)]
 	plan.StageHostCounts = removeItem(plan.StageHostCounts, 0)
 	return plan, nil
 }
@@ -108,18 +98,44 @@ func (c *Core) listPlanBlockers(h *host) (blockers []*apiv1.DrainBlocker) {
 	return blockers
 }
 
+func (c *Core) measureTransferRate(plan *apiv1.WavePlan) {
+	var memoryBytes, seconds float64
+	c.residentAttempts.Reverse(func(_ uint64, a *attempt) bool {
+		if v := c.vms[a.VmId]; v != nil && a.State == migrationCompleted && a.EndUnixNs > a.StartUnixNs {
+			memoryBytes += float64(v.Spec.MemoryBytes)
+			seconds += time.Duration(a.EndUnixNs - a.StartUnixNs).Seconds()
+			plan.SampleCount++
+		}
+		return plan.SampleCount < maxSampleCount
+	})
+	plan.TransferBytesPerSecond = assumedTransferRate
+	if plan.SampleCount > 0 {
+		plan.TransferBytesPerSecond = max(uint64(memoryBytes/seconds), 1)
+	}
+	if limit := plan.Policy.Options.BandwidthBytesPerSecond; limit > 0 {
+		plan.TransferBytesPerSecond = min(plan.TransferBytesPerSecond, limit)
+	}
+}
+
 // addPlanBatch adds the batch's moves and their time, and that of the proofs if it ends a stage.
-func addPlanBatch(plan *apiv1.WavePlan, batch admission.Batch, estimates *estimator) {
-	var batchBytes, vcpuCount uint64
-	for _, v := range slices.Concat(batch.VMs...) {
-		batchBytes, vcpuCount = batchBytes+v.Spec.MemoryBytes, vcpuCount+uint64(v.Spec.VcpuCount)
+func (c *Core) addPlanBatch(plan *apiv1.WavePlan, batch admission.Batch) {
+	var batchBytes, vcpuCount, longestBytes, canaryBytes uint64
+	for _, vms := range batch.VMs {
+		var hostBytes uint64
+		for _, v := range vms {
+			hostBytes, vcpuCount = hostBytes+v.Spec.MemoryBytes, vcpuCount+uint64(v.Spec.VcpuCount)
+			longestBytes = max(longestBytes, v.Spec.MemoryBytes)
+		}
+		batchBytes, longestBytes = batchBytes+hostBytes, max(longestBytes, hostBytes/uint64(plan.Policy.MaxPerSource))
+		plan.MigrationCount += uint32(len(vms))
+	}
+	for _, v := range batch.Canaries {
+		canaryBytes = max(canaryBytes, v.Spec.MemoryBytes)
 		plan.MigrationCount++
 	}
-	plan.MigrationCount += uint32(len(batch.Canaries))
 	plan.RequiredMemoryBytes, plan.RequiredVcpuCount = max(plan.RequiredMemoryBytes, batchBytes), max(plan.RequiredVcpuCount, vcpuCount)
-	moveTime := estimates.estimateMoves(batch.VMs) + estimates.estimateMoves(slices.Collect(slices.Chunk(batch.Canaries, 1)))
-	plan.EstimatedMigrationNs += int64(moveTime)
-	plan.EstimatedDurationNs += int64(moveTime)
+	concurrency := min(uint64(plan.Policy.Concurrency), uint64(cmp.Or(c.config.MaxMigrations, maxConcurrency)))
+	plan.EstimatedDurationNs += int64(float64(max(longestBytes, batchBytes/concurrency)+canaryBytes) / float64(plan.TransferBytesPerSecond) * float64(time.Second))
 	plan.StageHostCounts[len(plan.StageHostCounts)-1] += uint32(len(batch.VMs))
 	if batch.EndsStage {
 		plan.EstimatedDurationNs += plan.Policy.HealthPeriodNs

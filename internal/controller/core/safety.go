@@ -80,7 +80,7 @@ func (c *Core) findGuestCause(h *host) func() string {
 	}
 	for _, vmID := range slices.Sorted(maps.Keys(h.reports)) {
 		report := h.reports[vmID]
-		if hasCopy(report) || report.HasExitingVmm {
+		if hasCopy(report) {
 			return func() string { return "the host still has a copy of " + c.describeVM(vmID) }
 		}
 		for _, name := range report.UnacknowledgedPeers {

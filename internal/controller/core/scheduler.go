@@ -35,7 +35,6 @@ type hostSchedule struct {
 	load placement.Host
 	drainSource
 	destinationFailures
-	survey hostSurvey
 	// waveHost is nil unless the host remains in a wave that has a policy.
 	waveHost *waveHost
 	// incomingSlotCount counts the attempts to it that occupy a slot, and limitedVMs wait for one to end.

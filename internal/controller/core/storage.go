@@ -29,12 +29,7 @@ func (c *Core) loadStores(records []record.Record) {
 	c.storage = segments.New(segments.Config{
 		Environment: storageEnvironment{c}, Random: c.config.Random, Signer: c.config.Signer, Verifier: c.config.Verifier,
 		Logger: c.config.Logger, DeadAfter: c.config.StoreDeadAfter, MaxRebuilds: c.config.MaxRebuilds,
-		MaxRebalanceMoves: c.config.MaxRebalanceMoves, RebalanceDelay: c.config.RebalanceDelay, CellSize: c.config.CellSize, GroupsPerStore: c.config.GroupsPerStore,
 	}, selectRecords[*record.Store](records))
-	for _, value := range selectRecords[*record.StoreProgress](records) {
-		c.storage.LoadProgress(value)
-	}
-	c.storage.UpdateCells()
 }
 
 // ConnectStore answers the Hello that starts session.
@@ -75,7 +70,6 @@ type storageEnvironment struct{ c *Core }
 
 func (e storageEnvironment) GetTime() time.Time               { return e.c.now }
 func (e storageEnvironment) Save(value record.Record)         { e.c.save(value) }
-func (e storageEnvironment) Delete(value record.Record)       { e.c.deleteRecord(value) }
 func (e storageEnvironment) EndWrite()                        { e.c.endGroup() }
 func (e storageEnvironment) IsDiskDeleted(diskID uint64) bool { return e.c.hasTombstone(diskID) }
 
@@ -100,18 +94,6 @@ func (e storageEnvironment) HasGrantEnded(diskID uint64, grantNumber uint32) boo
 
 func (e storageEnvironment) HasJointConfigurations() bool {
 	return e.c.isFeatureEnabled(feature.JointConfigurations)
-}
-
-func (e storageEnvironment) HasReplicaGroups() bool {
-	return e.c.isFeatureEnabled(feature.ReplicaGroups)
-}
-
-func (e storageEnvironment) NotifyHostCells() {
-	for _, h := range e.c.hostsByName.Values() {
-		if h.load.Cell != e.c.storage.GetHostCell(h.Name) {
-			e.c.updatePlacement(h)
-		}
-	}
 }
 
 func (e storageEnvironment) IsMachineUnderMaintenance(machine *nodepb.Origin) bool {

@@ -22,14 +22,7 @@ func (c *cluster) getDisk(name string) *apiv1.Disk {
 func (c *cluster) getSegment(diskName string) *record.Segment {
 	value, err := record.Decode("disk/"+diskName, c.etcd["disk/"+diskName])
 	require.NoError(c.t, err)
-	disk := value.(*record.Disk)
-	if len(disk.GroupIds) == 0 || disk.GroupIds[0] == 0 {
-		return disk.Segments[0]
-	}
-	key := (&record.Group{Id: disk.GroupIds[0]}).GetKey()
-	group, err := record.Decode(key, c.etcd[key])
-	require.NoError(c.t, err)
-	return disk.DeriveSegment(0, group.(*record.Group))
+	return value.(*record.Disk).Segments[0]
 }
 
 // captureHello returns a Hello of s that the controller has not received. s then connects again.

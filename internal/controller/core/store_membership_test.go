@@ -127,50 +127,34 @@ func TestRepairWorksBeforeEveryNodeIsUpgraded(t *testing.T) {
 
 func TestMembershipConvergesAfterRandomFaults(t *testing.T) {
 	for seed := range uint64(40) {
-		newCluster(t, seed, 1, 6).requireConvergenceAfterRandomFaults(6)
-	}
-}
-
-func TestSharedGroupsConvergeAfterRandomFaultsDuringARebalance(t *testing.T) {
-	for seed := range uint64(20) {
-		c := newConfiguredCluster(t, seed, 1, 8, func(config *core.Config) {
-			config.GroupsPerStore, config.CellSize, config.MaxRebalanceMoves, config.RebalanceDelay = 2, 5, 2, time.Millisecond
+		c := newCluster(t, seed, 1, 6)
+		c.createDisks(6)
+		random, backup := c.world.Random, maps.Clone(c.etcd)
+		for range 30 {
+			switch s := c.stores[random.IntN(len(c.stores))]; random.IntN(7) {
+			case 0:
+				s.Kill()
+				c.world.Schedule(time.Duration(random.Int64N(int64(2*storeDeadAfter))), s.Start)
+			case 1, 2:
+				_, _ = call(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: s.Name}) // It is refused if too few nodes remain.
+			case 3:
+				mustCall(c, (*core.Core).AddStore, &apiv1.AddStoreRequest{Name: s.Name})
+			case 4:
+				backup = maps.Clone(c.etcd)
+			case 5:
+				c.restoreEtcd(backup)
+			case 6:
+				c.restartController(reconnectDelay)
+			}
+			c.sleep(time.Duration(random.Int64N(int64(time.Second)) >> random.IntN(8)))
+		}
+		c.sleep(2 * storeDeadAfter)
+		c.waitUntil("every segment has exactly three replicas", func() bool {
+			replicaCount := 0
+			for _, s := range c.stores {
+				replicaCount += s.GetReplicaCount()
+			}
+			return replicaCount == 6*3 && c.term.core.GetClusterStatus().DegradedSegmentCount == 0
 		})
-		c.setSpace(100, c.stores...)
-		c.requireConvergenceAfterRandomFaults(30)
 	}
-}
-
-func (c *cluster) requireConvergenceAfterRandomFaults(diskCount int) {
-	c.createDisks(diskCount)
-	random, backup := c.world.Random, maps.Clone(c.etcd)
-	for range 30 {
-		switch s := c.stores[random.IntN(len(c.stores))]; random.IntN(7) {
-		case 0:
-			s.Kill()
-			c.world.Schedule(time.Duration(random.Int64N(int64(2*storeDeadAfter))), s.Start)
-		case 1, 2:
-			_, _ = call(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: s.Name}) // It is refused if too few nodes remain.
-		case 3:
-			mustCall(c, (*core.Core).AddStore, &apiv1.AddStoreRequest{Name: s.Name})
-		case 4:
-			backup = maps.Clone(c.etcd)
-		case 5:
-			c.restoreEtcd(backup)
-		case 6:
-			c.restartController(reconnectDelay)
-		}
-		c.sleep(time.Duration(random.Int64N(int64(time.Second)) >> random.IntN(8)))
-		if c.term != nil {
-			c.requireConsistentCounts()
-		}
-	}
-	c.sleep(2 * storeDeadAfter)
-	c.waitUntil("every segment has exactly three replicas", func() bool {
-		replicaCount := 0
-		for _, s := range c.stores {
-			replicaCount += s.GetReplicaCount()
-		}
-		return replicaCount == diskCount*3 && c.term.core.GetClusterStatus().DegradedSegmentCount == 0
-	})
 }

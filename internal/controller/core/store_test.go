@@ -35,7 +35,7 @@ func (c *cluster) createDisks(count int) {
 func TestSegmentCounts(t *testing.T) {
 	c := newCluster(t, 1, 1, 12)
 	for sizeBytes, expectedCount := range map[uint64]uint32{
-		4096: 1, 64 * mebibyte: 1, 256 * mebibyte: 4, 1<<30 + 4096: 4, 100 << 30: 4, 1 << 40: 4, 1<<40 + 4096: 5, 4 << 40: 16, 64 << 40: vdisk.MaxSegmentCount,
+		4096: 1, 64 * mebibyte: 1, 256 * mebibyte: 4, 1 << 30: 8, 1<<30 + 4096: 9, 100 << 30: 25, 1 << 40: vdisk.MaxSegmentCount, 64 << 40: vdisk.MaxSegmentCount,
 	} {
 		require.Equal(t, expectedCount, c.createDisk(fmt.Sprint(sizeBytes), sizeBytes).SegmentCount, sizeBytes)
 	}

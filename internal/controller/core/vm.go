@@ -10,7 +10,6 @@ import (
 	"drainless/internal/controller/core/ownership"
 	"drainless/internal/controller/record"
 	"drainless/internal/platform/testhook"
-	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
@@ -105,7 +104,7 @@ func (c *Core) noteCopyReport(v *vm, h *host, report *nodepb.CopyReport) {
 				c.config.Logger.Warn("ignoring a host's store state", "host", h.Name, "error", err)
 			}
 		}
-		c.endOwner(v, describeEnd(h, report), report.GuestState != nodepb.GuestState_GUEST_STATE_POWERED_OFF)
+		c.endOwner(v, describeEnd(h, report), report.GuestState != apiv1.GuestState_GUEST_STATE_POWERED_OFF)
 	}
 }
 
@@ -225,14 +224,13 @@ func (c *Core) buildAssignment(v *vm, holder *record.Holder, source string) *nod
 	assignment := &nodepb.Assignment{Spec: v.Spec, AttemptId: holder.AttemptId, GrantNumber: holder.GrantNumber, BootId: holder.BootId}
 	if source == "" {
 		assignment.UefiVariables = v.UefiVariables
-		assignment.AreTcgPagesVerified = c.isFeatureEnabled(feature.VerifiedTCGPages)
 	}
 	for _, d := range v.disks {
 		grant := vdisk.Grant{Disk: vdisk.ID(d.Id), Number: holder.GrantNumber, Host: holder.Host, BootID: holder.BootId, Attempt: holder.AttemptId}
 		grant.Scope = vdisk.GrantScope{VM: v.Spec.Id, Source: source}
 		diskAssignment := &nodepb.DiskAssignment{Grant: vdisk.SignToken(c.config.Signer, grant)}
 		if holder.AttemptId == v.Start.GetTarget().GetAttemptId() {
-			diskAssignment.PreviousStoreState = c.storage.BuildStoreState(d.Disk)
+			diskAssignment.PreviousStoreState = d.StoreState
 		}
 		diskAssignment.Segments = c.storage.SignConfigurations(d.Disk, 0)
 		assignment.Disks = append(assignment.Disks, diskAssignment)
@@ -242,14 +240,22 @@ func (c *Core) buildAssignment(v *vm, holder *record.Holder, source string) *nod
 
 // requireSegmentUpdates gives h every configuration that has changed since its disk was created.
 func (c *Core) requireSegmentUpdates(v *vm, h *host) {
+	var changeCount uint64
 	for _, d := range v.disks {
-		updateID := d.GetUpdateID()
-		if updateID == 0 || slices.Contains(h.reports[v.Spec.Id].GetSegmentUpdateIds(), updateID) {
-			continue
+		changeCount += d.GetChangeCount()
+	}
+	if changeCount == 0 {
+		return
+	}
+	k := c.requireCall(v, callKey{host: h, kind: callUpdateSegments, number: changeCount})
+	if k.isSent() {
+		return
+	}
+	k.session = h.session
+	for _, d := range v.disks {
+		update := &nodepb.UpdateSegments{VmId: v.Spec.Id, DiskId: d.Id, Segments: c.storage.SignConfigurations(d.Disk, 2)}
+		if len(update.Segments) > 0 {
+			c.sendToHost(h, &nodepb.HostCommand{Body: &nodepb.HostCommand_UpdateSegments{UpdateSegments: update}})
 		}
-		c.sendOnce(c.requireCall(v, callKey{host: h, kind: callUpdateSegments, number: updateID}), func() *nodepb.HostCommand {
-			update := &nodepb.UpdateSegments{VmId: v.Spec.Id, DiskId: d.Id, Segments: c.storage.SignConfigurations(d.Disk, 2), UpdateId: updateID}
-			return &nodepb.HostCommand{Body: &nodepb.HostCommand_UpdateSegments{UpdateSegments: update}}
-		})
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/rpc/nodepb"
 )
 
 func describeReturnOrConfirmation(name string) string {
@@ -60,11 +59,11 @@ func (v *vm) getCondition() (state apiv1.VmState, reason string) {
 		return v.state, ""
 	}
 	switch report := v.reporters[index].reports[v.Spec.Id]; {
-	case report.GetGuestState() == nodepb.GuestState_GUEST_STATE_CRASHED:
+	case report.GetGuestState() == apiv1.GuestState_GUEST_STATE_CRASHED:
 		return apiv1.VmState_VM_STATE_CRASHED, truncateReason(cmp.Or(report.GuestStateDetail, "the guest has crashed"))
 	case report.GetDiskStallReason() != "":
 		return apiv1.VmState_VM_STATE_STALLED, truncateReason(report.DiskStallReason)
-	case report.GetGuestState() == nodepb.GuestState_GUEST_STATE_SUSPENDED:
+	case report.GetGuestState() == apiv1.GuestState_GUEST_STATE_SUSPENDED:
 		return apiv1.VmState_VM_STATE_SUSPENDED, truncateReason(cmp.Or(report.GuestStateDetail, "the guest has suspended itself"))
 	}
 	return v.state, ""

@@ -29,11 +29,11 @@ func TestGuestConditionIsShown(t *testing.T) {
 		state  apiv1.VmState
 		reason string
 	}{
-		{&nodepb.CopyReport{State: running, GuestState: nodepb.GuestState_GUEST_STATE_SUSPENDED}, apiv1.VmState_VM_STATE_SUSPENDED, "suspended"},
-		{&nodepb.CopyReport{State: running, GuestState: nodepb.GuestState_GUEST_STATE_CRASHED, GuestStateDetail: "panic"}, apiv1.VmState_VM_STATE_CRASHED, "panic"},
+		{&nodepb.CopyReport{State: running, GuestState: apiv1.GuestState_GUEST_STATE_SUSPENDED}, apiv1.VmState_VM_STATE_SUSPENDED, "suspended"},
+		{&nodepb.CopyReport{State: running, GuestState: apiv1.GuestState_GUEST_STATE_CRASHED, GuestStateDetail: "panic"}, apiv1.VmState_VM_STATE_CRASHED, "panic"},
 		{&nodepb.CopyReport{State: running, DiskStallReason: "no quorum"}, apiv1.VmState_VM_STATE_STALLED, "no quorum"},
-		{&nodepb.CopyReport{HasEndedHere: true, GuestState: nodepb.GuestState_GUEST_STATE_POWERED_OFF}, apiv1.VmState_VM_STATE_STOPPED, "powered itself off"},
-		{&nodepb.CopyReport{HasEndedHere: true, GuestState: nodepb.GuestState_GUEST_STATE_CRASHED, GuestStateDetail: "KVM error"}, stateLost, "KVM error"},
+		{&nodepb.CopyReport{HasEndedHere: true, GuestState: apiv1.GuestState_GUEST_STATE_POWERED_OFF}, apiv1.VmState_VM_STATE_STOPPED, "powered itself off"},
+		{&nodepb.CopyReport{HasEndedHere: true, GuestState: apiv1.GuestState_GUEST_STATE_CRASHED, GuestStateDetail: "KVM error"}, stateLost, "KVM error"},
 	} {
 		leader := loadLeader(t, verifyInsecurely, []record.Record{&record.Host{Name: "source", BootId: 1}, newActiveVMRecord()})
 		test.report.VmId, test.report.GrantNumber, test.report.AttemptId = staleVMID, 4, 40

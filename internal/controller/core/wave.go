@@ -50,9 +50,8 @@ type wave struct {
 	// retryingCount is the number of VMs in a backoff that the barrier waits for.
 	retryingCount   int
 	barrierDeadline time.Time
-	// attemptOptions is Options with the barrier flag and one slot's share of the bandwidth.
+	// attemptOptions is Options with the barrier flag.
 	attemptOptions *apiv1.HandoffOptions
-	loans          bandwidthLoans
 	// patch is nil for a plain drain, whose hosts all drain at once and leave when they are safe.
 	patch *patchState
 }
@@ -66,7 +65,6 @@ func (c *Core) addWave(stored *record.Wave) *wave {
 	w.sources = newOrderedSet(w.isSourceEarlier)
 	proto.Merge(w.attemptOptions, w.Options)
 	w.attemptOptions.WaitForBarrier = w.Synchronized
-	w.attemptOptions.BandwidthBytesPerSecond = w.getAttemptBandwidth(int(w.Concurrency))
 	if stored.Policy != nil {
 		w.patch = &patchState{WavePolicy: stored.Policy, queue: admission.NewQueue(c.fleet, getAdmissionLimits(stored.Policy)), stageCounts: map[uint32]int{}}
 	}
@@ -192,7 +190,6 @@ func (c *Core) reconcileWave(w *wave) {
 		c.reconcilePatch(w)
 	}
 	c.startReadyAttempts(w)
-	c.lendBandwidth(w)
 	if c.isBarrierComplete(w) {
 		c.releaseBarrier(w)
 	}

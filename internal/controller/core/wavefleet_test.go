@@ -81,7 +81,7 @@ func TestWaveFinishesIfItsPlanPasses(t *testing.T) {
 					request.Names = append(request.Names, h.Name)
 				}
 			}
-			if mustCall(c, (*core.Core).PlanWave, &apiv1.PlanWaveRequest{Wave: request}).BlockerCount > 0 {
+			if read(c, (*core.Core).PlanWave, &apiv1.PlanWaveRequest{Wave: request}).BlockerCount > 0 {
 				return
 			}
 			passedCount++

@@ -183,7 +183,7 @@ func (c *Core) checkPatchedHosts(w *wave) {
 	for _, member := range w.patch.phases[hostDone].Values() {
 		switch h := member.host; {
 		case h.isConnected() || h.IsCordoned && len(h.vms) == 0:
-		case c.isWarm && !c.storage.MayHaveDeferredHellos() && c.now.Sub(c.getUnreachableTime(h))+unreachableDelay >= limit:
+		case c.isWarm && c.now.Sub(c.getUnreachableTime(h))+unreachableDelay >= limit:
 			reason := fmt.Sprintf("%s has been disconnected for %s since its patch", h.Name, limit)
 			if len(h.vms) == 0 {
 				c.cordonSuspect(w, h, reason)

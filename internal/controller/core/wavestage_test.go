@@ -119,7 +119,7 @@ func TestStagesGrowWithTheProofsOfTheirRollout(t *testing.T) {
 	c := newFilledCluster(t, 70)
 	policy, names := newHookPolicy(100), c.listHostNames(70)
 	policy.Rollout = "january"
-	require.Equal(t, []uint32{1, 4, 20, 5}, mustCall(c, (*core.Core).PlanWave, &apiv1.PlanWaveRequest{Wave: &apiv1.StartWaveRequest{Names: names[:30], Policy: policy}}).StageHostCounts)
+	require.Equal(t, []uint32{1, 4, 20, 5}, read(c, (*core.Core).PlanWave, &apiv1.PlanWaveRequest{Wave: &apiv1.StartWaveRequest{Names: names[:30], Policy: policy}}).StageHostCounts)
 	c.startWave(policy, names[:30]...)
 	require.Equal(t, waveFinished, c.rebootClaimedHosts(time.Second, func(name string) {
 		if name == "host-10" {

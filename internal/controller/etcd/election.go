@@ -104,7 +104,7 @@ func (e *Election) followLeader(state *cache) {
 	}
 }
 
-// cache is a follower's copy of the resident records.
+// cache is a follower's copy of everything under keyPrefix, except the contents of archives.
 type cache struct {
 	records        btree.Map[string, record.Record]
 	leadership     *record.Leadership
@@ -141,7 +141,7 @@ func (c *cache) apply(key string, value []byte, revision int64) (err error) {
 	default:
 		var decoded record.Record
 		decoded, err = record.Decode(shortKey, value)
-		if err == nil && record.IsResident(decoded) {
+		if _, isArchiveContent := decoded.(*record.ArchiveContent); err == nil && !isArchiveContent {
 			c.records.Load(shortKey, decoded)
 		}
 	}
@@ -152,7 +152,7 @@ func (c *cache) apply(key string, value []byte, revision int64) (err error) {
 }
 
 // WaitForTerm follows the leader until this controller becomes it. It returns the new term and
-// every resident record, in key order. It fails only if ctx ends or the state is unreadable.
+// every record except those of ReadArchive, in key order. It fails only if ctx ends or the state is unreadable.
 func (e *Election) WaitForTerm(ctx context.Context) (*Term, []record.Record, error) {
 	ctx = clientv3.WithRequireLeader(ctx)
 	for {

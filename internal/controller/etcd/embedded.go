@@ -58,8 +58,7 @@ type MemberConfig struct {
 	DataDirectory     string
 	PeerListen        string
 	// Cluster lists every member as NAME=HOST:PORT. Empty means only this one.
-	Cluster    []string
-	QuotaBytes uint64
+	Cluster []string
 }
 
 // Member is an embedded etcd member. It has no client port: its only client is in this process.
@@ -232,6 +231,6 @@ func newEtcdConfig(config MemberConfig, peerAddresses map[string]string) *embed.
 	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModePeriodic, "2m"
 	c.MaxWalFiles, c.SnapshotCount = walSegmentCount, entriesPerSnapshot
 	c.SnapshotCatchUpEntries = chooseCatchUpEntryCount(c.Dir)
-	c.QuotaBackendBytes = int64(config.QuotaBytes)
+	c.QuotaBackendBytes = 8 << 30
 	return c
 }

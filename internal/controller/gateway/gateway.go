@@ -33,12 +33,12 @@ const (
 	// A Hello goes to the leader only while the queue is this short, and otherwise follows a later
 	// heartbeat. So the reports of open attempts do not wait behind the whole fleet, and Hellos never
 	// fill the queue, which would leave heartbeats unanswered and cause more reconnects.
-	// No migration needs the stores' Hellos, so they come last.
+	// The stores' Hellos cost the most and no migration needs them, so they come last.
 	busyHostReplayBacklog = maxQueuedEnvelopes / 2
 	hostReplayBacklog     = 128
 	storeReplayBacklog    = 16
 	// A node's backlog doubles after this many deferrals, so that a saturated leader starves none.
-	deferralsPerDoubling = 2
+	deferralsPerDoubling = 8
 	// isolationTimeout is how long a gateway without a leader keeps its nodes.
 	isolationTimeout = 6 * time.Second
 	relinkDelay      = 50 * time.Millisecond
@@ -81,8 +81,6 @@ type commandReceiver interface {
 type leaderLink struct {
 	ctx   context.Context
 	queue chan *relay.Envelope
-	// hasDeferredHellos is set until reportHealth has told the leader.
-	hasDeferredHellos atomic.Bool
 }
 
 func (l *leaderLink) send(envelope *relay.Envelope) {
@@ -160,13 +158,12 @@ func (g *Gateway) runLink(ctx context.Context, leadership *record.Leadership, te
 	})
 }
 
-// reportHealth tells the leader whether its writes still reach this controller through etcd, and whether nodes wait for it.
+// reportHealth tells the leader whether its writes still reach this controller through etcd.
 func (g *Gateway) reportHealth(link *leaderLink) {
 	for wasLive := true; clock.Sleep(link.ctx, healthInterval) == nil; {
-		hasDeferredHellos := link.hasDeferredHellos.Swap(false)
-		if _, isLive, _ := g.config.GetLeader(); isLive != wasLive || hasDeferredHellos {
+		if _, isLive, _ := g.config.GetLeader(); isLive != wasLive {
 			wasLive = isLive
-			link.send(&relay.Envelope{Body: &relay.Envelope_GatewayHealth{GatewayHealth: &relay.GatewayHealth{IsBehind: !isLive, HasDeferredHellos: hasDeferredHellos}}})
+			link.send(&relay.Envelope{Body: &relay.Envelope_GatewayHealth{GatewayHealth: &relay.GatewayHealth{IsBehind: !isLive}}})
 		}
 	}
 }

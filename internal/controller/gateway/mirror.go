@@ -11,7 +11,6 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/relay"
-	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -79,7 +78,7 @@ func (m *hostMirror) apply(message *nodepb.HostMessage) (*relay.Envelope, error)
 }
 
 func (m *hostMirror) applyCopy(report *nodepb.CopyReport) {
-	if report.State != nodepb.CopyState_COPY_STATE_UNSPECIFIED || report.HasEndedHere || report.HasExitingVmm || len(report.UnacknowledgedPeers) > 0 {
+	if report.State != nodepb.CopyState_COPY_STATE_UNSPECIFIED || report.HasEndedHere || len(report.UnacknowledgedPeers) > 0 {
 		m.copies[report.VmId] = report
 	} else {
 		delete(m.copies, report.VmId)
@@ -97,10 +96,10 @@ func (m *hostMirror) getReplayBacklog() int {
 	return hostReplayBacklog
 }
 
-func (m *hostMirror) buildHello() (*relay.Envelope, *nodepb.HostCommand) {
+func (m *hostMirror) buildHello() *relay.Envelope {
 	hello := proto.CloneOf(m.description)
 	hello.Copies, hello.Results = slices.Collect(maps.Values(m.copies)), slices.Collect(maps.Values(m.results))
-	return wrapHostMessage(&nodepb.HostMessage{Body: &nodepb.HostMessage_Hello{Hello: hello}}), nil
+	return wrapHostMessage(&nodepb.HostMessage{Body: &nodepb.HostMessage_Hello{Hello: hello}})
 }
 
 func (m *hostMirror) unwrap(envelope *relay.Envelope) *nodepb.HostCommand {
@@ -112,9 +111,9 @@ func (m *hostMirror) unwrap(envelope *relay.Envelope) *nodepb.HostCommand {
 }
 
 type storeMirror struct {
-	// description is the Hello without its segments and groups.
+	// description is the Hello without its segments.
 	description *nodepb.StoreHello
-	// segments is keyed by disk id and then by index. It is nil for a node that answers RequestHello.
+	// segments is keyed by disk id and then by index.
 	segments map[uint64]map[uint32]*nodepb.SegmentReport
 }
 
@@ -129,22 +128,16 @@ func (*storeMirror) classify(message *nodepb.StoreMessage) (isHello, isHeartbeat
 func (m *storeMirror) apply(message *nodepb.StoreMessage) (*relay.Envelope, error) {
 	reports := message.GetHeartbeat().GetSegments()
 	if hello := message.GetHello(); hello != nil {
-		groups := hello.Groups
-		reports, hello.Segments, hello.Groups = hello.Segments, nil, nil
+		reports, hello.Segments = hello.Segments, nil
 		m.description = proto.CloneOf(hello)
-		hello.Segments, hello.Groups = reports, groups
+		hello.Segments = reports
 		if hello.Position == nil {
 			return nil, status.Error(codes.InvalidArgument, "the Hello has no position")
 		}
 		if err := validateDescription(m.description, hello.Address); err != nil {
 			return nil, err
 		}
-		if m.segments = nil; !slices.Contains(hello.Features, feature.ReplicaGroups.Name) {
-			m.segments = map[uint64]map[uint32]*nodepb.SegmentReport{}
-		}
-	}
-	if m.segments == nil {
-		return wrapStoreMessage(message), nil
+		m.segments = map[uint64]map[uint32]*nodepb.SegmentReport{}
 	}
 	if position := message.GetHeartbeat().GetPosition(); position != nil && position.Incarnation == m.description.Position.Incarnation {
 		m.description.Position = position
@@ -160,15 +153,12 @@ func (m *storeMirror) apply(message *nodepb.StoreMessage) (*relay.Envelope, erro
 
 func (*storeMirror) getReplayBacklog() int { return storeReplayBacklog }
 
-func (m *storeMirror) buildHello() (*relay.Envelope, *nodepb.StoreCommand) {
-	if m.segments == nil {
-		return nil, &nodepb.StoreCommand{Body: &nodepb.StoreCommand_RequestHello{RequestHello: &nodepb.RequestHello{}}}
-	}
+func (m *storeMirror) buildHello() *relay.Envelope {
 	hello := proto.CloneOf(m.description)
 	for _, reports := range m.segments {
 		hello.Segments = slices.AppendSeq(hello.Segments, maps.Values(reports))
 	}
-	return wrapStoreMessage(&nodepb.StoreMessage{Body: &nodepb.StoreMessage_Hello{Hello: hello}}), nil
+	return wrapStoreMessage(&nodepb.StoreMessage{Body: &nodepb.StoreMessage_Hello{Hello: hello}})
 }
 
 func (m *storeMirror) unwrap(envelope *relay.Envelope) *nodepb.StoreCommand {

@@ -34,8 +34,8 @@ type mirror[Message, Command any] interface {
 	apply(message *Message) (*relay.Envelope, error)
 	// getReplayBacklog returns the length of the leader's queue above which its Hello is deferred.
 	getReplayBacklog() int
-	// buildHello returns a Hello with the current state, or else the command that asks the node for one.
-	buildHello() (*relay.Envelope, *Command)
+	// buildHello returns a Hello with the current state.
+	buildHello() *relay.Envelope
 	// unwrap records a command, and returns what the node needs of it, or nil.
 	unwrap(envelope *relay.Envelope) *Command
 }
@@ -49,8 +49,8 @@ type session[Message, Command any] struct {
 	cancel  context.CancelCauseFunc
 
 	// relayMutex orders what is sent to the leader. It is taken before mutex.
-	relayMutex                 sync.Mutex
-	hasHello, isHelloRequested bool
+	relayMutex sync.Mutex
+	hasHello   bool
 	// helloCount is the number of Hellos that have gone to a leader.
 	helloCount uint64
 	isClosed   bool
@@ -119,27 +119,19 @@ func (s *session[Message, Command]) relayMessage(message *Message) error {
 
 	s.mutex.Lock()
 	if isHeartbeat && s.shouldDeferHello(link) {
-		// The Hello that follows a later heartbeat covers this one's reports.
+		// The mirror keeps this heartbeat's reports until a later one replays the Hello.
 		link = nil
 	}
 	var hello *relay.Envelope
 	if link != nil && link != s.link && !isHello {
-		var request *Command
-		if hello, request = s.mirror.buildHello(); hello == nil {
-			link = nil
-		}
-		if request != nil && !s.isHelloRequested {
-			s.isHelloRequested = true
-			s.queueCommand(request)
-		}
+		hello = s.mirror.buildHello()
 	}
 	envelope, err := s.mirror.apply(message)
 	if isHello {
 		hello, envelope = envelope, nil
-		if !s.isHelloRequested && s.shouldDeferHello(link) {
+		if s.shouldDeferHello(link) {
 			link = nil
 		}
-		s.isHelloRequested = false
 	}
 	if err == nil {
 		s.link = link
@@ -172,7 +164,6 @@ func (s *session[Message, Command]) shouldDeferHello(link *leaderLink) bool {
 	backlog := s.mirror.getReplayBacklog() << min(s.deferralCount/deferralsPerDoubling, bits.Len(busyHostReplayBacklog))
 	if len(link.queue) > min(backlog, busyHostReplayBacklog) {
 		s.deferralCount++
-		link.hasDeferredHellos.Store(true)
 		return true
 	}
 	s.deferralCount = 0

@@ -1,14 +1,12 @@
 package gateway
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/relay"
-	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -75,40 +73,7 @@ func TestLastingBacklogStarvesNoHello(t *testing.T) {
 	s := connectHost(t, g)
 	for range 2 * deferralsPerDoubling {
 		require.Len(t, link.queue, backlog)
-		require.True(t, link.hasDeferredHellos.Swap(false))
 		require.NoError(t, s.relayMessage(heartbeat))
 	}
 	require.Len(t, link.queue, backlog+1)
-}
-
-func TestStoreWithManyGroupsIsAskedOnceForTheHelloOfANewLeader(t *testing.T) {
-	g, link := newLinkedGateway(t)
-	g.link.Store(nil)
-	s := &session[nodepb.StoreMessage, nodepb.StoreCommand]{gateway: g, mirror: &storeMirror{}, isSending: true}
-	hello := &nodepb.StoreMessage{Body: &nodepb.StoreMessage_Hello{Hello: &nodepb.StoreHello{
-		Address: "store:1", Position: &nodepb.StorePosition{}, Features: feature.ListNames(), Groups: slices.Repeat([]*nodepb.GroupSummary{{Key: 1}}, 10_000),
-	}}}
-	require.NoError(t, s.relayMessage(hello))
-	g.link.Store(link)
-	for range 3 {
-		require.NoError(t, s.relayMessage(&nodepb.StoreMessage{Body: &nodepb.StoreMessage_Heartbeat{Heartbeat: &nodepb.StoreHeartbeat{}}}))
-	}
-	require.Empty(t, link.queue)
-	require.Len(t, s.commands, 1+3)
-	require.NotNil(t, s.commands[0].GetRequestHello())
-	require.NoError(t, s.relayMessage(hello))
-	require.Len(t, (<-link.queue).GetStoreMessage().GetHello().GetGroups(), 10_000)
-}
-
-// A wave halts once a patched host has been silent for 30 heartbeats.
-func TestSaturatedLeaderGetsAnIdleHostsHelloWithinTenHeartbeats(t *testing.T) {
-	g, link := newLinkedGateway(t)
-	for range busyHostReplayBacklog {
-		link.send(&relay.Envelope{})
-	}
-	s := connectHost(t, g)
-	for range 10 {
-		require.NoError(t, s.relayMessage(heartbeat))
-	}
-	require.Len(t, link.queue, busyHostReplayBacklog+1)
 }

@@ -53,9 +53,6 @@ type Leader struct {
 	deferredActions             []deferredAction
 	watchers                    map[core.Topic]map[chan struct{}]struct{}
 	sessionTable
-	// auditedConsoles has each operator and VM whose console input has had an entry since consoleAuditTime.
-	auditedConsoles  map[[2]string]bool
-	consoleAuditTime time.Time
 
 	etcdCallCount, etcdWriteCount, hostMessageCount uint64
 }

@@ -4,7 +4,6 @@ package leader
 
 import (
 	"context"
-	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -15,12 +14,11 @@ import (
 	"drainless/internal/rpc/transport"
 )
 
-// Service is the operator API of one controller, across its terms. Its server must have the AuditCall interceptor.
+// Service is the operator API of one controller, across its terms.
 type Service struct {
 	apiv1.UnimplementedOperatorServiceServer
 	Name     string
 	Election *etcd.Election
-	Logger   *slog.Logger
 	// Current is nil while this controller is not the leader.
 	Current atomic.Pointer[Leader]
 }
@@ -53,7 +51,7 @@ func (s *Service) admitCall(ctx context.Context) (*Leader, error) {
 	if _, err := transport.RequireRole(ctx, pki.RoleOperator); err != nil {
 		return nil, err
 	}
-	l, _ := ctx.Value(callLeaderKey{}).(*Leader)
+	l := s.Current.Load()
 	if l == nil {
 		return nil, errNotLeader
 	}
@@ -184,7 +182,7 @@ func (s *Service) WaitForSafeHosts(ctx context.Context, request *apiv1.WaitForSa
 }
 
 func (s *Service) PlanWave(ctx context.Context, request *apiv1.PlanWaveRequest) (*apiv1.WavePlan, error) {
-	return serveQuery(ctx, s, request, callOptions{needsWarmup: true}, (*core.Core).PlanWave)
+	return serveCall(ctx, s, request, callOptions{needsWarmup: true}, (*core.Core).PlanWave)
 }
 
 func (s *Service) StartWave(ctx context.Context, request *apiv1.StartWaveRequest) (*apiv1.Wave, error) {

@@ -40,7 +40,7 @@ func (o *impactObserver) collectImpact(metrics chan<- prometheus.Metric) {
 func (o *impactObserver) observeSourceMetrics(measured *apiv1.AttemptMetrics) {
 	o.forwardedFrames.Add(float64(measured.GetForwardedFrameCount()))
 	o.droppedFrames.Add(float64(measured.GetDroppedFrameCount()))
-	o.throttled.Add(telemetry.ConvertBool(measured.IsThrottled()))
+	o.throttled.Add(telemetry.ConvertBool(measured.GetMaxThrottle() > 0))
 }
 
 // ObserveDiskImpact is the core.Config.OnDiskImpact of every term.

@@ -11,6 +11,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/rpc/feature"
+	"drainless/internal/rpc/vdisk"
 )
 
 // The leader key carries the lowest version that can read every record. A state of
@@ -88,24 +89,6 @@ func (r *Request) GetKey() string { return formatKey("request", r.Id) }
 // GetKey implements Record.
 func (r *Tombstone) GetKey() string { return formatKey("tombstone", r.Id) }
 
-// GetKey implements Record.
-func (r *Audit) GetKey() string { return formatKey("audit", r.GetEntry().GetSequence()) }
-
-// NewAuditKey returns a record that has only the key of the entry with sequence.
-func NewAuditKey(sequence uint64) Record { return &Audit{Entry: &apiv1.AuditEntry{Sequence: sequence}} }
-
-// GetKey implements Record.
-func (r *AuditHead) GetKey() string { return "audithead/" }
-
-// IsResident is false for a record that controllers read from etcd on demand.
-func IsResident(value Record) bool {
-	switch value.(type) {
-	case *ArchiveContent, *Audit:
-		return false
-	}
-	return true
-}
-
 const featurePrefix = "feature/"
 
 // GetKey implements Record.
@@ -117,16 +100,12 @@ var constructors = map[string]func() Record{
 	"archive":        func() Record { return &Archive{} },
 	"archivecontent": func() Record { return &ArchiveContent{} },
 	"attempt":        func() Record { return &Attempt{} },
-	"audit":          func() Record { return &Audit{} },
-	"audithead":      func() Record { return &AuditHead{} },
 	"controller":     func() Record { return &Controller{} },
 	"disk":           func() Record { return &Disk{} },
 	"feature":        func() Record { return &Feature{} },
-	"group":          func() Record { return &Group{} },
 	"host":           func() Record { return &Host{} },
 	"request":        func() Record { return &Request{} },
 	"store":          func() Record { return &Store{} },
-	"storeprogress":  func() Record { return &StoreProgress{} },
 	"tombstone":      func() Record { return &Tombstone{} },
 	"vm":             func() Record { return &Vm{} },
 	"wave":           func() Record { return &Wave{} },
@@ -190,9 +169,11 @@ func validate(key string, value Record) error {
 			return fmt.Errorf("the host has the unknown phase %d", phase)
 		}
 	case *Disk:
-		return value.validate()
-	case *Group:
-		return value.validate()
+		for index, segment := range value.Segments {
+			if len(segment.Members) != vdisk.ReplicaCount {
+				return fmt.Errorf("segment %d has %d members, expected %d", index, len(segment.Members), vdisk.ReplicaCount)
+			}
+		}
 	}
 	return nil
 }

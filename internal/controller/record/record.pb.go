@@ -10,7 +10,6 @@
 package record
 
 import (
-	v1 "drainless/api/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -358,100 +357,11 @@ func (x *Feature) GetName() string {
 	return ""
 }
 
-// Audit is read from etcd on demand, so no controller keeps it in memory.
-type Audit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entry         *v1.AuditEntry         `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Audit) Reset() {
-	*x = Audit{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Audit) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Audit) ProtoMessage() {}
-
-func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Audit.ProtoReflect.Descriptor instead.
-func (*Audit) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *Audit) GetEntry() *v1.AuditEntry {
-	if x != nil {
-		return x.Entry
-	}
-	return nil
-}
-
-type AuditHead struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LastSequence  uint64                 `protobuf:"varint,1,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AuditHead) Reset() {
-	*x = AuditHead{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AuditHead) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AuditHead) ProtoMessage() {}
-
-func (x *AuditHead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AuditHead.ProtoReflect.Descriptor instead.
-func (*AuditHead) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *AuditHead) GetLastSequence() uint64 {
-	if x != nil {
-		return x.LastSequence
-	}
-	return 0
-}
-
 var File_internal_controller_record_record_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\n" +
-	"'internal/controller/record/record.proto\x12\x13drainless.record.v1\x1a\x12api/v1/audit.proto\"\xb2\x01\n" +
+	"'internal/controller/record/record.proto\x12\x13drainless.record.v1\"\xb2\x01\n" +
 	"\n" +
 	"Leadership\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
@@ -479,11 +389,7 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"process_id\x18\x0e \x01(\x06R\tprocessId\x12\x1a\n" +
 	"\bfeatures\x18\x0f \x03(\tR\bfeatures\"\x1d\n" +
 	"\aFeature\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"7\n" +
-	"\x05Audit\x12.\n" +
-	"\x05entry\x18\x01 \x01(\v2\x18.drainless.v1.AuditEntryR\x05entry\"0\n" +
-	"\tAuditHead\x12#\n" +
-	"\rlast_sequence\x18\x01 \x01(\x04R\flastSequenceB&Z$drainless/internal/controller/recordb\x06proto3"
+	"\x04name\x18\x01 \x01(\tR\x04nameB&Z$drainless/internal/controller/recordb\x06proto3"
 
 var (
 	file_internal_controller_record_record_proto_rawDescOnce sync.Once
@@ -497,24 +403,20 @@ func file_internal_controller_record_record_proto_rawDescGZIP() []byte {
 	return file_internal_controller_record_record_proto_rawDescData
 }
 
-var file_internal_controller_record_record_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_controller_record_record_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_controller_record_record_proto_goTypes = []any{
-	(*Leadership)(nil),    // 0: drainless.record.v1.Leadership
-	(*Request)(nil),       // 1: drainless.record.v1.Request
-	(*Tombstone)(nil),     // 2: drainless.record.v1.Tombstone
-	(*Controller)(nil),    // 3: drainless.record.v1.Controller
-	(*Feature)(nil),       // 4: drainless.record.v1.Feature
-	(*Audit)(nil),         // 5: drainless.record.v1.Audit
-	(*AuditHead)(nil),     // 6: drainless.record.v1.AuditHead
-	(*v1.AuditEntry)(nil), // 7: drainless.v1.AuditEntry
+	(*Leadership)(nil), // 0: drainless.record.v1.Leadership
+	(*Request)(nil),    // 1: drainless.record.v1.Request
+	(*Tombstone)(nil),  // 2: drainless.record.v1.Tombstone
+	(*Controller)(nil), // 3: drainless.record.v1.Controller
+	(*Feature)(nil),    // 4: drainless.record.v1.Feature
 }
 var file_internal_controller_record_record_proto_depIdxs = []int32{
-	7, // 0: drainless.record.v1.Audit.entry:type_name -> drainless.v1.AuditEntry
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	0, // [0:0] is the sub-list for method output_type
+	0, // [0:0] is the sub-list for method input_type
+	0, // [0:0] is the sub-list for extension type_name
+	0, // [0:0] is the sub-list for extension extendee
+	0, // [0:0] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_record_record_proto_init() }
@@ -528,7 +430,7 @@ func file_internal_controller_record_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_record_record_proto_rawDesc), len(file_internal_controller_record_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,24 +32,16 @@ type Disk struct {
 	SegmentBytes uint64                 `protobuf:"varint,4,opt,name=segment_bytes,json=segmentBytes,proto3" json:"segment_bytes,omitempty"`
 	CreateUnixNs int64                  `protobuf:"varint,5,opt,name=create_unix_ns,json=createUnixNs,proto3" json:"create_unix_ns,omitempty"`
 	// The highest grant under the VMs that have detached it.
-	LastGrantNumber uint32 `protobuf:"varint,6,opt,name=last_grant_number,json=lastGrantNumber,proto3" json:"last_grant_number,omitempty"`
-	// The configurations of the segments that have no group, in order.
-	Segments []*Segment `protobuf:"bytes,7,rep,name=segments,proto3" json:"segments,omitempty"`
-	// The merged final states of the store clients that have reported one, until the
-	// positions in the Store records cover them.
+	LastGrantNumber uint32     `protobuf:"varint,6,opt,name=last_grant_number,json=lastGrantNumber,proto3" json:"last_grant_number,omitempty"`
+	Segments        []*Segment `protobuf:"bytes,7,rep,name=segments,proto3" json:"segments,omitempty"`
+	// The merged final states of the store clients that have reported one.
 	StoreState []byte `protobuf:"bytes,8,opt,name=store_state,json=storeState,proto3" json:"store_state,omitempty"`
 	// An import has begun and has not completed.
 	IsIncomplete bool `protobuf:"varint,9,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	// The grant of an import or export that is neither released nor superseded, or zero.
 	OperatorGrantNumber uint32 `protobuf:"varint,10,opt,name=operator_grant_number,json=operatorGrantNumber,proto3" json:"operator_grant_number,omitempty"`
 	// The record is from a backup, and may lack a grant that is in use.
-	IsRestored bool `protobuf:"varint,11,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
-	// As in vdisk.Layout. A disk without stripes has no group_ids.
-	StripeBytes uint64 `protobuf:"varint,12,opt,name=stripe_bytes,json=stripeBytes,proto3" json:"stripe_bytes,omitempty"`
-	// The Group of each segment, or zero.
-	GroupIds []uint32 `protobuf:"varint,13,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
-	// For each of group_ids: the version, and the joined_version of each member. Empty while all are 1.
-	Versions      []uint32 `protobuf:"varint,14,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	IsRestored    bool `protobuf:"varint,11,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -161,80 +153,6 @@ func (x *Disk) GetIsRestored() bool {
 	return false
 }
 
-func (x *Disk) GetStripeBytes() uint64 {
-	if x != nil {
-		return x.StripeBytes
-	}
-	return 0
-}
-
-func (x *Disk) GetGroupIds() []uint32 {
-	if x != nil {
-		return x.GroupIds
-	}
-	return nil
-}
-
-func (x *Disk) GetVersions() []uint32 {
-	if x != nil {
-		return x.Versions
-	}
-	return nil
-}
-
-// Group has the members that many segments share. It exists while a disk names it, and never changes.
-type Group struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Members       []*Member              `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Group) Reset() {
-	*x = Group{}
-	mi := &file_internal_controller_record_storage_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Group) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Group) ProtoMessage() {}
-
-func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_storage_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Group.ProtoReflect.Descriptor instead.
-func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_storage_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Group) GetId() uint32 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *Group) GetMembers() []*Member {
-	if x != nil {
-		return x.Members
-	}
-	return nil
-}
-
 type Segment struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -258,7 +176,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_internal_controller_record_storage_proto_msgTypes[2]
+	mi := &file_internal_controller_record_storage_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +188,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_storage_proto_msgTypes[2]
+	mi := &file_internal_controller_record_storage_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +201,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_storage_proto_rawDescGZIP(), []int{2}
+	return file_internal_controller_record_storage_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Segment) GetVersion() uint32 {
@@ -368,7 +286,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_controller_record_storage_proto_msgTypes[3]
+	mi := &file_internal_controller_record_storage_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +298,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_storage_proto_msgTypes[3]
+	mi := &file_internal_controller_record_storage_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +311,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_storage_proto_rawDescGZIP(), []int{3}
+	return file_internal_controller_record_storage_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Member) GetStore() string {
@@ -448,14 +366,13 @@ type Store struct {
 	IsConfirmedDown bool `protobuf:"varint,14,opt,name=is_confirmed_down,json=isConfirmedDown,proto3" json:"is_confirmed_down,omitempty"`
 	// From its last Hello.
 	Features      []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
-	CellId        uint32   `protobuf:"varint,16,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_internal_controller_record_storage_proto_msgTypes[4]
+	mi := &file_internal_controller_record_storage_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +384,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_storage_proto_msgTypes[4]
+	mi := &file_internal_controller_record_storage_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +397,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_storage_proto_rawDescGZIP(), []int{4}
+	return file_internal_controller_record_storage_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Store) GetName() string {
@@ -588,66 +505,6 @@ func (x *Store) GetFeatures() []string {
 	return nil
 }
 
-func (x *Store) GetCellId() uint32 {
-	if x != nil {
-		return x.CellId
-	}
-	return 0
-}
-
-// StoreProgress supersedes Store.position if it is later in the same boot. It is saved every few seconds, so it is small.
-type StoreProgress struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Position      *nodepb.StorePosition  `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StoreProgress) Reset() {
-	*x = StoreProgress{}
-	mi := &file_internal_controller_record_storage_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StoreProgress) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StoreProgress) ProtoMessage() {}
-
-func (x *StoreProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_storage_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StoreProgress.ProtoReflect.Descriptor instead.
-func (*StoreProgress) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_storage_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *StoreProgress) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *StoreProgress) GetPosition() *nodepb.StorePosition {
-	if x != nil {
-		return x.Position
-	}
-	return nil
-}
-
 type FormerIncarnation struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Position          *nodepb.StorePosition  `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -658,7 +515,7 @@ type FormerIncarnation struct {
 
 func (x *FormerIncarnation) Reset() {
 	*x = FormerIncarnation{}
-	mi := &file_internal_controller_record_storage_proto_msgTypes[6]
+	mi := &file_internal_controller_record_storage_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +527,7 @@ func (x *FormerIncarnation) String() string {
 func (*FormerIncarnation) ProtoMessage() {}
 
 func (x *FormerIncarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_storage_proto_msgTypes[6]
+	mi := &file_internal_controller_record_storage_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +540,7 @@ func (x *FormerIncarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerIncarnation.ProtoReflect.Descriptor instead.
 func (*FormerIncarnation) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_storage_proto_rawDescGZIP(), []int{6}
+	return file_internal_controller_record_storage_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FormerIncarnation) GetPosition() *nodepb.StorePosition {
@@ -704,7 +561,7 @@ var File_internal_controller_record_storage_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\n" +
-	"(internal/controller/record/storage.proto\x12\x13drainless.record.v1\x1a internal/rpc/nodepb/origin.proto\x1a\x1finternal/rpc/nodepb/store.proto\"\xf1\x03\n" +
+	"(internal/controller/record/storage.proto\x12\x13drainless.record.v1\x1a internal/rpc/nodepb/origin.proto\x1a\x1finternal/rpc/nodepb/store.proto\"\x95\x03\n" +
 	"\x04Disk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -720,13 +577,7 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\x15operator_grant_number\x18\n" +
 	" \x01(\rR\x13operatorGrantNumber\x12\x1f\n" +
 	"\vis_restored\x18\v \x01(\bR\n" +
-	"isRestored\x12!\n" +
-	"\fstripe_bytes\x18\f \x01(\x04R\vstripeBytes\x12\x1b\n" +
-	"\tgroup_ids\x18\r \x03(\rR\bgroupIds\x12\x1a\n" +
-	"\bversions\x18\x0e \x03(\rR\bversions\"N\n" +
-	"\x05Group\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
-	"\amembers\x18\x02 \x03(\v2\x1b.drainless.record.v1.MemberR\amembers\"\xbc\x03\n" +
+	"isRestored\"\xbc\x03\n" +
 	"\aSegment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x125\n" +
 	"\amembers\x18\x02 \x03(\v2\x1b.drainless.record.v1.MemberR\amembers\x12'\n" +
@@ -744,7 +595,7 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12%\n" +
-	"\x0ejoined_version\x18\x04 \x01(\rR\rjoinedVersion\"\xc3\x05\n" +
+	"\x0ejoined_version\x18\x04 \x01(\rR\rjoinedVersion\"\xaa\x05\n" +
 	"\x05Store\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -764,11 +615,7 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\x17maintenance_end_unix_ns\x18\f \x01(\x03R\x14maintenanceEndUnixNs\x12,\n" +
 	"\x06origin\x18\r \x01(\v2\x14.drainless.v1.OriginR\x06origin\x12*\n" +
 	"\x11is_confirmed_down\x18\x0e \x01(\bR\x0fisConfirmedDown\x12\x1a\n" +
-	"\bfeatures\x18\x0f \x03(\tR\bfeatures\x12\x17\n" +
-	"\acell_id\x18\x10 \x01(\rR\x06cellId\"\\\n" +
-	"\rStoreProgress\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x127\n" +
-	"\bposition\x18\x02 \x01(\v2\x1b.drainless.v1.StorePositionR\bposition\"\x98\x01\n" +
+	"\bfeatures\x18\x0f \x03(\tR\bfeatures\"\x98\x01\n" +
 	"\x11FormerIncarnation\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.drainless.v1.StorePositionR\bposition\x12J\n" +
 	"\x12recovered_position\x18\x02 \x01(\v2\x1b.drainless.v1.StorePositionR\x11recoveredPositionB&Z$drainless/internal/controller/recordb\x06proto3"
@@ -785,36 +632,32 @@ func file_internal_controller_record_storage_proto_rawDescGZIP() []byte {
 	return file_internal_controller_record_storage_proto_rawDescData
 }
 
-var file_internal_controller_record_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_controller_record_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_controller_record_storage_proto_goTypes = []any{
 	(*Disk)(nil),                 // 0: drainless.record.v1.Disk
-	(*Group)(nil),                // 1: drainless.record.v1.Group
-	(*Segment)(nil),              // 2: drainless.record.v1.Segment
-	(*Member)(nil),               // 3: drainless.record.v1.Member
-	(*Store)(nil),                // 4: drainless.record.v1.Store
-	(*StoreProgress)(nil),        // 5: drainless.record.v1.StoreProgress
-	(*FormerIncarnation)(nil),    // 6: drainless.record.v1.FormerIncarnation
-	(*nodepb.StorePosition)(nil), // 7: drainless.v1.StorePosition
-	(*nodepb.Origin)(nil),        // 8: drainless.v1.Origin
+	(*Segment)(nil),              // 1: drainless.record.v1.Segment
+	(*Member)(nil),               // 2: drainless.record.v1.Member
+	(*Store)(nil),                // 3: drainless.record.v1.Store
+	(*FormerIncarnation)(nil),    // 4: drainless.record.v1.FormerIncarnation
+	(*nodepb.StorePosition)(nil), // 5: drainless.v1.StorePosition
+	(*nodepb.Origin)(nil),        // 6: drainless.v1.Origin
 }
 var file_internal_controller_record_storage_proto_depIdxs = []int32{
-	2,  // 0: drainless.record.v1.Disk.segments:type_name -> drainless.record.v1.Segment
-	3,  // 1: drainless.record.v1.Group.members:type_name -> drainless.record.v1.Member
-	3,  // 2: drainless.record.v1.Segment.members:type_name -> drainless.record.v1.Member
-	3,  // 3: drainless.record.v1.Segment.retired:type_name -> drainless.record.v1.Member
-	3,  // 4: drainless.record.v1.Segment.learner:type_name -> drainless.record.v1.Member
-	7,  // 5: drainless.record.v1.Store.position:type_name -> drainless.v1.StorePosition
-	7,  // 6: drainless.record.v1.Store.recovered_position:type_name -> drainless.v1.StorePosition
-	6,  // 7: drainless.record.v1.Store.former_incarnations:type_name -> drainless.record.v1.FormerIncarnation
-	8,  // 8: drainless.record.v1.Store.origin:type_name -> drainless.v1.Origin
-	7,  // 9: drainless.record.v1.StoreProgress.position:type_name -> drainless.v1.StorePosition
-	7,  // 10: drainless.record.v1.FormerIncarnation.position:type_name -> drainless.v1.StorePosition
-	7,  // 11: drainless.record.v1.FormerIncarnation.recovered_position:type_name -> drainless.v1.StorePosition
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	1,  // 0: drainless.record.v1.Disk.segments:type_name -> drainless.record.v1.Segment
+	2,  // 1: drainless.record.v1.Segment.members:type_name -> drainless.record.v1.Member
+	2,  // 2: drainless.record.v1.Segment.retired:type_name -> drainless.record.v1.Member
+	2,  // 3: drainless.record.v1.Segment.learner:type_name -> drainless.record.v1.Member
+	5,  // 4: drainless.record.v1.Store.position:type_name -> drainless.v1.StorePosition
+	5,  // 5: drainless.record.v1.Store.recovered_position:type_name -> drainless.v1.StorePosition
+	4,  // 6: drainless.record.v1.Store.former_incarnations:type_name -> drainless.record.v1.FormerIncarnation
+	6,  // 7: drainless.record.v1.Store.origin:type_name -> drainless.v1.Origin
+	5,  // 8: drainless.record.v1.FormerIncarnation.position:type_name -> drainless.v1.StorePosition
+	5,  // 9: drainless.record.v1.FormerIncarnation.recovered_position:type_name -> drainless.v1.StorePosition
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_record_storage_proto_init() }
@@ -828,7 +671,7 @@ func file_internal_controller_record_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_record_storage_proto_rawDesc), len(file_internal_controller_record_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

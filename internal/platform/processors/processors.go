@@ -133,16 +133,6 @@ func Reserve() (release func()) {
 	}
 }
 
-// GetMaxCount returns the number of processors during a reservation.
-func GetMaxCount() int {
-	governor.mutex.Lock()
-	defer governor.mutex.Unlock()
-	if governor.policy != nil {
-		return governor.policy.maxCount
-	}
-	return runtime.GOMAXPROCS(0)
-}
-
 // Yield keeps the process responsive during a long transfer, which calls it after
 // each chunk. The thread that polls the network runs the goroutine that it wakes, and
 // until that goroutine blocks or 10 to 20 ms pass, no other thread takes over the

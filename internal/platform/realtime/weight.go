@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"strconv"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -31,31 +30,8 @@ func RaiseWeight(niceValue int) error {
 	return nil
 }
 
-// ShortenTimeSlice lets the calling process preempt other threads when it wakes, with the same
-// CPU share. It needs no permission, and Linux ignores it before 6.12. See journal/storm.md.
-func ShortenTimeSlice() error { return setTimeSlice(500 * time.Microsecond) }
-
-// setTimeSlice selects the kernel's default for a duration of 0. New threads inherit it.
-func setTimeSlice(duration time.Duration) error {
-	process.mutex.Lock()
-	defer process.mutex.Unlock()
-	threads, err := listOwnThreads()
-	for _, threadID := range threads {
-		attributes, setErr := unix.SchedGetAttr(threadID, 0)
-		if setErr == nil {
-			attributes.Runtime = uint64(duration)
-			setErr = unix.SchedSetAttr(threadID, attributes, 0)
-		}
-		if !errors.Is(setErr, unix.ESRCH) {
-			err = cmp.Or(err, os.NewSyscallError("sched_setattr", setErr))
-		}
-	}
-	return err
-}
-
-// ResetWeight gives up an inherited negative nice value and time slice, which needs no permission.
+// ResetWeight gives up an inherited negative nice value, which needs no permission.
 func ResetWeight() {
-	_ = setTimeSlice(0)
 	if getNiceValue(0) < 0 {
 		_ = setNiceValue(0)
 	}

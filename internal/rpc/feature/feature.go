@@ -47,6 +47,3 @@ func ListNames() []string {
 
 // Records3 allows the kinds of record that version 2 of the controller's records lacks.
 var Records3 = Define("controller-records-3")
-
-// BandwidthLoans allows the host command LendBandwidth.
-var BandwidthLoans = Define("bandwidth-loans", pki.RoleHost)

@@ -7,6 +7,3 @@ var UEFI = Define("uefi", pki.RoleHost)
 
 // ConsoleInput is GUEST_ACTION_WRITE_CONSOLE.
 var ConsoleInput = Define("console-input", pki.RoleHost)
-
-// UnusedMemory allows stand-in guests with unused memory, which an earlier host would give another layout.
-var UnusedMemory = Define("standin-unused-memory", pki.RoleHost)

@@ -5,6 +5,3 @@ import "drainless/internal/rpc/pki"
 // JointConfigurations allows segment configurations with a learner or of a new
 // generation, and the commands that choose and recover them.
 var JointConfigurations = Define("joint-configurations", pki.RoleStore, pki.RoleHost)
-
-// ReplicaGroups allows striped disks, whose segments share replica groups, and the commands that list those.
-var ReplicaGroups = Define("replica-groups", pki.RoleStore, pki.RoleHost)

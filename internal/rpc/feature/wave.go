@@ -4,6 +4,3 @@ import "drainless/internal/rpc/pki"
 
 // HealthCheck is an agent's answer to CheckHealth.
 var HealthCheck = Define("health-check", pki.RoleHost)
-
-// Survey is an agent's answer to SurveyHost.
-var Survey = Define("host-survey", pki.RoleHost)

@@ -90,64 +90,6 @@ func (CopyState) EnumDescriptor() ([]byte, []int) {
 	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{0}
 }
 
-// GuestState is what a VMM knows about the guest's operating system. A pause for a
-// handoff does not change it.
-type GuestState int32
-
-const (
-	// None of the others.
-	GuestState_GUEST_STATE_UNSPECIFIED GuestState = 0
-	// Suspended to RAM. A migration wakes it.
-	GuestState_GUEST_STATE_SUSPENDED GuestState = 1
-	// It has reported a panic and has not been reset since, or its vCPUs have failed.
-	GuestState_GUEST_STATE_CRASHED GuestState = 2
-	// It has powered itself off.
-	GuestState_GUEST_STATE_POWERED_OFF GuestState = 3
-)
-
-// Enum value maps for GuestState.
-var (
-	GuestState_name = map[int32]string{
-		0: "GUEST_STATE_UNSPECIFIED",
-		1: "GUEST_STATE_SUSPENDED",
-		2: "GUEST_STATE_CRASHED",
-		3: "GUEST_STATE_POWERED_OFF",
-	}
-	GuestState_value = map[string]int32{
-		"GUEST_STATE_UNSPECIFIED": 0,
-		"GUEST_STATE_SUSPENDED":   1,
-		"GUEST_STATE_CRASHED":     2,
-		"GUEST_STATE_POWERED_OFF": 3,
-	}
-)
-
-func (x GuestState) Enum() *GuestState {
-	p := new(GuestState)
-	*p = x
-	return p
-}
-
-func (x GuestState) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (GuestState) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_rpc_nodepb_host_proto_enumTypes[1].Descriptor()
-}
-
-func (GuestState) Type() protoreflect.EnumType {
-	return &file_internal_rpc_nodepb_host_proto_enumTypes[1]
-}
-
-func (x GuestState) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use GuestState.Descriptor instead.
-func (GuestState) EnumDescriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{1}
-}
-
 type HostMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Body:
@@ -535,10 +477,8 @@ func (*HostHeartbeat) Descriptor() ([]byte, []int) {
 // previous report, and is sent whenever it changes.
 type CopyReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The VMM of an earlier copy, which can never run again, has not exited yet.
-	HasExitingVmm bool      `protobuf:"varint,45,opt,name=has_exiting_vmm,json=hasExitingVmm,proto3" json:"has_exiting_vmm,omitempty"`
-	VmId          uint64    `protobuf:"fixed64,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
-	State         CopyState `protobuf:"varint,2,opt,name=state,proto3,enum=drainless.v1.CopyState" json:"state,omitempty"`
+	VmId  uint64                 `protobuf:"fixed64,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	State CopyState              `protobuf:"varint,2,opt,name=state,proto3,enum=drainless.v1.CopyState" json:"state,omitempty"`
 	// The grant of the copy or, without a copy, of the last one.
 	GrantNumber uint32 `protobuf:"varint,3,opt,name=grant_number,json=grantNumber,proto3" json:"grant_number,omitempty"`
 	// The attempt or cold start that created that copy.
@@ -565,18 +505,16 @@ type CopyReport struct {
 	// each disk, in the order of the spec.
 	StoreStates [][]byte `protobuf:"bytes,13,rep,name=store_states,json=storeStates,proto3" json:"store_states,omitempty"`
 	// Of a running copy or, with has_ended_here, of the last one when it ended.
-	GuestState       GuestState `protobuf:"varint,14,opt,name=guest_state,json=guestState,proto3,enum=drainless.v1.GuestState" json:"guest_state,omitempty"`
-	GuestStateDetail string     `protobuf:"bytes,15,opt,name=guest_state_detail,json=guestStateDetail,proto3" json:"guest_state_detail,omitempty"`
+	GuestState       v1.GuestState `protobuf:"varint,14,opt,name=guest_state,json=guestState,proto3,enum=drainless.v1.GuestState" json:"guest_state,omitempty"`
+	GuestStateDetail string        `protobuf:"bytes,15,opt,name=guest_state_detail,json=guestStateDetail,proto3" json:"guest_state_detail,omitempty"`
 	// Why a disk's requests or its fence have waited for seconds. Otherwise empty.
 	DiskStallReason string `protobuf:"bytes,16,opt,name=disk_stall_reason,json=diskStallReason,proto3" json:"disk_stall_reason,omitempty"`
 	// The flash memory with the UEFI variables, in the zlib format. Empty if the host has not read it yet.
 	UefiVariables []byte `protobuf:"bytes,30,opt,name=uefi_variables,json=uefiVariables,proto3" json:"uefi_variables,omitempty"`
 	// Of the latest attempt after which the guest ran here.
-	DiskImpact *v1.DiskImpact `protobuf:"bytes,31,opt,name=disk_impact,json=diskImpact,proto3" json:"disk_impact,omitempty"`
-	// By disk index, the last UpdateSegments.update_id that the copy has saved, or zero. A new leader need not repeat those.
-	SegmentUpdateIds []uint64 `protobuf:"fixed64,40,rep,packed,name=segment_update_ids,json=segmentUpdateIds,proto3" json:"segment_update_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	DiskImpact    *v1.DiskImpact `protobuf:"bytes,31,opt,name=disk_impact,json=diskImpact,proto3" json:"disk_impact,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopyReport) Reset() {
@@ -607,13 +545,6 @@ func (x *CopyReport) ProtoReflect() protoreflect.Message {
 // Deprecated: Use CopyReport.ProtoReflect.Descriptor instead.
 func (*CopyReport) Descriptor() ([]byte, []int) {
 	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *CopyReport) GetHasExitingVmm() bool {
-	if x != nil {
-		return x.HasExitingVmm
-	}
-	return false
 }
 
 func (x *CopyReport) GetVmId() uint64 {
@@ -714,11 +645,11 @@ func (x *CopyReport) GetStoreStates() [][]byte {
 	return nil
 }
 
-func (x *CopyReport) GetGuestState() GuestState {
+func (x *CopyReport) GetGuestState() v1.GuestState {
 	if x != nil {
 		return x.GuestState
 	}
-	return GuestState_GUEST_STATE_UNSPECIFIED
+	return v1.GuestState(0)
 }
 
 func (x *CopyReport) GetGuestStateDetail() string {
@@ -749,13 +680,6 @@ func (x *CopyReport) GetDiskImpact() *v1.DiskImpact {
 	return nil
 }
 
-func (x *CopyReport) GetSegmentUpdateIds() []uint64 {
-	if x != nil {
-		return x.SegmentUpdateIds
-	}
-	return nil
-}
-
 type HostCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Not zero if the controller expects a CommandReply.
@@ -774,8 +698,6 @@ type HostCommand struct {
 	//	*HostCommand_Describe
 	//	*HostCommand_CheckHealth
 	//	*HostCommand_CheckBoot
-	//	*HostCommand_Survey
-	//	*HostCommand_LendBandwidth
 	Body isHostCommand_Body `protobuf_oneof:"body"`
 	// The leader's term, or zero from a release that sends none. A host refuses a
 	// command for a VM once it has had one of a higher term for that VM.
@@ -936,24 +858,6 @@ func (x *HostCommand) GetCheckBoot() *CheckBoot {
 	return nil
 }
 
-func (x *HostCommand) GetSurvey() *SurveyHost {
-	if x != nil {
-		if x, ok := x.Body.(*HostCommand_Survey); ok {
-			return x.Survey
-		}
-	}
-	return nil
-}
-
-func (x *HostCommand) GetLendBandwidth() *LendBandwidth {
-	if x != nil {
-		if x, ok := x.Body.(*HostCommand_LendBandwidth); ok {
-			return x.LendBandwidth
-		}
-	}
-	return nil
-}
-
 func (x *HostCommand) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
@@ -1013,14 +917,6 @@ type HostCommand_CheckBoot struct {
 	CheckBoot *CheckBoot `protobuf:"bytes,13,opt,name=check_boot,json=checkBoot,proto3,oneof"`
 }
 
-type HostCommand_Survey struct {
-	Survey *SurveyHost `protobuf:"bytes,20,opt,name=survey,proto3,oneof"`
-}
-
-type HostCommand_LendBandwidth struct {
-	LendBandwidth *LendBandwidth `protobuf:"bytes,25,opt,name=lend_bandwidth,json=lendBandwidth,proto3,oneof"`
-}
-
 func (*HostCommand_Start) isHostCommand_Body() {}
 
 func (*HostCommand_Stop) isHostCommand_Body() {}
@@ -1044,10 +940,6 @@ func (*HostCommand_Describe) isHostCommand_Body() {}
 func (*HostCommand_CheckHealth) isHostCommand_Body() {}
 
 func (*HostCommand_CheckBoot) isHostCommand_Body() {}
-
-func (*HostCommand_Survey) isHostCommand_Body() {}
-
-func (*HostCommand_LendBandwidth) isHostCommand_Body() {}
 
 // CheckHealth asks whether the host can run VMs. The reply comes within 30 s.
 type CheckHealth struct {
@@ -1171,10 +1063,8 @@ type Assignment struct {
 	Disks []*DiskAssignment `protobuf:"bytes,5,rep,name=disks,proto3" json:"disks,omitempty"`
 	// In a cold start: the last CopyReport.uefi_variables.
 	UefiVariables []byte `protobuf:"bytes,30,opt,name=uefi_variables,json=uefiVariables,proto3" json:"uefi_variables,omitempty"`
-	// In a cold start: every host has the feature "verified-tcg-pages".
-	AreTcgPagesVerified bool `protobuf:"varint,31,opt,name=are_tcg_pages_verified,json=areTcgPagesVerified,proto3" json:"are_tcg_pages_verified,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -1247,13 +1137,6 @@ func (x *Assignment) GetUefiVariables() []byte {
 		return x.UefiVariables
 	}
 	return nil
-}
-
-func (x *Assignment) GetAreTcgPagesVerified() bool {
-	if x != nil {
-		return x.AreTcgPagesVerified
-	}
-	return false
 }
 
 type DiskAssignment struct {
@@ -1582,68 +1465,6 @@ func (x *StartAttempt) GetOptions() *v1.HandoffOptions {
 	return nil
 }
 
-// LendBandwidth replaces the bandwidth limit of an outgoing attempt for duration_ns.
-// It has no effect on an attempt that is unknown or has no limit.
-type LendBandwidth struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	AttemptId      uint64                 `protobuf:"fixed64,1,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
-	BytesPerSecond uint64                 `protobuf:"varint,2,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
-	DurationNs     int64                  `protobuf:"varint,3,opt,name=duration_ns,json=durationNs,proto3" json:"duration_ns,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *LendBandwidth) Reset() {
-	*x = LendBandwidth{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LendBandwidth) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LendBandwidth) ProtoMessage() {}
-
-func (x *LendBandwidth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LendBandwidth.ProtoReflect.Descriptor instead.
-func (*LendBandwidth) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *LendBandwidth) GetAttemptId() uint64 {
-	if x != nil {
-		return x.AttemptId
-	}
-	return 0
-}
-
-func (x *LendBandwidth) GetBytesPerSecond() uint64 {
-	if x != nil {
-		return x.BytesPerSecond
-	}
-	return 0
-}
-
-func (x *LendBandwidth) GetDurationNs() int64 {
-	if x != nil {
-		return x.DurationNs
-	}
-	return 0
-}
-
 // CancelAttempt has no effect once the source has released the VM.
 type CancelAttempt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1655,7 +1476,7 @@ type CancelAttempt struct {
 
 func (x *CancelAttempt) Reset() {
 	*x = CancelAttempt{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1488,7 @@ func (x *CancelAttempt) String() string {
 func (*CancelAttempt) ProtoMessage() {}
 
 func (x *CancelAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1501,7 @@ func (x *CancelAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelAttempt.ProtoReflect.Descriptor instead.
 func (*CancelAttempt) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{15}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CancelAttempt) GetVmId() uint64 {
@@ -1711,7 +1532,7 @@ type ReleaseBarrier struct {
 
 func (x *ReleaseBarrier) Reset() {
 	*x = ReleaseBarrier{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1544,7 @@ func (x *ReleaseBarrier) String() string {
 func (*ReleaseBarrier) ProtoMessage() {}
 
 func (x *ReleaseBarrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1557,7 @@ func (x *ReleaseBarrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseBarrier.ProtoReflect.Descriptor instead.
 func (*ReleaseBarrier) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{16}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReleaseBarrier) GetAttemptIds() []uint64 {
@@ -1770,7 +1591,7 @@ type AcknowledgeResult struct {
 
 func (x *AcknowledgeResult) Reset() {
 	*x = AcknowledgeResult{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1603,7 @@ func (x *AcknowledgeResult) String() string {
 func (*AcknowledgeResult) ProtoMessage() {}
 
 func (x *AcknowledgeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1616,7 @@ func (x *AcknowledgeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeResult.ProtoReflect.Descriptor instead.
 func (*AcknowledgeResult) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{17}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AcknowledgeResult) GetVmId() uint64 {
@@ -1814,19 +1635,17 @@ func (x *AcknowledgeResult) GetAttemptId() uint64 {
 
 // UpdateSegments passes newer signed configurations for a disk of a VM.
 type UpdateSegments struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	VmId     uint64                 `protobuf:"fixed64,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
-	DiskId   uint64                 `protobuf:"fixed64,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	Segments [][]byte               `protobuf:"bytes,3,rep,name=segments,proto3" json:"segments,omitempty"`
-	// Identifies the disk and the versions.
-	UpdateId      uint64 `protobuf:"fixed64,4,opt,name=update_id,json=updateId,proto3" json:"update_id,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VmId          uint64                 `protobuf:"fixed64,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	DiskId        uint64                 `protobuf:"fixed64,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	Segments      [][]byte               `protobuf:"bytes,3,rep,name=segments,proto3" json:"segments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateSegments) Reset() {
 	*x = UpdateSegments{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[18]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1657,7 @@ func (x *UpdateSegments) String() string {
 func (*UpdateSegments) ProtoMessage() {}
 
 func (x *UpdateSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[18]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1670,7 @@ func (x *UpdateSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSegments.ProtoReflect.Descriptor instead.
 func (*UpdateSegments) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{18}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UpdateSegments) GetVmId() uint64 {
@@ -1875,13 +1694,6 @@ func (x *UpdateSegments) GetSegments() [][]byte {
 	return nil
 }
 
-func (x *UpdateSegments) GetUpdateId() uint64 {
-	if x != nil {
-		return x.UpdateId
-	}
-	return 0
-}
-
 type ControlCopy struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	VmId   uint64                 `protobuf:"fixed64,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
@@ -1896,7 +1708,7 @@ type ControlCopy struct {
 
 func (x *ControlCopy) Reset() {
 	*x = ControlCopy{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[19]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +1720,7 @@ func (x *ControlCopy) String() string {
 func (*ControlCopy) ProtoMessage() {}
 
 func (x *ControlCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[19]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +1733,7 @@ func (x *ControlCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlCopy.ProtoReflect.Descriptor instead.
 func (*ControlCopy) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{19}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ControlCopy) GetVmId() uint64 {
@@ -1970,7 +1782,7 @@ type DescribeCopy struct {
 
 func (x *DescribeCopy) Reset() {
 	*x = DescribeCopy{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[20]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +1794,7 @@ func (x *DescribeCopy) String() string {
 func (*DescribeCopy) ProtoMessage() {}
 
 func (x *DescribeCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[20]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +1807,7 @@ func (x *DescribeCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeCopy.ProtoReflect.Descriptor instead.
 func (*DescribeCopy) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{20}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DescribeCopy) GetVmId() uint64 {
@@ -2019,16 +1831,14 @@ type CommandReply struct {
 	HighestGrantNumber uint32          `protobuf:"varint,4,opt,name=highest_grant_number,json=highestGrantNumber,proto3" json:"highest_grant_number,omitempty"`
 	GuestStatus        *v1.GuestStatus `protobuf:"bytes,5,opt,name=guest_status,json=guestStatus,proto3" json:"guest_status,omitempty"`
 	// DescribeCopy.
-	Assignment *Assignment `protobuf:"bytes,6,opt,name=assignment,proto3" json:"assignment,omitempty"`
-	// SurveyHost.
-	Survey        *HostSurvey `protobuf:"bytes,20,opt,name=survey,proto3" json:"survey,omitempty"`
+	Assignment    *Assignment `protobuf:"bytes,6,opt,name=assignment,proto3" json:"assignment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommandReply) Reset() {
 	*x = CommandReply{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[21]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +1850,7 @@ func (x *CommandReply) String() string {
 func (*CommandReply) ProtoMessage() {}
 
 func (x *CommandReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[21]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +1863,7 @@ func (x *CommandReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandReply.ProtoReflect.Descriptor instead.
 func (*CommandReply) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{21}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CommandReply) GetIsShutdownScheduled() bool {
@@ -2105,174 +1915,6 @@ func (x *CommandReply) GetAssignment() *Assignment {
 	return nil
 }
 
-func (x *CommandReply) GetSurvey() *HostSurvey {
-	if x != nil {
-		return x.Survey
-	}
-	return nil
-}
-
-// SurveyHost asks for what a wave's plan needs. The answer takes a second.
-type SurveyHost struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SurveyHost) Reset() {
-	*x = SurveyHost{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[22]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SurveyHost) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SurveyHost) ProtoMessage() {}
-
-func (x *SurveyHost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[22]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SurveyHost.ProtoReflect.Descriptor instead.
-func (*SurveyHost) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{22}
-}
-
-type HostSurvey struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The speed of the interface that has the handoff address, or zero if it reports none.
-	LinkBytesPerSecond uint64          `protobuf:"varint,1,opt,name=link_bytes_per_second,json=linkBytesPerSecond,proto3" json:"link_bytes_per_second,omitempty"`
-	Vms                []*MemorySurvey `protobuf:"bytes,2,rep,name=vms,proto3" json:"vms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
-}
-
-func (x *HostSurvey) Reset() {
-	*x = HostSurvey{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[23]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HostSurvey) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HostSurvey) ProtoMessage() {}
-
-func (x *HostSurvey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[23]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HostSurvey.ProtoReflect.Descriptor instead.
-func (*HostSurvey) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{23}
-}
-
-func (x *HostSurvey) GetLinkBytesPerSecond() uint64 {
-	if x != nil {
-		return x.LinkBytesPerSecond
-	}
-	return 0
-}
-
-func (x *HostSurvey) GetVms() []*MemorySurvey {
-	if x != nil {
-		return x.Vms
-	}
-	return nil
-}
-
-// MemorySurvey is estimated from a sample of a guest's pages.
-type MemorySurvey struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	VmId         uint64                 `protobuf:"fixed64,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
-	NonzeroBytes uint64                 `protobuf:"varint,2,opt,name=nonzero_bytes,json=nonzeroBytes,proto3" json:"nonzero_bytes,omitempty"`
-	// The distinct pages that changed in one second.
-	DirtyBytesPerSecond uint64 `protobuf:"varint,3,opt,name=dirty_bytes_per_second,json=dirtyBytesPerSecond,proto3" json:"dirty_bytes_per_second,omitempty"`
-	// The highest rate over a shorter interval, or zero if too few samples changed.
-	PeakDirtyBytesPerSecond uint64 `protobuf:"varint,4,opt,name=peak_dirty_bytes_per_second,json=peakDirtyBytesPerSecond,proto3" json:"peak_dirty_bytes_per_second,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
-}
-
-func (x *MemorySurvey) Reset() {
-	*x = MemorySurvey{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *MemorySurvey) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*MemorySurvey) ProtoMessage() {}
-
-func (x *MemorySurvey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[24]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use MemorySurvey.ProtoReflect.Descriptor instead.
-func (*MemorySurvey) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *MemorySurvey) GetVmId() uint64 {
-	if x != nil {
-		return x.VmId
-	}
-	return 0
-}
-
-func (x *MemorySurvey) GetNonzeroBytes() uint64 {
-	if x != nil {
-		return x.NonzeroBytes
-	}
-	return 0
-}
-
-func (x *MemorySurvey) GetDirtyBytesPerSecond() uint64 {
-	if x != nil {
-		return x.DirtyBytesPerSecond
-	}
-	return 0
-}
-
-func (x *MemorySurvey) GetPeakDirtyBytesPerSecond() uint64 {
-	if x != nil {
-		return x.PeakDirtyBytesPerSecond
-	}
-	return 0
-}
-
 var File_internal_rpc_nodepb_host_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
@@ -2309,10 +1951,9 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\tBootCheck\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12+\n" +
 	"\x11remaining_process\x18\x02 \x01(\tR\x10remainingProcess\"\x0f\n" +
-	"\rHostHeartbeat\"\x86\a\n" +
+	"\rHostHeartbeat\"\xb0\x06\n" +
 	"\n" +
-	"CopyReport\x12&\n" +
-	"\x0fhas_exiting_vmm\x18- \x01(\bR\rhasExitingVmm\x12\x13\n" +
+	"CopyReport\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.drainless.v1.CopyStateR\x05state\x12!\n" +
 	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12\x1d\n" +
@@ -2335,8 +1976,7 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x11disk_stall_reason\x18\x10 \x01(\tR\x0fdiskStallReason\x12%\n" +
 	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\x129\n" +
 	"\vdisk_impact\x18\x1f \x01(\v2\x18.drainless.v1.DiskImpactR\n" +
-	"diskImpact\x12,\n" +
-	"\x12segment_update_ids\x18( \x03(\x06R\x10segmentUpdateIds\"\x93\a\n" +
+	"diskImpact\"\x99\x06\n" +
 	"\vHostCommand\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\x04R\tcommandId\x12/\n" +
@@ -2353,9 +1993,7 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\bdescribe\x18\v \x01(\v2\x1a.drainless.v1.DescribeCopyH\x00R\bdescribe\x12>\n" +
 	"\fcheck_health\x18\f \x01(\v2\x19.drainless.v1.CheckHealthH\x00R\vcheckHealth\x128\n" +
 	"\n" +
-	"check_boot\x18\r \x01(\v2\x17.drainless.v1.CheckBootH\x00R\tcheckBoot\x122\n" +
-	"\x06survey\x18\x14 \x01(\v2\x18.drainless.v1.SurveyHostH\x00R\x06survey\x12D\n" +
-	"\x0elend_bandwidth\x18\x19 \x01(\v2\x1b.drainless.v1.LendBandwidthH\x00R\rlendBandwidth\x12\x12\n" +
+	"check_boot\x18\r \x01(\v2\x17.drainless.v1.CheckBootH\x00R\tcheckBoot\x12\x12\n" +
 	"\x04term\x18\x0f \x01(\x04R\x04termB\x06\n" +
 	"\x04body\"U\n" +
 	"\vCheckHealth\x12*\n" +
@@ -2363,7 +2001,7 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\bsegments\x18\x02 \x03(\fR\bsegments\"Q\n" +
 	"\tCheckBoot\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12+\n" +
-	"\x11runtime_directory\x18\x02 \x01(\tR\x10runtimeDirectory\"\xa1\x02\n" +
+	"\x11runtime_directory\x18\x02 \x01(\tR\x10runtimeDirectory\"\xec\x01\n" +
 	"\n" +
 	"Assignment\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12\x1d\n" +
@@ -2372,8 +2010,7 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12\x17\n" +
 	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\x122\n" +
 	"\x05disks\x18\x05 \x03(\v2\x1c.drainless.v1.DiskAssignmentR\x05disks\x12%\n" +
-	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\x123\n" +
-	"\x16are_tcg_pages_verified\x18\x1f \x01(\bR\x13areTcgPagesVerified\"t\n" +
+	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\"t\n" +
 	"\x0eDiskAssignment\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\fR\x05grant\x12\x1a\n" +
 	"\bsegments\x18\x02 \x03(\fR\bsegments\x120\n" +
@@ -2399,13 +2036,7 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"assignment\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x12/\n" +
 	"\x13destination_address\x18\x03 \x01(\tR\x12destinationAddress\x126\n" +
-	"\aoptions\x18\x04 \x01(\v2\x1c.drainless.v1.HandoffOptionsR\aoptions\"y\n" +
-	"\rLendBandwidth\x12\x1d\n" +
-	"\n" +
-	"attempt_id\x18\x01 \x01(\x06R\tattemptId\x12(\n" +
-	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\x12\x1f\n" +
-	"\vduration_ns\x18\x03 \x01(\x03R\n" +
-	"durationNs\"C\n" +
+	"\aoptions\x18\x04 \x01(\v2\x1c.drainless.v1.HandoffOptionsR\aoptions\"C\n" +
 	"\rCancelAttempt\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x12\x1d\n" +
 	"\n" +
@@ -2418,12 +2049,11 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x11AcknowledgeResult\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x02 \x01(\x06R\tattemptId\"w\n" +
+	"attempt_id\x18\x02 \x01(\x06R\tattemptId\"Z\n" +
 	"\x0eUpdateSegments\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x06R\x06diskId\x12\x1a\n" +
-	"\bsegments\x18\x03 \x03(\fR\bsegments\x12\x1b\n" +
-	"\tupdate_id\x18\x04 \x01(\x06R\bupdateId\"\xc0\x01\n" +
+	"\bsegments\x18\x03 \x03(\fR\bsegments\"\xc0\x01\n" +
 	"\vControlCopy\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x121\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x19.drainless.v1.GuestActionR\x06action\x12\x1d\n" +
@@ -2432,7 +2062,7 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x0econsole_offset\x18\x04 \x01(\x04R\rconsoleOffset\x12#\n" +
 	"\rconsole_input\x18\x05 \x01(\fR\fconsoleInput\"#\n" +
 	"\fDescribeCopy\x12\x13\n" +
-	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\"\xfc\x02\n" +
+	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\"\xca\x02\n" +
 	"\fCommandReply\x122\n" +
 	"\x15is_shutdown_scheduled\x18\x1e \x01(\bR\x13isShutdownScheduled\x12\x1d\n" +
 	"\n" +
@@ -2443,32 +2073,14 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\fguest_status\x18\x05 \x01(\v2\x19.drainless.v1.GuestStatusR\vguestStatus\x128\n" +
 	"\n" +
 	"assignment\x18\x06 \x01(\v2\x18.drainless.v1.AssignmentR\n" +
-	"assignment\x120\n" +
-	"\x06survey\x18\x14 \x01(\v2\x18.drainless.v1.HostSurveyR\x06survey\"\f\n" +
-	"\n" +
-	"SurveyHost\"m\n" +
-	"\n" +
-	"HostSurvey\x121\n" +
-	"\x15link_bytes_per_second\x18\x01 \x01(\x04R\x12linkBytesPerSecond\x12,\n" +
-	"\x03vms\x18\x02 \x03(\v2\x1a.drainless.v1.MemorySurveyR\x03vms\"\xbb\x01\n" +
-	"\fMemorySurvey\x12\x13\n" +
-	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x12#\n" +
-	"\rnonzero_bytes\x18\x02 \x01(\x04R\fnonzeroBytes\x123\n" +
-	"\x16dirty_bytes_per_second\x18\x03 \x01(\x04R\x13dirtyBytesPerSecond\x12<\n" +
-	"\x1bpeak_dirty_bytes_per_second\x18\x04 \x01(\x04R\x17peakDirtyBytesPerSecond*\xa1\x01\n" +
+	"assignment*\xa1\x01\n" +
 	"\tCopyState\x12\x1a\n" +
 	"\x16COPY_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13COPY_STATE_STARTING\x10\x01\x12\x16\n" +
 	"\x12COPY_STATE_RUNNING\x10\x02\x12\x17\n" +
 	"\x13COPY_STATE_RELEASED\x10\x03\x12\x17\n" +
 	"\x13COPY_STATE_INCOMING\x10\x04\x12\x15\n" +
-	"\x11COPY_STATE_LOADED\x10\x05*z\n" +
-	"\n" +
-	"GuestState\x12\x1b\n" +
-	"\x17GUEST_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
-	"\x15GUEST_STATE_SUSPENDED\x10\x01\x12\x17\n" +
-	"\x13GUEST_STATE_CRASHED\x10\x02\x12\x1b\n" +
-	"\x17GUEST_STATE_POWERED_OFF\x10\x032V\n" +
+	"\x11COPY_STATE_LOADED\x10\x052V\n" +
 	"\vHostService\x12G\n" +
 	"\vConnectHost\x12\x19.drainless.v1.HostMessage\x1a\x19.drainless.v1.HostCommand(\x010\x01B\x1fZ\x1ddrainless/internal/rpc/nodepbb\x06proto3"
 
@@ -2484,93 +2096,85 @@ func file_internal_rpc_nodepb_host_proto_rawDescGZIP() []byte {
 	return file_internal_rpc_nodepb_host_proto_rawDescData
 }
 
-var file_internal_rpc_nodepb_host_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_rpc_nodepb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_rpc_nodepb_host_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_rpc_nodepb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_rpc_nodepb_host_proto_goTypes = []any{
 	(CopyState)(0),            // 0: drainless.v1.CopyState
-	(GuestState)(0),           // 1: drainless.v1.GuestState
-	(*HostMessage)(nil),       // 2: drainless.v1.HostMessage
-	(*HostHello)(nil),         // 3: drainless.v1.HostHello
-	(*BootCheck)(nil),         // 4: drainless.v1.BootCheck
-	(*HostHeartbeat)(nil),     // 5: drainless.v1.HostHeartbeat
-	(*CopyReport)(nil),        // 6: drainless.v1.CopyReport
-	(*HostCommand)(nil),       // 7: drainless.v1.HostCommand
-	(*CheckHealth)(nil),       // 8: drainless.v1.CheckHealth
-	(*CheckBoot)(nil),         // 9: drainless.v1.CheckBoot
-	(*Assignment)(nil),        // 10: drainless.v1.Assignment
-	(*DiskAssignment)(nil),    // 11: drainless.v1.DiskAssignment
-	(*StartCopy)(nil),         // 12: drainless.v1.StartCopy
-	(*StopCopy)(nil),          // 13: drainless.v1.StopCopy
-	(*RevokeGrants)(nil),      // 14: drainless.v1.RevokeGrants
-	(*StartAttempt)(nil),      // 15: drainless.v1.StartAttempt
-	(*LendBandwidth)(nil),     // 16: drainless.v1.LendBandwidth
-	(*CancelAttempt)(nil),     // 17: drainless.v1.CancelAttempt
-	(*ReleaseBarrier)(nil),    // 18: drainless.v1.ReleaseBarrier
-	(*AcknowledgeResult)(nil), // 19: drainless.v1.AcknowledgeResult
-	(*UpdateSegments)(nil),    // 20: drainless.v1.UpdateSegments
-	(*ControlCopy)(nil),       // 21: drainless.v1.ControlCopy
-	(*DescribeCopy)(nil),      // 22: drainless.v1.DescribeCopy
-	(*CommandReply)(nil),      // 23: drainless.v1.CommandReply
-	(*SurveyHost)(nil),        // 24: drainless.v1.SurveyHost
-	(*HostSurvey)(nil),        // 25: drainless.v1.HostSurvey
-	(*MemorySurvey)(nil),      // 26: drainless.v1.MemorySurvey
-	nil,                       // 27: drainless.v1.HostHello.LabelsEntry
-	(*v1.AttemptResult)(nil),  // 28: drainless.v1.AttemptResult
-	(*Origin)(nil),            // 29: drainless.v1.Origin
-	(v1.HandoffPhase)(0),      // 30: drainless.v1.HandoffPhase
-	(*v1.DiskImpact)(nil),     // 31: drainless.v1.DiskImpact
-	(*v1.VmSpec)(nil),         // 32: drainless.v1.VmSpec
-	(*v1.HandoffOptions)(nil), // 33: drainless.v1.HandoffOptions
-	(v1.GuestAction)(0),       // 34: drainless.v1.GuestAction
-	(*v1.GuestStatus)(nil),    // 35: drainless.v1.GuestStatus
+	(*HostMessage)(nil),       // 1: drainless.v1.HostMessage
+	(*HostHello)(nil),         // 2: drainless.v1.HostHello
+	(*BootCheck)(nil),         // 3: drainless.v1.BootCheck
+	(*HostHeartbeat)(nil),     // 4: drainless.v1.HostHeartbeat
+	(*CopyReport)(nil),        // 5: drainless.v1.CopyReport
+	(*HostCommand)(nil),       // 6: drainless.v1.HostCommand
+	(*CheckHealth)(nil),       // 7: drainless.v1.CheckHealth
+	(*CheckBoot)(nil),         // 8: drainless.v1.CheckBoot
+	(*Assignment)(nil),        // 9: drainless.v1.Assignment
+	(*DiskAssignment)(nil),    // 10: drainless.v1.DiskAssignment
+	(*StartCopy)(nil),         // 11: drainless.v1.StartCopy
+	(*StopCopy)(nil),          // 12: drainless.v1.StopCopy
+	(*RevokeGrants)(nil),      // 13: drainless.v1.RevokeGrants
+	(*StartAttempt)(nil),      // 14: drainless.v1.StartAttempt
+	(*CancelAttempt)(nil),     // 15: drainless.v1.CancelAttempt
+	(*ReleaseBarrier)(nil),    // 16: drainless.v1.ReleaseBarrier
+	(*AcknowledgeResult)(nil), // 17: drainless.v1.AcknowledgeResult
+	(*UpdateSegments)(nil),    // 18: drainless.v1.UpdateSegments
+	(*ControlCopy)(nil),       // 19: drainless.v1.ControlCopy
+	(*DescribeCopy)(nil),      // 20: drainless.v1.DescribeCopy
+	(*CommandReply)(nil),      // 21: drainless.v1.CommandReply
+	nil,                       // 22: drainless.v1.HostHello.LabelsEntry
+	(*v1.AttemptResult)(nil),  // 23: drainless.v1.AttemptResult
+	(*Origin)(nil),            // 24: drainless.v1.Origin
+	(v1.HandoffPhase)(0),      // 25: drainless.v1.HandoffPhase
+	(v1.GuestState)(0),        // 26: drainless.v1.GuestState
+	(*v1.DiskImpact)(nil),     // 27: drainless.v1.DiskImpact
+	(*v1.VmSpec)(nil),         // 28: drainless.v1.VmSpec
+	(*v1.HandoffOptions)(nil), // 29: drainless.v1.HandoffOptions
+	(v1.GuestAction)(0),       // 30: drainless.v1.GuestAction
+	(*v1.GuestStatus)(nil),    // 31: drainless.v1.GuestStatus
 }
 var file_internal_rpc_nodepb_host_proto_depIdxs = []int32{
-	3,  // 0: drainless.v1.HostMessage.hello:type_name -> drainless.v1.HostHello
-	5,  // 1: drainless.v1.HostMessage.heartbeat:type_name -> drainless.v1.HostHeartbeat
-	6,  // 2: drainless.v1.HostMessage.copy:type_name -> drainless.v1.CopyReport
-	28, // 3: drainless.v1.HostMessage.result:type_name -> drainless.v1.AttemptResult
-	23, // 4: drainless.v1.HostMessage.reply:type_name -> drainless.v1.CommandReply
-	27, // 5: drainless.v1.HostHello.labels:type_name -> drainless.v1.HostHello.LabelsEntry
-	6,  // 6: drainless.v1.HostHello.copies:type_name -> drainless.v1.CopyReport
-	28, // 7: drainless.v1.HostHello.results:type_name -> drainless.v1.AttemptResult
-	29, // 8: drainless.v1.HostHello.origin:type_name -> drainless.v1.Origin
-	4,  // 9: drainless.v1.HostHello.boot_check:type_name -> drainless.v1.BootCheck
+	2,  // 0: drainless.v1.HostMessage.hello:type_name -> drainless.v1.HostHello
+	4,  // 1: drainless.v1.HostMessage.heartbeat:type_name -> drainless.v1.HostHeartbeat
+	5,  // 2: drainless.v1.HostMessage.copy:type_name -> drainless.v1.CopyReport
+	23, // 3: drainless.v1.HostMessage.result:type_name -> drainless.v1.AttemptResult
+	21, // 4: drainless.v1.HostMessage.reply:type_name -> drainless.v1.CommandReply
+	22, // 5: drainless.v1.HostHello.labels:type_name -> drainless.v1.HostHello.LabelsEntry
+	5,  // 6: drainless.v1.HostHello.copies:type_name -> drainless.v1.CopyReport
+	23, // 7: drainless.v1.HostHello.results:type_name -> drainless.v1.AttemptResult
+	24, // 8: drainless.v1.HostHello.origin:type_name -> drainless.v1.Origin
+	3,  // 9: drainless.v1.HostHello.boot_check:type_name -> drainless.v1.BootCheck
 	0,  // 10: drainless.v1.CopyReport.state:type_name -> drainless.v1.CopyState
-	30, // 11: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
-	1,  // 12: drainless.v1.CopyReport.guest_state:type_name -> drainless.v1.GuestState
-	31, // 13: drainless.v1.CopyReport.disk_impact:type_name -> drainless.v1.DiskImpact
-	12, // 14: drainless.v1.HostCommand.start:type_name -> drainless.v1.StartCopy
-	13, // 15: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
-	14, // 16: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
-	15, // 17: drainless.v1.HostCommand.migrate:type_name -> drainless.v1.StartAttempt
-	17, // 18: drainless.v1.HostCommand.cancel:type_name -> drainless.v1.CancelAttempt
-	18, // 19: drainless.v1.HostCommand.release_barrier:type_name -> drainless.v1.ReleaseBarrier
-	19, // 20: drainless.v1.HostCommand.acknowledge:type_name -> drainless.v1.AcknowledgeResult
-	20, // 21: drainless.v1.HostCommand.update_segments:type_name -> drainless.v1.UpdateSegments
-	21, // 22: drainless.v1.HostCommand.control_guest:type_name -> drainless.v1.ControlCopy
-	22, // 23: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
-	8,  // 24: drainless.v1.HostCommand.check_health:type_name -> drainless.v1.CheckHealth
-	9,  // 25: drainless.v1.HostCommand.check_boot:type_name -> drainless.v1.CheckBoot
-	24, // 26: drainless.v1.HostCommand.survey:type_name -> drainless.v1.SurveyHost
-	16, // 27: drainless.v1.HostCommand.lend_bandwidth:type_name -> drainless.v1.LendBandwidth
-	32, // 28: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
-	32, // 29: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
-	11, // 30: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
-	10, // 31: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
-	10, // 32: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
-	33, // 33: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
-	34, // 34: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
-	35, // 35: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
-	10, // 36: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
-	25, // 37: drainless.v1.CommandReply.survey:type_name -> drainless.v1.HostSurvey
-	26, // 38: drainless.v1.HostSurvey.vms:type_name -> drainless.v1.MemorySurvey
-	2,  // 39: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
-	7,  // 40: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
-	40, // [40:41] is the sub-list for method output_type
-	39, // [39:40] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	25, // 11: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
+	26, // 12: drainless.v1.CopyReport.guest_state:type_name -> drainless.v1.GuestState
+	27, // 13: drainless.v1.CopyReport.disk_impact:type_name -> drainless.v1.DiskImpact
+	11, // 14: drainless.v1.HostCommand.start:type_name -> drainless.v1.StartCopy
+	12, // 15: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
+	13, // 16: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
+	14, // 17: drainless.v1.HostCommand.migrate:type_name -> drainless.v1.StartAttempt
+	15, // 18: drainless.v1.HostCommand.cancel:type_name -> drainless.v1.CancelAttempt
+	16, // 19: drainless.v1.HostCommand.release_barrier:type_name -> drainless.v1.ReleaseBarrier
+	17, // 20: drainless.v1.HostCommand.acknowledge:type_name -> drainless.v1.AcknowledgeResult
+	18, // 21: drainless.v1.HostCommand.update_segments:type_name -> drainless.v1.UpdateSegments
+	19, // 22: drainless.v1.HostCommand.control_guest:type_name -> drainless.v1.ControlCopy
+	20, // 23: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
+	7,  // 24: drainless.v1.HostCommand.check_health:type_name -> drainless.v1.CheckHealth
+	8,  // 25: drainless.v1.HostCommand.check_boot:type_name -> drainless.v1.CheckBoot
+	28, // 26: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
+	28, // 27: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
+	10, // 28: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
+	9,  // 29: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
+	9,  // 30: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
+	29, // 31: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
+	30, // 32: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
+	31, // 33: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
+	9,  // 34: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
+	1,  // 35: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
+	6,  // 36: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
+	36, // [36:37] is the sub-list for method output_type
+	35, // [35:36] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_host_proto_init() }
@@ -2599,16 +2203,14 @@ func file_internal_rpc_nodepb_host_proto_init() {
 		(*HostCommand_Describe)(nil),
 		(*HostCommand_CheckHealth)(nil),
 		(*HostCommand_CheckBoot)(nil),
-		(*HostCommand_Survey)(nil),
-		(*HostCommand_LendBandwidth)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_nodepb_host_proto_rawDesc), len(file_internal_rpc_nodepb_host_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   26,
+			NumEnums:      1,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -114,9 +114,7 @@ type StorePosition struct {
 	BootCount   uint64                 `protobuf:"varint,2,opt,name=boot_count,json=bootCount,proto3" json:"boot_count,omitempty"`
 	LogPosition uint64                 `protobuf:"varint,3,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
 	// Set only in the controller's records: the StoreBoot.id of the process that reported it.
-	BootId uint64 `protobuf:"fixed64,4,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	// The node's proof of this position, with which a host can present it. Zero in a recovered position.
-	Tag           uint64 `protobuf:"fixed64,5,opt,name=tag,proto3" json:"tag,omitempty"`
+	BootId        uint64 `protobuf:"fixed64,4,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,13 +177,6 @@ func (x *StorePosition) GetBootId() uint64 {
 	return 0
 }
 
-func (x *StorePosition) GetTag() uint64 {
-	if x != nil {
-		return x.Tag
-	}
-	return 0
-}
-
 type StoreHello struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -194,9 +185,8 @@ type StoreHello struct {
 	Position *StorePosition `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
 	// The position that the node found on its disk when this process started.
 	RecoveredPosition *StorePosition `protobuf:"bytes,4,opt,name=recovered_position,json=recoveredPosition,proto3" json:"recovered_position,omitempty"`
-	// Every replica of the node that groups does not describe.
+	// Every segment that the node has.
 	Segments []*SegmentReport `protobuf:"bytes,5,rep,name=segments,proto3" json:"segments,omitempty"`
-	Groups   []*GroupSummary  `protobuf:"bytes,6,rep,name=groups,proto3" json:"groups,omitempty"`
 	// The boots of this data directory, oldest first. The last is this process.
 	Boots []*StoreBoot `protobuf:"bytes,10,rep,name=boots,proto3" json:"boots,omitempty"`
 	// The mount point of the file system that has the data directory.
@@ -277,13 +267,6 @@ func (x *StoreHello) GetSegments() []*SegmentReport {
 	return nil
 }
 
-func (x *StoreHello) GetGroups() []*GroupSummary {
-	if x != nil {
-		return x.Groups
-	}
-	return nil
-}
-
 func (x *StoreHello) GetBoots() []*StoreBoot {
 	if x != nil {
 		return x.Boots
@@ -326,77 +309,6 @@ func (x *StoreHello) GetFeatures() []string {
 	return nil
 }
 
-// GroupSummary describes the replicas of one group key that summary.IsSteady accepts.
-type GroupSummary struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Key   uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
-	// The sum of their summary.HashSegment values.
-	Digest    uint64 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	LiveBytes uint64 `protobuf:"varint,3,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
-	// The value of most of them. The others also have a SegmentReport.
-	IsBehind      bool `protobuf:"varint,4,opt,name=is_behind,json=isBehind,proto3" json:"is_behind,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GroupSummary) Reset() {
-	*x = GroupSummary{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GroupSummary) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GroupSummary) ProtoMessage() {}
-
-func (x *GroupSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
-func (*GroupSummary) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *GroupSummary) GetKey() uint64 {
-	if x != nil {
-		return x.Key
-	}
-	return 0
-}
-
-func (x *GroupSummary) GetDigest() uint64 {
-	if x != nil {
-		return x.Digest
-	}
-	return 0
-}
-
-func (x *GroupSummary) GetLiveBytes() uint64 {
-	if x != nil {
-		return x.LiveBytes
-	}
-	return 0
-}
-
-func (x *GroupSummary) GetIsBehind() bool {
-	if x != nil {
-		return x.IsBehind
-	}
-	return false
-}
-
 type StoreBoot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The wire.Position.Boot of a process.
@@ -409,7 +321,7 @@ type StoreBoot struct {
 
 func (x *StoreBoot) Reset() {
 	*x = StoreBoot{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[4]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +333,7 @@ func (x *StoreBoot) String() string {
 func (*StoreBoot) ProtoMessage() {}
 
 func (x *StoreBoot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[4]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +346,7 @@ func (x *StoreBoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreBoot.ProtoReflect.Descriptor instead.
 func (*StoreBoot) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{4}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoreBoot) GetId() uint64 {
@@ -470,16 +382,14 @@ type StoreHeartbeat struct {
 	// Why the node's disk cannot serve requests now, or empty.
 	DiskError string `protobuf:"bytes,10,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
 	// The store nodes to which the round trip is long, while that to at least half of its peers is not.
-	SlowPeers []string `protobuf:"bytes,11,rep,name=slow_peers,json=slowPeers,proto3" json:"slow_peers,omitempty"`
-	// In answer to ListGroups: segments has every replica with one of these group keys.
-	ListedGroupKeys []uint64 `protobuf:"fixed64,12,rep,packed,name=listed_group_keys,json=listedGroupKeys,proto3" json:"listed_group_keys,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	SlowPeers     []string `protobuf:"bytes,11,rep,name=slow_peers,json=slowPeers,proto3" json:"slow_peers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreHeartbeat) Reset() {
 	*x = StoreHeartbeat{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[5]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +401,7 @@ func (x *StoreHeartbeat) String() string {
 func (*StoreHeartbeat) ProtoMessage() {}
 
 func (x *StoreHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[5]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +414,7 @@ func (x *StoreHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreHeartbeat.ProtoReflect.Descriptor instead.
 func (*StoreHeartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{5}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StoreHeartbeat) GetPosition() *StorePosition {
@@ -584,13 +494,6 @@ func (x *StoreHeartbeat) GetSlowPeers() []string {
 	return nil
 }
 
-func (x *StoreHeartbeat) GetListedGroupKeys() []uint64 {
-	if x != nil {
-		return x.ListedGroupKeys
-	}
-	return nil
-}
-
 type SegmentReport struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	DiskId               uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
@@ -615,16 +518,14 @@ type SegmentReport struct {
 	// has not checked this boot for a rollback. See ReleaseOwners.
 	AwaitedGrantNumber uint32 `protobuf:"varint,12,opt,name=awaited_grant_number,json=awaitedGrantNumber,proto3" json:"awaited_grant_number,omitempty"`
 	// Only in answer to DescribeSegments.
-	Description *SegmentDescription `protobuf:"bytes,13,opt,name=description,proto3" json:"description,omitempty"`
-	// The configuration's vdisk.SegmentConfig.GetGroupKey, if the replica is a member.
-	GroupKey      uint64 `protobuf:"fixed64,14,opt,name=group_key,json=groupKey,proto3" json:"group_key,omitempty"`
+	Description   *SegmentDescription `protobuf:"bytes,13,opt,name=description,proto3" json:"description,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SegmentReport) Reset() {
 	*x = SegmentReport{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[6]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +537,7 @@ func (x *SegmentReport) String() string {
 func (*SegmentReport) ProtoMessage() {}
 
 func (x *SegmentReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[6]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +550,7 @@ func (x *SegmentReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentReport.ProtoReflect.Descriptor instead.
 func (*SegmentReport) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{6}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SegmentReport) GetDiskId() uint64 {
@@ -743,13 +644,6 @@ func (x *SegmentReport) GetDescription() *SegmentDescription {
 	return nil
 }
 
-func (x *SegmentReport) GetGroupKey() uint64 {
-	if x != nil {
-		return x.GroupKey
-	}
-	return 0
-}
-
 type SegmentDescription struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	RequestId          uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -771,7 +665,7 @@ type SegmentDescription struct {
 
 func (x *SegmentDescription) Reset() {
 	*x = SegmentDescription{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[7]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +677,7 @@ func (x *SegmentDescription) String() string {
 func (*SegmentDescription) ProtoMessage() {}
 
 func (x *SegmentDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[7]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +690,7 @@ func (x *SegmentDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentDescription.ProtoReflect.Descriptor instead.
 func (*SegmentDescription) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{7}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SegmentDescription) GetRequestId() uint64 {
@@ -866,8 +760,6 @@ type StoreCommand struct {
 	//	*StoreCommand_Propose
 	//	*StoreCommand_ReleaseOwners
 	//	*StoreCommand_Describe
-	//	*StoreCommand_ListGroups
-	//	*StoreCommand_RequestHello
 	Body isStoreCommand_Body `protobuf_oneof:"body"`
 	// The leader's term. The node ends the stream at a lower one than it has had, unless that is zero.
 	Term          uint64 `protobuf:"varint,15,opt,name=term,proto3" json:"term,omitempty"`
@@ -877,7 +769,7 @@ type StoreCommand struct {
 
 func (x *StoreCommand) Reset() {
 	*x = StoreCommand{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[8]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +781,7 @@ func (x *StoreCommand) String() string {
 func (*StoreCommand) ProtoMessage() {}
 
 func (x *StoreCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[8]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +794,7 @@ func (x *StoreCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreCommand.ProtoReflect.Descriptor instead.
 func (*StoreCommand) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{8}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoreCommand) GetBody() isStoreCommand_Body {
@@ -975,24 +867,6 @@ func (x *StoreCommand) GetDescribe() *DescribeSegments {
 	return nil
 }
 
-func (x *StoreCommand) GetListGroups() *ListGroups {
-	if x != nil {
-		if x, ok := x.Body.(*StoreCommand_ListGroups); ok {
-			return x.ListGroups
-		}
-	}
-	return nil
-}
-
-func (x *StoreCommand) GetRequestHello() *RequestHello {
-	if x != nil {
-		if x, ok := x.Body.(*StoreCommand_RequestHello); ok {
-			return x.RequestHello
-		}
-	}
-	return nil
-}
-
 func (x *StoreCommand) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
@@ -1032,14 +906,6 @@ type StoreCommand_Describe struct {
 	Describe *DescribeSegments `protobuf:"bytes,7,opt,name=describe,proto3,oneof"`
 }
 
-type StoreCommand_ListGroups struct {
-	ListGroups *ListGroups `protobuf:"bytes,8,opt,name=list_groups,json=listGroups,proto3,oneof"`
-}
-
-type StoreCommand_RequestHello struct {
-	RequestHello *RequestHello `protobuf:"bytes,9,opt,name=request_hello,json=requestHello,proto3,oneof"`
-}
-
 func (*StoreCommand_Admit) isStoreCommand_Body() {}
 
 func (*StoreCommand_Install) isStoreCommand_Body() {}
@@ -1053,10 +919,6 @@ func (*StoreCommand_Propose) isStoreCommand_Body() {}
 func (*StoreCommand_ReleaseOwners) isStoreCommand_Body() {}
 
 func (*StoreCommand_Describe) isStoreCommand_Body() {}
-
-func (*StoreCommand_ListGroups) isStoreCommand_Body() {}
-
-func (*StoreCommand_RequestHello) isStoreCommand_Body() {}
 
 // AdmitStore answers Hello.
 type AdmitStore struct {
@@ -1072,7 +934,7 @@ type AdmitStore struct {
 
 func (x *AdmitStore) Reset() {
 	*x = AdmitStore{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[9]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +946,7 @@ func (x *AdmitStore) String() string {
 func (*AdmitStore) ProtoMessage() {}
 
 func (x *AdmitStore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[9]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +959,7 @@ func (x *AdmitStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitStore.ProtoReflect.Descriptor instead.
 func (*AdmitStore) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{9}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AdmitStore) GetIsRolledBack() bool {
@@ -1126,7 +988,7 @@ type InstallSegments struct {
 
 func (x *InstallSegments) Reset() {
 	*x = InstallSegments{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1000,7 @@ func (x *InstallSegments) String() string {
 func (*InstallSegments) ProtoMessage() {}
 
 func (x *InstallSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1013,7 @@ func (x *InstallSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallSegments.ProtoReflect.Descriptor instead.
 func (*InstallSegments) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{10}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *InstallSegments) GetSegments() [][]byte {
@@ -1170,7 +1032,7 @@ type DeleteDisks struct {
 
 func (x *DeleteDisks) Reset() {
 	*x = DeleteDisks{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1044,7 @@ func (x *DeleteDisks) String() string {
 func (*DeleteDisks) ProtoMessage() {}
 
 func (x *DeleteDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1057,7 @@ func (x *DeleteDisks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDisks.ProtoReflect.Descriptor instead.
 func (*DeleteDisks) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{11}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeleteDisks) GetDiskIds() []uint64 {
@@ -1216,7 +1078,7 @@ type RefuseStore struct {
 
 func (x *RefuseStore) Reset() {
 	*x = RefuseStore{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1090,7 @@ func (x *RefuseStore) String() string {
 func (*RefuseStore) ProtoMessage() {}
 
 func (x *RefuseStore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1103,7 @@ func (x *RefuseStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseStore.ProtoReflect.Descriptor instead.
 func (*RefuseStore) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{12}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RefuseStore) GetReason() string {
@@ -1262,7 +1124,7 @@ type ProposeSuccessors struct {
 
 func (x *ProposeSuccessors) Reset() {
 	*x = ProposeSuccessors{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1136,7 @@ func (x *ProposeSuccessors) String() string {
 func (*ProposeSuccessors) ProtoMessage() {}
 
 func (x *ProposeSuccessors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1149,7 @@ func (x *ProposeSuccessors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeSuccessors.ProtoReflect.Descriptor instead.
 func (*ProposeSuccessors) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{13}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ProposeSuccessors) GetProposals() []*SuccessorProposal {
@@ -1311,7 +1173,7 @@ type SuccessorProposal struct {
 
 func (x *SuccessorProposal) Reset() {
 	*x = SuccessorProposal{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1185,7 @@ func (x *SuccessorProposal) String() string {
 func (*SuccessorProposal) ProtoMessage() {}
 
 func (x *SuccessorProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1198,7 @@ func (x *SuccessorProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuccessorProposal.ProtoReflect.Descriptor instead.
 func (*SuccessorProposal) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{14}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SuccessorProposal) GetConfiguration() []byte {
@@ -1370,7 +1232,7 @@ type ReleaseOwners struct {
 
 func (x *ReleaseOwners) Reset() {
 	*x = ReleaseOwners{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1244,7 @@ func (x *ReleaseOwners) String() string {
 func (*ReleaseOwners) ProtoMessage() {}
 
 func (x *ReleaseOwners) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1257,7 @@ func (x *ReleaseOwners) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseOwners.ProtoReflect.Descriptor instead.
 func (*ReleaseOwners) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{15}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReleaseOwners) GetReleases() []*OwnerRelease {
@@ -1420,7 +1282,7 @@ type OwnerRelease struct {
 
 func (x *OwnerRelease) Reset() {
 	*x = OwnerRelease{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1294,7 @@ func (x *OwnerRelease) String() string {
 func (*OwnerRelease) ProtoMessage() {}
 
 func (x *OwnerRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1307,7 @@ func (x *OwnerRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerRelease.ProtoReflect.Descriptor instead.
 func (*OwnerRelease) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{16}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OwnerRelease) GetDiskId() uint64 {
@@ -1488,7 +1350,7 @@ type WitnessedPosition struct {
 
 func (x *WitnessedPosition) Reset() {
 	*x = WitnessedPosition{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1362,7 @@ func (x *WitnessedPosition) String() string {
 func (*WitnessedPosition) ProtoMessage() {}
 
 func (x *WitnessedPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1375,7 @@ func (x *WitnessedPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessedPosition.ProtoReflect.Descriptor instead.
 func (*WitnessedPosition) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{17}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WitnessedPosition) GetIncarnation() uint64 {
@@ -1549,7 +1411,7 @@ type DescribeSegments struct {
 
 func (x *DescribeSegments) Reset() {
 	*x = DescribeSegments{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[18]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1423,7 @@ func (x *DescribeSegments) String() string {
 func (*DescribeSegments) ProtoMessage() {}
 
 func (x *DescribeSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[18]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1436,7 @@ func (x *DescribeSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeSegments.ProtoReflect.Descriptor instead.
 func (*DescribeSegments) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{18}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DescribeSegments) GetDiskId() uint64 {
@@ -1591,88 +1453,6 @@ func (x *DescribeSegments) GetRequestId() uint64 {
 	return 0
 }
 
-// ListGroups asks for the reports behind summaries that differ from the records.
-type ListGroups struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          []uint64               `protobuf:"fixed64,1,rep,packed,name=keys,proto3" json:"keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListGroups) Reset() {
-	*x = ListGroups{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListGroups) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListGroups) ProtoMessage() {}
-
-func (x *ListGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListGroups.ProtoReflect.Descriptor instead.
-func (*ListGroups) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *ListGroups) GetKeys() []uint64 {
-	if x != nil {
-		return x.Keys
-	}
-	return nil
-}
-
-// RequestHello asks for another Hello on the same stream, which a gateway passes to a new leader.
-type RequestHello struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RequestHello) Reset() {
-	*x = RequestHello{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RequestHello) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RequestHello) ProtoMessage() {}
-
-func (x *RequestHello) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RequestHello.ProtoReflect.Descriptor instead.
-func (*RequestHello) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{20}
-}
-
 var File_internal_rpc_nodepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
@@ -1681,22 +1461,20 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\fStoreMessage\x120\n" +
 	"\x05hello\x18\x01 \x01(\v2\x18.drainless.v1.StoreHelloH\x00R\x05hello\x12<\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1c.drainless.v1.StoreHeartbeatH\x00R\theartbeatB\x06\n" +
-	"\x04body\"\x9e\x01\n" +
+	"\x04body\"\x8c\x01\n" +
 	"\rStorePosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1d\n" +
 	"\n" +
 	"boot_count\x18\x02 \x01(\x04R\tbootCount\x12!\n" +
 	"\flog_position\x18\x03 \x01(\x04R\vlogPosition\x12\x17\n" +
-	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\x12\x10\n" +
-	"\x03tag\x18\x05 \x01(\x06R\x03tag\"\x9b\x04\n" +
+	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\"\xe7\x03\n" +
 	"\n" +
 	"StoreHello\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
 	"\x0efailure_domain\x18\x02 \x01(\tR\rfailureDomain\x127\n" +
 	"\bposition\x18\x03 \x01(\v2\x1b.drainless.v1.StorePositionR\bposition\x12J\n" +
 	"\x12recovered_position\x18\x04 \x01(\v2\x1b.drainless.v1.StorePositionR\x11recoveredPosition\x127\n" +
-	"\bsegments\x18\x05 \x03(\v2\x1b.drainless.v1.SegmentReportR\bsegments\x122\n" +
-	"\x06groups\x18\x06 \x03(\v2\x1a.drainless.v1.GroupSummaryR\x06groups\x12-\n" +
+	"\bsegments\x18\x05 \x03(\v2\x1b.drainless.v1.SegmentReportR\bsegments\x12-\n" +
 	"\x05boots\x18\n" +
 	" \x03(\v2\x17.drainless.v1.StoreBootR\x05boots\x12\x1f\n" +
 	"\vmount_point\x18\v \x01(\tR\n" +
@@ -1705,16 +1483,10 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"machine_id\x18\f \x01(\tR\tmachineId\x12!\n" +
 	"\fhighest_term\x18\r \x01(\x04R\vhighestTerm\x12,\n" +
 	"\x06origin\x18\x0e \x01(\v2\x14.drainless.v1.OriginR\x06origin\x12\x1a\n" +
-	"\bfeatures\x18\x0f \x03(\tR\bfeatures\"t\n" +
-	"\fGroupSummary\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x1d\n" +
-	"\n" +
-	"live_bytes\x18\x03 \x01(\x04R\tliveBytes\x12\x1b\n" +
-	"\tis_behind\x18\x04 \x01(\bR\bisBehind\">\n" +
+	"\bfeatures\x18\x0f \x03(\tR\bfeatures\">\n" +
 	"\tStoreBoot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
-	"\fend_position\x18\x02 \x01(\x04R\vendPosition\"\xfb\x03\n" +
+	"\fend_position\x18\x02 \x01(\x04R\vendPosition\"\xcf\x03\n" +
 	"\x0eStoreHeartbeat\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.drainless.v1.StorePositionR\bposition\x12%\n" +
 	"\x0ecapacity_bytes\x18\x02 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
@@ -1732,9 +1504,8 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"disk_error\x18\n" +
 	" \x01(\tR\tdiskError\x12\x1d\n" +
 	"\n" +
-	"slow_peers\x18\v \x03(\tR\tslowPeers\x12*\n" +
-	"\x11listed_group_keys\x18\f \x03(\x06R\x0flistedGroupKeysB\r\n" +
-	"\v_live_bytes\"\xa3\x04\n" +
+	"slow_peers\x18\v \x03(\tR\tslowPeersB\r\n" +
+	"\v_live_bytes\"\x86\x04\n" +
 	"\rSegmentReport\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x123\n" +
@@ -1750,8 +1521,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\n" +
 	"live_bytes\x18\v \x01(\x04R\tliveBytes\x120\n" +
 	"\x14awaited_grant_number\x18\f \x01(\rR\x12awaitedGrantNumber\x12B\n" +
-	"\vdescription\x18\r \x01(\v2 .drainless.v1.SegmentDescriptionR\vdescription\x12\x1b\n" +
-	"\tgroup_key\x18\x0e \x01(\x06R\bgroupKey\"\xc2\x02\n" +
+	"\vdescription\x18\r \x01(\v2 .drainless.v1.SegmentDescriptionR\vdescription\"\xc2\x02\n" +
 	"\x12SegmentDescription\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x120\n" +
@@ -1761,7 +1531,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x12watermark_sequence\x18\x05 \x01(\x04R\x11watermarkSequence\x12!\n" +
 	"\fwas_complete\x18\x06 \x01(\bR\vwasComplete\x12#\n" +
 	"\rgrant_holders\x18\a \x03(\tR\fgrantHolders\x12%\n" +
-	"\x0ejoined_version\x18\b \x01(\rR\rjoinedVersion\"\xc2\x04\n" +
+	"\x0ejoined_version\x18\b \x01(\rR\rjoinedVersion\"\xc2\x03\n" +
 	"\fStoreCommand\x120\n" +
 	"\x05admit\x18\x01 \x01(\v2\x18.drainless.v1.AdmitStoreH\x00R\x05admit\x129\n" +
 	"\ainstall\x18\x02 \x01(\v2\x1d.drainless.v1.InstallSegmentsH\x00R\ainstall\x123\n" +
@@ -1769,10 +1539,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x06refuse\x18\x04 \x01(\v2\x19.drainless.v1.RefuseStoreH\x00R\x06refuse\x12;\n" +
 	"\apropose\x18\x05 \x01(\v2\x1f.drainless.v1.ProposeSuccessorsH\x00R\apropose\x12D\n" +
 	"\x0erelease_owners\x18\x06 \x01(\v2\x1b.drainless.v1.ReleaseOwnersH\x00R\rreleaseOwners\x12<\n" +
-	"\bdescribe\x18\a \x01(\v2\x1e.drainless.v1.DescribeSegmentsH\x00R\bdescribe\x12;\n" +
-	"\vlist_groups\x18\b \x01(\v2\x18.drainless.v1.ListGroupsH\x00R\n" +
-	"listGroups\x12A\n" +
-	"\rrequest_hello\x18\t \x01(\v2\x1a.drainless.v1.RequestHelloH\x00R\frequestHello\x12\x12\n" +
+	"\bdescribe\x18\a \x01(\v2\x1e.drainless.v1.DescribeSegmentsH\x00R\bdescribe\x12\x12\n" +
 	"\x04term\x18\x0f \x01(\x04R\x04termB\x06\n" +
 	"\x04body\"`\n" +
 	"\n" +
@@ -1805,11 +1572,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x10DescribeSegments\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\x06R\trequestId\" \n" +
-	"\n" +
-	"ListGroups\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\x06R\x04keys\"\x0e\n" +
-	"\fRequestHello2Z\n" +
+	"request_id\x18\x02 \x01(\x06R\trequestId2Z\n" +
 	"\fStoreService\x12J\n" +
 	"\fConnectStore\x12\x1a.drainless.v1.StoreMessage\x1a\x1a.drainless.v1.StoreCommand(\x010\x01B\x1fZ\x1ddrainless/internal/rpc/nodepbb\x06proto3"
 
@@ -1825,62 +1588,56 @@ func file_internal_rpc_nodepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_rpc_nodepb_store_proto_rawDescData
 }
 
-var file_internal_rpc_nodepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_rpc_nodepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_rpc_nodepb_store_proto_goTypes = []any{
 	(*StoreMessage)(nil),       // 0: drainless.v1.StoreMessage
 	(*StorePosition)(nil),      // 1: drainless.v1.StorePosition
 	(*StoreHello)(nil),         // 2: drainless.v1.StoreHello
-	(*GroupSummary)(nil),       // 3: drainless.v1.GroupSummary
-	(*StoreBoot)(nil),          // 4: drainless.v1.StoreBoot
-	(*StoreHeartbeat)(nil),     // 5: drainless.v1.StoreHeartbeat
-	(*SegmentReport)(nil),      // 6: drainless.v1.SegmentReport
-	(*SegmentDescription)(nil), // 7: drainless.v1.SegmentDescription
-	(*StoreCommand)(nil),       // 8: drainless.v1.StoreCommand
-	(*AdmitStore)(nil),         // 9: drainless.v1.AdmitStore
-	(*InstallSegments)(nil),    // 10: drainless.v1.InstallSegments
-	(*DeleteDisks)(nil),        // 11: drainless.v1.DeleteDisks
-	(*RefuseStore)(nil),        // 12: drainless.v1.RefuseStore
-	(*ProposeSuccessors)(nil),  // 13: drainless.v1.ProposeSuccessors
-	(*SuccessorProposal)(nil),  // 14: drainless.v1.SuccessorProposal
-	(*ReleaseOwners)(nil),      // 15: drainless.v1.ReleaseOwners
-	(*OwnerRelease)(nil),       // 16: drainless.v1.OwnerRelease
-	(*WitnessedPosition)(nil),  // 17: drainless.v1.WitnessedPosition
-	(*DescribeSegments)(nil),   // 18: drainless.v1.DescribeSegments
-	(*ListGroups)(nil),         // 19: drainless.v1.ListGroups
-	(*RequestHello)(nil),       // 20: drainless.v1.RequestHello
-	(*Origin)(nil),             // 21: drainless.v1.Origin
+	(*StoreBoot)(nil),          // 3: drainless.v1.StoreBoot
+	(*StoreHeartbeat)(nil),     // 4: drainless.v1.StoreHeartbeat
+	(*SegmentReport)(nil),      // 5: drainless.v1.SegmentReport
+	(*SegmentDescription)(nil), // 6: drainless.v1.SegmentDescription
+	(*StoreCommand)(nil),       // 7: drainless.v1.StoreCommand
+	(*AdmitStore)(nil),         // 8: drainless.v1.AdmitStore
+	(*InstallSegments)(nil),    // 9: drainless.v1.InstallSegments
+	(*DeleteDisks)(nil),        // 10: drainless.v1.DeleteDisks
+	(*RefuseStore)(nil),        // 11: drainless.v1.RefuseStore
+	(*ProposeSuccessors)(nil),  // 12: drainless.v1.ProposeSuccessors
+	(*SuccessorProposal)(nil),  // 13: drainless.v1.SuccessorProposal
+	(*ReleaseOwners)(nil),      // 14: drainless.v1.ReleaseOwners
+	(*OwnerRelease)(nil),       // 15: drainless.v1.OwnerRelease
+	(*WitnessedPosition)(nil),  // 16: drainless.v1.WitnessedPosition
+	(*DescribeSegments)(nil),   // 17: drainless.v1.DescribeSegments
+	(*Origin)(nil),             // 18: drainless.v1.Origin
 }
 var file_internal_rpc_nodepb_store_proto_depIdxs = []int32{
 	2,  // 0: drainless.v1.StoreMessage.hello:type_name -> drainless.v1.StoreHello
-	5,  // 1: drainless.v1.StoreMessage.heartbeat:type_name -> drainless.v1.StoreHeartbeat
+	4,  // 1: drainless.v1.StoreMessage.heartbeat:type_name -> drainless.v1.StoreHeartbeat
 	1,  // 2: drainless.v1.StoreHello.position:type_name -> drainless.v1.StorePosition
 	1,  // 3: drainless.v1.StoreHello.recovered_position:type_name -> drainless.v1.StorePosition
-	6,  // 4: drainless.v1.StoreHello.segments:type_name -> drainless.v1.SegmentReport
-	3,  // 5: drainless.v1.StoreHello.groups:type_name -> drainless.v1.GroupSummary
-	4,  // 6: drainless.v1.StoreHello.boots:type_name -> drainless.v1.StoreBoot
-	21, // 7: drainless.v1.StoreHello.origin:type_name -> drainless.v1.Origin
-	1,  // 8: drainless.v1.StoreHeartbeat.position:type_name -> drainless.v1.StorePosition
-	6,  // 9: drainless.v1.StoreHeartbeat.segments:type_name -> drainless.v1.SegmentReport
-	7,  // 10: drainless.v1.SegmentReport.description:type_name -> drainless.v1.SegmentDescription
-	9,  // 11: drainless.v1.StoreCommand.admit:type_name -> drainless.v1.AdmitStore
-	10, // 12: drainless.v1.StoreCommand.install:type_name -> drainless.v1.InstallSegments
-	11, // 13: drainless.v1.StoreCommand.delete:type_name -> drainless.v1.DeleteDisks
-	12, // 14: drainless.v1.StoreCommand.refuse:type_name -> drainless.v1.RefuseStore
-	13, // 15: drainless.v1.StoreCommand.propose:type_name -> drainless.v1.ProposeSuccessors
-	15, // 16: drainless.v1.StoreCommand.release_owners:type_name -> drainless.v1.ReleaseOwners
-	18, // 17: drainless.v1.StoreCommand.describe:type_name -> drainless.v1.DescribeSegments
-	19, // 18: drainless.v1.StoreCommand.list_groups:type_name -> drainless.v1.ListGroups
-	20, // 19: drainless.v1.StoreCommand.request_hello:type_name -> drainless.v1.RequestHello
-	14, // 20: drainless.v1.ProposeSuccessors.proposals:type_name -> drainless.v1.SuccessorProposal
-	16, // 21: drainless.v1.ReleaseOwners.releases:type_name -> drainless.v1.OwnerRelease
-	17, // 22: drainless.v1.OwnerRelease.positions:type_name -> drainless.v1.WitnessedPosition
-	0,  // 23: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
-	8,  // 24: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
-	24, // [24:25] is the sub-list for method output_type
-	23, // [23:24] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	5,  // 4: drainless.v1.StoreHello.segments:type_name -> drainless.v1.SegmentReport
+	3,  // 5: drainless.v1.StoreHello.boots:type_name -> drainless.v1.StoreBoot
+	18, // 6: drainless.v1.StoreHello.origin:type_name -> drainless.v1.Origin
+	1,  // 7: drainless.v1.StoreHeartbeat.position:type_name -> drainless.v1.StorePosition
+	5,  // 8: drainless.v1.StoreHeartbeat.segments:type_name -> drainless.v1.SegmentReport
+	6,  // 9: drainless.v1.SegmentReport.description:type_name -> drainless.v1.SegmentDescription
+	8,  // 10: drainless.v1.StoreCommand.admit:type_name -> drainless.v1.AdmitStore
+	9,  // 11: drainless.v1.StoreCommand.install:type_name -> drainless.v1.InstallSegments
+	10, // 12: drainless.v1.StoreCommand.delete:type_name -> drainless.v1.DeleteDisks
+	11, // 13: drainless.v1.StoreCommand.refuse:type_name -> drainless.v1.RefuseStore
+	12, // 14: drainless.v1.StoreCommand.propose:type_name -> drainless.v1.ProposeSuccessors
+	14, // 15: drainless.v1.StoreCommand.release_owners:type_name -> drainless.v1.ReleaseOwners
+	17, // 16: drainless.v1.StoreCommand.describe:type_name -> drainless.v1.DescribeSegments
+	13, // 17: drainless.v1.ProposeSuccessors.proposals:type_name -> drainless.v1.SuccessorProposal
+	15, // 18: drainless.v1.ReleaseOwners.releases:type_name -> drainless.v1.OwnerRelease
+	16, // 19: drainless.v1.OwnerRelease.positions:type_name -> drainless.v1.WitnessedPosition
+	0,  // 20: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
+	7,  // 21: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
+	21, // [21:22] is the sub-list for method output_type
+	20, // [20:21] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_store_proto_init() }
@@ -1893,8 +1650,8 @@ func file_internal_rpc_nodepb_store_proto_init() {
 		(*StoreMessage_Hello)(nil),
 		(*StoreMessage_Heartbeat)(nil),
 	}
-	file_internal_rpc_nodepb_store_proto_msgTypes[5].OneofWrappers = []any{}
-	file_internal_rpc_nodepb_store_proto_msgTypes[8].OneofWrappers = []any{
+	file_internal_rpc_nodepb_store_proto_msgTypes[4].OneofWrappers = []any{}
+	file_internal_rpc_nodepb_store_proto_msgTypes[7].OneofWrappers = []any{
 		(*StoreCommand_Admit)(nil),
 		(*StoreCommand_Install)(nil),
 		(*StoreCommand_Delete)(nil),
@@ -1902,8 +1659,6 @@ func file_internal_rpc_nodepb_store_proto_init() {
 		(*StoreCommand_Propose)(nil),
 		(*StoreCommand_ReleaseOwners)(nil),
 		(*StoreCommand_Describe)(nil),
-		(*StoreCommand_ListGroups)(nil),
-		(*StoreCommand_RequestHello)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1911,7 +1666,7 @@ func file_internal_rpc_nodepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_nodepb_store_proto_rawDesc), len(file_internal_rpc_nodepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

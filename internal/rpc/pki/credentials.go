@@ -131,9 +131,9 @@ func (c *Credentials) newTLSConfig(verifyPeer func(Identity) error) *tls.Config 
 		ClientCAs:    material.authorities,
 		ClientAuth:   tls.RequireAndVerifyClientCert,
 		// Every handoff has a handshake, usually with a new peer, so tickets are
-		// rarely used and the key exchange is the cheapest one. Python's grpcio offers only P-256.
+		// rarely used and the key exchange is the cheapest one.
 		SessionTicketsDisabled:      true,
-		CurvePreferences:            []tls.CurveID{tls.X25519, tls.CurveP256},
+		CurvePreferences:            []tls.CurveID{tls.X25519},
 		DynamicRecordSizingDisabled: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
 			peer, err := ParseIdentity(state.PeerCertificates[0])

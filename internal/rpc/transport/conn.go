@@ -7,8 +7,6 @@ import (
 	"net"
 	"sync"
 
-	"golang.org/x/sys/unix"
-
 	"drainless/internal/rpc/pki"
 )
 
@@ -29,8 +27,8 @@ type secureConn struct {
 	writeMutex sync.Mutex
 }
 
-func newSecureConn(ctx context.Context, tcp net.Conn, writeBytes int, newSide func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*secureConn, error) {
-	socket, err := newBatchingSocket(tcp, writeBytes)
+func newSecureConn(ctx context.Context, tcp net.Conn, newSide func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*secureConn, error) {
+	socket, err := newBatchingSocket(tcp)
 	if err != nil {
 		return nil, err
 	}
@@ -45,13 +43,6 @@ func newSecureConn(ctx context.Context, tcp net.Conn, writeBytes int, newSide fu
 func (c *secureConn) Peer() pki.Identity { return c.peer }
 
 func (c *secureConn) NegotiatedProtocol() string { return c.tls.ConnectionState().NegotiatedProtocol }
-
-func (c *secureConn) GetUnacknowledgedBytes() (byteCount int) {
-	_ = c.socket.raw.Control(func(descriptor uintptr) { // Both calls fail only after Close.
-		byteCount, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ)
-	})
-	return byteCount
-}
 
 // Read waits for one record, and then adds the records that have already left the kernel.
 func (c *secureConn) Read(destination []byte) (int, error) {

@@ -18,12 +18,9 @@ import (
 
 const (
 	// maxPendingCount bounds the connections that Accept has not returned yet.
-	// At the limit the oldest is closed, so silent clients cannot lock others out.
-	maxPendingCount = 2048
-	// minPendingDuration protects a connection from that. Further ones wait in the kernel's
-	// backlog, so the thousands that follow a restart do not cancel each other's handshakes.
-	minPendingDuration = 2 * time.Second
-	acceptRetryDelay   = 50 * time.Millisecond
+	// Above it the oldest is closed, so silent clients cannot lock others out.
+	maxPendingCount  = 2048
+	acceptRetryDelay = 50 * time.Millisecond
 )
 
 // Listener accepts authenticated connections. Handshakes run concurrently, so
@@ -39,15 +36,8 @@ type Listener struct {
 	logLimit  rate.Sometimes
 
 	mutex sync.Mutex
-	// pending has the pendingConn values, oldest first.
+	// pending has the context.CancelFunc of each pending connection, oldest first.
 	pending list.List
-	// removalSignal has capacity 1, and receives after each removal from pending.
-	removalSignal chan struct{}
-}
-
-type pendingConn struct {
-	acceptTime time.Time
-	cancel     context.CancelFunc
 }
 
 // Listen listens on a TCP address for peers with one of allowedRoles.
@@ -57,12 +47,11 @@ func (t *Transport) Listen(address string, allowedRoles ...pki.Role) (*Listener,
 		return nil, err
 	}
 	l := &Listener{
-		transport:     t,
-		socket:        socket,
-		config:        t.credentials.NewServerTLSConfig(allowedRoles...),
-		accepted:      make(chan Conn),
-		removalSignal: make(chan struct{}, 1),
-		logLimit:      rate.Sometimes{Interval: time.Second},
+		transport: t,
+		socket:    socket,
+		config:    t.credentials.NewServerTLSConfig(allowedRoles...),
+		accepted:  make(chan Conn),
+		logLimit:  rate.Sometimes{Interval: time.Second},
 	}
 	l.config.NextProtos = t.protocols
 	l.ctx, l.cancel = context.WithCancel(context.Background())
@@ -104,44 +93,24 @@ func (l *Listener) acceptSockets() {
 			continue
 		}
 		ctx, cancel := context.WithCancel(l.ctx)
-		element := l.addPending(cancel)
+		l.mutex.Lock()
+		if l.pending.Len() == maxPendingCount {
+			l.pending.Remove(l.pending.Front()).(context.CancelFunc)()
+		}
+		element := l.pending.PushBack(cancel)
+		l.mutex.Unlock()
 		l.workers.Go(func() {
 			defer cancel()
 			l.admit(ctx, socket)
 			l.mutex.Lock()
 			defer l.mutex.Unlock()
 			l.pending.Remove(element)
-			select {
-			case l.removalSignal <- struct{}{}:
-			default:
-			}
 		})
 	}
 }
 
-// addPending waits for at most minPendingDuration.
-func (l *Listener) addPending(cancel context.CancelFunc) *list.Element {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for l.pending.Len() == maxPendingCount {
-		oldest := l.pending.Front()
-		remaining := minPendingDuration - time.Since(oldest.Value.(pendingConn).acceptTime)
-		if remaining <= 0 {
-			l.pending.Remove(oldest).(pendingConn).cancel()
-			break
-		}
-		l.mutex.Unlock()
-		select {
-		case <-l.removalSignal:
-		case <-time.After(remaining):
-		}
-		l.mutex.Lock()
-	}
-	return l.pending.PushBack(pendingConn{time.Now(), cancel})
-}
-
 func (l *Listener) admit(ctx context.Context, socket net.Conn) {
-	conn, err := l.transport.performHandshake(ctx, socket, tls.Server, l.config)
+	conn, err := l.transport.secure(ctx, socket, tls.Server, l.config)
 	if err != nil {
 		// EOF is a port probe or a client that timed out.
 		if l.ctx.Err() == nil && !errors.Is(err, io.EOF) {

@@ -28,8 +28,7 @@ var errBufferEmpty error = syscall.EAGAIN
 // record per call. It borrows its buffers only while they contain data.
 type batchingSocket struct {
 	net.Conn
-	raw        syscall.RawConn
-	writeBytes int
+	raw syscall.RawConn
 
 	// The read fields are guarded by secureConn.readMutex.
 	isBufferOnly bool
@@ -48,13 +47,13 @@ type batchingSocket struct {
 	tryWriteFunc func(descriptor uintptr) bool
 }
 
-func newBatchingSocket(tcp net.Conn, writeBytes int) (*batchingSocket, error) {
+func newBatchingSocket(tcp net.Conn) (*batchingSocket, error) {
 	descriptorConn, ok := tcp.(syscall.Conn)
 	if !ok {
 		return nil, fmt.Errorf("connection of type %T has no file descriptor", tcp)
 	}
 	raw, err := descriptorConn.SyscallConn()
-	socket := &batchingSocket{Conn: tcp, raw: raw, writeBytes: writeBytes}
+	socket := &batchingSocket{Conn: tcp, raw: raw}
 	socket.tryReadFunc, socket.tryWriteFunc = socket.tryRead, socket.tryWrite
 	return socket, err
 }
@@ -107,7 +106,7 @@ func (s *batchingSocket) wrapError(operation string, err error) error {
 func (s *batchingSocket) beginBatch() {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	s.batch = buffer.Get(s.writeBytes)
+	s.batch = buffer.Get(socketWriteBytes)
 	s.batch.Bytes = s.batch.Bytes[:0]
 }
 
@@ -126,7 +125,7 @@ func (s *batchingSocket) Write(record []byte) (int, error) {
 	if s.batch == nil {
 		s.send(record)
 	} else {
-		if len(s.batch.Bytes)+len(record) > s.writeBytes {
+		if len(s.batch.Bytes)+len(record) > socketWriteBytes {
 			s.send(s.batch.Bytes)
 			s.batch.Bytes = s.batch.Bytes[:0]
 		}

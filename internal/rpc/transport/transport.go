@@ -3,11 +3,16 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
 	"net"
+	"os"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/vdisk"
@@ -24,8 +29,6 @@ type Conn interface {
 	Peer() pki.Identity
 	// NegotiatedProtocol returns the ALPN result, which is empty if either side offered no name.
 	NegotiatedProtocol() string
-	// GetUnacknowledgedBytes returns the size of the kernel's send queue, or 0 after Close.
-	GetUnacknowledgedBytes() int
 }
 
 // LinkFaults disturbs the traffic from chosen peers. *fault.Injector implements it.
@@ -42,26 +45,24 @@ type Transport struct {
 	faults      LinkFaults
 	dialer      net.Dialer
 	protocols   []string
-	// writeBytes is the most that one system call sends.
-	writeBytes int
 }
 
 // New returns a Transport. faults may be nil.
 func New(credentials *pki.Credentials, faults LinkFaults) *Transport {
-	return &Transport{credentials: credentials, faults: faults, writeBytes: socketWriteBytes}
+	return &Transport{credentials: credentials, faults: faults}
 }
 
 // WithUnsentLimit returns a copy of t whose Dial sets TCP_NOTSENT_LOWAT: a Write waits
 // while the kernel has over limitBytes that it has not sent. The bytes in flight are not limited.
 func (t *Transport) WithUnsentLimit(limitBytes int) *Transport {
-	return t.withSocketOptions(func(descriptor int) error { return limitUnsentBytes(descriptor, limitBytes) })
-}
-
-// WithKeepAlive returns a copy of t whose Dial sets the TCP keepalive options of config.
-func (t *Transport) WithKeepAlive(config net.KeepAliveConfig) *Transport {
-	configured := *t
-	configured.dialer.KeepAliveConfig = config
-	return &configured
+	limited := *t
+	limited.dialer.Control = func(_, _ string, raw syscall.RawConn) (err error) {
+		controlErr := raw.Control(func(descriptor uintptr) {
+			err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, limitBytes)
+		})
+		return cmp.Or(controlErr, os.NewSyscallError("setsockopt", err))
+	}
+	return &limited
 }
 
 // WithProtocols returns a copy of t whose Dial and Listen offer the ALPN names, in order of preference.
@@ -87,11 +88,11 @@ func (t *Transport) Dial(ctx context.Context, address string, role pki.Role, nam
 	}
 	config := t.credentials.NewClientTLSConfig(role, name)
 	config.NextProtos = t.protocols
-	return t.performClientHandshake(ctx, socket, config)
+	return t.secureClient(ctx, socket, config)
 }
 
-func (t *Transport) performClientHandshake(ctx context.Context, socket net.Conn, config *tls.Config) (Conn, error) {
-	conn, err := t.performHandshake(ctx, socket, tls.Client, config)
+func (t *Transport) secureClient(ctx context.Context, socket net.Conn, config *tls.Config) (Conn, error) {
+	conn, err := t.secure(ctx, socket, tls.Client, config)
 	if err != nil || t.faults == nil {
 		return conn, err
 	}
@@ -102,11 +103,11 @@ func (t *Transport) performClientHandshake(ctx context.Context, socket net.Conn,
 	return conn, nil
 }
 
-// performHandshake runs one side of the handshake. It closes socket on an error.
-func (t *Transport) performHandshake(ctx context.Context, socket net.Conn, newSide func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (Conn, error) {
+// secure runs one side of the handshake. It closes socket on an error.
+func (t *Transport) secure(ctx context.Context, socket net.Conn, newSide func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	conn, err := newSecureConn(ctx, socket, t.writeBytes, newSide, config)
+	conn, err := newSecureConn(ctx, socket, newSide, config)
 	if err != nil {
 		socket.Close()
 		return nil, fmt.Errorf("TLS handshake with %s: %w", socket.RemoteAddr(), err)

@@ -37,7 +37,6 @@ type SegmentConfig struct {
 	Disk         ID     `json:"disk"`
 	DiskBytes    uint64 `json:"disk_bytes"`
 	SegmentBytes uint64 `json:"segment_bytes"`
-	StripeBytes  uint64 `json:"stripe_bytes,omitzero"`
 	Index        uint32 `json:"index"`
 	// Version has the generation in its high bits.
 	Version uint32 `json:"version"`
@@ -70,9 +69,6 @@ func GetGeneration(version uint32) uint32 { return version >> generationShift }
 
 // GetFirstVersion returns the lowest configuration version of generation.
 func GetFirstVersion(generation uint32) uint32 { return generation<<generationShift + 1 }
-
-// GetLayout returns the layout of the disk.
-func (c *SegmentConfig) GetLayout() Layout { return Layout{c.DiskBytes, c.SegmentBytes, c.StripeBytes} }
 
 // IsJoint reports whether the configuration has a learner.
 func (c *SegmentConfig) IsJoint() bool { return c.Learner.Node != "" }

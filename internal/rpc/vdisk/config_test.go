@@ -19,11 +19,9 @@ func TestTokenHasTheLowestFormatVersionWithItsFields(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, token, string(SignToken(signWithZeros, config)))
 
-	joint, recovered, striped := config, config, config
-	joint.Learner, recovered.RecoveryGrant, striped.StripeBytes = Member{Node: "d"}, 1, 1
-	for _, extended := range []SegmentConfig{joint, recovered, striped} {
-		require.EqualValues(t, 2, SignToken(signWithZeros, extended)[0])
-	}
+	joint, recovered := config, config
+	joint.Learner, recovered.RecoveryGrant = Member{Node: "d"}, 1
+	require.Equal(t, []byte{2, 2}, []byte{SignToken(signWithZeros, joint)[0], SignToken(signWithZeros, recovered)[0]})
 
 	_, err = VerifyToken[SegmentConfig](acceptSignature, []byte(strings.Replace(token, `"index"`, `"stripe":1,"index"`, 1)))
 	require.ErrorContains(t, err, `unknown field "stripe"`)

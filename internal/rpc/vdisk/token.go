@@ -44,7 +44,7 @@ func (Grant) getFormatVersion() byte { return minTokenFormatVersion }
 // getFormatVersion makes a reader of version 1, which ignores unknown fields,
 // refuse the configurations that it would misread.
 func (c SegmentConfig) getFormatVersion() byte {
-	if c.IsJoint() || c.RecoveryGrant != 0 || c.StripeBytes != 0 {
+	if c.IsJoint() || c.RecoveryGrant != 0 {
 		return TokenFormatVersion
 	}
 	return minTokenFormatVersion

@@ -22,9 +22,6 @@ type Config struct {
 	Grant []byte
 	// Segments has one configuration token per segment, in any order.
 	Segments [][]byte
-	// WasAttached skips the signature checks of Grant and Segments, which an earlier process
-	// has made. The replicas still verify each token that a request names.
-	WasAttached bool
 	// State is StateBytes of 8-byte-aligned memory that survives the process.
 	// All zero means a cold start.
 	State []byte
@@ -48,7 +45,8 @@ type Attachment struct {
 	config Config
 	id     uint32
 	grant  vdisk.Grant
-	layout vdisk.Layout
+	// diskBlocks is the size of the disk, and strideBlocks that of a full segment.
+	diskBlocks, strideBlocks uint64
 
 	mutex    sync.Mutex
 	state    durableState
@@ -79,7 +77,7 @@ type Attachment struct {
 
 // Attach verifies the tokens and opens the links. It sends nothing.
 func (c *Client) Attach(config Config) (*Attachment, error) {
-	grant, err := vdisk.VerifyToken[vdisk.Grant](c.selectVerifier(&config), config.Grant)
+	grant, err := vdisk.VerifyToken[vdisk.Grant](c.environment.Verifier, config.Grant)
 	if err != nil {
 		return nil, fmt.Errorf("grant: %w", err)
 	}
@@ -88,14 +86,6 @@ func (c *Client) Attach(config Config) (*Attachment, error) {
 	}
 	config.Grant = slices.Clone(config.Grant)
 	return c.attachGrant(grant, config)
-}
-
-// selectVerifier returns the verifier for the tokens in config.
-func (c *Client) selectVerifier(config *Config) vdisk.Verifier {
-	if config.WasAttached {
-		return func(_, _ []byte) bool { return true }
-	}
-	return c.environment.Verifier
 }
 
 func (c *Client) attachGrant(grant vdisk.Grant, config Config) (*Attachment, error) {
@@ -127,17 +117,17 @@ func (a *Attachment) verifyAllConfigs(tokens [][]byte) ([]vdisk.SegmentConfig, e
 	configs := make([]vdisk.SegmentConfig, len(tokens))
 	var seenIndexes uint64
 	for index, token := range tokens {
-		config, err := wire.VerifyConfig(a.client.selectVerifier(&a.config), token)
+		config, err := wire.VerifyConfig(a.client.environment.Verifier, token)
 		if err != nil {
 			return nil, err
 		}
 		if index == 0 {
-			a.layout = config.GetLayout()
+			a.diskBlocks, a.strideBlocks = wire.GetDiskBlocks(&config), config.SegmentBytes/vdisk.BlockBytes
 		}
 		if err := a.checkGeometry(&config); err != nil {
 			return nil, err
 		}
-		if count := a.layout.GetSegmentCount(); count != len(tokens) || seenIndexes&(1<<config.Index) != 0 {
+		if count := wire.GetSegmentCount(&config); count != len(tokens) || seenIndexes&(1<<config.Index) != 0 {
 			return nil, fmt.Errorf("the %d configurations of disk %s do not name each of its %d segments once", len(tokens), config.Disk, count)
 		}
 		seenIndexes |= 1 << config.Index
@@ -147,9 +137,9 @@ func (a *Attachment) verifyAllConfigs(tokens [][]byte) ([]vdisk.SegmentConfig, e
 }
 
 func (a *Attachment) checkGeometry(config *vdisk.SegmentConfig) error {
-	if config.Disk != a.grant.Disk || config.GetLayout() != a.layout {
-		return fmt.Errorf("segment %d of disk %s, with the layout %+v, does not match the attached disk %s",
-			config.Index, config.Disk, config.GetLayout(), a.grant.Disk)
+	if config.Disk != a.grant.Disk || wire.GetDiskBlocks(config) != a.diskBlocks || config.SegmentBytes != a.strideBlocks*vdisk.BlockBytes {
+		return fmt.Errorf("segment %d of disk %s, with disk_bytes %d and segment_bytes %d, does not match the attached disk %s",
+			config.Index, config.Disk, config.DiskBytes, config.SegmentBytes, a.grant.Disk)
 	}
 	return nil
 }
@@ -173,9 +163,6 @@ func (a *Attachment) Start(mode vdisk.StartMode, complete vdisk.Completer) (vdis
 	a.state.setEpoch(epoch)
 	a.session = newSession(a, epoch, complete)
 	a.lastSession = a.session
-	for _, l := range a.lanes {
-		l.clearUnstarted()
-	}
 	a.startAcceptor(previous)
 	a.scheduleStallCheck(a.session.startTime)
 	for index := range a.segments {

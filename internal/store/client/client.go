@@ -65,9 +65,8 @@ type Client struct {
 	mutex            sync.Mutex
 	isClosed         bool
 	lastAttachmentID uint32
+	attachments      map[uint32]*Attachment
 	peers            []*peer
-	// attachments is ordered by id. Its elements are never overwritten, so a tick needs no copy.
-	attachments []*Attachment
 
 	tickMutex    sync.Mutex
 	tickDeadline atomic.Int64
@@ -77,7 +76,7 @@ type Client struct {
 
 // New returns a Client without attachments.
 func New(environment Environment) *Client {
-	c := &Client{environment: environment}
+	c := &Client{environment: environment, attachments: map[uint32]*Attachment{}}
 	c.tickDeadline.Store(int64(noDeadline))
 	return c
 }
@@ -120,7 +119,7 @@ func (c *Client) scheduleTick(deadline time.Duration) {
 func (c *Client) listAttachments() []*Attachment {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.attachments
+	return listByKey(c.attachments)
 }
 
 // listByKey returns the values of a map in a deterministic order.
@@ -140,14 +139,14 @@ func (c *Client) addAttachment(attachment *Attachment) error {
 	}
 	c.lastAttachmentID++
 	attachment.id = c.lastAttachmentID
-	c.attachments = append(c.attachments, attachment)
+	c.attachments[attachment.id] = attachment
 	return nil
 }
 
 func (c *Client) removeAttachment(attachment *Attachment) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.attachments = slices.DeleteFunc(slices.Clone(c.attachments), func(other *Attachment) bool { return other == attachment })
+	delete(c.attachments, attachment.id)
 }
 
 // openLane returns a new lane from attachment to the node of member.

@@ -11,8 +11,6 @@ const (
 	maxSparseBlocks = 16
 	// maxSparseCost bounds the pending sparse operations of a disk, at 128 of one block.
 	maxSparseCost = 1 << 20
-	// maxTurnCount bounds the operations of one turn of a lane.
-	maxTurnCount = 256
 )
 
 // priority selects one of a peer's queues of ready lanes.
@@ -117,29 +115,17 @@ func (p *peer) collectLanes(batch []wire.Message, classes ...priority) []wire.Me
 func (l *lane) collectData(batch []wire.Message, class priority, remainingBytes *int) []wire.Message {
 	queue, deficitBytes := &l.queues[class], &l.deficitBytes[class]
 	*deficitBytes = min(*deficitBytes, 0) + wire.MaxBatchBytes
-	sends := make([]*listNode, 0, maxTurnCount)
-	for send := queue.head.next; send != &queue.head; send = send.next {
-		if len(sends) == min(cap(batch)-len(batch), maxTurnCount) || *deficitBytes <= 0 {
+	for send := queue.getFront(); send != nil; send = queue.getFront() {
+		if len(batch) == cap(batch) || *deficitBytes <= 0 {
 			l.markReady(class)
 			break
 		}
-		sends = append(sends, send)
-		*remainingBytes -= send.operation.getPayloadBytes()
-		*deficitBytes -= send.operation.getPayloadBytes()
-	}
-	// A node admits consecutive requests of one segment together, so they leave grouped by segment.
-	for remaining := sends; len(remaining) > 0; {
-		seg, others := remaining[0].operation.segment, remaining[:0]
-		for _, send := range remaining {
-			if send.operation.segment != seg {
-				others = append(others, send)
-				continue
-			}
-			batch = batch[:len(batch)+1]
-			l.attachment.session.buildDataRequest(&batch[len(batch)-1], send.operation, send.operation.getSlot(send))
-			l.dequeue(send)
-		}
-		remaining = others
+		batch = batch[:len(batch)+1]
+		message := &batch[len(batch)-1]
+		l.attachment.session.buildDataRequest(message, send.operation, send.operation.getSlot(send))
+		*remainingBytes -= message.GetPayloadBytes()
+		*deficitBytes -= message.GetPayloadBytes()
+		l.dequeue(send)
 	}
 	return batch
 }

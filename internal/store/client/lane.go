@@ -20,8 +20,6 @@ type lane struct {
 	peer       *peer
 	state      linkState
 	isClosed   bool
-	// isUnstarted is true until the first Start of the attachment.
-	isUnstarted bool
 	// memberCount is the number of members on the node, in all segments.
 	memberCount int
 	// isReady is true while the lane is in the peer's queue of that priority.
@@ -38,13 +36,6 @@ type lane struct {
 	// disconnectTime is when the link last went down.
 	disconnectTime time.Duration
 	echo           echoState
-}
-
-func (l *lane) clearUnstarted() {
-	if l.isUnstarted {
-		l.isUnstarted = false
-		l.peer.unstartedLaneCount.Add(-1)
-	}
 }
 
 func (l *lane) markReady(class priority) {

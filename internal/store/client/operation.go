@@ -40,7 +40,7 @@ type operation struct {
 	hedgeTime time.Duration
 
 	// request is nil in the operations of a recovery. split is nil unless the
-	// request spans stripe units.
+	// request spans segments.
 	request *vdisk.Request
 	split   *splitRequest
 
@@ -73,18 +73,13 @@ func (op *operation) getSlot(send *listNode) int {
 	return slot
 }
 
-// getPayloadBytes returns the payload of the operation's requests.
-func (op *operation) getPayloadBytes() int {
-	if op.kind == wire.KindWrite {
-		return int(op.blockCount) * vdisk.BlockBytes
-	}
-	return 0
-}
-
 // getMemoryBytes estimates the memory that a write retains.
 func (op *operation) getMemoryBytes() int64 {
 	const overheadBytes = 512
-	return overheadBytes + int64(op.getPayloadBytes())
+	if op.kind == wire.KindWrite {
+		return overheadBytes + int64(op.blockCount)*vdisk.BlockBytes
+	}
+	return overheadBytes
 }
 
 // getAwaitedSlots returns the members from which the operation still expects a reply.

@@ -32,8 +32,6 @@ type peer struct {
 	closeDeadline time.Duration
 	// trailingBytes is the sum of lane.trailingBytes.
 	trailingBytes atomic.Int64
-	// unstartedLaneCount is the number of lanes whose isUnstarted is set.
-	unstartedLaneCount atomic.Int32
 	// isBulkTurn belongs to the caller of Collect.
 	isBulkTurn bool
 
@@ -52,10 +50,7 @@ func (p *peer) isLinkTo(member vdisk.Member) bool {
 func (p *peer) addLane(attachment *Attachment) *lane {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	l := &lane{attachment: attachment, peer: p, state: p.state, isUnstarted: attachment.lastSession == nil}
-	if l.isUnstarted {
-		p.unstartedLaneCount.Add(1)
-	}
+	l := &lane{attachment: attachment, peer: p, state: p.state}
 	l.abandonQueue()
 	p.lanes[attachment.id] = l
 	return l
@@ -64,7 +59,6 @@ func (p *peer) addLane(attachment *Attachment) *lane {
 func (p *peer) removeLane(l *lane) (isUnused bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	l.clearUnstarted()
 	delete(p.lanes, l.attachment.id)
 	for class, ready := range p.readyLanes {
 		p.readyLanes[class] = slices.DeleteFunc(ready, func(other *lane) bool { return other == l })
@@ -95,10 +89,6 @@ func (p *peer) collectFinalMessages(batch []wire.Message) []wire.Message {
 	}
 	return batch
 }
-
-// IsMonitoring implements wire.LinkMonitor. A prepared destination sends nothing, and
-// its HasQuorum decides whether a pause may begin.
-func (p *peer) IsMonitoring() bool { return p.unstartedLaneCount.Load() > 0 }
 
 // SetConnected implements wire.Endpoint.
 func (p *peer) SetConnected(isConnected bool) {

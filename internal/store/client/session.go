@@ -54,8 +54,6 @@ type segmentSession struct {
 	// if the session made it. While isSettling, they have acknowledged the watermark.
 	fenced             slotSet
 	isHeld, isSettling bool
-	// lagging has the members that have not confirmed every write up to the watermark of the latest Settle.
-	lagging slotSet
 	// fenceTime is when the latest of those rounds began.
 	fenceTime time.Duration
 
@@ -251,7 +249,7 @@ func (s *session) resendOperations(isSelected func(op *operation, slot int) bool
 // forgetReplies discards the partial quorums of a segment's old configuration.
 func (s *session) forgetReplies(seg *segment) {
 	state := &s.segments[seg.index]
-	state.fenced, state.lagging = 0, 0
+	state.fenced = 0
 	if r := state.recovery; r != nil && !r.isCollected {
 		*r = recovery{}
 	}

@@ -158,3 +158,19 @@ func MergeStates(disk vdisk.ID, segmentCount int, stored, received []byte) ([]by
 	newer.addPositions(older)
 	return newer.encode(), nil
 }
+
+// ListPositions returns the positions that a result of ExportState or MergeStates has
+// for one segment, or nil if exported is empty or invalid.
+func ListPositions(disk vdisk.ID, segmentCount int, exported []byte, segmentIndex int) []wire.Position {
+	decoded, err := decodeSnapshot(exported, disk, segmentCount)
+	if err != nil {
+		return nil
+	}
+	var positions []wire.Position
+	for _, position := range decoded.segments[segmentIndex].positions {
+		if position.Incarnation != 0 {
+			positions = append(positions, position.Position)
+		}
+	}
+	return positions
+}

@@ -99,10 +99,10 @@ func TestEveryBitOfEveryEntryRoundTrips(t *testing.T) {
 	exported := source.ExportState()
 	require.NoError(t, destination.ImportState(exported))
 	for index := range expected {
-		listed := DecodePositions(1, vdisk.MaxSegmentCount, exported)[index]
+		listed := ListPositions(1, vdisk.MaxSegmentCount, exported, index)
 		for entry, position := range expected[index] {
 			require.Equal(t, position, destination.state.getPosition(index, entry))
-			require.Equal(t, TaggedPosition{position.Position, position.tag}, listed[entry])
+			require.Equal(t, position.Position, listed[entry])
 		}
 	}
 }

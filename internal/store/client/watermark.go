@@ -46,37 +46,13 @@ type settlement struct {
 	id             uint64
 	remainingCount int
 	done           func()
-	// dataRanges is nil, or has for each segment the union of the ranges in the replies.
-	dataRanges [][]wire.Range
 }
 
 // Settle makes the current watermarks durable on a quorum, so that the finished
 // writes are repaired like any others and the next owner rewrites none. It requires
 // a session that holds the disk, and supersedes an earlier call. done is not
 // called after the session has stopped.
-func (a *Attachment) Settle(done func()) { a.startSettlement(nil, done) }
-
-// HasLaggingMember reports whether a member whose link is not down has yet to confirm
-// that it has every write that had finished at the latest Settle.
-func (a *Attachment) HasLaggingMember() bool {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	for index := range a.segments {
-		if a.session != nil && a.session.segments[index].lagging&^a.segments[index].getSlotsInState(linkDown) != 0 {
-			return true
-		}
-	}
-	return false
-}
-
-// ListDataRanges is Settle, and passes for each segment the ordered ranges outside which every
-// block reads as zero. They are the union over a quorum, as the versions that a read chooses from are.
-func (a *Attachment) ListDataRanges(done func(layout vdisk.Layout, segmentRanges [][]wire.Range)) {
-	dataRanges := make([][]wire.Range, a.layout.GetSegmentCount())
-	a.startSettlement(dataRanges, func() { done(a.layout, dataRanges) })
-}
-
-func (a *Attachment) startSettlement(dataRanges [][]wire.Range, done func()) {
+func (a *Attachment) Settle(done func()) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	s := a.session
@@ -84,11 +60,11 @@ func (a *Attachment) startSettlement(dataRanges [][]wire.Range, done func()) {
 		return
 	}
 	a.lastRoundID++
-	s.settlement = settlement{id: a.lastRoundID, remainingCount: len(s.segments), done: done, dataRanges: dataRanges}
+	s.settlement = settlement{id: a.lastRoundID, remainingCount: len(s.segments), done: done}
 	now := a.client.environment.Now()
 	for index := range s.segments {
 		state := &s.segments[index]
-		state.isSettling, state.fenced, state.fenceTime, state.lagging = true, 0, now, a.segments[index].dataSlots
+		state.isSettling, state.fenced, state.fenceTime = true, 0, now
 		a.queueControlToAll(&a.segments[index], wire.KindFence)
 	}
 	a.scheduleStallCheck(now)
@@ -96,23 +72,8 @@ func (a *Attachment) startSettlement(dataRanges [][]wire.Range, done func()) {
 
 func (s *session) acknowledgeSettlement(seg *segment, slot int, reply *wire.Message) {
 	state := &s.segments[seg.index]
-	if reply.ID != s.settlement.id {
+	if !state.isSettling || reply.ID != s.settlement.id {
 		return
-	}
-	if reply.Flags&wire.FlagMore == 0 {
-		state.lagging &^= 1 << slot
-	} else if state.lagging.has(slot) {
-		s.attachment.deferControl(seg, slot, wire.KindFence)
-	}
-	if !state.isSettling {
-		return
-	}
-	if dataRanges := s.settlement.dataRanges; dataRanges != nil {
-		ranges := reply.Body.Ranges
-		if reply.Flags&wire.FlagData == 0 { // The node is of the previous release.
-			ranges = []wire.Range{{BlockCount: seg.blockCount}}
-		}
-		dataRanges[seg.index] = wire.MergeRanges(append(dataRanges[seg.index], ranges...))
 	}
 	if state.fenced.add(slot); !seg.isQuorum(state.fenced) {
 		return

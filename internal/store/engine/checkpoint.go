@@ -2,18 +2,11 @@ package engine
 
 import "drainless/internal/platform/testhook"
 
-// The length of the log between the starts of two checkpoints is checkpointInterval times the
-// size of one, and at most largeCheckpointInterval times that plus checkpointIntervalBytes.
-// It trades write amplification against restart time and against dead space, since
-// compaction leaves the files after the start alone.
-const (
-	checkpointInterval      = 16
-	largeCheckpointInterval = 3
-	checkpointIntervalBytes = 192 << 20
-	// checkpointGraceBytes is how much more than the size of its images the log may grow by other
-	// records, before a running checkpoint takes precedence over the rest of maintenance.
-	checkpointGraceBytes = 128 << 20
-)
+// checkpointInterval is the length of the log between the starts of two
+// checkpoints, as a multiple of the size of one. It trades write amplification
+// against restart time and against dead space, since compaction leaves the files
+// after the start alone.
+const checkpointInterval = 16
 
 // checkpointProgress is the state of a checkpoint: a series of image records
 // that are interleaved with ordinary mutations. An image replaces the state of
@@ -29,8 +22,7 @@ type checkpointProgress struct {
 	hasSegmentImage bool
 	nextChunk       uint64
 	// endCommit has the latest image.
-	endCommit  uint64
-	imageBytes int
+	endCommit uint64
 
 	// startPageCount and startPosition are the log's counters at the latest start.
 	startPageCount uint64
@@ -52,18 +44,8 @@ func (e *Engine) isCheckpointDue() bool {
 	if e.appliedPosition == e.checkpoint.startPosition {
 		return false
 	}
-	sizeBytes := e.index.getCheckpointBytes()
-	intervalBytes := min(checkpointInterval*sizeBytes, largeCheckpointInterval*sizeBytes+checkpointIntervalBytes)
-	intervalPages := max(uint64(e.files.pagesPerFile), uint64(intervalBytes/pageBytes))
+	intervalPages := max(uint64(e.files.pagesPerFile), uint64(checkpointInterval*e.index.getCheckpointBytes()/pageBytes))
 	return e.checkpoint.isRequested || e.log.writtenPageCount-e.checkpoint.startPageCount >= intervalPages
-}
-
-// getCheckpointDelay returns the used fraction of checkpointGraceBytes.
-func (e *Engine) getCheckpointDelay() float64 {
-	if !e.checkpoint.isRunning {
-		return 0
-	}
-	return float64(int(e.log.writtenPageCount-e.checkpoint.startPageCount)*pageBytes-2*e.checkpoint.imageBytes) / checkpointGraceBytes
 }
 
 func (e *Engine) advanceCheckpoint() (bool, error) {
@@ -86,12 +68,11 @@ func (e *Engine) advanceCheckpoint() (bool, error) {
 	case e.log.durableCommit < progress.endCommit:
 		return false, nil
 	}
-	durableCommit := e.log.durableCommit
 	// The files before the start are reused, so neither copy may refer to them.
 	err := e.updateSuperblock(superblockCopyCount, func(next *superblock) {
 		next.start, next.startCommit = progress.start, progress.startCommit
 		next.hasLostCommits = false
-		next.confirmedCommit = max(next.confirmedCommit, durableCommit)
+		next.confirmedCommit = max(next.confirmedCommit, e.log.durableCommit)
 	})
 	if err != nil {
 		return false, err
@@ -103,7 +84,7 @@ func (e *Engine) advanceCheckpoint() (bool, error) {
 }
 
 func (e *Engine) startCheckpoint() error {
-	e.record = appendBlob(append(e.record[:0], byte(recordCheckpointStart)), e.index.pagedSlots)
+	e.record = append(e.record[:0], byte(recordCheckpointStart))
 	e.record = appendScrubCursorRecord(e.record, e.index.scrubCursor)
 	if err := e.appendImage(appendNodeRecord(e.record, e.index.incarnation, e.index.bootCount, e.index.nodeMetadata)); err != nil {
 		return err
@@ -159,7 +140,7 @@ func (e *Engine) resumeCheckpoint() {
 		isRunning: true, start: replayed.start.address, startCommit: replayed.start.commit, startPageCount: replayed.startPageCount,
 	}
 	if s := replayed.current; s != nil {
-		if s.findNextChunk(replayed.nextChunk) != nil {
+		if offset, _ := s.searchChunks(replayed.nextChunk); offset < len(s.chunks) {
 			progress.remaining, progress.hasSegmentImage, progress.nextChunk = []*segment{s}, true, replayed.nextChunk
 		}
 	}
@@ -176,9 +157,9 @@ func (e *Engine) appendImages() error {
 	progress := &e.checkpoint
 	for limit := e.maintenanceBytes + stepBytes; len(progress.remaining) > 0 && e.maintenanceBytes < limit; {
 		s := progress.remaining[0]
-		c := s.findNextChunk(progress.nextChunk)
+		offset, _ := s.searchChunks(progress.nextChunk)
 		switch {
-		case s.isDeleted || progress.hasSegmentImage && c == nil:
+		case s.isDeleted || progress.hasSegmentImage && offset == len(s.chunks):
 			progress.remaining, progress.hasSegmentImage, progress.nextChunk = progress.remaining[1:], false, 0
 			// A deletion replaces the images, so it must be durable too.
 			progress.endCommit = e.log.getLatestCommit()
@@ -188,10 +169,10 @@ func (e *Engine) appendImages() error {
 			}
 			progress.hasSegmentImage = true
 		default:
-			if err := e.appendImage(appendChunkRecord(e.record[:0], recordChunkImage, s.key, c)); err != nil {
+			if err := e.appendImage(e.index.appendChunkImage(e.record[:0], s.key, &s.chunks[offset])); err != nil {
 				return err
 			}
-			progress.nextChunk = c.getEnd()
+			progress.nextChunk = uint64(s.chunks[offset].index) + 1
 		}
 	}
 	return nil
@@ -201,7 +182,7 @@ func (e *Engine) appendImage(records []byte) error {
 	if err := e.reserveSpace(0, len(records), 0); err != nil {
 		return err
 	}
-	e.appendMaintenanceRecords(records)
-	e.checkpoint.imageBytes += len(records)
+	e.appendRecords(records)
+	e.maintenanceBytes += len(records)
 	return nil
 }

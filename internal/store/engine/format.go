@@ -3,6 +3,7 @@ package engine
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 
@@ -11,13 +12,12 @@ import (
 	"drainless/internal/rpc/vdisk"
 )
 
-// The layout of the files is described in docs/internals/engine.md. All integers are
+// The layout of the files is described in docs/engine.md. All integers are
 // little-endian.
 const (
 	// FormatVersion is the version of the log files.
 	FormatVersion = 3
-	// minFormatVersion is read too. Its batches lack batchFlagFirst and batchFlagMetadataParity,
-	// and its records have locations of 32 bits.
+	// minFormatVersion is read too. Its batches lack batchFlagFirst and batchFlagMetadataParity.
 	minFormatVersion = 2
 	pageBytes        = vdisk.BlockBytes
 
@@ -25,10 +25,9 @@ const (
 	superblockMagic     = "drainlog"
 	superblockBytes     = 56
 	superblockCopyCount = 2
-	// The flags share a field with the number of pages per file.
-	superblockFlagLoss         = 1 << 31
-	superblockFlagSuspectIndex = 1 << 30
-	logFileSuffix              = ".log"
+	// superblockFlagLoss shares a field with the number of pages per file.
+	superblockFlagLoss = 1 << 31
+	logFileSuffix      = ".log"
 
 	batchHeaderBytes = 80
 	// inlineRecordBytes is the part of a batch's records that shares a page with
@@ -62,16 +61,13 @@ func getPage(data []byte, page int) []byte { return data[page*pageBytes : (page+
 func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
 
 // location is the page of a block's data: slot*pagesPerFile + page.
-type location uint64
-
-// locationBits is the size of a stored location.
-const locationBits = 48
+type location uint32
 
 // zeroLocation marks a block of a zero range. The first page of a file never has data.
 const zeroLocation location = 0
 
 // lostLocation marks a version whose data no replica has. No slot is that high.
-const lostLocation location = 1<<locationBits - 1
+const lostLocation location = math.MaxUint32
 
 func (l location) hasPage() bool { return l != zeroLocation && l != lostLocation }
 
@@ -98,15 +94,12 @@ type superblock struct {
 	confirmedCommit uint64
 	// hasLostCommits is set from the discovery of a loss until the next checkpoint.
 	hasLostCommits bool
-	// isIndexSuspect makes the next Open verify every index page.
-	isIndexSuspect bool
 }
 
 func (s superblock) encode(page []byte) {
 	clear(page)
 	encoded := page[:copy(page, superblockMagic)]
-	flags := uint32(encodeBool(s.hasLostCommits))*superblockFlagLoss | uint32(encodeBool(s.isIndexSuspect))*superblockFlagSuspectIndex
-	encoded = appendUint32s(encoded, FormatVersion, s.pagesPerFile|flags, s.start.slot, s.start.page)
+	encoded = appendUint32s(encoded, FormatVersion, s.pagesPerFile|uint32(encodeBool(s.hasLostCommits))*superblockFlagLoss, s.start.slot, s.start.page)
 	encoded = appendUint64s(encoded, s.logID, s.startCommit, s.confirmedCommit)
 	littleEndian.PutUint64(page[len(encoded):], xxhash.Sum64(encoded))
 }
@@ -122,8 +115,7 @@ func decodeSuperblock(page []byte) (s superblock, isValid bool, err error) {
 		return s, false, fmt.Errorf("log has format version %d, expected %d to %d", version, minFormatVersion, FormatVersion)
 	}
 	sizeField := d.readUint32()
-	s.pagesPerFile = sizeField &^ (superblockFlagLoss | superblockFlagSuspectIndex)
-	s.hasLostCommits, s.isIndexSuspect = sizeField&superblockFlagLoss != 0, sizeField&superblockFlagSuspectIndex != 0
+	s.pagesPerFile, s.hasLostCommits = sizeField&^superblockFlagLoss, sizeField&superblockFlagLoss != 0
 	s.start = address{d.readUint32(), d.readUint32()}
 	s.logID, s.startCommit, s.confirmedCommit = d.readUint64(), d.readUint64(), d.readUint64()
 	return s, true, ValidateFileBytes(int64(s.pagesPerFile) * pageBytes)
@@ -155,8 +147,6 @@ type batchHeader struct {
 	// isFirst and isLast refer to the batches of the commit.
 	isFirst, isLast bool
 	parity          parityKind
-	// formatVersion is set by decodeBatchHeader.
-	formatVersion uint32
 	// checksum is set by encode and by decodeBatchHeader.
 	checksum uint64
 }
@@ -189,14 +179,14 @@ func decodeBatchHeader(page []byte, logID uint64) (h batchHeader, isValid bool) 
 	}
 	h.commit, h.position, h.previousChecksum = d.readUint64(), d.readUint64(), d.readUint64()
 	h.dataDigest, h.recordsChecksum = d.readUint64(), d.readUint64()
-	h.formatVersion = d.readUint32()
+	version := d.readUint32()
 	h.next = address{d.readUint32(), d.readUint32()}
 	h.dataPageCount, h.recordBytes = d.readUint32(), d.readUint32()
 	flags := d.readUint32()
 	h.isFirst, h.isLast = flags&batchFlagFirst != 0, flags&batchFlagLast != 0
 	h.parity = parityKind(flags) & (parityFull | parityMetadata)
 	h.checksum = d.readUint64()
-	return h, isVersionSupported(h.formatVersion)
+	return h, isVersionSupported(version)
 }
 
 func appendUint32s(encoded []byte, values ...uint32) []byte {
@@ -224,8 +214,6 @@ func encodeBool(value bool) byte {
 type decoder struct {
 	remaining   []byte
 	isTruncated bool
-	// formatVersion is that of the records.
-	formatVersion uint32
 }
 
 var zeroInteger [8]byte

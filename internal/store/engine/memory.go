@@ -150,13 +150,13 @@ type namedPage struct {
 
 // listMetadataPages stops at the first lost commit.
 func listMetadataPages(system FileSystem) (pages []namedPage) {
-	e := newEngine(system, Options{})
+	e := newEngine(system)
 	names, _ := system.List()
 	if validCopy, _ := e.loadSuperblock(names); validCopy < 0 || e.openLogFiles(names) != nil {
 		return nil
 	}
 	pages = []namedPage{{superblockName, 0}, {superblockName, 1}}
-	reader := e.newLogReader(1)
+	reader := e.newLogReader()
 	for cursor := e.superblock.getStartCursor(); ; {
 		commit, _ := e.readCommit(reader, cursor)
 		if commit == nil {

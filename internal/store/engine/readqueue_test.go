@@ -67,7 +67,7 @@ func TestReadQueueWithFewDescriptors(t *testing.T) {
 
 	queue, err := NewReadQueue()
 	require.NoError(t, err)
-	var submitters, finished sync.WaitGroup
+	var finished sync.WaitGroup
 	var jobs []*testReadJob
 	var expectedStates [blockCount]BlockState
 	for index := range 200 {
@@ -84,10 +84,9 @@ func TestReadQueueWithFewDescriptors(t *testing.T) {
 			}
 		}
 		finished.Add(1)
-		submitters.Go(func() { queue.Submit(job) })
+		queue.Submit(job)
 		jobs = append(jobs, job)
 	}
-	submitters.Wait()
 	queue.Close()
 	finished.Wait()
 	for _, job := range jobs {

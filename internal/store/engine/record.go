@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"drainless/internal/rpc/vdisk"
@@ -10,36 +11,34 @@ import (
 
 type recordKind uint8
 
-// Every record starts with its kind, and all but recordNode, recordCheckpointStart
-// and recordPagedSlot continue with a segment key.
+// Every record starts with its kind, and all but recordNode and
+// recordCheckpointStart continue with a segment key.
 const (
-	recordNode              recordKind = iota + 1 // incarnation, boot count, blob
-	recordWrite                                   // is settled, version, first block, count, count*(checksum, location)
-	recordZero                                    // is settled, version, first block, count
-	recordSettle                                  // watermark
-	recordVoid                                    // low, high
-	recordMetadata                                // blob
-	recordDelete                                  // no fields
-	recordMove                                    // block, old location, new location
-	recordSegmentImage                            // watermark, blob; empties the unsettled set
-	recordFormat2ChunkImage                       // index, base, leaf mask, per leaf: entry mask, entries
-	recordCheckpointStart                         // blob of index.pagedSlots
-	recordScrubCursor                             // block; does not create the segment
-	recordChunkImage                              // see appendChunkRecord
-	recordChunkUpdate                             // a recordChunkImage that is no part of a checkpoint
-	recordPagedMove                               // block, new location
-	recordPagedSlot                               // slot, is in index.pagedSlots
+	recordNode            recordKind = iota + 1 // incarnation, boot count, blob
+	recordWrite                                 // is settled, version, first block, count, count*(checksum, location)
+	recordZero                                  // is settled, version, first block, count
+	recordSettle                                // watermark
+	recordVoid                                  // low, high
+	recordMetadata                              // blob
+	recordDelete                                // no fields
+	recordMove                                  // block, old location, new location
+	recordSegmentImage                          // watermark, blob; empties the unsettled set
+	recordChunkImage                            // index, base, leaf mask, per leaf: entry mask, entries
+	recordCheckpointStart                       // no fields
+	recordScrubCursor                           // block; does not create the segment
 )
 
 const (
-	versionBytes         = 16
-	recordPrefixBytes    = 1 + 12
-	nodeRecordBytes      = 1 + 8 + 8 + 4
-	writeRecordBytes     = recordPrefixBytes + 1 + versionBytes + 8 + 4
-	locationBytes        = locationBits / 8
-	blockReferenceBytes  = 4 + locationBytes
-	moveRecordBytes      = recordPrefixBytes + 8 + 2*locationBytes
-	pagedSlotRecordBytes = 1 + 4 + 1
+	versionBytes        = 16
+	recordPrefixBytes   = 1 + 12
+	nodeRecordBytes     = 1 + 8 + 8 + 4
+	writeRecordBytes    = recordPrefixBytes + 1 + versionBytes + 8 + 4
+	blockReferenceBytes = 4 + 4
+	moveRecordBytes     = recordPrefixBytes + 8 + 4 + 4
+	segmentImageBytes   = recordPrefixBytes + versionBytes + 4
+	chunkImageBytes     = recordPrefixBytes + 4 + versionBytes + 8
+	leafImageBytes      = 2
+	entryImageBytes     = versionBytes + blockReferenceBytes
 )
 
 func appendPrefix(record []byte, kind recordKind, key SegmentKey) []byte {
@@ -55,12 +54,8 @@ func appendBlob(record, blob []byte) []byte {
 	return append(littleEndian.AppendUint32(record, uint32(len(blob))), blob...)
 }
 
-func appendLocation(record []byte, l location) []byte {
-	return littleEndian.AppendUint16(littleEndian.AppendUint32(record, uint32(l)), uint16(l>>32))
-}
-
 func appendBlockReference(record []byte, stored entry) []byte {
-	return appendLocation(littleEndian.AppendUint32(record, stored.checksum), stored.location)
+	return littleEndian.AppendUint32(littleEndian.AppendUint32(record, stored.checksum), uint32(stored.location))
 }
 
 func appendNodeRecord(record []byte, incarnation, bootCount uint64, metadata []byte) []byte {
@@ -79,19 +74,45 @@ func appendExtentRecord(record []byte, key SegmentKey, extent Extent, isSettled 
 
 func appendMoveRecord(record []byte, key SegmentKey, block uint64, from, to location) []byte {
 	record = littleEndian.AppendUint64(appendPrefix(record, recordMove, key), block)
-	return appendLocation(appendLocation(record, from), to)
-}
-
-func appendPagedMoveRecord(record []byte, key SegmentKey, block uint64, to location) []byte {
-	return appendLocation(littleEndian.AppendUint64(appendPrefix(record, recordPagedMove, key), block), to)
-}
-
-func appendPagedSlotRecord(record []byte, slot uint32, isPaged bool) []byte {
-	return append(littleEndian.AppendUint32(append(record, byte(recordPagedSlot)), slot), encodeBool(isPaged))
+	return appendUint32s(record, uint32(from), uint32(to))
 }
 
 func appendScrubCursorRecord(record []byte, cursor blockAddress) []byte {
 	return littleEndian.AppendUint64(appendPrefix(record, recordScrubCursor, cursor.key), cursor.block)
+}
+
+// appendSegmentImage encodes all of a segment except its settled versions.
+func (x *index) appendSegmentImage(record []byte, s *segment) []byte {
+	record = appendBlob(appendVersion(appendPrefix(record, recordSegmentImage, s.key), s.watermark), s.metadata)
+	for _, reference := range s.unsettled.order {
+		node := x.nodes.get(reference)
+		record = appendExtentRecord(record, s.key, Extent{Version: node.version, FirstBlock: node.block, BlockCount: 1}, false)
+		record = appendBlockReference(record, node.entry)
+	}
+	for _, extent := range s.unsettled.zeros {
+		record = appendExtentRecord(record, s.key, extent, false)
+	}
+	return record
+}
+
+func (x *index) appendChunkImage(record []byte, key SegmentKey, c *chunk) []byte {
+	record = appendVersion(littleEndian.AppendUint32(appendPrefix(record, recordChunkImage, key), c.index), c.base)
+	leafMaskOffset, entryMaskOffset := len(record), 0
+	record = littleEndian.AppendUint64(record, 0)
+	var leafMask uint64
+	for block, stored := range x.iterateChunk(c) {
+		if leafBit := uint64(1) << (block % ChunkBlocks / leafBlocks); leafMask&leafBit == 0 {
+			leafMask |= leafBit
+			entryMaskOffset, record = len(record), append(record, 0, 0)
+		}
+		record[entryMaskOffset+int(block%leafBlocks/8)] |= 1 << (block % 8)
+		record = appendBlockReference(appendVersion(record, stored.version), *stored)
+	}
+	littleEndian.PutUint64(record[leafMaskOffset:], leafMask)
+	for _, run := range c.listRuns() {
+		record = appendExtentRecord(record, key, c.getExtent(run), true)
+	}
+	return record
 }
 
 func (d *decoder) readVersion() vdisk.Version {
@@ -100,22 +121,14 @@ func (d *decoder) readVersion() vdisk.Version {
 
 func (d *decoder) readBlob() []byte { return d.readBytes(int(d.readUint32())) }
 
-func (d *decoder) readLocation() location {
-	l := location(d.readUint32())
-	if d.formatVersion != minFormatVersion {
-		l |= location(d.readUint16()) << 32
-	}
-	return l
-}
-
 func (d *decoder) readEntry(version vdisk.Version) entry {
-	return entry{version: version, checksum: d.readUint32(), location: d.readLocation()}
+	return entry{version: version, checksum: d.readUint32(), location: location(d.readUint32())}
 }
 
 // applyRecords applies the records of one commit. After an error the index is
 // unusable.
-func (x *index) applyRecords(records []byte, formatVersion uint32) error {
-	d := &decoder{remaining: records, formatVersion: formatVersion}
+func (x *index) applyRecords(records []byte) error {
+	d := &decoder{remaining: records}
 	for len(d.remaining) > 0 {
 		if err := x.applyRecord(d); err != nil {
 			return err
@@ -135,13 +148,6 @@ func (x *index) applyRecord(d *decoder) error {
 	}
 	if kind == recordCheckpointStart {
 		x.replayed = &replayedCheckpoint{imaged: map[*segment]bool{}}
-		if d.formatVersion != minFormatVersion {
-			x.pagedSlots = slices.Clone(d.readBlob())
-		}
-		return nil
-	}
-	if kind == recordPagedSlot {
-		x.pagedSlots.setSlot(d.readUint32()%maxSlotCount, d.readUint8() != 0)
 		return nil
 	}
 	key := SegmentKey{Disk: vdisk.ID(d.readUint64()), Index: d.readUint32()}
@@ -165,7 +171,7 @@ func (x *index) applyRecord(d *decoder) error {
 		x.deleteSegment(s)
 	case recordMove:
 		// The entry is absent if a later image in the same checkpoint supplies it.
-		stored, to := x.findPageEntry(s, d.readUint64(), d.readLocation()), d.readLocation()
+		stored, to := x.findPageEntry(s, d.readUint64(), location(d.readUint32())), location(d.readUint32())
 		if stored != nil && to.hasPage() {
 			stored.location = to
 		}
@@ -175,14 +181,8 @@ func (x *index) applyRecord(d *decoder) error {
 		x.dropUnsettled(s, matchEveryVersion)
 		s.watermark = d.readVersion()
 		x.setMetadata(s, d.readBlob())
-	case recordPagedMove:
-		if block, to := d.readUint64(), d.readLocation(); to.hasPage() {
-			x.movePaged(s, block, to)
-		}
-	case recordChunkImage, recordChunkUpdate:
-		return x.applyChunkRecord(d, s, kind)
-	case recordFormat2ChunkImage:
-		return x.applyFormat2ChunkImage(d, s)
+	case recordChunkImage:
+		return x.applyChunkImage(d, s)
 	default:
 		return fmt.Errorf("record has unknown kind %d", kind)
 	}
@@ -205,6 +205,27 @@ func (x *index) applyExtentRecord(d *decoder, s *segment, isZero bool) error {
 			return fmt.Errorf("write of block %d has no location", block)
 		}
 		x.putBlock(s, block, stored, isSettled)
+	}
+	return nil
+}
+
+func (x *index) applyChunkImage(d *decoder, s *segment) error {
+	chunkIndex := uint64(d.readUint32())
+	if chunkIndex >= MaxBlockCount/ChunkBlocks {
+		return fmt.Errorf("chunk index %d is out of range", chunkIndex)
+	}
+	x.replayed.recordImage(s, chunkIndex+1)
+	c := x.ensureChunk(s, chunkIndex)
+	x.resetChunk(c, d.readVersion())
+	for leafMask := d.readUint64(); leafMask != 0; leafMask &= leafMask - 1 {
+		for entryMask := d.readUint16(); entryMask != 0; entryMask &= entryMask - 1 {
+			offset, stored := uint16(bits.TrailingZeros64(leafMask)*leafBlocks+bits.TrailingZeros16(entryMask)), d.readEntry(d.readVersion())
+			if stored.location != zeroLocation {
+				x.putChunkEntry(c, uint64(offset), stored, true)
+			} else { // Only minFormatVersion has entries for zeros.
+				x.putZeroRun(c, zeroRun{stored.version, offset, offset + 1})
+			}
+		}
 	}
 	return nil
 }

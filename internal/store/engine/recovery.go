@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -31,14 +30,14 @@ func (e *Engine) recoverLog(names []string, validCopy int) error {
 	if err := e.openLogFiles(names); err != nil {
 		return err
 	}
-	reader := e.newLogReader(recoveryReadCount)
+	reader := e.newLogReader()
 	if validCopy < 0 {
 		e.findReplayStart(reader)
 	} else if e.superblock.hasLostCommits {
 		e.recordLoss(e.superblock.startCommit, 1)
 	}
 	end, unconfirmed, err := e.replayCommits(reader)
-	if reader.ahead.dropWindows(); err != nil {
+	if err != nil {
 		return err
 	}
 	e.rebuildFileTable(reader, end)
@@ -91,21 +90,21 @@ func (e *Engine) resumeLog(end logCursor) error {
 // openLogFiles fills the file table.
 func (e *Engine) openLogFiles(names []string) error {
 	e.files.pagesPerFile, e.log.logID = e.superblock.pagesPerFile, e.superblock.logID
-	files, errs := make([]File, len(names)), make([]error, len(names))
-	runInParallel(len(names), func(index int) {
-		if slot, isLogFile := parseFileName(names[index]); isLogFile && slot < maxSlotCount {
-			var sizeBytes int64
-			if files[index], sizeBytes, errs[index] = e.files.system.Open(names[index]); sizeBytes < e.files.getFileBytes() {
-				files[index] = shortFile{files[index], uint32(sizeBytes / pageBytes)}
-			}
+	for _, name := range names {
+		slot, isLogFile := parseFileName(name)
+		if !isLogFile || slot >= e.files.getMaxSlotCount() {
+			continue
 		}
-	})
-	for index, file := range files {
-		if slot, _ := parseFileName(names[index]); file != nil && errs[index] == nil {
-			e.files.addRecoveredFile(slot, file)
+		file, sizeBytes, err := e.files.system.Open(name)
+		if err != nil {
+			return err
 		}
+		if sizeBytes < e.files.getFileBytes() {
+			file = shortFile{file, uint32(sizeBytes / pageBytes)}
+		}
+		e.files.addRecoveredFile(slot, file)
 	}
-	return cmp.Or(errs...)
+	return nil
 }
 
 func (t *fileTable) addRecoveredFile(slot uint32, file File) {
@@ -207,7 +206,7 @@ func (e *Engine) applyCommit(commit *storedCommit) error {
 			e.damage.RestoredBatchCount++
 		}
 	}
-	if err := e.index.applyRecords(commit.records, commit.batches[0].header.formatVersion); err != nil {
+	if err := e.index.applyRecords(commit.records); err != nil {
 		return fmt.Errorf("%w: commit %d: %w", ErrCorruptLog, commit.cursor.commit, err)
 	}
 	if replayed := e.index.replayed; replayed != nil && replayed.start.commit == 0 {
@@ -220,12 +219,13 @@ func (e *Engine) applyCommit(commit *storedCommit) error {
 // breakAddress, which belongs to commit.
 func (e *Engine) listLaterBatches(reader *logReader, breakAddress address, commit uint64) (batches []storedBatch) {
 	isEarlier := func(b storedBatch) bool { return b.header.commit < commit }
-	if file := e.files.getFile(breakAddress.slot); file != nil {
-		batches = reader.listHeaders(file, breakAddress.page, e.files.pagesPerFile)
-	}
-	for _, first := range reader.listFirstBatches(e.files.slots) {
-		if first.file.slot != breakAddress.slot && !isEarlier(first) {
-			batches = append(batches, reader.listHeaders(first.file, 0, e.files.pagesPerFile)...)
+	for _, file := range e.files.slots {
+		switch {
+		case file == nil:
+		case file.slot == breakAddress.slot:
+			batches = append(batches, reader.listHeaders(file, breakAddress.page, e.files.pagesPerFile)...)
+		case len(slices.DeleteFunc(reader.listHeaders(file, 0, 1), isEarlier)) > 0:
+			batches = append(batches, reader.listHeaders(file, 0, e.files.pagesPerFile)...)
 		}
 	}
 	return slices.DeleteFunc(batches, isEarlier)
@@ -266,4 +266,46 @@ func rewriteCommit(commit *storedCommit) error {
 		}
 	}
 	return nil
+}
+
+// rebuildFileTable derives the live pages and the files in use from the index.
+func (e *Engine) rebuildFileTable(reader *logReader, end logCursor) {
+	if end.address != lostAddress {
+		head := e.files.slots[end.slot]
+		head.lastCommit, head.durablePageCount = end.commit, end.page
+	}
+	var conflicts []pageReference
+	for _, s := range e.index.handles {
+		if s == nil {
+			continue
+		}
+		for block, stored := range e.index.iterateEntries(s) {
+			if stored.location.hasPage() && !e.claimRecoveredPage(s, block, stored.location) {
+				conflicts = append(conflicts, pageReference{s, block, stored.location})
+			}
+		}
+	}
+	e.resolveConflicts(reader, conflicts, end.commit)
+	for _, file := range e.files.slots {
+		if file != nil && !file.isInUse && e.isInTail(file) {
+			e.files.markInUse(file)
+		}
+	}
+	e.listDamagedSegments()
+}
+
+// claimRecoveredPage reports false if the page is unwritten or has another owner.
+func (e *Engine) claimRecoveredPage(s *segment, block uint64, l location) bool {
+	file, page := e.files.ensureRecoveredFile(uint32(l)/e.files.pagesPerFile), uint32(l)%e.files.pagesPerFile
+	if file != nil && !file.isInUse {
+		e.files.markInUse(file)
+	}
+	if file == nil || page >= file.durablePageCount || file.owners[page] != 0 {
+		return false
+	}
+	e.files.claimPage(file, page, s.getOwner(block))
+	if short, isShort := file.File.(shortFile); isShort && page >= short.pageCount {
+		e.scrub.missingBlocks = append(e.scrub.missingBlocks, blockAddress{s.key, block})
+	}
+	return true
 }

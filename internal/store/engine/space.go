@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"drainless/internal/rpc/vdisk"
 )
@@ -26,8 +27,6 @@ const (
 	// maxBacklogCount is the number of earlier unsettled versions from which
 	// backlogLimitPercent applies to a write.
 	maxBacklogCount = 256
-	// maxFreeZeroChunkCount is the number of new chunks up to which a zero range is never refused.
-	maxFreeZeroChunkCount = 32
 	// checkpointCopyCount is the current checkpoint and the two of the data reserve.
 	checkpointCopyCount = 3
 )
@@ -52,8 +51,6 @@ const (
 
 // space is the state of the limits. It is guarded by the engine's mutex.
 type space struct {
-	// capacityFileCount includes the fixed reserve, and capacityBytes does not.
-	capacityFileCount                     int
 	capacityBytes                         uint64
 	refusedWriteCount, refusedRepairCount uint64
 }
@@ -61,14 +58,13 @@ type space struct {
 // updateCapacity takes the result of FileSystem.GetAvailableBytes.
 func (e *Engine) updateCapacity(availableBytes uint64) {
 	fileBytes := uint64(e.files.getFileBytes())
-	fileCount := min(uint64(e.files.getFileCount())+availableBytes/fileBytes, maxSlotCount)
-	e.space.capacityFileCount = int(fileCount)
+	fileCount := min(uint64(e.files.getFileCount())+availableBytes/fileBytes, uint64(e.files.getMaxSlotCount()))
 	// The files that the log and compaction are filling are half empty on average.
 	e.space.capacityBytes = (fileCount - min(fileCount, fixedReserveFileCount+1)) * fileBytes
 }
 
 func (e *Engine) getUsedBytes() uint64 {
-	return uint64(e.index.livePageCount+e.index.indexPageCount)*pageBytes + checkpointCopyCount*uint64(e.index.getCheckpointBytes())
+	return uint64(e.files.livePageCount)*pageBytes + checkpointCopyCount*uint64(e.index.getCheckpointBytes())
 }
 
 func (e *Engine) isWithinLimit(addedBytes int, limitPercent uint64) bool {
@@ -101,17 +97,12 @@ func (e *Engine) checkDataLimit(s *segment, write *Write) error {
 // checkZeroLimit refuses only a zero range that frees nothing and adds many chunks
 // to the index, whose checkpoints would take the space of overwrites.
 func (e *Engine) checkZeroLimit(s *segment, write *Write) error {
-	if write.Purpose == PurposeRecovery || e.isWithinLimit(pageBytes, discardLimitPercent) {
-		return nil
-	}
-	first, end := write.getExtent().getChunkRange()
-	addedCount := end - first
-	for c := range s.iterateChunks(first, end) {
-		if addedCount -= min(c.getEnd(), end) - max(uint64(c.index), first); c.countEntries(0, ChunkBlocks) > 0 {
-			return nil
-		}
-	}
-	if addedCount <= maxFreeZeroChunkCount {
+	first, last := write.getExtent().getChunkRange()
+	start, _ := s.searchChunks(first)
+	end, _ := s.searchChunks(last + 1)
+	addedBytes := checkpointCopyCount * chunkImageBytes * (int(last-first+1) - (end - start))
+	if addedBytes <= pageBytes || write.Purpose == PurposeRecovery || e.isWithinLimit(addedBytes, discardLimitPercent) ||
+		slices.ContainsFunc(s.chunks[start:end], func(c chunk) bool { return c.countLeafBlocks() > 0 }) {
 		return nil
 	}
 	return errAllocationLimit
@@ -130,7 +121,7 @@ func (s *space) countRefusal(purpose Purpose, err error) {
 // hasEveryPage reports whether each block of extent has a version with data.
 func (x *index) hasEveryPage(s *segment, extent Extent) bool {
 	for block := extent.FirstBlock; block < extent.getEnd(); block++ {
-		if c := s.findChunk(block / ChunkBlocks); c.findEntry(getOffset(block)) == nil && !c.isPaged(getOffset(block)) && s.unsettled.heads[block] == 0 {
+		if x.findEntry(s.findChunk(block/ChunkBlocks), block) == nil && s.unsettled.heads[block] == 0 {
 			return false
 		}
 	}
@@ -157,14 +148,21 @@ func (x *index) isOffsetByDiscards(s *segment, write *Write) bool {
 		if !write.Version.Less(zero.Version) {
 			continue
 		}
-		for c := range s.iterateChunks(zero.getChunkRange()) {
-			if c.detail == nil {
+		first, last := zero.getChunkRange()
+		start, _ := s.searchChunks(first)
+		end, _ := s.searchChunks(last + 1)
+		for offset := start; offset < end && blockCount > 0; offset++ {
+			c := &s.chunks[offset]
+			if c.countLeafBlocks() == 0 {
 				continue
 			}
-			if blockCount -= c.countEntries(c.clipExtent(zero)); blockCount <= 0 {
-				return true
+			firstBlock := uint64(c.index) * ChunkBlocks
+			for block := max(firstBlock, zero.FirstBlock); block < min(firstBlock+ChunkBlocks, zero.getEnd()); block++ {
+				if x.findEntry(c, block) != nil {
+					blockCount--
+				}
 			}
 		}
 	}
-	return false
+	return blockCount <= 0
 }

@@ -160,16 +160,14 @@ func TestSlackEndsBeforeWritersWait(t *testing.T) {
 	// Files are created in time, but nothing is compacted.
 	hasPartialSlack := false
 	for sequence := uint64(blockCount + 1); e.GetSlack() > 0; sequence++ {
-		_, limit := e.getFileCountLimits()
-		require.Less(t, e.files.inUseCount, limit)
+		require.Less(t, e.files.inUseCount, e.getMaxFileCount())
 		hasPartialSlack = hasPartialSlack || e.GetSlack() < 1
 		writeBlock(t, e, sequence%blockCount, sequence)
 		settleSequence(t, e, sequence)
 		require.NoError(t, e.files.ensureFreeFiles(e.getFreeFileTarget()))
 	}
 	require.True(t, hasPartialSlack)
-	target, _ := e.getFileCountLimits()
-	require.Greater(t, e.files.inUseCount, target)
+	require.Greater(t, e.files.inUseCount, e.getTargetFileCount())
 	runUntilIdle(t, e)
 	require.InDelta(t, 1, e.GetSlack(), 0)
 }

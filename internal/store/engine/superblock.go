@@ -100,37 +100,30 @@ func (e *Engine) Confirm() error {
 	if e.failure != nil || e.olderConfirmedCommit >= e.log.durableCommit {
 		return e.failure
 	}
-	return e.updateSuperblock(1, newConfirmation(e.log.durableCommit))
+	return e.confirmCommit(e.log.durableCommit)
 }
 
-// newConfirmation returns the update which records that commit has been synced.
-func newConfirmation(commit uint64) func(*superblock) {
-	return func(next *superblock) { next.confirmedCommit = max(next.confirmedCommit, commit) }
+// confirmCommit records that commit has been synced.
+func (e *Engine) confirmCommit(commit uint64) error {
+	return e.updateSuperblock(1, func(next *superblock) { next.confirmedCommit = max(next.confirmedCommit, commit) })
 }
 
 // updateSuperblock replaces copyCount copies. It releases the caller's hold on
-// e.mutex meanwhile, also for update.
+// e.mutex meanwhile.
 func (e *Engine) updateSuperblock(copyCount int, update func(next *superblock)) error {
+	e.runUnlocked(e.superblockMutex.Lock)
+	defer e.superblockMutex.Unlock()
 	if e.failure != nil {
 		return e.failure
 	}
-	e.mutex.Unlock()
-	return e.updateSuperblockAndLock(copyCount, update)
-}
-
-// updateSuperblockAndLock is updateSuperblock for a caller that needs e.mutex only afterwards.
-func (e *Engine) updateSuperblockAndLock(copyCount int, update func(next *superblock)) error {
-	e.superblockMutex.Lock()
-	defer e.superblockMutex.Unlock()
 	next := e.superblock
-	if update(&next); e.superblockError == nil {
-		e.superblockError = e.writeSuperblock(next, copyCount)
+	update(&next)
+	var err error
+	e.runUnlocked(func() { err = e.writeSuperblock(next, copyCount) })
+	if err != nil {
+		e.failure = fmt.Errorf("write superblock: %w", err)
+		return e.failure
 	}
-	e.mutex.Lock()
-	if e.superblockError != nil {
-		e.failure = fmt.Errorf("write superblock: %w", e.superblockError)
-	} else {
-		e.olderConfirmedCommit, e.superblock = e.superblock.confirmedCommit, next
-	}
-	return e.failure
+	e.olderConfirmedCommit, e.superblock = e.superblock.confirmedCommit, next
+	return nil
 }

@@ -30,8 +30,6 @@ var (
 	// ErrCorruptLog reports that Open found no commit that it can use, or records
 	// that are invalid despite their checksum.
 	ErrCorruptLog = errors.New("log is corrupt")
-	// ErrIndexLost is wrapped by the argument of Options.Abort.
-	ErrIndexLost = errors.New("index pages are corrupt or unreadable beyond their parity")
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -117,9 +115,9 @@ type Block struct {
 
 	// isLoaded is set in the first block of a run that a ReadQueue has read.
 	isLoaded bool
-	// file and page locate the data between BeginRead and Finish. Until locatePage, page is a location.
+	// file and page locate the data between BeginRead and Finish.
 	file *logFile
-	page uint64
+	page uint32
 }
 
 // View selects which version of each block a read returns.
@@ -156,8 +154,6 @@ type CorruptBlock struct {
 // ScrubResult is the outcome of one call of Scrub.
 type ScrubResult struct {
 	Corrupt []CorruptBlock
-	// IndexError describes a damaged index page, which Maintain replaces.
-	IndexError error
 	// VerifiedCount is the number of stored versions that were read.
 	VerifiedCount int
 	// NextBlock is the firstBlock of the next call, unless IsDone.

@@ -12,9 +12,6 @@ import (
 // up its memory.
 const maxIdleUnsettledCapacity = 8192
 
-// settleStepBlockCount scattered versions take about two milliseconds to settle.
-const settleStepBlockCount = 2048
-
 // unsettledNode is one unsettled version of a block with data.
 type unsettledNode struct {
 	entry
@@ -67,7 +64,7 @@ func (x *index) putUnsettled(s *segment, block uint64, stored entry) {
 	offset, isFound := x.searchOrder(set.order, stored.version, block)
 	if isFound {
 		if node := x.nodes.get(set.order[offset]); stored.location.hasPage() {
-			x.releasePage(s, block, node.location)
+			x.releasePage(node.location)
 			node.entry = stored
 		}
 		return
@@ -85,7 +82,8 @@ func (x *index) putUnsettledZero(s *segment, extent Extent) {
 		s.unsettled.zeros = slices.Insert(s.unsettled.zeros, offset, extent)
 		x.imageBytes += writeRecordBytes
 		// The index grows now, while the write can be refused. Settling it cannot.
-		x.ensureExtentChunks(s, extent, func(*chunk) {})
+		first, last := extent.getChunkRange()
+		x.ensureChunks(s, first, last)
 	}
 }
 
@@ -106,16 +104,6 @@ func (x *index) removeNode(set *unsettledSet, reference uint32) unsettledNode {
 	}
 	x.nodes.free(reference)
 	return node
-}
-
-// selectNextWatermark returns the next step toward watermark.
-func (x *index) selectNextWatermark(s *segment, watermark vdisk.Version) vdisk.Version {
-	if order := s.unsettled.order; len(order) > settleStepBlockCount {
-		if version := x.nodes.get(order[settleStepBlockCount-1]).version; version.Epoch == watermark.Epoch && version.Less(watermark) {
-			return version
-		}
-	}
-	return watermark
 }
 
 // settle raises the watermark and folds the versions at or below it.
@@ -159,8 +147,7 @@ func (x *index) dropNodes(s *segment, isDropped func(*unsettledNode) bool) {
 		if !isDropped(x.nodes.get(reference)) {
 			return false
 		}
-		node := x.removeNode(set, reference)
-		x.releasePage(s, node.block, node.location)
+		x.releasePage(x.removeNode(set, reference).location)
 		return true
 	})
 }

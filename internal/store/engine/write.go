@@ -28,11 +28,6 @@ func (e *Engine) WriteSettled(key SegmentKey, write Write) (Position, error) {
 	return position, err
 }
 
-// WriteSettledBatch is WriteBatch for WriteSettled.
-func (e *Engine) WriteSettledBatch(key SegmentKey, writes []Write) (position Position, storedCount int, err error) {
-	return e.storeWrites(key, writes, true)
-}
-
 var pageCopierPool = sync.Pool{New: func() any { return &pageCopier{} }}
 
 // storeWrites verifies the data before it takes the mutex, and copies it after
@@ -94,10 +89,9 @@ func (e *Engine) storeWrite(key SegmentKey, write *Write, isSettled bool, copier
 		return err
 	}
 	s := e.index.ensureSegment(key)
-	e.index.addLivePages(s, len(write.Checksums))
 	for i, checksum := range write.Checksums {
 		block := write.FirstBlock + uint64(i)
-		stored := entry{version: write.Version, checksum: checksum, location: e.log.appendPage(getPage(write.Data, i), checksum, s.getOwner(block), copier)}
+		stored := entry{write.Version, checksum, e.log.appendPage(getPage(write.Data, i), checksum, s.getOwner(block), copier)}
 		record = appendBlockReference(record, stored)
 		e.index.putBlock(s, block, stored, isSettled)
 	}

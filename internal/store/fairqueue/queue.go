@@ -24,9 +24,6 @@ const (
 	sparseWeight = 4
 	// sparseWindowCost is the bulk cost for which HasSparseTraffic outlasts a sparse request.
 	sparseWindowCost = 256 << 20
-	// busyWindowCost is the sparse cost for which a flow counts as busy after bulk service.
-	busyWindowCost = 1 << 20
-	busySlotCount  = 1024
 )
 
 // Capacity is the cost that a resource can still take from each class of flows.
@@ -65,15 +62,6 @@ type Queue[Connection comparable] struct {
 	sparseLead int
 	// sparseWindow is what remains of sparseWindowCost.
 	sparseWindow int
-	// busyFlows is indexed by disk. A collision only makes a busy flow count as sparse traffic.
-	busyFlows [busySlotCount]busyFlow[Connection]
-}
-
-// busyFlow is a flow with a deep queue, whose requests at times arrive few enough to be sparse.
-type busyFlow[Connection comparable] struct {
-	key flowKey[Connection]
-	// window is what remains of busyWindowCost.
-	window int
 }
 
 // New returns an empty queue. A flow keeps its position while its connection has no capacity.
@@ -84,23 +72,22 @@ func New[Connection comparable](getConnectionCapacity func(Connection) Capacity)
 // IsEmpty reports whether no request waits.
 func (q *Queue[Connection]) IsEmpty() bool { return len(q.flows) == 0 }
 
-// HasSparseTraffic reports whether a sparse flow that is not busy was served recently. If not,
-// bulk flows need not keep the resource's own queue short.
+// HasSparseTraffic reports whether a sparse flow was served recently. If not, bulk flows
+// need not keep the resource's own queue short.
 func (q *Queue[Connection]) HasSparseTraffic() bool { return q.sparseWindow > 0 }
 
 // Admit reports whether new requests of one disk, with that total cost, may bypass the
 // queue. If so, the caller handles them and calls Finish. Otherwise it calls Push.
 func (q *Queue[Connection]) Admit(connection Connection, disk vdisk.ID, cost int, node Capacity) bool {
-	key := flowKey[Connection]{connection, disk}
-	if q.flows[key] != nil {
+	if q.flows[flowKey[Connection]{connection, disk}] != nil {
 		return false
 	}
 	own := q.getConnectionCapacity(connection)
 	switch {
 	case cost <= maxSparseCost && min(node.Sparse-q.unfinishedCost, own.Sparse) > 0:
-		q.chargeSparse(key, cost)
+		q.chargeSparse(cost)
 	case q.IsEmpty() && min(node.Bulk-q.unfinishedCost, own.Bulk) >= cost:
-		q.chargeBulk(key, cost)
+		q.chargeBulk(cost)
 	default:
 		return false
 	}
@@ -191,20 +178,16 @@ func (q *Queue[Connection]) takeGroup(f *flow[Connection]) Group[Connection] {
 		delete(q.flows, f.flowKey)
 	}
 	if f.class == &q.sparse {
-		q.chargeSparse(f.flowKey, group.Cost)
+		q.chargeSparse(group.Cost)
 	} else {
-		q.chargeBulk(f.flowKey, group.Cost)
+		q.chargeBulk(group.Cost)
 	}
 	return group
 }
 
-func (q *Queue[Connection]) chargeSparse(key flowKey[Connection], cost int) {
+func (q *Queue[Connection]) chargeSparse(cost int) {
 	q.unfinishedCost += cost
-	if busy := &q.busyFlows[key.disk%busySlotCount]; busy.key == key && busy.window > 0 {
-		busy.window -= cost
-	} else {
-		q.sparseWindow = sparseWindowCost
-	}
+	q.sparseWindow = sparseWindowCost
 	if q.bulk.Len() > 0 {
 		q.sparseLead = min(q.sparseLead+cost, quantum)
 	}
@@ -212,8 +195,7 @@ func (q *Queue[Connection]) chargeSparse(key flowKey[Connection], cost int) {
 
 // chargeBulk forgets all earlier service, so spare capacity that bulk flows have used
 // does not count against them.
-func (q *Queue[Connection]) chargeBulk(key flowKey[Connection], cost int) {
-	q.busyFlows[key.disk%busySlotCount] = busyFlow[Connection]{key, busyWindowCost}
+func (q *Queue[Connection]) chargeBulk(cost int) {
 	q.unfinishedCost += cost
 	q.sparseWindow = max(q.sparseWindow-cost, 0)
 	q.sparseLead = max(q.sparseLead, 0) - sparseWeight*cost

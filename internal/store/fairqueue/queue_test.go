@@ -174,24 +174,3 @@ func TestEveryRequestIsServedOnceInItsFlowsOrder(t *testing.T) {
 		require.True(t, slices.EqualFunc(pushed[:], popped[:], slices.Equal), "seed %d", seed)
 	}
 }
-
-func TestSmallBatchesOfABusyDiskAreNoSparseTraffic(t *testing.T) {
-	capacity := Capacity{Sparse: 1 << 30, Bulk: 1 << 30}
-	newBusyQueue := func() *Queue[int] {
-		q := New(func(int) Capacity { return capacity })
-		require.True(t, q.Admit(0, 1, 2*maxSparseCost, capacity))
-		return q
-	}
-	q := newBusyQueue()
-	for range busyWindowCost/maxSparseCost + 1 {
-		require.False(t, q.HasSparseTraffic())
-		require.True(t, q.Admit(0, 1, maxSparseCost, capacity))
-	}
-	require.True(t, q.HasSparseTraffic(), "a disk whose burst has ended is sparse again")
-
-	for _, other := range []flowKey[int]{{1, 1}, {0, 1 + busySlotCount}} {
-		q = newBusyQueue()
-		require.True(t, q.Admit(other.connection, other.disk, wire.RequestCost, capacity))
-		require.True(t, q.HasSparseTraffic(), "%+v", other)
-	}
-}

@@ -11,62 +11,20 @@ import (
 
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
-	"drainless/internal/store/wire"
 )
 
 // Export writes the disk to image, an empty regular file, with a hole for each zero
 // block and each block of ListLostOffsets.
 func (d *Disk) Export(image *os.File, progress *Progress) error {
-	ranges, err := d.listDataRanges()
-	if err != nil {
-		return err
-	}
-	return d.exportRanges(image, ranges, progress)
-}
-
-func (d *Disk) exportRanges(image *os.File, ranges []wire.Range, progress *Progress) error {
 	if err := image.Truncate(d.sizeBytes); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(d.ctx)
 	group.SetLimit(chunkCount)
-	var previousEnd int64
-	for _, next := range ranges {
-		start, end := min(int64(next.FirstBlock)*blockBytes, d.sizeBytes), min(int64(next.GetEnd())*blockBytes, d.sizeBytes)
-		progress.DoneBytes.Add(uint64(start - previousEnd))
-		for offset := start; offset < end && ctx.Err() == nil; offset += chunkBytes {
-			group.Go(func() error { return d.exportChunk(image, offset, min(end-offset, chunkBytes), progress) })
-		}
-		previousEnd = end
+	for offset := int64(0); offset < d.sizeBytes && ctx.Err() == nil; offset += chunkBytes {
+		group.Go(func() error { return d.exportChunk(image, offset, min(d.sizeBytes-offset, chunkBytes), progress) })
 	}
-	progress.DoneBytes.Add(uint64(d.sizeBytes - previousEnd))
 	return waitForCopy(d.ctx, group)
-}
-
-// listDataRanges returns the ordered ranges of the disk outside which every block is zero.
-func (d *Disk) listDataRanges() ([]wire.Range, error) {
-	var layout vdisk.Layout
-	var segmentRanges [][]wire.Range
-	done := make(chan struct{})
-	d.attachment.ListDataRanges(func(diskLayout vdisk.Layout, listed [][]wire.Range) {
-		layout, segmentRanges = diskLayout, listed
-		close(done)
-	})
-	if err := d.wait(done); err != nil {
-		return nil, err
-	}
-	var diskRanges []wire.Range
-	stripeBlocks := layout.GetStripeBlocks()
-	for segmentIndex, ranges := range segmentRanges {
-		for _, next := range ranges {
-			for block := next.FirstBlock; block < next.GetEnd(); {
-				blockCount := min(next.GetEnd()-block, stripeBlocks-block%stripeBlocks)
-				diskRanges = append(diskRanges, wire.Range{FirstBlock: layout.GetDiskBlock(segmentIndex, block), BlockCount: blockCount})
-				block += blockCount
-			}
-		}
-	}
-	return wire.MergeRanges(diskRanges), nil
 }
 
 func (d *Disk) exportChunk(image io.WriterAt, offset, length int64, progress *Progress) error {

@@ -12,7 +12,6 @@ import (
 	"drainless/internal/platform/buffer"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
-	"drainless/internal/store/wire"
 )
 
 // damagedSession reads from contents, and reports the loss of the blocks at lostOffsets.
@@ -42,7 +41,7 @@ func TestExportKeepsEveryIntactBlock(t *testing.T) {
 	require.NoError(t, err)
 	defer file.Close()
 	var progress Progress
-	require.NoError(t, (&Disk{ctx: t.Context(), session: session, sizeBytes: sizeBytes}).exportRanges(file, []wire.Range{{BlockCount: sizeBytes / blockBytes}}, &progress))
+	require.NoError(t, (&Disk{ctx: t.Context(), session: session, sizeBytes: sizeBytes}).Export(file, &progress))
 	require.Equal(t, session.lostOffsets, progress.ListLostOffsets())
 	for _, offset := range session.lostOffsets {
 		clear(session.contents[offset:][:blockBytes])

@@ -5,7 +5,6 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,10 +25,6 @@ const (
 	maxUnsentBytes = 1 << 20
 )
 
-// keepAlive lets the kernels find, without work for the node's process, a machine that has
-// restarted within 2 s, and one that is unreachable within 7 s.
-var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 5}
-
 // Dialer keeps outgoing links to store nodes connected. It is safe for concurrent use.
 type Dialer struct {
 	transport *transport.Transport
@@ -43,8 +38,7 @@ type Dialer struct {
 
 // NewDialer returns a Dialer. A nil logger selects the default one.
 func NewDialer(nodeTransport *transport.Transport, logger *slog.Logger) *Dialer {
-	nodeTransport = nodeTransport.WithProtocols(Protocol.ListNames()).WithUnsentLimit(maxUnsentBytes).WithKeepAlive(keepAlive)
-	d := &Dialer{transport: nodeTransport, logger: cmp.Or(logger, slog.Default())}
+	d := &Dialer{transport: nodeTransport.WithProtocols(Protocol.ListNames()).WithUnsentLimit(maxUnsentBytes), logger: cmp.Or(logger, slog.Default())}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	return d
 }
@@ -128,9 +122,6 @@ func (l *outgoingLink) runConnection(ctx context.Context, onConnected func()) er
 	}
 	defer context.AfterFunc(ctx, conn.Close)()
 	l.version.Store(conn.version)
-	if endpoint, isMonitor := l.endpoint.(wire.LinkMonitor); isMonitor {
-		conn.liveness.isMonitored = endpoint.IsMonitoring
-	}
 	onConnected()
 	if endpoint, canSplit := l.endpoint.(wire.SplitEndpoint); canSplit && conn.version > wire.MinProtocolVersion {
 		return l.runSplit(conn, endpoint)

@@ -254,25 +254,7 @@ func TestLinkRedialsUntilClosed(t *testing.T) {
 }
 
 func TestSilenceIsCountedInTicks(t *testing.T) {
-	state := &liveness{isDialer: true}
-	state.unansweredCount.Store(1)
-	requirePingsUntilTimeout(t, state)
-	requirePingsUntilTimeout(t, &liveness{isDialer: true, isMonitored: func() bool { return true }})
-}
-
-func TestIdleLinkPingsOncePerInterval(t *testing.T) {
-	state := &liveness{isDialer: true}
-	for tick := 1; tick < 3*(idlePingTicks+1)+idlePingTicks; tick++ {
-		shouldPing, err := state.recordTick()
-		require.NoError(t, err)
-		require.Equal(t, tick%(idlePingTicks+1) == idlePingTicks, shouldPing, "tick %d", tick)
-		state.hasSent.Store(shouldPing)
-		state.hasReceived.Store(shouldPing)
-	}
-	requirePingsUntilTimeout(t, state)
-}
-
-func requirePingsUntilTimeout(t *testing.T, state *liveness) {
+	state := liveness{isDialer: true}
 	for range dialerSilenceTicks - 1 {
 		shouldPing, err := state.recordTick()
 		require.NoError(t, err)

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
-	"sort"
 
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/vdisk"
@@ -55,6 +55,30 @@ func (s *segment) describeIntact(stored []engine.Extent) []wire.Extent {
 	return extents[:min(len(extents), wire.MaxExtentCount)]
 }
 
+// listDifferingChunks returns those of one page of a peer's digests whose chunks must be pulled.
+func (s *segment) listDifferingChunks(digests []wire.Digest) []wire.Digest {
+	maps.DeleteFunc(s.corrupt, func(damaged blockVersion, _ bool) bool { return !s.hasVersion(damaged) })
+	if len(digests) == 0 {
+		return nil
+	}
+	damagedChunks := map[uint32]bool{}
+	for damaged := range s.corrupt {
+		damagedChunks[getChunk(damaged.block)] = true
+	}
+	// A chunk beyond the local page only looks different, which costs one pull.
+	local := s.node.engine.ListDigests(s.key, digests[0].Chunk, 2*wire.MaxDigestCount)
+	var chunks []wire.Digest
+	for _, digest := range digests {
+		for len(local) > 0 && local[0].Chunk < digest.Chunk {
+			local = local[1:]
+		}
+		if len(local) == 0 || local[0] != (engine.ChunkDigest{Chunk: digest.Chunk, Digest: digest.Value}) || damagedChunks[digest.Chunk] {
+			chunks = append(chunks, digest)
+		}
+	}
+	return chunks
+}
+
 // hasSettled reports whether the block's settled version is at least that one.
 func (s *segment) hasSettled(stored blockVersion) bool {
 	return !s.readVersion(engine.ViewSettled, stored.block).Less(stored.version)
@@ -68,7 +92,7 @@ func (s *segment) applyExtents(source *pair, reply *wire.Message) error {
 		testhook.MarkBranch("replica.peer-seal-behind")
 		return errSealBehind
 	}
-	copies := copyBatch{segment: s, source: source, reply: reply, isSettled: isSettled}
+	payloadIndex := 0
 	for _, extent := range reply.Body.Extents {
 		blocks := wire.Range{FirstBlock: extent.FirstBlock, BlockCount: uint64(extent.BlockCount)}
 		if !blocks.IsWithin(wire.GetSegmentBlocks(&s.config)) || extent.BlockCount > vdisk.MaxZeroBlocks {
@@ -81,107 +105,60 @@ func (s *segment) applyExtents(source *pair, reply *wire.Message) error {
 		case wire.BlockCorrupt: // Only protocol version 2 lists lost blocks this way.
 			err = s.noteCorruptSource(source, blockVersion{block: extent.FirstBlock, version: extent.Version}, isSettled)
 		case wire.BlockData:
-			err = copies.addExtent(extent)
+			err = s.applyDataExtent(source, extent, reply, payloadIndex, isSettled)
+			payloadIndex += int(extent.BlockCount)
 		}
 		if err != nil {
-			return errors.Join(err, copies.storeWrites())
+			return err
 		}
 	}
-	return copies.storeWrites()
+	return nil
 }
 
-// copyBatch stores the data of one repair reply, maxRunLength extents at a time.
-type copyBatch struct {
-	segment   *segment
-	source    *pair
-	reply     *wire.Message
-	isSettled bool
-	// payloadIndex is the block of the reply's payload at which the next extent starts.
-	payloadIndex int
-	writes       []engine.Write
-	checksums    []uint32
-	// settled has the replica's settled versions of the chunk that ends at settledEnd.
-	settled    []engine.Extent
-	settledEnd uint64
-}
-
-// hasSettled is segment.hasSettled with one lookup per chunk. It may miss what this reply has stored.
-func (b *copyBatch) hasSettled(stored blockVersion) bool {
-	if chunk := getChunk(stored.block); getChunkStart(chunk+1) != b.settledEnd {
-		b.settled, b.settledEnd = b.segment.node.engine.ListSettled(b.segment.key, chunk), getChunkStart(chunk+1)
-	}
-	index := sort.Search(len(b.settled), func(i int) bool { return b.settled[i].FirstBlock+uint64(b.settled[i].BlockCount) > stored.block })
-	return index < len(b.settled) && b.settled[index].FirstBlock <= stored.block && !b.settled[index].Version.Less(stored.version)
-}
-
-func (b *copyBatch) addExtent(extent wire.Extent) error {
-	s, reply, payloadIndex := b.segment, b.reply, b.payloadIndex
-	if b.payloadIndex += int(extent.BlockCount); b.payloadIndex > reply.Blocks.Len() || b.payloadIndex*vdisk.BlockBytes > reply.GetPayloadBytes() {
-		return fmt.Errorf("extents of %d blocks exceed a payload of %d bytes", b.payloadIndex, reply.GetPayloadBytes())
+func (s *segment) applyDataExtent(source *pair, extent wire.Extent, reply *wire.Message, payloadIndex int, isSettled bool) error {
+	if end := payloadIndex + int(extent.BlockCount); end > reply.Blocks.Len() || end*vdisk.BlockBytes > reply.GetPayloadBytes() {
+		return fmt.Errorf("extents of %d blocks exceed a payload of %d bytes", end, reply.GetPayloadBytes())
 	}
 	getIndex := func(block uint64) int { return payloadIndex + int(block-extent.FirstBlock) }
 	var sourceErr error
 	isNeeded := func(block uint64) bool {
 		stored := blockVersion{block: block, version: extent.Version}
 		if reply.Blocks.Get(getIndex(block)).State != wire.BlockData {
-			sourceErr = errors.Join(sourceErr, s.noteCorruptSource(b.source, stored, b.isSettled))
+			sourceErr = errors.Join(sourceErr, s.noteCorruptSource(source, stored, isSettled))
 			return false
 		}
 		// Under load, most differences are writes that were in flight.
-		return s.corrupt[stored] || !b.hasSettled(stored) && (b.isSettled || !s.hasVersion(stored))
+		return s.corrupt[stored] || !s.hasSettled(stored) && (isSettled || !s.hasVersion(stored))
 	}
 	for run := range splitExtent(engine.Extent{Version: extent.Version, FirstBlock: extent.FirstBlock, BlockCount: extent.BlockCount}, isNeeded) {
 		start, end := getIndex(run.FirstBlock), getIndex(run.FirstBlock)+int(run.BlockCount)
-		for index := start; index < end; index++ {
-			b.checksums = append(b.checksums, reply.Blocks.Get(index).Checksum)
-		}
-		b.writes = append(b.writes, engine.Write{
+		write := engine.Write{
 			Version: run.Version, FirstBlock: run.FirstBlock, BlockCount: run.BlockCount,
-			Data: reply.Data.Bytes[start*vdisk.BlockBytes : end*vdisk.BlockBytes], Checksums: b.checksums[len(b.checksums)-int(run.BlockCount):],
-		})
-	}
-	if sourceErr != nil || len(b.writes) < maxRunLength {
-		return sourceErr
-	}
-	return b.storeWrites()
-}
-
-func (b *copyBatch) storeWrites() error {
-	s := b.segment
-	storedCount, err := s.storeCopies(b.writes, b.isSettled)
-	for _, write := range b.writes[:storedCount] {
-		s.node.repairedBlockCount.Add(uint64(write.BlockCount))
-		for offset := range uint64(write.BlockCount) {
-			delete(s.corrupt, blockVersion{block: write.FirstBlock + offset, version: write.Version})
+			Data: reply.Data.Bytes[start*vdisk.BlockBytes : end*vdisk.BlockBytes], Checksums: make([]uint32, run.BlockCount),
+		}
+		for index := range write.Checksums {
+			write.Checksums[index] = reply.Blocks.Get(start + index).Checksum
+		}
+		if err := s.storeCopy(write, isSettled); err != nil {
+			return err
+		}
+		s.node.repairedBlockCount.Add(uint64(run.BlockCount))
+		for offset := range uint64(run.BlockCount) {
+			delete(s.corrupt, blockVersion{block: run.FirstBlock + offset, version: run.Version})
 		}
 	}
-	b.writes, b.checksums = b.writes[:0], b.checksums[:0]
-	return err
+	return sourceErr
 }
 
 func (s *segment) storeCopy(write engine.Write, isSettled bool) error {
-	_, err := s.storeCopies([]engine.Write{write}, isSettled)
-	return err
-}
-
-func (s *segment) storeCopies(writes []engine.Write, isSettled bool) (storedCount int, err error) {
-	if len(writes) == 0 {
-		return 0, nil
+	write.Purpose = engine.PurposeRepair
+	if s.lag.noteRepair(write.Version) {
+		s.updateReport()
 	}
-	for index := range writes {
-		writes[index].Purpose = engine.PurposeRepair
-		if s.lag.noteRepair(writes[index].Version) {
-			s.updateReport()
-		}
-	}
-	var position engine.Position
 	if isSettled {
 		testhook.MarkBranch("replica.copied-settled")
-		position, storedCount, err = s.node.engine.WriteSettledBatch(s.key, writes)
-	} else {
-		testhook.MarkBranch("replica.copied-unsettled")
-		position, storedCount, err = s.node.engine.WriteBatch(s.key, writes)
+		return s.noteMutation(s.node.engine.WriteSettled(s.key, write))
 	}
-	_ = s.noteMutation(position, nil)
-	return storedCount, err
+	testhook.MarkBranch("replica.copied-unsettled")
+	return s.noteMutation(s.node.engine.Write(s.key, write))
 }

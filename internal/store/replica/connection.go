@@ -68,10 +68,7 @@ type handler struct {
 	// readJobs have begun and not run. pendingReads has a field of each.
 	readJobs     []*ReadJob
 	pendingReads []*engine.PendingRead
-	// unloadedReads wait for loadReads. unloadedBytes is the memory of their replies.
-	unloadedReads []engine.ReadJob
-	unloadedBytes int64
-	tagBuffer     tagBuffer
+	tagBuffer    tagBuffer
 }
 
 var handlerPool = sync.Pool{New: func() any { return &handler{} }}
@@ -93,17 +90,11 @@ func (c *Connection) Handle(requests []wire.Message) {
 	for index := range requests {
 		requests[index].Release()
 	}
-	h.flushReplies()
-	h.Connection, h.unhandled = nil, nil
-	handlerPool.Put(h)
-}
-
-func (h *handler) flushReplies() {
-	h.node.commitSegments()
-	h.loadReads()
-	h.queueReplies(h.replies)
+	c.node.commitSegments()
+	c.queueReplies(h.replies)
 	clear(h.replies)
-	h.replies = h.replies[:0]
+	h.Connection, h.unhandled, h.replies = nil, nil, h.replies[:0]
+	handlerPool.Put(h)
 }
 
 func (h *handler) handleRequest(request *wire.Message) {

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"drainless/internal/platform/testhook"
@@ -40,10 +39,13 @@ func (t *transfer) isStalled(now time.Duration) bool {
 
 // isUsable reports whether a transfer of the pair can be expected to finish.
 func (p *pair) isUsable(now time.Duration) bool {
-	if !p.peer.isConnected {
+	switch {
+	case !p.peer.isConnected:
 		return now < p.peer.connectDeadline
+	case p.transfer != nil:
+		return p.failureCount == 0 && !p.transfer.isStalled(now)
 	}
-	return p.failureCount == 0 && !slices.ContainsFunc(p.peer.running, func(running *pair) bool { return running.transfer.isStalled(now) })
+	return p.failureCount == 0 && (len(p.peer.running) < maxTransfersPerPeer || !p.peer.running[0].transfer.isStalled(now))
 }
 
 // canStartCopy reports whether no preferred source is ahead of the pair.

@@ -70,8 +70,6 @@ func (h *handler) serveHostRequest(request *wire.Message, s *segment, grant *vdi
 		h.beginReads(run, s)
 	case request.Kind == wire.KindCollect:
 		h.addVote(request, s, status, s.position).Body = s.describeUnsettled(request.Flags&wire.FlagZeroExtents != 0)
-	case request.Flags&wire.FlagCatchUp != 0:
-		s.answerSettlement(request, h.addVote(request, s, status, s.position))
 	default:
 		h.addVote(request, s, status, s.statePosition)
 	}

@@ -47,21 +47,18 @@ type Config struct {
 	OnIncarnation func()
 	// OnReport announces that a changed Report is durable. It may be nil.
 	OnReport func()
-	// LoadReads is engine.ReadQueue.Load, and is called with no lock held. If it is nil,
-	// Handle does the I/O itself.
-	LoadReads func(jobs []engine.ReadJob) (loaded []engine.ReadJob)
+	// RunRead takes a read that needs I/O, and must call its Run once, on any
+	// goroutine. It is called with no lock held and may block. If it is nil,
+	// Handle reads inline.
+	RunRead func(*ReadJob)
 	// OnReadFinished is called by each Run, with no lock held, once GetReadingBytes has fallen. It may be nil.
 	OnReadFinished func()
-	// LoadRepairReads may load the pages of a pull's reads ahead of their Finish. AdmitRepairWrite
-	// delays the storing of a pull's reply. Both are called with no lock held, and may block or be nil.
-	LoadRepairReads  func([]engine.PendingRead)
-	AdmitRepairWrite func(payloadBytes int)
 	// Recorder and Logger may be nil.
 	Recorder Recorder
 	Logger   *slog.Logger
 	// RepairBytesPerSecond limits what the node copies from its peers. Zero is no limit.
 	RepairBytesPerSecond int64
-	// ScrubBytesPerSecond is the lowest rate of background verification. Zero disables it.
+	// ScrubBytesPerSecond is the rate of background verification. Zero disables it.
 	ScrubBytesPerSecond int64
 	// ScrubInterval is the pause between two passes of the scrub. Zero selects
 	// DefaultScrubInterval.
@@ -86,8 +83,8 @@ type Node struct {
 	witness         witness
 	repairer        repairer
 	scrubber        scrubber
-	// changedSegments and mutatedSegments wait for the repairer, and changedReports for takeChangedReports.
-	changedSegments, mutatedSegments, changedReports segmentList
+	// changedSegments waits for the repairer, and changedReports for TakeChangedReports.
+	changedSegments, changedReports segmentList
 
 	// readingBytes is the sum of Connection.readingBytes.
 	readingBytes atomic.Int64
@@ -124,14 +121,15 @@ func New(config Config) (*Node, error) {
 // Close closes the links to the peers.
 func (n *Node) Close() { n.repairer.close() }
 
-// Tick advances repair and position reports. It may read from the disk.
+// Tick advances repair, scrub and position reports. It may read from the disk.
 // It returns false if the node has no such work left until its next message.
 func (n *Node) Tick() bool {
 	now := n.config.Now()
+	isScrubbing := n.scrubber.tick(now)
 	isRepairing := n.repairer.tick(now)
 	hasUnsavedPositions := n.witness.tick(now)
 	n.commitSegments()
-	return isRepairing || hasUnsavedPositions
+	return isScrubbing || isRepairing || hasUnsavedPositions
 }
 
 // Counters are totals since the process started.

@@ -2,7 +2,7 @@ package replica
 
 import (
 	"errors"
-	"math"
+	"maps"
 	"slices"
 	"time"
 
@@ -25,21 +25,13 @@ type peer struct {
 
 	// waiting and running have the pairs with a scheduled and a running transfer.
 	waiting, running []*pair
-	// nextDueTime is at most the dueTime of every waiting pair.
-	nextDueTime time.Duration
 	// queuedProbes and sentProbes have the pairs whose isProbing is set.
 	queuedProbes []*pair
 	sentProbes   []sentProbe
 	// requests has not been collected yet. The transfers' windows bound it.
 	requests    []wire.Message
 	outstanding map[uint64]outstandingRequest
-	// reservedBytes is the sum over outstanding.
-	reservedBytes int64
-	// isPullQueued is true while the peer is in repairer.pullQueue.
-	isPullQueued bool
 
-	// sharedPosition is that of the latest mutation of a segment that the peer has too.
-	sharedPosition engine.Position
 	// reportID is the id of the unanswered position report, or zero.
 	reportID uint64
 	// reported is the position that the peer has acknowledged on this connection,
@@ -101,9 +93,6 @@ func (p *peer) Collect(batch []wire.Message) []wire.Message {
 func (p *peer) Receive(replies []wire.Message) {
 	r := p.repairer
 	for index := range replies {
-		if admit, payloadBytes := r.node.config.AdmitRepairWrite, replies[index].GetPayloadBytes(); admit != nil && payloadBytes > 0 {
-			admit(payloadBytes)
-		}
 		r.mutex.Lock()
 		if p.isConnected && replies[index].IsReply() {
 			p.handleReply(&replies[index], r.node.config.Now())
@@ -122,7 +111,7 @@ func (p *peer) sendRequest(request wire.Message) (id uint64) {
 	return request.ID
 }
 
-// reportPosition sends this node's position if a shared segment has changed since the
+// reportPosition sends this node's position if a segment has changed since the
 // last report, or the link is slow. It returns whether a later tick has one to send.
 func (p *peer) reportPosition(now time.Duration) (isDue bool) {
 	n := p.repairer.node
@@ -130,7 +119,7 @@ func (p *peer) reportPosition(now time.Duration) (isDue bool) {
 	if p.reported.Incarnation == n.witness.incarnation.Load() {
 		reportedLog = p.reported.Log
 	}
-	if !p.isConnected || p.reportID != 0 || (reportedLog != 0 && reportedLog >= p.sharedPosition && !p.latency.isSlow()) {
+	if !p.isConnected || p.reportID != 0 || (reportedLog != 0 && reportedLog >= n.segmentPosition.Load() && !p.latency.isSlow()) {
 		return false
 	}
 	if now < p.nextReportTime {
@@ -160,7 +149,7 @@ func (p *peer) handleReply(reply *wire.Message, now time.Duration) {
 	if !isOutstanding || reply.Kind != request.step.kind {
 		return
 	}
-	p.forgetRequest(reply.ID)
+	delete(p.outstanding, reply.ID)
 	r.budget.addBytes(request.reservedBytes - int64(reply.GetPayloadBytes()))
 	t := request.transfer
 	t.activityTime = now
@@ -171,11 +160,9 @@ func (p *peer) handleReply(reply *wire.Message, now time.Duration) {
 		p.endTransfer(t.pair)
 	}
 	p.advanceTransfers(now)
-	r.sendPulls(now)
 }
 
 func (p *peer) schedulePair(scheduled *pair, dueTime time.Duration) {
-	p.nextDueTime = min(p.nextDueTime, dueTime)
 	if scheduled.isWaiting {
 		scheduled.dueTime = min(scheduled.dueTime, dueTime)
 		return
@@ -200,10 +187,8 @@ func (p *peer) removePair(removed *pair) {
 
 // endTransfer also forgets the transfer's unanswered requests.
 func (p *peer) endTransfer(ended *pair) {
-	for id, request := range p.outstanding {
-		if request.transfer == ended.transfer {
-			p.forgetRequest(id)
-		}
+	if ended.transfer.outstandingCount > 0 {
+		maps.DeleteFunc(p.outstanding, func(_ uint64, request outstandingRequest) bool { return request.transfer == ended.transfer })
 	}
 	ended.transfer = nil
 	p.running = slices.DeleteFunc(p.running, func(other *pair) bool { return other == ended })
@@ -224,18 +209,15 @@ func (p *peer) failTransfer(failed *pair, err error, now time.Duration) {
 	failed.isOutOfSpace = errors.Is(err, engine.ErrFull)
 }
 
-// advanceTransfers starts the due transfers, oldest first, and sends their comparisons. Those have no
-// payload, and the replica may be reported as behind until they end. Pulls wait for repairer.sendPulls.
+// advanceTransfers starts the due transfers, oldest first, and fills their windows.
 func (p *peer) advanceTransfers(now time.Duration) {
 	if !p.isConnected {
 		return
 	}
 	p.sendProbes()
-	if len(p.running) < maxTransfersPerPeer && now >= p.nextDueTime {
-		p.nextDueTime = math.MaxInt64
+	if len(p.running) < maxTransfersPerPeer {
 		p.waiting = slices.DeleteFunc(p.waiting, func(next *pair) bool {
 			if len(p.running) == maxTransfersPerPeer || now < next.dueTime || next.transfer != nil || next.isCopy && !next.canStartCopy(now) {
-				p.nextDueTime = min(p.nextDueTime, next.dueTime)
 				return false
 			}
 			next.isWaiting, next.transfer = false, newTransfer(next)
@@ -244,48 +226,31 @@ func (p *peer) advanceTransfers(now time.Duration) {
 		})
 	}
 	for _, running := range slices.Clone(p.running) {
-		for running.transfer != nil && running.transfer.canSend(true) {
-			p.sendStep(running.transfer, 0, now)
+		if err := p.fillWindow(running.transfer, now); err != nil {
+			p.failTransfer(running, err, now)
 		}
 	}
-	if !p.isPullQueued && p.findNextPull() != nil {
-		p.isPullQueued, p.repairer.pullQueue = true, append(p.repairer.pullQueue, p)
-	}
 }
 
-// canSend reports whether the transfer's window admits its next step, and that is of the given type.
-func (t *transfer) canSend(isComparison bool) bool {
-	return len(t.steps) > 0 && t.outstandingCount < maxRequestsPerTransfer && (t.steps[0].kind == wire.KindCompare) == isComparison
-}
-
-// findNextPull returns the transfer that has waited longest for the link's window, or nil.
-// A copy takes minutes, so a catch-up must not wait for its end.
-func (p *peer) findNextPull() (next *transfer) {
-	if !p.isConnected || p.reservedBytes >= maxReservedBytesPerPeer {
-		return nil
-	}
-	for _, running := range p.running {
-		if t := running.transfer; t.canSend(false) && (next == nil || t.lastRequestID < next.lastRequestID) {
-			next = t
+func (p *peer) fillWindow(t *transfer, now time.Duration) error {
+	budget := &p.repairer.budget
+	for len(t.steps) > 0 && t.outstandingCount < maxRequestsPerTransfer {
+		var reservedBytes int64
+		next := t.steps[0]
+		// A comparison is exempt: it has no payload, and the replica is reported as behind until it ends.
+		if next.kind != wire.KindCompare {
+			if !budget.isAvailable() {
+				break
+			}
+			reservedBytes = pullReservationBytes
 		}
+		request, err := t.takeRequest()
+		if err != nil {
+			return err
+		}
+		budget.addBytes(-reservedBytes)
+		p.outstanding[p.sendRequest(request)] = outstandingRequest{transfer: t, step: next, reservedBytes: reservedBytes}
+		t.activityTime = now
 	}
-	return next
-}
-
-func (p *peer) sendStep(t *transfer, reservedBytes int64, now time.Duration) {
-	sent := t.steps[0]
-	request, err := t.takeRequest()
-	if err != nil {
-		p.failTransfer(t.pair, err, now)
-		return
-	}
-	p.repairer.budget.addBytes(-reservedBytes)
-	p.reservedBytes += reservedBytes
-	t.lastRequestID, t.activityTime = p.sendRequest(request), now
-	p.outstanding[t.lastRequestID] = outstandingRequest{transfer: t, step: sent, reservedBytes: reservedBytes}
-}
-
-func (p *peer) forgetRequest(id uint64) {
-	p.reservedBytes -= p.outstanding[id].reservedBytes
-	delete(p.outstanding, id)
+	return nil
 }

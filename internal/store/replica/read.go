@@ -10,10 +10,6 @@ import (
 	"drainless/internal/store/wire"
 )
 
-// readBatchBytes is the payload after which a handler starts the I/O of its reads, so
-// that the disk and the connection's writer work while it admits the next ones.
-const readBatchBytes = 128 << 10
-
 // ReadJob is the I/O of one read.
 type ReadJob struct {
 	connection *Connection
@@ -61,36 +57,17 @@ func (h *handler) newReadJob(request *wire.Message, s *segment) *ReadJob {
 	return j
 }
 
-// runReads finishes the reads that have begun and need no I/O, and collects the others
-// for loadReads. No mutex may be held.
+// runReads finishes or submits the reads that have begun. No mutex may be held.
 func (h *handler) runReads() {
 	for _, j := range h.readJobs {
-		if h.node.config.LoadReads != nil && j.pending.NeedsIO() {
-			h.unloadedReads, h.unloadedBytes = append(h.unloadedReads, j), h.unloadedBytes+j.reply.getMemoryBytes()
+		if runRead := h.node.config.RunRead; runRead != nil && j.pending.NeedsIO() {
+			h.addReadingBytes(j.reply.getMemoryBytes())
+			runRead(j)
 		} else {
 			h.replies = append(h.replies, j.finish())
 		}
 	}
 	h.readJobs, h.pendingReads = h.readJobs[:0], h.pendingReads[:0]
-	if h.unloadedBytes >= readBatchBytes {
-		h.flushReplies()
-	}
-}
-
-// loadReads starts the I/O of the collected reads, and adds the replies of those that need not wait.
-func (h *handler) loadReads() {
-	if len(h.unloadedReads) == 0 {
-		return
-	}
-	h.addReadingBytes(h.unloadedBytes)
-	var loadedBytes int64
-	for _, loaded := range h.node.config.LoadReads(h.unloadedReads) {
-		j := loaded.(*ReadJob)
-		loadedBytes += j.reply.getMemoryBytes()
-		h.replies = append(h.replies, j.finish())
-	}
-	h.addReadingBytes(-loadedBytes)
-	h.unloadedReads, h.unloadedBytes = h.unloadedReads[:0], 0
 }
 
 // GetPendingRead implements engine.ReadJob.

@@ -13,8 +13,6 @@ const (
 	// CompareDelay is the time from a change of a replica to its comparison with
 	// its peers. A replica that does not change causes no traffic.
 	CompareDelay = 5 * time.Second
-	// DefaultRepairBytesPerSecond rebuilds a 30 TB node within an hour. See journal/repair-at-scale.md.
-	DefaultRepairBytesPerSecond = 320 << 20
 	// A failed transfer is repeated after minRetryDelay, doubled per failure.
 	minRetryDelay     = 50 * time.Millisecond
 	maxRetryDoublings = 5
@@ -24,8 +22,6 @@ const (
 	// pullReservationBytes is what a pull takes from the rate limit until its
 	// reply shows the real size.
 	pullReservationBytes = maxPullBlocks * vdisk.BlockBytes
-	// maxReservedBytesPerPeer bounds the payload ahead of a probe or a position report on a link.
-	maxReservedBytesPerPeer = 4 * pullReservationBytes
 )
 
 // repairer schedules the transfers of a node, and has the links to its peers.
@@ -38,8 +34,6 @@ type repairer struct {
 	peers         []*peer
 	budget        byteBudget
 	lastRequestID uint64
-	// pullQueue has the peers that wait for the budget. Each sends one pull per turn.
-	pullQueue []*peer
 	// watched has the segments whose health can change with time alone.
 	watched []*segment
 }
@@ -65,14 +59,9 @@ func (r *repairer) tick(now time.Duration) bool {
 	if r.isClosed {
 		return false
 	}
+	r.budget.refill(now)
 	for _, s := range r.node.changedSegments.takeAll() {
 		r.scheduleSegment(s, now)
-	}
-	for _, s := range r.node.mutatedSegments.takeAll() {
-		s.mutex.Lock()
-		s.isMutated = false
-		s.scheduleWitnesses()
-		s.mutex.Unlock()
 	}
 	r.watched = slices.DeleteFunc(r.watched, func(s *segment) bool {
 		s.isWatched = s.updateHealth(now)
@@ -84,34 +73,18 @@ func (r *repairer) tick(now time.Duration) bool {
 		}
 		return p.pairCount == 0
 	})
+	if len(r.peers) > 1 {
+		// Rotate, so that each peer gets the first claim on the budget in turn.
+		first := r.peers[0]
+		r.peers = append(slices.Delete(r.peers, 0, 1), first)
+	}
 	hasWork := len(r.watched) > 0
 	for _, p := range r.peers {
 		isReportDue := p.reportPosition(now)
 		p.advanceTransfers(now)
 		hasWork = hasWork || (p.isConnected && (isReportDue || len(p.waiting) > 0 || len(p.running) > 0))
 	}
-	r.sendPulls(now)
 	return hasWork
-}
-
-func (r *repairer) sendPulls(now time.Duration) {
-	r.budget.refill(now)
-	for len(r.pullQueue) > 0 && r.budget.isAvailable() {
-		p := r.pullQueue[0]
-		r.pullQueue = r.pullQueue[1:]
-		t := p.findNextPull()
-		if p.isPullQueued = t != nil; p.isPullQueued {
-			p.sendStep(t, pullReservationBytes, now)
-			r.pullQueue = append(r.pullQueue, p)
-		}
-	}
-}
-
-// scheduleWitnesses makes the next position report to each of the segment's peers cover its mutations.
-func (s *segment) scheduleWitnesses() {
-	for _, p := range s.pairs {
-		p.peer.sharedPosition = max(p.peer.sharedPosition, s.position)
-	}
 }
 
 // scheduleSegment gives a changed segment the pairs of its configuration, and
@@ -147,7 +120,6 @@ func (r *repairer) scheduleSegment(s *segment, now time.Duration) {
 		}
 	}
 	s.needsProbe = false
-	s.scheduleWitnesses()
 	r.watchSegment(s)
 }
 

@@ -201,9 +201,9 @@ func TestControlRepliesGoAheadOfDataAndReadsAheadOfHeldWrites(t *testing.T) {
 }
 
 func TestDeferredReadCountsAsQueuedUntilItIsCollected(t *testing.T) {
-	var job engine.ReadJob
+	var job *ReadJob
 	config := newTestConfig(newTestEngine(t))
-	config.LoadReads = func(deferred []engine.ReadJob) []engine.ReadJob { job = deferred[0]; return nil }
+	config.RunRead = func(deferred *ReadJob) { job = deferred }
 	n, err := New(config)
 	require.NoError(t, err)
 	c := n.Accept(RoleHost, "host", func() {})

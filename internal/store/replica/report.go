@@ -14,13 +14,13 @@ type Report struct {
 	ConfigVersion                uint32
 	IsVoting, IsCopied, IsBehind bool
 	AwaitedGrant                 uint32
-	LiveBytes, GroupKey          uint64
+	LiveBytes                    uint64
 	acceptor                     acceptor
 }
 
 func (r *Report) encode() *nodepb.SegmentReport {
 	return &nodepb.SegmentReport{
-		DiskId: uint64(r.Key.Disk), Index: r.Key.Index, ConfigurationVersion: r.ConfigVersion, GroupKey: r.GroupKey,
+		DiskId: uint64(r.Key.Disk), Index: r.Key.Index, ConfigurationVersion: r.ConfigVersion,
 		IsVoting: r.IsVoting, IsCopied: r.IsCopied, IsBehind: r.IsBehind, AwaitedGrantNumber: r.AwaitedGrant, LiveBytes: r.LiveBytes,
 		PromisedBallot: r.acceptor.promisedBallot, AcceptedBallot: r.acceptor.acceptedBallot, AcceptedSuccessor: []byte(r.acceptor.acceptedSuccessor),
 	}
@@ -62,9 +62,6 @@ func (s *segment) buildReport() Report {
 	report := Report{
 		Key: s.key, ConfigVersion: s.config.Version, IsVoting: s.phase == phaseVoting, IsCopied: s.isCopied,
 		IsBehind: s.isCopyBlocked || s.phase == phaseVoting && s.lag.isBehind, LiveBytes: s.node.engine.GetLiveBytes(s.key), acceptor: s.acceptor,
-	}
-	if report.GroupKey = s.report.GroupKey; report.ConfigVersion != s.report.ConfigVersion {
-		report.GroupKey = s.config.GetGroupKey()
 	}
 	if s.owner.isAwaited {
 		report.AwaitedGrant = s.getUncheckedGrant()

@@ -46,8 +46,6 @@ type segment struct {
 
 	// isChanged is true while the segment is in Node.changedSegments.
 	isChanged, isUrgent bool
-	// isMutated is true while it is in Node.mutatedSegments.
-	isMutated bool
 	// needsProbe asks the repairer for the state of every peer.
 	needsProbe bool
 	// report becomes durable at reportPosition. Until then durableReport applies.
@@ -65,10 +63,6 @@ func (s *segment) noteMutation(position engine.Position, err error) error {
 	if err == nil {
 		s.position = max(s.position, position)
 		s.node.noteSegmentMutation(position)
-		if !s.isMutated {
-			s.isMutated = true
-			s.node.mutatedSegments.add(s)
-		}
 	}
 	return err
 }
@@ -157,9 +151,6 @@ func (s *segment) settle(watermark vdisk.Version) error {
 		return nil
 	}
 	if err := s.noteMutation(s.node.engine.Settle(s.key, watermark)); err != nil {
-		if reached := s.node.engine.GetWatermark(s.key); reached.Less(watermark) {
-			_ = s.settle(reached) // This only records the part that the engine has settled.
-		}
 		return err
 	}
 	s.watermark = watermark

@@ -6,10 +6,8 @@ import (
 
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
-	"drainless/internal/rpc/summary"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
-	"drainless/internal/store/wire"
 )
 
 // ErrNewIncarnation ends a Session, so that every command belongs to the incarnation of its Hello.
@@ -21,9 +19,8 @@ var ErrNewIncarnation = errors.New("the node has taken a new incarnation")
 type Session struct {
 	node        *Node
 	incarnation uint64
-	// These wait for the next heartbeat.
+	// descriptionRequests wait for the next heartbeat.
 	descriptionRequests []*nodepb.DescribeSegments
-	requestedGroupKeys  []uint64
 }
 
 // OpenSession returns a session, which replaces the previous one, and its Hello. The
@@ -31,36 +28,19 @@ type Session struct {
 // Hello, or the controller could learn of an incarnation that a crash undoes.
 func (n *Node) OpenSession() (*Session, *nodepb.StoreHello) {
 	session := &Session{node: n, incarnation: n.engine.GetNodeState().Incarnation}
-	return session, session.CreateHello()
-}
-
-// CreateHello answers RequestHello. The caller treats the result like that of OpenSession.
-func (s *Session) CreateHello() *nodepb.StoreHello {
-	n := s.node
 	hello := &nodepb.StoreHello{Features: feature.ListNames(), RecoveredPosition: encodePosition(n.engine.GetRecoveredState())}
 	hello.HighestTerm = n.witness.getTerm()
 	n.takeChangedReports()
-	hello.Groups, hello.Segments = summary.Summarize(n.encodeReports())
+	for _, report := range n.ListReports() {
+		hello.Segments = append(hello.Segments, report.encode())
+	}
 	// The position is read last, so that it covers the reports.
-	hello.Position = s.encodeTaggedPosition(n.engine.GetNodeState())
+	hello.Position = encodePosition(n.engine.GetNodeState())
+	hello.Position.Incarnation = session.incarnation
 	for _, record := range n.witness.boots {
 		hello.Boots = append(hello.Boots, &nodepb.StoreBoot{Id: record.boot, EndPosition: record.end})
 	}
-	return hello
-}
-
-func (n *Node) encodeReports() (encoded []*nodepb.SegmentReport) {
-	for _, report := range n.ListReports() {
-		encoded = append(encoded, report.encode())
-	}
-	return encoded
-}
-
-func (s *Session) encodeTaggedPosition(state engine.NodeState) *nodepb.StorePosition {
-	position, w := encodePosition(state), &s.node.witness
-	position.Incarnation = s.incarnation
-	position.Tag = w.tagger.computeTag(wire.Position{Incarnation: s.incarnation, Boot: w.boot, Log: state.Position}, new(tagBuffer))
-	return position
+	return session, hello
 }
 
 func encodePosition(state engine.NodeState) *nodepb.StorePosition {
@@ -80,8 +60,6 @@ func (s *Session) ApplyCommand(command *nodepb.StoreCommand) error {
 		n.witness.applyAdmission(s.incarnation, body.Admit)
 	case *nodepb.StoreCommand_Describe:
 		s.descriptionRequests = append(s.descriptionRequests, body.Describe)
-	case *nodepb.StoreCommand_ListGroups:
-		s.requestedGroupKeys = append(s.requestedGroupKeys, body.ListGroups.GetKeys()...)
 	}
 	for _, release := range command.GetReleaseOwners().GetReleases() {
 		n.releaseOwner(release)
@@ -108,7 +86,7 @@ func (s *Session) ApplyCommand(command *nodepb.StoreCommand) error {
 }
 
 // CreateHeartbeat returns the node's position and the reports that changed since the
-// previous call. The caller adds the state of the node's disk. It must send one that summary.HasReports accepts.
+// previous call. The caller adds the state of the node's disk. It must send a heartbeat that has reports.
 func (s *Session) CreateHeartbeat() (*nodepb.StoreHeartbeat, error) {
 	n := s.node
 	reports := n.takeChangedReports()
@@ -119,17 +97,13 @@ func (s *Session) CreateHeartbeat() (*nodepb.StoreHeartbeat, error) {
 			}
 		}
 	}
-	listedKeys := s.requestedGroupKeys
-	if len(listedKeys) > 0 {
-		reports = append(reports, summary.SelectGroups(n.encodeReports(), listedKeys)...)
-	}
-	s.descriptionRequests, s.requestedGroupKeys = nil, nil
+	s.descriptionRequests = nil
 	state := n.engine.GetNodeState()
 	if state.Incarnation != s.incarnation {
 		return nil, ErrNewIncarnation
 	}
 	return &nodepb.StoreHeartbeat{
-		Position: s.encodeTaggedPosition(state), Segments: reports, ListedGroupKeys: listedKeys, SlowPeers: n.repairer.listSlowPeers(),
+		Position: encodePosition(state), Segments: reports, SlowPeers: n.repairer.listSlowPeers(),
 		StaleWriteCount: n.staleWriteCount.Load(), RepairedBlockCount: n.repairedBlockCount.Load(),
 	}, nil
 }

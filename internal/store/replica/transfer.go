@@ -48,10 +48,9 @@ type pair struct {
 // cannot miss one.
 type transfer struct {
 	pair *pair
-	// steps has the requests that have not been sent. Their order is depth first, which bounds them.
+	// steps has the requests that have not been sent.
 	steps            []step
 	outstandingCount int
-	lastRequestID    uint64
 	// activityTime is that of the latest request or reply.
 	activityTime time.Duration
 	// missCount and watermark are the arguments of lagTracker.finishTransfer.
@@ -62,19 +61,17 @@ type transfer struct {
 type step struct {
 	kind       wire.Kind
 	firstBlock uint64
-	// endBlock is zero for the end of the segment.
-	endBlock uint64
-	// level is that of the digests of a comparison.
-	level         int
+	// endBlock is zero unless a pull of settled versions spans several chunks.
+	endBlock      uint64
 	cursor, limit vdisk.Version
 }
 
 func newTransfer(p *pair) *transfer {
 	p.segment.mutex.Lock()
 	defer p.segment.mutex.Unlock()
-	first := p.newRootComparison()
+	first := step{kind: wire.KindCompare}
 	if p.pullsUnsettledFirst() {
-		first = step{kind: wire.KindPullUnsettled}
+		first.kind = wire.KindPullUnsettled
 	}
 	return &transfer{pair: p, steps: []step{first}, missCount: p.segment.lag.missCount}
 }
@@ -142,19 +139,18 @@ func (t *transfer) takeRequest() (wire.Message, error) {
 	t.steps = t.steps[1:]
 	t.outstandingCount++
 	request := t.pair.newRequest(next.kind, next.firstBlock)
-	if next.endBlock > next.firstBlock {
-		request.BlockCount = uint32(next.endBlock - next.firstBlock)
-	}
 	switch body := request.Body; {
 	case next.kind == wire.KindCompare:
-		request.Sequence, body.Limit = uint64(next.level), s.getHighestUnsettled()
+		body.Limit = s.getHighestUnsettled()
 	case next.kind == wire.KindPullUnsettled:
 		unsettled := slices.DeleteFunc(s.node.engine.ListUnsettled(s.key), func(extent engine.Extent) bool { return extent.Version.Less(next.cursor) })
 		body.Cursor, body.Limit, body.Extents = next.cursor, next.limit, s.describeIntact(unsettled)
 		if !t.pair.isCopy {
 			request.Flags = wire.FlagCatchUp
 		}
-	case getChunk(next.firstBlock) == getChunk(next.endBlock-1):
+	case next.endBlock > next.firstBlock:
+		request.BlockCount = uint32(next.endBlock - next.firstBlock)
+	default:
 		body.Extents = s.describeIntact(s.node.engine.ListSettled(s.key, getChunk(next.firstBlock)))
 	}
 	return request, nil
@@ -173,23 +169,21 @@ func (t *transfer) handleReply(sent step, reply *wire.Message) error {
 			return err
 		}
 	}
-	var next []step
 	if reply.Kind == wire.KindCompare {
-		if sent.firstBlock == 0 && sent.endBlock == 0 {
+		if sent.firstBlock == 0 {
 			t.watermark = reply.Body.State.Watermark
 			if !t.pair.pullsUnsettledFirst() && reply.Body.Limit != (vdisk.Version{}) {
-				next = append(next, step{kind: wire.KindPullUnsettled, limit: reply.Body.Limit})
+				t.steps = append(t.steps, step{kind: wire.KindPullUnsettled, limit: reply.Body.Limit})
 			}
 		}
-		next = append(next, t.pair.listNextSteps(sent.level, reply.Body.Digests)...)
+		t.addPulls(s.listDifferingChunks(reply.Body.Digests))
 	}
 	if reply.Flags&wire.FlagMore != 0 {
 		sent.firstBlock, sent.cursor, sent.limit = reply.FirstBlock, reply.Body.Cursor, reply.Body.Limit
-		next = append(next, sent)
+		t.steps = append(t.steps, sent)
 	} else if reply.Kind == wire.KindPullUnsettled && t.pair.pullsUnsettledFirst() {
-		next = append(next, t.pair.newRootComparison())
+		t.steps = append(t.steps, step{kind: wire.KindCompare})
 	}
-	t.steps = slices.Insert(t.steps, 0, next...)
 	if !t.isDone() {
 		return nil
 	}
@@ -199,6 +193,22 @@ func (t *transfer) handleReply(sent step, reply *wire.Message) error {
 		return s.finishCopy()
 	}
 	return s.pruneSeals()
+}
+
+// addPulls adds a step per chunk. Adjacent chunks have equal digests if one zero
+// range covers them, and share a step.
+func (t *transfer) addPulls(digests []wire.Digest) {
+	canSpanChunks := t.pair.peer.link.GetVersion() > wire.MinProtocolVersion
+	for len(digests) > 0 {
+		first, count := digests[0], uint32(1)
+		next := step{kind: wire.KindPullSettled, firstBlock: getChunkStart(first.Chunk)}
+		for canSpanChunks && int(count) < min(len(digests), vdisk.MaxZeroBlocks/engine.ChunkBlocks) &&
+			digests[count] == (wire.Digest{Chunk: first.Chunk + count, Value: first.Value}) {
+			count++
+			next.endBlock = getChunkStart(first.Chunk + count)
+		}
+		t.steps, digests = append(t.steps, next), digests[count:]
+	}
 }
 
 // pruneSeals forgets the inherited seals once every member has applied the current

@@ -53,12 +53,10 @@ func (h *handler) storeWrites(run []wire.Message, s *segment) {
 		position, storedCount, err := s.writeToEngine(batch.writes[next:])
 		_ = s.noteMutation(position, nil)
 		s.node.acceptedWriteCount.Add(uint64(storedCount))
-		var vote wire.Message
-		h.setVotePosition(&vote, &run[0], s, s.position)
 		for _, request := range batch.requests[next : next+storedCount] {
 			s.recordWrite(request, true)
 			s.lag.addWrite(vdisk.Version{Epoch: request.Epoch, Sequence: request.Sequence})
-			h.addReply(request, wire.StatusOK, nil, s.position).SetPosition(vote.Position, vote.GetPositionTag())
+			h.addVote(request, s, wire.StatusOK, s.position)
 		}
 		s.markChanged(false)
 		if next += storedCount; err != nil {

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"flag"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -14,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"drainless/internal/platform/buffer"
-	"drainless/internal/platform/settings"
 	"drainless/internal/rpc/vdisk"
 )
 
@@ -30,8 +28,6 @@ func measureCPUTime(b *testing.B) time.Duration {
 	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
-
-var indexCacheBytes = flag.Uint64("index-cache-bytes", 0, "Config.IndexCacheSize in BenchmarkStorePath")
 
 const loadDiskBlocks = 64 << 20 / vdisk.BlockBytes
 
@@ -100,7 +96,7 @@ func BenchmarkStorePath(b *testing.B) {
 		b.Run(load.name, func(b *testing.B) {
 			c := newTestCluster(b)
 			for _, n := range c.nodes {
-				n.config.LogFileSize, n.config.IndexCacheSize = 0, settings.ByteCount(*indexCacheBytes)
+				n.config.LogFileSize = 0
 			}
 			c.startNodes(c.nodes[:]...)
 			generators := make([]*loadGenerator, load.diskCount)

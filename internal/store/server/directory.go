@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 
 	"github.com/moby/sys/mountinfo"
 
@@ -49,19 +48,11 @@ func (d *daemon) runWithEngine(run func() error) (err error) {
 		return describeError(err)
 	}
 	defer d.directory.Close()
-	if d.readQueue, err = engine.NewReadQueue(); err != nil {
-		return err
-	}
-	var opened atomic.Pointer[engine.Engine]
-	defer limitGarbage(&opened)()
 	if err := d.openEngine(); err != nil {
-		d.readQueue.Close()
 		return describeError(err)
 	}
-	opened.Store(d.engine)
 	d.logDamage()
-	err = run()
-	if d.readQueue.Close(); err != nil {
+	if err = run(); err != nil {
 		_ = d.engine.Close()
 		return err
 	}
@@ -73,14 +64,7 @@ func (d *daemon) openEngine() (err error) {
 	if wrap := d.config.Hooks.WrapFileSystem; wrap != nil {
 		fileSystem = wrap(fileSystem)
 	}
-	d.engine, err = engine.Open(fileSystem, engine.Options{
-		FileBytes: int64(d.config.LogFileSize), IndexCacheBytes: int64(d.config.IndexCacheSize), Random: generateRandom, ReadQueue: d.readQueue,
-		Abort: func(err error) {
-			// The logger's queue would not be written before the exit.
-			fmt.Fprintf(os.Stderr, "%v; the node exits, and verifies its index at the next start\n", err)
-			os.Exit(1)
-		},
-	})
+	d.engine, err = engine.Open(fileSystem, engine.Options{FileBytes: int64(d.config.LogFileSize), Random: generateRandom})
 	if errors.Is(err, engine.ErrCorruptLog) {
 		return fmt.Errorf("%w; no file was changed, and the node rebuilds from its peers once %q is moved away", err, logDirectoryName)
 	}
@@ -93,7 +77,7 @@ func (d *daemon) logDamage() {
 		d.logger.Warn("reconstructed corrupt log metadata; nothing is lost", "batch_count", damage.RestoredBatchCount)
 	}
 	if damage.LostCommitCount > 0 {
-		d.logger.Error("index pages or commits of the log are corrupt; the replicas keep their other data, and rebuild from their peers before they vote", "commit_count", damage.LostCommitCount)
+		d.logger.Error("commits of the log are corrupt; the replicas keep their other data, and rebuild from their peers before they vote", "commit_count", damage.LostCommitCount)
 	}
 	if damage.MissingBlockCount > 0 {
 		d.logger.Error("log files are missing or truncated; their blocks are corrupt until repair has copied them", "block_count", damage.MissingBlockCount)

@@ -2,25 +2,37 @@ package server
 
 import (
 	"context"
-	"sync/atomic"
-
-	"drainless/internal/platform/gclimit"
-	"drainless/internal/store/engine"
+	"runtime/debug"
+	"time"
 )
 
-// maxIndexGarbageBytes bounds the garbage that the index's size allows for. The
-// collector's work does not grow with the index, which has almost no pointers.
-const maxIndexGarbageBytes = 128 << 20
+const (
+	// maxIndexGarbageBytes bounds the garbage that the index's size allows for.
+	maxIndexGarbageBytes = 512 << 20
+	minGCPercent         = 10
+	defaultGCPercent     = 100
+)
 
-// limitGarbage adjusts GOGC until stop. Until opened has the engine, the index is all of the heap.
-func limitGarbage(opened *atomic.Pointer[engine.Engine]) (stop func()) {
-	getIndexBytes := func() uint64 {
-		if e := opened.Load(); e != nil {
-			return e.GetStatistics().IndexBytes
+// computeGCPercent returns the GOGC for an index of indexBytes. The default would
+// let garbage grow to the size of the index, although the collector's work does
+// not grow with it: the index has almost no pointers.
+func computeGCPercent(indexBytes uint64) int {
+	return int(max(minGCPercent, defaultGCPercent*maxIndexGarbageBytes/max(indexBytes, maxIndexGarbageBytes)))
+}
+
+// adjustGCPercent leaves GOGC alone until the index exceeds maxIndexGarbageBytes.
+func (d *daemon) adjustGCPercent(ctx context.Context) {
+	ticker := time.NewTicker(10 * time.Second)
+	defer ticker.Stop()
+	for currentPercent := defaultGCPercent; ; {
+		if percent := computeGCPercent(d.engine.GetStatistics().IndexBytes); percent != currentPercent {
+			currentPercent = percent
+			debug.SetGCPercent(percent)
 		}
-		return gclimit.GetLiveBytes()
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	go gclimit.AdjustPercent(ctx, getIndexBytes, maxIndexGarbageBytes)
-	return cancel
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"drainless/internal/platform/gclimit"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
 )
@@ -16,8 +15,8 @@ import (
 var indexedGiB = flag.Uint64("indexed-gib", 10, "size of the disk of TestIndexGrowsLinearly")
 
 func TestGCPercentFallsAsTheIndexGrows(t *testing.T) {
-	for indexBytes, expectedPercent := range map[uint64]int{0: 100, 128 << 20: 100, 512 << 20: 25, 1 << 40: 10} {
-		require.Equal(t, expectedPercent, gclimit.ComputePercent(indexBytes, maxIndexGarbageBytes), "index of %d bytes", indexBytes)
+	for indexBytes, expectedPercent := range map[uint64]int{0: 100, 512 << 20: 100, 2 << 30: 25, 1 << 40: 10} {
+		require.Equal(t, expectedPercent, computeGCPercent(indexBytes), "index of %d bytes", indexBytes)
 	}
 }
 

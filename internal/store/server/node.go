@@ -3,7 +3,7 @@
 //
 // Each connection has a reader, which handles or queues requests, and a writer, which
 // collects replies. One goroutine commits the engine's log, one maintains it,
-// one ticks the replicas, one scrubs, one talks to the controller, and three watch the disk.
+// one ticks the replicas, one talks to the controller, and three watch the disk.
 package server
 
 import (
@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/nodelink"
@@ -38,7 +37,6 @@ type daemon struct {
 
 	reads, writes *scheduler
 	commitSizer   commitSizer
-	repairGate    repairGate
 	// waitingBytes is the sum of connection.waitingBytes.
 	waitingBytes atomic.Int64
 	isCPUBound   atomic.Bool
@@ -76,12 +74,11 @@ func (d *daemon) runReplicas(ctx context.Context) (err error) {
 		ScrubBytesPerSecond:  int64(config.ScrubRate),
 		ScrubInterval:        config.ScrubInterval,
 	}
-	replicaConfig.LoadReads = d.readQueue.Load
-	replicaConfig.LoadRepairReads = repairReader{d.readQueue, semaphore.NewWeighted(repairReadDepth)}.loadReads
-	// The links must stop waiting for a commit when the daemon fails.
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	replicaConfig.AdmitRepairWrite = func(payloadBytes int) { d.admitRepairWrite(ctx, payloadBytes) }
+	if d.readQueue, err = engine.NewReadQueue(); err != nil {
+		return err
+	}
+	defer d.readQueue.Close()
+	replicaConfig.RunRead = func(job *replica.ReadJob) { d.readQueue.Submit(job) }
 	d.createSchedulers()
 	replicaConfig.OnReadFinished = d.reads.notifyCapacity
 	dialer := link.NewDialer(config.Transport, d.logger)
@@ -94,9 +91,7 @@ func (d *daemon) runReplicas(ctx context.Context) (err error) {
 	defer d.reads.stopWorkers()
 	defer d.writes.stopWorkers()
 	d.registerMetrics()
-	err = d.serve(ctx)
-	cancel()
-	return err
+	return d.serve(ctx)
 }
 
 func (d *daemon) serve(ctx context.Context) error {
@@ -116,10 +111,10 @@ func (d *daemon) serve(ctx context.Context) error {
 	group.Go(func() error { return d.runCommits(ctx) })
 	group.Go(func() error { d.runMaintenance(ctx); return nil })
 	group.Go(func() error { d.runTicks(ctx); return nil })
-	group.Go(func() error { d.runScrub(ctx); return nil })
 	group.Go(func() error { d.monitorLatency(ctx); return nil })
 	group.Go(func() error { d.monitorSpace(ctx); return nil })
 	group.Go(func() error { d.probeDisk(ctx); return nil })
+	group.Go(func() error { d.adjustGCPercent(ctx); return nil })
 	group.Go(func() error { d.acceptConnections(ctx, listener); return nil })
 	group.Go(func() error {
 		linkConfig := nodelink.Config{Transport: d.config.Transport, Addresses: d.config.ControllerAddresses, Logger: d.logger, Telemetry: d.config.Telemetry}

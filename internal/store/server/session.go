@@ -7,7 +7,6 @@ import (
 	"drainless/internal/rpc/nodelink"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/origin"
-	"drainless/internal/rpc/summary"
 	"drainless/internal/store/replica"
 )
 
@@ -18,7 +17,15 @@ func (d *daemon) serveController(ctx context.Context, stream nodelink.StoreStrea
 	default:
 	}
 	session, hello := d.replicas.OpenSession()
-	if err := d.sendHello(stream, hello, address); err != nil {
+	hello.Address, hello.FailureDomain, hello.MountPoint = address, d.config.FailureDomain, d.mountPoint
+	hello.Origin = origin.New(d.config.MachineID, d.config.DataDirectory)
+	hello.MachineId = hello.Origin.MachineId
+	_, err := d.engine.Commit()
+	d.commitSignal.raise()
+	if err != nil {
+		return err
+	}
+	if err := stream.Send(&nodepb.StoreMessage{Body: &nodepb.StoreMessage_Hello{Hello: hello}}); err != nil {
 		return err
 	}
 
@@ -36,11 +43,7 @@ func (d *daemon) serveController(ctx context.Context, stream nodelink.StoreStrea
 		case <-d.incarnationSignal:
 			return replica.ErrNewIncarnation
 		case command := <-commands:
-			err := session.ApplyCommand(command)
-			if err == nil && command.GetRequestHello() != nil {
-				err = d.sendHello(stream, session.CreateHello(), address)
-			}
-			if err != nil {
+			if err := session.ApplyCommand(command); err != nil {
 				return err
 			}
 		case <-ticker.C:
@@ -48,7 +51,7 @@ func (d *daemon) serveController(ctx context.Context, stream nodelink.StoreStrea
 			if err != nil {
 				return err
 			}
-			if !summary.HasReports(heartbeat) && time.Since(heartbeatTime) < nodelink.HeartbeatInterval {
+			if len(heartbeat.Segments) == 0 && time.Since(heartbeatTime) < nodelink.HeartbeatInterval {
 				continue
 			}
 			d.fillHeartbeat(heartbeat)
@@ -58,18 +61,6 @@ func (d *daemon) serveController(ctx context.Context, stream nodelink.StoreStrea
 			heartbeatTime = time.Now()
 		}
 	}
-}
-
-func (d *daemon) sendHello(stream nodelink.StoreStream, hello *nodepb.StoreHello, address string) error {
-	hello.Address, hello.FailureDomain, hello.MountPoint = address, d.config.FailureDomain, d.mountPoint
-	hello.Origin = origin.New(d.config.MachineID, d.config.DataDirectory)
-	hello.MachineId = hello.Origin.MachineId
-	_, err := d.engine.Commit()
-	d.commitSignal.raise()
-	if err != nil {
-		return err
-	}
-	return stream.Send(&nodepb.StoreMessage{Body: &nodepb.StoreMessage_Hello{Hello: hello}})
 }
 
 func receiveCommands(ctx context.Context, stream nodelink.StoreStream, commands chan<- *nodepb.StoreCommand) error {

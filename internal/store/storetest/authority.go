@@ -54,15 +54,10 @@ func (a *Authority) SetDown(isDown bool) {
 // CreateDisk places segment i on the nodes i, i+1 and i+2, wrapping around. It
 // tells no node: the members create their replicas at the first request.
 func (a *Authority) CreateDisk(diskBlocks, segmentBlocks uint64) *Disk {
-	return a.CreateDiskWithLayout(vdisk.Layout{DiskBytes: diskBlocks * vdisk.BlockBytes, SegmentBytes: segmentBlocks * vdisk.BlockBytes})
-}
-
-// CreateDiskWithLayout is CreateDisk for any layout.
-func (a *Authority) CreateDiskWithLayout(layout vdisk.Layout) *Disk {
 	d := &Disk{ID: vdisk.ID(a.cluster.Random.Uint64())}
-	for index := range layout.GetSegmentCount() {
+	for index := range int((diskBlocks + segmentBlocks - 1) / segmentBlocks) {
 		config := vdisk.SegmentConfig{
-			Disk: d.ID, DiskBytes: layout.DiskBytes, SegmentBytes: layout.SegmentBytes, StripeBytes: layout.StripeBytes,
+			Disk: d.ID, DiskBytes: diskBlocks * vdisk.BlockBytes, SegmentBytes: segmentBlocks * vdisk.BlockBytes,
 			Index: uint32(index), Version: 1,
 		}
 		for slot := range config.Members {

@@ -24,8 +24,6 @@ type Config struct {
 	MaxCommitDelay time.Duration
 	// ConfigureNode, if it is not nil, may set a recorder and rates at each start of a node.
 	ConfigureNode func(*replica.Config)
-	// HasPagedIndexes makes an engine keep even the smallest index on its disk, in two of three starts.
-	HasPagedIndexes bool
 }
 
 // Cluster is a set of store nodes with their network and their authority.

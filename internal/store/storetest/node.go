@@ -21,7 +21,6 @@ type Node struct {
 
 	isCommitScheduled, isTickScheduled bool
 	isCommitStalled                    bool
-	startCount                         int
 }
 
 // IsRunning reports whether the node has a process.
@@ -34,11 +33,7 @@ func (n *Node) Start() {
 		return
 	}
 	c := n.cluster
-	var indexCacheBytes int64
-	if n.startCount++; c.config.HasPagedIndexes && n.startCount%3 != 0 {
-		indexCacheBytes = 1
-	}
-	opened, err := engine.Open(n.FileSystem, engine.Options{FileBytes: engine.MinFileBytes, IndexCacheBytes: indexCacheBytes, Random: c.Random.Uint64})
+	opened, err := engine.Open(n.FileSystem, engine.Options{FileBytes: engine.MinFileBytes, Random: c.Random.Uint64})
 	if err != nil {
 		panic(fmt.Errorf("open the engine of %s: %w", n.Name, err))
 	}
@@ -142,7 +137,7 @@ func (n *Node) ScheduleTick() {
 			return
 		}
 		n.isTickScheduled = false
-		if isScrubbing := n.Replica.TickScrub(); n.Replica.Tick() || isScrubbing {
+		if n.Replica.Tick() {
 			n.ScheduleTick()
 		}
 	})

@@ -25,8 +25,6 @@ var (
 const (
 	simulationStepCount = 300
 	maxPendingCount     = 6
-	// The seeds from firstStripedSeed on have a striped disk.
-	firstStripedSeed = 1 << 32
 	// livenessTimeout is virtual time.
 	livenessTimeout = 2 * time.Minute
 )
@@ -70,9 +68,8 @@ func newSimulation(seed uint64) *simulation {
 		maxSealCount = pick(scheduler, 0, 2, 4)
 	}
 	s.Cluster = storetest.New(scheduler, storetest.Config{
-		HasPagedIndexes: true,
-		NodeCount:       pick(scheduler, 3, 4, 4, 5),
-		MaxCommitDelay:  pick(scheduler, 50*time.Microsecond, 5*time.Millisecond),
+		NodeCount:      pick(scheduler, 3, 4, 4, 5),
+		MaxCommitDelay: pick(scheduler, 50*time.Microsecond, 5*time.Millisecond),
 		Conditions: storetest.Conditions{
 			MinDelay: 20 * time.Microsecond, MaxDelay: pick(scheduler, time.Millisecond, 5*time.Millisecond),
 			TailProbability: pick(scheduler, 0, 0.05, 0.3), MaxTailDelay: pick(scheduler, 20*time.Millisecond, 500*time.Millisecond),
@@ -82,11 +79,7 @@ func newSimulation(seed uint64) *simulation {
 	})
 	s.Authority.IsPreviousRelease = s.DrawChance(0.2)
 	blockCount := pick(scheduler, 3, 12, 40)
-	layout := vdisk.Layout{DiskBytes: uint64(blockCount) * vdisk.BlockBytes, SegmentBytes: uint64(pick(scheduler, blockCount, blockCount, blockCount/2)) * vdisk.BlockBytes}
-	if seed >= firstStripedSeed {
-		layout = vdisk.NewStripedLayout(layout.DiskBytes, pick[uint64](scheduler, 1, 2, 5)*vdisk.BlockBytes, pick(scheduler, 1, 2, 3))
-	}
-	s.disk = s.Authority.CreateDiskWithLayout(layout)
+	s.disk = s.Authority.CreateDisk(uint64(blockCount), uint64(pick(scheduler, blockCount, blockCount, blockCount/2)))
 	s.model, s.snapshots = newModel(blockCount), make([]snapshot, len(s.Nodes))
 
 	s.addAction(s.submitRead, 20, 40)

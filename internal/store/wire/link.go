@@ -28,13 +28,6 @@ type Endpoint interface {
 	Receive(replies []Message)
 }
 
-// LinkMonitor is an Endpoint that at times depends on the state of an idle link.
-type LinkMonitor interface {
-	// IsMonitoring reports whether the transport must find a silent node as soon as it
-	// would with a request pending. It must not block.
-	IsMonitoring() bool
-}
-
 // Link is the transport's side of an outgoing link. The state machine calls it
 // with locks held, so a method must neither block nor call the Endpoint.
 type Link interface {

@@ -1,6 +1,6 @@
 // Package wire defines the messages of the store protocol, their binary codec,
 // and the interfaces through which a transport drives the protocol's state
-// machines. docs/internals/store.md describes the protocol.
+// machines. docs/store.md describes the protocol.
 //
 // Every request is self-contained: it names its grant, configuration and seal,
 // so a replica can process the requests of one connection in any order.
@@ -38,9 +38,7 @@ const (
 	// KindQuery returns Body.State and changes nothing.
 	KindQuery
 	// KindFence carries the epoch, the seal and the watermark. After a recovery,
-	// Body.State.Seals has the inherited seals. With FlagCatchUp, the reply has FlagMore if the replica
-	// lacks a write up to the watermark, and FlagData asks for Body.Ranges,
-	// which cover every block of the replica that may not be zero.
+	// Body.State.Seals has the inherited seals.
 	KindFence
 	// KindCollect is the first step of recovery. It raises the fence, and the
 	// reply has Body.State and, in Body.Ranges, the blocks with unsettled writes.
@@ -56,8 +54,7 @@ const (
 	// Position that the peer remembers of the sender.
 	KindWitness
 	// KindCompare exchanges Body.State and returns Body.Digests from FirstBlock on.
-	// From version 3 on, Body.Limit is the highest unsettled version of each side, Sequence
-	// is the level of the digests, and BlockCount bounds the range unless it is zero.
+	// From version 3 on, Body.Limit is the highest unsettled version of each side.
 	KindCompare
 	// KindPullSettled returns the settled versions that are higher than those in
 	// the request's Body.Extents, from FirstBlock to the end of its chunk. From
@@ -129,7 +126,7 @@ type Flags uint8
 const (
 	// FlagReply marks a reply.
 	FlagReply Flags = 1 << iota
-	// FlagData asks a read for the payload or a fence for ranges, and marks the reply that honors it.
+	// FlagData asks a read for the payload, and marks the reply that honors it.
 	FlagData
 	// FlagRecovery marks the requests of a recovery that has not made its seal yet.
 	FlagRecovery

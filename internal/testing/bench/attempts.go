@@ -90,7 +90,7 @@ func (report *Report) countAttempts(attempts []attempt, vms []scenario.VM) {
 		if current.GetResult().GetWasInDoubt() || current.Phase >= apiv1.HandoffPhase_HANDOFF_PHASE_IN_DOUBT {
 			counts.InDoubt++
 		}
-		if throttle := measured.GetMaxThrottle(); measured.IsThrottled() {
+		if throttle := measured.GetMaxThrottle(); throttle > 0 {
 			report.Throttling.AttemptCount++
 			report.Throttling.MaxFraction = max(report.Throttling.MaxFraction, throttle)
 		}

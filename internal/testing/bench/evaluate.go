@@ -79,8 +79,7 @@ func (run *coordinator) newReport() *Report {
 		Handoffs: HandoffCounts{PeakOpen: run.state.PeakOpenCount}, Groups: map[string]*GroupFigures{},
 		AreExemptionsKnown: !run.options.HasExternalFaults, Faults: []FaultSummary{}, FaultLog: []FaultLogEntry{},
 		FailureReasons: map[string]int{}, UnexpectedExits: map[string]uint32{},
-		RebalancedBytes: run.rebalancedBytes,
-		CPUSeconds:      map[string]float64{}, Resources: append([]ResourceSample{}, run.resourceSamples...), StoreCPUCount: run.options.StoreCPUCount,
+		CPUSeconds: map[string]float64{}, Resources: append([]ResourceSample{}, run.resourceSamples...), StoreCPUCount: run.options.StoreCPUCount,
 		RealProcesses: NodeCounts{cluster.HostCount, cluster.StoreCount, cluster.ControllerCount, len(run.vms)},
 	}
 	if run.options.Handoff == apiv1.HandoffMode_HANDOFF_MODE_DRAIN {

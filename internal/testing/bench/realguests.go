@@ -61,8 +61,10 @@ func (run *coordinator) addWindows(request *benchpb.RealGuestRequest, clockOffse
 	windows := realguest.ListControlWindows(measured)
 	if !run.options.isControl() {
 		var migrations []realguest.Interval
-		for _, migration := range run.listVMAttempts(request.VmName) {
-			migrations = append(migrations, realguest.Interval{Start: toTime(migration.StartUnixNs), End: cmp.Or(toTime(migration.EndUnixNs), time.Now())})
+		for _, migration := range run.attempts {
+			if migration.VmName == request.VmName {
+				migrations = append(migrations, realguest.Interval{Start: toTime(migration.StartUnixNs), End: cmp.Or(toTime(migration.EndUnixNs), time.Now())})
+			}
 		}
 		measured.End, windows = measured.End.Add(realguest.SettleTime), realguest.ListMigrationWindows(migrations)
 	}
@@ -72,24 +74,6 @@ func (run *coordinator) addWindows(request *benchpb.RealGuestRequest, clockOffse
 	request.Measured = encodeInterval(measured)
 	for _, window := range windows {
 		request.Windows = append(request.Windows, encodeInterval(window))
-	}
-}
-
-func (run *coordinator) listVMAttempts(vmName string) []*apiv1.Migration {
-	return slices.DeleteFunc(slices.Clone(run.attempts), func(migration *apiv1.Migration) bool { return migration.VmName != vmName })
-}
-
-// addAttemptDetails completes the windows of one VM, whose clients know nothing of its attempts.
-func (run *coordinator) addAttemptDetails(vmName string, details []realguest.WindowDetail) {
-	attempts := run.listVMAttempts(vmName)
-	for index := range details {
-		detail := &details[index]
-		if detail.VMName = vmName; detail.Index >= len(attempts) {
-			continue
-		}
-		if measured := attempts[detail.Index].GetResult().GetMetrics(); measured.GetPauseNs() > 0 {
-			detail.Pause = realguest.NewSpan(time.Duration(measured.PauseStartUnixNs-attempts[detail.Index].StartUnixNs), time.Duration(measured.PauseNs))
-		}
 	}
 }
 
@@ -111,7 +95,6 @@ func (run *coordinator) addRealGuestResults(report *Report) {
 			continue
 		}
 		vm, checks := run.vms[index], result.Checks
-		run.addAttemptDetails(vm.Spec.Name, result.Measurement.SlowestWindows)
 		measurements[vm.Group] = append(measurements[vm.Group], result.Measurement)
 		report.CheckedRequestCount += checks.CheckedCount
 		report.GuestIOErrorCount += checks.IOErrorCount

@@ -15,7 +15,7 @@ const (
 	LostGuest check.Kind = "lost_guest"
 )
 
-// Report is the result of a run. docs/development/benchmark.md describes each key.
+// Report is the result of a run. docs/benchmark.md describes each key.
 type Report struct {
 	Version        int      `json:"version"`
 	Scenario       string   `json:"scenario"`
@@ -32,7 +32,6 @@ type Report struct {
 	CheckedReplicaWriteCount uint64                   `json:"replica_writes_checked"`
 	GuestIOErrorCount        uint64                   `json:"guest_io_errors"`
 	RejectedWriteCount       uint64                   `json:"stale_writes_rejected"`
-	RebalancedBytes          uint64                   `json:"rebalanced_bytes"`
 	LostGuestCount           int                      `json:"guests_lost"`
 	LostRequestCount         uint64                   `json:"requests_lost_with_guest"`
 	Hosts                    HostCounts               `json:"hosts"`

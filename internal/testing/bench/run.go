@@ -61,7 +61,6 @@ type coordinator struct {
 	disks           []*apiv1.Disk
 	stores          []*apiv1.Store
 	resourceSamples []ResourceSample
-	rebalancedBytes uint64
 	// realResults is indexed like vms, and is nil for the stand-ins.
 	realResults []*realguest.Result
 }
@@ -237,9 +236,6 @@ func (run *coordinator) waitForCluster(ctx context.Context) error {
 // startWorkloads returns at the end of the warmup.
 func (run *coordinator) startWorkloads(ctx context.Context) error {
 	if run.state.Start.IsZero() {
-		if err := run.setNewStoresRemoved(ctx, true); err != nil {
-			return err
-		}
 		if err := run.createVMs(ctx); err != nil {
 			return err
 		}
@@ -279,9 +275,6 @@ func (run *coordinator) measure(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := run.setNewStoresRemoved(ctx, false); err != nil {
-		return err
-	}
 	firstCPUTime := run.machines.sampleCPUTime(ctx)
 	if run.state.Start.IsZero() {
 		run.state.Start = time.Now()
@@ -309,7 +302,7 @@ func (run *coordinator) measure(ctx context.Context) error {
 			run.cpuSeconds[role] += time.Duration(max(0, usedNs-firstCPUTime[session][role])).Seconds()
 		}
 	}
-	if err = errors.Join(err, run.countRebalancedBytes(ctx)); err != nil {
+	if err != nil {
 		return err
 	}
 	if !run.options.isControl() {

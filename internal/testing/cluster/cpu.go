@@ -3,7 +3,6 @@ package cluster
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -49,57 +48,30 @@ func readCPUTime(pid int) processCPUTime {
 	return processCPUTime{time.Duration(stat.UTime+stat.STime) * clockTick, time.Duration(stat.CUTime+stat.CSTime) * clockTick}
 }
 
-// listChildren includes those that are exiting, until they are reaped.
-func listChildren(parentPID int) (pids []int) {
-	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", parentPID)) // The pattern is valid.
+// readLauncherCPUTime returns the time of a node's child, which starts and reaps
+// the guests of a host.
+func readLauncherCPUTime(nodePID int) (total processCPUTime) {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", nodePID)) // The pattern is valid.
 	for _, path := range paths {
 		children, _ := os.ReadFile(path) // It fails for a thread that has just exited.
 		for child := range strings.FieldsSeq(string(children)) {
 			pid, _ := strconv.Atoi(child) // The kernel lists only numbers.
-			pids = append(pids, pid)
+			total = total.add(readCPUTime(pid))
 		}
-	}
-	return pids
-}
-
-// readLauncherCPUTime returns the time of a node's child, which starts and reaps
-// the guests of a host.
-func readLauncherCPUTime(nodePID int) (total processCPUTime) {
-	for _, pid := range listChildren(nodePID) {
-		total = total.add(readCPUTime(pid))
 	}
 	return total
-}
-
-// readGuestCPUTimes is readLauncherCPUTime, and also returns the time of each guest that
-// is not part of that. It repeats if a guest was reaped in between.
-func readGuestCPUTimes(nodePID int) (launcherTime processCPUTime, guestTimes map[int]time.Duration) {
-	for {
-		launcherTime, guestTimes = readLauncherCPUTime(nodePID), map[int]time.Duration{}
-		for _, launcherPID := range listChildren(nodePID) {
-			for _, pid := range listChildren(launcherPID) {
-				guestTimes[pid] = readCPUTime(pid).own
-			}
-		}
-		if readLauncherCPUTime(nodePID).reapedChildren == launcherTime.reapedChildren {
-			return launcherTime, guestTimes
-		}
-	}
 }
 
 // GetCPUTime returns the CPU time per role.
 func (c *Cluster) GetCPUTime() (CPUTime, error) {
 	var total CPUTime
-	guestTimes := map[int]time.Duration{}
 	roleTotals := map[pki.Role]*time.Duration{pki.RoleHost: &total.Hosts, pki.RoleStore: &total.Stores, pki.RoleController: &total.Controllers}
 	for _, node := range c.Nodes {
 		node.mutex.Lock()
 		used := node.exitedCPUTime
 		if node.process != nil {
 			pid := node.process.command.Process.Pid
-			launcherTime, launchedTimes := readGuestCPUTimes(pid)
-			maps.Copy(guestTimes, launchedTimes)
-			used = used.add(readCPUTime(pid)).add(cmp.Or(node.process.lastLauncherCPUTime, launcherTime))
+			used = used.add(readCPUTime(pid)).add(cmp.Or(node.process.lastLauncherCPUTime, readLauncherCPUTime(pid)))
 		}
 		node.mutex.Unlock()
 		*roleTotals[node.Role] += used.own
@@ -107,10 +79,7 @@ func (c *Cluster) GetCPUTime() (CPUTime, error) {
 	}
 	guestPIDs, err := c.ListGuestPIDs()
 	for _, pid := range guestPIDs {
-		guestTimes[pid] = cmp.Or(guestTimes[pid], readCPUTime(pid).own)
-	}
-	for _, guestTime := range guestTimes {
-		total.Guests += guestTime
+		total.Guests += readCPUTime(pid).own
 	}
 	return total, err
 }

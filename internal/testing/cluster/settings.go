@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"drainless/internal/platform/settings"
 	"drainless/internal/testing/fault"
 )
 
@@ -12,14 +11,10 @@ import (
 type Settings struct {
 	Size Size `json:"size"`
 	// BasePort is zero until the first start has selected it.
-	BasePort         int    `json:"base_port"`
-	HistoryDirectory string `json:"history_directory"`
-	ImageDirectory   string `json:"image_directory"`
-	// Bridge is the bridge of every host's network "public", or empty.
-	Bridge         string        `json:"bridge"`
-	StorageLatency time.Duration `json:"storage_latency_ns"`
-	// IndexCacheSize is zero for the store nodes' default.
-	IndexCacheSize settings.ByteCount `json:"index_cache_bytes,omitzero"`
+	BasePort         int           `json:"base_port"`
+	HistoryDirectory string        `json:"history_directory"`
+	ImageDirectory   string        `json:"image_directory"`
+	StorageLatency   time.Duration `json:"storage_latency_ns"`
 }
 
 // Validate returns an error that names the first invalid value.
@@ -30,19 +25,4 @@ func (s Settings) Validate() error {
 
 func (s Settings) getFaults() fault.Settings {
 	return fault.Settings{Storage: fault.StorageLatency{Latency: s.StorageLatency}}
-}
-
-func (s Settings) listStoreFlags() []string {
-	if s.IndexCacheSize == 0 {
-		return nil
-	}
-	return []string{"--index-cache-size=" + s.IndexCacheSize.String()}
-}
-
-func (s Settings) listHostFlags() []string {
-	flags := []string{"--image-directory=" + s.ImageDirectory}
-	if s.Bridge != "" {
-		flags = append(flags, "--network=public=bridge:"+s.Bridge)
-	}
-	return flags
 }

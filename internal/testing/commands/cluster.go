@@ -79,9 +79,7 @@ func newClusterUpCommand() *cobra.Command {
 	flags.IntVar(&settings.BasePort, "base-port", 0, "first of the nodes' consecutive loopback ports (default: free ones)")
 	flags.StringVar(&settings.HistoryDirectory, "history", "", "directory in which to record requests for 'drainless check' (default: none)")
 	flags.StringVar(&settings.ImageDirectory, "image-directory", "", "directory of the kernels and initrds that QEMU VMs may name (default: none)")
-	flags.StringVar(&settings.Bridge, "bridge", "", "bridge for the NICs of the network 'public'; needs root (default: none)")
 	flags.Var((*cli.DurationValue)(&settings.StorageLatency), "storage-latency", "latency to add to every storage request (default: none)")
-	flags.Var(&settings.IndexCacheSize, "index-cache-size", "the store nodes' --index-cache-size (default: that of 'store run')")
 	flags.Var((*cli.DurationValue)(&timeout), "timeout", "fail if the cluster is not ready after this long")
 	command.PreRunE = func(*cobra.Command, []string) (err error) {
 		if settings.HistoryDirectory != "" {
@@ -114,9 +112,7 @@ func inheritSettings(flags *pflag.FlagSet, settings *cluster.Settings, state loc
 		inheritSetting(flags, "base-port", &settings.BasePort, saved.BasePort, needsNewCluster),
 		inheritSetting(flags, "history", &settings.HistoryDirectory, saved.HistoryDirectory, needsNewCluster),
 		inheritSetting(flags, "image-directory", &settings.ImageDirectory, saved.ImageDirectory, needsRestart),
-		inheritSetting(flags, "bridge", &settings.Bridge, saved.Bridge, needsRestart),
 		inheritSetting(flags, "storage-latency", &settings.StorageLatency, saved.StorageLatency, needsRestart),
-		inheritSetting(flags, "index-cache-size", &settings.IndexCacheSize, saved.IndexCacheSize, needsRestart),
 	)
 }
 

@@ -27,8 +27,6 @@ type pipeConn struct{ net.Conn }
 
 func (pipeConn) Peer() pki.Identity { return pki.Identity{Name: senderName, Role: pki.RoleHost} }
 
-func (pipeConn) GetUnacknowledgedBytes() int { return 0 }
-
 func (pipeConn) NegotiatedProtocol() string { return "" }
 
 // newPipe returns an in-memory connection, for tests on synctest's clock.

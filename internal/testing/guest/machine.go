@@ -95,6 +95,8 @@ func (m *machine) initializeMemory() error {
 	for _, d := range m.disks {
 		d.initializeMemory()
 	}
+	m.data.Fill()
+	workload.PageSet{Pages: getArray[workload.Page](m.bytes, m.layout.Buffers), Seed: ^m.data.Seed}.Fill()
 	return nil
 }
 

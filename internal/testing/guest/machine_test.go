@@ -36,7 +36,6 @@ func bootTestMachine(t *testing.T, editWorkload func(*spec.Workload)) *testMachi
 	writer, err := createHistory(config)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, writer.Close()) })
-	require.NoError(t, allocateMemory(config, mapping))
 	m := &testMachine{}
 	m.machine, err = newMachine(config, mapping, writer, func(int) {})
 	require.NoError(t, err)

@@ -1,9 +1,10 @@
 // Package guest is the stand-in VM: a small VMM that is a vhost-user front end,
 // and inside it a virtio-blk driver that runs a database-like workload. All
-// state of the workload is in guest memory. docs/development/guest.md describes the design.
+// state of the workload is in guest memory. docs/guest.md describes the design.
 package guest
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -64,9 +65,6 @@ func Run() error {
 	if err != nil {
 		return err
 	}
-	if err := allocateMemory(config, p.mapping); err != nil {
-		return err
-	}
 	if p.machine, err = newMachine(config, p.mapping, writer, p.kickDisk); err != nil {
 		return err
 	}
@@ -95,7 +93,7 @@ func (p *process) createMemory(memoryBytes uint64) (err error) {
 		return err
 	}
 	p.mapping.SetBeforeFirstStep()
-	return nil
+	return p.mapping.Populate(context.Background())
 }
 
 // createMemoryFile seals the size, so that no mapping of the file can fault.

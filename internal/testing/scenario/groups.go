@@ -63,7 +63,6 @@ func (group *Group) buildSpec(name string, seed uint64) *apiv1.VmSpec {
 	workload := &apiv1.StandinSpec{
 		Seed:                seed,
 		DirtyBytesPerSecond: group.DirtyBytesPerSecond,
-		UnusedMemoryBytes:   group.UnusedMemoryBytes,
 		Iops:                group.IOPS,
 		FlushRatio:          group.FlushRatio,
 		ReadRatio:           group.ReadRatio,
@@ -93,7 +92,7 @@ func readGroups(value field, cluster Cluster) []Group {
 	vmCount := 0
 	lineByName := map[string]int{}
 	for index, item := range value.getItems() {
-		fields := item.getMapping("name", "count", "hosts", "memory", "unused_memory", "dirty_rate", "disks", "disk_size", "prefill",
+		fields := item.getMapping("name", "count", "hosts", "memory", "dirty_rate", "disks", "disk_size", "prefill",
 			"queues", "queue_depth", "iops", "burst", "flush_ratio", "read_ratio", "block_sizes", "access", "vmm", "accelerator", "idle", "client")
 		group := readGroup(fields, fmt.Sprintf("group-%d", index), cluster)
 		if firstLine, isDuplicate := lineByName[group.Name]; isDuplicate {
@@ -110,7 +109,6 @@ func readGroups(value field, cluster Cluster) []Group {
 			if vmCount > maxRealGuestIndex {
 				fields["count"].recordError("only the first %d VMs can have `vmm: qemu`", maxRealGuestIndex)
 			}
-			rejectKeys(fields, "with `vmm: qemu`", "unused_memory")
 			readRealGroup(item, fields, &group)
 		} else {
 			rejectKeys(fields, "without `vmm: qemu`", "accelerator", "idle", "client")
@@ -143,7 +141,6 @@ func readGroup(fields map[string]field, defaultName string, cluster Cluster) Gro
 		Hosts:               readHostIndexes(fields["hosts"], cluster),
 		MemoryBytes:         fields["memory"].readAlignedSize(64<<20, guestspec.MaxMemoryBytes),
 		DirtyBytesPerSecond: fields["dirty_rate"].readByteRate(guestspec.MaxMemoryBytes),
-		UnusedMemoryBytes:   fields["unused_memory"].readAlignedSize(0, guestspec.MaxMemoryBytes),
 		DiskCount:           fields["disks"].readInteger(1, 1, guestspec.MaxDiskCount),
 		DiskBytes:           fields["disk_size"].readAlignedSize(64<<20, maxDiskBytes),
 		Prefill:             fields["prefill"].readBoolean(),

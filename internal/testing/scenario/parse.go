@@ -58,17 +58,13 @@ func Parse(data []byte) (*Scenario, error) {
 }
 
 func readCluster(value field) Cluster {
-	const maxIndexCacheBytes = 1 << 40
-	fields := value.getMapping("hosts", "store_nodes", "new_store_nodes", "controllers", "store_dead_after", "index_cache_size")
-	cluster := Cluster{
+	fields := value.getMapping("hosts", "store_nodes", "controllers", "store_dead_after")
+	return Cluster{
 		HostCount:       fields["hosts"].require().readInteger(2, 2, maxHostCount),
 		StoreCount:      fields["store_nodes"].readInteger(minStoreCount, minStoreCount, maxStoreCount),
 		ControllerCount: fields["controllers"].readInteger(1, 1, maxControllerCount),
 		StoreDeadAfter:  fields["store_dead_after"].readDuration(0),
-		IndexCacheBytes: fields["index_cache_size"].readAlignedSize(0, maxIndexCacheBytes),
 	}
-	cluster.NewStoreCount = fields["new_store_nodes"].readInteger(0, 0, cluster.StoreCount-minStoreCount)
-	return cluster
 }
 
 // readHostIndexes returns nil for an absent field.

@@ -1,5 +1,5 @@
 // Package scenario reads and validates the benchmark's scenario files. The
-// format is described in docs/development/benchmark.md.
+// format is described in docs/benchmark.md.
 package scenario
 
 import (
@@ -27,12 +27,8 @@ type Cluster struct {
 	HostCount       int
 	StoreCount      int
 	ControllerCount int
-	// NewStoreCount of the store nodes, the last ones, enter service with the wave.
-	NewStoreCount int
 	// StoreDeadAfter is zero for the controller's default.
 	StoreDeadAfter time.Duration
-	// IndexCacheBytes is zero for the store nodes' default.
-	IndexCacheBytes uint64
 }
 
 // Group is a set of VMs with the same size and workload.
@@ -42,7 +38,6 @@ type Group struct {
 	// Hosts are the indexes of the hosts on which the VMs start, round robin.
 	Hosts               []int
 	MemoryBytes         uint64
-	UnusedMemoryBytes   uint64
 	DirtyBytesPerSecond uint64
 	DiskCount           int
 	DiskBytes           uint64

@@ -128,7 +128,7 @@ func (h *Host) CrashAfterFirstVM(delay, downtime time.Duration) {
 func (h *Host) ExitGuest(vmID uint64) {
 	if v, _ := h.vms.Get(vmID); v != nil && v.copy != nil && h.IsUp() {
 		v.copy.end()
-		v.machine.HandleGuestExit(v.copy, nodepb.GuestState_GUEST_STATE_UNSPECIFIED, nil)
+		v.machine.HandleGuestExit(v.copy, apiv1.GuestState_GUEST_STATE_UNSPECIFIED, nil)
 	}
 }
 
@@ -154,9 +154,6 @@ func (h *Host) Connect(link *Link[nodepb.HostMessage]) {
 	hello := &nodepb.HostHello{Features: feature.ListNames(), BootId: h.bootID, HandoffAddress: h.Name + ":1", MemoryBytes: h.MemoryBytes, CpuCount: h.CPUCount, FailureDomain: h.FailureDomain, Labels: h.Labels, Origin: h.Origin}
 	for _, v := range h.vms.Values() {
 		v.machine.AddToHello(hello)
-	}
-	for _, report := range hello.Copies {
-		h.getVM(report.VmId).addSegmentUpdateIDs(report)
 	}
 	link.Send(&nodepb.HostMessage{Body: &nodepb.HostMessage_Hello{Hello: hello}})
 }
@@ -196,9 +193,6 @@ func (h *Host) HandleCommand(link *Link[nodepb.HostMessage], command *nodepb.Hos
 			err = errors.New("the VMM could not be launched")
 		}
 		reply(handoff.NewReply(err))
-	case *nodepb.HostCommand_LendBandwidth:
-	case *nodepb.HostCommand_Survey:
-		reply(handoff.NewReply(nil))
 	case *nodepb.HostCommand_Describe:
 		if current, ok := h.getVM(body.Describe.VmId).machine.GetCopy().(*simulatedCopy); !ok {
 			reply(handoff.NewReply(errors.New("the host has no copy of the VM")))
@@ -224,9 +218,6 @@ func (h *Host) updateSegments(update *nodepb.UpdateSegments) {
 			h.world.addViolation("%s received an invalid configuration: %v", h.Name, err)
 		}
 		h.SegmentVersions[update.DiskId] = max(h.SegmentVersions[update.DiskId], config.Version)
-	}
-	if v, _ := h.vms.Get(update.VmId); v != nil {
-		v.recordSegmentUpdate(update)
 	}
 }
 

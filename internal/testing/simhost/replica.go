@@ -2,20 +2,17 @@ package simhost
 
 import (
 	"slices"
-	"time"
 
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
 
 type simulatedReplica struct {
-	config packedConfig
-	// hasData and dataBytes are set for a founding member, and once a later one has copied.
-	dataBytes uint64
-	hasData   bool
-}
+	config vdisk.SegmentConfig
+	token  []byte
+	// hasData is set for a founding member, and once a later one has copied.
+	hasData bool
 
-type acceptor struct {
 	promisedBallot, acceptedBallot uint64
 	acceptedSuccessor              []byte
 }
@@ -35,23 +32,12 @@ func (s *Store) getJoinedVersion(config vdisk.SegmentConfig) uint32 {
 }
 
 func (s *Store) buildReport(key segmentKey) *nodepb.SegmentReport {
-	r, a := s.image.replicas[key], s.image.acceptors[key]
-	config := &s.world.configs.templates[r.config.templateIndex]
+	r := s.image.replicas[key]
 	return &nodepb.SegmentReport{
-		DiskId: uint64(key.disk), Index: key.index, ConfigurationVersion: config.Version, LiveBytes: s.ReplicaBytes + r.dataBytes, GroupKey: config.groupKey,
-		IsVoting: r.hasData && slices.ContainsFunc(config.Members[:], s.isMember), IsCopied: r.hasData && s.isMember(config.Learner),
-		PromisedBallot: a.promisedBallot, AcceptedBallot: a.acceptedBallot, AcceptedSuccessor: a.acceptedSuccessor,
+		DiskId: uint64(key.disk), Index: key.index, ConfigurationVersion: r.config.Version, LiveBytes: s.ReplicaBytes,
+		IsVoting: r.hasData && slices.ContainsFunc(r.config.Members[:], s.isMember), IsCopied: r.hasData && s.isMember(r.config.Learner),
+		PromisedBallot: r.promisedBallot, AcceptedBallot: r.acceptedBallot, AcceptedSuccessor: r.acceptedSuccessor,
 	}
-}
-
-func (s *Store) getConfig(key segmentKey) vdisk.SegmentConfig {
-	return s.world.configs.unpack(key, s.image.replicas[key].config)
-}
-
-func (s *Store) deleteReplica(key segmentKey) {
-	s.countReplica(key, false)
-	delete(s.image.replicas, key)
-	delete(s.image.acceptors, key)
 }
 
 func (s *Store) installSegment(token []byte) *nodepb.SegmentReport {
@@ -63,45 +49,36 @@ func (s *Store) installSegment(token []byte) *nodepb.SegmentReport {
 	key := segmentKey{config.Disk, config.Index}
 	s.world.checkConfiguration(key, config)
 	previous, exists := s.image.replicas[key]
-	previousConfig, joinedVersion := s.getConfig(key), s.getJoinedVersion(config)
+	joinedVersion := s.getJoinedVersion(config)
 	isNamed := slices.ContainsFunc(append(config.Members[:], config.Learner), func(member vdisk.Member) bool { return member.Node == s.Name })
 	switch {
-	case config.Version < previousConfig.Version:
+	case config.Version < previous.config.Version:
 		report := s.buildReport(key)
-		report.Configuration = s.world.configs.getToken(key, previous.config)
+		report.Configuration = previous.token
 		return report
 	case !isNamed:
 		if exists && s.world.countCompleteVoters(key, config, -1) < vdisk.Quorum {
 			s.world.addViolation("%s was told to drop its replica of %v, which has no quorum without it", s.Name, key)
 		}
-		s.deleteReplica(key)
+		delete(s.image.replicas, key)
 		return nil
-	case config.Version > previousConfig.Version:
-		r := simulatedReplica{config: s.world.configs.pack(config)}
-		if r.hasData = joinedVersion == 1 || previous.hasData && s.getJoinedVersion(previousConfig) == joinedVersion; r.hasData {
-			r.dataBytes = s.world.getDataBytes(config)
-		}
-		s.world.configs.tokens[tokenKey{key, r.config}] = token
-		s.deleteReplica(key)
-		s.changeReplica(key, func() { s.image.replicas[key] = r })
+	case config.Version > previous.config.Version:
+		hasData := joinedVersion == 1 || previous.hasData && s.getJoinedVersion(previous.config) == joinedVersion
+		s.image.replicas[key] = simulatedReplica{config: config, token: token, hasData: hasData}
 		s.scheduleRebuild(key)
 	}
 	return s.buildReport(key)
 }
 
-// scheduleRebuild lets the node's copies use its repair rate one after the other.
 func (s *Store) scheduleRebuild(key segmentKey) {
-	w, started := s.world, s.image.replicas[key]
+	started := s.image.replicas[key]
 	if started.hasData {
 		return
 	}
-	copied := simulatedReplica{config: started.config, hasData: true, dataBytes: w.getDataBytes(s.getConfig(key))}
-	copyTime := max(s.copyEndTime.Sub(w.now), 0) + time.Duration(float64(copied.dataBytes)/max(w.config.RepairBytesPerSecond, 1)*float64(time.Second))
-	s.copyEndTime = w.now.Add(copyTime)
-	w.Schedule(copyTime+w.config.RebuildTime, func() {
-		if s.isUp && s.image.replicas[key] == started {
-			s.RepairedBytes += copied.dataBytes
-			s.changeReplica(key, func() { s.image.replicas[key] = copied })
+	s.world.Schedule(s.world.config.RebuildTime, func() {
+		if current := s.image.replicas[key]; s.isUp && current.config == started.config && !current.hasData {
+			current.hasData = true
+			s.image.replicas[key] = current
 			s.SendHeartbeat(s.buildReport(key))
 		}
 	})
@@ -113,11 +90,11 @@ func (s *Store) answerProposal(proposal *nodepb.SuccessorProposal) *nodepb.Segme
 		return report
 	}
 	key := segmentKey{vdisk.ID(report.DiskId), report.Index}
-	a := s.image.acceptors[key]
-	if a.promisedBallot = proposal.Ballot; len(proposal.Successor) > 0 {
-		a.acceptedBallot, a.acceptedSuccessor = proposal.Ballot, proposal.Successor
+	r := s.image.replicas[key]
+	if r.promisedBallot = proposal.Ballot; len(proposal.Successor) > 0 {
+		r.acceptedBallot, r.acceptedSuccessor = proposal.Ballot, proposal.Successor
 	}
-	s.changeReplica(key, func() { s.image.acceptors[key] = a })
+	s.image.replicas[key] = r
 	return s.buildReport(key)
 }
 
@@ -127,8 +104,8 @@ func (s *Store) describeSegments(request *nodepb.DescribeSegments) (reports []*n
 		key := segmentKey{vdisk.ID(request.DiskId), index}
 		if r, exists := s.image.replicas[key]; exists {
 			report := s.buildReport(key)
-			report.Configuration, report.Description = s.world.configs.getToken(key, r.config), &nodepb.SegmentDescription{
-				RequestId: request.RequestId, WasComplete: r.hasData, JoinedVersion: report.ConfigurationVersion,
+			report.Configuration, report.Description = r.token, &nodepb.SegmentDescription{
+				RequestId: request.RequestId, WasComplete: r.hasData, JoinedVersion: r.config.Version,
 				WatermarkEpoch: uint64(s.Watermark.Epoch), WatermarkSequence: s.Watermark.Sequence,
 			}
 			reports = append(reports, report)
@@ -140,7 +117,7 @@ func (s *Store) describeSegments(request *nodepb.DescribeSegments) (reports []*n
 func (w *World) hasData(key segmentKey, member vdisk.Member) bool {
 	s := w.stores[member.Node]
 	r := s.image.replicas[key]
-	return s.isMember(member) && r.hasData && s.getJoinedVersion(s.getConfig(key)) == member.JoinedVersion
+	return s.isMember(member) && r.hasData && s.getJoinedVersion(r.config) == member.JoinedVersion
 }
 
 // countCompleteVoters counts the voters of config, other than skippedSlot, that have their data.
@@ -155,14 +132,14 @@ func (w *World) countCompleteVoters(key segmentKey, config vdisk.SegmentConfig, 
 
 // checkConfiguration checks a new version against the one before it.
 func (w *World) checkConfiguration(key segmentKey, config vdisk.SegmentConfig) {
-	previous := w.configs.unpack(key, w.segments[key])
+	previous := w.segments[key]
 	if config.Version == previous.Version && config != previous {
 		w.addViolation("segment %v has two configurations with version %d", key, config.Version)
 	}
 	if config.Version <= previous.Version {
 		return
 	}
-	w.segments[key] = w.configs.pack(config)
+	w.segments[key] = config
 	for slot, member := range config.Members {
 		if member.JoinedVersion == previous.Members[slot].JoinedVersion {
 			continue

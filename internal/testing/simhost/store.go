@@ -1,9 +1,9 @@
 package simhost
 
 import (
+	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -12,12 +12,16 @@ import (
 	"drainless/internal/rpc/vdisk"
 )
 
+type segmentKey struct {
+	disk  vdisk.ID
+	index uint32
+}
+
 // StoreImage is the contents of a store node's disk.
 type StoreImage struct {
-	position  *nodepb.StorePosition
-	boots     []*nodepb.StoreBoot
-	replicas  map[segmentKey]simulatedReplica
-	acceptors map[segmentKey]acceptor
+	position *nodepb.StorePosition
+	boots    []*nodepb.StoreBoot
+	replicas map[segmentKey]simulatedReplica
 }
 
 // Store is a simulated store node. It has configurations and no data.
@@ -34,8 +38,6 @@ type Store struct {
 	Watermark vdisk.Version
 	// Refusal is the reason of the last RefuseStore.
 	Refusal string
-	// RepairedBytes is the data that it has copied.
-	RepairedBytes uint64
 
 	world      *World
 	startCount uint64
@@ -43,11 +45,6 @@ type Store struct {
 	image      StoreImage
 	recovered  *nodepb.StorePosition
 	link       *Link[nodepb.StoreMessage]
-	// summary and dataBytes describe image.
-	summary     replicaSummary
-	dataBytes   uint64
-	unindexed   []keyedReplica
-	copyEndTime time.Time
 }
 
 // AddStore returns a new store node that runs and is not connected.
@@ -76,7 +73,7 @@ func (s *Store) Start() {
 	}
 	s.startCount++
 	s.image.boots = append(s.image.boots, &nodepb.StoreBoot{Id: s.startCount})
-	for _, key := range slices.SortedFunc(maps.Keys(s.summary.unsteady), segmentKey.compare) {
+	for _, key := range s.listKeys() {
 		s.scheduleRebuild(key)
 	}
 }
@@ -92,31 +89,31 @@ func (s *Store) Kill() {
 
 // Wipe kills the node and empties its disk.
 func (s *Store) Wipe() {
-	s.Restore(StoreImage{
-		position: &nodepb.StorePosition{Incarnation: s.world.Random.Uint64(), Tag: 1}, replicas: map[segmentKey]simulatedReplica{}, acceptors: map[segmentKey]acceptor{},
-	})
+	s.Restore(StoreImage{position: &nodepb.StorePosition{Incarnation: s.world.Random.Uint64()}, replicas: map[segmentKey]simulatedReplica{}})
 }
 
 // CopyImage returns a copy of the node's disk.
 func (s *Store) CopyImage() StoreImage {
-	return StoreImage{position: proto.CloneOf(s.image.position), boots: s.image.boots, replicas: maps.Clone(s.image.replicas), acceptors: maps.Clone(s.image.acceptors)}
+	return StoreImage{position: proto.CloneOf(s.image.position), boots: s.image.boots, replicas: maps.Clone(s.image.replicas)}
 }
 
 // Restore kills the node and replaces its disk with image.
 func (s *Store) Restore(image StoreImage) {
 	s.Kill()
 	s.image = image
-	s.recountReplicas()
 }
 
 // GetReplicaCount returns the number of replicas on the node's disk.
 func (s *Store) GetReplicaCount() int { return len(s.image.replicas) }
 
-// GetDataBytes returns the node's share of Config.GetDataBytes.
-func (s *Store) GetDataBytes() uint64 { return s.dataBytes }
-
 // GetIncarnation returns the incarnation on the node's disk.
 func (s *Store) GetIncarnation() uint64 { return s.image.position.Incarnation }
+
+func (s *Store) listKeys() []segmentKey {
+	return slices.SortedFunc(maps.Keys(s.image.replicas), func(a, b segmentKey) int {
+		return cmp.Or(cmp.Compare(a.disk, b.disk), cmp.Compare(a.index, b.index))
+	})
+}
 
 // Connect replaces the node's connection and sends a Hello on it.
 func (s *Store) Connect(link *Link[nodepb.StoreMessage]) {
@@ -125,20 +122,19 @@ func (s *Store) Connect(link *Link[nodepb.StoreMessage]) {
 		Features: s.Features, Address: s.Address, FailureDomain: s.FailureDomain, MountPoint: s.MountPoint, Origin: s.Origin, MachineId: s.Origin.GetMachineId(),
 		Position: proto.CloneOf(s.image.position), RecoveredPosition: s.recovered, Boots: s.image.boots,
 	}
-	hello.Groups, hello.Segments = s.summarizeReplicas()
+	for _, key := range s.listKeys() {
+		hello.Segments = append(hello.Segments, s.buildReport(key))
+	}
 	link.Send(&nodepb.StoreMessage{Body: &nodepb.StoreMessage_Hello{Hello: hello}})
 }
 
 // SendHeartbeat advances the node's log and reports it, with any changed segments.
-func (s *Store) SendHeartbeat(reports ...*nodepb.SegmentReport) { s.sendReports(reports, nil) }
-
-func (s *Store) sendReports(reports []*nodepb.SegmentReport, listedGroupKeys []uint64) {
+func (s *Store) SendHeartbeat(reports ...*nodepb.SegmentReport) {
 	if s.link != nil {
 		s.image.position.LogPosition++
 		heartbeat := proto.CloneOf(s.Health)
-		heartbeat.Position, heartbeat.Segments, heartbeat.ListedGroupKeys = proto.CloneOf(s.image.position), reports, listedGroupKeys
-		heartbeat.LiveBytes = new(heartbeat.GetLiveBytes() + uint64(len(s.image.replicas))*s.ReplicaBytes + s.dataBytes)
-		heartbeat.UsedBytes += s.dataBytes
+		heartbeat.Position, heartbeat.Segments = proto.CloneOf(s.image.position), reports
+		heartbeat.LiveBytes = new(heartbeat.GetLiveBytes() + uint64(len(s.image.replicas))*s.ReplicaBytes)
 		s.link.Send(&nodepb.StoreMessage{Body: &nodepb.StoreMessage_Heartbeat{Heartbeat: heartbeat}})
 	}
 }
@@ -150,14 +146,7 @@ func (s *Store) HandleCommand(link *Link[nodepb.StoreMessage], command *nodepb.S
 	}
 	if command.GetAdmit().GetIsRolledBack() {
 		s.image.position.Incarnation = s.world.Random.Uint64()
-		s.recountReplicas()
 		s.Connect(link)
-	}
-	if command.GetRequestHello() != nil {
-		s.Connect(link)
-	}
-	if keys := command.GetListGroups().GetKeys(); len(keys) > 0 {
-		s.sendReports(s.listGroupReports(keys), keys)
 	}
 	if refusal := command.GetRefuse(); refusal != nil {
 		s.Refusal, s.link = refusal.Reason, nil
@@ -175,9 +164,7 @@ func (s *Store) HandleCommand(link *Link[nodepb.StoreMessage], command *nodepb.S
 		}
 	}
 	for _, diskID := range command.GetDelete().GetDiskIds() {
-		for index := range uint32(vdisk.MaxSegmentCount) {
-			s.deleteReplica(segmentKey{vdisk.ID(diskID), index})
-		}
+		maps.DeleteFunc(s.image.replicas, func(key segmentKey, _ simulatedReplica) bool { return uint64(key.disk) == diskID })
 	}
 	if len(reports) > 0 {
 		s.SendHeartbeat(reports...)

@@ -105,27 +105,7 @@ func (v *hostVM) watchStream(peer *Host, isOpen func() bool, fail func()) {
 	v.Schedule(0, check)
 }
 
-func (v *hostVM) recordSegmentUpdate(update *nodepb.UpdateSegments) {
-	report := v.machine.GetReport()
-	if report.State != nodepb.CopyState_COPY_STATE_RUNNING {
-		return
-	}
-	disks := v.copy.assignment.Spec.Disks
-	updateIDs := make([]uint64, len(disks))
-	copy(updateIDs, v.copy.segmentUpdateIDs)
-	updateIDs[slices.IndexFunc(disks, func(disk *apiv1.DiskSpec) bool { return disk.Id == update.DiskId })] = update.UpdateId
-	v.copy.segmentUpdateIDs = updateIDs
-	v.ReportCopy(report)
-}
-
-func (v *hostVM) addSegmentUpdateIDs(report *nodepb.CopyReport) {
-	if v.copy != nil {
-		report.SegmentUpdateIds = v.copy.segmentUpdateIDs
-	}
-}
-
 func (v *hostVM) ReportCopy(report *nodepb.CopyReport) {
-	v.addSegmentUpdateIDs(report)
 	v.host.send(&nodepb.HostMessage{Body: &nodepb.HostMessage_Copy{Copy: report}})
 }
 
@@ -160,7 +140,6 @@ func (v *hostVM) CreateCopy(assignment *nodepb.Assignment, prepare *handoff.Mess
 
 // simulatedCopy is a handoff.Copy.
 type simulatedCopy struct {
-	segmentUpdateIDs    []uint64
 	vm                  *hostVM
 	assignment          *nodepb.Assignment
 	grants              []vdisk.Grant
@@ -256,18 +235,12 @@ func (c *simulatedCopy) QueryFence(done func(grantNumber uint32)) {
 func (c *simulatedCopy) AbortResume() {}
 
 func (c *simulatedCopy) Shutdown(time.Duration, func(error)) {
-	c.vm.Schedule(0, func() { c.vm.machine.HandleGuestExit(c, nodepb.GuestState_GUEST_STATE_POWERED_OFF, nil) })
+	c.vm.Schedule(0, func() { c.vm.machine.HandleGuestExit(c, apiv1.GuestState_GUEST_STATE_POWERED_OFF, nil) })
 }
 
 func (c *simulatedCopy) Destroy(done func([][]byte)) {
-	var storeStates [][]byte
-	if world := c.vm.host.world; world.config.ExportsStoreState && c.isRunning {
-		for _, grant := range c.grants {
-			storeStates = append(storeStates, world.exportStoreState(grant))
-		}
-	}
 	c.end()
-	c.vm.Schedule(0, func() { done(storeStates) })
+	c.vm.Schedule(0, func() { done(nil) })
 }
 
 func (c *simulatedCopy) StartTransfer(command *nodepb.StartAttempt) handoff.Transfer {

@@ -28,11 +28,6 @@ type Config struct {
 	StorageLatency time.Duration
 	// RebuildTime is how long a new member of a segment takes to vote.
 	RebuildTime time.Duration
-	// GetDataBytes returns the data of a disk, which a new member also copies at RepairBytesPerSecond. Nil is zero.
-	GetDataBytes         func(disk vdisk.ID, diskBytes uint64) uint64
-	RepairBytesPerSecond float64
-	// ExportsStoreState makes a VM that stops leave the positions of its disks' members.
-	ExportsStoreState bool
 	// GetTransferTime returns the duration of one pre-copy. Nil is zero.
 	GetTransferTime func(random *rand.Rand, spec *apiv1.VmSpec) time.Duration
 }
@@ -53,8 +48,7 @@ type World struct {
 	stores map[string]*Store
 	disks  map[uint64]*diskState
 	// segments has the latest configuration that any store has received.
-	segments map[segmentKey]packedConfig
-	configs  configTable
+	segments map[segmentKey]vdisk.SegmentConfig
 	// runningCopies is keyed by VM id.
 	runningCopies map[uint64][]*simulatedCopy
 	// hostsByVM has every host that has ever heard of a VM.
@@ -81,8 +75,7 @@ func NewWorld(config Config, now time.Time) *World {
 		Random: rand.New(rand.NewPCG(config.Seed, 0)), config: config, now: now,
 		events: btree.NewBTreeGOptions(isEarlier, btree.Options{NoLocks: true}),
 		hosts:  map[string]*Host{}, stores: map[string]*Store{}, disks: map[uint64]*diskState{},
-		segments: map[segmentKey]packedConfig{}, configs: newConfigTable(),
-		runningCopies: map[uint64][]*simulatedCopy{}, hostsByVM: map[uint64][]*Host{},
+		segments: map[segmentKey]vdisk.SegmentConfig{}, runningCopies: map[uint64][]*simulatedCopy{}, hostsByVM: map[uint64][]*Host{},
 	}
 }
 

@@ -84,7 +84,6 @@ func (c *controller) start() {
 		Sink: c, Random: c.Random, Signer: storetest.Sign, Verifier: storetest.Verify,
 		ValidateSpec: func(*apiv1.VmSpec) error { return nil }, Logger: slog.New(slog.DiscardHandler),
 		StoreDeadAfter: storeDeadAfter, MaxRebuilds: 4, MigrationHistory: 6, ArchiveSize: 1,
-		MaxRebalanceMoves: 2, RebalanceDelay: time.Millisecond, GroupsPerStore: c.profile.groupsPerStore, CellSize: c.profile.cellSize,
 	}, records, c.getWallTime())
 	if !c.checkError("load the controller's records", err) {
 		return

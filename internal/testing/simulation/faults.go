@@ -69,7 +69,6 @@ func init() {
 		{name: "fault.voter-rollback", inject: (*world).armVoterRollback, isMembership: true},
 		{name: "fault.late-hello", inject: (*world).repeatHellos, isMembership: true},
 		{name: "fault.stale-store-command", inject: (*world).repeatStoreCommands, isMembership: true},
-		{name: "fault.imbalance", inject: (*world).unbalanceStores, isMembership: true},
 		{name: "fault.voided-copy", inject: (*world).voidCopiedWrites, isMembership: true},
 	}
 }

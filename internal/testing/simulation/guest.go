@@ -7,7 +7,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"drainless/internal/rpc/nodepb"
+	apiv1 "drainless/api/v1"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/virtio/blk"
 	"drainless/internal/virtio/guestmem"
@@ -72,7 +72,7 @@ type guest struct {
 	// selfPauseTime is not zero from that pause until the resume.
 	selfPauseTime time.Time
 	exited        chan struct{}
-	exitState     nodepb.GuestState
+	exitState     apiv1.GuestState
 }
 
 var zeroPage [pageBytes]byte

@@ -8,13 +8,11 @@ import (
 	"slices"
 	"strings"
 
-	"drainless/internal/controller/core/segments"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/replica"
 	"drainless/internal/store/storetest"
 	"drainless/internal/store/wire"
-	"drainless/internal/virtio/virtioblk"
 )
 
 // membershipOracle checks the store's invariants where a guest would see a breach only
@@ -50,14 +48,12 @@ type blockHistory struct {
 	completed      vdisk.Version
 }
 
-func (w *world) getLayout() vdisk.Layout {
-	if w.profile.hasTwoSegments && w.profile.hasIdleSegments {
-		return segments.ChooseLayout(4*segmentBytes, 0, 0)
+func (w *world) getSegmentCount() int {
+	if w.profile.hasTwoSegments {
+		return 2
 	}
-	return segments.ChooseLayout((w.getFirstHotSector()+hotSectorCount)*virtioblk.SectorBytes, 0, 0)
+	return 1
 }
-
-func (w *world) getSegmentCount() int { return w.getLayout().GetSegmentCount() }
 
 func (m *membershipOracle) getSegment(index uint32) *segmentHistory {
 	for int(index) >= len(m.segments) {
@@ -147,8 +143,10 @@ func (m *membershipOracle) getDiskBlock(hotIndex int) uint64 {
 	return m.world.getFirstHotSector()/sectorsPerBlock + uint64(hotIndex)
 }
 
+const segmentBlocks = segmentBytes / vdisk.BlockBytes
+
 func (m *membershipOracle) recordAcceptance(segmentIndex uint32, write vdisk.RecordedWrite) {
-	m.visitHotBlocks(m.world.getLayout().GetDiskBlock(int(segmentIndex), write.FirstBlock), write.BlockCount, func(b *blockHistory) {
+	m.visitHotBlocks(uint64(segmentIndex)*segmentBlocks+write.FirstBlock, write.BlockCount, func(b *blockHistory) {
 		if epoch := vdisk.Epoch(write.Epoch); epoch > b.epoch {
 			b.epoch, b.sequences, b.completedCount = epoch, b.sequences[:0], 0
 		}
@@ -201,11 +199,10 @@ func (m *membershipOracle) checkQuorums() {
 	}
 	for index, b := range m.blocks {
 		block := m.getDiskBlock(index)
-		location := m.world.getLayout().LocateRange(block, 1)
-		config := &m.getSegment(uint32(location.SegmentIndex)).latest
+		config := &m.getSegment(uint32(block / segmentBlocks)).latest
 		m.checkVoters(config, fmt.Sprintf("the completed write %s of block %d", b.completed, block), func(node *storetest.Node) bool {
 			var stored [1]engine.Block
-			node.Engine.BeginRead(engine.SegmentKey{Disk: config.Disk, Index: config.Index}, engine.ViewHighest, location.FirstBlock, stored[:], nil)
+			node.Engine.BeginRead(engine.SegmentKey{Disk: config.Disk, Index: config.Index}, engine.ViewHighest, block%segmentBlocks, stored[:], nil)
 			return stored[0].Version.Less(b.completed)
 		})
 	}

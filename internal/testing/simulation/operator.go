@@ -10,6 +10,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
+	"drainless/internal/virtio/virtioblk"
 )
 
 const (
@@ -80,7 +81,7 @@ func (w *world) getVM() *apiv1.Vm {
 
 func (w *world) createVM() bool {
 	disk := &apiv1.DiskSpec{
-		SizeBytes:  w.getLayout().DiskBytes,
+		SizeBytes:  (w.getFirstHotSector() + hotSectorCount) * virtioblk.SectorBytes,
 		QueueCount: queueCount, QueueDepth: queueSize,
 	}
 	return w.callAPI("create the VM", func(leader *core.Core) error {

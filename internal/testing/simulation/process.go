@@ -5,8 +5,8 @@ package simulation
 import (
 	"time"
 
+	apiv1 "drainless/api/v1"
 	"drainless/internal/handoff"
-	"drainless/internal/rpc/nodepb"
 )
 
 // scheduleEvent runs an action of the VMM process itself, which needs no agent.
@@ -78,7 +78,7 @@ func (g *guest) scheduleSelfPause(delay time.Duration) <-chan struct{} {
 func (g *guest) schedulePowerOff() {
 	g.isPoweringOff = true
 	g.scheduleEvent(g.drawFaultDuration(), func() {
-		g.exitState = nodepb.GuestState_GUEST_STATE_POWERED_OFF
+		g.exitState = apiv1.GuestState_GUEST_STATE_POWERED_OFF
 		g.kill()
 		g.callBackend((*backend).handleGuestExit)
 	})

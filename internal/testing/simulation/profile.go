@@ -15,13 +15,9 @@ var faultFreeConditions = storetest.Conditions{MinDelay: 20 * time.Microsecond, 
 // faults, so that a combination that is rare on average is frequent in some runs.
 type profile struct {
 	hostCount, storeCount int
-	// hasTwoSegments puts the boundary of two stripe units between the blocks that the guest uses.
+	// hasTwoSegments puts a segment boundary between the blocks that the guest uses.
 	hasTwoSegments bool
-	// hasIdleSegments adds to those two segments two that the guest does not use.
-	hasIdleSegments bool
-	// groupsPerStore and cellSize, unless they are zero, make segments share groups and leave their cell.
-	groupsPerStore, cellSize int
-	hasEventIndex            bool
+	hasEventIndex  bool
 	// firstRingIndex makes the ring indexes wrap around in some runs.
 	firstRingIndex uint16
 
@@ -80,7 +76,6 @@ func drawProfile(s *storetest.Scheduler) profile {
 		hasDiskRecovery:            s.DrawChance(0.2),
 	}
 	p.drawForwarding(s)
-	p.hasIdleSegments, p.groupsPerStore, p.cellSize = s.DrawChance(0.5), drawChoice(s, 0, 1, 1), drawChoice(s, 0, 0, 0, 3)
 	// The survivor must have an intact copy of the whole disk.
 	p.hasDiskRecovery = p.hasDiskRecovery && !p.hasTwoSegments && !p.hasCorruption
 	for hasMembershipFaults := s.DrawChance(0.5); len(p.faultIndexes) == 0; {

@@ -124,10 +124,9 @@ func (w *world) startCluster(createProfile func(*storetest.Scheduler) profile) {
 	w.oracle.initialize(w)
 	w.controller.world, w.network.world = w, w
 	w.Cluster = storetest.New(scheduler, storetest.Config{
-		HasPagedIndexes: true,
-		NodeCount:       w.profile.storeCount,
-		MaxCommitDelay:  w.profile.maxCommitDelay,
-		ConfigureNode:   func(config *replica.Config) { w.configureStore(scheduler, config) },
+		NodeCount:      w.profile.storeCount,
+		MaxCommitDelay: w.profile.maxCommitDelay,
+		ConfigureNode:  func(config *replica.Config) { w.configureStore(scheduler, config) },
 	})
 	// The production controller admits the nodes and places the segments.
 	w.Authority.SetDown(true)

@@ -22,7 +22,6 @@ var requiredBranches = []string{
 	"client.payload-stale", "client.recovery-rewrite",
 	"controller.adopted_configuration", "controller.corrected_owner", "controller.ended_before_first_report",
 	"controller.replace_member", "controller.stop_superseded", "controller.store_rolled_back", "controller.uncleared_hosts",
-	"controller.group_listed", "controller.rebalance", "controller.store_state_dropped",
 	"engine.checkpoint", "engine.commit-restored", "engine.read-corrupt", "engine.retire-file",
 	"handoff.abort_loaded", "handoff.undo_commit", "handoff.aborted_after_release", "handoff.deposed", "handoff.discard_released",
 	"handoff.in_doubt", "handoff.pause_deadline", "handoff.repeated_commit", "handoff.resolved_by_fence",

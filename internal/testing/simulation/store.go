@@ -9,7 +9,6 @@ import (
 
 	"drainless/internal/controller/core"
 	"drainless/internal/rpc/nodepb"
-	"drainless/internal/rpc/summary"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/replica"
 	"drainless/internal/store/storetest"
@@ -149,7 +148,7 @@ func (d *storeDaemon) sendHeartbeat() {
 		d.session.close()
 		return
 	}
-	if !summary.HasReports(heartbeat) && d.Now()-d.heartbeatTime < heartbeatInterval {
+	if len(heartbeat.Segments) == 0 && d.Now()-d.heartbeatTime < heartbeatInterval {
 		return
 	}
 	if len(heartbeat.Segments) > 0 && d.isTraced() {
@@ -157,9 +156,6 @@ func (d *storeDaemon) sendHeartbeat() {
 	}
 	for _, report := range heartbeat.Segments {
 		d.checkPromise(report)
-	}
-	if fillPercent := d.getStoreMachine(node).fillPercent; fillPercent > 0 {
-		heartbeat.CapacityBytes, heartbeat.LiveBytes = 100<<20, new(fillPercent<<20)
 	}
 	d.heartbeatTime = d.Now()
 	d.session.sendToLeader(func(leader *core.Core) { leader.HandleStoreHeartbeat(d.name, heartbeat) })

@@ -29,8 +29,6 @@ type storeFaultState struct {
 // storeMachine is the state of one node that outlasts its processes.
 type storeMachine struct {
 	isUnmounted, hasDamagedMetadata bool
-	// fillPercent, unless it is zero, is the share of its capacity that the node reports as live data.
-	fillPercent uint64
 	// hellos and commands are the latest that the node has sent and received, for faults that repeat them.
 	hellos   []sentHello
 	commands []*nodepb.StoreCommand

@@ -13,7 +13,6 @@ import (
 	"drainless/internal/handoff"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/store/storetest"
-	"drainless/internal/vmm"
 )
 
 // peerTimeout bounds the wait for an answer on a stream.
@@ -230,6 +229,3 @@ func (s *stream) SendBulk(send func() error) error { return send() }
 func (s *stream) Flush() error                     { return nil }
 func (s *stream) AnnouncePause() error             { return nil }
 func (s *stream) BeginPause() error                { return nil }
-
-// OpenChannels implements migration.Link. The simulated VMM sends only chunks.
-func (s *stream) OpenChannels(int, func(int)) ([]vmm.Channel, error) { return nil, nil }

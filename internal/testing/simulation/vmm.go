@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"time"
 
 	apiv1 "drainless/api/v1"
@@ -273,14 +272,9 @@ func (i *instance) Shutdown(ctx context.Context) error {
 	return err
 }
 
-func (i *instance) GetExitCause() (nodepb.GuestState, error) { return i.guest.exitState, nil }
-func (i *instance) Exited() <-chan struct{}                  { return i.guest.exited }
-func (i *instance) Describe() []byte                         { return nil }
-func (i *instance) GetLoadReport() []byte                    { return nil }
-func (i *instance) RaisePriority() (lower func())            { return func() {} }
-func (i *instance) Close() error                             { return nil }
-
-// LoadChannel implements vmm.Instance.
-func (i *instance) LoadChannel(index int, _ vmm.Channel) error {
-	return fmt.Errorf("channel %d has arrived, expected only chunks", index)
-}
+func (i *instance) GetExitCause() (apiv1.GuestState, error) { return i.guest.exitState, nil }
+func (i *instance) Exited() <-chan struct{}                 { return i.guest.exited }
+func (i *instance) Describe() []byte                        { return nil }
+func (i *instance) GetLoadReport() []byte                   { return nil }
+func (i *instance) RaisePriority() (lower func())           { return func() {} }
+func (i *instance) Close() error                            { return nil }

@@ -61,7 +61,6 @@ func (r *run) finishOperation(operation *vdisk.Request) {
 		r.orderRead(req)
 		if req.isLastWindow() {
 			req.writtenBytes = uint32(req.length)
-			r.countRead(req)
 		}
 	}
 	if isOK && !req.isLastWindow() {

@@ -59,9 +59,6 @@ type Config struct {
 	// KeepOutcome, if not nil, gets the finished storage requests that a stop has kept from
 	// completing. It is called like OnFailure, possibly before Session.Stop.
 	KeepOutcome func(*vdisk.Request)
-	// DeferReplay, if not nil, replaces StartConfig.Schedule for a replay of more than
-	// maxImmediateReplayCount requests. A kick starts the replay at once.
-	DeferReplay func(replay func())
 	// MaxDispatchedBytes bounds the payload of the requests that are in storage.
 	// Further requests wait in the log. 0 selects DefaultMaxDispatchedBytes.
 	MaxDispatchedBytes uint64

@@ -22,8 +22,7 @@ import (
 type Device struct {
 	config Config
 	// current is nil while the device is stopped. It is written under mutex.
-	current        atomic.Pointer[run]
-	largeReadBytes atomic.Uint64
+	current atomic.Pointer[run]
 
 	// mutex guards the fields below, the current run, and all access to guest memory.
 	mutex sync.Mutex
@@ -143,17 +142,6 @@ func (d *Device) SetMemory(memory *guestmem.Memory) error {
 		}
 	}
 	return nil
-}
-
-// InspectMemory calls inspect, which only reads, if the device is running, and reports whether it did.
-func (d *Device) InspectMemory(inspect func(*guestmem.Memory)) bool {
-	defer d.unlockGuestMemory(d.lockGuestMemory())
-	r := d.current.Load()
-	if r == nil || len(r.queues) == 0 {
-		return false
-	}
-	inspect(r.queues[0].ring.GetMemory())
-	return true
 }
 
 // Reset suspends the device and abandons its pending requests. The next start,

@@ -22,9 +22,6 @@ type dispatcher struct {
 	ready, continued requestList
 	dispatchedBytes  uint64
 	accountedBytes   int64
-	// heldReads wait for ReleaseLargeRead while isHoldingReads.
-	heldReads      requestList
-	isHoldingReads bool
 	// unsubmittedReplayCount counts the replayed writes that EndReplay waits for.
 	unsubmittedReplayCount int
 	hasEndedReplay         bool

@@ -154,7 +154,7 @@ func (r *run) admitRequest(req *request) {
 	case req.isWrite():
 		r.orderWrite(req)
 	default:
-		r.admitRead(req)
+		r.ready.pushRequest(req)
 	}
 }
 

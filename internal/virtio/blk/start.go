@@ -18,9 +18,6 @@ var ErrStartInterrupted = errors.New("the device was stopped during its start")
 // ErrQueueMissing reports a start without a queue that has requests to replay.
 var ErrQueueMissing = errors.New("is not part of the start")
 
-// maxImmediateReplayCount requests take about as much CPU time as a pause.
-const maxImmediateReplayCount = 64
-
 // QueueConfig describes one queue that the driver uses.
 type QueueConfig struct {
 	Index  int
@@ -129,22 +126,12 @@ func (d *Device) Start(config StartConfig) error {
 		r.session.Stop()
 		return err
 	}
-	switch {
-	case r.schedule == nil:
+	if r.schedule == nil {
 		r.scanAllQueues()
-	case d.config.DeferReplay != nil && plan.countReplays() > maxImmediateReplayCount:
-		d.config.DeferReplay(r.scanAllQueues)
-	default:
+	} else {
 		r.schedule(r.scanAllQueues)
 	}
 	return nil
-}
-
-func (p startPlan) countReplays() (replayCount int) {
-	for _, repair := range p.repairs {
-		replayCount += repair.PendingCount
-	}
-	return replayCount
 }
 
 func (d *Device) newRun(config StartConfig) (*run, error) {

@@ -242,31 +242,3 @@ func TestNotifyReplayedWaitsOnlyForReplays(t *testing.T) {
 	require.True(t, isReplayed)
 	require.Equal(t, 1, f.device.GetPendingCount())
 }
-
-func TestOnlyALongReplayIsDeferred(t *testing.T) {
-	guestConfig := getDefaultGuestConfig()
-	guestConfig.QueueSize = 128
-	f := newStoppedFixture(t, guestConfig)
-	var deferredReplay func()
-	f.config.DeferReplay = func(replay func()) { deferredReplay = replay }
-	f.schedule = func(task func()) { task() }
-	f.startDevice()
-	var requests []*blktest.Request
-	for index := range uint64(64) {
-		requests = append(requests, f.submitWrite(0, index*blockBytes%diskBytes, blockBytes, 1))
-	}
-	f.migrateGuest()
-	require.Nil(t, deferredReplay)
-	require.NotEmpty(t, f.getOperations())
-
-	requests = append(requests, f.submitRead(1, 0, blockBytes))
-	for _, startReplay := range []func(){func() { deferredReplay() }, func() { f.device.Kick(1) }} {
-		f.migrateGuest()
-		require.Empty(t, f.getOperations())
-		startReplay()
-		require.NotEmpty(t, f.getOperations())
-	}
-	deferredReplay()
-	f.storage.CompleteAll()
-	f.requireCompleted(requests...)
-}

@@ -8,19 +8,16 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"drainless/internal/platform/hugepage"
+	"golang.org/x/sys/unix"
 )
 
 const (
 	wordBytes    = 8
 	pagesPerWord = 64
-	blockWords   = 128
 )
 
-var cleanBlock [blockWords]uint64
-
-// DirtyLog is the vhost-user dirty bitmap: page p is bit p%8 of byte p/8. Every
-// change is atomic, so processes can share it.
+// DirtyLog is the vhost-user dirty bitmap: page p is bit p%8 of byte p/8. All
+// access is atomic, so processes can share it.
 type DirtyLog struct {
 	words   []atomic.Uint64
 	mapping []byte
@@ -49,7 +46,7 @@ func MapDirtyLog(fd int, offset, sizeBytes uint64) (*DirtyLog, error) {
 	}
 	dirtyLog, err := WrapDirtyLog(mapping[offset:])
 	if err != nil {
-		return nil, errors.Join(err, hugepage.Unmap(mapping))
+		return nil, errors.Join(err, unix.Munmap(mapping))
 	}
 	dirtyLog.mapping = mapping
 	return dirtyLog, nil
@@ -62,7 +59,7 @@ func (l *DirtyLog) Close() error {
 		return nil
 	}
 	l.words, l.mapping = nil, nil
-	return hugepage.Unmap(mapping)
+	return unix.Munmap(mapping)
 }
 
 func (l *DirtyLog) getCoveredBytes() uint64 {
@@ -88,26 +85,10 @@ func (l *DirtyLog) Mark(address, length uint64) {
 	}
 }
 
-// iterateDirtyWords yields the index of each word with a bit set. It skips clean blocks
-// with a vector comparison, so a pause spends about a microsecond per GiB of memory here.
-func (l *DirtyLog) iterateDirtyWords(yield func(int) bool) {
-	for firstIndex := 0; firstIndex < len(l.words); firstIndex += blockWords {
-		block := l.words[firstIndex:min(firstIndex+blockWords, len(l.words))]
-		if len(block) == blockWords && *(*[blockWords]uint64)(unsafe.Pointer(&block[0])) == cleanBlock {
-			continue
-		}
-		for offset := range block {
-			if block[offset].Load() != 0 && !yield(firstIndex+offset) {
-				return
-			}
-		}
-	}
-}
-
 // CountPages returns the number of dirty pages.
 func (l *DirtyLog) CountPages() uint64 {
 	pageCount := 0
-	for index := range l.iterateDirtyWords {
+	for index := range l.words {
 		pageCount += bits.OnesCount64(l.words[index].Load())
 	}
 	return uint64(pageCount)
@@ -116,7 +97,10 @@ func (l *DirtyLog) CountPages() uint64 {
 // CollectPages clears the log and appends the numbers of the dirty pages to
 // pages, in ascending order.
 func (l *DirtyLog) CollectPages(pages []uint64) []uint64 {
-	for index := range l.iterateDirtyWords {
+	for index := range l.words {
+		if l.words[index].Load() == 0 {
+			continue
+		}
 		for word := l.words[index].Swap(0); word != 0; word &= word - 1 {
 			pages = append(pages, uint64(index*pagesPerWord+bits.TrailingZeros64(word)))
 		}

@@ -11,8 +11,6 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
-
-	"drainless/internal/platform/hugepage"
 )
 
 // PageBytes is the granularity of the dirty log.
@@ -117,14 +115,18 @@ func mapFile(fd int, offset, sizeBytes uint64) ([]byte, error) {
 	if sizeBytes == 0 || sizeBytes > fileBytes || offset > fileBytes-sizeBytes {
 		return nil, fmt.Errorf("offset %d and size %d are not a range of a file of %d bytes", offset, sizeBytes, fileBytes)
 	}
-	return hugepage.Map(fd, int(offset+sizeBytes))
+	mapping, err := unix.Mmap(fd, 0, int(offset+sizeBytes), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_NORESERVE)
+	if err != nil {
+		return nil, fmt.Errorf("mmap of %d bytes: %w", offset+sizeBytes, err)
+	}
+	return mapping, nil
 }
 
 // Close unmaps the regions that Map mapped, which invalidates all views of them.
 func (m *Memory) Close() error {
 	var err error
 	for _, mapping := range m.mappings {
-		err = errors.Join(err, hugepage.Unmap(mapping))
+		err = errors.Join(err, unix.Munmap(mapping))
 	}
 	m.regions, m.mappings = nil, nil
 	return err

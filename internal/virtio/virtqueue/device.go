@@ -31,9 +31,6 @@ func NewDevice(memory *guestmem.Memory, layout Layout, hasEventIndex bool) (*Dev
 	return device, nil
 }
 
-// GetMemory returns the queue's memory table.
-func (d *Device) GetMemory() *guestmem.Memory { return d.memory }
-
 // Remap moves the queue to another memory table or dirty log and keeps its indexes.
 func (d *Device) Remap(memory *guestmem.Memory) error {
 	q, err := mapQueue(memory, d.layout, d.hasEventIndex)

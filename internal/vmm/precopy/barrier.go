@@ -2,16 +2,14 @@ package precopy
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"time"
 )
 
+// The last two rounds start at most this long before a barrier's time.
 const (
-	// lastRoundLead is the earliest start, before a barrier's time, of the round that leaves nothing dirty.
-	lastRoundLead = 300 * time.Millisecond
-	// The dirty set is checked at multiples of minCheckInterval before that time.
-	minCheckInterval = 10 * time.Millisecond
+	earlyRoundLead = 600 * time.Millisecond
+	lastRoundLead  = 160 * time.Millisecond
 )
 
 // waitForBarrier returns at pauseTime. Until then it keeps the dirty set small.
@@ -19,35 +17,42 @@ func (c *Copier) waitForBarrier(ctx context.Context, pauseTime time.Time) error 
 	if err := c.Converge(ctx, true); err != nil {
 		return err
 	}
-	// The pages that an interrupted round has not sent stay dirty.
-	roundCtx, cancel := context.WithDeadline(ctx, pauseTime)
-	defer cancel()
-	if err := c.sendRoundsUntil(roundCtx, pauseTime); roundCtx.Err() == nil || !errors.Is(err, context.DeadlineExceeded) {
+	// The first round takes what the wait has accumulated, so that the last is short.
+	if err := c.sendRoundAhead(ctx, pauseTime, earlyRoundLead, negligibleBytes); err != nil {
 		return err
 	}
-	return ctx.Err()
+	if err := c.sendRoundAhead(ctx, pauseTime, lastRoundLead, 0); err != nil {
+		return err
+	}
+	return c.idleUntil(ctx, pauseTime)
 }
 
-func (c *Copier) sendRoundsUntil(ctx context.Context, pauseTime time.Time) error {
-	// The time is random, or all attempts would send at once.
-	lastRoundTime := pauseTime.Add(rand.N(lastRoundLead*2/3) - lastRoundLead)
-	for hasSentLastRound := false; time.Until(pauseTime) > minCheckInterval/2; {
-		var err error
-		isLastRoundDue := !time.Now().Before(lastRoundTime)
-		if dirtyBytes := c.memory.GetRemainingBytes(); dirtyBytes > negligibleBytes || dirtyBytes > 0 && isLastRoundDue && !hasSentLastRound {
-			hasSentLastRound, err = isLastRoundDue, c.SendRound(ctx)
-		} else {
-			// The checks get denser, so that a burst is sent while it lasts. Rounding
-			// gives all attempts of a host the same wake-ups.
-			remainingTime := time.Until(pauseTime)
-			interval := max(minCheckInterval/2, min(remainingTime/3, c.policy.getMaxIdleTime()))
-			err = sleep(ctx, remainingTime-(remainingTime-interval).Truncate(minCheckInterval))
+// sendRoundAhead sends a round, if more than minBytes are dirty, between lead and
+// half of lead before pauseTime. The time is random, or all attempts would send at once.
+func (c *Copier) sendRoundAhead(ctx context.Context, pauseTime time.Time, lead time.Duration, minBytes uint64) error {
+	if err := c.idleUntil(ctx, pauseTime.Add(rand.N(lead/2)-lead)); err != nil {
+		return err
+	}
+	if time.Until(pauseTime) < lead/8 || c.memory.GetRemainingBytes() <= minBytes {
+		return nil
+	}
+	return c.SendRound(ctx)
+}
+
+// idleUntil waits for endTime, with a round whenever much memory may be dirty.
+func (c *Copier) idleUntil(ctx context.Context, endTime time.Time) error {
+	for time.Until(endTime) > c.policy.getMaxIdleTime() {
+		if err := sleep(ctx, c.policy.getMaxIdleTime()); err != nil {
+			return err
 		}
-		if err != nil {
+		if c.memory.GetRemainingBytes() <= negligibleBytes {
+			continue
+		}
+		if err := c.SendRound(ctx); err != nil {
 			return err
 		}
 	}
-	return sleep(ctx, time.Until(pauseTime))
+	return sleep(ctx, time.Until(endTime))
 }
 
 func sleep(ctx context.Context, duration time.Duration) error {

@@ -1,9 +1,6 @@
 package precopy
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 // journal/convergence.md compares these rules with others.
 const (
@@ -17,8 +14,6 @@ const (
 	// acceptanceGrowth raises the dirty set that starts the pause, after each round
 	// that fits the budget and makes no progress.
 	acceptanceGrowth = 1.25
-	// This many consecutive rounds that leave about what they have sent show that no other will leave less.
-	maxSteadyRounds = 3
 	// Rounds over the budget and without progress after which more of them are useless.
 	maxStalledRounds = 2
 	// The budget grows by this factor at a barrier, where further rounds would
@@ -29,11 +24,6 @@ const (
 	throttleFactor    = 0.6
 	minThrottleFactor = 0.2
 	maxThrottle       = 0.99
-	// Large reads are limited to this share of the copy's rate, and not below minReadLimit bytes per second.
-	readLimitShare = 0.25
-	minReadLimit   = 1 << 20
-	// Large reads that outrun the copy for a round of this length are no burst.
-	sustainedReadTime = 100 * time.Millisecond
 )
 
 // convergence decides, after each pre-copy round, between another round, more
@@ -46,11 +36,7 @@ type convergence struct {
 	memoryBytes uint64
 	// bytesPerSecond is the best rate of any round. Short rounds are dominated by
 	// the round trip, and slow ones by other work.
-	bytesPerSecond, maxPauseBytesPerSecond float64
-	// These describe the last round.
-	sentBytes, largeReadBytes uint64
-	duration                  time.Duration
-	steadyRoundCount          int
+	bytesPerSecond float64
 	// dirtyBytesPerSecond is measured between the starts of the last two rounds.
 	dirtyBytesPerSecond float64
 	lastRoundTime       time.Time
@@ -64,12 +50,10 @@ type convergence struct {
 	stalledRoundCount int
 	stalledBytes      uint64
 	throttle          float64
-	// readLimit is in bytes per second, and zero until large reads are limited.
-	readLimit uint64
 }
 
 func newConvergence(budget time.Duration, memoryBytes uint64) *convergence {
-	return &convergence{budget: budget, memoryBytes: memoryBytes, acceptedBytes: negligibleBytes, maxPauseBytesPerSecond: math.Inf(1)}
+	return &convergence{budget: budget, memoryBytes: memoryBytes, acceptedBytes: negligibleBytes}
 }
 
 // recordRound takes the dirty set at the end of the round.
@@ -78,10 +62,6 @@ func (c *convergence) recordRound(sentBytes, dirtyBytes uint64, startTime time.T
 	c.dirtyBytesPerSecond = float64(sentBytes) / startTime.Sub(c.lastRoundTime).Seconds()
 	c.lastRoundTime = startTime
 	c.cleanShare = 1 - float64(dirtyBytes)/float64(c.memoryBytes)
-	c.sentBytes, c.duration = sentBytes, duration
-	if c.steadyRoundCount++; float64(min(sentBytes, dirtyBytes)) <= progressRatio*float64(max(sentBytes, dirtyBytes)) {
-		c.steadyRoundCount = 0
-	}
 }
 
 // getMaxIdleTime returns how long the transfer may wait between its last round
@@ -91,17 +71,13 @@ func (c *convergence) getMaxIdleTime() time.Duration {
 }
 
 // shouldPause reports whether to pause with dirtyBytes left. If not, it may have
-// raised c.throttle or lowered c.readLimit, and a round must precede the next call. isUrgent does not
+// raised c.throttle, and a round must precede the next call. isUrgent does not
 // wait for the dirty set to stop shrinking.
 func (c *convergence) shouldPause(dirtyBytes uint64, isUrgent bool) bool {
-	budgetBytes := uint64(min(c.bytesPerSecond, c.maxPauseBytesPerSecond) * c.budget.Seconds())
+	budgetBytes := uint64(c.bytesPerSecond * c.budget.Seconds())
 	switch fitsBudget := dirtyBytes <= budgetBytes; {
 	case dirtyBytes <= c.acceptedBytes, isUrgent && dirtyBytes <= max(2*maxIdleBytes, urgentBudgetFactor*budgetBytes):
 		return true
-	case fitsBudget && c.steadyRoundCount >= maxSteadyRounds:
-		return true
-	case !fitsBudget && c.largeReadBytes > c.sentBytes && c.duration >= sustainedReadTime && c.lowerReadLimit():
-		c.restartStallCount(dirtyBytes)
 	case !fitsBudget && c.cleanShare < 0.5 && c.throttle < maxThrottle:
 		// Each round spent on confirming this would send most of the memory again.
 		c.raiseThrottle(max(minThrottleFactor, c.cleanShare), dirtyBytes)
@@ -111,7 +87,7 @@ func (c *convergence) shouldPause(dirtyBytes uint64, isUrgent bool) bool {
 		// I/O dirties memory in bursts, so a later round may leave far less. A
 		// throttled guest would lose more time by waiting for it than it could gain.
 		c.acceptedBytes = min(uint64(acceptanceGrowth*float64(c.acceptedBytes)), budgetBytes)
-		return dirtyBytes <= c.acceptedBytes || c.isSlowed()
+		return dirtyBytes <= c.acceptedBytes || c.throttle > 0
 	case !c.countStalledRound(dirtyBytes):
 	case c.throttle == maxThrottle:
 		return true // The pause deadline decides whether the rest fits.
@@ -127,33 +103,14 @@ func (c *convergence) shouldPause(dirtyBytes uint64, isUrgent bool) bool {
 func (c *convergence) countStalledRound(dirtyBytes uint64) bool {
 	c.stalledRoundCount++
 	c.stalledBytes += dirtyBytes
-	return c.stalledRoundCount >= maxStalledRounds && (c.isSlowed() || c.stalledBytes >= min(c.memoryBytes/2, uint64(c.bytesPerSecond)))
+	return c.stalledRoundCount >= maxStalledRounds && (c.throttle > 0 || c.stalledBytes >= min(c.memoryBytes/2, uint64(c.bytesPerSecond)))
 }
 
 func (c *convergence) restartStallCount(dirtyBytes uint64) {
 	c.leastDirtyBytes, c.stalledRoundCount, c.stalledBytes = dirtyBytes, 0, 0
 }
 
-func (c *convergence) isSlowed() bool { return c.throttle > 0 || c.readLimit > 0 }
-
-// raiseThrottle slows the large reads if they dirty much memory, and otherwise the vCPUs.
 func (c *convergence) raiseThrottle(runningTimeFactor float64, dirtyBytes uint64) {
-	if !c.lowerReadLimit() {
-		c.throttle = min(maxThrottle, 1-(1-c.throttle)*runningTimeFactor)
-	}
+	c.throttle = min(maxThrottle, 1-(1-c.throttle)*runningTimeFactor)
 	c.restartStallCount(dirtyBytes)
-}
-
-// lowerReadLimit reports whether large reads have exceeded their share of the last round, and can be slowed.
-func (c *convergence) lowerReadLimit() bool {
-	shareBytes := readLimitShare * float64(c.sentBytes)
-	if float64(c.largeReadBytes) <= shareBytes || c.readLimit == minReadLimit {
-		return false
-	}
-	limit := uint64(shareBytes / c.duration.Seconds())
-	if c.readLimit > 0 {
-		limit = min(limit, c.readLimit/2)
-	}
-	c.readLimit = max(limit, minReadLimit)
-	return true
 }

@@ -37,15 +37,10 @@ func NewCopier(memory Memory, stream vmm.Stream, memoryBytes uint64, budget time
 	return &Copier{memory: memory, stream: stream, policy: newConvergence(budget, memoryBytes)}
 }
 
-// LimitPauseRate is for a driver whose last pages are sent more slowly than its largest rounds.
-func (c *Copier) LimitPauseRate(bytesPerSecond float64) {
-	c.policy.maxPauseBytesPerSecond = bytesPerSecond
-}
-
 // SendRound returns once the destination has applied the round, so that no
 // pre-copy data is queued ahead of the pause.
 func (c *Copier) SendRound(ctx context.Context) error {
-	startTime, startBytes, startReadBytes := time.Now(), c.stream.GetSentBytes(), c.stream.GetLargeReadBytes()
+	startTime, startBytes := time.Now(), c.stream.GetSentBytes()
 	if err := c.memory.SendRound(ctx); err != nil {
 		return err
 	}
@@ -53,7 +48,6 @@ func (c *Copier) SendRound(ctx context.Context) error {
 		return err
 	}
 	c.policy.recordRound(c.stream.GetSentBytes()-startBytes, c.memory.GetRemainingBytes(), startTime, time.Since(startTime))
-	c.policy.largeReadBytes = c.stream.GetLargeReadBytes() - startReadBytes
 	c.stream.ReportRound()
 	return nil
 }
@@ -62,9 +56,6 @@ func (c *Copier) SendRound(ctx context.Context) error {
 // budget. isUrgent does not wait for the dirty set to stop shrinking.
 func (c *Copier) Converge(ctx context.Context, isUrgent bool) error {
 	for !c.policy.shouldPause(c.memory.GetRemainingBytes(), isUrgent) {
-		if c.policy.readLimit > 0 {
-			c.stream.LimitLargeReads(c.policy.readLimit)
-		}
 		if c.throttle != c.policy.throttle {
 			c.throttle = c.policy.throttle
 			c.stream.ReportThrottle(c.throttle)

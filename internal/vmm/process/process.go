@@ -22,7 +22,7 @@ const KillTimeout = 30 * time.Second
 // Opener returns the file for one descriptor of a new process, or nil to leave it closed.
 type Opener func() (*os.File, error)
 
-// Start is launcher.Start, with descriptor n from openers[n] unless
+// Start runs command in its own session, with descriptor n from openers[n] unless
 // that is nil. After launcher.ErrNoReply the process may exist.
 func Start(ctx context.Context, command launcher.Command, openers []Opener) (err error) {
 	files := make([]*os.File, len(openers))

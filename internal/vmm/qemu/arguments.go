@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/platform/hugepage"
 )
 
 // The descriptors that QEMU inherits.
@@ -17,7 +16,6 @@ const (
 	initrdDescriptor
 	firmwareDescriptor
 	variablesDescriptor
-	memoryDescriptor
 )
 
 const (
@@ -52,7 +50,7 @@ func buildArguments(plan launchPlan) []string {
 		"-cpu", strings.Join(cpuOptions, ","),
 		"-smp", fmt.Sprint(config.Spec.VcpuCount),
 		"-m", fmt.Sprintf("%dB", memoryBytes),
-		"-object", fmt.Sprintf("memory-backend-file,id=%s,size=%d,share=on,mem-path=/proc/self/fd/%d,align=%d", memoryID, memoryBytes, memoryDescriptor, hugepage.PageBytes),
+		"-object", fmt.Sprintf("memory-backend-memfd,id=%s,size=%d,share=on,prealloc=on", memoryID, memoryBytes),
 		"-chardev", fmt.Sprintf("socket,id=qmp,fd=%d,server=on,wait=off", listenerDescriptor),
 		"-qmp", "chardev:qmp",
 		"-chardev", fmt.Sprintf("pipe,id=%s,path=%s", consoleID, escapeOptionValue(filepath.Join(config.Directory, serialFilePrefix))),

@@ -1,7 +1,6 @@
 package qemu
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -20,13 +19,10 @@ const loadTimeout = 15 * time.Second
 type incoming struct {
 	instance *instance
 	stream   *os.File
-	pages    *pageLoader
 	hasEnded atomic.Bool
-	// needsSourceCheck is true until the first bytes from a source that has sent no description.
-	needsSourceCheck bool
 }
 
-func startIncoming(ctx context.Context, i *instance, pages *pageLoader, isDescribed bool) (*incoming, error) {
+func startIncoming(ctx context.Context, i *instance) (*incoming, error) {
 	remote, stream, err := os.Pipe()
 	if err != nil {
 		return nil, err
@@ -35,7 +31,7 @@ func startIncoming(ctx context.Context, i *instance, pages *pageLoader, isDescri
 	if err := i.startStream(ctx, "migrate-incoming", remote); err != nil {
 		return nil, errors.Join(err, stream.Close())
 	}
-	return &incoming{instance: i, stream: stream, pages: pages, needsSourceCheck: !isDescribed}, nil
+	return &incoming{instance: i, stream: stream}, nil
 }
 
 // parseChunk checks the header of chunk, and the length of its payload.
@@ -48,7 +44,7 @@ func parseChunk(chunk []byte) (kind byte, payload []byte, err error) {
 	}
 	kind, payload = chunk[1], chunk[chunkHeaderBytes:]
 	isConsole := kind == chunkConsole && len(payload) >= 8 && binary.LittleEndian.Uint64(payload) >= uint64(len(payload)-8)
-	if kind == chunkStream || kind == chunkPages || isConsole || (kind == chunkEnd || kind == chunkPanicked) && len(payload) == 0 {
+	if kind == chunkStream || isConsole || (kind == chunkEnd || kind == chunkPanicked) && len(payload) == 0 {
 		return kind, payload, nil
 	}
 	return 0, nil, fmt.Errorf("the chunk of kind %d with %d bytes is invalid", kind, len(payload))
@@ -67,8 +63,6 @@ func (in *incoming) loadChunk(chunk []byte) error {
 	case kind == chunkPanicked:
 		in.instance.setPanicked(true)
 		return nil
-	case kind == chunkPages:
-		return in.pages.loadFrame(bytes.NewReader(payload), &frameHeader{})
 	case kind == chunkConsole:
 		in.instance.console.loadTail(payload[8:], binary.LittleEndian.Uint64(payload))
 		return nil
@@ -79,10 +73,6 @@ func (in *incoming) loadChunk(chunk []byte) error {
 	if err != nil {
 		return fmt.Errorf("pass the migration stream to QEMU: %w", err)
 	}
-	if in.needsSourceCheck {
-		in.needsSourceCheck = false
-		return checkUndescribedSource(payload, in.instance.machine)
-	}
 	return nil
 }
 
@@ -92,7 +82,7 @@ func (in *incoming) finish(ctx context.Context) error {
 		return errors.New("the migration stream has not ended")
 	}
 	// QEMU still reads what is buffered, and fails if the stream is truncated.
-	if err := errors.Join(in.pages.end(), in.stream.Close(), in.pages.memory.waitForAllocation(ctx)); err != nil {
+	if err := in.stream.Close(); err != nil {
 		return err
 	}
 	// The load can end before State arrives. Loaded must not rest on an event from a

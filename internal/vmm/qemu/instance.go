@@ -27,8 +27,6 @@ const (
 	reconnectTimeout      = 5 * time.Second
 	reconnectPollInterval = 20 * time.Millisecond
 	exitTimeout           = time.Second
-	// unmapDelay keeps the agent's unmapping of a loaded guest's memory out of the pause.
-	unmapDelay = 200 * time.Millisecond
 )
 
 const (
@@ -39,10 +37,7 @@ const (
 	runStatePostMigrate   = "postmigrate"
 )
 
-var (
-	errIncomingUnfinished = errors.New("the guest's incoming migration has not finished")
-	errNoIncoming         = errors.New("the guest has no open incoming migration")
-)
+var errIncomingUnfinished = errors.New("the guest's incoming migration has not finished")
 
 // instance implements vmm.Instance.
 type instance struct {
@@ -52,8 +47,7 @@ type instance struct {
 	output    *outputLog
 	// events is QEMU's second monitor, or nil.
 	events *os.File
-	// spec, threads and machine are constant once Launch or Adopt has returned.
-	spec    *apiv1.VmSpec
+	// threads and machine are constant once Launch or Adopt has returned.
 	threads processThreads
 	machine *apiv1.QemuMachine
 	console *consoleLog
@@ -99,7 +93,7 @@ func connectInstance(ctx context.Context, directory string) (*instance, error) {
 	go func() {
 		// QEMU closes its monitor only when it exits.
 		if i.qmp.readMessages(i.handleEvent); !errors.Is(i.qmp.endErr, net.ErrClosed) {
-			i.recordExit(nodepb.GuestState_GUEST_STATE_UNSPECIFIED)
+			i.recordExit(apiv1.GuestState_GUEST_STATE_UNSPECIFIED)
 		}
 	}()
 	if err := i.qmp.execute(ctx, "qmp_capabilities", nil, nil); err != nil {
@@ -121,18 +115,18 @@ func (i *instance) handleEvent(name string, data json.RawMessage, eventTime time
 	i.migration.handleEvent(name, data, eventTime)
 }
 
-func (i *instance) prepareLaunch(ctx context.Context, config vmm.Config, pages *pageLoader) (err error) {
+func (i *instance) prepareLaunch(ctx context.Context, config vmm.Config) (err error) {
 	if err := cmp.Or(i.saveMachine(), shrinkFIFO(i.serial.inputPath)); err != nil {
 		return err
 	}
 	if err := i.startWatching(ctx, config); err != nil {
 		return err
 	}
-	if err := i.resetCapabilities(ctx); err != nil || !config.IsIncoming {
+	if err := i.setCapabilities(ctx); err != nil || !config.IsIncoming {
 		return err
 	}
 	i.isIncomplete = true
-	i.incoming, err = startIncoming(ctx, i, pages, len(config.Description) > 0)
+	i.incoming, err = startIncoming(ctx, i)
 	return err
 }
 
@@ -145,7 +139,7 @@ func (i *instance) startWatching(ctx context.Context, config vmm.Config) error {
 	if err := i.watchPanics(); err != nil {
 		return err
 	}
-	i.spec, i.threads = config.Spec, i.findThreads(ctx)
+	i.threads = i.findThreads(ctx)
 	go i.watchState(config.OnGuestState)
 	if i.serial != nil {
 		go i.watchConsole()
@@ -153,17 +147,17 @@ func (i *instance) startWatching(ctx context.Context, config vmm.Config) error {
 	return i.startWatchingVariables(config)
 }
 
-func (i *instance) prepareAdoption(ctx context.Context, config vmm.Config, streams *streamSet) error {
+func (i *instance) prepareAdoption(ctx context.Context, config vmm.Config, discarded <-chan struct{}) error {
 	if err := i.loadMachine(ctx, config.Spec); err != nil {
 		return err
 	}
-	if err := i.takeOverProcess(ctx, streams); err != nil {
+	if err := i.takeOverProcess(ctx, discarded); err != nil {
 		return err
 	}
 	return i.startWatching(ctx, config)
 }
 
-func (i *instance) takeOverProcess(ctx context.Context, streams *streamSet) error {
+func (i *instance) takeOverProcess(ctx context.Context, discarded <-chan struct{}) error {
 	runState, err := i.getRunState(ctx)
 	if i.isIncomplete = runState == "inmigrate"; err != nil || i.isIncomplete || i.checkGuestAlive() != nil {
 		return err
@@ -172,23 +166,17 @@ func (i *instance) takeOverProcess(ctx context.Context, streams *streamSet) erro
 	if runState == runStateRunning {
 		i.hasResumed.Store(true)
 	}
-	var running struct{ Qemu struct{ Major, Minor int } }
-	err = i.qmp.execute(ctx, "query-version", nil, &running)
-	// Before 9.1, QEMU aborts if it ends dirty logging on a disk whose disconnect it has missed. A later
-	// one disconnects again whenever a disk refuses to start, which it does until the Resume.
-	if err == nil && !(version{running.Qemu.Major, running.Qemu.Minor}).isAtLeast(9, 1) {
-		err = i.waitForDisks(ctx)
-	}
-	if err != nil {
+	// QEMU aborts if it ends dirty logging on a disk whose disconnect it has missed.
+	if err := i.waitForDisks(ctx); err != nil {
 		return err
 	}
-	if err := i.closeNamedFile(ctx, pipeName); err != nil {
+	if err := i.closeUnusedStream(ctx); err != nil {
 		return err
 	}
-	if err := i.endMigration(ctx, streams); err != nil {
+	if err := i.endMigration(ctx, discarded); err != nil {
 		return err
 	}
-	return i.resetCapabilities(ctx)
+	return i.setCapabilities(ctx)
 }
 
 func (i *instance) getRunState(ctx context.Context) (string, error) {
@@ -317,7 +305,7 @@ func (i *instance) waitUntilResumed(ctx context.Context) error {
 	}
 }
 
-func (i *instance) StartOutgoing(ctx context.Context, stream vmm.Stream) (*outgoing, error) {
+func (i *instance) StartOutgoing(ctx context.Context, sink vmm.ChunkSink) (*outgoing, error) {
 	if err := i.waitUntilResumed(ctx); err != nil {
 		return nil, err
 	}
@@ -326,8 +314,12 @@ func (i *instance) StartOutgoing(ctx context.Context, stream vmm.Stream) (*outgo
 	if i.outgoing != nil && !i.outgoing.hasEnded.Load() {
 		return nil, errors.New("the guest already has an outgoing migration")
 	}
-	i.outgoing = newOutgoing(ctx, i, stream)
-	return i.outgoing, nil
+	started, err := createOutgoing(ctx, i, sink)
+	if err != nil {
+		return nil, err
+	}
+	i.outgoing = started
+	return started, nil
 }
 
 func (i *instance) getIncoming() (*incoming, bool) {
@@ -339,7 +331,7 @@ func (i *instance) getIncoming() (*incoming, bool) {
 func (i *instance) LoadChunk(chunk []byte) error {
 	current, _ := i.getIncoming()
 	if current == nil {
-		return errNoIncoming
+		return errors.New("the guest has no open incoming migration")
 	}
 	if err := current.loadChunk(chunk); err != nil {
 		return i.explainLoadError(err)
@@ -371,7 +363,6 @@ func (i *instance) FinishIncoming(ctx context.Context) error {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	i.incoming, i.isIncomplete = nil, false
-	time.AfterFunc(unmapDelay, current.pages.release)
 	return nil
 }
 
@@ -418,10 +409,9 @@ func (i *instance) Close() error {
 	// These may be closed already.
 	if i.incoming != nil {
 		_ = i.incoming.stream.Close()
-		go i.incoming.pages.release()
 	}
 	if i.outgoing != nil {
-		i.outgoing.close()
+		_ = i.outgoing.stream.Close()
 	}
 	return err
 }

@@ -22,7 +22,6 @@ type launchPlan struct {
 	binary  string
 	version version
 	machine *apiv1.QemuMachine
-	memory  *guestMemory
 	// disabledCPUFeatures are those that the CPU model has here, and did not have at the guest's boot.
 	disabledCPUFeatures []string
 }
@@ -38,15 +37,19 @@ func (m *monitor) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, 
 		return nil, err
 	}
 	defer output.fifo.Close()
-	guest, err := m.launchGuest(ctx, config)
-	if err != nil {
-		return nil, errors.Join(addOutput(fmt.Errorf("launch QEMU: %w", err), output), m.Destroy(config.Directory))
+	guest, err := m.launchMachine(ctx, config)
+	if err == nil {
+		if err = guest.prepareLaunch(ctx, config); err == nil {
+			return guest, nil
+		}
+		_ = guest.Close()
 	}
-	return guest, nil
+	return nil, errors.Join(addOutput(fmt.Errorf("launch QEMU: %w", err), output), m.Destroy(config.Directory))
 }
 
-// launchGuest may leave the process after an error.
-func (m *monitor) launchGuest(ctx context.Context, config vmm.Config) (guest *instance, err error) {
+// launchMachine returns a QEMU that provides the guest's machine. After an error the
+// process may exist.
+func (m *monitor) launchMachine(ctx context.Context, config vmm.Config) (guest *instance, err error) {
 	plan := launchPlan{Config: config}
 	if plan.binary, plan.version, err = m.findBinary(ctx, config.Directory); err != nil {
 		return nil, err
@@ -54,34 +57,6 @@ func (m *monitor) launchGuest(ctx context.Context, config vmm.Config) (guest *in
 	if plan.machine, err = planMachine(config, plan.version); err != nil {
 		return nil, err
 	}
-	if plan.memory, err = createMemory(config.Spec.MemoryBytes + plan.machine.MemoryPaddingBytes); err != nil {
-		return nil, err
-	}
-	pages := newPageLoader(plan.memory)
-	defer func() {
-		if err != nil || !config.IsIncoming {
-			go pages.release()
-		}
-	}()
-	if guest, err = m.launchMachine(ctx, plan); err != nil {
-		return nil, err
-	}
-	// A source that sends a description waits for the allocation itself, near the end of its first round.
-	if !config.IsIncoming || len(config.Description) == 0 {
-		err = plan.memory.waitForAllocation(ctx)
-	}
-	if err == nil {
-		err = guest.prepareLaunch(ctx, config, pages)
-	}
-	if err != nil {
-		_ = guest.Close()
-		return nil, err
-	}
-	return guest, nil
-}
-
-// launchMachine returns a QEMU that provides the guest's machine.
-func (m *monitor) launchMachine(ctx context.Context, plan launchPlan) (guest *instance, err error) {
 	if guest, err = m.launchAndCheck(ctx, plan); err != nil || len(plan.machine.CpuFeatures) == 0 {
 		return guest, err
 	}
@@ -89,11 +64,11 @@ func (m *monitor) launchMachine(ctx context.Context, plan launchPlan) (guest *in
 	if plan.disabledCPUFeatures = subtractNames(guest.machine.CpuFeatures, plan.machine.CpuFeatures); len(plan.disabledCPUFeatures) == 0 {
 		return guest, nil
 	}
-	if err := errors.Join(guest.Close(), m.Destroy(plan.Directory)); err != nil {
+	if err := errors.Join(guest.Close(), m.Destroy(config.Directory)); err != nil {
 		return nil, err
 	}
 	for _, name := range []string{socketFileName, pidFileName} {
-		if err := os.Remove(filepath.Join(plan.Directory, name)); err != nil {
+		if err := os.Remove(filepath.Join(config.Directory, name)); err != nil {
 			return nil, err
 		}
 	}
@@ -195,7 +170,6 @@ func (m *monitor) startProcess(ctx context.Context, plan launchPlan) error {
 		initrdDescriptor:    func() (*os.File, error) { return openImage(m.config.ImageDirectory, spec.Initrd) },
 		firmwareDescriptor:  func() (*os.File, error) { return m.openFirmware(plan) },
 		variablesDescriptor: func() (*os.File, error) { return m.createVariablesFile(plan) },
-		memoryDescriptor:    plan.memory.duplicateFile,
 	}
 	// A high descriptor makes the kernel size QEMU's table now. QEMU would otherwise
 	// grow it when it starts its queues, and wait in the pause for an RCU grace period.

@@ -1,7 +1,6 @@
 package qemu
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"regexp"
@@ -19,8 +18,7 @@ const (
 	oldestMachineType = "pc-q35-7.2"
 	// tcgPaddingBytes avoids a bug of TCG before QEMU 9.0. If the memory size is a
 	// multiple of 256 KiB, a dirty bitmap sync does not re-arm the TLBs' write
-	// tracking, and only a pageVerifier finds those writes. With the padding, the
-	// first sync stalls the guest for about a second per GiB.
+	// tracking, and the destination gets stale pages.
 	tcgPaddingBytes  = 8 << 10
 	maxFirmwareBytes = 16 << 20
 	sizeMaxFeature   = "VIRTIO_BLK_F_SIZE_MAX"
@@ -44,11 +42,15 @@ func selectMachineType(qemuVersion version) string {
 // fields are left to this host's QEMU.
 func planMachine(config vmm.Config, qemuVersion version) (*apiv1.QemuMachine, error) {
 	isTCG := config.Spec.GetQemu().GetAccelerator() == apiv1.Accelerator_ACCELERATOR_TCG
-	needsPadding := isTCG && !qemuVersion.isAtLeast(9, 0) && !config.AreTCGPagesVerified
+	needsPadding := isTCG && !qemuVersion.isAtLeast(9, 0)
 	machine := &apiv1.QemuMachine{MachineType: selectMachineType(qemuVersion), HasPanicDevice: true}
 	switch {
 	case len(config.Description) > 0:
-		return decodeMachine(config.Description)
+		described, err := decodeMachine(config.Description)
+		if err == nil && needsPadding && described.MemoryPaddingBytes == 0 {
+			err = fmt.Errorf("%w: a TCG guest that was booted on QEMU 9.0 or later cannot run on %s", vmm.ErrIncompatible, qemuVersion)
+		}
+		return described, err
 	case config.IsIncoming:
 		// A source that sends no description starts every guest in this way.
 		machine, needsPadding = &apiv1.QemuMachine{MachineType: oldestMachineType}, isTCG
@@ -101,26 +103,12 @@ func checkMachine(expected, actual *apiv1.QemuMachine, unavailableFeatures []str
 	case len(missingCPUFeatures) > 0:
 		cause = fmt.Sprintf("it lacks the CPU features %s, with which the guest was booted", formatNames(missingCPUFeatures))
 	case len(missingDiskFeatures) > 0 && len(actual.DiskFeatures) > 0:
-		cause = fmt.Sprintf("its QEMU %s %s", qemuVersion, describeMissingDiskFeatures(missingDiskFeatures))
+		cause = fmt.Sprintf("its QEMU %s lacks the disk features %s, with which the guest was booted; the VM can run there after 'vm stop' and 'vm start'",
+			qemuVersion, formatNames(missingDiskFeatures))
 	default:
 		return nil
 	}
 	return fmt.Errorf("%w: %s", vmm.ErrIncompatible, cause)
-}
-
-// checkUndescribedSource refuses, by the start of its stream, a guest that the load would refuse only
-// in the pause. A source that sends no description offers SIZE_MAX if its QEMU is older than 11.1. The
-// stream shows only whether that is older than 9.1, where the id of the RAM section fell from 2 to 1.
-func checkUndescribedSource(streamStart []byte, actual *apiv1.QemuMachine) error {
-	const oldStreamStart = streamMagic + "\x00\x00\x00\x0a" + oldestMachineType + "\x01\x00\x00\x00\x02\x03" + ramSectionName
-	if len(actual.GetDiskFeatures()) == 0 || slices.Contains(actual.DiskFeatures, sizeMaxFeature) || !bytes.HasPrefix(streamStart, []byte(oldStreamStart)) {
-		return nil
-	}
-	return fmt.Errorf("%w: its QEMU %s", vmm.ErrIncompatible, describeMissingDiskFeatures([]string{sizeMaxFeature}))
-}
-
-func describeMissingDiskFeatures(names []string) string {
-	return fmt.Sprintf("lacks the disk features %s, with which the guest was booted; the VM can run there after 'vm stop' and 'vm start'", formatNames(names))
 }
 
 func subtractNames(names, removed []string) []string {

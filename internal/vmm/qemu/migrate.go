@@ -23,11 +23,15 @@ func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.M
 	if err := waitForPauseTime(ctx, stream); err != nil {
 		return err
 	}
-	o, err := i.StartOutgoing(ctx, stream)
+	o, err := i.StartOutgoing(ctx, func(parts ...[]byte) error {
+		if err := stream.SendChunk(parts...); err != nil {
+			return err
+		}
+		return stream.Flush() // The destination loads each device while the source saves the next.
+	})
 	if err != nil {
 		return err
 	}
-	defer func() { go o.unmapMemory() }()
 	// The pause deadline starts as soon as QEMU has paused, even while the stream is blocked.
 	beginPause := sync.OnceValue(stream.BeginPause)
 	go func() {
@@ -37,8 +41,7 @@ func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.M
 		case <-ctx.Done():
 		}
 	}()
-	budget := options.MaxPause / pauseBudgetDivisor
-	if err := o.copyUntilPaused(ctx, precopy.NewCopier(o, stream, options.MemoryBytes, budget), budget); err != nil {
+	if err := o.copyUntilPaused(ctx, precopy.NewCopier(o, stream, options.MemoryBytes, options.MaxPause/pauseBudgetDivisor)); err != nil {
 		return err
 	}
 	if err := beginPause(); err != nil {
@@ -75,7 +78,7 @@ func waitForPauseTime(ctx context.Context, stream vmm.Stream) error {
 	}
 }
 
-func (o *outgoing) copyUntilPaused(ctx context.Context, copier *precopy.Copier, budget time.Duration) error {
+func (o *outgoing) copyUntilPaused(ctx context.Context, copier *precopy.Copier) error {
 	if err := copier.SendRound(ctx); err != nil {
 		return err
 	}
@@ -83,7 +86,7 @@ func (o *outgoing) copyUntilPaused(ctx context.Context, copier *precopy.Copier, 
 		return err
 	}
 	for !o.isPaused() {
-		if err := o.RaisePauseThreshold(ctx, budget); err != nil {
+		if err := o.RaisePauseThreshold(ctx); err != nil {
 			return err
 		}
 		if err := copier.SendRound(ctx); err != nil {
@@ -105,7 +108,7 @@ func (i *instance) EndMigration(ctx context.Context) error {
 }
 
 // GetSelfPauseTime implements vmm.Instance. A completed migration's downtime ends
-// with QEMU's last write to the FIFO, or its total time after the creation of the listener.
+// with QEMU's last write to the FIFO.
 func (i *instance) GetSelfPauseTime(ctx context.Context) (time.Time, error) {
 	if runState, err := i.getRunState(ctx); err != nil || runState != runStatePostMigrate && runState != runStateFinishMigrate {
 		return time.Time{}, err
@@ -114,30 +117,12 @@ func (i *instance) GetSelfPauseTime(ctx context.Context) (time.Time, error) {
 	if err != nil {
 		return time.Time{}, err
 	}
-	downtime := time.Duration(info.DowntimeMs) * time.Millisecond
-	if listener, err := os.Stat(filepath.Join(i.directory, listenerFileName)); err == nil {
-		return listener.ModTime().Add(time.Duration(info.TotalTimeMs)*time.Millisecond - downtime), nil
-	}
 	stream, err := os.Stat(filepath.Join(i.directory, streamFileName))
 	if err != nil {
 		return time.Time{}, err
 	}
-	return stream.ModTime().Add(-downtime), nil
+	return stream.ModTime().Add(-time.Duration(info.DowntimeMs) * time.Millisecond), nil
 }
 
-// GetLoadReport implements vmm.Instance. It is empty once the guest's memory is allocated.
-func (i *instance) GetLoadReport() []byte {
-	if current, _ := i.getIncoming(); current != nil && !current.pages.memory.allocator.IsDone() {
-		return []byte("allocating")
-	}
-	return nil
-}
-
-// LoadChannel implements vmm.Instance.
-func (i *instance) LoadChannel(_ int, channel vmm.Channel) error {
-	current, _ := i.getIncoming()
-	if current == nil {
-		return errNoIncoming
-	}
-	return current.pages.loadChannel(channel)
-}
+// GetLoadReport implements vmm.Instance. QEMU's source needs nothing from its destination.
+func (i *instance) GetLoadReport() []byte { return nil }

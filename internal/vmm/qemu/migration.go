@@ -28,16 +28,11 @@ const (
 	chunkEnd
 	// chunkPanicked says that the guest has reported a panic, and has not been reset since.
 	chunkPanicked
-	// chunkPages has a frameHeader and its pages. Only a source that has opened channels sends it.
-	chunkPages
 )
 
 // streamBufferBytes is the capacity of the pipe to or from QEMU. It bounds how far
 // QEMU runs ahead of the agent, and so what is queued ahead of the pause.
 const streamBufferBytes = 256 << 10
-
-// pipeName is the name of that pipe in QEMU's monitor.
-const pipeName = "migration"
 
 const (
 	statusCompleted = "completed"
@@ -57,7 +52,6 @@ type migrationInfo struct {
 	} `json:"ram"`
 	ThrottlePercentage int    `json:"cpu-throttle-percentage"`
 	DowntimeMs         int64  `json:"downtime"`
-	TotalTimeMs        int64  `json:"total-time"`
 	ErrorDescription   string `json:"error-desc"`
 }
 
@@ -66,27 +60,17 @@ func (i *instance) queryMigration(ctx context.Context) (info migrationInfo, err 
 	return info, err
 }
 
-func (i *instance) setCapabilities(ctx context.Context, hasMultifd, hasAutoConverge bool) error {
+func (i *instance) setCapabilities(ctx context.Context) error {
 	return i.qmp.execute(ctx, "migrate-set-capabilities", object{"capabilities": []object{
 		{"capability": "events", "state": true},
-		{"capability": "multifd", "state": hasMultifd},
-		{"capability": "auto-converge", "state": hasAutoConverge},
+		{"capability": "auto-converge", "state": true},
 	}}, nil)
 }
 
-// resetCapabilities leaves QEMU as an agent of release 58714f6 expects to adopt it.
-func (i *instance) resetCapabilities(ctx context.Context) error {
-	return i.setCapabilities(ctx, false, true)
-}
-
-func (i *instance) setParameters(ctx context.Context, parameters object) error {
-	return i.qmp.execute(ctx, "migrate-set-parameters", parameters, nil)
-}
-
-// endMigration returns once no outgoing migration is active, and its streams are
+// endMigration returns once no outgoing migration is active, and its stream is
 // discarded. After a cancellation QEMU resumes a guest that it has stopped itself,
 // so such a migration is completed instead.
-func (i *instance) endMigration(ctx context.Context, streams *streamSet) error {
+func (i *instance) endMigration(ctx context.Context, discarded <-chan struct{}) error {
 	for ; ; time.Sleep(pollInterval) {
 		info, err := i.queryMigration(ctx)
 		if err != nil {
@@ -103,7 +87,12 @@ func (i *instance) endMigration(ctx context.Context, streams *streamSet) error {
 			return err
 		}
 	}
-	return streams.release(ctx, i)
+	select {
+	case <-discarded:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // undoSelfPause runs a guest that QEMU has stopped for a migration that has ended.
@@ -120,19 +109,19 @@ func (i *instance) startStream(ctx context.Context, command string, pipe *os.Fil
 	if _, err := unix.FcntlInt(pipe.Fd(), unix.F_SETPIPE_SZ, streamBufferBytes); err != nil {
 		return fmt.Errorf("resize the migration pipe to %d bytes: %w", streamBufferBytes, err)
 	}
-	if err := i.qmp.executeWithFile(ctx, "getfd", object{"fdname": pipeName}, pipe, nil); err != nil {
+	if err := i.qmp.executeWithFile(ctx, "getfd", object{"fdname": "migration"}, pipe, nil); err != nil {
 		return err
 	}
-	err := i.qmp.execute(ctx, command, object{"uri": "fd:" + pipeName}, nil)
+	err := i.qmp.execute(ctx, command, object{"uri": "fd:migration"}, nil)
 	if err != nil {
-		_ = i.closeNamedFile(ctx, pipeName) // err matters more.
+		_ = i.closeUnusedStream(ctx) // err matters more.
 	}
 	return err
 }
 
-// closeNamedFile closes any file of that name that QEMU has received but not started to use.
-func (i *instance) closeNamedFile(ctx context.Context, name string) error {
-	if err := i.qmp.execute(ctx, "closefd", object{"fdname": name}, nil); !isRefusal(err) {
+// closeUnusedStream closes a pipe that QEMU has received but not started to use.
+func (i *instance) closeUnusedStream(ctx context.Context) error {
+	if err := i.qmp.execute(ctx, "closefd", object{"fdname": "migration"}, nil); !isRefusal(err) {
 		return err
 	}
 	return nil

@@ -1,20 +1,23 @@
 // Package qemu implements vmm.Driver for unmodified QEMU, over QMP. QEMU's own
 // migration stream carries memory and device state, and the handoff carries the
-// in-flight logs. docs/internals/qemu.md describes the design.
+// in-flight logs. docs/qemu.md describes the design.
 //
 // Invariants:
 //   - QEMU starts with -S, and only Instance.Resume sends `cont`, except to undo a
 //     pause that Instance.Pause has not confirmed.
 //   - QEMU restarts a guest that it has stopped itself if the migration fails or is
 //     cancelled. After Instance.Pause neither happens: its writes cannot fail (see
-//     streamSet), and the agent completes the migration (see endMigration).
+//     outgoing.stream), and the agent completes the migration (see endMigration).
 //   - The stream ends with chunkEnd only once QEMU has reported completion, so a
 //     source whose VM is released has no migration left that could fail.
 package qemu
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/vmm"
@@ -50,15 +53,17 @@ func (m *monitor) Adopt(ctx context.Context, config vmm.Config) (vmm.Instance, e
 	if !config.KeepsFirstStepForbidden {
 		permitFirstStep(config.Directory)
 	}
-	streams, err := recoverStreams(config.Directory)
+	stream, err := openStream(config.Directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		stream, err = os.Open(os.DevNull)
+	}
 	if err != nil {
 		return nil, err
 	}
-	defer streams.close()
-	streams.startDiscarding()
+	discarded := discardStream(stream)
 	guest, err := connectInstance(ctx, config.Directory)
 	if err == nil {
-		if err = guest.prepareAdoption(ctx, config, streams); err == nil {
+		if err = guest.prepareAdoption(ctx, config, discarded); err == nil {
 			return guest, nil
 		}
 		_ = guest.Close()

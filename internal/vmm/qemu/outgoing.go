@@ -1,16 +1,20 @@
 package qemu
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"math"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"drainless/internal/vmm"
 )
@@ -18,58 +22,45 @@ import (
 const (
 	// QEMU stops the guest by itself once the dirty memory takes less than
 	// downtime-limit to send. With zero it would stop after the first round, and
-	// nothing else holds it back. Below these values, a round is mostly its bitmap
-	// sync, and does not shorten the pause. See journal/qemu-rounds.md.
-	initialDowntimeLimit        = 5 * time.Millisecond
-	initialMultifdDowntimeLimit = 2 * time.Millisecond
+	// nothing else holds it back. See journal/qemu-switchover.md.
+	initialDowntimeLimit = time.Millisecond
 	// maxDowntimeLimit is the highest value that QEMU accepts.
 	maxDowntimeLimit = 2000 * time.Second
 	// thresholdInterval is how often QEMU converts downtime-limit to bytes.
 	thresholdInterval = 100 * time.Millisecond
+	// unlimitedBandwidth keeps QEMU's rate limiter, which sleeps for up to 100 ms,
+	// out of the pause. The agent has its own.
+	unlimitedBandwidth = 1 << 40
+	// throttleTimeout bounds the wait for auto-converge, which acts every two seconds.
+	throttleTimeout = 3 * time.Second
 )
 
 // outgoing implements precopy.Memory. Before the pause, QEMU blocks
 // whenever no method is relaying.
 type outgoing struct {
 	instance *instance
-	link     vmm.Stream
-	// ctx ends with the migration, or for the error of a worker. precopyCtx also ends at the pause.
-	ctx, precopyCtx context.Context
-	cancel          context.CancelCauseFunc
-	// workers relay the multifd channels, and throttle.
-	workers sync.WaitGroup
-	paused  <-chan struct{}
-
-	// relayMutex guards streams, reads of the main stream, rewriter and input.
+	// stream is a FIFO that QEMU has open for reading too. Its writes therefore
+	// never fail, which would make it resume the guest, even if the agent dies.
+	stream *os.File
+	paused <-chan struct{}
+	sink   vmm.ChunkSink
+	// relayMutex guards reads of stream, and buffer.
 	relayMutex sync.Mutex
-	streams    streamSet
-	// rewriter is nil until the first round.
-	rewriter *streamRewriter
-	// input has the bytes of the main stream that rewriter has not consumed.
-	input []byte
-	// relayed is closed when relayFinal has returned relayErr, at the latest after cancel.
-	relayed  chan struct{}
-	relayErr error
+	buffer     []byte
+	// relayed is closed when relayFinal has returned relayErr, at the latest after cancelRelay.
+	relayed     chan struct{}
+	relayErr    error
+	cancelRelay context.CancelFunc
 
-	canTrace bool
-	// throttle is nil until the first SetThrottle with canTrace.
-	throttle atomic.Pointer[float64]
-	// isThrottleIdle is set once auto-converge has declined to throttle.
-	isThrottleIdle bool
-	// resetsTLBs is true if each bitmap sync resets all TLB entries of a guest with a pageVerifier.
-	resetsTLBs bool
-	// endedGeneration is that of the pageVerifier at the end of the previous round.
-	endedGeneration int
-
+	hasStarted    bool
 	downtimeLimit time.Duration
-	// roundTime is the time between the ends of the last two rounds.
-	roundTime    time.Duration
-	roundEndTime time.Time
 	// nextRaiseTime is when QEMU has applied downtimeLimit.
 	nextRaiseTime time.Time
 	// consoleOffset is the end of the console log that was sent.
 	consoleOffset  uint64
 	remainingBytes atomic.Uint64
+	// isThrottleIdle is set once auto-converge has declined to throttle.
+	isThrottleIdle bool
 	// isPauseRequested is set by Instance.Pause. From then on only Resume may run the guest.
 	isPauseRequested atomic.Bool
 
@@ -77,47 +68,86 @@ type outgoing struct {
 	hasEnded atomic.Bool
 }
 
-func newOutgoing(ctx context.Context, i *instance, link vmm.Stream) *outgoing {
-	o := &outgoing{
-		instance: i, link: link, paused: i.migration.reset(), input: make([]byte, 0, 2*streamBufferBytes),
-		relayed: make(chan struct{}), downtimeLimit: initialDowntimeLimit, endedGeneration: -1,
-	}
-	o.ctx, o.cancel = context.WithCancelCause(ctx)
-	precopyCtx, endPrecopy := context.WithCancel(o.ctx)
-	o.precopyCtx = precopyCtx
-	go func() {
-		defer close(o.relayed)
-		select {
-		case <-o.paused:
-		case <-o.ctx.Done():
-		}
-		endPrecopy()
-		o.relayErr = o.relayFinal()
-	}()
-	return o
+// openStream returns the agent's end of the FIFO, or an fs.ErrNotExist.
+func openStream(directory string) (*os.File, error) {
+	return os.OpenFile(filepath.Join(directory, streamFileName), os.O_RDONLY|unix.O_NONBLOCK, 0)
 }
 
-func (o *outgoing) startWorker(work func() error) {
-	o.workers.Go(func() {
-		if err := work(); err != nil {
-			o.cancel(err)
-		}
-	})
+func createOutgoing(ctx context.Context, i *instance, sink vmm.ChunkSink) (*outgoing, error) {
+	// A new FIFO has no bytes of an earlier migration.
+	path := filepath.Join(i.directory, streamFileName)
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if err := unix.Mkfifo(path, 0o600); err != nil {
+		return nil, fmt.Errorf("create %s: %w", path, err)
+	}
+	stream, err := openStream(i.directory)
+	if err != nil {
+		return nil, err
+	}
+	o := &outgoing{
+		instance: i, stream: stream, paused: i.migration.reset(), sink: sink,
+		buffer: make([]byte, streamBufferBytes), relayed: make(chan struct{}), downtimeLimit: initialDowntimeLimit,
+	}
+	ctx, o.cancelRelay = context.WithCancel(ctx)
+	go func() {
+		defer close(o.relayed)
+		o.relayErr = o.relayFinal(ctx)
+	}()
+	return o, nil
+}
+
+// startMigration is part of the first round, because QEMU may pause the guest at
+// any time afterwards.
+func (o *outgoing) startMigration(ctx context.Context) error {
+	i := o.instance
+	if err := i.collectConsole(ctx); err != nil {
+		return err
+	}
+	if err := o.sendConsole(); err != nil {
+		return err
+	}
+	parameters := getThrottleParameters(1)
+	parameters["downtime-limit"], parameters["max-bandwidth"] = o.downtimeLimit.Milliseconds(), unlimitedBandwidth
+	if err := i.qmp.execute(ctx, "migrate-set-parameters", parameters, nil); err != nil {
+		return err
+	}
+	remote, err := os.OpenFile(o.stream.Name(), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer remote.Close()
+	// An abandoned getfd would leave QEMU with a descriptor that nothing closes.
+	return i.startStream(context.WithoutCancel(ctx), "migrate", remote)
+}
+
+// getThrottleParameters make auto-converge throttle by exactly percentage once it
+// acts. QEMU has no other throttle that works with both accelerators, and does
+// not accept zero.
+func getThrottleParameters(percentage int) object {
+	return object{"cpu-throttle-initial": percentage, "cpu-throttle-increment": 99, "max-cpu-throttle": percentage}
 }
 
 func (o *outgoing) Paused() <-chan struct{} { return o.paused }
 
-func (o *outgoing) isPaused() bool { return isClosed(o.paused) }
+func (o *outgoing) isPaused() bool {
+	select {
+	case <-o.paused:
+		return true
+	default:
+		return false
+	}
+}
 
-// RaisePauseThreshold lets QEMU pause with twice the memory of the last round, and
-// doubles that as often as QEMU reads it. After a `stop`, QEMU would instead sync its dirty
-// bitmap up to three times in the pause.
-func (o *outgoing) RaisePauseThreshold(ctx context.Context, budget time.Duration) error {
+// RaisePauseThreshold doubles downtime-limit as often as QEMU reads it. After a
+// `stop`, QEMU would instead sync its dirty bitmap up to three times in the pause.
+func (o *outgoing) RaisePauseThreshold(ctx context.Context) error {
 	if time.Now().Before(o.nextRaiseTime) {
 		return nil
 	}
-	o.downtimeLimit, o.nextRaiseTime = min(2*max(o.downtimeLimit, min(o.roundTime, budget)), maxDowntimeLimit), time.Now().Add(thresholdInterval)
-	return o.instance.setParameters(ctx, object{"downtime-limit": o.downtimeLimit.Milliseconds()})
+	o.downtimeLimit, o.nextRaiseTime = min(2*o.downtimeLimit, maxDowntimeLimit), time.Now().Add(thresholdInterval)
+	return o.instance.qmp.execute(ctx, "migrate-set-parameters", object{"downtime-limit": o.downtimeLimit.Milliseconds()}, nil)
 }
 
 // SendRound relays the stream until QEMU's next sync of its dirty bitmap.
@@ -127,23 +157,18 @@ func (o *outgoing) SendRound(ctx context.Context) error {
 }
 
 func (o *outgoing) sendRound(ctx context.Context) (info migrationInfo, err error) {
-	// The first sync belongs to the setup.
-	_, startPass, _ := o.instance.migration.getState()
-	if o.rewriter == nil {
+	if !o.hasStarted {
+		o.hasStarted = true
 		if err := o.startMigration(ctx); err != nil {
 			return info, err
 		}
 	}
+	// The first sync belongs to the setup.
+	_, startPass, _ := o.instance.migration.getState()
 	if !o.isPaused() {
-		_, err = o.relayUntil(func(pass uint64) bool { return pass > max(startPass, 1) || o.isPaused() })
+		_, err = o.relayUntil(ctx, func(pass uint64) bool { return pass > max(startPass, 1) || o.isPaused() })
 	}
 	if err == nil && !o.isPaused() {
-		if verifier := o.rewriter.pages.verifier; o.resetsTLBs {
-			// The sync that has ended this round follows all pages of endedGeneration. The next
-			// one follows those up to now, because its event comes after the reply below.
-			verifier.verifyPages(o.endedGeneration)
-			o.endedGeneration = verifier.endGeneration()
-		}
 		info, err = o.instance.queryMigration(ctx)
 	}
 	if o.isPaused() {
@@ -151,35 +176,49 @@ func (o *outgoing) sendRound(ctx context.Context) (info migrationInfo, err error
 	} else if err == nil && isFinalStatus(info.Status) {
 		err = addOutput(fmt.Errorf("QEMU's migration is %s before the pause: %q", info.Status, info.ErrorDescription), o.instance.output)
 	}
-	o.roundTime, o.roundEndTime = time.Since(o.roundEndTime), time.Now()
 	o.remainingBytes.Store(info.RAM.RemainingBytes)
 	return info, err
 }
 
 func (o *outgoing) GetRemainingBytes() uint64 { return o.remainingBytes.Load() }
 
+// SetThrottle continues pre-copy until auto-converge has applied the throttle. It
+// applies none to a guest that dirties less than half of what QEMU sends.
+func (o *outgoing) SetThrottle(ctx context.Context, fraction float64) error {
+	percentage := min(max(int(math.Round(100*fraction)), 1), 99)
+	if err := o.instance.qmp.execute(ctx, "migrate-set-parameters", getThrottleParameters(percentage), nil); err != nil {
+		return err
+	}
+	for deadline := time.Now().Add(throttleTimeout); !o.isThrottleIdle; o.isThrottleIdle = time.Now().After(deadline) {
+		if info, err := o.sendRound(ctx); err != nil || info.ThrottlePercentage >= percentage || o.isPaused() {
+			return err
+		}
+	}
+	return nil
+}
+
 // relayFinal passes on the rest of the stream from the pause on. It waits for no
 // call, because QEMU takes no command until it has written all of it.
-func (o *outgoing) relayFinal() error {
-	status, err := o.relayUntil(func(uint64) bool { return false })
+func (o *outgoing) relayFinal(ctx context.Context) error {
+	select {
+	case <-o.paused:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	status, err := o.relayUntil(ctx, func(uint64) bool { return false })
 	if err != nil {
 		return err
 	}
 	if status != statusCompleted {
 		return addOutput(fmt.Errorf("QEMU's migration is %s, expected %s", status, statusCompleted), o.instance.output)
 	}
-	o.relayMutex.Lock()
-	defer o.relayMutex.Unlock()
-	// The event follows QEMU's last write, and precedes the end of the stream by milliseconds.
-	for count := 1; count > 0 && err == nil; {
-		if count, err = readAvailable(o.streams.streams[0], o.getReadBuffer()); err == nil {
-			err = o.relayInput(count)
-		}
+	// The event follows QEMU's last write, and precedes the end of the stream by
+	// milliseconds. One read empties the FIFO, which is no larger than the buffer.
+	count, err := readAvailable(o.stream, o.buffer)
+	if err != nil || count == 0 {
+		return err
 	}
-	if err == nil && o.rewriter.position != inDevices {
-		return errIncomplete
-	}
-	return err
+	return o.sendChunk(chunkStream, o.buffer[:count])
 }
 
 // SendFinal waits until QEMU has completed the migration. The console follows
@@ -206,14 +245,7 @@ func (o *outgoing) SendFinal(ctx context.Context) error {
 }
 
 func (o *outgoing) sendChunk(kind byte, parts ...[]byte) error {
-	if err := o.link.SendChunk(append([][]byte{{chunkFormatVersion, kind}}, parts...)...); err != nil {
-		return err
-	}
-	return o.link.Flush() // The destination loads each device while the source saves the next.
-}
-
-func (o *outgoing) sendStream(output []byte) error {
-	return cmp.Or(o.sendChunk(chunkStream, output), context.Cause(o.ctx))
+	return o.sink(append([][]byte{{chunkFormatVersion, kind}}, parts...)...)
 }
 
 func (o *outgoing) sendConsole() error {
@@ -225,56 +257,35 @@ func (o *outgoing) sendConsole() error {
 	return o.sendChunk(chunkConsole, binary.LittleEndian.AppendUint64(nil, endOffset), text)
 }
 
-func (o *outgoing) getReadBuffer() []byte {
-	return o.input[len(o.input):min(cap(o.input), len(o.input)+streamBufferBytes)]
-}
-
-// relayInput takes the count bytes that were read into getReadBuffer.
-func (o *outgoing) relayInput(count int) error {
-	rest, err := o.rewriter.rewrite(o.input[:len(o.input)+count])
-	if err != nil {
-		return err
-	} else if len(rest) == cap(o.input) {
-		return errIncomplete
-	}
-	o.input = append(o.input[:0], rest...)
-	return nil
-}
-
-// relayUntil relays the main stream until isDone or a final status, and returns the status.
-func (o *outgoing) relayUntil(isDone func(pass uint64) bool) (string, error) {
+// relayUntil passes the stream to the sink until isDone or a final status, and returns the status.
+func (o *outgoing) relayUntil(ctx context.Context, isDone func(pass uint64) bool) (string, error) {
 	o.relayMutex.Lock()
 	defer o.relayMutex.Unlock()
-	if len(o.streams.streams) == 0 {
-		return "", cmp.Or(context.Cause(o.ctx), errors.New("the guest has stopped before its migration began"))
-	}
-	stream := o.streams.streams[0]
-	interruptRead := func() { _ = stream.SetReadDeadline(time.Now()) } // The next read reports a closed file.
-	defer context.AfterFunc(o.ctx, interruptRead)()
+	interruptRead := func() { _ = o.stream.SetReadDeadline(time.Now()) } // The next read reports a closed file.
+	defer context.AfterFunc(ctx, interruptRead)()
 	for {
 		// The deadline is cleared first, so that no interruption is overwritten.
-		if err := stream.SetReadDeadline(time.Time{}); err != nil {
+		if err := o.stream.SetReadDeadline(time.Time{}); err != nil {
 			return "", err
 		}
 		status, pass, changed := o.instance.migration.getState()
-		if err := context.Cause(o.ctx); err != nil || isFinalStatus(status) || isDone(pass) {
+		if err := ctx.Err(); err != nil || isFinalStatus(status) || isDone(pass) {
 			return status, err
 		}
 		stop := context.AfterFunc(changed, interruptRead)
-		count, err := stream.Read(o.getReadBuffer())
+		count, err := o.stream.Read(o.buffer)
 		stop()
 		switch {
 		case err == nil:
-			err = o.relayInput(count)
+			err = o.sendChunk(chunkStream, o.buffer[:count])
 		case errors.Is(err, os.ErrDeadlineExceeded):
 			err = nil
 		case errors.Is(err, io.EOF):
 			// The final status is on its way over QMP.
-			err = o.instance.waitForChange(o.ctx, changed)
+			err = o.instance.waitForChange(ctx, changed)
 		}
 		if err != nil {
-			o.cancel(err) // A later call must not continue after the bytes that were lost.
-			return "", context.Cause(o.ctx)
+			return "", err
 		}
 	}
 }
@@ -286,13 +297,9 @@ func (o *outgoing) end(ctx context.Context) error {
 	if o.hasEnded.Load() {
 		return nil
 	}
-	o.cancel(nil)
+	o.cancelRelay()
 	<-o.relayed
-	o.streams.startDiscarding()
-	err := o.instance.endMigration(ctx, &o.streams)
-	if err == nil && o.streams.listener != nil {
-		err = o.instance.resetCapabilities(ctx)
-	}
+	err := o.instance.endMigration(ctx, discardStream(o.stream))
 	if err == nil && !o.isPauseRequested.Load() {
 		err = o.instance.undoSelfPause(ctx)
 	}
@@ -300,11 +307,17 @@ func (o *outgoing) end(ctx context.Context) error {
 	return err
 }
 
-// close releases the agent's resources, and leaves QEMU's migration as it is.
-func (o *outgoing) close() {
-	o.cancel(nil)
+// discardStream reads stream until QEMU has closed it, then closes it and the
+// returned channel. In the final phase QEMU takes no command while a write is blocked.
+func discardStream(stream *os.File) <-chan struct{} {
+	discarded := make(chan struct{})
 	go func() {
-		<-o.relayed
-		o.streams.close()
+		defer close(discarded)
+		defer stream.Close()
+		for err := os.ErrDeadlineExceeded; errors.Is(err, os.ErrDeadlineExceeded); {
+			_ = stream.SetReadDeadline(time.Time{}) // The read reports a closed file.
+			_, err = io.Copy(io.Discard, stream)
+		}
 	}()
+	return discarded
 }

@@ -2,7 +2,11 @@ package qemu
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/prometheus/procfs"
 
@@ -21,11 +25,12 @@ func (i *instance) findThreads(ctx context.Context) (found processThreads) {
 		ThreadID uint64 `json:"thread-id"`
 	}
 	var vcpus []vcpu
-	if i.qmp.execute(ctx, "query-cpus-fast", nil, &vcpus) != nil {
+	text, err := os.ReadFile(filepath.Join(i.directory, pidFileName))
+	if err != nil || i.qmp.execute(ctx, "query-cpus-fast", nil, &vcpus) != nil {
 		return found
 	}
 	// After an error in any of these, vCPUs are missing.
-	found.pid = readPID(i.directory)
+	found.pid, _ = strconv.Atoi(strings.TrimSpace(string(text)))
 	threadIDs, _ := realtime.ListThreads(found.pid)
 	for _, threadID := range threadIDs {
 		if slices.Contains(vcpus, vcpu{getInnermostID(threadID)}) {

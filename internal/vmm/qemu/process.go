@@ -6,8 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
@@ -21,12 +19,11 @@ import (
 const (
 	// A QEMU that an agent without a sandbox has started holds a flock of lockFileName from
 	// before its fork, and then a POSIX lock of pidFileName.
-	lockFileName     = "qemu.lock"
-	pidFileName      = "qemu.pid"
-	socketFileName   = "qemu.sock"
-	streamFileName   = "qemu.stream"
-	listenerFileName = "qemu.data"
-	consoleFileName  = "console.log"
+	lockFileName    = "qemu.lock"
+	pidFileName     = "qemu.pid"
+	socketFileName  = "qemu.sock"
+	streamFileName  = "qemu.stream"
+	consoleFileName = "console.log"
 )
 
 const pollInterval = 2 * time.Millisecond
@@ -34,21 +31,15 @@ const pollInterval = 2 * time.Millisecond
 // readAvailable reads from a non-blocking descriptor without waiting. It returns
 // zero if nothing is buffered.
 func readAvailable(source syscall.Conn, buffer []byte) (count int, err error) {
-	err = useDescriptor(source, func(descriptor int) (err error) {
-		count, err = unix.Read(descriptor, buffer)
-		return err
-	})
+	raw, err := source.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	controlErr := raw.Control(func(descriptor uintptr) { count, err = unix.Read(int(descriptor), buffer) })
 	if errors.Is(err, unix.EAGAIN) {
 		err = nil
 	}
-	return max(count, 0), err
-}
-
-// readPID returns the pid of the QEMU in directory, which may have exited, or zero.
-func readPID(directory string) int {
-	text, _ := os.ReadFile(filepath.Join(directory, pidFileName)) // The conversion fails too.
-	pid, _ := strconv.Atoi(strings.TrimSpace(string(text)))
-	return pid
+	return max(count, 0), errors.Join(controlErr, err)
 }
 
 func (m *monitor) newCommand(directory, binary string, arguments ...string) sandbox.Command {

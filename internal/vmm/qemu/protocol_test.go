@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"drainless/internal/vmm"
 )
@@ -62,7 +63,9 @@ func (q *scriptedQEMU) runCommand(command string) any {
 }
 
 func newScriptedInstance(t *testing.T) (*instance, *scriptedQEMU) {
-	local, remote := createSocketPair(t)
+	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	require.NoError(t, err)
+	local, remote := os.NewFile(uintptr(descriptors[0]), "local"), os.NewFile(uintptr(descriptors[1]), "remote")
 	defer local.Close()
 	socket, err := net.FileConn(local)
 	require.NoError(t, err)
@@ -84,7 +87,8 @@ func newScriptedInstance(t *testing.T) (*instance, *scriptedQEMU) {
 	}()
 	i := &instance{directory: t.TempDir(), qmp: newQMPClient(socket.(*net.UnixConn)), migration: newMigrationEvents(), guestState: newGuestState()}
 	go i.qmp.readMessages(i.handleEvent)
-	i.outgoing = newOutgoing(t.Context(), i, nil)
+	i.outgoing, err = createOutgoing(t.Context(), i, nil)
+	require.NoError(t, err)
 	i.handleEvent("STOP", nil, time.Time{})
 	<-i.outgoing.Paused()
 	return i, q
@@ -105,30 +109,20 @@ func TestCloseUndoesAPauseThatOnlyQEMUAskedFor(t *testing.T) {
 	require.Equal(t, []string{"cont"}, q.getChanges())
 }
 
-// recordingLink concatenates the payloads of chunks.
-type recordingLink struct {
-	vmm.Stream
-	payloads []byte
-}
-
-func (l *recordingLink) SendChunk(parts ...[]byte) error {
-	l.payloads = append(l.payloads, parts[1]...)
-	return nil
-}
-
-func (l *recordingLink) Flush() error { return nil }
-
 // QEMU holds its global lock while it writes, so no QMP command may precede the relay.
 func TestLastStateIsRelayedBeforeSendFinal(t *testing.T) {
 	i, _ := newScriptedInstance(t)
 	require.NoError(t, i.EndMigration(t.Context()))
-	link := &recordingLink{}
-	o := newOutgoing(t.Context(), i, link)
-	local, remote, err := os.Pipe()
+	var relayed []byte
+	o, err := createOutgoing(t.Context(), i, func(parts ...[]byte) error {
+		relayed = append(relayed, parts[1]...)
+		return nil
+	})
+	require.NoError(t, err)
+	defer o.stream.Close()
+	remote, err := os.OpenFile(o.stream.Name(), os.O_RDWR, 0)
 	require.NoError(t, err)
 	defer remote.Close()
-	o.streams.streams, o.rewriter = []localStream{local}, &streamRewriter{position: inDevices, send: o.sendStream}
-	defer o.close()
 	i.handleEvent("STOP", nil, time.Time{})
 	state := bytes.Repeat([]byte("state"), streamBufferBytes)
 	_, err = remote.Write(state)
@@ -136,7 +130,7 @@ func TestLastStateIsRelayedBeforeSendFinal(t *testing.T) {
 	i.handleEvent("MIGRATION", []byte(`{"status":"completed"}`), time.Time{})
 	<-o.relayed
 	require.NoError(t, o.relayErr)
-	require.True(t, bytes.Equal(state, link.payloads))
+	require.True(t, bytes.Equal(state, relayed))
 }
 
 func TestIncompleteCopyNeverGetsCont(t *testing.T) {

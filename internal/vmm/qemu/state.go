@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"drainless/internal/rpc/nodepb"
+	apiv1 "drainless/api/v1"
 	"drainless/internal/vmm"
 )
 
@@ -32,7 +32,7 @@ type guestState struct {
 	// exited is closed once exitState is set.
 	exited    chan struct{}
 	exitOnce  sync.Once
-	exitState nodepb.GuestState
+	exitState apiv1.GuestState
 }
 
 func newGuestState() *guestState {
@@ -46,7 +46,7 @@ func (s *guestState) requestStateCheck() {
 	}
 }
 
-func (s *guestState) recordExit(state nodepb.GuestState) {
+func (s *guestState) recordExit(state apiv1.GuestState) {
 	s.exitOnce.Do(func() {
 		s.exitState = state
 		close(s.exited)
@@ -57,9 +57,9 @@ func (s *guestState) recordExit(state nodepb.GuestState) {
 func (s *guestState) recordRunState(runState string) {
 	switch runState {
 	case "shutdown":
-		s.recordExit(nodepb.GuestState_GUEST_STATE_POWERED_OFF)
+		s.recordExit(apiv1.GuestState_GUEST_STATE_POWERED_OFF)
 	case "internal-error":
-		s.recordExit(nodepb.GuestState_GUEST_STATE_CRASHED)
+		s.recordExit(apiv1.GuestState_GUEST_STATE_CRASHED)
 	}
 }
 
@@ -67,7 +67,7 @@ func (s *guestState) recordRunState(runState string) {
 func (s *guestState) checkGuestAlive() error {
 	select {
 	case <-s.exited:
-		if s.exitState != nodepb.GuestState_GUEST_STATE_UNSPECIFIED {
+		if s.exitState != apiv1.GuestState_GUEST_STATE_UNSPECIFIED {
 			return errGuestEnded
 		}
 	default:
@@ -97,29 +97,29 @@ func (s *guestState) handleStateEvent(name string, data json.RawMessage) {
 func (s *guestState) Exited() <-chan struct{} { return s.exited }
 
 // GetExitCause implements vmm.Instance.
-func (i *instance) GetExitCause() (nodepb.GuestState, error) {
+func (i *instance) GetExitCause() (apiv1.GuestState, error) {
 	switch i.exitState {
-	case nodepb.GuestState_GUEST_STATE_POWERED_OFF:
+	case apiv1.GuestState_GUEST_STATE_POWERED_OFF:
 		return i.exitState, nil
-	case nodepb.GuestState_GUEST_STATE_CRASHED:
+	case apiv1.GuestState_GUEST_STATE_CRASHED:
 		return i.exitState, errors.New("a vCPU has had a KVM internal error")
 	}
 	return i.exitState, i.output.getError()
 }
 
 // watchState calls report, unless it is nil, at each change until the connection ends.
-func (i *instance) watchState(report func(state nodepb.GuestState, detail string)) {
-	var reported nodepb.GuestState
+func (i *instance) watchState(report func(state apiv1.GuestState, detail string)) {
+	var reported apiv1.GuestState
 	for {
 		runState, err := i.getRunState(context.Background())
 		if err != nil {
 			return
 		}
-		state, detail := nodepb.GuestState_GUEST_STATE_UNSPECIFIED, ""
+		state, detail := apiv1.GuestState_GUEST_STATE_UNSPECIFIED, ""
 		if i.isPanicked.Load() {
-			state, detail = nodepb.GuestState_GUEST_STATE_CRASHED, "its kernel has panicked"
+			state, detail = apiv1.GuestState_GUEST_STATE_CRASHED, "its kernel has panicked"
 		} else if runState == runStateSuspended {
-			state = nodepb.GuestState_GUEST_STATE_SUSPENDED
+			state = apiv1.GuestState_GUEST_STATE_SUSPENDED
 		}
 		if state != reported && report != nil {
 			report(state, detail)

@@ -25,7 +25,7 @@ func TestChunkLoaderRequiresEveryPageAndTheLastChunk(t *testing.T) {
 	loader := newChunkLoader(make([]byte, chunkTestBytes))
 	require.NoError(t, loader.load(encodeChunk(chunkHeader{memoryBytes: chunkTestBytes, sendTime: time.Hour}, 2, 0, 2), 5))
 	require.ErrorContains(t, loader.checkComplete(), "last memory chunk")
-	last := encodeChunk(chunkHeader{memoryBytes: chunkTestBytes, sequence: 1, kind: chunkFinal, sendTime: time.Hour + 10})
+	last := encodeChunk(chunkHeader{memoryBytes: chunkTestBytes, sequence: 1, isFinal: true, sendTime: time.Hour + 10})
 	require.NoError(t, loader.load(last, 30))
 	require.ErrorContains(t, loader.checkComplete(), "1 pages")
 	require.ErrorContains(t, loader.load(last, 40), "follows the last chunk")
@@ -41,7 +41,7 @@ func TestChunkLoaderRefusesInvalidChunks(t *testing.T) {
 		"bytes for 1 pages":  valid[:len(valid)-1],
 		"bytes for 65 pages": encodeChunk(header, make([]uint64, maxChunkPages+1)...),
 		"has version 9":      slices.Concat([]byte{9}, valid[1:]),
-		"has kind 2":         slices.Concat(valid[:1], []byte{2}, valid[2:]),
+		"unknown flags":      slices.Concat(valid[:1], []byte{2}, valid[2:]),
 		"has page 3":         encodeChunk(header, 0, 3),
 		"sequence number 1":  encodeChunk(chunkHeader{memoryBytes: chunkTestBytes, sequence: 1}, 0),
 		"guest of 16384":     encodeChunk(chunkHeader{memoryBytes: 4 * spec.PageBytes}, 3),
@@ -54,7 +54,7 @@ func TestChunkLoaderRefusesInvalidChunks(t *testing.T) {
 
 func FuzzChunkLoader(f *testing.F) {
 	f.Add(encodeChunk(chunkHeader{memoryBytes: chunkTestBytes}, 1))
-	f.Add(encodeChunk(chunkHeader{memoryBytes: chunkTestBytes, kind: chunkFinal}))
+	f.Add(encodeChunk(chunkHeader{memoryBytes: chunkTestBytes, isFinal: true}))
 	f.Fuzz(func(t *testing.T, chunk []byte) {
 		loader := newChunkLoader(make([]byte, chunkTestBytes))
 		if loader.load(chunk, 0) != nil {

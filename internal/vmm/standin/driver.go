@@ -1,6 +1,6 @@
 // Package standin implements vmm.Driver for the stand-in guest. The agent maps
 // the guest's memory and dirty log, so a migration reads and writes pages
-// without the guest's help. docs/development/guest.md describes the design.
+// without the guest's help. docs/guest.md describes the design.
 package standin
 
 import (
@@ -8,11 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"time"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/platform/clock"
-	"drainless/internal/virtio/guestmem"
 	"drainless/internal/vmm"
 	"drainless/internal/vmm/process/sandbox"
 	"drainless/internal/vmm/standin/control"
@@ -71,7 +68,7 @@ func (d *driver) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, e
 	}
 	guest, err := attachInstance(ctx, config)
 	if err == nil {
-		if err = guest.prepareLaunch(ctx, guestConfig, config.OnLaunchProgress); err == nil {
+		if err = guest.prepareLaunch(ctx, config.IsIncoming); err == nil {
 			return guest, nil
 		}
 		_ = guest.Close()
@@ -83,46 +80,23 @@ func (d *driver) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, e
 	return nil, fmt.Errorf("launch the guest: %w", err)
 }
 
-// prepareLaunch returns once a pause would meet no connection setup.
-func (i *instance) prepareLaunch(ctx context.Context, config *spec.Config, onProgress func()) error {
-	if !config.IsIncoming && onProgress != nil {
-		watchCtx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		go i.watchBoot(watchCtx, onProgress)
+// prepareLaunch returns once a pause would meet no connection setup and no
+// page fault.
+func (i *instance) prepareLaunch(ctx context.Context, isIncoming bool) error {
+	if isIncoming {
+		if err := i.memory.populate(ctx); err != nil {
+			return err
+		}
+		i.incoming = newChunkLoader(i.memory.Guest)
 	}
 	_, err := i.connection.call(ctx, control.WaitReady, 0)
-	if i.listThreads(); err != nil || !config.IsIncoming {
-		return err
-	}
-	layout, err := spec.NewLayout(&config.Machine)
-	if err != nil {
-		return err
-	}
-	i.incoming = newChunkLoader(i.memory.Guest)
-	return i.incoming.mapAllocated(len(i.memory.GetLaunchPart(layout.Buffers.Address)))
-}
-
-// watchBoot calls onProgress each second in which the guest has filled more of its memory.
-func (i *instance) watchBoot(ctx context.Context, onProgress func()) {
-	if i.memory.retain() != nil {
-		return
-	}
-	defer i.memory.release()
-	dirtyLog, err := guestmem.WrapDirtyLog(i.memory.DirtyLog)
-	for previousCount := uint64(0); err == nil && clock.Sleep(ctx, time.Second) == nil; {
-		if pageCount := dirtyLog.CountPages(); pageCount > previousCount {
-			previousCount = pageCount
-			onProgress()
-		}
-	}
+	i.listThreads()
+	return err
 }
 
 // Adopt implements vmm.Driver. An unfinished incoming migration cannot continue.
 func (d *driver) Adopt(ctx context.Context, config vmm.Config) (vmm.Instance, error) {
 	guest, err := attachInstance(ctx, config)
-	if errors.Is(err, vmm.ErrNotRunning) && newShutdownMarker(config.Directory).exists() {
-		err = vmm.ErrPoweredOff
-	}
 	if err != nil {
 		return nil, fmt.Errorf("adopt the guest in %s: %w", config.Directory, err)
 	}

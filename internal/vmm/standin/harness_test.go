@@ -379,7 +379,7 @@ type testMigration struct {
 func (c *testCopy) startMigration() *testMigration {
 	m := &testMigration{source: c, destination: c.launchCopy(true)}
 	var err error
-	m.outgoing, err = c.guest.StartOutgoing(func(parts ...[]byte) error {
+	m.outgoing, err = c.guest.StartOutgoing(c.ctx, func(parts ...[]byte) error {
 		m.chunk = m.chunk[:0]
 		for _, part := range parts {
 			m.chunk = append(m.chunk, part...)

@@ -33,7 +33,8 @@ type instance struct {
 	isPaused bool
 	// hasUnreportedSuspend is true while the guest may not know that its devices are suspended.
 	hasUnreportedSuspend atomic.Bool
-	shutdown             shutdownMarker
+	// isShuttingDown is true from a Shutdown on, unless the guest has refused it.
+	isShuttingDown atomic.Bool
 }
 
 func attachInstance(ctx context.Context, config vmm.Config) (*instance, error) {
@@ -46,7 +47,7 @@ func attachInstance(ctx context.Context, config vmm.Config) (*instance, error) {
 		return nil, errors.Join(err, connection.socket.Close())
 	}
 	defer closeDescriptors(descriptors[control.AttachedMemory], descriptors[control.AttachedSharedRegion])
-	i := &instance{connection: connection, shutdown: newShutdownMarker(config.Directory), exited: make(chan struct{})}
+	i := &instance{connection: connection, exited: make(chan struct{})}
 	i.pid, _ = getGuestPID(config.Directory) // Without it, only RaisePriority has no effect.
 	if i.process, err = process.WrapPidfd(descriptors[control.AttachedProcess]); err != nil {
 		return nil, errors.Join(err, connection.socket.Close())
@@ -144,8 +145,11 @@ func (i *instance) setPaused(isPaused bool) {
 
 // StartOutgoing sends the guest nothing, because the guest and the back ends
 // always mark the dirty log.
-func (i *instance) StartOutgoing(sink vmm.ChunkSink) (*outgoing, error) {
+func (i *instance) StartOutgoing(ctx context.Context, sink vmm.ChunkSink) (*outgoing, error) {
 	i.listThreads()
+	if err := i.memory.populate(ctx); err != nil {
+		return nil, err
+	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if i.outgoing != nil && !i.outgoing.hasEnded() {
@@ -168,25 +172,16 @@ func (i *instance) StartOutgoing(sink vmm.ChunkSink) (*outgoing, error) {
 
 func (i *instance) LoadChunk(chunk []byte) error {
 	receiveTime := clock.Now()
-	return i.useLoader(func(loader *chunkLoader) error { return loader.load(chunk, receiveTime) })
-}
-
-func (i *instance) LoadChannel(_ int, channel vmm.Channel) error {
-	return i.useLoader(func(loader *chunkLoader) error { return loader.loadChannel(channel) })
-}
-
-func (i *instance) useLoader(use func(*chunkLoader) error) error {
 	i.mutex.Lock()
-	loader := i.incoming
-	i.mutex.Unlock()
-	if loader == nil {
+	defer i.mutex.Unlock()
+	if i.incoming == nil {
 		return errors.New("the guest has no open incoming migration")
 	}
 	if err := i.memory.retain(); err != nil {
 		return err
 	}
 	defer i.memory.release()
-	return use(loader)
+	return i.incoming.load(chunk, receiveTime)
 }
 
 // FinishIncoming publishes the result in shared memory, which costs no wake-up
@@ -238,11 +233,9 @@ func (i *instance) ControlGuest(ctx context.Context, request *nodepb.ControlCopy
 
 // Shutdown returns when the guest has exited.
 func (i *instance) Shutdown(ctx context.Context) error {
-	i.shutdown.create()
+	i.isShuttingDown.Store(true)
 	if _, err := i.connection.call(ctx, control.Shutdown, 0); err != nil && !errors.Is(err, vmm.ErrNotRunning) {
-		if ctx.Err() == nil { // An unanswered command is still queued.
-			i.shutdown.remove()
-		}
+		i.isShuttingDown.Store(ctx.Err() != nil) // An unanswered command is still queued.
 		return err
 	}
 	select {
@@ -255,11 +248,11 @@ func (i *instance) Shutdown(ctx context.Context) error {
 
 func (i *instance) Exited() <-chan struct{} { return i.exited }
 
-func (i *instance) GetExitCause() (nodepb.GuestState, error) {
-	if i.shutdown.exists() {
-		return nodepb.GuestState_GUEST_STATE_POWERED_OFF, nil
+func (i *instance) GetExitCause() (apiv1.GuestState, error) {
+	if i.isShuttingDown.Load() {
+		return apiv1.GuestState_GUEST_STATE_POWERED_OFF, nil
 	}
-	return nodepb.GuestState_GUEST_STATE_UNSPECIFIED, nil
+	return apiv1.GuestState_GUEST_STATE_UNSPECIFIED, nil
 }
 
 // Close does not wait for guest memory to be unmapped.

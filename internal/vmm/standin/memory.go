@@ -1,11 +1,10 @@
 package standin
 
 import (
+	"context"
 	"errors"
-	"fmt"
 	"sync"
-
-	"golang.org/x/sys/unix"
+	"sync/atomic"
 
 	"drainless/internal/vmm/standin/control"
 )
@@ -16,8 +15,7 @@ var errClosed = errors.New("the connection to the guest is closed")
 // that close need not wait for a sink that is blocked with a view of it.
 type mappedMemory struct {
 	*control.Memory
-	// descriptor is the file of guest memory.
-	descriptor int
+	isPopulated atomic.Bool
 
 	mutex     sync.Mutex
 	userCount int
@@ -29,11 +27,7 @@ func mapMemory(guestDescriptor, sharedDescriptor int, memoryBytes uint64) (*mapp
 	if err != nil {
 		return nil, err
 	}
-	descriptor, err := unix.FcntlInt(uintptr(guestDescriptor), unix.F_DUPFD_CLOEXEC, 0)
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("duplicate the descriptor of guest memory: %w", err), memory.Unmap())
-	}
-	return &mappedMemory{Memory: memory, descriptor: descriptor, userCount: 1}, nil
+	return &mappedMemory{Memory: memory, userCount: 1}, nil
 }
 
 // retain keeps the memory mapped until release.
@@ -51,9 +45,9 @@ func (m *mappedMemory) release() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.userCount--; m.userCount == 0 {
-		// Closing the last reference frees the guest's pages, in time proportional to
-		// their number. The calls fail only for invalid arguments.
-		go func() { _, _ = m.Unmap(), unix.Close(m.descriptor) }()
+		// The last unmap frees the guest's pages, in time proportional to their
+		// number. It fails only for an invalid range.
+		go func() { _ = m.Unmap() }()
 	}
 }
 
@@ -65,8 +59,17 @@ func (m *mappedMemory) close() {
 	m.release()
 }
 
-// isHole reports whether no page of the range is allocated.
-func (m *mappedMemory) isHole(address, sizeBytes uint64) bool {
-	dataOffset, err := unix.Seek(m.descriptor, int64(address), unix.SEEK_DATA)
-	return errors.Is(err, unix.ENXIO) || err == nil && uint64(dataOffset) >= address+sizeBytes
+func (m *mappedMemory) populate(ctx context.Context) error {
+	if m.isPopulated.Load() {
+		return nil
+	}
+	if err := m.retain(); err != nil {
+		return err
+	}
+	defer m.release()
+	if err := m.Populate(ctx); err != nil {
+		return err
+	}
+	m.isPopulated.Store(true)
+	return nil
 }

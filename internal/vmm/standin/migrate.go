@@ -10,30 +10,16 @@ import (
 	"drainless/internal/vmm/precopy"
 )
 
-const (
-	// The last pages may take this share of the pause deadline.
-	pauseBudgetDivisor = 8
-	// The last pages use only the attempt's stream, which one CPU encrypts at about this rate.
-	streamBytesPerSecond = 1 << 30
-	// memoryBytesPerChannel takes about a hundred times as long to send as a channel takes to open.
-	memoryBytesPerChannel = 128 << 20
-)
+// The last pages may take this share of the pause deadline.
+const pauseBudgetDivisor = 8
 
 // Migrate implements vmm.Instance.
 func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.MigrationOptions) error {
-	o, err := i.StartOutgoing(stream.SendChunk)
+	o, err := i.StartOutgoing(ctx, stream.SendChunk)
 	if err != nil {
 		return err
 	}
-	if i.memory.IsLarge() {
-		channels, err := stream.OpenChannels(min(int(options.MemoryBytes/memoryBytesPerChannel), vmm.GetChannelLimit()))
-		if err != nil {
-			return err
-		}
-		o.addChannels(channels, func() error { return o.checkLoadReport(stream) })
-	}
 	copier := precopy.NewCopier(o, stream, options.MemoryBytes, options.MaxPause/pauseBudgetDivisor)
-	copier.LimitPauseRate(streamBytesPerSecond)
 	if err := stream.SendBulk(func() error { return copier.SendRound(ctx) }); err != nil {
 		return err
 	}
@@ -104,7 +90,7 @@ func (i *instance) GetLoadReport() []byte {
 // checkLoadReport finds a destination that lacks memory before the guest pauses for it.
 func (o *outgoing) checkLoadReport(stream vmm.Stream) error {
 	report, err := stream.WaitForChunkAck()
-	if expected := byteOrder.AppendUint32(nil, o.streamSender.nextSequence); len(report) > 0 && !bytes.Equal(report, expected) {
+	if expected := byteOrder.AppendUint32(nil, o.nextSequence); len(report) > 0 && !bytes.Equal(report, expected) {
 		return fmt.Errorf("the destination's load report is %x, expected %x", report, expected)
 	}
 	return err

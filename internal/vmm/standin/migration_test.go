@@ -260,7 +260,7 @@ func TestCancelledRoundLosesNoPage(t *testing.T) {
 	require.GreaterOrEqual(t, migration.outgoing.GetRemainingBytes(), vm.spec.MemoryBytes-maxChunkPages*spec.PageBytes)
 	require.ErrorContains(t, migration.destination.guest.FinishIncoming(vm.ctx), "last memory chunk")
 	require.ErrorContains(t, migration.destination.guest.Resume(vm.ctx), "incoming migration")
-	_, err := migration.source.guest.StartOutgoing(nil)
+	_, err := migration.source.guest.StartOutgoing(vm.ctx, nil)
 	require.ErrorContains(t, err, "already has an outgoing migration")
 
 	migration.pauseSource()
@@ -341,11 +341,9 @@ func TestSaturatedGuestObeysCommands(t *testing.T) {
 	vm.requireCleanHistory()
 }
 
-func TestFirstRoundLeavesNoPageFaultOnGuestMemory(t *testing.T) {
+func TestLaunchLeavesNoPageFaultOnGuestMemory(t *testing.T) {
 	vm := newTestVM(t, newTestSpec())
 	migration := vm.bootCopy().startMigration()
-	migration.sendRound()
-	migration.outgoing.dirtyLog.Mark(0, vm.spec.MemoryBytes)
 	migration.pauseSource()
 	pageCount := int(vm.spec.MemoryBytes / spec.PageBytes)
 	// A mapping that is not populated would take at least one fault per 16 pages.

@@ -8,9 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
-	"drainless/internal/platform/hugepage"
+	"drainless/internal/platform/clock"
 	"drainless/internal/virtio/guestmem"
 	"drainless/internal/vmm"
 	"drainless/internal/vmm/standin/control"
@@ -20,42 +18,34 @@ import (
 // A round collects the dirty log one window at a time, just before it copies
 // those pages, so a write that lands earlier in the round is not sent twice.
 const (
-	windowPages    = hugepage.BatchBytes / spec.PageBytes
+	windowPages    = 4096
 	windowLogBytes = windowPages / 8
 )
-
-// A round uses one channel for each roundBytesPerChannel, and below that the attempt's stream.
-const roundBytesPerChannel = 2 << 20
 
 var errOutgoingEnded = errors.New("the outgoing migration has ended")
 
 // outgoing is the source side of one migration. It implements precopy.Memory.
 type outgoing struct {
 	instance    *instance
+	sink        vmm.ChunkSink
 	dirtyLog    *guestmem.DirtyLog
 	windows     []*guestmem.DirtyLog
 	isClosed    atomic.Bool
 	isThrottled atomic.Bool
-	// hasLostChunks is set when a channel has failed, which ends the migration.
-	hasLostChunks atomic.Bool
-	// claimedWindowCount distributes the windows of a round among its senders.
-	claimedWindowCount atomic.Uint64
 
 	// sendMutex guards the fields below.
-	sendMutex      sync.Mutex
-	isFinished     bool
-	streamSender   *sender
-	channelSenders []*sender
-	// waitForStream returns once the destination has loaded the chunks of streamSender. It
-	// has last done so for the first loadedChunkCount.
-	waitForStream    func() error
-	loadedChunkCount uint32
+	sendMutex    sync.Mutex
+	nextSequence uint32
+	isFinished   bool
+	// pages have been cleared in the dirty log and not sent.
+	pages  []uint64
+	prefix []byte
+	parts  [][]byte
 }
 
 // newOutgoing marks all memory dirty. The caller has retained the memory.
 func newOutgoing(source *instance, sink vmm.ChunkSink) (*outgoing, error) {
-	o := &outgoing{instance: source}
-	o.streamSender = &sender{outgoing: o, sink: sink, maxPageCount: maxChunkPages}
+	o := &outgoing{instance: source, sink: sink}
 	var err error
 	if o.dirtyLog, err = guestmem.WrapDirtyLog(source.memory.DirtyLog); err != nil {
 		return nil, err
@@ -69,14 +59,6 @@ func newOutgoing(source *instance, sink vmm.ChunkSink) (*outgoing, error) {
 	}
 	o.dirtyLog.Mark(0, uint64(len(source.memory.Guest)))
 	return o, nil
-}
-
-// addChannels precedes the first round.
-func (o *outgoing) addChannels(channels []vmm.Channel, waitForStream func() error) {
-	o.waitForStream = waitForStream
-	for _, channel := range channels {
-		o.channelSenders = append(o.channelSenders, newChannelSender(o, channel))
-	}
 }
 
 // SendRound may be called again after ctx has ended it; no page is lost.
@@ -95,35 +77,74 @@ func (o *outgoing) SendFinal(ctx context.Context) error {
 func (o *outgoing) sendDirtyPages(ctx context.Context, isFinal bool) error {
 	o.sendMutex.Lock()
 	defer o.sendMutex.Unlock()
-	if o.isFinished || o.isClosed.Load() || o.hasLostChunks.Load() {
+	if o.isFinished || o.isClosed.Load() {
 		return errOutgoingEnded
 	}
 	if err := o.instance.memory.retain(); err != nil {
 		return err
 	}
 	defer o.instance.memory.release()
-	o.claimedWindowCount.Store(0)
-	if isFinal {
-		err := o.streamSender.sendWindows(ctx, chunkFinal)
-		o.isFinished = err == nil
+	for windowIndex, window := range o.windows {
+		firstIndex := len(o.pages)
+		o.pages = window.CollectPages(o.pages)
+		for index := firstIndex; index < len(o.pages); index++ {
+			o.pages[index] += uint64(windowIndex) * windowPages
+		}
+		sentCount := 0
+		var err error
+		for err == nil && len(o.pages)-sentCount > maxChunkPages {
+			if err = o.sendChunk(ctx, o.pages[sentCount:][:maxChunkPages], false); err == nil {
+				sentCount += maxChunkPages
+			}
+		}
+		o.pages = slices.Delete(o.pages, 0, sentCount)
+		if err != nil {
+			return o.restorePages(err)
+		}
+	}
+	if len(o.pages) > 0 || isFinal {
+		if err := o.sendChunk(ctx, o.pages, isFinal); err != nil {
+			return o.restorePages(err)
+		}
+	}
+	o.pages, o.isFinished = o.pages[:0], isFinal
+	return nil
+}
+
+// restorePages marks the unsent pages dirty again, and returns cause.
+func (o *outgoing) restorePages(cause error) error {
+	for _, page := range o.pages {
+		o.dirtyLog.Mark(page*spec.PageBytes, spec.PageBytes)
+	}
+	o.pages = o.pages[:0]
+	return cause
+}
+
+// sendChunk passes the sink views of guest memory, one for each run of pages.
+func (o *outgoing) sendChunk(ctx context.Context, pages []uint64, isFinal bool) error {
+	if err := ctx.Err(); err != nil {
 		return err
 	}
-	channelCount := min(len(o.channelSenders), int(o.dirtyLog.CountPages()*spec.PageBytes/roundBytesPerChannel))
-	if channelCount == 0 {
-		return o.streamSender.sendWindows(ctx, chunkPages)
+	if o.isClosed.Load() {
+		return errOutgoingEnded
 	}
-	if o.loadedChunkCount != o.streamSender.nextSequence {
-		// A channel must not overtake an older version of a page.
-		if err := o.waitForStream(); err != nil {
-			return err
+	memory := o.instance.memory.Guest
+	header := chunkHeader{isFinal: isFinal, sequence: o.nextSequence, memoryBytes: uint64(len(memory)), sendTime: clock.Now()}
+	o.prefix = appendChunkPrefix(o.prefix[:0], header, pages)
+	o.parts = append(o.parts[:0], o.prefix)
+	for len(pages) > 0 {
+		runLength := 1
+		for runLength < len(pages) && pages[runLength] == pages[0]+uint64(runLength) {
+			runLength++
 		}
-		o.loadedChunkCount = o.streamSender.nextSequence
+		o.parts = append(o.parts, memory[pages[0]*spec.PageBytes:][:runLength*spec.PageBytes])
+		pages = pages[runLength:]
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	for _, s := range o.channelSenders[:channelCount] {
-		group.Go(func() error { return s.sendChannelRound(ctx) })
+	if err := o.sink(o.parts...); err != nil {
+		return err
 	}
-	return group.Wait()
+	o.nextSequence++
+	return nil
 }
 
 func (o *outgoing) GetRemainingBytes() uint64 {

@@ -32,8 +32,7 @@ var accessPatterns = map[apiv1.AccessPattern]spec.Access{
 func convertSpec(vmSpec *apiv1.VmSpec) spec.Machine {
 	standin := vmSpec.GetStandin()
 	machine := spec.Machine{
-		MemoryBytes:       vmSpec.GetMemoryBytes(),
-		UnusedMemoryBytes: standin.GetUnusedMemoryBytes(),
+		MemoryBytes: vmSpec.GetMemoryBytes(),
 		Workload: spec.Workload{
 			Seed:                standin.GetSeed(),
 			DirtyBytesPerSecond: standin.GetDirtyBytesPerSecond(),

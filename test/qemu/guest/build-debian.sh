@@ -6,7 +6,7 @@ output_directory=$(cd "${1:?usage: build-debian.sh OUTPUT_DIRECTORY}" && pwd)
 [[ ! -e $output_directory/debian.qcow2 ]] || exit 0
 PATH=$PATH:/usr/sbin:/sbin
 for program in mmdebstrap mcopy mkfs.vfat mkfs.ext4 sfdisk qemu-img; do
-  command -v "$program" >/dev/null || { echo "$program is missing; see docs/development/testing.md for the packages" >&2; exit 1; }
+  command -v "$program" >/dev/null || { echo "$program is missing; see docs/qemu.md for the packages" >&2; exit 1; }
 done
 ((EUID == 0)) || { echo "the image's file owners need root" >&2; exit 1; }
 work_directory=$(mktemp -d)
@@ -18,7 +18,7 @@ cd "$work_directory"
 mirror=$(apt-get indextargets --format '$(REPO_URI)' 'Label: Debian' | sed -n 1p)
 apt-config dump Acquire::http >apt.conf
 mmdebstrap --quiet --variant=apt --aptopt="$PWD/apt.conf" --dpkgopt=force-unsafe-io \
-  --include=linux-image-cloud-amd64,systemd-sysv,systemd-boot-efi,udev,dbus,login,e2fsprogs,openssh-client,netplan.io,cloud-init bookworm root "$mirror"
+  --include=linux-image-cloud-amd64,systemd-sysv,systemd-boot-efi,udev,dbus,login,e2fsprogs,openssh-client,cloud-init bookworm root "$mirror"
 echo 'LABEL=root / ext4 defaults 0 0' >root/etc/fstab
 
 mkdir -p esp/{EFI/BOOT,loader/entries}

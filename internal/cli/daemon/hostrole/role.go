@@ -3,17 +3,12 @@ package hostrole
 
 import (
 	"context"
-	"time"
 
 	"drainless/internal/agent"
 	"drainless/internal/cli/daemon"
 	"drainless/internal/platform/processors"
-	"drainless/internal/platform/realtime"
 	"drainless/internal/rpc/pki"
 )
-
-// adoptionDuration is how long a new agent keeps every processor, because the disks of all its VMs wait.
-const adoptionDuration = time.Second
 
 // New returns the role that completes config from the flags and runs it.
 func New(config *agent.Config) daemon.Role {
@@ -21,10 +16,6 @@ func New(config *agent.Config) daemon.Role {
 		config.Transport, config.Credentials = dependencies.Transport, dependencies.Credentials
 		config.Logger, config.Telemetry = dependencies.Logger, dependencies.Telemetry
 		return func(ctx context.Context) error {
-			if err := realtime.ShortenTimeSlice(); err != nil {
-				config.Logger.Info("the agent has the default time slice, so it is slower on a busy host", "error", err)
-			}
-			time.AfterFunc(adoptionDuration, processors.Reserve())
 			go processors.AdjustMaxProcs(ctx)
 			return agent.Run(ctx, *config)
 		}, config.Validate()

@@ -151,7 +151,7 @@ func (s *search) hasHostWithoutDrawback() bool { return s.best != nil && s.bestD
 
 // Choose returns the best host for v as the hosts would be after the move, or an *Error. It prefers
 // one that is not avoided, then one that is not suspect, then a failure domain without a VM of
-// v's group, then its cell, and then the lowest tier and load. It ignores v's own reservation, and changes nothing.
+// v's group, and then the lowest tier and load. It ignores v's own reservation, and changes nothing.
 func (f *Fleet) Choose(v *VM, restrictions Restrictions) (chosen *Host, err error) {
 	f.Simulate(func() {
 		f.Release(v)
@@ -172,22 +172,6 @@ func (f *Fleet) chooseUnreserved(v *VM, restrictions Restrictions) (*Host, error
 		return nil, &Error{VM: v, cause: causeMemory}
 	}
 	s := &search{request: newRequest(v, restrictions)}
-	if cell := p.cells[restrictions.PreferredCell]; cell != nil {
-		s.searchIndexes(cell)
-	}
-	if inCell := *s; !s.hasHostWithoutDrawback() || s.bestRank.tier > TierQueued {
-		s.searchIndexes(p)
-		if inCell.best != nil && inCell.bestDrawbacks == s.bestDrawbacks && inCell.bestRank.tier == s.bestRank.tier {
-			return inCell.best, nil
-		}
-	}
-	if s.best == nil {
-		return nil, &Error{VM: v, cause: s.cause}
-	}
-	return s.best, nil
-}
-
-func (s *search) searchIndexes(p *pool) {
 	for tier := TierPatched; tier <= TierSuspect; tier++ {
 		visitCount, comparisonCount := 0, 0
 		p.byRank.Ascend(&Host{rank: rank{tier: tier}}, func(h *Host) bool {
@@ -205,8 +189,12 @@ func (s *search) searchIndexes(p *pool) {
 	p.byFreeBytes.Reverse(func(h *Host) bool {
 		visitCount++
 		isDone := s.hasHostWithoutDrawback() || s.best != nil && visitCount > maxVisitCount
-		return !isDone && h.GetFreeBytes() >= s.vm.Spec.MemoryBytes && !s.compareHost(h)
+		return !isDone && h.GetFreeBytes() >= v.Spec.MemoryBytes && !s.compareHost(h)
 	})
+	if s.best == nil {
+		return nil, &Error{VM: v, cause: s.cause}
+	}
+	return s.best, nil
 }
 
 // CheckCapacity returns why h cannot take v, or nil. It does not require h to be connected.

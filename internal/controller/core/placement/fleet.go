@@ -45,8 +45,6 @@ type Properties struct {
 	IsConnected, IsCordoned   bool
 	Tier                      Tier
 	Networks                  NetworkSet
-	// Cell is the set of store nodes whose disks the host should use, or zero.
-	Cell uint32
 }
 
 // Host is a host's memory and VMs. Its zero value takes no VM until Fleet.UpdateHost.
@@ -80,8 +78,6 @@ type Restrictions struct {
 	AvoidedHosts, ExcludedHosts []string
 	// IsPinned leaves the VM out of evacuations.
 	IsPinned bool
-	// PreferredCell is that of the VM's disks, or zero.
-	PreferredCell uint32
 }
 
 // Fleet indexes the hosts that can take a VM.
@@ -96,9 +92,7 @@ type Fleet struct {
 // pool has the available hosts of one pool.
 type pool struct {
 	byRank, byFreeBytes *btree.BTreeG[*Host]
-	// cells has the same indexes for the hosts of each cell.
-	cells     map[uint32]*pool
-	freeBytes uint64
+	freeBytes           uint64
 }
 
 type rank struct {
@@ -124,7 +118,6 @@ func newPool() *pool {
 		}, btree.Options{NoLocks: true})
 	}
 	return &pool{
-		cells:       map[uint32]*pool{},
 		byRank:      newIndex(func(a, b *Host) int { return a.rank.compare(b.rank) }),
 		byFreeBytes: newIndex(func(a, b *Host) int { return cmp.Compare(a.GetFreeBytes(), b.GetFreeBytes()) }),
 	}
@@ -214,36 +207,25 @@ func (f *Fleet) applyChange(h *Host, v *VM, change func()) {
 }
 
 func (f *Fleet) reindexHost(h *Host, change func()) {
-	f.visitIndexes(h, func(p *pool) {
+	if h.IsAvailable() {
+		p := f.pools[h.Pool]
 		p.byRank.Delete(h)
 		p.byFreeBytes.Delete(h)
 		p.freeBytes -= h.GetFreeBytes()
-	})
+	}
 	change()
-	h.rank = h.computeRank(nil)
-	f.visitIndexes(h, func(p *pool) {
-		p.byRank.Set(h)
-		p.byFreeBytes.Set(h)
-		p.freeBytes += h.GetFreeBytes()
-	})
-}
-
-// visitIndexes visits the pool and the cell of h, if it is available.
-func (f *Fleet) visitIndexes(h *Host, visit func(*pool)) {
 	if !h.IsAvailable() {
 		return
 	}
-	p := getOrAddPool(f.pools, h.Pool)
-	if visit(p); h.Cell != 0 {
-		visit(getOrAddPool(p.cells, h.Cell))
+	p := f.pools[h.Pool]
+	if p == nil {
+		p = newPool()
+		f.pools[h.Pool] = p
 	}
-}
-
-func getOrAddPool[Key comparable](pools map[Key]*pool, key Key) *pool {
-	if pools[key] == nil {
-		pools[key] = newPool()
-	}
-	return pools[key]
+	h.rank = h.computeRank(nil)
+	p.byRank.Set(h)
+	p.byFreeBytes.Set(h)
+	p.freeBytes += h.GetFreeBytes()
 }
 
 // UpdateHost adds a host or changes its properties.

@@ -3,38 +3,107 @@ package segments
 import (
 	"cmp"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/record"
-	"drainless/internal/rpc/summary"
 	"drainless/internal/rpc/vdisk"
 )
 
-// Disk is a disk's record with the state of its segments.
+// A disk gets a segment per store node if each is at least minSegmentBytes,
+// and more only to keep them at most preferredSegmentBytes.
+const (
+	minSegmentBytes       = 64 << 20
+	preferredSegmentBytes = 4 << 30
+)
+
+// Disk is a disk's record with the replica groups of its segments.
 type Disk struct {
 	*record.Disk
-	manager *Manager
-	// tracked is indexed by segment. It is nil while no segment is tracked.
-	tracked   []*segment
-	updateID  uint64
-	isDeleted bool
+	groups      []*group
+	changeCount uint64
+	isDeleted   bool
 	// importBytes is what a running import has reserved on each store.
 	importBytes map[*Store]int64
 }
 
+// getSegmentBytes returns a power of two that splits a disk into at most vdisk.MaxSegmentCount segments.
+func getSegmentBytes(sizeBytes uint64, storeCount int) uint64 {
+	segmentCount := min(max(uint64(storeCount), divideRoundingUp(sizeBytes, preferredSegmentBytes)), vdisk.MaxSegmentCount)
+	return max(uint64(1)<<bits.Len64(divideRoundingUp(sizeBytes, segmentCount)-1), minSegmentBytes)
+}
+
+func divideRoundingUp(dividend, divisor uint64) uint64 { return (dividend + divisor - 1) / divisor }
+
+func newCapacityError(domainCount int) error {
+	return fmt.Errorf("a disk needs connected store nodes with free space in %d failure domains, and there are %d; new data may fill a node to %.0f%%",
+		vdisk.ReplicaCount, domainCount, 100*newDiskShare)
+}
+
+// CheckCapacity returns an error unless PlaceSegments can succeed for an empty disk.
+func (m *Manager) CheckCapacity() error {
+	if members := m.extendMembers(nil, func(s *Store) bool { return s.hasSpace(0, newDiskShare) }); len(members) < vdisk.ReplicaCount {
+		return newCapacityError(len(members))
+	}
+	return nil
+}
+
+// PlaceSegments gives the record of a new disk its segments, on stores that have space for
+// dataBytes wherever in the disk those are. It changes nothing else.
+func (m *Manager) PlaceSegments(value *record.Disk, dataBytes uint64) error {
+	value.SegmentBytes = getSegmentBytes(value.SizeBytes, m.storeOrder.Len())
+	segmentBytes := int64(value.SegmentBytes)
+	// Each choice must see the load of the earlier segments, before AddDisk counts it.
+	plannedBytes := map[*Store]int64{}
+	defer func() {
+		for s, byteCount := range plannedBytes {
+			m.updateStoreOrder(s, -byteCount)
+		}
+	}()
+	for range divideRoundingUp(value.SizeBytes, value.SegmentBytes) {
+		members := m.extendMembers(nil, func(s *Store) bool {
+			return s.hasSpace(min(plannedBytes[s]+segmentBytes, int64(dataBytes)), newDiskShare)
+		})
+		if len(members) < vdisk.ReplicaCount {
+			return newCapacityError(len(members))
+		}
+		config := &record.Segment{Version: 1}
+		for _, s := range members {
+			config.Members = append(config.Members, s.newMember(1))
+			plannedBytes[s] += segmentBytes
+			m.updateStoreOrder(s, segmentBytes)
+		}
+		value.Segments = append(value.Segments, config)
+	}
+	return nil
+}
+
+// LoadDisk indexes a record at the start of a term.
+func (m *Manager) LoadDisk(value *record.Disk) *Disk {
+	d := &Disk{Disk: value, groups: make([]*group, len(value.Segments))}
+	m.disks[d.Id] = d
+	for index, config := range value.Segments {
+		g := &group{Segment: config, disk: d, index: uint32(index)}
+		d.groups[index] = g
+		d.changeCount += uint64(max(config.Version, 1) - 1)
+		m.counts.Segments++
+		m.addReplacedCounts(g, 1)
+		updateFlag(&g.isDegraded, true, &m.counts.DegradedSegments)
+		updateFlag(&g.isWaiting, true, &m.counts.WaitingSegments)
+		for memberIndex := range g.getMembers() {
+			m.attachReplica(g, memberIndex, replicaState{})
+		}
+	}
+	return d
+}
+
 // AddDisk saves a new record, and applies what the store nodes have reported of the disk.
 func (m *Manager) AddDisk(value *record.Disk) *Disk {
-	m.PackSegments(value)
 	d := m.LoadDisk(value)
 	m.config.Save(value)
-	for index := range uint32(d.GetSegmentCount()) {
-		// No summary has covered it.
-		seg := m.trackSegment(d, index)
-		for slot := range seg.getVoters() {
-			seg.replicas[slot].replicaState = replicaState{}
-		}
-		m.queueSegment(seg)
+	for _, g := range d.groups {
+		m.queueGroup(g)
 	}
 	m.claimOrphans(d)
 	return d
@@ -45,21 +114,20 @@ func (m *Manager) RemoveDisk(d *Disk) {
 	d.isDeleted = true
 	delete(m.disks, d.Id)
 	d.EndImport()
-	m.counts.Segments -= d.GetSegmentCount()
-	for index := range uint32(d.GetSegmentCount()) {
-		seg := m.trackSegment(d, index)
-		m.updateMove(seg)
-		for _, former := range seg.formerReplicas {
+	for _, g := range d.groups {
+		m.counts.Segments--
+		m.addReplacedCounts(g, -1)
+		m.updateMove(g)
+		updateFlag(&g.isDegraded, false, &m.counts.DegradedSegments)
+		updateFlag(&g.isWaiting, false, &m.counts.WaitingSegments)
+		for _, former := range g.formerReplicas {
 			m.queueDiskDeletion(former.store, d.Id)
 		}
-		for _, r := range seg.getMembers() {
-			m.queueDiskDeletion(r.store, d.Id)
+		for index := range g.getMembers() {
+			m.queueDiskDeletion(g.replicas[index].store, d.Id)
+			m.detachReplica(&g.replicas[index])
 		}
-		m.detachSegment(seg)
 	}
-	m.releaseGroups(d.GroupIds)
-	// A waiting call may still build the view of d.
-	d.Segments, d.GroupIds, d.Versions = nil, nil, nil
 }
 
 // BeginImport reserves space for dataBytes that replace the contents of d, unless it has done so already.
@@ -69,11 +137,11 @@ func (d *Disk) BeginImport(dataBytes uint64) error {
 	}
 	var stores []*Store
 	segmentBytes, liveBytes, addedBytes := map[*Store]int64{}, map[*Store]int64{}, map[*Store]int64{}
-	for seg := range d.iterateSegments() {
-		for _, r := range seg.getVoters() {
+	for _, g := range d.groups {
+		for _, r := range g.getVoters() {
 			stores = append(stores, r.store)
 			segmentBytes[r.store] += int64(d.SegmentBytes)
-			liveBytes[r.store] += seg.estimateLiveBytes()
+			liveBytes[r.store] += g.estimateLiveBytes()
 		}
 	}
 	for _, s := range stores {
@@ -98,46 +166,27 @@ func (d *Disk) EndImport() {
 	d.importBytes = nil
 }
 
-// GetUpdateID returns a digest of the versions of the segments. It is zero while none has changed.
-func (d *Disk) GetUpdateID() uint64 { return d.updateID }
-
-// hashVersion returns one segment's term of updateID.
-func (d *Disk) hashVersion(index, version uint32) uint64 {
-	if version <= 1 {
-		return 0
-	}
-	return summary.HashSegment(d.Id, index, version)
-}
+// GetChangeCount returns a number that grows with each new configuration of a segment, from zero.
+func (d *Disk) GetChangeCount() uint64 { return d.changeCount }
 
 // IsInstalled reports whether a quorum of every segment has reported its replica.
 func (d *Disk) IsInstalled() bool {
-	return d.findDegradedSegment(func(seg *segment) bool {
-		return seg.countVoters(func(r *replica) bool { return r.reportedVersion != 0 }) < vdisk.Quorum
-	}) == nil
-}
-
-// findDegradedSegment returns the first degraded segment that matches, or nil.
-func (d *Disk) findDegradedSegment(matches func(*segment) bool) *segment {
-	for index := range uint32(d.GetSegmentCount()) {
-		if g := d.getGroup(index); d.findTracked(index) == nil && g.degradedCount == 0 && !g.isQueued {
-			continue
-		}
-		if seg := d.getSegment(index); seg.isDegraded && matches(seg) {
-			return seg
-		}
-	}
-	return nil
+	return !slices.ContainsFunc(d.groups, func(g *group) bool {
+		return g.countVoters(func(r *replica) bool { return r.reportedVersion != 0 }) < vdisk.Quorum
+	})
 }
 
 // IsDegraded reports whether some segment is.
 func (d *Disk) IsDegraded() bool {
-	return d.findDegradedSegment(func(*segment) bool { return true }) != nil
+	return slices.ContainsFunc(d.groups, func(g *group) bool { return g.isDegraded })
 }
 
 // DescribeWait returns why requests of d wait, as far as the store nodes' reports show, or "".
 func (d *Disk) DescribeWait() string {
-	if seg := d.findDegradedSegment(func(seg *segment) bool { return seg.isWaiting }); seg != nil {
-		return fmt.Sprintf("segment %d of disk %q has no quorum: %s", seg.index, d.Name, seg.describeProblem())
+	for _, g := range d.groups {
+		if g.isWaiting {
+			return fmt.Sprintf("segment %d of disk %q has no quorum: %s", g.index, d.Name, g.describeProblem())
+		}
 	}
 	return ""
 }
@@ -146,18 +195,18 @@ func (d *Disk) DescribeWait() string {
 func (d *Disk) BuildView() *apiv1.Disk {
 	view := &apiv1.Disk{
 		Id: d.Id, Name: d.Name, SizeBytes: d.SizeBytes, CreateUnixNs: d.CreateUnixNs, IsIncomplete: d.IsIncomplete,
-		SegmentBytes: d.SegmentBytes, StripeBytes: d.StripeBytes, SegmentCount: uint32(d.GetSegmentCount()), Problem: d.DescribeWait(),
+		SegmentBytes: d.SegmentBytes, SegmentCount: uint32(len(d.groups)), Problem: d.DescribeWait(),
 	}
-	for seg := range d.iterateSegments() {
-		if seg.isWaiting {
+	for _, g := range d.groups {
+		if g.isWaiting {
 			view.WaitingSegmentCount++
 		}
-		if seg.isDegraded {
+		if g.isDegraded {
 			if view.DegradedSegmentCount++; view.DegradedSegmentCount == 1 {
-				view.Problem = cmp.Or(view.Problem, seg.describeProblem())
+				view.Problem = cmp.Or(view.Problem, g.describeProblem())
 			}
 		}
-		for _, r := range seg.getMembers() {
+		for _, r := range g.getMembers() {
 			view.Stores = append(view.Stores, r.store.Name)
 		}
 	}

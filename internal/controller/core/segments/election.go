@@ -15,7 +15,7 @@ import (
 // electionTimeout ends an election whose voters do not answer. The next one chooses afresh.
 const electionTimeout = 10 * time.Second
 
-// election is one ballot of single-decree Paxos, in which a segment's voters choose its next version.
+// election is one ballot of single-decree Paxos, in which a group's voters choose its next version.
 // It has no record: a controller that was restored from a backup could not rely on one.
 type election struct {
 	// ballot is a round number followed by 32 random bits, so that no two terms share one.
@@ -30,36 +30,36 @@ type election struct {
 	replySlots uint8
 }
 
-func (m *Manager) startElection(seg *segment, proposal *record.Segment, lowerBallot uint64) {
+func (m *Manager) startElection(g *group, proposal *record.Segment, lowerBallot uint64) {
 	started := &election{ballot: (lowerBallot>>32+1)<<32 | uint64(m.config.Random.Uint32()), proposal: proposal}
-	seg.election = started
-	m.sendToVoters(seg, nil)
+	g.election = started
+	m.sendToVoters(g, nil)
 	m.scheduleAfter(electionTimeout, func() {
-		if seg.election == started {
-			m.endElection(seg)
+		if g.election == started {
+			m.endElection(g)
 		}
 	})
 }
 
 // endElection gives up the ballot. A later one adopts what it may have chosen.
-func (m *Manager) endElection(seg *segment) {
-	seg.election = nil
-	m.queueSegment(seg)
+func (m *Manager) endElection(g *group) {
+	g.election = nil
+	m.queueGroup(g)
 }
 
-func (m *Manager) sendToVoters(seg *segment, successor []byte) {
-	proposal := &nodepb.SuccessorProposal{Configuration: m.signConfiguration(seg), Ballot: seg.election.ballot, Successor: successor}
-	for slot := range seg.getVoters() {
-		if r := &seg.replicas[slot]; r.isCurrent() {
+func (m *Manager) sendToVoters(g *group, successor []byte) {
+	proposal := &nodepb.SuccessorProposal{Configuration: m.signConfiguration(g), Ballot: g.election.ballot, Successor: successor}
+	for slot := range g.getVoters() {
+		if r := &g.replicas[slot]; r.isCurrent() {
 			box := m.getOutbox(r.store)
 			box.proposals = append(box.proposals, proposal)
 		}
 	}
 }
 
-// applyAcceptorState takes the report of voter r, which is for the segment's current version.
-func (m *Manager) applyAcceptorState(seg *segment, r *replica, report *nodepb.SegmentReport) {
-	e := seg.election
+// applyAcceptorState takes the report of voter r, which is for the group's current version.
+func (m *Manager) applyAcceptorState(g *group, r *replica, report *nodepb.SegmentReport) {
+	e := g.election
 	switch {
 	case e.isProposed && report.AcceptedBallot == e.ballot:
 	case report.PromisedBallot > e.ballot:
@@ -69,8 +69,8 @@ func (m *Manager) applyAcceptorState(seg *segment, r *replica, report *nodepb.Se
 		return
 	case report.AcceptedBallot > e.adoptedBallot && !testhook.IsMutated(testhook.DropAcceptedSuccessor):
 		accepted := &record.Segment{}
-		if proto.Unmarshal(report.AcceptedSuccessor, accepted) != nil || !seg.isValidSuccessor(accepted) {
-			m.config.Logger.Warn("ignoring a promise with an invalid successor", "store", r.store.Name, "disk", seg.disk.Name, "segment", seg.index)
+		if proto.Unmarshal(report.AcceptedSuccessor, accepted) != nil || !g.isValidSuccessor(accepted) {
+			m.config.Logger.Warn("ignoring a promise with an invalid successor", "store", r.store.Name, "disk", g.disk.Name, "segment", g.index)
 			return
 		}
 		testhook.MarkBranch("controller.adopted_successor")
@@ -80,20 +80,20 @@ func (m *Manager) applyAcceptorState(seg *segment, r *replica, report *nodepb.Se
 	m.saveChangedPosition(r.store)
 }
 
-func (m *Manager) advanceElection(seg *segment) {
-	e := seg.election
+func (m *Manager) advanceElection(g *group) {
+	e := g.election
 	hasQuorum := bits.OnesCount8(e.replySlots) >= vdisk.Quorum
 	switch {
 	case hasQuorum && e.isProposed:
-		m.setConfiguration(seg, e.proposal)
+		m.setConfiguration(g, e.proposal)
 	case hasQuorum:
 		successor, err := proto.MarshalOptions{Deterministic: true}.Marshal(e.proposal)
 		if err != nil {
 			panic(err) // Every string was validated by a protobuf decoder.
 		}
 		e.isProposed, e.replySlots = true, 0
-		m.sendToVoters(seg, successor)
+		m.sendToVoters(g, successor)
 	case e.rejectingBallot != 0:
-		m.startElection(seg, e.proposal, e.rejectingBallot)
+		m.startElection(g, e.proposal, e.rejectingBallot)
 	}
 }

@@ -1,255 +1,354 @@
 package segments
 
 import (
-	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 
 	"drainless/internal/controller/record"
-	"drainless/internal/rpc/summary"
+	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
 
-// group is a replica group: three members that many segments share.
-//
-// Each segment is either tracked, with a segment object, or an entry of its group. A member
-// for which isVerified is true votes in the recorded version of every entry, and has accepted no successor.
+// learnerIndex is the learner's index in group.replicas. A voter's index is its slot.
+const learnerIndex = vdisk.LearnerIndex
+
+// group is a replica group: one chain of configurations, and what its members have reported.
+// Each serves one segment. Only tokens.go and the commands depend on which.
 type group struct {
-	*record.Group
-	key    uint64
-	stores [vdisk.ReplicaCount]*Store
-	// referenceCount is the number of segments, tracked or not, whose record names the group.
-	referenceCount int
+	*record.Segment
+	disk  *Disk
+	index uint32
 
-	entryList
-	degradedCount, waitingCount int
-	// unverifiedSlots is a bit mask of the members whose summary differed, until they have listed the group.
-	unverifiedSlots uint8
-	// hasExactSizes is false while the entries have only their mean size.
-	hasExactSizes       bool
-	isQueued, isBlocked bool
-	// lastTargets has, by slot, the target of the latest move. The other segments follow it, and so share a group again.
-	lastTargets [vdisk.ReplicaCount]groupTarget
+	isQueued, isBlocked, isDegraded, isWaiting bool
+
+	replicas [learnerIndex + 1]replica
+	// formerReplicas are on stores that are not members.
+	formerReplicas []formerReplica
+	// liveBytes is the data of a complete replica.
+	liveBytes int64
+	// election and move are nil unless one is in progress.
+	election *election
+	move     *move
 }
 
-type groupTarget struct {
-	store      *Store
-	movedBytes int64
+// replica is one member of a group. Its store is nil for an absent learner.
+type replica struct {
+	group *group
+	store *Store
+	// listIndex is its index in store.replicas.
+	listIndex int32
+	index     uint8
+	replicaState
 }
 
-type entryList struct {
-	entries []groupEntry
-	// digest is the GroupSummary.Digest of entries.
-	digest uint64
+// replicaState is what the current session of a member's store has shown.
+type replicaState struct {
+	hasVote, isCopied, isBehind, hasPromise, hasAcceptance bool
+	reportedVersion, sentVersion, awaitedGrantNumber       uint32
 }
 
-// groupEntry has no pointer, so that the garbage collector does not scan millions of them.
-type groupEntry struct {
-	diskID             uint64
-	liveBytes          float32
-	index, behindSlots uint8
+type formerReplica struct {
+	store *Store
+	// session is the one of store that reported reportedVersion.
+	session         uint64
+	reportedVersion uint32
+	// isQueried is set once the store has been asked for its newer configuration.
+	isQueried bool
 }
 
-func (e *groupEntry) setBehind(slot int, isBehind bool) {
-	if e.behindSlots &^= 1 << slot; isBehind {
-		e.behindSlots |= 1 << slot
+func getMember(config *record.Segment, index int) *record.Member {
+	if index == learnerIndex {
+		return config.Learner
 	}
+	return config.Members[index]
 }
 
-func computeGroupKey(members []*record.Member) uint64 {
-	var converted [vdisk.ReplicaCount]vdisk.Member
-	for slot, member := range members {
-		converted[slot] = convertToConfigMember(member)
+func (r *replica) getMember() *record.Member { return getMember(r.group.Segment, int(r.index)) }
+
+// getMembers returns the voters, followed by the learner if there is one.
+func (g *group) getMembers() []replica {
+	if g.Learner == nil {
+		return g.getVoters()
 	}
-	return vdisk.ComputeGroupKey(&converted)
+	return g.replicas[:]
 }
 
-func (m *Manager) indexGroup(value *record.Group) {
-	g := &group{Group: value, key: computeGroupKey(value.Members)}
-	for slot, member := range value.Members {
-		g.stores[slot] = m.GetOrAddStore(member.Store)
-		g.stores[slot].groups = append(g.stores[slot].groups, g)
-	}
-	m.groups = append(m.groups, make([]*group, max(int(g.Id)+1-len(m.groups), 0))...)
-	m.groups[g.Id], m.groupsByKey[g.key] = g, g
+func (g *group) getVoters() []replica { return g.replicas[:vdisk.ReplicaCount] }
+
+// getPeers returns the voters of the other two slots.
+func (g *group) getPeers(slot int) (first, second *replica) {
+	return &g.replicas[(slot+1)%vdisk.ReplicaCount], &g.replicas[(slot+2)%vdisk.ReplicaCount]
 }
 
-// getOrAddGroup returns nil if another group has the key of members.
-func (m *Manager) getOrAddGroup(members []*record.Member) *group {
-	if g := m.groupsByKey[computeGroupKey(members)]; g != nil {
-		if !slices.EqualFunc(g.Members, members, func(a, b *record.Member) bool {
-			return a.Store == b.Store && a.Address == b.Address && a.Incarnation == b.Incarnation
-		}) {
-			return nil
+func (g *group) hasMember(s *Store) bool {
+	return slices.ContainsFunc(g.getMembers(), func(r replica) bool { return r.store == s })
+}
+
+// isCurrent reports whether the member is connected with the incarnation that the configuration names.
+func (r *replica) isCurrent() bool {
+	return r.store.IsConnected() && r.store.Position.GetIncarnation() == r.getMember().Incarnation
+}
+
+// hasData reports whether the member votes, in this version or in an earlier one.
+func (r *replica) hasData() bool { return r.isCurrent() && r.hasVote }
+
+// isVoting reports whether the member votes in exactly this version.
+func (r *replica) isVoting() bool { return r.hasData() && r.reportedVersion == r.group.Version }
+
+// isHealthy reports whether the member answers in time and, if it is a voter, has all the data.
+func (r *replica) isHealthy() bool {
+	return (r.isVoting() || r.index == learnerIndex && r.isCurrent()) && !r.isBehind && r.store.isHealthy()
+}
+
+// canWrite reports whether the member acknowledges writes. A founding member that has
+// not reported the segment yet installs it on a host's first request.
+func (r *replica) canWrite() bool {
+	return r.isCurrent() && r.store.canWrite() && (r.hasVote || r.isCopied || r.index == learnerIndex || r.reportedVersion == 0 && r.getMember().JoinedVersion == 1)
+}
+
+func (g *group) countVoters(matches func(*replica) bool) (voterCount int) {
+	for slot := range vdisk.ReplicaCount {
+		if matches(&g.replicas[slot]) {
+			voterCount++
 		}
-		return g
 	}
-	// An id is reused only in a later term, so that no write both deletes and saves a key.
-	value := &record.Group{Id: uint32(len(m.groups))}
-	if len(m.freeGroupIDs) > 0 {
-		value.Id, m.freeGroupIDs = m.freeGroupIDs[0], m.freeGroupIDs[1:]
-	}
-	for _, member := range members {
-		value.Members = append(value.Members, member.CopyWithJoinedVersion(1))
-	}
-	m.config.Save(value)
-	m.indexGroup(value)
-	m.groups[value.Id].hasExactSizes = true
-	return m.groups[value.Id]
+	return voterCount
 }
 
-func (m *Manager) releaseGroups(groupIDs []uint32) {
-	for _, id := range groupIDs {
-		g := m.groups[id]
-		if g == nil {
+// countSlots is countVoters, except that the slot which a learner shares needs both of its members.
+func (g *group) countSlots(matches func(*replica) bool) int {
+	return g.countVoters(func(r *replica) bool {
+		return matches(r) && (g.Learner == nil || uint32(r.index) != g.LearnerSlot || matches(&g.replicas[learnerIndex]))
+	})
+}
+
+// isComplete reports whether three voters have all the data, so that no other replica is needed.
+func (g *group) isComplete() bool {
+	return g.countVoters(func(r *replica) bool { return r.isVoting() && !r.isBehind }) == vdisk.ReplicaCount
+}
+
+// findDomainPeer returns another voter's store that has the failure domain of the voter in slot, or nil.
+func (g *group) findDomainPeer(slot int) *Store {
+	first, second := g.getPeers(slot)
+	for _, peer := range [...]*replica{first, second} {
+		if peer.store.sharesDomain(g.replicas[slot].store) {
+			return peer.store
+		}
+	}
+	return nil
+}
+
+func (r *replica) describeProblem() string {
+	switch {
+	case r.isHealthy():
+		return ""
+	case !r.store.isHealthy():
+		return r.store.Name + " " + r.store.describeProblem()
+	case !r.isCurrent():
+		return r.store.Name + " has lost its replica or was rolled back"
+	case r.index == learnerIndex:
+		return r.store.Name + " cannot reach the replicas that it must copy"
+	case r.isBehind:
+		return r.store.Name + " lacks writes that its peers have"
+	}
+	return r.store.Name + " does not vote yet"
+}
+
+// describeProblem returns why the group is degraded.
+func (g *group) describeProblem() string {
+	var problems []string
+	for index := range g.getMembers() {
+		if problem := g.replicas[index].describeProblem(); problem != "" && !slices.Contains(problems, problem) {
+			problems = append(problems, problem)
+		}
+	}
+	for slot, r := range g.getVoters() {
+		if peer := g.findDomainPeer(slot); peer != nil {
+			problems = append(problems, fmt.Sprintf("%s and %s are both in failure domain %q", r.store.Name, peer.Name, peer.FailureDomain))
+			break
+		}
+	}
+	return strings.Join(problems, "; ")
+}
+
+func (m *Manager) attachReplica(g *group, index int, state replicaState) {
+	s := m.GetOrAddStore(getMember(g.Segment, index).Store)
+	g.replicas[index] = replica{group: g, store: s, listIndex: int32(len(s.replicas)), index: uint8(index), replicaState: state}
+	s.replicas = append(s.replicas, &g.replicas[index])
+	m.updateStoreOrder(s, int64(g.disk.SegmentBytes))
+	g.removeFormerReplica(s)
+}
+
+func (m *Manager) detachReplica(r *replica) {
+	s := r.store
+	last := s.replicas[len(s.replicas)-1]
+	s.replicas[r.listIndex], last.listIndex = last, r.listIndex
+	s.replicas = s.replicas[:len(s.replicas)-1]
+	m.updateStoreOrder(s, -int64(r.group.disk.SegmentBytes))
+	*r = replica{}
+}
+
+func (g *group) removeFormerReplica(s *Store) {
+	g.formerReplicas = slices.DeleteFunc(g.formerReplicas, func(former formerReplica) bool { return former.store == s })
+}
+
+func isSameMember(a, b *record.Member) bool {
+	return a.GetStore() == b.GetStore() && a.GetIncarnation() == b.GetIncarnation() && a.GetJoinedVersion() == b.GetJoinedVersion()
+}
+
+// setConfiguration replaces the group's record with next, which has a higher version.
+func (m *Manager) setConfiguration(g *group, next *record.Segment) {
+	previous, previousReplicas := g.Segment, slices.Clone(g.getMembers())
+	m.addReplacedCounts(g, -1)
+	next.ReplacedStores = previous.ReplacedStores
+	g.Segment, g.disk.Segments[g.index], g.election = next, next, nil
+	g.disk.changeCount += uint64(next.Version - previous.Version)
+	for index := range g.replicas {
+		member := getMember(next, index)
+		if isSameMember(member, getMember(previous, index)) {
 			continue
 		}
-		if g.referenceCount--; g.referenceCount > 0 {
+		if g.replicas[index].store != nil {
+			m.detachReplica(&g.replicas[index])
+		}
+		if member != nil && isSameMember(member, previous.Learner) {
+			m.attachReplica(g, index, previousReplicas[learnerIndex].replicaState)
+		} else if member != nil {
+			m.attachReplica(g, index, replicaState{})
+		}
+	}
+	for index, r := range previousReplicas {
+		if g.hasMember(r.store) {
 			continue
 		}
-		m.groups[id] = nil
-		delete(m.groupsByKey, g.key)
-		for _, s := range g.stores {
-			s.groups = slices.DeleteFunc(s.groups, func(other *group) bool { return other == g })
-		}
-		m.config.Delete(g.Group)
-	}
-}
-
-// findSlot returns the slot that names the current incarnation of the connected store s, or -1.
-func (g *group) findSlot(s *Store) int {
-	if slot := slices.Index(g.stores[:], s); slot >= 0 && s.isConnectedAs(g.Members[slot]) {
-		return slot
-	}
-	return -1
-}
-
-func (g *group) isVerified(slot int) bool {
-	return g.stores[slot].isConnectedAs(g.Members[slot]) && g.unverifiedSlots>>slot&1 == 0
-}
-
-// findEntry returns the index in entries of an untracked segment.
-func (g *group) findEntry(diskID uint64, index uint32) int {
-	return slices.IndexFunc(g.entries, func(entry groupEntry) bool { return entry.diskID == diskID && uint32(entry.index) == index })
-}
-
-func (l *entryList) addEntry(entry groupEntry, version uint32) {
-	l.entries = append(l.entries, entry)
-	l.digest += summary.HashSegment(entry.diskID, uint32(entry.index), version)
-}
-
-// fillSegment gives seg, which has its configuration, the state of entry.
-func (g *group) fillSegment(seg *segment, entry groupEntry) {
-	seg.liveBytes = int64(entry.liveBytes)
-	for slot, s := range g.stores {
-		seg.replicas[slot] = replica{segment: seg, store: s, index: uint8(slot)}
-		if g.isVerified(slot) {
-			seg.replicas[slot].replicaState = replicaState{hasVote: true, isBehind: entry.behindSlots>>slot&1 != 0, reportedVersion: seg.Version}
+		g.removeFormerReplica(r.store)
+		g.formerReplicas = append(g.formerReplicas, formerReplica{store: r.store, session: r.store.session, reportedVersion: r.reportedVersion})
+		if index != learnerIndex && !slices.Contains(g.ReplacedStores, r.store.Name) {
+			g.ReplacedStores = append(g.ReplacedStores, r.store.Name)
 		}
 	}
-	seg.isDegraded, seg.isWaiting = seg.computeHealth()
-}
-
-// trackSegment returns the segment object that reports and moves can change.
-func (m *Manager) trackSegment(d *Disk, index uint32) *segment {
-	seg := d.getSegment(index)
-	if seg.isTracked {
-		return seg
-	}
-	g := d.getGroup(index)
-	g.entries[g.findEntry(d.Id, index)] = g.entries[len(g.entries)-1]
-	g.entries = g.entries[:len(g.entries)-1]
-	g.digest -= summary.HashSegment(d.Id, index, seg.Version)
-	m.attachSegment(seg)
-	m.queueGroup(g)
-	m.queueSegment(seg)
-	return seg
-}
-
-func (m *Manager) trackEntry(entry groupEntry) *segment {
-	return m.trackSegment(m.disks[entry.diskID], uint32(entry.index))
-}
-
-// canUntrack reports whether fillSegment would restore everything that is known of the segment.
-func (seg *segment) canUntrack() bool {
-	if !seg.isTracked || seg.election != nil || seg.move != nil || len(seg.formerReplicas) > 0 {
-		return false
-	}
-	g := seg.disk.getGroup(seg.index)
-	return g != nil && seg.countVoters(func(r *replica) bool {
-		if !r.isCurrent() {
-			return r.reportedVersion == 0
-		}
-		return g.isVerified(int(r.index)) && r.isVoting() && !r.hasAcceptance && r.awaitedGrantNumber == 0
-	}) == vdisk.ReplicaCount
-}
-
-func (m *Manager) untrackSegment(seg *segment) {
-	g := seg.disk.getGroup(seg.index)
-	entry := groupEntry{diskID: seg.disk.Id, index: uint8(seg.index), liveBytes: float32(seg.liveBytes)}
-	for slot, r := range seg.getVoters() {
-		entry.setBehind(slot, r.isBehind)
-	}
-	g.addEntry(entry, seg.Version)
-	m.detachSegment(seg)
+	m.addReplacedCounts(g, 1)
+	m.config.Save(g.disk.Disk)
+	m.config.NotifyDisk(g.disk.Id, true)
 	m.queueGroup(g)
 }
 
-func (m *Manager) queueGroup(g *group) {
-	if !g.isQueued {
-		g.isQueued = true
-		m.queuedGroups = append(m.queuedGroups, g)
+func (m *Manager) addReplacedCounts(g *group, delta int) {
+	for _, name := range g.ReplacedStores {
+		m.GetOrAddStore(name).replacedCount += delta
 	}
 }
 
-// reconcileGroup counts the degraded and waiting entries, and schedules the moves that all of them need.
+func (m *Manager) applyReport(s *Store, g *group, report *nodepb.SegmentReport) {
+	if len(report.Configuration) > 0 && report.ConfigurationVersion > g.Version {
+		m.adoptConfiguration(g, report.Configuration)
+	}
+	m.queueGroup(g)
+	if !g.hasMember(s) {
+		g.removeFormerReplica(s)
+		g.formerReplicas = append(g.formerReplicas, formerReplica{
+			store: s, session: s.session, reportedVersion: report.ConfigurationVersion, isQueried: len(report.Configuration) > 0,
+		})
+		return
+	}
+	for index := range g.getMembers() {
+		r := &g.replicas[index]
+		if r.store != s {
+			continue
+		}
+		r.reportedVersion, r.awaitedGrantNumber = report.ConfigurationVersion, report.AwaitedGrantNumber
+		// A report from before the store rejoined describes its previous replica.
+		r.hasVote = report.IsVoting && report.ConfigurationVersion >= r.getMember().JoinedVersion
+		r.isCopied, r.isBehind, r.hasPromise = report.IsCopied, report.IsBehind, report.PromisedBallot != 0
+		r.hasAcceptance = report.AcceptedBallot != 0
+		if r.hasData() && (!r.isBehind || g.liveBytes == 0) {
+			g.liveBytes = int64(min(report.LiveBytes, 2*g.disk.SegmentBytes))
+		}
+		if g.election != nil && index != learnerIndex && r.isCurrent() && r.reportedVersion == g.Version {
+			m.applyAcceptorState(g, r, report)
+		}
+	}
+}
+
+// adoptConfiguration replaces a record that a restore has made stale with a configuration that a store returned.
+func (m *Manager) adoptConfiguration(g *group, token []byte) {
+	config, err := m.verifyToken(token, g.disk.Id, g.index)
+	if err != nil || config.Version <= g.Version {
+		return
+	}
+	testhook.MarkBranch("controller.adopted_configuration")
+	m.setConfiguration(g, convertToRecord(config))
+	m.config.EndWrite()
+}
+
+// isRecordStale reports whether a connected store has a version that the record lacks.
+func (g *group) isRecordStale() bool {
+	return slices.ContainsFunc(g.getMembers(), func(r replica) bool { return r.reportedVersion > g.Version }) ||
+		slices.ContainsFunc(g.formerReplicas, func(r formerReplica) bool { return r.reportedVersion > g.Version && r.store.IsConnected() })
+}
+
 func (m *Manager) reconcileGroup(g *group) {
-	example := &m.exampleSegment
-	example.Members = g.Members
-	g.fillSegment(example, groupEntry{})
-	degradedCount, waitingCount := 0, 0
-	for _, entry := range g.entries {
-		if example.isDegraded || entry.behindSlots != 0 {
-			degradedCount++
+	if g.disk.isDeleted {
+		return
+	}
+	if !g.isRecordStale() {
+		m.advanceMembership(g)
+	}
+	m.updateMove(g)
+	for index := range g.getMembers() {
+		r := &g.replicas[index]
+		// A store that has a higher version answers with that configuration.
+		isOutdated := r.isCurrent() && r.reportedVersion != g.Version || r.reportedVersion > g.Version
+		if isOutdated && r.sentVersion != g.Version {
+			r.sentVersion = g.Version
+			m.queueInstallation(r.store, g, false)
+		}
+		if r.awaitedGrantNumber != 0 {
+			m.releaseOwner(r)
 		}
 	}
-	if example.isWaiting {
-		waitingCount = len(g.entries)
+	isDegraded := g.countSlots((*replica).isHealthy) < vdisk.ReplicaCount || g.findDomainPeer(0) != nil || g.findDomainPeer(1) != nil
+	updateFlag(&g.isDegraded, isDegraded, &m.counts.DegradedSegments)
+	updateFlag(&g.isWaiting, g.countSlots((*replica).canWrite) < vdisk.Quorum, &m.counts.WaitingSegments)
+	if len(g.formerReplicas)+len(g.ReplacedStores) > 0 {
+		m.reconcileFormerReplicas(g)
 	}
-	m.counts.DegradedSegments += degradedCount - g.degradedCount
-	m.counts.WaitingSegments += waitingCount - g.waitingCount
-	g.degradedCount, g.waitingCount = degradedCount, waitingCount
-
-	needsChange := func(r *replica) bool { return r.isLost() || r.mustLeave() || r.hasNewAddress() }
-	if !g.isBlocked && len(g.entries) > 0 && example.countVoters((*replica).isVoting) >= vdisk.Quorum && example.countVoters(needsChange) > 0 {
-		g.isBlocked = true
-		m.blockedGroups.push(g)
-	}
+	m.config.NotifyDisk(g.disk.Id, false)
 }
 
-// startGroupMoves tracks entries, the largest first, for as long as they can start an election.
-// It returns how many it has tried.
-func (m *Manager) startGroupMoves(g *group) (attemptCount int) {
-	const maxAttemptCount = 16
-	g.isBlocked = false
-	m.queueGroup(g)
-	if !m.requireExactSizes(g) {
-		return 0
-	}
-	for isLargestBlocked := false; len(g.entries) > 0 && attemptCount < maxAttemptCount; {
-		entry := slices.MaxFunc(g.entries, compareEntrySizes)
-		if isLargestBlocked {
-			entry = slices.MinFunc(g.entries, compareEntrySizes)
-		}
-		seg := m.trackEntry(entry)
-		m.reconcileSegment(seg)
-		if attemptCount++; seg.canUntrack() {
-			if isLargestBlocked {
-				break
-			}
-			isLargestBlocked = true
+// reconcileFormerReplicas sends the configuration to the stores that it does not name.
+// One with a higher version answers with its own, and any other drops its replica.
+func (m *Manager) reconcileFormerReplicas(g *group) {
+	for index := range g.formerReplicas {
+		if former := &g.formerReplicas[index]; former.reportedVersion > g.Version && !former.isQueried {
+			former.isQueried = true
+			m.queueInstallation(former.store, g, false)
 		}
 	}
-	return attemptCount
+	if !g.isComplete() {
+		return
+	}
+	if len(g.ReplacedStores) > 0 {
+		m.addReplacedCounts(g, -1)
+		g.ReplacedStores = nil
+		m.config.Save(g.disk.Disk)
+	}
+	g.formerReplicas = slices.DeleteFunc(g.formerReplicas, func(former formerReplica) bool {
+		if former.reportedVersion <= g.Version {
+			m.queueInstallation(former.store, g, true)
+		}
+		return former.reportedVersion <= g.Version
+	})
 }
 
-func compareEntrySizes(a, b groupEntry) int { return cmp.Compare(a.liveBytes, b.liveBytes) }
+// releaseOwner tells a restarted replica, once that is true, that no owner will come to check it for a rollback.
+func (m *Manager) releaseOwner(r *replica) {
+	if !m.config.HasGrantEnded(r.group.disk.Id, r.awaitedGrantNumber) {
+		m.retryGroupLater(r.group)
+		return
+	}
+	m.queueOwnerRelease(r)
+	r.awaitedGrantNumber = 0
+}

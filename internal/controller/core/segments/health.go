@@ -122,12 +122,12 @@ func (m *Manager) setHeartbeat(s *Store, heartbeat *nodepb.StoreHeartbeat) {
 
 func (m *Manager) noteHealthChange(s *Store) {
 	if problem := s.describeProblem(); problem != "" {
-		m.config.Logger.Warn("a store node is unhealthy", "store", s.Name, "problem", problem, "segments", s.countReplicas())
+		m.config.Logger.Warn("a store node is unhealthy", "store", s.Name, "problem", problem, "segments", len(s.replicas))
 	} else {
 		m.config.Logger.Info("a store node is healthy again", "store", s.Name)
 	}
-	s.updateOrder()
-	m.queueSegmentsOf(s)
+	m.updateStoreOrder(s, 0)
+	m.queueGroupsOf(s)
 }
 
 // getPeerMedian returns the median over the stores, without the one that has the highest value.
@@ -147,8 +147,6 @@ func (m *Manager) checkHealth() {
 	m.healthCheckTime = m.config.GetTime()
 	m.scheduleAfter(healthCheckInterval, m.checkHealth)
 	m.logWaitingSegments()
-	m.UpdateCells()
-	m.disksWithState.scheduleBatch()
 	stores := slices.DeleteFunc(m.stores.Values(), func(s *Store) bool { return !s.IsInService() })
 	if len(stores) == 0 {
 		return
@@ -159,7 +157,7 @@ func (m *Manager) checkHealth() {
 	medianLinkCount := getPeerMedian(stores, func(s *Store) int { return s.slowLinkCount })
 	failingBudget := max(len(stores)/storesPerFailingStore, 1)
 	for _, s := range stores {
-		if s.isFailing && s.hasReplicas() {
+		if s.isFailing && len(s.replicas) > 0 {
 			failingBudget--
 		}
 	}
@@ -170,7 +168,6 @@ func (m *Manager) checkHealth() {
 			failingBudget--
 		}
 		m.queueEviction(s)
-		m.checkBalance(s)
 	}
 }
 
@@ -204,16 +201,6 @@ func (m *Manager) compareWithPeers(s *Store, medianStalledTime time.Duration, me
 	}
 }
 
-// NoteDeferredHellos reports that a gateway has connected nodes of which the leader does not know yet.
-func (m *Manager) NoteDeferredHellos() { m.helloDeferralTime = m.config.GetTime() }
-
-// MayHaveDeferredHellos reports whether the absence of a node may be only the leader's backlog.
-func (m *Manager) MayHaveDeferredHellos() bool {
-	// A gateway defers a Hello at each heartbeat of its node, once a second.
-	const retention = 5 * time.Second
-	return m.getTimeSince(m.helloDeferralTime) < retention
-}
-
 // updateReplacement decides whether the replicas of s are replaced, and reports whether s has begun to fail.
 func (m *Manager) updateReplacement(s *Store, elapsed time.Duration, mayFail bool) bool {
 	if s.isResponsive() || m.isOutagePlanned(s) {
@@ -222,8 +209,6 @@ func (m *Manager) updateReplacement(s *Store, elapsed time.Duration, mayFail boo
 	}
 	s.unhealthyTime = min(s.unhealthyTime+elapsed, m.config.DeadAfter)
 	switch {
-	case !s.IsConnected() && m.MayHaveDeferredHellos():
-		return false
 	case !s.isPresent() && m.getTimeSince(s.absenceTime) >= m.config.DeadAfter:
 		s.isDead, s.isFailing, s.unhealthyTime = true, false, 0
 	case !s.isPresent() && m.getTimeSince(s.absenceTime) >= m.config.DeadAfter-2*healthCheckInterval:
@@ -234,10 +219,10 @@ func (m *Manager) updateReplacement(s *Store, elapsed time.Duration, mayFail boo
 		return false
 	}
 	if !s.IsRemoved {
-		m.config.Logger.Warn("replacing the replicas of a store node", "store", s.Name, "problem", s.describeProblem(), "segments", s.countReplicas())
+		m.config.Logger.Warn("replacing the replicas of a store node", "store", s.Name, "problem", s.describeProblem(), "segments", len(s.replicas))
 	}
-	s.updateOrder()
-	m.queueSegmentsOf(s)
+	m.updateStoreOrder(s, 0)
+	m.queueGroupsOf(s)
 	return s.isFailing
 }
 
@@ -247,26 +232,15 @@ func (m *Manager) logWaitingSegments() {
 		return
 	}
 	m.waitLogTime = m.config.GetTime()
-	if m.loggedDisk == nil || m.loggedDisk.DescribeWait() == "" {
-		m.loggedDisk = m.findWaitingDisk()
-	}
-	if d := m.loggedDisk; d != nil {
-		m.config.Logger.Warn("requests wait because segments have no quorum", "segments", m.counts.WaitingSegments, "example_disk", d.Name, "problem", d.DescribeWait())
-	}
-}
-
-func (m *Manager) findWaitingDisk() *Disk {
-	for _, g := range m.groups {
-		if g != nil && g.waitingCount > 0 && len(g.entries) > 0 {
-			return m.disks[g.entries[0].diskID]
-		}
-	}
-	for _, s := range m.stores.Values() {
+	m.stores.Scan(func(_ string, s *Store) bool {
 		for _, r := range s.replicas {
-			if r.segment.isWaiting {
-				return r.segment.disk
+			if m.loggedGroup != nil && m.loggedGroup.isWaiting {
+				return false
 			}
+			m.loggedGroup = r.group
 		}
-	}
-	return nil
+		return true
+	})
+	m.config.Logger.Warn("requests wait because segments have no quorum", "segments", m.counts.WaitingSegments,
+		"example_disk", m.loggedGroup.disk.Name, "problem", m.loggedGroup.describeProblem())
 }

@@ -95,7 +95,7 @@ func (m *Manager) findRefusalCause(name string, hello *nodepb.StoreHello, result
 	if owner := m.incarnations[hello.Position.GetIncarnation()]; owner != nil && owner.Name != name {
 		return fmt.Sprintf("the data directory of store node %s belongs to %s, or is a copy of that node's; use the credentials of %[2]s, or an empty directory", name, owner.Name)
 	}
-	s := m.storesByName[name]
+	s, _ := m.stores.Get(name)
 	if s == nil || s.isDead || s.IsRemoved || s.IsConfirmedDown {
 		return ""
 	}
@@ -114,7 +114,7 @@ func (m *Manager) findRefusalCause(name string, hello *nodepb.StoreHello, result
 func (m *Manager) setIncarnation(s *Store, position, recoveredPosition *nodepb.StorePosition) {
 	if s.Position != nil && s.Position.Incarnation != position.Incarnation {
 		m.config.Logger.Warn("a store node has another incarnation", "store", s.Name,
-			"has_returned", s.findIncarnation(position.Incarnation) != nil, "segments", s.countReplicas())
+			"has_returned", s.findIncarnation(position.Incarnation) != nil, "segments", len(s.replicas))
 		s.FormerIncarnations = slices.DeleteFunc(append(s.FormerIncarnations, s.findIncarnation(s.Position.Incarnation)),
 			func(former *record.FormerIncarnation) bool {
 				return former.Position.GetIncarnation() == position.Incarnation
@@ -131,7 +131,7 @@ func (m *Manager) pruneFormerIncarnations(s *Store) {
 		return
 	}
 	isNamed := map[uint64]bool{}
-	for r := range m.iterateDistinctReplicas(s) {
+	for _, r := range s.replicas {
 		isNamed[r.getMember().Incarnation] = true
 	}
 	for index, former := range s.FormerIncarnations {

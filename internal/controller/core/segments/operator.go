@@ -12,7 +12,7 @@ import (
 
 // SetRemoved starts to move every replica off s, or returns s to service.
 func (m *Manager) SetRemoved(s *Store, isRemoved bool) error {
-	if isRemoved && !s.IsRemoved && s.hasReplicas() {
+	if isRemoved && !s.IsRemoved && len(s.replicas) > 0 {
 		if cause := m.findRemovalObstacle(s); cause != "" {
 			return fmt.Errorf("store node %q cannot be emptied: %s", s.Name, cause)
 		}
@@ -24,27 +24,39 @@ func (m *Manager) SetRemoved(s *Store, isRemoved bool) error {
 
 func (m *Manager) applyStoreChange(s *Store) {
 	m.config.Save(s.Store)
-	s.updateOrder()
-	m.queueSegmentsOf(s)
+	m.updateStoreOrder(s, 0)
+	m.queueGroupsOf(s)
 }
 
 // findRemovalObstacle returns why some replica of s cannot move, or "".
 func (m *Manager) findRemovalObstacle(s *Store) string {
-	if domainCount := countDomains(m.stores.Values(), s); domainCount < vdisk.ReplicaCount {
+	if domainCount := m.countDomainsWithout(s); domainCount < vdisk.ReplicaCount {
 		return fmt.Sprintf("without it, store nodes remain in %d failure domains, and a segment needs %d", domainCount, vdisk.ReplicaCount)
 	}
 	isTarget := func(other *Store) bool { return other != s && (other.wasOverfull || !other.exceedsShare(0, moveShare)) }
-	for r := range m.iterateDistinctReplicas(s) {
-		first, second := r.segment.getPeers(int(r.index))
-		if r.segment.Learner == nil && m.findStore(s.CellId, []*Store{first.store, second.store}, isTarget) == nil {
+	for _, r := range s.replicas {
+		first, second := r.group.getPeers(int(r.index))
+		if r.group.Learner == nil && len(m.extendMembers([]*Store{first.store, second.store}, isTarget)) < vdisk.ReplicaCount {
 			return fmt.Sprintf("segment %d of disk %q needs a connected store node with free space outside the failure domains of %s and %s",
-				r.segment.index, r.segment.disk.Name, first.store.Name, second.store.Name)
+				r.group.index, r.group.disk.Name, first.store.Name, second.store.Name)
 		}
 	}
 	if s.isPresent() && !m.config.HasJointConfigurations() {
 		return "its replicas cannot be copied before they are replaced until every node is upgraded, as `cluster status` shows; finish the upgrade, or stop the node first"
 	}
 	return ""
+}
+
+// countDomainsWithout counts, up to three, the failure domains of the stores other than excluded that are not removed.
+func (m *Manager) countDomainsWithout(excluded *Store) int {
+	var found []*Store
+	m.stores.Scan(func(_ string, s *Store) bool {
+		if s != excluded && !s.IsRemoved && !slices.ContainsFunc(found, s.sharesDomain) {
+			found = append(found, s)
+		}
+		return len(found) < vdisk.ReplicaCount
+	})
+	return len(found)
 }
 
 // SetMaintenance suspends the automatic replacement of the replicas of s for duration. Zero resumes it.
@@ -86,18 +98,18 @@ func (m *Manager) FindOutageCause(s *Store, isDown func(other *Store) bool) stri
 		}
 		return !isStopped[r.store] && r.isHealthy()
 	}
-	for own := range m.iterateDistinctReplicas(s) {
-		seg := own.segment
-		if seg.countSlots(remains) >= vdisk.Quorum {
+	for _, own := range s.replicas {
+		g := own.group
+		if g.countSlots(remains) >= vdisk.Quorum {
 			continue
 		}
-		for index := range seg.getMembers() {
-			if r := &seg.replicas[index]; r.store != s && !remains(r) {
+		for index := range g.getMembers() {
+			if r := &g.replicas[index]; r.store != s && !remains(r) {
 				outage := r.store.Name + " is in maintenance"
 				if m.isSilent(r.store) {
 					outage = r.store.Name + " has stopped sending heartbeats"
 				}
-				return fmt.Sprintf("disk %q needs store node %s, because %s", seg.disk.Name, s.Name, cmp.Or(r.describeProblem(), outage))
+				return fmt.Sprintf("disk %q needs store node %s, because %s", g.disk.Name, s.Name, cmp.Or(r.describeProblem(), outage))
 			}
 		}
 	}
@@ -108,7 +120,7 @@ func (m *Manager) FindOutageCause(s *Store, isDown func(other *Store) bool) stri
 func (m *Manager) BuildStoreView(s *Store) *apiv1.Store {
 	view := &apiv1.Store{
 		Name: s.Name, State: s.getState(), Address: s.Address, FailureDomain: s.FailureDomain, Incarnation: s.Position.GetIncarnation(),
-		CapacityBytes: s.heartbeat.GetCapacityBytes(), UsedBytes: uint64(s.getLiveBytes()), CellId: s.CellId, GroupCount: uint32(len(s.groups)),
+		CapacityBytes: s.heartbeat.GetCapacityBytes(), UsedBytes: uint64(s.getLiveBytes()),
 		StaleWriteCount: s.heartbeat.GetStaleWriteCount(), RepairedBlockCount: s.heartbeat.GetRepairedBlockCount(),
 	}
 	if s.IsConnected() || s.refusal != "" {
@@ -121,10 +133,6 @@ func (m *Manager) BuildStoreView(s *Store) *apiv1.Store {
 		view.SegmentCount = uint32(s.replacedCount)
 		view.Problem = cmp.Or(m.describeStalledRemoval(s), view.Problem)
 	}
-	for _, g := range s.groups {
-		view.SegmentCount += uint32(len(g.entries))
-		view.DegradedSegmentCount += uint32(g.degradedCount)
-	}
 	for _, reports := range s.orphans {
 		view.OrphanSegmentCount += uint32(len(reports))
 	}
@@ -132,8 +140,8 @@ func (m *Manager) BuildStoreView(s *Store) *apiv1.Store {
 		if r.isCurrent() && !r.hasVote && r.getMember().JoinedVersion > 1 {
 			view.RebuildingSegmentCount++
 		}
-		if seg := r.segment; r.index != learnerIndex || seg.replicas[seg.LearnerSlot].store != s {
-			if view.SegmentCount++; seg.isDegraded {
+		if g := r.group; r.index != learnerIndex || g.replicas[g.LearnerSlot].store != s {
+			if view.SegmentCount++; g.isDegraded {
 				view.DegradedSegmentCount++
 			}
 		}
@@ -143,20 +151,18 @@ func (m *Manager) BuildStoreView(s *Store) *apiv1.Store {
 
 // describeStalledRemoval returns "" if a replica of the removed store s is moving, or none is left.
 func (m *Manager) describeStalledRemoval(s *Store) string {
-	if slices.ContainsFunc(s.replicas, func(r *replica) bool { return r.segment.move != nil }) {
+	if len(s.replicas) == 0 || slices.ContainsFunc(s.replicas, func(r *replica) bool { return r.group.move != nil }) {
 		return ""
 	}
-	for r := range m.iterateDistinctReplicas(s) {
-		first, second := r.segment.getPeers(int(r.index))
-		return "cannot be emptied now: " + cmp.Or(m.findRemovalObstacle(s), first.describeProblem(), second.describeProblem(),
-			fmt.Sprintf("no other store node can take the %d bytes of segment %d of disk %q; it needs a healthy one with space that is not in maintenance", r.segment.estimateLiveBytes(), r.segment.index, r.segment.disk.Name))
-	}
-	return ""
+	r := s.replicas[0]
+	first, second := r.group.getPeers(int(r.index))
+	return "cannot be emptied now: " + cmp.Or(m.findRemovalObstacle(s), first.describeProblem(), second.describeProblem(),
+		fmt.Sprintf("no other store node can take the %d bytes of segment %d of disk %q; it needs a healthy one with space that is not in maintenance", r.group.estimateLiveBytes(), r.group.index, r.group.disk.Name))
 }
 
 func (s *Store) getState() apiv1.StoreState {
 	switch {
-	case s.IsRemoved && !s.hasReplicas() && s.replacedCount == 0:
+	case s.IsRemoved && len(s.replicas)+s.replacedCount == 0:
 		return apiv1.StoreState_STORE_STATE_REMOVED
 	case s.IsRemoved:
 		return apiv1.StoreState_STORE_STATE_REMOVING

@@ -34,10 +34,10 @@ func (m *Manager) claimOrphans(d *Disk) {
 		reports := s.orphans[d.Id]
 		delete(s.orphans, d.Id)
 		for _, index := range slices.Sorted(maps.Keys(reports)) {
-			if int(index) < d.GetSegmentCount() {
+			if int(index) < len(d.groups) {
 				// Adopting a configuration would end the caller's atomic write. The store is asked again.
 				reports[index].Configuration = nil
-				m.applyReport(s, m.trackSegment(d, index), reports[index])
+				m.applyReport(s, d.groups[index], reports[index])
 			}
 		}
 	}
@@ -46,6 +46,10 @@ func (m *Manager) claimOrphans(d *Disk) {
 // ListOrphanDisks returns the disks that connected stores have and the records lack, by formatted id.
 func (m *Manager) ListOrphanDisks() *btree.Map[string, *apiv1.OrphanDisk] {
 	views := &btree.Map[string, *apiv1.OrphanDisk]{}
+	type segmentKey struct {
+		diskID uint64
+		index  uint32
+	}
 	segmentBytes := map[segmentKey]uint64{}
 	for _, s := range m.stores.Values() {
 		for diskID, reports := range s.orphans {
@@ -75,7 +79,7 @@ func (survey *Survey) RestoreSegments(value *record.Disk) error {
 		return fmt.Errorf("no connected store node has a replica of disk %s", vdisk.ID(survey.diskID))
 	}
 	example := survey.replicas[slices.Min(slices.Collect(maps.Keys(survey.replicas)))][0].config
-	value.SizeBytes, value.SegmentBytes, value.StripeBytes = example.DiskBytes, example.SegmentBytes, example.StripeBytes
+	value.SizeBytes, value.SegmentBytes = example.DiskBytes, example.SegmentBytes
 	for index := range uint32(divideRoundingUp(value.SizeBytes, value.SegmentBytes)) {
 		latest := &vdisk.SegmentConfig{}
 		for slot, member := range example.Members {

@@ -10,7 +10,7 @@ import (
 
 const maxItemsPerCommand = 1024
 
-// outbox batches a store's commands until no segment is queued.
+// outbox batches a store's commands until no group is queued.
 type outbox struct {
 	installations []installation
 	proposals     []*nodepb.SuccessorProposal
@@ -19,7 +19,7 @@ type outbox struct {
 }
 
 type installation struct {
-	segment *segment
+	group   *group
 	version uint32
 	// isDrop is set if the configuration is to make the store drop its replica.
 	isDrop bool
@@ -37,9 +37,9 @@ func (m *Manager) getOutbox(s *Store) *outbox {
 	return s.outbox
 }
 
-func (m *Manager) queueInstallation(s *Store, seg *segment, isDrop bool) {
+func (m *Manager) queueInstallation(s *Store, g *group, isDrop bool) {
 	box := m.getOutbox(s)
-	box.installations = append(box.installations, installation{segment: seg, version: seg.Version, isDrop: isDrop})
+	box.installations = append(box.installations, installation{group: g, version: g.Version, isDrop: isDrop})
 }
 
 func (m *Manager) queueDiskDeletion(s *Store, diskID uint64) {
@@ -48,12 +48,9 @@ func (m *Manager) queueDiskDeletion(s *Store, diskID uint64) {
 }
 
 func (m *Manager) queueOwnerRelease(r *replica) {
-	d := r.segment.disk
-	release := &nodepb.OwnerRelease{DiskId: d.Id, Index: r.segment.index, GrantNumber: r.awaitedGrantNumber}
-	for _, position := range client.DecodePositions(vdisk.ID(d.Id), d.GetSegmentCount(), d.StoreState)[r.segment.index] {
-		if position.Incarnation == 0 {
-			continue
-		}
+	d := r.group.disk
+	release := &nodepb.OwnerRelease{DiskId: d.Id, Index: r.group.index, GrantNumber: r.awaitedGrantNumber}
+	for _, position := range client.ListPositions(vdisk.ID(d.Id), len(d.groups), d.StoreState, int(r.group.index)) {
 		release.Positions = append(release.Positions, &nodepb.WitnessedPosition{Incarnation: position.Incarnation, BootId: position.Boot, LogPosition: position.Log})
 	}
 	box := m.getOutbox(r.store)
@@ -66,15 +63,14 @@ func (m *Manager) flushOutbox(s *Store) {
 		return
 	}
 	s.outbox = nil
-	m.sendListingRequest(s)
 	var tokens [][]byte
 	for _, next := range box.installations {
-		switch seg := next.segment; {
-		case !seg.isTracked:
-		case seg.Version == next.version && (!next.isDrop || seg.isComplete()):
-			tokens = append(tokens, m.signConfiguration(seg))
-		case next.isDrop && !seg.hasMember(s):
-			seg.formerReplicas = append(seg.formerReplicas, formerReplica{store: s})
+		switch g := next.group; {
+		case g.disk.isDeleted:
+		case g.Version == next.version && (!next.isDrop || g.isComplete()):
+			tokens = append(tokens, m.signConfiguration(g))
+		case next.isDrop && !g.hasMember(s):
+			g.formerReplicas = append(g.formerReplicas, formerReplica{store: s})
 		}
 	}
 	for chunk := range slices.Chunk(tokens, maxItemsPerCommand) {

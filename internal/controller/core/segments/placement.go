@@ -2,191 +2,212 @@ package segments
 
 import (
 	"cmp"
-	"fmt"
-	"math"
+	"hash/crc32"
+	"math/rand/v2"
 	"slices"
+	"time"
 
-	"drainless/internal/controller/record"
 	"drainless/internal/rpc/vdisk"
 )
 
+// Limits on a store's live data, as shares of its capacity. A node itself refuses
+// a guest's new blocks at 90% and copies at 92%, and never refuses an overwrite.
 const (
-	// A new disk has minSegmentCount segments if each gets minSegmentBytes, and more to keep them at most maxSegmentBytes.
-	minSegmentCount     = 4
-	minSegmentBytes     = 64 << 20
-	maxSegmentBytes     = 256 << 30
-	minSegmentsPerStore = 4
-
-	// DefaultGroupsPerStore trades the sources of a rebuild against the pairs of nodes whose failure stops a disk.
-	// See journal/fleet-placement.md.
-	DefaultGroupsPerStore = 100
+	// newDiskShare bounds new disks and imports. The space up to moveShare is reserved for rebuilds.
+	newDiskShare = 0.75
+	// A move starts only if it leaves its target below moveShare, and is abandoned abandonMargin above that.
+	moveShare     = 0.82
+	abandonMargin = 0.02
+	// Above evictionShare a store gives up replicas to others, one at a time.
+	evictionShare = 0.87
+	// A store that has been above it takes those of a removed one up to maxShare. Otherwise
+	// evictions could use up a node that the operator added for the removal.
+	maxShare = 0.92
 )
 
-// storeOrder is a store's state in its cell's stride scheduler, which gives
-// each store new segments in proportion to its placement weight.
-type storeOrder struct {
-	isOrdered   bool
-	virtualTime float64
-	// orderKey is virtualTime with jitter, without which the same three stores would always be adjacent.
-	orderKey float64
-	// orderCount is the number of its replicas when it entered the order. It breaks the ties of a new term.
-	orderCount int
+const (
+	// failedMoveBackoff is how long other targets are preferred to one whose learner has failed.
+	failedMoveBackoff = 5 * time.Minute
+	evictionInterval  = 3 * time.Second
+)
+
+// move is the reservation for a replica that is being copied, or is proposed to be.
+type move struct {
+	// source is nil if the member that it replaces is gone.
+	source, target *Store
+	reservedBytes  int64
+	// proposedBytes counts toward the assigned bytes of target until that is a member.
+	proposedBytes int64
+	// failureTime is when the learner stopped making progress, or zero.
+	failureTime time.Time
+}
+
+// sharesDomain treats a store that names no failure domain as its own.
+func (s *Store) sharesDomain(other *Store) bool {
+	return s == other || s.FailureDomain != "" && s.FailureDomain == other.FailureDomain
+}
+
+func (s *Store) getLiveBytes() int64 {
+	if s.heartbeat != nil && s.heartbeat.LiveBytes != nil {
+		return int64(*s.heartbeat.LiveBytes)
+	}
+	return int64(s.heartbeat.GetUsedBytes())
+}
+
+// exceedsShare reports whether addedBytes would take the live data above share. It is false before the first heartbeat.
+func (s *Store) exceedsShare(addedBytes int64, share float64) bool {
+	capacityBytes := s.heartbeat.GetCapacityBytes()
+	return capacityBytes > 0 && float64(s.getLiveBytes()+addedBytes) > share*float64(capacityBytes)
+}
+
+func (s *Store) hasSpace(addedBytes int64, share float64) bool {
+	return !s.exceedsShare(s.reservedBytes+addedBytes, share)
+}
+
+// getMoveShare returns how far the replicas of source may fill s.
+func (s *Store) getMoveShare(source *Store) float64 {
+	if source.IsRemoved && s.wasOverfull {
+		return maxShare
+	}
+	return moveShare
+}
+
+// needsEviction waits after each move for a heartbeat that shows its effect.
+func (m *Manager) needsEviction(s *Store) bool {
+	needsSpace := s.exceedsShare(0, evictionShare) || m.getTimeSince(s.spaceRequestTime) < evictionInterval
+	return needsSpace && s.outgoingCount == 0 && s.isPresent() && m.getTimeSince(s.moveEndTime) >= evictionInterval
+}
+
+// queueEviction offers a few of an overfull store's replicas for a move.
+func (m *Manager) queueEviction(s *Store) {
+	const candidateCount = 8
+	s.wasOverfull = s.wasOverfull || s.exceedsShare(0, evictionShare)
+	if len(s.replicas) > 0 && m.needsEviction(s) {
+		for range candidateCount {
+			m.queueGroup(s.replicas[m.config.Random.IntN(len(s.replicas))].group)
+		}
+	}
 }
 
 func isStorePreferred(a, b *Store) bool {
-	if a.orderKey != b.orderKey {
-		return a.orderKey < b.orderKey
-	}
-	return cmp.Or(cmp.Compare(a.orderCount, b.orderCount), cmp.Compare(a.Name, b.Name)) < 0
+	return cmp.Or(cmp.Compare(a.assignedBytes, b.assignedBytes), cmp.Compare(a.tieBreaker, b.tieBreaker), cmp.Compare(a.Name, b.Name)) < 0
 }
 
-// updateOrder follows a change of whether s can take a replica.
-func (s *Store) updateOrder() {
-	switch isOrdered := s.canWrite() && !s.IsRemoved; {
-	case isOrdered && !s.isOrdered:
-		s.isOrdered, s.orderCount = true, s.countReplicas()
-		s.cell.order.Set(s)
-	case !isOrdered && s.isOrdered:
-		s.isOrdered = false
-		s.cell.order.Delete(s)
+// updateStoreOrder changes the store's assigned bytes, and its entry in storeOrder.
+func (m *Manager) updateStoreOrder(s *Store, deltaBytes int64) {
+	if s.isOrdered {
+		m.storeOrder.Delete(s)
+	}
+	s.assignedBytes += deltaBytes
+	if s.isOrdered = s.canWrite() && !s.IsRemoved; s.isOrdered {
+		s.tieBreaker = computeTieBreaker(s)
+		m.storeOrder.Set(s)
 	}
 }
 
-// getPlacementWeight returns the space that is left for new disks.
-func (s *Store) getPlacementWeight() float64 {
-	const minShare = 0.01
-	return max(newDiskShare*s.getCapacityBytes()-float64(s.getLiveBytes()+s.reservedBytes), minShare*s.getCapacityBytes())
-}
-
-// chargeStore moves s back in its cell's order.
-func (m *Manager) chargeStore(s *Store, segmentBytes uint64) {
-	// A smaller stride would give thousands of small segments to the three stores that a large one has left first.
-	c, stride := s.cell, float64(max(segmentBytes, maxSegmentBytes))
-	if weight := s.getPlacementWeight(); weight > 0 && c.placementWeight > 0 {
-		stride *= c.placementWeight / float64(c.order.Len()) / weight
+// computeTieBreaker gives each level of load another order. With one order the same three
+// stores would share all their segments, and a rebuild could use neither peer as a target.
+func computeTieBreaker(s *Store) uint64 {
+	if s.assignedBytes == 0 {
+		return 0
 	}
-	c.order.Delete(s)
-	// A store that is new, or was skipped, gets no burst.
-	s.virtualTime = max(s.virtualTime, c.virtualTime) + stride
-	s.orderKey = s.virtualTime + stride*m.config.Random.Float64()/2
-	c.order.Set(s)
+	return rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(s.Name))), uint64(s.assignedBytes)).Uint64()
 }
 
-func (m *Manager) isPreferredTarget(s *Store) bool {
-	return s.isResponsive() && (s.failedMoveTime.IsZero() || m.getTimeSince(s.failedMoveTime) > failedMoveBackoff)
-}
-
-// extendMembers adds the next stores that isAllowed accepts, each in a failure domain of its own, until there are three members.
-func (c *cell) extendMembers(members []*Store, isAllowed func(*Store) bool) []*Store {
-	c.order.Scan(func(candidate *Store) bool {
-		if len(members) < vdisk.ReplicaCount && isAllowed(candidate) && !slices.ContainsFunc(members, candidate.sharesDomain) {
-			members = append(members, candidate)
-		}
-		return len(members) < vdisk.ReplicaCount
-	})
+// extendMembers adds the least loaded stores that isAllowed accepts, each in a failure domain of
+// its own, until there are three members. It prefers those that are responsive.
+func (m *Manager) extendMembers(members []*Store, isAllowed func(*Store) bool) []*Store {
+	for _, isStrict := range [...]bool{true, false} {
+		m.storeOrder.Scan(func(candidate *Store) bool {
+			if len(members) < vdisk.ReplicaCount && (!isStrict || candidate.isResponsive() && m.getTimeSince(candidate.failedMoveTime) > failedMoveBackoff) &&
+				!slices.ContainsFunc(members, candidate.sharesDomain) && isAllowed(candidate) {
+				members = append(members, candidate)
+			}
+			return len(members) < vdisk.ReplicaCount
+		})
+	}
 	return members
 }
 
-// chooseMembersInCell returns fewer than three stores if c has no more that isAllowed accepts.
-func (m *Manager) chooseMembersInCell(c *cell, isAllowed func(*Store) bool) []*Store {
-	isPreferred := func(s *Store) bool { return m.isPreferredTarget(s) && isAllowed(s) }
-	members := c.extendMembers(nil, isPreferred)
+// estimateLiveBytes assumes an average replica if the members are of a release that reports no sizes.
+func (g *group) estimateLiveBytes() int64 {
+	estimate := g.liveBytes
+	for _, r := range g.getVoters() {
+		if s := r.store; g.liveBytes == 0 && s.heartbeat != nil && s.heartbeat.LiveBytes == nil {
+			estimate = max(estimate, min(s.getLiveBytes()/int64(len(s.replicas)), int64(g.disk.SegmentBytes)))
+		}
+	}
+	return estimate
+}
+
+// findTarget returns the preferred store for slot among those that isAllowed accepts, or nil.
+func (m *Manager) findTarget(g *group, slot int, isAllowed func(*Store) bool) *Store {
+	first, second := g.getPeers(slot)
+	members := m.extendMembers([]*Store{first.store, second.store}, func(s *Store) bool {
+		return s != g.replicas[slot].store && !s.isFailing && s.heartbeat != nil && isAllowed(s) && !m.isOutagePlanned(s)
+	})
 	if len(members) < vdisk.ReplicaCount {
-		return c.extendMembers(members, isAllowed)
+		return nil
 	}
-	first, groupLimit := members[0], m.config.GroupsPerStore
-	c.virtualTime = max(c.virtualTime, first.virtualTime)
-	if len(first.groups) >= groupLimit {
-		if g := chooseGroup(first, isPreferred); g != nil {
-			return g.stores[:]
-		}
-	}
-	// Partners may exceed the limit a little, or new nodes would form groups only with each other.
-	members = c.extendMembers(members[:1], func(s *Store) bool { return len(s.groups) < groupLimit+groupLimit/10 && isPreferred(s) })
-	return c.extendMembers(members, isPreferred)
+	return members[vdisk.ReplicaCount-1]
 }
 
-// chooseGroup returns the group of s whose last member is earliest in the order, or nil if none can take a segment.
-func chooseGroup(s *Store, isAllowed func(*Store) bool) (best *group) {
-	bestKey := math.Inf(1)
-nextGroup:
-	for _, g := range s.groups {
-		key := max(g.stores[0].orderKey, g.stores[1].orderKey, g.stores[2].orderKey)
-		if key >= bestKey {
-			continue
+// chooseTarget returns a store that can take over slot now, or nil. If a removal
+// finds no store with space, it asks one to give up replicas of other groups.
+func (m *Manager) chooseTarget(g *group, slot int) *Store {
+	source, liveBytes := g.replicas[slot].store, g.estimateLiveBytes()
+	hasSpace := func(s *Store) bool { return s.hasSpace(liveBytes, moveShare) }
+	if source.IsRemoved && m.findTarget(g, slot, hasSpace) == nil {
+		hasSpace = func(s *Store) bool { return s.hasSpace(liveBytes, s.getMoveShare(source)) }
+		isLargeEnough := func(s *Store) bool { return s.hasSpace(liveBytes-s.getLiveBytes(), moveShare) }
+		if s := m.findTarget(g, slot, isLargeEnough); s != nil {
+			s.spaceRequestTime = m.config.GetTime()
 		}
-		for slot, member := range g.stores {
-			if !member.isOrdered || member.cell != s.cell || !isAllowed(member) || slices.ContainsFunc(g.stores[:slot], member.sharesDomain) {
-				continue nextGroup
-			}
-		}
-		best, bestKey = g, key
 	}
-	return best
+	return m.findTarget(g, slot, func(s *Store) bool { return s.incomingCount < m.config.MaxRebuilds && hasSpace(s) })
 }
 
-// chooseMembers returns three stores of the first of cells that has them, or else of several cells.
-func (m *Manager) chooseMembers(cells []*cell, isAllowed func(*Store) bool) (members []*Store, err error) {
-	for _, c := range cells {
-		if members := m.chooseMembersInCell(c, isAllowed); len(members) == vdisk.ReplicaCount {
-			return members, nil
+// findMove returns the ends of the group's running or proposed move. The target is nil if there is none.
+func (m *Manager) findMove(g *group) (source, target *Store) {
+	switch {
+	case g.disk.isDeleted:
+		return nil, nil
+	case g.Learner != nil:
+		return g.replicas[g.LearnerSlot].store, g.replicas[learnerIndex].store
+	case g.election != nil && g.election.proposal.Learner != nil:
+		target, _ = m.stores.Get(g.election.proposal.Learner.Store)
+		return g.replicas[g.election.proposal.LearnerSlot].store, target
+	}
+	for slot := range g.getVoters() {
+		if r := &g.replicas[slot]; !r.hasVote && r.isCurrent() && r.getMember().JoinedVersion > 1 {
+			return nil, r.store
 		}
 	}
-	for _, c := range cells {
-		members = c.extendMembers(members, isAllowed)
-	}
-	if len(members) < vdisk.ReplicaCount {
-		return nil, fmt.Errorf("a disk needs connected store nodes with free space in %d failure domains, and there are %d; new data may fill a node to %.0f%%",
-			vdisk.ReplicaCount, len(members), 100*newDiskShare)
-	}
-	return members, nil
+	return nil, nil
 }
 
-// CheckCapacity returns an error unless PlaceSegments can succeed for an empty disk.
-func (m *Manager) CheckCapacity() error {
-	_, err := m.chooseMembers(m.cells, func(s *Store) bool { return s.hasSpace(0, newDiskShare) })
-	return err
+// updateMove keeps the stores' reservations equal to the group's move.
+func (m *Manager) updateMove(g *group) {
+	source, target := m.findMove(g)
+	var proposedBytes int64
+	if target != nil && !g.hasMember(target) {
+		proposedBytes = int64(g.disk.SegmentBytes)
+	}
+	if g.move != nil && (g.move.target != target || g.move.proposedBytes != proposedBytes) {
+		m.addReservation(g.move, -1)
+		g.move = nil
+	}
+	if g.move == nil && target != nil {
+		g.move = &move{source: source, target: target, reservedBytes: g.estimateLiveBytes(), proposedBytes: proposedBytes}
+		m.addReservation(g.move, 1)
+	}
 }
 
-func divideRoundingUp(dividend, divisor uint64) uint64 { return (dividend + divisor - 1) / divisor }
-
-// ChooseLayout returns the layout of a new disk on storeCount stores with capacityBytes in all. Both may be zero.
-func ChooseLayout(sizeBytes, capacityBytes uint64, storeCount int) vdisk.Layout {
-	segmentCount := max(divideRoundingUp(sizeBytes, maxSegmentBytes), minSegmentCount)
-	// If the stores can hold the whole disk, each must be able to hold several full segments.
-	if vdisk.ReplicaCount*sizeBytes <= capacityBytes {
-		segmentCount = max(segmentCount, divideRoundingUp(minSegmentsPerStore*uint64(storeCount)*sizeBytes, capacityBytes))
+func (m *Manager) addReservation(reserved *move, delta int) {
+	reserved.target.incomingCount += delta
+	reserved.target.reservedBytes += int64(delta) * reserved.reservedBytes
+	m.updateStoreOrder(reserved.target, int64(delta)*reserved.proposedBytes)
+	if source := reserved.source; source != nil {
+		source.outgoingCount, source.moveEndTime = source.outgoingCount+delta, m.config.GetTime()
 	}
-	segmentCount = min(segmentCount, divideRoundingUp(sizeBytes, minSegmentBytes), vdisk.MaxSegmentCount)
-	return vdisk.NewStripedLayout(sizeBytes, vdisk.DefaultStripeBytes, int(segmentCount))
-}
-
-// PlaceSegments gives the record of a new disk its layout and Segments, on stores that have space for dataBytes
-// wherever in the disk those are. It prefers the cell preferredCell, or if that is zero draws one by its free space.
-func (m *Manager) PlaceSegments(value *record.Disk, preferredCell CellID, dataBytes uint64) error {
-	cells := m.listCellsFrom(cmp.Or(preferredCell, m.drawCell(value.Id, func(c *cell) float64 { return c.placementWeight })))
-	if len(cells) == 0 {
-		return m.CheckCapacity()
-	}
-	layout := ChooseLayout(value.SizeBytes, uint64(cells[0].capacityBytes), cells[0].order.Len())
-	if value.SegmentBytes = layout.SegmentBytes; m.config.HasReplicaGroups() {
-		value.StripeBytes = layout.StripeBytes
-	}
-	plannedBytes := map[*Store]uint64{}
-	for range layout.GetSegmentCount() {
-		members, err := m.chooseMembers(cells, func(s *Store) bool {
-			return s.hasSpace(int64(min(plannedBytes[s]+layout.SegmentBytes, dataBytes)), newDiskShare)
-		})
-		if err != nil {
-			return err
-		}
-		config := &record.Segment{Version: 1}
-		for _, s := range members {
-			config.Members = append(config.Members, s.newMember(1))
-			plannedBytes[s] += layout.SegmentBytes
-			m.chargeStore(s, layout.SegmentBytes)
-		}
-		value.Segments = append(value.Segments, config)
-	}
-	return nil
 }

@@ -15,12 +15,12 @@ import (
 // Recovery is a plan that gives each segment without a quorum a new generation, made of its survivors' data.
 type Recovery struct {
 	// View is the plan as the operator must confirm it.
-	View     *apiv1.RecoveryPlan
-	segments []segmentRecovery
+	View   *apiv1.RecoveryPlan
+	groups []groupRecovery
 }
 
-type segmentRecovery struct {
-	segment *segment
+type groupRecovery struct {
+	group *group
 	// members begins with the survivors.
 	members       []*Store
 	survivorCount int
@@ -32,22 +32,21 @@ func (m *Manager) PlanRecovery(d *Disk, survey *Survey, allowedNames []string) (
 	plan := &Recovery{View: &apiv1.RecoveryPlan{}}
 	digest := sha256.New()
 	isUsed := map[string]bool{}
-	for seg := range d.iterateSegments() {
-		if seg.countVoters((*replica).hasData) >= vdisk.Quorum {
+	for _, g := range d.groups {
+		if g.countVoters((*replica).hasData) >= vdisk.Quorum {
 			continue
 		}
-		found := slices.DeleteFunc(slices.Clone(survey.replicas[seg.index]), func(r surveyedReplica) bool { return r.isEmpty })
+		found := slices.DeleteFunc(slices.Clone(survey.replicas[g.index]), func(r surveyedReplica) bool { return r.isEmpty })
 		survivors := selectSurvivors(found, allowedNames)
 		// The survey has given the record the highest version that any store has.
-		recovered := segmentRecovery{segment: seg, survivorCount: len(survivors), generation: vdisk.GetGeneration(seg.Version) + 1}
+		recovered := groupRecovery{group: g, survivorCount: len(survivors), generation: vdisk.GetGeneration(g.Version) + 1}
 		for _, r := range found {
 			isUsed[r.store.Name] = true
 		}
-		layout := d.GetLayout()
+		offsetBytes := uint64(g.index) * d.SegmentBytes
 		view := &apiv1.SegmentRecovery{
-			Index: seg.index, OffsetBytes: layout.GetDiskBlock(int(seg.index), 0) * vdisk.BlockBytes, SizeBytes: layout.GetSegmentBlocks(int(seg.index)) * vdisk.BlockBytes,
-			StripeBytes: d.StripeBytes, StrideBytes: d.StripeBytes * uint64(d.GetSegmentCount()),
-			Problem: seg.describeProblem(), PossibleLoss: describeLoss(survivors, found),
+			Index: g.index, OffsetBytes: offsetBytes, SizeBytes: min(d.SegmentBytes, d.SizeBytes-offsetBytes),
+			Problem: g.describeProblem(), PossibleLoss: describeLoss(survivors, found),
 		}
 		for _, r := range survivors {
 			recovered.members, view.Survivors = append(recovered.members, r.store), append(view.Survivors, r.store.Name)
@@ -57,13 +56,13 @@ func (m *Manager) PlanRecovery(d *Disk, survey *Survey, allowedNames []string) (
 		}
 		// The later segments must see this one's load.
 		for _, s := range recovered.members[len(survivors):] {
-			s.incomingCount++
-			defer func() { s.incomingCount-- }()
+			m.updateStoreOrder(s, int64(d.SegmentBytes))
+			defer m.updateStoreOrder(s, -int64(d.SegmentBytes))
 		}
-		plan.segments, plan.View.Segments = append(plan.segments, recovered), append(plan.View.Segments, view)
-		fmt.Fprintln(digest, d.Id, seg.index, seg.Version, listConfirmedProperties(survivors, found))
+		plan.groups, plan.View.Segments = append(plan.groups, recovered), append(plan.View.Segments, view)
+		fmt.Fprintln(digest, d.Id, g.index, g.Version, listConfirmedProperties(survivors, found))
 	}
-	if len(plan.segments) == 0 {
+	if len(plan.groups) == 0 {
 		return plan, nil
 	}
 	for _, name := range allowedNames {
@@ -87,20 +86,16 @@ func listConfirmedProperties(survivors, found []surveyedReplica) (properties []s
 	return properties
 }
 
-func (m *Manager) completeRecoveredMembers(recovered *segmentRecovery) error {
-	seg := recovered.segment
+func (m *Manager) completeRecoveredMembers(recovered *groupRecovery) error {
+	g := recovered.group
 	if recovered.generation > vdisk.MaxGeneration {
-		return fmt.Errorf("segment %d of disk %q has been recovered %d times, which is the limit", seg.index, seg.disk.Name, vdisk.MaxGeneration)
+		return fmt.Errorf("segment %d of disk %q has been recovered %d times, which is the limit", g.index, g.disk.Name, vdisk.MaxGeneration)
 	}
 	// A node that had the segment before it was wiped has had the space for it.
-	hasSpace := func(s *Store) bool { return seg.hasMember(s) || s.hasSpace(seg.estimateLiveBytes(), moveShare) }
-	for len(recovered.members) < vdisk.ReplicaCount {
-		added := m.findStore(seg.disk.GetCell(), recovered.members, hasSpace)
-		if added == nil {
-			return fmt.Errorf("segment %d of disk %q needs connected store nodes with free space in %d failure domains, and there are %d: %s",
-				seg.index, seg.disk.Name, vdisk.ReplicaCount, len(recovered.members), seg.describeProblem())
-		}
-		recovered.members = append(recovered.members, added)
+	recovered.members = m.extendMembers(recovered.members, func(s *Store) bool { return g.hasMember(s) || s.hasSpace(g.estimateLiveBytes(), moveShare) })
+	if len(recovered.members) < vdisk.ReplicaCount {
+		return fmt.Errorf("segment %d of disk %q needs connected store nodes with free space in %d failure domains, and there are %d: %s",
+			g.index, g.disk.Name, vdisk.ReplicaCount, len(recovered.members), g.describeProblem())
 	}
 	return nil
 }
@@ -160,13 +155,13 @@ func describeLoss(survivors, found []surveyedReplica) string {
 
 // ApplyRecovery carries out a plan that was just made. Its members reject every grant below grantNumber.
 func (m *Manager) ApplyRecovery(plan *Recovery, grantNumber uint32) {
-	for _, recovered := range plan.segments {
+	for _, recovered := range plan.groups {
 		next := &record.Segment{
 			Version: vdisk.GetFirstVersion(recovered.generation), SeedSlots: 1<<recovered.survivorCount - 1, RecoveryGrantNumber: grantNumber,
 		}
 		for _, s := range recovered.members {
 			next.Members = append(next.Members, s.newMember(next.Version))
 		}
-		m.setConfiguration(m.trackSegment(recovered.segment.disk, recovered.segment.index), next)
+		m.setConfiguration(recovered.group, next)
 	}
 }

@@ -22,9 +22,6 @@ const (
 type Store struct {
 	*record.Store
 	storeHealth
-	storeOrder
-	storeBalance
-	cell *cell
 
 	// session is zero unless the store is admitted.
 	session uint64
@@ -37,19 +34,12 @@ type Store struct {
 	savedLogPosition uint64
 	positionSaveTime time.Time
 
-	// boots is from the latest admitted Hello.
-	boots []*nodepb.StoreBoot
-
-	groups []*group
-	// unlistedKeys are the groups that it has yet to list. isListing is set while a request is outstanding.
-	unlistedKeys []uint64
-	isListing    bool
-	// replicas are its memberships in tracked segments, in no order.
+	// replicas are its memberships, in no order.
 	replicas []*replica
 	// orphans are its replicas of disks that have no record, by disk id and segment index.
 	orphans map[uint64]map[uint32]*nodepb.SegmentReport
-	// reservedBytes is the data that moves and imports will add, and outgoingBytes that which moves will remove.
-	reservedBytes, outgoingBytes int64
+	// assignedBytes is the size of its segments, and reservedBytes the data that moves and imports will add.
+	assignedBytes, reservedBytes int64
 	// incomingCount and outgoingCount are the moves, proposed or running, to and from it.
 	incomingCount, outgoingCount int
 	// moveEndTime is when outgoingCount last changed.
@@ -58,8 +48,11 @@ type Store struct {
 	spaceRequestTime time.Time
 	// wasOverfull is set once it has been above evictionShare in this term.
 	wasOverfull bool
-	// replacedCount is the number of segments that it has left and that have not had three voters since.
+	// tieBreaker orders the stores that have equal assignedBytes.
+	tieBreaker uint64
+	// replacedCount is the number of groups that it has left and that have not had three voters since.
 	replacedCount int
+	isOrdered     bool
 	outbox        *outbox
 }
 
@@ -67,21 +60,7 @@ type Store struct {
 func (s *Store) IsConnected() bool { return s.session != 0 }
 
 // IsInService reports whether the store is neither dead nor removed and empty.
-func (s *Store) IsInService() bool { return !s.isDead && (!s.IsRemoved || s.hasReplicas()) }
-
-func (s *Store) hasReplicas() bool { return len(s.replicas)+len(s.groups) > 0 }
-
-func (s *Store) countReplicas() int {
-	replicaCount := len(s.replicas)
-	for _, g := range s.groups {
-		replicaCount += len(g.entries)
-	}
-	return replicaCount
-}
-
-func (s *Store) isConnectedAs(member *record.Member) bool {
-	return s.IsConnected() && s.Position.GetIncarnation() == member.Incarnation
-}
+func (s *Store) IsInService() bool { return !s.isDead && (!s.IsRemoved || len(s.replicas) > 0) }
 
 func (s *Store) newMember(version uint32) *record.Member {
 	return &record.Member{Store: s.Name, Address: s.Address, Incarnation: s.Position.GetIncarnation(), JoinedVersion: version}
@@ -91,8 +70,6 @@ func (m *Manager) addStore(value *record.Store) *Store {
 	s := &Store{Store: value, savedLogPosition: value.Position.GetLogPosition()}
 	s.absenceTime = m.config.GetTime()
 	m.stores.Set(s.Name, s)
-	m.storesByName[s.Name] = s
-	m.joinCell(s)
 	m.setMachineID(s, s.MachineId)
 	for _, former := range s.FormerIncarnations {
 		m.incarnations[former.Position.GetIncarnation()] = s
@@ -105,7 +82,7 @@ func (m *Manager) addStore(value *record.Store) *Store {
 
 // GetOrAddStore saves the record of a store that has none.
 func (m *Manager) GetOrAddStore(name string) *Store {
-	s := m.storesByName[name]
+	s, _ := m.stores.Get(name)
 	if s == nil {
 		s = m.addStore(&record.Store{Name: name})
 		m.config.Save(s.Store)
@@ -126,7 +103,7 @@ func (m *Manager) setMachineID(s *Store, machineID string) {
 // Otherwise no record changes, because the Hello may be the late message of an ended process.
 func (m *Manager) ConnectStore(name string, session uint64, hello *nodepb.StoreHello) {
 	defer m.config.EndWrite()
-	s := m.storesByName[name]
+	s, _ := m.stores.Get(name)
 	remembered := s.findIncarnation(hello.Position.GetIncarnation())
 	verdict := judgeHello(s, remembered, hello)
 	switch cause := m.findRefusalCause(name, hello, verdict); {
@@ -148,8 +125,7 @@ func (m *Manager) ConnectStore(name string, session uint64, hello *nodepb.StoreH
 	m.DisconnectStore(name)
 	s = m.GetOrAddStore(name)
 	position := proto.CloneOf(hello.Position)
-	position.BootId, s.boots = getBootID(hello), hello.Boots
-	advancePosition(position, remembered.GetPosition())
+	position.BootId, position.LogPosition = getBootID(hello), max(position.LogPosition, remembered.GetPosition().GetLogPosition())
 	m.setIncarnation(s, position, hello.RecoveredPosition)
 	m.setMachineID(s, hello.MachineId)
 	s.Address, s.FailureDomain, s.Features, s.Origin = hello.Address, hello.FailureDomain, hello.Features, hello.Origin
@@ -157,17 +133,10 @@ func (m *Manager) ConnectStore(name string, session uint64, hello *nodepb.StoreH
 	m.counts.ConnectedStores++
 	m.noteSessionStart(s)
 	m.checkMountPoint(s)
-	m.savePosition(s, s.Store)
-	s.updateOrder()
-	m.queueSegmentsOf(s)
-	m.applyHello(s, hello)
-}
-
-// advancePosition takes the log position of reported, with its tag, if that is higher.
-func advancePosition(position, reported *nodepb.StorePosition) {
-	if reported.GetLogPosition() > position.LogPosition {
-		position.LogPosition, position.Tag = reported.LogPosition, reported.Tag
-	}
+	m.savePosition(s)
+	m.updateStoreOrder(s, 0)
+	m.queueGroupsOf(s)
+	m.applyReports(s, hello.Segments)
 }
 
 func (m *Manager) sendAdmission(session uint64, isRolledBack bool) {
@@ -176,53 +145,37 @@ func (m *Manager) sendAdmission(session uint64, isRolledBack bool) {
 
 func (m *Manager) refuseStore(name string, session uint64, cause string) {
 	m.config.RecordRefusal(name, cause)
-	if s := m.storesByName[name]; s != nil {
+	if s, _ := m.stores.Get(name); s != nil {
 		s.refusal = cause
 	}
 	m.config.Send(session, &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Refuse{Refuse: &nodepb.RefuseStore{Reason: cause}}})
 }
 
-// savePosition saves value, which has the position of s.
-func (m *Manager) savePosition(s *Store, value record.Record) {
+func (m *Manager) savePosition(s *Store) {
 	s.savedLogPosition, s.positionSaveTime = s.Position.GetLogPosition(), m.config.GetTime()
-	m.config.Save(value)
-}
-
-// LoadProgress applies a record at the start of a term.
-func (m *Manager) LoadProgress(value *record.StoreProgress) {
-	s, saved := m.storesByName[value.Name], value.Position
-	if s != nil && s.Position != nil && s.Position.Incarnation == saved.GetIncarnation() && s.Position.BootId == saved.GetBootId() {
-		advancePosition(s.Position, saved)
-		s.savedLogPosition = s.Position.LogPosition
-	}
+	m.config.Save(s.Store)
 }
 
 // saveChangedPosition makes the controller a witness of everything that s has reported.
 func (m *Manager) saveChangedPosition(s *Store) {
-	switch {
-	case s.savedLogPosition == s.Position.GetLogPosition():
-	case m.config.HasReplicaGroups():
-		m.savePosition(s, &record.StoreProgress{Name: s.Name, Position: s.Position})
-	default:
-		m.savePosition(s, s.Store)
+	if s.savedLogPosition != s.Position.GetLogPosition() {
+		m.savePosition(s)
 	}
 }
 
 // DisconnectStore ends the store's session.
 func (m *Manager) DisconnectStore(name string) {
-	s := m.storesByName[name]
+	s, _ := m.stores.Get(name)
 	if s == nil || !s.IsConnected() {
 		return
 	}
-	s.session, s.orphans, s.outbox, s.isListing = 0, nil, nil, false
-	m.setUnlistedKeys(s, nil)
-	m.queueSegmentsOf(s)
+	s.session, s.orphans, s.outbox = 0, nil, nil
 	m.counts.ConnectedStores--
 	m.noteSessionEnd(s)
-	s.updateOrder()
+	m.updateStoreOrder(s, 0)
 	for _, r := range s.replicas {
 		r.replicaState = replicaState{}
-		m.endElection(r.segment)
+		m.endElection(r.group)
 	}
 	m.saveChangedPosition(s)
 	m.config.EndWrite()
@@ -230,12 +183,12 @@ func (m *Manager) DisconnectStore(name string) {
 
 // HandleHeartbeat applies a heartbeat of the store's current session.
 func (m *Manager) HandleHeartbeat(name string, heartbeat *nodepb.StoreHeartbeat) {
-	s := m.storesByName[name]
+	s, _ := m.stores.Get(name)
 	// A node that takes a new incarnation sends a new Hello.
 	if s == nil || !s.IsConnected() || heartbeat.Position.GetIncarnation() != s.Position.GetIncarnation() {
 		return
 	}
-	advancePosition(s.Position, heartbeat.Position)
+	s.Position.LogPosition = max(s.Position.LogPosition, heartbeat.Position.GetLogPosition())
 	if m.getTimeSince(s.positionSaveTime) >= positionSaveInterval {
 		m.saveChangedPosition(s)
 	}
@@ -244,10 +197,7 @@ func (m *Manager) HandleHeartbeat(name string, heartbeat *nodepb.StoreHeartbeat)
 		StaleWriteCount: heartbeat.StaleWriteCount, RepairedBlockCount: heartbeat.RepairedBlockCount,
 		IsFull: heartbeat.IsFull, StalledNs: heartbeat.StalledNs, DiskError: heartbeat.DiskError, SlowPeers: heartbeat.SlowPeers,
 	})
-	s.updateOrder()
-	if len(heartbeat.ListedGroupKeys) > 0 {
-		m.applyListings(s, heartbeat)
-	}
+	m.updateStoreOrder(s, 0)
 	m.applyReports(s, heartbeat.Segments)
 	m.config.EndWrite()
 }
@@ -255,10 +205,8 @@ func (m *Manager) HandleHeartbeat(name string, heartbeat *nodepb.StoreHeartbeat)
 func (m *Manager) applyReports(s *Store, reports []*nodepb.SegmentReport) {
 	for _, report := range reports {
 		switch d := m.disks[report.DiskId]; {
-		case d != nil && int(report.Index) < d.GetSegmentCount():
-			if !m.applyEntryReport(s, d, report) {
-				m.applyReport(s, m.trackSegment(d, report.Index), report)
-			}
+		case d != nil && int(report.Index) < len(d.groups):
+			m.applyReport(s, d.groups[report.Index], report)
 		case d != nil:
 		case m.config.IsDiskDeleted(report.DiskId):
 			m.queueDiskDeletion(s, report.DiskId)

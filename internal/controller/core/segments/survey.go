@@ -46,22 +46,6 @@ type surveyedReplica struct {
 
 // StartSurvey asks the stores about a disk, and calls onDone once, possibly before it returns.
 func (m *Manager) StartSurvey(diskID uint64, onDone func(*Survey, error)) {
-	m.awaitListings(m.stores.Values(), surveyTimeout, onDone, func() { m.requestDescriptions(diskID, onDone) })
-}
-
-// awaitListings calls start once the replicas of stores are known, or else onDone after timeout.
-func (m *Manager) awaitListings(stores []*Store, timeout time.Duration, onDone func(*Survey, error), start func()) {
-	switch stores = slices.DeleteFunc(stores, func(s *Store) bool { return len(s.unlistedKeys) == 0 }); {
-	case len(stores) == 0:
-		start()
-	case timeout <= 0:
-		onDone(nil, fmt.Errorf("store node %s has not listed its replicas within %s; repeat the command, or stop that node", stores[0].Name, surveyTimeout))
-	default:
-		m.scheduleAfter(pacingInterval, func() { m.awaitListings(stores, timeout-pacingInterval, onDone, start) })
-	}
-}
-
-func (m *Manager) requestDescriptions(diskID uint64, onDone func(*Survey, error)) {
 	survey := &Survey{diskID: diskID, replicas: map[uint32][]surveyedReplica{}, pending: map[replicaKey]bool{}, onDone: onDone}
 	requestID := m.config.Random.Uint64()
 	m.surveys[requestID] = survey
@@ -82,17 +66,13 @@ func (m *Manager) requestDescriptions(diskID uint64, onDone func(*Survey, error)
 // StartGrantSurvey is StartSurvey that fails if it may have missed a grant. Each grant that was used is
 // on a quorum of every segment, so one quorum suffices. Without any, it waits only for nodes that may return.
 func (m *Manager) StartGrantSurvey(d *Disk, onDone func(*Survey, error)) {
-	m.awaitListings(m.stores.Values(), surveyTimeout, onDone, func() { m.requestGrants(d, onDone) })
-}
-
-func (m *Manager) requestGrants(d *Disk, onDone func(*Survey, error)) {
 	var absent *Store
-	for seg := range d.iterateSegments() {
-		if seg.countVoters(func(r *replica) bool { return r.isCurrent() && r.hasVote }) >= vdisk.Quorum {
+	for _, g := range d.groups {
+		if g.countVoters(func(r *replica) bool { return r.isCurrent() && r.hasVote }) >= vdisk.Quorum {
 			absent = nil
 			break
 		}
-		for _, r := range seg.getVoters() {
+		for _, r := range g.getVoters() {
 			if !r.store.IsConnected() && !r.store.isDead && !r.store.IsRemoved && !r.store.IsConfirmedDown {
 				absent = r.store
 			}
@@ -102,7 +82,7 @@ func (m *Manager) requestGrants(d *Disk, onDone func(*Survey, error)) {
 		onDone(nil, fmt.Errorf("no segment has a quorum; start store node %s, or run `store confirm-down %[1]s`", absent.Name))
 		return
 	}
-	m.requestDescriptions(d.Id, onDone)
+	m.StartSurvey(d.Id, onDone)
 }
 
 func (m *Manager) visitReportedReplicas(diskID uint64, visit func(s *Store, index uint32, isRequired bool)) {
@@ -115,15 +95,15 @@ func (m *Manager) visitReportedReplicas(diskID uint64, visit func(s *Store, inde
 		}
 		return
 	}
-	for seg := range d.iterateSegments() {
-		for _, r := range seg.getMembers() {
+	for _, g := range d.groups {
+		for _, r := range g.getMembers() {
 			if r.reportedVersion != 0 {
-				visit(r.store, seg.index, true)
+				visit(r.store, g.index, true)
 			}
 		}
-		for _, former := range seg.formerReplicas {
+		for _, former := range g.formerReplicas {
 			if former.reportedVersion != 0 && former.store.IsConnected() && former.session == former.store.session {
-				visit(former.store, seg.index, false)
+				visit(former.store, g.index, false)
 			}
 		}
 	}

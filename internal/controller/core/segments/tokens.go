@@ -2,57 +2,36 @@ package segments
 
 import (
 	"fmt"
-	"slices"
-	"sync"
 
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/wire"
 )
 
-func (m *Manager) signConfiguration(seg *segment) []byte {
-	token := seg.token
-	if token == nil {
-		token = m.signSegment(seg.disk, seg.index, seg.Segment)
-	}
-	if seg.disk.StripeBytes != 0 {
-		seg.token = token
-	}
-	return token
-}
-
-func (m *Manager) signSegment(d *Disk, index uint32, seg *record.Segment) []byte {
+func (m *Manager) signConfiguration(g *group) []byte {
+	d := g.disk
 	config := vdisk.SegmentConfig{
-		Disk: vdisk.ID(d.Id), DiskBytes: d.SizeBytes, SegmentBytes: d.SegmentBytes, StripeBytes: d.StripeBytes, Index: index, Version: seg.Version,
-		Learner: convertToConfigMember(seg.Learner), LearnerSlot: uint8(seg.LearnerSlot),
-		SeedSlots: uint8(seg.SeedSlots), RecoveryGrant: seg.RecoveryGrantNumber,
+		Disk: vdisk.ID(d.Id), DiskBytes: d.SizeBytes, SegmentBytes: d.SegmentBytes, Index: g.index, Version: g.Version,
+		Learner: convertToConfigMember(g.Learner), LearnerSlot: uint8(g.LearnerSlot),
+		SeedSlots: uint8(g.SeedSlots), RecoveryGrant: g.RecoveryGrantNumber,
 	}
-	for slot, member := range seg.Members {
+	for slot, member := range g.Members {
 		config.Members[slot] = convertToConfigMember(member)
 	}
-	if seg.IsRetiredSource {
-		config.Retired, config.RetiredVersion = convertToConfigMember(seg.Retired), seg.RetiredVersion
+	if g.IsRetiredSource {
+		config.Retired, config.RetiredVersion = convertToConfigMember(g.Retired), g.RetiredVersion
 	}
 	return vdisk.SignToken(m.config.Signer, config)
 }
 
 // SignConfigurations returns the tokens of the segments of d that have at least minVersion, in order.
-// Signatures are most of the leader's work for a start or a migration, so it computes them in parallel.
-func (m *Manager) SignConfigurations(d *Disk, minVersion uint32) [][]byte {
-	var signers sync.WaitGroup
-	tokens := make([][]byte, d.GetSegmentCount())
-	for index := range uint32(len(tokens)) {
-		config := d.getConfiguration(index)
-		switch sign := func() { tokens[index] = m.signSegment(d, index, config) }; {
-		case config.Version < minVersion:
-		case int(index) < len(tokens)-2:
-			signers.Go(sign)
-		default:
-			sign() // The other threads need this long to wake.
+func (m *Manager) SignConfigurations(d *Disk, minVersion uint32) (tokens [][]byte) {
+	for _, g := range d.groups {
+		if g.Version >= minVersion {
+			tokens = append(tokens, m.signConfiguration(g))
 		}
 	}
-	signers.Wait()
-	return slices.DeleteFunc(tokens, func(token []byte) bool { return token == nil })
+	return tokens
 }
 
 func (m *Manager) verifyToken(token []byte, diskID uint64, index uint32) (*vdisk.SegmentConfig, error) {
@@ -70,7 +49,7 @@ func (m *Manager) RestoreSegments(value *record.Disk, tokens [][]byte) error {
 		if err != nil || config.DiskBytes != value.SizeBytes {
 			return fmt.Errorf("segment %d of disk %q has no signed configuration", index, value.Name)
 		}
-		value.SegmentBytes, value.StripeBytes, value.Segments = config.SegmentBytes, config.StripeBytes, append(value.Segments, convertToRecord(config))
+		value.SegmentBytes, value.Segments = config.SegmentBytes, append(value.Segments, convertToRecord(config))
 	}
 	if uint64(len(tokens))*value.SegmentBytes < max(value.SizeBytes, 1) {
 		return fmt.Errorf("disk %q has %d segments, which do not cover its %d bytes", value.Name, len(tokens), value.SizeBytes)

@@ -172,14 +172,10 @@ func mayExceedDefaultHistory(config Config) bool {
 
 func buildClusterConfig(config Config) (cluster.Config, error) {
 	storeCPUs, err := selectStoreCPUs(config.StoreCPUCount)
-	// A timed kill of an agent needs no injector, whose program would also lengthen the restart.
-	isInjected := func(planned scenario.Fault) bool {
-		return planned.Action != scenario.ActionKill || planned.Phase != "" || planned.Target.Role != pki.RoleHost
-	}
-	needsInjector := slices.ContainsFunc(config.Scenario.Faults, isInjected) || config.Scenario.Storage.Latency > 0 || config.Scenario.Storage.TailProbability > 0
+	needsInjector := len(config.Scenario.Faults) > 0 || config.Scenario.Storage.Latency > 0 || config.Scenario.Storage.TailProbability > 0
 	clusterConfig := cluster.Config{
 		Size: convertSize(config.Scenario.Cluster), Binary: config.Binary, StoreCPUs: storeCPUs,
-		EnableFaults: needsInjector, OmitReplicaRecords: !needsInjector && len(config.Scenario.Faults) == 0 && config.HistoryDirectory == "",
+		EnableFaults: needsInjector, OmitReplicaRecords: !needsInjector && config.HistoryDirectory == "",
 		Flags:                map[pki.Role][]string{},
 		TemporaryDirectories: config.temporaryDirectories,
 		OnCrash:              func(_ *cluster.Node, err error) { config.PrintLine("unexpected exit: %v", err) },
@@ -194,9 +190,6 @@ func buildClusterConfig(config Config) (cluster.Config, error) {
 		return planned.Action == scenario.ActionPowerOff && planned.Target.Role == pki.RoleStore
 	}) {
 		clusterConfig.Flags[pki.RoleStore] = []string{"--volatile-writes"}
-	}
-	if cacheBytes := config.Scenario.Cluster.IndexCacheBytes; cacheBytes > 0 {
-		clusterConfig.Flags[pki.RoleStore] = append(clusterConfig.Flags[pki.RoleStore], fmt.Sprintf("--index-cache-size=%dB", cacheBytes))
 	}
 	if layout := config.Layout; layout != nil {
 		clusterConfig.Plan, clusterConfig.AuthorityDirectory = layout.Plan, config.AuthorityDirectory

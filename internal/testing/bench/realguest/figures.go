@@ -123,7 +123,7 @@ func (frequencies Frequencies) addSamples(samples ...sample) {
 
 func (frequencies Frequencies) addLongest(samples []sample) {
 	if len(samples) > 0 {
-		frequencies.addSamples(findLongest(samples))
+		frequencies.addSamples(slices.MaxFunc(samples, func(left, right sample) int { return cmp.Compare(left.duration, right.duration) }))
 	}
 }
 
@@ -142,25 +142,19 @@ type Measurement struct {
 	IOPS   float64
 	// Gaps and LongestRequests have one value per window.
 	Gaps, LongestRequests, Requests, Commits Frequencies
-	SlowestWindows                           []WindowDetail
 }
 
 func (recorded *recording) evaluate(measured Interval, windows []Interval) Measurement {
 	for _, samples := range [][]sample{recorded.gaps, recorded.requests, recorded.commits} {
 		slices.SortFunc(samples, compareStarts)
 	}
-	result := Measurement{recorded.counts, 0, Frequencies{}, Frequencies{}, Frequencies{}, Frequencies{}, nil}
-	for index, window := range windows {
+	result := Measurement{recorded.counts, 0, Frequencies{}, Frequencies{}, Frequencies{}, Frequencies{}}
+	for _, window := range windows {
 		// A gap that began earlier may cover the whole window.
 		earlierCount := countBefore(recorded.gaps, window.Start)
-		gaps := recorded.gaps[max(0, earlierCount-1) : earlierCount+len(selectSamples(recorded.gaps, window))]
-		result.Gaps.addLongest(gaps)
-		if requests := selectSamples(recorded.requests, window); len(requests) > 0 {
-			result.LongestRequests.addLongest(requests)
-			result.SlowestWindows = append(result.SlowestWindows, describeWindow(index, window, gaps, requests))
-		}
+		result.Gaps.addLongest(recorded.gaps[max(0, earlierCount-1) : earlierCount+len(selectSamples(recorded.gaps, window))])
+		result.LongestRequests.addLongest(selectSamples(recorded.requests, window))
 	}
-	result.SlowestWindows = selectSlowest(result.SlowestWindows)
 	if first, last := countBefore(recorded.gaps, measured.Start), countBefore(recorded.gaps, measured.End)-1; first < last {
 		result.IOPS = float64(recorded.completedCounts[last]-recorded.completedCounts[first]) / measured.End.Sub(measured.Start).Seconds()
 	}
@@ -177,7 +171,6 @@ type Figures struct {
 	LongestRequest stats.Distribution `json:"client_longest_request_ms"`
 	ClientLatency  stats.Distribution `json:"client_latency_ms"`
 	CommitLatency  stats.Distribution `json:"commit_latency_ms"`
-	SlowestWindows []WindowDetail     `json:"client_slowest_windows,omitempty"`
 	Counts
 }
 
@@ -212,7 +205,6 @@ func ComputeFigures(measurements ...Measurement) Figures {
 	}
 	for _, measurement := range measurements {
 		figures.add(measurement.Counts)
-		figures.SlowestWindows = selectSlowest(append(figures.SlowestWindows, measurement.SlowestWindows...))
 	}
 	return figures
 }

@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -36,10 +35,7 @@ func Main(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(buildRoot)
-	printRaceReports := collectRaceReports(buildRoot)
-	if m.Run(); printRaceReports() {
-		panic("a child process has a data race")
-	}
+	m.Run()
 }
 
 // Build returns the path of a drainless executable with the build tags, beside
@@ -48,11 +44,7 @@ func Build(t testing.TB, tags ...string) string {
 	t.Helper()
 	tagFlag := "-tags=" + strings.Join(tags, ",")
 	return filepath.Join(buildOnce(t, tagFlag[1:], func(directory string) *exec.Cmd {
-		command := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", fmt.Sprint("-race=", IsRaceBuild()), tagFlag, "-o", directory+"/", "drainless/cmd/...")
-		if IsRaceBuild() {
-			command.Env = []string{"CGO_ENABLED=1"}
-		}
-		return command
+		return exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", tagFlag, "-o", directory+"/", "drainless/cmd/...")
 	}), "drainless")
 }
 
@@ -66,7 +58,7 @@ func buildOnce(t testing.TB, name string, newCommand func(directory string) *exe
 	err, isBuilt := buildErrors[name]
 	if !isBuilt {
 		command := newCommand(directory)
-		command.Env = slices.Concat(os.Environ(), []string{"CGO_ENABLED=0"}, command.Env)
+		command.Env = append(os.Environ(), "CGO_ENABLED=0")
 		var output []byte
 		if output, err = command.CombinedOutput(); err != nil {
 			err = fmt.Errorf("build %s: %w\n%s", name, err, output)

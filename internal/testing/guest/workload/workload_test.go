@@ -115,9 +115,7 @@ func TestArrivalsFollowRateAndBursts(t *testing.T) {
 func TestPageSetDetectsEveryLostWrite(t *testing.T) {
 	const pageCount = 13
 	pages := PageSet{Pages: make([]Page, pageCount), Seed: 5}
-	for index := range uint64(len(pages.Pages)) {
-		pages.FillPage(index)
-	}
+	pages.Fill()
 	findCorruptPages := func(writeCount uint64) (indexes []uint64) {
 		for position := range uint64(pageCount) {
 			if index, isIntact := pages.Verify(writeCount, position); !isIntact {
@@ -142,9 +140,7 @@ func TestPageSetDetectsEveryLostWrite(t *testing.T) {
 
 func TestPagesAreIncompressible(t *testing.T) {
 	pages := PageSet{Pages: make([]Page, 16)}
-	for index := range uint64(len(pages.Pages)) {
-		pages.FillPage(index)
-	}
+	pages.Fill()
 	var compressed bytes.Buffer
 	writer, err := flate.NewWriter(&compressed, flate.BestCompression)
 	require.NoError(t, err)

@@ -102,7 +102,7 @@ func startChild(message, rights []byte) error {
 		files = append(files, slices.Repeat([]uintptr{closedDescriptor}, number-len(files))...)
 		files = append(files, uintptr(attached[index]))
 	}
-	attributes := &syscall.SysProcAttr{Setsid: !r.KeepsSession}
+	attributes := &syscall.SysProcAttr{Setsid: true}
 	if r.HasNamespaces {
 		const nobodyID = 65534 // Any but 0, for which exec would restore the capabilities.
 		attributes.Cloneflags = unix.CLONE_NEWUSER | unix.CLONE_NEWPID

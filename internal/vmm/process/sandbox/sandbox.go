@@ -89,8 +89,6 @@ func Start(ctx context.Context, command Command, openers []process.Opener) error
 		Arguments:     append([]string{setupName}, command.Arguments[1:]...),
 		Environment:   []string{"GOMAXPROCS=1", requestVariable + "=" + string(encoded)},
 		HasNamespaces: !command.IsDisabled,
-		// Each mount takes a lock of the whole kernel, so the setup must not wait behind guests for a CPU.
-		KeepsSession: true,
 	}, append(slices.Clip(openers), func() (*os.File, error) { return writer, nil }))
 	if launcher.IsNamespaceError(err) {
 		return fmt.Errorf("%w (%s)", err, namespaceAdvice)

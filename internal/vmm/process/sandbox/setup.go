@@ -54,9 +54,6 @@ func (r *setupRequest) executeVMM() error {
 	if err != nil {
 		return err
 	}
-	if _, err := unix.Setsid(); err != nil {
-		return os.NewSyscallError("setsid", err)
-	}
 	return unix.Exec(executable, r.Arguments, r.Environment)
 }
 

@@ -1,16 +1,28 @@
 package control
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 	"unsafe"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"drainless/internal/platform/hugepage"
 	"drainless/internal/virtio/guestmem"
+)
+
+const (
+	// sliceBytes bounds the range of one madvise call. The call holds the address
+	// space's lock, which in an agent all VMs share.
+	sliceBytes = 2 << 20
+	// The kernel takes microseconds to allocate a page, so large memory is
+	// populated in parallel. More threads would exceed a guest's budget of five.
+	maxPopulateThreads = 3
+	minBytesPerThread  = 128 << 20
 )
 
 // Memory is one process's mapping of guest memory and of the shared region. The
@@ -43,56 +55,59 @@ func GetSharedRegionBytes(memoryBytes uint64) uint64 {
 
 // MapMemory maps the two files of a guest. The caller keeps the descriptors.
 func MapMemory(guestDescriptor, sharedDescriptor int, memoryBytes uint64) (*Memory, error) {
-	sharedBytes := GetSharedRegionBytes(memoryBytes)
-	if err := errors.Join(checkFileSize("guest memory", guestDescriptor, memoryBytes), checkFileSize("the shared region", sharedDescriptor, sharedBytes)); err != nil {
-		return nil, err
-	}
-	guest, err := hugepage.Map(guestDescriptor, int(memoryBytes))
+	guest, err := mapFile(guestDescriptor, memoryBytes, 0)
 	if err != nil {
 		return nil, fmt.Errorf("map guest memory: %w", err)
 	}
-	shared, err := unix.Mmap(sharedDescriptor, 0, int(sharedBytes), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_POPULATE)
+	shared, err := mapFile(sharedDescriptor, GetSharedRegionBytes(memoryBytes), unix.MAP_POPULATE)
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("map the shared region: %w", err), hugepage.Unmap(guest))
+		return nil, errors.Join(fmt.Errorf("map the shared region: %w", err), unix.Munmap(guest))
 	}
 	logBytes := guestmem.GetDirtyLogBytes(memoryBytes)
 	return &Memory{Guest: guest, DirtyLog: shared[:logBytes], shared: shared, header: (*sharedHeader)(unsafe.Pointer(&shared[logBytes]))}, nil
 }
 
-func checkFileSize(name string, descriptor int, sizeBytes uint64) error {
+func mapFile(descriptor int, sizeBytes uint64, flags int) ([]byte, error) {
 	var status unix.Stat_t
 	if err := unix.Fstat(descriptor, &status); err != nil {
-		return fmt.Errorf("map %s: %w", name, err)
+		return nil, err
 	}
 	if uint64(status.Size) != sizeBytes {
-		return fmt.Errorf("map %s: the file has %d bytes, expected %d", name, status.Size, sizeBytes)
+		return nil, fmt.Errorf("the file has %d bytes, expected %d", status.Size, sizeBytes)
 	}
-	return nil
+	return unix.Mmap(descriptor, 0, int(sizeBytes), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|flags)
 }
 
-// IsLarge reports whether the guest gets huge pages and channels. For a smaller one they save
-// little time, and each allocation of huge pages interrupts the host's other CPUs.
-func (m *Memory) IsLarge() bool { return len(m.Guest) >= 256<<20 }
-
-// Allocate allocates and maps a part of guest memory that starts at a multiple of hugepage.PageBytes.
-func (m *Memory) Allocate(part []byte) error {
-	if m.IsLarge() {
-		return hugepage.Allocate(part)
+// Populate allocates and maps every page of guest memory, so that no later
+// access faults. A read fault maps a memfd's page writable, and unlike a write
+// fault it also maps the neighbours that exist.
+func (m *Memory) Populate(ctx context.Context) error {
+	var group errgroup.Group
+	shareBytes := max(minBytesPerThread, (len(m.Guest)/maxPopulateThreads/sliceBytes+1)*sliceBytes)
+	for share := range slices.Chunk(m.Guest, shareBytes) {
+		group.Go(func() error {
+			for slice := range slices.Chunk(share, sliceBytes) {
+				if err := ctx.Err(); err != nil {
+					return err
+				}
+				if err := unix.Madvise(slice, unix.MADV_POPULATE_READ); err != nil {
+					return fmt.Errorf("populate %d bytes of guest memory: %w", len(m.Guest), err)
+				}
+			}
+			return nil
+		})
 	}
-	return hugepage.Populate(part)
-}
-
-// GetLaunchPart returns the batches that an incoming guest allocates at its launch: those
-// with its first tableBytes, or all of a small guest. The agent allocates the rest.
-func (m *Memory) GetLaunchPart(tableBytes uint64) []byte {
-	if !m.IsLarge() {
-		return m.Guest
-	}
-	return m.Guest[:min(tableBytes+-tableBytes%hugepage.BatchBytes, uint64(len(m.Guest)))]
+	return group.Wait()
 }
 
 // Unmap releases the mappings, without holding the address space's lock for long.
-func (m *Memory) Unmap() error { return errors.Join(hugepage.Unmap(m.Guest), unix.Munmap(m.shared)) }
+func (m *Memory) Unmap() error {
+	var err error
+	for slice := range slices.Chunk(m.Guest, sliceBytes) {
+		err = errors.Join(err, unix.Madvise(slice, unix.MADV_DONTNEED))
+	}
+	return errors.Join(err, unix.Munmap(m.Guest), unix.Munmap(m.shared))
+}
 
 // SetLoaded declares that guest memory is complete. clockShift converts the
 // monotonic times of the machine that it came from to this machine's.

@@ -76,13 +76,12 @@ func NewLayout(machine *Machine) (*Layout, error) {
 	}
 	layout.Registers = Area{SizeBytes: nextAddress}
 
-	usedBytes := machine.MemoryBytes - machine.UnusedMemoryBytes
-	memoryPages := usedBytes / PageBytes
+	memoryPages := machine.MemoryBytes / PageBytes
 	requestPages := uint64(machine.Workload.getMaxRequestBytes() / PageBytes)
 	bufferPages := min(max(slotCount*requestPages, preferredBufferPages), memoryPages)
 	layout.BufferBitmap = reserve(getBitmapBytes(bufferPages))
 
-	maxBitmapBytes := max(usedBytes/writtenBitmapDivisor/uint64(len(machine.Disks)), cacheLineBytes)
+	maxBitmapBytes := max(machine.MemoryBytes/writtenBitmapDivisor/uint64(len(machine.Disks)), cacheLineBytes)
 	for index, disk := range machine.Disks {
 		diskLayout := &layout.Disks[index]
 		ringSize := uint16(disk.GetRingSize())
@@ -104,7 +103,7 @@ func NewLayout(machine *Machine) (*Layout, error) {
 	bufferPages = min(bufferPages, freePages-divideRoundingUp(freePages, dataDivisor))
 	if minBufferPages := max(requestPages, BulkRequestBlocks); bufferPages < minBufferPages {
 		return nil, newFieldError("memory", "%d bytes is too small: the queues and tables take %d bytes, and 3/4 of the rest must hold a buffer of %d bytes",
-			usedBytes, tablePages*PageBytes, minBufferPages*PageBytes)
+			machine.MemoryBytes, tablePages*PageBytes, minBufferPages*PageBytes)
 	}
 	layout.Buffers = Area{Address: tablePages * PageBytes, SizeBytes: bufferPages * PageBytes}
 	layout.Data = Area{Address: (tablePages + bufferPages) * PageBytes, SizeBytes: (freePages - bufferPages) * PageBytes}

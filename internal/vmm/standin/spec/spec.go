@@ -28,11 +28,9 @@ const (
 
 // Machine is the part of the configuration that all copies of a VM share.
 type Machine struct {
-	MemoryBytes uint64 `json:"memory_bytes"`
-	// UnusedMemoryBytes at the end of memory are never touched.
-	UnusedMemoryBytes uint64   `json:"unused_memory_bytes,omitempty"`
-	Disks             []Disk   `json:"disks"`
-	Workload          Workload `json:"workload"`
+	MemoryBytes uint64   `json:"memory_bytes"`
+	Disks       []Disk   `json:"disks"`
+	Workload    Workload `json:"workload"`
 }
 
 // Disk is one virtio-blk device.

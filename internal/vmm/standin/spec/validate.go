@@ -37,9 +37,6 @@ func (m *Machine) Validate() error {
 	if m.MemoryBytes == 0 || m.MemoryBytes%PageBytes != 0 || m.MemoryBytes > MaxMemoryBytes {
 		return newFieldError("memory", "%d bytes is not a multiple of 4 KiB between 4 KiB and 1 TiB", m.MemoryBytes)
 	}
-	if m.UnusedMemoryBytes >= m.MemoryBytes {
-		return newFieldError("unused_memory", "%d bytes is not less than memory, %d bytes", m.UnusedMemoryBytes, m.MemoryBytes)
-	}
 	if len(m.Disks) == 0 || len(m.Disks) > MaxDiskCount {
 		return newFieldError("disks", "%d is not between 1 and %d", len(m.Disks), MaxDiskCount)
 	}
