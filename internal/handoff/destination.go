@@ -87,10 +87,17 @@ func (m *Machine) loadState(disks []*DiskState) {
 			m.record.State = stateLoaded
 			m.saveRecord()
 			loading.loadTime = m.environment.Now()
-			m.environment.Send(m.record.Source, m.newMessage(Kind_KIND_LOADED, m.record.AttemptId))
-			m.scheduleRetry()
+			m.startRetries(func() bool { return m.retryLoaded(loading) })
 		}
 	})
+}
+
+func (m *Machine) retryLoaded(loaded *copyState) (isUnanswered bool) {
+	if m.copy != loaded || m.record.State != stateLoaded {
+		return false
+	}
+	m.environment.Send(m.record.Source, m.newMessage(Kind_KIND_LOADED, m.record.AttemptId))
+	return true
 }
 
 // takeCopy accepts Commit. Running waits for the guest's first step, so that the
@@ -169,8 +176,18 @@ func (m *Machine) abortIncoming(cause error) {
 func (m *Machine) addOutcome(message *Message) *Outcome {
 	outcome := &Outcome{Source: m.record.Source, Message: message}
 	m.record.Outcomes = append(m.record.Outcomes, outcome)
-	m.scheduleRetry()
+	m.scheduleRetry(func() bool { return m.retryOutcome(outcome) })
 	return outcome
+}
+
+func (m *Machine) retryOutcome(outcome *Outcome) (isUnanswered bool) {
+	if !slices.Contains(m.record.Outcomes, outcome) {
+		return false
+	}
+	if !m.isWithheld(outcome) {
+		m.environment.Send(outcome.Source, outcome.Message)
+	}
+	return true
 }
 
 func (m *Machine) newFailureMessage(kind Kind, attemptID uint64, cause error) *Message {

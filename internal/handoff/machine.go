@@ -66,9 +66,8 @@ type Machine struct {
 
 	// The remaining fields are lost in a crash. copy is nil in stateNoCopy, and
 	// attempt is nil without record.Outgoing.
-	copy             *copyState
-	attempt          *attemptState
-	isRetryScheduled bool
+	copy    *copyState
+	attempt *attemptState
 }
 
 // copyState is the volatile state of the current copy. A callback compares its
@@ -305,35 +304,30 @@ func (m *Machine) newMessage(kind Kind, attemptID uint64) *Message {
 	return &Message{Kind: kind, VmId: m.record.VmId, AttemptId: attemptID}
 }
 
-// scheduleRetry arranges for retryMessages to run.
-func (m *Machine) scheduleRetry() {
-	if m.isRetryScheduled {
-		return
-	}
-	m.isRetryScheduled = true
-	m.environment.Schedule(retryInterval, func() {
-		m.isRetryScheduled = false
-		m.retryMessages()
-	})
+// scheduleRetry calls retry every retryInterval until that returns false. Each
+// message has its own timer, so none is repeated before it is overdue: a repetition
+// opens a connection, which must not happen in a fault-free pause.
+func (m *Machine) scheduleRetry(retry func() (isUnanswered bool)) {
+	m.environment.Schedule(retryInterval, func() { m.startRetries(retry) })
 }
 
-// retryMessages repeats every message that still needs an answer.
+func (m *Machine) startRetries(retry func() (isUnanswered bool)) {
+	if retry() {
+		m.scheduleRetry(retry)
+	}
+}
+
+// retryMessages repeats every message that the previous agent left unanswered.
 func (m *Machine) retryMessages() {
-	isWaiting := m.record.State == stateReleased || m.record.State == stateLoaded
-	if !isWaiting && len(m.record.Outcomes) == 0 {
-		return
-	}
-	m.scheduleRetry()
 	for _, outcome := range m.record.Outcomes {
-		if !m.isWithheld(outcome) {
-			m.environment.Send(outcome.Source, outcome.Message)
-		}
+		m.startRetries(func() bool { return m.retryOutcome(outcome) })
 	}
+	attempt, loaded := m.attempt, m.copy
 	switch m.record.State {
 	case stateReleased:
-		m.retryCommit()
+		m.startRetries(func() bool { return m.retryCommit(attempt) })
 	case stateLoaded:
-		m.environment.Send(m.record.Source, m.newMessage(Kind_KIND_LOADED, m.record.AttemptId))
+		m.startRetries(func() bool { return m.retryLoaded(loaded) })
 	}
 }
 

@@ -268,15 +268,19 @@ func (m *Machine) releaseCopy() {
 	m.attempt.releaseTime = m.environment.Now()
 	m.record.State, m.record.Outgoing.ReleaseUnixNs = stateReleased, m.attempt.releaseTime.UnixNano()
 	m.saveRecord()
-	m.scheduleRetry()
+	attempt := m.attempt
+	m.scheduleRetry(func() bool { return m.retryCommit(attempt) })
 }
 
 // retryCommit asks the destination again and, since it may be dead, also asks
 // the replicas whether it has used its grant.
-func (m *Machine) retryCommit() {
-	attempt, outgoing := m.attempt, m.record.Outgoing
+func (m *Machine) retryCommit(attempt *attemptState) (isUnanswered bool) {
+	if m.attempt != attempt || m.record.State != stateReleased {
+		return false
+	}
+	outgoing := m.record.Outgoing
 	if !attempt.releaseTime.IsZero() && m.environment.Now().Sub(attempt.releaseTime) < retryInterval {
-		return // The timer was started before this release.
+		return true // The agent has restarted just after the release.
 	}
 	if !attempt.wasInDoubt {
 		testhook.MarkBranch("handoff.in_doubt")
@@ -284,7 +288,7 @@ func (m *Machine) retryCommit() {
 	}
 	m.environment.Send(outgoing.Destination, m.newMessage(Kind_KIND_COMMIT, outgoing.AttemptId))
 	if attempt.isQueryingFence {
-		return
+		return true
 	}
 	attempt.isQueryingFence = true
 	m.copy.QueryFence(func(grantNumber uint32) {
@@ -301,6 +305,7 @@ func (m *Machine) retryCommit() {
 				fmt.Sprintf("a replica's fence is at the later grant %d", grantNumber))
 		}
 	})
+	return true
 }
 
 func (m *Machine) enterDoubt(phase apiv1.HandoffPhase) {
