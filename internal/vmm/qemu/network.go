@@ -32,8 +32,9 @@ func buildNICArguments(plan launchPlan) (arguments []string) {
 			"-device", fmt.Sprintf("virtio-net-pci,id=nic%d,netdev=tap%[1]d,mac=%s,addr=%#x,%s", index, nic.MacAddress, firstNICSlot+index, options))
 	}
 	if len(arguments) > 0 {
-		// QEMU would announce the addresses as soon as it has loaded a guest that may never run here.
-		arguments = append(arguments, "-global", "migration.announce-rounds=0")
+		// QEMU queues the frame of the one round until the guest runs. Further rounds would go on
+		// after a stop. With zero it frees a timer of the NIC, and crashes at the NIC's next reset.
+		arguments = append(arguments, "-global", "migration.announce-rounds=1")
 	}
 	return arguments
 }
