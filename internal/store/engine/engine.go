@@ -143,8 +143,8 @@ func (e *Engine) closeFiles() error {
 }
 
 // Commit makes all earlier mutations durable, with one write and one sync per
-// file touched, and returns the durable position. A commit without parityFull
-// takes one more of each, for the superblock. It does no I/O if nothing is
+// file touched, and returns the durable position. It takes
+// one more of each to confirm the commit in the superblock. It does no I/O if nothing is
 // pending. After an error every call fails: a failed sync cannot be retried, so
 // the process must exit and recover from the disk.
 func (e *Engine) Commit() (Position, error) { return e.CommitAndNotify(func(int) {}, func() {}) }
@@ -161,8 +161,8 @@ func (e *Engine) CommitAndNotify(onSealed func(writeBytes int), onSynced func())
 	}
 	position := e.appliedPosition
 	e.recordCommitSize(e.log.pendingBytes)
-	commit, hasFullParity := e.log.commit, e.canUseFullParity()
-	e.log.sealCommit(position, hasFullParity)
+	commit := e.log.commit
+	e.log.sealCommit(position, e.canUseFullParity())
 	e.publishWriteLoad()
 	writeBytes := e.previousWriteBytes
 	e.mutex.Unlock()
@@ -170,7 +170,7 @@ func (e *Engine) CommitAndNotify(onSealed func(writeBytes int), onSynced func())
 	err := e.log.flushCommit()
 	onSynced()
 	e.mutex.Lock()
-	if err == nil && !hasFullParity {
+	if err == nil {
 		err = e.confirmCommit(commit)
 	}
 	if err != nil {

@@ -222,7 +222,7 @@ func TestNodeStateSurvivesRestartAndRevealsRollback(t *testing.T) {
 
 func TestCommitOperationCount(t *testing.T) {
 	// Each write is followed by one sync.
-	for _, expected := range []struct{ blockCount, writeCount int }{{1, 1}, {2, 2}, {100, 2}} {
+	for _, expected := range []struct{ blockCount, writeCount int }{{1, 2}, {2, 2}, {100, 2}} {
 		system := NewMemoryFileSystem()
 		e := openEngine(t, system, 1<<20)
 		for block := range uint64(expected.blockCount) {

@@ -13,9 +13,9 @@ import (
 // its header and records. See journal/log-damage.md.
 //
 // Recovery discards a last commit with damaged data as torn, so Commit must not
-// report a commit as durable while one damaged page could have that effect. The
-// parity of a small commit covers its data too. Every other commit is confirmed in
-// the superblock, which costs a second sync. See journal/last-commit.md.
+// report a commit as durable while damage could have that effect. Every commit is
+// therefore confirmed in the superblock, which costs a second sync. The parity of a
+// small commit covers its data too. See journal/two-damaged-pages-lose-write.md.
 
 const (
 	// maxParityDataPageCount is 1 because damage to several blocks of guest data

@@ -20,7 +20,7 @@ type storedCommit struct {
 // A commit is written only after its predecessor is durable. So only the last
 // commit can be torn, and damage to an earlier one is a loss: a header of commit n,
 // or the superblock's confirmedCommit, proves which ones were durable. A commit
-// that Commit has reported has such a proof or parityFull.
+// that Commit has reported has such a proof or, in the log of an earlier release, parityFull.
 func (e *Engine) recoverLog(names []string, validCopy int) error {
 	if validCopy < 0 {
 		if err := e.identifyLog(names); err != nil {
@@ -115,7 +115,7 @@ func (t *fileTable) addRecoveredFile(slot uint32, file File) {
 }
 
 // replayCommits applies every intact commit and returns the end of the log, and
-// the last commit if nothing proves that it is durable.
+// the last commit if nothing proves that it is durable or its parity covers its data.
 func (e *Engine) replayCommits(reader *logReader) (end logCursor, unconfirmed *storedCommit, err error) {
 	for end = e.superblock.getStartCursor(); end.address != lostAddress; {
 		last, breakAddress, err := e.replayChain(reader, end)
@@ -139,6 +139,10 @@ func (e *Engine) replayCommits(reader *logReader) (end logCursor, unconfirmed *s
 				return last.cursor, nil, nil
 			}
 			return end, unconfirmed, e.applyCommit(unconfirmed)
+		}
+		if last != nil && last.cursor.commit == durableCommit && last.batches[0].header.parity == parityFull && verifyLastCommit(reader, last) != nil {
+			// The parity page may have restored the block of a confirmed commit, which must then be written again.
+			return end, last, e.applyCommit(last)
 		}
 		if err := e.applyCommit(last); err != nil || end.commit > durableCommit {
 			return end, nil, err
@@ -236,7 +240,9 @@ func verifyLastCommit(reader *logReader, commit *storedCommit) *storedCommit {
 	for index, b := range commit.batches {
 		isIntact := reader.hasIntactData(b)
 		if !isIntact && b.header.parity == parityFull {
-			commit.batches[index], _, isIntact = reader.restoreBatch(b.file, commit.cursor, nil)
+			if b, _, isIntact = reader.restoreBatch(b.file, commit.cursor, nil); isIntact {
+				commit.batches[index] = b
+			}
 		}
 		if !isIntact {
 			return nil

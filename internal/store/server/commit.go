@@ -7,8 +7,8 @@ import (
 	"drainless/internal/platform/clock"
 )
 
-// confirmInterval bounds the time for which the last commit depends on its parity
-// page alone. It is also the period at which a full disk is retried.
+// confirmInterval bounds the time for which only one copy of the superblock confirms
+// the last commit. It is also the period at which a full disk is retried.
 const confirmInterval = time.Second
 
 const (
