@@ -118,10 +118,7 @@ func TestInteractiveConsoleFollowsMigrations(t *testing.T) {
 }
 
 func TestUEFIVariablesSurviveMigrationsAndColdStarts(t *testing.T) {
-	const (
-		mountCommand = "insmod /modules/efivarfs.ko; mount -t efivarfs none /sys/firmware/efi/efivars"
-		variablePath = "/sys/firmware/efi/efivars/Test-8c1f6d52-3a47-4b0e-9d21-5e7a90c4b3f8"
-	)
+	const variablePath = variableDirectory + "/Test-" + variableVendor
 	runOnEachVersion(t, func(t *testing.T, c *testCluster) {
 		if testing.Short() && !strings.HasSuffix(*qemuVersions, c.qemuVersion) {
 			t.Skip("the short form uses only the last version")
@@ -134,7 +131,7 @@ func TestUEFIVariablesSurviveMigrationsAndColdStarts(t *testing.T) {
 		requireVariable := func(expected string) { require.Equal(t, expected, v.run("cat %s | tail -c +5", variablePath)) }
 		v.migrate()
 		v.waitForBootCount(1)
-		v.run(mountCommand)
+		v.run(mountVariablesCommand)
 		setVariable("migrated")
 		v.migrate()
 		v.restartAgent(func() {})
@@ -144,14 +141,14 @@ func TestUEFIVariablesSurviveMigrationsAndColdStarts(t *testing.T) {
 		require.NoError(t, c.GetNode("controller-0").Start(c.getContext()))
 		require.NoError(t, c.WaitUntilReady(c.getContext()))
 		v.startCold("host-1")
-		v.run(mountCommand)
+		v.run(mountVariablesCommand)
 		requireVariable("migrated")
 
 		setVariable("killed")
 		c.runCommand("vm", "reboot", v.name, "--force")
 		v.console, v.consoleOffset = nil, 0
 		v.waitForBootCount(1)
-		v.run(mountCommand)
+		v.run(mountVariablesCommand)
 		requireVariable("killed")
 	})
 }

@@ -18,7 +18,7 @@ import (
 	"drainless/internal/testing/fault"
 )
 
-var comparisonCount = flag.Int("memory-comparisons", 0, "migrations in TestDestinationHasTheMemoryOfTheSource, which is skipped without any")
+var comparisonCount = flag.Int("memory-comparisons", 4, "migrations in TestDestinationHasTheMemoryOfTheSource")
 
 // mapGuestMemory maps the RAM of the only QEMU on host.
 func (v *testVM) mapGuestMemory(host string) []byte {
@@ -78,9 +78,6 @@ func (v *testVM) isLoaded(host string) bool {
 
 // A guest notices only a few of its stale pages, so this compares all of them before Commit.
 func TestDestinationHasTheMemoryOfTheSource(t *testing.T) {
-	if *comparisonCount == 0 {
-		t.Skip("-memory-comparisons is 0")
-	}
 	runOnEachVersion(t, func(t *testing.T, c *testCluster) {
 		v := c.createLinuxVM(4, "")
 		v.waitForBootCount(1)

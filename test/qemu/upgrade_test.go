@@ -56,6 +56,7 @@ func runRollingUpgrade(t *testing.T, steps []string) {
 	linux.waitForBootCount(1)
 	linux.startFio(4)
 
+	isUpgraded := map[string]bool{}
 	applyStep := func(step string) {
 		t.Log(step)
 		name, isWipe := strings.CutPrefix(step, "wipe:")
@@ -63,9 +64,10 @@ func runRollingUpgrade(t *testing.T, steps []string) {
 			c.wipeStore(node)
 		} else {
 			require.NoError(t, node.Restart(c.getContext(), current))
+			isUpgraded[name] = true
 		}
 		c.waitUntilHealthy()
-		c.migrateBothWays(linux)
+		c.migrateBothWays(linux, isUpgraded)
 	}
 	for _, step := range steps {
 		applyStep(step)
@@ -125,14 +127,48 @@ func (c *testCluster) waitUntilHealthy() {
 }
 
 // migrateBothWays moves every VM to the other host and back.
-func (c *testCluster) migrateBothWays(linux *testVM) {
+func (c *testCluster) migrateBothWays(linux *testVM, isUpgraded map[string]bool) {
 	c.t.Helper()
 	for _, name := range append([]string{linux.name}, standinNames...) {
 		for range 2 {
-			c.runCommand("vm", "migrate", name, "--max-pause=30s")
+			if name == linux.name && *accelerator == "tcg" && !isUpgraded[linux.getVM().Host] {
+				linux.migrateWithPauseInFirstRound()
+			} else {
+				c.runCommand("vm", "migrate", name, "--max-pause=30s")
+			}
 		}
 	}
 	linux.waitForPendingRequests(1)
+}
+
+// migrateWithPauseInFirstRound moves a TCG guest from an agent that does not repair QEMU's stream.
+// QEMU can lose a store at each sync of its dirty bitmap after the first, unless the vCPUs are
+// stopped. So the guest runs with dirty logging for a part of the first round, which the bandwidth
+// limit stretches to a minute. The agent takes the STOP event for QEMU's own, and lifts that limit.
+func (v *testVM) migrateWithPauseInFirstRound() {
+	v.t.Helper()
+	m, err := dialMonitor(v.getDirectory())
+	require.NoError(v.t, err)
+	defer m.socket.Close()
+	var output string
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		output, err = v.tryCommand("vm", "migrate", v.name, "--max-pause=30s", "--bandwidth=1MiB")
+		result <- err
+	}()
+	waitUntil(v.t, "the first round is in progress", func() bool {
+		var migration struct {
+			Status string
+			RAM    struct{ Transferred int }
+		}
+		require.NoError(v.t, m.execute("query-migrate", "{}", &migration))
+		return migration.Status == "active" && migration.RAM.Transferred >= 1<<20 || len(result) > 0
+	})
+	stopErr := m.execute("stop", "{}", nil)
+	err = <-result
+	require.NoError(v.t, err, output)
+	require.NoError(v.t, stopErr)
 }
 
 // finishStandins makes each stand-in guest read every written block back.

@@ -47,7 +47,8 @@ type instance struct {
 	output    *outputLog
 	// events is QEMU's second monitor, or nil.
 	events *os.File
-	// threads and machine are constant once Launch or Adopt has returned.
+	// spec, threads and machine are constant once Launch or Adopt has returned.
+	spec    *apiv1.QemuSpec
 	threads processThreads
 	machine *apiv1.QemuMachine
 	console *consoleLog
@@ -139,7 +140,7 @@ func (i *instance) startWatching(ctx context.Context, config vmm.Config) error {
 	if err := i.watchPanics(); err != nil {
 		return err
 	}
-	i.threads = i.findThreads(ctx)
+	i.spec, i.threads = config.Spec.GetQemu(), i.findThreads(ctx)
 	go i.watchState(config.OnGuestState)
 	if i.serial != nil {
 		go i.watchConsole()
@@ -412,6 +413,7 @@ func (i *instance) Close() error {
 	}
 	if i.outgoing != nil {
 		_ = i.outgoing.stream.Close()
+		i.outgoing.repairer.closeBlocks()
 	}
 	return err
 }

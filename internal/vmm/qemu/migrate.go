@@ -32,8 +32,18 @@ func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.M
 	if err != nil {
 		return err
 	}
-	// The pause deadline starts as soon as QEMU has paused, even while the stream is blocked.
-	beginPause := sync.OnceValue(stream.BeginPause)
+	// The pause deadline starts once QEMU has paused and the sent pages are compared, even while
+	// the stream is blocked. A deadline that included the comparison could fail every attempt.
+	beginPause := sync.OnceValue(func() error {
+		if err := o.repairer.compareSentPages(ctx); err != nil {
+			return err
+		}
+		err := stream.BeginPause()
+		if startTime := i.migration.getStopStartTime(); !startTime.IsZero() {
+			stream.ReportSelfStop(startTime)
+		}
+		return err
+	})
 	go func() {
 		select {
 		case <-o.Paused():
@@ -46,9 +56,6 @@ func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.M
 	}
 	if err := beginPause(); err != nil {
 		return err
-	}
-	if startTime := i.migration.getStopStartTime(); !startTime.IsZero() {
-		stream.ReportSelfStop(startTime)
 	}
 	if err := i.Pause(ctx); err != nil {
 		return fmt.Errorf("pause the guest: %w", err)

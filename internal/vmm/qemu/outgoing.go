@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -44,9 +45,10 @@ type outgoing struct {
 	stream *os.File
 	paused <-chan struct{}
 	sink   vmm.ChunkSink
-	// relayMutex guards reads of stream, and buffer.
+	// relayMutex guards reads of stream, buffer and the input of repairer.
 	relayMutex sync.Mutex
 	buffer     []byte
+	repairer   *streamRepairer
 	// relayed is closed when relayFinal has returned relayErr, at the latest after cancelRelay.
 	relayed     chan struct{}
 	relayErr    error
@@ -89,6 +91,11 @@ func createOutgoing(ctx context.Context, i *instance, sink vmm.ChunkSink) (*outg
 	o := &outgoing{
 		instance: i, stream: stream, paused: i.migration.reset(), sink: sink,
 		buffer: make([]byte, streamBufferBytes), relayed: make(chan struct{}), downtimeLimit: initialDowntimeLimit,
+	}
+	o.repairer = newStreamRepairer(func(output []byte) error { return o.sendChunk(chunkStream, output) })
+	if err := o.repairer.openBlocks(i.directory, i.spec); err != nil {
+		o.repairer.closeBlocks()
+		return nil, errors.Join(err, stream.Close())
 	}
 	ctx, o.cancelRelay = context.WithCancel(ctx)
 	go func() {
@@ -214,11 +221,13 @@ func (o *outgoing) relayFinal(ctx context.Context) error {
 	}
 	// The event follows QEMU's last write, and precedes the end of the stream by
 	// milliseconds. One read empties the FIFO, which is no larger than the buffer.
+	o.relayMutex.Lock()
+	defer o.relayMutex.Unlock()
 	count, err := readAvailable(o.stream, o.buffer)
-	if err != nil || count == 0 {
-		return err
+	if err == nil {
+		err = o.repairer.relayBytes(ctx, o.buffer[:count])
 	}
-	return o.sendChunk(chunkStream, o.buffer[:count])
+	return cmp.Or(err, o.repairer.checkComplete())
 }
 
 // SendFinal waits until QEMU has completed the migration. The console follows
@@ -277,7 +286,7 @@ func (o *outgoing) relayUntil(ctx context.Context, isDone func(pass uint64) bool
 		stop()
 		switch {
 		case err == nil:
-			err = o.sendChunk(chunkStream, o.buffer[:count])
+			err = o.repairer.relayBytes(ctx, o.buffer[:count])
 		case errors.Is(err, os.ErrDeadlineExceeded):
 			err = nil
 		case errors.Is(err, io.EOF):
@@ -299,6 +308,7 @@ func (o *outgoing) end(ctx context.Context) error {
 	}
 	o.cancelRelay()
 	<-o.relayed
+	o.repairer.closeBlocks()
 	err := o.instance.endMigration(ctx, discardStream(o.stream))
 	if err == nil && !o.isPauseRequested.Load() {
 		err = o.instance.undoSelfPause(ctx)

@@ -92,6 +92,10 @@ func loadVariables(templatePath string, saved []byte) ([]byte, error) {
 	return contents, nil
 }
 
+func openVariablesFile(directory string) (*os.File, error) {
+	return os.OpenFile(filepath.Join(directory, variablesFileName), os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+}
+
 // variablesWatcher reports the changes that the guest makes to its UEFI variables.
 type variablesWatcher struct {
 	file   *os.File
@@ -106,7 +110,7 @@ func (i *instance) startWatchingVariables(config vmm.Config) error {
 	if !config.Spec.GetQemu().HasUEFI() || config.OnUEFIVariables == nil {
 		return nil
 	}
-	file, err := os.OpenFile(filepath.Join(i.directory, variablesFileName), os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+	file, err := openVariablesFile(i.directory)
 	if err != nil {
 		return err
 	}
