@@ -72,7 +72,7 @@ func TestNoCorruptByteYieldsOlderVersion(t *testing.T) {
 		}
 	}
 	require.Positive(t, restoredCount)
-	require.Equal(t, 3*blockCount, corruptCount)
+	require.Equal(t, 3*(blockCount-1), corruptCount, "the parity page restores the block of the last commit")
 }
 
 func TestTornTailDiffersFromCorruption(t *testing.T) {

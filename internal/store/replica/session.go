@@ -38,7 +38,7 @@ func (n *Node) OpenSession() (*Session, *nodepb.StoreHello) {
 	hello.Position = encodePosition(n.engine.GetNodeState())
 	hello.Position.Incarnation = session.incarnation
 	for _, record := range n.witness.boots {
-		hello.Boots = append(hello.Boots, &nodepb.StoreBoot{Id: record.boot, EndPosition: record.end})
+		hello.Boots = append(hello.Boots, &nodepb.StoreBoot{Id: record.Boot, EndPosition: record.End})
 	}
 	return session, hello
 }

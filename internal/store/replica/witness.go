@@ -9,7 +9,6 @@ import (
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
-	"drainless/internal/store/engine"
 	"drainless/internal/store/wire"
 )
 
@@ -20,7 +19,6 @@ const (
 	// confirmationGrace is how long after a restart a replica waits for all of its peers.
 	confirmationGrace = time.Second
 
-	maxBootCount           = 64
 	maxIncarnationsPerPeer = 4
 	maxRememberedCount     = 4096
 	maxNodeNameBytes       = 255
@@ -59,19 +57,13 @@ type witness struct {
 }
 
 type nodeMetadata struct {
-	// boots is the history of this disk, oldest first. The last is this process.
-	boots []bootRecord
+	// boots does not change after load.
+	boots wire.BootHistory
 	// remembered is ordered by first report.
 	remembered []peerPosition
 	tagKey     tagKey
 	// term is the highest of any command of a controller.
 	term uint64
-}
-
-type bootRecord struct {
-	boot uint64
-	// end is the position that the next boot recovered.
-	end engine.Position
 }
 
 type peerPosition struct {
@@ -81,9 +73,9 @@ type peerPosition struct {
 
 func (m *nodeMetadata) serializeFields(c *wire.Coder) {
 	version := codeFormatVersion(c)
-	wire.CodeList(c, &m.boots, maxBootCount, func(record *bootRecord, c *wire.Coder) {
-		wire.CodeUint64(c, &record.boot)
-		wire.CodeUint64(c, &record.end)
+	wire.CodeList(c, (*[]wire.BootRecord)(&m.boots), wire.MaxBootCount, func(record *wire.BootRecord, c *wire.Coder) {
+		wire.CodeUint64(c, &record.Boot)
+		wire.CodeUint64(c, &record.End)
 	})
 	wire.CodeList(c, &m.remembered, maxRememberedCount, func(peer *peerPosition, c *wire.Coder) {
 		wire.CodeString(c, &peer.node, maxNodeNameBytes)
@@ -109,10 +101,7 @@ func (w *witness) load(n *Node) error {
 	w.boot = state.BootCount<<32 | n.config.Random()>>32
 	w.incarnation.Store(state.Incarnation)
 	w.isNewIncarnation = state.BootCount == 1 || n.engine.GetDamage().LostCommitCount > 0
-	if last := len(w.boots) - 1; last >= 0 {
-		w.boots[last].end = n.engine.GetRecoveredState().Position
-	}
-	w.boots = append(w.boots[max(0, len(w.boots)-maxBootCount+1):], bootRecord{boot: w.boot})
+	w.boots = appendBoot(w.boots, n.engine.GetRecoveredState(), w.boot)
 	if w.tagKey == (tagKey{}) {
 		w.tagKey = tagKey{n.config.Random(), n.config.Random()}
 	}
@@ -134,10 +123,7 @@ func (w *witness) lacksPosition(remembered wire.Position) bool {
 	if !w.isForeignBoot(remembered) || remembered.Incarnation != w.incarnation.Load() {
 		return false
 	}
-	isBeforeHistory := len(w.boots) == maxBootCount && remembered.Boot < w.boots[0].boot
-	return !isBeforeHistory && !slices.ContainsFunc(w.boots, func(record bootRecord) bool {
-		return record.boot == remembered.Boot && remembered.Log <= record.end
-	})
+	return w.boots.CheckPosition(remembered.Boot, remembered.Log) == wire.PositionMissing
 }
 
 // checkHostEvidence takes a new incarnation if the host proves a position that

@@ -72,7 +72,7 @@ func (s *Store) Start() {
 		s.image.boots[last] = &nodepb.StoreBoot{Id: s.image.boots[last].Id, EndPosition: s.recovered.LogPosition}
 	}
 	s.startCount++
-	s.image.boots = append(s.image.boots, &nodepb.StoreBoot{Id: s.startCount})
+	s.image.boots = append(s.image.boots, &nodepb.StoreBoot{Id: s.image.position.BootCount<<32 | s.startCount})
 	for _, key := range s.listKeys() {
 		s.scheduleRebuild(key)
 	}

@@ -11,6 +11,7 @@ import (
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/origin"
+	"drainless/internal/store/wire"
 )
 
 // maxFormerIncarnations bounds those that no configuration names.
@@ -85,9 +86,11 @@ func lacksPosition(hello *nodepb.StoreHello, witnessed *nodepb.StorePosition) bo
 		return true
 	}
 	// Later boots without a controller may have advanced the log past witnessed.
-	return witnessed.BootId != 0 && slices.ContainsFunc(hello.Boots, func(boot *nodepb.StoreBoot) bool {
-		return boot.Id == witnessed.BootId && boot.EndPosition < witnessed.LogPosition
-	})
+	var history wire.BootHistory
+	for _, boot := range hello.Boots {
+		history = append(history, wire.BootRecord{Boot: boot.Id, End: boot.EndPosition})
+	}
+	return witnessed.BootId != 0 && len(history) > 0 && history.CheckPosition(witnessed.BootId, witnessed.LogPosition) == wire.PositionMissing
 }
 
 // findRefusalCause returns why the sender of hello may not act as store name, or "".

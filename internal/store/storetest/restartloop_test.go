@@ -1,0 +1,45 @@
+package storetest_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"drainless/internal/store/engine"
+	"drainless/internal/store/storetest"
+	"drainless/internal/store/wire"
+)
+
+// TestFailedStartsDoNotHideARollback rolls a node back by one write, which only its host has witnessed.
+func TestFailedStartsDoNotHideARollback(t *testing.T) {
+	for name, failStart := range map[string]func(*testing.T, *storetest.Node){
+		"after loading the replicas": func(_ *testing.T, node *storetest.Node) { node.Start() },
+		"after opening the engine": func(t *testing.T, node *storetest.Node) {
+			opened, err := engine.Open(node.FileSystem, engine.Options{FileBytes: engine.MinFileBytes, Random: func() uint64 { return 1 }})
+			require.NoError(t, err)
+			require.NoError(t, opened.Close())
+		},
+	} {
+		for _, isRolledBack := range []bool{true, false} {
+			t.Run(name, func(t *testing.T) {
+				f := newFixture(t)
+				o, node := f.coldStart("a"), f.Nodes[0]
+				f.write(o, 0, 1)
+				f.RunFor(2 * quietPeriod)
+				f.Authority.SetDown(true)
+				snapshot := node.FileSystem.Clone()
+				f.writeWithout(o, 2, 0, 2)
+				if node.Crash(); isRolledBack {
+					node.RollBack(snapshot)
+				}
+				for range 2 * wire.MaxBootCount {
+					failStart(t, node)
+					node.Crash()
+				}
+				node.Start()
+				f.RunFor(4 * quietPeriod)
+				require.Equal(t, isRolledBack, f.hasDetectedRollback(0))
+			})
+		}
+	}
+}
