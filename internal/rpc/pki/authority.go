@@ -26,7 +26,7 @@ const (
 )
 
 // CreateAuthority writes a new CA and a new grant key to directory. If
-// directory already has a CA, the error matches fs.ErrExist.
+// directory already has a file of a CA, the error matches fs.ErrExist.
 func CreateAuthority(directory string) error {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
@@ -49,8 +49,10 @@ func CreateAuthority(directory string) error {
 }
 
 func writeAuthority(directory string, certificate []byte, key any) error {
-	if _, err := os.Stat(filepath.Join(directory, authorityCertificateFile)); err == nil {
-		return fmt.Errorf("directory %s contains a certificate authority: %w", directory, fs.ErrExist)
+	for _, name := range []string{authorityCertificateFile, authorityKeyFile, grantPrivateKeyFile, grantPublicKeyFile} {
+		if _, err := os.Lstat(filepath.Join(directory, name)); err == nil {
+			return fmt.Errorf("directory %s contains a certificate authority's %s: %w", directory, name, fs.ErrExist)
+		}
 	}
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
@@ -106,10 +108,10 @@ func Issue(authorityDirectory, outputDirectory string, role Role, name string) e
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(outputDirectory, 0o700); err != nil {
+	if err := installGrantFiles(authorityDirectory, outputDirectory, role); err != nil {
 		return err
 	}
-	if err := copyFiles(authorityDirectory, outputDirectory, append(listGrantFiles(role), authorityCertificateFile)...); err != nil {
+	if err := copyFiles(authorityDirectory, outputDirectory, authorityCertificateFile); err != nil {
 		return err
 	}
 	if err := writePrivateKey(outputDirectory, keyFile, key); err != nil {

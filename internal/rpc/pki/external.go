@@ -12,8 +12,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -36,20 +36,17 @@ func ImportAuthority(directory, certificatePath, keyPath string) error {
 }
 
 // WriteRequest writes a node's keys and a signing request for an external CA, and
-// returns the request's path. It keeps an existing node key, so that a running
+// returns the request's path. It keeps that node's existing key, so that a running
 // node's certificate stays valid until the new one replaces it.
 func WriteRequest(authorityDirectory, outputDirectory string, identity Identity) (string, error) {
 	if err := identity.Validate(); err != nil {
 		return "", err
 	}
-	if err := os.MkdirAll(outputDirectory, 0o700); err != nil {
-		return "", err
-	}
-	if err := copyFiles(authorityDirectory, outputDirectory, listGrantFiles(identity.Role)...); err != nil {
+	if err := installGrantFiles(authorityDirectory, outputDirectory, identity.Role); err != nil {
 		return "", err
 	}
 	key, err := readKey[crypto.Signer](filepath.Join(outputDirectory, keyFile), x509.ParsePKCS8PrivateKey)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && isKeyOfAnotherNode(outputDirectory, key, identity) {
 		if key, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader); err == nil {
 			err = writePrivateKey(outputDirectory, keyFile, key)
 		}
@@ -65,4 +62,18 @@ func WriteRequest(authorityDirectory, outputDirectory string, identity Identity)
 	}
 	contents := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE REQUEST", Bytes: request})
 	return filepath.Join(outputDirectory, requestFile), writeFile(outputDirectory, requestFile, contents)
+}
+
+// isKeyOfAnotherNode reports whether the certificate or the request in directory binds key to another identity.
+func isKeyOfAnotherNode(directory string, key crypto.Signer, identity Identity) bool {
+	isOtherNode := func(publicKey any, subject pkix.Name, serverNames []string) bool {
+		return key.Public().(interface{ Equal(crypto.PublicKey) bool }).Equal(publicKey) &&
+			(subject.CommonName != identity.Name || !slices.Contains(serverNames, identity.Role.GetServerName()))
+	}
+	certificate, err := readKey[*x509.Certificate](filepath.Join(directory, certificateFile), func(der []byte) (any, error) { return x509.ParseCertificate(der) })
+	if err == nil && isOtherNode(certificate.PublicKey, certificate.Subject, certificate.DNSNames) {
+		return true
+	}
+	request, err := readKey[*x509.CertificateRequest](filepath.Join(directory, requestFile), func(der []byte) (any, error) { return x509.ParseCertificateRequest(der) })
+	return err == nil && isOtherNode(request.PublicKey, request.Subject, request.DNSNames)
 }

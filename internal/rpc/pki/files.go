@@ -1,9 +1,13 @@
 package pki
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -25,11 +29,32 @@ func writeFile(directory, name string, contents []byte) error {
 	return atomicfile.Replace(filepath.Join(directory, name), atomicfile.WriteBytes(contents))
 }
 
-func listGrantFiles(role Role) []string {
-	if role == RoleController {
-		return []string{grantPublicKeyFile, grantPrivateKeyFile}
+// installGrantFiles leaves in outputDirectory the grant files that role may have, and no other.
+func installGrantFiles(authorityDirectory, outputDirectory string, role Role) error {
+	if err := os.MkdirAll(outputDirectory, 0o700); err != nil {
+		return err
 	}
-	return []string{grantPublicKeyFile}
+	authorityInfo, authorityErr := os.Stat(authorityDirectory)
+	outputInfo, outputErr := os.Stat(outputDirectory)
+	if err := cmp.Or(authorityErr, outputErr); err != nil || os.SameFile(authorityInfo, outputInfo) {
+		return err
+	}
+	if _, err := os.Lstat(filepath.Join(outputDirectory, authorityKeyFile)); err == nil {
+		return fmt.Errorf("directory %s has the %s of another certificate authority, whose files would be replaced", outputDirectory, authorityKeyFile)
+	}
+	if role == RoleController {
+		return copyFiles(authorityDirectory, outputDirectory, grantPublicKeyFile, grantPrivateKeyFile)
+	}
+	path := filepath.Join(outputDirectory, grantPrivateKeyFile)
+	if leftKey, err := os.ReadFile(path); !errors.Is(err, fs.ErrNotExist) {
+		if authorityKey, _ := os.ReadFile(filepath.Join(authorityDirectory, grantPrivateKeyFile)); err != nil || !bytes.Equal(leftKey, authorityKey) {
+			return fmt.Errorf("a %s must not have %s, of which %s has no copy; move it away", role, path, authorityDirectory)
+		}
+		if err := os.Remove(path); err != nil {
+			return err
+		}
+	}
+	return copyFiles(authorityDirectory, outputDirectory, grantPublicKeyFile)
 }
 
 func copyFiles(sourceDirectory, targetDirectory string, names ...string) error {
