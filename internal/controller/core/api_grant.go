@@ -77,18 +77,28 @@ func (c *Core) endOperatorGrant(d *disk) {
 	c.saveDisk(d)
 }
 
+// endOperatorGrants ends the imports and exports of the disks of a VM that has a higher grant.
+func (c *Core) endOperatorGrants(v *vm) {
+	for _, diskSpec := range v.Spec.Disks {
+		if d := c.disks[diskSpec.Id]; d != nil && d.OperatorGrantNumber != 0 {
+			c.endOperatorGrant(d)
+		}
+	}
+}
+
 // findGrantedDisk returns the disk of an import or export whose grant is still the latest.
 func (c *Core) findGrantedDisk(diskID uint64, grantNumber uint32) (*disk, error) {
 	d := c.disks[diskID]
 	switch {
 	case d == nil:
 		return nil, status.Error(codes.NotFound, "the disk was deleted")
+	case grantNumber == d.OperatorGrantNumber && grantNumber != 0:
+		// The disks of a VM share their numbers, so a higher one may be that of another disk's copy.
+		return d, nil
 	case grantNumber != d.getLastGrantNumber():
 		return nil, newStateError("grant %d has taken over the disk: a VM or another copy has started", d.getLastGrantNumber())
-	case grantNumber != d.OperatorGrantNumber || grantNumber == 0:
-		return nil, newStateError("grant %d has ended, or was not renewed within %s", grantNumber, operatorGrantTimeout)
 	}
-	return d, nil
+	return nil, newStateError("grant %d has ended, or was not renewed within %s", grantNumber, operatorGrantTimeout)
 }
 
 // RenewDiskGrant implements the operator API.

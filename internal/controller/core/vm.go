@@ -216,6 +216,7 @@ func (c *Core) updateIndexes(v *vm) {
 // issueGrant reserves the next grant number of the VM's disks for h.
 func (c *Core) issueGrant(v *vm, h *host) *record.Holder {
 	v.LastGrantNumber++
+	c.endOperatorGrants(v)
 	c.save(v.Vm)
 	return &record.Holder{Host: h.Name, BootId: h.BootId, GrantNumber: v.LastGrantNumber, AttemptId: c.newID()}
 }
