@@ -88,7 +88,7 @@ func readCloudInitFile(path string) ([]byte, error) {
 	return contents, err
 }
 
-func (f *cloudInitFlags) buildSeed() (*image.Source, error) {
+func (f *cloudInitFlags) buildSeed(ctx context.Context) (*image.Source, error) {
 	writer, err := iso9660.NewWriter()
 	if err != nil {
 		return nil, err
@@ -107,7 +107,7 @@ func (f *cloudInitFlags) buildSeed() (*image.Source, error) {
 	if err := errors.Join(writer.WriteTo(file, "cidata"), file.Close()); err != nil {
 		return nil, err
 	}
-	return image.OpenRawSource(file.Name())
+	return image.OpenRawSource(ctx, file.Name())
 }
 
 // runWithSeed imports the seed disk, if the VM has one, and calls createVM. After a
@@ -116,7 +116,7 @@ func (f *cloudInitFlags) runWithSeed(command *cobra.Command, client *apiclient.C
 	if len(f.files) == 0 {
 		return createVM()
 	}
-	source, err := f.buildSeed()
+	source, err := f.buildSeed(command.Context())
 	if err != nil {
 		return fmt.Errorf("build the cloud-init disk: %w", err)
 	}

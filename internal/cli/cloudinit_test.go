@@ -23,7 +23,7 @@ func TestSeedHasNormalizedTextAndUnchangedBinaryData(t *testing.T) {
 		require.NoError(t, cloudInit.addSeedDisk(vm))
 		require.Equal(t, "007-cloud-init", vm.Disks[0].Name)
 
-		source, err := cloudInit.buildSeed()
+		source, err := cloudInit.buildSeed(t.Context())
 		require.NoError(t, err)
 		seed, err := iso9660.OpenImage(source.File)
 		require.NoError(t, err)

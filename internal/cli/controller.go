@@ -15,8 +15,8 @@ func newControllerBackupCommand() *cobra.Command {
 	_, setRun := newOperatorCommand("backup FILE", "Save the controllers' records, for 'controller run --restore-from'")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
 		path := arguments[0]
-		if err := CheckWritableFile(path); err != nil {
-			return FormatUsageError("%s: %w", path, err)
+		if err := checkReplaceableFile(path); err != nil {
+			return err
 		}
 		summary, err := backup.Save(command.Context(), client.GetBackupService(), path)
 		if err != nil {

@@ -43,8 +43,11 @@ func newDiskImportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return copyDisk(command, client, request.Name, "Imported", source, func(disk *image.Disk, progress *image.Progress) error {
+		return copyDisk(command, client, request.Name, "Imported", source, func(_ *apiv1.Disk, disk *image.Disk, progress *image.Progress) error {
 			err := disk.Import(file, imageBytes, progress)
+			if err == nil {
+				err = source.CheckUnchanged(command.Context())
+			}
 			if err != nil && progress.DoneBytes.Load() > 0 {
 				PrintProgress(command, "Disk %s is incomplete. Import it again with --overwrite, or delete it.", request.Name)
 			}
@@ -55,7 +58,7 @@ func newDiskImportCommand() *cobra.Command {
 
 func openImageSource(command *cobra.Command, path string, isRaw bool) (*image.Source, error) {
 	if isRaw {
-		return image.OpenRawSource(path)
+		return image.OpenRawSource(command.Context(), path)
 	}
 	source, err := image.OpenSource(command.Context(), path, func(formatName string) {
 		PrintProgress(command, "Converting %s from %s.", path, formatName)
@@ -87,35 +90,45 @@ func newDiskExportCommand() *cobra.Command {
 	overwrite := command.Flags().Bool("overwrite", false, "replace FILE if it exists")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
 		path := arguments[1]
-		if info, err := os.Lstat(path); path == "-" {
-			return FormatUsageError("FILE is -, but a sparse image cannot go to standard output; name a file")
-		} else if err == nil && !info.Mode().IsRegular() {
-			return FormatUsageError("%s exists and is not a regular file", path)
-		} else if err == nil && !*overwrite {
+		if err := checkReplaceableFile(path); err != nil {
+			return err
+		} else if _, err := os.Lstat(path); err == nil && !*overwrite {
 			return FormatUsageError("%s exists; pass --overwrite to replace it", path)
-		} else if err := CheckWritableFile(path); err != nil {
-			return fmt.Errorf("%s: %w", path, err)
 		}
-		return copyDisk(command, client, arguments[0], "Exported", nil, func(disk *image.Disk, progress *image.Progress) error {
-			return exportToFile(command, disk, path, progress)
+		return copyDisk(command, client, arguments[0], "Exported", nil, func(view *apiv1.Disk, disk *image.Disk, progress *image.Progress) error {
+			return exportToFile(command, view, disk, path, *overwrite, progress)
 		})
 	})
 }
 
-// exportToFile keeps an image with lost blocks, unless it would replace a file, which
-// may have the last copy of them.
-func exportToFile(command *cobra.Command, disk *image.Disk, path string, progress *image.Progress) error {
+// exportToFile keeps the image of an incomplete disk or of one with lost blocks, unless
+// it would replace a file, which may have the last copy of the missing data.
+func exportToFile(command *cobra.Command, view *apiv1.Disk, disk *image.Disk, path string, overwrite bool, progress *image.Progress) error {
+	checkTarget := func() error {
+		switch _, err := os.Lstat(path); {
+		case err != nil:
+		case view.IsIncomplete:
+			return fmt.Errorf("its import has not completed, so %s is not replaced; export to a new file", path)
+		case len(progress.ListLostOffsets()) > 0:
+			return fmt.Errorf("it has lost blocks, so %s is not replaced; export to a new file", path)
+		case !overwrite:
+			return fmt.Errorf("%s was created during the export; pass --overwrite to replace it", path)
+		}
+		return nil
+	}
+	if err := checkTarget(); err != nil {
+		return err
+	}
 	err := atomicfile.ReplaceDurably(path, func(file *os.File) error {
 		if err := disk.Export(file, progress); err != nil {
 			return err
 		}
-		if _, err := os.Lstat(path); err == nil && len(progress.ListLostOffsets()) > 0 {
-			return fmt.Errorf("it has lost blocks, so %s is not replaced; export to a new file", path)
-		}
-		return nil
+		return checkTarget()
 	})
 	lostOffsets := progress.ListLostOffsets()
-	if err != nil || len(lostOffsets) == 0 {
+	if err == nil && view.IsIncomplete && len(lostOffsets) == 0 {
+		return fmt.Errorf("its import has not completed, so %s has only a part of its image", path)
+	} else if err != nil || len(lostOffsets) == 0 {
 		return err
 	}
 	for _, offset := range lostOffsets {
@@ -125,7 +138,7 @@ func exportToFile(command *cobra.Command, disk *image.Disk, path string, progres
 }
 
 // copyDisk runs copyData under useDisk, with progress output. source is nil for an export.
-func copyDisk(command *cobra.Command, client *apiclient.Client, name, pastVerb string, source *image.Source, copyData func(*image.Disk, *image.Progress) error) error {
+func copyDisk(command *cobra.Command, client *apiclient.Client, name, pastVerb string, source *image.Source, copyData func(*apiv1.Disk, *image.Disk, *image.Progress) error) error {
 	var progress image.Progress
 	var sizeBytes uint64
 	describe := func(context.Context) string {
@@ -135,7 +148,7 @@ func copyDisk(command *cobra.Command, client *apiclient.Client, name, pastVerb s
 	err := useDisk(command, client, name, source, func(view *apiv1.Disk, disk *image.Disk) error {
 		sizeBytes = view.SizeBytes
 		defer StartProgress(command, describe)()
-		return copyData(disk, &progress)
+		return copyData(view, disk, &progress)
 	})
 	if err != nil {
 		return err

@@ -130,3 +130,15 @@ func CheckWritableFile(path string) error {
 	}
 	return unix.Access(path, unix.W_OK)
 }
+
+// checkReplaceableFile refuses a path that a rename would replace instead of writing to.
+func checkReplaceableFile(path string) error {
+	if info, err := os.Lstat(path); path == "-" {
+		return FormatUsageError("FILE is -, but this file cannot go to standard output; name a file")
+	} else if err == nil && !info.Mode().IsRegular() {
+		return FormatUsageError("%s exists and is not a regular file", path)
+	} else if err := CheckWritableFile(path); err != nil {
+		return FormatUsageError("%s: %w", path, err)
+	}
+	return nil
+}

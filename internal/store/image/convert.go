@@ -2,10 +2,12 @@ package image
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 )
@@ -19,49 +21,70 @@ const (
 	exitCheckUnsupported = 63
 )
 
-// convertFile writes the raw contents of input to output. It checks input first,
-// because a conversion reads the missing part of a truncated file as zeros.
-func convertFile(ctx context.Context, formatName string, input *os.File, inputBytes int64, output *os.File) error {
-	runSubcommand := func(name string, arguments ...string) ([]byte, error) {
-		command := exec.CommandContext(ctx, "qemu-img", append([]string{name, "-f", formatName}, arguments...)...)
-		command.ExtraFiles = []*os.File{input, output}
-		text, err := command.Output()
-		if exit, hasRun := errors.AsType[*exec.ExitError](err); hasRun {
-			err = fmt.Errorf("qemu-img %s: %w: %.400q", name, err, bytes.TrimSpace(exit.Stderr))
+// convertFile writes the raw contents of input, which begins with header, to output. It checks
+// input first, because a conversion reads the missing part of a truncated file as zeros.
+func convertFile(ctx context.Context, inputFormat format, input *Source, header []byte, output *os.File) error {
+	imageOptions := "driver=" + inputFormat.name + inputFormat.openOptions + ",file.filename=" + inputPath
+	runSubcommand := func(stdout io.Writer, name string, flags []string, outputs ...string) error {
+		arguments := append(append([]string{name, "--image-opts"}, flags...), imageOptions)
+		command := exec.CommandContext(ctx, "qemu-img", append(arguments, outputs...)...)
+		var stderr bytes.Buffer
+		command.ExtraFiles, command.Stdout, command.Stderr = []*os.File{input.File, output}, stdout, &stderr
+		err := command.Run()
+		if _, hasRun := errors.AsType[*exec.ExitError](err); hasRun {
+			return fmt.Errorf("qemu-img %s: %w: %.400q", name, err, bytes.TrimSpace(stderr.Bytes()))
 		} else if errors.Is(err, exec.ErrNotFound) {
-			err = fmt.Errorf("%w; install it (package qemu-utils on Debian)", err)
+			return fmt.Errorf("%w; install it (package qemu-utils on Debian)", err)
 		}
-		return text, err
+		return err
 	}
-	if _, err := runSubcommand("check", inputPath); err != nil {
+	if err := runSubcommand(nil, "check", nil); err != nil {
 		exit, hasRun := errors.AsType[*exec.ExitError](err)
 		if !hasRun || exit.ExitCode() != exitLeakedClusters && exit.ExitCode() != exitCheckUnsupported {
 			return err
 		}
 	}
-	// The check of qcow2, whose map can have millions of extents, includes their bounds.
-	if formatName != "qcow2" {
-		extentMap, err := runSubcommand("map", "--output=json", inputPath)
-		if err == nil {
-			err = checkExtentBounds(extentMap, inputBytes)
-		}
-		if err != nil {
+	// qemu-img has opened the file by now, so the header's sizes are within the format's limits.
+	if inputFormat.checkTables != nil {
+		if err := inputFormat.checkTables(input, header); err != nil {
 			return err
 		}
 	}
-	_, err := runSubcommand("convert", "-O", "raw", inputPath, outputPath)
-	return err
+	reader, writer := io.Pipe()
+	mapResult := make(chan error, 1)
+	go func() {
+		err := runSubcommand(writer, "map", []string{"--output=json"})
+		writer.CloseWithError(err)
+		mapResult <- err
+	}()
+	boundsErr := checkExtentBounds(reader, input)
+	reader.Close()
+	if err := cmp.Or(boundsErr, <-mapResult); err != nil {
+		return err
+	}
+	return runSubcommand(nil, "convert", []string{"-O", "raw"}, outputPath)
 }
 
-func checkExtentBounds(extentMap []byte, fileBytes int64) error {
-	var extents []struct{ Offset, Length int64 }
-	if err := json.Unmarshal(extentMap, &extents); err != nil {
-		return fmt.Errorf("decode the output of qemu-img map: %w", err)
+// checkExtentBounds decodes extentMap, which can have millions of extents, as a stream.
+func checkExtentBounds(extentMap io.Reader, input *Source) error {
+	decoder := json.NewDecoder(extentMap)
+	if _, err := decoder.Token(); err != nil {
+		return fmt.Errorf("read the image's map: %w", err)
 	}
-	for _, extent := range extents {
-		if end := extent.Offset + extent.Length; extent.Offset > 0 && end > fileBytes {
-			return fmt.Errorf("it is truncated: it has %d bytes, and its data ends at offset %d or later", fileBytes, end)
+	for decoder.More() {
+		var extent struct {
+			Offset *uint64
+			Length uint64
+		}
+		if err := decoder.Decode(&extent); err != nil {
+			return fmt.Errorf("read the image's map: %w", err)
+		}
+		if extent.Offset != nil {
+			if err := input.checkRange("data", *extent.Offset, extent.Length); err != nil {
+				return err
+			}
 		}
 	}
-	return nil
+	_, err := io.Copy(io.Discard, extentMap)
+	return err
 }

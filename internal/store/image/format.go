@@ -11,6 +11,10 @@ const (
 	// headerBytes covers every signature, and the part of a VMDK descriptor that QEMU reads.
 	headerBytes = 16 << 10
 	sectorBytes = 512
+
+	vhdSignature = "conectix"
+	// By default, QEMU before 10.0 rounds the size of most VHDs down to whole cylinders.
+	vhdOpenOptions = ",force_size_calc=current_size"
 )
 
 // format is a file format other than raw.
@@ -24,6 +28,10 @@ type format struct {
 	// checkHeader, if not nil, refuses a file that cannot be converted by itself. It
 	// runs before qemu-img, which opens any file or URL that a header names.
 	checkHeader func(header []byte) error
+	// checkTables, if not nil, refuses a truncated file that qemu-img accepts.
+	checkTables func(file *Source, header []byte) error
+	// openOptions are appended to qemu-img's --image-opts.
+	openOptions string
 }
 
 var (
@@ -35,21 +43,21 @@ var (
 )
 
 var formats = []format{
-	{name: "qcow", signature: "QFI\xfb\x00\x00\x00\x01", checkHeader: checkQCOWHeader},
-	{name: "qcow2", signature: "QFI\xfb", checkHeader: checkQCOWHeader},
-	{name: "qed", signature: "QED\x00", checkHeader: checkQEDHeader},
+	{name: "qcow", signature: "QFI\xfb\x00\x00\x00\x01", checkHeader: checkQCOWHeader, checkTables: checkQCOWTables},
+	{name: "qcow2", signature: "QFI\xfb", checkHeader: checkQCOWHeader, checkTables: checkQCOW2Tables},
+	{name: "qed", signature: "QED\x00", checkHeader: checkQEDHeader, checkTables: checkQEDTables},
 	{name: "vmdk", signature: "KDMV", checkHeader: checkVMDKHeader},
 	{name: "vmdk", signature: "# Disk DescriptorFile", checkHeader: refuseWith(errOtherFiles)},
 	{name: "vmdk", signature: "# Disk DescriptorFile", offset: len("\ufeff"), checkHeader: refuseWith(errOtherFiles)},
 	{name: "vmdk", signature: "COWD", checkHeader: refuseWith(errBackingFile)},
 	{name: "vmdk", signature: "\xbe\xba\xfe\xca\x00\x00\x00\x00", checkHeader: refuseWith(errBackingFile)},
-	{name: "vpc", signature: "conectix", checkHeader: checkVHDFooter},
+	{name: "vpc", signature: vhdSignature, checkHeader: checkVHDFooter, checkTables: checkDynamicVHDEnd, openOptions: vhdOpenOptions},
 	// qemu-img refuses the differencing images of these formats by itself.
-	{name: "vhdx", signature: "vhdxfile"},
-	{name: "vdi", signature: "\x7f\x10\xda\xbe", offset: 64},
-	{name: "parallels", signature: "WithoutFreeSpace"},
-	{name: "parallels", signature: "WithouFreSpacExt"},
-	{name: "bochs", signature: "Bochs Virtual HD Image"},
+	{name: "vhdx", signature: "vhdxfile", checkTables: checkVHDXEnd},
+	{name: "vdi", signature: "\x7f\x10\xda\xbe", offset: 64, checkTables: checkVDITable},
+	{name: "parallels", signature: "WithoutFreeSpace", checkTables: checkParallelsTable},
+	{name: "parallels", signature: "WithouFreSpacExt", checkTables: checkParallelsTable},
+	{name: "bochs", signature: "Bochs Virtual HD Image", checkTables: checkBochsTable},
 	{name: "cloop", signature: "#!/bin/sh\n#V2.0 Format\n"},
 
 	{name: "gzip", signature: "\x1f\x8b\x08", checkHeader: refuseWith(errCompressed)},
@@ -73,13 +81,13 @@ var formats = []format{
 	{name: "wim", signature: "MSWIM\x00", checkHeader: refuseWith(errArchive)},
 	{name: "partclone", signature: "partclone-image", checkHeader: refuseWith(errArchive)},
 
-	{name: "vpc", signature: "conectix", isInLastSector: true, checkHeader: checkVHDFooter},
+	{name: "vpc", signature: vhdSignature, isInLastSector: true, checkHeader: checkVHDFooter, checkTables: checkFixedVHDSize, openOptions: vhdOpenOptions},
 	{name: "dmg", signature: "koly\x00\x00\x00\x04", isInLastSector: true},
 }
 
-// detectFormat returns the name of a file's format, which is empty for a raw image,
+// detectFormat returns a file's format, whose name is empty for a raw image,
 // and an error if the file cannot be converted.
-func detectFormat(header, lastSector []byte) (string, error) {
+func detectFormat(header, lastSector []byte) (format, error) {
 	for _, candidate := range formats {
 		contents := header
 		if candidate.isInLastSector {
@@ -89,11 +97,11 @@ func detectFormat(header, lastSector []byte) (string, error) {
 			continue
 		}
 		if candidate.checkHeader == nil {
-			return candidate.name, nil
+			return candidate, nil
 		}
-		return candidate.name, candidate.checkHeader(contents)
+		return candidate, candidate.checkHeader(contents)
 	}
-	return "", nil
+	return format{}, nil
 }
 
 func refuseWith(err error) func([]byte) error { return func([]byte) error { return err } }

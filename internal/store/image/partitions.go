@@ -70,3 +70,23 @@ func (s *Source) detectMBRSectorSize(entries []byte) (int, error) {
 	}
 	return sectorBytes, cmp.Or(sectorsErr, blocksErr)
 }
+
+// countPartitionedSectors returns the size that the partition table in header gives its disk, or 0.
+func countPartitionedSectors(header []byte) (sectorCount uint64) {
+	const protectiveType, bootableFlag = 0xee, 0x80
+	if gpt := header[sectorBytes:]; bytes.HasPrefix(gpt, []byte(gptSignature)) {
+		backupSector := binary.LittleEndian.Uint64(gpt[32:])
+		return backupSector + 1
+	}
+	if !bytes.HasPrefix(header[mbrSignatureOffset:], []byte(mbrSignature)) {
+		return 0
+	}
+	for entry := range slices.Chunk(header[mbrEntriesOffset:mbrSignatureOffset], mbrEntryBytes) {
+		if entry[0]&^bootableFlag != 0 {
+			return 0 // This is the boot code of a file system.
+		} else if partitionType := entry[4]; partitionType != 0 && partitionType != protectiveType {
+			sectorCount = max(sectorCount, uint64(binary.LittleEndian.Uint32(entry[8:]))+uint64(binary.LittleEndian.Uint32(entry[12:])))
+		}
+	}
+	return sectorCount
+}

@@ -8,6 +8,9 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 )
 
 // ErrUnsuitable marks a file whose contents show that its bytes are not those of a
@@ -18,10 +21,11 @@ var ErrUnsuitable = errors.New("cannot be imported")
 type Source struct {
 	File      *os.File
 	SizeBytes int64
+	version   contentsVersion
 }
 
 // OpenRawSource opens a regular file or a block device, whatever it contains.
-func OpenRawSource(path string) (*Source, error) {
+func OpenRawSource(ctx context.Context, path string) (*Source, error) {
 	if info, err := os.Stat(path); err != nil {
 		return nil, err
 	} else if !info.Mode().IsRegular() && info.Mode().Type() != fs.ModeDevice {
@@ -32,7 +36,7 @@ func OpenRawSource(path string) (*Source, error) {
 		return nil, err
 	}
 	source := &Source{File: file}
-	if err := source.updateSize(); err != nil {
+	if err := source.inspectFile(ctx); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
 	}
 	return source, nil
@@ -41,7 +45,7 @@ func OpenRawSource(path string) (*Source, error) {
 // OpenSource opens a disk image. If it is not raw, OpenSource calls onConvert, and
 // qemu-img converts it to an unlinked sparse file in $TMPDIR or /var/tmp.
 func OpenSource(ctx context.Context, path string, onConvert func(formatName string)) (*Source, error) {
-	source, err := OpenRawSource(path)
+	source, err := OpenRawSource(ctx, path)
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +58,11 @@ func OpenSource(ctx context.Context, path string, onConvert func(formatName stri
 	return source, nil
 }
 
-func (s *Source) updateSize() (err error) {
+// inspectFile sets the version and the size of a file that has just been opened or written.
+func (s *Source) inspectFile(ctx context.Context) (err error) {
+	if s.version, err = s.readVersion(ctx); err != nil {
+		return err
+	}
 	if s.SizeBytes, err = s.File.Seek(0, io.SeekEnd); err == nil && s.SizeBytes == 0 {
 		return errors.New("the image is empty")
 	}
@@ -76,25 +84,39 @@ func (s *Source) convertToRaw(ctx context.Context, onConvert func(formatName str
 	if err := cmp.Or(headerErr, sectorErr); err != nil {
 		return err
 	}
-	formatName, err := detectFormat(header, lastSector)
+	inputFormat, err := detectFormat(header, lastSector)
 	if err != nil {
-		return fmt.Errorf("this %s file %w: %w", formatName, ErrUnsuitable, err)
-	} else if formatName == "" {
-		return nil
+		return fmt.Errorf("this %s file %w: %w", inputFormat.name, ErrUnsuitable, err)
+	} else if inputFormat.name == "" {
+		return s.checkRawLength(header)
 	}
-	onConvert(formatName)
+	onConvert(inputFormat.name)
 	converted, err := os.CreateTemp(cmp.Or(os.Getenv("TMPDIR"), "/var/tmp"), "drainless-import-")
 	if err != nil {
 		return err
 	}
-	original := s.File
-	defer original.Close()
+	original := *s
+	defer original.File.Close()
 	s.File = converted
 	if err := os.Remove(converted.Name()); err != nil {
 		return err
 	}
-	if err := convertFile(ctx, formatName, original, s.SizeBytes, converted); err != nil {
-		return fmt.Errorf("convert this %s file to %s: %w", formatName, converted.Name(), err)
+	err = convertFile(ctx, inputFormat, &original, header, converted)
+	if err := cmp.Or(original.CheckUnchanged(ctx), err); err != nil {
+		return fmt.Errorf("convert this %s file to %s: %w", inputFormat.name, converted.Name(), err)
 	}
-	return s.updateSize()
+	return s.inspectFile(ctx)
+}
+
+// checkRawLength refuses a file without a signature that shows signs of a truncation.
+func (s *Source) checkRawLength(header []byte) error {
+	// The signature of these formats is in the last sector.
+	if extension := strings.ToLower(filepath.Ext(s.File.Name())); slices.Contains([]string{".vhd", ".vpc", ".dmg"}, extension) {
+		return fmt.Errorf("this file %w: it is truncated, or not a %s file: its last sector has no signature", ErrUnsuitable, extension)
+	}
+	if sectorCount := countPartitionedSectors(header); sectorCount > uint64(s.SizeBytes/sectorBytes) {
+		return fmt.Errorf("this image %w: it is truncated: it has %d bytes, and its partition table covers %d sectors of %d bytes",
+			ErrUnsuitable, s.SizeBytes, sectorCount, sectorBytes)
+	}
+	return nil
 }

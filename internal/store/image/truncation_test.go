@@ -1,0 +1,138 @@
+package image
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// createPartitionedImage writes a raw image with incompressible, compressible and zero ranges.
+func createPartitionedImage(t *testing.T) (path string, contents []byte) {
+	contents = make([]byte, 6<<20)
+	random := rand.NewChaCha8([32]byte{})
+	_, _ = random.Read(contents[4096 : 200<<10])
+	_, _ = random.Read(contents[len(contents)-200<<10:])
+	for index := len(contents) - 100<<10; index < len(contents); index++ {
+		contents[index] &= 7
+	}
+	copy(contents[sectorBytes:], gptSignature)
+	binary.LittleEndian.PutUint64(contents[sectorBytes+32:], uint64(len(contents)/sectorBytes-1))
+	path = filepath.Join(t.TempDir(), "disk.raw")
+	writeFile(t, path, contents)
+	return path, contents
+}
+
+func TestEveryCutIsRefusedOrLosesNothing(t *testing.T) {
+	rawPath, expected := createPartitionedImage(t)
+	for _, options := range []string{
+		"raw", "qcow", "qcow2", "qcow2 -c", "qcow2 -c -o compression_type=zstd", "qcow2 -o cluster_size=2M", "qcow2 -o cluster_size=4096",
+		"qcow2 -o extended_l2=on", "qcow2 -o preallocation=metadata", "qed", "vdi", "vhdx -o block_size=1M", "parallels", "vmdk",
+		"vmdk -o subformat=streamOptimized", "vpc -o force_size=on", "vpc -o force_size=on,subformat=fixed",
+	} {
+		t.Run(options, func(t *testing.T) {
+			t.Parallel()
+			path := filepath.Join(t.TempDir(), "image")
+			runQEMUImage(t, "convert -f raw -O "+options+" "+rawPath+" "+path)
+			info, err := os.Stat(path)
+			require.NoError(t, err)
+			fileBytes := info.Size()
+			actual, err := readSource(t, path)
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(expected, actual), "the intact image differs")
+			// A shorter file has no partition table, or not even a signature.
+			minimumBytes := int64(68)
+			if options == "raw" || strings.HasSuffix(options, "fixed") {
+				minimumBytes = 2 * sectorBytes
+			}
+			// The steps grow from the end of the file, and shrink towards its header.
+			for length, step := fileBytes-1, int64(1); length >= minimumBytes; length -= min(step, length/3) {
+				step = min(2*step+1, fileBytes/16)
+				require.NoError(t, os.Truncate(path, length))
+				if actual, err := readSource(t, path); err == nil {
+					// A cut footer is imported as padding.
+					require.True(t, bytes.HasPrefix(actual, expected), "%d of %d bytes were accepted", length, fileBytes)
+				}
+			}
+		})
+	}
+}
+
+func TestVHDHasTheSizeOfItsFooter(t *testing.T) {
+	rawPath, expected := createPartitionedImage(t)
+	for _, subformat := range []string{"fixed", "dynamic"} {
+		path := filepath.Join(t.TempDir(), "image")
+		runQEMUImage(t, "convert -f raw -O vpc -o force_size=on,subformat="+subformat+" "+rawPath+" "+path)
+		contents, err := os.ReadFile(path)
+		require.NoError(t, err)
+		footer := contents[len(contents)-sectorBytes:]
+		copy(footer[28:], "vbox")
+		copy(footer[56:], "\x00\xb4\x04\x11") // 180 cylinders of 4 heads and 17 sectors are 24 KiB too few.
+		clear(footer[64:68])
+		var sum uint32
+		for _, value := range footer {
+			sum += uint32(value)
+		}
+		binary.BigEndian.PutUint32(footer[64:], ^sum)
+		if subformat == "dynamic" {
+			copy(contents, footer)
+		}
+		writeFile(t, path, contents)
+		actual, err := readSource(t, path)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expected, actual), "%s: %d of %d bytes", subformat, len(actual), len(expected))
+	}
+}
+
+func TestTruncatedRawImagesAreRefused(t *testing.T) {
+	t.Chdir(t.TempDir())
+	contents := make([]byte, 1<<20)
+	writeFile(t, "fixed.VHD", contents)
+	requireRefusal(t, "fixed.VHD", "truncated")
+
+	copy(contents[mbrSignatureOffset:], mbrSignature)
+	contents[mbrEntriesOffset+4] = 0x83
+	binary.LittleEndian.PutUint32(contents[mbrEntriesOffset+8:], 1)
+	binary.LittleEndian.PutUint32(contents[mbrEntriesOffset+12:], 2048)
+	writeFile(t, "disk.raw", contents)
+	requireRefusal(t, "disk.raw", "partition table covers 2049 sectors")
+
+	copy(contents[mbrEntriesOffset:], "Press Ctrl+Alt+Del to restart")
+	writeFile(t, "disk.raw", contents)
+	_, err := readSource(t, "disk.raw")
+	require.NoError(t, err, "the boot code of a file system is no partition table")
+}
+
+func TestChangedSourceIsDetected(t *testing.T) {
+	path, _ := createPartitionedImage(t)
+	check := func(t *testing.T, path string) {
+		require.NoError(t, os.Chtimes(path, time.Unix(1, 0), time.Unix(1, 0)))
+		source, err := OpenSource(t.Context(), path, nil)
+		require.NoError(t, err)
+		defer source.File.Close()
+		require.NoError(t, source.CheckUnchanged(t.Context()))
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		require.NoError(t, err)
+		defer file.Close()
+		_, err = file.WriteAt([]byte(t.Name()), 3<<20)
+		require.NoError(t, err)
+		require.ErrorIs(t, source.CheckUnchanged(t.Context()), errSourceChanged)
+	}
+	t.Run("file", func(t *testing.T) { check(t, path) })
+	t.Run("block device", func(t *testing.T) {
+		output, err := exec.CommandContext(t.Context(), "losetup", "--find", "--show", path).Output()
+		if err != nil {
+			t.Skipf("no loop device: %v", err)
+		}
+		device := strings.TrimSpace(string(output))
+		defer func() { require.NoError(t, exec.CommandContext(t.Context(), "losetup", "--detach", device).Run()) }()
+		check(t, device)
+	})
+}
