@@ -2007,8 +2007,10 @@ func (x *ClaimWaveHostsRequest) GetRunningNames() []string {
 
 type ClaimWaveHostsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty unless the wave is running.
-	Names         []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// No host is claimed unless the wave is running. A repeated request returns the open claims of the first.
+	Names []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// An operator has paused the wave, so the patch timeout does not run.
+	IsPaused      bool `protobuf:"varint,2,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2050,6 +2052,13 @@ func (x *ClaimWaveHostsResponse) GetNames() []string {
 	return nil
 }
 
+func (x *ClaimWaveHostsResponse) GetIsPaused() bool {
+	if x != nil {
+		return x.IsPaused
+	}
+	return false
+}
+
 type AcknowledgePatchRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -2061,8 +2070,8 @@ type AcknowledgePatchRequest struct {
 	// The request_id of the claim whose hook has ended. Zero states that no hook
 	// runs, and is refused while a runner reports one.
 	ClaimId uint64 `protobuf:"fixed64,5,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
-	// The patch may have ordered a reboot as it ended, so no reboot before this call counts.
-	// A later call without it withdraws that.
+	// The patch may have ordered a reboot as it ended, so only a boot that begins after this call
+	// counts, and no other patch starts until then. A later call without it withdraws that.
 	MayHaveOrderedReboot bool `protobuf:"varint,6,opt,name=may_have_ordered_reboot,json=mayHaveOrderedReboot,proto3" json:"may_have_ordered_reboot,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -2345,9 +2354,10 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1b\n" +
 	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\x12\x16\n" +
 	"\x06runner\x18\x04 \x01(\tR\x06runner\x12#\n" +
-	"\rrunning_names\x18\x05 \x03(\tR\frunningNames\".\n" +
+	"\rrunning_names\x18\x05 \x03(\tR\frunningNames\"K\n" +
 	"\x16ClaimWaveHostsResponse\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"\xca\x01\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12\x1b\n" +
+	"\tis_paused\x18\x02 \x01(\bR\bisPaused\"\xca\x01\n" +
 	"\x17AcknowledgePatchRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x0e\n" +

@@ -152,6 +152,7 @@ func (a *agent) attachSession(session *controlSession) *nodepb.HostHello {
 		KernelVersion:  version.GetKernel(),
 		AgentVersion:   version.GetProgram(),
 		BootId:         a.runtime.bootID,
+		UptimeNs:       int64(getUptime()),
 		HandoffAddress: a.config.AdvertiseAddress,
 		MemoryBytes:    a.memoryBytes,
 		CpuCount:       a.config.CPUCount,

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -28,6 +29,13 @@ func (r *runtimeDirectory) loadBootID() (err error) {
 	}
 	r.bootID = rand.Uint64() | 1
 	return replaceFile(filepath.Join(r.path, "boot"), fmt.Appendf(nil, bootFileFormat, RuntimeFormatVersion, r.bootID))
+}
+
+// getUptime returns the time since the kernel started, or zero if that is unknown.
+func getUptime() time.Duration {
+	var uptime unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime) // A failure leaves it zero.
+	return time.Duration(uptime.Nano())
 }
 
 func readBootID(directory string) (bootID uint64, err error) {

@@ -2,13 +2,22 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/apiclient"
+)
+
+const (
+	// safetyConfirmationTimeout is how long a drained host may be unsafe for a passing cause, such as a failover.
+	safetyConfirmationTimeout = 15 * time.Second
+	safetyPollInterval        = 200 * time.Millisecond
 )
 
 func newHostCommand() *cobra.Command {
@@ -100,14 +109,42 @@ func newHostDrainCommand() *cobra.Command {
 			return err
 		}
 		if drain.LostVmCount > 0 {
-			return fmt.Errorf("%s; %d of %d hosts are safe to reboot", describeDrainLosses(drain), drain.EmptiedHostCount, drain.HostCount)
+			return fmt.Errorf("%s; %d of %d hosts were emptied", describeDrainLosses(drain), drain.EmptiedHostCount, drain.HostCount)
 		}
 		if drain.EmptiedHostCount < drain.HostCount {
 			return fmt.Errorf("%d of %d hosts were uncordoned or moved to another drain before they were empty; see 'drainless host list'",
 				drain.HostCount-drain.EmptiedHostCount, drain.HostCount)
 		}
+		if err := confirmHostsSafe(command, client, names); err != nil {
+			return err
+		}
 		return PrintResult(command, drain, "Safe to reboot: %s. Migrations: %d completed, %d retried.", hostList, drain.CompletedCount, drain.FailedCount)
 	})
+}
+
+// confirmHostsSafe fails unless one answer has all of names as safe to reboot, since a drain counts a host that was safe once.
+func confirmHostsSafe(command *cobra.Command, client *apiclient.Client, names []string) error {
+	ctx := command.Context()
+	for deadline := time.Now().Add(safetyConfirmationTimeout); ; {
+		response, err := client.WaitForSafeHosts(ctx, &apiv1.WaitForSafeHostsRequest{Names: names, TimeoutNs: int64(safetyPollInterval)})
+		if err != nil {
+			return err
+		}
+		index := slices.IndexFunc(names, func(name string) bool { return !slices.Contains(response.SafeNames, name) })
+		if index < 0 {
+			return nil
+		}
+		host, err := client.GetHost(ctx, &apiv1.GetHostRequest{Name: names[index]})
+		if err != nil {
+			return err
+		}
+		if !host.IsSafeToReboot && (!host.IsCordoned || time.Now().After(deadline)) {
+			return fmt.Errorf("%s was emptied, but is no longer safe to reboot: %s; 'drainless host list' shows the other hosts", host.Name, host.UnsafeReason)
+		}
+		if err := clock.Sleep(ctx, safetyPollInterval); err != nil {
+			return err
+		}
+	}
 }
 
 func describeDrainLosses(drain *apiv1.Drain) string {

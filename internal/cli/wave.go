@@ -178,11 +178,12 @@ func newWaveAcknowledgeCommand() *cobra.Command {
 	command, setRun := newOperatorCommand("acknowledge HOST...", "State that safe hosts are patched, which starts their health check")
 	command.Aliases = []string{"ack"}
 	failure := command.Flags().String("failed", "", "the patch has failed for this reason; the hosts stay cordoned")
+	rebootFollows := command.Flags().Bool("reboot-follows", false, "the patch has just ordered a reboot, so no earlier reboot counts")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, names []string) error {
 		if command.Flags().Changed("failed") && *failure == "" {
 			return FormatUsageError("--failed is empty, expected a reason")
 		}
-		if _, err := client.AcknowledgePatch(command.Context(), &apiv1.AcknowledgePatchRequest{Names: names, Failure: *failure}); err != nil {
+		if _, err := client.AcknowledgePatch(command.Context(), &apiv1.AcknowledgePatchRequest{Names: names, Failure: *failure, MayHaveOrderedReboot: *rebootFollows}); err != nil {
 			return err
 		}
 		return PrintResult(command, map[string][]string{"acknowledged": names}, "Acknowledged %s.", strings.Join(names, ", "))

@@ -18,14 +18,17 @@ import (
 type hookFlags struct {
 	program     string
 	concurrency uint32
-	rebootsLate bool
+	// awaitsReboot is false unless the hook is known to leave no reboot ordered.
+	awaitsReboot bool
 }
 
 func bindHookFlags(flags *pflag.FlagSet) *hookFlags {
 	f := &hookFlags{}
 	flags.StringVar(&f.program, "hook", "", "program to run on this machine for each safe host, with the host's name as its argument")
 	flags.Uint32Var(&f.concurrency, "hook-concurrency", 0, "hooks that run at once (default: the wave's --concurrency, at least 64)")
-	flags.BoolVar(&f.rebootsLate, "hook-reboots-late", false, "the hook exits before the reboot that it orders, so no reboot during the hook counts")
+	flags.BoolVar(&f.awaitsReboot, "hook-awaits-reboot", false, "the hook waits for any reboot that it orders, so a reboot during the hook counts")
+	flags.Bool("hook-reboots-late", false, "no effect, since this is the default")
+	_ = flags.MarkHidden("hook-reboots-late") // It fails only for an unknown flag.
 	return f
 }
 
@@ -51,7 +54,7 @@ func (f *hookFlags) startRunner(command *cobra.Command, wave *apiv1.Wave, onExit
 		return nil, err
 	}
 	arguments := []string{"wave", hookRunnerName, formatID(wave.Id)}
-	for _, name := range []string{"hook", "hook-concurrency", "hook-reboots-late", "controllers", "pki-directory", ClusterDirectoryFlag} {
+	for _, name := range []string{"hook", "hook-concurrency", "hook-awaits-reboot", "controllers", "pki-directory", ClusterDirectoryFlag} {
 		if flag := command.Flags().Lookup(name); flag.Changed {
 			arguments = append(arguments, "--"+name+"="+flag.Value.String())
 		}

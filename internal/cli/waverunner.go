@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -12,14 +13,17 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/apiclient"
 )
 
@@ -35,6 +39,8 @@ const (
 	outputTailBytes = 300
 )
 
+var errHookKilled = errors.New("the hook was killed")
+
 // hookRunner claims the safe hosts of one wave, runs the hook for each, and reports its outcome.
 type hookRunner struct {
 	*hookFlags
@@ -43,6 +49,8 @@ type hookRunner struct {
 	wave    *apiv1.Wave
 	// claiming ends when the runner must claim no more hosts.
 	claiming context.Context
+	// isPaused is from the last reply to a claim.
+	isPaused atomic.Bool
 	printers sync.WaitGroup
 }
 
@@ -105,9 +113,10 @@ func (r *hookRunner) runHooks() (err error) {
 			if isClaiming() {
 				request.MaxCount = concurrency - uint32(len(runningNames))
 			}
-			ctx, cancel := r.newCallContext()
-			claimed, claimErr := callThroughOutage(ctx, r.command, r.client.ClaimWaveHosts, request)
-			cancel()
+			claimed, claimErr := r.claimHosts(request)
+			if claimErr == nil {
+				r.isPaused.Store(claimed.IsPaused)
+			}
 			runningNames, err = append(runningNames, claimed.GetNames()...), cmp.Or(err, claimErr)
 			for _, name := range claimed.GetNames() {
 				go func() { results <- result{name, r.patchHost(name, request.RequestId)} }()
@@ -117,10 +126,42 @@ func (r *hookRunner) runHooks() (err error) {
 	return err
 }
 
+// claimHosts repeats request through an outage. Once r.claiming has ended, it only collects the hosts that an earlier try has claimed.
+func (r *hookRunner) claimHosts(request *apiv1.ClaimWaveHostsRequest) (*apiv1.ClaimWaveHostsResponse, error) {
+	if request.MaxCount > 0 {
+		if claimed, err := callThroughOutage(r.claiming, r.command, r.client.ClaimWaveHosts, request); err == nil || r.claiming.Err() == nil {
+			return claimed, err
+		}
+		request = proto.CloneOf(request)
+		request.MaxCount = 0
+	}
+	ctx, cancel := r.newCallContext()
+	defer cancel()
+	return callThroughOutage(ctx, r.command, r.client.ClaimWaveHosts, request)
+}
+
+// newHookContext returns a context that ends once the wave has not been paused for a whole patch timeout.
+func (r *hookRunner) newHookContext() (context.Context, func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() {
+		defer cancel()
+		for start := time.Now(); clock.Sleep(ctx, claimInterval) == nil; {
+			if r.isPaused.Load() {
+				start = time.Now()
+			} else if time.Since(start) >= time.Duration(r.wave.Policy.PatchTimeoutNs) {
+				return
+			}
+		}
+	}()
+	return ctx, cancel
+}
+
 // patchHost runs the hook and reports its outcome to the controller.
 func (r *hookRunner) patchHost(name string, claimID uint64) error {
-	request := &apiv1.AcknowledgePatchRequest{RequestId: apiclient.NewRequestID(), Id: r.wave.Id, Names: []string{name}, ClaimId: claimID, MayHaveOrderedReboot: r.rebootsLate}
+	request := &apiv1.AcknowledgePatchRequest{RequestId: apiclient.NewRequestID(), Id: r.wave.Id, Names: []string{name}, ClaimId: claimID, MayHaveOrderedReboot: !r.awaitsReboot}
 	if err := r.runHook(name); err != nil {
+		// A hook that was killed has not waited for its reboot.
+		request.MayHaveOrderedReboot = request.MayHaveOrderedReboot || errors.Is(err, errHookKilled)
 		request.Failure = strings.ToValidUTF8(err.Error(), "")
 		r.printers.Go(func() { PrintProgress(r.command, "%s: %s", name, request.Failure) })
 	}
@@ -142,7 +183,7 @@ func (r *hookRunner) runHook(name string) error {
 		return fmt.Errorf("create the hook's output file: %w", err)
 	}
 	_ = os.Remove(output.Name())
-	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(r.wave.Policy.PatchTimeoutNs))
+	ctx, cancel := r.newHookContext()
 	defer cancel()
 	exited := make(chan struct{})
 	defer close(exited)
@@ -165,7 +206,7 @@ func (r *hookRunner) runHook(name string) error {
 		_ = syscall.Kill(-hook.Process.Pid, syscall.SIGKILL)
 	}
 	if ctx.Err() != nil {
-		return fmt.Errorf("the hook was killed after the patch timeout of %s%s", time.Duration(r.wave.Policy.PatchTimeoutNs), describeOutputTail(output))
+		return fmt.Errorf("%w after the patch timeout of %s%s", errHookKilled, time.Duration(r.wave.Policy.PatchTimeoutNs), describeOutputTail(output))
 	}
 	return fmt.Errorf("the hook ended with %q%s", err.Error(), describeOutputTail(output))
 }

@@ -21,6 +21,9 @@ import (
 // tolerantFlags keep a busy machine from failing an attempt or using the pause budget.
 const tolerantFlags = " --max-pause 30s --pause-limit 30s"
 
+// hookFlags are for a test that reboots a host before it ends the host's hook.
+const hookFlags = "--hook ./hook --hook-awaits-reboot"
+
 // hookScript announces itself in a file, and ends with the status that the test writes to another.
 const hookScript = `#!/bin/sh
 name="$(dirname "$0")/$1.$$"
@@ -126,7 +129,7 @@ func (c *testCluster) writeNames(names ...string) string {
 
 // startWave starts a wave with a hook over the first hostCount hosts. flags override a short health period.
 func (c *testCluster) startWave(hostCount int, flags string) *command {
-	return c.startCommand("wave start --hook ./hook --health-period 100ms %s %s %s", tolerantFlags, c.writeHostList(hostCount), flags)
+	return c.startCommand("wave start %s --health-period 100ms %s %s %s", hookFlags, tolerantFlags, c.writeHostList(hostCount), flags)
 }
 
 // createVM creates a small stand-in guest. flags override its defaults.

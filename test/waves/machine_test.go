@@ -101,7 +101,9 @@ func TestWavePatchesStoreNodesAndControllersOneOfAQuorumAtATime(t *testing.T) {
 func TestCordonedMachinesOfAQuorumAreNotSafeTogether(t *testing.T) {
 	c := startSharedMachines(t)
 	c.runCommand(0, "host cordon host-1")
-	clustertest.WaitUntil(t, "host-1 is safe", func() bool { return c.getHost("host-1").IsSafeToReboot })
+	clustertest.WaitUntil(t, "host-1 waits only for a release", func() bool {
+		return strings.Contains(c.getHost("host-1").UnsafeReason, "`host drain host-1` releases it")
+	})
 	c.runCommand(0, "host cordon host-2")
 	for _, name := range []string{"host-1", "host-2"} {
 		require.False(t, c.getHost(name).IsSafeToReboot)

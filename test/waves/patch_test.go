@@ -18,7 +18,7 @@ const hostSafe = apiv1.WaveHostPhase_WAVE_HOST_PHASE_SAFE
 
 func TestPatchThatCrashesHostsReachesOnlyTheFirstStage(t *testing.T) {
 	t.Parallel()
-	for _, mode := range []string{"--hook ./hook", "--acknowledge", ""} {
+	for _, mode := range []string{hookFlags, "--acknowledge", ""} {
 		t.Run("mode="+mode, func(t *testing.T) {
 			c := startCluster(t, 8)
 			c.fillHosts(8, 2)
@@ -26,7 +26,7 @@ func TestPatchThatCrashesHostsReachesOnlyTheFirstStage(t *testing.T) {
 			wave.waitForOutput("stage 1, with 1 host")
 			c.serveHooks(wave, c.rebootHost, func() {
 				for _, safe := range c.listWaveHosts(hostSafe) {
-					if mode != "--hook ./hook" && !slices.Contains(c.patchedHosts, safe.Name) {
+					if mode != hookFlags && !slices.Contains(c.patchedHosts, safe.Name) {
 						c.patchedHosts = append(c.patchedHosts, safe.Name)
 						if c.rebootHost(safe.Name); mode != "" {
 							c.runCommand(0, "wave acknowledge %s", safe.Name)
@@ -91,7 +91,7 @@ func TestPowerLossOfEveryMachineHaltsTheWaveAndNamesTheVMs(t *testing.T) {
 	c.runCommand(0, "vm start-lost --wave %016x", c.getWave().Id)
 	c.requireRunningCount(8)
 
-	wave = c.startCommand("wave resume --retry-failed --hook ./hook")
+	wave = c.startCommand("wave resume --retry-failed %s", hookFlags)
 	c.serveHooks(wave, c.rebootHost, nil)
 	require.Contains(t, wave.waitForExit(1), "4 of 4 done", "a wave that has lost a VM is no success")
 	c.requireRunningCount(8)

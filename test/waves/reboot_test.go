@@ -35,7 +35,7 @@ func TestHookOutlivesItsCommandAndRunsOnce(t *testing.T) {
 			require.Contains(t, c.runCommand(1, "wave acknowledge host-0 --failed interrupted"), "its hook is running")
 			require.Contains(t, c.runCommand(1, "host uncordon host-0"), "its hook is running")
 
-			second := c.startCommand("wave resume --retry-failed --hook ./hook")
+			second := c.startCommand("wave resume --retry-failed %s", hookFlags)
 			time.Sleep(observationTime)
 			require.Nil(t, c.takeHook())
 			c.rebootHost("host-0")
@@ -92,7 +92,7 @@ func TestRebootBeforeTheHookDoesNotCount(t *testing.T) {
 	c.runCommand(0, "wave start --acknowledge --no-wait --health-period 100ms %s %s", c.writeHostList(2), tolerantFlags)
 	c.waitForPhase(hostSafe)
 	c.rebootHost("host-0")
-	wave := c.startCommand("wave resume --hook ./hook")
+	wave := c.startCommand("wave resume %s", hookFlags)
 	c.waitForHook().finish(0)
 	c.waitForPhase(apiv1.WaveHostPhase_WAVE_HOST_PHASE_CHECKING)
 	time.Sleep(observationTime)
@@ -147,10 +147,10 @@ func TestCommandThatCouldMeanTwoWavesRequiresAnID(t *testing.T) {
 	require.Regexp(t, "State: +running", c.runCommand(0, "wave status"))
 }
 
-func TestRebootDuringAHookThatRebootsLateDoesNotCount(t *testing.T) {
+func TestRebootDuringAHookDoesNotCountByDefault(t *testing.T) {
 	c := startCluster(t, 2)
 	c.fillHosts(2, 1)
-	wave := c.startWave(2, "--hook-reboots-late")
+	wave := c.startCommand("wave start --hook ./hook --health-period 100ms %s %s", tolerantFlags, c.writeHostList(2))
 	for _, release := range []func(string){c.rebootHost, func(host string) { c.runCommand(0, "wave acknowledge %s", host) }} {
 		started := c.waitForHook()
 		c.rebootHost(started.host)
@@ -196,4 +196,29 @@ func TestHostWithAScheduledShutdownWaitsForIt(t *testing.T) {
 	require.NoError(t, os.Remove(schedulePath))
 	c.rebootHost("host-0")
 	wave.waitForExit(0)
+}
+
+func TestDrainFailsIfAnEmptiedHostWasUncordoned(t *testing.T) {
+	c := startCluster(t, 3)
+	c.GetNode("host-1").Kill()
+	clustertest.WaitUntil(t, "host-1 is disconnected", func() bool { return !c.getHost("host-1").IsConnected })
+	drain := c.startCommand("host drain host-0 host-1")
+	clustertest.WaitUntil(t, "host-0 is safe", func() bool { return c.getHost("host-0").IsSafeToReboot })
+	c.runCommand(0, "host uncordon host-0")
+	require.NoError(t, c.GetNode("host-1").Start(t.Context()))
+	output := drain.waitForExit(1)
+	require.Contains(t, output, "host-0 was emptied, but is no longer safe to reboot: the host is not cordoned")
+	require.NotContains(t, output, "Safe to reboot")
+}
+
+func TestPatchTimeoutKillsNoHookWhileItsWaveIsPaused(t *testing.T) {
+	const patchTimeout = 10 * time.Second
+	c := startCluster(t, 1)
+	wave := c.startWave(1, fmt.Sprint("--no-reboot --patch-timeout ", patchTimeout))
+	c.waitForHook()
+	c.runCommand(0, "wave pause")
+	time.Sleep(patchTimeout + observationTime)
+	require.Equal(t, apiv1.WaveHostPhase_WAVE_HOST_PHASE_PATCHING, c.listWaveHosts()[0].Phase)
+	c.runCommand(0, "wave resume --no-wait")
+	require.Contains(t, wave.waitForExit(1), "the hook was killed after the patch timeout")
 }

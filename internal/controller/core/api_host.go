@@ -54,7 +54,7 @@ func (c *Core) mutateHosts(requestID uint64, selectHosts func() ([]*host, error)
 }
 
 func (c *Core) setCordoned(h *host, isCordoned bool) {
-	if h.isHostless {
+	if h.isHostless || h.IsRemoved {
 		h.IsCordoned = isCordoned
 	} else {
 		updateFlag(&h.IsCordoned, isCordoned, &c.counts.cordonedHosts)
@@ -68,6 +68,7 @@ func (c *Core) setCordoned(h *host, isCordoned bool) {
 func (c *Core) CordonHosts(request *apiv1.CordonHostsRequest) (*apiv1.CordonHostsResponse, error) {
 	selectHosts := func() ([]*host, error) { return c.findHosts(request.Names) }
 	return &apiv1.CordonHostsResponse{}, c.mutateHosts(request.RequestId, selectHosts, func(h *host, _ int) {
+		h.HasOperatorCordon = true
 		c.setCordoned(h, true)
 		if member := h.waveHost; member != nil {
 			member.stored.StaysCordoned, member.candidate.StaysCordoned = true, true
@@ -98,6 +99,7 @@ func (c *Core) UncordonHosts(request *apiv1.UncordonHostsRequest) (*apiv1.Uncord
 			h.Maintenance = &record.HostMaintenance{IsProven: h.Maintenance.IsProven}
 		}
 		c.skipWaveHost(h, "an operator uncordoned the host")
+		h.HasOperatorCordon = false
 		c.setCordoned(h, false)
 		c.setWave(h, nil)
 	})
@@ -126,6 +128,7 @@ func (c *Core) DrainHosts(request *apiv1.DrainHostsRequest) (query Query[*apiv1.
 			}})
 		}
 		c.skipWaveHost(h, "an operator drained the host")
+		h.HasOperatorCordon = true
 		c.setCordoned(h, true)
 		c.setWave(h, w)
 	})
@@ -171,7 +174,7 @@ func (c *Core) buildDrainView(w *wave) *apiv1.Drain {
 
 // listBlockers returns what keeps a host of a drain or a wave from making progress now.
 func (c *Core) listBlockers(h *host) []*apiv1.DrainBlocker {
-	if member := h.waveHost; member != nil && member.Phase != hostDraining && !c.isSafetyWithdrawn(member) {
+	if member := h.waveHost; member != nil && member.Phase != hostDraining && (!h.isConnected() || !c.isSafetyWithdrawn(member)) {
 		return c.listPatchBlockers(member)
 	}
 	if describe := c.findUnsafeCause(h); describe != nil && len(h.vms) == 0 {

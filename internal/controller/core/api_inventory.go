@@ -43,9 +43,13 @@ func (c *Core) RemoveHost(request *apiv1.RemoveHostRequest) (*apiv1.RemoveHostRe
 			return 0, newStateError("host %s is in an open migration of VM %q", h.Name, h.vms[0].Spec.Name)
 		case h.WaveId != 0:
 			return 0, newStateError("host %s is in wave or drain %s", h.Name, formatID(h.WaveId))
+		case c.isHookReported(h):
+			return 0, newStateError("host %s cannot be removed: %s", h.Name, c.describeOpenHook(h))
 		}
-		h.IsRemoved = true
-		updateFlag(&h.IsCordoned, false, &c.counts.cordonedHosts)
+		// The record keeps its cordon, in case the host joins again.
+		if h.IsRemoved = true; h.IsCordoned {
+			c.counts.cordonedHosts--
+		}
 		c.hostsByName.Delete(h.Name)
 		c.save(h.Host)
 		return 0, nil

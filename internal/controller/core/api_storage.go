@@ -110,11 +110,10 @@ func (c *Core) SetStoreMaintenance(request *apiv1.SetStoreMaintenanceRequest) (q
 		return query, newInvalidError("the duration is %s, expected 0 to %s", duration, maxMaintenanceDuration)
 	}
 	return c.changeStore(request.RequestId, request.Name, func(s *segments.Store) error {
-		if duration > 0 && s.IsConnected() && !request.Force {
-			isRebooting := func(other *segments.Store) bool {
-				return storageEnvironment{c}.IsMachineUnderMaintenance(other.Origin)
-			}
-			if cause := c.storage.FindOutageCause(s, isRebooting); cause != "" {
+		// A node that has no stream to the leader may still serve hosts.
+		if duration > 0 && !request.Force {
+			isReleased := func(other *segments.Store) bool { return c.isMachineReleased(other.Origin) }
+			if cause := c.storage.FindOutageCause(s, isReleased); cause != "" {
 				return errors.New(cause)
 			}
 		}

@@ -186,6 +186,12 @@ func (c *Core) buildWaveView(w *wave) *apiv1.Wave {
 		LostVms: slices.Clone(w.stored.LostVms), SuspectHosts: slices.Clone(w.stored.SuspectHosts), LongIoStallCount: w.stored.LongIoStallCount,
 	}
 	view.Drain.EmptiedHostCount = w.EmptiedHostCount
+	for _, member := range w.patch.phases[hostSafe].Values() {
+		if c.isSafetyWithdrawn(member) {
+			view.SafeCount--
+			view.DrainingCount++
+		}
+	}
 	return view
 }
 
@@ -252,16 +258,17 @@ func (c *Core) ControlWave(request *apiv1.ControlWaveRequest) (query Query[*apiv
 	return c.GetWave(&apiv1.GetWaveRequest{Id: waveID})
 }
 
-// requeueFailedHosts leaves out a host that has since joined another wave or a drain.
+// requeueFailedHosts leaves out a host that has since been removed, or has joined another wave or a drain.
 func (c *Core) requeueFailedHosts(w *wave) {
 	for _, member := range w.patch.phases[hostFailed].Values() {
-		if member.host.WaveId != 0 {
+		if member.host.WaveId != 0 || member.host.IsRemoved {
 			continue
 		}
 		if member.SafeUnixNs != 0 {
 			w.EmptiedHostCount--
 		}
 		member.Reason, member.DrainUnixNs, member.SafeUnixNs, member.EndUnixNs, member.stored.ClaimId = "", 0, 0, 0, 0
+		member.candidate.StaysCordoned = member.staysCordoned()
 		c.setPhase(member, hostQueued)
 		c.setWave(member.host, w)
 		c.endGroup()

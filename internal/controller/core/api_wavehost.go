@@ -33,7 +33,7 @@ func (c *Core) ListWaveHosts(request *apiv1.ListWaveHostsRequest) (*apiv1.ListWa
 	return &apiv1.ListWaveHostsResponse{Hosts: views, NextPageToken: token}, err
 }
 
-// ClaimWaveHosts implements the operator API. The claims themselves record the request's id.
+// ClaimWaveHosts implements the operator API. A repeated request returns its open claims, and makes no more.
 func (c *Core) ClaimWaveHosts(request *apiv1.ClaimWaveHostsRequest) (*apiv1.ClaimWaveHostsResponse, error) {
 	w, err := c.findPatchWave(request.Id)
 	if err != nil {
@@ -48,11 +48,14 @@ func (c *Core) ClaimWaveHosts(request *apiv1.ClaimWaveHostsRequest) (*apiv1.Clai
 		}
 	}
 	claimID := cmp.Or(request.RequestId, c.newID())
-	response := &apiv1.ClaimWaveHostsResponse{}
+	response := &apiv1.ClaimWaveHostsResponse{IsPaused: w.stored.State == apiv1.WaveState_WAVE_STATE_PAUSED}
 	for _, member := range w.patch.phases[hostPatching].Values() {
 		if member.stored.ClaimId == claimID {
 			response.Names = append(response.Names, member.Name)
 		}
+	}
+	if c.requests.byID[claimID] != nil {
+		return response, nil
 	}
 	for _, member := range w.patch.phases[hostSafe].Values() {
 		if member.host.isHostless {
@@ -68,7 +71,10 @@ func (c *Core) ClaimWaveHosts(request *apiv1.ClaimWaveHostsRequest) (*apiv1.Clai
 			response.Names = append(response.Names, member.Name)
 		}
 	}
-	return response, nil
+	if len(response.Names) > 0 {
+		_, err = c.applyOnce(request.RequestId, func() (uint64, error) { return w.Id, nil })
+	}
+	return response, err
 }
 
 // AcknowledgePatch implements the operator API.
@@ -94,21 +100,23 @@ func (c *Core) AcknowledgePatch(request *apiv1.AcknowledgePatchRequest) (*apiv1.
 }
 
 // findPatchingMember returns the entry that an acknowledgement of the host advances, or nil.
-// That includes a host that has failed after it was safe, since it may have been merely late.
+// That includes a host that has failed after it was safe, since it may have been merely late, but no suspect.
 func (c *Core) findPatchingMember(h *host) *waveHost {
 	member := c.getReleasingMember(h)
 	if member == nil || member.SafeUnixNs == 0 {
 		return nil
 	}
-	if member == h.waveHost || member.Phase == hostFailed && h.WaveId == 0 && member.wave.stored.State != waveAborted {
+	if member == h.waveHost || member.Phase == hostFailed && h.WaveId == 0 && member.wave.stored.State != waveAborted && h.Maintenance.SuspectReason == "" {
 		return member
 	}
 	return nil
 }
 
 func (c *Core) checkAcknowledgement(h *host, request *apiv1.AcknowledgePatchRequest) error {
-	isPatching := h.hasOpenHook() || c.findPatchingMember(h) != nil
+	isPatching := h.hasOpenHook() || c.findPatchingMember(h) != nil || h.isSecondRebootPending() || h.isRebootOutstanding() && request.Failure != ""
 	switch {
+	case !isPatching && h.waveHost == nil && h.Maintenance.GetSuspectReason() != "":
+		return newStateError("host %s is a suspect: %s; `host uncordon %[1]s` or another patch returns it to service", h.Name, h.Maintenance.SuspectReason)
 	case !isPatching && h.waveHost != nil && (request.Id == 0 || request.Id == h.WaveId):
 		return newStateError("host %s has not been reported safe to reboot", h.Name)
 	case !isPatching || request.Id != 0 && request.Id != h.Maintenance.WaveId:
@@ -119,24 +127,6 @@ func (c *Core) checkAcknowledgement(h *host, request *apiv1.AcknowledgePatchRequ
 		return newStateError("host %s cannot be acknowledged: %s", h.Name, c.describeOpenHook(h))
 	}
 	return nil
-}
-
-// updatePendingReboot covers a host that has rebooted during its patch. It may have done so
-// by itself, and only the patch's author knows whether another reboot follows.
-func (c *Core) updatePendingReboot(h *host, request *apiv1.AcknowledgePatchRequest) {
-	member, maintenance := c.getReleasingMember(h), c.editMaintenance(h)
-	switch {
-	case member == nil || member.wave.patch.SkipsReboot:
-		return
-	case request.MayHaveOrderedReboot && !h.isRebootPending():
-		maintenance.HookBootId, maintenance.PendingBootId = maintenance.PendingBootId, h.BootId
-	case !request.MayHaveOrderedReboot && request.Failure == "" && h.isSecondRebootPending():
-		maintenance.HookBootId, maintenance.PendingBootId = 0, maintenance.HookBootId
-	default:
-		return
-	}
-	maintenance.ReleasedBootId, member.stored.SafeBootId = maintenance.PendingBootId, maintenance.PendingBootId
-	c.save(member.stored)
 }
 
 func (c *Core) applyAcknowledgement(h *host, failure string) {

@@ -57,7 +57,7 @@ func (c *Core) addHost(value *record.Host) *host {
 	if !h.IsRemoved {
 		c.hostsByName.Load(h.Name, h)
 	}
-	if h.IsCordoned {
+	if h.IsCordoned && !h.IsRemoved {
 		c.counts.cordonedHosts++
 	}
 	if h.IsConfirmedDown {
@@ -91,6 +91,12 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 		MemoryBytes: hello.MemoryBytes, CpuCount: hello.CpuCount, FailureDomain: hello.FailureDomain, Labels: hello.Labels,
 		IsCordoned: h.IsCordoned, WaveId: h.WaveId, Rollout: h.Rollout, Maintenance: h.Maintenance, Features: hello.Features,
 		KernelVersion: truncateReason(hello.KernelVersion), AgentVersion: truncateReason(hello.AgentVersion),
+		HasOperatorCordon: h.HasOperatorCordon, HasFormerAddress: h.HasFormerAddress || h.HandoffAddress != "" && h.HandoffAddress != hello.HandoffAddress,
+	}
+	// Release 1396873 cleared the cordon of a host that it removed.
+	if h.IsRemoved && (h.IsCordoned || c.describeMaintenance(h) != "") {
+		updated.IsCordoned = true
+		c.counts.cordonedHosts++
 	}
 	if !proto.Equal(h.Host, updated) {
 		updateFlag(&h.IsConfirmedDown, false, &c.counts.confirmedDownHosts)
@@ -99,6 +105,7 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 	}
 	h.session, h.controller, h.connectTime = session, controller, c.now
 	h.reports = make(map[uint64]*nodepb.CopyReport, len(hello.Copies))
+	c.checkRebootAfterHook(h, time.Duration(hello.UptimeNs))
 	c.counts.connectedHosts++
 	c.hostsByName.Set(name, h)
 	c.adoptFutureTerm(name, h.Host, hello.HighestTerm)

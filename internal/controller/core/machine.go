@@ -1,7 +1,9 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -44,16 +46,61 @@ func (h *host) occupiesMachine() bool {
 }
 
 // getMachineHost returns the host on a machine, or nil. Clones of one system image share their id, and
-// differ in their network cards. Hosts that share those too are the processes of a test cluster, and count as none.
+// differ in their network cards.
 func (c *Core) getMachineHost(machine *nodepb.Origin) *host {
 	for _, key := range listMachineKeys(machine) {
-		hosts := c.hostsByMachine[key]
-		index := slices.IndexFunc(hosts, (*host).occupiesMachine)
-		if index >= 0 && !slices.ContainsFunc(hosts[index+1:], (*host).occupiesMachine) && origin.IsSameMachine(hosts[index].Origin, machine) {
-			return hosts[index]
+		if h := selectOccupant(c.hostsByMachine[key]); h != nil && origin.IsSameMachine(h.Origin, machine) {
+			return h
 		}
 	}
 	return nil
+}
+
+// selectOccupant returns the one of hosts that runs on their machine, or nil. A machine that was reinstalled under
+// a new name also has its former host. Several that are connected are the processes of a test cluster, and count as none.
+func selectOccupant(hosts []*host) (occupant *host) {
+	var best *host
+	for _, h := range hosts {
+		switch {
+		case !h.occupiesMachine():
+		case best == nil || compareOccupants(h, best) > 0:
+			occupant, best = h, h
+		case compareOccupants(h, best) == 0:
+			occupant = nil
+		}
+	}
+	return occupant
+}
+
+// compareOccupants is positive if a is more likely than b to be the host that runs on their machine.
+func compareOccupants(a, b *host) int {
+	getRank := func(h *host) int64 {
+		switch {
+		case h.isConnected():
+			return math.MaxInt64
+		case h.IsConfirmedDown:
+			return -1
+		}
+		return h.Maintenance.GetReleaseUnixNs()
+	}
+	return cmp.Compare(getRank(a), getRank(b))
+}
+
+// findSuccessor returns the other host that runs on the machine of a host that is confirmed down, or nil.
+func (c *Core) findSuccessor(h *host) *host {
+	if occupant := c.getMachineHost(h.Origin); occupant != nil && occupant != h {
+		return occupant
+	}
+	return nil
+}
+
+// hasConnectedNode reports whether a store node or a controller runs on the host's machine.
+func (c *Core) hasConnectedNode(h *host) bool {
+	stores, controllers := c.listMachineNodes(h)
+	return slices.ContainsFunc(controllers, c.healthyControllers.Contains) || slices.ContainsFunc(stores, func(name string) bool {
+		s, _ := c.storage.GetStores().Get(name)
+		return s.IsConnected()
+	})
 }
 
 // listMachineNodes returns the store nodes and the controllers that a reboot of the host stops.
@@ -68,6 +115,11 @@ func (c *Core) listMachineNodes(h *host) (stores, controllers []string) {
 func (h *host) isReleased() bool {
 	return h != nil && h.IsCordoned && h.Maintenance != nil &&
 		(h.BootId == h.Maintenance.ReleasedBootId || h.hasOpenHook() || h.waveHost != nil && h.waveHost.Phase >= hostSafe)
+}
+
+// isMachineReleased reports whether a machine may go down at any time.
+func (c *Core) isMachineReleased(machine *nodepb.Origin) bool {
+	return c.getMachineHost(machine).isReleased()
 }
 
 // isMachineUnderMaintenance reports whether a machine is down for a planned reboot, if it is down.
@@ -90,6 +142,9 @@ func (c *Core) findMachineCause(h *host, isDown func(*host) bool) string {
 	isMachineDown := func(machine *nodepb.Origin) bool {
 		return origin.IsSameMachine(machine, h.Origin) || isDown(c.getMachineHost(machine))
 	}
+	if cause := c.findLayoutCause(h); cause != "" {
+		return cause
+	}
 	stores, controllers := c.listMachineNodes(h)
 	for _, name := range stores {
 		if cause := c.findStoreOutageCause(name, func(other string) bool { return isMachineDown(c.getStoreMachine(other)) }); cause != "" {
@@ -104,6 +159,20 @@ func (c *Core) findMachineCause(h *host, isDown func(*host) bool) string {
 	return ""
 }
 
+// findLayoutCause returns why the nodes of the host's own machine are too many of one quorum, or "". Waiting does not change that.
+func (c *Core) findLayoutCause(h *host) string {
+	stores, controllers := c.listMachineNodes(h)
+	if cause := c.storage.FindSharedQuorum(stores); cause != "" {
+		return "its machine also runs " + cause
+	}
+	names, requiredCount := c.getControllerQuorum()
+	controllers = slices.DeleteFunc(controllers, func(name string) bool { return !slices.Contains(names, name) })
+	if len(controllers) > 1 && len(names)-len(controllers) < requiredCount {
+		return fmt.Sprintf("its machine also runs %s, and the cluster needs %d of its %d controllers", describeNames("controller", controllers, len(controllers)), requiredCount, len(names))
+	}
+	return ""
+}
+
 func (c *Core) getStoreMachine(name string) *nodepb.Origin {
 	if s, _ := c.storage.GetStores().Get(name); s != nil {
 		return s.Origin
@@ -113,6 +182,9 @@ func (c *Core) getStoreMachine(name string) *nodepb.Origin {
 
 // needsOperatorForMachine reports whether the host's machine cause, which is not empty, cannot end by itself.
 func (c *Core) needsOperatorForMachine(h *host) bool {
+	if c.findLayoutCause(h) != "" || h.IsConfirmedDown && c.findSuccessor(h) != nil {
+		return true
+	}
 	_, controllers := c.listMachineNodes(h)
 	return len(controllers) > 0 && !c.hasSpareController() || len(c.listOpenPatchWaves()) == 0 && c.findMachineCause(h, func(*host) bool { return false }) == ""
 }

@@ -45,6 +45,7 @@ func upgradeWaveHost(w *wave, stored *record.WaveHost, h *host) {
 	h.Maintenance.WaveId = w.Id
 	if !w.patch.SkipsReboot {
 		h.Maintenance.PendingBootId = stored.SafeBootId
+		h.Maintenance.MayHaveOrderedReboot = h.Maintenance.MayHaveOrderedReboot || member.Phase == hostChecking && w.patch.NeedsAcknowledgement
 	}
 	if member.Phase == hostPatching {
 		h.Maintenance.HookClaimId = stored.ClaimId
@@ -56,9 +57,10 @@ func upgradeWaveHost(w *wave, stored *record.WaveHost, h *host) {
 // releaseMachine records that the host's current boot may end at any time.
 func (c *Core) releaseMachine(h *host) {
 	maintenance := c.editMaintenance(h)
-	maintenance.ReleasedBootId, maintenance.ReleaseUnixNs, maintenance.HookBootId = h.BootId, c.now.UnixNano(), 0
+	maintenance.ReleasedBootId, maintenance.ReleaseUnixNs = h.BootId, c.now.UnixNano()
 	if member := h.waveHost; member != nil {
 		maintenance.WaveId, maintenance.IsProven, member.stored.SafeBootId = member.wave.Id, false, h.BootId
+		maintenance.HookBootId, maintenance.MayHaveOrderedReboot, maintenance.HookEndUnixNs = 0, false, 0
 		if !member.wave.patch.SkipsReboot {
 			maintenance.PendingBootId = h.BootId
 		}
@@ -74,7 +76,8 @@ func (h *host) isSecondRebootPending() bool {
 }
 
 func describeSecondReboot(name string) string {
-	return fmt.Sprintf("it rebooted before its hook ended, and the hook may have ordered another reboot; if it has not, run `wave acknowledge %s`", name)
+	return fmt.Sprintf("it rebooted before its hook ended, or at an unknown time, and the hook may have ordered another reboot; "+
+		"if it has not, run `wave acknowledge %s`; for a hook that waits for its own reboot, pass --hook-awaits-reboot", name)
 }
 
 // hasOpenHook reports whether the host was claimed for a hook that is not known to have ended.
@@ -106,6 +109,8 @@ func (c *Core) findRebootCause(h *host) string {
 		return c.describeOpenHook(h)
 	case member != nil && member.Phase == hostSafe && member.wave.patch.NeedsAcknowledgement:
 		return fmt.Sprintf("wave %s has reported it safe, and its patch is not acknowledged", formatID(member.wave.Id))
+	case h.isSecondRebootPending():
+		return describeSecondReboot(h.Name)
 	case h.isRebootPending():
 		return fmt.Sprintf("wave %s has released it for a reboot, and it has not rebooted since", formatID(h.Maintenance.WaveId))
 	}

@@ -98,11 +98,14 @@ func (c *Core) getLatestPatchWave() (latest *wave) {
 func (c *Core) addWaveHost(w *wave, stored *record.WaveHost, h *host) *waveHost {
 	member := &waveHost{WaveHost: stored.Host, stored: stored, wave: w, host: h}
 	c.updatePlacement(member.host)
-	member.candidate = admission.Candidate{Host: &member.host.load, StaysCordoned: stored.StaysCordoned}
+	member.candidate = admission.Candidate{Host: &member.host.load, StaysCordoned: member.staysCordoned()}
 	w.patch.members.Load(member.Name, member)
 	member.addToIndexes()
 	return member
 }
+
+// staysCordoned reports whether the host has a cordon that is not the wave's.
+func (m *waveHost) staysCordoned() bool { return m.stored.StaysCordoned || m.host.HasOperatorCordon }
 
 func (m *waveHost) addToIndexes() {
 	patch := m.wave.patch
@@ -189,7 +192,7 @@ func (c *Core) returnToService(member *waveHost) {
 	h.Rollout, h.Maintenance, h.destinationFailures = member.wave.patch.Rollout, &record.HostMaintenance{WaveId: member.wave.Id}, destinationFailures{}
 	member.stored.HasReceivedVm, member.timeoutStart, member.proofStart = false, c.now, time.Time{}
 	c.endWaveHost(member, hostDone, "")
-	c.setCordoned(h, member.stored.StaysCordoned)
+	c.setCordoned(h, member.staysCordoned())
 }
 
 // skipWaveHost does nothing unless the host remains in a wave with a policy.
@@ -314,7 +317,7 @@ func (c *Core) releaseHosts(w *wave) {
 		switch member := h.waveHost; {
 		case member.Phase > hostDraining:
 			reason += " after the host was reported safe, so it stays cordoned"
-		case member.Phase == hostDraining && !member.stored.StaysCordoned && member.stored.SafeBootId == 0 && c.describeMaintenance(h) == "":
+		case member.Phase == hostDraining && !member.staysCordoned() && member.stored.SafeBootId == 0 && c.describeMaintenance(h) == "":
 			c.setCordoned(h, false)
 		}
 		c.skipWaveHost(h, reason)
@@ -423,6 +426,8 @@ func (c *Core) explainWaveHost(member *waveHost) string {
 		return fmt.Sprintf("VM %s has nowhere to go: %s", blocker.VmName, blocker.Reason)
 	case !isOutOfService(member.Phase):
 		return member.Reason
+	case member.Phase == hostSafe && !h.isConnected():
+		return "waiting for the host to reconnect"
 	case member.Phase == hostDraining || c.isSafetyWithdrawn(member):
 		if describe := c.findUnsafeCause(h); describe != nil {
 			return describe()
@@ -439,7 +444,7 @@ func (c *Core) explainWaveHost(member *waveHost) string {
 }
 
 // isSafetyWithdrawn reports whether a host in hostSafe must not be patched after all, as when its wave
-// has halted, a store node elsewhere has failed, or a copy has appeared after a restore of etcd.
+// has halted, a store node elsewhere has failed, or it is disconnected and may have a copy that restored records lack.
 func (c *Core) isSafetyWithdrawn(member *waveHost) bool {
-	return member.Phase == hostSafe && member.host.isConnected() && c.findUnsafeCause(member.host) != nil
+	return member.Phase == hostSafe && c.findUnsafeCause(member.host) != nil
 }

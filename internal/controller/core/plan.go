@@ -77,8 +77,8 @@ func (c *Core) listPlanBlockers(h *host) (blockers []*apiv1.DrainBlocker) {
 	switch {
 	case h.WaveId != 0:
 		addBlocker("", "the host is already in wave or drain "+formatID(h.WaveId))
-	case h.hasOpenHook():
-		addBlocker("", c.describeOpenHook(h))
+	case c.findEarlierPatch(h) != "":
+		addBlocker("", "an earlier patch has not ended: "+c.findEarlierPatch(h))
 	case !h.isConnected() && !h.IsConfirmedDown && len(h.vms) == 0:
 		addBlocker("", "the host is disconnected")
 	default:

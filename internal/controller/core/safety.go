@@ -6,12 +6,16 @@ import (
 	"slices"
 )
 
+// reconcileHost releases a host of a drain or a wave once nothing depends on its machine.
 func (c *Core) reconcileHost(h *host) {
 	c.updatePlacement(h)
-	if !h.IsCordoned || c.findGuestCause(h) != nil {
+	if !h.IsCordoned || len(h.vms) > 0 || !h.isConnected() && !h.IsConfirmedDown || h.IsRemoved {
 		return
 	}
-	if c.findReleaseCause(h) != "" {
+	if h.WaveId == 0 && c.needsRelease(h) && !h.isReleased() {
+		return
+	}
+	if c.findGuestCause(h) != nil || c.findReleaseCause(h) != "" {
 		// Store nodes and other hosts queue no host when they change.
 		if c.isDeadlineReached(h.machineCheckTime) {
 			h.machineCheckTime = c.now.Add(machineCheckInterval)
@@ -29,16 +33,40 @@ func (c *Core) reconcileHost(h *host) {
 	}
 }
 
-// findUnsafeCause returns nil if the host is safe to reboot, and otherwise a
-// function that describes why not.
+// findUnsafeCause returns nil if the host is safe to reboot, and otherwise a function that describes why not.
+// Every answer about a host's safety comes from it. A machine that shares a quorum is safe only
+// under a stored release, for which every later decision counts it as down.
 func (c *Core) findUnsafeCause(h *host) func() string {
 	if describe := c.findGuestCause(h); describe != nil {
 		return describe
 	}
-	if cause := c.findReleaseCause(h); cause != "" {
-		return func() string { return cause }
+	cause := c.findReleaseCause(h)
+	switch member := h.waveHost; {
+	case cause != "":
+	case member != nil && member.isReturning():
+		cause = fmt.Sprintf("it is patched, and wave %s is about to return it to service", formatID(h.WaveId))
+	case h.isReleased():
+		return nil
+	case h.WaveId != 0:
+		cause = fmt.Sprintf("wave or drain %s has not released it yet", formatID(h.WaveId))
+	case c.needsRelease(h):
+		cause = fmt.Sprintf("its machine also runs a store node or a controller, so only a wave or `host drain %s` releases it", h.Name)
+	default:
+		return nil
 	}
-	return nil
+	return func() string { return cause }
+}
+
+// needsRelease reports whether other decisions must know that the host's machine may go down.
+func (c *Core) needsRelease(h *host) bool {
+	stores, controllers := c.listMachineNodes(h)
+	return len(stores)+len(controllers) > 0
+}
+
+// isReturning reports whether the wave may uncordon the host without waiting for another reboot or acknowledgement.
+func (m *waveHost) isReturning() bool {
+	isPatched := m.Phase == hostChecking || m.Phase == hostSafe && !m.wave.patch.NeedsAcknowledgement
+	return isPatched && !m.host.isRebootPending()
 }
 
 // findReleaseCause returns why an empty host may not be patched or rebooted yet, or "".
@@ -51,21 +79,19 @@ func (c *Core) findReleaseCause(h *host) string {
 			return "its wave is " + w.patch.describeSilentHost()
 		case member.Stage == w.stored.StageNumber && len(w.patch.gatingHosts) > 0:
 			return "its stage is " + w.patch.describeMissingProofs(w.patch.gatingHosts)
-		case h.hasOpenHook():
-			return "an earlier patch has not ended: " + c.describeOpenHook(h)
+		case c.findEarlierPatch(h) != "":
+			return "an earlier patch has not ended: " + c.findEarlierPatch(h)
 		}
 	}
 	if h.IsConfirmedDown {
-		return ""
+		if successor := c.findSuccessor(h); successor != nil {
+			return fmt.Sprintf("its machine now runs host %s; `host uncordon %s` and `host remove %[2]s` retire this name", successor.Name, h.Name)
+		}
+		if c.isWarm && !c.hasConnectedNode(h) {
+			return ""
+		}
 	}
-	if cause := c.findMachineCause(h, (*host).isReleased); cause != "" || h.WaveId != 0 || h.isReleased() {
-		return cause
-	}
-	// Only a drain or a wave decides which of two cordoned hosts goes first.
-	if c.findMachineCause(h, func(other *host) bool { return other != nil && other.IsCordoned }) != "" {
-		return fmt.Sprintf("its machine and that of another cordoned host are in one quorum; `host drain %s` selects this one", h.Name)
-	}
-	return ""
+	return c.findMachineCause(h, (*host).isReleased)
 }
 
 // findGuestCause is findUnsafeCause for the VMs that depend on the host.
@@ -84,7 +110,7 @@ func (c *Core) findGuestCause(h *host) func() string {
 			return func() string { return "the host still has a copy of " + c.describeVM(vmID) }
 		}
 		for _, name := range report.UnacknowledgedPeers {
-			if peer := c.hosts[name]; peer == nil || !peer.IsConfirmedDown {
+			if peer := c.hosts[name]; peer == nil || peer.mayAwaitOutcome(vmID) {
 				return func() string {
 					return fmt.Sprintf("%s has not acknowledged the outcome of its handoff of %s", name, c.describeVM(vmID))
 				}
@@ -92,6 +118,16 @@ func (c *Core) findGuestCause(h *host) func() string {
 		}
 	}
 	return nil
+}
+
+// mayAwaitOutcome reports whether the host, which has not acknowledged the outcome of a handoff of the VM, may need it.
+// An outcome that goes to a former address is never acknowledged, so then the host's own report decides.
+func (h *host) mayAwaitOutcome(vmID uint64) bool {
+	if !h.isConnected() || !h.HasFormerAddress {
+		return !h.IsConfirmedDown
+	}
+	report := h.reports[vmID]
+	return report.GetState() == copyReleased || report.GetOutgoingAttemptId() != 0
 }
 
 func (c *Core) describeBoundVMs(h *host) string {

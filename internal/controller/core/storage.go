@@ -100,6 +100,10 @@ func (e storageEnvironment) IsMachineUnderMaintenance(machine *nodepb.Origin) bo
 	return e.c.isMachineUnderMaintenance(machine)
 }
 
+func (e storageEnvironment) IsMachineReleased(machine *nodepb.Origin) bool {
+	return e.c.isMachineReleased(machine)
+}
+
 func (e storageEnvironment) RecordRefusal(name, cause string) {
 	e.c.RecordRefusal(pki.Identity{Name: name, Role: pki.RoleStore}, cause)
 }

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -34,6 +35,7 @@ func validateDescription(description proto.Message, address string) error {
 type hostMirror struct {
 	// description is the Hello without its copies and results.
 	description *nodepb.HostHello
+	helloTime   time.Time
 	// copies is keyed by VM id, and results by attempt id.
 	copies  map[uint64]*nodepb.CopyReport
 	results map[uint64]*apiv1.AttemptResult
@@ -54,7 +56,7 @@ func (m *hostMirror) apply(message *nodepb.HostMessage) (*relay.Envelope, error)
 	case *nodepb.HostMessage_Hello:
 		copies, results := body.Hello.Copies, body.Hello.Results
 		body.Hello.Copies, body.Hello.Results = nil, nil
-		m.description = proto.CloneOf(body.Hello)
+		m.description, m.helloTime = proto.CloneOf(body.Hello), time.Now()
 		body.Hello.Copies, body.Hello.Results = copies, results
 		if err := validateDescription(m.description, m.description.HandoffAddress); err != nil {
 			return nil, err
@@ -98,6 +100,9 @@ func (m *hostMirror) getReplayBacklog() int {
 
 func (m *hostMirror) buildHello() *relay.Envelope {
 	hello := proto.CloneOf(m.description)
+	if hello.UptimeNs > 0 {
+		hello.UptimeNs += int64(time.Since(m.helloTime))
+	}
 	hello.Copies, hello.Results = slices.Collect(maps.Values(m.copies)), slices.Collect(maps.Values(m.results))
 	return wrapHostMessage(&nodepb.HostMessage{Body: &nodepb.HostMessage_Hello{Hello: hello}})
 }

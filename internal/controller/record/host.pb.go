@@ -25,17 +25,21 @@ const (
 )
 
 type Host struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	BootId          uint64                 `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	HandoffAddress  string                 `protobuf:"bytes,3,opt,name=handoff_address,json=handoffAddress,proto3" json:"handoff_address,omitempty"`
-	MemoryBytes     uint64                 `protobuf:"varint,4,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
-	CpuCount        uint32                 `protobuf:"varint,5,opt,name=cpu_count,json=cpuCount,proto3" json:"cpu_count,omitempty"`
-	FailureDomain   string                 `protobuf:"bytes,6,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
-	Labels          map[string]string      `protobuf:"bytes,7,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Networks        []string               `protobuf:"bytes,30,rep,name=networks,proto3" json:"networks,omitempty"`
-	IsCordoned      bool                   `protobuf:"varint,8,opt,name=is_cordoned,json=isCordoned,proto3" json:"is_cordoned,omitempty"`
-	IsConfirmedDown bool                   `protobuf:"varint,9,opt,name=is_confirmed_down,json=isConfirmedDown,proto3" json:"is_confirmed_down,omitempty"`
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	BootId         uint64                 `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	HandoffAddress string                 `protobuf:"bytes,3,opt,name=handoff_address,json=handoffAddress,proto3" json:"handoff_address,omitempty"`
+	// It has had another handoff_address, to which a peer may still send an outcome.
+	HasFormerAddress bool              `protobuf:"varint,41,opt,name=has_former_address,json=hasFormerAddress,proto3" json:"has_former_address,omitempty"`
+	MemoryBytes      uint64            `protobuf:"varint,4,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	CpuCount         uint32            `protobuf:"varint,5,opt,name=cpu_count,json=cpuCount,proto3" json:"cpu_count,omitempty"`
+	FailureDomain    string            `protobuf:"bytes,6,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
+	Labels           map[string]string `protobuf:"bytes,7,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Networks         []string          `protobuf:"bytes,30,rep,name=networks,proto3" json:"networks,omitempty"`
+	IsCordoned       bool              `protobuf:"varint,8,opt,name=is_cordoned,json=isCordoned,proto3" json:"is_cordoned,omitempty"`
+	// An operator has cordoned or drained it since its last uncordon, so no wave uncordons it.
+	HasOperatorCordon bool `protobuf:"varint,40,opt,name=has_operator_cordon,json=hasOperatorCordon,proto3" json:"has_operator_cordon,omitempty"`
+	IsConfirmedDown   bool `protobuf:"varint,9,opt,name=is_confirmed_down,json=isConfirmedDown,proto3" json:"is_confirmed_down,omitempty"`
 	// is_confirmed_down is from a backup, and the host may have returned since.
 	IsConfirmationRestored bool   `protobuf:"varint,17,opt,name=is_confirmation_restored,json=isConfirmationRestored,proto3" json:"is_confirmation_restored,omitempty"`
 	WaveId                 uint64 `protobuf:"fixed64,10,opt,name=wave_id,json=waveId,proto3" json:"wave_id,omitempty"`
@@ -105,6 +109,13 @@ func (x *Host) GetHandoffAddress() string {
 	return ""
 }
 
+func (x *Host) GetHasFormerAddress() bool {
+	if x != nil {
+		return x.HasFormerAddress
+	}
+	return false
+}
+
 func (x *Host) GetMemoryBytes() uint64 {
 	if x != nil {
 		return x.MemoryBytes
@@ -143,6 +154,13 @@ func (x *Host) GetNetworks() []string {
 func (x *Host) GetIsCordoned() bool {
 	if x != nil {
 		return x.IsCordoned
+	}
+	return false
+}
+
+func (x *Host) GetHasOperatorCordon() bool {
+	if x != nil {
+		return x.HasOperatorCordon
 	}
 	return false
 }
@@ -221,18 +239,20 @@ var File_internal_controller_record_host_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_host_proto_rawDesc = "" +
 	"\n" +
-	"%internal/controller/record/host.proto\x12\x13drainless.record.v1\x1a%internal/controller/record/wave.proto\x1a internal/rpc/nodepb/origin.proto\"\x90\x06\n" +
+	"%internal/controller/record/host.proto\x12\x13drainless.record.v1\x1a%internal/controller/record/wave.proto\x1a internal/rpc/nodepb/origin.proto\"\xee\x06\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12'\n" +
-	"\x0fhandoff_address\x18\x03 \x01(\tR\x0ehandoffAddress\x12!\n" +
+	"\x0fhandoff_address\x18\x03 \x01(\tR\x0ehandoffAddress\x12,\n" +
+	"\x12has_former_address\x18) \x01(\bR\x10hasFormerAddress\x12!\n" +
 	"\fmemory_bytes\x18\x04 \x01(\x04R\vmemoryBytes\x12\x1b\n" +
 	"\tcpu_count\x18\x05 \x01(\rR\bcpuCount\x12%\n" +
 	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\x12=\n" +
 	"\x06labels\x18\a \x03(\v2%.drainless.record.v1.Host.LabelsEntryR\x06labels\x12\x1a\n" +
 	"\bnetworks\x18\x1e \x03(\tR\bnetworks\x12\x1f\n" +
 	"\vis_cordoned\x18\b \x01(\bR\n" +
-	"isCordoned\x12*\n" +
+	"isCordoned\x12.\n" +
+	"\x13has_operator_cordon\x18( \x01(\bR\x11hasOperatorCordon\x12*\n" +
 	"\x11is_confirmed_down\x18\t \x01(\bR\x0fisConfirmedDown\x128\n" +
 	"\x18is_confirmation_restored\x18\x11 \x01(\bR\x16isConfirmationRestored\x12\x17\n" +
 	"\awave_id\x18\n" +

@@ -403,9 +403,15 @@ type HostMaintenance struct {
 	// In the host's current drain or wave.
 	MoveFailures []*MoveFailures `protobuf:"bytes,9,rep,name=move_failures,json=moveFailures,proto3" json:"move_failures,omitempty"`
 	// The boot in which the last hook began, if that ended in pending_boot_id and may have ordered a reboot there.
-	HookBootId    uint64 `protobuf:"fixed64,10,opt,name=hook_boot_id,json=hookBootId,proto3" json:"hook_boot_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HookBootId uint64 `protobuf:"fixed64,10,opt,name=hook_boot_id,json=hookBootId,proto3" json:"hook_boot_id,omitempty"`
+	// A patch has ended in pending_boot_id and may have ordered its reboot, so no other patch may start in that boot.
+	MayHaveOrderedReboot bool `protobuf:"varint,11,opt,name=may_have_ordered_reboot,json=mayHaveOrderedReboot,proto3" json:"may_have_ordered_reboot,omitempty"`
+	// When that patch ended, if only a boot that begins later counts as its reboot. Zero once one has.
+	HookEndUnixNs int64 `protobuf:"varint,12,opt,name=hook_end_unix_ns,json=hookEndUnixNs,proto3" json:"hook_end_unix_ns,omitempty"`
+	// The host was connected in pending_boot_id at or after hook_end_unix_ns.
+	IsPendingBootConfirmed bool `protobuf:"varint,13,opt,name=is_pending_boot_confirmed,json=isPendingBootConfirmed,proto3" json:"is_pending_boot_confirmed,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *HostMaintenance) Reset() {
@@ -506,6 +512,27 @@ func (x *HostMaintenance) GetHookBootId() uint64 {
 		return x.HookBootId
 	}
 	return 0
+}
+
+func (x *HostMaintenance) GetMayHaveOrderedReboot() bool {
+	if x != nil {
+		return x.MayHaveOrderedReboot
+	}
+	return false
+}
+
+func (x *HostMaintenance) GetHookEndUnixNs() int64 {
+	if x != nil {
+		return x.HookEndUnixNs
+	}
+	return 0
+}
+
+func (x *HostMaintenance) GetIsPendingBootConfirmed() bool {
+	if x != nil {
+		return x.IsPendingBootConfirmed
+	}
+	return false
 }
 
 // MoveFailures is what the failed attempts of one VM mean for its next ones.
@@ -620,7 +647,7 @@ const file_internal_controller_record_wave_proto_rawDesc = "" +
 	"\x0fHostlessMachine\x12\x1f\n" +
 	"\vis_cordoned\x18\x01 \x01(\bR\n" +
 	"isCordoned\x12F\n" +
-	"\vmaintenance\x18\x02 \x01(\v2$.drainless.record.v1.HostMaintenanceR\vmaintenance\"\x97\x03\n" +
+	"\vmaintenance\x18\x02 \x01(\v2$.drainless.record.v1.HostMaintenanceR\vmaintenance\"\xb2\x04\n" +
 	"\x0fHostMaintenance\x12\x17\n" +
 	"\awave_id\x18\x01 \x01(\x06R\x06waveId\x12(\n" +
 	"\x10released_boot_id\x18\x02 \x01(\x06R\x0ereleasedBootId\x12&\n" +
@@ -634,7 +661,10 @@ const file_internal_controller_record_wave_proto_rawDesc = "" +
 	"\rmove_failures\x18\t \x03(\v2!.drainless.record.v1.MoveFailuresR\fmoveFailures\x12 \n" +
 	"\fhook_boot_id\x18\n" +
 	" \x01(\x06R\n" +
-	"hookBootId\"\xc1\x01\n" +
+	"hookBootId\x125\n" +
+	"\x17may_have_ordered_reboot\x18\v \x01(\bR\x14mayHaveOrderedReboot\x12'\n" +
+	"\x10hook_end_unix_ns\x18\f \x01(\x03R\rhookEndUnixNs\x129\n" +
+	"\x19is_pending_boot_confirmed\x18\r \x01(\bR\x16isPendingBootConfirmed\"\xc1\x01\n" +
 	"\fMoveFailures\x12(\n" +
 	"\x10owner_attempt_id\x18\x01 \x01(\x06R\x0eownerAttemptId\x12!\n" +
 	"\fis_permanent\x18\x02 \x01(\bR\visPermanent\x123\n" +

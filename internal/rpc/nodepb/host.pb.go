@@ -243,7 +243,9 @@ type HostHello struct {
 	KernelVersion string `protobuf:"bytes,12,opt,name=kernel_version,json=kernelVersion,proto3" json:"kernel_version,omitempty"`
 	AgentVersion  string `protobuf:"bytes,13,opt,name=agent_version,json=agentVersion,proto3" json:"agent_version,omitempty"`
 	// The features of the agent's build.
-	Features      []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
+	Features []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
+	// The time since its kernel started, or zero if the agent reports none.
+	UptimeNs      int64 `protobuf:"varint,40,opt,name=uptime_ns,json=uptimeNs,proto3" json:"uptime_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,6 +383,13 @@ func (x *HostHello) GetFeatures() []string {
 		return x.Features
 	}
 	return nil
+}
+
+func (x *HostHello) GetUptimeNs() int64 {
+	if x != nil {
+		return x.UptimeNs
+	}
+	return 0
 }
 
 // BootCheck is what a host has found of an earlier boot on its machine.
@@ -1926,7 +1935,7 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x04copy\x18\x03 \x01(\v2\x18.drainless.v1.CopyReportH\x00R\x04copy\x125\n" +
 	"\x06result\x18\x04 \x01(\v2\x1b.drainless.v1.AttemptResultH\x00R\x06result\x122\n" +
 	"\x05reply\x18\x05 \x01(\v2\x1a.drainless.v1.CommandReplyH\x00R\x05replyB\x06\n" +
-	"\x04body\"\xa2\x05\n" +
+	"\x04body\"\xbf\x05\n" +
 	"\tHostHello\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12'\n" +
 	"\x0fhandoff_address\x18\x02 \x01(\tR\x0ehandoffAddress\x12!\n" +
@@ -1944,7 +1953,8 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\fhighest_term\x18\v \x01(\x04R\vhighestTerm\x12%\n" +
 	"\x0ekernel_version\x18\f \x01(\tR\rkernelVersion\x12#\n" +
 	"\ragent_version\x18\r \x01(\tR\fagentVersion\x12\x1a\n" +
-	"\bfeatures\x18\x0f \x03(\tR\bfeatures\x1a9\n" +
+	"\bfeatures\x18\x0f \x03(\tR\bfeatures\x12\x1b\n" +
+	"\tuptime_ns\x18( \x01(\x03R\buptimeNs\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"Q\n" +

@@ -24,6 +24,8 @@ type Host struct {
 	CPUCount      uint32
 	Labels        map[string]string
 	Origin        *nodepb.Origin
+	// HandoffPort is that of the address in its next Hello. Messages go by name.
+	HandoffPort int
 	// IsIsolated drops every message to and from other hosts.
 	IsIsolated bool
 	// FailsLaunches makes every new copy fail.
@@ -39,6 +41,8 @@ type Host struct {
 
 	world  *World
 	bootID uint64
+	// bootTime is when the current boot began, or zero while the host is powered off.
+	bootTime time.Time
 	// agent numbers the agent's process, and is zero while there is none.
 	agent, lastAgent int
 	vms              btree.Map[uint64, *hostVM]
@@ -55,7 +59,7 @@ type Link[Message any] struct {
 
 // AddHost returns a new host whose agent runs and is not connected.
 func (w *World) AddHost(name string, memoryBytes uint64, cpuCount uint32) *Host {
-	h := &Host{Name: name, MemoryBytes: memoryBytes, CPUCount: cpuCount, world: w, bootID: w.Random.Uint64()}
+	h := &Host{Name: name, MemoryBytes: memoryBytes, CPUCount: cpuCount, HandoffPort: 1, world: w, bootID: w.Random.Uint64()}
 	w.hosts[name] = h
 	h.Start()
 	return h
@@ -67,11 +71,19 @@ func (h *Host) GetBootID() uint64 { return h.bootID }
 // IsUp reports whether the agent runs.
 func (h *Host) IsUp() bool { return h.agent != 0 }
 
+// PowerOn begins a boot, unless one has begun. It does not start the agent.
+func (h *Host) PowerOn() {
+	if h.bootTime.IsZero() {
+		h.bootTime = h.world.now
+	}
+}
+
 // Start starts the agent, which adopts the guests of this boot.
 func (h *Host) Start() {
 	if h.IsUp() {
 		return
 	}
+	h.PowerOn()
 	h.lastAgent++
 	h.agent = h.lastAgent
 	for _, v := range h.vms.Values() {
@@ -95,7 +107,7 @@ func (h *Host) PowerOff() {
 		v.copy.end()
 	}
 	h.vms.Clear()
-	h.bootID, h.MayBeSuperseded = h.world.Random.Uint64(), false
+	h.bootID, h.bootTime, h.MayBeSuperseded = h.world.Random.Uint64(), time.Time{}, false
 }
 
 // Reboot powers the host off, and starts it after downtime.
@@ -151,7 +163,8 @@ func (h *Host) FindDependent() error {
 // Connect replaces the host's connection and sends a Hello on it.
 func (h *Host) Connect(link *Link[nodepb.HostMessage]) {
 	h.link = link
-	hello := &nodepb.HostHello{Features: feature.ListNames(), BootId: h.bootID, HandoffAddress: h.Name + ":1", MemoryBytes: h.MemoryBytes, CpuCount: h.CPUCount, FailureDomain: h.FailureDomain, Labels: h.Labels, Origin: h.Origin}
+	hello := &nodepb.HostHello{Features: feature.ListNames(), BootId: h.bootID, HandoffAddress: fmt.Sprint(h.Name, ":", h.HandoffPort), MemoryBytes: h.MemoryBytes, CpuCount: h.CPUCount, FailureDomain: h.FailureDomain, Labels: h.Labels, Origin: h.Origin}
+	hello.UptimeNs = max(int64(h.world.now.Sub(h.bootTime)), 1)
 	for _, v := range h.vms.Values() {
 		v.machine.AddToHello(hello)
 	}

@@ -43,10 +43,8 @@ func newCapacityError(domainCount int) error {
 
 // CheckCapacity returns an error unless PlaceSegments can succeed for an empty disk.
 func (m *Manager) CheckCapacity() error {
-	if members := m.extendMembers(nil, func(s *Store) bool { return s.hasSpace(0, newDiskShare) }); len(members) < vdisk.ReplicaCount {
-		return newCapacityError(len(members))
-	}
-	return nil
+	_, err := m.chooseNewMembers(func(s *Store) bool { return s.hasSpace(0, newDiskShare) })
+	return err
 }
 
 // PlaceSegments gives the record of a new disk its segments, on stores that have space for
@@ -62,11 +60,11 @@ func (m *Manager) PlaceSegments(value *record.Disk, dataBytes uint64) error {
 		}
 	}()
 	for range divideRoundingUp(value.SizeBytes, value.SegmentBytes) {
-		members := m.extendMembers(nil, func(s *Store) bool {
+		members, err := m.chooseNewMembers(func(s *Store) bool {
 			return s.hasSpace(min(plannedBytes[s]+segmentBytes, int64(dataBytes)), newDiskShare)
 		})
-		if len(members) < vdisk.ReplicaCount {
-			return newCapacityError(len(members))
+		if err != nil {
+			return err
 		}
 		config := &record.Segment{Version: 1}
 		for _, s := range members {

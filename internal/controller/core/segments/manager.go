@@ -45,6 +45,8 @@ type Environment interface {
 	// HasJointConfigurations reports whether every live node supports learners and Paxos.
 	HasJointConfigurations() bool
 	IsMachineUnderMaintenance(machine *nodepb.Origin) bool
+	// IsMachineReleased reports whether the machine is safe to reboot, for however long it has been.
+	IsMachineReleased(machine *nodepb.Origin) bool
 	// RecordRefusal logs why a process under a store's name is refused, and shows it in the cluster's status.
 	RecordRefusal(name, cause string)
 }

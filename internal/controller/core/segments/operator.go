@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	apiv1 "drainless/api/v1"
@@ -110,6 +111,24 @@ func (m *Manager) FindOutageCause(s *Store, isDown func(other *Store) bool) stri
 					outage = r.store.Name + " has stopped sending heartbeats"
 				}
 				return fmt.Sprintf("disk %q needs store node %s, because %s", g.disk.Name, s.Name, cmp.Or(r.describeProblem(), outage))
+			}
+		}
+	}
+	return ""
+}
+
+// FindSharedQuorum describes a segment that has no quorum without the named stores, however healthy the others are, or returns "".
+func (m *Manager) FindSharedQuorum(names []string) string {
+	if len(names) < 2 {
+		return ""
+	}
+	// The replicas of a removed store are about to move.
+	isElsewhere := func(r *replica) bool { return r.store.IsRemoved || !slices.Contains(names, r.store.Name) }
+	for _, name := range names {
+		s, _ := m.stores.Get(name)
+		for _, r := range s.replicas {
+			if g := r.group; g.Learner == nil && g.countVoters(isElsewhere) < vdisk.Quorum {
+				return fmt.Sprintf("store nodes %s, and segment %d of disk %q has no quorum without them; `store remove` moves the replicas of one", strings.Join(names, ", "), g.index, g.disk.Name)
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package segments
 
 import (
 	"cmp"
+	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
 	"slices"
@@ -129,6 +130,28 @@ func (m *Manager) extendMembers(members []*Store, isAllowed func(*Store) bool) [
 	return members
 }
 
+// mayStop reports whether the store, or its machine, was reported safe to stop.
+func (m *Manager) mayStop(s *Store) bool {
+	return m.isInMaintenance(s) || m.config.IsMachineReleased(s.Origin)
+}
+
+// chooseNewMembers returns the members of a new segment among the stores that hasSpace accepts. At most one may stop.
+func (m *Manager) chooseNewMembers(hasSpace func(*Store) bool) ([]*Store, error) {
+	members := m.extendMembers(nil, func(s *Store) bool { return hasSpace(s) && !m.mayStop(s) })
+	if len(members) == vdisk.ReplicaCount {
+		return members, nil
+	}
+	stableCount := len(members)
+	switch members = m.extendMembers(members, hasSpace); {
+	case len(members) < vdisk.ReplicaCount:
+		return nil, newCapacityError(len(members))
+	case stableCount < vdisk.Quorum:
+		return nil, fmt.Errorf("a disk would need both store nodes %s and %s, which may stop at any time; wait for their reboots, or end that with `host uncordon` or `store maintenance --end`",
+			members[stableCount].Name, members[stableCount+1].Name)
+	}
+	return members, nil
+}
+
 // estimateLiveBytes assumes an average replica if the members are of a release that reports no sizes.
 func (g *group) estimateLiveBytes() int64 {
 	estimate := g.liveBytes
@@ -144,7 +167,8 @@ func (g *group) estimateLiveBytes() int64 {
 func (m *Manager) findTarget(g *group, slot int, isAllowed func(*Store) bool) *Store {
 	first, second := g.getPeers(slot)
 	members := m.extendMembers([]*Store{first.store, second.store}, func(s *Store) bool {
-		return s != g.replicas[slot].store && !s.isFailing && s.heartbeat != nil && isAllowed(s) && !m.isOutagePlanned(s)
+		return s != g.replicas[slot].store && !s.isFailing && s.heartbeat != nil && isAllowed(s) && !m.isOutagePlanned(s) &&
+			(!m.mayStop(s) || !m.mayStop(first.store) && !m.mayStop(second.store))
 	})
 	if len(members) < vdisk.ReplicaCount {
 		return nil
