@@ -1109,7 +1109,7 @@ type GuestStatus struct {
 	ConsoleEndOffset uint64 `protobuf:"varint,7,opt,name=console_end_offset,json=consoleEndOffset,proto3" json:"console_end_offset,omitempty"`
 	// Only of a QEMU guest.
 	QemuMachine *QemuMachine `protobuf:"bytes,8,opt,name=qemu_machine,json=qemuMachine,proto3" json:"qemu_machine,omitempty"`
-	// The length of the prefix of console_input that the guest has taken. A paused guest takes none.
+	// The length of the prefix of console_input that the guest gets exactly once. A paused guest takes none.
 	AcceptedInputBytes uint32 `protobuf:"varint,9,opt,name=accepted_input_bytes,json=acceptedInputBytes,proto3" json:"accepted_input_bytes,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

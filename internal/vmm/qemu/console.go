@@ -81,9 +81,15 @@ func (l *consoleLog) appendText(text []byte) {
 	l.text = l.text[max(0, len(l.text)-maxConsoleBytes):]
 	contents := append(fmt.Appendf(nil, consoleHeaderFormat, consoleFormatVersion, l.endOffset), l.text...)
 	// The file is only for the next agent, and a full runtime directory must not keep the VM from leaving.
-	if os.WriteFile(l.path+".new", contents, 0o600) == nil {
-		_ = os.Rename(l.path+".new", l.path)
+	_ = replaceFile(l.path, contents)
+}
+
+// replaceFile is atomic if the agent crashes.
+func replaceFile(path string, contents []byte) error {
+	if err := os.WriteFile(path+".new", contents, 0o600); err != nil {
+		return err
 	}
+	return os.Rename(path+".new", path)
 }
 
 // getTail returns what the log still has from startOffset on.

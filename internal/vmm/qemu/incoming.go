@@ -7,9 +7,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	apiv1 "drainless/api/v1"
 )
 
 // loadTimeout bounds the write of one chunk to a QEMU that does not read.
@@ -20,6 +23,8 @@ type incoming struct {
 	instance *instance
 	stream   *os.File
 	hasEnded atomic.Bool
+	// pendingInput is the payload of chunkConsoleInput. It is constant once hasEnded is set.
+	pendingInput []byte
 }
 
 func startIncoming(ctx context.Context, i *instance) (*incoming, error) {
@@ -44,7 +49,8 @@ func parseChunk(chunk []byte) (kind byte, payload []byte, err error) {
 	}
 	kind, payload = chunk[1], chunk[chunkHeaderBytes:]
 	isConsole := kind == chunkConsole && len(payload) >= 8 && binary.LittleEndian.Uint64(payload) >= uint64(len(payload)-8)
-	if kind == chunkStream || isConsole || (kind == chunkEnd || kind == chunkPanicked) && len(payload) == 0 {
+	isInput := kind == chunkConsoleInput && len(payload) <= apiv1.MaxConsoleInputBytes
+	if kind == chunkStream || isConsole || isInput || (kind == chunkEnd || kind == chunkPanicked) && len(payload) == 0 {
 		return kind, payload, nil
 	}
 	return 0, nil, fmt.Errorf("the chunk of kind %d with %d bytes is invalid", kind, len(payload))
@@ -62,6 +68,9 @@ func (in *incoming) loadChunk(chunk []byte) error {
 		return nil
 	case kind == chunkPanicked:
 		in.instance.setPanicked(true)
+		return nil
+	case kind == chunkConsoleInput:
+		in.pendingInput = slices.Clone(payload)
 		return nil
 	case kind == chunkConsole:
 		in.instance.console.loadTail(payload[8:], binary.LittleEndian.Uint64(payload))

@@ -117,7 +117,7 @@ func (i *instance) handleEvent(name string, data json.RawMessage, eventTime time
 }
 
 func (i *instance) prepareLaunch(ctx context.Context, config vmm.Config) (err error) {
-	if err := cmp.Or(i.saveMachine(), shrinkFIFO(i.serial.inputPath)); err != nil {
+	if err := cmp.Or(i.saveMachine(), shrinkFIFO(i.serial.input.fifoPath)); err != nil {
 		return err
 	}
 	if err := i.startWatching(ctx, config); err != nil {
@@ -274,10 +274,7 @@ func (i *instance) waitForDisks(ctx context.Context) error {
 
 // Pause returns after QEMU has received the base of every queue.
 func (i *instance) Pause(ctx context.Context) error {
-	i.mutex.Lock()
-	current := i.outgoing
-	i.mutex.Unlock()
-	if current != nil && !current.hasEnded.Load() {
+	if current := i.getOutgoing(); current != nil && !current.hasEnded.Load() {
 		current.isPauseRequested.Store(true)
 		if current.isPaused() && i.isStopped.Load() {
 			return nil
@@ -323,6 +320,12 @@ func (i *instance) StartOutgoing(ctx context.Context, sink vmm.ChunkSink) (*outg
 	return started, nil
 }
 
+func (i *instance) getOutgoing() *outgoing {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.outgoing
+}
+
 func (i *instance) getIncoming() (*incoming, bool) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
@@ -361,6 +364,11 @@ func (i *instance) FinishIncoming(ctx context.Context) error {
 	if err := current.finish(ctx); err != nil {
 		return i.explainLoadError(err)
 	}
+	if len(current.pendingInput) > 0 {
+		if err := i.serial.input.loadPendingInput(current.pendingInput); err != nil {
+			return err
+		}
+	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	i.incoming, i.isIncomplete = nil, false
@@ -382,7 +390,7 @@ func (i *instance) ControlGuest(ctx context.Context, request *nodepb.ControlCopy
 		}
 		return &apiv1.GuestStatus{Console: text, ConsoleEndOffset: endOffset}, nil
 	case apiv1.GuestAction_GUEST_ACTION_WRITE_CONSOLE:
-		acceptedBytes, err := i.writeConsole(request.RequestId, request.ConsoleInput)
+		acceptedBytes, err := i.writeConsole(ctx, request.RequestId, request.ConsoleInput)
 		return &apiv1.GuestStatus{AcceptedInputBytes: uint32(acceptedBytes)}, err
 	}
 	return nil, fmt.Errorf("a QEMU guest does not support %s", request.Action)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,6 +24,11 @@ func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.M
 	if err := waitForPauseTime(ctx, stream); err != nil {
 		return err
 	}
+	optionalKinds, err := stream.WaitForChunkAck()
+	if err != nil {
+		return err
+	}
+	canSendInput := slices.Contains(optionalKinds, chunkConsoleInput)
 	o, err := i.StartOutgoing(ctx, func(parts ...[]byte) error {
 		if err := stream.SendChunk(parts...); err != nil {
 			return err
@@ -63,7 +69,7 @@ func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.M
 	if err := stream.ConfirmPause(); err != nil {
 		return err
 	}
-	return o.SendFinal(ctx)
+	return o.SendFinal(ctx, canSendInput)
 }
 
 func waitForPauseTime(ctx context.Context, stream vmm.Stream) error {
@@ -105,9 +111,7 @@ func (o *outgoing) copyUntilPaused(ctx context.Context, copier *precopy.Copier) 
 
 // EndMigration implements vmm.Instance. It undoes a pause that only QEMU asked for.
 func (i *instance) EndMigration(ctx context.Context) error {
-	i.mutex.Lock()
-	current := i.outgoing
-	i.mutex.Unlock()
+	current := i.getOutgoing()
 	if current == nil {
 		return nil
 	}
@@ -131,5 +135,5 @@ func (i *instance) GetSelfPauseTime(ctx context.Context) (time.Time, error) {
 	return stream.ModTime().Add(-time.Duration(info.DowntimeMs) * time.Millisecond), nil
 }
 
-// GetLoadReport implements vmm.Instance. QEMU's source needs nothing from its destination.
-func (i *instance) GetLoadReport() []byte { return nil }
+// GetLoadReport implements vmm.Instance. It lists the optional chunk kinds that this agent loads.
+func (i *instance) GetLoadReport() []byte { return []byte{chunkConsoleInput} }

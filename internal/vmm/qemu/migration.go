@@ -28,6 +28,8 @@ const (
 	chunkEnd
 	// chunkPanicked says that the guest has reported a panic, and has not been reset since.
 	chunkPanicked
+	// chunkConsoleInput has accepted input that the guest's UART has not taken. It is optional.
+	chunkConsoleInput
 )
 
 // streamBufferBytes is the capacity of the pipe to or from QEMU. It bounds how far

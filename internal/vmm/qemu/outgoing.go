@@ -109,7 +109,7 @@ func createOutgoing(ctx context.Context, i *instance, sink vmm.ChunkSink) (*outg
 // any time afterwards.
 func (o *outgoing) startMigration(ctx context.Context) error {
 	i := o.instance
-	if err := i.collectConsole(ctx); err != nil {
+	if err := cmp.Or(i.confirmInput(ctx, true), i.collectConsole(ctx)); err != nil {
 		return err
 	}
 	if err := o.sendConsole(); err != nil {
@@ -176,6 +176,9 @@ func (o *outgoing) sendRound(ctx context.Context) (info migrationInfo, err error
 		_, err = o.relayUntil(ctx, func(pass uint64) bool { return pass > max(startPass, 1) || o.isPaused() })
 	}
 	if err == nil && !o.isPaused() {
+		err = o.instance.confirmInput(ctx, false)
+	}
+	if err == nil && !o.isPaused() {
 		info, err = o.instance.queryMigration(ctx)
 	}
 	if o.isPaused() {
@@ -232,7 +235,7 @@ func (o *outgoing) relayFinal(ctx context.Context) error {
 
 // SendFinal waits until QEMU has completed the migration. The console follows
 // while the destination loads the devices.
-func (o *outgoing) SendFinal(ctx context.Context) error {
+func (o *outgoing) SendFinal(ctx context.Context, canSendInput bool) error {
 	select {
 	case <-o.relayed:
 	case <-ctx.Done():
@@ -247,10 +250,26 @@ func (o *outgoing) SendFinal(ctx context.Context) error {
 	if err := o.sendConsole(); err != nil {
 		return err
 	}
+	if err := o.sendPendingInput(canSendInput); err != nil {
+		return err
+	}
 	if err := o.sendGuestState(); err != nil {
 		return err
 	}
 	return o.sendChunk(chunkEnd)
+}
+
+// sendPendingInput drops the input for a destination of an earlier release, so that a guest
+// that does not read its console can still leave.
+func (o *outgoing) sendPendingInput(canSendInput bool) error {
+	if o.instance.serial == nil {
+		return nil
+	}
+	text, err := o.instance.serial.input.peekPendingInput()
+	if err != nil || len(text) == 0 || !canSendInput {
+		return err
+	}
+	return o.sendChunk(chunkConsoleInput, text)
 }
 
 func (o *outgoing) sendChunk(kind byte, parts ...[]byte) error {
