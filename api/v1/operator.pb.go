@@ -36,7 +36,7 @@ var File_api_v1_operator_proto protoreflect.FileDescriptor
 
 const file_api_v1_operator_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/v1/operator.proto\x12\fdrainless.v1\x1a\x14api/v1/cluster.proto\x1a\x11api/v1/disk.proto\x1a\x11api/v1/host.proto\x1a\x16api/v1/migration.proto\x1a\x12api/v1/store.proto\x1a\x12api/v1/types.proto\x1a\x0fapi/v1/vm.proto\x1a\x11api/v1/wave.proto2\x9d\x1c\n" +
+	"\x15api/v1/operator.proto\x12\fdrainless.v1\x1a\x14api/v1/cluster.proto\x1a\x11api/v1/disk.proto\x1a\x11api/v1/host.proto\x1a\x16api/v1/migration.proto\x1a\x12api/v1/store.proto\x1a\x12api/v1/types.proto\x1a\x0fapi/v1/vm.proto\x1a\x11api/v1/wave.proto2\xe5\x1c\n" +
 	"\x0fOperatorService\x12L\n" +
 	"\tGetLeader\x12\x1e.drainless.v1.GetLeaderRequest\x1a\x1f.drainless.v1.GetLeaderResponse\x12V\n" +
 	"\x10GetClusterStatus\x12%.drainless.v1.GetClusterStatusRequest\x1a\x1b.drainless.v1.ClusterStatus\x12A\n" +
@@ -89,7 +89,8 @@ const file_api_v1_operator_proto_rawDesc = "" +
 	"\vRemoveStore\x12 .drainless.v1.RemoveStoreRequest\x1a\x13.drainless.v1.Store\x12T\n" +
 	"\x13SetStoreMaintenance\x12(.drainless.v1.SetStoreMaintenanceRequest\x1a\x13.drainless.v1.Store\x12P\n" +
 	"\x11ConfirmStoreEmpty\x12&.drainless.v1.ConfirmStoreEmptyRequest\x1a\x13.drainless.v1.Store\x12N\n" +
-	"\x10ConfirmStoreDown\x12%.drainless.v1.ConfirmStoreDownRequest\x1a\x13.drainless.v1.StoreB\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
+	"\x10ConfirmStoreDown\x12%.drainless.v1.ConfirmStoreDownRequest\x1a\x13.drainless.v1.Store\x12F\n" +
+	"\fAbandonStore\x12!.drainless.v1.AbandonStoreRequest\x1a\x13.drainless.v1.StoreB\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
 
 var file_api_v1_operator_proto_goTypes = []any{
 	(*GetLeaderRequest)(nil),           // 0: drainless.v1.GetLeaderRequest
@@ -139,38 +140,39 @@ var file_api_v1_operator_proto_goTypes = []any{
 	(*SetStoreMaintenanceRequest)(nil), // 44: drainless.v1.SetStoreMaintenanceRequest
 	(*ConfirmStoreEmptyRequest)(nil),   // 45: drainless.v1.ConfirmStoreEmptyRequest
 	(*ConfirmStoreDownRequest)(nil),    // 46: drainless.v1.ConfirmStoreDownRequest
-	(*GetLeaderResponse)(nil),          // 47: drainless.v1.GetLeaderResponse
-	(*ClusterStatus)(nil),              // 48: drainless.v1.ClusterStatus
-	(*Disk)(nil),                       // 49: drainless.v1.Disk
-	(*ListDisksResponse)(nil),          // 50: drainless.v1.ListDisksResponse
-	(*DeleteDiskResponse)(nil),         // 51: drainless.v1.DeleteDiskResponse
-	(*GrantDiskResponse)(nil),          // 52: drainless.v1.GrantDiskResponse
-	(*RenewDiskGrantResponse)(nil),     // 53: drainless.v1.RenewDiskGrantResponse
-	(*ReleaseDiskResponse)(nil),        // 54: drainless.v1.ReleaseDiskResponse
-	(*RecoveryPlan)(nil),               // 55: drainless.v1.RecoveryPlan
-	(*ListOrphanDisksResponse)(nil),    // 56: drainless.v1.ListOrphanDisksResponse
-	(*Vm)(nil),                         // 57: drainless.v1.Vm
-	(*ListVmsResponse)(nil),            // 58: drainless.v1.ListVmsResponse
-	(*MigrateVmResponse)(nil),          // 59: drainless.v1.MigrateVmResponse
-	(*DeleteVmResponse)(nil),           // 60: drainless.v1.DeleteVmResponse
-	(*GuestStatus)(nil),                // 61: drainless.v1.GuestStatus
-	(*ListHostsResponse)(nil),          // 62: drainless.v1.ListHostsResponse
-	(*Host)(nil),                       // 63: drainless.v1.Host
-	(*CordonHostsResponse)(nil),        // 64: drainless.v1.CordonHostsResponse
-	(*UncordonHostsResponse)(nil),      // 65: drainless.v1.UncordonHostsResponse
-	(*Drain)(nil),                      // 66: drainless.v1.Drain
-	(*RemoveHostResponse)(nil),         // 67: drainless.v1.RemoveHostResponse
-	(*WaitForSafeHostsResponse)(nil),   // 68: drainless.v1.WaitForSafeHostsResponse
-	(*WavePlan)(nil),                   // 69: drainless.v1.WavePlan
-	(*Wave)(nil),                       // 70: drainless.v1.Wave
-	(*ListWavesResponse)(nil),          // 71: drainless.v1.ListWavesResponse
-	(*ListWaveHostsResponse)(nil),      // 72: drainless.v1.ListWaveHostsResponse
-	(*ClaimWaveHostsResponse)(nil),     // 73: drainless.v1.ClaimWaveHostsResponse
-	(*AcknowledgePatchResponse)(nil),   // 74: drainless.v1.AcknowledgePatchResponse
-	(*ListMigrationsResponse)(nil),     // 75: drainless.v1.ListMigrationsResponse
-	(*Migration)(nil),                  // 76: drainless.v1.Migration
-	(*ListStoresResponse)(nil),         // 77: drainless.v1.ListStoresResponse
-	(*Store)(nil),                      // 78: drainless.v1.Store
+	(*AbandonStoreRequest)(nil),        // 47: drainless.v1.AbandonStoreRequest
+	(*GetLeaderResponse)(nil),          // 48: drainless.v1.GetLeaderResponse
+	(*ClusterStatus)(nil),              // 49: drainless.v1.ClusterStatus
+	(*Disk)(nil),                       // 50: drainless.v1.Disk
+	(*ListDisksResponse)(nil),          // 51: drainless.v1.ListDisksResponse
+	(*DeleteDiskResponse)(nil),         // 52: drainless.v1.DeleteDiskResponse
+	(*GrantDiskResponse)(nil),          // 53: drainless.v1.GrantDiskResponse
+	(*RenewDiskGrantResponse)(nil),     // 54: drainless.v1.RenewDiskGrantResponse
+	(*ReleaseDiskResponse)(nil),        // 55: drainless.v1.ReleaseDiskResponse
+	(*RecoveryPlan)(nil),               // 56: drainless.v1.RecoveryPlan
+	(*ListOrphanDisksResponse)(nil),    // 57: drainless.v1.ListOrphanDisksResponse
+	(*Vm)(nil),                         // 58: drainless.v1.Vm
+	(*ListVmsResponse)(nil),            // 59: drainless.v1.ListVmsResponse
+	(*MigrateVmResponse)(nil),          // 60: drainless.v1.MigrateVmResponse
+	(*DeleteVmResponse)(nil),           // 61: drainless.v1.DeleteVmResponse
+	(*GuestStatus)(nil),                // 62: drainless.v1.GuestStatus
+	(*ListHostsResponse)(nil),          // 63: drainless.v1.ListHostsResponse
+	(*Host)(nil),                       // 64: drainless.v1.Host
+	(*CordonHostsResponse)(nil),        // 65: drainless.v1.CordonHostsResponse
+	(*UncordonHostsResponse)(nil),      // 66: drainless.v1.UncordonHostsResponse
+	(*Drain)(nil),                      // 67: drainless.v1.Drain
+	(*RemoveHostResponse)(nil),         // 68: drainless.v1.RemoveHostResponse
+	(*WaitForSafeHostsResponse)(nil),   // 69: drainless.v1.WaitForSafeHostsResponse
+	(*WavePlan)(nil),                   // 70: drainless.v1.WavePlan
+	(*Wave)(nil),                       // 71: drainless.v1.Wave
+	(*ListWavesResponse)(nil),          // 72: drainless.v1.ListWavesResponse
+	(*ListWaveHostsResponse)(nil),      // 73: drainless.v1.ListWaveHostsResponse
+	(*ClaimWaveHostsResponse)(nil),     // 74: drainless.v1.ClaimWaveHostsResponse
+	(*AcknowledgePatchResponse)(nil),   // 75: drainless.v1.AcknowledgePatchResponse
+	(*ListMigrationsResponse)(nil),     // 76: drainless.v1.ListMigrationsResponse
+	(*Migration)(nil),                  // 77: drainless.v1.Migration
+	(*ListStoresResponse)(nil),         // 78: drainless.v1.ListStoresResponse
+	(*Store)(nil),                      // 79: drainless.v1.Store
 }
 var file_api_v1_operator_proto_depIdxs = []int32{
 	0,  // 0: drainless.v1.OperatorService.GetLeader:input_type -> drainless.v1.GetLeaderRequest
@@ -220,55 +222,57 @@ var file_api_v1_operator_proto_depIdxs = []int32{
 	44, // 44: drainless.v1.OperatorService.SetStoreMaintenance:input_type -> drainless.v1.SetStoreMaintenanceRequest
 	45, // 45: drainless.v1.OperatorService.ConfirmStoreEmpty:input_type -> drainless.v1.ConfirmStoreEmptyRequest
 	46, // 46: drainless.v1.OperatorService.ConfirmStoreDown:input_type -> drainless.v1.ConfirmStoreDownRequest
-	47, // 47: drainless.v1.OperatorService.GetLeader:output_type -> drainless.v1.GetLeaderResponse
-	48, // 48: drainless.v1.OperatorService.GetClusterStatus:output_type -> drainless.v1.ClusterStatus
-	49, // 49: drainless.v1.OperatorService.CreateDisk:output_type -> drainless.v1.Disk
-	50, // 50: drainless.v1.OperatorService.ListDisks:output_type -> drainless.v1.ListDisksResponse
-	51, // 51: drainless.v1.OperatorService.DeleteDisk:output_type -> drainless.v1.DeleteDiskResponse
-	52, // 52: drainless.v1.OperatorService.GrantDisk:output_type -> drainless.v1.GrantDiskResponse
-	53, // 53: drainless.v1.OperatorService.RenewDiskGrant:output_type -> drainless.v1.RenewDiskGrantResponse
-	54, // 54: drainless.v1.OperatorService.ReleaseDisk:output_type -> drainless.v1.ReleaseDiskResponse
-	55, // 55: drainless.v1.OperatorService.RecoverDisk:output_type -> drainless.v1.RecoveryPlan
-	56, // 56: drainless.v1.OperatorService.ListOrphanDisks:output_type -> drainless.v1.ListOrphanDisksResponse
-	49, // 57: drainless.v1.OperatorService.AdoptDisk:output_type -> drainless.v1.Disk
-	57, // 58: drainless.v1.OperatorService.CreateVm:output_type -> drainless.v1.Vm
-	58, // 59: drainless.v1.OperatorService.ListVms:output_type -> drainless.v1.ListVmsResponse
-	57, // 60: drainless.v1.OperatorService.GetVm:output_type -> drainless.v1.Vm
-	57, // 61: drainless.v1.OperatorService.UpdateVm:output_type -> drainless.v1.Vm
-	59, // 62: drainless.v1.OperatorService.MigrateVm:output_type -> drainless.v1.MigrateVmResponse
-	57, // 63: drainless.v1.OperatorService.StopVm:output_type -> drainless.v1.Vm
-	57, // 64: drainless.v1.OperatorService.StartVm:output_type -> drainless.v1.Vm
-	60, // 65: drainless.v1.OperatorService.DeleteVm:output_type -> drainless.v1.DeleteVmResponse
-	61, // 66: drainless.v1.OperatorService.ControlGuest:output_type -> drainless.v1.GuestStatus
-	62, // 67: drainless.v1.OperatorService.ListHosts:output_type -> drainless.v1.ListHostsResponse
-	63, // 68: drainless.v1.OperatorService.GetHost:output_type -> drainless.v1.Host
-	64, // 69: drainless.v1.OperatorService.CordonHosts:output_type -> drainless.v1.CordonHostsResponse
-	65, // 70: drainless.v1.OperatorService.UncordonHosts:output_type -> drainless.v1.UncordonHostsResponse
-	66, // 71: drainless.v1.OperatorService.DrainHosts:output_type -> drainless.v1.Drain
-	66, // 72: drainless.v1.OperatorService.GetDrain:output_type -> drainless.v1.Drain
-	63, // 73: drainless.v1.OperatorService.ConfirmHostDown:output_type -> drainless.v1.Host
-	67, // 74: drainless.v1.OperatorService.RemoveHost:output_type -> drainless.v1.RemoveHostResponse
-	68, // 75: drainless.v1.OperatorService.WaitForSafeHosts:output_type -> drainless.v1.WaitForSafeHostsResponse
-	69, // 76: drainless.v1.OperatorService.PlanWave:output_type -> drainless.v1.WavePlan
-	70, // 77: drainless.v1.OperatorService.StartWave:output_type -> drainless.v1.Wave
-	70, // 78: drainless.v1.OperatorService.GetWave:output_type -> drainless.v1.Wave
-	71, // 79: drainless.v1.OperatorService.ListWaves:output_type -> drainless.v1.ListWavesResponse
-	70, // 80: drainless.v1.OperatorService.ControlWave:output_type -> drainless.v1.Wave
-	72, // 81: drainless.v1.OperatorService.ListWaveHosts:output_type -> drainless.v1.ListWaveHostsResponse
-	73, // 82: drainless.v1.OperatorService.ClaimWaveHosts:output_type -> drainless.v1.ClaimWaveHostsResponse
-	74, // 83: drainless.v1.OperatorService.AcknowledgePatch:output_type -> drainless.v1.AcknowledgePatchResponse
-	75, // 84: drainless.v1.OperatorService.ListMigrations:output_type -> drainless.v1.ListMigrationsResponse
-	76, // 85: drainless.v1.OperatorService.GetMigration:output_type -> drainless.v1.Migration
-	76, // 86: drainless.v1.OperatorService.CancelMigration:output_type -> drainless.v1.Migration
-	57, // 87: drainless.v1.OperatorService.ResolveMigration:output_type -> drainless.v1.Vm
-	77, // 88: drainless.v1.OperatorService.ListStores:output_type -> drainless.v1.ListStoresResponse
-	78, // 89: drainless.v1.OperatorService.AddStore:output_type -> drainless.v1.Store
-	78, // 90: drainless.v1.OperatorService.RemoveStore:output_type -> drainless.v1.Store
-	78, // 91: drainless.v1.OperatorService.SetStoreMaintenance:output_type -> drainless.v1.Store
-	78, // 92: drainless.v1.OperatorService.ConfirmStoreEmpty:output_type -> drainless.v1.Store
-	78, // 93: drainless.v1.OperatorService.ConfirmStoreDown:output_type -> drainless.v1.Store
-	47, // [47:94] is the sub-list for method output_type
-	0,  // [0:47] is the sub-list for method input_type
+	47, // 47: drainless.v1.OperatorService.AbandonStore:input_type -> drainless.v1.AbandonStoreRequest
+	48, // 48: drainless.v1.OperatorService.GetLeader:output_type -> drainless.v1.GetLeaderResponse
+	49, // 49: drainless.v1.OperatorService.GetClusterStatus:output_type -> drainless.v1.ClusterStatus
+	50, // 50: drainless.v1.OperatorService.CreateDisk:output_type -> drainless.v1.Disk
+	51, // 51: drainless.v1.OperatorService.ListDisks:output_type -> drainless.v1.ListDisksResponse
+	52, // 52: drainless.v1.OperatorService.DeleteDisk:output_type -> drainless.v1.DeleteDiskResponse
+	53, // 53: drainless.v1.OperatorService.GrantDisk:output_type -> drainless.v1.GrantDiskResponse
+	54, // 54: drainless.v1.OperatorService.RenewDiskGrant:output_type -> drainless.v1.RenewDiskGrantResponse
+	55, // 55: drainless.v1.OperatorService.ReleaseDisk:output_type -> drainless.v1.ReleaseDiskResponse
+	56, // 56: drainless.v1.OperatorService.RecoverDisk:output_type -> drainless.v1.RecoveryPlan
+	57, // 57: drainless.v1.OperatorService.ListOrphanDisks:output_type -> drainless.v1.ListOrphanDisksResponse
+	50, // 58: drainless.v1.OperatorService.AdoptDisk:output_type -> drainless.v1.Disk
+	58, // 59: drainless.v1.OperatorService.CreateVm:output_type -> drainless.v1.Vm
+	59, // 60: drainless.v1.OperatorService.ListVms:output_type -> drainless.v1.ListVmsResponse
+	58, // 61: drainless.v1.OperatorService.GetVm:output_type -> drainless.v1.Vm
+	58, // 62: drainless.v1.OperatorService.UpdateVm:output_type -> drainless.v1.Vm
+	60, // 63: drainless.v1.OperatorService.MigrateVm:output_type -> drainless.v1.MigrateVmResponse
+	58, // 64: drainless.v1.OperatorService.StopVm:output_type -> drainless.v1.Vm
+	58, // 65: drainless.v1.OperatorService.StartVm:output_type -> drainless.v1.Vm
+	61, // 66: drainless.v1.OperatorService.DeleteVm:output_type -> drainless.v1.DeleteVmResponse
+	62, // 67: drainless.v1.OperatorService.ControlGuest:output_type -> drainless.v1.GuestStatus
+	63, // 68: drainless.v1.OperatorService.ListHosts:output_type -> drainless.v1.ListHostsResponse
+	64, // 69: drainless.v1.OperatorService.GetHost:output_type -> drainless.v1.Host
+	65, // 70: drainless.v1.OperatorService.CordonHosts:output_type -> drainless.v1.CordonHostsResponse
+	66, // 71: drainless.v1.OperatorService.UncordonHosts:output_type -> drainless.v1.UncordonHostsResponse
+	67, // 72: drainless.v1.OperatorService.DrainHosts:output_type -> drainless.v1.Drain
+	67, // 73: drainless.v1.OperatorService.GetDrain:output_type -> drainless.v1.Drain
+	64, // 74: drainless.v1.OperatorService.ConfirmHostDown:output_type -> drainless.v1.Host
+	68, // 75: drainless.v1.OperatorService.RemoveHost:output_type -> drainless.v1.RemoveHostResponse
+	69, // 76: drainless.v1.OperatorService.WaitForSafeHosts:output_type -> drainless.v1.WaitForSafeHostsResponse
+	70, // 77: drainless.v1.OperatorService.PlanWave:output_type -> drainless.v1.WavePlan
+	71, // 78: drainless.v1.OperatorService.StartWave:output_type -> drainless.v1.Wave
+	71, // 79: drainless.v1.OperatorService.GetWave:output_type -> drainless.v1.Wave
+	72, // 80: drainless.v1.OperatorService.ListWaves:output_type -> drainless.v1.ListWavesResponse
+	71, // 81: drainless.v1.OperatorService.ControlWave:output_type -> drainless.v1.Wave
+	73, // 82: drainless.v1.OperatorService.ListWaveHosts:output_type -> drainless.v1.ListWaveHostsResponse
+	74, // 83: drainless.v1.OperatorService.ClaimWaveHosts:output_type -> drainless.v1.ClaimWaveHostsResponse
+	75, // 84: drainless.v1.OperatorService.AcknowledgePatch:output_type -> drainless.v1.AcknowledgePatchResponse
+	76, // 85: drainless.v1.OperatorService.ListMigrations:output_type -> drainless.v1.ListMigrationsResponse
+	77, // 86: drainless.v1.OperatorService.GetMigration:output_type -> drainless.v1.Migration
+	77, // 87: drainless.v1.OperatorService.CancelMigration:output_type -> drainless.v1.Migration
+	58, // 88: drainless.v1.OperatorService.ResolveMigration:output_type -> drainless.v1.Vm
+	78, // 89: drainless.v1.OperatorService.ListStores:output_type -> drainless.v1.ListStoresResponse
+	79, // 90: drainless.v1.OperatorService.AddStore:output_type -> drainless.v1.Store
+	79, // 91: drainless.v1.OperatorService.RemoveStore:output_type -> drainless.v1.Store
+	79, // 92: drainless.v1.OperatorService.SetStoreMaintenance:output_type -> drainless.v1.Store
+	79, // 93: drainless.v1.OperatorService.ConfirmStoreEmpty:output_type -> drainless.v1.Store
+	79, // 94: drainless.v1.OperatorService.ConfirmStoreDown:output_type -> drainless.v1.Store
+	79, // 95: drainless.v1.OperatorService.AbandonStore:output_type -> drainless.v1.Store
+	48, // [48:96] is the sub-list for method output_type
+	0,  // [0:48] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -78,6 +78,7 @@ const (
 	OperatorService_SetStoreMaintenance_FullMethodName = "/drainless.v1.OperatorService/SetStoreMaintenance"
 	OperatorService_ConfirmStoreEmpty_FullMethodName   = "/drainless.v1.OperatorService/ConfirmStoreEmpty"
 	OperatorService_ConfirmStoreDown_FullMethodName    = "/drainless.v1.OperatorService/ConfirmStoreDown"
+	OperatorService_AbandonStore_FullMethodName        = "/drainless.v1.OperatorService/AbandonStore"
 )
 
 // OperatorServiceClient is the client API for OperatorService service.
@@ -153,6 +154,9 @@ type OperatorServiceClient interface {
 	ConfirmStoreEmpty(ctx context.Context, in *ConfirmStoreEmptyRequest, opts ...grpc.CallOption) (*Store, error)
 	// Lets a process on another machine or in another directory take the name of a store node.
 	ConfirmStoreDown(ctx context.Context, in *ConfirmStoreDownRequest, opts ...grpc.CallOption) (*Store, error)
+	// Gives up the replaced replicas of a store node that will not return. Reads of blocks
+	// that only it may have intact then fail instead of waiting.
+	AbandonStore(ctx context.Context, in *AbandonStoreRequest, opts ...grpc.CallOption) (*Store, error)
 }
 
 type operatorServiceClient struct {
@@ -633,6 +637,16 @@ func (c *operatorServiceClient) ConfirmStoreDown(ctx context.Context, in *Confir
 	return out, nil
 }
 
+func (c *operatorServiceClient) AbandonStore(ctx context.Context, in *AbandonStoreRequest, opts ...grpc.CallOption) (*Store, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Store)
+	err := c.cc.Invoke(ctx, OperatorService_AbandonStore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // OperatorServiceServer is the server API for OperatorService service.
 // All implementations must embed UnimplementedOperatorServiceServer
 // for forward compatibility.
@@ -706,6 +720,9 @@ type OperatorServiceServer interface {
 	ConfirmStoreEmpty(context.Context, *ConfirmStoreEmptyRequest) (*Store, error)
 	// Lets a process on another machine or in another directory take the name of a store node.
 	ConfirmStoreDown(context.Context, *ConfirmStoreDownRequest) (*Store, error)
+	// Gives up the replaced replicas of a store node that will not return. Reads of blocks
+	// that only it may have intact then fail instead of waiting.
+	AbandonStore(context.Context, *AbandonStoreRequest) (*Store, error)
 	mustEmbedUnimplementedOperatorServiceServer()
 }
 
@@ -856,6 +873,9 @@ func (UnimplementedOperatorServiceServer) ConfirmStoreEmpty(context.Context, *Co
 }
 func (UnimplementedOperatorServiceServer) ConfirmStoreDown(context.Context, *ConfirmStoreDownRequest) (*Store, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConfirmStoreDown not implemented")
+}
+func (UnimplementedOperatorServiceServer) AbandonStore(context.Context, *AbandonStoreRequest) (*Store, error) {
+	return nil, status.Error(codes.Unimplemented, "method AbandonStore not implemented")
 }
 func (UnimplementedOperatorServiceServer) mustEmbedUnimplementedOperatorServiceServer() {}
 func (UnimplementedOperatorServiceServer) testEmbeddedByValue()                         {}
@@ -1724,6 +1744,24 @@ func _OperatorService_ConfirmStoreDown_Handler(srv interface{}, ctx context.Cont
 	return interceptor(ctx, in, info, handler)
 }
 
+func _OperatorService_AbandonStore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AbandonStoreRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).AbandonStore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_AbandonStore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).AbandonStore(ctx, req.(*AbandonStoreRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // OperatorService_ServiceDesc is the grpc.ServiceDesc for OperatorService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1918,6 +1956,10 @@ var OperatorService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ConfirmStoreDown",
 			Handler:    _OperatorService_ConfirmStoreDown_Handler,
+		},
+		{
+			MethodName: "AbandonStore",
+			Handler:    _OperatorService_AbandonStore_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -576,6 +576,59 @@ func (x *ConfirmStoreEmptyRequest) GetName() string {
 	return ""
 }
 
+type AbandonStoreRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The node must be disconnected.
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbandonStoreRequest) Reset() {
+	*x = AbandonStoreRequest{}
+	mi := &file_api_v1_store_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbandonStoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbandonStoreRequest) ProtoMessage() {}
+
+func (x *AbandonStoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_store_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbandonStoreRequest.ProtoReflect.Descriptor instead.
+func (*AbandonStoreRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_store_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AbandonStoreRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *AbandonStoreRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 type ConfirmStoreDownRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -587,7 +640,7 @@ type ConfirmStoreDownRequest struct {
 
 func (x *ConfirmStoreDownRequest) Reset() {
 	*x = ConfirmStoreDownRequest{}
-	mi := &file_api_v1_store_proto_msgTypes[7]
+	mi := &file_api_v1_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +652,7 @@ func (x *ConfirmStoreDownRequest) String() string {
 func (*ConfirmStoreDownRequest) ProtoMessage() {}
 
 func (x *ConfirmStoreDownRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_store_proto_msgTypes[7]
+	mi := &file_api_v1_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +665,7 @@ func (x *ConfirmStoreDownRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmStoreDownRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmStoreDownRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_store_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ConfirmStoreDownRequest) GetRequestId() uint64 {
@@ -677,6 +730,10 @@ const file_api_v1_store_proto_rawDesc = "" +
 	"\x18ConfirmStoreEmptyRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"H\n" +
+	"\x13AbandonStoreRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"L\n" +
 	"\x17ConfirmStoreDownRequest\x12\x1d\n" +
 	"\n" +
@@ -704,7 +761,7 @@ func file_api_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_api_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_v1_store_proto_goTypes = []any{
 	(StoreState)(0),                    // 0: drainless.v1.StoreState
 	(*Store)(nil),                      // 1: drainless.v1.Store
@@ -714,18 +771,19 @@ var file_api_v1_store_proto_goTypes = []any{
 	(*RemoveStoreRequest)(nil),         // 5: drainless.v1.RemoveStoreRequest
 	(*SetStoreMaintenanceRequest)(nil), // 6: drainless.v1.SetStoreMaintenanceRequest
 	(*ConfirmStoreEmptyRequest)(nil),   // 7: drainless.v1.ConfirmStoreEmptyRequest
-	(*ConfirmStoreDownRequest)(nil),    // 8: drainless.v1.ConfirmStoreDownRequest
-	(*Page)(nil),                       // 9: drainless.v1.Page
+	(*AbandonStoreRequest)(nil),        // 8: drainless.v1.AbandonStoreRequest
+	(*ConfirmStoreDownRequest)(nil),    // 9: drainless.v1.ConfirmStoreDownRequest
+	(*Page)(nil),                       // 10: drainless.v1.Page
 }
 var file_api_v1_store_proto_depIdxs = []int32{
-	0, // 0: drainless.v1.Store.state:type_name -> drainless.v1.StoreState
-	9, // 1: drainless.v1.ListStoresRequest.page:type_name -> drainless.v1.Page
-	1, // 2: drainless.v1.ListStoresResponse.stores:type_name -> drainless.v1.Store
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	0,  // 0: drainless.v1.Store.state:type_name -> drainless.v1.StoreState
+	10, // 1: drainless.v1.ListStoresRequest.page:type_name -> drainless.v1.Page
+	1,  // 2: drainless.v1.ListStoresResponse.stores:type_name -> drainless.v1.Store
+	3,  // [3:3] is the sub-list for method output_type
+	3,  // [3:3] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_store_proto_init() }
@@ -740,7 +798,7 @@ func file_api_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_store_proto_rawDesc), len(file_api_v1_store_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

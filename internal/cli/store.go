@@ -18,7 +18,7 @@ const pollInterval = 100 * time.Millisecond
 
 func newStoreCommand() *cobra.Command {
 	return NewGroupCommand("store", "Manage and run store nodes", newStoreListCommand(), newStoreAddCommand(), newStoreRemoveCommand(),
-		newStoreMaintenanceCommand(), newStoreConfirmEmptyCommand(), newStoreConfirmDownCommand(), newStoreRunCommand())
+		newStoreMaintenanceCommand(), newStoreConfirmEmptyCommand(), newStoreConfirmDownCommand(), newStoreAbandonCommand(), newStoreRunCommand())
 }
 
 func newStoreListCommand() *cobra.Command {
@@ -126,6 +126,18 @@ func newStoreConfirmEmptyCommand() *cobra.Command {
 			return err
 		}
 		return PrintResult(command, store, "%s", describeStore(store))
+	})
+}
+
+func newStoreAbandonCommand() *cobra.Command {
+	command, setRun := newOperatorCommand("abandon NAME", "Give up the blocks that only a replaced store node may have intact")
+	command.Long = command.Short + ".\n\nReads of those blocks then fail instead of waiting for the node, and the next start of their disk may store them as lost for good."
+	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
+		store, err := client.AbandonStore(command.Context(), &apiv1.AbandonStoreRequest{Name: arguments[0]})
+		if err != nil {
+			return err
+		}
+		return PrintResult(command, store, "No segment waits for the replaced replicas of store node %s any more.", store.Name)
 	})
 }
 

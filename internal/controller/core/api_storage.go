@@ -98,6 +98,11 @@ func (c *Core) ConfirmStoreEmpty(request *apiv1.ConfirmStoreEmptyRequest) (Query
 	return c.changeStore(request.RequestId, request.Name, c.storage.ConfirmEmpty)
 }
 
+// AbandonStore implements the operator API.
+func (c *Core) AbandonStore(request *apiv1.AbandonStoreRequest) (Query[*apiv1.Store], error) {
+	return c.changeStore(request.RequestId, request.Name, c.storage.AbandonFormerReplicas)
+}
+
 // ConfirmStoreDown implements the operator API.
 func (c *Core) ConfirmStoreDown(request *apiv1.ConfirmStoreDownRequest) (Query[*apiv1.Store], error) {
 	return c.changeStore(request.RequestId, request.Name, c.storage.ConfirmDown)

@@ -36,3 +36,7 @@ func (s *Service) ConfirmStoreEmpty(ctx context.Context, request *apiv1.ConfirmS
 func (s *Service) ConfirmStoreDown(ctx context.Context, request *apiv1.ConfirmStoreDownRequest) (*apiv1.Store, error) {
 	return serveQuery(ctx, s, request, callOptions{needsWarmup: true}, (*core.Core).ConfirmStoreDown)
 }
+
+func (s *Service) AbandonStore(ctx context.Context, request *apiv1.AbandonStoreRequest) (*apiv1.Store, error) {
+	return serveQuery(ctx, s, request, callOptions{needsWarmup: true}, (*core.Core).AbandonStore)
+}

@@ -518,9 +518,15 @@ type SegmentReport struct {
 	// has not checked this boot for a rollback. See ReleaseOwners.
 	AwaitedGrantNumber uint32 `protobuf:"varint,12,opt,name=awaited_grant_number,json=awaitedGrantNumber,proto3" json:"awaited_grant_number,omitempty"`
 	// Only in answer to DescribeSegments.
-	Description   *SegmentDescription `protobuf:"bytes,13,opt,name=description,proto3" json:"description,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Description *SegmentDescription `protobuf:"bytes,13,opt,name=description,proto3" json:"description,omitempty"`
+	// The versions of blocks that the replica has no intact data of, although it or a voter stores them.
+	DamagedBlockCount uint64 `protobuf:"varint,20,opt,name=damaged_block_count,json=damagedBlockCount,proto3" json:"damaged_block_count,omitempty"`
+	// Both other voters have answered that they have none of those intact.
+	HasSearchedVoters bool `protobuf:"varint,21,opt,name=has_searched_voters,json=hasSearchedVoters,proto3" json:"has_searched_voters,omitempty"`
+	// The FormerReplicaSet.id whose replicas have all answered that too, or zero.
+	SearchedFormerSetId uint64 `protobuf:"fixed64,22,opt,name=searched_former_set_id,json=searchedFormerSetId,proto3" json:"searched_former_set_id,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SegmentReport) Reset() {
@@ -644,6 +650,27 @@ func (x *SegmentReport) GetDescription() *SegmentDescription {
 	return nil
 }
 
+func (x *SegmentReport) GetDamagedBlockCount() uint64 {
+	if x != nil {
+		return x.DamagedBlockCount
+	}
+	return 0
+}
+
+func (x *SegmentReport) GetHasSearchedVoters() bool {
+	if x != nil {
+		return x.HasSearchedVoters
+	}
+	return false
+}
+
+func (x *SegmentReport) GetSearchedFormerSetId() uint64 {
+	if x != nil {
+		return x.SearchedFormerSetId
+	}
+	return 0
+}
+
 type SegmentDescription struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	RequestId          uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -760,6 +787,7 @@ type StoreCommand struct {
 	//	*StoreCommand_Propose
 	//	*StoreCommand_ReleaseOwners
 	//	*StoreCommand_Describe
+	//	*StoreCommand_SearchFormerReplicas
 	Body isStoreCommand_Body `protobuf_oneof:"body"`
 	// The leader's term. The node ends the stream at a lower one than it has had, unless that is zero.
 	Term          uint64 `protobuf:"varint,15,opt,name=term,proto3" json:"term,omitempty"`
@@ -867,6 +895,15 @@ func (x *StoreCommand) GetDescribe() *DescribeSegments {
 	return nil
 }
 
+func (x *StoreCommand) GetSearchFormerReplicas() *SearchFormerReplicas {
+	if x != nil {
+		if x, ok := x.Body.(*StoreCommand_SearchFormerReplicas); ok {
+			return x.SearchFormerReplicas
+		}
+	}
+	return nil
+}
+
 func (x *StoreCommand) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
@@ -906,6 +943,10 @@ type StoreCommand_Describe struct {
 	Describe *DescribeSegments `protobuf:"bytes,7,opt,name=describe,proto3,oneof"`
 }
 
+type StoreCommand_SearchFormerReplicas struct {
+	SearchFormerReplicas *SearchFormerReplicas `protobuf:"bytes,12,opt,name=search_former_replicas,json=searchFormerReplicas,proto3,oneof"`
+}
+
 func (*StoreCommand_Admit) isStoreCommand_Body() {}
 
 func (*StoreCommand_Install) isStoreCommand_Body() {}
@@ -920,6 +961,8 @@ func (*StoreCommand_ReleaseOwners) isStoreCommand_Body() {}
 
 func (*StoreCommand_Describe) isStoreCommand_Body() {}
 
+func (*StoreCommand_SearchFormerReplicas) isStoreCommand_Body() {}
+
 // AdmitStore answers Hello.
 type AdmitStore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -928,8 +971,10 @@ type AdmitStore struct {
 	IsRolledBack bool `protobuf:"varint,1,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
 	// The controller answers SegmentReport.awaited_grant_number. Otherwise the node waits for no owner.
 	CanReleaseOwners bool `protobuf:"varint,2,opt,name=can_release_owners,json=canReleaseOwners,proto3" json:"can_release_owners,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The controller answers SegmentReport.damaged_block_count, and keeps the former replicas meanwhile.
+	CanListFormerReplicas bool `protobuf:"varint,10,opt,name=can_list_former_replicas,json=canListFormerReplicas,proto3" json:"can_list_former_replicas,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *AdmitStore) Reset() {
@@ -976,6 +1021,188 @@ func (x *AdmitStore) GetCanReleaseOwners() bool {
 	return false
 }
 
+func (x *AdmitStore) GetCanListFormerReplicas() bool {
+	if x != nil {
+		return x.CanListFormerReplicas
+	}
+	return false
+}
+
+// SearchFormerReplicas tells members with damaged blocks which other nodes may have them intact.
+type SearchFormerReplicas struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sets          []*FormerReplicaSet    `protobuf:"bytes,1,rep,name=sets,proto3" json:"sets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SearchFormerReplicas) Reset() {
+	*x = SearchFormerReplicas{}
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchFormerReplicas) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchFormerReplicas) ProtoMessage() {}
+
+func (x *SearchFormerReplicas) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchFormerReplicas.ProtoReflect.Descriptor instead.
+func (*SearchFormerReplicas) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SearchFormerReplicas) GetSets() []*FormerReplicaSet {
+	if x != nil {
+		return x.Sets
+	}
+	return nil
+}
+
+type FormerReplicaSet struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	DiskId               uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	Index                uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	ConfigurationVersion uint32                 `protobuf:"varint,3,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
+	// Not zero. It is a hash of configuration_version and replicas.
+	Id            uint64           `protobuf:"fixed64,4,opt,name=id,proto3" json:"id,omitempty"`
+	Replicas      []*FormerReplica `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerReplicaSet) Reset() {
+	*x = FormerReplicaSet{}
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerReplicaSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerReplicaSet) ProtoMessage() {}
+
+func (x *FormerReplicaSet) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerReplicaSet.ProtoReflect.Descriptor instead.
+func (*FormerReplicaSet) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *FormerReplicaSet) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
+func (x *FormerReplicaSet) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *FormerReplicaSet) GetConfigurationVersion() uint32 {
+	if x != nil {
+		return x.ConfigurationVersion
+	}
+	return 0
+}
+
+func (x *FormerReplicaSet) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *FormerReplicaSet) GetReplicas() []*FormerReplica {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+type FormerReplica struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Store string                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
+	// Empty while the node cannot be asked.
+	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerReplica) Reset() {
+	*x = FormerReplica{}
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerReplica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerReplica) ProtoMessage() {}
+
+func (x *FormerReplica) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerReplica.ProtoReflect.Descriptor instead.
+func (*FormerReplica) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FormerReplica) GetStore() string {
+	if x != nil {
+		return x.Store
+	}
+	return ""
+}
+
+func (x *FormerReplica) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 // InstallSegments carries signed vdisk.SegmentConfig tokens. A configuration
 // that no longer names the node tells it to drop its replica; the controller
 // sends that only once all members of the configuration vote.
@@ -988,7 +1215,7 @@ type InstallSegments struct {
 
 func (x *InstallSegments) Reset() {
 	*x = InstallSegments{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[9]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1227,7 @@ func (x *InstallSegments) String() string {
 func (*InstallSegments) ProtoMessage() {}
 
 func (x *InstallSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[9]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1240,7 @@ func (x *InstallSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallSegments.ProtoReflect.Descriptor instead.
 func (*InstallSegments) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{9}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *InstallSegments) GetSegments() [][]byte {
@@ -1032,7 +1259,7 @@ type DeleteDisks struct {
 
 func (x *DeleteDisks) Reset() {
 	*x = DeleteDisks{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1271,7 @@ func (x *DeleteDisks) String() string {
 func (*DeleteDisks) ProtoMessage() {}
 
 func (x *DeleteDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1284,7 @@ func (x *DeleteDisks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDisks.ProtoReflect.Descriptor instead.
 func (*DeleteDisks) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{10}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeleteDisks) GetDiskIds() []uint64 {
@@ -1078,7 +1305,7 @@ type RefuseStore struct {
 
 func (x *RefuseStore) Reset() {
 	*x = RefuseStore{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1317,7 @@ func (x *RefuseStore) String() string {
 func (*RefuseStore) ProtoMessage() {}
 
 func (x *RefuseStore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1330,7 @@ func (x *RefuseStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseStore.ProtoReflect.Descriptor instead.
 func (*RefuseStore) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{11}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RefuseStore) GetReason() string {
@@ -1124,7 +1351,7 @@ type ProposeSuccessors struct {
 
 func (x *ProposeSuccessors) Reset() {
 	*x = ProposeSuccessors{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1363,7 @@ func (x *ProposeSuccessors) String() string {
 func (*ProposeSuccessors) ProtoMessage() {}
 
 func (x *ProposeSuccessors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1376,7 @@ func (x *ProposeSuccessors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeSuccessors.ProtoReflect.Descriptor instead.
 func (*ProposeSuccessors) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{12}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProposeSuccessors) GetProposals() []*SuccessorProposal {
@@ -1173,7 +1400,7 @@ type SuccessorProposal struct {
 
 func (x *SuccessorProposal) Reset() {
 	*x = SuccessorProposal{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1412,7 @@ func (x *SuccessorProposal) String() string {
 func (*SuccessorProposal) ProtoMessage() {}
 
 func (x *SuccessorProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1425,7 @@ func (x *SuccessorProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuccessorProposal.ProtoReflect.Descriptor instead.
 func (*SuccessorProposal) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{13}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SuccessorProposal) GetConfiguration() []byte {
@@ -1232,7 +1459,7 @@ type ReleaseOwners struct {
 
 func (x *ReleaseOwners) Reset() {
 	*x = ReleaseOwners{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1471,7 @@ func (x *ReleaseOwners) String() string {
 func (*ReleaseOwners) ProtoMessage() {}
 
 func (x *ReleaseOwners) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1484,7 @@ func (x *ReleaseOwners) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseOwners.ProtoReflect.Descriptor instead.
 func (*ReleaseOwners) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{14}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReleaseOwners) GetReleases() []*OwnerRelease {
@@ -1282,7 +1509,7 @@ type OwnerRelease struct {
 
 func (x *OwnerRelease) Reset() {
 	*x = OwnerRelease{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1521,7 @@ func (x *OwnerRelease) String() string {
 func (*OwnerRelease) ProtoMessage() {}
 
 func (x *OwnerRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1534,7 @@ func (x *OwnerRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerRelease.ProtoReflect.Descriptor instead.
 func (*OwnerRelease) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{15}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OwnerRelease) GetDiskId() uint64 {
@@ -1350,7 +1577,7 @@ type WitnessedPosition struct {
 
 func (x *WitnessedPosition) Reset() {
 	*x = WitnessedPosition{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1589,7 @@ func (x *WitnessedPosition) String() string {
 func (*WitnessedPosition) ProtoMessage() {}
 
 func (x *WitnessedPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1602,7 @@ func (x *WitnessedPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessedPosition.ProtoReflect.Descriptor instead.
 func (*WitnessedPosition) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{16}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WitnessedPosition) GetIncarnation() uint64 {
@@ -1411,7 +1638,7 @@ type DescribeSegments struct {
 
 func (x *DescribeSegments) Reset() {
 	*x = DescribeSegments{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1650,7 @@ func (x *DescribeSegments) String() string {
 func (*DescribeSegments) ProtoMessage() {}
 
 func (x *DescribeSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1663,7 @@ func (x *DescribeSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeSegments.ProtoReflect.Descriptor instead.
 func (*DescribeSegments) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{17}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DescribeSegments) GetDiskId() uint64 {
@@ -1505,7 +1732,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	" \x01(\tR\tdiskError\x12\x1d\n" +
 	"\n" +
 	"slow_peers\x18\v \x03(\tR\tslowPeersB\r\n" +
-	"\v_live_bytes\"\x86\x04\n" +
+	"\v_live_bytes\"\x9b\x05\n" +
 	"\rSegmentReport\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x123\n" +
@@ -1521,7 +1748,10 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\n" +
 	"live_bytes\x18\v \x01(\x04R\tliveBytes\x120\n" +
 	"\x14awaited_grant_number\x18\f \x01(\rR\x12awaitedGrantNumber\x12B\n" +
-	"\vdescription\x18\r \x01(\v2 .drainless.v1.SegmentDescriptionR\vdescription\"\xc2\x02\n" +
+	"\vdescription\x18\r \x01(\v2 .drainless.v1.SegmentDescriptionR\vdescription\x12.\n" +
+	"\x13damaged_block_count\x18\x14 \x01(\x04R\x11damagedBlockCount\x12.\n" +
+	"\x13has_searched_voters\x18\x15 \x01(\bR\x11hasSearchedVoters\x123\n" +
+	"\x16searched_former_set_id\x18\x16 \x01(\x06R\x13searchedFormerSetId\"\xc2\x02\n" +
 	"\x12SegmentDescription\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x120\n" +
@@ -1531,7 +1761,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x12watermark_sequence\x18\x05 \x01(\x04R\x11watermarkSequence\x12!\n" +
 	"\fwas_complete\x18\x06 \x01(\bR\vwasComplete\x12#\n" +
 	"\rgrant_holders\x18\a \x03(\tR\fgrantHolders\x12%\n" +
-	"\x0ejoined_version\x18\b \x01(\rR\rjoinedVersion\"\xc2\x03\n" +
+	"\x0ejoined_version\x18\b \x01(\rR\rjoinedVersion\"\x9e\x04\n" +
 	"\fStoreCommand\x120\n" +
 	"\x05admit\x18\x01 \x01(\v2\x18.drainless.v1.AdmitStoreH\x00R\x05admit\x129\n" +
 	"\ainstall\x18\x02 \x01(\v2\x1d.drainless.v1.InstallSegmentsH\x00R\ainstall\x123\n" +
@@ -1539,13 +1769,27 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x06refuse\x18\x04 \x01(\v2\x19.drainless.v1.RefuseStoreH\x00R\x06refuse\x12;\n" +
 	"\apropose\x18\x05 \x01(\v2\x1f.drainless.v1.ProposeSuccessorsH\x00R\apropose\x12D\n" +
 	"\x0erelease_owners\x18\x06 \x01(\v2\x1b.drainless.v1.ReleaseOwnersH\x00R\rreleaseOwners\x12<\n" +
-	"\bdescribe\x18\a \x01(\v2\x1e.drainless.v1.DescribeSegmentsH\x00R\bdescribe\x12\x12\n" +
+	"\bdescribe\x18\a \x01(\v2\x1e.drainless.v1.DescribeSegmentsH\x00R\bdescribe\x12Z\n" +
+	"\x16search_former_replicas\x18\f \x01(\v2\".drainless.v1.SearchFormerReplicasH\x00R\x14searchFormerReplicas\x12\x12\n" +
 	"\x04term\x18\x0f \x01(\x04R\x04termB\x06\n" +
-	"\x04body\"`\n" +
+	"\x04body\"\x99\x01\n" +
 	"\n" +
 	"AdmitStore\x12$\n" +
 	"\x0eis_rolled_back\x18\x01 \x01(\bR\fisRolledBack\x12,\n" +
-	"\x12can_release_owners\x18\x02 \x01(\bR\x10canReleaseOwners\"-\n" +
+	"\x12can_release_owners\x18\x02 \x01(\bR\x10canReleaseOwners\x127\n" +
+	"\x18can_list_former_replicas\x18\n" +
+	" \x01(\bR\x15canListFormerReplicas\"J\n" +
+	"\x14SearchFormerReplicas\x122\n" +
+	"\x04sets\x18\x01 \x03(\v2\x1e.drainless.v1.FormerReplicaSetR\x04sets\"\xbf\x01\n" +
+	"\x10FormerReplicaSet\x12\x17\n" +
+	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x123\n" +
+	"\x15configuration_version\x18\x03 \x01(\rR\x14configurationVersion\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\x06R\x02id\x127\n" +
+	"\breplicas\x18\x05 \x03(\v2\x1b.drainless.v1.FormerReplicaR\breplicas\"?\n" +
+	"\rFormerReplica\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\tR\x05store\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"-\n" +
 	"\x0fInstallSegments\x12\x1a\n" +
 	"\bsegments\x18\x01 \x03(\fR\bsegments\"(\n" +
 	"\vDeleteDisks\x12\x19\n" +
@@ -1588,27 +1832,30 @@ func file_internal_rpc_nodepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_rpc_nodepb_store_proto_rawDescData
 }
 
-var file_internal_rpc_nodepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_rpc_nodepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_rpc_nodepb_store_proto_goTypes = []any{
-	(*StoreMessage)(nil),       // 0: drainless.v1.StoreMessage
-	(*StorePosition)(nil),      // 1: drainless.v1.StorePosition
-	(*StoreHello)(nil),         // 2: drainless.v1.StoreHello
-	(*StoreBoot)(nil),          // 3: drainless.v1.StoreBoot
-	(*StoreHeartbeat)(nil),     // 4: drainless.v1.StoreHeartbeat
-	(*SegmentReport)(nil),      // 5: drainless.v1.SegmentReport
-	(*SegmentDescription)(nil), // 6: drainless.v1.SegmentDescription
-	(*StoreCommand)(nil),       // 7: drainless.v1.StoreCommand
-	(*AdmitStore)(nil),         // 8: drainless.v1.AdmitStore
-	(*InstallSegments)(nil),    // 9: drainless.v1.InstallSegments
-	(*DeleteDisks)(nil),        // 10: drainless.v1.DeleteDisks
-	(*RefuseStore)(nil),        // 11: drainless.v1.RefuseStore
-	(*ProposeSuccessors)(nil),  // 12: drainless.v1.ProposeSuccessors
-	(*SuccessorProposal)(nil),  // 13: drainless.v1.SuccessorProposal
-	(*ReleaseOwners)(nil),      // 14: drainless.v1.ReleaseOwners
-	(*OwnerRelease)(nil),       // 15: drainless.v1.OwnerRelease
-	(*WitnessedPosition)(nil),  // 16: drainless.v1.WitnessedPosition
-	(*DescribeSegments)(nil),   // 17: drainless.v1.DescribeSegments
-	(*Origin)(nil),             // 18: drainless.v1.Origin
+	(*StoreMessage)(nil),         // 0: drainless.v1.StoreMessage
+	(*StorePosition)(nil),        // 1: drainless.v1.StorePosition
+	(*StoreHello)(nil),           // 2: drainless.v1.StoreHello
+	(*StoreBoot)(nil),            // 3: drainless.v1.StoreBoot
+	(*StoreHeartbeat)(nil),       // 4: drainless.v1.StoreHeartbeat
+	(*SegmentReport)(nil),        // 5: drainless.v1.SegmentReport
+	(*SegmentDescription)(nil),   // 6: drainless.v1.SegmentDescription
+	(*StoreCommand)(nil),         // 7: drainless.v1.StoreCommand
+	(*AdmitStore)(nil),           // 8: drainless.v1.AdmitStore
+	(*SearchFormerReplicas)(nil), // 9: drainless.v1.SearchFormerReplicas
+	(*FormerReplicaSet)(nil),     // 10: drainless.v1.FormerReplicaSet
+	(*FormerReplica)(nil),        // 11: drainless.v1.FormerReplica
+	(*InstallSegments)(nil),      // 12: drainless.v1.InstallSegments
+	(*DeleteDisks)(nil),          // 13: drainless.v1.DeleteDisks
+	(*RefuseStore)(nil),          // 14: drainless.v1.RefuseStore
+	(*ProposeSuccessors)(nil),    // 15: drainless.v1.ProposeSuccessors
+	(*SuccessorProposal)(nil),    // 16: drainless.v1.SuccessorProposal
+	(*ReleaseOwners)(nil),        // 17: drainless.v1.ReleaseOwners
+	(*OwnerRelease)(nil),         // 18: drainless.v1.OwnerRelease
+	(*WitnessedPosition)(nil),    // 19: drainless.v1.WitnessedPosition
+	(*DescribeSegments)(nil),     // 20: drainless.v1.DescribeSegments
+	(*Origin)(nil),               // 21: drainless.v1.Origin
 }
 var file_internal_rpc_nodepb_store_proto_depIdxs = []int32{
 	2,  // 0: drainless.v1.StoreMessage.hello:type_name -> drainless.v1.StoreHello
@@ -1617,27 +1864,30 @@ var file_internal_rpc_nodepb_store_proto_depIdxs = []int32{
 	1,  // 3: drainless.v1.StoreHello.recovered_position:type_name -> drainless.v1.StorePosition
 	5,  // 4: drainless.v1.StoreHello.segments:type_name -> drainless.v1.SegmentReport
 	3,  // 5: drainless.v1.StoreHello.boots:type_name -> drainless.v1.StoreBoot
-	18, // 6: drainless.v1.StoreHello.origin:type_name -> drainless.v1.Origin
+	21, // 6: drainless.v1.StoreHello.origin:type_name -> drainless.v1.Origin
 	1,  // 7: drainless.v1.StoreHeartbeat.position:type_name -> drainless.v1.StorePosition
 	5,  // 8: drainless.v1.StoreHeartbeat.segments:type_name -> drainless.v1.SegmentReport
 	6,  // 9: drainless.v1.SegmentReport.description:type_name -> drainless.v1.SegmentDescription
 	8,  // 10: drainless.v1.StoreCommand.admit:type_name -> drainless.v1.AdmitStore
-	9,  // 11: drainless.v1.StoreCommand.install:type_name -> drainless.v1.InstallSegments
-	10, // 12: drainless.v1.StoreCommand.delete:type_name -> drainless.v1.DeleteDisks
-	11, // 13: drainless.v1.StoreCommand.refuse:type_name -> drainless.v1.RefuseStore
-	12, // 14: drainless.v1.StoreCommand.propose:type_name -> drainless.v1.ProposeSuccessors
-	14, // 15: drainless.v1.StoreCommand.release_owners:type_name -> drainless.v1.ReleaseOwners
-	17, // 16: drainless.v1.StoreCommand.describe:type_name -> drainless.v1.DescribeSegments
-	13, // 17: drainless.v1.ProposeSuccessors.proposals:type_name -> drainless.v1.SuccessorProposal
-	15, // 18: drainless.v1.ReleaseOwners.releases:type_name -> drainless.v1.OwnerRelease
-	16, // 19: drainless.v1.OwnerRelease.positions:type_name -> drainless.v1.WitnessedPosition
-	0,  // 20: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
-	7,  // 21: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
-	21, // [21:22] is the sub-list for method output_type
-	20, // [20:21] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	12, // 11: drainless.v1.StoreCommand.install:type_name -> drainless.v1.InstallSegments
+	13, // 12: drainless.v1.StoreCommand.delete:type_name -> drainless.v1.DeleteDisks
+	14, // 13: drainless.v1.StoreCommand.refuse:type_name -> drainless.v1.RefuseStore
+	15, // 14: drainless.v1.StoreCommand.propose:type_name -> drainless.v1.ProposeSuccessors
+	17, // 15: drainless.v1.StoreCommand.release_owners:type_name -> drainless.v1.ReleaseOwners
+	20, // 16: drainless.v1.StoreCommand.describe:type_name -> drainless.v1.DescribeSegments
+	9,  // 17: drainless.v1.StoreCommand.search_former_replicas:type_name -> drainless.v1.SearchFormerReplicas
+	10, // 18: drainless.v1.SearchFormerReplicas.sets:type_name -> drainless.v1.FormerReplicaSet
+	11, // 19: drainless.v1.FormerReplicaSet.replicas:type_name -> drainless.v1.FormerReplica
+	16, // 20: drainless.v1.ProposeSuccessors.proposals:type_name -> drainless.v1.SuccessorProposal
+	18, // 21: drainless.v1.ReleaseOwners.releases:type_name -> drainless.v1.OwnerRelease
+	19, // 22: drainless.v1.OwnerRelease.positions:type_name -> drainless.v1.WitnessedPosition
+	0,  // 23: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
+	7,  // 24: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
+	24, // [24:25] is the sub-list for method output_type
+	23, // [23:24] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_store_proto_init() }
@@ -1659,6 +1909,7 @@ func file_internal_rpc_nodepb_store_proto_init() {
 		(*StoreCommand_Propose)(nil),
 		(*StoreCommand_ReleaseOwners)(nil),
 		(*StoreCommand_Describe)(nil),
+		(*StoreCommand_SearchFormerReplicas)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1666,7 +1917,7 @@ func file_internal_rpc_nodepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_nodepb_store_proto_rawDesc), len(file_internal_rpc_nodepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

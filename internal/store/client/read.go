@@ -79,7 +79,7 @@ func (s *session) scheduleHedge(op *operation) {
 // restartRead discards the replies, and asks every replica for the payload.
 func restartRead(op *operation) {
 	op.order.unlink()
-	op.answered, op.omitted, op.dataAnswered, op.dataRequested = 0, 0, 0, op.segment.dataSlots
+	op.answered, op.omitted, op.dataAnswered, op.inconclusive, op.dataRequested = 0, 0, 0, 0, op.segment.dataSlots
 	for slot := range op.copies {
 		op.copies[slot].release()
 	}
@@ -90,6 +90,12 @@ func (s *session) handleReadReply(op *operation, slot int, reply *wire.Message) 
 		s.deferRequest(op.segment, slot, op)
 		return
 	}
+	if reply.Flags&wire.FlagData != 0 {
+		if op.inconclusive &^= 1 << slot; reply.Body != nil && reply.Body.Reason != "" {
+			op.inconclusive.add(slot)
+			s.attachment.recordRefusal(&op.segment.members[slot], reply)
+		}
+	}
 	if !storeReadReply(op, slot, reply) || !op.segment.isQuorum(op.answered) {
 		return
 	}
@@ -98,6 +104,8 @@ func (s *session) handleReadReply(op *operation, slot int, reply *wire.Message) 
 	switch {
 	case data != nil:
 		s.finishOperation(op, data, nil)
+	case op.dataAnswered == op.segment.dataSlots && op.inconclusive != 0:
+		s.repeatInconclusiveRead(op)
 	case op.dataAnswered == op.segment.dataSlots:
 		s.reportDataLoss(op, missingIndex)
 	case op.dataRequested&^op.dataAnswered == 0:
@@ -178,6 +186,14 @@ func assembleRead(op *operation) (data *buffer.Buffer, missingIndex int) {
 		}
 	}
 	return data, 0
+}
+
+// repeatInconclusiveRead asks every member again after a delay, because a repair may reach any of them.
+func (s *session) repeatInconclusiveRead(op *operation) {
+	testhook.MarkBranch("client.inconclusive-read")
+	restartRead(op)
+	op.deferred = op.segment.dataSlots
+	s.attachment.armDeadline(&s.attachment.retryDeadline, retryDelay)
 }
 
 func (s *session) reportDataLoss(op *operation, index int) {

@@ -30,6 +30,7 @@ type MemoryFileSystem struct {
 	isFailing     bool
 	// remainingCount is the number of operations that succeed while isFailing.
 	remainingCount int
+	readError      error
 }
 
 // memoryPage is immutable, so that clones share it. Nil reads as zeros.
@@ -101,6 +102,13 @@ func (m *MemoryFileSystem) Clone() *MemoryFileSystem {
 		})
 	}
 	return clone
+}
+
+// SetReadError makes every read fail with err, until it is called with nil.
+func (m *MemoryFileSystem) SetReadError(err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.readError = err
 }
 
 // CorruptData flips a bit in every durable copy of the 4 KiB block data, and
@@ -322,6 +330,9 @@ func (m *MemoryFileSystem) Remove(name string) error {
 func (f *memoryFile) ReadAt(data []byte, offset int64) (int, error) {
 	f.system.mutex.Lock()
 	defer f.system.mutex.Unlock()
+	if err := f.system.readError; err != nil {
+		return 0, err
+	}
 	for i, page := range f.cached[offset/pageBytes:][:len(data)/pageBytes] {
 		if page == nil {
 			clear(getPage(data, i))

@@ -204,7 +204,7 @@ func readPages(blocks []Block, data []byte) {
 		block.file, block.page, block.isLoaded = nil, 0, false
 		if err != nil || ComputeChecksum(getPage(data, i)) != block.Checksum {
 			testhook.MarkBranch("engine.read-corrupt")
-			block.State = BlockCorrupt
+			block.State, block.IsUnreadable = classifyReadFailure(err)
 			clear(getPage(data, i))
 		}
 	}

@@ -102,6 +102,9 @@ const (
 	// BlockCorrupt is a block whose data is unreadable or fails its checksum.
 	// Its Version and Checksum are still correct.
 	BlockCorrupt
+	// BlockUnavailable is a block that could not be read for lack of memory or
+	// descriptors, which says nothing about its data.
+	BlockUnavailable
 )
 
 // Block describes one block of a read.
@@ -112,6 +115,8 @@ type Block struct {
 	State    BlockState
 	// IsSettled is false for an unsettled version.
 	IsSettled bool
+	// IsUnreadable marks a BlockCorrupt whose read returned an error. A later read may succeed.
+	IsUnreadable bool
 
 	// isLoaded is set in the first block of a run that a ReadQueue has read.
 	isLoaded bool

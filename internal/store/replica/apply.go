@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 	"slices"
 
 	"drainless/internal/platform/testhook"
@@ -57,7 +56,7 @@ func (s *segment) describeIntact(stored []engine.Extent) []wire.Extent {
 
 // listDifferingChunks returns those of one page of a peer's digests whose chunks must be pulled.
 func (s *segment) listDifferingChunks(digests []wire.Digest) []wire.Digest {
-	maps.DeleteFunc(s.corrupt, func(damaged blockVersion, _ bool) bool { return !s.hasVersion(damaged) })
+	s.pruneCorrupt()
 	if len(digests) == 0 {
 		return nil
 	}
@@ -85,13 +84,14 @@ func (s *segment) hasSettled(stored blockVersion) bool {
 }
 
 // applyExtents stores the extents of a repair reply whose state has been merged.
-func (s *segment) applyExtents(source *pair, reply *wire.Message) error {
+func (s *segment) applyExtents(t *transfer, reply *wire.Message) error {
 	isSettled := reply.Kind != wire.KindPullUnsettled
 	if !isSettled && reply.Body.State.GetSeal().Epoch < s.state.GetSeal().Epoch && !testhook.IsMutated(testhook.DropCopyFilter) {
 		// Its unsettled writes may be void.
 		testhook.MarkBranch("replica.peer-seal-behind")
 		return errSealBehind
 	}
+	t.hasReadError = t.hasReadError || reply.Body.Reason != ""
 	payloadIndex := 0
 	for _, extent := range reply.Body.Extents {
 		blocks := wire.Range{FirstBlock: extent.FirstBlock, BlockCount: uint64(extent.BlockCount)}
@@ -103,9 +103,9 @@ func (s *segment) applyExtents(source *pair, reply *wire.Message) error {
 		case wire.BlockZero:
 			err = s.storeCopy(engine.Write{Version: extent.Version, FirstBlock: extent.FirstBlock, BlockCount: extent.BlockCount}, isSettled)
 		case wire.BlockCorrupt: // Only protocol version 2 lists lost blocks this way.
-			err = s.noteCorruptSource(source, blockVersion{block: extent.FirstBlock, version: extent.Version}, isSettled)
+			err = s.noteCorruptSource(t, blockVersion{block: extent.FirstBlock, version: extent.Version}, isSettled)
 		case wire.BlockData:
-			err = s.applyDataExtent(source, extent, reply, payloadIndex, isSettled)
+			err = s.applyDataExtent(t, extent, reply, payloadIndex, isSettled)
 			payloadIndex += int(extent.BlockCount)
 		}
 		if err != nil {
@@ -115,7 +115,7 @@ func (s *segment) applyExtents(source *pair, reply *wire.Message) error {
 	return nil
 }
 
-func (s *segment) applyDataExtent(source *pair, extent wire.Extent, reply *wire.Message, payloadIndex int, isSettled bool) error {
+func (s *segment) applyDataExtent(t *transfer, extent wire.Extent, reply *wire.Message, payloadIndex int, isSettled bool) error {
 	if end := payloadIndex + int(extent.BlockCount); end > reply.Blocks.Len() || end*vdisk.BlockBytes > reply.GetPayloadBytes() {
 		return fmt.Errorf("extents of %d blocks exceed a payload of %d bytes", end, reply.GetPayloadBytes())
 	}
@@ -124,7 +124,7 @@ func (s *segment) applyDataExtent(source *pair, extent wire.Extent, reply *wire.
 	isNeeded := func(block uint64) bool {
 		stored := blockVersion{block: block, version: extent.Version}
 		if reply.Blocks.Get(getIndex(block)).State != wire.BlockData {
-			sourceErr = errors.Join(sourceErr, s.noteCorruptSource(source, stored, isSettled))
+			sourceErr = errors.Join(sourceErr, s.noteCorruptSource(t, stored, isSettled))
 			return false
 		}
 		// Under load, most differences are writes that were in flight.

@@ -199,11 +199,9 @@ func (s *segment) saveConfig(config *vdisk.SegmentConfig, next metadata) error {
 	if err := s.saveMetadata(next); err != nil {
 		return err
 	}
-	s.config, s.isCopyBlocked, s.missing = *config, false, missingBlocks{}
+	s.config, s.isCopyBlocked, s.missing, s.search.voters = *config, false, missingBlocks{}, nil
 	s.repairRound++
-	if !s.needsCopy() {
-		s.undecidedWrites = nil
-	}
+	s.releaseUndecided()
 	if s.phase == phaseDropped {
 		s.watermark, s.corrupt, s.lag = vdisk.Version{}, nil, lagTracker{}
 	}
@@ -284,6 +282,7 @@ func (n *Node) DeleteDisk(disk vdisk.ID) error {
 			s.markChanged(false)
 			n.deleteObsoleteKey(s.key)
 			n.deleteObsoleteKey(getTombstoneKey(s.key))
+			n.deleteObsoleteKey(getUndecidedKey(s.key))
 			s.mutex.Unlock()
 		}
 	}

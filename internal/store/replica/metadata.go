@@ -67,8 +67,8 @@ type blockVersion struct {
 	version vdisk.Version
 }
 
-// maxCorruptCount bounds the corrupt blocks that a replica tracks. Reads and the scrub find the others again.
-const maxCorruptCount = 1 << 16
+// maxLostBlockCount bounds the lost blocks in metadata of version 2.
+const maxLostBlockCount = 1 << 16
 
 func codeFormatVersion(c *wire.Coder) uint32 {
 	version := uint32(MetadataFormatVersion)
@@ -88,7 +88,7 @@ func (m *metadata) serializeFields(c *wire.Coder) (lostBlocks []blockVersion) {
 	m.state.SerializeFields(c)
 	if version == minMetadataFormatVersion {
 		m.wasComplete = m.phase == phaseVoting || m.phase == phaseRemoved && m.joinedVersion != 0
-		wire.CodeList(c, &lostBlocks, maxCorruptCount, func(lost *blockVersion, c *wire.Coder) {
+		wire.CodeList(c, &lostBlocks, maxLostBlockCount, func(lost *blockVersion, c *wire.Coder) {
 			wire.CodeUint64(c, &lost.block)
 			wire.CodeVersion(c, &lost.version)
 		})
@@ -159,11 +159,14 @@ func (n *Node) loadSegments() error {
 		}
 		if n.deletedDisks[key.Disk] {
 			n.deleteObsoleteKey(key)
+		} else if key.Index&undecidedIndexBit != 0 {
+			n.checkUndecidedKey(key)
 		} else if err := n.loadSegment(key); err != nil {
 			return fmt.Errorf("load the metadata of segment %s: %w", key, err)
 		}
 	}
 	for _, s := range n.listSegments() {
+		s.loadLostVersions()
 		s.lag.markBehind()
 		s.durableReport = s.buildReport()
 		s.report = s.durableReport
@@ -200,7 +203,7 @@ func (n *Node) loadSegment(storedKey engine.SegmentKey) error {
 	}
 	n.segments[s.key] = s
 	for _, lost := range lostBlocks {
-		if err := s.storeLost(lost, true); err != nil {
+		if err := s.storeLost(engine.Extent{Version: lost.version, FirstBlock: lost.block, BlockCount: 1}, true); err != nil {
 			return err
 		}
 	}

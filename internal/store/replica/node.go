@@ -86,6 +86,9 @@ type Node struct {
 	// changedSegments waits for the repairer, and changedReports for TakeChangedReports.
 	changedSegments, changedReports segmentList
 
+	// hasOutdatedController is true if the latest admission was by a controller that lists no former replicas.
+	hasOutdatedController atomic.Bool
+
 	// readingBytes is the sum of Connection.readingBytes.
 	readingBytes atomic.Int64
 

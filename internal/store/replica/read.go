@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -95,8 +96,11 @@ func (n *Node) GetReadingBytes() int { return int(n.readingBytes.Load()) }
 // finish returns the reply and recycles the job.
 func (j *ReadJob) finish() heldReply {
 	j.pending.Finish()
-	j.segment.reportCorruptBlocks(j.firstBlock, j.blocks)
 	reply := j.reply
+	searchReason := j.segment.reportCorruptBlocks(j.firstBlock, j.blocks)
+	if reason := cmp.Or(checkReadErrors(&reply.message, j.blocks), searchReason); reason != "" {
+		reply.message.Body = &wire.Body{Reason: reason}
+	}
 	reply.message.Blocks = convertBlocks(j.blocks)
 	if !slices.ContainsFunc(j.blocks, func(block engine.Block) bool { return block.State == engine.BlockData }) {
 		reply.message.Data.Release()
@@ -107,19 +111,40 @@ func (j *ReadJob) finish() heldReply {
 	return reply
 }
 
-// reportCorruptBlocks takes the segment's mutex if a block of a finished read is corrupt.
-func (s *segment) reportCorruptBlocks(firstBlock uint64, blocks []engine.Block) {
+// reportCorruptBlocks takes the segment's mutex if a block of a finished read is
+// corrupt, and then returns the result of explainPendingSearch.
+func (s *segment) reportCorruptBlocks(firstBlock uint64, blocks []engine.Block) (searchReason string) {
+	if !slices.ContainsFunc(blocks, func(block engine.Block) bool { return block.State == engine.BlockCorrupt }) {
+		return ""
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	for index := range blocks {
 		if blocks[index].State == engine.BlockCorrupt {
-			s.mutex.Lock()
 			s.noteCorrupt(blockVersion{block: firstBlock + uint64(index), version: blocks[index].Version})
-			s.mutex.Unlock()
 		}
 	}
+	return s.explainPendingSearch()
+}
+
+// checkReadErrors returns a reason if the read of a block has returned an error. If the
+// disk is not its cause, it also makes the reply a refusal, so that the request is repeated.
+func checkReadErrors(reply *wire.Message, blocks []engine.Block) (reason string) {
+	for index := range blocks {
+		if blocks[index].State == engine.BlockUnavailable {
+			reply.Status = wire.StatusUnavailable
+			return "the node lacks the memory or the descriptors for a read"
+		}
+		if blocks[index].IsUnreadable {
+			reason = readErrorReason
+		}
+	}
+	return reason
 }
 
 var wireStates = [...]wire.BlockState{
-	engine.BlockZero: wire.BlockZero, engine.BlockData: wire.BlockData, engine.BlockCorrupt: wire.BlockCorrupt,
+	engine.BlockZero: wire.BlockZero, engine.BlockData: wire.BlockData,
+	engine.BlockCorrupt: wire.BlockCorrupt, engine.BlockUnavailable: wire.BlockCorrupt,
 }
 
 func convertBlocks(blocks []engine.Block) wire.BlockTable {

@@ -120,6 +120,7 @@ func (r *repairer) scheduleSegment(s *segment, now time.Duration) {
 		}
 	}
 	s.needsProbe = false
+	r.scheduleFormerSearch(s, now)
 	r.watchSegment(s)
 }
 

@@ -15,6 +15,9 @@ type Report struct {
 	IsVoting, IsCopied, IsBehind bool
 	AwaitedGrant                 uint32
 	LiveBytes                    uint64
+	DamagedBlockCount            uint64
+	HasSearchedVoters            bool
+	SearchedFormerSetID          uint64
 	acceptor                     acceptor
 }
 
@@ -22,6 +25,7 @@ func (r *Report) encode() *nodepb.SegmentReport {
 	return &nodepb.SegmentReport{
 		DiskId: uint64(r.Key.Disk), Index: r.Key.Index, ConfigurationVersion: r.ConfigVersion,
 		IsVoting: r.IsVoting, IsCopied: r.IsCopied, IsBehind: r.IsBehind, AwaitedGrantNumber: r.AwaitedGrant, LiveBytes: r.LiveBytes,
+		DamagedBlockCount: r.DamagedBlockCount, HasSearchedVoters: r.HasSearchedVoters, SearchedFormerSetId: r.SearchedFormerSetID,
 		PromisedBallot: r.acceptor.promisedBallot, AcceptedBallot: r.acceptor.acceptedBallot, AcceptedSuccessor: []byte(r.acceptor.acceptedSuccessor),
 	}
 }
@@ -62,6 +66,12 @@ func (s *segment) buildReport() Report {
 	report := Report{
 		Key: s.key, ConfigVersion: s.config.Version, IsVoting: s.phase == phaseVoting, IsCopied: s.isCopied,
 		IsBehind: s.isCopyBlocked || s.phase == phaseVoting && s.lag.isBehind, LiveBytes: s.node.engine.GetLiveBytes(s.key), acceptor: s.acceptor,
+	}
+	if report.DamagedBlockCount = s.countDamagedBlocks(); report.DamagedBlockCount > 0 {
+		report.HasSearchedVoters = s.hasSearchedVoters()
+		if s.hasFormerSet() && len(s.listUnsearchedFormers()) == 0 {
+			report.SearchedFormerSetID = s.search.formers.id
+		}
 	}
 	if s.owner.isAwaited {
 		report.AwaitedGrant = s.getUncheckedGrant()

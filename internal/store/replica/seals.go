@@ -14,9 +14,6 @@ import (
 // defaultMaxSealCount is the default of Config.MaxSealCount.
 const defaultMaxSealCount = 512
 
-// maxUndecidedBlocks bounds segment.undecidedWrites to 32 MiB.
-const maxUndecidedBlocks = 8192
-
 // errSealMissing reports a seal that inherits one which this replica never got.
 var errSealMissing = errors.New("an inherited seal is missing")
 
@@ -52,7 +49,7 @@ func (s *segment) applySeals(chain []wire.Seal) error {
 	if testhook.IsMutated(testhook.DropSeal) {
 		return nil
 	}
-	if len(s.missing.isSettled) > 0 {
+	if len(s.missing.extents) > 0 {
 		// The chain may void some of them, so the copy starts again.
 		if err := s.saveConfig(&s.config, s.metadata); err != nil {
 			return err
@@ -88,6 +85,9 @@ func (s *segment) discardUndecided(firstEpoch, endEpoch vdisk.Epoch) error {
 		return nil
 	}
 	testhook.MarkBranch("replica.seal-gap")
+	if err := s.retainUndecided(undecided); err != nil {
+		return err
+	}
 	next := s.metadata
 	if next.isCopied = false; next.phase == phaseVoting {
 		next.phase = phaseRebuilding
@@ -95,28 +95,5 @@ func (s *segment) discardUndecided(firstEpoch, endEpoch vdisk.Epoch) error {
 	if err := s.saveConfig(&s.config, next); err != nil {
 		return err
 	}
-	s.retainUndecided(undecided)
 	return s.noteMutation(s.node.engine.Void(s.key, vdisk.Version{Epoch: firstEpoch}, vdisk.Version{Epoch: endEpoch}))
-}
-
-// retainUndecided adds the intact blocks of extents to s.undecidedWrites.
-func (s *segment) retainUndecided(extents []engine.Extent) {
-	if s.undecidedWrites == nil {
-		s.undecidedWrites = map[blockVersion]engine.Write{}
-	}
-	for _, extent := range extents {
-		for offset := range uint64(extent.BlockCount) {
-			if extent.IsZero || len(s.undecidedWrites) >= maxUndecidedBlocks {
-				break
-			}
-			var blocks [1]engine.Block
-			block, data := extent.FirstBlock+offset, make([]byte, vdisk.BlockBytes)
-			read := s.node.engine.BeginRead(s.key, engine.NewVersionView(extent.Version), block, blocks[:], data)
-			if read.Finish(); blocks[0].State == engine.BlockData {
-				s.undecidedWrites[blockVersion{block: block, version: extent.Version}] = engine.Write{
-					Version: extent.Version, FirstBlock: block, BlockCount: 1, Data: data, Checksums: []uint32{blocks[0].Checksum},
-				}
-			}
-		}
-	}
 }

@@ -16,9 +16,9 @@ type segment struct {
 	key  engine.SegmentKey
 	// authorization caches the latest verified grant.
 	authorization atomic.Pointer[authorization]
-	// pairs and isWatched are guarded by repairer.mutex.
-	pairs     []*pair
-	isWatched bool
+	// pairs, formerPairs and isWatched are guarded by repairer.mutex.
+	pairs, formerPairs []*pair
+	isWatched          bool
 
 	mutex sync.Mutex
 	metadata
@@ -36,13 +36,11 @@ type segment struct {
 	// isCopyBlocked is true while a copy lacks sources or space.
 	isCopyBlocked bool
 	missing       missingBlocks
-	// undecidedWrites has the blocks that discardUndecided has dropped, until the copy ends.
-	// A source that lists one as corrupt proves that no seal voids it.
-	undecidedWrites map[blockVersion]engine.Write
 	// position is that of the latest mutation, and statePosition that of the metadata.
 	position, statePosition engine.Position
-	// corrupt has the stored versions that failed verification.
+	// corrupt has every stored version that is lost or has failed verification.
 	corrupt map[blockVersion]bool
+	search  damageSearch
 
 	// isChanged is true while the segment is in Node.changedSegments.
 	isChanged, isUrgent bool
@@ -156,18 +154,4 @@ func (s *segment) settle(watermark vdisk.Version) error {
 	s.watermark = watermark
 	s.markChanged(false)
 	return nil
-}
-
-// noteCorrupt schedules the repair of a stored version.
-func (s *segment) noteCorrupt(damaged blockVersion) {
-	if len(s.corrupt) < maxCorruptCount && !s.corrupt[damaged] {
-		s.node.config.Logger.Warn("block is corrupt", "segment", s.key, "block", damaged.block, "version", damaged.version)
-		s.node.corruptBlockCount.Add(1)
-		if s.corrupt == nil {
-			s.corrupt = map[blockVersion]bool{}
-		}
-		s.corrupt[damaged] = true
-		s.lag.markBehind()
-		s.markChanged(true)
-	}
 }

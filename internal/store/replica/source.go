@@ -18,6 +18,10 @@ func (h *handler) handlePeerRequest(request *wire.Message) {
 		h.denyRequest(request, fmt.Errorf("%s has no body", request.Kind))
 		return
 	}
+	if request.Kind == wire.KindPullSettled && request.Flags&wire.FlagLost != 0 {
+		h.serveFormerSearch(request)
+		return
+	}
 	s := h.lockSegment(request, h.node.findSegment(getRequestKey(request)))
 	if s == nil {
 		return
@@ -237,6 +241,9 @@ func (p *pullReply) finishReads() {
 		p.segment.reportCorruptBlocks(extent.FirstBlock, p.blocks[start:end])
 	})
 	p.message.Blocks = convertBlocks(p.blocks)
+	if reason := checkReadErrors(p.message, p.blocks); reason != "" {
+		p.message.Body.Reason = reason
+	}
 }
 
 // visitDataExtents passes each extent with data and its range of blocks in the payload.

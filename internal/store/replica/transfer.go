@@ -26,6 +26,8 @@ type pair struct {
 	// isCopy is true if the transfer is part of a copy, and isCopied once it has finished.
 	isCopy, isCopied bool
 	isProbing        bool
+	// isFormer is true for a pair in segment.formerPairs.
+	isFormer bool
 
 	// isWaiting is true while the pair is in peer.waiting, until dueTime.
 	isWaiting bool
@@ -56,6 +58,14 @@ type transfer struct {
 	// missCount and watermark are the arguments of lagTracker.finishTransfer.
 	missCount uint64
 	watermark vdisk.Version
+	// searchRound is the damageSearch.round at the start.
+	searchRound uint64
+	// hasReadError is true if the peer may have the data of a block that it has sent as corrupt.
+	hasReadError bool
+	// lackingBlockCount becomes that of a voterSearch.
+	lackingBlockCount int
+	// neededVersions have yet to be requested from a former replica.
+	neededVersions []blockVersion
 }
 
 type step struct {
@@ -73,7 +83,12 @@ func newTransfer(p *pair) *transfer {
 	if p.pullsUnsettledFirst() {
 		first.kind = wire.KindPullUnsettled
 	}
-	return &transfer{pair: p, steps: []step{first}, missCount: p.segment.lag.missCount}
+	t := &transfer{pair: p, steps: []step{first}, missCount: p.segment.lag.missCount, searchRound: p.segment.search.round}
+	if p.isFormer {
+		t.planFormerSearch()
+	}
+	delete(p.segment.missing.extents, p) // The transfer finds them again.
+	return t
 }
 
 func (p *pair) pullsUnsettledFirst() bool {
@@ -140,6 +155,9 @@ func (t *transfer) takeRequest() (wire.Message, error) {
 	t.outstandingCount++
 	request := t.pair.newRequest(next.kind, next.firstBlock)
 	switch body := request.Body; {
+	case t.pair.isFormer:
+		err := t.fillFormerRequest(&request)
+		return request, err
 	case next.kind == wire.KindCompare:
 		body.Limit = s.getHighestUnsettled()
 	case next.kind == wire.KindPullUnsettled:
@@ -161,11 +179,14 @@ func (t *transfer) handleReply(sent step, reply *wire.Message) error {
 	s := t.pair.segment
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if t.pair.isFormer {
+		return t.handleFormerReply(reply)
+	}
 	if err := t.pair.mergeReply(reply); err != nil {
 		return err
 	}
 	if reply.Kind != wire.KindPullUnsettled || !testhook.IsMutated(testhook.DropUnsettledCopy) {
-		if err := s.applyExtents(t.pair, reply); err != nil {
+		if err := s.applyExtents(t, reply); err != nil {
 			return err
 		}
 	}
@@ -192,6 +213,7 @@ func (t *transfer) handleReply(sent step, reply *wire.Message) error {
 	if t.pair.isCopied = t.pair.isCopy; t.pair.isCopy {
 		return s.finishCopy()
 	}
+	t.finishVoterSearch()
 	return s.pruneSeals()
 }
 

@@ -53,7 +53,10 @@ func (h *handler) storeWrites(run []wire.Message, s *segment) {
 		position, storedCount, err := s.writeToEngine(batch.writes[next:])
 		_ = s.noteMutation(position, nil)
 		s.node.acceptedWriteCount.Add(uint64(storedCount))
-		for _, request := range batch.requests[next : next+storedCount] {
+		for index, request := range batch.requests[next : next+storedCount] {
+			if write := &batch.writes[next+index]; write.IsLost {
+				s.noteLostWrite(write)
+			}
 			s.recordWrite(request, true)
 			s.lag.addWrite(vdisk.Version{Epoch: request.Epoch, Sequence: request.Sequence})
 			h.addVote(request, s, wire.StatusOK, s.position)

@@ -52,6 +52,7 @@ func (n *Node) TakeReports() []*nodepb.SegmentReport {
 
 func (n *Node) applyAdmission(isRolledBack bool) {
 	admit := &nodepb.AdmitStore{IsRolledBack: isRolledBack, CanReleaseOwners: !n.cluster.Authority.IsPreviousRelease}
+	admit.CanListFormerReplicas = admit.CanReleaseOwners
 	n.ApplyCommand(&nodepb.StoreCommand{Body: &nodepb.StoreCommand_Admit{Admit: admit}})
 }
 

@@ -38,6 +38,8 @@ type Disk struct {
 	LastGrantNumber uint32
 	// releasedGrantNumber is the argument of the latest ReleaseOwners.
 	releasedGrantNumber uint32
+	// formerNodes has, for each segment, the voters that were replaced and not dropped or abandoned since.
+	formerNodes map[int][]string
 }
 
 // GetKey returns the key of a segment in the engines.
@@ -54,7 +56,7 @@ func (a *Authority) SetDown(isDown bool) {
 // CreateDisk places segment i on the nodes i, i+1 and i+2, wrapping around. It
 // tells no node: the members create their replicas at the first request.
 func (a *Authority) CreateDisk(diskBlocks, segmentBlocks uint64) *Disk {
-	d := &Disk{ID: vdisk.ID(a.cluster.Random.Uint64())}
+	d := &Disk{ID: vdisk.ID(a.cluster.Random.Uint64()), formerNodes: map[int][]string{}}
 	for index := range int((diskBlocks + segmentBlocks - 1) / segmentBlocks) {
 		config := vdisk.SegmentConfig{
 			Disk: d.ID, DiskBytes: diskBlocks * vdisk.BlockBytes, SegmentBytes: segmentBlocks * vdisk.BlockBytes,
@@ -84,7 +86,9 @@ func (a *Authority) signSuccessor(d *Disk, segmentIndex int, change func(*vdisk.
 	config := &d.Configs[segmentIndex]
 	config.Version++
 	config.Learner, config.LearnerSlot, config.RecoveryGrant, config.SeedSlots = vdisk.Member{}, 0, 0, 0
+	previous := config.Members
 	change(config)
+	d.updateFormerNodes(segmentIndex, previous[:])
 	d.Tokens[segmentIndex] = vdisk.SignToken(Sign, *config)
 	a.scheduleReconcile()
 }
@@ -205,6 +209,10 @@ func (a *Authority) updateMembers(d *Disk, segmentIndex int) {
 func (a *Authority) reconcileSegment(d *Disk, segmentIndex int) {
 	a.updateMembers(d, segmentIndex)
 	config := &d.Configs[segmentIndex]
+	isComplete := a.searchFormerNodes(d, segmentIndex) && a.areMembersVoting(d, segmentIndex)
+	if isComplete {
+		delete(d.formerNodes, segmentIndex)
+	}
 	for _, n := range a.cluster.Nodes {
 		if !n.IsRunning() {
 			continue
@@ -215,7 +223,7 @@ func (a *Authority) reconcileSegment(d *Disk, segmentIndex int) {
 			n.ApplyCommand(&nodepb.StoreCommand{Body: &nodepb.StoreCommand_ReleaseOwners{ReleaseOwners: &nodepb.ReleaseOwners{Releases: []*nodepb.OwnerRelease{release}}}})
 		}
 		isMember := slices.ContainsFunc(config.ListMembers(), func(member vdisk.Member) bool { return member.Node == n.Name })
-		isObsolete := !isMember && report.ConfigVersion != 0 && a.areMembersVoting(d, segmentIndex)
+		isObsolete := !isMember && report.ConfigVersion != 0 && isComplete
 		if config.Version > 1 && (isMember && report.ConfigVersion < config.Version || isObsolete) {
 			n.ApplyCommand(&nodepb.StoreCommand{Body: &nodepb.StoreCommand_Install{Install: &nodepb.InstallSegments{Segments: [][]byte{d.Tokens[segmentIndex]}}}})
 		}

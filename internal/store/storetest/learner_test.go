@@ -342,6 +342,9 @@ func TestLostBlockDelaysTheReplacementOfADeadVoterOnlyUntilATimeout(t *testing.T
 	f.Authority.AddLearner(f.disk, 0, 2, f.Nodes[3])
 	f.RunFor(replica.MissingBlockTimeout)
 	f.waitForRebuild()
+	read := f.submit(o, newRead(0, 1))
+	f.requirePending(read)
+	f.Authority.AbandonFormerReplicas(f.disk)
 	f.requireDataLoss(o, 0)
 }
 

@@ -43,7 +43,8 @@ const (
 	// KindCollect is the first step of recovery. It raises the fence, and the
 	// reply has Body.State and, in Body.Ranges, the blocks with unsettled writes.
 	KindCollect
-	// KindRead returns Blocks, and Data if the request has FlagData.
+	// KindRead returns Blocks, and Data if the request has FlagData. A reply with
+	// Body.Reason has corrupt blocks whose data may still be found.
 	KindRead
 	// KindWrite stores Data. Blocks has its checksums.
 	KindWrite
@@ -58,7 +59,8 @@ const (
 	KindCompare
 	// KindPullSettled returns the settled versions that are higher than those in
 	// the request's Body.Extents, from FirstBlock to the end of its chunk. From
-	// version 3 on, BlockCount extends the range over further chunks.
+	// version 3 on, BlockCount extends the range over further chunks. The reply to a
+	// pull has Body.Reason if the read of a corrupt block has returned an error.
 	KindPullSettled
 	// KindPullUnsettled returns the unsettled writes from Body.Cursor and
 	// FirstBlock up to Body.Limit. It may omit those in the request's Body.Extents.
@@ -136,7 +138,8 @@ const (
 	// FlagZeroExtents asks a collect to list zero ranges in Body.Extents instead of Body.Ranges. It needs version 3.
 	FlagZeroExtents
 	// FlagLost makes a KindZero of a recovery store a version that reads as
-	// BlockCorrupt until it is overwritten. It needs version 3.
+	// BlockCorrupt until it is overwritten. It makes a KindPullSettled ask a former member
+	// for exactly the versions in Body.Extents, and the reply repeats it. It needs version 3.
 	FlagLost
 	// FlagCatchUp marks a KindPullUnsettled that is no part of a copy, so a restarted
 	// source need not wait for its witnesses. It needs version 3.
@@ -213,7 +216,7 @@ type Message struct {
 	Context *Context
 	Blocks  BlockTable
 	Data    *buffer.Buffer
-	// Body is nil in reads, writes and their successful replies. It is immutable.
+	// Body is nil in reads, writes and their successful replies without a corrupt block. It is immutable.
 	Body *Body
 }
 

@@ -37,7 +37,18 @@ func (s *Store) buildReport(key segmentKey) *nodepb.SegmentReport {
 		DiskId: uint64(key.disk), Index: key.index, ConfigurationVersion: r.config.Version, LiveBytes: s.ReplicaBytes,
 		IsVoting: r.hasData && slices.ContainsFunc(r.config.Members[:], s.isMember), IsCopied: r.hasData && s.isMember(r.config.Learner),
 		PromisedBallot: r.promisedBallot, AcceptedBallot: r.acceptedBallot, AcceptedSuccessor: r.acceptedSuccessor,
+		DamagedBlockCount: s.DamagedBlockCount,
 	}
+}
+
+func (s *Store) searchFormerReplicas(sets []*nodepb.FormerReplicaSet) (reports []*nodepb.SegmentReport) {
+	for _, set := range sets {
+		if !slices.ContainsFunc(set.Replicas, func(former *nodepb.FormerReplica) bool { return former.Address == "" }) {
+			report := s.buildReport(segmentKey{vdisk.ID(set.DiskId), set.Index})
+			report.SearchedFormerSetId, reports = set.Id, append(reports, report)
+		}
+	}
+	return reports
 }
 
 func (s *Store) installSegment(token []byte) *nodepb.SegmentReport {

@@ -36,6 +36,8 @@ type Store struct {
 	ReplicaBytes uint64
 	// Watermark is that of every replica that it describes.
 	Watermark vdisk.Version
+	// DamagedBlockCount is that of every replica. The node searches the former replicas that have an address.
+	DamagedBlockCount uint64
 	// Refusal is the reason of the last RefuseStore.
 	Refusal string
 
@@ -163,6 +165,7 @@ func (s *Store) HandleCommand(link *Link[nodepb.StoreMessage], command *nodepb.S
 			reports = append(reports, report)
 		}
 	}
+	reports = append(reports, s.searchFormerReplicas(command.GetSearchFormerReplicas().GetSets())...)
 	for _, diskID := range command.GetDelete().GetDiskIds() {
 		maps.DeleteFunc(s.image.replicas, func(key segmentKey, _ simulatedReplica) bool { return uint64(key.disk) == diskID })
 	}

@@ -26,6 +26,8 @@ type group struct {
 	replicas [learnerIndex + 1]replica
 	// formerReplicas are on stores that are not members.
 	formerReplicas []formerReplica
+	// awaitedFormerStore is not empty while a former replica may have a block that a member lacks.
+	awaitedFormerStore string
 	// liveBytes is the data of a complete replica.
 	liveBytes int64
 	// election and move are nil unless one is in progress.
@@ -47,6 +49,7 @@ type replica struct {
 type replicaState struct {
 	hasVote, isCopied, isBehind, hasPromise, hasAcceptance bool
 	reportedVersion, sentVersion, awaitedGrantNumber       uint32
+	damageState
 }
 
 type formerReplica struct {
@@ -99,7 +102,7 @@ func (r *replica) isVoting() bool { return r.hasData() && r.reportedVersion == r
 
 // isHealthy reports whether the member answers in time and, if it is a voter, has all the data.
 func (r *replica) isHealthy() bool {
-	return (r.isVoting() || r.index == learnerIndex && r.isCurrent()) && !r.isBehind && r.store.isHealthy()
+	return (r.isVoting() || r.index == learnerIndex && r.isCurrent()) && !r.isBehind && !r.needsVoters() && r.store.isHealthy()
 }
 
 // canWrite reports whether the member acknowledges writes. A founding member that has
@@ -126,7 +129,7 @@ func (g *group) countSlots(matches func(*replica) bool) int {
 
 // isComplete reports whether three voters have all the data, so that no other replica is needed.
 func (g *group) isComplete() bool {
-	return g.countVoters(func(r *replica) bool { return r.isVoting() && !r.isBehind }) == vdisk.ReplicaCount
+	return g.countVoters(func(r *replica) bool { return r.isVoting() && !r.isBehind }) == vdisk.ReplicaCount && g.awaitedFormerStore == ""
 }
 
 // findDomainPeer returns another voter's store that has the failure domain of the voter in slot, or nil.
@@ -142,6 +145,8 @@ func (g *group) findDomainPeer(slot int) *Store {
 
 func (r *replica) describeProblem() string {
 	switch {
+	case r.damagedBlockCount > 0 && r.isCurrent() && r.store.isHealthy():
+		return fmt.Sprintf("%s has no intact copy of %d blocks", r.store.Name, r.damagedBlockCount)
 	case r.isHealthy():
 		return ""
 	case !r.store.isHealthy():
@@ -169,6 +174,9 @@ func (g *group) describeProblem() string {
 			problems = append(problems, fmt.Sprintf("%s and %s are both in failure domain %q", r.store.Name, peer.Name, peer.FailureDomain))
 			break
 		}
+	}
+	if problem := g.describeFormerWait(); problem != "" {
+		problems = append(problems, problem)
 	}
 	return strings.Join(problems, "; ")
 }
@@ -229,6 +237,10 @@ func (m *Manager) setConfiguration(g *group, next *record.Segment) {
 			g.ReplacedStores = append(g.ReplacedStores, r.store.Name)
 		}
 	}
+	if next.RecoveryGrantNumber != 0 {
+		// The operator has given up the data of the absent stores.
+		g.ReplacedStores = slices.DeleteFunc(g.ReplacedStores, func(name string) bool { return !m.GetOrAddStore(name).isPresent() })
+	}
 	m.addReplacedCounts(g, 1)
 	m.config.Save(g.disk.Disk)
 	m.config.NotifyDisk(g.disk.Id, true)
@@ -263,6 +275,7 @@ func (m *Manager) applyReport(s *Store, g *group, report *nodepb.SegmentReport) 
 		r.hasVote = report.IsVoting && report.ConfigurationVersion >= r.getMember().JoinedVersion
 		r.isCopied, r.isBehind, r.hasPromise = report.IsCopied, report.IsBehind, report.PromisedBallot != 0
 		r.hasAcceptance = report.AcceptedBallot != 0
+		r.applyDamageReport(report)
 		if r.hasData() && (!r.isBehind || g.liveBytes == 0) {
 			g.liveBytes = int64(min(report.LiveBytes, 2*g.disk.SegmentBytes))
 		}
@@ -309,7 +322,8 @@ func (m *Manager) reconcileGroup(g *group) {
 			m.releaseOwner(r)
 		}
 	}
-	isDegraded := g.countSlots((*replica).isHealthy) < vdisk.ReplicaCount || g.findDomainPeer(0) != nil || g.findDomainPeer(1) != nil
+	m.reconcileDamage(g)
+	isDegraded := g.countSlots((*replica).isHealthy) < vdisk.ReplicaCount || g.hasDamage() || g.findDomainPeer(0) != nil || g.findDomainPeer(1) != nil
 	updateFlag(&g.isDegraded, isDegraded, &m.counts.DegradedSegments)
 	updateFlag(&g.isWaiting, g.countSlots((*replica).canWrite) < vdisk.Quorum, &m.counts.WaitingSegments)
 	if len(g.formerReplicas)+len(g.ReplacedStores) > 0 {

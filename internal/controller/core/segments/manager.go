@@ -10,7 +10,7 @@
 //     a configuration names it and it has every position that it ever reported.
 //   - With joint configurations, a version is signed only once two voters of its
 //     predecessor have chosen it, or an operator has confirmed a recovery.
-//   - A node is told to drop a replica only while three others vote.
+//   - A node is told to drop a replica only while three others vote, and none lacks a block that it may have.
 package segments
 
 import (

@@ -150,7 +150,7 @@ func (m *Manager) BuildStoreView(s *Store) *apiv1.Store {
 	}
 	if s.IsRemoved {
 		view.SegmentCount = uint32(s.replacedCount)
-		view.Problem = cmp.Or(m.describeStalledRemoval(s), view.Problem)
+		view.Problem = cmp.Or(m.describeStalledRemoval(s), m.describeAwaitedRemoval(s), view.Problem)
 	}
 	for _, reports := range s.orphans {
 		view.OrphanSegmentCount += uint32(len(reports))

@@ -15,6 +15,7 @@ type outbox struct {
 	installations []installation
 	proposals     []*nodepb.SuccessorProposal
 	releases      []*nodepb.OwnerRelease
+	formerSets    []*nodepb.FormerReplicaSet
 	diskIDs       []uint64
 }
 
@@ -81,6 +82,9 @@ func (m *Manager) flushOutbox(s *Store) {
 	}
 	for chunk := range slices.Chunk(box.proposals, maxItemsPerCommand) {
 		m.config.Send(s.session, &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Propose{Propose: &nodepb.ProposeSuccessors{Proposals: chunk}}})
+	}
+	for chunk := range slices.Chunk(box.formerSets, maxItemsPerCommand) {
+		m.config.Send(s.session, &nodepb.StoreCommand{Body: &nodepb.StoreCommand_SearchFormerReplicas{SearchFormerReplicas: &nodepb.SearchFormerReplicas{Sets: chunk}}})
 	}
 	if len(box.diskIDs) > 0 {
 		slices.Sort(box.diskIDs)

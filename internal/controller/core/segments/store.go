@@ -140,7 +140,8 @@ func (m *Manager) ConnectStore(name string, session uint64, hello *nodepb.StoreH
 }
 
 func (m *Manager) sendAdmission(session uint64, isRolledBack bool) {
-	m.config.Send(session, &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Admit{Admit: &nodepb.AdmitStore{IsRolledBack: isRolledBack, CanReleaseOwners: true}}})
+	admission := &nodepb.AdmitStore{IsRolledBack: isRolledBack, CanReleaseOwners: true, CanListFormerReplicas: true}
+	m.config.Send(session, &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Admit{Admit: admission}})
 }
 
 func (m *Manager) refuseStore(name string, session uint64, cause string) {

@@ -1,0 +1,142 @@
+package segments
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"drainless/internal/rpc/nodepb"
+)
+
+// damageState is what a member has reported of the blocks that it has no intact copy of.
+type damageState struct {
+	damagedBlockCount uint64
+	hasSearchedVoters bool
+	// Both are values of nodepb.FormerReplicaSet.Id.
+	searchedFormerSetID, sentFormerSetID uint64
+}
+
+func (d *damageState) applyDamageReport(report *nodepb.SegmentReport) {
+	d.damagedBlockCount, d.hasSearchedVoters, d.searchedFormerSetID = report.DamagedBlockCount, report.HasSearchedVoters, report.SearchedFormerSetId
+	if d.damagedBlockCount == 0 {
+		d.sentFormerSetID = 0
+	}
+}
+
+// needsVoters reports whether another voter may have the data of one of the member's damaged blocks.
+func (d *damageState) needsVoters() bool { return d.damagedBlockCount > 0 && !d.hasSearchedVoters }
+
+func (g *group) hasDamage() bool {
+	return slices.ContainsFunc(g.getMembers(), func(r replica) bool { return r.damagedBlockCount > 0 })
+}
+
+// buildFormerSet returns the stores outside the configuration that may have data of the group.
+func (m *Manager) buildFormerSet(g *group) *nodepb.FormerReplicaSet {
+	names := slices.Clone(g.ReplacedStores)
+	for _, former := range g.formerReplicas {
+		if former.store.isPresent() {
+			names = append(names, former.store.Name)
+		}
+	}
+	slices.Sort(names)
+	set := &nodepb.FormerReplicaSet{DiskId: g.disk.Id, Index: g.index, ConfigurationVersion: g.Version}
+	digest := xxhash.New()
+	fmt.Fprintln(digest, g.Version)
+	for _, name := range slices.Compact(names) {
+		if s := m.GetOrAddStore(name); !g.hasMember(s) {
+			former := &nodepb.FormerReplica{Store: name}
+			if s.isPresent() {
+				former.Address = s.Address
+			}
+			set.Replicas = append(set.Replicas, former)
+			fmt.Fprintln(digest, former.Store, former.Address)
+		}
+	}
+	set.Id = digest.Sum64() | 1
+	return set
+}
+
+// reconcileDamage names the former replicas to the members with damaged blocks, and sets g.awaitedFormerStore.
+func (m *Manager) reconcileDamage(g *group) {
+	if g.awaitedFormerStore = ""; !g.hasDamage() {
+		return
+	}
+	set := m.buildFormerSet(g)
+	for index := range g.getMembers() {
+		r := &g.replicas[index]
+		if r.damagedBlockCount == 0 || r.searchedFormerSetID == set.Id {
+			continue
+		}
+		for _, former := range set.Replicas {
+			if g.awaitedFormerStore == "" || former.Address == "" {
+				g.awaitedFormerStore = former.Store
+			}
+		}
+		if r.isCurrent() && r.reportedVersion == g.Version && r.sentFormerSetID != set.Id {
+			r.sentFormerSetID = set.Id
+			box := m.getOutbox(r.store)
+			box.formerSets = append(box.formerSets, set)
+		}
+	}
+	if len(set.Replicas) > 0 {
+		m.retryGroupLater(g) // A change of a former replica's store queues no group.
+	}
+}
+
+// describeFormerWait returns "" unless damaged blocks wait for a former replica.
+func (g *group) describeFormerWait() string {
+	if g.awaitedFormerStore == "" {
+		return ""
+	}
+	return fmt.Sprintf("the former replica on %s may have the damaged blocks intact; start that node, or give them up with `store abandon %[1]s`", g.awaitedFormerStore)
+}
+
+// listGroupsLeftBy returns the groups that have s in ReplacedStores. It visits every group.
+func (m *Manager) listGroupsLeftBy(s *Store) (groups []*group) {
+	if s.replacedCount == 0 {
+		return nil
+	}
+	for _, d := range m.disks {
+		for _, g := range d.groups {
+			if slices.Contains(g.ReplacedStores, s.Name) {
+				groups = append(groups, g)
+			}
+		}
+	}
+	slices.SortFunc(groups, func(a, b *group) int { return cmp.Or(cmp.Compare(a.disk.Id, b.disk.Id), cmp.Compare(a.index, b.index)) })
+	return groups
+}
+
+// describeAwaitedRemoval returns "" unless damaged blocks keep a replaced replica of s.
+func (m *Manager) describeAwaitedRemoval(s *Store) string {
+	if len(s.replicas) > 0 {
+		return ""
+	}
+	for _, g := range m.listGroupsLeftBy(s) {
+		if g.awaitedFormerStore != "" {
+			return fmt.Sprintf("keeps its replica of segment %d of disk %q, because %s", g.index, g.disk.Name, g.describeFormerWait())
+		}
+	}
+	return ""
+}
+
+// AbandonFormerReplicas stops waiting for the replaced replicas of s. They are still searched if s returns.
+func (m *Manager) AbandonFormerReplicas(s *Store) error {
+	if s.isPresent() {
+		return fmt.Errorf("store node %q is connected, so its data can be read; stop it first", s.Name)
+	}
+	if len(s.replicas) > 0 && s.replacedCount == 0 {
+		return fmt.Errorf("store node %q has no replaced replica; `store remove %[1]s` replaces its %d replicas", s.Name, len(s.replicas))
+	}
+	for _, g := range m.listGroupsLeftBy(s) {
+		m.addReplacedCounts(g, -1)
+		g.ReplacedStores = slices.DeleteFunc(g.ReplacedStores, func(name string) bool { return name == s.Name })
+		m.addReplacedCounts(g, 1)
+		m.config.Save(g.disk.Disk)
+		m.config.EndWrite()
+		m.queueGroup(g)
+	}
+	return nil
+}

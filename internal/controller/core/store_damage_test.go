@@ -1,0 +1,60 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core"
+)
+
+// newClusterWithLostBlock has replaced the absent store-0 with store-3, which lacks a block.
+func newClusterWithLostBlock(t *testing.T) *cluster {
+	c := newCluster(t, 1, 1, 4)
+	c.createDisks(1)
+	c.stores[3].DamagedBlockCount = 1
+	c.stores[0].Kill()
+	mustCall(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"})
+	c.waitUntil("the learner is promoted", func() bool { return c.getSegment("disk-0").Members[0].Store == "store-3" })
+	c.restartController(0)
+	c.sleep(2 * storeDeadAfter)
+	require.EqualValues(t, 1, c.getDisk("disk-0").DegradedSegmentCount)
+	require.Contains(t, c.getDisk("disk-0").Problem, "store abandon store-0")
+	require.Equal(t, apiv1.StoreState_STORE_STATE_REMOVING, c.getStore("store-0").State)
+	require.Contains(t, c.getStore("store-0").Problem, "store abandon store-0")
+	return c
+}
+
+func TestFormerReplicaIsDroppedOnlyAfterItWasSearched(t *testing.T) {
+	c := newClusterWithLostBlock(t)
+	c.stores[3].Kill()
+	c.stores[0].Start()
+	c.sleep(time.Second)
+	require.Equal(t, 1, c.stores[0].GetReplicaCount())
+	requireRefusal(c, (*core.Core).AbandonStore, &apiv1.AbandonStoreRequest{Name: "store-0"}, codes.FailedPrecondition, "is connected")
+	c.stores[3].Start()
+	c.waitUntil("store-0 is empty", func() bool { return c.stores[0].GetReplicaCount() == 0 })
+	require.Equal(t, "store-3 has no intact copy of 1 blocks", c.getDisk("disk-0").Problem)
+}
+
+func TestAbandoningAStoreEndsTheWaitForItsFormerReplicas(t *testing.T) {
+	c := newClusterWithLostBlock(t)
+	mustCall(c, (*core.Core).AbandonStore, &apiv1.AbandonStoreRequest{Name: "store-0"})
+	c.waitForRemoval("store-0")
+	c.restartController(0)
+	c.sleep(time.Second)
+	require.Equal(t, "store-3 has no intact copy of 1 blocks", c.getDisk("disk-0").Problem)
+}
+
+func TestMaintenanceIsRefusedWhileAPeerNeedsARepair(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	c.createDisks(1)
+	c.stores[0].DamagedBlockCount = 2
+	c.disconnectStore(c.stores[0])
+	c.sleep(time.Second)
+	request := &apiv1.SetStoreMaintenanceRequest{Name: "store-1", DurationNs: int64(time.Hour)}
+	requireRefusal(c, (*core.Core).SetStoreMaintenance, request, codes.FailedPrecondition, "store-0 has no intact copy of 2 blocks")
+}

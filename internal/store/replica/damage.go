@@ -1,0 +1,116 @@
+package replica
+
+import (
+	"maps"
+	"time"
+
+	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/engine"
+)
+
+const (
+	// maxLoggedCorruptCount bounds the log lines for the corrupt blocks of one replica.
+	maxLoggedCorruptCount = 1024
+	// retryDelayPerBlock limits the repeated pulls of damaged blocks to 4 MiB a second.
+	retryDelayPerBlock = time.Millisecond
+
+	readErrorReason = "a read of the node's disk has failed"
+)
+
+// damageSearch tracks who has been asked for the versions in segment.corrupt.
+type damageSearch struct {
+	// round rises with each version that is added, which makes the earlier answers incomplete.
+	round uint64
+	// voters has the result of the latest catch-up from each peer.
+	voters  map[string]voterSearch
+	formers formerSet
+}
+
+type voterSearch struct {
+	// round is the result of transfer.getSearchedRound.
+	round uint64
+	// lackingBlockCount is the number of the peer's corrupt versions that this replica does not store.
+	lackingBlockCount int
+}
+
+func hasReadError(block engine.Block) bool {
+	return block.IsUnreadable || block.State == engine.BlockUnavailable
+}
+
+// noteCorrupt schedules the repair of a stored version.
+func (s *segment) noteCorrupt(damaged blockVersion) {
+	if s.corrupt[damaged] {
+		return
+	}
+	if len(s.corrupt) < maxLoggedCorruptCount {
+		s.node.config.Logger.Warn("block is corrupt", "segment", s.key, "block", damaged.block, "version", damaged.version)
+	}
+	s.node.corruptBlockCount.Add(1)
+	if s.corrupt == nil {
+		s.corrupt = map[blockVersion]bool{}
+	}
+	s.corrupt[damaged] = true
+	s.search.round++
+	s.lag.markBehind()
+	s.markChanged(true)
+}
+
+func (s *segment) noteLostWrite(write *engine.Write) {
+	for offset := range uint64(write.BlockCount) {
+		s.noteCorrupt(blockVersion{block: write.FirstBlock + offset, version: write.Version})
+	}
+}
+
+// loadLostVersions makes s.corrupt complete after a restart.
+func (s *segment) loadLostVersions() {
+	for _, lost := range s.node.engine.ListLost(s.key) {
+		s.noteCorrupt(blockVersion{block: lost.Block, version: lost.Version})
+	}
+}
+
+// pruneCorrupt forgets the versions that were overwritten or voided.
+func (s *segment) pruneCorrupt() {
+	maps.DeleteFunc(s.corrupt, func(damaged blockVersion, _ bool) bool { return !s.hasVersion(damaged) })
+}
+
+// countDamagedBlocks returns Report.DamagedBlockCount.
+func (s *segment) countDamagedBlocks() uint64 {
+	lackingBlockCount := 0
+	for _, result := range s.search.voters {
+		lackingBlockCount = max(lackingBlockCount, result.lackingBlockCount)
+	}
+	return uint64(len(s.corrupt) + lackingBlockCount)
+}
+
+// hasSearchedVoters reports whether two voters have no intact copy of any damaged block.
+func (s *segment) hasSearchedVoters() bool {
+	searchedCount := 0
+	for _, result := range s.search.voters {
+		if result.round == s.search.round+1 {
+			searchedCount++
+		}
+	}
+	return searchedCount >= vdisk.ReplicaCount-1
+}
+
+// finishVoterSearch records a finished catch-up, and repeats it while blocks are damaged:
+// the peer's read error may end, or it may be repaired from elsewhere.
+func (t *transfer) finishVoterSearch() {
+	s := t.pair.segment
+	if s.search.voters == nil {
+		s.search.voters = map[string]voterSearch{}
+	}
+	s.search.voters[t.pair.peer.name] = voterSearch{round: t.getSearchedRound(), lackingBlockCount: t.lackingBlockCount}
+	if blockCount := len(s.corrupt) + t.lackingBlockCount; blockCount > 0 {
+		t.pair.peer.schedulePair(t.pair, s.node.config.Now()+CompareDelay+time.Duration(blockCount)*retryDelayPerBlock)
+	}
+}
+
+// getSearchedRound returns one more than the damageSearch.round at the start of the
+// transfer, or zero if the peer had a read error.
+func (t *transfer) getSearchedRound() uint64 {
+	if t.hasReadError {
+		return 0
+	}
+	return t.searchRound + 1
+}

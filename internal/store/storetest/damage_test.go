@@ -1,0 +1,180 @@
+package storetest_test
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/engine"
+	"drainless/internal/store/replica"
+	"drainless/internal/store/storetest"
+)
+
+// replaceOnlyIntactVoter replaces node 2, which is down and has the only intact copy of the value 1.
+func (f *fixture) replaceOnlyIntactVoter() {
+	f.t.Helper()
+	f.corruptStored(0, 1)
+	f.Nodes[2].Crash()
+	f.Authority.AddLearner(f.disk, 0, 2, f.Nodes[3])
+	f.RunFor(replica.MissingBlockTimeout)
+	f.waitForRebuild()
+}
+
+func (f *fixture) waitForNoDamage() {
+	f.t.Helper()
+	for index := range f.Nodes {
+		f.waitUntil(func() bool { return f.getReport(index).DamagedBlockCount == 0 })
+	}
+}
+
+func TestLostBlockIsRepairedFromAFormerVoter(t *testing.T) {
+	f := newMoveFixture(t)
+	o := f.coldStart("a")
+	f.writeWithout(o, 1, 0, 1)
+	f.replaceOnlyIntactVoter()
+	for _, index := range []int{0, 1, 3} {
+		f.restartNode(index)
+	}
+	require.EqualValues(t, 1, f.getReport(3).DamagedBlockCount, "the count survives a restart")
+	read := f.submit(o, newRead(0, 1))
+	f.RunFor(scriptTimeout)
+	require.False(t, f.finished[read])
+	stall, _ := o.attachment.GetStall()
+	require.Contains(t, stall.Detail, "store abandon store-2")
+	f.write(o, 1, 2)
+	require.Equal(t, []value{2}, f.read(o, 1, 1), "other blocks do not wait")
+
+	f.Nodes[2].Start()
+	f.waitFor(read)
+	require.Equal(t, []value{1}, parseBlocks(read))
+	for _, index := range []int{0, 1, 3} {
+		f.waitForIntactCopy(index, 0, 1)
+	}
+	f.waitForNoDamage()
+	f.waitUntil(func() bool { return f.Nodes[2].Engine.GetStatistics().LiveBytes == 0 })
+}
+
+func TestOverwriteEndsTheWaitForAFormerVoter(t *testing.T) {
+	f := newMoveFixture(t)
+	o := f.coldStart("a")
+	f.writeWithout(o, 1, 0, 1)
+	f.replaceOnlyIntactVoter()
+	f.write(o, 0, 2)
+	f.waitForNoDamage()
+	require.Equal(t, []value{2}, f.read(o, 0, 1))
+}
+
+func TestReadFailsOnceTheFormerVoterIsCorruptToo(t *testing.T) {
+	f := newMoveFixture(t)
+	o := f.coldStart("a")
+	f.writeWithout(o, 1, 0, 1)
+	f.corruptStored(2, 1)
+	f.replaceOnlyIntactVoter()
+	f.Nodes[2].Start()
+	f.requireDataLoss(o, 0)
+	f.waitUntil(func() bool { return f.Nodes[2].Engine.GetStatistics().LiveBytes == 0 })
+}
+
+func TestRecoveryWaitsForAFormerVoterInsteadOfRewritingABlockAsLost(t *testing.T) {
+	f := newMoveFixture(t)
+	o := f.prepare("a")
+	f.startWithoutEndingReplay(o, vdisk.StartReplay) // No watermark follows.
+	f.writeWithout(o, 1, 0, 1)
+	o.host.Crash()
+	f.Authority.ReleaseOwners(f.disk, 1)
+	f.replaceOnlyIntactVoter()
+	o = f.prepare("b")
+	f.start(o)
+	f.RunFor(scriptTimeout)
+	f.Nodes[2].Start()
+	f.waitUntil(o.isHolding)
+	require.Equal(t, []value{1}, f.read(o, 0, 1))
+}
+
+func TestRebuildCopiesAnyNumberOfBlocksThatOneSourceHasCorrupt(t *testing.T) {
+	const blockCount = 1<<16 + vdisk.MaxDataBlocks
+	f := newCustomFixture(t, storetest.Config{}, blockCount, blockCount)
+	o := f.coldStart("a")
+	f.Nodes[0].Crash()
+	for block := uint64(0); block < blockCount; block += vdisk.MaxDataBlocks {
+		f.waitFor(f.submit(o, newWrite(block, vdisk.MaxDataBlocks, 1)))
+	}
+	f.corruptStored(1, 1)
+	f.Nodes[2].Crash()
+	f.wipeNode(0)
+	f.RunFor(2 * replica.CompareDelay)
+	require.GreaterOrEqual(t, f.getReport(1).DamagedBlockCount, uint64(blockCount))
+	f.Network.Cut("store-1", "store-2") // Only the rebuild copies.
+	f.Nodes[2].Start()
+	f.waitForRebuild()
+	require.Empty(t, f.Nodes[0].Engine.ListLost(f.disk.GetKey(0)))
+	require.EqualValues(t, blockCount*vdisk.BlockBytes, f.Nodes[0].Engine.GetLiveBytes(f.disk.GetKey(0)))
+}
+
+func TestReadErrorsLoseNoBlock(t *testing.T) {
+	for _, readError := range []error{syscall.ENOMEM, syscall.EMFILE, syscall.EIO} {
+		for _, isRecovery := range []bool{false, true} {
+			f := newFixture(t)
+			o := f.prepare("a")
+			f.startWithoutEndingReplay(o, vdisk.StartReplay) // No watermark follows.
+			f.write(o, 0, 1)
+			f.RunFor(quietPeriod)
+			for _, node := range f.Nodes {
+				node.FileSystem.SetReadError(readError)
+			}
+			if isRecovery {
+				o.host.Crash()
+				o = f.prepare("b")
+				f.start(o)
+			}
+			read := f.submit(o, newRead(0, 1))
+			f.RunFor(10 * time.Second)
+			require.False(t, f.finished[read], readError)
+			for _, node := range f.Nodes {
+				node.FileSystem.SetReadError(nil)
+			}
+			f.waitFor(read)
+			require.Equal(t, []value{1}, parseBlocks(read))
+			f.waitForNoDamage()
+		}
+	}
+}
+
+func TestUnreadableCopyStillCountsTowardAQuorum(t *testing.T) {
+	f := newFixture(t)
+	o := f.coldStart("a")
+	f.write(o, 0, 1)
+	f.RunFor(quietPeriod)
+	f.Nodes[0].FileSystem.SetReadError(syscall.EIO)
+	f.Nodes[2].Crash()
+	require.Equal(t, []value{1}, f.read(o, 0, 1))
+}
+
+func TestRestartAfterASealGapKeepsTheOnlyIntactCopy(t *testing.T) {
+	f := newCustomFixture(t, storetest.Config{ConfigureNode: func(config *replica.Config) { config.MaxSealCount = 2 }}, 16, 16)
+	o := f.coldStart("a")
+	f.hold(isRepair)
+	f.resetDevice(o)
+	f.writeWithout(o, 1, 0, 99)
+	f.Nodes[2].Crash()
+	f.corruptStored(0, 99)
+	for content := range value(3) {
+		f.resetDevice(o)
+		f.write(o, 1, content+1)
+	}
+
+	clear(f.holds)
+	f.hold(isPull)
+	f.Nodes[2].Start()
+	f.waitUntil(func() bool { return !f.isVoting(2) })
+	f.RunFor(quietPeriod)
+	require.Zero(t, f.getStored(2, 0))
+	f.restartNode(2)
+	f.resumeRepair()
+	f.waitForRebuild()
+	require.Equal(t, []value{99, 3}, f.read(o, 0, 2))
+	require.Equal(t, []engine.SegmentKey{f.disk.GetKey(0)}, f.Nodes[2].Engine.ListSegments())
+}

@@ -1,0 +1,28 @@
+# The controller deleted the only intact copy of a block
+
+## How it showed
+
+It was a known limit, which a tester (a model) of the store reproduced: a write was intact only on a voter that stayed down for over 5 minutes.
+The learner stored the block as lost, and the voter was told to drop its replica when it returned.
+
+## Cause
+
+The controller did not know of lost blocks, and nothing pulled from a former member. A recovery could also rewrite the block as lost under a new
+version, which no intact copy matches.
+
+## Fix
+
+The controller names the former replicas to each member with damaged blocks, and drops none until that member has asked all of them for exactly those
+versions. Until then the member marks its corrupt answers as inconclusive, and the host repeats the read. `store abandon` gives up an absent node.
+Keeping the learner unpromoted would have been simpler, but the segment would tolerate no further failure for as long as one block is missing.
+
+## Cost
+
+Additive fields and one command. A read of such a block waits where it used to fail, and so does a cold start whose recovery must rewrite it.
+`store remove` of the absent node waits too. In a segment whose members have changed, the read of a block that is lost for good fails only once
+the controller has answered. A host of an earlier release ignores the mark.
+
+## Test
+
+`TestLostBlockIsRepairedFromAFormerVoter` and `TestRecoveryWaitsForAFormerVoterInsteadOfRewritingABlockAsLost` in `internal/store/storetest`, and
+`TestFormerReplicaIsDroppedOnlyAfterItWasSearched` in `internal/controller/core`.
