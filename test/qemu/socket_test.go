@@ -105,6 +105,16 @@ func (m *monitor) execute(command, arguments string, result any) error {
 	}
 }
 
+// isInPrecopy reports whether an outgoing migration is active, and has sent 1 MiB.
+func (m *monitor) isInPrecopy(t *testing.T) bool {
+	var migration struct {
+		Status string
+		RAM    struct{ Transferred int }
+	}
+	require.NoError(t, m.execute("query-migrate", "{}", &migration))
+	return migration.Status == "active" && migration.RAM.Transferred >= 1<<20
+}
+
 func (m *monitor) waitForEvent(t *testing.T, name string) time.Time {
 	t.Helper()
 	for m.eventTimes[name].IsZero() {

@@ -157,14 +157,7 @@ func (v *testVM) migrateWithPauseInFirstRound() {
 		output, err = v.tryCommand("vm", "migrate", v.name, "--max-pause=30s", "--bandwidth=1MiB")
 		result <- err
 	}()
-	waitUntil(v.t, "the first round is in progress", func() bool {
-		var migration struct {
-			Status string
-			RAM    struct{ Transferred int }
-		}
-		require.NoError(v.t, m.execute("query-migrate", "{}", &migration))
-		return migration.Status == "active" && migration.RAM.Transferred >= 1<<20 || len(result) > 0
-	})
+	waitUntil(v.t, "the first round is in progress", func() bool { return len(result) > 0 || m.isInPrecopy(v.t) })
 	stopErr := m.execute("stop", "{}", nil)
 	err = <-result
 	require.NoError(v.t, err, output)

@@ -252,6 +252,10 @@ func (t *Transfer) WaitForPausePermission(timeout time.Duration) (barrierTime ti
 	scheduler := t.config.Scheduler
 	for deadline := scheduler.Now().Add(timeout); ; {
 		scheduler.RunCallback(func() { barrierTime, isPermitted = t.config.Machine.CheckPause(t.attemptID) })
+		// QEMU starts its dirty log directly after the permission.
+		if err := t.volumes.CheckRingsLoggable(); err != nil {
+			return barrierTime, false, &handoff.AttemptError{Side: handoff.SideSource, IsPermanent: true, Err: fmt.Errorf("%w: %w", vmm.ErrUnloadable, err)}
+		}
 		if isPermitted || !scheduler.WaitForSignal(t.ctx, t.wake, max(0, deadline.Sub(scheduler.Now()))) {
 			return barrierTime, isPermitted, t.ctx.Err()
 		}

@@ -22,7 +22,8 @@ import (
 type Device struct {
 	config Config
 	// current is nil while the device is stopped. It is written under mutex.
-	current atomic.Pointer[run]
+	current      atomic.Pointer[run]
+	hasRingInROM atomic.Bool
 
 	// mutex guards the fields below, the current run, and all access to guest memory.
 	mutex sync.Mutex

@@ -61,6 +61,14 @@ func Map(regions []Region, fds []int) (*Memory, error) {
 // CountRegions returns the number of regions.
 func (m *Memory) CountRegions() int { return len(m.regions) }
 
+// GetEndAddress returns the guest address after the highest region.
+func (m *Memory) GetEndAddress() (endAddress uint64) {
+	for _, region := range m.regions {
+		endAddress = max(endAddress, region.GuestAddress+region.SizeBytes)
+	}
+	return endAddress
+}
+
 // AddRegion returns a table that also maps region from fd. That table takes over the
 // mappings of m, which stays usable until they are closed.
 func (m *Memory) AddRegion(region Region, fd int) (*Memory, error) {

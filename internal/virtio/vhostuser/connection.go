@@ -77,6 +77,7 @@ func serveConnection(backend *Backend, socket *net.UnixConn) (err error) {
 
 func (c *connection) releaseResources() {
 	c.suspendDevice()
+	c.device.SetRingInROM(false)
 	c.kicks.close()
 	closeFDs(c.calls.fds...)
 	closeFDs(c.inflightRegion)

@@ -15,7 +15,7 @@ import (
 type ring struct {
 	// userLayout has front-end addresses, which a later memory table may translate.
 	userLayout virtqueue.Layout
-	// usedLogAddress is valid if isUsedLogged.
+	// usedLogAddress is valid if isUsedLogged. QEMU always sets it.
 	usedLogAddress uint64
 	isUsedLogged   bool
 	base           uint16
@@ -24,6 +24,8 @@ type ring struct {
 	// the rings that the driver uses.
 	isArmed   bool
 	isEnabled bool
+	// isInROM is isUsedRingInROM from SET_VRING_ADDR to GET_VRING_BASE.
+	isInROM bool
 	// runningLayout is the ring's guest layout while isRunning.
 	runningLayout virtqueue.Layout
 	isRunning     bool
@@ -79,6 +81,13 @@ func takeFD(request *message) int {
 func (c *connection) setRingAddresses(r *ring, request *message) error {
 	r.userLayout.DescriptorAddress, r.userLayout.UsedAddress, r.userLayout.AvailableAddress = request.getUint64(8), request.getUint64(16), request.getUint64(24)
 	r.isUsedLogged, r.usedLogAddress = request.getUint32(4)&vringFlagLog != 0, request.getUint64(32)
+	if isInROM := c.isUsedRingInROM(r); isInROM && r.isUsedLogged && !r.isArmed {
+		// Only a failed start keeps QEMU from syncing this ring in the migration that is in progress.
+		return fmt.Errorf("the used ring at %#x is in ROM, where the dirty log does not cover it", r.usedLogAddress)
+	} else if isInROM != r.isInROM {
+		r.isInROM = isInROM
+		c.publishRingInROM()
+	}
 	if !r.isRunning {
 		// This moves the page faults out of the start, which reports any error.
 		if queue, err := c.openRing(r); err == nil {
@@ -154,7 +163,10 @@ func (c *connection) enableRing(r *ring, isEnabled bool) error {
 // descriptor stays registered, which keeps system calls out of the pause.
 func (c *connection) stopRing(r *ring) uint16 {
 	c.suspendDevice()
-	r.isArmed = false
+	if r.isArmed = false; r.isInROM {
+		r.isInROM = false
+		c.publishRingInROM()
+	}
 	// QEMU also enables rings that the driver does not use. That must not count when a
 	// later driver uses them.
 	for index := range c.rings {

@@ -10,6 +10,7 @@ enum { REQUEST_READ = 0, REQUEST_WRITE = 1, REQUEST_DISCARD = 11 };
 enum { FEATURE_MULTIQUEUE = 1 << 12, FEATURE_DISCARD = 1 << 13, FEATURE_INDIRECT = 1 << 28 };
 enum { STATUS_RESET = 0, STATUS_DRIVER = 3, STATUS_DRIVER_OK = 7 };
 enum { SERIAL_PORT = 0x3f8, PCI_ADDRESS_PORT = 0xcf8, PCI_DATA_PORT = 0xcfc };
+enum { SERIAL_STATUS_PORT = 0x3fd, SERIAL_HAS_INPUT = 1, UNASSIGNED_PAGE = 0x80000, ROM_PAGE = 0xfffc0 };
 // Offsets from the device's first I/O port.
 enum {
   PORT_FEATURES = 4, PORT_QUEUE_PAGE = 8, PORT_QUEUE_SIZE = 12, PORT_QUEUE_SELECT = 14, PORT_NOTIFY = 16,
@@ -83,9 +84,9 @@ static void restart_disk(void) {
   WRITE_PORT(uint8_t, first_port + PORT_STATUS, STATUS_DRIVER_OK);
 }
 
-static void restart_disk_outside_memory(void) {
+static void restart_disk_outside_memory(uint32_t ring_page) {
   configure_disk();
-  WRITE_PORT(uint32_t, first_port + PORT_QUEUE_PAGE, 0x80000);
+  WRITE_PORT(uint32_t, first_port + PORT_QUEUE_PAGE, ring_page);
   WRITE_PORT(uint8_t, first_port + PORT_STATUS, STATUS_DRIVER_OK);
 }
 
@@ -183,6 +184,17 @@ static void print_text(const char *text) {
   for (; *text; text++) WRITE_PORT(uint8_t, SERIAL_PORT, *text);
 }
 
+// move_ring_on_input puts a ring in ROM at the key 'r', and back in RAM at any other. It echoes the key.
+static void move_ring_on_input(void) {
+  for (;;) {
+    while (!(READ_PORT(uint8_t, SERIAL_STATUS_PORT) & SERIAL_HAS_INPUT)) spin_iterations(1 << 16);
+    char key = READ_PORT(uint8_t, SERIAL_PORT);
+    if (key == 'r') restart_disk_outside_memory(ROM_PAGE);
+    else restart_disk();
+    print_text((char[]){'<', key, '>', 0});
+  }
+}
+
 struct multiboot_information { uint32_t unused[4]; const char *command_line; };
 
 void run_kernel(const struct multiboot_information *information) {
@@ -195,7 +207,9 @@ void run_kernel(const struct multiboot_information *information) {
     configure_disk();
     get_used_ring(0)->index = 7;
   }
-  if (has_prefix(defect, "ring-outside-memory")) restart_disk_outside_memory();
+  if (has_prefix(defect, "ring-outside-memory")) restart_disk_outside_memory(UNASSIGNED_PAGE);
+  // These pages make the first round of a migration long.
+  for (uint32_t page = 0; has_prefix(defect, "ring-in-rom") && page < sizeof requests / PAGE_BYTES; page++) ((volatile uint8_t *)requests)[page * PAGE_BYTES] = 1;
   print_text("driver ready\n");
   if (has_prefix(defect, "long-chains")) flood_queues(add_long_chain, wait_for_completions);
   if (has_prefix(defect, "discard-flood")) flood_queues(add_discard, wait_for_completions);
@@ -205,6 +219,7 @@ void run_kernel(const struct multiboot_information *information) {
   while (has_prefix(defect, "used-index-before-start")) {}
   while (has_prefix(defect, "used-index")) get_used_ring(0)->index += 7;
   while (has_prefix(defect, "ring-outside-memory")) notify_queue(0);
+  if (has_prefix(defect, "ring-in-rom")) move_ring_on_input();
   // Any other text is a seed.
   for (;;) take_random_step();
 }
