@@ -3,16 +3,12 @@ package qemu
 import (
 	"bytes"
 	"compress/zlib"
-	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
-	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
-	"golang.org/x/time/rate"
 
 	"drainless/internal/vmm"
 )
@@ -27,11 +23,6 @@ const (
 	// variablesFileName backs the flash memory that has the UEFI variables. A destination's
 	// has zeros until the guest resumes, when QEMU writes what the migration has brought.
 	variablesFileName = "qemu.variables"
-	// variablesPollInterval is also how long the file must stay unchanged before it is read.
-	variablesPollInterval = 500 * time.Millisecond
-	// These bound the writes to etcd that a running guest can cause.
-	variablesReportInterval   = 30 * time.Second
-	variablesReportBurstCount = 10
 )
 
 func buildUEFIArguments() []string {
@@ -94,75 +85,4 @@ func loadVariables(templatePath string, saved []byte) ([]byte, error) {
 
 func openVariablesFile(directory string) (*os.File, error) {
 	return os.OpenFile(filepath.Join(directory, variablesFileName), os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
-}
-
-// variablesWatcher reports the changes that the guest makes to its UEFI variables.
-type variablesWatcher struct {
-	file   *os.File
-	report func(compressed []byte)
-
-	mutex sync.Mutex
-	// reportedTime is the file's modification time at the last report.
-	reportedTime time.Time
-}
-
-func (i *instance) startWatchingVariables(config vmm.Config) error {
-	if !config.Spec.GetQemu().HasUEFI() || config.OnUEFIVariables == nil {
-		return nil
-	}
-	file, err := openVariablesFile(i.directory)
-	if err != nil {
-		return err
-	}
-	i.variables = &variablesWatcher{file: file, report: config.OnUEFIVariables}
-	go i.variables.pollFile()
-	return nil
-}
-
-// pollFile runs until Close.
-func (w *variablesWatcher) pollFile() {
-	limiter := rate.NewLimiter(rate.Every(variablesReportInterval), variablesReportBurstCount)
-	for previousTime := (time.Time{}); ; time.Sleep(variablesPollInterval) {
-		info, err := w.file.Stat()
-		if err != nil {
-			return
-		}
-		if info.ModTime().Equal(previousTime) {
-			_ = w.reportChange(limiter.Allow) // The next poll tries again.
-		}
-		previousTime = info.ModTime()
-	}
-}
-
-func (w *variablesWatcher) reportChange(isPermitted func() bool) error {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	before, err := w.file.Stat()
-	if err != nil || before.ModTime().Equal(w.reportedTime) || !isPermitted() {
-		return err
-	}
-	contents, err := io.ReadAll(io.NewSectionReader(w.file, 0, maxFirmwareBytes))
-	if err != nil {
-		return err
-	}
-	if after, err := w.file.Stat(); err != nil || !after.ModTime().Equal(before.ModTime()) {
-		return err
-	}
-	if w.reportedTime = before.ModTime(); len(bytes.TrimLeft(contents, "\x00")) == 0 {
-		return nil
-	}
-	var compressed bytes.Buffer
-	writer := zlib.NewWriter(&compressed)
-	_, _ = writer.Write(contents) // A bytes.Buffer cannot fail.
-	_ = writer.Close()
-	w.report(compressed.Bytes())
-	return nil
-}
-
-// Close reports the last change. It may be called on nil.
-func (w *variablesWatcher) Close() error {
-	if w == nil {
-		return nil
-	}
-	return errors.Join(w.reportChange(func() bool { return true }), w.file.Close())
 }
