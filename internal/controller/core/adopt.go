@@ -37,6 +37,10 @@ func (c *Core) reconcileUnknownVM(placeholder *vm) {
 	defer c.dropUnrequiredCalls(placeholder)
 	for _, h := range placeholder.reporters {
 		report := h.reports[vmID]
+		if report.GetState() == nodepb.CopyState_COPY_STATE_STARTING {
+			// Nothing will complete this start, and its disks wait for it.
+			c.requireRevocation(placeholder, h, report.GrantNumber+1, false, orphanCleanupDelay)
+		}
 		if !hasRightToRun(report) {
 			continue
 		}
@@ -47,6 +51,11 @@ func (c *Core) reconcileUnknownVM(placeholder *vm) {
 		err := c.adoptVM(placeholder, h, reply.Assignment)
 		if err == nil {
 			break
+		}
+		for index, spec := range reply.Assignment.GetSpec().GetDisks() {
+			if index < min(len(reply.Assignment.Disks), maxDisksPerVM) && c.isGrantOfCopy(reply.Assignment.Disks[index].Grant, spec.Id, h, report) {
+				placeholder.grantedDiskIDs = addItem(placeholder.grantedDiskIDs, spec.Id)
+			}
 		}
 		if reason := truncateReason(err.Error()); reason != placeholder.Reason {
 			placeholder.Reason = reason
@@ -126,12 +135,12 @@ func (c *Core) adoptVM(placeholder *vm, h *host, assignment *nodepb.Assignment) 
 			if _, isTaken := c.disksByName.Get(value.Name); isTaken {
 				value.Name = formatUniqueName(value.Name, value.Id)
 			}
-			c.addDisk(value)
+			c.indexDisk(c.storage.AddDisk(value))
 		}
 		spec.Disks[index].Name = c.disks[value.Id].Name
 	}
 	v := c.addVM(&record.Vm{
-		Spec: spec, CreateUnixNs: c.now.UnixNano(), IsActive: true,
+		Spec: spec, CreateUnixNs: c.now.UnixNano(), IsActive: true, AutoRestart: assignment.AutoRestart,
 		Owner: h.getFacts(placeholder).GetHolder(),
 	})
 	c.attachDisks(v)

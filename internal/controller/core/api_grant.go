@@ -25,7 +25,7 @@ func (c *Core) GrantDisk(request *apiv1.GrantDiskRequest, operatorName string) (
 		err = c.checkNotInUse(d)
 	}
 	if err == nil {
-		err = c.checkRestoredDisks(anyVM, d)
+		err = c.checkGrants(checkForGrant, d)
 	}
 	if err != nil {
 		return nil, err
@@ -62,8 +62,8 @@ func (c *Core) reserveDiskGrant(d *disk, knownNumber uint32) uint32 {
 	grantNumber := max(d.getLastGrantNumber(), min(knownNumber, maxReportedGrantNumber)) + 1
 	if v := d.vm; v != nil {
 		// This grant may fence a copy on a host that was wrongly confirmed down, and nobody reports whether it did.
-		v.StoppedGrantNumber, v.LastGrantNumber = grantNumber-1, grantNumber
-		c.save(v.Vm)
+		v.StoppedGrantNumber = max(v.StoppedGrantNumber, grantNumber-1)
+		c.raiseGrantNumber(v, grantNumber)
 	} else {
 		d.LastGrantNumber = grantNumber
 	}
@@ -142,6 +142,7 @@ func (c *Core) ReleaseDisk(request *apiv1.ReleaseDiskRequest) (*apiv1.ReleaseDis
 	}
 	if _, err := c.findGrantedDisk(request.DiskId, request.GrantNumber); err == nil {
 		d.IsIncomplete = d.IsIncomplete && !request.IsImportComplete
+		d.openSurvey = nil // Its answers may predate the end of the import.
 		c.endOperatorGrant(d)
 		storageEnvironment{c}.NotifyDisk(d.Id, false)
 	} else if request.IsImportComplete && (d == nil || d.IsIncomplete) {
@@ -157,14 +158,18 @@ func (c *Core) hasGrantEnded(d *disk, grantNumber uint32) bool {
 		return false
 	}
 	if d.OperatorGrantNumber != 0 {
-		if c.now.Sub(cmp.Or(d.renewalTime, c.startTime)) < operatorGrantTimeout {
+		if !c.isOperatorGrantOverdue(d) {
 			return false
 		}
 		c.endOperatorGrant(d)
 	}
 	// A grant that was issued after a restored backup may belong to any host.
 	haveAllHostsReported := c.counts.connectedHosts+c.counts.confirmedDownHosts >= len(c.hosts) && len(c.unknownVMs) == 0
-	return grantNumber <= d.getLastGrantNumber() || haveAllHostsReported
+	return grantNumber <= d.getRecordedGrantNumber() || haveAllHostsReported
+}
+
+func (c *Core) isOperatorGrantOverdue(d *disk) bool {
+	return c.now.Sub(cmp.Or(d.renewalTime, c.startTime)) >= operatorGrantTimeout
 }
 
 // saveStoreState keeps the latest positions that the users of a disk were acknowledged,

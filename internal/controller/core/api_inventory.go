@@ -1,6 +1,9 @@
 package core
 
-import apiv1 "drainless/api/v1"
+import (
+	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/pki"
+)
 
 // ConfirmHostDown implements the operator API.
 func (c *Core) ConfirmHostDown(request *apiv1.ConfirmHostDownRequest) (query Query[*apiv1.Host], err error) {
@@ -13,8 +16,13 @@ func (c *Core) ConfirmHostDown(request *apiv1.ConfirmHostDownRequest) (query Que
 			return 0, newStateError("host %s is connected, so it is not down", h.Name)
 		}
 		c.config.Logger.Warn("an operator has confirmed a host down", "host", h.Name, "boot_id", formatID(h.BootId))
-		h.IsConfirmationRestored = false
-		updateFlag(&h.IsConfirmedDown, true, &c.counts.confirmedDownHosts)
+		if _, isRefused := c.processRefusals[pki.Identity{Name: h.Name, Role: pki.RoleHost}]; isRefused && h.hasRefusedGuests && h.BootId != 0 {
+			// Only the recorded boot is down. Its successor is admitted now, and must answer for its guests.
+			h.BootId = 0
+		} else {
+			h.isConfirmedInTerm = true
+			updateFlag(&h.IsConfirmedDown, true, &c.counts.confirmedDownHosts)
+		}
 		c.save(h.Host)
 		c.queueHostAndVMs(h)
 		c.advanceUnreportedHost()

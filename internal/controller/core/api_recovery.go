@@ -1,7 +1,6 @@
 package core
 
 import (
-	"cmp"
 	"strings"
 
 	"google.golang.org/grpc/codes"
@@ -55,7 +54,14 @@ func (c *Core) recoverDisk(d *disk, survey *segments.Survey, request *apiv1.Reco
 	if c.disks[d.Id] != d {
 		return nil, status.Errorf(codes.NotFound, "disk %q has been deleted", d.Name)
 	}
-	if err := cmp.Or(c.checkNotInUse(d), c.checkUnrecordedGrants(survey, d.getLastGrantNumber())); err != nil {
+	if d.IsDeleted() {
+		return nil, newStateError("%s", d.DescribeWait())
+	}
+	if err := c.checkNotInUse(d); err != nil {
+		return nil, err
+	}
+	c.applySurvey(d, survey)
+	if _, err := c.checkHolders(d, survey); err != nil {
 		return nil, err
 	}
 	plan, err := c.storage.PlanRecovery(d.Disk, survey, request.Survivors)
@@ -63,9 +69,6 @@ func (c *Core) recoverDisk(d *disk, survey *segments.Survey, request *apiv1.Reco
 	case err != nil:
 		return nil, newStateError("%v", err)
 	case len(plan.View.Segments) == 0:
-		if survey.HighestGrantNumber > d.getLastGrantNumber() {
-			c.reserveDiskGrant(d, survey.HighestGrantNumber)
-		}
 		return plan.View, nil
 	case request.ConfirmationCode == "":
 		return plan.View, nil
@@ -74,7 +77,9 @@ func (c *Core) recoverDisk(d *disk, survey *segments.Survey, request *apiv1.Reco
 	}
 	_, err = c.applyOnce(request.RequestId, func() (uint64, error) {
 		c.config.Logger.Warn("an operator has confirmed the recovery of a disk", "disk", d.Name, "segments", len(plan.View.Segments))
-		c.storage.ApplyRecovery(plan, c.reserveDiskGrant(d, survey.HighestGrantNumber))
+		grantNumber := c.reserveDiskGrant(d, survey.HighestGrantNumber)
+		c.accountForGrants(d, survey)
+		c.storage.ApplyRecovery(plan, grantNumber)
 		return d.Id, nil
 	})
 	plan.View.IsApplied = true
@@ -117,16 +122,14 @@ func (c *Core) adoptDisk(survey *segments.Survey, request *apiv1.AdoptDiskReques
 	if err := c.validateNewDiskName(request.Name); err != nil {
 		return err
 	}
-	value := &record.Disk{
-		Id: request.DiskId, Name: request.Name, CreateUnixNs: c.now.UnixNano(), LastGrantNumber: min(survey.HighestGrantNumber, maxReportedGrantNumber),
-		IsIncomplete: survey.IsIncomplete,
-	}
+	value := &record.Disk{Id: request.DiskId, Name: request.Name, CreateUnixNs: c.now.UnixNano(), IsIncomplete: survey.IsIncomplete()}
 	if err := survey.RestoreSegments(value); err != nil {
 		return status.Error(codes.NotFound, err.Error())
 	}
-	if err := c.checkUnrecordedGrants(survey, 0); err != nil {
+	// The survey may have had no quorum, so the disk's first use repeats this check.
+	if _, err := c.checkHolders(&disk{Disk: &segments.Disk{Disk: value}}, survey); err != nil {
 		return err
 	}
-	c.addDisk(value)
+	c.addAdoptedDisk(value)
 	return nil
 }

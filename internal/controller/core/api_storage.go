@@ -48,7 +48,7 @@ func (c *Core) DeleteDisk(request *apiv1.DeleteDiskRequest) (query Query[*apiv1.
 		if d.vm != nil {
 			return 0, newStateError("disk %q is attached to VM %q", d.Name, d.vm.Spec.Name)
 		}
-		if err := c.checkRestoredDisks(anyVM, d); err != nil {
+		if err := c.checkGrants(checkForDeletion, d); err != nil {
 			return 0, err
 		}
 		c.removeDisk(d)

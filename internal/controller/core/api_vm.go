@@ -146,7 +146,7 @@ func (c *Core) completeSpec(requested *apiv1.VmSpec) (*apiv1.VmSpec, error) {
 		if d.vm != nil {
 			return nil, newStateError("disk %q is attached to VM %q", d.Name, d.vm.Spec.Name)
 		}
-		if err := cmp.Or(checkImportsComplete(d), c.checkRestoredDisks(anyVM, d)); err != nil {
+		if err := cmp.Or(c.checkGrants(checkForGrant, d), c.checkImportsComplete(d)); err != nil {
 			return nil, err
 		}
 		diskSpec.Id, diskSpec.SizeBytes = d.Id, d.SizeBytes
@@ -190,12 +190,13 @@ func (c *Core) StartVM(request *apiv1.StartVmRequest) (Query[*apiv1.Vm], error) 
 		case v.Stop != nil:
 			return newStateError("VM %q is stopping", request.Name)
 		case v.Start != nil || c.getOwnerReport(v).GetState() == copyRunning:
+			c.allowStart(v)
 			return nil
 		case a != nil && a.source.reports[v.Spec.Id].GetState() == copyReleased:
 			return newStateError("VM %q is paused by migration %s; `migration resolve %s --restart` discards that copy and starts it",
 				request.Name, formatID(a.Id), formatID(a.Id))
 		case !v.IsActive && a == nil:
-			err = cmp.Or(checkImportsComplete(v.disks...), c.checkPlacement(v, request.Host))
+			err = cmp.Or(c.checkImportsComplete(v.disks...), c.checkPlacement(v, request.Host))
 		case request.Host != "":
 			_, err = c.findHost(request.Host)
 		}
@@ -230,7 +231,7 @@ func (c *Core) DeleteVM(request *apiv1.DeleteVmRequest) (Query[*apiv1.DeleteVmRe
 			return newStateError("VM %q is not known to be stopped: %s; %s", request.Name, reason, remedy)
 		}
 		if !request.Force {
-			if err := c.checkRestoredDisks(selectStopScope(request.DeleteDisks), v.disks...); err != nil {
+			if err := c.checkGrants(selectStopCheck(request.DeleteDisks), v.disks...); err != nil {
 				return err
 			}
 		}
@@ -239,6 +240,9 @@ func (c *Core) DeleteVM(request *apiv1.DeleteVmRequest) (Query[*apiv1.DeleteVmRe
 		return nil
 	})
 	return Query[*apiv1.DeleteVmResponse]{Topics: []Topic{{vmID: vmID}}, Poll: func() (*apiv1.DeleteVmResponse, bool, error) {
+		if v := c.vms[vmID]; v != nil && v.Stop == nil {
+			return nil, false, status.Errorf(codes.Aborted, "VM %q runs under a grant that the records lacked, so it was not deleted; repeat the command to delete it", request.Name)
+		}
 		return &apiv1.DeleteVmResponse{}, c.vms[vmID] == nil, nil
 	}}, err
 }

@@ -129,7 +129,10 @@ func (c *Core) requireCancellation(v *vm, source *host, attemptID uint64) {
 // is final, so an open attempt needs no write for it.
 func (c *Core) applyResult(h *host, result *apiv1.AttemptResult) {
 	if v := c.vms[result.VmId]; v != nil {
-		v.noteGrantNumber(max(result.GrantNumber, result.HighestGrantNumber))
+		if a := v.attempt; a != nil && a.Id == result.AttemptId && a.Result == nil {
+			c.noteRefusedGrant(v, a.GrantNumber, result.HighestGrantNumber)
+		}
+		c.noteGrantNumber(v, max(result.GrantNumber, result.HighestGrantNumber))
 		c.vmQueue.push(v)
 	}
 	if a := c.attempts[result.AttemptId]; a != nil && a.Source == h.Name {

@@ -21,7 +21,13 @@ const (
 	blockedStartInterval = 200 * time.Millisecond
 )
 
+// requestStart is for an operator's order.
 func (c *Core) requestStart(v *vm, requestedHost string) {
+	c.allowStart(v)
+	c.queueStart(v, requestedHost)
+}
+
+func (c *Core) queueStart(v *vm, requestedHost string) {
 	v.Start = &record.StartRequest{RequestedHost: requestedHost}
 	v.retryTime = time.Time{}
 	c.save(v.Vm)
@@ -32,11 +38,24 @@ func (c *Core) requestStart(v *vm, requestedHost string) {
 // a new grant, a binding answer from every host that might run the VM, then StartCopy.
 func (c *Core) advanceStart(v *vm) {
 	start := v.Start
-	if err := checkImportsComplete(v.disks...); err != nil {
+	if index := slices.IndexFunc(v.disks, func(d *disk) bool { return d.IsDeleted() }); index >= 0 {
+		v.Reason = v.disks[index].DescribeWait()
+		c.abandonStart(v)
+		return
+	}
+	if c.isAwaitingHolders(v, checkForStart) {
+		return
+	}
+	if v.NeedsManualStart {
+		v.Reason = "a start was cancelled: " + outdatedRecordReason
+		c.abandonStart(v)
+		return
+	}
+	if err := c.checkImportsComplete(v.disks...); err != nil {
 		v.waitReason = status.Convert(err).Message()
 		return
 	}
-	if start.Target == nil && (c.isAwaitingHolders(v, anyVM) || !c.chooseStartTarget(v)) {
+	if start.Target == nil && !c.chooseStartTarget(v) {
 		return
 	}
 	target := c.getOrAddHost(start.Target.Host)
@@ -115,7 +134,7 @@ func (c *Core) clearRequiredHosts(v *vm, target *host) bool {
 
 func (c *Core) applyStartReply(v *vm, reply *nodepb.CommandReply) {
 	start := v.Start
-	v.noteGrantNumber(reply.HighestGrantNumber)
+	c.noteRefusedGrant(v, start.Target.GrantNumber, reply.HighestGrantNumber)
 	requiredCount := len(start.RequiredHosts)
 	for _, name := range reply.UnclearedHosts {
 		if validateName("host", name) == nil {
@@ -143,11 +162,17 @@ func (c *Core) failStart(v *vm, reason string) {
 	v.retryTime = c.now.Add(c.getBackoff(start.FailureCount, maxStartBackoff))
 	if start.FailureCount++; start.FailureCount == maxStartFailureCount {
 		c.config.Logger.Warn("a cold start has failed", "vm", v.Spec.Name, "reason", reason)
-		if len(start.PresumedDownHosts) > 0 {
-			v.supersedePresumedDownCopies()
-		}
-		v.Start = nil
+		c.abandonStart(v)
 	}
+	c.save(v.Vm)
+	c.vmQueue.push(v)
+}
+
+func (c *Core) abandonStart(v *vm) {
+	if len(v.Start.PresumedDownHosts) > 0 {
+		v.supersedePresumedDownCopies()
+	}
+	v.Start = nil
 	c.save(v.Vm)
 	c.vmQueue.push(v)
 }

@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"maps"
 	"testing"
 	"time"
 
@@ -92,7 +91,8 @@ func TestOperatorGrantSupersedesTheCopyOfAHostThatIsConfirmedDown(t *testing.T) 
 	require.EqualValues(t, 3, c.startVM("vm", "").GrantNumber)
 }
 
-// The restored record names a host that is really down, while the VM runs on a disconnected one.
+// The restored record names a host that is really down, while the VM runs on a disconnected one. An
+// earlier release has raised the record's grant number to that host's, so no survey finds it outdated.
 func TestFailedStartSupersedesOnlyTheHostsThatItPresumedDown(t *testing.T) {
 	failStart := func(c *cluster) {
 		requireRefusal(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm", Wait: true}, codes.Aborted, "could not be launched")
@@ -119,7 +119,11 @@ func TestFailedStartSupersedesOnlyTheHostsThatItPresumedDown(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 1, 3, 3)
 			vmID := c.createVM("vm", "host-0").Spec.Id
-			backup := maps.Clone(c.etcd)
+			backup := c.editRecords(func(value record.Record) {
+				if stored, ok := value.(*record.Vm); ok {
+					stored.LastGrantNumber++
+				}
+			})
 			c.migrateVM("vm", "host-1")
 			c.setReachable(c.hosts[1], false)
 			c.hosts[0].PowerOff()

@@ -183,7 +183,7 @@ func (c *Core) Settle() {
 	c.enableSupportedFeatures()
 	for {
 		c.endGroup()
-		if !c.storage.ReconcileNext() && !c.vmQueue.runNext(c.reconcileVM) &&
+		if !c.storage.ReconcileNext() && !c.vmQueue.runNext(c.reconcileVM) && !c.diskQueue.runNext(c.reconcileDisk) &&
 			!c.hostQueue.runNext(c.reconcileHost) && !c.waveQueue.runNext(c.reconcileWave) {
 			return
 		}

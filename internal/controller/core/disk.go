@@ -20,19 +20,35 @@ type disk struct {
 	vm *vm
 	// renewalTime is when the holder of OperatorGrantNumber last called in this term.
 	renewalTime time.Time
-	// holderSurvey is nil unless IsRestored is set.
-	holderSurvey *holderSurvey
+	grantAccount
+	stopMarkState
+	queueEntry
+	// wakeTime is the deadline of the timer that queues it.
+	wakeTime time.Time
 }
 
 func (c *Core) indexDisk(stored *segments.Disk) *disk {
 	d := &disk{Disk: stored}
 	c.disks[d.Id] = d
 	c.disksByName.Load(d.Name, d)
+	if d.NeedsStopMark || d.needsEarlySurvey() {
+		c.diskQueue.push(d)
+	}
 	return d
 }
 
-// addDisk saves a new record.
-func (c *Core) addDisk(value *record.Disk) *disk { return c.indexDisk(c.storage.AddDisk(value)) }
+// addDisk saves the record of a disk that has had no grant.
+func (c *Core) addDisk(value *record.Disk) *disk {
+	d := c.indexDisk(c.storage.AddDisk(value))
+	d.accountedCoverage = segments.AllQuorums
+	return d
+}
+
+// addAdoptedDisk saves the record of a disk whose grants only its replicas know.
+func (c *Core) addAdoptedDisk(value *record.Disk) *disk {
+	value.IsRestored = true
+	return c.indexDisk(c.storage.AddDisk(value))
+}
 
 func (c *Core) saveDisk(d *disk) { c.save(d.Disk.Disk) }
 
@@ -84,8 +100,15 @@ func (c *Core) removeDisk(d *disk) {
 }
 
 // checkImportsComplete returns an error if one of disks has only a part of its image.
-func checkImportsComplete(disks ...*disk) error {
+func (c *Core) checkImportsComplete(disks ...*disk) error {
 	for _, d := range disks {
+		if !d.IsIncomplete {
+			continue
+		}
+		// The import may have completed under records that are lost.
+		if err := c.checkGrants(checkForGrant, d); err != nil {
+			return err
+		}
 		if d.IsIncomplete {
 			return newStateError("the import of disk %q has not completed; wait for it, or repeat it with --overwrite", d.Name)
 		}

@@ -319,7 +319,7 @@ func (c *cluster) setReachable(h *simhost.Host, isReachable bool) {
 }
 
 // call runs an API call as the leader and the client would: it polls only when
-// notified, waits for the commit, and repeats the request in each new term.
+// notified, waits for the commit, and repeats the request in each new term and while it is unavailable.
 func call[Request, Response any](c *cluster, start func(*core.Core, Request) (core.Query[Response], error), request Request) (response Response, err error) {
 	c.t.Helper()
 	message := any(request).(proto.Message).ProtoReflect()
@@ -347,6 +347,10 @@ func call[Request, Response any](c *cluster, start func(*core.Core, Request) (co
 		case current != c.term && c.isWarm():
 			current, isReady = c.term, false
 			current.apply(func(running *core.Core) { query, err = start(running, request) })
+			if status.Code(err) == codes.Unavailable {
+				current = nil
+				break
+			}
 			current.apply(poll)
 		case current == c.term && !isReady && slices.ContainsFunc(query.Topics, func(topic core.Topic) bool { return current.notified[topic] }):
 			current.apply(poll)

@@ -28,6 +28,10 @@ type host struct {
 	// disconnectTime is zero if the host has not connected in this term.
 	disconnectTime time.Time
 	connectTime    time.Time
+	// isConfirmedInTerm is set if IsConfirmedDown is certainly later than every grant of an earlier leader.
+	isConfirmedInTerm bool
+	// hasRefusedGuests is set if the last process that AdmitHost has refused runs a VM.
+	hasRefusedGuests bool
 	// reports is keyed by VM id, and is empty while the host is disconnected.
 	reports map[uint64]*nodepb.CopyReport
 	// calls is keyed by command id.
@@ -52,6 +56,9 @@ func (c *Core) getUnreachableTime(h *host) time.Time {
 }
 
 func (c *Core) addHost(value *record.Host) *host {
+	if value.IsConfirmationRestored {
+		record.MarkRestored(value)
+	}
 	h := &host{Host: value}
 	c.hosts[h.Name] = h
 	if !h.IsRemoved {

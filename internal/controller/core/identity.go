@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"drainless/internal/rpc/nodepb"
@@ -34,6 +35,7 @@ func (c *Core) AdmitHost(name string, hello *nodepb.HostHello) (*nodepb.CheckBoo
 	case h.Origin == nil && hello.Origin == nil:
 		return nil, nil
 	}
+	h.hasRefusedGuests = slices.ContainsFunc(hello.Copies, hasRightToRun)
 	if difference := h.compareMachine(hello); difference != "" {
 		return nil, fmt.Errorf("a process with the certificate of host %s runs %s; issue its own certificate or, once the earlier machine is certainly powered off, run `host confirm-down %s`",
 			name, difference, name)

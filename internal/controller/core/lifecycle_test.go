@@ -50,7 +50,7 @@ func TestGrantNumbersRiseWhenADiskChangesVM(t *testing.T) {
 	spec := newSpec("second")
 	spec.Disks = append(spec.Disks, &apiv1.DiskSpec{Name: "first-0"})
 	second := mustCall(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: spec, Host: "host-0", Wait: true})
-	require.EqualValues(t, 3, second.GrantNumber)
+	require.EqualValues(t, 4, second.GrantNumber, "the mark of the deletion has grant 3")
 	require.EqualValues(t, 64*mebibyte, second.Spec.Disks[1].SizeBytes)
 }
 

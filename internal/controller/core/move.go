@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
@@ -26,6 +27,9 @@ func (c *Core) advanceMove(v *vm) {
 	}
 	move := v.Move
 	destination, err := c.chooseHost(v, move.Destination, v.FailedDestinations)
+	if err == nil && c.isAwaitingMigrationGrant(v) {
+		err = errors.New(v.waitReason)
+	}
 	v.placementDeadline = cmp.Or(v.placementDeadline, c.now.Add(placementTimeout))
 	switch {
 	case err == nil:

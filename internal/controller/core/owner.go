@@ -46,7 +46,7 @@ func (c *Core) reconcileOwnership(v *vm) {
 		if !hasSuccessor {
 			if v.attempt == nil && !owner.hasLostBoot(v.Owner.BootId) {
 				// The copy did not end there, or the owner would have said so.
-				v.Staleness, c.staleVMs = record.Staleness_STALENESS_CERTAIN, append(c.staleVMs, v)
+				c.markHandedOn(v)
 			}
 			c.endOwner(v, decision.OwnerEndReason, true)
 		}
@@ -94,6 +94,10 @@ func (c *Core) getOwnerReport(v *vm) *nodepb.CopyReport {
 }
 
 func (c *Core) setOwner(v *vm, h *host, report *nodepb.CopyReport) {
+	if v.Stop != v.orderedStop && v.lacksGrant(report.GrantNumber) {
+		// No leader issues a grant during a stop. So this one has ended, under records that are lost.
+		v.Stop = nil
+	}
 	v.Owner = ownership.Host{Host: h.Host, Report: report}.GetHolder()
 	v.IsActive, v.IsLost, v.Reason = true, false, ""
 	v.FailedAttemptCount, v.FailedDestinations, v.retryTime = 0, nil, time.Time{}

@@ -21,9 +21,12 @@ type restartBackoff struct {
 }
 
 // restartIfLost requests an ordinary cold start, which waits for the hosts' binding answers.
-// A stale record waits too, since an operator may have stopped the VM after the backup.
+// It first asks the replicas, since an operator may have stopped the VM under records that are lost.
 func (c *Core) restartIfLost(v *vm) {
 	if !v.AutoRestart || v.attempt != nil || v.isStale() || ownership.GetVMState(v.Vm, nil) != apiv1.VmState_VM_STATE_LOST {
+		return
+	}
+	if v.NeedsManualStart || c.isAwaitingHolders(v, checkForStart) {
 		return
 	}
 	backoff := &v.restarts
@@ -37,5 +40,5 @@ func (c *Core) restartIfLost(v *vm) {
 	backoff.interval = min(max(2*backoff.interval, minRestartInterval), maxRestartInterval)
 	backoff.nextTime = c.now.Add(backoff.interval)
 	c.config.Logger.Info("restarting a lost VM", "vm", v.Spec.Name)
-	c.requestStart(v, "")
+	c.queueStart(v, "")
 }

@@ -1,10 +1,16 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
+	"drainless/internal/controller/core/ownership"
+	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/record"
 )
+
+const outdatedRecordReason = "the controllers' records were outdated, and the VM may have been stopped or deleted since, so it does not start by itself"
 
 // restoreState is the part of Core that deals with records that are older than the hosts' state.
 type restoreState struct {
@@ -41,20 +47,64 @@ func (c *Core) advanceUnreportedHost() {
 
 func (v *vm) isStale() bool { return v.Staleness != record.Staleness_STALENESS_UNSPECIFIED }
 
-// updateStaleness trusts the record again once its owner runs the VM, or no known host can.
+func (v *vm) isOwnerSuperseded() bool { return v.IsActive && ownership.IsStopped(v.Vm, v.Owner) }
+
+// lacksGrant reports whether no leader has issued grantNumber under the records of v.
+func (v *vm) lacksGrant(grantNumber uint32) bool {
+	return slices.ContainsFunc(v.disks, func(d *disk) bool { return grantNumber > d.getRecordedGrantNumber() })
+}
+
+// markHandedOn is for a VM that has left its owner in an attempt that the records lack.
+func (c *Core) markHandedOn(v *vm) {
+	v.Staleness, c.staleVMs = record.Staleness_STALENESS_CERTAIN, append(c.staleVMs, v)
+	v.isMeantToRun = v.isMeantToRun && v.Start != nil
+	c.requireManualStart(v)
+	c.distrustRecords(v.disks...)
+}
+
+// requireManualStart follows a proof that the record of v is outdated.
+func (c *Core) requireManualStart(v *vm) {
+	if !v.isMeantToRun && !v.NeedsManualStart {
+		v.NeedsManualStart = true
+		c.save(v.Vm)
+	}
+}
+
+// allowStart follows a proof that no stop of v is missing from its record.
+func (c *Core) allowStart(v *vm) {
+	// Any other VM needs no write: an operator's start of it sets the field again.
+	if v.NeedsManualStart && v.AutoRestart {
+		c.save(v.Vm)
+	}
+	v.isMeantToRun, v.NeedsManualStart = true, false
+}
+
+// updateStaleness trusts the record again once its owner runs the VM, or no host can.
 func (c *Core) updateStaleness(v *vm) {
 	switch {
-	case c.getOwnerReport(v).GetState() == copyRunning:
-		// A write for every VM of a restored fleet would delay all others. The host reports this again.
-		v.Staleness = record.Staleness_STALENESS_UNSPECIFIED
-		for _, d := range v.disks {
-			d.IsRestored, d.holderSurvey = false, nil
+	case c.getOwnerReport(v).GetState() == copyRunning && !v.isOwnerSuperseded():
+		c.allowStart(v)
+		if v.isStale() {
+			// A write for every VM of a restored fleet would delay all others. The host reports this again.
+			v.Staleness = record.Staleness_STALENESS_UNSPECIFIED
+			for _, d := range v.disks {
+				d.IsRestored = false
+			}
 		}
-	case !v.isStale():
-	case c.unreportedHost == nil && (v.Staleness == record.Staleness_STALENESS_POSSIBLE || v.Stop.GetForce()):
+	case !v.isStale() || c.unreportedHost != nil:
+	case v.Staleness == record.Staleness_STALENESS_POSSIBLE || v.Stop.GetForce() || c.haveAllHoldersAnswered(v):
 		v.Staleness = record.Staleness_STALENESS_UNSPECIFIED
 		c.save(v.Vm)
 	}
+}
+
+// haveAllHoldersAnswered reports whether the replicas exclude that a host which the records lack runs v.
+func (c *Core) haveAllHoldersAnswered(v *vm) bool {
+	isAnswered := !c.isAwaitingHolders(v, checkForStop)
+	c.scheduleReconcile(v, c.now.Add(holderSurveyLifetime))
+	return isAnswered && slices.ContainsFunc(v.disks, func(d *disk) bool {
+		return d.IsDeleted() || d.GetAvailableCoverage() > segments.NoQuorum && (d.isAccounted() || d.lastSurvey.Coverage > segments.NoQuorum)
+	})
 }
 
 // explainStaleness says why a VM with a stale record and no known copy might still run.
@@ -62,8 +112,31 @@ func (c *Core) explainStaleness(v *vm) (reason, remedy string) {
 	if h := c.unreportedHost; h != nil {
 		return fmt.Sprintf("the records were restored, and %s has not reported since and might run the VM", h.Name), describeReturnOrConfirmation(h.Name)
 	}
-	return fmt.Sprintf("the VM left %s in a migration that the restored records lack, and a host that they also lack might run it", v.Owner.GetHost()),
-		fmt.Sprintf("`vm start %s` finds that host or starts the VM, and `vm stop %s --force` finds it or records the VM as stopped", v.Spec.Name, v.Spec.Name)
+	reason = fmt.Sprintf("the VM left %s in a migration that the restored records lack, and %s",
+		v.Owner.GetHost(), cmp.Or(v.waitReason, "a host that they also lack might run it"))
+	remedy = fmt.Sprintf("`vm stop %s --force` finds that host or records the VM as stopped", v.Spec.Name)
+	if v.Stop == nil {
+		remedy += fmt.Sprintf(", and `vm start %s` finds it or starts the VM", v.Spec.Name)
+	}
+	return reason, remedy
+}
+
+// withdrawConfirmation is for a host that has a grant, for bootID, which the records lack. A confirmation
+// covers that grant only if it is from this term, and for that boot or for a host without a known one.
+func (c *Core) withdrawConfirmation(h *host, bootID uint64) {
+	isOtherBoot := h.BootId != 0 && h.BootId != bootID && h.connectTime.IsZero()
+	if !h.IsConfirmedDown || h.isConfirmedInTerm && !isOtherBoot {
+		return
+	}
+	c.config.Logger.Warn("a host that was confirmed down has a grant that the confirmation does not cover", "host", h.Name, "boot_id", formatID(bootID))
+	if isOtherBoot {
+		h.BootId = 0 // The recorded boot has ended, and no longer keeps its successor out.
+	}
+	h.IsRemoved, h.isConfirmedInTerm = false, false
+	updateFlag(&h.IsConfirmedDown, false, &c.counts.confirmedDownHosts)
+	c.hostsByName.Set(h.Name, h)
+	c.save(h.Host)
+	c.queueHostAndVMs(h)
 }
 
 // adoptFutureTerm keeps nodes from refusing this leader after a restore, if the clock that numbered an

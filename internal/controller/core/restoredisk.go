@@ -1,6 +1,8 @@
 package core
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -8,127 +10,358 @@ import (
 	"google.golang.org/grpc/status"
 
 	"drainless/internal/controller/core/segments"
+	"drainless/internal/rpc/vdisk"
 )
 
-// A restored record lacks the grants that were issued after its backup, and the
-// inventory may lack their hosts. The disk's replicas know both.
+// The records can be outdated without any mark, and then lack grants and the hosts that hold them. The
+// disk's replicas know both. Every rollback of the records starts a new term. So before a leader first
+// issues a grant of a disk, or deletes it, it accounts for the grants on the replicas: each that the
+// record lacks needs a holder that has reported since, or that an operator has confirmed down.
 
-const holderSurveyRetryDelay = 2 * time.Second
+// holderSurveyLifetime is how long the result of a survey is used, unless it has accounted for the disk.
+const holderSurveyLifetime = 2 * time.Second
 
-// holderSurvey asks the replicas of a restored disk for its grants, once per term.
-type holderSurvey struct {
-	// result and err are both nil while it runs.
-	result  *segments.Survey
-	err     error
-	endTime time.Time
-}
+// diskRetryInterval is how often reconcileDisk looks again at the nodes that it waits for.
+const diskRetryInterval = 500 * time.Millisecond
 
-// requireHolderSurvey returns codes.Unavailable, on which clients repeat a call, while the survey runs.
-func (c *Core) requireHolderSurvey(d *disk) (*segments.Survey, error) {
-	if last := d.holderSurvey; c.isWarm && (last == nil || last.err != nil && c.now.Sub(last.endTime) >= holderSurveyRetryDelay) {
-		started := &holderSurvey{}
-		d.holderSurvey = started
-		c.storage.StartGrantSurvey(d.Disk, func(survey *segments.Survey, err error) {
-			if started.endTime = c.now; err != nil {
-				started.err = newStateError("the records were restored, and only its replicas know who uses disk %q: %v", d.Name, err)
-				return
-			}
-			if started.result = survey; survey.HighestGrantNumber > d.getLastGrantNumber() {
-				c.withdrawRestoredConfirmations(survey)
-				d.IsIncomplete = d.IsIncomplete || survey.IsIncomplete
-			}
-		})
-	}
-	if last := d.holderSurvey; last != nil && (last.result != nil || last.err != nil) {
-		return last.result, last.err
-	}
-	return nil, status.Errorf(codes.Unavailable, "the records were restored, and the store nodes have yet to report who uses disk %q", d.Name)
-}
-
-// withdrawRestoredConfirmations is for a survey with a grant that is newer than the backup.
-// A holder that the backup calls down may have returned since.
-func (c *Core) withdrawRestoredConfirmations(survey *segments.Survey) {
-	for _, h := range c.listGrantHolders(survey) {
-		if h.IsConfirmationRestored {
-			h.IsConfirmationRestored, h.IsRemoved = false, false
-			updateFlag(&h.IsConfirmedDown, false, &c.counts.confirmedDownHosts)
-			c.hostsByName.Set(h.Name, h)
-			c.save(h.Host)
-		}
-	}
-}
-
-// listGrantHolders adds the holders to the inventory. It omits operators, who run no VM.
-func (c *Core) listGrantHolders(survey *segments.Survey) (holders []*host) {
-	for _, name := range survey.GrantHolders {
-		if validateName("host", name) == nil {
-			holders = append(holders, c.getOrAddHost(name))
-		}
-	}
-	return holders
-}
-
-func (c *Core) checkHoldersConnected(survey *segments.Survey) error {
-	for _, h := range c.listGrantHolders(survey) {
-		if !h.isConnected() && !h.IsConfirmedDown {
-			return newStateError("%s has a grant of the disk and might use it; %s", h.Name, describeReturnOrConfirmation(h.Name))
-		}
-	}
-	return nil
-}
-
-// checkUnrecordedGrants returns an error if a host may use the disk under a grant above lastGrantNumber.
-func (c *Core) checkUnrecordedGrants(survey *segments.Survey, lastGrantNumber uint32) error {
-	if survey.HighestGrantNumber <= lastGrantNumber {
-		return nil
-	}
-	c.withdrawRestoredConfirmations(survey)
-	for _, h := range c.listGrantHolders(survey) {
-		for _, placeholder := range c.unknownVMs {
-			if slices.Contains(placeholder.reporters, h) {
-				return newStateError("%s has a grant of the disk, and a VM that has no record; the controller's log says why that VM is not adopted", h.Name)
-			}
-		}
-	}
-	return c.checkHoldersConnected(survey)
-}
-
-// holderScope selects whose use of a disk checkRestoredDisks excludes.
+// holderScope selects whose use of a disk is excluded. Each value includes the lower ones.
 type holderScope uint8
 
 const (
+	noVM holderScope = iota
 	// recordedVM suffices for a command that leaves the disk's data and grants unchanged.
-	recordedVM holderScope = iota
+	recordedVM
 	anyVM
 )
 
-// checkRestoredDisks returns an error if a copy that the leader does not know may use one of disks.
-func (c *Core) checkRestoredDisks(scope holderScope, disks ...*disk) error {
+// grantCheck is what an action needs to know about a disk's grants.
+type grantCheck struct {
+	coverage segments.Coverage
+	scope    holderScope
+}
+
+var (
+	checkForStop     = grantCheck{segments.NoQuorum, recordedVM}
+	checkForDeletion = grantCheck{segments.NoQuorum, anyVM}
+	checkForGrant    = grantCheck{segments.OneQuorum, anyVM}
+	checkForStart    = grantCheck{segments.AllQuorums, anyVM}
+)
+
+func selectStopCheck(deleteDisks bool) grantCheck {
+	if deleteDisks {
+		return checkForDeletion
+	}
+	return checkForStop
+}
+
+// grantAccount is what this term knows about the grants of a disk.
+type grantAccount struct {
+	// accountedCoverage is that of the survey whose grants are all accounted for.
+	accountedCoverage segments.Coverage
+	// lastSurvey has ended, and openSurvey has not. Either may be nil.
+	lastSurvey, openSurvey *holderSurvey
+}
+
+type holderSurvey struct {
+	*segments.Survey
+	err     error
+	endTime time.Time
+	// clearedScope is what the holders had answered before the survey began. A holder
+	// that answers later may have handed its VM on under a grant that the survey lacks.
+	clearedScope holderScope
+}
+
+func (d *disk) isAccounted() bool { return d.accountedCoverage > segments.NoQuorum }
+
+// getRecordedGrantNumber returns the number above which a grant on the replicas proves that the records are outdated.
+func (d *disk) getRecordedGrantNumber() uint32 {
+	if d.RecordedGrantNumber == nil || d.vm == nil {
+		return d.getLastGrantNumber()
+	}
+	return max(*d.RecordedGrantNumber, d.vm.Owner.GetGrantNumber())
+}
+
+// raiseGrantNumber sets the counter that the disks of v share. It hides no grant of a disk that is not accounted for.
+func (c *Core) raiseGrantNumber(v *vm, grantNumber uint32) {
+	if grantNumber <= v.LastGrantNumber {
+		return
+	}
+	for _, d := range v.disks {
+		if !d.isAccounted() && d.RecordedGrantNumber == nil {
+			d.RecordedGrantNumber = new(v.LastGrantNumber)
+			c.saveDisk(d)
+		}
+	}
+	v.LastGrantNumber = grantNumber
+	c.save(v.Vm)
+}
+
+// noteGrantNumber makes the next grant exceed one that a host knows, after a new survey if the record lacks it.
+func (c *Core) noteGrantNumber(v *vm, grantNumber uint32) {
+	if grantNumber = min(grantNumber, maxReportedGrantNumber); grantNumber > v.LastGrantNumber {
+		c.reopenAccounts(v.disks...)
+		c.raiseGrantNumber(v, grantNumber)
+	}
+}
+
+// noteRefusedGrant follows a host's answer that highestNumber is in the way of issuedNumber.
+func (c *Core) noteRefusedGrant(v *vm, issuedNumber, highestNumber uint32) {
+	if highestNumber == v.LastGrantNumber && issuedNumber == highestNumber {
+		c.distrustRecords(v.disks...)
+	}
+	c.noteGrantNumber(v, highestNumber)
+}
+
+func (c *Core) reopenAccounts(disks ...*disk) {
 	for _, d := range disks {
-		// Store nodes of the previous release answer no survey.
-		if !d.IsRestored || !(storageEnvironment{c}).HasJointConfigurations() {
+		d.grantAccount = grantAccount{}
+		c.diskQueue.push(d)
+	}
+}
+
+// distrustRecords is for a grant of an earlier leader that may have the number of a recorded one.
+func (c *Core) distrustRecords(disks ...*disk) {
+	c.reopenAccounts(disks...)
+	for _, d := range disks {
+		d.IsRestored = true
+		c.saveDisk(d)
+	}
+}
+
+// checkGrants returns an error if a copy that the leader does not know may use one of disks.
+// Its code is Unavailable, on which clients repeat a call, if only a survey is missing.
+func (c *Core) checkGrants(check grantCheck, disks ...*disk) (result error) {
+	for _, d := range disks {
+		if err := c.checkDiskGrants(d, check); err != nil && (result == nil || isSurveyPending(result)) {
+			result = err
+		}
+	}
+	return result
+}
+
+func isSurveyPending(err error) bool { return status.Code(err) == codes.Unavailable }
+
+func newSurveyPendingError(d *disk) error {
+	return status.Errorf(codes.Unavailable, "the store nodes have yet to tell this leader who uses disk %q", d.Name)
+}
+
+func (c *Core) checkDiskGrants(d *disk, check grantCheck) error {
+	switch {
+	case d.IsDeleted() && check.coverage > segments.NoQuorum:
+		return newStateError("%s", d.DescribeWait())
+	case d.IsDeleted() || d.isAccounted() && d.accountedCoverage >= check.coverage:
+		return nil
+	}
+	coverage, err := c.checkAvailableCoverage(d, check)
+	if err != nil {
+		return err
+	}
+	last := d.lastSurvey
+	if last == nil {
+		return c.startHolderSurvey(d, check, noVM)
+	}
+	isFresh := c.now.Sub(last.endTime) < holderSurveyLifetime && (last.err != nil || last.Coverage >= coverage)
+	scope, err := noVM, last.err
+	if err == nil {
+		scope, err = c.checkHolders(d, last.Survey)
+	}
+	if scope < check.scope {
+		if !isFresh {
+			c.sendHolderSurvey(d, noVM)
+		}
+		if !c.isWarm || !isFresh && last.err != nil {
+			return newSurveyPendingError(d)
+		}
+		return err
+	}
+	if !d.needsHolders(last.Survey) {
+		last.clearedScope = anyVM
+	}
+	if !isFresh || last.clearedScope < check.scope {
+		return c.startHolderSurvey(d, check, scope)
+	}
+	if min(scope, last.clearedScope) == anyVM && (last.Coverage > segments.NoQuorum || !d.CanBeSurveyed()) {
+		c.accountForGrants(d, last.Survey)
+	}
+	return nil
+}
+
+// checkAvailableCoverage returns the coverage that a survey must have, or why none can satisfy check now.
+func (c *Core) checkAvailableCoverage(d *disk, check grantCheck) (segments.Coverage, error) {
+	available := d.GetAvailableCoverage()
+	switch {
+	case available >= max(check.coverage, segments.OneQuorum):
+		return max(check.coverage, segments.OneQuorum), nil
+	case !c.isWarm || d.IsChangingConfiguration():
+		return 0, newSurveyPendingError(d)
+	case !d.CanBeSurveyed():
+		if h := c.unreportedHost; h != nil && d.IsRestored {
+			return 0, newStateError("the records were restored, and %s has not reported since and might use disk %q; %s", h.Name, d.Name, describeReturnOrConfirmation(h.Name))
+		}
+		return segments.NoQuorum, nil
+	case check.coverage == segments.NoQuorum:
+		if name := d.FindAbsentVoter(); name != "" && d.IsRestored {
+			return 0, newStateError("the records were restored, and only its replicas know who uses disk %q: no segment has a quorum; start store node %s, or run `store confirm-down %[2]s`", d.Name, name)
+		}
+		return segments.NoQuorum, nil
+	}
+	return 0, newStateError("only a quorum of its replicas knows who uses disk %q, and %s; %s", d.Name, cmp.Or(d.DescribeWait(), "too few of them vote"), diskWaitRemedy)
+}
+
+// startHolderSurvey returns the result of check, which is known at once only if no replica is connected.
+func (c *Core) startHolderSurvey(d *disk, check grantCheck, clearedScope holderScope) error {
+	if c.sendHolderSurvey(d, clearedScope); d.openSurvey == nil {
+		return c.checkDiskGrants(d, check)
+	}
+	return newSurveyPendingError(d)
+}
+
+func (c *Core) sendHolderSurvey(d *disk, clearedScope holderScope) {
+	if d.openSurvey != nil {
+		return
+	}
+	started := &holderSurvey{clearedScope: clearedScope}
+	d.openSurvey = started
+	isAsynchronous := false
+	c.storage.StartGrantSurvey(d.Disk, 0, func(survey *segments.Survey, err error) {
+		if d.openSurvey != started || c.disks[d.Id] != d {
+			return
+		}
+		if previous := d.lastSurvey; previous != nil && survey.HighestGrantNumber > previous.HighestGrantNumber {
+			started.clearedScope = noVM
+		}
+		d.lastSurvey, d.openSurvey = started, nil
+		if started.Survey, started.endTime = survey, c.now; err != nil {
+			started.err = newStateError("only its replicas know who uses disk %q: %v", d.Name, err)
+		} else {
+			c.applySurvey(d, survey)
+		}
+		if isAsynchronous {
+			c.queueDiskAndVM(d)
+		}
+	})
+	isAsynchronous = true
+}
+
+func (c *Core) queueDiskAndVM(d *disk) {
+	if d.vm != nil {
+		c.vmQueue.push(d.vm)
+	}
+	c.diskQueue.push(d)
+}
+
+// applySurvey corrects what the replicas know better than the records, whoever holds the grants.
+func (c *Core) applySurvey(d *disk, survey *segments.Survey) {
+	recordedNumber := d.getRecordedGrantNumber()
+	if d.isImportDecidedBy(survey) && d.IsIncomplete != survey.IsIncomplete() {
+		d.IsIncomplete = survey.IsIncomplete()
+		c.saveDisk(d)
+	}
+	v := d.vm
+	if v == nil || survey.HighestGrantNumber <= recordedNumber {
+		return
+	}
+	if number := min(survey.GetSupersedingGrantNumber(), maxReportedGrantNumber); number > recordedNumber && number-1 > v.StoppedGrantNumber {
+		v.StoppedGrantNumber = number - 1
+		v.isMeantToRun = v.isMeantToRun && v.Start != nil
+		c.save(v.Vm)
+	}
+	c.requireManualStart(v)
+}
+
+// isImportDecidedBy reports whether the survey's fence is at least as recent as the record's IsIncomplete.
+func (d *disk) isImportDecidedBy(survey *segments.Survey) bool {
+	grantNumber, startCount, recordedNumber := survey.Fence.GrantNumber(), survey.Fence.StartCount(), d.getRecordedGrantNumber()
+	switch {
+	case d.isAccounted() || startCount == 0 || grantNumber < d.OperatorGrantNumber:
+		return false
+	case survey.Coverage == segments.NoQuorum && grantNumber < recordedNumber:
+		return false
+	}
+	// An import sets the record's flag after its first start, and the mark with its second.
+	return startCount >= vdisk.IncompleteStartCount || survey.HasHostGrant || grantNumber > recordedNumber
+}
+
+// needsHolders reports whether the holders of the survey's grants may have copies that the records lack.
+func (d *disk) needsHolders(survey *segments.Survey) bool {
+	return d.IsRestored || survey.HighestGrantNumber > d.getRecordedGrantNumber()
+}
+
+// checkHolders returns the widest scope in which no unknown copy can use d, and the obstacle to a wider one.
+func (c *Core) checkHolders(d *disk, survey *segments.Survey) (holderScope, error) {
+	var unknownUse error
+	for _, grant := range survey.Grants {
+		isOlderThanOwner := d.vm != nil && d.vm.IsActive && grant.Number <= d.vm.Owner.GrantNumber
+		// An operator, whose name is not that of a host, runs no VM.
+		if !d.needsHolders(survey) || isOlderThanOwner || validateName("host", grant.Host) != nil {
 			continue
 		}
-		survey, err := c.requireHolderSurvey(d)
-		if err != nil {
-			return err
+		h := c.getOrAddHost(grant.Host)
+		if grant.Number > d.getRecordedGrantNumber() {
+			c.withdrawConfirmation(h, grant.BootID)
 		}
-		if err := c.checkHoldersConnected(survey); err != nil {
-			return err
+		if err := checkHolderAnswer(d, h); err != nil {
+			return noVM, err
 		}
-		if err := c.checkUnrecordedGrants(survey, d.getLastGrantNumber()); err == nil {
-			d.IsRestored, d.holderSurvey = false, nil
-			c.saveDisk(d)
-		} else if scope == anyVM {
-			return err
+		for vmID, report := range h.reports {
+			if placeholder := c.unknownVMs[vmID]; placeholder != nil && placeholder.grantedDiskIDs == nil && hasCopy(report) {
+				unknownUse = newStateError("%s has a grant of the disk, and a VM that has no record; `host show %[1]s` follows its adoption", h.Name)
+			}
+		}
+	}
+	if unknownUse = cmp.Or(c.checkUnknownVMs(d.Id), unknownUse); unknownUse != nil {
+		return recordedVM, unknownUse
+	}
+	return anyVM, nil
+}
+
+func checkHolderAnswer(d *disk, h *host) error {
+	if !h.isConnected() && !h.IsConfirmedDown {
+		return newStateError("%s has a grant of the disk and might use it; %s", h.Name, describeReturnOrConfirmation(h.Name))
+	}
+	if d.vm != nil {
+		if report := h.reports[d.vm.Spec.Id]; hasCopy(report) && report.GrantNumber > d.getRecordedGrantNumber() {
+			return newStateError("%s has a grant of the disk, and a copy of the VM that has neither ended nor become its owner", h.Name)
 		}
 	}
 	return nil
 }
 
-// isAwaitingHolders makes v wait until checkRestoredDisks accepts its disks.
-func (c *Core) isAwaitingHolders(v *vm, scope holderScope) bool {
-	err := c.checkRestoredDisks(scope, v.disks...)
+// checkUnknownVMs returns an error if a host has shown a grant of the disk for a VM that has no record.
+func (c *Core) checkUnknownVMs(diskID uint64) error {
+	for _, vmID := range slices.Sorted(maps.Keys(c.unknownVMs)) {
+		placeholder := c.unknownVMs[vmID]
+		for _, h := range placeholder.reporters {
+			if slices.Contains(placeholder.grantedDiskIDs, diskID) && hasCopy(h.reports[vmID]) {
+				return newStateError("%s has a grant of the disk, and a VM that has no record: %s", h.Name, c.describeVM(vmID))
+			}
+		}
+	}
+	return nil
+}
+
+// accountForGrants makes the record cover the grants of a survey whose holders have all answered.
+func (c *Core) accountForGrants(d *disk, survey *segments.Survey) {
+	d.grantAccount = grantAccount{accountedCoverage: survey.Coverage}
+	if !d.CanBeSurveyed() {
+		d.accountedCoverage = segments.AllQuorums
+	}
+	highestNumber := min(survey.HighestGrantNumber, maxReportedGrantNumber)
+	if highestNumber <= d.getLastGrantNumber() && !d.IsRestored && d.RecordedGrantNumber == nil {
+		return
+	}
+	if d.vm != nil {
+		c.raiseGrantNumber(d.vm, highestNumber)
+	} else {
+		d.LastGrantNumber = max(d.LastGrantNumber, highestNumber)
+	}
+	d.IsRestored, d.RecordedGrantNumber = false, nil
+	c.saveDisk(d)
+}
+
+// isAwaitingHolders makes v wait until checkGrants accepts its disks.
+func (c *Core) isAwaitingHolders(v *vm, check grantCheck) bool {
+	err := c.checkGrants(check, v.disks...)
 	if err != nil {
 		v.waitReason = status.Convert(err).Message()
 		c.scheduleReconcile(v, c.now.Add(blockedStartInterval))
@@ -136,9 +369,33 @@ func (c *Core) isAwaitingHolders(v *vm, scope holderScope) bool {
 	return err != nil
 }
 
-func selectStopScope(deleteDisks bool) holderScope {
-	if deleteDisks {
-		return anyVM
+// isAwaitingMigrationGrant is isAwaitingHolders for a migration, which would give a superseded copy the highest grant.
+func (c *Core) isAwaitingMigrationGrant(v *vm) bool {
+	if c.isAwaitingHolders(v, checkForGrant) {
+		return true
 	}
-	return recordedVM
+	if v.isOwnerSuperseded() {
+		v.waitReason = "a later grant has superseded the copy on " + v.Owner.Host
+		c.scheduleReconcile(v, c.now.Add(blockedStartInterval))
+	}
+	return v.isOwnerSuperseded()
+}
+
+// needsEarlySurvey reports whether what the leader shows or allows depends on a survey for which no command would ask.
+func (d *disk) needsEarlySurvey() bool {
+	return !d.isAccounted() && !d.IsDeleted() && (d.IsIncomplete || d.RecordedGrantNumber != nil)
+}
+
+func (c *Core) reconcileDisk(d *disk) {
+	if c.disks[d.Id] != d {
+		return
+	}
+	if d.needsEarlySurvey() {
+		_ = c.checkDiskGrants(d, checkForGrant) // A command that depends on the result reports the error.
+	}
+	c.advanceStopMark(d)
+	if (d.needsEarlySurvey() || d.NeedsStopMark) && c.isDeadlineReached(d.wakeTime) {
+		d.wakeTime = c.now.Add(diskRetryInterval)
+		c.schedule(d.wakeTime, func() { c.diskQueue.push(d) })
+	}
 }

@@ -56,6 +56,7 @@ func (c *Core) StopVM(request *apiv1.StopVmRequest) (Query[*apiv1.Vm], error) {
 
 func (c *Core) requestStop(v *vm) *record.StopRequest {
 	v.Stop = cmp.Or(v.Stop, &record.StopRequest{})
+	v.orderedStop = v.Stop
 	c.save(v.Vm)
 	return v.Stop
 }
@@ -70,7 +71,7 @@ func (c *Core) advanceStop(v *vm) {
 			c.vmQueue.push(v)
 		}
 	}
-	if v.IsActive || v.attempt != nil || v.isStale() || c.isAwaitingHolders(v, selectStopScope(v.Stop.GetDeleteDisks())) {
+	if v.IsActive || v.attempt != nil || v.isStale() || c.isAwaitingHolders(v, selectStopCheck(v.Stop.GetDeleteDisks())) {
 		return
 	}
 	if target := v.Start.GetTarget(); target != nil {
@@ -80,13 +81,19 @@ func (c *Core) advanceStop(v *vm) {
 		}
 		v.HasUnconfirmedCopy = v.HasUnconfirmedCopy || h.IsConfirmedDown
 	}
+	if v.Start != nil || v.StoppedGrantNumber < v.LastGrantNumber {
+		v.Start, v.StoppedGrantNumber = nil, max(v.StoppedGrantNumber, v.LastGrantNumber)
+		c.save(v.Vm)
+	}
 	request := v.Stop
-	v.Start, v.Stop, v.IsLost, v.Reason = nil, nil, false, ""
-	v.StoppedGrantNumber = v.LastGrantNumber
+	if (request.DeleteVm || !request.Restart) && c.isAwaitingStopMark(v) {
+		return
+	}
+	v.Stop, v.IsLost, v.Reason = nil, false, ""
 	c.save(v.Vm)
 	if request.DeleteVm {
 		c.removeVM(v, request.DeleteDisks)
 	} else if request.Restart {
-		c.requestStart(v, "")
+		c.queueStart(v, "")
 	}
 }

@@ -19,6 +19,7 @@ type storageState struct {
 	storage     *segments.Manager
 	disks       map[uint64]*disk
 	disksByName btree.Map[string, *disk]
+	diskQueue   workQueue[*disk]
 }
 
 func newStorageState(diskCount int) storageState {

@@ -41,6 +41,12 @@ type vm struct {
 	isDeleted         bool
 	// isUnknown marks a placeholder in Core.unknownVMs.
 	isUnknown bool
+	// grantedDiskIDs has the disks of which a placeholder's host has shown a grant. It is nil until then.
+	grantedDiskIDs []uint64
+	// isMeantToRun is set once this term has seen the VM run, or an operator start it.
+	isMeantToRun bool
+	// orderedStop is the last stop that an operator has ordered in this term, and markedStop the last that has requested a mark.
+	orderedStop, markedStop *record.StopRequest
 	// wakeTime is the deadline of the one timer that queues it, and retryTime the end of its backoff.
 	wakeTime, retryTime time.Time
 	wakeTimerNumber     uint64
@@ -80,14 +86,9 @@ func (c *Core) addVM(value *record.Vm) *vm {
 	return v
 }
 
-// noteGrantNumber makes the next grant exceed one that a host or a replica knows.
-func (v *vm) noteGrantNumber(grantNumber uint32) {
-	v.LastGrantNumber = max(v.LastGrantNumber, min(grantNumber, maxReportedGrantNumber))
-}
-
 // noteCopyReport keeps what only this report says, since a report without a copy is not retained.
 func (c *Core) noteCopyReport(v *vm, h *host, report *nodepb.CopyReport) {
-	v.noteGrantNumber(report.GrantNumber)
+	c.noteGrantNumber(v, report.GrantNumber)
 	c.vmQueue.push(v)
 	c.saveUEFIVariables(v, h, report)
 	c.applyDiskImpact(v, h, report)
@@ -105,6 +106,9 @@ func (c *Core) noteCopyReport(v *vm, h *host, report *nodepb.CopyReport) {
 			}
 		}
 		c.endOwner(v, describeEnd(h, report), report.GuestState != apiv1.GuestState_GUEST_STATE_POWERED_OFF)
+		if !v.IsLost && v.Stop == nil {
+			c.requestStopMark(v)
+		}
 	}
 }
 
@@ -160,7 +164,8 @@ func (c *Core) reconcileVM(v *vm) {
 
 func (c *Core) removeVM(v *vm, deleteDisks bool) {
 	for _, d := range v.disks {
-		d.vm, d.LastGrantNumber = nil, v.LastGrantNumber
+		d.LastGrantNumber = d.getRecordedGrantNumber()
+		d.vm, d.RecordedGrantNumber = nil, nil
 		if deleteDisks {
 			c.removeDisk(d)
 		} else {
@@ -222,7 +227,7 @@ func (c *Core) issueGrant(v *vm, h *host) *record.Holder {
 }
 
 func (c *Core) buildAssignment(v *vm, holder *record.Holder, source string) *nodepb.Assignment {
-	assignment := &nodepb.Assignment{Spec: v.Spec, AttemptId: holder.AttemptId, GrantNumber: holder.GrantNumber, BootId: holder.BootId}
+	assignment := &nodepb.Assignment{Spec: v.Spec, AttemptId: holder.AttemptId, GrantNumber: holder.GrantNumber, BootId: holder.BootId, AutoRestart: v.AutoRestart}
 	if source == "" {
 		assignment.UefiVariables = v.UefiVariables
 	}

@@ -44,7 +44,9 @@ func (c *Core) explainVM(v *vm) (reason, remedy string) {
 		return diskWait, diskWaitRemedy
 	case condition != "":
 		return condition, ""
-	case state == apiv1.VmState_VM_STATE_LOST && v.AutoRestart:
+	case state == apiv1.VmState_VM_STATE_LOST && v.AutoRestart && v.NeedsManualStart:
+		return v.Reason + "; " + outdatedRecordReason, fmt.Sprintf("`vm start %s` starts it from its disks", v.Spec.Name)
+	case state == apiv1.VmState_VM_STATE_LOST && v.AutoRestart && v.waitReason == "":
 		remedy = fmt.Sprintf("it restarts by itself in %s, or at once with `vm start %s`", v.restarts.nextTime.Sub(c.now).Round(time.Second), v.Spec.Name)
 	case state == apiv1.VmState_VM_STATE_LOST:
 		remedy = fmt.Sprintf("`vm start %s` starts it from its disks", v.Spec.Name)

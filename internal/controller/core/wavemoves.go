@@ -194,7 +194,7 @@ func (c *Core) startWaveAttempt(v *vm, source *host, w *wave) {
 		c.vmQueue.push(v)
 		return
 	}
-	if c.waitForGroupBudget(v, w) {
+	if c.isAwaitingMigrationGrant(v) || c.waitForGroupBudget(v, w) {
 		return
 	}
 	destination, err := c.reserveDestination(v, w)

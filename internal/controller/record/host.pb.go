@@ -40,7 +40,7 @@ type Host struct {
 	// An operator has cordoned or drained it since its last uncordon, so no wave uncordons it.
 	HasOperatorCordon bool `protobuf:"varint,40,opt,name=has_operator_cordon,json=hasOperatorCordon,proto3" json:"has_operator_cordon,omitempty"`
 	IsConfirmedDown   bool `protobuf:"varint,9,opt,name=is_confirmed_down,json=isConfirmedDown,proto3" json:"is_confirmed_down,omitempty"`
-	// is_confirmed_down is from a backup, and the host may have returned since.
+	// Only release 1396873 sets it: is_confirmed_down is from a backup.
 	IsConfirmationRestored bool   `protobuf:"varint,17,opt,name=is_confirmation_restored,json=isConfirmationRestored,proto3" json:"is_confirmation_restored,omitempty"`
 	WaveId                 uint64 `protobuf:"fixed64,10,opt,name=wave_id,json=waveId,proto3" json:"wave_id,omitempty"`
 	// The rollout of the last wave that patched it.

@@ -4,11 +4,16 @@ package record
 func MarkRestored(value Record) bool {
 	switch value := value.(type) {
 	case *Vm:
-		value.Staleness = max(value.Staleness, Staleness_STALENESS_POSSIBLE)
+		value.Staleness, value.NeedsManualStart = max(value.Staleness, Staleness_STALENESS_POSSIBLE), true
+		if !value.Stop.GetForce() {
+			value.Stop = nil // The guest may have ignored it, and the stop was then withdrawn.
+		}
 	case *Disk:
 		value.IsRestored = true
 	case *Host:
-		value.IsConfirmationRestored = value.IsConfirmedDown
+		value.IsConfirmedDown, value.IsConfirmationRestored = value.IsRemoved, false
+	case *Store:
+		value.IsConfirmedDown = false
 	default:
 		return false
 	}

@@ -40,8 +40,12 @@ type Disk struct {
 	IsIncomplete bool `protobuf:"varint,9,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	// The grant of an import or export that is neither released nor superseded, or zero.
 	OperatorGrantNumber uint32 `protobuf:"varint,10,opt,name=operator_grant_number,json=operatorGrantNumber,proto3" json:"operator_grant_number,omitempty"`
-	// The record is from a backup, and may lack a grant that is in use.
-	IsRestored    bool `protobuf:"varint,11,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
+	// The record is known to be outdated, and may lack a grant that is in use.
+	IsRestored bool `protobuf:"varint,11,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
+	// Set while the counter of its VM is higher than this for another cause than a grant of this disk.
+	RecordedGrantNumber *uint32 `protobuf:"varint,40,opt,name=recorded_grant_number,json=recordedGrantNumber,proto3,oneof" json:"recorded_grant_number,omitempty"`
+	// Its VM has stopped, and no quorum has stored the mark of that yet.
+	NeedsStopMark bool `protobuf:"varint,41,opt,name=needs_stop_mark,json=needsStopMark,proto3" json:"needs_stop_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +153,20 @@ func (x *Disk) GetOperatorGrantNumber() uint32 {
 func (x *Disk) GetIsRestored() bool {
 	if x != nil {
 		return x.IsRestored
+	}
+	return false
+}
+
+func (x *Disk) GetRecordedGrantNumber() uint32 {
+	if x != nil && x.RecordedGrantNumber != nil {
+		return *x.RecordedGrantNumber
+	}
+	return 0
+}
+
+func (x *Disk) GetNeedsStopMark() bool {
+	if x != nil {
+		return x.NeedsStopMark
 	}
 	return false
 }
@@ -561,7 +579,7 @@ var File_internal_controller_record_storage_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\n" +
-	"(internal/controller/record/storage.proto\x12\x13drainless.record.v1\x1a internal/rpc/nodepb/origin.proto\x1a\x1finternal/rpc/nodepb/store.proto\"\x95\x03\n" +
+	"(internal/controller/record/storage.proto\x12\x13drainless.record.v1\x1a internal/rpc/nodepb/origin.proto\x1a\x1finternal/rpc/nodepb/store.proto\"\x90\x04\n" +
 	"\x04Disk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -577,7 +595,10 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\x15operator_grant_number\x18\n" +
 	" \x01(\rR\x13operatorGrantNumber\x12\x1f\n" +
 	"\vis_restored\x18\v \x01(\bR\n" +
-	"isRestored\"\xbc\x03\n" +
+	"isRestored\x127\n" +
+	"\x15recorded_grant_number\x18( \x01(\rH\x00R\x13recordedGrantNumber\x88\x01\x01\x12&\n" +
+	"\x0fneeds_stop_mark\x18) \x01(\bR\rneedsStopMarkB\x18\n" +
+	"\x16_recorded_grant_number\"\xbc\x03\n" +
 	"\aSegment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x125\n" +
 	"\amembers\x18\x02 \x03(\v2\x1b.drainless.record.v1.MemberR\amembers\x12'\n" +
@@ -665,6 +686,7 @@ func file_internal_controller_record_storage_proto_init() {
 	if File_internal_controller_record_storage_proto != nil {
 		return
 	}
+	file_internal_controller_record_storage_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -173,6 +173,8 @@ type Vm struct {
 	StopScope          *StopScope `protobuf:"bytes,16,opt,name=stop_scope,json=stopScope,proto3" json:"stop_scope,omitempty"`
 	AutoRestart        bool       `protobuf:"varint,17,opt,name=auto_restart,json=autoRestart,proto3" json:"auto_restart,omitempty"`
 	Staleness          Staleness  `protobuf:"varint,18,opt,name=staleness,proto3,enum=drainless.record.v1.Staleness" json:"staleness,omitempty"`
+	// The VM may have been stopped or deleted since this record, so only an operator may start it.
+	NeedsManualStart bool `protobuf:"varint,40,opt,name=needs_manual_start,json=needsManualStart,proto3" json:"needs_manual_start,omitempty"`
 	// As in CopyReport.
 	UefiVariables []byte `protobuf:"bytes,30,opt,name=uefi_variables,json=uefiVariables,proto3" json:"uefi_variables,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -333,6 +335,13 @@ func (x *Vm) GetStaleness() Staleness {
 		return x.Staleness
 	}
 	return Staleness_STALENESS_UNSPECIFIED
+}
+
+func (x *Vm) GetNeedsManualStart() bool {
+	if x != nil {
+		return x.NeedsManualStart
+	}
+	return false
 }
 
 func (x *Vm) GetUefiVariables() []byte {
@@ -753,7 +762,7 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
 	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xdd\x06\n" +
+	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\x8b\a\n" +
 	"\x02Vm\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12$\n" +
 	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\x12*\n" +
@@ -774,7 +783,8 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\n" +
 	"stop_scope\x18\x10 \x01(\v2\x1e.drainless.record.v1.StopScopeR\tstopScope\x12!\n" +
 	"\fauto_restart\x18\x11 \x01(\bR\vautoRestart\x12<\n" +
-	"\tstaleness\x18\x12 \x01(\x0e2\x1e.drainless.record.v1.StalenessR\tstaleness\x12%\n" +
+	"\tstaleness\x18\x12 \x01(\x0e2\x1e.drainless.record.v1.StalenessR\tstaleness\x12,\n" +
+	"\x12needs_manual_start\x18( \x01(\bR\x10needsManualStart\x12%\n" +
 	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\"\x8c\x01\n" +
 	"\tStopScope\x120\n" +
 	"\x14stopped_grant_number\x18\x01 \x01(\rR\x12stoppedGrantNumber\x12\x14\n" +

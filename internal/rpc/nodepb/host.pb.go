@@ -1072,6 +1072,8 @@ type Assignment struct {
 	Disks []*DiskAssignment `protobuf:"bytes,5,rep,name=disks,proto3" json:"disks,omitempty"`
 	// In a cold start: the last CopyReport.uefi_variables.
 	UefiVariables []byte `protobuf:"bytes,30,opt,name=uefi_variables,json=uefiVariables,proto3" json:"uefi_variables,omitempty"`
+	// Only for a controller that adopts the VM.
+	AutoRestart   bool `protobuf:"varint,40,opt,name=auto_restart,json=autoRestart,proto3" json:"auto_restart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1146,6 +1148,13 @@ func (x *Assignment) GetUefiVariables() []byte {
 		return x.UefiVariables
 	}
 	return nil
+}
+
+func (x *Assignment) GetAutoRestart() bool {
+	if x != nil {
+		return x.AutoRestart
+	}
+	return false
 }
 
 type DiskAssignment struct {
@@ -2011,7 +2020,7 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\bsegments\x18\x02 \x03(\fR\bsegments\"Q\n" +
 	"\tCheckBoot\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12+\n" +
-	"\x11runtime_directory\x18\x02 \x01(\tR\x10runtimeDirectory\"\xec\x01\n" +
+	"\x11runtime_directory\x18\x02 \x01(\tR\x10runtimeDirectory\"\x8f\x02\n" +
 	"\n" +
 	"Assignment\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12\x1d\n" +
@@ -2020,7 +2029,8 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12\x17\n" +
 	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\x122\n" +
 	"\x05disks\x18\x05 \x03(\v2\x1c.drainless.v1.DiskAssignmentR\x05disks\x12%\n" +
-	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\"t\n" +
+	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\x12!\n" +
+	"\fauto_restart\x18( \x01(\bR\vautoRestart\"t\n" +
 	"\x0eDiskAssignment\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\fR\x05grant\x12\x1a\n" +
 	"\bsegments\x18\x02 \x03(\fR\bsegments\x120\n" +

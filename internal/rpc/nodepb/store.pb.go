@@ -525,8 +525,10 @@ type SegmentReport struct {
 	HasSearchedVoters bool `protobuf:"varint,21,opt,name=has_searched_voters,json=hasSearchedVoters,proto3" json:"has_searched_voters,omitempty"`
 	// The FormerReplicaSet.id whose replicas have all answered that too, or zero.
 	SearchedFormerSetId uint64 `protobuf:"fixed64,22,opt,name=searched_former_set_id,json=searchedFormerSetId,proto3" json:"searched_former_set_id,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// In answer to a configuration of a disk that the node has deleted. Only disk_id and index are set.
+	IsDiskDeleted bool `protobuf:"varint,40,opt,name=is_disk_deleted,json=isDiskDeleted,proto3" json:"is_disk_deleted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SegmentReport) Reset() {
@@ -671,6 +673,13 @@ func (x *SegmentReport) GetSearchedFormerSetId() uint64 {
 	return 0
 }
 
+func (x *SegmentReport) GetIsDiskDeleted() bool {
+	if x != nil {
+		return x.IsDiskDeleted
+	}
+	return false
+}
+
 type SegmentDescription struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	RequestId          uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -686,6 +695,8 @@ type SegmentDescription struct {
 	GrantHolders []string `protobuf:"bytes,7,rep,name=grant_holders,json=grantHolders,proto3" json:"grant_holders,omitempty"`
 	// The version in which the replica last became a member. It has the generation of the data.
 	JoinedVersion uint32 `protobuf:"varint,8,opt,name=joined_version,json=joinedVersion,proto3" json:"joined_version,omitempty"`
+	// The grants of grant_holders, and the stop mark. A node of release 1396873 omits them.
+	Grants        []*KnownGrant `protobuf:"bytes,40,rep,name=grants,proto3" json:"grants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -776,6 +787,74 @@ func (x *SegmentDescription) GetJoinedVersion() uint32 {
 	return 0
 }
 
+func (x *SegmentDescription) GetGrants() []*KnownGrant {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+// KnownGrant is a vdisk.Grant.
+type KnownGrant struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Holder        string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	BootId        uint64                 `protobuf:"fixed64,3,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KnownGrant) Reset() {
+	*x = KnownGrant{}
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KnownGrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KnownGrant) ProtoMessage() {}
+
+func (x *KnownGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KnownGrant.ProtoReflect.Descriptor instead.
+func (*KnownGrant) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *KnownGrant) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *KnownGrant) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *KnownGrant) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
 type StoreCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Body:
@@ -797,7 +876,7 @@ type StoreCommand struct {
 
 func (x *StoreCommand) Reset() {
 	*x = StoreCommand{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[7]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +888,7 @@ func (x *StoreCommand) String() string {
 func (*StoreCommand) ProtoMessage() {}
 
 func (x *StoreCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[7]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +901,7 @@ func (x *StoreCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreCommand.ProtoReflect.Descriptor instead.
 func (*StoreCommand) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{7}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoreCommand) GetBody() isStoreCommand_Body {
@@ -979,7 +1058,7 @@ type AdmitStore struct {
 
 func (x *AdmitStore) Reset() {
 	*x = AdmitStore{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[8]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1070,7 @@ func (x *AdmitStore) String() string {
 func (*AdmitStore) ProtoMessage() {}
 
 func (x *AdmitStore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[8]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1083,7 @@ func (x *AdmitStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitStore.ProtoReflect.Descriptor instead.
 func (*AdmitStore) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{8}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AdmitStore) GetIsRolledBack() bool {
@@ -1038,7 +1117,7 @@ type SearchFormerReplicas struct {
 
 func (x *SearchFormerReplicas) Reset() {
 	*x = SearchFormerReplicas{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[9]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1129,7 @@ func (x *SearchFormerReplicas) String() string {
 func (*SearchFormerReplicas) ProtoMessage() {}
 
 func (x *SearchFormerReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[9]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1142,7 @@ func (x *SearchFormerReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchFormerReplicas.ProtoReflect.Descriptor instead.
 func (*SearchFormerReplicas) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{9}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SearchFormerReplicas) GetSets() []*FormerReplicaSet {
@@ -1087,7 +1166,7 @@ type FormerReplicaSet struct {
 
 func (x *FormerReplicaSet) Reset() {
 	*x = FormerReplicaSet{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1178,7 @@ func (x *FormerReplicaSet) String() string {
 func (*FormerReplicaSet) ProtoMessage() {}
 
 func (x *FormerReplicaSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1191,7 @@ func (x *FormerReplicaSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerReplicaSet.ProtoReflect.Descriptor instead.
 func (*FormerReplicaSet) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{10}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FormerReplicaSet) GetDiskId() uint64 {
@@ -1161,7 +1240,7 @@ type FormerReplica struct {
 
 func (x *FormerReplica) Reset() {
 	*x = FormerReplica{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1252,7 @@ func (x *FormerReplica) String() string {
 func (*FormerReplica) ProtoMessage() {}
 
 func (x *FormerReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1265,7 @@ func (x *FormerReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerReplica.ProtoReflect.Descriptor instead.
 func (*FormerReplica) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{11}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FormerReplica) GetStore() string {
@@ -1215,7 +1294,7 @@ type InstallSegments struct {
 
 func (x *InstallSegments) Reset() {
 	*x = InstallSegments{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1306,7 @@ func (x *InstallSegments) String() string {
 func (*InstallSegments) ProtoMessage() {}
 
 func (x *InstallSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1319,7 @@ func (x *InstallSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallSegments.ProtoReflect.Descriptor instead.
 func (*InstallSegments) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{12}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *InstallSegments) GetSegments() [][]byte {
@@ -1259,7 +1338,7 @@ type DeleteDisks struct {
 
 func (x *DeleteDisks) Reset() {
 	*x = DeleteDisks{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1350,7 @@ func (x *DeleteDisks) String() string {
 func (*DeleteDisks) ProtoMessage() {}
 
 func (x *DeleteDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1363,7 @@ func (x *DeleteDisks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDisks.ProtoReflect.Descriptor instead.
 func (*DeleteDisks) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{13}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DeleteDisks) GetDiskIds() []uint64 {
@@ -1305,7 +1384,7 @@ type RefuseStore struct {
 
 func (x *RefuseStore) Reset() {
 	*x = RefuseStore{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1396,7 @@ func (x *RefuseStore) String() string {
 func (*RefuseStore) ProtoMessage() {}
 
 func (x *RefuseStore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1409,7 @@ func (x *RefuseStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseStore.ProtoReflect.Descriptor instead.
 func (*RefuseStore) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{14}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RefuseStore) GetReason() string {
@@ -1351,7 +1430,7 @@ type ProposeSuccessors struct {
 
 func (x *ProposeSuccessors) Reset() {
 	*x = ProposeSuccessors{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1442,7 @@ func (x *ProposeSuccessors) String() string {
 func (*ProposeSuccessors) ProtoMessage() {}
 
 func (x *ProposeSuccessors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1455,7 @@ func (x *ProposeSuccessors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeSuccessors.ProtoReflect.Descriptor instead.
 func (*ProposeSuccessors) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{15}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ProposeSuccessors) GetProposals() []*SuccessorProposal {
@@ -1400,7 +1479,7 @@ type SuccessorProposal struct {
 
 func (x *SuccessorProposal) Reset() {
 	*x = SuccessorProposal{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1491,7 @@ func (x *SuccessorProposal) String() string {
 func (*SuccessorProposal) ProtoMessage() {}
 
 func (x *SuccessorProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1504,7 @@ func (x *SuccessorProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuccessorProposal.ProtoReflect.Descriptor instead.
 func (*SuccessorProposal) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{16}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SuccessorProposal) GetConfiguration() []byte {
@@ -1459,7 +1538,7 @@ type ReleaseOwners struct {
 
 func (x *ReleaseOwners) Reset() {
 	*x = ReleaseOwners{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1550,7 @@ func (x *ReleaseOwners) String() string {
 func (*ReleaseOwners) ProtoMessage() {}
 
 func (x *ReleaseOwners) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1563,7 @@ func (x *ReleaseOwners) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseOwners.ProtoReflect.Descriptor instead.
 func (*ReleaseOwners) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{17}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReleaseOwners) GetReleases() []*OwnerRelease {
@@ -1509,7 +1588,7 @@ type OwnerRelease struct {
 
 func (x *OwnerRelease) Reset() {
 	*x = OwnerRelease{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[18]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1600,7 @@ func (x *OwnerRelease) String() string {
 func (*OwnerRelease) ProtoMessage() {}
 
 func (x *OwnerRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[18]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1613,7 @@ func (x *OwnerRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerRelease.ProtoReflect.Descriptor instead.
 func (*OwnerRelease) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{18}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OwnerRelease) GetDiskId() uint64 {
@@ -1577,7 +1656,7 @@ type WitnessedPosition struct {
 
 func (x *WitnessedPosition) Reset() {
 	*x = WitnessedPosition{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[19]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1668,7 @@ func (x *WitnessedPosition) String() string {
 func (*WitnessedPosition) ProtoMessage() {}
 
 func (x *WitnessedPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[19]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1681,7 @@ func (x *WitnessedPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessedPosition.ProtoReflect.Descriptor instead.
 func (*WitnessedPosition) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{19}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WitnessedPosition) GetIncarnation() uint64 {
@@ -1629,16 +1708,18 @@ func (x *WitnessedPosition) GetLogPosition() uint64 {
 // DescribeSegments asks for a report, with configuration and description, of
 // every segment of a disk of which the node has data, whether it votes or not.
 type DescribeSegments struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DiskId        uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	RequestId     uint64                 `protobuf:"fixed64,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	DiskId    uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	RequestId uint64                 `protobuf:"fixed64,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// If not zero, the replicas first register vdisk.NewStopMark under this number, and answer once that is durable.
+	StopGrantNumber uint32 `protobuf:"varint,3,opt,name=stop_grant_number,json=stopGrantNumber,proto3" json:"stop_grant_number,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DescribeSegments) Reset() {
 	*x = DescribeSegments{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1731,7 @@ func (x *DescribeSegments) String() string {
 func (*DescribeSegments) ProtoMessage() {}
 
 func (x *DescribeSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1744,7 @@ func (x *DescribeSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeSegments.ProtoReflect.Descriptor instead.
 func (*DescribeSegments) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{20}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DescribeSegments) GetDiskId() uint64 {
@@ -1676,6 +1757,13 @@ func (x *DescribeSegments) GetDiskId() uint64 {
 func (x *DescribeSegments) GetRequestId() uint64 {
 	if x != nil {
 		return x.RequestId
+	}
+	return 0
+}
+
+func (x *DescribeSegments) GetStopGrantNumber() uint32 {
+	if x != nil {
+		return x.StopGrantNumber
 	}
 	return 0
 }
@@ -1732,7 +1820,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	" \x01(\tR\tdiskError\x12\x1d\n" +
 	"\n" +
 	"slow_peers\x18\v \x03(\tR\tslowPeersB\r\n" +
-	"\v_live_bytes\"\x9b\x05\n" +
+	"\v_live_bytes\"\xc3\x05\n" +
 	"\rSegmentReport\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x123\n" +
@@ -1751,7 +1839,8 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\vdescription\x18\r \x01(\v2 .drainless.v1.SegmentDescriptionR\vdescription\x12.\n" +
 	"\x13damaged_block_count\x18\x14 \x01(\x04R\x11damagedBlockCount\x12.\n" +
 	"\x13has_searched_voters\x18\x15 \x01(\bR\x11hasSearchedVoters\x123\n" +
-	"\x16searched_former_set_id\x18\x16 \x01(\x06R\x13searchedFormerSetId\"\xc2\x02\n" +
+	"\x16searched_former_set_id\x18\x16 \x01(\x06R\x13searchedFormerSetId\x12&\n" +
+	"\x0fis_disk_deleted\x18( \x01(\bR\risDiskDeleted\"\xf4\x02\n" +
 	"\x12SegmentDescription\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x120\n" +
@@ -1761,7 +1850,13 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x12watermark_sequence\x18\x05 \x01(\x04R\x11watermarkSequence\x12!\n" +
 	"\fwas_complete\x18\x06 \x01(\bR\vwasComplete\x12#\n" +
 	"\rgrant_holders\x18\a \x03(\tR\fgrantHolders\x12%\n" +
-	"\x0ejoined_version\x18\b \x01(\rR\rjoinedVersion\"\x9e\x04\n" +
+	"\x0ejoined_version\x18\b \x01(\rR\rjoinedVersion\x120\n" +
+	"\x06grants\x18( \x03(\v2\x18.drainless.v1.KnownGrantR\x06grants\"U\n" +
+	"\n" +
+	"KnownGrant\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
+	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x17\n" +
+	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\"\x9e\x04\n" +
 	"\fStoreCommand\x120\n" +
 	"\x05admit\x18\x01 \x01(\v2\x18.drainless.v1.AdmitStoreH\x00R\x05admit\x129\n" +
 	"\ainstall\x18\x02 \x01(\v2\x1d.drainless.v1.InstallSegmentsH\x00R\ainstall\x123\n" +
@@ -1812,11 +1907,12 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x11WitnessedPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
-	"\flog_position\x18\x03 \x01(\x04R\vlogPosition\"J\n" +
+	"\flog_position\x18\x03 \x01(\x04R\vlogPosition\"v\n" +
 	"\x10DescribeSegments\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\x06R\trequestId2Z\n" +
+	"request_id\x18\x02 \x01(\x06R\trequestId\x12*\n" +
+	"\x11stop_grant_number\x18\x03 \x01(\rR\x0fstopGrantNumber2Z\n" +
 	"\fStoreService\x12J\n" +
 	"\fConnectStore\x12\x1a.drainless.v1.StoreMessage\x1a\x1a.drainless.v1.StoreCommand(\x010\x01B\x1fZ\x1ddrainless/internal/rpc/nodepbb\x06proto3"
 
@@ -1832,7 +1928,7 @@ func file_internal_rpc_nodepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_rpc_nodepb_store_proto_rawDescData
 }
 
-var file_internal_rpc_nodepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_rpc_nodepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_rpc_nodepb_store_proto_goTypes = []any{
 	(*StoreMessage)(nil),         // 0: drainless.v1.StoreMessage
 	(*StorePosition)(nil),        // 1: drainless.v1.StorePosition
@@ -1841,21 +1937,22 @@ var file_internal_rpc_nodepb_store_proto_goTypes = []any{
 	(*StoreHeartbeat)(nil),       // 4: drainless.v1.StoreHeartbeat
 	(*SegmentReport)(nil),        // 5: drainless.v1.SegmentReport
 	(*SegmentDescription)(nil),   // 6: drainless.v1.SegmentDescription
-	(*StoreCommand)(nil),         // 7: drainless.v1.StoreCommand
-	(*AdmitStore)(nil),           // 8: drainless.v1.AdmitStore
-	(*SearchFormerReplicas)(nil), // 9: drainless.v1.SearchFormerReplicas
-	(*FormerReplicaSet)(nil),     // 10: drainless.v1.FormerReplicaSet
-	(*FormerReplica)(nil),        // 11: drainless.v1.FormerReplica
-	(*InstallSegments)(nil),      // 12: drainless.v1.InstallSegments
-	(*DeleteDisks)(nil),          // 13: drainless.v1.DeleteDisks
-	(*RefuseStore)(nil),          // 14: drainless.v1.RefuseStore
-	(*ProposeSuccessors)(nil),    // 15: drainless.v1.ProposeSuccessors
-	(*SuccessorProposal)(nil),    // 16: drainless.v1.SuccessorProposal
-	(*ReleaseOwners)(nil),        // 17: drainless.v1.ReleaseOwners
-	(*OwnerRelease)(nil),         // 18: drainless.v1.OwnerRelease
-	(*WitnessedPosition)(nil),    // 19: drainless.v1.WitnessedPosition
-	(*DescribeSegments)(nil),     // 20: drainless.v1.DescribeSegments
-	(*Origin)(nil),               // 21: drainless.v1.Origin
+	(*KnownGrant)(nil),           // 7: drainless.v1.KnownGrant
+	(*StoreCommand)(nil),         // 8: drainless.v1.StoreCommand
+	(*AdmitStore)(nil),           // 9: drainless.v1.AdmitStore
+	(*SearchFormerReplicas)(nil), // 10: drainless.v1.SearchFormerReplicas
+	(*FormerReplicaSet)(nil),     // 11: drainless.v1.FormerReplicaSet
+	(*FormerReplica)(nil),        // 12: drainless.v1.FormerReplica
+	(*InstallSegments)(nil),      // 13: drainless.v1.InstallSegments
+	(*DeleteDisks)(nil),          // 14: drainless.v1.DeleteDisks
+	(*RefuseStore)(nil),          // 15: drainless.v1.RefuseStore
+	(*ProposeSuccessors)(nil),    // 16: drainless.v1.ProposeSuccessors
+	(*SuccessorProposal)(nil),    // 17: drainless.v1.SuccessorProposal
+	(*ReleaseOwners)(nil),        // 18: drainless.v1.ReleaseOwners
+	(*OwnerRelease)(nil),         // 19: drainless.v1.OwnerRelease
+	(*WitnessedPosition)(nil),    // 20: drainless.v1.WitnessedPosition
+	(*DescribeSegments)(nil),     // 21: drainless.v1.DescribeSegments
+	(*Origin)(nil),               // 22: drainless.v1.Origin
 }
 var file_internal_rpc_nodepb_store_proto_depIdxs = []int32{
 	2,  // 0: drainless.v1.StoreMessage.hello:type_name -> drainless.v1.StoreHello
@@ -1864,30 +1961,31 @@ var file_internal_rpc_nodepb_store_proto_depIdxs = []int32{
 	1,  // 3: drainless.v1.StoreHello.recovered_position:type_name -> drainless.v1.StorePosition
 	5,  // 4: drainless.v1.StoreHello.segments:type_name -> drainless.v1.SegmentReport
 	3,  // 5: drainless.v1.StoreHello.boots:type_name -> drainless.v1.StoreBoot
-	21, // 6: drainless.v1.StoreHello.origin:type_name -> drainless.v1.Origin
+	22, // 6: drainless.v1.StoreHello.origin:type_name -> drainless.v1.Origin
 	1,  // 7: drainless.v1.StoreHeartbeat.position:type_name -> drainless.v1.StorePosition
 	5,  // 8: drainless.v1.StoreHeartbeat.segments:type_name -> drainless.v1.SegmentReport
 	6,  // 9: drainless.v1.SegmentReport.description:type_name -> drainless.v1.SegmentDescription
-	8,  // 10: drainless.v1.StoreCommand.admit:type_name -> drainless.v1.AdmitStore
-	12, // 11: drainless.v1.StoreCommand.install:type_name -> drainless.v1.InstallSegments
-	13, // 12: drainless.v1.StoreCommand.delete:type_name -> drainless.v1.DeleteDisks
-	14, // 13: drainless.v1.StoreCommand.refuse:type_name -> drainless.v1.RefuseStore
-	15, // 14: drainless.v1.StoreCommand.propose:type_name -> drainless.v1.ProposeSuccessors
-	17, // 15: drainless.v1.StoreCommand.release_owners:type_name -> drainless.v1.ReleaseOwners
-	20, // 16: drainless.v1.StoreCommand.describe:type_name -> drainless.v1.DescribeSegments
-	9,  // 17: drainless.v1.StoreCommand.search_former_replicas:type_name -> drainless.v1.SearchFormerReplicas
-	10, // 18: drainless.v1.SearchFormerReplicas.sets:type_name -> drainless.v1.FormerReplicaSet
-	11, // 19: drainless.v1.FormerReplicaSet.replicas:type_name -> drainless.v1.FormerReplica
-	16, // 20: drainless.v1.ProposeSuccessors.proposals:type_name -> drainless.v1.SuccessorProposal
-	18, // 21: drainless.v1.ReleaseOwners.releases:type_name -> drainless.v1.OwnerRelease
-	19, // 22: drainless.v1.OwnerRelease.positions:type_name -> drainless.v1.WitnessedPosition
-	0,  // 23: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
-	7,  // 24: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
-	24, // [24:25] is the sub-list for method output_type
-	23, // [23:24] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	7,  // 10: drainless.v1.SegmentDescription.grants:type_name -> drainless.v1.KnownGrant
+	9,  // 11: drainless.v1.StoreCommand.admit:type_name -> drainless.v1.AdmitStore
+	13, // 12: drainless.v1.StoreCommand.install:type_name -> drainless.v1.InstallSegments
+	14, // 13: drainless.v1.StoreCommand.delete:type_name -> drainless.v1.DeleteDisks
+	15, // 14: drainless.v1.StoreCommand.refuse:type_name -> drainless.v1.RefuseStore
+	16, // 15: drainless.v1.StoreCommand.propose:type_name -> drainless.v1.ProposeSuccessors
+	18, // 16: drainless.v1.StoreCommand.release_owners:type_name -> drainless.v1.ReleaseOwners
+	21, // 17: drainless.v1.StoreCommand.describe:type_name -> drainless.v1.DescribeSegments
+	10, // 18: drainless.v1.StoreCommand.search_former_replicas:type_name -> drainless.v1.SearchFormerReplicas
+	11, // 19: drainless.v1.SearchFormerReplicas.sets:type_name -> drainless.v1.FormerReplicaSet
+	12, // 20: drainless.v1.FormerReplicaSet.replicas:type_name -> drainless.v1.FormerReplica
+	17, // 21: drainless.v1.ProposeSuccessors.proposals:type_name -> drainless.v1.SuccessorProposal
+	19, // 22: drainless.v1.ReleaseOwners.releases:type_name -> drainless.v1.OwnerRelease
+	20, // 23: drainless.v1.OwnerRelease.positions:type_name -> drainless.v1.WitnessedPosition
+	0,  // 24: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
+	8,  // 25: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
+	25, // [25:26] is the sub-list for method output_type
+	24, // [24:25] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_store_proto_init() }
@@ -1901,7 +1999,7 @@ func file_internal_rpc_nodepb_store_proto_init() {
 		(*StoreMessage_Heartbeat)(nil),
 	}
 	file_internal_rpc_nodepb_store_proto_msgTypes[4].OneofWrappers = []any{}
-	file_internal_rpc_nodepb_store_proto_msgTypes[7].OneofWrappers = []any{
+	file_internal_rpc_nodepb_store_proto_msgTypes[8].OneofWrappers = []any{
 		(*StoreCommand_Admit)(nil),
 		(*StoreCommand_Install)(nil),
 		(*StoreCommand_Delete)(nil),
@@ -1917,7 +2015,7 @@ func file_internal_rpc_nodepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_nodepb_store_proto_rawDesc), len(file_internal_rpc_nodepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

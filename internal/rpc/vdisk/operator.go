@@ -13,6 +13,14 @@ func GetOperatorHolder(name string) string { return operatorPrefix + name }
 // runs no VM, so a cold start needs only to fence it.
 func (g Grant) IsForOperator() bool { return strings.HasPrefix(g.Host, operatorPrefix) }
 
-// IsImportFence reports whether fence, which is of this grant, marks a disk that has only a part of an
-// image. An operator starts a second time to set that mark, and a third time to remove it.
-func (g Grant) IsImportFence(fence Epoch) bool { return g.IsForOperator() && fence.StartCount() == 2 }
+// NewStopMark returns the grant that records on the replicas that the disk's VM was stopped. Nobody holds it.
+func NewStopMark(disk ID, grantNumber uint32) Grant {
+	return Grant{Disk: disk, Number: grantNumber, Host: operatorPrefix}
+}
+
+// IsStopMark reports whether the grant is from NewStopMark.
+func (g Grant) IsStopMark() bool { return g.Host == operatorPrefix }
+
+// IncompleteStartCount is the start count of an operator's fence that marks a disk with only a part of an
+// image. A copy of such a disk begins at that count, and a further start removes the mark.
+const IncompleteStartCount = 2

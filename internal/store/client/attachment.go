@@ -171,6 +171,15 @@ func (a *Attachment) Start(mode vdisk.StartMode, complete vdisk.Completer) (vdis
 	return a.session, nil
 }
 
+// SetFirstStartCount makes the first Start use startCount, which is above 1. It follows Register and ImportPositions.
+func (a *Attachment) SetFirstStartCount(startCount uint32) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if !a.isClosed {
+		a.state.setEpoch(max(a.state.getEpoch(), vdisk.NewEpoch(a.grant.Number, startCount-1)))
+	}
+}
+
 func (a *Attachment) stopSession() {
 	a.session = nil
 	for _, l := range a.lanes {

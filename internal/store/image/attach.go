@@ -65,11 +65,12 @@ func Attach(ctx context.Context, storePool *pool.Pool, grant *apiv1.GrantDiskRes
 		fail(err)
 		return nil, err
 	}
-	d := &Disk{ctx: ctx, attachment: attachment, sizeBytes: int64(grant.Disk.GetSizeBytes()), held: held}
-	if err = d.startSession(); err == nil {
-		err = d.SetIncomplete(grant.Disk.GetIsIncomplete())
+	d := &Disk{ctx: ctx, attachment: attachment, sizeBytes: int64(grant.Disk.GetSizeBytes()), held: held, isIncomplete: grant.Disk.GetIsIncomplete()}
+	if d.isIncomplete {
+		// A fence with a lower count would remove the mark, for good if the copy ends before its next start.
+		attachment.SetFirstStartCount(vdisk.IncompleteStartCount)
 	}
-	if err != nil {
+	if err = d.startSession(); err != nil {
 		fail(err)
 	}
 	return d, err
@@ -88,7 +89,7 @@ func (d *Disk) startSession() (err error) {
 	return d.wait(d.held)
 }
 
-// SetIncomplete sets, and later removes, the mark of vdisk.Grant.IsImportFence, which outlasts the controller's records.
+// SetIncomplete sets, and later removes, the mark of vdisk.IncompleteStartCount, which outlasts the controller's records.
 func (d *Disk) SetIncomplete(isIncomplete bool) error {
 	if isIncomplete == d.isIncomplete {
 		return nil

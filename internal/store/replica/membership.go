@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/wire"
@@ -231,7 +232,8 @@ func (n *Node) applyControllerToken(token []byte, command func(*segment) error) 
 	}
 	s, err := n.ensureSegment(getConfigKey(&config))
 	if err != nil {
-		return nil //nolint:nilerr // The token was overtaken by the deletion of its disk.
+		n.deletionReports.add(&nodepb.SegmentReport{DiskId: uint64(config.Disk), Index: config.Index, IsDiskDeleted: true})
+		return nil //nolint:nilerr // The token was overtaken by the deletion of its disk, or is from outdated records.
 	}
 	defer n.commitSegments()
 	s.mutex.Lock()

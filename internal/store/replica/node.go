@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/wire"
@@ -84,7 +85,9 @@ type Node struct {
 	repairer        repairer
 	scrubber        scrubber
 	// changedSegments waits for the repairer, and changedReports for TakeChangedReports.
-	changedSegments, changedReports segmentList
+	changedSegments, changedReports lockedList[*segment]
+	// deletionReports wait for the next heartbeat.
+	deletionReports lockedList[*nodepb.SegmentReport]
 
 	// hasOutdatedController is true if the latest admission was by a controller that lists no former replicas.
 	hasOutdatedController atomic.Bool
@@ -173,22 +176,22 @@ func (n *Node) listSegments() []*segment {
 	return segments
 }
 
-// segmentList passes segments from the I/O path to background work.
-type segmentList struct {
-	mutex    sync.Mutex
-	segments []*segment
+// lockedList passes segments from the I/O path to background work.
+type lockedList[T any] struct {
+	mutex sync.Mutex
+	items []T
 }
 
-func (l *segmentList) add(s *segment) {
+func (l *lockedList[T]) add(item T) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.segments = append(l.segments, s)
+	l.items = append(l.items, item)
 }
 
-func (l *segmentList) takeAll() []*segment {
+func (l *lockedList[T]) takeAll() []T {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	segments := l.segments
-	l.segments = nil
-	return segments
+	items := l.items
+	l.items = nil
+	return items
 }

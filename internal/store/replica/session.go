@@ -19,8 +19,8 @@ var ErrNewIncarnation = errors.New("the node has taken a new incarnation")
 type Session struct {
 	node        *Node
 	incarnation uint64
-	// descriptionRequests wait for the next heartbeat.
-	descriptionRequests []*nodepb.DescribeSegments
+	// descriptionRequests wait for a heartbeat.
+	descriptionRequests []descriptionRequest
 }
 
 // OpenSession returns a session, which replaces the previous one, and its Hello. The
@@ -64,7 +64,7 @@ func (s *Session) ApplyCommand(command *nodepb.StoreCommand) error {
 			n.setFormerReplicas(set)
 		}
 	case *nodepb.StoreCommand_Describe:
-		s.descriptionRequests = append(s.descriptionRequests, body.Describe)
+		s.descriptionRequests = append(s.descriptionRequests, n.beginDescription(body.Describe))
 	}
 	for _, release := range command.GetReleaseOwners().GetReleases() {
 		n.releaseOwner(release)
@@ -94,15 +94,7 @@ func (s *Session) ApplyCommand(command *nodepb.StoreCommand) error {
 // previous call. The caller adds the state of the node's disk. It must send a heartbeat that has reports.
 func (s *Session) CreateHeartbeat() (*nodepb.StoreHeartbeat, error) {
 	n := s.node
-	reports := n.takeChangedReports()
-	for _, request := range s.descriptionRequests {
-		for index := range uint32(vdisk.MaxSegmentCount) {
-			if found := n.findSegment(engine.SegmentKey{Disk: vdisk.ID(request.GetDiskId()), Index: index}); found != nil {
-				reports = found.appendDescription(reports, request.GetRequestId())
-			}
-		}
-	}
-	s.descriptionRequests = nil
+	reports := s.appendDescriptions(append(n.takeChangedReports(), n.deletionReports.takeAll()...))
 	state := n.engine.GetNodeState()
 	if state.Incarnation != s.incarnation {
 		return nil, ErrNewIncarnation
@@ -111,25 +103,4 @@ func (s *Session) CreateHeartbeat() (*nodepb.StoreHeartbeat, error) {
 		Position: encodePosition(state), Segments: reports, SlowPeers: n.repairer.listSlowPeers(),
 		StaleWriteCount: n.staleWriteCount.Load(), RepairedBlockCount: n.repairedBlockCount.Load(),
 	}, nil
-}
-
-func (s *segment) appendDescription(reports []*nodepb.SegmentReport, requestID uint64) []*nodepb.SegmentReport {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	report, exists := s.getDurableReport()
-	report.LiveBytes = s.node.engine.GetLiveBytes(s.key)
-	if !exists {
-		return reports
-	}
-	encoded := report.encode()
-	encoded.Configuration = s.token
-	encoded.Description = &nodepb.SegmentDescription{
-		RequestId: requestID, HighestGrantNumber: s.state.GetHighestGrant(), Fence: uint64(s.state.Fence),
-		WatermarkEpoch: uint64(s.watermark.Epoch), WatermarkSequence: s.watermark.Sequence,
-		WasComplete: s.wasComplete, JoinedVersion: s.joinedVersion,
-	}
-	for _, grant := range s.state.Grants {
-		encoded.Description.GrantHolders = append(encoded.Description.GrantHolders, grant.Host)
-	}
-	return append(reports, encoded)
 }

@@ -59,6 +59,9 @@ func (s *Store) installSegment(token []byte) *nodepb.SegmentReport {
 	}
 	key := segmentKey{config.Disk, config.Index}
 	s.world.checkConfiguration(key, config)
+	if s.image.deletedDisks[config.Disk] {
+		return &nodepb.SegmentReport{DiskId: uint64(config.Disk), Index: config.Index, IsDiskDeleted: true}
+	}
 	previous, exists := s.image.replicas[key]
 	joinedVersion := s.getJoinedVersion(config)
 	isNamed := slices.ContainsFunc(append(config.Members[:], config.Learner), func(member vdisk.Member) bool { return member.Node == s.Name })
@@ -97,7 +100,7 @@ func (s *Store) scheduleRebuild(key segmentKey) {
 
 func (s *Store) answerProposal(proposal *nodepb.SuccessorProposal) *nodepb.SegmentReport {
 	report := s.installSegment(proposal.Configuration)
-	if report == nil || report.Configuration != nil || proposal.Ballot < report.PromisedBallot {
+	if report == nil || report.IsDiskDeleted || report.Configuration != nil || proposal.Ballot < report.PromisedBallot {
 		return report
 	}
 	key := segmentKey{vdisk.ID(report.DiskId), report.Index}
@@ -111,13 +114,25 @@ func (s *Store) answerProposal(proposal *nodepb.SuccessorProposal) *nodepb.Segme
 
 // describeSegments returns nil for a nil request.
 func (s *Store) describeSegments(request *nodepb.DescribeSegments) (reports []*nodepb.SegmentReport) {
-	for index := uint32(0); request != nil && index < vdisk.MaxSegmentCount; index++ {
+	if request == nil {
+		return nil
+	}
+	disk := s.world.getDisk(request.DiskId)
+	if request.StopGrantNumber > disk.getHighestGrantNumber() {
+		disk.grants = append(disk.grants, vdisk.NewStopMark(vdisk.ID(request.DiskId), request.StopGrantNumber))
+	}
+	var grants []*nodepb.KnownGrant
+	for _, grant := range disk.grants {
+		grants = append(grants, &nodepb.KnownGrant{Number: grant.Number, Holder: grant.Host, BootId: grant.BootID})
+	}
+	for index := range uint32(vdisk.MaxSegmentCount) {
 		key := segmentKey{vdisk.ID(request.DiskId), index}
 		if r, exists := s.image.replicas[key]; exists {
 			report := s.buildReport(key)
 			report.Configuration, report.Description = r.token, &nodepb.SegmentDescription{
 				RequestId: request.RequestId, WasComplete: r.hasData, JoinedVersion: r.config.Version,
 				WatermarkEpoch: uint64(s.Watermark.Epoch), WatermarkSequence: s.Watermark.Sequence,
+				HighestGrantNumber: disk.getHighestGrantNumber(), Fence: uint64(disk.fence), Grants: grants,
 			}
 			reports = append(reports, report)
 		}

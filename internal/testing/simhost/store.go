@@ -19,9 +19,10 @@ type segmentKey struct {
 
 // StoreImage is the contents of a store node's disk.
 type StoreImage struct {
-	position *nodepb.StorePosition
-	boots    []*nodepb.StoreBoot
-	replicas map[segmentKey]simulatedReplica
+	position     *nodepb.StorePosition
+	boots        []*nodepb.StoreBoot
+	replicas     map[segmentKey]simulatedReplica
+	deletedDisks map[vdisk.ID]bool
 }
 
 // Store is a simulated store node. It has configurations and no data.
@@ -91,12 +92,12 @@ func (s *Store) Kill() {
 
 // Wipe kills the node and empties its disk.
 func (s *Store) Wipe() {
-	s.Restore(StoreImage{position: &nodepb.StorePosition{Incarnation: s.world.Random.Uint64()}, replicas: map[segmentKey]simulatedReplica{}})
+	s.Restore(StoreImage{position: &nodepb.StorePosition{Incarnation: s.world.Random.Uint64()}, replicas: map[segmentKey]simulatedReplica{}, deletedDisks: map[vdisk.ID]bool{}})
 }
 
 // CopyImage returns a copy of the node's disk.
 func (s *Store) CopyImage() StoreImage {
-	return StoreImage{position: proto.CloneOf(s.image.position), boots: s.image.boots, replicas: maps.Clone(s.image.replicas)}
+	return StoreImage{position: proto.CloneOf(s.image.position), boots: s.image.boots, replicas: maps.Clone(s.image.replicas), deletedDisks: maps.Clone(s.image.deletedDisks)}
 }
 
 // Restore kills the node and replaces its disk with image.
@@ -107,6 +108,12 @@ func (s *Store) Restore(image StoreImage) {
 
 // GetReplicaCount returns the number of replicas on the node's disk.
 func (s *Store) GetReplicaCount() int { return len(s.image.replicas) }
+
+// HasReplica reports whether the node's disk has a replica of a segment.
+func (s *Store) HasReplica(disk vdisk.ID, index uint32) bool {
+	_, exists := s.image.replicas[segmentKey{disk, index}]
+	return exists
+}
 
 // GetIncarnation returns the incarnation on the node's disk.
 func (s *Store) GetIncarnation() uint64 { return s.image.position.Incarnation }
@@ -167,6 +174,7 @@ func (s *Store) HandleCommand(link *Link[nodepb.StoreMessage], command *nodepb.S
 	}
 	reports = append(reports, s.searchFormerReplicas(command.GetSearchFormerReplicas().GetSets())...)
 	for _, diskID := range command.GetDelete().GetDiskIds() {
+		s.image.deletedDisks[vdisk.ID(diskID)] = true
 		maps.DeleteFunc(s.image.replicas, func(key segmentKey, _ simulatedReplica) bool { return uint64(key.disk) == diskID })
 	}
 	if len(reports) > 0 {

@@ -184,7 +184,9 @@ func (c *simulatedCopy) RegisterGrant(done func(knownHosts []string, err error))
 				return
 			}
 			for _, known := range disk.grants {
-				knownHosts = append(knownHosts, known.Host)
+				if !known.IsForOperator() {
+					knownHosts = append(knownHosts, known.Host)
+				}
 			}
 		}
 		done(knownHosts, nil)
@@ -210,13 +212,12 @@ func (c *simulatedCopy) Resume(done func(error)) {
 	v.Schedule(world.config.StorageLatency, func() {
 		for _, grant := range c.grants {
 			disk := world.getDisk(uint64(grant.Disk))
-			if disk.fence > grant.Number {
-				v.machine.HandleDeposed(c, disk.fence)
+			if disk.fence.GrantNumber() > grant.Number {
+				v.machine.HandleDeposed(c, disk.fence.GrantNumber())
 				return
 			}
 			if !c.hasEnded {
-				disk.fence = grant.Number
-				disk.grants = slices.DeleteFunc(disk.grants, func(known vdisk.Grant) bool { return known.Number < disk.fence })
+				disk.raiseFence(vdisk.NewEpoch(grant.Number, 1))
 			}
 		}
 		v.machine.HandleHeld(c)
@@ -229,7 +230,7 @@ func (c *simulatedCopy) NotifyReplayed(done func()) {
 
 func (c *simulatedCopy) QueryFence(done func(grantNumber uint32)) {
 	world := c.vm.host.world
-	c.vm.Schedule(world.config.StorageLatency, func() { done(world.getDisk(uint64(c.grants[0].Disk)).fence) })
+	c.vm.Schedule(world.config.StorageLatency, func() { done(world.getDisk(uint64(c.grants[0].Disk)).fence.GrantNumber()) })
 }
 
 func (c *simulatedCopy) AbortResume() {}

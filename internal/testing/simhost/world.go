@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -65,7 +66,26 @@ type event struct {
 type diskState struct {
 	// grants rise in number, from the fence upward.
 	grants []vdisk.Grant
-	fence  uint32
+	fence  vdisk.Epoch
+}
+
+func (d *diskState) getHighestGrantNumber() uint32 {
+	if len(d.grants) == 0 {
+		return 0
+	}
+	return d.grants[len(d.grants)-1].Number
+}
+
+func (d *diskState) raiseFence(fence vdisk.Epoch) {
+	d.fence = fence
+	d.grants = slices.DeleteFunc(d.grants, func(known vdisk.Grant) bool { return known.Number < fence.GrantNumber() })
+}
+
+// FenceDisk registers a grant and starts it startCount times, as an import or export does.
+func (w *World) FenceDisk(grant vdisk.Grant, startCount uint32) {
+	disk := w.getDisk(uint64(grant.Disk))
+	disk.grants = append(disk.grants, grant)
+	disk.raiseFence(vdisk.NewEpoch(grant.Number, startCount))
 }
 
 // NewWorld returns an empty World whose clock starts at now.

@@ -153,7 +153,7 @@ func (s *state) isSuperseded(h Host) bool {
 	grantNumber := h.Report.GrantNumber
 	// A target that was given up may have started all the same.
 	startGrantNumber := cmp.Or(s.start.GetTarget().GetGrantNumber(), s.vm.LastGrantNumber)
-	return grantNumber < s.owner.GetGrantNumber() || grantNumber <= getStoppedGrantNumber(s.vm, h.Name) ||
+	return grantNumber < s.owner.GetGrantNumber() || IsStopped(s.vm, h.GetHolder()) ||
 		slices.Contains(s.start.GetPresumedDownHosts(), h.Name) && grantNumber < startGrantNumber
 }
 
@@ -162,6 +162,8 @@ func (s *state) chooseAction(h Host) Action {
 	switch {
 	case !HasCopy(report):
 		return Ignore
+	case s.isOwner(h) && migration == nil && report.State == nodepb.CopyState_COPY_STATE_RUNNING && IsStopped(s.vm, h.GetHolder()):
+		return Stop
 	case s.isOwner(h) || migration != nil && (report.AttemptId == migration.Id || h.Name == migration.Source && report.GrantNumber < migration.GrantNumber):
 		return Keep
 	case !HasRightToRun(report) && (s.isActive || report.AttemptId != s.start.GetTarget().GetAttemptId()):
@@ -180,6 +182,12 @@ func GetStopScope(vm *record.Vm) *record.StopScope {
 		return nil
 	}
 	return vm.StopScope
+}
+
+// IsStopped reports whether vm.StoppedGrantNumber supersedes holder. That includes the owner only
+// once the replicas have shown a later boot, stop or copy that outdated records lack.
+func IsStopped(vm *record.Vm, holder *record.Holder) bool {
+	return holder.GrantNumber <= getStoppedGrantNumber(vm, holder.Host)
 }
 
 func getStoppedGrantNumber(vm *record.Vm, hostName string) uint32 {

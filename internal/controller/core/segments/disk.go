@@ -23,7 +23,9 @@ type Disk struct {
 	*record.Disk
 	groups      []*group
 	changeCount uint64
-	isDeleted   bool
+	// isDeleted is set once it has no groups. formerStores had their replicas.
+	isDeleted    bool
+	formerStores []*Store
 	// importBytes is what a running import has reserved on each store.
 	importBytes map[*Store]int64
 }
@@ -109,8 +111,28 @@ func (m *Manager) AddDisk(value *record.Disk) *Disk {
 
 // RemoveDisk makes the stores delete the data of d. The caller deletes its record.
 func (m *Manager) RemoveDisk(d *Disk) {
-	d.isDeleted = true
 	delete(m.disks, d.Id)
+	m.removeGroups(d)
+	for _, s := range d.formerStores {
+		m.queueDiskDeletion(s, d.Id)
+	}
+}
+
+// noteDeletedDisk applies the report of s that it has deleted d, which may be nil. Only outdated records
+// still have such a disk. Its record stays for an operator to delete, and no store node depends on it.
+func (m *Manager) noteDeletedDisk(s *Store, d *Disk) {
+	if d != nil && slices.ContainsFunc(d.groups, func(g *group) bool { return g.hasMember(s) }) {
+		m.config.Logger.Warn("a store node has deleted a disk that has a record; the records are outdated", "store", s.Name, "disk", d.Name)
+		m.removeGroups(d)
+		m.config.NotifyDisk(d.Id, true)
+	}
+}
+
+// IsDeleted reports whether the disk's replicas are gone, even if it has a record.
+func (d *Disk) IsDeleted() bool { return d.isDeleted }
+
+func (m *Manager) removeGroups(d *Disk) {
+	d.isDeleted = true
 	d.EndImport()
 	for _, g := range d.groups {
 		m.counts.Segments--
@@ -119,13 +141,14 @@ func (m *Manager) RemoveDisk(d *Disk) {
 		updateFlag(&g.isDegraded, false, &m.counts.DegradedSegments)
 		updateFlag(&g.isWaiting, false, &m.counts.WaitingSegments)
 		for _, former := range g.formerReplicas {
-			m.queueDiskDeletion(former.store, d.Id)
+			d.formerStores = append(d.formerStores, former.store)
 		}
 		for index := range g.getMembers() {
-			m.queueDiskDeletion(g.replicas[index].store, d.Id)
+			d.formerStores = append(d.formerStores, g.replicas[index].store)
 			m.detachReplica(&g.replicas[index])
 		}
 	}
+	d.groups = nil
 }
 
 // BeginImport reserves space for dataBytes that replace the contents of d, unless it has done so already.
@@ -181,6 +204,9 @@ func (d *Disk) IsDegraded() bool {
 
 // DescribeWait returns why requests of d wait, as far as the store nodes' reports show, or "".
 func (d *Disk) DescribeWait() string {
+	if d.isDeleted {
+		return fmt.Sprintf("disk %q was deleted, and only outdated records have it; delete its VM, if it has one, and run `disk delete %[1]s`", d.Name)
+	}
 	for _, g := range d.groups {
 		if g.isWaiting {
 			return fmt.Sprintf("segment %d of disk %q has no quorum: %s", g.index, d.Name, g.describeProblem())

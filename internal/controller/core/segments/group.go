@@ -163,6 +163,9 @@ func (r *replica) describeProblem() string {
 
 // describeProblem returns why the group is degraded.
 func (g *group) describeProblem() string {
+	if g.Version == 0 {
+		return "no store node with this segment has connected since the disk was adopted"
+	}
 	var problems []string
 	for index := range g.getMembers() {
 		if problem := g.replicas[index].describeProblem(); problem != "" && !slices.Contains(problems, problem) {

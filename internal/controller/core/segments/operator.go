@@ -13,6 +13,9 @@ import (
 
 // SetRemoved starts to move every replica off s, or returns s to service.
 func (m *Manager) SetRemoved(s *Store, isRemoved bool) error {
+	if cause := m.findUnrecordedData(s); isRemoved && cause != "" {
+		return fmt.Errorf("store node %q cannot be emptied: %s", s.Name, cause)
+	}
 	if isRemoved && !s.IsRemoved && len(s.replicas) > 0 {
 		if cause := m.findRemovalObstacle(s); cause != "" {
 			return fmt.Errorf("store node %q cannot be emptied: %s", s.Name, cause)
@@ -93,12 +96,16 @@ func (m *Manager) ConfirmDown(s *Store) error {
 // members. The stores for which isDown is true count as stopped, and so do those in maintenance.
 func (m *Manager) FindOutageCause(s *Store, isDown func(other *Store) bool) string {
 	isStopped := map[*Store]bool{s: true}
-	remains := func(r *replica) bool {
-		if _, isKnown := isStopped[r.store]; !isKnown {
-			isStopped[r.store] = m.isInMaintenance(r.store) || isDown(r.store) || m.isSilent(r.store)
+	isRunning := func(other *Store) bool {
+		if _, isKnown := isStopped[other]; !isKnown {
+			isStopped[other] = m.isInMaintenance(other) || isDown(other) || m.isSilent(other)
 		}
-		return !isStopped[r.store] && r.isHealthy()
+		return !isStopped[other]
 	}
+	if cause := m.findOrphanOutageCause(s, isRunning); cause != "" {
+		return cause
+	}
+	remains := func(r *replica) bool { return isRunning(r.store) && r.isHealthy() }
 	for _, own := range s.replicas {
 		g := own.group
 		if g.countSlots(remains) >= vdisk.Quorum {
@@ -150,7 +157,7 @@ func (m *Manager) BuildStoreView(s *Store) *apiv1.Store {
 	}
 	if s.IsRemoved {
 		view.SegmentCount = uint32(s.replacedCount)
-		view.Problem = cmp.Or(m.describeStalledRemoval(s), m.describeAwaitedRemoval(s), view.Problem)
+		view.Problem = cmp.Or(describeOrphans(s.orphans), m.describeStalledRemoval(s), m.describeAwaitedRemoval(s), view.Problem)
 	}
 	for _, reports := range s.orphans {
 		view.OrphanSegmentCount += uint32(len(reports))
@@ -181,7 +188,7 @@ func (m *Manager) describeStalledRemoval(s *Store) string {
 
 func (s *Store) getState() apiv1.StoreState {
 	switch {
-	case s.IsRemoved && len(s.replicas)+s.replacedCount == 0:
+	case s.IsRemoved && len(s.replicas)+len(s.orphans)+s.replacedCount == 0:
 		return apiv1.StoreState_STORE_STATE_REMOVED
 	case s.IsRemoved:
 		return apiv1.StoreState_STORE_STATE_REMOVING

@@ -33,6 +33,7 @@ func (m *Manager) claimOrphans(d *Disk) {
 	for _, s := range m.stores.Values() {
 		reports := s.orphans[d.Id]
 		delete(s.orphans, d.Id)
+		delete(s.lastOrphans, d.Id)
 		for _, index := range slices.Sorted(maps.Keys(reports)) {
 			if int(index) < len(d.groups) {
 				// Adopting a configuration would end the caller's atomic write. The store is asked again.
@@ -41,6 +42,61 @@ func (m *Manager) claimOrphans(d *Disk) {
 			}
 		}
 	}
+}
+
+const orphanRemedy = "`disk orphans` lists such disks, and `disk adopt` gives each a record, after which it can be moved or deleted"
+
+// describeOrphans returns "" if orphans is empty.
+func describeOrphans(orphans map[uint64]map[uint32]*nodepb.SegmentReport) string {
+	if len(orphans) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("has replicas of %d disks without a record; %s", len(orphans), orphanRemedy)
+}
+
+// findUnrecordedData returns why s may have replicas that no record names, or "".
+func (m *Manager) findUnrecordedData(s *Store) string {
+	if s.IsConnected() {
+		if problem := describeOrphans(s.orphans); problem != "" {
+			return "it " + problem
+		}
+		return ""
+	}
+	for _, other := range m.stores.Values() {
+		if len(other.orphans) > 0 {
+			return "it is disconnected, and may have replicas of a disk without a record; " + orphanRemedy
+		}
+	}
+	if s.IsConfirmedDown {
+		return ""
+	}
+	isUnlocated := func(g *group) bool { return g.Version == 0 }
+	mayHaveData := len(s.lastOrphans) > 0
+	for _, d := range m.disks {
+		mayHaveData = mayHaveData || slices.ContainsFunc(d.groups, isUnlocated)
+	}
+	if mayHaveData {
+		return fmt.Sprintf("it is disconnected, and may have the only replicas of a disk that the records lack; start it or, if its data is gone, run `store confirm-down %s`", s.Name)
+	}
+	return ""
+}
+
+// findOrphanOutageCause is FindOutageCause for the segments without a record, which a VM may use all the same.
+func (m *Manager) findOrphanOutageCause(s *Store, isRunning func(*Store) bool) string {
+	for _, diskID := range slices.Sorted(maps.Keys(s.orphans)) {
+		for _, own := range s.orphans[diskID] {
+			voterCount := 0
+			for _, other := range m.stores.Values() {
+				if report := other.orphans[diskID][own.Index]; report.GetIsVoting() && !report.IsBehind && other.isHealthy() && isRunning(other) {
+					voterCount++
+				}
+			}
+			if own.IsVoting && voterCount < vdisk.Quorum {
+				return fmt.Sprintf("disk %s, which has no record, needs store node %s; %s", vdisk.ID(diskID), s.Name, orphanRemedy)
+			}
+		}
+	}
+	return ""
 }
 
 // ListOrphanDisks returns the disks that connected stores have and the records lack, by formatted id.

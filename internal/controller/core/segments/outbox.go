@@ -68,6 +68,9 @@ func (m *Manager) flushOutbox(s *Store) {
 	for _, next := range box.installations {
 		switch g := next.group; {
 		case g.disk.isDeleted:
+		case g.Version == 0:
+			// No token has this version. A description also has the node's configuration.
+			m.requestDescription(s, &nodepb.DescribeSegments{DiskId: g.disk.Id})
 		case g.Version == next.version && (!next.isDrop || g.isComplete()):
 			tokens = append(tokens, m.signConfiguration(g))
 		case next.isDrop && !g.hasMember(s):

@@ -38,6 +38,8 @@ type Store struct {
 	replicas []*replica
 	// orphans are its replicas of disks that have no record, by disk id and segment index.
 	orphans map[uint64]map[uint32]*nodepb.SegmentReport
+	// lastOrphans are those of its latest session that has ended.
+	lastOrphans map[uint64]map[uint32]*nodepb.SegmentReport
 	// assignedBytes is the size of its segments, and reservedBytes the data that moves and imports will add.
 	assignedBytes, reservedBytes int64
 	// incomingCount and outgoingCount are the moves, proposed or running, to and from it.
@@ -170,7 +172,8 @@ func (m *Manager) DisconnectStore(name string) {
 	if s == nil || !s.IsConnected() {
 		return
 	}
-	s.session, s.orphans, s.outbox = 0, nil, nil
+	s.session, s.outbox = 0, nil
+	s.orphans, s.lastOrphans = nil, s.orphans
 	m.counts.ConnectedStores--
 	m.noteSessionEnd(s)
 	m.updateStoreOrder(s, 0)
@@ -178,6 +181,7 @@ func (m *Manager) DisconnectStore(name string) {
 		r.replicaState = replicaState{}
 		m.endElection(r.group)
 	}
+	m.removeFromSurveys(s)
 	m.saveChangedPosition(s)
 	m.config.EndWrite()
 }
@@ -206,6 +210,8 @@ func (m *Manager) HandleHeartbeat(name string, heartbeat *nodepb.StoreHeartbeat)
 func (m *Manager) applyReports(s *Store, reports []*nodepb.SegmentReport) {
 	for _, report := range reports {
 		switch d := m.disks[report.DiskId]; {
+		case report.IsDiskDeleted:
+			m.noteDeletedDisk(s, d)
 		case d != nil && int(report.Index) < len(d.groups):
 			m.applyReport(s, d.groups[report.Index], report)
 		case d != nil:

@@ -7,22 +7,39 @@ import (
 	"slices"
 	"time"
 
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
 
 const surveyTimeout = 10 * time.Second
 
+// Coverage is how much of a disk a survey has seen.
+type Coverage uint8
+
+const (
+	// NoQuorum may lack any grant.
+	NoQuorum Coverage = iota
+	// OneQuorum has every grant that was used, since that is on a quorum of each segment.
+	OneQuorum
+	// AllQuorums also has every stop mark.
+	AllQuorums
+)
+
 // Survey is what the connected store nodes have of one disk, whether they vote or not.
 type Survey struct {
-	// HighestGrantNumber and GrantHolders cover the grants that any replica knows from its fence upward.
+	Coverage Coverage
+	// HighestGrantNumber and Grants cover the grants that any replica knows from its fence upward.
+	// A grant has only its Number, its Host and, unless its store node predates that, its BootID.
 	HighestGrantNumber uint32
-	GrantHolders       []string
-	// IsIncomplete is set if the highest fence is that of an import that has not completed.
-	IsIncomplete bool
+	Grants             []vdisk.Grant
+	// Fence is the highest. HasHostGrant is set if a replica with that fence knows a grant of a host.
+	Fence        vdisk.Epoch
+	HasHostGrant bool
 
-	fence  vdisk.Epoch
 	diskID uint64
+	// endsAtQuorum is set if the survey need not wait for the third replica.
+	endsAtQuorum bool
 	// replicas is keyed by segment index.
 	replicas map[uint32][]surveyedReplica
 	// pending has the replicas that have been reported and are not described yet. The value is false for
@@ -42,47 +59,100 @@ type surveyedReplica struct {
 	config *vdisk.SegmentConfig
 	// isEmpty is set if the store has only learned the configuration, as after a wipe.
 	isEmpty bool
+	// isSettledVoter is set if it votes under config and has accepted no successor of that.
+	isSettledVoter bool
 }
 
 // StartSurvey asks the stores about a disk, and calls onDone once, possibly before it returns.
 func (m *Manager) StartSurvey(diskID uint64, onDone func(*Survey, error)) {
-	survey := &Survey{diskID: diskID, replicas: map[uint32][]surveyedReplica{}, pending: map[replicaKey]bool{}, onDone: onDone}
+	m.startSurvey(&Survey{diskID: diskID, onDone: onDone}, 0)
+}
+
+// StartGrantSurvey is StartSurvey that ends at a quorum of each segment. Unless
+// stopGrantNumber is zero, the replicas store that stop mark before they answer.
+func (m *Manager) StartGrantSurvey(d *Disk, stopGrantNumber uint32, onDone func(*Survey, error)) {
+	m.startSurvey(&Survey{diskID: d.Id, endsAtQuorum: true, onDone: onDone}, stopGrantNumber)
+}
+
+func (m *Manager) startSurvey(survey *Survey, stopGrantNumber uint32) {
+	survey.replicas, survey.pending = map[uint32][]surveyedReplica{}, map[replicaKey]bool{}
 	requestID := m.config.Random.Uint64()
 	m.surveys[requestID] = survey
 	isAsked := map[*Store]bool{}
-	m.visitReportedReplicas(diskID, func(s *Store, index uint32, isRequired bool) {
+	m.visitReportedReplicas(survey.diskID, func(s *Store, index uint32, isRequired bool) {
+		if !s.answersSurveys() {
+			return
+		}
 		survey.pending[replicaKey{s.Name, index}] = isRequired
 		if !isAsked[s] {
 			isAsked[s] = true
-			m.config.Send(s.session, &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Describe{Describe: &nodepb.DescribeSegments{DiskId: diskID, RequestId: requestID}}})
+			m.requestDescription(s, &nodepb.DescribeSegments{DiskId: survey.diskID, RequestId: requestID, StopGrantNumber: stopGrantNumber})
 		}
 	})
-	if len(survey.pending) == 0 {
-		m.finishSurvey(requestID)
-	}
+	m.finishSurveyIfAnswered(requestID)
 	m.scheduleAfter(surveyTimeout, func() { m.finishSurvey(requestID) })
 }
 
-// StartGrantSurvey is StartSurvey that fails if it may have missed a grant. Each grant that was used is
-// on a quorum of every segment, so one quorum suffices. Without any, it waits only for nodes that may return.
-func (m *Manager) StartGrantSurvey(d *Disk, onDone func(*Survey, error)) {
-	var absent *Store
+func (m *Manager) requestDescription(s *Store, request *nodepb.DescribeSegments) {
+	m.config.Send(s.session, &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Describe{Describe: request}})
+}
+
+// answersSurveys is false for a node of release 58714f6.
+func (s *Store) answersSurveys() bool {
+	return slices.Contains(s.Features, feature.JointConfigurations.Name)
+}
+
+// getCoverage classifies the disk by its groups in which isCounted holds for a quorum.
+func (d *Disk) getCoverage(isCounted func(*replica) bool) Coverage {
+	quorumCount := 0
 	for _, g := range d.groups {
-		if g.countVoters(func(r *replica) bool { return r.isCurrent() && r.hasVote }) >= vdisk.Quorum {
-			absent = nil
-			break
+		if g.countVoters(isCounted) >= vdisk.Quorum && !g.isRecordStale() {
+			quorumCount++
 		}
+	}
+	switch quorumCount {
+	case 0:
+		return NoQuorum
+	case len(d.groups):
+		return AllQuorums
+	}
+	return OneQuorum
+}
+
+// GetAvailableCoverage returns the Coverage that a survey would have now. A voter that has accepted
+// a successor does not count, since other nodes may have grants under that configuration.
+func (d *Disk) GetAvailableCoverage() Coverage {
+	return d.getCoverage(func(r *replica) bool { return r.isVoting() && !r.hasAcceptance && r.store.answersSurveys() })
+}
+
+// IsChangingConfiguration reports whether GetAvailableCoverage is about to rise without any further store node.
+func (d *Disk) IsChangingConfiguration() bool {
+	return slices.ContainsFunc(d.groups, func(g *group) bool {
+		isUninstalled := func(r replica) bool { return r.isCurrent() && r.reportedVersion < g.Version && r.canWrite() }
+		return g.isRecordStale() || !g.isWaiting && (g.election != nil || slices.ContainsFunc(g.getVoters(), isUninstalled))
+	})
+}
+
+// CanBeSurveyed is false if a segment has a quorum only with store nodes that answer no survey.
+func (d *Disk) CanBeSurveyed() bool {
+	return d.getCoverage((*replica).hasData) == d.getCoverage(func(r *replica) bool { return r.hasData() && r.store.answersSurveys() })
+}
+
+// mayReturn reports whether s is disconnected, and nobody has given it up.
+func (s *Store) mayReturn() bool {
+	return !s.IsConnected() && !s.isDead && !s.IsRemoved && !s.IsConfirmedDown
+}
+
+// FindAbsentVoter returns the name of a store node of d that is disconnected and may return, or "".
+func (d *Disk) FindAbsentVoter() string {
+	for _, g := range d.groups {
 		for _, r := range g.getVoters() {
-			if !r.store.IsConnected() && !r.store.isDead && !r.store.IsRemoved && !r.store.IsConfirmedDown {
-				absent = r.store
+			if r.store.mayReturn() {
+				return r.store.Name
 			}
 		}
 	}
-	if absent != nil {
-		onDone(nil, fmt.Errorf("no segment has a quorum; start store node %s, or run `store confirm-down %[1]s`", absent.Name))
-		return
-	}
-	m.StartSurvey(d.Id, onDone)
+	return ""
 }
 
 func (m *Manager) visitReportedReplicas(diskID uint64, visit func(s *Store, index uint32, isRequired bool)) {
@@ -122,15 +192,86 @@ func (m *Manager) applyDescription(s *Store, report *nodepb.SegmentReport) {
 	if config, err := m.verifyToken(report.Configuration, survey.diskID, report.Index); err == nil {
 		survey.replicas[report.Index] = append(survey.replicas[report.Index], surveyedReplica{
 			SegmentDescription: description, store: s, config: config, isEmpty: description.JoinedVersion == 0 && report.LiveBytes == 0,
+			isSettledVoter: report.IsVoting && report.AcceptedBallot == 0 && report.ConfigurationVersion == config.Version,
 		})
-		survey.HighestGrantNumber = max(survey.HighestGrantNumber, description.HighestGrantNumber, vdisk.Epoch(description.Fence).GrantNumber())
-		survey.GrantHolders = append(survey.GrantHolders, description.GrantHolders...)
-		if fence := vdisk.Epoch(description.Fence); fence > survey.fence && len(description.GrantHolders) > 0 {
-			survey.fence, survey.IsIncomplete = fence, vdisk.Grant{Host: description.GrantHolders[0]}.IsImportFence(fence)
+		survey.addGrants(description)
+	}
+	m.finishSurveyIfAnswered(description.RequestId)
+}
+
+func (survey *Survey) addGrants(description *nodepb.SegmentDescription) {
+	fence := vdisk.Epoch(description.Fence)
+	survey.HighestGrantNumber = max(survey.HighestGrantNumber, description.HighestGrantNumber, fence.GrantNumber())
+	if fence > survey.Fence {
+		survey.Fence, survey.HasHostGrant = fence, false
+	}
+	for _, grant := range listGrants(description) {
+		survey.HasHostGrant = survey.HasHostGrant || fence == survey.Fence && !grant.IsForOperator()
+		if !slices.Contains(survey.Grants, grant) {
+			survey.Grants = append(survey.Grants, grant)
 		}
 	}
-	if len(survey.pending) == 0 {
-		m.finishSurvey(description.RequestId)
+}
+
+// listGrants gives the grants of a node that reports only their holders the numbers that are safe to assume.
+func listGrants(description *nodepb.SegmentDescription) (grants []vdisk.Grant) {
+	for _, known := range description.Grants {
+		grants = append(grants, vdisk.Grant{Number: known.Number, Host: known.Holder, BootID: known.BootId})
+	}
+	if len(grants) > 0 {
+		return grants
+	}
+	for _, holder := range description.GrantHolders {
+		grant := vdisk.Grant{Number: description.HighestGrantNumber, Host: holder}
+		if grant.IsForOperator() {
+			grant.Number = vdisk.Epoch(description.Fence).GrantNumber()
+		}
+		grants = append(grants, grant)
+	}
+	return grants
+}
+
+// IsIncomplete reports whether the highest fence marks an import that has not completed.
+func (survey *Survey) IsIncomplete() bool {
+	return !survey.HasHostGrant && survey.Fence.StartCount() == vdisk.IncompleteStartCount
+}
+
+// GetSupersedingGrantNumber returns a number below which no host may use the disk again: that
+// of the fence, or of a grant that a controller has issued only after every VM had ended.
+func (survey *Survey) GetSupersedingGrantNumber() uint32 {
+	number := survey.Fence.GrantNumber()
+	for _, grant := range survey.Grants {
+		if grant.IsForOperator() {
+			number = max(number, grant.Number)
+		}
+	}
+	return number
+}
+
+func (survey *Survey) hasVoter(r *replica) bool {
+	return slices.ContainsFunc(survey.replicas[r.group.index], func(found surveyedReplica) bool {
+		return found.store == r.store && found.isSettledVoter && found.config.Version == r.group.Version
+	})
+}
+
+func (m *Manager) finishSurveyIfAnswered(requestID uint64) {
+	survey := m.surveys[requestID]
+	d := m.disks[survey.diskID]
+	for key := range survey.pending {
+		if !survey.endsAtQuorum || d == nil || int(key.index) >= len(d.groups) || d.groups[key.index].countVoters(survey.hasVoter) < vdisk.Quorum {
+			return
+		}
+	}
+	m.finishSurvey(requestID)
+}
+
+// removeFromSurveys follows the end of the session of s, whose answers can no longer arrive.
+func (m *Manager) removeFromSurveys(s *Store) {
+	for _, requestID := range slices.Sorted(maps.Keys(m.surveys)) {
+		if survey := m.surveys[requestID]; survey != nil && survey.endsAtQuorum {
+			maps.DeleteFunc(survey.pending, func(key replicaKey, _ bool) bool { return key.store == s.Name })
+			m.finishSurveyIfAnswered(requestID)
+		}
 	}
 }
 
@@ -140,11 +281,13 @@ func (m *Manager) finishSurvey(requestID uint64) {
 		return
 	}
 	delete(m.surveys, requestID)
-	slices.Sort(survey.GrantHolders)
-	survey.GrantHolders = slices.Compact(survey.GrantHolders)
+	slices.SortStableFunc(survey.Grants, func(a, b vdisk.Grant) int { return cmp.Compare(b.Number, a.Number) })
+	if d := m.disks[survey.diskID]; d != nil {
+		survey.Coverage = d.getCoverage(survey.hasVoter)
+	}
 	var err error
 	maps.DeleteFunc(survey.pending, func(_ replicaKey, isRequired bool) bool { return !isRequired })
-	if len(survey.pending) > 0 {
+	if len(survey.pending) > 0 && (!survey.endsAtQuorum || survey.Coverage == NoQuorum) {
 		silent := slices.MinFunc(slices.Collect(maps.Keys(survey.pending)), func(a, b replicaKey) int { return cmp.Compare(a.store, b.store) })
 		err = fmt.Errorf("store node %s has not described its replicas of disk %s within %s; repeat the command, or stop that node", silent.store, vdisk.ID(survey.diskID), surveyTimeout)
 	}
