@@ -3,6 +3,7 @@ package storage
 import (
 	"fmt"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -31,7 +32,9 @@ func TestAdoptedDiskKeepsTheStateOfItsImport(t *testing.T) {
 	for _, node := range c.stores {
 		require.NoError(t, node.UpdateFaults(t.Context(), func(settings *fault.Settings) { *settings = fault.Settings{} }))
 	}
-	c.exportDisk("partial")
+	output, err := c.tryCommand("disk", "export", "partial", filepath.Join(t.TempDir(), "export"))
+	require.Error(t, err)
+	require.Contains(t, output, "has only a part of its image")
 	c.importDisk("complete", 1)
 	disks := []*apiv1.Disk{c.getDisk("partial"), c.getDisk("complete")}
 
@@ -40,7 +43,7 @@ func TestAdoptedDiskKeepsTheStateOfItsImport(t *testing.T) {
 	for _, disk := range disks {
 		c.runCommand("disk", "adopt", fmt.Sprintf("%016x", disk.Id), disk.Name)
 	}
-	output, err := c.tryCommand(strings.Fields("vm create vm --vmm=standin --attach=partial")...)
+	output, err = c.tryCommand(strings.Fields("vm create vm --vmm=standin --attach=partial")...)
 	require.Error(t, err)
 	require.Contains(t, output, "has not completed")
 	c.createVM("vm", "--attach=complete")
