@@ -527,8 +527,13 @@ type SegmentReport struct {
 	SearchedFormerSetId uint64 `protobuf:"fixed64,22,opt,name=searched_former_set_id,json=searchedFormerSetId,proto3" json:"searched_former_set_id,omitempty"`
 	// In answer to a configuration of a disk that the node has deleted. Only disk_id and index are set.
 	IsDiskDeleted bool `protobuf:"varint,40,opt,name=is_disk_deleted,json=isDiskDeleted,proto3" json:"is_disk_deleted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The members to which this one has had no link for some seconds, or none at all if it
+	// is the learner. A bit mask of the voters' slots, followed by the learner.
+	UnreachableMembers uint32 `protobuf:"varint,23,opt,name=unreachable_members,json=unreachableMembers,proto3" json:"unreachable_members,omitempty"`
+	// The voter keeps getting the owner's writes from its peers, and none from the owner.
+	IsUnreachableFromHost bool `protobuf:"varint,24,opt,name=is_unreachable_from_host,json=isUnreachableFromHost,proto3" json:"is_unreachable_from_host,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *SegmentReport) Reset() {
@@ -676,6 +681,20 @@ func (x *SegmentReport) GetSearchedFormerSetId() uint64 {
 func (x *SegmentReport) GetIsDiskDeleted() bool {
 	if x != nil {
 		return x.IsDiskDeleted
+	}
+	return false
+}
+
+func (x *SegmentReport) GetUnreachableMembers() uint32 {
+	if x != nil {
+		return x.UnreachableMembers
+	}
+	return 0
+}
+
+func (x *SegmentReport) GetIsUnreachableFromHost() bool {
+	if x != nil {
+		return x.IsUnreachableFromHost
 	}
 	return false
 }
@@ -1820,7 +1839,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	" \x01(\tR\tdiskError\x12\x1d\n" +
 	"\n" +
 	"slow_peers\x18\v \x03(\tR\tslowPeersB\r\n" +
-	"\v_live_bytes\"\xc3\x05\n" +
+	"\v_live_bytes\"\xad\x06\n" +
 	"\rSegmentReport\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x123\n" +
@@ -1840,7 +1859,9 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x13damaged_block_count\x18\x14 \x01(\x04R\x11damagedBlockCount\x12.\n" +
 	"\x13has_searched_voters\x18\x15 \x01(\bR\x11hasSearchedVoters\x123\n" +
 	"\x16searched_former_set_id\x18\x16 \x01(\x06R\x13searchedFormerSetId\x12&\n" +
-	"\x0fis_disk_deleted\x18( \x01(\bR\risDiskDeleted\"\xf4\x02\n" +
+	"\x0fis_disk_deleted\x18( \x01(\bR\risDiskDeleted\x12/\n" +
+	"\x13unreachable_members\x18\x17 \x01(\rR\x12unreachableMembers\x127\n" +
+	"\x18is_unreachable_from_host\x18\x18 \x01(\bR\x15isUnreachableFromHost\"\xf4\x02\n" +
 	"\x12SegmentDescription\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x120\n" +

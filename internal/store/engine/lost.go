@@ -27,3 +27,50 @@ func (e *Engine) ListLost(key SegmentKey) (lost []CorruptBlock) {
 	}
 	return lost
 }
+
+// storeMissingAsLost makes the versions on the missing pages of short files lost, and extends those
+// files only once that is durable: no later start could tell their pages from intact ones.
+func (e *Engine) storeMissingAsLost() error {
+	var shortFiles []*logFile
+	e.mutex.Lock()
+	for _, file := range e.files.slots {
+		if file == nil {
+			continue
+		}
+		if short, isShort := file.File.(shortFile); isShort {
+			shortFiles = append(shortFiles, file)
+			e.moveToLost(file, short.pageCount)
+		}
+	}
+	e.mutex.Unlock()
+	if len(shortFiles) == 0 {
+		return nil
+	}
+	if _, err := e.Commit(); err != nil {
+		return err
+	}
+	for _, file := range shortFiles {
+		if err := e.files.repairFile(file); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// moveToLost releases the pages of file from firstPage on. Those for whose record the disk has no space stay corrupt.
+func (e *Engine) moveToLost(file *logFile, firstPage uint32) {
+	for page := firstPage; page < e.files.pagesPerFile; page++ {
+		if file.owners[page] == 0 {
+			continue
+		}
+		s, block := e.index.resolveOwner(file.owners[page])
+		from := e.files.getLocation(file, page)
+		record := appendMoveRecord(e.record[:0], s.key, block, from, lostLocation)
+		if e.reserveSpace(0, len(record), e.getMetadataReserve()) != nil {
+			return
+		}
+		e.index.findPageEntry(s, block, from).location = lostLocation
+		e.files.releasePage(from)
+		e.appendRecords(record)
+	}
+}

@@ -70,6 +70,9 @@ func (e *Engine) recordBoot(generateRandom func() uint64) error {
 	if _, err := e.mutate(appendNodeRecord(nil, e.index.incarnation, e.index.bootCount+1, e.index.nodeMetadata), 0); err != nil {
 		return err
 	}
+	if err := e.storeMissingAsLost(); err != nil {
+		return err
+	}
 	// The next boot must not find the lost commits again. On a full disk, a
 	// checkpoint or a compaction that was interrupted holds the metadata reserve.
 	for hasProgressed := true; ; {

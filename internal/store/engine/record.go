@@ -172,7 +172,7 @@ func (x *index) applyRecord(d *decoder) error {
 	case recordMove:
 		// The entry is absent if a later image in the same checkpoint supplies it.
 		stored, to := x.findPageEntry(s, d.readUint64(), location(d.readUint32())), location(d.readUint32())
-		if stored != nil && to.hasPage() {
+		if stored != nil && to != zeroLocation {
 			stored.location = to
 		}
 	case recordSegmentImage:

@@ -63,7 +63,7 @@ func (e *Engine) recoverLog(names []string, validCopy int) error {
 	if err := e.writeSuperblock(e.superblock, superblockCopyCount); err != nil {
 		return err
 	}
-	if err := e.repairShortFiles(); err != nil {
+	if err := e.repairShortFiles(end); err != nil {
 		return err
 	}
 	e.resumeDestination()

@@ -178,11 +178,11 @@ func (t *fileTable) ensureRecoveredFile(slot uint32) *logFile {
 	return t.getFile(slot)
 }
 
-// repairShortFiles extends the short files that are in use, and removes the others,
-// which a crash leaves. It then lists the free files and slots.
-func (e *Engine) repairShortFiles() error {
+// repairShortFiles extends the short file in which the log ends, and removes the unused ones,
+// which a crash leaves. It then lists the free files and slots. storeMissingAsLost extends the others.
+func (e *Engine) repairShortFiles(end logCursor) error {
 	for slot, file := range e.files.slots {
-		if file != nil {
+		if file != nil && (!file.isInUse || file.slot == end.slot) {
 			if err := e.files.repairFile(file); err != nil {
 				return err
 			}

@@ -123,7 +123,12 @@ func (s *segment) applyDataExtent(t *transfer, extent wire.Extent, reply *wire.M
 	var sourceErr error
 	isNeeded := func(block uint64) bool {
 		stored := blockVersion{block: block, version: extent.Version}
-		if reply.Blocks.Get(getIndex(block)).State != wire.BlockData {
+		offered := reply.Blocks.Get(getIndex(block))
+		if isSettled && offered.Version == extent.Version {
+			data := wire.GetBlockBytes(reply.Data.Bytes, getIndex(block))
+			sourceErr = errors.Join(sourceErr, s.repairReplay(t.pair, reply.Body.State.Watermark, block, offered, data))
+		}
+		if offered.State != wire.BlockData {
 			sourceErr = errors.Join(sourceErr, s.noteCorruptSource(t, stored, isSettled))
 			return false
 		}

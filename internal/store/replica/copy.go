@@ -16,6 +16,9 @@ import (
 // sourceTimeout is how long a copy waits for a silent source before it starts on the next.
 const sourceTimeout = 2 * time.Second
 
+// maxAbortCount is the pair.abortCount from which a source counts as unusable.
+const maxAbortCount = 3
+
 // listSources returns the members to pull from, in the order of preference. A voter
 // that is being replaced is last, because it may be slow or gone.
 func listSources(config *vdisk.SegmentConfig, isSeeding bool) []vdisk.Member {
@@ -73,7 +76,7 @@ func (s *segment) countSources(isSelected func(*pair) bool) (sourceCount int) {
 // lacksSources reports whether the copy is blocked by a cause that another learner might not have.
 func (s *segment) lacksSources(now time.Duration) bool {
 	return s.countSources(func(p *pair) bool {
-		return p.isCopied || !p.isOutOfSpace && (p.peer.isConnected || now < p.peer.connectDeadline)
+		return p.isCopied || !p.isOutOfSpace && p.abortCount < maxAbortCount && (p.peer.isConnected || now < p.peer.connectDeadline)
 	}) < vdisk.Quorum
 }
 

@@ -4,8 +4,10 @@ import (
 	"maps"
 	"time"
 
+	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
+	"drainless/internal/store/wire"
 )
 
 const (
@@ -24,6 +26,8 @@ type damageSearch struct {
 	// voters has the result of the latest catch-up from each peer.
 	voters  map[string]voterSearch
 	formers formerSet
+	// olderVoters has, for a settled version in segment.corrupt, a peer that has only an older one.
+	olderVoters map[blockVersion]*pair
 }
 
 type voterSearch struct {
@@ -71,6 +75,32 @@ func (s *segment) loadLostVersions() {
 // pruneCorrupt forgets the versions that were overwritten or voided.
 func (s *segment) pruneCorrupt() {
 	maps.DeleteFunc(s.corrupt, func(damaged blockVersion, _ bool) bool { return !s.hasVersion(damaged) })
+	maps.DeleteFunc(s.search.olderVoters, func(damaged blockVersion, p *pair) bool { return !s.corrupt[damaged] || !p.isCurrent() })
+}
+
+// repairReplay takes the settled version of a block on a peer whose watermark is peerWatermark. If both peers have
+// settled past a corrupt version without having it, it was on no quorum. It is then the replay of a write that a
+// forwarded outcome has completed, and has the data of the original, which the checksum confirms.
+func (s *segment) repairReplay(source *pair, peerWatermark vdisk.Version, block uint64, offered wire.Block, data []byte) error {
+	if len(s.corrupt) == 0 || source.isCopy || s.phase != phaseVoting || s.config.IsJoint() {
+		return nil
+	}
+	var stored [1]engine.Block
+	s.node.engine.BeginRead(s.key, engine.ViewSettled, block, stored[:], nil)
+	damaged := blockVersion{block: block, version: stored[0].Version}
+	if !s.corrupt[damaged] || !offered.Version.Less(damaged.version) || peerWatermark.Less(damaged.version) {
+		return nil
+	}
+	other := s.search.olderVoters[damaged]
+	if other != nil && other != source && other.isCurrent() && offered.State == wire.BlockData && offered.Checksum == stored[0].Checksum {
+		testhook.MarkBranch("replica.replay-repaired")
+		return s.repairBlock(damaged, data, offered.Checksum)
+	}
+	if s.search.olderVoters == nil {
+		s.search.olderVoters = map[blockVersion]*pair{}
+	}
+	s.search.olderVoters[damaged] = source
+	return nil
 }
 
 // countDamagedBlocks returns Report.DamagedBlockCount.

@@ -200,6 +200,7 @@ func (s *segment) saveConfig(config *vdisk.SegmentConfig, next metadata) error {
 	if err := s.saveMetadata(next); err != nil {
 		return err
 	}
+	s.resetUnreachableMembers(config)
 	s.config, s.isCopyBlocked, s.missing, s.search.voters = *config, false, missingBlocks{}, nil
 	s.repairRound++
 	s.releaseUndecided()

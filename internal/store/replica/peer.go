@@ -39,6 +39,7 @@ type peer struct {
 	reported, reporting wire.Position
 	nextReportTime      time.Duration
 	latency             linkLatency
+	outage              linkOutage
 }
 
 type outstandingRequest struct {
@@ -67,12 +68,14 @@ func (p *peer) SetConnected(isConnected bool) {
 	now := r.node.config.Now()
 	for len(p.running) > 0 {
 		interrupted := p.running[0]
+		interrupted.abortCount++
 		p.endTransfer(interrupted)
 		p.schedulePair(interrupted, now)
 	}
 	for _, sent := range p.sentProbes {
 		p.queuedProbes = append(p.queuedProbes, sent.pair)
 	}
+	p.noteLinkState(isConnected, now)
 	p.isConnected, p.requests, p.sentProbes, p.connectDeadline = isConnected, nil, nil, 0
 	p.reportID, p.reported, p.nextReportTime = 0, wire.Position{}, 0
 	p.reportPosition(now)
@@ -154,10 +157,15 @@ func (p *peer) handleReply(reply *wire.Message, now time.Duration) {
 	t := request.transfer
 	t.activityTime = now
 	if err := t.handleReply(request.step, reply); err != nil {
+		if reply.Status == wire.StatusOK {
+			t.pair.abortCount++
+		}
 		p.failTransfer(t.pair, err, now)
 	} else if t.isDone() {
-		t.pair.failureCount, t.pair.isOutOfSpace = 0, false
+		t.pair.failureCount, t.pair.abortCount, t.pair.isOutOfSpace = 0, 0, false
 		p.endTransfer(t.pair)
+	} else if reply.GetPayloadBytes() > 0 {
+		t.pair.abortCount = 0
 	}
 	p.advanceTransfers(now)
 }
@@ -239,7 +247,7 @@ func (p *peer) fillWindow(t *transfer, now time.Duration) error {
 		next := t.steps[0]
 		// A comparison is exempt: it has no payload, and the replica is reported as behind until it ends.
 		if next.kind != wire.KindCompare {
-			if !budget.isAvailable() {
+			if pendingBytes, _ := p.repairer.node.engine.GetWriteLoad(); pendingBytes >= maxPendingWriteBytes || !budget.isAvailable() {
 				break
 			}
 			reservedBytes = pullReservationBytes

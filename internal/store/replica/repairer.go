@@ -22,6 +22,9 @@ const (
 	// pullReservationBytes is what a pull takes from the rate limit until its
 	// reply shows the real size.
 	pullReservationBytes = maxPullBlocks * vdisk.BlockBytes
+	// maxPendingWriteBytes is the size of the open commit from which no pull is sent. It
+	// exceeds the size at which the writes of hosts wait, so that they cannot starve repair.
+	maxPendingWriteBytes = 16 << 20
 )
 
 // repairer schedules the transfers of a node, and has the links to its peers.
@@ -63,6 +66,7 @@ func (r *repairer) tick(now time.Duration) bool {
 	for _, s := range r.node.changedSegments.takeAll() {
 		r.scheduleSegment(s, now)
 	}
+	hasPendingOutage := r.watchChangedLinks(now)
 	r.watched = slices.DeleteFunc(r.watched, func(s *segment) bool {
 		s.isWatched = s.updateHealth(now)
 		return !s.isWatched
@@ -78,7 +82,7 @@ func (r *repairer) tick(now time.Duration) bool {
 		first := r.peers[0]
 		r.peers = append(slices.Delete(r.peers, 0, 1), first)
 	}
-	hasWork := len(r.watched) > 0
+	hasWork := len(r.watched) > 0 || hasPendingOutage
 	for _, p := range r.peers {
 		isReportDue := p.reportPosition(now)
 		p.advanceTransfers(now)
@@ -163,8 +167,12 @@ func (s *segment) updateHealth(now time.Duration) bool {
 	if hasMissed, isCertain := s.lag.detectMissedWrites(s.watermark, now); hasMissed {
 		s.markChanged(isCertain)
 	}
+	if len(s.pairs) > 0 && s.pairs[0].isCurrent() {
+		s.unreachableMembers = s.findUnreachableMembers()
+	}
+	s.updateHostAbsence(now)
 	s.updateReport()
-	return s.lag.hasGap() && !s.lag.isBehind || s.isChanged
+	return s.lag.hasGap() && !s.lag.isBehind || s.isChanged || s.hostAbsence.isDetected()
 }
 
 func (r *repairer) ensurePeer(member vdisk.Member) *peer {
@@ -174,7 +182,8 @@ func (r *repairer) ensurePeer(member vdisk.Member) *peer {
 		}
 	}
 	p := &peer{repairer: r, name: member.Node, address: member.Address, outstanding: map[uint64]outstandingRequest{}}
-	p.connectDeadline = r.node.config.Now() + sourceTimeout
+	now := r.node.config.Now()
+	p.connectDeadline, p.outage = now+sourceTimeout, linkOutage{startTime: now, eventTime: now}
 	r.peers = append(r.peers, p)
 	p.link = r.node.config.Dial(member.Node, member.Address, p)
 	return p

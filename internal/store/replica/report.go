@@ -18,6 +18,8 @@ type Report struct {
 	DamagedBlockCount            uint64
 	HasSearchedVoters            bool
 	SearchedFormerSetID          uint64
+	UnreachableMembers           uint32
+	IsUnreachableFromHost        bool
 	acceptor                     acceptor
 }
 
@@ -26,6 +28,7 @@ func (r *Report) encode() *nodepb.SegmentReport {
 		DiskId: uint64(r.Key.Disk), Index: r.Key.Index, ConfigurationVersion: r.ConfigVersion,
 		IsVoting: r.IsVoting, IsCopied: r.IsCopied, IsBehind: r.IsBehind, AwaitedGrantNumber: r.AwaitedGrant, LiveBytes: r.LiveBytes,
 		DamagedBlockCount: r.DamagedBlockCount, HasSearchedVoters: r.HasSearchedVoters, SearchedFormerSetId: r.SearchedFormerSetID,
+		UnreachableMembers: r.UnreachableMembers, IsUnreachableFromHost: r.IsUnreachableFromHost,
 		PromisedBallot: r.acceptor.promisedBallot, AcceptedBallot: r.acceptor.acceptedBallot, AcceptedSuccessor: []byte(r.acceptor.acceptedSuccessor),
 	}
 }
@@ -72,6 +75,10 @@ func (s *segment) buildReport() Report {
 		if s.hasFormerSet() && len(s.listUnsearchedFormers()) == 0 {
 			report.SearchedFormerSetID = s.search.formers.id
 		}
+	}
+	if report.IsVoting {
+		report.UnreachableMembers = s.unreachableMembers & (1<<len(s.config.ListMembers()) - 1)
+		report.IsUnreachableFromHost = s.hostAbsence.isDetected()
 	}
 	if s.owner.isAwaited {
 		report.AwaitedGrant = s.getUncheckedGrant()

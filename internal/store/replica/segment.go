@@ -41,6 +41,9 @@ type segment struct {
 	// corrupt has every stored version that is lost or has failed verification.
 	corrupt map[blockVersion]bool
 	search  damageSearch
+	// unreachableMembers is the result of findUnreachableMembers.
+	unreachableMembers uint32
+	hostAbsence        hostAbsence
 
 	// isChanged is true while the segment is in Node.changedSegments.
 	isChanged, isUrgent bool

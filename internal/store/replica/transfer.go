@@ -35,6 +35,8 @@ type pair struct {
 	// transfer is nil unless one runs.
 	transfer     *transfer
 	failureCount int
+	// abortCount is the number of transfers that the link or this node has ended since the last progress.
+	abortCount int
 	// isOutOfSpace is true if this node had no space for the latest transfer.
 	isOutOfSpace bool
 	// peerSeal is the highest seal that the peer has reported as a voting member.

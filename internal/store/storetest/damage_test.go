@@ -11,6 +11,7 @@ import (
 	"drainless/internal/store/engine"
 	"drainless/internal/store/replica"
 	"drainless/internal/store/storetest"
+	"drainless/internal/store/wire"
 )
 
 // replaceOnlyIntactVoter replaces node 2, which is down and has the only intact copy of the value 1.
@@ -177,4 +178,25 @@ func TestRestartAfterASealGapKeepsTheOnlyIntactCopy(t *testing.T) {
 	f.waitForRebuild()
 	require.Equal(t, []value{99, 3}, f.read(o, 0, 2))
 	require.Equal(t, []engine.SegmentKey{f.disk.GetKey(0)}, f.Nodes[2].Engine.ListSegments())
+}
+
+func TestCorruptReplayThatOnlyOneVoterHasIsRepaired(t *testing.T) {
+	for replayedContent, isRepaired := range map[value]bool{1: true, 7: false} {
+		f := newFixture(t)
+		o := f.coldStart("a")
+		f.write(o, 0, 1)
+		f.RunFor(quietPeriod)
+		o = f.handOff(o, "b")
+		f.hold(f.selectRequests("b", []int{1, 2}, wire.KindWrite))
+		f.requirePending(f.submit(o, newWrite(0, 1, replayedContent)))
+		o = f.handOff(o, "c")
+		f.write(o, 1, 2)
+		f.corruptStored(0, replayedContent)
+		f.RunFor(scriptTimeout)
+		require.Equal(t, isRepaired, f.getReport(0).DamagedBlockCount == 0)
+		if isRepaired {
+			f.Nodes[1].Crash()
+			require.Equal(t, []value{1, 2}, f.read(o, 0, 2))
+		}
+	}
 }

@@ -83,6 +83,7 @@ func (l *link) dial() {
 func (l *link) reportDown() {
 	l.current = nil
 	l.endpoint.SetConnected(false)
+	l.owner.noteActivity()
 	l.network.cluster.Schedule(RedialDelay, l.dial)
 }
 

@@ -39,6 +39,8 @@ type Store struct {
 	Watermark vdisk.Version
 	// DamagedBlockCount is that of every replica. The node searches the former replicas that have an address.
 	DamagedBlockCount uint64
+	// UnreachableStores are those to which its voters report no link.
+	UnreachableStores []string
 	// Refusal is the reason of the last RefuseStore.
 	Refusal string
 

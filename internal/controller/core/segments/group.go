@@ -42,6 +42,8 @@ type replica struct {
 	// listIndex is its index in store.replicas.
 	listIndex int32
 	index     uint8
+	// isCountedAsIsolated is true while it is in store.isolatedCount.
+	isCountedAsIsolated bool
 	replicaState
 }
 
@@ -49,6 +51,8 @@ type replica struct {
 type replicaState struct {
 	hasVote, isCopied, isBehind, hasPromise, hasAcceptance bool
 	reportedVersion, sentVersion, awaitedGrantNumber       uint32
+	unreachableMembers                                     uint32
+	isUnreachableFromHost                                  bool
 	damageState
 }
 
@@ -102,7 +106,8 @@ func (r *replica) isVoting() bool { return r.hasData() && r.reportedVersion == r
 
 // isHealthy reports whether the member answers in time and, if it is a voter, has all the data.
 func (r *replica) isHealthy() bool {
-	return (r.isVoting() || r.index == learnerIndex && r.isCurrent()) && !r.isBehind && !r.needsVoters() && r.store.isHealthy()
+	return (r.isVoting() || r.index == learnerIndex && r.isCurrent()) && !r.isBehind && !r.needsVoters() &&
+		r.store.isHealthy() && r.describeUnreachability() == ""
 }
 
 // canWrite reports whether the member acknowledges writes. A founding member that has
@@ -153,6 +158,8 @@ func (r *replica) describeProblem() string {
 		return r.store.Name + " " + r.store.describeProblem()
 	case !r.isCurrent():
 		return r.store.Name + " has lost its replica or was rolled back"
+	case r.describeUnreachability() != "":
+		return r.describeUnreachability()
 	case r.index == learnerIndex:
 		return r.store.Name + " cannot reach the replicas that it must copy"
 	case r.isBehind:
@@ -198,6 +205,7 @@ func (m *Manager) detachReplica(r *replica) {
 	s.replicas[r.listIndex], last.listIndex = last, r.listIndex
 	s.replicas = s.replicas[:len(s.replicas)-1]
 	m.updateStoreOrder(s, -int64(r.group.disk.SegmentBytes))
+	updateFlag(&r.isCountedAsIsolated, false, &s.isolatedCount)
 	*r = replica{}
 }
 
@@ -278,6 +286,7 @@ func (m *Manager) applyReport(s *Store, g *group, report *nodepb.SegmentReport) 
 		r.hasVote = report.IsVoting && report.ConfigurationVersion >= r.getMember().JoinedVersion
 		r.isCopied, r.isBehind, r.hasPromise = report.IsCopied, report.IsBehind, report.PromisedBallot != 0
 		r.hasAcceptance = report.AcceptedBallot != 0
+		r.unreachableMembers, r.isUnreachableFromHost = report.UnreachableMembers, report.IsUnreachableFromHost
 		r.applyDamageReport(report)
 		if r.hasData() && (!r.isBehind || g.liveBytes == 0) {
 			g.liveBytes = int64(min(report.LiveBytes, 2*g.disk.SegmentBytes))
@@ -326,6 +335,7 @@ func (m *Manager) reconcileGroup(g *group) {
 		}
 	}
 	m.reconcileDamage(g)
+	g.updateIsolation()
 	isDegraded := g.countSlots((*replica).isHealthy) < vdisk.ReplicaCount || g.hasDamage() || g.findDomainPeer(0) != nil || g.findDomainPeer(1) != nil
 	updateFlag(&g.isDegraded, isDegraded, &m.counts.DegradedSegments)
 	updateFlag(&g.isWaiting, g.countSlots((*replica).canWrite) < vdisk.Quorum, &m.counts.WaitingSegments)

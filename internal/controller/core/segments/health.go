@@ -44,7 +44,11 @@ type storeHealth struct {
 	// failedMoveTime is when a learner on it was last abandoned for making no progress.
 	failedMoveTime time.Time
 
-	isMountMissing, isSlow, isFlapping bool
+	// isolatedCount is the number of its replicas that no peer reaches. It was last zero at reachableTime.
+	isolatedCount int
+	reachableTime time.Time
+
+	isMountMissing, isSlow, isFlapping, isUnreachable bool
 	// The replicas of a dead or failing store are replaced. Only the failing ones are capped.
 	isDead, isFailing bool
 }
@@ -57,7 +61,7 @@ func (s *Store) canWrite() bool {
 }
 
 func (s *Store) isResponsive() bool {
-	return s.isPresent() && !s.isSlow && !s.isFlapping && s.heartbeat.GetDiskError() == ""
+	return s.isPresent() && !s.isSlow && !s.isFlapping && !s.isUnreachable && s.heartbeat.GetDiskError() == ""
 }
 
 func (s *Store) isHealthy() bool { return s.isResponsive() && s.canWrite() }
@@ -75,6 +79,8 @@ func (s *Store) describeProblem() string {
 		return fmt.Sprintf("has a failing disk: %.200s", s.heartbeat.DiskError)
 	case s.heartbeat.GetIsFull():
 		return "is full"
+	case s.isUnreachable:
+		return "is unreachable from its peers"
 	case s.isSlow:
 		return "is slower than its peers"
 	case s.isFlapping:
@@ -162,6 +168,7 @@ func (m *Manager) checkHealth() {
 		}
 	}
 	for _, s := range stores {
+		m.checkIsolation(s)
 		m.compareWithPeers(s, medianStalledTime, medianSessionCount, medianLinkCount)
 		s.stalledTime -= time.Duration(float64(s.stalledTime) * float64(elapsed) / float64(stallWindow))
 		if m.updateReplacement(s, elapsed, failingBudget > 0) {

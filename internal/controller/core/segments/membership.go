@@ -81,6 +81,10 @@ func (m *Manager) chooseEndOfMove(g *group) *record.Segment {
 	if !learner.isCurrent() || !isCopied || learner.reportedVersion != g.Version {
 		return nil
 	}
+	// A rebuild in place has no better member to keep.
+	if learner.findDisconnectedVoter() != nil && learner.store != g.replicas[g.LearnerSlot].store {
+		return nil
+	}
 	testhook.MarkBranch("controller.promote_learner")
 	m.saveChangedPosition(learner.store)
 	next := g.newSuccessor()
@@ -103,7 +107,7 @@ func (m *Manager) shouldAbandonMove(g *group) bool {
 		return true
 	}
 	m.updateMove(g)
-	if learner.isCurrent() && s.heartbeat.GetDiskError() == "" && !learner.isBehind {
+	if learner.isCurrent() && s.heartbeat.GetDiskError() == "" && !learner.isBehind && learner.findDisconnectedVoter() == nil {
 		g.move.failureTime = time.Time{}
 		return false
 	}

@@ -1,0 +1,68 @@
+package segments
+
+import (
+	"time"
+
+	"drainless/internal/rpc/vdisk"
+)
+
+// isolationTimeout is how long a connected store has an isolated replica before the store itself is unhealthy.
+const isolationTimeout = 5 * time.Second
+
+// cannotReach reports whether voter r has no link to another member.
+func (r *replica) cannotReach(other *replica) bool {
+	return r.isVoting() && r.unreachableMembers&(1<<other.index) != 0
+}
+
+// isIsolated reports whether neither peer of voter r can reach it, although they reach each other.
+func (r *replica) isIsolated() bool {
+	first, second := r.group.getPeers(int(r.index))
+	return first.cannotReach(r) && second.cannotReach(r) && !first.cannotReach(second) && !second.cannotReach(first)
+}
+
+// findDisconnectedVoter returns a voter of another slot that cannot reach r, or nil. An isolated one does not count.
+func (r *replica) findDisconnectedVoter() *replica {
+	slot := int(r.index)
+	if slot == learnerIndex {
+		slot = int(r.group.LearnerSlot)
+	}
+	first, second := r.group.getPeers(slot)
+	for _, peer := range [...]*replica{first, second} {
+		if peer.cannotReach(r) && !peer.isIsolated() {
+			return peer
+		}
+	}
+	return nil
+}
+
+// describeUnreachability returns "" for the learner, and for a voter that its host and its peers reach.
+func (r *replica) describeUnreachability() string {
+	if r.index == learnerIndex {
+		return ""
+	}
+	if peer := r.findDisconnectedVoter(); peer != nil {
+		return r.store.Name + " is unreachable from " + peer.store.Name
+	}
+	if r.isUnreachableFromHost {
+		return r.store.Name + " is unreachable from the disk's host"
+	}
+	return ""
+}
+
+// updateIsolation keeps Store.isolatedCount current.
+func (g *group) updateIsolation() {
+	for slot := range vdisk.ReplicaCount {
+		r := &g.replicas[slot]
+		updateFlag(&r.isCountedAsIsolated, r.isIsolated(), &r.store.isolatedCount)
+	}
+}
+
+func (m *Manager) checkIsolation(s *Store) {
+	if s.isolatedCount == 0 || !s.IsConnected() || m.isSilent(s) || s.reachableTime.IsZero() {
+		s.reachableTime = m.config.GetTime()
+	}
+	if isUnreachable := m.getTimeSince(s.reachableTime) >= isolationTimeout; isUnreachable != s.isUnreachable {
+		s.isUnreachable = isUnreachable
+		m.noteHealthChange(s)
+	}
+}

@@ -1,0 +1,51 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core"
+)
+
+// setUnreachableStores makes the store at index report that it has no link to the named ones.
+func (c *cluster) setUnreachableStores(index int, names ...string) {
+	c.stores[index].UnreachableStores = names
+	c.disconnectStore(c.stores[index])
+	c.sleep(time.Second)
+}
+
+func TestStoreThatItsPeersCannotReachIsDegradedAndReplaced(t *testing.T) {
+	c := newCluster(t, 1, 1, 4)
+	c.createDisks(1)
+	c.setUnreachableStores(0, "store-2")
+	c.setUnreachableStores(1, "store-2")
+	c.setUnreachableStores(2, "store-0", "store-1", "store-3")
+	require.EqualValues(t, 1, c.getDisk("disk-0").DegradedSegmentCount)
+	require.Equal(t, "store-2 is unreachable from store-0", c.getDisk("disk-0").Problem)
+	request := &apiv1.SetStoreMaintenanceRequest{Name: "store-0", DurationNs: int64(time.Hour)}
+	requireRefusal(c, (*core.Core).SetStoreMaintenance, request, codes.FailedPrecondition, "store-2 is unreachable")
+	c.waitForRedundancy()
+	require.Equal(t, []string{"store-0", "store-1", "store-3"}, c.getDisk("disk-0").Stores)
+}
+
+func TestCutBetweenTwoVotersDegradesTheirSegment(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	c.createDisks(1)
+	c.setUnreachableStores(0, "store-1")
+	require.EqualValues(t, 1, c.getDisk("disk-0").DegradedSegmentCount)
+	c.setUnreachableStores(0)
+	require.Zero(t, c.getDisk("disk-0").DegradedSegmentCount)
+}
+
+func TestUnreachableLearnerIsAbandonedAndNeverPromoted(t *testing.T) {
+	c := newCluster(t, 1, 1, 5)
+	c.createDisks(1)
+	c.setUnreachableStores(1, "store-3")
+	c.startMove()
+	c.waitForRemoval("store-0")
+	require.Equal(t, []string{"store-1", "store-2", "store-4"}, c.getDisk("disk-0").Stores)
+}

@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"drainless/internal/rpc/vdisk"
+)
+
+const (
+	// unreachableTimeout is how long a link is down before the replicas report that.
+	unreachableTimeout = 3 * time.Second
+	// hostAbsenceExpiry is how long a voter counts as unreachable from its host after it has last missed a write.
+	hostAbsenceExpiry = time.Minute
+)
+
+// linkOutage tracks for how long the link to a peer has been down.
+type linkOutage struct {
+	// startTime is when it went down or was created, and eventTime when its state was last set.
+	startTime, eventTime time.Duration
+	// hasChanged is true until watchChangedLinks has run.
+	isUnreachable, hasChanged bool
+}
+
+// noteLinkState takes the state of the link before p.isConnected changes. A peer becomes unreachable only
+// by a dial that fails or hangs, so that one which has just restarted is not reported before the next dial.
+func (p *peer) noteLinkState(isConnected bool, now time.Duration) {
+	if p.outage.eventTime = now; p.isConnected {
+		p.outage.startTime = now
+	}
+	isUnreachable := !isConnected && now >= p.outage.startTime+unreachableTimeout
+	if isConnected != p.isConnected || isUnreachable != p.outage.isUnreachable {
+		p.outage.isUnreachable, p.outage.hasChanged = isUnreachable, true
+	}
+}
+
+// watchChangedLinks watches the segments of the links that have changed, and reports whether time alone can change another.
+func (r *repairer) watchChangedLinks(now time.Duration) (isPending bool) {
+	hasChanged := false
+	for _, p := range r.peers {
+		if outage := &p.outage; !p.isConnected && !outage.isUnreachable {
+			if isPending = true; now >= outage.eventTime+unreachableTimeout {
+				outage.isUnreachable, outage.hasChanged = true, true
+			}
+		}
+		hasChanged = hasChanged || p.outage.hasChanged
+	}
+	if !hasChanged {
+		return isPending
+	}
+	for _, s := range r.node.listSegments() {
+		if slices.ContainsFunc(s.pairs, func(p *pair) bool { return p.peer.outage.hasChanged }) {
+			r.watchSegment(s)
+		}
+	}
+	for _, p := range r.peers {
+		p.outage.hasChanged = false
+	}
+	return isPending
+}
+
+// findUnreachableMembers returns Report.UnreachableMembers. It requires the repairer's mutex.
+func (s *segment) findUnreachableMembers() (mask uint32) {
+	for index, member := range s.config.ListMembers() {
+		isReached := func(p *pair) bool {
+			return p.peer.isLinkTo(member) && (p.peer.isConnected || !p.peer.outage.isUnreachable && index != vdisk.LearnerIndex)
+		}
+		if member.Node != s.node.config.Name && !slices.ContainsFunc(s.pairs, isReached) {
+			mask |= 1 << index
+		}
+	}
+	return mask
+}
+
+// resetUnreachableMembers prepares for the next configuration. Its learner is unreachable until updateHealth has seen the link.
+func (s *segment) resetUnreachableMembers(next *vdisk.SegmentConfig) {
+	for slot, member := range next.Members {
+		if member != s.config.Members[slot] {
+			s.unreachableMembers &^= 1 << slot
+		}
+	}
+	s.unreachableMembers |= 1 << vdisk.LearnerIndex
+}
+
+// hostAbsence detects a voter whose watermark keeps rising while the owner has no connection to it.
+// One rise is no evidence, because the owner may have ended while the node was down.
+type hostAbsence struct {
+	watermark vdisk.Version
+	// firstTime and lastTime are those of the rises since the owner was last connected, if hasRisen.
+	firstTime, lastTime time.Duration
+	hasRisen            bool
+}
+
+func (a *hostAbsence) isDetected() bool { return a.hasRisen && a.lastTime >= a.firstTime+gapTimeout }
+
+func (s *segment) updateHostAbsence(now time.Duration) {
+	a, l := &s.hostAbsence, &s.lag
+	switch {
+	case l.isConnectionClosed != nil && !l.isConnectionClosed.Load() && l.connectionEpoch >= s.watermark.Epoch:
+		a.hasRisen = false
+	case a.watermark == s.watermark || a.watermark == (vdisk.Version{}):
+		a.hasRisen = a.hasRisen && now < a.lastTime+hostAbsenceExpiry
+	case !a.hasRisen || now >= a.lastTime+hostAbsenceExpiry:
+		a.hasRisen, a.firstTime, a.lastTime = true, now, now
+	default:
+		a.lastTime = now
+	}
+	a.watermark = s.watermark
+}

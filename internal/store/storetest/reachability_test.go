@@ -1,0 +1,68 @@
+package storetest_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/replica"
+	"drainless/internal/store/storetest"
+)
+
+func TestVotersReportThePeersThatTheyCannotReach(t *testing.T) {
+	f := newMoveFixture(t)
+	f.write(f.coldStart("a"), 0, 1)
+	f.RunFor(3 * replica.CompareDelay)
+	require.Zero(t, f.getReport(0).UnreachableMembers)
+	f.Network.Isolate("store-2")
+	f.Network.Isolate("store-3")
+	f.waitUntil(func() bool { return f.getReport(0).UnreachableMembers == 1<<2 })
+	f.startMove(1)
+	f.waitUntil(func() bool { return f.getReport(0).ConfigVersion == 2 })
+	require.EqualValues(t, 1<<2|1<<vdisk.LearnerIndex, f.getReport(0).UnreachableMembers)
+	f.Network.Heal()
+	f.waitUntil(func() bool { return f.getReport(0).UnreachableMembers == 0 })
+}
+
+func TestVoterReportsThatItsHostCannotReachIt(t *testing.T) {
+	f := newFixture(t)
+	o := f.coldStart("a")
+	f.write(o, 0, 1)
+	f.Network.Cut("a", "store-2")
+	for content := range value(60) {
+		f.write(o, 0, content+2)
+		f.RunFor(time.Second)
+		require.True(t, content < 30 || f.getReport(2).IsUnreachableFromHost)
+		require.False(t, f.getReport(1).IsUnreachableFromHost)
+	}
+	f.Network.Heal()
+	f.RunFor(quietPeriod)
+	require.False(t, f.getReport(2).IsUnreachableFromHost)
+
+	f.Nodes[2].Crash()
+	f.write(o, 0, 1)
+	f.RunFor(quietPeriod)
+	o.host.Crash()
+	f.Nodes[2].Start()
+	f.RunFor(3 * replica.CompareDelay)
+	require.False(t, f.getReport(2).IsUnreachableFromHost, "the owner has ended")
+}
+
+func TestRebuildPullsNoFasterThanItCommits(t *testing.T) {
+	const blockCount = 48 << 20 / vdisk.BlockBytes
+	f := newCustomFixture(t, storetest.Config{}, blockCount, blockCount)
+	o := f.coldStart("a")
+	for block := uint64(0); block < blockCount; block += vdisk.MaxDataBlocks {
+		f.waitFor(f.submit(o, newWrite(block, vdisk.MaxDataBlocks, 1)))
+	}
+	f.RunFor(quietPeriod)
+	f.wipeNode(2)
+	f.waitUntil(func() bool { return f.Nodes[2].Replica.GetCounters().RepairedBlockCount > 0 })
+	f.Nodes[2].SetCommitStalled(true)
+	f.RunFor(scriptTimeout)
+	require.Less(t, f.Nodes[2].Replica.GetCounters().RepairedBlockCount, uint64(blockCount/2))
+	f.Nodes[2].SetCommitStalled(false)
+	f.waitForRebuild()
+}
