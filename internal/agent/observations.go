@@ -2,6 +2,7 @@ package agent
 
 import (
 	apiv1 "drainless/api/v1"
+	"drainless/internal/handoff"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -11,10 +12,11 @@ type observations struct {
 	uefiVariables   []byte
 	uefiGrantNumber uint32
 	diskImpact      *apiv1.DiskImpact
+	exitingVMMCount int
 }
 
 func (o *observations) addToReport(report *nodepb.CopyReport) {
-	report.DiskImpact = o.diskImpact
+	report.DiskImpact, report.HasExitingVmm = o.diskImpact, o.exitingVMMCount > 0
 	if report.GrantNumber == o.uefiGrantNumber && (report.State == nodepb.CopyState_COPY_STATE_RUNNING || report.HasEndedHere) {
 		report.UefiVariables = o.uefiVariables
 	}
@@ -30,6 +32,16 @@ func (v *vm) reportObservations() {
 func (v *vm) addObservationsToHello(hello *nodepb.HostHello) {
 	if count := len(hello.Copies); count > 0 && hello.Copies[count-1].VmId == v.id {
 		v.observations.addToReport(hello.Copies[count-1])
+	} else if v.observations.exitingVMMCount > 0 {
+		hello.Copies = append(hello.Copies, v.host.Machine.GetReport())
+		v.observations.addToReport(hello.Copies[count])
+	}
+}
+
+func (v *vm) countExitingVMM(delta int) {
+	if v.observations.exitingVMMCount += delta; v.observations.exitingVMMCount == 0 {
+		// v may have been discarded and replaced meanwhile.
+		go v.agent.getVM(v.id).Update((*handoff.Machine).RepeatAbsenceReport)
 	}
 }
 

@@ -52,6 +52,7 @@ func newVM(a *agent, id uint64) *vm {
 		WaitForFrames:   a.waitForFrames,
 		BufferAccount:   a.bufferBudget.NewAccount(),
 		OnUEFIVariables: v.recordUEFIVariables,
+		OnExitingVMM:    v.countExitingVMM,
 		OnDiskImpact:    v.recordDiskImpact,
 	}
 	if record := a.floors.findRecord(id); record != nil {

@@ -70,3 +70,10 @@ func (m *Machine) AddToHello(hello *nodepb.HostHello) {
 }
 
 func (m *Machine) reportCopy() { m.environment.ReportCopy(m.GetReport()) }
+
+// RepeatAbsenceReport reports again that the host has no copy, if that is so.
+func (m *Machine) RepeatAbsenceReport() {
+	if m.record.State == stateNoCopy {
+		m.reportCopy()
+	}
+}

@@ -54,6 +54,8 @@ type Host struct {
 	Logger    *slog.Logger
 	// BufferAccount bounds the buffers of the disks. It may be nil.
 	BufferAccount *blk.Account
+	// OnExitingVMM gets 1 when an instance is dropped, and -1 when its VMM is dead. It may be nil.
+	OnExitingVMM func(delta int)
 	// WaitForFrames is work that precedes the kill of a dropped instance. It may be nil.
 	WaitForFrames func(directory string)
 	// OnUEFIVariables is vmm.Config.OnUEFIVariables as a callback.
@@ -301,6 +303,13 @@ func (i *Instance) Destroy(done func(storeStates [][]byte)) {
 		i.volumes.ForbidStarts()
 	}
 	release := func() { i.releaseResources(done) }
+	if i.isDropped() && i.host.OnExitingVMM != nil {
+		i.host.OnExitingVMM(1)
+		release = func() {
+			i.host.OnExitingVMM(-1)
+			i.releaseResources(done)
+		}
+	}
 	// The kill comes first, because it ends the calls that wait for the VMM.
 	i.killGuest(func() {
 		i.addCall(&call{ctx: context.Background(), isReady: func() bool { return i.runningCallCount == 0 }, done: func(error) {

@@ -51,7 +51,7 @@ func (c *Core) RemoveHost(request *apiv1.RemoveHostRequest) (*apiv1.RemoveHostRe
 			return 0, newStateError("host %s is in an open migration of VM %q", h.Name, h.vms[0].Spec.Name)
 		case h.WaveId != 0:
 			return 0, newStateError("host %s is in wave or drain %s", h.Name, formatID(h.WaveId))
-		case c.isHookReported(h):
+		case h.hasOpenHook():
 			return 0, newStateError("host %s cannot be removed: %s", h.Name, c.describeOpenHook(h))
 		}
 		// The record keeps its cordon, in case the host joins again.

@@ -133,6 +133,7 @@ func (c *Core) StartWave(request *apiv1.StartWaveRequest) (query Query[*apiv1.Wa
 			if _, isMember := w.patch.members.Get(h.Name); !isMember {
 				c.endGroup()
 				stored := &record.WaveHost{WaveId: w.Id, StaysCordoned: h.IsCordoned, Host: &apiv1.WaveHost{Name: h.Name, Phase: hostQueued}}
+				addSampleVMs(stored, h) // Its only VM may leave as a canary.
 				c.save(c.addWaveHost(w, stored, h).stored)
 				c.setWave(h, w)
 			}

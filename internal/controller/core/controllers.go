@@ -49,6 +49,10 @@ func (c *Core) SetControllerHealth(name string, isHealthy bool) {
 		c.healthyControllers.Delete(name)
 	}
 	c.queueCordonedHosts()
+	c.queueOpenWaves()
+}
+
+func (c *Core) queueOpenWaves() {
 	for _, w := range c.waves.Values() {
 		if w.EndUnixNs == 0 {
 			c.waveQueue.push(w)

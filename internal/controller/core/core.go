@@ -228,6 +228,8 @@ func (c *Core) updateWarmup() {
 func (c *Core) finishWarmup() {
 	c.isWarm = true
 	c.enableScheduling()
+	// The waves reserve their destinations before any waiting call can take that memory.
+	c.queueOpenWaves()
 	c.config.Sink.Notify(Topic{isWarmup: true})
 }
 

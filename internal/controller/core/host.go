@@ -55,6 +55,9 @@ func (c *Core) getUnreachableTime(h *host) time.Time {
 	return cmp.Or(h.disconnectTime, c.startTime).Add(unreachableDelay)
 }
 
+// NoteDeferredHellos reports that a gateway has connected nodes of which the leader does not know yet.
+func (c *Core) NoteDeferredHellos() { c.storage.NoteDeferredHellos() }
+
 func (c *Core) addHost(value *record.Host) *host {
 	if value.IsConfirmationRestored {
 		record.MarkRestored(value)
@@ -112,7 +115,7 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 	}
 	h.session, h.controller, h.connectTime = session, controller, c.now
 	h.reports = make(map[uint64]*nodepb.CopyReport, len(hello.Copies))
-	c.checkRebootAfterHook(h, time.Duration(hello.UptimeNs))
+	c.noteBoot(h, time.Duration(hello.UptimeNs))
 	c.counts.connectedHosts++
 	c.hostsByName.Set(name, h)
 	c.adoptFutureTerm(name, h.Host, hello.HighestTerm)
@@ -187,7 +190,7 @@ func (c *Core) HandleHostMessage(name string, message *nodepb.HostMessage) {
 }
 
 func (c *Core) applyCopyReport(h *host, report *nodepb.CopyReport) {
-	isRetained := hasCopy(report) || len(report.UnacknowledgedPeers) > 0
+	isRetained := hasCopy(report) || report.HasExitingVmm || len(report.UnacknowledgedPeers) > 0
 	if isRetained {
 		h.reports[report.VmId] = report
 	} else {

@@ -66,7 +66,7 @@ func (c *Core) refreshHostless(h *host) {
 	}
 	if h.BootId = bootID; isConnected {
 		h.session, h.connectTime = hostlessSession, c.now
-		c.checkRebootAfterHook(h, 0)
+		c.noteBoot(h, 0)
 	} else {
 		h.session, h.disconnectTime = 0, c.now
 	}

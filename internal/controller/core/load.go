@@ -99,6 +99,9 @@ func (c *Core) loadDisksAndVMs(diskRecords []*record.Disk, vmRecords []*record.V
 func (c *Core) Start(now time.Time) {
 	c.now, c.startTime = now, now
 	c.indexHostless()
+	for _, a := range c.residentAttempts.Values() {
+		c.watchDiskImpact(a)
+	}
 	c.StartWarmup()
 }
 

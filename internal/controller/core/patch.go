@@ -191,6 +191,7 @@ func (c *Core) returnToService(member *waveHost) {
 	h := member.host
 	h.Rollout, h.Maintenance, h.destinationFailures = member.wave.patch.Rollout, &record.HostMaintenance{WaveId: member.wave.Id}, destinationFailures{}
 	member.stored.HasReceivedVm, member.timeoutStart, member.proofStart = false, c.now, time.Time{}
+	member.stored.FailedArrivalCount, member.stored.FailedArrivalReason = 0, ""
 	c.endWaveHost(member, hostDone, "")
 	c.setCordoned(h, member.staysCordoned())
 }
@@ -362,9 +363,7 @@ func (c *Core) admitHost(member *waveHost) {
 			c.endGroup()
 		}
 	}
-	if len(h.vms) > 0 {
-		member.stored.SampleVmIds = selectSampleVMs(h)
-	}
+	addSampleVMs(member.stored, h)
 	member.DrainUnixNs, member.timeoutStart = c.now.UnixNano(), c.now
 	c.setPhase(member, hostDraining)
 	c.setCordoned(h, true)

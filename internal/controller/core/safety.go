@@ -45,8 +45,10 @@ func (c *Core) findUnsafeCause(h *host) func() string {
 	case cause != "":
 	case member != nil && member.isReturning():
 		cause = fmt.Sprintf("it is patched, and wave %s is about to return it to service", formatID(h.WaveId))
-	case h.isReleased():
+	case h.isReleased() && h.BootId == h.Maintenance.ReleasedBootId:
 		return nil
+	case h.hasOpenHook():
+		cause = "it has rebooted, and " + c.describeOpenHook(h)
 	case h.WaveId != 0:
 		cause = fmt.Sprintf("wave or drain %s has not released it yet", formatID(h.WaveId))
 	case c.needsRelease(h):
@@ -108,6 +110,9 @@ func (c *Core) findGuestCause(h *host) func() string {
 		report := h.reports[vmID]
 		if hasCopy(report) {
 			return func() string { return "the host still has a copy of " + c.describeVM(vmID) }
+		}
+		if report.HasExitingVmm {
+			return func() string { return "the host is waiting for the exit of the former VMM of " + c.describeVM(vmID) }
 		}
 		for _, name := range report.UnacknowledgedPeers {
 			if peer := c.hosts[name]; peer == nil || peer.mayAwaitOutcome(vmID) {

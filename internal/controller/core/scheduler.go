@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/placement"
 	"drainless/internal/controller/record"
 )
@@ -56,8 +57,8 @@ type vmSchedule struct {
 	waveEntry waveEntry
 	// group is nil if the spec names none.
 	group *group
-	// arrival is its last completed move in this term, if a wave with a policy made it.
-	arrival *waveArrival
+	// recoveryTime is when HasGuestCrashed ends unless the owner reports a crash again, or zero.
+	recoveryTime time.Time
 	// isUnplaced is set while it is in unplacedVMs.
 	isUnplaced bool
 	// isLimited is set while only a cap or its group's budget keeps it from moving.
@@ -84,6 +85,9 @@ func (c *Core) loadWaveHosts(records []record.Record) error {
 		h := c.getOrAddHost(value.Host.Name)
 		upgradeWaveHost(w, value, h)
 		c.addWaveHost(w, value, h)
+		if value.Host.Phase == hostDone && h.Maintenance.GetWaveId() == w.Id {
+			h.failureCount, h.serialFailureCount, h.lastFailureReason = int(value.FailedArrivalCount), value.FailedArrivalCount, value.FailedArrivalReason
+		}
 	}
 	for _, h := range c.hostsByName.Values() {
 		c.indexMachine(h)
@@ -113,10 +117,14 @@ func (c *Core) onVMReconciled(v *vm) {
 	}
 	c.updateReservation(v)
 	stallReason := v.getStallReason()
+	if v.HasGuestCrashed {
+		stallReason = ""
+	}
 	if stallReason != "" && !v.isStallHandled {
 		c.onVMStalled(v, stallReason)
 	}
-	v.isStallHandled = stallReason != ""
+	v.isStallHandled = stallReason != "" && v.shownState != apiv1.VmState_VM_STATE_CRASHED
+	c.updateGuestCrash(v)
 }
 
 // onAttemptClosed is called last in the group that saves the VM and its final attempt.
@@ -124,6 +132,7 @@ func (c *Core) onAttemptClosed(v *vm, a *attempt) {
 	switch {
 	case a.State == migrationCompleted:
 		c.recordArrival(v, a)
+		c.watchDiskImpact(a)
 	case v.IsActive:
 		c.attributeFailure(v, a)
 	}

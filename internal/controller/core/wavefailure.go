@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -77,6 +78,9 @@ func (c *Core) attributeFailure(v *vm, a *attempt) {
 		case hasPaused && v.FailedAttemptCount > slowRetryFailureCount:
 			v.retryTime = c.now.Add(min(maxAttemptBackoff<<min(v.FailedAttemptCount-slowRetryFailureCount, 10), maxRollbackBackoff))
 		}
+		if a.wave.patch != nil {
+			c.checkSourceStall(v, a)
+		}
 		if side == apiv1.FailureSide_FAILURE_SIDE_DESTINATION && a.wave.patch != nil {
 			if failures := c.editMoveFailures(v); len(failures.FaultyDestinations) < maxFaultyDestinationCount {
 				failures.FaultyDestinations = addItem(failures.FaultyDestinations, a.Destination)
@@ -87,6 +91,17 @@ func (c *Core) attributeFailure(v *vm, a *attempt) {
 		v.FailedDestinations = append(removeItem(v.FailedDestinations, a.Destination), a.Destination)
 		v.FailedDestinations = slices.Delete(v.FailedDestinations, 0, max(0, len(v.FailedDestinations)-avoidedDestinationCount))
 		c.countDestinationFailure(a)
+	}
+}
+
+// checkSourceStall gives up on a VM whose source has sent no memory in any attempt for the stall timeout, as with a frozen VMM.
+func (c *Core) checkSourceStall(v *vm, a *attempt) {
+	if a.Result.GetFailureSide() == apiv1.FailureSide_FAILURE_SIDE_SOURCE && a.Result.GetMetrics().GetSentBytes() == 0 {
+		failures := c.editMoveFailures(v)
+		failures.StallStartUnixNs = cmp.Or(failures.StallStartUnixNs, a.StartUnixNs)
+		failures.IsPermanent = failures.IsPermanent || c.now.UnixNano()-failures.StallStartUnixNs >= a.wave.patch.StallTimeoutNs
+	} else if c.getMoveFailures(v).GetStallStartUnixNs() != 0 {
+		c.editMoveFailures(v).StallStartUnixNs = 0
 	}
 }
 
@@ -103,7 +118,12 @@ func (c *Core) countDestinationFailure(a *attempt) {
 	}
 	// Failures of unknown side may all be those of one source, unless the host has never taken a VM.
 	member := c.getPatchedMember(h)
-	if member != nil && h.serialFailureCount >= member.wave.patch.MaxAttemptCount &&
+	if member == nil {
+		return
+	}
+	member.stored.FailedArrivalCount, member.stored.FailedArrivalReason = h.serialFailureCount, truncateReason(h.lastFailureReason)
+	c.save(member.stored)
+	if h.serialFailureCount >= member.wave.patch.MaxAttemptCount &&
 		(a.Result.GetFailureSide() == apiv1.FailureSide_FAILURE_SIDE_DESTINATION || a.source.isQueuedInWave()) {
 		c.failDestination(member)
 	}
@@ -112,20 +132,20 @@ func (c *Core) countDestinationFailure(a *attempt) {
 // recordArrival follows a completed attempt.
 func (c *Core) recordArrival(v *vm, a *attempt) {
 	h := a.destination
-	if v.arrival = nil; h == nil {
+	if v.Arrival = nil; h == nil {
 		return
 	}
 	h.destinationFailures = destinationFailures{}
 	c.updatePlacement(h)
 	member := c.getPatchedMember(h)
 	if a.wave != nil {
-		v.arrival = &waveArrival{wave: a.wave, attemptID: a.Id, time: c.now}
+		v.Arrival = &record.WaveArrival{WaveId: a.wave.Id, AttemptId: a.Id, UnixNs: c.now.UnixNano()}
 		if h.waveHost != nil && h.waveHost.wave == a.wave {
 			member = h.waveHost
 		}
 	}
-	if member != nil && !member.stored.HasReceivedVm {
-		member.stored.HasReceivedVm = true
+	if member != nil && (!member.stored.HasReceivedVm || member.stored.FailedArrivalCount > 0) {
+		member.stored.HasReceivedVm, member.stored.FailedArrivalCount, member.stored.FailedArrivalReason = true, 0, ""
 		c.save(member.stored)
 	}
 }

@@ -4,7 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/record"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 )
@@ -12,6 +15,8 @@ import (
 const (
 	// maxSampleVMCount bounds the kinds of VM that a health check starts.
 	maxSampleVMCount = 4
+	// maxSampleDiskCount bounds the search for a healthy disk once the sample VMs are deleted.
+	maxSampleDiskCount = 100
 	// A host fails after maxProbeFailureCount negative answers, probeRetryDelay apart.
 	maxProbeFailureCount = 3
 	probeRetryDelay      = time.Second
@@ -30,21 +35,23 @@ type healthProbe struct {
 	isShutdownScheduled bool
 }
 
-// selectSampleVMs returns one of the host's VMs for each VMM, accelerator and CPU model.
-func selectSampleVMs(h *host) (ids []uint64) {
-	type kind struct {
-		isQEMU      bool
-		accelerator apiv1.Accelerator
-		cpuModel    string
-	}
-	var kinds []kind
+// addSampleVMs gives stored one of the host's VMs for each VMM, accelerator and CPU model that it lacks.
+func addSampleVMs(stored *record.WaveHost, h *host) {
 	for _, v := range h.vms {
 		qemu := v.Spec.GetQemu()
-		if next := (kind{qemu != nil, qemu.GetAccelerator(), qemu.GetCpuModel()}); len(kinds) < maxSampleVMCount && !slices.Contains(kinds, next) {
-			kinds, ids = append(kinds, next), append(ids, v.Spec.Id)
+		if len(stored.SampleSpecs) >= maxSampleVMCount || slices.ContainsFunc(stored.SampleSpecs, func(spec *apiv1.VmSpec) bool {
+			other := spec.GetQemu()
+			return (other == nil) == (qemu == nil) && other.GetAccelerator() == qemu.GetAccelerator() && other.GetCpuModel() == qemu.GetCpuModel()
+		}) {
+			continue
 		}
+		// The agent reads only the VMM of a sample.
+		sample := proto.CloneOf(&apiv1.VmSpec{Vmm: v.Spec.Vmm})
+		if qemu != nil {
+			sample.GetQemu().KernelCommandLine = ""
+		}
+		stored.SampleVmIds, stored.SampleSpecs = addItem(stored.SampleVmIds, v.Spec.Id), append(stored.SampleSpecs, sample)
 	}
-	return ids
 }
 
 // findHealthCause returns what a host in hostChecking waits for before it is probed, or "".
@@ -59,6 +66,9 @@ func (c *Core) findHealthCause(member *waveHost) string {
 		return "waiting for the host to reboot"
 	case c.now.Sub(h.connectTime) < healthPeriod || c.now.Sub(member.checkStart) < healthPeriod:
 		return "waiting for the host to stay connected for the health period"
+	case !c.isWarm:
+		// The wave must not end as a success before the other hosts could report a loss.
+		return "waiting for the other nodes to report to the leader"
 	case member.wave.patch.silentHost != nil:
 		// The wave must not end as a success before that host's VMs are accounted for.
 		return member.wave.patch.describeSilentHost()
@@ -91,18 +101,24 @@ func (c *Core) advanceHealthCheck(member *waveHost) {
 
 // buildHealthCheck names only a disk with all of its replicas, so that a store outage fails no host.
 func (c *Core) buildHealthCheck(member *waveHost) *nodepb.CheckHealth {
-	check := &nodepb.CheckHealth{}
+	check := &nodepb.CheckHealth{Specs: member.stored.SampleSpecs}
+	var disks []*disk
 	for _, id := range member.stored.SampleVmIds {
-		v := c.vms[id]
-		if v == nil {
-			continue
-		}
-		check.Specs = append(check.Specs, v.Spec)
-		for _, d := range v.disks {
-			if len(check.Segments) == 0 && !d.IsDegraded() {
-				check.Segments = c.storage.SignConfigurations(d.Disk, 0)
+		if v := c.vms[id]; v != nil {
+			// Release 1396873 stored only the ids.
+			if disks = append(disks, v.disks...); len(member.stored.SampleSpecs) == 0 {
+				check.Specs = append(check.Specs, v.Spec)
 			}
 		}
+	}
+	if len(disks) == 0 && len(member.stored.SampleVmIds) > 0 {
+		c.disksByName.Scan(func(_ string, d *disk) bool {
+			disks = append(disks, d)
+			return d.IsDegraded() && len(disks) < maxSampleDiskCount
+		})
+	}
+	if index := slices.IndexFunc(disks, func(d *disk) bool { return !d.IsDegraded() }); index >= 0 {
+		check.Segments = c.storage.SignConfigurations(disks[index].Disk, 0)
 	}
 	return check
 }

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,14 +18,9 @@ const (
 	minArrivalPeriod = time.Minute
 	// maxSilence is how long a patched host may be disconnected before it counts as crashed. It covers an agent restart.
 	maxSilence = 30 * time.Second
+	// crashReportTimeout is how long a guest that had crashed must be reported without a crash to count as working.
+	crashReportTimeout = 10 * time.Second
 )
-
-// waveArrival is a completed move of a wave.
-type waveArrival struct {
-	wave      *wave
-	attemptID uint64
-	time      time.Time
-}
 
 // getPatchedMember returns the host's entry in the open wave that has returned it to service, or nil.
 func (c *Core) getPatchedMember(h *host) *waveHost {
@@ -53,13 +49,45 @@ func (w *wave) hasTouched(h *host) bool {
 	return h.isPatchedBy(w) || isMember && (member.DrainUnixNs != 0 || member.stored.HasReceivedVm)
 }
 
-// hasJustMoved reports whether w has moved the VM to its owner within the last health period.
-func (c *Core) hasJustMoved(w *wave, v *vm) bool {
+// hasJustMoved reports whether w has moved the VM to its owner within the health period before harmTime.
+func (c *Core) hasJustMoved(w *wave, v *vm, harmTime time.Time) bool {
 	if a := v.attempt; a != nil && a.wave == w && a.stored.HasArrived {
 		return true
 	}
-	return v.arrival != nil && v.arrival.wave == w && v.arrival.attemptID == v.Owner.AttemptId &&
-		c.now.Sub(v.arrival.time) < max(time.Duration(w.stored.Policy.GetHealthPeriodNs()), minArrivalPeriod)
+	return v.Arrival.GetWaveId() == w.Id && v.Arrival.AttemptId == v.Owner.AttemptId &&
+		harmTime.Sub(time.Unix(0, v.Arrival.UnixNs)) < max(time.Duration(w.stored.Policy.GetHealthPeriodNs()), minArrivalPeriod)
+}
+
+// getEarliestLossTime returns the earliest time at which a VM whose loss is found now can have ended on h.
+// It is zero if that may have been in an earlier term.
+func (c *Core) getEarliestLossTime(v *vm, h *host) time.Time {
+	if h.hasLostBoot(v.Owner.BootId) || h.connectTime.Equal(c.now) {
+		return h.disconnectTime
+	}
+	return c.now
+}
+
+// updateGuestCrash keeps HasGuestCrashed current. A new owner or a restarted agent reports a crash only after a delay.
+func (c *Core) updateGuestCrash(v *vm) {
+	hasCrashed := v.HasGuestCrashed
+	switch {
+	case v.shownState == apiv1.VmState_VM_STATE_CRASHED:
+		hasCrashed, v.recoveryTime = true, time.Time{}
+	case !hasCrashed:
+	case !v.IsActive && v.attempt == nil:
+		hasCrashed = false
+	case v.attempt != nil || c.getOwnerReport(v).GetState() != copyRunning:
+		v.recoveryTime = time.Time{}
+	default:
+		v.recoveryTime = cmp.Or(v.recoveryTime, c.now.Add(crashReportTimeout))
+		c.scheduleReconcile(v, v.recoveryTime)
+		hasCrashed = !c.isDeadlineReached(v.recoveryTime)
+	}
+	if hasCrashed != v.HasGuestCrashed && !v.isDeleted {
+		v.HasGuestCrashed = hasCrashed
+		c.save(v.Vm)
+		c.vmQueue.push(v)
+	}
 }
 
 // onVMLost is called in the group that records the loss. a is the attempt that ends with it, or nil.
@@ -72,7 +100,7 @@ func (c *Core) onVMLost(v *vm, a *attempt) {
 		c.countLoss(w, &apiv1.LostVm{Name: v.Spec.Name, Host: h.Name})
 	}
 	for _, w := range c.listOpenPatchWaves() {
-		isTouched := w.hasTouched(h) || c.hasJustMoved(w, v) || a != nil && a.wave == w
+		isTouched := w.hasTouched(h) || c.hasJustMoved(w, v, c.getEarliestLossTime(v, h)) || a != nil && a.wave == w
 		member, isMember := w.patch.members.Get(h.Name)
 		switch {
 		case isMember:
@@ -95,8 +123,8 @@ func (c *Core) findResponsibleDrain(v *vm, a *attempt, h *host) *wave {
 	w := c.getWave(h.WaveId)
 	if a != nil && a.wave != nil {
 		w = a.wave
-	} else if w == nil && v.arrival != nil && c.hasJustMoved(v.arrival.wave, v) {
-		w = v.arrival.wave
+	} else if mover := c.getWave(v.Arrival.GetWaveId()); w == nil && mover != nil && c.hasJustMoved(mover, v, c.getEarliestLossTime(v, h)) {
+		w = mover
 	}
 	if w == nil || w.patch != nil || w.EndUnixNs != 0 {
 		return nil
@@ -121,7 +149,7 @@ func (c *Core) countLoss(w *wave, lost *apiv1.LostVm) {
 func (c *Core) onVMStalled(v *vm, reason string) {
 	h := c.getOwner(v)
 	for _, w := range c.listOpenPatchWaves() {
-		if hasJustMoved := c.hasJustMoved(w, v); hasJustMoved || h.isPatchedBy(w) {
+		if hasJustMoved := c.hasJustMoved(w, v, c.now); hasJustMoved || h.isPatchedBy(w) {
 			c.haltForHarm(w, h, hasJustMoved || !h.Maintenance.GetIsProven(), fmt.Sprintf("VM %s has stalled on %s: %s", v.Spec.Name, h.Name, truncateReason(reason)))
 		}
 	}
@@ -180,10 +208,10 @@ func (c *Core) failDestination(member *waveHost) {
 func (c *Core) checkPatchedHosts(w *wave) {
 	w.patch.silentHost = nil
 	limit := max(min(maxSilence, time.Duration(w.patch.StallTimeoutNs)), 2*unreachableDelay)
-	for _, member := range w.patch.phases[hostDone].Values() {
-		switch h := member.host; {
-		case h.isConnected() || h.IsCordoned && len(h.vms) == 0:
-		case c.isWarm && c.now.Sub(c.getUnreachableTime(h))+unreachableDelay >= limit:
+	for _, h := range c.listDisconnectedPatchedHosts(w) {
+		switch {
+		case h.IsCordoned && len(h.vms) == 0:
+		case c.isWarm && !c.storage.MayHaveDeferredHellos() && c.now.Sub(c.getUnreachableTime(h))+unreachableDelay >= limit:
 			reason := fmt.Sprintf("%s has been disconnected for %s since its patch", h.Name, limit)
 			if len(h.vms) == 0 {
 				c.cordonSuspect(w, h, reason)
@@ -195,6 +223,27 @@ func (c *Core) checkPatchedHosts(w *wave) {
 			w.patch.silentHost = h
 		}
 	}
+}
+
+// listDisconnectedPatchedHosts covers the wave's hosts that are done, and those of other waves of its rollout that are no suspects yet.
+func (c *Core) listDisconnectedPatchedHosts(w *wave) (hosts []*host) {
+	for _, member := range w.patch.phases[hostDone].Values() {
+		if h := member.host; !h.isConnected() && !h.IsRemoved {
+			hosts = append(hosts, h)
+		}
+	}
+	if c.counts.connectedHosts == c.hostsByName.Len() {
+		return hosts
+	}
+	c.hostsByName.Scan(func(_ string, h *host) bool {
+		if !h.isConnected() && h.isPatchedBy(w) && !h.IsConfirmedDown && h.Maintenance.GetSuspectReason() == "" {
+			if _, isDone := w.patch.phases[hostDone].Get(h.Name); !isDone {
+				hosts = append(hosts, h)
+			}
+		}
+		return true
+	})
+	return hosts
 }
 
 func (p *patchState) describeSilentHost() string {

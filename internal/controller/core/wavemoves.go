@@ -102,10 +102,21 @@ func (c *Core) updateWaveEntry(v *vm, w *wave) {
 // keeps room for one whose attempt has just failed.
 func (c *Core) updateReservation(v *vm) {
 	if v.waveEntry.wave == nil {
-		c.releaseReservation(v)
+		if !c.isAwaitingSource(v) {
+			c.releaseReservation(v)
+		}
 	} else if v.waveEntry.source == nil && v.waveEntry.wave.isRunning() && v.placement.GetReservation() == nil {
 		_, _ = c.reserveDestination(v, v.waveEntry.wave)
 	}
+}
+
+// isAwaitingSource reports whether a running drain or wave would move the VM if its owner were connected.
+func (c *Core) isAwaitingSource(v *vm) bool {
+	if !v.IsActive || v.attempt != nil || v.Stop != nil || v.isDeleted {
+		return false
+	}
+	owner, w := c.getOwner(v), c.getDrainingWave(v)
+	return !owner.isConnected() && !owner.isQueuedInWave() && w != nil && w.isRunning()
 }
 
 // reserveEvacuations gives the VMs of the wave's draining hosts their destinations all at once, so
@@ -114,7 +125,7 @@ func (c *Core) reserveEvacuations(w *wave) {
 	w.hasReservations = true
 	var sourcesByPool btree.Map[string, []*placement.Host]
 	for _, h := range w.hosts.Values() {
-		if len(h.vms) > 0 && h.isConnected() && !h.isQueuedInWave() {
+		if len(h.vms) > 0 && !h.isQueuedInWave() {
 			sources, _ := sourcesByPool.Get(h.getPool())
 			sourcesByPool.Set(h.getPool(), append(sources, &h.load))
 			c.queueHostAndVMs(h)

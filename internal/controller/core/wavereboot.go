@@ -51,8 +51,16 @@ func (c *Core) updatePendingReboot(h *host, request *apiv1.AcknowledgePatchReque
 	}
 }
 
-// checkRebootAfterHook follows each connection of a host. uptime is that of its kernel, or zero if it is unknown.
-// A new boot counts only if it has begun after the end of a hook that may have ordered a reboot.
+// noteBoot follows each connection of a host. uptime is that of its kernel, or zero if it is unknown.
+func (c *Core) noteBoot(h *host, uptime time.Duration) {
+	// A host that awaits its patch stays safe in its next boot, so that boot is released too.
+	if member := h.waveHost; member != nil && member.Phase == hostSafe && member.wave.patch.NeedsAcknowledgement && h.BootId != h.Maintenance.GetReleasedBootId() {
+		c.editMaintenance(h).ReleasedBootId = h.BootId
+	}
+	c.checkRebootAfterHook(h, uptime)
+}
+
+// checkRebootAfterHook counts a new boot only if it has begun after the end of a hook that may have ordered a reboot.
 func (c *Core) checkRebootAfterHook(h *host, uptime time.Duration) {
 	if h.Maintenance.GetHookEndUnixNs() == 0 || h.isRebootPending() && h.Maintenance.IsPendingBootConfirmed {
 		return
@@ -75,13 +83,13 @@ func (c *Core) checkRebootAfterHook(h *host, uptime time.Duration) {
 
 // requireSecondReboot makes the host wait for the end of its current boot, which has begun during its patch.
 func (c *Core) requireSecondReboot(h *host) {
-	c.editMaintenance(h).HookBootId = h.Maintenance.PendingBootId
+	maintenance := c.editMaintenance(h)
+	maintenance.HookBootId, maintenance.ReleasedBootId = maintenance.PendingBootId, h.BootId
 	c.setPendingBoot(h, h.BootId)
 }
 
 func (c *Core) setPendingBoot(h *host, bootID uint64) {
-	maintenance := c.editMaintenance(h)
-	maintenance.PendingBootId, maintenance.ReleasedBootId = bootID, bootID
+	c.editMaintenance(h).PendingBootId = bootID
 	if member := c.getReleasingMember(h); member != nil {
 		member.stored.SafeBootId = bootID
 		c.save(member.stored)

@@ -185,6 +185,7 @@ func TestRemovedHostKeepsItsCordon(t *testing.T) {
 	c.confirmDown(c.hosts[0])
 	requireRefusal(c, asQuery((*core.Core).RemoveHost), &apiv1.RemoveHostRequest{Name: "host-0"}, codes.FailedPrecondition, "its hook is running")
 	c.sleep(15 * time.Second)
+	c.acknowledgePatch("host-0")
 	c.removeHost("host-0")
 	for range 2 {
 		require.Zero(t, c.term.core.GetClusterStatus().CordonedHostCount)

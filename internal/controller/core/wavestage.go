@@ -139,7 +139,7 @@ func (c *Core) checkProof(member *waveHost) {
 	h := member.host
 	hasWorkingVM := member.stored.HasReceivedVm && slices.ContainsFunc(h.vms, func(v *vm) bool {
 		report := h.reports[v.Spec.Id]
-		return report.GetState() == copyRunning && report.IsHeld
+		return report.GetState() == copyRunning && report.IsHeld && !v.HasGuestCrashed
 	})
 	switch {
 	case !hasWorkingVM || slices.ContainsFunc(h.vms, func(v *vm) bool { return v.isStallHandled }):
@@ -174,7 +174,7 @@ func (c *Core) requireCanary(member *waveHost) {
 	for _, allowsFailures := range []bool{false, true} {
 		canary := w.patch.queue.ReserveCanary(&h.load, func(placed *placement.VM) bool {
 			v := c.vms[placed.Spec.Id]
-			hasFittingVM = hasFittingVM || !c.hasExhaustedAttempts(v)
+			hasFittingVM = hasFittingVM || !c.hasExhaustedAttempts(v) && !v.HasGuestCrashed
 			return c.canBeCanary(v) && (allowsFailures || !slices.ContainsFunc(c.getOwner(v).vms, func(other *vm) bool { return other.FailedAttemptCount > 0 }))
 		})
 		if canary != nil {
@@ -193,7 +193,7 @@ func (c *Core) requireCanary(member *waveHost) {
 
 func (c *Core) canBeCanary(v *vm) bool {
 	return c.getOwnerReport(v).GetState() == copyRunning && v.state == apiv1.VmState_VM_STATE_RUNNING && v.Move == nil &&
-		!v.isStallHandled && c.isDeadlineReached(v.retryTime) && !c.hasExhaustedAttempts(v)
+		!v.isStallHandled && !v.HasGuestCrashed && c.isDeadlineReached(v.retryTime) && !c.hasExhaustedAttempts(v)
 }
 
 func (c *Core) buildStageView(w *wave) *apiv1.WaveStage {

@@ -81,6 +81,8 @@ type commandReceiver interface {
 type leaderLink struct {
 	ctx   context.Context
 	queue chan *relay.Envelope
+	// hasDeferredHellos is set until reportHealth has told the leader.
+	hasDeferredHellos atomic.Bool
 }
 
 func (l *leaderLink) send(envelope *relay.Envelope) {
@@ -158,12 +160,13 @@ func (g *Gateway) runLink(ctx context.Context, leadership *record.Leadership, te
 	})
 }
 
-// reportHealth tells the leader whether its writes still reach this controller through etcd.
+// reportHealth tells the leader whether its writes still reach this controller through etcd, and whether nodes wait for it.
 func (g *Gateway) reportHealth(link *leaderLink) {
 	for wasLive := true; clock.Sleep(link.ctx, healthInterval) == nil; {
-		if _, isLive, _ := g.config.GetLeader(); isLive != wasLive {
+		hasDeferredHellos := link.hasDeferredHellos.Swap(false)
+		if _, isLive, _ := g.config.GetLeader(); isLive != wasLive || hasDeferredHellos {
 			wasLive = isLive
-			link.send(&relay.Envelope{Body: &relay.Envelope_GatewayHealth{GatewayHealth: &relay.GatewayHealth{IsBehind: !isLive}}})
+			link.send(&relay.Envelope{Body: &relay.Envelope_GatewayHealth{GatewayHealth: &relay.GatewayHealth{IsBehind: !isLive, HasDeferredHellos: hasDeferredHellos}}})
 		}
 	}
 }

@@ -80,7 +80,7 @@ func (m *hostMirror) apply(message *nodepb.HostMessage) (*relay.Envelope, error)
 }
 
 func (m *hostMirror) applyCopy(report *nodepb.CopyReport) {
-	if report.State != nodepb.CopyState_COPY_STATE_UNSPECIFIED || report.HasEndedHere || len(report.UnacknowledgedPeers) > 0 {
+	if report.State != nodepb.CopyState_COPY_STATE_UNSPECIFIED || report.HasEndedHere || report.HasExitingVmm || len(report.UnacknowledgedPeers) > 0 {
 		m.copies[report.VmId] = report
 	} else {
 		delete(m.copies, report.VmId)

@@ -164,6 +164,7 @@ func (s *session[Message, Command]) shouldDeferHello(link *leaderLink) bool {
 	backlog := s.mirror.getReplayBacklog() << min(s.deferralCount/deferralsPerDoubling, bits.Len(busyHostReplayBacklog))
 	if len(link.queue) > min(backlog, busyHostReplayBacklog) {
 		s.deferralCount++
+		link.hasDeferredHellos.Store(true)
 		return true
 	}
 	s.deferralCount = 0

@@ -31,6 +31,7 @@ func TestOnlyIdleHostsWaitForABackloggedLeader(t *testing.T) {
 	require.NoError(t, idle.relayMessage(heartbeat))
 	require.Len(t, link.queue, backlog)
 	require.Len(t, idle.commands, 1)
+	require.True(t, link.hasDeferredHellos.Load())
 	require.NoError(t, active.relayMessage(&nodepb.HostMessage{Body: &nodepb.HostMessage_Result{Result: &apiv1.AttemptResult{AttemptId: 1}}}))
 	require.Len(t, link.queue, backlog+2)
 

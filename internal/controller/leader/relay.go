@@ -131,6 +131,9 @@ func (l *Leader) applyBatch(link *gatewayLink, batch *relay.Batch) {
 		case envelope.GetGatewayHealth() != nil:
 			link.isBehind = envelope.GetGatewayHealth().IsBehind
 			l.updateControllerHealth(link.controller)
+			if envelope.GetGatewayHealth().HasDeferredHellos {
+				l.core.NoteDeferredHellos()
+			}
 		case sender == nil:
 		case envelope.Body == nil:
 			l.endSession(sender)

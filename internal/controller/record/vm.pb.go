@@ -177,8 +177,12 @@ type Vm struct {
 	NeedsManualStart bool `protobuf:"varint,40,opt,name=needs_manual_start,json=needsManualStart,proto3" json:"needs_manual_start,omitempty"`
 	// As in CopyReport.
 	UefiVariables []byte `protobuf:"bytes,30,opt,name=uefi_variables,json=uefiVariables,proto3" json:"uefi_variables,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Its last completed move, if a drain or a wave made it.
+	Arrival *WaveArrival `protobuf:"bytes,60,opt,name=arrival,proto3" json:"arrival,omitempty"`
+	// Its guest has crashed and is not known to have worked since, so a report of that is no new harm.
+	HasGuestCrashed bool `protobuf:"varint,61,opt,name=has_guest_crashed,json=hasGuestCrashed,proto3" json:"has_guest_crashed,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Vm) Reset() {
@@ -351,6 +355,80 @@ func (x *Vm) GetUefiVariables() []byte {
 	return nil
 }
 
+func (x *Vm) GetArrival() *WaveArrival {
+	if x != nil {
+		return x.Arrival
+	}
+	return nil
+}
+
+func (x *Vm) GetHasGuestCrashed() bool {
+	if x != nil {
+		return x.HasGuestCrashed
+	}
+	return false
+}
+
+type WaveArrival struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WaveId        uint64                 `protobuf:"fixed64,1,opt,name=wave_id,json=waveId,proto3" json:"wave_id,omitempty"`
+	AttemptId     uint64                 `protobuf:"fixed64,2,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
+	UnixNs        int64                  `protobuf:"varint,3,opt,name=unix_ns,json=unixNs,proto3" json:"unix_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaveArrival) Reset() {
+	*x = WaveArrival{}
+	mi := &file_internal_controller_record_vm_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaveArrival) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaveArrival) ProtoMessage() {}
+
+func (x *WaveArrival) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_record_vm_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaveArrival.ProtoReflect.Descriptor instead.
+func (*WaveArrival) Descriptor() ([]byte, []int) {
+	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *WaveArrival) GetWaveId() uint64 {
+	if x != nil {
+		return x.WaveId
+	}
+	return 0
+}
+
+func (x *WaveArrival) GetAttemptId() uint64 {
+	if x != nil {
+		return x.AttemptId
+	}
+	return 0
+}
+
+func (x *WaveArrival) GetUnixNs() int64 {
+	if x != nil {
+		return x.UnixNs
+	}
+	return 0
+}
+
 // StopScope limits the Vm.stopped_grant_number of a failed start to the hosts that
 // it presumed down. A controller that ignores it supersedes more copies, never fewer.
 type StopScope struct {
@@ -366,7 +444,7 @@ type StopScope struct {
 
 func (x *StopScope) Reset() {
 	*x = StopScope{}
-	mi := &file_internal_controller_record_vm_proto_msgTypes[2]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +456,7 @@ func (x *StopScope) String() string {
 func (*StopScope) ProtoMessage() {}
 
 func (x *StopScope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_vm_proto_msgTypes[2]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +469,7 @@ func (x *StopScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopScope.ProtoReflect.Descriptor instead.
 func (*StopScope) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{2}
+	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StopScope) GetStoppedGrantNumber() uint32 {
@@ -433,7 +511,7 @@ type StartRequest struct {
 
 func (x *StartRequest) Reset() {
 	*x = StartRequest{}
-	mi := &file_internal_controller_record_vm_proto_msgTypes[3]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +523,7 @@ func (x *StartRequest) String() string {
 func (*StartRequest) ProtoMessage() {}
 
 func (x *StartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_vm_proto_msgTypes[3]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +536,7 @@ func (x *StartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRequest.ProtoReflect.Descriptor instead.
 func (*StartRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{3}
+	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StartRequest) GetRequestedHost() string {
@@ -518,7 +596,7 @@ type StopRequest struct {
 
 func (x *StopRequest) Reset() {
 	*x = StopRequest{}
-	mi := &file_internal_controller_record_vm_proto_msgTypes[4]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +608,7 @@ func (x *StopRequest) String() string {
 func (*StopRequest) ProtoMessage() {}
 
 func (x *StopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_vm_proto_msgTypes[4]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +621,7 @@ func (x *StopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopRequest.ProtoReflect.Descriptor instead.
 func (*StopRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{4}
+	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StopRequest) GetForce() bool {
@@ -593,7 +671,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_internal_controller_record_vm_proto_msgTypes[5]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +683,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_vm_proto_msgTypes[5]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +696,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{5}
+	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MoveRequest) GetRequestId() uint64 {
@@ -661,14 +739,16 @@ type Attempt struct {
 	// An operator has ordered the source to discard its released copy.
 	IsDiscardRequested bool `protobuf:"varint,7,opt,name=is_discard_requested,json=isDiscardRequested,proto3" json:"is_discard_requested,omitempty"`
 	// It has counted against its wave's pause budget.
-	IsLongPause   bool `protobuf:"varint,8,opt,name=is_long_pause,json=isLongPause,proto3" json:"is_long_pause,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsLongPause bool `protobuf:"varint,8,opt,name=is_long_pause,json=isLongPause,proto3" json:"is_long_pause,omitempty"`
+	// It has counted against its wave's I/O stall budget, because its stall was not reported.
+	IsStallUnreported bool `protobuf:"varint,40,opt,name=is_stall_unreported,json=isStallUnreported,proto3" json:"is_stall_unreported,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_controller_record_vm_proto_msgTypes[6]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +760,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_vm_proto_msgTypes[6]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +773,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{6}
+	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Attempt) GetMigration() *v1.Migration {
@@ -752,6 +832,13 @@ func (x *Attempt) GetIsLongPause() bool {
 	return false
 }
 
+func (x *Attempt) GetIsStallUnreported() bool {
+	if x != nil {
+		return x.IsStallUnreported
+	}
+	return false
+}
+
 var File_internal_controller_record_vm_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_vm_proto_rawDesc = "" +
@@ -762,7 +849,7 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
 	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\x8b\a\n" +
+	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xf3\a\n" +
 	"\x02Vm\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12$\n" +
 	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\x12*\n" +
@@ -785,7 +872,14 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\fauto_restart\x18\x11 \x01(\bR\vautoRestart\x12<\n" +
 	"\tstaleness\x18\x12 \x01(\x0e2\x1e.drainless.record.v1.StalenessR\tstaleness\x12,\n" +
 	"\x12needs_manual_start\x18( \x01(\bR\x10needsManualStart\x12%\n" +
-	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\"\x8c\x01\n" +
+	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\x12:\n" +
+	"\aarrival\x18< \x01(\v2 .drainless.record.v1.WaveArrivalR\aarrival\x12*\n" +
+	"\x11has_guest_crashed\x18= \x01(\bR\x0fhasGuestCrashed\"^\n" +
+	"\vWaveArrival\x12\x17\n" +
+	"\awave_id\x18\x01 \x01(\x06R\x06waveId\x12\x1d\n" +
+	"\n" +
+	"attempt_id\x18\x02 \x01(\x06R\tattemptId\x12\x17\n" +
+	"\aunix_ns\x18\x03 \x01(\x03R\x06unixNs\"\x8c\x01\n" +
 	"\tStopScope\x120\n" +
 	"\x14stopped_grant_number\x18\x01 \x01(\rR\x12stoppedGrantNumber\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\x127\n" +
@@ -809,7 +903,7 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x126\n" +
 	"\aoptions\x18\x03 \x01(\v2\x1c.drainless.v1.HandoffOptionsR\aoptions\x126\n" +
-	"\x17remaining_attempt_count\x18\x04 \x01(\rR\x15remainingAttemptCount\"\xd6\x02\n" +
+	"\x17remaining_attempt_count\x18\x04 \x01(\rR\x15remainingAttemptCount\"\x86\x03\n" +
 	"\aAttempt\x125\n" +
 	"\tmigration\x18\x01 \x01(\v2\x17.drainless.v1.MigrationR\tmigration\x12$\n" +
 	"\x0esource_boot_id\x18\x02 \x01(\x06R\fsourceBootId\x12.\n" +
@@ -819,7 +913,8 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\ais_held\x18\x05 \x01(\bR\x06isHeld\x12.\n" +
 	"\x13is_cancel_requested\x18\x06 \x01(\bR\x11isCancelRequested\x120\n" +
 	"\x14is_discard_requested\x18\a \x01(\bR\x12isDiscardRequested\x12\"\n" +
-	"\ris_long_pause\x18\b \x01(\bR\visLongPause*U\n" +
+	"\ris_long_pause\x18\b \x01(\bR\visLongPause\x12.\n" +
+	"\x13is_stall_unreported\x18( \x01(\bR\x11isStallUnreported*U\n" +
 	"\tStaleness\x12\x19\n" +
 	"\x15STALENESS_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12STALENESS_POSSIBLE\x10\x01\x12\x15\n" +
@@ -838,36 +933,38 @@ func file_internal_controller_record_vm_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_controller_record_vm_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_controller_record_vm_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_controller_record_vm_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_controller_record_vm_proto_goTypes = []any{
 	(Staleness)(0),            // 0: drainless.record.v1.Staleness
 	(*Holder)(nil),            // 1: drainless.record.v1.Holder
 	(*Vm)(nil),                // 2: drainless.record.v1.Vm
-	(*StopScope)(nil),         // 3: drainless.record.v1.StopScope
-	(*StartRequest)(nil),      // 4: drainless.record.v1.StartRequest
-	(*StopRequest)(nil),       // 5: drainless.record.v1.StopRequest
-	(*MoveRequest)(nil),       // 6: drainless.record.v1.MoveRequest
-	(*Attempt)(nil),           // 7: drainless.record.v1.Attempt
-	(*v1.VmSpec)(nil),         // 8: drainless.v1.VmSpec
-	(*v1.HandoffOptions)(nil), // 9: drainless.v1.HandoffOptions
-	(*v1.Migration)(nil),      // 10: drainless.v1.Migration
+	(*WaveArrival)(nil),       // 3: drainless.record.v1.WaveArrival
+	(*StopScope)(nil),         // 4: drainless.record.v1.StopScope
+	(*StartRequest)(nil),      // 5: drainless.record.v1.StartRequest
+	(*StopRequest)(nil),       // 6: drainless.record.v1.StopRequest
+	(*MoveRequest)(nil),       // 7: drainless.record.v1.MoveRequest
+	(*Attempt)(nil),           // 8: drainless.record.v1.Attempt
+	(*v1.VmSpec)(nil),         // 9: drainless.v1.VmSpec
+	(*v1.HandoffOptions)(nil), // 10: drainless.v1.HandoffOptions
+	(*v1.Migration)(nil),      // 11: drainless.v1.Migration
 }
 var file_internal_controller_record_vm_proto_depIdxs = []int32{
-	8,  // 0: drainless.record.v1.Vm.spec:type_name -> drainless.v1.VmSpec
+	9,  // 0: drainless.record.v1.Vm.spec:type_name -> drainless.v1.VmSpec
 	1,  // 1: drainless.record.v1.Vm.owner:type_name -> drainless.record.v1.Holder
-	4,  // 2: drainless.record.v1.Vm.start:type_name -> drainless.record.v1.StartRequest
-	5,  // 3: drainless.record.v1.Vm.stop:type_name -> drainless.record.v1.StopRequest
-	6,  // 4: drainless.record.v1.Vm.move:type_name -> drainless.record.v1.MoveRequest
-	3,  // 5: drainless.record.v1.Vm.stop_scope:type_name -> drainless.record.v1.StopScope
+	5,  // 2: drainless.record.v1.Vm.start:type_name -> drainless.record.v1.StartRequest
+	6,  // 3: drainless.record.v1.Vm.stop:type_name -> drainless.record.v1.StopRequest
+	7,  // 4: drainless.record.v1.Vm.move:type_name -> drainless.record.v1.MoveRequest
+	4,  // 5: drainless.record.v1.Vm.stop_scope:type_name -> drainless.record.v1.StopScope
 	0,  // 6: drainless.record.v1.Vm.staleness:type_name -> drainless.record.v1.Staleness
-	1,  // 7: drainless.record.v1.StartRequest.target:type_name -> drainless.record.v1.Holder
-	9,  // 8: drainless.record.v1.MoveRequest.options:type_name -> drainless.v1.HandoffOptions
-	10, // 9: drainless.record.v1.Attempt.migration:type_name -> drainless.v1.Migration
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	3,  // 7: drainless.record.v1.Vm.arrival:type_name -> drainless.record.v1.WaveArrival
+	1,  // 8: drainless.record.v1.StartRequest.target:type_name -> drainless.record.v1.Holder
+	10, // 9: drainless.record.v1.MoveRequest.options:type_name -> drainless.v1.HandoffOptions
+	11, // 10: drainless.record.v1.Attempt.migration:type_name -> drainless.v1.Migration
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_record_vm_proto_init() }
@@ -881,7 +978,7 @@ func file_internal_controller_record_vm_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_record_vm_proto_rawDesc), len(file_internal_controller_record_vm_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -239,9 +239,14 @@ type WaveHost struct {
 	// One VM of each kind that it ran before its patch, for the health check.
 	SampleVmIds []uint64 `protobuf:"fixed64,7,rep,packed,name=sample_vm_ids,json=sampleVmIds,proto3" json:"sample_vm_ids,omitempty"`
 	// Present if the name is that of a store node or a controller.
-	Machine       *HostlessMachine `protobuf:"bytes,8,opt,name=machine,proto3" json:"machine,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Machine *HostlessMachine `protobuf:"bytes,8,opt,name=machine,proto3" json:"machine,omitempty"`
+	// The VMM settings of sample_vm_ids, which outlast those VMs.
+	SampleSpecs []*v1.VmSpec `protobuf:"bytes,9,rep,name=sample_specs,json=sampleSpecs,proto3" json:"sample_specs,omitempty"`
+	// Since it is done: the attempts in a row that have failed to move a VM to it, and why the last did.
+	FailedArrivalCount  uint32 `protobuf:"varint,10,opt,name=failed_arrival_count,json=failedArrivalCount,proto3" json:"failed_arrival_count,omitempty"`
+	FailedArrivalReason string `protobuf:"bytes,11,opt,name=failed_arrival_reason,json=failedArrivalReason,proto3" json:"failed_arrival_reason,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *WaveHost) Reset() {
@@ -328,6 +333,27 @@ func (x *WaveHost) GetMachine() *HostlessMachine {
 		return x.Machine
 	}
 	return nil
+}
+
+func (x *WaveHost) GetSampleSpecs() []*v1.VmSpec {
+	if x != nil {
+		return x.SampleSpecs
+	}
+	return nil
+}
+
+func (x *WaveHost) GetFailedArrivalCount() uint32 {
+	if x != nil {
+		return x.FailedArrivalCount
+	}
+	return 0
+}
+
+func (x *WaveHost) GetFailedArrivalReason() string {
+	if x != nil {
+		return x.FailedArrivalReason
+	}
+	return ""
 }
 
 // HostlessMachine has what Host would, for a machine on which no agent runs.
@@ -546,8 +572,10 @@ type MoveFailures struct {
 	ExcludedDestinations []string `protobuf:"bytes,3,rep,name=excluded_destinations,json=excludedDestinations,proto3" json:"excluded_destinations,omitempty"`
 	// Destinations that have caused a failure. The first of each does not count against the VM.
 	FaultyDestinations []string `protobuf:"bytes,4,rep,name=faulty_destinations,json=faultyDestinations,proto3" json:"faulty_destinations,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Since when every attempt has failed at the source before it sent any memory, or zero.
+	StallStartUnixNs int64 `protobuf:"varint,5,opt,name=stall_start_unix_ns,json=stallStartUnixNs,proto3" json:"stall_start_unix_ns,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MoveFailures) Reset() {
@@ -608,11 +636,18 @@ func (x *MoveFailures) GetFaultyDestinations() []string {
 	return nil
 }
 
+func (x *MoveFailures) GetStallStartUnixNs() int64 {
+	if x != nil {
+		return x.StallStartUnixNs
+	}
+	return 0
+}
+
 var File_internal_controller_record_wave_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_wave_proto_rawDesc = "" +
 	"\n" +
-	"%internal/controller/record/wave.proto\x12\x13drainless.record.v1\x1a\x11api/v1/wave.proto\"\xd7\x06\n" +
+	"%internal/controller/record/wave.proto\x12\x13drainless.record.v1\x1a\x12api/v1/types.proto\x1a\x11api/v1/wave.proto\"\xd7\x06\n" +
 	"\x04Wave\x12)\n" +
 	"\x05drain\x18\x01 \x01(\v2\x13.drainless.v1.DrainR\x05drain\x120\n" +
 	"\x06policy\x18\x02 \x01(\v2\x18.drainless.v1.WavePolicyR\x06policy\x12-\n" +
@@ -633,7 +668,7 @@ const file_internal_controller_record_wave_proto_rawDesc = "" +
 	"\x12outside_loss_hosts\x18\x10 \x03(\tR\x10outsideLossHosts\x12-\n" +
 	"\x13stage_start_unix_ns\x18\x11 \x01(\x03R\x10stageStartUnixNs\x12-\n" +
 	"\x13long_io_stall_count\x18\x1e \x01(\rR\x10longIoStallCount\x123\n" +
-	"\x16charged_io_stall_count\x18\x1f \x01(\rR\x13chargedIoStallCount\"\xbf\x02\n" +
+	"\x16charged_io_stall_count\x18\x1f \x01(\rR\x13chargedIoStallCount\"\xde\x03\n" +
 	"\bWaveHost\x12\x17\n" +
 	"\awave_id\x18\x01 \x01(\x06R\x06waveId\x12*\n" +
 	"\x04host\x18\x02 \x01(\v2\x16.drainless.v1.WaveHostR\x04host\x12%\n" +
@@ -643,7 +678,11 @@ const file_internal_controller_record_wave_proto_rawDesc = "" +
 	"\bclaim_id\x18\x05 \x01(\x06R\aclaimId\x12&\n" +
 	"\x0fhas_received_vm\x18\x06 \x01(\bR\rhasReceivedVm\x12\"\n" +
 	"\rsample_vm_ids\x18\a \x03(\x06R\vsampleVmIds\x12>\n" +
-	"\amachine\x18\b \x01(\v2$.drainless.record.v1.HostlessMachineR\amachine\"z\n" +
+	"\amachine\x18\b \x01(\v2$.drainless.record.v1.HostlessMachineR\amachine\x127\n" +
+	"\fsample_specs\x18\t \x03(\v2\x14.drainless.v1.VmSpecR\vsampleSpecs\x120\n" +
+	"\x14failed_arrival_count\x18\n" +
+	" \x01(\rR\x12failedArrivalCount\x122\n" +
+	"\x15failed_arrival_reason\x18\v \x01(\tR\x13failedArrivalReason\"z\n" +
 	"\x0fHostlessMachine\x12\x1f\n" +
 	"\vis_cordoned\x18\x01 \x01(\bR\n" +
 	"isCordoned\x12F\n" +
@@ -664,12 +703,13 @@ const file_internal_controller_record_wave_proto_rawDesc = "" +
 	"hookBootId\x125\n" +
 	"\x17may_have_ordered_reboot\x18\v \x01(\bR\x14mayHaveOrderedReboot\x12'\n" +
 	"\x10hook_end_unix_ns\x18\f \x01(\x03R\rhookEndUnixNs\x129\n" +
-	"\x19is_pending_boot_confirmed\x18\r \x01(\bR\x16isPendingBootConfirmed\"\xc1\x01\n" +
+	"\x19is_pending_boot_confirmed\x18\r \x01(\bR\x16isPendingBootConfirmed\"\xf0\x01\n" +
 	"\fMoveFailures\x12(\n" +
 	"\x10owner_attempt_id\x18\x01 \x01(\x06R\x0eownerAttemptId\x12!\n" +
 	"\fis_permanent\x18\x02 \x01(\bR\visPermanent\x123\n" +
 	"\x15excluded_destinations\x18\x03 \x03(\tR\x14excludedDestinations\x12/\n" +
-	"\x13faulty_destinations\x18\x04 \x03(\tR\x12faultyDestinationsB&Z$drainless/internal/controller/recordb\x06proto3"
+	"\x13faulty_destinations\x18\x04 \x03(\tR\x12faultyDestinations\x12-\n" +
+	"\x13stall_start_unix_ns\x18\x05 \x01(\x03R\x10stallStartUnixNsB&Z$drainless/internal/controller/recordb\x06proto3"
 
 var (
 	file_internal_controller_record_wave_proto_rawDescOnce sync.Once
@@ -695,21 +735,23 @@ var file_internal_controller_record_wave_proto_goTypes = []any{
 	(v1.WaveState)(0),       // 7: drainless.v1.WaveState
 	(*v1.LostVm)(nil),       // 8: drainless.v1.LostVm
 	(*v1.WaveHost)(nil),     // 9: drainless.v1.WaveHost
+	(*v1.VmSpec)(nil),       // 10: drainless.v1.VmSpec
 }
 var file_internal_controller_record_wave_proto_depIdxs = []int32{
-	5, // 0: drainless.record.v1.Wave.drain:type_name -> drainless.v1.Drain
-	6, // 1: drainless.record.v1.Wave.policy:type_name -> drainless.v1.WavePolicy
-	7, // 2: drainless.record.v1.Wave.state:type_name -> drainless.v1.WaveState
-	8, // 3: drainless.record.v1.Wave.lost_vms:type_name -> drainless.v1.LostVm
-	9, // 4: drainless.record.v1.WaveHost.host:type_name -> drainless.v1.WaveHost
-	2, // 5: drainless.record.v1.WaveHost.machine:type_name -> drainless.record.v1.HostlessMachine
-	3, // 6: drainless.record.v1.HostlessMachine.maintenance:type_name -> drainless.record.v1.HostMaintenance
-	4, // 7: drainless.record.v1.HostMaintenance.move_failures:type_name -> drainless.record.v1.MoveFailures
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	5,  // 0: drainless.record.v1.Wave.drain:type_name -> drainless.v1.Drain
+	6,  // 1: drainless.record.v1.Wave.policy:type_name -> drainless.v1.WavePolicy
+	7,  // 2: drainless.record.v1.Wave.state:type_name -> drainless.v1.WaveState
+	8,  // 3: drainless.record.v1.Wave.lost_vms:type_name -> drainless.v1.LostVm
+	9,  // 4: drainless.record.v1.WaveHost.host:type_name -> drainless.v1.WaveHost
+	2,  // 5: drainless.record.v1.WaveHost.machine:type_name -> drainless.record.v1.HostlessMachine
+	10, // 6: drainless.record.v1.WaveHost.sample_specs:type_name -> drainless.v1.VmSpec
+	3,  // 7: drainless.record.v1.HostlessMachine.maintenance:type_name -> drainless.record.v1.HostMaintenance
+	4,  // 8: drainless.record.v1.HostMaintenance.move_failures:type_name -> drainless.record.v1.MoveFailures
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_record_wave_proto_init() }

@@ -293,9 +293,11 @@ func (*Envelope_GatewayHealth) isEnvelope_Body() {}
 type GatewayHealth struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The controller's etcd member no longer shows it the leader's writes.
-	IsBehind      bool `protobuf:"varint,1,opt,name=is_behind,json=isBehind,proto3" json:"is_behind,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsBehind bool `protobuf:"varint,1,opt,name=is_behind,json=isBehind,proto3" json:"is_behind,omitempty"`
+	// Since its last report it has withheld the Hello of a connected node, because the leader was busy.
+	HasDeferredHellos bool `protobuf:"varint,2,opt,name=has_deferred_hellos,json=hasDeferredHellos,proto3" json:"has_deferred_hellos,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GatewayHealth) Reset() {
@@ -331,6 +333,13 @@ func (*GatewayHealth) Descriptor() ([]byte, []int) {
 func (x *GatewayHealth) GetIsBehind() bool {
 	if x != nil {
 		return x.IsBehind
+	}
+	return false
+}
+
+func (x *GatewayHealth) GetHasDeferredHellos() bool {
+	if x != nil {
+		return x.HasDeferredHellos
 	}
 	return false
 }
@@ -431,9 +440,10 @@ const file_internal_controller_relay_relay_proto_rawDesc = "" +
 	"\rstore_message\x18\x06 \x01(\v2\x1a.drainless.v1.StoreMessageH\x00R\fstoreMessage\x12A\n" +
 	"\rstore_command\x18\a \x01(\v2\x1a.drainless.v1.StoreCommandH\x00R\fstoreCommand\x12J\n" +
 	"\x0egateway_health\x18\t \x01(\v2!.drainless.relay.v1.GatewayHealthH\x00R\rgatewayHealthB\x06\n" +
-	"\x04body\",\n" +
+	"\x04body\"\\\n" +
 	"\rGatewayHealth\x12\x1b\n" +
-	"\tis_behind\x18\x01 \x01(\bR\bisBehind\"\x16\n" +
+	"\tis_behind\x18\x01 \x01(\bR\bisBehind\x12.\n" +
+	"\x13has_deferred_hellos\x18\x02 \x01(\bR\x11hasDeferredHellos\"\x16\n" +
 	"\x14ReplaceMemberRequest\"\x17\n" +
 	"\x15ReplaceMemberResponse2\xb7\x01\n" +
 	"\fRelayService\x12A\n" +

@@ -486,8 +486,10 @@ func (*HostHeartbeat) Descriptor() ([]byte, []int) {
 // previous report, and is sent whenever it changes.
 type CopyReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	VmId  uint64                 `protobuf:"fixed64,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
-	State CopyState              `protobuf:"varint,2,opt,name=state,proto3,enum=drainless.v1.CopyState" json:"state,omitempty"`
+	// The VMM of a copy that the host has given up has not exited yet.
+	HasExitingVmm bool      `protobuf:"varint,45,opt,name=has_exiting_vmm,json=hasExitingVmm,proto3" json:"has_exiting_vmm,omitempty"`
+	VmId          uint64    `protobuf:"fixed64,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	State         CopyState `protobuf:"varint,2,opt,name=state,proto3,enum=drainless.v1.CopyState" json:"state,omitempty"`
 	// The grant of the copy or, without a copy, of the last one.
 	GrantNumber uint32 `protobuf:"varint,3,opt,name=grant_number,json=grantNumber,proto3" json:"grant_number,omitempty"`
 	// The attempt or cold start that created that copy.
@@ -554,6 +556,13 @@ func (x *CopyReport) ProtoReflect() protoreflect.Message {
 // Deprecated: Use CopyReport.ProtoReflect.Descriptor instead.
 func (*CopyReport) Descriptor() ([]byte, []int) {
 	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CopyReport) GetHasExitingVmm() bool {
+	if x != nil {
+		return x.HasExitingVmm
+	}
+	return false
 }
 
 func (x *CopyReport) GetVmId() uint64 {
@@ -1970,9 +1979,10 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\tBootCheck\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12+\n" +
 	"\x11remaining_process\x18\x02 \x01(\tR\x10remainingProcess\"\x0f\n" +
-	"\rHostHeartbeat\"\xb0\x06\n" +
+	"\rHostHeartbeat\"\xd8\x06\n" +
 	"\n" +
-	"CopyReport\x12\x13\n" +
+	"CopyReport\x12&\n" +
+	"\x0fhas_exiting_vmm\x18- \x01(\bR\rhasExitingVmm\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.drainless.v1.CopyStateR\x05state\x12!\n" +
 	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12\x1d\n" +

@@ -144,6 +144,13 @@ func (h *Host) ExitGuest(vmID uint64) {
 	}
 }
 
+// SetGuestState reports the state of a guest that still runs, as its VMM does.
+func (h *Host) SetGuestState(vmID uint64, state apiv1.GuestState) {
+	if v, _ := h.vms.Get(vmID); v != nil && v.copy != nil && h.IsUp() {
+		v.machine.HandleGuestState(v.copy, state, "")
+	}
+}
+
 // FindDependent returns why a power-off would harm a guest now, or nil.
 func (h *Host) FindDependent() error {
 	for _, v := range h.vms.Values() {

@@ -11,6 +11,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/admission"
 	"drainless/internal/controller/core/placement"
+	"drainless/internal/testing/knownissue"
 )
 
 // smallFleet is one pool, small enough for an exhaustive search.
@@ -117,9 +118,8 @@ func (f *smallFleet) isPlanAccepted(t *testing.T, maxHosts int) bool {
 	return len(blocked) == 0
 }
 
-func TestPlanAcceptsNearlyEveryPossibleWave(t *testing.T) {
-	var possibleCount, impossibleCount int
-	var rejectedSeeds []uint64
+// comparePlans returns the seeds of the possible waves that the plan rejects, and the counts of possible and impossible waves.
+func comparePlans(t *testing.T) (rejectedSeeds []uint64, possibleCount, impossibleCount int) {
 	for seed := range uint64(5000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		f := newSmallFleet(random)
@@ -130,7 +130,20 @@ func TestPlanAcceptsNearlyEveryPossibleWave(t *testing.T) {
 			rejectedSeeds = append(rejectedSeeds, seed)
 		}
 	}
+	return rejectedSeeds, possibleCount, impossibleCount
+}
+
+func TestPlanAcceptsNearlyEveryPossibleWave(t *testing.T) {
+	rejectedSeeds, possibleCount, impossibleCount := comparePlans(t)
 	t.Logf("%d possible waves, of which the plan rejects %d; %d impossible ones", possibleCount, len(rejectedSeeds), impossibleCount)
 	require.Greater(t, min(possibleCount, impossibleCount), 1000, "the fleets must be near the limit")
 	require.LessOrEqual(t, 50*len(rejectedSeeds), possibleCount, "rejected seeds: %v", rejectedSeeds)
+}
+
+func TestPlanAcceptsEveryPossibleWave(t *testing.T) {
+	var violation error
+	if rejectedSeeds, _, _ := comparePlans(t); len(rejectedSeeds) > 0 {
+		violation = fmt.Errorf("the plan rejects the possible waves of seeds %v", rejectedSeeds)
+	}
+	knownissue.ExpectFailure(t, "wave-plan-is-inexact", violation)
 }

@@ -216,6 +216,8 @@ func (m *Manager) updateReplacement(s *Store, elapsed time.Duration, mayFail boo
 	}
 	s.unhealthyTime = min(s.unhealthyTime+elapsed, m.config.DeadAfter)
 	switch {
+	case !s.IsConnected() && m.MayHaveDeferredHellos():
+		return false
 	case !s.isPresent() && m.getTimeSince(s.absenceTime) >= m.config.DeadAfter:
 		s.isDead, s.isFailing, s.unhealthyTime = true, false, 0
 	case !s.isPresent() && m.getTimeSince(s.absenceTime) >= m.config.DeadAfter-2*healthCheckInterval:

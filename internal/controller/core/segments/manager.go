@@ -71,6 +71,9 @@ type Counts struct {
 
 // Manager has the store nodes and the replica groups of one leader's term.
 type Manager struct {
+	// helloDeferralTime is that of the latest NoteDeferredHellos.
+	helloDeferralTime time.Time
+
 	config Config
 	counts Counts
 
