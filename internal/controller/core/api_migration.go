@@ -151,7 +151,7 @@ func (c *Core) CancelMigration(request *apiv1.CancelMigrationRequest) (query Que
 		}
 		return query, err
 	}
-	_, err = c.applyOnce(request.RequestId, func() (uint64, error) {
+	cancelledID, err := c.applyOnce(request.RequestId, func() (uint64, error) {
 		v, hasRetries := c.vms[a.VmId], c.hasRetries(a)
 		if isFinal(a.State) && !hasRetries {
 			return 0, newEndedMigrationError(a.Id)
@@ -160,12 +160,15 @@ func (c *Core) CancelMigration(request *apiv1.CancelMigrationRequest) (query Que
 			v.Move = nil
 			c.save(v.Vm)
 		}
+		c.vmQueue.push(v)
 		if open := v.attempt; open == a || open != nil && hasRetries {
 			c.requestCancellation(open)
+			return open.Id, nil
 		}
-		c.vmQueue.push(v)
 		return a.Id, nil
 	})
+	// The outcome is that of the open retry, which may have released the VM already.
+	a = cmp.Or(c.attempts[cancelledID], a)
 	return Query[*apiv1.Migration]{Topics: []Topic{{vmID: a.VmId}}, Poll: func() (*apiv1.Migration, bool, error) {
 		return c.buildMigrationView(a), !request.Wait || isFinal(a.State) || a.isInDoubt(), nil
 	}}, err

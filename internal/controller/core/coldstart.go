@@ -101,7 +101,12 @@ func (c *Core) chooseStartTarget(v *vm) bool {
 		return false
 	}
 	target, err := c.chooseHost(v, start.RequestedHost, []string{start.FailedHost})
-	if err != nil {
+	if err != nil && !c.isWarm {
+		// A host that can take the VM may not have reported yet.
+		v.waitReason = err.Error()
+		c.scheduleReconcile(v, c.now.Add(blockedStartInterval))
+		return false
+	} else if err != nil {
 		c.failStart(v, err.Error())
 		return false
 	}

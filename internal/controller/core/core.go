@@ -36,6 +36,8 @@ const (
 	// warmupTimeout bounds how long a new leader waits for the nodes to report
 	// before it places anything.
 	warmupTimeout = 4 * time.Second
+	// warmupExtension follows while a controller is absent, since nodes leave a frozen one only after 6 s.
+	warmupExtension = 3 * time.Second
 	// lateHostDelay is how long placement waits for the other hosts once most have reported.
 	lateHostDelay = 100 * time.Millisecond
 	// sufficientHostCount lets the leader of a large fleet schedule before half of the
@@ -195,10 +197,18 @@ func (c *Core) Settle() {
 func (c *Core) StartWarmup() {
 	deadline := c.now.Add(warmupTimeout)
 	c.isWarm, c.warmupDeadline = false, deadline
-	c.schedule(deadline, func() {
+	finish := func() {
 		if c.warmupDeadline.Equal(deadline) {
 			c.finishWarmup()
 		}
+	}
+	c.schedule(deadline, func() {
+		if c.isWarm || c.healthyControllers.Len() >= c.controllers.Len() {
+			finish()
+			return
+		}
+		c.enableScheduling()
+		c.schedule(deadline.Add(warmupExtension), finish)
 	})
 }
 

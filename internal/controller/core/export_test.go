@@ -7,3 +7,9 @@ func (c *Core) GetTimerCount() int { return c.timers.Len() }
 func (c *Core) FindControllerOutageCause(name string, downNames ...string) string {
 	return c.findControllerOutageCause(name, func(other string) bool { return slices.Contains(downNames, other) })
 }
+
+// RequestStart orders a cold start without the checks of StartVM.
+func (c *Core) RequestStart(name, host string) {
+	v, _ := c.vmsByName.Get(name)
+	c.requestStart(v, host)
+}

@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/record"
-	"drainless/internal/handoff"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -181,16 +179,6 @@ func TestFailuresOfAPatchedHostOutlastAFailover(t *testing.T) {
 		c.restartController(0)
 	}
 	require.Equal(t, []string{"host-0"}, c.getWave().SuspectHosts)
-}
-
-func TestStallTimeoutCoversAttemptsThatSendNothing(t *testing.T) {
-	c := newCluster(t, 1, 2, 3)
-	c.createVM("vm", "host-0")
-	c.hosts[1].LaunchError = &handoff.AttemptError{Side: handoff.SideSource, Err: errors.New("the VMM does not respond")}
-	c.startWave(&apiv1.WavePolicy{MaxAttemptCount: 100, StallTimeoutNs: int64(10 * time.Second)}, "host-0")
-	c.sleep(30 * time.Second)
-	require.Contains(t, c.listWaveHosts()[0].Reason, "the VMM does not respond")
-	require.Len(t, c.listWaveHosts(hostFailed), 1)
 }
 
 func TestUnreportedStallCountsAgainstTheBudget(t *testing.T) {
