@@ -33,12 +33,23 @@ func init() {
 		_ = realtime.SetProcessRaised(false) // The parent may have been raised, and lowering needs no permission.
 		realtime.ResetWeight()
 		// What the agent has inherited must not reach a VMM.
-		if err := errors.Join(unix.CloseRange(uint(unix.Stderr+1), math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC), raiseOOMScore()); err != nil {
+		if err := errors.Join(unix.CloseRange(uint(unix.Stderr+1), math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC), raiseOOMScore(), raiseDescriptorLimit()); err != nil {
 			fmt.Fprintf(os.Stderr, "%s: %v\n", helperName, err)
 		}
 		serveRequests(unix.Stdin)
 		os.Exit(0)
 	}
+}
+
+// raiseDescriptorLimit gives the helper's children the hard limit. Go raises its own soft limit,
+// but restores the original one for a child unless the program has set it.
+func raiseDescriptorLimit() error {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return err
+	}
+	limit.Cur = limit.Max
+	return syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit)
 }
 
 // raiseOOMScore puts the helper's children ahead of its parent for the OOM killer.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -73,4 +74,13 @@ func TestKilledHelperIsReplacedAtNormalPriority(t *testing.T) {
 	_ = realtime.SetProcessRaised(true) // Without the permission, only the replacement is tested.
 	defer func() { require.NoError(t, realtime.SetProcessRaised(false)) }()
 	require.Equal(t, fmt.Sprint(unix.SCHED_NORMAL), runScript(t, "", "cut -d ' ' -f 41 /proc/$$/stat"))
+}
+
+func TestProcessGetsTheHardDescriptorLimit(t *testing.T) {
+	var limit syscall.Rlimit
+	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit))
+	defer func() { require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit)) }()
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 256, Max: limit.Max}))
+	require.NoError(t, unix.Waitid(unix.P_PID, signalHelper(t, unix.SIGKILL), nil, unix.WEXITED|unix.WNOWAIT, nil))
+	require.Equal(t, fmt.Sprint(limit.Max), runScript(t, "", "ulimit -Sn"))
 }
