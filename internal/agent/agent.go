@@ -23,6 +23,7 @@ import (
 	"drainless/internal/store/pool"
 	"drainless/internal/virtio/blk"
 	"drainless/internal/vmm"
+	"drainless/internal/vmm/qemu"
 )
 
 type agent struct {
@@ -85,6 +86,8 @@ func Run(ctx context.Context, config Config) error {
 		vms: map[uint64]*vm{},
 	}
 	a.bufferBudget = blk.NewBudget(blk.DefaultBudgetBytes)
+	config.QEMU.Precopies = &qemu.PrecopySet{}
+	defer config.QEMU.Precopies.AbortAll()
 	a.network = a.newNetworkDriver(newDriver(config))
 	a.driver = a.network
 	a.endpoint = migration.NewEndpoint(migration.Config{

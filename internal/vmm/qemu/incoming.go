@@ -119,14 +119,24 @@ func (i *instance) ForbidFirstStep() bool {
 	const eventDelay = 50 * time.Millisecond
 	// Without the marker, a crash of the agent leaves QEMU stopped but intact.
 	_ = syscall.Mknod(filepath.Join(i.directory, stopMarkerName), syscall.S_IFREG|0o600, 0)
-	if i.hasResumed.Load() || signalProcess(i.directory, syscall.SIGSTOP) != nil {
+	if i.hasResumed.Load() {
 		return false
 	}
-	if time.Sleep(eventDelay); i.hasResumed.Load() {
+	// The main thread runs `cont`. Unlike SIGSTOP, this hold survives a SIGCONT from outside
+	// before the kill. It fails if the pid is unknown, or a security module forbids it.
+	decideHold, _ := holdThread(i.threads.pid)
+	if signalProcess(i.directory, syscall.SIGSTOP) != nil {
+		decideHold(true)
+		return false
+	}
+	time.Sleep(eventDelay)
+	hasResumed := i.hasResumed.Load()
+	if hasResumed {
 		_ = signalProcess(i.directory, syscall.SIGCONT) // The stop has just succeeded.
-		return false
 	}
-	return true
+	// The pid of a QEMU that has exited may belong to another process.
+	decideHold(hasResumed || i.qmp.hasEnded())
+	return !hasResumed
 }
 
 // stopMarkerName is an empty file that precedes the SIGSTOP of ForbidFirstStep.

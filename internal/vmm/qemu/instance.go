@@ -47,11 +47,12 @@ type instance struct {
 	output    *outputLog
 	// events is QEMU's second monitor, or nil.
 	events *os.File
-	// spec, threads and machine are constant once Launch or Adopt has returned.
-	spec    *apiv1.QemuSpec
-	threads processThreads
-	machine *apiv1.QemuMachine
-	console *consoleLog
+	// precopies, spec, threads and machine are constant once Launch or Adopt has returned.
+	precopies *PrecopySet
+	spec      *apiv1.QemuSpec
+	threads   processThreads
+	machine   *apiv1.QemuMachine
+	console   *consoleLog
 	// serial is nil for a QEMU of release 58714f6, and variables without UEFI.
 	serial    *serialPort
 	variables *variablesWatcher

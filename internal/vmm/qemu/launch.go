@@ -16,6 +16,9 @@ import (
 	"drainless/internal/vmm/process/sandbox"
 )
 
+// maxInheritedDescriptorCount is within the usual limit of 1,024.
+const maxInheritedDescriptorCount = 1000
+
 // launchPlan has everything that determines a QEMU process.
 type launchPlan struct {
 	vmm.Config
@@ -28,7 +31,7 @@ type launchPlan struct {
 
 // Launch implements vmm.Driver. After an error no process is left.
 func (m *monitor) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, error) {
-	if err := ValidateSpec(config.Spec); err != nil {
+	if err := cmp.Or(ValidateSpec(config.Spec), checkDescriptorLimit(config.Spec)); err != nil {
 		return nil, err
 	}
 	// An open FIFO keeps the messages of a QEMU that exits at once.
@@ -39,6 +42,7 @@ func (m *monitor) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, 
 	defer output.fifo.Close()
 	guest, err := m.launchMachine(ctx, config)
 	if err == nil {
+		guest.precopies = m.config.Precopies
 		if err = guest.prepareLaunch(ctx, config); err == nil {
 			return guest, nil
 		}
@@ -146,15 +150,27 @@ func openImage(imageDirectory, name string) (*os.File, error) {
 	return file, nil
 }
 
-// getDescriptorCount returns an upper estimate of QEMU's open descriptors, within
-// the usual limit of 1,024.
+// getDescriptorCount returns an upper estimate of QEMU's open descriptors.
 func getDescriptorCount(spec *apiv1.VmSpec) int {
-	const baseCount, countPerQueue, maxCount = 128, 4, 1000
+	const baseCount, countPerQueue = 128, 4
 	count := baseCount + int(spec.VcpuCount)
 	for _, disk := range spec.Disks {
 		count += countPerQueue * int(disk.QueueCount)
 	}
-	return min(count, maxCount)
+	return count
+}
+
+// checkDescriptorLimit refuses a QEMU that would run out of descriptors only when its guest starts the disks.
+func checkDescriptorLimit(spec *apiv1.VmSpec) error {
+	var limit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
+		return err
+	}
+	if count := getDescriptorCount(spec); uint64(count) > limit.Max {
+		return fmt.Errorf("%w: QEMU needs %d file descriptors, and the agent's hard limit is %d; raise it with LimitNOFILE or 'ulimit -Hn'",
+			vmm.ErrIncompatible, count, limit.Max)
+	}
+	return nil
 }
 
 // startProcess starts QEMU in its own session. The QMP socket already listens,
@@ -173,7 +189,7 @@ func (m *monitor) startProcess(ctx context.Context, plan launchPlan) error {
 	}
 	// A high descriptor makes the kernel size QEMU's table now. QEMU would otherwise
 	// grow it when it starts its queues, and wait in the pause for an RCU grace period.
-	openers = append(openers, make([]process.Opener, getDescriptorCount(plan.Spec)-len(openers))...)
+	openers = append(openers, make([]process.Opener, min(getDescriptorCount(plan.Spec), maxInheritedDescriptorCount)-len(openers))...)
 	openers[len(openers)-1] = openers[0]
 	copy(openers[firstTapDescriptor:], listTapOpeners(plan.Taps))
 	return sandbox.Start(ctx, m.newCommand(plan.Directory, plan.binary, buildArguments(plan)...), openers)

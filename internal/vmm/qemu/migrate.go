@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -57,7 +58,9 @@ func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.M
 		case <-ctx.Done():
 		}
 	}()
-	if err := o.copyUntilPaused(ctx, precopy.NewCopier(o, stream, options.MemoryBytes, options.MaxPause/pauseBudgetDivisor)); err != nil {
+	err = o.copyUntilPaused(ctx, precopy.NewCopier(o, stream, options.MemoryBytes, options.MaxPause/pauseBudgetDivisor))
+	// The guard may resume the guest, so it ends before the pause is confirmed.
+	if err := cmp.Or(o.guard.stop(errGuardStopped), err); err != nil {
 		return err
 	}
 	if err := beginPause(); err != nil {

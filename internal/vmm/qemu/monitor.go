@@ -27,7 +27,7 @@ import (
 // DefaultBinary is the default of Config.Binary.
 const DefaultBinary = "qemu-system-x86_64"
 
-// Config configures a Driver. Only Launch uses it.
+// Config configures a Driver. Adopt uses only Precopies.
 type Config struct {
 	// Binary is the path of QEMU, or its name in PATH.
 	Binary string
@@ -36,6 +36,8 @@ type Config struct {
 	// UEFICodePath and UEFIVariablesPath are the firmware and the initial variables of a UEFI VM.
 	UEFICodePath, UEFIVariablesPath string
 	Sandbox                         sandbox.Policy
+	// Precopies may be nil.
+	Precopies *PrecopySet
 }
 
 type monitor struct{ config Config }
@@ -63,6 +65,7 @@ func (m *monitor) Adopt(ctx context.Context, config vmm.Config) (vmm.Instance, e
 	discarded := discardStream(stream)
 	guest, err := connectInstance(ctx, config.Directory)
 	if err == nil {
+		guest.precopies = m.config.Precopies
 		if err = guest.prepareAdoption(ctx, config, discarded); err == nil {
 			return guest, nil
 		}

@@ -54,7 +54,12 @@ type outgoing struct {
 	relayErr    error
 	cancelRelay context.CancelFunc
 
-	hasStarted    bool
+	// readCount counts the reads of stream that have returned bytes.
+	readCount atomic.Uint64
+
+	hasStarted bool
+	// guard is nil until QEMU has started the migration.
+	guard         *stallGuard
 	downtimeLimit time.Duration
 	// nextRaiseTime is when QEMU has applied downtimeLimit.
 	nextRaiseTime time.Time
@@ -169,6 +174,7 @@ func (o *outgoing) sendRound(ctx context.Context) (info migrationInfo, err error
 		if err := o.startMigration(ctx); err != nil {
 			return info, err
 		}
+		o.startGuard()
 	}
 	// The first sync belongs to the setup.
 	_, startPass, _ := o.instance.migration.getState()
@@ -305,6 +311,7 @@ func (o *outgoing) relayUntil(ctx context.Context, isDone func(pass uint64) bool
 		stop()
 		switch {
 		case err == nil:
+			o.readCount.Add(1)
 			err = o.repairer.relayBytes(ctx, o.buffer[:count])
 		case errors.Is(err, os.ErrDeadlineExceeded):
 			err = nil

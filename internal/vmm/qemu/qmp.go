@@ -97,6 +97,15 @@ func decodeMessages(source io.Reader, handle func(qmpMessage)) error {
 	return scanner.Err()
 }
 
+func (c *qmpClient) hasEnded() bool {
+	select {
+	case <-c.ended:
+		return true
+	default:
+		return false
+	}
+}
+
 func (c *qmpClient) takeWaiter(id uint64) chan<- qmpMessage {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
