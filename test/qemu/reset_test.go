@@ -22,3 +22,10 @@ func TestMigratedGuestResetsItsNICAndReboots(t *testing.T) {
 		v.requireCleanKernelLog()
 	})
 }
+
+func TestNICRingsThatQEMUCannotLoadAreRefusedBeforeThePause(t *testing.T) {
+	runWithNetworkedVM(t, []string{"10.0"}, func(v *testVM, _ *testnetwork.Network, _ func() []int) {
+		v.requireRefusalByQEMU("11.1", "", "of the guest's NIC 0 has 1024 entries")
+		v.migrateToQEMU("10.0", "")
+	})
+}

@@ -23,11 +23,13 @@ type incoming struct {
 	instance *instance
 	stream   *os.File
 	hasEnded atomic.Bool
+	// nicRingLimits is empty if QEMU has none.
+	nicRingLimits []ringSizes
 	// pendingInput is the payload of chunkConsoleInput. It is constant once hasEnded is set.
 	pendingInput []byte
 }
 
-func startIncoming(ctx context.Context, i *instance) (*incoming, error) {
+func startIncoming(ctx context.Context, i *instance, nicRingLimits []ringSizes) (*incoming, error) {
 	remote, stream, err := os.Pipe()
 	if err != nil {
 		return nil, err
@@ -36,7 +38,7 @@ func startIncoming(ctx context.Context, i *instance) (*incoming, error) {
 	if err := i.startStream(ctx, "migrate-incoming", remote); err != nil {
 		return nil, errors.Join(err, stream.Close())
 	}
-	return &incoming{instance: i, stream: stream}, nil
+	return &incoming{instance: i, stream: stream, nicRingLimits: nicRingLimits}, nil
 }
 
 // parseChunk checks the header of chunk, and the length of its payload.
@@ -50,7 +52,7 @@ func parseChunk(chunk []byte) (kind byte, payload []byte, err error) {
 	kind, payload = chunk[1], chunk[chunkHeaderBytes:]
 	isConsole := kind == chunkConsole && len(payload) >= 8 && binary.LittleEndian.Uint64(payload) >= uint64(len(payload)-8)
 	isInput := kind == chunkConsoleInput && len(payload) <= apiv1.MaxConsoleInputBytes
-	if kind == chunkStream || isConsole || isInput || (kind == chunkEnd || kind == chunkPanicked) && len(payload) == 0 {
+	if kind == chunkStream || kind == chunkNICRings || isConsole || isInput || (kind == chunkEnd || kind == chunkPanicked) && len(payload) == 0 {
 		return kind, payload, nil
 	}
 	return 0, nil, fmt.Errorf("the chunk of kind %d with %d bytes is invalid", kind, len(payload))
@@ -69,6 +71,8 @@ func (in *incoming) loadChunk(chunk []byte) error {
 	case kind == chunkPanicked:
 		in.instance.setPanicked(true)
 		return nil
+	case kind == chunkNICRings:
+		return in.checkNICRings(payload)
 	case kind == chunkConsoleInput:
 		in.pendingInput = slices.Clone(payload)
 		return nil

@@ -47,12 +47,15 @@ type instance struct {
 	output    *outputLog
 	// events is QEMU's second monitor, or nil.
 	events *os.File
-	// precopies, spec, threads and machine are constant once Launch or Adopt has returned.
+	// precopies, spec, nicCount, threads and machine are constant once Launch or Adopt has returned.
 	precopies *PrecopySet
 	spec      *apiv1.QemuSpec
-	threads   processThreads
-	machine   *apiv1.QemuMachine
-	console   *consoleLog
+	nicCount  int
+	// version is zero after an adoption.
+	version version
+	threads processThreads
+	machine *apiv1.QemuMachine
+	console *consoleLog
 	// serial is nil for a QEMU of release 58714f6, and variables without UEFI.
 	serial    *serialPort
 	variables *variablesWatcher
@@ -128,7 +131,13 @@ func (i *instance) prepareLaunch(ctx context.Context, config vmm.Config) (err er
 		return err
 	}
 	i.isIncomplete = true
-	i.incoming, err = startIncoming(ctx, i)
+	var nicRingLimits []ringSizes
+	if i.version.isAtLeast(11, 1) { // Earlier versions load a ring of any size.
+		if nicRingLimits, err = i.listNICRingSizes(ctx); err != nil {
+			return err
+		}
+	}
+	i.incoming, err = startIncoming(ctx, i, nicRingLimits)
 	return err
 }
 
@@ -141,7 +150,7 @@ func (i *instance) startWatching(ctx context.Context, config vmm.Config) error {
 	if err := i.watchPanics(); err != nil {
 		return err
 	}
-	i.spec, i.threads = config.Spec.GetQemu(), i.findThreads(ctx)
+	i.spec, i.nicCount, i.threads = config.Spec.GetQemu(), len(config.Spec.Nics), i.findThreads(ctx)
 	go i.watchState(config.OnGuestState)
 	if i.serial != nil {
 		go i.watchConsole()

@@ -97,6 +97,7 @@ func (m *monitor) launchAndCheck(ctx context.Context, plan launchPlan) (*instanc
 	if err != nil {
 		return nil, err
 	}
+	guest.version = plan.version
 	unavailableFeatures, err := guest.inspectMachine(ctx, plan.Spec)
 	if err == nil {
 		err = cmp.Or(checkMachine(plan.machine, guest.machine, unavailableFeatures, plan.version), guest.inspectRingSizes(ctx, plan))

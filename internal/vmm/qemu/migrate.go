@@ -39,6 +39,11 @@ func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.M
 	if err != nil {
 		return err
 	}
+	if slices.Contains(optionalKinds, chunkNICRings) {
+		if err := o.offerNICRings(ctx, stream); err != nil {
+			return err
+		}
+	}
 	// The pause deadline starts once QEMU has paused and the sent pages are compared, even while
 	// the stream is blocked. A deadline that included the comparison could fail every attempt.
 	beginPause := sync.OnceValue(func() error {
@@ -139,4 +144,4 @@ func (i *instance) GetSelfPauseTime(ctx context.Context) (time.Time, error) {
 }
 
 // GetLoadReport implements vmm.Instance. It lists the optional chunk kinds that this agent loads.
-func (i *instance) GetLoadReport() []byte { return []byte{chunkConsoleInput} }
+func (i *instance) GetLoadReport() []byte { return []byte{chunkConsoleInput, chunkNICRings} }

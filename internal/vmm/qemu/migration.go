@@ -30,6 +30,8 @@ const (
 	chunkPanicked
 	// chunkConsoleInput has accepted input that the guest's UART has not taken. It is optional.
 	chunkConsoleInput
+	// chunkNICRings has the size of each ring of each NIC, as 2 little-endian bytes. It is optional.
+	chunkNICRings
 )
 
 // streamBufferBytes is the capacity of the pipe to or from QEMU. It bounds how far

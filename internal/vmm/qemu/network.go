@@ -14,6 +14,7 @@ const (
 	firstTapDescriptor = 32
 	// firstNICSlot leaves the lower PCI slots to the disks.
 	firstNICSlot = 0x17
+	nicIDPrefix  = "nic"
 )
 
 // buildNICArguments offers only what every supported QEMU and host kernel has. That
@@ -29,7 +30,7 @@ func buildNICArguments(plan launchPlan) (arguments []string) {
 	for index, nic := range plan.Spec.Nics {
 		arguments = append(arguments,
 			"-netdev", fmt.Sprintf("tap,id=tap%d,fd=%d", index, firstTapDescriptor+index),
-			"-device", fmt.Sprintf("virtio-net-pci,id=nic%d,netdev=tap%[1]d,mac=%s,addr=%#x,%s", index, nic.MacAddress, firstNICSlot+index, options))
+			"-device", fmt.Sprintf("virtio-net-pci,id=%s%d,netdev=tap%[2]d,mac=%s,addr=%#x,%s", nicIDPrefix, index, nic.MacAddress, firstNICSlot+index, options))
 	}
 	if len(arguments) > 0 {
 		// QEMU queues the frame of the one round until the guest runs. Further rounds would go on
