@@ -9,6 +9,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
+	"drainless/internal/rpc/nodepb"
 )
 
 // setUnreachableStores makes the store at index report that it has no link to the named ones.
@@ -48,4 +49,18 @@ func TestUnreachableLearnerIsAbandonedAndNeverPromoted(t *testing.T) {
 	c.startMove()
 	c.waitForRemoval("store-0")
 	require.Equal(t, []string{"store-1", "store-2", "store-4"}, c.getDisk("disk-0").Stores)
+}
+
+func TestInterruptedElectionIsFinishedDuringAMove(t *testing.T) {
+	c := newCluster(t, 1, 1, 4)
+	c.createDisks(1)
+	c.startMove()
+	c.stores[3].Kill()
+	version := c.getSegment("disk-0").Version
+	c.stores[1].SendHeartbeat(&nodepb.SegmentReport{
+		DiskId: c.getDisk("disk-0").Id, ConfigurationVersion: version, IsVoting: true, PromisedBallot: 1, AcceptedBallot: 1,
+	})
+	c.sleep(time.Second)
+	require.Equal(t, version+1, c.getSegment("disk-0").Version)
+	require.NotNil(t, c.getSegment("disk-0").Learner)
 }

@@ -48,11 +48,12 @@ type memoryFile struct {
 func NewMemoryFileSystem() *MemoryFileSystem { return &MemoryFileSystem{} }
 
 // Crash is a power loss. Each unsynced page is kept, lost or torn at sector
-// boundaries; all are lost if random is nil. It ends the effect of FailAfter.
+// boundaries; all are lost if random is nil. It ends the effect of FailAfter and SetReadError.
 // An Engine that was open must not be used again.
 func (m *MemoryFileSystem) Crash(random *rand.Rand) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.readError = nil
 	m.isFailing = false
 	// One damage rate per crash makes intact and nearly intact commits likely.
 	damagePercent := 0

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -91,9 +92,10 @@ func (s *segment) awaitsMissingBlocks() bool {
 	now := s.node.config.Now()
 	missing, isFound := s.findMissingExtent()
 	if isFound && s.missing.deadline == 0 {
-		s.missing.deadline = now + MissingBlockTimeout
+		timeout := cmp.Or(s.node.config.MissingBlockTimeout, MissingBlockTimeout)
+		s.missing.deadline = now + timeout
 		s.node.config.Logger.Warn("two voters have no intact copy of some blocks; waiting for the third",
-			"segment", s.key, "example_block", missing.FirstBlock, "timeout", MissingBlockTimeout)
+			"segment", s.key, "example_block", missing.FirstBlock, "timeout", timeout)
 	}
 	// An earlier release's controller would drop the third voter's data after the promotion.
 	return isFound && (now < s.missing.deadline || s.node.hasOutdatedController.Load())

@@ -66,6 +66,8 @@ type Config struct {
 	ScrubInterval time.Duration
 	// MaxSealCount bounds a segment's chain of seals. Zero selects defaultMaxSealCount.
 	MaxSealCount int
+	// MissingBlockTimeout replaces the constant of that name unless it is zero.
+	MissingBlockTimeout time.Duration
 }
 
 // Node has the replicas of one store node. It is safe for concurrent use.

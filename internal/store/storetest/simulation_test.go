@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -75,7 +76,9 @@ func newSimulation(seed uint64) *simulation {
 			TailProbability: pick(scheduler, 0, 0.05, 0.3), MaxTailDelay: pick(scheduler, 20*time.Millisecond, 500*time.Millisecond),
 			LossProbability: pick(scheduler, 0, 0, 0.01, 0.1), DuplicateProbability: pick(scheduler, 0, 0.05),
 		},
-		ConfigureNode: func(config *replica.Config) { config.Recorder, config.MaxSealCount = s, maxSealCount },
+		ConfigureNode: func(config *replica.Config) {
+			config.Recorder, config.MaxSealCount, config.MissingBlockTimeout = s, maxSealCount, 100*time.Millisecond
+		},
 	})
 	s.Authority.IsPreviousRelease = s.DrawChance(0.2)
 	blockCount := pick(scheduler, 3, 12, 40)
@@ -92,6 +95,8 @@ func newSimulation(seed uint64) *simulation {
 	}
 	if keepsAllDisks {
 		s.addAction(s.corruptBlock, 0, 5, 5, 5)
+		s.addAction(s.crashNode, 0, 3)
+		s.addAction(s.failReads, 0, 2)
 		if !s.Authority.IsPreviousRelease {
 			s.addAction(s.replaceMember, 0, 3)
 		}
@@ -484,6 +489,17 @@ func (s *simulation) remountDirectories() {
 func (s *simulation) corruptBlock() {
 	if content := pick(s.Scheduler, s.model.bases...).values[0]; content != 0 {
 		s.Nodes[0].FileSystem.CorruptData(newBlock(content))
+	}
+}
+
+// failReads makes the reads of every node fail for a while.
+func (s *simulation) failReads() {
+	readError := pick(s.Scheduler, syscall.EIO, syscall.ENOMEM)
+	for _, node := range s.Nodes {
+		if files := node.FileSystem; node.IsRunning() {
+			files.SetReadError(readError)
+			s.Schedule(s.DrawDuration(0, 300*time.Millisecond), func() { files.SetReadError(nil) })
+		}
 	}
 }
 

@@ -49,6 +49,7 @@ func init() {
 		{name: "fault.store-rollback", inject: (*world).rollBackStore},
 		{name: "fault.store-corruption", inject: (*world).corruptBlock},
 		{name: "fault.last-commit-corruption", inject: (*world).armLastCommitCorruption, isDeferred: true},
+		{name: "fault.read-errors", inject: (*world).failStoreReads},
 		{name: "fault.minority-write", inject: (*world).strandWrites},
 		{name: "fault.controller-crash", inject: (*world).crashController},
 		{name: "fault.etcd-restore", inject: (*world).restoreEtcd},
@@ -69,6 +70,7 @@ func init() {
 		{name: "fault.voter-rollback", inject: (*world).armVoterRollback, isMembership: true},
 		{name: "fault.late-hello", inject: (*world).repeatHellos, isMembership: true},
 		{name: "fault.stale-store-command", inject: (*world).repeatStoreCommands, isMembership: true},
+		{name: "fault.last-copy-replaced", inject: (*world).replaceLastIntactCopy, isMembership: true},
 		{name: "fault.voided-copy", inject: (*world).voidCopiedWrites, isMembership: true},
 	}
 }

@@ -54,7 +54,7 @@ func (w *world) configureStore(scheduler *storetest.Scheduler, config *replica.C
 	config.OnReport = d.noteChange
 	config.OnIncarnation = func() { d.session.close() }
 	config.Recorder = &replicaObserver{oracle: &w.oracle, node: d.name, engine: config.Engine}
-	config.MaxSealCount = w.profile.maxSealCount
+	config.MaxSealCount, config.MissingBlockTimeout = w.profile.maxSealCount, w.profile.maxFaultDuration
 	scheduler.Schedule(0, d.connect)
 }
 

@@ -51,9 +51,12 @@ func (m *Manager) chooseSuccessor(g *group) *record.Segment {
 		next := g.newSuccessor()
 		next.Learner, next.LearnerSlot = target.newMember(next.Version), uint32(slot)
 		return next
-	} else if g.countVoters(func(r *replica) bool { return r.isVoting() && r.hasAcceptance }) > 0 {
-		// An earlier leader may have had a move chosen. Left unfinished, it would replace the next urgent one.
-		return g.newSuccessor()
+	}
+	if g.countVoters(func(r *replica) bool { return r.isVoting() && r.hasAcceptance }) > 0 {
+		// An earlier election may have chosen a successor. Left unfinished, it would replace the next urgent one, and block surveys.
+		next := g.newSuccessor()
+		next.Learner, next.LearnerSlot = g.Learner, g.LearnerSlot
+		return next
 	}
 	return g.chooseAddressChange()
 }
