@@ -12,13 +12,14 @@ func newControllerCommand() *cobra.Command {
 }
 
 func newControllerBackupCommand() *cobra.Command {
-	_, setRun := newOperatorCommand("backup FILE", "Save the controllers' records, for 'controller run --restore-from'")
+	command, setRun := newOperatorCommand("backup FILE", "Save the controllers' records, for 'controller run --restore-from'")
+	overwrite := command.Flags().Bool("overwrite", false, "replace FILE even if it has disks that the controllers do not know")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
 		path := arguments[0]
 		if err := checkReplaceableFile(path); err != nil {
 			return err
 		}
-		summary, err := backup.Save(command.Context(), client.GetBackupService(), path)
+		summary, err := backup.Save(command.Context(), client.GetBackupService(), path, *overwrite)
 		if err != nil {
 			return err
 		}

@@ -64,6 +64,7 @@ func runController(pkiDirectory string) error {
 // process is a controller in a process of its own. It restarts after an exit that kill did not cause.
 type process struct {
 	name, dataDirectory, pkiDirectory string
+	address, peerAddress              string
 	arguments                         []string
 	log                               *os.File
 
@@ -193,39 +194,49 @@ func (c *cluster) startNodes(controllerCount, hostCount int) {
 	c.waitForNodes()
 }
 
+// addController returns a controller that is not started, and has no --etcd-cluster.
+func (c *cluster) addController() *process {
+	directory := c.t.TempDir()
+	p := &process{name: fmt.Sprintf("controller-%d", len(c.controllers)), dataDirectory: filepath.Join(directory, "data"), pkiDirectory: filepath.Join(directory, "pki")}
+	require.NoError(c.t, pki.Issue(c.authority.Directory, p.pkiDirectory, pki.RoleController, p.name))
+	var err error
+	p.log, err = os.Create(filepath.Join(directory, "log"))
+	require.NoError(c.t, err)
+	p.address, p.peerAddress = reserveAddress(c.t), reserveAddress(c.t)
+	c.controllers, c.addresses = append(c.controllers, p), append(c.addresses, p.address)
+	c.t.Cleanup(func() {
+		p.kill()
+		p.log.Close()
+		log, _ := os.ReadFile(p.log.Name())
+		if strings.Contains(string(log), "DATA RACE") {
+			c.t.Errorf("%s has a data race", p.name)
+		}
+		if c.t.Failed() || testing.Verbose() {
+			c.t.Logf("log of %s:\n%s", p.name, log)
+		}
+	})
+	return p
+}
+
+// setMembers sets the arguments of the next start, with members as --etcd-cluster.
+func (p *process) setMembers(members ...*process) {
+	// etcd itself refuses every DNS name except the lower-case "localhost".
+	peerListen := strings.Replace(p.peerAddress, "127.0.0.1", "LocalHost", 1)
+	p.arguments = []string{"--listen", p.address, "--etcd-peer-listen", peerListen, "--data-directory", p.dataDirectory}
+	for _, member := range members {
+		p.arguments = append(p.arguments, "--etcd-cluster", member.name+"="+member.peerAddress)
+	}
+}
+
 func (c *cluster) startControllers(count int) {
-	var members []string
-	for index := range count {
-		directory := c.t.TempDir()
-		p := &process{name: fmt.Sprintf("controller-%d", index), dataDirectory: filepath.Join(directory, "data"), pkiDirectory: filepath.Join(directory, "pki")}
-		require.NoError(c.t, pki.Issue(c.authority.Directory, p.pkiDirectory, pki.RoleController, p.name))
-		var err error
-		p.log, err = os.Create(filepath.Join(directory, "log"))
-		require.NoError(c.t, err)
-		address, peerAddress := reserveAddress(c.t), reserveAddress(c.t)
-		// etcd itself refuses every DNS name except the lower-case "localhost".
-		peerListen := strings.Replace(peerAddress, "127.0.0.1", "LocalHost", 1)
-		p.arguments = []string{"--listen", address, "--etcd-peer-listen", peerListen, "--data-directory", p.dataDirectory}
-		c.controllers, c.addresses, members = append(c.controllers, p), append(c.addresses, address), append(members, p.name+"="+peerAddress)
+	for range count {
+		c.addController()
 	}
 	for _, p := range c.controllers {
-		if c.etcd == nil {
-			p.arguments = append(p.arguments, "--etcd-cluster", strings.Join(members, ","))
-		} else {
+		if p.setMembers(c.controllers...); c.etcd != nil {
 			p.arguments = append(p.arguments[:2], "--etcd-endpoints", strings.Join(append(c.otherEndpoints, c.etcd.Address), ","))
 		}
 		p.start()
-		c.t.Cleanup(func() {
-			p.kill()
-			p.log.Close()
-			log, _ := os.ReadFile(p.log.Name())
-			if strings.Contains(string(log), "DATA RACE") {
-				c.t.Errorf("%s has a data race", p.name)
-			}
-			if c.t.Failed() || testing.Verbose() {
-				c.t.Logf("log of %s:\n%s", p.name, log)
-			}
-		})
 	}
 }
 

@@ -26,6 +26,7 @@ const (
 	DefaultMaxRebuilds      = 16
 	DefaultMaxMigrations    = 5000
 	DefaultAttemptTimeout   = time.Hour
+	DefaultEtcdQuotaBytes   = 8 << 30
 )
 
 // Config is the configuration of one controller process.
@@ -35,6 +36,8 @@ type Config struct {
 	Logger      *slog.Logger
 	// Telemetry may be nil.
 	Telemetry *telemetry.Endpoint
+	// FlushLog, unless nil, returns once Logger has written its lines.
+	FlushLog func()
 
 	// Listen serves operators, hosts, store nodes and the other controllers.
 	Listen string
@@ -48,6 +51,10 @@ type Config struct {
 	// EtcdCluster lists every embedded member as NAME=HOST:PORT, where NAME is
 	// the controller's name. Empty means that this controller is the only one.
 	EtcdCluster []string
+	// EtcdQuotaBytes bounds the embedded member's database.
+	EtcdQuotaBytes uint64
+	// AcceptsOldRecords lets the embedded member vote although its log lacks committed entries.
+	AcceptsOldRecords bool
 	// EtcdEndpoints selects an external etcd instead of the embedded one.
 	EtcdEndpoints []string
 	// RestorePath names a backup with which to fill an empty etcd.
@@ -73,6 +80,9 @@ func (c *Config) BindFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.DataDirectory, "data-directory", "", "directory of the embedded etcd member")
 	flags.StringVar(&c.EtcdPeerListen, "etcd-peer-listen", DefaultEtcdPeerListen, "address for the other members of --etcd-cluster")
 	flags.StringSliceVar(&c.EtcdCluster, "etcd-cluster", nil, "all embedded etcd members, as NAME=HOST:PORT,... (default: only this controller)")
+	c.EtcdQuotaBytes = DefaultEtcdQuotaBytes
+	flags.Var((*settings.ByteCount)(&c.EtcdQuotaBytes), "etcd-quota", "size of the embedded etcd's database at which it refuses writes")
+	flags.BoolVar(&c.AcceptsOldRecords, "accept-old-records", false, "for one start: give up the records that only absent controllers have, instead of waiting for them")
 	flags.StringSliceVar(&c.EtcdEndpoints, "etcd-endpoints", nil, "HOST:PORT,... of an external etcd, instead of the embedded one")
 	flags.StringVar(&c.RestorePath, "restore-from", "", "fill an empty etcd from this file of 'controller backup'; give every controller the same one")
 	flags.DurationVar(&c.StoreDeadAfter, "store-dead-after", DefaultStoreDeadAfter, "replace the replicas of a store node that is disconnected for this long")
@@ -87,6 +97,7 @@ func (c *Config) applyDefaults() error {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.Listen = cmp.Or(c.Listen, DefaultListen)
 	c.EtcdPeerListen = cmp.Or(c.EtcdPeerListen, DefaultEtcdPeerListen)
+	c.EtcdQuotaBytes = cmp.Or(c.EtcdQuotaBytes, DefaultEtcdQuotaBytes)
 	c.StoreDeadAfter = cmp.Or(c.StoreDeadAfter, DefaultStoreDeadAfter)
 	c.MaxRebuilds = cmp.Or(c.MaxRebuilds, DefaultMaxRebuilds)
 	c.MigrationHistory = cmp.Or(c.MigrationHistory, DefaultMigrationHistory)

@@ -27,6 +27,7 @@ import (
 	"drainless/internal/controller/metrics"
 	"drainless/internal/controller/relay"
 	"drainless/internal/rpc/feature"
+	"drainless/internal/rpc/nodelink"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/origin"
 	"drainless/internal/rpc/pki"
@@ -48,6 +49,7 @@ type daemon struct {
 	// elected is set for a whole term, and so before service.Current.
 	elected         atomic.Pointer[leader.Leader]
 	attemptObserver *metrics.AttemptObserver
+	nodePositions   nodelink.PositionTracker
 }
 
 // Run serves until ctx ends, and then returns nil.
@@ -75,7 +77,7 @@ func Run(ctx context.Context, config Config) error {
 
 func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 	config := d.config
-	client, closeEtcd, err := d.openEtcd(ctx)
+	client, closeEtcd, err := d.openEtcd(ctx, listener)
 	if err != nil {
 		return err
 	}
@@ -90,6 +92,11 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 	d.service = &leader.Service{Name: name, Election: election}
 	nodeGateway := gateway.New(gateway.Config{
 		Transport: config.Transport, Logger: config.Logger, Address: config.Advertise, Origin: processOrigin, GetLeader: election.GetLeader,
+		NodePositions: &d.nodePositions,
+		GetLogPosition: func() *nodepb.LogPosition {
+			leadership, _, _ := election.GetLeader()
+			return d.member.GetLogPosition(leadership.Term)
+		},
 	})
 	options := config.Transport.GetServerOptions(pki.RoleOperator, pki.RoleHost, pki.RoleStore, pki.RoleController)
 	// With tens of thousands of mostly idle connections, their buffers are the largest cost.
@@ -112,6 +119,10 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { return nodeGateway.Run(ctx) })
 	if d.member != nil {
 		group.Go(func() error {
+			d.member.RunMaintenance(ctx)
+			return nil
+		})
+		group.Go(func() error {
 			select {
 			case <-d.member.Stopped():
 				return errors.New("the embedded etcd member has stopped")
@@ -123,7 +134,7 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 	return group.Wait()
 }
 
-func (d *daemon) openEtcd(ctx context.Context) (client *clientv3.Client, closeEtcd func(), err error) {
+func (d *daemon) openEtcd(ctx context.Context, listener net.Listener) (client *clientv3.Client, closeEtcd func(), err error) {
 	config := d.config
 	if len(config.EtcdEndpoints) > 0 {
 		if client, err = etcd.DialExternal(config.Credentials, config.EtcdEndpoints); err != nil {
@@ -133,7 +144,9 @@ func (d *daemon) openEtcd(ctx context.Context) (client *clientv3.Client, closeEt
 	}
 	d.member, err = etcd.StartMember(ctx, etcd.MemberConfig{
 		Credentials: config.Credentials, Transport: config.Transport, Logger: config.Logger, ControllerAddress: config.Advertise,
-		DataDirectory: config.DataDirectory, PeerListen: config.EtcdPeerListen, Cluster: config.EtcdCluster,
+		DataDirectory: config.DataDirectory, PeerListen: config.EtcdPeerListen, Cluster: config.EtcdCluster, QuotaBytes: config.EtcdQuotaBytes,
+		FlushLog: config.FlushLog, AcceptsOldRecords: config.AcceptsOldRecords, NodePositions: &d.nodePositions,
+		ListenToNodes: func(getCause func() error) (func(), error) { return d.listenToNodes(listener, getCause) },
 	})
 	if err != nil {
 		return nil, nil, err
@@ -152,6 +165,7 @@ func (d *daemon) runTerms(ctx context.Context, election *etcd.Election) error {
 		}
 		startTime, recordCount := time.Now(), len(records)
 		current := leader.New(d.service.Name, term)
+		current.ListEtcdMembers = d.member.ListNames
 		d.elected.Store(current)
 		config.Telemetry.SetHealthCheck(current.CheckHealth)
 		err = current.Run(ctx, core.Config{

@@ -32,6 +32,8 @@ type Dependencies struct {
 	Transport   *transport.Transport
 	Credentials *pki.Credentials
 	Logger      *slog.Logger
+	// FlushLog returns once Logger has written its lines.
+	FlushLog func()
 	// Telemetry is nil without --metrics-listen.
 	Telemetry *telemetry.Endpoint
 	// TestFlags is zero without Role.HasTestHooks.
@@ -103,7 +105,7 @@ func (role Role) NewCommand() *cobra.Command {
 		command.SetErr(logQueue)
 		logger := NewLogger(command, level).With("node", credentials.Identity().Name)
 		slog.SetDefault(logger)
-		dependencies := Dependencies{Transport: transport.New(credentials, nil), Credentials: credentials, Logger: logger, TestFlags: testFlags}
+		dependencies := Dependencies{Transport: transport.New(credentials, nil), Credentials: credentials, Logger: logger, FlushLog: logQueue.Flush, TestFlags: testFlags}
 		if *metricsAddress != "" {
 			dependencies.Telemetry = newTelemetryEndpoint(credentials)
 			dependencies.Telemetry.Register(telemetry.NewCounter("dropped_log_lines_total", "Lines that standard error did not accept in time.", logQueue.GetDroppedCount))

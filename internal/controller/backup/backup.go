@@ -33,15 +33,19 @@ type Summary struct {
 }
 
 // Save replaces the file at path, with mode 0600, once the whole backup is durable.
-func Save(ctx context.Context, client apiv1.BackupServiceClient, path string) (summary Summary, err error) {
+// Without overwrite, it keeps a backup that has disks which the new one does not account for.
+func Save(ctx context.Context, client apiv1.BackupServiceClient, path string, overwrite bool) (summary Summary, err error) {
 	err = atomicfile.ReplaceDurably(path, func(file *os.File) (err error) {
-		summary, err = writePages(ctx, client, file)
-		return err
+		saved := inventory{}
+		if summary, err = writePages(ctx, client, file, saved); err != nil || overwrite {
+			return err
+		}
+		return saved.checkCoverage(path)
 	})
 	return summary, err
 }
 
-func writePages(ctx context.Context, client apiv1.BackupServiceClient, output io.Writer) (summary Summary, err error) {
+func writePages(ctx context.Context, client apiv1.BackupServiceClient, output io.Writer, saved inventory) (summary Summary, err error) {
 	compressor := gzip.NewWriter(output)
 	if _, err := fmt.Fprintf(compressor, headerFormat, FormatVersion); err != nil {
 		return summary, err
@@ -54,6 +58,7 @@ func writePages(ctx context.Context, client apiv1.BackupServiceClient, output io
 		if _, err := protodelim.MarshalTo(compressor, page); err != nil {
 			return summary, err
 		}
+		_ = saved.addPage(page)
 		summary = Summary{page.Revision, summary.RecordCount + len(page.Records)}
 		if page.NextKey == "" {
 			return summary, compressor.Close()

@@ -36,10 +36,10 @@ func readKeys(data []byte) (keys []string, err error) {
 
 func TestOnlyACompleteBackupIsSavedOrRead(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "backup")
-	summary, err := Save(t.Context(), twoPageClient{}, path)
+	summary, err := Save(t.Context(), twoPageClient{}, path, false)
 	require.NoError(t, err)
 	require.Equal(t, Summary{Revision: 7, RecordCount: 2}, summary)
-	_, err = Save(t.Context(), twoPageClient{errors.New("no quorum")}, path)
+	_, err = Save(t.Context(), twoPageClient{errors.New("no quorum")}, path, false)
 	require.ErrorContains(t, err, "no quorum")
 
 	data, err := os.ReadFile(path)
@@ -58,7 +58,7 @@ func TestOnlyACompleteBackupIsSavedOrRead(t *testing.T) {
 
 func FuzzRead(f *testing.F) {
 	var valid bytes.Buffer
-	_, err := writePages(f.Context(), twoPageClient{}, &valid)
+	_, err := writePages(f.Context(), twoPageClient{}, &valid, inventory{})
 	require.NoError(f, err)
 	f.Add(valid.Bytes())
 	f.Fuzz(func(_ *testing.T, data []byte) { _, _ = readKeys(data) })

@@ -48,6 +48,18 @@ func (c *Core) SetControllerHealth(name string, isHealthy bool) {
 	default:
 		c.healthyControllers.Delete(name)
 	}
+	c.queueQuorumDependents()
+}
+
+// SetEtcdMembers records the voters of the embedded etcd, which a joining controller changes.
+func (c *Core) SetEtcdMembers(names []string) {
+	if !slices.Equal(names, c.config.EtcdMembers) {
+		c.config.EtcdMembers = names
+		c.queueQuorumDependents()
+	}
+}
+
+func (c *Core) queueQuorumDependents() {
 	c.queueCordonedHosts()
 	c.queueOpenWaves()
 }

@@ -188,9 +188,12 @@ func (t *term) apply(input func(*core.Core)) {
 
 // Write commits each group on its own, so that a crash can leave any prefix.
 func (t *term) Write(changes []record.Change) {
+	groupBytes := 0
 	for _, change := range changes {
 		t.writtenValues[change.Key] = change.Value
+		groupBytes += len(change.Key) + len(change.Value)
 	}
+	require.LessOrEqual(t.t, groupBytes, 1<<20, "a group must fit one request to etcd")
 	t.pending = append(t.pending, func() {
 		t.writeCount += len(changes)
 		for _, change := range changes {

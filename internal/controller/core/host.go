@@ -122,9 +122,11 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 	c.advanceUnreportedHost()
 	for _, report := range hello.Copies {
 		c.applyCopyReport(h, report)
+		c.endGroup() // Together, the reports can exceed one request to etcd.
 	}
 	for _, result := range hello.Results {
 		c.applyResult(h, result)
+		c.endGroup()
 	}
 	c.onHostConnected(h)
 	c.queueHostAndVMs(h)

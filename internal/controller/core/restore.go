@@ -139,16 +139,16 @@ func (c *Core) withdrawConfirmation(h *host, bootID uint64) {
 	c.queueHostAndVMs(h)
 }
 
-// adoptFutureTerm keeps nodes from refusing this leader after a restore, if the clock that numbered an
-// earlier term was ahead. A deposed leader cannot commit the write, so its commands never get the term.
+// adoptFutureTerm keeps nodes from refusing this leader for the term of a controller with other records, or of
+// a clock that was ahead. A deposed leader cannot commit the write, so its commands never get the term.
 func (c *Core) adoptFutureTerm(nodeName string, node record.Record, term uint64) {
 	if c.isFutureTerm(term) {
-		c.config.Logger.Warn("a node enforces a term from the future; using it for commands", "name", nodeName, "term", term)
+		c.config.Logger.Warn("a node enforces a higher term; using it for commands", "name", nodeName, "term", term)
 		c.config.Term = term
 		c.save(node)
 	}
 }
 
 func (c *Core) isFutureTerm(term uint64) bool {
-	return term > max(c.config.Term, uint64(c.now.UnixMilli()))
+	return term > c.config.Term
 }

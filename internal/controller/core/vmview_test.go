@@ -59,9 +59,9 @@ func TestArrivalThatOnlyTheAttemptRecordsMovesTheVM(t *testing.T) {
 	require.Equal(t, "destination", leader.getVM(t).Host)
 }
 
-func TestLeaderAdoptsOnlyATermThatIsAheadOfItsClock(t *testing.T) {
+func TestLeaderAdoptsAnyHigherTermOfANode(t *testing.T) {
 	// The leader's clock is at 1,000 ms.
-	for hostTerm, expectedTerm := range map[uint64]uint64{999: 0, 5000: 5000} {
+	for hostTerm, expectedTerm := range map[uint64]uint64{0: 0, 999: 999, 5000: 5000} {
 		vm := newActiveVMRecord()
 		vm.Stop = &record.StopRequest{}
 		leader := loadLeader(t, verifyInsecurely, []record.Record{&record.Host{Name: "source", BootId: 1}, vm})

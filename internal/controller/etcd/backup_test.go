@@ -59,7 +59,7 @@ func TestBackupIsOneRevisionAndItsRestoreResumes(t *testing.T) {
 		require.NoError(t, term.Commit(ctx, batch))
 	}
 	deleteLastHost := func() { require.NoError(t, term.Commit(ctx, []record.Change{{Key: changes[hostCount-1].Key}})) }
-	summary, err := backup.Save(ctx, exportClient{source, deleteLastHost}, path)
+	summary, err := backup.Save(ctx, exportClient{source, deleteLastHost}, path, false)
 	require.NoError(t, err)
 	require.Equal(t, hostCount, summary.RecordCount)
 	require.ErrorContains(t, etcd.RestoreBackup(ctx, source, path), "already has other state")
@@ -95,7 +95,7 @@ func TestFormatVersionRisesWithTheFirstFeature(t *testing.T) {
 	// requireVersion checks a new term of source, which it returns, and of a restored backup.
 	requireVersion := func(expected uint32) (term *etcd.Term) {
 		target, path := dialExternalEtcd(t), filepath.Join(t.TempDir(), "backup")
-		_, err := backup.Save(ctx, exportClient{source, func() {}}, path)
+		_, err := backup.Save(ctx, exportClient{source, func() {}}, path, false)
 		require.NoError(t, err)
 		require.NoError(t, etcd.RestoreBackup(ctx, target, path))
 		for _, client := range []*clientv3.Client{target, source} {
@@ -123,7 +123,7 @@ func TestArchiveContentIsBackedUpButNotCached(t *testing.T) {
 	require.NoError(t, err)
 	archive, content := record.NewArchive([]*apiv1.Migration{{Id: 7, Sequence: 1, VmName: "vm"}})
 	require.NoError(t, term.Commit(ctx, []record.Change{record.Encode(archive), record.Encode(content)}))
-	_, err = backup.Save(ctx, exportClient{source, func() {}}, path)
+	_, err = backup.Save(ctx, exportClient{source, func() {}}, path, false)
 	require.NoError(t, err)
 	require.NoError(t, etcd.RestoreBackup(ctx, target, path))
 

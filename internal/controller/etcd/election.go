@@ -8,6 +8,7 @@
 package etcd
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -15,6 +16,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -109,9 +111,12 @@ type cache struct {
 	records        btree.Map[string, record.Record]
 	leadership     *record.Leadership
 	leaderRevision int64
+	leaderValue    []byte
 	// revision is that of the last change that was applied.
 	revision   int64
 	updateTime time.Time
+	// nextClaimTime follows a claim that etcd did not answer.
+	nextClaimTime time.Time
 }
 
 func (c *cache) applyEvents(events []*clientv3.Event) error {
@@ -132,10 +137,10 @@ func (c *cache) applyEvents(events []*clientv3.Event) error {
 func (c *cache) apply(key string, value []byte, revision int64) (err error) {
 	switch shortKey := strings.TrimPrefix(key, keyPrefix); {
 	case key == leaderKey && value == nil:
-		c.leadership, c.leaderRevision = &record.Leadership{}, 0
+		c.leadership, c.leaderRevision, c.leaderValue = &record.Leadership{}, 0, nil
 	case key == leaderKey:
 		c.leadership, err = record.DecodeLeadership(value)
-		c.leaderRevision = revision
+		c.leaderRevision, c.leaderValue = revision, value
 	case value == nil:
 		c.records.Delete(shortKey)
 	default:
@@ -207,6 +212,9 @@ func (e *Election) followWatch(ctx context.Context, state *cache, takeover *time
 				return nil, clock.Sleep(ctx, retryDelay)
 			}
 			silence.Stop()
+			if err := e.checkContinuity(ctx, state, response.Events); err != nil {
+				return nil, err
+			}
 			if err := state.applyEvents(response.Events); err != nil {
 				return nil, err
 			}
@@ -222,10 +230,35 @@ func (e *Election) followWatch(ctx context.Context, state *cache, takeover *time
 	}
 }
 
+// checkContinuity fails unless events continue the history that state has. A watch resumes at a
+// revision, which after a restore of etcd belongs to another history, in which a new term has begun.
+func (e *Election) checkContinuity(ctx context.Context, state *cache, events []*clientv3.Event) error {
+	index := slices.IndexFunc(events, func(event *clientv3.Event) bool { return string(event.Kv.Key) == leaderKey })
+	if index < 0 {
+		return nil
+	}
+	next, err := record.DecodeLeadership(events[index].Kv.Value)
+	if err == nil && next.Term == state.leadership.Term && next.Sequence == state.leadership.Sequence+1 {
+		return nil
+	} else if err == nil && !e.isOwn(next) {
+		e.setLeader(next) // The gateway need not wait for the check.
+	}
+	response, err := repeatRequest(ctx, func(ctx context.Context) (*clientv3.GetResponse, error) {
+		return e.client.Get(ctx, leaderKey, clientv3.WithRev(events[index].Kv.ModRevision-1))
+	})
+	if err != nil {
+		return err
+	}
+	if _, previousValue := getFirstEntry(response.Kvs); !bytes.Equal(previousValue, state.leaderValue) {
+		return fmt.Errorf("etcd has another history before revision %d than this controller has seen", events[index].Kv.ModRevision)
+	}
+	return nil
+}
+
 // getTakeoverDelay is zero if nobody leads, or if an earlier process of this controller did.
 func (e *Election) getTakeoverDelay(state *cache) time.Duration {
 	if state.leadership.Name == "" || e.isOwn(state.leadership) {
-		return 0
+		return max(0, time.Until(state.nextClaimTime))
 	}
 	return takeoverDelay
 }
@@ -266,29 +299,28 @@ func (e *Election) load(ctx context.Context) (*cache, error) {
 }
 
 // claimTerm returns nil if the leader key has changed or etcd did not answer.
-// If an unanswered claim was applied, the watch shows it and the next one succeeds.
 func (e *Election) claimTerm(ctx context.Context, state *cache) (*Term, error) {
 	// The clock keeps terms rising even after etcd was restored from a backup.
 	number := max(state.leadership.Term+1, uint64(time.Now().UnixMilli()))
-	term := &Term{election: e, Number: number, leaderRevision: state.leaderRevision, formatVersion: max(state.leadership.FormatVersion, record.OldestFormatVersion)}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	leadership := term.newLeadership(e.name)
-	response, err := term.sendTransaction(ctx, leadership, nil)
-	switch {
-	case err != nil:
+	term := &Term{
+		election: e, Number: number, leaderRevision: state.leaderRevision, leaderValue: state.leaderValue,
+		formatVersion: max(state.leadership.FormatVersion, record.OldestFormatVersion),
+	}
+	// A claim that has timed out may still be applied, so it is repeated like any other write.
+	switch err := term.Commit(ctx, nil); {
+	case err == nil:
+		return term, nil
+	case !errors.Is(err, ErrDeposed):
 		e.warnings.Do(func() {
 			e.logger.Warn("no leader is renewing its term, and etcd does not answer a claim", "error", err)
 		})
-	case response.Succeeded:
-		term.leaderRevision = response.Header.Revision
-		e.setLeader(leadership)
-		return term, nil
-	case response.Header.Revision < state.leaderRevision:
-		return nil, fmt.Errorf("etcd is at revision %d, behind the cached %d", response.Header.Revision, state.leaderRevision)
+		// If this controller's member is too slow to lead, another one gets its turn.
+		state.nextClaimTime = time.Now().Add(2 * takeoverDelay)
+	case term.seenRevision <= state.revision:
+		return nil, fmt.Errorf("etcd has a leader key of revision %d, which the cache of revision %d lacks", term.seenRevision, state.revision)
 	case time.Since(state.updateTime) > 2*takeoverDelay:
 		e.warnings.Do(func() {
-			e.logger.Warn("this controller's watch is behind etcd", "revision", state.revision, "etcd_revision", response.Header.Revision)
+			e.logger.Warn("this controller's watch is behind etcd", "revision", state.revision, "etcd_revision", term.seenRevision)
 		})
 	}
 	return nil, nil

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
@@ -24,6 +25,8 @@ import (
 	"google.golang.org/grpc"
 
 	"drainless/internal/platform/filelock"
+	"drainless/internal/rpc/nodelink"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 )
@@ -58,17 +61,27 @@ type MemberConfig struct {
 	DataDirectory     string
 	PeerListen        string
 	// Cluster lists every member as NAME=HOST:PORT. Empty means only this one.
-	Cluster []string
+	Cluster    []string
+	QuotaBytes uint64
+	// FlushLog, unless nil, returns once Logger has written its lines.
+	FlushLog func()
+	// The remaining fields apply to a Cluster of several members. AcceptsOldRecords
+	// starts the member although its log may lack committed entries.
+	AcceptsOldRecords bool
+	NodePositions     *nodelink.PositionTracker
+	// ListenToNodes fills NodePositions until stop, and answers each call with getCause.
+	ListenToNodes func(getCause func() error) (stop func(), err error)
 }
 
 // Member is an embedded etcd member. It has no client port: its only client is in this process.
 type Member struct {
 	Client        *clientv3.Client
 	etcd          *server
-	credentials   *pki.Credentials
+	config        MemberConfig
 	directoryLock *os.File
 	// peerAddresses is keyed by member name.
-	peerAddresses map[string]string
+	peerAddresses    map[string]string
+	replacementMutex sync.Mutex
 }
 
 // StartMember returns once the member is part of a cluster that has a quorum.
@@ -97,9 +110,12 @@ func startEtcd(ctx context.Context, config MemberConfig, peerAddresses map[strin
 		return nil, fmt.Errorf("resolve --etcd-peer-listen %q: %w", config.PeerListen, err)
 	}
 	config.PeerListen = peerListen.String()
+	if err := saveKeyPair(config); err != nil {
+		return nil, err
+	}
 	etcdConfig := newEtcdConfig(config, peerAddresses)
 	if len(peerAddresses) > 1 {
-		if etcdConfig.ClusterState, err = prepareToJoin(ctx, config, peerAddresses); err != nil {
+		if err = prepareToJoin(ctx, config, peerAddresses, etcdConfig); err != nil {
 			return nil, err
 		}
 	}
@@ -107,17 +123,16 @@ func startEtcd(ctx context.Context, config MemberConfig, peerAddresses map[strin
 	if err != nil {
 		return nil, fmt.Errorf("start etcd in %s: %w", etcdConfig.Dir, err)
 	}
-	select {
-	case <-etcd.Server.ReadyNotify():
-		return &Member{Client: v3client.New(etcd.Server), etcd: etcd, credentials: config.Credentials, peerAddresses: peerAddresses}, nil
-	case <-etcd.Server.StopNotify():
-		err = errors.New("etcd stopped before it joined its cluster")
-	case <-ctx.Done():
-		err = ctx.Err()
+	member := &Member{Client: v3client.New(etcd.Server), etcd: etcd, config: config, peerAddresses: peerAddresses}
+	if len(peerAddresses) == 1 && len(member.ListNames()) > 1 {
+		err = fmt.Errorf("--etcd-cluster lists no other controller, and the data directory has the members %s; list them, or restore a backup into an empty directory", member.describeMembers())
+	} else if err = member.waitUntilReady(ctx); err == nil {
+		return member, nil
 	}
+	member.Client.Close()
 	etcd.Server.HardStop()
 	etcd.Close()
-	if ctx.Err() == nil && isMemberReplaced(ctx, config, peerAddresses, uint64(etcd.Server.MemberID())) {
+	if ctx.Err() == nil && errors.Is(err, errStopped) && isMemberReplaced(ctx, config, peerAddresses, uint64(etcd.Server.MemberID())) {
 		if err := markRolledBack(config); err != nil {
 			return nil, err
 		}
@@ -126,12 +141,14 @@ func startEtcd(ctx context.Context, config MemberConfig, peerAddresses map[strin
 	return nil, err
 }
 
-// ListNames returns the names of all members, or none for a nil Member.
-func (m *Member) ListNames() []string {
+// GetLogPosition returns the last entry that the member has applied, or nil for a nil Member.
+func (m *Member) GetLogPosition(leaderTerm uint64) *nodepb.LogPosition {
 	if m == nil {
 		return nil
 	}
-	return slices.Sorted(maps.Keys(m.peerAddresses))
+	position := m.etcd.getAppliedPosition()
+	position.LeaderTerm = leaderTerm
+	return position
 }
 
 // Stopped is closed when the member has stopped, also by itself.
@@ -151,7 +168,7 @@ func DialExternal(credentials *pki.Credentials, endpoints []string) (*clientv3.C
 	return clientv3.New(clientv3.Config{
 		Endpoints:            endpoints,
 		TLS:                  credentials.NewClientTLSConfig(pki.RoleController, ""),
-		DialOptions:          []grpc.DialOption{grpc.WithAuthority(pki.RoleController.GetServerName()), grpc.WithNoProxy()},
+		DialOptions:          []grpc.DialOption{grpc.WithAuthority(pki.RoleController.GetServerName()), grpc.WithNoProxy(), transport.WithMaxReconnectDelay(time.Second)},
 		DialKeepAliveTime:    10 * time.Second,
 		DialKeepAliveTimeout: commitTimeout,
 		Logger:               zap.NewNop(),
@@ -216,7 +233,7 @@ func newEtcdConfig(config MemberConfig, peerAddresses map[string]string) *embed.
 	// directory learns from it that it was a member, and where to ask for its replacement.
 	c.AdvertiseClientUrls = []url.URL{newURL(config.ControllerAddress)}
 	c.PeerTLSInfo = etcdtransport.TLSInfo{
-		CertFile: config.Credentials.CertificatePath(), KeyFile: config.Credentials.KeyPath(), TrustedCAFile: config.Credentials.AuthorityPath(),
+		CertFile: getKeyPairPath(config), KeyFile: getKeyPairPath(config), TrustedCAFile: config.Credentials.AuthorityPath(),
 		ServerName: pki.RoleController.GetServerName(),
 	}
 	c.TlsMinVersion = "TLS1.3"
@@ -226,11 +243,11 @@ func newEtcdConfig(config MemberConfig, peerAddresses map[string]string) *embed.
 		c.TickMs, c.ElectionMs = 20, 100
 	}
 	// This check refuses a membership change for 5 s after a peer has connected.
-	// ReplaceMember changes only a member that is down, which is always safe.
-	c.StrictReconfigCheck = false
+	// ReplaceMember checks the quorum itself, and adds only learners.
+	c.StrictReconfigCheck, c.MaxLearners = false, maxLearnerCount
 	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModePeriodic, "2m"
 	c.MaxWalFiles, c.SnapshotCount = walSegmentCount, entriesPerSnapshot
 	c.SnapshotCatchUpEntries = chooseCatchUpEntryCount(c.Dir)
-	c.QuotaBackendBytes = 8 << 30
+	c.QuotaBackendBytes = int64(config.QuotaBytes)
 	return c
 }

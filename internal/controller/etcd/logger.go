@@ -48,6 +48,9 @@ func (c etcdLogCore) Write(entry zapcore.Entry, fields []zapcore.Field) error {
 		level = slog.LevelError
 	}
 	c.logger.Log(context.Background(), level, entry.Message, "fields", encoder.Fields)
+	if entry.Level > zapcore.ErrorLevel && c.config.FlushLog != nil {
+		c.config.FlushLog() // zap ends the process next.
+	}
 	if strings.Contains(entry.Message, lostLogMessage) {
 		return markRolledBack(c.config)
 	}

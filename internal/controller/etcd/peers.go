@@ -7,8 +7,11 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
+	"drainless/internal/rpc/nodelink"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 
 	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
@@ -37,15 +40,30 @@ func startServer(config MemberConfig, etcdConfig *embed.Config, hasPeers bool) (
 			return nil, fmt.Errorf("listen on --etcd-peer-listen: %w", err)
 		}
 	}
+	logEnd := readLogEnd(config)
 	if s.Etcd, err = embed.StartEtcd(etcdConfig); err != nil {
 		s.closePeerPort()
 		return nil, err
 	}
 	if hasPeers {
-		s.peerServer.Handler = etcdhttp.NewPeerHandler(s.GetLogger(), s.Server)
+		handler := http.NewServeMux()
+		handler.Handle("/", etcdhttp.NewPeerHandler(s.GetLogger(), s.Server))
+		handler.HandleFunc(statePath, func(writer http.ResponseWriter, _ *http.Request) {
+			serveState(writer, memberState{
+				LogEnd:    slices.MaxFunc([]*nodepb.LogPosition{logEnd, s.getAppliedPosition()}, nodelink.CompareLogs),
+				Committed: config.NodePositions.GetPosition(), IsRunning: true, HasLeader: s.Server.Leader() != 0,
+			})
+		})
+		s.peerServer.Handler = handler
 		go s.peerServer.Serve(tls.NewListener(s.peerListener, config.Credentials.NewServerTLSConfig(pki.RoleController))) //nolint:errcheck // It ends with Close.
 	}
 	return s, nil
+}
+
+func (s *server) getAppliedPosition() *nodepb.LogPosition {
+	// The index comes first, so that a concurrent change cannot give a position beyond the log.
+	index := s.Server.AppliedIndex()
+	return &nodepb.LogPosition{EntryTerm: s.Server.Term(), EntryIndex: index}
 }
 
 func (s *server) closePeerPort() {

@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -44,6 +45,7 @@ type peerMember struct {
 	Name       string   `json:"name"`
 	PeerURLs   []string `json:"peerURLs"`
 	ClientURLs []string `json:"clientURLs"`
+	IsLearner  bool     `json:"isLearner"`
 }
 
 // markRolledBack makes the next prepareToJoin discard the member's data.
@@ -70,72 +72,94 @@ func isMemberReplaced(ctx context.Context, config MemberConfig, peerAddresses ma
 	return isReplaced
 }
 
-// prepareToJoin returns the cluster state with which etcd must start.
-func prepareToJoin(ctx context.Context, config MemberConfig, peerAddresses map[string]string) (string, error) {
+// prepareToJoin returns once etcd may start, and sets the cluster with which it must.
+func prepareToJoin(ctx context.Context, config MemberConfig, peerAddresses map[string]string, etcdConfig *embed.Config) error {
 	directory := getEtcdDirectory(config)
 	markerPath := filepath.Join(directory, rolledBackFile)
 	if _, err := os.Stat(markerPath); err == nil {
 		config.Logger.Warn("the etcd member was rolled back; discarding it and joining again", "directory", directory)
 		if err := errors.Join(os.RemoveAll(datadir.ToMemberDir(directory)), os.Remove(markerPath)); err != nil {
-			return "", err
+			return err
 		}
 	} else if !errors.Is(err, fs.ErrNotExist) {
-		return "", err
+		return err
 	}
-	isEmpty := !wal.Exist(datadir.ToWALDir(directory))
-	releasePeerAddress, err := holdPeerAddress(ctx, config, peerAddresses[config.Credentials.Identity().Name], isEmpty)
+	isEmpty, logEnd := !wal.Exist(datadir.ToWALDir(directory)), readLogEnd(config)
+	releasePeerAddress, err := holdPeerAddress(ctx, config, peerAddresses[config.Credentials.Identity().Name], isEmpty, logEnd)
 	if err != nil {
-		return "", err
+		return err
 	}
 	defer releasePeerAddress()
 	if !isEmpty {
-		return embed.ClusterStateFlagExisting, nil
+		if etcdConfig.ClusterState = embed.ClusterStateFlagExisting; config.AcceptsOldRecords {
+			return nil
+		}
+		return waitUntilVoteIsSafe(ctx, config, peerAddresses, logEnd)
 	}
 
 	for tryCount := 1; ctx.Err() == nil; tryCount++ {
-		state, err := negotiateMembership(ctx, config, peerAddresses)
+		members, err := negotiateMembership(ctx, config, peerAddresses)
+		if len(members) > 0 {
+			etcdConfig.ClusterState, etcdConfig.InitialCluster = embed.ClusterStateFlagExisting, formatInitialCluster(members, etcdConfig)
+		}
 		if err == nil {
-			return state, nil
+			return nil
 		}
 		if tryCount%100 == 0 {
 			config.Logger.Warn("the data directory is empty; waiting for the other members of --etcd-cluster", "error", err)
 		}
 		_ = clock.Sleep(ctx, retryDelay)
 	}
-	return "", ctx.Err()
+	return ctx.Err()
 }
 
-// negotiateMembership creates the cluster only if every peer answers that this
-// member has never run. A silent peer might be the only one with the data.
-func negotiateMembership(ctx context.Context, config MemberConfig, peerAddresses map[string]string) (string, error) {
-	ownName := config.Credentials.Identity().Name
-	ownURL := formatURL(peerAddresses[ownName])
-	var failures []error
-	for name, address := range peerAddresses {
-		if name == ownName {
-			continue
+// formatInitialCluster lists the stored members, which a joining member must name exactly.
+func formatInitialCluster(members []peerMember, etcdConfig *embed.Config) string {
+	var entries []string
+	for _, member := range members {
+		name := cmp.Or(member.Name, fmt.Sprint(member.ID))
+		if member.PeerURLs[0] == etcdConfig.AdvertisePeerUrls[0].String() {
+			name = etcdConfig.Name
 		}
+		entries = append(entries, name+"="+member.PeerURLs[0])
+	}
+	return strings.Join(entries, ",")
+}
+
+// negotiateMembership returns the members of the cluster that has admitted this one. It returns none, to create
+// the cluster, only if every peer answers that this member has never run. A silent peer might be the only one with the data.
+func negotiateMembership(ctx context.Context, config MemberConfig, peerAddresses map[string]string) ([]peerMember, error) {
+	ownURL := formatURL(peerAddresses[config.Credentials.Identity().Name])
+	var failures []error
+	for name, address := range listPeers(config, peerAddresses) {
 		members, err := fetchMembers(ctx, config.Credentials, name, address)
 		if err != nil {
 			failures = append(failures, fmt.Errorf("ask %s: %w", name, err))
 			continue
 		}
-		ownIndex := slices.IndexFunc(members, func(member peerMember) bool { return slices.Contains(member.PeerURLs, ownURL) })
+		isOwn := func(member peerMember) bool { return slices.Contains(member.PeerURLs, ownURL) }
+		ownIndex := slices.IndexFunc(members, isOwn)
 		// A member that a replacement added has no name until it starts.
 		isFounder := len(members) == 0 || ownIndex >= 0 && members[ownIndex].Name != "" && len(members[ownIndex].ClientURLs) == 0
 		if isFounder {
 			continue
 		}
-		peerIndex := slices.IndexFunc(members, func(member peerMember) bool { return member.Name == name && len(member.ClientURLs) > 0 })
-		if peerIndex < 0 {
+		peerIndex := slices.IndexFunc(members, func(member peerMember) bool {
+			return member.Name == name && !member.IsLearner && len(member.ClientURLs) > 0
+		})
+		if state, _ := fetchState(ctx, config, name, address); peerIndex < 0 {
 			err = errors.New("it has not joined its cluster")
+		} else if ownIndex < 0 && state.LogEnd == nil {
+			err = errors.New("its release would lose the quorum by adding a member; upgrade it first")
 		} else if err = requestReplacement(ctx, config, strings.TrimPrefix(members[peerIndex].ClientURLs[0], "https://")); err == nil {
-			config.Logger.Warn("the data directory is empty; joining the etcd cluster as a new member")
-			return embed.ClusterStateFlagExisting, nil
+			if members, err = fetchMembers(ctx, config.Credentials, name, address); slices.ContainsFunc(members, isOwn) {
+				config.Logger.Warn("the data directory is empty; joining the etcd cluster as a new member")
+				return members, nil
+			}
 		}
-		failures = append(failures, fmt.Errorf("ask %s to replace this member: %w", name, err))
+		failures = append(failures, fmt.Errorf("ask %s to replace this member: %w", name, cmp.Or(err, errors.New("it has not added it"))))
 	}
-	return embed.ClusterStateFlagNew, errors.Join(failures...)
+	return nil, errors.Join(failures...)
 }
 
 func fetchMembers(ctx context.Context, credentials *pki.Credentials, name, address string) (members []peerMember, err error) {
@@ -171,35 +195,8 @@ func requestReplacement(ctx context.Context, config MemberConfig, controllerAddr
 		return err
 	}
 	defer connection.Close()
-	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
 	_, err = relay.NewRelayServiceClient(connection).ReplaceMember(ctx, &relay.ReplaceMemberRequest{})
-	return err
-}
-
-// ReplaceMember gives the member with name, which is down, a new identity with an empty log.
-func (m *Member) ReplaceMember(ctx context.Context, name string) error {
-	address, ok := m.peerAddresses[name]
-	if !ok || name == m.etcd.Config().Name {
-		return fmt.Errorf("%q is not another member of --etcd-cluster", name)
-	}
-	// Only the process at the member's own address can say that its data is gone.
-	if members, err := fetchMembers(ctx, m.credentials, name, address); err != nil {
-		return fmt.Errorf("ask %s at %s whether it is empty: %w", name, address, err)
-	} else if len(members) > 0 {
-		return fmt.Errorf("the etcd member of %s is running at %s", name, address)
-	}
-	list, err := m.Client.MemberList(ctx)
-	if err != nil {
-		return err
-	}
-	for _, member := range list.Members {
-		if slices.Contains(member.PeerURLs, formatURL(address)) {
-			if _, err := m.Client.MemberRemove(ctx, member.ID); err != nil {
-				return err
-			}
-		}
-	}
-	_, err = m.Client.MemberAdd(ctx, []string{formatURL(address)})
 	return err
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -38,10 +40,14 @@ type Term struct {
 	// Number is higher than that of every earlier term.
 	Number uint64
 
-	election       *Election
-	sequence       uint64
-	formatVersion  uint32
+	election      *Election
+	sequence      uint64
+	formatVersion uint32
+	// These two describe the leader key. After a restore of etcd, the revision alone could match another value.
 	leaderRevision int64
+	leaderValue    []byte
+	// seenRevision is that of the leader key at the Commit that returned ErrDeposed.
+	seenRevision int64
 }
 
 // Commit applies changes atomically, where the last change of a key wins, and
@@ -53,30 +59,52 @@ func (t *Term) Commit(ctx context.Context, changes []record.Change) error {
 		t.formatVersion = max(t.formatVersion, record.GetFormatVersion(change.Key))
 	}
 	leadership := t.newLeadership(t.election.name)
+	response, err := repeatRequest(ctx, func(ctx context.Context) (*clientv3.TxnResponse, error) {
+		return t.sendTransaction(ctx, leadership, operations)
+	})
+	if err != nil {
+		return fmt.Errorf("etcd did not commit: %w", err)
+	}
+	revision, value := response.Header.Revision, encodeLeadership(leadership)
+	if !response.Succeeded {
+		// An earlier try that timed out may have been applied.
+		var currentValue []byte
+		if revision, currentValue = getFirstEntry(response.Responses[0].GetResponseRange().GetKvs()); !bytes.Equal(currentValue, value) {
+			t.seenRevision = revision
+			return ErrDeposed
+		}
+	}
+	t.leaderRevision, t.leaderValue = revision, value
+	t.election.setLeader(leadership)
+	return nil
+}
+
+// getFirstEntry returns zero and nil for an absent key.
+func getFirstEntry(entries []*mvccpb.KeyValue) (revision int64, value []byte) {
+	if len(entries) == 0 {
+		return 0, nil
+	}
+	return entries[0].ModRevision, entries[0].Value
+}
+
+// repeatRequest tries for commitTimeout. A try may be lost at a change of etcd's leader, or go
+// to a frozen member, so it has a short timeout, which grows in case etcd is only slow.
+func repeatRequest[Response any](ctx context.Context, send func(context.Context) (Response, error)) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
-	for timeout := requestTimeout; ; timeout += timeout / 2 {
+	for timeout := requestTimeout; ; _ = clock.Sleep(ctx, retryDelay) {
 		requestCtx, cancelRequest := context.WithTimeout(ctx, timeout)
-		response, err := t.sendTransaction(requestCtx, leadership, operations)
+		response, err := send(requestCtx)
+		if requestCtx.Err() != nil {
+			timeout += timeout / 2
+		}
 		cancelRequest()
 		switch {
-		case err == nil && response.Succeeded:
-			t.leaderRevision = response.Header.Revision
-		case err == nil:
-			// An earlier try that timed out may have been applied.
-			current := response.Responses[0].GetResponseRange().GetKvs()
-			if len(current) == 0 || !bytes.Equal(current[0].Value, encodeLeadership(leadership)) {
-				return ErrDeposed
-			}
-			t.leaderRevision = current[0].ModRevision
+		case err == nil || errors.Is(err, rpctypes.ErrNoSpace) || errors.Is(err, rpctypes.ErrRequestTooLarge) || errors.Is(err, rpctypes.ErrCompacted):
+			return response, err
 		case ctx.Err() != nil:
-			return fmt.Errorf("etcd did not commit within %s: %w", commitTimeout, err)
-		default:
-			_ = clock.Sleep(ctx, retryDelay)
-			continue
+			return response, fmt.Errorf("no answer within %s: %w", commitTimeout, err)
 		}
-		t.election.setLeader(leadership)
-		return nil
 	}
 }
 
@@ -122,8 +150,12 @@ func (t *Term) newLeadership(name string) *record.Leadership {
 }
 
 func (t *Term) sendTransaction(ctx context.Context, leadership *record.Leadership, operations []clientv3.Op) (*clientv3.TxnResponse, error) {
+	conditions := []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(leaderKey), "=", t.leaderRevision)}
+	if t.leaderValue != nil {
+		conditions = append(conditions, clientv3.Compare(clientv3.Value(leaderKey), "=", string(t.leaderValue)))
+	}
 	return t.election.client.Txn(clientv3.WithRequireLeader(ctx)).
-		If(clientv3.Compare(clientv3.ModRevision(leaderKey), "=", t.leaderRevision)).
+		If(conditions...).
 		Then(append(operations, clientv3.OpPut(leaderKey, string(encodeLeadership(leadership))))...).
 		Else(clientv3.OpGet(leaderKey)).
 		Commit()

@@ -22,6 +22,7 @@ import (
 	"drainless/internal/controller/relay"
 	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/feature"
+	"drainless/internal/rpc/nodelink"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
@@ -54,6 +55,9 @@ type Config struct {
 	Origin  *nodepb.Origin
 	// GetLeader is etcd.Election.GetLeader.
 	GetLeader func() (leadership *record.Leadership, isLive bool, termChanged <-chan struct{})
+	// GetLogPosition returns the last committed entry of the embedded etcd, or nil.
+	GetLogPosition func() *nodepb.LogPosition
+	NodePositions  *nodelink.PositionTracker
 }
 
 // Gateway implements the host and store services.

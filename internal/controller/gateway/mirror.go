@@ -173,3 +173,11 @@ func (m *storeMirror) unwrap(envelope *relay.Envelope) *nodepb.StoreCommand {
 	}
 	return command
 }
+
+func (*hostMirror) buildHeartbeatAnswer(position *nodepb.LogPosition) *nodepb.HostCommand {
+	return &nodepb.HostCommand{CommittedPosition: position}
+}
+
+func (*storeMirror) buildHeartbeatAnswer(position *nodepb.LogPosition) *nodepb.StoreCommand {
+	return &nodepb.StoreCommand{CommittedPosition: position}
+}

@@ -12,6 +12,7 @@ import (
 
 	"drainless/internal/controller/relay"
 	"drainless/internal/rpc/nodelink"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 )
@@ -38,6 +39,7 @@ type mirror[Message, Command any] interface {
 	buildHello() *relay.Envelope
 	// unwrap records a command, and returns what the node needs of it, or nil.
 	unwrap(envelope *relay.Envelope) *Command
+	buildHeartbeatAnswer(position *nodepb.LogPosition) *Command
 }
 
 type session[Message, Command any] struct {
@@ -45,8 +47,10 @@ type session[Message, Command any] struct {
 	id      uint64
 	node    string
 	stamp   int64
-	stream  grpc.BidiStreamingServer[Message, Command]
-	cancel  context.CancelCauseFunc
+	// expectsPosition is false for a node of an earlier release, which would take the position for a command.
+	expectsPosition bool
+	stream          grpc.BidiStreamingServer[Message, Command]
+	cancel          context.CancelCauseFunc
 
 	// relayMutex orders what is sent to the leader. It is taken before mutex.
 	relayMutex sync.Mutex
@@ -73,6 +77,7 @@ func serveNode[Message, Command any](g *Gateway, role pki.Role, stream grpc.Bidi
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
 	s := &session[Message, Command]{gateway: g, node: identity.Name, stamp: nodelink.GetStamp(ctx), stream: stream, cancel: cancel, mirror: state}
+	s.expectsPosition = g.config.NodePositions.NoteStream(ctx)
 	g.mutex.Lock()
 	g.lastSession++
 	s.id = g.lastSession
@@ -137,7 +142,11 @@ func (s *session[Message, Command]) relayMessage(message *Message) error {
 		s.link = link
 	}
 	if isHeartbeat {
-		s.queueCommand(new(Command))
+		var position *nodepb.LogPosition
+		if s.expectsPosition {
+			position = s.gateway.config.GetLogPosition()
+		}
+		s.queueCommand(s.mirror.buildHeartbeatAnswer(position))
 	}
 	s.mutex.Unlock()
 

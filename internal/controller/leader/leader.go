@@ -34,6 +34,9 @@ var errNotLeader = status.Error(codes.Unavailable, "this controller is not the l
 
 // Leader is one term.
 type Leader struct {
+	// ListEtcdMembers, unless nil, returns the current core.Config.EtcdMembers. Set it before Run.
+	ListEtcdMembers func() []string
+
 	name string
 	term *etcd.Term
 	// loaded is closed when core exists, and ended when the term is over.
@@ -134,7 +137,11 @@ func (l *Leader) Run(ctx context.Context, config core.Config, records []record.R
 		defer balanceTicker.Stop()
 		for {
 			l.tickTime.Store(new(time.Now()))
-			l.update(func() {})
+			l.update(func() {
+				if l.ListEtcdMembers != nil {
+					l.core.SetEtcdMembers(l.ListEtcdMembers())
+				}
+			})
 			select {
 			case <-ticker.C:
 			case <-balanceTicker.C:

@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -137,7 +138,8 @@ func (c invoker) Invoke(ctx context.Context, method string, request, response an
 		callStart := time.Now()
 		callCtx, cancel := context.WithCancel(ctx)
 		stop := context.AfterFunc(current.ctx, cancel)
-		err = current.connection.Invoke(callCtx, method, request, response, options...)
+		var server peer.Peer // It stays empty if the call never had a connection.
+		err = current.connection.Invoke(callCtx, method, request, response, append(options, grpc.Peer(&server))...)
 		stop()
 		cancel()
 		wasAborted := status.Code(err) == codes.Canceled && current.ctx.Err() != nil
@@ -147,7 +149,7 @@ func (c invoker) Invoke(ctx context.Context, method string, request, response an
 		c.mutex.Lock()
 		c.dropLeader(current)
 		c.probeError = err
-		if current.lastSeen.Sub(callStart) > probeInterval {
+		if server.Addr != nil && current.lastSeen.Sub(callStart) > probeInterval {
 			// The leader was serving this call; the timeout starts at its failure.
 			deadline = current.lastSeen.Add(c.LeaderTimeout)
 		}

@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
@@ -46,24 +47,50 @@ func (s *leaderService) GetVm(ctx context.Context, _ *apiv1.GetVmRequest) (*apiv
 	return &apiv1.Vm{}, nil
 }
 
-func TestOnlyTheFirstLeaderReusesTheProbeConnection(t *testing.T) {
-	authority := pkitest.NewAuthority(t)
+func connectToService(t *testing.T, authority *pkitest.Authority, service apiv1.OperatorServiceServer) *apiclient.Client {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := transport.New(authority.Issue(pki.RoleController, "controller"), nil).NewServer(pki.RoleOperator)
-	service := &leaderService{}
 	apiv1.RegisterOperatorServiceServer(server, service)
 	go server.Serve(listener) //nolint:errcheck // It ends with Stop.
-	defer server.Stop()
+	t.Cleanup(server.Stop)
 
 	client, err := apiclient.New(transport.New(authority.Issue(pki.RoleOperator, "operator"), nil), []string{listener.Addr().String()})
 	require.NoError(t, err)
-	defer client.Close()
-	_, err = client.GetVm(t.Context(), &apiv1.GetVmRequest{})
+	t.Cleanup(func() { client.Close() })
+	return client
+}
+
+func TestOnlyTheFirstLeaderReusesTheProbeConnection(t *testing.T) {
+	service := &leaderService{}
+	_, err := connectToService(t, pkitest.NewAuthority(t), service).GetVm(t.Context(), &apiv1.GetVmRequest{})
 	require.NoError(t, err)
 
 	service.mutex.Lock()
 	defer service.mutex.Unlock()
 	require.Equal(t, service.probeAddresses[0], service.callAddresses[0])
 	require.NotContains(t, service.probeAddresses, service.callAddresses[1])
+}
+
+// followerService names a leader that never completes a handshake.
+type followerService struct {
+	apiv1.UnimplementedOperatorServiceServer
+	leaderAddress string
+}
+
+func (s followerService) GetLeader(context.Context, *apiv1.GetLeaderRequest) (*apiv1.GetLeaderResponse, error) {
+	return &apiv1.GetLeaderResponse{Name: "leader", Term: 1, Address: s.leaderAddress}, nil
+}
+
+func TestCallFailsIfOnlyAFollowerIsReachable(t *testing.T) {
+	authority := pkitest.NewAuthority(t)
+	silentListener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer silentListener.Close()
+	client := connectToService(t, authority, followerService{leaderAddress: silentListener.Addr().String()})
+	client.LeaderTimeout = 3 * time.Second
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	_, err = client.GetVm(ctx, &apiv1.GetVmRequest{})
+	require.Equal(t, codes.Unavailable, status.Code(err), err)
 }

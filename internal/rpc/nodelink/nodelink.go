@@ -3,8 +3,8 @@
 //
 // Any controller accepts any node, and relays its messages to the leader, so a
 // node picks a controller at random and changes only when its stream fails. A
-// controller answers each heartbeat with an empty command. This package drops
-// those, and uses their absence to detect a frozen or unreachable controller.
+// controller answers each heartbeat with a command that has at most its log's position.
+// This package drops those, and uses their absence to detect a frozen or unreachable controller.
 package nodelink
 
 import (
@@ -108,12 +108,12 @@ func Run[Message, Command any](ctx context.Context, config Config, open Opener[M
 	}
 	config.Telemetry.SetReadinessCheck(func() error { return errUnanswered })
 	backoff, connectTimeout := minBackoff, SilenceTimeout
-	isFailureLogged := false
+	isFailureLogged, positions := false, &PositionTracker{}
 	loggedCause, refusalLog := "", &rate.Sometimes{Interval: time.Minute}
 	for {
 		for _, index := range rand.Perm(len(config.Addresses)) {
 			address := config.Addresses[index]
-			wasAnswered, err := runConnection(ctx, config, address, connectTimeout, open, serve)
+			wasAnswered, err := runConnection(ctx, config, address, connectTimeout, positions, open, serve)
 			if ctx.Err() != nil {
 				return nil
 			}
@@ -150,7 +150,7 @@ func GetStamp(ctx context.Context) int64 {
 }
 
 // runConnection reports whether the controller sent anything, and why the stream ended.
-func runConnection[Message, Command any](ctx context.Context, config Config, address string, connectTimeout time.Duration, open Opener[Message, Command], serve func(context.Context, Stream[Message, Command]) error) (bool, error) {
+func runConnection[Message, Command any](ctx context.Context, config Config, address string, connectTimeout time.Duration, positions *PositionTracker, open Opener[Message, Command], serve func(context.Context, Stream[Message, Command]) error) (bool, error) {
 	options := []grpc.DialOption{grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes)}
 	connection, err := config.Transport.NewClient([]string{address}, pki.RoleController, append(options, config.DialOptions...)...)
 	if err != nil {
@@ -163,12 +163,12 @@ func runConnection[Message, Command any](ctx context.Context, config Config, add
 	watchdog := time.AfterFunc(connectTimeout, func() { cancel(errSilent) })
 	defer watchdog.Stop()
 
-	inner, err := open(metadata.AppendToOutgoingContext(ctx, stampKey, strconv.FormatInt(time.Now().UnixNano(), 10)), connection)
+	inner, err := open(metadata.AppendToOutgoingContext(positions.appendToContext(ctx), stampKey, strconv.FormatInt(time.Now().UnixNano(), 10)), connection)
 	if err != nil {
 		return false, cmp.Or(context.Cause(ctx), err)
 	}
 	watchdog.Stop()
-	stream := &monitoredStream[Message, Command]{inner: inner, watchdog: watchdog, cancel: cancel}
+	stream := &monitoredStream[Message, Command]{inner: inner, watchdog: watchdog, cancel: cancel, positions: positions}
 	config.Telemetry.SetReadinessCheck(func() error {
 		if ctx.Err() != nil || !stream.wasAnswered.Load() {
 			return errUnanswered
@@ -189,6 +189,7 @@ type monitoredStream[Message, Command any] struct {
 	watchdog    *time.Timer
 	cancel      context.CancelCauseFunc
 	wasAnswered atomic.Bool
+	positions   *PositionTracker
 }
 
 func (s *monitoredStream[Message, Command]) Send(message *Message) error {
@@ -207,7 +208,9 @@ func (s *monitoredStream[Message, Command]) Recv() (*Command, error) {
 			return nil, err
 		}
 		s.wasAnswered.Store(true)
-		if proto.Size(any(command).(proto.Message)) > 0 {
+		if position := any(command).(interface{ GetCommittedPosition() *nodepb.LogPosition }).GetCommittedPosition(); position != nil {
+			s.positions.NotePosition(position)
+		} else if proto.Size(any(command).(proto.Message)) > 0 {
 			return command, nil
 		}
 	}

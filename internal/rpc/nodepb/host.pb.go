@@ -719,9 +719,11 @@ type HostCommand struct {
 	Body isHostCommand_Body `protobuf_oneof:"body"`
 	// The leader's term, or zero from a release that sends none. A host refuses a
 	// command for a VM once it has had one of a higher term for that VM.
-	Term          uint64 `protobuf:"varint,15,opt,name=term,proto3" json:"term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Term uint64 `protobuf:"varint,15,opt,name=term,proto3" json:"term,omitempty"`
+	// Only in the answer to a heartbeat, and only for a node that has sent one with its stream.
+	CommittedPosition *LogPosition `protobuf:"bytes,50,opt,name=committed_position,json=committedPosition,proto3" json:"committed_position,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *HostCommand) Reset() {
@@ -881,6 +883,13 @@ func (x *HostCommand) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *HostCommand) GetCommittedPosition() *LogPosition {
+	if x != nil {
+		return x.CommittedPosition
+	}
+	return nil
 }
 
 type isHostCommand_Body interface {
@@ -2005,7 +2014,7 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x11disk_stall_reason\x18\x10 \x01(\tR\x0fdiskStallReason\x12%\n" +
 	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\x129\n" +
 	"\vdisk_impact\x18\x1f \x01(\v2\x18.drainless.v1.DiskImpactR\n" +
-	"diskImpact\"\x99\x06\n" +
+	"diskImpact\"\xe3\x06\n" +
 	"\vHostCommand\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\x04R\tcommandId\x12/\n" +
@@ -2023,7 +2032,8 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\fcheck_health\x18\f \x01(\v2\x19.drainless.v1.CheckHealthH\x00R\vcheckHealth\x128\n" +
 	"\n" +
 	"check_boot\x18\r \x01(\v2\x17.drainless.v1.CheckBootH\x00R\tcheckBoot\x12\x12\n" +
-	"\x04term\x18\x0f \x01(\x04R\x04termB\x06\n" +
+	"\x04term\x18\x0f \x01(\x04R\x04term\x12H\n" +
+	"\x12committed_position\x182 \x01(\v2\x19.drainless.v1.LogPositionR\x11committedPositionB\x06\n" +
 	"\x04body\"U\n" +
 	"\vCheckHealth\x12*\n" +
 	"\x05specs\x18\x01 \x03(\v2\x14.drainless.v1.VmSpecR\x05specs\x12\x1a\n" +
@@ -2157,10 +2167,11 @@ var file_internal_rpc_nodepb_host_proto_goTypes = []any{
 	(v1.HandoffPhase)(0),      // 25: drainless.v1.HandoffPhase
 	(v1.GuestState)(0),        // 26: drainless.v1.GuestState
 	(*v1.DiskImpact)(nil),     // 27: drainless.v1.DiskImpact
-	(*v1.VmSpec)(nil),         // 28: drainless.v1.VmSpec
-	(*v1.HandoffOptions)(nil), // 29: drainless.v1.HandoffOptions
-	(v1.GuestAction)(0),       // 30: drainless.v1.GuestAction
-	(*v1.GuestStatus)(nil),    // 31: drainless.v1.GuestStatus
+	(*LogPosition)(nil),       // 28: drainless.v1.LogPosition
+	(*v1.VmSpec)(nil),         // 29: drainless.v1.VmSpec
+	(*v1.HandoffOptions)(nil), // 30: drainless.v1.HandoffOptions
+	(v1.GuestAction)(0),       // 31: drainless.v1.GuestAction
+	(*v1.GuestStatus)(nil),    // 32: drainless.v1.GuestStatus
 }
 var file_internal_rpc_nodepb_host_proto_depIdxs = []int32{
 	2,  // 0: drainless.v1.HostMessage.hello:type_name -> drainless.v1.HostHello
@@ -2189,22 +2200,23 @@ var file_internal_rpc_nodepb_host_proto_depIdxs = []int32{
 	20, // 23: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
 	7,  // 24: drainless.v1.HostCommand.check_health:type_name -> drainless.v1.CheckHealth
 	8,  // 25: drainless.v1.HostCommand.check_boot:type_name -> drainless.v1.CheckBoot
-	28, // 26: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
-	28, // 27: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
-	10, // 28: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
-	9,  // 29: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
-	9,  // 30: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
-	29, // 31: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
-	30, // 32: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
-	31, // 33: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
-	9,  // 34: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
-	1,  // 35: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
-	6,  // 36: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
-	36, // [36:37] is the sub-list for method output_type
-	35, // [35:36] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	28, // 26: drainless.v1.HostCommand.committed_position:type_name -> drainless.v1.LogPosition
+	29, // 27: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
+	29, // 28: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
+	10, // 29: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
+	9,  // 30: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
+	9,  // 31: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
+	30, // 32: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
+	31, // 33: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
+	32, // 34: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
+	9,  // 35: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
+	1,  // 36: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
+	6,  // 37: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
+	37, // [37:38] is the sub-list for method output_type
+	36, // [36:37] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_host_proto_init() }

@@ -97,6 +97,68 @@ func (x *Origin) GetDirectoryId() string {
 	return ""
 }
 
+// LogPosition is an entry of the log of the controllers' embedded etcd.
+type LogPosition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The term of the controllers' leader at that time. It orders the logs before and after a restore.
+	LeaderTerm    uint64 `protobuf:"varint,1,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
+	EntryTerm     uint64 `protobuf:"varint,2,opt,name=entry_term,json=entryTerm,proto3" json:"entry_term,omitempty"`
+	EntryIndex    uint64 `protobuf:"varint,3,opt,name=entry_index,json=entryIndex,proto3" json:"entry_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPosition) Reset() {
+	*x = LogPosition{}
+	mi := &file_internal_rpc_nodepb_origin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPosition) ProtoMessage() {}
+
+func (x *LogPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_origin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
+func (*LogPosition) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_origin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LogPosition) GetLeaderTerm() uint64 {
+	if x != nil {
+		return x.LeaderTerm
+	}
+	return 0
+}
+
+func (x *LogPosition) GetEntryTerm() uint64 {
+	if x != nil {
+		return x.EntryTerm
+	}
+	return 0
+}
+
+func (x *LogPosition) GetEntryIndex() uint64 {
+	if x != nil {
+		return x.EntryIndex
+	}
+	return 0
+}
+
 var File_internal_rpc_nodepb_origin_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_nodepb_origin_proto_rawDesc = "" +
@@ -107,7 +169,14 @@ const file_internal_rpc_nodepb_origin_proto_rawDesc = "" +
 	"machine_id\x18\x01 \x01(\tR\tmachineId\x12!\n" +
 	"\fhardware_ids\x18\x02 \x03(\tR\vhardwareIds\x12\x1c\n" +
 	"\tdirectory\x18\x03 \x01(\tR\tdirectory\x12!\n" +
-	"\fdirectory_id\x18\x04 \x01(\tR\vdirectoryIdB\x1fZ\x1ddrainless/internal/rpc/nodepbb\x06proto3"
+	"\fdirectory_id\x18\x04 \x01(\tR\vdirectoryId\"n\n" +
+	"\vLogPosition\x12\x1f\n" +
+	"\vleader_term\x18\x01 \x01(\x04R\n" +
+	"leaderTerm\x12\x1d\n" +
+	"\n" +
+	"entry_term\x18\x02 \x01(\x04R\tentryTerm\x12\x1f\n" +
+	"\ventry_index\x18\x03 \x01(\x04R\n" +
+	"entryIndexB\x1fZ\x1ddrainless/internal/rpc/nodepbb\x06proto3"
 
 var (
 	file_internal_rpc_nodepb_origin_proto_rawDescOnce sync.Once
@@ -121,9 +190,10 @@ func file_internal_rpc_nodepb_origin_proto_rawDescGZIP() []byte {
 	return file_internal_rpc_nodepb_origin_proto_rawDescData
 }
 
-var file_internal_rpc_nodepb_origin_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_internal_rpc_nodepb_origin_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_rpc_nodepb_origin_proto_goTypes = []any{
-	(*Origin)(nil), // 0: drainless.v1.Origin
+	(*Origin)(nil),      // 0: drainless.v1.Origin
+	(*LogPosition)(nil), // 1: drainless.v1.LogPosition
 }
 var file_internal_rpc_nodepb_origin_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -144,7 +214,7 @@ func file_internal_rpc_nodepb_origin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_nodepb_origin_proto_rawDesc), len(file_internal_rpc_nodepb_origin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

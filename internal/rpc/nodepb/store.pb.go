@@ -888,9 +888,11 @@ type StoreCommand struct {
 	//	*StoreCommand_SearchFormerReplicas
 	Body isStoreCommand_Body `protobuf_oneof:"body"`
 	// The leader's term. The node ends the stream at a lower one than it has had, unless that is zero.
-	Term          uint64 `protobuf:"varint,15,opt,name=term,proto3" json:"term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Term uint64 `protobuf:"varint,15,opt,name=term,proto3" json:"term,omitempty"`
+	// Only in the answer to a heartbeat, and only for a node that has sent one with its stream.
+	CommittedPosition *LogPosition `protobuf:"bytes,50,opt,name=committed_position,json=committedPosition,proto3" json:"committed_position,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StoreCommand) Reset() {
@@ -1007,6 +1009,13 @@ func (x *StoreCommand) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *StoreCommand) GetCommittedPosition() *LogPosition {
+	if x != nil {
+		return x.CommittedPosition
+	}
+	return nil
 }
 
 type isStoreCommand_Body interface {
@@ -1877,7 +1886,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"KnownGrant\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x17\n" +
-	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\"\x9e\x04\n" +
+	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\"\xe8\x04\n" +
 	"\fStoreCommand\x120\n" +
 	"\x05admit\x18\x01 \x01(\v2\x18.drainless.v1.AdmitStoreH\x00R\x05admit\x129\n" +
 	"\ainstall\x18\x02 \x01(\v2\x1d.drainless.v1.InstallSegmentsH\x00R\ainstall\x123\n" +
@@ -1887,7 +1896,8 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x0erelease_owners\x18\x06 \x01(\v2\x1b.drainless.v1.ReleaseOwnersH\x00R\rreleaseOwners\x12<\n" +
 	"\bdescribe\x18\a \x01(\v2\x1e.drainless.v1.DescribeSegmentsH\x00R\bdescribe\x12Z\n" +
 	"\x16search_former_replicas\x18\f \x01(\v2\".drainless.v1.SearchFormerReplicasH\x00R\x14searchFormerReplicas\x12\x12\n" +
-	"\x04term\x18\x0f \x01(\x04R\x04termB\x06\n" +
+	"\x04term\x18\x0f \x01(\x04R\x04term\x12H\n" +
+	"\x12committed_position\x182 \x01(\v2\x19.drainless.v1.LogPositionR\x11committedPositionB\x06\n" +
 	"\x04body\"\x99\x01\n" +
 	"\n" +
 	"AdmitStore\x12$\n" +
@@ -1974,6 +1984,7 @@ var file_internal_rpc_nodepb_store_proto_goTypes = []any{
 	(*WitnessedPosition)(nil),    // 20: drainless.v1.WitnessedPosition
 	(*DescribeSegments)(nil),     // 21: drainless.v1.DescribeSegments
 	(*Origin)(nil),               // 22: drainless.v1.Origin
+	(*LogPosition)(nil),          // 23: drainless.v1.LogPosition
 }
 var file_internal_rpc_nodepb_store_proto_depIdxs = []int32{
 	2,  // 0: drainless.v1.StoreMessage.hello:type_name -> drainless.v1.StoreHello
@@ -1995,18 +2006,19 @@ var file_internal_rpc_nodepb_store_proto_depIdxs = []int32{
 	18, // 16: drainless.v1.StoreCommand.release_owners:type_name -> drainless.v1.ReleaseOwners
 	21, // 17: drainless.v1.StoreCommand.describe:type_name -> drainless.v1.DescribeSegments
 	10, // 18: drainless.v1.StoreCommand.search_former_replicas:type_name -> drainless.v1.SearchFormerReplicas
-	11, // 19: drainless.v1.SearchFormerReplicas.sets:type_name -> drainless.v1.FormerReplicaSet
-	12, // 20: drainless.v1.FormerReplicaSet.replicas:type_name -> drainless.v1.FormerReplica
-	17, // 21: drainless.v1.ProposeSuccessors.proposals:type_name -> drainless.v1.SuccessorProposal
-	19, // 22: drainless.v1.ReleaseOwners.releases:type_name -> drainless.v1.OwnerRelease
-	20, // 23: drainless.v1.OwnerRelease.positions:type_name -> drainless.v1.WitnessedPosition
-	0,  // 24: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
-	8,  // 25: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
-	25, // [25:26] is the sub-list for method output_type
-	24, // [24:25] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	23, // 19: drainless.v1.StoreCommand.committed_position:type_name -> drainless.v1.LogPosition
+	11, // 20: drainless.v1.SearchFormerReplicas.sets:type_name -> drainless.v1.FormerReplicaSet
+	12, // 21: drainless.v1.FormerReplicaSet.replicas:type_name -> drainless.v1.FormerReplica
+	17, // 22: drainless.v1.ProposeSuccessors.proposals:type_name -> drainless.v1.SuccessorProposal
+	19, // 23: drainless.v1.ReleaseOwners.releases:type_name -> drainless.v1.OwnerRelease
+	20, // 24: drainless.v1.OwnerRelease.positions:type_name -> drainless.v1.WitnessedPosition
+	0,  // 25: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
+	8,  // 26: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
+	26, // [26:27] is the sub-list for method output_type
+	25, // [25:26] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_store_proto_init() }

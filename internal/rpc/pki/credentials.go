@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -72,6 +73,17 @@ func (c *Credentials) CertificatePath() string { return filepath.Join(c.director
 
 // KeyPath returns the path of the node's private key.
 func (c *Credentials) KeyPath() string { return filepath.Join(c.directory, keyFile) }
+
+// EncodeKeyPair returns the newest valid certificate chain and its key, in PEM.
+func (c *Credentials) EncodeKeyPair() ([]byte, error) {
+	pair := c.getMaterial().certificates[0]
+	key, err := x509.MarshalPKCS8PrivateKey(pair.PrivateKey)
+	var contents []byte
+	for _, der := range pair.Certificate {
+		contents = append(contents, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})...)
+	}
+	return append(contents, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), err
+}
 
 // GrantVerifier returns the verifier of the tokens that controllers sign.
 func (c *Credentials) GrantVerifier() vdisk.Verifier { return vdisk.NewVerifier(c.grantPublicKey) }

@@ -13,7 +13,7 @@ import (
 func New(config *controller.Config) daemon.Role {
 	prepare := func(dependencies daemon.Dependencies) (daemon.RunFunc, error) {
 		config.Transport, config.Credentials = dependencies.Transport, dependencies.Credentials
-		config.Logger, config.Telemetry = dependencies.Logger, dependencies.Telemetry
+		config.Logger, config.FlushLog, config.Telemetry = dependencies.Logger, dependencies.FlushLog, dependencies.Telemetry
 		return func(ctx context.Context) error { return controller.Run(ctx, *config) }, config.Validate()
 	}
 	return daemon.Role{Name: pki.RoleController, BindFlags: config.BindFlags, Prepare: prepare}

@@ -1,0 +1,71 @@
+package etcd
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/pki/pkitest"
+)
+
+func TestPeerDialerKeepsTheLastValidCertificate(t *testing.T) {
+	config := MemberConfig{
+		Credentials: pkitest.NewAuthority(t).Issue(pki.RoleController, "first"), Logger: slog.New(slog.DiscardHandler), DataDirectory: t.TempDir(),
+	}
+	require.NoError(t, os.WriteFile(config.Credentials.CertificatePath(), []byte("invalid"), 0o600))
+	require.NoError(t, saveKeyPair(config))
+	files := newEtcdConfig(config, map[string]string{"first": "127.0.0.1:1"}).PeerTLSInfo
+	_, err := tls.LoadX509KeyPair(files.CertFile, files.KeyFile)
+	require.NoError(t, err)
+}
+
+func TestLogIsFlushedBeforeEtcdEndsTheProcess(t *testing.T) {
+	isFlushed := false
+	logger := newEtcdLogger(MemberConfig{Logger: slog.New(slog.DiscardHandler), FlushLog: func() { isFlushed = true }})
+	require.Panics(t, func() { logger.Panic("failed to commit") })
+	require.True(t, isFlushed)
+}
+
+func TestMembersThatLackCommittedEntriesFormNoQuorum(t *testing.T) {
+	newState := func(index uint64, isRunning bool) memberState {
+		return memberState{LogEnd: &nodepb.LogPosition{EntryTerm: 2, EntryIndex: index}, IsRunning: isRunning}
+	}
+	for name, test := range map[string]struct {
+		states        map[string]memberState
+		expectedNames []string
+	}{
+		"one lags, one is absent":   {map[string]memberState{"a": newState(5, false), "b": newState(10, false)}, []string{"a", "b"}},
+		"two lag, one is absent":    {map[string]memberState{"a": newState(5, false), "b": newState(9, false)}, nil},
+		"two lag":                   {map[string]memberState{"a": newState(5, false), "b": newState(9, false), "c": newState(10, false)}, []string{"a", "c"}},
+		"one that lags is running":  {map[string]memberState{"a": newState(5, false), "b": newState(9, true), "c": newState(10, false)}, []string{"c"}},
+		"all have lost the entries": {map[string]memberState{"a": newState(5, false), "b": newState(6, false), "c": newState(7, false)}, []string{"a", "c"}},
+	} {
+		var actualNames []string
+		for ownName, state := range test.states {
+			if !state.IsRunning && checkVote(ownName, []string{"a", "b", "c"}, test.states, newState(10, false).LogEnd) == nil {
+				actualNames = append(actualNames, ownName)
+			}
+		}
+		require.ElementsMatch(t, test.expectedNames, actualNames, name)
+	}
+}
+
+func TestQuorumIsCountedFromTheStoredMembers(t *testing.T) {
+	credentials := pkitest.NewAuthority(t).Issue(pki.RoleController, "first")
+	member, err := StartMember(t.Context(), MemberConfig{
+		Credentials: credentials, Logger: slog.New(slog.DiscardHandler), ControllerAddress: "127.0.0.1:1", DataDirectory: t.TempDir(), PeerListen: "127.0.0.1:0",
+	})
+	require.NoError(t, err)
+	defer member.Close()
+	_, err = member.Client.MemberAddAsLearner(t.Context(), []string{"https://127.0.0.1:2"})
+	require.NoError(t, err)
+	require.Equal(t, []string{"first"}, member.ListNames())
+	_, err = member.Client.MemberAdd(t.Context(), []string{"https://127.0.0.1:3"})
+	require.NoError(t, err)
+	require.Len(t, member.ListNames(), 2)
+}

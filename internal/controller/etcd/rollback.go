@@ -1,0 +1,160 @@
+package etcd
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+	"golang.org/x/time/rate"
+
+	"drainless/internal/platform/clock"
+	"drainless/internal/rpc/nodelink"
+	"drainless/internal/rpc/nodepb"
+)
+
+// A rolled-back member and one that lags are a quorum without the confirmed records, and
+// Raft would then overwrite the member that has them. The hosts and store nodes remember
+// how far the log has been committed. While etcd has no leader, a member whose log ends
+// before that starts only if it cannot be part of a quorum of such members.
+
+const (
+	// statePath is where a peer port serves its memberState.
+	statePath = "/drainless-state"
+	// nodeReportDelay is longer than a node's wait between two connection attempts.
+	nodeReportDelay = 2500 * time.Millisecond
+)
+
+// memberState is what a member tells the others about its log.
+type memberState struct {
+	// LogEnd is its last entry, and Committed the highest that it knows of any node.
+	LogEnd, Committed    *nodepb.LogPosition
+	IsRunning, HasLeader bool
+}
+
+func serveState(writer http.ResponseWriter, state memberState) {
+	_ = json.NewEncoder(writer).Encode(state) // The peer asks again.
+}
+
+// readLogEnd returns the last entry of a stopped member, or nil if it has no readable log.
+func readLogEnd(config MemberConfig) *nodepb.LogPosition {
+	directory := datadir.ToWALDir(getEtcdDirectory(config))
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), directory)
+	if err != nil || len(snapshots) == 0 {
+		return nil
+	}
+	snapshot := snapshots[len(snapshots)-1]
+	log, err := wal.OpenForRead(zap.NewNop(), directory, snapshot)
+	if err != nil {
+		return nil
+	}
+	defer log.Close()
+	if _, _, entries, err := log.ReadAll(); err == nil && len(entries) > 0 {
+		last := entries[len(entries)-1]
+		return &nodepb.LogPosition{EntryTerm: last.GetTerm(), EntryIndex: last.GetIndex()}
+	}
+	return &nodepb.LogPosition{EntryTerm: snapshot.GetTerm(), EntryIndex: snapshot.GetIndex()}
+}
+
+// fetchState returns a state without LogEnd for a running member of a release that serves none.
+func fetchState(ctx context.Context, config MemberConfig, name, address string) (state memberState, err error) {
+	body, err := fetchPeerPath(ctx, config.Credentials, name, address, statePath)
+	if err != nil || json.Unmarshal(body, &state) == nil {
+		return state, err
+	}
+	members, err := fetchMembers(ctx, config.Credentials, name, address)
+	return memberState{IsRunning: len(members) > 0, HasLeader: len(members) > 0}, err
+}
+
+// fetchStates returns the states of the peers that answer, or only that of one with a leader.
+func fetchStates(ctx context.Context, config MemberConfig, peerAddresses map[string]string) map[string]memberState {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	states := map[string]memberState{}
+	var mutex sync.Mutex
+	var requests sync.WaitGroup
+	for name, address := range listPeers(config, peerAddresses) {
+		requests.Go(func() {
+			if state, err := fetchState(ctx, config, name, address); err == nil {
+				config.NodePositions.NotePosition(state.Committed)
+				mutex.Lock()
+				defer mutex.Unlock()
+				if states[name] = state; state.HasLeader {
+					cancel()
+				}
+			}
+		})
+	}
+	requests.Wait()
+	return states
+}
+
+// waitUntilVoteIsSafe returns once the member whose log ends at logEnd may start.
+func waitUntilVoteIsSafe(ctx context.Context, config MemberConfig, peerAddresses map[string]string, logEnd *nodepb.LogPosition) error {
+	var cause atomic.Pointer[error]
+	cause.Store(new(errors.New("this controller is starting")))
+	var stopListening func()
+	warning := rate.Sometimes{Interval: commitTimeout}
+	for startTime := time.Now(); ctx.Err() == nil; _ = clock.Sleep(ctx, 4*retryDelay) {
+		hasHeardNodes := time.Since(startTime) > nodeReportDelay
+		states := fetchStates(ctx, config, peerAddresses)
+		if slices.ContainsFunc(slices.Collect(maps.Values(states)), func(state memberState) bool { return state.HasLeader }) {
+			return nil
+		}
+		if stopListening == nil {
+			var err error
+			if stopListening, err = config.ListenToNodes(func() error { return *cause.Load() }); err != nil {
+				return err
+			}
+			defer stopListening()
+			startTime = time.Now()
+		} else if hasHeardNodes {
+			ownName := config.Credentials.Identity().Name
+			states[ownName] = memberState{LogEnd: logEnd}
+			err := checkVote(ownName, slices.Sorted(maps.Keys(peerAddresses)), states, config.NodePositions.GetPosition())
+			if err == nil {
+				return nil
+			}
+			cause.Store(&err)
+			warning.Do(func() { config.Logger.Warn("this controller does not vote yet", "cause", err) })
+		}
+	}
+	return ctx.Err()
+}
+
+// checkVote returns why the member ownName may not start. names is sorted, and states has those that answer.
+func checkVote(ownName string, names []string, states map[string]memberState, committed *nodepb.LogPosition) error {
+	longest := slices.MaxFunc(slices.Collect(maps.Values(states)), func(a, b memberState) int { return nodelink.CompareLogs(a.LogEnd, b.LogEnd) }).LogEnd
+	if len(states) == len(names) && nodelink.CompareLogs(longest, committed) < 0 {
+		committed = longest // Every member has answered, so no wait would bring a longer log.
+	}
+	isBehind := func(position *nodepb.LogPosition) bool { return nodelink.CompareLogs(position, committed) < 0 }
+	if !isBehind(states[ownName].LogEnd) {
+		return nil
+	}
+	if isBehind(longest) {
+		absentNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool { _, hasAnswered := states[name]; return hasAnswered })
+		return fmt.Errorf("the nodes have seen etcd's entry %d of term %d, which no running controller has; start %s, or give up the later records with --accept-old-records",
+			committed.EntryIndex, committed.EntryTerm, strings.Join(absentNames, " or "))
+	}
+	behindCount := 0
+	for name, state := range states {
+		if isBehind(state.LogEnd) && (state.IsRunning || name <= ownName) {
+			behindCount++
+		}
+	}
+	if behindCount > len(names)/2 {
+		return fmt.Errorf("this controller lacks etcd's entry %d, and starts once the others have elected a member that has it", committed.EntryIndex)
+	}
+	return nil
+}

@@ -1,0 +1,48 @@
+package etcd
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// clearSpaceAlarms ends the NOSPACE alarm, which a member raises when its database
+// reaches its quota. All members refuse every write until then.
+func (m *Member) clearSpaceAlarms(ctx context.Context) error {
+	alarms := slices.DeleteFunc(m.etcd.Server.Alarms(), func(alarm *etcdserverpb.AlarmMember) bool { return alarm.Alarm != etcdserverpb.AlarmType_NOSPACE })
+	if len(alarms) == 0 {
+		return nil
+	}
+	err := m.reclaimSpace(ctx, alarms)
+	if err == nil {
+		m.config.Logger.Warn("etcd had reached its quota; its history is dropped and the alarm cleared", "database_bytes", m.etcd.Server.Backend().Size())
+	}
+	return err
+}
+
+// reclaimSpace also clears the alarms of other members, which may be dead. A live one that is still full raises its own again.
+func (m *Member) reclaimSpace(ctx context.Context, alarms []*etcdserverpb.AlarmMember) error {
+	server := m.etcd.Server
+	if revision := server.KV().Rev(); revision > server.KV().FirstRev() {
+		if _, err := m.Client.Compact(ctx, revision, clientv3.WithCompactPhysical()); err != nil {
+			return fmt.Errorf("compact revision %d: %w", revision, err)
+		}
+	}
+	// The database counts freed pages only after its next transaction.
+	server.Backend().ForceCommit()
+	if usedBytes, quotaBytes := server.Backend().SizeInUse(), server.Cfg.QuotaBackendBytes; usedBytes > quotaBytes/10*9 {
+		return fmt.Errorf("the records take %d of %d bytes; raise --etcd-quota on every controller", usedBytes, quotaBytes)
+	}
+	if err := server.Defragment(); err != nil {
+		return fmt.Errorf("defragment the database: %w", err)
+	}
+	for _, alarm := range alarms {
+		if _, err := m.Client.AlarmDisarm(ctx, (*clientv3.AlarmMember)(alarm)); err != nil {
+			return fmt.Errorf("clear the alarm of member %x: %w", alarm.MemberID, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,146 @@
+package controller_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/backup"
+)
+
+func (p *process) restartWithMembers(members ...*process) {
+	p.kill()
+	p.setMembers(members...)
+	p.start()
+}
+
+func (c *cluster) waitForLog(p *process, text string) {
+	c.t.Helper()
+	c.waitUntil(p.name+" logs "+text, func() bool {
+		log, err := os.ReadFile(p.log.Name())
+		require.NoError(c.t, err)
+		return strings.Contains(string(log), text)
+	})
+}
+
+func (c *cluster) createDisk(name string) {
+	c.t.Helper()
+	require.NoError(c.t, getError(c.client.CreateDisk(c.ctx, &apiv1.CreateDiskRequest{Name: name, SizeBytes: 4096})))
+}
+
+func (c *cluster) listDiskNames() (names []string) {
+	disks, err := c.client.ListAllDisks(c.ctx, nil)
+	require.NoError(c.t, err)
+	for _, disk := range disks {
+		names = append(names, disk.Name)
+	}
+	return names
+}
+
+// requireQuorumWithout shows that the other controllers vote, and have the disk "first".
+func (c *cluster) requireQuorumWithout(p *process) {
+	c.t.Helper()
+	c.waitForNodes()
+	p.kill()
+	c.waitUntil("another controller leads", func() bool { return c.getStatus().Leader != p.name })
+	require.Contains(c.t, c.listDiskNames(), "first")
+}
+
+func TestControllerMovesToAnotherAddress(t *testing.T) {
+	t.Parallel()
+	for name, isWiped := range map[string]bool{"replaced": true, "with its data": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 3, 1)
+			c.createDisk("first")
+			moved := c.controllers[2]
+			moved.kill()
+			if moved.peerAddress = reserveAddress(t); isWiped {
+				require.NoError(t, os.RemoveAll(moved.dataDirectory))
+			}
+			for _, p := range c.controllers {
+				p.restartWithMembers(c.controllers...)
+			}
+			c.requireQuorumWithout(c.controllers[0])
+		})
+	}
+}
+
+func TestSingleControllerGrowsToThree(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1)
+	first := c.controllers[0]
+	c.createDisk("first")
+	second, third := c.addController(), c.addController()
+	c.client = c.newClient()
+	first.restartWithMembers(c.controllers...)
+	second.restartWithMembers(c.controllers...)
+	c.waitForLog(first, "start controller-2 with an empty one")
+	third.restartWithMembers(c.controllers...)
+	c.requireQuorumWithout(first)
+}
+
+func TestControllersAreReducedByARestore(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 1)
+	c.createDisk("first")
+	path, remaining := filepath.Join(t.TempDir(), "backup"), c.controllers[0]
+	require.NoError(t, getError(backup.Save(c.ctx, c.client.GetBackupService(), path, false)))
+	for _, p := range c.controllers {
+		p.kill()
+	}
+	remaining.restartWithMembers()
+	c.waitForLog(remaining, "restore a backup into an empty directory")
+	remaining.kill()
+	require.NoError(t, os.RemoveAll(remaining.dataDirectory))
+	remaining.arguments = append(remaining.arguments, "--restore-from", path)
+	remaining.start()
+	require.Equal(t, []string{"first"}, c.listDiskNames())
+}
+
+func TestControllerWithItsOwnEtcdIsNoSecondLeader(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 1)
+	c.createDisk("first")
+	stray := c.controllers[2]
+	stray.kill()
+	require.NoError(t, os.RemoveAll(stray.dataDirectory))
+	require.NoError(t, stray.log.Truncate(0))
+	address := stray.address
+	stray.address = reserveAddress(t)
+	stray.restartWithMembers()
+	c.waitForLog(stray, "this controller is the leader")
+	stray.address = address
+	stray.restartWithMembers(c.controllers...)
+	c.waitForLog(stray, "belongs to another cluster")
+
+	stray.kill()
+	require.NoError(t, os.RemoveAll(filepath.Join(stray.dataDirectory, "etcd")))
+	stray.start()
+	c.requireQuorumWithout(c.controllers[0])
+}
+
+func TestBackupOfLostRecordsReplacesNoGoodOne(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1)
+	path, single := filepath.Join(t.TempDir(), "backup"), c.controllers[0]
+	saveBackup := func(overwrite bool) error {
+		return getError(backup.Save(c.ctx, c.client.GetBackupService(), path, overwrite))
+	}
+	c.createDisk("first")
+	c.createDisk("deleted")
+	require.NoError(t, saveBackup(false))
+	require.NoError(t, getError(c.client.DeleteDisk(c.ctx, &apiv1.DeleteDiskRequest{Name: "deleted"})))
+	require.NoError(t, saveBackup(false))
+
+	single.kill()
+	require.NoError(t, os.RemoveAll(single.dataDirectory))
+	single.start()
+	require.ErrorContains(t, saveBackup(false), `1 disks, such as "first"`)
+	require.ErrorContains(t, saveBackup(false), `1 disks, such as "first"`)
+	require.NoError(t, saveBackup(true))
+}

@@ -1,0 +1,110 @@
+package controller_test
+
+import (
+	"cmp"
+	"context"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"drainless/internal/platform/clock"
+	"drainless/internal/rpc/feature"
+	"drainless/internal/rpc/nodelink"
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/transport"
+)
+
+// connectWitness runs a host that has no VMs. waitForAnswers returns once it has been told the log's current position.
+func (c *cluster) connectWitness() (waitForAnswers func()) {
+	config := nodelink.Config{Transport: transport.New(c.authority.Issue(pki.RoleHost, "witness"), nil), Addresses: c.addresses}
+	var answerCount atomic.Int64
+	open := func(ctx context.Context, connection grpc.ClientConnInterface) (nodelink.HostStream, error) {
+		stream, err := nodelink.OpenHost(ctx, connection)
+		return countingStream{stream, &answerCount}, err
+	}
+	ctx, cancel := context.WithCancel(c.ctx)
+	var workers sync.WaitGroup
+	c.t.Cleanup(workers.Wait)
+	c.t.Cleanup(cancel)
+	workers.Go(func() {
+		_ = nodelink.Run(ctx, config, open, func(ctx context.Context, stream nodelink.HostStream) error {
+			go func() {
+				hello := &nodepb.HostHello{BootId: 1, HandoffAddress: "127.0.0.1:1", MemoryBytes: 1 << 30, CpuCount: 1, Features: feature.ListNames()}
+				for err := stream.Send(&nodepb.HostMessage{Body: &nodepb.HostMessage_Hello{Hello: hello}}); err == nil; {
+					err = cmp.Or(clock.Sleep(ctx, 100*time.Millisecond), stream.Send(&nodepb.HostMessage{Body: &nodepb.HostMessage_Heartbeat{Heartbeat: &nodepb.HostHeartbeat{}}}))
+				}
+			}()
+			for {
+				if _, err := stream.Recv(); err != nil {
+					return err
+				}
+			}
+		})
+	})
+	return func() {
+		expectedCount := answerCount.Load() + 10
+		c.waitUntil("the witness has answers", func() bool { return answerCount.Load() >= expectedCount })
+	}
+}
+
+type countingStream struct {
+	nodelink.HostStream
+	answerCount *atomic.Int64
+}
+
+func (s countingStream) Recv() (*nodepb.HostCommand, error) {
+	command, err := s.HostStream.Recv()
+	if command.GetCommittedPosition() != nil {
+		s.answerCount.Add(1)
+	}
+	return command, err
+}
+
+func TestRolledBackAndLaggingControllersWaitForTheIntactOne(t *testing.T) {
+	t.Parallel()
+	for name, isIntactLost := range map[string]bool{"it returns": false, "it is given up": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 3, 1)
+			intact, rolledBack, lagging := c.controllers[0], c.controllers[1], c.controllers[2]
+			snapshot := filepath.Join(t.TempDir(), "snapshot")
+			c.createDisk("first")
+			rolledBack.kill()
+			require.NoError(t, os.CopyFS(snapshot, os.DirFS(rolledBack.dataDirectory)))
+			rolledBack.start()
+			c.waitForNodes()
+			lagging.kill()
+			c.createDisk("second")
+			c.connectWitness()()
+
+			intact.kill()
+			rolledBack.kill()
+			require.NoError(t, os.RemoveAll(rolledBack.dataDirectory))
+			require.NoError(t, os.Rename(snapshot, rolledBack.dataDirectory))
+			for _, p := range c.controllers[1:] {
+				p.start()
+			}
+			for _, p := range c.controllers[1:] {
+				c.waitForLog(p, "start controller-0")
+			}
+			if !isIntactLost {
+				intact.start()
+				require.Equal(t, []string{"first", "second"}, c.listDiskNames())
+				return
+			}
+			for _, p := range c.controllers[1:] {
+				p.kill()
+				p.arguments = append(p.arguments, "--accept-old-records")
+				p.start()
+			}
+			require.Equal(t, []string{"first"}, c.listDiskNames())
+		})
+	}
+}
