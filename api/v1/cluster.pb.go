@@ -203,8 +203,10 @@ type ClusterStatus struct {
 	// Nodes that this leader has refused and not admitted since, and the causes for up to 10 of them.
 	RefusedNodeCount uint32   `protobuf:"varint,22,opt,name=refused_node_count,json=refusedNodeCount,proto3" json:"refused_node_count,omitempty"`
 	Refusals         []string `protobuf:"bytes,23,rep,name=refusals,proto3" json:"refusals,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The leader answers INVALID_ARGUMENT to a request with a field that it lacks. Earlier releases ignore the field.
+	RefusesUnknownFields bool `protobuf:"varint,50,opt,name=refuses_unknown_fields,json=refusesUnknownFields,proto3" json:"refuses_unknown_fields,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -419,6 +421,13 @@ func (x *ClusterStatus) GetRefusals() []string {
 	return nil
 }
 
+func (x *ClusterStatus) GetRefusesUnknownFields() bool {
+	if x != nil {
+		return x.RefusesUnknownFields
+	}
+	return false
+}
+
 // FeatureStatus describes behaviour that a node of an earlier release would misread.
 type FeatureStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -577,7 +586,7 @@ const file_api_v1_cluster_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x17\n" +
 	"\ais_self\x18\x04 \x01(\bR\x06isSelf\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\xc1\b\n" +
+	"\x17GetClusterStatusRequest\"\xf7\b\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12@\n" +
@@ -608,7 +617,8 @@ const file_api_v1_cluster_proto_rawDesc = "" +
 	"\x12host_message_count\x18\x14 \x01(\x04R\x10hostMessageCount\x127\n" +
 	"\bfeatures\x18\x15 \x03(\v2\x1b.drainless.v1.FeatureStatusR\bfeatures\x12,\n" +
 	"\x12refused_node_count\x18\x16 \x01(\rR\x10refusedNodeCount\x12\x1a\n" +
-	"\brefusals\x18\x17 \x03(\tR\brefusals\"\x99\x01\n" +
+	"\brefusals\x18\x17 \x03(\tR\brefusals\x124\n" +
+	"\x16refuses_unknown_fields\x182 \x01(\bR\x14refusesUnknownFields\"\x99\x01\n" +
 	"\rFeatureStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

@@ -30,7 +30,9 @@ func useDisk(command *cobra.Command, client *apiclient.Client, name string, sour
 	if grant.Disk.IsIncomplete && source == nil {
 		command.PrintErrf("The import of disk %s has not completed, so it has only a part of its image.\n", name)
 	}
-	go renewDiskGrant(ctx, client, grant, fail)
+	if grant.GrantNumber != 0 { // A leader of release 58714f6 tracks no copies.
+		go renewDiskGrant(ctx, client, grant, fail)
+	}
 	storePool := pool.New(pool.Config{
 		Transport: client.GetTransport(), Verifier: client.GetTransport().GrantVerifier(), Logger: slog.New(slog.DiscardHandler),
 	})
@@ -99,9 +101,6 @@ func createDiskForImport(ctx context.Context, client *apiclient.Client, request 
 
 // beginImport must precede the first write.
 func beginImport(ctx context.Context, client *apiclient.Client, grant *apiv1.GrantDiskResponse, source *image.Source) error {
-	if grant.GrantNumber == 0 {
-		return nil // The controller is of a release that does not track imports.
-	}
 	return requestImportSpace(ctx, source, func(dataBytes *uint64) error {
 		_, err := client.RenewDiskGrant(ctx, &apiv1.RenewDiskGrantRequest{DiskId: grant.Disk.Id, GrantNumber: grant.GrantNumber, ImportDataBytes: dataBytes})
 		return err

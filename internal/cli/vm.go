@@ -164,16 +164,12 @@ func newShutdownCommand(use, summary string, restart bool) *cobra.Command {
 	noWait := bindNoWaitFlag(command.Flags())
 	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
 		request := &apiv1.StopVmRequest{Name: arguments[0], Force: *force, Wait: !*noWait, Restart: restart}
-		if deadline, hasDeadline := command.Context().Deadline(); hasDeadline {
+		if deadline, hasDeadline := command.Context().Deadline(); hasDeadline && !*force {
 			// The controller's account of a failure must arrive before --timeout ends the call.
 			remaining := time.Until(deadline)
 			request.TimeoutNs = int64(max(remaining-min(stopReplyMargin, remaining/4), 1))
 		}
 		vm, err := callWithProgress(command, newVMProgress(client, request.Name), client.StopVm, request)
-		if restart && vm.GetState() == apiv1.VmState_VM_STATE_STOPPED {
-			// A leader of release 58714f6 ignores Restart.
-			vm, err = client.StartVm(command.Context(), &apiv1.StartVmRequest{Name: request.Name, Wait: request.Wait})
-		}
 		return printVMResult(command, vm, err)
 	})
 }

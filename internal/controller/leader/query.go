@@ -15,9 +15,6 @@ import (
 type callOptions struct {
 	// needsWarmup delays a call whose refusal would be wrong while nodes are still reporting to a new leader.
 	needsWarmup bool
-	// needsConfirmation makes the answer wait for a transaction of its own, which a
-	// deposed leader cannot commit. Any answer that can call a host safe needs it.
-	needsConfirmation bool
 	// skipsCommit is for a result that does not leave the process.
 	skipsCommit bool
 	// timeout, if positive, ends the wait with the result so far.
@@ -46,12 +43,10 @@ func runQuery[T any](ctx context.Context, l *Leader, options callOptions, start 
 			}
 			return
 		}
-		if options.needsConfirmation {
-			sink{l}.Write(nil)
-		}
 		if options.skipsCommit {
 			close(committed)
 		} else {
+			sink{l}.Write(nil) // A deposed leader, whose records may be old, cannot commit this.
 			l.runWhenCommitted(func() { close(committed) })
 		}
 		changed, timedOut = nil, nil
@@ -110,7 +105,7 @@ func (l *Leader) removeWatcher(topics []core.Topic, watcher chan struct{}) {
 // getClusterStatus needs the mutex.
 func (l *Leader) getClusterStatus() *apiv1.ClusterStatus {
 	result := l.core.GetClusterStatus()
-	result.Leader, result.Term = l.name, l.term.Number
+	result.Leader, result.Term, result.RefusesUnknownFields = l.name, l.term.Number, true
 	result.ApiCallCount, result.HostMessageCount = l.apiCallCount.Load(), l.hostMessageCount
 	result.EtcdCallCount, result.EtcdWriteCount = l.etcdCallCount, l.etcdWriteCount
 	for _, controller := range result.Controllers {

@@ -144,11 +144,11 @@ func (s *Service) ControlGuest(ctx context.Context, request *apiv1.ControlGuestR
 }
 
 func (s *Service) ListHosts(ctx context.Context, request *apiv1.ListHostsRequest) (*apiv1.ListHostsResponse, error) {
-	return serveCall(ctx, s, request, callOptions{needsConfirmation: true}, (*core.Core).ListHosts)
+	return serveCall(ctx, s, request, callOptions{}, (*core.Core).ListHosts)
 }
 
 func (s *Service) GetHost(ctx context.Context, request *apiv1.GetHostRequest) (*apiv1.Host, error) {
-	return serveCall(ctx, s, request, callOptions{needsConfirmation: true}, (*core.Core).GetHost)
+	return serveCall(ctx, s, request, callOptions{}, (*core.Core).GetHost)
 }
 
 func (s *Service) CordonHosts(ctx context.Context, request *apiv1.CordonHostsRequest) (*apiv1.CordonHostsResponse, error) {
@@ -164,7 +164,7 @@ func (s *Service) DrainHosts(ctx context.Context, request *apiv1.DrainHostsReque
 }
 
 func (s *Service) GetDrain(ctx context.Context, request *apiv1.GetDrainRequest) (*apiv1.Drain, error) {
-	options := callOptions{needsConfirmation: true, timeout: time.Duration(request.TimeoutNs)}
+	options := callOptions{timeout: time.Duration(request.TimeoutNs)}
 	return serveQuery(ctx, s, request, options, (*core.Core).GetDrain)
 }
 
@@ -177,7 +177,7 @@ func (s *Service) RemoveHost(ctx context.Context, request *apiv1.RemoveHostReque
 }
 
 func (s *Service) WaitForSafeHosts(ctx context.Context, request *apiv1.WaitForSafeHostsRequest) (*apiv1.WaitForSafeHostsResponse, error) {
-	options := callOptions{needsConfirmation: true, timeout: time.Duration(request.TimeoutNs)}
+	options := callOptions{timeout: time.Duration(request.TimeoutNs)}
 	return serveQuery(ctx, s, request, options, (*core.Core).WaitForSafeHosts)
 }
 
@@ -202,11 +202,11 @@ func (s *Service) ControlWave(ctx context.Context, request *apiv1.ControlWaveReq
 }
 
 func (s *Service) ListWaveHosts(ctx context.Context, request *apiv1.ListWaveHostsRequest) (*apiv1.ListWaveHostsResponse, error) {
-	return serveCall(ctx, s, request, callOptions{needsConfirmation: true}, (*core.Core).ListWaveHosts)
+	return serveCall(ctx, s, request, callOptions{}, (*core.Core).ListWaveHosts)
 }
 
 func (s *Service) ClaimWaveHosts(ctx context.Context, request *apiv1.ClaimWaveHostsRequest) (*apiv1.ClaimWaveHostsResponse, error) {
-	return serveCall(ctx, s, request, callOptions{needsConfirmation: true}, (*core.Core).ClaimWaveHosts)
+	return serveCall(ctx, s, request, callOptions{}, (*core.Core).ClaimWaveHosts)
 }
 
 func (s *Service) AcknowledgePatch(ctx context.Context, request *apiv1.AcknowledgePatchRequest) (*apiv1.AcknowledgePatchResponse, error) {

@@ -132,11 +132,28 @@ func Decode(key string, data []byte) (Record, error) {
 	err := proto.Unmarshal(data, value)
 	if err == nil {
 		err = validate(key, value)
+		dropUnknownOptions(value)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("decode record %q: %w", key, err)
 	}
 	return value, nil
+}
+
+// dropUnknownOptions removes what earlier releases have stored from a request unchecked. It can make a write too large for etcd.
+func dropUnknownOptions(value Record) {
+	var messages []proto.Message
+	switch value := value.(type) {
+	case *Vm:
+		messages = append(messages, value.Move.GetOptions())
+	case *Wave:
+		messages = append(messages, value.Policy, value.Policy.GetOptions(), value.Drain.GetOptions())
+	}
+	for _, message := range messages {
+		if len(message.ProtoReflect().GetUnknown()) > 0 {
+			message.ProtoReflect().SetUnknown(nil)
+		}
+	}
 }
 
 func validate(key string, value Record) error {

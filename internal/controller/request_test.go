@@ -1,0 +1,39 @@
+package controller_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	apiv1 "drainless/api/v1"
+)
+
+func TestUnknownFieldIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 2)
+	c.createVMs(1, 1)
+	options := &apiv1.HandoffOptions{}
+	options.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 999, protowire.BytesType), make([]byte, 900<<10)))
+	_, err := c.client.MigrateVm(c.ctx, &apiv1.MigrateVmRequest{Name: "vm-0", Options: options})
+	require.Equal(t, codes.InvalidArgument, status.Code(err), err)
+	require.ErrorContains(t, err, "options has a field")
+}
+
+func TestLeaderWithoutAQuorumAnswersNoRead(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 1)
+	leader := c.findLeader()
+	c.listDiskNames()
+	for _, p := range c.controllers {
+		if p != leader {
+			p.kill()
+		}
+	}
+	c.client.LeaderTimeout = time.Second
+	_, err := c.client.ListDisks(c.ctx, &apiv1.ListDisksRequest{})
+	require.Equal(t, codes.Unavailable, status.Code(err), "the others might have elected a leader and changed the disks")
+}
