@@ -2,6 +2,7 @@
 package waves
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,6 +40,8 @@ type testCluster struct {
 	*cluster.Cluster
 	t         *testing.T
 	directory string
+	// binary, unless empty, replaces the current build in commands.
+	binary string
 	// patchedHosts has the host of each hook that has started.
 	patchedHosts []string
 }
@@ -72,6 +75,7 @@ func (c *testCluster) startCommand(format string, arguments ...any) *command {
 	exited, markExited := context.WithCancel(context.Background())
 	started := &command{t: c.t, outputPath: output.Name(), exited: exited}
 	started.Cmd = clustertest.NewOperatorCommand(c.t.Context(), c.t, c.Cluster, strings.Fields(fmt.Sprintf(format, arguments...))...)
+	started.Path = cmp.Or(c.binary, started.Path)
 	started.Dir, started.Stdout, started.Stderr = c.directory, output, output
 	require.NoError(c.t, started.Start())
 	go func() {

@@ -179,7 +179,11 @@ func TestPauseAcrossAnAgentCrashHaltsTheWave(t *testing.T) {
 func TestWaveOfTheReleaseContinuesAfterAnUpgrade(t *testing.T) {
 	c := startConfiguredCluster(t, cluster.Config{Size: cluster.Size{HostCount: 4, StoreCount: 3, ControllerCount: 1}, InitialProgram: clustertest.BuildRelease(t)})
 	c.fillHosts(4, 1)
-	wave, current := c.startWave(4, ""), cluster.Program{Binary: clustertest.Build(t)}
+	require.Contains(t, c.startWave(4, "").waitForExit(1), "upgrade the controllers first")
+	c.binary = clustertest.BuildRelease(t).Binary
+	wave := c.startCommand("wave start --hook ./hook --health-period 100ms %s %s", tolerantFlags, c.writeHostList(4))
+	c.binary = ""
+	current := cluster.Program{Binary: clustertest.Build(t)}
 	c.serveHooks(wave, func(host string) {
 		switch host {
 		case "host-1":
