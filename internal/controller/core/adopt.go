@@ -85,9 +85,14 @@ func (c *Core) requireDescription(v *vm, h *host) *nodepb.CommandReply {
 // isAwaitingDescription reports whether a copy may yet become the owner, so that no stop, start or
 // attempt may take the VM to have none. A host that does not answer delays them by arrivalDelay.
 func (c *Core) isAwaitingDescription(v *vm) bool {
-	return slices.ContainsFunc(v.calls, func(k *call) bool {
-		return k.kind == callDescribe && k.isRequired && k.reply == nil && !c.isDeadlineReached(k.createTime.Add(arrivalDelay))
-	})
+	for _, k := range v.calls {
+		if k.kind == callDescribe && k.isRequired && k.reply == nil && !c.isDeadlineReached(k.createTime.Add(arrivalDelay)) && !c.isClaimOverdue(v, k.host) {
+			v.waitReason = k.host.Name + " reports a copy of the VM, and has yet to show its grant"
+			c.scheduleReconcile(v, c.now.Add(blockedStartInterval))
+			return true
+		}
+	}
+	return false
 }
 
 // isGrantOfCopy reports whether token is a signed grant of diskID for the copy in report, on this boot of h.

@@ -2,7 +2,6 @@ package core
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -46,6 +45,9 @@ func (c *Core) checkNotInUse(d *disk) error {
 	}
 	if d.vm != nil && d.vm.mayUseDisks() {
 		return newStateError("disk %q is in use by VM %q; stop the VM first", d.Name, d.vm.Spec.Name)
+	}
+	if d.vm != nil {
+		return c.checkNoClaimant(d.vm)
 	}
 	return nil
 }
@@ -154,7 +156,7 @@ func (c *Core) ReleaseDisk(request *apiv1.ReleaseDiskRequest) (*apiv1.ReleaseDis
 // hasGrantEnded reports whether no holder of a grant of d up to grantNumber can have a position
 // that the controller lacks. It supersedes an import or export that has stopped renewing its grant.
 func (c *Core) hasGrantEnded(d *disk, grantNumber uint32) bool {
-	if !c.isWarm || d.vm != nil && d.vm.mayUseDisks() {
+	if !c.isWarm || d.vm != nil && (d.vm.mayUseDisks() || c.findClaimant(d.vm) != nil) {
 		return false
 	}
 	if d.OperatorGrantNumber != 0 {
@@ -188,8 +190,7 @@ func (c *Core) saveStoreState(d *disk, state []byte) error {
 	return nil
 }
 
-// mayUseDisks reports whether a copy of the VM runs, may run again or is about to.
+// mayUseDisks reports whether, by the records, a copy of the VM runs, may run again or is about to.
 func (v *vm) mayUseDisks() bool {
-	return v.IsActive || v.Start != nil || v.attempt != nil || v.isStale() ||
-		slices.ContainsFunc(v.reporters, func(h *host) bool { return hasRightToRun(h.reports[v.Spec.Id]) })
+	return v.IsActive || v.Start != nil || v.attempt != nil || v.isStale()
 }

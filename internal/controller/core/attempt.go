@@ -129,10 +129,10 @@ func (c *Core) requireCancellation(v *vm, source *host, attemptID uint64) {
 // is final, so an open attempt needs no write for it.
 func (c *Core) applyResult(h *host, result *apiv1.AttemptResult) {
 	if v := c.vms[result.VmId]; v != nil {
-		if a := v.attempt; a != nil && a.Id == result.AttemptId && a.Result == nil {
+		if a := v.attempt; a != nil && a.Id == result.AttemptId && a.source == h && a.Result == nil {
 			c.noteRefusedGrant(v, a.GrantNumber, result.HighestGrantNumber)
 		}
-		c.noteGrantNumber(v, max(result.GrantNumber, result.HighestGrantNumber))
+		c.noteReportedGrant(v, h, max(result.GrantNumber, result.HighestGrantNumber))
 		c.vmQueue.push(v)
 	}
 	if a := c.attempts[result.AttemptId]; a != nil && a.Source == h.Name {
@@ -274,6 +274,7 @@ func (c *Core) closeAttempt(v *vm, a *attempt, state apiv1.MigrationState, reaso
 	a.State, a.Reason, a.EndUnixNs = state, reason, c.now.UnixNano()
 	a.Phase = apiv1.HandoffPhase_HANDOFF_PHASE_UNSPECIFIED
 	v.attempt = nil
+	c.noteFailedGrant(v, a)
 	c.openAttempts.Delete(a.Sequence)
 	if outgoingID := c.getOwnerReport(v).GetOutgoingAttemptId(); outgoingID != 0 && outgoingID != a.Id {
 		// The owner's unexpected attempt could not be handled while this one was open.

@@ -98,6 +98,8 @@ func (c *Core) setOwner(v *vm, h *host, report *nodepb.CopyReport) {
 		// No leader issues a grant during a stop. So this one has ended, under records that are lost.
 		v.Stop = nil
 	}
+	c.noteGrantNumber(v, report.GrantNumber)
+	delete(v.claims, h)
 	v.Owner = ownership.Host{Host: h.Host, Report: report}.GetHolder()
 	v.IsActive, v.IsLost, v.Reason = true, false, ""
 	v.FailedAttemptCount, v.FailedDestinations, v.retryTime = 0, nil, time.Time{}

@@ -183,3 +183,41 @@ func TestStopWaitsForTheDescriptionOfAnUnrecordedCopy(t *testing.T) {
 		require.False(t, stop.Force)
 	}
 }
+
+func TestGrantOfAFailedAttemptDoesNotMakeAnOwner(t *testing.T) {
+	c := newCluster(t, 1, 2, 3)
+	spec := c.createVM("vm", "host-0").Spec
+	c.hosts[1].FailsLaunches = true
+	c.startMigration("vm", "host-1")
+	c.sleep(time.Minute)
+	attempts := c.listMigrations(&apiv1.ListMigrationsRequest{})
+	require.NotEmpty(t, attempts)
+	for _, failed := range attempts {
+		leader := loadLeader(t, verifyInsecurely, c.decodeRecords())
+		leader.connectAndDescribe("host-0", 1, newRunningHello(spec.Id, vdisk.Grant{Number: 1, BootID: c.hosts[0].GetBootID()}))
+		grant := vdisk.Grant{Disk: vdisk.ID(spec.Disks[0].Id), Number: failed.GrantNumber, Host: "host-1", BootID: c.hosts[1].GetBootID(), Attempt: failed.Id}
+		leader.connectAndDescribe("host-1", 2, newRunningHello(spec.Id, grant), grant)
+		require.Equal(t, "host-0", leader.getVM(t).Host)
+		require.Empty(t, leader.sink.commands[1])
+	}
+}
+
+func TestRepeatedClaimsWithoutAGrantDelayAVMOnlyOnce(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	vmID := c.createVM("vm", "host-0").Spec.Id
+	c.stopAndWait("vm")
+	c.term.apply(func(leader *core.Core) {
+		leader.ConnectHost("claimant", "", math.MaxUint32, &nodepb.HostHello{BootId: 1})
+	})
+	claimedNumber := uint32(100)
+	c.repeat(networkLatency, func() {
+		claimedNumber++
+		report := &nodepb.CopyReport{VmId: vmID, State: nodepb.CopyState_COPY_STATE_RUNNING, GrantNumber: claimedNumber}
+		c.term.apply(func(leader *core.Core) {
+			leader.HandleHostMessage("claimant", &nodepb.HostMessage{Body: &nodepb.HostMessage_Copy{Copy: report}})
+		})
+	})
+	c.sleep(time.Second)
+	require.Less(t, c.grantDisk("vm-0").GrantNumber, uint32(100))
+	require.Equal(t, "host-0", c.startVM("vm", "host-0").Host)
+}

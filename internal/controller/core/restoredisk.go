@@ -58,6 +58,8 @@ func selectStopCheck(deleteDisks bool) grantCheck {
 type grantAccount struct {
 	// accountedCoverage is that of the survey whose grants are all accounted for.
 	accountedCoverage segments.Coverage
+	// isReopened is set after a sign that the records are outdated.
+	isReopened bool
 	// lastSurvey has ended, and openSurvey has not. Either may be nil.
 	lastSurvey, openSurvey *holderSurvey
 }
@@ -114,7 +116,7 @@ func (c *Core) noteRefusedGrant(v *vm, issuedNumber, highestNumber uint32) {
 
 func (c *Core) reopenAccounts(disks ...*disk) {
 	for _, d := range disks {
-		d.grantAccount = grantAccount{}
+		d.grantAccount = grantAccount{isReopened: true}
 		c.diskQueue.push(d)
 	}
 }
@@ -383,7 +385,7 @@ func (c *Core) isAwaitingMigrationGrant(v *vm) bool {
 
 // needsEarlySurvey reports whether what the leader shows or allows depends on a survey for which no command would ask.
 func (d *disk) needsEarlySurvey() bool {
-	return !d.isAccounted() && !d.IsDeleted() && (d.IsIncomplete || d.RecordedGrantNumber != nil)
+	return !d.isAccounted() && !d.IsDeleted() && (d.isReopened || d.IsIncomplete || d.RecordedGrantNumber != nil)
 }
 
 func (c *Core) reconcileDisk(d *disk) {

@@ -43,6 +43,9 @@ type vm struct {
 	isUnknown bool
 	// grantedDiskIDs has the disks of which a placeholder's host has shown a grant. It is nil until then.
 	grantedDiskIDs []uint64
+	// claims and surveyedSessions are about the hosts that report it and are not bound to it.
+	claims           map[*host]claim
+	surveyedSessions map[*host]Session
 	// isMeantToRun is set once this term has seen the VM run, or an operator start it.
 	isMeantToRun bool
 	// orderedStop is the last stop that an operator has ordered in this term, and markedStop the last that has requested a mark.
@@ -88,7 +91,8 @@ func (c *Core) addVM(value *record.Vm) *vm {
 
 // noteCopyReport keeps what only this report says, since a report without a copy is not retained.
 func (c *Core) noteCopyReport(v *vm, h *host, report *nodepb.CopyReport) {
-	c.noteGrantNumber(v, report.GrantNumber)
+	c.noteReportedGrant(v, h, report.GrantNumber)
+	c.noteClaim(v, h, report)
 	c.vmQueue.push(v)
 	c.saveUEFIVariables(v, h, report)
 	c.applyDiskImpact(v, h, report)

@@ -175,6 +175,8 @@ type Vm struct {
 	Staleness          Staleness  `protobuf:"varint,18,opt,name=staleness,proto3,enum=drainless.record.v1.Staleness" json:"staleness,omitempty"`
 	// The VM may have been stopped or deleted since this record, so only an operator may start it.
 	NeedsManualStart bool `protobuf:"varint,40,opt,name=needs_manual_start,json=needsManualStart,proto3" json:"needs_manual_start,omitempty"`
+	// The latest consecutive grants of attempts after which the source kept the VM. No copy runs under one.
+	FailedGrants *GrantRange `protobuf:"bytes,41,opt,name=failed_grants,json=failedGrants,proto3" json:"failed_grants,omitempty"`
 	// As in CopyReport.
 	UefiVariables []byte `protobuf:"bytes,30,opt,name=uefi_variables,json=uefiVariables,proto3" json:"uefi_variables,omitempty"`
 	// Its last completed move, if a drain or a wave made it.
@@ -348,6 +350,13 @@ func (x *Vm) GetNeedsManualStart() bool {
 	return false
 }
 
+func (x *Vm) GetFailedGrants() *GrantRange {
+	if x != nil {
+		return x.FailedGrants
+	}
+	return nil
+}
+
 func (x *Vm) GetUefiVariables() []byte {
 	if x != nil {
 		return x.UefiVariables
@@ -429,6 +438,58 @@ func (x *WaveArrival) GetUnixNs() int64 {
 	return 0
 }
 
+type GrantRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstNumber   uint32                 `protobuf:"varint,1,opt,name=first_number,json=firstNumber,proto3" json:"first_number,omitempty"`
+	LastNumber    uint32                 `protobuf:"varint,2,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrantRange) Reset() {
+	*x = GrantRange{}
+	mi := &file_internal_controller_record_vm_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantRange) ProtoMessage() {}
+
+func (x *GrantRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_record_vm_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantRange.ProtoReflect.Descriptor instead.
+func (*GrantRange) Descriptor() ([]byte, []int) {
+	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GrantRange) GetFirstNumber() uint32 {
+	if x != nil {
+		return x.FirstNumber
+	}
+	return 0
+}
+
+func (x *GrantRange) GetLastNumber() uint32 {
+	if x != nil {
+		return x.LastNumber
+	}
+	return 0
+}
+
 // StopScope limits the Vm.stopped_grant_number of a failed start to the hosts that
 // it presumed down. A controller that ignores it supersedes more copies, never fewer.
 type StopScope struct {
@@ -444,7 +505,7 @@ type StopScope struct {
 
 func (x *StopScope) Reset() {
 	*x = StopScope{}
-	mi := &file_internal_controller_record_vm_proto_msgTypes[3]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +517,7 @@ func (x *StopScope) String() string {
 func (*StopScope) ProtoMessage() {}
 
 func (x *StopScope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_vm_proto_msgTypes[3]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +530,7 @@ func (x *StopScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopScope.ProtoReflect.Descriptor instead.
 func (*StopScope) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{3}
+	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StopScope) GetStoppedGrantNumber() uint32 {
@@ -511,7 +572,7 @@ type StartRequest struct {
 
 func (x *StartRequest) Reset() {
 	*x = StartRequest{}
-	mi := &file_internal_controller_record_vm_proto_msgTypes[4]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +584,7 @@ func (x *StartRequest) String() string {
 func (*StartRequest) ProtoMessage() {}
 
 func (x *StartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_vm_proto_msgTypes[4]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +597,7 @@ func (x *StartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRequest.ProtoReflect.Descriptor instead.
 func (*StartRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{4}
+	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StartRequest) GetRequestedHost() string {
@@ -596,7 +657,7 @@ type StopRequest struct {
 
 func (x *StopRequest) Reset() {
 	*x = StopRequest{}
-	mi := &file_internal_controller_record_vm_proto_msgTypes[5]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +669,7 @@ func (x *StopRequest) String() string {
 func (*StopRequest) ProtoMessage() {}
 
 func (x *StopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_vm_proto_msgTypes[5]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +682,7 @@ func (x *StopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopRequest.ProtoReflect.Descriptor instead.
 func (*StopRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{5}
+	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StopRequest) GetForce() bool {
@@ -671,7 +732,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_internal_controller_record_vm_proto_msgTypes[6]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +744,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_vm_proto_msgTypes[6]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +757,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{6}
+	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MoveRequest) GetRequestId() uint64 {
@@ -748,7 +809,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_controller_record_vm_proto_msgTypes[7]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +821,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_vm_proto_msgTypes[7]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +834,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{7}
+	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Attempt) GetMigration() *v1.Migration {
@@ -849,7 +910,7 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
 	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xf3\a\n" +
+	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xb9\b\n" +
 	"\x02Vm\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12$\n" +
 	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\x12*\n" +
@@ -871,7 +932,8 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"stop_scope\x18\x10 \x01(\v2\x1e.drainless.record.v1.StopScopeR\tstopScope\x12!\n" +
 	"\fauto_restart\x18\x11 \x01(\bR\vautoRestart\x12<\n" +
 	"\tstaleness\x18\x12 \x01(\x0e2\x1e.drainless.record.v1.StalenessR\tstaleness\x12,\n" +
-	"\x12needs_manual_start\x18( \x01(\bR\x10needsManualStart\x12%\n" +
+	"\x12needs_manual_start\x18( \x01(\bR\x10needsManualStart\x12D\n" +
+	"\rfailed_grants\x18) \x01(\v2\x1f.drainless.record.v1.GrantRangeR\ffailedGrants\x12%\n" +
 	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\x12:\n" +
 	"\aarrival\x18< \x01(\v2 .drainless.record.v1.WaveArrivalR\aarrival\x12*\n" +
 	"\x11has_guest_crashed\x18= \x01(\bR\x0fhasGuestCrashed\"^\n" +
@@ -879,7 +941,12 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\awave_id\x18\x01 \x01(\x06R\x06waveId\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x02 \x01(\x06R\tattemptId\x12\x17\n" +
-	"\aunix_ns\x18\x03 \x01(\x03R\x06unixNs\"\x8c\x01\n" +
+	"\aunix_ns\x18\x03 \x01(\x03R\x06unixNs\"P\n" +
+	"\n" +
+	"GrantRange\x12!\n" +
+	"\ffirst_number\x18\x01 \x01(\rR\vfirstNumber\x12\x1f\n" +
+	"\vlast_number\x18\x02 \x01(\rR\n" +
+	"lastNumber\"\x8c\x01\n" +
 	"\tStopScope\x120\n" +
 	"\x14stopped_grant_number\x18\x01 \x01(\rR\x12stoppedGrantNumber\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\x127\n" +
@@ -933,38 +1000,40 @@ func file_internal_controller_record_vm_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_controller_record_vm_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_controller_record_vm_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_controller_record_vm_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_controller_record_vm_proto_goTypes = []any{
 	(Staleness)(0),            // 0: drainless.record.v1.Staleness
 	(*Holder)(nil),            // 1: drainless.record.v1.Holder
 	(*Vm)(nil),                // 2: drainless.record.v1.Vm
 	(*WaveArrival)(nil),       // 3: drainless.record.v1.WaveArrival
-	(*StopScope)(nil),         // 4: drainless.record.v1.StopScope
-	(*StartRequest)(nil),      // 5: drainless.record.v1.StartRequest
-	(*StopRequest)(nil),       // 6: drainless.record.v1.StopRequest
-	(*MoveRequest)(nil),       // 7: drainless.record.v1.MoveRequest
-	(*Attempt)(nil),           // 8: drainless.record.v1.Attempt
-	(*v1.VmSpec)(nil),         // 9: drainless.v1.VmSpec
-	(*v1.HandoffOptions)(nil), // 10: drainless.v1.HandoffOptions
-	(*v1.Migration)(nil),      // 11: drainless.v1.Migration
+	(*GrantRange)(nil),        // 4: drainless.record.v1.GrantRange
+	(*StopScope)(nil),         // 5: drainless.record.v1.StopScope
+	(*StartRequest)(nil),      // 6: drainless.record.v1.StartRequest
+	(*StopRequest)(nil),       // 7: drainless.record.v1.StopRequest
+	(*MoveRequest)(nil),       // 8: drainless.record.v1.MoveRequest
+	(*Attempt)(nil),           // 9: drainless.record.v1.Attempt
+	(*v1.VmSpec)(nil),         // 10: drainless.v1.VmSpec
+	(*v1.HandoffOptions)(nil), // 11: drainless.v1.HandoffOptions
+	(*v1.Migration)(nil),      // 12: drainless.v1.Migration
 }
 var file_internal_controller_record_vm_proto_depIdxs = []int32{
-	9,  // 0: drainless.record.v1.Vm.spec:type_name -> drainless.v1.VmSpec
+	10, // 0: drainless.record.v1.Vm.spec:type_name -> drainless.v1.VmSpec
 	1,  // 1: drainless.record.v1.Vm.owner:type_name -> drainless.record.v1.Holder
-	5,  // 2: drainless.record.v1.Vm.start:type_name -> drainless.record.v1.StartRequest
-	6,  // 3: drainless.record.v1.Vm.stop:type_name -> drainless.record.v1.StopRequest
-	7,  // 4: drainless.record.v1.Vm.move:type_name -> drainless.record.v1.MoveRequest
-	4,  // 5: drainless.record.v1.Vm.stop_scope:type_name -> drainless.record.v1.StopScope
+	6,  // 2: drainless.record.v1.Vm.start:type_name -> drainless.record.v1.StartRequest
+	7,  // 3: drainless.record.v1.Vm.stop:type_name -> drainless.record.v1.StopRequest
+	8,  // 4: drainless.record.v1.Vm.move:type_name -> drainless.record.v1.MoveRequest
+	5,  // 5: drainless.record.v1.Vm.stop_scope:type_name -> drainless.record.v1.StopScope
 	0,  // 6: drainless.record.v1.Vm.staleness:type_name -> drainless.record.v1.Staleness
-	3,  // 7: drainless.record.v1.Vm.arrival:type_name -> drainless.record.v1.WaveArrival
-	1,  // 8: drainless.record.v1.StartRequest.target:type_name -> drainless.record.v1.Holder
-	10, // 9: drainless.record.v1.MoveRequest.options:type_name -> drainless.v1.HandoffOptions
-	11, // 10: drainless.record.v1.Attempt.migration:type_name -> drainless.v1.Migration
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	4,  // 7: drainless.record.v1.Vm.failed_grants:type_name -> drainless.record.v1.GrantRange
+	3,  // 8: drainless.record.v1.Vm.arrival:type_name -> drainless.record.v1.WaveArrival
+	1,  // 9: drainless.record.v1.StartRequest.target:type_name -> drainless.record.v1.Holder
+	11, // 10: drainless.record.v1.MoveRequest.options:type_name -> drainless.v1.HandoffOptions
+	12, // 11: drainless.record.v1.Attempt.migration:type_name -> drainless.v1.Migration
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_record_vm_proto_init() }
@@ -978,7 +1047,7 @@ func file_internal_controller_record_vm_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_record_vm_proto_rawDesc), len(file_internal_controller_record_vm_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -36,6 +36,12 @@ func IsHandedOver(attempt *record.Attempt) bool {
 	return attempt.Migration.Result.GetOutcome() == apiv1.AttemptOutcome_ATTEMPT_OUTCOME_COMPLETED
 }
 
+// IsRetained reports whether the source has said that the destination can never run the VM.
+func IsRetained(attempt *record.Attempt) bool {
+	_, isRetained := retainedStates[attempt.Migration.Result.GetOutcome()]
+	return isRetained
+}
+
 // Outcome is how an attempt ends. The zero Outcome leaves it open.
 type Outcome struct {
 	State  apiv1.MigrationState

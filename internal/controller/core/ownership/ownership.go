@@ -148,12 +148,14 @@ func (s *state) evaluateClaim(h Host) Claim {
 }
 
 // isSuperseded reports whether a later copy has run or, because an operator
-// confirmed h down, was told to start, or a stop has completed without this copy.
+// confirmed h down, was told to start, or a stop has completed without this copy, or its attempt has failed.
 func (s *state) isSuperseded(h Host) bool {
 	grantNumber := h.Report.GrantNumber
 	// A target that was given up may have started all the same.
 	startGrantNumber := cmp.Or(s.start.GetTarget().GetGrantNumber(), s.vm.LastGrantNumber)
-	return grantNumber < s.owner.GetGrantNumber() || IsStopped(s.vm, h.GetHolder()) ||
+	failed := s.vm.FailedGrants
+	hasFailed := failed != nil && grantNumber >= failed.FirstNumber && grantNumber <= failed.LastNumber
+	return hasFailed || grantNumber < s.owner.GetGrantNumber() || IsStopped(s.vm, h.GetHolder()) ||
 		slices.Contains(s.start.GetPresumedDownHosts(), h.Name) && grantNumber < startGrantNumber
 }
 

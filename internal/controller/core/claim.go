@@ -1,0 +1,89 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"drainless/internal/controller/core/ownership"
+	"drainless/internal/controller/record"
+	"drainless/internal/rpc/nodepb"
+)
+
+// Any host can report a copy of a VM. Unless the records bind that host to the VM, the report
+// may come from outdated records or be false, so it causes one survey and one delay in each session.
+
+// claim is the first such report of a host's session.
+type claim struct {
+	session    Session
+	reportTime time.Time
+}
+
+func (v *vm) isBoundTo(h *host) bool {
+	return h.Name == v.Owner.GetHost() || slices.Contains(v.boundHosts, h)
+}
+
+// noteReportedGrant follows each message of h that names a grant of v.
+func (c *Core) noteReportedGrant(v *vm, h *host, grantNumber uint32) {
+	if v.isBoundTo(h) {
+		c.noteGrantNumber(v, grantNumber)
+	} else if grantNumber > v.LastGrantNumber && v.surveyedSessions[h] != h.session {
+		if v.surveyedSessions == nil {
+			v.surveyedSessions = map[*host]Session{}
+		}
+		v.surveyedSessions[h] = h.session
+		c.reopenAccounts(v.disks...)
+	}
+}
+
+// noteClaim follows each report of h about v.
+func (c *Core) noteClaim(v *vm, h *host, report *nodepb.CopyReport) {
+	switch {
+	case v.isBoundTo(h):
+		delete(v.claims, h)
+	case hasRightToRun(report) && v.claims[h].session != h.session:
+		if v.claims == nil {
+			v.claims = map[*host]claim{}
+		}
+		v.claims[h] = claim{session: h.session, reportTime: c.now}
+	}
+}
+
+// isClaimOverdue reports whether h has had arrivalDelay to prove its copy of v, or to end it.
+func (c *Core) isClaimOverdue(v *vm, h *host) bool {
+	first, exists := v.claims[h]
+	return exists && first.session == h.session && c.isDeadlineReached(first.reportTime.Add(arrivalDelay))
+}
+
+// findClaimant returns a host that reports the right to run v and whose claim is not overdue, or nil.
+func (c *Core) findClaimant(v *vm) *host {
+	for _, h := range v.reporters {
+		if hasRightToRun(h.reports[v.Spec.Id]) && !c.isClaimOverdue(v, h) {
+			return h
+		}
+	}
+	return nil
+}
+
+// checkNoClaimant is for a VM that the records show as ended. Clients repeat a call that fails with its error.
+func (c *Core) checkNoClaimant(v *vm) error {
+	if h := c.findClaimant(v); h != nil {
+		return status.Errorf(codes.Unavailable, "%s reports a copy of VM %q that has neither ended nor shown its grant", h.Name, v.Spec.Name)
+	}
+	return nil
+}
+
+// noteFailedGrant keeps the destination of a closed attempt from claiming the VM with its grant. Only a source
+// that runs on under a lower grant proves the failure: outdated records may repeat an attempt that has completed.
+func (c *Core) noteFailedGrant(v *vm, a *attempt) {
+	hasRival := a.Result.GetHighestGrantNumber() >= a.GrantNumber
+	if !ownership.IsRetained(a.stored) || hasRival || c.getOwner(v) != a.source || c.getOwnerReport(v).GetState() != copyRunning || v.Owner.GrantNumber >= a.GrantNumber {
+		return
+	}
+	if v.FailedGrants == nil || v.FailedGrants.LastNumber+1 != a.GrantNumber {
+		v.FailedGrants = &record.GrantRange{FirstNumber: a.GrantNumber}
+	}
+	v.FailedGrants.LastNumber = a.GrantNumber
+}
