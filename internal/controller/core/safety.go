@@ -105,6 +105,11 @@ func (c *Core) findGuestCause(h *host) func() string {
 		return func() string { return c.describeBoundVMs(h) }
 	case !h.isConnected() && !h.IsConfirmedDown:
 		return func() string { return "the host is disconnected, so its state is unknown" }
+	case !h.isConnected() && !h.isConfirmedInTerm:
+		// Outdated records keep the confirmation of a host that has returned and taken VMs since.
+		return func() string {
+			return "the host was confirmed down under an earlier leader, and may have returned since; " + describeReturnOrConfirmation(h.Name)
+		}
 	}
 	for _, vmID := range slices.Sorted(maps.Keys(h.reports)) {
 		report := h.reports[vmID]
