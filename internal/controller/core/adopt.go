@@ -52,11 +52,7 @@ func (c *Core) reconcileUnknownVM(placeholder *vm) {
 		if err == nil {
 			break
 		}
-		for index, spec := range reply.Assignment.GetSpec().GetDisks() {
-			if index < min(len(reply.Assignment.Disks), maxDisksPerVM) && c.isGrantOfCopy(reply.Assignment.Disks[index].Grant, spec.Id, h, report) {
-				placeholder.grantedDiskIDs = addItem(placeholder.grantedDiskIDs, spec.Id)
-			}
-		}
+		c.indexGrantedDisks(placeholder, h, reply.Assignment)
 		if reason := truncateReason(err.Error()); reason != placeholder.Reason {
 			placeholder.Reason = reason
 			c.config.Logger.Warn("a VM that has no record cannot be adopted", "host", h.Name, "vm_id", formatID(vmID), "reason", reason)
@@ -66,6 +62,16 @@ func (c *Core) reconcileUnknownVM(placeholder *vm) {
 	if len(placeholder.reporters) == 0 {
 		placeholder.isDeleted = true
 		delete(c.unknownVMs, vmID)
+	}
+}
+
+// indexGrantedDisks protects the disks of a VM that cannot be adopted.
+func (c *Core) indexGrantedDisks(placeholder *vm, h *host, assignment *nodepb.Assignment) {
+	vmID, specs := placeholder.Spec.Id, assignment.GetSpec().GetDisks()
+	for index, spec := range specs[:min(len(specs), len(assignment.GetDisks()), maxDisksPerVM)] {
+		if c.isGrantOfCopy(assignment.Disks[index].Grant, spec.Id, h, h.reports[vmID]) {
+			placeholder.hasShownGrant, c.unknownVMsByDisk[spec.Id] = true, addItem(c.unknownVMsByDisk[spec.Id], vmID)
+		}
 	}
 }
 

@@ -34,6 +34,7 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 		storageState:    newStorageState(len(diskRecords)),
 		schedulerState:  newSchedulerState(),
 		featureState:    newFeatureState(records),
+		restoreState:    restoreState{unknownVMsByDisk: map[uint64][]uint64{}},
 		processRefusals: map[pki.Identity]processRefusal{},
 		hosts:           map[string]*host{},
 		vms:             make(map[uint64]*vm, len(vmRecords)),

@@ -18,6 +18,8 @@ type restoreState struct {
 	unreportedHost *host
 	// staleVMs have had a record.Staleness while there was an unreportedHost.
 	staleVMs []*vm
+	// unknownVMsByDisk has the ids of the VMs that have shown a grant of a disk, and could not be adopted then.
+	unknownVMsByDisk map[uint64][]uint64
 }
 
 func (h *host) isUnreported() bool { return h.connectTime.IsZero() && !h.IsConfirmedDown }

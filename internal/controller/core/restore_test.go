@@ -298,6 +298,7 @@ func TestRestoredConfirmationDoesNotCoverALaterBoot(t *testing.T) {
 		c.sleep(time.Second)
 		c.migrateVM("vm", "host-1")
 		c.setReachable(c.hosts[1], false)
+		c.hosts[0].Reboot(0) // No connected host then contradicts the records.
 		c.restoreEtcd(backup)
 		c.drainHosts(1, "host-1")
 		c.sleep(10 * time.Second)
@@ -477,4 +478,16 @@ func TestRestoredStopSparesABootThatWasStartedSince(t *testing.T) {
 		c.sleep(time.Minute)
 		c.requireRunningHosts(created, "host-1")
 	})
+}
+
+func TestRestoredStoreConfirmationDoesNotReplaceAQuorum(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	c.createEmptyDisk("data")
+	for _, s := range c.stores[:2] {
+		s.Kill()
+		c.sleep(reconnectDelay)
+		mustCall(c, (*core.Core).ConfirmStoreDown, &apiv1.ConfirmStoreDownRequest{Name: s.Name})
+	}
+	c.restoreEtcd(c.takeMarkedBackup())
+	requireRefusal(c, (*core.Core).DeleteDisk, &apiv1.DeleteDiskRequest{Name: "data"}, codes.FailedPrecondition, "store confirm-down")
 }

@@ -2,8 +2,6 @@ package core
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -18,11 +16,14 @@ import (
 // issues a grant of a disk, or deletes it, it accounts for the grants on the replicas: each that the
 // record lacks needs a holder that has reported since, or that an operator has confirmed down.
 
-// holderSurveyLifetime is how long the result of a survey is used, unless it has accounted for the disk.
-const holderSurveyLifetime = 2 * time.Second
-
-// diskRetryInterval is how often reconcileDisk looks again at the nodes that it waits for.
-const diskRetryInterval = 500 * time.Millisecond
+const (
+	// holderSurveyLifetime is how long the result of a survey is used, unless it has accounted for the disk.
+	holderSurveyLifetime = 2 * time.Second
+	// configurationTimeout is how long a command waits for connected store nodes to agree on a configuration.
+	configurationTimeout = 10 * time.Second
+	// diskRetryInterval is how often reconcileDisk looks again at the nodes that it waits for.
+	diskRetryInterval = 500 * time.Millisecond
+)
 
 // holderScope selects whose use of a disk is excluded. Each value includes the lower ones.
 type holderScope uint8
@@ -62,6 +63,8 @@ type grantAccount struct {
 	isReopened bool
 	// lastSurvey has ended, and openSurvey has not. Either may be nil.
 	lastSurvey, openSurvey *holderSurvey
+	// changeCheckTime is when a command last waited for a configuration, which it does until changeDeadline.
+	changeCheckTime, changeDeadline time.Time
 }
 
 type holderSurvey struct {
@@ -194,7 +197,7 @@ func (c *Core) checkAvailableCoverage(d *disk, check grantCheck) (segments.Cover
 	switch {
 	case available >= max(check.coverage, segments.OneQuorum):
 		return max(check.coverage, segments.OneQuorum), nil
-	case !c.isWarm || d.IsChangingConfiguration():
+	case c.isExpectingQuorum(d):
 		return 0, newSurveyPendingError(d)
 	case !d.CanBeSurveyed():
 		if h := c.unreportedHost; h != nil && d.IsRestored {
@@ -208,6 +211,18 @@ func (c *Core) checkAvailableCoverage(d *disk, check grantCheck) (segments.Cover
 		return segments.NoQuorum, nil
 	}
 	return 0, newStateError("only a quorum of its replicas knows who uses disk %q, and %s; %s", d.Name, cmp.Or(d.DescribeWait(), "too few of them vote"), diskWaitRemedy)
+}
+
+// isExpectingQuorum reports whether the replicas of d that lack a quorum now are likely to have one soon.
+func (c *Core) isExpectingQuorum(d *disk) bool {
+	if !c.isWarm || !d.IsChangingConfiguration() {
+		return !c.isWarm
+	}
+	if c.now.Sub(d.changeCheckTime) > holderSurveyLifetime {
+		d.changeDeadline = c.now.Add(configurationTimeout)
+	}
+	d.changeCheckTime = c.now
+	return !c.isDeadlineReached(d.changeDeadline)
 }
 
 // startHolderSurvey returns the result of check, which is known at once only if no replica is connected.
@@ -306,7 +321,7 @@ func (c *Core) checkHolders(d *disk, survey *segments.Survey) (holderScope, erro
 			return noVM, err
 		}
 		for vmID, report := range h.reports {
-			if placeholder := c.unknownVMs[vmID]; placeholder != nil && placeholder.grantedDiskIDs == nil && hasCopy(report) {
+			if placeholder := c.unknownVMs[vmID]; placeholder != nil && !placeholder.hasShownGrant && hasCopy(report) {
 				unknownUse = newStateError("%s has a grant of the disk, and a VM that has no record; `host show %[1]s` follows its adoption", h.Name)
 			}
 		}
@@ -331,11 +346,12 @@ func checkHolderAnswer(d *disk, h *host) error {
 
 // checkUnknownVMs returns an error if a host has shown a grant of the disk for a VM that has no record.
 func (c *Core) checkUnknownVMs(diskID uint64) error {
-	for _, vmID := range slices.Sorted(maps.Keys(c.unknownVMs)) {
-		placeholder := c.unknownVMs[vmID]
-		for _, h := range placeholder.reporters {
-			if slices.Contains(placeholder.grantedDiskIDs, diskID) && hasCopy(h.reports[vmID]) {
-				return newStateError("%s has a grant of the disk, and a VM that has no record: %s", h.Name, c.describeVM(vmID))
+	for _, vmID := range c.unknownVMsByDisk[diskID] {
+		if placeholder := c.unknownVMs[vmID]; placeholder != nil {
+			for _, h := range placeholder.reporters {
+				if hasCopy(h.reports[vmID]) {
+					return newStateError("%s has a grant of the disk, and a VM that has no record: %s", h.Name, c.describeVM(vmID))
+				}
 			}
 		}
 	}

@@ -48,16 +48,16 @@ func (c *Core) advanceStopMark(d *disk) (isInProgress bool) {
 	switch v := d.vm; {
 	case !d.NeedsStopMark:
 		return false
-	case d.IsDeleted() || v != nil && (v.IsActive || v.Start != nil || v.attempt != nil):
+	case d.IsDeleted() || v != nil && (v.IsActive || v.Start != nil):
 		d.NeedsStopMark = false
 		c.saveDisk(d)
 		return false
 	case d.isMarking:
 		return true
-	case !c.isDeadlineReached(d.markRetryTime) || slices.ContainsFunc(disks, c.isBeingCopied):
+	case v != nil && v.attempt != nil || !c.isDeadlineReached(d.markRetryTime) || slices.ContainsFunc(disks, c.isBeingCopied):
 		return false
 	case d.GetAvailableCoverage() == segments.NoQuorum:
-		return !c.isWarm || d.IsChangingConfiguration()
+		return c.isExpectingQuorum(d)
 	}
 	if err := c.checkDiskGrants(d, checkForGrant); err != nil {
 		return isSurveyPending(err)

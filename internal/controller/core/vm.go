@@ -41,8 +41,8 @@ type vm struct {
 	isDeleted         bool
 	// isUnknown marks a placeholder in Core.unknownVMs.
 	isUnknown bool
-	// grantedDiskIDs has the disks of which a placeholder's host has shown a grant. It is nil until then.
-	grantedDiskIDs []uint64
+	// hasShownGrant is set once a placeholder is in Core.unknownVMsByDisk.
+	hasShownGrant bool
 	// claims and surveyedSessions are about the hosts that report it and are not bound to it.
 	claims           map[*host]claim
 	surveyedSessions map[*host]Session

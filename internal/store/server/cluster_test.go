@@ -48,6 +48,8 @@ type storeView struct {
 	hello     *nodepb.StoreHello
 	heartbeat *nodepb.StoreHeartbeat
 	reports   map[vdisk.ID]*nodepb.SegmentReport
+	// descriptions is keyed by request id.
+	descriptions map[uint64]*nodepb.SegmentDescription
 }
 
 // fakeController admits every node and records what it reports.
@@ -59,7 +61,7 @@ type fakeController struct {
 
 func (c *fakeController) ConnectStore(stream grpc.BidiStreamingServer[nodepb.StoreMessage, nodepb.StoreCommand]) error {
 	peer, err := transport.GetPeer(stream.Context())
-	view := &storeView{stream: stream, reports: map[vdisk.ID]*nodepb.SegmentReport{}}
+	view := &storeView{stream: stream, reports: map[vdisk.ID]*nodepb.SegmentReport{}, descriptions: map[uint64]*nodepb.SegmentDescription{}}
 	for err == nil {
 		var message *nodepb.StoreMessage
 		if message, err = stream.Recv(); err == nil {
@@ -80,6 +82,9 @@ func (c *fakeController) handleMessage(name string, view *storeView, message *no
 	view.heartbeat = message.GetHeartbeat()
 	for _, report := range reports {
 		view.reports[vdisk.ID(report.GetDiskId())] = report
+		if description := report.GetDescription(); description != nil {
+			view.descriptions[description.RequestId] = description
+		}
 	}
 	return view.stream.Send(answer)
 }

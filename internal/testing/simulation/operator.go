@@ -52,7 +52,7 @@ func (w *world) waitUntil(condition string, check func() bool) {
 	deadline := w.Now() + livenessTimeout
 	for interval := time.Millisecond; !w.hasFailed() && !check(); interval = min(interval*3/2, maxPollInterval) {
 		if w.Now() > deadline {
-			w.reportViolation(Liveness, "timeout until %s; leak: %q; VM: %v%s", condition, w.findLeak(), w.getVM(), w.describeStores())
+			w.reportViolation(Liveness, "timeout until %s; leak: %q; VM: %v%s", condition, w.findLeak(), w.findVM(), w.describeStores())
 		}
 		w.RunUntil(interval, w.hasFailed)
 		w.members.checkQuorums()
@@ -84,8 +84,13 @@ func (w *world) createVM() bool {
 		SizeBytes:  (w.getFirstHotSector() + hotSectorCount) * virtioblk.SectorBytes,
 		QueueCount: queueCount, QueueDepth: queueSize,
 	}
+	return w.createVMWithDisk(disk)
+}
+
+func (w *world) createVMWithDisk(disk *apiv1.DiskSpec) bool {
+	spec := &apiv1.VmSpec{Name: vmName, MemoryBytes: memoryBytes, Disks: []*apiv1.DiskSpec{disk}}
 	return w.callAPI("create the VM", func(leader *core.Core) error {
-		_, err := leader.CreateVM(&apiv1.CreateVmRequest{Spec: &apiv1.VmSpec{Name: vmName, MemoryBytes: memoryBytes, Disks: []*apiv1.DiskSpec{disk}}})
+		_, err := leader.CreateVM(&apiv1.CreateVmRequest{Spec: spec, AutoRestart: w.profile.hasAutoRestart})
 		return err
 	})
 }

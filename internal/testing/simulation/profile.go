@@ -38,6 +38,8 @@ type profile struct {
 	maxSealCount int
 	// hasDiskRecovery ends the run with the loss of two voters and `disk recover`.
 	hasDiskRecovery bool
+	// hasAutoRestart makes the controller restart a lost VM, and hasRestoreAcrossStop ends the run with restoreAcrossStop.
+	hasAutoRestart, hasRestoreAcrossStop bool
 	// skipsQuorumChecks lets a test follow a defect until the guest sees it.
 	skipsQuorumChecks bool
 	forwardingProfile
@@ -88,5 +90,7 @@ func drawProfile(s *storetest.Scheduler) profile {
 			}
 		}
 	}
+	// A recovery needs a VM that stays down.
+	p.hasAutoRestart, p.hasRestoreAcrossStop = s.DrawChance(0.3) && !p.hasDiskRecovery, s.DrawChance(0.5)
 	return p
 }

@@ -111,6 +111,8 @@ func runWithProfile(seed uint64, traceOutput io.Writer, createProfile func(*stor
 	w.startCluster(createProfile)
 	if w.runHandoffs(); w.profile.hasDiskRecovery && !w.hasFailed() {
 		w.recoverDisk()
+	} else if w.profile.hasRestoreAcrossStop && !w.hasFailed() {
+		w.restoreAcrossStop()
 	}
 	w.result.Counts["event"] = w.GetEventCount()
 	w.addToHash(w.Random.Uint64())
