@@ -108,6 +108,10 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 		updated.IsCordoned = true
 		c.counts.cordonedHosts++
 	}
+	if h.BootId == 0 && !updated.IsCordoned && c.isMachineBeingPatched(hello.Origin) {
+		updated.IsCordoned = true
+		c.counts.cordonedHosts++
+	}
 	if !proto.Equal(h.Host, updated) {
 		updateFlag(&h.IsConfirmedDown, false, &c.counts.confirmedDownHosts)
 		h.Host = updated

@@ -117,6 +117,12 @@ func (h *host) isReleased() bool {
 		(h.BootId == h.Maintenance.ReleasedBootId || h.hasOpenHook() || h.waveHost != nil && h.waveHost.Phase >= hostSafe)
 }
 
+// isMachineBeingPatched reports whether a hook may still reboot a machine whose host has disconnected.
+func (c *Core) isMachineBeingPatched(machine *nodepb.Origin) bool {
+	h := c.getMachineHost(machine)
+	return h != nil && !h.isConnected() && h.hasOpenHook()
+}
+
 // isMachineReleased reports whether a machine may go down at any time.
 func (c *Core) isMachineReleased(machine *nodepb.Origin) bool {
 	return c.getMachineHost(machine).isReleased()

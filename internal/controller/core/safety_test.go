@@ -97,6 +97,9 @@ func TestRestoredWaveListsNoOccupiedHostAsSafe(t *testing.T) {
 	c.rebootClaimedHosts(time.Second, nil)
 	c.createVM("vm", "host-0")
 	c.replaceRecords(backup)
+	require.Contains(t, c.waitForWave(waveHalted).Reason, "restored from a backup")
+	c.controlWave(apiv1.WaveAction_WAVE_ACTION_RESUME)
+	c.restartController(0)
 	c.waitForPhase(hostSafe)
 	require.NoError(t, c.hosts[0].FindDependent())
 }

@@ -239,3 +239,13 @@ func TestRepeatedClaimTakesNoFurtherHost(t *testing.T) {
 	require.Equal(t, []string{"host-0"}, c.claimHosts(7))
 	require.Equal(t, []string{"host-1"}, c.claimHosts(8))
 }
+
+func TestMachineThatReturnsUnderANewNameDuringItsHookIsCordoned(t *testing.T) {
+	c := newSharedCluster(t, 1, 2, 0)
+	c.startHook()
+	c.hosts[0].PowerOff()
+	successor := c.world.AddHost("host-2", 32*vmMemoryBytes, 8)
+	successor.Origin, c.hosts = c.hosts[0].Origin, append(c.hosts, successor)
+	c.sleep(time.Second)
+	require.True(t, c.getHost("host-2").IsCordoned)
+}

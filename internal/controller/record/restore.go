@@ -1,5 +1,9 @@
 package record
 
+import apiv1 "drainless/api/v1"
+
+const restoredWaveReason = "its records were restored from a backup, and lack any host that it has released since; once no hook runs and no reboot is ordered, run `wave resume`"
+
 // MarkRestored notes in a record from a backup what may have changed since, and reports whether there is any such thing.
 func MarkRestored(value Record) bool {
 	switch value := value.(type) {
@@ -14,6 +18,10 @@ func MarkRestored(value Record) bool {
 		value.IsConfirmedDown, value.IsConfirmationRestored = value.IsRemoved, false
 	case *Store:
 		value.IsConfirmedDown = false
+	case *Wave:
+		if value.Policy != nil && value.Drain.GetEndUnixNs() == 0 && value.State != apiv1.WaveState_WAVE_STATE_ABORTED {
+			value.State, value.Reason = apiv1.WaveState_WAVE_STATE_HALTED, restoredWaveReason
+		}
 	default:
 		return false
 	}
