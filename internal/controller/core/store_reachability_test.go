@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -63,4 +64,37 @@ func TestInterruptedElectionIsFinishedDuringAMove(t *testing.T) {
 	c.sleep(time.Second)
 	require.Equal(t, version+1, c.getSegment("disk-0").Version)
 	require.NotNil(t, c.getSegment("disk-0").Learner)
+}
+
+func TestPromotionThatIsNotSignedIsDroppedWhenItsLearnerDies(t *testing.T) {
+	droppedCount := 0
+	for delay := time.Duration(0); ; delay += networkLatency / 2 {
+		c := newCluster(t, 1, 1, 4)
+		c.createDisks(1)
+		c.startMove()
+		c.sleep(290*time.Millisecond + delay) // The copy takes 300 ms.
+		c.stores[3].Kill()
+		c.stores[2].Kill()
+		// The controller signs nothing more once it has seen both sessions end.
+		c.waitUntil("the learner is disconnected", func() bool { return c.getStore("store-3").State != apiv1.StoreState_STORE_STATE_CONNECTED })
+		if !slices.Contains(c.getDisk("disk-0").Stores, "store-0") {
+			require.Greater(t, droppedCount, 8)
+			return
+		}
+		c.sleep(3 * time.Second)
+		require.Zero(t, c.getDisk("disk-0").WaitingSegmentCount, delay)
+		droppedCount++
+	}
+}
+
+func TestRemovalNamesTheHostThatItsCopyWaitsFor(t *testing.T) {
+	c := newCluster(t, 1, 1, 4)
+	c.createVM("vm", "host-0")
+	c.startMove()
+	c.stores[3].Kill()
+	disk := c.getDisk("vm-0")
+	c.stores[1].SendHeartbeat(&nodepb.SegmentReport{DiskId: disk.Id, ConfigurationVersion: c.getSegment("vm-0").Version, IsVoting: true, AwaitedGrantNumber: 1})
+	c.sleep(100 * time.Millisecond)
+	require.Contains(t, c.getStore("store-0").Problem, "host confirm-down")
+	require.Contains(t, c.getDisk("vm-0").Problem, "host confirm-down")
 }

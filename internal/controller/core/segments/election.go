@@ -2,6 +2,7 @@ package segments
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -14,6 +15,9 @@ import (
 
 // electionTimeout ends an election whose voters do not answer. The next one chooses afresh.
 const electionTimeout = 10 * time.Second
+
+// maxUnsignedBallotCount bounds group.unsignedBallots. The value of an older ballot is adopted like any other.
+const maxUnsignedBallotCount = 16
 
 // election is one ballot of single-decree Paxos, in which a group's voters choose its next version.
 // It has no record: a controller that was restored from a backup could not rely on one.
@@ -41,7 +45,7 @@ func (m *Manager) startElection(g *group, proposal *record.Segment, lowerBallot 
 	})
 }
 
-// endElection gives up the ballot. A later one adopts what it may have chosen.
+// endElection gives up the ballot. Another leader adopts what it may have chosen.
 func (m *Manager) endElection(g *group) {
 	g.election = nil
 	m.queueGroup(g)
@@ -67,6 +71,10 @@ func (m *Manager) applyAcceptorState(g *group, r *replica, report *nodepb.Segmen
 		return
 	case e.isProposed || report.PromisedBallot != e.ballot:
 		return
+	case slices.Contains(g.unsignedBallots, report.AcceptedBallot):
+		// Only a ballot's own leader signs its value, and this one has not. No lower ballot was chosen
+		// either, or it would have been adopted. So the promotion of a learner that has died since is void.
+		testhook.MarkBranch("controller.ignored_own_ballot")
 	case report.AcceptedBallot > e.adoptedBallot && !testhook.IsMutated(testhook.DropAcceptedSuccessor):
 		accepted := &record.Segment{}
 		if proto.Unmarshal(report.AcceptedSuccessor, accepted) != nil || !g.isValidSuccessor(accepted) {
@@ -91,7 +99,9 @@ func (m *Manager) advanceElection(g *group) {
 		if err != nil {
 			panic(err) // Every string was validated by a protobuf decoder.
 		}
-		e.isProposed, e.replySlots = true, 0
+		if e.isProposed, e.replySlots = true, 0; e.adoptedBallot == 0 {
+			g.unsignedBallots = append(g.unsignedBallots[max(0, len(g.unsignedBallots)+1-maxUnsignedBallotCount):], e.ballot)
+		}
 		m.sendToVoters(g, successor)
 	case e.rejectingBallot != 0:
 		m.startElection(g, e.proposal, e.rejectingBallot)

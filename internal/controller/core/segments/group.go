@@ -33,6 +33,8 @@ type group struct {
 	// election and move are nil unless one is in progress.
 	election *election
 	move     *move
+	// unsignedBallots are those of this term and version that have proposed a successor without adopting one.
+	unsignedBallots []uint64
 }
 
 // replica is one member of a group. Its store is nil for an absent learner.
@@ -185,8 +187,10 @@ func (g *group) describeProblem() string {
 			break
 		}
 	}
-	if problem := g.describeFormerWait(); problem != "" {
-		problems = append(problems, problem)
+	for _, problem := range [...]string{g.describeFormerWait(), g.describeOwnerWait()} {
+		if problem != "" {
+			problems = append(problems, problem)
+		}
 	}
 	return strings.Join(problems, "; ")
 }
@@ -222,7 +226,7 @@ func (m *Manager) setConfiguration(g *group, next *record.Segment) {
 	previous, previousReplicas := g.Segment, slices.Clone(g.getMembers())
 	m.addReplacedCounts(g, -1)
 	next.ReplacedStores = previous.ReplacedStores
-	g.Segment, g.disk.Segments[g.index], g.election = next, next, nil
+	g.Segment, g.disk.Segments[g.index], g.election, g.unsignedBallots = next, next, nil, nil
 	g.disk.changeCount += uint64(next.Version - previous.Version)
 	for index := range g.replicas {
 		member := getMember(next, index)
@@ -368,6 +372,17 @@ func (m *Manager) reconcileFormerReplicas(g *group) {
 		}
 		return former.reportedVersion <= g.Version
 	})
+}
+
+// describeOwnerWait returns "" unless a copy waits for the disk's owner to check a restarted voter.
+func (g *group) describeOwnerWait() string {
+	for _, r := range g.getVoters() {
+		if r.awaitedGrantNumber != 0 && g.Learner != nil {
+			return fmt.Sprintf("%s has restarted, and serves no copy of disk %q until the disk's host has checked it; reconnect that host or, if it is down, run `host confirm-down`",
+				r.store.Name, g.disk.Name)
+		}
+	}
+	return ""
 }
 
 // releaseOwner tells a restarted replica, once that is true, that no owner will come to check it for a rollback.
