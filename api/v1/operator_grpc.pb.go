@@ -155,7 +155,8 @@ type OperatorServiceClient interface {
 	// Lets a process on another machine or in another directory take the name of a store node.
 	ConfirmStoreDown(ctx context.Context, in *ConfirmStoreDownRequest, opts ...grpc.CallOption) (*Store, error)
 	// Gives up the replaced replicas of a store node that will not return. Reads of blocks
-	// that only it may have intact then fail instead of waiting.
+	// that only it may have intact then fail instead of waiting. Restarted
+	// replicas also stop waiting for its voters that are absent or emptied.
 	AbandonStore(ctx context.Context, in *AbandonStoreRequest, opts ...grpc.CallOption) (*Store, error)
 }
 
@@ -721,7 +722,8 @@ type OperatorServiceServer interface {
 	// Lets a process on another machine or in another directory take the name of a store node.
 	ConfirmStoreDown(context.Context, *ConfirmStoreDownRequest) (*Store, error)
 	// Gives up the replaced replicas of a store node that will not return. Reads of blocks
-	// that only it may have intact then fail instead of waiting.
+	// that only it may have intact then fail instead of waiting. Restarted
+	// replicas also stop waiting for its voters that are absent or emptied.
 	AbandonStore(context.Context, *AbandonStoreRequest) (*Store, error)
 	mustEmbedUnimplementedOperatorServiceServer()
 }

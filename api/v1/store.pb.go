@@ -579,7 +579,7 @@ func (x *ConfirmStoreEmptyRequest) GetName() string {
 type AbandonStoreRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// The node must be disconnected.
+	// The node must be disconnected, or have another data directory than its segments name.
 	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -17,7 +17,11 @@ import (
 	"drainless/internal/store/pool"
 )
 
-const grantRenewalInterval = time.Second
+const (
+	grantRenewalInterval = time.Second
+	// releaseTimeout is how long an interrupted or failed copy tries to leave its store state with the controller.
+	releaseTimeout = 5 * time.Second
+)
 
 // useDisk attaches a disk under a new grant, runs use and releases the disk. source is nil unless use imports it.
 func useDisk(command *cobra.Command, client *apiclient.Client, name string, source *image.Source, use func(*apiv1.Disk, *image.Disk) error) error {
@@ -38,10 +42,10 @@ func useDisk(command *cobra.Command, client *apiclient.Client, name string, sour
 	})
 	defer storePool.Close()
 	disk, err := image.Attach(ctx, storePool, grant)
-	if err != nil {
+	if disk == nil {
 		return fmt.Errorf("disk %s: %w", name, err)
 	}
-	if source != nil {
+	if err == nil && source != nil {
 		if err = beginImport(ctx, client, grant, source); err == nil {
 			err = disk.SetIncomplete(true)
 		}
@@ -55,7 +59,13 @@ func useDisk(command *cobra.Command, client *apiclient.Client, name string, sour
 	release := &apiv1.ReleaseDiskRequest{
 		DiskId: grant.Disk.Id, StoreState: disk.ExportState(), GrantNumber: grant.GrantNumber, IsImportComplete: source != nil && err == nil,
 	}
-	switch _, releaseErr := client.ReleaseDisk(ctx, release); {
+	releaseCtx := ctx
+	if err != nil {
+		var cancel context.CancelFunc
+		releaseCtx, cancel = context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
+		defer cancel()
+	}
+	switch _, releaseErr := client.ReleaseDisk(releaseCtx, release); {
 	case err != nil:
 		return fmt.Errorf("disk %s: %w", name, err)
 	case releaseErr != nil && release.IsImportComplete:

@@ -130,14 +130,15 @@ func newStoreConfirmEmptyCommand() *cobra.Command {
 }
 
 func newStoreAbandonCommand() *cobra.Command {
-	command, setRun := newOperatorCommand("abandon NAME", "Give up the blocks that only a replaced store node may have intact")
-	command.Long = command.Short + ".\n\nReads of those blocks then fail instead of waiting for the node, and the next start of their disk may store them as lost for good."
+	command, setRun := newOperatorCommand("abandon NAME", "Give up the data that only an absent or emptied store node may have")
+	command.Long = command.Short + ".\n\nReads of damaged blocks then fail instead of waiting for the node, and the next start of their disk may store them as lost for good.\n" +
+		"Restarted replicas stop waiting for it too. If one of them has lost its last writes, those then read as older data."
 	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
 		store, err := client.AbandonStore(command.Context(), &apiv1.AbandonStoreRequest{Name: arguments[0]})
 		if err != nil {
 			return err
 		}
-		return PrintResult(command, store, "No segment waits for the replaced replicas of store node %s any more.", store.Name)
+		return PrintResult(command, store, "No segment waits for the data of store node %s any more.", store.Name)
 	})
 }
 

@@ -226,10 +226,15 @@ func (m *Machine) abortUnstartedCopy(cause error) {
 // dropPausedCopy saves that the copy is gone and destroys it in the background.
 // That order is safe only for a paused copy: without a record nothing resumes it.
 func (m *Machine) dropPausedCopy(reason string) {
+	m.dropPausedCopyThen(reason, func([][]byte) {})
+}
+
+// dropPausedCopyThen is dropPausedCopy. destroyed receives the copy's store states.
+func (m *Machine) dropPausedCopyThen(reason string, destroyed func(storeStates [][]byte)) {
 	dropped := m.copy
 	m.clearCopy(reason)
 	m.saveRecord()
-	dropped.Destroy(func([][]byte) {})
+	dropped.Destroy(destroyed)
 	m.reportCopy()
 }
 

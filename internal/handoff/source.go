@@ -321,7 +321,15 @@ func (m *Machine) discardReleasedCopy(outcome apiv1.AttemptOutcome, reason strin
 	}
 	destination := m.record.Outgoing.Destination.Name
 	result := m.closeAttempt(&apiv1.AttemptResult{Outcome: outcome, Reason: reason})
-	m.dropPausedCopy("released to " + destination)
+	grantNumber := m.record.GrantNumber
+	m.dropPausedCopyThen("released to "+destination, func(storeStates [][]byte) {
+		// Unless the destination runs, nobody else has the positions of this copy's writes.
+		if outcome != apiv1.AttemptOutcome_ATTEMPT_OUTCOME_COMPLETED && m.record.State == stateNoCopy && m.record.GrantNumber == grantNumber {
+			report := m.GetReport()
+			report.StoreStates = storeStates
+			m.environment.ReportCopy(report)
+		}
+	})
 	m.environment.ReportResult(result)
 }
 

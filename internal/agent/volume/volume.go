@@ -27,7 +27,7 @@ type Attachment interface {
 	Probe(done func(error))
 	HasQuorum() bool
 	UpdateSegments(tokens [][]byte) error
-	ImportPositions(exported []byte) error
+	ImportPreviousStates(merged, exact []byte) error
 	ImportState(exported []byte) error
 	ExportState() []byte
 	Listen(onReady func()) *client.Listener
@@ -90,7 +90,7 @@ func (v *volume) attachStorage(index int) error {
 	if err != nil {
 		return err
 	}
-	if err := v.attachment.ImportPositions(assignment.PreviousStoreState); err != nil {
+	if err := v.attachment.ImportPreviousStates(assignment.PreviousStoreState, assignment.ExactStoreState); err != nil {
 		config.Logger.Warn("ignoring the previous store state", "disk", v.spec.Name, "error", err)
 	}
 	return nil

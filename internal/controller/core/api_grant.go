@@ -9,7 +9,6 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/rpc/vdisk"
-	"drainless/internal/store/client"
 )
 
 // operatorGrantTimeout is how long an import or export may fail to renew its grant
@@ -31,10 +30,11 @@ func (c *Core) GrantDisk(request *apiv1.GrantDiskRequest, operatorName string) (
 	}
 	grant := vdisk.Grant{Disk: vdisk.ID(d.Id), Number: c.reserveDiskGrant(d, 0), Host: vdisk.GetOperatorHolder(operatorName), Attempt: c.newID()}
 	d.OperatorGrantNumber, d.renewalTime = grant.Number, c.now
+	c.skipUnusedGrant(grant.Number, d.listSiblings())
 	c.endGroup()
 	return &apiv1.GrantDiskResponse{
 		Disk: d.buildView(), Grant: vdisk.SignToken(c.config.Signer, grant), GrantNumber: grant.Number,
-		Segments: c.storage.SignConfigurations(d.Disk, 0), PreviousStoreState: d.StoreState,
+		Segments: c.storage.SignConfigurations(d.Disk, 0), PreviousStoreState: d.StoreState, ExactStoreState: d.BuildExactState(grant.Number),
 	}, nil
 }
 
@@ -138,7 +138,7 @@ func (c *Core) ReleaseDisk(request *apiv1.ReleaseDiskRequest) (*apiv1.ReleaseDis
 	defer c.endGroup()
 	d := c.disks[request.DiskId]
 	if d != nil {
-		if err := c.saveStoreState(d, request.StoreState); err != nil {
+		if err := c.saveStoreState(d, request.StoreState, d.getExactGrantNumber(request.GrantNumber)); err != nil {
 			return nil, err
 		}
 	}
@@ -176,16 +176,15 @@ func (c *Core) isOperatorGrantOverdue(d *disk) bool {
 
 // saveStoreState keeps the latest positions that the users of a disk were acknowledged,
 // in whatever order their states arrive. Nobody else may know them, so they go to the next user.
-func (c *Core) saveStoreState(d *disk, state []byte) error {
+// exactGrantNumber is the argument of MergeStoreState.
+func (c *Core) saveStoreState(d *disk, state []byte, exactGrantNumber uint32) error {
 	const maxStoreStateBytes = 16 << 10
 	if len(state) == 0 || len(state) > maxStoreStateBytes {
 		return newInvalidError("the store state of disk %q has %d bytes, expected 1 to %d", d.Name, len(state), maxStoreStateBytes)
 	}
-	merged, err := client.MergeStates(vdisk.ID(d.Id), len(d.Segments), d.StoreState, state)
-	if err != nil {
+	if err := d.MergeStoreState(state, exactGrantNumber); err != nil {
 		return newInvalidError("disk %q: %v", d.Name, err)
 	}
-	d.StoreState = merged
 	c.saveDisk(d)
 	return nil
 }

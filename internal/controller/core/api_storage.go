@@ -100,7 +100,7 @@ func (c *Core) ConfirmStoreEmpty(request *apiv1.ConfirmStoreEmptyRequest) (Query
 
 // AbandonStore implements the operator API.
 func (c *Core) AbandonStore(request *apiv1.AbandonStoreRequest) (Query[*apiv1.Store], error) {
-	return c.changeStore(request.RequestId, request.Name, c.storage.AbandonFormerReplicas)
+	return c.changeStore(request.RequestId, request.Name, c.storage.AbandonStore)
 }
 
 // ConfirmStoreDown implements the operator API.

@@ -91,6 +91,7 @@ func (c *Core) CreateVM(request *apiv1.CreateVmRequest) (Query[*apiv1.Vm], error
 		value.StoppedGrantNumber = value.LastGrantNumber
 		v := c.addVM(value)
 		c.attachDisks(v)
+		c.skipOtherDisksGrants(v)
 		c.requestStart(v, request.Host)
 		return spec.Id, nil
 	})

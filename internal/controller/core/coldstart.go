@@ -153,6 +153,7 @@ func (c *Core) applyStartReply(v *vm, reply *nodepb.CommandReply) {
 		return
 	}
 	// A success would have followed a report that ended the start.
+	c.skipUnusedGrant(start.Target.GrantNumber, v.disks)
 	c.failStart(v, fmt.Sprintf("the start on %s failed: %s", start.Target.Host, truncateReason(reply.Error)))
 }
 

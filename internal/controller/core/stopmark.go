@@ -74,6 +74,7 @@ func (c *Core) isBeingCopied(d *disk) bool {
 
 func (c *Core) sendStopMark(d *disk) {
 	grantNumber := c.reserveDiskGrant(d, 0)
+	c.skipUnusedGrant(grantNumber, append(d.listSiblings(), d))
 	d.isMarking = true
 	c.storage.StartGrantSurvey(d.Disk, grantNumber, func(survey *segments.Survey, _ error) {
 		if d.isMarking = false; c.disks[d.Id] != d {

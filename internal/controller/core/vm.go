@@ -96,7 +96,11 @@ func (c *Core) noteCopyReport(v *vm, h *host, report *nodepb.CopyReport) {
 	c.vmQueue.push(v)
 	c.saveUEFIVariables(v, h, report)
 	c.applyDiskImpact(v, h, report)
-	if !report.HasEndedHere || hasCopy(report) {
+	if hasCopy(report) {
+		return
+	}
+	if !report.HasEndedHere {
+		c.saveCopyStates(v, h, report)
 		return
 	}
 	if a := v.attempt; a != nil && a.destination == h && a.Id == report.AttemptId && a.GrantNumber == report.GrantNumber && !a.stored.HasArrived {
@@ -104,11 +108,7 @@ func (c *Core) noteCopyReport(v *vm, h *host, report *nodepb.CopyReport) {
 		c.setOwner(v, h, report)
 	}
 	if c.getOwner(v) == h && v.Owner.GrantNumber == report.GrantNumber {
-		for index, state := range report.StoreStates[:min(len(report.StoreStates), len(v.disks))] {
-			if err := c.saveStoreState(v.disks[index], state); err != nil {
-				c.config.Logger.Warn("ignoring a host's store state", "host", h.Name, "error", err)
-			}
-		}
+		c.saveCopyStates(v, h, report)
 		c.endOwner(v, describeEnd(h, report), report.GuestState != apiv1.GuestState_GUEST_STATE_POWERED_OFF)
 		if !v.IsLost && v.Stop == nil {
 			c.requestStopMark(v)
@@ -169,7 +169,7 @@ func (c *Core) reconcileVM(v *vm) {
 func (c *Core) removeVM(v *vm, deleteDisks bool) {
 	for _, d := range v.disks {
 		d.LastGrantNumber = d.getRecordedGrantNumber()
-		d.vm, d.RecordedGrantNumber = nil, nil
+		d.vm, d.RecordedGrantNumber, d.ExactGrantNumber = nil, nil, min(d.ExactGrantNumber, d.LastGrantNumber)
 		if deleteDisks {
 			c.removeDisk(d)
 		} else {
@@ -240,7 +240,7 @@ func (c *Core) buildAssignment(v *vm, holder *record.Holder, source string) *nod
 		grant.Scope = vdisk.GrantScope{VM: v.Spec.Id, Source: source}
 		diskAssignment := &nodepb.DiskAssignment{Grant: vdisk.SignToken(c.config.Signer, grant)}
 		if holder.AttemptId == v.Start.GetTarget().GetAttemptId() {
-			diskAssignment.PreviousStoreState = d.StoreState
+			diskAssignment.PreviousStoreState, diskAssignment.ExactStoreState = d.StoreState, d.BuildExactState(holder.GrantNumber)
 		}
 		diskAssignment.Segments = c.storage.SignConfigurations(d.Disk, 0)
 		assignment.Disks = append(assignment.Disks, diskAssignment)

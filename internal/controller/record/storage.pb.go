@@ -36,6 +36,11 @@ type Disk struct {
 	Segments        []*Segment `protobuf:"bytes,7,rep,name=segments,proto3" json:"segments,omitempty"`
 	// The merged final states of the store clients that have reported one.
 	StoreState []byte `protobuf:"bytes,8,opt,name=store_state,json=storeState,proto3" json:"store_state,omitempty"`
+	// The final state of one user. No holder of a later grant up to exact_grant_number has used the disk.
+	ExactStoreState  []byte `protobuf:"bytes,20,opt,name=exact_store_state,json=exactStoreState,proto3" json:"exact_store_state,omitempty"`
+	ExactGrantNumber uint32 `protobuf:"varint,21,opt,name=exact_grant_number,json=exactGrantNumber,proto3" json:"exact_grant_number,omitempty"`
+	// The version of each segment when exact_store_state arrived.
+	ExactVersions []uint32 `protobuf:"varint,22,rep,packed,name=exact_versions,json=exactVersions,proto3" json:"exact_versions,omitempty"`
 	// An import has begun and has not completed.
 	IsIncomplete bool `protobuf:"varint,9,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	// The grant of an import or export that is neither released nor superseded, or zero.
@@ -132,6 +137,27 @@ func (x *Disk) GetSegments() []*Segment {
 func (x *Disk) GetStoreState() []byte {
 	if x != nil {
 		return x.StoreState
+	}
+	return nil
+}
+
+func (x *Disk) GetExactStoreState() []byte {
+	if x != nil {
+		return x.ExactStoreState
+	}
+	return nil
+}
+
+func (x *Disk) GetExactGrantNumber() uint32 {
+	if x != nil {
+		return x.ExactGrantNumber
+	}
+	return 0
+}
+
+func (x *Disk) GetExactVersions() []uint32 {
+	if x != nil {
+		return x.ExactVersions
 	}
 	return nil
 }
@@ -383,9 +409,11 @@ type Store struct {
 	// An operator has stated that the process at origin has ended. It lasts until the next admission.
 	IsConfirmedDown bool `protobuf:"varint,14,opt,name=is_confirmed_down,json=isConfirmedDown,proto3" json:"is_confirmed_down,omitempty"`
 	// From its last Hello.
-	Features      []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Features []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
+	// An operator has given up the data of these incarnations. Each is removed if it is admitted again.
+	AbandonedIncarnations []uint64 `protobuf:"fixed64,30,rep,packed,name=abandoned_incarnations,json=abandonedIncarnations,proto3" json:"abandoned_incarnations,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Store) Reset() {
@@ -523,6 +551,13 @@ func (x *Store) GetFeatures() []string {
 	return nil
 }
 
+func (x *Store) GetAbandonedIncarnations() []uint64 {
+	if x != nil {
+		return x.AbandonedIncarnations
+	}
+	return nil
+}
+
 type FormerIncarnation struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Position          *nodepb.StorePosition  `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -579,7 +614,7 @@ var File_internal_controller_record_storage_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\n" +
-	"(internal/controller/record/storage.proto\x12\x13drainless.record.v1\x1a internal/rpc/nodepb/origin.proto\x1a\x1finternal/rpc/nodepb/store.proto\"\x90\x04\n" +
+	"(internal/controller/record/storage.proto\x12\x13drainless.record.v1\x1a internal/rpc/nodepb/origin.proto\x1a\x1finternal/rpc/nodepb/store.proto\"\x91\x05\n" +
 	"\x04Disk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -590,7 +625,10 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\x11last_grant_number\x18\x06 \x01(\rR\x0flastGrantNumber\x128\n" +
 	"\bsegments\x18\a \x03(\v2\x1c.drainless.record.v1.SegmentR\bsegments\x12\x1f\n" +
 	"\vstore_state\x18\b \x01(\fR\n" +
-	"storeState\x12#\n" +
+	"storeState\x12*\n" +
+	"\x11exact_store_state\x18\x14 \x01(\fR\x0fexactStoreState\x12,\n" +
+	"\x12exact_grant_number\x18\x15 \x01(\rR\x10exactGrantNumber\x12%\n" +
+	"\x0eexact_versions\x18\x16 \x03(\rR\rexactVersions\x12#\n" +
 	"\ris_incomplete\x18\t \x01(\bR\fisIncomplete\x122\n" +
 	"\x15operator_grant_number\x18\n" +
 	" \x01(\rR\x13operatorGrantNumber\x12\x1f\n" +
@@ -616,7 +654,7 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12%\n" +
-	"\x0ejoined_version\x18\x04 \x01(\rR\rjoinedVersion\"\xaa\x05\n" +
+	"\x0ejoined_version\x18\x04 \x01(\rR\rjoinedVersion\"\xe1\x05\n" +
 	"\x05Store\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -636,7 +674,8 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\x17maintenance_end_unix_ns\x18\f \x01(\x03R\x14maintenanceEndUnixNs\x12,\n" +
 	"\x06origin\x18\r \x01(\v2\x14.drainless.v1.OriginR\x06origin\x12*\n" +
 	"\x11is_confirmed_down\x18\x0e \x01(\bR\x0fisConfirmedDown\x12\x1a\n" +
-	"\bfeatures\x18\x0f \x03(\tR\bfeatures\"\x98\x01\n" +
+	"\bfeatures\x18\x0f \x03(\tR\bfeatures\x125\n" +
+	"\x16abandoned_incarnations\x18\x1e \x03(\x06R\x15abandonedIncarnations\"\x98\x01\n" +
 	"\x11FormerIncarnation\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.drainless.v1.StorePositionR\bposition\x12J\n" +
 	"\x12recovered_position\x18\x02 \x01(\v2\x1b.drainless.v1.StorePositionR\x11recoveredPositionB&Z$drainless/internal/controller/recordb\x06proto3"

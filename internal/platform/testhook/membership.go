@@ -15,6 +15,7 @@ const (
 	IgnorePromise       Mutation = "ignore-promise"
 	DropOwnerWitness    Mutation = "drop-owner-witness"
 	DropLearnerWitness  Mutation = "drop-learner-witness"
+	DropVerification    Mutation = "drop-verification"
 	KeepOldGeneration   Mutation = "keep-old-generation"
 	DropGenerationFence Mutation = "drop-generation-fence"
 )

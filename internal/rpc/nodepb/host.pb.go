@@ -1184,8 +1184,11 @@ type DiskAssignment struct {
 	// In a cold start: the store client's final state under an earlier grant, if
 	// there is one. Its positions reveal a store node that was rolled back since.
 	PreviousStoreState []byte `protobuf:"bytes,3,opt,name=previous_store_state,json=previousStoreState,proto3" json:"previous_store_state,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// In a cold start: the positions beyond which no earlier owner was acknowledged anything.
+	// They verify restarted replicas. Only a controller of an earlier release leaves it empty.
+	ExactStoreState []byte `protobuf:"bytes,10,opt,name=exact_store_state,json=exactStoreState,proto3" json:"exact_store_state,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DiskAssignment) Reset() {
@@ -1235,6 +1238,13 @@ func (x *DiskAssignment) GetSegments() [][]byte {
 func (x *DiskAssignment) GetPreviousStoreState() []byte {
 	if x != nil {
 		return x.PreviousStoreState
+	}
+	return nil
+}
+
+func (x *DiskAssignment) GetExactStoreState() []byte {
+	if x != nil {
+		return x.ExactStoreState
 	}
 	return nil
 }
@@ -2050,11 +2060,13 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\x122\n" +
 	"\x05disks\x18\x05 \x03(\v2\x1c.drainless.v1.DiskAssignmentR\x05disks\x12%\n" +
 	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\x12!\n" +
-	"\fauto_restart\x18( \x01(\bR\vautoRestart\"t\n" +
+	"\fauto_restart\x18( \x01(\bR\vautoRestart\"\xa0\x01\n" +
 	"\x0eDiskAssignment\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\fR\x05grant\x12\x1a\n" +
 	"\bsegments\x18\x02 \x03(\fR\bsegments\x120\n" +
-	"\x14previous_store_state\x18\x03 \x01(\fR\x12previousStoreState\"j\n" +
+	"\x14previous_store_state\x18\x03 \x01(\fR\x12previousStoreState\x12*\n" +
+	"\x11exact_store_state\x18\n" +
+	" \x01(\fR\x0fexactStoreState\"j\n" +
 	"\tStartCopy\x128\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x18.drainless.v1.AssignmentR\n" +

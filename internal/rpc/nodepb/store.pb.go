@@ -517,6 +517,8 @@ type SegmentReport struct {
 	// Not zero while the replica serves no copy because the holder of this grant
 	// has not checked this boot for a rollback. See ReleaseOwners.
 	AwaitedGrantNumber uint32 `protobuf:"varint,12,opt,name=awaited_grant_number,json=awaitedGrantNumber,proto3" json:"awaited_grant_number,omitempty"`
+	// The replica has restarted, and may lack a write that it acknowledged. It serves neither a host nor a copy.
+	IsUnverified bool `protobuf:"varint,30,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
 	// Only in answer to DescribeSegments.
 	Description *SegmentDescription `protobuf:"bytes,13,opt,name=description,proto3" json:"description,omitempty"`
 	// The versions of blocks that the replica has no intact data of, although it or a voter stores them.
@@ -648,6 +650,13 @@ func (x *SegmentReport) GetAwaitedGrantNumber() uint32 {
 		return x.AwaitedGrantNumber
 	}
 	return 0
+}
+
+func (x *SegmentReport) GetIsUnverified() bool {
+	if x != nil {
+		return x.IsUnverified
+	}
+	return false
 }
 
 func (x *SegmentReport) GetDescription() *SegmentDescription {
@@ -1076,6 +1085,8 @@ type AdmitStore struct {
 	// The node is behind what the controller remembers. It must take a new
 	// incarnation and send a new Hello.
 	IsRolledBack bool `protobuf:"varint,1,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
+	// The controller answers SegmentReport.is_unverified. Otherwise an unverified replica serves copies.
+	CanVerifyReplicas bool `protobuf:"varint,20,opt,name=can_verify_replicas,json=canVerifyReplicas,proto3" json:"can_verify_replicas,omitempty"`
 	// The controller answers SegmentReport.awaited_grant_number. Otherwise the node waits for no owner.
 	CanReleaseOwners bool `protobuf:"varint,2,opt,name=can_release_owners,json=canReleaseOwners,proto3" json:"can_release_owners,omitempty"`
 	// The controller answers SegmentReport.damaged_block_count, and keeps the former replicas meanwhile.
@@ -1117,6 +1128,13 @@ func (*AdmitStore) Descriptor() ([]byte, []int) {
 func (x *AdmitStore) GetIsRolledBack() bool {
 	if x != nil {
 		return x.IsRolledBack
+	}
+	return false
+}
+
+func (x *AdmitStore) GetCanVerifyReplicas() bool {
+	if x != nil {
+		return x.CanVerifyReplicas
 	}
 	return false
 }
@@ -1609,9 +1627,13 @@ type OwnerRelease struct {
 	Index       uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	GrantNumber uint32                 `protobuf:"varint,3,opt,name=grant_number,json=grantNumber,proto3" json:"grant_number,omitempty"`
 	// The positions that those holders left with the controller. The node checks those of its incarnation.
-	Positions     []*WitnessedPosition `protobuf:"bytes,4,rep,name=positions,proto3" json:"positions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Positions []*WitnessedPosition `protobuf:"bytes,4,rep,name=positions,proto3" json:"positions,omitempty"`
+	// For an unverified replica: the last position that it acknowledged, without a boot if it never has.
+	ExactPosition *WitnessedPosition `protobuf:"bytes,5,opt,name=exact_position,json=exactPosition,proto3" json:"exact_position,omitempty"`
+	// For an unverified replica: the voters whose data an operator has given up.
+	AbandonedIncarnations []uint64 `protobuf:"fixed64,6,rep,packed,name=abandoned_incarnations,json=abandonedIncarnations,proto3" json:"abandoned_incarnations,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *OwnerRelease) Reset() {
@@ -1668,6 +1690,20 @@ func (x *OwnerRelease) GetGrantNumber() uint32 {
 func (x *OwnerRelease) GetPositions() []*WitnessedPosition {
 	if x != nil {
 		return x.Positions
+	}
+	return nil
+}
+
+func (x *OwnerRelease) GetExactPosition() *WitnessedPosition {
+	if x != nil {
+		return x.ExactPosition
+	}
+	return nil
+}
+
+func (x *OwnerRelease) GetAbandonedIncarnations() []uint64 {
+	if x != nil {
+		return x.AbandonedIncarnations
 	}
 	return nil
 }
@@ -1848,7 +1884,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	" \x01(\tR\tdiskError\x12\x1d\n" +
 	"\n" +
 	"slow_peers\x18\v \x03(\tR\tslowPeersB\r\n" +
-	"\v_live_bytes\"\xad\x06\n" +
+	"\v_live_bytes\"\xd2\x06\n" +
 	"\rSegmentReport\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x123\n" +
@@ -1863,7 +1899,8 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	" \x01(\bR\bisBehind\x12\x1d\n" +
 	"\n" +
 	"live_bytes\x18\v \x01(\x04R\tliveBytes\x120\n" +
-	"\x14awaited_grant_number\x18\f \x01(\rR\x12awaitedGrantNumber\x12B\n" +
+	"\x14awaited_grant_number\x18\f \x01(\rR\x12awaitedGrantNumber\x12#\n" +
+	"\ris_unverified\x18\x1e \x01(\bR\fisUnverified\x12B\n" +
 	"\vdescription\x18\r \x01(\v2 .drainless.v1.SegmentDescriptionR\vdescription\x12.\n" +
 	"\x13damaged_block_count\x18\x14 \x01(\x04R\x11damagedBlockCount\x12.\n" +
 	"\x13has_searched_voters\x18\x15 \x01(\bR\x11hasSearchedVoters\x123\n" +
@@ -1898,10 +1935,11 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x16search_former_replicas\x18\f \x01(\v2\".drainless.v1.SearchFormerReplicasH\x00R\x14searchFormerReplicas\x12\x12\n" +
 	"\x04term\x18\x0f \x01(\x04R\x04term\x12H\n" +
 	"\x12committed_position\x182 \x01(\v2\x19.drainless.v1.LogPositionR\x11committedPositionB\x06\n" +
-	"\x04body\"\x99\x01\n" +
+	"\x04body\"\xc9\x01\n" +
 	"\n" +
 	"AdmitStore\x12$\n" +
-	"\x0eis_rolled_back\x18\x01 \x01(\bR\fisRolledBack\x12,\n" +
+	"\x0eis_rolled_back\x18\x01 \x01(\bR\fisRolledBack\x12.\n" +
+	"\x13can_verify_replicas\x18\x14 \x01(\bR\x11canVerifyReplicas\x12,\n" +
 	"\x12can_release_owners\x18\x02 \x01(\bR\x10canReleaseOwners\x127\n" +
 	"\x18can_list_former_replicas\x18\n" +
 	" \x01(\bR\x15canListFormerReplicas\"J\n" +
@@ -1929,12 +1967,14 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\x12\x1c\n" +
 	"\tsuccessor\x18\x03 \x01(\fR\tsuccessor\"G\n" +
 	"\rReleaseOwners\x126\n" +
-	"\breleases\x18\x01 \x03(\v2\x1a.drainless.v1.OwnerReleaseR\breleases\"\x9f\x01\n" +
+	"\breleases\x18\x01 \x03(\v2\x1a.drainless.v1.OwnerReleaseR\breleases\"\x9e\x02\n" +
 	"\fOwnerRelease\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12!\n" +
 	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12=\n" +
-	"\tpositions\x18\x04 \x03(\v2\x1f.drainless.v1.WitnessedPositionR\tpositions\"q\n" +
+	"\tpositions\x18\x04 \x03(\v2\x1f.drainless.v1.WitnessedPositionR\tpositions\x12F\n" +
+	"\x0eexact_position\x18\x05 \x01(\v2\x1f.drainless.v1.WitnessedPositionR\rexactPosition\x125\n" +
+	"\x16abandoned_incarnations\x18\x06 \x03(\x06R\x15abandonedIncarnations\"q\n" +
 	"\x11WitnessedPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
@@ -2012,13 +2052,14 @@ var file_internal_rpc_nodepb_store_proto_depIdxs = []int32{
 	17, // 22: drainless.v1.ProposeSuccessors.proposals:type_name -> drainless.v1.SuccessorProposal
 	19, // 23: drainless.v1.ReleaseOwners.releases:type_name -> drainless.v1.OwnerRelease
 	20, // 24: drainless.v1.OwnerRelease.positions:type_name -> drainless.v1.WitnessedPosition
-	0,  // 25: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
-	8,  // 26: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
-	26, // [26:27] is the sub-list for method output_type
-	25, // [25:26] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	20, // 25: drainless.v1.OwnerRelease.exact_position:type_name -> drainless.v1.WitnessedPosition
+	0,  // 26: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
+	8,  // 27: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
+	27, // [27:28] is the sub-list for method output_type
+	26, // [26:27] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_store_proto_init() }

@@ -52,6 +52,8 @@ type Attachment struct {
 	state    durableState
 	segments []segment
 	lanes    []*lane
+	// inexactPositions may be nil.
+	inexactPositions *snapshot
 	// unfencedCount is the number of segments whose isFenced is false.
 	unfencedCount int
 	// session is nil unless one is running. lastSession outlasts Stop.
@@ -230,7 +232,7 @@ func (a *Attachment) ImportState(exported []byte) error {
 	return a.state.adopt(exported, a.grant)
 }
 
-// ImportPositions takes only the positions from an earlier owner's ExportState,
+// ImportPositions takes only the positions from the last owner's ExportState,
 // before a cold start. It does nothing if exported is empty, or after a Start.
 func (a *Attachment) ImportPositions(exported []byte) error {
 	a.mutex.Lock()

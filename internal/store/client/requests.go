@@ -69,8 +69,7 @@ func (a *Attachment) initializeRequest(message *wire.Message, kind wire.Kind, se
 		Context: seg.context,
 	}
 	if !testhook.IsMutated(testhook.DropOwnerPositions) {
-		position := a.getWitnessedPosition(seg, slot)
-		message.SetPosition(position.Position, position.tag)
+		a.setRequestPosition(message, seg, slot)
 	}
 }
 

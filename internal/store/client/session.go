@@ -150,7 +150,7 @@ func (s *session) initializeRequest(message *wire.Message, kind wire.Kind, seg *
 	message.Epoch, message.Watermark = s.epoch, state.watermark
 	state.watermarkSent.add(slot)
 	if state.recovery != nil {
-		message.Flags = wire.FlagRecovery
+		message.Flags |= wire.FlagRecovery
 	}
 }
 

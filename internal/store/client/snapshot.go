@@ -72,8 +72,9 @@ func decodeSnapshot(exported []byte, disk vdisk.ID, segmentCount int) (*snapshot
 }
 
 // addPositions takes the later positions of other, and those of further
-// incarnations while their entry is empty.
-func (s *snapshot) addPositions(other *snapshot) {
+// incarnations while their entry is empty. The incarnations of members also take any entry of a non-member.
+func (s *snapshot) addPositions(other *snapshot, members ...uint64) {
+	isNonMember := func(position taggedPosition) bool { return !slices.Contains(members, position.Incarnation) }
 	for index := range s.segments {
 		positions := s.segments[index].positions[:]
 		for otherEntry, position := range other.segments[index].positions {
@@ -82,6 +83,10 @@ func (s *snapshot) addPositions(other *snapshot) {
 			case position.Incarnation == 0:
 			case entry < 0 && positions[otherEntry].Incarnation == 0:
 				positions[otherEntry] = position
+			case entry < 0 && !isNonMember(position):
+				if entry = slices.IndexFunc(positions, isNonMember); entry >= 0 {
+					positions[entry] = position
+				}
 			case entry >= 0 && position.IsAfter(positions[entry].Position):
 				positions[entry] = position
 			}
@@ -140,10 +145,10 @@ func (s durableState) adopt(exported []byte, grant vdisk.Grant) error {
 }
 
 // MergeStates combines two results of ExportState into one for ImportPositions,
-// which has the later position of each incarnation. Incarnations have no order, so the
-// state with the higher epoch decides between two. MergeStates returns an error if
+// which has the later position of each incarnation. Between two incarnations it prefers one
+// of members, and otherwise that of the state with the higher epoch. MergeStates returns an error if
 // received is invalid, and ignores stored if that is empty or invalid.
-func MergeStates(disk vdisk.ID, segmentCount int, stored, received []byte) ([]byte, error) {
+func MergeStates(disk vdisk.ID, segmentCount int, stored, received []byte, members ...uint64) ([]byte, error) {
 	older, err := decodeSnapshot(received, disk, segmentCount)
 	if err != nil {
 		return nil, err
@@ -155,7 +160,7 @@ func MergeStates(disk vdisk.ID, segmentCount int, stored, received []byte) ([]by
 	if older.epoch > newer.epoch {
 		older, newer = newer, older
 	}
-	newer.addPositions(older)
+	newer.addPositions(older, members...)
 	return newer.encode(), nil
 }
 

@@ -33,6 +33,7 @@ type Disk struct {
 }
 
 // Attach takes over the disk of a grant, until ctx ends. Closing storePool releases it.
+// A Disk that it returns with an error supports only ExportState.
 func Attach(ctx context.Context, storePool *pool.Pool, grant *apiv1.GrantDiskResponse) (*Disk, error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	held := make(chan struct{}, 1)
@@ -47,7 +48,7 @@ func Attach(ctx context.Context, storePool *pool.Pool, grant *apiv1.GrantDiskRes
 		fail(err)
 		return nil, err
 	}
-	if err := attachment.ImportPositions(grant.PreviousStoreState); err != nil {
+	if err := attachment.ImportPreviousStates(grant.PreviousStoreState, grant.ExactStoreState); err != nil {
 		slog.Warn("ignoring the previous store state", "error", err)
 	}
 	go watchQuorum(ctx, attachment, fail)
@@ -61,16 +62,15 @@ func Attach(ctx context.Context, storePool *pool.Pool, grant *apiv1.GrantDiskRes
 	if _, isTooLow := errors.AsType[*client.GrantTooLowError](err); isTooLow {
 		err = fmt.Errorf("%w, so the disk may be in use", err)
 	}
-	if err != nil {
-		fail(err)
-		return nil, err
-	}
 	d := &Disk{ctx: ctx, attachment: attachment, sizeBytes: int64(grant.Disk.GetSizeBytes()), held: held, isIncomplete: grant.Disk.GetIsIncomplete()}
 	if d.isIncomplete {
 		// A fence with a lower count would remove the mark, for good if the copy ends before its next start.
 		attachment.SetFirstStartCount(vdisk.IncompleteStartCount)
 	}
-	if err = d.startSession(); err != nil {
+	if err == nil {
+		err = d.startSession()
+	}
+	if err != nil {
 		fail(err)
 	}
 	return d, err
@@ -99,8 +99,13 @@ func (d *Disk) SetIncomplete(isIncomplete bool) error {
 	return d.startSession()
 }
 
-// ExportState returns the store state for ReleaseDisk.
-func (d *Disk) ExportState() []byte { return d.attachment.ExportState() }
+// ExportState ends the use of the disk, and returns the store state for ReleaseDisk.
+func (d *Disk) ExportState() []byte {
+	if d.session != nil {
+		d.session.Stop()
+	}
+	return d.attachment.ExportState()
+}
 
 // watchQuorum fails a copy that would otherwise wait for the store without limit.
 func watchQuorum(ctx context.Context, attachment *client.Attachment, fail context.CancelCauseFunc) {

@@ -145,7 +145,10 @@ func (s *segment) applyDataExtent(t *transfer, extent wire.Extent, reply *wire.M
 			write.Checksums[index] = reply.Blocks.Get(start + index).Checksum
 		}
 		if err := s.storeCopy(write, isSettled); err != nil {
-			return err
+			if err = s.keepRefusedVersion(run, isSettled, err); err != nil {
+				return err
+			}
+			continue
 		}
 		s.node.repairedBlockCount.Add(uint64(run.BlockCount))
 		for offset := range uint64(run.BlockCount) {

@@ -46,9 +46,9 @@ func (h *handler) serveHostRequest(request *wire.Message, s *segment, grant *vdi
 		h.addVote(request, s, wire.StatusOK, s.statePosition).Body = &wire.Body{State: s.getState()}
 		return
 	}
-	if isUnproven || !s.canVote() {
+	if isUnproven || !s.canVote() || !s.verifyForRequest(request, grant) {
 		testhook.MarkBranch("replica.not-voting")
-		h.addReply(request, wire.StatusUnavailable, &wire.Body{Reason: s.explainRefusal()}, 0)
+		h.addReply(request, wire.StatusUnavailable, &wire.Body{Reason: s.explainRefusal(isUnproven)}, 0)
 		return
 	}
 
@@ -76,7 +76,7 @@ func (h *handler) serveHostRequest(request *wire.Message, s *segment, grant *vdi
 }
 
 // explainRefusal tells a host why the replica does not vote for its request.
-func (s *segment) explainRefusal() string {
+func (s *segment) explainRefusal(isUnproven bool) string {
 	switch {
 	case !s.isMember():
 		return "the configuration does not name the incarnation of the node's data directory"
@@ -84,6 +84,8 @@ func (s *segment) explainRefusal() string {
 		return "the replica is rebuilding"
 	case !s.isBootConfirmed():
 		return "no peer or controller has checked the node since its restart"
+	case !isUnproven:
+		return s.explainVerification()
 	}
 	return "the node lacks the position that the host remembers"
 }
@@ -143,14 +145,18 @@ func checkHostRequest(request *wire.Message, config *vdisk.SegmentConfig) error 
 	return nil
 }
 
+func (s *segment) isFenced(request *wire.Message) bool {
+	// Only a recovery can have missed a seal legitimately: one that is on a single
+	// replica. Any other sender took its state from a deposed owner.
+	hasMissedRecovery := request.Context.Seal.Epoch < s.state.GetSeal().Epoch && request.Flags&wire.FlagRecovery == 0
+	return (request.Epoch < s.state.Fence || hasMissedRecovery) && !testhook.IsMutated(testhook.DropFence)
+}
+
 // admitEpoch is the fence. For a request that passes, it applies the request's
 // epoch, seal and watermark.
 func (s *segment) admitEpoch(request *wire.Message, grant *vdisk.Grant) (wire.Status, error) {
 	seal, sealEpoch := request.Context.Seal, s.state.GetSeal().Epoch
-	// Only a recovery can have missed a seal legitimately: one that is on a single
-	// replica. Any other sender took its state from a deposed owner.
-	hasMissedRecovery := seal.Epoch < sealEpoch && request.Flags&wire.FlagRecovery == 0
-	if (request.Epoch < s.state.Fence || hasMissedRecovery) && !testhook.IsMutated(testhook.DropFence) {
+	if s.isFenced(request) {
 		if request.Kind.IsWrite() {
 			testhook.MarkBranch("replica.stale-write")
 			s.node.staleWriteCount.Add(1)

@@ -207,7 +207,7 @@ func (s *segment) saveConfig(config *vdisk.SegmentConfig, next metadata) error {
 	if s.phase == phaseDropped {
 		s.watermark, s.corrupt, s.lag = vdisk.Version{}, nil, lagTracker{}
 	}
-	s.markChanged(s.needsCopy() || s.lag.isBehind)
+	s.markChanged(s.needsCopy() || s.lag.isBehind || !s.isVerified())
 	s.queueReport()
 	return nil
 }

@@ -52,7 +52,7 @@ func (s *segment) canServeCopy(requester string) bool {
 	if s.config.RecoveryGrant != 0 && s.state.Fence.StartCount() == 0 {
 		return true
 	}
-	isChecked, needsOwner := s.node.witness.checkCopyWitnesses(requester)
+	isChecked, needsOwner, needsVerification := s.node.witness.checkCopyWitnesses(requester)
 	if needsOwner && s.getUncheckedGrant() != 0 && !testhook.IsMutated(testhook.DropOwnerWitness) {
 		testhook.MarkBranch("replica.owner-awaited")
 		s.owner.isAwaited = true
@@ -60,17 +60,23 @@ func (s *segment) canServeCopy(requester string) bool {
 		return false
 	}
 	// A witness may have replaced the incarnation since the caller's check.
-	return isChecked && s.isMember()
+	return isChecked && s.isMember() && (!needsVerification || s.isVerified() || testhook.IsMutated(testhook.DropOwnerWitness))
 }
 
 // releaseOwner applies the controller's statement that the holders of some grants have ended.
 func (n *Node) releaseOwner(release *nodepb.OwnerRelease) {
 	for _, position := range release.GetPositions() {
-		n.witness.checkPosition(wire.Position{Incarnation: position.GetIncarnation(), Boot: position.GetBootId(), Log: position.GetLogPosition()})
+		n.witness.checkPosition(decodePosition(position))
 	}
+	n.witness.checkPosition(decodePosition(release.GetExactPosition()))
 	if s := n.findSegment(engine.SegmentKey{Disk: vdisk.ID(release.GetDiskId()), Index: release.GetIndex()}); s != nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.setCheckedGrant(release.GetGrantNumber())
+		s.applyVerification(release)
 	}
+}
+
+func decodePosition(position *nodepb.WitnessedPosition) wire.Position {
+	return wire.Position{Incarnation: position.GetIncarnation(), Boot: position.GetBootId(), Log: position.GetLogPosition()}
 }

@@ -13,6 +13,7 @@ type Report struct {
 	Key                          engine.SegmentKey
 	ConfigVersion                uint32
 	IsVoting, IsCopied, IsBehind bool
+	IsUnverified                 bool
 	AwaitedGrant                 uint32
 	LiveBytes                    uint64
 	DamagedBlockCount            uint64
@@ -29,6 +30,7 @@ func (r *Report) encode() *nodepb.SegmentReport {
 		IsVoting: r.IsVoting, IsCopied: r.IsCopied, IsBehind: r.IsBehind, AwaitedGrantNumber: r.AwaitedGrant, LiveBytes: r.LiveBytes,
 		DamagedBlockCount: r.DamagedBlockCount, HasSearchedVoters: r.HasSearchedVoters, SearchedFormerSetId: r.SearchedFormerSetID,
 		UnreachableMembers: r.UnreachableMembers, IsUnreachableFromHost: r.IsUnreachableFromHost,
+		IsUnverified:   r.IsUnverified,
 		PromisedBallot: r.acceptor.promisedBallot, AcceptedBallot: r.acceptor.acceptedBallot, AcceptedSuccessor: []byte(r.acceptor.acceptedSuccessor),
 	}
 }
@@ -80,6 +82,7 @@ func (s *segment) buildReport() Report {
 		report.UnreachableMembers = s.unreachableMembers & (1<<len(s.config.ListMembers()) - 1)
 		report.IsUnreachableFromHost = s.hostAbsence.isDetected()
 	}
+	report.IsUnverified = s.isMember() && !s.isVerified()
 	if s.owner.isAwaited {
 		report.AwaitedGrant = s.getUncheckedGrant()
 	}

@@ -30,6 +30,7 @@ type segment struct {
 	// answeredPeers has the peers that have shown, before that, that they have no newer configuration.
 	answeredPeers []string
 	owner         ownerCheck
+	verification  verification
 	lag           lagTracker
 	// repairRound rises when the transfers so far stop counting.
 	repairRound uint64

@@ -44,7 +44,7 @@ func (h *handler) servePeerRequest(request *wire.Message, s *segment) *pullReply
 		h.denyRequest(request, fmt.Errorf("%s starts at block %d, expected less than %d", request.Kind, request.FirstBlock, segmentBlocks))
 		return nil
 	case !s.admitPeerRequest(request, h.name):
-		h.addReply(request, wire.StatusUnavailable, nil, 0)
+		h.addReply(request, wire.StatusUnavailable, nil, 0).Flags |= s.getDataLossFlag()
 		return nil
 	}
 	// The position covers the configuration too, so a copy sees nothing of

@@ -28,6 +28,8 @@ type pair struct {
 	isProbing        bool
 	// isFormer is true for a pair in segment.formerPairs.
 	isFormer bool
+	// isVerifying is true if the replica was unverified at the start of the latest transfer.
+	isVerifying bool
 
 	// isWaiting is true while the pair is in peer.waiting, until dueTime.
 	isWaiting bool
@@ -47,9 +49,9 @@ type pair struct {
 // Each request and reply also exchanges the state of the two replicas.
 //
 // A catch-up compares digests, and pulls the settled versions of the chunks that
-// differ and the unsettled writes, if the peer has any. A copy pulls the unsettled
-// writes first: a write only ever moves from unsettled to settled, so this order
-// cannot miss one.
+// differ and the unsettled writes, if the peer has any. A copy or a verification pulls
+// the unsettled writes first: a write only ever moves from unsettled to settled, so
+// this order cannot miss one.
 type transfer struct {
 	pair *pair
 	// steps has the requests that have not been sent.
@@ -82,7 +84,7 @@ func newTransfer(p *pair) *transfer {
 	p.segment.mutex.Lock()
 	defer p.segment.mutex.Unlock()
 	first := step{kind: wire.KindCompare}
-	if p.pullsUnsettledFirst() {
+	if p.isVerifying = p.isCurrent() && !p.segment.isVerified(); p.pullsUnsettledFirst() {
 		first.kind = wire.KindPullUnsettled
 	}
 	t := &transfer{pair: p, steps: []step{first}, missCount: p.segment.lag.missCount, searchRound: p.segment.search.round}
@@ -94,7 +96,7 @@ func newTransfer(p *pair) *transfer {
 }
 
 func (p *pair) pullsUnsettledFirst() bool {
-	return p.isCopy && !testhook.IsMutated(testhook.CopySettledFirst)
+	return (p.isCopy || p.isVerifying) && !testhook.IsMutated(testhook.CopySettledFirst)
 }
 
 func (t *transfer) isDone() bool { return len(t.steps) == 0 && t.outstandingCount == 0 }
@@ -119,6 +121,9 @@ func (p *pair) mergeReply(reply *wire.Message) error {
 	case reply.Status == wire.StatusStaleConfig && reply.Body != nil:
 		return errors.Join(errConfigChanged, s.installReportedConfig(reply.Body.Config))
 	case reply.Status != wire.StatusOK || reply.Body == nil:
+		if reply.Status == wire.StatusUnavailable && reply.Flags&wire.FlagDataLost != 0 {
+			s.addCheckedPeer(p.peer.name)
+		}
 		return fmt.Errorf("the peer answered %s with status %d", reply.Kind, reply.Status)
 	}
 	if p.isCopy && !testhook.IsMutated(testhook.DropLearnerWitness) {
@@ -165,7 +170,7 @@ func (t *transfer) takeRequest() (wire.Message, error) {
 	case next.kind == wire.KindPullUnsettled:
 		unsettled := slices.DeleteFunc(s.node.engine.ListUnsettled(s.key), func(extent engine.Extent) bool { return extent.Version.Less(next.cursor) })
 		body.Cursor, body.Limit, body.Extents = next.cursor, next.limit, s.describeIntact(unsettled)
-		if !t.pair.isCopy {
+		if !t.pair.isCopy && t.pair.peer.link.GetVersion() > wire.MinProtocolVersion {
 			request.Flags = wire.FlagCatchUp
 		}
 	case next.endBlock > next.firstBlock:
@@ -211,6 +216,9 @@ func (t *transfer) handleReply(sent step, reply *wire.Message) error {
 		return nil
 	}
 	s.lag.finishTransfer(t.missCount, t.watermark)
+	if t.pair.isVerifying && !t.hasReadError {
+		s.addCheckedPeer(t.pair.peer.name)
+	}
 	t.pair.peer.repairer.watchSegment(s)
 	if t.pair.isCopied = t.pair.isCopy; t.pair.isCopy {
 		return s.finishCopy()

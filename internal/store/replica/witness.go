@@ -49,8 +49,9 @@ type witness struct {
 	isNewIncarnation     bool
 	isIncarnationUnsaved bool
 	isAdmitted           bool
-	// canReleaseOwners is false under a controller of the previous release.
+	// canReleaseOwners and canVerifyReplicas are false under a controller of an earlier release.
 	canReleaseOwners  bool
+	canVerifyReplicas bool
 	confirmedPeers    map[string]bool
 	isMetadataUnsaved bool
 	nextSaveTime      time.Duration
@@ -102,6 +103,7 @@ func (w *witness) load(n *Node) error {
 	w.incarnation.Store(state.Incarnation)
 	w.isNewIncarnation = state.BootCount == 1 || n.engine.GetDamage().LostCommitCount > 0
 	w.boots = appendBoot(w.boots, n.engine.GetRecoveredState(), w.boot)
+	w.rememberIncarnation()
 	if w.tagKey == (tagKey{}) {
 		w.tagKey = tagKey{n.config.Random(), n.config.Random()}
 	}
@@ -153,6 +155,7 @@ func (w *witness) replaceIncarnation(source string) {
 	w.node.config.Logger.Error("the disk of this store node was rolled back; its replicas rebuild before they vote", "witness", source)
 	w.incarnation.Store(w.node.config.Random() | 1)
 	w.isNewIncarnation, w.isIncarnationUnsaved = true, true
+	w.rememberIncarnation()
 	w.saveIncarnation()
 }
 
@@ -178,7 +181,7 @@ func (w *witness) applyAdmission(incarnation uint64, admission *nodepb.AdmitStor
 	case admission.GetIsRolledBack():
 		w.replaceIncarnation("controller")
 	default:
-		w.isAdmitted, w.canReleaseOwners = true, admission.GetCanReleaseOwners()
+		w.isAdmitted, w.canReleaseOwners, w.canVerifyReplicas = true, admission.GetCanReleaseOwners(), admission.GetCanVerifyReplicas()
 	}
 }
 
@@ -220,14 +223,14 @@ func (w *witness) isBootConfirmed(config *vdisk.SegmentConfig, answeredPeers []s
 }
 
 // checkCopyWitnesses reports whether the controller and the requester of a copy have
-// checked this boot, and whether the disk's owner must do so too.
-func (w *witness) checkCopyWitnesses(requester string) (isChecked, needsOwner bool) {
+// checked this boot, whether the disk's owner must do so too, and whether the replica must be verified.
+func (w *witness) checkCopyWitnesses(requester string) (isChecked, needsOwner, needsVerification bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.isNewIncarnation {
-		return true, false
+		return true, false, false
 	}
-	return w.isAdmitted && w.confirmedPeers[requester], w.canReleaseOwners
+	return w.isAdmitted && w.confirmedPeers[requester], w.canReleaseOwners, w.canVerifyReplicas
 }
 
 // getReport returns the position to report to a peer. Until that peer has
@@ -249,6 +252,11 @@ func (w *witness) getReport(peer string) wire.Position {
 func (w *witness) exchangePosition(peer string, reported wire.Position) wire.Position {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	return w.rememberPosition(peer, reported)
+}
+
+// rememberPosition is exchangePosition under the mutex.
+func (w *witness) rememberPosition(peer string, reported wire.Position) wire.Position {
 	oldestIndex, incarnationCount := 0, 0
 	for index := range w.remembered {
 		known := &w.remembered[index]

@@ -19,6 +19,9 @@ type admission struct {
 	isRollbackIgnored bool
 }
 
+// GetIncarnation returns the latest incarnation that the authority has admitted.
+func (n *Node) GetIncarnation() uint64 { return n.remembered.Incarnation }
+
 // GetReport returns the zero Report if the node is down or has no replica of the segment.
 func (n *Node) GetReport(key engine.SegmentKey) replica.Report {
 	if n.IsRunning() {
@@ -39,6 +42,11 @@ func (n *Node) ApplyCommand(command *nodepb.StoreCommand) {
 	n.ScheduleTick()
 }
 
+// ReleaseOwner is ApplyCommand for one release.
+func (n *Node) ReleaseOwner(release *nodepb.OwnerRelease) {
+	n.ApplyCommand(&nodepb.StoreCommand{Body: &nodepb.StoreCommand_ReleaseOwners{ReleaseOwners: &nodepb.ReleaseOwners{Releases: []*nodepb.OwnerRelease{release}}}})
+}
+
 // TakeReports returns the reports of the node's next heartbeat.
 func (n *Node) TakeReports() []*nodepb.SegmentReport {
 	heartbeat, err := n.session.CreateHeartbeat()
@@ -53,6 +61,7 @@ func (n *Node) TakeReports() []*nodepb.SegmentReport {
 func (n *Node) applyAdmission(isRolledBack bool) {
 	admit := &nodepb.AdmitStore{IsRolledBack: isRolledBack, CanReleaseOwners: !n.cluster.Authority.IsPreviousRelease}
 	admit.CanListFormerReplicas = admit.CanReleaseOwners
+	admit.CanVerifyReplicas = admit.CanReleaseOwners
 	n.ApplyCommand(&nodepb.StoreCommand{Body: &nodepb.StoreCommand_Admit{Admit: admit}})
 }
 

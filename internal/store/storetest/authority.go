@@ -22,11 +22,12 @@ type Authority struct {
 	// IsPromotionPaused keeps joint configurations joint.
 	IsPromotionPaused bool
 
-	ignoresHeartbeats    bool
-	cluster              *Cluster
-	disks                []*Disk
-	isDown               bool
-	isReconcileScheduled bool
+	abandonedIncarnations []uint64
+	ignoresHeartbeats     bool
+	cluster               *Cluster
+	disks                 []*Disk
+	isDown                bool
+	isReconcileScheduled  bool
 }
 
 // Disk is the authority's record of a disk.
@@ -136,6 +137,12 @@ func (a *Authority) ReleaseOwners(d *Disk, grantNumber uint32) {
 	a.scheduleReconcile()
 }
 
+// AbandonIncarnations gives up the data of some voters, as `store abandon` does.
+func (a *Authority) AbandonIncarnations(incarnations ...uint64) {
+	a.abandonedIncarnations = append(a.abandonedIncarnations, incarnations...)
+	a.scheduleReconcile()
+}
+
 // IsFullyReplicated reports whether no segment has a learner, whether every member of every changed segment is
 // running and votes under the current configuration, and whether every founding
 // member still has its incarnation.
@@ -219,8 +226,10 @@ func (a *Authority) reconcileSegment(d *Disk, segmentIndex int) {
 		}
 		report := n.GetReport(d.GetKey(segmentIndex))
 		if report.AwaitedGrant != 0 && report.AwaitedGrant <= d.releasedGrantNumber {
-			release := &nodepb.OwnerRelease{DiskId: uint64(d.ID), Index: uint32(segmentIndex), GrantNumber: d.releasedGrantNumber}
-			n.ApplyCommand(&nodepb.StoreCommand{Body: &nodepb.StoreCommand_ReleaseOwners{ReleaseOwners: &nodepb.ReleaseOwners{Releases: []*nodepb.OwnerRelease{release}}}})
+			n.ReleaseOwner(&nodepb.OwnerRelease{DiskId: uint64(d.ID), Index: uint32(segmentIndex), GrantNumber: d.releasedGrantNumber})
+		}
+		if report.IsUnverified && len(a.abandonedIncarnations) > 0 {
+			n.ReleaseOwner(&nodepb.OwnerRelease{DiskId: uint64(d.ID), Index: uint32(segmentIndex), AbandonedIncarnations: a.abandonedIncarnations})
 		}
 		isMember := slices.ContainsFunc(config.ListMembers(), func(member vdisk.Member) bool { return member.Node == n.Name })
 		isObsolete := !isMember && report.ConfigVersion != 0 && isComplete

@@ -34,6 +34,7 @@ func TestCorruptLastCommitLosesNoAcknowledgedWrite(t *testing.T) {
 			o.host.Crash()
 			require.Equal(t, blockCount, f.Nodes[0].FileSystem.CorruptData(newBlock(2)))
 			f.restartNode(0)
+			f.skipVerification(0)
 			resumeReports()
 
 			// The recovery collects from nodes 0 and 2, and node 1 answers reads last.
@@ -72,7 +73,7 @@ func TestTornCommitOnEveryNodeNeedsNoOperator(t *testing.T) {
 			// One node stays down at first.
 			f.Nodes[0].Start()
 			f.Nodes[1].Start()
-			o = f.coldStart("b")
+			o = f.coldStartAfter(o, "b")
 			contents := f.read(o, 0, blockCount)
 			outcomes[contents[0]] = true
 			f.Nodes[2].Start()

@@ -31,6 +31,7 @@ var membershipRules = map[testhook.Mutation]func(testing.TB){
 	testhook.IgnorePromise:       checkAcceptorKeepsItsPromise,
 	testhook.DropOwnerWitness:    checkRolledBackSourceWaitsForTheOwner,
 	testhook.DropLearnerWitness:  checkLearnerDetectsARolledBackSource,
+	testhook.DropVerification:    checkShortRollbackWaitsForTheAbsentVoter,
 	testhook.KeepOldGeneration:   checkOlderGenerationNeverSeeds,
 	testhook.DropGenerationFence: checkGenerationFencesEarlierGrants,
 }

@@ -289,6 +289,7 @@ func TestRolledBackNodeNeverVotesWithOldData(t *testing.T) {
 			o.host.Crash()
 			f.restartNode(0)
 			f.restartNode(2)
+			f.skipVerification(0, 2)
 			f.Network.Isolate("store-1")
 			for range 3 {
 				f.restartNode(1)

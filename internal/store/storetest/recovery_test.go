@@ -13,7 +13,7 @@ import (
 
 // abandonWrite leaves the disk with block 0 at value 1, and above it on the last
 // node only an unsettled value 2 of a dead owner.
-func (f *fixture) abandonWrite() {
+func (f *fixture) abandonWrite() *owner {
 	f.t.Helper()
 	o := f.coldStart("a")
 	f.write(o, 0, 1)
@@ -22,6 +22,7 @@ func (f *fixture) abandonWrite() {
 	f.requirePending(f.submit(o, newWrite(0, 1, 2)))
 	stop()
 	o.host.Crash()
+	return o
 }
 
 // coldStartWithout recovers while one node gets nothing from the new owner.

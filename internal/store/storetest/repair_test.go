@@ -21,9 +21,9 @@ func (f *fixture) resetDevice(o *owner) {
 
 func TestDeviceResetsWithANodeDownNeverStopTheDisk(t *testing.T) {
 	f := newFixture(t)
-	f.abandonWrite()
+	o := f.abandonWrite()
 	f.Nodes[2].Crash()
-	o := f.coldStart("b")
+	o = f.coldStartAfter(o, "b")
 	const resetCount = wire.MaxSealCount + 1
 	for content := range value(resetCount) {
 		f.resetDevice(o)
@@ -211,7 +211,7 @@ func TestFullNodesRecoverMoveAndDropReplicas(t *testing.T) {
 	for _, index := range allNodes {
 		f.restartNode(index)
 	}
-	o = f.coldStart("b")
+	o = f.coldStartAfter(o, "b")
 	f.startMove(2)
 	f.finishMove()
 	f.waitUntil(func() bool { return f.Nodes[2].Engine.GetStatistics().LiveBytes == 0 })

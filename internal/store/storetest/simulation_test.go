@@ -50,12 +50,15 @@ type simulation struct {
 	hasHiddenRollback bool
 	// unmounted has the real directories of the nodes that run on an empty one.
 	unmounted map[*storetest.Node]*engine.MemoryFileSystem
-	violation error
+	// wipedIncarnations can never return, so the operator gives them up in the end.
+	wipedIncarnations []uint64
+	violation         error
 }
 
 type snapshot struct {
 	files          *engine.MemoryFileSystem
 	coldStartCount int
+	incarnation    uint64
 }
 
 func pick[T any](s *storetest.Scheduler, choices ...T) T { return choices[s.Random.IntN(len(choices))] }
@@ -153,6 +156,7 @@ func (s *simulation) waitUntil(condition string, isDone func() bool) {
 // verifyEnd lifts the faults, and reads the disk through every pair of replicas.
 func (s *simulation) verifyEnd() {
 	s.heal()
+	s.Authority.AbandonIncarnations(s.wipedIncarnations...)
 	s.Network.Conditions = storetest.Conditions{MinDelay: 50 * time.Microsecond, MaxDelay: time.Millisecond}
 	s.waitUntil("a guest holds the disk and has no pending request", func() bool {
 		if s.needsColdStart() {
@@ -322,7 +326,7 @@ func (s *simulation) handOff() {
 // coldStart either kills the guest or leaves it running as a zombie. A zombie
 // stays the model's guest until its successor holds the disk.
 func (s *simulation) coldStart() {
-	if s.hasHiddenRollback {
+	if s.hasHiddenRollback && s.Authority.IsPreviousRelease {
 		return
 	}
 	s.coldStartCount++
@@ -415,6 +419,7 @@ func (s *simulation) fillDisk() { pick(s.Scheduler, s.Nodes...).SetFull(true) }
 // wipeNode and the other faults that lose a member wait for the previous rebuild.
 func (s *simulation) wipeNode() {
 	if node := pick(s.Scheduler, s.Nodes...); s.Authority.IsFullyReplicated() && !s.hasHiddenRollback && len(s.unmounted) == 0 {
+		s.wipedIncarnations = append(s.wipedIncarnations, node.GetIncarnation())
 		node.Wipe()
 		node.Start()
 	}
@@ -427,7 +432,7 @@ func (s *simulation) rollBackNode() {
 		return
 	}
 	if taken.files == nil {
-		s.snapshots[index] = snapshot{files: node.FileSystem.Clone(), coldStartCount: s.coldStartCount}
+		s.snapshots[index] = snapshot{files: node.FileSystem.Clone(), coldStartCount: s.coldStartCount, incarnation: node.GetIncarnation()}
 		if s.candidate != nil {
 			s.snapshots[index].coldStartCount = -1
 		}
@@ -442,6 +447,9 @@ func (s *simulation) rollBackNode() {
 		s.Authority.SetDown(s.hasHiddenRollback)
 	} else {
 		s.Authority.SetIgnoresHeartbeats(s.hasHiddenRollback)
+	}
+	if incarnation := node.GetIncarnation(); incarnation != taken.incarnation {
+		s.wipedIncarnations = append(s.wipedIncarnations, incarnation)
 	}
 	node.RollBack(taken.files)
 	s.startNode(node)

@@ -148,6 +148,14 @@ const (
 	flagsEnd
 )
 
+// These flags share the bit of FlagMore, which every version accepts, and ignores in these messages.
+const (
+	// FlagInexactPosition marks a host's request whose Position may be below one that an earlier owner was acknowledged.
+	FlagInexactPosition = FlagMore
+	// FlagDataLost marks a StatusUnavailable to a peer from a voter whose own data directory shows that it has lost data.
+	FlagDataLost = FlagMore
+)
+
 // Position identifies the durable contents of a node's disk at one instant.
 // The zero Position is unknown.
 type Position struct {

@@ -50,6 +50,7 @@ func init() {
 		{name: "fault.store-corruption", inject: (*world).corruptBlock},
 		{name: "fault.last-commit-corruption", inject: (*world).armLastCommitCorruption, isDeferred: true},
 		{name: "fault.read-errors", inject: (*world).failStoreReads},
+		{name: "fault.short-rollback", inject: (*world).armShortRollback, isDeferred: true},
 		{name: "fault.minority-write", inject: (*world).strandWrites},
 		{name: "fault.controller-crash", inject: (*world).crashController},
 		{name: "fault.etcd-restore", inject: (*world).restoreEtcd},
@@ -144,13 +145,8 @@ func (w *world) crashRandomAgent() bool {
 	return true
 }
 
-// permitGuestLoss excuses a new boot. It refuses during a rollback of a store,
-// because the guest's host may be the only witness of that.
-func (w *world) permitGuestLoss() bool {
-	f := &w.faults
-	f.mayLoseGuest = f.mayLoseGuest || !f.hasStoreRollback
-	return !f.hasStoreRollback
-}
+// permitGuestLoss excuses a new boot.
+func (w *world) permitGuestLoss() { w.faults.mayLoseGuest = true }
 
 // isEssential reports whether the guest may depend on the memory of h.
 func (h *host) isEssential() bool {
@@ -161,8 +157,11 @@ func (h *host) isEssential() bool {
 func (w *world) cutPower() bool { return w.cutHostPower(w.drawHost()) }
 
 func (w *world) cutHostPower(h *host) bool {
-	if !h.isPoweredOn() || h.isEssential() && !w.permitGuestLoss() {
+	if !h.isPoweredOn() {
 		return false
+	}
+	if h.isEssential() {
+		w.permitGuestLoss()
 	}
 	w.recordEvent("%s loses power", h.name)
 	h.powerOff()
@@ -173,13 +172,19 @@ func (w *world) cutHostPower(h *host) bool {
 func (w *world) killRandomGuest() bool { return w.killGuest(w.drawHost()) }
 
 func (w *world) killGuest(h *host) bool {
-	if len(h.directories) == 0 || h.isEssential() && !w.permitGuestLoss() {
+	if len(h.directories) == 0 {
 		return false
 	}
+	if h.isEssential() {
+		w.permitGuestLoss()
+	}
 	g := h.directories[len(h.directories)-1].guest
-	// A copy that already has all of its memory becomes loaded without another check.
-	if g.isKilled || g.loadWord(basesAddress) != 0 && !w.permitGuestLoss() {
+	if g.isKilled {
 		return false
+	}
+	// A copy that already has all of its memory becomes loaded without another check.
+	if g.loadWord(basesAddress) != 0 {
+		w.permitGuestLoss()
 	}
 	w.recordEvent("the guest on %s exits", h.name)
 	g.kill()
@@ -189,12 +194,14 @@ func (w *world) killGuest(h *host) bool {
 	return true
 }
 
-// confirmDownWrongly declares a host down that only the controller cannot reach.
+// confirmDownWrongly declares a host down that only the controller cannot reach. It refuses
+// during a rollback of a store, whose lost fence would let that host verify the store.
 func (w *world) confirmDownWrongly() bool {
 	h := w.drawHost()
-	if !h.isPoweredOn() || w.controller.core == nil || !w.permitGuestLoss() {
+	if !h.isPoweredOn() || w.controller.core == nil || w.faults.hasStoreRollback {
 		return false
 	}
+	w.permitGuestLoss()
 	w.faults.hasWrongConfirmation = true
 	duration := 2*storetest.LinkTimeout + w.drawFaultDuration()
 	w.network.cutRoute(h.name, drawChoice(w.Scheduler, controllerName, controllerName, ""), duration)
@@ -253,7 +260,11 @@ func (w *world) interruptAsOperator() bool {
 			return err
 		})
 	}
-	return vm != nil && w.permitGuestLoss() && w.callAPI("stop the VM", func(leader *core.Core) error {
+	if vm == nil {
+		return false
+	}
+	w.permitGuestLoss()
+	return w.callAPI("stop the VM", func(leader *core.Core) error {
 		_, err := leader.StopVM(&apiv1.StopVmRequest{Name: vmName, Force: w.DrawChance(0.5)})
 		return err
 	})

@@ -129,9 +129,10 @@ func (w *world) rollBackSource() bool {
 // that node. Meanwhile a move may copy them, in replies that arrive after the seal.
 func (w *world) voidCopiedWrites() bool {
 	const duration = 2 * time.Second
-	if len(w.oracle.runningGuests) == 0 || w.Now() < w.network.lateRepairEndTime || !w.permitGuestLoss() {
+	if len(w.oracle.runningGuests) == 0 || w.Now() < w.network.lateRepairEndTime {
 		return false
 	}
+	w.permitGuestLoss()
 	host, receiver := w.oracle.runningGuests[0].host, w.drawStore()
 	for _, node := range w.Nodes {
 		if node != receiver {

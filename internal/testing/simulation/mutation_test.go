@@ -88,6 +88,7 @@ var detections = map[testhook.Mutation]detection{
 	testhook.DropOwnerWitness:         {Membership, []string{"source-rollback"}, useFiveStores},
 	testhook.DropLearnerWitness:       {Membership, []string{"source-rollback"}, useFiveStores},
 	testhook.DropOwnerPositions:       {Durability, []string{"source-rollback"}, useFiveStores},
+	testhook.DropVerification:         {Durability, []string{"short-rollback"}, func(p *profile) { p.hasCorruption, p.maxSealCount = false, 0 }},
 	testhook.DropCopyFilter:           {Durability, []string{"voided-copy"}, useFiveStores},
 	testhook.IgnoreSealGap:            {Durability, []string{"voided-copy"}, func(p *profile) { p.maxSealCount = 2 }},
 	testhook.KeepOldGeneration:        {Durability, nil, useDiskRecovery},

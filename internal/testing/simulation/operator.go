@@ -56,6 +56,7 @@ func (w *world) waitUntil(condition string, check func() bool) {
 		}
 		w.RunUntil(interval, w.hasFailed)
 		w.members.checkQuorums()
+		w.abandonLostStore()
 	}
 }
 
@@ -163,7 +164,10 @@ func (w *world) resolveDoubt(migrationID uint64) {
 	}
 	migration, _, _ := query.Poll() // An open attempt is not archived.
 	isUnresolvable := migration.State == apiv1.MigrationState_MIGRATION_STATE_UNRESOLVABLE
-	if isUnresolvable && w.DrawChance(0.3) || !w.faults.isSettling && w.DrawChance(0.02) && w.permitGuestLoss() {
+	if isUnresolvable && w.DrawChance(0.3) || !w.faults.isSettling && w.DrawChance(0.02) {
+		if !isUnresolvable {
+			w.permitGuestLoss()
+		}
 		w.callAPI("resolve the migration", func(leader *core.Core) error {
 			_, err := leader.ResolveMigration(&apiv1.ResolveMigrationRequest{Id: migrationID, Restart: true})
 			return err

@@ -237,6 +237,10 @@ func (o *oracle) recordCompletion(requestID uint64, status virtioblk.Status, dat
 		w.reportViolation(Fencing, "%s was submitted after a later boot held the disk, and succeeded", r)
 	case r.isWrite():
 		o.endWrite(r, true)
+		if w.Now() < w.faults.shortRollbackEndTime {
+			w.faults.shortRollbackEndTime = 0
+			w.scheduleFault(0, w.rollBackLastWrite)
+		}
 		if r.kind == virtioblk.TypeWrite && r.firstSector%sectorsPerBlock == 0 && r.sectorCount >= sectorsPerBlock {
 			o.lastBlockValue = r.id
 			if w.Now() < w.faults.lastCommitCorruptionEndTime {

@@ -68,10 +68,11 @@ type faultState struct {
 	// membershipFaultBudget bounds the faults that the steps of moves trigger, since those cause further moves.
 	membershipFaultBudget int
 
-	storeSnapshot     *engine.MemoryFileSystem
-	storeSnapshotNode *storetest.Node
-	storeSnapshotBoot int
-	etcdBackup        map[string][]byte
+	storeSnapshot            *engine.MemoryFileSystem
+	storeSnapshotNode        *storetest.Node
+	storeSnapshotIncarnation uint64
+	storeSnapshotBoot        int
+	etcdBackup               map[string][]byte
 }
 
 func getMessagePhase(kind handoff.Kind) phase {

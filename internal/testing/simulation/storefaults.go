@@ -24,6 +24,13 @@ type storeFaultState struct {
 	// rolledBackNode may lack what it has acknowledged.
 	rolledBackNode *storetest.Node
 	copiedSource   *copiedSourceRollback
+	// lostNode has lost a directory that will not return. The operator gives it up from abandonTime on.
+	lostNode    *storetest.Node
+	abandonTime time.Duration
+	// shortRollbackEndTime is when an armed short rollback expires.
+	shortRollbackEndTime time.Duration
+	// shortRollbackHolder keeps the write that the short rollback loses.
+	shortRollbackHolder *storetest.Node
 }
 
 // storeMachine is the state of one node that outlasts its processes.
@@ -120,6 +127,7 @@ func (w *world) wipeStore(node *storetest.Node, duration time.Duration) bool {
 	}
 	w.crashStore(node, duration)
 	node.Wipe()
+	w.noteLostDirectory(node)
 	return true
 }
 
@@ -132,10 +140,10 @@ func (w *world) destroyStore() bool {
 	return true
 }
 
-// rollBackStore restores a snapshot from the guest's current boot, or takes one.
+// rollBackStore restores a snapshot, or takes one.
 func (w *world) rollBackStore() bool {
 	f := &w.faults
-	if f.storeSnapshot == nil || f.storeSnapshotBoot != len(w.oracle.boots) {
+	if f.storeSnapshot == nil || f.storeSnapshotBoot != len(w.oracle.boots) && w.DrawChance(0.5) {
 		w.takeStoreSnapshot(w.drawStore())
 		return false
 	}
@@ -144,22 +152,26 @@ func (w *world) rollBackStore() bool {
 
 func (w *world) takeStoreSnapshot(node *storetest.Node) {
 	f := &w.faults
-	if f.storeSnapshot = nil; !f.mayLoseGuest && !w.getStoreMachine(node).isUnmounted {
+	if f.storeSnapshot = nil; !f.hasWrongConfirmation && !w.getStoreMachine(node).isUnmounted {
 		f.storeSnapshotNode, f.storeSnapshotBoot, f.storeSnapshot = node, len(w.oracle.boots), node.FileSystem.Clone()
+		f.storeSnapshotIncarnation = w.getIncarnation(node)
 		f.storeSnapshot.SetCapacity(0)
 	}
 }
 
-// restoreStoreSnapshot refuses if the host or the controller, either of which may be
-// the only witness, can have lost its positions.
+// restoreStoreSnapshot refuses if the controller, the only witness of promises, can have lost
+// its positions, or if a deposed host may run.
 func (w *world) restoreStoreSnapshot(duration time.Duration) bool {
 	f := &w.faults
-	if f.storeSnapshot == nil || f.mayLoseGuest || f.hasEtcdRestore || !w.permitReplicaLoss(f.storeSnapshotNode) {
+	if f.storeSnapshot == nil || f.hasWrongConfirmation || f.hasEtcdRestore || !w.permitReplicaLoss(f.storeSnapshotNode) {
 		return false
 	}
+	incarnation := w.getIncarnation(f.storeSnapshotNode)
 	w.crashStore(f.storeSnapshotNode, duration)
 	w.recordEvent("%s is rolled back", f.storeSnapshotNode.Name)
-	f.storeSnapshotNode.RollBack(f.storeSnapshot)
+	if f.storeSnapshotNode.RollBack(f.storeSnapshot); f.storeSnapshotIncarnation != incarnation {
+		w.noteLostDirectory(f.storeSnapshotNode)
+	}
 	f.storeSnapshot, f.hasStoreRollback, f.rolledBackNode = nil, true, f.storeSnapshotNode
 	return true
 }

@@ -122,13 +122,18 @@ func (m *Manager) describeAwaitedRemoval(s *Store) string {
 	return ""
 }
 
-// AbandonFormerReplicas stops waiting for the replaced replicas of s. They are still searched if s returns.
-func (m *Manager) AbandonFormerReplicas(s *Store) error {
+// AbandonStore gives up the data of s that cannot be read now.
+func (m *Manager) AbandonStore(s *Store) error {
+	if m.abandonAbsentVoters(s) && (s.isPresent() || s.replacedCount == 0) {
+		return nil
+	}
+	return m.abandonFormerReplicas(s)
+}
+
+// abandonFormerReplicas stops waiting for the replaced replicas of s. They are still searched if s returns.
+func (m *Manager) abandonFormerReplicas(s *Store) error {
 	if s.isPresent() {
 		return fmt.Errorf("store node %q is connected, so its data can be read; stop it first", s.Name)
-	}
-	if len(s.replicas) > 0 && s.replacedCount == 0 {
-		return fmt.Errorf("store node %q has no replaced replica; `store remove %[1]s` replaces its %d replicas", s.Name, len(s.replicas))
 	}
 	for _, g := range m.listGroupsLeftBy(s) {
 		m.addReplacedCounts(g, -1)

@@ -83,6 +83,7 @@ func (m *Manager) PlaceSegments(value *record.Disk, dataBytes uint64) error {
 func (m *Manager) LoadDisk(value *record.Disk) *Disk {
 	d := &Disk{Disk: value, groups: make([]*group, len(value.Segments))}
 	m.disks[d.Id] = d
+	d.upgradeExactState()
 	for index, config := range value.Segments {
 		g := &group{Segment: config, disk: d, index: uint32(index)}
 		d.groups[index] = g

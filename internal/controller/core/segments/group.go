@@ -56,6 +56,7 @@ type replicaState struct {
 	unreachableMembers                                     uint32
 	isUnreachableFromHost                                  bool
 	damageState
+	verificationState
 }
 
 type formerReplica struct {
@@ -108,14 +109,14 @@ func (r *replica) isVoting() bool { return r.hasData() && r.reportedVersion == r
 
 // isHealthy reports whether the member answers in time and, if it is a voter, has all the data.
 func (r *replica) isHealthy() bool {
-	return (r.isVoting() || r.index == learnerIndex && r.isCurrent()) && !r.isBehind && !r.needsVoters() &&
+	return (r.isVoting() || r.index == learnerIndex && r.isCurrent()) && !r.isBehind && !r.isUnverified && !r.needsVoters() &&
 		r.store.isHealthy() && r.describeUnreachability() == ""
 }
 
 // canWrite reports whether the member acknowledges writes. A founding member that has
 // not reported the segment yet installs it on a host's first request.
 func (r *replica) canWrite() bool {
-	return r.isCurrent() && r.store.canWrite() && (r.hasVote || r.isCopied || r.index == learnerIndex || r.reportedVersion == 0 && r.getMember().JoinedVersion == 1)
+	return r.isCurrent() && r.store.canWrite() && !r.isUnverified && (r.hasVote || r.isCopied || r.index == learnerIndex || r.reportedVersion == 0 && r.getMember().JoinedVersion == 1)
 }
 
 func (g *group) countVoters(matches func(*replica) bool) (voterCount int) {
@@ -136,7 +137,7 @@ func (g *group) countSlots(matches func(*replica) bool) int {
 
 // isComplete reports whether three voters have all the data, so that no other replica is needed.
 func (g *group) isComplete() bool {
-	return g.countVoters(func(r *replica) bool { return r.isVoting() && !r.isBehind }) == vdisk.ReplicaCount && g.awaitedFormerStore == ""
+	return g.countVoters(func(r *replica) bool { return r.isVoting() && !r.isBehind && !r.isUnverified }) == vdisk.ReplicaCount && g.awaitedFormerStore == ""
 }
 
 // findDomainPeer returns another voter's store that has the failure domain of the voter in slot, or nil.
@@ -160,6 +161,8 @@ func (r *replica) describeProblem() string {
 		return r.store.Name + " " + r.store.describeProblem()
 	case !r.isCurrent():
 		return r.store.Name + " has lost its replica or was rolled back"
+	case r.isUnverified:
+		return r.describeVerification()
 	case r.describeUnreachability() != "":
 		return r.describeUnreachability()
 	case r.index == learnerIndex:
@@ -289,7 +292,7 @@ func (m *Manager) applyReport(s *Store, g *group, report *nodepb.SegmentReport) 
 		// A report from before the store rejoined describes its previous replica.
 		r.hasVote = report.IsVoting && report.ConfigurationVersion >= r.getMember().JoinedVersion
 		r.isCopied, r.isBehind, r.hasPromise = report.IsCopied, report.IsBehind, report.PromisedBallot != 0
-		r.hasAcceptance = report.AcceptedBallot != 0
+		r.hasAcceptance, r.isUnverified = report.AcceptedBallot != 0, report.IsUnverified
 		r.unreachableMembers, r.isUnreachableFromHost = report.UnreachableMembers, report.IsUnreachableFromHost
 		r.applyDamageReport(report)
 		if r.hasData() && (!r.isBehind || g.liveBytes == 0) {
@@ -338,6 +341,7 @@ func (m *Manager) reconcileGroup(g *group) {
 			m.releaseOwner(r)
 		}
 	}
+	m.reconcileVerification(g)
 	m.reconcileDamage(g)
 	g.updateIsolation()
 	isDegraded := g.countSlots((*replica).isHealthy) < vdisk.ReplicaCount || g.hasDamage() || g.findDomainPeer(0) != nil || g.findDomainPeer(1) != nil
@@ -391,6 +395,6 @@ func (m *Manager) releaseOwner(r *replica) {
 		m.retryGroupLater(r.group)
 		return
 	}
-	m.queueOwnerRelease(r)
+	m.queueOwnerRelease(r, &nodepb.OwnerRelease{GrantNumber: r.awaitedGrantNumber})
 	r.awaitedGrantNumber = 0
 }

@@ -126,6 +126,7 @@ func (m *Manager) setIncarnation(s *Store, position, recoveredPosition *nodepb.S
 		s.heartbeat = nil
 	}
 	s.Position, s.RecoveredPosition = position, recoveredPosition
+	s.AbandonedIncarnations = slices.DeleteFunc(s.AbandonedIncarnations, func(abandoned uint64) bool { return abandoned == position.Incarnation })
 	m.incarnations[position.Incarnation] = s
 }
 

@@ -48,11 +48,12 @@ func (m *Manager) queueDiskDeletion(s *Store, diskID uint64) {
 	box.diskIDs = append(box.diskIDs, diskID)
 }
 
-func (m *Manager) queueOwnerRelease(r *replica) {
+// queueOwnerRelease adds the segment and the known positions to release.
+func (m *Manager) queueOwnerRelease(r *replica, release *nodepb.OwnerRelease) {
 	d := r.group.disk
-	release := &nodepb.OwnerRelease{DiskId: d.Id, Index: r.group.index, GrantNumber: r.awaitedGrantNumber}
+	release.DiskId, release.Index = d.Id, r.group.index
 	for _, position := range client.ListPositions(vdisk.ID(d.Id), len(d.groups), d.StoreState, int(r.group.index)) {
-		release.Positions = append(release.Positions, &nodepb.WitnessedPosition{Incarnation: position.Incarnation, BootId: position.Boot, LogPosition: position.Log})
+		release.Positions = append(release.Positions, encodePosition(position))
 	}
 	box := m.getOutbox(r.store)
 	box.releases = append(box.releases, release)

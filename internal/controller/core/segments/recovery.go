@@ -33,7 +33,7 @@ func (m *Manager) PlanRecovery(d *Disk, survey *Survey, allowedNames []string) (
 	digest := sha256.New()
 	isUsed := map[string]bool{}
 	for _, g := range d.groups {
-		if g.countVoters((*replica).hasData) >= vdisk.Quorum {
+		if g.hasUsableQuorum() {
 			continue
 		}
 		found := slices.DeleteFunc(slices.Clone(survey.replicas[g.index]), func(r surveyedReplica) bool { return r.isEmpty })

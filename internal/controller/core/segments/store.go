@@ -142,7 +142,7 @@ func (m *Manager) ConnectStore(name string, session uint64, hello *nodepb.StoreH
 }
 
 func (m *Manager) sendAdmission(session uint64, isRolledBack bool) {
-	admission := &nodepb.AdmitStore{IsRolledBack: isRolledBack, CanReleaseOwners: true, CanListFormerReplicas: true}
+	admission := &nodepb.AdmitStore{IsRolledBack: isRolledBack, CanReleaseOwners: true, CanListFormerReplicas: true, CanVerifyReplicas: true}
 	m.config.Send(session, &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Admit{Admit: admission}})
 }
 

@@ -1,0 +1,160 @@
+package segments
+
+import (
+	"fmt"
+	"slices"
+
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/client"
+	"drainless/internal/store/wire"
+)
+
+// A restarted replica is unverified until an exact position has checked it, or it has caught up
+// from both other voters. The controller has exact positions if the disk's last user has left them.
+
+// verificationState is what a member's current session has reported and was sent.
+type verificationState struct {
+	isUnverified bool
+	// sentExactGrant is one more than the ExactGrantNumber that was last considered for it, or zero.
+	sentExactGrant   uint32
+	sentIncarnations [vdisk.ReplicaCount]uint64
+}
+
+// upgradeExactState takes the merged state that an earlier release has left as that of its last owner.
+func (d *Disk) upgradeExactState() {
+	if d.ExactGrantNumber == 0 && len(d.StoreState) > 0 {
+		d.ExactStoreState, d.ExactGrantNumber = d.StoreState, client.GetStateGrant(vdisk.ID(d.Id), len(d.Segments), d.StoreState)
+	}
+}
+
+// MergeStoreState adds the positions of a user's final state. grantNumber is zero, or the
+// highest grant such that no holder after that user and up to it has used the disk.
+func (d *Disk) MergeStoreState(state []byte, grantNumber uint32) error {
+	var incarnations []uint64
+	for _, g := range d.groups {
+		for index := range g.getMembers() {
+			incarnations = append(incarnations, g.replicas[index].getMember().Incarnation)
+		}
+	}
+	merged, err := client.MergeStates(vdisk.ID(d.Id), len(d.Segments), d.StoreState, state, incarnations...)
+	if err != nil {
+		return err
+	}
+	if d.StoreState = merged; grantNumber > d.ExactGrantNumber {
+		d.ExactStoreState, d.ExactGrantNumber, d.ExactVersions = state, grantNumber, nil
+		for _, config := range d.Segments {
+			d.ExactVersions = append(d.ExactVersions, config.Version)
+		}
+	}
+	return nil
+}
+
+// SkipUnusedGrants notes that no holder of a grant above usedNumber and up to lastNumber has
+// used the disk. It reports whether the record has changed.
+func (d *Disk) SkipUnusedGrants(usedNumber, lastNumber uint32) bool {
+	// A restored record may lack a grant with one of those numbers.
+	if d.IsRestored || d.ExactGrantNumber < usedNumber || d.ExactGrantNumber >= lastNumber {
+		return false
+	}
+	d.ExactGrantNumber = lastNumber
+	return true
+}
+
+// isUnusedMember reports whether the member has joined since the last user in ExactStoreState ended.
+func (r *replica) isUnusedMember() bool {
+	d, index := r.group.disk, int(r.group.index)
+	return len(d.ExactStoreState) == 0 || index < len(d.ExactVersions) && r.getMember().JoinedVersion > d.ExactVersions[index]
+}
+
+// BuildExactState returns the exact positions for the holder of grantNumber. The result is never empty.
+func (d *Disk) BuildExactState(grantNumber uint32) []byte {
+	members := make([][]client.StateMember, len(d.groups))
+	if d.ExactGrantNumber+1 >= grantNumber {
+		for segmentIndex, g := range d.groups {
+			for index := range g.getMembers() {
+				r := &g.replicas[index]
+				members[segmentIndex] = append(members[segmentIndex], client.StateMember{Incarnation: r.getMember().Incarnation, IsUnused: r.isUnusedMember()})
+			}
+		}
+	}
+	return client.SelectPositions(vdisk.ID(d.Id), d.ExactStoreState, members)
+}
+
+func encodePosition(position wire.Position) *nodepb.WitnessedPosition {
+	return &nodepb.WitnessedPosition{Incarnation: position.Incarnation, BootId: position.Boot, LogPosition: position.Log}
+}
+
+// findExactPosition returns the position of r in ExactStoreState, or nil.
+func (r *replica) findExactPosition() *nodepb.WitnessedPosition {
+	d, incarnation := r.group.disk, r.getMember().Incarnation
+	for _, position := range client.ListPositions(vdisk.ID(d.Id), len(d.groups), d.ExactStoreState, int(r.group.index)) {
+		if position.Incarnation == incarnation {
+			return encodePosition(position)
+		}
+	}
+	if r.isUnusedMember() {
+		return &nodepb.WitnessedPosition{Incarnation: incarnation}
+	}
+	return nil
+}
+
+// reconcileVerification sends the unverified members of g what can verify them.
+func (m *Manager) reconcileVerification(g *group) {
+	var abandoned [vdisk.ReplicaCount]uint64
+	for slot, voter := range g.Members {
+		if slices.Contains(g.replicas[slot].store.AbandonedIncarnations, voter.Incarnation) {
+			abandoned[slot] = voter.Incarnation
+		}
+	}
+	for index := range g.getMembers() {
+		r, d := &g.replicas[index], g.disk
+		if !r.isUnverified || !r.isCurrent() {
+			continue
+		}
+		m.retryGroupLater(g) // The end of the disk's user queues no group.
+		release := &nodepb.OwnerRelease{}
+		if r.sentExactGrant != d.ExactGrantNumber+1 && m.config.IsDiskUnusedSince(d.Id, d.ExactGrantNumber) {
+			r.sentExactGrant, release.GrantNumber, release.ExactPosition = d.ExactGrantNumber+1, d.ExactGrantNumber, r.findExactPosition()
+		}
+		if release.ExactPosition != nil || r.sentIncarnations != abandoned {
+			r.sentIncarnations, release.AbandonedIncarnations = abandoned, slices.DeleteFunc(slices.Clone(abandoned[:]), func(value uint64) bool { return value == 0 })
+			m.queueOwnerRelease(r, release)
+		}
+	}
+}
+
+// hasUsableQuorum reports whether two voters serve hosts, or will without an absent one.
+func (g *group) hasUsableQuorum() bool {
+	return g.countVoters((*replica).hasData) == vdisk.ReplicaCount ||
+		g.countVoters(func(r *replica) bool { return r.hasData() && !r.isUnverified }) >= vdisk.Quorum
+}
+
+// describeVerification says what the unverified member r waits for.
+func (r *replica) describeVerification() string {
+	for slot := range r.group.getVoters() {
+		if voter := &r.group.replicas[slot]; !voter.isCurrent() {
+			return fmt.Sprintf("%s has restarted and waits for %s, which may have the only copy of a write; start that node or, if its data is gone, run `store abandon %[2]s`",
+				r.store.Name, voter.store.Name)
+		}
+	}
+	return r.store.Name + " has restarted and has not caught up from both peers"
+}
+
+// abandonAbsentVoters stops the replicas that have restarted from waiting for the
+// incarnations of s that are voters and are not connected. It reports whether there is any.
+func (m *Manager) abandonAbsentVoters(s *Store) bool {
+	var incarnations []uint64
+	for _, r := range s.replicas {
+		if incarnation := r.getMember().Incarnation; r.index != learnerIndex && !r.isCurrent() && !slices.Contains(incarnations, incarnation) {
+			incarnations = append(incarnations, incarnation)
+		}
+	}
+	if len(incarnations) == 0 {
+		return false
+	}
+	slices.Sort(incarnations)
+	s.AbandonedIncarnations = incarnations
+	m.applyStoreChange(s)
+	return true
+}

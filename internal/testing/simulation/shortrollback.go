@@ -1,0 +1,83 @@
+//go:build testhooks
+
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core"
+	"drainless/internal/store/replica"
+	"drainless/internal/store/storetest"
+)
+
+// abandonDelay is how long the operator waits before giving up a lost directory. It
+// exceeds every other fault, so a wait that needs no operator has ended by then.
+const abandonDelay = 20 * time.Second
+
+// armShortRollback keeps writes from one voter, and makes the completion of the next one trigger rollBackLastWrite.
+func (w *world) armShortRollback() bool {
+	const duration = 100 * time.Millisecond
+	config := w.members.drawLatestConfig()
+	if config == nil || len(w.oracle.runningGuests) == 0 || w.faults.hasReplicaLoss {
+		return false
+	}
+	g, slots := w.oracle.runningGuests[0], w.Random.Perm(len(config.Members))
+	w.takeStoreSnapshot(w.GetNode(config.Members[slots[0]].Node))
+	w.network.slowDownRoute(g.host.name, config.Members[slots[1]].Node, time.Second, true)
+	w.faults.shortRollbackEndTime, w.faults.shortRollbackHolder = w.Now()+duration, w.GetNode(config.Members[slots[2]].Node)
+	w.forceWrites(1 + w.Random.IntN(2))
+	return true
+}
+
+// rollBackLastWrite cuts the power of the host and of both nodes that have the write which
+// has just completed. The first returns at once without it, and the other later.
+func (w *world) rollBackLastWrite() {
+	running, holder := w.oracle.runningGuests, w.faults.shortRollbackHolder
+	if len(running) == 0 || w.faults.isSettling || !w.restoreStoreSnapshot(time.Millisecond) {
+		return
+	}
+	w.cutHostPower(running[0].host)
+	duration := w.DrawDuration(0, 2*storeDeadAfter+3*time.Second)
+	w.crashStore(holder, duration)
+	w.faults.readOnlyEndTime = w.Now() + duration
+	switch w.Random.IntN(3) {
+	case 0:
+		w.scheduleFaultEnd(duration, func() { w.network.slowDownRoute("", holder.Name, w.drawFaultDuration(), false) })
+	case 1:
+		w.scheduleFaultEnd(duration+w.DrawDuration(0, 2*storetest.RedialDelay), func() { w.crashStore(holder, 3*time.Second) })
+	}
+}
+
+// getIncarnation returns that of the node's latest Hello.
+func (w *world) getIncarnation(node *storetest.Node) uint64 {
+	hellos := w.getStoreMachine(node).hellos
+	if len(hellos) == 0 {
+		return 0
+	}
+	return hellos[len(hellos)-1].hello.Position.Incarnation
+}
+
+func (w *world) noteLostDirectory(node *storetest.Node) {
+	w.faults.lostNode, w.faults.abandonTime = node, w.Now()+abandonDelay
+}
+
+// abandonLostStore gives up the lost directory if a restarted replica still waits.
+func (w *world) abandonLostStore() {
+	f := &w.faults
+	if f.lostNode == nil || w.Now() < f.abandonTime {
+		return
+	}
+	f.abandonTime = w.Now() + time.Second
+	if slices.ContainsFunc(w.Nodes, hasUnverifiedReplica) && w.callAPI("abandon "+f.lostNode.Name, func(leader *core.Core) error {
+		_, err := leader.AbandonStore(&apiv1.AbandonStoreRequest{Name: f.lostNode.Name})
+		return err
+	}) {
+		w.incrementCount("abandoned-store")
+	}
+}
+
+func hasUnverifiedReplica(node *storetest.Node) bool {
+	return node.IsRunning() && slices.ContainsFunc(node.Replica.ListReports(), func(report replica.Report) bool { return report.IsUnverified })
+}

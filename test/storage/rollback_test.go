@@ -1,0 +1,59 @@
+package storage
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "drainless/api/v1"
+)
+
+// restartWithoutSecondStore kills all store nodes, and starts all but store-1.
+func (c *testCluster) restartWithoutSecondStore() {
+	c.t.Helper()
+	c.killStores(c.stores[1], c.stores[0], c.stores[2])
+	c.startStores(c.stores[0], c.stores[2])
+}
+
+func TestLostVMWaitsForTheAbsentStoreUntilItIsAbandoned(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	c.createVM("db")
+	c.waitForRequests("db", 100)
+	host := c.GetNode("host-0")
+	require.NoError(t, host.PowerOff())
+	c.restartWithoutSecondStore()
+	require.NoError(t, host.Start(t.Context()))
+	c.waitUntil("the VM is lost", func() bool {
+		vm, err := c.Operator.GetVm(t.Context(), &apiv1.GetVmRequest{Name: "db"})
+		return err == nil && vm.State == apiv1.VmState_VM_STATE_LOST
+	})
+	c.runCommand("store", "confirm-down", "store-1")
+	c.runCommand("vm", "start", "db", "--no-wait")
+	c.waitUntil("`vm show` names the node and the command", func() bool {
+		return strings.Contains(c.runCommand("vm", "show", "db"), "`store abandon store-1`")
+	})
+
+	c.runCommand("store", "abandon", "store-1")
+	c.waitUntil("the VM runs", func() bool {
+		vm, err := c.Operator.GetVm(t.Context(), &apiv1.GetVmRequest{Name: "db"})
+		return err == nil && vm.State == apiv1.VmState_VM_STATE_RUNNING
+	})
+	c.waitForRequests("db", 100)
+}
+
+func TestCleanlyLeftDisksServeAfterARestartWithOneStoreDown(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	contents := c.importDisk("imported", 2)
+	c.runCommand("disk", "create", "unused", "--size=1MiB")
+	c.createVM("db")
+	c.waitForRequests("db", 100)
+	c.waitForRedundancy()
+	c.runCommand("vm", "stop", "db")
+	c.restartWithoutSecondStore()
+
+	c.requireContents("imported", contents)
+	c.requireContents("unused", make([]byte, 1<<20))
+	c.runCommand("vm", "start", "db")
+	c.waitForRequests("db", 100)
+}
