@@ -75,6 +75,8 @@ type instance struct {
 	outgoing     *outgoing
 	// isAdopted is true from an adoption until Resume has restarted the disks.
 	isAdopted bool
+	// isStopReserved is true while restoreACPIRegisters stops and continues the guest.
+	isStopReserved bool
 }
 
 func connectInstance(ctx context.Context, directory string) (*instance, error) {
@@ -321,6 +323,9 @@ func (i *instance) StartOutgoing(ctx context.Context, sink vmm.ChunkSink) (*outg
 	defer i.mutex.Unlock()
 	if i.outgoing != nil && !i.outgoing.hasEnded.Load() {
 		return nil, errors.New("the guest already has an outgoing migration")
+	}
+	if i.isStopReserved {
+		return nil, errors.New("the guest is being shut down")
 	}
 	started, err := createOutgoing(ctx, i, sink)
 	if err != nil {

@@ -158,13 +158,16 @@ func (o *outgoing) sendGuestState() error {
 	return nil
 }
 
-// pressPowerButton does not wake a suspended guest, because SeaBIOS leaves the ACPI
-// registers unmapped after a resume, so that guest could not power off either.
+// pressPowerButton does not wake a suspended guest.
 func (i *instance) pressPowerButton(ctx context.Context) error {
 	if runState, err := i.getRunState(ctx); err != nil {
 		return err
 	} else if runState == runStateSuspended {
 		return errors.New("a guest that is suspended to RAM ignores the power button")
+	} else if runState == runStateRunning && !i.spec.HasUEFI() {
+		if err := i.restoreACPIRegisters(ctx); err != nil {
+			return err
+		}
 	}
 	return i.qmp.execute(ctx, "system_powerdown", nil, nil)
 }

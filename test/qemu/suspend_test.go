@@ -1,0 +1,17 @@
+//go:build qemu
+
+package qemu
+
+import "testing"
+
+func TestGuestThatWasSuspendedObeysThePowerButton(t *testing.T) {
+	runOnEachVersion(t, func(_ *testing.T, c *testCluster) {
+		v := c.createLinuxVM(1, "")
+		v.waitForBootCount(1)
+		v.runUntilEvent("echo mem >/sys/power/state", "SUSPEND")
+		v.migrate()
+		v.writeMarker("resumed")
+		c.runCommand("vm", "stop", v.name, "--timeout="+waitTimeout.String())
+		v.waitForState("stopped")
+	})
+}
