@@ -10,4 +10,4 @@
 
 **Still open.** An agent that crashes in a later round cancels nothing, so its guest can freeze until the next agent starts. QEMU cannot drop auto-converge during a migration. A write that failed instead of blocking would make it resume a paused guest by itself.
 
-**Tests.** `TestStalledPrecopyThatBlocksQEMUIsEnded` and `TestStoppingAgentEndsItsPrecopies`.
+**Tests.** `TestStalledPrecopyThatBlocksQEMUIsEnded` and `TestStoppingAgentEndsItsPrecopies`. `TestGuestRunsAfterItsAgentCrashesInALaterRound` is an expected failure.

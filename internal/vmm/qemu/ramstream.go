@@ -92,7 +92,8 @@ func (p *ramParser) parseElements(input []byte) (parsedBytes int, err error) {
 			break
 		} else if err != nil {
 			return 0, err
-		} else if p.position != afterLastPage {
+		}
+		if p.position != afterLastPage {
 			parsedBytes = len(input) - len(reader.rest)
 		}
 	}

@@ -61,7 +61,8 @@ func (w *variablesWatcher) pollFile() {
 		info, err := w.file.Stat()
 		if err != nil {
 			return
-		} else if !info.ModTime().Equal(modificationTime) {
+		}
+		if !info.ModTime().Equal(modificationTime) {
 			modificationTime, readCount = info.ModTime(), 0
 		} else if readCount == settledPollCount {
 			continue
