@@ -108,6 +108,11 @@ func (s *session) handleReadReply(op *operation, slot int, reply *wire.Message) 
 		s.repeatInconclusiveRead(op)
 	case op.dataAnswered == op.segment.dataSlots:
 		s.reportDataLoss(op, missingIndex)
+	case op.inconclusive != 0:
+		// The remaining members may never answer, so those that have are asked again meanwhile.
+		s.hedgeRead(op, s.now)
+		op.deferred, op.dataAnswered = op.deferred|op.dataAnswered&op.inconclusive, op.dataAnswered&^op.inconclusive
+		s.attachment.armDeadline(&s.attachment.retryDeadline, retryDelay)
 	case op.dataRequested&^op.dataAnswered == 0:
 		testhook.MarkBranch("client.payload-stale")
 		s.hedgeRead(op, s.now)

@@ -200,3 +200,21 @@ func TestCorruptReplayThatOnlyOneVoterHasIsRepaired(t *testing.T) {
 		}
 	}
 }
+
+func TestReadIsRepeatedAfterReadErrorsWhileANodeIsDown(t *testing.T) {
+	f := newFixture(t)
+	o := f.coldStart("a")
+	f.write(o, 0, 1)
+	f.RunFor(quietPeriod)
+	f.Nodes[2].Crash()
+	for _, node := range f.Nodes[:2] {
+		node.FileSystem.SetReadError(syscall.EIO)
+	}
+	read := f.submit(o, newRead(0, 1))
+	f.requirePending(read)
+	for _, node := range f.Nodes[:2] {
+		node.FileSystem.SetReadError(nil)
+	}
+	f.waitFor(read)
+	require.Equal(t, []value{1}, parseBlocks(read))
+}
