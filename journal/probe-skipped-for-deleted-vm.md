@@ -18,4 +18,4 @@ Up to four small specs per host of a wave.
 
 ## Test
 
-`TestProbeStartsTheVMMOfAVMThatWasDeleted` and `TestProbeStartsTheVMMOfAVMThatLeftAsACanary` in `internal/controller/core`.
+`TestProbeStartsTheVMMOfAVMThatWasDeleted` and `TestProbeStartsTheVMMOfAVMThatLeftAsACanary` in `internal/controller/core`. The original script reboots each host during its hook, which now needs `--hook-awaits-reboot`; it passes with that flag.

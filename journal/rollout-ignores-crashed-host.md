@@ -18,4 +18,4 @@ While any host is disconnected, each open wave scans the hosts four times a seco
 
 ## Test
 
-`TestCrashOfAHostOfAnEarlierWaveHaltsItsRollout` in `internal/controller/core`.
+`TestCrashOfAHostOfAnEarlierWaveHaltsItsRollout` in `internal/controller/core`. The original script reboots each host during its hook, which now needs `--hook-awaits-reboot`; it passes with that flag.

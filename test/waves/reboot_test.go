@@ -212,7 +212,7 @@ func TestDrainFailsIfAnEmptiedHostWasUncordoned(t *testing.T) {
 }
 
 func TestPatchTimeoutKillsNoHookWhileItsWaveIsPaused(t *testing.T) {
-	const patchTimeout = 10 * time.Second
+	const patchTimeout = 20 * time.Second
 	c := startCluster(t, 1)
 	wave := c.startWave(1, fmt.Sprint("--no-reboot --patch-timeout ", patchTimeout))
 	c.waitForHook()

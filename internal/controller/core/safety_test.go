@@ -223,3 +223,19 @@ func TestDestinationIsSafeOnceItsSourceHasReturnedAtAnotherAddress(t *testing.T)
 	require.Contains(t, c.getHost("host-1").UnsafeReason, "host-0 has not acknowledged")
 	require.EqualValues(t, 1, c.waitForDrain(drainID).EmptiedHostCount)
 }
+
+func TestFlappingStoreIsNoQuorumMemberAfterAFailover(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	c.createDisks(1)
+	for range 4 {
+		c.disconnectStore(c.stores[1])
+		c.sleep(time.Second)
+	}
+	for range 2 {
+		requireRefusal(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-0"), codes.FailedPrecondition, "disconnects repeatedly")
+		c.restartController(0)
+		c.sleep(3 * time.Second)
+	}
+	c.sleep(20 * time.Second)
+	mustCall(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-0"))
+}

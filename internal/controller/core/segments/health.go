@@ -53,6 +53,16 @@ type storeHealth struct {
 	isDead, isFailing bool
 }
 
+// loadHealth starts from what the previous leader has observed, so that a node must prove its recovery.
+func (s *Store) loadHealth() {
+	if s.isSlow = s.WasSlow; s.isSlow {
+		s.stalledTime = time.Duration(slowShare * float64(stallWindow))
+	}
+	if s.isFlapping = s.WasFlapping; s.isFlapping {
+		s.shortSessionCount = flapCount
+	}
+}
+
 func (s *Store) isPresent() bool { return s.IsConnected() && !s.isMountMissing }
 
 // canWrite reports whether the store acknowledges writes, however slowly.
@@ -203,7 +213,9 @@ func (m *Manager) compareWithPeers(s *Store, medianStalledTime time.Duration, me
 	// One slow link could be the fault of either end.
 	isSlow = isSlow || s.slowLinkCount > max(1, slowPeerRatio*medianLinkCount)
 	if isSlow != s.isSlow || isFlapping != s.isFlapping {
-		s.isSlow, s.isFlapping = isSlow, isFlapping
+		s.isSlow, s.isFlapping, s.WasSlow, s.WasFlapping = isSlow, isFlapping, isSlow, isFlapping
+		m.config.Save(s.Store)
+		m.config.EndWrite()
 		m.noteHealthChange(s)
 	}
 }

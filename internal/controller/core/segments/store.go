@@ -71,6 +71,7 @@ func (s *Store) newMember(version uint32) *record.Member {
 func (m *Manager) addStore(value *record.Store) *Store {
 	s := &Store{Store: value, savedLogPosition: value.Position.GetLogPosition()}
 	s.absenceTime = m.config.GetTime()
+	s.loadHealth()
 	m.stores.Set(s.Name, s)
 	m.setMachineID(s, s.MachineId)
 	for _, former := range s.FormerIncarnations {
