@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"crypto/tls"
@@ -94,7 +95,7 @@ func (l *Listener) acceptSockets() {
 		}
 		ctx, cancel := context.WithCancel(l.ctx)
 		l.mutex.Lock()
-		if l.pending.Len() == maxPendingCount {
+		if l.pending.Len() == cmp.Or(l.transport.pendingLimit, maxPendingCount) {
 			l.pending.Remove(l.pending.Front()).(context.CancelFunc)()
 		}
 		element := l.pending.PushBack(cancel)

@@ -45,6 +45,8 @@ type Transport struct {
 	faults      LinkFaults
 	dialer      net.Dialer
 	protocols   []string
+	// pendingLimit replaces maxPendingCount unless it is zero.
+	pendingLimit int
 }
 
 // New returns a Transport. faults may be nil.
@@ -70,6 +72,13 @@ func (t *Transport) WithProtocols(names []string) *Transport {
 	negotiating := *t
 	negotiating.protocols = names
 	return &negotiating
+}
+
+// WithPendingLimit returns a copy of t whose listeners have at most maxCount handshakes in progress.
+func (t *Transport) WithPendingLimit(maxCount int) *Transport {
+	limited := *t
+	limited.pendingLimit = min(maxCount, maxPendingCount)
+	return &limited
 }
 
 // Identity returns the identity that the Transport presents.

@@ -154,7 +154,7 @@ func (e *Engine) movePages() error {
 		data.Release()
 	})
 	if readError != nil {
-		victim.isUnreadable, progress.victim = true, nil
+		victim.isUnreadable, progress.victim = !isResourceError(readError), nil
 		return fmt.Errorf("compact %s: %w", formatFileName(victim.slot), readError)
 	}
 	if writeError != nil {

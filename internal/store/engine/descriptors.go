@@ -1,9 +1,12 @@
 package engine
 
 import (
+	"errors"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 )
 
 // descriptorCache bounds the open descriptors of a directory, which has 131,072
@@ -39,14 +42,35 @@ type cachedFile struct {
 func (c *descriptorCache) admitFile(file *cachedFile) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for attemptCount := len(c.queue); attemptCount > 0 && len(c.queue) >= c.maxCount; attemptCount-- {
+	c.shrinkQueue(file, c.maxCount-1)
+	c.queue = append(c.queue, file)
+}
+
+// evictOtherFile makes room for file, which has been admitted, when the process has no descriptor
+// left. It reports whether the cache has become smaller.
+func (c *descriptorCache) evictOtherFile(file *cachedFile) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.queue = slices.DeleteFunc(c.queue, func(queued *cachedFile) bool { return queued == file })
+	previousCount := len(c.queue)
+	c.shrinkQueue(file, max(previousCount-1, 0))
+	c.queue = append(c.queue, file)
+	return len(c.queue) <= previousCount
+}
+
+// shrinkQueue evicts the oldest files that are not in use, down to maxCount. file has no descriptor.
+func (c *descriptorCache) shrinkQueue(file *cachedFile, maxCount int) {
+	for attemptCount := len(c.queue); attemptCount > 0 && len(c.queue) > maxCount; attemptCount-- {
 		oldest := c.queue[0]
 		c.queue[0], c.queue = nil, c.queue[1:]
 		if oldest != file && !oldest.evictDescriptor() {
 			c.queue = append(c.queue, oldest)
 		}
 	}
-	c.queue = append(c.queue, file)
+}
+
+func isOutOfDescriptors(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
 }
 
 // evictDescriptor reports whether the descriptor is closed afterwards.
@@ -72,8 +96,11 @@ func (f *cachedFile) acquireHandle(extraFlags int) (handle *os.File, err error) 
 	}
 	if f.handle == nil {
 		f.cache.admitFile(f)
-		if f.handle, err = f.root.OpenFile(f.name, f.flags|extraFlags, 0o600); err != nil {
-			return nil, err
+		for f.handle == nil {
+			f.handle, err = f.root.OpenFile(f.name, f.flags|extraFlags, 0o600)
+			if err != nil && (!isOutOfDescriptors(err) || !f.cache.evictOtherFile(f)) {
+				return nil, err
+			}
 		}
 		f.descriptor = int(f.handle.Fd())
 	}

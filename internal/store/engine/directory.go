@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -33,6 +34,10 @@ type Directory struct {
 	root        *os.Root
 	handle      *os.File
 	descriptors *descriptorCache
+	copyOnWrite copyOnWriteSupport
+	// ShouldRetry, if set, is called when a write has failed for a lack of descriptors, or of space to
+	// unshare an extent. It waits, and reports whether to repeat the write. Set it before Open.
+	ShouldRetry func(cause error) bool
 }
 
 // OpenDirectory returns the FileSystem at path, which it creates if necessary.
@@ -56,7 +61,11 @@ func OpenDirectory(path string) (*Directory, error) {
 	if err != nil {
 		return nil, errors.Join(err, root.Close())
 	}
-	return &Directory{root, handle, &descriptorCache{maxCount: int(min(limit.Cur/2, maxDescriptorCount))}}, nil
+	d := &Directory{root: root, handle: handle, descriptors: &descriptorCache{maxCount: int(min(limit.Cur/2, maxDescriptorCount))}}
+	if err := d.disableCopyOnWrite(); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
 }
 
 // Close releases the directory. It does not close the files.
@@ -79,6 +88,12 @@ func (d *Directory) List() ([]string, error) {
 		names[i] = entry.Name()
 	}
 	return names, err
+}
+
+// HasLog reports whether the directory has a log file.
+func (d *Directory) HasLog() (bool, error) {
+	names, err := d.List()
+	return slices.ContainsFunc(names, func(name string) bool { _, isLogFile := parseFileName(name); return isLogFile }), err
 }
 
 // Open implements FileSystem.
@@ -107,7 +122,7 @@ func (d *Directory) Create(name string, sizeBytes int64, isZeroFilled bool) (Fil
 		}
 		err = errors.Join(err, file.Close(), d.Remove(name))
 	}
-	if errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
+	if isOutOfSpace(err) {
 		err = fmt.Errorf("%w: %w", ErrFull, err)
 	}
 	return nil, err
@@ -127,7 +142,7 @@ func (d *Directory) Remove(name string) error { return d.root.Remove(name) }
 
 func (d *Directory) newFile(name string) *directoryFile {
 	const flags = os.O_RDWR | unix.O_NOATIME | unix.O_DIRECT
-	return &directoryFile{cachedFile{cache: d.descriptors, root: d.root, name: name, flags: flags}}
+	return &directoryFile{cachedFile{cache: d.descriptors, root: d.root, name: name, flags: flags}, d}
 }
 
 func (d *Directory) allocateFile(handle *os.File, sizeBytes int64, isZeroFilled bool) error {
@@ -146,7 +161,10 @@ func (d *Directory) allocateFile(handle *os.File, sizeBytes int64, isZeroFilled 
 	return d.handle.Sync()
 }
 
-type directoryFile struct{ cachedFile }
+type directoryFile struct {
+	cachedFile
+	directory *Directory
+}
 
 func (f *directoryFile) ReadAt(data []byte, offset int64) (int, error) {
 	handle, err := f.acquireHandle(0)
@@ -164,7 +182,26 @@ func (f *directoryFile) ReadAt(data []byte, offset int64) (int, error) {
 	})
 }
 
+// WriteAt may repeat a write, which is safe because O_DIRECT leaves no failed page in a cache.
 func (f *directoryFile) WriteAt(data []byte, offset int64) (int, error) {
+	d := f.directory
+	for {
+		byteCount, err := f.writeOnce(data, offset)
+		switch {
+		case isOutOfSpace(err) && d.copyOnWrite.canShareExtents && f.name != reallocationName:
+			err = fmt.Errorf("%w; an overwrite needs space, so add space or delete the snapshots and reflink copies of the log", err)
+		case !isOutOfDescriptors(err):
+			return byteCount, err
+		}
+		if d.ShouldRetry == nil || !d.ShouldRetry(err) {
+			return byteCount, err
+		}
+	}
+}
+
+func isOutOfSpace(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
+
+func (f *directoryFile) writeOnce(data []byte, offset int64) (int, error) {
 	handle, err := f.acquireHandle(0)
 	if err != nil {
 		return 0, err

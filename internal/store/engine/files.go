@@ -21,6 +21,8 @@ type logFile struct {
 	// isUnreadable keeps compaction away from a file that returned a read error,
 	// until repair releases one of its pages.
 	isUnreadable bool
+	// isCopyOnWrite marks a file that is removed instead of being reused.
+	isCopyOnWrite bool
 	// durablePageCount is the number of leading pages that are on the disk. Later
 	// ones are in a batch.
 	durablePageCount uint32
@@ -117,12 +119,17 @@ func (t *fileTable) retireFile(file *logFile, commit uint64) {
 	t.retired = append(t.retired, file)
 }
 
+// isReleased reports whether no crash and no reader can need the pages of a retired file.
+func (f *logFile) isReleased(durableCommit uint64) bool {
+	return f.lastCommit <= durableCommit && f.pinCount.Load() == 0
+}
+
 // recycleFiles frees the retired files that nothing needs, and reports whether
 // there were any.
 func (t *fileTable) recycleFiles(durableCommit uint64) bool {
 	previousCount := len(t.retired)
 	t.retired = slices.DeleteFunc(t.retired, func(file *logFile) bool {
-		if file.lastCommit > durableCommit || file.pinCount.Load() > 0 {
+		if file.isCopyOnWrite || !file.isReleased(durableCommit) {
 			return false
 		}
 		t.free = append(t.free, file)
@@ -145,7 +152,10 @@ func (t *fileTable) createFile(isZeroFilled bool, runIO func(func())) error {
 	file := &logFile{slot: t.unusedSlots[len(t.unusedSlots)-1], isWritten: isZeroFilled}
 	t.unusedSlots = t.unusedSlots[:len(t.unusedSlots)-1]
 	var err error
-	runIO(func() { file.File, err = t.system.Create(formatFileName(file.slot), t.getFileBytes(), isZeroFilled) })
+	runIO(func() {
+		file.File, err = t.system.Create(formatFileName(file.slot), t.getFileBytes(), isZeroFilled)
+		file.isCopyOnWrite = t.system.IsCopyOnWrite(formatFileName(file.slot))
+	})
 	if t.isFull = err != nil; t.isFull {
 		t.unusedSlots = append(t.unusedSlots, file.slot)
 		return err
@@ -163,6 +173,10 @@ func (t *fileTable) createFile(isZeroFilled bool, runIO func(func())) error {
 func (t *fileTable) removeFreeFile(runIO func(func())) error {
 	file := t.free[0]
 	t.free = slices.Delete(t.free, 0, 1)
+	return t.removeFile(file, runIO)
+}
+
+func (t *fileTable) removeFile(file *logFile, runIO func(func())) error {
 	t.slots[file.slot] = nil
 	var err error
 	runIO(func() { err = errors.Join(file.Close(), t.system.Remove(formatFileName(file.slot))) })

@@ -19,6 +19,11 @@ type FileSystem interface {
 	GetAvailableBytes() (uint64, error)
 	// Remove deletes a file. The removal need not survive a crash.
 	Remove(name string) error
+	// IsCopyOnWrite reports whether each overwrite of a file needs new space.
+	IsCopyOnWrite(name string) bool
+	// Reallocate durably replaces such a file with a copy that is overwritten in place, if
+	// it can. An open File keeps referring to the original.
+	Reallocate(name string) (isReplaced bool, err error)
 }
 
 // File is an open file. Its methods may be called concurrently.

@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -64,6 +66,9 @@ func (e *Engine) newLogReader() *logReader {
 
 // checkDevice returns an error if too many reads have failed.
 func (r *logReader) checkDevice() error {
+	if isResourceError(r.readError) { // It must not pass for damage.
+		return r.readError
+	}
 	if len(r.unreadablePages) >= maxUnreadablePageCount || r.unreadableFileCount >= maxUnreadableFileCount {
 		return fmt.Errorf("%d pages of the log are unreadable: %w", len(r.unreadablePages), r.readError)
 	}
@@ -165,4 +170,20 @@ func (r *logReader) listHeaders(file *logFile, firstPage, endPage uint32) (batch
 		}
 	}
 	return batches
+}
+
+// loadIntactBatch returns the pages of a batch that was found intact, with a new parity page, since
+// that may be unreadable or torn. It verifies them again: a page may have become unreadable since.
+func (r *logReader) loadIntactBatch(b storedBatch) ([]byte, error) {
+	pages := slices.Clone(r.readPages(b.file, b.firstPage, b.header.getPageCount()))
+	header, _ := decodeBatchHeader(pages, r.superblock.logID)
+	if header != b.header || !header.hasIntactData(pages) || xxhash.Sum64(slices.Concat(header.splitRecords(pages))) != header.recordsChecksum {
+		return nil, errors.Join(fmt.Errorf("commit %d differs between two reads of %s", b.header.commit, formatFileName(b.file.slot)), r.readError)
+	}
+	if header.parity != parityNone {
+		parityPage := getPage(pages, header.getPageCount()-1)
+		clear(parityPage)
+		header.addCoveredPages(parityPage, pages)
+	}
+	return pages, nil
 }

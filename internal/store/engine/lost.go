@@ -9,11 +9,16 @@ import (
 // classifyReadFailure returns the state of a block whose read has returned err, or
 // has failed its checksum if err is nil.
 func classifyReadFailure(err error) (state BlockState, isUnreadable bool) {
-	var errno syscall.Errno
-	if errors.As(err, &errno) && (errno.Temporary() || errno == syscall.ENOMEM || errno == syscall.ENFILE || errno == syscall.ENOBUFS) {
+	if isResourceError(err) {
 		return BlockUnavailable, false
 	}
 	return BlockCorrupt, err != nil && !errors.Is(err, io.EOF)
+}
+
+// isResourceError reports whether err is a lack of memory or descriptors, which says nothing about the device.
+func isResourceError(err error) bool {
+	var errno syscall.Errno
+	return errors.As(err, &errno) && (errno.Temporary() || errno == syscall.ENOMEM || errno == syscall.ENFILE || errno == syscall.ENOBUFS)
 }
 
 // ListLost returns the versions of a segment that are stored without data. It visits every entry.

@@ -165,7 +165,7 @@ func (e *Engine) Maintain() (bool, error) {
 	}
 	hasProgressed := e.files.recycleFiles(e.log.durableCommit)
 	hasProgressed = e.index.releaseDeletedChunks(deletionStepBlockCount) || hasProgressed
-	for _, step := range [...]func(*Engine) (bool, error){(*Engine).adjustFreeFiles, (*Engine).advanceCheckpoint, (*Engine).advanceCompaction} {
+	for _, step := range [...]func(*Engine) (bool, error){(*Engine).removeCopyOnWriteFile, (*Engine).adjustFreeFiles, (*Engine).advanceCheckpoint, (*Engine).advanceCompaction} {
 		hasStepped, err := step(e)
 		if err != nil && !errors.Is(err, ErrFull) {
 			stepErrors = errors.Join(stepErrors, err)

@@ -328,6 +328,12 @@ func (m *MemoryFileSystem) Remove(name string) error {
 	return nil
 }
 
+// IsCopyOnWrite implements FileSystem.
+func (m *MemoryFileSystem) IsCopyOnWrite(string) bool { return false }
+
+// Reallocate implements FileSystem.
+func (m *MemoryFileSystem) Reallocate(string) (bool, error) { return false, nil }
+
 func (f *memoryFile) ReadAt(data []byte, offset int64) (int, error) {
 	f.system.mutex.Lock()
 	defer f.system.mutex.Unlock()

@@ -45,10 +45,13 @@ func (e *Engine) recoverLog(names []string, validCopy int) error {
 		return err
 	}
 
-	// No file has changed up to here. After a process crash or a failed sync, what
-	// was read may be in a cache only. Writing it again makes it durable before
-	// anything depends on it.
-	if err := rewriteCommit(unconfirmed); err != nil {
+	// No file has changed up to here.
+	if err := e.replaceCopyOnWriteFiles(end); err != nil {
+		return err
+	}
+	// After a process crash or a failed sync, what was read may be in a cache
+	// only. Writing it again makes it durable before anything depends on it.
+	if err := rewriteCommit(reader, unconfirmed); err != nil {
 		return err
 	}
 	if validCopy < 0 {
@@ -66,7 +69,11 @@ func (e *Engine) recoverLog(names []string, validCopy int) error {
 	if err := e.repairShortFiles(end); err != nil {
 		return err
 	}
-	e.resumeDestination()
+	if e.resumeDestination(); e.compaction.destination != nil {
+		if err := e.files.reallocateLogFile(e.compaction.destination); err != nil {
+			return err
+		}
+	}
 	e.resumeCheckpoint()
 	e.resumeScrub()
 	return e.resumeLog(end)
@@ -252,15 +259,15 @@ func verifyLastCommit(reader *logReader, commit *storedCommit) *storedCommit {
 }
 
 // rewriteCommit accepts nil.
-func rewriteCommit(commit *storedCommit) error {
+func rewriteCommit(reader *logReader, commit *storedCommit) error {
 	if commit == nil {
 		return nil
 	}
 	for _, b := range commit.batches {
 		pages := b.restoredPages
 		if pages == nil {
-			pages = allocateAligned(b.header.getPageCount() * pageBytes)
-			if _, err := b.file.ReadAt(pages, int64(b.firstPage)*pageBytes); err != nil {
+			var err error
+			if pages, err = reader.loadIntactBatch(b); err != nil {
 				return err
 			}
 		}

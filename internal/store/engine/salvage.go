@@ -99,8 +99,7 @@ func (e *Engine) canHideCommit(reader *logReader, breakAddress address) bool {
 	if file == nil || breakAddress.page >= e.files.pagesPerFile {
 		return true
 	}
-	_, isShort := file.File.(shortFile)
-	return isShort || reader.unreadablePages[breakAddress]
+	return file.isShort() || reader.unreadablePages[breakAddress]
 }
 
 // pageReference is a stored version of a block, named by its page.
@@ -221,18 +220,23 @@ func (t *fileTable) repairFile(file *logFile) (err error) {
 // identifyLog takes the log id and the file size of a log without a superblock from
 // the first pages of its files. No guest can forge a header there.
 func (e *Engine) identifyLog(names []string) error {
+	var readError error
 	for _, name := range names {
 		if _, isLogFile := parseFileName(name); !isLogFile {
 			continue
 		}
 		page, sizeBytes, err := e.readFirstPage(name)
 		if err != nil {
-			return err
+			readError = err // Another file may do, and the replay judges the device.
+			continue
 		}
 		logID := littleEndian.Uint64(page)
 		if _, isValid := decodeBatchHeader(page, logID); isValid && ValidateFileBytes(sizeBytes) == nil {
 			e.superblock.logID, e.superblock.pagesPerFile = logID, max(e.superblock.pagesPerFile, uint32(sizeBytes/pageBytes))
 		}
+	}
+	if e.superblock.pagesPerFile == 0 && readError != nil {
+		return readError
 	}
 	if e.superblock.pagesPerFile == 0 {
 		return fmt.Errorf("%w: the superblock and the first page of every file are invalid", ErrCorruptLog)

@@ -155,6 +155,8 @@ func (e *Engine) scrubLog(maxCount int) (step ScrubStep) {
 		if isIntact {
 			*cursor = b.getNextCursor()
 			step.PageCount += b.header.getPageCount() - max(0, int(b.header.dataPageCount)-smallBatchPageCount)
+		} else if isResourceError(reader.readError) {
+			return ScrubStep{PageCount: maxCount} // The next call repeats the batch.
 		} else if isNeeded() {
 			step.MetadataError = fmt.Errorf("commit %d is corrupt in the batch at page %d of %s", cursor.commit, cursor.page, formatFileName(cursor.slot))
 		}
@@ -180,7 +182,7 @@ func (e *Engine) ProbeRead() error {
 	e.mutex.Unlock()
 	page := buffer.Get(pageBytes)
 	defer page.Release()
-	if _, err := file.ReadAt(page.Bytes, 0); !errors.Is(err, fs.ErrClosed) { // Maintain may have removed it.
+	if _, err := file.ReadAt(page.Bytes, 0); !errors.Is(err, fs.ErrClosed) && !isResourceError(err) { // Maintain may have removed it.
 		return err
 	}
 	return nil

@@ -1,9 +1,9 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
 	"drainless/internal/rpc/vdisk"
 )
@@ -23,6 +23,8 @@ const (
 	// discardLimitPercent applies to the writes that keep a discard from settling and add
 	// more than it frees, and to the growth of the index by zero ranges.
 	discardLimitPercent = 95
+	// zeroAllowancePercent is what small zero ranges that free nothing may add above discardLimitPercent.
+	zeroAllowancePercent = 1
 
 	// maxBacklogCount is the number of earlier unsettled versions from which
 	// backlogLimitPercent applies to a write.
@@ -53,6 +55,9 @@ const (
 type space struct {
 	capacityBytes                         uint64
 	refusedWriteCount, refusedRepairCount uint64
+	// allowanceStartBytes is the smallest size of a checkpoint since a zero range
+	// exceeded discardLimitPercent, or zero while none does.
+	allowanceStartBytes int
 }
 
 // updateCapacity takes the result of FileSystem.GetAvailableBytes.
@@ -94,15 +99,24 @@ func (e *Engine) checkDataLimit(s *segment, write *Write) error {
 	return nil
 }
 
-// checkZeroLimit refuses only a zero range that frees nothing and adds many chunks
-// to the index, whose checkpoints would take the space of overwrites.
+// checkZeroLimit refuses only a zero range that frees nothing, because the checkpoints of the
+// index would take the space of overwrites. Small ranges have an allowance above the limit, so
+// that a guest's trim gets past its empty ranges on a node that is full for another reason.
 func (e *Engine) checkZeroLimit(s *segment, write *Write) error {
 	first, last := write.getExtent().getChunkRange()
 	start, _ := s.searchChunks(first)
 	end, _ := s.searchChunks(last + 1)
 	addedBytes := checkpointCopyCount * chunkImageBytes * (int(last-first+1) - (end - start))
-	if addedBytes <= pageBytes || write.Purpose == PurposeRecovery || e.isWithinLimit(addedBytes, discardLimitPercent) ||
-		slices.ContainsFunc(s.chunks[start:end], func(c chunk) bool { return c.countLeafBlocks() > 0 }) {
+	if e.isWithinLimit(addedBytes, discardLimitPercent) {
+		e.space.allowanceStartBytes = 0
+		return nil
+	}
+	checkpointBytes := e.index.getCheckpointBytes()
+	e.space.allowanceStartBytes = min(cmp.Or(e.space.allowanceStartBytes, checkpointBytes), checkpointBytes)
+	grownBytes := checkpointCopyCount * uint64(checkpointBytes-e.space.allowanceStartBytes)
+	if addedBytes <= pageBytes && 100*grownBytes < zeroAllowancePercent*e.space.capacityBytes || write.Purpose == PurposeRecovery ||
+		e.index.countStoredBlocks(s, write.getExtent(), 1) > 0 ||
+		e.index.isOffsetByDiscards(s, &Write{Version: write.Version, BlockCount: uint32(1 + addedBytes/pageBytes), Purpose: write.Purpose}) {
 		return nil
 	}
 	return errAllocationLimit
@@ -145,24 +159,28 @@ func (x *index) isOffsetByDiscards(s *segment, write *Write) bool {
 	}
 	blockCount := x.countBacklog(s, zeros[len(zeros)-1].Version) + int(write.BlockCount)
 	for _, zero := range zeros {
-		if !write.Version.Less(zero.Version) {
-			continue
-		}
-		first, last := zero.getChunkRange()
-		start, _ := s.searchChunks(first)
-		end, _ := s.searchChunks(last + 1)
-		for offset := start; offset < end && blockCount > 0; offset++ {
-			c := &s.chunks[offset]
-			if c.countLeafBlocks() == 0 {
-				continue
-			}
-			firstBlock := uint64(c.index) * ChunkBlocks
-			for block := max(firstBlock, zero.FirstBlock); block < min(firstBlock+ChunkBlocks, zero.getEnd()); block++ {
-				if x.findEntry(c, block) != nil {
-					blockCount--
-				}
-			}
+		if write.Version.Less(zero.Version) {
+			blockCount -= x.countStoredBlocks(s, zero, blockCount)
 		}
 	}
 	return blockCount <= 0
+}
+
+// countStoredBlocks returns the number of settled entries in extent. It stops in the chunk that reaches enoughCount.
+func (x *index) countStoredBlocks(s *segment, extent Extent, enoughCount int) (blockCount int) {
+	first, last := extent.getChunkRange()
+	start, _ := s.searchChunks(first)
+	end, _ := s.searchChunks(last + 1)
+	for offset := start; offset < end && blockCount < enoughCount; offset++ {
+		c := &s.chunks[offset]
+		if c.countLeafBlocks() == 0 {
+			continue
+		}
+		for block := max(c.getFirstBlock(), extent.FirstBlock); block < min(c.getFirstBlock()+ChunkBlocks, extent.getEnd()); block++ {
+			if x.findEntry(c, block) != nil {
+				blockCount++
+			}
+		}
+	}
+	return blockCount
 }

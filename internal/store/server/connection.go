@@ -7,6 +7,9 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
@@ -38,16 +41,29 @@ type connection struct {
 }
 
 // acceptConnections returns after ctx has ended and all connections have.
-func (d *daemon) acceptConnections(ctx context.Context, listener *transport.Listener) {
+func (d *daemon) acceptConnections(ctx context.Context, listener *transport.Listener, maxOpenCount int) {
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	var connections sync.WaitGroup
 	defer connections.Wait()
+	var openCount atomic.Int64
+	logLimit := rate.Sometimes{Interval: time.Second}
 	for {
 		socket, err := listener.Accept()
 		if err != nil {
 			return
 		}
-		connections.Go(func() { d.serveConnection(ctx, socket) })
+		if openCount.Load() >= int64(maxOpenCount) {
+			logLimit.Do(func() {
+				d.logger.Error("connection refused, because connections have half of the descriptor limit; raise LimitNOFILE", "peer", socket.Peer().Name, "connection_count", maxOpenCount)
+			})
+			connections.Go(func() { socket.Close() })
+			continue
+		}
+		openCount.Add(1)
+		connections.Go(func() {
+			defer openCount.Add(-1)
+			d.serveConnection(ctx, socket)
+		})
 	}
 }
 

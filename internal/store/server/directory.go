@@ -1,6 +1,8 @@
 package server
 
 import (
+	"cmp"
+	"context"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -9,8 +11,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/moby/sys/mountinfo"
+	"golang.org/x/time/rate"
 
 	"drainless/internal/platform/filelock"
 	"drainless/internal/store/engine"
@@ -22,10 +26,12 @@ const (
 	corruptLogPrefix = "corrupt-log-"
 	// maxLoggedSegmentCount bounds the segments in one log line.
 	maxLoggedSegmentCount = 100
+	writeRetryDelay       = 100 * time.Millisecond
+	writeRetryLogInterval = 10 * time.Second
 )
 
 // runWithEngine locks the data directory and opens its log for the duration of run.
-func (d *daemon) runWithEngine(run func() error) (err error) {
+func (d *daemon) runWithEngine(ctx context.Context, run func() error) (err error) {
 	path := d.config.DataDirectory
 	describeError := func(err error) error { return fmt.Errorf("--data-directory %q: %w", path, err) }
 	// The controller would tell this node to drop the replicas of another.
@@ -48,6 +54,15 @@ func (d *daemon) runWithEngine(run func() error) (err error) {
 		return describeError(err)
 	}
 	defer d.directory.Close()
+	if err := d.checkFileSystem(); err != nil {
+		return describeError(err)
+	}
+	logLimit := rate.Sometimes{Interval: writeRetryLogInterval}
+	d.directory.ShouldRetry = func(cause error) bool {
+		logLimit.Do(func() { d.logger.Error("a write to the log waits", "error", cause) })
+		time.Sleep(writeRetryDelay)
+		return ctx.Err() == nil
+	}
 	if err := d.openEngine(); err != nil {
 		return describeError(err)
 	}
@@ -57,6 +72,19 @@ func (d *daemon) runWithEngine(run func() error) (err error) {
 		return err
 	}
 	return d.engine.Close()
+}
+
+// checkFileSystem refuses only a new log, because the data of an existing one must stay reachable.
+func (d *daemon) checkFileSystem() error {
+	cause := d.directory.CheckOverwrites()
+	if cause == nil {
+		return nil
+	}
+	if hasLog, err := d.directory.HasLog(); err != nil || !hasLog {
+		return cmp.Or(err, cause)
+	}
+	d.logger.Warn("this node stops writing whenever its file system is full; move its replicas away with `drainless store remove`", "error", cause)
+	return nil
 }
 
 func (d *daemon) openEngine() (err error) {

@@ -55,7 +55,7 @@ func Run(ctx context.Context, config Config) error {
 		maintenanceSignal: newSignal(),
 		incarnationSignal: newSignal(),
 	}
-	return d.runWithEngine(func() error { return d.runReplicas(ctx) })
+	return d.runWithEngine(ctx, func() error { return d.runReplicas(ctx) })
 }
 
 func (d *daemon) runReplicas(ctx context.Context) (err error) {
@@ -95,7 +95,11 @@ func (d *daemon) runReplicas(ctx context.Context) (err error) {
 }
 
 func (d *daemon) serve(ctx context.Context) error {
-	listener, err := d.config.Transport.WithProtocols(link.Protocol.ListNames()).Listen(d.config.ListenAddress, pki.RoleHost, pki.RoleStore, pki.RoleOperator)
+	limits, err := getConnectionLimits()
+	if err != nil {
+		return err
+	}
+	listener, err := d.config.Transport.WithProtocols(link.Protocol.ListNames()).WithPendingLimit(limits.maxPendingCount).Listen(d.config.ListenAddress, pki.RoleHost, pki.RoleStore, pki.RoleOperator)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
@@ -115,7 +119,7 @@ func (d *daemon) serve(ctx context.Context) error {
 	group.Go(func() error { d.monitorSpace(ctx); return nil })
 	group.Go(func() error { d.probeDisk(ctx); return nil })
 	group.Go(func() error { d.adjustGCPercent(ctx); return nil })
-	group.Go(func() error { d.acceptConnections(ctx, listener); return nil })
+	group.Go(func() error { d.acceptConnections(ctx, listener, limits.maxOpenCount); return nil })
 	group.Go(func() error {
 		linkConfig := nodelink.Config{Transport: d.config.Transport, Addresses: d.config.ControllerAddresses, Logger: d.logger, Telemetry: d.config.Telemetry}
 		return nodelink.Run(ctx, linkConfig, nodelink.OpenStore, func(ctx context.Context, stream nodelink.StoreStream) error {
