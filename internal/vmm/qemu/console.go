@@ -79,9 +79,30 @@ func (l *consoleLog) appendText(text []byte) {
 	l.endOffset += uint64(len(text))
 	l.text = append(l.text, text...)
 	l.text = l.text[max(0, len(l.text)-maxConsoleBytes):]
-	contents := append(fmt.Appendf(nil, consoleHeaderFormat, consoleFormatVersion, l.endOffset), l.text...)
+	header := fmt.Appendf(nil, consoleHeaderFormat, consoleFormatVersion, l.endOffset)
 	// The file is only for the next agent, and a full runtime directory must not keep the VM from leaving.
-	_ = replaceFile(l.path, contents)
+	if replaceFile(l.path, slices.Concat(header, l.text)) != nil {
+		_ = l.overwriteFile(header)
+	}
+}
+
+// overwriteFile saves the end of the text that fits in the pages that the file already has.
+func (l *consoleLog) overwriteFile(header []byte) error {
+	file, err := os.OpenFile(l.path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	capacityBytes := max(1, int(info.Size()+pageBytes-1)/pageBytes)*pageBytes - len(header)
+	writtenBytes, err := file.Write(slices.Concat(header, l.text[max(0, len(l.text)-capacityBytes):]))
+	if err != nil {
+		return err
+	}
+	return file.Truncate(int64(writtenBytes))
 }
 
 // replaceFile is atomic if the agent crashes.

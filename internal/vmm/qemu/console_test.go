@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,4 +40,21 @@ func TestConsoleLogKeepsABoundedTailAcrossAgents(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte("drainless console 2 end 0\n"), 0o600))
 	_, err = openConsoleLog(path)
 	require.ErrorContains(t, err, "format version 2, expected 1")
+}
+
+func TestConsoleLogKeepsItsEndWhenNoFileCanBeCreated(t *testing.T) {
+	path := filepath.Join(t.TempDir(), consoleFileName)
+	log, err := openConsoleLog(path)
+	require.NoError(t, err)
+	log.loadTail(nil, 0)
+	require.NoError(t, os.Mkdir(path+".new", 0o700))
+	for _, text := range []string{"OK", strings.Repeat("x", 2*pageBytes) + "end"} {
+		require.NoError(t, log.collect(func() ([]byte, error) { return []byte(text), nil }))
+		reopened, err := openConsoleLog(path)
+		require.NoError(t, err)
+		saved, endOffset := reopened.getTail(0)
+		require.Equal(t, log.endOffset, endOffset)
+		require.Greater(t, len(saved), min(len(text)-1, pageBytes/2))
+		require.True(t, strings.HasSuffix(text, string(saved)))
+	}
 }

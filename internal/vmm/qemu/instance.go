@@ -123,6 +123,7 @@ func (i *instance) handleEvent(name string, data json.RawMessage, eventTime time
 }
 
 func (i *instance) prepareLaunch(ctx context.Context, config vmm.Config) (err error) {
+	i.console.loadTail(nil, 0) // It creates the file while the runtime directory has room.
 	if err := cmp.Or(i.saveMachine(), shrinkFIFO(i.serial.input.fifoPath)); err != nil {
 		return err
 	}
