@@ -56,6 +56,7 @@ func useDisk(command *cobra.Command, client *apiclient.Client, name string, sour
 	if err == nil && source != nil {
 		err = disk.SetIncomplete(false)
 	}
+	disk.Stop()
 	release := &apiv1.ReleaseDiskRequest{
 		DiskId: grant.Disk.Id, StoreState: disk.ExportState(), GrantNumber: grant.GrantNumber, IsImportComplete: source != nil && err == nil,
 	}

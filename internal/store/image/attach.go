@@ -33,7 +33,7 @@ type Disk struct {
 }
 
 // Attach takes over the disk of a grant, until ctx ends. Closing storePool releases it.
-// A Disk that it returns with an error supports only ExportState.
+// A Disk that it returns with an error supports only Stop and ExportState.
 func Attach(ctx context.Context, storePool *pool.Pool, grant *apiv1.GrantDiskResponse) (*Disk, error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	held := make(chan struct{}, 1)
@@ -99,13 +99,15 @@ func (d *Disk) SetIncomplete(isIncomplete bool) error {
 	return d.startSession()
 }
 
-// ExportState ends the use of the disk, and returns the store state for ReleaseDisk.
-func (d *Disk) ExportState() []byte {
+// Stop ends the use of the disk, so that no write finishes after ExportState.
+func (d *Disk) Stop() {
 	if d.session != nil {
 		d.session.Stop()
 	}
-	return d.attachment.ExportState()
 }
+
+// ExportState returns the store state for ReleaseDisk.
+func (d *Disk) ExportState() []byte { return d.attachment.ExportState() }
 
 // watchQuorum fails a copy that would otherwise wait for the store without limit.
 func watchQuorum(ctx context.Context, attachment *client.Attachment, fail context.CancelCauseFunc) {
