@@ -7,6 +7,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
+	"drainless/internal/handoff"
 	"drainless/internal/store/storetest"
 )
 
@@ -44,6 +45,7 @@ func init() {
 		{name: "fault.wrong-confirm-down", inject: (*world).confirmDownWrongly},
 		{name: "fault.guest-exit", inject: (*world).killRandomGuest},
 		{name: "fault.guest-freeze", inject: (*world).freezeRandomGuest},
+		{name: "fault.freeze-at-commit", inject: (*world).armFreezeAtCommit, isDeferred: true},
 		{name: "fault.store-crash", inject: (*world).crashStores},
 		{name: "fault.store-wipe", inject: (*world).wipeRandomStore},
 		{name: "fault.store-rollback", inject: (*world).rollBackStore},
@@ -268,4 +270,18 @@ func (w *world) interruptAsOperator() bool {
 		_, err := leader.StopVM(&apiv1.StopVmRequest{Name: vmName, Force: w.DrawChance(0.5)})
 		return err
 	})
+}
+
+// armFreezeAtCommit makes the next Commit freeze the destination's VMM beyond its timeout.
+// That costs much virtual time, so most draws decline.
+func (w *world) armFreezeAtCommit() bool {
+	w.faults.freezesAtCommit = w.DrawChance(0.1)
+	return w.faults.freezesAtCommit
+}
+
+func (w *world) freezeDestination() {
+	if h := w.faults.destination; len(h.directories) > 0 {
+		w.recordEvent("the guest on %s freezes at Commit", h.name)
+		h.directories[len(h.directories)-1].guest.thawTime = w.Now() + handoff.VMMTimeout + w.drawFaultDuration()
+	}
 }

@@ -50,7 +50,8 @@ type faultState struct {
 	furtherPhases []phase
 
 	// beforePause, unless it is nil, is a fault that shapes the requests of the next pause.
-	beforePause func()
+	beforePause     func()
+	freezesAtCommit bool
 	// No forwarded outcome arrives before completionReleaseTime.
 	completionReleaseTime time.Duration
 
@@ -134,6 +135,10 @@ func (w *world) reachPhase(reached phase) {
 	f := &w.faults
 	if f.isSettling || reached == phaseNone {
 		return
+	}
+	if reached == phaseCommit && f.freezesAtCommit {
+		f.freezesAtCommit = false
+		w.freezeDestination()
 	}
 	if f.firstPhase == reached {
 		f.firstPhase = phaseNone
