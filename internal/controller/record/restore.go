@@ -17,7 +17,7 @@ func MarkRestored(value Record) bool {
 	case *Host:
 		value.IsConfirmedDown, value.IsConfirmationRestored = value.IsRemoved, false
 	case *Store:
-		value.IsConfirmedDown, value.AbandonedIncarnations = false, nil
+		value.IsConfirmedDown, value.AbandonedIncarnations, value.IsPositionRestored = false, nil, true
 	case *Wave:
 		if value.Policy != nil && value.Drain.GetEndUnixNs() == 0 && value.State != apiv1.WaveState_WAVE_STATE_ABORTED {
 			value.State, value.Reason = apiv1.WaveState_WAVE_STATE_HALTED, restoredWaveReason

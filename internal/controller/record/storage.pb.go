@@ -413,10 +413,14 @@ type Store struct {
 	// An operator has given up the data of these incarnations. Each is removed if it is admitted again.
 	AbandonedIncarnations []uint64 `protobuf:"fixed64,30,rep,packed,name=abandoned_incarnations,json=abandonedIncarnations,proto3" json:"abandoned_incarnations,omitempty"`
 	// What the leader has last observed, from which the next one starts.
-	WasSlow       bool `protobuf:"varint,60,opt,name=was_slow,json=wasSlow,proto3" json:"was_slow,omitempty"`
-	WasFlapping   bool `protobuf:"varint,61,opt,name=was_flapping,json=wasFlapping,proto3" json:"was_flapping,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WasSlow     bool `protobuf:"varint,60,opt,name=was_slow,json=wasSlow,proto3" json:"was_slow,omitempty"`
+	WasFlapping bool `protobuf:"varint,61,opt,name=was_flapping,json=wasFlapping,proto3" json:"was_flapping,omitempty"`
+	// The position is from a backup, and the node has not connected since.
+	IsPositionRestored bool `protobuf:"varint,31,opt,name=is_position_restored,json=isPositionRestored,proto3" json:"is_position_restored,omitempty"`
+	// The node has restarted since that backup, so it may have lost a promise that the position does not cover.
+	HasUnwitnessedBoot bool `protobuf:"varint,32,opt,name=has_unwitnessed_boot,json=hasUnwitnessedBoot,proto3" json:"has_unwitnessed_boot,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Store) Reset() {
@@ -575,6 +579,20 @@ func (x *Store) GetWasFlapping() bool {
 	return false
 }
 
+func (x *Store) GetIsPositionRestored() bool {
+	if x != nil {
+		return x.IsPositionRestored
+	}
+	return false
+}
+
+func (x *Store) GetHasUnwitnessedBoot() bool {
+	if x != nil {
+		return x.HasUnwitnessedBoot
+	}
+	return false
+}
+
 type FormerIncarnation struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Position          *nodepb.StorePosition  `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -671,7 +689,7 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12%\n" +
-	"\x0ejoined_version\x18\x04 \x01(\rR\rjoinedVersion\"\x9f\x06\n" +
+	"\x0ejoined_version\x18\x04 \x01(\rR\rjoinedVersion\"\x83\a\n" +
 	"\x05Store\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -694,7 +712,9 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\bfeatures\x18\x0f \x03(\tR\bfeatures\x125\n" +
 	"\x16abandoned_incarnations\x18\x1e \x03(\x06R\x15abandonedIncarnations\x12\x19\n" +
 	"\bwas_slow\x18< \x01(\bR\awasSlow\x12!\n" +
-	"\fwas_flapping\x18= \x01(\bR\vwasFlapping\"\x98\x01\n" +
+	"\fwas_flapping\x18= \x01(\bR\vwasFlapping\x120\n" +
+	"\x14is_position_restored\x18\x1f \x01(\bR\x12isPositionRestored\x120\n" +
+	"\x14has_unwitnessed_boot\x18  \x01(\bR\x12hasUnwitnessedBoot\"\x98\x01\n" +
 	"\x11FormerIncarnation\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.drainless.v1.StorePositionR\bposition\x12J\n" +
 	"\x12recovered_position\x18\x02 \x01(\v2\x1b.drainless.v1.StorePositionR\x11recoveredPositionB&Z$drainless/internal/controller/recordb\x06proto3"

@@ -94,7 +94,7 @@ func (m *Manager) advanceElection(g *group) {
 	switch {
 	case hasQuorum && e.isProposed:
 		m.setConfiguration(g, e.proposal)
-	case hasQuorum:
+	case hasQuorum && g.findAwaitedAcceptor() == nil:
 		successor, err := proto.MarshalOptions{Deterministic: true}.Marshal(e.proposal)
 		if err != nil {
 			panic(err) // Every string was validated by a protobuf decoder.

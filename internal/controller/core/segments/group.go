@@ -30,6 +30,8 @@ type group struct {
 	awaitedFormerStore string
 	// liveBytes is the data of a complete replica.
 	liveBytes int64
+	// hasCheckedVoters is true once this term knows of every successor that an earlier one may have had chosen.
+	hasCheckedVoters bool
 	// election and move are nil unless one is in progress.
 	election *election
 	move     *move
@@ -190,7 +192,7 @@ func (g *group) describeProblem() string {
 			break
 		}
 	}
-	for _, problem := range [...]string{g.describeFormerWait(), g.describeOwnerWait()} {
+	for _, problem := range [...]string{g.describeFormerWait(), g.describeOwnerWait(), g.describeAcceptorWait()} {
 		if problem != "" {
 			problems = append(problems, problem)
 		}

@@ -14,6 +14,7 @@ const learnerTimeout = 30 * time.Second
 
 // advanceMembership takes the group one step toward three healthy voters.
 func (m *Manager) advanceMembership(g *group) {
+	g.checkVoters()
 	if g.election != nil {
 		m.advanceElection(g)
 		return

@@ -129,6 +129,7 @@ func (m *Manager) ConnectStore(name string, session uint64, hello *nodepb.StoreH
 	s = m.GetOrAddStore(name)
 	position := proto.CloneOf(hello.Position)
 	position.BootId, position.LogPosition = getBootID(hello), max(position.LogPosition, remembered.GetPosition().GetLogPosition())
+	s.checkRestoredBoot(position)
 	m.setIncarnation(s, position, hello.RecoveredPosition)
 	m.setMachineID(s, hello.MachineId)
 	s.Address, s.FailureDomain, s.Features, s.Origin = hello.Address, hello.FailureDomain, hello.Features, hello.Origin
@@ -205,6 +206,7 @@ func (m *Manager) HandleHeartbeat(name string, heartbeat *nodepb.StoreHeartbeat)
 	})
 	m.updateStoreOrder(s, 0)
 	m.applyReports(s, heartbeat.Segments)
+	m.endUnwitnessedBoot(s)
 	m.config.EndWrite()
 }
 
