@@ -106,7 +106,7 @@ func (h *handler) handleRequest(request *wire.Message) {
 	case request.Kind.IsFromHost() != (h.role == RoleHost):
 		h.denyRequest(request, fmt.Errorf("the role of node %q may not send %s", h.name, request.Kind))
 	case request.Kind == wire.KindWitness:
-		h.addReply(request, wire.StatusOK, nil, 0).Position = h.node.witness.exchangePosition(h.name, request.Position)
+		h.addReply(request, wire.StatusOK, nil, 0).SetPosition(h.node.witness.exchangePosition(h.name, request))
 	case request.Context == nil:
 		h.denyRequest(request, fmt.Errorf("%s has no context", request.Kind))
 	case h.role == RoleHost:

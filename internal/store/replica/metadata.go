@@ -11,8 +11,10 @@ import (
 
 // MetadataFormatVersion is the version of the metadata of nodes and segments.
 // Version 3 added learners and the acceptor, and moved lost blocks into the engine.
+// Version 4 added the tags of the peers' positions.
 const (
-	MetadataFormatVersion    = 3
+	MetadataFormatVersion    = 4
+	peerTagFormatVersion     = 4
 	minMetadataFormatVersion = 2
 )
 

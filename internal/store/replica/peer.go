@@ -130,7 +130,9 @@ func (p *peer) reportPosition(now time.Duration) (isDue bool) {
 	}
 	p.reporting, p.nextReportTime = n.witness.getReport(p.name), now+witnessInterval
 	p.latency.sendTime = now
-	p.reportID = p.sendRequest(wire.Message{Kind: wire.KindWitness, Position: p.reporting})
+	report := wire.Message{Kind: wire.KindWitness}
+	n.witness.setReport(&report, p.reporting)
+	p.reportID = p.sendRequest(report)
 	return false
 }
 
@@ -141,7 +143,7 @@ func (p *peer) handleReply(reply *wire.Message, now time.Duration) {
 		p.latency.recordReply(now)
 		if reply.Status == wire.StatusOK {
 			p.reported = p.reporting
-			r.node.witness.confirmBoot(p.name, reply.Position)
+			r.node.witness.confirmBoot(p.name, reply.Position, reply.GetPositionTag())
 		}
 		return
 	}

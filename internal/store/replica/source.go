@@ -52,6 +52,7 @@ func (h *handler) servePeerRequest(request *wire.Message, s *segment) *pullReply
 	reply := h.addReply(request, wire.StatusOK, &wire.Body{State: s.getState()}, s.position)
 	if reply.Position = h.node.witness.getReport(h.name); reply.Position.Boot != 0 {
 		reply.Position.Log = max(reply.Position.Log, s.position)
+		h.node.witness.setReport(reply, reply.Position)
 	}
 	if request.Kind == wire.KindCompare {
 		reply.Body.Limit = s.getHighestUnsettled()

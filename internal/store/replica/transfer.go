@@ -127,7 +127,7 @@ func (p *pair) mergeReply(reply *wire.Message) error {
 		return fmt.Errorf("the peer answered %s with status %d", reply.Kind, reply.Status)
 	}
 	if p.isCopy && !testhook.IsMutated(testhook.DropLearnerWitness) {
-		s.node.witness.exchangePosition(p.peer.name, reply.Position)
+		s.node.witness.exchangePosition(p.peer.name, reply)
 	}
 	state := reply.Body.State
 	if testhook.IsMutated(testhook.DropFenceCopy) {

@@ -152,7 +152,7 @@ func (w *witness) hasPosition(position wire.Position) bool {
 
 // rememberIncarnation adds the current incarnation to the remembered positions, under the node's own name. It requires the mutex.
 func (w *witness) rememberIncarnation() {
-	w.rememberPosition(w.node.config.Name, wire.Position{Incarnation: w.incarnation.Load(), Boot: w.boot})
+	w.rememberPosition(w.node.config.Name, wire.Position{Incarnation: w.incarnation.Load(), Boot: w.boot}, 0)
 }
 
 func (w *witness) hasHadIncarnation(incarnation uint64) bool {

@@ -31,8 +31,8 @@ const (
 // therefore finds that boot in its history, with an end at or above that
 // position. A copy taken before that position cannot.
 //
-// Peers and controllers are believed. A host must prove its position with the
-// node's tag, or one host could make the replicas of every other disk rebuild.
+// Controllers are believed. A host or a peer must prove its position with the
+// node's tag, or one of them could make the replicas of every other disk rebuild.
 type witness struct {
 	node *Node
 	// boot is the wire.Position.Boot of this process.
@@ -70,6 +70,8 @@ type nodeMetadata struct {
 type peerPosition struct {
 	node     string
 	position wire.Position
+	// tag is zero if the peer is of an earlier release.
+	tag uint64
 }
 
 func (m *nodeMetadata) serializeFields(c *wire.Coder) {
@@ -81,6 +83,9 @@ func (m *nodeMetadata) serializeFields(c *wire.Coder) {
 	wire.CodeList(c, &m.remembered, maxRememberedCount, func(peer *peerPosition, c *wire.Coder) {
 		wire.CodeString(c, &peer.node, maxNodeNameBytes)
 		peer.position.SerializeFields(c)
+		if version >= peerTagFormatVersion {
+			wire.CodeUint64(c, &peer.tag)
+		}
 	})
 	wire.CodeUint64(c, &m.tagKey[0])
 	wire.CodeUint64(c, &m.tagKey[1])
@@ -139,13 +144,18 @@ func (w *witness) checkHostEvidence(remembered wire.Position, tag uint64, host s
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	return w.checkEvidence(remembered, tag, host)
+}
+
+// checkEvidence is checkHostEvidence for any witness. It requires the mutex.
+func (w *witness) checkEvidence(remembered wire.Position, tag uint64, source string) (isUnproven bool) {
 	if !w.lacksPosition(remembered) {
 		return false
 	}
 	if tag != w.tagger.computeTag(remembered, new(tagBuffer)) {
 		return true
 	}
-	w.replaceIncarnation(host)
+	w.replaceIncarnation(source)
 	return false
 }
 
@@ -196,13 +206,20 @@ func (w *witness) checkPosition(remembered wire.Position) {
 
 // confirmBoot takes what a peer remembers of this node. Only its first answer is
 // evidence: a foreign position after it comes from a copy of the disk that runs elsewhere.
-func (w *witness) confirmBoot(peer string, remembered wire.Position) {
+// A position without proof may be true, so that peer confirms nothing.
+func (w *witness) confirmBoot(peer string, remembered wire.Position, tag uint64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if !w.confirmedPeers[peer] && w.lacksPosition(remembered) {
-		w.replaceIncarnation(peer)
+	isConfirmed, hasAnswered := w.confirmedPeers[peer]
+	w.confirmedPeers[peer] = isConfirmed || !w.checkEvidence(remembered, tag, peer)
+	if !hasAnswered && !w.confirmedPeers[peer] {
+		w.node.config.Logger.Warn("ignoring a peer that remembers a position which this disk lacks, without a valid tag", "peer", peer, "position", remembered)
 	}
-	w.confirmedPeers[peer] = true
+}
+
+// setReport puts a position of this node into a message to a peer.
+func (w *witness) setReport(message *wire.Message, position wire.Position) {
+	message.SetPosition(position, w.tagger.computeTag(position, new(tagBuffer)))
 }
 
 // isBootConfirmed reports whether a replica of the configuration may answer hosts.
@@ -249,25 +266,25 @@ func (w *witness) getReport(peer string) wire.Position {
 
 // exchangePosition remembers a peer's report, and returns what it remembered of
 // that incarnation before.
-func (w *witness) exchangePosition(peer string, reported wire.Position) wire.Position {
+func (w *witness) exchangePosition(peer string, report *wire.Message) (position wire.Position, tag uint64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.rememberPosition(peer, reported)
+	return w.rememberPosition(peer, report.Position, report.GetPositionTag())
 }
 
 // rememberPosition is exchangePosition under the mutex.
-func (w *witness) rememberPosition(peer string, reported wire.Position) wire.Position {
+func (w *witness) rememberPosition(peer string, reported wire.Position, reportedTag uint64) (position wire.Position, tag uint64) {
 	oldestIndex, incarnationCount := 0, 0
 	for index := range w.remembered {
 		known := &w.remembered[index]
 		if known.node != peer {
 			continue
 		}
-		if previous := known.position; previous.Incarnation == reported.Incarnation {
-			if reported.IsAfter(previous) {
-				known.position, w.isMetadataUnsaved = reported, true
+		if previous := *known; previous.position.Incarnation == reported.Incarnation {
+			if reported.IsAfter(previous.position) {
+				known.position, known.tag, w.isMetadataUnsaved = reported, reportedTag, true
 			}
-			return previous
+			return previous.position, previous.tag
 		}
 		if incarnationCount++; incarnationCount == 1 {
 			oldestIndex = index
@@ -277,9 +294,9 @@ func (w *witness) rememberPosition(peer string, reported wire.Position) wire.Pos
 		if incarnationCount == maxIncarnationsPerPeer || len(w.remembered) == maxRememberedCount {
 			w.remembered = slices.Delete(w.remembered, oldestIndex, oldestIndex+1)
 		}
-		w.remembered, w.isMetadataUnsaved = append(w.remembered, peerPosition{node: peer, position: reported}), true
+		w.remembered, w.isMetadataUnsaved = append(w.remembered, peerPosition{node: peer, position: reported, tag: reportedTag}), true
 	}
-	return wire.Position{}
+	return wire.Position{}, 0
 }
 
 func (w *witness) saveMetadata() error {

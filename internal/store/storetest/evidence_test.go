@@ -93,3 +93,22 @@ func TestProofOfARollbackIsNotValidForTheNextIncarnation(t *testing.T) {
 	f.RunFor(quietPeriod)
 	require.Equal(t, incarnations, f.listIncarnations())
 }
+
+func TestFalsePositionOfAPeerCausesNoRebuild(t *testing.T) {
+	f := newFixture(t)
+	o := f.coldStart("a")
+	f.write(o, 0, 1)
+	f.RunFor(quietPeriod)
+	incarnations := f.listIncarnations()
+	f.observe = func(packet *storetest.Packet) {
+		if packet.From == "store-2" && packet.Message.Kind == wire.KindWitness && packet.Message.IsReply() {
+			raiseLogPosition(&packet.Message)
+		}
+	}
+	f.restartNode(0)
+	f.restartNode(1)
+	f.RunFor(4 * quietPeriod)
+	require.Equal(t, incarnations, f.listIncarnations())
+	f.write(o, 0, 2)
+	f.requireEveryPairReads(o, 0, 2)
+}

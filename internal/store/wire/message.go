@@ -211,7 +211,7 @@ type Message struct {
 	Epoch         vdisk.Epoch
 
 	// Sequence and Epoch are the version of a write. Every other request of a
-	// host, and every reply to a host, has the tag of Position in Sequence.
+	// host, every reply to a host and every message between peers has the tag of Position in Sequence.
 	Sequence  uint64
 	Watermark vdisk.Version
 	// FirstBlock counts from the start of the segment.
