@@ -43,6 +43,8 @@ type agent struct {
 	floors        *floorTable
 	// orphans maps the path of each copy that no record names to its VM id, until it is destroyed.
 	orphans sync.Map
+	// heldCopies maps a VM id to its *heldCopy.
+	heldCopies sync.Map
 
 	mutex sync.Mutex
 	// vms has every VM that has a record.
@@ -171,6 +173,7 @@ func (a *agent) attachSession(session *controlSession) *nodepb.HostHello {
 			v.addObservationsToHello(hello)
 		})
 	}
+	a.addDamageToHello(hello)
 	return hello
 }
 

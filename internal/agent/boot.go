@@ -61,7 +61,8 @@ func (r *runtimeDirectory) claim(hostName string, directory *syscall.Stat_t) err
 	if err != nil {
 		return err
 	}
-	location := fmt.Sprintf("%s/%d/%d", strings.TrimSpace(string(kernelBootID)), directory.Dev, directory.Ino)
+	r.kernelBootID = strings.TrimSpace(string(kernelBootID))
+	location := fmt.Sprintf("%s/%d/%d", r.kernelBootID, directory.Dev, directory.Ino)
 	path := filepath.Join(r.path, "owner")
 	contents, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -79,6 +80,24 @@ func (r *runtimeDirectory) claim(hostName string, directory *syscall.Stat_t) err
 		return errors.New("it is a copy of a runtime directory; use the original, whose guests may still run")
 	}
 	return nil
+}
+
+// claimPIDNamespace refuses the copies of an agent in another container, whose processes this one cannot see or signal.
+func (r *runtimeDirectory) claimPIDNamespace() error {
+	var namespace unix.Stat_t
+	if err := unix.Stat("/proc/self/ns/pid", &namespace); err != nil {
+		return err
+	}
+	r.pidNamespace = namespace.Ino
+	path, expected := filepath.Join(r.path, "pid-namespace"), fmt.Sprintln(r.pidNamespace)
+	recorded, err := os.ReadFile(path)
+	if string(recorded) == expected {
+		return nil
+	}
+	if copies, _ := os.ReadDir(filepath.Join(r.path, "copies")); err == nil && len(copies) > 0 {
+		return errors.New("its guests were started in another PID namespace; start the agent there or, once they have certainly ended, empty the directory and run `host confirm-down`")
+	}
+	return replaceFile(path, []byte(expected))
 }
 
 // checkBoot looks for the agent and the guests of an earlier boot on this machine.

@@ -26,10 +26,6 @@ func (a *agent) executeCommand(command *nodepb.HostCommand, reply handoff.Reply)
 	case *nodepb.HostCommand_CheckHealth:
 		go func() { reply(a.answerHealthCheck(body.CheckHealth)) }()
 		return nil
-	case *nodepb.HostCommand_Revoke:
-		if err := a.checkRevocable(body.Revoke.VmId); err != nil {
-			return err
-		}
 	case *nodepb.HostCommand_Start:
 		if err := a.verifyAssignment(body.Start.Assignment, ""); err != nil {
 			return err
@@ -41,7 +37,13 @@ func (a *agent) executeCommand(command *nodepb.HostCommand, reply handoff.Reply)
 		return fmt.Errorf("the agent does not support a command of type %T with the unknown fields %.32x", command.Body, []byte(command.ProtoReflect().GetUnknown()))
 	case vmID == 0:
 		return errors.New("the command names no VM")
+	case a.answerForHeldCopy(vmID, command, reply):
+		return nil
 	}
-	a.getVM(vmID).Update(execute)
+	a.getVM(vmID).Update(func(machine *handoff.Machine) {
+		if execute(machine); command.GetAcknowledge() != nil {
+			a.findOrCreateVM(vmID).acknowledgeEndState(command.GetAcknowledge().AttemptId)
+		}
+	})
 	return nil
 }

@@ -115,7 +115,7 @@ func (a *agent) compactRecords(keptCount int) (err error) {
 }
 
 func (v *vm) compactRecord() error {
-	if !v.records.isIdle() {
+	if !v.records.isIdle() || v.endState != nil {
 		return nil
 	}
 	if err := v.agent.floors.addRecord(v.records.record); err != nil {

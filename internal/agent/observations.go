@@ -32,6 +32,7 @@ func (v *vm) reportObservations() {
 func (v *vm) addObservationsToHello(hello *nodepb.HostHello) {
 	if count := len(hello.Copies); count > 0 && hello.Copies[count-1].VmId == v.id {
 		v.observations.addToReport(hello.Copies[count-1])
+		v.addEndStateToReport(hello.Copies[count-1])
 	} else if v.observations.exitingVMMCount > 0 {
 		hello.Copies = append(hello.Copies, v.host.Machine.GetReport())
 		v.observations.addToReport(hello.Copies[count])

@@ -19,7 +19,7 @@ import (
 
 // A record log is a sequence of entries, of which the last complete one counts.
 // An entry is a little-endian 32-bit length, a CRC32C and a handoff.Record. The
-// sequence ends at a length that exceeds the file.
+// sequence ends at the end marker.
 const (
 	entryHeaderBytes = 8
 	// endMarkerOffset is the highest byte of a length, and endMarker the value that ends the sequence.
@@ -55,6 +55,9 @@ func (l *recordLog) getSparePath() string { return l.path + temporarySuffix }
 
 // restore takes over the space that an earlier agent has reserved for record.
 func (l *recordLog) restore(record *handoff.Record) error {
+	if _, err := os.Lstat(l.path); err != nil {
+		return l.reserve(record, handoff.RecordSpareBytes) // It is rebuilt, and the damaged file has another name.
+	}
 	if l.record = record; record.IsIdle() {
 		return nil
 	}
@@ -178,20 +181,24 @@ func (l *recordLog) close() error {
 	return errors.Join(current.Close(), spare.Close())
 }
 
-// parseRecordLog returns the last record whose append was complete.
-func parseRecordLog(contents []byte) (*handoff.Record, error) {
+// parseRecordLog returns the last record whose append was complete. Without hasEndMarker, a
+// file that is cut off counts as one whose last append a crash has interrupted.
+func parseRecordLog(contents []byte, hasEndMarker bool) (*handoff.Record, error) {
 	var last []byte
-	for len(contents) >= entryHeaderBytes {
-		length, checksum := binary.LittleEndian.Uint32(contents), binary.LittleEndian.Uint32(contents[4:])
-		if contents = contents[entryHeaderBytes:]; uint64(length) > uint64(len(contents)) {
-			if length > maxTornEntryBytes && length>>24 != endMarker {
-				return nil, fmt.Errorf("VM record has an entry of %d bytes", length)
+	for len(contents) <= endMarkerOffset || contents[endMarkerOffset] != endMarker {
+		var length, checksum uint32
+		if len(contents) >= entryHeaderBytes {
+			length, checksum = binary.LittleEndian.Uint32(contents), binary.LittleEndian.Uint32(contents[4:])
+		}
+		if uint64(length)+entryHeaderBytes > uint64(len(contents)) {
+			if hasEndMarker || length > maxTornEntryBytes {
+				return nil, fmt.Errorf("VM record has %d bytes left for an entry of %d bytes, and no end marker", len(contents), length)
 			}
 			break
 		}
+		contents = contents[entryHeaderBytes:]
 		last, contents = contents[:length], contents[length:]
-		// A crash only truncates. After any other damage the previous record could
-		// be one that the host has since acted against.
+		// After damage, the previous record could be one that the host has since acted against.
 		if crc32.Checksum(last, checksumTable) != checksum {
 			return nil, errors.New("VM record has a wrong checksum")
 		}

@@ -33,7 +33,7 @@ func newTestRecordLog(t testing.TB) *recordLog {
 
 func requireGrantFloor(t testing.TB, expected uint32, contents []byte) {
 	t.Helper()
-	record, err := parseRecordLog(contents)
+	record, err := parseRecordLog(contents, false)
 	require.NoError(t, err)
 	require.Equal(t, expected, record.GrantFloor)
 }
@@ -87,7 +87,7 @@ func TestIdleRecordKeepsNoMappingAndTwoPages(t *testing.T) {
 func TestDamagedRecordIsAnError(t *testing.T) {
 	contents := saveRecords(t, newTestRecordLog(t), 1, 2)
 	contents[len(contents)-1]++
-	_, err := parseRecordLog(contents)
+	_, err := parseRecordLog(contents, false)
 	require.ErrorContains(t, err, "checksum")
 }
 
@@ -100,7 +100,7 @@ func TestRecordLogStaysBounded(t *testing.T) {
 func FuzzParseRecordLog(f *testing.F) {
 	f.Add(saveRecords(f, newTestRecordLog(f), 1, 3))
 	f.Fuzz(func(t *testing.T, contents []byte) {
-		if record, err := parseRecordLog(contents); err == nil {
+		if record, err := parseRecordLog(contents, false); err == nil {
 			require.EqualValues(t, 1, record.FormatVersion)
 		}
 	})

@@ -1,8 +1,6 @@
 package agent
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,19 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"drainless/internal/handoff"
-	"drainless/internal/rpc/nodepb"
-	"drainless/internal/vmm"
-	"drainless/internal/vmm/drivers"
 )
 
-const (
-	// damagedSuffix follows the name of a record that could not be read or rebuilt. Its grant
-	// floor is unknown, so the host refuses every grant of that VM until it reboots.
-	damagedSuffix = ".damaged"
-	// rebuildTimeout bounds the wait for a VMM whose record is damaged.
-	rebuildTimeout      = 10 * time.Second
-	orphanRetryInterval = 5 * time.Second
-)
+const orphanRetryInterval = 5 * time.Second
 
 // restoreVMs adopts the copies that the records name, and starts to destroy all others.
 // It finishes before the agent answers anyone.
@@ -47,70 +35,48 @@ func (a *agent) restoreVMs() (err error) {
 
 // restoreVM takes the grant numbers of the VM's copies.
 func (a *agent) restoreVM(vmID uint64, grantNumbers []uint32) error {
-	record, err := a.loadRecord(vmID, grantNumbers)
-	if err != nil {
-		return err
-	}
-	for _, grantNumber := range grantNumbers {
-		if record == nil || !record.IsAdoptable() || grantNumber != record.GrantNumber {
-			path := a.runtime.getCopyPath(vmID, grantNumber)
-			a.orphans.Store(path, vmID)
-			go a.destroyOrphan(path)
-		}
-	}
-	if record == nil {
-		return nil
-	}
-	return a.findOrCreateVM(vmID).restore(record)
-}
-
-// loadRecord returns nil if the VM has no usable record.
-func (a *agent) loadRecord(vmID uint64, grantNumbers []uint32) (*handoff.Record, error) {
 	path := a.runtime.getRecordPath(vmID)
 	contents, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		// A record precedes its copy, and is compacted only once that may be destroyed.
+		if slices.ContainsFunc(grantNumbers, func(grantNumber uint32) bool {
+			_, err := os.Stat(filepath.Join(a.runtime.getCopyPath(vmID, grantNumber), assignmentFileName))
+			return err == nil && grantNumber >= a.floors.findRecord(vmID).GetGrantFloor()
+		}) {
+			return a.recoverDamagedVM(vmID, grantNumbers, err)
+		}
+		a.destroyOrphans(vmID, grantNumbers)
+		return nil
 	} else if err != nil {
-		return nil, err
+		return err
 	}
-	record, damage := parseRecordLog(contents)
+	// Release 58714f6 kept no spare file, and wrote no end marker.
+	spare, err := os.Stat(path + temporarySuffix)
+	record, damage := parseRecordLog(contents, err == nil && spare.Size() >= idleLogBytes)
 	switch {
 	case errors.Is(damage, handoff.ErrNewerRecord):
-		return nil, fmt.Errorf("%s: %w", path, damage)
+		return fmt.Errorf("%s: %w", path, damage)
 	case damage == nil && record.VmId == vmID:
-		return record, nil
+		return a.restoreRecord(record, grantNumbers)
 	case damage == nil:
 		damage = fmt.Errorf("it names VM %s", formatID(record.VmId))
 	}
-	logger := a.logger.With("vm_id", formatID(vmID), "damage", damage)
-	if record, err = a.rebuildRecord(vmID, grantNumbers); err == nil {
-		logger.Warn("rebuilt the damaged record of a running VM")
-		return record, nil
-	}
-	logger.Error("the VM's record is damaged; destroying its copy, and refusing the VM until this host reboots", "error", err)
-	return nil, os.Rename(path, path+damagedSuffix)
+	return a.recoverDamagedVM(vmID, grantNumbers, damage)
 }
 
-// rebuildRecord relies on the invariant that a guest runs only in state running. A paused
-// guest could be in any state, and might run elsewhere, so it must never resume.
-func (a *agent) rebuildRecord(vmID uint64, grantNumbers []uint32) (*handoff.Record, error) {
-	if len(grantNumbers) == 0 {
-		return nil, vmm.ErrNotRunning
+func (a *agent) restoreRecord(record *handoff.Record, grantNumbers []uint32) error {
+	a.destroyOrphans(record.VmId, slices.DeleteFunc(slices.Clone(grantNumbers), func(grantNumber uint32) bool {
+		return record.IsAdoptable() && grantNumber == record.GrantNumber
+	}))
+	return a.findOrCreateVM(record.VmId).restore(record)
+}
+
+func (a *agent) destroyOrphans(vmID uint64, grantNumbers []uint32) {
+	for _, grantNumber := range grantNumbers {
+		path := a.runtime.getCopyPath(vmID, grantNumber)
+		a.orphans.Store(path, vmID)
+		go a.destroyOrphan(path)
 	}
-	directory := a.newDirectory(vmID, slices.Max(grantNumbers), a.logger)
-	assignment, err := directory.LoadAssignment()
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), rebuildTimeout)
-	defer cancel()
-	if isRunning, err := drivers.IsGuestRunning(ctx, vmm.Config{Spec: assignment.Spec, Directory: directory.path}); !isRunning {
-		return nil, cmp.Or(err, errors.New("the guest is paused"))
-	}
-	return &handoff.Record{
-		FormatVersion: handoff.RecordFormatVersion, VmId: vmID, State: nodepb.CopyState_COPY_STATE_RUNNING,
-		GrantNumber: assignment.GrantNumber, GrantFloor: assignment.GrantNumber + 1, AttemptId: assignment.AttemptId,
-	}, nil
 }
 
 func (a *agent) destroyOrphan(path string) {
@@ -130,20 +96,4 @@ func (a *agent) listOrphanVMs() (vmIDs []uint64) {
 		vmIDs = append(vmIDs, vmID.(uint64))
 	}
 	return vmIDs
-}
-
-// checkRecordIntact returns an error if the host must refuse all grants of the VM.
-func (a *agent) checkRecordIntact(vmID uint64) error {
-	if _, err := os.Lstat(a.runtime.getRecordPath(vmID) + damagedSuffix); !errors.Is(err, fs.ErrNotExist) {
-		return cmp.Or(err, fmt.Errorf("the VM's record on %s was damaged, so that host refuses the VM until it reboots", a.machineConfig.Host))
-	}
-	return nil
-}
-
-// checkRevocable returns an error while a copy without a record might run. Other orphans are paused.
-func (a *agent) checkRevocable(vmID uint64) error {
-	if slices.Contains(a.listOrphanVMs(), vmID) && a.checkRecordIntact(vmID) != nil {
-		return fmt.Errorf("the VM's record on %s was damaged, and its VMM has not exited yet", a.machineConfig.Host)
-	}
-	return nil
 }

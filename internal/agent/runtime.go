@@ -20,6 +20,8 @@ import (
 //	owner                  the host and the location that the directory was made for
 //	records/VM             its recordLog
 //	records/VM.damaged     a record that could not be read
+//	records/VM.end         the final state of an ended copy, until the controller has it
+//	pid-namespace          that of the agent which has started the copies
 //	floors                 the floorTable of VMs without a record
 //	copies/VM-GRANT/       one copy: its assignment, its VMM's files, and for each
 //	                       disk N the files N.log, N.state and N.sock
@@ -35,6 +37,9 @@ type runtimeDirectory struct {
 	path   string
 	bootID uint64
 	lock   *os.File
+	// These two name the processes that the agent can see.
+	kernelBootID string
+	pidNamespace uint64
 }
 
 func openRuntimeDirectory(path, hostName string) (*runtimeDirectory, error) {
@@ -85,6 +90,9 @@ func (r *runtimeDirectory) initialize(hostName string) error {
 		if err := os.MkdirAll(filepath.Join(r.path, name), 0o700); err != nil {
 			return err
 		}
+	}
+	if err := r.claimPIDNamespace(); err != nil {
+		return err
 	}
 	return r.loadBootID()
 }

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -33,6 +34,8 @@ type vm struct {
 	// countedAttemptID is the latest attempt whose result has its frame counts.
 	countedAttemptID uint64
 	observations     observations
+	// endState is what the controller has not acknowledged of the copy that has ended here, or nil.
+	endState *nodepb.CopyReport
 }
 
 // newVM is called with agent.mutex held.
@@ -53,6 +56,7 @@ func newVM(a *agent, id uint64) *vm {
 		BufferAccount:   a.bufferBudget.NewAccount(),
 		OnUEFIVariables: v.recordUEFIVariables,
 		OnExitingVMM:    v.countExitingVMM,
+		OnEnded:         v.saveEndState,
 		OnDiskImpact:    v.recordDiskImpact,
 	}
 	if record := a.floors.findRecord(id); record != nil {
@@ -189,6 +193,9 @@ func (v *vm) Send(peer *handoff.Peer, message *handoff.Message) {
 
 // CreateCopy implements handoff.Environment.
 func (v *vm) CreateCopy(assignment *nodepb.Assignment, prepare *handoff.Message, done func(error)) handoff.Copy {
+	if v.endState != nil {
+		v.removeEndState() // A later grant shows that the controller has the end.
+	}
 	return lifecycle.Launch(&v.host, v.agent.newDirectory(v.id, assignment.GrantNumber, v.host.Logger), assignment, prepare, done)
 }
 
@@ -198,6 +205,7 @@ func (v *vm) ReportCopy(report *nodepb.CopyReport) {
 		return
 	}
 	v.observations.addToReport(report)
+	v.addEndStateToReport(report)
 	if report.IsHeld {
 		v.agent.descriptors.releaseReservation(v.agent.runtime.getCopyPath(v.id, report.GrantNumber))
 	}
@@ -219,9 +227,14 @@ func (v *vm) ReportResult(result *apiv1.AttemptResult) {
 
 func (v *vm) restore(record *handoff.Record) (err error) {
 	v.update(func(machine *handoff.Machine) {
+		if v.isDiscarded {
+			err = errors.New("the VM's state was discarded meanwhile")
+			return
+		}
 		if err = v.records.restore(record); err != nil {
 			return
 		}
+		v.loadEndState()
 		var adopted handoff.Copy
 		if record.IsAdoptable() {
 			adopted = lifecycle.Adopt(&v.host, v.agent.newDirectory(v.id, record.GrantNumber, v.host.Logger), record)

@@ -50,10 +50,6 @@ func TestSourceNeverResumesIfTheDestinationMayHaveRun(t *testing.T) {
 			b.machine.HandleGuestExit(b.getLastCopy(), apiv1.GuestState_GUEST_STATE_UNSPECIFIED, nil)
 			b.getLastCopy().finishResume(nil)
 		},
-		"an earlier agent may have resumed it": func(b *testHost) {
-			b.restartAgent()
-			b.getLastCopy().finishResume(ErrNeverRan)
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n, a, b := commitToFrozenVMM(t)
@@ -70,7 +66,11 @@ func TestCommitIsFinalOnceAnotherNodeKnowsThatTheVMRuns(t *testing.T) {
 	for name, act := range map[string]func(b *testHost){
 		"held":    func(b *testHost) { b.machine.HandleHeld(b.getLastCopy()) },
 		"attempt": func(b *testHost) { b.startAttempt(b.network.bootHost("c"), 3, nil) },
-		"revoke":  func(b *testHost) { require.Error(t, b.revokeGrants(3, true)) },
+		"overdue revoke": func(b *testHost) {
+			b.getLastCopy().hasStepped = true
+			b.network.advanceTime(VMMTimeout)
+			require.Error(b.network.t, b.revokeGrants(3, true))
+		},
 		"stop": func(b *testHost) {
 			b.machine.StopCopy(&nodepb.StopCopy{GrantNumber: 2}, func(*nodepb.CommandReply) {})
 		},
@@ -86,4 +86,40 @@ func TestCommitIsFinalOnceAnotherNodeKnowsThatTheVMRuns(t *testing.T) {
 			a.requireOutcome(completed)
 		})
 	}
+}
+
+func TestSourceKeepsItsCopyIfTheDestinationDiesWithItsAgent(t *testing.T) {
+	n, a, b := commitToFrozenVMM(t)
+	b.restartAgent()
+	n.advanceTime(VMMTimeout)
+	b.getLastCopy().finishResume(ErrNeverRan) // This agent's proof does not cover the earlier one.
+	n.retryAndDeliver()
+	n.requireRunningOn()
+	require.False(t, a.getLastCopy().isDestroyed)
+	require.Equal(t, apiv1.HandoffPhase_HANDOFF_PHASE_UNRESOLVABLE, a.machine.GetReport().OutgoingPhase)
+	require.False(t, b.loadRecord().HasEndedHere)
+}
+
+func TestProofThatOutlivesTheAgentCountsUntilCommitIsFinal(t *testing.T) {
+	for isFinal, expectedHosts := range map[bool][]string{false: {"a"}, true: nil} {
+		n, _, b := commitToFrozenVMM(t)
+		if isFinal {
+			b.machine.StopCopy(&nodepb.StopCopy{GrantNumber: 2}, func(*nodepb.CommandReply) {})
+			b.pending = nil
+		}
+		b.restartAgent()
+		b.getLastCopy().finishResume(ErrNeverStepped)
+		n.retryAndDeliver()
+		n.requireRunningOn(expectedHosts...)
+	}
+}
+
+func TestRevocationLeavesAFrozenVMMToItsTimeout(t *testing.T) {
+	n, a, b := commitToFrozenVMM(t)
+	require.NoError(t, a.revokeGrants(3, true))
+	require.Error(t, b.revokeGrants(3, false))
+	require.Equal(t, stateLoaded, b.machine.GetReport().State)
+	n.advanceTime(VMMTimeout)
+	require.NoError(t, b.revokeGrants(3, false))
+	require.True(t, b.getLastCopy().isDestroyed)
 }

@@ -59,6 +59,9 @@ func (m *Machine) handleSourceMessage(peerName string, message *Message) *Messag
 		}
 	case Kind_KIND_ACKNOWLEDGE:
 		if outcomeIndex >= 0 {
+			if m.isWithheld(m.record.Outcomes[outcomeIndex]) {
+				m.confirmCommit()
+			}
 			m.record.Outcomes = slices.Delete(m.record.Outcomes, outcomeIndex, outcomeIndex+1)
 			m.saveRecord()
 			m.reportCopy()
@@ -102,7 +105,6 @@ func (m *Machine) retryLoaded(loaded *copyState) (isUnanswered bool) {
 
 // takeCopy accepts Commit. Running waits for the guest's first step, so that the
 // source can time the whole pause, and still has its copy if the VMM dies first.
-// The saved outcome is Running, because the next agent cannot know otherwise.
 func (m *Machine) takeCopy() {
 	outcome := m.addOutcome(m.newMessage(Kind_KIND_RUNNING, m.record.AttemptId))
 	m.record.State = stateRunning
@@ -120,7 +122,7 @@ func (m *Machine) RecordForbiddenStep(source Copy) {
 
 // resumeCommitted withholds outcome, which is Running, until the guest has stepped.
 func (m *Machine) resumeCommitted(outcome *Outcome) {
-	m.record.IsFirstStepForbidden = false
+	m.record.IsFirstStepForbidden, m.record.IsCommitWithheld = false, true
 	m.saveRecord()
 	m.copy.withheldOutcome = outcome
 	m.resumeGuest(func() {
@@ -132,7 +134,7 @@ func (m *Machine) resumeCommitted(outcome *Outcome) {
 		}
 		m.environment.Send(outcome.Source, outcome.Message)
 	}, func() {
-		if m.isWithheld(outcome) {
+		if m.isWithheld(outcome) && !m.copy.mayHaveRun {
 			testhook.MarkBranch("handoff.abort_resume")
 			m.copy.AbortResume()
 		}
@@ -146,8 +148,8 @@ func (m *Machine) isWithheld(outcome *Outcome) bool {
 // confirmCommit makes a withheld Running final. It precedes every action that
 // tells another node that the VM runs here.
 func (m *Machine) confirmCommit() {
-	if m.copy.withheldOutcome = nil; m.record.IsFirstStepForbidden {
-		m.record.IsFirstStepForbidden = false
+	if m.copy.withheldOutcome = nil; m.record.IsCommitWithheld {
+		m.record.IsFirstStepForbidden, m.record.IsCommitWithheld = false, false
 		m.saveRecord()
 	}
 }
@@ -156,8 +158,16 @@ func (m *Machine) confirmCommit() {
 func (m *Machine) undoCommit(cause error) {
 	testhook.MarkBranch("handoff.undo_commit")
 	m.record.Outcomes = slices.DeleteFunc(m.record.Outcomes, m.isWithheld)
-	m.record.State, m.record.IsFirstStepForbidden = stateLoaded, false
+	m.record.State, m.record.IsFirstStepForbidden, m.record.IsCommitWithheld = stateLoaded, false, false
 	m.abortIncoming(cause)
+}
+
+// forgetCommit drops a copy that died before any agent knew whether it had run. As after a
+// power loss, the source then gets Unknown, and keeps its paused copy unless a replica has the fence.
+func (m *Machine) forgetCommit(cause error) {
+	m.record.Outcomes = slices.DeleteFunc(m.record.Outcomes, m.isWithheld)
+	m.record.IsCommitWithheld = false
+	m.dropPausedCopy(cause.Error())
 }
 
 // abortIncoming drops an incoming or loaded copy for good and tells its source.

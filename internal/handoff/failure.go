@@ -25,6 +25,9 @@ const (
 // started a disk, and can do neither any more.
 var ErrNeverRan = errors.New("the VMM process exited before the guest ran")
 
+// ErrNeverStepped is an ErrNeverRan whose proof also covers the time of earlier agents.
+var ErrNeverStepped = fmt.Errorf("%w, while no agent was running", ErrNeverRan)
+
 // ErrVMMTimeout reports a VMM that is frozen or overloaded.
 var ErrVMMTimeout = fmt.Errorf("the VMM process has not answered within %s", VMMTimeout)
 

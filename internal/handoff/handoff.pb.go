@@ -629,6 +629,8 @@ type Record struct {
 	ForwardedCompletionCount uint64 `protobuf:"varint,25,opt,name=forwarded_completion_count,json=forwardedCompletionCount,proto3" json:"forwarded_completion_count,omitempty"`
 	// The VMM is being killed after Commit. It has taken no step, and Running has not been sent.
 	IsFirstStepForbidden bool `protobuf:"varint,26,opt,name=is_first_step_forbidden,json=isFirstStepForbidden,proto3" json:"is_first_step_forbidden,omitempty"`
+	// From Commit until another node may know that the copy runs. The last outcome, Running, has not been sent.
+	IsCommitWithheld bool `protobuf:"varint,27,opt,name=is_commit_withheld,json=isCommitWithheld,proto3" json:"is_commit_withheld,omitempty"`
 	// The running copy is being killed, for end_reason.
 	IsStopping   bool   `protobuf:"varint,10,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	EndReason    string `protobuf:"bytes,11,opt,name=end_reason,json=endReason,proto3" json:"end_reason,omitempty"`
@@ -751,6 +753,13 @@ func (x *Record) GetForwardedCompletionCount() uint64 {
 func (x *Record) GetIsFirstStepForbidden() bool {
 	if x != nil {
 		return x.IsFirstStepForbidden
+	}
+	return false
+}
+
+func (x *Record) GetIsCommitWithheld() bool {
+	if x != nil {
+		return x.IsCommitWithheld
 	}
 	return false
 }
@@ -1094,7 +1103,7 @@ const file_internal_handoff_handoff_proto_rawDesc = "" +
 	"\x03tag\x18\x06 \x01(\x06R\x03tag\"4\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xef\x06\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x9d\a\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x13\n" +
 	"\x05vm_id\x18\x02 \x01(\x06R\x04vmId\x12\x1f\n" +
@@ -1108,7 +1117,8 @@ const file_internal_handoff_handoff_proto_rawDesc = "" +
 	"\ais_held\x18\b \x01(\bR\x06isHeld\x12\x17\n" +
 	"\ahold_ns\x18\t \x01(\x03R\x06holdNs\x12<\n" +
 	"\x1aforwarded_completion_count\x18\x19 \x01(\x04R\x18forwardedCompletionCount\x125\n" +
-	"\x17is_first_step_forbidden\x18\x1a \x01(\bR\x14isFirstStepForbidden\x12\x1f\n" +
+	"\x17is_first_step_forbidden\x18\x1a \x01(\bR\x14isFirstStepForbidden\x12,\n" +
+	"\x12is_commit_withheld\x18\x1b \x01(\bR\x10isCommitWithheld\x12\x1f\n" +
 	"\vis_stopping\x18\n" +
 	" \x01(\bR\n" +
 	"isStopping\x12\x1d\n" +

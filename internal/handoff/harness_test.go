@@ -61,6 +61,8 @@ type testCopy struct {
 	// With isFrozen, Resume leaves its callback in finishResume.
 	isFrozen     bool
 	finishResume func(error)
+	// hasStepped makes AbortResume come too late.
+	hasStepped bool
 }
 
 type testTransfer struct{}
@@ -321,6 +323,9 @@ func (c *testCopy) StartTransfer(command *nodepb.StartAttempt) Transfer {
 }
 
 func (c *testCopy) AbortResume() {
+	if c.hasStepped {
+		return
+	}
 	c.host.pending = append(c.host.pending, func() { c.finishResume(ErrNeverRan) })
 }
 

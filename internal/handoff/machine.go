@@ -82,6 +82,8 @@ type copyState struct {
 	// withheldOutcome is the saved Running while it can still become Aborted: from
 	// Commit until the end of the Resume or confirmCommit.
 	withheldOutcome *Outcome
+	// mayHaveRun is set with withheldOutcome if an earlier agent has tried to resume the copy.
+	mayHaveRun bool
 	// exitErr is not nil once the guest has ended.
 	exitErr error
 	// isReplaying is set from a rollback until its replays have completed.
@@ -121,7 +123,8 @@ func (m *Machine) Restore(record *Record, adopted Copy) {
 		switch {
 		case record.IsStopping:
 			m.destroyRunningCopy()
-		case record.IsFirstStepForbidden:
+		case record.IsFirstStepForbidden || record.IsCommitWithheld:
+			m.copy.mayHaveRun = !record.IsFirstStepForbidden
 			m.resumeCommitted(record.Outcomes[len(record.Outcomes)-1])
 		case record.Outgoing != nil:
 			m.failAttempt(AttributeError(SideSource, errors.New(reason)))
@@ -261,12 +264,15 @@ func (m *Machine) resumeGuest(done, onTimeout func()) {
 	})
 	resumed.Resume(func(err error) {
 		isFinished, resumed.isResuming, resumed.isResumeOverdue = true, false, false
-		isUndoable := resumed.withheldOutcome != nil && errors.Is(err, ErrNeverRan)
+		isUndoable := resumed.withheldOutcome != nil && (errors.Is(err, ErrNeverRan) && !resumed.mayHaveRun || errors.Is(err, ErrNeverStepped))
+		isUnknown := resumed.withheldOutcome != nil && resumed.mayHaveRun && err != nil
 		err = cmp.Or(err, resumed.exitErr)
 		switch {
 		case m.copy != resumed || m.record.IsStopping:
 		case isUndoable:
 			m.undoCommit(err)
+		case isUnknown:
+			m.forgetCommit(err)
 		case err != nil:
 			m.killRunningCopy(fmt.Sprintf("the guest could not resume: %v", err))
 		default:

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -67,4 +69,46 @@ func TestPausedCopyWithADamagedRecordNeverRuns(t *testing.T) {
 	require.Contains(t, migration.Reason, "record on host-1 was damaged")
 	c.requireProgress()
 	c.finishAndCheck()
+}
+
+func TestSilentGuestWithADamagedRecordIsHeld(t *testing.T) {
+	t.Parallel()
+	for name, isStopped := range map[string]bool{"it wakes": false, "it is stopped": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, cluster.Config{})
+			pids, err := c.ListGuestPIDs()
+			require.NoError(t, err)
+			c.damageRecord("host-0", c.getVM().Spec.Id, 10)
+			require.NoError(t, syscall.Kill(pids[0], syscall.SIGSTOP))
+			require.NoError(t, c.GetNode("host-0").Start(c.ctx))
+			c.waitUntil("the VM is held", func() bool { return strings.Contains(c.getVM().Remedy, "--force") })
+			require.Contains(t, c.getVM().Reason, "record on host-0 is damaged")
+			require.Equal(t, apiv1.VmState_VM_STATE_STALLED, c.getVM().State)
+			if isStopped {
+				_, err := c.Operator.StopVm(c.ctx, &apiv1.StopVmRequest{Name: c.getVM().Spec.Name, Force: true, Wait: true})
+				require.NoError(t, err)
+				c.waitForGuestCount(0)
+				return
+			}
+			require.NoError(t, syscall.Kill(pids[0], syscall.SIGCONT))
+			c.waitUntil("the VM runs", func() bool { return c.getVM().State == apiv1.VmState_VM_STATE_RUNNING })
+			c.requireProgress()
+			require.Empty(t, c.finishAndCheck().LostGuests)
+		})
+	}
+}
+
+func TestDeadGuestWithADamagedRecordIsSimplyLost(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, cluster.Config{})
+	pids, err := c.ListGuestPIDs()
+	require.NoError(t, err)
+	c.damageRecord("host-0", c.getVM().Spec.Id, 10)
+	require.NoError(t, syscall.Kill(pids[0], syscall.SIGKILL))
+	require.NoError(t, c.GetNode("host-0").Start(c.ctx))
+	c.waitUntil("the VM is lost", func() bool { return c.getVM().State == apiv1.VmState_VM_STATE_LOST })
+	require.Contains(t, c.getVM().Reason, "record on host-0 was damaged")
+	_, err = c.Operator.StopVm(c.ctx, &apiv1.StopVmRequest{Name: c.getVM().Spec.Name, Wait: true})
+	require.NoError(t, err)
 }

@@ -27,8 +27,16 @@ func isStopped(pid int) bool {
 	})
 }
 
-// The destination's guest is frozen before State, so it dies with Resume unread.
 func TestGuestThatDiesAfterCommitAndBeforeItsFirstStepCostsARollback(t *testing.T) {
+	killGuestAfterCommit(t, false)
+}
+
+func TestGuestThatDiesWithItsAgentBeforeItsFirstStepCostsARollback(t *testing.T) {
+	killGuestAfterCommit(t, true)
+}
+
+// The destination's guest is frozen before State, so it dies with Resume unread.
+func killGuestAfterCommit(t *testing.T, killsAgent bool) {
 	c := startCluster(t, cluster.Config{})
 	sourcePIDs, err := c.ListGuestPIDs()
 	require.NoError(t, err)
@@ -47,7 +55,13 @@ func TestGuestThatDiesAfterCommitAndBeforeItsFirstStepCostsARollback(t *testing.
 	require.Positive(t, destinationPID.Load())
 	c.waitForMigration(id, apiv1.MigrationState_MIGRATION_STATE_IN_DOUBT)
 
+	if killsAgent {
+		c.GetNode("host-1").Kill()
+	}
 	require.NoError(t, syscall.Kill(int(destinationPID.Load()), syscall.SIGKILL))
+	if killsAgent {
+		require.NoError(t, c.GetNode("host-1").Start(c.ctx))
+	}
 	migration := c.waitForMigration(id, apiv1.MigrationState_MIGRATION_STATE_ROLLED_BACK)
 	require.Contains(t, migration.Reason, "before the guest ran")
 	c.requireProgress()

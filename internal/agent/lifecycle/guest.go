@@ -46,6 +46,9 @@ func (i *Instance) hasNeverRun(resumeErr error) bool {
 }
 
 func (i *Instance) newNeverRanError() error {
+	if errors.Is(i.openErr, vmm.ErrNeverRan) {
+		return handoff.ErrNeverStepped
+	}
 	if i.isResumeAborted {
 		return fmt.Errorf("%w, and was killed: %w", handoff.ErrVMMTimeout, handoff.ErrNeverRan)
 	}

@@ -60,6 +60,8 @@ type Host struct {
 	WaitForFrames func(directory string)
 	// OnUEFIVariables is vmm.Config.OnUEFIVariables as a callback.
 	OnUEFIVariables func(grantNumber uint32, compressed []byte)
+	// OnEnded is a callback that precedes the removal of the directory of a copy that ends here. It may be nil.
+	OnEnded func(storeStates [][]byte)
 	// OnDiskImpact is a callback, and may be nil.
 	OnDiskImpact func(*apiv1.DiskImpact)
 }
@@ -351,6 +353,7 @@ func (i *Instance) releaseResources(done func(storeStates [][]byte)) {
 	volumes, guest := i.volumes, i.guest
 	i.state, i.volumes, i.guest = stateReleased, nil, nil
 	var storeStates [][]byte
+	hasEndedHere := !i.isDropped() && i.host.OnEnded != nil
 	i.host.Scheduler.StartWork(func() error {
 		var errs []error
 		if volumes != nil {
@@ -360,6 +363,9 @@ func (i *Instance) releaseResources(done func(storeStates [][]byte)) {
 		}
 		if guest != nil {
 			errs = append(errs, guest.Close())
+		}
+		if hasEndedHere {
+			i.host.Scheduler.RunCallback(func() { i.host.OnEnded(storeStates) })
 		}
 		return errors.Join(append(errs, i.directory.Remove())...)
 	}, func(err error) {

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/ownership"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
@@ -205,6 +206,10 @@ func (c *Core) applyCopyReport(h *host, report *nodepb.CopyReport) {
 	c.hostQueue.push(h)
 
 	v := c.vms[report.VmId]
+	if report.HasEndedHere && (v != nil || c.hasTombstone(report.VmId)) && len(report.StoreStates)+len(report.UefiVariables) > 0 {
+		// The command follows the group's write.
+		defer c.acknowledgeResult(h, &apiv1.AttemptResult{VmId: report.VmId, AttemptId: report.AttemptId})
+	}
 	switch {
 	case v != nil:
 		c.noteCopyReport(v, h, report)

@@ -41,6 +41,8 @@ func (c *Core) AdmitHost(name string, hello *nodepb.HostHello) (*nodepb.CheckBoo
 			name, difference, name)
 	}
 	switch check := hello.BootCheck; {
+	case origin.HidesProcesses(h.Origin, hello.Origin):
+		return nil, fmt.Errorf("host %s has a new runtime directory in another PID namespace, and cannot see whether its earlier guests run; once they have certainly ended, run `host confirm-down %[1]s`", name)
 	case check.GetBootId() != h.BootId:
 		return &nodepb.CheckBoot{BootId: h.BootId, RuntimeDirectory: cmp.Or(h.Origin, hello.Origin).Directory}, nil
 	case check.RemainingProcess != "":

@@ -15,6 +15,9 @@ func TestNewBootNeedsTheSameMachineAndNoRemainingProcess(t *testing.T) {
 	newOrigin := func(machineID string, hardwareIDs ...string) *nodepb.Origin {
 		return &nodepb.Origin{MachineId: machineID, HardwareIds: hardwareIDs, Directory: "/run"}
 	}
+	newContainer := func(kernelBootID string, pidNamespace uint64) *nodepb.Origin {
+		return &nodepb.Origin{MachineId: "m", KernelBootId: kernelBootID, PidNamespace: pidNamespace}
+	}
 	ended := &nodepb.BootCheck{BootId: recordedBootID}
 	for name, test := range map[string]struct {
 		recorded, current *nodepb.Origin
@@ -27,6 +30,8 @@ func TestNewBootNeedsTheSameMachineAndNoRemainingProcess(t *testing.T) {
 		"a reboot to another address":   {newOrigin("m", "a"), newOrigin("m", "a"), otherAddress, ended, "^admitted$"},
 		"a check of another boot":       {newOrigin("m"), newOrigin("m"), address, &nodepb.BootCheck{BootId: 7}, "^check /run$"},
 		"a remaining guest":             {newOrigin("m"), newOrigin("m"), address, &nodepb.BootCheck{BootId: recordedBootID, RemainingProcess: "a guest"}, "still has a guest"},
+		"another container":             {newContainer("k", 1), newContainer("k", 2), address, ended, "another PID namespace"},
+		"a container after a reboot":    {newContainer("k", 1), newContainer("l", 2), address, ended, "^admitted$"},
 		"another machine":               {newOrigin("m"), newOrigin("n"), address, ended, `on machine "n"`},
 		"a clone":                       {newOrigin("m", "a"), newOrigin("m", "b"), address, ended, "a clone"},
 		"a clone without network cards": {newOrigin("m"), newOrigin("m"), otherAddress, ended, `at the address "second"`},

@@ -99,6 +99,9 @@ func (c *Core) noteCopyReport(v *vm, h *host, report *nodepb.CopyReport) {
 	if hasCopy(report) {
 		return
 	}
+	if report.HasDamagedRecord && c.getOwner(v) == h {
+		c.endOwner(v, "its record on "+h.Name+" was damaged, and its copy there has ended", true)
+	}
 	if !report.HasEndedHere {
 		c.saveCopyStates(v, h, report)
 		return

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/ownership"
 )
 
 func describeReturnOrConfirmation(name string) string {
@@ -15,6 +16,10 @@ func describeReturnOrConfirmation(name string) string {
 
 // explainVM says what keeps the VM from running or moving, and what would end that.
 func (c *Core) explainVM(v *vm) (reason, remedy string) {
+	if index := slices.IndexFunc(v.reporters, func(h *host) bool { return ownership.IsHeldAfterDamage(h.reports[v.Spec.Id]) }); index >= 0 {
+		return fmt.Sprintf("its record on %s is damaged, and its copy there is paused or silent", v.reporters[index].Name),
+			fmt.Sprintf("it continues if its guest is seen to run; otherwise `vm stop %[1]s --force` discards that copy, and `vm start %[1]s` boots the VM", v.Spec.Name)
+	}
 	// A stalled disk is also why the attempt that brought the VM does not finish.
 	if v.attempt != nil && v.shownState != apiv1.VmState_VM_STATE_STALLED {
 		if reason, remedy = c.explainAttempt(v.attempt); reason != "" {
@@ -61,6 +66,8 @@ func (v *vm) getCondition() (state apiv1.VmState, reason string) {
 		return v.state, ""
 	}
 	switch report := v.reporters[index].reports[v.Spec.Id]; {
+	case ownership.IsHeldAfterDamage(report):
+		return apiv1.VmState_VM_STATE_STALLED, "its record is damaged"
 	case report.GetGuestState() == apiv1.GuestState_GUEST_STATE_CRASHED:
 		return apiv1.VmState_VM_STATE_CRASHED, truncateReason(cmp.Or(report.GuestStateDetail, "the guest has crashed"))
 	case report.GetDiskStallReason() != "":

@@ -80,7 +80,7 @@ func (m *hostMirror) apply(message *nodepb.HostMessage) (*relay.Envelope, error)
 }
 
 func (m *hostMirror) applyCopy(report *nodepb.CopyReport) {
-	if report.State != nodepb.CopyState_COPY_STATE_UNSPECIFIED || report.HasEndedHere || report.HasExitingVmm || len(report.UnacknowledgedPeers) > 0 {
+	if report.State != nodepb.CopyState_COPY_STATE_UNSPECIFIED || report.HasEndedHere || report.HasExitingVmm || report.HasDamagedRecord || len(report.UnacknowledgedPeers) > 0 {
 		m.copies[report.VmId] = report
 	} else {
 		delete(m.copies, report.VmId)
@@ -111,6 +111,10 @@ func (m *hostMirror) unwrap(envelope *relay.Envelope) *nodepb.HostCommand {
 	command := envelope.GetHostCommand()
 	if acknowledgement := command.GetAcknowledge(); acknowledgement != nil {
 		delete(m.results, acknowledgement.AttemptId)
+		if report := m.copies[acknowledgement.VmId]; report.GetHasEndedHere() && report.AttemptId == acknowledgement.AttemptId {
+			report = proto.CloneOf(report) // The relay may still be sending it.
+			report.StoreStates, report.UefiVariables, m.copies[report.VmId] = nil, nil, report
+		}
 	}
 	return command
 }

@@ -487,9 +487,12 @@ func (*HostHeartbeat) Descriptor() ([]byte, []int) {
 type CopyReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The VMM of a copy that the host has given up has not exited yet.
-	HasExitingVmm bool      `protobuf:"varint,45,opt,name=has_exiting_vmm,json=hasExitingVmm,proto3" json:"has_exiting_vmm,omitempty"`
-	VmId          uint64    `protobuf:"fixed64,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
-	State         CopyState `protobuf:"varint,2,opt,name=state,proto3,enum=drainless.v1.CopyState" json:"state,omitempty"`
+	HasExitingVmm bool `protobuf:"varint,45,opt,name=has_exiting_vmm,json=hasExitingVmm,proto3" json:"has_exiting_vmm,omitempty"`
+	// The host has lost its record of the VM. In COPY_STATE_LOADED it holds a paused or silent copy whose state
+	// is unknown, and which only a forced StopCopy ends. Without a copy, any that it had has ended.
+	HasDamagedRecord bool      `protobuf:"varint,50,opt,name=has_damaged_record,json=hasDamagedRecord,proto3" json:"has_damaged_record,omitempty"`
+	VmId             uint64    `protobuf:"fixed64,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	State            CopyState `protobuf:"varint,2,opt,name=state,proto3,enum=drainless.v1.CopyState" json:"state,omitempty"`
 	// The grant of the copy or, without a copy, of the last one.
 	GrantNumber uint32 `protobuf:"varint,3,opt,name=grant_number,json=grantNumber,proto3" json:"grant_number,omitempty"`
 	// The attempt or cold start that created that copy.
@@ -512,8 +515,8 @@ type CopyReport struct {
 	// Hosts that have yet to acknowledge an outcome. They may depend on it, so
 	// this host is not safe to reboot unless they are confirmed down.
 	UnacknowledgedPeers []string `protobuf:"bytes,12,rep,name=unacknowledged_peers,json=unacknowledgedPeers,proto3" json:"unacknowledged_peers,omitempty"`
-	// In the first report with has_ended_here: the store client's final state of
-	// each disk, in the order of the spec.
+	// With has_ended_here, until an AcknowledgeResult with attempt_id: the store
+	// client's final state of each disk, in the order of the spec.
 	StoreStates [][]byte `protobuf:"bytes,13,rep,name=store_states,json=storeStates,proto3" json:"store_states,omitempty"`
 	// Of a running copy or, with has_ended_here, of the last one when it ended.
 	GuestState       v1.GuestState `protobuf:"varint,14,opt,name=guest_state,json=guestState,proto3,enum=drainless.v1.GuestState" json:"guest_state,omitempty"`
@@ -561,6 +564,13 @@ func (*CopyReport) Descriptor() ([]byte, []int) {
 func (x *CopyReport) GetHasExitingVmm() bool {
 	if x != nil {
 		return x.HasExitingVmm
+	}
+	return false
+}
+
+func (x *CopyReport) GetHasDamagedRecord() bool {
+	if x != nil {
+		return x.HasDamagedRecord
 	}
 	return false
 }
@@ -1998,10 +2008,11 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\tBootCheck\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12+\n" +
 	"\x11remaining_process\x18\x02 \x01(\tR\x10remainingProcess\"\x0f\n" +
-	"\rHostHeartbeat\"\xd8\x06\n" +
+	"\rHostHeartbeat\"\x86\a\n" +
 	"\n" +
 	"CopyReport\x12&\n" +
-	"\x0fhas_exiting_vmm\x18- \x01(\bR\rhasExitingVmm\x12\x13\n" +
+	"\x0fhas_exiting_vmm\x18- \x01(\bR\rhasExitingVmm\x12,\n" +
+	"\x12has_damaged_record\x182 \x01(\bR\x10hasDamagedRecord\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.drainless.v1.CopyStateR\x05state\x12!\n" +
 	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12\x1d\n" +

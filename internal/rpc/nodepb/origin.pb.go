@@ -34,7 +34,10 @@ type Origin struct {
 	// The runtime or data directory, which one process locks.
 	Directory string `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
 	// Its device and inode numbers, which a rename keeps and a copy does not.
-	DirectoryId   string `protobuf:"bytes,4,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	DirectoryId string `protobuf:"bytes,4,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	// Only from a host. Together they name the processes that its agent can see.
+	KernelBootId  string `protobuf:"bytes,5,opt,name=kernel_boot_id,json=kernelBootId,proto3" json:"kernel_boot_id,omitempty"`
+	PidNamespace  uint64 `protobuf:"varint,6,opt,name=pid_namespace,json=pidNamespace,proto3" json:"pid_namespace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -95,6 +98,20 @@ func (x *Origin) GetDirectoryId() string {
 		return x.DirectoryId
 	}
 	return ""
+}
+
+func (x *Origin) GetKernelBootId() string {
+	if x != nil {
+		return x.KernelBootId
+	}
+	return ""
+}
+
+func (x *Origin) GetPidNamespace() uint64 {
+	if x != nil {
+		return x.PidNamespace
+	}
+	return 0
 }
 
 // LogPosition is an entry of the log of the controllers' embedded etcd.
@@ -163,13 +180,15 @@ var File_internal_rpc_nodepb_origin_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_nodepb_origin_proto_rawDesc = "" +
 	"\n" +
-	" internal/rpc/nodepb/origin.proto\x12\fdrainless.v1\"\x8b\x01\n" +
+	" internal/rpc/nodepb/origin.proto\x12\fdrainless.v1\"\xd6\x01\n" +
 	"\x06Origin\x12\x1d\n" +
 	"\n" +
 	"machine_id\x18\x01 \x01(\tR\tmachineId\x12!\n" +
 	"\fhardware_ids\x18\x02 \x03(\tR\vhardwareIds\x12\x1c\n" +
 	"\tdirectory\x18\x03 \x01(\tR\tdirectory\x12!\n" +
-	"\fdirectory_id\x18\x04 \x01(\tR\vdirectoryId\"n\n" +
+	"\fdirectory_id\x18\x04 \x01(\tR\vdirectoryId\x12$\n" +
+	"\x0ekernel_boot_id\x18\x05 \x01(\tR\fkernelBootId\x12#\n" +
+	"\rpid_namespace\x18\x06 \x01(\x04R\fpidNamespace\"n\n" +
 	"\vLogPosition\x12\x1f\n" +
 	"\vleader_term\x18\x01 \x01(\x04R\n" +
 	"leaderTerm\x12\x1d\n" +

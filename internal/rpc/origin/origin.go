@@ -131,3 +131,11 @@ func Compare(recorded, current *nodepb.Origin) string {
 	}
 	return difference
 }
+
+// HidesProcesses reports whether processes of recorded can still run without current seeing them.
+func HidesProcesses(recorded, current *nodepb.Origin) bool {
+	// The kernel gives its first namespace, which sees every process, a fixed number.
+	const initialPIDNamespace = 0xeffffffc
+	return recorded.GetKernelBootId() != "" && recorded.KernelBootId == current.GetKernelBootId() &&
+		recorded.PidNamespace != current.PidNamespace && current.PidNamespace != initialPIDNamespace
+}

@@ -49,6 +49,9 @@ func Run() error {
 	if err := control.AcquireLock(control.LockDescriptor); err != nil {
 		return err
 	}
+	if err := control.SaveFirstStepPending(true); err != nil {
+		return err
+	}
 	encoded, err := io.ReadAll(io.LimitReader(os.Stdin, spec.MaxConfigBytes+1))
 	if err != nil {
 		return fmt.Errorf("read the configuration: %w", err)

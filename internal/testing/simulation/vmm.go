@@ -43,6 +43,10 @@ func (d driver) connect(ctx context.Context, config vmm.Config, isAdopted bool) 
 	g := d.agent.host.findDirectory(config.Directory).guest
 	i := &instance{agent: d.agent, guest: g, grantNumber: config.GrantNumber, isAdopted: isAdopted}
 	if err := i.waitForProcess(ctx, 0); err != nil {
+		// Even grants stand for a VMM that leaves a proof, and odd ones for one that does not.
+		if isAdopted && errors.Is(err, vmm.ErrNotRunning) && !g.hasRun && config.GrantNumber%2 == 0 {
+			return nil, vmm.ErrNeverRan
+		}
 		return nil, err
 	}
 	g.selfPause, g.isStepForbidden = nil, false

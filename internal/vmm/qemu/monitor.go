@@ -71,6 +71,9 @@ func (m *monitor) Adopt(ctx context.Context, config vmm.Config) (vmm.Instance, e
 		}
 		_ = guest.Close()
 	}
+	if ended := (&instance{directory: config.Directory}); errors.Is(err, vmm.ErrNotRunning) && ended.startWatchingVariables(config) == nil {
+		_ = ended.variables.Close() // It reports what the guest has written while no agent ran.
+	}
 	return nil, fmt.Errorf("adopt the QEMU in %s: %w", config.Directory, err)
 }
 

@@ -97,6 +97,12 @@ func (i *instance) prepareLaunch(ctx context.Context, isIncoming bool) error {
 // Adopt implements vmm.Driver. An unfinished incoming migration cannot continue.
 func (d *driver) Adopt(ctx context.Context, config vmm.Config) (vmm.Instance, error) {
 	guest, err := attachInstance(ctx, config)
+	if errors.Is(err, vmm.ErrNotRunning) {
+		// The kill makes the proof final, in case only the guest's socket is gone.
+		if killProcess(config.Directory) == nil && control.WasFirstStepPending(filepath.Join(config.Directory, lockFileName)) {
+			err = vmm.ErrNeverRan
+		}
+	}
 	if err != nil {
 		return nil, fmt.Errorf("adopt the guest in %s: %w", config.Directory, err)
 	}

@@ -37,6 +37,11 @@ func HasRightToRun(report *nodepb.CopyReport) bool {
 	return report.GetState() == nodepb.CopyState_COPY_STATE_RUNNING || report.GetState() == nodepb.CopyState_COPY_STATE_RELEASED
 }
 
+// IsHeldAfterDamage reports whether the host keeps a copy whose state it does not know.
+func IsHeldAfterDamage(report *nodepb.CopyReport) bool {
+	return report.GetHasDamagedRecord() && HasCopy(report)
+}
+
 // GetHolder returns the grant of the copy in h.Report.
 func (h Host) GetHolder() *record.Holder {
 	return &record.Holder{Host: h.Name, BootId: h.BootId, GrantNumber: h.Report.GrantNumber, AttemptId: h.Report.AttemptId}
@@ -108,6 +113,9 @@ func Decide(vm *record.Vm, attempt *record.Attempt, hosts []Host) Decision {
 			}
 		}
 	}
+	s.isRunningElsewhere = slices.ContainsFunc(hosts, func(h Host) bool {
+		return s.isOwner(h) && h.Report.GetState() == nodepb.CopyState_COPY_STATE_RUNNING && h.Report.OutgoingAttemptId == 0
+	})
 	for index, h := range hosts {
 		decision.Copies[index].Action = s.chooseAction(h)
 	}
@@ -121,6 +129,8 @@ type state struct {
 	owner    *record.Holder
 	isActive bool
 	start    *record.StartRequest
+	// isRunningElsewhere is set if the owner reports that it runs the VM, so a held copy is not the only one.
+	isRunningElsewhere bool
 }
 
 func (s *state) isOwner(h Host) bool { return s.isActive && s.owner.Host == h.Name }
@@ -131,7 +141,7 @@ func findEndReason(owner *record.Holder, h Host) string {
 		return h.Name + " was confirmed down"
 	case h.BootId != owner.BootId:
 		return h.Name + " has rebooted"
-	case h.IsConnected && !HasRightToRun(h.Report):
+	case h.IsConnected && !HasRightToRun(h.Report) && !(IsHeldAfterDamage(h.Report) && h.Report.GrantNumber == owner.GrantNumber):
 		return h.Name + " no longer has the VM"
 	}
 	return ""
@@ -163,6 +173,10 @@ func (s *state) chooseAction(h Host) Action {
 	report, migration := h.Report, s.attempt.GetMigration()
 	switch {
 	case !HasCopy(report):
+		return Ignore
+	case IsHeldAfterDamage(report) && (s.vm.Stop.GetForce() || s.isRunningElsewhere):
+		return Stop
+	case IsHeldAfterDamage(report):
 		return Ignore
 	case s.isOwner(h) && migration == nil && report.State == nodepb.CopyState_COPY_STATE_RUNNING && IsStopped(s.vm, h.GetHolder()):
 		return Stop

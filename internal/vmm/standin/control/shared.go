@@ -143,3 +143,20 @@ func (m *Memory) IsBeforeFirstStep() bool { return m.header.firstStep.Load() != 
 
 // GetClockShift returns the argument of SetLoaded.
 func (m *Memory) GetClockShift() time.Duration { return time.Duration(m.header.clockShift.Load()) }
+
+// The size of the lock file outlives the guest and its agent. It is pendingLockBytes only before the first step.
+const pendingLockBytes = 1
+
+// SaveFirstStepPending is called by the guest: with true at its launch, and with false before ClaimStep.
+func SaveFirstStepPending(isPending bool) error {
+	if isPending {
+		return unix.Ftruncate(LockDescriptor, pendingLockBytes)
+	}
+	return unix.Ftruncate(LockDescriptor, 0)
+}
+
+// WasFirstStepPending reports whether the ended guest of the lock file at path has taken no step.
+func WasFirstStepPending(path string) bool {
+	var status unix.Stat_t
+	return unix.Lstat(path, &status) == nil && status.Size == pendingLockBytes
+}

@@ -1,0 +1,9 @@
+# The source dropped the only live copy after a crash of the destination
+
+**Found by** a tester (a model) of the known faults. The destination's agent and VMM died between Commit and the first step, and the next agent answered Running.
+
+**Cause.** Only the agent that took Commit knew that Running was still withheld.
+
+**Fix.** The record says so. The next agent answers Running only once the guest runs. If the VMM is dead it answers Aborted on a proof that outlives both, and otherwise Unknown, so the source keeps its paused copy. The stand-in leaves that proof in the size of its lock file. QEMU leaves none, so its VM stays paused until `migration resolve --restart`, as after a power loss. It costs one more save of the record after the first step.
+
+**Test.** `TestGuestThatDiesWithItsAgentBeforeItsFirstStepCostsARollback`, `TestSourceKeepsItsCopyIfTheDestinationDiesWithItsAgent` and `TestProofThatOutlivesTheAgentCountsUntilCommitIsFinal`. The second replaces a case that required the source to drop its copy.
