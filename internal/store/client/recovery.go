@@ -26,8 +26,10 @@ const (
 //     unsettled writes are all zero ranges needs no read, so those stay ranges.
 //  3. Seal: void every older write above the highest collected watermark.
 type recovery struct {
-	collected   slotSet
-	isCollected bool
+	// fullSlots has the collected members that lack the space for the rewrites.
+	collected, fullSlots slotSet
+	replies              [maxMemberCount]collectReply
+	isCollected          bool
 	// inherited is the chain that ends in the highest collected seal.
 	inherited wire.SegmentState
 	watermark vdisk.Version
@@ -39,10 +41,10 @@ type recovery struct {
 	inFlightBlocks int
 }
 
-func (s *session) handleCollectReply(seg *segment, slot int, body *wire.Body) {
-	state := &s.segments[seg.index]
+func (s *session) handleCollectReply(seg *segment, slot int, reply *wire.Message) {
+	state, body := &s.segments[seg.index], reply.Body
 	r := state.recovery
-	if r == nil || r.isCollected || r.collected.has(slot) {
+	if r == nil || r.isCollected {
 		return
 	}
 	isInvalid := func(blocks wire.Range) bool { return !blocks.IsWithin(seg.blockCount) }
@@ -50,24 +52,37 @@ func (s *session) handleCollectReply(seg *segment, slot int, body *wire.Body) {
 		s.deferRequest(seg, slot, nil)
 		return
 	}
-	r.ranges, r.zeroWrites = append(r.ranges, body.Ranges...), append(r.zeroWrites, body.Extents...)
+	r.replies[slot] = collectReply{body, reply.BlockCount}
+	if r.collected.add(slot); !seg.isQuorum(r.collected) {
+		return
+	}
+	quorum := r.selectQuorum(seg)
+	if quorum == 0 {
+		s.waitForSpace(seg, r)
+		return
+	}
+	for slot := range quorum.iterate {
+		r.addReply(r.replies[slot].body)
+	}
+	r.ranges = r.mergeRanges(quorum)
+	r.isCollected, r.replies = true, [maxMemberCount]collectReply{}
+	state.seal, state.inherited = r.inherited.GetSeal(), &wire.Body{State: r.inherited}
+	r.zeroRanges, r.zeroWrites = subtractRanges(r.listValidZeroRanges(), r.ranges), nil
+	if testhook.IsMutated(testhook.DropRecoveryRewrite) {
+		r.ranges, r.zeroRanges = nil, nil
+	}
+	s.advanceRecovery(seg)
+}
+
+// addReply takes everything but the ranges from the reply of a member of the chosen quorum.
+func (r *recovery) addReply(body *wire.Body) {
+	r.zeroWrites = append(r.zeroWrites, body.Extents...)
 	if r.watermark.Less(body.State.Watermark) {
 		r.watermark = body.State.Watermark
 	}
 	if body.State.GetSeal().Epoch > r.inherited.GetSeal().Epoch && !testhook.IsMutated(testhook.DropSealInheritance) {
 		r.inherited.Seals = body.State.Seals
 	}
-	if r.collected.add(slot); !seg.isQuorum(r.collected) {
-		return
-	}
-	r.isCollected = true
-	state.seal, state.inherited = r.inherited.GetSeal(), &wire.Body{State: r.inherited}
-	r.ranges = wire.MergeRanges(r.ranges)
-	r.zeroRanges, r.zeroWrites = subtractRanges(r.listValidZeroRanges(), r.ranges), nil
-	if testhook.IsMutated(testhook.DropRecoveryRewrite) {
-		r.ranges, r.zeroRanges = nil, nil
-	}
-	s.advanceRecovery(seg)
 }
 
 func getExtentRange(extent wire.Extent) wire.Range {

@@ -188,7 +188,7 @@ func (s *session) handleReply(seg *segment, slot int, reply *wire.Message) {
 	s.acknowledgeFence(seg, slot, reply)
 	switch {
 	case reply.Kind == wire.KindCollect:
-		s.handleCollectReply(seg, slot, reply.Body)
+		s.handleCollectReply(seg, slot, reply)
 	case reply.Kind == wire.KindFence:
 		s.acknowledgeSettlement(seg, slot, reply)
 	case op == nil:

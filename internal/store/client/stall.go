@@ -101,7 +101,7 @@ func (a *Attachment) findOldestWait() wait {
 	for index := range s.segments {
 		switch seg, state := &a.segments[index], &s.segments[index]; {
 		case state.recovery != nil && !state.recovery.isCollected:
-			addWait(seg, state.recovery.collected, state.fenceTime)
+			addWait(seg, state.recovery.collected&^state.recovery.fullSlots, state.fenceTime)
 		case state.recovery == nil && (!state.isHeld || state.isSettling):
 			addWait(seg, state.fenced, state.fenceTime)
 		}

@@ -26,6 +26,8 @@ func isZeroVersion(version vdisk.Version) bool { return version == vdisk.Version
 type pageOwner uint64
 
 type segment struct {
+	recoveryAllowance recoveryAllowance
+
 	key       SegmentKey
 	handle    uint32
 	isDeleted bool

@@ -25,6 +25,11 @@ const (
 	discardLimitPercent = 95
 	// zeroAllowancePercent is what small zero ranges that free nothing may add above discardLimitPercent.
 	zeroAllowancePercent = 1
+	// recoveryLimitPercent applies to blocks that a host's recovery adds, beyond the first
+	// RecoveryAllowanceBlockCount of a segment. Not far above it, compaction frees no file.
+	recoveryLimitPercent = 96
+	// RecoveryAllowanceBlockCount lets a node that is full for another reason recover a disk.
+	RecoveryAllowanceBlockCount = 256
 
 	// maxBacklogCount is the number of earlier unsettled versions from which
 	// backlogLimitPercent applies to a write.
@@ -35,6 +40,7 @@ const (
 
 var (
 	errRepairLimit     = fmt.Errorf("%w: repair adds no blocks above %d%% of the capacity", ErrFull, RepairLimitPercent)
+	errRecoveryLimit   = fmt.Errorf("%w: a recovery adds no blocks above %d%% of the capacity", ErrFull, recoveryLimitPercent)
 	errAllocationLimit = fmt.Errorf("%w: a disk gets no new blocks above %d%% of the capacity", ErrFull, AllocationLimitPercent)
 )
 
@@ -76,12 +82,46 @@ func (e *Engine) isWithinLimit(addedBytes int, limitPercent uint64) bool {
 	return 100*(e.getUsedBytes()+uint64(addedBytes)) <= limitPercent*e.space.capacityBytes
 }
 
+// GetRecoveryBlockCount returns the number of blocks that fit below the limit of PurposeRecovery.
+func (e *Engine) GetRecoveryBlockCount() uint64 {
+	const blockBytes = pageBytes + checkpointCopyCount*(writeRecordBytes+blockReferenceBytes)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	limitBytes := e.space.capacityBytes * recoveryLimitPercent / 100
+	return (limitBytes - min(limitBytes, e.getUsedBytes())) / blockBytes
+}
+
+// checkRecoveryLimit returns the number of blocks that write takes from its segment's allowance.
+func (e *Engine) checkRecoveryLimit(s *segment, write *Write) (blockCount int, err error) {
+	if write.Purpose != PurposeRecovery || e.isWithinLimit(len(write.Data), recoveryLimitPercent) {
+		return 0, nil
+	}
+	blockCount = e.index.countNewBlocks(s, write.getExtent())
+	if s.recoveryAllowance.getUsedCount(write.Version.Epoch)+blockCount > RecoveryAllowanceBlockCount {
+		return 0, errRecoveryLimit
+	}
+	return blockCount, nil
+}
+
+// recoveryAllowance counts the blocks that the recovery of one epoch has added above recoveryLimitPercent.
+type recoveryAllowance struct {
+	epoch     vdisk.Epoch
+	usedCount int
+}
+
+func (a recoveryAllowance) getUsedCount(epoch vdisk.Epoch) int {
+	if a.epoch != epoch {
+		return 0
+	}
+	return a.usedCount
+}
+
 // checkDataLimit returns an error that wraps ErrFull if a write with data must wait.
 func (e *Engine) checkDataLimit(s *segment, write *Write) error {
 	if write.Purpose == PurposeRecovery || e.isWithinLimit(len(write.Data), AllocationLimitPercent) {
 		return nil
 	}
-	isOverwrite := e.index.hasEveryPage(s, write.getExtent())
+	isOverwrite := e.index.countNewBlocks(s, write.getExtent()) == 0
 	limitPercent, limitError := uint64(AllocationLimitPercent), errAllocationLimit
 	switch zeros := s.unsettled.zeros; {
 	case isOverwrite && (write.Purpose == PurposeRepair || e.index.countBacklog(s, write.Version) < maxBacklogCount):
@@ -132,14 +172,14 @@ func (s *space) countRefusal(purpose Purpose, err error) {
 	}
 }
 
-// hasEveryPage reports whether each block of extent has a version with data.
-func (x *index) hasEveryPage(s *segment, extent Extent) bool {
+// countNewBlocks returns the number of blocks of extent that have no version with data.
+func (x *index) countNewBlocks(s *segment, extent Extent) (blockCount int) {
 	for block := extent.FirstBlock; block < extent.getEnd(); block++ {
 		if x.findEntry(s.findChunk(block/ChunkBlocks), block) == nil && s.unsettled.heads[block] == 0 {
-			return false
+			blockCount++
 		}
 	}
-	return true
+	return blockCount
 }
 
 // countBacklog returns the number of lower unsettled versions in the epoch of

@@ -79,8 +79,12 @@ func (e *Engine) storeWrite(key SegmentKey, write *Write, isSettled bool, copier
 	if err := e.checkDataLimit(e.getSegment(key), write); err != nil {
 		return err
 	}
+	allowanceBlockCount, err := e.checkRecoveryLimit(e.getSegment(key), write)
+	if err != nil {
+		return err
+	}
 	recordBytes := len(record) + len(write.Checksums)*blockReferenceBytes
-	err := e.reserveSpace(len(write.Checksums), recordBytes, e.getDataReserve())
+	err = e.reserveSpace(len(write.Checksums), recordBytes, e.getDataReserve())
 	if err != nil && e.index.isOffsetByDiscards(e.getSegment(key), write) {
 		// Half a file remains for the watermark that frees the blocks.
 		err = e.reserveSpace(len(write.Checksums), recordBytes+int(e.files.getFileBytes()/2), e.getMetadataReserve())
@@ -89,6 +93,9 @@ func (e *Engine) storeWrite(key SegmentKey, write *Write, isSettled bool, copier
 		return err
 	}
 	s := e.index.ensureSegment(key)
+	if epoch := write.Version.Epoch; allowanceBlockCount > 0 {
+		s.recoveryAllowance = recoveryAllowance{epoch, s.recoveryAllowance.getUsedCount(epoch) + allowanceBlockCount}
+	}
 	for i, checksum := range write.Checksums {
 		block := write.FirstBlock + uint64(i)
 		stored := entry{write.Version, checksum, e.log.appendPage(getPage(write.Data, i), checksum, s.getOwner(block), copier)}

@@ -2,13 +2,20 @@ package replica
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"drainless/internal/store/engine"
 	"drainless/internal/store/wire"
 )
 
-// describeUnsettled returns the reply to a collect. With hasZeroExtents, the
+func (s *segment) fillCollectReply(reply, request *wire.Message) {
+	const _ = uint(engine.RecoveryAllowanceBlockCount - wire.RecoveryAllowanceBlockCount)
+	reply.Body = s.describeUnsettled(request.Flags&wire.FlagZeroExtents != 0)
+	reply.BlockCount = uint32(min(s.node.engine.GetRecoveryBlockCount()+1, math.MaxUint32))
+}
+
+// describeUnsettled returns the body of the reply to a collect. With hasZeroExtents, the
 // largest zero ranges keep their versions, so that the host need not read them.
 func (s *segment) describeUnsettled(hasZeroExtents bool) *wire.Body {
 	extents := s.node.engine.ListUnsettled(s.key)

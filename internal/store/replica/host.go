@@ -69,7 +69,7 @@ func (h *handler) serveHostRequest(request *wire.Message, s *segment, grant *vdi
 		h.storeWrites(run, s)
 		h.beginReads(run, s)
 	case request.Kind == wire.KindCollect:
-		h.addVote(request, s, status, s.position).Body = s.describeUnsettled(request.Flags&wire.FlagZeroExtents != 0)
+		s.fillCollectReply(h.addVote(request, s, status, s.position), request)
 	default:
 		h.addVote(request, s, status, s.statePosition)
 	}

@@ -41,7 +41,8 @@ const (
 	// Body.State.Seals has the inherited seals.
 	KindFence
 	// KindCollect is the first step of recovery. It raises the fence, and the
-	// reply has Body.State and, in Body.Ranges, the blocks with unsettled writes.
+	// reply has Body.State and, in Body.Ranges, the blocks with unsettled writes. Its BlockCount
+	// is one more than the blocks that a recovery may add to the node, or zero from an earlier release.
 	KindCollect
 	// KindRead returns Blocks, and Data if the request has FlagData. A reply with
 	// Body.Reason has corrupt blocks whose data may still be found.
@@ -121,6 +122,9 @@ const (
 
 	statusEnd
 )
+
+// RecoveryAllowanceBlockCount is the number of blocks that a node, however full, lets one recovery add to a segment.
+const RecoveryAllowanceBlockCount = 256
 
 // Flags modify a message.
 type Flags uint8

@@ -1,0 +1,77 @@
+package storetest_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/client"
+	"drainless/internal/store/storetest"
+)
+
+const (
+	smallNodeBlockCount = 4096
+	// pendingBlockCount is more than a full node can add.
+	pendingBlockCount, pendingWriteBlocks = 1024, 32
+)
+
+// abandonWritesOnLargeNode fills the first two nodes, and leaves a dead owner's writes from
+// firstPendingBlock on, which only the third has accepted.
+func abandonWritesOnLargeNode(t *testing.T) (f *fixture, firstPendingBlock uint64) {
+	f = newCustomFixture(t, storetest.Config{}, 2*smallNodeBlockCount, 2*smallNodeBlockCount)
+	for _, node := range f.Nodes[:2] {
+		node.FileSystem.SetCapacity(smallNodeBlockCount * vdisk.BlockBytes)
+	}
+	o := f.coldStart("a")
+	for ; ; firstPendingBlock += pendingWriteBlocks {
+		write := f.submit(o, newWrite(firstPendingBlock, pendingWriteBlocks, 1))
+		if !f.RunUntil(2*time.Second, func() bool { return f.finished[write] }) {
+			break
+		}
+	}
+	for offset := uint64(pendingWriteBlocks); offset < pendingBlockCount; offset += pendingWriteBlocks {
+		f.submit(o, newWrite(firstPendingBlock+offset, pendingWriteBlocks, 2))
+	}
+	f.waitUntil(func() bool { return f.getUnsettledCount(2) >= pendingBlockCount })
+	o.host.Crash()
+	return f, firstPendingBlock
+}
+
+// startWaitingRecovery returns an owner whose recovery lacks the first node and has written nothing.
+func (f *fixture) startWaitingRecovery() *owner {
+	f.t.Helper()
+	f.hold(f.selectRequests("b", []int{0}))
+	o := f.prepare("b")
+	f.start(o)
+	f.RunFor(5 * time.Second)
+	require.False(f.t, o.isHolding())
+	statistics := f.Nodes[1].Engine.GetStatistics()
+	require.LessOrEqual(f.t, 100*statistics.UsedBytes/statistics.CapacityBytes, uint64(92))
+	return o
+}
+
+func TestRecoveryOnFullNodesWaitsForQuorumWithoutTheRefusedWrites(t *testing.T) {
+	f, firstPendingBlock := abandonWritesOnLargeNode(t)
+	o := f.startWaitingRecovery()
+	f.releaseAll()
+	f.waitUntil(o.isHolding)
+	f.requireEveryPairReads(o, firstPendingBlock-1, 1)
+	f.requireEveryPairReads(o, firstPendingBlock+pendingBlockCount-1, 0)
+	f.write(o, 0, 3)
+}
+
+func TestRecoveryWithoutThirdNodeContinuesOnceFullNodeHasSpace(t *testing.T) {
+	f, firstPendingBlock := abandonWritesOnLargeNode(t)
+	f.Nodes[0].Crash()
+	o := f.startWaitingRecovery()
+	stall, _ := o.attachment.GetStall()
+	require.Equal(t, client.StallNoSpace, stall.Reason)
+	require.Contains(t, stall.Detail, `store-1 ("full")`)
+	f.Nodes[1].FileSystem.SetCapacity(0)
+	_, err := f.Nodes[1].Engine.Maintain() // The daemon does so every second.
+	require.NoError(t, err)
+	f.waitUntil(o.isHolding)
+	require.Equal(t, []value{2}, f.read(o, firstPendingBlock+pendingBlockCount-1, 1))
+}
