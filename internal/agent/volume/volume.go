@@ -133,7 +133,10 @@ func (v *volume) Start(mode vdisk.StartMode, complete vdisk.Completer) (vdisk.Se
 	v.set.mutex.Lock()
 	defer v.set.mutex.Unlock()
 	session, err := v.startSession(mode, complete)
-	if err != nil {
+	if errors.Is(err, ErrStartForbidden) && v.set.config.CanStayStopped && !v.set.hasStarted {
+		// A paused QEMU starts a disk when it reconnects to a new agent, whose Resume restarts the disk.
+		return nil, fmt.Errorf("%w: %w", blk.ErrStartPostponed, err)
+	} else if err != nil {
 		return nil, err
 	}
 	v.deviceSession, v.holdSession = &deviceSession{Session: session, volume: v}, nil

@@ -13,6 +13,8 @@ type overlapState struct {
 	// isDeferred is true for a write that could not join the ready queue when it
 	// was admitted or has several windows, until all of it is submitted. Writes take
 	// versions in submission order, so each later overlapping write is deferred behind it.
+	// A partial write stays deferred until it completes: its replay reads its blocks
+	// again, and must not find a later write there.
 	isDeferred               bool
 	deferredPredecessorCount int
 	submissionWaiters        []*request
@@ -69,6 +71,13 @@ func (r *run) recordSubmission(req *request) {
 	if req.isReplayed {
 		r.unsubmittedReplayCount--
 	}
+	if !req.isPartialWrite() {
+		r.releaseDeferredWrites(req)
+	}
+}
+
+// releaseDeferredWrites lets the writes that are deferred behind req be dispatched.
+func (r *run) releaseDeferredWrites(req *request) {
 	req.isDeferred = false
 	for _, waiter := range req.submissionWaiters {
 		if waiter.deferredPredecessorCount--; waiter.deferredPredecessorCount == 0 {
@@ -81,6 +90,7 @@ func (r *run) recordSubmission(req *request) {
 // retireWrite releases the requests that waited for the completed write req.
 func (r *run) retireWrite(req *request) {
 	r.writes.removeWrite(req)
+	r.releaseDeferredWrites(req)
 	for _, waiter := range req.completionWaiters {
 		switch waiter.predecessorCount--; {
 		case waiter.predecessorCount > 0:

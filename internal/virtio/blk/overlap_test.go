@@ -98,16 +98,41 @@ func TestPartialWritesOfOneBlockAllTakeEffect(t *testing.T) {
 	}
 }
 
-func TestWholeWritesAreSubmittedAfterAnEarlierPartialWrite(t *testing.T) {
+func TestWholeWritesAreSubmittedAfterAnEarlierPartialWriteHasCompleted(t *testing.T) {
 	f := newFixture(t)
 	f.submitWrite(0, 512, 512, 1)
 	f.submitWrite(0, 0, 2*blockBytes, 2)
 	f.submitWrite(1, blockBytes, blockBytes, 3)
 	require.Len(t, f.getOperations(), 1)
 	f.storage.Complete(f.getOperations()...)
-	require.Len(t, f.getOperations(), 3, "the deferred writes wait for a submission, not for a completion")
+	require.Len(t, f.getOperations(), 1, "the partial write is alone in storage")
+	f.storage.Complete(f.getOperations()...)
+	require.Len(t, f.getOperations(), 2, "a whole write waits for the submission of a whole write, not for its completion")
 	f.storage.CompleteAll()
 	require.Equal(t, slices.Concat(fillBytes(blockBytes, 2), fillBytes(blockBytes, 3)), f.storage.ReadBytes(0, 2*blockBytes))
+}
+
+func TestReplayedPartialWriteIsNotMergedIntoALaterWrite(t *testing.T) {
+	for name, restartDevice := range startKinds {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			partial, whole := f.submitWrite(0, 0, sectorBytes, 1), f.submitWrite(0, 0, blockBytes, 2)
+			f.storage.Complete(f.getOperations()...)
+			for _, operation := range f.getOperations() {
+				f.storage.Apply(operation)
+			}
+			restartDevice(f)
+			f.storage.Complete(f.getOperations()...)
+			f.storage.Apply(f.getOperations()[0])
+			read := f.submitRead(1, 0, blockBytes)
+			operations := f.getOperations()
+			f.storage.Complete(operations[len(operations)-1])
+			f.storage.CompleteAll()
+			f.requireCompleted(partial, whole, read)
+			require.Equal(t, slices.Concat(fillBytes(sectorBytes, 1), fillBytes(blockBytes-sectorBytes, 0)), read.ReadData)
+			require.Equal(t, fillBytes(blockBytes, 2), f.storage.ReadBytes(0, blockBytes))
+		})
+	}
 }
 
 func TestReplayEndsAfterEveryReplayedWriteIsSubmitted(t *testing.T) {

@@ -15,6 +15,10 @@ import (
 // ErrStartInterrupted reports that Suspend, Reset or ImportLog overtook a Start.
 var ErrStartInterrupted = errors.New("the device was stopped during its start")
 
+// ErrStartPostponed marks an error of Storage.Start that the front end is not told
+// of, because its device is stopped and started again before it is needed.
+var ErrStartPostponed = errors.New("the start is postponed")
+
 // ErrQueueMissing reports a start without a queue that has requests to replay.
 var ErrQueueMissing = errors.New("is not part of the start")
 
@@ -35,6 +39,10 @@ type StartConfig struct {
 	// Features are the virtio features that the driver accepted.
 	Features uint64
 	Queues   []QueueConfig
+	// HasExactBases is true if the front end cannot have replaced a Base with used.idx.
+	HasExactBases bool
+	// HasAllQueues is true if the driver is known to use no queue besides Queues.
+	HasAllQueues bool
 	// Interrupt notifies the driver. It runs inside the completion gate, so it
 	// must not block or call the Device.
 	Interrupt func(queueIndex int)
@@ -115,7 +123,7 @@ func (d *Device) Start(config StartConfig) error {
 	if err != nil {
 		return err
 	}
-	plan, err := d.planStart(r.queues, config.Queues)
+	plan, err := d.planStart(r.queues, config)
 	if err != nil {
 		return err
 	}
@@ -160,7 +168,8 @@ func containsQueue(queues []*queue, index int) bool {
 	return slices.ContainsFunc(queues, func(q *queue) bool { return q.index == index })
 }
 
-func (d *Device) planStart(queues []*queue, configs []QueueConfig) (startPlan, error) {
+func (d *Device) planStart(queues []*queue, config StartConfig) (startPlan, error) {
+	configs := config.Queues
 	d.mutex.Lock()
 	defer d.unlock()
 	if err := d.log.CheckComplete(); err != nil {
@@ -169,10 +178,10 @@ func (d *Device) planStart(queues []*queue, configs []QueueConfig) (startPlan, e
 	plan := startPlan{generation: d.generation, repairs: make([]inflight.Repair, len(queues))}
 	if d.log.IsAbandoned() {
 		plan.isLogVoid, plan.mode = true, vdisk.StartRecovery
-	} else if err := inspectLogs(queues, plan.repairs); err != nil {
+	} else if err := inspectLogs(queues, plan.repairs); err != nil || d.omitsLoggedRequests(queues, config, plan.repairs) {
 		// A guest that is reset on the source and starts its driver on the
 		// destination causes no reset message on either host. It shows only as
-		// unused rings that contradict the log.
+		// unused rings or bases that contradict the log.
 		if !areUnused(queues, configs) {
 			return startPlan{}, fmt.Errorf("%w: %w", ErrMalformedRing, err)
 		}
@@ -212,6 +221,16 @@ func inspectLogs(queues []*queue, repairs []inflight.Repair) error {
 		repairs[position] = repair
 	}
 	return nil
+}
+
+// omitsLoggedRequests reports whether the front end is known to have taken no request,
+// although the log has some. The rings alone cannot show that if used.idx was 0 modulo 65,536.
+func (d *Device) omitsLoggedRequests(queues []*queue, config StartConfig, repairs []inflight.Repair) bool {
+	if !config.HasExactBases || !areUnused(queues, config.Queues) {
+		return false
+	}
+	return config.HasAllQueues && d.log.CountMarked() > 0 ||
+		slices.ContainsFunc(repairs, func(repair inflight.Repair) bool { return repair.PendingCount > 0 })
 }
 
 func areUnused(queues []*queue, configs []QueueConfig) bool {

@@ -43,6 +43,9 @@ type connection struct {
 	// QEMU before 9.1 notices no disconnect after one that found the device stopped.
 	hasNegotiated bool
 	hasOwner      bool
+	// hasExactBases is true from the first SET_INFLIGHT_FD on this host until the device starts.
+	// That front end has lost no back end, so its bases are those of the source, or 0 after a reset.
+	hasExactBases bool
 	// inflightRegion is what GET_INFLIGHT_FD returns, or noFD.
 	inflightRegion int
 }
@@ -109,8 +112,9 @@ func (c *connection) answerRequest(request *message) error {
 		c.logProblem(slog.LevelWarn, "refused to start the disk", err)
 	}
 	// After an error reply QEMU cannot migrate: it no longer asks for valid bases, and
-	// version 11.1 fails the stop.
-	if errors.Is(err, blk.ErrMalformedRing) {
+	// version 11.1 fails the stop. Version 10.0 and later also reconnect and retry, and
+	// leak a descriptor each time.
+	if errors.Is(err, blk.ErrMalformedRing) || errors.Is(err, blk.ErrStartPostponed) {
 		err = nil
 	}
 	switch hasReply := requestTypes[request.code].hasReply; {
@@ -158,6 +162,7 @@ func (c *connection) handleRequest(request, reply *message) error {
 	case setInflightFD:
 		// The device always uses its own log. A region that QEMU copied from the
 		// source is ignored, because the handoff imports the same requests.
+		c.hasExactBases = c.hasExactBases || !c.device.IsLogShared()
 		c.device.SetLogShared()
 	case setOwner:
 		c.hasOwner = true

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"runtime"
+	"slices"
 
 	"drainless/internal/virtio/blk"
 	"drainless/internal/virtio/guestmem"
@@ -24,6 +25,9 @@ type ring struct {
 	// the rings that the driver uses.
 	isArmed   bool
 	isEnabled bool
+	// isUnused is true if the front end has enabled the ring without configuring it, after
+	// it has armed another. QEMU does that for the rings that the driver does not use.
+	isUnused bool
 	// isInROM is isUsedRingInROM from SET_VRING_ADDR to GET_VRING_BASE.
 	isInROM bool
 	// runningLayout is the ring's guest layout while isRunning.
@@ -151,6 +155,11 @@ func (c *connection) armRing(index, kickFD int) error {
 
 func (c *connection) enableRing(r *ring, isEnabled bool) error {
 	r.isEnabled = isEnabled
+	r.isUnused = isEnabled && !r.isArmed && !r.hasBase && slices.ContainsFunc(c.rings, func(other ring) bool { return other.isArmed })
+	if r.isUnused && c.hasExactBases {
+		// The start may have waited for this ring.
+		return c.updateDevice()
+	}
 	if !r.isArmed || r.isRunning == isEnabled {
 		return nil
 	}
@@ -260,7 +269,7 @@ func (c *connection) getMemoryView() (*guestmem.Memory, error) {
 // getStartBase replaces the base of a front end that has not negotiated. It may
 // have stopped the ring on a connection that knew nothing of it, and got zero.
 func (c *connection) getStartBase(r *ring) uint16 {
-	if !c.hasNegotiated {
+	if !c.hasNegotiated && !c.hasExactBases {
 		if usedIndex, err := c.readUsedIndex(r); err == nil {
 			return usedIndex
 		}
@@ -283,11 +292,15 @@ func (c *connection) startDevice() error {
 	if err != nil {
 		return err
 	}
-	err = c.device.Start(blk.StartConfig{Memory: memory, Features: c.features, Queues: queues, Interrupt: c.calls.interruptQueue, Schedule: scheduleTask})
+	err = c.device.Start(blk.StartConfig{
+		Memory: memory, Features: c.features, Queues: queues, Interrupt: c.calls.interruptQueue, Schedule: scheduleTask,
+		HasExactBases: c.hasExactBases,
+		HasAllQueues:  !slices.ContainsFunc(c.rings, func(r ring) bool { return !r.isArmed && !r.isUnused }),
+	})
 	if err != nil {
 		return err
 	}
-	c.isRunning = true
+	c.isRunning, c.hasExactBases = true, false
 	for _, queue := range queues {
 		c.rings[queue.Index].runningLayout, c.rings[queue.Index].isRunning = queue.Layout, true
 	}
