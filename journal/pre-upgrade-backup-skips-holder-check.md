@@ -6,4 +6,4 @@
 
 **Fix.** The features of the disk's own store nodes decide. If they answer no survey, a restored disk waits until every host has reported or is confirmed down.
 
-**Test.** `TestBackupFromBeforeAnUpgradeKeepsTheHolderCheck`.
+**Test.** `TestBackupFromBeforeAnUpgradeKeepsTheHolderCheck`. The tester's script passed with this fix. Its setup imports with the current command while 58714f6 leads, which that command now refuses, so the import must use that release's command.

@@ -67,10 +67,15 @@ func (c *Core) reconcileUnknownVM(placeholder *vm) {
 
 // indexGrantedDisks protects the disks of a VM that cannot be adopted.
 func (c *Core) indexGrantedDisks(placeholder *vm, h *host, assignment *nodepb.Assignment) {
-	vmID, specs := placeholder.Spec.Id, assignment.GetSpec().GetDisks()
+	report, specs := h.reports[placeholder.Spec.Id], assignment.GetSpec().GetDisks()
 	for index, spec := range specs[:min(len(specs), len(assignment.GetDisks()), maxDisksPerVM)] {
-		if c.isGrantOfCopy(assignment.Disks[index].Grant, spec.Id, h, h.reports[vmID]) {
-			placeholder.hasShownGrant, c.unknownVMsByDisk[spec.Id] = true, addItem(c.unknownVMsByDisk[spec.Id], vmID)
+		if !c.isGrantOfCopy(assignment.Disks[index].Grant, spec.Id, h, report) {
+			continue
+		}
+		placeholder.hasShownGrant, c.unknownVMsByDisk[spec.Id] = true, addItem(c.unknownVMsByDisk[spec.Id], report.VmId)
+		if d := c.disks[spec.Id]; d != nil && d.vm != nil && report.GrantNumber > d.getRecordedGrantNumber() {
+			d.vm.unrecordedStopNumber = max(d.vm.unrecordedStopNumber, report.GrantNumber)
+			c.vmQueue.push(d.vm)
 		}
 	}
 }

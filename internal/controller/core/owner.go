@@ -121,6 +121,7 @@ func (c *Core) setOwner(v *vm, h *host, report *nodepb.CopyReport) {
 // endOwner records that the owner's copy is gone. An open attempt writes the VM when it closes.
 func (c *Core) endOwner(v *vm, reason string, isLost bool) {
 	v.IsActive, v.IsLost, v.Reason = false, isLost, reason
+	c.queueEarlySurveys(v.disks...)
 	if v.attempt == nil {
 		c.save(v.Vm)
 		c.reportIfLost(v, nil)

@@ -100,6 +100,14 @@ func (c *Core) updateStaleness(v *vm) {
 	}
 }
 
+// applyUnrecordedStop keeps `vm start-lost` from booting a VM that only outdated records call lost.
+func (c *Core) applyUnrecordedStop(v *vm) {
+	if v.IsLost && v.attempt == nil && v.Start == nil && v.unrecordedStopNumber > v.Owner.GetGrantNumber() {
+		v.IsLost, v.Reason = false, "the controllers' records were outdated, and the VM was stopped or deleted since, or its disk was copied, so it does not start by itself"
+		c.save(v.Vm)
+	}
+}
+
 // haveAllHoldersAnswered reports whether the replicas exclude that a host which the records lack runs v.
 func (c *Core) haveAllHoldersAnswered(v *vm) bool {
 	isAnswered := !c.isAwaitingHolders(v, checkForStop)

@@ -112,6 +112,7 @@ func TestStoppedVMDoesNotStartByItselfAfterARestore(t *testing.T) {
 					c.sleep(time.Minute)
 					c.requireRunningHosts(created)
 					require.Contains(t, c.getVM("vm").Reason, "does not start by itself")
+					require.Equal(t, stateStopped, c.getVM("vm").State)
 					c.restartController(0)
 				}
 
@@ -166,6 +167,7 @@ func TestDeletedVMDoesNotTakeItsDiskFromItsSuccessor(t *testing.T) {
 		successor := mustCall(c, (*core.Core).CreateVM, newRequestWithDisk("new", "host-1", "old-0"))
 		c.restoreEtcd(backup)
 		c.sleep(time.Minute)
+		require.Equal(t, stateStopped, c.getVM("old").State)
 		mustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "old"})
 		c.sleep(time.Minute)
 		require.Contains(t, c.getVM("old").Reason, "a VM that has no record")
@@ -490,4 +492,23 @@ func TestRestoredStoreConfirmationDoesNotReplaceAQuorum(t *testing.T) {
 	}
 	c.restoreEtcd(c.takeMarkedBackup())
 	requireRefusal(c, (*core.Core).DeleteDisk, &apiv1.DeleteDiskRequest{Name: "data"}, codes.FailedPrecondition, "store confirm-down")
+}
+
+func TestVMThatWasDeletedSinceTheBackupIsNotListedAsLost(t *testing.T) {
+	runWithBothRestores(t, 1, 3, func(t *testing.T, c *cluster, takeBackup func() map[string][]byte) {
+		c.createVM("lost", "host-0")
+		c.createVM("deleted-while-lost", "host-0")
+		c.hosts[0].Reboot(0)
+		c.waitForVMState("lost", stateLost)
+		c.createVM("deleted", "host-0")
+		backup := takeBackup()
+		c.deleteKeepingDisks("deleted-while-lost")
+		c.deleteKeepingDisks("deleted")
+		c.fenceAsOperator(c.grantDisk("deleted-0"), vdisk.IncompleteStartCount+1)
+		c.restoreEtcd(backup)
+		c.sleep(time.Second)
+		lost := read(c, (*core.Core).ListVMs, &apiv1.ListVmsRequest{States: []apiv1.VmState{stateLost}}).Vms
+		require.Len(t, lost, 1)
+		require.Equal(t, "lost", lost[0].Spec.Name)
+	})
 }

@@ -283,6 +283,11 @@ func (c *Core) applySurvey(d *disk, survey *segments.Survey) {
 		v.isMeantToRun = v.isMeantToRun && v.Start != nil
 		c.save(v.Vm)
 	}
+	for _, grant := range survey.Grants {
+		if grant.IsForOperator() && grant.Number == survey.HighestGrantNumber {
+			v.unrecordedStopNumber = max(v.unrecordedStopNumber, grant.Number)
+		}
+	}
 	c.requireManualStart(v)
 }
 
@@ -401,7 +406,16 @@ func (c *Core) isAwaitingMigrationGrant(v *vm) bool {
 
 // needsEarlySurvey reports whether what the leader shows or allows depends on a survey for which no command would ask.
 func (d *disk) needsEarlySurvey() bool {
-	return !d.isAccounted() && !d.IsDeleted() && (d.isReopened || d.IsIncomplete || d.RecordedGrantNumber != nil)
+	isLost := d.vm != nil && d.vm.IsLost
+	return !d.isAccounted() && !d.IsDeleted() && (isLost || d.isReopened || d.IsIncomplete || d.RecordedGrantNumber != nil)
+}
+
+func (c *Core) queueEarlySurveys(disks ...*disk) {
+	for _, d := range disks {
+		if d.needsEarlySurvey() {
+			c.diskQueue.push(d)
+		}
+	}
 }
 
 func (c *Core) reconcileDisk(d *disk) {

@@ -48,6 +48,8 @@ type vm struct {
 	surveyedSessions map[*host]Session
 	// isMeantToRun is set once this term has seen the VM run, or an operator start it.
 	isMeantToRun bool
+	// unrecordedStopNumber is a grant that its record lacked, and that proves its end: of a stop, an import, an export or another VM.
+	unrecordedStopNumber uint32
 	// orderedStop is the last stop that an operator has ordered in this term, and markedStop the last that has requested a mark.
 	orderedStop, markedStop *record.StopRequest
 	// wakeTime is the deadline of the one timer that queues it, and retryTime the end of its backoff.
@@ -69,6 +71,7 @@ func (c *Core) attachDisks(v *vm) *apiv1.DiskSpec {
 		}
 		v.disks[index].vm = v
 	}
+	c.queueEarlySurveys(v.disks...)
 	return nil
 }
 
@@ -130,6 +133,7 @@ func (c *Core) reconcileVM(v *vm) {
 	v.waitReason, v.isLimited = "", false
 	c.reconcileOwnership(v)
 	c.updateStaleness(v)
+	c.applyUnrecordedStop(v)
 	isOwnerUndecided := !v.IsActive && c.isAwaitingDescription(v)
 	if v.attempt != nil && !isOwnerUndecided {
 		c.advanceAttempt(v)
