@@ -8,6 +8,6 @@
 
 **Cost.** A stop takes one durable write on the replicas, and one grant number. After `--restore-from`, a VM that was lost meanwhile needs `vm start`.
 
-**What failed.** A mark under the last used number would have saved that number, but two stops with no start between them could then not be told apart.
+**What failed.** A mark under the last used number would have saved that number, but two stops with no start between them could then not be told apart. At first a mark that reached no quorum was not repeated for 2 s, in which stops returned without one. The simulation found that in 7 of 11,000 seeds, and `TestStopRepeatsAMarkThatReachedNoQuorum` shows it.
 
 **Test.** `TestStoppedVMDoesNotStartByItselfAfterARestore`, `TestRestoredStartDoesNotBootAVMThatWasStoppedSince`, `TestVMThatWasDeletedSinceTheBackupIsNotListedAsLost`, `TestStopMarkIsKeptAndRefusesEarlierGrants`, and the simulation's restores across a stop.

@@ -512,3 +512,25 @@ func TestVMThatWasDeletedSinceTheBackupIsNotListedAsLost(t *testing.T) {
 		require.Equal(t, "lost", lost[0].Spec.Name)
 	})
 }
+
+func TestStopRepeatsAMarkThatReachedNoQuorum(t *testing.T) {
+	c := newCluster(t, 1, 2, 3)
+	created := c.createRestartingVM("vm", "host-0")
+	mustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Force: true})
+	c.waitUntil("the mark is sent", func() bool { return c.getVM("vm").Reason == "waiting for the store nodes to record the stop" })
+	for _, s := range c.stores {
+		s.Kill()
+	}
+	c.waitForVMState("vm", stateStopped)
+	for _, s := range c.stores {
+		s.Start()
+	}
+	c.waitForRedundancy()
+
+	c.startVM("vm", "host-0")
+	backup := c.takeSnapshot()
+	c.stopAndWait("vm")
+	c.restoreEtcd(backup)
+	c.sleep(time.Minute)
+	c.requireRunningHosts(created)
+}

@@ -13,13 +13,15 @@ import (
 
 // stopMarkState is the progress of record.Disk.NeedsStopMark in this term.
 type stopMarkState struct {
-	isMarking     bool
-	markRetryTime time.Time
+	isMarking bool
+	// hasMarkTimedOut is set if connected store nodes have not answered. The stop then waits for no retry.
+	hasMarkTimedOut bool
+	markRetryTime   time.Time
 }
 
 func (c *Core) requestStopMark(v *vm) {
 	if len(v.disks) > 0 {
-		v.disks[0].NeedsStopMark = true
+		v.disks[0].NeedsStopMark, v.disks[0].hasMarkTimedOut = true, false
 		c.saveDisk(v.disks[0])
 		c.diskQueue.push(v.disks[0])
 	}
@@ -52,9 +54,9 @@ func (c *Core) advanceStopMark(d *disk) (isInProgress bool) {
 		d.NeedsStopMark = false
 		c.saveDisk(d)
 		return false
-	case d.isMarking:
-		return true
-	case v != nil && v.attempt != nil || !c.isDeadlineReached(d.markRetryTime) || slices.ContainsFunc(disks, c.isBeingCopied):
+	case d.isMarking || !c.isDeadlineReached(d.markRetryTime):
+		return !d.hasMarkTimedOut
+	case v != nil && v.attempt != nil || slices.ContainsFunc(disks, c.isBeingCopied):
 		return false
 	case d.GetAvailableCoverage() == segments.NoQuorum:
 		return c.isExpectingQuorum(d)
@@ -63,7 +65,7 @@ func (c *Core) advanceStopMark(d *disk) (isInProgress bool) {
 		return isSurveyPending(err)
 	}
 	c.sendStopMark(d)
-	return d.isMarking
+	return d.NeedsStopMark && !d.hasMarkTimedOut
 }
 
 // isBeingCopied reports whether an import or export of d may run, which another grant would end.
@@ -76,7 +78,7 @@ func (c *Core) sendStopMark(d *disk) {
 	grantNumber := c.reserveDiskGrant(d, 0)
 	c.skipUnusedGrant(grantNumber, append(d.listSiblings(), d))
 	d.isMarking = true
-	c.storage.StartGrantSurvey(d.Disk, grantNumber, func(survey *segments.Survey, _ error) {
+	c.storage.StartGrantSurvey(d.Disk, grantNumber, func(survey *segments.Survey, err error) {
 		if d.isMarking = false; c.disks[d.Id] != d {
 			return
 		}
@@ -87,7 +89,7 @@ func (c *Core) sendStopMark(d *disk) {
 		case survey.HighestGrantNumber > d.getLastGrantNumber() || slices.ContainsFunc(survey.Grants, isRival):
 			c.distrustRecords(d)
 		case survey.Coverage == segments.NoQuorum:
-			d.markRetryTime = c.now.Add(holderSurveyLifetime)
+			d.markRetryTime, d.hasMarkTimedOut = c.now.Add(blockedStartInterval), d.hasMarkTimedOut || err != nil
 		case d.vm == nil || d.vm.Owner.GetGrantNumber() < grantNumber:
 			d.NeedsStopMark = false
 			c.saveDisk(d)
