@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"fmt"
 	"maps"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/vdisk"
+	"drainless/internal/testing/knownissue"
 	"drainless/internal/testing/simhost"
 )
 
@@ -181,7 +183,7 @@ func TestDeletedVMDoesNotTakeItsDiskFromItsSuccessor(t *testing.T) {
 }
 
 func TestDiskOfAnUnreportedVMIsNeitherDeletedNorGranted(t *testing.T) {
-	runWithBothRestores(t, 2, 3, func(t *testing.T, c *cluster, takeBackup func() map[string][]byte) {
+	runWithBothRestores(t, 2, 3, func(_ *testing.T, c *cluster, takeBackup func() map[string][]byte) {
 		c.createEmptyDisk("data")
 		backup := takeBackup()
 		created := mustCall(c, (*core.Core).CreateVM, newRequestWithDisk("vm", "host-1", "data"))
@@ -230,7 +232,7 @@ func TestBackupFromBeforeAnUpgradeKeepsTheHolderCheck(t *testing.T) {
 }
 
 func TestExportOfOneDiskHidesNoUserOfAnother(t *testing.T) {
-	runWithBothRestores(t, 2, 3, func(t *testing.T, c *cluster, takeBackup func() map[string][]byte) {
+	runWithBothRestores(t, 2, 3, func(_ *testing.T, c *cluster, takeBackup func() map[string][]byte) {
 		spec := newSpec("old")
 		spec.Disks = append(spec.Disks, &apiv1.DiskSpec{SizeBytes: mebibyte})
 		mustCall(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: spec, Host: "host-0", Wait: true})
@@ -356,7 +358,7 @@ func TestConfirmationOnlyAdmitsARefusedProcessThatRunsGuests(t *testing.T) {
 
 func TestReplicasDecideWhetherAnImportHasCompleted(t *testing.T) {
 	t.Run("completed", func(t *testing.T) {
-		runWithBothRestores(t, 1, 3, func(t *testing.T, c *cluster, takeBackup func() map[string][]byte) {
+		runWithBothRestores(t, 1, 3, func(_ *testing.T, c *cluster, takeBackup func() map[string][]byte) {
 			mustCall(c, (*core.Core).CreateDisk, &apiv1.CreateDiskRequest{Name: "root", SizeBytes: mebibyte, ImportDataBytes: new(uint64(1))})
 			grant := c.grantDisk("root")
 			backup := takeBackup()
@@ -370,7 +372,7 @@ func TestReplicasDecideWhetherAnImportHasCompleted(t *testing.T) {
 		})
 	})
 	t.Run("interrupted", func(t *testing.T) {
-		runWithBothRestores(t, 1, 3, func(t *testing.T, c *cluster, takeBackup func() map[string][]byte) {
+		runWithBothRestores(t, 1, 3, func(_ *testing.T, c *cluster, takeBackup func() map[string][]byte) {
 			c.createEmptyDisk("root")
 			backup := takeBackup()
 			c.fenceAsOperator(c.grantDisk("root"), vdisk.IncompleteStartCount)
@@ -382,7 +384,7 @@ func TestReplicasDecideWhetherAnImportHasCompleted(t *testing.T) {
 }
 
 func TestStopOfAVMThatMovedAndEndedSinceTheBackupEnds(t *testing.T) {
-	runWithBothRestores(t, 2, 3, func(t *testing.T, c *cluster, takeBackup func() map[string][]byte) {
+	runWithBothRestores(t, 2, 3, func(_ *testing.T, c *cluster, takeBackup func() map[string][]byte) {
 		created := c.createRestartingVM("vm", "host-0")
 		backup := takeBackup()
 		c.migrateVM("vm", "host-1")
@@ -533,4 +535,40 @@ func TestStopRepeatsAMarkThatReachedNoQuorum(t *testing.T) {
 	c.restoreEtcd(backup)
 	c.sleep(time.Minute)
 	c.requireRunningHosts(created)
+}
+
+func TestSupersededVMWithoutARecordDoesNotBlockItsSuccessor(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	backup := c.takeSnapshot()
+	c.createVM("old", "host-0")
+	c.confirmRunningHostDown(c.hosts[0])
+	c.deleteKeepingDisks("old")
+	mustCall(c, (*core.Core).CreateVM, newRequestWithDisk("new", "host-1", "old-0"))
+	c.restoreEtcd(backup)
+	c.waitForVMCount(1)
+	c.reconnectHost(c.hosts[0])
+	c.restartController(0)
+	require.Equal(t, "host-2", c.migrateVM("new", "host-2").Vm.Host)
+}
+
+// No node is left that could remember the stop: the store has no quorum, and the host reboots.
+func TestStopWithoutAStoreQuorumSurvivesAnUnmarkedRestore(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	created := c.createRestartingVM("vm", "host-0")
+	backup := c.takeSnapshot()
+	for _, s := range c.stores {
+		s.Kill()
+	}
+	c.stopAndWait("vm")
+	c.hosts[0].Reboot(0)
+	c.restoreEtcd(backup)
+	for _, s := range c.stores {
+		s.Start()
+	}
+	c.sleep(time.Minute)
+	var violation error
+	if hosts := c.world.ListRunningHosts(created.Spec.Id); len(hosts) > 0 {
+		violation = fmt.Errorf("the stopped VM has started by itself on %v", hosts)
+	}
+	knownissue.ExpectFailure(t, "unmarked-stop-restarts-vm", violation)
 }

@@ -331,7 +331,7 @@ func (c *Core) checkHolders(d *disk, survey *segments.Survey) (holderScope, erro
 			}
 		}
 	}
-	if unknownUse = cmp.Or(c.checkUnknownVMs(d.Id), unknownUse); unknownUse != nil {
+	if unknownUse = cmp.Or(c.checkUnknownVMs(d.Id, survey.GetSupersedingGrantNumber()), unknownUse); unknownUse != nil {
 		return recordedVM, unknownUse
 	}
 	return anyVM, nil
@@ -349,12 +349,12 @@ func checkHolderAnswer(d *disk, h *host) error {
 	return nil
 }
 
-// checkUnknownVMs returns an error if a host has shown a grant of the disk for a VM that has no record.
-func (c *Core) checkUnknownVMs(diskID uint64) error {
+// checkUnknownVMs returns an error if a host has shown a grant of the disk, from minGrantNumber up, for a VM that has no record.
+func (c *Core) checkUnknownVMs(diskID uint64, minGrantNumber uint32) error {
 	for _, vmID := range c.unknownVMsByDisk[diskID] {
 		if placeholder := c.unknownVMs[vmID]; placeholder != nil {
 			for _, h := range placeholder.reporters {
-				if hasCopy(h.reports[vmID]) {
+				if report := h.reports[vmID]; hasCopy(report) && report.GrantNumber >= minGrantNumber {
 					return newStateError("%s has a grant of the disk, and a VM that has no record: %s", h.Name, c.describeVM(vmID))
 				}
 			}
