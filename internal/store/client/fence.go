@@ -41,11 +41,15 @@ func (s *session) buildFenceRequest(message *wire.Message, seg *segment, slot in
 	state := &s.segments[seg.index]
 	// The reply thereby tells which seal the replica has applied.
 	message.ID, message.Body = uint64(state.seal.Epoch), state.inherited
-	if state.isSettling {
-		message.ID = s.settlement.id
+	var flags wire.Flags
+	if state.isSettling || state.laggingSlots.has(slot) {
+		message.ID, flags = s.settlement.id, wire.FlagCatchUp
 	}
-	if message.Kind == wire.KindCollect && seg.members[slot].lane.peer.link.GetVersion() > wire.MinProtocolVersion {
-		message.Flags |= wire.FlagZeroExtents
+	if message.Kind == wire.KindCollect {
+		flags = wire.FlagZeroExtents
+	}
+	if flags != 0 && seg.members[slot].lane.peer.link.GetVersion() > wire.MinProtocolVersion {
+		message.Flags |= flags
 	}
 }
 

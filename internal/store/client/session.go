@@ -54,6 +54,8 @@ type segmentSession struct {
 	// if the session made it. While isSettling, they have acknowledged the watermark.
 	fenced             slotSet
 	isHeld, isSettling bool
+	// laggingSlots has the members that have not confirmed every write up to the watermark of the latest Settle.
+	laggingSlots slotSet
 	// fenceTime is when the latest of those rounds began.
 	fenceTime time.Duration
 
@@ -250,6 +252,9 @@ func (s *session) resendOperations(isSelected func(op *operation, slot int) bool
 func (s *session) forgetReplies(seg *segment) {
 	state := &s.segments[seg.index]
 	state.fenced = 0
+	if state.laggingSlots != 0 {
+		state.laggingSlots = 1<<maxMemberCount - 1
+	}
 	if r := state.recovery; r != nil && !r.isCollected {
 		*r = recovery{}
 	}

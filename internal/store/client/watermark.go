@@ -64,15 +64,37 @@ func (a *Attachment) Settle(done func()) {
 	now := a.client.environment.Now()
 	for index := range s.segments {
 		state := &s.segments[index]
-		state.isSettling, state.fenced, state.fenceTime = true, 0, now
+		state.isSettling, state.fenced, state.fenceTime, state.laggingSlots = true, 0, now, a.segments[index].dataSlots
 		a.queueControlToAll(&a.segments[index], wire.KindFence)
 	}
 	a.scheduleStallCheck(now)
 }
 
+// HasLaggingMember reports whether a member whose link is not down has yet to confirm
+// that it has every write that had finished at the latest Settle.
+func (a *Attachment) HasLaggingMember() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for index := range a.segments {
+		seg := &a.segments[index]
+		if a.session != nil && a.session.segments[index].laggingSlots&seg.dataSlots&^seg.getSlotsInState(linkDown) != 0 {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *session) acknowledgeSettlement(seg *segment, slot int, reply *wire.Message) {
 	state := &s.segments[seg.index]
-	if !state.isSettling || reply.ID != s.settlement.id {
+	if reply.ID != s.settlement.id {
+		return
+	}
+	if reply.Flags&wire.FlagMore == 0 {
+		state.laggingSlots &^= 1 << slot
+	} else if state.laggingSlots.has(slot) {
+		s.attachment.deferControl(seg, slot, wire.KindFence)
+	}
+	if !state.isSettling {
 		return
 	}
 	if state.fenced.add(slot); !seg.isQuorum(state.fenced) {

@@ -20,6 +20,12 @@ import (
 // quorumTimeout is how long a copy waits for a quorum to answer one request.
 const quorumTimeout = 30 * time.Second
 
+const (
+	// replicationTimeout outlasts the silence after which a link is down.
+	replicationTimeout      = 10 * time.Second
+	replicationPollInterval = 5 * time.Millisecond
+)
+
 // Disk is a disk that this process has fenced.
 type Disk struct {
 	// ctx ends, with the cause, when the disk can no longer be used.
@@ -121,11 +127,16 @@ func watchQuorum(ctx context.Context, attachment *client.Attachment, fail contex
 	}
 }
 
-// settle returns once the store treats every finished write as settled.
+// settle returns once the store treats every finished write as settled. It also waits for the third
+// replicas, whose queued writes would end with this process. One that still lags has reported itself as behind.
 func (d *Disk) settle() error {
 	done := make(chan struct{})
 	d.attachment.Settle(func() { close(done) })
-	return d.wait(done)
+	err := d.wait(done)
+	for deadline := time.Now().Add(replicationTimeout); err == nil && d.attachment.HasLaggingMember() && time.Now().Before(deadline); {
+		err = clock.Sleep(d.ctx, replicationPollInterval)
+	}
+	return err
 }
 
 func (d *Disk) wait(done <-chan struct{}) error {

@@ -70,6 +70,8 @@ func (h *handler) serveHostRequest(request *wire.Message, s *segment, grant *vdi
 		h.beginReads(run, s)
 	case request.Kind == wire.KindCollect:
 		s.fillCollectReply(h.addVote(request, s, status, s.position), request)
+	case request.Flags&wire.FlagCatchUp != 0:
+		s.fillSettlementReply(h.addVote(request, s, status, s.position), request)
 	default:
 		h.addVote(request, s, status, s.statePosition)
 	}

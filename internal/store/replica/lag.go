@@ -127,3 +127,13 @@ func (l *lagTracker) detectMissedWrites(watermark vdisk.Version, now time.Durati
 	l.isBehind = isCertain || now >= l.gapTime+gapTimeout
 	return l.isBehind, isCertain
 }
+
+// fillSettlementReply tells the sender of a final fence whether the replica lacks a write up to its
+// watermark. The comparison that follows reveals a member that the sender could not reach.
+func (s *segment) fillSettlementReply(reply, request *wire.Message) {
+	lacksWrites := request.Watermark.Sequence > 0 && s.lag.complete.Less(request.Watermark)
+	if lacksWrites {
+		reply.Flags |= wire.FlagMore
+	}
+	s.markChanged(!lacksWrites || s.lag.isBehind) // Until gapTimeout, the writes may still arrive.
+}

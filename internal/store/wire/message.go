@@ -38,7 +38,8 @@ const (
 	// KindQuery returns Body.State and changes nothing.
 	KindQuery
 	// KindFence carries the epoch, the seal and the watermark. After a recovery,
-	// Body.State.Seals has the inherited seals.
+	// Body.State.Seals has the inherited seals. With FlagCatchUp, the reply has FlagMore
+	// if the replica lacks a write up to the watermark.
 	KindFence
 	// KindCollect is the first step of recovery. It raises the fence, and the
 	// reply has Body.State and, in Body.Ranges, the blocks with unsettled writes. Its BlockCount
@@ -146,7 +147,7 @@ const (
 	// for exactly the versions in Body.Extents, and the reply repeats it. It needs version 3.
 	FlagLost
 	// FlagCatchUp marks a KindPullUnsettled that is no part of a copy, so a restarted
-	// source need not wait for its witnesses. It needs version 3.
+	// source need not wait for its witnesses, and the KindFence of a settlement. It needs version 3.
 	FlagCatchUp
 
 	flagsEnd
