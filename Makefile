@@ -4,7 +4,7 @@ BUF ?= $(GO) run github.com/bufbuild/buf/cmd/buf@v1.75.0
 
 export CGO_ENABLED = 0
 
-.PHONY: build real-guest bench-database bench-fleet bench-sweep package demo test test-qemu test-systemd simulate lint model generate clean
+.PHONY: build real-guest bench-database bench-fleet bench-sweep package demo test test-race test-qemu test-systemd simulate lint model generate clean
 
 build:
 	$(GO) build -trimpath $(BUILD_FLAGS) -o bin/ ./cmd/...
@@ -20,6 +20,10 @@ demo: build
 # The tag enables the mutations, crash points and branch marks that tests use.
 test:
 	$(GO) test -tags testhooks -count 1 -timeout 60m ./...
+
+# The simulation runs one goroutine at a time, so the race detector could only slow it.
+test-race:
+	CGO_ENABLED=1 $(GO) test -race -tags testhooks -p 8 -count 1 -timeout 60m $$($(GO) list -tags testhooks ./... | grep -v /simulation)
 
 # The Linux guest and the QEMU of the benchmark's real guests.
 real-guest:

@@ -10,4 +10,4 @@
 
 **Cost.** Attempts that ended between a leader's last scrape and the end of its term were never counted.
 
-**Now the callback.** Once [old attempts left the controller's memory](controller-memory.md), a scrape during a fast wave would have had to read archives. The core now hands over a copy of each attempt that it closes, and the leader counts it when that write is committed. That also closes the gap.
+**Now the callback.** Once [old attempts left the controller's memory](controller-memory.md), a scrape during a fast wave would have had to read archives. The core now hands over a copy of each attempt that it closes, and the leader counts it when that write is committed. That closes the gap, except for a write that etcd applies just as the term ends: the leader never learns of it, and the next one finds the attempt closed.

@@ -13,6 +13,7 @@ import (
 
 	"drainless/internal/agent/migration"
 	"drainless/internal/agent/network"
+	"drainless/internal/handoff"
 	"drainless/internal/platform/settings"
 	"drainless/internal/platform/telemetry"
 	"drainless/internal/rpc/origin"
@@ -70,7 +71,7 @@ func (c *Config) BindFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.QEMU.ImageDirectory, "image-directory", "", "directory of the kernels and initrds that QEMU VMs may name (default: none)")
 	flags.StringSliceVar(&c.Sandbox.SharedPaths, "vmm-path", nil, "further file or directory that VMMs may read; repeatable")
 	flags.BoolVar(&c.Sandbox.IsDisabled, "unconfined-vmms", false, "give VMMs the agent's access to keys and other VMs, on a host without user namespaces")
-	flags.DurationVar(&c.MaxPause, "max-pause", 80*time.Millisecond, "pause after which a handoff rolls back")
+	flags.DurationVar(&c.MaxPause, "max-pause", handoff.DefaultMaxPause, "pause after which a handoff rolls back")
 	flags.BoolVar(&c.IsRealtimePause, "realtime-pause", true, "run each pause at real-time priority, if the agent has CAP_SYS_NICE")
 	flags.StringVar(&c.Memory, "memory", "", "memory offered to VMs, such as 256GiB (default: all but a sixteenth and 1GiB)")
 	flags.Uint32Var(&c.CPUCount, "cpus", uint32(runtime.NumCPU()), "CPUs offered to VMs")

@@ -50,6 +50,9 @@ const (
 // retryInterval is the time between repetitions of an unanswered message.
 const retryInterval = 500 * time.Millisecond
 
+// DefaultMaxPause leaves a fifth of the promised 100 ms for the rollback.
+const DefaultMaxPause = 80 * time.Millisecond
+
 // Config is what a Machine knows about its host.
 type Config struct {
 	Host   string

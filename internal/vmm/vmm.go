@@ -21,6 +21,9 @@ var ErrNotRunning = errors.New("the VMM process is not running")
 // taken no step since the Launch or Adopt.
 var ErrNeverRan = fmt.Errorf("%w, and its guest has not run", ErrNotRunning)
 
+// ErrPoweredOff reports that the VMM process has ended because its guest powered off.
+var ErrPoweredOff = fmt.Errorf("%w, since its guest has powered off", ErrNotRunning)
+
 // ErrIncompatible marks an error that this host will repeat for this VM.
 var ErrIncompatible = errors.New("the host is incompatible with the VM")
 

@@ -52,9 +52,8 @@ func TestPackagedFilesRunOutsideTheCheckout(t *testing.T) {
 	s.writeFile("scenario.yaml", `
 cluster: {hosts: 2, store_nodes: 3}
 vms: [{name: "<script>", hosts: [0], memory: 8MiB, disk_size: 4MiB, iops: 50}]
-wave: {evacuate: [0], warmup: 200ms}`)
-	// An overloaded machine can make a run invalid, and that run has a report too.
-	report := s.runScript("root/usr/bin/drainless bench scenario.yaml --html report.html || test $? = 1; cat report.html")
+wave: {evacuate: [0], warmup: 200ms, max_pause: 1m}`)
+	report := s.runScript("root/usr/bin/drainless bench scenario.yaml --html report.html; cat report.html")
 	require.Contains(t, report, "<title>vm-0: ")
 	require.Contains(t, report, "&lt;script&gt;: guest pause")
 }

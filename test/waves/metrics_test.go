@@ -1,6 +1,7 @@
 package waves
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -34,12 +35,17 @@ func waitForSample(t *testing.T, address, sample string) {
 	})
 }
 
+func (c *testCluster) enableControllerMetrics() (address string) {
+	address = findFreeAddress(c.t)
+	require.NoError(c.t, c.GetNode("controller-0").Restart(c.t.Context(), cluster.Program{
+		Binary: clustertest.Build(c.t), UnknownFlags: []string{"metrics-listen"}, Environment: []string{"DRAINLESS_CONTROLLER_METRICS_LISTEN=" + address},
+	}))
+	return address
+}
+
 func TestMetricsShowLostAndStalledVMs(t *testing.T) {
 	c := startCluster(t, 2)
-	controllerAddress := findFreeAddress(t)
-	require.NoError(t, c.GetNode("controller-0").Restart(t.Context(), cluster.Program{
-		Binary: clustertest.Build(t), UnknownFlags: []string{"metrics-listen"}, Environment: []string{"DRAINLESS_CONTROLLER_METRICS_LISTEN=" + controllerAddress},
-	}))
+	controllerAddress := c.enableControllerMetrics()
 	hostAddress := findFreeAddress(t)
 	c.configureHost("host-1", "metrics-listen="+hostAddress)
 	c.fillHosts(2, 1)
@@ -57,4 +63,21 @@ func TestMetricsShowLostAndStalledVMs(t *testing.T) {
 	waitForSample(t, hostAddress, `drainless_host_stalled_disks{reason="no_quorum"} 1`)
 	waitForSample(t, controllerAddress, `drainless_vms{state="stalled"} 1`)
 	require.Regexp(t, `(?s)State: +stalled.*quorum`, c.runCommand(0, "vm show %s", c.listVMs(apiv1.VmState_VM_STATE_STALLED)[0].Spec.Name))
+}
+
+// A single controller's counters cannot be split or lost by a change of the leader.
+func TestMetricsCountEachMigrationOnce(t *testing.T) {
+	c := startCluster(t, 2)
+	address := c.enableControllerMetrics()
+	c.createVM("db", "host-0", "")
+	for count := 1; count <= 2; count++ {
+		c.runCommand(0, "vm migrate db --max-pause 30s")
+		for _, series := range []string{
+			`drainless_migrations_total{outcome="completed"}`, `drainless_pause_phase_seconds_count{phase="commit"}`,
+			"drainless_hold_seconds_count", "drainless_carried_requests_count", "drainless_pause_seconds_count",
+		} {
+			waitForSample(t, address, fmt.Sprint(series, " ", count))
+		}
+	}
+	waitForSample(t, address, "drainless_controller_leader 1")
 }

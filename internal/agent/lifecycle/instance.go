@@ -201,7 +201,9 @@ func (i *Instance) adoptGuest() {
 			return
 		}
 		i.finishOpening(guest, err)
-		if err != nil {
+		if errors.Is(err, vmm.ErrPoweredOff) {
+			i.host.Machine.HandleGuestExit(i, apiv1.GuestState_GUEST_STATE_POWERED_OFF, nil)
+		} else if err != nil {
 			i.host.Machine.HandleGuestExit(i, apiv1.GuestState_GUEST_STATE_UNSPECIFIED, nil)
 		} else if !pauseTime.IsZero() {
 			i.host.Machine.HandleSelfPause(i, pauseTime)

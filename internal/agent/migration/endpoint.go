@@ -63,9 +63,11 @@ type Config struct {
 
 // Endpoint is a host's end of all connections to other hosts. It is safe for concurrent use.
 type Endpoint struct {
-	config    Config
-	bulkSlots *semaphore.Weighted
-	budget    *peerBudget
+	// commitPhases has a channel for each attempt that Config.OnPhase holds at PhaseCommit.
+	commitPhases sync.Map
+	config       Config
+	bulkSlots    *semaphore.Weighted
+	budget       *peerBudget
 	// streams maps an attemptKey to the *stream that its Prepare has opened.
 	streams sync.Map
 }

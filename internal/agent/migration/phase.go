@@ -29,6 +29,19 @@ func newPhaseEvent(assignment *nodepb.Assignment, source, destination string) *P
 
 func (e *Endpoint) reachPhase(event PhaseEvent, phase Phase) {
 	if event.Phase = phase; e.config.OnPhase != nil {
+		if phase == PhaseCommit {
+			ended := make(chan struct{})
+			e.commitPhases.Store(event.AttemptID, ended)
+			defer close(ended)
+			defer e.commitPhases.Delete(event.AttemptID)
+		}
 		e.config.OnPhase(event)
+	}
+}
+
+// waitForCommitPhase keeps a repetition of the message that OnPhase holds from overtaking it on another stream.
+func (e *Endpoint) waitForCommitPhase(attemptID uint64) {
+	if ended, isHeld := e.commitPhases.Load(attemptID); isHeld {
+		<-ended.(chan struct{})
 	}
 }

@@ -145,6 +145,8 @@ func (s *stream) sendMessage(message *handoff.Message) error {
 	}
 	if s.phaseEvent != nil && message.Kind == getCommitPhaseMessage(message.AttemptId) {
 		s.ReachPhase(PhaseCommit)
+	} else if message.Kind == getCommitPhaseMessage(message.AttemptId) {
+		s.endpoint.waitForCommitPhase(message.AttemptId)
 	}
 	err = s.writeFrame(frameMessage, true, payload)
 	if s.phaseEvent != nil && message.Kind == handoff.Kind_KIND_RUNNING {

@@ -152,7 +152,7 @@ func (p *process) finishCommands() {
 		}
 		p.machine.history.RecordSuspend(clock.Now(), carriedCount)
 	}
-	if p.isResuming && hasFinishedStarts && control.SaveFirstStepPending(false) == nil && p.mapping.ClaimStep() {
+	if p.isResuming && hasFinishedStarts && control.SaveMilestone(control.MayHaveStepped) == nil && p.mapping.ClaimStep() {
 		p.startCPU()
 	}
 	reply := control.Reply{Sequence: p.waitingRequest.Sequence}

@@ -49,7 +49,7 @@ func Run() error {
 	if err := control.AcquireLock(control.LockDescriptor); err != nil {
 		return err
 	}
-	if err := control.SaveFirstStepPending(true); err != nil {
+	if err := control.SaveMilestone(control.BeforeFirstStep); err != nil {
 		return err
 	}
 	encoded, err := io.ReadAll(io.LimitReader(os.Stdin, spec.MaxConfigBytes+1))
@@ -80,7 +80,9 @@ func Run() error {
 	if err := p.createDevices(); err != nil {
 		return err
 	}
-	err = p.runLoop()
+	if err = p.runLoop(); err == nil {
+		err = control.SaveMilestone(control.PoweredOff)
+	}
 	p.mutex.Lock() // The links must record nothing more.
 	return errors.Join(err, writer.Close())
 }

@@ -22,7 +22,7 @@ import (
 	"drainless/internal/store/storetest"
 )
 
-const maxPause = 80 * time.Millisecond
+const maxPause = handoff.DefaultMaxPause
 
 // host is one machine. Its fields survive a crash of the agent, not a power loss.
 type host struct {

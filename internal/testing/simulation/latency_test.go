@@ -69,6 +69,8 @@ type latencyRun struct {
 	// latencies omits the requests that were pending together with two writes of their block. Those are in contendedLatencies.
 	latencies, contendedLatencies []time.Duration
 	isContended                   map[*request]bool
+	// pauses has the time for which no guest ran in each handoff.
+	pauses []time.Duration
 
 	epoch     vdisk.Epoch
 	epochTime time.Duration
@@ -175,6 +177,9 @@ func (l *latencyRun) runHandoff() {
 	if l.RunUntil(time.Second, func() bool { return len(l.oracle.runningGuests) == 0 }) && l.isRolledBack {
 		l.network.messageFaults = []messageFault{dropMessage, dropMessage}
 	}
+	pauseTime := l.Now()
+	l.RunUntil(time.Minute, func() bool { return len(l.oracle.runningGuests) > 0 })
+	l.pauses = append(l.pauses, l.Now()-pauseTime)
 	l.waitUntil("the handoff has ended", l.isMigratable)
 }
 
@@ -197,6 +202,22 @@ func TestCarriedRequestIsDelayedOnlyByThePause(t *testing.T) {
 				require.Greater(t, slices.Max(replayed.latencies), control+10*maxHandoffDelay)
 			})
 		}
+	}
+}
+
+// The tests on real processes raise the pause deadline or accept rollbacks, since a busy
+// machine misses any deadline. Here the clock is virtual, so the default one must hold.
+func TestPauseKeepsItsPromiseWithTheDefaultDeadline(t *testing.T) {
+	const roundCount, promisedPause = 20, 100 * time.Millisecond
+	for seed := uint64(1); seed <= 2; seed++ {
+		moved := (&latencyRun{workload: hotBlocks}).measureLatencies(t, seed, roundCount, true)
+		require.EqualValues(t, roundCount, moved.result.Counts["outcome.completed"])
+		require.Positive(t, slices.Min(moved.pauses))
+		require.LessOrEqual(t, slices.Max(moved.pauses), maxHandoffDelay)
+
+		rolledBack := (&latencyRun{workload: hotBlocks, isRolledBack: true}).measureLatencies(t, seed, roundCount, true)
+		require.EqualValues(t, roundCount, rolledBack.result.Counts["outcome.rolled_back"])
+		require.Less(t, slices.Max(rolledBack.pauses), promisedPause)
 	}
 }
 

@@ -97,10 +97,13 @@ func (i *instance) prepareLaunch(ctx context.Context, isIncoming bool) error {
 // Adopt implements vmm.Driver. An unfinished incoming migration cannot continue.
 func (d *driver) Adopt(ctx context.Context, config vmm.Config) (vmm.Instance, error) {
 	guest, err := attachInstance(ctx, config)
-	if errors.Is(err, vmm.ErrNotRunning) {
-		// The kill makes the proof final, in case only the guest's socket is gone.
-		if killProcess(config.Directory) == nil && control.WasFirstStepPending(filepath.Join(config.Directory, lockFileName)) {
+	// The kill makes the milestone final, in case only the guest's socket is gone.
+	if errors.Is(err, vmm.ErrNotRunning) && killProcess(config.Directory) == nil {
+		switch control.LoadMilestone(filepath.Join(config.Directory, lockFileName)) {
+		case control.BeforeFirstStep:
 			err = vmm.ErrNeverRan
+		case control.PoweredOff:
+			err = vmm.ErrPoweredOff
 		}
 	}
 	if err != nil {

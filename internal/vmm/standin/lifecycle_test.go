@@ -223,6 +223,8 @@ func TestShutdownWaitsForPendingRequests(t *testing.T) {
 	require.NoError(t, current.guest.Shutdown(vm.ctx))
 	<-current.guest.Exited()
 	require.ErrorIs(t, current.guest.Resume(vm.ctx), vmm.ErrNotRunning)
+	_, err := current.monitor.Adopt(vm.ctx, current.config)
+	require.ErrorIs(t, err, vmm.ErrPoweredOff, "the next agent must not take the guest for lost")
 	report := vm.checkHistory()
 	require.True(t, report.IsClean())
 	require.Empty(t, report.LostGuests)

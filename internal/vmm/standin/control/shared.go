@@ -144,19 +144,24 @@ func (m *Memory) IsBeforeFirstStep() bool { return m.header.firstStep.Load() != 
 // GetClockShift returns the argument of SetLoaded.
 func (m *Memory) GetClockShift() time.Duration { return time.Duration(m.header.clockShift.Load()) }
 
-// The size of the lock file outlives the guest and its agent. It is pendingLockBytes only before the first step.
-const pendingLockBytes = 1
+// Milestone is the size of the guest's lock file, which outlives the guest and its agent.
+type Milestone int64
 
-// SaveFirstStepPending is called by the guest: with true at its launch, and with false before ClaimStep.
-func SaveFirstStepPending(isPending bool) error {
-	if isPending {
-		return unix.Ftruncate(LockDescriptor, pendingLockBytes)
-	}
-	return unix.Ftruncate(LockDescriptor, 0)
+// A guest of an earlier release is always at MayHaveStepped.
+const (
+	MayHaveStepped Milestone = iota
+	BeforeFirstStep
+	PoweredOff
+)
+
+// SaveMilestone is called by the guest. MayHaveStepped must precede ClaimStep.
+func SaveMilestone(milestone Milestone) error {
+	return unix.Ftruncate(LockDescriptor, int64(milestone))
 }
 
-// WasFirstStepPending reports whether the ended guest of the lock file at path has taken no step.
-func WasFirstStepPending(path string) bool {
+// LoadMilestone returns the last milestone of the ended guest of the lock file at path.
+func LoadMilestone(path string) Milestone {
 	var status unix.Stat_t
-	return unix.Lstat(path, &status) == nil && status.Size == pendingLockBytes
+	_ = unix.Lstat(path, &status) // A missing file proves nothing.
+	return Milestone(status.Size)
 }
