@@ -211,12 +211,12 @@ func TestPauseKeepsItsPromiseWithTheDefaultDeadline(t *testing.T) {
 	const roundCount, promisedPause = 20, 100 * time.Millisecond
 	for seed := uint64(1); seed <= 2; seed++ {
 		moved := (&latencyRun{workload: hotBlocks}).measureLatencies(t, seed, roundCount, true)
-		require.EqualValues(t, roundCount, moved.result.Counts["outcome.completed"])
+		require.Equal(t, vdisk.NewEpoch(roundCount+1, 1), moved.epoch, "every handoff must complete")
 		require.Positive(t, slices.Min(moved.pauses))
 		require.LessOrEqual(t, slices.Max(moved.pauses), maxHandoffDelay)
 
 		rolledBack := (&latencyRun{workload: hotBlocks, isRolledBack: true}).measureLatencies(t, seed, roundCount, true)
-		require.EqualValues(t, roundCount, rolledBack.result.Counts["outcome.rolled_back"])
+		require.Equal(t, vdisk.NewEpoch(1, roundCount+1), rolledBack.epoch, "every handoff must roll back")
 		require.Less(t, slices.Max(rolledBack.pauses), promisedPause)
 	}
 }

@@ -97,8 +97,7 @@ func (i *instance) prepareLaunch(ctx context.Context, isIncoming bool) error {
 // Adopt implements vmm.Driver. An unfinished incoming migration cannot continue.
 func (d *driver) Adopt(ctx context.Context, config vmm.Config) (vmm.Instance, error) {
 	guest, err := attachInstance(ctx, config)
-	// The kill makes the milestone final, in case only the guest's socket is gone.
-	if errors.Is(err, vmm.ErrNotRunning) && killProcess(config.Directory) == nil {
+	if pid, lockErr := getGuestPID(config.Directory); errors.Is(err, vmm.ErrNotRunning) && pid == 0 && lockErr == nil {
 		switch control.LoadMilestone(filepath.Join(config.Directory, lockFileName)) {
 		case control.BeforeFirstStep:
 			err = vmm.ErrNeverRan

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -343,5 +344,21 @@ func TestLongDirectoryAndPrivateFiles(t *testing.T) {
 		info, err := os.Stat(filepath.Join(current.config.Directory, name))
 		require.NoError(t, err)
 		require.EqualValues(t, 0o600, info.Mode().Perm(), name)
+	}
+}
+
+func TestOnlyAGuestThatHasNotSteppedLeavesTheProof(t *testing.T) {
+	t.Parallel()
+	vm := newTestVM(t, newTestSpec())
+	for current, expectsProof := range map[*testCopy]bool{vm.bootCopy(): false, vm.launchCopy(true): true} {
+		require.NoError(t, syscall.Kill(current.getPID(), syscall.SIGKILL))
+		<-current.guest.Exited()
+		_, err := current.monitor.Adopt(vm.ctx, current.config)
+		require.ErrorIs(t, err, vmm.ErrNotRunning)
+		require.Equal(t, expectsProof, errors.Is(err, vmm.ErrNeverRan))
+
+		require.NoError(t, current.monitor.Destroy(current.config.Directory))
+		_, err = current.monitor.Adopt(vm.ctx, current.config)
+		require.NotErrorIs(t, err, vmm.ErrNeverRan, "a revoked lock proves nothing")
 	}
 }

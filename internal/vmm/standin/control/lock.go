@@ -35,8 +35,31 @@ func AcquireLock(descriptor int) error {
 // RevokeLock makes every later AcquireLock fail. It allocates no storage, so it
 // succeeds on a full file system.
 func RevokeLock(descriptor int) error {
-	if err := unix.Ftruncate(descriptor, 1); err != nil {
+	if err := unix.Ftruncate(descriptor, int64(revoked)); err != nil {
 		return fmt.Errorf("revoke the guest's lock file: %w", err)
 	}
 	return nil
+}
+
+// Milestone is the size of the guest's lock file, which outlives the guest and its agent.
+type Milestone int64
+
+// A guest of an earlier release is always at MayHaveStepped.
+const (
+	MayHaveStepped Milestone = iota
+	revoked
+	BeforeFirstStep
+	PoweredOff
+)
+
+// SaveMilestone is called by the guest. MayHaveStepped must precede ClaimStep.
+func SaveMilestone(milestone Milestone) error {
+	return unix.Ftruncate(LockDescriptor, int64(milestone))
+}
+
+// LoadMilestone returns the last milestone of the ended guest of the lock file at path.
+func LoadMilestone(path string) Milestone {
+	var status unix.Stat_t
+	_ = unix.Lstat(path, &status) // A missing file proves nothing.
+	return Milestone(status.Size)
 }

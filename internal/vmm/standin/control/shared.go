@@ -143,25 +143,3 @@ func (m *Memory) IsBeforeFirstStep() bool { return m.header.firstStep.Load() != 
 
 // GetClockShift returns the argument of SetLoaded.
 func (m *Memory) GetClockShift() time.Duration { return time.Duration(m.header.clockShift.Load()) }
-
-// Milestone is the size of the guest's lock file, which outlives the guest and its agent.
-type Milestone int64
-
-// A guest of an earlier release is always at MayHaveStepped.
-const (
-	MayHaveStepped Milestone = iota
-	BeforeFirstStep
-	PoweredOff
-)
-
-// SaveMilestone is called by the guest. MayHaveStepped must precede ClaimStep.
-func SaveMilestone(milestone Milestone) error {
-	return unix.Ftruncate(LockDescriptor, int64(milestone))
-}
-
-// LoadMilestone returns the last milestone of the ended guest of the lock file at path.
-func LoadMilestone(path string) Milestone {
-	var status unix.Stat_t
-	_ = unix.Lstat(path, &status) // A missing file proves nothing.
-	return Milestone(status.Size)
-}
