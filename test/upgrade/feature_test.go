@@ -1,6 +1,6 @@
 //go:build testhooks
 
-// Package upgrade tests clusters whose nodes have different features. test/qemu upgrades the release itself.
+// Package upgrade tests clusters whose nodes have different features or releases. test/qemu upgrades Linux guests from 58714f6.
 package upgrade
 
 import (
