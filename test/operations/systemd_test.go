@@ -80,6 +80,7 @@ func TestSystemdUnits(t *testing.T) {
 		"systemctl restart drainless-host",
 		"systemctl stop drainless-host; systemctl start drainless-host",
 		"systemctl kill --kill-who main --signal KILL drainless-host",
+		"systemctl kill --kill-who main --signal ABRT drainless-host",
 		"dpkg --install drainless*.deb",
 	} {
 		oldAgent, oldGuest := getProcessIDs()
