@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/vdisk"
 )
 
@@ -113,6 +114,9 @@ func (c *Core) RenewDiskGrant(request *apiv1.RenewDiskGrantRequest) (*apiv1.Rene
 	d.renewalTime = c.now
 	if request.ImportDataBytes == nil {
 		return &apiv1.RenewDiskGrantResponse{}, nil
+	}
+	if err := c.checkFeature(feature.Records3, "an import"); err != nil {
+		return nil, err
 	}
 	if err := d.BeginImport(min(*request.ImportDataBytes, d.SizeBytes)); err != nil {
 		return nil, status.Error(codes.ResourceExhausted, err.Error())

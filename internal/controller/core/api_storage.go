@@ -10,6 +10,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/segments"
+	"drainless/internal/rpc/feature"
 )
 
 // maxMaintenanceDuration bounds how long a forgotten maintenance can delay a repair.
@@ -19,6 +20,9 @@ const maxMaintenanceDuration = 7 * 24 * time.Hour
 func (c *Core) CreateDisk(request *apiv1.CreateDiskRequest) (query Query[*apiv1.Disk], err error) {
 	diskID, err := c.applyOnce(request.RequestId, func() (uint64, error) {
 		if err := c.validateNewDisk(request.Name, request.SizeBytes); err != nil {
+			return 0, err
+		}
+		if err := c.checkFeature(feature.Records3, "an import"); err != nil && request.ImportDataBytes != nil {
 			return 0, err
 		}
 		value, err := c.placeDisk(request.Name, request.SizeBytes, request.GetImportDataBytes())
@@ -100,6 +104,9 @@ func (c *Core) ConfirmStoreEmpty(request *apiv1.ConfirmStoreEmptyRequest) (Query
 
 // AbandonStore implements the operator API.
 func (c *Core) AbandonStore(request *apiv1.AbandonStoreRequest) (Query[*apiv1.Store], error) {
+	if err := c.checkFeature(feature.SafetyRecords, "`store abandon`"); err != nil {
+		return Query[*apiv1.Store]{}, err
+	}
 	return c.changeStore(request.RequestId, request.Name, c.storage.AbandonStore)
 }
 
@@ -113,6 +120,9 @@ func (c *Core) SetStoreMaintenance(request *apiv1.SetStoreMaintenanceRequest) (q
 	duration := time.Duration(request.DurationNs)
 	if duration < 0 || duration > maxMaintenanceDuration {
 		return query, newInvalidError("the duration is %s, expected 0 to %s", duration, maxMaintenanceDuration)
+	}
+	if err := c.checkFeature(feature.Records3, "`store maintenance`"); err != nil && duration > 0 {
+		return query, err
 	}
 	return c.changeStore(request.RequestId, request.Name, func(s *segments.Store) error {
 		// A node that has no stream to the leader may still serve hosts.

@@ -73,6 +73,9 @@ func (c *Core) CreateVM(request *apiv1.CreateVmRequest) (Query[*apiv1.Vm], error
 		if err != nil {
 			return 0, err
 		}
+		if err := c.checkAutoRestart(request.AutoRestart); err != nil {
+			return 0, err
+		}
 		if h := c.hosts[request.Host]; h != nil && spec.Pool == "" {
 			spec.Pool = h.getPool()
 		}
@@ -96,6 +99,13 @@ func (c *Core) CreateVM(request *apiv1.CreateVmRequest) (Query[*apiv1.Vm], error
 		return spec.Id, nil
 	})
 	return c.newVMQuery(vmID, request.Wait, checkStarted), err
+}
+
+func (c *Core) checkAutoRestart(isRequested bool) error {
+	if !isRequested {
+		return nil
+	}
+	return c.checkFeature(feature.Records3, "--auto-restart")
 }
 
 // validateSpecLimits checks the part of a spec that names no other object than its group.
@@ -212,6 +222,9 @@ func (c *Core) StartVM(request *apiv1.StartVmRequest) (Query[*apiv1.Vm], error) 
 // UpdateVM implements the operator API.
 func (c *Core) UpdateVM(request *apiv1.UpdateVmRequest) (Query[*apiv1.Vm], error) {
 	vmID, err := c.mutateVM(request.RequestId, request.Name, func(v *vm) error {
+		if err := c.checkAutoRestart(request.GetAutoRestart()); err != nil {
+			return err
+		}
 		if request.AutoRestart != nil {
 			v.AutoRestart = *request.AutoRestart
 			c.save(v.Vm)
@@ -224,6 +237,9 @@ func (c *Core) UpdateVM(request *apiv1.UpdateVmRequest) (Query[*apiv1.Vm], error
 // DeleteVM implements the operator API.
 func (c *Core) DeleteVM(request *apiv1.DeleteVmRequest) (Query[*apiv1.DeleteVmResponse], error) {
 	vmID, err := c.mutateVM(request.RequestId, request.Name, func(v *vm) error {
+		if v.Stop.GetDeleteVm() && v.Stop.DeleteDisks != request.DeleteDisks {
+			return newStateError("VM %q is already being deleted with delete_disks=%t, which cannot change", request.Name, v.Stop.DeleteDisks)
+		}
 		if !request.Force && (v.IsActive || v.Start != nil || v.attempt != nil) {
 			return newStateError("VM %q is not stopped; stop it first, or use force", request.Name)
 		}
@@ -237,7 +253,7 @@ func (c *Core) DeleteVM(request *apiv1.DeleteVmRequest) (Query[*apiv1.DeleteVmRe
 			}
 		}
 		stop := c.requestStop(v)
-		stop.Force, stop.DeleteVm, stop.DeleteDisks = true, true, request.DeleteDisks
+		stop.Force, stop.Restart, stop.DeleteVm, stop.DeleteDisks = true, false, true, request.DeleteDisks
 		return nil
 	})
 	return Query[*apiv1.DeleteVmResponse]{Topics: []Topic{{vmID: vmID}}, Poll: func() (*apiv1.DeleteVmResponse, bool, error) {

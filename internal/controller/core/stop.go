@@ -10,6 +10,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/feature"
 )
 
 const (
@@ -30,8 +31,10 @@ func (c *Core) StopVM(request *apiv1.StopVmRequest) (Query[*apiv1.Vm], error) {
 		if a := v.attempt; a != nil && a.State == migrationUnresolvable && !request.Force {
 			return newStateError("VM %q is paused by the unresolvable migration %s and cannot shut down; use force", request.Name, formatID(a.Id))
 		}
-		if request.Restart && !v.IsActive && v.attempt == nil {
-			return newStateError("VM %q is not running; `vm start %[1]s` boots it", request.Name)
+		if request.Restart {
+			if err := c.checkRestart(v); err != nil {
+				return err
+			}
 		}
 		stop := c.requestStop(v)
 		stop.Restart = request.Restart
@@ -42,6 +45,8 @@ func (c *Core) StopVM(request *apiv1.StopVmRequest) (Query[*apiv1.Vm], error) {
 		switch {
 		case request.Restart && v.Stop == nil && (!v.IsActive || v.Reason == ""):
 			return checkStarted(v)
+		case request.Restart && v.Stop == nil:
+			return false, status.Errorf(codes.Aborted, "VM %q still runs: %s; if it powers off later, it stays stopped; `vm reboot %[1]s --force` kills and boots it", request.Name, v.Reason)
 		case v.Stop == nil && v.IsActive:
 			return false, status.Errorf(codes.Aborted, "VM %q still runs: %s; `vm stop %s --force` kills it", request.Name, cmp.Or(v.Reason, "it was started again"), request.Name)
 		case v.Stop != nil && c.isDeadlineReached(deadline.Add(stopReplyDelay)):
@@ -52,6 +57,22 @@ func (c *Core) StopVM(request *apiv1.StopVmRequest) (Query[*apiv1.Vm], error) {
 		c.scheduleReconcile(v, deadline.Add(stopReplyDelay))
 		return v.Stop == nil, nil
 	}), err
+}
+
+// checkRestart refuses a reboot that would undo a pending stop, or leave the VM stopped.
+func (c *Core) checkRestart(v *vm) error {
+	switch {
+	case v.Stop != nil && !v.Stop.Restart:
+		return newStateError("VM %q is stopping; once it has stopped, `vm start %[1]s` boots it", v.Spec.Name)
+	case !v.IsActive && v.attempt == nil:
+		return newStateError("VM %q is not running; `vm start %[1]s` boots it", v.Spec.Name)
+	}
+	if owner := c.getOwner(v); owner != nil && owner.IsCordoned && v.attempt == nil {
+		if _, err := c.chooseHost(v, "", nil); err != nil {
+			return status.Errorf(codes.ResourceExhausted, "VM %q could not start again, since its host %s is cordoned: %v", v.Spec.Name, owner.Name, err)
+		}
+	}
+	return c.checkFeature(feature.Records3, "`vm reboot`")
 }
 
 func (c *Core) requestStop(v *vm) *record.StopRequest {
@@ -94,6 +115,7 @@ func (c *Core) advanceStop(v *vm) {
 	if request.DeleteVm {
 		c.removeVM(v, request.DeleteDisks)
 	} else if request.Restart {
+		v.IsLost = true // If the start fails, nobody has asked for the VM to be stopped.
 		c.queueStart(v, "")
 	}
 }

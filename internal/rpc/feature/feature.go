@@ -45,5 +45,9 @@ func ListNames() []string {
 	return names
 }
 
-// Records3 allows the kinds of record that version 2 of the controller's records lacks.
+// Records3 allows the records and fields that a controller of release 58714f6 lacks.
 var Records3 = Define("controller-records-3")
+
+// SafetyRecords allows the fields that a controller of release 1396873 would ignore or
+// drop: the reboot guards of a wave, and the incarnations that an operator has abandoned.
+var SafetyRecords = Define("safety-records")
