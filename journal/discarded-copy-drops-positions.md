@@ -11,4 +11,4 @@ not exact, since the destination may have run. The export therefore also [waits]
 
 **Cost.** One more report, and one more write per disk, for such a handoff.
 
-**Tests.** `TestPositionsOfADiscardedCopyAreKept`, `TestInexactPositionsStillRevealARollback`.
+**Tests.** `TestPositionsOfADiscardedCopyAreKept`, `TestInexactPositionsStillRevealARollback`. The simulation's quick seeds must see such a report.

@@ -16,5 +16,6 @@ A merge prefers the incarnations of current members. A copy stops its session an
 
 **Cost.** An interrupted copy exits up to 5 s later if no controller answers.
 
-**Tests.** `TestPositionsAreExactOnlyIfTheLastUserHasLeftThem`, `TestMergeKeepsThePositionOfTheCurrentIncarnation`, and
+**Tests.** `TestPositionsAreExactOnlyIfTheLastUserHasLeftThem`, `TestMergeKeepsThePositionOfTheCurrentIncarnation`,
+`TestInterruptedImportLeavesItsPositions`, and
 the settled case of `TestMembershipRules/drop-verification`, which reads through every pair of replicas.

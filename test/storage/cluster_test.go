@@ -104,9 +104,13 @@ func (c *testCluster) waitUntil(description string, condition func() bool) {
 func (c *testCluster) tryCommand(arguments ...string) (output string, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), commandTimeout)
 	defer cancel()
-	arguments = append(arguments, "--controllers", strings.Join(c.Plan.GetControllerAddresses(), ","), "--pki-directory", cluster.GetOperatorDirectory(c.directory))
-	combined, err := exec.CommandContext(ctx, c.program.Binary, arguments...).CombinedOutput()
+	combined, err := c.newCommand(ctx, arguments...).CombinedOutput()
 	return string(combined), err
+}
+
+func (c *testCluster) newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
+	arguments = append(arguments, "--controllers", strings.Join(c.Plan.GetControllerAddresses(), ","), "--pki-directory", cluster.GetOperatorDirectory(c.directory))
+	return exec.CommandContext(ctx, c.program.Binary, arguments...)
 }
 
 func (c *testCluster) runCommand(arguments ...string) string {

@@ -1,8 +1,10 @@
 package storage
 
 import (
+	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -56,4 +58,20 @@ func TestCleanlyLeftDisksServeAfterARestartWithOneStoreDown(t *testing.T) {
 	c.requireContents("unused", make([]byte, 1<<20))
 	c.runCommand("vm", "start", "db")
 	c.waitForRequests("db", 100)
+}
+
+func TestInterruptedImportLeavesItsPositions(t *testing.T) {
+	c := startCluster(t, clusterOptions{storageLatency: 300 * time.Millisecond})
+	c.runCommand("disk", "create", "data", "--size=2MiB")
+	path, _ := c.createImage(2)
+	interrupted := c.newCommand(t.Context(), "disk", "import", "data", path, "--overwrite")
+	require.NoError(t, interrupted.Start())
+	exited := make(chan error, 1)
+	go func() { exited <- interrupted.Wait() }()
+	c.waitUntil("the import writes", func() bool { return len(exited) > 0 || c.getDisk("data").IsIncomplete })
+	_ = interrupted.Process.Signal(os.Interrupt) // On a busy machine it may have completed.
+	<-exited
+
+	c.restartWithoutSecondStore()
+	c.requireContents("data", c.importDisk("data", 2, "--overwrite"))
 }

@@ -312,6 +312,9 @@ func (a *agent) handleMessage(peerName string, message *handoff.Message) migrati
 
 // ReportCopy implements handoff.Environment.
 func (a *agent) ReportCopy(report *nodepb.CopyReport) {
+	if len(report.StoreStates) > 0 && !report.HasEndedHere {
+		a.world.incrementCount("report.discarded-store-states")
+	}
 	a.sendToController(a.session, &nodepb.HostMessage{Body: &nodepb.HostMessage_Copy{Copy: report}})
 }
 
