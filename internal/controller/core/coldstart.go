@@ -153,7 +153,10 @@ func (c *Core) applyStartReply(v *vm, reply *nodepb.CommandReply) {
 		return
 	}
 	// A success would have followed a report that ended the start.
-	c.skipUnusedGrant(start.Target.GrantNumber, v.disks)
+	if reply.HighestGrantNumber == 0 && v.Owner.GetGrantNumber() < start.Target.GrantNumber {
+		// A repeated start whose copy has already run and ended is refused as stale.
+		c.skipUnusedGrant(start.Target.GrantNumber, v.disks)
+	}
 	c.failStart(v, fmt.Sprintf("the start on %s failed: %s", start.Target.Host, truncateReason(reply.Error)))
 }
 

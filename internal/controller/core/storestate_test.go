@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
@@ -79,4 +80,15 @@ func TestPositionsOfADiscardedCopyAreKept(t *testing.T) {
 	})
 	c.sleep(time.Second)
 	require.Equal(t, []uint64{20, 20, 20}, listLogPositions(diskID, c.grantDisk("vm-0").PreviousStoreState))
+}
+
+func TestPositionsStayExactAcrossGrantsThatDoNotUseTheDisk(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	spec := newSpec("vm")
+	spec.Disks = append(spec.Disks, proto.CloneOf(spec.Disks[0]))
+	created := mustCall(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: spec, Wait: true})
+	diskID := created.Spec.Disks[0].Id
+	c.exitGuestWithState(created, c.encodeMemberState(diskID, created.GrantNumber, 10))
+	c.grantDisk("vm-1")
+	require.Equal(t, []uint64{10, 10, 10}, listLogPositions(diskID, c.grantDisk("vm-0").ExactStoreState))
 }

@@ -241,8 +241,11 @@ func (w *world) destroyMetadata() bool {
 	damaged := w.faults.storeSnapshot
 	damaged.CorruptMetadata(w.Random, 2+w.Random.IntN(6))
 	// The daemon does not start without a superblock.
-	_, err := engine.Open(damaged.Clone(), engine.Options{FileBytes: engine.MinFileBytes, Random: w.Random.Uint64})
+	opened, err := engine.Open(damaged.Clone(), engine.Options{FileBytes: engine.MinFileBytes, Random: w.Random.Uint64})
 	isInjected := !errors.Is(err, engine.ErrCorruptLog) && w.restoreStoreSnapshot(w.drawFaultDuration())
+	if isInjected && err == nil && len(opened.ListSegments()) < w.getSegmentCount() && opened.GetDamage().LostCommitCount > 0 {
+		w.noteLostDirectory(node) // What remains may look like an empty directory.
+	}
 	w.faults.storeSnapshot, w.getStoreMachine(node).hasDamagedMetadata = nil, isInjected
 	return isInjected
 }
