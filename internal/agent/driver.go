@@ -31,6 +31,9 @@ type boundedDriver struct {
 
 func newDriver(config Config) vmm.Driver {
 	config.Sandbox.HiddenDirectories = []string{filepath.Dir(config.Credentials.KeyPath()), config.RuntimeDirectory}
+	if keyPath, err := filepath.EvalSymlinks(config.Credentials.KeyPath()); err == nil {
+		config.Sandbox.HiddenDirectories = append(config.Sandbox.HiddenDirectories, filepath.Dir(keyPath))
+	}
 	config.QEMU.Sandbox = config.Sandbox
 	return &boundedDriver{launchSlots: semaphore.NewWeighted(launchSlotCount), Driver: drivers.New(drivers.Config{
 		Standin: standin.Config{GuestBinary: config.GuestBinary, HistoryDirectory: config.HistoryDirectory, Sandbox: config.Sandbox},

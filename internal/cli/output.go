@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -23,6 +24,8 @@ const (
 	jsonFormat = "json"
 )
 
+var highControlPattern = regexp.MustCompile(`[\x{7f}-\x{9f}]`)
+
 // IsJSONOutput reports whether --output selects JSON.
 func IsJSONOutput(command *cobra.Command) bool {
 	return command.Flag(outputFlag).Value.String() == jsonFormat
@@ -33,9 +36,15 @@ func PrintJSON(command *cobra.Command, value any) error {
 	if message, ok := value.(proto.Message); ok {
 		value = convertMessage(message)
 	}
-	encoder := json.NewEncoder(command.OutOrStdout())
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(value)
+	encoded, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	// JSON escapes only the controls below U+0020, and a terminal also obeys the others.
+	_, err = fmt.Fprintln(command.OutOrStdout(), highControlPattern.ReplaceAllStringFunc(string(encoded), func(control string) string {
+		return fmt.Sprintf(`\u%04x`, []rune(control)[0])
+	}))
+	return err
 }
 
 // PrintResult writes value as JSON, or else the formatted line.

@@ -99,7 +99,7 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 		},
 	})
 	options := config.Transport.GetServerOptions(pki.RoleOperator, pki.RoleHost, pki.RoleStore, pki.RoleController)
-	options = append(options, grpc.ChainUnaryInterceptor(leader.RefuseUnknownFields))
+	options = append(options, listGuardOptions()...)
 	// With tens of thousands of mostly idle connections, their buffers are the largest cost.
 	// A fixed window keeps a gateway's backlog in its own queue, where it can see it.
 	server := grpc.NewServer(append(options, grpc.ReadBufferSize(0), grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(streamWindowBytes))...)

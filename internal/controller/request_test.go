@@ -10,6 +10,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/transport"
 )
 
 func TestUnknownFieldIsRefused(t *testing.T) {
@@ -36,4 +38,20 @@ func TestLeaderWithoutAQuorumAnswersNoRead(t *testing.T) {
 	c.client.LeaderTimeout = time.Second
 	_, err := c.client.ListDisks(c.ctx, &apiv1.ListDisksRequest{})
 	require.Equal(t, codes.Unavailable, status.Code(err), "the others might have elected a leader and changed the disks")
+}
+
+func TestRequestIsRefusedBeforeItIsDecoded(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1)
+	sendAs := func(role pki.Role, encoded []byte) error {
+		connection, err := transport.New(c.authority.Issue(role, "caller"), nil).NewClient(c.addresses, pki.RoleController)
+		require.NoError(t, err)
+		defer connection.Close()
+		request := &apiv1.CreateVmRequest{}
+		request.ProtoReflect().SetUnknown(encoded)
+		return getError(apiv1.NewOperatorServiceClient(connection).CreateVm(c.ctx, request))
+	}
+	// A decoder would fail on these bytes.
+	require.Equal(t, codes.PermissionDenied, status.Code(sendAs(pki.RoleStore, []byte{0xff})))
+	require.ErrorContains(t, sendAs(pki.RoleOperator, make([]byte, 5<<20)), "expected at most 4194304")
 }

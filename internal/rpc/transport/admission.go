@@ -1,27 +1,50 @@
 package transport
 
 import (
+	"container/list"
+	"context"
+	"encoding/binary"
+	"errors"
 	"net"
 	"sync"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"drainless/internal/platform/clock"
 )
 
 const (
 	maxHandshakeCount = 128
-	// admissionTimeout is how long a slow or silent peer counts against maxHandshakeCount.
+	// admissionTimeout is how long a slow peer counts against maxHandshakeCount.
 	admissionTimeout = 500 * time.Millisecond
+	// A TLS record begins with a header whose last two bytes are its length.
+	recordHeaderBytes, maxPeekedBytes = 5, 2048
 )
 
 // LimitHandshakes returns a listener for NewServer that leaves connections in the kernel's
 // backlog while maxHandshakeCount are in their handshake. Thousands at once would share the
 // CPU until all had timed out, and starve the established streams: see journal/fleet-scale.md.
+// A connection counts only once it has sent its first record. Of the others, it keeps the
+// latest maxPendingCount.
 func LimitHandshakes(listener net.Listener) net.Listener {
-	return &admittingListener{Listener: listener, permits: make(chan struct{}, maxHandshakeCount)}
+	l := &admittingListener{Listener: listener, permits: make(chan struct{}, maxHandshakeCount), admitted: make(chan net.Conn)}
+	l.ctx, l.cancel = context.WithCancel(context.Background())
+	go l.acceptSockets()
+	return l
 }
 
 type admittingListener struct {
 	net.Listener
-	permits chan struct{}
+	permits  chan struct{}
+	admitted chan net.Conn
+	ctx      context.Context
+	cancel   context.CancelFunc
+
+	mutex sync.Mutex
+	// silent has each net.Conn whose first record is incomplete, oldest first.
+	silent list.List
 }
 
 // admittedConn holds a permit until release.
@@ -31,13 +54,85 @@ type admittedConn struct {
 }
 
 func (l *admittingListener) Accept() (net.Conn, error) {
-	l.permits <- struct{}{}
-	release := sync.OnceFunc(func() { <-l.permits })
-	socket, err := l.Listener.Accept()
-	if err != nil {
-		release()
-		return nil, err
+	select {
+	case socket := <-l.admitted:
+		return socket, nil
+	case <-l.ctx.Done():
+		return nil, net.ErrClosed
 	}
+}
+
+func (l *admittingListener) Close() error {
+	l.cancel()
+	return l.Listener.Close()
+}
+
+func (l *admittingListener) acceptSockets() {
+	defer l.cancel()
+	for l.ctx.Err() == nil {
+		socket, err := l.Listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			_ = clock.Sleep(l.ctx, acceptRetryDelay)
+		case peekFirstRecord(socket, false):
+			l.admitSocket(socket)
+		default:
+			l.addSilentSocket(socket)
+		}
+	}
+}
+
+func (l *admittingListener) admitSocket(socket net.Conn) {
+	select {
+	case l.permits <- struct{}{}:
+	case <-l.ctx.Done():
+		socket.Close()
+		return
+	}
+	release := sync.OnceFunc(func() { <-l.permits })
 	time.AfterFunc(admissionTimeout, release)
-	return &admittedConn{Conn: socket, release: release}, nil
+	select {
+	case l.admitted <- &admittedConn{Conn: socket, release: release}:
+	case <-l.ctx.Done():
+		socket.Close()
+	}
+}
+
+func (l *admittingListener) addSilentSocket(socket net.Conn) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.silent.Len() == maxPendingCount {
+		l.silent.Remove(l.silent.Front()).(net.Conn).Close()
+	}
+	element := l.silent.PushBack(socket)
+	go func() {
+		defer context.AfterFunc(l.ctx, func() { socket.Close() })()
+		isReady := socket.SetReadDeadline(time.Now().Add(handshakeTimeout)) == nil && peekFirstRecord(socket, true)
+		l.mutex.Lock()
+		l.silent.Remove(element)
+		l.mutex.Unlock()
+		if isReady && socket.SetReadDeadline(time.Time{}) == nil {
+			l.admitSocket(socket)
+		} else {
+			socket.Close()
+		}
+	}()
+}
+
+// peekFirstRecord reports whether the handshake can read its first record, or an error, at once.
+func peekFirstRecord(socket net.Conn, shouldWait bool) (isReady bool) {
+	raw, err := socket.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return false
+	}
+	err = raw.Read(func(descriptor uintptr) bool {
+		var peeked [maxPeekedBytes]byte
+		length, _, err := unix.Recvfrom(int(descriptor), peeked[:], unix.MSG_PEEK)
+		recordBytes := recordHeaderBytes + int(binary.BigEndian.Uint16(peeked[recordHeaderBytes-2:]))
+		isReady = !errors.Is(err, unix.EAGAIN) && (length <= 0 || length >= min(recordBytes, maxPeekedBytes))
+		return isReady || !shouldWait
+	})
+	return isReady && err == nil
 }

@@ -110,11 +110,32 @@ func (l *entryList) listHiddenPaths(directory string) (paths []string) {
 
 func (l *entryList) addMount(path string, attributes uint64) {
 	path = l.makeAbsolute(path)
+	if attributes == readOnlyAttributes && len(l.listHiddenPaths(path)) > 0 {
+		l.addVisibleChildren(path)
+		return
+	}
 	// The target of a link above path need not exist in the sandbox.
 	l.entries = slices.DeleteFunc(l.entries, func(e entry) bool {
 		return e.linkTarget != "" && isWithin(path, e.path) && !slices.Contains(systemPaths, e.path)
 	})
 	l.entries = append(l.entries, entry{path: path, attributes: attributes, maskedPaths: l.listHiddenPaths(path)})
+}
+
+// addVisibleChildren shares a directory that contains a hidden one, entry by entry. A mask over
+// the hidden directory would vanish once that is replaced, as in a renewal of the credentials.
+func (l *entryList) addVisibleChildren(directory string) {
+	if slices.Contains(l.hiddenDirectories, l.resolvePath(directory)) {
+		return
+	}
+	isInSystemPath := slices.ContainsFunc(systemPaths, func(path string) bool { return isWithin(directory, path) })
+	children, _ := os.ReadDir(directory) // Without them the VMM reports what it lacks.
+	for _, child := range children {
+		path := filepath.Join(directory, child.Name())
+		// A private directory beside the credentials may have their next version.
+		if info, err := child.Info(); err == nil && (!isInSystemPath || !info.IsDir() || info.Mode()&unix.S_IROTH != 0) {
+			l.addLinkOrMount(path)
+		}
+	}
 }
 
 func (l *entryList) addLinkOrMount(path string) {

@@ -29,7 +29,7 @@ type Policy struct {
 	IsDisabled bool
 	// SharedPaths are readable, in addition to the system's programs and libraries.
 	SharedPaths []string
-	// HiddenDirectories appear empty even if they are below a shared path.
+	// HiddenDirectories are absent or empty even if they are below a shared path.
 	HiddenDirectories []string
 }
 

@@ -1,0 +1,64 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
+	grpcproto "google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/tap"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/leader"
+	"drainless/internal/controller/relay"
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/transport"
+)
+
+// maxRequestBytes bounds every message but those of the nodes' and the controllers' streams.
+// A decoded message can take 40 times its size. A list of 40,000 names has up to 2.6 MiB.
+const maxRequestBytes = 4 << 20
+
+var rolesByService = map[string]pki.Role{
+	apiv1.OperatorService_ServiceDesc.ServiceName: pki.RoleOperator,
+	apiv1.BackupService_ServiceDesc.ServiceName:   pki.RoleOperator,
+	nodepb.HostService_ServiceDesc.ServiceName:    pki.RoleHost,
+	nodepb.StoreService_ServiceDesc.ServiceName:   pki.RoleStore,
+	relay.RelayService_ServiceDesc.ServiceName:    pki.RoleController,
+}
+
+// listGuardOptions returns the options that refuse a bad request before it is decoded or applied.
+func listGuardOptions() []grpc.ServerOption {
+	return []grpc.ServerOption{
+		grpc.InTapHandle(checkServiceRole),
+		grpc.ForceServerCodecV2(boundedCodec{encoding.GetCodecV2(grpcproto.Name)}),
+		grpc.ChainUnaryInterceptor(leader.RefuseUnknownFields),
+	}
+}
+
+func checkServiceRole(ctx context.Context, info *tap.Info) (context.Context, error) {
+	service, _, _ := strings.Cut(strings.TrimPrefix(info.FullMethodName, "/"), "/")
+	role, isServed := rolesByService[service]
+	if !isServed {
+		return ctx, nil // gRPC refuses it without reading a message.
+	}
+	_, err := transport.RequireRole(ctx, role)
+	return ctx, err
+}
+
+type boundedCodec struct{ encoding.CodecV2 }
+
+func (c boundedCodec) Unmarshal(data mem.BufferSlice, message any) error {
+	switch message.(type) {
+	case *nodepb.HostMessage, *nodepb.StoreMessage, *relay.Batch:
+	default:
+		if data.Len() > maxRequestBytes {
+			return fmt.Errorf("the request has %d bytes, expected at most %d", data.Len(), maxRequestBytes)
+		}
+	}
+	return c.CodecV2.Unmarshal(data, message)
+}
