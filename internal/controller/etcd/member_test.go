@@ -39,11 +39,12 @@ func TestMembersThatLackCommittedEntriesFormNoQuorum(t *testing.T) {
 		states        map[string]memberState
 		expectedNames []string
 	}{
-		"one lags, one is absent":   {map[string]memberState{"a": newState(5, false), "b": newState(10, false)}, []string{"a", "b"}},
-		"two lag, one is absent":    {map[string]memberState{"a": newState(5, false), "b": newState(9, false)}, nil},
-		"two lag":                   {map[string]memberState{"a": newState(5, false), "b": newState(9, false), "c": newState(10, false)}, []string{"a", "c"}},
-		"one that lags is running":  {map[string]memberState{"a": newState(5, false), "b": newState(9, true), "c": newState(10, false)}, []string{"c"}},
-		"all have lost the entries": {map[string]memberState{"a": newState(5, false), "b": newState(6, false), "c": newState(7, false)}, []string{"a", "c"}},
+		"the candidate has not started": {map[string]memberState{"a": newState(5, false), "b": newState(10, false)}, []string{"b"}},
+		"one lags, one is absent":       {map[string]memberState{"a": newState(5, false), "b": newState(10, true)}, []string{"a"}},
+		"two lag, one is absent":        {map[string]memberState{"a": newState(5, false), "b": newState(9, false)}, nil},
+		"two lag":                       {map[string]memberState{"a": newState(5, false), "b": newState(9, false), "c": newState(10, true)}, []string{"a"}},
+		"one that lags is running":      {map[string]memberState{"a": newState(5, false), "b": newState(9, true), "c": newState(10, true)}, nil},
+		"all have lost the entries":     {map[string]memberState{"a": newState(5, false), "b": newState(6, false), "c": newState(7, false)}, []string{"c"}},
 	} {
 		var actualNames []string
 		for ownName, state := range test.states {

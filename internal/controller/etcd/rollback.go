@@ -33,6 +33,8 @@ const (
 	statePath = "/drainless-state"
 	// nodeReportDelay is longer than a node's wait between two connection attempts.
 	nodeReportDelay = 2500 * time.Millisecond
+	// stateLifetime covers the time for which a peer is silent while its etcd starts.
+	stateLifetime = 20 * time.Second
 )
 
 // memberState is what a member tells the others about its log.
@@ -105,9 +107,13 @@ func waitUntilVoteIsSafe(ctx context.Context, config MemberConfig, peerAddresses
 	cause.Store(new(errors.New("this controller is starting")))
 	var stopListening func()
 	warning := rate.Sometimes{Interval: commitTimeout}
+	states, answerTimes := map[string]memberState{}, map[string]time.Time{}
 	for startTime := time.Now(); ctx.Err() == nil; _ = clock.Sleep(ctx, 4*retryDelay) {
 		hasHeardNodes := time.Since(startTime) > nodeReportDelay
-		states := fetchStates(ctx, config, peerAddresses)
+		maps.DeleteFunc(states, func(name string, _ memberState) bool { return time.Since(answerTimes[name]) > stateLifetime })
+		for name, state := range fetchStates(ctx, config, peerAddresses) {
+			states[name], answerTimes[name] = state, time.Now()
+		}
 		if slices.ContainsFunc(slices.Collect(maps.Values(states)), func(state memberState) bool { return state.HasLeader }) {
 			return nil
 		}
@@ -147,14 +153,15 @@ func checkVote(ownName string, names []string, states map[string]memberState, co
 		return fmt.Errorf("the nodes have seen etcd's entry %d of term %d, which no running controller has; start %s, or give up the later records with --accept-old-records",
 			committed.EntryIndex, committed.EntryTerm, strings.Join(absentNames, " or "))
 	}
-	behindCount := 0
+	behindCount, hasRunningCandidate := 0, false
 	for name, state := range states {
+		hasRunningCandidate = hasRunningCandidate || state.IsRunning && !isBehind(state.LogEnd)
 		if isBehind(state.LogEnd) && (state.IsRunning || name <= ownName) {
 			behindCount++
 		}
 	}
-	if behindCount > len(names)/2 {
-		return fmt.Errorf("this controller lacks etcd's entry %d, and starts once the others have elected a member that has it", committed.EntryIndex)
+	if behindCount > len(names)/2 || !hasRunningCandidate {
+		return fmt.Errorf("this controller lacks etcd's entry %d, and waits for a member that has it to start", committed.EntryIndex)
 	}
 	return nil
 }
