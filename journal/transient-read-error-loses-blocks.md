@@ -12,7 +12,8 @@ The engine reported every error of a read as corruption, and the recovery rewrot
 
 Only a wrong checksum or a truncated file proves corruption. A node that lacks memory or descriptors refuses the read, which is repeated. After any
 other error the copy counts with its version and is repaired, but the answer is marked as inconclusive, so the host neither fails the read nor rewrites
-the block. Counting a repeated `EIO` as proof was rejected, because an outage of a disk can have any length.
+the block. Counting a repeated `EIO` as proof was rejected, because an outage of a disk can have any length. The first version repeated a read only after all three members had
+answered. With one down it waited for good, which the simulation showed in about one seed of 1,000.
 
 ## Cost
 

@@ -28,8 +28,6 @@ type operation struct {
 	omitted slotSet
 	// dataRequested and dataAnswered track the payload of a read.
 	dataRequested, dataAnswered slotSet
-	// inconclusive has the members whose payload has a corrupt block that may still be found intact.
-	inconclusive slotSet
 
 	segment    *segment
 	firstBlock uint64
@@ -138,7 +136,7 @@ func (t *operationTable) freeIfUnqueued(op *operation) {
 	}
 	op.id += 1 << 32
 	op.isActive, op.isFinished, op.isRedundant, op.isLost = false, false, false, false
-	op.answered, op.deferred, op.omitted, op.dataRequested, op.dataAnswered, op.inconclusive = 0, 0, 0, 0, 0, 0
+	op.answered, op.deferred, op.omitted, op.dataRequested, op.dataAnswered = 0, 0, 0, 0, 0
 	t.free = append(t.free, op)
 }
 

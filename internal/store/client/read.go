@@ -79,7 +79,7 @@ func (s *session) scheduleHedge(op *operation) {
 // restartRead discards the replies, and asks every replica for the payload.
 func restartRead(op *operation) {
 	op.order.unlink()
-	op.answered, op.omitted, op.dataAnswered, op.inconclusive, op.dataRequested = 0, 0, 0, 0, op.segment.dataSlots
+	op.answered, op.omitted, op.dataAnswered, op.dataRequested = 0, 0, 0, op.segment.dataSlots
 	for slot := range op.copies {
 		op.copies[slot].release()
 	}
@@ -90,13 +90,14 @@ func (s *session) handleReadReply(op *operation, slot int, reply *wire.Message) 
 		s.deferRequest(op.segment, slot, op)
 		return
 	}
-	if reply.Flags&wire.FlagData != 0 {
-		if op.inconclusive &^= 1 << slot; reply.Body != nil && reply.Body.Reason != "" {
-			op.inconclusive.add(slot)
-			s.attachment.recordRefusal(&op.segment.members[slot], reply)
-		}
+	if !storeReadReply(op, slot, reply) {
+		return
 	}
-	if !storeReadReply(op, slot, reply) || !op.segment.isQuorum(op.answered) {
+	if reply.Flags&wire.FlagData != 0 && reply.Body != nil && reply.Body.Reason != "" {
+		s.handleInconclusiveRead(op, slot, reply)
+		return
+	}
+	if !op.segment.isQuorum(op.answered) {
 		return
 	}
 
@@ -104,15 +105,8 @@ func (s *session) handleReadReply(op *operation, slot int, reply *wire.Message) 
 	switch {
 	case data != nil:
 		s.finishOperation(op, data, nil)
-	case op.dataAnswered == op.segment.dataSlots && op.inconclusive != 0:
-		s.repeatInconclusiveRead(op)
 	case op.dataAnswered == op.segment.dataSlots:
 		s.reportDataLoss(op, missingIndex)
-	case op.inconclusive != 0:
-		// The remaining members may never answer, so those that have are asked again meanwhile.
-		s.hedgeRead(op, s.now)
-		op.deferred, op.dataAnswered = op.deferred|op.dataAnswered&op.inconclusive, op.dataAnswered&^op.inconclusive
-		s.attachment.armDeadline(&s.attachment.retryDeadline, retryDelay)
 	case op.dataRequested&^op.dataAnswered == 0:
 		testhook.MarkBranch("client.payload-stale")
 		s.hedgeRead(op, s.now)
@@ -193,12 +187,17 @@ func assembleRead(op *operation) (data *buffer.Buffer, missingIndex int) {
 	return data, 0
 }
 
-// repeatInconclusiveRead asks every member again after a delay, because a repair may reach any of them.
-func (s *session) repeatInconclusiveRead(op *operation) {
+// handleInconclusiveRead follows a stored reply with a corrupt block that may still be found intact.
+// Its versions and its other blocks count, but unless the read is complete, the member is asked again.
+func (s *session) handleInconclusiveRead(op *operation, slot int, reply *wire.Message) {
+	if data, _ := assembleRead(op); data != nil {
+		s.finishOperation(op, data, nil)
+		return
+	}
 	testhook.MarkBranch("client.inconclusive-read")
-	restartRead(op)
-	op.deferred = op.segment.dataSlots
-	s.attachment.armDeadline(&s.attachment.retryDeadline, retryDelay)
+	op.dataAnswered &^= 1 << slot
+	s.attachment.recordRefusal(&op.segment.members[slot], reply)
+	s.deferRequest(op.segment, slot, op)
 }
 
 func (s *session) reportDataLoss(op *operation, index int) {
