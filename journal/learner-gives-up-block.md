@@ -14,15 +14,17 @@ version, which no intact copy matches.
 
 The controller names the former replicas to each member with damaged blocks, and drops none until that member has asked all of them for exactly those
 versions. Until then the member marks its corrupt answers as inconclusive, and the host repeats the read. `store abandon` gives up an absent node.
-Keeping the learner unpromoted would have been simpler, but the segment would tolerate no further failure for as long as one block is missing.
+
+That alone was not enough. In one of 12,000 seeds the simulation had a corrupt version that was on one voter only, and the learner's timeout stored it as lost,
+which hid the intact data beneath it. So the timeout applies only if both sources have the version. Otherwise the learner waits for the third voter.
 
 ## Cost
 
 Additive fields and one command. A read of such a block waits where it used to fail, and so does a cold start whose recovery must rewrite it.
-`store remove` of the absent node waits too. In a segment whose members have changed, the read of a block that is lost for good fails only once
+`store remove` of the absent node waits too, and while its learner waits, the segment tolerates no further failure. In a segment whose members have changed, the read of a block that is lost for good fails only once
 the controller has answered. A host of an earlier release ignores the mark.
 
 ## Test
 
-`TestLostBlockIsRepairedFromAFormerVoter` and `TestRecoveryWaitsForAFormerVoterInsteadOfRewritingABlockAsLost` in `internal/store/storetest`, and
+`TestLostBlockIsRepairedFromAFormerVoter`, `TestLearnerDoesNotHideIntactDataUnderAVersionOfOneVoter` and `TestRecoveryWaitsForAFormerVoterInsteadOfRewritingABlockAsLost` in `internal/store/storetest`, and
 `TestFormerReplicaIsDroppedOnlyAfterItWasSearched` in `internal/controller/core`.

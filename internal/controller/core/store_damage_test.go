@@ -9,6 +9,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
+	"drainless/internal/rpc/nodepb"
 )
 
 // newClusterWithLostBlock has replaced the absent store-0 with store-3, which lacks a block.
@@ -57,4 +58,18 @@ func TestMaintenanceIsRefusedWhileAPeerNeedsARepair(t *testing.T) {
 	c.sleep(time.Second)
 	request := &apiv1.SetStoreMaintenanceRequest{Name: "store-1", DurationNs: int64(time.Hour)}
 	requireRefusal(c, (*core.Core).SetStoreMaintenance, request, codes.FailedPrecondition, "store-0 has no intact copy of 2 blocks")
+}
+
+func TestLearnerThatWaitsForAVoterNamesTheCommandThatEndsTheWait(t *testing.T) {
+	c := newCluster(t, 1, 1, 4)
+	c.createDisks(1)
+	c.stores[0].Kill()
+	c.startMove()
+	c.stores[3].SendHeartbeat(&nodepb.SegmentReport{DiskId: c.getDisk("disk-0").Id, ConfigurationVersion: c.getSegment("disk-0").Version, AwaitedVoters: 1})
+	c.sleep(10 * time.Millisecond)
+	require.Contains(t, c.getDisk("disk-0").Problem, "store abandon store-0")
+	require.Contains(t, c.getStore("store-0").Problem, "store abandon store-0")
+	c.stores[3].DamagedBlockCount = 1
+	mustCall(c, (*core.Core).AbandonStore, &apiv1.AbandonStoreRequest{Name: "store-0"})
+	c.waitForRemoval("store-0")
 }

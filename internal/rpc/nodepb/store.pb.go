@@ -534,8 +534,11 @@ type SegmentReport struct {
 	UnreachableMembers uint32 `protobuf:"varint,23,opt,name=unreachable_members,json=unreachableMembers,proto3" json:"unreachable_members,omitempty"`
 	// The voter keeps getting the owner's writes from its peers, and none from the owner.
 	IsUnreachableFromHost bool `protobuf:"varint,24,opt,name=is_unreachable_from_host,json=isUnreachableFromHost,proto3" json:"is_unreachable_from_host,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The slot, as a bit mask, of the voter that the learner waits for because the other two have
+	// no intact copy of a block. OwnerRelease.abandoned_incarnations ends that.
+	AwaitedVoters uint32 `protobuf:"varint,25,opt,name=awaited_voters,json=awaitedVoters,proto3" json:"awaited_voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SegmentReport) Reset() {
@@ -706,6 +709,13 @@ func (x *SegmentReport) GetIsUnreachableFromHost() bool {
 		return x.IsUnreachableFromHost
 	}
 	return false
+}
+
+func (x *SegmentReport) GetAwaitedVoters() uint32 {
+	if x != nil {
+		return x.AwaitedVoters
+	}
+	return 0
 }
 
 type SegmentDescription struct {
@@ -1884,7 +1894,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	" \x01(\tR\tdiskError\x12\x1d\n" +
 	"\n" +
 	"slow_peers\x18\v \x03(\tR\tslowPeersB\r\n" +
-	"\v_live_bytes\"\xd2\x06\n" +
+	"\v_live_bytes\"\xf9\x06\n" +
 	"\rSegmentReport\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x123\n" +
@@ -1907,7 +1917,8 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x16searched_former_set_id\x18\x16 \x01(\x06R\x13searchedFormerSetId\x12&\n" +
 	"\x0fis_disk_deleted\x18( \x01(\bR\risDiskDeleted\x12/\n" +
 	"\x13unreachable_members\x18\x17 \x01(\rR\x12unreachableMembers\x127\n" +
-	"\x18is_unreachable_from_host\x18\x18 \x01(\bR\x15isUnreachableFromHost\"\xf4\x02\n" +
+	"\x18is_unreachable_from_host\x18\x18 \x01(\bR\x15isUnreachableFromHost\x12%\n" +
+	"\x0eawaited_voters\x18\x19 \x01(\rR\rawaitedVoters\"\xf4\x02\n" +
 	"\x12SegmentDescription\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x120\n" +

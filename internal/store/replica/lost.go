@@ -11,8 +11,8 @@ import (
 	"drainless/internal/store/engine"
 )
 
-// MissingBlockTimeout is how long a learner waits for the third voter if the other two have
-// no intact copy of a block. After the promotion that voter is searched as a former replica.
+// MissingBlockTimeout is how long a learner waits for the third voter if the other two both have
+// a version only corrupt. After the promotion that voter is searched as a former replica.
 const MissingBlockTimeout = 5 * time.Minute
 
 // missingBlocks has the versions of which a running copy has found only corrupt data.
@@ -22,6 +22,10 @@ type missingBlocks struct {
 	extents map[*pair][]missingExtent
 	// deadline is zero until two sources are copied.
 	deadline time.Duration
+	// awaitedVoters is Report.AwaitedVoters.
+	awaitedVoters uint32
+	// abandonedIncarnations has the voters whose data an operator has given up.
+	abandonedIncarnations []uint64
 }
 
 type missingExtent struct {
@@ -87,18 +91,62 @@ func (s *segment) findMissingExtent() (engine.Extent, bool) {
 	return engine.Extent{}, false
 }
 
+// hasUnconfirmedVersion reports whether the replica lacks a version that only one of the two copied sources has.
+// Only the third voter knows whether that was on a quorum. If not, storing it as lost would hide the intact data beneath it.
+func (s *segment) hasUnconfirmedVersion() bool {
+	sources := slices.DeleteFunc(slices.Clone(s.pairs), func(p *pair) bool { return !p.isCopied })
+	for index, source := range sources {
+		others := s.missing.extents[sources[1-index]]
+		slices.SortFunc(others, func(a, b missingExtent) int {
+			return cmp.Or(a.Version.Compare(b.Version), cmp.Compare(a.FirstBlock, b.FirstBlock))
+		})
+		for _, missing := range s.missing.extents[source] {
+			for offset := range uint64(missing.BlockCount) {
+				needed := blockVersion{block: missing.FirstBlock + offset, version: missing.Version}
+				if _, isConfirmed := slices.BinarySearchFunc(others, needed, missingExtent.compareVersion); !isConfirmed && s.lacksVersion(needed) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+// compareVersion returns zero if the extent contains target.
+func (e missingExtent) compareVersion(target blockVersion) int {
+	nearestBlock := min(max(target.block, e.FirstBlock), e.FirstBlock+uint64(e.BlockCount)-1)
+	return cmp.Or(e.Version.Compare(target.version), cmp.Compare(nearestBlock, target.block))
+}
+
+// findUncopiedVoters returns the slots of the sources that are neither copied nor abandoned, as a bit mask.
+func (s *segment) findUncopiedVoters() (mask uint32) {
+	for slot, voter := range s.config.Members {
+		isUncopied := func(p *pair) bool { return p.isSource && !p.isCopied && p.peer.isLinkTo(voter) }
+		if slices.ContainsFunc(s.pairs, isUncopied) && !slices.Contains(s.missing.abandonedIncarnations, voter.Incarnation) {
+			mask |= 1 << slot
+		}
+	}
+	return mask
+}
+
 // awaitsMissingBlocks reports whether a copy from two sources must wait for the third.
 func (s *segment) awaitsMissingBlocks() bool {
-	now := s.node.config.Now()
+	m, now := &s.missing, s.node.config.Now()
 	missing, isFound := s.findMissingExtent()
-	if isFound && s.missing.deadline == 0 {
-		timeout := cmp.Or(s.node.config.MissingBlockTimeout, MissingBlockTimeout)
-		s.missing.deadline = now + timeout
-		s.node.config.Logger.Warn("two voters have no intact copy of some blocks; waiting for the third",
-			"segment", s.key, "example_block", missing.FirstBlock, "timeout", timeout)
+	if !isFound {
+		return false
+	}
+	if m.deadline == 0 {
+		m.deadline = now + cmp.Or(s.node.config.MissingBlockTimeout, MissingBlockTimeout)
+		s.node.config.Logger.Warn("two voters have no intact copy of some blocks; waiting for the third", "segment", s.key, "example_block", missing.FirstBlock)
 	}
 	// An earlier release's controller would drop the third voter's data after the promotion.
-	return isFound && (now < s.missing.deadline || s.node.hasOutdatedController.Load())
+	if now >= m.deadline && (s.node.hasOutdatedController.Load() || s.hasUnconfirmedVersion()) {
+		m.deadline = now + CompareDelay
+	}
+	m.awaitedVoters = s.findUncopiedVoters()
+	s.updateReport()
+	return m.awaitedVoters != 0 && now < m.deadline
 }
 
 // storeMissingBlocks skips a block that is completely copied from two sources. Its

@@ -19,6 +19,7 @@ type Report struct {
 	DamagedBlockCount            uint64
 	HasSearchedVoters            bool
 	SearchedFormerSetID          uint64
+	AwaitedVoters                uint32
 	UnreachableMembers           uint32
 	IsUnreachableFromHost        bool
 	acceptor                     acceptor
@@ -29,7 +30,7 @@ func (r *Report) encode() *nodepb.SegmentReport {
 		DiskId: uint64(r.Key.Disk), Index: r.Key.Index, ConfigurationVersion: r.ConfigVersion,
 		IsVoting: r.IsVoting, IsCopied: r.IsCopied, IsBehind: r.IsBehind, AwaitedGrantNumber: r.AwaitedGrant, LiveBytes: r.LiveBytes,
 		DamagedBlockCount: r.DamagedBlockCount, HasSearchedVoters: r.HasSearchedVoters, SearchedFormerSetId: r.SearchedFormerSetID,
-		UnreachableMembers: r.UnreachableMembers, IsUnreachableFromHost: r.IsUnreachableFromHost,
+		AwaitedVoters: r.AwaitedVoters, UnreachableMembers: r.UnreachableMembers, IsUnreachableFromHost: r.IsUnreachableFromHost,
 		IsUnverified:   r.IsUnverified,
 		PromisedBallot: r.acceptor.promisedBallot, AcceptedBallot: r.acceptor.acceptedBallot, AcceptedSuccessor: []byte(r.acceptor.acceptedSuccessor),
 	}
@@ -78,6 +79,7 @@ func (s *segment) buildReport() Report {
 			report.SearchedFormerSetID = s.search.formers.id
 		}
 	}
+	report.AwaitedVoters = s.missing.awaitedVoters
 	if report.IsVoting {
 		report.UnreachableMembers = s.unreachableMembers & (1<<len(s.config.ListMembers()) - 1)
 		report.IsUnreachableFromHost = s.hostAbsence.isDetected()

@@ -91,6 +91,7 @@ func newTransfer(p *pair) *transfer {
 	if p.isFormer {
 		t.planFormerSearch()
 	}
+	p.isCopied = false
 	delete(p.segment.missing.extents, p) // The transfer finds them again.
 	return t
 }
@@ -221,6 +222,9 @@ func (t *transfer) handleReply(sent step, reply *wire.Message) error {
 	}
 	t.pair.peer.repairer.watchSegment(s)
 	if t.pair.isCopied = t.pair.isCopy; t.pair.isCopy {
+		if t.hasReadError { // It may have ended by then, if the copy still waits.
+			t.pair.peer.schedulePair(t.pair, s.node.config.Now()+CompareDelay)
+		}
 		return s.finishCopy()
 	}
 	t.finishVoterSearch()

@@ -106,6 +106,9 @@ func (s *segment) applyVerification(release *nodepb.OwnerRelease) {
 	if !s.isMember() {
 		return
 	}
+	if abandoned := release.GetAbandonedIncarnations(); len(abandoned) > 0 {
+		s.missing.abandonedIncarnations = abandoned
+	}
 	for _, incarnation := range release.GetAbandonedIncarnations() {
 		s.addCheckedIncarnation(incarnation)
 	}

@@ -18,6 +18,7 @@ import (
 func (f *fixture) replaceOnlyIntactVoter() {
 	f.t.Helper()
 	f.corruptStored(0, 1)
+	f.corruptStored(1, 1)
 	f.Nodes[2].Crash()
 	f.Authority.AddLearner(f.disk, 0, 2, f.Nodes[3])
 	f.RunFor(replica.MissingBlockTimeout)
@@ -34,7 +35,7 @@ func (f *fixture) waitForNoDamage() {
 func TestLostBlockIsRepairedFromAFormerVoter(t *testing.T) {
 	f := newMoveFixture(t)
 	o := f.coldStart("a")
-	f.writeWithout(o, 1, 0, 1)
+	f.write(o, 0, 1)
 	f.replaceOnlyIntactVoter()
 	for _, index := range []int{0, 1, 3} {
 		f.restartNode(index)
@@ -61,7 +62,7 @@ func TestLostBlockIsRepairedFromAFormerVoter(t *testing.T) {
 func TestOverwriteEndsTheWaitForAFormerVoter(t *testing.T) {
 	f := newMoveFixture(t)
 	o := f.coldStart("a")
-	f.writeWithout(o, 1, 0, 1)
+	f.write(o, 0, 1)
 	f.replaceOnlyIntactVoter()
 	f.write(o, 0, 2)
 	f.waitForNoDamage()
@@ -71,7 +72,7 @@ func TestOverwriteEndsTheWaitForAFormerVoter(t *testing.T) {
 func TestReadFailsOnceTheFormerVoterIsCorruptToo(t *testing.T) {
 	f := newMoveFixture(t)
 	o := f.coldStart("a")
-	f.writeWithout(o, 1, 0, 1)
+	f.write(o, 0, 1)
 	f.corruptStored(2, 1)
 	f.replaceOnlyIntactVoter()
 	f.Nodes[2].Start()
@@ -83,7 +84,7 @@ func TestRecoveryWaitsForAFormerVoterInsteadOfRewritingABlockAsLost(t *testing.T
 	f := newMoveFixture(t)
 	o := f.prepare("a")
 	f.startWithoutEndingReplay(o, vdisk.StartReplay) // No watermark follows.
-	f.writeWithout(o, 1, 0, 1)
+	f.write(o, 0, 1)
 	o.host.Crash()
 	f.Authority.ReleaseOwners(f.disk, 1)
 	f.replaceOnlyIntactVoter()
@@ -217,4 +218,36 @@ func TestReadIsRepeatedAfterReadErrorsWhileANodeIsDown(t *testing.T) {
 	}
 	f.waitFor(read)
 	require.Equal(t, []value{1}, parseBlocks(read))
+}
+
+func TestLearnerDoesNotHideIntactDataUnderAVersionOfOneVoter(t *testing.T) {
+	f := newMoveFixture(t)
+	o := f.coldStart("a")
+	f.write(o, 0, 1)
+	f.RunFor(quietPeriod)
+	o = f.handOff(o, "b")
+	f.hold(f.selectRequests("b", []int{1, 2}, wire.KindWrite))
+	f.requirePending(f.submit(o, newWrite(0, 1, 1)))
+	o = f.handOff(o, "c")
+	f.write(o, 1, 2)
+	f.corruptStored(0, 1)
+	f.Nodes[2].Crash()
+	f.Authority.AddLearner(f.disk, 0, 2, f.Nodes[3])
+	f.RunFor(2 * replica.MissingBlockTimeout)
+	f.Nodes[2].Start()
+	f.waitForRebuild()
+	require.Equal(t, []value{1, 2}, f.read(o, 0, 2))
+}
+
+func TestLearnerCopiesAgainAfterAReadError(t *testing.T) {
+	f := newMoveFixture(t)
+	f.writeWithout(f.coldStart("a"), 1, 0, 1)
+	f.RunFor(quietPeriod)
+	f.Nodes[0].FileSystem.SetReadError(syscall.EIO)
+	f.Nodes[2].Crash()
+	f.Authority.AddLearner(f.disk, 0, 2, f.Nodes[3])
+	f.RunFor(scriptTimeout)
+	f.Nodes[0].FileSystem.SetReadError(nil)
+	f.waitForRebuild()
+	require.Equal(t, value(1), f.getStored(3, 0))
 }

@@ -334,14 +334,17 @@ func TestLearnerTakesTheOnlyIntactCopyFromTheLeavingVoter(t *testing.T) {
 	}
 }
 
-func TestLostBlockDelaysTheReplacementOfADeadVoterOnlyUntilATimeout(t *testing.T) {
+func TestLostBlockDelaysTheReplacementOfADeadVoterUntilItIsAbandoned(t *testing.T) {
 	f := newMoveFixture(t)
 	o := f.coldStart("a")
 	f.writeWithout(o, 1, 0, 1)
 	f.corruptStored(0, 1)
 	f.Nodes[2].Crash()
 	f.Authority.AddLearner(f.disk, 0, 2, f.Nodes[3])
-	f.RunFor(replica.MissingBlockTimeout)
+	f.RunFor(2 * replica.MissingBlockTimeout)
+	require.EqualValues(t, 1<<2, f.getReport(3).AwaitedVoters)
+	f.write(o, 1, 2)
+	f.Authority.AbandonIncarnations(f.disk.Configs[0].Members[2].Incarnation)
 	f.waitForRebuild()
 	read := f.submit(o, newRead(0, 1))
 	f.requirePending(read)

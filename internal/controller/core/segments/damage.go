@@ -14,13 +14,14 @@ import (
 type damageState struct {
 	damagedBlockCount uint64
 	hasSearchedVoters bool
+	awaitedVoters     uint32
 	// Both are values of nodepb.FormerReplicaSet.Id.
 	searchedFormerSetID, sentFormerSetID uint64
 }
 
 func (d *damageState) applyDamageReport(report *nodepb.SegmentReport) {
 	d.damagedBlockCount, d.hasSearchedVoters, d.searchedFormerSetID = report.DamagedBlockCount, report.HasSearchedVoters, report.SearchedFormerSetId
-	if d.damagedBlockCount == 0 {
+	if d.awaitedVoters = report.AwaitedVoters; d.damagedBlockCount == 0 {
 		d.sentFormerSetID = 0
 	}
 }
@@ -83,6 +84,32 @@ func (m *Manager) reconcileDamage(g *group) {
 	if len(set.Replicas) > 0 {
 		m.retryGroupLater(g) // A change of a former replica's store queues no group.
 	}
+}
+
+// findAwaitedVoter returns the absent voter that the learner waits for, or nil.
+func (g *group) findAwaitedVoter() *replica {
+	for slot := range g.getVoters() {
+		if r := &g.replicas[slot]; g.replicas[learnerIndex].awaitedVoters&(1<<slot) != 0 && !r.isCurrent() {
+			return r
+		}
+	}
+	return nil
+}
+
+// releaseAwaitedVoter tells the learner if an operator has given up the voter that it waits for.
+func (m *Manager) releaseAwaitedVoter(g *group) {
+	if r := g.findAwaitedVoter(); r != nil && slices.Contains(r.store.AbandonedIncarnations, r.getMember().Incarnation) {
+		m.queueOwnerRelease(&g.replicas[learnerIndex], &nodepb.OwnerRelease{AbandonedIncarnations: []uint64{r.getMember().Incarnation}})
+	}
+}
+
+// describeVoterWait returns "" unless the learner waits for an absent voter.
+func (g *group) describeVoterWait() string {
+	r := g.findAwaitedVoter()
+	if r == nil {
+		return ""
+	}
+	return fmt.Sprintf("only %s may have some blocks of disk %q intact; start that node, or give them up with `store abandon %[1]s`", r.store.Name, g.disk.Name)
 }
 
 // describeFormerWait returns "" unless damaged blocks wait for a former replica.

@@ -192,7 +192,7 @@ func (g *group) describeProblem() string {
 			break
 		}
 	}
-	for _, problem := range [...]string{g.describeFormerWait(), g.describeOwnerWait(), g.describeAcceptorWait()} {
+	for _, problem := range [...]string{g.describeFormerWait(), g.describeVoterWait(), g.describeOwnerWait(), g.describeAcceptorWait()} {
 		if problem != "" {
 			problems = append(problems, problem)
 		}
@@ -253,7 +253,8 @@ func (m *Manager) setConfiguration(g *group, next *record.Segment) {
 		}
 		g.removeFormerReplica(r.store)
 		g.formerReplicas = append(g.formerReplicas, formerReplica{store: r.store, session: r.store.session, reportedVersion: r.reportedVersion})
-		if index != learnerIndex && !slices.Contains(g.ReplacedStores, r.store.Name) {
+		isAbandoned := !r.store.isPresent() && slices.Contains(r.store.AbandonedIncarnations, getMember(previous, index).Incarnation)
+		if index != learnerIndex && !isAbandoned && !slices.Contains(g.ReplacedStores, r.store.Name) {
 			g.ReplacedStores = append(g.ReplacedStores, r.store.Name)
 		}
 	}
@@ -345,6 +346,7 @@ func (m *Manager) reconcileGroup(g *group) {
 	}
 	m.reconcileVerification(g)
 	m.reconcileDamage(g)
+	m.releaseAwaitedVoter(g)
 	g.updateIsolation()
 	isDegraded := g.countSlots((*replica).isHealthy) < vdisk.ReplicaCount || g.hasDamage() || g.findDomainPeer(0) != nil || g.findDomainPeer(1) != nil
 	updateFlag(&g.isDegraded, isDegraded, &m.counts.DegradedSegments)

@@ -178,7 +178,7 @@ func (m *Manager) BuildStoreView(s *Store) *apiv1.Store {
 // describeStalledRemoval returns "" if a replica of the removed store s is moving, or none is left.
 func (m *Manager) describeStalledRemoval(s *Store) string {
 	for _, r := range s.replicas {
-		if wait := r.group.describeOwnerWait(); wait != "" {
+		if wait := cmp.Or(r.group.describeVoterWait(), r.group.describeOwnerWait()); wait != "" {
 			return "cannot be emptied now: " + wait
 		}
 	}
