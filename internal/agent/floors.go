@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"drainless/internal/handoff"
 )
 
@@ -18,6 +20,8 @@ const (
 	// maxIdleRecordCount is the number of VMs that have left or ended whose whole records a host keeps.
 	maxIdleRecordCount = 256
 	compactionInterval = 10 * time.Second
+	// floorSpareBytes is the space that the floor table keeps allocated beyond its end.
+	floorSpareBytes = 64 << 10
 )
 
 // floorEntry is what must outlast any delayed message about a VM, and so lasts until the host reboots.
@@ -31,7 +35,9 @@ type floorEntry struct {
 type floorTable struct {
 	path string
 
-	mutex     sync.Mutex
+	mutex sync.Mutex
+	// file stays open, so that an entry needs no new descriptor. It is nil until an open has succeeded.
+	file      *os.File
 	entries   map[uint64]floorEntry
 	sizeBytes int64
 }
@@ -46,7 +52,8 @@ func loadFloorTable(path string) (*floorTable, error) {
 		var entry floorEntry
 		entryBytes, err := binary.Decode(contents[t.sizeBytes:], binary.LittleEndian, &entry)
 		if err != nil {
-			return t, nil // The next entry overwrites any incomplete one.
+			_ = t.reserveSpace() // addRecord tries again.
+			return t, nil        // The next entry overwrites any incomplete one.
 		}
 		t.entries[entry.VMID] = entry
 		t.sizeBytes += int64(entryBytes)
@@ -64,15 +71,25 @@ func (t *floorTable) findRecord(vmID uint64) *handoff.Record {
 	return &handoff.Record{FormatVersion: handoff.RecordFormatVersion, VmId: vmID, Term: entry.Term, GrantFloor: entry.GrantFloor}
 }
 
+// reserveSpace opens the file and, if the file system has room, allocates floorSpareBytes.
+func (t *floorTable) reserveSpace() (err error) {
+	if t.file == nil {
+		if t.file, err = os.OpenFile(t.path, os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
+			return err
+		}
+	}
+	_ = unix.Fallocate(int(t.file.Fd()), unix.FALLOC_FL_KEEP_SIZE, t.sizeBytes, floorSpareBytes)
+	return nil
+}
+
 func (t *floorTable) addRecord(record *handoff.Record) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	file, err := os.OpenFile(t.path, os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
+	if err := t.reserveSpace(); err != nil {
 		return err
 	}
 	entry := floorEntry{VMID: record.VmId, Term: record.Term, GrantFloor: record.GrantFloor}
-	if err := errors.Join(binary.Write(io.NewOffsetWriter(file, t.sizeBytes), binary.LittleEndian, entry), file.Close()); err != nil {
+	if err := binary.Write(io.NewOffsetWriter(t.file, t.sizeBytes), binary.LittleEndian, entry); err != nil {
 		return err
 	}
 	t.entries[entry.VMID] = entry
@@ -123,4 +140,17 @@ func (v *vm) compactRecord() error {
 	}
 	v.discard()
 	return errors.Join(os.RemoveAll(v.records.getSparePath()), os.Remove(v.records.path))
+}
+
+// SaveGrantFloor implements handoff.Environment.
+func (v *vm) SaveGrantFloor(record *handoff.Record) error {
+	if !v.records.exists() {
+		return v.agent.floors.addRecord(record)
+	}
+	// The record's file would take precedence over the table.
+	if v.endState != nil {
+		return errors.New("the record has an end state that the controller has not acknowledged")
+	}
+	v.records.record = record
+	return v.compactRecord()
 }

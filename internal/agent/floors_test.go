@@ -69,3 +69,34 @@ func TestCompactedRecordsKeepTheirGrantFloors(t *testing.T) {
 		require.Len(t, a.listVMs(), keptCount)
 	}
 }
+
+func TestRevocationWithoutSpaceForARecordIsBinding(t *testing.T) {
+	for name, hasRecord := range map[string]bool{"unknown VM": false, "idle record": true} {
+		t.Run(name, func(t *testing.T) {
+			path := t.TempDir()
+			a := startTestAgent(t, path)
+			revokeGrants := func(grantNumber uint32) {
+				a.getVM(7).Update(func(machine *handoff.Machine) {
+					require.NoError(t, machine.RevokeGrants(&nodepb.RevokeGrants{GrantNumber: grantNumber}))
+				})
+			}
+			if hasRecord {
+				revokeGrants(3)
+			}
+			// With a directory in its place, the spare file cannot be opened.
+			sparePath := a.runtime.getRecordPath(7) + temporarySuffix
+			require.NoError(t, os.RemoveAll(sparePath))
+			require.NoError(t, os.Mkdir(sparePath, 0o700))
+			revokeGrants(10)
+			require.NoError(t, os.RemoveAll(sparePath))
+
+			for _, current := range []*agent{a, startTestAgent(t, path)} {
+				var answer *nodepb.CommandReply
+				current.getVM(7).Update(func(machine *handoff.Machine) {
+					machine.StartCopy(&nodepb.StartCopy{Assignment: &nodepb.Assignment{GrantNumber: 9}}, func(reply *nodepb.CommandReply) { answer = reply })
+				})
+				require.EqualValues(t, 9, answer.HighestGrantNumber)
+			}
+		})
+	}
+}

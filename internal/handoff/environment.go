@@ -16,6 +16,9 @@ type Environment interface {
 	ReserveRecord(record *Record, spareBytes int) error
 	// SaveRecord stores record so that it survives a crash of the agent.
 	SaveRecord(record *Record)
+	// SaveGrantFloor stores only the floor and the term of an idle record, from resources that
+	// the host keeps for that. It is for a record that ReserveRecord has refused.
+	SaveGrantFloor(record *Record) error
 	// Send makes one attempt to deliver message.
 	Send(peer *Peer, message *Message)
 	Now() time.Time

@@ -241,6 +241,8 @@ func (h *testHost) runPending() {
 	}
 }
 
+func (h *testHost) SaveGrantFloor(*Record) error { return h.reserveErr }
+
 func (h *testHost) ReserveRecord(*Record, int) error { return h.reserveErr }
 
 func (h *testHost) SaveRecord(record *Record) {

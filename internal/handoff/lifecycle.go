@@ -138,6 +138,11 @@ func (m *Machine) RevokeGrants(command *nodepb.RevokeGrants) error {
 	}
 	if m.record.IsIdle() {
 		if err := m.reserveRecord(revocationBytes); err != nil {
+			// A full host must answer too, or a start that it has refused could go to no other host.
+			m.record.GrantFloor = max(m.record.GrantFloor, command.GrantNumber)
+			if m.environment.SaveGrantFloor(m.record) == nil {
+				return nil
+			}
 			return err
 		}
 	}

@@ -1,10 +1,13 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -68,4 +71,32 @@ func TestHostReservesMemoryAndGuestsHaveHigherOOMScoresThanTheAgent(t *testing.T
 	}
 	// A difference of 1,000 outweighs all of the machine's memory.
 	require.Equal(t, min(1000, readAdjustment(c.GetNode("host-0").GetPID())+1000), readAdjustment(c.findGuestPID()))
+}
+
+func TestStartLeavesAHostWithAFullRuntimeDirectory(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, cluster.Config{})
+	full := c.GetNode("host-1")
+	full.Kill()
+	err := unix.Mount("tmpfs", full.RuntimeDirectory, "tmpfs", 0, "size=1m,mode=700")
+	if errors.Is(err, unix.EPERM) {
+		t.Skip("mounting needs CAP_SYS_ADMIN")
+	}
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = unix.Unmount(full.RuntimeDirectory, unix.MNT_DETACH) })
+	require.NoError(t, full.Start(c.ctx))
+	c.waitUntil("host-1 has reserved the space for its floors", func() bool {
+		info, err := os.Stat(filepath.Join(full.RuntimeDirectory, "floors"))
+		return err == nil && info.Sys().(*syscall.Stat_t).Blocks > 0
+	})
+	require.NoError(t, c.WaitUntilReady(c.ctx))
+	require.ErrorIs(t, os.WriteFile(filepath.Join(full.RuntimeDirectory, "filler"), make([]byte, 2<<20), 0o600), unix.ENOSPC)
+
+	// host-1 is the emptiest.
+	created, err := c.Operator.CreateVm(c.ctx, &apiv1.CreateVmRequest{Wait: true, Spec: &apiv1.VmSpec{
+		Name: "other", MemoryBytes: 16 << 20, Disks: []*apiv1.DiskSpec{{SizeBytes: 4 << 20}},
+		Vmm: &apiv1.VmSpec_Standin{Standin: &apiv1.StandinSpec{Iops: 10, ReadRatio: 1}},
+	}})
+	require.NoError(t, err)
+	require.Equal(t, "host-0", created.Host)
 }

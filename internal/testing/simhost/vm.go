@@ -47,6 +47,12 @@ func (v *hostVM) restore() {
 
 func (v *hostVM) ReserveRecord(*handoff.Record, int) error { return nil }
 
+// SaveGrantFloor implements handoff.Environment.
+func (v *hostVM) SaveGrantFloor(record *handoff.Record) error {
+	v.SaveRecord(record)
+	return nil
+}
+
 func (v *hostVM) SaveRecord(record *handoff.Record) { v.saved = proto.CloneOf(record) }
 
 func (v *hostVM) Now() time.Time { return v.host.world.now }

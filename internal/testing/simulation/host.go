@@ -267,6 +267,9 @@ func (a *agent) ReserveRecord(record *handoff.Record, spareBytes int) error {
 	return nil
 }
 
+// SaveGrantFloor implements handoff.Environment. The space for floors is used up too.
+func (a *agent) SaveGrantFloor(*handoff.Record) error { return syscall.ENOSPC }
+
 // SaveRecord implements handoff.Environment.
 func (a *agent) SaveRecord(record *handoff.Record) {
 	w := a.world
