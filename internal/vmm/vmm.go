@@ -115,6 +115,8 @@ type Announcer interface {
 type Instance interface {
 	// Describe returns what a destination needs to launch the same machine.
 	Describe() []byte
+	// NeedsDescription reports whether a destination that ignores Describe would launch another machine.
+	NeedsDescription() bool
 	// Resume starts the queues and the vCPUs, and returns once the guest has
 	// taken a step. It is idempotent, and is ordered after an earlier pause even
 	// if that was cancelled. It returns ErrNeverRan only with proof.

@@ -176,3 +176,24 @@ func (c *testCluster) finishStandins() {
 		})
 	}
 }
+
+func TestGuestWithAPanicDeviceIsRefusedByTheReleaseBeforeItsPause(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, func(config *cluster.Config) { config.InitialProgram = clustertest.BuildRelease(t) })
+	current := cluster.Program{Binary: clustertest.Build(t)}
+	for _, node := range c.Nodes {
+		if node.Name != "host-1" {
+			require.NoError(t, node.Restart(c.getContext(), current))
+			require.NoError(t, c.WaitUntilReady(c.getContext()))
+		}
+	}
+	v := c.createLinuxVM(1, "")
+	v.waitForBootCount(1)
+	require.Equal(t, "host-0", v.getVM().Host)
+	v.requireRefusalByQEMU("7.2", "", "has release 58714f6")
+
+	require.NoError(t, c.GetNode("host-1").Restart(c.getContext(), current))
+	require.NoError(t, c.WaitUntilReady(c.getContext()))
+	c.runCommand("vm", "migrate", v.name, "--max-pause=30s")
+	require.True(t, v.getMachine().HasPanicDevice)
+}

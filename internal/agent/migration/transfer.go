@@ -33,6 +33,8 @@ const (
 
 // Link is the source's end of an attempt's connection. Its methods are for work.
 type Link interface {
+	// IgnoresDescription reports whether the destination launches its own machine, whatever Prepare describes.
+	IgnoresDescription() bool
 	// SendPrepare returns once the destination's VMM can take chunks.
 	SendPrepare(prepare *handoff.Message) error
 	// These are as in vmm.Stream.
@@ -120,6 +122,10 @@ func (t *Transfer) Run(guest vmm.Instance, volumes *volume.Set) (err error) {
 	command := t.config.Command
 	if t.link, err = t.config.Dial(t.ctx, command); err != nil {
 		return err
+	}
+	if t.link.IgnoresDescription() && guest.NeedsDescription() {
+		err := errors.New("the destination's agent has release 58714f6, which lacks devices that this guest was booted with; upgrade it")
+		return &handoff.AttemptError{Side: handoff.SideDestination, IsPermanent: true, Err: err}
 	}
 	t.volumes = volumes
 	prepare := t.newMessage(handoff.Kind_KIND_PREPARE)

@@ -73,6 +73,11 @@ func (c *Core) markOperatorCordon(h *host) {
 	}
 }
 
+// possiblePowerOffSuffix ends the reason of a VM whose end a host of release 58714f6 has reported.
+const possiblePowerOffSuffix = "; the guest may have powered itself off, which that host's release does not report"
+
+func (h *host) hasFirstRelease() bool { return len(h.Features) == 0 }
+
 func (h *host) supports(f feature.Feature) bool { return slices.Contains(h.Features, f.Name) }
 
 // isFeatureBlockedBy reports whether node lacks f and is not removed, dead or confirmed down.

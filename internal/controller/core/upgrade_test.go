@@ -12,6 +12,7 @@ import (
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/feature"
+	"drainless/internal/rpc/nodepb"
 )
 
 // addEarlierController restarts the leader with a connected peer that lacks missing, which is then not enabled.
@@ -135,5 +136,58 @@ func TestRestoredStartWaitsForAHostThatWasConfirmedDownInTheBackup(t *testing.T)
 		c.setReachable(c.hosts[0], true)
 		c.sleep(time.Minute)
 		c.requireRunningHosts(created, "host-0")
+	})
+}
+
+func TestEndOnAHostOfTheFirstReleaseRestartsNoVM(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	created := c.createRestartingVM("vm", "host-0")
+	c.hosts[0].OmitsFeatures = true
+	c.restartController(0)
+	c.sleep(time.Second)
+	c.hosts[0].ExitGuest(created.Spec.Id)
+	c.sleep(time.Minute)
+	c.requireRunningHosts(created)
+	require.Contains(t, c.getVM("vm").Reason, "may have powered itself off")
+	require.NotContains(t, c.getVM("vm").Reason, "outdated")
+
+	// A reboot of the host is a certain loss.
+	mustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm", Wait: true})
+	c.hosts[0].Reboot(0)
+	c.sleep(time.Minute)
+	c.requireRunningHosts(created, "host-0")
+}
+
+func TestRebuildWithoutALearnerNamesTheOwnerThatItWaitsFor(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	c.createVM("vm", "host-0")
+	c.waitForRedundancy()
+	diskID, version := c.getDisk("vm-0").Id, c.getSegment("vm-0").Version
+	c.stores[0].SendHeartbeat(&nodepb.SegmentReport{DiskId: diskID, ConfigurationVersion: version})
+	c.stores[1].SendHeartbeat(&nodepb.SegmentReport{DiskId: diskID, ConfigurationVersion: version, IsVoting: true, AwaitedGrantNumber: 1})
+	c.sleep(tickInterval)
+	require.Contains(t, c.getDisk("vm-0").String(), "upgrade it if it has release 58714f6")
+}
+
+func TestRestoreKeepsANodeThatWasRebuiltWithoutItsMount(t *testing.T) {
+	runWithBothRestores(t, 1, 3, func(t *testing.T, c *cluster, takeBackup func() map[string][]byte) {
+		s := c.stores[0]
+		s.Kill()
+		s.MountPoint = "/data"
+		s.Start()
+		c.sleep(time.Second)
+		c.createDisks(1)
+		backup := takeBackup()
+		s.Wipe()
+		s.MountPoint = "/"
+		s.Start()
+		c.sleep(time.Second)
+		mustCall(c, (*core.Core).ConfirmStoreEmpty, &apiv1.ConfirmStoreEmptyRequest{Name: s.Name})
+		c.waitForRedundancy()
+
+		c.restoreEtcd(backup)
+		c.sleep(time.Second)
+		require.Empty(t, c.getStore(s.Name).Problem)
+		c.waitForRedundancy()
 	})
 }

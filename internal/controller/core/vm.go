@@ -115,6 +115,8 @@ func (c *Core) noteCopyReport(v *vm, h *host, report *nodepb.CopyReport) {
 	}
 	if c.getOwner(v) == h && v.Owner.GrantNumber == report.GrantNumber {
 		c.saveCopyStates(v, h, report)
+		// An agent of release 58714f6 reports a power-off as it does the crash of a VMM.
+		v.NeedsManualStart = v.NeedsManualStart || h.hasFirstRelease() && v.Stop == nil && v.Start == nil
 		c.endOwner(v, describeEnd(h, report), report.GuestState != apiv1.GuestState_GUEST_STATE_POWERED_OFF)
 		if !v.IsLost && v.Stop == nil {
 			c.requestStopMark(v)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	apiv1 "drainless/api/v1"
@@ -50,7 +51,10 @@ func (c *Core) explainVM(v *vm) (reason, remedy string) {
 	case condition != "":
 		return condition, ""
 	case state == apiv1.VmState_VM_STATE_LOST && v.AutoRestart && v.NeedsManualStart:
-		return v.Reason + "; " + outdatedRecordReason, fmt.Sprintf("`vm start %s` starts it from its disks", v.Spec.Name)
+		if reason = v.Reason; !strings.HasSuffix(reason, possiblePowerOffSuffix) {
+			reason += "; " + outdatedRecordReason
+		}
+		return reason, fmt.Sprintf("`vm start %s` starts it from its disks", v.Spec.Name)
 	case state == apiv1.VmState_VM_STATE_LOST && v.AutoRestart && v.waitReason == "":
 		remedy = fmt.Sprintf("it restarts by itself in %s, or at once with `vm start %s`", v.restarts.nextTime.Sub(c.now).Round(time.Second), v.Spec.Name)
 	case state == apiv1.VmState_VM_STATE_LOST:

@@ -17,7 +17,9 @@ import (
 
 // Host is a simulated host with its agent.
 type Host struct {
-	Name string
+	// OmitsFeatures makes its Hello that of release 58714f6.
+	OmitsFeatures bool
+	Name          string
 	// MemoryBytes, CPUCount, FailureDomain and Labels go into its next Hello.
 	FailureDomain string
 	MemoryBytes   uint64
@@ -171,6 +173,9 @@ func (h *Host) FindDependent() error {
 func (h *Host) Connect(link *Link[nodepb.HostMessage]) {
 	h.link = link
 	hello := &nodepb.HostHello{Features: feature.ListNames(), BootId: h.bootID, HandoffAddress: fmt.Sprint(h.Name, ":", h.HandoffPort), MemoryBytes: h.MemoryBytes, CpuCount: h.CPUCount, FailureDomain: h.FailureDomain, Labels: h.Labels, Origin: h.Origin}
+	if h.OmitsFeatures {
+		hello.Features = nil
+	}
 	hello.UptimeNs = max(int64(h.world.now.Sub(h.bootTime)), 1)
 	for _, v := range h.vms.Values() {
 		v.machine.AddToHello(hello)

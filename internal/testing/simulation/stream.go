@@ -229,3 +229,5 @@ func (s *stream) SendBulk(send func() error) error { return send() }
 func (s *stream) Flush() error                     { return nil }
 func (s *stream) AnnouncePause() error             { return nil }
 func (s *stream) BeginPause() error                { return nil }
+
+func (s *stream) IgnoresDescription() bool { return false }

@@ -24,6 +24,9 @@ func (i *instance) Describe() []byte {
 	return description
 }
 
+// NeedsDescription implements vmm.Instance. Only the guests that release 58714f6 has booted lack a panic device.
+func (i *instance) NeedsDescription() bool { return i.machine.HasPanicDevice }
+
 func (i *instance) saveMachine() error {
 	return os.WriteFile(filepath.Join(i.directory, machineFileName), i.Describe(), 0o600)
 }

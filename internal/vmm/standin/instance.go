@@ -105,6 +105,9 @@ func (i *instance) hasRun() bool {
 // Describe returns nothing, because the spec defines the whole machine.
 func (i *instance) Describe() []byte { return nil }
 
+// NeedsDescription implements vmm.Instance.
+func (i *instance) NeedsDescription() bool { return false }
+
 // Pause stops the vCPUs and then the queues. If drain is not nil, it is called
 // between the two.
 func (i *instance) Pause(ctx context.Context, drain func() error) error {

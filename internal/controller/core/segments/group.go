@@ -384,9 +384,13 @@ func (m *Manager) reconcileFormerReplicas(g *group) {
 
 // describeOwnerWait returns "" unless a copy waits for the disk's owner to check a restarted voter.
 func (g *group) describeOwnerWait() string {
+	isCopying := g.Learner != nil
 	for _, r := range g.getVoters() {
-		if r.awaitedGrantNumber != 0 && g.Learner != nil {
-			return fmt.Sprintf("%s has restarted, and serves no copy of disk %q until the disk's host has checked it; reconnect that host or, if it is down, run `host confirm-down`",
+		isCopying = isCopying || r.isCurrent() && r.store.isHealthy() && !r.isVoting()
+	}
+	for _, r := range g.getVoters() {
+		if r.awaitedGrantNumber != 0 && isCopying {
+			return fmt.Sprintf("%s has restarted, and serves no copy of disk %q until the disk's host has checked it; reconnect that host, upgrade it if it has release 58714f6 or, if it is down, run `host confirm-down`",
 				r.store.Name, g.disk.Name)
 		}
 	}

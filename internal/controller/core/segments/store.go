@@ -136,7 +136,7 @@ func (m *Manager) ConnectStore(name string, session uint64, hello *nodepb.StoreH
 	s.session, s.refusal, s.reportedMountPoint, s.IsConfirmedDown = session, "", hello.MountPoint, false
 	m.counts.ConnectedStores++
 	m.noteSessionStart(s)
-	m.checkMountPoint(s)
+	m.checkMountPoint(s, hello.Segments)
 	m.savePosition(s)
 	m.updateStoreOrder(s, 0)
 	m.queueGroupsOf(s)
