@@ -1,9 +1,21 @@
-# An import that ended under an old leader stayed incomplete
+# An import that 58714f6 ended stayed incomplete
 
-**Found by** a tester (a model) of the upgrade. It exited with 0, a VM wrote the disk, and after the upgrade the VM could not start.
+## How it showed
 
-**Cause.** 58714f6 ignored `is_import_complete`, and kept the mark as an unknown field.
+A tester (a model) of the upgrade failed over to 58714f6 during an import. The import succeeded, and after the upgrade its VM could not start.
 
-**Fix.** The client does not send that field to such a leader, so the import fails and says that it is not recorded as complete.
+## Cause
 
-**Test.** `TestOptionThatTheLeaderWouldIgnoreIsRefused`.
+The new leader marked the disk as incomplete, and the old one ignored the request that clears the mark.
+
+## Fix
+
+An import is refused until no controller has 58714f6.
+
+## Cost
+
+No import during that part of an upgrade.
+
+## Test
+
+`TestLeaderRefusesWhatAnEarlierSuccessorWouldIgnore` in `internal/controller/core`, and `TestRequestThatAnEarlierControllerWouldIgnoreWaitsForItsUpgrade` in `test/upgrade`.

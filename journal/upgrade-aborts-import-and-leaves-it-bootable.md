@@ -1,9 +1,21 @@
-# The upgrade of the leader aborted an import, and left its disk bootable
+# An upgrade aborted an import and left its disk bootable
 
-**Found by** a tester (a model) of the upgrade. An import that began under 58714f6 failed under the next leader, and a VM could boot from the partial disk.
+## How it showed
 
-**Cause.** That release gives a copy no grant number and no mark. The command still renewed grant 0, which a new leader refused.
+A tester (a model) of the upgrade replaced a leader of 58714f6 during an import. The import failed, and a VM booted from the partly written disk.
 
-**Fix.** An import is refused while 58714f6 leads, and an export renews only a grant that has a number.
+## Cause
 
-**Test.** `TestOptionThatTheLeaderWouldIgnoreIsRefused`.
+That leader marks no disk as incomplete and tracks no grant, and the command went on without both.
+
+## Fix
+
+The client refuses an import under such a leader, and an upgraded leader refuses it while one could take over.
+
+## Cost
+
+No import during that part of an upgrade. The command of 58714f6 itself still marks no disk.
+
+## Test
+
+`TestRequestThatAnEarlierControllerWouldIgnoreWaitsForItsUpgrade` in `test/upgrade`. The original script now stops at its refused import.

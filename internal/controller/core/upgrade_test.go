@@ -191,3 +191,16 @@ func TestRestoreKeepsANodeThatWasRebuiltWithoutItsMount(t *testing.T) {
 		c.waitForRedundancy()
 	})
 }
+
+func TestCrashOfAGuestDoesNotHideWhyItCannotMove(t *testing.T) {
+	c := newCluster(t, 1, 2, 3)
+	created := c.createVM("vm", "host-0")
+	c.hosts[0].SetGuestState(created.Spec.Id, apiv1.GuestState_GUEST_STATE_CRASHED)
+	mustCall(c, (*core.Core).MigrateVM, &apiv1.MigrateVmRequest{Name: "vm", MaxAttemptCount: 1})
+	c.hosts[1].Reboot(0)
+	c.sleep(time.Minute)
+	failure := c.getLastMigration().Reason
+	require.NotEmpty(t, failure)
+	require.Contains(t, c.getVM("vm").Reason, "the guest has crashed")
+	require.Contains(t, c.getVM("vm").Reason, failure)
+}

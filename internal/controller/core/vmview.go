@@ -42,6 +42,9 @@ func (c *Core) explainVM(v *vm) (reason, remedy string) {
 	case v.isStale() && !v.IsActive && state != apiv1.VmState_VM_STATE_STARTING:
 		return c.explainStaleness(v)
 	case state == apiv1.VmState_VM_STATE_CRASHED:
+		if v.FailedAttemptCount > 0 && v.Reason != "" {
+			condition += "; " + v.Reason
+		}
 		return condition, fmt.Sprintf("`vm stop %s --force` and `vm start %s` boot it again", v.Spec.Name, v.Spec.Name)
 	case diskWait != "" && condition != "":
 		// The host knows which nodes it waits for, and only the controller knows why they fail.

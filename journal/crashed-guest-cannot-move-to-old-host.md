@@ -1,0 +1,21 @@
+# A panicked guest was paused in every attempt to an old host
+
+## How it showed
+
+A tester (a model) of the upgrade drained a host with a panicked guest towards agents of 58714f6. Each attempt paused it and rolled back, and the drain named only the panic.
+
+## Cause
+
+Those agents refuse the chunk that carries a panic. The guest's condition replaced the attempt's failure in the VM's reason.
+
+## Fix
+
+A guest with a panic device is refused for such an agent before its pause. The reason has both the crash and the attempt's failure.
+
+## Cost
+
+The drain waits until a destination is upgraded, as it does whenever no host can take a VM. The original script requires that it ends, and so still fails.
+
+## Test
+
+`TestGuestWithAPanicDeviceIsRefusedByTheReleaseBeforeItsPause` in `test/qemu`, and `TestCrashOfAGuestDoesNotHideWhyItCannotMove` in `internal/controller/core`.
