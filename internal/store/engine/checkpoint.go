@@ -1,6 +1,10 @@
 package engine
 
-import "drainless/internal/platform/testhook"
+import (
+	"maps"
+
+	"drainless/internal/platform/testhook"
+)
 
 // checkpointInterval is the length of the log between the starts of two
 // checkpoints, as a multiple of the size of one. It trades write amplification
@@ -114,11 +118,34 @@ type replayedCheckpoint struct {
 	imaged    map[*segment]bool
 	current   *segment
 	nextChunk uint64
+	// incomplete has the segments that existed at the start and lack an image of a chunk, or their own.
+	incomplete map[*segment]bool
+}
+
+// updateCompleteStart takes the start of the replayed checkpoint, if that is complete.
+func (x *index) updateCompleteStart() {
+	if r := x.replayed; r != nil {
+		if maps.DeleteFunc(r.incomplete, func(s *segment, _ bool) bool { return s.isDeleted }); len(r.incomplete) == 0 {
+			x.completeStart = r.start
+		}
+	}
+}
+
+func (x *index) startReplayedCheckpoint() {
+	x.updateCompleteStart()
+	x.replayed = &replayedCheckpoint{imaged: map[*segment]bool{}, incomplete: map[*segment]bool{}}
+	for _, s := range x.segments {
+		x.replayed.incomplete[s] = true
+	}
 }
 
 func (r *replayedCheckpoint) recordImage(s *segment, nextChunk uint64) {
-	if r != nil {
-		r.imaged[s], r.current, r.nextChunk = true, s, nextChunk
+	if r == nil {
+		return
+	}
+	r.imaged[s], r.current, r.nextChunk = true, s, nextChunk
+	if offset, _ := s.searchChunks(nextChunk); offset == len(s.chunks) {
+		delete(r.incomplete, s)
 	}
 }
 

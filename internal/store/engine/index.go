@@ -50,6 +50,8 @@ func (s *segment) getOwner(block uint64) pageOwner {
 type index struct {
 	// replayed is nil except during recovery, from the start of a checkpoint on.
 	replayed *replayedCheckpoint
+	// completeStart is where the latest complete checkpoint that recovery has read starts.
+	completeStart logCursor
 	// highestBeforeLoss is nil except during recovery, after a lost commit. It has
 	// the highest unsettled version that each segment had before that commit.
 	highestBeforeLoss map[*segment]vdisk.Version

@@ -147,7 +147,7 @@ func (x *index) applyRecord(d *decoder) error {
 		return nil
 	}
 	if kind == recordCheckpointStart {
-		x.replayed = &replayedCheckpoint{imaged: map[*segment]bool{}}
+		x.startReplayedCheckpoint()
 		return nil
 	}
 	key := SegmentKey{Disk: vdisk.ID(d.readUint64()), Index: d.readUint32()}

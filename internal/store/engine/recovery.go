@@ -40,6 +40,9 @@ func (e *Engine) recoverLog(names []string, validCopy int) error {
 	if err != nil {
 		return err
 	}
+	if validCopy < 0 {
+		e.advanceReplayStart()
+	}
 	e.rebuildFileTable(reader, end)
 	if err := reader.checkDevice(); err != nil {
 		return err

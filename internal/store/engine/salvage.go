@@ -256,9 +256,15 @@ func (e *Engine) findReplayStart(reader *logReader) {
 	}
 	slices.SortStableFunc(firstBatches, func(a, b storedBatch) int { return cmp.Compare(b.header.commit, a.header.commit) })
 	e.superblock.start, e.superblock.startCommit = address{}, math.MaxUint64
+	var batches []storedBatch
+	var laterCommit uint64
 	for index, first := range firstBatches {
-		batches := reader.listHeaders(first.file, 0, e.files.pagesPerFile)
-		if index > 0 && !slices.ContainsFunc(batches, func(b storedBatch) bool { return b.header.commit+1 >= firstBatches[index-1].header.commit }) {
+		// Several files start with a commit that spans them, and only the last of those has later commits.
+		batches = append(batches, reader.listHeaders(first.file, 0, e.files.pagesPerFile)...)
+		if index+1 < len(firstBatches) && firstBatches[index+1].header.commit == first.header.commit {
+			continue
+		}
+		if !slices.ContainsFunc(batches, func(b storedBatch) bool { return b.header.commit+1 >= laterCommit }) {
 			break
 		}
 		for _, b := range batches {
@@ -266,9 +272,20 @@ func (e *Engine) findReplayStart(reader *logReader) {
 				e.superblock.start, e.superblock.startCommit = address{b.file.slot, b.firstPage}, b.header.commit
 			}
 		}
+		batches, laterCommit = batches[:0], first.header.commit
 	}
 	if e.superblock.startCommit == math.MaxUint64 {
 		e.superblock.startCommit = 1
 	}
 	e.recordLoss(e.superblock.startCommit, 1)
+}
+
+// advanceReplayStart corrects the result of findReplayStart, which may lie in files that were free.
+// A full disk needs those for the checkpoint that follows the loss.
+func (e *Engine) advanceReplayStart() {
+	e.index.updateCompleteStart()
+	if start := e.index.completeStart; start.commit > e.superblock.startCommit {
+		e.superblock.start, e.superblock.startCommit = start.address, start.commit
+		e.unprotectedCommit = max(e.unprotectedCommit, start.commit)
+	}
 }

@@ -93,6 +93,9 @@ func (d *daemon) openEngine() (err error) {
 		fileSystem = wrap(fileSystem)
 	}
 	d.engine, err = engine.Open(fileSystem, engine.Options{FileBytes: int64(d.config.LogFileSize), Random: generateRandom})
+	if errors.Is(err, engine.ErrFull) {
+		return fmt.Errorf("%w; the node starts once its file system has space for a few more log files", err)
+	}
 	if errors.Is(err, engine.ErrCorruptLog) {
 		return fmt.Errorf("%w; no file was changed, and the node rebuilds from its peers once %q is moved away", err, logDirectoryName)
 	}

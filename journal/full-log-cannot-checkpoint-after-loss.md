@@ -1,0 +1,9 @@
+# A full log may have no room for the checkpoint after a lost commit
+
+**Found by** a random damage test of the engine. In about one of 500 heavily loaded full logs with several damaged metadata pages, the checkpoint that records the loss did not fit. Each start then takes a new incarnation and appends a commit, until one fails with "store disk is full". No read returns wrong data.
+
+**Cause.** A lost commit invalidates the checkpoint that was running, which has used the reserve, or hides that files were freed.
+
+**Open.** Letting compaction move a victim that fits in its current destination changed none of nine failing logs. Their dead files are all among those that replay reads, and overwriting one would lose intact commits at a crash. The node recovers once its file system has space for a few more files, and its error says so.
+
+**Test.** `TestFullLogCompletesCheckpointAfterLostCommit` in `internal/store/engine` is expected to fail, and requires that more space ends the state.
