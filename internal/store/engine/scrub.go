@@ -152,12 +152,13 @@ func (e *Engine) scrubLog(maxCount int) (step ScrubStep) {
 				isIntact = isIntact && reader.hasIntactParity(b)
 			}
 		})
-		if isIntact {
+		switch {
+		case isIntact:
 			*cursor = b.getNextCursor()
 			step.PageCount += b.header.getPageCount() - max(0, int(b.header.dataPageCount)-smallBatchPageCount)
-		} else if isResourceError(reader.readError) {
+		case isResourceError(reader.readError):
 			return ScrubStep{PageCount: maxCount} // The next call repeats the batch.
-		} else if isNeeded() {
+		case isNeeded():
 			step.MetadataError = fmt.Errorf("commit %d is corrupt in the batch at page %d of %s", cursor.commit, cursor.page, formatFileName(cursor.slot))
 		}
 	}
