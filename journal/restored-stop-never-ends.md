@@ -6,4 +6,6 @@
 
 **Fix.** It does so once every host has reported and the replicas name no other holder. `needs_manual_start` now prevents the restart that the staleness prevented.
 
-**Test.** `TestStopOfAVMThatMovedAndEndedSinceTheBackupEnds`.
+**What failed.** The verification of restarted replicas later blocked the rebuild again, since the restored record lacks the VM's final positions. The leader now takes the positions of the verified replicas that answer the stop's mark as exact, for its term.
+
+**Test.** `TestStopOfAVMThatMovedAndEndedSinceTheBackupEnds`, `TestStopOfALostVMLetsItsReplicasRestartWithOneStoreDown`.

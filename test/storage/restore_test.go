@@ -48,3 +48,22 @@ func TestAdoptedDiskKeepsTheStateOfItsImport(t *testing.T) {
 	require.Contains(t, output, "has not completed")
 	c.createVM("vm", "--attach=complete")
 }
+
+// The mark of the stop replaces the exact positions that were lost with the host, or with restored records.
+func TestStopOfALostVMLetsItsReplicasRestartWithOneStoreDown(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	c.createVM("db")
+	c.waitForRequests("db", 100)
+	c.killStores(c.stores[1])
+	host := c.GetNode("host-0")
+	require.NoError(t, host.PowerOff())
+	require.NoError(t, host.Start(t.Context()))
+	c.runCommand("vm", "stop", "db", "--force")
+
+	c.killStores(c.stores[0], c.stores[2])
+	c.waitUntil("the disk has no quorum", func() bool { return c.getDisk("db-0").WaitingSegmentCount > 0 })
+	c.startStores(c.stores[0], c.stores[2])
+	c.waitUntil("the replicas are verified", func() bool { return c.getDisk("db-0").WaitingSegmentCount == 0 })
+	c.runCommand("vm", "start", "db")
+	c.waitForRequests("db", 100)
+}

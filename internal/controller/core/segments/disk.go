@@ -26,6 +26,7 @@ type Disk struct {
 	// isDeleted is set once it has no groups. formerStores had their replicas.
 	isDeleted    bool
 	formerStores []*Store
+	lastMark     stopMark
 	// importBytes is what a running import has reserved on each store.
 	importBytes map[*Store]int64
 }

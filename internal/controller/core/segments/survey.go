@@ -53,6 +53,22 @@ type replicaKey struct {
 	index uint32
 }
 
+// stopMark is the latest of a disk in this term. The disk's users had ended before it, so the position of a verified
+// replica that has stored it covers all their writes. That replaces exact positions which were lost with a host or a record.
+type stopMark struct {
+	requestID   uint64
+	grantNumber uint32
+	positions   map[replicaKey]*nodepb.WitnessedPosition
+}
+
+func (mark *stopMark) addAnswer(s *Store, report *nodepb.SegmentReport) {
+	if mark.grantNumber != 0 && report.Description.RequestId == mark.requestID && report.IsVoting && !report.IsUnverified && s.Position.GetBootId() != 0 {
+		mark.positions[replicaKey{s.Name, report.Index}] = &nodepb.WitnessedPosition{
+			Incarnation: s.Position.Incarnation, BootId: s.Position.BootId, LogPosition: s.Position.LogPosition,
+		}
+	}
+}
+
 type surveyedReplica struct {
 	*nodepb.SegmentDescription
 	store  *Store
@@ -78,6 +94,9 @@ func (m *Manager) startSurvey(survey *Survey, stopGrantNumber uint32) {
 	survey.replicas, survey.pending = map[uint32][]surveyedReplica{}, map[replicaKey]bool{}
 	requestID := m.config.Random.Uint64()
 	m.surveys[requestID] = survey
+	if stopGrantNumber != 0 {
+		m.disks[survey.diskID].lastMark = stopMark{requestID: requestID, grantNumber: stopGrantNumber, positions: map[replicaKey]*nodepb.WitnessedPosition{}}
+	}
 	isAsked := map[*Store]bool{}
 	m.visitReportedReplicas(survey.diskID, func(s *Store, index uint32, isRequired bool) {
 		if !s.answersSurveys() {
@@ -181,6 +200,9 @@ func (m *Manager) visitReportedReplicas(diskID uint64, visit func(s *Store, inde
 
 func (m *Manager) applyDescription(s *Store, report *nodepb.SegmentReport) {
 	description, key := report.Description, replicaKey{s.Name, report.Index}
+	if d := m.disks[report.DiskId]; d != nil {
+		d.lastMark.addAnswer(s, report)
+	}
 	survey := m.surveys[description.RequestId]
 	if survey == nil {
 		return

@@ -114,8 +114,12 @@ func (m *Manager) reconcileVerification(g *group) {
 		}
 		m.retryGroupLater(g) // The end of the disk's user queues no group.
 		release := &nodepb.OwnerRelease{}
-		if r.sentExactGrant != d.ExactGrantNumber+1 && m.config.IsDiskUnusedSince(d.Id, d.ExactGrantNumber) {
-			r.sentExactGrant, release.GrantNumber, release.ExactPosition = d.ExactGrantNumber+1, d.ExactGrantNumber, r.findExactPosition()
+		grantNumber, position := d.ExactGrantNumber, r.findExactPosition()
+		if marked := d.lastMark.positions[replicaKey{r.store.Name, g.index}]; marked != nil && d.lastMark.grantNumber > grantNumber {
+			grantNumber, position = d.lastMark.grantNumber, marked
+		}
+		if r.sentExactGrant != grantNumber+1 && m.config.IsDiskUnusedSince(d.Id, grantNumber) {
+			r.sentExactGrant, release.GrantNumber, release.ExactPosition = grantNumber+1, grantNumber, position
 		}
 		if release.ExactPosition != nil || r.sentIncarnations != abandoned {
 			r.sentIncarnations, release.AbandonedIncarnations = abandoned, slices.DeleteFunc(slices.Clone(abandoned[:]), func(value uint64) bool { return value == 0 })
