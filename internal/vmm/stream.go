@@ -47,6 +47,8 @@ type Stream interface {
 	// for which the vCPUs are stopped from now on.
 	ReportRound()
 	ReportThrottle(fraction float64)
+	// LimitDiskReads bounds the rate at which the disks dirty memory, until the attempt ends.
+	LimitDiskReads(bytesPerSecond uint64)
 
 	// WaitForPausePermission waits for at most timeout until the destination is
 	// ready and earlier replays have completed. barrierTime is zero without a barrier.

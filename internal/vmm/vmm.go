@@ -40,6 +40,8 @@ type Capabilities struct {
 	CanLeaveDisksStopped bool
 	// CanExceedQueueDepth is true if a ring can be larger than the spec's queue depth.
 	CanExceedQueueDepth bool
+	// CanLoseNotifications is true if the guest's barriers are no barriers of the host.
+	CanLoseNotifications bool
 }
 
 // CheckHandoffOptions returns an error if no attempt with options can succeed.

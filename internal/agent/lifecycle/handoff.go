@@ -6,6 +6,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/agent/migration"
+	"drainless/internal/agent/task"
 	"drainless/internal/handoff"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/vmm"
@@ -67,8 +68,29 @@ func (i *Instance) AcknowledgeChunks() (report []byte, err error) {
 	return i.guest.GetLoadReport(), err
 }
 
+// ConfirmQuorum implements migration.Incoming. It is called from work.
+func (i *Instance) ConfirmQuorum() error {
+	var result error
+	finished := make(chan struct{})
+	i.host.Scheduler.RunCallback(func() {
+		if i.state != stateOpen || !i.isRegistered || i.hasReceivedState {
+			close(finished)
+			return
+		}
+		i.volumes.ConfirmQuorum(func(err error) {
+			result = err
+			close(finished)
+		})
+	})
+	if !i.host.Scheduler.WaitForSignal(i.ctx, finished, task.NoTimeout) {
+		return i.ctx.Err()
+	}
+	return result
+}
+
 // LoadState implements handoff.Copy.
 func (i *Instance) LoadState(disks []*handoff.DiskState, done func(error)) {
+	i.hasReceivedState = true
 	if len(disks) > 0 && disks[0].Timing != nil {
 		i.measuredAttemptID = i.assignment.GetAttemptId()
 	}

@@ -104,7 +104,7 @@ type Instance struct {
 	queuedCalls      []*call
 	runningCallCount int
 
-	isRegistered, isResuming, isUpdatingSegments bool
+	isRegistered, hasReceivedState, isResuming, isUpdatingSegments bool
 	// isAbortingResume is true during AbortResume, and isResumeAborted once that has come in time.
 	isAbortingResume, isResumeAborted bool
 	// wasFirstStepForbidden is from the record of an adopted instance.
@@ -242,18 +242,19 @@ func (i *Instance) newVMMConfig(assignment *nodepb.Assignment) vmm.Config {
 func (i *Instance) openVolumes(assignment *nodepb.Assignment, extraFeatures uint64, isStartPermitted bool) (*volume.Set, error) {
 	machine, capabilities := i.host.Machine, i.host.Driver.GetCapabilities(assignment.Spec)
 	return volume.Open(volume.Config{
-		Assignment:          assignment,
-		Resources:           i.directory,
-		BufferAccount:       i.host.BufferAccount,
-		Scheduler:           i.host.Scheduler,
-		Logger:              i.host.Logger,
-		ExtraFeatures:       extraFeatures,
-		CanStayStopped:      capabilities.CanLeaveDisksStopped,
-		CanExceedQueueDepth: capabilities.CanExceedQueueDepth,
-		OnHeld:              i.handleHeld,
-		OnDeposed:           func(grantNumber uint32) { machine.HandleDeposed(i, grantNumber) },
-		OnStall:             func(reason string) { machine.HandleDiskStall(i, reason) },
-		OnSegments:          i.updateSegments,
+		Assignment:           assignment,
+		Resources:            i.directory,
+		BufferAccount:        i.host.BufferAccount,
+		Scheduler:            i.host.Scheduler,
+		Logger:               i.host.Logger,
+		ExtraFeatures:        extraFeatures,
+		CanStayStopped:       capabilities.CanLeaveDisksStopped,
+		CanExceedQueueDepth:  capabilities.CanExceedQueueDepth,
+		CanLoseNotifications: capabilities.CanLoseNotifications,
+		OnHeld:               i.handleHeld,
+		OnDeposed:            func(grantNumber uint32) { machine.HandleDeposed(i, grantNumber) },
+		OnStall:              func(reason string) { machine.HandleDiskStall(i, reason) },
+		OnSegments:           i.updateSegments,
 	}, isStartPermitted)
 }
 

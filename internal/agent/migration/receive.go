@@ -82,7 +82,9 @@ func (s *stream) acknowledgeChunks() (err error) {
 		return nil
 	}
 	var report []byte
-	s.updateVM(func(*handoff.Machine) { report, err = s.incoming.AcknowledgeChunks() })
+	if err = s.incoming.ConfirmQuorum(); err == nil {
+		s.updateVM(func(*handoff.Machine) { report, err = s.incoming.AcknowledgeChunks() })
+	}
 	if err != nil {
 		s.failIncoming(err)
 		return nil

@@ -128,6 +128,7 @@ func (t *Transfer) Run(guest vmm.Instance, volumes *volume.Set) (err error) {
 		return &handoff.AttemptError{Side: handoff.SideDestination, IsPermanent: true, Err: err}
 	}
 	t.volumes = volumes
+	defer volumes.LimitReads(0)
 	prepare := t.newMessage(handoff.Kind_KIND_PREPARE)
 	prepare.Assignment, prepare.VmmDescription = command.Assignment, guest.Describe()
 	if err := t.link.SendPrepare(prepare); err != nil {
@@ -247,6 +248,9 @@ func (t *Transfer) ReportRound() {
 func (t *Transfer) ReportThrottle(fraction float64) {
 	t.useMetrics(func(metrics *apiv1.AttemptMetrics) { metrics.MaxThrottle = max(metrics.MaxThrottle, fraction) })
 }
+
+// LimitDiskReads implements vmm.Stream.
+func (t *Transfer) LimitDiskReads(bytesPerSecond uint64) { t.volumes.LimitReads(bytesPerSecond) }
 
 // ReportSelfStop implements vmm.Stream.
 func (t *Transfer) ReportSelfStop(startTime time.Time) {

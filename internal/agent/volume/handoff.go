@@ -50,18 +50,22 @@ func (s *Set) CheckQuorum() error {
 // QueryFence is handoff.Copy.QueryFence.
 func (s *Set) QueryFence(done func(grantNumber uint32)) {
 	var highest vdisk.Epoch
+	reportHighest := sync.OnceFunc(func() { done(highest.GrantNumber()) })
 	s.runOnAll(func(v *volume, finish func(error)) {
 		v.attachment.QueryFence(func(fence vdisk.Epoch) {
 			s.postCallback(func() {
-				highest = max(highest, fence)
+				if highest = max(highest, fence); highest.GrantNumber() > s.config.Assignment.GrantNumber {
+					reportHighest() // Another disk's query may wait for a hung replica.
+				}
 				finish(nil)
 			})
 		})
-	}, func(error) { done(highest.GrantNumber()) })
+	}, func(error) { reportHighest() })
 }
 
 // NotifyReplayed calls done when the replays of the current or next start have
-// completed. A device that stays stopped has no replay running.
+// completed. A device that stays stopped has no replay running. A stalled disk
+// counts as done, since its replays may be able to complete only on another host.
 func (s *Set) NotifyReplayed(done func()) {
 	s.runOnAll(func(v *volume, finish func(error)) {
 		isFinished := false
@@ -70,6 +74,9 @@ func (s *Set) NotifyReplayed(done func()) {
 			finish(nil)
 		})
 		v.device.NotifyReplayed(func() { s.postCallback(finishOnce) })
+		if v.onStall = finishOnce; v.isStalled() {
+			s.postCallback(finishOnce)
+		}
 		if s.config.CanStayStopped {
 			s.pollUntil(func() bool {
 				if !v.isDeviceRunning() {

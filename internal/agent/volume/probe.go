@@ -19,6 +19,8 @@ const (
 	redialTimeout = time.Second
 	// linkCheckInterval is the time between two tries within redialTimeout.
 	linkCheckInterval = 50 * time.Millisecond
+	// maxProbeAge is how long the echo of a quorum stays valid for ConfirmQuorum.
+	maxProbeAge = time.Second
 )
 
 // shouldAwaitRedial reports whether to repeat an operation that has failed with err after elapsed.
@@ -44,7 +46,22 @@ func (s *Set) runWithRedial(start func(finish func(error)), done func(error)) {
 // ProbeQuorum exchanges full-size messages with a quorum of every segment. It
 // raises no fence and waits for no storage.
 func (s *Set) ProbeQuorum(done func(error)) {
-	s.runOnAll(func(v *volume, finish func(error)) { s.runWithRedial(v.attachment.Probe, finish) }, done)
+	s.runOnAll(func(v *volume, finish func(error)) { s.runWithRedial(v.attachment.Probe, finish) }, func(err error) {
+		if err == nil {
+			s.lastProbeTime = s.config.Scheduler.Now()
+		}
+		done(err)
+	})
+}
+
+// ConfirmQuorum is ProbeQuorum, unless one has succeeded within maxProbeAge. Unlike
+// CheckQuorum it is not satisfied by a silent link, which counts as up for several seconds.
+func (s *Set) ConfirmQuorum(done func(error)) {
+	if s.config.Scheduler.Now().Sub(s.lastProbeTime) < maxProbeAge {
+		done(nil)
+	} else {
+		s.ProbeQuorum(done)
+	}
 }
 
 // ProbeSegments is Set.ProbeQuorum for the segments of one disk that is not attached.

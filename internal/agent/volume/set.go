@@ -32,6 +32,9 @@ type Config struct {
 	CanStayStopped bool
 	// CanExceedQueueDepth is true if a front end may use rings of any size.
 	CanExceedQueueDepth bool
+	// CanLoseNotifications is true if the guest's memory barriers do not order its accesses
+	// for this process, so that it can omit a kick or suppress an interrupt that it needs.
+	CanLoseNotifications bool
 
 	// These run as callbacks of Scheduler. OnHeld reports that every disk has been held,
 	// and how many replays a forwarded outcome has finished.
@@ -50,13 +53,19 @@ type Config struct {
 // Open and Close may block. HoldStoppedDisks and the methods with a done function
 // are for callbacks of the Scheduler, and the others for any goroutine.
 type Set struct {
-	config  Config
-	volumes []*volume
-	// isHoldScheduled is used by callbacks only.
-	isHoldScheduled bool
+	config     Config
+	volumes    []*volume
+	readCredit blk.ReadCredit
+	// These are used by callbacks only.
+	isHoldScheduled  bool
+	lastProbeTime    time.Time
+	firstKickedIndex int
 
 	mutex                                  sync.Mutex
 	isStartPermitted, hasStarted, isClosed bool
+	// readBytesPerSecond is 0 without a limit.
+	readBytesPerSecond uint64
+	isGrantingCredit   bool
 }
 
 // Open serves the disks, from the memory of an earlier agent if there is any.
@@ -74,6 +83,14 @@ func Open(config Config, isStartPermitted bool) (*Set, error) {
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("open disk %s: %w", v.spec.Name, err), s.Close())
 		}
+	}
+	if config.CanLoseNotifications {
+		s.pollUntil(func() bool {
+			for _, v := range s.volumes {
+				v.device.RepeatNotifications()
+			}
+			return false
+		})
 	}
 	return s, nil
 }

@@ -11,6 +11,11 @@ func needsOperator(stall client.Stall) bool {
 	return stall.Reason != "" && stall.Reason != client.StallSlow && stall.Reason != client.StallRecovery
 }
 
+// isStalled is false for a recovery, which makes progress.
+func (v *volume) isStalled() bool {
+	return v.stall.Reason != "" && v.stall.Reason != client.StallRecovery
+}
+
 // recordStall is client.Config.OnStall. Callbacks may overtake each other, so each reads the latest value.
 func (v *volume) recordStall(stall client.Stall) {
 	v.latestStall.Store(&stall)
@@ -25,6 +30,9 @@ func (v *volume) reportStall() {
 		config.Logger.Info("the disk is no longer stalled", "disk", v.spec.Name)
 	default:
 		config.Logger.Warn("the disk is stalled", "disk", v.spec.Name, "reason", string(v.stall.Reason), "detail", v.stall.Detail)
+	}
+	if v.isStalled() && v.onStall != nil {
+		v.set.postCallback(v.onStall)
 	}
 	for _, stalled := range v.set.volumes {
 		if needsOperator(stalled.stall) {

@@ -59,6 +59,8 @@ type volume struct {
 	// These are used by callbacks only.
 	isHeld bool
 	stall  client.Stall
+	// onStall ends the latest NotifyReplayed, and may be nil.
+	onStall func()
 
 	// Set.mutex guards the sessions, of which at most one is not nil.
 	deviceSession *deviceSession
@@ -114,6 +116,7 @@ func (v *volume) serveDevice(index int) error {
 		QueueCount:    queueCount,
 		QueueSize:     queueSize,
 		Account:       config.BufferAccount,
+		ReadCredit:    &v.set.readCredit,
 		Log:           log,
 		Storage:       v,
 		KeepOutcome:   v.attachment.KeepOutcome,

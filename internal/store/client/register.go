@@ -150,7 +150,7 @@ func (a *Attachment) endRegistration(err error) {
 }
 
 // QueryFence reports the highest fence, once every replica whose link is not
-// down has answered. done is not called after Close.
+// down has answered, or any has a fence of a later grant. done is not called after Close.
 func (a *Attachment) QueryFence(done func(vdisk.Epoch)) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -173,7 +173,10 @@ func (a *Attachment) handleQueryReply(seg *segment, slot int, reply *wire.Messag
 	if q := a.query; q != nil && reply.ID == q.id {
 		q.answered[seg.index].add(slot)
 		q.fence = max(q.fence, reply.Body.State.Fence)
-		a.checkQuery()
+		if a.checkQuery(); a.query != nil {
+			// A replica with a hung disk keeps the query open, and this fence may rise meanwhile.
+			a.deferControl(seg, slot, wire.KindQuery)
+		}
 	}
 }
 
@@ -182,8 +185,9 @@ func (a *Attachment) checkQuery() {
 	if q == nil {
 		return
 	}
+	hasLaterGrant := q.fence.GrantNumber() > a.grant.Number
 	for index, answered := range q.answered {
-		if seg := &a.segments[index]; seg.dataSlots&^(answered|seg.getSlotsInState(linkDown)) != 0 {
+		if seg := &a.segments[index]; !hasLaterGrant && seg.dataSlots&^(answered|seg.getSlotsInState(linkDown)) != 0 {
 			return
 		}
 	}

@@ -105,7 +105,10 @@ func (r *run) completeRequests(mustInterrupt bool) {
 			return
 		}
 		if q.hasPublished && q.ring.NeedsInterrupt() || mustInterrupt {
+			q.hasSuppressedInterrupt = false
 			r.interrupt(q.index)
+		} else if q.hasPublished {
+			q.hasSuppressedInterrupt = true
 		}
 		q.hasPublished = false
 	}

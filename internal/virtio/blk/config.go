@@ -56,6 +56,8 @@ type Config struct {
 	OnFailure func(error)
 	// Account, if not nil, may lower MaxDispatchedBytes down to GuaranteedBytes.
 	Account *Account
+	// ReadCredit may be nil.
+	ReadCredit *ReadCredit
 	// KeepOutcome, if not nil, gets the finished storage requests that a stop has kept from
 	// completing. It is called like OnFailure, possibly before Session.Stop.
 	KeepOutcome func(*vdisk.Request)

@@ -86,6 +86,23 @@ func (d *Device) KickAll() {
 	}
 }
 
+// RepeatNotifications is KickAll, and also sends the interrupts that the driver has suppressed.
+func (d *Device) RepeatNotifications() {
+	d.KickAll()
+	d.mutex.Lock()
+	defer d.unlock()
+	r := d.current.Load()
+	if r == nil {
+		return
+	}
+	for _, q := range r.queues {
+		if q.hasSuppressedInterrupt && r.isOpen() {
+			q.hasSuppressedInterrupt = false
+			r.interrupt(q.index)
+		}
+	}
+}
+
 // Suspend closes the completion gate and stops the storage session. Afterwards
 // nothing accesses guest memory or interrupts, and the pending requests remain
 // in the log. It waits for nothing in storage and does no work per request.

@@ -17,7 +17,7 @@ const (
 // holding a lock during Session.Submit.
 type dispatcher struct {
 	isDispatching bool
-	// ready holds the requests that wait only for Config.MaxDispatchedBytes, and
+	// ready holds the requests that wait only for Config.MaxDispatchedBytes or ReadCredit, and
 	// continued those that hold their share and have another stage.
 	ready, continued requestList
 	dispatchedBytes  uint64
@@ -43,7 +43,7 @@ func (r *run) claimDispatcher() bool {
 
 func (r *run) canDispatchReady() bool {
 	req := r.ready.first
-	return req != nil && (r.dispatchedBytes == 0 || r.hasBudgetFor(r.dispatchedBytes+req.getChargedBytes()))
+	return req != nil && r.device.config.ReadCredit.canDispatch(req) && (r.dispatchedBytes == 0 || r.hasBudgetFor(r.dispatchedBytes+req.getChargedBytes()))
 }
 
 func (r *run) canEndReplay() bool { return !r.hasEndedReplay && r.unsubmittedReplayCount == 0 }
@@ -121,6 +121,7 @@ func (r *run) popDispatchable() *request {
 		return nil
 	}
 	req := r.ready.popRequest()
+	r.device.config.ReadCredit.chargeRequest(req)
 	r.dispatchedBytes += req.getChargedBytes()
 	r.updateAccount()
 	return req

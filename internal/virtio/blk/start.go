@@ -95,7 +95,9 @@ type queue struct {
 	batch []uint16
 	// hasPublished is true until the interrupt for published elements is decided.
 	hasPublished bool
-	isInBacklog  bool
+	// hasSuppressedInterrupt is true if no interrupt has followed the last published element.
+	hasSuppressedInterrupt bool
+	isInBacklog            bool
 }
 
 func (q *queue) getIdentity() inflight.Ring {

@@ -7,8 +7,6 @@ import (
 	"math/bits"
 	"sync/atomic"
 	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -20,7 +18,7 @@ const (
 // access is atomic, so processes can share it.
 type DirtyLog struct {
 	words   []atomic.Uint64
-	mapping []byte
+	mapping *mapping
 }
 
 // GetDirtyLogBytes returns the size of a log for guest addresses below memoryBytes.
@@ -40,13 +38,13 @@ func WrapDirtyLog(bytes []byte) (*DirtyLog, error) {
 
 // MapDirtyLog maps a bitmap from fd. The caller keeps ownership of the descriptor.
 func MapDirtyLog(fd int, offset, sizeBytes uint64) (*DirtyLog, error) {
-	mapping, err := mapFile(fd, offset, sizeBytes)
+	mapping, err := mapFile(fd, offset, sizeBytes, nil)
 	if err != nil {
 		return nil, fmt.Errorf("dirty log: %w", err)
 	}
-	dirtyLog, err := WrapDirtyLog(mapping[offset:])
+	dirtyLog, err := WrapDirtyLog(mapping.bytes[offset:][:sizeBytes])
 	if err != nil {
-		return nil, errors.Join(err, unix.Munmap(mapping))
+		return nil, errors.Join(err, mapping.release())
 	}
 	dirtyLog.mapping = mapping
 	return dirtyLog, nil
@@ -59,7 +57,7 @@ func (l *DirtyLog) Close() error {
 		return nil
 	}
 	l.words, l.mapping = nil, nil
-	return unix.Munmap(mapping)
+	return mapping.release()
 }
 
 func (l *DirtyLog) getCoveredBytes() uint64 {

@@ -9,8 +9,6 @@ import (
 	"math"
 	"runtime"
 	"slices"
-
-	"golang.org/x/sys/unix"
 )
 
 // PageBytes is the granularity of the dirty log.
@@ -33,8 +31,9 @@ type mappedRegion struct {
 
 // Memory is an immutable table of regions, with an optional dirty log.
 type Memory struct {
-	regions  []mappedRegion
-	mappings [][]byte
+	regions []mappedRegion
+	// mappings[i] holds regions[i].
+	mappings []*mapping
 	dirtyLog *DirtyLog
 }
 
@@ -45,13 +44,17 @@ func Wrap(bytes []byte) *Memory {
 }
 
 // Map maps regions[i] from fds[i]. The caller keeps ownership of the descriptors.
-func Map(regions []Region, fds []int) (*Memory, error) {
+func Map(regions []Region, fds []int) (*Memory, error) { return new(Memory).Remap(regions, fds) }
+
+// Remap is Map, but shares the mappings of m whose files are still in use, together
+// with their page table entries. m stays usable until it is closed.
+func (m *Memory) Remap(regions []Region, fds []int) (*Memory, error) {
 	if len(regions) != len(fds) {
 		return nil, fmt.Errorf("%d memory regions have %d file descriptors", len(regions), len(fds))
 	}
 	memory := &Memory{}
 	for index, region := range regions {
-		if err := memory.mapRegion(region, fds[index]); err != nil {
+		if err := memory.mapRegion(region, fds[index], m.mappings); err != nil {
 			return nil, errors.Join(fmt.Errorf("memory region %d: %w", index, err), memory.Close())
 		}
 	}
@@ -73,7 +76,7 @@ func (m *Memory) GetEndAddress() (endAddress uint64) {
 // mappings of m, which stays usable until they are closed.
 func (m *Memory) AddRegion(region Region, fd int) (*Memory, error) {
 	extended := &Memory{regions: slices.Clone(m.regions), mappings: slices.Clone(m.mappings)}
-	if err := extended.mapRegion(region, fd); err != nil {
+	if err := extended.mapRegion(region, fd, nil); err != nil {
 		return nil, err
 	}
 	m.mappings = nil
@@ -94,7 +97,7 @@ func (m *Memory) RemoveRegion(region Region) (*Memory, error) {
 	return reduced, nil
 }
 
-func (m *Memory) mapRegion(region Region, fd int) error {
+func (m *Memory) mapRegion(region Region, fd int, reusable []*mapping) error {
 	if max(region.GuestAddress, region.UserAddress) > math.MaxUint64-region.SizeBytes {
 		return fmt.Errorf("size %d overflows the address space", region.SizeBytes)
 	}
@@ -103,38 +106,20 @@ func (m *Memory) mapRegion(region Region, fd int) error {
 			return fmt.Errorf("guest address %#x overlaps the region at %#x", region.GuestAddress, other.GuestAddress)
 		}
 	}
-	mapping, err := mapFile(fd, region.FileOffset, region.SizeBytes)
+	mapping, err := mapFile(fd, region.FileOffset, region.SizeBytes, slices.Concat(m.mappings, reusable))
 	if err != nil {
 		return err
 	}
 	m.mappings = append(m.mappings, mapping)
-	m.regions = append(m.regions, mappedRegion{region, mapping[region.FileOffset:]})
+	m.regions = append(m.regions, mappedRegion{region, mapping.bytes[region.FileOffset:][:region.SizeBytes]})
 	return nil
 }
 
-// mapFile maps the first offset+sizeBytes bytes of a file. Mapping from 0
-// satisfies the offset alignment of every page size.
-func mapFile(fd int, offset, sizeBytes uint64) ([]byte, error) {
-	var status unix.Stat_t
-	if err := unix.Fstat(fd, &status); err != nil {
-		return nil, fmt.Errorf("fstat: %w", err)
-	}
-	fileBytes := uint64(status.Size)
-	if sizeBytes == 0 || sizeBytes > fileBytes || offset > fileBytes-sizeBytes {
-		return nil, fmt.Errorf("offset %d and size %d are not a range of a file of %d bytes", offset, sizeBytes, fileBytes)
-	}
-	mapping, err := unix.Mmap(fd, 0, int(offset+sizeBytes), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_NORESERVE)
-	if err != nil {
-		return nil, fmt.Errorf("mmap of %d bytes: %w", offset+sizeBytes, err)
-	}
-	return mapping, nil
-}
-
-// Close unmaps the regions that Map mapped, which invalidates all views of them.
+// Close invalidates m and all its views, and unmaps the files that no other table shares.
 func (m *Memory) Close() error {
 	var err error
 	for _, mapping := range m.mappings {
-		err = errors.Join(err, unix.Munmap(mapping))
+		err = errors.Join(err, mapping.release())
 	}
 	m.regions, m.mappings = nil, nil
 	return err

@@ -100,3 +100,34 @@ func TestDirtyLogMarksExactlyTheWrittenPages(t *testing.T) {
 	_, err = guestmem.Wrap(make([]byte, 257*pageBytes)).WithDirtyLog(dirtyLog)
 	require.ErrorContains(t, err, "the dirty log covers")
 }
+
+func TestNextTableKeepsTheMappingOfTheSameFile(t *testing.T) {
+	fd, otherFD := createFile(t, 2*pageBytes), createFile(t, 2*pageBytes)
+	regions := []guestmem.Region{{SizeBytes: pageBytes, FileOffset: pageBytes}}
+	previous, err := guestmem.Map(regions, []int{fd})
+	require.NoError(t, err)
+	previousBytes, err := previous.GetSlice(0, 1)
+	require.NoError(t, err)
+	previousBytes[0] = 7
+
+	for nextFD, isSameFile := range map[int]bool{fd: true, otherFD: false} {
+		next, err := previous.Remap(regions, []int{nextFD})
+		require.NoError(t, err)
+		nextBytes, err := next.GetSlice(0, 1)
+		require.NoError(t, err)
+		require.Equal(t, isSameFile, &nextBytes[0] == &previousBytes[0])
+		require.NoError(t, next.Close())
+		require.EqualValues(t, 7, previousBytes[0], "the previous table stays usable")
+	}
+	require.NoError(t, previous.Close())
+}
+
+// unix.Munmap accepts only what unix.Mmap has registered under their common mutex.
+func TestMappingsBypassTheProcessWideMutex(t *testing.T) {
+	memory, err := guestmem.Map([]guestmem.Region{{SizeBytes: pageBytes}}, []int{createFile(t, pageBytes)})
+	require.NoError(t, err)
+	bytes, err := memory.GetSlice(0, pageBytes)
+	require.NoError(t, err)
+	require.ErrorIs(t, unix.Munmap(bytes), unix.EINVAL)
+	require.NoError(t, memory.Close())
+}

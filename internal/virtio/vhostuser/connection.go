@@ -201,7 +201,7 @@ func (c *connection) setMemoryTable(request *message) error {
 	if err != nil {
 		return err
 	}
-	memory, err := guestmem.Map(regions, request.fds)
+	memory, err := cmp.Or(c.memory, &guestmem.Memory{}).Remap(regions, request.fds)
 	if err != nil {
 		return err
 	}

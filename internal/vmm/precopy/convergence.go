@@ -24,6 +24,8 @@ const (
 	throttleFactor    = 0.6
 	minThrottleFactor = 0.2
 	maxThrottle       = 0.99
+	// A throttled guest's disk reads may use at least this share of the link.
+	minReadShare = 0.05
 )
 
 // convergence decides, after each pre-copy round, between another round, more
@@ -95,6 +97,12 @@ func (c *convergence) shouldPause(dirtyBytes uint64, isUrgent bool) bool {
 		c.raiseThrottle(throttleFactor, dirtyBytes)
 	}
 	return false
+}
+
+// getReadLimit returns the bytes per second that a throttled guest may read from its
+// disks. The throttle alone does not slow them: 1% of the time refills every queue.
+func (c *convergence) getReadLimit() uint64 {
+	return uint64(c.bytesPerSecond * max(minReadShare, 1-c.throttle))
 }
 
 // countStalledRound reports whether further rounds at this throttle are useless.

@@ -59,6 +59,7 @@ func (c *Copier) Converge(ctx context.Context, isUrgent bool) error {
 		if c.throttle != c.policy.throttle {
 			c.throttle = c.policy.throttle
 			c.stream.ReportThrottle(c.throttle)
+			c.stream.LimitDiskReads(c.policy.getReadLimit())
 			if err := c.memory.SetThrottle(ctx, c.throttle); err != nil {
 				return err
 			}

@@ -46,8 +46,12 @@ type monitor struct{ config Config }
 func New(config Config) vmm.Driver { return &monitor{config: config} }
 
 // GetCapabilities implements vmm.Driver.
-func (m *monitor) GetCapabilities(*apiv1.VmSpec) vmm.Capabilities {
-	return vmm.Capabilities{Name: "QEMU", CanLeaveDisksStopped: true, CanExceedQueueDepth: true}
+func (m *monitor) GetCapabilities(spec *apiv1.VmSpec) vmm.Capabilities {
+	return vmm.Capabilities{
+		Name: "QEMU", CanLeaveDisksStopped: true, CanExceedQueueDepth: true,
+		// With one vCPU, TCG translates a locked instruction to a plain load and store.
+		CanLoseNotifications: spec.GetQemu().GetAccelerator() == apiv1.Accelerator_ACCELERATOR_TCG && spec.GetVcpuCount() == 1,
+	}
 }
 
 // Adopt implements vmm.Driver. An unfinished incoming migration cannot continue.

@@ -1,0 +1,115 @@
+package volume
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/client"
+	"drainless/internal/virtio/blk"
+)
+
+func TestForbiddenFirstStartIsPostponedOnlyIfDisksCanStayStopped(t *testing.T) {
+	f := newFixture(t, Config{CanStayStopped: true})
+	f.set.ForbidStarts()
+	require.ErrorIs(t, f.startDevice(), blk.ErrStartPostponed)
+	require.Empty(t, f.getStorage().GetSessions())
+
+	f = newFixture(t, Config{})
+	f.set.ForbidStarts()
+	require.ErrorIs(t, f.startDevice(), ErrStartForbidden)
+	require.NotErrorIs(t, f.startDevice(), blk.ErrStartPostponed)
+}
+
+func TestStallEndsTheWaitForReplays(t *testing.T) {
+	f := newFixture(t, Config{CanStayStopped: true})
+	f.publishRead()
+	require.NoError(t, f.startDevice())
+	require.NoError(t, f.startDevice())
+	doneCount := 0
+	f.set.NotifyReplayed(func() { doneCount++ })
+	f.runFor(time.Minute)
+	require.Zero(t, doneCount)
+
+	f.attachments[0].config.OnStall(client.Stall{Reason: client.StallNoQuorum})
+	f.runFor(0)
+	require.Equal(t, 1, doneCount)
+	f.set.NotifyReplayed(func() { doneCount++ })
+	f.runFor(time.Second)
+	require.Equal(t, 2, doneCount, "a disk that is stalled already")
+	f.getStorage().CompleteAll()
+	f.runFor(time.Second)
+	require.Equal(t, 2, doneCount)
+}
+
+func TestLaterFenceOfOneDiskEndsTheQuery(t *testing.T) {
+	f := newFixture(t, Config{})
+	var grantNumbers []uint32
+	f.set.QueryFence(func(grantNumber uint32) { grantNumbers = append(grantNumbers, grantNumber) })
+	f.attachments[1].queries[0](vdisk.NewEpoch(testGrantNumber+1, 1))
+	f.runFor(0)
+	require.Equal(t, []uint32{testGrantNumber + 1}, grantNumbers)
+	f.attachments[0].queries[0](vdisk.NewEpoch(testGrantNumber, 1))
+	f.runFor(0)
+	require.Len(t, grantNumbers, 1)
+}
+
+func TestConfirmQuorumWaitsForARecentEcho(t *testing.T) {
+	f := newFixture(t, Config{})
+	var results []error
+	confirmQuorum := func() { f.set.ConfirmQuorum(func(err error) { results = append(results, err) }) }
+	confirmQuorum()
+	for _, attachment := range f.attachments {
+		attachment.probes[0](nil)
+	}
+	f.runFor(maxProbeAge / 2)
+	confirmQuorum()
+	require.Equal(t, []error{nil, nil}, results)
+
+	f.runFor(maxProbeAge)
+	confirmQuorum()
+	f.runFor(6 * time.Second)
+	require.Len(t, results, 2)
+	f.attachments[0].probes[1](client.ErrUnreachable)
+	f.runFor(0)
+	require.ErrorIs(t, results[2], client.ErrUnreachable)
+}
+
+func TestPollingRecoversALostKickAndALostInterrupt(t *testing.T) {
+	f := newFixture(t, Config{CanLoseNotifications: true})
+	require.NoError(t, f.startDevice())
+	f.publishRead()
+	f.publishRead()
+	f.runFor(time.Second)
+	operations := f.getStorage().GetPending()
+	require.Len(t, operations, 2)
+
+	// The driver has not advanced used_event past the first completion.
+	f.getStorage().Complete(operations[0])
+	previousCount := f.interruptCount
+	f.getStorage().Complete(operations[1])
+	require.Equal(t, previousCount, f.interruptCount)
+	f.runFor(time.Second)
+	require.Equal(t, previousCount+1, f.interruptCount)
+}
+
+func TestReadLimitPacesReadsUntilItIsRemoved(t *testing.T) {
+	f := newFixture(t, Config{})
+	require.NoError(t, f.startDevice())
+	f.set.LimitReads(2 * vdisk.BlockBytes)
+	for range 10 {
+		f.publishRead()
+	}
+	f.set.volumes[0].device.KickAll()
+	f.runFor(2*time.Second - readCreditInterval)
+	require.Len(t, f.getStorage().GetPending(), 4)
+	require.Equal(t, 10, f.set.volumes[0].device.GetPendingCount(), "a handoff carries the waiting reads")
+
+	f.set.LimitReads(0)
+	f.runFor(0)
+	require.Len(t, f.getStorage().GetPending(), 10)
+	f.runFor(time.Second)
+	require.Empty(t, f.callbacks)
+}

@@ -1,0 +1,58 @@
+package guestmem
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// unmapSliceBytes is how much is released with the address space's lock held.
+const unmapSliceBytes = 2 << 20
+
+// mapping is a whole file, which several memory tables may share. It avoids
+// unix.Mmap and unix.Munmap, which hold one mutex of the whole process.
+type mapping struct {
+	bytes          []byte
+	device, inode  uint64
+	referenceCount atomic.Int32
+}
+
+// mapFile maps a file that has sizeBytes at offset, unless one of reusable
+// covers that range. Mapping from 0 satisfies the offset alignment of every page size.
+func mapFile(fd int, offset, sizeBytes uint64, reusable []*mapping) (*mapping, error) {
+	var status unix.Stat_t
+	if err := unix.Fstat(fd, &status); err != nil {
+		return nil, fmt.Errorf("fstat: %w", err)
+	}
+	fileBytes, endOffset := uint64(status.Size), offset+sizeBytes
+	if sizeBytes == 0 || sizeBytes > fileBytes || offset > fileBytes-sizeBytes {
+		return nil, fmt.Errorf("offset %d and size %d are not a range of a file of %d bytes", offset, sizeBytes, fileBytes)
+	}
+	for _, m := range reusable {
+		if m.device == status.Dev && m.inode == status.Ino && uint64(len(m.bytes)) >= endOffset {
+			m.referenceCount.Add(1)
+			return m, nil
+		}
+	}
+	pointer, err := unix.MmapPtr(fd, 0, nil, uintptr(fileBytes), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_NORESERVE)
+	if err != nil {
+		return nil, fmt.Errorf("mmap of %d bytes: %w", fileBytes, err)
+	}
+	m := &mapping{bytes: unsafe.Slice((*byte)(pointer), fileBytes), device: status.Dev, inode: status.Ino}
+	m.referenceCount.Store(1)
+	return m, nil
+}
+
+// release drops one reference. The last takes time for each page that was accessed.
+func (m *mapping) release() error {
+	if m.referenceCount.Add(-1) > 0 {
+		return nil
+	}
+	for slice := range slices.Chunk(m.bytes, unmapSliceBytes) {
+		_ = unix.Madvise(slice, unix.MADV_DONTNEED) // After an error, munmap releases the slice.
+	}
+	return unix.MunmapPtr(unsafe.Pointer(unsafe.SliceData(m.bytes)), uintptr(len(m.bytes)))
+}

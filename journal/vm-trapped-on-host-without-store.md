@@ -1,0 +1,13 @@
+# A destination that had lost the store during pre-copy got the VM
+
+**Found by** a tester (a model) of the handoff. The guest paused 2.4 s after its destination was cut off from the store, moved, and stalled there.
+
+**Cause.** After Ready the destination checked only the state of its links, and a silent link counts as up for 6 s.
+
+**Fix.** The destination acknowledges a round, and the announcement of the pause, only with an echo from a quorum of every segment that is at most 1 s old. It waits for the echo instead of applying a shorter timeout, so a busy store node refuses no attempt.
+
+**Cost.** One echo of 64 KiB per second, disk and store node during pre-copy. If QEMU has paused by itself in that round, the echo's round trip is in the pause.
+
+**Still open.** A destination that loses the store in the last second, or after the pause, keeps the VM until it reaches the store again. Its attempt stays `finishing`, and no other migration can start.
+
+**Test.** `TestConfirmQuorumWaitsForARecentEcho`.
