@@ -10,4 +10,4 @@
 
 **Still open.** A destination that loses the store in the last second, or after the pause, keeps the VM until it reaches the store again. Its attempt stays `finishing`, and no other migration can start.
 
-**Test.** `TestConfirmQuorumWaitsForARecentEcho`.
+**Test.** `TestConfirmQuorumWaitsForARecentEcho` and `TestDestinationThatLosesTheStoreInPrecopyIsRefused`. `TestVMLeavesADestinationThatHasLostTheStoreInThePause` is an expected failure.
