@@ -10,4 +10,4 @@
 
 **Remainder.** If the destination's agent dies between that first region and the start, which follow within milliseconds, the bases are no longer exact and only the earlier inference applies.
 
-**Tests.** `TestQEMUResetBeforeAMigrationAbandonsTheImportedRequests` and `TestRingsThatStartOneAtATimeKeepTheImportedRequests`.
+**Tests.** `TestQEMUResetBeforeAMigrationAbandonsTheImportedRequests` and `TestRingsThatStartOneAtATimeKeepTheImportedRequests`. `TestQEMUResetBeforeAMigrationSurvivesACrashInTheNextStart` is an expected failure.

@@ -1,12 +1,14 @@
 package vhostuser
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"drainless/internal/rpc/vdisk"
+	"drainless/internal/testing/knownissue"
 	"drainless/internal/virtio/blk"
 	"drainless/internal/virtio/blk/blktest"
 )
@@ -70,4 +72,28 @@ func TestPostponedStartIsAcknowledgedAndKeepsTheBases(t *testing.T) {
 	vm.startQueues(bases)
 	storage.Release()
 	vm.waitForRequests(write)
+}
+
+func TestQEMUResetBeforeAMigrationSurvivesACrashInTheNextStart(t *testing.T) {
+	source, storage := newRunningQEMU(t, testGuestConfig)
+	source.submitWrite(0, 0, 1)
+	waitForOperations(t, storage, 1)
+	source.stopDevice(getVringBase)
+	host := newHost(t, testGuestConfig, storage)
+	require.NoError(t, host.device.ImportLog(source.host.device.ExportLog()))
+
+	vm := newVM(t, testGuestConfig)
+	vm.submitWrite(0, 1, 2)
+	interrupted := newQEMUScript(vm, host)
+	requests := interrupted.getStartMessages(vm.getUsedIndexes())
+	interrupted.sendMessages(requests[:len(requests)-1])
+	host.restartAgent()
+	destination := newQEMUScript(vm, host)
+	destination.hasRegion = true
+	destination.startDevice(vm.getUsedIndexes())
+	var violation error
+	if storage.GetSessions()[1].Mode != vdisk.StartRecovery {
+		violation = errors.New("the device has replayed an abandoned request")
+	}
+	knownissue.ExpectFailure(t, "reset-before-migration-is-missed", violation)
 }
