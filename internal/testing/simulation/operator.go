@@ -206,6 +206,7 @@ func (w *world) settleCluster(isFinal bool) {
 			w.RunUntil(10*time.Millisecond, w.hasFailed)
 		}
 	}
+	w.revealRollback()
 	w.oracle.dropEndedRequests()
 	clear(w.oracle.lateWrites)
 	f.isSettling, f.mayLoseGuest, f.hasWrongConfirmation, f.storeFaultState = false, false, false, storeFaultState{}

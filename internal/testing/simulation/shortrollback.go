@@ -50,6 +50,15 @@ func (w *world) rollBackLastWrite() {
 	}
 }
 
+// revealRollback rebuilds a node whose rollback is still undetected, once the reads have been checked. A peer that
+// shares no segment with it now could otherwise reveal it much later, together with the loss of another node.
+func (w *world) revealRollback() {
+	if node := w.faults.rolledBackNode; node != nil && !w.hasFailed() && node.IsRunning() && w.getIncarnation(node) == w.faults.rolledBackIncarnation {
+		w.revokeVote(node)
+		w.waitUntilSettled()
+	}
+}
+
 // getIncarnation returns that of the node's latest Hello.
 func (w *world) getIncarnation(node *storetest.Node) uint64 {
 	hellos := w.getStoreMachine(node).hellos

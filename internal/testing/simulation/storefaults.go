@@ -22,8 +22,9 @@ type storeFaultState struct {
 	// destroyedNode stays down until the cluster has shown that it does not need it.
 	destroyedNode *storetest.Node
 	// rolledBackNode may lack what it has acknowledged.
-	rolledBackNode *storetest.Node
-	copiedSource   *copiedSourceRollback
+	rolledBackNode        *storetest.Node
+	rolledBackIncarnation uint64
+	copiedSource          *copiedSourceRollback
 	// lostNode has lost a directory that will not return. The operator gives it up from abandonTime on.
 	lostNode    *storetest.Node
 	abandonTime time.Duration
@@ -172,7 +173,7 @@ func (w *world) restoreStoreSnapshot(duration time.Duration) bool {
 	if f.storeSnapshotNode.RollBack(f.storeSnapshot); f.storeSnapshotIncarnation != incarnation {
 		w.noteLostDirectory(f.storeSnapshotNode)
 	}
-	f.storeSnapshot, f.hasStoreRollback, f.rolledBackNode = nil, true, f.storeSnapshotNode
+	f.storeSnapshot, f.hasStoreRollback, f.rolledBackNode, f.rolledBackIncarnation = nil, true, f.storeSnapshotNode, incarnation
 	return true
 }
 
@@ -243,7 +244,7 @@ func (w *world) destroyMetadata() bool {
 	// The daemon does not start without a superblock.
 	opened, err := engine.Open(damaged.Clone(), engine.Options{FileBytes: engine.MinFileBytes, Random: w.Random.Uint64})
 	isInjected := !errors.Is(err, engine.ErrCorruptLog) && w.restoreStoreSnapshot(w.drawFaultDuration())
-	if isInjected && err == nil && len(opened.ListSegments()) < w.getSegmentCount() && opened.GetDamage().LostCommitCount > 0 {
+	if isInjected && err == nil && opened.GetDamage().LostCommitCount > 0 {
 		w.noteLostDirectory(node) // What remains may look like an empty directory.
 	}
 	w.faults.storeSnapshot, w.getStoreMachine(node).hasDamagedMetadata = nil, isInjected
