@@ -88,3 +88,15 @@ func TestWipeDuringARemovalByAnOldControllerStallsNoRead(t *testing.T) {
 	require.Equal(t, []value{1, 1}, []value{f.getStored(0, 0), f.getStored(2, 0)})
 	knownissue.ExpectFailure(t, "wipe-during-old-removal-stalls-disk", violation)
 }
+
+func TestVoterReportsThatTheHostOfAnIdleGuestCannotReachIt(t *testing.T) {
+	f := newFixture(t)
+	f.write(f.coldStart("a"), 0, 1)
+	f.RunFor(quietPeriod)
+	f.Network.Cut("a", "store-2")
+	var violation error
+	if !f.RunUntil(scriptTimeout, func() bool { return f.getReport(2).IsUnreachableFromHost }) {
+		violation = errors.New("a voter that the host cannot reach counts as healthy")
+	}
+	knownissue.ExpectFailure(t, "idle-host-cut-is-healthy", violation)
+}
