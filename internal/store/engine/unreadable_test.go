@@ -38,22 +38,34 @@ func TestUnreadableParityPageOfLastCommitIsRewritten(t *testing.T) {
 
 func TestPageThatBecomesUnreadableIsNotRewrittenAsZeros(t *testing.T) {
 	original := NewMemoryFileSystem()
-	e := openEngine(t, original, 4*MinFileBytes)
+	e := openEngine(t, original, MinFileBytes)
+	require.NoError(t, e.files.ensureFreeFiles(2*e.getFreeFileTarget()))
 	b := e.log.getCurrentBatch()
 	dataPage := namedPage{formatFileName(b.file.slot), int(b.firstPage) + 1}
-	writeBlock(t, e, 0, 1)
-	commitLog(t, e)
+	// Recovery reads a commit that spans two files again before it rewrites it.
+	for block := uint64(0); len(e.log.open) < 2; block++ {
+		writeBlock(t, e, block, block+1)
+	}
+	original.FailAfter(4) // The commit is written and synced, but not confirmed.
+	_, err := e.Commit()
+	require.ErrorIs(t, err, ErrInjected)
+	failedStartCount := 0
 	for readableCount := range 8 {
 		system := original.Clone()
-		_, _ = Open(unreadableFileSystem{system, func(page namedPage) bool {
+		_, err := Open(unreadableFileSystem{system, func(page namedPage) bool {
 			if page == dataPage {
 				readableCount--
 			}
 			return page == dataPage && readableCount < 0
 		}}, Options{Random: rand.New(rand.NewPCG(1, 0)).Uint64})
+		failedStartCount += int(encodeBool(err != nil))
 		system.Crash(nil)
-		requireData(t, reopenWithoutLoss(t, system), 0, 1)
+		// A page that is unreadable from the start makes the commit a torn one.
+		if e := reopenWithoutLoss(t, system); len(e.ListSegments()) > 0 {
+			requireData(t, e, 0, 1)
+		}
 	}
+	require.Positive(t, failedStartCount)
 }
 
 func TestLackOfDescriptorsIsNoDamage(t *testing.T) {

@@ -40,8 +40,8 @@ func TestConnectionsLeaveDescriptorsToLog(t *testing.T) {
 		return err
 	}
 	require.ErrorIs(t, readByte(silent[0], testTimeout), io.EOF)
-	// The last is still open, so the handshake timeout did not close the first.
-	require.ErrorIs(t, readByte(silent[len(silent)-1], 100*time.Millisecond), os.ErrDeadlineExceeded)
+	// The second is still open, so the handshake timeout did not close the first.
+	require.ErrorIs(t, readByte(silent[1], 100*time.Millisecond), os.ErrDeadlineExceeded)
 
 	host := transport.New(c.authority.Issue(pki.RoleHost, "host-0"), nil).WithProtocols(link.Protocol.ListNames())
 	closed := make(chan error, descriptorCount)
