@@ -62,9 +62,14 @@ func TestControllerMovesToAnotherAddress(t *testing.T) {
 			if moved.peerAddress = reserveAddress(t); isWiped {
 				require.NoError(t, os.RemoveAll(moved.dataDirectory))
 			}
-			for _, p := range c.controllers {
+			for _, p := range c.controllers[:2] {
 				p.restartWithMembers(c.controllers...)
 			}
+			// Each answer is an entry of etcd's log, so the moved member needs a copy of the database.
+			for range 2500 {
+				c.getStatus()
+			}
+			moved.restartWithMembers(c.controllers...)
 			c.requireQuorumWithout(c.controllers[0])
 		})
 	}

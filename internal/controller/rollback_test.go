@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -69,8 +70,8 @@ func (s countingStream) Recv() (*nodepb.HostCommand, error) {
 
 func TestRolledBackAndLaggingControllersWaitForTheIntactOne(t *testing.T) {
 	t.Parallel()
-	for name, isIntactLost := range map[string]bool{"it returns": false, "it is given up": true} {
-		t.Run(name, func(t *testing.T) {
+	for _, fate := range []string{"returns", "is silent", "is given up"} {
+		t.Run(fate, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, 3, 1)
 			intact, rolledBack, lagging := c.controllers[0], c.controllers[1], c.controllers[2]
@@ -84,7 +85,11 @@ func TestRolledBackAndLaggingControllersWaitForTheIntactOne(t *testing.T) {
 			c.createDisk("second")
 			c.connectWitness()()
 
-			intact.kill()
+			if fate == "is silent" {
+				intact.signal(syscall.SIGSTOP) // The nodes wait for it, and so reach the others late.
+			} else {
+				intact.kill()
+			}
 			rolledBack.kill()
 			require.NoError(t, os.RemoveAll(rolledBack.dataDirectory))
 			require.NoError(t, os.Rename(snapshot, rolledBack.dataDirectory))
@@ -92,9 +97,10 @@ func TestRolledBackAndLaggingControllersWaitForTheIntactOne(t *testing.T) {
 				p.start()
 			}
 			for _, p := range c.controllers[1:] {
-				c.waitForLog(p, "start controller-0")
+				c.waitForLog(p, "start controller-0,")
 			}
-			if !isIntactLost {
+			if fate != "is given up" {
+				intact.kill()
 				intact.start()
 				require.Equal(t, []string{"first", "second"}, c.listDiskNames())
 				return

@@ -179,6 +179,7 @@ func (c *Core) listBlockers(h *host) []*apiv1.DrainBlocker {
 	}
 	if describe := c.findUnsafeCause(h); describe != nil && len(h.vms) == 0 {
 		needsOperator := c.isHookAbandoned(h) || h.waveHost == nil && c.isWarm && c.findGuestCause(h) == nil && c.needsOperatorForMachine(h)
+		needsOperator = needsOperator || h.waveHost == nil && c.isWarm && !h.isConnected() && h.IsConfirmedDown && !h.isConfirmedInTerm
 		return []*apiv1.DrainBlocker{{Host: h.Name, Reason: describe(), NeedsOperator: needsOperator}}
 	}
 	var blockers []*apiv1.DrainBlocker

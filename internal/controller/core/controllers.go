@@ -88,7 +88,8 @@ func (c *Core) getControllerMachine(name string) *nodepb.Origin {
 // listControllersOnMachine returns the names of the controllers that last ran on machine.
 func (c *Core) listControllersOnMachine(machine *nodepb.Origin) []string {
 	return slices.DeleteFunc(c.controllers.Keys(), func(name string) bool {
-		return !origin.IsSameMachine(machine, c.getControllerMachine(name))
+		isRetired := len(c.config.EtcdMembers) > 0 && !slices.Contains(c.config.EtcdMembers, name)
+		return isRetired || !origin.IsSameMachine(machine, c.getControllerMachine(name))
 	})
 }
 

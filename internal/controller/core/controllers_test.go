@@ -56,3 +56,12 @@ func TestClonesOfOneImageAreToldApartByTheirNetworkCards(t *testing.T) {
 	}
 	require.Equal(t, []string{"host-0", "host-3"}, safeNames)
 }
+
+func TestRetiredControllerIsOnNoMachine(t *testing.T) {
+	c := newSharedCluster(t, 1, 2, 0)
+	c.term.core.SetEtcdMembers([]string{"a"})
+	c.term.core.RegisterController("retired", "retired:1", c.hosts[0].Origin)
+	require.Empty(t, c.term.core.ListControllersOnMachine(c.hosts[0].Origin))
+	c.term.core.SetEtcdMembers([]string{"a", "retired"})
+	require.Equal(t, []string{"retired"}, c.term.core.ListControllersOnMachine(c.hosts[0].Origin))
+}

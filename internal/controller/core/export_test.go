@@ -1,6 +1,10 @@
 package core
 
-import "slices"
+import (
+	"slices"
+
+	"drainless/internal/rpc/nodepb"
+)
 
 func (c *Core) GetTimerCount() int { return c.timers.Len() }
 
@@ -12,4 +16,8 @@ func (c *Core) FindControllerOutageCause(name string, downNames ...string) strin
 func (c *Core) RequestStart(name, host string) {
 	v, _ := c.vmsByName.Get(name)
 	c.requestStart(v, host)
+}
+
+func (c *Core) ListControllersOnMachine(machine *nodepb.Origin) []string {
+	return c.listControllersOnMachine(machine)
 }

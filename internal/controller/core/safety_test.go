@@ -239,3 +239,15 @@ func TestFlappingStoreIsNoQuorumMemberAfterAFailover(t *testing.T) {
 	c.sleep(20 * time.Second)
 	mustCall(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-0"))
 }
+
+func TestDrainOfAHostThatAnEarlierLeaderConfirmedNeedsAnOperator(t *testing.T) {
+	c := newCluster(t, 1, 2, 3)
+	c.hosts[0].PowerOff()
+	c.waitUntil("the host is disconnected", func() bool { return !c.getHost("host-0").IsConnected })
+	c.confirmDown(c.hosts[0])
+	c.restartController(0)
+	c.sleep(10 * time.Second)
+	drain := c.getDrain(c.drainHosts(1, "host-0"))
+	require.True(t, drain.NeedsOperator)
+	require.Contains(t, drain.Blockers[0].Reason, "host confirm-down")
+}

@@ -15,7 +15,8 @@ import (
 
 const maintenanceInterval = 500 * time.Millisecond
 
-// RunMaintenance promotes learners, clears space alarms and renews etcd's copy of the credentials, until ctx ends.
+// RunMaintenance promotes learners, follows moved members, clears space alarms
+// and renews etcd's copy of the credentials, until ctx ends.
 func (m *Member) RunMaintenance(ctx context.Context) {
 	errorLimit := rate.Sometimes{Interval: time.Minute}
 	for clock.Sleep(ctx, maintenanceInterval) == nil {
@@ -23,6 +24,7 @@ func (m *Member) RunMaintenance(ctx context.Context) {
 		if m.etcd.Server.Leader() == m.etcd.Server.MemberID() {
 			_ = m.promoteLearners(stepCtx) // etcd refuses until the learner has caught up.
 		}
+		m.followMovedMembers(stepCtx)
 		if err := m.clearSpaceAlarms(stepCtx); err != nil {
 			errorLimit.Do(func() { m.config.Logger.Error("etcd has reached its quota and refuses writes", "error", err) })
 		}

@@ -45,6 +45,8 @@ func TestMembersThatLackCommittedEntriesFormNoQuorum(t *testing.T) {
 		"two lag":                       {map[string]memberState{"a": newState(5, false), "b": newState(9, false), "c": newState(10, true)}, []string{"a"}},
 		"one that lags is running":      {map[string]memberState{"a": newState(5, false), "b": newState(9, true), "c": newState(10, true)}, nil},
 		"all have lost the entries":     {map[string]memberState{"a": newState(5, false), "b": newState(6, false), "c": newState(7, false)}, []string{"c"}},
+		"one is empty":                  {map[string]memberState{"a": {}, "b": newState(9, false), "c": newState(10, true)}, []string{"a", "b"}},
+		"all answer":                    {map[string]memberState{"a": newState(11, false), "b": newState(12, false), "c": newState(12, false)}, []string{"b", "c"}},
 	} {
 		var actualNames []string
 		for ownName, state := range test.states {
@@ -56,17 +58,30 @@ func TestMembersThatLackCommittedEntriesFormNoQuorum(t *testing.T) {
 	}
 }
 
-func TestQuorumIsCountedFromTheStoredMembers(t *testing.T) {
+func startSingleMember(t *testing.T) *Member {
 	credentials := pkitest.NewAuthority(t).Issue(pki.RoleController, "first")
 	member, err := StartMember(t.Context(), MemberConfig{
 		Credentials: credentials, Logger: slog.New(slog.DiscardHandler), ControllerAddress: "127.0.0.1:1", DataDirectory: t.TempDir(), PeerListen: "127.0.0.1:0",
 	})
 	require.NoError(t, err)
-	defer member.Close()
-	_, err = member.Client.MemberAddAsLearner(t.Context(), []string{"https://127.0.0.1:2"})
+	t.Cleanup(member.Close)
+	return member
+}
+
+func TestQuorumIsCountedFromTheStoredMembers(t *testing.T) {
+	member := startSingleMember(t)
+	_, err := member.Client.MemberAddAsLearner(t.Context(), []string{"https://127.0.0.1:2"})
 	require.NoError(t, err)
 	require.Equal(t, []string{"first"}, member.ListNames())
 	_, err = member.Client.MemberAdd(t.Context(), []string{"https://127.0.0.1:3"})
 	require.NoError(t, err)
 	require.Len(t, member.ListNames(), 2)
+}
+
+func TestMemberWithoutAQuorumConfirmsNoLeader(t *testing.T) {
+	member := startSingleMember(t)
+	require.True(t, member.etcd.confirmLeader(t.Context()))
+	_, err := member.Client.MemberAdd(t.Context(), []string{"https://127.0.0.1:3"})
+	require.NoError(t, err)
+	require.False(t, member.etcd.confirmLeader(t.Context()), "it still names itself as the leader")
 }

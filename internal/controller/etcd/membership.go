@@ -137,6 +137,21 @@ func (m *Member) completeJoin(ctx context.Context) error {
 	return nil
 }
 
+// followMovedMembers stores the address at which a member now runs. One that needs a copy of the
+// database cannot do that itself, because etcd sends the copy to the stored address.
+func (m *Member) followMovedMembers(ctx context.Context) {
+	for _, member := range m.etcd.Server.Cluster().Members() {
+		address := m.peerAddresses[member.Name]
+		if address == "" || address == getPeerAddress(member.PeerURLs) || m.isRunning(ctx, member) {
+			continue
+		}
+		members, _ := fetchMembers(ctx, m.config.Credentials, member.Name, address)
+		if slices.ContainsFunc(members, func(other peerMember) bool { return other.ID == uint64(member.ID) }) {
+			_, _ = m.Client.MemberUpdate(ctx, uint64(member.ID), []string{formatURL(address)}) // The next round repeats it.
+		}
+	}
+}
+
 // promoteLearners lets each learner that has caught up vote. One more voter than an odd
 // number only raises the quorum, so that step waits until the next one can follow.
 func (m *Member) promoteLearners(ctx context.Context) error {

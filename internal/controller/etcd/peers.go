@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
@@ -48,16 +50,27 @@ func startServer(config MemberConfig, etcdConfig *embed.Config, hasPeers bool) (
 	if hasPeers {
 		handler := http.NewServeMux()
 		handler.Handle("/", etcdhttp.NewPeerHandler(s.GetLogger(), s.Server))
-		handler.HandleFunc(statePath, func(writer http.ResponseWriter, _ *http.Request) {
+		handler.HandleFunc(statePath, func(writer http.ResponseWriter, request *http.Request) {
 			serveState(writer, memberState{
 				LogEnd:    slices.MaxFunc([]*nodepb.LogPosition{logEnd, s.getAppliedPosition()}, nodelink.CompareLogs),
-				Committed: config.NodePositions.GetPosition(), IsRunning: true, HasLeader: s.Server.Leader() != 0,
+				Committed: config.NodePositions.GetPosition(), IsRunning: true, HasLeader: s.confirmLeader(request.Context()),
 			})
 		})
 		s.peerServer.Handler = handler
 		go s.peerServer.Serve(tls.NewListener(s.peerListener, config.Credentials.NewServerTLSConfig(pki.RoleController))) //nolint:errcheck // It ends with Close.
 	}
 	return s, nil
+}
+
+// confirmLeader reads linearizably, because a member that was paused still names the leader of that time.
+func (s *server) confirmLeader(ctx context.Context) bool {
+	if s.Server.Leader() == 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout/2)
+	defer cancel()
+	_, err := s.Server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(leaderKey)})
+	return err == nil
 }
 
 func (s *server) getAppliedPosition() *nodepb.LogPosition {

@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
@@ -33,6 +35,8 @@ const (
 	statePath = "/drainless-state"
 	// nodeReportDelay is longer than a node's wait between two connection attempts.
 	nodeReportDelay = 2500 * time.Millisecond
+	// silentPeerDelay is how much longer nodes can take if a controller is silent, which they may try twice in a row.
+	silentPeerDelay = 2 * nodelink.MaxConnectTimeout
 	// stateLifetime covers the time for which a peer is silent while its etcd starts.
 	stateLifetime = 20 * time.Second
 )
@@ -40,8 +44,10 @@ const (
 // memberState is what a member tells the others about its log.
 type memberState struct {
 	// LogEnd is its last entry, and Committed the highest that it knows of any node.
-	LogEnd, Committed    *nodepb.LogPosition
-	IsRunning, HasLeader bool
+	LogEnd, Committed *nodepb.LogPosition
+	IsRunning         bool
+	// HasLeader is set only if a quorum has just confirmed that leader.
+	HasLeader bool
 }
 
 func serveState(writer http.ResponseWriter, state memberState) {
@@ -79,61 +85,69 @@ func fetchState(ctx context.Context, config MemberConfig, name, address string) 
 }
 
 // fetchStates returns the states of the peers that answer, or only that of one with a leader.
-func fetchStates(ctx context.Context, config MemberConfig, peerAddresses map[string]string) map[string]memberState {
+// silentCount is the number of those that neither answer nor refuse the connection.
+func fetchStates(ctx context.Context, config MemberConfig, peerAddresses map[string]string) (states map[string]memberState, silentCount int) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	states := map[string]memberState{}
+	states = map[string]memberState{}
 	var mutex sync.Mutex
 	var requests sync.WaitGroup
 	for name, address := range listPeers(config, peerAddresses) {
 		requests.Go(func() {
-			if state, err := fetchState(ctx, config, name, address); err == nil {
+			state, err := fetchState(ctx, config, name, address)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err == nil {
 				config.NodePositions.NotePosition(state.Committed)
-				mutex.Lock()
-				defer mutex.Unlock()
 				if states[name] = state; state.HasLeader {
 					cancel()
 				}
+			} else if !errors.Is(err, syscall.ECONNREFUSED) {
+				silentCount++
 			}
 		})
 	}
 	requests.Wait()
-	return states
+	return states, silentCount
 }
 
 // waitUntilVoteIsSafe returns once the member whose log ends at logEnd may start.
 func waitUntilVoteIsSafe(ctx context.Context, config MemberConfig, peerAddresses map[string]string, logEnd *nodepb.LogPosition) error {
 	var cause atomic.Pointer[error]
 	cause.Store(new(errors.New("this controller is starting")))
-	var stopListening func()
+	var listenTime time.Time
 	warning := rate.Sometimes{Interval: commitTimeout}
+	ownName, names := config.Credentials.Identity().Name, slices.Sorted(maps.Keys(peerAddresses))
 	states, answerTimes := map[string]memberState{}, map[string]time.Time{}
-	for startTime := time.Now(); ctx.Err() == nil; _ = clock.Sleep(ctx, 4*retryDelay) {
-		hasHeardNodes := time.Since(startTime) > nodeReportDelay
+	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, 4*retryDelay) {
 		maps.DeleteFunc(states, func(name string, _ memberState) bool { return time.Since(answerTimes[name]) > stateLifetime })
-		for name, state := range fetchStates(ctx, config, peerAddresses) {
-			states[name], answerTimes[name] = state, time.Now()
+		answers, silentCount := fetchStates(ctx, config, peerAddresses)
+		for name, state := range answers {
+			if states[name], answerTimes[name] = state, time.Now(); state.HasLeader {
+				return nil
+			}
 		}
-		if slices.ContainsFunc(slices.Collect(maps.Values(states)), func(state memberState) bool { return state.HasLeader }) {
-			return nil
-		}
-		if stopListening == nil {
-			var err error
-			if stopListening, err = config.ListenToNodes(func() error { return *cause.Load() }); err != nil {
+		if listenTime.IsZero() {
+			stopListening, err := config.ListenToNodes(func() error { return *cause.Load() })
+			if err != nil {
 				return err
 			}
 			defer stopListening()
-			startTime = time.Now()
-		} else if hasHeardNodes {
-			ownName := config.Credentials.Identity().Name
-			states[ownName] = memberState{LogEnd: logEnd}
-			err := checkVote(ownName, slices.Sorted(maps.Keys(peerAddresses)), states, config.NodePositions.GetPosition())
-			if err == nil {
-				return nil
-			}
-			cause.Store(&err)
-			warning.Do(func() { config.Logger.Warn("this controller does not vote yet", "cause", err) })
+			listenTime = time.Now()
 		}
+		states[ownName] = memberState{LogEnd: logEnd}
+		err := checkVote(ownName, names, states, config.NodePositions.GetPosition())
+		if delay := nodeReportDelay + time.Duration(silentCount)*silentPeerDelay; len(states) < len(names) && time.Since(listenTime) < delay {
+			if silentCount == 0 {
+				continue
+			}
+			err = cmp.Or(err, fmt.Errorf("a controller does not answer, so the nodes have %s to say whether it has later records; start it, or skip that with --accept-old-records", delay))
+		}
+		if err == nil {
+			return nil
+		}
+		cause.Store(&err)
+		warning.Do(func() { config.Logger.Warn("this controller does not vote yet", "cause", err) })
 	}
 	return ctx.Err()
 }
@@ -141,8 +155,8 @@ func waitUntilVoteIsSafe(ctx context.Context, config MemberConfig, peerAddresses
 // checkVote returns why the member ownName may not start. names is sorted, and states has those that answer.
 func checkVote(ownName string, names []string, states map[string]memberState, committed *nodepb.LogPosition) error {
 	longest := slices.MaxFunc(slices.Collect(maps.Values(states)), func(a, b memberState) int { return nodelink.CompareLogs(a.LogEnd, b.LogEnd) }).LogEnd
-	if len(states) == len(names) && nodelink.CompareLogs(longest, committed) < 0 {
-		committed = longest // Every member has answered, so no wait would bring a longer log.
+	if len(states) == len(names) {
+		committed = longest // It has whatever any member has of the committed entries.
 	}
 	isBehind := func(position *nodepb.LogPosition) bool { return nodelink.CompareLogs(position, committed) < 0 }
 	if !isBehind(states[ownName].LogEnd) {
@@ -156,7 +170,8 @@ func checkVote(ownName string, names []string, states map[string]memberState, co
 	behindCount, hasRunningCandidate := 0, false
 	for name, state := range states {
 		hasRunningCandidate = hasRunningCandidate || state.IsRunning && !isBehind(state.LogEnd)
-		if isBehind(state.LogEnd) && (state.IsRunning || name <= ownName) {
+		// An empty member does not vote until it has been replaced.
+		if state.LogEnd != nil && isBehind(state.LogEnd) && (state.IsRunning || name <= ownName) {
 			behindCount++
 		}
 	}

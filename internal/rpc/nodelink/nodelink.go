@@ -44,9 +44,9 @@ const (
 
 	minBackoff = 20 * time.Millisecond
 	maxBackoff = 2 * time.Second
-	// The timeout of a connection's setup doubles from SilenceTimeout up to this
-	// while it expires, so that a node can outwait a controller's backlog.
-	maxConnectTimeout = 20 * time.Second
+	// MaxConnectTimeout bounds the timeout of a connection's setup. That doubles from
+	// SilenceTimeout while it expires, so that a node can outwait a controller's backlog.
+	MaxConnectTimeout = 20 * time.Second
 
 	// windowBytes is fixed because gRPC sizes a dynamic window with a ping after each
 	// received message, which doubles the packets of a heartbeat. See journal/fleet-scale.md.
@@ -121,7 +121,7 @@ func Run[Message, Command any](ctx context.Context, config Config, open Opener[M
 			if wasAnswered && !isRefused {
 				backoff, connectTimeout, isFailureLogged = minBackoff, SilenceTimeout, false
 			} else if errors.Is(err, errSilent) {
-				connectTimeout = min(2*connectTimeout, maxConnectTimeout)
+				connectTimeout = min(2*connectTimeout, MaxConnectTimeout)
 			}
 			if isRefused {
 				cause := status.Convert(err).Message()
