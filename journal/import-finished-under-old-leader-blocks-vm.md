@@ -10,7 +10,7 @@ The new leader marked the disk as incomplete, and the old one ignored the reques
 
 ## Fix
 
-An import is refused until no controller has 58714f6.
+The client sends that request to no such leader, and an import is refused until no controller has 58714f6.
 
 ## Cost
 
@@ -18,4 +18,4 @@ No import during that part of an upgrade.
 
 ## Test
 
-`TestLeaderRefusesWhatAnEarlierSuccessorWouldIgnore` in `internal/controller/core`, and `TestRequestThatAnEarlierControllerWouldIgnoreWaitsForItsUpgrade` in `test/upgrade`.
+`TestOptionThatTheLeaderWouldIgnoreIsRefused`, `TestLeaderRefusesWhatAnEarlierSuccessorWouldIgnore` in `internal/controller/core`, and `TestRequestThatAnEarlierControllerWouldIgnoreWaitsForItsUpgrade` in `test/upgrade`.

@@ -10,7 +10,7 @@ That leader marks no disk as incomplete and tracks no grant, and the command wen
 
 ## Fix
 
-The client refuses an import under such a leader, and an upgraded leader refuses it while one could take over.
+The client refuses an import under such a leader, and an upgraded leader refuses it while one could take over. An export renews only a grant that has a number.
 
 ## Cost
 
@@ -18,4 +18,4 @@ No import during that part of an upgrade. The command of 58714f6 itself still ma
 
 ## Test
 
-`TestRequestThatAnEarlierControllerWouldIgnoreWaitsForItsUpgrade` in `test/upgrade`. The original script now stops at its refused import.
+`TestOptionThatTheLeaderWouldIgnoreIsRefused`, and `TestRequestThatAnEarlierControllerWouldIgnoreWaitsForItsUpgrade` in `test/upgrade`. The original script now stops at its refused import.

@@ -150,7 +150,9 @@ func (c *mixedCluster) controlGuest(name string, action apiv1.GuestAction) *apiv
 
 func (c *mixedCluster) waitForProgress(vmName string) {
 	c.t.Helper()
-	getCompletedCount := func() uint64 { return c.controlGuest(vmName, apiv1.GuestAction_GUEST_ACTION_UNSPECIFIED).CompletedCount }
+	getCompletedCount := func() uint64 {
+		return c.controlGuest(vmName, apiv1.GuestAction_GUEST_ACTION_UNSPECIFIED).CompletedCount
+	}
 	expectedCount := getCompletedCount() + 20
 	clustertest.WaitUntil(c.t, vmName+" completes requests", func() bool { return getCompletedCount() >= expectedCount })
 }

@@ -74,7 +74,7 @@ func TestLeaderRefusesWhatAnEarlierSuccessorWouldIgnore(t *testing.T) {
 			return err
 		}},
 		"update of auto_restart": {feature.Records3, func(c *cluster) error {
-			_, err := call(c, (*core.Core).UpdateVM, &apiv1.UpdateVmRequest{Name: "vm", AutoRestart: proto.Bool(true)})
+			_, err := call(c, (*core.Core).UpdateVM, &apiv1.UpdateVmRequest{Name: "vm", AutoRestart: new(true)})
 			return err
 		}},
 	} {
@@ -111,7 +111,7 @@ func TestOperatorCordonOutlastsTheTermOfAnEarlierLeader(t *testing.T) {
 }
 
 func TestRestoredStartWaitsForAHostThatWasConfirmedDownInTheBackup(t *testing.T) {
-	runWithBothRestores(t, 2, 3, func(t *testing.T, c *cluster, takeBackup func() map[string][]byte) {
+	runWithBothRestores(t, 2, 3, func(_ *testing.T, c *cluster, takeBackup func() map[string][]byte) {
 		created := c.createVM("vm", "host-0")
 		c.hosts[0].PowerOff()
 		c.sleep(reconnectDelay)
