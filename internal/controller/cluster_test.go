@@ -196,10 +196,12 @@ func (c *cluster) startNodes(controllerCount, hostCount int) {
 
 // addController returns a controller that is not started, and has no --etcd-cluster.
 func (c *cluster) addController() *process {
-	directory := c.t.TempDir()
+	// On tmpfs, so that the syncs of other tests cannot depose a leader.
+	directory, err := os.MkdirTemp("/dev/shm", "drainless-controller-") //nolint:usetesting // It must be on tmpfs.
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { os.RemoveAll(directory) })
 	p := &process{name: fmt.Sprintf("controller-%d", len(c.controllers)), dataDirectory: filepath.Join(directory, "data"), pkiDirectory: filepath.Join(directory, "pki")}
 	require.NoError(c.t, pki.Issue(c.authority.Directory, p.pkiDirectory, pki.RoleController, p.name))
-	var err error
 	p.log, err = os.Create(filepath.Join(directory, "log"))
 	require.NoError(c.t, err)
 	p.address, p.peerAddress = reserveAddress(c.t), reserveAddress(c.t)

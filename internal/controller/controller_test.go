@@ -131,7 +131,7 @@ func TestRestartedControllerGetsAShareOfTheHosts(t *testing.T) {
 func TestWipedOrRolledBackControllerRejoins(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 2)
-	damaged, backup := c.controllers[0], filepath.Join(t.TempDir(), "backup")
+	damaged, backup := c.controllers[0], c.controllers[0].dataDirectory+".backup"
 	// The cluster has a quorum without another member only if the damaged one votes again.
 	requireQuorumWithout := func(other *process) {
 		c.waitForNodes()
@@ -165,7 +165,7 @@ func TestWipedOrRolledBackControllerRejoins(t *testing.T) {
 func TestControllerRolledBackToAReplacedMemberRejoins(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 2)
-	damaged, backup := c.controllers[0], filepath.Join(t.TempDir(), "backup")
+	damaged, backup := c.controllers[0], c.controllers[0].dataDirectory+".backup"
 	c.createVMs(2, 2)
 	restartAfter := func(changeData func() error) {
 		damaged.kill()

@@ -75,7 +75,7 @@ func TestRolledBackAndLaggingControllersWaitForTheIntactOne(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, 3, 1)
 			intact, rolledBack, lagging := c.controllers[0], c.controllers[1], c.controllers[2]
-			snapshot := filepath.Join(t.TempDir(), "snapshot")
+			snapshot := rolledBack.dataDirectory + ".snapshot"
 			c.createDisk("first")
 			rolledBack.kill()
 			require.NoError(t, os.CopyFS(snapshot, os.DirFS(rolledBack.dataDirectory)))

@@ -201,11 +201,12 @@ func (i *Instance) adoptGuest() {
 			return
 		}
 		i.finishOpening(guest, err)
-		if errors.Is(err, vmm.ErrPoweredOff) {
+		switch {
+		case errors.Is(err, vmm.ErrPoweredOff):
 			i.host.Machine.HandleGuestExit(i, apiv1.GuestState_GUEST_STATE_POWERED_OFF, nil)
-		} else if err != nil {
+		case err != nil:
 			i.host.Machine.HandleGuestExit(i, apiv1.GuestState_GUEST_STATE_UNSPECIFIED, nil)
-		} else if !pauseTime.IsZero() {
+		case !pauseTime.IsZero():
 			i.host.Machine.HandleSelfPause(i, pauseTime)
 		}
 	}})

@@ -238,6 +238,9 @@ func (c *Core) ControlWave(request *apiv1.ControlWaveRequest) (query Query[*apiv
 		case request.Action == apiv1.WaveAction_WAVE_ACTION_PAUSE:
 			if w.isRunning() {
 				c.setWaveState(w, apiv1.WaveState_WAVE_STATE_PAUSED, "")
+			} else if w.stored.State == waveHalted {
+				w.stored.IsAlsoPaused = true
+				c.save(w.stored)
 			}
 		case request.Action == apiv1.WaveAction_WAVE_ACTION_ABORT:
 			c.setWaveState(w, waveAborted, w.stored.Reason)

@@ -48,7 +48,7 @@ func (c *Core) ClaimWaveHosts(request *apiv1.ClaimWaveHostsRequest) (*apiv1.Clai
 		}
 	}
 	claimID := cmp.Or(request.RequestId, c.newID())
-	response := &apiv1.ClaimWaveHostsResponse{IsPaused: w.stored.State == apiv1.WaveState_WAVE_STATE_PAUSED}
+	response := &apiv1.ClaimWaveHostsResponse{IsPaused: w.stored.IsPaused()}
 	for _, member := range w.patch.phases[hostPatching].Values() {
 		if member.stored.ClaimId == claimID {
 			response.Names = append(response.Names, member.Name)

@@ -125,7 +125,15 @@ func (c *Core) isMachineBeingPatched(machine *nodepb.Origin) bool {
 
 // isMachineReleased reports whether a machine may go down at any time.
 func (c *Core) isMachineReleased(machine *nodepb.Origin) bool {
-	return c.getMachineHost(machine).isReleased()
+	if c.getMachineHost(machine).isReleased() {
+		return true
+	}
+	// A machine that has returned under another name is still subject to the hook of its former one.
+	return slices.ContainsFunc(listMachineKeys(machine), func(key string) bool {
+		return slices.ContainsFunc(c.hostsByMachine[key], func(h *host) bool {
+			return h.hasOpenHook() && !h.isConnected() && h.occupiesMachine() && origin.IsSameMachine(h.Origin, machine)
+		})
+	})
 }
 
 // isMachineUnderMaintenance reports whether a machine is down for a planned reboot, if it is down.
@@ -143,10 +151,10 @@ func (c *Core) isMachineUnderMaintenance(machine *nodepb.Origin) bool {
 }
 
 // findMachineCause returns why a reboot of the host would cost a disk or the controllers their quorum, or "".
-// Another machine counts as down if isDown is true for its host, which may be nil.
-func (c *Core) findMachineCause(h *host, isDown func(*host) bool) string {
+// Another machine counts as down if isDown is true for it.
+func (c *Core) findMachineCause(h *host, isDown func(*nodepb.Origin) bool) string {
 	isMachineDown := func(machine *nodepb.Origin) bool {
-		return origin.IsSameMachine(machine, h.Origin) || isDown(c.getMachineHost(machine))
+		return origin.IsSameMachine(machine, h.Origin) || isDown(machine)
 	}
 	if cause := c.findLayoutCause(h); cause != "" {
 		return cause
@@ -192,7 +200,7 @@ func (c *Core) needsOperatorForMachine(h *host) bool {
 		return true
 	}
 	_, controllers := c.listMachineNodes(h)
-	return len(controllers) > 0 && !c.hasSpareController() || len(c.listOpenPatchWaves()) == 0 && c.findMachineCause(h, func(*host) bool { return false }) == ""
+	return len(controllers) > 0 && !c.hasSpareController() || len(c.listOpenPatchWaves()) == 0 && c.findMachineCause(h, func(*nodepb.Origin) bool { return false }) == ""
 }
 
 // findAbsentNode says which other node of the host's machine has not returned, or returns "".

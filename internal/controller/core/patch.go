@@ -238,6 +238,7 @@ func (c *Core) setWaveState(w *wave, state apiv1.WaveState, reason string) {
 	if state == waveHalted {
 		c.config.Logger.Warn("a wave has halted", "wave_id", formatID(w.Id), "reason", reason)
 	}
+	w.stored.IsAlsoPaused = state == waveHalted && w.stored.IsPaused()
 	w.stored.State, w.stored.Reason, w.patch.nextAdmissionTime = state, reason, c.now
 	if !w.isRunning() {
 		// The memory may be needed to start lost VMs.

@@ -93,7 +93,7 @@ func (c *Core) findReleaseCause(h *host) string {
 			return ""
 		}
 	}
-	return c.findMachineCause(h, (*host).isReleased)
+	return c.findMachineCause(h, c.isMachineReleased)
 }
 
 // findGuestCause is findUnsafeCause for the VMs that depend on the host.

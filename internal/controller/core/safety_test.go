@@ -183,6 +183,24 @@ func TestReinstalledMachineKeepsItsQuorumCheck(t *testing.T) {
 	}
 }
 
+func TestMachineThatIsRenamedDuringItsHookStaysReleased(t *testing.T) {
+	c := newSharedCluster(t, 1, 4, 3)
+	c.createVM("vm", "host-3")
+	c.startWave(newHookPolicy(1), "host-0")
+	c.waitForPhase(hostSafe)
+	require.Equal(t, []string{"host-0"}, c.claimHosts(0))
+	c.hosts[0].PowerOff()
+	c.sleep(time.Second)
+	successor := c.world.AddHost("host-4", 32*vmMemoryBytes, 8)
+	successor.Origin, c.hosts = c.hosts[0].Origin, append(c.hosts, successor)
+	c.sleep(time.Second)
+
+	c.drainHosts(1, "host-1")
+	c.sleep(time.Second)
+	require.NotContains(t, c.listSafeHosts(), "host-1")
+	requireRefusal(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
+}
+
 func TestDrainOfAMachineWithMostOfAQuorumNeedsAnOperator(t *testing.T) {
 	t.Run("stores", func(t *testing.T) {
 		c := newSharedCluster(t, 1, 2, 3)

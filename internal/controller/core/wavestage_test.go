@@ -162,6 +162,34 @@ func TestLossOnAHostOfAnEarlierWaveHaltsItsRollout(t *testing.T) {
 	require.False(t, c.getHost("host-1").IsSafeToReboot)
 }
 
+func TestPauseOfAWaveCountsBeforeAndAfterItsHalt(t *testing.T) {
+	for _, isPausedFirst := range []bool{true, false} {
+		c := newFilledCluster(t, 3)
+		isPaused := func() bool {
+			return mustCall(c, asQuery((*core.Core).ClaimWaveHosts), &apiv1.ClaimWaveHostsRequest{}).IsPaused
+		}
+		policy := newHookPolicy(1)
+		policy.Rollout = "january"
+		c.startWave(policy, "host-0")
+		c.rebootClaimedHosts(time.Second, nil)
+		c.startWave(policy, "host-1")
+		c.waitForPhase(hostSafe)
+		if isPausedFirst {
+			c.controlWave(apiv1.WaveAction_WAVE_ACTION_PAUSE)
+		}
+		c.hosts[0].Reboot(0)
+		c.waitForWave(waveHalted)
+		require.Equal(t, isPausedFirst, isPaused())
+
+		c.controlWave(apiv1.WaveAction_WAVE_ACTION_PAUSE)
+		c.restartController(0)
+		c.waitForWave(waveHalted)
+		require.True(t, isPaused())
+		c.controlWave(apiv1.WaveAction_WAVE_ACTION_RESUME)
+		require.False(t, isPaused())
+	}
+}
+
 func TestFailuresOfADestinationDoNotFailTheSource(t *testing.T) {
 	c := newCluster(t, 1, 4, 3)
 	c.createVMs(1, "host-0")

@@ -21,9 +21,8 @@ func (m *Member) RunMaintenance(ctx context.Context) {
 	errorLimit := rate.Sometimes{Interval: time.Minute}
 	for clock.Sleep(ctx, maintenanceInterval) == nil {
 		stepCtx, cancel := context.WithTimeout(ctx, loadTimeout)
-		if m.etcd.Server.Leader() == m.etcd.Server.MemberID() {
-			_ = m.promoteLearners(stepCtx) // etcd refuses until the learner has caught up.
-		}
+		// Every member does this, because the learner and etcd's leader may be of a release that does not.
+		_ = m.promoteLearners(stepCtx) // etcd refuses until the learner has caught up.
 		m.followMovedMembers(stepCtx)
 		if err := m.clearSpaceAlarms(stepCtx); err != nil {
 			errorLimit.Do(func() { m.config.Logger.Error("etcd has reached its quota and refuses writes", "error", err) })

@@ -20,7 +20,7 @@ func MarkRestored(value Record) bool {
 		value.IsConfirmedDown, value.AbandonedIncarnations, value.IsPositionRestored = false, nil, true
 	case *Wave:
 		if value.Policy != nil && value.Drain.GetEndUnixNs() == 0 && value.State != apiv1.WaveState_WAVE_STATE_ABORTED {
-			value.State, value.Reason = apiv1.WaveState_WAVE_STATE_HALTED, restoredWaveReason
+			value.State, value.Reason, value.IsAlsoPaused = apiv1.WaveState_WAVE_STATE_HALTED, restoredWaveReason, value.IsPaused()
 		}
 	default:
 		return false

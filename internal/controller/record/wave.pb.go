@@ -56,8 +56,10 @@ type Wave struct {
 	// As long_pause_count and charged_pause_count, for I/O stalls.
 	LongIoStallCount    uint32 `protobuf:"varint,30,opt,name=long_io_stall_count,json=longIoStallCount,proto3" json:"long_io_stall_count,omitempty"`
 	ChargedIoStallCount uint32 `protobuf:"varint,31,opt,name=charged_io_stall_count,json=chargedIoStallCount,proto3" json:"charged_io_stall_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// In WAVE_STATE_HALTED, an operator has also paused it.
+	IsAlsoPaused  bool `protobuf:"varint,32,opt,name=is_also_paused,json=isAlsoPaused,proto3" json:"is_also_paused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Wave) Reset() {
@@ -221,6 +223,13 @@ func (x *Wave) GetChargedIoStallCount() uint32 {
 		return x.ChargedIoStallCount
 	}
 	return 0
+}
+
+func (x *Wave) GetIsAlsoPaused() bool {
+	if x != nil {
+		return x.IsAlsoPaused
+	}
+	return false
 }
 
 // WaveHost is the progress of one host in a wave that has a policy.
@@ -647,7 +656,7 @@ var File_internal_controller_record_wave_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_wave_proto_rawDesc = "" +
 	"\n" +
-	"%internal/controller/record/wave.proto\x12\x13drainless.record.v1\x1a\x12api/v1/types.proto\x1a\x11api/v1/wave.proto\"\xd7\x06\n" +
+	"%internal/controller/record/wave.proto\x12\x13drainless.record.v1\x1a\x12api/v1/types.proto\x1a\x11api/v1/wave.proto\"\xfd\x06\n" +
 	"\x04Wave\x12)\n" +
 	"\x05drain\x18\x01 \x01(\v2\x13.drainless.v1.DrainR\x05drain\x120\n" +
 	"\x06policy\x18\x02 \x01(\v2\x18.drainless.v1.WavePolicyR\x06policy\x12-\n" +
@@ -668,7 +677,8 @@ const file_internal_controller_record_wave_proto_rawDesc = "" +
 	"\x12outside_loss_hosts\x18\x10 \x03(\tR\x10outsideLossHosts\x12-\n" +
 	"\x13stage_start_unix_ns\x18\x11 \x01(\x03R\x10stageStartUnixNs\x12-\n" +
 	"\x13long_io_stall_count\x18\x1e \x01(\rR\x10longIoStallCount\x123\n" +
-	"\x16charged_io_stall_count\x18\x1f \x01(\rR\x13chargedIoStallCount\"\xde\x03\n" +
+	"\x16charged_io_stall_count\x18\x1f \x01(\rR\x13chargedIoStallCount\x12$\n" +
+	"\x0eis_also_paused\x18  \x01(\bR\fisAlsoPaused\"\xde\x03\n" +
 	"\bWaveHost\x12\x17\n" +
 	"\awave_id\x18\x01 \x01(\x06R\x06waveId\x12*\n" +
 	"\x04host\x18\x02 \x01(\v2\x16.drainless.v1.WaveHostR\x04host\x12%\n" +

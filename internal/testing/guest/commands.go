@@ -91,6 +91,11 @@ func (p *process) executeCommand(request control.Request) {
 			reply.Result, reply.Reason = control.ResultFailed, "the guest cannot resume before its incoming migration has finished"
 			break
 		}
+		// A disk that starts takes the new epoch, so the proof must end before the links learn of Resume.
+		if err := control.SaveMilestone(control.MayHaveStepped); err != nil {
+			reply.Result, reply.Reason = control.ResultFailed, "save the milestone: "+err.Error()
+			break
+		}
 		p.isResuming, p.shouldRunQueues, p.mustRecordSuspend, p.waitingRequest = !p.isRunning, true, false, request
 		p.notifyLinks()
 		p.finishCommands()
@@ -152,7 +157,7 @@ func (p *process) finishCommands() {
 		}
 		p.machine.history.RecordSuspend(clock.Now(), carriedCount)
 	}
-	if p.isResuming && hasFinishedStarts && control.SaveMilestone(control.MayHaveStepped) == nil && p.mapping.ClaimStep() {
+	if p.isResuming && hasFinishedStarts && p.mapping.ClaimStep() {
 		p.startCPU()
 	}
 	reply := control.Reply{Sequence: p.waitingRequest.Sequence}

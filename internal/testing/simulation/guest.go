@@ -64,7 +64,7 @@ type guest struct {
 	// backend is nil while no agent is connected.
 	backend *backend
 
-	isRunning, hasRun, isStepForbidden, isKilled, isStepScheduled, isPoweringOff bool
+	isRunning, hasRun, hasReadResume, isStepForbidden, isKilled, isStepScheduled, isPoweringOff bool
 	// The process is frozen before thawTime.
 	thawTime time.Duration
 	// selfPause is the signal of a scheduled pause, which a nil cancels.

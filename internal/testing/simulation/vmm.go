@@ -44,7 +44,7 @@ func (d driver) connect(ctx context.Context, config vmm.Config, isAdopted bool) 
 	i := &instance{agent: d.agent, guest: g, grantNumber: config.GrantNumber, isAdopted: isAdopted}
 	if err := i.waitForProcess(ctx, 0); err != nil {
 		// Even grants stand for a VMM that leaves a proof, and odd ones for one that does not.
-		if isAdopted && errors.Is(err, vmm.ErrNotRunning) && !g.hasRun && config.GrantNumber%2 == 0 {
+		if isAdopted && errors.Is(err, vmm.ErrNotRunning) && !g.hasReadResume && config.GrantNumber%2 == 0 {
 			return nil, vmm.ErrNeverRan
 		}
 		return nil, err
@@ -123,6 +123,7 @@ func (i *instance) resumeGuest(ctx context.Context) error {
 		if err := i.waitForProcess(ctx, 0); err != nil {
 			return err
 		}
+		g.hasReadResume = true
 		if step(); g.DrawChance(0.2) {
 			g.reachPhase(phaseRunning)
 		}

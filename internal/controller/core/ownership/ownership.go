@@ -141,7 +141,7 @@ func findEndReason(owner *record.Holder, h Host) string {
 		return h.Name + " was confirmed down"
 	case h.BootId != owner.BootId:
 		return h.Name + " has rebooted"
-	case h.IsConnected && !HasRightToRun(h.Report) && !(IsHeldAfterDamage(h.Report) && h.Report.GrantNumber == owner.GrantNumber):
+	case h.IsConnected && !HasRightToRun(h.Report) && (!IsHeldAfterDamage(h.Report) || h.Report.GrantNumber != owner.GrantNumber):
 		return h.Name + " no longer has the VM"
 	}
 	return ""

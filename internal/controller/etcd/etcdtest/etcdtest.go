@@ -54,6 +54,7 @@ func newServer(t testing.TB, authority *pkitest.Authority, address string) *Serv
 	credentials, config := authority.Issue(pki.RoleController, "etcd"), embed.NewConfig()
 	config.Dir, config.ZapLoggerBuilder = t.TempDir(), embed.NewZapLoggerBuilder(zap.NewNop())
 	config.TickMs, config.ElectionMs, config.EnableGRPCGateway = 20, 100, false
+	config.UnsafeNoFsync = true // The syncs of other tests must not depose a leader.
 	config.SocketOpts.ReuseAddress = true
 	config.ClientTLSInfo = etcdtransport.TLSInfo{
 		CertFile: credentials.CertificatePath(), KeyFile: credentials.KeyPath(), TrustedCAFile: credentials.AuthorityPath(),

@@ -52,7 +52,7 @@ const (
 	PoweredOff
 )
 
-// SaveMilestone is called by the guest. MayHaveStepped must precede ClaimStep.
+// SaveMilestone is called by the guest. MayHaveStepped must precede ClaimStep and the start of any disk.
 func SaveMilestone(milestone Milestone) error {
 	return unix.Ftruncate(LockDescriptor, int64(milestone))
 }
