@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"syscall"

@@ -178,6 +178,7 @@ func TestPauseOfAWaveCountsBeforeAndAfterItsHalt(t *testing.T) {
 			c.controlWave(apiv1.WaveAction_WAVE_ACTION_PAUSE)
 		}
 		c.hosts[0].Reboot(0)
+		c.sleep(time.Second)
 		c.waitForWave(waveHalted)
 		require.Equal(t, isPausedFirst, isPaused())
 
