@@ -118,7 +118,14 @@ func (t *Transfer) useMetrics(use func(*apiv1.AttemptMetrics)) {
 }
 
 // Run is the work that sends Prepare, the guest and State.
-func (t *Transfer) Run(guest vmm.Instance, volumes *volume.Set) (err error) {
+func (t *Transfer) Run(guest vmm.Instance, volumes *volume.Set) error {
+	err := t.sendGuest(guest, volumes)
+	// Not deferred: a simulated crash unwinds this call while another one holds the mutex of volumes.
+	volumes.LimitReads(0)
+	return err
+}
+
+func (t *Transfer) sendGuest(guest vmm.Instance, volumes *volume.Set) (err error) {
 	command := t.config.Command
 	if t.link, err = t.config.Dial(t.ctx, command); err != nil {
 		return err
@@ -128,7 +135,6 @@ func (t *Transfer) Run(guest vmm.Instance, volumes *volume.Set) (err error) {
 		return &handoff.AttemptError{Side: handoff.SideDestination, IsPermanent: true, Err: err}
 	}
 	t.volumes = volumes
-	defer volumes.LimitReads(0)
 	prepare := t.newMessage(handoff.Kind_KIND_PREPARE)
 	prepare.Assignment, prepare.VmmDescription = command.Assignment, guest.Describe()
 	if err := t.link.SendPrepare(prepare); err != nil {
