@@ -197,7 +197,7 @@ func (c *cluster) startNodes(controllerCount, hostCount int) {
 // addController returns a controller that is not started, and has no --etcd-cluster.
 func (c *cluster) addController() *process {
 	// On tmpfs, so that the syncs of other tests cannot depose a leader.
-	directory, err := os.MkdirTemp("/dev/shm", "drainless-controller-") //nolint:usetesting // It must be on tmpfs.
+	directory, err := os.MkdirTemp("/dev/shm", "drainless-controller-")
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { os.RemoveAll(directory) })
 	p := &process{name: fmt.Sprintf("controller-%d", len(c.controllers)), dataDirectory: filepath.Join(directory, "data"), pkiDirectory: filepath.Join(directory, "pki")}

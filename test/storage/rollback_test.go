@@ -70,7 +70,7 @@ func TestInterruptedImportLeavesItsPositions(t *testing.T) {
 	go func() { exited <- interrupted.Wait() }()
 	c.waitUntil("the import writes", func() bool { return len(exited) > 0 || c.getDisk("data").IsIncomplete })
 	_ = interrupted.Process.Signal(os.Interrupt) // On a busy machine it may have completed.
-	<-exited
+	t.Log("the import has ended:", <-exited)
 
 	c.restartWithoutSecondStore()
 	c.requireContents("data", c.importDisk("data", 2, "--overwrite"))
