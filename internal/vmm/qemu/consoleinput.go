@@ -2,7 +2,6 @@ package qemu
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -15,14 +14,10 @@ import (
 )
 
 const (
-	// inputLogFileName has the recent requests, so that the next agent recognizes a repetition.
-	inputLogFileName = "console.requests"
 	// inputTimeout bounds each wait for the guest to empty the FIFO.
 	inputTimeout = 100 * time.Millisecond
 	// maxPendingInputBytes bounds the accepted input that the guest's UART has not taken yet.
 	maxPendingInputBytes = 256
-	// rememberedInputCount is the number of requests whose repetition has no effect.
-	rememberedInputCount = 16
 	// minRemainingBytesForInput is the part of a migration's round in which input waits, because QEMU may stop the guest.
 	minRemainingBytesForInput = 64 << 20
 )
@@ -32,25 +27,20 @@ var errInputInDoubt = errors.New("QEMU has read console input while it stopped t
 // consoleInput writes to the FIFO of the guest's first serial port. It never reads from it: QEMU
 // reads in blocking mode, and would hang with its global lock if the bytes that it has polled were gone.
 type consoleInput struct {
-	fifoPath, logPath string
+	fifoPath string
 
-	mutex sync.Mutex
-	// recentRequests is nil until it is loaded from logPath.
-	recentRequests []inputRequest
+	mutex       sync.Mutex
+	log         inputLog
+	isLogLoaded bool
 	// pendingBytes is the most accepted input that QEMU can have left in the FIFO when it stopped the guest.
 	pendingBytes int
 }
 
-type inputRequest struct {
-	ID            uint64
-	AcceptedBytes int
-}
-
 // getMarkerTime returns the FIFO's modification time from before the request is saved until it is written.
-func (r inputRequest) getMarkerTime() time.Time { return time.Unix(int64(r.ID%(1<<30)), 0) }
+func (r inputRequest) getMarkerTime() time.Time { return time.Unix(int64(r.id%(1<<30)), 0) }
 
 func newConsoleInput(fifoPath string) *consoleInput {
-	return &consoleInput{fifoPath: fifoPath, logPath: filepath.Join(filepath.Dir(fifoPath), inputLogFileName)}
+	return &consoleInput{fifoPath: fifoPath, log: inputLog{path: filepath.Join(filepath.Dir(fifoPath), inputLogFileName)}}
 }
 
 // useFIFO calls use with the mutex held.
@@ -66,51 +56,75 @@ func (c *consoleInput) useFIFO(use func(fifo *os.File) error) error {
 }
 
 // loadRequests omits a request that the previous agent has saved but not written.
-func (c *consoleInput) loadRequests(fifo *os.File) error {
-	if c.recentRequests != nil {
+func (c *consoleInput) loadRequests() error {
+	if c.isLogLoaded {
 		return nil
 	}
-	info, err := fifo.Stat()
-	if err != nil {
-		return err
+	info, err := os.Stat(c.fifoPath)
+	if err == nil {
+		err = c.log.loadFile()
 	}
-	requests := []inputRequest{}
-	if contents, err := os.ReadFile(c.logPath); err == nil {
-		_ = json.Unmarshal(contents, &requests) // A damaged log must not block input for good.
+	if last := c.log.getLastRequest(); err == nil && last.acceptedBytes > 0 && info.ModTime().Equal(last.getMarkerTime()) {
+		err = c.log.removeLastRequest()
 	}
-	if last := len(requests) - 1; last >= 0 && info.ModTime().Equal(requests[last].getMarkerTime()) {
-		requests = requests[:last]
-		if err := c.saveRequests(requests); err != nil {
-			return err
-		}
-	}
-	c.recentRequests = requests
-	return nil
+	c.isLogLoaded = err == nil
+	return err
 }
 
-func (c *consoleInput) saveRequests(requests []inputRequest) error {
-	contents, _ := json.Marshal(requests) // Numbers always encode.
-	return replaceFile(c.logPath, contents)
+// useLog calls use with the mutex held.
+func (c *consoleInput) useLog(use func(log *inputLog) error) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := c.loadRequests(); err != nil {
+		return err
+	}
+	return use(&c.log)
 }
 
 // writeRequest writes text, which may be empty, to an empty FIFO, and records that.
 func (c *consoleInput) writeRequest(fifo *os.File, requestID uint64, text []byte) error {
-	request := inputRequest{requestID, len(text)}
-	requests := slices.Concat(c.recentRequests[max(0, len(c.recentRequests)+1-rememberedInputCount):], []inputRequest{request})
-	if len(text) > 0 {
-		err := os.Chtimes(c.fifoPath, time.Time{}, request.getMarkerTime())
-		if err == nil {
-			err = c.saveRequests(requests)
-		}
-		if err == nil {
-			_, err = fifo.Write(text) // It is atomic below PIPE_BUF.
-		}
-		if err != nil {
-			return fmt.Errorf("write console input: %w", err)
+	request := inputRequest{id: requestID, acceptedBytes: len(text)}
+	if len(text) == 0 {
+		return c.log.addRequests(request)
+	}
+	if err := os.Chtimes(c.fifoPath, time.Time{}, request.getMarkerTime()); err != nil {
+		return err
+	}
+	if err := c.log.addRequests(request); err != nil {
+		return err
+	}
+	if _, err := fifo.Write(text); err != nil { // It is atomic below PIPE_BUF.
+		return errors.Join(fmt.Errorf("write console input: %w", err), c.log.removeLastRequest())
+	}
+	c.pendingBytes += len(text)
+	return nil
+}
+
+// sendInputRequests sends the requests that the destination lacks, so that it recognizes their repetitions.
+func (o *outgoing) sendInputRequests() error {
+	if o.instance.serial == nil || !slices.Contains(o.optionalKinds, chunkInputRequests) {
+		return nil
+	}
+	var encoded []byte
+	err := o.instance.serial.input.useLog(func(log *inputLog) error {
+		encoded, o.inputSequence = log.encodeRequestsAfter(o.inputSequence)
+		return nil
+	})
+	// A QEMU of an earlier release has no log if its host was full at the adoption, and has then taken no input.
+	if err != nil && !errors.Is(err, unix.ENOSPC) {
+		return err
+	}
+	for payload := range slices.Chunk(encoded, streamBufferBytes) {
+		if err := o.sendChunk(chunkInputRequests, payload); err != nil {
+			return err
 		}
 	}
-	c.recentRequests, c.pendingBytes = requests, c.pendingBytes+len(text)
 	return nil
+}
+
+// importRequests takes the payload of chunkInputRequests.
+func (c *consoleInput) importRequests(payload []byte) error {
+	return c.useLog(func(log *inputLog) error { return log.addRequests(decodeInputRequests(payload)...) })
 }
 
 // waitForEmptyFIFO reports whether QEMU has read all input within inputTimeout.
@@ -142,11 +156,11 @@ func (i *instance) writeConsole(ctx context.Context, requestID uint64, text []by
 	}
 	input := i.serial.input
 	err = input.useFIFO(func(fifo *os.File) error {
-		if err := input.loadRequests(fifo); err != nil {
+		if err := input.loadRequests(); err != nil {
 			return err
 		}
-		if index := slices.IndexFunc(input.recentRequests, func(r inputRequest) bool { return r.ID == requestID }); index >= 0 && requestID != 0 {
-			acceptedBytes = input.recentRequests[index].AcceptedBytes
+		if request, isFound := input.log.findRequest(requestID); isFound && requestID != 0 {
+			acceptedBytes = request.acceptedBytes
 			return nil
 		}
 		if !i.waitForEmptyFIFO(fifo) || !i.canTakeInput(ctx) {

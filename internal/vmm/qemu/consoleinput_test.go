@@ -68,9 +68,9 @@ func TestNextAgentWritesRepeatedConsoleInputOnce(t *testing.T) {
 	require.Empty(t, readInput(t, fifo, 100))
 
 	// This agent crashes between the save and the write.
-	unwritten := inputRequest{ID: 2, AcceptedBytes: 5}
+	unwritten := inputRequest{id: 2, acceptedBytes: 5}
 	require.NoError(t, os.Chtimes(fifo.Name(), time.Time{}, unwritten.getMarkerTime()))
-	require.NoError(t, second.serial.input.saveRequests(append(second.serial.input.recentRequests, unwritten)))
+	require.NoError(t, second.serial.input.log.addRequests(unwritten))
 	third, _ := newConsoleInstance(t, fifo)
 	requireAcceptedBytes(t, third, 1, "once", 4)
 	requireAcceptedBytes(t, third, 2, "later", 5)

@@ -52,7 +52,8 @@ func parseChunk(chunk []byte) (kind byte, payload []byte, err error) {
 	kind, payload = chunk[1], chunk[chunkHeaderBytes:]
 	isConsole := kind == chunkConsole && len(payload) >= 8 && binary.LittleEndian.Uint64(payload) >= uint64(len(payload)-8)
 	isInput := kind == chunkConsoleInput && len(payload) <= apiv1.MaxConsoleInputBytes
-	if kind == chunkStream || kind == chunkNICRings || isConsole || isInput || (kind == chunkEnd || kind == chunkPanicked) && len(payload) == 0 {
+	isInputLog := kind == chunkInputRequests && len(payload)%inputRequestBytes == 0
+	if kind == chunkStream || kind == chunkNICRings || isConsole || isInput || isInputLog || (kind == chunkEnd || kind == chunkPanicked) && len(payload) == 0 {
 		return kind, payload, nil
 	}
 	return 0, nil, fmt.Errorf("the chunk of kind %d with %d bytes is invalid", kind, len(payload))
@@ -73,6 +74,8 @@ func (in *incoming) loadChunk(chunk []byte) error {
 		return nil
 	case kind == chunkNICRings:
 		return in.checkNICRings(payload)
+	case kind == chunkInputRequests:
+		return in.instance.serial.input.importRequests(payload)
 	case kind == chunkConsoleInput:
 		in.pendingInput = slices.Clone(payload)
 		return nil

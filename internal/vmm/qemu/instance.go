@@ -124,7 +124,7 @@ func (i *instance) handleEvent(name string, data json.RawMessage, eventTime time
 
 func (i *instance) prepareLaunch(ctx context.Context, config vmm.Config) (err error) {
 	i.console.loadTail(nil, 0) // It creates the file while the runtime directory has room.
-	if err := cmp.Or(i.saveMachine(), shrinkFIFO(i.serial.input.fifoPath)); err != nil {
+	if err := cmp.Or(i.saveMachine(), shrinkFIFO(i.serial.input.fifoPath), i.reserveFiles()); err != nil {
 		return err
 	}
 	if err := i.startWatching(ctx, config); err != nil {
@@ -141,6 +141,15 @@ func (i *instance) prepareLaunch(ctx context.Context, config vmm.Config) (err er
 		}
 	}
 	i.incoming, err = startIncoming(ctx, i, nicRingLimits)
+	return err
+}
+
+// reserveFiles creates what console input and a migration need, so that they work in a full runtime directory.
+func (i *instance) reserveFiles() error {
+	err := createStreamFIFO(i.directory)
+	if i.serial != nil {
+		err = errors.Join(err, i.serial.input.log.allocateFile())
+	}
 	return err
 }
 
@@ -168,6 +177,7 @@ func (i *instance) prepareAdoption(ctx context.Context, config vmm.Config, disca
 	if err := i.takeOverProcess(ctx, discarded); err != nil {
 		return err
 	}
+	_ = i.reserveFiles() // Only a QEMU of an earlier release lacks them, and their first use tries again.
 	return i.startWatching(ctx, config)
 }
 

@@ -29,7 +29,6 @@ func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.M
 	if err != nil {
 		return err
 	}
-	canSendInput := slices.Contains(optionalKinds, chunkConsoleInput)
 	o, err := i.StartOutgoing(ctx, func(parts ...[]byte) error {
 		if err := stream.SendChunk(parts...); err != nil {
 			return err
@@ -39,6 +38,7 @@ func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.M
 	if err != nil {
 		return err
 	}
+	o.optionalKinds = optionalKinds
 	if slices.Contains(optionalKinds, chunkNICRings) {
 		if err := o.offerNICRings(ctx, stream); err != nil {
 			return err
@@ -77,7 +77,7 @@ func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.M
 	if err := stream.ConfirmPause(); err != nil {
 		return err
 	}
-	return o.SendFinal(ctx, canSendInput)
+	return o.SendFinal(ctx)
 }
 
 func waitForPauseTime(ctx context.Context, stream vmm.Stream) error {
@@ -144,4 +144,6 @@ func (i *instance) GetSelfPauseTime(ctx context.Context) (time.Time, error) {
 }
 
 // GetLoadReport implements vmm.Instance. It lists the optional chunk kinds that this agent loads.
-func (i *instance) GetLoadReport() []byte { return []byte{chunkConsoleInput, chunkNICRings} }
+func (i *instance) GetLoadReport() []byte {
+	return []byte{chunkConsoleInput, chunkNICRings, chunkInputRequests}
+}

@@ -32,6 +32,8 @@ const (
 	chunkConsoleInput
 	// chunkNICRings has the size of each ring of each NIC, as 2 little-endian bytes. It is optional.
 	chunkNICRings
+	// chunkInputRequests has encoded inputRequests, oldest first. It is optional.
+	chunkInputRequests
 )
 
 // streamBufferBytes is the capacity of the pipe to or from QEMU. It bounds how far

@@ -7,10 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -57,6 +57,11 @@ type outgoing struct {
 	// readCount counts the reads of stream that have returned bytes.
 	readCount atomic.Uint64
 
+	// optionalKinds has the optional chunk kinds that the destination loads.
+	optionalKinds []byte
+	// inputSequence is that of the last console request that was sent.
+	inputSequence uint64
+
 	hasStarted bool
 	// guard is nil until QEMU has started the migration.
 	guard         *stallGuard
@@ -80,14 +85,15 @@ func openStream(directory string) (*os.File, error) {
 	return os.OpenFile(filepath.Join(directory, streamFileName), os.O_RDONLY|unix.O_NONBLOCK, 0)
 }
 
+// createStreamFIFO does nothing if the FIFO exists.
+func createStreamFIFO(directory string) error {
+	return createFIFO(filepath.Join(directory, streamFileName))
+}
+
 func createOutgoing(ctx context.Context, i *instance, sink vmm.ChunkSink) (*outgoing, error) {
-	// A new FIFO has no bytes of an earlier migration.
-	path := filepath.Join(i.directory, streamFileName)
-	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	// The FIFO is empty, because an earlier migration ends only once both sides have closed it.
+	if err := createStreamFIFO(i.directory); err != nil {
 		return nil, err
-	}
-	if err := unix.Mkfifo(path, 0o600); err != nil {
-		return nil, fmt.Errorf("create %s: %w", path, err)
 	}
 	stream, err := openStream(i.directory)
 	if err != nil {
@@ -118,6 +124,9 @@ func (o *outgoing) startMigration(ctx context.Context) error {
 		return err
 	}
 	if err := o.sendConsole(); err != nil {
+		return err
+	}
+	if err := o.sendInputRequests(); err != nil {
 		return err
 	}
 	parameters := getThrottleParameters(1)
@@ -241,7 +250,7 @@ func (o *outgoing) relayFinal(ctx context.Context) error {
 
 // SendFinal waits until QEMU has completed the migration. The console follows
 // while the destination loads the devices.
-func (o *outgoing) SendFinal(ctx context.Context, canSendInput bool) error {
+func (o *outgoing) SendFinal(ctx context.Context) error {
 	select {
 	case <-o.relayed:
 	case <-ctx.Done():
@@ -256,7 +265,10 @@ func (o *outgoing) SendFinal(ctx context.Context, canSendInput bool) error {
 	if err := o.sendConsole(); err != nil {
 		return err
 	}
-	if err := o.sendPendingInput(canSendInput); err != nil {
+	if err := o.sendInputRequests(); err != nil {
+		return err
+	}
+	if err := o.sendPendingInput(); err != nil {
 		return err
 	}
 	if err := o.sendGuestState(); err != nil {
@@ -267,12 +279,12 @@ func (o *outgoing) SendFinal(ctx context.Context, canSendInput bool) error {
 
 // sendPendingInput drops the input for a destination of an earlier release, so that a guest
 // that does not read its console can still leave.
-func (o *outgoing) sendPendingInput(canSendInput bool) error {
+func (o *outgoing) sendPendingInput() error {
 	if o.instance.serial == nil {
 		return nil
 	}
 	text, err := o.instance.serial.input.peekPendingInput()
-	if err != nil || len(text) == 0 || !canSendInput {
+	if err != nil || len(text) == 0 || !slices.Contains(o.optionalKinds, chunkConsoleInput) {
 		return err
 	}
 	return o.sendChunk(chunkConsoleInput, text)

@@ -36,7 +36,7 @@ func TestStalledPrecopyThatBlocksQEMUIsEnded(t *testing.T) {
 	require.NoError(t, remote.Close())
 	require.ErrorIs(t, o.guard.stop(errGuardStopped), errPrecopyStalled)
 	require.Contains(t, q.getChanges(), "migrate_cancel")
-	require.Error(t, o.SendFinal(t.Context(), false))
+	require.Error(t, o.SendFinal(t.Context()))
 }
 
 func TestStoppingAgentEndsItsPrecopies(t *testing.T) {
