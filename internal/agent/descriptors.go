@@ -44,23 +44,31 @@ const (
 // descriptorBudget refuses an instance that would bring the agent near its limit.
 // A front end sends its queues' descriptors when it starts them, which on a
 // destination is after the commit, so they are reserved until the disks are held.
+// A guest can start a queue at any later time, so its kick descriptor stays reserved.
 type descriptorBudget struct {
 	// admissionMutex orders the slow counts, which must not delay releaseReservation.
 	admissionMutex sync.Mutex
-	// reservations maps an instance's directory to its descriptor count, an int.
+	// reservations maps an instance's directory to its descriptorReservation.
 	reservations sync.Map
 }
 
-func (b *descriptorBudget) addReservation(directory string, spec *apiv1.VmSpec) error {
-	neededCount := descriptorsPerInstance + descriptorsPerNIC*len(spec.Nics)
-	for _, disk := range spec.Disks {
-		neededCount += descriptorsPerDisk + descriptorsPerQueue*int(disk.QueueCount)
+type descriptorReservation struct{ totalCount, kickCount int }
+
+func countQueues(spec *apiv1.VmSpec) (count int) {
+	for _, disk := range spec.GetDisks() {
+		count += int(disk.QueueCount)
 	}
+	return count
+}
+
+func (b *descriptorBudget) addReservation(directory string, spec *apiv1.VmSpec) error {
+	queueCount := countQueues(spec)
+	neededCount := descriptorsPerInstance + descriptorsPerNIC*len(spec.Nics) + descriptorsPerDisk*len(spec.Disks) + descriptorsPerQueue*queueCount
 	b.admissionMutex.Lock()
 	defer b.admissionMutex.Unlock()
 	usedCount := 0
-	for _, reservedCount := range b.reservations.Range {
-		usedCount += reservedCount.(int)
+	for _, reservation := range b.reservations.Range {
+		usedCount += reservation.(descriptorReservation).totalCount
 	}
 	var limit unix.Rlimit
 	entries, err := os.ReadDir("/proc/self/fd")
@@ -71,8 +79,22 @@ func (b *descriptorBudget) addReservation(directory string, spec *apiv1.VmSpec) 
 		return fmt.Errorf("%w: the VM needs %d file descriptors, and the agent uses %d of its limit of %d and keeps %d spare",
 			unix.EMFILE, neededCount, usedCount, limit.Cur, spareDescriptorCount)
 	}
-	b.reservations.Store(directory, neededCount)
+	b.reservations.Store(directory, descriptorReservation{totalCount: neededCount, kickCount: queueCount})
 	return nil
+}
+
+// addAdoptedReservation reserves the kick descriptors of an instance that an earlier agent has admitted.
+func (b *descriptorBudget) addAdoptedReservation(directory string, spec *apiv1.VmSpec) {
+	queueCount := countQueues(spec)
+	b.reservations.LoadOrStore(directory, descriptorReservation{totalCount: queueCount, kickCount: queueCount})
+}
+
+// shrinkReservation keeps only the kick descriptors, whether or not their queues have started.
+func (b *descriptorBudget) shrinkReservation(directory string) {
+	if value, exists := b.reservations.Load(directory); exists {
+		kickCount := value.(descriptorReservation).kickCount
+		b.reservations.CompareAndSwap(directory, value, descriptorReservation{totalCount: kickCount, kickCount: kickCount})
+	}
 }
 
 func (b *descriptorBudget) releaseReservation(directory string) { b.reservations.Delete(directory) }

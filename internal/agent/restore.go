@@ -68,6 +68,11 @@ func (a *agent) restoreRecord(record *handoff.Record, grantNumbers []uint32) err
 	a.destroyOrphans(record.VmId, slices.DeleteFunc(slices.Clone(grantNumbers), func(grantNumber uint32) bool {
 		return record.IsAdoptable() && grantNumber == record.GrantNumber
 	}))
+	if record.IsAdoptable() {
+		path := a.runtime.getCopyPath(record.VmId, record.GrantNumber)
+		assignment, _ := (&instanceDirectory{path: path}).LoadAssignment() // The adoption reports any error.
+		a.descriptors.addAdoptedReservation(path, assignment.GetSpec())
+	}
 	return a.findOrCreateVM(record.VmId).restore(record)
 }
 

@@ -207,7 +207,7 @@ func (v *vm) ReportCopy(report *nodepb.CopyReport) {
 	v.observations.addToReport(report)
 	v.addEndStateToReport(report)
 	if report.IsHeld {
-		v.agent.descriptors.releaseReservation(v.agent.runtime.getCopyPath(v.id, report.GrantNumber))
+		v.agent.descriptors.shrinkReservation(v.agent.runtime.getCopyPath(v.id, report.GrantNumber))
 	}
 	v.session.enqueue(&nodepb.HostMessage{Body: &nodepb.HostMessage_Copy{Copy: report}})
 }
