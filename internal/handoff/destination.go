@@ -125,6 +125,7 @@ func (m *Machine) resumeCommitted(outcome *Outcome) {
 	m.record.IsFirstStepForbidden, m.record.IsCommitWithheld = false, true
 	m.saveRecord()
 	m.copy.withheldOutcome = outcome
+	m.scheduleResuming(outcome)
 	m.resumeGuest(func() {
 		if !m.copy.loadTime.IsZero() {
 			// The environment may still be sending the earlier message.

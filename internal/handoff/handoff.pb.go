@@ -54,6 +54,9 @@ const (
 	// may answer a repeated Prepare of an attempt that ran, so unlike Aborted it
 	// never lets a released source resume.
 	Kind_KIND_REFUSED Kind = 11
+	// Destination: it has Commit, and its VMM is still starting the guest. It binds
+	// nobody, and only delays the source's use of the fence. Earlier releases ignore it.
+	Kind_KIND_RESUMING Kind = 12
 )
 
 // Enum value maps for Kind.
@@ -71,6 +74,7 @@ var (
 		9:  "KIND_UNKNOWN",
 		10: "KIND_ACKNOWLEDGE",
 		11: "KIND_REFUSED",
+		12: "KIND_RESUMING",
 	}
 	Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -85,6 +89,7 @@ var (
 		"KIND_UNKNOWN":     9,
 		"KIND_ACKNOWLEDGE": 10,
 		"KIND_REFUSED":     11,
+		"KIND_RESUMING":    12,
 	}
 )
 
@@ -1152,7 +1157,7 @@ const file_internal_handoff_handoff_proto_rawDesc = "" +
 	"\x10current_stall_ns\x18\x02 \x01(\x03R\x0ecurrentStallNs\x12\x17\n" +
 	"\aages_us\x18\x03 \x03(\aR\x06agesUs\x12\x1d\n" +
 	"\n" +
-	"transit_ns\x18\x04 \x01(\x03R\ttransitNs*\xde\x01\n" +
+	"transit_ns\x18\x04 \x01(\x03R\ttransitNs*\xf1\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_PREPARE\x10\x01\x12\x0e\n" +
@@ -1169,7 +1174,8 @@ const file_internal_handoff_handoff_proto_rawDesc = "" +
 	"\fKIND_UNKNOWN\x10\t\x12\x14\n" +
 	"\x10KIND_ACKNOWLEDGE\x10\n" +
 	"\x12\x10\n" +
-	"\fKIND_REFUSED\x10\vB\x1cZ\x1adrainless/internal/handoffb\x06proto3"
+	"\fKIND_REFUSED\x10\v\x12\x11\n" +
+	"\rKIND_RESUMING\x10\fB\x1cZ\x1adrainless/internal/handoffb\x06proto3"
 
 var (
 	file_internal_handoff_handoff_proto_rawDescOnce sync.Once

@@ -147,7 +147,7 @@ func (m *Machine) HandleMessage(peerName string, message *Message) *Message {
 		return m.handlePrepare(peerName, message)
 	case Kind_KIND_STATE, Kind_KIND_COMMIT, Kind_KIND_ABORT, Kind_KIND_ACKNOWLEDGE:
 		return m.handleSourceMessage(peerName, message)
-	case Kind_KIND_READY, Kind_KIND_REFUSED, Kind_KIND_LOADED, Kind_KIND_RUNNING, Kind_KIND_ABORTED, Kind_KIND_UNKNOWN:
+	case Kind_KIND_READY, Kind_KIND_REFUSED, Kind_KIND_LOADED, Kind_KIND_RUNNING, Kind_KIND_ABORTED, Kind_KIND_UNKNOWN, Kind_KIND_RESUMING:
 		return m.handleDestinationMessage(peerName, message)
 	}
 	return nil

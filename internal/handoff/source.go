@@ -30,6 +30,8 @@ type attemptState struct {
 	startTime, barrierTime, pauseTime, releaseTime time.Time
 	// resumeDelay is the destination's Message.ResumeDelayNs.
 	resumeDelay time.Duration
+	// resumingTime is when the last Resuming arrived.
+	resumingTime time.Time
 }
 
 func restoreAttempt(outgoing *OutgoingAttempt, now time.Time) *attemptState {
@@ -238,6 +240,10 @@ func (m *Machine) handleDestinationMessage(peerName string, message *Message) *M
 			return m.newMessage(Kind_KIND_ABORT, attemptID)
 		}
 		return m.newMessage(Kind_KIND_COMMIT, attemptID)
+	case Kind_KIND_RESUMING:
+		if isReleased {
+			m.attempt.resumingTime = m.environment.Now()
+		}
 	case Kind_KIND_RUNNING:
 		if isReleased {
 			m.attempt.resumeDelay = time.Duration(message.ResumeDelayNs)
@@ -295,10 +301,11 @@ func (m *Machine) retryCommit(attempt *attemptState) (isUnanswered bool) {
 		attempt.isQueryingFence = false
 		switch {
 		case m.attempt != attempt || m.record.State != stateReleased:
+		case grantNumber == outgoing.GrantNumber && attempt.isDestinationResuming(m.environment.Now()):
 		case grantNumber == outgoing.GrantNumber:
 			testhook.MarkBranch("handoff.resolved_by_fence")
 			m.discardReleasedCopy(apiv1.AttemptOutcome_ATTEMPT_OUTCOME_COMPLETED,
-				"a replica's fence is at the destination's grant")
+				"a replica's fence is at the destination's grant; the guest's first step is unconfirmed, so the pause is a lower bound")
 		case grantNumber > outgoing.GrantNumber:
 			testhook.MarkBranch("handoff.superseded_in_doubt")
 			m.discardReleasedCopy(apiv1.AttemptOutcome_ATTEMPT_OUTCOME_ABANDONED,

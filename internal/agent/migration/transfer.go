@@ -127,6 +127,9 @@ func (t *Transfer) Run(guest vmm.Instance, volumes *volume.Set) error {
 
 func (t *Transfer) sendGuest(guest vmm.Instance, volumes *volume.Set) (err error) {
 	command := t.config.Command
+	if err := command.Assignment.Spec.CheckDevicePause(t.config.MaxPause); err != nil {
+		return &handoff.AttemptError{Side: handoff.SideSource, IsPermanent: true, Err: err}
+	}
 	if t.link, err = t.config.Dial(t.ctx, command); err != nil {
 		return err
 	}

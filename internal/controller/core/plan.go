@@ -37,7 +37,7 @@ func (c *Core) PlanWave(request *apiv1.PlanWaveRequest) (*apiv1.WavePlan, error)
 				plan.VmCount++
 			}
 		}
-		blockers := c.listPlanBlockers(h)
+		blockers := c.listPlanBlockers(h, time.Duration(policy.Options.GetMaxPauseNs()))
 		if plan.Blockers = append(plan.Blockers, blockers...); len(blockers) == 0 {
 			candidates = append(candidates, &admission.Candidate{Host: &h.load, StaysCordoned: h.IsCordoned})
 		}
@@ -68,7 +68,7 @@ func buildAdmissionBlocker(candidate *admission.Candidate) *apiv1.DrainBlocker {
 }
 
 // listPlanBlockers returns what would keep the host from becoming safe, whatever the fleet's capacity.
-func (c *Core) listPlanBlockers(h *host) (blockers []*apiv1.DrainBlocker) {
+func (c *Core) listPlanBlockers(h *host, maxPause time.Duration) (blockers []*apiv1.DrainBlocker) {
 	addBlocker := func(vmName, reason string) {
 		if reason != "" {
 			blockers = append(blockers, &apiv1.DrainBlocker{Host: h.Name, VmName: vmName, Reason: reason})
@@ -93,6 +93,8 @@ func (c *Core) listPlanBlockers(h *host) (blockers []*apiv1.DrainBlocker) {
 		if c.getShownHost(v) == h && (v.state != apiv1.VmState_VM_STATE_RUNNING || !h.isConnected()) {
 			reason, _ := c.explainVM(v)
 			addBlocker(v.Spec.Name, reason)
+		} else if err := v.Spec.CheckDevicePause(maxPause); err != nil && c.getShownHost(v) == h {
+			addBlocker(v.Spec.Name, err.Error())
 		}
 	}
 	return blockers

@@ -89,7 +89,7 @@ func (in *incoming) loadChunk(chunk []byte) error {
 	if err != nil {
 		return fmt.Errorf("pass the migration stream to QEMU: %w", err)
 	}
-	return nil
+	return in.waitForZeroPages(payload)
 }
 
 // finish returns once QEMU has loaded everything, and is paused.

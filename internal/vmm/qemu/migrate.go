@@ -38,7 +38,7 @@ func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.M
 	if err != nil {
 		return err
 	}
-	o.optionalKinds = optionalKinds
+	o.optionalKinds, o.waitForChunkAck = optionalKinds, stream.WaitForChunkAck
 	if slices.Contains(optionalKinds, chunkNICRings) {
 		if err := o.offerNICRings(ctx, stream); err != nil {
 			return err

@@ -155,7 +155,10 @@ type migrationEvents struct {
 	paused chan struct{}
 	// stopStartTime is the end of the last bitmap sync before STOP, other than that of the
 	// setup. QEMU has no event for its decision to stop, which directly follows that sync.
+	// Without such a sync it is findLastWriteTime.
 	stopStartTime time.Time
+	setupSyncTime time.Time
+	writeSamples  []writeSample
 	// changed is cancelled and replaced at each change.
 	changed context.Context
 	notify  context.CancelFunc
@@ -183,9 +186,11 @@ func (e *migrationEvents) handleEvent(name string, data json.RawMessage, eventTi
 	case "MIGRATION_PASS":
 		if e.pass = fields.Pass; e.pass > 1 && e.paused != nil {
 			e.stopStartTime = eventTime
+		} else if e.pass == 1 {
+			e.setupSyncTime = eventTime
 		}
 	case "STOP":
-		e.stopStartTime = cmp.Or(e.stopStartTime, eventTime)
+		e.stopStartTime = cmp.Or(e.stopStartTime, e.findLastWriteTime(eventTime), eventTime)
 	}
 	if (name == "STOP" || e.status == statusCompleted) && e.paused != nil {
 		close(e.paused)
@@ -200,6 +205,7 @@ func (e *migrationEvents) reset() <-chan struct{} {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.status, e.pass, e.paused, e.stopStartTime = "", 0, make(chan struct{}), time.Time{}
+	e.setupSyncTime, e.writeSamples = time.Time{}, nil
 	return e.paused
 }
 

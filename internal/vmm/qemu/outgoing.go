@@ -45,10 +45,14 @@ type outgoing struct {
 	stream *os.File
 	paused <-chan struct{}
 	sink   vmm.ChunkSink
-	// relayMutex guards reads of stream, buffer and the input of repairer.
-	relayMutex sync.Mutex
-	buffer     []byte
-	repairer   *streamRepairer
+	// waitForChunkAck is that of the vmm.Stream behind sink.
+	waitForChunkAck func() ([]byte, error)
+	// relayMutex guards reads of stream, buffer, the input of repairer and the counts of zero pages.
+	relayMutex              sync.Mutex
+	isMostlyZero            bool
+	unacknowledgedZeroPages int
+	buffer                  []byte
+	repairer                *streamRepairer
 	// relayed is closed when relayFinal has returned relayErr, at the latest after cancelRelay.
 	relayed     chan struct{}
 	relayErr    error
@@ -188,7 +192,7 @@ func (o *outgoing) sendRound(ctx context.Context) (info migrationInfo, err error
 	// The first sync belongs to the setup.
 	_, startPass, _ := o.instance.migration.getState()
 	if !o.isPaused() {
-		_, err = o.relayUntil(ctx, func(pass uint64) bool { return pass > max(startPass, 1) || o.isPaused() })
+		err = o.relayRound(ctx, max(startPass, 1))
 	}
 	if err == nil && !o.isPaused() {
 		err = o.instance.confirmInput(ctx, false)
@@ -319,11 +323,11 @@ func (o *outgoing) relayUntil(ctx context.Context, isDone func(pass uint64) bool
 			return status, err
 		}
 		stop := context.AfterFunc(changed, interruptRead)
-		count, err := o.stream.Read(o.buffer)
+		count, err := o.stream.Read(o.getReadBuffer())
 		stop()
 		switch {
 		case err == nil:
-			o.readCount.Add(1)
+			o.recordRead(o.buffer[:count])
 			err = o.repairer.relayBytes(ctx, o.buffer[:count])
 		case errors.Is(err, os.ErrDeadlineExceeded):
 			err = nil

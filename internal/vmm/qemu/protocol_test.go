@@ -163,7 +163,7 @@ func TestDecodeMessagesSkipsFragmentsAndBoundsLines(t *testing.T) {
 }
 
 func TestStopStartsAtTheLastSyncBeforeTheStopEvent(t *testing.T) {
-	for sequence, expectedIndex := range map[string]int64{"1 2 3 STOP 4": 2, "1 STOP 2": 1} {
+	for sequence, expectedIndex := range map[string]int64{"1 2 3 STOP 4": 2, "1 STOP 2": 0, "0 STOP": 1} {
 		events := newMigrationEvents()
 		events.reset()
 		for index, word := range strings.Fields(sequence) {

@@ -99,9 +99,4 @@ func (o *outgoing) waitForStall(ctx context.Context) error {
 }
 
 // isStreamFull allows for the partly filled pages of a pipe.
-func (o *outgoing) isStreamFull() (isFull bool) {
-	if raw, err := o.stream.SyscallConn(); err == nil {
-		_ = raw.Control(func(fifo uintptr) { isFull = countUnreadBytes(fifo) > streamBufferBytes/2 }) // A closed stream is not full.
-	}
-	return isFull
-}
+func (o *outgoing) isStreamFull() bool { return countPipeBytes(o.stream) > streamBufferBytes/2 }

@@ -1,0 +1,26 @@
+package handoff
+
+import "time"
+
+// A VMM can raise a disk's fence long before the guest's first step, as QEMU does when it starts
+// many queues. The source would take the fence for the end of the pause, and report too short a one.
+const (
+	// resumingInterval lets the first Resuming precede the source's first query of the fence.
+	resumingInterval = retryInterval / 2
+	// resumingTimeout is how long after a Resuming the source waits for Running despite the fence.
+	resumingTimeout = 2 * time.Second
+)
+
+// scheduleResuming sends Resuming while outcome is withheld, for at most VMMTimeout.
+func (m *Machine) scheduleResuming(outcome *Outcome) {
+	m.environment.Schedule(resumingInterval, func() {
+		if m.isWithheld(outcome) && m.copy.isResuming && !m.copy.isResumeOverdue && !m.record.IsStopping {
+			m.environment.Send(outcome.Source, m.newMessage(Kind_KIND_RESUMING, outcome.Message.AttemptId))
+			m.scheduleResuming(outcome)
+		}
+	})
+}
+
+func (a *attemptState) isDestinationResuming(now time.Time) bool {
+	return !a.resumingTime.IsZero() && now.Sub(a.resumingTime) < resumingTimeout
+}
