@@ -10,4 +10,4 @@
 
 **What remains.** The ids end with the VM's boot, so a request that is repeated after a cold start reaches the new guest. An agent of an earlier release does not take them.
 
-**Tests.** `TestConsoleRequestsMoveWithTheGuest`, `TestInputLogKeepsTheLastRequestsAcrossAWrap`.
+**Tests.** `TestConsoleRequestsMoveWithTheGuest`, `TestInputLogKeepsTheLastRequestsAcrossAWrap`. `TestConsoleRequestIsNotRepeatedAfterAColdStart` is expected to fail.

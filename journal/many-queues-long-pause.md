@@ -12,4 +12,4 @@ With 16 x 64 queues, eight reported pauses of 298 to 385 ms were then within the
 
 **What remains.** If the destination is silent, or its resume takes over 10 s, the reported pause is a lower bound, and the result's reason says so.
 
-**Tests.** `TestReportedPauseIncludesAStartThatOutlastsTheFence`, `TestStopWithoutASyncStartsAtTheLastWriteBeforeIt`.
+**Tests.** `TestReportedPauseIncludesAStartThatOutlastsTheFence`, `TestStopWithoutASyncStartsAtTheLastWriteBeforeIt`. `TestReportedPauseIncludesAResumeThatTheSourceCannotSee` is expected to fail.

@@ -1,12 +1,14 @@
 package handoff
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/testing/knownissue"
 )
 
 // startSlowResume leaves b's VMM in its Resume for duration, with a disk's fence raised.
@@ -42,4 +44,16 @@ func TestFenceResolvesAnAttemptWhoseDestinationFallsSilent(t *testing.T) {
 func TestFenceResolvesAnAttemptWhoseResumeNeverEnds(t *testing.T) {
 	_, a, _ := startSlowResume(t, VMMTimeout+resumingTimeout+retryInterval)
 	a.requireOutcome(apiv1.AttemptOutcome_ATTEMPT_OUTCOME_COMPLETED)
+}
+
+func TestReportedPauseIncludesAResumeThatTheSourceCannotSee(t *testing.T) {
+	const startDuration = 2 * VMMTimeout
+	n, a, b := startSlowResume(t, startDuration)
+	b.getLastCopy().finishResume(nil)
+	n.deliverAll()
+	var violation error
+	if pause := time.Duration(a.requireOutcome(apiv1.AttemptOutcome_ATTEMPT_OUTCOME_COMPLETED).Metrics.PauseNs); pause < startDuration {
+		violation = fmt.Errorf("the reported pause is %s, expected %s", pause, startDuration)
+	}
+	knownissue.ExpectFailure(t, "pause-is-a-lower-bound-after-a-fence", violation)
 }

@@ -3,6 +3,7 @@
 package qemu
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/testing/knownissue"
 )
 
 func TestUnreadConsoleInputMovesWithTheGuest(t *testing.T) {
@@ -33,4 +35,31 @@ func TestUnreadConsoleInputMovesWithTheGuest(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, text[1:], string(unread[:count]))
 	})
+}
+
+func TestConsoleRequestIsNotRepeatedAfterAColdStart(t *testing.T) {
+	t.Parallel()
+	v := startCluster(t).createFaultyVM("ring-in-rom")
+	request := &apiv1.ControlGuestRequest{RequestId: 7, Name: v.name, Action: apiv1.GuestAction_GUEST_ACTION_WRITE_CONSOLE, ConsoleInput: []byte("m")}
+	// The guest echoes keys in order, so the echo of a later key shows that it has handled the request.
+	countEchoesAfterRequest := func() int {
+		status, err := v.Operator.ControlGuest(v.getContext(), request)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, status.AcceptedInputBytes)
+		v.sendKey("x")
+		return strings.Count(v.runCommand("vm", "console", v.name), "<m>")
+	}
+	require.Equal(t, 1, countEchoesAfterRequest())
+	v.migrate()
+	require.Equal(t, 1, countEchoesAfterRequest())
+
+	v.runCommand("vm", "stop", v.name, "--force")
+	v.runCommand("vm", "start", v.name)
+	v = &testVM{testCluster: v.testCluster, name: v.name}
+	waitUntil(t, "the driver has started", func() bool { return strings.Contains(v.readConsole(), "driver ready") })
+	var violation error
+	if countEchoesAfterRequest() > 0 {
+		violation = errors.New("the guest of the next boot has received the input of a repeated request")
+	}
+	knownissue.ExpectFailure(t, "console-request-repeats-after-cold-start", violation)
 }
