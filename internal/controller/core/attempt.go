@@ -138,6 +138,10 @@ func (c *Core) applyResult(h *host, result *apiv1.AttemptResult) {
 	if a := c.attempts[result.AttemptId]; a != nil && a.Source == h.Name {
 		isNew := a.Result == nil
 		a.Result = proto.CloneOf(result)
+		// Unknown fields have no size limit, and a record that etcd refuses ends every term.
+		if a.Result.ProtoReflect().SetUnknown(nil); a.Result.Metrics != nil {
+			a.Result.Metrics.ProtoReflect().SetUnknown(nil)
+		}
 		a.Result.Reason, a.Result.Destination = truncateReason(result.Reason), truncateReason(result.Destination)
 		a.SentBytes = max(a.SentBytes, result.Metrics.GetSentBytes())
 		if !isFinal(a.State) {

@@ -137,10 +137,18 @@ func (c *Core) clearRequiredHosts(v *vm, target *host) bool {
 	return isCleared
 }
 
+// maxRequiredHostCount keeps the VM's record, with a new record for each of those hosts,
+// within one request to etcd. A replica lists at most 256 holders.
+const maxRequiredHostCount = 2048
+
 func (c *Core) applyStartReply(v *vm, reply *nodepb.CommandReply) {
 	start := v.Start
 	c.noteRefusedGrant(v, start.Target.GrantNumber, reply.HighestGrantNumber)
 	requiredCount := len(start.RequiredHosts)
+	if count := requiredCount + len(reply.UnclearedHosts); len(reply.UnclearedHosts) > 0 && count > maxRequiredHostCount {
+		c.failStart(v, fmt.Sprintf("the start on %s failed: it says that %d hosts might run the VM, expected at most %d", start.Target.Host, count, maxRequiredHostCount))
+		return
+	}
 	for _, name := range reply.UnclearedHosts {
 		if validateName("host", name) == nil {
 			start.RequiredHosts = addItem(start.RequiredHosts, name)

@@ -90,6 +90,9 @@ func (c *Core) updateGuestCrash(v *vm) {
 	}
 }
 
+// maxOutsideLossHostCount keeps the wave's record within one request to etcd.
+const maxOutsideLossHostCount = 4096
+
 // onVMLost is called in the group that records the loss. a is the attempt that ends with it, or nil.
 func (c *Core) onVMLost(v *vm, a *attempt) {
 	h := c.getOrAddHost(v.Owner.Host)
@@ -108,7 +111,7 @@ func (c *Core) onVMLost(v *vm, a *attempt) {
 			c.save(member.stored)
 		case !isTouched:
 			continue
-		case !h.isPatchedBy(w):
+		case !h.isPatchedBy(w) && len(w.stored.OutsideLossHosts) < maxOutsideLossHostCount:
 			w.stored.OutsideLossHosts = addItem(w.stored.OutsideLossHosts, h.Name)
 		}
 		c.countLoss(w, &apiv1.LostVm{Name: v.Spec.Name, Host: h.Name, IsUntouched: !isTouched})
@@ -276,6 +279,9 @@ func (c *Core) listLostVMs(waveID uint64) ([]*vm, error) {
 	w, err := c.findPatchWave(waveID)
 	if err != nil {
 		return nil, err
+	}
+	if len(w.stored.OutsideLossHosts) >= maxOutsideLossHostCount {
+		return nil, newStateError("wave %s has lost VMs on %d or more hosts outside it, and records no more; select the VMs with --host or --all", formatID(w.Id), maxOutsideLossHostCount)
 	}
 	return slices.DeleteFunc(c.vmsByName.Values(), func(v *vm) bool {
 		if v.state != apiv1.VmState_VM_STATE_LOST || v.Owner == nil {
