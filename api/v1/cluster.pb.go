@@ -67,7 +67,9 @@ type GetLeaderResponse struct {
 	// Higher for each new leader.
 	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// The answering controller is the leader.
-	IsSelf        bool `protobuf:"varint,4,opt,name=is_self,json=isSelf,proto3" json:"is_self,omitempty"`
+	IsSelf bool `protobuf:"varint,4,opt,name=is_self,json=isSelf,proto3" json:"is_self,omitempty"`
+	// If name is empty and only an operator can change that: the cause and the remedy.
+	Problem       string `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,6 +130,13 @@ func (x *GetLeaderResponse) GetIsSelf() bool {
 		return x.IsSelf
 	}
 	return false
+}
+
+func (x *GetLeaderResponse) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
 }
 
 type GetClusterStatusRequest struct {
@@ -580,12 +589,13 @@ var File_api_v1_cluster_proto protoreflect.FileDescriptor
 const file_api_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x14api/v1/cluster.proto\x12\fdrainless.v1\"\x12\n" +
-	"\x10GetLeaderRequest\"n\n" +
+	"\x10GetLeaderRequest\"\x88\x01\n" +
 	"\x11GetLeaderResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x17\n" +
-	"\ais_self\x18\x04 \x01(\bR\x06isSelf\"\x19\n" +
+	"\ais_self\x18\x04 \x01(\bR\x06isSelf\x12\x18\n" +
+	"\aproblem\x18\x05 \x01(\tR\aproblem\"\x19\n" +
 	"\x17GetClusterStatusRequest\"\xf7\b\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +

@@ -62,6 +62,8 @@ type Election struct {
 	mutex       sync.Mutex
 	leadership  *record.Leadership
 	renewalTime time.Time
+	// isEtcdFull is set from a claim that etcd refused for its quota until the next claim or renewal.
+	isEtcdFull bool
 	// termChanged is closed and replaced when the term changes.
 	termChanged chan struct{}
 }
@@ -90,7 +92,7 @@ func (e *Election) setLeader(leadership *record.Leadership) {
 		close(e.termChanged)
 		e.termChanged = make(chan struct{})
 	}
-	e.leadership, e.renewalTime = leadership, time.Now()
+	e.leadership, e.renewalTime, e.isEtcdFull = leadership, time.Now(), false
 }
 
 // isOwn reports whether this process, or one that it has replaced, wrote leadership.
@@ -307,12 +309,14 @@ func (e *Election) claimTerm(ctx context.Context, state *cache) (*Term, error) {
 		formatVersion: max(state.leadership.FormatVersion, record.OldestFormatVersion),
 	}
 	// A claim that has timed out may still be applied, so it is repeated like any other write.
-	switch err := term.Commit(ctx, nil); {
+	err := term.Commit(ctx, nil)
+	e.noteClaimResult(err)
+	switch {
 	case err == nil:
 		return term, nil
 	case !errors.Is(err, ErrDeposed):
 		e.warnings.Do(func() {
-			e.logger.Warn("no leader is renewing its term, and etcd does not answer a claim", "error", err)
+			e.logger.Warn(cmp.Or(e.GetProblem(), "no leader is renewing its term, and etcd does not answer a claim"), "error", err)
 		})
 		// If this controller's member is too slow to lead, another one gets its turn.
 		state.nextClaimTime = time.Now().Add(2 * takeoverDelay)

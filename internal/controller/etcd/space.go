@@ -2,12 +2,35 @@ package etcd
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
+
+// An external etcd may have other users, whose history and alarms are not the controller's to drop.
+const fullEtcdProblem = "etcd has reached its quota and refuses writes (NOSPACE); " +
+	"for an external etcd, run `etcdctl compact REVISION` and `etcdctl defrag --cluster`, or raise its --quota-backend-bytes, and then `etcdctl alarm disarm`; " +
+	"the embedded one recovers by itself, unless the controller's log asks for a higher --etcd-quota"
+
+// GetProblem returns why this controller cannot claim a term, if that may need an operator, or "".
+func (e *Election) GetProblem() string {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.isEtcdFull {
+		return fullEtcdProblem
+	}
+	return ""
+}
+
+func (e *Election) noteClaimResult(err error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.isEtcdFull = errors.Is(err, rpctypes.ErrNoSpace)
+}
 
 // clearSpaceAlarms ends the NOSPACE alarm, which a member raises when its database
 // reaches its quota. All members refuse every write until then.

@@ -66,7 +66,7 @@ func (s *Service) GetLeader(ctx context.Context, _ *apiv1.GetLeaderRequest) (*ap
 	}
 	leadership, isLive, _ := s.Election.GetLeader()
 	if !isLive {
-		return &apiv1.GetLeaderResponse{}, nil
+		return &apiv1.GetLeaderResponse{Problem: s.Election.GetProblem()}, nil
 	}
 	return &apiv1.GetLeaderResponse{Name: leadership.Name, Address: leadership.Address, Term: leadership.Term, IsSelf: leadership.Name == s.Name}, nil
 }

@@ -297,6 +297,9 @@ func (c *Client) applyProbe(address string, response *apiv1.GetLeaderResponse, e
 	defer c.mutex.Unlock()
 	if err == nil && response.Name == "" {
 		err = fmt.Errorf("the controller at %s knows no leader", address)
+		if response.Problem != "" {
+			err = fmt.Errorf("%w: %s", err, response.Problem)
+		}
 	}
 	switch {
 	case err != nil:

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.uber.org/zap"
@@ -71,6 +72,16 @@ func (s *Server) Partition(peers []*Server) {
 		s.etcd.Server.CutPeer(peer.etcd.Server.MemberID())
 		peer.etcd.Server.CutPeer(s.etcd.Server.MemberID())
 	}
+}
+
+// SetSpaceAlarm raises or clears the alarm of a member whose database has reached its quota.
+func (s *Server) SetSpaceAlarm(isRaised bool) {
+	request := &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_DEACTIVATE, MemberID: uint64(s.etcd.Server.MemberID()), Alarm: etcdserverpb.AlarmType_NOSPACE}
+	if isRaised {
+		request.Action = etcdserverpb.AlarmRequest_ACTIVATE
+	}
+	_, err := s.etcd.Server.Alarm(s.t.Context(), request)
+	require.NoError(s.t, err)
 }
 
 func (s *Server) startMember() {
