@@ -34,6 +34,8 @@ type Host struct {
 	FailsLaunches bool
 	// LaunchError, if set, does the same with that error.
 	LaunchError error
+	// ShutdownDelay is how long a guest takes to power off when it is asked to.
+	ShutdownDelay time.Duration
 	// MayBeSuperseded permits a second copy of its VMs, as after a wrong confirm-down.
 	MayBeSuperseded bool
 	// OnPhase, if set, is called just before the host sends a handoff message.

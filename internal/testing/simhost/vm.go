@@ -242,7 +242,7 @@ func (c *simulatedCopy) QueryFence(done func(grantNumber uint32)) {
 func (c *simulatedCopy) AbortResume() {}
 
 func (c *simulatedCopy) Shutdown(time.Duration, func(error)) {
-	c.vm.Schedule(0, func() { c.vm.machine.HandleGuestExit(c, apiv1.GuestState_GUEST_STATE_POWERED_OFF, nil) })
+	c.vm.Schedule(c.vm.host.ShutdownDelay, func() { c.vm.machine.HandleGuestExit(c, apiv1.GuestState_GUEST_STATE_POWERED_OFF, nil) })
 }
 
 func (c *simulatedCopy) Destroy(done func([][]byte)) {
