@@ -18,4 +18,4 @@ The drain waits until a destination is upgraded, as it does whenever no host can
 
 ## Test
 
-`TestGuestWithAPanicDeviceIsRefusedByTheReleaseBeforeItsPause` in `test/qemu`, and `TestCrashOfAGuestDoesNotHideWhyItCannotMove` in `internal/controller/core`.
+`TestGuestWithAPanicDeviceIsRefusedByTheReleaseBeforeItsPause` in `test/qemu`, and `TestCrashOfAGuestDoesNotHideWhyItCannotMove` in `internal/controller/core`. `TestUpgradedHostIsDrainedToAHostOfTheRelease` in `test/qemu` shows the wait, and is expected to fail.

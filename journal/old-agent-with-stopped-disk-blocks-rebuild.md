@@ -18,4 +18,4 @@ The segment has two replicas until the host is upgraded or the guest uses the di
 
 ## Test
 
-`TestRebuildWithoutALearnerNamesTheOwnerThatItWaitsFor` in `internal/controller/core`.
+`TestRebuildWithoutALearnerNamesTheOwnerThatItWaitsFor` in `internal/controller/core`. `TestReplicaOfAStoppedDiskOnAHostOfTheReleaseIsRebuilt` in `test/qemu` shows the wait, and is expected to fail.
