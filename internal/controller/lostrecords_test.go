@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -15,7 +14,7 @@ import (
 
 // saveSnapshot copies the data directory of p. restore puts it back, while p is not running.
 func (c *cluster) saveSnapshot(p *process) (restore func()) {
-	snapshot := filepath.Join(c.t.TempDir(), "snapshot")
+	snapshot := p.dataDirectory + ".snapshot"
 	p.kill()
 	require.NoError(c.t, os.CopyFS(snapshot, os.DirFS(p.dataDirectory)))
 	p.start()
