@@ -89,15 +89,20 @@ func (r *runtimeDirectory) claimPIDNamespace() error {
 		return err
 	}
 	r.pidNamespace = namespace.Ino
-	path, expected := filepath.Join(r.path, "pid-namespace"), fmt.Sprintln(r.pidNamespace)
-	recorded, err := os.ReadFile(path)
-	if string(recorded) == expected {
+	path, expected := filepath.Join(r.path, "pid-namespace"), fmt.Sprint(r.pidNamespace)
+	recorded, err := os.Readlink(path)
+	if recorded == expected {
 		return nil
 	}
 	if copies, _ := os.ReadDir(filepath.Join(r.path, "copies")); err == nil && len(copies) > 0 {
 		return errors.New("its guests were started in another PID namespace; start the agent there or, once they have certainly ended, empty the directory and run `host confirm-down`")
 	}
-	return replaceFile(path, []byte(expected))
+	_ = os.Remove(path) // If it remains, the next call fails.
+	// A symbolic link needs no page. Without even an inode, the guests must still get their agent.
+	if err := os.Symlink(expected, path); !errors.Is(err, unix.ENOSPC) {
+		return err
+	}
+	return nil
 }
 
 // checkBoot looks for the agent and the guests of an earlier boot on this machine.

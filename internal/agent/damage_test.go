@@ -5,6 +5,7 @@ package agent
 import (
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,13 +34,28 @@ func TestTruncatedRecordIsNeverAnOlderOne(t *testing.T) {
 
 func TestCopiesOfAnotherPIDNamespaceAreRefused(t *testing.T) {
 	r := &runtimeDirectory{path: t.TempDir()}
-	writeOtherNamespace := func() { require.NoError(t, os.WriteFile(filepath.Join(r.path, "pid-namespace"), []byte("1\n"), 0o600)) }
+	writeOtherNamespace := func() {
+		os.Remove(filepath.Join(r.path, "pid-namespace"))
+		require.NoError(t, os.Symlink("1", filepath.Join(r.path, "pid-namespace")))
+	}
 	writeOtherNamespace()
 	require.NoError(t, r.claimPIDNamespace())
 	require.NoError(t, os.MkdirAll(r.getCopyPath(7, 1), 0o700))
 	require.NoError(t, r.claimPIDNamespace())
 	writeOtherNamespace()
 	require.ErrorContains(t, r.claimPIDNamespace(), "another PID namespace")
+}
+
+func TestPIDNamespaceIsClaimedOnAFullFileSystem(t *testing.T) {
+	for _, options := range []string{"size=4096", "size=4096,nr_inodes=2"} {
+		r := &runtimeDirectory{path: t.TempDir()}
+		if syscall.Mount("tmpfs", r.path, "tmpfs", 0, options) != nil {
+			t.Skip("mounting needs CAP_SYS_ADMIN")
+		}
+		t.Cleanup(func() { require.NoError(t, syscall.Unmount(r.path, syscall.MNT_DETACH)) })
+		require.NoError(t, os.WriteFile(filepath.Join(r.path, "filler"), make([]byte, 4096), 0o600))
+		require.NoError(t, r.claimPIDNamespace(), options)
+	}
 }
 
 func TestEndStateOutlivesTheAgentUntilItIsAcknowledged(t *testing.T) {

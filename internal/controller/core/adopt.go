@@ -3,11 +3,13 @@ package core
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/ownership"
 	"drainless/internal/controller/record"
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
@@ -31,15 +33,49 @@ func (c *Core) getOrAddUnknownVM(vmID uint64) *vm {
 	return c.unknownVMs[vmID]
 }
 
+// findUnknownVM returns the placeholder whose id is name, unless a VM has that name, or nil.
+func (c *Core) findUnknownVM(name string) *vm {
+	vmID, err := strconv.ParseUint(name, 16, 64)
+	if v, _ := c.vmsByName.Get(name); v != nil || err != nil {
+		return nil
+	}
+	return c.unknownVMs[vmID]
+}
+
+func (v *vm) hasHeldCopy() bool {
+	return slices.ContainsFunc(v.reporters, func(h *host) bool { return ownership.IsHeldAfterDamage(h.reports[v.Spec.Id]) })
+}
+
+// stopHeldCopies ends the copies of an unknown VM whose hosts have a damaged record. They cannot be adopted, and only
+// an operator can tell that nobody needs them.
+func (c *Core) stopHeldCopies(placeholder *vm, wait bool) Query[*apiv1.Vm] {
+	placeholder.stopsHeldCopies = true
+	c.vmQueue.push(placeholder)
+	return Query[*apiv1.Vm]{Topics: []Topic{{vmID: placeholder.Spec.Id}}, Poll: func() (*apiv1.Vm, bool, error) {
+		view := &apiv1.Vm{Spec: &apiv1.VmSpec{Id: placeholder.Spec.Id, Name: formatID(placeholder.Spec.Id)}, State: apiv1.VmState_VM_STATE_STOPPED}
+		if placeholder.hasHeldCopy() {
+			view.State = apiv1.VmState_VM_STATE_STOPPING
+			return view, !wait, nil
+		}
+		return view, true, nil
+	}}
+}
+
 // reconcileUnknownVM adopts the VM from the first host that has the right to run it and a valid assignment.
 func (c *Core) reconcileUnknownVM(placeholder *vm) {
 	vmID := placeholder.Spec.Id
 	defer c.dropUnrequiredCalls(placeholder)
+	if placeholder.stopsHeldCopies {
+		c.config.Sink.Notify(Topic{vmID: vmID})
+	}
 	for _, h := range placeholder.reporters {
 		report := h.reports[vmID]
 		if report.GetState() == nodepb.CopyState_COPY_STATE_STARTING {
 			// Nothing will complete this start, and its disks wait for it.
 			c.requireRevocation(placeholder, h, report.GrantNumber+1, false, orphanCleanupDelay)
+		}
+		if placeholder.stopsHeldCopies && ownership.IsHeldAfterDamage(report) {
+			c.requireStop(placeholder, h, report.GrantNumber, &record.StopRequest{Force: true})
 		}
 		if !hasRightToRun(report) {
 			continue

@@ -237,6 +237,8 @@ func (c *Core) describeVM(vmID uint64) string {
 	description := "the unknown VM " + formatID(vmID)
 	if placeholder := c.unknownVMs[vmID]; placeholder != nil && placeholder.Reason != "" {
 		description += ", which cannot be adopted: " + placeholder.Reason
+	} else if placeholder != nil && placeholder.hasHeldCopy() {
+		description += fmt.Sprintf(", whose record on the host is damaged; `vm stop %s --force` ends it", formatID(vmID))
 	}
 	return description
 }

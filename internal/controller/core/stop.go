@@ -22,6 +22,9 @@ const (
 
 // StopVM implements the operator API.
 func (c *Core) StopVM(request *apiv1.StopVmRequest) (Query[*apiv1.Vm], error) {
+	if placeholder := c.findUnknownVM(request.Name); placeholder != nil && request.Force && !request.Restart && placeholder.hasHeldCopy() {
+		return c.stopHeldCopies(placeholder, request.Wait), nil
+	}
 	timeout := min(cmp.Or(time.Duration(request.TimeoutNs), defaultStopTimeout), maxStopTimeout)
 	deadline := c.now.Add(timeout)
 	vmID, err := c.mutateVM(request.RequestId, request.Name, func(v *vm) error {

@@ -39,6 +39,8 @@ type vm struct {
 	// state follows from the records. shownState also has the condition of a running guest.
 	state, shownState apiv1.VmState
 	isDeleted         bool
+	// stopsHeldCopies is an operator's order for a placeholder.
+	stopsHeldCopies bool
 	// isUnknown marks a placeholder in Core.unknownVMs.
 	isUnknown bool
 	// hasShownGrant is set once a placeholder is in Core.unknownVMsByDisk.

@@ -75,11 +75,13 @@ func checkExtentBounds(extentMap io.Reader, input *Source) error {
 		var extent struct {
 			Offset *uint64
 			Length uint64
+			Data   bool
 		}
 		if err := decoder.Decode(&extent); err != nil {
 			return fmt.Errorf("read the image's map: %w", err)
 		}
-		if extent.Offset != nil {
+		// The unwritten subclusters of a qcow2 cluster have an offset too, which may be beyond the end of the file.
+		if extent.Offset != nil && extent.Data {
 			if err := input.checkRange("data", *extent.Offset, extent.Length); err != nil {
 				return err
 			}

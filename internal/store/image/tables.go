@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+
+	"github.com/klauspost/compress/zstd"
 )
 
 // QEMU reads beyond the end of a file as zeros, so it takes a missing mapping table
@@ -64,9 +66,13 @@ func checkQCOWTables(s *Source, header []byte) error {
 }
 
 func checkQCOW2Tables(s *Source, header []byte) error {
-	const compressedFlag, extendedEntriesFeature, offsetMask = 1 << 62, 1 << 4, 1<<56 - sectorBytes
+	const compressedFlag, compressionTypeFeature, extendedEntriesFeature, offsetMask = 1 << 62, 1 << 3, 1 << 4, 1<<56 - sectorBytes
 	clusterBits, entryBytes := binary.BigEndian.Uint32(header[20:]), uint64(8)
-	if binary.BigEndian.Uint32(header[4:]) >= 3 && binary.BigEndian.Uint64(header[72:])&extendedEntriesFeature != 0 {
+	var features uint64
+	if binary.BigEndian.Uint32(header[4:]) >= 3 {
+		features = binary.BigEndian.Uint64(header[72:])
+	}
+	if features&extendedEntriesFeature != 0 {
 		entryBytes = 16
 	}
 	tableCount := uint64(binary.BigEndian.Uint32(header[36:]))
@@ -81,12 +87,26 @@ func checkQCOW2Tables(s *Source, header []byte) error {
 			return nil
 		}
 		// An intact file may end inside the last sector of a compressed cluster.
-		stream := flate.NewReader(io.NewSectionReader(s.File, int64(offset), s.SizeBytes))
-		if _, inflateErr := io.CopyN(io.Discard, stream, 1<<clusterBits); inflateErr != nil {
+		if !isClusterComplete(io.NewSectionReader(s.File, int64(offset), s.SizeBytes), features&compressionTypeFeature != 0, 1<<clusterBits) {
 			return err
 		}
 		return nil
 	})
+}
+
+// isClusterComplete reports whether compressed decodes to at least clusterBytes.
+func isClusterComplete(compressed io.Reader, isZstd bool, clusterBytes int64) bool {
+	stream := flate.NewReader(compressed)
+	if isZstd {
+		decoder, err := zstd.NewReader(compressed, zstd.WithDecoderConcurrency(1))
+		if err != nil {
+			return false
+		}
+		stream = decoder.IOReadCloser()
+	}
+	defer stream.Close()
+	_, err := io.CopyN(io.Discard, stream, clusterBytes)
+	return err == nil
 }
 
 func checkQEDTables(s *Source, header []byte) error {

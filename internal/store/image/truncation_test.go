@@ -65,6 +65,24 @@ func TestEveryCutIsRefusedOrLosesNothing(t *testing.T) {
 	}
 }
 
+func TestQCOW2FileMayEndInsideItsLastCluster(t *testing.T) {
+	for options, command := range map[string]string{"extended_l2=on": "write -P 7 0 4k", "compression_type=zstd": "write -c -P 7 0 64k"} {
+		path := filepath.Join(t.TempDir(), "image")
+		runQEMUImage(t, "create -f qcow2 -o "+options+" "+path+" 1M")
+		output, err := exec.CommandContext(t.Context(), "qemu-io", "-c", command, path).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		actual, err := readSource(t, path)
+		require.NoError(t, err, options)
+		require.Equal(t, bytes.Repeat([]byte{7}, 4096), actual[:4096])
+
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		require.NoError(t, os.Truncate(path, info.Size()-1))
+		_, err = readSource(t, path)
+		require.ErrorContains(t, err, "truncated", options)
+	}
+}
+
 func TestVHDHasTheSizeOfItsFooter(t *testing.T) {
 	rawPath, expected := createPartitionedImage(t)
 	for _, subformat := range []string{"fixed", "dynamic"} {
