@@ -58,6 +58,7 @@ func (h *handler) serveHostRequest(request *wire.Message, s *segment, grant *vdi
 		status, err = s.registerGrant(grant)
 	} else if status, err = s.admitEpoch(request, grant); status == wire.StatusOK {
 		s.lag.setConnection(h.isClosed, request, s.watermark)
+		s.hostAbsence = hostAbsence{} // The connection may close before the next sample.
 	}
 	switch {
 	case err != nil:

@@ -84,6 +84,7 @@ func (s *segment) resetUnreachableMembers(next *vdisk.SegmentConfig) {
 
 // hostAbsence detects a voter whose watermark keeps rising while the owner has no connection to it.
 // One rise is no evidence, because the owner may have ended while the node was down.
+// Nor are rises in different epochs: each may be from a session that ended before it had connected.
 type hostAbsence struct {
 	watermark vdisk.Version
 	// firstTime and lastTime are those of the rises since the owner was last connected, if hasRisen.
@@ -100,7 +101,7 @@ func (s *segment) updateHostAbsence(now time.Duration) {
 		a.hasRisen = false
 	case a.watermark == s.watermark || a.watermark == (vdisk.Version{}):
 		a.hasRisen = a.hasRisen && now < a.lastTime+hostAbsenceExpiry
-	case !a.hasRisen || now >= a.lastTime+hostAbsenceExpiry:
+	case !a.hasRisen || now >= a.lastTime+hostAbsenceExpiry || !a.isDetected() && a.watermark.Epoch != s.watermark.Epoch:
 		a.hasRisen, a.firstTime, a.lastTime = true, now, now
 	default:
 		a.lastTime = now

@@ -2,6 +2,7 @@ package storetest_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -50,6 +51,26 @@ func TestVoterReportsThatItsHostCannotReachIt(t *testing.T) {
 	f.Nodes[2].Start()
 	f.RunFor(3 * replica.CompareDelay)
 	require.False(t, f.getReport(2).IsUnreachableFromHost, "the owner has ended")
+}
+
+func TestShortSessionsMakeNoVoterUnreachableFromItsHost(t *testing.T) {
+	for _, isReached := range []bool{true, false} {
+		f := newFixture(t)
+		for index := range 6 {
+			host := fmt.Sprint("host-", index)
+			if !isReached {
+				f.Network.Cut(host, "store-2")
+			}
+			o := f.coldStart(host)
+			f.write(o, 0, 1)
+			f.write(o, 0, 2)
+			o.host.Crash()
+			f.RunFor(2 * replica.CompareDelay)
+			for _, nodeIndex := range allNodes {
+				require.False(t, f.getReport(nodeIndex).IsUnreachableFromHost, "session %d, node %d", index, nodeIndex)
+			}
+		}
+	}
 }
 
 func TestRebuildPullsNoFasterThanItCommits(t *testing.T) {
