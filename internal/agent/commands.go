@@ -30,6 +30,13 @@ func (a *agent) executeCommand(command *nodepb.HostCommand, reply handoff.Reply)
 		if err := a.verifyAssignment(body.Start.Assignment, ""); err != nil {
 			return err
 		}
+	case *nodepb.HostCommand_Revoke:
+		if sendReply := reply; a.checkRecordIntact(body.Revoke.VmId) != nil {
+			reply = func(answer *nodepb.CommandReply) {
+				answer.IsGrantUnused = false // The grant floor is unknown.
+				sendReply(answer)
+			}
+		}
 	}
 	vmID, execute := lifecycle.BindCommand(a.machineConfig.Host, command, reply)
 	switch {

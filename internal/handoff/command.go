@@ -50,7 +50,7 @@ func bindBody(command *nodepb.HostCommand, reply Reply) (vmID uint64, execute fu
 	case *nodepb.HostCommand_Stop:
 		return body.Stop.VmId, func(m *Machine) { m.StopCopy(body.Stop, reply) }
 	case *nodepb.HostCommand_Revoke:
-		return body.Revoke.VmId, func(m *Machine) { reply(NewReply(m.RevokeGrants(body.Revoke))) }
+		return body.Revoke.VmId, func(m *Machine) { reply(m.answerRevocation(body.Revoke)) }
 	case *nodepb.HostCommand_Migrate:
 		return body.Migrate.Assignment.GetSpec().GetId(), addReply(func(m *Machine) { m.StartAttempt(body.Migrate) })
 	case *nodepb.HostCommand_Cancel:

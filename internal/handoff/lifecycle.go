@@ -119,6 +119,15 @@ func (c *coldStartState) sendReplies(answer *nodepb.CommandReply) {
 	c.replies = nil
 }
 
+// answerRevocation is RevokeGrants with the evidence that the revocation itself erases.
+func (m *Machine) answerRevocation(command *nodepb.RevokeGrants) *nodepb.CommandReply {
+	// A copy raises the floor above its grant, and leaves stateStarting before its guest runs.
+	isUnused := m.record.GrantFloor < command.GrantNumber || m.record.State == stateStarting && m.record.GrantNumber+1 == command.GrantNumber
+	reply := NewReply(m.RevokeGrants(command))
+	reply.IsGrantUnused = isUnused && reply.Error == ""
+	return reply
+}
+
 // RevokeGrants gives a binding answer: if it returns nil, this boot of the host
 // will never run the VM under a grant below command.GrantNumber.
 func (m *Machine) RevokeGrants(command *nodepb.RevokeGrants) error {

@@ -87,3 +87,18 @@ func TestCommandOfAnEarlierTermIsRefusedAcrossRestarts(t *testing.T) {
 	require.Contains(t, (*a.sendCommand(newStopCommand(1, true, 0)))[0].Error, "term 1")
 	n.requireRunningOn("a")
 }
+
+func TestRevocationProvesOnlyAGrantThatNeverRanUnused(t *testing.T) {
+	n, a, b := newNetwork(t)
+	isUnused := func(h *testHost, grantNumber uint32) bool {
+		revoke := &nodepb.RevokeGrants{VmId: testVMID, GrantNumber: grantNumber + 1}
+		return (*h.sendCommand(&nodepb.HostCommand{Body: &nodepb.HostCommand_Revoke{Revoke: revoke}}))[0].IsGrantUnused
+	}
+	require.False(t, isUnused(a, 1), "the copy runs")
+	a.sendCommand(newStopCommand(0, true, 0))
+	require.False(t, isUnused(a, 1), "the copy has run")
+	require.True(t, isUnused(b, 2), "the start has not arrived")
+	n.knownHosts = []string{"a"}
+	require.NotEmpty(t, b.startCopy(3).UnclearedHosts)
+	require.True(t, isUnused(b, 3), "the start waits")
+}

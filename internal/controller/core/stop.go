@@ -100,8 +100,14 @@ func (c *Core) advanceStop(v *vm) {
 	}
 	if target := v.Start.GetTarget(); target != nil {
 		h := c.getOrAddHost(target.Host)
-		if !h.hasLostBoot(target.BootId) && !c.requireRevocation(v, h, target.GrantNumber+1, false, 0).hasSucceeded() {
-			return
+		if !h.hasLostBoot(target.BootId) {
+			k := c.requireRevocation(v, h, target.GrantNumber+1, false, 0)
+			if !k.hasSucceeded() {
+				return
+			}
+			if k.reply.IsGrantUnused {
+				c.skipUnusedGrant(target.GrantNumber, v.disks)
+			}
 		}
 		v.HasUnconfirmedCopy = v.HasUnconfirmedCopy || h.IsConfirmedDown
 	}

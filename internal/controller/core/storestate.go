@@ -16,6 +16,17 @@ func (c *Core) saveCopyStates(v *vm, h *host, report *nodepb.CopyReport) {
 		// The copy had the right to run until its end, so the later grants are those of failed attempts.
 		exactGrantNumber = v.LastGrantNumber
 	}
+	c.saveReportedStates(v, h, report, exactGrantNumber)
+}
+
+// saveStartStates takes the store states of a cold start's copy that has ended before any report showed it running.
+func (c *Core) saveStartStates(v *vm, h *host, report *nodepb.CopyReport) {
+	if target := v.Start.GetTarget(); target.GetHost() == h.Name && target.AttemptId == report.AttemptId && target.GrantNumber == report.GrantNumber {
+		c.saveReportedStates(v, h, report, report.GrantNumber)
+	}
+}
+
+func (c *Core) saveReportedStates(v *vm, h *host, report *nodepb.CopyReport, exactGrantNumber uint32) {
 	for index, state := range report.StoreStates[:min(len(report.StoreStates), len(v.disks))] {
 		if err := c.saveStoreState(v.disks[index], state, exactGrantNumber); err != nil {
 			c.config.Logger.Warn("ignoring a host's store state", "host", h.Name, "error", err)

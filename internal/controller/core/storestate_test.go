@@ -92,3 +92,53 @@ func TestPositionsStayExactAcrossGrantsThatDoNotUseTheDisk(t *testing.T) {
 	c.grantDisk("vm-1")
 	require.Equal(t, []uint64{10, 10, 10}, listLogPositions(diskID, c.grantDisk("vm-0").ExactStoreState))
 }
+
+// startAndDropCommand leaves a start of "vm" whose StartCopy does not reach the host, and returns its assignment.
+func (c *cluster) startAndDropCommand(hostName string) (assignment *nodepb.Assignment) {
+	session := c.term.sessions[hostName]
+	receive := c.term.receivers[session]
+	c.term.receivers[session] = func(command proto.Message) {
+		if start := command.(*nodepb.HostCommand).GetStart(); start != nil {
+			assignment = start.Assignment
+		} else {
+			receive(command)
+		}
+	}
+	mustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm"})
+	c.waitUntil("the start is sent", func() bool { return assignment != nil })
+	return assignment
+}
+
+func TestPositionsStayExactAcrossAStoppedStart(t *testing.T) {
+	for _, hasLostHost := range []bool{false, true} {
+		c := newCluster(t, 1, 1, 3)
+		created := c.createVM("vm", "")
+		diskID := created.Spec.Disks[0].Id
+		c.exitGuestWithState(created, c.encodeMemberState(diskID, created.GrantNumber, 10))
+		c.startAndDropCommand(created.Host)
+		expected := []uint64{10, 10, 10}
+		if hasLostHost {
+			c.confirmRunningHostDown(c.hosts[0])
+			expected = nil
+		}
+		mustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Force: true, Wait: true})
+		require.Equal(t, expected, listLogPositions(diskID, c.grantDisk("vm-0").ExactStoreState))
+	}
+}
+
+func TestPositionsOfACopyThatEndsBeforeItsFirstReportAreKept(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	created := c.createVM("vm", "")
+	diskID := created.Spec.Disks[0].Id
+	c.exitGuestWithState(created, c.encodeMemberState(diskID, created.GrantNumber, 10))
+	assignment := c.startAndDropCommand(created.Host)
+	report := &nodepb.CopyReport{
+		VmId: created.Spec.Id, GrantNumber: assignment.GrantNumber, AttemptId: assignment.AttemptId, HasEndedHere: true,
+		StoreStates: [][]byte{c.encodeMemberState(diskID, assignment.GrantNumber, 20)},
+	}
+	c.term.apply(func(leader *core.Core) {
+		leader.HandleHostMessage(created.Host, &nodepb.HostMessage{Body: &nodepb.HostMessage_Copy{Copy: report}})
+	})
+	mustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Force: true, Wait: true})
+	require.Equal(t, []uint64{20, 20, 20}, listLogPositions(diskID, c.grantDisk("vm-0").ExactStoreState))
+}

@@ -111,6 +111,7 @@ func (c *Core) noteCopyReport(v *vm, h *host, report *nodepb.CopyReport) {
 		c.saveCopyStates(v, h, report)
 		return
 	}
+	c.saveStartStates(v, h, report)
 	if a := v.attempt; a != nil && a.destination == h && a.Id == report.AttemptId && a.GrantNumber == report.GrantNumber && !a.stored.HasArrived {
 		testhook.MarkBranch("controller.ended_before_first_report")
 		c.setOwner(v, h, report)

@@ -1887,7 +1887,9 @@ type CommandReply struct {
 	HighestGrantNumber uint32          `protobuf:"varint,4,opt,name=highest_grant_number,json=highestGrantNumber,proto3" json:"highest_grant_number,omitempty"`
 	GuestStatus        *v1.GuestStatus `protobuf:"bytes,5,opt,name=guest_status,json=guestStatus,proto3" json:"guest_status,omitempty"`
 	// DescribeCopy.
-	Assignment    *Assignment `protobuf:"bytes,6,opt,name=assignment,proto3" json:"assignment,omitempty"`
+	Assignment *Assignment `protobuf:"bytes,6,opt,name=assignment,proto3" json:"assignment,omitempty"`
+	// RevokeGrants: this boot has never run the VM under the highest revoked grant. False also if the host cannot tell.
+	IsGrantUnused bool `protobuf:"varint,7,opt,name=is_grant_unused,json=isGrantUnused,proto3" json:"is_grant_unused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1969,6 +1971,13 @@ func (x *CommandReply) GetAssignment() *Assignment {
 		return x.Assignment
 	}
 	return nil
+}
+
+func (x *CommandReply) GetIsGrantUnused() bool {
+	if x != nil {
+		return x.IsGrantUnused
+	}
+	return false
 }
 
 var File_internal_rpc_nodepb_host_proto protoreflect.FileDescriptor
@@ -2125,7 +2134,7 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x0econsole_offset\x18\x04 \x01(\x04R\rconsoleOffset\x12#\n" +
 	"\rconsole_input\x18\x05 \x01(\fR\fconsoleInput\"#\n" +
 	"\fDescribeCopy\x12\x13\n" +
-	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\"\xca\x02\n" +
+	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\"\xf2\x02\n" +
 	"\fCommandReply\x122\n" +
 	"\x15is_shutdown_scheduled\x18\x1e \x01(\bR\x13isShutdownScheduled\x12\x1d\n" +
 	"\n" +
@@ -2136,7 +2145,8 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\fguest_status\x18\x05 \x01(\v2\x19.drainless.v1.GuestStatusR\vguestStatus\x128\n" +
 	"\n" +
 	"assignment\x18\x06 \x01(\v2\x18.drainless.v1.AssignmentR\n" +
-	"assignment*\xa1\x01\n" +
+	"assignment\x12&\n" +
+	"\x0fis_grant_unused\x18\a \x01(\bR\risGrantUnused*\xa1\x01\n" +
 	"\tCopyState\x12\x1a\n" +
 	"\x16COPY_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13COPY_STATE_STARTING\x10\x01\x12\x16\n" +
