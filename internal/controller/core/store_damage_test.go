@@ -1,6 +1,8 @@
 package core_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -72,4 +75,16 @@ func TestLearnerThatWaitsForAVoterNamesTheCommandThatEndsTheWait(t *testing.T) {
 	c.stores[3].DamagedBlockCount = 1
 	mustCall(c, (*core.Core).AbandonStore, &apiv1.AbandonStoreRequest{Name: "store-0"})
 	c.waitForRemoval("store-0")
+}
+
+func TestWaitForAFormerReplicaOfAnEarlierReleaseNamesTheUpgrade(t *testing.T) {
+	c := newClusterWithLostBlock(t)
+	c.stores[0].Features = slices.DeleteFunc(c.stores[0].Features, func(name string) bool { return name == feature.SafetyRecords.Name })
+	c.stores[0].Start()
+	c.waitUntil("the store names the upgrade", func() bool { return strings.Contains(c.getStore("store-0").Problem, "upgrade that node") })
+	require.Equal(t, 1, c.stores[0].GetReplicaCount())
+	c.stores[0].Kill()
+	c.stores[0].Features = feature.ListNames()
+	c.stores[0].Start()
+	c.waitUntil("store-0 is empty", func() bool { return c.stores[0].GetReplicaCount() == 0 })
 }

@@ -63,7 +63,7 @@ func (s *segment) listUnsearchedFormers() []vdisk.Member {
 // explainPendingSearch returns why a read of a version in s.corrupt must not fail yet, or "".
 func (s *segment) explainPendingSearch() string {
 	if unsearched := s.listUnsearchedFormers(); len(unsearched) > 0 {
-		return fmt.Sprintf("a block is damaged, and the former replica on %s may have it; start that node, or run `store abandon %[1]s`", unsearched[0].Node)
+		return fmt.Sprintf("a block is damaged, and the former replica on %s may have it; start or upgrade that node, or stop it and run `store abandon %[1]s`", unsearched[0].Node)
 	}
 	if !s.hasFormerSet() && s.config.Version > 1 && !s.node.hasOutdatedController.Load() {
 		return "a block is damaged, and the controller has not listed the former replicas yet"

@@ -3,6 +3,7 @@ package simhost
 import (
 	"slices"
 
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
@@ -48,8 +49,11 @@ func (s *Store) buildReport(key segmentKey) *nodepb.SegmentReport {
 }
 
 func (s *Store) searchFormerReplicas(sets []*nodepb.FormerReplicaSet) (reports []*nodepb.SegmentReport) {
+	isUnsearchable := func(former *nodepb.FormerReplica) bool {
+		return former.Address == "" || !slices.Contains(s.world.GetStore(former.Store).Features, feature.SafetyRecords.Name)
+	}
 	for _, set := range sets {
-		if !slices.ContainsFunc(set.Replicas, func(former *nodepb.FormerReplica) bool { return former.Address == "" }) {
+		if !slices.ContainsFunc(set.Replicas, isUnsearchable) {
 			report := s.buildReport(segmentKey{vdisk.ID(set.DiskId), set.Index})
 			report.SearchedFormerSetId, reports = set.Id, append(reports, report)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -71,8 +72,10 @@ func (m *Manager) reconcileDamage(g *group) {
 			continue
 		}
 		for _, former := range set.Replicas {
-			if g.awaitedFormerStore == "" || former.Address == "" {
-				g.awaitedFormerStore = former.Store
+			// The search came with the release of feature.SafetyRecords.
+			isOutdated := former.Address != "" && !slices.Contains(m.GetOrAddStore(former.Store).Features, feature.SafetyRecords.Name)
+			if g.awaitedFormerStore == "" || former.Address == "" || isOutdated {
+				g.awaitedFormerStore, g.isFormerStoreOutdated = former.Store, isOutdated
 			}
 		}
 		if r.isCurrent() && r.reportedVersion == g.Version && r.sentFormerSetID != set.Id {
@@ -117,7 +120,11 @@ func (g *group) describeFormerWait() string {
 	if g.awaitedFormerStore == "" {
 		return ""
 	}
-	return fmt.Sprintf("the former replica on %s may have the damaged blocks intact; start that node, or give them up with `store abandon %[1]s`", g.awaitedFormerStore)
+	remedy := "start that node, or"
+	if g.isFormerStoreOutdated {
+		remedy = "its release cannot be searched, so upgrade that node, or stop it and"
+	}
+	return fmt.Sprintf("the former replica on %s may have the damaged blocks intact; %s give them up with `store abandon %[1]s`", g.awaitedFormerStore, remedy)
 }
 
 // listGroupsLeftBy returns the groups that have s in ReplacedStores. It visits every group.
@@ -160,7 +167,7 @@ func (m *Manager) AbandonStore(s *Store) error {
 // abandonFormerReplicas stops waiting for the replaced replicas of s. They are still searched if s returns.
 func (m *Manager) abandonFormerReplicas(s *Store) error {
 	if s.isPresent() {
-		return fmt.Errorf("store node %q is connected, so its data can be read; stop it first", s.Name)
+		return fmt.Errorf("store node %q is connected, so its data can be read (after an upgrade, if it runs an earlier release); stop it first", s.Name)
 	}
 	for _, g := range m.listGroupsLeftBy(s) {
 		m.addReplacedCounts(g, -1)

@@ -28,6 +28,8 @@ type group struct {
 	formerReplicas []formerReplica
 	// awaitedFormerStore is not empty while a former replica may have a block that a member lacks.
 	awaitedFormerStore string
+	// isFormerStoreOutdated is true if that store is connected, but its release cannot be searched.
+	isFormerStoreOutdated bool
 	// liveBytes is the data of a complete replica.
 	liveBytes int64
 	// hasCheckedVoters is true once this term knows of every successor that an earlier one may have had chosen.
