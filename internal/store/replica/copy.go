@@ -80,15 +80,33 @@ func (s *segment) lacksSources(now time.Duration) bool {
 	}) < vdisk.Quorum
 }
 
+// canCopyFromAllVoters reports whether a learner can do without verified sources. Each acknowledged
+// write is on two voters, and at most one has lost it. Full voters may be unable to verify each other.
+func (s *segment) canCopyFromAllVoters() bool {
+	return s.phase == phaseLearning && s.countSources(func(p *pair) bool { return p.peer.isConnected }) == vdisk.ReplicaCount
+}
+
+// hasVerifiedCopy reports whether the source counts for a quorum of sources.
+func (p *pair) hasVerifiedCopy() bool { return p.isCopied && !p.needsAllVoters }
+
+// isCopiedFromAllVoters is false while a version lacks its data: only verified sources can tell whether that was on a quorum.
+func (s *segment) isCopiedFromAllVoters() bool {
+	if s.countSources(func(p *pair) bool { return p.isCopied }) < vdisk.ReplicaCount {
+		return false
+	}
+	_, isMissing := s.findMissingExtent()
+	return !isMissing
+}
+
 func (s *segment) isCopyComplete() bool {
-	copiedCount := s.countSources(func(p *pair) bool { return p.isCopied })
+	copiedCount := s.countSources((*pair).hasVerifiedCopy)
 	switch {
 	case testhook.IsMutated(testhook.VoteBeforeRebuild) || copiedCount > 0 && testhook.IsMutated(testhook.CopyFromOneSource):
 		return true
 	case s.phase == phaseSeeding:
 		return s.countSources(func(p *pair) bool { return !p.isCopied }) == 0
 	case copiedCount < vdisk.Quorum:
-		return false
+		return s.isCopiedFromAllVoters()
 	}
 	return copiedCount == s.countSources(func(*pair) bool { return true }) || !s.awaitsMissingBlocks()
 }

@@ -94,7 +94,7 @@ func (s *segment) findMissingExtent() (engine.Extent, bool) {
 // hasUnconfirmedVersion reports whether the replica lacks a version that only one of the two copied sources has.
 // Only the third voter knows whether that was on a quorum. If not, storing it as lost would hide the intact data beneath it.
 func (s *segment) hasUnconfirmedVersion() bool {
-	sources := slices.DeleteFunc(slices.Clone(s.pairs), func(p *pair) bool { return !p.isCopied })
+	sources := slices.DeleteFunc(slices.Clone(s.pairs), func(p *pair) bool { return !p.hasVerifiedCopy() })
 	for index, source := range sources {
 		others := s.missing.extents[sources[1-index]]
 		slices.SortFunc(others, func(a, b missingExtent) int {
@@ -121,7 +121,7 @@ func (e missingExtent) compareVersion(target blockVersion) int {
 // findUncopiedVoters returns the slots of the sources that are neither copied nor abandoned, as a bit mask.
 func (s *segment) findUncopiedVoters() (mask uint32) {
 	for slot, voter := range s.config.Members {
-		isUncopied := func(p *pair) bool { return p.isSource && !p.isCopied && p.peer.isLinkTo(voter) }
+		isUncopied := func(p *pair) bool { return p.isSource && !p.hasVerifiedCopy() && p.peer.isLinkTo(voter) }
 		if slices.ContainsFunc(s.pairs, isUncopied) && !slices.Contains(s.missing.abandonedIncarnations, voter.Incarnation) {
 			mask |= 1 << slot
 		}
@@ -166,7 +166,7 @@ func (s *segment) storeMissingBlocks() error {
 	isLost := func(block uint64) bool {
 		return s.countSources(func(p *pair) bool {
 			_, isLacking := slices.BinarySearch(lackingBlocks[p], block)
-			return p.isCopied && !isLacking
+			return p.hasVerifiedCopy() && !isLacking
 		}) < vdisk.Quorum
 	}
 	for _, p := range s.pairs {

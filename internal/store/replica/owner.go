@@ -47,7 +47,7 @@ func (s *segment) noteOwnerRequest(request *wire.Message, grant *vdisk.Grant) {
 }
 
 // canServeCopy reports whether every witness has checked this boot. No timeout replaces one.
-func (s *segment) canServeCopy(requester string) bool {
+func (s *segment) canServeCopy(requester string, isFromAllVoters bool) bool {
 	// The operator has accepted the seeds of a generation as they are.
 	if s.config.RecoveryGrant != 0 && s.state.Fence.StartCount() == 0 {
 		return true
@@ -60,7 +60,7 @@ func (s *segment) canServeCopy(requester string) bool {
 		return false
 	}
 	// A witness may have replaced the incarnation since the caller's check.
-	return isChecked && s.isMember() && (!needsVerification || s.isVerified() || testhook.IsMutated(testhook.DropOwnerWitness))
+	return isChecked && s.isMember() && (!needsVerification || isFromAllVoters || s.isVerified() || testhook.IsMutated(testhook.DropOwnerWitness))
 }
 
 // releaseOwner applies the controller's statement that the holders of some grants have ended.

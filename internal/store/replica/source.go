@@ -80,7 +80,7 @@ func (s *segment) admitPeerRequest(request *wire.Message, requester string) bool
 	}
 	// A copy starts with this request, and does not outlast its connection.
 	isCopy := request.Kind == wire.KindPullUnsettled && request.Flags&wire.FlagCatchUp == 0
-	return !isCopy || s.canServeCopy(requester)
+	return !isCopy || s.canServeCopy(requester, request.Flags&wire.FlagAllVoters != 0)
 }
 
 // isSource reports whether peers may pull from the replica.

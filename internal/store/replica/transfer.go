@@ -30,6 +30,10 @@ type pair struct {
 	isFormer bool
 	// isVerifying is true if the replica was unverified at the start of the latest transfer.
 	isVerifying bool
+	// isRefused is true if the peer has answered the latest transfer with wire.StatusUnavailable.
+	isRefused bool
+	// needsAllVoters is true if the latest transfer has wire.FlagAllVoters.
+	needsAllVoters bool
 
 	// isWaiting is true while the pair is in peer.waiting, until dueTime.
 	isWaiting bool
@@ -91,7 +95,8 @@ func newTransfer(p *pair) *transfer {
 	if p.isFormer {
 		t.planFormerSearch()
 	}
-	p.isCopied = false
+	p.needsAllVoters = p.isCopy && p.isRefused && p.segment.canCopyFromAllVoters()
+	p.isCopied, p.isRefused = false, false
 	delete(p.segment.missing.extents, p) // The transfer finds them again.
 	return t
 }
@@ -122,7 +127,7 @@ func (p *pair) mergeReply(reply *wire.Message) error {
 	case reply.Status == wire.StatusStaleConfig && reply.Body != nil:
 		return errors.Join(errConfigChanged, s.installReportedConfig(reply.Body.Config))
 	case reply.Status != wire.StatusOK || reply.Body == nil:
-		if reply.Status == wire.StatusUnavailable && reply.Flags&wire.FlagDataLost != 0 {
+		if p.isRefused = reply.Status == wire.StatusUnavailable; p.isRefused && reply.Flags&wire.FlagDataLost != 0 {
 			s.addCheckedPeer(p.peer.name)
 		}
 		return fmt.Errorf("the peer answered %s with status %d", reply.Kind, reply.Status)
@@ -173,6 +178,8 @@ func (t *transfer) takeRequest() (wire.Message, error) {
 		body.Cursor, body.Limit, body.Extents = next.cursor, next.limit, s.describeIntact(unsettled)
 		if !t.pair.isCopy && t.pair.peer.link.GetVersion() > wire.MinProtocolVersion {
 			request.Flags = wire.FlagCatchUp
+		} else if t.pair.needsAllVoters {
+			request.Flags = wire.FlagAllVoters
 		}
 	case next.endBlock > next.firstBlock:
 		request.BlockCount = uint32(next.endBlock - next.firstBlock)
@@ -222,7 +229,7 @@ func (t *transfer) handleReply(sent step, reply *wire.Message) error {
 	}
 	t.pair.peer.repairer.watchSegment(s)
 	if t.pair.isCopied = t.pair.isCopy; t.pair.isCopy {
-		if t.hasReadError { // It may have ended by then, if the copy still waits.
+		if t.hasReadError || t.pair.needsAllVoters { // The cause may have ended by then, if the copy still waits.
 			t.pair.peer.schedulePair(t.pair, s.node.config.Now()+CompareDelay)
 		}
 		return s.finishCopy()

@@ -15,7 +15,7 @@ import (
 
 // verification tracks whether a replica has every write that it acknowledged before this
 // boot. Peers and controllers cannot tell, because the positions that they remember lag.
-// An unverified replica serves neither a host nor a copy. It is verified by an exact
+// An unverified replica serves no host, and only a copy from all voters. It is verified by an exact
 // position, or by a catch-up from two other voters, one of which has each of those writes.
 //
 // A host's position is exact because every position that it stores is from a verified replica.

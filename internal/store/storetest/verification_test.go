@@ -189,32 +189,74 @@ func TestRestartedVotersNeedNoAbsentOneOnceVerified(t *testing.T) {
 	}
 }
 
-// TestFullNodesVerifyEachOtherWithoutSpace restarts three full nodes, each of which lacks writes, after the loss of the host.
-func TestFullNodesVerifyEachOtherWithoutSpace(t *testing.T) {
-	const blockCount, writeBlocks = 2048, 32
-	f := newCustomFixture(t, storetest.Config{}, blockCount, blockCount)
+const fullDiskBlockCount, fullDiskWriteCount, fullDiskWriteBlocks = 2048, 24, 32
+
+// restartFullNodes restarts three full nodes, each of which lacks writes, after the loss of the host.
+func (f *fixture) restartFullNodes() {
 	o := f.coldStart("a")
 	f.hold(isRepair)
-	for index := range uint64(24) {
+	for index := range uint64(fullDiskWriteCount) {
 		resume := f.hold(f.selectRequests("a", []int{int(index % 3)}, wire.KindWrite))
-		f.waitFor(f.submit(o, newWrite(index*writeBlocks, writeBlocks, 1)))
+		f.waitFor(f.submit(o, newWrite(index*fullDiskWriteBlocks, fullDiskWriteBlocks, 1)))
 		resume()
 	}
 	f.RunFor(quietPeriod)
 	o.host.Crash()
-	for _, node := range f.Nodes {
+	for _, node := range f.Nodes[:vdisk.ReplicaCount] {
 		node.Crash()
 		node.SetFull(true)
 		node.Start()
 	}
 	clear(f.holds)
-	o = f.coldStart("b")
-	for index := range uint64(24) {
-		require.Equal(t, []value{1}, f.read(o, (index+1)*writeBlocks-1, 1))
+}
+
+func (f *fixture) requireFullDiskReads(o *owner) {
+	for index := range uint64(fullDiskWriteCount) {
+		require.Equal(f.t, []value{1}, f.read(o, (index+1)*fullDiskWriteBlocks-1, 1))
 	}
+}
+
+func TestFullNodesVerifyEachOtherWithoutSpace(t *testing.T) {
+	f := newCustomFixture(t, storetest.Config{}, fullDiskBlockCount, fullDiskBlockCount)
+	f.restartFullNodes()
+	f.requireFullDiskReads(f.coldStart("b"))
 	require.Positive(t, f.getReport(0).DamagedBlockCount)
 	for _, node := range f.Nodes {
 		node.SetFull(false)
 	}
 	f.waitUntil(func() bool { return f.getReport(0).DamagedBlockCount == 0 })
+}
+
+// TestFullNodesServeACopyWithoutAHost is TestFullNodesVerifyEachOtherWithoutSpace with a learner instead of a new owner.
+func TestFullNodesServeACopyWithoutAHost(t *testing.T) {
+	f := newCustomFixture(t, storetest.Config{NodeCount: 4}, fullDiskBlockCount, fullDiskBlockCount)
+	f.restartFullNodes()
+	f.Authority.ReleaseOwners(f.disk, f.disk.LastGrantNumber)
+	f.startMove(2)
+	f.finishMove()
+	for _, index := range []int{0, 1, 3} {
+		require.Zero(t, f.getReport(index).DamagedBlockCount)
+	}
+	f.requireFullDiskReads(f.coldStart("b"))
+}
+
+// TestCopyFromAnUnverifiedVoterNeedsAllThree has a learner that is connected to the only holder of a write, but gets no data from it.
+func TestCopyFromAnUnverifiedVoterNeedsAllThree(t *testing.T) {
+	f := newMoveFixture(t)
+	f.loseLastWrite(false)
+	f.hold(func(packet *storetest.Packet) bool {
+		return packet.From == "store-1" && packet.Message.Kind == wire.KindPullUnsettled && packet.Message.IsReply()
+	})
+	sent := f.recordPackets(func(packet *storetest.Packet) bool {
+		return packet.From == "store-3" && packet.To == "store-0" && packet.Message.Kind == wire.KindCompare
+	})
+	f.Nodes[1].Start()
+	f.Authority.ReleaseOwners(f.disk, f.disk.LastGrantNumber)
+	f.startMove(1)
+	f.RunFor(10 * time.Minute)
+	require.NotEmpty(t, *sent, "the unverified voter has served the learner")
+	require.False(t, f.getReport(3).IsCopied)
+	f.releaseAll()
+	f.finishMove()
+	f.requireLastWriteSurvives(f.startAndRead(nil))
 }

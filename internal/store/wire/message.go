@@ -159,6 +159,8 @@ const (
 	FlagInexactPosition = FlagMore
 	// FlagDataLost marks a StatusUnavailable to a peer from a voter whose own data directory shows that it has lost data.
 	FlagDataLost = FlagMore
+	// FlagAllVoters marks a KindPullUnsettled of a copy that counts only with those of both other voters, so an unverified source may serve it.
+	FlagAllVoters = FlagMore
 )
 
 // Position identifies the durable contents of a node's disk at one instant.
