@@ -3,7 +3,6 @@ package waves
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -56,13 +55,12 @@ func TestAbortAndUncordonCancelThrottledMigrations(t *testing.T) {
 		t.Run(command, func(t *testing.T) {
 			c := startCluster(t, 2)
 			c.createVM("busy", "host-0", "--memory 32MiB --dirty-rate 1GiB")
-			wave := c.startWave(1, "--bandwidth 16MiB --max-pause 20ms")
-			clustertest.WaitUntil(t, "the pre-copy runs", func() bool {
+			wave := c.startWave(1, "--bandwidth 4MiB --max-pause 20ms")
+			// The throttling begins after the first round, and the pause needs several more, of 8 s each.
+			clustertest.WaitUntil(t, "the second round runs", func() bool {
 				migrations := c.listMigrations()
-				return len(migrations) > 0 && migrations[0].Phase == apiv1.HandoffPhase_HANDOFF_PHASE_PRECOPY
+				return len(migrations) > 0 && migrations[0].SentBytes > 36<<20
 			})
-			// A round takes at least 2 s. The throttling begins after the first, and the pause needs several more.
-			time.Sleep(3500 * time.Millisecond)
 			c.runCommand(0, "%s", command)
 			wave.waitForExit(1)
 			clustertest.WaitUntil(t, "the migration has ended", func() bool { return c.listMigrations()[0].EndUnixNs != 0 })

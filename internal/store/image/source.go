@@ -22,6 +22,8 @@ type Source struct {
 	File      *os.File
 	SizeBytes int64
 	version   contentsVersion
+	// isPrivate marks the unlinked result of a conversion, which nothing else can write.
+	isPrivate bool
 }
 
 // OpenRawSource opens a regular file or a block device, whatever it contains.
@@ -63,10 +65,10 @@ func (s *Source) inspectFile(ctx context.Context) (err error) {
 	if s.version, err = s.readVersion(ctx); err != nil {
 		return err
 	}
-	if s.SizeBytes, err = s.File.Seek(0, io.SeekEnd); err == nil && s.SizeBytes == 0 {
+	if s.SizeBytes = s.version.sizeBytes; s.SizeBytes == 0 {
 		return errors.New("the image is empty")
 	}
-	return err
+	return nil
 }
 
 // readPadded returns length bytes from offset on, with zeros beyond the end of the file.
@@ -97,7 +99,7 @@ func (s *Source) convertToRaw(ctx context.Context, onConvert func(formatName str
 	}
 	original := *s
 	defer original.File.Close()
-	s.File = converted
+	s.File, s.isPrivate = converted, true
 	if err := os.Remove(converted.Name()); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -144,6 +145,20 @@ func TestChangedSourceIsDetected(t *testing.T) {
 		require.ErrorIs(t, source.CheckUnchanged(t.Context()), errSourceChanged)
 	}
 	t.Run("file", func(t *testing.T) { check(t, path) })
+	t.Run("mapped file", func(t *testing.T) {
+		file, err := os.OpenFile(path, os.O_RDWR, 0)
+		require.NoError(t, err)
+		defer file.Close()
+		mapping, err := syscall.Mmap(int(file.Fd()), 0, 4<<20, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+		require.NoError(t, err)
+		defer func() { require.NoError(t, syscall.Munmap(mapping)) }()
+		mapping[2<<20]++
+		source, err := OpenSource(t.Context(), path, nil)
+		require.NoError(t, err)
+		defer source.File.Close()
+		mapping[2<<20]++
+		require.ErrorIs(t, source.CheckUnchanged(t.Context()), errSourceChanged)
+	})
 	t.Run("block device", func(t *testing.T) {
 		output, err := exec.CommandContext(t.Context(), "losetup", "--find", "--show", path).Output()
 		if err != nil {

@@ -1,10 +1,13 @@
 package image
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"hash/maphash"
 	"io"
+	"os"
+	"slices"
 )
 
 var (
@@ -12,36 +15,50 @@ var (
 	contentsSeed     = maphash.MakeSeed()
 )
 
-// contentsVersion differs after a change of a source. A block device has
-// no time of modification, so its contents are hashed instead.
+// contentsVersion differs after a change of a source. The contents are hashed too, because a
+// block device has no time of modification, and a store to a dirty mapped page does not change it.
 type contentsVersion struct {
 	sizeBytes          int64
 	modificationUnixNs int64
 	contentsHash       uint64
 }
 
-func (s *Source) readVersion(ctx context.Context) (contentsVersion, error) {
+func (s *Source) readVersion(ctx context.Context) (version contentsVersion, err error) {
 	info, err := s.File.Stat()
 	if err != nil {
-		return contentsVersion{}, err
+		return version, err
 	} else if info.Mode().IsRegular() {
-		return contentsVersion{sizeBytes: info.Size(), modificationUnixNs: info.ModTime().UnixNano()}, nil
+		version.modificationUnixNs = info.ModTime().UnixNano()
 	}
+	if version.sizeBytes, err = s.File.Seek(0, io.SeekEnd); err == nil && !s.isPrivate {
+		version.contentsHash, err = hashContents(ctx, s.File, version.sizeBytes)
+	}
+	return version, err
+}
+
+// hashContents leaves out zero blocks, since the page cache decides which of them are holes.
+func hashContents(ctx context.Context, file *os.File, sizeBytes int64) (uint64, error) {
 	var hash maphash.Hash
 	hash.SetSeed(contentsSeed)
-	chunk := make([]byte, chunkBytes)
-	for offset := int64(0); err == nil; offset += chunkBytes {
-		var length int
-		length, err = s.File.ReadAt(chunk, offset)
-		_, _ = hash.Write(chunk[:length])
+	chunk, zeros := make([]byte, chunkBytes), make([]byte, blockBytes)
+	for offset := findData(file, 0, sizeBytes, sizeBytes); offset < sizeBytes; offset = findData(file, offset, sizeBytes, sizeBytes) {
+		length, err := file.ReadAt(chunk, offset)
+		if errors.Is(err, io.EOF) && offset+int64(length) < sizeBytes {
+			return 0, errSourceChanged
+		} else if err != nil && !errors.Is(err, io.EOF) {
+			return 0, err
+		}
+		for block := range slices.Chunk(chunk[:length], blockBytes) {
+			if offset += int64(len(block)); !bytes.Equal(block, zeros[:len(block)]) {
+				maphash.WriteComparable(&hash, offset)
+				_, _ = hash.Write(block)
+			}
+		}
 		if ctx.Err() != nil {
-			return contentsVersion{}, context.Cause(ctx)
+			return 0, context.Cause(ctx)
 		}
 	}
-	if !errors.Is(err, io.EOF) {
-		return contentsVersion{}, err
-	}
-	return contentsVersion{contentsHash: hash.Sum64()}, nil
+	return hash.Sum64(), nil
 }
 
 // CheckUnchanged fails if the source has been written since it was opened.
