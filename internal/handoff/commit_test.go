@@ -69,6 +69,7 @@ func TestCommitIsFinalOnceAnotherNodeKnowsThatTheVMRuns(t *testing.T) {
 		"overdue revoke": func(b *testHost) {
 			b.getLastCopy().hasStepped = true
 			b.network.advanceTime(VMMTimeout)
+			b.network.advanceTime(VMMTimeout)
 			require.Error(b.network.t, b.revokeGrants(3, true))
 		},
 		"stop": func(b *testHost) {
@@ -122,4 +123,15 @@ func TestRevocationLeavesAFrozenVMMToItsTimeout(t *testing.T) {
 	n.advanceTime(VMMTimeout)
 	require.NoError(t, b.revokeGrants(3, false))
 	require.True(t, b.getLastCopy().isDestroyed)
+}
+
+func TestRevocationWaitsForTheExitOfAnAbortedVMM(t *testing.T) {
+	n, _, b := commitToFrozenVMM(t)
+	b.getLastCopy().hasStepped = true // The exit comes later.
+	n.advanceTime(VMMTimeout)
+	require.Error(t, b.revokeGrants(3, false))
+
+	b.getLastCopy().finishResume(ErrNeverRan)
+	n.retryAndDeliver()
+	n.requireRunningOn("a")
 }

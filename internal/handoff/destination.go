@@ -137,7 +137,10 @@ func (m *Machine) resumeCommitted(outcome *Outcome) {
 	}, func() {
 		if m.isWithheld(outcome) && !m.copy.mayHaveRun {
 			testhook.MarkBranch("handoff.abort_resume")
-			m.copy.AbortResume()
+			aborted := m.copy
+			aborted.isAbortingResume = true
+			m.environment.Schedule(VMMTimeout, func() { aborted.isAbortingResume = false })
+			aborted.AbortResume()
 		}
 	})
 }

@@ -137,7 +137,7 @@ func (m *Machine) RevokeGrants(command *nodepb.RevokeGrants) error {
 	isCopyRevoked := m.record.State != stateNoCopy && m.record.GrantNumber < command.GrantNumber
 	isReleased := m.record.State == stateReleased
 	if isCopyRevoked && (m.record.State == stateRunning || isReleased && !command.DiscardReleased) {
-		if m.copy.withheldOutcome != nil && !m.copy.isResumeOverdue {
+		if m.copy.withheldOutcome != nil && (!m.copy.isResumeOverdue || m.copy.isAbortingResume) {
 			return fmt.Errorf("%s waits for the guest's first step after Commit", m.config.Host)
 		}
 		// A VMM that hangs in its Resume must become known, so that it can be stopped.

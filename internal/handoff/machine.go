@@ -82,6 +82,8 @@ type copyState struct {
 	isLoading bool
 	// isResumeOverdue is set once isResuming has lasted VMMTimeout.
 	isResuming, isResumeOverdue bool
+	// isAbortingResume is set for VMMTimeout after AbortResume, in which the VMM's exit may still undo Commit.
+	isAbortingResume bool
 	// withheldOutcome is the saved Running while it can still become Aborted: from
 	// Commit until the end of the Resume or confirmCommit.
 	withheldOutcome *Outcome

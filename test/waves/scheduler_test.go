@@ -3,6 +3,7 @@ package waves
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -56,11 +57,12 @@ func TestAbortAndUncordonCancelThrottledMigrations(t *testing.T) {
 			c := startCluster(t, 2)
 			c.createVM("busy", "host-0", "--memory 32MiB --dirty-rate 1GiB")
 			wave := c.startWave(1, "--bandwidth 4MiB --max-pause 20ms")
-			// The throttling begins after the first round, and the pause needs several more, of 8 s each.
-			clustertest.WaitUntil(t, "the second round runs", func() bool {
+			clustertest.WaitUntil(t, "the pre-copy runs", func() bool {
 				migrations := c.listMigrations()
-				return len(migrations) > 0 && migrations[0].SentBytes > 36<<20
+				return len(migrations) > 0 && migrations[0].Phase == apiv1.HandoffPhase_HANDOFF_PHASE_PRECOPY
 			})
+			// A round takes at least 8 s. The throttling begins after the first, and the pause needs several more.
+			time.Sleep(14 * time.Second)
 			c.runCommand(0, "%s", command)
 			wave.waitForExit(1)
 			clustertest.WaitUntil(t, "the migration has ended", func() bool { return c.listMigrations()[0].EndUnixNs != 0 })

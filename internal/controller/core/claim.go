@@ -79,7 +79,8 @@ func (c *Core) checkNoClaimant(v *vm) error {
 // that runs on under a lower grant proves the failure: outdated records may repeat an attempt that has completed.
 func (c *Core) noteFailedGrant(v *vm, a *attempt) {
 	hasRival := a.Result.GetHighestGrantNumber() >= a.GrantNumber
-	if !ownership.IsRetained(a.stored) || hasRival || c.getOwner(v) != a.source || c.getOwnerReport(v).GetState() != copyRunning || v.Owner.GrantNumber >= a.GrantNumber {
+	// An attempt without metrics has not begun. Its source may still begin it for a repeated command.
+	if !ownership.IsRetained(a.stored) || a.Result.Metrics == nil || hasRival || c.getOwner(v) != a.source || c.getOwnerReport(v).GetState() != copyRunning || v.Owner.GrantNumber >= a.GrantNumber {
 		return
 	}
 	if v.FailedGrants == nil || v.FailedGrants.LastNumber+1 != a.GrantNumber {

@@ -202,6 +202,23 @@ func TestGrantOfAFailedAttemptDoesNotMakeAnOwner(t *testing.T) {
 	}
 }
 
+func TestGrantOfAnAttemptThatHasNotBegunIsNotSuperseded(t *testing.T) {
+	c := newCluster(t, 1, 2, 3)
+	spec := c.createVM("vm", "host-0").Spec
+	c.startMigration("vm", "host-1")
+	refused := c.listMigrations(&apiv1.ListMigrationsRequest{})[0]
+	result := &apiv1.AttemptResult{VmId: spec.Id, AttemptId: refused.Id, GrantNumber: refused.GrantNumber, Outcome: apiv1.AttemptOutcome_ATTEMPT_OUTCOME_REFUSED}
+	c.term.apply(func(leader *core.Core) {
+		leader.HandleHostMessage("host-0", &nodepb.HostMessage{Body: &nodepb.HostMessage_Result{Result: result}})
+	})
+	c.sleep(time.Minute)
+	c.restartController(0)
+	c.sleep(time.Minute)
+	vm := c.getVM("vm")
+	require.Equal(t, apiv1.VmState_VM_STATE_RUNNING, vm.State)
+	require.Equal(t, "host-1", vm.Host)
+}
+
 func TestRepeatedClaimsWithoutAGrantDelayAVMOnlyOnce(t *testing.T) {
 	c := newCluster(t, 1, 1, 3)
 	vmID := c.createVM("vm", "host-0").Spec.Id
