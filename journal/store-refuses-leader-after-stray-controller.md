@@ -4,6 +4,6 @@
 
 **Cause.** The leader adopted a node's term only if it was ahead of the clock.
 
-**Fix.** It adopts any higher term. That needs a commit, which a deposed leader cannot make.
+**Fix.** Such a term ends the leader's own, at the earliest after 10 s, and the next one is above it. The first fix adopted it in place, which was [unsafe](replaced-leader-adopts-higher-term.md).
 
-**Test.** `TestLeaderAdoptsAnyHigherTermOfANode`. It replaces a test that required the earlier rule.
+**Test.** `TestHigherTermOfANodeEndsTheTerm`.

@@ -123,7 +123,7 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 	c.noteBoot(h, time.Duration(hello.UptimeNs))
 	c.counts.connectedHosts++
 	c.hostsByName.Set(name, h)
-	c.adoptFutureTerm(name, h.Host, hello.HighestTerm)
+	c.noteNodeTerm(name, func() record.Record { return h.Host }, hello.HighestTerm)
 	c.advanceUnreportedHost()
 	for _, report := range hello.Copies {
 		c.applyCopyReport(h, report)

@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"drainless/internal/controller/core/ownership"
 	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/record"
 )
+
+// minTermDuration limits how often the false report of a node can end a term.
+const minTermDuration = 10 * time.Second
 
 const outdatedRecordReason = "the controllers' records were outdated, and the VM may have been stopped or deleted since, so it does not start by itself"
 
@@ -20,6 +24,8 @@ type restoreState struct {
 	staleVMs []*vm
 	// unknownVMsByDisk has the ids of the VMs that have shown a grant of a disk, and could not be adopted then.
 	unknownVMsByDisk map[uint64][]uint64
+	// termError is set once a node has followed a later leader.
+	termError error
 }
 
 func (h *host) isUnreported() bool { return h.connectTime.IsZero() && !h.IsConfirmedDown }
@@ -149,16 +155,23 @@ func (c *Core) withdrawConfirmation(h *host, bootID uint64) {
 	c.queueHostAndVMs(h)
 }
 
-// adoptFutureTerm keeps nodes from refusing this leader for the term of a controller with other records, or of
-// a clock that was ahead. A deposed leader cannot commit the write, so its commands never get the term.
-func (c *Core) adoptFutureTerm(nodeName string, node record.Record, term uint64) {
-	if c.isFutureTerm(term) {
-		c.config.Logger.Warn("a node enforces a higher term; using it for commands", "name", nodeName, "term", term)
+// noteNodeTerm handles the highest term that a node enforces. No new term could exceed one that is ahead of the
+// clock, so that is adopted. A deposed leader cannot commit the write, so its commands never get the term.
+func (c *Core) noteNodeTerm(nodeName string, getNode func() record.Record, term uint64) {
+	switch {
+	case term > max(c.config.Term, uint64(c.now.UnixMilli())):
+		c.config.Logger.Warn("a node enforces a term from the future; using it for commands", "name", nodeName, "term", term)
 		c.config.Term = term
-		c.save(node)
+		c.save(getNode())
+	case term > c.config.Term:
+		c.termError = fmt.Errorf("%s has followed a leader with the higher term %d, so these records may be outdated", nodeName, term)
 	}
 }
 
-func (c *Core) isFutureTerm(term uint64) bool {
-	return term > c.config.Term
+// CheckTerm returns why the term must end. Only a new term compares the records with the nodes again.
+func (c *Core) CheckTerm() error {
+	if c.now.Sub(c.startTime) < minTermDuration {
+		return nil
+	}
+	return c.termError
 }

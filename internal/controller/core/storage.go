@@ -35,9 +35,7 @@ func (c *Core) loadStores(records []record.Record) {
 
 // ConnectStore answers the Hello that starts session.
 func (c *Core) ConnectStore(name string, session Session, hello *nodepb.StoreHello) {
-	if c.isFutureTerm(hello.HighestTerm) {
-		c.adoptFutureTerm(name, c.storage.GetOrAddStore(name).Store, hello.HighestTerm)
-	}
+	c.noteNodeTerm(name, func() record.Record { return c.storage.GetOrAddStore(name).Store }, hello.HighestTerm)
 	c.storage.ConnectStore(name, uint64(session), hello)
 }
 

@@ -59,9 +59,9 @@ func TestArrivalThatOnlyTheAttemptRecordsMovesTheVM(t *testing.T) {
 	require.Equal(t, "destination", leader.getVM(t).Host)
 }
 
-func TestLeaderAdoptsAnyHigherTermOfANode(t *testing.T) {
+func TestLeaderAdoptsOnlyATermThatIsAheadOfItsClock(t *testing.T) {
 	// The leader's clock is at 1,000 ms.
-	for hostTerm, expectedTerm := range map[uint64]uint64{0: 0, 999: 999, 5000: 5000} {
+	for hostTerm, expectedTerm := range map[uint64]uint64{999: 0, 5000: 5000} {
 		vm := newActiveVMRecord()
 		vm.Stop = &record.StopRequest{}
 		leader := loadLeader(t, verifyInsecurely, []record.Record{&record.Host{Name: "source", BootId: 1}, vm})
@@ -69,6 +69,15 @@ func TestLeaderAdoptsAnyHigherTermOfANode(t *testing.T) {
 		hello.HighestTerm = hostTerm
 		leader.connectAndDescribe("source", 1, hello)
 		require.Equal(t, expectedTerm, leader.sink.commands[1][0].Term)
+	}
+}
+
+func TestHigherTermOfANodeEndsTheTerm(t *testing.T) {
+	for hostTerm, expectsEnd := range map[uint64]bool{0: false, 999: true, 5000: false} {
+		leader := loadLeader(t, verifyInsecurely, nil)
+		leader.ConnectHost("host", "", 1, &nodepb.HostHello{BootId: 1, HighestTerm: hostTerm})
+		leader.SetTime(time.Unix(60, 0))
+		require.Equal(t, expectsEnd, leader.CheckTerm() != nil, "host term %d", hostTerm)
 	}
 }
 

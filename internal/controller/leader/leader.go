@@ -177,15 +177,19 @@ func (l *Leader) update(change func()) {
 func (l *Leader) commitWrites(ctx context.Context) error {
 	var changes []record.Change
 	var groupCount int
+	var termErr error
 	for {
 		err := l.runWhileRenewing(ctx, blockedTimeout, func() {
 			l.mutex.Lock()
 			defer l.mutex.Unlock()
 			l.finishBatch(len(changes), groupCount)
 			changes, groupCount = l.takeBatch()
+			termErr = l.core.CheckTerm()
 		})
 		if err != nil {
 			return err
+		} else if termErr != nil {
+			return termErr
 		}
 		if groupCount == 0 {
 			select {
