@@ -168,6 +168,9 @@ func (n *Node) loadSegments() error {
 		}
 	}
 	for _, s := range n.listSegments() {
+		if recorder, isSupported := n.config.Recorder.(RecoveryRecorder); isSupported && s.isMember() {
+			recorder.RecordRecovery(s.getHistoryState())
+		}
 		s.loadLostVersions()
 		s.lag.markBehind()
 		s.durableReport = s.buildReport()

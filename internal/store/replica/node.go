@@ -31,6 +31,12 @@ type Recorder interface {
 	RecordFence(vdisk.RecordedReplica)
 }
 
+// RecoveryRecorder is a Recorder that also receives the state of each replica at a start.
+// A power loss can fall between the commit of a fence and its RecordFence.
+type RecoveryRecorder interface {
+	RecordRecovery(vdisk.RecordedReplica)
+}
+
 // Config has the dependencies of a Node. Its functions may be called with locks
 // held, so they must neither block nor call the Node.
 type Config struct {

@@ -282,6 +282,12 @@ func (r *replicaObserver) RecordFence(state vdisk.RecordedReplica) {
 	}
 }
 
+// RecordRecovery implements replica.RecoveryRecorder.
+func (r *replicaObserver) RecordRecovery(state vdisk.RecordedReplica) {
+	fences, incarnation := r.oracle.world.members.getSegment(state.Segment).fences, r.engine.GetNodeState().Incarnation
+	fences[incarnation] = max(fences[incarnation], vdisk.Epoch(state.Fence))
+}
+
 // RecordWrite implements replica.Recorder. After a hold, only the one voter
 // that the fence has not reached may accept an older write.
 func (r *replicaObserver) RecordWrite(state vdisk.RecordedReplica, write vdisk.RecordedWrite) {
