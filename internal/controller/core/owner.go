@@ -94,14 +94,14 @@ func (c *Core) getOwnerReport(v *vm) *nodepb.CopyReport {
 }
 
 func (c *Core) setOwner(v *vm, h *host, report *nodepb.CopyReport) {
-	if v.Stop != v.orderedStop && v.lacksGrant(report.GrantNumber) {
-		// No leader issues a grant during a stop. So this one has ended, under records that are lost.
-		v.Stop = nil
-	}
+	isStopObsolete := v.isStopOlderThan(report.GrantNumber)
 	c.noteGrantNumber(v, report.GrantNumber)
 	delete(v.claims, h)
 	v.Owner = ownership.Host{Host: h.Host, Report: report}.GetHolder()
 	v.IsActive, v.IsLost, v.Reason = true, false, ""
+	if isStopObsolete {
+		c.dropObsoleteStop(v)
+	}
 	v.FailedAttemptCount, v.FailedDestinations, v.retryTime = 0, nil, time.Time{}
 	switch a := v.attempt; {
 	case a != nil && a.Id == report.AttemptId:

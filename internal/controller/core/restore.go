@@ -107,8 +107,9 @@ func (c *Core) updateStaleness(v *vm) {
 }
 
 // applyUnrecordedStop keeps `vm start-lost` from booting a VM that only outdated records call lost.
+// A mark follows the end of a boot, so it is not about one that this term has seen run.
 func (c *Core) applyUnrecordedStop(v *vm) {
-	if v.IsLost && v.attempt == nil && v.Start == nil && v.unrecordedStopNumber > v.Owner.GetGrantNumber() {
+	if v.IsLost && !v.isMeantToRun && v.attempt == nil && v.Start == nil && v.unrecordedStopNumber > v.Owner.GetGrantNumber() {
 		v.IsLost, v.Reason = false, "the controllers' records were outdated, and the VM was stopped or deleted since, or its disk was copied, so it does not start by itself"
 		c.save(v.Vm)
 	}

@@ -275,6 +275,9 @@ func (c *Core) applySurvey(d *disk, survey *segments.Survey) {
 		c.saveDisk(d)
 	}
 	v := d.vm
+	if v != nil {
+		c.extendStopCoverage(v, survey)
+	}
 	if v == nil || survey.HighestGrantNumber <= recordedNumber {
 		return
 	}

@@ -81,6 +81,7 @@ func (c *Core) checkRestart(v *vm) error {
 func (c *Core) requestStop(v *vm) *record.StopRequest {
 	v.Stop = cmp.Or(v.Stop, &record.StopRequest{})
 	v.orderedStop = v.Stop
+	c.beginStopCoverage(v)
 	c.save(v.Vm)
 	return v.Stop
 }

@@ -9,8 +9,11 @@ func MarkRestored(value Record) bool {
 	switch value := value.(type) {
 	case *Vm:
 		value.Staleness, value.NeedsManualStart = max(value.Staleness, Staleness_STALENESS_POSSIBLE), true
-		if !value.Stop.GetForce() {
-			value.Stop = nil // The guest may have ignored it, and the stop was then withdrawn.
+		if value.Stop.GetForce() {
+			value.Stop.CoversAllGrants = false
+		} else if value.Stop != nil {
+			// The guest may have ignored it, and the stop was then withdrawn.
+			value.Stop, value.Reason = nil, "a stop was dropped: the controllers' records were restored"
 		}
 	case *Disk:
 		value.IsRestored = true

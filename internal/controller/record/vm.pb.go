@@ -650,9 +650,13 @@ type StopRequest struct {
 	// Without force: the stop is withdrawn if the guest has not shut down by then.
 	DeadlineUnixNs int64 `protobuf:"varint,4,opt,name=deadline_unix_ns,json=deadlineUnixNs,proto3" json:"deadline_unix_ns,omitempty"`
 	// A cold start follows.
-	Restart       bool `protobuf:"varint,5,opt,name=restart,proto3" json:"restart,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Restart bool `protobuf:"varint,5,opt,name=restart,proto3" json:"restart,omitempty"`
+	// The highest grant on the replicas in a term in which the stop was ordered. Copies up to it predate the stop.
+	CoveredGrantNumber uint32 `protobuf:"varint,6,opt,name=covered_grant_number,json=coveredGrantNumber,proto3" json:"covered_grant_number,omitempty"`
+	// It was ordered on stale records, and no quorum has given covered_grant_number yet. It then applies to every copy.
+	CoversAllGrants bool `protobuf:"varint,7,opt,name=covers_all_grants,json=coversAllGrants,proto3" json:"covers_all_grants,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StopRequest) Reset() {
@@ -716,6 +720,20 @@ func (x *StopRequest) GetDeadlineUnixNs() int64 {
 func (x *StopRequest) GetRestart() bool {
 	if x != nil {
 		return x.Restart
+	}
+	return false
+}
+
+func (x *StopRequest) GetCoveredGrantNumber() uint32 {
+	if x != nil {
+		return x.CoveredGrantNumber
+	}
+	return 0
+}
+
+func (x *StopRequest) GetCoversAllGrants() bool {
+	if x != nil {
+		return x.CoversAllGrants
 	}
 	return false
 }
@@ -958,13 +976,15 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\x13presumed_down_hosts\x18\x04 \x03(\tR\x11presumedDownHosts\x12#\n" +
 	"\rfailure_count\x18\x05 \x01(\rR\ffailureCount\x12\x1f\n" +
 	"\vfailed_host\x18\x06 \x01(\tR\n" +
-	"failedHost\"\xa7\x01\n" +
+	"failedHost\"\x85\x02\n" +
 	"\vStopRequest\x12\x14\n" +
 	"\x05force\x18\x01 \x01(\bR\x05force\x12\x1b\n" +
 	"\tdelete_vm\x18\x02 \x01(\bR\bdeleteVm\x12!\n" +
 	"\fdelete_disks\x18\x03 \x01(\bR\vdeleteDisks\x12(\n" +
 	"\x10deadline_unix_ns\x18\x04 \x01(\x03R\x0edeadlineUnixNs\x12\x18\n" +
-	"\arestart\x18\x05 \x01(\bR\arestart\"\xbe\x01\n" +
+	"\arestart\x18\x05 \x01(\bR\arestart\x120\n" +
+	"\x14covered_grant_number\x18\x06 \x01(\rR\x12coveredGrantNumber\x12*\n" +
+	"\x11covers_all_grants\x18\a \x01(\bR\x0fcoversAllGrants\"\xbe\x01\n" +
 	"\vMoveRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12 \n" +

@@ -81,11 +81,16 @@ func (d *diskState) raiseFence(fence vdisk.Epoch) {
 	d.grants = slices.DeleteFunc(d.grants, func(known vdisk.Grant) bool { return known.Number < fence.GrantNumber() })
 }
 
-// FenceDisk registers a grant and starts it startCount times, as an import or export does.
-func (w *World) FenceDisk(grant vdisk.Grant, startCount uint32) {
+// RegisterGrant adds a grant to those that the replicas report, and leaves the fence unchanged.
+func (w *World) RegisterGrant(grant vdisk.Grant) {
 	disk := w.getDisk(uint64(grant.Disk))
 	disk.grants = append(disk.grants, grant)
-	disk.raiseFence(vdisk.NewEpoch(grant.Number, startCount))
+}
+
+// FenceDisk registers a grant and starts it startCount times, as an import or export does.
+func (w *World) FenceDisk(grant vdisk.Grant, startCount uint32) {
+	w.RegisterGrant(grant)
+	w.getDisk(uint64(grant.Disk)).raiseFence(vdisk.NewEpoch(grant.Number, startCount))
 }
 
 // NewWorld returns an empty World whose clock starts at now.

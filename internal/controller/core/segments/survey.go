@@ -62,7 +62,11 @@ type stopMark struct {
 }
 
 func (mark *stopMark) addAnswer(s *Store, report *nodepb.SegmentReport) {
-	if mark.grantNumber != 0 && report.Description.RequestId == mark.requestID && report.IsVoting && !report.IsUnverified && s.Position.GetBootId() != 0 {
+	// A node of release 1396873 answers without storing the mark, and its s.Position may predate the last writes.
+	hasMark := slices.ContainsFunc(listGrants(report.Description), func(grant vdisk.Grant) bool {
+		return grant.IsStopMark() && grant.Number == mark.grantNumber
+	})
+	if mark.grantNumber != 0 && report.Description.RequestId == mark.requestID && hasMark && report.IsVoting && !report.IsUnverified && s.Position.GetBootId() != 0 {
 		mark.positions[replicaKey{s.Name, report.Index}] = &nodepb.WitnessedPosition{
 			Incarnation: s.Position.Incarnation, BootId: s.Position.BootId, LogPosition: s.Position.LogPosition,
 		}
@@ -258,17 +262,10 @@ func (survey *Survey) IsIncomplete() bool {
 	return !survey.HasHostGrant && survey.Fence.StartCount() == vdisk.IncompleteStartCount
 }
 
-// GetSupersedingGrantNumber returns a number below which no host may use the disk again: that
-// of the fence, or of a grant that a controller has issued only after every VM had ended.
-func (survey *Survey) GetSupersedingGrantNumber() uint32 {
-	number := survey.Fence.GrantNumber()
-	for _, grant := range survey.Grants {
-		if grant.IsForOperator() {
-			number = max(number, grant.Number)
-		}
-	}
-	return number
-}
+// GetSupersedingGrantNumber returns a number below which no host may use the disk again: that of the fence.
+// A stop mark or an operator's grant without a fence proves no such order. It may have been on a minority
+// when a boot began under a lower number, and have spread to a quorum since, as in a rebuild.
+func (survey *Survey) GetSupersedingGrantNumber() uint32 { return survey.Fence.GrantNumber() }
 
 func (survey *Survey) hasVoter(r *replica) bool {
 	return slices.ContainsFunc(survey.replicas[r.group.index], func(found surveyedReplica) bool {
