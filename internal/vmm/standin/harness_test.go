@@ -24,6 +24,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/platform/filelock"
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/testing/history"
 	"drainless/internal/testing/history/catalog"
 	"drainless/internal/testing/history/check"
@@ -101,6 +102,21 @@ type testVM struct {
 	historyDirectory string
 	storages         []*blktest.Storage
 	lastGrantNumber  uint32
+	// onDiskStart, if not nil, precedes each start of a disk that is served afterwards.
+	onDiskStart func()
+}
+
+// hookedStorage calls onStart, unless it is nil, before each Start.
+type hookedStorage struct {
+	vdisk.Storage
+	onStart func()
+}
+
+func (s hookedStorage) Start(mode vdisk.StartMode, complete vdisk.Completer) (vdisk.Session, error) {
+	if s.onStart != nil {
+		s.onStart()
+	}
+	return s.Storage.Start(mode, complete)
 }
 
 func newTestVM(t testing.TB, vmSpec *apiv1.VmSpec) *testVM {
@@ -245,7 +261,7 @@ func (c *testCopy) serveDisks() {
 		log, err := unix.Mmap(int(logFile.Fd()), 0, logBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_POPULATE)
 		require.NoError(c.t, err)
 		device, err := blk.New(blk.Config{
-			SizeBytes: disk.SizeBytes, QueueCount: queueCount, QueueSize: queueSize, Log: log, Storage: c.storages[index],
+			SizeBytes: disk.SizeBytes, QueueCount: queueCount, QueueSize: queueSize, Log: log, Storage: hookedStorage{c.storages[index], c.onDiskStart},
 			OnFailure: func(err error) { c.t.Errorf("disk %d failed: %v", index, err) },
 		})
 		require.NoError(c.t, err)

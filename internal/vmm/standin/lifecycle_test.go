@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -361,4 +362,35 @@ func TestOnlyAGuestThatHasNotSteppedLeavesTheProof(t *testing.T) {
 		_, err = current.monitor.Adopt(vm.ctx, current.config)
 		require.NotErrorIs(t, err, vmm.ErrNeverRan, "a revoked lock proves nothing")
 	}
+}
+
+// A started disk has taken the destination's epoch, so the source must not resume.
+func TestGuestThatDiesInADiskStartLeavesNoProof(t *testing.T) {
+	t.Parallel()
+	vm := newTestVM(t, newTestSpec())
+	source := vm.bootCopy()
+	started, killed := make(chan struct{}, len(vm.storages)), make(chan struct{})
+	finishStarts := sync.OnceFunc(func() { close(killed) })
+	defer finishStarts()
+	vm.onDiskStart = func() {
+		started <- struct{}{}
+		<-killed
+	}
+	m := source.startMigration()
+	m.sendRound()
+	m.pauseSource()
+	m.loadState()
+	destination, resumed := m.destination, make(chan error, 1)
+	go func() { resumed <- destination.guest.Resume(vm.ctx) }()
+	vm.waitUntil("a disk is starting", func() bool { return len(started) > 0 })
+	require.NoError(t, syscall.Kill(destination.getPID(), syscall.SIGKILL))
+	<-destination.guest.Exited()
+	finishStarts()
+	require.ErrorIs(t, <-resumed, vmm.ErrNeverRan, "the guest has taken no step")
+
+	// The next agent does not know that a disk has started.
+	destination.stopAgent()
+	_, err := destination.monitor.Adopt(vm.ctx, destination.config)
+	require.ErrorIs(t, err, vmm.ErrNotRunning)
+	require.NotErrorIs(t, err, vmm.ErrNeverRan)
 }
