@@ -6,7 +6,6 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/agent/migration"
-	"drainless/internal/agent/task"
 	"drainless/internal/handoff"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/vmm"
@@ -69,22 +68,15 @@ func (i *Instance) AcknowledgeChunks() (report []byte, err error) {
 }
 
 // ConfirmQuorum implements migration.Incoming. It is called from work.
-func (i *Instance) ConfirmQuorum() error {
-	var result error
-	finished := make(chan struct{})
+func (i *Instance) ConfirmQuorum() <-chan error {
+	result := make(chan error, 1)
 	i.host.Scheduler.RunCallback(func() {
 		if i.state != stateOpen || !i.isRegistered || i.hasReceivedState {
-			close(finished)
+			result <- nil
 			return
 		}
-		i.volumes.ConfirmQuorum(func(err error) {
-			result = err
-			close(finished)
-		})
+		i.volumes.ConfirmQuorum(func(err error) { result <- err })
 	})
-	if !i.host.Scheduler.WaitForSignal(i.ctx, finished, task.NoTimeout) {
-		return i.ctx.Err()
-	}
 	return result
 }
 

@@ -37,8 +37,9 @@ type Incoming interface {
 	// NotifyLaunched runs work once the VMM can take chunks.
 	NotifyLaunched(work func() error)
 	LoadChunk(chunk []byte) error
-	// ConfirmQuorum waits for a recent answer from a quorum of every segment, unless the VM is loaded.
-	ConfirmQuorum() error
+	// ConfirmQuorum is for work, and does not wait for the store. Its channel receives nil once
+	// a quorum of every segment has answered recently, or the error of the probe.
+	ConfirmQuorum() <-chan error
 	// AcknowledgeChunks returns the VMM's load report, or an error if the VM would
 	// have no storage here.
 	AcknowledgeChunks() (report []byte, err error)

@@ -137,17 +137,15 @@ func (l *outgoingLink) WaitForChunkAck() (report []byte, err error) {
 func (l *outgoingLink) AnnouncePause() error {
 	l.hasAnnouncedPause = true
 	context.AfterFunc(l.ctx, l.endpoint.config.Pauses.BeginPause())
-	return l.writeFrame(framePauseNotice, false)
+	return l.writeFrame(framePauseNotice, false, []byte{1})
 }
 
 func (l *outgoingLink) BeginPause() error {
 	l.endPrecopy()
 	// The priority of an announcement may have timed out.
 	context.AfterFunc(l.ctx, l.endpoint.config.Pauses.BeginPause())
-	if l.hasAnnouncedPause {
-		return nil
-	}
-	return l.writeFrame(framePauseNotice, true)
+	// After an announcement no acknowledgement is outstanding, so the notice can wait for the next flush.
+	return l.writeFrame(framePauseNotice, !l.hasAnnouncedPause)
 }
 
 func (l *outgoingLink) SendState(state *handoff.Message, roundTrip time.Duration) error {

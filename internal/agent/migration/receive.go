@@ -54,6 +54,9 @@ func (s *stream) handleFrame(kind byte, payload []byte) error {
 		task.SendSignal(s.launched)
 	case framePauseNotice:
 		s.beginIncomingPause()
+		if len(payload) == 0 {
+			s.endQuorumWaits()
+		}
 	case frameChunk:
 		s.loadChunk(payload)
 	case frameSync:
@@ -75,21 +78,6 @@ func (s *stream) loadChunk(chunk []byte) {
 	} else if s.endPause == nil {
 		processors.Yield()
 	}
-}
-
-func (s *stream) acknowledgeChunks() (err error) {
-	if s.incoming == nil {
-		return nil
-	}
-	var report []byte
-	if err = s.incoming.ConfirmQuorum(); err == nil {
-		s.updateVM(func(*handoff.Machine) { report, err = s.incoming.AcknowledgeChunks() })
-	}
-	if err != nil {
-		s.failIncoming(err)
-		return nil
-	}
-	return s.writeFrame(frameSynced, true, report)
 }
 
 func (s *stream) beginIncomingPause() {

@@ -36,6 +36,7 @@ const (
 	// frameSynced holds the load report of the destination's VMM.
 	frameSynced
 	// framePauseNotice precedes the pause, so that the destination raises its priority first.
+	// Without a payload it says that the pause has begun. With one, the guest still runs.
 	framePauseNotice
 	// frameLaunched says that the destination's VMM can take chunks.
 	frameLaunched
@@ -67,6 +68,9 @@ type stream struct {
 	// openCtx ends when the stream is closed.
 	openCtx context.Context
 	cancel  context.CancelFunc
+	// quorumWaitCtx ends with openCtx, or when the source's pause has begun.
+	quorumWaitCtx  context.Context
+	endQuorumWaits context.CancelFunc
 	// version is the highest protocol version that both hosts have.
 	version uint32
 	// key is the attempt whose Prepare the stream has carried, if any.
@@ -93,6 +97,7 @@ type stream struct {
 func (e *Endpoint) newStream(conn transport.Conn) *stream {
 	s := &stream{endpoint: e, conn: conn, writer: frame.NewWriter(conn), synced: make(chan []byte, 1), launched: make(chan struct{}, 1)}
 	s.openCtx, s.cancel = context.WithCancel(context.Background())
+	s.quorumWaitCtx, s.endQuorumWaits = context.WithCancel(s.openCtx)
 	s.version = handoffProtocol.SelectVersion(conn.NegotiatedProtocol())
 	_ = s.writer.WritePreamble(protocolName, s.version) // The first Flush returns any error.
 	return s

@@ -44,7 +44,7 @@ type Link interface {
 	SendBulk(send func() error) error
 	// AnnouncePause gives both hosts priority, once something is flushed.
 	AnnouncePause() error
-	// BeginPause lifts the bandwidth limit, and announces the pause unless that is done.
+	// BeginPause lifts the bandwidth limit, and tells the destination, whose acknowledgements then wait for no store node.
 	BeginPause() error
 	// SendState keeps the connection open for the rest of the exchange.
 	SendState(state *handoff.Message, roundTrip time.Duration) error

@@ -21,6 +21,8 @@ const (
 	linkCheckInterval = 50 * time.Millisecond
 	// maxProbeAge is how long the echo of a quorum stays valid for ConfirmQuorum.
 	maxProbeAge = time.Second
+	// probeRefreshAge is the age of the echo from which ConfirmQuorum starts the next probe.
+	probeRefreshAge = maxProbeAge / 4
 )
 
 // shouldAwaitRedial reports whether to repeat an operation that has failed with err after elapsed.
@@ -56,12 +58,25 @@ func (s *Set) ProbeQuorum(done func(error)) {
 
 // ConfirmQuorum is ProbeQuorum, unless one has succeeded within maxProbeAge. Unlike
 // CheckQuorum it is not satisfied by a silent link, which counts as up for several seconds.
+// It renews the echo before that expires, so frequent calls wait only for a very slow link.
 func (s *Set) ConfirmQuorum(done func(error)) {
-	if s.config.Scheduler.Now().Sub(s.lastProbeTime) < maxProbeAge {
+	age := s.config.Scheduler.Now().Sub(s.lastProbeTime)
+	if age < maxProbeAge {
 		done(nil)
 	} else {
-		s.ProbeQuorum(done)
+		s.probeWaiters = append(s.probeWaiters, done)
 	}
+	if age < probeRefreshAge || s.isProbing {
+		return
+	}
+	s.isProbing = true
+	s.ProbeQuorum(func(err error) {
+		waiters := s.probeWaiters
+		s.isProbing, s.probeWaiters = false, nil
+		for _, waiter := range waiters {
+			waiter(err)
+		}
+	})
 }
 
 // ProbeSegments is Set.ProbeQuorum for the segments of one disk that is not attached.

@@ -57,8 +57,11 @@ type Set struct {
 	volumes    []*volume
 	readCredit blk.ReadCredit
 	// These are used by callbacks only.
-	isHoldScheduled  bool
-	lastProbeTime    time.Time
+	isHoldScheduled bool
+	lastProbeTime   time.Time
+	// isProbing is true during a probe of ConfirmQuorum, whose result goes to probeWaiters.
+	isProbing        bool
+	probeWaiters     []func(error)
 	firstKickedIndex int
 
 	mutex                                  sync.Mutex

@@ -113,3 +113,23 @@ func TestReadLimitPacesReadsUntilItIsRemoved(t *testing.T) {
 	f.runFor(time.Second)
 	require.Empty(t, f.callbacks)
 }
+
+func TestConfirmQuorumRenewsTheEchoWithoutWaiting(t *testing.T) {
+	f := newFixture(t, Config{})
+	f.set.ConfirmQuorum(func(error) {})
+	for index := range 8 {
+		for _, attachment := range f.attachments {
+			require.Len(t, attachment.probes, index+1)
+			attachment.probes[index](nil)
+		}
+		confirmedCount := 0
+		for range 2 {
+			f.runFor(probeRefreshAge)
+			f.set.ConfirmQuorum(func(err error) {
+				require.NoError(t, err)
+				confirmedCount++
+			})
+		}
+		require.Equal(t, 2, confirmedCount)
+	}
+}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"time"
+
+	"drainless/internal/vmm/precopy"
 )
 
 // A zero page takes 9 bytes of the stream, so the sockets and pipes can hold gigabytes of work
@@ -30,15 +32,17 @@ func countZeroPages(stream []byte) int {
 	return 0
 }
 
-// relayRound relays the stream until a sync after startPass or the pause.
+// relayRound relays the stream until a sync after startPass or the pause. It also waits for an
+// acknowledgement every precopy.KeepaliveInterval, so that a destination that has lost the store
+// holds back a long round before QEMU stops the guest at its end.
 func (o *outgoing) relayRound(ctx context.Context, startPass uint64) error {
 	for {
-		isWindowFull := false
+		isWindowFull, ackTime := false, time.Now().Add(precopy.KeepaliveInterval)
 		_, err := o.relayUntil(ctx, func(pass uint64) bool {
 			if pass > startPass || o.isPaused() {
 				return true
 			}
-			if isWindowFull = o.unacknowledgedZeroPages >= maxUnacknowledgedZeroPages; isWindowFull {
+			if isWindowFull = o.unacknowledgedZeroPages >= maxUnacknowledgedZeroPages || time.Now().After(ackTime); isWindowFull {
 				o.unacknowledgedZeroPages = 0
 			}
 			return isWindowFull

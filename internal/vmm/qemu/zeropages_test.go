@@ -8,8 +8,11 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"drainless/internal/vmm/precopy"
 )
 
 func encodeZeroPages(count int) (stream []byte) {
@@ -66,4 +69,24 @@ func TestChunkOfZeroPagesIsLoadedOnceQEMUHasReadIt(t *testing.T) {
 	in := &incoming{instance: i, stream: writer}
 	require.NoError(t, in.loadChunk(slices.Concat([]byte{chunkFormatVersion, chunkStream}, payload)))
 	require.Zero(t, countPipeBytes(writer))
+}
+
+func TestLongRoundWaitsForTheDestination(t *testing.T) {
+	i := &instance{directory: t.TempDir(), migration: newMigrationEvents()}
+	o, err := createOutgoing(t.Context(), i, nil)
+	require.NoError(t, err)
+	defer o.stream.Close()
+	writer, err := os.OpenFile(o.stream.Name(), os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer writer.Close()
+	go func() { _, _ = writer.Write(bytes.Repeat([]byte{1}, 4*streamBufferBytes)) }() // The close ends it.
+	errRefused, chunkCount := errors.New("the destination has lost the store"), 0
+	o.sink = func(...[]byte) error {
+		chunkCount++
+		require.Equal(t, 1, chunkCount, "a chunk has followed the interval without an acknowledgement")
+		time.Sleep(precopy.KeepaliveInterval + time.Millisecond)
+		return nil
+	}
+	o.waitForChunkAck = func() ([]byte, error) { return nil, errRefused }
+	require.ErrorIs(t, o.relayRound(t.Context(), 1), errRefused)
 }
