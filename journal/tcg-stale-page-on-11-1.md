@@ -6,7 +6,7 @@
 
 **Fix.** Only a page that was dirty at a sync can have such an entry, and QEMU sends each of those after that sync. The first sync is safe, because starting the dirty log flushes all TLBs after it. So the source agent parses the RAM sections of the stream, and keeps a hash of each page that is sent again, or is in the last 16 MiB, which the first round may send after the second sync. Once the guest has stopped it compares those pages with the guest's memory, and appends the ones that differ to the last RAM section. No page is dropped from the comparison while the guest runs: a later sync does not always reset the entry.
 
-**Cost.** The pause of a TCG guest grows with the memory that it wrote during pre-copy. The comparison is in the reported pause, and precedes the deadline of `--max-pause`, since it could otherwise fail every attempt. KVM guests have none.
+**Cost.** The pause of a TCG guest grows with the memory that it wrote during pre-copy. The comparison is in the reported pause, and precedes the deadline of `--max-pause`, since it could otherwise fail every attempt. KVM guests have none. That [breaks the bound on the pause](tcg-comparison-exceeds-max-pause.md).
 
 **Not fixed.** Only the source can repair the stream, so a move from an agent of an earlier release keeps the race. The rolling upgrade test therefore stops the guest in the first round when such an agent is the source, before any unsafe sync. The guest still runs with dirty logging, and has requests pending at the pause.
 

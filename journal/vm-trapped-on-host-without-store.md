@@ -6,7 +6,7 @@
 
 **Fix.** The destination acknowledges a round, and the announcement of the pause, only with an echo from a quorum of every segment that is at most 1 s old. It waits for the echo instead of applying a shorter timeout, so a busy store node refuses no attempt.
 
-**Cost.** One echo of 64 KiB per second, disk and store node during pre-copy. If QEMU has paused by itself in that round, the echo's round trip is in the pause.
+**Cost.** Up to four echoes of 64 KiB per second, disk and store node during pre-copy. The first version also [waited for the echo in QEMU's pause](store-probe-inside-qemu-pause.md).
 
 **Still open.** A destination that loses the store in the last second, or after the pause, keeps the VM until it reaches the store again. Its attempt stays `finishing`, and no other migration can start.
 
