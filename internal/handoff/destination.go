@@ -127,6 +127,7 @@ func (m *Machine) resumeCommitted(outcome *Outcome) {
 	m.copy.withheldOutcome = outcome
 	m.scheduleResuming(outcome)
 	m.resumeGuest(func() {
+		m.copy.firstStepTime = m.copy.resumeTime
 		if !m.copy.loadTime.IsZero() {
 			// The environment may still be sending the earlier message.
 			outcome.Message = m.newMessage(Kind_KIND_RUNNING, m.record.AttemptId)
@@ -198,7 +199,10 @@ func (m *Machine) retryOutcome(outcome *Outcome) (isUnanswered bool) {
 	if !slices.Contains(m.record.Outcomes, outcome) {
 		return false
 	}
-	if !m.isWithheld(outcome) {
+	// The timer runs from Commit, but Running is first sent at the guest's first step.
+	isRecent := m.copy != nil && outcome.Message.Kind == Kind_KIND_RUNNING && outcome.Message.AttemptId == m.record.AttemptId &&
+		m.environment.Now().Sub(m.copy.firstStepTime) < retryInterval
+	if !m.isWithheld(outcome) && !isRecent {
 		m.environment.Send(outcome.Source, outcome.Message)
 	}
 	return true

@@ -84,6 +84,8 @@ type copyState struct {
 	isResuming, isResumeOverdue bool
 	// isAbortingResume is set for VMMTimeout after AbortResume, in which the VMM's exit may still undo Commit.
 	isAbortingResume bool
+	// firstStepTime is when the guest first ran after Commit.
+	firstStepTime time.Time
 	// withheldOutcome is the saved Running while it can still become Aborted: from
 	// Commit until the end of the Resume or confirmCommit.
 	withheldOutcome *Outcome

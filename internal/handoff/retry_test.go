@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -24,4 +25,17 @@ func TestTimerOfAnEarlierAttemptRepeatsNoNewMessage(t *testing.T) {
 		n.advanceTime(retryInterval)
 		n.takeMessage(exchange[deliveredCount])
 	}
+}
+
+func TestRunningIsNotRepeatedSoonerAfterASlowResume(t *testing.T) {
+	n, _, b := commitToFrozenVMM(t)
+	n.advanceTime(retryInterval - time.Millisecond)
+	n.takeMessage(Kind_KIND_RESUMING)
+	b.getLastCopy().finishResume(nil)
+	n.takeMessage(Kind_KIND_RUNNING)
+	isRunning := func(e envelope) bool { return e.message.Kind == Kind_KIND_RUNNING }
+	n.advanceTime(2 * time.Millisecond)
+	require.False(t, slices.ContainsFunc(n.messages, isRunning))
+	n.advanceTime(retryInterval)
+	require.True(t, slices.ContainsFunc(n.messages, isRunning))
 }
