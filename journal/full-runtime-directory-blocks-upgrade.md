@@ -4,6 +4,6 @@
 
 **Cause.** The fix for a second agent in a container created a new file at the start, and its error was fatal.
 
-**Fix.** The PID namespace is a symbolic link, which needs no page, and the agent starts without it if there is no inode either. The controller's check of the namespace does not depend on it.
+**Fix.** The PID namespace is in the name of an empty file, which needs no page, and the agent starts without it if there is no inode either. The controller's check of the namespace does not depend on it.
 
 **Test.** `TestPIDNamespaceIsClaimedOnAFullFileSystem`.

@@ -21,6 +21,8 @@ import (
 const (
 	bootFileFormat  = "drainless runtime %d\nboot %x\n"
 	ownerFileFormat = "host %s\nlocation %s\n"
+
+	pidNamespacePrefix = "pid-namespace-"
 )
 
 func (r *runtimeDirectory) loadBootID() (err error) {
@@ -89,17 +91,24 @@ func (r *runtimeDirectory) claimPIDNamespace() error {
 		return err
 	}
 	r.pidNamespace = namespace.Ino
-	path, expected := filepath.Join(r.path, "pid-namespace"), fmt.Sprint(r.pidNamespace)
-	recorded, err := os.Readlink(path)
-	if recorded == expected {
-		return nil
+	path := filepath.Join(r.path, fmt.Sprint(pidNamespacePrefix, r.pidNamespace))
+	entries, err := os.ReadDir(r.path)
+	if err != nil {
+		return err
 	}
-	if copies, _ := os.ReadDir(filepath.Join(r.path, "copies")); err == nil && len(copies) > 0 {
-		return errors.New("its guests were started in another PID namespace; start the agent there or, once they have certainly ended, empty the directory and run `host confirm-down`")
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), pidNamespacePrefix) || entry.Name() == filepath.Base(path) {
+			continue
+		}
+		if copies, _ := os.ReadDir(filepath.Join(r.path, "copies")); len(copies) > 0 {
+			return errors.New("its guests were started in another PID namespace; start the agent there or, once they have certainly ended, empty the directory and run `host confirm-down`")
+		}
+		if err := os.Remove(filepath.Join(r.path, entry.Name())); err != nil {
+			return err
+		}
 	}
-	_ = os.Remove(path) // If it remains, the next call fails.
-	// A symbolic link needs no page. Without even an inode, the guests must still get their agent.
-	if err := os.Symlink(expected, path); !errors.Is(err, unix.ENOSPC) {
+	// An empty file needs no page. Without even an inode, the guests must still get their agent.
+	if err := os.WriteFile(path, nil, 0o600); !errors.Is(err, unix.ENOSPC) {
 		return err
 	}
 	return nil

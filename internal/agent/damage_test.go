@@ -34,10 +34,7 @@ func TestTruncatedRecordIsNeverAnOlderOne(t *testing.T) {
 
 func TestCopiesOfAnotherPIDNamespaceAreRefused(t *testing.T) {
 	r := &runtimeDirectory{path: t.TempDir()}
-	writeOtherNamespace := func() {
-		os.Remove(filepath.Join(r.path, "pid-namespace"))
-		require.NoError(t, os.Symlink("1", filepath.Join(r.path, "pid-namespace")))
-	}
+	writeOtherNamespace := func() { require.NoError(t, os.WriteFile(filepath.Join(r.path, pidNamespacePrefix+"1"), nil, 0o600)) }
 	writeOtherNamespace()
 	require.NoError(t, r.claimPIDNamespace())
 	require.NoError(t, os.MkdirAll(r.getCopyPath(7, 1), 0o700))

@@ -21,7 +21,7 @@ import (
 //	records/VM             its recordLog
 //	records/VM.damaged     a record that could not be read
 //	records/VM.end         the final state of an ended copy, until the controller has it
-//	pid-namespace          a symbolic link to that of the agent which has started the copies
+//	pid-namespace-N        empty; N is that of the agent which has started the copies
 //	floors                 the floorTable of VMs without a record
 //	copies/VM-GRANT/       one copy: its assignment, its VMM's files, and for each
 //	                       disk N the files N.log, N.state and N.sock

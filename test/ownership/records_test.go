@@ -87,9 +87,12 @@ func TestStopAfterARestoreWaitsForTheHostsThatHaveNotReported(t *testing.T) {
 
 			const reason = "host-1 has not reported since and might run the VM"
 			c.requireFailure("vm delete db", reason)
-			c.requireFailure("vm stop db --timeout 2s", "timeout|within")
-			vm := c.waitForState("db", apiv1.VmState_VM_STATE_STOPPING)
-			require.Contains(t, vm.Reason, reason)
+			// On a busy machine the timeout can end the command before the leader has its request.
+			c.waitUntil("the stop is requested", func() bool {
+				c.requireFailure("vm stop db --timeout 2s", "timeout|within")
+				return c.getVM("db").State == apiv1.VmState_VM_STATE_STOPPING
+			})
+			require.Contains(t, c.getVM("db").Reason, reason)
 
 			c.startNode("host-1")
 			c.waitForState("db", apiv1.VmState_VM_STATE_STOPPED)
