@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
@@ -51,8 +53,18 @@ func (v *vm) hasHeldCopy() bool {
 func (c *Core) stopHeldCopies(placeholder *vm, wait bool) Query[*apiv1.Vm] {
 	placeholder.stopsHeldCopies = true
 	c.vmQueue.push(placeholder)
+	sessions := map[*host]Session{}
+	holders := slices.Clone(placeholder.reporters)
+	for _, h := range holders {
+		sessions[h] = h.session
+	}
 	return Query[*apiv1.Vm]{Topics: []Topic{{vmID: placeholder.Spec.Id}}, Poll: func() (*apiv1.Vm, bool, error) {
 		view := &apiv1.Vm{Spec: &apiv1.VmSpec{Id: placeholder.Spec.Id, Name: formatID(placeholder.Spec.Id)}, State: apiv1.VmState_VM_STATE_STOPPED}
+		for _, h := range holders {
+			if h.session != sessions[h] {
+				return nil, true, status.Errorf(codes.Aborted, "%s has disconnected, so its copy may remain; repeat the command once it has connected", h.Name)
+			}
+		}
 		if placeholder.hasHeldCopy() {
 			view.State = apiv1.VmState_VM_STATE_STOPPING
 			return view, !wait, nil

@@ -31,6 +31,12 @@ func TestHeldCopyOfAnUnknownVMEndsOnlyByAForcedStop(t *testing.T) {
 		query, _ = leader.StopVM(&apiv1.StopVmRequest{Name: vmName, Force: true, Wait: true})
 		_, isDone, _ := query.Poll()
 		require.False(t, isDone)
+		leader.DisconnectHost("holder")
+		_, _, err := query.Poll()
+		require.ErrorContains(t, err, "holder has disconnected")
+
+		leader.ConnectHost("holder", "", session-1, &nodepb.HostHello{BootId: 1, Copies: []*nodepb.CopyReport{held}})
+		query, _ = leader.StopVM(&apiv1.StopVmRequest{Name: vmName, Force: true, Wait: true})
 		ended := &nodepb.CopyReport{VmId: held.VmId, HasDamagedRecord: true}
 		leader.HandleHostMessage("holder", &nodepb.HostMessage{Body: &nodepb.HostMessage_Copy{Copy: ended}})
 	})

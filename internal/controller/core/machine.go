@@ -125,15 +125,31 @@ func (c *Core) isMachineBeingPatched(machine *nodepb.Origin) bool {
 
 // isMachineReleased reports whether a machine may go down at any time.
 func (c *Core) isMachineReleased(machine *nodepb.Origin) bool {
-	if c.getMachineHost(machine).isReleased() {
-		return true
+	return c.getMachineHost(machine).isReleased() || c.findHookedHost(machine) != nil
+}
+
+// findHookedHost returns a disconnected host of a machine that has an open hook, or nil.
+// A machine that has returned under another name is still subject to the hook of its former one.
+func (c *Core) findHookedHost(machine *nodepb.Origin) *host {
+	for _, key := range listMachineKeys(machine) {
+		for _, h := range c.hostsByMachine[key] {
+			if h.hasOpenHook() && !h.isConnected() && h.occupiesMachine() && origin.IsSameMachine(h.Origin, machine) {
+				return h
+			}
+		}
 	}
-	// A machine that has returned under another name is still subject to the hook of its former one.
-	return slices.ContainsFunc(listMachineKeys(machine), func(key string) bool {
-		return slices.ContainsFunc(c.hostsByMachine[key], func(h *host) bool {
-			return h.hasOpenHook() && !h.isConnected() && h.occupiesMachine() && origin.IsSameMachine(h.Origin, machine)
-		})
-	})
+	return nil
+}
+
+// describeMachineHook describes the open hook of h or of a former host of its machine, or returns "".
+func (c *Core) describeMachineHook(h *host) string {
+	if h.hasOpenHook() {
+		return c.describeOpenHook(h)
+	}
+	if former := c.findHookedHost(h.Origin); former != nil {
+		return fmt.Sprintf("its machine was host %s, and %s", former.Name, c.describeOpenHook(former))
+	}
+	return ""
 }
 
 // isMachineUnderMaintenance reports whether a machine is down for a planned reboot, if it is down.

@@ -105,8 +105,8 @@ func (c *Core) describeOpenHook(h *host) string {
 // and stays so until this cause has ended or an operator forces it.
 func (c *Core) findRebootCause(h *host) string {
 	switch member := h.waveHost; {
-	case h.hasOpenHook():
-		return c.describeOpenHook(h)
+	case c.describeMachineHook(h) != "":
+		return c.describeMachineHook(h)
 	case member != nil && member.Phase == hostSafe && member.wave.patch.NeedsAcknowledgement:
 		return fmt.Sprintf("wave %s has reported it safe, and its patch is not acknowledged", formatID(member.wave.Id))
 	case h.isSecondRebootPending():

@@ -199,6 +199,7 @@ func TestMachineThatIsRenamedDuringItsHookStaysReleased(t *testing.T) {
 	c.sleep(time.Second)
 	require.NotContains(t, c.listSafeHosts(), "host-1")
 	requireRefusal(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
+	requireRefusal(c, asQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"host-4"}}, codes.FailedPrecondition, "its machine was host host-0")
 }
 
 func TestDrainOfAMachineWithMostOfAQuorumNeedsAnOperator(t *testing.T) {

@@ -18,8 +18,8 @@ func (h *host) isRebootOutstanding() bool {
 // findEarlierPatch returns why no other patch of the host may start, or "".
 func (c *Core) findEarlierPatch(h *host) string {
 	switch {
-	case h.hasOpenHook():
-		return c.describeOpenHook(h)
+	case c.describeMachineHook(h) != "":
+		return c.describeMachineHook(h)
 	case h.isRebootOutstanding():
 		return fmt.Sprintf("it may have ordered a reboot that has not happened; reboot the host or, if certainly none is ordered, run `wave acknowledge %s --failed REASON`", h.Name)
 	}

@@ -3,6 +3,7 @@ package qemu
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"os"
 	"time"
@@ -23,13 +24,25 @@ const (
 	drainPollInterval   = 200 * time.Microsecond
 )
 
-// countZeroPages estimates the zero pages in any part of the stream, and returns 0 unless they
-// are half of its bytes. Page contents that resemble such records cost only a round trip.
-func countZeroPages(stream []byte) int {
-	if count := bytes.Count(stream, []byte{recordZero | recordSameBlock, 0}); 2*count*zeroPageRecordBytes >= len(stream) {
-		return count
+// countZeroPages estimates the zero pages in any part of the stream, and returns 0 unless they are half of its
+// bytes. It counts only a record that follows one of a lower offset, since page contents often have its flags.
+func countZeroPages(stream []byte) (count int) {
+	const flags = recordZero | recordSameBlock
+	if 2*bytes.Count(stream, []byte{flags, 0})*zeroPageRecordBytes < len(stream) {
+		return 0
 	}
-	return 0
+	for rest := stream; len(rest) >= 2*zeroPageRecordBytes; {
+		first, second := binary.BigEndian.Uint64(rest), binary.BigEndian.Uint64(rest[zeroPageRecordBytes:])
+		if first%pageBytes == flags && second%pageBytes == flags && first < second && rest[zeroPageRecordBytes-1] == 0 {
+			count, rest = count+1, rest[zeroPageRecordBytes:]
+		} else {
+			rest = rest[1:]
+		}
+	}
+	if 2*count*zeroPageRecordBytes < len(stream) {
+		return 0
+	}
+	return count
 }
 
 // relayRound relays the stream until a sync after startPass or the pause. It also waits for an

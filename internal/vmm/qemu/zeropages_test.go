@@ -25,6 +25,9 @@ func encodeZeroPages(count int) (stream []byte) {
 func TestOnlyAStreamOfZeroPagesIsCounted(t *testing.T) {
 	require.InDelta(t, 10_000, countZeroPages(encodeZeroPages(10_000)[4:]), 100)
 	require.Zero(t, countZeroPages(append(encodeZeroPages(10), bytes.Repeat([]byte{1}, pageBytes)...)))
+	for _, contents := range []string{"\"\x00a\x00\"\x00:\x00", "\"\x00\x00\x00\x00\x00\x00\x00", "\x00\x00\x00\x00\x00\x00\x00\"\x00"} {
+		require.Zero(t, countZeroPages(bytes.Repeat([]byte(contents), 10_000)), "%q", contents)
+	}
 }
 
 func TestRoundOfZeroPagesWaitsForTheDestination(t *testing.T) {
