@@ -87,12 +87,15 @@ func TestStopAfterARestoreWaitsForTheHostsThatHaveNotReported(t *testing.T) {
 
 			const reason = "host-1 has not reported since and might run the VM"
 			c.requireFailure("vm delete db", reason)
-			// On a busy machine the timeout can end the command before the leader has its request.
-			c.waitUntil("the stop is requested", func() bool {
-				c.requireFailure("vm stop db --timeout 2s", "timeout|within")
-				return c.getVM("db").State == apiv1.VmState_VM_STATE_STOPPING
+			// On a busy machine the timeout can end the command before the leader has answered it.
+			c.waitUntil("the leader answers the stop", func() bool {
+				output, err := c.tryCommand("vm stop db --timeout 5s")
+				require.Error(t, err, output)
+				require.Regexp(t, "timeout|within", output)
+				return strings.Contains(output, "the stop stays requested")
 			})
-			require.Contains(t, c.getVM("db").Reason, reason)
+			vm := c.waitForState("db", apiv1.VmState_VM_STATE_STOPPING)
+			require.Contains(t, vm.Reason, reason)
 
 			c.startNode("host-1")
 			c.waitForState("db", apiv1.VmState_VM_STATE_STOPPED)

@@ -146,7 +146,7 @@ func (c *Core) describeMachineHook(h *host) string {
 	if h.hasOpenHook() {
 		return c.describeOpenHook(h)
 	}
-	if former := c.findHookedHost(h.Origin); former != nil {
+	if former := c.findHookedHost(h.Origin); former != nil && c.getMachineHost(h.Origin) == h {
 		return fmt.Sprintf("its machine was host %s, and %s", former.Name, c.describeOpenHook(former))
 	}
 	return ""

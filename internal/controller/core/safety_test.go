@@ -202,6 +202,21 @@ func TestMachineThatIsRenamedDuringItsHookStaysReleased(t *testing.T) {
 	requireRefusal(c, asQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"host-4"}}, codes.FailedPrecondition, "its machine was host host-0")
 }
 
+func TestHookDoesNotConcernSeveralConnectedHostsWithItsMachineID(t *testing.T) {
+	c := newSharedCluster(t, 1, 4, 0)
+	c.startWave(newHookPolicy(1), "host-0")
+	c.waitForPhase(hostSafe)
+	require.Equal(t, []string{"host-0"}, c.claimHosts(0))
+	c.hosts[0].PowerOff()
+	c.sleep(time.Second)
+	for _, name := range []string{"host-4", "host-5"} {
+		added := c.world.AddHost(name, 32*vmMemoryBytes, 8)
+		added.Origin, c.hosts = c.hosts[0].Origin, append(c.hosts, added)
+	}
+	c.sleep(time.Second)
+	c.uncordonHosts("host-4", "host-5")
+}
+
 func TestDrainOfAMachineWithMostOfAQuorumNeedsAnOperator(t *testing.T) {
 	t.Run("stores", func(t *testing.T) {
 		c := newSharedCluster(t, 1, 2, 3)
