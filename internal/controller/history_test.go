@@ -64,7 +64,7 @@ func TestControllerThatIsBehindEtcdsLogCatchesUpAndLeads(t *testing.T) {
 		return !result.Controllers[index].IsConnected && result.ConnectedStoreCount == storeCount
 	})
 	for diskIndex := range diskCount {
-		require.NoError(t, getError(c.client.CreateDisk(c.ctx, &apiv1.CreateDiskRequest{Name: fmt.Sprint("disk-", diskIndex), SizeBytes: 4096})))
+		c.createDisk(fmt.Sprint("disk-", diskIndex))
 	}
 	lagging.signal(syscall.SIGCONT)
 	for leader := c.findLeader(); leader != lagging; leader = c.findLeader() {

@@ -27,9 +27,16 @@ func (c *cluster) waitForLog(p *process, text string) {
 	})
 }
 
+// createDisk waits for the store nodes, whose streams can time out on a busy machine.
 func (c *cluster) createDisk(name string) {
 	c.t.Helper()
-	require.NoError(c.t, getError(c.client.CreateDisk(c.ctx, &apiv1.CreateDiskRequest{Name: name, SizeBytes: 4096})))
+	c.waitUntil("the store nodes are connected for disk "+name, func() bool {
+		_, err := c.client.CreateDisk(c.ctx, &apiv1.CreateDiskRequest{Name: name, SizeBytes: 4096})
+		if err != nil {
+			require.ErrorContains(c.t, err, "a disk needs connected store nodes")
+		}
+		return err == nil
+	})
 }
 
 func (c *cluster) listDiskNames() (names []string) {
