@@ -8,6 +8,8 @@
 
 **Rejected.** The device status on the source: QEMU also clears DRIVER_OK when the guest clears bus mastering, which is no reset.
 
-**Remainder.** If the destination's agent dies between that first region and the start, which follow within milliseconds, the bases are no longer exact and only the earlier inference applies.
+**Second fix.** If the destination's agent dies between that first region and the start, QEMU replaces the bases with `used.idx`. A flag in the log now outlives the agent, and the rings decide. A queue whose used ring has a zero last element has not wrapped. It was reset, or its pending requests are the first of its available ring, and in both cases it is right to run the store's recovery and take the requests from the ring. The same holds if those first requests are the logged ones. Otherwise the queue has wrapped, and the log is replayed. That also ends a lead of the testers: the missed reset skipped the recovery of an abandoned write.
 
-**Tests.** `TestQEMUResetBeforeAMigrationAbandonsTheImportedRequests` and `TestRingsThatStartOneAtATimeKeepTheImportedRequests`. `TestQEMUResetBeforeAMigrationSurvivesACrashInTheNextStart` is an expected failure.
+**Cost.** One needless recovery, if that crash finds `used.idx` at 0 on every queue. The driver must zero its rings, as the virtio specification requires, or use the same heads again.
+
+**Tests.** `TestQEMUResetBeforeAMigrationAbandonsTheImportedRequests`, `TestRingsThatStartOneAtATimeKeepTheImportedRequests`, `TestQEMUResetBeforeAMigrationSurvivesACrashInTheNextStart` and `TestCrashInTheFirstStartAtUsedIndexZeroCompletesEachRequestOnce`.

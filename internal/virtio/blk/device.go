@@ -185,6 +185,13 @@ func (d *Device) IsLogShared() bool {
 	return d.log.IsShared()
 }
 
+// IsFirstStartPending reports whether no start has followed the first SetLogShared.
+func (d *Device) IsFirstStartPending() bool {
+	d.mutex.Lock()
+	defer d.unlock()
+	return d.log.IsStartPending()
+}
+
 // ExportLog suspends the device, if it is running, and returns its log in a
 // compact, checksummed form.
 func (d *Device) ExportLog() []byte {

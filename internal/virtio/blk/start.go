@@ -199,12 +199,20 @@ func (d *Device) planStart(queues []*queue, config StartConfig) (startPlan, erro
 			return startPlan{}, fmt.Errorf("queue %d: base %d does not match used.idx %d and %d requests in the in-flight log", q.index, base, usedIndex, pendingCount)
 		}
 	}
-	for index := range d.config.QueueCount {
-		if !plan.isLogVoid && !containsQueue(queues, index) && d.log.GetQueue(index).CountMarked() > 0 {
-			return startPlan{}, fmt.Errorf("queue %d has requests in the in-flight log, but %w", index, ErrQueueMissing)
-		}
+	if index, isMissing := d.findMissingQueue(queues); isMissing && !plan.isLogVoid {
+		return startPlan{}, fmt.Errorf("queue %d has requests in the in-flight log, but %w", index, ErrQueueMissing)
 	}
 	return plan, nil
+}
+
+// findMissingQueue returns the index of a queue that has logged requests and is not in queues.
+func (d *Device) findMissingQueue(queues []*queue) (index int, isFound bool) {
+	for index := range d.config.QueueCount {
+		if !containsQueue(queues, index) && d.log.GetQueue(index).CountMarked() > 0 {
+			return index, true
+		}
+	}
+	return 0, false
 }
 
 func inspectLogs(queues []*queue, repairs []inflight.Repair) error {
@@ -225,14 +233,45 @@ func inspectLogs(queues []*queue, repairs []inflight.Repair) error {
 	return nil
 }
 
-// omitsLoggedRequests reports whether the front end is known to have taken no request,
-// although the log has some. The rings alone cannot show that if used.idx was 0 modulo 65,536.
+// omitsLoggedRequests reports whether the start takes every request from the rings,
+// although the log has some. The indexes alone cannot show that if used.idx was 0 modulo 65,536.
 func (d *Device) omitsLoggedRequests(queues []*queue, config StartConfig, repairs []inflight.Repair) bool {
-	if !config.HasExactBases || !areUnused(queues, config.Queues) {
+	if !areUnused(queues, config.Queues) || !config.HasExactBases && !d.canAssumeReset(queues, config, repairs) {
 		return false
 	}
 	return config.HasAllQueues && d.log.CountMarked() > 0 ||
 		slices.ContainsFunc(repairs, func(repair inflight.Repair) bool { return repair.PendingCount > 0 })
+}
+
+// canAssumeReset decides for unused rings whose bases were lost before the first start on this host.
+// A queue that has never completed a request was reset, or has its pending requests at the beginning
+// of its available ring. From there, a start that assumes a reset takes them again.
+func (d *Device) canAssumeReset(queues []*queue, config StartConfig, repairs []inflight.Repair) bool {
+	if !d.log.IsStartPending() {
+		return false
+	}
+	if _, isMissing := d.findMissingQueue(queues); isMissing && !config.HasAllQueues {
+		return false
+	}
+	for position, q := range queues {
+		if q.ring.HasFilledUsedRing() && !q.beginsWithPendingRequests(repairs[position]) {
+			return false
+		}
+	}
+	return true
+}
+
+// beginsWithPendingRequests reports whether the pending requests are those from available index 0 on.
+func (q *queue) beginsWithPendingRequests(repair inflight.Repair) bool {
+	var pendingHeads, availableHeads []uint16
+	for head := range q.log.IterateMarked() {
+		if !repair.IsCompleted(head) {
+			pendingHeads = append(pendingHeads, head)
+			availableHeads = append(availableHeads, q.ring.GetHead(uint16(len(availableHeads))))
+		}
+	}
+	slices.Sort(availableHeads)
+	return slices.Equal(pendingHeads, availableHeads)
 }
 
 func areUnused(queues []*queue, configs []QueueConfig) bool {
@@ -270,6 +309,7 @@ func (d *Device) openRun(r *run, plan startPlan, configs []QueueConfig) error {
 		}
 		r.pendingCount += repair.PendingCount
 	}
+	d.log.SetStarted()
 	r.replayCount = r.pendingCount
 	d.hasFailed = false
 	d.current.Store(r)

@@ -114,7 +114,7 @@ func (l *Log) decodeHeader(decoder *exportDecoder) (isAbandoned bool, err error)
 }
 
 func (l *Log) storeQueues(queues []exportedQueue, isAbandoned bool) {
-	flags := l.header.flags.Load() & flagShared
+	flags := l.header.flags.Load() & (flagShared | flagStartPending)
 	l.header.flags.Store(flags | flagImporting)
 	for index, exported := range queues {
 		testhook.ReachCrashPoint("inflight.import")

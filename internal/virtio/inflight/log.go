@@ -39,6 +39,8 @@ const (
 	flagImporting
 	// flagShared records that the front end holds an in-flight region.
 	flagShared
+	// flagStartPending is set from the first SetShared until the device has started.
+	flagStartPending
 )
 
 // logHeader is at offset 0 and is padded to a cache line.
@@ -129,7 +131,17 @@ func (l *Log) IsShared() bool { return l.hasFlag(flagShared) }
 
 // SetShared records that the front end holds an in-flight region. It is local to the
 // host: Export and Import ignore it.
-func (l *Log) SetShared() { l.header.flags.Or(flagShared) }
+func (l *Log) SetShared() {
+	if !l.IsShared() {
+		l.header.flags.Or(flagShared | flagStartPending)
+	}
+}
+
+// IsStartPending reports whether neither SetStarted nor Clear has followed the first SetShared.
+func (l *Log) IsStartPending() bool { return l.hasFlag(flagStartPending) }
+
+// SetStarted records that the queues describe the rings of a start on this host.
+func (l *Log) SetStarted() { l.header.flags.And(^uint32(flagStartPending)) }
 
 // IsAbandoned reports whether Abandon was called after the last Clear.
 func (l *Log) IsAbandoned() bool { return l.hasFlag(flagAbandoned) }

@@ -3,6 +3,7 @@ package inflight
 import (
 	"fmt"
 	"iter"
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -173,6 +174,9 @@ type Repair struct {
 	usedIndex      uint16
 	completedHeads []uint16
 }
+
+// IsCompleted reports whether the ring has the used element of head, which the log may still mark.
+func (r Repair) IsCompleted(head uint16) bool { return slices.Contains(r.completedHeads, head) }
 
 // Inspect compares an initialized queue with ring, whose used.idx is usedIndex.
 // It modifies nothing, and fails if the log cannot belong to that ring.

@@ -1,14 +1,13 @@
 package vhostuser
 
 import (
-	"errors"
 	"fmt"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"drainless/internal/rpc/vdisk"
-	"drainless/internal/testing/knownissue"
 	"drainless/internal/virtio/blk"
 	"drainless/internal/virtio/blk/blktest"
 )
@@ -74,26 +73,79 @@ func TestPostponedStartIsAcknowledgedAndKeepsTheBases(t *testing.T) {
 	vm.waitForRequests(write)
 }
 
-func TestQEMUResetBeforeAMigrationSurvivesACrashInTheNextStart(t *testing.T) {
-	source, storage := newRunningQEMU(t, testGuestConfig)
-	source.submitWrite(0, 0, 1)
-	waitForOperations(t, storage, 1)
-	source.stopDevice(getVringBase)
-	host := newHost(t, testGuestConfig, storage)
-	require.NoError(t, host.device.ImportLog(source.host.device.ExportLog()))
-
-	vm := newVM(t, testGuestConfig)
-	vm.submitWrite(0, 1, 2)
+// startAfterCrash kills the agent before the last message of a first start. QEMU then offers used.idx as each base.
+func startAfterCrash(vm *testVM, host *testHost, bases []uint16) {
 	interrupted := newQEMUScript(vm, host)
-	requests := interrupted.getStartMessages(vm.getUsedIndexes())
-	interrupted.sendMessages(requests[:len(requests)-1])
+	requests := interrupted.getStartMessages(bases)
+	interrupted.sendMessages(requests[:len(requests)-host.config.QueueCount])
 	host.restartAgent()
 	destination := newQEMUScript(vm, host)
 	destination.hasRegion = true
 	destination.startDevice(vm.getUsedIndexes())
-	var violation error
-	if storage.GetSessions()[1].Mode != vdisk.StartRecovery {
-		violation = errors.New("the device has replayed an abandoned request")
+}
+
+// newWrappedQEMU submits two writes to one queue and completes one, which advances used.idx from 65,535 to 0.
+func newWrappedQEMU(t *testing.T, queueIndex, completedHead int) (q *qemuScript, storage *blktest.Storage, pending *blktest.Request) {
+	vm := newVM(t, testGuestConfig)
+	vm.Drivers[queueIndex].SetIndexes(math.MaxUint16)
+	storage = blktest.NewHeldStorage()
+	q = newQEMUScript(vm, newHost(t, testGuestConfig, storage))
+	q.startDevice(q.getUsedIndexes())
+	writes := []*blktest.Request{q.submitWrite(queueIndex, 0, 1), q.submitWrite(queueIndex, 1, 2)}
+	storage.Complete(waitForOperations(t, storage, 2)[completedHead])
+	q.waitForRequests(writes[completedHead])
+	return q, storage, writes[1-completedHead]
+}
+
+func TestQEMUResetBeforeAMigrationSurvivesACrashInTheNextStart(t *testing.T) {
+	for name, testCase := range map[string]struct{ abandonedQueue, abandonedHead, newQueueCount int }{
+		"same head":            {0, 0, testGuestConfig.QueueCount},
+		"another head":         {0, 1, testGuestConfig.QueueCount},
+		"fewer queues":         {0, 1, 1},
+		"a queue that is gone": {2, 0, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			source, storage, _ := newWrappedQEMU(t, testCase.abandonedQueue, 1-testCase.abandonedHead)
+			source.stopDevice(getVringBase)
+			host := newHost(t, testGuestConfig, storage)
+			require.NoError(t, host.device.ImportLog(source.host.device.ExportLog()))
+
+			vm := newVM(t, testGuestConfig)
+			vm.setup.Queues = vm.setup.Queues[:testCase.newQueueCount]
+			write := vm.submitWrite(0, 8, 3)
+			startAfterCrash(vm, host, vm.getUsedIndexes())
+			sessions := storage.GetSessions()
+			require.Len(t, sessions, 2)
+			require.Equal(t, vdisk.StartRecovery, sessions[1].Mode)
+			storage.Release()
+			vm.waitForRequests(write)
+			require.Equal(t, write.Data, storage.ReadBytes(8*blockBytes, blockBytes))
+			require.False(t, host.device.IsFirstStartPending())
+		})
 	}
-	knownissue.ExpectFailure(t, "reset-before-migration-is-missed", violation)
+}
+
+func TestCrashInTheFirstStartAtUsedIndexZeroCompletesEachRequestOnce(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		completedHead int
+		expectedMode  vdisk.StartMode
+	}{
+		"completion in ring order":     {0, vdisk.StartRecovery},
+		"completion out of ring order": {1, vdisk.StartReplay},
+	} {
+		t.Run(name, func(t *testing.T) {
+			source, storage, write := newWrappedQEMU(t, 1, testCase.completedHead)
+			bases := source.stopDevice(getVringBase)
+			host := newHost(t, testGuestConfig, storage)
+			require.NoError(t, host.device.ImportLog(source.host.device.ExportLog()))
+			source.moveToNewProcess()
+
+			startAfterCrash(source.testVM, host, bases)
+			require.Equal(t, testCase.expectedMode, storage.GetSessions()[1].Mode)
+			storage.Release()
+			source.waitForRequests(write)
+			require.Equal(t, []uint16{0, 1, 0, 0}, source.getUsedIndexes())
+			require.Zero(t, host.device.GetPendingCount())
+		})
+	}
 }

@@ -156,7 +156,7 @@ func (c *connection) armRing(index, kickFD int) error {
 func (c *connection) enableRing(r *ring, isEnabled bool) error {
 	r.isEnabled = isEnabled
 	r.isUnused = isEnabled && !r.isArmed && !r.hasBase && slices.ContainsFunc(c.rings, func(other ring) bool { return other.isArmed })
-	if r.isUnused && c.hasExactBases {
+	if r.isUnused && c.device.IsFirstStartPending() {
 		// The start may have waited for this ring.
 		return c.updateDevice()
 	}

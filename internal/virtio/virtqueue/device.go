@@ -73,11 +73,22 @@ func (d *Device) PeekHead() (head uint16, isAvailable bool, err error) {
 		}
 		d.observedAvailableIndex = availableIndex
 	}
-	head = binary.LittleEndian.Uint16(d.available.elements[d.getElementOffset(d.nextAvailableIndex, availableElementBytes):])
+	head = d.GetHead(d.nextAvailableIndex)
 	if head >= d.layout.Size {
 		return 0, false, fmt.Errorf("head %d is not below the queue size %d", head, d.layout.Size)
 	}
 	return head, true, nil
+}
+
+// GetHead returns the unvalidated element of the available ring at index.
+func (d *Device) GetHead(index uint16) uint16 {
+	return binary.LittleEndian.Uint16(d.available.elements[d.getElementOffset(index, availableElementBytes):])
+}
+
+// HasFilledUsedRing reports whether the last element of the used ring was written since the driver
+// zeroed the ring. It requires a device that reports at least one written byte for each request.
+func (d *Device) HasFilledUsedRing() bool {
+	return binary.LittleEndian.Uint64(d.used.elements[d.getElementOffset(d.layout.Size-1, usedElementBytes):]) != 0
 }
 
 // ConsumeHead advances past the request that PeekHead returned.
