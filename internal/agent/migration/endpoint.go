@@ -66,11 +66,11 @@ type Config struct {
 
 // Endpoint is a host's end of all connections to other hosts. It is safe for concurrent use.
 type Endpoint struct {
-	// commitPhases has a channel for each attempt that Config.OnPhase holds at PhaseCommit.
-	commitPhases sync.Map
-	config       Config
-	bulkSlots    *semaphore.Weighted
-	budget       *peerBudget
+	// heldPhases has a channel for each attemptPhase at which Config.OnPhase holds an attempt.
+	heldPhases sync.Map
+	config     Config
+	bulkSlots  *semaphore.Weighted
+	budget     *peerBudget
 	// streams maps an attemptKey to the *stream that its Prepare has opened.
 	streams sync.Map
 }
@@ -126,6 +126,8 @@ func (e *Endpoint) Send(peer *handoff.Peer, message *handoff.Message) (step func
 
 // sendOnNewStream makes one attempt to deliver message and process its answers.
 func (e *Endpoint) sendOnNewStream(peer *handoff.Peer, message *handoff.Message) {
+	// That hold stops the reader of the attempt's stream, so the answer may already be there.
+	e.waitForPhase(message.AttemptId, PhaseReplay)
 	s, err := e.dialStream(context.Background(), peer, answerTimeout)
 	if err == nil {
 		if err = s.sendMessage(message); err == nil {

@@ -27,21 +27,24 @@ func newPhaseEvent(assignment *nodepb.Assignment, source, destination string) *P
 	return &PhaseEvent{VMName: assignment.Spec.Name, AttemptID: assignment.AttemptId, Source: source, Destination: destination}
 }
 
+type attemptPhase struct {
+	attemptID uint64
+	phase     Phase
+}
+
 func (e *Endpoint) reachPhase(event PhaseEvent, phase Phase) {
 	if event.Phase = phase; e.config.OnPhase != nil {
-		if phase == PhaseCommit {
-			ended := make(chan struct{})
-			e.commitPhases.Store(event.AttemptID, ended)
-			defer close(ended)
-			defer e.commitPhases.Delete(event.AttemptID)
-		}
+		key, ended := attemptPhase{event.AttemptID, phase}, make(chan struct{})
+		e.heldPhases.Store(key, ended)
+		defer close(ended)
+		defer e.heldPhases.Delete(key)
 		e.config.OnPhase(event)
 	}
 }
 
-// waitForCommitPhase keeps a repetition of the message that OnPhase holds from overtaking it on another stream.
-func (e *Endpoint) waitForCommitPhase(attemptID uint64) {
-	if ended, isHeld := e.commitPhases.Load(attemptID); isHeld {
+// waitForPhase returns once Config.OnPhase does not hold the attempt at phase.
+func (e *Endpoint) waitForPhase(attemptID uint64, phase Phase) {
+	if ended, isHeld := e.heldPhases.Load(attemptPhase{attemptID, phase}); isHeld {
 		<-ended.(chan struct{})
 	}
 }

@@ -89,6 +89,8 @@ type stream struct {
 	endPause func()
 	// phaseEvent describes the attempt to Config.OnPhase, on its own stream only.
 	phaseEvent *PhaseEvent
+	// hasReachedReplay is set at the first Running. A Commit that its repetition has overtaken gets a second.
+	hasReachedReplay atomic.Bool
 
 	writeMutex sync.Mutex
 	writer     *frame.Writer
@@ -153,10 +155,10 @@ func (s *stream) sendMessage(message *handoff.Message) error {
 	if s.phaseEvent != nil && message.Kind == getCommitPhaseMessage(message.AttemptId) {
 		s.ReachPhase(PhaseCommit)
 	} else if message.Kind == getCommitPhaseMessage(message.AttemptId) {
-		s.endpoint.waitForCommitPhase(message.AttemptId)
+		s.endpoint.waitForPhase(message.AttemptId, PhaseCommit) // A repetition must not overtake the held message.
 	}
 	err = s.writeFrame(frameMessage, true, payload)
-	if s.phaseEvent != nil && message.Kind == handoff.Kind_KIND_RUNNING {
+	if s.phaseEvent != nil && message.Kind == handoff.Kind_KIND_RUNNING && !s.hasReachedReplay.Swap(true) {
 		s.ReachPhase(PhaseReplay)
 	}
 	return err
