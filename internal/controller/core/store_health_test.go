@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -163,4 +164,20 @@ func TestEvictionDoesNotBlockARemoval(t *testing.T) {
 			c.waitForRemoval(name)
 		}
 	}
+}
+
+// TestRemovalWaitsForAFullNodeThatHasGivenUpAReplica covers the seconds for which such a node still reports that it is full.
+func TestRemovalWaitsForAFullNodeThatHasGivenUpAReplica(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	c.setSpace(100, c.stores...)
+	c.createDisks(2)
+	full := c.stores[2]
+	full.Health.CapacityBytes, full.Health.IsFull = 22*mebibyte, true
+	c.stores = append(c.stores, c.world.AddStore("added", ""))
+	c.setSpace(100, c.stores[3])
+	c.waitUntil("the full node has given up a replica", func() bool { return full.GetReplicaCount() == 1 })
+	mustCall(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"})
+	c.waitUntil("the removal gives its reason", func() bool { return strings.Contains(c.getStore("store-0").Problem, "cannot be emptied now") })
+	full.Health.IsFull = false
+	c.waitForRemoval("store-0")
 }

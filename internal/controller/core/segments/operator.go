@@ -37,10 +37,11 @@ func (m *Manager) findRemovalObstacle(s *Store) string {
 	if domainCount := m.countDomainsWithout(s); domainCount < vdisk.ReplicaCount {
 		return fmt.Sprintf("without it, store nodes remain in %d failure domains, and a segment needs %d", domainCount, vdisk.ReplicaCount)
 	}
-	isTarget := func(other *Store) bool { return other != s && (other.wasOverfull || !other.exceedsShare(0, moveShare)) }
+	targets := slices.DeleteFunc(m.stores.Values(), func(other *Store) bool { return other == s || !other.canReceiveRemoval() })
 	for _, r := range s.replicas {
 		first, second := r.group.getPeers(int(r.index))
-		if r.group.Learner == nil && len(m.extendMembers([]*Store{first.store, second.store}, isTarget)) < vdisk.ReplicaCount {
+		isTarget := func(other *Store) bool { return !other.sharesDomain(first.store) && !other.sharesDomain(second.store) }
+		if r.group.Learner == nil && !slices.ContainsFunc(targets, isTarget) {
 			return fmt.Sprintf("segment %d of disk %q needs a connected store node with free space outside the failure domains of %s and %s",
 				r.group.index, r.group.disk.Name, first.store.Name, second.store.Name)
 		}
@@ -49,6 +50,15 @@ func (m *Manager) findRemovalObstacle(s *Store) string {
 		return "its replicas cannot be copied before they are replaced until every node is upgraded, as `cluster status` shows; finish the upgrade, or stop the node first"
 	}
 	return ""
+}
+
+// canReceiveRemoval reports whether s can take replicas of a removed store, now or after its evictions.
+// An overfull store may report that it is full until some seconds after those.
+func (s *Store) canReceiveRemoval() bool {
+	if s.wasOverfull {
+		return !s.IsRemoved && s.isPresent() && s.heartbeat.GetDiskError() == ""
+	}
+	return !s.IsRemoved && s.canWrite() && !s.exceedsShare(0, moveShare)
 }
 
 // countDomainsWithout counts, up to three, the failure domains of the stores other than excluded that are not removed.

@@ -82,7 +82,6 @@ func (m *Manager) needsEviction(s *Store) bool {
 // queueEviction offers a few of an overfull store's replicas for a move.
 func (m *Manager) queueEviction(s *Store) {
 	const candidateCount = 8
-	s.wasOverfull = s.wasOverfull || s.exceedsShare(0, evictionShare)
 	if len(s.replicas) > 0 && m.needsEviction(s) {
 		for range candidateCount {
 			m.queueGroup(s.replicas[m.config.Random.IntN(len(s.replicas))].group)

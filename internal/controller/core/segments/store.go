@@ -204,6 +204,7 @@ func (m *Manager) HandleHeartbeat(name string, heartbeat *nodepb.StoreHeartbeat)
 		StaleWriteCount: heartbeat.StaleWriteCount, RepairedBlockCount: heartbeat.RepairedBlockCount,
 		IsFull: heartbeat.IsFull, StalledNs: heartbeat.StalledNs, DiskError: heartbeat.DiskError, SlowPeers: heartbeat.SlowPeers,
 	})
+	s.wasOverfull = s.wasOverfull || s.exceedsShare(0, evictionShare)
 	m.updateStoreOrder(s, 0)
 	m.applyReports(s, heartbeat.Segments)
 	m.endUnwitnessedBoot(s)
