@@ -8,6 +8,6 @@
 
 **Cost.** 16 bytes per input in the runtime directory, up to 1.6 MB per VM.
 
-**What remains.** The ids end with the VM's boot, so a request that is repeated after a cold start reaches the new guest. An agent of an earlier release does not take them.
+**After a cold start.** The agent's ids end with the VM's boot, so a later repetition reached the new guest. Handing them to the controller at the VM's end would miss a lost host. So the controller saves the id and the boot before it sends an input, and the result afterwards. It answers a repetition from that record, and with `ABORTED` if the boot has ended without a result. That costs two writes to etcd per input, and inputs count among the controller's 100,000 request ids.
 
-**Tests.** `TestConsoleRequestsMoveWithTheGuest`, `TestInputLogKeepsTheLastRequestsAcrossAWrap`. `TestConsoleRequestIsNotRepeatedAfterAColdStart` is expected to fail.
+**Tests.** `TestConsoleRequestsMoveWithTheGuest`, `TestInputLogKeepsTheLastRequestsAcrossAWrap`, `TestConsoleRequestIsNotRepeatedAfterAColdStart`, `TestRepeatedConsoleRequestReachesNoLaterBoot`, `TestUnansweredConsoleRequestFollowsOnlyItsBoot`.

@@ -3,7 +3,6 @@
 package qemu
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/testing/knownissue"
 )
 
 func TestUnreadConsoleInputMovesWithTheGuest(t *testing.T) {
@@ -57,9 +55,5 @@ func TestConsoleRequestIsNotRepeatedAfterAColdStart(t *testing.T) {
 	v.runCommand("vm", "start", v.name)
 	v = &testVM{testCluster: v.testCluster, name: v.name}
 	waitUntil(t, "the driver has started", func() bool { return strings.Contains(v.readConsole(), "driver ready") })
-	var violation error
-	if countEchoesAfterRequest() > 0 {
-		violation = errors.New("the guest of the next boot has received the input of a repeated request")
-	}
-	knownissue.ExpectFailure(t, "console-request-repeats-after-cold-start", violation)
+	require.Zero(t, countEchoesAfterRequest())
 }

@@ -333,7 +333,11 @@ func (c *Core) ControlGuest(request *apiv1.ControlGuestRequest) (query Query[*ap
 	lastError := "its host has not answered"
 	poll := func() (*apiv1.GuestStatus, bool, error) {
 		if k.reply != nil && k.reply.Error == "" {
+			c.saveConsoleResult(v, request, k.reply.GuestStatus)
 			return cmp.Or(k.reply.GuestStatus, &apiv1.GuestStatus{}), true, nil
+		}
+		if result, err := c.findConsoleResult(v, request); result != nil || err != nil {
+			return result, true, err
 		}
 		reason, _ := c.explainVM(v)
 		c.scheduleReconcile(v, deadline)
@@ -362,6 +366,7 @@ func (c *Core) ControlGuest(request *apiv1.ControlGuestRequest) (query Query[*ap
 				k = &call{vm: v, callKey: callKey{host: owner, kind: callControlGuest}}
 			}
 			c.sendRequest(k, func() *nodepb.HostCommand {
+				c.saveConsoleRequest(v, request)
 				return &nodepb.HostCommand{Body: &nodepb.HostCommand_ControlGuest{ControlGuest: &nodepb.ControlCopy{
 					VmId: v.Spec.Id, Action: request.Action, RequestId: request.RequestId, ConsoleOffset: request.ConsoleOffset, ConsoleInput: request.ConsoleInput,
 				}}}

@@ -111,6 +111,7 @@ func (c *Core) chooseStartTarget(v *vm) bool {
 		return false
 	}
 	start.Target = c.issueGrant(v, target)
+	v.StartGrantNumber = start.Target.GrantNumber
 	if v.Owner != nil {
 		start.RequiredHosts = addItem(start.RequiredHosts, v.Owner.Host)
 	}

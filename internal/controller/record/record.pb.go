@@ -114,10 +114,12 @@ func (x *Leadership) GetOriginHash() uint32 {
 
 // Request remembers that a mutation was applied.
 type Request struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	ObjectId      uint64                 `protobuf:"fixed64,2,opt,name=object_id,json=objectId,proto3" json:"object_id,omitempty"`
-	CreateUnixNs  int64                  `protobuf:"varint,3,opt,name=create_unix_ns,json=createUnixNs,proto3" json:"create_unix_ns,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Id           uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	ObjectId     uint64                 `protobuf:"fixed64,2,opt,name=object_id,json=objectId,proto3" json:"object_id,omitempty"`
+	CreateUnixNs int64                  `protobuf:"varint,3,opt,name=create_unix_ns,json=createUnixNs,proto3" json:"create_unix_ns,omitempty"`
+	// Set if the request has console input for the VM object_id.
+	ConsoleInput  *ConsoleInput `protobuf:"bytes,4,opt,name=console_input,json=consoleInput,proto3" json:"console_input,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +175,68 @@ func (x *Request) GetCreateUnixNs() int64 {
 	return 0
 }
 
+func (x *Request) GetConsoleInput() *ConsoleInput {
+	if x != nil {
+		return x.ConsoleInput
+	}
+	return nil
+}
+
+// ConsoleInput is saved before the input is sent to a host.
+type ConsoleInput struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Vm.start_grant_number at that time.
+	StartGrantNumber uint32 `protobuf:"varint,1,opt,name=start_grant_number,json=startGrantNumber,proto3" json:"start_grant_number,omitempty"`
+	// Unset until a host has answered.
+	AcceptedBytes *uint32 `protobuf:"varint,2,opt,name=accepted_bytes,json=acceptedBytes,proto3,oneof" json:"accepted_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConsoleInput) Reset() {
+	*x = ConsoleInput{}
+	mi := &file_internal_controller_record_record_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConsoleInput) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConsoleInput) ProtoMessage() {}
+
+func (x *ConsoleInput) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_record_record_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConsoleInput.ProtoReflect.Descriptor instead.
+func (*ConsoleInput) Descriptor() ([]byte, []int) {
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ConsoleInput) GetStartGrantNumber() uint32 {
+	if x != nil {
+		return x.StartGrantNumber
+	}
+	return 0
+}
+
+func (x *ConsoleInput) GetAcceptedBytes() uint32 {
+	if x != nil && x.AcceptedBytes != nil {
+		return *x.AcceptedBytes
+	}
+	return 0
+}
+
 // Tombstone is the proof that a disk or a VM was deleted. Nothing is destroyed
 // merely because its record is absent.
 type Tombstone struct {
@@ -185,7 +249,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[2]
+	mi := &file_internal_controller_record_record_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -197,7 +261,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[2]
+	mi := &file_internal_controller_record_record_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -210,7 +274,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{2}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Tombstone) GetId() uint64 {
@@ -242,7 +306,7 @@ type Controller struct {
 
 func (x *Controller) Reset() {
 	*x = Controller{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[3]
+	mi := &file_internal_controller_record_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +318,7 @@ func (x *Controller) String() string {
 func (*Controller) ProtoMessage() {}
 
 func (x *Controller) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[3]
+	mi := &file_internal_controller_record_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +331,7 @@ func (x *Controller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Controller.ProtoReflect.Descriptor instead.
 func (*Controller) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{3}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Controller) GetName() string {
@@ -322,7 +386,7 @@ type Feature struct {
 
 func (x *Feature) Reset() {
 	*x = Feature{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[4]
+	mi := &file_internal_controller_record_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +398,7 @@ func (x *Feature) String() string {
 func (*Feature) ProtoMessage() {}
 
 func (x *Feature) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[4]
+	mi := &file_internal_controller_record_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +411,7 @@ func (x *Feature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feature.ProtoReflect.Descriptor instead.
 func (*Feature) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{4}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Feature) GetName() string {
@@ -370,11 +434,16 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vorigin_hash\x18\x06 \x01(\aR\n" +
-	"originHash\"\\\n" +
+	"originHash\"\xa4\x01\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
 	"\tobject_id\x18\x02 \x01(\x06R\bobjectId\x12$\n" +
-	"\x0ecreate_unix_ns\x18\x03 \x01(\x03R\fcreateUnixNs\"A\n" +
+	"\x0ecreate_unix_ns\x18\x03 \x01(\x03R\fcreateUnixNs\x12F\n" +
+	"\rconsole_input\x18\x04 \x01(\v2!.drainless.record.v1.ConsoleInputR\fconsoleInput\"{\n" +
+	"\fConsoleInput\x12,\n" +
+	"\x12start_grant_number\x18\x01 \x01(\rR\x10startGrantNumber\x12*\n" +
+	"\x0eaccepted_bytes\x18\x02 \x01(\rH\x00R\racceptedBytes\x88\x01\x01B\x11\n" +
+	"\x0f_accepted_bytes\"A\n" +
 	"\tTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12$\n" +
 	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\"\xb7\x01\n" +
@@ -403,20 +472,22 @@ func file_internal_controller_record_record_proto_rawDescGZIP() []byte {
 	return file_internal_controller_record_record_proto_rawDescData
 }
 
-var file_internal_controller_record_record_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_controller_record_record_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_controller_record_record_proto_goTypes = []any{
-	(*Leadership)(nil), // 0: drainless.record.v1.Leadership
-	(*Request)(nil),    // 1: drainless.record.v1.Request
-	(*Tombstone)(nil),  // 2: drainless.record.v1.Tombstone
-	(*Controller)(nil), // 3: drainless.record.v1.Controller
-	(*Feature)(nil),    // 4: drainless.record.v1.Feature
+	(*Leadership)(nil),   // 0: drainless.record.v1.Leadership
+	(*Request)(nil),      // 1: drainless.record.v1.Request
+	(*ConsoleInput)(nil), // 2: drainless.record.v1.ConsoleInput
+	(*Tombstone)(nil),    // 3: drainless.record.v1.Tombstone
+	(*Controller)(nil),   // 4: drainless.record.v1.Controller
+	(*Feature)(nil),      // 5: drainless.record.v1.Feature
 }
 var file_internal_controller_record_record_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: drainless.record.v1.Request.console_input:type_name -> drainless.record.v1.ConsoleInput
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_record_record_proto_init() }
@@ -424,13 +495,14 @@ func file_internal_controller_record_record_proto_init() {
 	if File_internal_controller_record_record_proto != nil {
 		return
 	}
+	file_internal_controller_record_record_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_record_record_proto_rawDesc), len(file_internal_controller_record_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -183,8 +183,10 @@ type Vm struct {
 	Arrival *WaveArrival `protobuf:"bytes,60,opt,name=arrival,proto3" json:"arrival,omitempty"`
 	// Its guest has crashed and is not known to have worked since, so a report of that is no new harm.
 	HasGuestCrashed bool `protobuf:"varint,61,opt,name=has_guest_crashed,json=hasGuestCrashed,proto3" json:"has_guest_crashed,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The grant of the latest try of a cold start. It identifies the guest's boot across migrations.
+	StartGrantNumber uint32 `protobuf:"varint,70,opt,name=start_grant_number,json=startGrantNumber,proto3" json:"start_grant_number,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Vm) Reset() {
@@ -376,6 +378,13 @@ func (x *Vm) GetHasGuestCrashed() bool {
 		return x.HasGuestCrashed
 	}
 	return false
+}
+
+func (x *Vm) GetStartGrantNumber() uint32 {
+	if x != nil {
+		return x.StartGrantNumber
+	}
+	return 0
 }
 
 type WaveArrival struct {
@@ -928,7 +937,7 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
 	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xb9\b\n" +
+	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xe7\b\n" +
 	"\x02Vm\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12$\n" +
 	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\x12*\n" +
@@ -954,7 +963,8 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\rfailed_grants\x18) \x01(\v2\x1f.drainless.record.v1.GrantRangeR\ffailedGrants\x12%\n" +
 	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\x12:\n" +
 	"\aarrival\x18< \x01(\v2 .drainless.record.v1.WaveArrivalR\aarrival\x12*\n" +
-	"\x11has_guest_crashed\x18= \x01(\bR\x0fhasGuestCrashed\"^\n" +
+	"\x11has_guest_crashed\x18= \x01(\bR\x0fhasGuestCrashed\x12,\n" +
+	"\x12start_grant_number\x18F \x01(\rR\x10startGrantNumber\"^\n" +
 	"\vWaveArrival\x12\x17\n" +
 	"\awave_id\x18\x01 \x01(\x06R\x06waveId\x12\x1d\n" +
 	"\n" +

@@ -42,6 +42,8 @@ type Host struct {
 	OnPhase func(kind handoff.Kind)
 	// SegmentVersions has the highest version that UpdateSegments brought, by disk id.
 	SegmentVersions map[uint64]uint32
+	// ConsoleInput is all input that its guests have received, with repetitions.
+	ConsoleInput []byte
 
 	world  *World
 	bootID uint64
@@ -230,7 +232,9 @@ func (h *Host) HandleCommand(link *Link[nodepb.HostMessage], command *nodepb.Hos
 		if current := h.getVM(body.ControlGuest.VmId).copy; current == nil || !current.isRunning {
 			reply(handoff.NewReply(errors.New("the guest is not running")))
 		} else {
-			reply(&nodepb.CommandReply{GuestStatus: &apiv1.GuestStatus{Phase: apiv1.GuestPhase_GUEST_PHASE_RUNNING}})
+			input := body.ControlGuest.ConsoleInput
+			h.ConsoleInput = append(h.ConsoleInput, input...)
+			reply(&nodepb.CommandReply{GuestStatus: &apiv1.GuestStatus{Phase: apiv1.GuestPhase_GUEST_PHASE_RUNNING, AcceptedInputBytes: uint32(len(input))}})
 		}
 	}
 }

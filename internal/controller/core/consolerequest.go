@@ -1,0 +1,50 @@
+package core
+
+import (
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/record"
+)
+
+// An agent recognizes a repeated console request only within one boot of the guest.
+// These records cover the later boots, also after the loss of a host.
+
+// getConsoleRecord returns nil unless request has console input that was sent to v.
+func (c *Core) getConsoleRecord(v *vm, request *apiv1.ControlGuestRequest) *record.Request {
+	saved := c.requests.byID[request.RequestId]
+	if request.Action != apiv1.GuestAction_GUEST_ACTION_WRITE_CONSOLE || saved.GetConsoleInput() == nil || saved.ObjectId != v.Spec.Id {
+		return nil
+	}
+	return saved
+}
+
+// saveConsoleRequest belongs in the group that sends request to a host.
+func (c *Core) saveConsoleRequest(v *vm, request *apiv1.ControlGuestRequest) {
+	if id := request.RequestId; request.Action == apiv1.GuestAction_GUEST_ACTION_WRITE_CONSOLE && id != 0 && c.requests.byID[id] == nil {
+		c.requests.add(c, &record.Request{
+			Id: id, ObjectId: v.Spec.Id, CreateUnixNs: c.now.UnixNano(), ConsoleInput: &record.ConsoleInput{StartGrantNumber: v.StartGrantNumber},
+		})
+	}
+}
+
+func (c *Core) saveConsoleResult(v *vm, request *apiv1.ControlGuestRequest, result *apiv1.GuestStatus) {
+	if saved := c.getConsoleRecord(v, request); saved != nil && saved.ConsoleInput.AcceptedBytes == nil {
+		saved.ConsoleInput.AcceptedBytes = new(result.GetAcceptedInputBytes())
+		c.save(saved)
+		c.endGroup()
+	}
+}
+
+// findConsoleResult returns nil and no error if request may be sent to the owner of v.
+func (c *Core) findConsoleResult(v *vm, request *apiv1.ControlGuestRequest) (*apiv1.GuestStatus, error) {
+	switch input := c.getConsoleRecord(v, request).GetConsoleInput(); {
+	case input == nil:
+	case input.AcceptedBytes != nil:
+		return &apiv1.GuestStatus{AcceptedInputBytes: *input.AcceptedBytes}, nil
+	case input.StartGrantNumber != v.StartGrantNumber:
+		return nil, status.Errorf(codes.Aborted, "VM %q was started again, and its earlier boot may or may not have received the input", v.Spec.Name)
+	}
+	return nil, nil
+}
