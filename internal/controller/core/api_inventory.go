@@ -53,6 +53,8 @@ func (c *Core) RemoveHost(request *apiv1.RemoveHostRequest) (*apiv1.RemoveHostRe
 			return 0, newStateError("host %s is in wave or drain %s", h.Name, formatID(h.WaveId))
 		case h.hasOpenHook():
 			return 0, newStateError("host %s cannot be removed: %s", h.Name, c.describeOpenHook(h))
+		case h.isRebootOutstanding() && c.hasConnectedNode(h):
+			return 0, newStateError("host %s cannot be removed: a store node or a controller runs on its machine, and its last patch has not ended: %s", h.Name, c.findEarlierPatch(h))
 		}
 		// The record keeps its cordon, in case the host joins again.
 		if h.IsRemoved = true; h.IsCordoned {

@@ -109,9 +109,9 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 		updated.IsCordoned = true
 		c.counts.cordonedHosts++
 	}
-	if h.BootId == 0 && !updated.IsCordoned && c.isMachineBeingPatched(hello.Origin) {
-		updated.IsCordoned = true
-		c.counts.cordonedHosts++
+	if former := c.findPatchedPredecessor(h, hello); former != nil {
+		updateFlag(&updated.IsCordoned, true, &c.counts.cordonedHosts)
+		updated.Maintenance = c.inheritMaintenance(former, hello)
 	}
 	if !proto.Equal(h.Host, updated) {
 		updateFlag(&h.IsConfirmedDown, false, &c.counts.confirmedDownHosts)

@@ -76,6 +76,8 @@ func selectOccupant(hosts []*host) (occupant *host) {
 func compareOccupants(a, b *host) int {
 	getRank := func(h *host) int64 {
 		switch {
+		case h.isConnected() && h.isHostless:
+			return math.MaxInt64 - 1
 		case h.isConnected():
 			return math.MaxInt64
 		case h.IsConfirmedDown:
@@ -117,28 +119,26 @@ func (h *host) isReleased() bool {
 		(h.BootId == h.Maintenance.ReleasedBootId || h.hasOpenHook() || h.waveHost != nil && h.waveHost.Phase >= hostSafe)
 }
 
-// isMachineBeingPatched reports whether a hook may still reboot a machine whose host has disconnected.
-func (c *Core) isMachineBeingPatched(machine *nodepb.Origin) bool {
-	h := c.getMachineHost(machine)
-	return h != nil && !h.isConnected() && h.hasOpenHook()
-}
-
 // isMachineReleased reports whether a machine may go down at any time.
 func (c *Core) isMachineReleased(machine *nodepb.Origin) bool {
-	return c.getMachineHost(machine).isReleased() || c.findHookedHost(machine) != nil
+	return c.getMachineHost(machine).isReleased() || c.findHookedHost(machine) != nil ||
+		c.findOnMachine(machine, func(h *host) bool { return h.isHostless && h.isReleased() }) != nil
 }
 
-// findHookedHost returns a disconnected host of a machine that has an open hook, or nil.
-// A machine that has returned under another name is still subject to the hook of its former one.
-func (c *Core) findHookedHost(machine *nodepb.Origin) *host {
-	for _, key := range listMachineKeys(machine) {
-		for _, h := range c.hostsByMachine[key] {
-			if h.hasOpenHook() && !h.isConnected() && h.occupiesMachine() && origin.IsSameMachine(h.Origin, machine) {
-				return h
-			}
+// findOnMachine returns the first host that occupies machine and that isMatch accepts, or nil.
+func (c *Core) findOnMachine(machine *nodepb.Origin, isMatch func(*host) bool) *host {
+	for _, h := range c.hostsByMachine[machine.GetMachineId()] {
+		if isMatch(h) && h.occupiesMachine() && origin.IsSameMachine(h.Origin, machine) {
+			return h
 		}
 	}
 	return nil
+}
+
+// findHookedHost returns a host of a machine that has an open hook and no connected agent, or nil.
+// A machine that has returned under another name is still subject to the hook of its former one.
+func (c *Core) findHookedHost(machine *nodepb.Origin) *host {
+	return c.findOnMachine(machine, func(h *host) bool { return h.hasOpenHook() && !h.hasConnectedAgent() })
 }
 
 // describeMachineHook describes the open hook of h or of a former host of its machine, or returns "".

@@ -85,6 +85,9 @@ func (c *Core) findReleaseCause(h *host) string {
 			return "an earlier patch has not ended: " + c.findEarlierPatch(h)
 		}
 	}
+	if agent := c.findJoinedAgent(h); agent != nil {
+		return fmt.Sprintf("its machine now also runs host %s; a wave over %[1]s covers both", agent.Name)
+	}
 	if h.IsConfirmedDown {
 		if successor := c.findSuccessor(h); successor != nil {
 			return fmt.Sprintf("its machine now runs host %s; `host uncordon %s` and `host remove %[2]s` retire this name", successor.Name, h.Name)

@@ -28,25 +28,35 @@ func (c *Core) findEarlierPatch(h *host) string {
 
 // updatePendingReboot precedes applyAcknowledgement.
 func (c *Core) updatePendingReboot(h *host, request *apiv1.AcknowledgePatchRequest) {
-	member, maintenance := c.getReleasingMember(h), c.editMaintenance(h)
+	member := c.getReleasingMember(h)
 	if member != nil && member.wave.patch.SkipsReboot {
 		return
 	}
 	// An operator who reports the success of an abandoned hook states only that it has ended.
 	isAbandoned := request.ClaimId == 0 && c.isHookAbandoned(h)
-	switch {
-	case request.MayHaveOrderedReboot || isAbandoned && request.Failure == "":
+	mayHaveOrderedReboot := request.MayHaveOrderedReboot || isAbandoned && request.Failure == ""
+	// A failure that ends a health check says nothing about the reboot that the patch has ordered.
+	if !mayHaveOrderedReboot && request.Failure != "" && member != nil && member.Phase == hostChecking {
+		return
+	}
+	for _, affected := range append(c.listSuccessors(h), h) {
+		c.recordPatchEnd(affected, mayHaveOrderedReboot, request.Failure != "")
+	}
+}
+
+func (c *Core) recordPatchEnd(h *host, mayHaveOrderedReboot, hasFailed bool) {
+	switch maintenance := c.editMaintenance(h); {
+	case mayHaveOrderedReboot:
 		if !h.isRebootPending() {
 			c.requireSecondReboot(h)
 		}
 		maintenance.MayHaveOrderedReboot, maintenance.HookEndUnixNs, maintenance.IsPendingBootConfirmed = true, c.now.UnixNano(), h.isConnected()
-	case request.Failure == "":
+	case !hasFailed:
 		if h.isSecondRebootPending() {
 			c.setPendingBoot(h, maintenance.HookBootId)
 		}
 		maintenance.MayHaveOrderedReboot, maintenance.HookEndUnixNs, maintenance.HookBootId = true, 0, 0
-	case member == nil || member.Phase != hostChecking:
-		// A failure that ends a health check says nothing about the reboot that the patch has ordered.
+	default:
 		maintenance.MayHaveOrderedReboot, maintenance.HookEndUnixNs = false, 0
 	}
 }

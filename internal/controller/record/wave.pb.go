@@ -445,8 +445,10 @@ type HostMaintenance struct {
 	HookEndUnixNs int64 `protobuf:"varint,12,opt,name=hook_end_unix_ns,json=hookEndUnixNs,proto3" json:"hook_end_unix_ns,omitempty"`
 	// The host was connected in pending_boot_id at or after hook_end_unix_ns.
 	IsPendingBootConfirmed bool `protobuf:"varint,13,opt,name=is_pending_boot_confirmed,json=isPendingBootConfirmed,proto3" json:"is_pending_boot_confirmed,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The host has joined on the machine of this one, whose patch had not ended.
+	FormerHost    string `protobuf:"bytes,14,opt,name=former_host,json=formerHost,proto3" json:"former_host,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostMaintenance) Reset() {
@@ -568,6 +570,13 @@ func (x *HostMaintenance) GetIsPendingBootConfirmed() bool {
 		return x.IsPendingBootConfirmed
 	}
 	return false
+}
+
+func (x *HostMaintenance) GetFormerHost() string {
+	if x != nil {
+		return x.FormerHost
+	}
+	return ""
 }
 
 // MoveFailures is what the failed attempts of one VM mean for its next ones.
@@ -696,7 +705,7 @@ const file_internal_controller_record_wave_proto_rawDesc = "" +
 	"\x0fHostlessMachine\x12\x1f\n" +
 	"\vis_cordoned\x18\x01 \x01(\bR\n" +
 	"isCordoned\x12F\n" +
-	"\vmaintenance\x18\x02 \x01(\v2$.drainless.record.v1.HostMaintenanceR\vmaintenance\"\xb2\x04\n" +
+	"\vmaintenance\x18\x02 \x01(\v2$.drainless.record.v1.HostMaintenanceR\vmaintenance\"\xd3\x04\n" +
 	"\x0fHostMaintenance\x12\x17\n" +
 	"\awave_id\x18\x01 \x01(\x06R\x06waveId\x12(\n" +
 	"\x10released_boot_id\x18\x02 \x01(\x06R\x0ereleasedBootId\x12&\n" +
@@ -713,7 +722,9 @@ const file_internal_controller_record_wave_proto_rawDesc = "" +
 	"hookBootId\x125\n" +
 	"\x17may_have_ordered_reboot\x18\v \x01(\bR\x14mayHaveOrderedReboot\x12'\n" +
 	"\x10hook_end_unix_ns\x18\f \x01(\x03R\rhookEndUnixNs\x129\n" +
-	"\x19is_pending_boot_confirmed\x18\r \x01(\bR\x16isPendingBootConfirmed\"\xf0\x01\n" +
+	"\x19is_pending_boot_confirmed\x18\r \x01(\bR\x16isPendingBootConfirmed\x12\x1f\n" +
+	"\vformer_host\x18\x0e \x01(\tR\n" +
+	"formerHost\"\xf0\x01\n" +
 	"\fMoveFailures\x12(\n" +
 	"\x10owner_attempt_id\x18\x01 \x01(\x06R\x0eownerAttemptId\x12!\n" +
 	"\fis_permanent\x18\x02 \x01(\bR\visPermanent\x123\n" +

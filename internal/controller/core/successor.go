@@ -1,0 +1,54 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"drainless/internal/controller/record"
+	"drainless/internal/rpc/nodepb"
+)
+
+// A patch reboots a machine, and its guards are in the record of one host. This file extends them to
+// a successor: an agent that joins on that machine under another name, or on a machine that had none.
+
+func (h *host) hasConnectedAgent() bool { return h.isConnected() && !h.isHostless }
+
+// findPatchedPredecessor returns the host whose patch may reboot the machine on which h joins for the first time, or nil.
+func (c *Core) findPatchedPredecessor(h *host, hello *nodepb.HostHello) *host {
+	// Several connected agents are the processes of a test cluster.
+	if h.BootId != 0 || c.findOnMachine(hello.Origin, (*host).hasConnectedAgent) != nil {
+		return nil
+	}
+	return c.findOnMachine(hello.Origin, func(former *host) bool {
+		// A machine that was powered off has no reboot ahead.
+		return former != h && (former.hasOpenHook() || former.isRebootPending() && !former.IsConfirmedDown && !c.hasBootedAfterPatch(former, hello))
+	})
+}
+
+// hasBootedAfterPatch reports whether the kernel that has sent hello is known to be newer than the patch of former.
+func (c *Core) hasBootedAfterPatch(former *host, hello *nodepb.HostHello) bool {
+	return hello.UptimeNs > 0 && c.now.Add(-time.Duration(hello.UptimeNs)).UnixNano() >= max(former.Maintenance.ReleaseUnixNs, former.Maintenance.HookEndUnixNs)
+}
+
+// inheritMaintenance returns the maintenance record of the successor of former that has sent hello.
+func (c *Core) inheritMaintenance(former *host, hello *nodepb.HostHello) *record.HostMaintenance {
+	source := former.Maintenance
+	inherited := &record.HostMaintenance{FormerHost: former.Name, WaveId: source.WaveId, ReleaseUnixNs: source.ReleaseUnixNs}
+	if former.isRebootPending() && !c.hasBootedAfterPatch(former, hello) {
+		inherited.ReleasedBootId, inherited.PendingBootId, inherited.MayHaveOrderedReboot = hello.BootId, hello.BootId, source.MayHaveOrderedReboot
+	}
+	return inherited
+}
+
+// listSuccessors returns the hosts that have inherited their maintenance record from h.
+func (c *Core) listSuccessors(h *host) []*host {
+	return slices.DeleteFunc(slices.Clone(c.hostsByMachine[h.getMachineID()]), func(other *host) bool { return other.Maintenance.GetFormerHost() != h.Name })
+}
+
+// findJoinedAgent returns a host that has joined on the machine of a hostless h, or nil.
+func (c *Core) findJoinedAgent(h *host) *host {
+	if !h.isHostless {
+		return nil
+	}
+	return c.findOnMachine(h.Origin, func(other *host) bool { return !other.isHostless })
+}

@@ -1,0 +1,116 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core"
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/testing/simhost"
+)
+
+// addHostOnMachine connects a new host, and waits until the leader has acted on its Hello.
+func (c *cluster) addHostOnMachine(added *simhost.Host, machine *nodepb.Origin) {
+	added.Origin, c.hosts = machine, append(c.hosts, added)
+	c.sleep(time.Second)
+}
+
+func TestSuccessorInheritsTheRebootThatAnEndedHookHasOrdered(t *testing.T) {
+	for name, endReboot := range map[string]func(*cluster, *simhost.Host){
+		"reboot": func(_ *cluster, successor *simhost.Host) { successor.Reboot(0) },
+		"force": func(c *cluster, successor *simhost.Host) {
+			mustCall(c, asQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{successor.Name}, Force: true})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newSharedCluster(t, 1, 4, 3)
+			c.createVM("vm", "host-3")
+			// Its kernel is older than the patch: only the agent's name changes.
+			successor := c.world.AddHost("renamed", 32*vmMemoryBytes, 8)
+			c.sleep(time.Second)
+			c.endHook(c.startHook(), "")
+			c.hosts[0].Kill()
+			c.sleep(time.Second)
+			c.addHostOnMachine(successor, c.hosts[0].Origin)
+			for range 2 {
+				require.True(t, c.getHost("renamed").IsCordoned)
+				requireRefusal(c, asQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"renamed"}}, codes.FailedPrecondition, "has not rebooted since")
+				requireRefusal(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
+				c.restartController(0)
+				c.sleep(time.Second)
+			}
+			endReboot(c, successor)
+			c.sleep(time.Second)
+			c.uncordonHosts("renamed")
+			c.createVM("other", "renamed")
+		})
+	}
+}
+
+func TestSuccessorInheritsTheRebootOfAHookThatEndsLater(t *testing.T) {
+	c := newSharedCluster(t, 1, 2, 0)
+	claimID := c.startHook()
+	c.hosts[0].PowerOff()
+	c.sleep(time.Second)
+	successor := c.world.AddHost("renamed", 32*vmMemoryBytes, 8)
+	c.addHostOnMachine(successor, c.hosts[0].Origin)
+	c.endHook(claimID, "")
+	requireRefusal(c, asQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"renamed"}}, codes.FailedPrecondition, "may be about to reboot")
+	successor.Reboot(time.Second)
+	c.sleep(2 * time.Second)
+	c.uncordonHosts("renamed")
+}
+
+func TestSuccessorThatBootsAfterTheHookIsInService(t *testing.T) {
+	c := newSharedCluster(t, 1, 2, 0)
+	c.endHook(c.startHook(), "")
+	c.hosts[0].PowerOff()
+	c.sleep(time.Second)
+	c.addHostOnMachine(c.world.AddHost("renamed", 32*vmMemoryBytes, 8), c.hosts[0].Origin)
+	require.False(t, c.getHost("renamed").IsCordoned)
+}
+
+func TestAgentThatJoinsOnTheMachineOfAPatchedStoreNodeIsCordoned(t *testing.T) {
+	for name, isClaimed := range map[string]bool{"before the hook": false, "during the hook": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newSharedCluster(t, 1, 1, 3)
+			c.stores[2].Origin = &nodepb.Origin{MachineId: "store-machine"}
+			c.disconnectStore(c.stores[2])
+			c.sleep(time.Second)
+			c.createVM("vm", "host-0")
+			joined := c.world.AddHost("joined", 32*vmMemoryBytes, 8)
+			c.sleep(time.Second)
+			c.startWave(newHookPolicy(1), "store-2")
+			if c.waitForPhase(hostSafe); isClaimed {
+				require.Equal(t, []string{"store-2"}, c.claimHosts(0))
+			}
+			c.addHostOnMachine(joined, c.stores[2].Origin)
+			require.True(t, c.getHost("joined").IsCordoned)
+			requireRefusal(c, asQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"joined"}}, codes.FailedPrecondition, "may be about to reboot")
+
+			mustCall(c, asQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"joined"}, Force: true})
+			requireRefusal(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
+			c.migrateVM("vm", "joined")
+			require.Empty(t, c.listWaveHosts(hostSafe))
+			require.Empty(t, c.claimHosts(0))
+		})
+	}
+}
+
+func TestHostIsNotRemovedWhileItsStoreNodeHasARebootAhead(t *testing.T) {
+	c := newSharedCluster(t, 1, 4, 3)
+	c.createVM("vm", "host-3")
+	c.endHook(c.startHook(), "")
+	c.hosts[0].Kill()
+	c.controlWave(waveAbort)
+	c.sleep(time.Second)
+	c.confirmDown(c.hosts[0])
+	requireRefusal(c, asQuery((*core.Core).RemoveHost), &apiv1.RemoveHostRequest{Name: "host-0"}, codes.FailedPrecondition, "`wave acknowledge host-0 --failed")
+	requireRefusal(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
+	c.reportFailedPatch()
+	c.removeHost("host-0")
+}
