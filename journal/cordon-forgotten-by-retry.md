@@ -14,7 +14,7 @@ The host's record says that an operator has cordoned or drained it. Only `host u
 
 ## Cost
 
-One field. A cordon of a failed host from before the upgrade has no mark.
+One field. A host that failed before the upgrade is [assumed to have such a cordon](upgrade-forgets-failed-host-guards.md).
 
 ## Test
 

@@ -273,6 +273,7 @@ func (c *Core) requeueFailedHosts(w *wave) {
 			w.EmptiedHostCount--
 		}
 		member.Reason, member.DrainUnixNs, member.SafeUnixNs, member.EndUnixNs, member.stored.ClaimId = "", 0, 0, 0, 0
+		member.stored.StaysCordoned = member.stored.StaysCordoned && member.host.IsCordoned
 		member.candidate.StaysCordoned = member.staysCordoned()
 		c.setPhase(member, hostQueued)
 		c.setWave(member.host, w)

@@ -26,6 +26,8 @@ type featureState struct {
 	controllerLinks map[string]controllerLink
 	// refusals has the cause for each node whose latest Hello was refused in this term.
 	refusals map[string]string
+	// guardedMembers have the unsaved changes of guardEndedMember.
+	guardedMembers []*waveHost
 }
 
 type controllerLink struct {
@@ -120,6 +122,9 @@ nextFeature:
 		for blocker := range c.findFeatureBlockers(f) {
 			c.featureBlockers[f.Name] = blocker
 			continue nextFeature
+		}
+		if f.Name == feature.SafetyRecords.Name {
+			c.saveGuardedMembers()
 		}
 		c.enabledFeatures[f.Name] = true
 		c.save(&record.Feature{Name: f.Name})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/feature"
 )
 
 // hookReportTimeout is how long a hook counts as certainly running after its runner has reported it.
@@ -52,6 +53,32 @@ func upgradeWaveHost(w *wave, stored *record.WaveHost, h *host) {
 	} else {
 		h.Maintenance.HookClaimId = 0
 	}
+}
+
+// guardEndedMember assumes the worst of what an earlier release does not record about a host that has left its
+// wave unpatched: that an operator has cordoned it since, and that its hook has ordered a reboot.
+func (c *Core) guardEndedMember(member *waveHost) {
+	h := member.host
+	if c.isFeatureEnabled(feature.SafetyRecords) || member.Phase <= hostDone || !h.IsCordoned {
+		return
+	}
+	member.stored.StaysCordoned = true
+	if member.stored.ClaimId != 0 && h.isRebootPending() && h.Maintenance.WaveId == member.wave.Id {
+		h.Maintenance.MayHaveOrderedReboot = true
+	}
+	c.guardedMembers = append(c.guardedMembers, member)
+}
+
+// saveGuardedMembers precedes the write of feature.SafetyRecords, after which no leader repeats guardEndedMember.
+func (c *Core) saveGuardedMembers() {
+	for _, member := range c.guardedMembers {
+		if c.getWave(member.wave.Id) != nil {
+			c.save(member.stored)
+		}
+		c.saveHost(member.host)
+		c.endGroup()
+	}
+	c.guardedMembers = nil
 }
 
 // releaseMachine records that the host's current boot may end at any time.

@@ -84,7 +84,7 @@ func (c *Core) loadWaveHosts(records []record.Record) error {
 		}
 		h := c.getOrAddHost(value.Host.Name)
 		upgradeWaveHost(w, value, h)
-		c.addWaveHost(w, value, h)
+		c.guardEndedMember(c.addWaveHost(w, value, h))
 		if value.Host.Phase == hostDone && h.Maintenance.GetWaveId() == w.Id {
 			h.failureCount, h.serialFailureCount, h.lastFailureReason = int(value.FailedArrivalCount), value.FailedArrivalCount, value.FailedArrivalReason
 		}

@@ -204,3 +204,48 @@ func TestCrashOfAGuestDoesNotHideWhyItCannotMove(t *testing.T) {
 	require.Contains(t, c.getVM("vm").Reason, "the guest has crashed")
 	require.Contains(t, c.getVM("vm").Reason, failure)
 }
+
+// downgradeHostRecords removes the fields of each host that release 1396873 does not have.
+func (c *cluster) downgradeHostRecords() {
+	c.sleep(time.Second)
+	c.etcd = c.editRecords(func(value record.Record) {
+		if h, isHost := value.(*record.Host); isHost && h.Maintenance != nil {
+			h.HasOperatorCordon, h.Maintenance.MayHaveOrderedReboot, h.Maintenance.HookEndUnixNs = false, false, 0
+		}
+	})
+	delete(c.etcd, (&record.Feature{Name: feature.SafetyRecords.Name}).GetKey())
+	// The first leader enables the feature, so the second has only what that one has stored.
+	for range 2 {
+		c.restartController(0)
+		c.sleep(10 * time.Second)
+	}
+}
+
+func TestOperatorCordonFromBeforeAnUpgradeOutlastsARetry(t *testing.T) {
+	for name, isCordoned := range map[string]bool{"cordoned": true, "uncordoned since": false} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, 2, 3)
+			c.endHook(c.startHook(), "exit status 1")
+			c.cordonHosts("host-0")
+			c.hosts[0].Reboot(0)
+			if c.downgradeHostRecords(); !isCordoned {
+				c.uncordonHosts("host-0")
+			}
+			c.controlWave(waveRetry)
+			require.EqualValues(t, 1, c.rebootClaimedHosts(time.Second, nil).DoneCount)
+			require.Equal(t, isCordoned, c.getHost("host-0").IsCordoned)
+		})
+	}
+}
+
+func TestHookThatFailedBeforeAnUpgradeMayHaveOrderedAReboot(t *testing.T) {
+	c := newCluster(t, 1, 2, 3)
+	c.endHook(c.startHook(), "exit status 255")
+	c.downgradeHostRecords()
+	c.controlWave(waveRetry)
+	c.sleep(10 * time.Second)
+	require.Empty(t, c.claimHosts(0))
+	c.hosts[0].Reboot(0)
+	c.waitForPhase(hostSafe)
+	require.Equal(t, []string{"host-0"}, c.claimHosts(0))
+}
