@@ -7,13 +7,18 @@ import (
 	"github.com/tidwall/btree"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/archive"
 	"drainless/internal/controller/record"
 )
 
-const defaultPageSize = 1000
+const (
+	defaultPageSize = 1000
+	// maxPageBytes ends a page early, well within the size of a message that clients accept.
+	maxPageBytes = 16 << 20
+)
 
 // Query is the answer to an API call, which may not be ready yet.
 type Query[T any] struct {
@@ -91,21 +96,24 @@ func getPageSize(page *apiv1.Page) (int, error) {
 
 // listPage returns one page of the items that have prefix and for which view
 // does not return nil, and the token of the next page.
-func listPage[T, View any](index *btree.Map[string, T], page *apiv1.Page, prefix string, view func(T) *View) ([]*View, string, error) {
+func listPage[T any, View proto.Message](index *btree.Map[string, T], page *apiv1.Page, prefix string, view func(T) View) ([]View, string, error) {
 	pageSize, err := getPageSize(page)
 	if err != nil {
 		return nil, "", err
 	}
-	var views []*View
+	var views []View
 	var nextToken string
+	pageBytes := 0
 	index.Ascend(max(prefix, page.GetToken()), func(name string, item T) bool {
 		if !strings.HasPrefix(name, prefix) {
 			return false
 		}
-		if next := view(item); next != nil && len(views) == pageSize {
+		switch next := view(item); {
+		case !next.ProtoReflect().IsValid():
+		case len(views) == pageSize || pageBytes >= maxPageBytes:
 			nextToken = name
-		} else if next != nil {
-			views = append(views, next)
+		default:
+			views, pageBytes = append(views, next), pageBytes+proto.Size(next)
 		}
 		return nextToken == ""
 	})

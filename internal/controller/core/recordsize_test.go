@@ -114,3 +114,22 @@ func TestWaveRecordsABoundedNumberOfOutsideHosts(t *testing.T) {
 	require.Equal(t, limit, len(getStoredWave().OutsideLossHosts)) //nolint:testifylint // Len would print every name.
 	requireRefusal(c, asQuery((*core.Core).ListVMs), &apiv1.ListVmsRequest{LostInWaveId: c.getWave().Id}, codes.FailedPrecondition, "--all")
 }
+
+func TestPageOfLargeVMsFitsOneMessage(t *testing.T) {
+	const vmCount = 3000
+	var records []record.Record
+	for index := range uint64(vmCount) {
+		spec := &apiv1.VmSpec{Id: index + 1, Name: fmt.Sprintf("vm-%04d", index), Pool: strings.Repeat("p", 15<<10)}
+		records = append(records, &record.Vm{Spec: spec})
+	}
+	leader := loadLeader(t, verifyInsecurely, records)
+	listedCount := 0
+	for page := (&apiv1.Page{Size: vmCount}); listedCount == 0 || page.Token != ""; {
+		response, err := leader.ListVMs(&apiv1.ListVmsRequest{Page: page})
+		require.NoError(t, err)
+		require.NotEmpty(t, response.Vms)
+		require.Less(t, proto.Size(response), 17*mebibyte)
+		listedCount, page.Token = listedCount+len(response.Vms), response.NextPageToken
+	}
+	require.Equal(t, vmCount, listedCount)
+}
