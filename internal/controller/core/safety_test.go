@@ -285,3 +285,20 @@ func TestDrainOfAHostThatAnEarlierLeaderConfirmedNeedsAnOperator(t *testing.T) {
 	require.True(t, drain.NeedsOperator)
 	require.Contains(t, drain.Blockers[0].Reason, "host confirm-down")
 }
+
+func TestRecoveredSegmentHasAtMostOneReplicaThatMayStop(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	c.createDisks(1)
+	c.waitForRedundancy()
+	for _, name := range []string{"spare-0", "spare-1"} {
+		c.stores = append(c.stores, c.world.AddStore(name, ""))
+		c.sleep(time.Second)
+		mustCall(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest(name))
+	}
+	c.stores[0].Kill()
+	c.stores[1].Kill()
+	c.sleep(3 * storeDeadAfter)
+	requireRefusal(c, (*core.Core).RecoverDisk, &apiv1.RecoverDiskRequest{Name: "disk-0"}, codes.FailedPrecondition, "may stop at any time")
+	mustCall(c, (*core.Core).SetStoreMaintenance, &apiv1.SetStoreMaintenanceRequest{Name: "spare-0"})
+	require.Len(t, mustCall(c, (*core.Core).RecoverDisk, &apiv1.RecoverDiskRequest{Name: "disk-0"}).Segments, 1)
+}

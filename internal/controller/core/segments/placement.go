@@ -145,10 +145,14 @@ func (m *Manager) chooseNewMembers(hasSpace func(*Store) bool) ([]*Store, error)
 	case len(members) < vdisk.ReplicaCount:
 		return nil, newCapacityError(len(members))
 	case stableCount < vdisk.Quorum:
-		return nil, fmt.Errorf("a disk would need both store nodes %s and %s, which may stop at any time; wait for their reboots, or end that with `host uncordon` or `store maintenance --end`",
-			members[stableCount].Name, members[stableCount+1].Name)
+		return nil, newStoppingMembersError(members[stableCount], members[stableCount+1])
 	}
 	return members, nil
+}
+
+func newStoppingMembersError(first, second *Store) error {
+	return fmt.Errorf("a disk would need both store nodes %s and %s, which may stop at any time; wait for their reboots, or end that with `host uncordon` or `store maintenance --end`",
+		first.Name, second.Name)
 }
 
 // estimateLiveBytes assumes an average replica if the members are of a release that reports no sizes.

@@ -92,10 +92,16 @@ func (m *Manager) completeRecoveredMembers(recovered *groupRecovery) error {
 		return fmt.Errorf("segment %d of disk %q has been recovered %d times, which is the limit", g.index, g.disk.Name, vdisk.MaxGeneration)
 	}
 	// A node that had the segment before it was wiped has had the space for it.
-	recovered.members = m.extendMembers(recovered.members, func(s *Store) bool { return g.hasMember(s) || s.hasSpace(g.estimateLiveBytes(), moveShare) })
+	hasSpace := func(s *Store) bool { return g.hasMember(s) || s.hasSpace(g.estimateLiveBytes(), moveShare) }
+	recovered.members = m.extendMembers(recovered.members, func(s *Store) bool { return hasSpace(s) && !m.mayStop(s) })
+	stableCount := len(recovered.members)
+	recovered.members = m.extendMembers(recovered.members, hasSpace)
 	if len(recovered.members) < vdisk.ReplicaCount {
 		return fmt.Errorf("segment %d of disk %q needs connected store nodes with free space in %d failure domains, and there are %d: %s",
 			g.index, g.disk.Name, vdisk.ReplicaCount, len(recovered.members), g.describeProblem())
+	}
+	if stopping := slices.DeleteFunc(slices.Clone(recovered.members), func(s *Store) bool { return !m.mayStop(s) }); len(stopping) > 1 && stableCount < vdisk.ReplicaCount {
+		return newStoppingMembersError(stopping[0], stopping[1])
 	}
 	return nil
 }
