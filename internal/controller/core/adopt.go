@@ -69,6 +69,12 @@ func (c *Core) stopHeldCopies(placeholder *vm, wait bool) Query[*apiv1.Vm] {
 			view.State = apiv1.VmState_VM_STATE_STOPPING
 			return view, !wait, nil
 		}
+		if adopted := c.vms[placeholder.Spec.Id]; adopted != nil {
+			return nil, true, status.Errorf(codes.Aborted, "another copy of the VM was adopted as %q; `vm stop %[1]s --force` ends it", adopted.Spec.Name)
+		}
+		if index := slices.IndexFunc(placeholder.reporters, func(h *host) bool { return hasRightToRun(h.reports[placeholder.Spec.Id]) }); index >= 0 {
+			return nil, true, status.Errorf(codes.Aborted, "the copies with a damaged record have ended, but %s still runs %s", placeholder.reporters[index].Name, c.describeVM(placeholder.Spec.Id))
+		}
 		return view, true, nil
 	}}
 }

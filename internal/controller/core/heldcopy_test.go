@@ -45,3 +45,18 @@ func TestHeldCopyOfAnUnknownVMEndsOnlyByAForcedStop(t *testing.T) {
 	require.True(t, isDone)
 	require.Equal(t, []string{"holder"}, c.listSafeHosts())
 }
+
+func TestStopOfAHeldCopyFailsIfAnotherHostRunsTheVM(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	held := &nodepb.CopyReport{VmId: 0xab, State: nodepb.CopyState_COPY_STATE_LOADED, GrantNumber: 2, HasDamagedRecord: true}
+	running := &nodepb.CopyReport{VmId: held.VmId, State: nodepb.CopyState_COPY_STATE_RUNNING, GrantNumber: 1}
+	c.term.apply(func(leader *core.Core) {
+		leader.ConnectHost("holder", "", math.MaxUint32, &nodepb.HostHello{BootId: 1, Copies: []*nodepb.CopyReport{held}})
+		leader.ConnectHost("source", "", math.MaxUint32-1, &nodepb.HostHello{BootId: 2, Copies: []*nodepb.CopyReport{running}})
+		query, err := leader.StopVM(&apiv1.StopVmRequest{Name: "00000000000000ab", Force: true, Wait: true})
+		require.NoError(t, err)
+		leader.HandleHostMessage("holder", &nodepb.HostMessage{Body: &nodepb.HostMessage_Copy{Copy: &nodepb.CopyReport{VmId: held.VmId, HasDamagedRecord: true}}})
+		_, _, err = query.Poll()
+		require.ErrorContains(t, err, "source still runs")
+	})
+}
