@@ -9,6 +9,7 @@ import (
 
 	"drainless/internal/controller/core/ownership"
 
+	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/record"
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
@@ -25,6 +26,15 @@ const (
 func (c *Core) requestStart(v *vm, requestedHost string) {
 	c.allowStart(v)
 	c.queueStart(v, requestedHost)
+	c.surveyUnaccountedDisks(v)
+}
+
+// extendStartCoverage records that the grants of survey predate a start that was ordered in this term.
+func (c *Core) extendStartCoverage(v *vm, survey *segments.Survey) {
+	if start := v.Start; start != nil && v.isMeantToRun && survey.HighestGrantNumber > start.CoveredGrantNumber {
+		start.CoveredGrantNumber = survey.HighestGrantNumber
+		c.save(v.Vm)
+	}
 }
 
 func (c *Core) queueStart(v *vm, requestedHost string) {
@@ -46,13 +56,23 @@ func (c *Core) advanceStart(v *vm) {
 	if c.isAwaitingHolders(v, checkForStart) {
 		return
 	}
+	if v.LastGrantNumber <= start.CoveredGrantNumber && start.CoveredGrantNumber != 0 {
+		// The disks are accounted for, and have had no grant since an earlier leader accepted the start.
+		c.allowStart(v)
+	}
 	if v.NeedsManualStart {
 		v.Reason = "a start was cancelled: " + outdatedRecordReason
 		c.abandonStart(v)
 		return
 	}
 	if err := c.checkImportsComplete(v.disks...); err != nil {
-		v.waitReason = status.Convert(err).Message()
+		if v.waitReason = status.Convert(err).Message(); slices.ContainsFunc(v.disks, c.isBeingCopied) {
+			c.scheduleReconcile(v, c.now.Add(blockedStartInterval))
+		} else {
+			// A pending start would refuse the import that completes the disk.
+			v.Reason, v.waitReason = v.waitReason, ""
+			c.abandonStart(v)
+		}
 		return
 	}
 	if start.Target == nil && !c.chooseStartTarget(v) {

@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -10,24 +9,33 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
-	"drainless/internal/testing/knownissue"
 )
 
 func TestGuestThatPowersOffAfterTheTimeoutOfARebootStartsAgain(t *testing.T) {
-	c := newCluster(t, 1, 1, 3)
-	created := c.createRestartingVM("vm", "host-0")
-	c.hosts[0].ShutdownDelay = 15 * time.Second
-	request := &apiv1.StopVmRequest{Name: "vm", Restart: true, Wait: true, TimeoutNs: int64(10 * time.Second)}
-	requireRefusal(c, (*core.Core).StopVM, request, codes.Aborted, "still runs")
-	c.requireRunningHosts(created, "host-0")
-	c.sleep(time.Minute)
-
-	var violation error
-	if vm := c.getVM("vm"); vm.State != stateRunning {
-		require.Equal(t, apiv1.VmState_VM_STATE_STOPPED, vm.State)
-		violation = fmt.Errorf("the reboot has left the VM stopped: %s", vm.Reason)
-		mustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm", Wait: true})
+	for name, test := range map[string]struct {
+		shutdownDelay time.Duration
+		afterTimeout  func(*cluster)
+		expectedHosts []string
+	}{
+		"same leader": {15 * time.Second, func(*cluster) {}, []string{"host-0"}},
+		"next leader": {15 * time.Second, func(c *cluster) { c.restartController(10 * time.Second) }, []string{"host-0"}},
+		"later stop": {40 * time.Second, func(c *cluster) {
+			requireRefusal(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Wait: true, TimeoutNs: int64(5 * time.Second)}, codes.Aborted, "still runs")
+		}, nil},
+		"restored records": {15 * time.Second, func(c *cluster) { c.restoreEtcd(c.takeMarkedBackup()) }, nil},
+		"an hour later":    {time.Hour, func(*cluster) {}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, 1, 3)
+			created := c.createRestartingVM("vm", "host-0")
+			c.hosts[0].ShutdownDelay = test.shutdownDelay
+			request := &apiv1.StopVmRequest{Name: "vm", Restart: true, Wait: true, TimeoutNs: int64(10 * time.Second)}
+			requireRefusal(c, (*core.Core).StopVM, request, codes.Aborted, "still runs")
+			c.requireRunningHosts(created, "host-0")
+			test.afterTimeout(c)
+			c.sleep(test.shutdownDelay + time.Minute)
+			c.requireRunningHosts(created, test.expectedHosts...)
+			require.Equal(t, test.expectedHosts != nil, c.getVM("vm").GrantNumber > created.GrantNumber)
+		})
 	}
-	c.requireRunningHosts(created, "host-0")
-	knownissue.ExpectFailure(t, "late-power-off-ends-reboot", violation)
 }

@@ -107,13 +107,13 @@ func (c *Core) setOwner(v *vm, h *host, report *nodepb.CopyReport) {
 	case a != nil && a.Id == report.AttemptId:
 		a.stored.HasArrived = true
 	case v.Start.GetTarget().GetAttemptId() == report.AttemptId:
-		v.Start = nil
+		v.Start, v.StopFailure, v.RebootDeadlineUnixNs = nil, "", 0
 		c.save(v.Vm)
 	default:
 		testhook.MarkBranch("controller.corrected_owner")
 		c.config.Logger.Warn("a host runs a VM that the record placed elsewhere; correcting the record",
 			"vm", v.Spec.Name, "host", h.Name, "grant", report.GrantNumber)
-		v.Move = nil
+		v.Move, v.RebootDeadlineUnixNs = nil, 0
 		c.save(v.Vm)
 	}
 }

@@ -98,6 +98,10 @@ func (c *Core) updateStaleness(v *vm) {
 			for _, d := range v.disks {
 				d.IsRestored = false
 			}
+			if v.AutoRestart {
+				// The grant of an attempt that has failed since the backup would look like a stop to a later leader.
+				c.reopenAccounts(v.disks...)
+			}
 		}
 	case !v.isStale() || c.unreportedHost != nil:
 	case v.Staleness == record.Staleness_STALENESS_POSSIBLE || v.Stop.GetForce() || c.haveAllHoldersAnswered(v):

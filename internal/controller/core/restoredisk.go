@@ -281,6 +281,7 @@ func (c *Core) applySurvey(d *disk, survey *segments.Survey) {
 	if v == nil || survey.HighestGrantNumber <= recordedNumber {
 		return
 	}
+	c.extendStartCoverage(v, survey)
 	if number := min(survey.GetSupersedingGrantNumber(), maxReportedGrantNumber); number > recordedNumber && number-1 > v.StoppedGrantNumber {
 		v.StoppedGrantNumber = number - 1
 		v.isMeantToRun = v.isMeantToRun && v.Start != nil

@@ -7,6 +7,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"cmp"
+	"fmt"
+	"strings"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/record"
@@ -18,6 +20,9 @@ const (
 	maxStopTimeout     = 24 * time.Hour
 	// stopReplyDelay is how long a call waits beyond its timeout for the host's account of the failure.
 	stopReplyDelay = 500 * time.Millisecond
+	// latePowerOffTimeout is how long after a reboot's timeout a power-off still completes it. systemd gives a shutdown as long.
+	latePowerOffTimeout = 30 * time.Minute
+	stopFailurePrefix   = "the last stop failed: "
 )
 
 // StopVM implements the operator API.
@@ -46,12 +51,12 @@ func (c *Core) StopVM(request *apiv1.StopVmRequest) (Query[*apiv1.Vm], error) {
 	})
 	return c.newVMQuery(vmID, request.Wait, func(v *vm) (bool, error) {
 		switch {
-		case request.Restart && v.Stop == nil && (!v.IsActive || v.Reason == ""):
+		case request.Restart && v.Stop == nil && (!v.mayRun() || v.getStopFailure() == ""):
 			return checkStarted(v)
 		case request.Restart && v.Stop == nil:
-			return false, status.Errorf(codes.Aborted, "VM %q still runs: %s; if it powers off later, it stays stopped; `vm reboot %[1]s --force` kills and boots it", request.Name, v.Reason)
-		case v.Stop == nil && v.IsActive:
-			return false, status.Errorf(codes.Aborted, "VM %q still runs: %s; `vm stop %s --force` kills it", request.Name, cmp.Or(v.Reason, "it was started again"), request.Name)
+			return false, status.Errorf(codes.Aborted, "VM %q still runs: %s; %s; `vm reboot %[1]s --force` kills and boots it", request.Name, v.getStopFailure(), c.describeLatePowerOff(v))
+		case v.Stop == nil && v.mayRun():
+			return false, status.Errorf(codes.Aborted, "VM %q still runs: %s; `vm stop %s --force` kills it", request.Name, cmp.Or(v.getStopFailure(), "it was started again"), request.Name)
 		case v.Stop != nil && c.isDeadlineReached(deadline.Add(stopReplyDelay)):
 			reason, remedy := c.explainVM(v)
 			return false, status.Errorf(codes.Aborted, "VM %q has not stopped within %s, and the stop stays requested: %s; %s",
@@ -60,6 +65,40 @@ func (c *Core) StopVM(request *apiv1.StopVmRequest) (Query[*apiv1.Vm], error) {
 		c.scheduleReconcile(v, deadline.Add(stopReplyDelay))
 		return v.Stop == nil, nil
 	}), err
+}
+
+// mayRun is also true in a handoff, between the source's release and the destination's first report.
+func (v *vm) mayRun() bool { return v.IsActive || v.attempt != nil }
+
+// getStopFailure returns why the current boot has outlasted its last stop, or "".
+func (v *vm) getStopFailure() string {
+	if strings.HasPrefix(v.Reason, stopFailurePrefix) {
+		return v.Reason // Release 1396873 sets no other field.
+	}
+	return v.StopFailure
+}
+
+// withdrawStop ends v.Stop while the VM runs. A command that waits for the stop fails with reason.
+func (c *Core) withdrawStop(v *vm, reason string) {
+	v.Stop, v.Reason, v.StopFailure = nil, reason, reason
+	c.save(v.Vm)
+}
+
+func (c *Core) describeLatePowerOff(v *vm) string {
+	if remaining := time.Unix(0, v.RebootDeadlineUnixNs).Sub(c.now); remaining > 0 {
+		return fmt.Sprintf("if it powers off within %s, it boots again", remaining.Round(time.Second))
+	}
+	return "if it powers off later, it stays stopped"
+}
+
+// handlePowerOff follows a power-off of the guest for which no stop is pending.
+func (c *Core) handlePowerOff(v *vm) {
+	if c.now.UnixNano() >= v.RebootDeadlineUnixNs {
+		c.requestStopMark(v)
+		return
+	}
+	v.Stop, v.StopFailure, v.RebootDeadlineUnixNs = &record.StopRequest{Restart: true}, "", 0
+	c.save(v.Vm)
 }
 
 // checkRestart refuses a reboot that would undo a pending stop, or leave the VM stopped.
@@ -80,7 +119,7 @@ func (c *Core) checkRestart(v *vm) error {
 
 func (c *Core) requestStop(v *vm) *record.StopRequest {
 	v.Stop = cmp.Or(v.Stop, &record.StopRequest{})
-	v.orderedStop = v.Stop
+	v.orderedStop, v.StopFailure, v.RebootDeadlineUnixNs = v.Stop, "", 0
 	c.beginStopCoverage(v)
 	c.save(v.Vm)
 	return v.Stop
@@ -91,8 +130,11 @@ func (c *Core) advanceStop(v *vm) {
 	if report := c.getOwnerReport(v); report.GetState() == copyRunning && (v.attempt == nil || v.attempt.stored.HasArrived) {
 		k := c.requireStop(v, c.getOwner(v), v.Owner.GrantNumber, v.Stop)
 		if k.reply.GetError() != "" && !v.Stop.Force && c.isDeadlineReached(time.Unix(0, v.Stop.DeadlineUnixNs).Add(-callRetryDelay)) {
-			v.Stop, v.Reason = nil, "the last stop failed: "+truncateReason(k.reply.Error)
-			c.save(v.Vm)
+			if v.Stop.Restart {
+				// The guest has had its power button pressed, and may only be slow.
+				v.RebootDeadlineUnixNs = c.now.Add(latePowerOffTimeout).UnixNano()
+			}
+			c.withdrawStop(v, stopFailurePrefix+truncateReason(k.reply.Error))
 			c.vmQueue.push(v)
 		}
 	}

@@ -11,6 +11,10 @@ func (c *Core) beginStopCoverage(v *vm) {
 		return
 	}
 	v.Stop.CoversAllGrants = v.isStale()
+	c.surveyUnaccountedDisks(v)
+}
+
+func (c *Core) surveyUnaccountedDisks(v *vm) {
 	for _, d := range v.disks {
 		if !d.isAccounted() {
 			c.sendHolderSurvey(d, noVM)
@@ -41,9 +45,7 @@ func (v *vm) isStopOlderThan(grantNumber uint32) bool {
 	return stop != nil && stop != v.orderedStop && !stop.CoversAllGrants && grantNumber > stop.CoveredGrantNumber && v.lacksGrant(grantNumber)
 }
 
-// dropObsoleteStop sets v.Reason, on which a command that waits for the stop fails.
 func (c *Core) dropObsoleteStop(v *vm) {
 	c.config.Logger.Warn("dropping a stop that may predate the running boot", "vm", v.Spec.Name, "grant", v.Owner.GrantNumber)
-	v.Stop, v.Reason = nil, "a stop was dropped: the controllers' records were outdated, and the VM may have been started again since"
-	c.save(v.Vm)
+	c.withdrawStop(v, "a stop was dropped: the controllers' records were outdated, and the VM may have been started again since")
 }

@@ -8,7 +8,7 @@ import (
 	"drainless/internal/rpc/vdisk"
 )
 
-// A stop registers one more grant, which nobody holds, on the replicas of the VM's first disk. A leader
+// A stop registers one more grant, which nobody holds, on the replicas of the VM's disks. A leader
 // whose records predate the stop finds a grant that they lack, and does not start the VM by itself.
 
 // stopMarkState is the progress of record.Disk.NeedsStopMark in this term.
@@ -17,13 +17,15 @@ type stopMarkState struct {
 	// hasMarkTimedOut is set if connected store nodes have not answered. The stop then waits for no retry.
 	hasMarkTimedOut bool
 	markRetryTime   time.Time
+	sentMarkNumber  uint32
 }
 
 func (c *Core) requestStopMark(v *vm) {
-	if len(v.disks) > 0 {
-		v.disks[0].NeedsStopMark, v.disks[0].hasMarkTimedOut = true, false
-		c.saveDisk(v.disks[0])
-		c.diskQueue.push(v.disks[0])
+	v.stopMarkNumber = 0
+	for _, d := range v.disks {
+		d.NeedsStopMark, d.hasMarkTimedOut = true, false
+		c.saveDisk(d)
+		c.diskQueue.push(d)
 	}
 }
 
@@ -33,7 +35,11 @@ func (c *Core) isAwaitingStopMark(v *vm) bool {
 		v.markedStop = v.Stop
 		c.requestStopMark(v)
 	}
-	if len(v.disks) == 0 || !c.advanceStopMark(v.disks[0]) {
+	isInProgress := false
+	for _, d := range v.disks {
+		isInProgress = c.advanceStopMark(d) || isInProgress
+	}
+	if !isInProgress {
 		return false
 	}
 	v.waitReason = "waiting for the store nodes to record the stop"
@@ -74,10 +80,24 @@ func (c *Core) isBeingCopied(d *disk) bool {
 	return d.OperatorGrantNumber != 0 && !isSuperseded && !c.isOperatorGrantOverdue(d)
 }
 
-func (c *Core) sendStopMark(d *disk) {
+// reserveStopMark gives the disks of a VM one number, since a later grant voids the positions at a mark.
+// A disk that has sent the mark of that number takes a new one.
+func (c *Core) reserveStopMark(d *disk) uint32 {
+	if v := d.vm; v != nil && v.stopMarkNumber == v.LastGrantNumber && d.sentMarkNumber < v.stopMarkNumber {
+		c.endOperatorGrant(d)
+		return v.stopMarkNumber
+	}
 	grantNumber := c.reserveDiskGrant(d, 0)
 	c.skipUnusedGrant(grantNumber, append(d.listSiblings(), d))
-	d.isMarking = true
+	if d.vm != nil {
+		d.vm.stopMarkNumber = grantNumber
+	}
+	return grantNumber
+}
+
+func (c *Core) sendStopMark(d *disk) {
+	grantNumber := c.reserveStopMark(d)
+	d.isMarking, d.sentMarkNumber = true, grantNumber
 	c.storage.StartGrantSurvey(d.Disk, grantNumber, func(survey *segments.Survey, err error) {
 		if d.isMarking = false; c.disks[d.Id] != d {
 			return

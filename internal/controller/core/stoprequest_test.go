@@ -9,6 +9,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
+	"drainless/internal/handoff"
 )
 
 func TestRebootDoesNotUndoAPendingStop(t *testing.T) {
@@ -64,4 +65,25 @@ func TestVMWhoseRebootFailsIsLost(t *testing.T) {
 	mustCall(c, (*core.Core).UpdateVM, &apiv1.UpdateVmRequest{Name: "vm", AutoRestart: new(true)})
 	c.uncordonHosts("host-0")
 	c.waitForVMState("vm", stateRunning)
+}
+
+// A client that repeats its call after a failover asks for the result at any later time.
+func TestFailedStopStaysFailedThroughAMigration(t *testing.T) {
+	for name, restart := range map[string]bool{"stop": false, "reboot": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, 2, 3)
+			c.createVM("vm", "host-0")
+			c.hosts[0].ShutdownDelay = time.Hour
+			request := &apiv1.StopVmRequest{Name: "vm", Restart: restart, Wait: true, TimeoutNs: int64(time.Second)}
+			requireRefusal(c, (*core.Core).StopVM, request, codes.Aborted, "the last stop failed")
+
+			c.injectAt(c.hosts[0], handoff.Kind_KIND_COMMIT, func() { c.setReachable(c.hosts[1], false) })
+			c.startMigration("vm", "host-1")
+			c.sleep(time.Second)
+			requireRefusal(c, (*core.Core).StopVM, request, codes.Aborted, "the last stop failed")
+			c.reconnectHost(c.hosts[1])
+			require.Equal(t, "host-1", c.getVM("vm").LastHost)
+			requireRefusal(c, (*core.Core).StopVM, request, codes.Aborted, "the last stop failed")
+		})
+	}
 }

@@ -54,6 +54,8 @@ type vm struct {
 	unrecordedStopNumber uint32
 	// orderedStop is the last stop that an operator has ordered in this term, and markedStop the last that has requested a mark.
 	orderedStop, markedStop *record.StopRequest
+	// stopMarkNumber is the grant that this term has reserved for the marks of its last stop, or zero.
+	stopMarkNumber uint32
 	// wakeTime is the deadline of the one timer that queues it, and retryTime the end of its backoff.
 	wakeTime, retryTime time.Time
 	wakeTimerNumber     uint64
@@ -122,7 +124,7 @@ func (c *Core) noteCopyReport(v *vm, h *host, report *nodepb.CopyReport) {
 		v.NeedsManualStart = v.NeedsManualStart || h.hasFirstRelease() && v.Stop == nil && v.Start == nil
 		c.endOwner(v, describeEnd(h, report), report.GuestState != apiv1.GuestState_GUEST_STATE_POWERED_OFF)
 		if !v.IsLost && v.Stop == nil {
-			c.requestStopMark(v)
+			c.handlePowerOff(v)
 		}
 	}
 }

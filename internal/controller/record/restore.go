@@ -9,11 +9,15 @@ func MarkRestored(value Record) bool {
 	switch value := value.(type) {
 	case *Vm:
 		value.Staleness, value.NeedsManualStart = max(value.Staleness, Staleness_STALENESS_POSSIBLE), true
+		if value.RebootDeadlineUnixNs = 0; value.Start != nil {
+			value.Start.CoveredGrantNumber = 0
+		}
 		if value.Stop.GetForce() {
 			value.Stop.CoversAllGrants = false
 		} else if value.Stop != nil {
 			// The guest may have ignored it, and the stop was then withdrawn.
 			value.Stop, value.Reason = nil, "a stop was dropped: the controllers' records were restored"
+			value.StopFailure = value.Reason
 		}
 	case *Disk:
 		value.IsRestored = true

@@ -183,6 +183,10 @@ type Vm struct {
 	Arrival *WaveArrival `protobuf:"bytes,60,opt,name=arrival,proto3" json:"arrival,omitempty"`
 	// Its guest has crashed and is not known to have worked since, so a report of that is no new harm.
 	HasGuestCrashed bool `protobuf:"varint,61,opt,name=has_guest_crashed,json=hasGuestCrashed,proto3" json:"has_guest_crashed,omitempty"`
+	// Why the last stop was withdrawn or dropped while the current boot kept running. A migration keeps it.
+	StopFailure string `protobuf:"bytes,62,opt,name=stop_failure,json=stopFailure,proto3" json:"stop_failure,omitempty"`
+	// That stop was a reboot, which a power-off of the guest completes until this time.
+	RebootDeadlineUnixNs int64 `protobuf:"varint,63,opt,name=reboot_deadline_unix_ns,json=rebootDeadlineUnixNs,proto3" json:"reboot_deadline_unix_ns,omitempty"`
 	// The grant of the latest try of a cold start. It identifies the guest's boot across migrations.
 	StartGrantNumber uint32 `protobuf:"varint,70,opt,name=start_grant_number,json=startGrantNumber,proto3" json:"start_grant_number,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -380,6 +384,20 @@ func (x *Vm) GetHasGuestCrashed() bool {
 	return false
 }
 
+func (x *Vm) GetStopFailure() string {
+	if x != nil {
+		return x.StopFailure
+	}
+	return ""
+}
+
+func (x *Vm) GetRebootDeadlineUnixNs() int64 {
+	if x != nil {
+		return x.RebootDeadlineUnixNs
+	}
+	return 0
+}
+
 func (x *Vm) GetStartGrantNumber() uint32 {
 	if x != nil {
 		return x.StartGrantNumber
@@ -575,8 +593,10 @@ type StartRequest struct {
 	PresumedDownHosts []string `protobuf:"bytes,4,rep,name=presumed_down_hosts,json=presumedDownHosts,proto3" json:"presumed_down_hosts,omitempty"`
 	FailureCount      uint32   `protobuf:"varint,5,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
 	FailedHost        string   `protobuf:"bytes,6,opt,name=failed_host,json=failedHost,proto3" json:"failed_host,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The highest grant on the replicas in a term in which the start was ordered. Stops up to it predate the start.
+	CoveredGrantNumber uint32 `protobuf:"varint,7,opt,name=covered_grant_number,json=coveredGrantNumber,proto3" json:"covered_grant_number,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StartRequest) Reset() {
@@ -649,6 +669,13 @@ func (x *StartRequest) GetFailedHost() string {
 		return x.FailedHost
 	}
 	return ""
+}
+
+func (x *StartRequest) GetCoveredGrantNumber() uint32 {
+	if x != nil {
+		return x.CoveredGrantNumber
+	}
+	return 0
 }
 
 type StopRequest struct {
@@ -937,7 +964,7 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
 	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xe7\b\n" +
+	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xc1\t\n" +
 	"\x02Vm\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12$\n" +
 	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\x12*\n" +
@@ -963,7 +990,9 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\rfailed_grants\x18) \x01(\v2\x1f.drainless.record.v1.GrantRangeR\ffailedGrants\x12%\n" +
 	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\x12:\n" +
 	"\aarrival\x18< \x01(\v2 .drainless.record.v1.WaveArrivalR\aarrival\x12*\n" +
-	"\x11has_guest_crashed\x18= \x01(\bR\x0fhasGuestCrashed\x12,\n" +
+	"\x11has_guest_crashed\x18= \x01(\bR\x0fhasGuestCrashed\x12!\n" +
+	"\fstop_failure\x18> \x01(\tR\vstopFailure\x125\n" +
+	"\x17reboot_deadline_unix_ns\x18? \x01(\x03R\x14rebootDeadlineUnixNs\x12,\n" +
 	"\x12start_grant_number\x18F \x01(\rR\x10startGrantNumber\"^\n" +
 	"\vWaveArrival\x12\x17\n" +
 	"\awave_id\x18\x01 \x01(\x06R\x06waveId\x12\x1d\n" +
@@ -978,7 +1007,7 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\tStopScope\x120\n" +
 	"\x14stopped_grant_number\x18\x01 \x01(\rR\x12stoppedGrantNumber\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\x127\n" +
-	"\x18other_hosts_grant_number\x18\x03 \x01(\rR\x15otherHostsGrantNumber\"\x87\x02\n" +
+	"\x18other_hosts_grant_number\x18\x03 \x01(\rR\x15otherHostsGrantNumber\"\xb9\x02\n" +
 	"\fStartRequest\x12%\n" +
 	"\x0erequested_host\x18\x01 \x01(\tR\rrequestedHost\x123\n" +
 	"\x06target\x18\x02 \x01(\v2\x1b.drainless.record.v1.HolderR\x06target\x12%\n" +
@@ -986,7 +1015,8 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\x13presumed_down_hosts\x18\x04 \x03(\tR\x11presumedDownHosts\x12#\n" +
 	"\rfailure_count\x18\x05 \x01(\rR\ffailureCount\x12\x1f\n" +
 	"\vfailed_host\x18\x06 \x01(\tR\n" +
-	"failedHost\"\x85\x02\n" +
+	"failedHost\x120\n" +
+	"\x14covered_grant_number\x18\a \x01(\rR\x12coveredGrantNumber\"\x85\x02\n" +
 	"\vStopRequest\x12\x14\n" +
 	"\x05force\x18\x01 \x01(\bR\x05force\x12\x1b\n" +
 	"\tdelete_vm\x18\x02 \x01(\bR\bdeleteVm\x12!\n" +

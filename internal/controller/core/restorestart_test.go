@@ -1,0 +1,103 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core"
+	"drainless/internal/rpc/vdisk"
+)
+
+// startBehindAbsentHolder orders a start after a restore. It waits for host-1, whose grant the records lack.
+func (c *cluster) startBehindAbsentHolder(takeBackup func() map[string][]byte) *apiv1.Vm {
+	created := c.createVM("vm", "host-0")
+	c.stopAndWait("vm")
+	backup := takeBackup()
+	c.startVM("vm", "host-1")
+	c.stopAndWait("vm")
+	c.setReachable(c.hosts[1], false)
+	c.restoreEtcd(backup)
+	mustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm", Host: "host-0"})
+	c.sleep(time.Second)
+	c.requireRunningHosts(created)
+	return created
+}
+
+func TestStartAfterARestoreSurvivesAChangeOfLeader(t *testing.T) {
+	runWithBothRestores(t, 2, 3, func(_ *testing.T, c *cluster, takeBackup func() map[string][]byte) {
+		created := c.startBehindAbsentHolder(takeBackup)
+		c.restartController(0)
+		c.reconnectHost(c.hosts[1])
+		c.sleep(time.Minute)
+		c.requireRunningHosts(created, "host-0")
+	})
+}
+
+func TestStartBetweenTwoRestoresDoesNotUndoALaterStop(t *testing.T) {
+	runWithBothRestores(t, 2, 3, func(_ *testing.T, c *cluster, takeBackup func() map[string][]byte) {
+		created := c.startBehindAbsentHolder(c.takeMarkedBackup)
+		backup := takeBackup()
+		c.reconnectHost(c.hosts[1])
+		c.waitForVMState("vm", stateRunning)
+		c.stopAndWait("vm")
+		c.restoreEtcd(backup)
+		c.sleep(time.Minute)
+		c.requireRunningHosts(created)
+	})
+}
+
+func TestStartDoesNotBlockTheImportThatItsDiskNeeds(t *testing.T) {
+	runWithBothRestores(t, 1, 3, func(t *testing.T, c *cluster, takeBackup func() map[string][]byte) {
+		created := c.createVM("vm", "host-0")
+		c.stopAndWait("vm")
+		backup := takeBackup()
+		c.fenceAsOperator(c.grantDisk("vm-0"), vdisk.IncompleteStartCount)
+		c.restoreEtcd(backup)
+		_, err := call(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm", Wait: true})
+		require.ErrorContains(t, err, "repeat it with --overwrite")
+		c.requireRunningHosts(created)
+		c.grantDisk("vm-0")
+	})
+}
+
+func TestFailedAttemptSinceTheBackupDoesNotEndAutomaticRestarts(t *testing.T) {
+	c := newCluster(t, 1, 2, 3)
+	created := c.createRestartingVM("vm", "host-0")
+	backup := c.takeMarkedBackup()
+	c.world.RegisterGrant(vdisk.Grant{
+		Disk: vdisk.ID(c.getFirstDisk().Id), Number: created.GrantNumber + 1, Host: "host-1", BootID: c.hosts[1].GetBootID(),
+		Scope: vdisk.GrantScope{VM: created.Spec.Id, Source: "host-0"},
+	})
+	c.restoreEtcd(backup)
+	c.sleep(time.Minute)
+	c.restartController(time.Second)
+	c.hosts[0].Reboot(0)
+	c.sleep(time.Minute)
+	require.Len(t, c.world.ListRunningHosts(created.Spec.Id), 1)
+}
+
+func TestStopIsMarkedOnAnyDiskThatHasAQuorum(t *testing.T) {
+	c := newCluster(t, 1, 1, 6)
+	spec := newSpec("vm")
+	spec.Disks = append(spec.Disks, &apiv1.DiskSpec{SizeBytes: 64 * mebibyte})
+	created := mustCall(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: spec, AutoRestart: true, Wait: true})
+	c.waitForRedundancy()
+	backup, firstDiskStores := c.takeSnapshot(), c.getDisk("vm-0").Stores
+	for _, s := range c.stores {
+		if slices.Contains(firstDiskStores, s.Name) {
+			s.Kill()
+		}
+	}
+	c.stopAndWait("vm")
+	c.hosts[0].Reboot(0)
+	c.restoreEtcd(backup)
+	for _, s := range c.stores {
+		s.Start()
+	}
+	c.sleep(time.Minute)
+	c.requireRunningHosts(created)
+}
