@@ -85,6 +85,11 @@ func (e *Engine) storeWrite(key SegmentKey, write *Write, isSettled bool, copier
 	}
 	recordBytes := len(record) + len(write.Checksums)*blockReferenceBytes
 	err = e.reserveSpace(len(write.Checksums), recordBytes, e.getDataReserve())
+	if err != nil && write.Purpose == PurposeRecovery {
+		// Dead pages that compaction leaves can exhaust the files below the limits, and no
+		// guest can discard before its disk has recovered. A quarter of a file remains for that.
+		err = e.reserveSpace(len(write.Checksums), recordBytes+int(e.files.getFileBytes()/4), e.getDiscardReserve())
+	}
 	if err != nil && e.index.isOffsetByDiscards(e.getSegment(key), write) {
 		// Half a file remains for the watermark that frees the blocks.
 		err = e.reserveSpace(len(write.Checksums), recordBytes+int(e.files.getFileBytes()/2), e.getMetadataReserve())

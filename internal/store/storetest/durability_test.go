@@ -50,8 +50,34 @@ func TestCorruptLastCommitLosesNoAcknowledgedWrite(t *testing.T) {
 }
 
 func TestTornCommitOnEveryNodeNeedsNoOperator(t *testing.T) {
+	t.Run("two nodes serve a host with exact positions", func(t *testing.T) {
+		outcomes := checkTornCommitOnEveryNode(t, func(f *fixture, previous *owner, blockCount int) (*owner, []value) {
+			o := f.coldStartAfter(previous, "b")
+			contents := f.read(o, 0, blockCount)
+			f.Nodes[2].Start()
+			return o, contents
+		})
+		for _, blockCount := range commitBlockCounts {
+			require.Equal(t, map[value]bool{1: true, 2: true}, outcomes[blockCount], "block count %d", blockCount)
+		}
+	})
+	t.Run("a host without positions waits for the third node", func(t *testing.T) {
+		checkTornCommitOnEveryNode(t, func(f *fixture, _ *owner, blockCount int) (*owner, []value) {
+			o, read := f.startAndRead(nil)
+			f.requirePending(read)
+			f.Nodes[2].Start()
+			f.waitFor(read)
+			return o, f.read(o, 0, blockCount)
+		})
+	})
+}
+
+// recoverDisk gets nodes 0 and 1 running. It starts node 2, and returns the new owner and the first contents that it read.
+// The result has the values of block 0, by block count.
+func checkTornCommitOnEveryNode(t *testing.T, recoverDisk func(f *fixture, previous *owner, blockCount int) (*owner, []value)) map[int]map[value]bool {
+	outcomes := map[int]map[value]bool{}
 	for _, blockCount := range commitBlockCounts {
-		outcomes := map[value]bool{}
+		outcomes[blockCount] = map[value]bool{}
 		for seed := range uint64(60) {
 			f := newFixture(t)
 			o := f.coldStart("a")
@@ -73,13 +99,12 @@ func TestTornCommitOnEveryNodeNeedsNoOperator(t *testing.T) {
 			// One node stays down at first.
 			f.Nodes[0].Start()
 			f.Nodes[1].Start()
-			o = f.coldStartAfter(o, "b")
-			contents := f.read(o, 0, blockCount)
-			outcomes[contents[0]] = true
-			f.Nodes[2].Start()
+			o, contents := recoverDisk(f, o, blockCount)
+			require.Subset(t, []value{1, 2}, contents)
+			outcomes[blockCount][contents[0]] = true
 			f.requireEveryPairReads(o, 0, contents...)
 			f.write(o, 0, 3)
 		}
-		require.Equal(t, map[value]bool{1: true, 2: true}, outcomes, "block count %d", blockCount)
 	}
+	return outcomes
 }

@@ -20,19 +20,33 @@ func (f *fixture) resetDevice(o *owner) {
 }
 
 func TestDeviceResetsWithANodeDownNeverStopTheDisk(t *testing.T) {
-	f := newFixture(t)
-	o := f.abandonWrite()
-	f.Nodes[2].Crash()
-	o = f.coldStartAfter(o, "b")
-	const resetCount = wire.MaxSealCount + 1
-	for content := range value(resetCount) {
-		f.resetDevice(o)
-		f.write(o, 1, content+1)
+	for _, hasPositions := range []bool{true, false} {
+		f := newFixture(t)
+		o := f.abandonWrite()
+		if f.Nodes[2].Crash(); hasPositions {
+			o = f.coldStartAfter(o, "b")
+		} else {
+			o = f.coldStart("b")
+		}
+		const resetCount = wire.MaxSealCount + 1
+		for content := range value(resetCount) {
+			f.resetDevice(o)
+			f.write(o, 1, content+1)
+		}
+		f.Nodes[0].Crash()
+		f.Nodes[2].Start()
+		if !hasPositions {
+			// Only nodes 0 and 1 together can verify node 2.
+			read := f.submit(o, newRead(0, 2))
+			f.requirePending(read)
+			f.Nodes[0].Start()
+			f.waitFor(read)
+			f.waitUntil(func() bool { return !f.getReport(2).IsUnverified })
+			f.Nodes[0].Crash()
+		}
+		require.Equal(t, []value{1, resetCount}, f.read(o, 0, 2))
+		require.Equal(t, value(1), f.getStored(2, 0))
 	}
-	f.Nodes[0].Crash()
-	f.Nodes[2].Start()
-	require.Equal(t, []value{1, resetCount}, f.read(o, 0, 2))
-	require.Equal(t, value(1), f.getStored(2, 0))
 }
 
 func TestVoterRebuildsIfATruncatedSealMayVoidItsWrite(t *testing.T) {
@@ -189,6 +203,13 @@ func TestReorderedWritesAndHandoffsMakeNoVoterBehind(t *testing.T) {
 }
 
 func TestFullNodesRecoverMoveAndDropReplicas(t *testing.T) {
+	t.Run("with exact positions", func(t *testing.T) { checkFullNodesRecover(t, (*fixture).coldStartAfter) })
+	t.Run("without positions", func(t *testing.T) {
+		checkFullNodesRecover(t, func(f *fixture, _ *owner, host string) *owner { return f.coldStart(host) })
+	})
+}
+
+func checkFullNodesRecover(t *testing.T, startOwner func(f *fixture, previous *owner, host string) *owner) {
 	const blockCount = 2048
 	f := newCustomFixture(t, storetest.Config{NodeCount: 4}, blockCount, blockCount)
 	for _, index := range allNodes {
@@ -211,7 +232,7 @@ func TestFullNodesRecoverMoveAndDropReplicas(t *testing.T) {
 	for _, index := range allNodes {
 		f.restartNode(index)
 	}
-	o = f.coldStartAfter(o, "b")
+	o = startOwner(f, o, "b")
 	f.startMove(2)
 	f.finishMove()
 	f.waitUntil(func() bool { return f.Nodes[2].Engine.GetStatistics().LiveBytes == 0 })
