@@ -198,7 +198,7 @@ func (c *Core) checkPlacement(v *vm, requestedName string) error {
 func (c *Core) StartVM(request *apiv1.StartVmRequest) (Query[*apiv1.Vm], error) {
 	vmID, err := c.mutateVM(request.RequestId, request.Name, func(v *vm) (err error) {
 		switch a := v.attempt; {
-		case v.Stop != nil:
+		case v.Stop != nil && !v.isStopOnlyUnmarked():
 			return newStateError("VM %q is stopping", request.Name)
 		case v.Start != nil || c.getOwnerReport(v).GetState() == copyRunning:
 			c.allowStart(v)
@@ -212,6 +212,9 @@ func (c *Core) StartVM(request *apiv1.StartVmRequest) (Query[*apiv1.Vm], error) 
 			_, err = c.findHost(request.Host)
 		}
 		if err == nil {
+			if v.Stop != nil {
+				v.Stop, v.IsLost, v.Reason = nil, false, ""
+			}
 			c.requestStart(v, request.Host)
 		}
 		return err
@@ -226,7 +229,7 @@ func (c *Core) UpdateVM(request *apiv1.UpdateVmRequest) (Query[*apiv1.Vm], error
 			return err
 		}
 		if request.AutoRestart != nil {
-			v.AutoRestart = *request.AutoRestart
+			v.AutoRestart, v.HadAutoRestart = *request.AutoRestart, v.HadAutoRestart || v.AutoRestart
 			c.save(v.Vm)
 		}
 		return nil

@@ -141,3 +141,35 @@ func TestFailedStartSupersedesOnlyTheHostsThatItPresumedDown(t *testing.T) {
 		})
 	}
 }
+
+// With an unedited backup, the replicas show the grant of host-1, so the start has no try that could fail.
+func TestStartAfterARestoreSupersedesNoHostThatTheRecordsLack(t *testing.T) {
+	for name, expectedHosts := range map[string][]string{"start": {"host-1"}, "start and stop": nil} {
+		t.Run(name, func(t *testing.T) {
+			runWithBothRestores(t, 3, 3, func(t *testing.T, c *cluster, takeBackup func() map[string][]byte) {
+				created := c.createVM("vm", "host-0")
+				backup := takeBackup()
+				grantNumber := c.migrateVM("vm", "host-1").Vm.GrantNumber
+				c.setReachable(c.hosts[1], false)
+				c.hosts[0].PowerOff()
+				c.restoreEtcd(backup)
+				c.confirmDown(c.hosts[0])
+				c.hosts[2].FailsLaunches = true
+				for range 2 {
+					mustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm"})
+					c.sleep(time.Minute)
+					require.Contains(t, c.getVM("vm").Reason, "host-1 has a grant of the disk")
+				}
+				if expectedHosts == nil {
+					mustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm"})
+					c.sleep(time.Second)
+				}
+				c.restartController(0)
+				c.reconnectHost(c.hosts[1])
+				c.requireRunningHosts(created, expectedHosts...)
+				c.waitForAgreement()
+				require.Equal(t, grantNumber, c.getVM("vm").GrantNumber)
+			})
+		})
+	}
+}

@@ -1,8 +1,8 @@
 package core_test
 
 import (
-	"fmt"
 	"maps"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,7 +16,6 @@ import (
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/vdisk"
-	"drainless/internal/testing/knownissue"
 	"drainless/internal/testing/simhost"
 )
 
@@ -94,9 +93,7 @@ func TestStoppedVMDoesNotStartByItselfAfterARestore(t *testing.T) {
 		"stop":     func(c *cluster) { c.stopAndWait("vm") },
 		"deletion": func(c *cluster) { c.deleteKeepingDisks("vm") },
 		"stop without a store quorum": func(c *cluster) {
-			c.stores[0].Kill()
-			c.stores[1].Kill()
-			c.stopAndWait("vm")
+			c.requireUnconfirmedStop()
 			c.restartController(0)
 			c.stores[0].Start()
 			c.sleep(10 * time.Second)
@@ -523,10 +520,11 @@ func TestStopRepeatsAMarkThatReachedNoQuorum(t *testing.T) {
 	for _, s := range c.stores {
 		s.Kill()
 	}
-	c.waitForVMState("vm", stateStopped)
+	c.waitUntil("the mark has failed", func() bool { return strings.Contains(c.getVM("vm").Reason, "no disk has a quorum") })
 	for _, s := range c.stores {
 		s.Start()
 	}
+	c.waitForVMState("vm", stateStopped)
 	c.waitForRedundancy()
 
 	c.startVM("vm", "host-0")
@@ -549,26 +547,4 @@ func TestSupersededVMWithoutARecordDoesNotBlockItsSuccessor(t *testing.T) {
 	c.reconnectHost(c.hosts[0])
 	c.restartController(0)
 	require.Equal(t, "host-2", c.migrateVM("new", "host-2").Vm.Host)
-}
-
-// No node is left that could remember the stop: the store has no quorum, and the host reboots.
-func TestStopWithoutAStoreQuorumSurvivesAnUnmarkedRestore(t *testing.T) {
-	c := newCluster(t, 1, 1, 3)
-	created := c.createRestartingVM("vm", "host-0")
-	backup := c.takeSnapshot()
-	for _, s := range c.stores {
-		s.Kill()
-	}
-	c.stopAndWait("vm")
-	c.hosts[0].Reboot(0)
-	c.restoreEtcd(backup)
-	for _, s := range c.stores {
-		s.Start()
-	}
-	c.sleep(time.Minute)
-	var violation error
-	if hosts := c.world.ListRunningHosts(created.Spec.Id); len(hosts) > 0 {
-		violation = fmt.Errorf("the stopped VM has started by itself on %v", hosts)
-	}
-	knownissue.ExpectFailure(t, "unmarked-stop-restarts-vm", violation)
 }

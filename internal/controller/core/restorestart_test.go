@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -78,26 +77,4 @@ func TestFailedAttemptSinceTheBackupDoesNotEndAutomaticRestarts(t *testing.T) {
 	c.hosts[0].Reboot(0)
 	c.sleep(time.Minute)
 	require.Len(t, c.world.ListRunningHosts(created.Spec.Id), 1)
-}
-
-func TestStopIsMarkedOnAnyDiskThatHasAQuorum(t *testing.T) {
-	c := newCluster(t, 1, 1, 6)
-	spec := newSpec("vm")
-	spec.Disks = append(spec.Disks, &apiv1.DiskSpec{SizeBytes: 64 * mebibyte})
-	created := mustCall(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: spec, AutoRestart: true, Wait: true})
-	c.waitForRedundancy()
-	backup, firstDiskStores := c.takeSnapshot(), c.getDisk("vm-0").Stores
-	for _, s := range c.stores {
-		if slices.Contains(firstDiskStores, s.Name) {
-			s.Kill()
-		}
-	}
-	c.stopAndWait("vm")
-	c.hosts[0].Reboot(0)
-	c.restoreEtcd(backup)
-	for _, s := range c.stores {
-		s.Start()
-	}
-	c.sleep(time.Minute)
-	c.requireRunningHosts(created)
 }

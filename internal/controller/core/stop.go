@@ -120,6 +120,7 @@ func (c *Core) checkRestart(v *vm) error {
 func (c *Core) requestStop(v *vm) *record.StopRequest {
 	v.Stop = cmp.Or(v.Stop, &record.StopRequest{})
 	v.orderedStop, v.StopFailure, v.RebootDeadlineUnixNs = v.Stop, "", 0
+	v.Stop.RequiresMark = v.Stop.RequiresMark || v.mayRestartAfterRollback()
 	c.beginStopCoverage(v)
 	c.save(v.Vm)
 	return v.Stop

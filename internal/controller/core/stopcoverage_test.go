@@ -111,3 +111,32 @@ func TestRebootFailsIfItsStopIsDropped(t *testing.T) {
 	requireRefusal(c, (*core.Core).StopVM, request, codes.Aborted, "a stop was dropped")
 	c.requireRunningHosts(created, "host-1")
 }
+
+func TestFirstStopAfterARestoreStaysRequestedPastItsTimeout(t *testing.T) {
+	const timeout = 2 * time.Second
+	for name, test := range map[string]struct{ beforeBackup, afterBackup func(*cluster) }{
+		"migrated":              {func(*cluster) {}, func(c *cluster) { c.migrateVM("vm", "host-1") }},
+		"migrated and rebooted": {func(*cluster) {}, func(c *cluster) { c.waitForDrain(c.drainHosts(1, "host-0")); c.hosts[0].Reboot(0) }},
+		"started":               {func(c *cluster) { c.stopAndWait("vm") }, func(c *cluster) { c.startVM("vm", "host-1") }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, 2, 3)
+			created := c.createVM("vm", "host-0")
+			test.beforeBackup(c)
+			backup := c.takeMarkedBackup()
+			test.afterBackup(c)
+			c.hosts[1].Kill()
+			c.restoreEtcd(backup)
+
+			const reason = "host-1 has not reported since and might run the VM"
+			requireRefusal(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: "vm"}, codes.FailedPrecondition, reason)
+			startTime := c.world.Now()
+			requireRefusal(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Wait: true, TimeoutNs: int64(timeout)}, codes.Aborted, "the stop stays requested")
+			require.WithinRange(t, c.world.Now(), startTime.Add(timeout), startTime.Add(timeout+time.Second))
+			require.Contains(t, c.waitForVMState("vm", apiv1.VmState_VM_STATE_STOPPING).Reason, reason)
+			c.hosts[1].Start()
+			c.waitForVMState("vm", stateStopped)
+			c.requireRunningHosts(created)
+		})
+	}
+}

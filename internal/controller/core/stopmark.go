@@ -11,6 +11,11 @@ import (
 // A stop registers one more grant, which nobody holds, on the replicas of the VM's disks. A leader
 // whose records predate the stop finds a grant that they lack, and does not start the VM by itself.
 
+const (
+	unmarkedStopReason = "the guest has ended, but no disk has a quorum to record that, so outdated records could restart it automatically"
+	unmarkedStopRemedy = "restore the store nodes of its disks; if their data is gone, run `disk recover`, or `store confirm-down` for each"
+)
+
 // stopMarkState is the progress of record.Disk.NeedsStopMark in this term.
 type stopMarkState struct {
 	isMarking bool
@@ -29,7 +34,18 @@ func (c *Core) requestStopMark(v *vm) {
 	}
 }
 
-// isAwaitingStopMark makes the stop of v wait for its mark, unless the store cannot take that now.
+// mayRestartAfterRollback reports whether earlier records would restart v, and no replica would contradict them.
+func (v *vm) mayRestartAfterRollback() bool {
+	isMarked := !v.mayUseDisks() && !v.IsLost && slices.ContainsFunc(v.disks, func(d *disk) bool { return !d.NeedsStopMark })
+	return (v.AutoRestart || v.HadAutoRestart) && !isMarked
+}
+
+// isStopOnlyUnmarked reports whether v.Stop, which is not nil, has ended every copy and deletes nothing.
+func (v *vm) isStopOnlyUnmarked() bool {
+	return v.Stop == v.markedStop && !v.Stop.DeleteVm && !v.mayUseDisks()
+}
+
+// isAwaitingStopMark makes the stop of v wait for its mark. Only a stop with RequiresMark also waits for a quorum.
 func (c *Core) isAwaitingStopMark(v *vm) bool {
 	if v.markedStop != v.Stop {
 		v.markedStop = v.Stop
@@ -39,12 +55,22 @@ func (c *Core) isAwaitingStopMark(v *vm) bool {
 	for _, d := range v.disks {
 		isInProgress = c.advanceStopMark(d) || isInProgress
 	}
-	if !isInProgress {
+	switch {
+	case isInProgress:
+		v.waitReason = "waiting for the store nodes to record the stop"
+	case v.Stop.RequiresMark && slices.ContainsFunc(v.disks, (*disk).isMarkAwaitingQuorum):
+		v.waitReason = unmarkedStopReason
+	default:
 		return false
 	}
-	v.waitReason = "waiting for the store nodes to record the stop"
 	c.scheduleReconcile(v, c.now.Add(blockedStartInterval))
 	return true
+}
+
+// isMarkAwaitingQuorum is false if another user of d prevents the mark, since its grant proves as much.
+func (d *disk) isMarkAwaitingQuorum() bool {
+	isSilent := d.hasMarkTimedOut || d.lastSurvey != nil && d.lastSurvey.err != nil
+	return d.NeedsStopMark && (isSilent || d.GetAvailableCoverage() == segments.NoQuorum) && d.MayRegainCoverage()
 }
 
 // advanceStopMark reports whether the mark is on its way to the replicas.
@@ -113,6 +139,10 @@ func (c *Core) sendStopMark(d *disk) {
 		case d.vm == nil || d.vm.Owner.GetGrantNumber() < grantNumber:
 			d.NeedsStopMark = false
 			c.saveDisk(d)
+			if v := d.vm; v != nil && v.Stop.GetRequiresMark() {
+				v.Stop.RequiresMark = false
+				c.save(v.Vm)
+			}
 		}
 		c.queueDiskAndVM(d)
 	})

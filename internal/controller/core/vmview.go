@@ -39,6 +39,8 @@ func (c *Core) explainVM(v *vm) (reason, remedy string) {
 	}
 	diskWait := c.describeDiskWait(v)
 	switch state, condition := v.getCondition(); {
+	case v.waitReason == unmarkedStopReason:
+		return unmarkedStopReason + "; " + cmp.Or(diskWait, "its store nodes do not answer"), unmarkedStopRemedy
 	case v.isStale() && !v.IsActive && state != apiv1.VmState_VM_STATE_STARTING:
 		return c.explainStaleness(v)
 	case state == apiv1.VmState_VM_STATE_CRASHED:

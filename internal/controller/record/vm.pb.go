@@ -187,6 +187,8 @@ type Vm struct {
 	StopFailure string `protobuf:"bytes,62,opt,name=stop_failure,json=stopFailure,proto3" json:"stop_failure,omitempty"`
 	// That stop was a reboot, which a power-off of the guest completes until this time.
 	RebootDeadlineUnixNs int64 `protobuf:"varint,63,opt,name=reboot_deadline_unix_ns,json=rebootDeadlineUnixNs,proto3" json:"reboot_deadline_unix_ns,omitempty"`
+	// An earlier version of this record has auto_restart.
+	HadAutoRestart bool `protobuf:"varint,64,opt,name=had_auto_restart,json=hadAutoRestart,proto3" json:"had_auto_restart,omitempty"`
 	// The grant of the latest try of a cold start. It identifies the guest's boot across migrations.
 	StartGrantNumber uint32 `protobuf:"varint,70,opt,name=start_grant_number,json=startGrantNumber,proto3" json:"start_grant_number,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -396,6 +398,13 @@ func (x *Vm) GetRebootDeadlineUnixNs() int64 {
 		return x.RebootDeadlineUnixNs
 	}
 	return 0
+}
+
+func (x *Vm) GetHadAutoRestart() bool {
+	if x != nil {
+		return x.HadAutoRestart
+	}
+	return false
 }
 
 func (x *Vm) GetStartGrantNumber() uint32 {
@@ -691,8 +700,10 @@ type StopRequest struct {
 	CoveredGrantNumber uint32 `protobuf:"varint,6,opt,name=covered_grant_number,json=coveredGrantNumber,proto3" json:"covered_grant_number,omitempty"`
 	// It was ordered on stale records, and no quorum has given covered_grant_number yet. It then applies to every copy.
 	CoversAllGrants bool `protobuf:"varint,7,opt,name=covers_all_grants,json=coversAllGrants,proto3" json:"covers_all_grants,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Records from before the stop would restart the VM, so the stop ends only once a disk has its mark.
+	RequiresMark  bool `protobuf:"varint,8,opt,name=requires_mark,json=requiresMark,proto3" json:"requires_mark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StopRequest) Reset() {
@@ -770,6 +781,13 @@ func (x *StopRequest) GetCoveredGrantNumber() uint32 {
 func (x *StopRequest) GetCoversAllGrants() bool {
 	if x != nil {
 		return x.CoversAllGrants
+	}
+	return false
+}
+
+func (x *StopRequest) GetRequiresMark() bool {
+	if x != nil {
+		return x.RequiresMark
 	}
 	return false
 }
@@ -964,7 +982,7 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
 	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xc1\t\n" +
+	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xeb\t\n" +
 	"\x02Vm\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12$\n" +
 	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\x12*\n" +
@@ -992,7 +1010,8 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\aarrival\x18< \x01(\v2 .drainless.record.v1.WaveArrivalR\aarrival\x12*\n" +
 	"\x11has_guest_crashed\x18= \x01(\bR\x0fhasGuestCrashed\x12!\n" +
 	"\fstop_failure\x18> \x01(\tR\vstopFailure\x125\n" +
-	"\x17reboot_deadline_unix_ns\x18? \x01(\x03R\x14rebootDeadlineUnixNs\x12,\n" +
+	"\x17reboot_deadline_unix_ns\x18? \x01(\x03R\x14rebootDeadlineUnixNs\x12(\n" +
+	"\x10had_auto_restart\x18@ \x01(\bR\x0ehadAutoRestart\x12,\n" +
 	"\x12start_grant_number\x18F \x01(\rR\x10startGrantNumber\"^\n" +
 	"\vWaveArrival\x12\x17\n" +
 	"\awave_id\x18\x01 \x01(\x06R\x06waveId\x12\x1d\n" +
@@ -1016,7 +1035,7 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\rfailure_count\x18\x05 \x01(\rR\ffailureCount\x12\x1f\n" +
 	"\vfailed_host\x18\x06 \x01(\tR\n" +
 	"failedHost\x120\n" +
-	"\x14covered_grant_number\x18\a \x01(\rR\x12coveredGrantNumber\"\x85\x02\n" +
+	"\x14covered_grant_number\x18\a \x01(\rR\x12coveredGrantNumber\"\xaa\x02\n" +
 	"\vStopRequest\x12\x14\n" +
 	"\x05force\x18\x01 \x01(\bR\x05force\x12\x1b\n" +
 	"\tdelete_vm\x18\x02 \x01(\bR\bdeleteVm\x12!\n" +
@@ -1024,7 +1043,8 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\x10deadline_unix_ns\x18\x04 \x01(\x03R\x0edeadlineUnixNs\x12\x18\n" +
 	"\arestart\x18\x05 \x01(\bR\arestart\x120\n" +
 	"\x14covered_grant_number\x18\x06 \x01(\rR\x12coveredGrantNumber\x12*\n" +
-	"\x11covers_all_grants\x18\a \x01(\bR\x0fcoversAllGrants\"\xbe\x01\n" +
+	"\x11covers_all_grants\x18\a \x01(\bR\x0fcoversAllGrants\x12#\n" +
+	"\rrequires_mark\x18\b \x01(\bR\frequiresMark\"\xbe\x01\n" +
 	"\vMoveRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12 \n" +

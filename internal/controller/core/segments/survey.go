@@ -166,6 +166,15 @@ func (s *Store) mayReturn() bool {
 	return !s.IsConnected() && !s.isDead && !s.IsRemoved && !s.IsConfirmedDown
 }
 
+// MayRegainCoverage reports whether a segment would answer a survey after the return
+// of its disconnected voters, other than those that are removed or confirmed down.
+func (d *Disk) MayRegainCoverage() bool {
+	mayAnswer := func(r *replica) bool {
+		return r.store.answersSurveys() && (r.hasData() || !r.store.IsConnected() && !r.store.IsRemoved && !r.store.IsConfirmedDown)
+	}
+	return slices.ContainsFunc(d.groups, func(g *group) bool { return g.countVoters(mayAnswer) >= vdisk.Quorum })
+}
+
 // FindAbsentVoter returns the name of a store node of d that is disconnected and may return, or "".
 func (d *Disk) FindAbsentVoter() string {
 	for _, g := range d.groups {
