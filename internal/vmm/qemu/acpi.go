@@ -22,6 +22,11 @@ const (
 	acpiControlPort = acpiBasePort + 4
 	powerButtonBit  = 0x100
 	unassignedWord  = 0xffff
+
+	// These are fields of acpiControlPort.
+	sleepTypeMask    = 0x1c00
+	suspendSleepType = 0x0400
+	sleepEnableBit   = 0x2000
 )
 
 // The size suffixes of the monitor's port commands.
@@ -43,6 +48,11 @@ func (i *instance) readPort(ctx context.Context, size rune, port uint16) (uint64
 	}
 	_, value, _ := strings.Cut(output, " = ")
 	return strconv.ParseUint(strings.TrimSpace(value), 0, 32)
+}
+
+func (i *instance) writePort(ctx context.Context, size rune, port, value uint64) error {
+	_, err := i.runHumanCommand(ctx, "o /%c %#x %#x", size, port, value)
+	return err
 }
 
 // restoreACPIRegisters maps the ACPI registers and enables the power button, if they are
@@ -93,7 +103,7 @@ func (i *instance) writeACPIRegisters(ctx context.Context) error {
 		{portDoubleWord, pciAddressPort, acpiControlRegister}, {portByte, pciDataPort, acpiDecodeBit},
 		{portDoubleWord, pciAddressPort, selectedRegister}, {portWord, acpiEnablePort, powerButtonBit},
 	} {
-		if _, err := i.runHumanCommand(ctx, "o /%c %#x %#x", write.size, write.port, write.value); err != nil {
+		if err := i.writePort(ctx, write.size, write.port, write.value); err != nil {
 			return err
 		}
 	}

@@ -53,7 +53,8 @@ func parseChunk(chunk []byte) (kind byte, payload []byte, err error) {
 	isConsole := kind == chunkConsole && len(payload) >= 8 && binary.LittleEndian.Uint64(payload) >= uint64(len(payload)-8)
 	isInput := kind == chunkConsoleInput && len(payload) <= apiv1.MaxConsoleInputBytes
 	isInputLog := kind == chunkInputRequests && len(payload)%inputRequestBytes == 0
-	if kind == chunkStream || kind == chunkNICRings || isConsole || isInput || isInputLog || (kind == chunkEnd || kind == chunkPanicked) && len(payload) == 0 {
+	isFlag := (kind == chunkEnd || kind == chunkPanicked || kind == chunkSuspendRequest) && len(payload) == 0
+	if kind == chunkStream || kind == chunkNICRings || isConsole || isInput || isInputLog || isFlag {
 		return kind, payload, nil
 	}
 	return 0, nil, fmt.Errorf("the chunk of kind %d with %d bytes is invalid", kind, len(payload))
@@ -72,6 +73,8 @@ func (in *incoming) loadChunk(chunk []byte) error {
 	case kind == chunkPanicked:
 		in.instance.setPanicked(true)
 		return nil
+	case kind == chunkSuspendRequest:
+		return in.instance.saveSuspendRequest()
 	case kind == chunkNICRings:
 		return in.checkNICRings(payload)
 	case kind == chunkInputRequests:

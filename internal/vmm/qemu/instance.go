@@ -35,6 +35,8 @@ const (
 	// runStateFinishMigrate lasts from QEMU's own stop of the guest to the end of the migration.
 	runStateFinishMigrate = "finish-migrate"
 	runStatePostMigrate   = "postmigrate"
+	// runStatePrelaunch also follows the reset of a stopped guest.
+	runStatePrelaunch = "prelaunch"
 )
 
 var errIncomingUnfinished = errors.New("the guest's incoming migration has not finished")
@@ -65,6 +67,8 @@ type instance struct {
 	hasResumed atomic.Bool
 	// isStopped is true from a STOP event until a RESUME event.
 	isStopped atomic.Bool
+	// hasResetSinceStop is true from a RESET event until a STOP event.
+	hasResetSinceStop atomic.Bool
 
 	mutex sync.Mutex
 	// incoming is not nil from the Launch of an incoming copy until FinishIncoming.
@@ -100,7 +104,7 @@ func connectInstance(ctx context.Context, directory string) (*instance, error) {
 	go func() {
 		// QEMU closes its monitor only when it exits.
 		if i.qmp.readMessages(i.handleEvent); !errors.Is(i.qmp.endErr, net.ErrClosed) {
-			i.recordExit(apiv1.GuestState_GUEST_STATE_UNSPECIFIED)
+			i.recordProcessExit()
 		}
 	}()
 	if err := i.qmp.execute(ctx, "qmp_capabilities", nil, nil); err != nil {
@@ -117,6 +121,9 @@ func (i *instance) handleEvent(name string, data json.RawMessage, eventTime time
 		i.isStopped.Store(false)
 	case "STOP":
 		i.isStopped.Store(true)
+		i.hasResetSinceStop.Store(false)
+	case "RESET":
+		i.hasResetSinceStop.Store(true)
 	}
 	i.handleStateEvent(name, data)
 	i.migration.handleEvent(name, data, eventTime)
@@ -236,10 +243,14 @@ func (i *instance) resumeGuest(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := i.continueGuest(ctx); err != nil || !isAdopted {
+	err := i.continueGuest(ctx)
+	if err == nil && isAdopted {
+		err = i.restartDisks(ctx)
+	}
+	if err != nil {
 		return err
 	}
-	return i.restartDisks(ctx)
+	return i.repeatSuspendRequest(ctx)
 }
 
 // continueGuest sends `cont`, which QEMU refuses between a migration's last
@@ -448,6 +459,7 @@ func (i *instance) Close() error {
 	if i.outgoing != nil {
 		_ = i.outgoing.stream.Close()
 		i.outgoing.repairer.closeBlocks()
+		i.outgoing.markDecided()
 	}
 	return err
 }

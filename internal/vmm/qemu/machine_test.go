@@ -51,11 +51,11 @@ func TestEveryObserverOfAFailureGetsItsCauseWithoutWarnings(t *testing.T) {
 
 func TestGuestThatPowersOffOrSuspendsInPrecopyIsNotHandedOver(t *testing.T) {
 	i, q := newScriptedInstance(t)
-	require.NoError(t, i.outgoing.sendGuestState())
+	require.NoError(t, i.outgoing.sendGuestState(t.Context()))
 	i.handleEvent("SUSPEND", nil, time.Time{})
-	require.ErrorIs(t, i.outgoing.sendGuestState(), errGuestSuspended)
+	require.ErrorIs(t, i.outgoing.sendGuestState(t.Context()), errGuestSuspended)
 	i.handleEvent("SHUTDOWN", []byte(`{"guest": true}`), time.Time{})
-	require.ErrorIs(t, i.outgoing.sendGuestState(), errGuestEnded)
+	require.ErrorIs(t, i.outgoing.sendGuestState(t.Context()), errGuestEnded)
 	require.ErrorIs(t, i.Resume(t.Context()), vmm.ErrNotRunning)
 	require.Empty(t, q.getChanges())
 }

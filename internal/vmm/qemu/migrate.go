@@ -64,6 +64,9 @@ func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.M
 		}
 	}()
 	err = o.copyUntilPaused(ctx, precopy.NewCopier(o, stream, options.MemoryBytes, options.MaxPause/pauseBudgetDivisor))
+	if i.isSuspendAbort(err) && o.isPaused() {
+		err = nil
+	}
 	// The guard may resume the guest, so it ends before the pause is confirmed.
 	if err := cmp.Or(o.guard.stop(errGuardStopped), err); err != nil {
 		return err
@@ -145,5 +148,5 @@ func (i *instance) GetSelfPauseTime(ctx context.Context) (time.Time, error) {
 
 // GetLoadReport implements vmm.Instance. It lists the optional chunk kinds that this agent loads.
 func (i *instance) GetLoadReport() []byte {
-	return []byte{chunkConsoleInput, chunkNICRings, chunkInputRequests}
+	return []byte{chunkConsoleInput, chunkNICRings, chunkInputRequests, chunkSuspendRequest}
 }

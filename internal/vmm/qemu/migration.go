@@ -34,6 +34,8 @@ const (
 	chunkNICRings
 	// chunkInputRequests has encoded inputRequests, oldest first. It is optional.
 	chunkInputRequests
+	// chunkSuspendRequest says that the guest's last instruction has requested a suspend to RAM. It is optional.
+	chunkSuspendRequest
 )
 
 // streamBufferBytes is the capacity of the pipe to or from QEMU. It bounds how far
@@ -104,7 +106,7 @@ func (i *instance) endMigration(ctx context.Context, discarded <-chan struct{}) 
 // undoSelfPause runs a guest that QEMU has stopped for a migration that has ended.
 func (i *instance) undoSelfPause(ctx context.Context) error {
 	runState, err := i.getRunState(ctx)
-	if err != nil || runState != runStateFinishMigrate && runState != runStatePostMigrate {
+	if err != nil || runState != runStateFinishMigrate && runState != runStatePostMigrate && runState != runStatePrelaunch {
 		return err
 	}
 	return i.continueGuest(ctx)

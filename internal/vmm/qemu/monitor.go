@@ -8,8 +8,8 @@
 //   - QEMU restarts a guest that it has stopped itself if the migration fails or is
 //     cancelled. After Instance.Pause neither happens: its writes cannot fail (see
 //     outgoing.stream), and the agent completes the migration (see endMigration).
-//   - The stream ends with chunkEnd only once QEMU has reported completion, so a
-//     source whose VM is released has no migration left that could fail.
+//   - The stream ends with chunkEnd only once QEMU has reported completion or has exited,
+//     so a source whose VM is released has no migration left that could fail.
 package qemu
 
 import (

@@ -80,6 +80,10 @@ type outgoing struct {
 	// isPauseRequested is set by Instance.Pause. From then on only Resume may run the guest.
 	isPauseRequested atomic.Bool
 
+	// decided ends at the first call of end, or at Instance.Close.
+	decided     context.Context
+	markDecided context.CancelFunc
+
 	endMutex sync.Mutex
 	hasEnded atomic.Bool
 }
@@ -112,6 +116,7 @@ func createOutgoing(ctx context.Context, i *instance, sink vmm.ChunkSink) (*outg
 		o.repairer.closeBlocks()
 		return nil, errors.Join(err, stream.Close())
 	}
+	o.decided, o.markDecided = context.WithCancel(context.Background())
 	ctx, o.cancelRelay = context.WithCancel(ctx)
 	go func() {
 		defer close(o.relayed)
@@ -235,6 +240,10 @@ func (o *outgoing) relayFinal(ctx context.Context) error {
 		return ctx.Err()
 	}
 	status, err := o.relayUntil(ctx, func(uint64) bool { return false })
+	if o.instance.isSuspendAbort(err) {
+		// The abort can precede the event. The destination's QEMU rejects a truncated stream.
+		status, err = statusCompleted, nil
+	}
 	if err != nil {
 		return err
 	}
@@ -275,7 +284,7 @@ func (o *outgoing) SendFinal(ctx context.Context) error {
 	if err := o.sendPendingInput(); err != nil {
 		return err
 	}
-	if err := o.sendGuestState(); err != nil {
+	if err := o.sendGuestState(ctx); err != nil {
 		return err
 	}
 	return o.sendChunk(chunkEnd)
@@ -348,6 +357,7 @@ func (o *outgoing) end(ctx context.Context) error {
 	if o.hasEnded.Load() {
 		return nil
 	}
+	o.markDecided()
 	o.cancelRelay()
 	<-o.relayed
 	o.repairer.closeBlocks()

@@ -27,6 +27,17 @@ type scriptedQEMU struct {
 	changes []string
 	// exitOutput, if not nil, is what QEMU writes at its next command before it exits.
 	exitOutput *string
+	// events has the event, or nil, that precedes each of the next replies.
+	events []object
+}
+
+func (q *scriptedQEMU) takeEvent() (event object) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.events) > 0 {
+		event, q.events = q.events[0], q.events[1:]
+	}
+	return event
 }
 
 func (q *scriptedQEMU) setExitOutput(output string) {
@@ -82,10 +93,16 @@ func newScriptedInstance(t *testing.T) (*instance, *scriptedQEMU) {
 				_, _ = remote.WriteString(*output)
 				return
 			}
+			if event := q.takeEvent(); event != nil {
+				_ = json.NewEncoder(remote).Encode(event)
+			}
 			_ = json.NewEncoder(remote).Encode(object{"id": request.ID, "return": q.runCommand(request.Execute)})
 		}
 	}()
 	i := &instance{directory: t.TempDir(), qmp: newQMPClient(socket.(*net.UnixConn)), migration: newMigrationEvents(), guestState: newGuestState()}
+	i.output, err = openOutputLog(i.directory)
+	require.NoError(t, err)
+	t.Cleanup(func() { i.output.fifo.Close() })
 	go i.qmp.readMessages(i.handleEvent)
 	i.outgoing, err = createOutgoing(t.Context(), i, nil)
 	require.NoError(t, err)

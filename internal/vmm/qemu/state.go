@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -146,10 +147,16 @@ func (i *instance) wakeGuest(ctx context.Context) error {
 
 // sendGuestState precedes chunkEnd. It fails the migration of a guest that the
 // destination's `cont` would not resume correctly.
-func (o *outgoing) sendGuestState() error {
-	switch i, err := o.instance, o.instance.checkGuestAlive(); {
+func (o *outgoing) sendGuestState(ctx context.Context) error {
+	i := o.instance
+	hasSuspendRequest, err := i.flushGuestRequests(ctx)
+	switch err := cmp.Or(i.checkGuestAlive(), err); {
 	case err != nil:
 		return err
+	case hasSuspendRequest:
+		return o.sendSuspendRequest()
+	case i.hasResetSinceStop.Load():
+		return errGuestReset
 	case i.hasSuspended.Load():
 		return errGuestSuspended
 	case i.isPanicked.Load():

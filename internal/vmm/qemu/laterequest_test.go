@@ -1,0 +1,26 @@
+package qemu
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRequestThatQEMUHandlesAfterCompletionFailsTheAttempt(t *testing.T) {
+	for event, expectedErr := range map[string]error{"SHUTDOWN": errGuestEnded, "RESET": errGuestReset} {
+		i, q := newScriptedInstance(t)
+		q.mutex.Lock()
+		q.events = []object{nil, {"event": event, "data": object{"guest": true}}}
+		q.mutex.Unlock()
+		require.ErrorIs(t, i.outgoing.sendGuestState(t.Context()), expectedErr)
+	}
+}
+
+func TestSelfPauseIsUndoneAfterAReset(t *testing.T) {
+	i, q := newScriptedInstance(t)
+	q.mutex.Lock()
+	q.runState = runStatePrelaunch
+	q.mutex.Unlock()
+	require.NoError(t, i.EndMigration(t.Context()))
+	require.Equal(t, []string{"cont"}, q.getChanges())
+}
