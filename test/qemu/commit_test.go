@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -17,7 +18,6 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/testing/fault"
-	"drainless/internal/testing/knownissue"
 )
 
 // freezeDestinationAtCommit migrates until an attempt reports the commit phase on its source,
@@ -58,32 +58,62 @@ func (c *testCluster) isQEMUStopped(host string) bool {
 	return len(paths) > 0
 }
 
-func TestQEMUThatDiesWithItsAgentBeforeItsFirstStepCostsARollback(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t)
-	v := c.createLinuxVM(1, "")
-	v.waitForBootCount(1)
-	v.writeMarker("before-the-handoff")
+// killDestinationWithItsAgent kills the agent after Commit, calls beforeQEMUExit while QEMU is frozen
+// with `cont` unread, and kills QEMU. It returns the attempt once the next agent has answered.
+func (v *testVM) killDestinationWithItsAgent(beforeQEMUExit func(host string)) *apiv1.Migration {
 	migration := v.freezeDestinationAtCommit()
-	agent := c.GetNode(migration.Destination)
+	agent := v.GetNode(migration.Destination)
 	agent.Kill()
-	c.signalQEMU(agent.Name, syscall.SIGKILL)
-	require.NoError(t, agent.Start(c.getContext()))
-
-	waitUntil(t, "the migration has ended or is unresolvable", func() bool {
+	beforeQEMUExit(agent.Name)
+	v.signalQEMU(agent.Name, syscall.SIGKILL)
+	require.NoError(v.t, agent.Start(v.getContext()))
+	waitUntil(v.t, "the migration has ended or is unresolvable", func() bool {
 		var err error
-		migration, err = c.Operator.GetMigration(c.getContext(), &apiv1.GetMigrationRequest{Id: migration.Id})
-		require.NoError(t, err)
+		migration, err = v.Operator.GetMigration(v.getContext(), &apiv1.GetMigrationRequest{Id: migration.Id})
+		require.NoError(v.t, err)
 		return migration.EndUnixNs != 0 || migration.State == apiv1.MigrationState_MIGRATION_STATE_UNRESOLVABLE
 	})
-	var violation error
-	if migration.State != apiv1.MigrationState_MIGRATION_STATE_ROLLED_BACK {
+	return migration
+}
+
+func TestQEMUThatDiesWithItsAgentBeforeItsFirstStepCostsARollback(t *testing.T) {
+	runOnEachVersion(t, func(t *testing.T, c *testCluster) {
+		v := c.createLinuxVM(1, "")
+		v.waitForBootCount(1)
+		v.writeMarker("before-the-handoff")
+		migration := v.killDestinationWithItsAgent(func(string) {})
+		require.Equal(t, apiv1.MigrationState_MIGRATION_STATE_ROLLED_BACK, migration.State, migration.Reason)
+		v.requireMarker("before-the-handoff")
+
+		v.migrate()
+		waitUntil(t, "QEMU has closed its trace", func() bool {
+			pid, err := os.ReadFile(filepath.Join(v.getDirectory(), "qemu.pid"))
+			require.NoError(t, err)
+			links, _ := filepath.Glob(filepath.Join("/proc", strings.TrimSpace(string(pid)), "fd/*"))
+			// QEMU never writes to the descriptor that it has inherited.
+			return len(slices.DeleteFunc(links, func(link string) bool {
+				target, _ := os.Readlink(link)
+				return !strings.Contains(target, "qemu.trace")
+			})) == 1
+		})
+	})
+}
+
+func TestQEMUThatDiesWithItsAgentAfterItsFirstStepLeavesTheSourcePaused(t *testing.T) {
+	runOnEachVersion(t, func(t *testing.T, c *testCluster) {
+		v := c.createHaltedVM()
+		v.waitForBootSector()
+		migration := v.killDestinationWithItsAgent(func(host string) {
+			c.signalQEMU(host, syscall.SIGCONT)
+			m, err := dialMonitor(c.listCopyDirectories(host)[0])
+			require.NoError(t, err)
+			defer m.socket.Close()
+			require.NoError(t, m.execute("cont", "{}", nil)) // QEMU can drop the command of a closed connection.
+		})
 		require.Equal(t, apiv1.MigrationState_MIGRATION_STATE_UNRESOLVABLE, migration.State, migration.Reason)
-		violation = fmt.Errorf("the guest never ran on %s, but stays paused on %s: %s", migration.Destination, migration.Source, migration.Reason)
+		require.False(t, isGuestRunning(c.listCopyDirectories(migration.Source)[0]))
 		c.runCommand("migration", "resolve", fmt.Sprintf("%016x", migration.Id), "--restart")
 		v.console, v.consoleOffset = nil, 0
-		v.waitForBootCount(1)
-	}
-	v.requireMarker("before-the-handoff")
-	knownissue.ExpectFailure(t, "qemu-dead-with-agent-leaves-vm-paused", violation)
+		v.waitForBootSector()
+	})
 }

@@ -16,6 +16,7 @@ const (
 	initrdDescriptor
 	firmwareDescriptor
 	variablesDescriptor
+	stepTraceDescriptor
 )
 
 const (

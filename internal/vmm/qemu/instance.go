@@ -119,6 +119,7 @@ func (i *instance) handleEvent(name string, data json.RawMessage, eventTime time
 	case "RESUME":
 		i.hasResumed.Store(true)
 		i.isStopped.Store(false)
+		time.AfterFunc(stateCheckDelay, i.stopStepTrace)
 	case "STOP":
 		i.isStopped.Store(true)
 		i.hasResetSinceStop.Store(false)
@@ -141,6 +142,9 @@ func (i *instance) prepareLaunch(ctx context.Context, config vmm.Config) (err er
 		return err
 	}
 	i.isIncomplete = true
+	if err := i.startStepTrace(ctx); err != nil {
+		return err
+	}
 	var nicRingLimits []ringSizes
 	if i.version.isAtLeast(11, 1) { // Earlier versions load a ring of any size.
 		if nicRingLimits, err = i.listNICRingSizes(ctx); err != nil {

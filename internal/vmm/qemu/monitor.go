@@ -78,6 +78,9 @@ func (m *monitor) Adopt(ctx context.Context, config vmm.Config) (vmm.Instance, e
 	if ended := (&instance{directory: config.Directory}); errors.Is(err, vmm.ErrNotRunning) && ended.startWatchingVariables(config) == nil {
 		_ = ended.variables.Close() // It reports what the guest has written while no agent ran.
 	}
+	if errors.Is(err, vmm.ErrNotRunning) && proveNeverRan(config.Directory) {
+		err = vmm.ErrNeverRan
+	}
 	return nil, fmt.Errorf("adopt the QEMU in %s: %w", config.Directory, err)
 }
 
