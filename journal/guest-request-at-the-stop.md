@@ -1,6 +1,6 @@
 # A reset, power-off or suspend at the stop of a migration was lost
 
-**Found by** a tester (a model) of QEMU guests, as a lead. It was reproduced on 7.2, 10.0 and 11.1 by writing the guest's port through the monitor after the stop. No guest has hit the race by itself, in about 1,100 power-offs.
+**Found by** a tester (a model) of QEMU guests, as a lead. It was reproduced on 7.2, 10.0 and 11.1 by writing the guest's port through the monitor after the stop. A guest whose firmware reset the machine during pre-copy later hit the race by itself, in one of about 50 migrations.
 
 **Cause.** Such a request sets a flag for QEMU's main loop, and the stream lacks it. If the migration thread gets QEMU's lock first, only the source acts on the flag. The destination then ran a guest that waited for its reset or its end. A suspend made the source's QEMU abort on an invalid change of its run state, which lost the VM.
 

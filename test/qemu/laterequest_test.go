@@ -77,6 +77,10 @@ func TestGuestThatSuspendsAtTheStopSurvives(t *testing.T) {
 		requireSuspended := func(migration *apiv1.Migration) {
 			require.Equal(t, apiv1.MigrationState_MIGRATION_STATE_COMPLETED, migration.State, migration.Reason)
 			v.waitForState("suspended")
+			bootCount := strings.Count(v.readConsole(), "OK")
+			v.runMonitorCommands("system_wakeup")
+			// The boot sector has set no waking vector, so the firmware resets the machine.
+			waitUntil(t, "the guest has rebooted", func() bool { return strings.Count(v.readConsole(), "OK") > bootCount })
 			v.migrate()
 			v.waitForState("running")
 			c.waitForProcessCount(1)
@@ -86,8 +90,6 @@ func TestGuestThatSuspendsAtTheStopSurvives(t *testing.T) {
 		m.writePort(sleepTypePortWrite)
 		m.socket.Close()
 		requireSuspended(v.migrateWithWriteAfterSave(suspendPortWrite))
-		// The boot sector has set no waking vector, so the firmware reboots it.
-		waitUntil(t, "the guest has rebooted", func() bool { return strings.Count(v.readConsole(), "OK") == 2 })
 
 		migration := v.migrateWithWriteBeforeSave(suspendPortWrite)
 		if c.qemuVersion != "7.2" {
