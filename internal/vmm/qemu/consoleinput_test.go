@@ -94,3 +94,18 @@ func TestConsoleInputThatQEMUReadsAroundItsStopFailsTheAttempt(t *testing.T) {
 	require.ErrorIs(t, err, errInputInDoubt)
 	require.Equal(t, "cd", readInput(t, fifo, 100))
 }
+
+func TestGuestThatIsAdoptedWhileSuspendedTakesInputAfterItsWakeUp(t *testing.T) {
+	i, q := newScriptedInstance(t)
+	require.NoError(t, i.EndMigration(t.Context()))
+	i.isStopped.Store(false)
+	q.mutex.Lock()
+	q.runState = runStateSuspended
+	q.mutex.Unlock()
+	discarded := make(chan struct{})
+	close(discarded)
+	require.NoError(t, i.takeOverProcess(t.Context(), discarded))
+	i.handleEvent("WAKEUP", nil, time.Time{})
+	require.True(t, i.canTakeInput(t.Context()))
+	require.False(t, i.ForbidFirstStep())
+}

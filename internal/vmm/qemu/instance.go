@@ -198,7 +198,8 @@ func (i *instance) takeOverProcess(ctx context.Context, discarded <-chan struct{
 		return err
 	}
 	i.isAdopted = true
-	if runState == runStateRunning {
+	// Before QEMU 9.0, no RESUME event follows for a suspended guest.
+	if runState == runStateRunning || runState == runStateSuspended {
 		i.hasResumed.Store(true)
 	}
 	// QEMU aborts if it ends dirty logging on a disk whose disconnect it has missed.

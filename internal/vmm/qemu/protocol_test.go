@@ -66,6 +66,8 @@ func (q *scriptedQEMU) runCommand(command string) any {
 		return object{"status": q.runState}
 	case "query-migrate":
 		return object{"status": q.status}
+	case "query-chardev":
+		return []object{}
 	case "migrate_cancel":
 		q.status, q.runState = statusCancelled, "running"
 	}

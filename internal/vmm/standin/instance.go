@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 
@@ -24,6 +25,7 @@ type instance struct {
 	process    *os.File
 	exited     chan struct{}
 	closeOnce  sync.Once
+	lockPath   string
 
 	mutex sync.Mutex
 	// incoming is not nil from the Launch of an incoming copy until FinishIncoming.
@@ -47,7 +49,7 @@ func attachInstance(ctx context.Context, config vmm.Config) (*instance, error) {
 		return nil, errors.Join(err, connection.socket.Close())
 	}
 	defer closeDescriptors(descriptors[control.AttachedMemory], descriptors[control.AttachedSharedRegion])
-	i := &instance{connection: connection, exited: make(chan struct{})}
+	i := &instance{connection: connection, exited: make(chan struct{}), lockPath: filepath.Join(config.Directory, lockFileName)}
 	i.pid, _ = getGuestPID(config.Directory) // Without it, only RaisePriority has no effect.
 	if i.process, err = process.WrapPidfd(descriptors[control.AttachedProcess]); err != nil {
 		return nil, errors.Join(err, connection.socket.Close())
@@ -252,7 +254,7 @@ func (i *instance) Shutdown(ctx context.Context) error {
 func (i *instance) Exited() <-chan struct{} { return i.exited }
 
 func (i *instance) GetExitCause() (apiv1.GuestState, error) {
-	if i.isShuttingDown.Load() {
+	if i.isShuttingDown.Load() || control.LoadMilestone(i.lockPath) == control.PoweredOff {
 		return apiv1.GuestState_GUEST_STATE_POWERED_OFF, nil
 	}
 	return apiv1.GuestState_GUEST_STATE_UNSPECIFIED, nil

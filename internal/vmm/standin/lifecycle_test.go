@@ -233,6 +233,30 @@ func TestShutdownWaitsForPendingRequests(t *testing.T) {
 	require.EqualValues(t, 1024, report.RequestCount)
 }
 
+func TestShutdownThatEndsUnderTheNextAgentIsAPowerOff(t *testing.T) {
+	t.Parallel()
+	vm := newTestVM(t, newStormSpec())
+	vm.holdStorage()
+	current := vm.bootCopy()
+	current.waitForPending(1024)
+	ctx, cancel := context.WithCancel(vm.ctx)
+	result := make(chan error)
+	go func() { result <- current.guest.Shutdown(ctx) }()
+	current.waitForPhase(apiv1.GuestPhase_GUEST_PHASE_FINISHING)
+	cancel()
+	require.ErrorIs(t, <-result, context.Canceled)
+	require.NoError(t, current.guest.Close())
+
+	adopted, err := current.monitor.Adopt(vm.ctx, current.config)
+	require.NoError(t, err)
+	defer adopted.Close()
+	vm.releaseStorage()
+	<-adopted.Exited()
+	state, err := adopted.GetExitCause()
+	require.NoError(t, err)
+	require.Equal(t, apiv1.GuestState_GUEST_STATE_POWERED_OFF, state)
+}
+
 func TestColdStartReadsBackEarlierBoots(t *testing.T) {
 	t.Parallel()
 	vmSpec := newTestSpec()
