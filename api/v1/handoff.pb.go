@@ -641,7 +641,7 @@ func (x *AttemptMetrics) GetSelfStopNs() int64 {
 }
 
 // DiskImpact covers a VM's reads and writes on both hosts, from the start of an attempt
-// until 2 s after its pause, or until the carried requests have completed if that is later.
+// until 2 s after its pause, or until the carried requests have completed if that is later, for at most 10 s.
 type DiskImpact struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only in a host's report.

@@ -31,6 +31,7 @@ type Host struct {
 	IsConfirmedDown bool                   `protobuf:"varint,4,opt,name=is_confirmed_down,json=isConfirmedDown,proto3" json:"is_confirmed_down,omitempty"`
 	// The host is cordoned, has no copy and no open or unresolved handoff, no
 	// live peer depends on it, and its former VMs hold their disks elsewhere.
+	// Disks and controllers keep their quorum without its machine.
 	IsSafeToReboot bool `protobuf:"varint,5,opt,name=is_safe_to_reboot,json=isSafeToReboot,proto3" json:"is_safe_to_reboot,omitempty"`
 	// Why is_safe_to_reboot is false.
 	UnsafeReason   string            `protobuf:"bytes,6,opt,name=unsafe_reason,json=unsafeReason,proto3" json:"unsafe_reason,omitempty"`

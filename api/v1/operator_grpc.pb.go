@@ -8,7 +8,9 @@
 //
 // Only the leader serves it; another controller answers every call except
 // GetLeader with UNAVAILABLE. A mutation carries a random request_id, and a
-// repeated request_id has no second effect, so any call may be retried.
+// repeated request_id has no second effect, so any call may be retried. The calls
+// of a disk copy have none: a repeated GrantDisk only supersedes the unused grant
+// of the first, and RenewDiskGrant and ReleaseDisk are idempotent.
 // The Go package drainless/client does all of that for its caller.
 //
 // Errors: INVALID_ARGUMENT for bad input, NOT_FOUND, ALREADY_EXISTS,
@@ -118,7 +120,7 @@ type OperatorServiceClient interface {
 	ListHosts(ctx context.Context, in *ListHostsRequest, opts ...grpc.CallOption) (*ListHostsResponse, error)
 	GetHost(ctx context.Context, in *GetHostRequest, opts ...grpc.CallOption) (*Host, error)
 	CordonHosts(ctx context.Context, in *CordonHostsRequest, opts ...grpc.CallOption) (*CordonHostsResponse, error)
-	// Also removes the hosts from their drain. Open attempts continue.
+	// Also removes the hosts from their drain, and cancels its attempts that have not paused.
 	UncordonHosts(ctx context.Context, in *UncordonHostsRequest, opts ...grpc.CallOption) (*UncordonHostsResponse, error)
 	// Cordons the hosts and returns at once. Follow it with GetDrain or WaitForSafeHosts.
 	DrainHosts(ctx context.Context, in *DrainHostsRequest, opts ...grpc.CallOption) (*Drain, error)
@@ -685,7 +687,7 @@ type OperatorServiceServer interface {
 	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
 	GetHost(context.Context, *GetHostRequest) (*Host, error)
 	CordonHosts(context.Context, *CordonHostsRequest) (*CordonHostsResponse, error)
-	// Also removes the hosts from their drain. Open attempts continue.
+	// Also removes the hosts from their drain, and cancels its attempts that have not paused.
 	UncordonHosts(context.Context, *UncordonHostsRequest) (*UncordonHostsResponse, error)
 	// Cordons the hosts and returns at once. Follow it with GetDrain or WaitForSafeHosts.
 	DrainHosts(context.Context, *DrainHostsRequest) (*Drain, error)

@@ -82,7 +82,8 @@ const (
 	GuestState_GUEST_STATE_UNSPECIFIED GuestState = 0
 	// Suspended to RAM. A migration wakes it.
 	GuestState_GUEST_STATE_SUSPENDED GuestState = 1
-	// It has reported a panic and has not been reset since, or its vCPUs have failed.
+	// It has reported a panic and has not been reset since. A guest whose vCPUs have failed has this state
+	// only until the agent has ended its VMM, after which the VM is lost.
 	GuestState_GUEST_STATE_CRASHED GuestState = 2
 	// It has powered itself off.
 	GuestState_GUEST_STATE_POWERED_OFF GuestState = 3

@@ -38,7 +38,7 @@ const (
 	// so until StartVm, unless it has auto_restart.
 	VmState_VM_STATE_LOST VmState = 6
 	// The next three replace VM_STATE_RUNNING while the host reports them. Such a VM
-	// can be migrated and stopped like any that runs.
+	// can be migrated. A guest that cannot answer the request to shut down needs a forced stop.
 	VmState_VM_STATE_SUSPENDED VmState = 7
 	// Its kernel has reported a panic.
 	VmState_VM_STATE_CRASHED VmState = 8
@@ -712,7 +712,7 @@ type StopVmRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// Kill the VMM. Otherwise the guest is asked to shut down, and is never killed.
+	// Kill the VMM. Otherwise the guest is asked to shut down. Only an agent of 58714f6 kills it, after 10 s.
 	Force bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
 	// Return once the VM has stopped, or with ABORTED after timeout_ns.
 	Wait bool `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`

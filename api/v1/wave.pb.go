@@ -354,7 +354,8 @@ func (x *DrainHostsRequest) GetSynchronized() bool {
 	return false
 }
 
-// Drain empties a set of hosts. It retries until each host is safe to reboot or uncordoned.
+// Drain empties a set of hosts. It retries until each host is safe to reboot or uncordoned,
+// except a VM whose failure the agents report as permanent.
 type Drain struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The request_id of DrainHosts.

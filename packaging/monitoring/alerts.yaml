@@ -91,7 +91,7 @@ groups:
         for: 10m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} segments have fewer than three voting replicas."
+          summary: "{{ $value }} segments lack three complete, reachable replicas in three failure domains."
           runbook: runbook.md#a-lost-store-node
       - alert: DrainlessStoreAlmostFull
         expr: drainless_store_used_bytes / drainless_store_capacity_bytes > 0.7
@@ -133,7 +133,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "A wave has exceeded its failure or pause budget."
+          summary: "A wave has halted. `wave status` gives the cause."
           runbook: runbook.md#slow-or-failing-migrations
       - alert: DrainlessWaveStalled
         expr: max(drainless_wave_remaining_vms) > 0 and sum(increase(drainless_migrations_total{outcome="completed"}[30m])) == 0
