@@ -1,6 +1,6 @@
 # `disk recover` put a quorum on nodes that were safe to stop
 
-**Found by** a reading of the code (by a model). Two new members of a recovered segment were in maintenance, or on released machines.
+**Found by** a tester (a model) of the operator's tools. Two new members of a recovered segment were in maintenance, or on released machines.
 
 **Cause.** Only the placement of new disks avoided such nodes.
 

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"drainless/internal/controller/core/segments"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/origin"
 )
@@ -184,6 +186,30 @@ func (c *Core) findMachineCause(h *host, isDown func(*nodepb.Origin) bool) strin
 	for _, name := range controllers {
 		if cause := c.findControllerOutageCause(name, func(other string) bool { return isMachineDown(c.getControllerMachine(other)) }); cause != "" {
 			return fmt.Sprintf("its machine also runs controller %s: %s", name, cause)
+		}
+	}
+	return ""
+}
+
+// findUnknownMachineCause is findMachineCause for a wave's host on whose machine any one store
+// node may run, because that node or the host has release 58714f6, which reports no machine.
+func (c *Core) findUnknownMachineCause(h *host) string {
+	if c.isFeatureEnabled(feature.JointConfigurations) || h.isHostless {
+		return ""
+	}
+	hasFirstRelease := func(s *segments.Store) bool { return len(s.Features) == 0 && s.IsInService() }
+	if !h.hasFirstRelease() && !slices.ContainsFunc(c.storage.GetStores().Values(), hasFirstRelease) {
+		return ""
+	}
+	const prefix = "until it and the store nodes are upgraded from release 58714f6, its machine may run any of them, and "
+	if c.storage.GetCounts().DegradedSegments > 0 {
+		return prefix + "a disk is degraded"
+	}
+	for _, w := range c.listOpenPatchWaves() {
+		for phase := hostSafe; phase <= hostChecking; phase++ {
+			if name, _, exists := w.patch.phases[phase].Min(); exists {
+				return prefix + name + " is being patched"
+			}
 		}
 	}
 	return ""

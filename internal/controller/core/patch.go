@@ -189,7 +189,12 @@ func (c *Core) endWaveHost(member *waveHost, phase apiv1.WaveHostPhase, reason s
 
 func (c *Core) returnToService(member *waveHost) {
 	h := member.host
-	h.Rollout, h.Maintenance, h.destinationFailures = member.wave.patch.Rollout, &record.HostMaintenance{WaveId: member.wave.Id}, destinationFailures{}
+	maintenance := &record.HostMaintenance{WaveId: member.wave.Id}
+	if member.staysCordoned() && h.BootId != 0 && h.BootId == h.Maintenance.GetReleasedBootId() {
+		// An operator's drain may have reported this boot safe.
+		maintenance.ReleasedBootId, maintenance.ReleaseUnixNs = h.BootId, h.Maintenance.ReleaseUnixNs
+	}
+	h.Rollout, h.Maintenance, h.destinationFailures = member.wave.patch.Rollout, maintenance, destinationFailures{}
 	member.stored.HasReceivedVm, member.timeoutStart, member.proofStart = false, c.now, time.Time{}
 	member.stored.FailedArrivalCount, member.stored.FailedArrivalReason = 0, ""
 	c.endWaveHost(member, hostDone, "")

@@ -83,6 +83,8 @@ func (c *Core) findReleaseCause(h *host) string {
 			return "its stage is " + w.patch.describeMissingProofs(w.patch.gatingHosts)
 		case c.findEarlierPatch(h) != "":
 			return "an earlier patch has not ended: " + c.findEarlierPatch(h)
+		case member.Phase == hostDraining && c.findUnknownMachineCause(h) != "":
+			return c.findUnknownMachineCause(h)
 		}
 	}
 	if agent := c.findJoinedAgent(h); agent != nil {

@@ -302,3 +302,14 @@ func TestRecoveredSegmentHasAtMostOneReplicaThatMayStop(t *testing.T) {
 	mustCall(c, (*core.Core).SetStoreMaintenance, &apiv1.SetStoreMaintenanceRequest{Name: "spare-0"})
 	require.Len(t, mustCall(c, (*core.Core).RecoverDisk, &apiv1.RecoverDiskRequest{Name: "disk-0"}).Segments, 1)
 }
+
+func TestWaveWithoutARebootKeepsTheReleaseOfADrain(t *testing.T) {
+	c := newSharedCluster(t, 1, 4, 3)
+	c.createVM("vm", "host-3")
+	c.waitForDrain(c.drainHosts(1, "host-0"))
+	c.startWave(newQuickPolicy(1), "host-0")
+	c.waitForWave(waveFinished)
+	c.drainHosts(1, "host-1")
+	c.sleep(time.Second)
+	require.Equal(t, []string{"host-0"}, c.listSafeHosts())
+}

@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/testing/knownissue"
 )
 
 // addEarlierController restarts the leader with a connected peer that lacks missing, which is then not enabled.
@@ -248,4 +250,43 @@ func TestHookThatFailedBeforeAnUpgradeMayHaveOrderedAReboot(t *testing.T) {
 	c.hosts[0].Reboot(0)
 	c.waitForPhase(hostSafe)
 	require.Equal(t, []string{"host-0"}, c.claimHosts(0))
+}
+
+// newClusterWithFirstReleaseStores returns a cluster with a disk, whose store nodes report no features and no machines.
+func newClusterWithFirstReleaseStores(t *testing.T) *cluster {
+	c := newCluster(t, 1, 3, 3)
+	c.createEmptyDisk("data")
+	for _, s := range c.stores {
+		s.Features = nil
+	}
+	backup := c.editRecords(func(value record.Record) {
+		if stored, isStore := value.(*record.Store); isStore {
+			stored.Features = nil
+		}
+	})
+	delete(backup, (&record.Feature{Name: feature.JointConfigurations.Name}).GetKey())
+	c.restoreEtcd(backup)
+	c.waitForRedundancy()
+	return c
+}
+
+func TestWavePatchesOneHostAtATimeWhileStoreMachinesAreUnknown(t *testing.T) {
+	c := newClusterWithFirstReleaseStores(t)
+	policy := newHookPolicy(2)
+	policy.FirstStageHostCount = 2
+	c.startWave(policy, "host-0", "host-1")
+	c.sleep(10 * time.Second)
+	require.Len(t, c.listSafeHosts(), 1)
+	require.EqualValues(t, 2, c.rebootClaimedHosts(time.Second, nil).DoneCount)
+}
+
+func TestDrainReleasesOneHostAtATimeWhileStoreMachinesAreUnknown(t *testing.T) {
+	c := newClusterWithFirstReleaseStores(t)
+	c.drainHosts(1, "host-0", "host-1")
+	c.sleep(10 * time.Second)
+	var violation error
+	if names := c.listSafeHosts(); len(names) > 1 {
+		violation = fmt.Errorf("hosts %v are safe, and each may share its machine with a store node", names)
+	}
+	knownissue.ExpectFailure(t, "old-store-nodes-both-safe", violation)
 }
