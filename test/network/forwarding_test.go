@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/vishvananda/netlink"
 
 	"drainless/internal/agent/network"
 )
@@ -106,4 +107,21 @@ func TestOnlyTheSourceMayForward(t *testing.T) {
 	other, destination := startHosts(t, "other")
 	other.migrate(t, destination, func() {})
 	require.Nil(t, other.driver.FindForwarder(t.Name()+"other"))
+}
+
+func TestIsolatedPortStaysIsolatedDuringAMigration(t *testing.T) {
+	source, destination := startHosts(t, "source")
+	setIsolated := func(linkName string, isIsolated bool) {
+		link, err := netlink.LinkByName(linkName)
+		require.NoError(t, err)
+		require.NoError(t, netlink.LinkSetIsolated(link, isIsolated))
+	}
+	setIsolated(source.guest.file.Name(), true)
+	setIsolated("source-up", true)
+	source.migrate(t, destination, func() {
+		source.uplink.send(clientAddress, guestAddress, "from an isolated port")
+		setIsolated("source-up", false)
+		source.uplink.send(clientAddress, guestAddress, "from an ordinary port")
+		source.guest.requireReceived("from an ordinary port")
+	})
 }

@@ -5,8 +5,8 @@ package qemu
 import (
 	"fmt"
 	"testing"
+	"time"
 
-	"github.com/stretchr/testify/require"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
@@ -15,19 +15,32 @@ import (
 	"drainless/internal/testing/testnetwork"
 )
 
+// checkNoPinnedEntry returns an error if a bridge has a sticky entry for the guest's address.
+func checkNoPinnedEntry() error {
+	entries, err := netlink.NeighList(0, unix.AF_BRIDGE)
+	for _, entry := range entries {
+		if entry.HardwareAddr.String() == guestMACAddress && entry.Flags&netlink.NTF_STICKY != 0 {
+			return fmt.Errorf("the source's bridge still sends frames for %s to link %d", guestMACAddress, entry.LinkIndex)
+		}
+	}
+	return err
+}
+
 func TestBridgeEntryOfAMovedGuestEndsWithTheSourceAgent(t *testing.T) {
 	runWithNetworkedVM(t, []string{"11.1"}, func(v *testVM, _ *testnetwork.Network, _ func() []int) {
 		v.runAtPhase(fault.PhaseReplay, heldPauseOptions, v.GetNode("host-0").Kill)
 		waitUntil(v.t, "the VM is on host-1", func() bool { return v.getVM().Host == "host-1" })
+		waitUntil(v.t, "the guest's address is not pinned", func() bool { return checkNoPinnedEntry() == nil })
+	})
+}
 
-		entries, err := netlink.NeighList(0, unix.AF_BRIDGE)
-		require.NoError(v.t, err)
-		var violation error
-		for _, entry := range entries {
-			if entry.HardwareAddr.String() == guestMACAddress && entry.Flags&netlink.NTF_STICKY != 0 {
-				violation = fmt.Errorf("the source's bridge still sends frames for %s to link %d", guestMACAddress, entry.LinkIndex)
-			}
-		}
-		knownissue.ExpectFailure(v.t, "moved-guest-unreachable-from-source-bridge", violation)
+func TestBridgeEntryOfAMovedGuestEndsWhileTheSourceAgentIsFrozen(t *testing.T) {
+	runWithNetworkedVM(t, []string{"11.1"}, func(v *testVM, _ *testnetwork.Network, _ func() []int) {
+		source := v.GetNode("host-0")
+		defer source.Kill()
+		v.runAtPhase(fault.PhaseReplay, heldPauseOptions, func() { _ = source.Signal(unix.SIGSTOP) })
+		waitUntil(v.t, "the VM is on host-1", func() bool { return v.getVM().Host == "host-1" })
+		time.Sleep(2 * time.Second) // A running agent removes the entry after 1 s.
+		knownissue.ExpectFailure(v.t, "frozen-agent-keeps-bridge-entry", checkNoPinnedEntry())
 	})
 }

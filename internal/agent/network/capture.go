@@ -2,6 +2,7 @@ package network
 
 import (
 	"bytes"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,8 @@ type capture struct {
 type capturedNIC struct {
 	nic
 	mirror *mirror
+	// pinPort is the bridge port of pinnedEntry, or nil.
+	pinPort *tap
 	// pinnedEntry is in the bridge's forwarding table, or nil.
 	pinnedEntry atomic.Pointer[netlink.Neigh]
 
@@ -40,7 +43,7 @@ type capturedNIC struct {
 	lastActivityTime time.Time
 }
 
-func startCapture(nics []nic) (*capture, error) {
+func startCapture(nics []nic, logger *slog.Logger) (*capture, error) {
 	c := &capture{hasFrames: make(chan struct{}, 1)}
 	for _, device := range nics {
 		captured := &capturedNIC{nic: device}
@@ -50,13 +53,13 @@ func startCapture(nics []nic) (*capture, error) {
 			captured.mirror, err = startMirror(device.tapName, forwarderPriority, offloads,
 				func(frame []byte) { c.handleFrame(captured, frame) }, orderedHook)
 		}
-		if err == nil {
-			c.nics = append(c.nics, captured)
-			err = captured.pinAddress()
-		}
 		if err != nil {
 			c.close()
 			return nil, err
+		}
+		c.nics = append(c.nics, captured)
+		if err := captured.pinAddress(); err != nil {
+			logger.Warn("could not pin the guest's address, so frames that arrive after its announcement will be lost", "nic_index", device.index, "error", err)
 		}
 	}
 	c.sampleTaps(false)
@@ -65,12 +68,15 @@ func startCapture(nics []nic) (*capture, error) {
 
 // pinAddress keeps the bridge from learning that the guest has moved. It would then drop
 // the frames of senders that learn it later, which arrive on the guest's new port.
-func (n *capturedNIC) pinAddress() error {
+func (n *capturedNIC) pinAddress() (err error) {
 	if n.network.Bridge == "" {
 		return nil
 	}
+	if n.pinPort, err = createPinPort(n.network.Bridge, n.mirror.guestLink, n.address); err != nil {
+		return err
+	}
 	entry := &netlink.Neigh{
-		Family: unix.AF_BRIDGE, LinkIndex: n.mirror.guestLink.Attrs().Index, HardwareAddr: n.address,
+		Family: unix.AF_BRIDGE, LinkIndex: n.pinPort.link.Attrs().Index, HardwareAddr: n.address,
 		State: netlink.NUD_NOARP, Flags: netlink.NTF_MASTER | netlink.NTF_STICKY,
 	}
 	n.pinnedEntry.Store(entry)
@@ -217,5 +223,8 @@ func (c *capture) close() {
 	c.unpinAddresses()
 	for _, n := range c.nics {
 		n.mirror.close()
+		if n.pinPort != nil {
+			_ = n.pinPort.file.Close()
+		}
 	}
 }

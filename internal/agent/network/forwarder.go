@@ -44,7 +44,7 @@ func (i *instance) startForwarder(ctx context.Context, command *nodepb.StartAtte
 	if f.peer, err = dialReceiver(ctx, i.driver.config.Transport, command); err != nil {
 		return nil, err
 	}
-	if f.capture, err = startCapture(i.nics); err != nil {
+	if f.capture, err = startCapture(i.nics, i.logger); err != nil {
 		return nil, errors.Join(err, f.peer.Close())
 	}
 	f.guestStopped, f.markGuestStopped = context.WithCancel(context.Background())

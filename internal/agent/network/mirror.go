@@ -93,7 +93,7 @@ func addGuestHooks(link netlink.Link) error {
 }
 
 // newFilter returns a filter that matches every frame.
-func newFilter(link netlink.Link, hook uint32, priority uint16, action netlink.Action) netlink.Filter {
+func newFilter(link netlink.Link, hook uint32, priority uint16, action netlink.Action) *netlink.U32 {
 	return &netlink.U32{
 		FilterAttrs: netlink.FilterAttrs{LinkIndex: link.Attrs().Index, Parent: hook, Priority: priority, Protocol: unix.ETH_P_ALL},
 		// The default selector has a key, which a frame of under 18 bytes does not match.
