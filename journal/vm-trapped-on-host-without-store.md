@@ -8,6 +8,6 @@
 
 **Cost.** Up to four echoes of 64 KiB per second, disk and store node during pre-copy. The first version also [waited for the echo in QEMU's pause](store-probe-inside-qemu-pause.md).
 
-**Still open.** A destination that loses the store in the last second, or after the pause, keeps the VM until it reaches the store again. Its attempt stays `finishing`, and no other migration can start.
+**Second fix.** A destination that lost the store in the last second, or after the pause, still kept the VM: its attempt stayed `finishing`, which refused any other. Once that destination reports a stall, `vm migrate` or its drain ends the attempt as `abandoned`. The VM's record names the first source, which is unsafe to reboot until a later copy holds the disks.
 
-**Test.** `TestConfirmQuorumWaitsForARecentEcho` and `TestDestinationThatLosesTheStoreInPrecopyIsRefused`. `TestVMLeavesADestinationThatHasLostTheStoreInThePause` is an expected failure.
+**Test.** `TestConfirmQuorumWaitsForARecentEcho` and `TestDestinationThatLosesTheStoreInPrecopyIsRefused`. `TestVMLeavesADestinationThatHasLostTheStoreInThePause`, `TestDrainSupersedesAnAttemptWhoseDestinationHasNoStore` and `TestSourceOfASupersededAttemptIsUnsafeUntilTheDisksAreHeld` cover the second fix.

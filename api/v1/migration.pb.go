@@ -40,7 +40,7 @@ const (
 	MigrationState_MIGRATION_STATE_ROLLED_BACK MigrationState = 6
 	MigrationState_MIGRATION_STATE_REFUSED     MigrationState = 7
 	MigrationState_MIGRATION_STATE_CANCELLED   MigrationState = 8
-	// The VM was stopped, lost or cold-started during the attempt.
+	// The VM was stopped, lost or cold-started during the attempt, or was told to leave a destination that did not hold its disks.
 	MigrationState_MIGRATION_STATE_ABANDONED MigrationState = 9
 )
 

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +12,6 @@ import (
 	"drainless/internal/rpc/pki"
 	"drainless/internal/testing/cluster"
 	"drainless/internal/testing/fault"
-	"drainless/internal/testing/knownissue"
 )
 
 func (c *testCluster) partitionFromStores(host string) {
@@ -39,11 +39,24 @@ func TestDestinationThatLosesTheStoreInPrecopyIsRefused(t *testing.T) {
 	c.finishAndCheck()
 }
 
+// moveToHostWithoutStore returns the attempt that has left the VM stalled on host-1.
+func (c *testCluster) moveToHostWithoutStore() *apiv1.Migration {
+	c.onPhase(fault.PhasePaused, func() { c.partitionFromStores("host-1") })
+	migration := c.waitForMigration(c.startMigration("host-1", waitTimeout), apiv1.MigrationState_MIGRATION_STATE_FINISHING)
+	c.waitUntil("the attempt names `vm migrate` as its remedy", func() bool {
+		current, err := c.Operator.GetMigration(c.ctx, &apiv1.GetMigrationRequest{Id: migration.Id})
+		return err == nil && strings.Contains(current.Remedy, "vm migrate")
+	})
+	return migration
+}
+
 func TestVMLeavesADestinationThatHasLostTheStoreInThePause(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, cluster.Config{})
-	c.onPhase(fault.PhasePaused, func() { c.partitionFromStores("host-1") })
-	c.waitForMigration(c.startMigration("host-1", waitTimeout), apiv1.MigrationState_MIGRATION_STATE_FINISHING)
-	_, err := c.Operator.MigrateVm(c.ctx, &apiv1.MigrateVmRequest{Name: vmName, Destination: "host-0"})
-	knownissue.ExpectFailure(t, "vm-trapped-on-host-without-store", err)
+	superseded := c.moveToHostWithoutStore()
+	c.waitForMigration(c.startMigration("host-0", waitTimeout), apiv1.MigrationState_MIGRATION_STATE_COMPLETED)
+	c.waitForMigration(superseded.Id, apiv1.MigrationState_MIGRATION_STATE_ABANDONED)
+	c.requireProgress()
+	c.partitionNode("host-1")
+	c.finishAndCheck()
 }

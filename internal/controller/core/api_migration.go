@@ -43,6 +43,10 @@ func (c *Core) MigrateVM(request *apiv1.MigrateVmRequest) (Query[*apiv1.MigrateV
 		if err := cmp.Or(validateOptions(request.Options), c.checkMove(v, request)); err != nil {
 			return err
 		}
+		if c.canSupersedeAttempt(v) {
+			c.supersedeAttempt(v)
+			c.updateIndexes(v)
+		}
 		v.Move = &record.MoveRequest{
 			RequestId: requestID, Destination: request.Destination, Options: request.Options,
 			RemainingAttemptCount: cmp.Or(request.MaxAttemptCount, defaultMaxAttemptCount),
@@ -83,7 +87,7 @@ func (c *Core) checkMove(v *vm, request *apiv1.MigrateVmRequest) error {
 	switch owner := c.getOwner(v); {
 	case request.MaxAttemptCount > maxAttemptCount:
 		return newInvalidError("max_attempt_count is %d, expected at most %d", request.MaxAttemptCount, maxAttemptCount)
-	case v.attempt != nil || v.Move != nil:
+	case (v.attempt != nil || v.Move != nil) && !c.canSupersedeAttempt(v):
 		return newStateError("VM %q is already migrating", request.Name)
 	case v.state != apiv1.VmState_VM_STATE_RUNNING:
 		return newStateError("VM %q is not running", request.Name)
@@ -95,7 +99,12 @@ func (c *Core) checkMove(v *vm, request *apiv1.MigrateVmRequest) error {
 	if err := c.checkVMOptions(v, request.Options); err != nil {
 		return newStateError("VM %q: %v", request.Name, err)
 	}
-	return c.checkPlacement(v, request.Destination)
+	err := c.checkPlacement(v, request.Destination)
+	if a := v.attempt; a != nil && status.Code(err) == codes.ResourceExhausted && cmp.Or(request.Destination, a.Source) == a.Source &&
+		a.source.isConnected() && !a.source.IsCordoned {
+		return nil // The open attempt still reserves the VM's memory on its source.
+	}
+	return err
 }
 
 // listRequestAttempts scans the resident attempts back to the time of the request.

@@ -46,6 +46,11 @@ func isFinal(state apiv1.MigrationState) bool { return state >= migrationComplet
 
 func (a *attempt) isInDoubt() bool { return ownership.IsInDoubt(a.State) }
 
+// isSourceSettled reports whether the source has reported its result, or has lost its memory.
+func (a *attempt) isSourceSettled() bool {
+	return a.Result != nil || a.source.hasLostBoot(a.stored.SourceBootId)
+}
+
 // getRecord returns nil for a nil attempt.
 func (a *attempt) getRecord() *record.Attempt {
 	if a == nil {
@@ -167,7 +172,11 @@ func (c *Core) advanceAttempt(v *vm) {
 	if report := c.getOwnerReport(v); report.GetAttemptId() == a.Id && report.IsHeld {
 		a.stored.IsHeld, a.HoldNs, a.ForwardedCompletionCount = true, report.HoldNs, report.ForwardedCompletionCount
 	}
-	isSourceSettled := a.Result != nil || a.source.hasLostBoot(a.stored.SourceBootId)
+	if c.canSupersedeAttempt(v) && c.getDrainingWave(v) != nil {
+		c.supersedeAttempt(v)
+		return
+	}
+	isSourceSettled := a.isSourceSettled()
 	if !isSourceSettled {
 		isSourceSettled = c.advanceSource(v, a)
 	}

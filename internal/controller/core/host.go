@@ -40,6 +40,8 @@ type host struct {
 
 	// vms are those for which it is the owner, a start's target or a side of an open attempt.
 	vms []*vm
+	// unfencedVMs name it in UnfencedSources.
+	unfencedVMs []*vm
 	hostSchedule
 }
 

@@ -108,6 +108,10 @@ func (c *Core) findGuestCause(h *host) func() string {
 		return func() string { return "the host is not cordoned" }
 	case len(h.vms) > 0:
 		return func() string { return c.describeBoundVMs(h) }
+	case len(h.unfencedVMs) > 0:
+		return func() string {
+			return fmt.Sprintf("VM %s has left the host, but no other host holds its disks yet", h.unfencedVMs[0].Spec.Name)
+		}
 	case !h.isConnected() && !h.IsConfirmedDown:
 		return func() string { return "the host is disconnected, so its state is unknown" }
 	case !h.isConnected() && !h.isConfirmedInTerm:

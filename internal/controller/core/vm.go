@@ -84,13 +84,14 @@ func (c *Core) addVM(value *record.Vm) *vm {
 	c.vms[v.Spec.Id] = v
 	c.vmsByName.Load(v.Spec.Name, v)
 	c.indexNICs(v)
+	c.indexUnfencedSources(v)
 	c.counts.vmsByState[v.shownState]++
 	if v.isStale() {
 		c.staleVMs = append(c.staleVMs, v)
 	}
 	c.joinGroup(v)
 	c.updateIndexes(v)
-	if v.Start != nil || v.Stop != nil || v.Move != nil || v.IsLost && v.AutoRestart || v.IsActive && c.getOwner(v).hasLostBoot(v.Owner.BootId) {
+	if v.Start != nil || v.Stop != nil || v.Move != nil || len(v.UnfencedSources) > 0 || v.IsLost && v.AutoRestart || v.IsActive && c.getOwner(v).hasLostBoot(v.Owner.BootId) {
 		c.vmQueue.push(v)
 	}
 	return v
@@ -145,6 +146,9 @@ func (c *Core) reconcileVM(v *vm) {
 	if v.attempt != nil && !isOwnerUndecided {
 		c.advanceAttempt(v)
 	}
+	if !isOwnerUndecided {
+		c.releaseUnfencedSources(v)
+	}
 	report := c.getOwnerReport(v)
 	if v.Start != nil && report.GetState() == copyRunning {
 		v.Start = nil
@@ -198,6 +202,7 @@ func (c *Core) removeVM(v *vm, deleteDisks bool) {
 	delete(c.vms, v.Spec.Id)
 	c.vmsByName.Delete(v.Spec.Name)
 	c.unindexNICs(v)
+	c.unindexUnfencedSources(v)
 	c.deleteRecord(v.Vm)
 	for _, h := range v.reporters {
 		c.applyCopyReport(h, h.reports[v.Spec.Id])

@@ -105,7 +105,7 @@ func (c *Core) explainAttempt(a *attempt) (reason, remedy string) {
 	if c.vms[a.VmId].Stop != nil {
 		resolve = fmt.Sprintf("`vm stop %s --force` discards the paused copy", a.VmName)
 	}
-	isSourceSettled := a.Result != nil || a.source.hasLostBoot(a.stored.SourceBootId)
+	isSourceSettled := a.isSourceSettled()
 	switch {
 	case !isSourceSettled && !a.source.isConnected():
 		return fmt.Sprintf("the source %s is disconnected and has not reported the outcome", a.Source), describeReturnOrConfirmation(a.Source)
@@ -119,7 +119,10 @@ func (c *Core) explainAttempt(a *attempt) (reason, remedy string) {
 		return fmt.Sprintf("the VM is paused on %s: it was released, and %s has not answered Commit", a.Source, destination),
 			"it resolves once the two hosts can communicate; otherwise " + resolve
 	case a.State == migrationFinishing && !a.stored.IsHeld:
-		return fmt.Sprintf("%s has not reported that a storage quorum has its fence", destination), ""
+		if c.canSupersedeAttempt(c.vms[a.VmId]) {
+			remedy = fmt.Sprintf("restore the connection from %s to the store, or move the VM on with `vm migrate %s`", destination, a.VmName)
+		}
+		return fmt.Sprintf("%s has not reported that a storage quorum has its fence", destination), remedy
 	case a.State == migrationFinishing:
 		return fmt.Sprintf("the source %s has not reported the outcome", a.Source), ""
 	case a.slot == slotPrepared:

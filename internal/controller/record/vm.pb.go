@@ -191,8 +191,10 @@ type Vm struct {
 	HadAutoRestart bool `protobuf:"varint,64,opt,name=had_auto_restart,json=hadAutoRestart,proto3" json:"had_auto_restart,omitempty"`
 	// The grant of the latest try of a cold start. It identifies the guest's boot across migrations.
 	StartGrantNumber uint32 `protobuf:"varint,70,opt,name=start_grant_number,json=startGrantNumber,proto3" json:"start_grant_number,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The sources of superseded attempts, until a later copy holds the disks or the VM ends.
+	UnfencedSources []string `protobuf:"bytes,90,rep,name=unfenced_sources,json=unfencedSources,proto3" json:"unfenced_sources,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Vm) Reset() {
@@ -412,6 +414,13 @@ func (x *Vm) GetStartGrantNumber() uint32 {
 		return x.StartGrantNumber
 	}
 	return 0
+}
+
+func (x *Vm) GetUnfencedSources() []string {
+	if x != nil {
+		return x.UnfencedSources
+	}
+	return nil
 }
 
 type WaveArrival struct {
@@ -982,7 +991,8 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
 	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xeb\t\n" +
+	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\x96\n" +
+	"\n" +
 	"\x02Vm\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12$\n" +
 	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\x12*\n" +
@@ -1012,7 +1022,8 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\fstop_failure\x18> \x01(\tR\vstopFailure\x125\n" +
 	"\x17reboot_deadline_unix_ns\x18? \x01(\x03R\x14rebootDeadlineUnixNs\x12(\n" +
 	"\x10had_auto_restart\x18@ \x01(\bR\x0ehadAutoRestart\x12,\n" +
-	"\x12start_grant_number\x18F \x01(\rR\x10startGrantNumber\"^\n" +
+	"\x12start_grant_number\x18F \x01(\rR\x10startGrantNumber\x12)\n" +
+	"\x10unfenced_sources\x18Z \x03(\tR\x0funfencedSources\"^\n" +
 	"\vWaveArrival\x12\x17\n" +
 	"\awave_id\x18\x01 \x01(\x06R\x06waveId\x12\x1d\n" +
 	"\n" +

@@ -17,6 +17,9 @@ import (
 
 // Host is a simulated host with its agent.
 type Host struct {
+	// LosesStoreAtResume makes each copy that resumes report a stall, and never hold its disks.
+	LosesStoreAtResume bool
+
 	// OmitsFeatures makes its Hello that of release 58714f6.
 	OmitsFeatures bool
 	Name          string

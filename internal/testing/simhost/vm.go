@@ -216,6 +216,10 @@ func (c *simulatedCopy) Resume(done func(error)) {
 		done(nil)
 	})
 	v.Schedule(world.config.StorageLatency, func() {
+		if v.host.LosesStoreAtResume {
+			v.machine.HandleDiskStall(c, "no quorum")
+			return
+		}
 		for _, grant := range c.grants {
 			disk := world.getDisk(uint64(grant.Disk))
 			if disk.fence.GrantNumber() > grant.Number {
