@@ -33,7 +33,7 @@ const (
 	MigrationState_MIGRATION_STATE_IN_DOUBT MigrationState = 2
 	// The VM is paused until ResolveMigration.
 	MigrationState_MIGRATION_STATE_UNRESOLVABLE MigrationState = 3
-	// The destination has the VM. Its disks are not held yet, or the source has not reported.
+	// The destination has the VM. Its disks are not held yet, its guest has taken no step there, or the source has not reported.
 	MigrationState_MIGRATION_STATE_FINISHING MigrationState = 4
 	// The states below are final.
 	MigrationState_MIGRATION_STATE_COMPLETED   MigrationState = 5

@@ -87,9 +87,9 @@ func (m *Machine) loadState(disks []*DiskState) {
 		case err != nil:
 			m.abortIncoming(fmt.Errorf("load the VM's state: %w", err))
 		default:
-			m.record.State = stateLoaded
-			m.saveRecord()
 			loading.loadTime = m.environment.Now()
+			m.record.State, m.record.LoadUnixNs = stateLoaded, loading.loadTime.UnixNano()
+			m.saveRecord()
 			m.startRetries(func() bool { return m.retryLoaded(loading) })
 		}
 	})

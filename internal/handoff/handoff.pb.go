@@ -636,6 +636,9 @@ type Record struct {
 	IsFirstStepForbidden bool `protobuf:"varint,26,opt,name=is_first_step_forbidden,json=isFirstStepForbidden,proto3" json:"is_first_step_forbidden,omitempty"`
 	// From Commit until another node may know that the copy runs. The last outcome, Running, has not been sent.
 	IsCommitWithheld bool `protobuf:"varint,27,opt,name=is_commit_withheld,json=isCommitWithheld,proto3" json:"is_commit_withheld,omitempty"`
+	// When an incoming copy was loaded. Its first step replaces that with resume_delay_ns, the time since.
+	LoadUnixNs    int64 `protobuf:"varint,40,opt,name=load_unix_ns,json=loadUnixNs,proto3" json:"load_unix_ns,omitempty"`
+	ResumeDelayNs int64 `protobuf:"varint,41,opt,name=resume_delay_ns,json=resumeDelayNs,proto3" json:"resume_delay_ns,omitempty"`
 	// The running copy is being killed, for end_reason.
 	IsStopping   bool   `protobuf:"varint,10,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	EndReason    string `protobuf:"bytes,11,opt,name=end_reason,json=endReason,proto3" json:"end_reason,omitempty"`
@@ -767,6 +770,20 @@ func (x *Record) GetIsCommitWithheld() bool {
 		return x.IsCommitWithheld
 	}
 	return false
+}
+
+func (x *Record) GetLoadUnixNs() int64 {
+	if x != nil {
+		return x.LoadUnixNs
+	}
+	return 0
+}
+
+func (x *Record) GetResumeDelayNs() int64 {
+	if x != nil {
+		return x.ResumeDelayNs
+	}
+	return 0
 }
 
 func (x *Record) GetIsStopping() bool {
@@ -1108,7 +1125,7 @@ const file_internal_handoff_handoff_proto_rawDesc = "" +
 	"\x03tag\x18\x06 \x01(\x06R\x03tag\"4\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x9d\a\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xe7\a\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x13\n" +
 	"\x05vm_id\x18\x02 \x01(\x06R\x04vmId\x12\x1f\n" +
@@ -1123,7 +1140,10 @@ const file_internal_handoff_handoff_proto_rawDesc = "" +
 	"\ahold_ns\x18\t \x01(\x03R\x06holdNs\x12<\n" +
 	"\x1aforwarded_completion_count\x18\x19 \x01(\x04R\x18forwardedCompletionCount\x125\n" +
 	"\x17is_first_step_forbidden\x18\x1a \x01(\bR\x14isFirstStepForbidden\x12,\n" +
-	"\x12is_commit_withheld\x18\x1b \x01(\bR\x10isCommitWithheld\x12\x1f\n" +
+	"\x12is_commit_withheld\x18\x1b \x01(\bR\x10isCommitWithheld\x12 \n" +
+	"\fload_unix_ns\x18( \x01(\x03R\n" +
+	"loadUnixNs\x12&\n" +
+	"\x0fresume_delay_ns\x18) \x01(\x03R\rresumeDelayNs\x12\x1f\n" +
 	"\vis_stopping\x18\n" +
 	" \x01(\bR\n" +
 	"isStopping\x12\x1d\n" +

@@ -251,7 +251,7 @@ func (m *Machine) dropPausedCopyThen(reason string, destroyed func(storeStates [
 func (m *Machine) clearCopy(reason string) {
 	m.copy = nil
 	m.record.State = stateNoCopy
-	m.record.Source = nil
+	m.record.Source, m.record.LoadUnixNs, m.record.ResumeDelayNs = nil, 0, 0
 	m.record.IsHeld, m.record.HoldNs, m.record.ForwardedCompletionCount, m.record.IsStopping = false, 0, 0, false
 	m.record.EndReason = truncateReason(reason)
 }
@@ -283,8 +283,9 @@ func (m *Machine) resumeGuest(done, onTimeout func()) {
 		case err != nil:
 			m.killRunningCopy(fmt.Sprintf("the guest could not resume: %v", err))
 		default:
-			m.confirmCommit()
 			resumed.resumeTime = m.environment.Now()
+			m.recordFirstStep()
+			m.confirmCommit()
 			done()
 			m.reportCopy()
 			m.wakeTransfer()

@@ -22,6 +22,8 @@ func (m *Machine) GetReport() *nodepb.CopyReport {
 		HasEndedHere: record.HasEndedHere,
 
 		ForwardedCompletionCount: record.ForwardedCompletionCount,
+		IsFirstStepPending:       record.State == stateRunning && record.LoadUnixNs != 0,
+		ResumeDelayNs:            record.ResumeDelayNs,
 	}
 	if m.copy == nil {
 		report.GuestState, report.GuestStateDetail = record.EndState, record.EndDetail

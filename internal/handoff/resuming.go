@@ -1,6 +1,9 @@
 package handoff
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A VMM can raise a disk's fence long before the guest's first step, as QEMU does when it starts
 // many queues. The source would take the fence for the end of the pause, and report too short a one.
@@ -23,4 +26,18 @@ func (m *Machine) scheduleResuming(outcome *Outcome) {
 
 func (a *attemptState) isDestinationResuming(now time.Time) bool {
 	return !a.resumingTime.IsZero() && now.Sub(a.resumingTime) < resumingTimeout
+}
+
+// recordFirstStep measures the end of an incoming guest's pause, which a source that has used the fence
+// does not see. It precedes confirmCommit, which saves the record of a withheld Commit.
+func (m *Machine) recordFirstStep() {
+	if m.record.LoadUnixNs == 0 {
+		return
+	}
+	// Only a restarted agent depends on the wall clock.
+	loadTime := cmp.Or(m.copy.loadTime, time.Unix(0, m.record.LoadUnixNs))
+	m.record.LoadUnixNs, m.record.ResumeDelayNs = 0, max(0, int64(m.copy.resumeTime.Sub(loadTime)))
+	if !m.record.IsCommitWithheld {
+		m.saveRecord()
+	}
 }

@@ -1,14 +1,12 @@
 package handoff
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/testing/knownissue"
 )
 
 // startSlowResume leaves b's VMM in its Resume for duration, with a disk's fence raised.
@@ -46,14 +44,23 @@ func TestFenceResolvesAnAttemptWhoseResumeNeverEnds(t *testing.T) {
 	a.requireOutcome(apiv1.AttemptOutcome_ATTEMPT_OUTCOME_COMPLETED)
 }
 
-func TestReportedPauseIncludesAResumeThatTheSourceCannotSee(t *testing.T) {
+func TestDestinationReportsAResumeThatTheSourceCannotSee(t *testing.T) {
 	const startDuration = 2 * VMMTimeout
-	n, a, b := startSlowResume(t, startDuration)
-	b.getLastCopy().finishResume(nil)
-	n.deliverAll()
-	var violation error
-	if pause := time.Duration(a.requireOutcome(apiv1.AttemptOutcome_ATTEMPT_OUTCOME_COMPLETED).Metrics.PauseNs); pause < startDuration {
-		violation = fmt.Errorf("the reported pause is %s, expected %s", pause, startDuration)
+	for _, restartsAgent := range []bool{false, true} {
+		n, _, b := startSlowResume(t, startDuration)
+		b.machine.HandleHeld(b.machine.GetCopy())
+		require.True(t, b.machine.GetReport().IsFirstStepPending)
+		if restartsAgent {
+			b.getLastCopy().isFrozen = false
+			b.restartAgent()
+		} else {
+			b.getLastCopy().finishResume(nil)
+		}
+		n.deliverAll()
+		n.advanceTime(time.Second)
+		b.restartAgent()
+		report := b.machine.GetReport()
+		require.False(t, report.IsFirstStepPending)
+		require.Equal(t, startDuration, time.Duration(report.ResumeDelayNs))
 	}
-	knownissue.ExpectFailure(t, "pause-is-a-lower-bound-after-a-fence", violation)
 }

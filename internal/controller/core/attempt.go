@@ -149,6 +149,7 @@ func (c *Core) applyResult(h *host, result *apiv1.AttemptResult) {
 		}
 		a.Result.Reason, a.Result.Destination = truncateReason(result.Reason), truncateReason(result.Destination)
 		a.SentBytes = max(a.SentBytes, result.Metrics.GetSentBytes())
+		a.correctPause()
 		if !isFinal(a.State) {
 			return
 		}
@@ -160,6 +161,21 @@ func (c *Core) applyResult(h *host, result *apiv1.AttemptResult) {
 	c.endGroup()
 }
 
+// correctPause extends the pause to the guest's first step, if the source may have ended it at a disk's
+// start instead. The destination measures from Loaded, which precedes the release.
+func (a *attempt) correctPause() {
+	metrics, delayNs := a.Result.GetMetrics(), a.stored.ResumeDelayNs
+	if !ownership.IsHandedOver(a.stored) || metrics.GetCommitNs() == 0 || delayNs <= 0 || !a.Result.WasInDoubt && delayNs <= metrics.PauseNs {
+		return
+	}
+	missingNs := max(0, delayNs-metrics.CommitNs)
+	metrics.PauseNs += missingNs
+	metrics.CommitNs += missingNs
+	if a.Result.Reason != "" { // Only a fence completes an attempt with a reason.
+		a.Result.Reason = "a replica's fence is at the destination's grant; the destination has reported the end of the pause"
+	}
+}
+
 func (c *Core) acknowledgeResult(source *host, result *apiv1.AttemptResult) {
 	c.sendToHost(source, &nodepb.HostCommand{Body: &nodepb.HostCommand_Acknowledge{
 		Acknowledge: &nodepb.AcknowledgeResult{VmId: result.VmId, AttemptId: result.AttemptId},
@@ -169,8 +185,12 @@ func (c *Core) acknowledgeResult(source *host, result *apiv1.AttemptResult) {
 // advanceAttempt closes the open attempt once neither side can still act on it.
 func (c *Core) advanceAttempt(v *vm) {
 	a := v.attempt
-	if report := c.getOwnerReport(v); report.GetAttemptId() == a.Id && report.IsHeld {
-		a.stored.IsHeld, a.HoldNs, a.ForwardedCompletionCount = true, report.HoldNs, report.ForwardedCompletionCount
+	if report := c.getOwnerReport(v); report.GetAttemptId() == a.Id && hasCopy(report) {
+		a.stored.IsFirstStepPending, a.stored.ResumeDelayNs = report.IsFirstStepPending, report.ResumeDelayNs
+		a.correctPause()
+		if report.IsHeld {
+			a.stored.IsHeld, a.HoldNs, a.ForwardedCompletionCount = true, report.HoldNs, report.ForwardedCompletionCount
+		}
 	}
 	if c.canSupersedeAttempt(v) && c.getDrainingWave(v) != nil {
 		c.supersedeAttempt(v)

@@ -123,6 +123,9 @@ func (c *Core) explainAttempt(a *attempt) (reason, remedy string) {
 			remedy = fmt.Sprintf("restore the connection from %s to the store, or move the VM on with `vm migrate %s`", destination, a.VmName)
 		}
 		return fmt.Sprintf("%s has not reported that a storage quorum has its fence", destination), remedy
+	case a.State == migrationFinishing && a.stored.IsFirstStepPending:
+		return fmt.Sprintf("the VMM on %s has started the disks, but the guest has taken no step", destination),
+			fmt.Sprintf("it ends once that VMM continues; otherwise `vm stop %s --force` ends the VM", a.VmName)
 	case a.State == migrationFinishing:
 		return fmt.Sprintf("the source %s has not reported the outcome", a.Source), ""
 	case a.slot == slotPrepared:

@@ -884,8 +884,11 @@ type Attempt struct {
 	IsLongPause bool `protobuf:"varint,8,opt,name=is_long_pause,json=isLongPause,proto3" json:"is_long_pause,omitempty"`
 	// It has counted against its wave's I/O stall budget, because its stall was not reported.
 	IsStallUnreported bool `protobuf:"varint,40,opt,name=is_stall_unreported,json=isStallUnreported,proto3" json:"is_stall_unreported,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// As in the destination's CopyReport.
+	IsFirstStepPending bool  `protobuf:"varint,70,opt,name=is_first_step_pending,json=isFirstStepPending,proto3" json:"is_first_step_pending,omitempty"`
+	ResumeDelayNs      int64 `protobuf:"varint,71,opt,name=resume_delay_ns,json=resumeDelayNs,proto3" json:"resume_delay_ns,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Attempt) Reset() {
@@ -981,6 +984,20 @@ func (x *Attempt) GetIsStallUnreported() bool {
 	return false
 }
 
+func (x *Attempt) GetIsFirstStepPending() bool {
+	if x != nil {
+		return x.IsFirstStepPending
+	}
+	return false
+}
+
+func (x *Attempt) GetResumeDelayNs() int64 {
+	if x != nil {
+		return x.ResumeDelayNs
+	}
+	return 0
+}
+
 var File_internal_controller_record_vm_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_vm_proto_rawDesc = "" +
@@ -1061,7 +1078,7 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x126\n" +
 	"\aoptions\x18\x03 \x01(\v2\x1c.drainless.v1.HandoffOptionsR\aoptions\x126\n" +
-	"\x17remaining_attempt_count\x18\x04 \x01(\rR\x15remainingAttemptCount\"\x86\x03\n" +
+	"\x17remaining_attempt_count\x18\x04 \x01(\rR\x15remainingAttemptCount\"\xe1\x03\n" +
 	"\aAttempt\x125\n" +
 	"\tmigration\x18\x01 \x01(\v2\x17.drainless.v1.MigrationR\tmigration\x12$\n" +
 	"\x0esource_boot_id\x18\x02 \x01(\x06R\fsourceBootId\x12.\n" +
@@ -1072,7 +1089,9 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\x13is_cancel_requested\x18\x06 \x01(\bR\x11isCancelRequested\x120\n" +
 	"\x14is_discard_requested\x18\a \x01(\bR\x12isDiscardRequested\x12\"\n" +
 	"\ris_long_pause\x18\b \x01(\bR\visLongPause\x12.\n" +
-	"\x13is_stall_unreported\x18( \x01(\bR\x11isStallUnreported*U\n" +
+	"\x13is_stall_unreported\x18( \x01(\bR\x11isStallUnreported\x121\n" +
+	"\x15is_first_step_pending\x18F \x01(\bR\x12isFirstStepPending\x12&\n" +
+	"\x0fresume_delay_ns\x18G \x01(\x03R\rresumeDelayNs*U\n" +
 	"\tStaleness\x12\x19\n" +
 	"\x15STALENESS_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12STALENESS_POSSIBLE\x10\x01\x12\x15\n" +

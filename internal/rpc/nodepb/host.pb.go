@@ -501,6 +501,10 @@ type CopyReport struct {
 	IsHeld bool `protobuf:"varint,5,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
 	// From the first step of an incoming guest until is_held.
 	HoldNs int64 `protobuf:"varint,6,opt,name=hold_ns,json=holdNs,proto3" json:"hold_ns,omitempty"`
+	// An incoming guest has the right to run, but has taken no step yet.
+	IsFirstStepPending bool `protobuf:"varint,70,opt,name=is_first_step_pending,json=isFirstStepPending,proto3" json:"is_first_step_pending,omitempty"`
+	// From Loaded until that step. Zero if it is unknown.
+	ResumeDelayNs int64 `protobuf:"varint,71,opt,name=resume_delay_ns,json=resumeDelayNs,proto3" json:"resume_delay_ns,omitempty"`
 	// With is_held: the replays that the source's outcomes have finished.
 	ForwardedCompletionCount uint64 `protobuf:"varint,25,opt,name=forwarded_completion_count,json=forwardedCompletionCount,proto3" json:"forwarded_completion_count,omitempty"`
 	// The open attempt of which this host is the source.
@@ -613,6 +617,20 @@ func (x *CopyReport) GetIsHeld() bool {
 func (x *CopyReport) GetHoldNs() int64 {
 	if x != nil {
 		return x.HoldNs
+	}
+	return 0
+}
+
+func (x *CopyReport) GetIsFirstStepPending() bool {
+	if x != nil {
+		return x.IsFirstStepPending
+	}
+	return false
+}
+
+func (x *CopyReport) GetResumeDelayNs() int64 {
+	if x != nil {
+		return x.ResumeDelayNs
 	}
 	return 0
 }
@@ -2017,7 +2035,7 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\tBootCheck\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12+\n" +
 	"\x11remaining_process\x18\x02 \x01(\tR\x10remainingProcess\"\x0f\n" +
-	"\rHostHeartbeat\"\x86\a\n" +
+	"\rHostHeartbeat\"\xe1\a\n" +
 	"\n" +
 	"CopyReport\x12&\n" +
 	"\x0fhas_exiting_vmm\x18- \x01(\bR\rhasExitingVmm\x12,\n" +
@@ -2028,7 +2046,9 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\n" +
 	"attempt_id\x18\x04 \x01(\x06R\tattemptId\x12\x17\n" +
 	"\ais_held\x18\x05 \x01(\bR\x06isHeld\x12\x17\n" +
-	"\ahold_ns\x18\x06 \x01(\x03R\x06holdNs\x12<\n" +
+	"\ahold_ns\x18\x06 \x01(\x03R\x06holdNs\x121\n" +
+	"\x15is_first_step_pending\x18F \x01(\bR\x12isFirstStepPending\x12&\n" +
+	"\x0fresume_delay_ns\x18G \x01(\x03R\rresumeDelayNs\x12<\n" +
 	"\x1aforwarded_completion_count\x18\x19 \x01(\x04R\x18forwardedCompletionCount\x12.\n" +
 	"\x13outgoing_attempt_id\x18\a \x01(\x06R\x11outgoingAttemptId\x12A\n" +
 	"\x0eoutgoing_phase\x18\b \x01(\x0e2\x1a.drainless.v1.HandoffPhaseR\routgoingPhase\x12.\n" +

@@ -17,9 +17,6 @@ import (
 
 // Host is a simulated host with its agent.
 type Host struct {
-	// LosesStoreAtResume makes each copy that resumes report a stall, and never hold its disks.
-	LosesStoreAtResume bool
-
 	// OmitsFeatures makes its Hello that of release 58714f6.
 	OmitsFeatures bool
 	Name          string
@@ -37,6 +34,10 @@ type Host struct {
 	FailsLaunches bool
 	// LaunchError, if set, does the same with that error.
 	LaunchError error
+	// LosesStoreAtResume makes each copy that resumes report a stall, and never hold its disks.
+	LosesStoreAtResume bool
+	// ResumeDelay is the time from the start of a copy's disks to its guest's first step.
+	ResumeDelay time.Duration
 	// ShutdownDelay is how long a guest takes to power off when it is asked to.
 	ShutdownDelay time.Duration
 	// MayBeSuperseded permits a second copy of its VMs, as after a wrong confirm-down.

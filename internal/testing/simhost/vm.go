@@ -207,7 +207,7 @@ func (c *simulatedCopy) LoadState(_ []*handoff.DiskState, done func(error)) {
 // copy runs until the controller stops it.
 func (c *simulatedCopy) Resume(done func(error)) {
 	v, world := c.vm, c.vm.host.world
-	v.Schedule(0, func() {
+	v.Schedule(v.host.ResumeDelay, func() {
 		if c.hasEnded {
 			done(errors.New("the VMM process is not running"))
 			return

@@ -61,11 +61,12 @@ func FindOutcome(vm *record.Vm, attempt *record.Attempt, destination *record.Hos
 	// After a wrong confirm-down, a delayed cold start can run the VM on the destination
 	// under a lower grant. That host takes no other copy and can give no binding answer.
 	isDestinationOccupied := vm.IsActive && vm.Owner.Host == migration.Destination && !IsHandedOver(attempt)
+	isOnDestination := vm.IsActive && vm.Owner.AttemptId == migration.Id
 	switch {
+	case attempt.HasArrived && isOnDestination && (!attempt.IsHeld || attempt.IsFirstStepPending):
+		return Outcome{}
 	case attempt.HasArrived && attempt.IsHeld:
 		return Outcome{State: apiv1.MigrationState_MIGRATION_STATE_COMPLETED}
-	case attempt.HasArrived && vm.IsActive && vm.Owner.AttemptId == migration.Id:
-		return Outcome{}
 	case attempt.HasArrived:
 		return Outcome{State: abandoned, Reason: cmp.Or(vm.Reason, "the VM left the destination") + " before its disks were held"}
 	case isRetained:
