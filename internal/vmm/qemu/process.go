@@ -44,12 +44,13 @@ func readAvailable(source syscall.Conn, buffer []byte) (count int, err error) {
 
 func (m *monitor) newCommand(directory, binary string, arguments ...string) sandbox.Command {
 	return sandbox.Command{
-		Policy:            m.config.Sandbox,
-		Arguments:         append([]string{binary}, arguments...),
-		Environment:       []string{"PATH=" + os.Getenv("PATH")},
-		PIDFile:           filepath.Join(directory, pidFileName),
-		NeedsInstallation: true,
-		WritablePaths:     []string{"/dev/kvm"},
+		Policy:               m.config.Sandbox,
+		Arguments:            append([]string{binary}, arguments...),
+		Environment:          []string{"PATH=" + os.Getenv("PATH")},
+		PIDFile:              filepath.Join(directory, pidFileName),
+		NeedsInstallation:    true,
+		WritablePaths:        []string{"/dev/kvm"},
+		DeniesSchedulerCalls: true,
 	}
 }
 

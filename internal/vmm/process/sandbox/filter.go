@@ -21,6 +21,9 @@ var deniedCalls = []uint32{
 	unix.SYS_BPF, unix.SYS_PERF_EVENT_OPEN, unix.SYS_SYSLOG,
 }
 
+// schedulerCalls select a scheduling policy. The VMM's RLIMIT_RTPRIO must stay, because the agent needs it to raise the VMM.
+var schedulerCalls = []uint32{unix.SYS_SCHED_SETSCHEDULER, unix.SYS_SCHED_SETATTR}
+
 const chmodCallOnAMD64 = 90
 
 var architectures = map[string]struct {
@@ -33,7 +36,7 @@ var architectures = map[string]struct {
 
 // buildFilter also denies other ABIs, nested user namespaces, and all but Unix
 // sockets, since a network namespace does not separate vsock.
-func buildFilter() ([]bpf.RawInstruction, error) {
+func buildFilter(deniesSchedulerCalls bool) ([]bpf.RawInstruction, error) {
 	architecture, exists := architectures[runtime.GOARCH]
 	if !exists {
 		return nil, fmt.Errorf("architecture %s is not supported", runtime.GOARCH)
@@ -51,7 +54,11 @@ func buildFilter() ([]bpf.RawInstruction, error) {
 		loadArchitecture, bpf.JumpIf{Cond: bpf.JumpEqual, Val: architecture.auditID, SkipTrue: 1}, deny,
 		loadCall, bpf.JumpIf{Cond: bpf.JumpBitsSet, Val: x32CallBit, SkipFalse: 1}, deny,
 	}
-	for _, call := range slices.Concat(deniedCalls, architecture.deniedCalls) {
+	calls := slices.Concat(deniedCalls, architecture.deniedCalls)
+	if deniesSchedulerCalls {
+		calls = append(calls, schedulerCalls...)
+	}
+	for _, call := range calls {
 		program = append(program, bpf.JumpIf{Cond: bpf.JumpEqual, Val: call, SkipFalse: 1}, deny)
 	}
 	return bpf.Assemble(append(program,
@@ -62,8 +69,8 @@ func buildFilter() ([]bpf.RawInstruction, error) {
 	))
 }
 
-func installFilter() error {
-	instructions, err := buildFilter()
+func installFilter(deniesSchedulerCalls bool) error {
+	instructions, err := buildFilter(deniesSchedulerCalls)
 	if err != nil {
 		return err
 	}

@@ -46,6 +46,8 @@ type Command struct {
 	NeedsInstallation bool
 	// WritablePaths are directories and devices. A missing one is left out.
 	WritablePaths []string
+	// DeniesSchedulerCalls keeps the VMM from giving itself real-time priority.
+	DeniesSchedulerCalls bool
 }
 
 // setupRequest is the setup process's input.

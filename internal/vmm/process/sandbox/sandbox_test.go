@@ -52,6 +52,14 @@ func TestVMMHasNoCapabilityAndCannotGainOne(t *testing.T) {
 	require.Equal(t, []string{"0000000000000000", "1", "1"}, readWords(t, startCommand(t, command, os.DevNull)))
 }
 
+func TestVMMChangesItsSchedulingPolicyOnlyIfPermitted(t *testing.T) {
+	for isDenied, expectedStatus := range map[bool]string{false: "0", true: "1"} {
+		command := newCommand(t, "chrt --idle 0 true; echo $?")
+		command.DeniesSchedulerCalls = isDenied
+		require.Equal(t, []string{expectedStatus}, readWords(t, startCommand(t, command, os.DevNull)))
+	}
+}
+
 func TestVMMWritesOnlyToItsBoundedWorkingDirectory(t *testing.T) {
 	imagePath := writeFile(t, filepath.Join(t.TempDir(), "image"), "kernel\n", 0o600)
 	command := newCommand(t, `

@@ -77,7 +77,7 @@ func (r *setupRequest) confineSelf() error {
 	if err := unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &noCapabilities[0]); err != nil {
 		return fmt.Errorf("drop capabilities: %w", err)
 	}
-	if err := installFilter(); err != nil {
+	if err := installFilter(r.DeniesSchedulerCalls); err != nil {
 		return fmt.Errorf("install the seccomp filter: %w", err)
 	}
 	return nil
