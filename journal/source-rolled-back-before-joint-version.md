@@ -1,4 +1,4 @@
-# A source that is rolled back to before a joint version (open)
+# A source that is rolled back to before a joint version
 
 **Found by** reading the code. [store-learners.md](store-learners.md) lists it as a limit.
 
@@ -16,4 +16,9 @@ The host's position is exact and does not cover the move, so [verification](shor
 | A source serves no copy until C or the host has the joint version | One fault blocks nothing: a dead machine with both C and the host would never be replaced. |
 | The copy proceeds, and only the promotion waits for C or the host, followed by a second copy | The same, with three copies meanwhile. It is the least costly, and was not built. |
 
-**Test.** `TestWriteSurvivesASourceThatForgetsItsMove` shows the loss, and is expected to fail.
+**Fix.** The first wait, because the others keep a segment from regaining its third voter after a common fault. The controller's position of A lags too,
+so its admission lists the segments with a newer configuration, and counts for those only once the node has installed it.
+
+**Cost.** With every controller and one voter down, a restart of another voter makes the segment wait until either returns.
+
+**Test.** `TestWriteSurvivesASourceThatForgetsItsMove`.

@@ -1101,8 +1101,10 @@ type AdmitStore struct {
 	CanReleaseOwners bool `protobuf:"varint,2,opt,name=can_release_owners,json=canReleaseOwners,proto3" json:"can_release_owners,omitempty"`
 	// The controller answers SegmentReport.damaged_block_count, and keeps the former replicas meanwhile.
 	CanListFormerReplicas bool `protobuf:"varint,10,opt,name=can_list_former_replicas,json=canListFormerReplicas,proto3" json:"can_list_former_replicas,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The node's segments whose recorded configuration is newer than that of its Hello.
+	OutdatedSegments []*SegmentVersion `protobuf:"bytes,21,rep,name=outdated_segments,json=outdatedSegments,proto3" json:"outdated_segments,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AdmitStore) Reset() {
@@ -1163,6 +1165,73 @@ func (x *AdmitStore) GetCanListFormerReplicas() bool {
 	return false
 }
 
+func (x *AdmitStore) GetOutdatedSegments() []*SegmentVersion {
+	if x != nil {
+		return x.OutdatedSegments
+	}
+	return nil
+}
+
+type SegmentVersion struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	DiskId               uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	Index                uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	ConfigurationVersion uint32                 `protobuf:"varint,3,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *SegmentVersion) Reset() {
+	*x = SegmentVersion{}
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SegmentVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SegmentVersion) ProtoMessage() {}
+
+func (x *SegmentVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SegmentVersion.ProtoReflect.Descriptor instead.
+func (*SegmentVersion) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SegmentVersion) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
+func (x *SegmentVersion) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *SegmentVersion) GetConfigurationVersion() uint32 {
+	if x != nil {
+		return x.ConfigurationVersion
+	}
+	return 0
+}
+
 // SearchFormerReplicas tells members with damaged blocks which other nodes may have them intact.
 type SearchFormerReplicas struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1173,7 +1242,7 @@ type SearchFormerReplicas struct {
 
 func (x *SearchFormerReplicas) Reset() {
 	*x = SearchFormerReplicas{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1254,7 @@ func (x *SearchFormerReplicas) String() string {
 func (*SearchFormerReplicas) ProtoMessage() {}
 
 func (x *SearchFormerReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1267,7 @@ func (x *SearchFormerReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchFormerReplicas.ProtoReflect.Descriptor instead.
 func (*SearchFormerReplicas) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{10}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SearchFormerReplicas) GetSets() []*FormerReplicaSet {
@@ -1222,7 +1291,7 @@ type FormerReplicaSet struct {
 
 func (x *FormerReplicaSet) Reset() {
 	*x = FormerReplicaSet{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1303,7 @@ func (x *FormerReplicaSet) String() string {
 func (*FormerReplicaSet) ProtoMessage() {}
 
 func (x *FormerReplicaSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1316,7 @@ func (x *FormerReplicaSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerReplicaSet.ProtoReflect.Descriptor instead.
 func (*FormerReplicaSet) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{11}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FormerReplicaSet) GetDiskId() uint64 {
@@ -1296,7 +1365,7 @@ type FormerReplica struct {
 
 func (x *FormerReplica) Reset() {
 	*x = FormerReplica{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1377,7 @@ func (x *FormerReplica) String() string {
 func (*FormerReplica) ProtoMessage() {}
 
 func (x *FormerReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1390,7 @@ func (x *FormerReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerReplica.ProtoReflect.Descriptor instead.
 func (*FormerReplica) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{12}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FormerReplica) GetStore() string {
@@ -1350,7 +1419,7 @@ type InstallSegments struct {
 
 func (x *InstallSegments) Reset() {
 	*x = InstallSegments{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1431,7 @@ func (x *InstallSegments) String() string {
 func (*InstallSegments) ProtoMessage() {}
 
 func (x *InstallSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1444,7 @@ func (x *InstallSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallSegments.ProtoReflect.Descriptor instead.
 func (*InstallSegments) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{13}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *InstallSegments) GetSegments() [][]byte {
@@ -1394,7 +1463,7 @@ type DeleteDisks struct {
 
 func (x *DeleteDisks) Reset() {
 	*x = DeleteDisks{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1475,7 @@ func (x *DeleteDisks) String() string {
 func (*DeleteDisks) ProtoMessage() {}
 
 func (x *DeleteDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1488,7 @@ func (x *DeleteDisks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDisks.ProtoReflect.Descriptor instead.
 func (*DeleteDisks) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{14}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DeleteDisks) GetDiskIds() []uint64 {
@@ -1440,7 +1509,7 @@ type RefuseStore struct {
 
 func (x *RefuseStore) Reset() {
 	*x = RefuseStore{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1521,7 @@ func (x *RefuseStore) String() string {
 func (*RefuseStore) ProtoMessage() {}
 
 func (x *RefuseStore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1534,7 @@ func (x *RefuseStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseStore.ProtoReflect.Descriptor instead.
 func (*RefuseStore) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{15}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RefuseStore) GetReason() string {
@@ -1486,7 +1555,7 @@ type ProposeSuccessors struct {
 
 func (x *ProposeSuccessors) Reset() {
 	*x = ProposeSuccessors{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1567,7 @@ func (x *ProposeSuccessors) String() string {
 func (*ProposeSuccessors) ProtoMessage() {}
 
 func (x *ProposeSuccessors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1580,7 @@ func (x *ProposeSuccessors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeSuccessors.ProtoReflect.Descriptor instead.
 func (*ProposeSuccessors) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{16}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ProposeSuccessors) GetProposals() []*SuccessorProposal {
@@ -1535,7 +1604,7 @@ type SuccessorProposal struct {
 
 func (x *SuccessorProposal) Reset() {
 	*x = SuccessorProposal{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1616,7 @@ func (x *SuccessorProposal) String() string {
 func (*SuccessorProposal) ProtoMessage() {}
 
 func (x *SuccessorProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1629,7 @@ func (x *SuccessorProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuccessorProposal.ProtoReflect.Descriptor instead.
 func (*SuccessorProposal) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{17}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SuccessorProposal) GetConfiguration() []byte {
@@ -1594,7 +1663,7 @@ type ReleaseOwners struct {
 
 func (x *ReleaseOwners) Reset() {
 	*x = ReleaseOwners{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[18]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1675,7 @@ func (x *ReleaseOwners) String() string {
 func (*ReleaseOwners) ProtoMessage() {}
 
 func (x *ReleaseOwners) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[18]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1688,7 @@ func (x *ReleaseOwners) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseOwners.ProtoReflect.Descriptor instead.
 func (*ReleaseOwners) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{18}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReleaseOwners) GetReleases() []*OwnerRelease {
@@ -1648,7 +1717,7 @@ type OwnerRelease struct {
 
 func (x *OwnerRelease) Reset() {
 	*x = OwnerRelease{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[19]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1729,7 @@ func (x *OwnerRelease) String() string {
 func (*OwnerRelease) ProtoMessage() {}
 
 func (x *OwnerRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[19]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1742,7 @@ func (x *OwnerRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerRelease.ProtoReflect.Descriptor instead.
 func (*OwnerRelease) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{19}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OwnerRelease) GetDiskId() uint64 {
@@ -1730,7 +1799,7 @@ type WitnessedPosition struct {
 
 func (x *WitnessedPosition) Reset() {
 	*x = WitnessedPosition{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1811,7 @@ func (x *WitnessedPosition) String() string {
 func (*WitnessedPosition) ProtoMessage() {}
 
 func (x *WitnessedPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1824,7 @@ func (x *WitnessedPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessedPosition.ProtoReflect.Descriptor instead.
 func (*WitnessedPosition) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{20}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WitnessedPosition) GetIncarnation() uint64 {
@@ -1793,7 +1862,7 @@ type DescribeSegments struct {
 
 func (x *DescribeSegments) Reset() {
 	*x = DescribeSegments{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[21]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1874,7 @@ func (x *DescribeSegments) String() string {
 func (*DescribeSegments) ProtoMessage() {}
 
 func (x *DescribeSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[21]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1887,7 @@ func (x *DescribeSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeSegments.ProtoReflect.Descriptor instead.
 func (*DescribeSegments) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{21}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DescribeSegments) GetDiskId() uint64 {
@@ -1946,14 +2015,19 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x16search_former_replicas\x18\f \x01(\v2\".drainless.v1.SearchFormerReplicasH\x00R\x14searchFormerReplicas\x12\x12\n" +
 	"\x04term\x18\x0f \x01(\x04R\x04term\x12H\n" +
 	"\x12committed_position\x182 \x01(\v2\x19.drainless.v1.LogPositionR\x11committedPositionB\x06\n" +
-	"\x04body\"\xc9\x01\n" +
+	"\x04body\"\x94\x02\n" +
 	"\n" +
 	"AdmitStore\x12$\n" +
 	"\x0eis_rolled_back\x18\x01 \x01(\bR\fisRolledBack\x12.\n" +
 	"\x13can_verify_replicas\x18\x14 \x01(\bR\x11canVerifyReplicas\x12,\n" +
 	"\x12can_release_owners\x18\x02 \x01(\bR\x10canReleaseOwners\x127\n" +
 	"\x18can_list_former_replicas\x18\n" +
-	" \x01(\bR\x15canListFormerReplicas\"J\n" +
+	" \x01(\bR\x15canListFormerReplicas\x12I\n" +
+	"\x11outdated_segments\x18\x15 \x03(\v2\x1c.drainless.v1.SegmentVersionR\x10outdatedSegments\"t\n" +
+	"\x0eSegmentVersion\x12\x17\n" +
+	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x123\n" +
+	"\x15configuration_version\x18\x03 \x01(\rR\x14configurationVersion\"J\n" +
 	"\x14SearchFormerReplicas\x122\n" +
 	"\x04sets\x18\x01 \x03(\v2\x1e.drainless.v1.FormerReplicaSetR\x04sets\"\xbf\x01\n" +
 	"\x10FormerReplicaSet\x12\x17\n" +
@@ -2010,7 +2084,7 @@ func file_internal_rpc_nodepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_rpc_nodepb_store_proto_rawDescData
 }
 
-var file_internal_rpc_nodepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_rpc_nodepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_rpc_nodepb_store_proto_goTypes = []any{
 	(*StoreMessage)(nil),         // 0: drainless.v1.StoreMessage
 	(*StorePosition)(nil),        // 1: drainless.v1.StorePosition
@@ -2022,20 +2096,21 @@ var file_internal_rpc_nodepb_store_proto_goTypes = []any{
 	(*KnownGrant)(nil),           // 7: drainless.v1.KnownGrant
 	(*StoreCommand)(nil),         // 8: drainless.v1.StoreCommand
 	(*AdmitStore)(nil),           // 9: drainless.v1.AdmitStore
-	(*SearchFormerReplicas)(nil), // 10: drainless.v1.SearchFormerReplicas
-	(*FormerReplicaSet)(nil),     // 11: drainless.v1.FormerReplicaSet
-	(*FormerReplica)(nil),        // 12: drainless.v1.FormerReplica
-	(*InstallSegments)(nil),      // 13: drainless.v1.InstallSegments
-	(*DeleteDisks)(nil),          // 14: drainless.v1.DeleteDisks
-	(*RefuseStore)(nil),          // 15: drainless.v1.RefuseStore
-	(*ProposeSuccessors)(nil),    // 16: drainless.v1.ProposeSuccessors
-	(*SuccessorProposal)(nil),    // 17: drainless.v1.SuccessorProposal
-	(*ReleaseOwners)(nil),        // 18: drainless.v1.ReleaseOwners
-	(*OwnerRelease)(nil),         // 19: drainless.v1.OwnerRelease
-	(*WitnessedPosition)(nil),    // 20: drainless.v1.WitnessedPosition
-	(*DescribeSegments)(nil),     // 21: drainless.v1.DescribeSegments
-	(*Origin)(nil),               // 22: drainless.v1.Origin
-	(*LogPosition)(nil),          // 23: drainless.v1.LogPosition
+	(*SegmentVersion)(nil),       // 10: drainless.v1.SegmentVersion
+	(*SearchFormerReplicas)(nil), // 11: drainless.v1.SearchFormerReplicas
+	(*FormerReplicaSet)(nil),     // 12: drainless.v1.FormerReplicaSet
+	(*FormerReplica)(nil),        // 13: drainless.v1.FormerReplica
+	(*InstallSegments)(nil),      // 14: drainless.v1.InstallSegments
+	(*DeleteDisks)(nil),          // 15: drainless.v1.DeleteDisks
+	(*RefuseStore)(nil),          // 16: drainless.v1.RefuseStore
+	(*ProposeSuccessors)(nil),    // 17: drainless.v1.ProposeSuccessors
+	(*SuccessorProposal)(nil),    // 18: drainless.v1.SuccessorProposal
+	(*ReleaseOwners)(nil),        // 19: drainless.v1.ReleaseOwners
+	(*OwnerRelease)(nil),         // 20: drainless.v1.OwnerRelease
+	(*WitnessedPosition)(nil),    // 21: drainless.v1.WitnessedPosition
+	(*DescribeSegments)(nil),     // 22: drainless.v1.DescribeSegments
+	(*Origin)(nil),               // 23: drainless.v1.Origin
+	(*LogPosition)(nil),          // 24: drainless.v1.LogPosition
 }
 var file_internal_rpc_nodepb_store_proto_depIdxs = []int32{
 	2,  // 0: drainless.v1.StoreMessage.hello:type_name -> drainless.v1.StoreHello
@@ -2044,33 +2119,34 @@ var file_internal_rpc_nodepb_store_proto_depIdxs = []int32{
 	1,  // 3: drainless.v1.StoreHello.recovered_position:type_name -> drainless.v1.StorePosition
 	5,  // 4: drainless.v1.StoreHello.segments:type_name -> drainless.v1.SegmentReport
 	3,  // 5: drainless.v1.StoreHello.boots:type_name -> drainless.v1.StoreBoot
-	22, // 6: drainless.v1.StoreHello.origin:type_name -> drainless.v1.Origin
+	23, // 6: drainless.v1.StoreHello.origin:type_name -> drainless.v1.Origin
 	1,  // 7: drainless.v1.StoreHeartbeat.position:type_name -> drainless.v1.StorePosition
 	5,  // 8: drainless.v1.StoreHeartbeat.segments:type_name -> drainless.v1.SegmentReport
 	6,  // 9: drainless.v1.SegmentReport.description:type_name -> drainless.v1.SegmentDescription
 	7,  // 10: drainless.v1.SegmentDescription.grants:type_name -> drainless.v1.KnownGrant
 	9,  // 11: drainless.v1.StoreCommand.admit:type_name -> drainless.v1.AdmitStore
-	13, // 12: drainless.v1.StoreCommand.install:type_name -> drainless.v1.InstallSegments
-	14, // 13: drainless.v1.StoreCommand.delete:type_name -> drainless.v1.DeleteDisks
-	15, // 14: drainless.v1.StoreCommand.refuse:type_name -> drainless.v1.RefuseStore
-	16, // 15: drainless.v1.StoreCommand.propose:type_name -> drainless.v1.ProposeSuccessors
-	18, // 16: drainless.v1.StoreCommand.release_owners:type_name -> drainless.v1.ReleaseOwners
-	21, // 17: drainless.v1.StoreCommand.describe:type_name -> drainless.v1.DescribeSegments
-	10, // 18: drainless.v1.StoreCommand.search_former_replicas:type_name -> drainless.v1.SearchFormerReplicas
-	23, // 19: drainless.v1.StoreCommand.committed_position:type_name -> drainless.v1.LogPosition
-	11, // 20: drainless.v1.SearchFormerReplicas.sets:type_name -> drainless.v1.FormerReplicaSet
-	12, // 21: drainless.v1.FormerReplicaSet.replicas:type_name -> drainless.v1.FormerReplica
-	17, // 22: drainless.v1.ProposeSuccessors.proposals:type_name -> drainless.v1.SuccessorProposal
-	19, // 23: drainless.v1.ReleaseOwners.releases:type_name -> drainless.v1.OwnerRelease
-	20, // 24: drainless.v1.OwnerRelease.positions:type_name -> drainless.v1.WitnessedPosition
-	20, // 25: drainless.v1.OwnerRelease.exact_position:type_name -> drainless.v1.WitnessedPosition
-	0,  // 26: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
-	8,  // 27: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
-	27, // [27:28] is the sub-list for method output_type
-	26, // [26:27] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	14, // 12: drainless.v1.StoreCommand.install:type_name -> drainless.v1.InstallSegments
+	15, // 13: drainless.v1.StoreCommand.delete:type_name -> drainless.v1.DeleteDisks
+	16, // 14: drainless.v1.StoreCommand.refuse:type_name -> drainless.v1.RefuseStore
+	17, // 15: drainless.v1.StoreCommand.propose:type_name -> drainless.v1.ProposeSuccessors
+	19, // 16: drainless.v1.StoreCommand.release_owners:type_name -> drainless.v1.ReleaseOwners
+	22, // 17: drainless.v1.StoreCommand.describe:type_name -> drainless.v1.DescribeSegments
+	11, // 18: drainless.v1.StoreCommand.search_former_replicas:type_name -> drainless.v1.SearchFormerReplicas
+	24, // 19: drainless.v1.StoreCommand.committed_position:type_name -> drainless.v1.LogPosition
+	10, // 20: drainless.v1.AdmitStore.outdated_segments:type_name -> drainless.v1.SegmentVersion
+	12, // 21: drainless.v1.SearchFormerReplicas.sets:type_name -> drainless.v1.FormerReplicaSet
+	13, // 22: drainless.v1.FormerReplicaSet.replicas:type_name -> drainless.v1.FormerReplica
+	18, // 23: drainless.v1.ProposeSuccessors.proposals:type_name -> drainless.v1.SuccessorProposal
+	20, // 24: drainless.v1.ReleaseOwners.releases:type_name -> drainless.v1.OwnerRelease
+	21, // 25: drainless.v1.OwnerRelease.positions:type_name -> drainless.v1.WitnessedPosition
+	21, // 26: drainless.v1.OwnerRelease.exact_position:type_name -> drainless.v1.WitnessedPosition
+	0,  // 27: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
+	8,  // 28: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
+	28, // [28:29] is the sub-list for method output_type
+	27, // [27:28] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_store_proto_init() }
@@ -2100,7 +2176,7 @@ func file_internal_rpc_nodepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_nodepb_store_proto_rawDesc), len(file_internal_rpc_nodepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -86,7 +86,7 @@ func (s *segment) explainRefusal(isUnproven bool) string {
 	case s.phase == phaseRebuilding || s.phase == phaseSeeding:
 		return "the replica is rebuilding"
 	case !s.isBootConfirmed():
-		return "no peer or controller has checked the node since its restart"
+		return "restarted, and must first be checked by a controller or by both peers; start a controller or the absent store node"
 	case !isUnproven:
 		return s.explainVerification()
 	}

@@ -9,6 +9,7 @@ import (
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/engine"
 	"drainless/internal/store/wire"
 )
 
@@ -49,6 +50,8 @@ type witness struct {
 	isNewIncarnation     bool
 	isIncarnationUnsaved bool
 	isAdmitted           bool
+	// requiredVersions has the AdmitStore.OutdatedSegments of the first admission.
+	requiredVersions map[engine.SegmentKey]uint32
 	// canReleaseOwners and canVerifyReplicas are false under a controller of an earlier release.
 	canReleaseOwners  bool
 	canVerifyReplicas bool
@@ -191,6 +194,12 @@ func (w *witness) applyAdmission(incarnation uint64, admission *nodepb.AdmitStor
 	case admission.GetIsRolledBack():
 		w.replaceIncarnation("controller")
 	default:
+		if !w.isAdmitted {
+			w.requiredVersions = map[engine.SegmentKey]uint32{}
+			for _, outdated := range admission.GetOutdatedSegments() {
+				w.requiredVersions[engine.SegmentKey{Disk: vdisk.ID(outdated.GetDiskId()), Index: outdated.GetIndex()}] = outdated.GetConfigurationVersion()
+			}
+		}
 		w.isAdmitted, w.canReleaseOwners, w.canVerifyReplicas = true, admission.GetCanReleaseOwners(), admission.GetCanVerifyReplicas()
 	}
 }
@@ -224,19 +233,19 @@ func (w *witness) setReport(message *wire.Message, position wire.Position) {
 
 // isBootConfirmed reports whether a replica of the configuration may answer hosts.
 // Every peer must have confirmed the boot, and be among answeredPeers, since a newer
-// configuration may name another witness. After the grace period one witness
-// suffices, so that neither a dead peer nor a dead controller blocks the segment.
+// configuration may name another witness. After the grace period, both other voters or the controller
+// suffice. One voter does not: it may have missed a move whose copy this node served before a rollback.
 func (w *witness) isBootConfirmed(config *vdisk.SegmentConfig, answeredPeers []string) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	hasAllPeers, hasWitness := true, w.isAdmitted
-	for _, member := range config.ListMembers() {
-		if member.Node != w.node.config.Name {
-			hasAllPeers = hasAllPeers && w.confirmedPeers[member.Node] && slices.Contains(answeredPeers, member.Node)
-			hasWitness = hasWitness || w.confirmedPeers[member.Node]
-		}
+	isAwaited := func(member vdisk.Member) bool {
+		return member.Node != w.node.config.Name && (!w.confirmedPeers[member.Node] || !slices.Contains(answeredPeers, member.Node))
 	}
-	return w.isNewIncarnation || hasAllPeers || hasWitness && w.node.config.Now() >= w.bootTime+confirmationGrace
+	if w.isNewIncarnation || !slices.ContainsFunc(config.ListMembers(), isAwaited) {
+		return true
+	}
+	hasWitness := w.isAdmitted && config.Version >= w.requiredVersions[getConfigKey(config)] || !slices.ContainsFunc(config.Members[:], isAwaited)
+	return hasWitness && w.node.config.Now() >= w.bootTime+confirmationGrace
 }
 
 // checkCopyWitnesses reports whether the controller and the requester of a copy have

@@ -62,6 +62,13 @@ func (n *Node) applyAdmission(isRolledBack bool) {
 	admit := &nodepb.AdmitStore{IsRolledBack: isRolledBack, CanReleaseOwners: !n.cluster.Authority.IsPreviousRelease}
 	admit.CanListFormerReplicas = admit.CanReleaseOwners
 	admit.CanVerifyReplicas = admit.CanReleaseOwners
+	for _, d := range n.cluster.Authority.disks {
+		for index, config := range d.Configs {
+			if admit.CanReleaseOwners && config.Version > max(1, n.GetReport(d.GetKey(index)).ConfigVersion) {
+				admit.OutdatedSegments = append(admit.OutdatedSegments, &nodepb.SegmentVersion{DiskId: uint64(d.ID), Index: config.Index, ConfigurationVersion: config.Version})
+			}
+		}
+	}
 	n.ApplyCommand(&nodepb.StoreCommand{Body: &nodepb.StoreCommand_Admit{Admit: admit}})
 }
 

@@ -1,7 +1,6 @@
 package storetest_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,12 +8,16 @@ import (
 
 	"drainless/internal/store/storetest"
 	"drainless/internal/store/wire"
-	"drainless/internal/testing/knownissue"
 )
 
 // TestWriteSurvivesASourceThatForgetsItsMove rolls a source back to before a joint configuration that neither
-// the host nor the leaving voter has. Those three then reach only each other, and complete a write.
+// the host nor the leaving voter has. Those three then reach only each other, and the host writes.
 func TestWriteSurvivesASourceThatForgetsItsMove(t *testing.T) {
+	t.Run("without a controller", func(t *testing.T) { checkSourceThatForgetsItsMove(t, false) })
+	t.Run("with one that dies after the admission", func(t *testing.T) { checkSourceThatForgetsItsMove(t, true) })
+}
+
+func checkSourceThatForgetsItsMove(t *testing.T, isAdmitted bool) {
 	f := newMoveFixture(t)
 	o := f.coldStart("a")
 	f.write(o, 0, 1)
@@ -32,19 +35,19 @@ func TestWriteSurvivesASourceThatForgetsItsMove(t *testing.T) {
 	f.Network.Isolate("store-0")
 	f.Network.Isolate("store-3")
 	f.Nodes[1].RollBack(snapshot)
+	f.Authority.SetIgnoresHeartbeats(isAdmitted)
+	f.Authority.SetDown(!isAdmitted)
 	f.Nodes[1].Start()
+	f.Authority.SetDown(true)
 	write := f.submit(o, newWrite(0, 1, 2))
-	var violation error
-	if f.RunUntil(scriptTimeout, func() bool { return f.finished[write] }) {
-		f.Network.Heal()
-		f.releaseAll()
-		f.Authority.IsPromotionPaused = false
-		f.Authority.SetDown(false)
-		f.waitUntil(func() bool { return f.disk.Configs[0].Version > 2 })
-		require.NoError(t, o.attachment.UpdateSegments(f.disk.Tokens))
-		if content := f.readWithout(o, 1, 0, 1)[0]; content != 2 {
-			violation = fmt.Errorf("block 0 has %d after a completed write of 2", content)
-		}
-	}
-	knownissue.ExpectFailure(t, "source-rolled-back-before-joint-version", violation)
+	f.RunUntil(scriptTimeout, func() bool { return f.finished[write] })
+
+	f.Network.Heal()
+	f.releaseAll()
+	f.Authority.IsPromotionPaused = false
+	f.Authority.SetDown(false)
+	f.waitUntil(func() bool { return f.disk.Configs[0].Version > 2 })
+	require.NoError(t, o.attachment.UpdateSegments(f.disk.Tokens))
+	f.waitFor(write)
+	require.Equal(t, []value{2}, f.readWithout(o, 1, 0, 1))
 }

@@ -117,12 +117,12 @@ func (m *Manager) ConnectStore(name string, session uint64, hello *nodepb.StoreH
 		testhook.MarkBranch("controller.store_rolled_back")
 		m.config.Logger.Warn("a store process lacks a position that its node has reported; if it still runs, it was rolled back",
 			"store", name, "remembered", remembered.GetPosition().String(), "recovered", hello.RecoveredPosition.String())
-		m.sendAdmission(session, true)
+		m.sendAdmission(session, true, nil)
 		return
 	case verdict != verdictCurrent && s.IsConnected():
 		return
 	case verdict != verdictUndecided:
-		m.sendAdmission(session, false)
+		m.sendAdmission(session, false, m.listOutdatedSegments(s, hello.Segments))
 	}
 
 	m.DisconnectStore(name)
@@ -143,8 +143,31 @@ func (m *Manager) ConnectStore(name string, session uint64, hello *nodepb.StoreH
 	m.applyReports(s, hello.Segments)
 }
 
-func (m *Manager) sendAdmission(session uint64, isRolledBack bool) {
-	admission := &nodepb.AdmitStore{IsRolledBack: isRolledBack, CanReleaseOwners: true, CanListFormerReplicas: true, CanVerifyReplicas: true}
+// listOutdatedSegments returns AdmitStore.OutdatedSegments. A rollback that no heartbeat reveals may have undone a configuration.
+func (m *Manager) listOutdatedSegments(s *Store, reports []*nodepb.SegmentReport) (outdated []*nodepb.SegmentVersion) {
+	if s == nil {
+		return nil
+	}
+	isVisited := map[*group]bool{}
+	visitGroup := func(g *group, reportedVersion uint32) {
+		if !isVisited[g] && g.Version > max(1, reportedVersion) {
+			outdated = append(outdated, &nodepb.SegmentVersion{DiskId: g.disk.Id, Index: g.index, ConfigurationVersion: g.Version})
+		}
+		isVisited[g] = true
+	}
+	for _, report := range reports {
+		if d := m.disks[report.DiskId]; d != nil && int(report.Index) < len(d.groups) {
+			visitGroup(d.groups[report.Index], report.ConfigurationVersion)
+		}
+	}
+	for _, r := range s.replicas {
+		visitGroup(r.group, 0)
+	}
+	return outdated
+}
+
+func (m *Manager) sendAdmission(session uint64, isRolledBack bool, outdated []*nodepb.SegmentVersion) {
+	admission := &nodepb.AdmitStore{IsRolledBack: isRolledBack, CanReleaseOwners: true, CanListFormerReplicas: true, CanVerifyReplicas: true, OutdatedSegments: outdated}
 	m.config.Send(session, &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Admit{Admit: admission}})
 }
 
