@@ -23,7 +23,7 @@ func TestCorruptLastCommitLosesNoAcknowledgedWrite(t *testing.T) {
 			o := f.coldStart("a")
 			f.waitFor(f.submit(o, newWrite(0, blockCount, 1)))
 			f.RunFor(2 * quietPeriod)
-			f.hold(isRepair)
+			f.hold(isPull)
 			f.Authority.SetDown(true)
 
 			// Node 2 misses the write. The host and node 0 lose power in the instant

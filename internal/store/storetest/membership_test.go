@@ -287,8 +287,10 @@ func TestRolledBackNodeNeverVotesWithOldData(t *testing.T) {
 		"a peer, after restarts of both": func(f *fixture, o *owner) *owner {
 			f.rollBackAfterWrite(o, true)
 			o.host.Crash()
+			f.Authority.SetDown(false) // It admits the peers, and never sees the rolled-back node.
 			f.restartNode(0)
 			f.restartNode(2)
+			f.Authority.SetDown(true)
 			f.skipVerification(0, 2)
 			f.Network.Isolate("store-1")
 			for range 3 {
@@ -336,6 +338,9 @@ func TestRestartedNodeDoesNotVoteWithoutAWitness(t *testing.T) {
 	f.RunFor(scriptTimeout)
 	f.requirePending(write)
 	f.Network.Heal()
+	f.RunFor(scriptTimeout)
+	f.requirePending(write)
+	f.Authority.SetDown(false)
 	f.waitFor(write)
 }
 
@@ -350,6 +355,14 @@ func TestStoreServesAfterAFullRestartWithoutAController(t *testing.T) {
 		}
 		for _, index := range survivors {
 			f.Nodes[index].Start()
+		}
+		if len(survivors) < len(f.Nodes) {
+			read := f.submit(o, newRead(0, 1))
+			f.RunFor(scriptTimeout)
+			f.requirePending(read)
+			stall, _ := o.attachment.GetStall()
+			require.Contains(t, stall.Detail, "start a controller or the absent store node")
+			f.Nodes[1].Start()
 		}
 		require.Equal(t, []value{1}, f.read(o, 0, 1))
 		f.write(o, 0, 2)
