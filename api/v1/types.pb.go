@@ -1112,8 +1112,11 @@ type GuestStatus struct {
 	QemuMachine *QemuMachine `protobuf:"bytes,8,opt,name=qemu_machine,json=qemuMachine,proto3" json:"qemu_machine,omitempty"`
 	// The length of the prefix of console_input that the guest gets exactly once. A paused guest takes none.
 	AcceptedInputBytes uint32 `protobuf:"varint,9,opt,name=accepted_input_bytes,json=acceptedInputBytes,proto3" json:"accepted_input_bytes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Of GUEST_ACTION_READ_CONSOLE. It changes with each cold start, after which console_offset must restart at zero.
+	// It is zero from a controller of release 1396873 or earlier.
+	ConsoleLogId  uint64 `protobuf:"fixed64,10,opt,name=console_log_id,json=consoleLogId,proto3" json:"console_log_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GuestStatus) Reset() {
@@ -1209,6 +1212,13 @@ func (x *GuestStatus) GetAcceptedInputBytes() uint32 {
 	return 0
 }
 
+func (x *GuestStatus) GetConsoleLogId() uint64 {
+	if x != nil {
+		return x.ConsoleLogId
+	}
+	return 0
+}
+
 var File_api_v1_types_proto protoreflect.FileDescriptor
 
 const file_api_v1_types_proto_rawDesc = "" +
@@ -1283,7 +1293,7 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\x0fBlockSizeWeight\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\rR\tsizeBytes\x12\x16\n" +
-	"\x06weight\x18\x02 \x01(\x01R\x06weight\"\x87\x03\n" +
+	"\x06weight\x18\x02 \x01(\x01R\x06weight\"\xad\x03\n" +
 	"\vGuestStatus\x12.\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x18.drainless.v1.GuestPhaseR\x05phase\x12\x1d\n" +
 	"\n" +
@@ -1295,7 +1305,9 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\aconsole\x18\x06 \x01(\fR\aconsole\x12,\n" +
 	"\x12console_end_offset\x18\a \x01(\x04R\x10consoleEndOffset\x12<\n" +
 	"\fqemu_machine\x18\b \x01(\v2\x19.drainless.v1.QemuMachineR\vqemuMachine\x120\n" +
-	"\x14accepted_input_bytes\x18\t \x01(\rR\x12acceptedInputBytes*J\n" +
+	"\x14accepted_input_bytes\x18\t \x01(\rR\x12acceptedInputBytes\x12$\n" +
+	"\x0econsole_log_id\x18\n" +
+	" \x01(\x06R\fconsoleLogId*J\n" +
 	"\bFirmware\x12\x18\n" +
 	"\x14FIRMWARE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rFIRMWARE_BIOS\x10\x01\x12\x11\n" +

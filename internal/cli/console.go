@@ -33,6 +33,8 @@ type consoleSession struct {
 	vmName string
 	// endOffset is the end of the text that readText has returned.
 	endOffset uint64
+	// logID identifies the log to which endOffset refers, or is zero if that is unknown.
+	logID uint64
 }
 
 func newVMConsoleCommand() *cobra.Command {
@@ -68,8 +70,12 @@ func (s *consoleSession) readText(ctx context.Context) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if s.logID != 0 && guest.ConsoleLogId != 0 && guest.ConsoleLogId != s.logID {
+		s.logID, s.endOffset = 0, 0
+		return s.readText(ctx)
+	}
 	text := selectConsoleText(guest, s.endOffset)
-	s.endOffset = guest.ConsoleEndOffset
+	s.logID, s.endOffset = guest.ConsoleLogId, guest.ConsoleEndOffset
 	return text, nil
 }
 

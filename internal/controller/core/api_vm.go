@@ -334,10 +334,15 @@ func (c *Core) ControlGuest(request *apiv1.ControlGuestRequest) (query Query[*ap
 	deadline := c.now.Add(guestCallTimeout)
 	k := &call{vm: v}
 	lastError := "its host has not answered"
+	var consoleLogID uint64
 	poll := func() (*apiv1.GuestStatus, bool, error) {
 		if k.reply != nil && k.reply.Error == "" {
-			c.saveConsoleResult(v, request, k.reply.GuestStatus)
-			return cmp.Or(k.reply.GuestStatus, &apiv1.GuestStatus{}), true, nil
+			result := cmp.Or(k.reply.GuestStatus, &apiv1.GuestStatus{})
+			c.saveConsoleResult(request, result)
+			if request.Action == apiv1.GuestAction_GUEST_ACTION_READ_CONSOLE {
+				result.ConsoleLogId = consoleLogID
+			}
+			return result, true, nil
 		}
 		if result, err := c.findConsoleResult(v, request); result != nil || err != nil {
 			return result, true, err
@@ -370,6 +375,7 @@ func (c *Core) ControlGuest(request *apiv1.ControlGuestRequest) (query Query[*ap
 			}
 			c.sendRequest(k, func() *nodepb.HostCommand {
 				c.saveConsoleRequest(v, request)
+				consoleLogID = v.getConsoleLogID()
 				return &nodepb.HostCommand{Body: &nodepb.HostCommand_ControlGuest{ControlGuest: &nodepb.ControlCopy{
 					VmId: v.Spec.Id, Action: request.Action, RequestId: request.RequestId, ConsoleOffset: request.ConsoleOffset, ConsoleInput: request.ConsoleInput,
 				}}}

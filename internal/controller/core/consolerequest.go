@@ -11,10 +11,10 @@ import (
 // An agent recognizes a repeated console request only within one boot of the guest.
 // These records cover the later boots, also after the loss of a host.
 
-// getConsoleRecord returns nil unless request has console input that was sent to v.
-func (c *Core) getConsoleRecord(v *vm, request *apiv1.ControlGuestRequest) *record.Request {
+// getConsoleRecord returns nil unless request has console input that was sent, possibly to a deleted VM of the same name.
+func (c *Core) getConsoleRecord(request *apiv1.ControlGuestRequest) *record.Request {
 	saved := c.requests.byID[request.RequestId]
-	if request.Action != apiv1.GuestAction_GUEST_ACTION_WRITE_CONSOLE || saved.GetConsoleInput() == nil || saved.ObjectId != v.Spec.Id {
+	if request.Action != apiv1.GuestAction_GUEST_ACTION_WRITE_CONSOLE || saved.GetConsoleInput() == nil {
 		return nil
 	}
 	return saved
@@ -29,8 +29,8 @@ func (c *Core) saveConsoleRequest(v *vm, request *apiv1.ControlGuestRequest) {
 	}
 }
 
-func (c *Core) saveConsoleResult(v *vm, request *apiv1.ControlGuestRequest, result *apiv1.GuestStatus) {
-	if saved := c.getConsoleRecord(v, request); saved != nil && saved.ConsoleInput.AcceptedBytes == nil {
+func (c *Core) saveConsoleResult(request *apiv1.ControlGuestRequest, result *apiv1.GuestStatus) {
+	if saved := c.getConsoleRecord(request); saved != nil && saved.ConsoleInput.AcceptedBytes == nil {
 		saved.ConsoleInput.AcceptedBytes = new(result.GetAcceptedInputBytes())
 		c.save(saved)
 		c.endGroup()
@@ -39,12 +39,16 @@ func (c *Core) saveConsoleResult(v *vm, request *apiv1.ControlGuestRequest, resu
 
 // findConsoleResult returns nil and no error if request may be sent to the owner of v.
 func (c *Core) findConsoleResult(v *vm, request *apiv1.ControlGuestRequest) (*apiv1.GuestStatus, error) {
-	switch input := c.getConsoleRecord(v, request).GetConsoleInput(); {
+	saved := c.getConsoleRecord(request)
+	switch input := saved.GetConsoleInput(); {
 	case input == nil:
 	case input.AcceptedBytes != nil:
 		return &apiv1.GuestStatus{AcceptedInputBytes: *input.AcceptedBytes}, nil
-	case input.StartGrantNumber != v.StartGrantNumber:
-		return nil, status.Errorf(codes.Aborted, "VM %q was started again, and its earlier boot may or may not have received the input", v.Spec.Name)
+	case saved.ObjectId != v.Spec.Id || input.StartGrantNumber != v.StartGrantNumber:
+		return nil, status.Errorf(codes.Aborted, "VM %q was started or created again, and its earlier boot may or may not have received the input", v.Spec.Name)
 	}
 	return nil, nil
 }
+
+// getConsoleLogID differs between the cold starts of v and, since VM ids are random, between VMs of one name.
+func (v *vm) getConsoleLogID() uint64 { return v.Spec.Id + uint64(v.StartGrantNumber) }

@@ -1,0 +1,47 @@
+package cli
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/apiclient"
+)
+
+type fakeConsoleService struct {
+	apiv1.OperatorServiceClient
+	logID uint64
+	log   string
+}
+
+func (s *fakeConsoleService) ControlGuest(_ context.Context, request *apiv1.ControlGuestRequest, _ ...grpc.CallOption) (*apiv1.GuestStatus, error) {
+	guest := &apiv1.GuestStatus{Console: []byte(s.log), ConsoleEndOffset: uint64(len(s.log)), ConsoleLogId: s.logID}
+	if request.ConsoleOffset <= guest.ConsoleEndOffset {
+		guest.Console = guest.Console[request.ConsoleOffset:]
+	}
+	return guest, nil
+}
+
+func TestConsoleSessionReadsANewLogFromItsBeginning(t *testing.T) {
+	service := &fakeConsoleService{}
+	session := &consoleSession{client: &apiclient.Client{OperatorServiceClient: service}}
+	for _, step := range []struct {
+		logID         uint64
+		log, expected string
+	}{
+		{1, "first", "first"},
+		{1, "first boot", " boot"},
+		{2, "a longer second boot", "a longer second boot"},
+		{0, "a longer second boot, old leader", ", old leader"},
+		{2, "a longer second boot, old leader", ""},
+		{0, "third", "third"},
+	} {
+		service.logID, service.log = step.logID, step.log
+		text, err := session.readText(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, step.expected, string(text))
+	}
+}
