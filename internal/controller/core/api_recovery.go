@@ -60,6 +60,9 @@ func (c *Core) recoverDisk(d *disk, survey *segments.Survey, request *apiv1.Reco
 	if err := c.checkNotInUse(d); err != nil {
 		return nil, err
 	}
+	if err := c.checkGeneration(d); err != nil {
+		return nil, err
+	}
 	c.applySurvey(d, survey)
 	if _, err := c.checkHolders(d, survey); err != nil {
 		return nil, err

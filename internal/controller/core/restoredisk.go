@@ -61,6 +61,8 @@ type grantAccount struct {
 	accountedCoverage segments.Coverage
 	// isReopened is set after a sign that the records are outdated.
 	isReopened bool
+	// isProvisional is set if the survey may have seen a generation that a recovery has discarded.
+	isProvisional bool
 	// lastSurvey has ended, and openSurvey has not. Either may be nil.
 	lastSurvey, openSurvey *holderSurvey
 	// changeCheckTime is when a command last waited for a configuration, which it does until changeDeadline.
@@ -137,11 +139,31 @@ func (c *Core) distrustRecords(disks ...*disk) {
 // Its code is Unavailable, on which clients repeat a call, if only a survey is missing.
 func (c *Core) checkGrants(check grantCheck, disks ...*disk) (result error) {
 	for _, d := range disks {
-		if err := c.checkDiskGrants(d, check); err != nil && (result == nil || isSurveyPending(result)) {
+		var err error
+		if check.coverage > segments.NoQuorum {
+			err = c.checkGeneration(d)
+		}
+		if err == nil {
+			err = c.checkDiskGrants(d, check)
+		}
+		if err != nil && (result == nil || isSurveyPending(result)) {
 			result = err
 		}
 	}
 	return result
+}
+
+// checkGeneration returns an error while a `disk recover` that the records lack may have discarded the recorded members of d.
+func (c *Core) checkGeneration(d *disk) error {
+	switch name := d.FindUnreportedMember(); {
+	case name != "" && !c.isWarm:
+		return newSurveyPendingError(d)
+	case name != "":
+		return newStateError("the records were restored, and store node %s has not reported since and might have a recovery of disk %q; start it, or run `store confirm-down %[1]s`", name, d.Name)
+	case d.isProvisional:
+		c.distrustRecords(d)
+	}
+	return nil
 }
 
 func isSurveyPending(err error) bool { return status.Code(err) == codes.Unavailable }
@@ -369,7 +391,7 @@ func (c *Core) checkUnknownVMs(diskID uint64, minGrantNumber uint32) error {
 
 // accountForGrants makes the record cover the grants of a survey whose holders have all answered.
 func (c *Core) accountForGrants(d *disk, survey *segments.Survey) {
-	d.grantAccount = grantAccount{accountedCoverage: survey.Coverage}
+	d.grantAccount = grantAccount{accountedCoverage: survey.Coverage, isProvisional: d.FindUnreportedMember() != ""}
 	if !d.CanBeSurveyed() {
 		d.accountedCoverage = segments.AllQuorums
 	}

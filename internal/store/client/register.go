@@ -41,7 +41,7 @@ type registration struct {
 }
 
 type segmentRegistration struct {
-	accepted slotSet
+	accepted, denied slotSet
 	// unused has the members that know no earlier grant and no fence.
 	unused slotSet
 }
@@ -100,6 +100,12 @@ func (a *Attachment) handleRegisterReply(seg *segment, slot int, reply *wire.Mes
 	case wire.StatusGrantTooLow:
 		a.endRegistration(&GrantTooLowError{Highest: state.GetHighestGrant()})
 	case wire.StatusDenied:
+		// After a restore of the controllers, a minority may have deleted a disk that the others serve.
+		denied := &r.segments[seg.index].denied
+		if denied.add(slot); seg.isQuorum(seg.dataSlots &^ *denied) {
+			a.checkRegistration()
+			return
+		}
 		a.endRegistration(fmt.Errorf("store node %q refused grant %d of disk %s: %q",
 			seg.members[slot].lane.peer.node, a.grant.Number, a.grant.Disk, reply.Body.Reason))
 	default:
@@ -115,7 +121,7 @@ func (a *Attachment) checkRegistration() {
 	isComplete, isUnused := true, true
 	for index, progress := range r.segments {
 		seg := &a.segments[index]
-		if down := seg.getSlotsInState(linkDown); !seg.isQuorum(progress.accepted | seg.dataSlots&^down) {
+		if down := seg.getSlotsInState(linkDown); !seg.isQuorum(progress.accepted | seg.dataSlots&^(down|progress.denied)) {
 			a.endRegistration(fmt.Errorf("segment %d of disk %s: %w: no link to %v", index, a.grant.Disk, ErrUnreachable, seg.listNodes(down)))
 			return
 		}

@@ -109,6 +109,20 @@ func TestStallOfADeletedDiskIsADenial(t *testing.T) {
 	require.Contains(t, stall.Detail, "deleted")
 }
 
+func TestDenialOfAMinorityDoesNotFailARegistration(t *testing.T) {
+	for index := range 3 {
+		f := newFixture(t)
+		require.NoError(t, f.Nodes[index].Replica.DeleteDisk(f.disk.GetKey(0).Disk))
+		f.write(f.coldStart("a"), 0, 1)
+		_, err := f.register(f.attach("b"))
+		require.NoError(t, err)
+
+		require.NoError(t, f.Nodes[(index+1)%3].Replica.DeleteDisk(f.disk.GetKey(0).Disk))
+		_, err = f.register(f.attach("c"))
+		require.ErrorContains(t, err, "deleted")
+	}
+}
+
 func TestCloseSendsTheWatermark(t *testing.T) {
 	f := newFixture(t)
 	o := f.coldStart("a")

@@ -29,6 +29,8 @@ type Disk struct {
 	lastMark     stopMark
 	// importBytes is what a running import has reserved on each store.
 	importBytes map[*Store]int64
+	// tombstoneIncarnations are those of the stores that have reported the disk as deleted in this term.
+	tombstoneIncarnations map[uint64]bool
 }
 
 // getSegmentBytes returns a power of two that splits a disk into at most vdisk.MaxSegmentCount segments.
@@ -117,16 +119,6 @@ func (m *Manager) RemoveDisk(d *Disk) {
 	m.removeGroups(d)
 	for _, s := range d.formerStores {
 		m.queueDiskDeletion(s, d.Id)
-	}
-}
-
-// noteDeletedDisk applies the report of s that it has deleted d, which may be nil. Only outdated records
-// still have such a disk. Its record stays for an operator to delete, and no store node depends on it.
-func (m *Manager) noteDeletedDisk(s *Store, d *Disk) {
-	if d != nil && slices.ContainsFunc(d.groups, func(g *group) bool { return g.hasMember(s) }) {
-		m.config.Logger.Warn("a store node has deleted a disk that has a record; the records are outdated", "store", s.Name, "disk", d.Name)
-		m.removeGroups(d)
-		m.config.NotifyDisk(d.Id, true)
 	}
 }
 

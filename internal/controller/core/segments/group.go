@@ -113,14 +113,15 @@ func (r *replica) isVoting() bool { return r.hasData() && r.reportedVersion == r
 
 // isHealthy reports whether the member answers in time and, if it is a voter, has all the data.
 func (r *replica) isHealthy() bool {
-	return (r.isVoting() || r.index == learnerIndex && r.isCurrent()) && !r.isBehind && !r.isUnverified && !r.needsVoters() &&
+	return (r.isVoting() || r.index == learnerIndex && r.isCurrent() && !r.isDeleted()) && !r.isBehind && !r.isUnverified && !r.needsVoters() &&
 		r.store.isHealthy() && r.describeUnreachability() == ""
 }
 
 // canWrite reports whether the member acknowledges writes. A founding member that has
 // not reported the segment yet installs it on a host's first request.
 func (r *replica) canWrite() bool {
-	return r.isCurrent() && r.store.canWrite() && !r.isUnverified && (r.hasVote || r.isCopied || r.index == learnerIndex || r.reportedVersion == 0 && r.getMember().JoinedVersion == 1)
+	return r.isCurrent() && r.store.canWrite() && !r.isUnverified && !r.isDeleted() &&
+		(r.hasVote || r.isCopied || r.index == learnerIndex || r.reportedVersion == 0 && r.getMember().JoinedVersion == 1)
 }
 
 func (g *group) countVoters(matches func(*replica) bool) (voterCount int) {
@@ -165,6 +166,8 @@ func (r *replica) describeProblem() string {
 		return r.store.Name + " " + r.store.describeProblem()
 	case !r.isCurrent():
 		return r.store.Name + " has lost its replica or was rolled back"
+	case r.isDeleted():
+		return r.store.Name + " has deleted the disk under records that were lost, so its replica needs another store node"
 	case r.isUnverified:
 		return r.describeVerification()
 	case r.describeUnreachability() != "":

@@ -99,7 +99,7 @@ func (m *Manager) chooseEndOfMove(g *group) *record.Segment {
 func (m *Manager) shouldAbandonMove(g *group) bool {
 	learner, leaving := &g.replicas[learnerIndex], &g.replicas[g.LearnerSlot]
 	s := learner.store
-	if s.isDead || s.IsConnected() && !learner.isCurrent() {
+	if s.isDead || s.hasDeletedDisk(g.disk) || s.IsConnected() && !learner.isCurrent() {
 		return true
 	}
 	lacksSpace := s.exceedsShare(0, s.getMoveShare(leaving.store)+abandonMargin)
@@ -141,11 +141,11 @@ func (m *Manager) chooseMove(g *group, mayReplaceVoter bool) (slot int, target *
 			continue
 		}
 		isLost := s.isPresent() && !r.isCurrent()
-		mustLeave := s.isDead || s.IsRemoved || s.isFailing || g.findDomainPeer(slot) != nil || g.liveBytes > 0 && m.needsEviction(s)
+		mustLeave := s.isDead || s.hasDeletedDisk(g.disk) || s.IsRemoved || s.isFailing || g.findDomainPeer(slot) != nil || g.liveBytes > 0 && m.needsEviction(s)
 		if mustLeave && (mayReplaceVoter || isLost || m.isAbsent(s)) {
 			target = m.chooseTarget(g, slot)
 		}
-		if target == nil && isLost {
+		if target == nil && isLost && !s.hasDeletedDisk(g.disk) {
 			// A rebuild in place is not rate-limited here: it moves no load, the node paces
 			// its own repair, and a delay would only widen the window for a second fault.
 			target = s

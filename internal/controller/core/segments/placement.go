@@ -170,7 +170,7 @@ func (g *group) estimateLiveBytes() int64 {
 func (m *Manager) findTarget(g *group, slot int, isAllowed func(*Store) bool) *Store {
 	first, second := g.getPeers(slot)
 	members := m.extendMembers([]*Store{first.store, second.store}, func(s *Store) bool {
-		return s != g.replicas[slot].store && !s.isFailing && s.heartbeat != nil && isAllowed(s) && !m.isOutagePlanned(s) &&
+		return s != g.replicas[slot].store && !s.isFailing && !s.hasDeletedDisk(g.disk) && s.heartbeat != nil && isAllowed(s) && !m.isOutagePlanned(s) &&
 			(!m.mayStop(s) || !m.mayStop(first.store) && !m.mayStop(second.store))
 	})
 	if len(members) < vdisk.ReplicaCount {

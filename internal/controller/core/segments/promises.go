@@ -37,7 +37,7 @@ func (g *group) findAwaitedAcceptor() *replica {
 	for slot := range g.getVoters() {
 		r := &g.replicas[slot]
 		mayAnswer := r.isCurrent() || !r.store.isPresent() && !slices.Contains(r.store.AbandonedIncarnations, r.getMember().Incarnation)
-		if !hasPromised(r) && mayAnswer {
+		if !hasPromised(r) && mayAnswer && !r.isDeleted() {
 			return r
 		}
 	}

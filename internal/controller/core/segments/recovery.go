@@ -92,7 +92,9 @@ func (m *Manager) completeRecoveredMembers(recovered *groupRecovery) error {
 		return fmt.Errorf("segment %d of disk %q has been recovered %d times, which is the limit", g.index, g.disk.Name, vdisk.MaxGeneration)
 	}
 	// A node that had the segment before it was wiped has had the space for it.
-	hasSpace := func(s *Store) bool { return g.hasMember(s) || s.hasSpace(g.estimateLiveBytes(), moveShare) }
+	hasSpace := func(s *Store) bool {
+		return !s.hasDeletedDisk(g.disk) && (g.hasMember(s) || s.hasSpace(g.estimateLiveBytes(), moveShare))
+	}
 	recovered.members = m.extendMembers(recovered.members, func(s *Store) bool { return hasSpace(s) && !m.mayStop(s) })
 	stableCount := len(recovered.members)
 	recovered.members = m.extendMembers(recovered.members, hasSpace)
@@ -170,4 +172,17 @@ func (m *Manager) ApplyRecovery(plan *Recovery, grantNumber uint32) {
 		}
 		m.setConfiguration(recovered.group, next)
 	}
+}
+
+// FindUnreportedMember returns the name of a member that may have a generation of d which a restored backup lacks, or "".
+// A new generation intersects no quorum of the old one, so its survivor can be the only member that knows it.
+func (d *Disk) FindUnreportedMember() string {
+	for _, g := range d.groups {
+		for _, r := range g.getMembers() {
+			if r.store.IsPositionRestored && !r.store.IsConfirmedDown {
+				return r.store.Name
+			}
+		}
+	}
+	return ""
 }

@@ -137,7 +137,7 @@ func (g *group) hasUsableQuorum() bool {
 // describeVerification says what the unverified member r waits for.
 func (r *replica) describeVerification() string {
 	for slot := range r.group.getVoters() {
-		if voter := &r.group.replicas[slot]; !voter.isCurrent() {
+		if voter := &r.group.replicas[slot]; !voter.isCurrent() || voter.isDeleted() {
 			return fmt.Sprintf("%s has restarted and waits for %s, which may have the only copy of a write; start that node or, if its data is gone, run `store abandon %[2]s`",
 				r.store.Name, voter.store.Name)
 		}
@@ -150,7 +150,7 @@ func (r *replica) describeVerification() string {
 func (m *Manager) abandonAbsentVoters(s *Store) bool {
 	var incarnations []uint64
 	for _, r := range s.replicas {
-		if incarnation := r.getMember().Incarnation; r.index != learnerIndex && !r.isCurrent() && !slices.Contains(incarnations, incarnation) {
+		if incarnation := r.getMember().Incarnation; r.index != learnerIndex && (!r.isCurrent() || r.isDeleted()) && !slices.Contains(incarnations, incarnation) {
 			incarnations = append(incarnations, incarnation)
 		}
 	}

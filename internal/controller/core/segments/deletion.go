@@ -1,0 +1,36 @@
+package segments
+
+import (
+	"slices"
+
+	"drainless/internal/rpc/vdisk"
+)
+
+// noteDeletedDisk applies the report of s that it has deleted d, which may be nil. Only outdated records
+// still have such a disk. Once a quorum of a segment has deleted it, its record stays for an operator
+// to delete, and no store node depends on it. A deletion may have reached only a minority, and the
+// other voters may have taken writes since the restore, so until then s is only a member to replace.
+func (m *Manager) noteDeletedDisk(s *Store, d *Disk) {
+	if d == nil || d.isDeleted {
+		return
+	}
+	if d.tombstoneIncarnations == nil {
+		d.tombstoneIncarnations = map[uint64]bool{}
+	}
+	d.tombstoneIncarnations[s.Position.GetIncarnation()] = true
+	if slices.ContainsFunc(d.groups, func(g *group) bool { return g.countVoters((*replica).isDeleted) >= vdisk.Quorum }) {
+		m.config.Logger.Warn("a quorum has deleted a disk that has a record; the records are outdated", "store", s.Name, "disk", d.Name)
+		m.removeGroups(d)
+	}
+	for _, g := range d.groups {
+		m.queueGroup(g)
+	}
+	m.config.NotifyDisk(d.Id, d.isDeleted)
+}
+
+// hasDeletedDisk reports whether s is known to have a tombstone of d, with which it refuses every replica of d.
+func (s *Store) hasDeletedDisk(d *Disk) bool {
+	return d.tombstoneIncarnations[s.Position.GetIncarnation()]
+}
+
+func (r *replica) isDeleted() bool { return r.store.hasDeletedDisk(r.group.disk) }
