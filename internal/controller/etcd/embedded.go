@@ -165,9 +165,11 @@ func (m *Member) Close() {
 
 // DialExternal returns a client for an etcd that presents a certificate of the controller role.
 func DialExternal(credentials *pki.Credentials, endpoints []string) (*clientv3.Client, error) {
+	tlsConfig := credentials.NewClientTLSConfig(pki.RoleController, "")
+	tlsConfig.GetClientCertificate = credentials.GetClientCertificate
 	return clientv3.New(clientv3.Config{
 		Endpoints:            endpoints,
-		TLS:                  credentials.NewClientTLSConfig(pki.RoleController, ""),
+		TLS:                  tlsConfig,
 		DialOptions:          []grpc.DialOption{grpc.WithAuthority(pki.RoleController.GetServerName()), grpc.WithNoProxy(), transport.WithMaxReconnectDelay(time.Second)},
 		DialKeepAliveTime:    10 * time.Second,
 		DialKeepAliveTimeout: commitTimeout,

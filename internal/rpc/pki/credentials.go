@@ -134,6 +134,11 @@ func (c *Credentials) NewClientTLSConfig(role Role, name string) *tls.Config {
 	return config
 }
 
+// GetClientCertificate implements that field of tls.Config, for a configuration that outlives a renewal.
+func (c *Credentials) GetClientCertificate(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+	return &c.getMaterial().certificates[0], nil
+}
+
 func (c *Credentials) newTLSConfig(verifyPeer func(Identity) error) *tls.Config {
 	material := c.getMaterial()
 	return &tls.Config{
