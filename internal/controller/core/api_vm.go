@@ -213,7 +213,7 @@ func (c *Core) StartVM(request *apiv1.StartVmRequest) (Query[*apiv1.Vm], error) 
 		}
 		if err == nil {
 			if v.Stop != nil {
-				v.Stop, v.IsLost, v.Reason = nil, false, ""
+				v.Stop, v.IsLost, v.Reason, v.StopFailure = nil, false, "", stopWithdrawnReason
 			}
 			c.requestStart(v, request.Host)
 		}

@@ -23,6 +23,7 @@ const (
 	// latePowerOffTimeout is how long after a reboot's timeout a power-off still completes it. systemd gives a shutdown as long.
 	latePowerOffTimeout = 30 * time.Minute
 	stopFailurePrefix   = "the last stop failed: "
+	stopWithdrawnReason = "`vm start` withdrew the stop before a disk had recorded it"
 )
 
 // StopVM implements the operator API.
@@ -57,6 +58,8 @@ func (c *Core) StopVM(request *apiv1.StopVmRequest) (Query[*apiv1.Vm], error) {
 			return false, status.Errorf(codes.Aborted, "VM %q still runs: %s; %s; `vm reboot %[1]s --force` kills and boots it", request.Name, v.getStopFailure(), c.describeLatePowerOff(v))
 		case v.Stop == nil && v.mayRun():
 			return false, status.Errorf(codes.Aborted, "VM %q still runs: %s; `vm stop %s --force` kills it", request.Name, cmp.Or(v.getStopFailure(), "it was started again"), request.Name)
+		case v.Stop == nil && v.StopFailure == stopWithdrawnReason:
+			return false, status.Errorf(codes.Aborted, "the guest of VM %q has ended, but %s", request.Name, stopWithdrawnReason)
 		case v.Stop != nil && c.isDeadlineReached(deadline.Add(stopReplyDelay)):
 			reason, remedy := c.explainVM(v)
 			return false, status.Errorf(codes.Aborted, "VM %q has not stopped within %s, and the stop stays requested: %s; %s",

@@ -114,3 +114,14 @@ func TestStopWithoutAutoRestartEndsAtOnceAndIsMarkedLater(t *testing.T) {
 	c.sleep(time.Minute)
 	require.Equal(t, stateStopped, c.getVM("vm").State)
 }
+
+func TestStopFailsIfAStartWithdrawsItBeforeItsMark(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	c.createRestartingVM("vm", "host-0")
+	c.requireUnconfirmedStop()
+	request := &apiv1.StopVmRequest{Name: "vm", Force: true}
+	mustCall(c, (*core.Core).StopVM, request)
+	mustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm"})
+	request.Wait = true // With the same request_id, the call only waits.
+	requireRefusal(c, (*core.Core).StopVM, request, codes.Aborted, "withdrew the stop")
+}
