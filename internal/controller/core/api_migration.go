@@ -76,6 +76,11 @@ func (c *Core) MigrateVM(request *apiv1.MigrateVmRequest) (Query[*apiv1.MigrateV
 			return nil, err
 		}
 		if request.Wait && !slices.ContainsFunc(response.Attempts, func(m *apiv1.Migration) bool { return m.State == migrationCompleted }) {
+			for _, m := range response.Attempts {
+				if m.Reason == describeSupersededAttempt(m.Destination) {
+					return nil, status.Errorf(codes.Aborted, "the migration of VM %q was superseded: %s", request.Name, m.Reason)
+				}
+			}
 			return nil, status.Errorf(codes.Aborted, "VM %q did not move: %s", request.Name, cmp.Or(response.Vm.Reason, "the request was cancelled"))
 		}
 		return response, nil

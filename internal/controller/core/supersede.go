@@ -15,7 +15,11 @@ func (c *Core) supersedeAttempt(v *vm) {
 	a := v.attempt
 	v.Move, v.UnfencedSources = nil, addItem(v.UnfencedSources, a.Source)
 	c.indexUnfencedSources(v)
-	c.closeAttempt(v, a, migrationAbandoned, "the VM has moved to "+a.Destination+", and was told to leave it before a storage quorum had its fence")
+	c.closeAttempt(v, a, migrationAbandoned, describeSupersededAttempt(a.Destination))
+}
+
+func describeSupersededAttempt(destination string) string {
+	return "the VM has moved to " + destination + ", and was told to leave it before a storage quorum had its fence"
 }
 
 func (c *Core) indexUnfencedSources(v *vm) {

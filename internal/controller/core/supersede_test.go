@@ -62,3 +62,10 @@ func TestSourceOfASupersededAttemptIsUnsafeUntilTheDisksAreHeld(t *testing.T) {
 		})
 	}
 }
+
+func TestSupersededMigrationReportsThatTheVMHasMoved(t *testing.T) {
+	c := newClusterWithUnheldVM(t, 2)
+	request := &apiv1.MigrateVmRequest{Name: "vm", Destination: "host-1", RequestId: c.getLastMigration().RequestId, Wait: true}
+	c.drainHosts(1, "host-1")
+	requireRefusal(c, (*core.Core).MigrateVM, request, codes.Aborted, "was superseded: the VM has moved to host-1")
+}
