@@ -157,13 +157,33 @@ func newMigrationCancelCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		switch migration.State {
-		case apiv1.MigrationState_MIGRATION_STATE_COMPLETED, apiv1.MigrationState_MIGRATION_STATE_FINISHING,
-			apiv1.MigrationState_MIGRATION_STATE_IN_DOUBT, apiv1.MigrationState_MIGRATION_STATE_UNRESOLVABLE:
-			return fmt.Errorf("the attempt can no longer be cancelled. %s", describeMigration(migration))
+		getVM := func() (*apiv1.Vm, error) {
+			return client.GetVm(command.Context(), &apiv1.GetVmRequest{Name: migration.VmName})
+		}
+		if err := checkCancellation(migration, getVM); err != nil {
+			return err
 		}
 		return PrintResult(command, migration, "%s", describeMigration(migration))
 	})
+}
+
+// checkCancellation returns an error unless the attempt has left its VM on the source.
+func checkCancellation(migration *apiv1.Migration, getVM func() (*apiv1.Vm, error)) error {
+	switch migration.State {
+	case apiv1.MigrationState_MIGRATION_STATE_COMPLETED, apiv1.MigrationState_MIGRATION_STATE_FINISHING,
+		apiv1.MigrationState_MIGRATION_STATE_IN_DOUBT, apiv1.MigrationState_MIGRATION_STATE_UNRESOLVABLE:
+		return fmt.Errorf("the attempt can no longer be cancelled. %s", describeMigration(migration))
+	case apiv1.MigrationState_MIGRATION_STATE_ABANDONED:
+		vm, err := getVM()
+		if err != nil {
+			return err
+		}
+		// An abandoned attempt has a result only if the source's copy has ended.
+		if migration.Result != nil || vm.Host != migration.Source || vm.State == apiv1.VmState_VM_STATE_LOST || vm.State == apiv1.VmState_VM_STATE_STOPPED {
+			return fmt.Errorf("the attempt ended before it was cancelled. %s", describeMigration(migration))
+		}
+	}
+	return nil
 }
 
 func newMigrationResolveCommand() *cobra.Command {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	apiv1 "drainless/api/v1"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/testing/cluster"
 	"drainless/internal/testing/cluster/clustertest"
@@ -66,4 +67,16 @@ func TestControlCharactersStayText(t *testing.T) {
 	var rows table
 	rows.addRow("a\x1b[2J\tb", "")
 	require.Equal(t, table{{`a\x1b[2J\tb`, "-"}}, rows)
+}
+
+func TestCancellationOfAnAbandonedAttemptFailsUnlessTheVMStayed(t *testing.T) {
+	migration := &apiv1.Migration{State: apiv1.MigrationState_MIGRATION_STATE_ABANDONED, Source: "host-0"}
+	checkWithVM := func(host string, state apiv1.VmState) error {
+		return checkCancellation(migration, func() (*apiv1.Vm, error) { return &apiv1.Vm{Host: host, State: state}, nil })
+	}
+	require.NoError(t, checkWithVM("host-0", apiv1.VmState_VM_STATE_RUNNING))
+	require.ErrorContains(t, checkWithVM("host-1", apiv1.VmState_VM_STATE_RUNNING), "ended before it was cancelled")
+	require.Error(t, checkWithVM("host-0", apiv1.VmState_VM_STATE_LOST))
+	migration.Result = &apiv1.AttemptResult{Outcome: apiv1.AttemptOutcome_ATTEMPT_OUTCOME_COMPLETED}
+	require.Error(t, checkWithVM("host-0", apiv1.VmState_VM_STATE_RUNNING), "a later attempt has moved the VM back")
 }
