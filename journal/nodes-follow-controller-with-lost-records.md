@@ -1,9 +1,11 @@
-# Nodes follow a controller that has lost its records
+# Nodes followed a controller that had lost its records
 
-**Found by** a model that fixed [the vote of a rolled-back controller](rolled-back-controller-votes.md). A single controller returns with an empty or older data directory. The nodes connect, although they have seen a later position of its log, and `disk list` succeeds without a confirmed disk.
+**Found by** a model that fixed [the vote of a rolled-back controller](rolled-back-controller-votes.md). A single controller returned with an empty or older data directory. The nodes connected, although they had seen a later position of its log, and `disk list` succeeded without a confirmed disk.
 
-**Cause.** A node trusts any controller with a certificate. The nodes' positions only delay a start while a member is absent; once all members have answered, the longest log counts.
+**Cause.** A node trusted any controller with a certificate.
 
-**Open.** No fix was built. A refusal on a node's word would let one compromised node stop every start of the controllers, so it needs signed positions and a stored cluster id, which the nodes do not have. The harm is that of a restore: [running VMs are adopted and no data is deleted](controller-snapshot-kills-running-vm.md), other disks are listed by `disk orphans`, and [a backup of the empty records replaces no good one](empty-controller-overwrites-backup.md).
+**Fix.** The leader key has a random id of its records, a count of their writes, and the counts with which the last 16 terms began. Nodes learn the id and the count with each heartbeat. A gateway refuses a node that has seen another id, or more writes than a later term began with. A false position therefore excludes only its own node. A restore and `--accept-old-records` start a new id that admits every node. [The manual](../docs/controller.md#missing-records) has the limits.
 
-**Test.** `TestNodesFollowNoWipedController` and `TestRollbackOfEveryControllerIsDetected` are expected to fail.
+**Cost.** After a snapshot of every controller is put back, the operator must confirm it.
+
+**Test.** `TestNodesFollowNoWipedController`, `TestRollbackOfEveryControllerIsDetected`, `TestNodeIsRefusedOnlyByRecordsThatLackItsWrites`.

@@ -125,6 +125,8 @@ type cluster struct {
 	client      *apiclient.Client
 	fleet       *simhost.Fleet
 	hostCount   int
+	// positionDirectory has the nodes' position files.
+	positionDirectory string
 	// etcd is nil if the controllers embed theirs. otherEndpoints are its other members.
 	etcd           *etcdtest.Server
 	otherEndpoints []string
@@ -133,7 +135,7 @@ type cluster struct {
 func newCluster(t testing.TB) *cluster {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
-	return &cluster{t: t, ctx: ctx, authority: pkitest.NewAuthority(t)}
+	return &cluster{t: t, ctx: ctx, authority: pkitest.NewAuthority(t), positionDirectory: t.TempDir()}
 }
 
 // reserveAddress returns a loopback address that stays free across restarts. It
@@ -186,6 +188,7 @@ func (c *cluster) startNodes(controllerCount, hostCount int) {
 	}
 	for index := range storeCount {
 		config := newLinkConfig(pki.RoleStore, fmt.Sprintf("store-%d", index))
+		config.PositionPath = c.getPositionPath(config.Transport.Identity().Name)
 		c.fleet.Update(func(world *simhost.World) {
 			s := world.AddStore(config.Transport.Identity().Name, "")
 			group.Go(func() error { return c.fleet.ConnectStore(c.ctx, config, s) })

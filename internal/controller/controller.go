@@ -89,15 +89,14 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 	name := config.Credentials.Identity().Name
 	processOrigin := origin.New(config.MachineID, config.DataDirectory)
 	election := etcd.NewElection(client, name, config.Advertise, processOrigin, config.Logger)
-	d.service = &leader.Service{Name: name, Election: election}
+	if config.AcceptsOldRecords {
+		election.AcceptRecords()
+	}
 	nodeGateway := gateway.New(gateway.Config{
 		Transport: config.Transport, Logger: config.Logger, Address: config.Advertise, Origin: processOrigin, GetLeader: election.GetLeader,
-		NodePositions: &d.nodePositions,
-		GetLogPosition: func() *nodepb.LogPosition {
-			leadership, _, _ := election.GetLeader()
-			return d.member.GetLogPosition(leadership.Term)
-		},
+		NodePositions: &d.nodePositions, GetPosition: d.member.GetPosition,
 	})
+	d.service = &leader.Service{Name: name, Election: election, GetStoreRefusal: nodeGateway.GetStoreRefusal}
 	options := config.Transport.GetServerOptions(pki.RoleOperator, pki.RoleHost, pki.RoleStore, pki.RoleController)
 	options = append(options, listGuardOptions()...)
 	// With tens of thousands of mostly idle connections, their buffers are the largest cost.
@@ -225,6 +224,6 @@ func (d *daemon) registerTelemetry() {
 		if _, isLive, _ := d.service.Election.GetLeader(); !isLive {
 			return errors.New("this controller knows no live leader")
 		}
-		return nil
+		return d.service.CheckRecords()
 	})
 }

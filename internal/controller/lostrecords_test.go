@@ -4,12 +4,18 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"drainless/internal/testing/knownissue"
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/backup"
+	"drainless/internal/rpc/apiclient"
+	"drainless/internal/rpc/nodelink"
 )
 
 // saveSnapshot copies the data directory of p. restore puts it back, while p is not running.
@@ -25,25 +31,70 @@ func (c *cluster) saveSnapshot(p *process) (restore func()) {
 	}
 }
 
-// checkDiskIsListed returns an error if a node follows a leader whose records lack the disk with name.
-func (c *cluster) checkDiskIsListed(name string) error {
-	c.waitUntil("a host is connected", func() bool { return c.getStatus().ConnectedHostCount > 0 })
-	if names := c.listDiskNames(); !slices.Contains(names, name) {
-		return fmt.Errorf("the nodes follow a leader that lists the disks %q, without the confirmed disk %q", names, name)
+func (c *cluster) getPositionPath(node string) string {
+	return filepath.Join(c.positionDirectory, node)
+}
+
+// createWitnessedDisk returns once each store node has saved a position that covers the new disk.
+func (c *cluster) createWitnessedDisk(name string) {
+	c.createDisk(name)
+	// Every position of a later term covers it.
+	term := c.getStatus().Term
+	c.waitUntil("another term has begun", func() bool {
+		status := c.getStatus()
+		if status.Term == term {
+			leader := c.controllers[slices.IndexFunc(c.controllers, func(p *process) bool { return p.name == status.Leader })]
+			leader.kill()
+			leader.start()
+		}
+		return status.Term > term
+	})
+	for index := range storeCount {
+		c.waitUntil("a store node has saved its position", func() bool {
+			return nodelink.ReadPosition(c.getPositionPath(fmt.Sprint("store-", index))).GetLeaderTerm() > term
+		})
 	}
-	return nil
+}
+
+// waitForCallError repeats call with a short timeout until its error contains text.
+func (c *cluster) waitForCallError(text string, call func(*apiclient.Client) error) {
+	client := c.newClient()
+	client.LeaderTimeout = 2 * time.Second
+	c.waitUntil("a call fails with "+text, func() bool { return strings.Contains(fmt.Sprint(call(client)), text) })
 }
 
 func TestNodesFollowNoWipedController(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1, 1)
-	single := c.controllers[0]
-	c.createDisk("first")
-	c.connectWitness()()
-	single.kill()
-	require.NoError(t, os.RemoveAll(single.dataDirectory))
-	single.start()
-	knownissue.ExpectFailure(t, "nodes-follow-controller-with-lost-records", c.checkDiskIsListed("first"))
+	for remedy, expectedNames := range map[string][]string{"directory": {"first"}, "--restore-from": {"first"}, "--accept-old-records": nil} {
+		t.Run(remedy, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1, 1)
+			single, backupPath := c.controllers[0], filepath.Join(t.TempDir(), "backup")
+			c.createWitnessedDisk("first")
+			require.NoError(t, getError(backup.Save(c.ctx, c.client.GetBackupService(), backupPath, false)))
+			single.kill()
+			require.NoError(t, os.Rename(single.dataDirectory, single.dataDirectory+".intact"))
+			single.start()
+			c.waitForCallError("records are empty", func(client *apiclient.Client) error { return getError(client.ListAllDisks(c.ctx, nil)) })
+
+			single.kill()
+			switch remedy {
+			case "directory":
+				require.NoError(t, os.RemoveAll(single.dataDirectory))
+				require.NoError(t, os.Rename(single.dataDirectory+".intact", single.dataDirectory))
+			case "--restore-from":
+				require.NoError(t, os.RemoveAll(single.dataDirectory))
+				single.arguments = append(single.arguments, remedy, backupPath)
+			default:
+				single.arguments = append(single.arguments, remedy)
+			}
+			single.start()
+			c.waitForNodes()
+			require.Equal(t, expectedNames, c.listDiskNames())
+			single.restartWithMembers(single)
+			c.waitForNodes()
+		})
+	}
 }
 
 func TestRollbackOfEveryControllerIsDetected(t *testing.T) {
@@ -51,12 +102,21 @@ func TestRollbackOfEveryControllerIsDetected(t *testing.T) {
 	c := startCluster(t, 1, 1)
 	single := c.controllers[0]
 	restore := c.saveSnapshot(single)
-	c.createDisk("first")
-	c.connectWitness()()
+	c.createWitnessedDisk("first")
 	single.kill()
 	restore()
+	for range 2 {
+		single.start()
+		c.waitForCallError("records were rolled back", func(client *apiclient.Client) error {
+			return getError(client.DeleteDisk(c.ctx, &apiv1.DeleteDiskRequest{Name: "first"}))
+		})
+		require.Zero(t, c.getStatus().ConnectedStoreCount)
+		single.kill()
+	}
+	single.arguments = append(single.arguments, "--accept-old-records")
 	single.start()
-	knownissue.ExpectFailure(t, "nodes-follow-controller-with-lost-records", c.checkDiskIsListed("first"))
+	c.waitForNodes()
+	c.createDisk("second")
 }
 
 func TestRolledBackControllerIsDetectedAfterARestartOfEveryNode(t *testing.T) {
@@ -69,8 +129,7 @@ func TestRolledBackControllerIsDetectedAfterARestartOfEveryNode(t *testing.T) {
 	intact, rolledBack, lagging := c.controllers[0], c.controllers[1], c.controllers[2]
 	restore := c.saveSnapshot(rolledBack)
 	lagging.kill()
-	c.createDisk("first")
-	c.connectWitness()()
+	c.createWitnessedDisk("first")
 
 	stopNodes()
 	intact.kill()
@@ -78,8 +137,13 @@ func TestRolledBackControllerIsDetectedAfterARestartOfEveryNode(t *testing.T) {
 	restore()
 	restarted := *c
 	restarted.ctx = testCtx
+	require.NoError(t, os.Link(c.getPositionPath("store-0"), c.getPositionPath("witness")))
 	restarted.connectWitness()
 	rolledBack.start()
 	lagging.start()
-	knownissue.ExpectFailure(t, "node-restart-hides-controller-rollback", restarted.checkDiskIsListed("first"))
+	for _, p := range c.controllers[1:] {
+		restarted.waitForLog(p, "start controller-0,")
+	}
+	intact.start()
+	require.Equal(t, []string{"first"}, restarted.listDiskNames())
 }

@@ -23,7 +23,7 @@ import (
 
 // connectWitness runs a host that has no VMs. waitForAnswers returns once it has been told the log's current position.
 func (c *cluster) connectWitness() (waitForAnswers func()) {
-	config := nodelink.Config{Transport: transport.New(c.authority.Issue(pki.RoleHost, "witness"), nil), Addresses: c.addresses}
+	config := nodelink.Config{Transport: transport.New(c.authority.Issue(pki.RoleHost, "witness"), nil), Addresses: c.addresses, PositionPath: c.getPositionPath("witness")}
 	var answerCount atomic.Int64
 	open := func(ctx context.Context, connection grpc.ClientConnInterface) (nodelink.HostStream, error) {
 		stream, err := nodelink.OpenHost(ctx, connection)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"drainless/internal/testing/cluster"
+	"drainless/internal/testing/cluster/clustertest"
 )
 
 // importImage imports a disk of two segments that has data in both, and waits until it has three replicas.
@@ -92,6 +93,8 @@ func TestDiskWithoutARecordIsAdoptedAndExported(t *testing.T) {
 	s.runScript("drainless vm create database --host host-0 --memory 16MiB --vmm standin --attach data --read-ratio 1 --iops 50; drainless vm stop database")
 	c.GetNode("host-0").Kill()
 	wipeNodes(t, c, "controller-0")
+	program := cluster.Program{Binary: clustertest.Build(t), Environment: []string{"DRAINLESS_CONTROLLER_ACCEPT_OLD_RECORDS=true"}}
+	require.NoError(t, c.GetNode("controller-0").Restart(t.Context(), program))
 	s.waitForOutput("drainless disk orphans", "store-0,store-1,store-2")
 	const adopt = `drainless disk adopt "$(drainless disk orphans | awk 'NR == 2 { print $1 }')" found`
 	output, err := s.tryScript(adopt)

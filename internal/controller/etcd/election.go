@@ -58,6 +58,8 @@ type Election struct {
 	originHash    uint32
 	logger        *slog.Logger
 	warnings      rate.Sometimes
+	// acceptedTerm is set by AcceptRecords.
+	acceptedTerm uint64
 
 	mutex       sync.Mutex
 	leadership  *record.Leadership
@@ -304,7 +306,12 @@ func (e *Election) load(ctx context.Context) (*cache, error) {
 func (e *Election) claimTerm(ctx context.Context, state *cache) (*Term, error) {
 	// The clock keeps terms rising even after etcd was restored from a backup.
 	number := max(state.leadership.Term+1, uint64(time.Now().UnixMilli()))
+	previous := state.leadership
+	if state.leaderValue == nil {
+		previous = nil
+	}
 	term := &Term{
+		lineage:  startLineage(previous, number, e.acceptedTerm),
 		election: e, Number: number, leaderRevision: state.leaderRevision, leaderValue: state.leaderValue,
 		formatVersion: max(state.leadership.FormatVersion, record.OldestFormatVersion),
 	}

@@ -26,7 +26,6 @@ import (
 
 	"drainless/internal/platform/filelock"
 	"drainless/internal/rpc/nodelink"
-	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 )
@@ -139,16 +138,6 @@ func startEtcd(ctx context.Context, config MemberConfig, peerAddresses map[strin
 		return startEtcd(ctx, config, peerAddresses)
 	}
 	return nil, err
-}
-
-// GetLogPosition returns the last entry that the member has applied, or nil for a nil Member.
-func (m *Member) GetLogPosition(leaderTerm uint64) *nodepb.LogPosition {
-	if m == nil {
-		return nil
-	}
-	position := m.etcd.getAppliedPosition()
-	position.LeaderTerm = leaderTerm
-	return position
 }
 
 // Stopped is closed when the member has stopped, also by itself.

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"golang.org/x/time/rate"
 
@@ -114,7 +115,7 @@ func (m *Member) completeJoin(ctx context.Context) error {
 		members, err := fetchMembers(ctx, m.config.Credentials, name, address)
 		isOwn := func(member peerMember) bool { return member.ID == uint64(own.ID) && member.Name == own.Name }
 		if len(members) > 0 && !own.IsLearner && !slices.ContainsFunc(members, isOwn) {
-			return fmt.Errorf("%w: its members are %s, and %s is in another; to join that one, move %s away", errForeignDirectory, m.describeMembers(), name, getEtcdDirectory(m.config))
+			return m.newForeignDirectoryError(ctx, name)
 		}
 		// A single member may be a reinstalled controller that was started without --etcd-cluster.
 		if err != nil && len(server.Cluster().Members()) == 1 {
@@ -135,6 +136,21 @@ func (m *Member) completeJoin(ctx context.Context) error {
 		m.config.Logger.Warn("--etcd-cluster differs from the stored members, which decide the quorum", "members", m.describeMembers())
 	}
 	return nil
+}
+
+// newForeignDirectoryError advises which of two clusters to discard. The controller peerName is in the other one.
+func (m *Member) newForeignDirectoryError(ctx context.Context, peerName string) error {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	disks, err := m.Client.Get(ctx, keyPrefix+diskKeyPrefix, clientv3.WithPrefix(), clientv3.WithCountOnly(), clientv3.WithSerializable())
+	if err != nil {
+		return err
+	}
+	remedy := fmt.Sprintf("it has no disk, so to join that one, move %s away", getEtcdDirectory(m.config))
+	if disks.Count > 0 {
+		remedy = fmt.Sprintf("it has the records of %d disks, so move the etcd directory of %s away, unless that one has this cluster's records", disks.Count, peerName)
+	}
+	return fmt.Errorf("%w: its members are %s, and %s is in another; %s", errForeignDirectory, m.describeMembers(), peerName, remedy)
 }
 
 // followMovedMembers stores the address at which a member now runs. One that needs a copy of the

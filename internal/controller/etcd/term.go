@@ -43,6 +43,7 @@ type Term struct {
 	election      *Election
 	sequence      uint64
 	formatVersion uint32
+	lineage       *record.Lineage
 	// These two describe the leader key. After a restore of etcd, the revision alone could match another value.
 	leaderRevision int64
 	leaderValue    []byte
@@ -58,6 +59,7 @@ func (t *Term) Commit(ctx context.Context, changes []record.Change) error {
 	for _, change := range changes {
 		t.formatVersion = max(t.formatVersion, record.GetFormatVersion(change.Key))
 	}
+	t.lineage = advanceLineage(t.lineage, changes)
 	leadership := t.newLeadership(t.election.name)
 	response, err := repeatRequest(ctx, func(ctx context.Context) (*clientv3.TxnResponse, error) {
 		return t.sendTransaction(ctx, leadership, operations)
@@ -146,7 +148,9 @@ func (t *Term) End(resign bool) {
 
 func (t *Term) newLeadership(name string) *record.Leadership {
 	t.sequence++
-	return &record.Leadership{FormatVersion: t.formatVersion, Name: name, Address: t.election.address, OriginHash: t.election.originHash, Term: t.Number, Sequence: t.sequence}
+	return &record.Leadership{
+		FormatVersion: t.formatVersion, Name: name, Address: t.election.address, OriginHash: t.election.originHash, Term: t.Number, Sequence: t.sequence, Lineage: t.lineage,
+	}
 }
 
 func (t *Term) sendTransaction(ctx context.Context, leadership *record.Leadership, operations []clientv3.Op) (*clientv3.TxnResponse, error) {

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -55,9 +56,9 @@ type Config struct {
 	Origin  *nodepb.Origin
 	// GetLeader is etcd.Election.GetLeader.
 	GetLeader func() (leadership *record.Leadership, isLive bool, termChanged <-chan struct{})
-	// GetLogPosition returns the last committed entry of the embedded etcd, or nil.
-	GetLogPosition func() *nodepb.LogPosition
-	NodePositions  *nodelink.PositionTracker
+	// GetPosition is etcd.Member.GetPosition.
+	GetPosition   func(*record.Leadership) *nodepb.LogPosition
+	NodePositions *nodelink.PositionTracker
 }
 
 // Gateway implements the host and store services.
@@ -69,7 +70,10 @@ type Gateway struct {
 	// link is nil while no leader has answered.
 	link atomic.Pointer[leaderLink]
 	// contactTime is when the leader last sent anything.
-	contactTime atomic.Pointer[time.Time]
+	contactTime  atomic.Pointer[time.Time]
+	storeRefusal atomic.Pointer[storeRefusal]
+	// refusalLog keeps a whole fleet's retries out of the log.
+	refusalLog rate.Sometimes
 
 	mutex       sync.Mutex
 	sessions    map[uint64]commandReceiver
@@ -85,6 +89,9 @@ type commandReceiver interface {
 type leaderLink struct {
 	ctx   context.Context
 	queue chan *relay.Envelope
+	// leadership is the leader key when the link began, and getLeader is Config.GetLeader.
+	leadership *record.Leadership
+	getLeader  func() (*record.Leadership, bool, <-chan struct{})
 	// hasDeferredHellos is set until reportHealth has told the leader.
 	hasDeferredHellos atomic.Bool
 }
@@ -98,7 +105,7 @@ func (l *leaderLink) send(envelope *relay.Envelope) {
 
 // New returns a Gateway that relays nothing until Run.
 func New(config Config) *Gateway {
-	g := &Gateway{config: config, sessions: map[uint64]commandReceiver{}}
+	g := &Gateway{config: config, sessions: map[uint64]commandReceiver{}, refusalLog: rate.Sometimes{First: 100, Interval: time.Second}}
 	g.contactTime.Store(new(time.Now()))
 	return g
 }
@@ -147,7 +154,7 @@ func (g *Gateway) runLink(ctx context.Context, leadership *record.Leadership, te
 	if err := stream.Send(&relay.Batch{Address: g.config.Address, ProcessId: processID, Origin: g.config.Origin, Term: leadership.Term, Features: feature.ListNames()}); err != nil {
 		return err
 	}
-	link := &leaderLink{ctx: ctx, queue: make(chan *relay.Envelope, maxQueuedEnvelopes)}
+	link := &leaderLink{ctx: ctx, queue: make(chan *relay.Envelope, maxQueuedEnvelopes), leadership: leadership, getLeader: g.config.GetLeader}
 	g.link.Store(link)
 	defer g.link.Store(nil)
 	go g.reportHealth(link)

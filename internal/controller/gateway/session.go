@@ -46,11 +46,14 @@ type session[Message, Command any] struct {
 	gateway *Gateway
 	id      uint64
 	node    string
+	role    pki.Role
 	stamp   int64
 	// expectsPosition is false for a node of an earlier release, which would take the position for a command.
 	expectsPosition bool
-	stream          grpc.BidiStreamingServer[Message, Command]
-	cancel          context.CancelCauseFunc
+	// position is what the node remembers of the records.
+	position nodelink.PositionTracker
+	stream   grpc.BidiStreamingServer[Message, Command]
+	cancel   context.CancelCauseFunc
 
 	// relayMutex orders what is sent to the leader. It is taken before mutex.
 	relayMutex sync.Mutex
@@ -76,8 +79,9 @@ func serveNode[Message, Command any](g *Gateway, role pki.Role, stream grpc.Bidi
 	}
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
-	s := &session[Message, Command]{gateway: g, node: identity.Name, stamp: nodelink.GetStamp(ctx), stream: stream, cancel: cancel, mirror: state}
-	s.expectsPosition = g.config.NodePositions.NoteStream(ctx)
+	s := &session[Message, Command]{gateway: g, node: identity.Name, role: role, stamp: nodelink.GetStamp(ctx), stream: stream, cancel: cancel, mirror: state}
+	s.expectsPosition = s.position.NoteStream(ctx)
+	g.config.NodePositions.NotePosition(s.position.GetPosition())
 	g.mutex.Lock()
 	g.lastSession++
 	s.id = g.lastSession
@@ -103,7 +107,7 @@ func (s *session[Message, Command]) receiveMessages() error {
 		}
 		watchdog.Stop()
 		if err := s.relayMessage(message); err != nil {
-			s.gateway.config.Logger.Warn("refusing a node's message", "node", s.node, "error", err)
+			s.gateway.refusalLog.Do(func() { s.gateway.config.Logger.Warn("refusing a node's message", "node", s.node, "error", err) })
 			return err
 		}
 		watchdog.Reset(nodelink.SilenceTimeout)
@@ -121,6 +125,9 @@ func (s *session[Message, Command]) relayMessage(message *Message) error {
 		return nil
 	}
 	link := s.gateway.link.Load()
+	if err := s.checkPosition(link); err != nil {
+		return err
+	}
 
 	s.mutex.Lock()
 	if isHeartbeat && s.shouldDeferHello(link) {
@@ -142,11 +149,7 @@ func (s *session[Message, Command]) relayMessage(message *Message) error {
 		s.link = link
 	}
 	if isHeartbeat {
-		var position *nodepb.LogPosition
-		if s.expectsPosition {
-			position = s.gateway.config.GetLogPosition()
-		}
-		s.queueCommand(s.mirror.buildHeartbeatAnswer(position))
+		s.queueCommand(s.mirror.buildHeartbeatAnswer(s.advancePosition(link)))
 	}
 	s.mutex.Unlock()
 

@@ -87,6 +87,7 @@ func (l *Leader) applyStoreHello(link *gatewayLink, envelope *relay.Envelope, he
 	candidate := newNode(link, envelope, pki.RoleStore, process{address: hello.Address, origin: hello.Origin})
 	if l.admitNode(candidate, hello.Features) {
 		l.startSession(candidate)
+		l.hasHadStore.Store(true)
 		l.core.ConnectStore(candidate.Name, candidate.session, hello)
 	}
 }

@@ -44,6 +44,8 @@ type Leader struct {
 	// writeQueued wakes the committer.
 	writeQueued  chan struct{}
 	apiCallCount atomic.Uint64
+	// hasHadStore is set once a store node has connected in this term.
+	hasHadStore atomic.Bool
 	// tickTime is when the core last ran its timers. It is nil until then.
 	tickTime atomic.Pointer[time.Time]
 

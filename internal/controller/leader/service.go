@@ -4,8 +4,14 @@ package leader
 
 import (
 	"context"
+	"errors"
+	"strings"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
@@ -19,6 +25,8 @@ type Service struct {
 	apiv1.UnimplementedOperatorServiceServer
 	Name     string
 	Election *etcd.Election
+	// GetStoreRefusal is that of this controller's gateway.
+	GetStoreRefusal func(term uint64) error
 	// Current is nil while this controller is not the leader.
 	Current atomic.Pointer[Leader]
 }
@@ -55,8 +63,27 @@ func (s *Service) admitCall(ctx context.Context) (*Leader, error) {
 	if l == nil {
 		return nil, errNotLeader
 	}
+	// The operator must be able to read rolled-back records, to choose between them and a backup.
+	if err := s.CheckRecords(); err != nil && (!errors.Is(err, etcd.ErrRolledBack) || !isReadCall(ctx)) {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
 	l.apiCallCount.Add(1)
 	return l, nil
+}
+
+func isReadCall(ctx context.Context) bool {
+	method, _ := grpc.Method(ctx)
+	return strings.Contains(method, "/Get") || strings.Contains(method, "/List")
+}
+
+// CheckRecords fails while a store node has shown that the leader's records lack writes, and no other follows
+// that leader. Its answers would then be wrong. One node's false claim cannot keep the API from the others.
+func (s *Service) CheckRecords() error {
+	l := s.Current.Load()
+	if l == nil || l.hasHadStore.Load() {
+		return nil
+	}
+	return s.GetStoreRefusal(l.term.Number)
 }
 
 // GetLeader implements apiv1.OperatorServiceServer, as do the methods below.

@@ -35,7 +35,9 @@ type Leadership struct {
 	// Counts the transactions of the term, so that each writes a distinct value.
 	Sequence uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Tells a restart of the leader from a second process with its name.
-	OriginHash    uint32 `protobuf:"fixed32,6,opt,name=origin_hash,json=originHash,proto3" json:"origin_hash,omitempty"`
+	OriginHash uint32 `protobuf:"fixed32,6,opt,name=origin_hash,json=originHash,proto3" json:"origin_hash,omitempty"`
+	// Absent after a restore, and under a leader of an earlier release.
+	Lineage       *Lineage `protobuf:"bytes,7,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -112,6 +114,148 @@ func (x *Leadership) GetOriginHash() uint32 {
 	return 0
 }
 
+func (x *Leadership) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+// Lineage identifies a set of records and how far it has been written.
+type Lineage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random.
+	RecordsId uint64 `protobuf:"fixed64,1,opt,name=records_id,json=recordsId,proto3" json:"records_id,omitempty"`
+	// A node may come from other records if it last followed them in a lower term than this.
+	AcceptedTerm uint64 `protobuf:"varint,2,opt,name=accepted_term,json=acceptedTerm,proto3" json:"accepted_term,omitempty"`
+	// Counts the transactions that changed a record.
+	WriteCount uint64 `protobuf:"varint,3,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
+	// The latest terms, oldest first.
+	TermStarts []*TermStart `protobuf:"bytes,4,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	// Nodes are told no position until the records have had a disk.
+	IsUnused      bool `protobuf:"varint,5,opt,name=is_unused,json=isUnused,proto3" json:"is_unused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lineage) Reset() {
+	*x = Lineage{}
+	mi := &file_internal_controller_record_record_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage) ProtoMessage() {}
+
+func (x *Lineage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_record_record_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
+func (*Lineage) Descriptor() ([]byte, []int) {
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Lineage) GetRecordsId() uint64 {
+	if x != nil {
+		return x.RecordsId
+	}
+	return 0
+}
+
+func (x *Lineage) GetAcceptedTerm() uint64 {
+	if x != nil {
+		return x.AcceptedTerm
+	}
+	return 0
+}
+
+func (x *Lineage) GetWriteCount() uint64 {
+	if x != nil {
+		return x.WriteCount
+	}
+	return 0
+}
+
+func (x *Lineage) GetTermStarts() []*TermStart {
+	if x != nil {
+		return x.TermStarts
+	}
+	return nil
+}
+
+func (x *Lineage) GetIsUnused() bool {
+	if x != nil {
+		return x.IsUnused
+	}
+	return false
+}
+
+// TermStart is the write count with which a term began.
+type TermStart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	WriteCount    uint64                 `protobuf:"varint,2,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermStart) Reset() {
+	*x = TermStart{}
+	mi := &file_internal_controller_record_record_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermStart) ProtoMessage() {}
+
+func (x *TermStart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_record_record_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
+func (*TermStart) Descriptor() ([]byte, []int) {
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TermStart) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *TermStart) GetWriteCount() uint64 {
+	if x != nil {
+		return x.WriteCount
+	}
+	return 0
+}
+
 // Request remembers that a mutation was applied.
 type Request struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -126,7 +270,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[1]
+	mi := &file_internal_controller_record_record_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -138,7 +282,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[1]
+	mi := &file_internal_controller_record_record_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -151,7 +295,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{1}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Request) GetId() uint64 {
@@ -195,7 +339,7 @@ type ConsoleInput struct {
 
 func (x *ConsoleInput) Reset() {
 	*x = ConsoleInput{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[2]
+	mi := &file_internal_controller_record_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -207,7 +351,7 @@ func (x *ConsoleInput) String() string {
 func (*ConsoleInput) ProtoMessage() {}
 
 func (x *ConsoleInput) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[2]
+	mi := &file_internal_controller_record_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -220,7 +364,7 @@ func (x *ConsoleInput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsoleInput.ProtoReflect.Descriptor instead.
 func (*ConsoleInput) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{2}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ConsoleInput) GetStartGrantNumber() uint32 {
@@ -249,7 +393,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[3]
+	mi := &file_internal_controller_record_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -261,7 +405,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[3]
+	mi := &file_internal_controller_record_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -274,7 +418,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{3}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Tombstone) GetId() uint64 {
@@ -306,7 +450,7 @@ type Controller struct {
 
 func (x *Controller) Reset() {
 	*x = Controller{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[4]
+	mi := &file_internal_controller_record_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +462,7 @@ func (x *Controller) String() string {
 func (*Controller) ProtoMessage() {}
 
 func (x *Controller) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[4]
+	mi := &file_internal_controller_record_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +475,7 @@ func (x *Controller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Controller.ProtoReflect.Descriptor instead.
 func (*Controller) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{4}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Controller) GetName() string {
@@ -386,7 +530,7 @@ type Feature struct {
 
 func (x *Feature) Reset() {
 	*x = Feature{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[5]
+	mi := &file_internal_controller_record_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +542,7 @@ func (x *Feature) String() string {
 func (*Feature) ProtoMessage() {}
 
 func (x *Feature) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[5]
+	mi := &file_internal_controller_record_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +555,7 @@ func (x *Feature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feature.ProtoReflect.Descriptor instead.
 func (*Feature) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{5}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Feature) GetName() string {
@@ -425,7 +569,7 @@ var File_internal_controller_record_record_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\n" +
-	"'internal/controller/record/record.proto\x12\x13drainless.record.v1\"\xb2\x01\n" +
+	"'internal/controller/record/record.proto\x12\x13drainless.record.v1\"\xea\x01\n" +
 	"\n" +
 	"Leadership\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
@@ -434,7 +578,21 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vorigin_hash\x18\x06 \x01(\aR\n" +
-	"originHash\"\xa4\x01\n" +
+	"originHash\x126\n" +
+	"\alineage\x18\a \x01(\v2\x1c.drainless.record.v1.LineageR\alineage\"\xcc\x01\n" +
+	"\aLineage\x12\x1d\n" +
+	"\n" +
+	"records_id\x18\x01 \x01(\x06R\trecordsId\x12#\n" +
+	"\raccepted_term\x18\x02 \x01(\x04R\facceptedTerm\x12\x1f\n" +
+	"\vwrite_count\x18\x03 \x01(\x04R\n" +
+	"writeCount\x12?\n" +
+	"\vterm_starts\x18\x04 \x03(\v2\x1e.drainless.record.v1.TermStartR\n" +
+	"termStarts\x12\x1b\n" +
+	"\tis_unused\x18\x05 \x01(\bR\bisUnused\"@\n" +
+	"\tTermStart\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1f\n" +
+	"\vwrite_count\x18\x02 \x01(\x04R\n" +
+	"writeCount\"\xa4\x01\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
 	"\tobject_id\x18\x02 \x01(\x06R\bobjectId\x12$\n" +
@@ -472,22 +630,26 @@ func file_internal_controller_record_record_proto_rawDescGZIP() []byte {
 	return file_internal_controller_record_record_proto_rawDescData
 }
 
-var file_internal_controller_record_record_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_controller_record_record_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_controller_record_record_proto_goTypes = []any{
 	(*Leadership)(nil),   // 0: drainless.record.v1.Leadership
-	(*Request)(nil),      // 1: drainless.record.v1.Request
-	(*ConsoleInput)(nil), // 2: drainless.record.v1.ConsoleInput
-	(*Tombstone)(nil),    // 3: drainless.record.v1.Tombstone
-	(*Controller)(nil),   // 4: drainless.record.v1.Controller
-	(*Feature)(nil),      // 5: drainless.record.v1.Feature
+	(*Lineage)(nil),      // 1: drainless.record.v1.Lineage
+	(*TermStart)(nil),    // 2: drainless.record.v1.TermStart
+	(*Request)(nil),      // 3: drainless.record.v1.Request
+	(*ConsoleInput)(nil), // 4: drainless.record.v1.ConsoleInput
+	(*Tombstone)(nil),    // 5: drainless.record.v1.Tombstone
+	(*Controller)(nil),   // 6: drainless.record.v1.Controller
+	(*Feature)(nil),      // 7: drainless.record.v1.Feature
 }
 var file_internal_controller_record_record_proto_depIdxs = []int32{
-	2, // 0: drainless.record.v1.Request.console_input:type_name -> drainless.record.v1.ConsoleInput
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1, // 0: drainless.record.v1.Leadership.lineage:type_name -> drainless.record.v1.Lineage
+	2, // 1: drainless.record.v1.Lineage.term_starts:type_name -> drainless.record.v1.TermStart
+	4, // 2: drainless.record.v1.Request.console_input:type_name -> drainless.record.v1.ConsoleInput
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_record_record_proto_init() }
@@ -495,14 +657,14 @@ func file_internal_controller_record_record_proto_init() {
 	if File_internal_controller_record_record_proto != nil {
 		return
 	}
-	file_internal_controller_record_record_proto_msgTypes[2].OneofWrappers = []any{}
+	file_internal_controller_record_record_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_record_record_proto_rawDesc), len(file_internal_controller_record_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

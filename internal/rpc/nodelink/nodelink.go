@@ -65,6 +65,8 @@ type Config struct {
 	Telemetry *telemetry.Endpoint
 	// DialOptions are added to those of Transport.
 	DialOptions []grpc.DialOption
+	// PositionPath, unless empty, is a file that keeps the position of the controllers' records across restarts.
+	PositionPath string
 }
 
 // Stream is one connection to a controller. Send is safe for concurrent use and
@@ -109,6 +111,12 @@ func Run[Message, Command any](ctx context.Context, config Config, open Opener[M
 	config.Telemetry.SetReadinessCheck(func() error { return errUnanswered })
 	backoff, connectTimeout := minBackoff, SilenceTimeout
 	isFailureLogged, positions := false, &PositionTracker{}
+	if config.PositionPath != "" {
+		positions.NotePosition(ReadPosition(config.PositionPath))
+		var saver sync.WaitGroup
+		defer saver.Wait()
+		saver.Go(func() { positions.savePositions(ctx, config.PositionPath, logger) })
+	}
 	loggedCause, refusalLog := "", &rate.Sometimes{Interval: time.Minute}
 	for {
 		for _, index := range rand.Perm(len(config.Addresses)) {
@@ -209,7 +217,7 @@ func (s *monitoredStream[Message, Command]) Recv() (*Command, error) {
 		}
 		s.wasAnswered.Store(true)
 		if position := any(command).(interface{ GetCommittedPosition() *nodepb.LogPosition }).GetCommittedPosition(); position != nil {
-			s.positions.NotePosition(position)
+			s.positions.FollowPosition(position)
 		} else if proto.Size(any(command).(proto.Message)) > 0 {
 			return command, nil
 		}

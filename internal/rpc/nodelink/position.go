@@ -26,11 +26,25 @@ func CompareLogs(a, b *nodepb.LogPosition) int {
 	return cmp.Or(cmp.Compare(a.GetEntryTerm(), b.GetEntryTerm()), cmp.Compare(a.GetEntryIndex(), b.GetEntryIndex()))
 }
 
+func compareWrites(a, b *nodepb.LogPosition) int {
+	return cmp.Or(cmp.Compare(a.GetLeaderTerm(), b.GetLeaderTerm()), cmp.Compare(a.GetWriteCount(), b.GetWriteCount()))
+}
+
+// FollowPosition is NotePosition for a controller that has admitted the node, whose records replace any others.
+func (t *PositionTracker) FollowPosition(position *nodepb.LogPosition) {
+	t.mutex.Lock()
+	if id := position.GetRecordsId(); id != 0 && id != t.highest.GetRecordsId() {
+		t.highest = position
+	}
+	t.mutex.Unlock()
+	t.NotePosition(position)
+}
+
 // NotePosition keeps position, which may be nil, if it is the highest.
 func (t *PositionTracker) NotePosition(position *nodepb.LogPosition) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if cmp.Or(cmp.Compare(position.GetLeaderTerm(), t.highest.GetLeaderTerm()), CompareLogs(position, t.highest)) > 0 {
+	if cmp.Or(compareWrites(position, t.highest), CompareLogs(position, t.highest)) > 0 {
 		t.highest = position
 	}
 }

@@ -114,13 +114,16 @@ func (x *Origin) GetPidNamespace() uint64 {
 	return 0
 }
 
-// LogPosition is an entry of the log of the controllers' embedded etcd.
+// LogPosition is a state of the controllers' records, with the entry of their embedded etcd's log.
 type LogPosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The term of the controllers' leader at that time. It orders the logs before and after a restore.
-	LeaderTerm    uint64 `protobuf:"varint,1,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
-	EntryTerm     uint64 `protobuf:"varint,2,opt,name=entry_term,json=entryTerm,proto3" json:"entry_term,omitempty"`
-	EntryIndex    uint64 `protobuf:"varint,3,opt,name=entry_index,json=entryIndex,proto3" json:"entry_index,omitempty"`
+	LeaderTerm uint64 `protobuf:"varint,1,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
+	EntryTerm  uint64 `protobuf:"varint,2,opt,name=entry_term,json=entryTerm,proto3" json:"entry_term,omitempty"`
+	EntryIndex uint64 `protobuf:"varint,3,opt,name=entry_index,json=entryIndex,proto3" json:"entry_index,omitempty"`
+	// From the lineage in the leader key, or zero. An external etcd has only leader_term and records_id.
+	RecordsId     uint64 `protobuf:"fixed64,4,opt,name=records_id,json=recordsId,proto3" json:"records_id,omitempty"`
+	WriteCount    uint64 `protobuf:"varint,5,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -176,6 +179,20 @@ func (x *LogPosition) GetEntryIndex() uint64 {
 	return 0
 }
 
+func (x *LogPosition) GetRecordsId() uint64 {
+	if x != nil {
+		return x.RecordsId
+	}
+	return 0
+}
+
+func (x *LogPosition) GetWriteCount() uint64 {
+	if x != nil {
+		return x.WriteCount
+	}
+	return 0
+}
+
 var File_internal_rpc_nodepb_origin_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_nodepb_origin_proto_rawDesc = "" +
@@ -188,14 +205,18 @@ const file_internal_rpc_nodepb_origin_proto_rawDesc = "" +
 	"\tdirectory\x18\x03 \x01(\tR\tdirectory\x12!\n" +
 	"\fdirectory_id\x18\x04 \x01(\tR\vdirectoryId\x12$\n" +
 	"\x0ekernel_boot_id\x18\x05 \x01(\tR\fkernelBootId\x12#\n" +
-	"\rpid_namespace\x18\x06 \x01(\x04R\fpidNamespace\"n\n" +
+	"\rpid_namespace\x18\x06 \x01(\x04R\fpidNamespace\"\xae\x01\n" +
 	"\vLogPosition\x12\x1f\n" +
 	"\vleader_term\x18\x01 \x01(\x04R\n" +
 	"leaderTerm\x12\x1d\n" +
 	"\n" +
 	"entry_term\x18\x02 \x01(\x04R\tentryTerm\x12\x1f\n" +
 	"\ventry_index\x18\x03 \x01(\x04R\n" +
-	"entryIndexB\x1fZ\x1ddrainless/internal/rpc/nodepbb\x06proto3"
+	"entryIndex\x12\x1d\n" +
+	"\n" +
+	"records_id\x18\x04 \x01(\x06R\trecordsId\x12\x1f\n" +
+	"\vwrite_count\x18\x05 \x01(\x04R\n" +
+	"writeCountB\x1fZ\x1ddrainless/internal/rpc/nodepbb\x06proto3"
 
 var (
 	file_internal_rpc_nodepb_origin_proto_rawDescOnce sync.Once

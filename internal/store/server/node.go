@@ -11,6 +11,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -122,6 +123,7 @@ func (d *daemon) serve(ctx context.Context) error {
 	group.Go(func() error { d.acceptConnections(ctx, listener, limits.maxOpenCount); return nil })
 	group.Go(func() error {
 		linkConfig := nodelink.Config{Transport: d.config.Transport, Addresses: d.config.ControllerAddresses, Logger: d.logger, Telemetry: d.config.Telemetry}
+		linkConfig.PositionPath = filepath.Join(d.config.DataDirectory, "controller-position")
 		return nodelink.Run(ctx, linkConfig, nodelink.OpenStore, func(ctx context.Context, stream nodelink.StoreStream) error {
 			return d.serveController(ctx, stream, address)
 		})
