@@ -35,12 +35,7 @@ func (c *cluster) connectWitness() (waitForAnswers func()) {
 	c.t.Cleanup(cancel)
 	workers.Go(func() {
 		_ = nodelink.Run(ctx, config, open, func(ctx context.Context, stream nodelink.HostStream) error {
-			go func() {
-				hello := &nodepb.HostHello{BootId: 1, HandoffAddress: "127.0.0.1:1", MemoryBytes: 1 << 30, CpuCount: 1, Features: feature.ListNames()}
-				for err := stream.Send(&nodepb.HostMessage{Body: &nodepb.HostMessage_Hello{Hello: hello}}); err == nil; {
-					err = cmp.Or(clock.Sleep(ctx, 100*time.Millisecond), stream.Send(&nodepb.HostMessage{Body: &nodepb.HostMessage_Heartbeat{Heartbeat: &nodepb.HostHeartbeat{}}}))
-				}
-			}()
+			go sendWitnessMessages(ctx, stream)
 			for {
 				if _, err := stream.Recv(); err != nil {
 					return err
@@ -51,6 +46,13 @@ func (c *cluster) connectWitness() (waitForAnswers func()) {
 	return func() {
 		expectedCount := answerCount.Load() + 10
 		c.waitUntil("the witness has answers", func() bool { return answerCount.Load() >= expectedCount })
+	}
+}
+
+func sendWitnessMessages(ctx context.Context, stream nodelink.HostStream) {
+	hello := &nodepb.HostHello{BootId: 1, HandoffAddress: "127.0.0.1:1", MemoryBytes: 1 << 30, CpuCount: 1, Features: feature.ListNames()}
+	for err := stream.Send(&nodepb.HostMessage{Body: &nodepb.HostMessage_Hello{Hello: hello}}); err == nil; {
+		err = cmp.Or(clock.Sleep(ctx, 100*time.Millisecond), stream.Send(&nodepb.HostMessage{Body: &nodepb.HostMessage_Heartbeat{Heartbeat: &nodepb.HostHeartbeat{}}}))
 	}
 }
 

@@ -24,7 +24,6 @@ const maxQueuedCommands = 1 << 16
 var (
 	errSilent   = status.Errorf(codes.Unavailable, "the node sent nothing for %s", nodelink.SilenceTimeout)
 	errIsolated = status.Errorf(codes.Unavailable, "this controller has had no leader for %s", isolationTimeout)
-	errReplaced = status.Error(codes.Unavailable, "the leader has a later stream of this node, or moves it to another controller")
 	errBacklog  = status.Errorf(codes.Unavailable, "more than %d commands wait for the node", maxQueuedCommands)
 )
 
@@ -204,7 +203,7 @@ func (s *session[Message, Command]) deliver(link *leaderLink, envelope *relay.En
 	case envelope.Refusal != "":
 		s.cancel(status.Error(codes.FailedPrecondition, envelope.Refusal))
 	case envelope.Body == nil:
-		s.cancel(errReplaced)
+		s.cancel(nodelink.NewReplacedError(envelope.Stamp))
 	default:
 		if command := s.mirror.unwrap(envelope); command != nil {
 			s.queueCommand(command)

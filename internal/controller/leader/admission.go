@@ -104,7 +104,7 @@ func (l *Leader) admitNode(candidate *node, features []string) bool {
 	previous := l.nodes[candidate.Identity]
 	if previous != nil && candidate.isStale(previous, time.Now()) {
 		// If the stream is in use after all, the node opens one with a later stamp.
-		candidate.link.send(&relay.Envelope{Session: candidate.gatewaySession})
+		candidate.link.send(&relay.Envelope{Session: candidate.gatewaySession, Stamp: previous.stamp})
 		return false
 	}
 	if previous != nil && previous.link != nil {

@@ -17,7 +17,7 @@ const (
 	// maxQueuedEnvelopes ends the link of a gateway that does not read.
 	maxQueuedEnvelopes = 1 << 17
 	// stampLifetime is how long an ended stream still outranks earlier ones. It is
-	// finite because a node's clock may step back.
+	// finite because the clock of a node of an earlier release may step back.
 	stampLifetime = 10 * time.Second
 )
 

@@ -15,7 +15,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,8 +38,6 @@ const (
 	HeartbeatInterval = time.Second
 	// SilenceTimeout is how long either side waits for a message before it ends the stream.
 	SilenceTimeout = 6 * time.Second
-	// stampKey is the metadata key of a stream's stamp.
-	stampKey = "drainless-stamp"
 
 	minBackoff = 20 * time.Millisecond
 	maxBackoff = 2 * time.Second
@@ -110,18 +107,20 @@ func Run[Message, Command any](ctx context.Context, config Config, open Opener[M
 	}
 	config.Telemetry.SetReadinessCheck(func() error { return errUnanswered })
 	backoff, connectTimeout := minBackoff, SilenceTimeout
-	isFailureLogged, positions := false, &PositionTracker{}
+	isFailureLogged, state := false, &linkState{}
 	if config.PositionPath != "" {
-		positions.NotePosition(ReadPosition(config.PositionPath))
+		state.positions.NotePosition(ReadPosition(config.PositionPath))
 		var saver sync.WaitGroup
 		defer saver.Wait()
-		saver.Go(func() { positions.savePositions(ctx, config.PositionPath, logger) })
+		saver.Go(func() { state.positions.savePositions(ctx, config.PositionPath, logger) })
 	}
 	loggedCause, refusalLog := "", &rate.Sometimes{Interval: time.Minute}
+	// A new order for each round could try a silent controller twice in a row.
+	order := rand.Perm(len(config.Addresses))
 	for {
-		for _, index := range rand.Perm(len(config.Addresses)) {
+		for _, index := range order {
 			address := config.Addresses[index]
-			wasAnswered, err := runConnection(ctx, config, address, connectTimeout, positions, open, serve)
+			wasAnswered, err := runConnection(ctx, config, address, connectTimeout, state, open, serve)
 			if ctx.Err() != nil {
 				return nil
 			}
@@ -150,15 +149,16 @@ func Run[Message, Command any](ctx context.Context, config Config, open Opener[M
 	}
 }
 
-// GetStamp returns the node's clock at the start of the stream that a controller
-// serves in ctx, or zero. It tells a delayed stream from the one that replaced it.
-func GetStamp(ctx context.Context) int64 {
-	stamp, _ := strconv.ParseInt(strings.Join(metadata.ValueFromIncomingContext(ctx, stampKey), ""), 10, 64)
-	return stamp
+// linkState is what a node keeps from one stream to the next.
+type linkState struct {
+	positions PositionTracker
+
+	stampMutex sync.Mutex
+	lastStamp  int64
 }
 
 // runConnection reports whether the controller sent anything, and why the stream ended.
-func runConnection[Message, Command any](ctx context.Context, config Config, address string, connectTimeout time.Duration, positions *PositionTracker, open Opener[Message, Command], serve func(context.Context, Stream[Message, Command]) error) (bool, error) {
+func runConnection[Message, Command any](ctx context.Context, config Config, address string, connectTimeout time.Duration, state *linkState, open Opener[Message, Command], serve func(context.Context, Stream[Message, Command]) error) (bool, error) {
 	options := []grpc.DialOption{grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes)}
 	connection, err := config.Transport.NewClient([]string{address}, pki.RoleController, append(options, config.DialOptions...)...)
 	if err != nil {
@@ -171,12 +171,12 @@ func runConnection[Message, Command any](ctx context.Context, config Config, add
 	watchdog := time.AfterFunc(connectTimeout, func() { cancel(errSilent) })
 	defer watchdog.Stop()
 
-	inner, err := open(metadata.AppendToOutgoingContext(positions.appendToContext(ctx), stampKey, strconv.FormatInt(time.Now().UnixNano(), 10)), connection)
+	inner, err := open(metadata.AppendToOutgoingContext(state.positions.appendToContext(ctx), stampKey, strconv.FormatInt(state.advanceStamp(time.Now().UnixNano()), 10)), connection)
 	if err != nil {
 		return false, cmp.Or(context.Cause(ctx), err)
 	}
 	watchdog.Stop()
-	stream := &monitoredStream[Message, Command]{inner: inner, watchdog: watchdog, cancel: cancel, positions: positions}
+	stream := &monitoredStream[Message, Command]{inner: inner, watchdog: watchdog, cancel: cancel, state: state}
 	config.Telemetry.SetReadinessCheck(func() error {
 		if ctx.Err() != nil || !stream.wasAnswered.Load() {
 			return errUnanswered
@@ -197,7 +197,7 @@ type monitoredStream[Message, Command any] struct {
 	watchdog    *time.Timer
 	cancel      context.CancelCauseFunc
 	wasAnswered atomic.Bool
-	positions   *PositionTracker
+	state       *linkState
 }
 
 func (s *monitoredStream[Message, Command]) Send(message *Message) error {
@@ -212,12 +212,13 @@ func (s *monitoredStream[Message, Command]) Recv() (*Command, error) {
 		s.watchdog.Reset(SilenceTimeout)
 		command, err := s.inner.Recv()
 		if err != nil {
+			s.state.noteStreamError(err)
 			s.cancel(err)
 			return nil, err
 		}
 		s.wasAnswered.Store(true)
 		if position := any(command).(interface{ GetCommittedPosition() *nodepb.LogPosition }).GetCommittedPosition(); position != nil {
-			s.positions.FollowPosition(position)
+			s.state.positions.FollowPosition(position)
 		} else if proto.Size(any(command).(proto.Message)) > 0 {
 			return command, nil
 		}

@@ -4,9 +4,12 @@ import (
 	"context"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"drainless/internal/rpc/nodelink"
 	"drainless/internal/rpc/nodepb"
@@ -58,4 +61,28 @@ func TestRunLeavesASilentControllerAndHidesEmptyCommands(t *testing.T) {
 	require.GreaterOrEqual(t, service.streamCount.Load(), int32(2))
 
 	require.ErrorContains(t, nodelink.Run(ctx, nodelink.Config{}, nodelink.OpenHost, nil), "addresses is empty")
+}
+
+func TestNodeTriesEveryOtherControllerBeforeItRepeatsOne(t *testing.T) {
+	addresses := []string{"a:1", "b:1", "c:1", "d:1", "e:1", "f:1", "g:1"}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	dialedAddresses := make(chan string)
+	config := nodelink.Config{Transport: transport.New(pkitest.NewAuthority(t).Issue(pki.RoleHost, "host"), nil), Addresses: addresses}
+	config.DialOptions = []grpc.DialOption{transport.WithMaxReconnectDelay(time.Hour), grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		select {
+		case dialedAddresses <- address:
+		case <-ctx.Done():
+		}
+		return nil, syscall.ECONNREFUSED
+	})}
+	go nodelink.Run(ctx, config, nodelink.OpenHost, nil) //nolint:errcheck // It ends with ctx.
+	var rounds [2][]string
+	for index := range rounds {
+		for range addresses {
+			rounds[index] = append(rounds[index], <-dialedAddresses)
+		}
+	}
+	require.ElementsMatch(t, addresses, rounds[0])
+	require.Equal(t, rounds[0], rounds[1])
 }
