@@ -4,6 +4,8 @@
 
 **Cause.** Nodes of release 58714f6 report no machine, which counted as sharing none.
 
-**Fix.** While the host or a store node has that release, waves patch one host at a time, and none while a disk is degraded. **Open** for `host drain`, and for hosts that are released outside an open wave: the same rule would keep a drain of several hosts from ending during an upgrade.
+**Fix.** While the host or a store node has that release, the host needs a stored release like any shared machine. It gets one only while no other machine has one, and no quorum needs a node that could run on it. A first fix covered only waves.
 
-**Test.** `TestWavePatchesOneHostAtATimeWhileStoreMachinesAreUnknown` in `internal/controller/core`. `TestDrainReleasesOneHostAtATimeWhileStoreMachinesAreUnknown` is expected to fail.
+**Cost.** During that upgrade, `host drain` of a second host empties it and then fails, until the first has rebooted or is uncordoned.
+
+**Test.** The four tests that end in `WhileStoreMachinesAreUnknown`, in `internal/controller/core`.

@@ -131,6 +131,9 @@ func (c *Core) SetStoreMaintenance(request *apiv1.SetStoreMaintenanceRequest) (q
 			if cause := c.storage.FindOutageCause(s, isReleased); cause != "" {
 				return errors.New(cause)
 			}
+			if released := c.findConflictingRelease(nil); released != nil {
+				return errors.New(describeConflictingRelease(released))
+			}
 		}
 		c.storage.SetMaintenance(s, duration)
 		return nil

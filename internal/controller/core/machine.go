@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"drainless/internal/controller/core/segments"
-	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/origin"
 )
@@ -188,31 +186,7 @@ func (c *Core) findMachineCause(h *host, isDown func(*nodepb.Origin) bool) strin
 			return fmt.Sprintf("its machine also runs controller %s: %s", name, cause)
 		}
 	}
-	return ""
-}
-
-// findUnknownMachineCause is findMachineCause for a wave's host on whose machine any one store
-// node may run, because that node or the host has release 58714f6, which reports no machine.
-func (c *Core) findUnknownMachineCause(h *host) string {
-	if c.isFeatureEnabled(feature.JointConfigurations) || h.isHostless {
-		return ""
-	}
-	hasFirstRelease := func(s *segments.Store) bool { return len(s.Features) == 0 && s.IsInService() }
-	if !h.hasFirstRelease() && !slices.ContainsFunc(c.storage.GetStores().Values(), hasFirstRelease) {
-		return ""
-	}
-	const prefix = "until it and the store nodes are upgraded from release 58714f6, its machine may run any of them, and "
-	if c.storage.GetCounts().DegradedSegments > 0 {
-		return prefix + "a disk is degraded"
-	}
-	for _, w := range c.listOpenPatchWaves() {
-		for phase := hostSafe; phase <= hostChecking; phase++ {
-			if name, _, exists := w.patch.phases[phase].Min(); exists {
-				return prefix + name + " is being patched"
-			}
-		}
-	}
-	return ""
+	return c.findUnknownMachineCause(h)
 }
 
 // findLayoutCause returns why the nodes of the host's own machine are too many of one quorum, or "". Waiting does not change that.
@@ -242,7 +216,13 @@ func (c *Core) needsOperatorForMachine(h *host) bool {
 		return true
 	}
 	_, controllers := c.listMachineNodes(h)
-	return len(controllers) > 0 && !c.hasSpareController() || len(c.listOpenPatchWaves()) == 0 && c.findMachineCause(h, func(*nodepb.Origin) bool { return false }) == ""
+	if len(controllers) > 0 && !c.hasSpareController() {
+		return true
+	}
+	if released := c.findConflictingRelease(h); released != nil && !released.isConnected() {
+		return false // It may be rebooting.
+	}
+	return len(c.listOpenPatchWaves()) == 0 && c.findMachineCause(h, func(*nodepb.Origin) bool { return false }) == ""
 }
 
 // findAbsentNode says which other node of the host's machine has not returned, or returns "".

@@ -15,6 +15,7 @@ const hookReportTimeout = 10 * time.Second
 // editMaintenance returns the host's maintenance record, which the current group saves.
 func (c *Core) editMaintenance(h *host) *record.HostMaintenance {
 	h.Maintenance = cmp.Or(h.Maintenance, &record.HostMaintenance{})
+	c.indexRelease(h)
 	c.saveHost(h)
 	return h.Maintenance
 }

@@ -25,6 +25,7 @@ func (v *vm) getPlacement() *placement.VM {
 
 // updatePlacement passes the host's current state to the fleet.
 func (c *Core) updatePlacement(h *host) {
+	c.indexRelease(h)
 	wasAvailable := h.load.IsAvailable()
 	c.fleet.UpdateHost(&h.load, placement.Properties{
 		Name: h.Name, Pool: h.getPool(), FailureDomain: h.FailureDomain, MemoryBytes: h.MemoryBytes, CPUCount: h.CpuCount,

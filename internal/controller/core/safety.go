@@ -51,6 +51,8 @@ func (c *Core) findUnsafeCause(h *host) func() string {
 		cause = "it has rebooted, and " + c.describeOpenHook(h)
 	case h.WaveId != 0:
 		cause = fmt.Sprintf("wave or drain %s has not released it yet", formatID(h.WaveId))
+	case c.hasUnknownMachine(h):
+		cause = fmt.Sprintf(unknownMachineReason+"only a wave or `host drain %s` releases it", h.Name)
 	case c.needsRelease(h):
 		cause = fmt.Sprintf("its machine also runs a store node or a controller, so only a wave or `host drain %s` releases it", h.Name)
 	default:
@@ -62,7 +64,7 @@ func (c *Core) findUnsafeCause(h *host) func() string {
 // needsRelease reports whether other decisions must know that the host's machine may go down.
 func (c *Core) needsRelease(h *host) bool {
 	stores, controllers := c.listMachineNodes(h)
-	return len(stores)+len(controllers) > 0
+	return len(stores)+len(controllers) > 0 || c.hasUnknownMachine(h)
 }
 
 // isReturning reports whether the wave may uncordon the host without waiting for another reboot or acknowledgement.
@@ -83,8 +85,6 @@ func (c *Core) findReleaseCause(h *host) string {
 			return "its stage is " + w.patch.describeMissingProofs(w.patch.gatingHosts)
 		case c.findEarlierPatch(h) != "":
 			return "an earlier patch has not ended: " + c.findEarlierPatch(h)
-		case member.Phase == hostDraining && c.findUnknownMachineCause(h) != "":
-			return c.findUnknownMachineCause(h)
 		}
 	}
 	if agent := c.findJoinedAgent(h); agent != nil {
@@ -97,6 +97,9 @@ func (c *Core) findReleaseCause(h *host) string {
 		if c.isWarm && !c.hasConnectedNode(h) {
 			return ""
 		}
+	}
+	if released := c.findConflictingRelease(h); released != nil {
+		return describeConflictingRelease(released)
 	}
 	return c.findMachineCause(h, c.isMachineReleased)
 }

@@ -26,6 +26,8 @@ type schedulerState struct {
 	hostsByMachine map[string][]*host
 	hostlessByName map[string]*host
 	waves          btree.Map[uint64, *wave]
+	// releaseCandidates include every released host, for as long as a machine can be unknown.
+	releaseCandidates []*host
 	// fleetLimitedWaves wait for Config.MaxMigrations.
 	fleetLimitedWaves []*wave
 	waveQueue         workQueue[*wave]

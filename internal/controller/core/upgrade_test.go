@@ -1,12 +1,12 @@
 package core_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
@@ -14,7 +14,6 @@ import (
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
-	"drainless/internal/testing/knownissue"
 )
 
 // addEarlierController restarts the leader with a connected peer that lacks missing, which is then not enabled.
@@ -282,11 +281,41 @@ func TestWavePatchesOneHostAtATimeWhileStoreMachinesAreUnknown(t *testing.T) {
 
 func TestDrainReleasesOneHostAtATimeWhileStoreMachinesAreUnknown(t *testing.T) {
 	c := newClusterWithFirstReleaseStores(t)
-	c.drainHosts(1, "host-0", "host-1")
-	c.sleep(10 * time.Second)
-	var violation error
-	if names := c.listSafeHosts(); len(names) > 1 {
-		violation = fmt.Errorf("hosts %v are safe, and each may share its machine with a store node", names)
+	mustCall(c, asQuery((*core.Core).CordonHosts), &apiv1.CordonHostsRequest{Names: []string{"host-2"}})
+	drainID := c.drainHosts(1, "host-0", "host-1")
+	for range 2 {
+		c.sleep(10 * time.Second)
+		require.Equal(t, []string{"host-0"}, c.listSafeHosts())
+		require.True(t, c.getDrain(drainID).NeedsOperator)
+		require.Contains(t, c.getHost("host-1").UnsafeReason, "`host uncordon host-0`")
+		c.restartController(reconnectDelay)
 	}
-	knownissue.ExpectFailure(t, "old-store-nodes-both-safe", violation)
+	c.hosts[0].Reboot(time.Second)
+	c.waitForDrain(drainID)
+	require.Equal(t, []string{"host-1"}, c.listSafeHosts())
+}
+
+func TestWaveWaitsForADrainedHostWhileStoreMachinesAreUnknown(t *testing.T) {
+	c := newClusterWithFirstReleaseStores(t)
+	c.waitForDrain(c.drainHosts(1, "host-0"))
+	c.startWave(newHookPolicy(1), "host-1")
+	c.sleep(10 * time.Second)
+	require.Empty(t, c.claimHosts(0))
+	c.uncordonHosts("host-0")
+	require.EqualValues(t, 1, c.rebootClaimedHosts(time.Second, nil).DoneCount)
+}
+
+func TestStoreMaintenanceAndADrainExcludeEachOtherWhileStoreMachinesAreUnknown(t *testing.T) {
+	c := newClusterWithFirstReleaseStores(t)
+	newRequest := func(duration time.Duration) *apiv1.SetStoreMaintenanceRequest {
+		return &apiv1.SetStoreMaintenanceRequest{Name: "store-1", DurationNs: int64(duration)}
+	}
+	mustCall(c, (*core.Core).SetStoreMaintenance, newRequest(time.Hour))
+	drainID := c.drainHosts(1, "host-0")
+	c.sleep(10 * time.Second)
+	require.Contains(t, c.getHost("host-0").UnsafeReason, "store-1 is in maintenance")
+	require.False(t, c.getDrain(drainID).NeedsOperator)
+	mustCall(c, (*core.Core).SetStoreMaintenance, newRequest(0))
+	c.waitForDrain(drainID)
+	requireRefusal(c, (*core.Core).SetStoreMaintenance, newRequest(time.Hour), codes.FailedPrecondition, "host-0 may be rebooted")
 }

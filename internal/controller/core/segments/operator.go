@@ -134,6 +134,24 @@ func (m *Manager) FindOutageCause(s *Store, isDown func(other *Store) bool) stri
 	return ""
 }
 
+// FindRequiredStore returns a store that isCandidate accepts and that may not stop, with its FindOutageCause, or nil.
+func (m *Manager) FindRequiredStore(isCandidate func(*Store) bool) (*Store, string) {
+	stores := m.stores.Values()
+	isStopping := func(s *Store) bool { return s.IsInService() && (m.isInMaintenance(s) || m.isSilent(s)) }
+	if m.counts.DegradedSegments == 0 && !slices.ContainsFunc(stores, isStopping) {
+		return nil, ""
+	}
+	for _, s := range stores {
+		if !isCandidate(s) {
+			continue
+		}
+		if cause := m.FindOutageCause(s, func(*Store) bool { return false }); cause != "" {
+			return s, cause
+		}
+	}
+	return nil, ""
+}
+
 // FindSharedQuorum describes a segment that has no quorum without the named stores, however healthy the others are, or returns "".
 func (m *Manager) FindSharedQuorum(names []string) string {
 	if len(names) < 2 {
