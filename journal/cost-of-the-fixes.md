@@ -1,0 +1,18 @@
+# What the fixes cost
+
+Release 1396873 and commit 67eb6f4 ran alternately, three times each, under the [conditions](../docs/performance.md#conditions) of the published figures. Every run was valid and had no violation. Times are in milliseconds.
+
+| Measurement | 1396873 | 67eb6f4 |
+|---|---|---|
+| `paced.yaml`, pause p50 | 1.01, 0.99, 0.95 | 1.24, 1.00, 1.00 |
+| pause p99 | 2.3, 2.3, 2.0 | 4.4, 2.8, 1.9 |
+| I/O stall p99 | 12.8, 10.7, 10.5 | 18.0, 12.8, 12.8 |
+| `brownout.yaml`, pause p50 | 0.96, 1.02, 0.97 | 1.13, 1.15, 1.09 |
+| pause p99 | 1.7, 1.9, 1.9 | 2.1, 2.0, 2.6 |
+| `store-write.yaml`, 1,000 IOPS | 194, 196, 201 | 202, 193, 206 |
+| `store-read.yaml`, 1,000 IOPS | 442, 447, 475 | 452, 448, 475 |
+| `tools/store-disk.sh depth1` on ext4, p50 | 0.69, 0.76, 0.66 | 1.08, 1.01, 0.97 |
+| p99 | 1.5, 1.6, 1.1 | 1.9, 1.9, 1.7 |
+| Seconds that the vCPUs waited for their host | 52, 16, 5 | 87, 14, 5 |
+
+The second `fdatasync` costs a lone write on a disk 0.3 ms, or 46%. Throughput on tmpfs, where a sync is free, is unchanged. The median pause is up to 0.15 ms longer. The medians of the p99 pauses are above the release's range, and those of `paced.yaml` follow the vCPUs' wait, so three runs do not separate the two. Throughput on a disk was not measured.
