@@ -4,10 +4,20 @@
 
 **Cause.** The leader took a quorum of the restored configuration as proof that it was current. A new generation intersects no quorum of the old one.
 
-**Fix.** After `--restore-from`, a restored or adopted disk gets no grant and no recovery until each of its members has connected once or is confirmed down. The wait is in the records, so it survives a failover.
+**Fix.** A disk gets no grant and no recovery while the nodes of such a generation may all be absent. Both waits survive a failover.
 
-**Cost.** If a store node is down during a restore, starts, migrations, imports and exports wait for `store confirm-down`.
+- After `--restore-from`, each member must [have reported its data](empty-survivor-ends-restore-wait.md) or be given up.
+- If two voters may have missed a recovery, all store nodes but one must have reported to this leader or be given up. That intersects a quorum of any generation on recorded nodes. A voter may have missed one after `--restore-from`, or if its first Hello to a leader is from another process than the recorded one. This covers snapshots, and recoveries without a survivor. A node that was emptied under the lost records counts as removed.
 
-**Still open.** A restore that leaves no mark, such as a snapshot, looks like a failover. The same wait there would stop every start whenever one machine with the leader and a store node fails. The wait also misses a generation that has none of the recorded members: one without a survivor, or one whose survivor the two discarded voters replace as dead, which they can if neither has restarted since the backup. A wait for every store node of the backup was tried. It refused a disk that had moved off nodes which were since retired (`TestRestoredControllerFindsDiskOnOtherNodes`), and would still miss nodes that were added since. The discarded nodes were down during the recovery, so they have no evidence of it.
+**Cost.** Starts, migrations, imports and exports wait for `store confirm-down` if a member is down during a restore, or if two store nodes stay down after a restore or a restart of the whole cluster.
 
-**Tests.** `TestDiscardedReplicasGetNoGrantAfterARestore`, `TestConfirmationEndsTheWaitForAStoreAfterARestore`. `TestDiscardedReplicasGetNoGrantAfterAnUnmarkedRestore` is expected to fail.
+**Still open.** In two cases, every running process has exactly the state that it has in a history without a recovery, in which the disk must be served. No rule can refuse one and serve the other, and the recovery cannot leave evidence on nodes that it cannot reach.
+
+| Case | The same state follows from |
+|---|---|
+| Two of the recovery's nodes joined, or returned to service, after the backup. The restore left no mark, or no survivor still has its data | A restart or restore with at most one store node down, which requests must survive |
+| The restore left no mark, and a discarded voter was cut off without restarting | The loss of the leader together with those nodes, while the disk keeps its quorum |
+
+The second could be refused at the price of availability alone: every failover with any two store nodes down would stop all starts and migrations. In a large fleet that is nearly every failover, so it was not done.
+
+**Tests.** `TestDiscardedReplicasGetNoGrantAfterARestore`, `TestDiscardedReplicasGetNoGrantAfterAnUnmarkedRestore`, `TestRecoveryWithoutASurvivorOutlivesARestore`, `TestFailoverWaitsForAbsentStoresOnlyAfterTheRestartOfAQuorum`. `TestRecoveryOnUnrecordedStoresOutlivesAnUnmarkedRestore` is expected to fail.

@@ -46,7 +46,7 @@ func (c *Core) addDisk(value *record.Disk) *disk {
 
 // addAdoptedDisk saves the record of a disk whose grants only its replicas know.
 func (c *Core) addAdoptedDisk(value *record.Disk) *disk {
-	value.IsRestored = true
+	value.IsRestored, value.MayLackRecoveries = true, true
 	return c.indexDisk(c.storage.AddDisk(value))
 }
 

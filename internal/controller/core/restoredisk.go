@@ -155,11 +155,11 @@ func (c *Core) checkGrants(check grantCheck, disks ...*disk) (result error) {
 
 // checkGeneration returns an error while a `disk recover` that the records lack may have discarded the recorded members of d.
 func (c *Core) checkGeneration(d *disk) error {
-	switch name := d.FindUnreportedMember(); {
-	case name != "" && !c.isWarm:
+	switch wait := c.storage.DescribeGenerationWait(d.Disk); {
+	case wait != "" && !c.isWarm:
 		return newSurveyPendingError(d)
-	case name != "":
-		return newStateError("the records were restored, and store node %s has not reported since and might have a recovery of disk %q; start it, or run `store confirm-down %[1]s`", name, d.Name)
+	case wait != "":
+		return newStateError("%s", wait)
 	case d.isProvisional:
 		c.distrustRecords(d)
 	}
@@ -391,7 +391,7 @@ func (c *Core) checkUnknownVMs(diskID uint64, minGrantNumber uint32) error {
 
 // accountForGrants makes the record cover the grants of a survey whose holders have all answered.
 func (c *Core) accountForGrants(d *disk, survey *segments.Survey) {
-	d.grantAccount = grantAccount{accountedCoverage: survey.Coverage, isProvisional: d.FindUnreportedMember() != ""}
+	d.grantAccount = grantAccount{accountedCoverage: survey.Coverage, isProvisional: c.storage.DescribeGenerationWait(d.Disk) != ""}
 	if !d.CanBeSurveyed() {
 		d.accountedCoverage = segments.AllQuorums
 	}

@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -24,25 +25,47 @@ func (c *cluster) switchStores(stopped, started []*simhost.Store) {
 	}
 }
 
+func (c *cluster) addStores(storeCount int) {
+	for range storeCount {
+		c.stores = append(c.stores, c.world.AddStore(fmt.Sprint("store-", len(c.stores)), ""))
+	}
+	c.sleep(time.Second)
+}
+
+// recoverWithout kills lostStores and recovers the disk on the others.
+func (c *cluster) recoverWithout(diskName string, lostStores []*simhost.Store) {
+	c.switchStores(lostStores, nil)
+	c.sleep(time.Second)
+	plan := mustCall(c, (*core.Core).RecoverDisk, &apiv1.RecoverDiskRequest{Name: diskName})
+	mustCall(c, (*core.Core).RecoverDisk, &apiv1.RecoverDiskRequest{Name: diskName, ConfirmationCode: plan.ConfirmationCode})
+	c.waitForRedundancy()
+}
+
 // restoreWithDiscardedReplicas restores a backup from before a recovery, while only the two discarded voters run.
+// The recovery is on store-2 to store-4. Those that c lacks are added after the backup.
 func (c *cluster) restoreWithDiscardedReplicas(takeBackup func() map[string][]byte) *apiv1.Vm {
 	created := c.createVM("vm", "host-0")
 	c.stopAndWait("vm")
-	c.stores = append(c.stores, c.world.AddStore("store-3", ""), c.world.AddStore("store-4", ""))
-	c.sleep(time.Second)
 	backup := takeBackup()
-	c.switchStores(c.stores[:2], nil)
-	c.sleep(time.Second)
-	plan := mustCall(c, (*core.Core).RecoverDisk, &apiv1.RecoverDiskRequest{Name: "vm-0"})
-	mustCall(c, (*core.Core).RecoverDisk, &apiv1.RecoverDiskRequest{Name: "vm-0", ConfirmationCode: plan.ConfirmationCode})
-	c.waitForRedundancy()
-	c.switchStores(c.stores[2:], c.stores[:2])
+	c.addStores(5 - len(c.stores))
+	c.recoverWithout("vm-0", c.stores[:2])
+	c.switchStores(c.stores[2:5], c.stores[:2])
 	c.restoreEtcd(backup)
 	return created
 }
 
+// requireLastingRefusal requires that neither a timeout nor a failover lets the disk get a grant.
+func (c *cluster) requireLastingRefusal(diskName, expected string) {
+	c.t.Helper()
+	for range 2 {
+		c.sleep(2 * storeDeadAfter)
+		requireRefusal(c, requestDiskGrant, &apiv1.GrantDiskRequest{Name: diskName}, codes.FailedPrecondition, expected)
+		c.restartController(0)
+	}
+}
+
 func TestDiscardedReplicasGetNoGrantAfterARestore(t *testing.T) {
-	c := newCluster(t, 1, 1, 3)
+	c := newCluster(t, 1, 1, 5)
 	created := c.restoreWithDiscardedReplicas(c.takeMarkedBackup)
 	for range 2 {
 		const expected = "`store confirm-down store-2`"
@@ -61,7 +84,107 @@ func TestDiscardedReplicasGetNoGrantAfterARestore(t *testing.T) {
 	require.EqualValues(t, 1, vdisk.GetGeneration(c.getSegment("vm-0").Version))
 }
 
+func TestEmptySurvivorEndsNoWaitAfterARestore(t *testing.T) {
+	for mountPoint, command := range map[string]string{"/": "confirm-empty", "/data": "abandon"} {
+		for _, isDataGone := range []bool{false, true} {
+			c := newCluster(t, 1, 1, 3)
+			survivor := c.stores[2]
+			survivor.MountPoint = "/data"
+			c.disconnectStore(survivor)
+			c.sleep(time.Second)
+			c.restoreWithDiscardedReplicas(c.takeMarkedBackup)
+			image := survivor.CopyImage()
+			survivor.Wipe()
+			survivor.MountPoint = mountPoint
+			survivor.Start()
+			c.requireLastingRefusal("vm-0", fmt.Sprintf("`store %s store-2`", command))
+
+			switch {
+			case !isDataGone:
+				survivor.Restore(image)
+				survivor.MountPoint = "/data"
+				c.switchStores(nil, c.stores[2:])
+				c.waitForRedundancy()
+				require.Equal(t, []string{"store-2", "store-3", "store-4"}, c.getDisk("vm-0").Stores)
+			case command == "abandon":
+				mustCall(c, (*core.Core).AbandonStore, &apiv1.AbandonStoreRequest{Name: survivor.Name})
+			default:
+				mustCall(c, (*core.Core).ConfirmStoreEmpty, &apiv1.ConfirmStoreEmptyRequest{Name: survivor.Name})
+			}
+			c.grantDisk("vm-0")
+		}
+	}
+}
+
+func TestRecoveryWithoutASurvivorOutlivesARestore(t *testing.T) {
+	runWithBothRestores(t, 1, 6, func(t *testing.T, c *cluster, takeBackup func() map[string][]byte) {
+		c.createDisks(1)
+		backup := takeBackup()
+		c.recoverWithout("disk-0", c.stores[:3])
+		c.switchStores(c.stores[3:], c.stores[:3])
+		c.restoreEtcd(backup)
+		c.requireLastingRefusal("disk-0", "`store confirm-down store-3`")
+		c.switchStores(nil, c.stores[3:])
+		c.sleep(time.Second)
+		require.Equal(t, []string{"store-3", "store-4", "store-5"}, c.grantDisk("disk-0").Disk.Stores)
+	})
+}
+
+func TestDiscardedVotersReplaceNoSurvivorAfterARestore(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	c.createDisks(1)
+	backup := c.takeMarkedBackup()
+	c.addStores(2)
+	for _, s := range c.stores[:2] {
+		c.unreachable[s.Name] = true
+		c.disconnectStore(s)
+	}
+	c.recoverWithout("disk-0", nil)
+	c.switchStores(c.stores[2:], nil)
+	c.addStores(1)
+	clear(c.unreachable)
+	c.restoreEtcd(backup)
+	c.requireLastingRefusal("disk-0", "`store confirm-down store-2`")
+	require.Contains(t, c.getDisk("disk-0").Problem, "`store confirm-down store-2`")
+	mustCall(c, (*core.Core).ConfirmStoreDown, &apiv1.ConfirmStoreDownRequest{Name: "store-2"})
+	c.waitForRedundancy()
+}
+
+func TestRecoveryAfterARestoreOutranksOneThatTheRecordsLack(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	c.restoreWithDiscardedReplicas(c.takeMarkedBackup)
+	mustCall(c, (*core.Core).ConfirmStoreDown, &apiv1.ConfirmStoreDownRequest{Name: "store-2"})
+	c.addStores(2)
+	c.recoverWithout("vm-0", c.stores[:1])
+	c.switchStores(nil, c.stores)
+	c.waitUntil("the first recovery's replicas are dropped", func() bool { return c.stores[2].GetReplicaCount() == 0 })
+	require.Equal(t, []string{"store-1", "store-5", "store-6"}, c.getDisk("vm-0").Stores)
+}
+
+func TestFailoverWaitsForAbsentStoresOnlyAfterTheRestartOfAQuorum(t *testing.T) {
+	c := newCluster(t, 1, 1, 5)
+	c.createDisks(1)
+	c.switchStores(c.stores[3:], nil)
+	for index := range 3 {
+		c.restartController(0)
+		c.switchStores(c.stores[index:index+1], c.stores[index:index+1])
+		c.grantDisk("disk-0")
+	}
+	c.restartController(0)
+	c.switchStores(c.stores[:3], c.stores[:3])
+	c.requireLastingRefusal("disk-0", "`store confirm-down store-3`")
+	c.grantDisk(c.createEmptyDisk("new").Name)
+	mustCall(c, (*core.Core).ConfirmStoreDown, &apiv1.ConfirmStoreDownRequest{Name: "store-3"})
+	c.grantDisk("disk-0")
+}
+
 func TestDiscardedReplicasGetNoGrantAfterAnUnmarkedRestore(t *testing.T) {
+	c := newCluster(t, 1, 1, 6)
+	c.restoreWithDiscardedReplicas(c.takeSnapshot)
+	c.requireLastingRefusal("vm-0", "`store confirm-down store-2`")
+}
+
+func TestRecoveryOnUnrecordedStoresOutlivesAnUnmarkedRestore(t *testing.T) {
 	c := newCluster(t, 1, 1, 3)
 	c.restoreWithDiscardedReplicas(c.takeSnapshot)
 	var violation error
@@ -72,15 +195,17 @@ func TestDiscardedReplicasGetNoGrantAfterAnUnmarkedRestore(t *testing.T) {
 }
 
 func TestConfirmationEndsTheWaitForAStoreAfterARestore(t *testing.T) {
-	c := newCluster(t, 1, 1, 3)
-	c.createEmptyDisk("data")
-	c.stores[0].Kill()
-	c.restoreEtcd(c.takeMarkedBackup())
-	c.sleep(reconnectDelay)
-	c.restartController(0)
-	requireRefusal(c, requestDiskGrant, &apiv1.GrantDiskRequest{Name: "data"}, codes.FailedPrecondition, "`store confirm-down store-0`")
-	mustCall(c, (*core.Core).ConfirmStoreDown, &apiv1.ConfirmStoreDownRequest{Name: "store-0"})
-	c.grantDisk("data")
+	for _, storeCount := range []int{3, 4} {
+		c := newCluster(t, 1, 1, storeCount)
+		c.createEmptyDisk("data")
+		c.stores[0].Kill()
+		c.restoreEtcd(c.takeMarkedBackup())
+		c.sleep(reconnectDelay)
+		c.restartController(0)
+		c.requireLastingRefusal("data", "`store confirm-down store-0`")
+		mustCall(c, (*core.Core).ConfirmStoreDown, &apiv1.ConfirmStoreDownRequest{Name: "store-0"})
+		c.grantDisk("data")
+	}
 }
 
 func TestDeletionOnAMinorityLeavesARestoredDiskUsable(t *testing.T) {

@@ -1,6 +1,10 @@
 package record
 
-import apiv1 "drainless/api/v1"
+import (
+	"cmp"
+
+	apiv1 "drainless/api/v1"
+)
 
 const restoredWaveReason = "its records were restored from a backup, and lack any host that it has released since; once no hook runs and no reboot is ordered, run `wave resume`"
 
@@ -20,11 +24,13 @@ func MarkRestored(value Record) bool {
 			value.StopFailure = value.Reason
 		}
 	case *Disk:
-		value.IsRestored = true
+		value.IsRestored, value.MayLackRecoveries = true, true
 	case *Host:
 		value.IsConfirmedDown, value.IsConfirmationRestored = value.IsRemoved, false
 	case *Store:
 		value.IsConfirmedDown, value.AbandonedIncarnations, value.IsPositionRestored = false, nil, true
+		value.AwaitedIncarnation = cmp.Or(value.AwaitedIncarnation, value.MountedIncarnation, value.Position.GetIncarnation())
+		value.MayHaveMissedRecovery = true
 	case *Wave:
 		if value.Policy != nil && value.Drain.GetEndUnixNs() == 0 && value.State != apiv1.WaveState_WAVE_STATE_ABORTED {
 			value.State, value.Reason, value.IsAlsoPaused = apiv1.WaveState_WAVE_STATE_HALTED, restoredWaveReason, value.IsPaused()

@@ -51,8 +51,10 @@ type Disk struct {
 	RecordedGrantNumber *uint32 `protobuf:"varint,40,opt,name=recorded_grant_number,json=recordedGrantNumber,proto3,oneof" json:"recorded_grant_number,omitempty"`
 	// Its VM has stopped, and no quorum has stored the mark of that yet.
 	NeedsStopMark bool `protobuf:"varint,41,opt,name=needs_stop_mark,json=needsStopMark,proto3" json:"needs_stop_mark,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The record was once restored or adopted, so absent nodes may have generations above its own.
+	MayLackRecoveries bool `protobuf:"varint,42,opt,name=may_lack_recoveries,json=mayLackRecoveries,proto3" json:"may_lack_recoveries,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Disk) Reset() {
@@ -193,6 +195,13 @@ func (x *Disk) GetRecordedGrantNumber() uint32 {
 func (x *Disk) GetNeedsStopMark() bool {
 	if x != nil {
 		return x.NeedsStopMark
+	}
+	return false
+}
+
+func (x *Disk) GetMayLackRecoveries() bool {
+	if x != nil {
+		return x.MayLackRecoveries
 	}
 	return false
 }
@@ -419,8 +428,12 @@ type Store struct {
 	IsPositionRestored bool `protobuf:"varint,31,opt,name=is_position_restored,json=isPositionRestored,proto3" json:"is_position_restored,omitempty"`
 	// The node has restarted since that backup, so it may have lost a promise that the position does not cover.
 	HasUnwitnessedBoot bool `protobuf:"varint,32,opt,name=has_unwitnessed_boot,json=hasUnwitnessedBoot,proto3" json:"has_unwitnessed_boot,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The incarnation at that backup, until it or a successor reports, or an operator gives it up. Otherwise zero.
+	AwaitedIncarnation uint64 `protobuf:"fixed64,33,opt,name=awaited_incarnation,json=awaitedIncarnation,proto3" json:"awaited_incarnation,omitempty"`
+	// The records were restored, or the node restarted while no leader observed it, so a recovery may have discarded its replicas.
+	MayHaveMissedRecovery bool `protobuf:"varint,34,opt,name=may_have_missed_recovery,json=mayHaveMissedRecovery,proto3" json:"may_have_missed_recovery,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Store) Reset() {
@@ -593,6 +606,20 @@ func (x *Store) GetHasUnwitnessedBoot() bool {
 	return false
 }
 
+func (x *Store) GetAwaitedIncarnation() uint64 {
+	if x != nil {
+		return x.AwaitedIncarnation
+	}
+	return 0
+}
+
+func (x *Store) GetMayHaveMissedRecovery() bool {
+	if x != nil {
+		return x.MayHaveMissedRecovery
+	}
+	return false
+}
+
 type FormerIncarnation struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Position          *nodepb.StorePosition  `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -649,7 +676,7 @@ var File_internal_controller_record_storage_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\n" +
-	"(internal/controller/record/storage.proto\x12\x13drainless.record.v1\x1a internal/rpc/nodepb/origin.proto\x1a\x1finternal/rpc/nodepb/store.proto\"\x91\x05\n" +
+	"(internal/controller/record/storage.proto\x12\x13drainless.record.v1\x1a internal/rpc/nodepb/origin.proto\x1a\x1finternal/rpc/nodepb/store.proto\"\xc1\x05\n" +
 	"\x04Disk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -670,7 +697,8 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\vis_restored\x18\v \x01(\bR\n" +
 	"isRestored\x127\n" +
 	"\x15recorded_grant_number\x18( \x01(\rH\x00R\x13recordedGrantNumber\x88\x01\x01\x12&\n" +
-	"\x0fneeds_stop_mark\x18) \x01(\bR\rneedsStopMarkB\x18\n" +
+	"\x0fneeds_stop_mark\x18) \x01(\bR\rneedsStopMark\x12.\n" +
+	"\x13may_lack_recoveries\x18* \x01(\bR\x11mayLackRecoveriesB\x18\n" +
 	"\x16_recorded_grant_number\"\xbc\x03\n" +
 	"\aSegment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x125\n" +
@@ -689,7 +717,7 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12%\n" +
-	"\x0ejoined_version\x18\x04 \x01(\rR\rjoinedVersion\"\x83\a\n" +
+	"\x0ejoined_version\x18\x04 \x01(\rR\rjoinedVersion\"\xed\a\n" +
 	"\x05Store\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -714,7 +742,9 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\bwas_slow\x18< \x01(\bR\awasSlow\x12!\n" +
 	"\fwas_flapping\x18= \x01(\bR\vwasFlapping\x120\n" +
 	"\x14is_position_restored\x18\x1f \x01(\bR\x12isPositionRestored\x120\n" +
-	"\x14has_unwitnessed_boot\x18  \x01(\bR\x12hasUnwitnessedBoot\"\x98\x01\n" +
+	"\x14has_unwitnessed_boot\x18  \x01(\bR\x12hasUnwitnessedBoot\x12/\n" +
+	"\x13awaited_incarnation\x18! \x01(\x06R\x12awaitedIncarnation\x127\n" +
+	"\x18may_have_missed_recovery\x18\" \x01(\bR\x15mayHaveMissedRecovery\"\x98\x01\n" +
 	"\x11FormerIncarnation\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.drainless.v1.StorePositionR\bposition\x12J\n" +
 	"\x12recovered_position\x18\x02 \x01(\v2\x1b.drainless.v1.StorePositionR\x11recoveredPositionB&Z$drainless/internal/controller/recordb\x06proto3"

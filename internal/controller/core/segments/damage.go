@@ -158,7 +158,9 @@ func (m *Manager) describeAwaitedRemoval(s *Store) string {
 
 // AbandonStore gives up the data of s that cannot be read now.
 func (m *Manager) AbandonStore(s *Store) error {
-	if m.abandonAbsentVoters(s) && (s.isPresent() || s.replacedCount == 0) {
+	wasAwaited := s.AwaitedIncarnation != 0
+	m.endWaitForReport(s)
+	if (m.abandonAbsentVoters(s) || wasAwaited) && (s.isPresent() || s.replacedCount == 0) {
 		return nil
 	}
 	return m.abandonFormerReplicas(s)

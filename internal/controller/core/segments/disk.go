@@ -23,6 +23,8 @@ type Disk struct {
 	*record.Disk
 	groups      []*group
 	changeCount uint64
+	// isCreatedInTerm excludes that the record is outdated.
+	isCreatedInTerm bool
 	// isDeleted is set once it has no groups. formerStores had their replicas.
 	isDeleted    bool
 	formerStores []*Store
@@ -105,6 +107,7 @@ func (m *Manager) LoadDisk(value *record.Disk) *Disk {
 // AddDisk saves a new record, and applies what the store nodes have reported of the disk.
 func (m *Manager) AddDisk(value *record.Disk) *Disk {
 	d := m.LoadDisk(value)
+	d.isCreatedInTerm = !value.IsRestored
 	m.config.Save(value)
 	for _, g := range d.groups {
 		m.queueGroup(g)

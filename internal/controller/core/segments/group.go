@@ -319,7 +319,13 @@ func (m *Manager) adoptConfiguration(g *group, token []byte) {
 		return
 	}
 	testhook.MarkBranch("controller.adopted_configuration")
+	previousMembers := slices.Clone(g.getMembers())
 	m.setConfiguration(g, convertToRecord(config))
+	for _, r := range previousMembers {
+		if len(r.store.replicas) == 0 {
+			m.endWaitForReport(r.store) // It was removed or replaced under the lost records.
+		}
+	}
 	m.config.EndWrite()
 }
 

@@ -81,6 +81,8 @@ func (s *Store) describeProblem() string {
 	switch {
 	case !s.IsConnected() && s.refusal != "":
 		return "is refused: " + s.refusal
+	case !s.IsConnected() && s.AwaitedIncarnation != 0:
+		return "is disconnected since the records were restored; " + s.describeReportRemedy()
 	case !s.IsConnected():
 		return "is disconnected"
 	case s.isMountMissing:

@@ -151,13 +151,9 @@ func (m *Manager) pruneFormerIncarnations(s *Store) {
 // above the recorded one. Replicas that were rebuilt there would be hidden when the mount returns.
 // An incarnation that votes in a current configuration was accepted, under records that are lost.
 func (m *Manager) checkMountPoint(s *Store, reports []*nodepb.SegmentReport) {
-	isCurrentVoter := func(report *nodepb.SegmentReport) bool {
-		d := m.disks[report.DiskId]
-		return report.IsVoting && d != nil && int(report.Index) < len(d.groups) && report.ConfigurationVersion >= d.groups[report.Index].Version
-	}
 	reported := s.reportedMountPoint
 	s.isMountMissing = s.Position.Incarnation != s.MountedIncarnation && reported != "" && reported != s.MountPoint &&
-		strings.HasPrefix(s.MountPoint, strings.TrimSuffix(reported, "/")+"/") && !slices.ContainsFunc(reports, isCurrentVoter) && !testhook.IsMutated(testhook.IgnoreMissingMount)
+		strings.HasPrefix(s.MountPoint, strings.TrimSuffix(reported, "/")+"/") && !slices.ContainsFunc(reports, m.isCurrentVoter) && !testhook.IsMutated(testhook.IgnoreMissingMount)
 	if s.isMountMissing {
 		m.config.Logger.Warn("a store node takes no replicas", "store", s.Name, "problem", s.describeProblem())
 		return
@@ -168,4 +164,9 @@ func (m *Manager) checkMountPoint(s *Store, reports []*nodepb.SegmentReport) {
 func (s *Store) acceptMountPoint() {
 	s.MountPoint, s.MountedIncarnation = s.reportedMountPoint, s.Position.Incarnation
 	s.isMountMissing, s.isDead = false, false
+}
+
+func (m *Manager) isCurrentVoter(report *nodepb.SegmentReport) bool {
+	d := m.disks[report.DiskId]
+	return report.IsVoting && d != nil && int(report.Index) < len(d.groups) && report.ConfigurationVersion >= d.groups[report.Index].Version
 }

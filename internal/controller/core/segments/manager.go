@@ -87,6 +87,8 @@ type Manager struct {
 	// storeOrder has the stores that can take a replica, least loaded first.
 	storeOrder *btree.BTreeG[*Store]
 	surveys    map[uint64]*Survey
+	// unreportedStores have not been present in this term, and nobody has given up their data.
+	unreportedStores btree.Set[string]
 	// orphanDiskIDs has every disk that some store has had among its orphans.
 	orphanDiskIDs map[uint64]bool
 

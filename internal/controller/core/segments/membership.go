@@ -140,6 +140,9 @@ func (m *Manager) chooseMove(g *group, mayReplaceVoter bool) (slot int, target *
 		if first, second := g.getPeers(slot); !first.isVoting() || !second.isVoting() {
 			continue
 		}
+		if s.AwaitedIncarnation != 0 && !s.IsRemoved && !s.isPresent() {
+			continue // Its replacement by discarded voters would hide a recovery that it has survived.
+		}
 		isLost := s.isPresent() && !r.isCurrent()
 		mustLeave := s.isDead || s.hasDeletedDisk(g.disk) || s.IsRemoved || s.isFailing || g.findDomainPeer(slot) != nil || g.liveBytes > 0 && m.needsEviction(s)
 		if mustLeave && (mayReplaceVoter || isLost || m.isAbsent(s)) {

@@ -88,6 +88,7 @@ func (m *Manager) ConfirmEmpty(s *Store) error {
 		return fmt.Errorf("store node %q is not connected with a data directory that needs a confirmation", s.Name)
 	}
 	s.acceptMountPoint()
+	m.endWaitForReport(s)
 	m.applyStoreChange(s)
 	return nil
 }
@@ -98,7 +99,7 @@ func (m *Manager) ConfirmDown(s *Store) error {
 		return fmt.Errorf("store node %q is connected, so it is not down", s.Name)
 	}
 	s.IsConfirmedDown = true
-	m.config.Save(s.Store)
+	m.endWaitForReport(s)
 	return nil
 }
 

@@ -14,13 +14,16 @@ import (
 
 // checkRestoredBoot takes the position of an admitted Hello, before it replaces the recorded one.
 func (s *Store) checkRestoredBoot(position *nodepb.StorePosition) {
-	isSameProcess := position.BootId == s.Position.GetBootId() && position.BootCount == s.Position.GetBootCount()
-	s.HasUnwitnessedBoot, s.IsPositionRestored = s.HasUnwitnessedBoot || s.IsPositionRestored && !isSameProcess, false
+	s.HasUnwitnessedBoot, s.IsPositionRestored = s.HasUnwitnessedBoot || s.IsPositionRestored && !isSameBoot(position, s.Position), false
+}
+
+func isSameBoot(a, b *nodepb.StorePosition) bool {
+	return a.GetBootId() == b.GetBootId() && a.GetBootCount() == b.GetBootCount()
 }
 
 // checkVoters notes that no earlier leader has had a successor of the group's version chosen.
 func (g *group) checkVoters() {
-	isIdle := func(r *replica) bool { return r.isVoting() && !r.hasAcceptance }
+	isIdle := func(r *replica) bool { return r.isVoting() && !r.hasAcceptance && r.store.AwaitedIncarnation == 0 }
 	g.hasCheckedVoters = g.hasCheckedVoters || g.countVoters(isIdle) == vdisk.ReplicaCount
 }
 

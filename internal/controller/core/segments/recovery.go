@@ -39,7 +39,7 @@ func (m *Manager) PlanRecovery(d *Disk, survey *Survey, allowedNames []string) (
 		found := slices.DeleteFunc(slices.Clone(survey.replicas[g.index]), func(r surveyedReplica) bool { return r.isEmpty })
 		survivors := selectSurvivors(found, allowedNames)
 		// The survey has given the record the highest version that any store has.
-		recovered := groupRecovery{group: g, survivorCount: len(survivors), generation: vdisk.GetGeneration(g.Version) + 1}
+		recovered := groupRecovery{group: g, survivorCount: len(survivors), generation: g.getNextGeneration()}
 		for _, r := range found {
 			isUsed[r.store.Name] = true
 		}
@@ -89,7 +89,7 @@ func listConfirmedProperties(survivors, found []surveyedReplica) (properties []s
 func (m *Manager) completeRecoveredMembers(recovered *groupRecovery) error {
 	g := recovered.group
 	if recovered.generation > vdisk.MaxGeneration {
-		return fmt.Errorf("segment %d of disk %q has been recovered %d times, which is the limit", g.index, g.disk.Name, vdisk.MaxGeneration)
+		return fmt.Errorf("segment %d of disk %q cannot be recovered again: its generation would exceed %d", g.index, g.disk.Name, vdisk.MaxGeneration)
 	}
 	// A node that had the segment before it was wiped has had the space for it.
 	hasSpace := func(s *Store) bool {
@@ -172,17 +172,4 @@ func (m *Manager) ApplyRecovery(plan *Recovery, grantNumber uint32) {
 		}
 		m.setConfiguration(recovered.group, next)
 	}
-}
-
-// FindUnreportedMember returns the name of a member that may have a generation of d which a restored backup lacks, or "".
-// A new generation intersects no quorum of the old one, so its survivor can be the only member that knows it.
-func (d *Disk) FindUnreportedMember() string {
-	for _, g := range d.groups {
-		for _, r := range g.getMembers() {
-			if r.store.IsPositionRestored && !r.store.IsConfirmedDown {
-				return r.store.Name
-			}
-		}
-	}
-	return ""
 }

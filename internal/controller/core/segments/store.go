@@ -73,6 +73,9 @@ func (m *Manager) addStore(value *record.Store) *Store {
 	s.absenceTime = m.config.GetTime()
 	s.loadHealth()
 	m.stores.Set(s.Name, s)
+	if !s.IsConfirmedDown {
+		m.unreportedStores.Insert(s.Name)
+	}
 	m.setMachineID(s, s.MachineId)
 	for _, former := range s.FormerIncarnations {
 		m.incarnations[former.Position.GetIncarnation()] = s
@@ -137,6 +140,7 @@ func (m *Manager) ConnectStore(name string, session uint64, hello *nodepb.StoreH
 	m.counts.ConnectedStores++
 	m.noteSessionStart(s)
 	m.checkMountPoint(s, hello.Segments)
+	m.noteReportedDirectory(s, remembered.GetPosition(), hello.Segments)
 	m.savePosition(s)
 	m.updateStoreOrder(s, 0)
 	m.queueGroupsOf(s)
@@ -231,6 +235,8 @@ func (m *Manager) HandleHeartbeat(name string, heartbeat *nodepb.StoreHeartbeat)
 	m.updateStoreOrder(s, 0)
 	m.applyReports(s, heartbeat.Segments)
 	m.endUnwitnessedBoot(s)
+	m.checkEmptiedStore(s)
+	m.checkMissedRecovery(s)
 	m.config.EndWrite()
 }
 

@@ -1,0 +1,117 @@
+package segments
+
+import (
+	"fmt"
+	"slices"
+
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/vdisk"
+)
+
+// Outdated records may lack a `disk recover`. Its generation intersects no quorum of the old one, and the
+// discarded voters were absent, so only the new members know it. A disk gets no grant while those may all be absent:
+//   - After a marked restore, any member may be the survivor.
+//   - If a quorum of voters may have missed a recovery, any two other nodes may be a quorum of its generation.
+
+// restoredGenerationStep puts a recovery above those that restored records lack.
+const restoredGenerationStep = 16
+
+// getNextGeneration returns the generation of a recovery of g.
+func (g *group) getNextGeneration() uint32 {
+	if g.disk.MayLackRecoveries {
+		return vdisk.GetGeneration(g.Version) + restoredGenerationStep
+	}
+	return vdisk.GetGeneration(g.Version) + 1
+}
+
+// noteReportedDirectory follows an admitted Hello. remembered is the earlier position of its incarnation, or nil.
+func (m *Manager) noteReportedDirectory(s *Store, remembered *nodepb.StorePosition, reports []*nodepb.SegmentReport) {
+	if s.Position.Incarnation == s.AwaitedIncarnation || remembered == nil && slices.ContainsFunc(reports, m.isCurrentVoter) {
+		s.AwaitedIncarnation = 0
+	}
+	if s.isMountMissing {
+		return
+	}
+	hasRestartedUnobserved := m.unreportedStores.Contains(s.Name) && !isSameBoot(s.Position, remembered)
+	s.MayHaveMissedRecovery = len(reports) > 0 && (s.MayHaveMissedRecovery || hasRestartedUnobserved)
+	m.unreportedStores.Delete(s.Name)
+}
+
+// endWaitForReport follows evidence, or an operator's statement, that s has no data which the records lack.
+func (m *Manager) endWaitForReport(s *Store) {
+	s.AwaitedIncarnation = 0
+	m.unreportedStores.Delete(s.Name)
+	m.config.Save(s.Store)
+	m.queueGroupsOf(s)
+}
+
+// checkEmptiedStore stops waiting for the earlier data directory of s if each of its groups has a voter that has run since the backup.
+func (m *Manager) checkEmptiedStore(s *Store) {
+	lacksWitness := func(own *replica) bool {
+		return own.group.countVoters(func(r *replica) bool { return r.store != s && r.hasData() && !r.store.HasUnwitnessedBoot }) == 0
+	}
+	if s.AwaitedIncarnation != 0 && s.isPresent() && !slices.ContainsFunc(s.replicas, lacksWitness) {
+		m.endWaitForReport(s)
+	}
+}
+
+// findUnreportedQuorum returns two stores that may have a generation which the records lack, or nil.
+func (m *Manager) findUnreportedQuorum() (stores []*Store) {
+	m.unreportedStores.Scan(func(name string) bool {
+		if s, _ := m.stores.Get(name); !s.IsRemoved || len(s.replicas) > 0 {
+			stores = append(stores, s)
+		}
+		return len(stores) < vdisk.Quorum
+	})
+	if len(stores) < vdisk.Quorum {
+		return nil
+	}
+	return stores
+}
+
+// checkMissedRecovery clears s.MayHaveMissedRecovery once the other stores exclude that.
+func (m *Manager) checkMissedRecovery(s *Store) {
+	if !s.MayHaveMissedRecovery {
+		return
+	}
+	lacksTrustedQuorum := func(own *replica) bool {
+		return own.group.countVoters(func(r *replica) bool { return r.hasData() && !r.store.MayHaveMissedRecovery }) < vdisk.Quorum
+	}
+	if m.findUnreportedQuorum() == nil || len(s.replicas) > 0 && len(s.orphans) == 0 && !slices.ContainsFunc(s.replicas, lacksTrustedQuorum) {
+		s.MayHaveMissedRecovery = false
+		m.config.Save(s.Store)
+	}
+}
+
+// DescribeGenerationWait returns which stores may have a generation of d that the records lack, and the remedy, or "".
+func (m *Manager) DescribeGenerationWait(d *Disk) string {
+	for _, g := range d.groups {
+		for _, r := range g.getMembers() {
+			if s := r.store; s.AwaitedIncarnation != 0 && d.MayLackRecoveries {
+				return fmt.Sprintf("the records were restored, and store node %s has not reported its data since and might have a recovery of disk %q; %s", s.Name, d.Name, s.describeReportRemedy())
+			}
+		}
+	}
+	mayBeDiscarded := func(g *group) bool {
+		return g.countVoters(func(r *replica) bool { return r.store.MayHaveMissedRecovery }) >= vdisk.Quorum
+	}
+	if d.isCreatedInTerm || !slices.ContainsFunc(d.groups, mayBeDiscarded) {
+		return ""
+	}
+	stores := m.findUnreportedQuorum()
+	if stores == nil {
+		return ""
+	}
+	return fmt.Sprintf("store nodes %s and %s have not reported to this leader, and might have a recovery of disk %q that the records lack; for %[1]s, %[4]s",
+		stores[0].Name, stores[1].Name, d.Name, stores[0].describeReportRemedy())
+}
+
+func (s *Store) describeReportRemedy() string {
+	switch {
+	case !s.IsConnected():
+		return fmt.Sprintf("start it, or run `store confirm-down %s`", s.Name)
+	case s.isMountMissing:
+		return fmt.Sprintf("mount %s and restart it, or run `store confirm-empty %s`", s.MountPoint, s.Name)
+	}
+	return fmt.Sprintf("restart it with its earlier data directory or, if that is gone, run `store abandon %s`", s.Name)
+}
