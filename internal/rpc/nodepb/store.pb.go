@@ -519,6 +519,8 @@ type SegmentReport struct {
 	AwaitedGrantNumber uint32 `protobuf:"varint,12,opt,name=awaited_grant_number,json=awaitedGrantNumber,proto3" json:"awaited_grant_number,omitempty"`
 	// The replica has restarted, and may lack a write that it acknowledged. It serves neither a host nor a copy.
 	IsUnverified bool `protobuf:"varint,30,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
+	// A host waits for the unverified replica, whose catch-up fails for lack of space.
+	IsOutOfSpace bool `protobuf:"varint,31,opt,name=is_out_of_space,json=isOutOfSpace,proto3" json:"is_out_of_space,omitempty"`
 	// Only in answer to DescribeSegments.
 	Description *SegmentDescription `protobuf:"bytes,13,opt,name=description,proto3" json:"description,omitempty"`
 	// The versions of blocks that the replica has no intact data of, although it or a voter stores them.
@@ -658,6 +660,13 @@ func (x *SegmentReport) GetAwaitedGrantNumber() uint32 {
 func (x *SegmentReport) GetIsUnverified() bool {
 	if x != nil {
 		return x.IsUnverified
+	}
+	return false
+}
+
+func (x *SegmentReport) GetIsOutOfSpace() bool {
+	if x != nil {
+		return x.IsOutOfSpace
 	}
 	return false
 }
@@ -1963,7 +1972,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	" \x01(\tR\tdiskError\x12\x1d\n" +
 	"\n" +
 	"slow_peers\x18\v \x03(\tR\tslowPeersB\r\n" +
-	"\v_live_bytes\"\xf9\x06\n" +
+	"\v_live_bytes\"\xa0\a\n" +
 	"\rSegmentReport\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x123\n" +
@@ -1979,7 +1988,8 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\n" +
 	"live_bytes\x18\v \x01(\x04R\tliveBytes\x120\n" +
 	"\x14awaited_grant_number\x18\f \x01(\rR\x12awaitedGrantNumber\x12#\n" +
-	"\ris_unverified\x18\x1e \x01(\bR\fisUnverified\x12B\n" +
+	"\ris_unverified\x18\x1e \x01(\bR\fisUnverified\x12%\n" +
+	"\x0fis_out_of_space\x18\x1f \x01(\bR\fisOutOfSpace\x12B\n" +
 	"\vdescription\x18\r \x01(\v2 .drainless.v1.SegmentDescriptionR\vdescription\x12.\n" +
 	"\x13damaged_block_count\x18\x14 \x01(\x04R\x11damagedBlockCount\x12.\n" +
 	"\x13has_searched_voters\x18\x15 \x01(\bR\x11hasSearchedVoters\x123\n" +

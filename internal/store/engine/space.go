@@ -175,11 +175,24 @@ func (s *space) countRefusal(purpose Purpose, err error) {
 // countNewBlocks returns the number of blocks of extent that have no version with data.
 func (x *index) countNewBlocks(s *segment, extent Extent) (blockCount int) {
 	for block := extent.FirstBlock; block < extent.getEnd(); block++ {
-		if x.findEntry(s.findChunk(block/ChunkBlocks), block) == nil && s.unsettled.heads[block] == 0 {
+		if !x.hasData(s, block) {
 			blockCount++
 		}
 	}
 	return blockCount
+}
+
+// hasData reports whether any version of block has a page. A lost version has none.
+func (x *index) hasData(s *segment, block uint64) bool {
+	if settled := x.findEntry(s.findChunk(block/ChunkBlocks), block); settled != nil && settled.location.hasPage() {
+		return true
+	}
+	for node := range x.iterateVersions(s, block) {
+		if node.location.hasPage() {
+			return true
+		}
+	}
+	return false
 }
 
 // countBacklog returns the number of lower unsettled versions in the epoch of

@@ -145,7 +145,7 @@ func (s *segment) applyDataExtent(t *transfer, extent wire.Extent, reply *wire.M
 			write.Checksums[index] = reply.Blocks.Get(start + index).Checksum
 		}
 		if err := s.storeCopy(write, isSettled); err != nil {
-			if err = s.keepRefusedVersion(run, isSettled, err); err != nil {
+			if err = s.keepRefusedVersion(t, &write, isSettled, err); err != nil {
 				return err
 			}
 			continue
@@ -159,7 +159,7 @@ func (s *segment) applyDataExtent(t *transfer, extent wire.Extent, reply *wire.M
 }
 
 func (s *segment) storeCopy(write engine.Write, isSettled bool) error {
-	write.Purpose = engine.PurposeRepair
+	write.Purpose = max(write.Purpose, engine.PurposeRepair)
 	if s.lag.noteRepair(write.Version) {
 		s.updateReport()
 	}

@@ -216,7 +216,10 @@ func (p *peer) failTransfer(failed *pair, err error, now time.Duration) {
 	s.node.config.Logger.Debug("repair is postponed", "segment", s.key, "peer", p.name, "error", err)
 	p.schedulePair(failed, now+minRetryDelay<<min(failed.failureCount, maxRetryDoublings))
 	failed.failureCount++
-	failed.isOutOfSpace = errors.Is(err, engine.ErrFull)
+	if failed.isOutOfSpace = errors.Is(err, engine.ErrFull); failed.isOutOfSpace && s.verification.isAwaited {
+		s.verification.fullUntil = now + CompareDelay
+		s.updateReport()
+	}
 }
 
 // advanceTransfers starts the due transfers, oldest first, and fills their windows.

@@ -13,7 +13,7 @@ type Report struct {
 	Key                          engine.SegmentKey
 	ConfigVersion                uint32
 	IsVoting, IsCopied, IsBehind bool
-	IsUnverified                 bool
+	IsUnverified, IsOutOfSpace   bool
 	AwaitedGrant                 uint32
 	LiveBytes                    uint64
 	DamagedBlockCount            uint64
@@ -31,7 +31,7 @@ func (r *Report) encode() *nodepb.SegmentReport {
 		IsVoting: r.IsVoting, IsCopied: r.IsCopied, IsBehind: r.IsBehind, AwaitedGrantNumber: r.AwaitedGrant, LiveBytes: r.LiveBytes,
 		DamagedBlockCount: r.DamagedBlockCount, HasSearchedVoters: r.HasSearchedVoters, SearchedFormerSetId: r.SearchedFormerSetID,
 		AwaitedVoters: r.AwaitedVoters, UnreachableMembers: r.UnreachableMembers, IsUnreachableFromHost: r.IsUnreachableFromHost,
-		IsUnverified:   r.IsUnverified,
+		IsUnverified: r.IsUnverified, IsOutOfSpace: r.IsOutOfSpace,
 		PromisedBallot: r.acceptor.promisedBallot, AcceptedBallot: r.acceptor.acceptedBallot, AcceptedSuccessor: []byte(r.acceptor.acceptedSuccessor),
 	}
 }
@@ -85,6 +85,7 @@ func (s *segment) buildReport() Report {
 		report.IsUnreachableFromHost = s.hostAbsence.isDetected()
 	}
 	report.IsUnverified = s.isMember() && !s.isVerified()
+	report.IsOutOfSpace = report.IsUnverified && s.lacksVerificationSpace()
 	if s.owner.isAwaited {
 		report.AwaitedGrant = s.getUncheckedGrant()
 	}

@@ -70,6 +70,10 @@ type transfer struct {
 	searchRound uint64
 	// hasReadError is true if the peer may have the data of a block that it has sent as corrupt.
 	hasReadError bool
+	// refusalStage is the refusedVersions.stage at the start.
+	refusalStage refusalStage
+	// hasRefusedVersion is true if it has skipped a block that has an offer of the peer in refusedVersions.
+	hasRefusedVersion bool
 	// lackingBlockCount becomes that of a voterSearch.
 	lackingBlockCount int
 	// neededVersions have yet to be requested from a former replica.
@@ -92,6 +96,7 @@ func newTransfer(p *pair) *transfer {
 		first.kind = wire.KindPullUnsettled
 	}
 	t := &transfer{pair: p, steps: []step{first}, missCount: p.segment.lag.missCount, searchRound: p.segment.search.round}
+	t.refusalStage = p.segment.getRefusedVersions().stage
 	if p.isFormer {
 		t.planFormerSearch()
 	}
@@ -128,7 +133,7 @@ func (p *pair) mergeReply(reply *wire.Message) error {
 		return errors.Join(errConfigChanged, s.installReportedConfig(reply.Body.Config))
 	case reply.Status != wire.StatusOK || reply.Body == nil:
 		if p.isRefused = reply.Status == wire.StatusUnavailable; p.isRefused && reply.Flags&wire.FlagDataLost != 0 {
-			s.addCheckedPeer(p.peer.name)
+			s.addCheckedPeer(p.peer.name, true)
 		}
 		return fmt.Errorf("the peer answered %s with status %d", reply.Kind, reply.Status)
 	}
@@ -225,7 +230,7 @@ func (t *transfer) handleReply(sent step, reply *wire.Message) error {
 	}
 	s.lag.finishTransfer(t.missCount, t.watermark)
 	if t.pair.isVerifying && !t.hasReadError {
-		s.addCheckedPeer(t.pair.peer.name)
+		s.finishVerifyingTransfer(t)
 	}
 	t.pair.peer.repairer.watchSegment(s)
 	if t.pair.isCopied = t.pair.isCopy; t.pair.isCopy {

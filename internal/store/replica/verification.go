@@ -1,15 +1,14 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
-	"drainless/internal/store/engine"
 	"drainless/internal/store/wire"
 )
 
@@ -25,13 +24,18 @@ type verification struct {
 	isAwaited bool
 	// checkedIncarnations has the voters that have no write which the replica may have lost.
 	checkedIncarnations []uint64
+	// lostIncarnations has those of them that have lost their data, or whose data an operator has given up.
+	lostIncarnations []uint64
+	refused          refusedVersions
+	// fullUntil is in the future while transfers fail for lack of space.
+	fullUntil time.Duration
 }
 
 // isVerified requires a member. Its first call must precede the end of a copy, as that of buildReport does.
 func (s *segment) isVerified() bool {
 	v := &s.verification
 	if !v.isDone && (s.needsCopy() || len(s.listCheckedVoters(true)) >= vdisk.Quorum || s.node.witness.hasNoEarlierProcess()) {
-		v.isDone = true
+		v.isDone, v.refused = true, refusedVersions{}
 		// Every later position then covers what the catch-up has restored.
 		s.statePosition = s.position
 	}
@@ -48,18 +52,34 @@ func (s *segment) listCheckedVoters(isChecked bool) (nodes []string) {
 	return nodes
 }
 
-func (s *segment) addCheckedIncarnation(incarnation uint64) {
-	if v := &s.verification; !s.isVerified() && !slices.Contains(v.checkedIncarnations, incarnation) {
+// isOnlyIntactPeer reports whether the voter other than node and this one is in lostIncarnations.
+func (s *segment) isOnlyIntactPeer(node string) bool {
+	return slices.ContainsFunc(s.config.Members[:], func(voter vdisk.Member) bool {
+		return voter.Node != node && voter.Node != s.node.config.Name && slices.Contains(s.verification.lostIncarnations, voter.Incarnation)
+	})
+}
+
+func (s *segment) addCheckedIncarnation(incarnation uint64, hasLostData bool) {
+	v := &s.verification
+	if s.isVerified() {
+		return
+	}
+	if hasLostData && !slices.Contains(v.lostIncarnations, incarnation) {
+		if v.lostIncarnations = append(v.lostIncarnations, incarnation); len(v.refused.offers) > 0 {
+			s.markChanged(true)
+		}
+	}
+	if !slices.Contains(v.checkedIncarnations, incarnation) {
 		v.checkedIncarnations = append(v.checkedIncarnations, incarnation)
 		s.updateReport()
 	}
 }
 
 // addCheckedPeer follows a complete catch-up from a peer, or its answer with wire.FlagDataLost.
-func (s *segment) addCheckedPeer(node string) {
+func (s *segment) addCheckedPeer(node string, hasLostData bool) {
 	for _, voter := range s.config.Members {
 		if voter.Node == node {
-			s.addCheckedIncarnation(voter.Incarnation)
+			s.addCheckedIncarnation(voter.Incarnation, hasLostData)
 		}
 	}
 }
@@ -67,7 +87,7 @@ func (s *segment) addCheckedPeer(node string) {
 // verifyPosition takes the last position that the disk's writers were acknowledged.
 func (s *segment) verifyPosition(exact wire.Position) {
 	if exact.Incarnation == s.incarnation && s.node.witness.hasPosition(exact) {
-		s.verification.isDone = true
+		s.verification.isDone, s.verification.refused = true, refusedVersions{}
 		s.updateReport()
 	}
 }
@@ -92,15 +112,6 @@ func (s *segment) verifyForRequest(request *wire.Message, grant *vdisk.Grant) bo
 	return s.isVerified()
 }
 
-// keepRefusedVersion follows a failure to store the data of a peer. If a host waits for the verification of
-// a full node, the version alone suffices: no older one then wins a read, and repair adds the data later.
-func (s *segment) keepRefusedVersion(extent engine.Extent, isSettled bool, cause error) error {
-	if !errors.Is(cause, engine.ErrFull) || !s.verification.isAwaited || s.isVerified() {
-		return cause
-	}
-	return s.storeLost(extent, isSettled)
-}
-
 // applyVerification applies what the controller knows for an unverified replica.
 func (s *segment) applyVerification(release *nodepb.OwnerRelease) {
 	if !s.isMember() {
@@ -110,7 +121,7 @@ func (s *segment) applyVerification(release *nodepb.OwnerRelease) {
 		s.missing.abandonedIncarnations = abandoned
 	}
 	for _, incarnation := range release.GetAbandonedIncarnations() {
-		s.addCheckedIncarnation(incarnation)
+		s.addCheckedIncarnation(incarnation, true)
 	}
 	// A restored controller may lack a later grant.
 	if exact := release.GetExactPosition(); exact != nil && release.GetGrantNumber() >= s.state.Fence.GrantNumber() {
@@ -118,9 +129,17 @@ func (s *segment) applyVerification(release *nodepb.OwnerRelease) {
 	}
 }
 
+func (s *segment) lacksVerificationSpace() bool {
+	return s.node.config.Now() < s.verification.fullUntil
+}
+
 // explainVerification tells a host what an unverified replica waits for.
 func (s *segment) explainVerification() string {
 	nodes := s.listCheckedVoters(false)
+	if s.lacksVerificationSpace() {
+		return fmt.Sprintf("restarted, and lacks the space to catch up from %s; grow its file system, or run `disk delete` for another of its disks",
+			strings.Join(nodes, " and "))
+	}
 	return fmt.Sprintf("restarted, and must first catch up from %s, which may have the only copy of a write; start that node or, if its data is gone, run `store abandon %s`",
 		strings.Join(nodes, " and "), strings.Join(nodes, "|"))
 }

@@ -22,6 +22,8 @@ type Config struct {
 	Conditions Conditions
 	// MaxCommitDelay bounds the time for which a mutation is not durable.
 	MaxCommitDelay time.Duration
+	// FileBytes is the size of a log file. The default is engine.MinFileBytes.
+	FileBytes int64
 	// ConfigureNode, if it is not nil, may set a recorder and rates at each start of a node.
 	ConfigureNode func(*replica.Config)
 }

@@ -1,6 +1,7 @@
 package storetest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -33,7 +34,7 @@ func (n *Node) Start() {
 		return
 	}
 	c := n.cluster
-	opened, err := engine.Open(n.FileSystem, engine.Options{FileBytes: engine.MinFileBytes, Random: c.Random.Uint64})
+	opened, err := engine.Open(n.FileSystem, engine.Options{FileBytes: cmp.Or(c.config.FileBytes, engine.MinFileBytes), Random: c.Random.Uint64})
 	if err != nil {
 		panic(fmt.Errorf("open the engine of %s: %w", n.Name, err))
 	}

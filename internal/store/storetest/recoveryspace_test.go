@@ -25,18 +25,23 @@ func abandonWritesOnLargeNode(t *testing.T) (f *fixture, firstPendingBlock uint6
 		node.FileSystem.SetCapacity(smallNodeBlockCount * vdisk.BlockBytes)
 	}
 	o := f.coldStart("a")
-	for ; ; firstPendingBlock += pendingWriteBlocks {
-		write := f.submit(o, newWrite(firstPendingBlock, pendingWriteBlocks, 1))
-		if !f.RunUntil(2*time.Second, func() bool { return f.finished[write] }) {
-			break
-		}
-	}
+	firstPendingBlock = f.writeUntilRefused(o)
 	for offset := uint64(pendingWriteBlocks); offset < pendingBlockCount; offset += pendingWriteBlocks {
 		f.submit(o, newWrite(firstPendingBlock+offset, pendingWriteBlocks, 2))
 	}
 	f.waitUntil(func() bool { return f.getUnsettledCount(2) >= pendingBlockCount })
 	o.host.Crash()
 	return f, firstPendingBlock
+}
+
+// writeUntilRefused writes 1 from block 0 on, and returns the first block of the write that stays pending.
+func (f *fixture) writeUntilRefused(o *owner) (block uint64) {
+	for ; ; block += pendingWriteBlocks {
+		write := f.submit(o, newWrite(block, pendingWriteBlocks, 1))
+		if !f.RunUntil(2*time.Second, func() bool { return f.finished[write] }) {
+			return block
+		}
+	}
 }
 
 // startWaitingRecovery returns an owner whose recovery lacks the first node and has written nothing.

@@ -203,13 +203,11 @@ func TestReorderedWritesAndHandoffsMakeNoVoterBehind(t *testing.T) {
 }
 
 func TestFullNodesRecoverMoveAndDropReplicas(t *testing.T) {
-	t.Run("with exact positions", func(t *testing.T) { checkFullNodesRecover(t, (*fixture).coldStartAfter) })
-	t.Run("without positions", func(t *testing.T) {
-		checkFullNodesRecover(t, func(f *fixture, _ *owner, host string) *owner { return f.coldStart(host) })
-	})
+	t.Run("with exact positions", func(t *testing.T) { checkFullNodesRecover(t, true) })
+	t.Run("without positions", func(t *testing.T) { checkFullNodesRecover(t, false) })
 }
 
-func checkFullNodesRecover(t *testing.T, startOwner func(f *fixture, previous *owner, host string) *owner) {
+func checkFullNodesRecover(t *testing.T, hasPositions bool) {
 	const blockCount = 2048
 	f := newCustomFixture(t, storetest.Config{NodeCount: 4}, blockCount, blockCount)
 	for _, index := range allNodes {
@@ -232,9 +230,23 @@ func checkFullNodesRecover(t *testing.T, startOwner func(f *fixture, previous *o
 	for _, index := range allNodes {
 		f.restartNode(index)
 	}
-	o = startOwner(f, o, "b")
+	if hasPositions {
+		o = f.coldStartAfter(o, "b")
+	} else {
+		o = f.coldStart("b")
+	}
 	f.startMove(2)
 	f.finishMove()
+	if !hasPositions {
+		// The verification has left lost versions, which the former replica may have.
+		f.RunFor(scriptTimeout)
+		require.Positive(t, f.getReport(0).DamagedBlockCount+f.getReport(1).DamagedBlockCount)
+		require.Positive(t, f.Nodes[2].Engine.GetStatistics().LiveBytes)
+		f.requireEveryPairReads(o, 0, 1)
+		f.requireWithinRepairLimit(0)
+		f.requireWithinRepairLimit(1)
+		f.waitFor(f.submit(o, newWrite(256, 256, 0)))
+	}
 	f.waitUntil(func() bool { return f.Nodes[2].Engine.GetStatistics().LiveBytes == 0 })
 	f.requireEveryPairReads(o, 0, 1)
 	require.NoError(t, f.Nodes[0].Replica.DeleteDisk(f.disk.ID))

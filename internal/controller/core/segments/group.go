@@ -300,7 +300,7 @@ func (m *Manager) applyReport(s *Store, g *group, report *nodepb.SegmentReport) 
 		// A report from before the store rejoined describes its previous replica.
 		r.hasVote = report.IsVoting && report.ConfigurationVersion >= r.getMember().JoinedVersion
 		r.isCopied, r.isBehind, r.hasPromise = report.IsCopied, report.IsBehind, report.PromisedBallot != 0
-		r.hasAcceptance, r.isUnverified = report.AcceptedBallot != 0, report.IsUnverified
+		r.hasAcceptance, r.isUnverified, r.isOutOfSpace = report.AcceptedBallot != 0, report.IsUnverified, report.IsOutOfSpace
 		r.unreachableMembers, r.isUnreachableFromHost = report.UnreachableMembers, report.IsUnreachableFromHost
 		r.applyDamageReport(report)
 		if r.hasData() && (!r.isBehind || g.liveBytes == 0) {

@@ -15,7 +15,7 @@ import (
 
 // verificationState is what a member's current session has reported and was sent.
 type verificationState struct {
-	isUnverified bool
+	isUnverified, isOutOfSpace bool
 	// sentExactGrant is one more than the ExactGrantNumber that was last considered for it, or zero.
 	sentExactGrant   uint32
 	sentIncarnations [vdisk.ReplicaCount]uint64
@@ -141,6 +141,9 @@ func (r *replica) describeVerification() string {
 			return fmt.Sprintf("%s has restarted and waits for %s, which may have the only copy of a write; start that node or, if its data is gone, run `store abandon %[2]s`",
 				r.store.Name, voter.store.Name)
 		}
+	}
+	if r.isOutOfSpace {
+		return r.store.Name + " has restarted and lacks the space to catch up; grow its file system, or run `disk delete` for another of its disks"
 	}
 	return r.store.Name + " has restarted and has not caught up from both peers"
 }
