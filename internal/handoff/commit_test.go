@@ -135,3 +135,19 @@ func TestRevocationWaitsForTheExitOfAnAbortedVMM(t *testing.T) {
 	n.retryAndDeliver()
 	n.requireRunningOn("a")
 }
+
+func TestPowerOffBeforeTheEndOfResumeConfirmsCommit(t *testing.T) {
+	for _, isAgentRestarted := range []bool{false, true} {
+		n, a, b := commitToFrozenVMM(t)
+		if isAgentRestarted {
+			b.restartAgent()
+		}
+		b.machine.HandleGuestExit(b.getLastCopy(), apiv1.GuestState_GUEST_STATE_POWERED_OFF, nil)
+		b.getLastCopy().finishResume(errGuestExited)
+		n.retryAndDeliver()
+		n.requireRunningOn()
+		a.requireOutcome(completed)
+		require.True(t, b.loadRecord().HasEndedHere)
+		require.Equal(t, apiv1.GuestState_GUEST_STATE_POWERED_OFF, b.loadRecord().EndState)
+	}
+}

@@ -80,7 +80,8 @@ func (m *Machine) HandleGuestExit(source Copy, state apiv1.GuestState, cause err
 		m.copy.exitErr, detail = fmt.Errorf("%w: %w", errGuestExited, cause), cause.Error()
 	}
 	switch {
-	case m.copy.withheldOutcome != nil: // Only the Resume can tell whether the guest has run.
+	case m.copy.withheldOutcome != nil && state == apiv1.GuestState_GUEST_STATE_UNSPECIFIED:
+		// Any other state proves that the guest has run. Without one, only the Resume can tell.
 	case m.record.IsStopping:
 	case m.record.State == stateRunning:
 		reason := m.copy.exitErr.Error()
