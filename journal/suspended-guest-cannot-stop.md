@@ -6,6 +6,6 @@
 
 **Fix.** Before it presses the button, the agent reads one of them. If it is unmapped, the agent stops the guest, maps the registers and enables the button through the monitor's port commands, and continues. Turning off suspend to RAM was rejected, since it changes the machine and helps no running guest.
 
-**Cost.** A pause of milliseconds in `vm stop`, for such a guest. Until then the guest cannot use those registers itself, and one that is still suspended needs `--force`.
+**Cost.** A pause of milliseconds in `vm stop`, for such a guest. One that is still suspended needs `--force`. [A later fix](resumed-guest-cannot-power-off.md) moved the repair to the wake-up.
 
 **Test.** `TestGuestThatWasSuspendedObeysThePowerButton`, on three versions.

@@ -15,3 +15,15 @@ func TestGuestThatWasSuspendedObeysThePowerButton(t *testing.T) {
 		v.waitForState("stopped")
 	})
 }
+
+func TestGuestThatWasSuspendedCanPowerOff(t *testing.T) {
+	runOnEachVersion(t, func(_ *testing.T, c *testCluster) {
+		v := c.createLinuxVM(1, "")
+		v.waitForBootCount(1)
+		v.runUntilEvent("echo mem >/sys/power/state", "SUSPEND")
+		v.migrate()
+		v.writeMarker("resumed")
+		v.startCommand("poweroff -f")
+		v.waitForState("stopped")
+	})
+}

@@ -1,11 +1,13 @@
 package qemu
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // I/O ports and values of the q35 chipset, as SeaBIOS configures it.
@@ -55,45 +57,70 @@ func (i *instance) writePort(ctx context.Context, size rune, port, value uint64)
 	return err
 }
 
-// restoreACPIRegisters maps the ACPI registers and enables the power button, if they are
-// unmapped, as SeaBIOS leaves them after a resume from RAM. The guest must be running.
+var errStopInUse = errors.New("a migration or an adoption controls the guest's run state")
+
+// checkWakeups is called only by watchState.
+func (i *instance) checkWakeups() {
+	wakeupCount := i.uncheckedWakeupCount.Load()
+	if wakeupCount > 0 && !i.spec.HasUEFI() && errors.Is(i.restoreACPIRegisters(context.Background()), errStopInUse) {
+		i.requestStateCheck()
+		return
+	}
+	i.uncheckedWakeupCount.Add(-wakeupCount)
+}
+
+// waitForWakeupCheck returns once checkWakeups has nothing left to do, or the guest does not run.
+func (i *instance) waitForWakeupCheck(ctx context.Context) error {
+	for ; i.uncheckedWakeupCount.Load() > 0; time.Sleep(reconnectPollInterval) {
+		// restoreACPIRegisters itself causes the run state "paused".
+		if runState, err := i.getRunState(ctx); err != nil || runState != runStateRunning && runState != "paused" {
+			return err
+		}
+		i.requestStateCheck()
+	}
+	return nil
+}
+
+// restoreACPIRegisters maps the ACPI registers and enables the power button, if they are unmapped,
+// as SeaBIOS leaves them after a resume from RAM. If ctx ended, it would leave the guest stopped.
 func (i *instance) restoreACPIRegisters(ctx context.Context) error {
 	if value, err := i.readPort(ctx, portWord, acpiControlPort); err != nil || value != unassignedWord {
-		return nil //nolint:nilerr // A QEMU without these commands must still get the button press.
+		return err
 	}
 	// The guest is stopped because it shares pciAddressPort. A migration would take that for its pause.
 	i.mutex.Lock()
-	isBusy := i.isStopReserved || i.isAdopted || i.outgoing != nil && !i.outgoing.hasEnded.Load()
-	i.isStopReserved = i.isStopReserved || !isBusy
+	isBusy := i.isAdopted || i.outgoing != nil && !i.outgoing.hasEnded.Load()
+	i.isStopReserved = !isBusy
 	i.mutex.Unlock()
 	if isBusy {
-		return nil
+		return errStopInUse
 	}
-	// An abandoned sequence would leave the guest stopped.
-	result := make(chan error, 1)
-	go func() {
-		ctx := context.WithoutCancel(ctx)
-		err := i.qmp.execute(ctx, "stop", nil, nil)
-		if err == nil {
-			err = errors.Join(i.writeACPIRegisters(ctx), i.continueGuest(ctx))
-		}
+	defer func() {
 		i.mutex.Lock()
 		defer i.mutex.Unlock()
 		i.isStopReserved = false
-		result <- err
 	}()
-	select {
-	case err := <-result:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
+	// A migration may have stopped the guest for good before the reservation.
+	if runState, err := i.getRunState(ctx); err != nil || runState != runStateRunning {
+		return cmp.Or(err, errStopInUse)
 	}
+	if err := i.qmp.execute(ctx, "stop", nil, nil); err != nil {
+		return err
+	}
+	return errors.Join(i.writeACPIRegisters(ctx), i.continueGuest(ctx))
 }
 
+// writeACPIRegisters leaves alone the registers that the guest has mapped elsewhere.
 func (i *instance) writeACPIRegisters(ctx context.Context) error {
 	selectedRegister, err := i.readPort(ctx, portDoubleWord, pciAddressPort)
 	if err != nil {
 		return err
+	}
+	if err := i.writePort(ctx, portDoubleWord, pciAddressPort, acpiBaseRegister); err != nil {
+		return err
+	}
+	if base, err := i.readPort(ctx, portDoubleWord, pciDataPort); err != nil || base&^1 != 0 && base&^1 != acpiBasePort {
+		return errors.Join(err, i.writePort(ctx, portDoubleWord, pciAddressPort, selectedRegister))
 	}
 	for _, write := range []struct {
 		size        rune

@@ -4,18 +4,22 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"slices"
 	"sync"
+
+	"golang.org/x/sys/unix"
 )
 
 // maxConsoleBytes bounds the log.
 const maxConsoleBytes = 128 << 10
 
-// The log's file is this header and the text.
+// The log's file is this header, text of that length, and any later text from moveOutput.
+// Releases up to 1396873 wrote no length.
 const (
-	consoleHeaderFormat  = "drainless console %d end %d\n"
+	consoleHeaderFormat  = "drainless console %d end %d length %d\n"
 	consoleFormatVersion = 1
 )
 
@@ -40,15 +44,48 @@ func openConsoleLog(path string) (*consoleLog, error) {
 		return nil, err
 	}
 	header, text, _ := bytes.Cut(contents, []byte("\n"))
-	var formatVersion int
-	if _, err := fmt.Sscanf(string(header)+"\n", consoleHeaderFormat, &formatVersion, &l.endOffset); err != nil {
-		return &consoleLog{path: path}, nil //nolint:nilerr // A damaged log must not prevent an adoption.
+	formatVersion, textLength := 0, len(text)
+	if fieldCount, _ := fmt.Sscanf(string(header)+"\n", consoleHeaderFormat, &formatVersion, &l.endOffset, &textLength); fieldCount < 2 {
+		return &consoleLog{path: path}, nil // A damaged log must not prevent an adoption.
 	}
 	if formatVersion != consoleFormatVersion {
 		return nil, fmt.Errorf("%s has format version %d, expected %d", path, formatVersion, consoleFormatVersion)
 	}
-	l.text = text
+	l.text = text[max(0, len(text)-maxConsoleBytes):]
+	l.endOffset += uint64(max(0, len(text)-textLength))
 	return l, nil
+}
+
+// moveOutput reads fifo by way of the end of the log's file, so that no crash finds the text in neither.
+// It leaves the text in fifo if the file cannot grow.
+func (l *consoleLog) moveOutput(fifo *os.File) (text []byte, err error) {
+	raw, err := fifo.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	controlErr := raw.Control(func(descriptor uintptr) {
+		if hasUnreadBytes(descriptor) {
+			text, err = spliceToEnd(int(descriptor), l.path)
+		}
+	})
+	return text, errors.Join(controlErr, err)
+}
+
+func spliceToEnd(fifo int, path string) ([]byte, error) {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	endOffset, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return nil, err
+	}
+	// With an explicit offset, the file's own position stays before the new text.
+	if _, err := unix.Splice(fifo, nil, int(file.Fd()), &endOffset, fifoCapacityBytes, unix.SPLICE_F_NONBLOCK); err != nil {
+		return nil, err
+	}
+	return io.ReadAll(file)
 }
 
 // collect appends the result of readOutput.
@@ -79,15 +116,18 @@ func (l *consoleLog) appendText(text []byte) {
 	l.endOffset += uint64(len(text))
 	l.text = append(l.text, text...)
 	l.text = l.text[max(0, len(l.text)-maxConsoleBytes):]
-	header := fmt.Appendf(nil, consoleHeaderFormat, consoleFormatVersion, l.endOffset)
 	// The file is only for the next agent, and a full runtime directory must not keep the VM from leaving.
-	if replaceFile(l.path, slices.Concat(header, l.text)) != nil {
-		_ = l.overwriteFile(header)
+	if replaceFile(l.path, l.encodeFile(l.text)) != nil {
+		_ = l.overwriteFile()
 	}
 }
 
+func (l *consoleLog) encodeFile(text []byte) []byte {
+	return append(fmt.Appendf(nil, consoleHeaderFormat, consoleFormatVersion, l.endOffset, len(text)), text...)
+}
+
 // overwriteFile saves the end of the text that fits in the pages that the file already has.
-func (l *consoleLog) overwriteFile(header []byte) error {
+func (l *consoleLog) overwriteFile() error {
 	file, err := os.OpenFile(l.path, os.O_WRONLY, 0)
 	if err != nil {
 		return err
@@ -97,8 +137,8 @@ func (l *consoleLog) overwriteFile(header []byte) error {
 	if err != nil {
 		return err
 	}
-	capacityBytes := max(1, int(info.Size()+pageBytes-1)/pageBytes)*pageBytes - len(header)
-	writtenBytes, err := file.Write(slices.Concat(header, l.text[max(0, len(l.text)-capacityBytes):]))
+	capacityBytes := max(1, int(info.Size()+pageBytes-1)/pageBytes)*pageBytes - (len(l.encodeFile(l.text)) - len(l.text))
+	writtenBytes, err := file.Write(l.encodeFile(l.text[max(0, len(l.text)-capacityBytes):]))
 	if err != nil {
 		return err
 	}

@@ -6,7 +6,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -57,4 +59,35 @@ func TestConsoleLogKeepsItsEndWhenNoFileCanBeCreated(t *testing.T) {
 		require.Greater(t, len(saved), min(len(text)-1, pageBytes/2))
 		require.True(t, strings.HasSuffix(text, string(saved)))
 	}
+}
+
+func TestConsoleOutputIsInTheFileOnceItHasLeftTheFIFO(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, consoleFileName)
+	require.NoError(t, os.WriteFile(path, []byte("drainless console 1 end 100\nrelease "), 0o600))
+	log, err := openConsoleLog(path)
+	require.NoError(t, err)
+	require.NoError(t, createSerialFIFOs(directory))
+	i := &instance{directory: directory, console: log}
+	i.serial, err = openSerialPort(directory)
+	require.NoError(t, err)
+	defer i.serial.output.Close()
+	require.NoError(t, i.reserveFiles())
+	_, err = i.serial.output.WriteString("output")
+	require.NoError(t, err)
+	requireSavedOnce := func(t require.TestingT) {
+		reopened, err := openConsoleLog(path)
+		require.NoError(t, err)
+		text, endOffset := reopened.getTail(0)
+		require.Equal(t, "release output", string(text))
+		require.EqualValues(t, 106, endOffset)
+	}
+
+	log.mutex.Lock() // This holds the collection between its read and its save.
+	result := make(chan error, 1)
+	go func() { result <- i.collectConsole(t.Context()) }()
+	require.EventuallyWithT(t, func(t *assert.CollectT) { requireSavedOnce(t) }, time.Minute, time.Millisecond)
+	log.mutex.Unlock()
+	require.NoError(t, <-result)
+	requireSavedOnce(t)
 }

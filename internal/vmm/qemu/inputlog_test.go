@@ -55,7 +55,7 @@ func TestConsoleInputAndMigrationNeedNoNewInodeOrBlock(t *testing.T) {
 	fifo := createInputFIFO(t)
 	directory := filepath.Dir(fifo.Name())
 	i, _ := newConsoleInstance(t, fifo)
-	i.directory = directory
+	i.directory, i.console = directory, &consoleLog{path: filepath.Join(directory, consoleFileName)}
 	require.NoError(t, i.reserveFiles())
 	reserved := map[string]os.FileInfo{}
 	for _, name := range []string{inputLogFileName, streamFileName} {

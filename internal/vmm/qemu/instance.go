@@ -131,7 +131,6 @@ func (i *instance) handleEvent(name string, data json.RawMessage, eventTime time
 }
 
 func (i *instance) prepareLaunch(ctx context.Context, config vmm.Config) (err error) {
-	i.console.loadTail(nil, 0) // It creates the file while the runtime directory has room.
 	if err := cmp.Or(i.saveMachine(), shrinkFIFO(i.serial.input.fifoPath), i.reserveFiles()); err != nil {
 		return err
 	}
@@ -142,6 +141,7 @@ func (i *instance) prepareLaunch(ctx context.Context, config vmm.Config) (err er
 		return err
 	}
 	i.isIncomplete = true
+	i.uncheckedWakeupCount.Add(1)
 	if err := i.startStepTrace(ctx); err != nil {
 		return err
 	}
@@ -155,8 +155,9 @@ func (i *instance) prepareLaunch(ctx context.Context, config vmm.Config) (err er
 	return err
 }
 
-// reserveFiles creates what console input and a migration need, so that they work in a full runtime directory.
+// reserveFiles creates what the console and a migration need, so that they work in a full runtime directory.
 func (i *instance) reserveFiles() error {
+	i.console.loadTail(nil, i.console.endOffset)
 	err := createStreamFIFO(i.directory)
 	if i.serial != nil {
 		err = errors.Join(err, i.serial.input.log.allocateFile())
@@ -198,6 +199,7 @@ func (i *instance) takeOverProcess(ctx context.Context, discarded <-chan struct{
 		return err
 	}
 	i.isAdopted = true
+	i.uncheckedWakeupCount.Add(1)
 	// Before QEMU 9.0, no RESUME event follows for a suspended guest.
 	if runState == runStateRunning || runState == runStateSuspended {
 		i.hasResumed.Store(true)
@@ -322,8 +324,8 @@ func (i *instance) Pause(ctx context.Context) error {
 	return i.qmp.execute(ctx, "stop", nil, nil)
 }
 
-// waitUntilResumed wakes the guest, and waits for a Resume that is in progress, whose `cont` or
-// `stop` must not meet a migration.
+// waitUntilResumed wakes the guest, and waits for checkWakeups and for a Resume that is in
+// progress, whose `cont` or `stop` must not meet a migration.
 func (i *instance) waitUntilResumed(ctx context.Context) error {
 	for deadline := time.Now().Add(2 * reconnectTimeout); ; time.Sleep(reconnectPollInterval) {
 		i.mutex.Lock()
@@ -333,9 +335,10 @@ func (i *instance) waitUntilResumed(ctx context.Context) error {
 			return err
 		}
 		runState, err := i.getRunState(ctx)
-		if err != nil || runState == runStateRunning && !isAdopted {
+		if err != nil || runState == runStateRunning && !isAdopted && i.uncheckedWakeupCount.Load() == 0 {
 			return err
 		}
+		i.requestStateCheck()
 		if time.Now().After(deadline) {
 			return fmt.Errorf("the guest has not resumed; QEMU's run state is %s", runState)
 		}
@@ -352,7 +355,7 @@ func (i *instance) StartOutgoing(ctx context.Context, sink vmm.ChunkSink) (*outg
 		return nil, errors.New("the guest already has an outgoing migration")
 	}
 	if i.isStopReserved {
-		return nil, errors.New("the guest is being shut down")
+		return nil, errGuestSuspended
 	}
 	started, err := createOutgoing(ctx, i, sink)
 	if err != nil {

@@ -70,6 +70,10 @@ func (i *instance) collectConsole(ctx context.Context) error {
 			err = i.qmp.execute(ctx, "ringbuf-read", object{"device": consoleID, "size": maxConsoleBytes, "format": "base64"}, &text)
 			return text, err
 		}
+		if text, err = i.console.moveOutput(i.serial.output); err == nil {
+			return text, nil
+		}
+		// The guest must not block on a full runtime directory.
 		text = make([]byte, fifoCapacityBytes)
 		count, err := readAvailable(i.serial.output, text)
 		return text[:count], err

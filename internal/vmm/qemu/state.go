@@ -29,6 +29,9 @@ type guestState struct {
 	// hasSuspended is true from a SUSPEND event until wakeGuest.
 	hasSuspended atomic.Bool
 	isPanicked   atomic.Bool
+	// uncheckedWakeupCount counts the wake-ups that restoreACPIRegisters has not followed yet.
+	// An adoption or an incoming migration counts as one, since its guest may have had any.
+	uncheckedWakeupCount atomic.Int64
 
 	// exited is closed once exitState is set.
 	exited    chan struct{}
@@ -86,10 +89,13 @@ func (s *guestState) handleStateEvent(name string, data json.RawMessage) {
 	case "SUSPEND":
 		s.hasSuspended.Store(true)
 		s.requestStateCheck()
-	case "WAKEUP", "RESET":
+	case "WAKEUP":
+		s.uncheckedWakeupCount.Add(1)
 		s.requestStateCheck()
-	case "STOP":
-		// An internal error has no event of its own.
+	case "RESET":
+		s.requestStateCheck()
+	case "STOP", "RESUME":
+		// An internal error has no event of its own, and checkWakeups needs a running guest.
 		time.AfterFunc(stateCheckDelay, s.requestStateCheck)
 	}
 }
@@ -125,6 +131,9 @@ func (i *instance) watchState(report func(state apiv1.GuestState, detail string)
 		if state != reported && report != nil {
 			report(state, detail)
 			reported = state
+		}
+		if runState == runStateRunning {
+			i.checkWakeups()
 		}
 		// This bounds the queries and reports that a guest can cause.
 		time.Sleep(stateCheckDelay)
@@ -171,8 +180,8 @@ func (i *instance) pressPowerButton(ctx context.Context) error {
 		return err
 	} else if runState == runStateSuspended {
 		return errors.New("a guest that is suspended to RAM ignores the power button")
-	} else if runState == runStateRunning && !i.spec.HasUEFI() {
-		if err := i.restoreACPIRegisters(ctx); err != nil {
+	} else if runState == runStateRunning {
+		if err := i.waitForWakeupCheck(ctx); err != nil {
 			return err
 		}
 	}
