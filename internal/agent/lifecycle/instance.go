@@ -140,6 +140,9 @@ func Launch(host *Host, directory Directory, assignment *nodepb.Assignment, prep
 		if volumes, err = i.openVolumes(assignment, host.Driver.GetExtraDiskFeatures(config), false); err != nil {
 			return err
 		}
+		if !config.IsIncoming {
+			volumes.BlockIntakeUntilHeld()
+		}
 		config.DiskSockets = volumes.ListSocketPaths()
 		guest, err = host.Driver.Launch(ctx, config)
 		return err

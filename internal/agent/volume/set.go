@@ -152,9 +152,20 @@ func (s *Set) HoldStoppedDisks() {
 	}
 }
 
+// BlockIntakeUntilHeld is for a cold start, whose earlier boot may still run. A request
+// proves the fence only of its own segments, and a flush of none.
+func (s *Set) BlockIntakeUntilHeld() { s.setIntakeBlocked(true) }
+
+func (s *Set) setIntakeBlocked(isBlocked bool) {
+	for _, v := range s.volumes {
+		v.device.SetIntakeBlocked(isBlocked)
+	}
+}
+
 func (s *Set) handleHeld(held *volume) {
 	held.isHeld = true
 	if !slices.ContainsFunc(s.volumes, func(v *volume) bool { return !v.isHeld }) {
+		s.setIntakeBlocked(false)
 		s.config.OnHeld(s.countForwarded())
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
 	"drainless/internal/virtio/blk"
+	"drainless/internal/virtio/blk/blktest"
+	"drainless/internal/virtio/virtioblk"
 )
 
 func TestForbiddenFirstStartIsPostponedOnlyIfDisksCanStayStopped(t *testing.T) {
@@ -132,4 +134,25 @@ func TestConfirmQuorumRenewsTheEchoWithoutWaiting(t *testing.T) {
 		}
 		require.Equal(t, 2, confirmedCount)
 	}
+}
+
+func TestColdStartTakesNoRequestUntilEveryDiskIsFenced(t *testing.T) {
+	f := newFixture(t, Config{OnHeld: func(uint64) {}})
+	f.set.BlockIntakeUntilHeld()
+	f.publishRead()
+	_, err := f.guest.Submit(&blktest.Request{Type: virtioblk.TypeFlush})
+	require.NoError(t, err)
+	require.NoError(t, f.startDevice())
+	for _, attachment := range f.attachments {
+		f.getStorage().CompleteAll()
+		completed, err := f.guest.Reap()
+		require.NoError(t, err)
+		require.Empty(t, completed)
+		attachment.config.OnFenced(testGrantNumber)
+		f.runFor(0)
+	}
+	f.getStorage().CompleteAll()
+	completed, err := f.guest.Reap()
+	require.NoError(t, err)
+	require.Len(t, completed, 2)
 }

@@ -37,6 +37,8 @@ type Device struct {
 	failureCount  uint64
 	drainWaiters  []func()
 	replayWaiters []func()
+	// isIntakeBlocked keeps new requests in their rings.
+	isIntakeBlocked bool
 	// callbacks run when mutex is released.
 	callbacks []func()
 }

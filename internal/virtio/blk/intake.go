@@ -23,6 +23,25 @@ const (
 	backlogTurnCount = 32
 )
 
+// SetIntakeBlocked keeps new requests in their rings, or takes those that have waited.
+func (d *Device) SetIntakeBlocked(isBlocked bool) {
+	d.mutex.Lock()
+	wasBlocked := d.isIntakeBlocked
+	d.isIntakeBlocked = isBlocked
+	d.unlock()
+	if r := d.current.Load(); r != nil && wasBlocked && !isBlocked {
+		r.scheduleScan()
+	}
+}
+
+func (r *run) scheduleScan() {
+	if r.schedule == nil {
+		r.scanAllQueues()
+	} else {
+		r.schedule(r.scanAllQueues)
+	}
+}
+
 func (r *run) scanAllQueues() { r.scanQueues(r.queues) }
 
 // scanQueues takes the available requests of queues and dispatches them.
@@ -95,7 +114,7 @@ func (r *run) admitReplays() {
 }
 
 func (r *run) canTakeRequest() bool {
-	return r.pendingCount < maxPendingCount && r.segmentCount < maxPendingSegmentCount
+	return !r.device.isIntakeBlocked && r.pendingCount < maxPendingCount && r.segmentCount < maxPendingSegmentCount
 }
 
 func (r *run) canTakeBacklog() bool { return len(r.backlog) > 0 && r.canTakeRequest() }

@@ -136,11 +136,7 @@ func (d *Device) Start(config StartConfig) error {
 		r.session.Stop()
 		return err
 	}
-	if r.schedule == nil {
-		r.scanAllQueues()
-	} else {
-		r.schedule(r.scanAllQueues)
-	}
+	r.scheduleScan()
 	return nil
 }
 

@@ -1,0 +1,9 @@
+# A new boot completed a flush before it had fenced the old one
+
+**Found by** a tester (a model) of the core, in an audit run and then with a partition. After a false `host confirm-down`, the old boot submitted a write after the new boot's first completion. It was acknowledged, and the new boot read it.
+
+**Cause.** A flush needs no storage, so it completed without any fence. A read or a write likewise waits only for the fence of its own segments.
+
+**Fix.** After a cold start, no device takes a request until every segment of every disk has its fence. A QEMU guest with a disk that its firmware leaves stopped therefore gets its first read up to 250 ms later. An agent's crash or a migration before that fence ends the wait early.
+
+**Test.** `TestColdStartTakesNoRequestUntilEveryDiskIsFenced`.
