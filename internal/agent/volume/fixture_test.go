@@ -66,6 +66,7 @@ func (a *testAttachment) Start(mode vdisk.StartMode, complete vdisk.Completer) (
 func (a *testAttachment) Probe(done func(error))               { a.probes = append(a.probes, done) }
 func (a *testAttachment) QueryFence(done func(vdisk.Epoch))    { a.queries = append(a.queries, done) }
 func (*testAttachment) ImportPreviousStates(_, _ []byte) error { return nil }
+func (*testAttachment) GetForwardedCount() uint64              { return 0 }
 func (*testAttachment) KeepOutcome(*vdisk.Request)             {}
 
 // fixture is a Set of two disks, and a guest that uses the first. It implements Resources.
