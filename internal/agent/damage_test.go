@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -74,4 +75,17 @@ func TestEndStateOutlivesTheAgentUntilItIsAcknowledged(t *testing.T) {
 	a.handleCommand(nil, &nodepb.HostCommand{Body: &nodepb.HostCommand_Acknowledge{Acknowledge: &nodepb.AcknowledgeResult{VmId: 7, AttemptId: 9}}})
 	_, report = restartAgent()
 	require.Empty(t, report.UefiVariables)
+}
+
+func TestHealthProbeOfAnEarlierAgentIsAnOrphan(t *testing.T) {
+	a := startTestAgent(t, t.TempDir())
+	a.driver = newDriver(a.config)
+	path := a.runtime.getCopyPath(probeVMID, 5)
+	require.NoError(t, os.Mkdir(path, 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(path, assignmentFileName), nil, 0o600))
+	require.NoError(t, a.restoreVMs())
+	require.NoError(t, a.checkRecordIntact(probeVMID))
+	require.Eventually(t, func() bool { return len(a.listOrphanVMs()) == 0 }, time.Minute, time.Millisecond)
+	require.NoDirExists(t, path)
+	require.Empty(t, a.attachSession(nil).Copies)
 }

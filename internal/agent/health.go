@@ -48,12 +48,15 @@ func (a *agent) checkHealth(command *nodepb.CheckHealth) error {
 	return group.Wait()
 }
 
+// probeVMID names the directories of checkVMM, which have no record. No VM has this id.
+const probeVMID = 0
+
 // checkVMM launches a paused VMM with one disk that has no storage, and destroys it.
 // After a crash, the next agent destroys it as an orphan.
 func (a *agent) checkVMM(ctx context.Context, spec *apiv1.VmSpec) (err error) {
 	config := a.config
 	config.HistoryDirectory = ""
-	driver, directory := newDriver(config), a.newDirectory(0, rand.Uint32(), a.logger)
+	driver, directory := newDriver(config), a.newDirectory(probeVMID, rand.Uint32(), a.logger)
 	defer func() {
 		err = errors.Join(err, driver.Destroy(directory.path), directory.Close(), directory.Remove())
 	}()

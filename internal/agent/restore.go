@@ -39,7 +39,7 @@ func (a *agent) restoreVM(vmID uint64, grantNumbers []uint32) error {
 	contents, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		// A record precedes its copy, and is compacted only once that may be destroyed.
-		if slices.ContainsFunc(grantNumbers, func(grantNumber uint32) bool {
+		if vmID != probeVMID && slices.ContainsFunc(grantNumbers, func(grantNumber uint32) bool {
 			_, err := os.Stat(filepath.Join(a.runtime.getCopyPath(vmID, grantNumber), assignmentFileName))
 			return err == nil && grantNumber >= a.floors.findRecord(vmID).GetGrantFloor()
 		}) {
