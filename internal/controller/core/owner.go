@@ -116,6 +116,7 @@ func (c *Core) setOwner(v *vm, h *host, report *nodepb.CopyReport) {
 		v.Move, v.RebootDeadlineUnixNs = nil, 0
 		c.save(v.Vm)
 	}
+	c.saveUEFIVariables(v, h, report)
 }
 
 // endOwner records that the owner's copy is gone. An open attempt writes the VM when it closes.

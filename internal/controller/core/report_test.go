@@ -238,3 +238,22 @@ func TestRepeatedClaimsWithoutAGrantDelayAVMOnlyOnce(t *testing.T) {
 	require.Less(t, c.grantDisk("vm-0").GrantNumber, uint32(100))
 	require.Equal(t, "host-0", c.startVM("vm", "host-0").Host)
 }
+
+func TestCorrectedOwnerKeepsItsUEFIVariables(t *testing.T) {
+	c := newCluster(t, 1, 2, 3)
+	spec := c.createVM("vm", "host-0").Spec
+	records := c.decodeRecords()
+	leader := loadLeader(t, verifyInsecurely, records)
+	grant := vdisk.Grant{Disk: vdisk.ID(spec.Disks[0].Id), Number: 2, Host: "host-1", BootID: c.hosts[1].GetBootID(), Attempt: 7}
+	hello := newRunningHello(spec.Id, grant)
+	hello.Copies[0].UefiVariables = []byte("variables")
+	leader.connectAndDescribe("host-1", 1, hello, grant)
+	require.Equal(t, "host-1", leader.getVM(t).Host)
+	var saved []string
+	for _, value := range records {
+		if vm, isVM := value.(*record.Vm); isVM {
+			saved = append(saved, string(vm.UefiVariables))
+		}
+	}
+	require.Equal(t, []string{"variables"}, saved)
+}

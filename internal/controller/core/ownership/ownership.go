@@ -103,6 +103,7 @@ func Decide(vm *record.Vm, attempt *record.Attempt, hosts []Host) Decision {
 		if s.isOwner(h) {
 			decision.OwnerEndReason = findEndReason(s.owner, h)
 			s.isActive = decision.OwnerEndReason == ""
+			s.isOwnerConfirmed = s.isActive && h.IsConnected
 		}
 	}
 	for index, h := range hosts {
@@ -129,6 +130,8 @@ type state struct {
 	owner    *record.Holder
 	isActive bool
 	start    *record.StartRequest
+	// isOwnerConfirmed is set if the recorded owner reports its copy.
+	isOwnerConfirmed bool
 	// isRunningElsewhere is set if the owner reports that it runs the VM, so a held copy is not the only one.
 	isRunningElsewhere bool
 }
@@ -149,12 +152,19 @@ func findEndReason(owner *record.Holder, h Host) string {
 
 func (s *state) evaluateClaim(h Host) Claim {
 	switch {
-	case !HasRightToRun(h.Report) || s.isSuperseded(h) || s.isActive && h.Report.GrantNumber <= s.owner.GrantNumber:
+	case !HasRightToRun(h.Report) || s.isSuperseded(h) || s.isActive && (h.Report.GrantNumber <= s.owner.GrantNumber || s.hasFailedGrant(h)):
 		return NoClaim
 	case h.HasSignedGrants || h.isHolder(s.owner) || h.isHolder(s.start.GetTarget()) || s.attempt != nil && h.isHolder(GetDestinationHolder(s.attempt)):
 		return AcceptedClaim
 	}
 	return UnprovenClaim
+}
+
+// hasFailedGrant reports whether the number of h's grant is that of an attempt after which the owner kept
+// the VM. That proves nothing once the owner's copy is gone: older records may have issued the number again.
+func (s *state) hasFailedGrant(h Host) bool {
+	failed, grantNumber := s.vm.FailedGrants, h.Report.GrantNumber
+	return s.owner.GetGrantNumber() < failed.GetFirstNumber() && grantNumber >= failed.FirstNumber && grantNumber <= failed.LastNumber
 }
 
 // isSuperseded reports whether a later copy has run or, because an operator
@@ -163,9 +173,7 @@ func (s *state) isSuperseded(h Host) bool {
 	grantNumber := h.Report.GrantNumber
 	// A target that was given up may have started all the same.
 	startGrantNumber := cmp.Or(s.start.GetTarget().GetGrantNumber(), s.vm.LastGrantNumber)
-	failed := s.vm.FailedGrants
-	hasFailed := failed != nil && grantNumber >= failed.FirstNumber && grantNumber <= failed.LastNumber
-	return hasFailed || grantNumber < s.owner.GetGrantNumber() || IsStopped(s.vm, h.GetHolder()) ||
+	return s.hasFailedGrant(h) && s.isOwnerConfirmed || grantNumber < s.owner.GetGrantNumber() || IsStopped(s.vm, h.GetHolder()) ||
 		slices.Contains(s.start.GetPresumedDownHosts(), h.Name) && grantNumber < startGrantNumber
 }
 

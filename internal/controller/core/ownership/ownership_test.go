@@ -72,6 +72,8 @@ func TestDecide(t *testing.T) {
 	var (
 		active, lost  = newVM(&record.Vm{IsActive: true}), newVM(&record.Vm{IsLost: true})
 		stopped       = newVM(&record.Vm{StoppedGrantNumber: 4})
+		retained      = newVM(&record.Vm{IsActive: true, FailedGrants: &record.GrantRange{FirstNumber: 5, LastNumber: 7}})
+		claimant      = addSignedGrants(newHost("b", running, 6))
 		attempt       = newAttempt(&record.Attempt{}, 0)
 		owner         = newHost("a", running, 4)
 		ignored, kept = CopyDecision{}, CopyDecision{Action: Keep}
@@ -126,6 +128,14 @@ func TestDecide(t *testing.T) {
 		"a copy returns outside that scope": {newScopedVM("c"), nil, []Host{owner}, "", []CopyDecision{accepted}},
 		"a start is in progress":            {newStartingVM(), nil, []Host{newHost("b", starting, 5)}, "", []CopyDecision{ignored}},
 		"a start has succeeded":             {newStartingVM(), nil, []Host{newHost("b", running, 5)}, "", []CopyDecision{accepted}},
+		"a failed grant beside the owner":   {retained, nil, []Host{owner, claimant}, "", []CopyDecision{kept, {Action: Stop}}},
+		"a failed grant without the owner's report": {
+			retained, nil, []Host{disconnectHost(owner), claimant}, "", []CopyDecision{ignored, ignored},
+		},
+		"other records have reused failed grants": {
+			retained, nil, []Host{rebootHost(newEmptyHost("a")), addSignedGrants(newHost("c", released, 5)), claimant},
+			"a has rebooted", []CopyDecision{ignored, {AcceptedClaim, Discard}, accepted},
+		},
 		"a copy returns before a start is sent": {
 			newStartingVM(), nil, []Host{owner, newHost("b", starting, 5)}, "", []CopyDecision{accepted, {Action: Revoke}},
 		},
