@@ -6,8 +6,10 @@
 
 **Fix.** After QEMU has reported completion, the source makes two queries, which take the main loop past its flags. A reset or power-off then fails the attempt. After an abort for a suspend, the source withholds the report of the exit until the attempt is decided, and the destination repeats the request after `cont`. A cancelled attempt also resumes a guest whose reset has left QEMU in `prelaunch`.
 
-**Cost.** Two QMP round trips in the pause, while the destination loads the devices. One optional chunk kind.
+**Second fix.** The VM was still lost if that attempt failed, or its destination had an earlier release. From 9.0 on, QEMU now waits between its stop and its save. If the guest has suspended, the agent sends `stop`, which makes QEMU remember that, and cancels. See [suspend-in-precopy-aborts-qemu.md](suspend-in-precopy-aborts-qemu.md).
 
-**Still open.** QEMU before 8.1 aborts at once if it handles the suspend before it saves the devices, so no copy exists. On any version the VM is lost if that attempt fails for another reason. No command clears the flag, and `disable_s3` would take suspend to RAM from all guests.
+**Cost.** Two QMP round trips in the pause, while the destination loads the devices, and from 9.0 on three before the save. One optional chunk kind.
 
-**Tests.** `TestResetAndPowerOffAtTheStopAreNotLost`, `TestRequestThatQEMUHandlesAfterCompletionFailsTheAttempt`, `TestSelfPauseIsUndoneAfterAReset` and `TestGuestThatSuspendsAtTheStopSurvives`, whose last step on 7.2 is an expected failure.
+**Still open** before 9.0, as `suspend-at-stop-aborts-qemu`. In 7.2.22 only `running`, `debug` and `inmigrate` may become `suspended`. Every stop sets its run state first and then releases the global lock until the vCPUs have stopped, so the main loop can handle the flag before any command arrives. The agent's own `stop` has the same race, and the wait before the save makes the abort certain, which is how the test provokes it. 8.1 and 8.2 abort only after the save, so there the attempt must also fail. No command clears the flag, and `disable_s3` would take suspend to RAM from all guests.
+
+**Tests.** `TestResetAndPowerOffAtTheStopAreNotLost`, `TestRequestThatQEMUHandlesAfterCompletionFailsTheAttempt`, `TestSelfPauseIsUndoneAfterAReset`, `TestGuestThatSuspendsAtTheStopOfAFailedAttemptSurvives` and `TestGuestThatSuspendsAtTheStopSurvives`, whose last step on 7.2 is an expected failure.

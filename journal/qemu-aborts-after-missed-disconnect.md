@@ -4,6 +4,8 @@
 
 **Cause.** After the first death QEMU no longer notices a disconnect. It takes the disk for started, fails to send it the change of the dirty log, and calls `abort`.
 
-**Still open.** No command restores the handler of that socket: the device does not support `chardev-change`. Stopping the guest around a cancellation would postpone the end of the log to a safe time, but pauses every such guest and leaves the start exposed. QEMU 9.1 has the fix, and a migration or a cold start gives the guest a QEMU that has missed nothing.
+**Fix.** No command restores the handler of that socket, but the back end recognizes such a QEMU by a connection without a handshake. The agent stops that guest from before `migrate` until the first sync, and from before `migrate_cancel` until the migration has ended. QEMU sends a stopped disk no change of the log, and survives a failed start or stop of a disk.
 
-**Test.** `TestQEMUSurvivesTheEndOfAMigrationAfterAMissedDisconnect` is an expected failure.
+**Cost.** For those guests only, one more stop at the start and at the cancellation of an attempt. Each replays the pending requests, and no reported pause includes it. The first includes QEMU's first sync, which takes 0.5 to 1.6 s per GiB with TCG and already held back the guest's interrupts.
+
+**Test.** `TestQEMUSurvivesBothEndsOfAMigrationAfterAMissedDisconnect` kills the agent after each of its two commands, and requires a stopped guest at both. It replaces a test that sent `migrate_cancel` through its own monitor, as the agent no longer does to such a running guest. `TestAdoptedQEMUThatHasMissedNothingStartsAMigrationWithoutAStop`.

@@ -68,6 +68,9 @@ type Config struct {
 	Directory string
 	// DiskSockets are the listening vhost-user sockets, in the order of Spec.Disks.
 	DiskSockets []string
+	// HasMissedDisconnect reports whether some disk has no handshake on its current connection.
+	// It is set for an Adopt, and does not block.
+	HasMissedDisconnect func() bool
 	// Taps are the open tap devices for a Launch, in the order of Spec.Nics. The caller closes them.
 	Taps []*os.File
 	// IsIncoming is true when the state comes from a migration, not from a boot.

@@ -3,46 +3,73 @@
 package qemu
 
 import (
-	"io"
-	"os"
-	"path/filepath"
+	"fmt"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	apiv1 "drainless/api/v1"
-	"drainless/internal/testing/knownissue"
 )
 
-// The test's monitor sends the command that an agent would have sent just before it died.
-func TestQEMUSurvivesTheEndOfAMigrationAfterAMissedDisconnect(t *testing.T) {
+// runAtStatus runs action directly after QEMU's event for a migration's status, and
+// requires that the guest was stopped at that event.
+func (m *monitor) runAtStatus(t *testing.T, status string, action func()) {
+	t.Helper()
+	for message := (monitorMessage{}); message.Event != "MIGRATION" || message.Data.Status != status; {
+		var err error
+		message, err = m.readMessage()
+		require.NoError(t, err, "wait for the status %s", status)
+	}
+	action()
+	require.True(t, m.eventTimes["STOP"].After(m.eventTimes["RESUME"]), "the guest runs at the status %s", status)
+}
+
+// cancelInPrecopy cancels the migration id, and runs action once QEMU has received that command.
+func (v *testVM) cancelInPrecopy(m *monitor, id uint64, action func()) {
+	waitUntil(v.t, "the first round is in progress", func() bool { return m.isInPrecopy(v.t) })
+	var command sync.WaitGroup
+	defer command.Wait()
+	command.Go(func() { _, _ = v.tryCommand("migration", "cancel", fmt.Sprintf("%016x", id)) }) // action may fail it.
+	m.runAtStatus(v.t, "cancelling", action)
+}
+
+func TestQEMUSurvivesBothEndsOfAMigrationAfterAMissedDisconnect(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	c.setQEMU("default", "7.2", "")
-	v := c.createFaultyVM("ring-in-rom")
-	v.runMonitorCommands("stop")
-	v.restartAgent(func() {})
+	v := c.createLinuxVM(2, "")
+	v.waitForBootCount(1)
+	v.startFio(4)
 	directory := v.getDirectory()
-	waitUntil(t, "the guest runs", func() bool { return isGuestRunning(directory) })
+	restartAgent := func() { v.restartAgent(func() {}) }
+	v.runMonitorCommands("stop")
+	restartAgent()
+	for _, isCancelled := range []bool{false, true} {
+		waitUntil(t, "the guest runs", func() bool { return isGuestRunning(directory) })
+		m, err := dialMonitor(directory)
+		require.NoError(t, err)
+		id := v.startMigration(slowPrecopyOptions)
+		if isCancelled {
+			v.cancelInPrecopy(m, id, restartAgent)
+		} else {
+			m.runAtStatus(t, "setup", restartAgent)
+		}
+		m.socket.Close()
+		v.waitForMigration(id)
+	}
+	v.migrate()
+	v.stopFio()
+}
 
-	m, err := dialMonitor(directory)
+func TestAdoptedQEMUThatHasMissedNothingStartsAMigrationWithoutAStop(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.setQEMU("default", "7.2", "")
+	v := c.createMemoryVM()
+	v.restartAgent(func() {})
+	m, err := dialMonitor(v.getDirectory())
 	require.NoError(t, err)
 	defer m.socket.Close()
-	v.startMigration(&apiv1.HandoffOptions{MaxPauseNs: heldPauseOptions.MaxPauseNs, BandwidthBytesPerSecond: 256 << 10})
-	waitUntil(t, "the first round is in progress", func() bool { return m.isInPrecopy(t) })
-	v.GetNode("host-0").Kill()
-	stream, err := os.Open(filepath.Join(directory, "qemu.stream"))
-	require.NoError(t, err)
-	defer stream.Close()
-	violation := m.execute("migrate_cancel", "{}", nil)
-	_, err = io.Copy(io.Discard, stream)
-	require.NoError(t, err)
-	waitUntil(t, "the migration or QEMU has ended", func() bool {
-		var migration struct{ Status string }
-		if violation == nil {
-			violation = m.execute("query-migrate", "{}", &migration)
-		}
-		return violation != nil || migration.Status == "cancelled"
-	})
-	knownissue.ExpectFailure(t, "qemu-aborts-after-missed-disconnect", violation)
+	v.startMigration(slowPrecopyOptions)
+	m.waitForEvent(t, "MIGRATION")
+	require.False(t, m.eventTimes["STOP"].After(m.eventTimes["RESUME"]))
 }

@@ -33,6 +33,9 @@ var busyStorage = fault.StorageLatency{Latency: 100 * time.Millisecond}
 // heldPauseOptions are for single attempts, which a test holds or cannot repeat.
 var heldPauseOptions = &apiv1.HandoffOptions{MaxPauseNs: int64(time.Minute)}
 
+// slowPrecopyOptions stretch the first round to minutes.
+var slowPrecopyOptions = &apiv1.HandoffOptions{MaxPauseNs: heldPauseOptions.MaxPauseNs, BandwidthBytesPerSecond: 256 << 10}
+
 type crash struct {
 	phase  fault.Phase
 	target string

@@ -4,10 +4,15 @@ package qemu
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/testing/fault"
@@ -29,12 +34,41 @@ func (m *monitor) writePort(portWrite string) {
 	_ = m.execute("human-monitor-command", fmt.Sprintf(`{"command-line":%q}`, portWrite), nil)
 }
 
+// queuePortWrite returns once the monitor's thread has read the command, which needs no global lock.
+func (m *monitor) queuePortWrite(t *testing.T, portWrite string) {
+	_, err := fmt.Fprintf(m.socket, `{"execute":"human-monitor-command","arguments":{"command-line":%q}}`, portWrite)
+	require.NoError(t, err)
+	raw, err := m.socket.(syscall.Conn).SyscallConn()
+	require.NoError(t, err)
+	require.NoError(t, raw.Control(func(descriptor uintptr) {
+		waitUntil(t, "QEMU has read the command", func() bool {
+			unreadBytes, err := unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ)
+			require.NoError(t, err)
+			return unreadBytes == 0
+		})
+	}))
+}
+
+// discardUntilIdle reads a FIFO until it has been empty for two seconds.
+func discardUntilIdle(t *testing.T, path string) {
+	fifo, err := os.Open(path)
+	require.NoError(t, err)
+	defer fifo.Close()
+	for buffer := make([]byte, 1<<20); err == nil; _, err = fifo.Read(buffer) {
+		require.NoError(t, fifo.SetReadDeadline(time.Now().Add(2*time.Second)))
+	}
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+}
+
 // migrateWithWriteAfterSave makes QEMU handle portWrite after it has saved the devices.
 func (v *testVM) migrateWithWriteAfterSave(portWrite string) *apiv1.Migration {
 	m, err := dialMonitor(v.getDirectory())
 	require.NoError(v.t, err)
 	defer m.socket.Close()
-	return v.waitForMigration(v.runAtPhase(fault.PhasePaused, heldPauseOptions, func() { m.writePort(portWrite) }))
+	return v.waitForMigration(v.runAtPhase(fault.PhasePaused, heldPauseOptions, func() {
+		waitUntil(v.t, "QEMU has saved the guest", func() bool { return m.getMigrationStatus(v.t) == "completed" })
+		m.writePort(portWrite)
+	}))
 }
 
 // migrateWithWriteBeforeSave makes QEMU handle portWrite between its stop of the vCPUs and its save of the devices.
@@ -44,11 +78,7 @@ func (v *testVM) migrateWithWriteBeforeSave(portWrite string) *apiv1.Migration {
 	defer m.socket.Close()
 	require.NoError(v.t, m.execute("migrate-set-capabilities", `{"capabilities":[{"capability":"pause-before-switchover","state":true}]}`, nil))
 	id := v.startMigration(heldPauseOptions)
-	waitUntil(v.t, "QEMU waits before its save", func() bool {
-		var migration struct{ Status string }
-		require.NoError(v.t, m.execute("query-migrate", "{}", &migration))
-		return migration.Status == "pre-switchover"
-	})
+	waitUntil(v.t, "QEMU waits before its save", func() bool { return m.getMigrationStatus(v.t) == "pre-switchover" })
 	m.writePort(portWrite)
 	_ = m.execute("migrate-continue", `{"state":"pre-switchover"}`, nil) // QEMU may have aborted.
 	return v.waitForMigration(id)
@@ -70,32 +100,85 @@ func TestResetAndPowerOffAtTheStopAreNotLost(t *testing.T) {
 	})
 }
 
+// requireSuspended wakes the guest, and migrates it once more.
+func (v *testVM) requireSuspended(bootText string) {
+	v.waitForState("suspended")
+	bootCount := strings.Count(v.readConsole(), bootText)
+	v.runMonitorCommands("system_wakeup")
+	// The boot sector has set no waking vector, so the firmware resets the machine.
+	waitUntil(v.t, "the guest has rebooted", func() bool { return strings.Count(v.readConsole(), bootText) > bootCount })
+	v.migrate()
+	v.waitForState("running")
+	v.waitForProcessCount(1)
+}
+
+func TestGuestThatSuspendsInPrecopySurvives(t *testing.T) {
+	runOnEachVersion(t, func(t *testing.T, c *testCluster) {
+		v := c.createMemoryVM()
+		m, err := dialMonitor(v.getDirectory())
+		require.NoError(t, err)
+		migration := v.waitForMigration(v.runAfterFirstRound(func() { m.writePort(suspendPortWrite) }))
+		m.socket.Close()
+		require.Contains(t, migration.Reason, "has suspended itself")
+		if c.qemuVersion != "7.2" { // That version wakes a guest before it stops it.
+			v.waitForState("suspended")
+			v.runMonitorCommands("system_wakeup")
+		}
+		waitUntil(t, "the guest has rebooted", func() bool { return strings.Count(v.readConsole(), "memory ready") == 2 })
+		v.waitForVerifiedRounds(100)
+		v.migrate() // It loses writes if the first dirty log has stayed on.
+		v.waitForVerifiedRounds(2)
+	})
+}
+
+// The test discards the stream while the agent is frozen, so the destination cannot save the guest.
+func TestGuestThatSuspendsAtTheStopOfAFailedAttemptSurvives(t *testing.T) {
+	runOnEachVersion(t, func(t *testing.T, c *testCluster) {
+		if c.qemuVersion == "7.2" {
+			t.Skip("TestGuestThatSuspendsAtTheStopSurvives shows the abort of this version")
+		}
+		v := c.createMemoryVM()
+		for _, isAgentKilled := range []bool{false, true} {
+			directory, agent := v.getDirectory(), v.GetNode(v.getVM().Host)
+			m, err := dialMonitor(directory)
+			require.NoError(t, err)
+			id := v.startMigration(slowPrecopyOptions)
+			waitUntil(t, "the first round is in progress", func() bool { return m.isInPrecopy(t) })
+			require.NoError(t, agent.Signal(syscall.SIGSTOP))
+			require.NoError(t, m.execute("migrate-set-parameters", `{"downtime-limit":60000}`, nil))
+			// QEMU then holds its global lock, and waits for the agent to stop the disk.
+			discardUntilIdle(t, filepath.Join(directory, "qemu.stream"))
+			m.queuePortWrite(t, suspendPortWrite)
+			if isAgentKilled {
+				v.restartAgent(func() {})
+			} else {
+				require.NoError(t, agent.Signal(syscall.SIGCONT))
+			}
+			migration := v.waitForMigration(id)
+			m.socket.Close()
+			require.NotEqual(t, apiv1.MigrationState_MIGRATION_STATE_COMPLETED, migration.State)
+			v.requireSuspended("memory ready")
+			v.waitForVerifiedRounds(2)
+		}
+	})
+}
+
 func TestGuestThatSuspendsAtTheStopSurvives(t *testing.T) {
 	runOnEachVersion(t, func(t *testing.T, c *testCluster) {
 		v := c.createHaltedVM()
 		v.waitForBootSector()
-		requireSuspended := func(migration *apiv1.Migration) {
-			require.Equal(t, apiv1.MigrationState_MIGRATION_STATE_COMPLETED, migration.State, migration.Reason)
-			v.waitForState("suspended")
-			bootCount := strings.Count(v.readConsole(), "OK")
-			v.runMonitorCommands("system_wakeup")
-			// The boot sector has set no waking vector, so the firmware resets the machine.
-			waitUntil(t, "the guest has rebooted", func() bool { return strings.Count(v.readConsole(), "OK") > bootCount })
-			v.migrate()
-			v.waitForState("running")
-			c.waitForProcessCount(1)
-		}
 		m, err := dialMonitor(v.getDirectory())
 		require.NoError(t, err)
 		m.writePort(sleepTypePortWrite)
 		m.socket.Close()
-		requireSuspended(v.migrateWithWriteAfterSave(suspendPortWrite))
+		migration := v.migrateWithWriteAfterSave(suspendPortWrite)
+		require.Equal(t, apiv1.MigrationState_MIGRATION_STATE_COMPLETED, migration.State, migration.Reason)
+		v.requireSuspended("OK")
 
-		migration := v.migrateWithWriteBeforeSave(suspendPortWrite)
 		if c.qemuVersion != "7.2" {
-			requireSuspended(migration)
 			return
 		}
+		migration = v.migrateWithWriteBeforeSave(suspendPortWrite)
 		var violation error
 		if migration.State != apiv1.MigrationState_MIGRATION_STATE_COMPLETED {
 			v.waitForState("lost")

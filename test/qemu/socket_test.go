@@ -64,6 +64,7 @@ type monitor struct {
 type monitorMessage struct {
 	Return, Error json.RawMessage
 	Event         string
+	Data          struct{ Status string }
 	Timestamp     struct{ Seconds, Microseconds int64 }
 }
 
@@ -103,6 +104,12 @@ func (m *monitor) execute(command, arguments string, result any) error {
 			return nil
 		}
 	}
+}
+
+func (m *monitor) getMigrationStatus(t *testing.T) string {
+	var migration struct{ Status string }
+	require.NoError(t, m.execute("query-migrate", "{}", &migration))
+	return migration.Status
 }
 
 // isInPrecopy reports whether an outgoing migration is active, and has sent 1 MiB.

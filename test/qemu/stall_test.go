@@ -5,29 +5,68 @@ package qemu
 import (
 	"errors"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/testing/fault"
 	"drainless/internal/testing/knownissue"
 )
 
+// createMemoryVM returns a guest that rewrites and verifies 32 MiB without end.
+func (c *testCluster) createMemoryVM() *testVM {
+	v := c.createVM("memory", 1, "--accelerator=tcg", "--memory=48MiB", "--kernel=memory")
+	v.waitForVerifiedRounds(100)
+	return v
+}
+
+// waitForVerifiedRounds waits until the guest of createMemoryVM has verified its memory count more times.
+func (v *testVM) waitForVerifiedRounds(count int) {
+	count += strings.Count(v.readConsole(), ".")
+	waitUntil(v.t, "the guest has verified its memory", func() bool { return strings.Count(v.readConsole(), ".") >= count })
+}
+
+// runAfterFirstRound starts a migration that needs further rounds.
+func (v *testVM) runAfterFirstRound(action func()) (id uint64) {
+	return v.runAtPhase(fault.PhasePrecopy, &apiv1.HandoffOptions{MaxPauseNs: heldPauseOptions.MaxPauseNs, BandwidthBytesPerSecond: 16 << 20}, action)
+}
+
 func TestGuestRunsAfterItsAgentCrashesInALaterRound(t *testing.T) {
-	// QEMU's timer syncs the dirty bitmap at its second tick of 5 s at the latest.
-	const observationTime = 12 * time.Second
+	runOnEachVersion(t, func(t *testing.T, c *testCluster) {
+		v := c.createMemoryVM()
+		directory, agent := v.getDirectory(), c.GetNode("host-0")
+		id := v.runAfterFirstRound(agent.Kill)
+		require.NoError(t, checkGuestKeepsRunning(directory))
+		require.NoError(t, agent.Start(c.getContext()))
+		v.waitForMigration(id)
+		v.migrate()
+		v.readConsole()
+	})
+}
+
+func TestGuestRunsWhileItsAgentIsFrozenInALaterRound(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	c.setQEMU("default", "11.1", "")
-	v := c.createVM("memory", 1, "--accelerator=tcg", "--memory=48MiB", "--kernel=memory")
-	waitUntil(t, "the guest has written its memory", func() bool { return strings.Count(v.readConsole(), ".") > 100 })
-	directory := v.getDirectory()
-	v.runAtPhase(fault.PhasePrecopy, &apiv1.HandoffOptions{MaxPauseNs: heldPauseOptions.MaxPauseNs, BandwidthBytesPerSecond: 16 << 20}, c.GetNode("host-0").Kill)
-	var violation error
-	for deadline := time.Now().Add(observationTime); violation == nil && time.Now().Before(deadline); time.Sleep(pollInterval) {
-		if !isGuestRunning(directory) {
-			violation = errors.New("QEMU does not report a running guest within a second")
+	v := c.createMemoryVM()
+	directory, agent := v.getDirectory(), c.GetNode("host-0")
+	defer agent.Kill()
+	v.runAfterFirstRound(func() { _ = agent.Signal(syscall.SIGSTOP) })
+	knownissue.ExpectFailure(t, "guest-freezes-in-stalled-precopy", checkGuestKeepsRunning(directory))
+}
+
+// checkGuestKeepsRunning returns an error unless QEMU still answers after its timer has synced the dirty bitmap.
+func checkGuestKeepsRunning(directory string) error {
+	// That is at the second tick of 5 s at the latest. A QEMU that blocks there stays blocked.
+	const syncDelay, answerTimeout = 12 * time.Second, 10 * time.Second
+	time.Sleep(syncDelay)
+	for deadline := time.Now().Add(answerTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		if isGuestRunning(directory) {
+			return nil
 		}
 	}
-	knownissue.ExpectFailure(t, "guest-freezes-in-stalled-precopy", violation)
+	return errors.New("QEMU does not report a running guest")
 }

@@ -46,6 +46,21 @@ func TestUEFIVariablesThatAreWrittenInPrecopyMove(t *testing.T) {
 	})
 }
 
+// QEMU 7.2 would resume a running guest by itself, with an inactive flash drive if pre-copy has just ended.
+func TestUEFIVariableCanBeWrittenAfterACancellation(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.setQEMU("default", "7.2", "")
+	v := c.createUEFIVM()
+	m, err := dialMonitor(v.getDirectory())
+	require.NoError(t, err)
+	defer m.socket.Close()
+	id := v.startMigration(slowPrecopyOptions)
+	v.cancelInPrecopy(m, id, func() {})
+	v.waitForMigration(id)
+	v.run("cat /tmp/variable >%s/Test-%s", variableDirectory, variableVendor)
+}
+
 // The guest's write completes before the host reports it.
 func TestUEFIVariableSurvivesAPowerLossWithoutAnAgent(t *testing.T) {
 	t.Parallel()

@@ -190,7 +190,7 @@ func (i *Instance) adoptVolumes(isRunning bool) {
 func (i *Instance) adoptGuest() {
 	config := i.newVMMConfig(i.assignment)
 	config.DiskSockets = i.volumes.ListSocketPaths()
-	config.KeepsFirstStepForbidden = i.wasFirstStepForbidden
+	config.KeepsFirstStepForbidden, config.HasMissedDisconnect = i.wasFirstStepForbidden, i.volumes.HasMissedDisconnect
 	var guest vmm.Instance
 	var pauseTime time.Time
 	i.addCall(&call{work: func(ctx context.Context) (err error) {

@@ -3,6 +3,7 @@ package volume
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"drainless/internal/handoff"
@@ -103,6 +104,11 @@ func (s *Set) CheckStopped() error {
 		}
 	}
 	return nil
+}
+
+// HasMissedDisconnect is vmm.Config.HasMissedDisconnect.
+func (s *Set) HasMissedDisconnect() bool {
+	return slices.ContainsFunc(s.volumes, func(v *volume) bool { return !v.device.HasHandshake() })
 }
 
 // Suspend forbids starts and stops the devices, without waiting for storage.

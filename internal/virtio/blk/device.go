@@ -24,6 +24,7 @@ type Device struct {
 	// current is nil while the device is stopped. It is written under mutex.
 	current      atomic.Pointer[run]
 	hasRingInROM atomic.Bool
+	hasHandshake atomic.Bool
 
 	// mutex guards the fields below, the current run, and all access to guest memory.
 	mutex sync.Mutex

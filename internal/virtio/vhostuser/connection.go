@@ -81,6 +81,7 @@ func serveConnection(backend *Backend, socket *net.UnixConn) (err error) {
 func (c *connection) releaseResources() {
 	c.suspendDevice()
 	c.device.SetRingInROM(false)
+	c.device.SetHandshake(false)
 	c.kicks.close()
 	closeFDs(c.calls.fds...)
 	closeFDs(c.inflightRegion)
@@ -146,6 +147,7 @@ func (c *connection) handleRequest(request, reply *message) error {
 		return c.setFeatures(request.getUint64(0))
 	case setProtocolFeatures:
 		c.protocolFeatures, c.hasNegotiated = request.getUint64(0)&c.getProtocolFeatures(), true
+		c.device.SetHandshake(true)
 	case setMemoryTable:
 		return c.setMemoryTable(request)
 	case getMaxMemorySlots:

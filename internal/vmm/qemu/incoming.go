@@ -35,7 +35,10 @@ func startIncoming(ctx context.Context, i *instance, nicRingLimits []ringSizes) 
 		return nil, err
 	}
 	defer remote.Close()
-	if err := i.startStream(ctx, "migrate-incoming", remote); err != nil {
+	if err = resizeStream(remote); err == nil {
+		err = i.startStream(ctx, "migrate-incoming", remote)
+	}
+	if err != nil {
 		return nil, errors.Join(err, stream.Close())
 	}
 	return &incoming{instance: i, stream: stream, nicRingLimits: nicRingLimits}, nil
@@ -110,17 +113,11 @@ func (in *incoming) finish(ctx context.Context) error {
 		_, err := in.instance.getRunState(ctx)
 		return err
 	}
-	for {
-		status, _, changed := in.instance.migration.getState()
-		if status == statusCompleted {
-			return nil
-		} else if isFinalStatus(status) {
-			return fmt.Errorf("QEMU's incoming migration is %s, expected %s", status, statusCompleted)
-		}
-		if err := in.instance.waitForChange(ctx, changed); err != nil {
-			return err
-		}
+	status, err := in.instance.waitForMigration(ctx, func(string, uint64) bool { return false })
+	if err == nil && status != statusCompleted {
+		err = fmt.Errorf("QEMU's incoming migration is %s, expected %s", status, statusCompleted)
 	}
+	return err
 }
 
 // ForbidFirstStep implements vmm.Instance. Nothing withdraws a `cont`, so it stops

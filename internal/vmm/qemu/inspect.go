@@ -43,6 +43,14 @@ func (i *instance) loadMachine(ctx context.Context, spec *apiv1.VmSpec) error {
 	return err
 }
 
+// inspectVersion sets i.version from the process, whose executable may have been replaced.
+func (i *instance) inspectVersion(ctx context.Context) error {
+	var result struct{ QEMU struct{ Major, Minor int } }
+	err := i.qmp.execute(ctx, "query-version", nil, &result)
+	i.version = version{result.QEMU.Major, result.QEMU.Minor}
+	return err
+}
+
 func (i *instance) getProperty(ctx context.Context, path, name string, value any) error {
 	return i.qmp.execute(ctx, "qom-get", object{"path": path, "property": name}, value)
 }

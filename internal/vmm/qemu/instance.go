@@ -49,15 +49,18 @@ type instance struct {
 	output    *outputLog
 	// events is QEMU's second monitor, or nil.
 	events *os.File
-	// precopies, spec, nicCount, threads and machine are constant once Launch or Adopt has returned.
+	// precopies, spec, nicCount, version, threads and machine are constant once Launch or Adopt has returned.
 	precopies *PrecopySet
 	spec      *apiv1.QemuSpec
 	nicCount  int
-	// version is zero after an adoption.
-	version version
-	threads processThreads
-	machine *apiv1.QemuMachine
-	console *consoleLog
+	version   version
+	threads   processThreads
+	machine   *apiv1.QemuMachine
+	console   *consoleLog
+	// hasMissedDisconnect is that of vmm.Config for an adopted QEMU, or nil.
+	hasMissedDisconnect func() bool
+	// cancelledPauseTime is the start of a pause that the adoption has ended, or zero.
+	cancelledPauseTime time.Time
 	// serial is nil for a QEMU of release 58714f6, and variables without UEFI.
 	serial    *serialPort
 	variables *variablesWatcher
@@ -69,6 +72,10 @@ type instance struct {
 	isStopped atomic.Bool
 	// hasResetSinceStop is true from a RESET event until a STOP event.
 	hasResetSinceStop atomic.Bool
+	// isInBriefStop is true from beginBriefStop until endBriefStop.
+	isInBriefStop atomic.Bool
+	// hasStaleDirtyLog is true from the end of a migration in which the guest has suspended until endStaleDirtyLog.
+	hasStaleDirtyLog atomic.Bool
 
 	mutex sync.Mutex
 	// incoming is not nil from the Launch of an incoming copy until FinishIncoming.
@@ -127,7 +134,9 @@ func (i *instance) handleEvent(name string, data json.RawMessage, eventTime time
 		i.hasResetSinceStop.Store(true)
 	}
 	i.handleStateEvent(name, data)
-	i.migration.handleEvent(name, data, eventTime)
+	if name != "STOP" || !i.isInBriefStop.Load() {
+		i.migration.handleEvent(name, data, eventTime)
+	}
 }
 
 func (i *instance) prepareLaunch(ctx context.Context, config vmm.Config) (err error) {
@@ -183,9 +192,10 @@ func (i *instance) startWatching(ctx context.Context, config vmm.Config) error {
 }
 
 func (i *instance) prepareAdoption(ctx context.Context, config vmm.Config, discarded <-chan struct{}) error {
-	if err := i.loadMachine(ctx, config.Spec); err != nil {
+	if err := cmp.Or(i.loadMachine(ctx, config.Spec), i.inspectVersion(ctx)); err != nil {
 		return err
 	}
+	i.hasMissedDisconnect = config.HasMissedDisconnect
 	if err := i.takeOverProcess(ctx, discarded); err != nil {
 		return err
 	}
@@ -200,6 +210,7 @@ func (i *instance) takeOverProcess(ctx context.Context, discarded <-chan struct{
 	}
 	i.isAdopted = true
 	i.uncheckedWakeupCount.Add(1)
+	i.hasStaleDirtyLog.Store(runState == runStateSuspended)
 	// Before QEMU 9.0, no RESUME event follows for a suspended guest.
 	if runState == runStateRunning || runState == runStateSuspended {
 		i.hasResumed.Store(true)
@@ -210,6 +221,9 @@ func (i *instance) takeOverProcess(ctx context.Context, discarded <-chan struct{
 	}
 	if err := i.closeUnusedStream(ctx); err != nil {
 		return err
+	}
+	if info, err := i.queryMigration(ctx); err == nil && info.Status == statusPreSwitchover {
+		i.cancelledPauseTime, _ = i.GetSelfPauseTime(ctx) // Without it, only a metric is missing.
 	}
 	if err := i.endMigration(ctx, discarded); err != nil {
 		return err

@@ -56,6 +56,7 @@ func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.M
 		}
 		return err
 	})
+	waitForSwitchover := o.startSwitchover(ctx)
 	go func() {
 		select {
 		case <-o.Paused():
@@ -72,6 +73,9 @@ func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.M
 		return err
 	}
 	if err := beginPause(); err != nil {
+		return err
+	}
+	if err := waitForSwitchover(); err != nil {
 		return err
 	}
 	if err := i.Pause(ctx); err != nil {
@@ -132,6 +136,9 @@ func (i *instance) EndMigration(ctx context.Context) error {
 // GetSelfPauseTime implements vmm.Instance. A completed migration's downtime ends
 // with QEMU's last write to the FIFO.
 func (i *instance) GetSelfPauseTime(ctx context.Context) (time.Time, error) {
+	if !i.cancelledPauseTime.IsZero() {
+		return i.cancelledPauseTime, nil
+	}
 	if runState, err := i.getRunState(ctx); err != nil || runState != runStatePostMigrate && runState != runStateFinishMigrate {
 		return time.Time{}, err
 	}

@@ -72,12 +72,13 @@ func (i *instance) setCapabilities(ctx context.Context) error {
 	return i.qmp.execute(ctx, "migrate-set-capabilities", object{"capabilities": []object{
 		{"capability": "events", "state": true},
 		{"capability": "auto-converge", "state": true},
+		{"capability": "pause-before-switchover", "state": i.waitsBeforeSwitchover()},
 	}}, nil)
 }
 
 // endMigration returns once no outgoing migration is active, and its stream is
 // discarded. After a cancellation QEMU resumes a guest that it has stopped itself,
-// so such a migration is completed instead.
+// so after statusPreSwitchover, or without it, such a migration is completed instead.
 func (i *instance) endMigration(ctx context.Context, discarded <-chan struct{}) error {
 	for ; ; time.Sleep(pollInterval) {
 		info, err := i.queryMigration(ctx)
@@ -87,20 +88,32 @@ func (i *instance) endMigration(ctx context.Context, discarded <-chan struct{}) 
 		if info.Status == "" || info.Status == "none" || isFinalStatus(info.Status) {
 			break
 		}
-		runState, err := i.getRunState(ctx)
-		if err == nil && runState != runStateFinishMigrate {
-			err = i.qmp.execute(ctx, "migrate_cancel", nil, nil)
-		}
-		if err != nil {
+		if err := i.cancelMigration(ctx, info.Status); err != nil {
 			return err
 		}
 	}
 	select {
 	case <-discarded:
-		return nil
+		i.hasStaleDirtyLog.CompareAndSwap(false, i.hasSuspended.Load())
+		return i.endBriefStop(ctx)
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// cancelMigration sends the next command, if any, that ends a migration with status.
+func (i *instance) cancelMigration(ctx context.Context, status string) error {
+	runState, err := i.getRunState(ctx)
+	switch {
+	case err != nil || runState == runStateFinishMigrate && status != statusPreSwitchover:
+		return err
+	case runState == runStateSuspended && status == statusPreSwitchover:
+		// QEMU has handled the request after its stop. Without another, it would run the guest without waking it.
+		return i.qmp.execute(ctx, "stop", nil, nil)
+	case (runState == runStateRunning || runState == runStateSuspended) && !i.isInBriefStop.Load() && (i.canAbortInDirtyLog() || i.canLeaveFlashInactive()):
+		return i.beginBriefStop(ctx)
+	}
+	return i.qmp.execute(ctx, "migrate_cancel", nil, nil)
 }
 
 // undoSelfPause runs a guest that QEMU has stopped for a migration that has ended.
@@ -112,12 +125,16 @@ func (i *instance) undoSelfPause(ctx context.Context) error {
 	return i.continueGuest(ctx)
 }
 
-// startStream gives QEMU a pipe for command, which is migrate or migrate-incoming.
-func (i *instance) startStream(ctx context.Context, command string, pipe *os.File) error {
+func resizeStream(pipe *os.File) error {
 	if _, err := unix.FcntlInt(pipe.Fd(), unix.F_SETPIPE_SZ, streamBufferBytes); err != nil {
 		return fmt.Errorf("resize the migration pipe to %d bytes: %w", streamBufferBytes, err)
 	}
-	if err := i.qmp.executeWithFile(ctx, "getfd", object{"fdname": "migration"}, pipe, nil); err != nil {
+	return nil
+}
+
+// startStream gives QEMU a pipe for command, which is migrate or migrate-incoming.
+func (i *instance) startStream(ctx context.Context, command string, pipe *os.File) error {
+	if err := i.passStream(ctx, pipe); err != nil {
 		return err
 	}
 	err := i.qmp.execute(ctx, command, object{"uri": "fd:migration"}, nil)
@@ -125,6 +142,11 @@ func (i *instance) startStream(ctx context.Context, command string, pipe *os.Fil
 		_ = i.closeUnusedStream(ctx) // err matters more.
 	}
 	return err
+}
+
+// passStream gives QEMU a pipe, which replaces any that it has not started to use.
+func (i *instance) passStream(ctx context.Context, pipe *os.File) error {
+	return i.qmp.executeWithFile(ctx, "getfd", object{"fdname": "migration"}, pipe, nil)
 }
 
 // closeUnusedStream closes a pipe that QEMU has received but not started to use.
@@ -144,6 +166,18 @@ func (i *instance) waitForChange(ctx, changed context.Context) error {
 		return i.qmp.endErr
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+}
+
+// waitForMigration waits for isDone or a final status, and returns the status.
+func (i *instance) waitForMigration(ctx context.Context, isDone func(status string, pass uint64) bool) (string, error) {
+	for {
+		status, pass, changed := i.migration.getState()
+		if isFinalStatus(status) || isDone(status, pass) {
+			return status, nil
+		} else if err := i.waitForChange(ctx, changed); err != nil {
+			return status, err
+		}
 	}
 }
 

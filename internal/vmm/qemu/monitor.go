@@ -4,7 +4,7 @@
 //
 // Invariants:
 //   - QEMU starts with -S, and only Instance.Resume sends `cont`, except to undo a
-//     pause that Instance.Pause has not confirmed.
+//     pause that Instance.Pause has not confirmed, or a brief stop of a running guest.
 //   - QEMU restarts a guest that it has stopped itself if the migration fails or is
 //     cancelled. After Instance.Pause neither happens: its writes cannot fail (see
 //     outgoing.stream), and the agent completes the migration (see endMigration).

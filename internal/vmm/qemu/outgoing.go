@@ -40,8 +40,8 @@ const (
 // whenever no method is relaying.
 type outgoing struct {
 	instance *instance
-	// stream is a FIFO that QEMU has open for reading too. Its writes therefore
-	// never fail, which would make it resume the guest, even if the agent dies.
+	// stream is a FIFO that QEMU has open for reading too, at the latest from the pause on. Its
+	// writes then never fail, which would make it resume the guest, even if the agent dies.
 	stream *os.File
 	paused <-chan struct{}
 	sink   vmm.ChunkSink
@@ -56,7 +56,7 @@ type outgoing struct {
 	// relayed is closed when relayFinal has returned relayErr, at the latest after cancelRelay.
 	relayed     chan struct{}
 	relayErr    error
-	cancelRelay context.CancelFunc
+	cancelRelay context.CancelCauseFunc
 
 	// readCount counts the reads of stream that have returned bytes.
 	readCount atomic.Uint64
@@ -117,10 +117,12 @@ func createOutgoing(ctx context.Context, i *instance, sink vmm.ChunkSink) (*outg
 		return nil, errors.Join(err, stream.Close())
 	}
 	o.decided, o.markDecided = context.WithCancel(context.Background())
-	ctx, o.cancelRelay = context.WithCancel(ctx)
+	ctx, o.cancelRelay = context.WithCancelCause(ctx)
 	go func() {
 		defer close(o.relayed)
-		o.relayErr = o.relayFinal(ctx)
+		if err := o.relayFinal(ctx); err != nil {
+			o.relayErr = cmp.Or(context.Cause(ctx), err)
+		}
 	}()
 	return o, nil
 }
@@ -143,13 +145,20 @@ func (o *outgoing) startMigration(ctx context.Context) error {
 	if err := i.qmp.execute(ctx, "migrate-set-parameters", parameters, nil); err != nil {
 		return err
 	}
-	remote, err := os.OpenFile(o.stream.Name(), os.O_RDWR, 0)
+	accessMode := os.O_RDWR
+	if i.waitsBeforeSwitchover() {
+		accessMode = os.O_WRONLY // The agent's death then ends a pre-copy. See PrecopySet.
+	}
+	remote, err := os.OpenFile(o.stream.Name(), accessMode, 0)
 	if err != nil {
 		return err
 	}
 	defer remote.Close()
 	// An abandoned getfd would leave QEMU with a descriptor that nothing closes.
-	return i.startStream(context.WithoutCancel(ctx), "migrate", remote)
+	if err := i.startDirtyLog(ctx, func() error { return i.startStream(context.WithoutCancel(ctx), "migrate", remote) }); err != nil {
+		return err
+	}
+	return resizeStream(remote)
 }
 
 // getThrottleParameters make auto-converge throttle by exactly percentage once it
@@ -358,7 +367,7 @@ func (o *outgoing) end(ctx context.Context) error {
 		return nil
 	}
 	o.markDecided()
-	o.cancelRelay()
+	o.cancelRelay(nil)
 	<-o.relayed
 	o.repairer.closeBlocks()
 	err := o.instance.endMigration(ctx, discardStream(o.stream))

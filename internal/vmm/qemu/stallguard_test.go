@@ -20,6 +20,7 @@ func startSecondRound(t *testing.T) (*outgoing, *scriptedQEMU, *os.File) {
 	require.NoError(t, err)
 	remote, err := os.OpenFile(o.stream.Name(), os.O_RDWR, 0)
 	require.NoError(t, err)
+	require.NoError(t, resizeStream(remote))
 	require.NoError(t, i.startStream(t.Context(), "migrate", remote))
 	i.handleEvent("MIGRATION_PASS", []byte(`{"pass":2}`), time.Time{})
 	o.startGuard()
