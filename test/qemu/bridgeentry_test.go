@@ -5,13 +5,11 @@ package qemu
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
 	"drainless/internal/testing/fault"
-	"drainless/internal/testing/knownissue"
 	"drainless/internal/testing/testnetwork"
 )
 
@@ -40,7 +38,6 @@ func TestBridgeEntryOfAMovedGuestEndsWhileTheSourceAgentIsFrozen(t *testing.T) {
 		defer source.Kill()
 		v.runAtPhase(fault.PhaseReplay, heldPauseOptions, func() { _ = source.Signal(unix.SIGSTOP) })
 		waitUntil(v.t, "the VM is on host-1", func() bool { return v.getVM().Host == "host-1" })
-		time.Sleep(2 * time.Second) // A running agent removes the entry after 1 s.
-		knownissue.ExpectFailure(v.t, "frozen-agent-keeps-bridge-entry", checkNoPinnedEntry())
+		waitUntil(v.t, "the guest's address is not pinned", func() bool { return checkNoPinnedEntry() == nil })
 	})
 }

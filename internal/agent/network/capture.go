@@ -3,6 +3,7 @@ package network
 import (
 	"bytes"
 	"log/slog"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,8 +30,8 @@ type capture struct {
 type capturedNIC struct {
 	nic
 	mirror *mirror
-	// pinPort is the bridge port of pinnedEntry, or nil.
-	pinPort *tap
+	// portHeartbeats keeps the bridge port of pinnedEntry, or is nil.
+	portHeartbeats *os.File
 	// pinnedEntry is in the bridge's forwarding table, or nil.
 	pinnedEntry atomic.Pointer[netlink.Neigh]
 
@@ -68,15 +69,19 @@ func startCapture(nics []nic, logger *slog.Logger) (*capture, error) {
 
 // pinAddress keeps the bridge from learning that the guest has moved. It would then drop
 // the frames of senders that learn it later, which arrive on the guest's new port.
-func (n *capturedNIC) pinAddress() (err error) {
+func (n *capturedNIC) pinAddress() error {
 	if n.network.Bridge == "" {
 		return nil
 	}
-	if n.pinPort, err = createPinPort(n.network.Bridge, n.mirror.guestLink, n.address); err != nil {
+	port, err := createPinPort(n.network.Bridge, n.mirror.guestLink, n.address)
+	if err != nil {
+		return err
+	}
+	if n.portHeartbeats, err = startPortHolder(port); err != nil {
 		return err
 	}
 	entry := &netlink.Neigh{
-		Family: unix.AF_BRIDGE, LinkIndex: n.pinPort.link.Attrs().Index, HardwareAddr: n.address,
+		Family: unix.AF_BRIDGE, LinkIndex: port.link.Attrs().Index, HardwareAddr: n.address,
 		State: netlink.NUD_NOARP, Flags: netlink.NTF_MASTER | netlink.NTF_STICKY,
 	}
 	n.pinnedEntry.Store(entry)
@@ -223,8 +228,8 @@ func (c *capture) close() {
 	c.unpinAddresses()
 	for _, n := range c.nics {
 		n.mirror.close()
-		if n.pinPort != nil {
-			_ = n.pinPort.file.Close()
+		if n.portHeartbeats != nil {
+			_ = n.portHeartbeats.Close()
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // createPinPort returns a further port of the guest's bridge, which redirects the frames for
-// address to guestLink. The kernel deletes it, with its forwarding entries, when the agent ends.
+// address to guestLink.
 func createPinPort(bridgeName string, guestLink netlink.Link, address net.HardwareAddr) (*tap, error) {
 	if err := checkNoSpanningTree(guestLink.Attrs().MasterIndex); err != nil {
 		return nil, err
