@@ -12,4 +12,4 @@
 
 **Cost.** One needless recovery, if that crash finds `used.idx` at 0 on every queue. The driver must zero its rings, as the virtio specification requires, or use the same heads again.
 
-**Tests.** `TestQEMUResetBeforeAMigrationAbandonsTheImportedRequests`, `TestRingsThatStartOneAtATimeKeepTheImportedRequests`, `TestQEMUResetBeforeAMigrationSurvivesACrashInTheNextStart` and `TestCrashInTheFirstStartAtUsedIndexZeroCompletesEachRequestOnce`.
+**Tests.** `TestQEMUResetBeforeAMigrationAbandonsTheImportedRequests`, `TestRingsThatStartOneAtATimeKeepTheImportedRequests`, `TestQEMUResetBeforeAMigrationSurvivesACrashInTheNextStart`, `TestQEMUResetOfUnwrappedRingsSurvivesACrashBeforeTheLastMessage` and `TestCrashInTheFirstStartAtUsedIndexZeroCompletesEachRequestOnce`.

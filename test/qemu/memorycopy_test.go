@@ -20,8 +20,16 @@ import (
 
 var comparisonCount = flag.Int("memory-comparisons", 4, "migrations in TestDestinationHasTheMemoryOfTheSource")
 
-// mapGuestMemory maps the RAM of the only QEMU on host.
 func (v *testVM) mapGuestMemory(host string) []byte {
+	file := v.openGuestMemory(host)
+	defer file.Close()
+	memory, err := unix.Mmap(int(file.Fd()), 0, memoryMiB<<20, unix.PROT_READ, unix.MAP_SHARED)
+	require.NoError(v.t, err)
+	return memory
+}
+
+// openGuestMemory opens the RAM of the only QEMU on host.
+func (v *testVM) openGuestMemory(host string) *os.File {
 	directories := v.listCopyDirectories(host)
 	require.Len(v.t, directories, 1)
 	pid, err := os.ReadFile(filepath.Join(directories[0], "qemu.pid"))
@@ -29,12 +37,9 @@ func (v *testVM) mapGuestMemory(host string) []byte {
 	paths, _ := filepath.Glob(filepath.Join("/proc", strings.TrimSpace(string(pid)), "fd", "*")) // The pattern is valid.
 	for _, path := range paths {
 		if target, _ := os.Readlink(path); strings.Contains(target, "memory-backend-memfd") {
-			file, err := os.Open(path)
+			file, err := os.OpenFile(path, os.O_RDWR, 0)
 			require.NoError(v.t, err)
-			defer file.Close()
-			memory, err := unix.Mmap(int(file.Fd()), 0, memoryMiB<<20, unix.PROT_READ, unix.MAP_SHARED)
-			require.NoError(v.t, err)
-			return memory
+			return file
 		}
 	}
 	require.FailNow(v.t, "QEMU has no descriptor of its RAM", host)

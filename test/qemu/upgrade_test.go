@@ -4,6 +4,7 @@ package qemu
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -12,12 +13,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/testing/cluster"
 	"drainless/internal/testing/cluster/clustertest"
 	"drainless/internal/testing/history/check"
+	"drainless/internal/testing/knownissue"
 )
 
 var standinNames = []string{"standin-0", "standin-1"}
@@ -196,4 +199,44 @@ func TestGuestWithAPanicDeviceIsRefusedByTheReleaseBeforeItsPause(t *testing.T) 
 	require.NoError(t, c.WaitUntilReady(c.getContext()))
 	c.runCommand("vm", "migrate", v.name, "--max-pause=30s")
 	require.True(t, v.getMachine().HasPanicDevice)
+}
+
+// checkUntrackedWriteMoves migrates the running guest of createMemoryVM. After the first round it changes
+// an unused page without QEMU's knowledge, as a vCPU does that has raced with a sync of the dirty bitmap.
+func (v *testVM) checkUntrackedWriteMoves(value byte) error {
+	const offset = 40 << 20
+	source := v.getVM().Host
+	m, err := dialMonitor(v.getDirectory())
+	require.NoError(v.t, err)
+	defer m.socket.Close()
+	sourceMemory := v.openGuestMemory(source)
+	v.requireCompleted(v.runAfterFirstRound(func() {
+		_, err := sourceMemory.WriteAt([]byte{value}, offset)
+		assert.NoError(v.t, errors.Join(err, sourceMemory.Close(), m.execute("migrate-set-parameters", `{"downtime-limit":60000}`, nil)))
+	}))
+	v.waitForProcessCount(1)
+	destinationMemory := v.openGuestMemory(getOtherHost(source))
+	defer destinationMemory.Close()
+	var actual [1]byte
+	_, err = destinationMemory.ReadAt(actual[:], offset)
+	require.NoError(v.t, err)
+	if actual[0] != value {
+		return fmt.Errorf("the destination has %d at offset %#x, expected %d", actual[0], offset, value)
+	}
+	return nil
+}
+
+// This is the case that migrateWithPauseInFirstRound avoids.
+func TestUntrackedWriteOfATCGGuestMovesDuringAnUpgrade(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, func(config *cluster.Config) { config.InitialProgram = clustertest.BuildSecondRelease(t) })
+	v := c.createMemoryVM()
+	for _, node := range c.Nodes {
+		if node.Name != "host-1" {
+			require.NoError(t, node.Restart(c.getContext(), cluster.Program{Binary: c.binary}))
+			c.waitUntilHealthy()
+		}
+	}
+	require.NoError(t, v.checkUntrackedWriteMoves(1))
+	knownissue.ExpectFailure(t, "old-source-misses-tcg-writes", v.checkUntrackedWriteMoves(2))
 }

@@ -149,3 +149,26 @@ func TestCrashInTheFirstStartAtUsedIndexZeroCompletesEachRequestOnce(t *testing.
 		})
 	}
 }
+
+func TestQEMUResetOfUnwrappedRingsSurvivesACrashBeforeTheLastMessage(t *testing.T) {
+	source, storage := newRunningQEMU(t, testGuestConfig)
+	source.submitWrite(0, 0, 1)
+	waitForOperations(t, storage, 1)
+	source.stopDevice(getVringBase)
+	host := newHost(t, testGuestConfig, storage)
+	require.NoError(t, host.device.ImportLog(source.host.device.ExportLog()))
+
+	vm := newVM(t, testGuestConfig)
+	write := vm.submitWrite(0, 1, 2)
+	interrupted := newQEMUScript(vm, host)
+	requests := interrupted.getStartMessages(vm.getUsedIndexes())
+	interrupted.sendMessages(requests[:len(requests)-1])
+	host.restartAgent()
+	destination := newQEMUScript(vm, host)
+	destination.hasRegion = true
+	destination.startDevice(vm.getUsedIndexes())
+	require.Equal(t, vdisk.StartRecovery, storage.GetSessions()[1].Mode)
+	storage.Release()
+	vm.waitForRequests(write)
+	require.Equal(t, append(make([]byte, blockBytes), write.Data...), storage.ReadBytes(0, 2*blockBytes))
+}
