@@ -8,6 +8,7 @@ import (
 	"os"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -91,6 +92,9 @@ func selectConsoleText(guest *apiv1.GuestStatus, printedOffset uint64) []byte {
 func (s *consoleSession) printLog(command *cobra.Command, follow bool) error {
 	for {
 		text, err := s.readText(command.Context())
+		if incompleteBytes := countIncompleteRuneBytes(text); follow {
+			text, s.endOffset = text[:len(text)-incompleteBytes], s.endOffset-uint64(incompleteBytes)
+		}
 		if err == nil && (len(text) > 0 || !follow) {
 			err = printConsoleText(command, text, s.endOffset)
 		}
@@ -101,6 +105,16 @@ func (s *consoleSession) printLog(command *cobra.Command, follow bool) error {
 			return err
 		}
 	}
+}
+
+// countIncompleteRuneBytes returns the length of the unfinished UTF-8 character at the end of text.
+func countIncompleteRuneBytes(text []byte) int {
+	for count := min(len(text), utf8.UTFMax-1); count > 0; count-- {
+		if !utf8.FullRune(text[len(text)-count:]) {
+			return count
+		}
+	}
+	return 0
 }
 
 // printConsoleText keeps a guest from sending control sequences to the operator's terminal.

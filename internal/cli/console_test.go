@@ -2,8 +2,11 @@ package cli
 
 import (
 	"context"
+	"io"
+	"strings"
 	"testing"
 
+	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
@@ -44,4 +47,29 @@ func TestConsoleSessionReadsANewLogFromItsBeginning(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, step.expected, string(text))
 	}
+}
+
+// growingConsoleService adds one byte of unprinted to the log for each read, and then fails.
+type growingConsoleService struct {
+	fakeConsoleService
+	unprinted string
+}
+
+func (s *growingConsoleService) ControlGuest(ctx context.Context, request *apiv1.ControlGuestRequest, _ ...grpc.CallOption) (*apiv1.GuestStatus, error) {
+	if s.unprinted == "" {
+		return nil, io.EOF
+	}
+	s.log, s.unprinted = s.log+s.unprinted[:1], s.unprinted[1:]
+	return s.fakeConsoleService.ControlGuest(ctx, request)
+}
+
+func TestFollowedConsoleKeepsCharactersThatSpanReads(t *testing.T) {
+	session := &consoleSession{client: &apiclient.Client{OperatorServiceClient: &growingConsoleService{unprinted: "é😀\xe2a"}}}
+	var output strings.Builder
+	command := &cobra.Command{}
+	command.Flags().String("output", "table", "")
+	command.SetContext(t.Context())
+	command.SetOut(&output)
+	require.ErrorIs(t, session.printLog(command, true), io.EOF)
+	require.Equal(t, "é😀?a", output.String())
 }
