@@ -181,3 +181,34 @@ func TestRemovalWaitsForAFullNodeThatHasGivenUpAReplica(t *testing.T) {
 	full.Health.IsFull = false
 	c.waitForRemoval("store-0")
 }
+
+func TestRemovalFromAFullClusterIsRefused(t *testing.T) {
+	for _, isFull := range []bool{false, true} {
+		c := newCluster(t, 1, 1, 4)
+		c.setSpace(100, c.stores...)
+		c.createDisks(4)
+		for _, s := range c.stores {
+			s.Health.CapacityBytes, s.Health.IsFull = 34*mebibyte, isFull
+		}
+		// This node is below the limit for moves, but has no space for a segment.
+		c.stores[1].Health.CapacityBytes, c.stores[1].Health.IsFull = 38*mebibyte, false
+		c.sleep(5 * time.Second)
+		requireRefusal(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"}, codes.FailedPrecondition, "with free space")
+		c.addStores(1)
+		mustCall(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"})
+	}
+}
+
+func TestRemovalIsRefusedOnceAnEvictingNodeHasFilledAgain(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	c.setSpace(100, c.stores...)
+	c.createDisks(1)
+	full := c.stores[2]
+	full.Health.CapacityBytes, full.Health.IsFull = 11*mebibyte, true
+	c.stores = append(c.stores, c.world.AddStore("added", ""))
+	c.setSpace(100, c.stores[3])
+	c.waitUntil("the full node has given up its replica", func() bool { return c.getStore(full.Name).UsedBytes == 0 })
+	full.Health.LiveBytes = new(uint64(10 * mebibyte))
+	c.sleep(2 * time.Second)
+	requireRefusal(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"}, codes.FailedPrecondition, "with free space")
+}

@@ -261,6 +261,7 @@ func (m *Manager) setConfiguration(g *group, next *record.Segment) {
 		isAbandoned := !r.store.isPresent() && slices.Contains(r.store.AbandonedIncarnations, getMember(previous, index).Incarnation)
 		if index != learnerIndex && !isAbandoned && !slices.Contains(g.ReplacedStores, r.store.Name) {
 			g.ReplacedStores = append(g.ReplacedStores, r.store.Name)
+			r.store.evictionTime, r.store.unreportedFreedBytes = m.config.GetTime(), g.estimateLiveBytes()
 		}
 	}
 	if next.RecoveryGrantNumber != 0 {

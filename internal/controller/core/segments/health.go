@@ -132,6 +132,7 @@ func (m *Manager) setHeartbeat(s *Store, heartbeat *nodepb.StoreHeartbeat) {
 	if !s.heartbeatTime.IsZero() && heartbeat.StalledNs > previous.GetStalledNs() {
 		s.stalledTime += time.Duration(min(heartbeat.StalledNs-previous.GetStalledNs(), uint64(stallWindow)))
 	}
+	s.unreportedFreedBytes -= min(max(int64(previous.GetLiveBytes()-heartbeat.GetLiveBytes()), 0), s.unreportedFreedBytes)
 	s.heartbeat, s.heartbeatTime = heartbeat, m.config.GetTime()
 	if heartbeat.IsFull != previous.GetIsFull() || (heartbeat.DiskError == "") != (previous.GetDiskError() == "") {
 		m.noteHealthChange(s)

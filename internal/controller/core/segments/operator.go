@@ -37,10 +37,13 @@ func (m *Manager) findRemovalObstacle(s *Store) string {
 	if domainCount := m.countDomainsWithout(s); domainCount < vdisk.ReplicaCount {
 		return fmt.Sprintf("without it, store nodes remain in %d failure domains, and a segment needs %d", domainCount, vdisk.ReplicaCount)
 	}
-	targets := slices.DeleteFunc(m.stores.Values(), func(other *Store) bool { return other == s || !other.canReceiveRemoval() })
+	targets := slices.DeleteFunc(m.stores.Values(), func(other *Store) bool { return other == s })
+	spareStores := slices.DeleteFunc(slices.Clone(targets), func(other *Store) bool { return !other.hasSpareSpace() })
 	for _, r := range s.replicas {
 		first, second := r.group.getPeers(int(r.index))
-		isTarget := func(other *Store) bool { return !other.sharesDomain(first.store) && !other.sharesDomain(second.store) }
+		isTarget := func(other *Store) bool {
+			return r.allowsDomainOf(other) && m.canReceiveRemoval(other, r.group.estimateLiveBytes(), spareStores)
+		}
 		if r.group.Learner == nil && !slices.ContainsFunc(targets, isTarget) {
 			return fmt.Sprintf("segment %d of disk %q needs a connected store node with free space outside the failure domains of %s and %s",
 				r.group.index, r.group.disk.Name, first.store.Name, second.store.Name)
@@ -52,13 +55,35 @@ func (m *Manager) findRemovalObstacle(s *Store) string {
 	return ""
 }
 
-// canReceiveRemoval reports whether s can take replicas of a removed store, now or after its evictions.
-// An overfull store may report that it is full until some seconds after those.
-func (s *Store) canReceiveRemoval() bool {
-	if s.wasOverfull {
-		return !s.IsRemoved && s.isPresent() && s.heartbeat.GetDiskError() == ""
+// canReceiveRemoval reports whether s can take liveBytes of a removed store, now or after its evictions.
+// spareStores are the possible targets of those.
+func (m *Manager) canReceiveRemoval(s *Store, liveBytes int64, spareStores []*Store) bool {
+	switch {
+	case s.hasSpareSpace():
+		return true
+	case !s.wasOverfull || s.IsRemoved || !s.isPresent() || s.heartbeat.GetDiskError() != "":
+		return false
+	case s.outgoingCount > 0, s.canWrite() && !s.exceedsShare(liveBytes, maxShare):
+		return true
+	case m.getTimeSince(s.evictionTime) < freedSpaceTimeout && !s.exceedsShare(liveBytes-s.unreportedFreedBytes, maxShare):
+		return true
 	}
+	return len(spareStores) > 0 && slices.ContainsFunc(s.replicas, func(r *replica) bool {
+		evictedBytes := r.group.liveBytes
+		return evictedBytes > 0 && slices.ContainsFunc(spareStores, func(spare *Store) bool {
+			return r.allowsDomainOf(spare) && !spare.exceedsShare(evictedBytes, moveShare)
+		})
+	})
+}
+
+func (s *Store) hasSpareSpace() bool {
 	return !s.IsRemoved && s.canWrite() && !s.exceedsShare(0, moveShare)
+}
+
+// allowsDomainOf reports whether target is outside the failure domains of the peers of r.
+func (r *replica) allowsDomainOf(target *Store) bool {
+	first, second := r.group.getPeers(int(r.index))
+	return !target.sharesDomain(first.store) && !target.sharesDomain(second.store)
 }
 
 // countDomainsWithout counts, up to three, the failure domains of the stores other than excluded that are not removed.

@@ -30,6 +30,8 @@ const (
 	// failedMoveBackoff is how long other targets are preferred to one whose learner has failed.
 	failedMoveBackoff = 5 * time.Minute
 	evictionInterval  = 3 * time.Second
+	// freedSpaceTimeout bounds how long a store still reports that it is full after a replica has left it.
+	freedSpaceTimeout = time.Minute
 )
 
 // move is the reservation for a replica that is being copied, or is proposed to be.

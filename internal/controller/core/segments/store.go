@@ -46,6 +46,9 @@ type Store struct {
 	incomingCount, outgoingCount int
 	// moveEndTime is when outgoingCount last changed.
 	moveEndTime time.Time
+	// evictionTime is when a voter last left it. unreportedFreedBytes is that voter's data, until its live bytes fall.
+	evictionTime         time.Time
+	unreportedFreedBytes int64
 	// spaceRequestTime is when a removal last needed space on it.
 	spaceRequestTime time.Time
 	// wasOverfull is set once it has been above evictionShare in this term.
