@@ -12,6 +12,8 @@ A restarted replica serves no copy until the disk's owner has checked it for a r
 
 The wait is shown for every rebuild, with the upgrade of the host as its remedy. The wait itself stays: without the owner's check, a rolled-back replica could be the source.
 
+The controller could answer for such an agent once the sources have caught up from both peers. That was rejected by reasoning. A source may acknowledge a write, be rolled back, and catch up before the write reaches the second voter. The host then completes it, and only the host knows that the source lacks it. A rebuild of that second voter would lose the write silently.
+
 ## Cost
 
 The segment has two replicas until the host is upgraded or the guest uses the disk. The original script requires the rebuild.

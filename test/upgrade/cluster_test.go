@@ -34,11 +34,15 @@ type mixedCluster struct {
 }
 
 func startMixedCluster(t *testing.T, release cluster.Program) *mixedCluster {
+	return startMixedClusterWithStores(t, release, 3)
+}
+
+func startMixedClusterWithStores(t *testing.T, release cluster.Program, storeCount int) *mixedCluster {
 	c := &mixedCluster{
 		t: t, release: release, current: cluster.Program{Binary: clustertest.Build(t)}, historyDirectory: t.TempDir(), isUpgraded: map[string]bool{},
 	}
 	c.Cluster = clustertest.Start(t, cluster.Config{
-		Size: cluster.Size{HostCount: 2, StoreCount: 3, ControllerCount: 3}, InitialProgram: release, HistoryDirectory: c.historyDirectory,
+		Size: cluster.Size{HostCount: 2, StoreCount: storeCount, ControllerCount: 3}, InitialProgram: release, HistoryDirectory: c.historyDirectory,
 	})
 	t.Cleanup(func() {
 		for _, subject := range []string{"vm", "store", "disk"} {

@@ -1,6 +1,7 @@
 package segments
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -67,10 +68,28 @@ func (m *Manager) chooseSuccessor(g *group) *record.Segment {
 func (m *Manager) chooseDirectSuccessor(g *group) *record.Segment {
 	slot, target := m.chooseMove(g, false)
 	if target == nil {
-		return g.chooseAddressChange()
+		return cmp.Or(g.chooseRetiredSource(), g.chooseAddressChange())
 	}
 	next := g.newSuccessor()
 	next.Members[slot] = target.newMember(next.Version)
+	return next
+}
+
+// chooseRetiredSource returns nil unless a voter is lost during a replacement that release 58714f6 began.
+// The result lets nodes of that release copy from the replaced member instead.
+func (g *group) chooseRetiredSource() *record.Segment {
+	if g.Retired == nil || g.IsRetiredSource || g.countVoters((*replica).isVoting) != 1 {
+		return nil
+	}
+	isRebuilding := func(r *replica) bool {
+		return r.getMember().JoinedVersion == g.RetiredVersion && r.isCurrent() && r.reportedVersion == g.Version && !r.hasVote
+	}
+	isLost := func(r *replica) bool { return r.store.isDead || r.store.isPresent() && !r.isCurrent() }
+	if g.countVoters(isRebuilding) == 0 || g.countVoters(isLost) == 0 {
+		return nil
+	}
+	next := g.newSuccessor()
+	next.Retired, next.RetiredVersion, next.IsRetiredSource = g.Retired, g.RetiredVersion, true
 	return next
 }
 
