@@ -44,21 +44,24 @@ const (
 	VmState_VM_STATE_CRASHED VmState = 8
 	// The requests of one of its disks have waited for seconds.
 	VmState_VM_STATE_STALLED VmState = 9
+	// Replaces VM_STATE_LOST while the records are outdated, and a host that has not reported might run the VM.
+	VmState_VM_STATE_UNKNOWN VmState = 10
 )
 
 // Enum value maps for VmState.
 var (
 	VmState_name = map[int32]string{
-		0: "VM_STATE_UNSPECIFIED",
-		1: "VM_STATE_STARTING",
-		2: "VM_STATE_RUNNING",
-		3: "VM_STATE_PAUSED",
-		4: "VM_STATE_STOPPING",
-		5: "VM_STATE_STOPPED",
-		6: "VM_STATE_LOST",
-		7: "VM_STATE_SUSPENDED",
-		8: "VM_STATE_CRASHED",
-		9: "VM_STATE_STALLED",
+		0:  "VM_STATE_UNSPECIFIED",
+		1:  "VM_STATE_STARTING",
+		2:  "VM_STATE_RUNNING",
+		3:  "VM_STATE_PAUSED",
+		4:  "VM_STATE_STOPPING",
+		5:  "VM_STATE_STOPPED",
+		6:  "VM_STATE_LOST",
+		7:  "VM_STATE_SUSPENDED",
+		8:  "VM_STATE_CRASHED",
+		9:  "VM_STATE_STALLED",
+		10: "VM_STATE_UNKNOWN",
 	}
 	VmState_value = map[string]int32{
 		"VM_STATE_UNSPECIFIED": 0,
@@ -71,6 +74,7 @@ var (
 		"VM_STATE_SUSPENDED":   7,
 		"VM_STATE_CRASHED":     8,
 		"VM_STATE_STALLED":     9,
+		"VM_STATE_UNKNOWN":     10,
 	}
 )
 
@@ -1136,7 +1140,7 @@ const file_api_v1_vm_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x03 \x01(\x06R\trequestId\x12%\n" +
 	"\x0econsole_offset\x18\x04 \x01(\x04R\rconsoleOffset\x12#\n" +
-	"\rconsole_input\x18\x05 \x01(\fR\fconsoleInput*\xe9\x01\n" +
+	"\rconsole_input\x18\x05 \x01(\fR\fconsoleInput*\xff\x01\n" +
 	"\aVmState\x12\x18\n" +
 	"\x14VM_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11VM_STATE_STARTING\x10\x01\x12\x14\n" +
@@ -1147,7 +1151,9 @@ const file_api_v1_vm_proto_rawDesc = "" +
 	"\rVM_STATE_LOST\x10\x06\x12\x16\n" +
 	"\x12VM_STATE_SUSPENDED\x10\a\x12\x14\n" +
 	"\x10VM_STATE_CRASHED\x10\b\x12\x14\n" +
-	"\x10VM_STATE_STALLED\x10\tB\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
+	"\x10VM_STATE_STALLED\x10\t\x12\x14\n" +
+	"\x10VM_STATE_UNKNOWN\x10\n" +
+	"B\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_vm_proto_rawDescOnce sync.Once

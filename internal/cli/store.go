@@ -138,7 +138,7 @@ func newStoreAbandonCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return PrintResult(command, store, "No segment waits for the data of store node %s any more.", store.Name)
+		return PrintResult(command, store, "Gave up the data of store node %s. A disk that has no quorum without it needs 'drainless disk recover'.", store.Name)
 	})
 }
 

@@ -80,6 +80,7 @@ func (c *Core) recoverDisk(d *disk, survey *segments.Survey, request *apiv1.Reco
 	}
 	_, err = c.applyOnce(request.RequestId, func() (uint64, error) {
 		c.config.Logger.Warn("an operator has confirmed the recovery of a disk", "disk", d.Name, "segments", len(plan.View.Segments))
+		c.applyImportState(d, survey)
 		grantNumber := c.reserveDiskGrant(d, survey.HighestGrantNumber)
 		c.accountForGrants(d, survey)
 		c.storage.ApplyRecovery(plan, grantNumber)

@@ -144,7 +144,7 @@ type Core struct {
 type counts struct {
 	connectedHosts, cordonedHosts, confirmedDownHosts int
 	occupiedSlots                                     int
-	vmsByState                                        [apiv1.VmState_VM_STATE_STALLED + 1]int
+	vmsByState                                        [apiv1.VmState_VM_STATE_UNKNOWN + 1]int
 }
 
 // queueEntry is embedded in every object that Settle reconciles.

@@ -328,7 +328,7 @@ func TestStaleRecordStartsNoSecondCopy(t *testing.T) {
 	c.migrateVM("vm", "host-2")
 	c.setReachable(c.hosts[2], false)
 	c.restoreEtcd(backup)
-	c.waitForVMState("vm", stateLost)
+	c.waitForVMState("vm", apiv1.VmState_VM_STATE_UNKNOWN)
 
 	// Only the replicas know of host-2's grant.
 	mustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm"})

@@ -99,6 +99,11 @@ func (c *Core) setOwner(v *vm, h *host, report *nodepb.CopyReport) {
 	delete(v.claims, h)
 	v.Owner = ownership.Host{Host: h.Host, Report: report}.GetHolder()
 	v.IsActive, v.IsLost, v.Reason = true, false, ""
+	for _, d := range v.disks {
+		if d.NeedsStopMark {
+			c.diskQueue.push(d) // The mark of the previous boot is obsolete.
+		}
+	}
 	if isStopObsolete {
 		c.dropObsoleteStop(v)
 	}

@@ -128,6 +128,22 @@ func (c *Core) haveAllHoldersAnswered(v *vm) bool {
 	})
 }
 
+// findUnrecordedHolder returns a host that might run v under a grant which its record lacks, or "".
+func (c *Core) findUnrecordedHolder(v *vm) string {
+	for _, d := range v.disks {
+		if d == nil || d.lastSurvey == nil {
+			continue
+		}
+		for _, grant := range d.lastSurvey.Grants {
+			h := c.hosts[grant.Host]
+			if !grant.IsForOperator() && grant.Number > d.getRecordedGrantNumber() && (h == nil || !h.isConnected() && !h.IsConfirmedDown) {
+				return grant.Host
+			}
+		}
+	}
+	return ""
+}
+
 // explainStaleness says why a VM with a stale record and no known copy might still run.
 func (c *Core) explainStaleness(v *vm) (reason, remedy string) {
 	if h := c.unreportedHost; h != nil {

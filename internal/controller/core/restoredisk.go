@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/segments"
 	"drainless/internal/rpc/vdisk"
 )
@@ -273,6 +274,7 @@ func (c *Core) sendHolderSurvey(d *disk, clearedScope holderScope) {
 		if started.Survey, started.endTime = survey, c.now; err != nil {
 			started.err = newStateError("only its replicas know who uses disk %q: %v", d.Name, err)
 		} else {
+			c.applyImportState(d, survey)
 			c.applySurvey(d, survey)
 		}
 		if isAsynchronous {
@@ -292,10 +294,6 @@ func (c *Core) queueDiskAndVM(d *disk) {
 // applySurvey corrects what the replicas know better than the records, whoever holds the grants.
 func (c *Core) applySurvey(d *disk, survey *segments.Survey) {
 	recordedNumber := d.getRecordedGrantNumber()
-	if d.isImportDecidedBy(survey) && d.IsIncomplete != survey.IsIncomplete() {
-		d.IsIncomplete = survey.IsIncomplete()
-		c.saveDisk(d)
-	}
 	v := d.vm
 	if v != nil {
 		c.extendStopCoverage(v, survey)
@@ -315,6 +313,13 @@ func (c *Core) applySurvey(d *disk, survey *segments.Survey) {
 		}
 	}
 	c.requireManualStart(v)
+}
+
+func (c *Core) applyImportState(d *disk, survey *segments.Survey) {
+	if d.isImportDecidedBy(survey) && d.IsIncomplete != survey.IsIncomplete() {
+		d.IsIncomplete = survey.IsIncomplete()
+		c.saveDisk(d)
+	}
 }
 
 // isImportDecidedBy reports whether the survey's fence is at least as recent as the record's IsIncomplete.
@@ -450,6 +455,9 @@ func (c *Core) reconcileDisk(d *disk) {
 	}
 	if d.needsEarlySurvey() {
 		_ = c.checkDiskGrants(d, checkForGrant) // A command that depends on the result reports the error.
+	}
+	if d.vm != nil && d.vm.shownState == apiv1.VmState_VM_STATE_UNKNOWN {
+		c.vmQueue.push(d.vm) // The holder's return or confirmation does not queue it.
 	}
 	c.advanceStopMark(d)
 	if (d.needsEarlySurvey() || d.NeedsStopMark) && c.isDeadlineReached(d.wakeTime) {

@@ -78,3 +78,30 @@ func TestFailedAttemptSinceTheBackupDoesNotEndAutomaticRestarts(t *testing.T) {
 	c.sleep(time.Minute)
 	require.Len(t, c.world.ListRunningHosts(created.Spec.Id), 1)
 }
+
+func TestVMThatMovedSinceTheBackupIsNotShownAsLost(t *testing.T) {
+	for _, hasSourceRebooted := range []bool{false, true} {
+		runWithBothRestores(t, 2, 3, func(t *testing.T, c *cluster, takeBackup func() map[string][]byte) {
+			c.createVM("vm", "host-0")
+			backup := takeBackup()
+			c.migrateVM("vm", "host-1")
+			if hasSourceRebooted {
+				c.hosts[0].Reboot(0)
+			}
+			for _, isConfirmedDown := range []bool{false, true} {
+				c.setReachable(c.hosts[1], false)
+				c.restoreEtcd(backup)
+				c.sleep(time.Minute)
+				require.Equal(t, apiv1.VmState_VM_STATE_UNKNOWN, c.getVM("vm").State)
+				require.Contains(t, c.getVM("vm").Remedy, "`host confirm-down host-1`")
+				if isConfirmedDown {
+					c.confirmDown(c.hosts[1])
+					c.waitForVMState("vm", stateLost)
+				} else {
+					c.setReachable(c.hosts[1], true)
+					c.waitForVMState("vm", stateRunning)
+				}
+			}
+		})
+	}
+}

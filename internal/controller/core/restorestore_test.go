@@ -8,9 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/testing/knownissue"
 	"drainless/internal/testing/simhost"
@@ -237,4 +239,45 @@ func TestDeletionOnAMinorityLeavesARestoredDiskUsable(t *testing.T) {
 		c.waitForRedundancy()
 		require.Equal(t, []string{"store-0", "store-1", "store-3"}, c.getFirstDisk().Stores)
 	})
+}
+
+func TestNodeThatDeletedARestoredDiskCanBeAbandoned(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	c.createDisks(1)
+	backup, diskID, request := c.takeMarkedBackup(), c.getFirstDisk().Id, &apiv1.AbandonStoreRequest{Name: "store-2"}
+	requireRefusal(c, (*core.Core).AbandonStore, request, codes.FailedPrecondition, "its data can be read")
+	c.switchStores(c.stores[:2], nil)
+	c.sleep(time.Second)
+	mustCall(c, (*core.Core).DeleteDisk, &apiv1.DeleteDiskRequest{Name: "disk-0"})
+	c.sleep(time.Second)
+	c.switchStores(nil, c.stores[:2])
+	c.restoreEtcd(backup)
+	c.sleep(time.Second)
+	c.stores[0].SendHeartbeat(&nodepb.SegmentReport{DiskId: diskID, ConfigurationVersion: 1, IsVoting: true, IsUnverified: true})
+	c.sleep(time.Second)
+	require.Contains(t, c.getFirstDisk().Problem, "`store abandon store-2`")
+
+	var abandoned []uint64
+	c.term.receivers[c.term.sessions["store-0"]] = func(command proto.Message) {
+		for _, release := range command.(*nodepb.StoreCommand).GetReleaseOwners().GetReleases() {
+			abandoned = release.AbandonedIncarnations
+		}
+	}
+	mustCall(c, (*core.Core).AbandonStore, request)
+	c.sleep(time.Second)
+	require.Equal(t, []uint64{c.stores[2].GetIncarnation()}, abandoned)
+}
+
+func TestUnconfirmedRecoveryLeavesAnImportComplete(t *testing.T) {
+	c := newCluster(t, 1, 1, 5)
+	c.createDisks(1)
+	// The survivor has missed the import's last fence.
+	c.fenceAsOperator(c.grantDisk("disk-0"), vdisk.IncompleteStartCount)
+	c.switchStores(c.stores[:2], nil)
+	c.restartController(0)
+	c.sleep(time.Minute)
+	require.NotEmpty(t, mustCall(c, (*core.Core).RecoverDisk, &apiv1.RecoverDiskRequest{Name: "disk-0"}).ConfirmationCode)
+	require.False(t, c.getFirstDisk().IsIncomplete)
+	c.recoverWithout("disk-0", nil)
+	require.True(t, c.getFirstDisk().IsIncomplete)
 }

@@ -13,7 +13,7 @@ import (
 
 const (
 	unmarkedStopReason = "the guest has ended, but no disk has a quorum to record that, so outdated records could restart it automatically"
-	unmarkedStopRemedy = "restore the store nodes of its disks; if their data is gone, run `disk recover`, or `store confirm-down` for each"
+	unmarkedStopRemedy = "restore the store nodes of its disks; if their data is gone, run `disk recover`, or `store confirm-down` or `store confirm-empty` for each"
 )
 
 // stopMarkState is the progress of record.Disk.NeedsStopMark in this term.
@@ -82,10 +82,12 @@ func (c *Core) advanceStopMark(d *disk) (isInProgress bool) {
 	switch v := d.vm; {
 	case !d.NeedsStopMark:
 		return false
-	case d.IsDeleted() || v != nil && (v.IsActive || v.Start != nil):
+	case d.IsDeleted() || v != nil && v.IsActive:
 		d.NeedsStopMark = false
 		c.saveDisk(d)
 		return false
+	case v != nil && v.Start != nil:
+		return false // The start may end without a grant on the replicas.
 	case d.isMarking || !c.isDeadlineReached(d.markRetryTime):
 		return !d.hasMarkTimedOut
 	case v != nil && v.attempt != nil || slices.ContainsFunc(disks, c.isBeingCopied):

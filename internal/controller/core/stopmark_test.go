@@ -125,3 +125,34 @@ func TestStopFailsIfAStartWithdrawsItBeforeItsMark(t *testing.T) {
 	request.Wait = true // With the same request_id, the call only waits.
 	requireRefusal(c, (*core.Core).StopVM, request, codes.Aborted, "withdrew the stop")
 }
+
+func TestStopWaitsForVotersWithoutTheirMounts(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	for _, s := range c.stores {
+		s.MountPoint = "/data"
+		c.disconnectStore(s)
+	}
+	c.sleep(time.Second)
+	c.createRestartingVM("vm", "host-0")
+	for _, s := range c.stores[:2] {
+		s.Wipe()
+		s.MountPoint = "/"
+		s.Start()
+	}
+	c.sleep(time.Second)
+	requireRefusal(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Force: true, Wait: true}, codes.Aborted, "`store confirm-empty")
+	for _, s := range c.stores[:2] {
+		mustCall(c, (*core.Core).ConfirmStoreEmpty, &apiv1.ConfirmStoreEmptyRequest{Name: s.Name})
+	}
+	c.waitForVMState("vm", stateStopped)
+}
+
+func TestStartThatNeverBootsLeavesTheStopMarkPending(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	c.createRestartingVM("vm", "host-0")
+	c.requireUnconfirmedStop()
+	c.hosts[0].FailsLaunches = true
+	mustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm"})
+	c.waitForVMState("vm", stateStopped)
+	c.requireUnconfirmedStop()
+}

@@ -1,11 +1,13 @@
 package core_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
@@ -179,4 +181,32 @@ func TestCopyOfAStoreNodeIsRefused(t *testing.T) {
 	original.Start()
 	c.waitForRedundancy()
 	require.EqualValues(t, 1, c.getSegment("disk-0").Version)
+}
+
+func TestAdmissionListsTheSegmentsWhoseVersionTheNodeLacks(t *testing.T) {
+	c := newCluster(t, 1, 1, 4)
+	c.createDisks(1)
+	c.startMove()
+	c.waitForRemoval("store-0")
+	c.createDisk("unchanged", 4096)
+	c.waitForRedundancy()
+	s, diskID, version := c.stores[1], c.getDisk("disk-0").Id, c.getSegment("disk-0").Version
+	// Version 0 stands for a replica that the Hello lacks.
+	for reportedVersion := range version + 1 {
+		hello := c.captureHello(s)
+		if hello.Segments = nil; reportedVersion > 0 {
+			hello.Segments = []*nodepb.SegmentReport{{DiskId: diskID, ConfigurationVersion: reportedVersion, IsVoting: true}}
+		}
+		var admission *nodepb.AdmitStore
+		c.lastSession++
+		c.term.receivers[c.lastSession] = func(command proto.Message) { admission = cmp.Or(admission, command.(*nodepb.StoreCommand).GetAdmit()) }
+		c.term.apply(func(leader *core.Core) { leader.ConnectStore(s.Name, c.lastSession, hello) })
+		c.waitUntil("the node is admitted", func() bool { return admission != nil })
+		if reportedVersion == version {
+			require.Empty(t, admission.OutdatedSegments)
+			continue
+		}
+		require.Len(t, admission.OutdatedSegments, 1)
+		require.True(t, proto.Equal(&nodepb.SegmentVersion{DiskId: diskID, ConfigurationVersion: version}, admission.OutdatedSegments[0]))
+	}
 }

@@ -216,6 +216,9 @@ func (c *Core) updateIndexes(v *vm) {
 	}
 	c.counts.vmsByState[v.shownState]--
 	v.shownState, _ = v.getCondition()
+	if v.shownState == apiv1.VmState_VM_STATE_LOST && (v.isStale() || c.findUnrecordedHolder(v) != "") {
+		v.shownState = apiv1.VmState_VM_STATE_UNKNOWN
+	}
 	c.counts.vmsByState[v.shownState]++
 
 	expected := make([]*host, 0, 4)

@@ -43,6 +43,9 @@ func (c *Core) explainVM(v *vm) (reason, remedy string) {
 		return unmarkedStopReason + "; " + cmp.Or(diskWait, "its store nodes do not answer"), unmarkedStopRemedy
 	case v.isStale() && !v.IsActive && state != apiv1.VmState_VM_STATE_STARTING:
 		return c.explainStaleness(v)
+	case state == apiv1.VmState_VM_STATE_LOST && c.findUnrecordedHolder(v) != "":
+		name := c.findUnrecordedHolder(v)
+		return name + " has a grant of the disk that the records lack, and might run the VM", describeReturnOrConfirmation(name)
 	case state == apiv1.VmState_VM_STATE_CRASHED:
 		if v.FailedAttemptCount > 0 && v.Reason != "" {
 			condition += "; " + v.Reason

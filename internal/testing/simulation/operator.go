@@ -131,7 +131,7 @@ func (w *world) isMigratable() bool {
 		if vm.MigrationId == 0 && vm.IsHostConnected {
 			return true
 		}
-	case apiv1.VmState_VM_STATE_LOST, apiv1.VmState_VM_STATE_STOPPED:
+	case apiv1.VmState_VM_STATE_LOST, apiv1.VmState_VM_STATE_UNKNOWN, apiv1.VmState_VM_STATE_STOPPED:
 		w.callAPI("start the VM", func(leader *core.Core) error {
 			_, err := leader.StartVM(&apiv1.StartVmRequest{Name: vmName})
 			return err

@@ -167,10 +167,10 @@ func (s *Store) mayReturn() bool {
 }
 
 // MayRegainCoverage reports whether a segment would answer a survey after the return
-// of its disconnected voters, other than those that are removed or confirmed down.
+// of its disconnected or unmounted voters, other than those that are removed or confirmed down.
 func (d *Disk) MayRegainCoverage() bool {
 	mayAnswer := func(r *replica) bool {
-		return r.store.answersSurveys() && (r.hasData() || !r.store.IsConnected() && !r.store.IsRemoved && !r.store.IsConfirmedDown)
+		return r.store.answersSurveys() && (r.hasData() || !r.store.isPresent() && !r.store.IsRemoved && !r.store.IsConfirmedDown)
 	}
 	return slices.ContainsFunc(d.groups, func(g *group) bool { return g.countVoters(mayAnswer) >= vdisk.Quorum })
 }
