@@ -163,9 +163,13 @@ func startCluster(t testing.TB, controllerCount, hostCount int) *cluster {
 }
 
 func (c *cluster) startNodes(controllerCount, hostCount int) {
+	c.startControllers(controllerCount)
+	c.connectNodes(hostCount)
+}
+
+func (c *cluster) connectNodes(hostCount int) {
 	t := c.t
 	c.hostCount = hostCount
-	c.startControllers(controllerCount)
 	c.client = c.newClient()
 	c.fleet = simhost.NewFleet(simhost.Config{
 		Verifier: c.authority.Issue(pki.RoleOperator, "verifier").GrantVerifier(), StorageLatency: time.Millisecond,

@@ -24,6 +24,7 @@ import (
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 	"drainless/internal/testing/simhost"
+	"drainless/internal/testing/tcpproxy"
 )
 
 func TestConcurrentCreationAndSynchronizedDrain(t *testing.T) {
@@ -283,4 +284,27 @@ func TestRunReturnsNilWhenItsContextEnds(t *testing.T) {
 		cancel()
 		require.NoError(t, group.Wait())
 	}
+}
+
+func TestLeaderWithAnUnreachableAPIPortEndsItsTerm(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	proxies := map[string]*tcpproxy.Proxy{}
+	for index := range 3 {
+		p, proxy := c.addController(), tcpproxy.Start(t)
+		proxy.SetTarget(p.address)
+		proxies[p.name], c.addresses[index] = proxy, proxy.Address
+	}
+	for _, p := range c.controllers {
+		p.setMembers(c.controllers...)
+		p.arguments = append(p.arguments, "--advertise", proxies[p.name].Address)
+		p.start()
+	}
+	c.connectNodes(1)
+	leader := c.findLeader()
+	proxies[leader.name].SetTarget("")
+	for _, connection := range proxies[leader.name].ListConnections() {
+		connection.Close()
+	}
+	require.NotEqual(t, leader.name, c.getStatus().Leader)
 }

@@ -101,6 +101,12 @@ func (c *Core) getControllerQuorum() (names []string, requiredCount int) {
 	return c.controllers.Keys(), 1
 }
 
+// IsIsolated reports whether another controller could lead, and at most half of the nodes are connected to this one.
+func (c *Core) IsIsolated() bool {
+	names, _ := c.getControllerQuorum()
+	return len(names) > 1 && 2*(c.counts.connectedHosts+c.storage.GetCounts().ConnectedStores) <= c.hostsByName.Len()+c.storage.GetStores().Len()
+}
+
 // hasSpareController is false for a cluster that has no leader while any one controller is down.
 func (c *Core) hasSpareController() bool {
 	names, requiredCount := c.getControllerQuorum()

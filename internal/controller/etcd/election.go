@@ -174,6 +174,9 @@ func (e *Election) WaitForTerm(ctx context.Context) (*Term, []record.Record, err
 	}
 }
 
+// YieldTerm waits until another controller has had the time to take over from this one, or ctx ends.
+func (e *Election) YieldTerm(ctx context.Context) { _ = clock.Sleep(ctx, takeoverDelay+commitTimeout) }
+
 func (e *Election) loadAndFollow(ctx context.Context) (*Term, []record.Record, error) {
 	state, err := e.load(ctx)
 	if err != nil {

@@ -4,6 +4,7 @@
 package leader
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -36,6 +37,8 @@ var errNotLeader = status.Error(codes.Unavailable, "this controller is not the l
 type Leader struct {
 	// ListEtcdMembers, unless nil, returns the current core.Config.EtcdMembers. Set it before Run.
 	ListEtcdMembers func() []string
+	// MayResign allows ErrIsolated even if no other controller has reached this term. Set it before Run.
+	MayResign bool
 
 	name string
 	term *etcd.Term
@@ -58,6 +61,8 @@ type Leader struct {
 	deferredActions             []deferredAction
 	watchers                    map[core.Topic]map[chan struct{}]struct{}
 	sessionTable
+	// isolationTime is since when ErrIsolated has applied, or zero.
+	isolationTime time.Time
 
 	etcdCallCount, etcdWriteCount, hostMessageCount uint64
 }
@@ -186,7 +191,7 @@ func (l *Leader) commitWrites(ctx context.Context) error {
 			defer l.mutex.Unlock()
 			l.finishBatch(len(changes), groupCount)
 			changes, groupCount = l.takeBatch()
-			termErr = l.core.CheckTerm()
+			termErr = cmp.Or(l.core.CheckTerm(), l.checkIsolation())
 		})
 		if err != nil {
 			return err
