@@ -204,3 +204,10 @@ func TestPlacementIsEvenAndListsAreFiltered(t *testing.T) {
 	require.Len(t, read(c, (*core.Core).ListHosts, &apiv1.ListHostsRequest{OnlyDisconnected: true}).Hosts, 1)
 	require.Empty(t, read(c, (*core.Core).ListHosts, &apiv1.ListHostsRequest{Labels: map[string]string{"rack": "1"}}).Hosts)
 }
+
+func TestVMWithoutAPoolIsRefusedForThatCauseOnPooledHosts(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	c.hosts[0].Labels = map[string]string{"pool": "general"}
+	c.reconnectHosts()
+	requireRefusal(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: newSpec("vm")}, codes.ResourceExhausted, "the VM names no pool")
+}

@@ -313,3 +313,17 @@ func TestWaveWithoutARebootKeepsTheReleaseOfADrain(t *testing.T) {
 	c.sleep(time.Second)
 	require.Equal(t, []string{"host-0"}, c.listSafeHosts())
 }
+
+func TestReleaseOfADrainedMachineEndsNeitherWithTimeNorByARemoval(t *testing.T) {
+	c := newSharedCluster(t, 1, 4, 3)
+	c.createVM("vm", "host-3")
+	c.waitForDrain(c.drainHosts(1, "host-0"))
+	c.sleep(61 * time.Minute)
+	requireRefusal(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
+	c.hosts[0].Kill()
+	c.sleep(time.Second)
+	c.confirmDown(c.hosts[0])
+	requireRefusal(c, asQuery((*core.Core).RemoveHost), &apiv1.RemoveHostRequest{Name: "host-0"}, codes.FailedPrecondition, "`host uncordon host-0`")
+	c.uncordonHosts("host-0")
+	c.removeHost("host-0")
+}

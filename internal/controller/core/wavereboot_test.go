@@ -249,3 +249,18 @@ func TestMachineThatReturnsUnderANewNameDuringItsHookIsCordoned(t *testing.T) {
 	c.sleep(time.Second)
 	require.True(t, c.getHost("host-2").IsCordoned)
 }
+
+func TestClaimWhoseReplyIsLostBeforeAnAbortNamesItsRemedy(t *testing.T) {
+	c := newCluster(t, 1, 2, 3)
+	c.startWave(newHookPolicy(1), "host-0")
+	c.waitForPhase(hostSafe)
+	request := &apiv1.ClaimWaveHostsRequest{MaxCount: 1, Runner: "runner"}
+	require.Len(t, mustCall(c, asQuery((*core.Core).ClaimWaveHosts), request).Names, 1)
+	c.controlWave(waveAbort)
+	require.Empty(t, mustCall(c, asQuery((*core.Core).ClaimWaveHosts), request).Names, "no hook may start after the abort")
+	c.sleep(time.Minute)
+	require.Contains(t, c.getHost("host-0").MaintenanceReason, "`wave acknowledge host-0`, with --failed")
+	c.reportFailedPatch()
+	c.startWave(newHookPolicy(1), "host-0")
+	require.EqualValues(t, 1, c.rebootClaimedHosts(time.Second, nil).DoneCount)
+}
