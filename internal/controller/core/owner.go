@@ -142,11 +142,13 @@ func (c *Core) reportIfLost(v *vm, closed *attempt) {
 	}
 }
 
+const powerOffReason = "the guest has powered itself off"
+
 // describeEnd is for a report with HasEndedHere.
 func describeEnd(h *host, report *nodepb.CopyReport) string {
 	switch report.GuestState {
 	case apiv1.GuestState_GUEST_STATE_POWERED_OFF:
-		return "the guest has powered itself off"
+		return powerOffReason
 	case apiv1.GuestState_GUEST_STATE_CRASHED:
 		return fmt.Sprintf("the guest crashed on %s: %s", h.Name, truncateReason(cmp.Or(report.GuestStateDetail, report.Reason)))
 	}

@@ -12,6 +12,7 @@ import (
 // whose records predate the stop finds a grant that they lack, and does not start the VM by itself.
 
 const (
+	pendingMarkReason  = "waiting for the store nodes to record the stop"
 	unmarkedStopReason = "the guest has ended, but no disk has a quorum to record that, so outdated records could restart it automatically"
 	unmarkedStopRemedy = "restore the store nodes of its disks; if their data is gone, run `disk recover`, or `store confirm-down` or `store confirm-empty` for each"
 )
@@ -57,8 +58,8 @@ func (c *Core) isAwaitingStopMark(v *vm) bool {
 	}
 	switch {
 	case isInProgress:
-		v.waitReason = "waiting for the store nodes to record the stop"
-	case v.Stop.RequiresMark && slices.ContainsFunc(v.disks, (*disk).isMarkAwaitingQuorum):
+		v.waitReason = pendingMarkReason
+	case v.Stop.RequiresMark && slices.ContainsFunc(v.disks, c.isMarkAwaitingQuorum):
 		v.waitReason = unmarkedStopReason
 	default:
 		return false
@@ -67,10 +68,26 @@ func (c *Core) isAwaitingStopMark(v *vm) bool {
 	return true
 }
 
+// isPowerOffUnmarked reports whether the guest has powered itself off, and outdated records would still restart it.
+func (v *vm) isPowerOffUnmarked() bool {
+	return v.Reason == powerOffReason && v.Stop == nil && !v.mayUseDisks() && v.mayRestartAfterRollback()
+}
+
+// waitForPowerOffMark requires isPowerOffUnmarked. The VM is shown as stopping meanwhile.
+func (c *Core) waitForPowerOffMark(v *vm) {
+	if !slices.ContainsFunc(v.disks, (*disk).MayRegainCoverage) {
+		return
+	}
+	if v.waitReason = pendingMarkReason; slices.ContainsFunc(v.disks, c.isMarkAwaitingQuorum) {
+		v.waitReason = unmarkedStopReason
+	}
+	c.scheduleReconcile(v, c.now.Add(blockedStartInterval))
+}
+
 // isMarkAwaitingQuorum is false if another user of d prevents the mark, since its grant proves as much.
-func (d *disk) isMarkAwaitingQuorum() bool {
+func (c *Core) isMarkAwaitingQuorum(d *disk) bool {
 	isSilent := d.hasMarkTimedOut || d.lastSurvey != nil && d.lastSurvey.err != nil
-	return d.NeedsStopMark && (isSilent || d.GetAvailableCoverage() == segments.NoQuorum) && d.MayRegainCoverage()
+	return d.NeedsStopMark && (isSilent || d.GetAvailableCoverage() == segments.NoQuorum || c.checkGeneration(d) != nil) && d.MayRegainCoverage()
 }
 
 // advanceStopMark reports whether the mark is on its way to the replicas.
@@ -95,7 +112,7 @@ func (c *Core) advanceStopMark(d *disk) (isInProgress bool) {
 	case d.GetAvailableCoverage() == segments.NoQuorum:
 		return c.isExpectingQuorum(d)
 	}
-	if err := c.checkDiskGrants(d, checkForGrant); err != nil {
+	if err := c.checkGrants(checkForGrant, d); err != nil {
 		return isSurveyPending(err)
 	}
 	c.sendStopMark(d)

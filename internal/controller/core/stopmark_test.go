@@ -156,3 +156,39 @@ func TestStartThatNeverBootsLeavesTheStopMarkPending(t *testing.T) {
 	c.waitForVMState("vm", stateStopped)
 	c.requireUnconfirmedStop()
 }
+
+func TestPowerOffIsShownAsStoppedOnlyOnceItIsMarked(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	created := c.createRestartingVM("vm", "host-0")
+	backup := c.takeSnapshot()
+	c.switchStores(c.stores, nil)
+	c.hosts[0].PowerOffGuest(created.Spec.Id)
+	c.sleep(10 * time.Second)
+	for range 2 {
+		require.Equal(t, apiv1.VmState_VM_STATE_STOPPING, c.getVM("vm").State)
+		require.Contains(t, c.getVM("vm").Remedy, "restore the store nodes")
+		c.hosts[0].Reboot(0)
+		c.restartController(0)
+		c.sleep(10 * time.Second)
+	}
+	c.switchStores(nil, c.stores)
+	require.Contains(t, c.waitForVMState("vm", stateStopped).Reason, "powered itself off")
+	c.restoreEtcd(backup)
+	c.sleep(time.Minute)
+	c.requireRunningHosts(created)
+}
+
+func TestStopIsNotMarkedOnDiscardedReplicas(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	c.restoreWithDiscardedReplicas(func() map[string][]byte {
+		mustCall(c, (*core.Core).UpdateVM, &apiv1.UpdateVmRequest{Name: "vm", AutoRestart: new(true)})
+		mustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm", Wait: true})
+		backup := c.takeMarkedBackup()
+		mustCall(c, (*core.Core).UpdateVM, &apiv1.UpdateVmRequest{Name: "vm", AutoRestart: new(false)})
+		c.hosts[0].Reboot(0)
+		return backup
+	})
+	requireRefusal(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Force: true, Wait: true}, codes.Aborted, "store-2")
+	c.switchStores(nil, c.stores[2:])
+	c.waitForVMState("vm", stateStopped)
+}

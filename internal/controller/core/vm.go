@@ -76,6 +76,9 @@ func (c *Core) attachDisks(v *vm) *apiv1.DiskSpec {
 		v.disks[index].vm = v
 	}
 	c.queueEarlySurveys(v.disks...)
+	if v.isPowerOffUnmarked() {
+		c.vmQueue.push(v)
+	}
 	return nil
 }
 
@@ -167,6 +170,8 @@ func (c *Core) reconcileVM(v *vm) {
 	case v.Stop != nil:
 		c.advanceStop(v)
 	case v.attempt != nil:
+	case v.isPowerOffUnmarked():
+		c.waitForPowerOffMark(v)
 	case v.Start != nil && !v.IsActive:
 		c.advanceStart(v)
 	case report.GetState() == copyRunning && report.OutgoingAttemptId == 0:

@@ -40,6 +40,9 @@ func (c *Core) explainVM(v *vm) (reason, remedy string) {
 	diskWait := c.describeDiskWait(v)
 	switch state, condition := v.getCondition(); {
 	case v.waitReason == unmarkedStopReason:
+		for _, d := range v.disks {
+			diskWait = cmp.Or(diskWait, c.storage.DescribeGenerationWait(d.Disk))
+		}
 		return unmarkedStopReason + "; " + cmp.Or(diskWait, "its store nodes do not answer"), unmarkedStopRemedy
 	case v.isStale() && !v.IsActive && state != apiv1.VmState_VM_STATE_STARTING:
 		return c.explainStaleness(v)
@@ -73,6 +76,9 @@ func (c *Core) explainVM(v *vm) (reason, remedy string) {
 
 // getCondition returns the state to show and, if the owner reports that the guest is not working, why.
 func (v *vm) getCondition() (state apiv1.VmState, reason string) {
+	if v.waitReason == pendingMarkReason || v.waitReason == unmarkedStopReason {
+		return apiv1.VmState_VM_STATE_STOPPING, ""
+	}
 	index := slices.IndexFunc(v.reporters, func(h *host) bool { return h.Name == v.Owner.GetHost() })
 	if index < 0 || !v.IsActive || v.state != apiv1.VmState_VM_STATE_RUNNING {
 		return v.state, ""

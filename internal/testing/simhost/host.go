@@ -147,10 +147,15 @@ func (h *Host) CrashAfterFirstVM(delay, downtime time.Duration) {
 }
 
 // ExitGuest ends the VMM process of a VM.
-func (h *Host) ExitGuest(vmID uint64) {
+func (h *Host) ExitGuest(vmID uint64) { h.endGuest(vmID, apiv1.GuestState_GUEST_STATE_UNSPECIFIED) }
+
+// PowerOffGuest is a shutdown that the guest itself has begun.
+func (h *Host) PowerOffGuest(vmID uint64) { h.endGuest(vmID, apiv1.GuestState_GUEST_STATE_POWERED_OFF) }
+
+func (h *Host) endGuest(vmID uint64, state apiv1.GuestState) {
 	if v, _ := h.vms.Get(vmID); v != nil && v.copy != nil && h.IsUp() {
 		v.copy.end()
-		v.machine.HandleGuestExit(v.copy, apiv1.GuestState_GUEST_STATE_UNSPECIFIED, nil)
+		v.machine.HandleGuestExit(v.copy, state, nil)
 	}
 }
 

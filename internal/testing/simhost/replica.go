@@ -142,7 +142,7 @@ func (s *Store) describeSegments(request *nodepb.DescribeSegments) (reports []*n
 			report.Configuration, report.Description = r.token, &nodepb.SegmentDescription{
 				RequestId: request.RequestId, WasComplete: r.hasData, JoinedVersion: r.config.Version,
 				WatermarkEpoch: uint64(s.Watermark.Epoch), WatermarkSequence: s.Watermark.Sequence,
-				HighestGrantNumber: disk.getHighestGrantNumber(), Fence: uint64(disk.fence), Grants: grants,
+				HighestGrantNumber: disk.getHighestGrantNumber(), Fence: uint64(max(disk.fence, vdisk.NewEpoch(r.config.RecoveryGrant, 0))), Grants: grants,
 			}
 			reports = append(reports, report)
 		}
