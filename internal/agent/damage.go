@@ -112,10 +112,15 @@ func (a *agent) rebuildVM(ctx context.Context, held *heldCopy) error {
 		FormatVersion: handoff.RecordFormatVersion, VmId: held.vmID, State: nodepb.CopyState_COPY_STATE_RUNNING,
 		GrantNumber: assignment.GrantNumber, GrantFloor: assignment.GrantNumber + 1, AttemptId: assignment.AttemptId,
 	}
+	damagedPath := a.runtime.getRecordPath(held.vmID) + damagedSuffix
+	// The new record needs these blocks if the runtime directory is full.
+	if err := os.Truncate(damagedPath, 0); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	if err := a.restoreRecord(record, held.grantNumbers); err != nil {
 		return err
 	}
-	if err := os.Remove(a.runtime.getRecordPath(held.vmID) + damagedSuffix); err != nil {
+	if err := os.Remove(damagedPath); err != nil {
 		a.logger.Warn("could not remove a damaged record", "error", err)
 	}
 	a.releaseHeldCopy(held)

@@ -73,10 +73,9 @@ func TestHostReservesMemoryAndGuestsHaveHigherOOMScoresThanTheAgent(t *testing.T
 	require.Equal(t, min(1000, readAdjustment(c.GetNode("host-0").GetPID())+1000), readAdjustment(c.findGuestPID()))
 }
 
-func TestStartLeavesAHostWithAFullRuntimeDirectory(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, cluster.Config{})
-	full := c.GetNode("host-1")
+// limitRuntimeDirectory restarts host-1 on a small file system, which fillDirectory exhausts.
+func (c *testCluster) limitRuntimeDirectory() (fillDirectory func()) {
+	t, full := c.t, c.GetNode("host-1")
 	full.Kill()
 	err := unix.Mount("tmpfs", full.RuntimeDirectory, "tmpfs", 0, "size=1m,mode=700")
 	if errors.Is(err, unix.EPERM) {
@@ -90,7 +89,28 @@ func TestStartLeavesAHostWithAFullRuntimeDirectory(t *testing.T) {
 		return err == nil && info.Sys().(*syscall.Stat_t).Blocks > 0
 	})
 	require.NoError(t, c.WaitUntilReady(c.ctx))
-	require.ErrorIs(t, os.WriteFile(filepath.Join(full.RuntimeDirectory, "filler"), make([]byte, 2<<20), 0o600), unix.ENOSPC)
+	return func() {
+		require.ErrorIs(t, os.WriteFile(filepath.Join(full.RuntimeDirectory, "filler"), make([]byte, 2<<20), 0o600), unix.ENOSPC)
+	}
+}
+
+func TestDamagedRecordIsRebuiltInAFullRuntimeDirectory(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, cluster.Config{})
+	fillDirectory := c.limitRuntimeDirectory()
+	c.migrateAndWait("host-1")
+	c.damageRecord("host-1", c.getVM().Spec.Id, 10)
+	fillDirectory()
+	require.NoError(t, c.GetNode("host-1").Start(c.ctx))
+	c.requireProgress()
+	c.migrateAndWait("host-0")
+	c.requireProgress()
+}
+
+func TestStartLeavesAHostWithAFullRuntimeDirectory(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, cluster.Config{})
+	c.limitRuntimeDirectory()()
 
 	// host-1 is the emptiest.
 	created, err := c.Operator.CreateVm(c.ctx, &apiv1.CreateVmRequest{Wait: true, Spec: &apiv1.VmSpec{

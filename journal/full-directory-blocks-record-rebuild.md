@@ -1,0 +1,9 @@
+# A damaged record was not rebuilt in a full runtime directory
+
+**Found by** a tester (a model) of the operator's tools. The running guest stayed `stalled`, and `vm show` called it paused or silent.
+
+**Cause.** The damaged file kept the blocks that were reserved for the record.
+
+**Fix.** Once the guest is seen to run, the agent empties that file before it writes the new record. The rebuild still waits for one free inode.
+
+**Test.** `TestDamagedRecordIsRebuiltInAFullRuntimeDirectory`.
