@@ -1,11 +1,11 @@
-# A full external etcd leaves no leader
+# A full external etcd left no leader
 
 **Found by** a tester (a model) of the known faults. With a quota of 2 MiB, `disk create` filled etcd, and every command then failed with "knows no leader".
 
 **Cause.** A term is claimed and renewed with a put, which etcd refuses under its NOSPACE alarm.
 
-**Fix.** In part. `GetLeader` has a new field `problem`, so commands and the log name the quota and the `etcdctl` commands. A leader returns by itself once the alarm is cleared.
+**Fix.** A controller whose claim is refused compacts etcd, defragments its members and clears the alarm, as [the embedded member does](embedded-etcd-nospace.md). It does not if etcd has a key of another program, whose history that would drop. Then, and if live records fill the quota, commands and the log name the `etcdctl` steps, which need no leader. A leader without a put was rejected, because it could not exclude a second one.
 
-**Open.** Lists, deletions and backups still fail until then. [The embedded member's recovery](embedded-etcd-nospace.md) was not extended: a compaction drops the history of every user of that etcd, a defragmentation blocks them, and neither helps if live keys fill it. A leader without a put could not exclude a second one.
+That alone failed in three of five runs: `disk create` went on until live records filled the quota, and no deletion fitted. So new disks are then refused above 90%.
 
-**Test.** `TestCallNamesTheRemedyForAFullExternalEtcd`. `TestDisksAreListedWithAFullExternalEtcd` is expected to fail.
+**Test.** `TestFullExternalEtcdKeepsSpaceForADeletion`, `TestDisksAreListedWithAFullExternalEtcd`, `TestCallNamesTheRemedyForAFullExternalEtcd`.

@@ -130,6 +130,11 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 				return nil
 			}
 		})
+	} else {
+		group.Go(func() error {
+			election.RunExternalMaintenance(ctx)
+			return nil
+		})
 	}
 	return group.Wait()
 }
@@ -173,8 +178,8 @@ func (d *daemon) runTerms(ctx context.Context, election *etcd.Election) error {
 		err = current.Run(ctx, core.Config{
 			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 			Signer: d.signer, Verifier: config.Credentials.GrantVerifier(), ValidateSpec: drivers.ValidateSpec, Logger: config.Logger,
-			CheckHandoffOptions: drivers.CheckHandoffOptions,
-			Features:            feature.List(), EtcdMembers: d.member.ListNames(),
+			CheckHandoffOptions: drivers.CheckHandoffOptions, CheckRecordSpace: election.CheckRecordSpace,
+			Features: feature.List(), EtcdMembers: d.member.ListNames(),
 			StoreDeadAfter: config.StoreDeadAfter, MaxRebuilds: config.MaxRebuilds, MigrationHistory: config.MigrationHistory,
 			MaxMigrations: config.MaxMigrations, AttemptTimeout: config.AttemptTimeout, OnAttemptEnded: d.attemptObserver.ObserveFinalAttempt,
 			OnDiskImpact: d.attemptObserver.ObserveDiskImpact,

@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -9,17 +10,13 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/etcd/etcdtest"
-	"drainless/internal/testing/knownissue"
 )
 
-// startClusterWithFullEtcd returns once the controller has found that its external etcd refuses writes.
-func startClusterWithFullEtcd(t *testing.T) *cluster {
+func startClusterWithExternalEtcd(t *testing.T, controllerCount int) *cluster {
 	c := newCluster(t)
-	c.etcd = etcdtest.Start(t, c.authority, "127.0.0.1:0")
-	c.startNodes(1, 1)
+	c.etcd = etcdtest.Start(t, c.authority, reserveAddress(t))
+	c.startNodes(controllerCount, 1)
 	c.createDisk("first")
-	c.etcd.SetSpaceAlarm(true)
-	c.waitForLog(c.controllers[0], "database space exceeded")
 	return c
 }
 
@@ -31,7 +28,11 @@ func (c *cluster) tryListDisks() error {
 
 func TestCallNamesTheRemedyForAFullExternalEtcd(t *testing.T) {
 	t.Parallel()
-	c := startClusterWithFullEtcd(t)
+	c := startClusterWithExternalEtcd(t, 1)
+	c.etcd.PutKey("/other-program", 1)
+	c.etcd.SetSpaceAlarm(true)
+	c.waitForLog(c.controllers[0], "database space exceeded")
+	c.waitForLog(c.controllers[0], "has keys of another program")
 	c.waitUntil("a call names the remedy", func() bool {
 		err := c.tryListDisks()
 		require.Error(t, err)
@@ -44,5 +45,28 @@ func TestCallNamesTheRemedyForAFullExternalEtcd(t *testing.T) {
 
 func TestDisksAreListedWithAFullExternalEtcd(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "etcd-nospace-leaves-no-leader", startClusterWithFullEtcd(t).tryListDisks())
+	c := startClusterWithExternalEtcd(t, 3)
+	for range 8 {
+		c.etcd.PutKey("/history", 1<<20)
+	}
+	c.etcd.DeleteKey("/history")
+	c.etcd.SetQuota(4 << 20)
+	require.Equal(t, []string{"first"}, c.listDiskNames())
+	c.createDisk("second")
+}
+
+func TestFullExternalEtcdKeepsSpaceForADeletion(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithExternalEtcd(t, 1)
+	c.etcd.SetQuota(1 << 20)
+	diskCount := 0
+	c.waitUntil("a new disk is refused", func() bool {
+		diskCount++
+		_, err := c.client.CreateDisk(c.ctx, &apiv1.CreateDiskRequest{Name: fmt.Sprint("disk-", diskCount), SizeBytes: 256 << 30})
+		if err != nil {
+			require.ErrorContains(t, err, "etcd uses")
+		}
+		return err != nil
+	})
+	require.NoError(t, getError(c.client.DeleteDisk(c.ctx, &apiv1.DeleteDiskRequest{Name: "disk-1"})))
 }

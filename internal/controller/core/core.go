@@ -80,7 +80,9 @@ type Config struct {
 	ValidateSpec func(*apiv1.VmSpec) error
 	// CheckHandoffOptions, if not nil, returns why a VM's VMM cannot migrate it with the options.
 	CheckHandoffOptions func(*apiv1.VmSpec, *apiv1.HandoffOptions) error
-	Logger              *slog.Logger
+	// CheckRecordSpace, if not nil, returns an error while etcd has no space for a new disk.
+	CheckRecordSpace func() error
+	Logger           *slog.Logger
 	// OnAttemptEnded, if not nil, gets a copy of each attempt after the Sink.Write that makes it final.
 	OnAttemptEnded func(*apiv1.Migration)
 	// OnDiskImpact, if not nil, gets the impact of each attempt once in a term.

@@ -67,6 +67,11 @@ func (c *Core) validateNewDisk(name string, sizeBytes uint64) error {
 	if err := c.validateNewDiskName(name); err != nil {
 		return err
 	}
+	if c.config.CheckRecordSpace != nil {
+		if err := c.config.CheckRecordSpace(); err != nil {
+			return status.Error(codes.ResourceExhausted, err.Error())
+		}
+	}
 	if err := c.storage.CheckCapacity(); err != nil {
 		return status.Error(codes.ResourceExhausted, err.Error())
 	}

@@ -66,6 +66,8 @@ type Election struct {
 	renewalTime time.Time
 	// isEtcdFull is set from a claim that etcd refused for its quota until the next claim or renewal.
 	isEtcdFull bool
+	// quotaBytes is zero until an external etcd has reached it.
+	usedBytes, quotaBytes int64
 	// termChanged is closed and replaced when the term changes.
 	termChanged chan struct{}
 }

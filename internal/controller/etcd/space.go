@@ -11,9 +11,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-// An external etcd may have other users, whose history and alarms are not the controller's to drop.
 const fullEtcdProblem = "etcd has reached its quota and refuses writes (NOSPACE); " +
-	"for an external etcd, run `etcdctl compact REVISION` and `etcdctl defrag --cluster`, or raise its --quota-backend-bytes, and then `etcdctl alarm disarm`; " +
+	"if an external etcd does not recover, run `etcdctl compact REVISION` and `etcdctl defrag --cluster`, or raise its --quota-backend-bytes, and then `etcdctl alarm disarm`; " +
 	"the embedded one recovers by itself, unless the controller's log asks for a higher --etcd-quota"
 
 // GetProblem returns why this controller cannot claim a term, if that may need an operator, or "".
@@ -35,7 +34,7 @@ func (e *Election) noteClaimResult(err error) {
 // clearSpaceAlarms ends the NOSPACE alarm, which a member raises when its database
 // reaches its quota. All members refuse every write until then.
 func (m *Member) clearSpaceAlarms(ctx context.Context) error {
-	alarms := slices.DeleteFunc(m.etcd.Server.Alarms(), func(alarm *etcdserverpb.AlarmMember) bool { return alarm.Alarm != etcdserverpb.AlarmType_NOSPACE })
+	alarms := selectSpaceAlarms(m.etcd.Server.Alarms())
 	if len(alarms) == 0 {
 		return nil
 	}
@@ -62,8 +61,16 @@ func (m *Member) reclaimSpace(ctx context.Context, alarms []*etcdserverpb.AlarmM
 	if err := server.Defragment(); err != nil {
 		return fmt.Errorf("defragment the database: %w", err)
 	}
+	return disarmAlarms(ctx, m.Client, alarms)
+}
+
+func selectSpaceAlarms(alarms []*etcdserverpb.AlarmMember) []*etcdserverpb.AlarmMember {
+	return slices.DeleteFunc(alarms, func(alarm *etcdserverpb.AlarmMember) bool { return alarm.Alarm != etcdserverpb.AlarmType_NOSPACE })
+}
+
+func disarmAlarms(ctx context.Context, client *clientv3.Client, alarms []*etcdserverpb.AlarmMember) error {
 	for _, alarm := range alarms {
-		if _, err := m.Client.AlarmDisarm(ctx, (*clientv3.AlarmMember)(alarm)); err != nil {
+		if _, err := client.AlarmDisarm(ctx, (*clientv3.AlarmMember)(alarm)); err != nil {
 			return fmt.Errorf("clear the alarm of member %x: %w", alarm.MemberID, err)
 		}
 	}

@@ -78,6 +78,7 @@ func (t *Term) Commit(ctx context.Context, changes []record.Change) error {
 	}
 	t.leaderRevision, t.leaderValue = revision, value
 	t.election.setLeader(leadership)
+	t.election.noteWrites(changes)
 	return nil
 }
 

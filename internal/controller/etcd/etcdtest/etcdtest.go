@@ -84,6 +84,24 @@ func (s *Server) SetSpaceAlarm(isRaised bool) {
 	require.NoError(s.t, err)
 }
 
+// PutKey writes a key with valueBytes of zeros.
+func (s *Server) PutKey(key string, valueBytes int) {
+	_, err := s.etcd.Server.Put(s.t.Context(), &etcdserverpb.PutRequest{Key: []byte(key), Value: make([]byte, valueBytes)})
+	require.NoError(s.t, err)
+}
+
+// DeleteKey keeps the history of key.
+func (s *Server) DeleteKey(key string) {
+	_, err := s.etcd.Server.DeleteRange(s.t.Context(), &etcdserverpb.DeleteRangeRequest{Key: []byte(key)})
+	require.NoError(s.t, err)
+}
+
+// SetQuota restarts the member with a limit on the size of its database.
+func (s *Server) SetQuota(quotaBytes int64) {
+	// etcd measures its database only at the end of a batch, and one of the default size could exceed a small quota.
+	s.Restart(func() { s.config.QuotaBackendBytes, s.config.BackendBatchLimit = quotaBytes, 1 })
+}
+
 func (s *Server) startMember() {
 	s.config.ListenClientUrls = []url.URL{{Scheme: "https", Host: s.Address}}
 	etcd, err := embed.StartEtcd(s.config)
