@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -155,4 +156,26 @@ func TestBackupOfLostRecordsReplacesNoGoodOne(t *testing.T) {
 	require.ErrorContains(t, saveBackup(false), `1 disks, such as "first"`)
 	require.ErrorContains(t, saveBackup(false), `1 disks, such as "first"`)
 	require.NoError(t, saveBackup(true))
+}
+
+func TestCallNamesWhatAStartingControllerWaitsFor(t *testing.T) {
+	t.Parallel()
+	for expectedCause, hasWrongAddress := range map[string]bool{"ask controller-1": false, "does not lead to this process": true} {
+		t.Run(expectedCause, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t)
+			first := c.addController()
+			c.client = c.newClient()
+			if first.setMembers(first, c.addController(), c.addController()); hasWrongAddress {
+				first.arguments = append(first.arguments, "--etcd-peer-listen", reserveAddress(t))
+			}
+			first.start()
+			c.client.LeaderTimeout = 2 * time.Second
+			c.waitUntil("a call names the cause", func() bool {
+				_, err := c.client.ListDisks(c.ctx, &apiv1.ListDisksRequest{})
+				require.Error(t, err)
+				return strings.Contains(err.Error(), expectedCause)
+			})
+		})
+	}
 }

@@ -9,8 +9,6 @@ import (
 	"log"
 	"net/http"
 
-	"golang.org/x/time/rate"
-
 	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
@@ -24,7 +22,7 @@ const processPath = "/drainless-process"
 
 // holdPeerAddress serves the peer port until release, and returns once address is seen to lead
 // to it. If isEmpty, the port tells the other controllers that this member has no data.
-func holdPeerAddress(ctx context.Context, config MemberConfig, address string, isEmpty bool, logEnd *nodepb.LogPosition) (release func(), err error) {
+func holdPeerAddress(ctx context.Context, config MemberConfig, address string, isEmpty bool, logEnd *nodepb.LogPosition, wait *startWait) (release func(), err error) {
 	listener, err := tls.Listen("tcp", config.PeerListen, config.Credentials.NewServerTLSConfig(pki.RoleController))
 	if err != nil {
 		return nil, fmt.Errorf("listen on --etcd-peer-listen: %w", err)
@@ -48,23 +46,22 @@ func holdPeerAddress(ctx context.Context, config MemberConfig, address string, i
 		server.Close()
 		listener.Close()
 	}
-	if err := waitForOwnToken(ctx, config, address, token); err != nil {
+	if err := waitForOwnToken(ctx, config, address, token, wait); err != nil {
 		release()
 		return nil, err
 	}
 	return release, nil
 }
 
-func waitForOwnToken(ctx context.Context, config MemberConfig, address, token string) error {
+func waitForOwnToken(ctx context.Context, config MemberConfig, address, token string, wait *startWait) error {
 	name := config.Credentials.Identity().Name
-	warning := rate.Sometimes{Interval: commitTimeout}
 	for ctx.Err() == nil {
 		switch body, err := fetchPeerPath(ctx, config.Credentials, name, address, processPath); {
 		case err != nil:
-			warning.Do(func() {
-				config.Logger.Warn("this controller's address in --etcd-cluster does not lead to this process, so another may have its certificate; waiting",
-					"address", address, "error", err)
-			})
+			cause := fmt.Errorf("this controller's address in --etcd-cluster does not lead to this process, so another may have its certificate; correct %s, or stop that process: %w", address, err)
+			if err := wait.reportCause(cause); err != nil {
+				return err
+			}
 		case string(body) == token:
 			return nil
 		default:

@@ -85,7 +85,9 @@ func prepareToJoin(ctx context.Context, config MemberConfig, peerAddresses map[s
 		return err
 	}
 	isEmpty, logEnd := !wal.Exist(datadir.ToWALDir(directory)), readLogEnd(config)
-	releasePeerAddress, err := holdPeerAddress(ctx, config, peerAddresses[config.Credentials.Identity().Name], isEmpty, logEnd)
+	wait := newStartWait(config)
+	defer wait.close()
+	releasePeerAddress, err := holdPeerAddress(ctx, config, peerAddresses[config.Credentials.Identity().Name], isEmpty, logEnd, wait)
 	if err != nil {
 		return err
 	}
@@ -94,10 +96,10 @@ func prepareToJoin(ctx context.Context, config MemberConfig, peerAddresses map[s
 		if etcdConfig.ClusterState = embed.ClusterStateFlagExisting; config.AcceptsOldRecords {
 			return nil
 		}
-		return waitUntilVoteIsSafe(ctx, config, peerAddresses, logEnd)
+		return waitUntilVoteIsSafe(ctx, config, peerAddresses, logEnd, wait)
 	}
 
-	for tryCount := 1; ctx.Err() == nil; tryCount++ {
+	for ctx.Err() == nil {
 		members, err := negotiateMembership(ctx, config, peerAddresses)
 		if len(members) > 0 {
 			etcdConfig.ClusterState, etcdConfig.InitialCluster = embed.ClusterStateFlagExisting, formatInitialCluster(members, etcdConfig)
@@ -105,8 +107,9 @@ func prepareToJoin(ctx context.Context, config MemberConfig, peerAddresses map[s
 		if err == nil {
 			return nil
 		}
-		if tryCount%100 == 0 {
-			config.Logger.Warn("the data directory is empty; waiting for the other members of --etcd-cluster", "error", err)
+		if err := wait.reportCause(fmt.Errorf("the data directory is empty; waiting for the other members of --etcd-cluster, "+
+			"which may have the records; start them, or restore a backup on every controller: %w", err)); err != nil {
+			return err
 		}
 		_ = clock.Sleep(ctx, retryDelay)
 	}

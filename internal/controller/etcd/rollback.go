@@ -11,14 +11,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
-	"golang.org/x/time/rate"
 
 	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/nodelink"
@@ -112,11 +110,8 @@ func fetchStates(ctx context.Context, config MemberConfig, peerAddresses map[str
 }
 
 // waitUntilVoteIsSafe returns once the member whose log ends at logEnd may start.
-func waitUntilVoteIsSafe(ctx context.Context, config MemberConfig, peerAddresses map[string]string, logEnd *nodepb.LogPosition) error {
-	var cause atomic.Pointer[error]
-	cause.Store(new(errors.New("this controller is starting")))
+func waitUntilVoteIsSafe(ctx context.Context, config MemberConfig, peerAddresses map[string]string, logEnd *nodepb.LogPosition, wait *startWait) error {
 	var listenTime time.Time
-	warning := rate.Sometimes{Interval: commitTimeout}
 	ownName, names := config.Credentials.Identity().Name, slices.Sorted(maps.Keys(peerAddresses))
 	states, answerTimes := map[string]memberState{}, map[string]time.Time{}
 	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, 4*retryDelay) {
@@ -128,11 +123,9 @@ func waitUntilVoteIsSafe(ctx context.Context, config MemberConfig, peerAddresses
 			}
 		}
 		if listenTime.IsZero() {
-			stopListening, err := config.ListenToNodes(func() error { return *cause.Load() })
-			if err != nil {
+			if err := wait.listenToNodes(); err != nil {
 				return err
 			}
-			defer stopListening()
 			listenTime = time.Now()
 		}
 		states[ownName] = memberState{LogEnd: logEnd}
@@ -146,8 +139,9 @@ func waitUntilVoteIsSafe(ctx context.Context, config MemberConfig, peerAddresses
 		if err == nil {
 			return nil
 		}
-		cause.Store(&err)
-		warning.Do(func() { config.Logger.Warn("this controller does not vote yet", "cause", err) })
+		if err := wait.reportCause(err); err != nil {
+			return err
+		}
 	}
 	return ctx.Err()
 }
