@@ -17,19 +17,23 @@ import (
 
 const (
 	maxHandshakeCount = 128
-	// admissionTimeout is how long a slow peer counts against maxHandshakeCount.
+	// admissionTimeout is how long an unfinished handshake can keep a later one waiting.
 	admissionTimeout = 500 * time.Millisecond
 	// A TLS record begins with a header whose last two bytes are its length.
 	recordHeaderBytes, maxPeekedBytes = 5, 2048
 )
 
 // LimitHandshakes returns a listener for NewServer that leaves connections in the kernel's
-// backlog while maxHandshakeCount are in their handshake. Thousands at once would share the
+// backlog while maxHandshakeCount handshakes are computing. Thousands at once would share the
 // CPU until all had timed out, and starve the established streams: see journal/fleet-scale.md.
-// A connection counts only once it has sent its first record. Of the others, it keeps the
-// latest maxPendingCount.
+// A connection counts from its first record until its handshake waits for the peer. The listener
+// keeps the latest maxPendingCount that have sent no record, and as many unfinished handshakes.
 func LimitHandshakes(listener net.Listener) net.Listener {
-	l := &admittingListener{Listener: listener, permits: make(chan struct{}, maxHandshakeCount), admitted: make(chan net.Conn)}
+	return newAdmittingListener(listener, admissionTimeout)
+}
+
+func newAdmittingListener(listener net.Listener, timeout time.Duration) *admittingListener {
+	l := &admittingListener{Listener: listener, timeout: timeout, permits: make(chan struct{}, maxHandshakeCount), admitted: make(chan net.Conn)}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	go l.acceptSockets()
 	return l
@@ -37,6 +41,7 @@ func LimitHandshakes(listener net.Listener) net.Listener {
 
 type admittingListener struct {
 	net.Listener
+	timeout  time.Duration
 	permits  chan struct{}
 	admitted chan net.Conn
 	ctx      context.Context
@@ -45,12 +50,15 @@ type admittingListener struct {
 	mutex sync.Mutex
 	// silent has each net.Conn whose first record is incomplete, oldest first.
 	silent list.List
+	// handshakes has each *admittedConn until its endHandshake, oldest first.
+	handshakes list.List
 }
 
-// admittedConn holds a permit until release.
+// admittedConn holds a permit until releasePermit or endHandshake.
 type admittedConn struct {
 	net.Conn
-	release func()
+	startTime                   time.Time
+	releasePermit, endHandshake func()
 }
 
 func (l *admittingListener) Accept() (net.Conn, error) {
@@ -91,13 +99,36 @@ func (l *admittingListener) admitSocket(socket net.Conn) {
 		socket.Close()
 		return
 	}
-	release := sync.OnceFunc(func() { <-l.permits })
-	time.AfterFunc(admissionTimeout, release)
+	conn := &admittedConn{Conn: socket, releasePermit: sync.OnceFunc(func() { <-l.permits })}
+	for !l.addHandshake(conn) {
+		time.Sleep(acceptRetryDelay)
+	}
+	time.AfterFunc(l.timeout, conn.releasePermit)
 	select {
-	case l.admitted <- &admittedConn{Conn: socket, release: release}:
+	case l.admitted <- conn:
 	case <-l.ctx.Done():
 		socket.Close()
 	}
+}
+
+// addHandshake returns false if there are maxPendingCount, and none has had l.timeout.
+func (l *admittingListener) addHandshake(conn *admittedConn) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if oldest := l.handshakes.Front(); l.handshakes.Len() == maxPendingCount {
+		if time.Since(oldest.Value.(*admittedConn).startTime) < l.timeout {
+			return false
+		}
+		l.handshakes.Remove(oldest).(*admittedConn).Close()
+	}
+	element := l.handshakes.PushBack(conn)
+	conn.startTime, conn.endHandshake = time.Now(), func() {
+		conn.releasePermit()
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.handshakes.Remove(element)
+	}
+	return true
 }
 
 func (l *admittingListener) addSilentSocket(socket net.Conn) {

@@ -28,14 +28,21 @@ type secureConn struct {
 }
 
 func newSecureConn(ctx context.Context, tcp net.Conn, newSide func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*secureConn, error) {
+	var onReadWait func()
+	if admitted, isAdmitted := tcp.(*admittedConn); isAdmitted {
+		defer admitted.endHandshake()
+		tcp, onReadWait = admitted.Conn, admitted.releasePermit
+	}
 	socket, err := newBatchingSocket(tcp)
 	if err != nil {
 		return nil, err
 	}
+	socket.onReadWait = onReadWait
 	conn := &secureConn{Conn: tcp, socket: socket, tls: newSide(socket, config)}
 	if err := conn.tls.HandshakeContext(ctx); err != nil {
 		return nil, err
 	}
+	socket.onReadWait = nil
 	conn.peer, err = pki.ParseIdentity(conn.tls.ConnectionState().PeerCertificates[0])
 	return conn, err
 }

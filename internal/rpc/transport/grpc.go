@@ -116,10 +116,6 @@ func (c grpcCredentials) ClientHandshake(ctx context.Context, _ string, socket n
 }
 
 func (c grpcCredentials) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	if admitted, ok := socket.(*admittedConn); ok {
-		defer admitted.release()
-		socket = admitted.Conn
-	}
 	config := c.transport.credentials.NewServerTLSConfig(c.peerRoles...)
 	config.NextProtos = grpcProtocols
 	return addAuthInfo(c.transport.secure(context.Background(), socket, tls.Server, config))

@@ -35,6 +35,8 @@ type batchingSocket struct {
 	received     *buffer.Buffer
 	unread       []byte
 	readErr      error
+	// onReadWait, unless nil, runs before Read waits for the peer.
+	onReadWait func()
 	// tryReadFunc is the method value of tryRead, allocated once.
 	tryReadFunc func(descriptor uintptr) bool
 
@@ -89,6 +91,9 @@ func (s *batchingSocket) tryRead(descriptor uintptr) bool {
 	received.Release()
 	switch {
 	case errors.Is(err, syscall.EAGAIN):
+		if s.onReadWait != nil {
+			s.onReadWait()
+		}
 		return false
 	case err == nil:
 		s.readErr = io.EOF
