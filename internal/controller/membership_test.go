@@ -179,3 +179,16 @@ func TestCallNamesWhatAStartingControllerWaitsFor(t *testing.T) {
 		})
 	}
 }
+
+func TestMembersThatOmitEachOtherAreAQuorum(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 1)
+	c.createDisk("first")
+	for _, p := range c.controllers[:2] {
+		p.kill()
+		require.NoError(t, p.log.Truncate(0))
+		p.restartWithMembers(p, c.controllers[2])
+		c.waitForLog(p, "controller started")
+	}
+	c.requireQuorumWithout(c.controllers[2])
+}

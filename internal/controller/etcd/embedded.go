@@ -225,7 +225,8 @@ func newEtcdConfig(config MemberConfig, peerAddresses map[string]string) *embed.
 	c.AdvertiseClientUrls = []url.URL{newURL(config.ControllerAddress)}
 	c.PeerTLSInfo = etcdtransport.TLSInfo{
 		CertFile: getKeyPairPath(config), KeyFile: getKeyPairPath(config), TrustedCAFile: config.Credentials.AuthorityPath(),
-		ServerName: pki.RoleController.GetServerName(),
+		// A wildcard or a certificate of two roles matches ServerName, and etcd's dialer has no other check than these.
+		ServerName: pki.RoleController.GetServerName(), AllowedCNs: slices.Collect(maps.Keys(peerAddresses)),
 	}
 	c.TlsMinVersion = "TLS1.3"
 

@@ -47,6 +47,13 @@ func startServer(config MemberConfig, etcdConfig *embed.Config, hasPeers bool) (
 		s.closePeerPort()
 		return nil, err
 	}
+	// A stored member votes even if --etcd-cluster omits it.
+	if names := s.listUnknownNames(etcdConfig.PeerTLSInfo.AllowedCNs); hasPeers && len(names) > 0 {
+		s.Server.HardStop()
+		s.Close()
+		etcdConfig.PeerTLSInfo.AllowedCNs = slices.Concat(etcdConfig.PeerTLSInfo.AllowedCNs, names)
+		return startServer(config, etcdConfig, hasPeers)
+	}
 	if hasPeers {
 		handler := http.NewServeMux()
 		handler.Handle("/", etcdhttp.NewPeerHandler(s.GetLogger(), s.Server))
@@ -60,6 +67,15 @@ func startServer(config MemberConfig, etcdConfig *embed.Config, hasPeers bool) (
 		go s.peerServer.Serve(tls.NewListener(s.peerListener, config.Credentials.NewServerTLSConfig(pki.RoleController))) //nolint:errcheck // It ends with Close.
 	}
 	return s, nil
+}
+
+func (s *server) listUnknownNames(knownNames []string) (names []string) {
+	for _, member := range s.Server.Cluster().Members() {
+		if member.Name != "" && !slices.Contains(knownNames, member.Name) {
+			names = append(names, member.Name)
+		}
+	}
+	return names
 }
 
 // confirmLeader reads linearizably, because a member that was paused still names the leader of that time.
