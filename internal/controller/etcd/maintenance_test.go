@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 
@@ -53,6 +54,11 @@ func TestFollowerPromotesALearner(t *testing.T) {
 	}
 	for _, voter := range voters {
 		<-voter.etcd.Server.ReadyNotify()
+		// A member cannot join before a new cluster has decided its version.
+		require.Eventually(t, func() bool {
+			decided := voter.etcd.Server.ClusterVersion()
+			return decided != nil && version.Cluster(decided.String()) == version.Cluster(version.Version)
+		}, timeout, interval)
 	}
 	require.Eventually(t, func() bool {
 		_, _ = voters[0].Client.MemberAddAsLearner(t.Context(), []string{formatURL(addresses["c"])})
