@@ -2,7 +2,12 @@
 
 package qemu
 
-import "testing"
+import (
+	"bufio"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
 
 func (c *testCluster) createWokenVM() *testVM {
 	v := c.createLinuxVM(1, "")
@@ -27,4 +32,26 @@ func TestGuestThatWasSuspendedCanPowerOff(t *testing.T) {
 		v.startCommand("poweroff -f")
 		v.waitForState("stopped")
 	})
+}
+
+// The guest has finished its resume before an agent maps its ACPI registers.
+func TestWokenGuestGetsNoPressOfThePowerButton(t *testing.T) {
+	t.Parallel()
+	v := startCluster(t).createLinuxVM(1, "")
+	v.waitForBootCount(1)
+	v.runUntilEvent("echo mem >/sys/power/state; echo resumed >/dev/ttyS1", "SUSPEND")
+	directory := v.getDirectory()
+	v.restartAgent(func() {
+		m, err := dialMonitor(directory)
+		require.NoError(t, err)
+		defer m.socket.Close()
+		shell, err := dialSocket(directory, "shell.sock")
+		require.NoError(t, err)
+		defer shell.Close()
+		require.NoError(t, m.execute("system_wakeup", "{}", nil))
+		_, err = bufio.NewReader(shell).ReadString('\n')
+		require.NoError(t, err)
+	})
+	v.migrate()
+	require.Zero(t, v.readNumber("read count rest </sys/firmware/acpi/interrupts/ff_pwr_btn; echo $count"))
 }

@@ -20,6 +20,7 @@ const (
 	acpiDecodeBit       = 0x80
 
 	acpiBasePort    = 0x600
+	acpiStatusPort  = acpiBasePort
 	acpiEnablePort  = acpiBasePort + 2
 	acpiControlPort = acpiBasePort + 4
 	powerButtonBit  = 0x100
@@ -128,7 +129,9 @@ func (i *instance) writeACPIRegisters(ctx context.Context) error {
 	}{
 		{portDoubleWord, pciAddressPort, acpiBaseRegister}, {portDoubleWord, pciDataPort, acpiBasePort | 1},
 		{portDoubleWord, pciAddressPort, acpiControlRegister}, {portByte, pciDataPort, acpiDecodeBit},
-		{portDoubleWord, pciAddressPort, selectedRegister}, {portWord, acpiEnablePort, powerButtonBit},
+		{portDoubleWord, pciAddressPort, selectedRegister},
+		// QEMU records a wake-up as a press of the button, which the guest could not clear.
+		{portWord, acpiStatusPort, powerButtonBit}, {portWord, acpiEnablePort, powerButtonBit},
 	} {
 		if err := i.writePort(ctx, write.size, write.port, write.value); err != nil {
 			return err
