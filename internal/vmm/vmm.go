@@ -68,6 +68,8 @@ type Config struct {
 	Directory string
 	// DiskSockets are the listening vhost-user sockets, in the order of Spec.Disks.
 	DiskSockets []string
+	// DuplicateDiskSockets returns new descriptors of the agent's ends of the disks' connections.
+	DuplicateDiskSockets func() []*os.File
 	// HasMissedDisconnect reports whether some disk has no handshake on its current connection.
 	// It is set for an Adopt, and does not block.
 	HasMissedDisconnect func() bool

@@ -239,6 +239,7 @@ func (i *Instance) newVMMConfig(assignment *nodepb.Assignment) vmm.Config {
 		OnGuestState: func(state apiv1.GuestState, detail string) {
 			i.host.Scheduler.RunCallback(func() { i.host.Machine.HandleGuestState(i, state, detail) })
 		},
+		DuplicateDiskSockets: i.directory.DuplicateSockets,
 	}
 }
 

@@ -23,6 +23,7 @@ type Directory struct {
 	path      string
 	storePool *pool.Pool
 	logger    *slog.Logger
+	backends  []*vhostuser.Backend
 	// closers release the resources, in reverse order.
 	closers []func() error
 }
@@ -76,6 +77,7 @@ func (d *Directory) ServeDevice(index int, device *blk.Device) (socketPath strin
 	}
 	logger := d.logger.With("disk_index", index)
 	backend := vhostuser.NewBackend(device, logger)
+	d.backends = append(d.backends, backend)
 	served := make(chan struct{})
 	go func() {
 		defer close(served)
@@ -87,12 +89,22 @@ func (d *Directory) ServeDevice(index int, device *blk.Device) (socketPath strin
 	return socketPath, nil
 }
 
+// DuplicateSockets implements Resources.
+func (d *Directory) DuplicateSockets() (sockets []*os.File) {
+	for _, backend := range d.backends {
+		if socket := backend.DuplicateSocket(); socket != nil {
+			sockets = append(sockets, socket)
+		}
+	}
+	return sockets
+}
+
 // Close implements Resources. The Directory can be used again.
 func (d *Directory) Close() error {
 	var errs []error
 	for _, release := range slices.Backward(d.closers) {
 		errs = append(errs, release())
 	}
-	d.closers = nil
+	d.backends, d.closers = nil, nil
 	return errors.Join(errs...)
 }

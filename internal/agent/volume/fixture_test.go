@@ -3,6 +3,7 @@ package volume
 import (
 	"cmp"
 	"log/slog"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -81,6 +82,7 @@ type fixture struct {
 
 func (*fixture) MapState(_, sizeBytes int) ([]byte, error)    { return make([]byte, sizeBytes), nil }
 func (*fixture) MapLog(_, sizeBytes int) ([]byte, error)      { return make([]byte, sizeBytes), nil }
+func (*fixture) DuplicateSockets() []*os.File                 { return nil }
 func (*fixture) ServeDevice(int, *blk.Device) (string, error) { return "", nil }
 func (*fixture) Close() error                                 { return nil }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"os"
 	"slices"
 	"sync/atomic"
 
@@ -44,6 +45,8 @@ type Resources interface {
 	Attach(config client.Config) (Attachment, error)
 	// ServeDevice offers the device of disk index to a front end.
 	ServeDevice(index int, device *blk.Device) (socketPath string, err error)
+	// DuplicateSockets is vmm.Config.DuplicateDiskSockets.
+	DuplicateSockets() []*os.File
 	// Close releases everything that the other methods have returned.
 	Close() error
 }

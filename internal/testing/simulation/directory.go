@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"os"
 	"slices"
 	"strconv"
 
@@ -109,6 +110,8 @@ func (b *backend) Attach(config client.Config) (_ volume.Attachment, err error) 
 	b.agent.openCopyCount++
 	return observedAttachment{Attachment: b.attachment, agent: b.agent, guest: b.files.guest}, err
 }
+
+func (*backend) DuplicateSockets() []*os.File { return nil }
 
 func (b *backend) ServeDevice(_ int, device *blk.Device) (string, error) {
 	b.device, b.files.guest.backend = device, b

@@ -7,7 +7,9 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -35,6 +37,8 @@ type Backend struct {
 	droppedLineCount int
 	closing          context.Context
 	cancel           context.CancelFunc
+	// socket is the latest connection, which may be closed.
+	socket atomic.Pointer[net.UnixConn]
 	// serving is held for the duration of Serve.
 	serving sync.Mutex
 }
@@ -77,12 +81,31 @@ func (b *Backend) serveSocket(accepted net.Conn) {
 	defer context.AfterFunc(b.closing, func() { _ = accepted.Close() })()
 	err := fmt.Errorf("network %q is not a Unix socket", accepted.LocalAddr().Network())
 	if socket, isUnix := accepted.(*net.UnixConn); isUnix {
+		b.socket.Store(socket)
 		err = serveConnection(b, socket)
+		_, _ = socket.CloseRead(), socket.CloseWrite() // A duplicate would keep the front end waiting.
 	}
 	isDisconnect := errors.Is(err, io.EOF) || errors.Is(err, unix.ECONNRESET) || errors.Is(err, unix.EPIPE)
 	if !isDisconnect && b.closing.Err() == nil {
 		b.logProblem(slog.LevelError, "closed the vhost-user connection", err)
 	}
+}
+
+// DuplicateSocket returns a new descriptor of the current connection, or nil.
+func (b *Backend) DuplicateSocket() (duplicate *os.File) {
+	socket := b.socket.Load()
+	if socket == nil {
+		return nil
+	}
+	// The result of UnixConn.File would make the connection blocking when it is passed on.
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(original uintptr) {
+			if descriptor, err := unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0); err == nil {
+				duplicate = os.NewFile(uintptr(descriptor), "vhost-user")
+			}
+		})
+	}
+	return duplicate
 }
 
 func (b *Backend) logProblem(level slog.Level, text string, cause error) {

@@ -57,6 +57,7 @@ func (i *instance) startDirtyLog(ctx context.Context, start func() error) error 
 	if err := i.endStaleDirtyLog(ctx); err != nil {
 		return err
 	} else if !i.canAbortInDirtyLog() {
+		i.holdDiskSockets(ctx)
 		return start()
 	}
 	if err := i.beginBriefStop(ctx); err != nil {
@@ -65,7 +66,7 @@ func (i *instance) startDirtyLog(ctx context.Context, start func() error) error 
 	if err := start(); err != nil {
 		return err
 	}
-	if _, err := i.waitForMigration(ctx, func(_ string, pass uint64) bool { return pass > 0 }); err != nil {
+	if _, err := i.waitForMigration(ctx, hasStartedDirtyLog); err != nil {
 		return err
 	}
 	return i.endBriefStop(ctx)

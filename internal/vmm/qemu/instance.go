@@ -59,6 +59,8 @@ type instance struct {
 	console   *consoleLog
 	// hasMissedDisconnect is that of vmm.Config for an adopted QEMU, or nil.
 	hasMissedDisconnect func() bool
+	// duplicateDiskSockets is that of vmm.Config, or nil.
+	duplicateDiskSockets func() []*os.File
 	// cancelledPauseTime is the start of a pause that the adoption has ended, or zero.
 	cancelledPauseTime time.Time
 	// serial is nil for a QEMU of release 58714f6, and variables without UEFI.
@@ -184,6 +186,7 @@ func (i *instance) startWatching(ctx context.Context, config vmm.Config) error {
 		return err
 	}
 	i.spec, i.nicCount, i.threads = config.Spec.GetQemu(), len(config.Spec.Nics), i.findThreads(ctx)
+	i.duplicateDiskSockets = config.DuplicateDiskSockets
 	go i.watchState(config.OnGuestState)
 	if i.serial != nil {
 		go i.watchConsole()
