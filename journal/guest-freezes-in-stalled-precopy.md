@@ -8,7 +8,7 @@
 
 **Cost.** The guest can still be frozen for about 2 s, which no reported pause includes. An agent can take 5 s longer to exit if QEMU does not answer.
 
-**Second fix.** An agent that crashed in a later round cancelled nothing. From 9.0 on, QEMU now has only the writing end of the FIFO during pre-copy, so that crash fails the migration, which also ends the throttle. It gets a reading end while it waits before its save, so it still never resumes a guest whose pause is confirmed.
+**Second fix.** An agent that crashed in a later round cancelled nothing. From 9.2 on, QEMU now has only the writing end of the FIFO during pre-copy, so that crash fails the migration, which also ends the throttle. It gets a reading end while it waits before its save, so it still never resumes a guest whose pause is confirmed.
 
 **Still open.** A frozen agent keeps the FIFO open, so its guest can freeze until it continues or ends. That guest's disks wait for the same time. QEMU cannot drop auto-converge during a migration, and `migrate_cancel` does not interrupt a write to a FIFO.
 

@@ -146,8 +146,9 @@ func (o *outgoing) startMigration(ctx context.Context) error {
 		return err
 	}
 	accessMode := os.O_RDWR
-	if i.waitsBeforeSwitchover() {
-		accessMode = os.O_WRONLY // The agent's death then ends a pre-copy. See PrecopySet.
+	if i.version.isAtLeast(9, 2) {
+		// The agent's death then ends a pre-copy; see PrecopySet. It must not if canAbortInDirtyLog.
+		accessMode = os.O_WRONLY
 	}
 	remote, err := os.OpenFile(o.stream.Name(), accessMode, 0)
 	if err != nil {
