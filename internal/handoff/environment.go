@@ -36,7 +36,7 @@ type Environment interface {
 // start only after Resume.
 type Copy interface {
 	// RegisterGrant registers the copy's grant on a quorum of every segment, and
-	// returns the holders of the grants that the replicas know from their fence
+	// returns ListPossibleHolders of the grants that the replicas know from their fence
 	// upward. The error may be a *StaleGrantError.
 	RegisterGrant(done func(knownHosts []string, err error))
 	// LoadState completes an incoming copy so that it survives an agent crash.

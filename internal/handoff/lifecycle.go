@@ -8,6 +8,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/vdisk"
 )
 
 // revocationBytes is the most that RevokeGrants adds to an idle record.
@@ -55,6 +56,16 @@ func (m *Machine) StartCopy(command *nodepb.StartCopy, reply Reply) {
 	}
 	m.copy.coldStart.clearedHosts = command.ClearedHosts
 	m.copy.coldStart.replies = append(m.copy.coldStart.replies, reply)
+}
+
+// ListPossibleHolders returns the hosts that might run the VM under one of knownGrants, which are grants of disk.
+func ListPossibleHolders(disk *nodepb.DiskAssignment, knownGrants []vdisk.Grant) (hosts []string) {
+	for _, grant := range knownGrants {
+		if !grant.IsForOperator() && !nodepb.HasGrantEnded(disk.EndedGrants, grant.Host, grant.BootID, grant.Number) {
+			hosts = append(hosts, grant.Host)
+		}
+	}
+	return hosts
 }
 
 // registerAgain makes the list of known hosts newer than the list of cleared

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/vdisk"
 )
 
 func TestColdStartWaitsForEveryHostThatTheReplicasName(t *testing.T) {
@@ -136,4 +137,12 @@ func FuzzDecode(f *testing.F) {
 		require.NotNil(t, a.machine.GetReport())
 		require.True(t, a.loadRecord().isConsistent())
 	})
+}
+
+func TestEndedGrantsCoverOnlyTheirHostBootAndNumbers(t *testing.T) {
+	disk := &nodepb.DiskAssignment{EndedGrants: []*nodepb.EndedGrants{{Host: "a", BootId: 7, LastNumber: 3}}}
+	require.Empty(t, ListPossibleHolders(disk, []vdisk.Grant{{Host: "a", BootID: 7, Number: 2}, {Host: "a", BootID: 7, Number: 3}}))
+	for _, grant := range []vdisk.Grant{{Host: "a", BootID: 7, Number: 4}, {Host: "a", BootID: 8, Number: 3}, {Host: "b", BootID: 7, Number: 3}} {
+		require.Equal(t, []string{grant.Host}, ListPossibleHolders(disk, []vdisk.Grant{grant}))
+	}
 }

@@ -22,11 +22,8 @@ func (s *Set) RegisterGrant(done func(knownHosts []string, err error)) {
 				finishTry(err)
 			})
 		}, func(err error) {
-			for _, grant := range knownGrants {
-				if !grant.IsForOperator() {
-					knownHosts = append(knownHosts, grant.Host)
-				}
-			}
+			assignment := s.config.Assignment.Disks[slices.Index(s.volumes, v)]
+			knownHosts = append(knownHosts, handoff.ListPossibleHolders(assignment, knownGrants)...)
 			if tooLow, ok := errors.AsType[*client.GrantTooLowError](err); ok {
 				err = &handoff.StaleGrantError{HighestGrantNumber: tooLow.Highest}
 			}

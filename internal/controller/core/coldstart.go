@@ -132,7 +132,7 @@ func (c *Core) chooseStartTarget(v *vm) bool {
 	}
 	start.Target = c.issueGrant(v, target)
 	v.StartGrantNumber = start.Target.GrantNumber
-	if v.Owner != nil {
+	if v.Owner != nil && !v.hasOwnerReportedEnd() {
 		start.RequiredHosts = addItem(start.RequiredHosts, v.Owner.Host)
 	}
 	// The next VM must see this one's memory as used.

@@ -110,6 +110,7 @@ func (c *Core) noteCopyReport(v *vm, h *host, report *nodepb.CopyReport) {
 	if hasCopy(report) {
 		return
 	}
+	c.recordEndedGrants(v, h, report)
 	if report.HasDamagedRecord && c.getOwner(v) == h {
 		c.endOwner(v, "its record on "+h.Name+" was damaged, and its copy there has ended", true)
 	}
@@ -266,6 +267,9 @@ func (c *Core) buildAssignment(v *vm, holder *record.Holder, source string) *nod
 		grant := vdisk.Grant{Disk: vdisk.ID(d.Id), Number: holder.GrantNumber, Host: holder.Host, BootID: holder.BootId, Attempt: holder.AttemptId}
 		grant.Scope = vdisk.GrantScope{VM: v.Spec.Id, Source: source}
 		diskAssignment := &nodepb.DiskAssignment{Grant: vdisk.SignToken(c.config.Signer, grant)}
+		if source == "" {
+			diskAssignment.EndedGrants = d.EndedGrants
+		}
 		if holder.AttemptId == v.Start.GetTarget().GetAttemptId() {
 			diskAssignment.PreviousStoreState, diskAssignment.ExactStoreState = d.StoreState, d.BuildExactState(holder.GrantNumber)
 		}

@@ -32,8 +32,10 @@ type Disk struct {
 	SegmentBytes uint64                 `protobuf:"varint,4,opt,name=segment_bytes,json=segmentBytes,proto3" json:"segment_bytes,omitempty"`
 	CreateUnixNs int64                  `protobuf:"varint,5,opt,name=create_unix_ns,json=createUnixNs,proto3" json:"create_unix_ns,omitempty"`
 	// The highest grant under the VMs that have detached it.
-	LastGrantNumber uint32     `protobuf:"varint,6,opt,name=last_grant_number,json=lastGrantNumber,proto3" json:"last_grant_number,omitempty"`
-	Segments        []*Segment `protobuf:"bytes,7,rep,name=segments,proto3" json:"segments,omitempty"`
+	LastGrantNumber uint32 `protobuf:"varint,6,opt,name=last_grant_number,json=lastGrantNumber,proto3" json:"last_grant_number,omitempty"`
+	// One entry for each boot of a host, in descending order of last_number.
+	EndedGrants []*nodepb.EndedGrants `protobuf:"bytes,70,rep,name=ended_grants,json=endedGrants,proto3" json:"ended_grants,omitempty"`
+	Segments    []*Segment            `protobuf:"bytes,7,rep,name=segments,proto3" json:"segments,omitempty"`
 	// The merged final states of the store clients that have reported one.
 	StoreState []byte `protobuf:"bytes,8,opt,name=store_state,json=storeState,proto3" json:"store_state,omitempty"`
 	// The final state of one user. No holder of a later grant up to exact_grant_number has used the disk.
@@ -127,6 +129,13 @@ func (x *Disk) GetLastGrantNumber() uint32 {
 		return x.LastGrantNumber
 	}
 	return 0
+}
+
+func (x *Disk) GetEndedGrants() []*nodepb.EndedGrants {
+	if x != nil {
+		return x.EndedGrants
+	}
+	return nil
 }
 
 func (x *Disk) GetSegments() []*Segment {
@@ -676,7 +685,7 @@ var File_internal_controller_record_storage_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\n" +
-	"(internal/controller/record/storage.proto\x12\x13drainless.record.v1\x1a internal/rpc/nodepb/origin.proto\x1a\x1finternal/rpc/nodepb/store.proto\"\xc1\x05\n" +
+	"(internal/controller/record/storage.proto\x12\x13drainless.record.v1\x1a\x1einternal/rpc/nodepb/host.proto\x1a internal/rpc/nodepb/origin.proto\x1a\x1finternal/rpc/nodepb/store.proto\"\xff\x05\n" +
 	"\x04Disk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -684,7 +693,8 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12#\n" +
 	"\rsegment_bytes\x18\x04 \x01(\x04R\fsegmentBytes\x12$\n" +
 	"\x0ecreate_unix_ns\x18\x05 \x01(\x03R\fcreateUnixNs\x12*\n" +
-	"\x11last_grant_number\x18\x06 \x01(\rR\x0flastGrantNumber\x128\n" +
+	"\x11last_grant_number\x18\x06 \x01(\rR\x0flastGrantNumber\x12<\n" +
+	"\fended_grants\x18F \x03(\v2\x19.drainless.v1.EndedGrantsR\vendedGrants\x128\n" +
 	"\bsegments\x18\a \x03(\v2\x1c.drainless.record.v1.SegmentR\bsegments\x12\x1f\n" +
 	"\vstore_state\x18\b \x01(\fR\n" +
 	"storeState\x12*\n" +
@@ -768,25 +778,27 @@ var file_internal_controller_record_storage_proto_goTypes = []any{
 	(*Member)(nil),               // 2: drainless.record.v1.Member
 	(*Store)(nil),                // 3: drainless.record.v1.Store
 	(*FormerIncarnation)(nil),    // 4: drainless.record.v1.FormerIncarnation
-	(*nodepb.StorePosition)(nil), // 5: drainless.v1.StorePosition
-	(*nodepb.Origin)(nil),        // 6: drainless.v1.Origin
+	(*nodepb.EndedGrants)(nil),   // 5: drainless.v1.EndedGrants
+	(*nodepb.StorePosition)(nil), // 6: drainless.v1.StorePosition
+	(*nodepb.Origin)(nil),        // 7: drainless.v1.Origin
 }
 var file_internal_controller_record_storage_proto_depIdxs = []int32{
-	1,  // 0: drainless.record.v1.Disk.segments:type_name -> drainless.record.v1.Segment
-	2,  // 1: drainless.record.v1.Segment.members:type_name -> drainless.record.v1.Member
-	2,  // 2: drainless.record.v1.Segment.retired:type_name -> drainless.record.v1.Member
-	2,  // 3: drainless.record.v1.Segment.learner:type_name -> drainless.record.v1.Member
-	5,  // 4: drainless.record.v1.Store.position:type_name -> drainless.v1.StorePosition
-	5,  // 5: drainless.record.v1.Store.recovered_position:type_name -> drainless.v1.StorePosition
-	4,  // 6: drainless.record.v1.Store.former_incarnations:type_name -> drainless.record.v1.FormerIncarnation
-	6,  // 7: drainless.record.v1.Store.origin:type_name -> drainless.v1.Origin
-	5,  // 8: drainless.record.v1.FormerIncarnation.position:type_name -> drainless.v1.StorePosition
-	5,  // 9: drainless.record.v1.FormerIncarnation.recovered_position:type_name -> drainless.v1.StorePosition
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	5,  // 0: drainless.record.v1.Disk.ended_grants:type_name -> drainless.v1.EndedGrants
+	1,  // 1: drainless.record.v1.Disk.segments:type_name -> drainless.record.v1.Segment
+	2,  // 2: drainless.record.v1.Segment.members:type_name -> drainless.record.v1.Member
+	2,  // 3: drainless.record.v1.Segment.retired:type_name -> drainless.record.v1.Member
+	2,  // 4: drainless.record.v1.Segment.learner:type_name -> drainless.record.v1.Member
+	6,  // 5: drainless.record.v1.Store.position:type_name -> drainless.v1.StorePosition
+	6,  // 6: drainless.record.v1.Store.recovered_position:type_name -> drainless.v1.StorePosition
+	4,  // 7: drainless.record.v1.Store.former_incarnations:type_name -> drainless.record.v1.FormerIncarnation
+	7,  // 8: drainless.record.v1.Store.origin:type_name -> drainless.v1.Origin
+	6,  // 9: drainless.record.v1.FormerIncarnation.position:type_name -> drainless.v1.StorePosition
+	6,  // 10: drainless.record.v1.FormerIncarnation.recovered_position:type_name -> drainless.v1.StorePosition
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_record_storage_proto_init() }

@@ -1209,6 +1209,8 @@ type DiskAssignment struct {
 	Grant []byte `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
 	// Signed vdisk.SegmentConfig tokens, by segment index.
 	Segments [][]byte `protobuf:"bytes,2,rep,name=segments,proto3" json:"segments,omitempty"`
+	// In a cold start: the holders that need no entry in StartCopy.cleared_hosts. An earlier release ignores them.
+	EndedGrants []*EndedGrants `protobuf:"bytes,30,rep,name=ended_grants,json=endedGrants,proto3" json:"ended_grants,omitempty"`
 	// In a cold start: the store client's final state under an earlier grant, if
 	// there is one. Its positions reveal a store node that was rolled back since.
 	PreviousStoreState []byte `protobuf:"bytes,3,opt,name=previous_store_state,json=previousStoreState,proto3" json:"previous_store_state,omitempty"`
@@ -1259,6 +1261,13 @@ func (x *DiskAssignment) GetGrant() []byte {
 func (x *DiskAssignment) GetSegments() [][]byte {
 	if x != nil {
 		return x.Segments
+	}
+	return nil
+}
+
+func (x *DiskAssignment) GetEndedGrants() []*EndedGrants {
+	if x != nil {
+		return x.EndedGrants
 	}
 	return nil
 }
@@ -1332,6 +1341,68 @@ func (x *StartCopy) GetClearedHosts() []string {
 	return nil
 }
 
+// EndedGrants is a binding answer: one boot of a host has reported that it has no
+// copy under its grants up to last_number, all of which are below its grant floor.
+type EndedGrants struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	BootId        uint64                 `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	LastNumber    uint32                 `protobuf:"varint,3,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndedGrants) Reset() {
+	*x = EndedGrants{}
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndedGrants) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndedGrants) ProtoMessage() {}
+
+func (x *EndedGrants) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndedGrants.ProtoReflect.Descriptor instead.
+func (*EndedGrants) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *EndedGrants) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *EndedGrants) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *EndedGrants) GetLastNumber() uint32 {
+	if x != nil {
+		return x.LastNumber
+	}
+	return 0
+}
+
 // StopCopy powers off the running copy, if its grant is at most grant_number.
 // It fails while the copy is released.
 type StopCopy struct {
@@ -1348,7 +1419,7 @@ type StopCopy struct {
 
 func (x *StopCopy) Reset() {
 	*x = StopCopy{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[11]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1431,7 @@ func (x *StopCopy) String() string {
 func (*StopCopy) ProtoMessage() {}
 
 func (x *StopCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[11]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1444,7 @@ func (x *StopCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopCopy.ProtoReflect.Descriptor instead.
 func (*StopCopy) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{11}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StopCopy) GetVmId() uint64 {
@@ -1419,7 +1490,7 @@ type RevokeGrants struct {
 
 func (x *RevokeGrants) Reset() {
 	*x = RevokeGrants{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[12]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1502,7 @@ func (x *RevokeGrants) String() string {
 func (*RevokeGrants) ProtoMessage() {}
 
 func (x *RevokeGrants) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[12]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1515,7 @@ func (x *RevokeGrants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeGrants.ProtoReflect.Descriptor instead.
 func (*RevokeGrants) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{12}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RevokeGrants) GetVmId() uint64 {
@@ -1483,7 +1554,7 @@ type StartAttempt struct {
 
 func (x *StartAttempt) Reset() {
 	*x = StartAttempt{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[13]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1566,7 @@ func (x *StartAttempt) String() string {
 func (*StartAttempt) ProtoMessage() {}
 
 func (x *StartAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[13]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1579,7 @@ func (x *StartAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartAttempt.ProtoReflect.Descriptor instead.
 func (*StartAttempt) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{13}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StartAttempt) GetAssignment() *Assignment {
@@ -1550,7 +1621,7 @@ type CancelAttempt struct {
 
 func (x *CancelAttempt) Reset() {
 	*x = CancelAttempt{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1633,7 @@ func (x *CancelAttempt) String() string {
 func (*CancelAttempt) ProtoMessage() {}
 
 func (x *CancelAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1646,7 @@ func (x *CancelAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelAttempt.ProtoReflect.Descriptor instead.
 func (*CancelAttempt) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{14}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CancelAttempt) GetVmId() uint64 {
@@ -1606,7 +1677,7 @@ type ReleaseBarrier struct {
 
 func (x *ReleaseBarrier) Reset() {
 	*x = ReleaseBarrier{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1689,7 @@ func (x *ReleaseBarrier) String() string {
 func (*ReleaseBarrier) ProtoMessage() {}
 
 func (x *ReleaseBarrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1702,7 @@ func (x *ReleaseBarrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseBarrier.ProtoReflect.Descriptor instead.
 func (*ReleaseBarrier) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{15}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReleaseBarrier) GetAttemptIds() []uint64 {
@@ -1665,7 +1736,7 @@ type AcknowledgeResult struct {
 
 func (x *AcknowledgeResult) Reset() {
 	*x = AcknowledgeResult{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1748,7 @@ func (x *AcknowledgeResult) String() string {
 func (*AcknowledgeResult) ProtoMessage() {}
 
 func (x *AcknowledgeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1761,7 @@ func (x *AcknowledgeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeResult.ProtoReflect.Descriptor instead.
 func (*AcknowledgeResult) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{16}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AcknowledgeResult) GetVmId() uint64 {
@@ -1719,7 +1790,7 @@ type UpdateSegments struct {
 
 func (x *UpdateSegments) Reset() {
 	*x = UpdateSegments{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1802,7 @@ func (x *UpdateSegments) String() string {
 func (*UpdateSegments) ProtoMessage() {}
 
 func (x *UpdateSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1815,7 @@ func (x *UpdateSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSegments.ProtoReflect.Descriptor instead.
 func (*UpdateSegments) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{17}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UpdateSegments) GetVmId() uint64 {
@@ -1782,7 +1853,7 @@ type ControlCopy struct {
 
 func (x *ControlCopy) Reset() {
 	*x = ControlCopy{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[18]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1865,7 @@ func (x *ControlCopy) String() string {
 func (*ControlCopy) ProtoMessage() {}
 
 func (x *ControlCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[18]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1878,7 @@ func (x *ControlCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlCopy.ProtoReflect.Descriptor instead.
 func (*ControlCopy) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{18}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ControlCopy) GetVmId() uint64 {
@@ -1856,7 +1927,7 @@ type DescribeCopy struct {
 
 func (x *DescribeCopy) Reset() {
 	*x = DescribeCopy{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[19]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +1939,7 @@ func (x *DescribeCopy) String() string {
 func (*DescribeCopy) ProtoMessage() {}
 
 func (x *DescribeCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[19]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +1952,7 @@ func (x *DescribeCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeCopy.ProtoReflect.Descriptor instead.
 func (*DescribeCopy) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{19}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DescribeCopy) GetVmId() uint64 {
@@ -1914,7 +1985,7 @@ type CommandReply struct {
 
 func (x *CommandReply) Reset() {
 	*x = CommandReply{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[20]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +1997,7 @@ func (x *CommandReply) String() string {
 func (*CommandReply) ProtoMessage() {}
 
 func (x *CommandReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[20]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2010,7 @@ func (x *CommandReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandReply.ProtoReflect.Descriptor instead.
 func (*CommandReply) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{20}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CommandReply) GetIsShutdownScheduled() bool {
@@ -2100,10 +2171,11 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\x122\n" +
 	"\x05disks\x18\x05 \x03(\v2\x1c.drainless.v1.DiskAssignmentR\x05disks\x12%\n" +
 	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\x12!\n" +
-	"\fauto_restart\x18( \x01(\bR\vautoRestart\"\xa0\x01\n" +
+	"\fauto_restart\x18( \x01(\bR\vautoRestart\"\xde\x01\n" +
 	"\x0eDiskAssignment\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\fR\x05grant\x12\x1a\n" +
-	"\bsegments\x18\x02 \x03(\fR\bsegments\x120\n" +
+	"\bsegments\x18\x02 \x03(\fR\bsegments\x12<\n" +
+	"\fended_grants\x18\x1e \x03(\v2\x19.drainless.v1.EndedGrantsR\vendedGrants\x120\n" +
 	"\x14previous_store_state\x18\x03 \x01(\fR\x12previousStoreState\x12*\n" +
 	"\x11exact_store_state\x18\n" +
 	" \x01(\fR\x0fexactStoreState\"j\n" +
@@ -2111,7 +2183,12 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x18.drainless.v1.AssignmentR\n" +
 	"assignment\x12#\n" +
-	"\rcleared_hosts\x18\x02 \x03(\tR\fclearedHosts\"w\n" +
+	"\rcleared_hosts\x18\x02 \x03(\tR\fclearedHosts\"[\n" +
+	"\vEndedGrants\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x12\x17\n" +
+	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x1f\n" +
+	"\vlast_number\x18\x03 \x01(\rR\n" +
+	"lastNumber\"w\n" +
 	"\bStopCopy\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x12!\n" +
 	"\fgrant_number\x18\x02 \x01(\rR\vgrantNumber\x12\x14\n" +
@@ -2190,7 +2267,7 @@ func file_internal_rpc_nodepb_host_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rpc_nodepb_host_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rpc_nodepb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_rpc_nodepb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_rpc_nodepb_host_proto_goTypes = []any{
 	(CopyState)(0),            // 0: drainless.v1.CopyState
 	(*HostMessage)(nil),       // 1: drainless.v1.HostMessage
@@ -2204,72 +2281,74 @@ var file_internal_rpc_nodepb_host_proto_goTypes = []any{
 	(*Assignment)(nil),        // 9: drainless.v1.Assignment
 	(*DiskAssignment)(nil),    // 10: drainless.v1.DiskAssignment
 	(*StartCopy)(nil),         // 11: drainless.v1.StartCopy
-	(*StopCopy)(nil),          // 12: drainless.v1.StopCopy
-	(*RevokeGrants)(nil),      // 13: drainless.v1.RevokeGrants
-	(*StartAttempt)(nil),      // 14: drainless.v1.StartAttempt
-	(*CancelAttempt)(nil),     // 15: drainless.v1.CancelAttempt
-	(*ReleaseBarrier)(nil),    // 16: drainless.v1.ReleaseBarrier
-	(*AcknowledgeResult)(nil), // 17: drainless.v1.AcknowledgeResult
-	(*UpdateSegments)(nil),    // 18: drainless.v1.UpdateSegments
-	(*ControlCopy)(nil),       // 19: drainless.v1.ControlCopy
-	(*DescribeCopy)(nil),      // 20: drainless.v1.DescribeCopy
-	(*CommandReply)(nil),      // 21: drainless.v1.CommandReply
-	nil,                       // 22: drainless.v1.HostHello.LabelsEntry
-	(*v1.AttemptResult)(nil),  // 23: drainless.v1.AttemptResult
-	(*Origin)(nil),            // 24: drainless.v1.Origin
-	(v1.HandoffPhase)(0),      // 25: drainless.v1.HandoffPhase
-	(v1.GuestState)(0),        // 26: drainless.v1.GuestState
-	(*v1.DiskImpact)(nil),     // 27: drainless.v1.DiskImpact
-	(*LogPosition)(nil),       // 28: drainless.v1.LogPosition
-	(*v1.VmSpec)(nil),         // 29: drainless.v1.VmSpec
-	(*v1.HandoffOptions)(nil), // 30: drainless.v1.HandoffOptions
-	(v1.GuestAction)(0),       // 31: drainless.v1.GuestAction
-	(*v1.GuestStatus)(nil),    // 32: drainless.v1.GuestStatus
+	(*EndedGrants)(nil),       // 12: drainless.v1.EndedGrants
+	(*StopCopy)(nil),          // 13: drainless.v1.StopCopy
+	(*RevokeGrants)(nil),      // 14: drainless.v1.RevokeGrants
+	(*StartAttempt)(nil),      // 15: drainless.v1.StartAttempt
+	(*CancelAttempt)(nil),     // 16: drainless.v1.CancelAttempt
+	(*ReleaseBarrier)(nil),    // 17: drainless.v1.ReleaseBarrier
+	(*AcknowledgeResult)(nil), // 18: drainless.v1.AcknowledgeResult
+	(*UpdateSegments)(nil),    // 19: drainless.v1.UpdateSegments
+	(*ControlCopy)(nil),       // 20: drainless.v1.ControlCopy
+	(*DescribeCopy)(nil),      // 21: drainless.v1.DescribeCopy
+	(*CommandReply)(nil),      // 22: drainless.v1.CommandReply
+	nil,                       // 23: drainless.v1.HostHello.LabelsEntry
+	(*v1.AttemptResult)(nil),  // 24: drainless.v1.AttemptResult
+	(*Origin)(nil),            // 25: drainless.v1.Origin
+	(v1.HandoffPhase)(0),      // 26: drainless.v1.HandoffPhase
+	(v1.GuestState)(0),        // 27: drainless.v1.GuestState
+	(*v1.DiskImpact)(nil),     // 28: drainless.v1.DiskImpact
+	(*LogPosition)(nil),       // 29: drainless.v1.LogPosition
+	(*v1.VmSpec)(nil),         // 30: drainless.v1.VmSpec
+	(*v1.HandoffOptions)(nil), // 31: drainless.v1.HandoffOptions
+	(v1.GuestAction)(0),       // 32: drainless.v1.GuestAction
+	(*v1.GuestStatus)(nil),    // 33: drainless.v1.GuestStatus
 }
 var file_internal_rpc_nodepb_host_proto_depIdxs = []int32{
 	2,  // 0: drainless.v1.HostMessage.hello:type_name -> drainless.v1.HostHello
 	4,  // 1: drainless.v1.HostMessage.heartbeat:type_name -> drainless.v1.HostHeartbeat
 	5,  // 2: drainless.v1.HostMessage.copy:type_name -> drainless.v1.CopyReport
-	23, // 3: drainless.v1.HostMessage.result:type_name -> drainless.v1.AttemptResult
-	21, // 4: drainless.v1.HostMessage.reply:type_name -> drainless.v1.CommandReply
-	22, // 5: drainless.v1.HostHello.labels:type_name -> drainless.v1.HostHello.LabelsEntry
+	24, // 3: drainless.v1.HostMessage.result:type_name -> drainless.v1.AttemptResult
+	22, // 4: drainless.v1.HostMessage.reply:type_name -> drainless.v1.CommandReply
+	23, // 5: drainless.v1.HostHello.labels:type_name -> drainless.v1.HostHello.LabelsEntry
 	5,  // 6: drainless.v1.HostHello.copies:type_name -> drainless.v1.CopyReport
-	23, // 7: drainless.v1.HostHello.results:type_name -> drainless.v1.AttemptResult
-	24, // 8: drainless.v1.HostHello.origin:type_name -> drainless.v1.Origin
+	24, // 7: drainless.v1.HostHello.results:type_name -> drainless.v1.AttemptResult
+	25, // 8: drainless.v1.HostHello.origin:type_name -> drainless.v1.Origin
 	3,  // 9: drainless.v1.HostHello.boot_check:type_name -> drainless.v1.BootCheck
 	0,  // 10: drainless.v1.CopyReport.state:type_name -> drainless.v1.CopyState
-	25, // 11: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
-	26, // 12: drainless.v1.CopyReport.guest_state:type_name -> drainless.v1.GuestState
-	27, // 13: drainless.v1.CopyReport.disk_impact:type_name -> drainless.v1.DiskImpact
+	26, // 11: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
+	27, // 12: drainless.v1.CopyReport.guest_state:type_name -> drainless.v1.GuestState
+	28, // 13: drainless.v1.CopyReport.disk_impact:type_name -> drainless.v1.DiskImpact
 	11, // 14: drainless.v1.HostCommand.start:type_name -> drainless.v1.StartCopy
-	12, // 15: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
-	13, // 16: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
-	14, // 17: drainless.v1.HostCommand.migrate:type_name -> drainless.v1.StartAttempt
-	15, // 18: drainless.v1.HostCommand.cancel:type_name -> drainless.v1.CancelAttempt
-	16, // 19: drainless.v1.HostCommand.release_barrier:type_name -> drainless.v1.ReleaseBarrier
-	17, // 20: drainless.v1.HostCommand.acknowledge:type_name -> drainless.v1.AcknowledgeResult
-	18, // 21: drainless.v1.HostCommand.update_segments:type_name -> drainless.v1.UpdateSegments
-	19, // 22: drainless.v1.HostCommand.control_guest:type_name -> drainless.v1.ControlCopy
-	20, // 23: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
+	13, // 15: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
+	14, // 16: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
+	15, // 17: drainless.v1.HostCommand.migrate:type_name -> drainless.v1.StartAttempt
+	16, // 18: drainless.v1.HostCommand.cancel:type_name -> drainless.v1.CancelAttempt
+	17, // 19: drainless.v1.HostCommand.release_barrier:type_name -> drainless.v1.ReleaseBarrier
+	18, // 20: drainless.v1.HostCommand.acknowledge:type_name -> drainless.v1.AcknowledgeResult
+	19, // 21: drainless.v1.HostCommand.update_segments:type_name -> drainless.v1.UpdateSegments
+	20, // 22: drainless.v1.HostCommand.control_guest:type_name -> drainless.v1.ControlCopy
+	21, // 23: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
 	7,  // 24: drainless.v1.HostCommand.check_health:type_name -> drainless.v1.CheckHealth
 	8,  // 25: drainless.v1.HostCommand.check_boot:type_name -> drainless.v1.CheckBoot
-	28, // 26: drainless.v1.HostCommand.committed_position:type_name -> drainless.v1.LogPosition
-	29, // 27: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
-	29, // 28: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
+	29, // 26: drainless.v1.HostCommand.committed_position:type_name -> drainless.v1.LogPosition
+	30, // 27: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
+	30, // 28: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
 	10, // 29: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
-	9,  // 30: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
-	9,  // 31: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
-	30, // 32: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
-	31, // 33: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
-	32, // 34: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
-	9,  // 35: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
-	1,  // 36: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
-	6,  // 37: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
-	37, // [37:38] is the sub-list for method output_type
-	36, // [36:37] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	12, // 30: drainless.v1.DiskAssignment.ended_grants:type_name -> drainless.v1.EndedGrants
+	9,  // 31: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
+	9,  // 32: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
+	31, // 33: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
+	32, // 34: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
+	33, // 35: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
+	9,  // 36: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
+	1,  // 37: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
+	6,  // 38: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
+	38, // [38:39] is the sub-list for method output_type
+	37, // [37:38] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_host_proto_init() }
@@ -2305,7 +2384,7 @@ func file_internal_rpc_nodepb_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_nodepb_host_proto_rawDesc), len(file_internal_rpc_nodepb_host_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -181,7 +181,7 @@ func (c *simulatedCopy) RegisterGrant(done func(knownHosts []string, err error))
 	world := c.vm.host.world
 	c.vm.Schedule(world.config.StorageLatency, func() {
 		var knownHosts []string
-		for _, grant := range c.grants {
+		for index, grant := range c.grants {
 			disk := world.getDisk(uint64(grant.Disk))
 			if count := len(disk.grants); count == 0 || disk.grants[count-1].Number < grant.Number {
 				disk.grants = append(disk.grants, grant)
@@ -189,11 +189,7 @@ func (c *simulatedCopy) RegisterGrant(done func(knownHosts []string, err error))
 				done(nil, &handoff.StaleGrantError{HighestGrantNumber: highest.Number})
 				return
 			}
-			for _, known := range disk.grants {
-				if !known.IsForOperator() {
-					knownHosts = append(knownHosts, known.Host)
-				}
-			}
+			knownHosts = append(knownHosts, handoff.ListPossibleHolders(c.assignment.Disks[index], disk.grants)...)
 		}
 		done(knownHosts, nil)
 	})
