@@ -130,8 +130,16 @@ func (b *benchmark) startFleet(ctx context.Context) (err error) {
 	if err := b.startProxies(plan); err != nil {
 		return err
 	}
+	credentials, err := issueCredentials(b.getAuthorityDirectory(), b.credentialsDirectory, pki.RoleController, "seeder")
+	if err != nil {
+		return err
+	}
+	signer, err := credentials.GrantSigner()
+	if err != nil {
+		return err
+	}
 	var seeded *seeder
-	b.fleet.Update(func(world *simhost.World) { seeded = seedWorld(world, b.settings) })
+	b.fleet.Update(func(world *simhost.World) { seeded = seedWorld(world, b.settings, signer) })
 	b.printProgress("writing %d records to etcd", len(seeded.records))
 	if err := b.seedEtcd(ctx, plan, seeded.records); err != nil {
 		return fmt.Errorf("seed etcd: %w", err)
@@ -162,7 +170,7 @@ func (b *benchmark) startFleet(ctx context.Context) (err error) {
 	}
 	fmt.Println("Fleet")
 	printFigure("real", "%d controllers with etcd, %d hosts, %d guests, 3 store nodes", b.controllerCount, b.realHostCount, guestsPerHost*b.realHostCount)
-	printFigure("simulated, each with its own TLS stream", "%d hosts, %d VMs, %d store nodes", b.hostCount, seeded.vmCount, b.getStoreCount())
+	printFigure("simulated, each with its own TLS stream", "%d hosts, %d VMs, %d store nodes, %d segments", b.hostCount, seeded.vmCount, b.getStoreCount(), seeded.segmentCount)
 	return b.waitForAllNodes(ctx)
 }
 

@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/etcd"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
@@ -28,11 +28,9 @@ const (
 	hostsPerDomain  = 40
 	hostMemoryBytes = 512 << 30
 	hostCPUCount    = 64
-	diskBytes       = 1 << 30
+	diskBytes       = 40 << 30
 	// The first VM of each host is in a group with those of groupSize-1 other hosts.
 	groupSize = 3
-	// seedBatchCount records fit one etcd transaction.
-	seedBatchCount = 3000
 )
 
 var vmGibibytes = []uint64{2, 2, 2, 4, 4, 4, 4, 8, 8, 16, 32}
@@ -46,14 +44,17 @@ func verifyInsecurely(_, _ []byte) bool { return true }
 
 // seeder gives the simulated nodes their VMs and replicas, and collects the matching records.
 type seeder struct {
-	world   *simhost.World
-	stores  []*simhost.Store
-	records []record.Change
-	vmCount int
+	world *simhost.World
+	// signer signs the configurations, which the leader verifies when it surveys a disk.
+	signer       vdisk.Signer
+	stores       []*simhost.Store
+	records      []record.Change
+	vmCount      int
+	segmentCount uint64
 }
 
-func seedWorld(world *simhost.World, s settings) *seeder {
-	result := &seeder{world: world}
+func seedWorld(world *simhost.World, s settings, signer vdisk.Signer) *seeder {
+	result := &seeder{world: world, signer: signer}
 	for index := range s.getStoreCount() {
 		store := world.AddStore(fmt.Sprintf("simulated-store-%d", index), "")
 		result.stores = append(result.stores, store)
@@ -103,23 +104,31 @@ func (s *seeder) addVM(h *simhost.Host, group string) {
 	}}}})
 }
 
+// addDisk splits the disk as the leader would.
 func (s *seeder) addDisk(name string) *record.Disk {
-	segment := &record.Segment{Version: 1}
-	disk := &record.Disk{
-		Id: s.world.Random.Uint64(), Name: name, SizeBytes: diskBytes, SegmentBytes: diskBytes, CreateUnixNs: s.world.Now().UnixNano(), Segments: []*record.Segment{segment},
-	}
-	config := vdisk.SegmentConfig{Disk: vdisk.ID(disk.Id), DiskBytes: diskBytes, SegmentBytes: diskBytes, Version: 1}
-	for index := range config.Members {
-		store := s.stores[(s.vmCount+index)%len(s.stores)]
-		config.Members[index] = vdisk.Member{Node: store.Name, Address: store.Address, Incarnation: store.GetIncarnation(), JoinedVersion: 1}
-		segment.Members = append(segment.Members, &record.Member{Store: store.Name, Address: store.Address, Incarnation: store.GetIncarnation(), JoinedVersion: 1})
-	}
-	install := &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Install{Install: &nodepb.InstallSegments{Segments: [][]byte{vdisk.SignToken(signInsecurely, config)}}}}
-	for _, member := range config.Members {
-		s.world.GetStore(member.Node).HandleCommand(nil, install)
+	segmentBytes := segments.GetSegmentBytes(diskBytes, len(s.stores), s.segmentCount)
+	disk := &record.Disk{Id: s.world.Random.Uint64(), Name: name, SizeBytes: diskBytes, SegmentBytes: segmentBytes, CreateUnixNs: s.world.Now().UnixNano()}
+	for offset := uint64(0); offset < diskBytes; offset += segmentBytes {
+		s.addSegment(disk)
 	}
 	s.addRecord(disk)
 	return disk
+}
+
+func (s *seeder) addSegment(disk *record.Disk) {
+	segment := &record.Segment{Version: 1}
+	config := vdisk.SegmentConfig{Disk: vdisk.ID(disk.Id), Index: uint32(len(disk.Segments)), DiskBytes: diskBytes, SegmentBytes: disk.SegmentBytes, Version: 1}
+	for index := range config.Members {
+		store := s.stores[(int(s.segmentCount)+index)%len(s.stores)]
+		config.Members[index] = vdisk.Member{Node: store.Name, Address: store.Address, Incarnation: store.GetIncarnation(), JoinedVersion: 1}
+		segment.Members = append(segment.Members, &record.Member{Store: store.Name, Address: store.Address, Incarnation: store.GetIncarnation(), JoinedVersion: 1})
+	}
+	install := &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Install{Install: &nodepb.InstallSegments{Segments: [][]byte{vdisk.SignToken(s.signer, config)}}}}
+	for _, member := range config.Members {
+		s.world.GetStore(member.Node).HandleCommand(nil, install)
+	}
+	disk.Segments = append(disk.Segments, segment)
+	s.segmentCount++
 }
 
 // seedEtcd founds the controllers' etcd cluster in their data directories, and commits records to it.
@@ -159,10 +168,15 @@ func (b *benchmark) seedEtcd(ctx context.Context, plan *cluster.Plan, records []
 		return err
 	}
 	defer term.End(true)
-	for batch := range slices.Chunk(records, seedBatchCount) {
-		if err := term.Commit(ctx, batch); err != nil {
+	for len(records) > 0 {
+		count := 0
+		for batchBytes := 0; count < min(len(records), etcd.MaxBatchChanges) && batchBytes < etcd.MaxBatchBytes; count++ {
+			batchBytes += len(records[count].Key) + len(records[count].Value)
+		}
+		if err := term.Commit(ctx, records[:count]); err != nil {
 			return err
 		}
+		records = records[count:]
 	}
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
+	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
 )
@@ -25,7 +26,8 @@ func (discardingSink) SendToHost(core.Session, *nodepb.HostCommand)   {}
 func (discardingSink) SendToStore(core.Session, *nodepb.StoreCommand) {}
 func (discardingSink) Notify(core.Topic)                              {}
 
-func buildFleet(b *testing.B, hostCount, vmsPerHost, storeCount int) ([]record.Record, []*nodepb.HostHello) {
+func buildFleet(b *testing.B, hostCount, vmsPerHost, storeCount int, diskBytes uint64) ([]record.Record, []*nodepb.HostHello) {
+	segmentCount := 0
 	var records []record.Record
 	add := func(value record.Record) { records = append(records, value) }
 	hellos := make([]*nodepb.HostHello, hostCount)
@@ -38,12 +40,18 @@ func buildFleet(b *testing.B, hostCount, vmsPerHost, storeCount int) ([]record.R
 		add(&record.Host{Name: host, BootId: 1, MemoryBytes: 64 << 30, CpuCount: 32})
 		for index := range vmsPerHost {
 			id, name := rand.Uint64(), fmt.Sprintf("vm-%d-%d", index, hostIndex)
-			segment := &record.Segment{Version: 1}
-			for offset := range 3 {
-				store := fmt.Sprintf("store-%d", (hostIndex+offset)%storeCount)
-				segment.Members = append(segment.Members, &record.Member{Store: store, Address: "192.0.2.1:7410", Incarnation: 1, JoinedVersion: 1})
+			disk := &record.Disk{Id: id, Name: name, SizeBytes: diskBytes, SegmentBytes: segments.GetSegmentBytes(diskBytes, storeCount, uint64(segmentCount))}
+			for ; uint64(len(disk.Segments))*disk.SegmentBytes < diskBytes; segmentCount++ {
+				segment := &record.Segment{Version: 1}
+				for offset := range 3 {
+					storeIndex := (segmentCount + offset) % storeCount
+					segment.Members = append(segment.Members, &record.Member{
+						Store: fmt.Sprintf("store-%d", storeIndex), Address: "192.0.2.1:7410", Incarnation: uint64(storeIndex + 1), JoinedVersion: 1,
+					})
+				}
+				disk.Segments = append(disk.Segments, segment)
 			}
-			add(&record.Disk{Id: id, Name: name, SizeBytes: 64 * mebibyte, SegmentBytes: 64 * mebibyte, Segments: []*record.Segment{segment}})
+			add(disk)
 			spec := &apiv1.VmSpec{Id: id, Name: name, MemoryBytes: 1 << 30, VcpuCount: 1, Disks: []*apiv1.DiskSpec{{Id: id, Name: name}}}
 			add(&record.Vm{Spec: spec, LastGrantNumber: 1, IsActive: true, Owner: &record.Holder{Host: host, BootId: 1, GrantNumber: 1, AttemptId: 1}})
 			hellos[hostIndex].Copies = append(hellos[hostIndex].Copies, &nodepb.CopyReport{VmId: id, State: nodepb.CopyState_COPY_STATE_RUNNING, GrantNumber: 1, AttemptId: 1})
@@ -70,12 +78,14 @@ func buildStoreHellos(records []record.Record) map[string]*nodepb.StoreHello {
 		if !isDisk {
 			continue
 		}
-		for _, member := range disk.Segments[0].Members {
-			if hellos[member.Store] == nil {
-				hellos[member.Store] = &nodepb.StoreHello{Address: member.Address, Position: &nodepb.StorePosition{Incarnation: member.Incarnation}}
+		for index, segment := range disk.Segments {
+			for _, member := range segment.Members {
+				if hellos[member.Store] == nil {
+					hellos[member.Store] = &nodepb.StoreHello{Address: member.Address, Position: &nodepb.StorePosition{Incarnation: member.Incarnation}}
+				}
+				hello := hellos[member.Store]
+				hello.Segments = append(hello.Segments, &nodepb.SegmentReport{DiskId: disk.Id, Index: uint32(index), ConfigurationVersion: 1, IsVoting: true})
 			}
-			hello := hellos[member.Store]
-			hello.Segments = append(hello.Segments, &nodepb.SegmentReport{DiskId: disk.Id, ConfigurationVersion: 1, IsVoting: true})
 		}
 	}
 	return hellos
@@ -83,10 +93,11 @@ func buildStoreHellos(records []record.Record) map[string]*nodepb.StoreHello {
 
 // BenchmarkTakeover measures a new leader's work for a fleet with 15 VMs per host. Use -benchtime 1x.
 func BenchmarkTakeover(b *testing.B) {
-	for _, hostCount := range []int{4000, 40_000} {
-		b.Run(fmt.Sprint(hostCount), func(b *testing.B) {
+	for _, size := range [][2]int{{4000, 40}, {40_000, 40}, {40_000, 256}} {
+		hostCount, diskGibibytes := size[0], size[1]
+		b.Run(fmt.Sprintf("%d-hosts-%dGiB", hostCount, diskGibibytes), func(b *testing.B) {
 			for b.Loop() {
-				records, hellos := buildFleet(b, hostCount, 15, hostCount/100)
+				records, hellos := buildFleet(b, hostCount, 15, hostCount/100, uint64(diskGibibytes)<<30)
 				storeHellos := buildStoreHellos(records)
 				runtime.GC()
 				config := core.Config{Sink: discardingSink{}, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler)}
@@ -116,6 +127,11 @@ func BenchmarkTakeover(b *testing.B) {
 				_, err = running.ListVMs(&apiv1.ListVmsRequest{States: []apiv1.VmState{stateLost}})
 				require.NoError(b, err)
 				b.ReportMetric(time.Since(start).Seconds(), "s/filtered-list")
+
+				start = time.Now()
+				_, err = running.ListStores(&apiv1.ListStoresRequest{})
+				require.NoError(b, err)
+				b.ReportMetric(time.Since(start).Seconds(), "s/store-list")
 
 				runtime.GC()
 				var memory runtime.MemStats

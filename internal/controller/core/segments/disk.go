@@ -18,6 +18,13 @@ const (
 	preferredSegmentBytes = 4 << 30
 )
 
+// The leader's memory, its load time and etcd's database grow with the number of segments. In a
+// cluster that has largeClusterSegmentCount of them, a new disk is split only above largeSegmentBytes.
+const (
+	largeClusterSegmentCount = 250_000
+	largeSegmentBytes        = 64 << 30
+)
+
 // Disk is a disk's record with the replica groups of its segments.
 type Disk struct {
 	*record.Disk
@@ -35,9 +42,13 @@ type Disk struct {
 	tombstoneIncarnations map[uint64]bool
 }
 
-// getSegmentBytes returns a power of two that splits a disk into at most vdisk.MaxSegmentCount segments.
-func getSegmentBytes(sizeBytes uint64, storeCount int) uint64 {
-	segmentCount := min(max(uint64(storeCount), divideRoundingUp(sizeBytes, preferredSegmentBytes)), vdisk.MaxSegmentCount)
+// GetSegmentBytes returns a power of two that splits a new disk into at most vdisk.MaxSegmentCount segments.
+func GetSegmentBytes(sizeBytes uint64, storeCount int, clusterSegmentCount uint64) uint64 {
+	segmentCount := max(uint64(storeCount), divideRoundingUp(sizeBytes, preferredSegmentBytes))
+	if clusterSegmentCount >= largeClusterSegmentCount {
+		segmentCount = divideRoundingUp(sizeBytes, largeSegmentBytes)
+	}
+	segmentCount = min(segmentCount, vdisk.MaxSegmentCount)
 	return max(uint64(1)<<bits.Len64(divideRoundingUp(sizeBytes, segmentCount)-1), minSegmentBytes)
 }
 
@@ -57,7 +68,7 @@ func (m *Manager) CheckCapacity() error {
 // PlaceSegments gives the record of a new disk its segments, on stores that have space for
 // dataBytes wherever in the disk those are. It changes nothing else.
 func (m *Manager) PlaceSegments(value *record.Disk, dataBytes uint64) error {
-	value.SegmentBytes = getSegmentBytes(value.SizeBytes, m.storeOrder.Len())
+	value.SegmentBytes = GetSegmentBytes(value.SizeBytes, m.storeOrder.Len(), uint64(m.counts.Segments))
 	segmentBytes := int64(value.SegmentBytes)
 	// Each choice must see the load of the earlier segments, before AddDisk counts it.
 	plannedBytes := map[*Store]int64{}

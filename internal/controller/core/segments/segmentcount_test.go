@@ -1,0 +1,17 @@
+package segments
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFleetHasFewSegmentsPerDisk(t *testing.T) {
+	const diskCount, diskBytes, storeCount = 600_000, 40 << 30, 400
+	require.EqualValues(t, 1<<30, GetSegmentBytes(diskBytes, storeCount, 0))
+	var segmentCount uint64
+	for range diskCount {
+		segmentCount += divideRoundingUp(diskBytes, GetSegmentBytes(diskBytes, storeCount, segmentCount))
+	}
+	require.Less(t, segmentCount, uint64(2*diskCount))
+}
