@@ -114,6 +114,7 @@ type Core struct {
 	attemptLog
 	storageState
 	schedulerState
+	surveyLimit
 	featureState
 	restoreState
 	controllerState

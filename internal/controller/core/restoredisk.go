@@ -262,8 +262,10 @@ func (c *Core) sendHolderSurvey(d *disk, clearedScope holderScope) {
 	}
 	started := &holderSurvey{clearedScope: clearedScope}
 	d.openSurvey = started
-	isAsynchronous := false
+	isAsynchronous, segmentCount := false, len(d.Segments)
+	c.surveyedSegmentCount += segmentCount
 	c.storage.StartGrantSurvey(d.Disk, 0, func(survey *segments.Survey, err error) {
+		c.releaseSurveySlots(segmentCount)
 		if d.openSurvey != started || c.disks[d.Id] != d {
 			return
 		}
@@ -418,7 +420,7 @@ func (c *Core) isAwaitingHolders(v *vm, check grantCheck) bool {
 	err := c.checkGrants(check, v.disks...)
 	if err != nil {
 		v.waitReason = status.Convert(err).Message()
-		c.scheduleReconcile(v, c.now.Add(blockedStartInterval))
+		c.scheduleReconcile(v, c.now.Add(c.getHolderRetryInterval(v)))
 	}
 	return err != nil
 }
@@ -452,6 +454,9 @@ func (c *Core) queueEarlySurveys(disks ...*disk) {
 func (c *Core) reconcileDisk(d *disk) {
 	if c.disks[d.Id] != d {
 		return
+	}
+	if d.hasSurveyForWave(c.now) {
+		_ = c.checkGrants(checkForGrant, d) // The VM's turn reports the error.
 	}
 	if d.needsEarlySurvey() {
 		_ = c.checkDiskGrants(d, checkForGrant) // A command that depends on the result reports the error.

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"drainless/internal/rpc/nodepb"
@@ -22,7 +23,7 @@ func (c *Core) isBarrierComplete(w *wave) bool {
 	if preparedCount == 0 {
 		return false
 	}
-	isWaitingForRetry := w.retryingCount > 0 && preparedCount < int(w.Concurrency)
+	isWaitingForRetry := (w.retryingCount > 0 || slices.Contains(c.surveyLimitedWaves, w)) && preparedCount < int(w.Concurrency)
 	return preparedCount == w.getOpenCount() && !isWaitingForRetry || !w.barrierDeadline.After(c.now)
 }
 

@@ -183,7 +183,7 @@ func (w *wave) selectSource() *host {
 func (c *Core) startReadyAttempts(w *wave) {
 	for w.isRunning() && w.getOpenCount() < int(w.Concurrency) {
 		source := w.selectSource()
-		if source == nil || c.waitForFleetSlot(w) {
+		if source == nil || c.waitForFleetSlot(w) || c.waitForSurveySlot(w, source.readyVMs[0]) {
 			return
 		}
 		v := source.readyVMs[0]

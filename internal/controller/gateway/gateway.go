@@ -35,7 +35,7 @@ const (
 	// A Hello goes to the leader only while the queue is this short, and otherwise follows a later
 	// heartbeat. So the reports of open attempts do not wait behind the whole fleet, and Hellos never
 	// fill the queue, which would leave heartbeats unanswered and cause more reconnects.
-	// The stores' Hellos cost the most and no migration needs them, so they come last.
+	// The stores' Hellos cost the most and no open attempt needs them, so they come last.
 	busyHostReplayBacklog = maxQueuedEnvelopes / 2
 	hostReplayBacklog     = 128
 	storeReplayBacklog    = 16
