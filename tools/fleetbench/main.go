@@ -17,6 +17,7 @@ import (
 type settings struct {
 	hostCount, controllerCount, realHostCount int
 	binary, directory                         string
+	diskMebibytes                             uint64
 	timeScale                                 float64
 	medianTransfer                            time.Duration
 }
@@ -41,6 +42,7 @@ func run() error {
 	flag.IntVar(&s.hostCount, "hosts", 40_000, "simulated hosts, with 15 VMs each on average")
 	flag.IntVar(&s.controllerCount, "controllers", 5, "real controllers; each needs a descriptor per connected host")
 	flag.IntVar(&s.realHostCount, "real-hosts", 6, "real hosts, with two real guests each")
+	flag.Uint64Var(&s.diskMebibytes, "disk-mib", 40<<10, "size of each simulated VM's disk")
 	flag.StringVar(&s.binary, "binary", "bin/drainless", "the drainless executable")
 	flag.StringVar(&s.directory, "directory", "", "directory for etcd's data and the logs, which is kept (default: a temporary one)")
 	flag.DurationVar(&s.medianTransfer, "median-transfer", 2*time.Second, "median of the uneven pre-copy times")
@@ -51,6 +53,8 @@ func run() error {
 		return fmt.Errorf("-time-scale is %g, expected at least 1", s.timeScale)
 	case s.hostCount < 80 || s.hostCount%2 != 0:
 		return fmt.Errorf("-hosts is %d, expected an even number of at least 80", s.hostCount)
+	case s.diskMebibytes < 1 || s.diskMebibytes > 1<<30:
+		return fmt.Errorf("-disk-mib is %d, expected 1 to %d", s.diskMebibytes, 1<<30)
 	case s.controllerCount < 3:
 		return fmt.Errorf("-controllers is %d, expected at least 3", s.controllerCount)
 	case s.realHostCount < 2:

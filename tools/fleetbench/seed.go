@@ -28,7 +28,6 @@ const (
 	hostsPerDomain  = 40
 	hostMemoryBytes = 512 << 30
 	hostCPUCount    = 64
-	diskBytes       = 40 << 30
 	// The first VM of each host is in a group with those of groupSize-1 other hosts.
 	groupSize = 3
 )
@@ -49,12 +48,13 @@ type seeder struct {
 	signer       vdisk.Signer
 	stores       []*simhost.Store
 	records      []record.Change
+	diskBytes    uint64
 	vmCount      int
 	segmentCount uint64
 }
 
 func seedWorld(world *simhost.World, s settings, signer vdisk.Signer) *seeder {
-	result := &seeder{world: world, signer: signer}
+	result := &seeder{world: world, signer: signer, diskBytes: s.diskMebibytes << 20}
 	for index := range s.getStoreCount() {
 		store := world.AddStore(fmt.Sprintf("simulated-store-%d", index), "")
 		result.stores = append(result.stores, store)
@@ -93,7 +93,7 @@ func (s *seeder) addVM(h *simhost.Host, group string) {
 	s.vmCount++
 	spec := &apiv1.VmSpec{
 		Id: random.Uint64(), Name: name, MemoryBytes: gibibytes << 30, VcpuCount: uint32(gibibytes / 2), Group: group, Pool: simulatedPool,
-		Disks: []*apiv1.DiskSpec{{Id: disk.Id, Name: disk.Name, SizeBytes: diskBytes, QueueCount: 8, QueueDepth: 128}},
+		Disks: []*apiv1.DiskSpec{{Id: disk.Id, Name: disk.Name, SizeBytes: s.diskBytes, QueueCount: 8, QueueDepth: 128}},
 	}
 	owner := &record.Holder{Host: h.Name, BootId: h.GetBootID(), GrantNumber: 1, AttemptId: random.Uint64()}
 	s.addRecord(&record.Vm{Spec: spec, CreateUnixNs: disk.CreateUnixNs, LastGrantNumber: 1, IsActive: true, Owner: owner})
@@ -106,9 +106,9 @@ func (s *seeder) addVM(h *simhost.Host, group string) {
 
 // addDisk splits the disk as the leader would.
 func (s *seeder) addDisk(name string) *record.Disk {
-	segmentBytes := segments.GetSegmentBytes(diskBytes, len(s.stores), s.segmentCount)
-	disk := &record.Disk{Id: s.world.Random.Uint64(), Name: name, SizeBytes: diskBytes, SegmentBytes: segmentBytes, CreateUnixNs: s.world.Now().UnixNano()}
-	for offset := uint64(0); offset < diskBytes; offset += segmentBytes {
+	segmentBytes := segments.GetSegmentBytes(s.diskBytes, len(s.stores), s.segmentCount)
+	disk := &record.Disk{Id: s.world.Random.Uint64(), Name: name, SizeBytes: s.diskBytes, SegmentBytes: segmentBytes, CreateUnixNs: s.world.Now().UnixNano()}
+	for offset := uint64(0); offset < s.diskBytes; offset += segmentBytes {
 		s.addSegment(disk)
 	}
 	s.addRecord(disk)
@@ -117,7 +117,7 @@ func (s *seeder) addDisk(name string) *record.Disk {
 
 func (s *seeder) addSegment(disk *record.Disk) {
 	segment := &record.Segment{Version: 1}
-	config := vdisk.SegmentConfig{Disk: vdisk.ID(disk.Id), Index: uint32(len(disk.Segments)), DiskBytes: diskBytes, SegmentBytes: disk.SegmentBytes, Version: 1}
+	config := vdisk.SegmentConfig{Disk: vdisk.ID(disk.Id), Index: uint32(len(disk.Segments)), DiskBytes: s.diskBytes, SegmentBytes: disk.SegmentBytes, Version: 1}
 	for index := range config.Members {
 		store := s.stores[(int(s.segmentCount)+index)%len(s.stores)]
 		config.Members[index] = vdisk.Member{Node: store.Name, Address: store.Address, Incarnation: store.GetIncarnation(), JoinedVersion: 1}
@@ -163,22 +163,34 @@ func (b *benchmark) seedEtcd(ctx context.Context, plan *cluster.Plan, records []
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	term, _, err := etcd.NewElection(members[0].Client, "seed", controllers[0].Address, nil, logger).WaitForTerm(ctx)
-	if err != nil {
-		return err
+	election := etcd.NewElection(members[0].Client, "seed", controllers[0].Address, nil, logger)
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	for len(records) > 0 {
+		term, _, err := election.WaitForTerm(ctx)
+		if err != nil {
+			return err
+		}
+		if records, err = commitRecords(ctx, term, records); err != nil {
+			b.printProgress("%d records remain for a new term: %v", len(records), err)
+		}
+		term.End(true)
 	}
-	defer term.End(true)
+	return nil
+}
+
+func commitRecords(ctx context.Context, term *etcd.Term, records []record.Change) (remaining []record.Change, err error) {
 	for len(records) > 0 {
 		count := 0
 		for batchBytes := 0; count < min(len(records), etcd.MaxBatchChanges) && batchBytes < etcd.MaxBatchBytes; count++ {
 			batchBytes += len(records[count].Key) + len(records[count].Value)
 		}
 		if err := term.Commit(ctx, records[:count]); err != nil {
-			return err
+			return records, err
 		}
 		records = records[count:]
 	}
-	return nil
+	return nil, nil
 }
 
 func issueCredentials(authorityDirectory, parentDirectory string, role pki.Role, name string) (*pki.Credentials, error) {
