@@ -59,7 +59,11 @@ type testAttachment struct {
 	config  client.Config
 	probes  []func(error)
 	queries []func(vdisk.Epoch)
+
+	isCurrentOwner bool
 }
+
+func (a *testAttachment) SetCurrentOwner(isCurrentOwner bool) { a.isCurrentOwner = isCurrentOwner }
 
 func (a *testAttachment) Start(mode vdisk.StartMode, complete vdisk.Completer) (vdisk.Session, error) {
 	return a.storage.Start(mode, complete)

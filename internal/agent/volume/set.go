@@ -81,6 +81,7 @@ func Open(config Config, isStartPermitted bool) (*Set, error) {
 	for index, v := range s.volumes {
 		err := v.attachStorage(index)
 		if err == nil {
+			v.attachment.SetCurrentOwner(isStartPermitted)
 			err = v.serveDevice(index)
 		}
 		if err != nil {
@@ -110,14 +111,22 @@ func (s *Set) ListSocketPaths() (paths []string) {
 func (s *Set) PermitStarts() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isStartPermitted = true
+	s.setStartPermission(true)
+}
+
+// setStartPermission is called with mutex held.
+func (s *Set) setStartPermission(isPermitted bool) {
+	s.isStartPermitted = isPermitted
+	for _, v := range s.volumes {
+		v.attachment.SetCurrentOwner(isPermitted)
+	}
 }
 
 // ForbidStarts refuses further starts, and reports whether any came before it.
 func (s *Set) ForbidStarts() (hasStarted bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isStartPermitted = false
+	s.setStartPermission(false)
 	return s.hasStarted
 }
 
@@ -129,7 +138,7 @@ func (s *Set) ForbidFirstStart(confirm func() bool) bool {
 	if s.hasStarted || !confirm() {
 		return false
 	}
-	s.isStartPermitted = false
+	s.setStartPermission(false)
 	return true
 }
 

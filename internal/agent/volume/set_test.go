@@ -156,3 +156,17 @@ func TestColdStartTakesNoRequestUntilEveryDiskIsFenced(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, completed, 2)
 }
+
+func TestDisksHaveACurrentOwnerOnlyWhileStartsArePermitted(t *testing.T) {
+	f := newFixture(t, Config{})
+	attachment := f.attachments[1]
+	require.True(t, attachment.isCurrentOwner)
+	f.set.Suspend()
+	require.False(t, attachment.isCurrentOwner)
+	f.set.PermitStarts()
+	require.True(t, attachment.isCurrentOwner)
+
+	_, err := Open(f.set.config, false)
+	require.NoError(t, err)
+	require.False(t, f.attachments[3].isCurrentOwner, "the agent of a released source has restarted")
+}

@@ -27,6 +27,7 @@ type Attachment interface {
 	QueryFence(done func(vdisk.Epoch))
 	Probe(done func(error))
 	HasQuorum() bool
+	SetCurrentOwner(isCurrentOwner bool)
 	UpdateSegments(tokens [][]byte) error
 	ImportPreviousStates(merged, exact []byte) error
 	ImportState(exported []byte) error

@@ -70,6 +70,8 @@ type Attachment struct {
 	// startErr is set once the attachment is closed, deposed or has resigned.
 	startErr error
 	isClosed bool
+	// isCurrentOwner is the argument of the latest SetCurrentOwner.
+	isCurrentOwner bool
 
 	retryDeadline, stallDeadline time.Duration
 	reportedStall                Stall

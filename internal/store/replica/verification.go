@@ -98,9 +98,25 @@ func (s *segment) verifyForRequest(request *wire.Message, grant *vdisk.Grant) bo
 		return true
 	}
 	isRegistration := request.Kind == wire.KindRegister
-	switch {
-	case isRegistration && grant.Number < s.state.GetHighestGrant(), !isRegistration && s.isFenced(request):
+	if isRegistration && grant.Number < s.state.GetHighestGrant() || !isRegistration && s.isFenced(request) {
 		return true // The answer is a rejection, and a later owner may have later positions.
+	}
+	s.verifyOwnerPosition(request, grant)
+	s.verification.isAwaited = true
+	return s.isVerified()
+}
+
+// verifyForQuery takes the position of an owner whose device is stopped. If the learner
+// is on this node, the position may be that of the other incarnation.
+func (s *segment) verifyForQuery(request *wire.Message, grant *vdisk.Grant) {
+	isFromOwner := request.Flags&wire.FlagCurrentOwner != 0 && request.Epoch.GrantNumber() == grant.Number && request.Epoch >= s.state.Fence
+	if isFromOwner && s.isMember() && s.config.Learner.Node != s.node.config.Name && !s.isVerified() {
+		s.verifyOwnerPosition(request, grant)
+	}
+}
+
+func (s *segment) verifyOwnerPosition(request *wire.Message, grant *vdisk.Grant) {
+	switch {
 	case request.Flags&wire.FlagInexactPosition != 0:
 	case request.Position.Incarnation == 0 && grant.Number == 1:
 		// The disk's first owner would remember any acknowledgement.
@@ -108,8 +124,6 @@ func (s *segment) verifyForRequest(request *wire.Message, grant *vdisk.Grant) bo
 	default:
 		s.verifyPosition(request.Position)
 	}
-	s.verification.isAwaited = true
-	return s.isVerified()
 }
 
 // applyVerification applies what the controller knows for an unverified replica.
