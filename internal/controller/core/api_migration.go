@@ -19,6 +19,7 @@ import (
 const (
 	defaultMaxAttemptCount = 3
 	maxAttemptCount        = 100
+	cancelledMoveReason    = "the request was cancelled"
 	// maxClockSkew is the assumed difference between two leaders' clocks. It only bounds a scan.
 	maxClockSkew = time.Minute
 )
@@ -56,6 +57,7 @@ func (c *Core) MigrateVM(request *apiv1.MigrateVmRequest) (Query[*apiv1.MigrateV
 		return nil
 	})
 	var archives []*record.Archive
+	var failureReason string
 	poll := func() (*apiv1.MigrateVmResponse, bool, error) {
 		v := c.vms[vmID]
 		if v == nil {
@@ -65,6 +67,10 @@ func (c *Core) MigrateVM(request *apiv1.MigrateVmRequest) (Query[*apiv1.MigrateV
 		isUnresolvable := isOpen && v.attempt.State == migrationUnresolvable
 		if request.Wait && (isOpen || v.Move.GetRequestId() == requestID) && !isUnresolvable {
 			return nil, false, nil
+		}
+		if v.state == apiv1.VmState_VM_STATE_RUNNING && v.attempt == nil {
+			// The view prefers the VM's present condition, which need not be why the request has ended.
+			failureReason = cmp.Or(v.Reason, cancelledMoveReason)
 		}
 		requestHash := record.HashRequestID(requestID)
 		archives = c.archives.Select(func(candidate *record.Archive) bool { return candidate.HasFilterHash(requestHash) })
@@ -81,7 +87,7 @@ func (c *Core) MigrateVM(request *apiv1.MigrateVmRequest) (Query[*apiv1.MigrateV
 					return nil, status.Errorf(codes.Aborted, "the migration of VM %q was superseded: %s", request.Name, m.Reason)
 				}
 			}
-			return nil, status.Errorf(codes.Aborted, "VM %q did not move: %s", request.Name, cmp.Or(response.Vm.Reason, "the request was cancelled"))
+			return nil, status.Errorf(codes.Aborted, "VM %q did not move: %s", request.Name, cmp.Or(failureReason, response.Vm.Reason, cancelledMoveReason))
 		}
 		return response, nil
 	}

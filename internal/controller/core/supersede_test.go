@@ -81,3 +81,11 @@ func TestNoAttemptIsSupersededWhileAnEarlierControllerMayLead(t *testing.T) {
 	c.sleep(10 * time.Second)
 	requireRefusal(c, (*core.Core).MigrateVM, &apiv1.MigrateVmRequest{Name: "vm"}, codes.FailedPrecondition, "already migrating")
 }
+
+func TestFailedMigrationOfAStalledVMReportsTheAttemptsReason(t *testing.T) {
+	c := newCluster(t, 1, 2, 3)
+	c.hosts[0].LosesStoreAtResume, c.hosts[1].FailsLaunches = true, true
+	c.createVM("vm", "host-0")
+	c.waitForVMState("vm", apiv1.VmState_VM_STATE_STALLED)
+	requireRefusal(c, (*core.Core).MigrateVM, &apiv1.MigrateVmRequest{Name: "vm", Wait: true}, codes.Aborted, "could not be launched")
+}
