@@ -3,6 +3,7 @@ package handoff
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"drainless/internal/platform/testhook"
 )
@@ -25,6 +26,22 @@ func (m *Machine) handlePrepare(peerName string, message *Message) *Message {
 		m.environment.Send(source, m.newMessage(Kind_KIND_READY, attemptID))
 	})
 	return nil
+}
+
+// registrationStallTimeout is how long a destination waits for replicas that refuse to register its grant. It covers a store node's restart.
+const registrationStallTimeout = 10 * time.Second
+
+// limitRegistrationStall follows the start of a disk stall, which a store that is only slow does not cause.
+func (m *Machine) limitRegistrationStall() {
+	incoming := m.copy
+	if m.record.State != stateIncoming || incoming.isReady {
+		return
+	}
+	m.environment.Schedule(registrationStallTimeout, func() {
+		if m.copy == incoming && !incoming.isReady && incoming.diskStallReason != "" {
+			m.abortIncoming(fmt.Errorf("the grant is not registered after %s: %s", registrationStallTimeout, incoming.diskStallReason))
+		}
+	})
 }
 
 func (m *Machine) handleSourceMessage(peerName string, message *Message) *Message {

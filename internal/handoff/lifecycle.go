@@ -210,6 +210,9 @@ func (m *Machine) HandleGuestState(source Copy, state apiv1.GuestState, detail s
 // HandleDiskStall records why the disks of source wait. An empty reason ends the stall.
 func (m *Machine) HandleDiskStall(source Copy, reason string) {
 	if source == m.GetCopy() && reason != m.copy.diskStallReason {
+		if m.copy.diskStallReason == "" {
+			m.limitRegistrationStall()
+		}
 		m.copy.diskStallReason = truncateReason(reason)
 		m.reportCopy()
 	}

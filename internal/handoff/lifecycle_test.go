@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	apiv1 "drainless/api/v1"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
@@ -144,5 +145,24 @@ func TestEndedGrantsCoverOnlyTheirHostBootAndNumbers(t *testing.T) {
 	require.Empty(t, ListPossibleHolders(disk, []vdisk.Grant{{Host: "a", BootID: 7, Number: 2}, {Host: "a", BootID: 7, Number: 3}}))
 	for _, grant := range []vdisk.Grant{{Host: "a", BootID: 7, Number: 4}, {Host: "a", BootID: 8, Number: 3}, {Host: "b", BootID: 7, Number: 3}} {
 		require.Equal(t, []string{grant.Host}, ListPossibleHolders(disk, []vdisk.Grant{grant}))
+	}
+}
+
+func TestDestinationRefusesAnAttemptWhoseRegistrationStaysStalled(t *testing.T) {
+	for _, hasStallEnded := range []bool{false, true} {
+		n, a, b := newNetwork(t)
+		a.startAttempt(b, 2, nil)
+		b.machine.HandleMessage("a", n.takeMessage(Kind_KIND_PREPARE).message)
+		b.pending = nil // The copy never becomes ready.
+		if b.machine.HandleDiskStall(b.getLastCopy(), "no quorum"); hasStallEnded {
+			b.machine.HandleDiskStall(b.getLastCopy(), "")
+		}
+		if n.advanceTime(registrationStallTimeout); hasStallEnded {
+			require.Equal(t, stateIncoming, b.machine.record.State)
+			continue
+		}
+		n.deliverAll()
+		require.Contains(t, a.requireOutcome(apiv1.AttemptOutcome_ATTEMPT_OUTCOME_REFUSED).Reason, "no quorum")
+		n.requireRunningOn("a")
 	}
 }
