@@ -85,7 +85,7 @@ func TestImagesAreCopiedUnderTheFence(t *testing.T) {
 	release.StoreState = exporter.ExportState()
 	_, err = cluster.Operator.ReleaseDisk(t.Context(), release)
 	require.NoError(t, err)
-	require.Equal(t, release.StoreState, requestGrant().PreviousStoreState)
+	require.Equal(t, release.StoreState, requestGrant().MergedStoreState)
 
 	// A VM's start waits for no operator, and fences it.
 	_, err = cluster.Operator.CreateVm(t.Context(), &apiv1.CreateVmRequest{Wait: true, Spec: &apiv1.VmSpec{

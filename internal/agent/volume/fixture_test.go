@@ -68,11 +68,11 @@ func (a *testAttachment) SetCurrentOwner(isCurrentOwner bool) { a.isCurrentOwner
 func (a *testAttachment) Start(mode vdisk.StartMode, complete vdisk.Completer) (vdisk.Session, error) {
 	return a.storage.Start(mode, complete)
 }
-func (a *testAttachment) Probe(done func(error))               { a.probes = append(a.probes, done) }
-func (a *testAttachment) QueryFence(done func(vdisk.Epoch))    { a.queries = append(a.queries, done) }
-func (*testAttachment) ImportPreviousStates(_, _ []byte) error { return nil }
-func (*testAttachment) GetForwardedCount() uint64              { return 0 }
-func (*testAttachment) KeepOutcome(*vdisk.Request)             {}
+func (a *testAttachment) Probe(done func(error))                         { a.probes = append(a.probes, done) }
+func (a *testAttachment) QueryFence(done func(vdisk.Epoch))              { a.queries = append(a.queries, done) }
+func (*testAttachment) ImportPreviousStates(client.PreviousStates) error { return nil }
+func (*testAttachment) GetForwardedCount() uint64                        { return 0 }
+func (*testAttachment) KeepOutcome(*vdisk.Request)                       {}
 
 // fixture is a Set of two disks, and a guest that uses the first. It implements Resources.
 type fixture struct {

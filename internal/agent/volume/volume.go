@@ -29,7 +29,7 @@ type Attachment interface {
 	HasQuorum() bool
 	SetCurrentOwner(isCurrentOwner bool)
 	UpdateSegments(tokens [][]byte) error
-	ImportPreviousStates(merged, exact []byte) error
+	ImportPreviousStates(states client.PreviousStates) error
 	ImportState(exported []byte) error
 	ExportState() []byte
 	Listen(onReady func()) *client.Listener
@@ -96,7 +96,7 @@ func (v *volume) attachStorage(index int) error {
 	if err != nil {
 		return err
 	}
-	if err := v.attachment.ImportPreviousStates(assignment.PreviousStoreState, assignment.ExactStoreState); err != nil {
+	if err := v.attachment.ImportPreviousStates(assignment); err != nil {
 		config.Logger.Warn("ignoring the previous store state", "disk", v.spec.Name, "error", err)
 	}
 	return nil

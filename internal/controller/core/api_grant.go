@@ -35,7 +35,8 @@ func (c *Core) GrantDisk(request *apiv1.GrantDiskRequest, operatorName string) (
 	c.endGroup()
 	return &apiv1.GrantDiskResponse{
 		Disk: d.buildView(), Grant: vdisk.SignToken(c.config.Signer, grant), GrantNumber: grant.Number,
-		Segments: c.storage.SignConfigurations(d.Disk, 0), PreviousStoreState: d.StoreState, ExactStoreState: d.BuildExactState(grant.Number),
+		Segments: c.storage.SignConfigurations(d.Disk, 0), PreviousStoreState: d.BuildPreviousState(grant.Number),
+		MergedStoreState: d.StoreState, ExactStoreState: d.BuildExactState(grant.Number),
 	}, nil
 }
 

@@ -62,7 +62,7 @@ func TestDelayedReleaseDoesNotReplaceALaterStoreState(t *testing.T) {
 	c.exitGuestWithState(c.startVM("vm", ""), expected)
 	c.restartController(0)
 	c.releaseDisk(diskID, encodeStoreState(diskID, 2, 20, 20, 20))
-	require.Equal(t, expected, c.grantDisk("vm-0").PreviousStoreState)
+	require.Equal(t, expected, c.grantDisk("vm-0").MergedStoreState)
 }
 
 // The VM starts before the release arrives, and never reaches the first member.
@@ -76,7 +76,7 @@ func TestStopDoesNotReplaceALaterPositionOfAnEarlierGrant(t *testing.T) {
 	c.releaseDisk(diskID, encodeStoreState(diskID, 2, 20, 20, 20))
 	c.exitGuestWithState(running, encodeStoreState(diskID, 3, 10, 30, 30))
 	c.restartController(0)
-	require.Equal(t, encodeStoreState(diskID, 3, 20, 30, 30), c.grantDisk("vm-0").PreviousStoreState)
+	require.Equal(t, encodeStoreState(diskID, 3, 20, 30, 30), c.grantDisk("vm-0").MergedStoreState)
 }
 
 func TestInvalidStoreStateDoesNotReplaceAValidOne(t *testing.T) {
@@ -88,5 +88,5 @@ func TestInvalidStoreStateDoesNotReplaceAValidOne(t *testing.T) {
 	c.exitGuestWithState(c.startVM("vm", ""), []byte("invalid"))
 	request := &apiv1.ReleaseDiskRequest{DiskId: diskID, StoreState: encodeStoreState(diskID+1, 3, 30, 30, 30)}
 	requireRefusal(c, asQuery((*core.Core).ReleaseDisk), request, codes.InvalidArgument, "belongs to disk")
-	require.Equal(t, expected, c.grantDisk("vm-0").PreviousStoreState)
+	require.Equal(t, expected, c.grantDisk("vm-0").MergedStoreState)
 }

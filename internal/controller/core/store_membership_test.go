@@ -86,6 +86,18 @@ func TestRestoredControllerSignsNoSecondSuccessor(t *testing.T) {
 	}
 }
 
+func TestRestoredControllerPromotesNoLearnerUnderALostVersion(t *testing.T) {
+	c := newCluster(t, 1, 1, 4)
+	c.createDisks(1)
+	backup := maps.Clone(c.etcd)
+	c.startMove()
+	c.restoreEtcd(backup)
+	c.waitUntil("the segment has version 3", func() bool { return c.getSegment("disk-0").Version == 3 })
+	require.Equal(t, "store-3", c.getSegment("disk-0").GetLearner().GetStore())
+	c.waitUntil("the learner is promoted", func() bool { return c.getSegment("disk-0").Learner == nil })
+	require.Contains(t, c.getDisk("disk-0").Stores, "store-3")
+}
+
 func TestRestoredControllerFindsADiskWhoseMembersWereAllReplaced(t *testing.T) {
 	c := newCluster(t, 1, 1, 6)
 	c.createDisks(1)

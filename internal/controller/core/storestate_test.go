@@ -10,6 +10,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
@@ -48,7 +49,7 @@ func TestPositionsAreExactOnlyIfTheLastUserHasLeftThem(t *testing.T) {
 	// The first import has not left its state when the next one starts.
 	second := c.grantDisk("vm-0")
 	require.Empty(t, listLogPositions(diskID, second.ExactStoreState))
-	require.Equal(t, []uint64{10, 10, 10}, listLogPositions(diskID, second.PreviousStoreState))
+	require.Equal(t, []uint64{10, 10, 10}, listLogPositions(diskID, second.MergedStoreState))
 
 	c.releaseGrant(first, 20)
 	third := c.grantDisk("vm-0")
@@ -66,7 +67,7 @@ func TestMergeKeepsThePositionOfTheCurrentIncarnation(t *testing.T) {
 	c.exitGuestWithState(created, c.encodeMemberState(diskID, 1, 10))
 	// A later user has reached none of the current members.
 	c.releaseDisk(diskID, encodeStoreState(diskID, 2, 5, 5, 5))
-	require.Equal(t, []uint64{10, 10, 10}, listLogPositions(diskID, c.grantDisk("vm-0").PreviousStoreState))
+	require.Equal(t, []uint64{10, 10, 10}, listLogPositions(diskID, c.grantDisk("vm-0").MergedStoreState))
 }
 
 func TestPositionsOfADiscardedCopyAreKept(t *testing.T) {
@@ -79,7 +80,7 @@ func TestPositionsOfADiscardedCopyAreKept(t *testing.T) {
 		leader.HandleHostMessage(created.Host, &nodepb.HostMessage{Body: &nodepb.HostMessage_Copy{Copy: report}})
 	})
 	c.sleep(time.Second)
-	require.Equal(t, []uint64{20, 20, 20}, listLogPositions(diskID, c.grantDisk("vm-0").PreviousStoreState))
+	require.Equal(t, []uint64{20, 20, 20}, listLogPositions(diskID, c.grantDisk("vm-0").MergedStoreState))
 }
 
 func TestPositionsStayExactAcrossGrantsThatDoNotUseTheDisk(t *testing.T) {
@@ -141,4 +142,19 @@ func TestPositionsOfACopyThatEndsBeforeItsFirstReportAreKept(t *testing.T) {
 	})
 	mustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Force: true, Wait: true})
 	require.Equal(t, []uint64{20, 20, 20}, listLogPositions(diskID, c.grantDisk("vm-0").ExactStoreState))
+}
+
+func TestOldUserGetsInexactPositionsOnlyOfOldStores(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	created := c.createVM("vm", "")
+	diskID := created.Spec.Disks[0].Id
+	c.exitGuestWithState(created, c.encodeMemberState(diskID, created.GrantNumber, 10))
+	require.Equal(t, []uint64{10, 10, 10}, listLogPositions(diskID, c.grantDisk("vm-0").GetPreviousStoreState()))
+	require.Empty(t, listLogPositions(diskID, c.grantDisk("vm-0").GetPreviousStoreState()))
+
+	c.stores[0].Kill()
+	c.stores[0].Features = []string{feature.JointConfigurations.Name}
+	c.stores[0].Start()
+	c.sleep(5 * time.Second)
+	require.Equal(t, []uint64{10}, listLogPositions(diskID, c.startAndDropCommand(created.Host).Disks[0].PreviousStoreState))
 }

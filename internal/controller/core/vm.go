@@ -271,7 +271,8 @@ func (c *Core) buildAssignment(v *vm, holder *record.Holder, source string) *nod
 			diskAssignment.EndedGrants = d.EndedGrants
 		}
 		if holder.AttemptId == v.Start.GetTarget().GetAttemptId() {
-			diskAssignment.PreviousStoreState, diskAssignment.ExactStoreState = d.StoreState, d.BuildExactState(holder.GrantNumber)
+			diskAssignment.PreviousStoreState = d.BuildPreviousState(holder.GrantNumber)
+			diskAssignment.MergedStoreState, diskAssignment.ExactStoreState = d.StoreState, d.BuildExactState(holder.GrantNumber)
 		}
 		diskAssignment.Segments = c.storage.SignConfigurations(d.Disk, 0)
 		assignment.Disks = append(assignment.Disks, diskAssignment)

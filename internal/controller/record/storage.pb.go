@@ -232,8 +232,10 @@ type Segment struct {
 	// bit mask, and the grant number that fences every earlier owner.
 	SeedSlots           uint32 `protobuf:"varint,9,opt,name=seed_slots,json=seedSlots,proto3" json:"seed_slots,omitempty"`
 	RecoveryGrantNumber uint32 `protobuf:"varint,10,opt,name=recovery_grant_number,json=recoveryGrantNumber,proto3" json:"recovery_grant_number,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// This joint version was missing from the records, and was taken from a store.
+	IsAdoptedMove bool `protobuf:"varint,11,opt,name=is_adopted_move,json=isAdoptedMove,proto3" json:"is_adopted_move,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -334,6 +336,13 @@ func (x *Segment) GetRecoveryGrantNumber() uint32 {
 		return x.RecoveryGrantNumber
 	}
 	return 0
+}
+
+func (x *Segment) GetIsAdoptedMove() bool {
+	if x != nil {
+		return x.IsAdoptedMove
+	}
+	return false
 }
 
 type Member struct {
@@ -709,7 +718,7 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\x15recorded_grant_number\x18( \x01(\rH\x00R\x13recordedGrantNumber\x88\x01\x01\x12&\n" +
 	"\x0fneeds_stop_mark\x18) \x01(\bR\rneedsStopMark\x12.\n" +
 	"\x13may_lack_recoveries\x18* \x01(\bR\x11mayLackRecoveriesB\x18\n" +
-	"\x16_recorded_grant_number\"\xbc\x03\n" +
+	"\x16_recorded_grant_number\"\xe4\x03\n" +
 	"\aSegment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x125\n" +
 	"\amembers\x18\x02 \x03(\v2\x1b.drainless.record.v1.MemberR\amembers\x12'\n" +
@@ -722,7 +731,8 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\n" +
 	"seed_slots\x18\t \x01(\rR\tseedSlots\x122\n" +
 	"\x15recovery_grant_number\x18\n" +
-	" \x01(\rR\x13recoveryGrantNumber\"\x81\x01\n" +
+	" \x01(\rR\x13recoveryGrantNumber\x12&\n" +
+	"\x0fis_adopted_move\x18\v \x01(\bR\risAdoptedMove\"\x81\x01\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +

@@ -1211,14 +1211,16 @@ type DiskAssignment struct {
 	Segments [][]byte `protobuf:"bytes,2,rep,name=segments,proto3" json:"segments,omitempty"`
 	// In a cold start: the holders that need no entry in StartCopy.cleared_hosts. An earlier release ignores them.
 	EndedGrants []*EndedGrants `protobuf:"bytes,30,rep,name=ended_grants,json=endedGrants,proto3" json:"ended_grants,omitempty"`
-	// In a cold start: the store client's final state under an earlier grant, if
-	// there is one. Its positions reveal a store node that was rolled back since.
+	// In a cold start: the positions for a host of an earlier release, which presents all as exact.
+	// From a controller of an earlier release it is merged_store_state.
 	PreviousStoreState []byte `protobuf:"bytes,3,opt,name=previous_store_state,json=previousStoreState,proto3" json:"previous_store_state,omitempty"`
 	// In a cold start: the positions beyond which no earlier owner was acknowledged anything.
 	// They verify restarted replicas. Only a controller of an earlier release leaves it empty.
 	ExactStoreState []byte `protobuf:"bytes,10,opt,name=exact_store_state,json=exactStoreState,proto3" json:"exact_store_state,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In a cold start: the latest positions that earlier owners have left. They reveal a store node that was rolled back since.
+	MergedStoreState []byte `protobuf:"bytes,11,opt,name=merged_store_state,json=mergedStoreState,proto3" json:"merged_store_state,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DiskAssignment) Reset() {
@@ -1282,6 +1284,13 @@ func (x *DiskAssignment) GetPreviousStoreState() []byte {
 func (x *DiskAssignment) GetExactStoreState() []byte {
 	if x != nil {
 		return x.ExactStoreState
+	}
+	return nil
+}
+
+func (x *DiskAssignment) GetMergedStoreState() []byte {
+	if x != nil {
+		return x.MergedStoreState
 	}
 	return nil
 }
@@ -2171,14 +2180,15 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\x122\n" +
 	"\x05disks\x18\x05 \x03(\v2\x1c.drainless.v1.DiskAssignmentR\x05disks\x12%\n" +
 	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\x12!\n" +
-	"\fauto_restart\x18( \x01(\bR\vautoRestart\"\xde\x01\n" +
+	"\fauto_restart\x18( \x01(\bR\vautoRestart\"\x8c\x02\n" +
 	"\x0eDiskAssignment\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\fR\x05grant\x12\x1a\n" +
 	"\bsegments\x18\x02 \x03(\fR\bsegments\x12<\n" +
 	"\fended_grants\x18\x1e \x03(\v2\x19.drainless.v1.EndedGrantsR\vendedGrants\x120\n" +
 	"\x14previous_store_state\x18\x03 \x01(\fR\x12previousStoreState\x12*\n" +
 	"\x11exact_store_state\x18\n" +
-	" \x01(\fR\x0fexactStoreState\"j\n" +
+	" \x01(\fR\x0fexactStoreState\x12,\n" +
+	"\x12merged_store_state\x18\v \x01(\fR\x10mergedStoreState\"j\n" +
 	"\tStartCopy\x128\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x18.drainless.v1.AssignmentR\n" +

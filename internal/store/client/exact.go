@@ -11,11 +11,21 @@ import (
 // it to any owner of the disk. It therefore verifies a restarted replica. The positions that
 // an owner left before a later one lost its state are inexact, and stay outside the state.
 
-// ImportPreviousStates takes the store states of a cold start's assignment. merged has the latest
-// known positions and exact the exact ones. A controller of an earlier release sends only merged.
-func (a *Attachment) ImportPreviousStates(merged, exact []byte) error {
+// PreviousStates is the assignment of a cold start, or the grant of an import or export. nodepb.DiskAssignment describes the states.
+type PreviousStates interface {
+	GetPreviousStoreState() []byte
+	GetMergedStoreState() []byte
+	GetExactStoreState() []byte
+}
+
+// ImportPreviousStates takes the positions that earlier owners have left.
+func (a *Attachment) ImportPreviousStates(states PreviousStates) error {
+	merged, exact := states.GetMergedStoreState(), states.GetExactStoreState()
 	if len(exact) == 0 {
-		return a.ImportPositions(merged)
+		// A controller of an earlier release does not know whether the grants since the state's have been used.
+		if merged = states.GetPreviousStoreState(); GetStateGrant(a.grant.Disk, len(a.segments), merged)+1 >= a.grant.Number {
+			return a.ImportPositions(merged)
+		}
 	}
 	if err := a.ImportPositions(exact); err != nil || len(merged) == 0 {
 		return err

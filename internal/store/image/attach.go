@@ -54,7 +54,7 @@ func Attach(ctx context.Context, storePool *pool.Pool, grant *apiv1.GrantDiskRes
 		fail(err)
 		return nil, err
 	}
-	if err := attachment.ImportPreviousStates(grant.PreviousStoreState, grant.ExactStoreState); err != nil {
+	if err := attachment.ImportPreviousStates(grant); err != nil {
 		slog.Warn("ignoring the previous store state", "error", err)
 	}
 	go watchQuorum(ctx, attachment, fail)

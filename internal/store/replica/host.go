@@ -89,7 +89,7 @@ func (s *segment) explainRefusal(isUnproven bool) string {
 	case s.phase == phaseRebuilding || s.phase == phaseSeeding:
 		return "the replica is rebuilding"
 	case !s.isBootConfirmed():
-		return "restarted, and must first be checked by a controller or by both peers; start a controller or the absent store node"
+		return "restarted, and must first be checked by a controller or by both peers; start a controller or the absent store node, or upgrade a controller of release 1396873"
 	case !isUnproven:
 		return s.explainVerification()
 	}

@@ -50,7 +50,8 @@ type witness struct {
 	isNewIncarnation     bool
 	isIncarnationUnsaved bool
 	isAdmitted           bool
-	// requiredVersions has the AdmitStore.OutdatedSegments of the first admission.
+	// requiredVersions has the AdmitStore.OutdatedSegments of the first admission, and is nil before it. That of
+	// release 1396873 does not count, because that release has joint configurations and lists no segment.
 	requiredVersions map[engine.SegmentKey]uint32
 	// canReleaseOwners and canVerifyReplicas are false under a controller of an earlier release.
 	canReleaseOwners  bool
@@ -194,7 +195,7 @@ func (w *witness) applyAdmission(incarnation uint64, admission *nodepb.AdmitStor
 	case admission.GetIsRolledBack():
 		w.replaceIncarnation("controller")
 	default:
-		if !w.isAdmitted {
+		if w.requiredVersions == nil && (admission.GetCanVerifyReplicas() || !admission.GetCanReleaseOwners()) {
 			w.requiredVersions = map[engine.SegmentKey]uint32{}
 			for _, outdated := range admission.GetOutdatedSegments() {
 				w.requiredVersions[engine.SegmentKey{Disk: vdisk.ID(outdated.GetDiskId()), Index: outdated.GetIndex()}] = outdated.GetConfigurationVersion()
@@ -244,7 +245,7 @@ func (w *witness) isBootConfirmed(config *vdisk.SegmentConfig, answeredPeers []s
 	if w.isNewIncarnation || !slices.ContainsFunc(config.ListMembers(), isAwaited) {
 		return true
 	}
-	hasWitness := w.isAdmitted && config.Version >= w.requiredVersions[getConfigKey(config)] || !slices.ContainsFunc(config.Members[:], isAwaited)
+	hasWitness := w.requiredVersions != nil && config.Version >= w.requiredVersions[getConfigKey(config)] || !slices.ContainsFunc(config.Members[:], isAwaited)
 	return hasWitness && w.node.config.Now() >= w.bootTime+confirmationGrace
 }
 

@@ -19,6 +19,8 @@ const reconcileDelay = 10 * time.Millisecond
 type Authority struct {
 	// IsPreviousRelease selects the behaviour of a controller without learners, which releases no owner.
 	IsPreviousRelease bool
+	// LacksVerification makes it admit nodes as a controller of release 1396873 does.
+	LacksVerification bool
 	// IsPromotionPaused keeps joint configurations joint.
 	IsPromotionPaused bool
 

@@ -13,12 +13,16 @@ import (
 // TestWriteSurvivesASourceThatForgetsItsMove rolls a source back to before a joint configuration that neither
 // the host nor the leaving voter has. Those three then reach only each other, and the host writes.
 func TestWriteSurvivesASourceThatForgetsItsMove(t *testing.T) {
-	t.Run("without a controller", func(t *testing.T) { checkSourceThatForgetsItsMove(t, false) })
-	t.Run("with one that dies after the admission", func(t *testing.T) { checkSourceThatForgetsItsMove(t, true) })
+	t.Run("without a controller", func(t *testing.T) { checkSourceThatForgetsItsMove(t, newMoveFixture(t), false) })
+	t.Run("with one that dies after the admission", func(t *testing.T) { checkSourceThatForgetsItsMove(t, newMoveFixture(t), true) })
+	t.Run("with such a one of release 1396873", func(t *testing.T) {
+		f := newMoveFixture(t)
+		f.Authority.LacksVerification = true
+		checkSourceThatForgetsItsMove(t, f, true)
+	})
 }
 
-func checkSourceThatForgetsItsMove(t *testing.T, isAdmitted bool) {
-	f := newMoveFixture(t)
+func checkSourceThatForgetsItsMove(t *testing.T, f *fixture, isAdmitted bool) {
 	o := f.coldStart("a")
 	f.write(o, 0, 1)
 	f.RunFor(20 * time.Second)

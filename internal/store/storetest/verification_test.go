@@ -61,7 +61,7 @@ func (f *fixture) loseLastWrite(isSettled bool) (earlierState []byte) {
 func (f *fixture) startAndRead(inexactState []byte) (*owner, *vdisk.Request) {
 	o := f.attach("b")
 	noPositions := client.SelectPositions(f.disk.ID, nil, make([][]client.StateMember, 1))
-	require.NoError(f.t, o.attachment.ImportPreviousStates(inexactState, noPositions))
+	require.NoError(f.t, o.attachment.ImportPreviousStates(&nodepb.DiskAssignment{MergedStoreState: inexactState, ExactStoreState: noPositions}))
 	f.start(o)
 	return o, f.submit(o, newRead(0, 1))
 }
@@ -117,6 +117,19 @@ func TestShortRollbackSurvivesAVoterThatDiesAfterItConnects(t *testing.T) {
 			f.requireLastWriteSurvives(o, read)
 		}
 	}
+}
+
+func TestStateFromAnOldControllerVerifiesNothingAfterALostOwner(t *testing.T) {
+	f := newFixture(t)
+	earlierState := f.coldStart("c").attachment.ExportState()
+	f.loseLastWrite(false)
+	o := f.attach("b")
+	require.NoError(t, o.attachment.ImportPreviousStates(&nodepb.DiskAssignment{PreviousStoreState: earlierState}))
+	f.start(o)
+	read := f.submit(o, newRead(0, 1))
+	f.RunFor(scriptTimeout)
+	f.Nodes[1].Start()
+	f.requireLastWriteSurvives(o, read)
 }
 
 func TestOnlyAnOperatorEndsTheWaitForAnAbsentVoter(t *testing.T) {

@@ -43,6 +43,13 @@ func (g *group) newSuccessor() *record.Segment {
 	return &record.Segment{Version: g.Version + 1, Members: slices.Clone(g.Members)}
 }
 
+// newIdenticalSuccessor returns the next version with the same voters and learner.
+func (g *group) newIdenticalSuccessor() *record.Segment {
+	next := g.newSuccessor()
+	next.Learner, next.LearnerSlot = g.Learner, g.LearnerSlot
+	return next
+}
+
 // chooseSuccessor returns the version to propose, or nil.
 func (m *Manager) chooseSuccessor(g *group) *record.Segment {
 	if g.Learner != nil {
@@ -56,9 +63,7 @@ func (m *Manager) chooseSuccessor(g *group) *record.Segment {
 	}
 	if g.countVoters(func(r *replica) bool { return r.isVoting() && r.hasAcceptance }) > 0 {
 		// An earlier election may have chosen a successor. Left unfinished, it would replace the next urgent one, and block surveys.
-		next := g.newSuccessor()
-		next.Learner, next.LearnerSlot = g.Learner, g.LearnerSlot
-		return next
+		return g.newIdenticalSuccessor()
 	}
 	return g.chooseAddressChange()
 }
@@ -107,6 +112,11 @@ func (m *Manager) chooseEndOfMove(g *group) *record.Segment {
 	// A rebuild in place has no better member to keep.
 	if learner.findDisconnectedVoter() != nil && learner.store != g.replicas[g.LearnerSlot].store {
 		return nil
+	}
+	if g.IsAdoptedMove {
+		// A source that was rolled back to before this version may have been admitted, and have
+		// acknowledged writes without the learner since. Under another version the learner copies them.
+		return g.newIdenticalSuccessor()
 	}
 	testhook.MarkBranch("controller.promote_learner")
 	m.saveChangedPosition(learner.store)

@@ -71,7 +71,7 @@ func convertToRecordMember(member vdisk.Member) *record.Member {
 func convertToRecord(config *vdisk.SegmentConfig) *record.Segment {
 	value := &record.Segment{
 		Version: config.Version, Learner: convertToRecordMember(config.Learner), LearnerSlot: uint32(config.LearnerSlot),
-		SeedSlots: uint32(config.SeedSlots), RecoveryGrantNumber: config.RecoveryGrant,
+		SeedSlots: uint32(config.SeedSlots), RecoveryGrantNumber: config.RecoveryGrant, IsAdoptedMove: config.IsJoint(),
 		Retired: convertToRecordMember(config.Retired), RetiredVersion: config.RetiredVersion, IsRetiredSource: config.RetiredVersion != 0,
 	}
 	for _, member := range config.Members {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
@@ -79,6 +80,29 @@ func (d *Disk) BuildExactState(grantNumber uint32) []byte {
 		}
 	}
 	return client.SelectPositions(vdisk.ID(d.Id), d.ExactStoreState, members)
+}
+
+// BuildPreviousState returns the positions for a holder of grantNumber that has an earlier release, and presents all as exact.
+// It has an inexact one only of a store of such a release, which it cannot verify.
+func (d *Disk) BuildPreviousState(grantNumber uint32) []byte {
+	members, hasOmission := make([][]client.StateMember, len(d.groups)), false
+	for segmentIndex, g := range d.groups {
+		merged := client.ListPositions(vdisk.ID(d.Id), len(d.groups), d.StoreState, segmentIndex)
+		members[segmentIndex] = make([]client.StateMember, len(g.getMembers()))
+		for index := range g.getMembers() {
+			r := &g.replicas[index]
+			incarnation := r.getMember().Incarnation
+			if d.ExactGrantNumber+1 >= grantNumber && r.findExactPosition() != nil || !slices.Contains(r.store.Features, feature.SafetyRecords.Name) {
+				members[segmentIndex][index].Incarnation = incarnation
+			} else if slices.ContainsFunc(merged, func(position wire.Position) bool { return position.Incarnation == incarnation }) {
+				hasOmission = true
+			}
+		}
+	}
+	if !hasOmission {
+		return d.StoreState
+	}
+	return client.SelectPositions(vdisk.ID(d.Id), d.StoreState, members)
 }
 
 func encodePosition(position wire.Position) *nodepb.WitnessedPosition {
