@@ -43,6 +43,18 @@ func TestCutBetweenTwoVotersDegradesTheirSegment(t *testing.T) {
 	require.Zero(t, c.getDisk("disk-0").DegradedSegmentCount)
 }
 
+func TestSegmentIsDegradedWhileAPeerReportsAVoterWithoutItsHost(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	c.createDisks(1)
+	c.stores[0].StoreWithoutHost = "store-2"
+	c.setUnreachableStores(0)
+	request := &apiv1.SetStoreMaintenanceRequest{Name: "store-1", DurationNs: int64(time.Hour)}
+	requireRefusal(c, (*core.Core).SetStoreMaintenance, request, codes.FailedPrecondition, "store-2 is unreachable from the disk's host")
+	c.stores[0].StoreWithoutHost = ""
+	c.setUnreachableStores(0)
+	require.Zero(t, c.getDisk("disk-0").DegradedSegmentCount)
+}
+
 func TestUnreachableLearnerIsAbandonedAndNeverPromoted(t *testing.T) {
 	c := newCluster(t, 1, 1, 5)
 	c.createDisks(1)

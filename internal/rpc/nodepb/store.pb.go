@@ -536,6 +536,8 @@ type SegmentReport struct {
 	UnreachableMembers uint32 `protobuf:"varint,23,opt,name=unreachable_members,json=unreachableMembers,proto3" json:"unreachable_members,omitempty"`
 	// The voter keeps getting the owner's writes from its peers, and none from the owner.
 	IsUnreachableFromHost bool `protobuf:"varint,24,opt,name=is_unreachable_from_host,json=isUnreachableFromHost,proto3" json:"is_unreachable_from_host,omitempty"`
+	// The members to which the owner has told this voter that it has no link. A bit mask as in unreachable_members.
+	MembersWithoutHost uint32 `protobuf:"varint,32,opt,name=members_without_host,json=membersWithoutHost,proto3" json:"members_without_host,omitempty"`
 	// The slot, as a bit mask, of the voter that the learner waits for because the other two have
 	// no intact copy of a block. OwnerRelease.abandoned_incarnations ends that.
 	AwaitedVoters uint32 `protobuf:"varint,25,opt,name=awaited_voters,json=awaitedVoters,proto3" json:"awaited_voters,omitempty"`
@@ -718,6 +720,13 @@ func (x *SegmentReport) GetIsUnreachableFromHost() bool {
 		return x.IsUnreachableFromHost
 	}
 	return false
+}
+
+func (x *SegmentReport) GetMembersWithoutHost() uint32 {
+	if x != nil {
+		return x.MembersWithoutHost
+	}
+	return 0
 }
 
 func (x *SegmentReport) GetAwaitedVoters() uint32 {
@@ -1972,7 +1981,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	" \x01(\tR\tdiskError\x12\x1d\n" +
 	"\n" +
 	"slow_peers\x18\v \x03(\tR\tslowPeersB\r\n" +
-	"\v_live_bytes\"\xa0\a\n" +
+	"\v_live_bytes\"\xd2\a\n" +
 	"\rSegmentReport\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x123\n" +
@@ -1996,7 +2005,8 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x16searched_former_set_id\x18\x16 \x01(\x06R\x13searchedFormerSetId\x12&\n" +
 	"\x0fis_disk_deleted\x18( \x01(\bR\risDiskDeleted\x12/\n" +
 	"\x13unreachable_members\x18\x17 \x01(\rR\x12unreachableMembers\x127\n" +
-	"\x18is_unreachable_from_host\x18\x18 \x01(\bR\x15isUnreachableFromHost\x12%\n" +
+	"\x18is_unreachable_from_host\x18\x18 \x01(\bR\x15isUnreachableFromHost\x120\n" +
+	"\x14members_without_host\x18  \x01(\rR\x12membersWithoutHost\x12%\n" +
 	"\x0eawaited_voters\x18\x19 \x01(\rR\rawaitedVoters\"\xf4\x02\n" +
 	"\x12SegmentDescription\x12\x1d\n" +
 	"\n" +

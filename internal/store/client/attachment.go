@@ -169,6 +169,7 @@ func (a *Attachment) Start(mode vdisk.StartMode, complete vdisk.Completer) (vdis
 	a.lastSession = a.session
 	a.startAcceptor(previous)
 	a.scheduleStallCheck(a.session.startTime)
+	a.scheduleOutageReport()
 	for index := range a.segments {
 		a.queueControlToAll(&a.segments[index], a.session.getFenceKind(index))
 	}
@@ -313,6 +314,7 @@ func (a *Attachment) tick(now time.Duration) {
 	if a.session != nil {
 		a.session.sendHedges(now)
 		a.session.sendIdleWatermarks(now)
+		a.session.reportOutages(now)
 	}
 	a.checkStall(now)
 	a.unlockAndNotify(nil)

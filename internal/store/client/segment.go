@@ -85,6 +85,7 @@ func (a *Attachment) installConfig(config *vdisk.SegmentConfig, token []byte) (i
 	}
 	if a.session != nil {
 		a.session.restartOperations(seg)
+		a.scheduleOutageReport()
 	}
 	a.checkRounds()
 	return true
@@ -126,12 +127,16 @@ func (a *Attachment) setLinkState(l *lane, state linkState) {
 	if state == linkDown {
 		l.disconnectTime = a.client.environment.Now()
 		l.dequeueAll()
+		a.scheduleOutageReport()
 		a.checkRounds()
 		return
 	}
 	for index := range a.segments {
 		for slot := range a.segments[index].findSlots(l).iterate {
 			a.resendControl(&a.segments[index], slot)
+			if s := a.session; s != nil && s.segments[index].reportedDownSlots.has(slot) {
+				s.reportDownSlots(&a.segments[index])
+			}
 		}
 	}
 	if a.session != nil {

@@ -39,12 +39,16 @@ type session struct {
 	// hedges has the reads that may need another replica, oldest first.
 	hedges            operationList
 	watermarkDeadline time.Duration
-	settlement        settlement
+	// outageDeadline is that of the next reportOutages.
+	outageDeadline time.Duration
+	settlement     settlement
 }
 
 // segmentSession is the state of one segment in one session.
 type segmentSession struct {
-	seal wire.Seal
+	// reportedDownSlots has the members whose link was down at the latest reportDownSlots.
+	reportedDownSlots slotSet
+	seal              wire.Seal
 	// recovery is nil once the segment has its seal.
 	recovery *recovery
 	// inherited has the seals that this session's recovery collected. Its fences
@@ -71,7 +75,7 @@ type segmentSession struct {
 
 func newSession(a *Attachment, epoch vdisk.Epoch, complete vdisk.Completer) *session {
 	s := &session{
-		attachment: a, epoch: epoch, complete: complete, watermarkDeadline: noDeadline, startTime: a.client.environment.Now(),
+		attachment: a, epoch: epoch, complete: complete, watermarkDeadline: noDeadline, outageDeadline: noDeadline, startTime: a.client.environment.Now(),
 		segments: make([]segmentSession, len(a.segments)), unheldCount: len(a.segments),
 	}
 	s.hedges.reset()

@@ -202,6 +202,7 @@ func (s *segment) saveConfig(config *vdisk.SegmentConfig, next metadata) error {
 	}
 	s.resetUnreachableMembers(config)
 	s.config, s.isCopyBlocked, s.missing, s.search.voters = *config, false, missingBlocks{}, nil
+	s.hostOutage.slots = 0
 	s.repairRound++
 	s.releaseUndecided()
 	if s.phase == phaseDropped {

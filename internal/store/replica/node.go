@@ -94,6 +94,7 @@ type Node struct {
 	scrubber        scrubber
 	// changedSegments waits for the repairer, and changedReports for TakeChangedReports.
 	changedSegments, changedReports lockedList[*segment]
+	hostOutages                     hostOutageList
 	// deletionReports wait for the next heartbeat.
 	deletionReports lockedList[*nodepb.SegmentReport]
 
@@ -142,8 +143,9 @@ func (n *Node) Tick() bool {
 	isScrubbing := n.scrubber.tick(now)
 	isRepairing := n.repairer.tick(now)
 	hasUnsavedPositions := n.witness.tick(now)
+	hasHostOutage := n.hostOutages.expireReports(now)
 	n.commitSegments()
-	return isScrubbing || isRepairing || hasUnsavedPositions
+	return isScrubbing || isRepairing || hasUnsavedPositions || hasHostOutage
 }
 
 // Counters are totals since the process started.

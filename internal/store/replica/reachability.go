@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/wire"
 )
 
 const (
@@ -12,6 +13,8 @@ const (
 	unreachableTimeout = 3 * time.Second
 	// hostAbsenceExpiry is how long a voter counts as unreachable from its host after it has last missed a write.
 	hostAbsenceExpiry = time.Minute
+	// hostOutageExpiry is how long a hostOutage lasts unless the owner repeats it.
+	hostOutageExpiry = 2*wire.OutageReportInterval + time.Second
 )
 
 // linkOutage tracks for how long the link to a peer has been down.
@@ -107,4 +110,49 @@ func (s *segment) updateHostAbsence(now time.Duration) {
 		a.lastTime = now
 	}
 	a.watermark = s.watermark
+}
+
+// hostOutage is the owner's latest report of the members to which it has no link.
+type hostOutage struct {
+	slots      uint32
+	expiryTime time.Duration
+	// isListed is true while the segment is in the node's hostOutageList.
+	isListed bool
+}
+
+func (s *segment) noteHostOutage(slots uint32) {
+	o := &s.hostOutage
+	if slots != 0 {
+		if o.expiryTime = s.node.config.Now() + hostOutageExpiry; !o.isListed {
+			o.isListed = true
+			s.node.hostOutages.added.add(s)
+		}
+	}
+	if slots != o.slots {
+		o.slots = slots
+		s.updateReport()
+	}
+}
+
+// hostOutageList has the segments whose hostOutage must expire if its owner has ended. Only Node.Tick uses segments and checkTime.
+type hostOutageList struct {
+	added     lockedList[*segment]
+	segments  []*segment
+	checkTime time.Duration
+}
+
+// expireReports returns whether any report remains.
+func (l *hostOutageList) expireReports(now time.Duration) bool {
+	if l.segments = append(l.segments, l.added.takeAll()...); now >= l.checkTime {
+		l.checkTime = now + time.Second
+		l.segments = slices.DeleteFunc(l.segments, func(s *segment) bool {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			if s.hostOutage.isListed = now < s.hostOutage.expiryTime; !s.hostOutage.isListed {
+				s.noteHostOutage(0)
+			}
+			return !s.hostOutage.isListed
+		})
+	}
+	return len(l.segments) > 0
 }

@@ -22,6 +22,7 @@ type Report struct {
 	AwaitedVoters                uint32
 	UnreachableMembers           uint32
 	IsUnreachableFromHost        bool
+	MembersWithoutHost           uint32
 	acceptor                     acceptor
 }
 
@@ -31,7 +32,7 @@ func (r *Report) encode() *nodepb.SegmentReport {
 		IsVoting: r.IsVoting, IsCopied: r.IsCopied, IsBehind: r.IsBehind, AwaitedGrantNumber: r.AwaitedGrant, LiveBytes: r.LiveBytes,
 		DamagedBlockCount: r.DamagedBlockCount, HasSearchedVoters: r.HasSearchedVoters, SearchedFormerSetId: r.SearchedFormerSetID,
 		AwaitedVoters: r.AwaitedVoters, UnreachableMembers: r.UnreachableMembers, IsUnreachableFromHost: r.IsUnreachableFromHost,
-		IsUnverified: r.IsUnverified, IsOutOfSpace: r.IsOutOfSpace,
+		IsUnverified: r.IsUnverified, IsOutOfSpace: r.IsOutOfSpace, MembersWithoutHost: r.MembersWithoutHost,
 		PromisedBallot: r.acceptor.promisedBallot, AcceptedBallot: r.acceptor.acceptedBallot, AcceptedSuccessor: []byte(r.acceptor.acceptedSuccessor),
 	}
 }
@@ -82,7 +83,7 @@ func (s *segment) buildReport() Report {
 	report.AwaitedVoters = s.missing.awaitedVoters
 	if report.IsVoting {
 		report.UnreachableMembers = s.unreachableMembers & (1<<len(s.config.ListMembers()) - 1)
-		report.IsUnreachableFromHost = s.hostAbsence.isDetected()
+		report.IsUnreachableFromHost, report.MembersWithoutHost = s.hostAbsence.isDetected(), s.hostOutage.slots
 	}
 	report.IsUnverified = s.isMember() && !s.isVerified()
 	report.IsOutOfSpace = report.IsUnverified && s.lacksVerificationSpace()

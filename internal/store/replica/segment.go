@@ -45,6 +45,7 @@ type segment struct {
 	// unreachableMembers is the result of findUnreachableMembers.
 	unreachableMembers uint32
 	hostAbsence        hostAbsence
+	hostOutage         hostOutage
 
 	// isChanged is true while the segment is in Node.changedSegments.
 	isChanged, isUrgent bool

@@ -110,14 +110,21 @@ func TestWipeDuringARemovalByAnOldControllerStallsNoRead(t *testing.T) {
 	knownissue.ExpectFailure(t, "wipe-during-old-removal-stalls-disk", violation)
 }
 
-func TestVoterReportsThatTheHostOfAnIdleGuestCannotReachIt(t *testing.T) {
+func TestVotersReportThePeerThatTheHostOfAnIdleGuestCannotReach(t *testing.T) {
 	f := newFixture(t)
-	f.write(f.coldStart("a"), 0, 1)
+	o := f.coldStart("a")
+	f.write(o, 0, 1)
+	isReported := func() bool { return f.getReport(0).MembersWithoutHost&f.getReport(1).MembersWithoutHost == 1<<2 }
+	isCleared := func() bool { return f.getReport(0).MembersWithoutHost|f.getReport(1).MembersWithoutHost == 0 }
 	f.RunFor(quietPeriod)
 	f.Network.Cut("a", "store-2")
-	var violation error
-	if !f.RunUntil(scriptTimeout, func() bool { return f.getReport(2).IsUnreachableFromHost }) {
-		violation = errors.New("a voter that the host cannot reach counts as healthy")
-	}
-	knownissue.ExpectFailure(t, "idle-host-cut-is-healthy", violation)
+	f.waitUntil(isReported)
+	require.False(t, f.RunUntil(2*scriptTimeout, func() bool { return !isReported() }))
+	f.Network.Heal()
+	require.True(t, f.RunUntil(quietPeriod, isCleared))
+
+	f.Network.Cut("a", "store-2")
+	f.waitUntil(isReported)
+	o.host.Crash()
+	f.waitUntil(isCleared)
 }

@@ -1,5 +1,7 @@
 package wire
 
+import "time"
+
 // Source is a queue of outgoing messages. The transport pulls from it when the
 // socket can take more, so the transport needs no queue of its own, and a
 // blocked socket is the backpressure.
@@ -60,3 +62,6 @@ type SplitLink interface {
 	// WakeBulk announces that CollectBulk has messages, or may have soon.
 	WakeBulk()
 }
+
+// OutageReportInterval is the period at which a host repeats its KindFence while its link to a member is down.
+const OutageReportInterval = 2 * time.Second

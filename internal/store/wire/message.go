@@ -39,7 +39,8 @@ const (
 	KindQuery
 	// KindFence carries the epoch, the seal and the watermark. After a recovery,
 	// Body.State.Seals has the inherited seals. With FlagCatchUp, the reply has FlagMore
-	// if the replica lacks a write up to the watermark.
+	// if the replica lacks a write up to the watermark. BlockCount is a bit mask of the slots
+	// to which the host has no link: see OutageReportInterval.
 	KindFence
 	// KindCollect is the first step of recovery. It raises the fence, and the
 	// reply has Body.State and, in Body.Ranges, the blocks with unsettled writes. Its BlockCount

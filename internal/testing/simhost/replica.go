@@ -34,17 +34,20 @@ func (s *Store) getJoinedVersion(config vdisk.SegmentConfig) uint32 {
 
 func (s *Store) buildReport(key segmentKey) *nodepb.SegmentReport {
 	r := s.image.replicas[key]
-	var unreachableMembers uint32
+	var unreachableMembers, membersWithoutHost uint32
 	for index, member := range r.config.ListMembers() {
 		if slices.Contains(s.UnreachableStores, member.Node) {
 			unreachableMembers |= 1 << index
+		}
+		if member.Node == s.StoreWithoutHost {
+			membersWithoutHost |= 1 << index
 		}
 	}
 	return &nodepb.SegmentReport{
 		DiskId: uint64(key.disk), Index: key.index, ConfigurationVersion: r.config.Version, LiveBytes: s.ReplicaBytes,
 		IsVoting: r.hasData && slices.ContainsFunc(r.config.Members[:], s.isMember), IsCopied: r.hasData && s.isMember(r.config.Learner),
 		PromisedBallot: r.promisedBallot, AcceptedBallot: r.acceptedBallot, AcceptedSuccessor: r.acceptedSuccessor,
-		DamagedBlockCount: s.DamagedBlockCount, UnreachableMembers: unreachableMembers,
+		DamagedBlockCount: s.DamagedBlockCount, UnreachableMembers: unreachableMembers, MembersWithoutHost: membersWithoutHost,
 	}
 }
 

@@ -41,6 +41,8 @@ type Store struct {
 	DamagedBlockCount uint64
 	// UnreachableStores are those to which its voters report no link.
 	UnreachableStores []string
+	// StoreWithoutHost is one to which its voters report that their owners have no link.
+	StoreWithoutHost string
 	// Refusal is the reason of the last RefuseStore.
 	Refusal string
 

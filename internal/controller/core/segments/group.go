@@ -57,7 +57,7 @@ type replica struct {
 type replicaState struct {
 	hasVote, isCopied, isBehind, hasPromise, hasAcceptance bool
 	reportedVersion, sentVersion, awaitedGrantNumber       uint32
-	unreachableMembers                                     uint32
+	unreachableMembers, membersWithoutHost                 uint32
 	isUnreachableFromHost                                  bool
 	damageState
 	verificationState
@@ -303,6 +303,7 @@ func (m *Manager) applyReport(s *Store, g *group, report *nodepb.SegmentReport) 
 		r.isCopied, r.isBehind, r.hasPromise = report.IsCopied, report.IsBehind, report.PromisedBallot != 0
 		r.hasAcceptance, r.isUnverified, r.isOutOfSpace = report.AcceptedBallot != 0, report.IsUnverified, report.IsOutOfSpace
 		r.unreachableMembers, r.isUnreachableFromHost = report.UnreachableMembers, report.IsUnreachableFromHost
+		r.membersWithoutHost = report.MembersWithoutHost
 		r.applyDamageReport(report)
 		if r.hasData() && (!r.isBehind || g.liveBytes == 0) {
 			g.liveBytes = int64(min(report.LiveBytes, 2*g.disk.SegmentBytes))

@@ -43,7 +43,7 @@ func (r *replica) describeUnreachability() string {
 	if peer := r.findDisconnectedVoter(); peer != nil {
 		return r.store.Name + " is unreachable from " + peer.store.Name
 	}
-	if r.isUnreachableFromHost {
+	if r.isUnreachableFromHost || r.group.countVoters(func(peer *replica) bool { return peer.isVoting() && peer.membersWithoutHost&(1<<r.index) != 0 }) > 0 {
 		return r.store.Name + " is unreachable from the disk's host"
 	}
 	return ""
