@@ -47,3 +47,26 @@ func (w *world) replaceLastIntactCopy() bool {
 	})
 	return true
 }
+
+// loseRefusedWrites fills two voters, so that only the third accepts writes. The host and all three then lose
+// power, and the third loses its disk at about the time of the next cold start.
+func (w *world) loseRefusedWrites() bool {
+	const writeDuration, fullDuration = 200 * time.Millisecond, 4 * time.Second
+	config := w.members.drawLatestConfig()
+	if config == nil || len(w.oracle.runningGuests) == 0 || w.faults.hasReplicaLoss {
+		return false
+	}
+	h, slots := w.oracle.runningGuests[0].host, w.Random.Perm(len(config.Members))
+	for _, slot := range slots[1:] {
+		w.fillStore(w.GetNode(config.Members[slot].Node), fullDuration)
+	}
+	w.forceWrites(48)
+	w.scheduleFault(writeDuration, func() {
+		w.cutHostPower(h)
+		for _, member := range config.Members {
+			w.crashStore(w.GetNode(member.Node), time.Millisecond)
+		}
+	})
+	w.scheduleFault(w.DrawDuration(writeDuration, fullDuration), func() { w.wipeStore(w.GetNode(config.Members[slots[0]].Node), time.Millisecond) })
+	return true
+}

@@ -75,6 +75,8 @@ func init() {
 		{name: "fault.stale-store-command", inject: (*world).repeatStoreCommands, isMembership: true},
 		{name: "fault.last-copy-replaced", inject: (*world).replaceLastIntactCopy, isMembership: true},
 		{name: "fault.voided-copy", inject: (*world).voidCopiedWrites, isMembership: true},
+		{name: "fault.restart-loop", inject: (*world).restartRolledBackStore, isMembership: true},
+		{name: "fault.refused-writes", inject: (*world).loseRefusedWrites, isMembership: true},
 	}
 }
 

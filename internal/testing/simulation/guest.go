@@ -272,7 +272,7 @@ func (g *guest) findFreeSlot() int {
 
 func (g *guest) drawRequest(b *boot) *request {
 	r := &request{boot: b, kind: virtioblk.TypeRead, sectorCount: hotSectorCount}
-	if g.faults.isSettling {
+	if g.faults.isSettling && (b.forcedWriteCount == 0 || !g.profile.forcesWritesWhileSettling) {
 		return r
 	}
 	if b.forcedWriteCount > 0 {

@@ -24,10 +24,7 @@ const (
 // runHandoffs is the operator: it creates the VM and moves it again and again.
 // Most handoffs start while the faults of earlier ones still last.
 func (w *world) runHandoffs() {
-	w.faults = faultState{isSettling: true, firstPhase: phaseNone}
-	w.waitUntil("the VM is created", w.createVM)
-	w.waitUntil("the VM is running", w.isMigratable)
-	w.settleCluster(false)
+	w.startVM()
 	for !w.hasFailed() && w.result.Counts["handoff"] < HandoffsPerSeed {
 		handoffCount := w.result.Counts["handoff"]
 		w.waitUntil("a handoff has started", func() bool {
@@ -45,6 +42,13 @@ func (w *world) runHandoffs() {
 		}
 	}
 	w.settleCluster(true)
+}
+
+func (w *world) startVM() {
+	w.faults = faultState{isSettling: true, firstPhase: phaseNone}
+	w.waitUntil("the VM is created", w.createVM)
+	w.waitUntil("the VM is running", w.isMigratable)
+	w.settleCluster(false)
 }
 
 // waitUntil polls check, with growing intervals, until it returns true.

@@ -42,6 +42,8 @@ type profile struct {
 	hasAutoRestart, hasRestoreAcrossStop bool
 	// skipsQuorumChecks lets a test follow a defect until the guest sees it.
 	skipsQuorumChecks bool
+	// forcesWritesWhileSettling lets a test write while no fault is drawn.
+	forcesWritesWhileSettling bool
 	forwardingProfile
 }
 

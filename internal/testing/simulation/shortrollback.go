@@ -10,6 +10,7 @@ import (
 	"drainless/internal/controller/core"
 	"drainless/internal/store/replica"
 	"drainless/internal/store/storetest"
+	"drainless/internal/store/wire"
 )
 
 // abandonDelay is how long the operator waits before giving up a lost directory. It
@@ -48,6 +49,21 @@ func (w *world) rollBackLastWrite() {
 	case 1:
 		w.scheduleFaultEnd(duration+w.DrawDuration(0, 2*storetest.RedialDelay), func() { w.crashStore(holder, 3*time.Second) })
 	}
+}
+
+// restartRolledBackStore lets a node that was rolled back fail at more starts than its history of boots has entries.
+func (w *world) restartRolledBackStore() bool {
+	if !w.rollBackStore() {
+		return false
+	}
+	node := w.faults.rolledBackNode
+	for range wire.MaxBootCount + 1 {
+		node.Start()
+		_, err := node.Engine.Commit()
+		w.checkError("commit the boot", err)
+		node.Crash()
+	}
+	return true
 }
 
 // revealRollback rebuilds a node whose rollback is still undetected, once the reads have been checked. A peer that

@@ -93,7 +93,19 @@ func Run(seed uint64, traceOutput io.Writer) Result {
 	return runWithProfile(seed, traceOutput, drawProfile)
 }
 
-func runWithProfile(seed uint64, traceOutput io.Writer, createProfile func(*storetest.Scheduler) profile) (result Result) {
+func runWithProfile(seed uint64, traceOutput io.Writer, createProfile func(*storetest.Scheduler) profile) Result {
+	return runScenario(seed, traceOutput, createProfile, (*world).runRandomFaults)
+}
+
+func (w *world) runRandomFaults() {
+	if w.runHandoffs(); w.profile.hasDiskRecovery && !w.hasFailed() {
+		w.recoverDisk()
+	} else if w.profile.hasRestoreAcrossStop && !w.hasFailed() {
+		w.restoreAcrossStop()
+	}
+}
+
+func runScenario(seed uint64, traceOutput io.Writer, createProfile func(*storetest.Scheduler) profile, scenario func(*world)) (result Result) {
 	w := &world{seed: seed, traceOutput: traceOutput, result: Result{Counts: map[string]uint64{}}}
 	testhook.SetCrashHandler(w.reachCrashPoint)
 	defer func() {
@@ -109,11 +121,7 @@ func runWithProfile(seed uint64, traceOutput io.Writer, createProfile func(*stor
 		result = w.result
 	}()
 	w.startCluster(createProfile)
-	if w.runHandoffs(); w.profile.hasDiskRecovery && !w.hasFailed() {
-		w.recoverDisk()
-	} else if w.profile.hasRestoreAcrossStop && !w.hasFailed() {
-		w.restoreAcrossStop()
-	}
+	scenario(w)
 	w.result.Counts["event"] = w.GetEventCount()
 	w.addToHash(w.Random.Uint64())
 	return w.result

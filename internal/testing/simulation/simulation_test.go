@@ -32,7 +32,7 @@ var requiredBranches = []string{
 	"client.recovery-zero-range", "controller.abandon_move", "controller.adopted_successor", "controller.promote_learner",
 	"engine.commit-lost", "replica.ballot-rejected", "replica.generation-discarded", "replica.owner-awaited", "replica.peer-seal-behind",
 	"replica.copied-settled", "replica.copied-unsettled", "replica.not-voting", "replica.rebuilt", "replica.request-deferred",
-	"client.inconclusive-read",
+	"client.inconclusive-read", "replica.refused-version",
 	"replica.rollback-detected", "replica.seal-missing", "replica.seals-pruned", "replica.stale-configuration", "replica.stale-write",
 }
 

@@ -257,14 +257,18 @@ func (w *world) fillStores() bool {
 		if w.DrawChance(0.7) {
 			w.crashStore(node, time.Millisecond)
 		}
-		w.recordEvent("%s is full", node.Name)
-		node.SetFull(true)
-		filled := node.FileSystem
-		w.scheduleFaultEnd(w.DrawDuration(0, 3*time.Second), func() {
-			filled.SetCapacity(0)
-			node.SetFull(false)
-		})
+		w.fillStore(node, w.DrawDuration(0, 3*time.Second))
 		return true
+	})
+}
+
+func (w *world) fillStore(node *storetest.Node, duration time.Duration) {
+	w.recordEvent("%s is full", node.Name)
+	node.SetFull(true)
+	filled := node.FileSystem
+	w.scheduleFaultEnd(duration, func() {
+		filled.SetCapacity(0)
+		node.SetFull(false)
 	})
 }
 
