@@ -6,4 +6,7 @@
 
 **Open.** Letting compaction move a victim that fits in its current destination changed none of nine failing logs. Their dead files are all among those that replay reads, and overwriting one would lose intact commits at a crash. The node recovers once its file system has space for a few more files, and its error says so.
 
+Adding the size of one more checkpoint to each reserve took the failures from 13 of 3,600 damaged logs to none. It was not kept, on reasoning alone: a log that an
+earlier release has filled lacks those files, so after the upgrade it could refuse the fences and discards that free its space. A fix must raise the reserves of each log only once it has had that many free files.
+
 **Test.** `TestFullLogCompletesCheckpointAfterLostCommit` in `internal/store/engine` is expected to fail, and requires that more space ends the state.
