@@ -24,6 +24,14 @@ func (c *Core) SetControllerProcess(name string, processID uint64) {
 		known.ProcessId = processID
 		c.save(known)
 	}
+	c.refreshNode(name)
+}
+
+// refreshNode follows each connection of a store node or a controller, since its release can outlast its wave.
+func (c *Core) refreshNode(name string) {
+	if h := c.hostlessByName[name]; h != nil && h.WaveId == 0 {
+		c.refreshHostless(h)
+	}
 }
 
 func (c *Core) getOrAddHostless(name string) *host {

@@ -231,6 +231,8 @@ func (c *Core) findAbsentNode(h *host) string {
 	for _, name := range stores {
 		if s, _ := c.storage.GetStores().Get(name); !s.IsConnected() && !s.IsRemoved {
 			return fmt.Sprintf("waiting for store node %s on its machine to reconnect", name)
+		} else if failure := s.DescribeFailure(); failure != "" && !s.IsRemoved {
+			return fmt.Sprintf("waiting for store node %s on its machine, which %s", name, failure)
 		}
 	}
 	for _, name := range controllers {

@@ -37,6 +37,7 @@ func (c *Core) loadStores(records []record.Record) {
 func (c *Core) ConnectStore(name string, session Session, hello *nodepb.StoreHello) {
 	c.noteNodeTerm(name, func() record.Record { return c.storage.GetOrAddStore(name).Store }, hello.HighestTerm)
 	c.storage.ConnectStore(name, uint64(session), hello)
+	c.refreshNode(name)
 }
 
 // DisconnectStore ends the store's session.

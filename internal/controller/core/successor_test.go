@@ -116,3 +116,19 @@ func TestHostIsNotRemovedWhileItsStoreNodeHasARebootAhead(t *testing.T) {
 	mustCall(c, asQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"host-0"}, Force: true})
 	c.removeHost("host-0")
 }
+
+func TestRebootEndsTheReleaseOfAStoreNodeAfterItsWave(t *testing.T) {
+	c := newSharedCluster(t, 1, 1, 3)
+	c.stores[2].Origin = &nodepb.Origin{MachineId: "store-machine"}
+	c.disconnectStore(c.stores[2])
+	c.sleep(time.Second)
+	c.createVM("vm", "host-0")
+	c.startWave(newHookPolicy(1), "store-2")
+	c.waitForPhase(hostSafe)
+	c.controlWave(waveAbort)
+	c.sleep(time.Second)
+	requireRefusal(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
+	c.switchStores(c.stores[2:], c.stores[2:])
+	c.waitForRedundancy()
+	mustCall(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-1"))
+}

@@ -264,3 +264,26 @@ func TestClaimWhoseReplyIsLostBeforeAnAbortNamesItsRemedy(t *testing.T) {
 	c.startWave(newHookPolicy(1), "host-0")
 	require.EqualValues(t, 1, c.rebootClaimedHosts(time.Second, nil).DoneCount)
 }
+
+func TestHostIsNotDoneWhileItsStoreNodeLacksItsMount(t *testing.T) {
+	c := newSharedCluster(t, 1, 4, 3)
+	store := c.stores[0]
+	store.MountPoint = "/data"
+	c.disconnectStore(store)
+	c.sleep(time.Second)
+	c.createVM("vm", "host-3")
+	c.endHook(c.startHook(), "")
+	image := store.CopyImage()
+	store.Kill()
+	store.Wipe()
+	store.MountPoint = "/"
+	store.Start()
+	c.hosts[0].Reboot(0)
+	c.sleep(storeDeadAfter / 2)
+	require.Contains(t, c.listWaveHosts()[0].Reason, "/data is not mounted")
+	store.Kill()
+	store.Restore(image)
+	store.MountPoint = "/data"
+	store.Start()
+	c.waitForPhase(hostDone)
+}

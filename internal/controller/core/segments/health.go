@@ -101,6 +101,14 @@ func (s *Store) describeProblem() string {
 	return ""
 }
 
+// DescribeFailure returns why a connected store cannot serve its replicas, or "".
+func (s *Store) DescribeFailure() string {
+	if s.isMountMissing || s.isUnreachable || s.heartbeat.GetDiskError() != "" {
+		return s.describeProblem()
+	}
+	return ""
+}
+
 // isSilent detects a frozen store before its session times out.
 func (m *Manager) isSilent(s *Store) bool {
 	return m.getTimeSince(cmp.Or(s.heartbeatTime, s.connectTime)) > reconnectTimeout
