@@ -12,10 +12,12 @@ Those agents refuse the chunk that carries a panic. The guest's condition replac
 
 A guest with a panic device is refused for such an agent before its pause. The reason has both the crash and the attempt's failure.
 
+After one such refusal, placement skips every old host for that VM. Before, the retries went to the emptiest old hosts, even if an upgraded one had room.
+
 ## Cost
 
-The drain waits until a destination is upgraded, as it does whenever no host can take a VM. The original script requires that it ends, and so still fails.
+The drain waits until a destination is upgraded, as it does whenever no host can take a VM. The original script requires that it ends, and so still fails. The move itself needs a guest without the device. Booting guests that way until the last host is upgraded was rejected, since their panics would go unnoticed for as long as they run.
 
 ## Test
 
-`TestGuestWithAPanicDeviceIsRefusedByTheReleaseBeforeItsPause` in `test/qemu`, and `TestCrashOfAGuestDoesNotHideWhyItCannotMove` in `internal/controller/core`. `TestUpgradedHostIsDrainedToAHostOfTheRelease` in `test/qemu` shows the wait, and is expected to fail.
+`TestGuestWithAPanicDeviceIsRefusedByTheReleaseBeforeItsPause` in `test/qemu`, and `TestCrashOfAGuestDoesNotHideWhyItCannotMove` and `TestVMThatTheFirstReleaseRefusesMovesToAnUpgradedHost` in `internal/controller/core`. `TestUpgradedHostIsDrainedToAHostOfTheRelease` in `test/qemu` shows the wait, and is expected to fail.

@@ -17,7 +17,7 @@ All figures are single runs of the real core in virtual time, with simulated hos
 | all | 2 min | 1 | 20 min | 3,000, 0 | 3,000, 0 |
 | all | 10 s | 1 | 19 min | 2,565, 959 | 2,655, 83 |
 
-The row without losses is the worst. Every VM had its destination before the first host returned, so the wave finished as a success and left 3,000 untested hosts in service.
+The row without losses is the worst. Every VM had its destination before the first host returned, so the wave finished as a success and left 3,000 untested hosts in service. Such a wave now [ends with a canary](single-stage-succeeds-untested.md).
 
 The 10 s period halts in the first stage only because the next stage takes longer to drain than the crash takes to come. By then that stage's VMs are on the bad hosts: 21 lost instead of 2. The default is 2 minutes.
 

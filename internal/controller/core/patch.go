@@ -58,6 +58,8 @@ type patchState struct {
 	nextCheckTime, nextAdmissionTime time.Time
 	// idleStart is since when no queued host could be admitted with nothing else in progress, or zero.
 	idleStart time.Time
+	// finalProofStart is since when waitForFinalProof has waited, or zero.
+	finalProofStart time.Time
 }
 
 // waveHost is one host's progress in one wave. Its phase, stage and proof change only through updateMember.
@@ -444,6 +446,8 @@ func (c *Core) explainWaveHost(member *waveHost) string {
 		return "waiting for the acknowledgement of its patch"
 	case member.probe.isShutdownScheduled && member.probe.session == h.session:
 		return "waiting for the shutdown that is scheduled on the host"
+	case member.probe.hasPassed && c.findHealthCause(member) == "":
+		return "waiting for another patched host to run a migrated VM for the health period"
 	}
 	return cmp.Or(c.findHealthCause(member), "waiting for the host to pass its health check")
 }

@@ -30,6 +30,7 @@ func (c *Core) updatePlacement(h *host) {
 	c.fleet.UpdateHost(&h.load, placement.Properties{
 		Name: h.Name, Pool: h.getPool(), FailureDomain: h.FailureDomain, MemoryBytes: h.MemoryBytes, CPUCount: h.CpuCount,
 		IsConnected: h.isConnected(), IsCordoned: h.IsCordoned, Tier: c.getTier(h), Networks: placement.NewNetworkSet(h.Networks),
+		HasFirstRelease: h.hasFirstRelease(),
 	})
 	if h.load.IsAvailable() && !wasAvailable {
 		c.requeueUnplacedVMs()
@@ -87,7 +88,12 @@ func (c *Core) getRestrictions(placed *placement.VM) placement.Restrictions {
 	failures := c.getMoveFailures(v)
 	return placement.Restrictions{
 		AvoidedHosts: v.FailedDestinations, ExcludedHosts: append(v.listCopyHosts(), failures.GetExcludedDestinations()...), IsPinned: failures.GetIsPermanent(),
+		NeedsUpgradedHost: v.needsUpgradedHost(),
 	}
+}
+
+func (v *vm) needsUpgradedHost() bool {
+	return v.IsActive && v.Owner.GrantNumber == v.refusedGrantNumber
 }
 
 // chooseHost returns requestedName if it is set and can take the VM, and otherwise the
@@ -100,7 +106,7 @@ func (c *Core) chooseHost(v *vm, requestedName string, avoidedNames []string) (*
 		}
 		return h, checkHostCapacity(h, v)
 	}
-	chosen, err := c.fleet.Choose(v.getPlacement(), placement.Restrictions{AvoidedHosts: avoidedNames, ExcludedHosts: v.listCopyHosts()})
+	chosen, err := c.fleet.Choose(v.getPlacement(), placement.Restrictions{AvoidedHosts: avoidedNames, ExcludedHosts: v.listCopyHosts(), NeedsUpgradedHost: v.needsUpgradedHost()})
 	if err != nil {
 		return nil, err
 	}

@@ -87,7 +87,9 @@ func (c *Core) advanceHealthCheck(member *waveHost) {
 	}
 	switch {
 	case probe.hasPassed:
-		c.returnToService(member)
+		if !c.waitForFinalProof(member) {
+			c.returnToService(member)
+		}
 	case probe.failureCount >= maxProbeFailureCount:
 		reason := "the health check failed: " + probe.failure
 		c.cordonSuspect(member.wave, h, reason)

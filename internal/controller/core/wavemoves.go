@@ -145,7 +145,7 @@ func (c *Core) reserveEvacuations(w *wave) {
 func (c *Core) reserveDestination(v *vm, w *wave) (*host, error) {
 	placed := v.getPlacement()
 	restrictions, destination := c.getRestrictions(placed), placed.GetReservation()
-	isFit := destination != nil && destination.IsConnected && destination.CheckCapacity(placed) == nil && !slices.Contains(restrictions.ExcludedHosts, destination.Name)
+	isFit := destination != nil && destination.IsConnected && destination.CheckCapacity(placed) == nil && !restrictions.ExcludesHost(destination)
 	isCanary := c.getOwner(v).isQueuedInWave()
 	if isFit && (isCanary || w.patch != nil && destination.Tier != placement.TierSuspect) {
 		return c.hosts[destination.Name], nil

@@ -256,3 +256,41 @@ func TestMoveIsNotRepeatedAfterAPermanentFailure(t *testing.T) {
 		c.restartController(0)
 	}
 }
+
+func TestVMThatTheFirstReleaseRefusesMovesToAnUpgradedHost(t *testing.T) {
+	c := newCluster(t, 1, 30, 3)
+	c.createVM("vm", "host-0")
+	c.createVMs(2, "host-1")
+	for _, h := range c.hosts[2:] {
+		h.OmitsFeatures, h.LaunchError = true, &handoff.AttemptError{Side: handoff.SideDestination, IsPermanent: true, Err: errors.New("no panic device")}
+	}
+	c.restartController(0)
+	c.cordonHosts("host-1")
+	drainID := c.drainHosts(1, "host-0")
+	c.sleep(time.Minute)
+	require.Contains(t, c.getVM("vm").Reason, "has release 58714f6")
+	c.uncordonHosts("host-1")
+	require.EqualValues(t, 1, c.waitForDrain(drainID).FailedCount)
+}
+
+func TestSingleStageEndsOnlyAfterAVMHasProvenItsPatch(t *testing.T) {
+	for _, hasBadPatch := range []bool{false, true} {
+		c := newFilledCluster(t, 4)
+		policy := newHookPolicy(2)
+		policy.FirstStageHostCount, policy.HealthPeriodNs = 2, int64(10*time.Second)
+		c.startWave(policy, "host-0", "host-1")
+		wave := c.rebootClaimedHosts(time.Second, func(name string) {
+			c.repeat(3*time.Second, func() {
+				if h := c.world.GetHost(name); hasBadPatch && h.FindDependent() != nil {
+					h.Reboot(0)
+				}
+			})
+		})
+		if hasBadPatch {
+			require.Equal(t, apiv1.WaveState_WAVE_STATE_HALTED, wave.State)
+			require.EqualValues(t, 1, wave.LostVmCount)
+		} else {
+			require.Equal(t, []uint32{2, 1, 5}, []uint32{wave.DoneCount, wave.Stage.ProvenCount, wave.Drain.CompletedCount})
+		}
+	}
+}
