@@ -6,7 +6,7 @@
 
 **Fix.** After QEMU has reported completion, the source makes two queries, which take the main loop past its flags. A reset or power-off then fails the attempt. After an abort for a suspend, the source withholds the report of the exit until the attempt is decided, and the destination repeats the request after `cont`. A cancelled attempt also resumes a guest whose reset has left QEMU in `prelaunch`.
 
-**Second fix.** The VM was still lost if that attempt failed, or its destination had an earlier release. From 9.0 on, QEMU now waits between its stop and its save. If the guest has suspended, the agent sends `stop`, which makes QEMU remember that, and cancels. See [suspend-in-precopy-aborts-qemu.md](suspend-in-precopy-aborts-qemu.md).
+**Second fix.** The VM was still lost if that attempt failed, or its destination had an earlier release. From 9.0 on, QEMU now waits between its stop and its save. If the guest has suspended, the agent sends `stop`, which makes QEMU remember that, and cancels. If the agent dies in that stop, 11.1 fails the migration and can run the guest without a wake-up, so the next agent repeats the request. See [suspend-in-precopy-aborts-qemu.md](suspend-in-precopy-aborts-qemu.md).
 
 **Cost.** Two QMP round trips in the pause, while the destination loads the devices, and from 9.0 on three before the save. One optional chunk kind.
 

@@ -231,6 +231,10 @@ func (i *instance) takeOverProcess(ctx context.Context, discarded <-chan struct{
 	if err := i.endMigration(ctx, discarded); err != nil {
 		return err
 	}
+	// A migration that fails in its stop makes QEMU run a guest that has just suspended, without waking it.
+	if info, err := i.queryMigration(ctx); err == nil && info.Status == statusFailed {
+		_ = i.finishSuspend(ctx) // A QEMU without these commands must still be adopted.
+	}
 	return i.setCapabilities(ctx)
 }
 

@@ -67,6 +67,15 @@ func (i *instance) saveSuspendRequest() error {
 	return syscall.Mknod(filepath.Join(i.directory, suspendMarkerName), syscall.S_IFREG|0o600, 0)
 }
 
+// finishSuspend suspends a guest that has selected that sleep type. A wake-up clears the selection.
+func (i *instance) finishSuspend(ctx context.Context) error {
+	value, err := i.readPort(ctx, portWord, acpiControlPort)
+	if err == nil && value&sleepTypeMask == suspendSleepType {
+		err = i.writePort(ctx, portWord, acpiControlPort, value|sleepEnableBit)
+	}
+	return err
+}
+
 // repeatSuspendRequest suspends a running guest after saveSuspendRequest. Until then the guest
 // polls for its wake-up, as ACPI prescribes. QEMU ignores the request of a suspended guest.
 func (i *instance) repeatSuspendRequest(ctx context.Context) error {
@@ -74,10 +83,7 @@ func (i *instance) repeatSuspendRequest(ctx context.Context) error {
 	if syscall.Access(path, syscall.F_OK) != nil {
 		return nil //nolint:nilerr // Without the marker there is no request.
 	}
-	value, err := i.readPort(ctx, portWord, acpiControlPort)
-	if err == nil && value&sleepTypeMask == suspendSleepType {
-		err = i.writePort(ctx, portWord, acpiControlPort, value|sleepEnableBit)
-	}
+	err := i.finishSuspend(ctx)
 	if err == nil {
 		_ = os.Remove(path) // An error would make the caller destroy a healthy guest.
 	}
