@@ -61,12 +61,14 @@ func TestFullExternalEtcdKeepsSpaceForADeletion(t *testing.T) {
 	c.etcd.SetQuota(1 << 20)
 	diskCount := 0
 	c.waitUntil("a new disk is refused", func() bool {
-		diskCount++
 		_, err := c.client.CreateDisk(c.ctx, &apiv1.CreateDiskRequest{Name: fmt.Sprint("disk-", diskCount), SizeBytes: 256 << 30})
-		if err != nil {
-			require.ErrorContains(t, err, "etcd uses")
+		if err == nil {
+			diskCount++
+			return false
 		}
-		return err != nil
+		// The store nodes may not have reported to a new term yet.
+		require.Regexp(t, "etcd uses|a disk needs connected store nodes", err.Error())
+		return strings.Contains(err.Error(), "etcd uses")
 	})
-	require.NoError(t, getError(c.client.DeleteDisk(c.ctx, &apiv1.DeleteDiskRequest{Name: "disk-1"})))
+	require.NoError(t, getError(c.client.DeleteDisk(c.ctx, &apiv1.DeleteDiskRequest{Name: "disk-0"})))
 }
