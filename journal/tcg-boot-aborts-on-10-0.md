@@ -5,3 +5,5 @@
 **Cause.** Not traced. The assertion is in TCG's lookup of device memory, which suggests a race between a vCPU and a change of the memory map.
 
 **Fix.** None. It was not reproduced, so it has no test.
+
+Another first boot on 10.0.13 hung once, at a load near 100: Linux reported that its first vCPU got no timer interrupts. 551 boots of that kernel on plain QEMU, at a similar load, did not repeat it.
