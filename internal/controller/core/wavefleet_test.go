@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -11,12 +12,14 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
+	"drainless/internal/testing/knownissue"
 )
 
 var fleetCount = flag.Int("fleets", 100, "random fleets with a passing plan that TestWaveFinishesIfItsPlanPasses runs")
 
 // newRandomFleet returns a cluster with uneven hosts and VMs, pools, groups and up to 85% of each pool's memory used.
-func newRandomFleet(t *testing.T, seed uint64) *cluster {
+// With hasNetworks, about half of the hosts have a network that half of their VMs need.
+func newRandomFleet(t *testing.T, seed uint64, hasNetworks bool) *cluster {
 	random := rand.New(rand.NewPCG(seed, 1))
 	c := newCluster(t, seed, 6+random.IntN(25), 3)
 	poolCount, capacityCount, rackCount := 1+random.IntN(len(c.hosts)/8+1), 1+random.IntN(3), 2+random.IntN(6)
@@ -26,6 +29,9 @@ func newRandomFleet(t *testing.T, seed uint64) *cluster {
 		h.MemoryBytes = []uint64{32, 48, 24}[random.IntN(capacityCount)] * vmMemoryBytes
 		h.FailureDomain, h.Labels = fmt.Sprint("rack-", random.IntN(rackCount)), map[string]string{"pool": fmt.Sprint("pool-", index%poolCount)}
 		remainingBytes[h.Labels["pool"]] += share * float64(h.MemoryBytes)
+		if hasNetworks && random.IntN(2) == 0 {
+			h.Networks = []string{"private"}
+		}
 	}
 	c.reconnectHosts()
 	for index := range 12 * len(c.hosts) {
@@ -33,6 +39,9 @@ func newRandomFleet(t *testing.T, seed uint64) *cluster {
 		spec.MemoryBytes = []uint64{1, 2, 3, 4, 4, 6, 8, 8, 12, 16, 22, 28}[random.IntN(12)] * vmMemoryBytes
 		if random.IntN(3) == 0 {
 			spec.Group = fmt.Sprint("group-", random.IntN(len(c.hosts)/2))
+		}
+		if len(h.Networks) > 0 && random.IntN(2) == 0 {
+			spec.Vmm, spec.Nics = &apiv1.VmSpec_Qemu{Qemu: &apiv1.QemuSpec{}}, []*apiv1.NicSpec{{Network: "private"}}
 		}
 		if pool := h.Labels["pool"]; float64(spec.MemoryBytes) <= remainingBytes[pool] {
 			if _, err := call(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: spec, Host: h.Name}); err == nil {
@@ -65,38 +74,58 @@ func (c *cluster) rebootClaimedHosts(maxRebootTime time.Duration, patch func(nam
 	return nil
 }
 
+// The plans of these seeds pass, and whether a small host with the network finds room depends on timing.
+func TestWaveOverHostsWithDifferentNetworksFinishesIfItsPlanPasses(t *testing.T) {
+	var violation error
+	for _, seed := range []uint64{155, 333, 474, 557, 582, 642} {
+		_, err := runPlannedWave(t, newRandomFleet(t, seed, true))
+		violation = cmp.Or(violation, err)
+	}
+	knownissue.ExpectFailure(t, "wave-plan-is-inexact", violation)
+}
+
 func TestWaveFinishesIfItsPlanPasses(t *testing.T) {
 	passedCount, seed := 0, uint64(0)
 	for ; passedCount < *fleetCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			c := newRandomFleet(t, seed)
-			random := c.world.Random
-			request := &apiv1.StartWaveRequest{Policy: &apiv1.WavePolicy{
-				MaxHosts: random.Uint32N(8), MaxHostsPerDomain: random.Uint32N(3), MaxPerDestination: random.Uint32N(3),
-				NeedsAcknowledgement: true, HealthPeriodNs: int64(300 * time.Millisecond), StallTimeoutNs: int64(10 * time.Second),
-			}}
-			includesAll := random.IntN(3) > 0
-			for index, h := range c.hosts {
-				if includesAll || index == 0 || random.IntN(2) == 0 {
-					request.Names = append(request.Names, h.Name)
-				}
+			isPlanned, err := runPlannedWave(t, newRandomFleet(t, seed, false))
+			if isPlanned {
+				passedCount++
 			}
-			if read(c, (*core.Core).PlanWave, &apiv1.PlanWaveRequest{Wave: request}).BlockerCount > 0 {
-				return
-			}
-			passedCount++
-			mustCall(c, (*core.Core).StartWave, request)
-			wave := c.rebootClaimedHosts(2*time.Second, nil)
-			require.EqualValues(t, len(request.Names), wave.DoneCount, "%v", c.listWaveHosts(hostFailed))
-			groupHosts := map[[2]string]bool{}
-			for _, v := range c.listVMs() {
-				require.Equal(t, apiv1.VmState_VM_STATE_RUNNING, v.State)
-				require.False(t, groupHosts[[2]string{v.Spec.Group, v.Host}], "%s has two VMs of group %s", v.Host, v.Spec.Group)
-				groupHosts[[2]string{v.Spec.Group, v.Host}] = v.Spec.Group != ""
-				require.LessOrEqual(t, c.getHost(v.Host).UsedMemoryBytes, c.getHost(v.Host).MemoryBytes)
-			}
+			require.NoError(t, err)
 		})
 		require.Less(t, seed, uint64(2**fleetCount+10), "the plan rejects most fleets")
 	}
 	t.Logf("the plan passed for %d of %d fleets", passedCount, seed)
+}
+
+// runPlannedWave runs a random wave if its plan passes, and returns an error unless every host is then done.
+func runPlannedWave(t *testing.T, c *cluster) (isPlanned bool, err error) {
+	random := c.world.Random
+	request := &apiv1.StartWaveRequest{Policy: &apiv1.WavePolicy{
+		MaxHosts: random.Uint32N(8), MaxHostsPerDomain: random.Uint32N(3), MaxPerDestination: random.Uint32N(3),
+		NeedsAcknowledgement: true, HealthPeriodNs: int64(300 * time.Millisecond), StallTimeoutNs: int64(10 * time.Second),
+	}}
+	includesAll := random.IntN(3) > 0
+	for index, h := range c.hosts {
+		if includesAll || index == 0 || random.IntN(2) == 0 {
+			request.Names = append(request.Names, h.Name)
+		}
+	}
+	if read(c, (*core.Core).PlanWave, &apiv1.PlanWaveRequest{Wave: request}).BlockerCount > 0 {
+		return false, nil
+	}
+	mustCall(c, (*core.Core).StartWave, request)
+	wave := c.rebootClaimedHosts(2*time.Second, nil)
+	if int(wave.DoneCount) != len(request.Names) {
+		err = fmt.Errorf("%d of %d hosts are done; failed: %v", wave.DoneCount, len(request.Names), c.listWaveHosts(hostFailed))
+	}
+	groupHosts := map[[2]string]bool{}
+	for _, v := range c.listVMs() {
+		require.Equal(t, apiv1.VmState_VM_STATE_RUNNING, v.State)
+		require.False(t, groupHosts[[2]string{v.Spec.Group, v.Host}], "%s has two VMs of group %s", v.Host, v.Spec.Group)
+		groupHosts[[2]string{v.Spec.Group, v.Host}] = v.Spec.Group != ""
+		require.LessOrEqual(t, c.getHost(v.Host).UsedMemoryBytes, c.getHost(v.Host).MemoryBytes)
+	}
+	return true, err
 }

@@ -17,6 +17,7 @@ import (
 
 // Host is a simulated host with its agent.
 type Host struct {
+	Networks []string
 	// OmitsFeatures makes its Hello that of release 58714f6.
 	OmitsFeatures bool
 	Name          string
@@ -185,7 +186,7 @@ func (h *Host) FindDependent() error {
 // Connect replaces the host's connection and sends a Hello on it.
 func (h *Host) Connect(link *Link[nodepb.HostMessage]) {
 	h.link = link
-	hello := &nodepb.HostHello{Features: feature.ListNames(), BootId: h.bootID, HandoffAddress: fmt.Sprint(h.Name, ":", h.HandoffPort), MemoryBytes: h.MemoryBytes, CpuCount: h.CPUCount, FailureDomain: h.FailureDomain, Labels: h.Labels, Origin: h.Origin}
+	hello := &nodepb.HostHello{Features: feature.ListNames(), BootId: h.bootID, HandoffAddress: fmt.Sprint(h.Name, ":", h.HandoffPort), MemoryBytes: h.MemoryBytes, CpuCount: h.CPUCount, FailureDomain: h.FailureDomain, Labels: h.Labels, Networks: h.Networks, Origin: h.Origin}
 	if h.OmitsFeatures {
 		hello.Features = nil
 	}
