@@ -4,7 +4,7 @@
 
 **Cause.** The leader's renewals go through etcd's peer port, so no follower took over.
 
-**Fix.** The leader ends its term once no other controller, and at most half of the nodes, have reached it for 15 s. It does so once, until another controller has reached it again.
+**Fix.** The leader ends its term once no other controller, and at most half of the nodes, have reached it for 15 s. It does so once, until another controller has reached it again, or [has led](isolated-leader-keeps-second-term.md).
 
 **Cost.** The last controller of an external etcd, if most nodes are down too, serves nothing for 7.5 s, once.
 

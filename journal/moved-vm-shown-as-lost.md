@@ -1,6 +1,6 @@
 # After a restore, a running VM was shown as lost
 
-**Found by** a reading of the documents (by a model), which listed it as a limit. A VM had moved since the backup to a host that was disconnected. It was `lost`, raised that alert and was selected by `vm start-lost`.
+**Found by** a reading of the documents (by a model), which listed it as a limit. A VM had moved since the backup to a host that was disconnected. It was `lost`.
 
 **Cause.** The state said only that the recorded copy had ended.
 

@@ -26,6 +26,9 @@ const (
 	startPollInterval       = 200 * time.Millisecond
 )
 
+// lostStates include the unknown one, since the start of such a VM waits for every host that might run it.
+var lostStates = []apiv1.VmState{apiv1.VmState_VM_STATE_LOST, apiv1.VmState_VM_STATE_UNKNOWN}
+
 func newVMUpdateCommand() *cobra.Command {
 	command, setRun := newOperatorCommand("update NAME", "Change a VM's settings")
 	autoRestart := command.Flags().Bool(autoRestartFlag, false, autoRestartUsage+"; --auto-restart=false ends that")
@@ -53,7 +56,7 @@ func formatYesOrNo(value bool) string {
 
 func newVMStartLostCommand() *cobra.Command {
 	command, setRun := newOperatorCommand("start-lost", "Cold-start the lost VMs of a host, a wave or the cluster")
-	filter := &apiv1.ListVmsRequest{States: []apiv1.VmState{apiv1.VmState_VM_STATE_LOST}}
+	filter := &apiv1.ListVmsRequest{States: lostStates}
 	command.Flags().StringVar(&filter.LastHost, "host", "", "the VMs that were lost on this host")
 	waveID := command.Flags().String("wave", "", "the VMs that were lost on the hosts of the wave with this id")
 	isAll := command.Flags().Bool("all", false, "every lost VM")
@@ -80,24 +83,24 @@ func newVMStartLostCommand() *cobra.Command {
 				return []any{vm.Spec.Name, formatEnum(vm.State), vm.Host, vm.Reason}
 			})
 		}
-		if lostCount := len(selectVMs(vms, apiv1.VmState_VM_STATE_LOST)); err == nil && lostCount > 0 {
+		if lostCount := len(selectVMs(vms, lostStates...)); err == nil && lostCount > 0 {
 			return fmt.Errorf("%d of %d lost VMs did not start", lostCount, len(vms))
 		}
 		return err
 	})
 }
 
-func selectVMs(vms []*apiv1.Vm, state apiv1.VmState) []*apiv1.Vm {
-	return slices.DeleteFunc(slices.Clone(vms), func(vm *apiv1.Vm) bool { return vm.State != state })
+func selectVMs(vms []*apiv1.Vm, states ...apiv1.VmState) []*apiv1.Vm {
+	return slices.DeleteFunc(slices.Clone(vms), func(vm *apiv1.Vm) bool { return !slices.Contains(states, vm.State) })
 }
 
-// refreshVMs replaces each of vms that is in state with the result of call. A VM
+// refreshVMs replaces each of vms that is in one of states with the result of call. A VM
 // whose call the controller refuses counts as lost, with the refusal as its reason.
-func refreshVMs(vms []*apiv1.Vm, state apiv1.VmState, call func(name string) (*apiv1.Vm, error)) error {
+func refreshVMs(vms []*apiv1.Vm, states []apiv1.VmState, call func(name string) (*apiv1.Vm, error)) error {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentStartCount)
 	for index, vm := range vms {
-		if vm.State != state {
+		if !slices.Contains(states, vm.State) {
 			continue
 		}
 		group.Go(func() error {
@@ -116,7 +119,7 @@ func refreshVMs(vms []*apiv1.Vm, state apiv1.VmState, call func(name string) (*a
 }
 
 func requestStarts(ctx context.Context, client *apiclient.Client, vms []*apiv1.Vm) error {
-	return refreshVMs(vms, apiv1.VmState_VM_STATE_LOST, func(name string) (*apiv1.Vm, error) {
+	return refreshVMs(vms, lostStates, func(name string) (*apiv1.Vm, error) {
 		return client.StartVm(ctx, &apiv1.StartVmRequest{Name: name})
 	})
 }
@@ -129,7 +132,7 @@ func waitForStarts(command *cobra.Command, client *apiclient.Client, vms []*apiv
 			break
 		}
 		printer.printNewLines(command, fmt.Sprintf("%d of %d VMs remain. %s", len(starting), len(vms), describeVM(starting[0])), nil)
-		err = cmp.Or(clock.Sleep(command.Context(), startPollInterval), refreshVMs(vms, apiv1.VmState_VM_STATE_STARTING, func(name string) (*apiv1.Vm, error) {
+		err = cmp.Or(clock.Sleep(command.Context(), startPollInterval), refreshVMs(vms, []apiv1.VmState{apiv1.VmState_VM_STATE_STARTING}, func(name string) (*apiv1.Vm, error) {
 			return client.GetVm(command.Context(), &apiv1.GetVmRequest{Name: name})
 		}))
 	}

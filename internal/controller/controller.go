@@ -163,7 +163,7 @@ func (d *daemon) openEtcd(ctx context.Context, listener net.Listener) (client *c
 // its core, which may be ahead of etcd, and reads the records again.
 func (d *daemon) runTerms(ctx context.Context, election *etcd.Election) error {
 	config := d.config
-	for wasIsolated := false; ; {
+	for isolatedTerm := uint64(0); ; {
 		term, records, err := election.WaitForTerm(ctx)
 		if err != nil {
 			return err
@@ -171,8 +171,8 @@ func (d *daemon) runTerms(ctx context.Context, election *etcd.Election) error {
 		startTime, recordCount := time.Now(), len(records)
 		current := leader.New(d.service.Name, term)
 		current.ListEtcdMembers = d.member.ListNames
-		// If the others are down, or no more reachable, a second resignation would only repeat the outage.
-		current.MayResign = !wasIsolated
+		// If no other controller has taken over, a second resignation would only repeat the outage.
+		current.MayResign = isolatedTerm == 0 || election.HasFollowedSince(isolatedTerm)
 		d.elected.Store(current)
 		config.Telemetry.SetHealthCheck(current.CheckHealth)
 		err = current.Run(ctx, core.Config{
@@ -196,7 +196,8 @@ func (d *daemon) runTerms(ctx context.Context, election *etcd.Election) error {
 		}
 		config.Logger.Warn("this controller is no longer the leader", "term", term.Number, "error", err)
 		config.Telemetry.SetHealthCheck(func() error { return nil })
-		if wasIsolated = errors.Is(err, leader.ErrIsolated); wasIsolated {
+		if isolatedTerm = 0; errors.Is(err, leader.ErrIsolated) {
+			isolatedTerm = term.Number
 			election.YieldTerm(ctx)
 		}
 	}

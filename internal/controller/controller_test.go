@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -307,4 +308,17 @@ func TestLeaderWithAnUnreachableAPIPortEndsItsTerm(t *testing.T) {
 		connection.Close()
 	}
 	require.NotEqual(t, leader.name, c.getStatus().Leader)
+
+	// It wins about every other election.
+	for range 6 {
+		successor := c.findLeader()
+		successor.kill()
+		require.NotContains(t, []string{leader.name, successor.name}, c.getStatus().Leader)
+		log, err := os.ReadFile(leader.log.Name())
+		require.NoError(t, err)
+		if bytes.Count(log, []byte("this controller is the leader")) > 1 {
+			break
+		}
+		successor.start()
+	}
 }

@@ -329,6 +329,7 @@ func TestStaleRecordStartsNoSecondCopy(t *testing.T) {
 	c.setReachable(c.hosts[2], false)
 	c.restoreEtcd(backup)
 	c.waitForVMState("vm", apiv1.VmState_VM_STATE_UNKNOWN)
+	require.EqualValues(t, 1, c.term.core.GetClusterStatus().LostVmCount)
 
 	// Only the replicas know of host-2's grant.
 	mustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm"})

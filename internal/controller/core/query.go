@@ -130,7 +130,7 @@ func (c *Core) GetClusterStatus() *apiv1.ClusterStatus {
 		VmCount:            uint32(len(c.vms)),
 		RunningVmCount:     uint32(counts.vmsByState[apiv1.VmState_VM_STATE_RUNNING]),
 		PausedVmCount:      uint32(counts.vmsByState[apiv1.VmState_VM_STATE_PAUSED]),
-		LostVmCount:        uint32(counts.vmsByState[apiv1.VmState_VM_STATE_LOST]),
+		LostVmCount:        uint32(counts.vmsByState[apiv1.VmState_VM_STATE_LOST] + counts.vmsByState[apiv1.VmState_VM_STATE_UNKNOWN]),
 		CrashedVmCount:     uint32(counts.vmsByState[apiv1.VmState_VM_STATE_CRASHED]),
 		StalledVmCount:     uint32(counts.vmsByState[apiv1.VmState_VM_STATE_STALLED]),
 		OpenMigrationCount: uint32(c.openAttempts.Len()),

@@ -14,6 +14,9 @@ import (
 // minTermDuration limits how often the false report of a node can end a term.
 const minTermDuration = 10 * time.Second
 
+// stalenessSaveInterval is the mean time between the writes for the running VMs of a restored fleet.
+const stalenessSaveInterval = time.Millisecond
+
 const outdatedRecordReason = "the controllers' records were outdated, and the VM may have been stopped or deleted since, so it does not start by itself"
 
 // restoreState is the part of Core that deals with records that are older than the hosts' state.
@@ -93,7 +96,8 @@ func (c *Core) updateStaleness(v *vm) {
 	case c.getOwnerReport(v).GetState() == copyRunning && !v.isOwnerSuperseded():
 		c.allowStart(v)
 		if v.isStale() {
-			// A write for every VM of a restored fleet would delay all others. The host reports this again.
+			// The writes are spread out, since all at once would delay all others.
+			v.stalenessSaveTime = c.now.Add(time.Duration(1+v.Spec.Id%uint64(len(c.vms))) * stalenessSaveInterval)
 			v.Staleness = record.Staleness_STALENESS_UNSPECIFIED
 			for _, d := range v.disks {
 				d.IsRestored = false
@@ -108,6 +112,13 @@ func (c *Core) updateStaleness(v *vm) {
 		v.Staleness = record.Staleness_STALENESS_UNSPECIFIED
 		c.save(v.Vm)
 	}
+	if !v.stalenessSaveTime.IsZero() && c.isDeadlineReached(v.stalenessSaveTime) {
+		v.stalenessSaveTime = time.Time{}
+		if v.attempt == nil { // An open attempt writes the VM when it closes.
+			c.save(v.Vm)
+		}
+	}
+	c.scheduleReconcile(v, v.stalenessSaveTime)
 }
 
 // applyUnrecordedStop keeps `vm start-lost` from booting a VM that only outdated records call lost.

@@ -105,3 +105,16 @@ func TestVMThatMovedSinceTheBackupIsNotShownAsLost(t *testing.T) {
 		})
 	}
 }
+
+func TestCompletedRestoreHidesNoLaterLoss(t *testing.T) {
+	c := newCluster(t, 1, 2, 3)
+	c.createVM("vm", "host-0")
+	c.restoreEtcd(c.takeMarkedBackup())
+	c.sleep(time.Minute)
+	c.hosts[1].PowerOff()
+	snapshot := c.takeSnapshot()
+	c.hosts[0].Reboot(time.Second)
+	c.restoreEtcd(snapshot)
+	c.sleep(time.Minute)
+	require.Equal(t, apiv1.VmState_VM_STATE_LOST, c.getVM("vm").State)
+}

@@ -50,6 +50,8 @@ type vm struct {
 	surveyedSessions map[*host]Session
 	// isMeantToRun is set once this term has seen the VM run, or an operator start it.
 	isMeantToRun bool
+	// stalenessSaveTime is when to save that its record is no longer stale, or zero.
+	stalenessSaveTime time.Time
 	// unrecordedStopNumber is a grant that its record lacked, and that proves its end: of a stop, an import, an export or another VM.
 	unrecordedStopNumber uint32
 	// orderedStop is the last stop that an operator has ordered in this term, and markedStop the last that has requested a mark.

@@ -19,6 +19,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -60,6 +61,8 @@ type Election struct {
 	warnings      rate.Sometimes
 	// acceptedTerm is set by AcceptRecords.
 	acceptedTerm uint64
+	// followedTerm is the latest term of another controller.
+	followedTerm atomic.Uint64
 
 	mutex       sync.Mutex
 	leadership  *record.Leadership
@@ -109,8 +112,12 @@ func (e *Election) isOwn(leadership *record.Leadership) bool {
 func (e *Election) followLeader(state *cache) {
 	if !e.isOwn(state.leadership) {
 		e.setLeader(state.leadership)
+		e.followedTerm.Store(max(e.followedTerm.Load(), state.leadership.Term))
 	}
 }
+
+// HasFollowedSince reports whether another controller has had a term after termNumber.
+func (e *Election) HasFollowedSince(termNumber uint64) bool { return e.followedTerm.Load() > termNumber }
 
 // cache is a follower's copy of everything under keyPrefix, except the contents of archives.
 type cache struct {
