@@ -117,7 +117,9 @@ func (e *Election) followLeader(state *cache) {
 }
 
 // HasFollowedSince reports whether another controller has had a term after termNumber.
-func (e *Election) HasFollowedSince(termNumber uint64) bool { return e.followedTerm.Load() > termNumber }
+func (e *Election) HasFollowedSince(termNumber uint64) bool {
+	return e.followedTerm.Load() > termNumber
+}
 
 // cache is a follower's copy of everything under keyPrefix, except the contents of archives.
 type cache struct {
