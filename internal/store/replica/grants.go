@@ -29,7 +29,6 @@ func (c *grantCache) verifyToken(verify vdisk.Verifier, token []byte) (vdisk.Gra
 	if err != nil {
 		return grant, fmt.Errorf("grant: %w", err)
 	}
-	grant.Scope = vdisk.GrantScope{} // The saved grants, with which it is compared, have none.
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.grants == nil || len(c.grants) == maxCachedGrantCount {
@@ -57,6 +56,7 @@ func (h *handler) authorizeRequest(request *wire.Message, s *segment) (*vdisk.Gr
 		if err != nil {
 			return nil, err
 		}
+		grant.Scope = vdisk.GrantScope{} // The saved grants, with which it is compared, have none.
 		cached = &authorization{context: request.Context, grant: grant}
 		if s != nil {
 			s.authorization.Store(cached)

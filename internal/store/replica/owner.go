@@ -38,12 +38,21 @@ func (s *segment) setCheckedGrant(number uint32) {
 }
 
 // noteOwnerRequest follows a request whose position has passed the check. One without
-// an epoch may come from a handoff's destination, which has no positions yet. If the
+// an epoch may come from a handoff's destination, which has no positions yet. A cold start has
+// them at its registration, which may wait for a copy if two voters are full. If the
 // learner is on this node, the position may be that of the other incarnation.
 func (s *segment) noteOwnerRequest(request *wire.Message, grant *vdisk.Grant) {
-	if grant.Number > s.owner.checkedGrant && request.Epoch != 0 && s.isMember() && s.config.Learner.Node != s.node.config.Name {
+	if grant.Number > s.owner.checkedGrant && (request.Epoch != 0 || s.node.isColdStartRegistration(request)) && s.isMember() && s.config.Learner.Node != s.node.config.Name {
 		s.setCheckedGrant(grant.Number)
 	}
+}
+
+func (n *Node) isColdStartRegistration(request *wire.Message) bool {
+	if request.Kind != wire.KindRegister {
+		return false
+	}
+	grant, err := n.grants.verifyToken(n.config.Verifier, request.Context.Grant)
+	return err == nil && grant.Scope.VM != 0 && grant.Scope.Source == ""
 }
 
 // canServeCopy reports whether every witness has checked this boot. No timeout replaces one.

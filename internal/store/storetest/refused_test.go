@@ -111,6 +111,18 @@ func TestFullVotersWaitForSpaceForManyWritesOfOneVoter(t *testing.T) {
 	}
 }
 
+func TestFullVoterIsReplacedWhileAColdStartRegisters(t *testing.T) {
+	f := restartWithRefusedWrites(t, manyWriteCount)
+	f.disk.LastGrantNumber++
+	grant := vdisk.Grant{Disk: f.disk.ID, Number: f.disk.LastGrantNumber, Host: "b", BootID: 1, Scope: vdisk.GrantScope{VM: 1}}
+	o := newOwner(f.Cluster, f.NewHost("b"), vdisk.SignToken(storetest.Sign, grant), f.disk.Tokens)
+	f.Authority.AddLearner(f.disk, 0, 0, f.Nodes[3])
+	_, err := f.register(o)
+	require.NoError(t, err)
+	f.start(o)
+	f.requireCoveredWritesSurvive(o, manyWriteCount)
+}
+
 const largeDiskBlockCount = fullNodeBlockCount + pendingBlockCount
 
 // restartWithOneFullNode restarts all nodes after the loss of the host. Node 0 is full, and lacks completed writes of 1.
