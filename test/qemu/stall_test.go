@@ -39,6 +39,13 @@ func TestGuestRunsAfterItsAgentCrashesInALaterRound(t *testing.T) {
 		v := c.createMemoryVM()
 		directory, agent := v.getDirectory(), c.GetNode("host-0")
 		id := v.runAfterFirstRound(agent.Kill)
+		if c.qemuVersion != "7.2" {
+			// The end of the migration removes the timer that could block QEMU.
+			m, err := dialMonitor(directory)
+			require.NoError(t, err)
+			waitUntil(t, "the migration has failed", func() bool { return m.getMigrationStatus(t) == "failed" })
+			m.socket.Close()
+		}
 		require.NoError(t, checkGuestKeepsRunning(directory))
 		require.NoError(t, agent.Start(c.getContext()))
 		v.waitForMigration(id)
