@@ -173,6 +173,9 @@ func (d *daemon) runTerms(ctx context.Context, election *etcd.Election) error {
 		current.ListEtcdMembers = d.member.ListNames
 		// If no other controller has taken over, a second resignation would only repeat the outage.
 		current.MayResign = isolatedTerm == 0 || election.HasFollowedSince(isolatedTerm)
+		if recordCount == 0 {
+			current.StoreReportDeadline = startTime.Add(etcd.NodeReportDelay)
+		}
 		d.elected.Store(current)
 		config.Telemetry.SetHealthCheck(current.CheckHealth)
 		err = current.Run(ctx, core.Config{

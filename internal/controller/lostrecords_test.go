@@ -14,6 +14,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/backup"
+	"drainless/internal/controller/etcd"
 	"drainless/internal/rpc/apiclient"
 	"drainless/internal/rpc/nodelink"
 )
@@ -95,6 +96,15 @@ func TestNodesFollowNoWipedController(t *testing.T) {
 			c.waitForNodes()
 		})
 	}
+}
+
+func TestEmptyRecordsAnswerOnlyOnceTheStoreNodesCouldHaveReported(t *testing.T) {
+	t.Parallel()
+	c, startTime := newCluster(t), time.Now()
+	c.startControllers(1)
+	c.client = c.newClient()
+	require.Empty(t, c.listDiskNames())
+	require.GreaterOrEqual(t, time.Since(startTime), etcd.NodeReportDelay)
 }
 
 func TestRollbackOfEveryControllerIsDetected(t *testing.T) {

@@ -31,8 +31,8 @@ import (
 const (
 	// statePath is where a peer port serves its memberState.
 	statePath = "/drainless-state"
-	// nodeReportDelay is longer than a node's wait between two connection attempts.
-	nodeReportDelay = 2500 * time.Millisecond
+	// NodeReportDelay is longer than a node's wait between two connection attempts.
+	NodeReportDelay = 2500 * time.Millisecond
 	// silentPeerDelay is how much longer nodes can take if a controller is silent, which they may try twice in a row.
 	silentPeerDelay = 2 * nodelink.MaxConnectTimeout
 	// stateLifetime covers the time for which a peer is silent while its etcd starts.
@@ -130,7 +130,7 @@ func waitUntilVoteIsSafe(ctx context.Context, config MemberConfig, peerAddresses
 		}
 		states[ownName] = memberState{LogEnd: logEnd}
 		err := checkVote(ownName, names, states, config.NodePositions.GetPosition())
-		if delay := nodeReportDelay + time.Duration(silentCount)*silentPeerDelay; len(states) < len(names) && time.Since(listenTime) < delay {
+		if delay := NodeReportDelay + time.Duration(silentCount)*silentPeerDelay; len(states) < len(names) && time.Since(listenTime) < delay {
 			if silentCount == 0 {
 				continue
 			}

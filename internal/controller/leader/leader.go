@@ -37,6 +37,8 @@ var errNotLeader = status.Error(codes.Unavailable, "this controller is not the l
 type Leader struct {
 	// ListEtcdMembers, unless nil, returns the current core.Config.EtcdMembers. Set it before Run.
 	ListEtcdMembers func() []string
+	// StoreReportDeadline is until when API calls wait for the first store node. Set it before Run.
+	StoreReportDeadline time.Time
 	// MayResign allows ErrIsolated even if no other controller has reached this term. Set it before Run.
 	MayResign bool
 

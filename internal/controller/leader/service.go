@@ -67,6 +67,9 @@ func (s *Service) admitCall(ctx context.Context) (*Leader, error) {
 	if err := s.CheckRecords(); err != nil && (!errors.Is(err, etcd.ErrRolledBack) || !isReadCall(ctx)) {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
+	if !l.hasHadStore.Load() && time.Now().Before(l.StoreReportDeadline) {
+		return nil, status.Error(codes.Unavailable, "the records are empty, and a store node may yet report that it has followed others")
+	}
 	l.apiCallCount.Add(1)
 	return l, nil
 }
