@@ -267,8 +267,8 @@ func TestBadSettingsAreRefused(t *testing.T) {
 	}
 }
 
+// It is not parallel, because another test's child has this process's port and directory lock until its exec.
 func TestRunReturnsNilWhenItsContextEnds(t *testing.T) {
-	t.Parallel()
 	c := newCluster(t)
 	c.addresses = []string{reserveAddress(t)}
 	c.client = c.newClient()
@@ -278,7 +278,11 @@ func TestRunReturnsNilWhenItsContextEnds(t *testing.T) {
 	for range 2 {
 		ctx, cancel := context.WithCancel(c.ctx)
 		var group errgroup.Group
-		group.Go(func() error { return controller.Run(ctx, config) })
+		group.Go(func() error {
+			err := controller.Run(ctx, config)
+			t.Log("Run has returned", err)
+			return err
+		})
 		term := c.getStatus().Term
 		require.Greater(t, term, lastTerm)
 		lastTerm = term
