@@ -59,6 +59,7 @@ func (c *cluster) restoreWithDiscardedReplicas(takeBackup func() map[string][]by
 // requireLastingRefusal requires that neither a timeout nor a failover lets the disk get a grant.
 func (c *cluster) requireLastingRefusal(diskName, expected string) {
 	c.t.Helper()
+	requireRefusal(c, requestDiskGrant, &apiv1.GrantDiskRequest{Name: diskName}, codes.FailedPrecondition, expected)
 	for range 2 {
 		c.sleep(2 * storeDeadAfter)
 		requireRefusal(c, requestDiskGrant, &apiv1.GrantDiskRequest{Name: diskName}, codes.FailedPrecondition, expected)
