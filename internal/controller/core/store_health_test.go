@@ -212,3 +212,17 @@ func TestRemovalIsRefusedOnceAnEvictingNodeHasFilledAgain(t *testing.T) {
 	c.sleep(2 * time.Second)
 	requireRefusal(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"}, codes.FailedPrecondition, "with free space")
 }
+
+func TestRemovalIsRefusedIfNoReplicaFitsBelowTheMoveLimit(t *testing.T) {
+	c := newCluster(t, 1, 1, 4)
+	c.setSpace(100, c.stores...)
+	c.createDisks(4)
+	for _, s := range c.stores {
+		s.Health.CapacityBytes = 42 * mebibyte
+	}
+	c.sleep(5 * time.Second)
+	requireRefusal(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"}, codes.FailedPrecondition, "with free space")
+	c.addStores(1)
+	mustCall(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"})
+	c.waitForRemoval("store-0")
+}

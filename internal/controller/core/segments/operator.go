@@ -58,20 +58,19 @@ func (m *Manager) findRemovalObstacle(s *Store) string {
 // canReceiveRemoval reports whether s can take liveBytes of a removed store, now or after its evictions.
 // spareStores are the possible targets of those.
 func (m *Manager) canReceiveRemoval(s *Store, liveBytes int64, spareStores []*Store) bool {
+	share := s.getRemovalShare()
 	switch {
-	case s.hasSpareSpace():
-		return true
-	case !s.wasOverfull || s.IsRemoved || !s.isPresent() || s.heartbeat.GetDiskError() != "":
+	case !s.wasOverfull && !s.hasSpareSpace() || s.IsRemoved || !s.isPresent() || s.heartbeat.GetDiskError() != "":
 		return false
-	case s.outgoingCount > 0, s.canWrite() && !s.exceedsShare(liveBytes, maxShare):
+	case s.outgoingCount > 0, s.canWrite() && !s.exceedsShare(liveBytes, share):
 		return true
-	case m.getTimeSince(s.evictionTime) < freedSpaceTimeout && !s.exceedsShare(liveBytes-s.unreportedFreedBytes, maxShare):
+	case m.getTimeSince(s.evictionTime) < freedSpaceTimeout && !s.exceedsShare(liveBytes-s.unreportedFreedBytes, share):
 		return true
 	}
 	return len(spareStores) > 0 && slices.ContainsFunc(s.replicas, func(r *replica) bool {
 		evictedBytes := r.group.liveBytes
 		return evictedBytes > 0 && slices.ContainsFunc(spareStores, func(spare *Store) bool {
-			return r.allowsDomainOf(spare) && !spare.exceedsShare(evictedBytes, moveShare)
+			return spare != s && r.allowsDomainOf(spare) && !spare.exceedsShare(evictedBytes, moveShare)
 		})
 	})
 }

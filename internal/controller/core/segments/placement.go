@@ -69,7 +69,15 @@ func (s *Store) hasSpace(addedBytes int64, share float64) bool {
 
 // getMoveShare returns how far the replicas of source may fill s.
 func (s *Store) getMoveShare(source *Store) float64 {
-	if source.IsRemoved && s.wasOverfull {
+	if source.IsRemoved {
+		return s.getRemovalShare()
+	}
+	return moveShare
+}
+
+// getRemovalShare returns how far the replicas of a removed store may fill s.
+func (s *Store) getRemovalShare() float64 {
+	if s.wasOverfull {
 		return maxShare
 	}
 	return moveShare

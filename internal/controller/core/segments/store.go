@@ -64,6 +64,9 @@ type Store struct {
 // IsConnected reports whether the store has an admitted session.
 func (s *Store) IsConnected() bool { return s.session != 0 }
 
+// GetAbsenceTime returns since when a disconnected store has been absent.
+func (s *Store) GetAbsenceTime() time.Time { return s.absenceTime }
+
 // IsInService reports whether the store is neither dead nor removed and empty.
 func (s *Store) IsInService() bool { return !s.isDead && (!s.IsRemoved || len(s.replicas) > 0) }
 
