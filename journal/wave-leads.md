@@ -6,4 +6,3 @@
 - **A guest process existed once just after `vm stop --force`: not reproduced.** By the code, the stop waits for the owner's copy and for an open attempt, but not for the incoming copy of a cancelled one. That copy cannot run, since its source sent no Commit, and its host is not safe until it has exited. A wait for it would let a disconnected destination block the stop.
 - **`vm create` without `--pool` blames free memory: refuted.** The error names the pool: `TestVMWithoutAPoolIsRefusedForThatCauseOnPooledHosts`.
 - **A `--no-reboot` wave drops an earlier wave's pending reboot: refuted by the code.** Its health check waits for that reboot.
-- **With `--acknowledge`, a host that crashes during its patch can be uncordoned after an abort or a timeout: open, not run.** The crash counts as the reboot, and the records do not say whether the operator's tool ever began.

@@ -53,10 +53,10 @@ func (c *Core) RemoveHost(request *apiv1.RemoveHostRequest) (*apiv1.RemoveHostRe
 			return 0, newStateError("host %s is in wave or drain %s", h.Name, formatID(h.WaveId))
 		case h.hasOpenHook():
 			return 0, newStateError("host %s cannot be removed: %s", h.Name, c.describeOpenHook(h))
-		case h.isRebootOutstanding() && c.hasConnectedNode(h):
-			return 0, newStateError("host %s cannot be removed: a store node or a controller runs on its machine, and its last patch has not ended: %s", h.Name, c.findEarlierPatch(h))
-		case h.isReleased() && c.hasConnectedNode(h):
-			return 0, newStateError("host %s cannot be removed: a store node or a controller runs on its machine, which was reported safe to reboot; power it off or, if it stays on, run `host uncordon %[1]s`", h.Name)
+		case h.isRebootOutstanding() && c.mayHaveRunningNode(h):
+			return 0, newStateError("host %s cannot be removed: a store node or a controller may still run on its machine, and its last patch has not ended: %s", h.Name, c.findEarlierPatch(h))
+		case h.isReleased() && c.mayHaveRunningNode(h):
+			return 0, newStateError("host %s cannot be removed: a store node or a controller may still run on its machine, which was reported safe to reboot; power it off or, if it stays on, run `host uncordon %[1]s`", h.Name)
 		}
 		// The record keeps its cordon, in case the host joins again.
 		if h.IsRemoved = true; h.IsCordoned {

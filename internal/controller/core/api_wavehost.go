@@ -113,7 +113,8 @@ func (c *Core) findPatchingMember(h *host) *waveHost {
 }
 
 func (c *Core) checkAcknowledgement(h *host, request *apiv1.AcknowledgePatchRequest) error {
-	isPatching := h.hasOpenHook() || c.findPatchingMember(h) != nil || h.isSecondRebootPending() || h.isRebootOutstanding() && request.Failure != ""
+	isPatching := h.hasOpenHook() || h.Maintenance.GetAwaitsAcknowledgement() || c.findPatchingMember(h) != nil ||
+		h.isSecondRebootPending() || h.isRebootOutstanding() && request.Failure != ""
 	switch {
 	case !isPatching && h.waveHost == nil && h.Maintenance.GetSuspectReason() != "":
 		return newStateError("host %s is a suspect: %s; `host uncordon %[1]s` or another patch returns it to service", h.Name, h.Maintenance.SuspectReason)
@@ -144,4 +145,6 @@ func (c *Core) applyAcknowledgement(h *host, failure string) {
 	case member.Phase != hostChecking:
 		c.startHealthCheck(member)
 	}
+	// This follows failWaveHost, which sets it.
+	maintenance.AwaitsAcknowledgement = false
 }

@@ -105,6 +105,23 @@ func (c *Core) hasConnectedNode(h *host) bool {
 	})
 }
 
+// mayHaveRunningNode is hasConnectedNode for a disconnected host. For StoreDeadAfter, it also counts
+// a disconnected node, unless that is known to have disconnected with the host, as at a power-off.
+func (c *Core) mayHaveRunningNode(h *host) bool {
+	mayReconnect := func(disconnectTime time.Time) bool {
+		disconnectTime = cmp.Or(disconnectTime, c.startTime)
+		return disconnectTime.Sub(h.disconnectTime) > unreachableDelay && c.now.Sub(disconnectTime) < c.config.StoreDeadAfter
+	}
+	stores, controllers := c.listMachineNodes(h)
+	return c.hasConnectedNode(h) || slices.ContainsFunc(stores, func(name string) bool {
+		s, _ := c.storage.GetStores().Get(name)
+		return s.IsInService() && mayReconnect(s.GetAbsenceTime())
+	}) || slices.ContainsFunc(controllers, func(name string) bool {
+		link := c.controllerLinks[name]
+		return link.openCount > 0 || mayReconnect(link.disconnectTime)
+	})
+}
+
 // listMachineNodes returns the store nodes and the controllers that a reboot of the host stops.
 func (c *Core) listMachineNodes(h *host) (stores, controllers []string) {
 	if !h.isHostless && c.getMachineHost(h.Origin) != h {
@@ -116,7 +133,7 @@ func (c *Core) listMachineNodes(h *host) (stores, controllers []string) {
 // isReleased reports whether the host, which may be nil, was reported safe and may go down at any time.
 func (h *host) isReleased() bool {
 	return h != nil && h.IsCordoned && h.Maintenance != nil &&
-		(h.BootId == h.Maintenance.ReleasedBootId || h.hasOpenHook() || h.waveHost != nil && h.waveHost.Phase >= hostSafe)
+		(h.BootId == h.Maintenance.ReleasedBootId || h.hasOpenHook() || h.Maintenance.AwaitsAcknowledgement || h.waveHost != nil && h.waveHost.Phase >= hostSafe)
 }
 
 // isMachineReleased reports whether a machine may go down at any time.

@@ -89,6 +89,7 @@ func (c *Core) releaseMachine(h *host) {
 	if member := h.waveHost; member != nil {
 		maintenance.WaveId, maintenance.IsProven, member.stored.SafeBootId = member.wave.Id, false, h.BootId
 		maintenance.HookBootId, maintenance.MayHaveOrderedReboot, maintenance.HookEndUnixNs = 0, false, 0
+		maintenance.AwaitsAcknowledgement = false
 		if !member.wave.patch.SkipsReboot {
 			maintenance.PendingBootId = h.BootId
 		}
@@ -135,12 +136,15 @@ func (c *Core) findRebootCause(h *host) string {
 	switch member := h.waveHost; {
 	case c.describeMachineHook(h) != "":
 		return c.describeMachineHook(h)
-	case member != nil && member.Phase == hostSafe && member.wave.patch.NeedsAcknowledgement:
+	case member.awaitsPatch():
 		return fmt.Sprintf("wave %s has reported it safe, and its patch is not acknowledged", formatID(member.wave.Id))
 	case h.isSecondRebootPending():
 		return describeSecondReboot(h.Name)
 	case h.isRebootPending():
 		return fmt.Sprintf("wave %s has released it for a reboot, and it has not rebooted since", formatID(h.Maintenance.WaveId))
+	case h.Maintenance.GetAwaitsAcknowledgement():
+		return fmt.Sprintf("wave %s has reported it safe, and its reboot may have been a crash during the patch; once no patch runs, run `wave acknowledge %s`",
+			formatID(h.Maintenance.WaveId), h.Name)
 	}
 	return ""
 }

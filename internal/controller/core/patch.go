@@ -182,6 +182,10 @@ func (c *Core) setPhase(member *waveHost, phase apiv1.WaveHostPhase) {
 // endWaveHost gives a host a final phase and removes it from the wave. A host that is done can still fail.
 func (c *Core) endWaveHost(member *waveHost, phase apiv1.WaveHostPhase, reason string) {
 	isInWave := member.Phase < hostDone
+	// After a forced uncordon, the host has no releasing member.
+	if h := member.host; member.awaitsPatch() && !member.wave.patch.SkipsReboot && c.getReleasingMember(h) == member {
+		c.editMaintenance(h).AwaitsAcknowledgement = true
+	}
 	member.Reason, member.EndUnixNs = truncateReason(reason), c.now.UnixNano()
 	c.setPhase(member, phase)
 	if isInWave {

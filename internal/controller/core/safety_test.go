@@ -11,6 +11,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
+	"drainless/internal/controller/record"
 	"drainless/internal/handoff"
 	"drainless/internal/rpc/nodepb"
 )
@@ -326,4 +327,58 @@ func TestReleaseOfADrainedMachineEndsNeitherWithTimeNorByARemoval(t *testing.T) 
 	requireRefusal(c, asQuery((*core.Core).RemoveHost), &apiv1.RemoveHostRequest{Name: "host-0"}, codes.FailedPrecondition, "`host uncordon host-0`")
 	c.uncordonHosts("host-0")
 	c.removeHost("host-0")
+}
+
+func TestRemovalEndsNoReleaseWhileTheStoreNodeReconnects(t *testing.T) {
+	c := newSharedCluster(t, 1, 4, 3)
+	c.createVM("vm", "host-3")
+	c.waitForDrain(c.drainHosts(1, "host-0"))
+	c.hosts[0].Kill()
+	c.sleep(time.Minute)
+	c.confirmDown(c.hosts[0])
+	c.unreachable["store-0"] = true
+	c.disconnectStore(c.stores[0])
+	for range 2 {
+		requireRefusal(c, asQuery((*core.Core).RemoveHost), &apiv1.RemoveHostRequest{Name: "host-0"}, codes.FailedPrecondition, "`host uncordon host-0`")
+		c.restartController(0)
+	}
+	c.sleep(2 * storeDeadAfter)
+	c.removeHost("host-0")
+}
+
+func TestDrainedMachineIsRemovedAtOnceAfterItsPowerOff(t *testing.T) {
+	c := newSharedCluster(t, 1, 4, 3)
+	c.createVM("vm", "host-3")
+	c.waitForDrain(c.drainHosts(1, "host-0"))
+	c.hosts[0].PowerOff()
+	c.stores[0].Kill()
+	c.sleep(time.Second)
+	c.confirmDown(c.hosts[0])
+	c.removeHost("host-0")
+}
+
+func TestControllersOfTheFirstReleaseMayRunOnAnyMachine(t *testing.T) {
+	c := newSharedCluster(t, 1, 3, 0)
+	clear(c.etcd)
+	oldRecord := record.Encode(&record.Controller{Name: "b"})
+	c.etcd[oldRecord.Key] = oldRecord.Value
+	c.config.EtcdMembers, c.term = []string{"a", "b", "c"}, nil
+	c.startController()
+	c.term.apply(func(leader *core.Core) {
+		for _, name := range c.config.EtcdMembers {
+			leader.RegisterController(name, name+":1", nil)
+			leader.ConnectController(name, nil)
+			leader.SetControllerHealth(name, true)
+		}
+		leader.RegisterController("a", "a:1", c.hosts[0].Origin)
+	})
+	c.sleep(5 * time.Second)
+	c.drainHosts(1, "host-1", "host-2")
+	c.sleep(time.Second)
+	require.Equal(t, []string{"host-1"}, c.listSafeHosts())
+	c.term.apply(func(leader *core.Core) { leader.SetControllerHealth("a", false) })
+	require.Empty(t, c.listSafeHosts())
+	c.term.apply(func(leader *core.Core) { leader.SetControllerHealth("a", true) })
+	c.uncordonHosts("host-1")
+	c.waitUntil("host-2 is safe", func() bool { return c.getHost("host-2").IsSafeToReboot })
 }

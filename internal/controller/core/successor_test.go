@@ -130,5 +130,7 @@ func TestRebootEndsTheReleaseOfAStoreNodeAfterItsWave(t *testing.T) {
 	requireRefusal(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
 	c.switchStores(c.stores[2:], c.stores[2:])
 	c.waitForRedundancy()
+	requireRefusal(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
+	c.acknowledgePatch("store-2")
 	mustCall(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-1"))
 }

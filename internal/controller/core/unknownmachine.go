@@ -6,12 +6,13 @@ import (
 
 	"drainless/internal/controller/core/segments"
 	"drainless/internal/rpc/feature"
+	"drainless/internal/rpc/pki"
 )
 
-// A node of release 58714f6 reports no machine. A host's machine is unknown while the host or a store
-// node has that release, and is then assumed to run any one store node that it could, and any one controller.
+// A node of release 58714f6 reports no machine. A host's machine is unknown while the host, a store node or a
+// controller has that release, and is then assumed to run any one store node that it could, and any one controller.
 
-const unknownMachineReason = "release 58714f6 does not report which nodes share a machine, so until the hosts and store nodes are upgraded, "
+const unknownMachineReason = "release 58714f6 does not report which nodes share a machine, so until all nodes are upgraded, "
 
 // mayShareUnknownMachine reports whether s may run on the machine of h without the leader's knowledge.
 func (h *host) mayShareUnknownMachine(s *segments.Store) bool {
@@ -20,7 +21,14 @@ func (h *host) mayShareUnknownMachine(s *segments.Store) bool {
 
 func (c *Core) hasUnknownMachine(h *host) bool {
 	return !c.isFeatureEnabled(feature.JointConfigurations) && !h.isHostless && !h.IsConfirmedDown &&
-		slices.ContainsFunc(c.storage.GetStores().Values(), h.mayShareUnknownMachine)
+		(slices.ContainsFunc(c.storage.GetStores().Values(), h.mayShareUnknownMachine) || slices.ContainsFunc(c.controllers.Keys(), c.isControllerMachineUnknown))
+}
+
+// isControllerMachineUnknown reports whether controller name has release 58714f6 and is not dead.
+func (c *Core) isControllerMachineUnknown(name string) bool {
+	known, _ := c.controllers.Get(name)
+	return known.MachineId == "" && len(known.Features) == 0 &&
+		c.isFeatureBlockedBy(feature.JointConfigurations, pki.Identity{Name: name, Role: pki.RoleController})
 }
 
 // indexRelease follows each change that can make h.isReleased true.
@@ -58,8 +66,8 @@ func (c *Core) findUnknownMachineCause(h *host) string {
 	if s, cause := c.storage.FindRequiredStore(h.mayShareUnknownMachine); s != nil {
 		return fmt.Sprintf(unknownMachineReason+"its machine may run store node %s: %s", s.Name, cause)
 	}
-	if h.hasFirstRelease() && c.hasSpareController() {
-		for _, name := range c.controllers.Keys() {
+	for _, name := range c.controllers.Keys() {
+		if (h.hasFirstRelease() || c.isControllerMachineUnknown(name)) && c.hasSpareController() {
 			if cause := c.findControllerOutageCause(name, func(string) bool { return false }); cause != "" {
 				return fmt.Sprintf(unknownMachineReason+"its machine may run controller %s: %s", name, cause)
 			}

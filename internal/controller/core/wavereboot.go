@@ -15,6 +15,11 @@ func (h *host) isRebootOutstanding() bool {
 	return h.isRebootPending() && h.Maintenance.MayHaveOrderedReboot
 }
 
+// awaitsPatch reports whether m, which may be nil, is safe and unclaimed in a wave that needs its acknowledgement.
+func (m *waveHost) awaitsPatch() bool {
+	return m != nil && m.Phase == hostSafe && m.wave.patch.NeedsAcknowledgement
+}
+
 // findEarlierPatch returns why no other patch of the host may start, or "".
 func (c *Core) findEarlierPatch(h *host) string {
 	switch {
@@ -64,7 +69,7 @@ func (c *Core) recordPatchEnd(h *host, mayHaveOrderedReboot, hasFailed bool) {
 // noteBoot follows each connection of a host. uptime is that of its kernel, or zero if it is unknown.
 func (c *Core) noteBoot(h *host, uptime time.Duration) {
 	// A host that awaits its patch stays safe in its next boot, so that boot is released too.
-	if member := h.waveHost; member != nil && member.Phase == hostSafe && member.wave.patch.NeedsAcknowledgement && h.BootId != h.Maintenance.GetReleasedBootId() {
+	if h.waveHost.awaitsPatch() && h.BootId != h.Maintenance.GetReleasedBootId() {
 		c.editMaintenance(h).ReleasedBootId = h.BootId
 	}
 	c.checkRebootAfterHook(h, uptime)

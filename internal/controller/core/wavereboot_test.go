@@ -287,3 +287,34 @@ func TestHostIsNotDoneWhileItsStoreNodeLacksItsMount(t *testing.T) {
 	store.Start()
 	c.waitForPhase(hostDone)
 }
+
+func TestRebootDoesNotReplaceTheAcknowledgementOfAnEndedHost(t *testing.T) {
+	abortWave := func(c *cluster) { c.controlWave(waveAbort) }
+	waitForTimeout := func(c *cluster) { c.waitForPhase(hostFailed) }
+	crashHost := func(c *cluster) { c.hosts[0].Reboot(0) }
+	for name, steps := range map[string][]func(*cluster){
+		"crash, abort": {crashHost, abortWave}, "crash, timeout": {crashHost, waitForTimeout},
+		"abort, crash": {abortWave, crashHost}, "timeout, crash": {waitForTimeout, crashHost},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newSharedCluster(t, 1, 4, 3)
+			c.createVM("vm", "host-3")
+			policy := newHookPolicy(1)
+			policy.PatchTimeoutNs = int64(time.Minute)
+			c.startWave(policy, "host-0")
+			c.waitForPhase(hostSafe)
+			for _, runStep := range steps {
+				runStep(c)
+				c.sleep(2 * time.Second)
+			}
+			c.restartController(0)
+			requireRefusal(c, asQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"host-0"}}, codes.FailedPrecondition, "`wave acknowledge host-0`")
+			drainID := c.drainHosts(1, "host-1")
+			c.sleep(5 * time.Second)
+			require.NotContains(t, c.listSafeHosts(), "host-1")
+			c.acknowledgePatch("host-0")
+			c.uncordonHosts("host-0")
+			require.EqualValues(t, 1, c.waitForDrain(drainID).EmptiedHostCount)
+		})
+	}
+}

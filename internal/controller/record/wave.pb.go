@@ -446,9 +446,11 @@ type HostMaintenance struct {
 	// The host was connected in pending_boot_id at or after hook_end_unix_ns.
 	IsPendingBootConfirmed bool `protobuf:"varint,13,opt,name=is_pending_boot_confirmed,json=isPendingBootConfirmed,proto3" json:"is_pending_boot_confirmed,omitempty"`
 	// The host has joined on the machine of this one, whose patch had not ended.
-	FormerHost    string `protobuf:"bytes,14,opt,name=former_host,json=formerHost,proto3" json:"former_host,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FormerHost string `protobuf:"bytes,14,opt,name=former_host,json=formerHost,proto3" json:"former_host,omitempty"`
+	// It has left the wave safe and unclaimed, so its patch may run until an acknowledgement, whatever its boot.
+	AwaitsAcknowledgement bool `protobuf:"varint,15,opt,name=awaits_acknowledgement,json=awaitsAcknowledgement,proto3" json:"awaits_acknowledgement,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *HostMaintenance) Reset() {
@@ -579,6 +581,13 @@ func (x *HostMaintenance) GetFormerHost() string {
 	return ""
 }
 
+func (x *HostMaintenance) GetAwaitsAcknowledgement() bool {
+	if x != nil {
+		return x.AwaitsAcknowledgement
+	}
+	return false
+}
+
 // MoveFailures is what the failed attempts of one VM mean for its next ones.
 type MoveFailures struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -705,7 +714,7 @@ const file_internal_controller_record_wave_proto_rawDesc = "" +
 	"\x0fHostlessMachine\x12\x1f\n" +
 	"\vis_cordoned\x18\x01 \x01(\bR\n" +
 	"isCordoned\x12F\n" +
-	"\vmaintenance\x18\x02 \x01(\v2$.drainless.record.v1.HostMaintenanceR\vmaintenance\"\xd3\x04\n" +
+	"\vmaintenance\x18\x02 \x01(\v2$.drainless.record.v1.HostMaintenanceR\vmaintenance\"\x8a\x05\n" +
 	"\x0fHostMaintenance\x12\x17\n" +
 	"\awave_id\x18\x01 \x01(\x06R\x06waveId\x12(\n" +
 	"\x10released_boot_id\x18\x02 \x01(\x06R\x0ereleasedBootId\x12&\n" +
@@ -724,7 +733,8 @@ const file_internal_controller_record_wave_proto_rawDesc = "" +
 	"\x10hook_end_unix_ns\x18\f \x01(\x03R\rhookEndUnixNs\x129\n" +
 	"\x19is_pending_boot_confirmed\x18\r \x01(\bR\x16isPendingBootConfirmed\x12\x1f\n" +
 	"\vformer_host\x18\x0e \x01(\tR\n" +
-	"formerHost\"\xf0\x01\n" +
+	"formerHost\x125\n" +
+	"\x16awaits_acknowledgement\x18\x0f \x01(\bR\x15awaitsAcknowledgement\"\xf0\x01\n" +
 	"\fMoveFailures\x12(\n" +
 	"\x10owner_attempt_id\x18\x01 \x01(\x06R\x0eownerAttemptId\x12!\n" +
 	"\fis_permanent\x18\x02 \x01(\bR\visPermanent\x123\n" +
