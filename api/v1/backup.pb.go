@@ -83,7 +83,11 @@ type RecordPage struct {
 	Revision            int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	Records             []*ExportedRecord      `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
 	// Empty on the last page.
-	NextKey       string `protobuf:"bytes,4,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	NextKey string `protobuf:"bytes,4,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	// On at most one page: the value of the leader key, which orders two backups. A restore ignores it.
+	Leadership []byte `protobuf:"bytes,5,opt,name=leadership,proto3" json:"leadership,omitempty"`
+	// Set by a leader whose store nodes show that these records lack writes.
+	Problem       string `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,6 +146,20 @@ func (x *RecordPage) GetRecords() []*ExportedRecord {
 func (x *RecordPage) GetNextKey() string {
 	if x != nil {
 		return x.NextKey
+	}
+	return ""
+}
+
+func (x *RecordPage) GetLeadership() []byte {
+	if x != nil {
+		return x.Leadership
+	}
+	return nil
+}
+
+func (x *RecordPage) GetProblem() string {
+	if x != nil {
+		return x.Problem
 	}
 	return ""
 }
@@ -205,13 +223,17 @@ const file_api_v1_backup_proto_rawDesc = "" +
 	"\x13api/v1/backup.proto\x12\fdrainless.v1\"M\n" +
 	"\x14ExportRecordsRequest\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12\x19\n" +
-	"\bnext_key\x18\x02 \x01(\tR\anextKey\"\xaf\x01\n" +
+	"\bnext_key\x18\x02 \x01(\tR\anextKey\"\xe9\x01\n" +
 	"\n" +
 	"RecordPage\x122\n" +
 	"\x15record_format_version\x18\x01 \x01(\rR\x13recordFormatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x126\n" +
 	"\arecords\x18\x03 \x03(\v2\x1c.drainless.v1.ExportedRecordR\arecords\x12\x19\n" +
-	"\bnext_key\x18\x04 \x01(\tR\anextKey\"8\n" +
+	"\bnext_key\x18\x04 \x01(\tR\anextKey\x12\x1e\n" +
+	"\n" +
+	"leadership\x18\x05 \x01(\fR\n" +
+	"leadership\x12\x18\n" +
+	"\aproblem\x18\x06 \x01(\tR\aproblem\"8\n" +
 	"\x0eExportedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value2^\n" +

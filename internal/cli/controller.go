@@ -13,7 +13,7 @@ func newControllerCommand() *cobra.Command {
 
 func newControllerBackupCommand() *cobra.Command {
 	command, setRun := newOperatorCommand("backup FILE", "Save the controllers' records, for 'controller run --restore-from'")
-	overwrite := command.Flags().Bool("overwrite", false, "replace FILE even if it has disks that the controllers do not know")
+	overwrite := command.Flags().Bool("overwrite", false, "save the records even if FILE or the store nodes show that they lack writes")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
 		path := arguments[0]
 		if err := checkReplaceableFile(path); err != nil {

@@ -26,6 +26,8 @@ func (d *daemon) restoreBackup(ctx context.Context, client *clientv3.Client) err
 type backupService struct {
 	apiv1.UnimplementedBackupServiceServer
 	client *clientv3.Client
+	// checkRecords is leader.Service.CheckRecords.
+	checkRecords func() error
 }
 
 // ExportRecords implements apiv1.BackupServiceServer.
@@ -33,5 +35,9 @@ func (s backupService) ExportRecords(ctx context.Context, request *apiv1.ExportR
 	if _, err := transport.RequireRole(ctx, pki.RoleOperator); err != nil {
 		return nil, err
 	}
-	return etcd.ExportRecords(ctx, s.client, request)
+	page, err := etcd.ExportRecords(ctx, s.client, request)
+	if problem := s.checkRecords(); err == nil && problem != nil {
+		page.Problem = problem.Error()
+	}
+	return page, err
 }

@@ -89,14 +89,11 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 	name := config.Credentials.Identity().Name
 	processOrigin := origin.New(config.MachineID, config.DataDirectory)
 	election := etcd.NewElection(client, name, config.Advertise, processOrigin, config.Logger)
-	if config.AcceptsOldRecords {
-		election.AcceptRecords()
-	}
 	nodeGateway := gateway.New(gateway.Config{
 		Transport: config.Transport, Logger: config.Logger, Address: config.Advertise, Origin: processOrigin, GetLeader: election.GetLeader,
 		NodePositions: &d.nodePositions, GetPosition: d.member.GetPosition,
 	})
-	d.service = &leader.Service{Name: name, Election: election, GetStoreRefusal: nodeGateway.GetStoreRefusal}
+	d.service = &leader.Service{Name: name, Election: election}
 	options := config.Transport.GetServerOptions(pki.RoleOperator, pki.RoleHost, pki.RoleStore, pki.RoleController)
 	options = append(options, listGuardOptions()...)
 	// With tens of thousands of mostly idle connections, their buffers are the largest cost.
@@ -105,7 +102,7 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 	apiv1.RegisterOperatorServiceServer(server, d.service)
 	nodepb.RegisterHostServiceServer(server, nodeGateway)
 	nodepb.RegisterStoreServiceServer(server, nodeGateway)
-	apiv1.RegisterBackupServiceServer(server, backupService{client: client})
+	apiv1.RegisterBackupServiceServer(server, backupService{client: client, checkRecords: d.service.CheckRecords})
 	relay.RegisterRelayServiceServer(server, d)
 	d.registerTelemetry()
 	config.Logger.Info("controller started", "address", config.Advertise)
@@ -162,7 +159,7 @@ func (d *daemon) openEtcd(ctx context.Context, listener net.Listener) (client *c
 // runTerms alternates between following and leading. A deposed leader drops
 // its core, which may be ahead of etcd, and reads the records again.
 func (d *daemon) runTerms(ctx context.Context, election *etcd.Election) error {
-	config := d.config
+	config, processStartTime := d.config, time.Now()
 	for isolatedTerm := uint64(0); ; {
 		term, records, err := election.WaitForTerm(ctx)
 		if err != nil {
@@ -176,6 +173,7 @@ func (d *daemon) runTerms(ctx context.Context, election *etcd.Election) error {
 		if recordCount == 0 {
 			current.StoreReportDeadline = startTime.Add(etcd.NodeReportDelay)
 		}
+		current.AcceptsOldRecords = config.AcceptsOldRecords && !term.HasAcceptedRecords(processStartTime)
 		d.elected.Store(current)
 		config.Telemetry.SetHealthCheck(current.CheckHealth)
 		err = current.Run(ctx, core.Config{
@@ -199,6 +197,9 @@ func (d *daemon) runTerms(ctx context.Context, election *etcd.Election) error {
 		}
 		config.Logger.Warn("this controller is no longer the leader", "term", term.Number, "error", err)
 		config.Telemetry.SetHealthCheck(func() error { return nil })
+		if errors.Is(err, leader.ErrOldRecords) {
+			election.AcceptRecords(processStartTime)
+		}
 		if isolatedTerm = 0; errors.Is(err, leader.ErrIsolated) {
 			isolatedTerm = term.Number
 			election.YieldTerm(ctx)

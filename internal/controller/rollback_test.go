@@ -23,11 +23,22 @@ import (
 
 // connectWitness runs a host that has no VMs. waitForAnswers returns once it has been told the log's current position.
 func (c *cluster) connectWitness() (waitForAnswers func()) {
+	counts := c.startWitness()
+	return func() {
+		expectedCount := counts.positionCount.Load() + 10
+		c.waitUntil("the witness has answers", func() bool { return counts.positionCount.Load() >= expectedCount })
+	}
+}
+
+// witnessCounts counts the commands that a witness has received, and those of them with a position.
+type witnessCounts struct{ commandCount, positionCount atomic.Int64 }
+
+func (c *cluster) startWitness() *witnessCounts {
 	config := nodelink.Config{Transport: transport.New(c.authority.Issue(pki.RoleHost, "witness"), nil), Addresses: c.addresses, PositionPath: c.getPositionPath("witness")}
-	var answerCount atomic.Int64
+	counts := &witnessCounts{}
 	open := func(ctx context.Context, connection grpc.ClientConnInterface) (nodelink.HostStream, error) {
 		stream, err := nodelink.OpenHost(ctx, connection)
-		return countingStream{stream, &answerCount}, err
+		return countingStream{stream, counts}, err
 	}
 	ctx, cancel := context.WithCancel(c.ctx)
 	var workers sync.WaitGroup
@@ -43,10 +54,7 @@ func (c *cluster) connectWitness() (waitForAnswers func()) {
 			}
 		})
 	})
-	return func() {
-		expectedCount := answerCount.Load() + 10
-		c.waitUntil("the witness has answers", func() bool { return answerCount.Load() >= expectedCount })
-	}
+	return counts
 }
 
 func sendWitnessMessages(ctx context.Context, stream nodelink.HostStream) {
@@ -58,13 +66,16 @@ func sendWitnessMessages(ctx context.Context, stream nodelink.HostStream) {
 
 type countingStream struct {
 	nodelink.HostStream
-	answerCount *atomic.Int64
+	counts *witnessCounts
 }
 
 func (s countingStream) Recv() (*nodepb.HostCommand, error) {
 	command, err := s.HostStream.Recv()
+	if err == nil {
+		s.counts.commandCount.Add(1)
+	}
 	if command.GetCommittedPosition() != nil {
-		s.answerCount.Add(1)
+		s.counts.positionCount.Add(1)
 	}
 	return command, err
 }

@@ -33,10 +33,10 @@ type Summary struct {
 }
 
 // Save replaces the file at path, with mode 0600, once the whole backup is durable.
-// Without overwrite, it keeps a backup that has disks which the new one does not account for.
+// Without overwrite, it keeps a backup that has disks or writes which the new one does not account for.
 func Save(ctx context.Context, client apiv1.BackupServiceClient, path string, overwrite bool) (summary Summary, err error) {
 	err = atomicfile.ReplaceDurably(path, func(file *os.File) (err error) {
-		saved := inventory{}
+		saved := newInventory()
 		if summary, err = writePages(ctx, client, file, saved); err != nil || overwrite {
 			return err
 		}
@@ -45,7 +45,7 @@ func Save(ctx context.Context, client apiv1.BackupServiceClient, path string, ov
 	return summary, err
 }
 
-func writePages(ctx context.Context, client apiv1.BackupServiceClient, output io.Writer, saved inventory) (summary Summary, err error) {
+func writePages(ctx context.Context, client apiv1.BackupServiceClient, output io.Writer, saved *inventory) (summary Summary, err error) {
 	compressor := gzip.NewWriter(output)
 	if _, err := fmt.Fprintf(compressor, headerFormat, FormatVersion); err != nil {
 		return summary, err

@@ -10,8 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/record"
 )
 
 // twoPageClient has one record on each of two pages.
@@ -56,9 +58,38 @@ func TestOnlyACompleteBackupIsSavedOrRead(t *testing.T) {
 	require.ErrorContains(t, err, "checksum")
 }
 
+// leaderKeyClient has a leader key, and no record.
+type leaderKeyClient struct{ leadership *record.Leadership }
+
+func (c leaderKeyClient) ExportRecords(context.Context, *apiv1.ExportRecordsRequest, ...grpc.CallOption) (*apiv1.RecordPage, error) {
+	encoded, err := proto.Marshal(c.leadership)
+	return &apiv1.RecordPage{Leadership: encoded}, err
+}
+
+func TestBackupWithLaterWritesIsNotReplaced(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "backup")
+	saveBackup := func(term uint64, lineage *record.Lineage, overwrite bool) error {
+		_, err := Save(t.Context(), leaderKeyClient{&record.Leadership{FormatVersion: record.FormatVersion, Term: term, Lineage: lineage}}, path, overwrite)
+		return err
+	}
+	for name, test := range map[string]struct {
+		lineage   *record.Lineage
+		isRefused bool
+	}{
+		"a failover":         {&record.Lineage{RecordsId: 1, WriteCount: 9, TermStarts: []*record.TermStart{{Term: 20, WriteCount: 5}}}, false},
+		"a rollback":         {&record.Lineage{RecordsId: 1, WriteCount: 9, TermStarts: []*record.TermStart{{Term: 20, WriteCount: 4}}}, true},
+		"a restore":          {&record.Lineage{RecordsId: 3, AcceptedTerm: 20}, false},
+		"other records":      {&record.Lineage{RecordsId: 3}, true},
+		"an earlier release": {nil, false},
+	} {
+		require.NoError(t, saveBackup(10, &record.Lineage{RecordsId: 1, WriteCount: 5}, true), name)
+		require.Equal(t, test.isRefused, saveBackup(20, test.lineage, false) != nil, name)
+	}
+}
+
 func FuzzRead(f *testing.F) {
 	var valid bytes.Buffer
-	_, err := writePages(f.Context(), twoPageClient{}, &valid, inventory{})
+	_, err := writePages(f.Context(), twoPageClient{}, &valid, newInventory())
 	require.NoError(f, err)
 	f.Add(valid.Bytes())
 	f.Fuzz(func(_ *testing.T, data []byte) { _, _ = readKeys(data) })

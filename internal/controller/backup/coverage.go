@@ -1,33 +1,48 @@
 package backup
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/nodepb"
 )
 
-// inventory has the name of each disk of a backup by its id, and an empty one for each tombstone.
-type inventory map[uint64]string
+// inventory is what decides whether one backup may replace another.
+type inventory struct {
+	// diskNames is keyed by id, and has an empty name for each tombstone.
+	diskNames map[uint64]string
+	// leadership is nil in a backup from a controller of an earlier release.
+	leadership *record.Leadership
+	// problem is the first RecordPage.Problem.
+	problem string
+}
+
+func newInventory() *inventory { return &inventory{diskNames: map[uint64]string{}} }
 
 // addPage ignores the records that it cannot decode, which only a later release has.
-func (i inventory) addPage(page *apiv1.RecordPage) error {
+func (i *inventory) addPage(page *apiv1.RecordPage) error {
+	i.problem = cmp.Or(i.problem, page.Problem)
+	if len(page.Leadership) > 0 {
+		i.leadership, _ = record.DecodeLeadership(page.Leadership)
+	}
 	for _, entry := range page.Records {
 		switch value, _ := record.Decode(entry.Key, entry.Value); value := value.(type) {
 		case *record.Disk:
-			i[value.Id] = value.Name
+			i.diskNames[value.Id] = value.Name
 		case *record.Tombstone:
-			i[value.Id] = ""
+			i.diskNames[value.Id] = ""
 		}
 	}
 	return nil
 }
 
 // checkCoverage fails if the backup at path has a disk that i neither has nor knows as
-// deleted. The controllers have then lost records, or are those of another cluster.
-func (i inventory) checkCoverage(path string) error {
-	previous := inventory{}
+// deleted, or writes that i lacks. The controllers have then lost records, or are those of another cluster.
+func (i *inventory) checkCoverage(path string) error {
+	previous := newInventory()
 	if file, err := os.Open(path); err == nil {
 		defer file.Close()
 		_ = Read(file, previous.addPage) // Whatever is readable counts.
@@ -35,14 +50,27 @@ func (i inventory) checkCoverage(path string) error {
 		return err
 	}
 	missingCount, example := 0, ""
-	for id, name := range previous {
-		if _, isKnown := i[id]; !isKnown && name != "" {
+	for id, name := range previous.diskNames {
+		if _, isKnown := i.diskNames[id]; !isKnown && name != "" {
 			missingCount, example = missingCount+1, max(example, name)
 		}
 	}
+	const remedy = "If they have lost their records, restore it; otherwise name a new file, or pass --overwrite"
 	if missingCount > 0 {
-		return fmt.Errorf("%s is not replaced: it has %d disks, such as %q, that the controllers neither have nor know as deleted. "+
-			"If they have lost their records, restore it; otherwise name a new file, or pass --overwrite", path, missingCount, example)
+		return fmt.Errorf("%s is not replaced: it has %d disks, such as %q, that the controllers neither have nor know as deleted. %s", path, missingCount, example, remedy)
+	}
+	if i.lacksWrites(previous.leadership) {
+		return fmt.Errorf("%s is not replaced: it has writes that the controllers' records lack. %s", path, remedy)
+	}
+	if i.problem != "" {
+		return fmt.Errorf("%s is not written without --overwrite: %s", path, i.problem)
 	}
 	return nil
+}
+
+// lacksWrites treats the backup with the leader key previous, which may be nil, like a node that has followed its records.
+func (i *inventory) lacksWrites(previous *record.Leadership) bool {
+	lineage := previous.GetLineage()
+	position := &nodepb.LogPosition{LeaderTerm: previous.GetTerm(), RecordsId: lineage.GetRecordsId(), WriteCount: lineage.GetWriteCount()}
+	return !lineage.GetIsUnused() && record.CheckPosition(i.leadership, position) != nil
 }

@@ -58,6 +58,8 @@ func ExportRecords(ctx context.Context, client *clientv3.Client, request *apiv1.
 		if string(entry.Key) != leaderKey {
 			page.RecordFormatVersion = max(page.RecordFormatVersion, record.GetFormatVersion(key))
 			page.Records = append(page.Records, &apiv1.ExportedRecord{Key: key, Value: entry.Value})
+		} else {
+			page.Leadership = entry.Value
 		}
 		if response.More {
 			page.NextKey = key + "\x00"

@@ -202,7 +202,12 @@ func (e *Election) loadAndFollow(ctx context.Context) (*Term, []record.Record, e
 			return nil, nil, err
 		}
 		if term != nil {
-			return term, state.records.Values(), nil
+			records := state.records.Values()
+			if err := term.markAcceptedRecords(ctx, records); err != nil {
+				term.End(false)
+				return nil, nil, err
+			}
+			return term, records, nil
 		}
 		// A member may need longer to find the events of a watch that is far behind.
 		if silenceTimeout = min(silenceTimeout*5/4, commitTimeout); state.revision != previousRevision {

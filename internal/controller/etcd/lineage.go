@@ -1,8 +1,7 @@
 package etcd
 
 import (
-	"errors"
-	"fmt"
+	"context"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -20,23 +19,52 @@ import (
 // maxTermStartCount bounds record.Lineage.TermStarts. Dropping an entry never causes a refusal.
 const maxTermStartCount = 16
 
-const missingRecordsRemedy = "put back the controllers' current data, restore a backup with --restore-from, " +
-	"or give up the missing records by restarting every controller once with --accept-old-records"
-
-// ErrRolledBack reports records that are an earlier state of those that a node has followed.
-var ErrRolledBack = errors.New("the controllers' records were rolled back")
-
 var diskKeyPrefix = (&record.Disk{}).GetKey()
 
-// AcceptRecords makes a term of this controller admit the nodes that have followed other records until now. Call it before WaitForTerm.
-func (e *Election) AcceptRecords() { e.acceptedTerm = uint64(time.Now().UnixMilli()) }
+// AcceptRecords makes a term of this controller admit the nodes that have followed other records, and mark its own
+// as restored, unless a term since requestTime has done so. It must not run concurrently with WaitForTerm.
+func (e *Election) AcceptRecords(requestTime time.Time) {
+	e.acceptedTerm = uint64(requestTime.UnixMilli())
+}
+
+// HasAcceptedRecords reports whether the records were accepted or restored at or after since.
+func (t *Term) HasAcceptedRecords(since time.Time) bool {
+	return t.lineage.AcceptedTerm >= uint64(since.UnixMilli())
+}
+
+// markAcceptedRecords applies record.MarkRestored to records and to etcd, if the lineage needs it. After an error, the next term repeats that.
+func (t *Term) markAcceptedRecords(ctx context.Context, records []record.Record) error {
+	if !t.lineage.NeedsRestoreMarks {
+		return nil
+	}
+	var changes []record.Change
+	batchBytes := 0
+	for _, value := range records {
+		if !record.MarkRestored(value) {
+			continue
+		}
+		change := record.Encode(value)
+		changeBytes := len(change.Key) + len(change.Value)
+		if batchBytes+changeBytes > MaxBatchBytes || len(changes) == MaxBatchChanges {
+			if err := t.Commit(ctx, changes); err != nil {
+				return err
+			}
+			changes, batchBytes = nil, 0
+		}
+		changes, batchBytes = append(changes, change), batchBytes+changeBytes
+	}
+	t.lineage = proto.CloneOf(t.lineage)
+	t.lineage.NeedsRestoreMarks = false
+	return t.Commit(ctx, changes)
+}
 
 // startLineage returns the lineage with which term begins. previous is nil if etcd has no leader key.
 func startLineage(previous *record.Leadership, term, acceptedTerm uint64) *record.Lineage {
 	isRestored := previous != nil && previous.Term == 0
 	switch {
 	case isRestored || previous.GetLineage().GetAcceptedTerm() < acceptedTerm:
-		return &record.Lineage{RecordsId: newRecordsID(), AcceptedTerm: term}
+		// acceptedTerm exceeds term only if the clock has stepped back.
+		return &record.Lineage{RecordsId: newRecordsID(), AcceptedTerm: max(term, acceptedTerm), NeedsRestoreMarks: !isRestored}
 	case previous == nil:
 		return &record.Lineage{RecordsId: newRecordsID(), IsUnused: true}
 	case previous.Lineage == nil: // A leader of an earlier release has dropped it.
@@ -64,27 +92,6 @@ func advanceLineage(lineage *record.Lineage, changes []record.Change) *record.Li
 }
 
 func newRecordsID() uint64 { return rand.Uint64() | 1 }
-
-// CheckPosition returns an error if the records of leadership lack writes that a node at position, which may be nil, has seen.
-func CheckPosition(leadership *record.Leadership, position *nodepb.LogPosition) error {
-	lineage, term := leadership.GetLineage(), position.GetLeaderTerm()
-	if lineage == nil || position.GetRecordsId() == 0 || term == leadership.Term {
-		return nil
-	}
-	if position.RecordsId != lineage.RecordsId {
-		// No restart with --accept-old-records could exceed a term that is ahead of the clock.
-		if term < lineage.AcceptedTerm || lineage.AcceptedTerm != 0 && term > uint64(time.Now().UnixMilli()) {
-			return nil
-		}
-		return errors.New("the controllers' records are empty, or are not those that this node has followed; " + missingRecordsRemedy)
-	}
-	for _, start := range lineage.TermStarts {
-		if term < start.Term && position.WriteCount > start.WriteCount {
-			return fmt.Errorf("%w to write %d, and this node has seen write %d; %s", ErrRolledBack, start.WriteCount, position.WriteCount, missingRecordsRemedy)
-		}
-	}
-	return nil
-}
 
 // GetPosition returns what a node that follows leadership must remember, or nil. m is nil for an external
 // etcd, whose own restore is a documented step that leaves no mark, so its writes are not counted.

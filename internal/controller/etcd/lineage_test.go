@@ -31,7 +31,7 @@ func TestNodeIsRefusedOnlyByRecordsThatLackItsWrites(t *testing.T) {
 		"a rollback with later writes":        {runTerm(runTerm(snapshot, 40, 0), 50, 0), true},
 		"a rollback to before the upgrade":    {runTerm(earlierRelease, 40, 0), true},
 	} {
-		require.Equal(t, test.isRefused, CheckPosition(test.leadership, position) != nil, name)
-		require.NoError(t, CheckPosition(test.leadership, nil), name)
+		require.Equal(t, test.isRefused, record.CheckPosition(test.leadership, position) != nil, name)
+		require.NoError(t, record.CheckPosition(test.leadership, nil), name)
 	}
 }

@@ -70,8 +70,7 @@ type Gateway struct {
 	// link is nil while no leader has answered.
 	link atomic.Pointer[leaderLink]
 	// contactTime is when the leader last sent anything.
-	contactTime  atomic.Pointer[time.Time]
-	storeRefusal atomic.Pointer[storeRefusal]
+	contactTime atomic.Pointer[time.Time]
 	// refusalLog keeps a whole fleet's retries out of the log.
 	refusalLog rate.Sometimes
 
@@ -94,6 +93,10 @@ type leaderLink struct {
 	getLeader  func() (*record.Leadership, bool, <-chan struct{})
 	// hasDeferredHellos is set until reportHealth has told the leader.
 	hasDeferredHellos atomic.Bool
+	// areRecordsConfirmed is the leader's last relay.Envelope.are_records_confirmed.
+	areRecordsConfirmed atomic.Bool
+	// hasRefusedHost is set by the first refusal of a host. The leader needs no others.
+	hasRefusedHost atomic.Bool
 }
 
 func (l *leaderLink) send(envelope *relay.Envelope) {
@@ -161,6 +164,10 @@ func (g *Gateway) runLink(ctx context.Context, leadership *record.Leadership, te
 	return relay.Exchange(ctx, stream, link.queue, func(batch *relay.Batch) {
 		g.contactTime.Store(new(time.Now()))
 		for _, envelope := range batch.Envelopes {
+			if body, isConfirmation := envelope.Body.(*relay.Envelope_AreRecordsConfirmed); isConfirmation {
+				link.areRecordsConfirmed.Store(body.AreRecordsConfirmed)
+				continue
+			}
 			g.mutex.Lock()
 			receiver := g.sessions[envelope.Session]
 			g.mutex.Unlock()

@@ -1,30 +1,16 @@
 package gateway
 
 import (
-	"fmt"
+	"errors"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"drainless/internal/controller/etcd"
 	"drainless/internal/controller/record"
+	"drainless/internal/controller/relay"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 )
-
-// storeRefusal is the cause for which a store node was refused in term.
-type storeRefusal struct {
-	term  uint64
-	cause error
-}
-
-// GetStoreRefusal returns an error if a store node has shown that the records of term lack writes.
-func (g *Gateway) GetStoreRefusal(term uint64) error {
-	if refusal := g.storeRefusal.Load(); refusal != nil && refusal.term == term {
-		return refusal.cause
-	}
-	return nil
-}
 
 // checkPosition returns a gRPC status if the node may not follow the leader of link. It needs relayMutex.
 func (s *session[Message, Command]) checkPosition(link *leaderLink) error {
@@ -32,12 +18,13 @@ func (s *session[Message, Command]) checkPosition(link *leaderLink) error {
 		return nil
 	}
 	leadership := link.getLeadership()
-	err := etcd.CheckPosition(leadership, s.position.GetPosition())
+	err := record.CheckPosition(leadership, s.position.GetPosition())
 	if err == nil {
 		return nil
 	}
-	if s.role == pki.RoleStore {
-		s.gateway.storeRefusal.Store(&storeRefusal{term: leadership.Term, cause: fmt.Errorf("store node %s is refused: %w", s.node, err)})
+	if isStore := s.role == pki.RoleStore; isStore || !link.hasRefusedHost.Swap(true) {
+		refusal := &relay.PositionRefusal{IsStore: isStore, IsRolledBack: errors.Is(err, record.ErrRolledBack), Cause: err.Error()}
+		link.send(&relay.Envelope{Node: s.node, Body: &relay.Envelope_PositionRefusal{PositionRefusal: refusal}})
 	}
 	return status.Error(codes.FailedPrecondition, err.Error())
 }
@@ -45,6 +32,10 @@ func (s *session[Message, Command]) checkPosition(link *leaderLink) error {
 // advancePosition returns the position for the answer to a heartbeat, or nil. link has passed checkPosition.
 func (s *session[Message, Command]) advancePosition(link *leaderLink) *nodepb.LogPosition {
 	if link == nil || !s.expectsPosition {
+		return nil
+	}
+	// A leader of an earlier release has no lineage, and confirms nothing.
+	if link.leadership.GetLineage() != nil && !link.areRecordsConfirmed.Load() {
 		return nil
 	}
 	position := s.gateway.config.GetPosition(link.getLeadership())

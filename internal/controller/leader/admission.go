@@ -87,7 +87,8 @@ func (l *Leader) applyStoreHello(link *gatewayLink, envelope *relay.Envelope, he
 	candidate := newNode(link, envelope, pki.RoleStore, process{address: hello.Address, origin: hello.Origin})
 	if l.admitNode(candidate, hello.Features) {
 		l.startSession(candidate)
-		l.hasHadStore.Store(true)
+		l.evidence.noteAdmission(candidate.Name)
+		l.publishEvidence()
 		l.core.ConnectStore(candidate.Name, candidate.session, hello)
 	}
 }

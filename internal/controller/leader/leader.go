@@ -37,10 +37,12 @@ var errNotLeader = status.Error(codes.Unavailable, "this controller is not the l
 type Leader struct {
 	// ListEtcdMembers, unless nil, returns the current core.Config.EtcdMembers. Set it before Run.
 	ListEtcdMembers func() []string
-	// StoreReportDeadline is until when API calls wait for the first store node. Set it before Run.
+	// StoreReportDeadline is until when API calls wait for areRecordsConfirmed. Set it before Run.
 	StoreReportDeadline time.Time
 	// MayResign allows ErrIsolated even if no other controller has reached this term. Set it before Run.
 	MayResign bool
+	// AcceptsOldRecords allows ErrOldRecords. Set it before Run and ServeGateway.
+	AcceptsOldRecords bool
 
 	name string
 	term *etcd.Term
@@ -49,8 +51,9 @@ type Leader struct {
 	// writeQueued wakes the committer.
 	writeQueued  chan struct{}
 	apiCallCount atomic.Uint64
-	// hasHadStore is set once a store node has connected in this term.
-	hasHadStore atomic.Bool
+	// publishEvidence sets these two.
+	recordsRefusal      atomic.Pointer[relay.PositionRefusal]
+	areRecordsConfirmed atomic.Bool
 	// tickTime is when the core last ran its timers. It is nil until then.
 	tickTime atomic.Pointer[time.Time]
 
@@ -63,6 +66,7 @@ type Leader struct {
 	deferredActions             []deferredAction
 	watchers                    map[core.Topic]map[chan struct{}]struct{}
 	sessionTable
+	evidence recordsEvidence
 	// isolationTime is since when ErrIsolated has applied, or zero.
 	isolationTime time.Time
 
@@ -89,6 +93,7 @@ func (l *Leader) loadCore(ctx context.Context, config core.Config, records []rec
 		// If the write is lost, the next leader ends the attempt again.
 		config.OnAttemptEnded = func(migration *apiv1.Migration) { l.runWhenCommitted(func() { onAttemptEnded(migration) }) }
 	}
+	l.evidence = newRecordsEvidence(records, time.Now())
 	var loadErr error
 	err := l.runWhileRenewing(ctx, loadTimeout, func() {
 		if l.core, loadErr = core.New(config, records, time.Now()); loadErr == nil {
@@ -147,6 +152,7 @@ func (l *Leader) Run(ctx context.Context, config core.Config, records []record.R
 		for {
 			l.tickTime.Store(new(time.Now()))
 			l.update(func() {
+				l.publishEvidence()
 				if l.ListEtcdMembers != nil {
 					l.core.SetEtcdMembers(l.ListEtcdMembers())
 				}
@@ -193,7 +199,7 @@ func (l *Leader) commitWrites(ctx context.Context) error {
 			defer l.mutex.Unlock()
 			l.finishBatch(len(changes), groupCount)
 			changes, groupCount = l.takeBatch()
-			termErr = cmp.Or(l.core.CheckTerm(), l.checkIsolation())
+			termErr = cmp.Or(l.core.CheckTerm(), l.checkIsolation(), l.checkAcceptance())
 		})
 		if err != nil {
 			return err

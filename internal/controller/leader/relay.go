@@ -29,6 +29,8 @@ type gatewayLink struct {
 	// process is set by its first batch.
 	process  process
 	isBehind bool
+	// areRecordsConfirmed is what the gateway was last told.
+	areRecordsConfirmed bool
 	// nodes is keyed by the gateway's session number, and is nil once the link has ended.
 	nodes map[uint64]*node
 }
@@ -134,6 +136,8 @@ func (l *Leader) applyBatch(link *gatewayLink, batch *relay.Batch) {
 			if envelope.GetGatewayHealth().HasDeferredHellos {
 				l.core.NoteDeferredHellos()
 			}
+		case envelope.GetPositionRefusal() != nil:
+			l.applyPositionRefusal(envelope.Node, envelope.GetPositionRefusal())
 		case sender == nil:
 		case envelope.Body == nil:
 			l.endSession(sender)

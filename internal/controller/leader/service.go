@@ -25,8 +25,6 @@ type Service struct {
 	apiv1.UnimplementedOperatorServiceServer
 	Name     string
 	Election *etcd.Election
-	// GetStoreRefusal is that of this controller's gateway.
-	GetStoreRefusal func(term uint64) error
 	// Current is nil while this controller is not the leader.
 	Current atomic.Pointer[Leader]
 }
@@ -64,10 +62,10 @@ func (s *Service) admitCall(ctx context.Context) (*Leader, error) {
 		return nil, errNotLeader
 	}
 	// The operator must be able to read rolled-back records, to choose between them and a backup.
-	if err := s.CheckRecords(); err != nil && (!errors.Is(err, etcd.ErrRolledBack) || !isReadCall(ctx)) {
-		return nil, status.Error(codes.Unavailable, err.Error())
+	if refusal := l.recordsRefusal.Load(); refusal != nil && (!refusal.IsRolledBack || !isReadCall(ctx)) {
+		return nil, status.Error(codes.Unavailable, refusal.Cause)
 	}
-	if !l.hasHadStore.Load() && time.Now().Before(l.StoreReportDeadline) {
+	if !l.areRecordsConfirmed.Load() && time.Now().Before(l.StoreReportDeadline) {
 		return nil, status.Error(codes.Unavailable, "the records are empty, and a store node may yet report that it has followed others")
 	}
 	l.apiCallCount.Add(1)
@@ -79,14 +77,14 @@ func isReadCall(ctx context.Context) bool {
 	return strings.Contains(method, "/Get") || strings.Contains(method, "/List")
 }
 
-// CheckRecords fails while a store node has shown that the leader's records lack writes, and no other follows
-// that leader. Its answers would then be wrong. One node's false claim cannot keep the API from the others.
+// CheckRecords fails while this controller leads, and the store nodes show that its records lack writes.
 func (s *Service) CheckRecords() error {
-	l := s.Current.Load()
-	if l == nil || l.hasHadStore.Load() {
-		return nil
+	if l := s.Current.Load(); l != nil {
+		if refusal := l.recordsRefusal.Load(); refusal != nil {
+			return errors.New(refusal.Cause)
+		}
 	}
-	return s.GetStoreRefusal(l.term.Number)
+	return nil
 }
 
 // GetLeader implements apiv1.OperatorServiceServer, as do the methods below.

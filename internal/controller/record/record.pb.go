@@ -133,9 +133,11 @@ type Lineage struct {
 	// The latest terms, oldest first.
 	TermStarts []*TermStart `protobuf:"bytes,4,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
 	// Nodes are told no position until the records have had a disk.
-	IsUnused      bool `protobuf:"varint,5,opt,name=is_unused,json=isUnused,proto3" json:"is_unused,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsUnused bool `protobuf:"varint,5,opt,name=is_unused,json=isUnused,proto3" json:"is_unused,omitempty"`
+	// Outdated records were accepted, and MarkRestored has not been applied to all of them yet.
+	NeedsRestoreMarks bool `protobuf:"varint,6,opt,name=needs_restore_marks,json=needsRestoreMarks,proto3" json:"needs_restore_marks,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Lineage) Reset() {
@@ -199,6 +201,13 @@ func (x *Lineage) GetTermStarts() []*TermStart {
 func (x *Lineage) GetIsUnused() bool {
 	if x != nil {
 		return x.IsUnused
+	}
+	return false
+}
+
+func (x *Lineage) GetNeedsRestoreMarks() bool {
+	if x != nil {
+		return x.NeedsRestoreMarks
 	}
 	return false
 }
@@ -579,7 +588,7 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vorigin_hash\x18\x06 \x01(\aR\n" +
 	"originHash\x126\n" +
-	"\alineage\x18\a \x01(\v2\x1c.drainless.record.v1.LineageR\alineage\"\xcc\x01\n" +
+	"\alineage\x18\a \x01(\v2\x1c.drainless.record.v1.LineageR\alineage\"\xfc\x01\n" +
 	"\aLineage\x12\x1d\n" +
 	"\n" +
 	"records_id\x18\x01 \x01(\x06R\trecordsId\x12#\n" +
@@ -588,7 +597,8 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"writeCount\x12?\n" +
 	"\vterm_starts\x18\x04 \x03(\v2\x1e.drainless.record.v1.TermStartR\n" +
 	"termStarts\x12\x1b\n" +
-	"\tis_unused\x18\x05 \x01(\bR\bisUnused\"@\n" +
+	"\tis_unused\x18\x05 \x01(\bR\bisUnused\x12.\n" +
+	"\x13needs_restore_marks\x18\x06 \x01(\bR\x11needsRestoreMarks\"@\n" +
 	"\tTermStart\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1f\n" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +

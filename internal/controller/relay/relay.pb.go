@@ -132,6 +132,8 @@ type Envelope struct {
 	//	*Envelope_StoreMessage
 	//	*Envelope_StoreCommand
 	//	*Envelope_GatewayHealth
+	//	*Envelope_PositionRefusal
+	//	*Envelope_AreRecordsConfirmed
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -254,6 +256,24 @@ func (x *Envelope) GetGatewayHealth() *GatewayHealth {
 	return nil
 }
 
+func (x *Envelope) GetPositionRefusal() *PositionRefusal {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_PositionRefusal); ok {
+			return x.PositionRefusal
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetAreRecordsConfirmed() bool {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_AreRecordsConfirmed); ok {
+			return x.AreRecordsConfirmed
+		}
+	}
+	return false
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -279,6 +299,16 @@ type Envelope_GatewayHealth struct {
 	GatewayHealth *GatewayHealth `protobuf:"bytes,9,opt,name=gateway_health,json=gatewayHealth,proto3,oneof"`
 }
 
+type Envelope_PositionRefusal struct {
+	// Has node, and no session.
+	PositionRefusal *PositionRefusal `protobuf:"bytes,10,opt,name=position_refusal,json=positionRefusal,proto3,oneof"`
+}
+
+type Envelope_AreRecordsConfirmed struct {
+	// From the leader, when it changes: whether nodes may be told their position. A link starts with false.
+	AreRecordsConfirmed bool `protobuf:"varint,11,opt,name=are_records_confirmed,json=areRecordsConfirmed,proto3,oneof"`
+}
+
 func (*Envelope_HostMessage) isEnvelope_Body() {}
 
 func (*Envelope_HostCommand) isEnvelope_Body() {}
@@ -288,6 +318,72 @@ func (*Envelope_StoreMessage) isEnvelope_Body() {}
 func (*Envelope_StoreCommand) isEnvelope_Body() {}
 
 func (*Envelope_GatewayHealth) isEnvelope_Body() {}
+
+func (*Envelope_PositionRefusal) isEnvelope_Body() {}
+
+func (*Envelope_AreRecordsConfirmed) isEnvelope_Body() {}
+
+// PositionRefusal reports a node that has seen writes which the leader's records lack.
+type PositionRefusal struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	IsStore bool                   `protobuf:"varint,1,opt,name=is_store,json=isStore,proto3" json:"is_store,omitempty"`
+	// The node has followed a later state of the same records.
+	IsRolledBack  bool   `protobuf:"varint,2,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
+	Cause         string `protobuf:"bytes,3,opt,name=cause,proto3" json:"cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PositionRefusal) Reset() {
+	*x = PositionRefusal{}
+	mi := &file_internal_controller_relay_relay_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PositionRefusal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PositionRefusal) ProtoMessage() {}
+
+func (x *PositionRefusal) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_relay_relay_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PositionRefusal.ProtoReflect.Descriptor instead.
+func (*PositionRefusal) Descriptor() ([]byte, []int) {
+	return file_internal_controller_relay_relay_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PositionRefusal) GetIsStore() bool {
+	if x != nil {
+		return x.IsStore
+	}
+	return false
+}
+
+func (x *PositionRefusal) GetIsRolledBack() bool {
+	if x != nil {
+		return x.IsRolledBack
+	}
+	return false
+}
+
+func (x *PositionRefusal) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
 
 // GatewayHealth is sent when it changes. A link starts as healthy.
 type GatewayHealth struct {
@@ -302,7 +398,7 @@ type GatewayHealth struct {
 
 func (x *GatewayHealth) Reset() {
 	*x = GatewayHealth{}
-	mi := &file_internal_controller_relay_relay_proto_msgTypes[2]
+	mi := &file_internal_controller_relay_relay_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -314,7 +410,7 @@ func (x *GatewayHealth) String() string {
 func (*GatewayHealth) ProtoMessage() {}
 
 func (x *GatewayHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_relay_relay_proto_msgTypes[2]
+	mi := &file_internal_controller_relay_relay_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -327,7 +423,7 @@ func (x *GatewayHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayHealth.ProtoReflect.Descriptor instead.
 func (*GatewayHealth) Descriptor() ([]byte, []int) {
-	return file_internal_controller_relay_relay_proto_rawDescGZIP(), []int{2}
+	return file_internal_controller_relay_relay_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GatewayHealth) GetIsBehind() bool {
@@ -352,7 +448,7 @@ type ReplaceMemberRequest struct {
 
 func (x *ReplaceMemberRequest) Reset() {
 	*x = ReplaceMemberRequest{}
-	mi := &file_internal_controller_relay_relay_proto_msgTypes[3]
+	mi := &file_internal_controller_relay_relay_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +460,7 @@ func (x *ReplaceMemberRequest) String() string {
 func (*ReplaceMemberRequest) ProtoMessage() {}
 
 func (x *ReplaceMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_relay_relay_proto_msgTypes[3]
+	mi := &file_internal_controller_relay_relay_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +473,7 @@ func (x *ReplaceMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceMemberRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceMemberRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_relay_relay_proto_rawDescGZIP(), []int{3}
+	return file_internal_controller_relay_relay_proto_rawDescGZIP(), []int{4}
 }
 
 type ReplaceMemberResponse struct {
@@ -388,7 +484,7 @@ type ReplaceMemberResponse struct {
 
 func (x *ReplaceMemberResponse) Reset() {
 	*x = ReplaceMemberResponse{}
-	mi := &file_internal_controller_relay_relay_proto_msgTypes[4]
+	mi := &file_internal_controller_relay_relay_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +496,7 @@ func (x *ReplaceMemberResponse) String() string {
 func (*ReplaceMemberResponse) ProtoMessage() {}
 
 func (x *ReplaceMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_relay_relay_proto_msgTypes[4]
+	mi := &file_internal_controller_relay_relay_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +509,7 @@ func (x *ReplaceMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceMemberResponse.ProtoReflect.Descriptor instead.
 func (*ReplaceMemberResponse) Descriptor() ([]byte, []int) {
-	return file_internal_controller_relay_relay_proto_rawDescGZIP(), []int{4}
+	return file_internal_controller_relay_relay_proto_rawDescGZIP(), []int{5}
 }
 
 var File_internal_controller_relay_relay_proto protoreflect.FileDescriptor
@@ -428,7 +524,7 @@ const file_internal_controller_relay_relay_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x0e \x01(\x06R\tprocessId\x12\x1a\n" +
-	"\bfeatures\x18\x0f \x03(\tR\bfeatures\"\xe5\x03\n" +
+	"\bfeatures\x18\x0f \x03(\tR\bfeatures\"\xed\x04\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
@@ -439,8 +535,15 @@ const file_internal_controller_relay_relay_proto_rawDesc = "" +
 	"\fhost_command\x18\x05 \x01(\v2\x19.drainless.v1.HostCommandH\x00R\vhostCommand\x12A\n" +
 	"\rstore_message\x18\x06 \x01(\v2\x1a.drainless.v1.StoreMessageH\x00R\fstoreMessage\x12A\n" +
 	"\rstore_command\x18\a \x01(\v2\x1a.drainless.v1.StoreCommandH\x00R\fstoreCommand\x12J\n" +
-	"\x0egateway_health\x18\t \x01(\v2!.drainless.relay.v1.GatewayHealthH\x00R\rgatewayHealthB\x06\n" +
-	"\x04body\"\\\n" +
+	"\x0egateway_health\x18\t \x01(\v2!.drainless.relay.v1.GatewayHealthH\x00R\rgatewayHealth\x12P\n" +
+	"\x10position_refusal\x18\n" +
+	" \x01(\v2#.drainless.relay.v1.PositionRefusalH\x00R\x0fpositionRefusal\x124\n" +
+	"\x15are_records_confirmed\x18\v \x01(\bH\x00R\x13areRecordsConfirmedB\x06\n" +
+	"\x04body\"h\n" +
+	"\x0fPositionRefusal\x12\x19\n" +
+	"\bis_store\x18\x01 \x01(\bR\aisStore\x12$\n" +
+	"\x0eis_rolled_back\x18\x02 \x01(\bR\fisRolledBack\x12\x14\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause\"\\\n" +
 	"\rGatewayHealth\x12\x1b\n" +
 	"\tis_behind\x18\x01 \x01(\bR\bisBehind\x12.\n" +
 	"\x13has_deferred_hellos\x18\x02 \x01(\bR\x11hasDeferredHellos\"\x16\n" +
@@ -462,36 +565,38 @@ func file_internal_controller_relay_relay_proto_rawDescGZIP() []byte {
 	return file_internal_controller_relay_relay_proto_rawDescData
 }
 
-var file_internal_controller_relay_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_controller_relay_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_controller_relay_relay_proto_goTypes = []any{
 	(*Batch)(nil),                 // 0: drainless.relay.v1.Batch
 	(*Envelope)(nil),              // 1: drainless.relay.v1.Envelope
-	(*GatewayHealth)(nil),         // 2: drainless.relay.v1.GatewayHealth
-	(*ReplaceMemberRequest)(nil),  // 3: drainless.relay.v1.ReplaceMemberRequest
-	(*ReplaceMemberResponse)(nil), // 4: drainless.relay.v1.ReplaceMemberResponse
-	(*nodepb.Origin)(nil),         // 5: drainless.v1.Origin
-	(*nodepb.HostMessage)(nil),    // 6: drainless.v1.HostMessage
-	(*nodepb.HostCommand)(nil),    // 7: drainless.v1.HostCommand
-	(*nodepb.StoreMessage)(nil),   // 8: drainless.v1.StoreMessage
-	(*nodepb.StoreCommand)(nil),   // 9: drainless.v1.StoreCommand
+	(*PositionRefusal)(nil),       // 2: drainless.relay.v1.PositionRefusal
+	(*GatewayHealth)(nil),         // 3: drainless.relay.v1.GatewayHealth
+	(*ReplaceMemberRequest)(nil),  // 4: drainless.relay.v1.ReplaceMemberRequest
+	(*ReplaceMemberResponse)(nil), // 5: drainless.relay.v1.ReplaceMemberResponse
+	(*nodepb.Origin)(nil),         // 6: drainless.v1.Origin
+	(*nodepb.HostMessage)(nil),    // 7: drainless.v1.HostMessage
+	(*nodepb.HostCommand)(nil),    // 8: drainless.v1.HostCommand
+	(*nodepb.StoreMessage)(nil),   // 9: drainless.v1.StoreMessage
+	(*nodepb.StoreCommand)(nil),   // 10: drainless.v1.StoreCommand
 }
 var file_internal_controller_relay_relay_proto_depIdxs = []int32{
-	1, // 0: drainless.relay.v1.Batch.envelopes:type_name -> drainless.relay.v1.Envelope
-	5, // 1: drainless.relay.v1.Batch.origin:type_name -> drainless.v1.Origin
-	6, // 2: drainless.relay.v1.Envelope.host_message:type_name -> drainless.v1.HostMessage
-	7, // 3: drainless.relay.v1.Envelope.host_command:type_name -> drainless.v1.HostCommand
-	8, // 4: drainless.relay.v1.Envelope.store_message:type_name -> drainless.v1.StoreMessage
-	9, // 5: drainless.relay.v1.Envelope.store_command:type_name -> drainless.v1.StoreCommand
-	2, // 6: drainless.relay.v1.Envelope.gateway_health:type_name -> drainless.relay.v1.GatewayHealth
-	0, // 7: drainless.relay.v1.RelayService.Relay:input_type -> drainless.relay.v1.Batch
-	3, // 8: drainless.relay.v1.RelayService.ReplaceMember:input_type -> drainless.relay.v1.ReplaceMemberRequest
-	0, // 9: drainless.relay.v1.RelayService.Relay:output_type -> drainless.relay.v1.Batch
-	4, // 10: drainless.relay.v1.RelayService.ReplaceMember:output_type -> drainless.relay.v1.ReplaceMemberResponse
-	9, // [9:11] is the sub-list for method output_type
-	7, // [7:9] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	1,  // 0: drainless.relay.v1.Batch.envelopes:type_name -> drainless.relay.v1.Envelope
+	6,  // 1: drainless.relay.v1.Batch.origin:type_name -> drainless.v1.Origin
+	7,  // 2: drainless.relay.v1.Envelope.host_message:type_name -> drainless.v1.HostMessage
+	8,  // 3: drainless.relay.v1.Envelope.host_command:type_name -> drainless.v1.HostCommand
+	9,  // 4: drainless.relay.v1.Envelope.store_message:type_name -> drainless.v1.StoreMessage
+	10, // 5: drainless.relay.v1.Envelope.store_command:type_name -> drainless.v1.StoreCommand
+	3,  // 6: drainless.relay.v1.Envelope.gateway_health:type_name -> drainless.relay.v1.GatewayHealth
+	2,  // 7: drainless.relay.v1.Envelope.position_refusal:type_name -> drainless.relay.v1.PositionRefusal
+	0,  // 8: drainless.relay.v1.RelayService.Relay:input_type -> drainless.relay.v1.Batch
+	4,  // 9: drainless.relay.v1.RelayService.ReplaceMember:input_type -> drainless.relay.v1.ReplaceMemberRequest
+	0,  // 10: drainless.relay.v1.RelayService.Relay:output_type -> drainless.relay.v1.Batch
+	5,  // 11: drainless.relay.v1.RelayService.ReplaceMember:output_type -> drainless.relay.v1.ReplaceMemberResponse
+	10, // [10:12] is the sub-list for method output_type
+	8,  // [8:10] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_relay_relay_proto_init() }
@@ -505,6 +610,8 @@ func file_internal_controller_relay_relay_proto_init() {
 		(*Envelope_StoreMessage)(nil),
 		(*Envelope_StoreCommand)(nil),
 		(*Envelope_GatewayHealth)(nil),
+		(*Envelope_PositionRefusal)(nil),
+		(*Envelope_AreRecordsConfirmed)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -512,7 +619,7 @@ func file_internal_controller_relay_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_relay_relay_proto_rawDesc), len(file_internal_controller_relay_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,45 @@
+package leader
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"drainless/internal/controller/relay"
+)
+
+func TestEvidenceOfMissingRecords(t *testing.T) {
+	for name, test := range map[string]struct {
+		knownCount, admittedCount, rollbackCount, foreignCount int
+		isDisproved, isConfirmed, isConfirmedAfterTimeout      bool
+	}{
+		"no store node":               {},
+		"a minority":                  {knownCount: 3, admittedCount: 1, isConfirmedAfterTimeout: true},
+		"one new node":                {admittedCount: 1, isConfirmedAfterTimeout: true},
+		"one false rollback":          {knownCount: 3, admittedCount: 2, rollbackCount: 1, isConfirmed: true, isConfirmedAfterTimeout: true},
+		"one foreign node":            {knownCount: 3, admittedCount: 1, foreignCount: 1, isConfirmedAfterTimeout: true},
+		"two foreign nodes":           {knownCount: 3, admittedCount: 3, foreignCount: 2, isConfirmed: true, isConfirmedAfterTimeout: true},
+		"only a refused node":         {foreignCount: 1, isDisproved: true},
+		"one empty node":              {admittedCount: 1, foreignCount: 2, isDisproved: true},
+		"two witnesses of a rollback": {knownCount: 5, admittedCount: 3, rollbackCount: 2, isDisproved: true},
+	} {
+		now := time.Now()
+		evidence := newRecordsEvidence(nil, now)
+		evidence.knownStoreCount = test.knownCount
+		evidence.noteRefusal("host", &relay.PositionRefusal{IsRolledBack: true})
+		for range 2 {
+			for index := range test.admittedCount {
+				evidence.noteRefusal(fmt.Sprint("admitted-", index), &relay.PositionRefusal{IsStore: true})
+				evidence.noteAdmission(fmt.Sprint("admitted-", index))
+			}
+			for index := range test.rollbackCount + test.foreignCount {
+				evidence.noteRefusal(fmt.Sprint("refused-", index), &relay.PositionRefusal{IsStore: true, IsRolledBack: index < test.rollbackCount})
+			}
+		}
+		require.Equal(t, test.isDisproved, evidence.findDisproof() != nil, name)
+		require.Equal(t, test.isConfirmed, evidence.areRecordsConfirmed(now), name)
+		require.Equal(t, test.isConfirmedAfterTimeout, evidence.areRecordsConfirmed(now.Add(confirmationTimeout)), name)
+	}
+}
