@@ -147,19 +147,3 @@ func TestPlanAcceptsEveryPossibleWave(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "wave-plan-is-inexact", violation)
 }
-
-func TestHostWithMoreNetworksIsEmptiedFirst(t *testing.T) {
-	for firstNetwork, expectedName := range map[string]string{"public": "host-1", "unrelated": "host-0"} {
-		fleet := placement.NewFleet(func(*placement.VM) placement.Restrictions { return placement.Restrictions{} })
-		queue := admission.NewQueue(fleet, admission.Limits{MaxHosts: 1, MaxHostsPerDomain: 1})
-		for index, networks := range [][]string{{firstNetwork}, {"private", "public"}, {"private", "public"}} {
-			h := &placement.Host{}
-			fleet.UpdateHost(h, placement.Properties{Name: fmt.Sprint("host-", index), MemoryBytes: 16, IsConnected: true, Networks: placement.NewNetworkSet(networks)})
-			if index > 0 {
-				fleet.Bind(&placement.VM{Spec: &apiv1.VmSpec{MemoryBytes: 8, Nics: []*apiv1.NicSpec{{Network: "private"}}}}, h)
-			}
-			queue.Add(&admission.Candidate{Host: h})
-		}
-		require.Equal(t, expectedName, queue.Admit(1)[0].Name)
-	}
-}

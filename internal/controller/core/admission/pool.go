@@ -24,8 +24,6 @@ type poolQueue struct {
 	// byCapacity has the largest host first.
 	byCapacity        *btree.BTreeG[*Candidate]
 	outOfServiceCount int
-	// hasMixedNetworks is set once two of its hosts have differed in their networks.
-	hasMixedNetworks bool
 	// retryRound lets the hosts that have failed take turns: each is tried once per round.
 	retryRound int
 	// firstExempt is the first host for which a search has failed, and firstExemptCause is why.
@@ -49,21 +47,7 @@ func (c *Candidate) canReturn() bool { return !c.isSelected && c.IsConnected && 
 
 func (p *poolQueue) keepsInvariant(c *Candidate) bool {
 	largest := p.findLargest(c)
-	return largest == nil || !c.StaysCordoned && c.MemoryBytes >= min(largest.GetUsedBytes(), largest.MemoryBytes) && !p.hasHostWithMoreNetworks(c)
-}
-
-// hasHostWithMoreNetworks ignores hosts that are smaller than c, since those may wait for c.
-func (p *poolQueue) hasHostWithMoreNetworks(c *Candidate) (isFound bool) {
-	if p.hasMixedNetworks {
-		p.byCapacity.Scan(func(other *Candidate) bool {
-			if other.capacityBytes < c.capacityBytes {
-				return false
-			}
-			isFound = other.canReturn() && !other.isExempt && other.NeedsMoreNetworksThan(c.Host)
-			return !isFound
-		})
-	}
-	return isFound
+	return largest == nil || !c.StaysCordoned && c.MemoryBytes >= min(largest.GetUsedBytes(), largest.MemoryBytes)
 }
 
 // reserve cordons c and reserves its evacuation, or changes nothing.

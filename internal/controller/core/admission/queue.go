@@ -23,7 +23,7 @@ const maxRetryCount = 8
 
 var (
 	errIncomingVMs   = errors.New("VMs are still moving to the host")
-	errLargerHost    = errors.New("a larger host of its pool, or one with more networks, must be emptied first")
+	errLargerHost    = errors.New("a larger host of its pool must be emptied first")
 	errFailureDomain = errors.New("a group would lose a failure domain until other hosts are back")
 )
 
@@ -81,9 +81,6 @@ func (q *Queue) getPool(name string) *poolQueue {
 func (q *Queue) Add(c *Candidate) {
 	*c = Candidate{Host: c.Host, StaysCordoned: c.StaysCordoned, pool: q.getPool(c.Pool), capacityBytes: c.MemoryBytes}
 	q.byName.Set(c.Name, c)
-	if other, exists := c.pool.byCapacity.Min(); exists && other.Networks != c.Networks {
-		c.pool.hasMixedNetworks = true
-	}
 	c.pool.byCapacity.Set(c)
 }
 

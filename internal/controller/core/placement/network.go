@@ -40,16 +40,3 @@ func formatNetworks(spec *apiv1.VmSpec) string {
 	slices.Sort(names)
 	return strings.Join(slices.Compact(names), " and ")
 }
-
-// NeedsMoreNetworksThan reports whether h has every network of other, and a VM that needs a further one.
-func (h *Host) NeedsMoreNetworksThan(other *Host) bool {
-	if h.Networks == other.Networks {
-		return false
-	}
-	for name := range strings.SplitSeq(other.Networks.joinedNames, ",") {
-		if name != "" && !h.Networks.contains(name) {
-			return false
-		}
-	}
-	return slices.ContainsFunc(h.boundVMs, func(v *VM) bool { return other.Networks.findMissing(v.Spec) != "" })
-}
