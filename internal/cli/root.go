@@ -39,11 +39,14 @@ func FormatUsageError(format string, arguments ...any) error {
 // The caller exits afterwards,
 // which closes the command's connections.
 func Execute(commands ...*cobra.Command) int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	context.AfterFunc(ctx, stop)
-
-	root := newRootCommand(commands)
+	ctx, root := context.Background(), newRootCommand(commands)
+	// A delegated command, which parses no flags, would lose a caught signal in its exec.
+	if selected, _, err := root.Find(os.Args[1:]); err != nil || !selected.DisableFlagParsing {
+		var stop context.CancelFunc
+		ctx, stop = signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
+		defer stop()
+		context.AfterFunc(ctx, stop)
+	}
 	registerChoiceCompletions(root)
 	hasRun := false
 	addRunHook(root, func() { hasRun = true })
