@@ -15,4 +15,20 @@ Release 1396873 and commit 67eb6f4 ran alternately, three times each, under the 
 | p99 | 1.5, 1.6, 1.1 | 1.9, 1.9, 1.7 |
 | Seconds that the vCPUs waited for their host | 52, 16, 5 | 87, 14, 5 |
 
-The second `fdatasync` costs a lone write on a disk 0.3 ms, or 46%. Throughput on tmpfs, where a sync is free, is unchanged. The median pause is up to 0.15 ms longer. The medians of the p99 pauses are above the release's range, and those of `paced.yaml` follow the vCPUs' wait, so three runs do not separate the two. Throughput on a disk was not measured.
+The second `fdatasync` costs a lone write on a disk 0.3 ms, or 46%. Throughput on tmpfs, where a sync is free, is unchanged. The median pause is up to 0.15 ms longer. The medians of the p99 pauses are above the release's range, and those of `paced.yaml` follow the vCPUs' wait, so three runs do not separate the two.
+
+## Linux guests, and throughput on a disk
+
+These ran in the same way on another such machine, whose memory had not been written beforehand. `real/echo.yaml` had 70 migrations per run, and `tools/store-disk.sh` had `DURATION=5s`. No run had a violation or lost a datagram.
+
+| Measurement | 1396873 | 22a87c3 |
+|---|---|---|
+| `echo.yaml`, pause p50 | 12.9, 11.4, 11.5 | 17.2, 16.3, 17.1 |
+| longest pause | 19.0, 13.8, 14.8 | 23.3, 19.8, 20.5 |
+| guest gap p50 | 55, 42, 49 | 55, 54, 55 |
+| migrations with a request over 200 ms | 5, 1, 1 | 2, 2, 0 |
+| `peak`, 1,000 writes of 4 KiB a second | 28.0, 34.5, 30.4 | 35.5, 34.9, 36.7 |
+| `sequential`, MiB/s | 126, 478, 566 | 163, 219, 168 |
+| Seconds that the vCPUs waited for their host | 60, 1, 1 | 1, 1, 1 |
+
+The pause of this TCG guest is about 5 ms longer, and its clients time out no more often. **Sequential writes have about a third of the release's median.** One run of the release was slower still, and the cause of the difference was not traced.
