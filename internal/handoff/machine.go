@@ -50,6 +50,9 @@ const (
 // retryInterval is the time between repetitions of an unanswered message.
 const retryInterval = 500 * time.Millisecond
 
+// restartReason is the Record.EndReason of a copy that Restore has dropped. Only a Hello reports that end.
+const restartReason = "the agent restarted"
+
 // DefaultMaxPause leaves a fifth of the promised 100 ms for the rollback.
 const DefaultMaxPause = 80 * time.Millisecond
 
@@ -121,10 +124,9 @@ func (m *Machine) Restore(record *Record, adopted Copy) {
 	if record.Outgoing != nil {
 		m.attempt = restoreAttempt(record.Outgoing, m.environment.Now())
 	}
-	const reason = "the agent restarted"
 	switch record.State {
 	case stateStarting, stateIncoming:
-		m.clearCopy(reason)
+		m.clearCopy(restartReason)
 		m.saveRecord()
 	case stateRunning:
 		switch {
@@ -134,7 +136,7 @@ func (m *Machine) Restore(record *Record, adopted Copy) {
 			m.copy.mayHaveRun = !record.IsFirstStepForbidden
 			m.resumeCommitted(record.Outcomes[len(record.Outcomes)-1])
 		case record.Outgoing != nil:
-			m.failAttempt(AttributeError(SideSource, errors.New(reason)))
+			m.failAttempt(AttributeError(SideSource, errors.New(restartReason)))
 		default:
 			m.resumeAfterSuspend(func() {})
 		}

@@ -30,6 +30,18 @@ func TestHostThatWasSafeToRebootBlocksNoColdStart(t *testing.T) {
 		c.startMigration("vm", "host-0")
 		c.waitForMigrationState(apiv1.MigrationState_MIGRATION_STATE_CANCELLED)
 	}
+	restartAgentInPreCopy := func(c *cluster) {
+		c.createVM("vm", "host-1")
+		c.injectAt(c.hosts[0], handoff.Kind_KIND_READY, func() {
+			c.hosts[0].Kill()
+			c.hosts[0].Start()
+		})
+		mustCall(c, (*core.Core).MigrateVM, &apiv1.MigrateVmRequest{Name: "vm", Destination: "host-0", MaxAttemptCount: 1})
+		c.waitUntil("the attempt has ended", func() bool { return c.getLastMigration().EndUnixNs != 0 })
+	}
+	rebootVM := func(c *cluster) {
+		mustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Restart: true, Wait: true})
+	}
 	for name, test := range map[string]struct{ endCopy, startAgain func(*cluster) }{
 		"start": {stopOnHost, func(c *cluster) { c.startVM("vm", "") }},
 		"new VM on the disk": {stopOnHost, func(c *cluster) {
@@ -38,9 +50,8 @@ func TestHostThatWasSafeToRebootBlocksNoColdStart(t *testing.T) {
 			spec.Disks = []*apiv1.DiskSpec{{Name: "vm-0"}}
 			mustCall(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: spec, Wait: true})
 		}},
-		"reboot": {cancelMigrationToHost, func(c *cluster) {
-			mustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Restart: true, Wait: true})
-		}},
+		"reboot":                        {cancelMigrationToHost, rebootVM},
+		"reboot after an agent restart": {restartAgentInPreCopy, rebootVM},
 		"automatic restart": {cancelMigrationToHost, func(c *cluster) {
 			c.hosts[1].ExitGuest(c.getVM("vm").Spec.Id)
 			c.waitUntil("the VM has restarted", func() bool { return c.getVM("vm").GrantNumber > 1 })
