@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	apiv1 "drainless/api/v1"
@@ -33,6 +34,9 @@ func (c *Core) waitForFinalProof(last *waveHost) bool {
 				return true
 			}
 		}
+		if slices.ContainsFunc(members, c.hasMigratingSampleVM) {
+			return true
+		}
 	}
 	for _, member := range members {
 		if member.host.failureCount > 0 {
@@ -41,6 +45,11 @@ func (c *Core) waitForFinalProof(last *waveHost) bool {
 		}
 	}
 	return false
+}
+
+// hasMigratingSampleVM reports whether one of the host's sample VMs has an open attempt, after which it may be able to return.
+func (c *Core) hasMigratingSampleVM(member *waveHost) bool {
+	return slices.ContainsFunc(member.stored.SampleVmIds, func(id uint64) bool { return c.vms[id] != nil && c.vms[id].attempt != nil })
 }
 
 // returnSampleVM reports whether one of the host's former VMs can return to it, and starts that move unless it must wait.

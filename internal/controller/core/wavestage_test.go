@@ -15,6 +15,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/handoff"
+	"drainless/internal/testing/knownissue"
 )
 
 var waveHostCount = flag.Int("wave-hosts", 0, "hosts in the waves of TestCompareStagings, which is skipped without any")
@@ -293,4 +294,43 @@ func TestSingleStageEndsOnlyAfterAVMHasProvenItsPatch(t *testing.T) {
 			require.Equal(t, []uint32{2, 1, 5}, []uint32{wave.DoneCount, wave.Stage.ProvenCount, wave.Drain.CompletedCount})
 		}
 	}
+}
+
+// runSingleStage patches host-0, which has two VMs, and then the empty host-1. changeSampleVM
+// runs before the reboots, with the name of the only sample VM.
+func runSingleStage(t *testing.T, changeSampleVM func(c *cluster, name string)) *apiv1.Wave {
+	c := newCluster(t, 1, 4, 3)
+	c.createVM("sample", "host-0")
+	c.createVM("other", "host-0")
+	policy := newHookPolicy(2)
+	policy.FirstStageHostCount, policy.StallTimeoutNs = 2, int64(time.Minute)
+	c.startWave(policy, "host-0", "host-1")
+	c.waitUntil("both hosts are safe", func() bool { return len(c.listSafeHosts()) == 2 })
+	require.Len(t, c.claimHosts(0), 2)
+	changeSampleVM(c, "sample")
+	for index, h := range c.hosts[:2] {
+		h.Reboot(time.Duration(1+5*index) * time.Second)
+		c.acknowledgePatch(h.Name)
+	}
+	wave := c.rebootClaimedHosts(time.Second, nil)
+	require.Equal(t, waveFinished, wave.State)
+	return wave
+}
+
+func TestSingleStageWaitsForAMigratingSampleVMUntilTheStallTimeout(t *testing.T) {
+	for transferTime, expectedProvenCount := range map[time.Duration]uint32{30 * time.Second: 1, 2 * time.Minute: 0} {
+		wave := runSingleStage(t, func(c *cluster, name string) {
+			c.setTransferTime(transferTime)
+			c.startMigration(name, "")
+		})
+		require.Equal(t, expectedProvenCount, wave.Stage.ProvenCount, transferTime)
+	}
+}
+
+func TestSingleStageReplacesAStoppedSampleVM(t *testing.T) {
+	var violation error
+	if runSingleStage(t, (*cluster).stopAndWait).Stage.ProvenCount == 0 {
+		violation = errors.New("the wave finished without a proof, although a former VM of host-0 could have returned")
+	}
+	knownissue.ExpectFailure(t, "single-stage-skips-canary", violation)
 }
