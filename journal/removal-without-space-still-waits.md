@@ -6,4 +6,4 @@
 
 **Fix.** Such a node gets the same checks as an overfull one. The check is per replica: if each fits and their sum does not, the removal still moves some and then waits, and `store list` names the cause.
 
-**Test.** `TestRemovalIsRefusedIfNoReplicaFitsBelowTheMoveLimit`.
+**Test.** `TestRemovalIsRefusedIfNoReplicaFitsBelowTheMoveLimit`. `TestRemovalIsRefusedIfItsReplicasExceedTheTotalSpace` shows the remaining wait, `removal-beyond-total-space-waits`, and is expected to fail.

@@ -11,6 +11,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
+	"drainless/internal/testing/knownissue"
 	"drainless/internal/testing/simhost"
 )
 
@@ -225,4 +226,19 @@ func TestRemovalIsRefusedIfNoReplicaFitsBelowTheMoveLimit(t *testing.T) {
 	c.addStores(1)
 	mustCall(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"})
 	c.waitForRemoval("store-0")
+}
+
+// Each node has 15 replicas, and space for 17 below the limit for moves.
+func TestRemovalIsRefusedIfItsReplicasExceedTheTotalSpace(t *testing.T) {
+	c := newCluster(t, 1, 1, 4)
+	c.setSpace(21, c.stores...)
+	c.createDisks(20)
+	c.sleep(5 * time.Second)
+	var violation error
+	if _, err := call(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"}); err != nil {
+		require.ErrorContains(t, err, "free space")
+	} else if c.sleep(10 * time.Minute); c.stores[0].GetReplicaCount() > 0 {
+		violation = fmt.Errorf("the removal was accepted, and waits with %d replicas on store-0", c.stores[0].GetReplicaCount())
+	}
+	knownissue.ExpectFailure(t, "removal-beyond-total-space-waits", violation)
 }
