@@ -4,6 +4,6 @@
 
 **Cause.** `drainless ROLE run` caught the signal, and then replaced itself with the daemon's program.
 
-**Fix.** A command that only executes another program catches no signal.
+**Fix.** A command that only executes another program catches no signal. A daemon catches signals only once it knows that no test flag makes it execute `drainless-testing`.
 
 **Test.** `TestOnlyCommandsThatStayInTheProcessCatchSignals`.

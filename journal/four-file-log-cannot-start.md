@@ -7,4 +7,4 @@
 **Cause.** The file system was limited to the log's size when that had two files in use and two free, less than its reserve. One in use was the destination
 of compaction, so no maintenance could free a third for the node's metadata. Why the log was so small was not traced.
 
-**Open.** It has no test of its own.
+**Open.** `TestFullLogOfFourFilesStarts` runs that seed, and is expected to fail.

@@ -39,7 +39,7 @@ func ExecProgram(program string) error {
 // newDelegatedCommand returns a command that program implements, with its help and its completions.
 func newDelegatedCommand(program, use, summary string) *cobra.Command {
 	command := &cobra.Command{
-		Use: use, Short: summary, DisableFlagParsing: true,
+		Use: use, Short: summary, DisableFlagParsing: true, Annotations: map[string]string{ExecAnnotation: program},
 		RunE: func(*cobra.Command, []string) error { return ExecProgram(program) },
 		ValidArgsFunction: func(*cobra.Command, []string, string) ([]cobra.Completion, cobra.ShellCompDirective) {
 			cobra.CompErrorln(ExecProgram(program).Error())

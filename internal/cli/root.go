@@ -34,18 +34,27 @@ func FormatUsageError(format string, arguments ...any) error {
 	return NewUsageError(fmt.Errorf(format, arguments...))
 }
 
+// ExecAnnotation marks a command that may call ExecProgram, which would lose a caught signal.
+// Execute leaves CatchSignals to such a command.
+const ExecAnnotation = "exec"
+
+// CatchSignals returns a context that the first SIGINT or SIGTERM cancels.
+func CatchSignals(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, stop := signal.NotifyContext(parent, os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	return ctx, stop
+}
+
 // Execute runs the one of commands that os.Args selects, and returns the exit code. The first SIGINT or
 // SIGTERM cancels the command's context, and a second one ends the process.
 // The caller exits afterwards,
 // which closes the command's connections.
 func Execute(commands ...*cobra.Command) int {
 	ctx, root := context.Background(), newRootCommand(commands)
-	// A delegated command, which parses no flags, would lose a caught signal in its exec.
-	if selected, _, err := root.Find(os.Args[1:]); err != nil || !selected.DisableFlagParsing {
+	if selected, _, err := root.Find(os.Args[1:]); err != nil || selected.Annotations[ExecAnnotation] == "" {
 		var stop context.CancelFunc
-		ctx, stop = signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
+		ctx, stop = CatchSignals(ctx)
 		defer stop()
-		context.AfterFunc(ctx, stop)
 	}
 	registerChoiceCompletions(root)
 	hasRun := false

@@ -85,6 +85,7 @@ func (role Role) NewCommand() *cobra.Command {
 	var level slog.Level
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "debug, info, warn or error")
 
+	command.Annotations = map[string]string{cli.ExecAnnotation: cli.TestingProgram}
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := cmp.Or(applySettings(flags, role.Name, *configPath), testFlags.validate()); err != nil {
 			return cli.NewUsageError(err)
@@ -93,6 +94,9 @@ func (role Role) NewCommand() *cobra.Command {
 			return cli.ExecProgram(cli.TestingProgram)
 		}
 		cli.UnlockMainThread()
+		signalContext, stopSignals := cli.CatchSignals(command.Context())
+		defer stopSignals()
+		command.SetContext(signalContext)
 		if *pkiDirectory == "" {
 			return cli.FormatUsageError(`required flag "pki-directory" not set, on the command line, in the environment or in --config`)
 		}
