@@ -156,7 +156,7 @@ func (c *Client) openLane(attachment *Attachment, member vdisk.Member) *lane {
 	index := slices.IndexFunc(c.peers, func(p *peer) bool { return p.isLinkTo(member) })
 	if index < 0 {
 		index = len(c.peers)
-		p := &peer{node: member.Node, address: member.Address, lanes: map[uint32]*lane{}}
+		p := &peer{node: member.Node, address: member.Address, dialTime: c.environment.Now(), lanes: map[uint32]*lane{}}
 		c.peers = append(c.peers, p)
 		p.link = c.environment.Dial(member.Node, member.Address, p)
 	}

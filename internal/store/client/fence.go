@@ -47,8 +47,8 @@ func (s *session) buildFenceRequest(message *wire.Message, seg *segment, slot in
 	}
 	if message.Kind == wire.KindCollect {
 		flags = wire.FlagZeroExtents
-	} else if state.reportedDownSlots != 0 {
-		message.BlockCount = uint32(state.reportedDownSlots & seg.getSlotsInState(linkDown))
+	} else {
+		message.BlockCount = s.getOutageMask(seg)
 	}
 	if flags != 0 && seg.members[slot].lane.peer.link.GetVersion() > wire.MinProtocolVersion {
 		message.Flags |= flags

@@ -1,16 +1,38 @@
 package client
 
 import (
-	"slices"
 	"time"
 
 	"drainless/internal/store/wire"
 )
 
-// scheduleOutageReport follows anything that can give a session a link that is down.
+// firstDialReportDelay is how long a link is in linkConnecting before it is reported as down. A destination
+// dials before its source stops, so its first report precedes the expiry of the source's last one.
+const firstDialReportDelay = wire.OutageReportInterval
+
+// getUnreachableSlots returns the members whose link is down, or has been connecting for firstDialReportDelay.
+func (a *Attachment) getUnreachableSlots(seg *segment) slotSet {
+	return seg.selectSlots(func(m *member) bool {
+		return m.lane.state == linkDown || m.lane.state == linkConnecting && a.client.environment.Now() >= m.lane.peer.dialTime+firstDialReportDelay
+	})
+}
+
+// scheduleOutageReport follows anything that can give a session a link that is not up.
 func (a *Attachment) scheduleOutageReport() {
-	if a.session != nil && slices.ContainsFunc(a.lanes, func(l *lane) bool { return l.state == linkDown }) {
-		a.armDeadline(&a.session.outageDeadline, wire.OutageReportInterval)
+	if a.session == nil {
+		return
+	}
+	delay, isNeeded := wire.OutageReportInterval, false
+	for _, l := range a.lanes {
+		if isNeeded = isNeeded || l.state != linkUp; l.state != linkConnecting {
+			continue
+		}
+		if remaining := l.peer.dialTime + firstDialReportDelay - a.client.environment.Now(); remaining > 0 {
+			delay = min(delay, remaining)
+		}
+	}
+	if isNeeded {
+		a.armDeadline(&a.session.outageDeadline, delay)
 	}
 }
 
@@ -23,7 +45,7 @@ func (s *session) reportOutages(now time.Duration) {
 	}
 	s.outageDeadline = noDeadline
 	for index := range a.segments {
-		if seg := &a.segments[index]; seg.getSlotsInState(linkDown) != 0 {
+		if seg := &a.segments[index]; a.getUnreachableSlots(seg) != 0 {
 			s.reportDownSlots(seg)
 		}
 	}
@@ -32,7 +54,16 @@ func (s *session) reportOutages(now time.Duration) {
 
 func (s *session) reportDownSlots(seg *segment) {
 	if state := &s.segments[seg.index]; state.recovery == nil {
-		state.reportedDownSlots = seg.getSlotsInState(linkDown)
+		state.reportedDownSlots = s.attachment.getUnreachableSlots(seg)
 		s.attachment.queueControlToAll(seg, wire.KindFence)
 	}
+}
+
+// getOutageMask returns the BlockCount of a KindFence.
+func (s *session) getOutageMask(seg *segment) uint32 {
+	slots := s.segments[seg.index].reportedDownSlots
+	if slots != 0 {
+		slots &= s.attachment.getUnreachableSlots(seg)
+	}
+	return uint32(slots)
 }

@@ -28,6 +28,8 @@ const (
 type peer struct {
 	node, address string
 	link          wire.Link
+	// dialTime is when the first dial began.
+	dialTime time.Duration
 	// closeDeadline is guarded by Client.mutex.
 	closeDeadline time.Duration
 	// trailingBytes is the sum of lane.trailingBytes.

@@ -46,7 +46,7 @@ type session struct {
 
 // segmentSession is the state of one segment in one session.
 type segmentSession struct {
-	// reportedDownSlots has the members whose link was down at the latest reportDownSlots.
+	// reportedDownSlots has the members that were unreachable at the start, or at the latest reportDownSlots.
 	reportedDownSlots slotSet
 	seal              wire.Seal
 	// recovery is nil once the segment has its seal.
@@ -90,6 +90,7 @@ func newSession(a *Attachment, epoch vdisk.Epoch, complete vdisk.Completer) *ses
 	for index := range s.segments {
 		s.segments[index].unfinishedWrites.reset()
 		s.segments[index].fenceTime = s.startTime
+		s.segments[index].reportedDownSlots = a.getUnreachableSlots(&a.segments[index])
 		if recoveries != nil {
 			s.segments[index].recovery = &recoveries[index]
 		} else {

@@ -122,6 +122,7 @@ func (a *Attachment) sendFinalWatermarks() {
 		for slot := range (seg.getSlotsInState(linkUp) &^ state.watermarkSent).iterate {
 			var message wire.Message
 			s.initializeRequest(&message, wire.KindFence, seg, slot)
+			message.BlockCount = s.getOutageMask(seg)
 			seg.members[slot].lane.peer.pushFinalMessage(message)
 		}
 	}

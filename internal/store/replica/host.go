@@ -63,7 +63,7 @@ func (h *handler) serveHostRequest(request *wire.Message, s *segment, grant *vdi
 		s.lag.setConnection(h.isClosed, request, s.watermark)
 		s.hostAbsence = hostAbsence{} // The connection may close before the next sample.
 		if request.Kind == wire.KindFence {
-			s.noteHostOutage(request.BlockCount)
+			s.applyOutageReport(request)
 		}
 	}
 	switch {

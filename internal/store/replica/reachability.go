@@ -115,9 +115,19 @@ func (s *segment) updateHostAbsence(now time.Duration) {
 // hostOutage is the owner's latest report of the members to which it has no link.
 type hostOutage struct {
 	slots      uint32
+	epoch      vdisk.Epoch
 	expiryTime time.Duration
 	// isListed is true while the segment is in the node's hostOutageList.
 	isListed bool
+}
+
+// applyOutageReport takes the mask of a KindFence. An empty mask does not clear the report of
+// an earlier epoch, which expires instead: the new session's first dial may have no outcome yet.
+func (s *segment) applyOutageReport(request *wire.Message) {
+	if request.BlockCount != 0 || request.Epoch == s.hostOutage.epoch {
+		s.hostOutage.epoch = request.Epoch
+		s.noteHostOutage(request.BlockCount)
+	}
 }
 
 func (s *segment) noteHostOutage(slots uint32) {

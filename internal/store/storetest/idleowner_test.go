@@ -1,6 +1,7 @@
 package storetest_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"drainless/internal/store/storetest"
 	"drainless/internal/store/wire"
+	"drainless/internal/testing/knownissue"
 )
 
 func TestOwnerWithAStoppedDeviceVerifiesARestartedReplica(t *testing.T) {
@@ -62,4 +64,39 @@ func TestFormerOwnerVerifiesNoRolledBackReplica(t *testing.T) {
 			f.requireLastWriteSurvives(o, read)
 		})
 	}
+}
+
+func TestOwnerWithAStoppedDeviceVerifiesAReplicaThatJoinedAfterTheStop(t *testing.T) {
+	hasQuorumAfterRestart := func(isJoinedAfterStop bool) bool {
+		f := newMoveFixture(t)
+		o := f.handOff(f.coldStart("a"), "b") // The owner of grant 1 verifies a replica without a position.
+		replaceVoter := func() {
+			f.startMove(1)
+			f.waitForCopy()
+			f.finishMove()
+		}
+		if !isJoinedAfterStop {
+			replaceVoter()
+		}
+		f.write(o, 0, 1)
+		f.RunFor(quietPeriod)
+		o.session.Stop()
+		if o.attachment.SetCurrentOwner(true); isJoinedAfterStop {
+			replaceVoter()
+		}
+		f.RunFor(scriptTimeout)
+		f.Nodes[0].Crash()
+		f.Nodes[3].Crash()
+		f.Nodes[3].Start()
+		f.RunFor(scriptTimeout)
+		f.start(o)
+		read := f.submit(o, newRead(0, 1))
+		return f.RunUntil(scriptTimeout, func() bool { return f.finished[read] })
+	}
+	require.True(t, hasQuorumAfterRestart(false))
+	var violation error
+	if !hasQuorumAfterRestart(true) {
+		violation = errors.New("a read is pending although two intact voters run")
+	}
+	knownissue.ExpectFailure(t, "replica-joined-after-disk-stop-stays-unverified", violation)
 }

@@ -70,6 +70,10 @@ func (l *link) dial() {
 		return
 	}
 	if !l.network.isReachable(l) {
+		if l.network.IsDialBlocking {
+			l.network.cluster.Schedule(RedialDelay, l.dial)
+			return
+		}
 		l.reportDown()
 		return
 	}

@@ -55,6 +55,8 @@ type Network struct {
 	Conditions Conditions
 	// Filter, if it is not nil, sees each packet as it is sent.
 	Filter func(*Packet) Verdict
+	// IsDialBlocking makes a dial wait for an unreachable node instead of failing.
+	IsDialBlocking bool
 
 	cluster *Cluster
 	links   []*link

@@ -128,3 +128,63 @@ func TestVotersReportThePeerThatTheHostOfAnIdleGuestCannotReach(t *testing.T) {
 	o.host.Crash()
 	f.waitUntil(isCleared)
 }
+
+func TestHandoffKeepsTheReportOfAnUnreachableVoter(t *testing.T) {
+	for delay := time.Duration(0); delay < 2*time.Second; delay += 250 * time.Millisecond {
+		f := newFixture(t)
+		source := f.coldStart("a")
+		f.write(source, 0, 1)
+		f.RunFor(quietPeriod)
+		f.Network.IsDialBlocking = true
+		f.Network.Cut("a", "store-2")
+		f.Network.Cut("b", "store-2")
+		isReported := func() bool { return f.getReport(0).MembersWithoutHost&f.getReport(1).MembersWithoutHost == 1<<2 }
+		f.waitUntil(isReported)
+		f.RunFor(delay)
+		f.handOff(source, "b")
+		require.False(t, f.RunUntil(scriptTimeout, func() bool { return !isReported() }), "delay %s", delay)
+		f.Network.Heal()
+		require.True(t, f.RunUntil(quietPeriod, func() bool { return !f.hasHostOutage() }))
+	}
+}
+
+func (f *fixture) hasHostOutage() bool {
+	return f.getReport(0).MembersWithoutHost|f.getReport(1).MembersWithoutHost != 0
+}
+
+func TestFirstFenceReportsOnlyAnOverdueDial(t *testing.T) {
+	for _, isOverdue := range []bool{false, true} {
+		f := newFixture(t)
+		source := f.coldStart("a")
+		f.write(source, 0, 1)
+		f.Network.IsDialBlocking = true
+		f.Network.Cut("b", "store-2")
+		destination := f.prepare("b")
+		if isOverdue {
+			f.RunFor(3 * time.Second)
+		}
+		f.transferState(source, destination)
+		f.start(destination)
+		require.Equal(t, isOverdue, f.RunUntil(quietPeriod, f.hasHostOutage))
+		f.Network.Heal()
+		if isOverdue {
+			f.RunFor(quietPeriod)
+		}
+		require.False(t, f.RunUntil(scriptTimeout, f.hasHostOutage))
+	}
+}
+
+func TestVotersReportThePeerThatTheHostOfAStoppedDiskCannotReach(t *testing.T) {
+	f := newFixture(t)
+	o := f.coldStart("a")
+	f.write(o, 0, 1)
+	f.RunFor(quietPeriod)
+	o.session.Stop()
+	o.attachment.SetCurrentOwner(true)
+	f.Network.Cut("a", "store-2")
+	var violation error
+	if !f.RunUntil(scriptTimeout, func() bool { return f.hasHostOutage() || f.getReport(2).IsUnreachableFromHost }) {
+		violation = errors.New("no voter reports that the host has no link to store-2")
+	}
+	knownissue.ExpectFailure(t, "stopped-disk-host-cut-is-healthy", violation)
+}
