@@ -14,3 +14,6 @@ A cut still goes unreported in the first 2 s of a dial if no earlier report cove
 To report every dial at once would degrade segments in migrations without a fault.
 
 **Tests.** `TestHandoffKeepsTheReportOfAnUnreachableVoter` and `TestFirstFenceReportsOnlyAnOverdueDial`.
+
+The fix changed the simulation's schedules, and none of 500 seeds then detected the mutation `drop-owner-witness`; before, the first was seed 313.
+That search now also cuts the removed voter from its peers, and about one seed in five detects it.

@@ -114,6 +114,11 @@ func (w *world) rollBackSource() bool {
 		w.network.cutRoute(rolledBack.Name, peer.Name, writeDuration)
 	}
 	w.slowDownHosts(lagging, duration, true)
+	if w.profile.isolatesRemovedSource {
+		for _, peer := range w.Nodes {
+			w.network.cutRoute(removed.Name, peer.Name, duration)
+		}
+	}
 	w.scheduleFault(writeDuration/2, func() { w.forceWrites(2) })
 	w.faults.readOnlyEndTime = w.Now() + duration
 	w.scheduleFault(writeDuration, func() {

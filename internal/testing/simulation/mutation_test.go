@@ -30,6 +30,11 @@ type detection struct {
 
 func useFiveStores(p *profile) { p.storeCount, p.hasCorruption, p.maxSealCount = 5, false, 0 }
 
+func isolateRemovedSource(p *profile) {
+	useFiveStores(p)
+	p.isolatesRemovedSource = true
+}
+
 func useDiskRecovery(p *profile) {
 	p.hasDiskRecovery, p.hasTwoSegments, p.hasCorruption = true, false, false
 }
@@ -85,7 +90,7 @@ var detections = map[testhook.Mutation]detection{
 	testhook.IgnorePromise:            {Membership, []string{"restore-during-removal"}, useFiveStores},
 	testhook.DropConsensus:            {Membership, []string{"restore-during-removal"}, useFiveStores},
 	testhook.DropAcceptedSuccessor:    {Membership, []string{"restore-during-removal"}, useFiveStores},
-	testhook.DropOwnerWitness:         {Membership, []string{"source-rollback"}, useFiveStores},
+	testhook.DropOwnerWitness:         {Membership, []string{"source-rollback"}, isolateRemovedSource},
 	testhook.DropLearnerWitness:       {Membership, []string{"source-rollback"}, useFiveStores},
 	testhook.DropOwnerPositions:       {Durability, []string{"source-rollback"}, useFiveStores},
 	testhook.DropVerification:         {Durability, []string{"short-rollback"}, func(p *profile) { p.hasCorruption, p.maxSealCount = false, 0 }},

@@ -44,6 +44,8 @@ type profile struct {
 	skipsQuorumChecks bool
 	// forcesWritesWhileSettling lets a test write while no fault is drawn.
 	forcesWritesWhileSettling bool
+	// isolatesRemovedSource keeps the peers from catching up from the voter that rollBackSource removes.
+	isolatesRemovedSource bool
 	forwardingProfile
 }
 
