@@ -3,7 +3,6 @@
 package simulation
 
 import (
-	"fmt"
 	"testing"
 
 	"drainless/internal/testing/knownissue"
@@ -12,7 +11,7 @@ import (
 func TestFullLogOfFourFilesStarts(t *testing.T) {
 	var violation error
 	if result := Run(8005286, nil); result.Violation != nil {
-		violation = fmt.Errorf("%v", result.Violation)
+		violation = result.Violation
 	}
 	knownissue.ExpectFailure(t, "four-file-log-cannot-start", violation)
 }
