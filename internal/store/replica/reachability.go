@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"drainless/internal/rpc/vdisk"
@@ -144,15 +145,19 @@ func (s *segment) noteHostOutage(slots uint32) {
 	}
 }
 
-// hostOutageList has the segments whose hostOutage must expire if its owner has ended. Only Node.Tick uses segments and checkTime.
+// hostOutageList has the segments whose hostOutage must expire if its owner has ended.
 type hostOutageList struct {
-	added     lockedList[*segment]
+	added lockedList[*segment]
+	// mutex guards the fields below. It precedes a segment's.
+	mutex     sync.Mutex
 	segments  []*segment
 	checkTime time.Duration
 }
 
 // expireReports returns whether any report remains.
 func (l *hostOutageList) expireReports(now time.Duration) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	if l.segments = append(l.segments, l.added.takeAll()...); now >= l.checkTime {
 		l.checkTime = now + time.Second
 		l.segments = slices.DeleteFunc(l.segments, func(s *segment) bool {
