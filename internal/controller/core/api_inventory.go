@@ -56,7 +56,7 @@ func (c *Core) RemoveHost(request *apiv1.RemoveHostRequest) (*apiv1.RemoveHostRe
 		case h.isRebootOutstanding() && c.mayHaveRunningNode(h):
 			return 0, newStateError("host %s cannot be removed: a store node or a controller may still run on its machine, and its last patch has not ended: %s", h.Name, c.findEarlierPatch(h))
 		case h.isReleased() && c.mayHaveRunningNode(h):
-			return 0, newStateError("host %s cannot be removed: a store node or a controller may still run on its machine, which was reported safe to reboot; power it off or, if it stays on, run `host uncordon %[1]s`", h.Name)
+			return 0, newStateError("host %s cannot be removed: a store node or a controller may still run on its machine, which was reported safe to reboot; if it is off, run `store confirm-down` for its store node, or wait for up to %s; if it stays on, run `host uncordon %[1]s`", h.Name, c.config.StoreDeadAfter)
 		}
 		// The record keeps its cordon, in case the host joins again.
 		if h.IsRemoved = true; h.IsCordoned {

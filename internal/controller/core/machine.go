@@ -115,7 +115,7 @@ func (c *Core) mayHaveRunningNode(h *host) bool {
 	stores, controllers := c.listMachineNodes(h)
 	return c.hasConnectedNode(h) || slices.ContainsFunc(stores, func(name string) bool {
 		s, _ := c.storage.GetStores().Get(name)
-		return s.IsInService() && mayReconnect(s.GetAbsenceTime())
+		return s.IsInService() && !s.IsConfirmedDown && mayReconnect(s.GetAbsenceTime())
 	}) || slices.ContainsFunc(controllers, func(name string) bool {
 		link := c.controllerLinks[name]
 		return link.openCount > 0 || mayReconnect(link.disconnectTime)

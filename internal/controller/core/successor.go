@@ -13,6 +13,11 @@ import (
 
 func (h *host) hasConnectedAgent() bool { return h.isConnected() && !h.isHostless }
 
+// awaitsAcknowledgement reports whether an operator's tool may be patching h without a claim.
+func (h *host) awaitsAcknowledgement() bool {
+	return h.Maintenance.GetAwaitsAcknowledgement() || h.Maintenance != nil && h.waveHost.awaitsPatch() && !h.waveHost.wave.patch.SkipsReboot
+}
+
 // findPatchedPredecessor returns the host whose patch may reboot the machine on which h joins for the first time, or nil.
 func (c *Core) findPatchedPredecessor(h *host, hello *nodepb.HostHello) *host {
 	// Several connected agents are the processes of a test cluster.
@@ -21,7 +26,7 @@ func (c *Core) findPatchedPredecessor(h *host, hello *nodepb.HostHello) *host {
 	}
 	return c.findOnMachine(hello.Origin, func(former *host) bool {
 		// A machine that was powered off has no reboot ahead.
-		return former != h && (former.hasOpenHook() || former.isRebootPending() && !former.IsConfirmedDown && !c.hasBootedAfterPatch(former, hello))
+		return former != h && (former.hasOpenHook() || former.awaitsAcknowledgement() || former.isRebootPending() && !former.IsConfirmedDown && !c.hasBootedAfterPatch(former, hello))
 	})
 }
 
@@ -34,6 +39,7 @@ func (c *Core) hasBootedAfterPatch(former *host, hello *nodepb.HostHello) bool {
 func (c *Core) inheritMaintenance(former *host, hello *nodepb.HostHello) *record.HostMaintenance {
 	source := former.Maintenance
 	inherited := &record.HostMaintenance{FormerHost: former.Name, WaveId: source.WaveId, ReleaseUnixNs: source.ReleaseUnixNs}
+	inherited.AwaitsAcknowledgement = former.awaitsAcknowledgement()
 	if former.isRebootPending() && !c.hasBootedAfterPatch(former, hello) {
 		inherited.ReleasedBootId, inherited.PendingBootId, inherited.MayHaveOrderedReboot = hello.BootId, hello.BootId, source.MayHaveOrderedReboot
 	}

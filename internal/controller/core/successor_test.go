@@ -118,19 +118,59 @@ func TestHostIsNotRemovedWhileItsStoreNodeHasARebootAhead(t *testing.T) {
 }
 
 func TestRebootEndsTheReleaseOfAStoreNodeAfterItsWave(t *testing.T) {
-	c := newSharedCluster(t, 1, 1, 3)
-	c.stores[2].Origin = &nodepb.Origin{MachineId: "store-machine"}
-	c.disconnectStore(c.stores[2])
+	for _, order := range [][]int{{0, 1}, {1, 0}} {
+		c := newSharedCluster(t, 1, 1, 3)
+		c.stores[2].Origin = &nodepb.Origin{MachineId: "store-machine"}
+		c.disconnectStore(c.stores[2])
+		c.sleep(time.Second)
+		c.createVM("vm", "host-0")
+		c.startWave(newHookPolicy(1), "store-2")
+		c.waitForPhase(hostSafe)
+		c.controlWave(waveAbort)
+		c.sleep(time.Second)
+		steps := []func(){func() { c.acknowledgePatch("store-2") }, func() {
+			c.switchStores(c.stores[2:], c.stores[2:])
+			c.waitForRedundancy()
+		}}
+		for _, index := range order {
+			requireRefusal(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
+			steps[index]()
+		}
+		mustCall(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-1"))
+	}
+}
+
+func TestSuccessorInheritsTheWaitForAnAcknowledgement(t *testing.T) {
+	for _, isAborted := range []bool{false, true} {
+		c := newSharedCluster(t, 1, 4, 3)
+		c.createVM("vm", "host-3")
+		c.startWave(newHookPolicy(1), "host-0")
+		if c.waitForPhase(hostSafe); isAborted {
+			c.controlWave(waveAbort)
+		}
+		c.hosts[0].Reboot(0)
+		c.sleep(2 * time.Second)
+		c.hosts[0].PowerOff()
+		c.sleep(time.Second)
+		c.addHostOnMachine(c.world.AddHost("renamed", 32*vmMemoryBytes, 8), c.hosts[0].Origin)
+		require.True(t, c.getHost("renamed").IsCordoned)
+		requireRefusal(c, asQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"renamed"}}, codes.FailedPrecondition, "`wave acknowledge renamed`")
+		requireRefusal(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
+		c.acknowledgePatch("renamed")
+		c.uncordonHosts("renamed")
+	}
+}
+
+func TestStoreConfirmationAllowsTheRemovalOfItsHostAfterAFailover(t *testing.T) {
+	c := newSharedCluster(t, 1, 4, 3)
+	c.createVM("vm", "host-3")
+	c.waitForDrain(c.drainHosts(1, "host-0"))
+	c.hosts[0].PowerOff()
+	c.switchStores(c.stores[:1], nil)
 	c.sleep(time.Second)
-	c.createVM("vm", "host-0")
-	c.startWave(newHookPolicy(1), "store-2")
-	c.waitForPhase(hostSafe)
-	c.controlWave(waveAbort)
-	c.sleep(time.Second)
-	requireRefusal(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
-	c.switchStores(c.stores[2:], c.stores[2:])
-	c.waitForRedundancy()
-	requireRefusal(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
-	c.acknowledgePatch("store-2")
-	mustCall(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-1"))
+	c.restartController(0)
+	c.confirmDown(c.hosts[0])
+	requireRefusal(c, asQuery((*core.Core).RemoveHost), &apiv1.RemoveHostRequest{Name: "host-0"}, codes.FailedPrecondition, "`store confirm-down`")
+	mustCall(c, (*core.Core).ConfirmStoreDown, &apiv1.ConfirmStoreDownRequest{Name: "store-0"})
+	c.removeHost("host-0")
 }
