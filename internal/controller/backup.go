@@ -26,8 +26,8 @@ func (d *daemon) restoreBackup(ctx context.Context, client *clientv3.Client) err
 type backupService struct {
 	apiv1.UnimplementedBackupServiceServer
 	client *clientv3.Client
-	// checkRecords is leader.Service.CheckRecords.
-	checkRecords func() error
+	// checkRecords is leader.Service.WaitAndCheckRecords.
+	checkRecords func(context.Context) error
 }
 
 // ExportRecords implements apiv1.BackupServiceServer.
@@ -36,7 +36,7 @@ func (s backupService) ExportRecords(ctx context.Context, request *apiv1.ExportR
 		return nil, err
 	}
 	page, err := etcd.ExportRecords(ctx, s.client, request)
-	if problem := s.checkRecords(); err == nil && problem != nil {
+	if problem := s.checkRecords(ctx); err == nil && problem != nil {
 		page.Problem = problem.Error()
 	}
 	return page, err

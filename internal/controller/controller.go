@@ -102,7 +102,7 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 	apiv1.RegisterOperatorServiceServer(server, d.service)
 	nodepb.RegisterHostServiceServer(server, nodeGateway)
 	nodepb.RegisterStoreServiceServer(server, nodeGateway)
-	apiv1.RegisterBackupServiceServer(server, backupService{client: client, checkRecords: d.service.CheckRecords})
+	apiv1.RegisterBackupServiceServer(server, backupService{client: client, checkRecords: d.service.WaitAndCheckRecords})
 	relay.RegisterRelayServiceServer(server, d)
 	d.registerTelemetry()
 	config.Logger.Info("controller started", "address", config.Advertise)
@@ -185,8 +185,8 @@ func (d *daemon) runTerms(ctx context.Context, election *etcd.Election) error {
 			MaxMigrations: config.MaxMigrations, AttemptTimeout: config.AttemptTimeout, OnAttemptEnded: d.attemptObserver.ObserveFinalAttempt,
 			OnDiskImpact: d.attemptObserver.ObserveDiskImpact,
 		}, records, func() {
-			config.Logger.Info("this controller is the leader", "term", term.Number, "records", recordCount, "indexing", time.Since(startTime))
 			d.service.Current.Store(current)
+			config.Logger.Info("this controller is the leader", "term", term.Number, "records", recordCount, "indexing", time.Since(startTime))
 		})
 		d.service.Current.Store(nil)
 		d.elected.Store(nil)

@@ -298,3 +298,13 @@ func TestOnlyOutdatedRecordsAreMarkedWhenAccepted(t *testing.T) {
 	single.restartWithMembers(single)
 	requireWaveState(apiv1.WaveState_WAVE_STATE_HALTED)
 }
+
+func TestEmptyRecordsAreSavedOnlyOnceTheStoreNodesCouldHaveReported(t *testing.T) {
+	t.Parallel()
+	c, startTime := newCluster(t), time.Now()
+	c.startControllers(1)
+	c.client = c.newClient()
+	c.waitForLog(c.controllers[0], "this controller is the leader")
+	require.NoError(t, getError(backup.Save(c.ctx, c.client.GetBackupService(), filepath.Join(t.TempDir(), "backup"), false)))
+	require.GreaterOrEqual(t, time.Since(startTime), etcd.NodeReportDelay)
+}

@@ -72,7 +72,8 @@ func (e *recordsEvidence) deleteStore(name string) {
 // writes, so no number of them outweighs two witnesses of a rollback.
 func (e *recordsEvidence) findDisproof() *relay.PositionRefusal {
 	refusedCount, admittedCount := len(e.rollbackRefusals)+len(e.foreignRefusals), len(e.admittedStores)
-	if admittedCount > 0 && len(e.rollbackRefusals) < 2 && refusedCount < max(admittedCount, 2) {
+	hasMajority := e.knownStoreCount >= minStoreCount && admittedCount > e.knownStoreCount/2
+	if admittedCount > 0 && len(e.rollbackRefusals) < 2 && (hasMajority || refusedCount < max(admittedCount, 2)) {
 		return nil
 	}
 	for _, refusal := range e.rollbackRefusals {

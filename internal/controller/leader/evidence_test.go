@@ -15,15 +15,16 @@ func TestEvidenceOfMissingRecords(t *testing.T) {
 		knownCount, admittedCount, rollbackCount, foreignCount int
 		isDisproved, isConfirmed, isConfirmedAfterTimeout      bool
 	}{
-		"no store node":               {},
-		"a minority":                  {knownCount: 3, admittedCount: 1, isConfirmedAfterTimeout: true},
-		"one new node":                {admittedCount: 1, isConfirmedAfterTimeout: true},
-		"one false rollback":          {knownCount: 3, admittedCount: 2, rollbackCount: 1, isConfirmed: true, isConfirmedAfterTimeout: true},
-		"one foreign node":            {knownCount: 3, admittedCount: 1, foreignCount: 1, isConfirmedAfterTimeout: true},
-		"two foreign nodes":           {knownCount: 3, admittedCount: 3, foreignCount: 2, isConfirmed: true, isConfirmedAfterTimeout: true},
-		"only a refused node":         {foreignCount: 1, isDisproved: true},
-		"one empty node":              {admittedCount: 1, foreignCount: 2, isDisproved: true},
-		"two witnesses of a rollback": {knownCount: 5, admittedCount: 3, rollbackCount: 2, isDisproved: true},
+		"no store node":                {},
+		"a minority":                   {knownCount: 3, admittedCount: 1, isConfirmedAfterTimeout: true},
+		"one new node":                 {admittedCount: 1, isConfirmedAfterTimeout: true},
+		"one false rollback":           {knownCount: 3, admittedCount: 2, rollbackCount: 1, isConfirmed: true, isConfirmedAfterTimeout: true},
+		"one foreign node":             {knownCount: 3, admittedCount: 1, foreignCount: 1, isConfirmedAfterTimeout: true},
+		"two foreign nodes":            {knownCount: 3, admittedCount: 3, foreignCount: 2, isConfirmed: true, isConfirmedAfterTimeout: true},
+		"the same, with one node down": {knownCount: 3, admittedCount: 2, foreignCount: 2, isConfirmed: true, isConfirmedAfterTimeout: true},
+		"only a refused node":          {foreignCount: 1, isDisproved: true},
+		"one empty node":               {admittedCount: 1, foreignCount: 2, isDisproved: true},
+		"two witnesses of a rollback":  {knownCount: 5, admittedCount: 3, rollbackCount: 2, isDisproved: true},
 	} {
 		now := time.Now()
 		evidence := newRecordsEvidence(nil, now)

@@ -16,6 +16,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/etcd"
+	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 )
@@ -85,6 +86,16 @@ func (s *Service) CheckRecords() error {
 		}
 	}
 	return nil
+}
+
+// WaitAndCheckRecords is CheckRecords once the store nodes have had the time to disprove empty records.
+func (s *Service) WaitAndCheckRecords(ctx context.Context) error {
+	if l := s.Current.Load(); l != nil && !l.areRecordsConfirmed.Load() && time.Now().Before(l.StoreReportDeadline) {
+		if err := clock.Sleep(ctx, time.Until(l.StoreReportDeadline)); err != nil {
+			return err
+		}
+	}
+	return s.CheckRecords()
 }
 
 // GetLeader implements apiv1.OperatorServiceServer, as do the methods below.
