@@ -9,3 +9,5 @@
 **Still waits** for the host: an attempt that was cancelled under an earlier release.
 
 **Test.** `TestHostThatWasSafeToRebootBlocksNoColdStart/reboot_after_an_agent_restart`.
+
+**Open, by a second reading (by a model).** A gateway leaves that report out when it replays the Hello, so the start still waits if no leader took the original one. This case has no test.
