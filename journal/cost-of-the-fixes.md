@@ -32,3 +32,15 @@ These ran in the same way on another such machine, whose memory had not been wri
 | Seconds that the vCPUs waited for their host | 60, 1, 1 | 1, 1, 1 |
 
 The pause of this TCG guest is about 5 ms longer, and its clients time out no more often. **Sequential writes have about a third of the release's median.** One run of the release was slower still, and the cause of the difference was not traced.
+
+## The storm
+
+[Three runs](../docs/performance.md#storm) on an idle machine did not hang. They were not alternated with the release, so their longer I/O stalls are not attributed. These were the runs of commit 8dca126:
+
+| Run | Outcome, with a timeout of 70 s for the whole run |
+|---|---|
+| 1 | **No report.** The wave took 48 s and one attempt failed. |
+| 2 | **No report.** All 2,010 handoffs were still open. |
+| 3 | **Invalid:** the pauses began 265 ms apart, and the limit is 100. At most 91 VMs were paused at once. The wave took 38 s, with a pause p99 of 10.6 and an I/O stall p99 of 1,178. |
+
+A further run, of commit `38588f9` on another such machine and with a longer timeout, was **invalid** too. Its wave took 66 s, 151 of 2,161 attempts failed, and the pause p99 was **259**.
