@@ -31,7 +31,7 @@ These ran in the same way on another such machine, whose memory had not been wri
 | `sequential`, MiB/s | 126, 478, 566 | 163, 219, 168 |
 | Seconds that the vCPUs waited for their host | 60, 1, 1 | 1, 1, 1 |
 
-The pause of this TCG guest is about 5 ms longer, and its clients time out no more often. **Sequential writes have about a third of the release's median.** One run of the release was slower still, and the cause of the difference was not traced.
+The pause of this TCG guest is about 5 ms longer, and its clients time out no more often. Sequential writes had about a third of the release's median here, although one run of the release was slower still. A second comparison, with 10 s per run after a warm-up, did not repeat that: 134, 322 and 232 MiB/s for the release, and 209, 246 and 362 for 6d181a0. The runs vary too much to show a cost.
 
 ## The storm
 

@@ -6,4 +6,4 @@
 
 **Fix.** A command that only executes another program catches no signal. A daemon catches signals only once it knows that no test flag makes it execute `drainless-testing`.
 
-**Test.** `TestOnlyCommandsThatStayInTheProcessCatchSignals`.
+**Test.** `TestOnlyCommandsThatStayInTheProcessCatchSignals`, `TestDaemonCatchesSignalsOnlyIfItStaysInItsProcess`.

@@ -156,18 +156,7 @@ func TestUnreadableCopyStillCountsTowardAQuorum(t *testing.T) {
 }
 
 func TestRestartAfterASealGapKeepsTheOnlyIntactCopy(t *testing.T) {
-	f := newCustomFixture(t, storetest.Config{ConfigureNode: func(config *replica.Config) { config.MaxSealCount = 2 }}, 16, 16)
-	o := f.coldStart("a")
-	f.hold(isRepair)
-	f.resetDevice(o)
-	f.writeWithout(o, 1, 0, 99)
-	f.Nodes[2].Crash()
-	f.corruptStored(0, 99)
-	for content := range value(3) {
-		f.resetDevice(o)
-		f.write(o, 1, content+1)
-	}
-
+	f, o := createSealGapOnTheOnlyIntactCopy(t)
 	clear(f.holds)
 	f.hold(isPull)
 	f.Nodes[2].Start()

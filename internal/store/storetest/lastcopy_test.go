@@ -32,7 +32,8 @@ func TestLearnerIgnoresACorruptVersionThatOnlyOneVoterHas(t *testing.T) {
 	}
 }
 
-func TestRebuildAfterASealGapRestoresTheOnlyIntactCopy(t *testing.T) {
+// createSealGapOnTheOnlyIntactCopy leaves node 2 down, with the only intact copy of block 0 and outdated seals.
+func createSealGapOnTheOnlyIntactCopy(t *testing.T) (*fixture, *owner) {
 	f := newCustomFixture(t, storetest.Config{ConfigureNode: func(config *replica.Config) { config.MaxSealCount = 2 }}, 16, 16)
 	o := f.coldStart("a")
 	f.hold(isRepair)
@@ -44,7 +45,11 @@ func TestRebuildAfterASealGapRestoresTheOnlyIntactCopy(t *testing.T) {
 		f.resetDevice(o)
 		f.write(o, 1, content+1)
 	}
+	return f, o
+}
 
+func TestRebuildAfterASealGapRestoresTheOnlyIntactCopy(t *testing.T) {
+	f, o := createSealGapOnTheOnlyIntactCopy(t)
 	f.Nodes[2].Start()
 	f.resumeRepair()
 	f.waitUntil(func() bool { return !f.isVoting(2) })
