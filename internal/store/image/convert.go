@@ -15,11 +15,14 @@ import (
 // qemu-img gets descriptors, because it takes a file name with a colon for a URL.
 const inputPath, outputPath = "/dev/fd/3", "/dev/fd/4"
 
-// The exit statuses of `qemu-img check` that do not mean damage.
+// The exit statuses of `qemu-img check` that need not mean damage.
 const (
 	exitLeakedClusters   = 3
 	exitCheckUnsupported = 63
 )
+
+var errLeakedClusters = errors.New("it has clusters that no table refers to, which a damaged table or a crash of its writer leaves; " +
+	"to import it without them, convert it with 'qemu-img convert -O raw'")
 
 // convertFile writes the raw contents of input, which begins with header, to output. It checks
 // input first, because a conversion reads the missing part of a truncated file as zeros.
@@ -40,6 +43,9 @@ func convertFile(ctx context.Context, inputFormat format, input *Source, header 
 	}
 	if err := runSubcommand(nil, "check", nil); err != nil {
 		exit, hasRun := errors.AsType[*exec.ExitError](err)
+		if hasRun && exit.ExitCode() == exitLeakedClusters && inputFormat.refusesLeaks {
+			return fmt.Errorf("it %w: %w", ErrUnsuitable, errLeakedClusters)
+		}
 		if !hasRun || exit.ExitCode() != exitLeakedClusters && exit.ExitCode() != exitCheckUnsupported {
 			return err
 		}

@@ -30,6 +30,8 @@ type format struct {
 	checkHeader func(header []byte) error
 	// checkTables, if not nil, refuses a truncated file that qemu-img accepts.
 	checkTables func(file *Source, header []byte) error
+	// refusesLeaks is true if leaked clusters are the only sign of zeroed table entries.
+	refusesLeaks bool
 	// openOptions are appended to qemu-img's --image-opts.
 	openOptions string
 }
@@ -44,8 +46,8 @@ var (
 
 var formats = []format{
 	{name: "qcow", signature: "QFI\xfb\x00\x00\x00\x01", checkHeader: checkQCOWHeader, checkTables: checkQCOWTables},
-	{name: "qcow2", signature: "QFI\xfb", checkHeader: checkQCOWHeader, checkTables: checkQCOW2Tables},
-	{name: "qed", signature: "QED\x00", checkHeader: checkQEDHeader, checkTables: checkQEDTables},
+	{name: "qcow2", signature: "QFI\xfb", checkHeader: checkQCOWHeader, checkTables: checkQCOW2Tables, refusesLeaks: true},
+	{name: "qed", signature: "QED\x00", checkHeader: checkQEDHeader, checkTables: checkQEDTables, refusesLeaks: true},
 	{name: "vmdk", signature: "KDMV", checkHeader: checkVMDKHeader},
 	{name: "vmdk", signature: "# Disk DescriptorFile", checkHeader: refuseWith(errOtherFiles)},
 	{name: "vmdk", signature: "# Disk DescriptorFile", offset: len("\ufeff"), checkHeader: refuseWith(errOtherFiles)},

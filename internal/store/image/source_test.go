@@ -148,6 +148,22 @@ func TestTruncatedImagesAreRefused(t *testing.T) {
 	}
 }
 
+func TestImagesWithZeroedTablesAreRefused(t *testing.T) {
+	createRawImage(t)
+	const l1OffsetField, offsetMask = 40, 1<<56 - 1
+	for name, order := range map[string]binary.ByteOrder{"qcow2": binary.BigEndian, "qed": binary.LittleEndian} {
+		runQEMUImage(t, "convert -f raw -O "+name+" disk.raw "+name)
+		contents, err := os.ReadFile(name)
+		require.NoError(t, err)
+		l1Offset := order.Uint64(contents[l1OffsetField:])
+		for _, tableOffset := range []uint64{order.Uint64(contents[l1Offset:]) & offsetMask, l1Offset} {
+			writeFile(t, name, contents)
+			patchFile(t, name, int(tableOffset), string(make([]byte, 512)))
+			requireRefusal(t, name, "no table refers to")
+		}
+	}
+}
+
 func TestConversionWithoutQEMUImageNamesThePackage(t *testing.T) {
 	createRawImage(t)
 	runQEMUImage(t, "convert -O qcow2 disk.raw disk.qcow2")
