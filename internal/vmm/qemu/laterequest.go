@@ -69,6 +69,10 @@ func (i *instance) saveSuspendRequest() error {
 
 // finishSuspend suspends a guest that has selected that sleep type. A wake-up clears the selection.
 func (i *instance) finishSuspend(ctx context.Context) error {
+	// A suspended guest needs no request, and could wake between the read and the write.
+	if runState, err := i.getRunState(ctx); err != nil || runState == runStateSuspended {
+		return err
+	}
 	value, err := i.readPort(ctx, portWord, acpiControlPort)
 	if err == nil && value&sleepTypeMask == suspendSleepType {
 		err = i.writePort(ctx, portWord, acpiControlPort, value|sleepEnableBit)

@@ -72,6 +72,9 @@ func (q *scriptedQEMU) runCommand(command string) any {
 		q.status, q.runState = statusCancelled, "running"
 	}
 	q.changes = append(q.changes, command)
+	if command == "human-monitor-command" {
+		return "portw[0x0604] = 0x0401" // The guest has selected suspendSleepType.
+	}
 	return object{}
 }
 
