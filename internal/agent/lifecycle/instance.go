@@ -107,8 +107,8 @@ type Instance struct {
 	isRegistered, hasReceivedState, isResuming, isUpdatingSegments bool
 	// isAbortingResume is true during AbortResume, and isResumeAborted once that has come in time.
 	isAbortingResume, isResumeAborted bool
-	// wasFirstStepForbidden is from the record of an adopted instance.
-	wasFirstStepForbidden bool
+	// wasFirstStepForbidden and isAdoptedBeforeHold are from the record of an adopted instance.
+	wasFirstStepForbidden, isAdoptedBeforeHold bool
 	// outgoing is the transfer that has the guest, from Migrate until EndMigration has returned.
 	outgoing *outgoing
 	// measuredAttemptID is the attempt whose apiv1.DiskImpact the volumes are measuring, or zero.
@@ -160,7 +160,7 @@ func Launch(host *Host, directory Directory, assignment *nodepb.Assignment, prep
 func Adopt(host *Host, directory Directory, record *handoff.Record) *Instance {
 	assignment, _ := directory.LoadAssignment() // adoptVolumes reports any error.
 	i := newInstance(host, directory, assignment)
-	i.wasFirstStepForbidden = record.IsFirstStepForbidden
+	i.wasFirstStepForbidden, i.isAdoptedBeforeHold = record.IsFirstStepForbidden, !record.IsHeld
 	// A running guest reconnects and starts its devices without waiting for Resume.
 	i.adoptVolumes(record.State == nodepb.CopyState_COPY_STATE_RUNNING && !record.IsStopping)
 	return i
@@ -256,6 +256,7 @@ func (i *Instance) openVolumes(assignment *nodepb.Assignment, extraFeatures uint
 		CanStayStopped:       capabilities.CanLeaveDisksStopped,
 		CanExceedQueueDepth:  capabilities.CanExceedQueueDepth,
 		CanLoseNotifications: capabilities.CanLoseNotifications,
+		IsAdoptedBeforeHold:  i.isAdoptedBeforeHold,
 		OnHeld:               i.handleHeld,
 		OnDeposed:            func(grantNumber uint32) { machine.HandleDeposed(i, grantNumber) },
 		OnStall:              func(reason string) { machine.HandleDiskStall(i, reason) },

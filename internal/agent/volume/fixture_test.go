@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -60,7 +61,15 @@ type testAttachment struct {
 	probes  []func(error)
 	queries []func(vdisk.Epoch)
 
-	isCurrentOwner bool
+	isCurrentOwner, isRecoveryPending bool
+}
+
+func (a *testAttachment) IsRecoveryPending() bool { return a.isRecoveryPending }
+func (a *testAttachment) ExportState() []byte     { return strconv.AppendBool(nil, a.isRecoveryPending) }
+
+func (a *testAttachment) ImportState(exported []byte) (err error) {
+	a.isRecoveryPending, err = strconv.ParseBool(string(exported))
+	return err
 }
 
 func (a *testAttachment) SetCurrentOwner(isCurrentOwner bool) { a.isCurrentOwner = isCurrentOwner }
@@ -82,6 +91,8 @@ type fixture struct {
 	attachments    []*testAttachment
 	guest          *blktest.Guest
 	interruptCount int
+	// isRecoveryPending is the initial state of each attachment.
+	isRecoveryPending bool
 }
 
 func (*fixture) MapState(_, sizeBytes int) ([]byte, error)    { return make([]byte, sizeBytes), nil }
@@ -91,13 +102,17 @@ func (*fixture) ServeDevice(int, *blk.Device) (string, error) { return "", nil }
 func (*fixture) Close() error                                 { return nil }
 
 func (f *fixture) Attach(config client.Config) (Attachment, error) {
-	attachment := &testAttachment{storage: blktest.NewHeldStorage(), config: config}
+	attachment := &testAttachment{storage: blktest.NewHeldStorage(), config: config, isRecoveryPending: f.isRecoveryPending}
 	f.attachments = append(f.attachments, attachment)
 	return attachment, nil
 }
 
 func newFixture(t *testing.T, config Config) *fixture {
-	f := &fixture{t: t, manualScheduler: &manualScheduler{now: time.Unix(1e9, 0)}}
+	return newFixtureWithRecovery(t, config, false)
+}
+
+func newFixtureWithRecovery(t *testing.T, config Config, isRecoveryPending bool) *fixture {
+	f := &fixture{t: t, isRecoveryPending: isRecoveryPending, manualScheduler: &manualScheduler{now: time.Unix(1e9, 0)}}
 	disk := &apiv1.DiskSpec{SizeBytes: 1 << 20, QueueCount: 1, QueueDepth: uint32(testGuestConfig.QueueSize)}
 	config.Assignment = &nodepb.Assignment{
 		GrantNumber: testGrantNumber, Spec: &apiv1.VmSpec{Disks: []*apiv1.DiskSpec{disk, disk}}, Disks: []*nodepb.DiskAssignment{{}, {}},

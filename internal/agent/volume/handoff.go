@@ -137,6 +137,9 @@ func (s *Set) ImportState(states []*handoff.DiskState) error {
 			return fmt.Errorf("disk %s: %w", v.spec.Name, err)
 		}
 	}
+	if s.isRecoveryPending() {
+		s.BlockIntakeUntilHeld()
+	}
 	return nil
 }
 

@@ -35,6 +35,8 @@ type Config struct {
 	// CanLoseNotifications is true if the guest's memory barriers do not order its accesses
 	// for this process, so that it can omit a kick or suppress an interrupt that it needs.
 	CanLoseNotifications bool
+	// IsAdoptedBeforeHold is true if an earlier agent has opened the disks, and has not recorded OnHeld.
+	IsAdoptedBeforeHold bool
 
 	// These run as callbacks of Scheduler. OnHeld reports that every disk has been held,
 	// and how many replays a forwarded outcome has finished.
@@ -87,6 +89,9 @@ func Open(config Config, isStartPermitted bool) (*Set, error) {
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("open disk %s: %w", v.spec.Name, err), s.Close())
 		}
+	}
+	if config.IsAdoptedBeforeHold && !s.isRecoveryPending() {
+		s.setIntakeBlocked(false)
 	}
 	if config.CanLoseNotifications {
 		s.pollUntil(func() bool {
@@ -164,6 +169,12 @@ func (s *Set) HoldStoppedDisks() {
 // BlockIntakeUntilHeld is for a cold start, whose earlier boot may still run. A request
 // proves the fence only of its own segments, and a flush of none.
 func (s *Set) BlockIntakeUntilHeld() { s.setIntakeBlocked(true) }
+
+// isRecoveryPending is true at least until the guest's boot has fenced every disk, on any host.
+// An adoption or a handoff then continues the wait of BlockIntakeUntilHeld.
+func (s *Set) isRecoveryPending() bool {
+	return slices.ContainsFunc(s.volumes, func(v *volume) bool { return v.attachment.IsRecoveryPending() })
+}
 
 func (s *Set) setIntakeBlocked(isBlocked bool) {
 	for _, v := range s.volumes {

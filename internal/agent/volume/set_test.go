@@ -139,6 +139,33 @@ func TestConfirmQuorumRenewsTheEchoWithoutWaiting(t *testing.T) {
 func TestColdStartTakesNoRequestUntilEveryDiskIsFenced(t *testing.T) {
 	f := newFixture(t, Config{OnHeld: func(uint64) {}})
 	f.set.BlockIntakeUntilHeld()
+	requireNoCompletionUntilFenced(t, f)
+}
+
+func TestAdoptionAndHandoffContinueTheWaitOfAColdStart(t *testing.T) {
+	for name, openDisks := range map[string]func(t *testing.T, isRecoveryPending bool) *fixture{
+		"adoption": func(t *testing.T, isRecoveryPending bool) *fixture {
+			return newFixtureWithRecovery(t, Config{IsAdoptedBeforeHold: true, OnHeld: func(uint64) {}}, isRecoveryPending)
+		},
+		"handoff": func(t *testing.T, isRecoveryPending bool) *fixture {
+			states, _ := newFixtureWithRecovery(t, Config{}, isRecoveryPending).set.ExportState()
+			f := newFixtureWithRecovery(t, Config{OnHeld: func(uint64) {}}, true)
+			require.NoError(t, f.set.ImportState(states))
+			return f
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			requireNoCompletionUntilFenced(t, openDisks(t, true))
+
+			f := openDisks(t, false)
+			f.publishRead()
+			require.NoError(t, f.startDevice())
+			require.Len(t, f.getStorage().GetPending(), 1, "a boot that has had its fence must not wait")
+		})
+	}
+}
+
+func requireNoCompletionUntilFenced(t *testing.T, f *fixture) {
 	f.publishRead()
 	_, err := f.guest.Submit(&blktest.Request{Type: virtioblk.TypeFlush})
 	require.NoError(t, err)

@@ -27,6 +27,7 @@ type Attachment interface {
 	QueryFence(done func(vdisk.Epoch))
 	Probe(done func(error))
 	HasQuorum() bool
+	IsRecoveryPending() bool
 	SetCurrentOwner(isCurrentOwner bool)
 	UpdateSegments(tokens [][]byte) error
 	ImportPreviousStates(states client.PreviousStates) error
@@ -128,6 +129,7 @@ func (v *volume) serveDevice(index int) error {
 		OnFailure:     func(err error) { config.Logger.Error("the device has stopped", "disk", v.spec.Name, "error", err) },
 	})
 	if err == nil {
+		v.device.SetIntakeBlocked(config.IsAdoptedBeforeHold)
 		v.socketPath, err = config.Resources.ServeDevice(index, v.device)
 	}
 	return err

@@ -176,6 +176,14 @@ func (a *Attachment) Start(mode vdisk.StartMode, complete vdisk.Completer) (vdis
 	return a.session, nil
 }
 
+// IsRecoveryPending is true from a cold start or a vdisk.StartRecovery until a session holds
+// every segment, in this process or in one from which the state comes.
+func (a *Attachment) IsRecoveryPending() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.state.isRecoveryPending()
+}
+
 // SetFirstStartCount makes the first Start use startCount, which is above 1. It follows Register and ImportPositions.
 func (a *Attachment) SetFirstStartCount(startCount uint32) {
 	a.mutex.Lock()
