@@ -263,12 +263,14 @@ func (x *Message) GetFailureSide() v1.FailureSide {
 }
 
 type DiskState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	InflightLog   []byte                 `protobuf:"bytes,1,opt,name=inflight_log,json=inflightLog,proto3" json:"inflight_log,omitempty"`
-	ClientState   []byte                 `protobuf:"bytes,2,opt,name=client_state,json=clientState,proto3" json:"client_state,omitempty"`
-	Timing        *DiskTiming            `protobuf:"bytes,10,opt,name=timing,proto3" json:"timing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	InflightLog []byte                 `protobuf:"bytes,1,opt,name=inflight_log,json=inflightLog,proto3" json:"inflight_log,omitempty"`
+	ClientState []byte                 `protobuf:"bytes,2,opt,name=client_state,json=clientState,proto3" json:"client_state,omitempty"`
+	Timing      *DiskTiming            `protobuf:"bytes,10,opt,name=timing,proto3" json:"timing,omitempty"`
+	// Four bytes for each request of inflight_log, or none from an earlier release.
+	RangeChecksums []byte `protobuf:"bytes,11,opt,name=range_checksums,json=rangeChecksums,proto3" json:"range_checksums,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DiskState) Reset() {
@@ -318,6 +320,13 @@ func (x *DiskState) GetClientState() []byte {
 func (x *DiskState) GetTiming() *DiskTiming {
 	if x != nil {
 		return x.Timing
+	}
+	return nil
+}
+
+func (x *DiskState) GetRangeChecksums() []byte {
+	if x != nil {
+		return x.RangeChecksums
 	}
 	return nil
 }
@@ -1093,12 +1102,13 @@ const file_internal_handoff_handoff_proto_rawDesc = "" +
 	"\x14is_failure_permanent\x18\n" +
 	" \x01(\bR\x12isFailurePermanent\x12&\n" +
 	"\x0fresume_delay_ns\x18\v \x01(\x03R\rresumeDelayNs\x12<\n" +
-	"\ffailure_side\x18\f \x01(\x0e2\x19.drainless.v1.FailureSideR\vfailureSide\"\x8b\x01\n" +
+	"\ffailure_side\x18\f \x01(\x0e2\x19.drainless.v1.FailureSideR\vfailureSide\"\xb4\x01\n" +
 	"\tDiskState\x12!\n" +
 	"\finflight_log\x18\x01 \x01(\fR\vinflightLog\x12!\n" +
 	"\fclient_state\x18\x02 \x01(\fR\vclientState\x128\n" +
 	"\x06timing\x18\n" +
-	" \x01(\v2 .drainless.handoff.v1.DiskTimingR\x06timing\"\x8f\x01\n" +
+	" \x01(\v2 .drainless.handoff.v1.DiskTimingR\x06timing\x12'\n" +
+	"\x0frange_checksums\x18\v \x01(\fR\x0erangeChecksums\"\x8f\x01\n" +
 	"\vCompletions\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x01 \x01(\x06R\tattemptId\x12\x1d\n" +

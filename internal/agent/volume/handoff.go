@@ -121,7 +121,9 @@ func (s *Set) Suspend() {
 // and the number of requests in it.
 func (s *Set) ExportState() (states []*handoff.DiskState, carriedCount int) {
 	for _, v := range s.volumes {
-		states = append(states, &handoff.DiskState{InflightLog: v.device.ExportLog(), ClientState: v.attachment.ExportState()})
+		states = append(states, &handoff.DiskState{
+			InflightLog: v.device.ExportLog(), RangeChecksums: v.device.ExportRangeChecksums(), ClientState: v.attachment.ExportState(),
+		})
 		carriedCount += v.device.GetPendingCount()
 	}
 	return states, carriedCount

@@ -184,6 +184,20 @@ func requireNoCompletionUntilFenced(t *testing.T, f *fixture) {
 	require.Len(t, completed, 2)
 }
 
+func TestHandoffCarriesTheRangeOfAPendingWrite(t *testing.T) {
+	source, destination := newFixture(t, Config{}), newFixture(t, Config{})
+	write := blktest.NewWrite(0, 0, make([]byte, vdisk.BlockBytes))
+	_, err := source.guest.Submit(write)
+	require.NoError(t, err)
+	require.NoError(t, source.startDevice())
+	source.guest.OverwriteHeader(write, virtioblk.Header{Type: virtioblk.TypeWrite, Sector: 8})
+	states, _ := source.set.ExportState()
+	require.NoError(t, destination.set.ImportState(states))
+	destination.guest = source.guest
+	require.NoError(t, destination.startDevice())
+	require.Empty(t, destination.getStorage().GetPending())
+}
+
 func TestDisksHaveACurrentOwnerOnlyWhileStartsArePermitted(t *testing.T) {
 	f := newFixture(t, Config{})
 	attachment := f.attachments[1]

@@ -212,6 +212,7 @@ func (v *volume) importState(state *handoff.DiskState) error {
 	if err := v.device.ImportLog(state.InflightLog); err != nil {
 		return err
 	}
+	v.device.ImportRangeChecksums(state.RangeChecksums)
 	v.importTiming(state.Timing)
 	return nil
 }

@@ -99,6 +99,7 @@ func (f *fixture) moveToNewHost() blk.StartConfig {
 	require.NoError(f.t, f.guest.MoveMemory(make([]byte, len(f.guest.Bytes))))
 	f.createDeviceWithEmptyLog()
 	require.NoError(f.t, f.device.ImportLog(exported))
+	f.device.ImportRangeChecksums(source.ExportRangeChecksums())
 	config := f.getStartConfig()
 	for index := range config.Queues {
 		config.Queues[index].Base = source.GetBase(index)

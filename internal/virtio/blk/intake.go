@@ -98,7 +98,7 @@ func (r *run) admitReplays() {
 	r.pendingCount, r.replayCount = len(logged), len(logged)
 	for _, entry := range logged {
 		req := r.parseRequest(r.queues[entry.queuePosition], entry.head)
-		if req == nil {
+		if req == nil || !r.checkReplayedRange(req, entry.head) {
 			return
 		}
 		if r.segmentCount > maxReplaySegmentCount {
@@ -155,6 +155,7 @@ func (r *run) takeRequests(q *queue, maxCount int) {
 		}
 		r.recordIntake(req, takenCount == 0)
 		q.log.Mark(head, r.nextCounter)
+		q.log.SetRangeChecksum(head, req.getRangeChecksum())
 		q.ring.ConsumeHead()
 		r.nextCounter++
 		r.pendingCount++

@@ -102,7 +102,7 @@ func (q *Queue) IsMarked(head uint16) bool { return q.entries[head].isInflight.L
 func (q *Queue) Mark(head uint16, counter uint64) {
 	q.entries[head].counter = counter
 	testhook.ReachCrashPoint("inflight.counter-stored")
-	q.entries[head].isInflight.Store(1)
+	q.entries[head].isInflight.Store(NoRangeChecksum)
 	testhook.ReachCrashPoint("inflight.marked")
 }
 

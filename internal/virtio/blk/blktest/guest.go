@@ -177,6 +177,11 @@ func (g *Guest) OverwriteData(request *Request, data []byte) {
 	}
 }
 
+// OverwriteHeader replaces the header of a submitted request that has no Boundaries.
+func (g *Guest) OverwriteHeader(request *Request, header virtioblk.Header) {
+	header.Encode(g.Bytes[request.readable[0].Address:])
+}
+
 func (g *Guest) readSegments(segments []virtqueue.Segment) []byte {
 	var contents []byte
 	for _, segment := range segments {
