@@ -5,6 +5,7 @@ package qemu
 import (
 	"bufio"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -34,6 +35,19 @@ func TestGuestThatWasSuspendedCanPowerOff(t *testing.T) {
 	})
 }
 
+// wakeWithoutAgent returns once the guest has written a line to its second serial port.
+func wakeWithoutAgent(t *testing.T, directory string) {
+	m, err := dialMonitor(directory)
+	require.NoError(t, err)
+	defer m.socket.Close()
+	shell, err := dialSocket(directory, "shell.sock")
+	require.NoError(t, err)
+	defer shell.Close()
+	require.NoError(t, m.execute("system_wakeup", "{}", nil))
+	_, err = bufio.NewReader(shell).ReadString('\n')
+	require.NoError(t, err)
+}
+
 // The guest has finished its resume before an agent maps its ACPI registers.
 func TestWokenGuestGetsNoPressOfThePowerButton(t *testing.T) {
 	t.Parallel()
@@ -41,17 +55,22 @@ func TestWokenGuestGetsNoPressOfThePowerButton(t *testing.T) {
 	v.waitForBootCount(1)
 	v.runUntilEvent("echo mem >/sys/power/state; echo resumed >/dev/ttyS1", "SUSPEND")
 	directory := v.getDirectory()
-	v.restartAgent(func() {
-		m, err := dialMonitor(directory)
-		require.NoError(t, err)
-		defer m.socket.Close()
-		shell, err := dialSocket(directory, "shell.sock")
-		require.NoError(t, err)
-		defer shell.Close()
-		require.NoError(t, m.execute("system_wakeup", "{}", nil))
-		_, err = bufio.NewReader(shell).ReadString('\n')
-		require.NoError(t, err)
-	})
+	v.restartAgent(func() { wakeWithoutAgent(t, directory) })
 	v.migrate()
 	require.Zero(t, v.readNumber("read count rest </sys/firmware/acpi/interrupts/ff_pwr_btn; echo $count"))
+}
+
+// The guest writes its ACPI registers while they are unmapped, and Linux repeats that after 10 s.
+func TestWokenGuestPowersOffBeforeItsRegistersAreMapped(t *testing.T) {
+	runOnEachVersion(t, func(t *testing.T, c *testCluster) {
+		v := c.createLinuxVM(1, "")
+		v.waitForBootCount(1)
+		v.runUntilEvent("echo mem >/sys/power/state; echo resumed >/dev/ttyS1; poweroff -f -n", "SUSPEND")
+		directory := v.getDirectory()
+		v.restartAgent(func() {
+			wakeWithoutAgent(t, directory)
+			time.Sleep(3 * time.Second)
+		})
+		v.waitForState("stopped")
+	})
 }
