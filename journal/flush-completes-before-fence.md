@@ -4,6 +4,8 @@
 
 **Cause.** A flush needs no storage, so it completed without any fence. A read or a write likewise waits only for the fence of its own segments.
 
-**Fix.** After a cold start, no device takes a request until every segment of every disk has its fence. A QEMU guest with a disk that its firmware leaves stopped therefore gets its first read up to 250 ms later. An agent's crash or a migration before that fence ends the wait early.
+**Fix.** After a cold start, no device takes a request until every segment of every disk has its fence. A QEMU guest with a disk that its firmware leaves stopped therefore gets its first read up to 250 ms later.
 
-**Test.** `TestColdStartTakesNoRequestUntilEveryDiskIsFenced`.
+**Second fix.** An agent's crash or a migration ended that wait, as a tester (a model) of guests read here. The partition's script with a kill of the new host's agent showed the same wrong read. The store client's state survives both, and its recovery is pending until the first fence. An adopted copy that was not yet held, and an incoming one, now wait if any disk has a pending recovery. A guest that moves during the recovery of a device reset also waits for all its fences. A destination of an earlier release does not wait.
+
+**Tests.** `TestColdStartTakesNoRequestUntilEveryDiskIsFenced` and `TestAdoptionAndHandoffContinueTheWaitOfAColdStart`.

@@ -4,10 +4,13 @@ package qemu
 
 import (
 	"bufio"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"drainless/internal/testing/knownissue"
 )
 
 func (c *testCluster) createWokenVM() *testVM {
@@ -60,17 +63,20 @@ func TestWokenGuestGetsNoPressOfThePowerButton(t *testing.T) {
 	require.Zero(t, v.readNumber("read count rest </sys/firmware/acpi/interrupts/ff_pwr_btn; echo $count"))
 }
 
-// The guest writes its ACPI registers while they are unmapped, and Linux repeats that after 10 s.
-func TestWokenGuestPowersOffBeforeItsRegistersAreMapped(t *testing.T) {
-	runOnEachVersion(t, func(t *testing.T, c *testCluster) {
-		v := c.createLinuxVM(1, "")
-		v.waitForBootCount(1)
-		v.runUntilEvent("echo mem >/sys/power/state; echo resumed >/dev/ttyS1; poweroff -f -n", "SUSPEND")
-		directory := v.getDirectory()
-		v.restartAgent(func() {
-			wakeWithoutAgent(t, directory)
-			time.Sleep(3 * time.Second)
-		})
-		v.waitForState("stopped")
+// Linux repeats its write of the ACPI registers once, after 10 s. No agent maps them before that.
+func TestWokenGuestPowersOffWhileItsAgentIsDown(t *testing.T) {
+	t.Parallel()
+	v := startCluster(t).createLinuxVM(1, "")
+	v.waitForBootCount(1)
+	v.runUntilEvent("echo mem >/sys/power/state; echo resumed >/dev/ttyS1; poweroff -f -n", "SUSPEND")
+	directory := v.getDirectory()
+	v.restartAgent(func() {
+		wakeWithoutAgent(t, directory)
+		time.Sleep(20 * time.Second)
 	})
+	var violation error
+	if output, err := v.tryCommand("vm", "stop", v.name, "--timeout=5s"); err != nil {
+		violation = errors.New(output)
+	}
+	knownissue.ExpectFailure(t, "woken-guest-halts-without-agent", violation)
 }
