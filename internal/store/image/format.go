@@ -135,10 +135,15 @@ func checkQEDHeader(header []byte) error {
 
 var singleFileVMDKPattern = regexp.MustCompile(`(?i)createType\s*=\s*"(monolithicSparse|streamOptimized)"`)
 
+// parentUUIDPattern does not match the null UUID of a base image.
+var parentUUIDPattern = regexp.MustCompile(`(?im)^ddb\.uuid\.parent\s*=\s*"[0-]*[1-9a-f]`)
+
 func checkVMDKHeader(header []byte) error {
 	switch capacitySectors := binary.LittleEndian.Uint64(header[12:]); {
 	case bytes.Contains(header, []byte("parentFileNameHint")):
 		return errBackingFile
+	case parentUUIDPattern.Match(header):
+		return errors.New("it is a differencing image of VirtualBox, and an import never opens its parent; merge them with 'VBoxManage clonemedium'")
 	// Without a capacity, QEMU opens the extents that the descriptor names.
 	case capacitySectors == 0 || !singleFileVMDKPattern.Match(header):
 		return errOtherFiles

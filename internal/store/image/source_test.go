@@ -116,6 +116,20 @@ func TestExternalReferencesAreRefusedWithoutBeingOpened(t *testing.T) {
 	}
 }
 
+func TestVMDKWithAParentUUIDIsRefused(t *testing.T) {
+	createRawImage(t)
+	runQEMUImage(t, "convert -O vmdk disk.raw disk.vmdk")
+	contents, err := os.ReadFile("disk.vmdk")
+	require.NoError(t, err)
+	const descriptorOffset, uuid = 512, `"0f1c2d34-5a6b-4c7d-8e9f-0a1b2c3d4e5f"`
+	endOffset := descriptorOffset + bytes.IndexByte(contents[descriptorOffset:], 0)
+	patchFile(t, "disk.vmdk", endOffset, "ddb.uuid.parent=\"00000000-0000-0000-0000-000000000000\"\nddb.uuid.parentmodification="+uuid+"\n")
+	_, err = readSource(t, "disk.vmdk")
+	require.NoError(t, err)
+	patchFile(t, "disk.vmdk", endOffset, "ddb.uuid.parent="+uuid)
+	requireRefusal(t, "disk.vmdk", "differencing image of VirtualBox")
+}
+
 func TestContainersAreRefused(t *testing.T) {
 	contents := createRawImage(t)[:1<<20]
 	var compressed, tarArchive, zipArchive bytes.Buffer
