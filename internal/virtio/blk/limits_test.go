@@ -137,3 +137,27 @@ func TestRepeatedFailuresAreReportedAtPowersOfTwo(t *testing.T) {
 	require.Len(t, f.failures, 15)
 	require.ErrorContains(t, f.failures[14], "failure 1024: queue 0 is malformed")
 }
+
+func TestWritesThatPassAWaitingReplayAreBounded(t *testing.T) {
+	const writeBytes, limitBytes = 1 << 20, 64 << 20
+	for _, readError := range []error{nil, errors.New("data loss")} {
+		f := newStoppedFixture(t, blktest.GuestConfig{QueueCount: 1, QueueSize: 2, MaxDataBytes: writeBytes})
+		f.startDevice()
+		partial := f.submitWrite(0, 0, sectorBytes, 1)
+		f.migrateGuest()
+		partialRead := f.getOperations()[0]
+		for range limitBytes / writeBytes {
+			overwrite := f.submitWrite(0, writeBytes, writeBytes, 2)
+			f.storage.Complete(f.getOperations()[1:]...)
+			f.requireCompleted(overwrite)
+		}
+		last := f.submitWrite(0, writeBytes, writeBytes, 3)
+		require.Equal(t, 1, f.device.GetPendingCount())
+		if readError != nil {
+			f.storage.Fail(partialRead, readError)
+		}
+		f.storage.CompleteAll()
+		f.requireCompleted(partial, last)
+		require.True(t, f.getSession().IsReplayEnded())
+	}
+}
