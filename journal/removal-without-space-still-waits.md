@@ -4,6 +4,6 @@
 
 **Cause.** [The refusal](removal-from-full-cluster-hangs.md) counted each node below 82% as a target, whatever the replica's size.
 
-**Fix.** Such a node gets the same checks as an overfull one. The check is per replica: if each fits and their sum does not, the removal still moves some and then waits, and `store list` names the cause.
+**Fix.** Such a node gets the same checks as an overfull one. The sum of the replicas must also fit in the other nodes' total space. That check is skipped while sizes change, and if a segment is degraded, since a partial removal may repair it. A removal that is accepted and runs out of space waits, and `store list` names the cause.
 
-**Test.** `TestRemovalIsRefusedIfNoReplicaFitsBelowTheMoveLimit`. `TestRemovalIsRefusedIfItsReplicasExceedTheTotalSpace` shows the remaining wait, `removal-beyond-total-space-waits`, and is expected to fail.
+**Test.** `TestRemovalIsRefusedIfNoReplicaFitsBelowTheMoveLimit` and `TestRemovalIsRefusedIfItsReplicasExceedTheTotalSpace`.

@@ -11,7 +11,6 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
-	"drainless/internal/testing/knownissue"
 	"drainless/internal/testing/simhost"
 )
 
@@ -234,11 +233,8 @@ func TestRemovalIsRefusedIfItsReplicasExceedTheTotalSpace(t *testing.T) {
 	c.setSpace(21, c.stores...)
 	c.createDisks(20)
 	c.sleep(5 * time.Second)
-	var violation error
-	if _, err := call(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"}); err != nil {
-		require.ErrorContains(t, err, "free space")
-	} else if c.sleep(10 * time.Minute); c.stores[0].GetReplicaCount() > 0 {
-		violation = fmt.Errorf("the removal was accepted, and waits with %d replicas on store-0", c.stores[0].GetReplicaCount())
-	}
-	knownissue.ExpectFailure(t, "removal-beyond-total-space-waits", violation)
+	requireRefusal(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"}, codes.FailedPrecondition, "exceed the free space")
+	c.addStores(1)
+	mustCall(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"})
+	c.waitForRemoval("store-0")
 }

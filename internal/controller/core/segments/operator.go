@@ -49,10 +49,37 @@ func (m *Manager) findRemovalObstacle(s *Store) string {
 				r.group.index, r.group.disk.Name, first.store.Name, second.store.Name)
 		}
 	}
+	if missingBytes := m.estimateRemovalShortfall(s, targets); missingBytes > 0 {
+		return fmt.Sprintf("its replicas exceed the free space that moves may use on the other store nodes by about %d bytes; add a store node first", missingBytes)
+	}
 	if s.isPresent() && !m.config.HasJointConfigurations() {
 		return "its replicas cannot be copied before they are replaced until every node is upgraded, as `cluster status` shows; finish the upgrade, or stop the node first"
 	}
 	return ""
+}
+
+// estimateRemovalShortfall returns a low estimate of the bytes of s that all of targets together cannot take.
+// It is zero while a size is unknown or changing, and if a segment of s is degraded, which a partial removal may repair.
+func (m *Manager) estimateRemovalShortfall(s *Store, targets []*Store) int64 {
+	var missingBytes int64
+	for _, r := range s.replicas {
+		if r.group.isDegraded || r.group.move != nil || !s.isPresent() || s.heartbeat.GetDiskError() != "" {
+			return 0
+		}
+		missingBytes += r.group.estimateLiveBytes()
+	}
+	missingBytes = min(missingBytes, s.getLiveBytes())
+	for _, target := range targets {
+		if target.IsRemoved {
+			continue
+		}
+		capacityBytes := target.heartbeat.GetCapacityBytes()
+		if capacityBytes == 0 || target.outgoingCount > 0 || m.getTimeSince(target.moveEndTime) < freedSpaceTimeout {
+			return 0
+		}
+		missingBytes -= max(0, int64(target.getRemovalShare()*float64(capacityBytes))-target.getLiveBytes())
+	}
+	return max(0, missingBytes)
 }
 
 // canReceiveRemoval reports whether s can take liveBytes of a removed store, now or after its evictions.
