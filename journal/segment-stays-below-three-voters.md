@@ -1,5 +1,9 @@
-# A segment stayed below three voters
+# A peer's read error left a restarted replica unverified
 
-**Found by** the simulation, in one of 50,000 seeds at commit dbeeca8. Two minutes after the last fault, the VM ran and a segment had fewer than three voters. The faults included store crashes, read errors and a false confirmation. No check of the data had failed.
+**Found by** the simulation, in one of 50,000 seeds (14000031904). Two minutes after the last fault, a segment was still degraded.
 
-**Open.** The cause was not traced, and there is no test. `make simulate SIMULATE_FLAGS='-trace 14000031904'` repeats it at that commit.
+**Cause.** A catch-up in which the peer had a read error does not count for verification. It was repeated only while a block was damaged or missing. Here the other peer had supplied the block, and the disk was idle.
+
+**Fix.** An unverified replica repeats such a catch-up after 5 s.
+
+**Test.** `TestVerificationIsRepeatedAfterAReadError`.

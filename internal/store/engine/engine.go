@@ -212,12 +212,26 @@ func (e *Engine) SetIncarnation(incarnation uint64) (Position, error) {
 
 // SetNodeMetadata replaces the node's blob.
 func (e *Engine) SetNodeMetadata(metadata []byte) (Position, error) {
+	return e.setNodeMetadata(metadata, false)
+}
+
+// SetBootMetadata is SetNodeMetadata for the one call without which a process cannot start. Like
+// Open, it may use every reserve, unless the log has no blob yet or no checkpoint after lost commits.
+func (e *Engine) SetBootMetadata(metadata []byte) (Position, error) {
+	return e.setNodeMetadata(metadata, true)
+}
+
+func (e *Engine) setNodeMetadata(metadata []byte, isBoot bool) (Position, error) {
 	if err := validateMetadata(metadata); err != nil {
 		return 0, err
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return e.mutate(appendNodeRecord(e.record[:0], e.index.incarnation, e.index.bootCount, metadata), e.getMetadataReserve())
+	keptFileCount := e.getMetadataReserve()
+	if isBoot && len(e.index.nodeMetadata) > 0 && !e.superblock.hasLostCommits {
+		keptFileCount = 0
+	}
+	return e.mutate(appendNodeRecord(e.record[:0], e.index.incarnation, e.index.bootCount, metadata), keptFileCount)
 }
 
 // GetNodeMetadata returns the node's blob, which the caller must not modify.

@@ -123,15 +123,15 @@ func (s *segment) hasSearchedVoters() bool {
 	return searchedCount >= vdisk.ReplicaCount-1
 }
 
-// finishVoterSearch records a finished catch-up, and repeats it while blocks are damaged:
-// the peer's read error may end, or it may be repaired from elsewhere.
+// finishVoterSearch records a finished catch-up, and repeats it while blocks are damaged or a read
+// error keeps the replica unverified: the peer's read error may end, or it may be repaired from elsewhere.
 func (t *transfer) finishVoterSearch() {
 	s := t.pair.segment
 	if s.search.voters == nil {
 		s.search.voters = map[string]voterSearch{}
 	}
 	s.search.voters[t.pair.peer.name] = voterSearch{round: t.getSearchedRound(), lackingBlockCount: t.lackingBlockCount}
-	if blockCount := len(s.corrupt) + t.lackingBlockCount; blockCount > 0 {
+	if blockCount := len(s.corrupt) + t.lackingBlockCount; blockCount > 0 || t.hasReadError && !s.isVerified() {
 		t.pair.peer.schedulePair(t.pair, s.node.config.Now()+CompareDelay+time.Duration(blockCount)*retryDelayPerBlock)
 	}
 }

@@ -120,7 +120,8 @@ func (w *witness) load(n *Node) error {
 	if w.tagger, err = newTagger(w.tagKey); err != nil {
 		return err
 	}
-	return w.saveMetadata()
+	_, err = n.engine.SetBootMetadata(wire.Marshal(w.serializeFields))
+	return err
 }
 
 // isForeignBoot reports whether position names a boot other than this process.

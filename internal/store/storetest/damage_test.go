@@ -1,6 +1,7 @@
 package storetest_test
 
 import (
+	"errors"
 	"syscall"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"drainless/internal/store/replica"
 	"drainless/internal/store/storetest"
 	"drainless/internal/store/wire"
+	"drainless/internal/testing/knownissue"
 )
 
 // replaceOnlyIntactVoter replaces node 2, which is down and has the only intact copy of the value 1.
@@ -239,4 +241,55 @@ func TestLearnerCopiesAgainAfterAReadError(t *testing.T) {
 	f.Nodes[0].FileSystem.SetReadError(nil)
 	f.waitForRebuild()
 	require.Equal(t, value(1), f.getStored(3, 0))
+}
+
+// Node 2 supplies the block that node 1 could not read, so no damage remains to repeat the catch-up from node 1.
+func TestVerificationIsRepeatedAfterAReadError(t *testing.T) {
+	f := newFixture(t)
+	holdBlocksFrom := func(node *storetest.Node) {
+		f.hold(func(packet *storetest.Packet) bool {
+			return packet.From == node.Name && isRepair(packet) && packet.Message.GetPayloadBytes() > 0
+		})
+	}
+	o := f.coldStart("a")
+	f.RunFor(quietPeriod)
+	f.Nodes[0].Crash()
+	f.write(o, 0, 1)
+	f.RunFor(scriptTimeout)
+	o.host.Crash()
+	f.Nodes[1].FileSystem.SetReadError(syscall.EIO)
+	holdBlocksFrom(f.Nodes[2])
+	f.Nodes[0].Start()
+	f.RunFor(scriptTimeout)
+	holdBlocksFrom(f.Nodes[1])
+	f.RunFor(scriptTimeout)
+	f.Nodes[1].FileSystem.SetReadError(nil)
+	f.Network.ReleaseHeld(func(packet *storetest.Packet) bool { return packet.From == f.Nodes[2].Name })
+	f.RunFor(quietPeriod)
+	require.Equal(t, value(1), f.getStored(0, 0))
+	require.True(t, f.getReport(0).IsUnverified)
+	f.releaseAll()
+	f.waitUntil(func() bool { return !f.getReport(0).IsUnverified })
+}
+
+func TestAbandoningAVoterWithoutASpareNodeFailsTheReadOfADamagedBlock(t *testing.T) {
+	f := newFixture(t)
+	o := f.coldStart("a")
+	f.RunFor(quietPeriod)
+	f.Nodes[1].Crash()
+	f.write(o, 0, 1)
+	f.RunFor(quietPeriod)
+	incarnation := f.Nodes[2].Engine.GetNodeState().Incarnation
+	f.Nodes[2].Crash()
+	f.corruptStored(0, 1)
+	f.Nodes[1].Start()
+	read := f.submit(o, newRead(0, 1))
+	f.requirePending(read)
+	require.Equal(t, []value{0}, f.read(o, 1, 1))
+	f.Authority.AbandonIncarnations(incarnation)
+	var violation error
+	if !f.RunUntil(scriptTimeout, func() bool { return f.finished[read] }) {
+		violation = errors.New("the read is pending although the absent voter is abandoned")
+	}
+	knownissue.ExpectFailure(t, "abandon-without-spare-keeps-waiting", violation)
 }
