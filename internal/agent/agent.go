@@ -51,6 +51,8 @@ type agent struct {
 	vms map[uint64]*vm
 	// session is the latest connection to a controller, or nil.
 	session *controlSession
+	// releaseMark is never nil, and is replaced instead of modified.
+	releaseMark *nodepb.ReleaseMark
 }
 
 // Run serves until ctx ends. The process must then exit, which leaves the
@@ -87,6 +89,7 @@ func Run(ctx context.Context, config Config) error {
 		}),
 		vms: map[uint64]*vm{},
 	}
+	a.loadReleaseMark()
 	a.bufferBudget = blk.NewBudget(blk.DefaultBudgetBytes)
 	config.QEMU.Precopies = &qemu.PrecopySet{}
 	defer config.QEMU.Precopies.AbortAll()
@@ -150,6 +153,7 @@ func (a *agent) listVMs() []*vm {
 func (a *agent) attachSession(session *controlSession) *nodepb.HostHello {
 	a.mutex.Lock()
 	a.session = session
+	releaseMark := a.releaseMark
 	a.mutex.Unlock()
 
 	hello := &nodepb.HostHello{
@@ -163,6 +167,7 @@ func (a *agent) attachSession(session *controlSession) *nodepb.HostHello {
 		CpuCount:       a.config.CPUCount,
 		FailureDomain:  a.config.FailureDomain,
 		Labels:         a.config.Labels,
+		ReleaseMark:    releaseMark,
 		Networks:       slices.Sorted(maps.Keys(a.config.Networks)),
 	}
 	for _, v := range a.listVMs() {

@@ -23,6 +23,10 @@ func (a *agent) executeCommand(command *nodepb.HostCommand, reply handoff.Reply)
 		a.releaseBarrier(body.ReleaseBarrier)
 		reply(handoff.NewReply(nil))
 		return nil
+	case *nodepb.HostCommand_SetReleaseMark:
+		a.setReleaseMark(body.SetReleaseMark)
+		reply(handoff.NewReply(nil))
+		return nil
 	case *nodepb.HostCommand_CheckHealth:
 		go func() { reply(a.answerHealthCheck(body.CheckHealth)) }()
 		return nil

@@ -23,6 +23,7 @@ import (
 //	records/VM.end         the final state of an ended copy, until the controller has it
 //	pid-namespace-N        empty; N is that of the agent which has started the copies
 //	floors                 the floorTable of VMs without a record
+//	release-mark           the nodepb.ReleaseMark, if this boot has had one
 //	copies/VM-GRANT/       one copy: its assignment, its VMM's files, and for each
 //	                       disk N the files N.log, N.state and N.sock
 //

@@ -16,9 +16,15 @@ import (
 
 const holderReason = "host-1 has a grant of the disk"
 
+func (c *testCluster) restoreController(backupPath string) {
+	controller := c.GetNode("controller-0")
+	require.NoError(c.t, controller.WipeData())
+	c.startExtraProcess(controller.Name, "--listen", controller.Address, "--data-directory", controller.DataDirectory, "--restore-from", backupPath)
+}
+
 // restoreWithoutHolder restores a backup whose inventory lacks host-1, while only the guests of that host run.
 func (c *testCluster) restoreWithoutHolder(afterBackup string) {
-	controller, backupPath := c.GetNode("controller-0"), filepath.Join(c.t.TempDir(), "backup")
+	backupPath := filepath.Join(c.t.TempDir(), "backup")
 	c.powerOffHost("host-1")
 	c.runCommand("host confirm-down host-1")
 	c.runCommand("host remove host-1")
@@ -29,8 +35,7 @@ func (c *testCluster) restoreWithoutHolder(afterBackup string) {
 	c.powerOffHost("host-0")
 	c.startNode("host-0")
 	c.GetNode("host-1").Kill()
-	require.NoError(c.t, controller.WipeData())
-	c.startExtraProcess(controller.Name, "--listen", controller.Address, "--data-directory", controller.DataDirectory, "--restore-from", backupPath)
+	c.restoreController(backupPath)
 	c.waitUntil("the other nodes have connected", func() bool {
 		status := c.getStatus()
 		return status.ConnectedHostCount == 1 && status.ConnectedStoreCount == 3
@@ -64,6 +69,27 @@ func TestDiskOfAVMThatTheBackupLacksIsNotDeleted(t *testing.T) {
 	c.waitUntil("the VM is adopted", func() bool { return strings.Contains(c.runCommand("vm list"), "web") })
 	c.requireFailure("disk delete used", `attached to VM "web"`)
 	c.requireProgress("web")
+}
+
+func TestHostThatALaterWaveReleasedIsCordonedAfterARestore(t *testing.T) {
+	c := startCluster(t, cluster.Config{})
+	backupPath, hostsPath := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "hosts")
+	require.NoError(t, os.WriteFile(hostsPath, []byte("host-1\n"), 0o600))
+	c.runCommand("controller backup " + backupPath)
+	c.runCommand("wave start --acknowledge --no-wait --hosts " + hostsPath)
+	c.waitUntil("host-1 is safe", func() bool { return c.getHost("host-1").IsSafeToReboot })
+	c.GetNode("host-1").Kill()
+	c.restoreController(backupPath)
+	c.startNode("host-1")
+	c.waitForConnection("host-1", true)
+	require.True(t, c.getHost("host-1").IsCordoned)
+	c.requireFailure("host uncordon host-1", "may be about to reboot")
+
+	c.powerOffHost("host-1")
+	c.waitForConnection("host-1", false)
+	c.startNode("host-1")
+	c.waitForConnection("host-1", true)
+	c.runCommand("host uncordon host-1")
 }
 
 func TestCopyDoesNotDisplaceAFrozenStoreNode(t *testing.T) {

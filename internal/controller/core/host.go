@@ -37,6 +37,10 @@ type host struct {
 	reports map[uint64]*nodepb.CopyReport
 	// calls is keyed by command id.
 	calls map[uint64]*call
+	// releaseMark is the latest that this session has sent or reported. It is nil if the host is disconnected or stores none.
+	releaseMark *nodepb.ReleaseMark
+	// isReleaseMarkPending is set until the host has reported releaseMark.
+	isReleaseMarkPending bool
 
 	// vms are those for which it is the owner, a start's target or a side of an open attempt.
 	vms []*vm
@@ -105,6 +109,7 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 		IsCordoned: h.IsCordoned, WaveId: h.WaveId, Rollout: h.Rollout, Maintenance: h.Maintenance, Features: hello.Features,
 		KernelVersion: truncateReason(hello.KernelVersion), AgentVersion: truncateReason(hello.AgentVersion),
 		HasOperatorCordon: h.HasOperatorCordon, HasFormerAddress: h.HasFormerAddress || h.HandoffAddress != "" && h.HandoffAddress != hello.HandoffAddress,
+		ReleaseMarkSequence: h.ReleaseMarkSequence,
 	}
 	// Release 1396873 cleared the cordon of a host that it removed.
 	if h.IsRemoved && (h.IsCordoned || c.describeMaintenance(h) != "") {
@@ -125,6 +130,7 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 	c.noteBoot(h, time.Duration(hello.UptimeNs))
 	c.counts.connectedHosts++
 	c.hostsByName.Set(name, h)
+	c.applyReleaseMark(h, hello.ReleaseMark)
 	c.noteNodeTerm(name, func() record.Record { return h.Host }, hello.HighestTerm)
 	c.advanceUnreportedHost()
 	for _, report := range hello.Copies {
@@ -156,6 +162,7 @@ func (c *Core) DisconnectHost(name string) {
 		c.vmQueue.push(h.calls[commandID].vm)
 	}
 	h.session, h.controller, h.reports, h.calls = 0, "", nil, nil
+	h.releaseMark, h.isReleaseMarkPending = nil, false
 	h.disconnectTime = c.now
 	c.counts.connectedHosts--
 	c.queueHostAndVMs(h)
@@ -183,6 +190,9 @@ func (c *Core) HandleHostMessage(name string, message *nodepb.HostMessage) {
 		c.applyCopyReport(h, body.Copy)
 	case *nodepb.HostMessage_Result:
 		c.applyResult(h, body.Result)
+	case *nodepb.HostMessage_ReleaseMark:
+		c.applyReleaseMark(h, body.ReleaseMark)
+		c.hostQueue.push(h)
 	case *nodepb.HostMessage_Reply:
 		if answered := h.calls[body.Reply.CommandId]; answered != nil {
 			delete(h.calls, body.Reply.CommandId)

@@ -268,7 +268,7 @@ func (c *Core) setWaveState(w *wave, state apiv1.WaveState, reason string) {
 
 // noteHostSafe is called whenever a host of the wave is found safe to reboot.
 func (c *Core) noteHostSafe(member *waveHost) {
-	if member.Phase != hostDraining || member.wave.stored.State == waveAborted {
+	if member.Phase != hostDraining || member.wave.stored.State == waveAborted || !c.requireReleaseMark(member) {
 		return
 	}
 	member.SafeUnixNs, member.timeoutStart = c.now.UnixNano(), c.now

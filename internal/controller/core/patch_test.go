@@ -355,6 +355,7 @@ func TestAbortKeepsACordonFromBeforeTheWave(t *testing.T) {
 func TestUncordonedHostCannotBeClaimedOrAcknowledged(t *testing.T) {
 	c := newCluster(t, 1, 2, 3)
 	c.startWave(&apiv1.WavePolicy{NeedsAcknowledgement: true}, "host-0")
+	c.waitForPhase(hostSafe)
 	requireRefusal(c, asQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"host-0"}}, codes.FailedPrecondition, "may be about to reboot")
 	mustCall(c, asQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"host-0"}, Force: true})
 	require.Empty(t, c.claimHosts(0))

@@ -9,6 +9,7 @@ import (
 // reconcileHost releases a host of a drain or a wave once nothing depends on its machine.
 func (c *Core) reconcileHost(h *host) {
 	c.updatePlacement(h)
+	c.updateReleaseMark(h)
 	if !h.IsCordoned || len(h.vms) > 0 || !h.isConnected() && !h.IsConfirmedDown || h.IsRemoved {
 		return
 	}

@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/record"
-	"drainless/internal/testing/knownissue"
 )
 
 const (
@@ -319,18 +317,4 @@ func TestRebootDoesNotReplaceTheAcknowledgementOfAnEndedHost(t *testing.T) {
 			require.EqualValues(t, 1, c.waitForDrain(drainID).EmptiedHostCount)
 		})
 	}
-}
-
-func TestHostWithAnOpenHookGetsNoVMAfterARestore(t *testing.T) {
-	c := newCluster(t, 1, 2, 3)
-	c.createVM("vm", "host-0")
-	backup := c.takeMarkedBackup()
-	c.startHook()
-	c.restoreEtcd(backup)
-	c.waitForAgreement()
-	var violation error
-	if c.createVM("new", "").Host == "host-0" {
-		violation = errors.New("host-0 got a new VM while its hook was running")
-	}
-	knownissue.ExpectFailure(t, "restore-forgets-later-wave", violation)
 }

@@ -70,6 +70,8 @@ func (m *hostMirror) apply(message *nodepb.HostMessage) (*relay.Envelope, error)
 		}
 	case *nodepb.HostMessage_Copy:
 		m.applyCopy(body.Copy)
+	case *nodepb.HostMessage_ReleaseMark:
+		m.description.ReleaseMark = body.ReleaseMark
 	case *nodepb.HostMessage_Result:
 		m.results[body.Result.AttemptId] = body.Result
 	}

@@ -46,6 +46,8 @@ type Host struct {
 	// The rollout of the last wave that patched it.
 	Rollout     string           `protobuf:"bytes,11,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	Maintenance *HostMaintenance `protobuf:"bytes,20,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
+	// The highest ReleaseMark.sequence that these records account for.
+	ReleaseMarkSequence uint64 `protobuf:"varint,60,opt,name=release_mark_sequence,json=releaseMarkSequence,proto3" json:"release_mark_sequence,omitempty"`
 	// The record stays, confirmed down, because replicas can still name the host.
 	IsRemoved bool `protobuf:"varint,16,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
 	// Absent for an agent that reports none.
@@ -200,6 +202,13 @@ func (x *Host) GetMaintenance() *HostMaintenance {
 	return nil
 }
 
+func (x *Host) GetReleaseMarkSequence() uint64 {
+	if x != nil {
+		return x.ReleaseMarkSequence
+	}
+	return 0
+}
+
 func (x *Host) GetIsRemoved() bool {
 	if x != nil {
 		return x.IsRemoved
@@ -239,7 +248,7 @@ var File_internal_controller_record_host_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_host_proto_rawDesc = "" +
 	"\n" +
-	"%internal/controller/record/host.proto\x12\x13drainless.record.v1\x1a%internal/controller/record/wave.proto\x1a internal/rpc/nodepb/origin.proto\"\xee\x06\n" +
+	"%internal/controller/record/host.proto\x12\x13drainless.record.v1\x1a%internal/controller/record/wave.proto\x1a internal/rpc/nodepb/origin.proto\"\xa2\a\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12'\n" +
@@ -258,7 +267,8 @@ const file_internal_controller_record_host_proto_rawDesc = "" +
 	"\awave_id\x18\n" +
 	" \x01(\x06R\x06waveId\x12\x18\n" +
 	"\arollout\x18\v \x01(\tR\arollout\x12F\n" +
-	"\vmaintenance\x18\x14 \x01(\v2$.drainless.record.v1.HostMaintenanceR\vmaintenance\x12\x1d\n" +
+	"\vmaintenance\x18\x14 \x01(\v2$.drainless.record.v1.HostMaintenanceR\vmaintenance\x122\n" +
+	"\x15release_mark_sequence\x18< \x01(\x04R\x13releaseMarkSequence\x12\x1d\n" +
 	"\n" +
 	"is_removed\x18\x10 \x01(\bR\tisRemoved\x12,\n" +
 	"\x06origin\x18\x0e \x01(\v2\x14.drainless.v1.OriginR\x06origin\x12\x1a\n" +

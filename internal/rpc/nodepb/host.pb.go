@@ -99,6 +99,7 @@ type HostMessage struct {
 	//	*HostMessage_Copy
 	//	*HostMessage_Result
 	//	*HostMessage_Reply
+	//	*HostMessage_ReleaseMark
 	Body          isHostMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -186,6 +187,15 @@ func (x *HostMessage) GetReply() *CommandReply {
 	return nil
 }
 
+func (x *HostMessage) GetReleaseMark() *ReleaseMark {
+	if x != nil {
+		if x, ok := x.Body.(*HostMessage_ReleaseMark); ok {
+			return x.ReleaseMark
+		}
+	}
+	return nil
+}
+
 type isHostMessage_Body interface {
 	isHostMessage_Body()
 }
@@ -211,6 +221,11 @@ type HostMessage_Reply struct {
 	Reply *CommandReply `protobuf:"bytes,5,opt,name=reply,proto3,oneof"`
 }
 
+type HostMessage_ReleaseMark struct {
+	// The host's mark after each HostCommand.set_release_mark.
+	ReleaseMark *ReleaseMark `protobuf:"bytes,60,opt,name=release_mark,json=releaseMark,proto3,oneof"`
+}
+
 func (*HostMessage_Hello) isHostMessage_Body() {}
 
 func (*HostMessage_Heartbeat) isHostMessage_Body() {}
@@ -220,6 +235,8 @@ func (*HostMessage_Copy) isHostMessage_Body() {}
 func (*HostMessage_Result) isHostMessage_Body() {}
 
 func (*HostMessage_Reply) isHostMessage_Body() {}
+
+func (*HostMessage_ReleaseMark) isHostMessage_Body() {}
 
 type HostHello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -245,7 +262,9 @@ type HostHello struct {
 	// The features of the agent's build.
 	Features []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
 	// The time since its kernel started, or zero if the agent reports none.
-	UptimeNs      int64 `protobuf:"varint,40,opt,name=uptime_ns,json=uptimeNs,proto3" json:"uptime_ns,omitempty"`
+	UptimeNs int64 `protobuf:"varint,40,opt,name=uptime_ns,json=uptimeNs,proto3" json:"uptime_ns,omitempty"`
+	// Absent if the agent stores none. Empty until the first one of this boot.
+	ReleaseMark   *ReleaseMark `protobuf:"bytes,60,opt,name=release_mark,json=releaseMark,proto3" json:"release_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -392,6 +411,68 @@ func (x *HostHello) GetUptimeNs() int64 {
 	return 0
 }
 
+func (x *HostHello) GetReleaseMark() *ReleaseMark {
+	if x != nil {
+		return x.ReleaseMark
+	}
+	return nil
+}
+
+// ReleaseMark says whether a wave may reboot the host. The host keeps the one with the highest
+// sequence until its boot ends, so a restore of the controllers' records cannot remove it.
+type ReleaseMark struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Zero if no wave may reboot the host.
+	WaveId        uint64 `protobuf:"fixed64,2,opt,name=wave_id,json=waveId,proto3" json:"wave_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseMark) Reset() {
+	*x = ReleaseMark{}
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseMark) ProtoMessage() {}
+
+func (x *ReleaseMark) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseMark.ProtoReflect.Descriptor instead.
+func (*ReleaseMark) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ReleaseMark) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *ReleaseMark) GetWaveId() uint64 {
+	if x != nil {
+		return x.WaveId
+	}
+	return 0
+}
+
 // BootCheck is what a host has found of an earlier boot on its machine.
 type BootCheck struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -404,7 +485,7 @@ type BootCheck struct {
 
 func (x *BootCheck) Reset() {
 	*x = BootCheck{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[2]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +497,7 @@ func (x *BootCheck) String() string {
 func (*BootCheck) ProtoMessage() {}
 
 func (x *BootCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[2]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +510,7 @@ func (x *BootCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootCheck.ProtoReflect.Descriptor instead.
 func (*BootCheck) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{2}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BootCheck) GetBootId() uint64 {
@@ -454,7 +535,7 @@ type HostHeartbeat struct {
 
 func (x *HostHeartbeat) Reset() {
 	*x = HostHeartbeat{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[3]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +547,7 @@ func (x *HostHeartbeat) String() string {
 func (*HostHeartbeat) ProtoMessage() {}
 
 func (x *HostHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[3]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +560,7 @@ func (x *HostHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHeartbeat.ProtoReflect.Descriptor instead.
 func (*HostHeartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{3}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{4}
 }
 
 // CopyReport is everything that a host knows about one VM. It replaces the
@@ -537,7 +618,7 @@ type CopyReport struct {
 
 func (x *CopyReport) Reset() {
 	*x = CopyReport{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[4]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +630,7 @@ func (x *CopyReport) String() string {
 func (*CopyReport) ProtoMessage() {}
 
 func (x *CopyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[4]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +643,7 @@ func (x *CopyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyReport.ProtoReflect.Descriptor instead.
 func (*CopyReport) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{4}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CopyReport) GetHasExitingVmm() bool {
@@ -744,6 +825,7 @@ type HostCommand struct {
 	//	*HostCommand_Describe
 	//	*HostCommand_CheckHealth
 	//	*HostCommand_CheckBoot
+	//	*HostCommand_SetReleaseMark
 	Body isHostCommand_Body `protobuf_oneof:"body"`
 	// The leader's term, or zero from a release that sends none. A host refuses a
 	// command for a VM once it has had one of a higher term for that VM.
@@ -756,7 +838,7 @@ type HostCommand struct {
 
 func (x *HostCommand) Reset() {
 	*x = HostCommand{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[5]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +850,7 @@ func (x *HostCommand) String() string {
 func (*HostCommand) ProtoMessage() {}
 
 func (x *HostCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[5]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +863,7 @@ func (x *HostCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostCommand.ProtoReflect.Descriptor instead.
 func (*HostCommand) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{5}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HostCommand) GetCommandId() uint64 {
@@ -906,6 +988,15 @@ func (x *HostCommand) GetCheckBoot() *CheckBoot {
 	return nil
 }
 
+func (x *HostCommand) GetSetReleaseMark() *ReleaseMark {
+	if x != nil {
+		if x, ok := x.Body.(*HostCommand_SetReleaseMark); ok {
+			return x.SetReleaseMark
+		}
+	}
+	return nil
+}
+
 func (x *HostCommand) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
@@ -972,6 +1063,11 @@ type HostCommand_CheckBoot struct {
 	CheckBoot *CheckBoot `protobuf:"bytes,13,opt,name=check_boot,json=checkBoot,proto3,oneof"`
 }
 
+type HostCommand_SetReleaseMark struct {
+	// Only for a host whose Hello has a release_mark.
+	SetReleaseMark *ReleaseMark `protobuf:"bytes,60,opt,name=set_release_mark,json=setReleaseMark,proto3,oneof"`
+}
+
 func (*HostCommand_Start) isHostCommand_Body() {}
 
 func (*HostCommand_Stop) isHostCommand_Body() {}
@@ -996,6 +1092,8 @@ func (*HostCommand_CheckHealth) isHostCommand_Body() {}
 
 func (*HostCommand_CheckBoot) isHostCommand_Body() {}
 
+func (*HostCommand_SetReleaseMark) isHostCommand_Body() {}
+
 // CheckHealth asks whether the host can run VMs. The reply comes within 30 s.
 type CheckHealth struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1009,7 +1107,7 @@ type CheckHealth struct {
 
 func (x *CheckHealth) Reset() {
 	*x = CheckHealth{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[6]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1119,7 @@ func (x *CheckHealth) String() string {
 func (*CheckHealth) ProtoMessage() {}
 
 func (x *CheckHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[6]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1132,7 @@ func (x *CheckHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckHealth.ProtoReflect.Descriptor instead.
 func (*CheckHealth) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{6}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CheckHealth) GetSpecs() []*v1.VmSpec {
@@ -1063,7 +1161,7 @@ type CheckBoot struct {
 
 func (x *CheckBoot) Reset() {
 	*x = CheckBoot{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[7]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1173,7 @@ func (x *CheckBoot) String() string {
 func (*CheckBoot) ProtoMessage() {}
 
 func (x *CheckBoot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[7]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1186,7 @@ func (x *CheckBoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckBoot.ProtoReflect.Descriptor instead.
 func (*CheckBoot) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{7}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CheckBoot) GetBootId() uint64 {
@@ -1126,7 +1224,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[8]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1236,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[8]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1249,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{8}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Assignment) GetSpec() *v1.VmSpec {
@@ -1225,7 +1323,7 @@ type DiskAssignment struct {
 
 func (x *DiskAssignment) Reset() {
 	*x = DiskAssignment{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[9]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1335,7 @@ func (x *DiskAssignment) String() string {
 func (*DiskAssignment) ProtoMessage() {}
 
 func (x *DiskAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[9]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1348,7 @@ func (x *DiskAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskAssignment.ProtoReflect.Descriptor instead.
 func (*DiskAssignment) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{9}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DiskAssignment) GetGrant() []byte {
@@ -1308,7 +1406,7 @@ type StartCopy struct {
 
 func (x *StartCopy) Reset() {
 	*x = StartCopy{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[10]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1418,7 @@ func (x *StartCopy) String() string {
 func (*StartCopy) ProtoMessage() {}
 
 func (x *StartCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[10]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1431,7 @@ func (x *StartCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartCopy.ProtoReflect.Descriptor instead.
 func (*StartCopy) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{10}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StartCopy) GetAssignment() *Assignment {
@@ -1363,7 +1461,7 @@ type EndedGrants struct {
 
 func (x *EndedGrants) Reset() {
 	*x = EndedGrants{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[11]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1473,7 @@ func (x *EndedGrants) String() string {
 func (*EndedGrants) ProtoMessage() {}
 
 func (x *EndedGrants) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[11]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1486,7 @@ func (x *EndedGrants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedGrants.ProtoReflect.Descriptor instead.
 func (*EndedGrants) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{11}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EndedGrants) GetHost() string {
@@ -1428,7 +1526,7 @@ type StopCopy struct {
 
 func (x *StopCopy) Reset() {
 	*x = StopCopy{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[12]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1538,7 @@ func (x *StopCopy) String() string {
 func (*StopCopy) ProtoMessage() {}
 
 func (x *StopCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[12]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1551,7 @@ func (x *StopCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopCopy.ProtoReflect.Descriptor instead.
 func (*StopCopy) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{12}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StopCopy) GetVmId() uint64 {
@@ -1499,7 +1597,7 @@ type RevokeGrants struct {
 
 func (x *RevokeGrants) Reset() {
 	*x = RevokeGrants{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[13]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1609,7 @@ func (x *RevokeGrants) String() string {
 func (*RevokeGrants) ProtoMessage() {}
 
 func (x *RevokeGrants) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[13]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1622,7 @@ func (x *RevokeGrants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeGrants.ProtoReflect.Descriptor instead.
 func (*RevokeGrants) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{13}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RevokeGrants) GetVmId() uint64 {
@@ -1563,7 +1661,7 @@ type StartAttempt struct {
 
 func (x *StartAttempt) Reset() {
 	*x = StartAttempt{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1673,7 @@ func (x *StartAttempt) String() string {
 func (*StartAttempt) ProtoMessage() {}
 
 func (x *StartAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1686,7 @@ func (x *StartAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartAttempt.ProtoReflect.Descriptor instead.
 func (*StartAttempt) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{14}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StartAttempt) GetAssignment() *Assignment {
@@ -1630,7 +1728,7 @@ type CancelAttempt struct {
 
 func (x *CancelAttempt) Reset() {
 	*x = CancelAttempt{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1740,7 @@ func (x *CancelAttempt) String() string {
 func (*CancelAttempt) ProtoMessage() {}
 
 func (x *CancelAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1753,7 @@ func (x *CancelAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelAttempt.ProtoReflect.Descriptor instead.
 func (*CancelAttempt) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{15}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CancelAttempt) GetVmId() uint64 {
@@ -1686,7 +1784,7 @@ type ReleaseBarrier struct {
 
 func (x *ReleaseBarrier) Reset() {
 	*x = ReleaseBarrier{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1796,7 @@ func (x *ReleaseBarrier) String() string {
 func (*ReleaseBarrier) ProtoMessage() {}
 
 func (x *ReleaseBarrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1809,7 @@ func (x *ReleaseBarrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseBarrier.ProtoReflect.Descriptor instead.
 func (*ReleaseBarrier) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{16}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReleaseBarrier) GetAttemptIds() []uint64 {
@@ -1745,7 +1843,7 @@ type AcknowledgeResult struct {
 
 func (x *AcknowledgeResult) Reset() {
 	*x = AcknowledgeResult{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1855,7 @@ func (x *AcknowledgeResult) String() string {
 func (*AcknowledgeResult) ProtoMessage() {}
 
 func (x *AcknowledgeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +1868,7 @@ func (x *AcknowledgeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeResult.ProtoReflect.Descriptor instead.
 func (*AcknowledgeResult) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{17}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AcknowledgeResult) GetVmId() uint64 {
@@ -1799,7 +1897,7 @@ type UpdateSegments struct {
 
 func (x *UpdateSegments) Reset() {
 	*x = UpdateSegments{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[18]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1909,7 @@ func (x *UpdateSegments) String() string {
 func (*UpdateSegments) ProtoMessage() {}
 
 func (x *UpdateSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[18]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1922,7 @@ func (x *UpdateSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSegments.ProtoReflect.Descriptor instead.
 func (*UpdateSegments) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{18}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *UpdateSegments) GetVmId() uint64 {
@@ -1862,7 +1960,7 @@ type ControlCopy struct {
 
 func (x *ControlCopy) Reset() {
 	*x = ControlCopy{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[19]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +1972,7 @@ func (x *ControlCopy) String() string {
 func (*ControlCopy) ProtoMessage() {}
 
 func (x *ControlCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[19]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +1985,7 @@ func (x *ControlCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlCopy.ProtoReflect.Descriptor instead.
 func (*ControlCopy) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{19}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ControlCopy) GetVmId() uint64 {
@@ -1936,7 +2034,7 @@ type DescribeCopy struct {
 
 func (x *DescribeCopy) Reset() {
 	*x = DescribeCopy{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[20]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +2046,7 @@ func (x *DescribeCopy) String() string {
 func (*DescribeCopy) ProtoMessage() {}
 
 func (x *DescribeCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[20]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +2059,7 @@ func (x *DescribeCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeCopy.ProtoReflect.Descriptor instead.
 func (*DescribeCopy) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{20}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DescribeCopy) GetVmId() uint64 {
@@ -1994,7 +2092,7 @@ type CommandReply struct {
 
 func (x *CommandReply) Reset() {
 	*x = CommandReply{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[21]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2104,7 @@ func (x *CommandReply) String() string {
 func (*CommandReply) ProtoMessage() {}
 
 func (x *CommandReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[21]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2117,7 @@ func (x *CommandReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandReply.ProtoReflect.Descriptor instead.
 func (*CommandReply) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{21}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CommandReply) GetIsShutdownScheduled() bool {
@@ -2082,14 +2180,15 @@ var File_internal_rpc_nodepb_host_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/rpc/nodepb/host.proto\x12\fdrainless.v1\x1a\x14api/v1/handoff.proto\x1a\x12api/v1/types.proto\x1a internal/rpc/nodepb/origin.proto\"\x9e\x02\n" +
+	"\x1einternal/rpc/nodepb/host.proto\x12\fdrainless.v1\x1a\x14api/v1/handoff.proto\x1a\x12api/v1/types.proto\x1a internal/rpc/nodepb/origin.proto\"\xde\x02\n" +
 	"\vHostMessage\x12/\n" +
 	"\x05hello\x18\x01 \x01(\v2\x17.drainless.v1.HostHelloH\x00R\x05hello\x12;\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1b.drainless.v1.HostHeartbeatH\x00R\theartbeat\x12.\n" +
 	"\x04copy\x18\x03 \x01(\v2\x18.drainless.v1.CopyReportH\x00R\x04copy\x125\n" +
 	"\x06result\x18\x04 \x01(\v2\x1b.drainless.v1.AttemptResultH\x00R\x06result\x122\n" +
-	"\x05reply\x18\x05 \x01(\v2\x1a.drainless.v1.CommandReplyH\x00R\x05replyB\x06\n" +
-	"\x04body\"\xbf\x05\n" +
+	"\x05reply\x18\x05 \x01(\v2\x1a.drainless.v1.CommandReplyH\x00R\x05reply\x12>\n" +
+	"\frelease_mark\x18< \x01(\v2\x19.drainless.v1.ReleaseMarkH\x00R\vreleaseMarkB\x06\n" +
+	"\x04body\"\xfd\x05\n" +
 	"\tHostHello\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12'\n" +
 	"\x0fhandoff_address\x18\x02 \x01(\tR\x0ehandoffAddress\x12!\n" +
@@ -2108,10 +2207,14 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x0ekernel_version\x18\f \x01(\tR\rkernelVersion\x12#\n" +
 	"\ragent_version\x18\r \x01(\tR\fagentVersion\x12\x1a\n" +
 	"\bfeatures\x18\x0f \x03(\tR\bfeatures\x12\x1b\n" +
-	"\tuptime_ns\x18( \x01(\x03R\buptimeNs\x1a9\n" +
+	"\tuptime_ns\x18( \x01(\x03R\buptimeNs\x12<\n" +
+	"\frelease_mark\x18< \x01(\v2\x19.drainless.v1.ReleaseMarkR\vreleaseMark\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"Q\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"B\n" +
+	"\vReleaseMark\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
+	"\awave_id\x18\x02 \x01(\x06R\x06waveId\"Q\n" +
 	"\tBootCheck\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12+\n" +
 	"\x11remaining_process\x18\x02 \x01(\tR\x10remainingProcess\"\x0f\n" +
@@ -2144,7 +2247,7 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x11disk_stall_reason\x18\x10 \x01(\tR\x0fdiskStallReason\x12%\n" +
 	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\x129\n" +
 	"\vdisk_impact\x18\x1f \x01(\v2\x18.drainless.v1.DiskImpactR\n" +
-	"diskImpact\"\xe3\x06\n" +
+	"diskImpact\"\xaa\a\n" +
 	"\vHostCommand\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\x04R\tcommandId\x12/\n" +
@@ -2161,7 +2264,8 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\bdescribe\x18\v \x01(\v2\x1a.drainless.v1.DescribeCopyH\x00R\bdescribe\x12>\n" +
 	"\fcheck_health\x18\f \x01(\v2\x19.drainless.v1.CheckHealthH\x00R\vcheckHealth\x128\n" +
 	"\n" +
-	"check_boot\x18\r \x01(\v2\x17.drainless.v1.CheckBootH\x00R\tcheckBoot\x12\x12\n" +
+	"check_boot\x18\r \x01(\v2\x17.drainless.v1.CheckBootH\x00R\tcheckBoot\x12E\n" +
+	"\x10set_release_mark\x18< \x01(\v2\x19.drainless.v1.ReleaseMarkH\x00R\x0esetReleaseMark\x12\x12\n" +
 	"\x04term\x18\x0f \x01(\x04R\x04term\x12H\n" +
 	"\x12committed_position\x182 \x01(\v2\x19.drainless.v1.LogPositionR\x11committedPositionB\x06\n" +
 	"\x04body\"U\n" +
@@ -2277,88 +2381,92 @@ func file_internal_rpc_nodepb_host_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rpc_nodepb_host_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rpc_nodepb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_rpc_nodepb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_rpc_nodepb_host_proto_goTypes = []any{
 	(CopyState)(0),            // 0: drainless.v1.CopyState
 	(*HostMessage)(nil),       // 1: drainless.v1.HostMessage
 	(*HostHello)(nil),         // 2: drainless.v1.HostHello
-	(*BootCheck)(nil),         // 3: drainless.v1.BootCheck
-	(*HostHeartbeat)(nil),     // 4: drainless.v1.HostHeartbeat
-	(*CopyReport)(nil),        // 5: drainless.v1.CopyReport
-	(*HostCommand)(nil),       // 6: drainless.v1.HostCommand
-	(*CheckHealth)(nil),       // 7: drainless.v1.CheckHealth
-	(*CheckBoot)(nil),         // 8: drainless.v1.CheckBoot
-	(*Assignment)(nil),        // 9: drainless.v1.Assignment
-	(*DiskAssignment)(nil),    // 10: drainless.v1.DiskAssignment
-	(*StartCopy)(nil),         // 11: drainless.v1.StartCopy
-	(*EndedGrants)(nil),       // 12: drainless.v1.EndedGrants
-	(*StopCopy)(nil),          // 13: drainless.v1.StopCopy
-	(*RevokeGrants)(nil),      // 14: drainless.v1.RevokeGrants
-	(*StartAttempt)(nil),      // 15: drainless.v1.StartAttempt
-	(*CancelAttempt)(nil),     // 16: drainless.v1.CancelAttempt
-	(*ReleaseBarrier)(nil),    // 17: drainless.v1.ReleaseBarrier
-	(*AcknowledgeResult)(nil), // 18: drainless.v1.AcknowledgeResult
-	(*UpdateSegments)(nil),    // 19: drainless.v1.UpdateSegments
-	(*ControlCopy)(nil),       // 20: drainless.v1.ControlCopy
-	(*DescribeCopy)(nil),      // 21: drainless.v1.DescribeCopy
-	(*CommandReply)(nil),      // 22: drainless.v1.CommandReply
-	nil,                       // 23: drainless.v1.HostHello.LabelsEntry
-	(*v1.AttemptResult)(nil),  // 24: drainless.v1.AttemptResult
-	(*Origin)(nil),            // 25: drainless.v1.Origin
-	(v1.HandoffPhase)(0),      // 26: drainless.v1.HandoffPhase
-	(v1.GuestState)(0),        // 27: drainless.v1.GuestState
-	(*v1.DiskImpact)(nil),     // 28: drainless.v1.DiskImpact
-	(*LogPosition)(nil),       // 29: drainless.v1.LogPosition
-	(*v1.VmSpec)(nil),         // 30: drainless.v1.VmSpec
-	(*v1.HandoffOptions)(nil), // 31: drainless.v1.HandoffOptions
-	(v1.GuestAction)(0),       // 32: drainless.v1.GuestAction
-	(*v1.GuestStatus)(nil),    // 33: drainless.v1.GuestStatus
+	(*ReleaseMark)(nil),       // 3: drainless.v1.ReleaseMark
+	(*BootCheck)(nil),         // 4: drainless.v1.BootCheck
+	(*HostHeartbeat)(nil),     // 5: drainless.v1.HostHeartbeat
+	(*CopyReport)(nil),        // 6: drainless.v1.CopyReport
+	(*HostCommand)(nil),       // 7: drainless.v1.HostCommand
+	(*CheckHealth)(nil),       // 8: drainless.v1.CheckHealth
+	(*CheckBoot)(nil),         // 9: drainless.v1.CheckBoot
+	(*Assignment)(nil),        // 10: drainless.v1.Assignment
+	(*DiskAssignment)(nil),    // 11: drainless.v1.DiskAssignment
+	(*StartCopy)(nil),         // 12: drainless.v1.StartCopy
+	(*EndedGrants)(nil),       // 13: drainless.v1.EndedGrants
+	(*StopCopy)(nil),          // 14: drainless.v1.StopCopy
+	(*RevokeGrants)(nil),      // 15: drainless.v1.RevokeGrants
+	(*StartAttempt)(nil),      // 16: drainless.v1.StartAttempt
+	(*CancelAttempt)(nil),     // 17: drainless.v1.CancelAttempt
+	(*ReleaseBarrier)(nil),    // 18: drainless.v1.ReleaseBarrier
+	(*AcknowledgeResult)(nil), // 19: drainless.v1.AcknowledgeResult
+	(*UpdateSegments)(nil),    // 20: drainless.v1.UpdateSegments
+	(*ControlCopy)(nil),       // 21: drainless.v1.ControlCopy
+	(*DescribeCopy)(nil),      // 22: drainless.v1.DescribeCopy
+	(*CommandReply)(nil),      // 23: drainless.v1.CommandReply
+	nil,                       // 24: drainless.v1.HostHello.LabelsEntry
+	(*v1.AttemptResult)(nil),  // 25: drainless.v1.AttemptResult
+	(*Origin)(nil),            // 26: drainless.v1.Origin
+	(v1.HandoffPhase)(0),      // 27: drainless.v1.HandoffPhase
+	(v1.GuestState)(0),        // 28: drainless.v1.GuestState
+	(*v1.DiskImpact)(nil),     // 29: drainless.v1.DiskImpact
+	(*LogPosition)(nil),       // 30: drainless.v1.LogPosition
+	(*v1.VmSpec)(nil),         // 31: drainless.v1.VmSpec
+	(*v1.HandoffOptions)(nil), // 32: drainless.v1.HandoffOptions
+	(v1.GuestAction)(0),       // 33: drainless.v1.GuestAction
+	(*v1.GuestStatus)(nil),    // 34: drainless.v1.GuestStatus
 }
 var file_internal_rpc_nodepb_host_proto_depIdxs = []int32{
 	2,  // 0: drainless.v1.HostMessage.hello:type_name -> drainless.v1.HostHello
-	4,  // 1: drainless.v1.HostMessage.heartbeat:type_name -> drainless.v1.HostHeartbeat
-	5,  // 2: drainless.v1.HostMessage.copy:type_name -> drainless.v1.CopyReport
-	24, // 3: drainless.v1.HostMessage.result:type_name -> drainless.v1.AttemptResult
-	22, // 4: drainless.v1.HostMessage.reply:type_name -> drainless.v1.CommandReply
-	23, // 5: drainless.v1.HostHello.labels:type_name -> drainless.v1.HostHello.LabelsEntry
-	5,  // 6: drainless.v1.HostHello.copies:type_name -> drainless.v1.CopyReport
-	24, // 7: drainless.v1.HostHello.results:type_name -> drainless.v1.AttemptResult
-	25, // 8: drainless.v1.HostHello.origin:type_name -> drainless.v1.Origin
-	3,  // 9: drainless.v1.HostHello.boot_check:type_name -> drainless.v1.BootCheck
-	0,  // 10: drainless.v1.CopyReport.state:type_name -> drainless.v1.CopyState
-	26, // 11: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
-	27, // 12: drainless.v1.CopyReport.guest_state:type_name -> drainless.v1.GuestState
-	28, // 13: drainless.v1.CopyReport.disk_impact:type_name -> drainless.v1.DiskImpact
-	11, // 14: drainless.v1.HostCommand.start:type_name -> drainless.v1.StartCopy
-	13, // 15: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
-	14, // 16: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
-	15, // 17: drainless.v1.HostCommand.migrate:type_name -> drainless.v1.StartAttempt
-	16, // 18: drainless.v1.HostCommand.cancel:type_name -> drainless.v1.CancelAttempt
-	17, // 19: drainless.v1.HostCommand.release_barrier:type_name -> drainless.v1.ReleaseBarrier
-	18, // 20: drainless.v1.HostCommand.acknowledge:type_name -> drainless.v1.AcknowledgeResult
-	19, // 21: drainless.v1.HostCommand.update_segments:type_name -> drainless.v1.UpdateSegments
-	20, // 22: drainless.v1.HostCommand.control_guest:type_name -> drainless.v1.ControlCopy
-	21, // 23: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
-	7,  // 24: drainless.v1.HostCommand.check_health:type_name -> drainless.v1.CheckHealth
-	8,  // 25: drainless.v1.HostCommand.check_boot:type_name -> drainless.v1.CheckBoot
-	29, // 26: drainless.v1.HostCommand.committed_position:type_name -> drainless.v1.LogPosition
-	30, // 27: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
-	30, // 28: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
-	10, // 29: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
-	12, // 30: drainless.v1.DiskAssignment.ended_grants:type_name -> drainless.v1.EndedGrants
-	9,  // 31: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
-	9,  // 32: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
-	31, // 33: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
-	32, // 34: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
-	33, // 35: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
-	9,  // 36: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
-	1,  // 37: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
-	6,  // 38: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
-	38, // [38:39] is the sub-list for method output_type
-	37, // [37:38] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	5,  // 1: drainless.v1.HostMessage.heartbeat:type_name -> drainless.v1.HostHeartbeat
+	6,  // 2: drainless.v1.HostMessage.copy:type_name -> drainless.v1.CopyReport
+	25, // 3: drainless.v1.HostMessage.result:type_name -> drainless.v1.AttemptResult
+	23, // 4: drainless.v1.HostMessage.reply:type_name -> drainless.v1.CommandReply
+	3,  // 5: drainless.v1.HostMessage.release_mark:type_name -> drainless.v1.ReleaseMark
+	24, // 6: drainless.v1.HostHello.labels:type_name -> drainless.v1.HostHello.LabelsEntry
+	6,  // 7: drainless.v1.HostHello.copies:type_name -> drainless.v1.CopyReport
+	25, // 8: drainless.v1.HostHello.results:type_name -> drainless.v1.AttemptResult
+	26, // 9: drainless.v1.HostHello.origin:type_name -> drainless.v1.Origin
+	4,  // 10: drainless.v1.HostHello.boot_check:type_name -> drainless.v1.BootCheck
+	3,  // 11: drainless.v1.HostHello.release_mark:type_name -> drainless.v1.ReleaseMark
+	0,  // 12: drainless.v1.CopyReport.state:type_name -> drainless.v1.CopyState
+	27, // 13: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
+	28, // 14: drainless.v1.CopyReport.guest_state:type_name -> drainless.v1.GuestState
+	29, // 15: drainless.v1.CopyReport.disk_impact:type_name -> drainless.v1.DiskImpact
+	12, // 16: drainless.v1.HostCommand.start:type_name -> drainless.v1.StartCopy
+	14, // 17: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
+	15, // 18: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
+	16, // 19: drainless.v1.HostCommand.migrate:type_name -> drainless.v1.StartAttempt
+	17, // 20: drainless.v1.HostCommand.cancel:type_name -> drainless.v1.CancelAttempt
+	18, // 21: drainless.v1.HostCommand.release_barrier:type_name -> drainless.v1.ReleaseBarrier
+	19, // 22: drainless.v1.HostCommand.acknowledge:type_name -> drainless.v1.AcknowledgeResult
+	20, // 23: drainless.v1.HostCommand.update_segments:type_name -> drainless.v1.UpdateSegments
+	21, // 24: drainless.v1.HostCommand.control_guest:type_name -> drainless.v1.ControlCopy
+	22, // 25: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
+	8,  // 26: drainless.v1.HostCommand.check_health:type_name -> drainless.v1.CheckHealth
+	9,  // 27: drainless.v1.HostCommand.check_boot:type_name -> drainless.v1.CheckBoot
+	3,  // 28: drainless.v1.HostCommand.set_release_mark:type_name -> drainless.v1.ReleaseMark
+	30, // 29: drainless.v1.HostCommand.committed_position:type_name -> drainless.v1.LogPosition
+	31, // 30: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
+	31, // 31: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
+	11, // 32: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
+	13, // 33: drainless.v1.DiskAssignment.ended_grants:type_name -> drainless.v1.EndedGrants
+	10, // 34: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
+	10, // 35: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
+	32, // 36: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
+	33, // 37: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
+	34, // 38: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
+	10, // 39: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
+	1,  // 40: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
+	7,  // 41: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
+	41, // [41:42] is the sub-list for method output_type
+	40, // [40:41] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_host_proto_init() }
@@ -2373,8 +2481,9 @@ func file_internal_rpc_nodepb_host_proto_init() {
 		(*HostMessage_Copy)(nil),
 		(*HostMessage_Result)(nil),
 		(*HostMessage_Reply)(nil),
+		(*HostMessage_ReleaseMark)(nil),
 	}
-	file_internal_rpc_nodepb_host_proto_msgTypes[5].OneofWrappers = []any{
+	file_internal_rpc_nodepb_host_proto_msgTypes[6].OneofWrappers = []any{
 		(*HostCommand_Start)(nil),
 		(*HostCommand_Stop)(nil),
 		(*HostCommand_Revoke)(nil),
@@ -2387,6 +2496,7 @@ func file_internal_rpc_nodepb_host_proto_init() {
 		(*HostCommand_Describe)(nil),
 		(*HostCommand_CheckHealth)(nil),
 		(*HostCommand_CheckBoot)(nil),
+		(*HostCommand_SetReleaseMark)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2394,7 +2504,7 @@ func file_internal_rpc_nodepb_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_nodepb_host_proto_rawDesc), len(file_internal_rpc_nodepb_host_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,6 +1,7 @@
 package simhost
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -52,6 +53,8 @@ type Host struct {
 
 	world  *World
 	bootID uint64
+	// releaseMark is nil until the first one of this boot.
+	releaseMark *nodepb.ReleaseMark
 	// bootTime is when the current boot began, or zero while the host is powered off.
 	bootTime time.Time
 	// agent numbers the agent's process, and is zero while there is none.
@@ -118,6 +121,7 @@ func (h *Host) PowerOff() {
 		v.copy.end()
 	}
 	h.vms.Clear()
+	h.releaseMark = nil
 	h.bootID, h.bootTime, h.MayBeSuperseded = h.world.Random.Uint64(), time.Time{}, false
 }
 
@@ -189,6 +193,8 @@ func (h *Host) Connect(link *Link[nodepb.HostMessage]) {
 	hello := &nodepb.HostHello{Features: feature.ListNames(), BootId: h.bootID, HandoffAddress: fmt.Sprint(h.Name, ":", h.HandoffPort), MemoryBytes: h.MemoryBytes, CpuCount: h.CPUCount, FailureDomain: h.FailureDomain, Labels: h.Labels, Networks: h.Networks, Origin: h.Origin}
 	if h.OmitsFeatures {
 		hello.Features = nil
+	} else {
+		hello.ReleaseMark = cmp.Or(h.releaseMark, &nodepb.ReleaseMark{})
 	}
 	hello.UptimeNs = max(int64(h.world.now.Sub(h.bootTime)), 1)
 	for _, v := range h.vms.Values() {
@@ -226,6 +232,11 @@ func (h *Host) HandleCommand(link *Link[nodepb.HostMessage], command *nodepb.Hos
 		}
 	case *nodepb.HostCommand_UpdateSegments:
 		h.updateSegments(body.UpdateSegments)
+	case *nodepb.HostCommand_SetReleaseMark:
+		if body.SetReleaseMark.Sequence > h.releaseMark.GetSequence() {
+			h.releaseMark = body.SetReleaseMark
+		}
+		h.send(&nodepb.HostMessage{Body: &nodepb.HostMessage_ReleaseMark{ReleaseMark: h.releaseMark}})
 	case *nodepb.HostCommand_CheckHealth:
 		var err error
 		if h.FailsLaunches && len(body.CheckHealth.Specs) > 0 {

@@ -1,0 +1,71 @@
+package core
+
+import (
+	"drainless/internal/rpc/feature"
+	"drainless/internal/rpc/nodepb"
+)
+
+// Restored records may lack the wave that has released a host. So the host's agent stores
+// a nodepb.ReleaseMark before the release, and reports it to every leader until its boot ends.
+
+// requireReleaseMark precedes the release of member, and reports whether that may proceed.
+func (c *Core) requireReleaseMark(member *waveHost) bool {
+	if member.wave.patch.SkipsReboot {
+		return true
+	}
+	c.setReleaseMark(member.host, member.wave.Id)
+	return !member.host.isReleaseMarkPending
+}
+
+// updateReleaseMark clears the mark once no wave may reboot the host, and renews it in a boot that has begun during a patch.
+func (c *Core) updateReleaseMark(h *host) {
+	switch member := h.waveHost; {
+	case member != nil && member.Phase == hostDraining && member.wave.Id == h.releaseMark.GetWaveId():
+		// The mark is from requireReleaseMark.
+	case h.isRebootPending() || h.awaitsAcknowledgement() || h.hasOpenHook() && h.Maintenance.PendingBootId != 0:
+		c.setReleaseMark(h, h.Maintenance.WaveId)
+	default:
+		c.setReleaseMark(h, 0)
+	}
+}
+
+// setReleaseMark does nothing while a controller of an earlier release could drop ReleaseMarkSequence.
+func (c *Core) setReleaseMark(h *host, waveID uint64) {
+	if h.releaseMark == nil || h.releaseMark.WaveId == waveID || !c.isFeatureEnabled(feature.SafetyRecords) {
+		return
+	}
+	// The clock orders the marks of records that have diverged.
+	h.ReleaseMarkSequence = max(h.ReleaseMarkSequence+1, uint64(c.now.UnixNano()))
+	h.releaseMark, h.isReleaseMarkPending = &nodepb.ReleaseMark{Sequence: h.ReleaseMarkSequence, WaveId: waveID}, true
+	c.saveHost(h)
+	c.sendToHost(h, &nodepb.HostCommand{Body: &nodepb.HostCommand_SetReleaseMark{SetReleaseMark: h.releaseMark}})
+}
+
+// applyReleaseMark handles the mark that a host reports, which may be nil.
+// A release that the records lack leaves the host as an aborted wave does.
+func (c *Core) applyReleaseMark(h *host, mark *nodepb.ReleaseMark) {
+	if mark == nil || mark.Sequence < h.releaseMark.GetSequence() {
+		return
+	}
+	h.releaseMark, h.isReleaseMarkPending = mark, false
+	if mark.Sequence <= h.ReleaseMarkSequence {
+		return
+	}
+	h.ReleaseMarkSequence = mark.Sequence
+	c.saveHost(h)
+	if mark.WaveId == 0 {
+		return
+	}
+	c.config.Logger.Warn("cordoning a host whose release for a reboot the records lack", "host", h.Name, "wave_id", formatID(mark.WaveId))
+	maintenance, member := c.editMaintenance(h), h.waveHost
+	if member == nil || member.Phase < hostSafe {
+		maintenance.WaveId = mark.WaveId
+	}
+	maintenance.ReleasedBootId, maintenance.ReleaseUnixNs, maintenance.HookBootId = h.BootId, c.now.UnixNano(), 0
+	// An operator who resumes a restored wave states that it has ordered no reboot.
+	if member == nil || member.wave.Id != mark.WaveId || member.wave.stored.State != waveHalted {
+		maintenance.MayHaveOrderedReboot = true
+	}
+	c.setPendingBoot(h, h.BootId)
+	c.setCordoned(h, true)
+}
