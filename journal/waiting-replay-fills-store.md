@@ -6,6 +6,8 @@
 
 **Fix.** While a replayed write is unsubmitted, the device takes 64 MiB of new writes, and then leaves requests in their rings.
 
-**Cost.** From there on all requests of that disk wait for the replay. A node with less than 64 MiB per such session below its limit can still fill up.
+**Cost.** From there on all requests of that disk wait for the replay.
 
-**Test.** `TestWritesThatPassAWaitingReplayAreBounded`.
+**Open.** A node that has less than 64 MiB per such session below its limit can still fill up and stay full, `waiting-replay-fills-nearly-full-store`. No fix of that was tried: in its own segment, the replayed write follows the refused ones, so no watermark can pass it.
+
+**Test.** `TestWritesThatPassAWaitingReplayAreBounded`. `TestFullNodesFreeOverwritesOnceTheReplayEnds` is expected to fail.

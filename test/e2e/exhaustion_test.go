@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -16,6 +17,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/handoff"
 	"drainless/internal/testing/cluster"
+	"drainless/internal/testing/knownissue"
 )
 
 // limitDescriptors leaves an agent freeCount descriptors besides its open ones.
@@ -105,6 +107,30 @@ func TestDamagedRecordIsRebuiltInAFullRuntimeDirectory(t *testing.T) {
 	c.requireProgress()
 	c.migrateAndWait("host-0")
 	c.requireProgress()
+}
+
+func TestDamagedRecordIsRebuiltWithoutAFreeInode(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, cluster.Config{})
+	c.limitRuntimeDirectory()
+	c.migrateAndWait("host-1")
+	host, vmID := c.GetNode("host-1"), c.getVM().Spec.Id
+	c.damageRecord(host.Name, vmID, 10)
+	var usage unix.Statfs_t
+	require.NoError(t, unix.Statfs(host.RuntimeDirectory, &usage))
+	limitInodes := func(inodeCount uint64) {
+		require.NoError(t, unix.Mount("tmpfs", host.RuntimeDirectory, "tmpfs", unix.MS_REMOUNT, fmt.Sprintf("nr_inodes=%d", inodeCount)))
+	}
+	limitInodes(usage.Files - usage.Ffree)
+	require.NoError(t, host.Start(c.ctx))
+	time.Sleep(3 * time.Second)
+	var violation error
+	if _, err := os.Stat(filepath.Join(host.RuntimeDirectory, "records", fmt.Sprintf("%x.damaged", vmID))); err == nil {
+		violation = errors.New("the rebuild of the record has not finished")
+	}
+	limitInodes(usage.Files)
+	c.requireProgress()
+	knownissue.ExpectFailure(t, "record-rebuild-needs-an-inode", violation)
 }
 
 func TestStartLeavesAHostWithAFullRuntimeDirectory(t *testing.T) {
