@@ -10,4 +10,4 @@
 
 **Test.** `TestHostThatWasSafeToRebootBlocksNoColdStart/reboot_after_an_agent_restart`.
 
-**Open, by a second reading (by a model).** A gateway leaves that report out when it replays the Hello, so the start still waits if no leader took the original one. This case has no test.
+**The first fix was incomplete,** as a second reading (by a model) found. A gateway left that report out when it replayed the Hello, so the start still waited if no leader had taken the original one. Its mirror now keeps the report until another of that VM replaces it: `TestReplayedHelloReportsACopyThatAnAgentRestartDropped`.

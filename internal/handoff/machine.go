@@ -50,9 +50,6 @@ const (
 // retryInterval is the time between repetitions of an unanswered message.
 const retryInterval = 500 * time.Millisecond
 
-// restartReason is the Record.EndReason of a copy that Restore has dropped. Only a Hello reports that end.
-const restartReason = "the agent restarted"
-
 // DefaultMaxPause leaves a fifth of the promised 100 ms for the rollback.
 const DefaultMaxPause = 80 * time.Millisecond
 
@@ -126,7 +123,7 @@ func (m *Machine) Restore(record *Record, adopted Copy) {
 	}
 	switch record.State {
 	case stateStarting, stateIncoming:
-		m.clearCopy(restartReason)
+		m.clearCopy(nodepb.AgentRestartReason)
 		m.saveRecord()
 	case stateRunning:
 		switch {
@@ -136,7 +133,7 @@ func (m *Machine) Restore(record *Record, adopted Copy) {
 			m.copy.mayHaveRun = !record.IsFirstStepForbidden
 			m.resumeCommitted(record.Outcomes[len(record.Outcomes)-1])
 		case record.Outgoing != nil:
-			m.failAttempt(AttributeError(SideSource, errors.New(restartReason)))
+			m.failAttempt(AttributeError(SideSource, errors.New(nodepb.AgentRestartReason)))
 		default:
 			m.resumeAfterSuspend(func() {})
 		}

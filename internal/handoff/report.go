@@ -66,7 +66,7 @@ func (m *Machine) GetResults() []*apiv1.AttemptResult { return slices.Clone(m.re
 func (m *Machine) AddToHello(hello *nodepb.HostHello) {
 	hello.Results = append(hello.Results, m.GetResults()...)
 	hello.HighestTerm = max(hello.HighestTerm, m.record.Term)
-	if report := m.GetReport(); m.GetCopy() != nil || report.HasEndedHere || len(report.UnacknowledgedPeers) > 0 || m.record.EndReason == restartReason {
+	if report := m.GetReport(); m.GetCopy() != nil || report.HasEndedHere || len(report.UnacknowledgedPeers) > 0 || m.record.EndReason == nodepb.AgentRestartReason {
 		hello.Copies = append(hello.Copies, report)
 	}
 }

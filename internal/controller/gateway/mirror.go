@@ -82,7 +82,8 @@ func (m *hostMirror) apply(message *nodepb.HostMessage) (*relay.Envelope, error)
 }
 
 func (m *hostMirror) applyCopy(report *nodepb.CopyReport) {
-	if report.State != nodepb.CopyState_COPY_STATE_UNSPECIFIED || report.HasEndedHere || report.HasExitingVmm || report.HasDamagedRecord || len(report.UnacknowledgedPeers) > 0 {
+	if report.State != nodepb.CopyState_COPY_STATE_UNSPECIFIED || report.HasEndedHere || report.HasExitingVmm || report.HasDamagedRecord ||
+		len(report.UnacknowledgedPeers) > 0 || report.Reason == nodepb.AgentRestartReason {
 		m.copies[report.VmId] = report
 	} else {
 		delete(m.copies, report.VmId)

@@ -78,3 +78,27 @@ func TestLastingBacklogStarvesNoHello(t *testing.T) {
 	}
 	require.Len(t, link.queue, backlog+1)
 }
+
+func TestReplayedHelloReportsACopyThatAnAgentRestartDropped(t *testing.T) {
+	dropped := &nodepb.CopyReport{VmId: 1, GrantNumber: 2, Reason: nodepb.AgentRestartReason}
+	for name, test := range map[string]struct {
+		laterReport   *nodepb.CopyReport
+		expectedCount int
+	}{
+		"no later report":        {nil, 1},
+		"repeated report":        {dropped, 1},
+		"a later copy has moved": {&nodepb.CopyReport{VmId: 1, GrantNumber: 3}, 0},
+	} {
+		g := New(Config{})
+		s := connectHost(t, g)
+		hello := &nodepb.HostHello{HandoffAddress: "host:1", Copies: []*nodepb.CopyReport{dropped}}
+		require.NoError(t, s.relayMessage(&nodepb.HostMessage{Body: &nodepb.HostMessage_Hello{Hello: hello}}))
+		if test.laterReport != nil {
+			require.NoError(t, s.relayMessage(&nodepb.HostMessage{Body: &nodepb.HostMessage_Copy{Copy: test.laterReport}}))
+		}
+		link := &leaderLink{ctx: t.Context(), queue: make(chan *relay.Envelope, 1)}
+		g.link.Store(link)
+		require.NoError(t, s.relayMessage(heartbeat))
+		require.Len(t, (<-link.queue).GetHostMessage().GetHello().Copies, test.expectedCount, name)
+	}
+}
