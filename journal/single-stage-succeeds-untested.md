@@ -4,7 +4,7 @@
 
 **Cause.** Every VM had its destination before the first host returned, and a canary came only from a queued host.
 
-**Fix.** Such a wave moves one VM back to its former host, and ends once that host is proven. It ends without a proof only if none of its hosts' sample VMs can return within the stall timeout.
+**Fix.** Such a wave moves one VM back to its former host, and ends once that host is proven. It ends without a proof only if none of its hosts' [former VMs](single-stage-skips-canary.md) can return within the stall timeout.
 
 **Cost.** One more migration, and one more health period.
 

@@ -30,11 +30,11 @@ func (c *Core) waitForFinalProof(last *waveHost) bool {
 	}
 	if c.now.Sub(patch.finalProofStart) < time.Duration(patch.StallTimeoutNs) {
 		for _, member := range members {
-			if w.attempts.Len() > 0 || c.returnSampleVM(member) {
+			if w.attempts.Len() > 0 || c.returnSampleVM(member, member.stored.SampleVmIds) {
 				return true
 			}
 		}
-		if slices.ContainsFunc(members, c.hasMigratingSampleVM) {
+		if slices.ContainsFunc(members, c.returnFallbackVM) || slices.ContainsFunc(members, c.hasMigratingSampleVM) {
 			return true
 		}
 	}
@@ -47,15 +47,22 @@ func (c *Core) waitForFinalProof(last *waveHost) bool {
 	return false
 }
 
-// hasMigratingSampleVM reports whether one of the host's sample VMs has an open attempt, after which it may be able to return.
+// hasMigratingSampleVM reports whether one of the host's sample or fallback VMs has an open attempt, after which it may be able to return.
 func (c *Core) hasMigratingSampleVM(member *waveHost) bool {
-	return slices.ContainsFunc(member.stored.SampleVmIds, func(id uint64) bool { return c.vms[id] != nil && c.vms[id].attempt != nil })
+	return slices.ContainsFunc(slices.Concat(member.stored.SampleVmIds, member.stored.FallbackVmIds), func(id uint64) bool {
+		return c.vms[id] != nil && c.vms[id].attempt != nil
+	})
 }
 
-// returnSampleVM reports whether one of the host's former VMs can return to it, and starts that move unless it must wait.
-func (c *Core) returnSampleVM(member *waveHost) bool {
+// returnFallbackVM is returnSampleVM for FallbackVmIds. A host that has failed MaxAttemptCount attempts gets no further one.
+func (c *Core) returnFallbackVM(member *waveHost) bool {
+	return member.host.serialFailureCount < member.wave.patch.MaxAttemptCount && c.returnSampleVM(member, member.stored.FallbackVmIds)
+}
+
+// returnSampleVM reports whether one of vmIDs, which the host ran before, can return to it, and starts that move unless it must wait.
+func (c *Core) returnSampleVM(member *waveHost, vmIDs []uint64) bool {
 	w, h := member.wave, member.host
-	for _, id := range member.stored.SampleVmIds {
+	for _, id := range vmIDs {
 		v := c.vms[id]
 		if v == nil || v.shownState != apiv1.VmState_VM_STATE_RUNNING || v.FailedAttemptCount >= w.patch.MaxAttemptCount ||
 			!c.fleet.CanReserve(v.getPlacement(), &h.load) || v.placement.ReducesDomainCount(&h.load) || c.getOwner(v).WaveId != 0 {

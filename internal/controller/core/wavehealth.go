@@ -15,6 +15,8 @@ import (
 const (
 	// maxSampleVMCount bounds the kinds of VM that a health check starts.
 	maxSampleVMCount = 4
+	// maxFallbackVMCount bounds record.WaveHost.FallbackVmIds.
+	maxFallbackVMCount = 256
 	// maxSampleDiskCount bounds the search for a healthy disk once the sample VMs are deleted.
 	maxSampleDiskCount = 100
 	// A host fails after maxProbeFailureCount negative answers, probeRetryDelay apart.
@@ -36,6 +38,7 @@ type healthProbe struct {
 }
 
 // addSampleVMs gives stored one of the host's VMs for each VMM, accelerator and CPU model that it lacks.
+// The others go to stored.FallbackVmIds.
 func addSampleVMs(stored *record.WaveHost, h *host) {
 	for _, v := range h.vms {
 		qemu := v.Spec.GetQemu()
@@ -43,6 +46,9 @@ func addSampleVMs(stored *record.WaveHost, h *host) {
 			other := spec.GetQemu()
 			return (other == nil) == (qemu == nil) && other.GetAccelerator() == qemu.GetAccelerator() && other.GetCpuModel() == qemu.GetCpuModel()
 		}) {
+			if len(stored.FallbackVmIds) < maxFallbackVMCount && !slices.Contains(stored.SampleVmIds, v.Spec.Id) {
+				stored.FallbackVmIds = addItem(stored.FallbackVmIds, v.Spec.Id)
+			}
 			continue
 		}
 		// The agent reads only the VMM of a sample.

@@ -15,7 +15,6 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/handoff"
-	"drainless/internal/testing/knownissue"
 )
 
 var waveHostCount = flag.Int("wave-hosts", 0, "hosts in the waves of TestCompareStagings, which is skipped without any")
@@ -320,6 +319,7 @@ func runSingleStage(t *testing.T, changeSampleVM func(c *cluster, name string)) 
 func TestSingleStageWaitsForAMigratingSampleVMUntilTheStallTimeout(t *testing.T) {
 	for transferTime, expectedProvenCount := range map[time.Duration]uint32{30 * time.Second: 1, 2 * time.Minute: 0} {
 		wave := runSingleStage(t, func(c *cluster, name string) {
+			c.stopAndWait("other")
 			c.setTransferTime(transferTime)
 			c.startMigration(name, "")
 		})
@@ -327,10 +327,30 @@ func TestSingleStageWaitsForAMigratingSampleVMUntilTheStallTimeout(t *testing.T)
 	}
 }
 
-func TestSingleStageReplacesAStoppedSampleVM(t *testing.T) {
-	var violation error
-	if runSingleStage(t, (*cluster).stopAndWait).Stage.ProvenCount == 0 {
-		violation = errors.New("the wave finished without a proof, although a former VM of host-0 could have returned")
+func TestSingleStageReplacesASampleVMThatCannotReturn(t *testing.T) {
+	for name, changeSampleVM := range map[string]func(*cluster, string){
+		"stopped": (*cluster).stopAndWait,
+		"deleted before a failover": func(c *cluster, name string) {
+			c.stopAndWait(name)
+			mustCall(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: name})
+			c.restartController(0)
+		},
+		"migrating beyond the stall timeout": func(c *cluster, name string) {
+			c.setTransferTime(2 * time.Minute)
+			c.startMigration(name, "")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			wave := runSingleStage(t, changeSampleVM)
+			require.Equal(t, []uint32{2, 1}, []uint32{wave.DoneCount, wave.Stage.ProvenCount})
+		})
 	}
-	knownissue.ExpectFailure(t, "single-stage-skips-canary", violation)
+}
+
+func TestSingleStageEndsWithoutARunningFormerVM(t *testing.T) {
+	wave := runSingleStage(t, func(c *cluster, name string) {
+		c.stopAndWait(name)
+		c.stopAndWait("other")
+	})
+	require.Equal(t, []uint32{2, 0}, []uint32{wave.DoneCount, wave.Stage.ProvenCount})
 }

@@ -254,8 +254,10 @@ type WaveHost struct {
 	// Since it is done: the attempts in a row that have failed to move a VM to it, and why the last did.
 	FailedArrivalCount  uint32 `protobuf:"varint,10,opt,name=failed_arrival_count,json=failedArrivalCount,proto3" json:"failed_arrival_count,omitempty"`
 	FailedArrivalReason string `protobuf:"bytes,11,opt,name=failed_arrival_reason,json=failedArrivalReason,proto3" json:"failed_arrival_reason,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The other VMs that it ran before its patch. One proves a wave of one stage if no sample VM can return.
+	FallbackVmIds []uint64 `protobuf:"fixed64,12,rep,packed,name=fallback_vm_ids,json=fallbackVmIds,proto3" json:"fallback_vm_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WaveHost) Reset() {
@@ -363,6 +365,13 @@ func (x *WaveHost) GetFailedArrivalReason() string {
 		return x.FailedArrivalReason
 	}
 	return ""
+}
+
+func (x *WaveHost) GetFallbackVmIds() []uint64 {
+	if x != nil {
+		return x.FallbackVmIds
+	}
+	return nil
 }
 
 // HostlessMachine has what Host would, for a machine on which no agent runs.
@@ -696,7 +705,7 @@ const file_internal_controller_record_wave_proto_rawDesc = "" +
 	"\x13stage_start_unix_ns\x18\x11 \x01(\x03R\x10stageStartUnixNs\x12-\n" +
 	"\x13long_io_stall_count\x18\x1e \x01(\rR\x10longIoStallCount\x123\n" +
 	"\x16charged_io_stall_count\x18\x1f \x01(\rR\x13chargedIoStallCount\x12$\n" +
-	"\x0eis_also_paused\x18  \x01(\bR\fisAlsoPaused\"\xde\x03\n" +
+	"\x0eis_also_paused\x18  \x01(\bR\fisAlsoPaused\"\x86\x04\n" +
 	"\bWaveHost\x12\x17\n" +
 	"\awave_id\x18\x01 \x01(\x06R\x06waveId\x12*\n" +
 	"\x04host\x18\x02 \x01(\v2\x16.drainless.v1.WaveHostR\x04host\x12%\n" +
@@ -710,7 +719,8 @@ const file_internal_controller_record_wave_proto_rawDesc = "" +
 	"\fsample_specs\x18\t \x03(\v2\x14.drainless.v1.VmSpecR\vsampleSpecs\x120\n" +
 	"\x14failed_arrival_count\x18\n" +
 	" \x01(\rR\x12failedArrivalCount\x122\n" +
-	"\x15failed_arrival_reason\x18\v \x01(\tR\x13failedArrivalReason\"z\n" +
+	"\x15failed_arrival_reason\x18\v \x01(\tR\x13failedArrivalReason\x12&\n" +
+	"\x0ffallback_vm_ids\x18\f \x03(\x06R\rfallbackVmIds\"z\n" +
 	"\x0fHostlessMachine\x12\x1f\n" +
 	"\vis_cordoned\x18\x01 \x01(\bR\n" +
 	"isCordoned\x12F\n" +
