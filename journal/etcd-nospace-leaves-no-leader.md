@@ -8,4 +8,6 @@
 
 That alone failed in three of five runs: `disk create` went on until live records filled the quota, and no deletion fitted. So new disks are then refused above 90%.
 
+**Still open,** as `full-shared-etcd-leaves-no-leader`: an etcd that has another program's keys. A compaction applies to the whole key space, so no controller can free only its own history, and clearing the alarm frees nothing. `TestFullExternalEtcdWithAnotherProgramsKeyHasALeader` is expected to fail.
+
 **Test.** `TestFullExternalEtcdKeepsSpaceForADeletion`, `TestDisksAreListedWithAFullExternalEtcd`, `TestCallNamesTheRemedyForAFullExternalEtcd`.

@@ -45,7 +45,7 @@ It reproduces with 10,000 hosts, three controllers and too few CPUs. The reconne
 | 4 | Stalls in wave 1, at 273. | Two waves finish, and the third was running. |
 | 3 | The hosts never connect. | Most hosts drop at each kill and return slowly. Wave 1 does not finish. |
 
-The new controllers with the old stream process also collapsed on 3 CPUs, in both runs. So the loop still exists wherever the hosts share too little CPU. Real hosts have their own. A node does not back off after a stream that had been answered, and a random delay there was not tried. In three later runs with 10,000 hosts, on 32 cores at a load average of 50 to 185, nearly all hosts returned after the failovers and the wave continued. The case of 3 CPUs was not run again.
+The new controllers with the old stream process also collapsed on 3 CPUs, in both runs. So the loop still exists wherever the hosts share too little CPU. Real hosts have their own. A node does not back off after a stream that had been answered, and [a random delay there](overloaded-hosts-reconnect-forever.md) does not end the loop. In three later runs with 10,000 hosts, on 32 cores at a load average of 50 to 185, nearly all hosts returned after the failovers and the wave continued. The case of 3 CPUs was not run again.
 
 Reading the code for that stall found three ways in which the controllers could start or feed such a storm (426c62a). Each has a test, and their gains were not measured apart.
 

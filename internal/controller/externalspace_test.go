@@ -10,6 +10,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/etcd/etcdtest"
+	"drainless/internal/testing/knownissue"
 )
 
 func startClusterWithExternalEtcd(t *testing.T, controllerCount int) *cluster {
@@ -41,6 +42,15 @@ func TestCallNamesTheRemedyForAFullExternalEtcd(t *testing.T) {
 	c.etcd.SetSpaceAlarm(false)
 	c.createDisk("second")
 	require.Equal(t, []string{"first", "second"}, c.listDiskNames())
+}
+
+func TestFullExternalEtcdWithAnotherProgramsKeyHasALeader(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithExternalEtcd(t, 1)
+	c.etcd.PutKey("/other-program", 1)
+	c.etcd.SetSpaceAlarm(true)
+	c.waitForLog(c.controllers[0], "has keys of another program")
+	knownissue.ExpectFailure(t, "full-shared-etcd-leaves-no-leader", c.tryListDisks())
 }
 
 func TestDisksAreListedWithAFullExternalEtcd(t *testing.T) {

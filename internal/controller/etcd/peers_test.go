@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"fmt"
 	"log/slog"
 	"net/http/httptest"
 	"path/filepath"
@@ -16,9 +17,11 @@ import (
 
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/pki/pkitest"
+	"drainless/internal/testing/knownissue"
 )
 
-func TestMemberDialsOnlyCertificatesThatNameAMember(t *testing.T) {
+// newPeerDialer returns a function that dials, as the member "first", a peer whose certificate has name and dnsNames.
+func newPeerDialer(t *testing.T) func(name string, dnsNames ...string) error {
 	authority := pkitest.NewAuthority(t)
 	issuer, err := tls.LoadX509KeyPair(filepath.Join(authority.Directory, "ca.crt"), filepath.Join(authority.Directory, "ca.key"))
 	require.NoError(t, err)
@@ -26,7 +29,7 @@ func TestMemberDialsOnlyCertificatesThatNameAMember(t *testing.T) {
 	require.NoError(t, saveKeyPair(config))
 	clientConfig, err := newEtcdConfig(config, map[string]string{"first": "127.0.0.1:0", "second": "127.0.0.1:0"}).PeerTLSInfo.ClientConfig()
 	require.NoError(t, err)
-	dialPeer := func(name string, dnsNames ...string) error {
+	return func(name string, dnsNames ...string) error {
 		publicKey, privateKey, err := ed25519.GenerateKey(nil)
 		require.NoError(t, err)
 		template := &x509.Certificate{Subject: pkix.Name{CommonName: name}, DNSNames: dnsNames, NotAfter: time.Now().Add(time.Hour)}
@@ -42,7 +45,22 @@ func TestMemberDialsOnlyCertificatesThatNameAMember(t *testing.T) {
 		}
 		return err
 	}
+}
+
+func TestMemberDialsOnlyCertificatesThatNameAMember(t *testing.T) {
+	dialPeer := newPeerDialer(t)
 	require.NoError(t, dialPeer("second", pki.RoleController.GetServerName()))
 	require.Error(t, dialPeer("host-0", "*.drainless.internal"))
 	require.Error(t, dialPeer("host-0", pki.RoleHost.GetServerName(), pki.RoleController.GetServerName()))
+}
+
+func TestMemberDialsNoCertificateOfSeveralRolesInAMembersName(t *testing.T) {
+	dialPeer := newPeerDialer(t)
+	var violation error
+	for _, dnsNames := range [][]string{{"*.drainless.internal"}, {pki.RoleHost.GetServerName(), pki.RoleController.GetServerName()}} {
+		if dialPeer("second", dnsNames...) == nil {
+			violation = fmt.Errorf("the dialer accepted a certificate with the DNS names %q", dnsNames)
+		}
+	}
+	knownissue.ExpectFailure(t, "etcd-dialer-accepts-wildcard", violation)
 }
