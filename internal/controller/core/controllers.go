@@ -32,8 +32,9 @@ func (c *Core) RegisterController(name, address string, machine *nodepb.Origin) 
 		known = &record.Controller{Name: name}
 		c.controllers.Set(name, known)
 	}
-	if known.Address != address || known.MachineId != machine.GetMachineId() || !slices.Equal(known.HardwareIds, machine.GetHardwareIds()) {
+	if known.IsRestored || known.Address != address || known.MachineId != machine.GetMachineId() || !slices.Equal(known.HardwareIds, machine.GetHardwareIds()) {
 		known.Address, known.MachineId, known.HardwareIds = address, machine.GetMachineId(), machine.GetHardwareIds()
+		known.IsRestored = false
 		c.save(known)
 	}
 }
@@ -85,11 +86,19 @@ func (c *Core) getControllerMachine(name string) *nodepb.Origin {
 	return &nodepb.Origin{MachineId: known.GetMachineId(), HardwareIds: known.GetHardwareIds()}
 }
 
+// isControllerRetired reports whether name is no member of the embedded etcd or, with an external one, has not linked since a restore.
+func (c *Core) isControllerRetired(name string) bool {
+	if members := c.config.EtcdMembers; len(members) > 0 {
+		return !slices.Contains(members, name)
+	}
+	known, _ := c.controllers.Get(name)
+	return known.GetIsRestored()
+}
+
 // listControllersOnMachine returns the names of the controllers that last ran on machine.
 func (c *Core) listControllersOnMachine(machine *nodepb.Origin) []string {
 	return slices.DeleteFunc(c.controllers.Keys(), func(name string) bool {
-		isRetired := len(c.config.EtcdMembers) > 0 && !slices.Contains(c.config.EtcdMembers, name)
-		return isRetired || !origin.IsSameMachine(machine, c.getControllerMachine(name))
+		return c.isControllerRetired(name) || !origin.IsSameMachine(machine, c.getControllerMachine(name))
 	})
 }
 
@@ -98,7 +107,7 @@ func (c *Core) getControllerQuorum() (names []string, requiredCount int) {
 	if members := c.config.EtcdMembers; len(members) > 0 {
 		return members, len(members)/2 + 1
 	}
-	return c.controllers.Keys(), 1
+	return slices.DeleteFunc(c.controllers.Keys(), c.isControllerRetired), 1
 }
 
 // IsIsolated reports whether another controller could lead, and at most half of the nodes are connected to this one.

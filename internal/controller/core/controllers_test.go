@@ -65,3 +65,19 @@ func TestRetiredControllerIsOnNoMachine(t *testing.T) {
 	c.term.core.SetEtcdMembers([]string{"a", "retired"})
 	require.Equal(t, []string{"retired"}, c.term.core.ListControllersOnMachine(c.hosts[0].Origin))
 }
+
+func TestRestoreRetiresAControllerOfAnExternalEtcdUntilItLinks(t *testing.T) {
+	c := newSharedCluster(t, 1, 2, 0)
+	for range 2 {
+		c.term.core.RegisterController("retired", "retired:1", c.hosts[0].Origin)
+		c.sleep(time.Second)
+		c.restartController(0)
+		c.sleep(time.Second)
+		require.Equal(t, []string{"retired"}, c.term.core.ListControllersOnMachine(c.hosts[0].Origin))
+		c.restoreEtcd(c.takeMarkedBackup())
+		c.sleep(time.Second)
+		require.Empty(t, c.term.core.ListControllersOnMachine(c.hosts[0].Origin))
+	}
+	c.term.core.SetEtcdMembers([]string{"a", "retired"})
+	require.Equal(t, []string{"retired"}, c.term.core.ListControllersOnMachine(c.hosts[0].Origin))
+}

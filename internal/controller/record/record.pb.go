@@ -452,7 +452,9 @@ type Controller struct {
 	HardwareIds []string               `protobuf:"bytes,4,rep,name=hardware_ids,json=hardwareIds,proto3" json:"hardware_ids,omitempty"`
 	ProcessId   uint64                 `protobuf:"fixed64,14,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// From its last link to a leader.
-	Features      []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
+	Features []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
+	// It has not linked to a leader since the records were restored, so the restore may have removed it.
+	IsRestored    bool `protobuf:"varint,16,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -527,6 +529,13 @@ func (x *Controller) GetFeatures() []string {
 		return x.Features
 	}
 	return nil
+}
+
+func (x *Controller) GetIsRestored() bool {
+	if x != nil {
+		return x.IsRestored
+	}
+	return false
 }
 
 // Feature exists once the feature is enabled.
@@ -614,7 +623,7 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\x0f_accepted_bytes\"A\n" +
 	"\tTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12$\n" +
-	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\"\xb7\x01\n" +
+	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\"\xd8\x01\n" +
 	"\n" +
 	"Controller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -624,7 +633,9 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\fhardware_ids\x18\x04 \x03(\tR\vhardwareIds\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x0e \x01(\x06R\tprocessId\x12\x1a\n" +
-	"\bfeatures\x18\x0f \x03(\tR\bfeatures\"\x1d\n" +
+	"\bfeatures\x18\x0f \x03(\tR\bfeatures\x12\x1f\n" +
+	"\vis_restored\x18\x10 \x01(\bR\n" +
+	"isRestored\"\x1d\n" +
 	"\aFeature\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04nameB&Z$drainless/internal/controller/recordb\x06proto3"
 

@@ -27,6 +27,8 @@ func MarkRestored(value Record) bool {
 		value.IsRestored, value.MayLackRecoveries = true, true
 	case *Host:
 		value.IsConfirmedDown, value.IsConfirmationRestored = value.IsRemoved, false
+	case *Controller:
+		value.IsRestored = true
 	case *Store:
 		value.IsConfirmedDown, value.AbandonedIncarnations, value.IsPositionRestored = false, nil, true
 		value.AwaitedIncarnation = cmp.Or(value.AwaitedIncarnation, value.MountedIncarnation, value.Position.GetIncarnation())
