@@ -147,4 +147,10 @@ func (c *Core) applyAcknowledgement(h *host, failure string) {
 	}
 	// This follows failWaveHost, which sets it.
 	maintenance.AwaitsAcknowledgement = false
+	for _, successor := range c.listSuccessors(h) {
+		// A later wave may have released the successor for another patch.
+		if successor.Maintenance.WaveId == maintenance.WaveId {
+			c.editMaintenance(successor).AwaitsAcknowledgement = false
+		}
+	}
 }

@@ -73,6 +73,8 @@ func (c *Core) addHost(value *record.Host) *host {
 	c.hosts[h.Name] = h
 	if !h.IsRemoved {
 		c.hostsByName.Load(h.Name, h)
+	} else if h.awaitsAcknowledgement() {
+		c.indexMachine(h) // For findPatchedPredecessor.
 	}
 	if h.IsCordoned && !h.IsRemoved {
 		c.counts.cordonedHosts++
@@ -118,7 +120,7 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 	}
 	if former := c.findPatchedPredecessor(h, hello); former != nil {
 		updateFlag(&updated.IsCordoned, true, &c.counts.cordonedHosts)
-		updated.Maintenance = c.inheritMaintenance(former, hello)
+		updated.Maintenance = c.inheritMaintenance(h, former, hello)
 	}
 	if !proto.Equal(h.Host, updated) {
 		updateFlag(&h.IsConfirmedDown, false, &c.counts.confirmedDownHosts)

@@ -6,6 +6,7 @@ import (
 
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/origin"
 )
 
 // A patch reboots a machine, and its guards are in the record of one host. This file extends them to
@@ -18,16 +19,31 @@ func (h *host) awaitsAcknowledgement() bool {
 	return h.Maintenance.GetAwaitsAcknowledgement() || h.Maintenance != nil && h.waveHost.awaitsPatch() && !h.waveHost.wave.patch.SkipsReboot
 }
 
-// findPatchedPredecessor returns the host whose patch may reboot the machine on which h joins for the first time, or nil.
+// isJoining reports whether hello adds h to the inventory, or gives its unused name to another machine.
+func (h *host) isJoining(hello *nodepb.HostHello) bool {
+	isUnused := h.IsConfirmedDown && h.WaveId == 0 && !h.hasOpenHook()
+	return h.BootId == 0 || h.BootId != hello.BootId && (h.IsRemoved || isUnused && !origin.IsSameMachine(h.Origin, hello.Origin))
+}
+
+// findPatchedPredecessor returns the host whose patch may reboot the machine on which h joins, or nil.
 func (c *Core) findPatchedPredecessor(h *host, hello *nodepb.HostHello) *host {
 	// Several connected agents are the processes of a test cluster.
-	if h.BootId != 0 || c.findOnMachine(hello.Origin, (*host).hasConnectedAgent) != nil {
+	if !h.isJoining(hello) || c.findOnMachine(hello.Origin, (*host).hasConnectedAgent) != nil {
 		return nil
 	}
-	return c.findOnMachine(hello.Origin, func(former *host) bool {
+	patched := c.findOnMachine(hello.Origin, func(former *host) bool {
 		// A machine that was powered off has no reboot ahead.
 		return former != h && (former.hasOpenHook() || former.awaitsAcknowledgement() || former.isRebootPending() && !former.IsConfirmedDown && !c.hasBootedAfterPatch(former, hello))
 	})
+	if patched != nil {
+		return patched
+	}
+	for _, former := range c.hostsByMachine[hello.Origin.GetMachineId()] {
+		if former != h && former.IsRemoved && former.awaitsAcknowledgement() && origin.IsSameMachine(former.Origin, hello.Origin) {
+			return former
+		}
+	}
+	return nil
 }
 
 // hasBootedAfterPatch reports whether the kernel that has sent hello is known to be newer than the patch of former.
@@ -35,11 +51,16 @@ func (c *Core) hasBootedAfterPatch(former *host, hello *nodepb.HostHello) bool {
 	return hello.UptimeNs > 0 && c.now.Add(-time.Duration(hello.UptimeNs)).UnixNano() >= max(former.Maintenance.ReleaseUnixNs, former.Maintenance.HookEndUnixNs)
 }
 
-// inheritMaintenance returns the maintenance record of the successor of former that has sent hello.
-func (c *Core) inheritMaintenance(former *host, hello *nodepb.HostHello) *record.HostMaintenance {
+// inheritMaintenance returns the maintenance record of h, the successor of former that has sent hello.
+func (c *Core) inheritMaintenance(h, former *host, hello *nodepb.HostHello) *record.HostMaintenance {
 	source := former.Maintenance
 	inherited := &record.HostMaintenance{FormerHost: former.Name, WaveId: source.WaveId, ReleaseUnixNs: source.ReleaseUnixNs}
-	inherited.AwaitsAcknowledgement = former.awaitsAcknowledgement()
+	inherited.AwaitsAcknowledgement = former.awaitsAcknowledgement() || h.awaitsAcknowledgement()
+	inherited.SuspectReason = h.Maintenance.GetSuspectReason()
+	if former.IsRemoved {
+		// Nobody can acknowledge a removed host, so it would pass its wait to every later name.
+		c.editMaintenance(former).AwaitsAcknowledgement = false
+	}
 	if former.isRebootPending() && !c.hasBootedAfterPatch(former, hello) {
 		inherited.ReleasedBootId, inherited.PendingBootId, inherited.MayHaveOrderedReboot = hello.BootId, hello.BootId, source.MayHaveOrderedReboot
 	}

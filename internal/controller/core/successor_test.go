@@ -174,3 +174,80 @@ func TestStoreConfirmationAllowsTheRemovalOfItsHostAfterAFailover(t *testing.T) 
 	mustCall(c, (*core.Core).ConfirmStoreDown, &apiv1.ConfirmStoreDownRequest{Name: "store-0"})
 	c.removeHost("host-0")
 }
+
+// crashDuringPatch reboots host-0 before the acknowledgement of its patch, and then powers it off.
+func (c *cluster) crashDuringPatch() {
+	c.startWave(newHookPolicy(1), "host-0")
+	c.waitForPhase(hostSafe)
+	c.hosts[0].Reboot(0)
+	c.sleep(2 * time.Second)
+	c.hosts[0].PowerOff()
+	c.sleep(time.Second)
+}
+
+// requireInheritedWait expects the host name to guard the machine of store-0 until its own acknowledgement.
+func (c *cluster) requireInheritedWait(name string) {
+	require.True(c.t, c.getHost(name).IsCordoned)
+	requireRefusal(c, asQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{name}}, codes.FailedPrecondition, "`wave acknowledge "+name+"`")
+	requireRefusal(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
+	c.acknowledgePatch(name)
+	c.uncordonHosts(name)
+}
+
+func TestAcknowledgementOfTheFormerNameEndsTheSuccessorsWait(t *testing.T) {
+	c := newSharedCluster(t, 1, 4, 3)
+	c.createVM("vm", "host-3")
+	c.crashDuringPatch()
+	c.addHostOnMachine(c.world.AddHost("renamed", 32*vmMemoryBytes, 8), c.hosts[0].Origin)
+	c.acknowledgePatch("host-0")
+	c.restartController(0)
+	c.uncordonHosts("renamed")
+}
+
+func TestReusedNameInheritsTheWaitForAnAcknowledgement(t *testing.T) {
+	for _, isRemoved := range []bool{false, true} {
+		c := newSharedCluster(t, 1, 5, 3)
+		c.createVM("vm", "host-3")
+		reused := c.hosts[4]
+		reused.PowerOff()
+		c.sleep(time.Second)
+		if c.confirmDown(reused); isRemoved {
+			c.removeHost(reused.Name)
+		}
+		c.crashDuringPatch()
+		reused.Origin = c.hosts[0].Origin
+		reused.Start()
+		c.sleep(2 * time.Second)
+		c.requireInheritedWait(reused.Name)
+
+		// The record of host-0 still has the wait, which a return on the same machine must not inherit again.
+		reused.PowerOff()
+		c.sleep(time.Second)
+		c.confirmDown(reused)
+		reused.Start()
+		c.sleep(2 * time.Second)
+		require.False(t, c.getHost(reused.Name).IsCordoned)
+	}
+}
+
+func TestRemovedHostPassesItsWaitForAnAcknowledgementOnce(t *testing.T) {
+	c := newSharedCluster(t, 1, 4, 3)
+	c.createVM("vm", "host-3")
+	c.crashDuringPatch()
+	c.switchStores(c.stores[:1], nil)
+	c.controlWave(waveAbort)
+	c.sleep(time.Second)
+	c.confirmDown(c.hosts[0])
+	c.removeHost("host-0")
+	c.restartController(0)
+	c.switchStores(nil, c.stores[:1])
+	c.waitForRedundancy()
+	renamed := c.world.AddHost("renamed", 32*vmMemoryBytes, 8)
+	c.addHostOnMachine(renamed, c.hosts[0].Origin)
+	c.requireInheritedWait(renamed.Name)
+
+	renamed.PowerOff()
+	c.restartController(0)
+	c.addHostOnMachine(c.world.AddHost("third", 32*vmMemoryBytes, 8), c.hosts[0].Origin)
+	require.False(t, c.getHost("third").IsCordoned)
+}
