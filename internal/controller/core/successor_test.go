@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/testing/knownissue"
 	"drainless/internal/testing/simhost"
 )
 
@@ -230,7 +232,8 @@ func TestReusedNameInheritsTheWaitForAnAcknowledgement(t *testing.T) {
 	}
 }
 
-func TestRemovedHostPassesItsWaitForAnAcknowledgementOnce(t *testing.T) {
+// removeHostDuringPatch returns a cluster in which store-0 has returned after the removal of host-0, whose patch is not acknowledged.
+func removeHostDuringPatch(t *testing.T) *cluster {
 	c := newSharedCluster(t, 1, 4, 3)
 	c.createVM("vm", "host-3")
 	c.crashDuringPatch()
@@ -242,6 +245,22 @@ func TestRemovedHostPassesItsWaitForAnAcknowledgementOnce(t *testing.T) {
 	c.restartController(0)
 	c.switchStores(nil, c.stores[:1])
 	c.waitForRedundancy()
+	return c
+}
+
+func TestMachineOfARemovedHostStaysReleasedWithoutAnAgent(t *testing.T) {
+	c := removeHostDuringPatch(t)
+	c.drainHosts(1, "host-1")
+	c.sleep(time.Minute)
+	var violation error
+	if c.getHost("host-1").IsSafeToReboot {
+		violation = errors.New("the machine of store-1 was safe to reboot while the patch of the machine of store-0 was not acknowledged")
+	}
+	knownissue.ExpectFailure(t, "removed-name-ends-patch-guard", violation)
+}
+
+func TestRemovedHostPassesItsWaitForAnAcknowledgementOnce(t *testing.T) {
+	c := removeHostDuringPatch(t)
 	renamed := c.world.AddHost("renamed", 32*vmMemoryBytes, 8)
 	c.addHostOnMachine(renamed, c.hosts[0].Origin)
 	c.requireInheritedWait(renamed.Name)
