@@ -293,3 +293,27 @@ func TestAbandoningAVoterWithoutASpareNodeFailsTheReadOfADamagedBlock(t *testing
 	}
 	knownissue.ExpectFailure(t, "abandon-without-spare-keeps-waiting", violation)
 }
+
+func TestLearnerDoesNotWaitForAConnectedVoterThatWasRolledBack(t *testing.T) {
+	f := newMoveFixture(t)
+	o := f.coldStart("a")
+	f.RunFor(quietPeriod)
+	f.Nodes[1].Crash()
+	f.write(o, 0, 1)
+	f.RunFor(quietPeriod)
+	snapshot := f.Nodes[2].FileSystem.Clone()
+	f.write(o, 1, 2)
+	f.RunFor(quietPeriod)
+	f.Nodes[2].RollBack(snapshot)
+	f.corruptStored(0, 1)
+	f.Nodes[1].Start()
+	f.Authority.AddLearner(f.disk, 0, 2, f.Nodes[3])
+	f.Nodes[2].Start()
+	f.RunFor(2 * replica.MissingBlockTimeout)
+	require.True(t, f.hasDetectedRollback(2))
+	var violation error
+	if f.getReport(3).AwaitedVoters != 0 {
+		violation = errors.New("the learner waits for a connected node that has the block intact")
+	}
+	knownissue.ExpectFailure(t, "learner-waits-for-connected-node", violation)
+}
