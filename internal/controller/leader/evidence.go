@@ -25,6 +25,8 @@ type recordsEvidence struct {
 	startTime time.Time
 	// knownStoreCount is the number of store nodes in the records at startTime.
 	knownStoreCount int
+	// hasDisk is false for records without a disk at startTime. Their store nodes may have joined after a loss of the real ones.
+	hasDisk bool
 	// These three are disjoint sets of store nodes, keyed by name.
 	admittedStores                    map[string]struct{}
 	rollbackRefusals, foreignRefusals map[string]*relay.PositionRefusal
@@ -40,6 +42,8 @@ func newRecordsEvidence(records []record.Record, now time.Time) recordsEvidence 
 	for _, value := range records {
 		if store, isStore := value.(*record.Store); isStore && !store.IsRemoved {
 			evidence.knownStoreCount++
+		} else if _, isDisk := value.(*record.Disk); isDisk {
+			evidence.hasDisk = true
 		}
 	}
 	return evidence
@@ -72,7 +76,7 @@ func (e *recordsEvidence) deleteStore(name string) {
 // writes, so no number of them outweighs two witnesses of a rollback.
 func (e *recordsEvidence) findDisproof() *relay.PositionRefusal {
 	refusedCount, admittedCount := len(e.rollbackRefusals)+len(e.foreignRefusals), len(e.admittedStores)
-	hasMajority := e.knownStoreCount >= minStoreCount && admittedCount > e.knownStoreCount/2
+	hasMajority := e.hasDisk && e.knownStoreCount >= minStoreCount && admittedCount > e.knownStoreCount/2
 	if admittedCount > 0 && len(e.rollbackRefusals) < 2 && (hasMajority || refusedCount < max(admittedCount, 2)) {
 		return nil
 	}

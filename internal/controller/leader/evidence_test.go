@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"drainless/internal/controller/record"
 	"drainless/internal/controller/relay"
 )
 
@@ -28,7 +29,7 @@ func TestEvidenceOfMissingRecords(t *testing.T) {
 	} {
 		now := time.Now()
 		evidence := newRecordsEvidence(nil, now)
-		evidence.knownStoreCount = test.knownCount
+		evidence.knownStoreCount, evidence.hasDisk = test.knownCount, test.knownCount > 0
 		evidence.noteRefusal("host", &relay.PositionRefusal{IsRolledBack: true})
 		for range 2 {
 			for index := range test.admittedCount {
@@ -42,5 +43,20 @@ func TestEvidenceOfMissingRecords(t *testing.T) {
 		require.Equal(t, test.isDisproved, evidence.findDisproof() != nil, name)
 		require.Equal(t, test.isConfirmed, evidence.areRecordsConfirmed(now), name)
 		require.Equal(t, test.isConfirmedAfterTimeout, evidence.areRecordsConfirmed(now.Add(confirmationTimeout)), name)
+	}
+}
+
+func TestMajorityOutweighsForeignNodesOnlyInRecordsWithADisk(t *testing.T) {
+	for _, hasDisk := range []bool{false, true} {
+		records := []record.Record{&record.Store{}, &record.Store{}, &record.Store{}}
+		if hasDisk {
+			records = append(records, &record.Disk{})
+		}
+		evidence := newRecordsEvidence(records, time.Now())
+		for index := range minStoreCount {
+			evidence.noteAdmission(fmt.Sprint("admitted-", index))
+			evidence.noteRefusal(fmt.Sprint("refused-", index), &relay.PositionRefusal{IsStore: true})
+		}
+		require.Equal(t, hasDisk, evidence.findDisproof() == nil)
 	}
 }
