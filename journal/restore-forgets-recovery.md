@@ -18,6 +18,8 @@
 | Two of the recovery's nodes joined, or returned to service, after the backup. The restore left no mark, or no survivor still has its data | A restart or restore with at most one store node down, which requests must survive |
 | The restore left no mark, and a discarded voter was cut off without restarting | The loss of the leader together with those nodes, while the disk keeps its quorum |
 
-The second could be refused at the price of availability alone: every failover with any two store nodes down would stop all starts and migrations. In a large fleet that is nearly every failover, so it was not done.
+The first has no fix. If the recovery used only new nodes, the records name no absent node at all, so a refusal would follow every restart of a healthy cluster.
 
-**Tests.** `TestDiscardedReplicasGetNoGrantAfterARestore`, `TestDiscardedReplicasGetNoGrantAfterAnUnmarkedRestore`, `TestRecoveryWithoutASurvivorOutlivesARestore`, `TestFailoverWaitsForAbsentStoresOnlyAfterTheRestartOfAQuorum`. `TestRecoveryOnUnrecordedStoresOutlivesAnUnmarkedRestore` is expected to fail.
+**What failed.** For the second, every new leader waited for all store nodes but one. That refuses the discarded voters. It also stops all starts and migrations after any failover with two store nodes down, even in planned maintenance, and four tests failed. Exempting maintenance would not suffice: the power loss of one rack with the leader and two store nodes would keep its own VMs from restarting.
+
+**Tests.** `TestDiscardedReplicasGetNoGrantAfterARestore`, `TestDiscardedReplicasGetNoGrantAfterAnUnmarkedRestore`, `TestRecoveryWithoutASurvivorOutlivesARestore`, `TestFailoverWaitsForAbsentStoresOnlyAfterTheRestartOfAQuorum`. `TestFailoverDuringTheMaintenanceOfTwoStoresBlocksNoGrant` fails with that attempt. `TestRecoveryOnUnrecordedStoresOutlivesAnUnmarkedRestore` and `TestRecoveryWithoutPartitionedVotersOutlivesAnUnmarkedRestore` are expected to fail.

@@ -197,6 +197,36 @@ func TestRecoveryOnUnrecordedStoresOutlivesAnUnmarkedRestore(t *testing.T) {
 	knownissue.ExpectFailure(t, "restore-forgets-recovery", violation)
 }
 
+func TestRecoveryWithoutPartitionedVotersOutlivesAnUnmarkedRestore(t *testing.T) {
+	c := newCluster(t, 1, 1, 5)
+	c.createDisks(1)
+	snapshot := c.takeSnapshot()
+	for _, s := range c.stores[:2] {
+		c.unreachable[s.Name] = true
+		c.disconnectStore(s)
+	}
+	c.recoverWithout("disk-0", nil)
+	c.switchStores(c.stores[2:], nil)
+	clear(c.unreachable)
+	c.restoreEtcd(snapshot)
+	var violation error
+	if _, err := call(c, requestDiskGrant, &apiv1.GrantDiskRequest{Name: "disk-0"}); err == nil {
+		violation = errors.New("the leader issued a grant for the generation that a recovery has discarded")
+	}
+	knownissue.ExpectFailure(t, "restore-forgets-recovery", violation)
+}
+
+func TestFailoverDuringTheMaintenanceOfTwoStoresBlocksNoGrant(t *testing.T) {
+	c := newCluster(t, 1, 1, 5)
+	c.createDisks(1)
+	for _, s := range c.stores[3:] {
+		mustCall(c, (*core.Core).SetStoreMaintenance, &apiv1.SetStoreMaintenanceRequest{Name: s.Name, DurationNs: int64(time.Hour)})
+		s.Kill()
+	}
+	c.restartController(0)
+	c.grantDisk("disk-0")
+}
+
 func TestConfirmationEndsTheWaitForAStoreAfterARestore(t *testing.T) {
 	for _, storeCount := range []int{3, 4} {
 		c := newCluster(t, 1, 1, storeCount)
