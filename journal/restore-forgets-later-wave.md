@@ -8,6 +8,6 @@
 
 **Cost.** One write and one round trip for each host of a wave, and new fields that earlier releases ignore.
 
-**Not covered.** Agents of earlier releases, machines without an agent, and a host that reboots during its hook while no controller runs: the mark ends with the boot. `host drain` orders no reboot and stores no mark, so its cordon is that of the backup.
+**Not covered.** Agents of earlier releases, machines without an agent, and a host that reboots during its hook while no controller runs: the mark ends with the boot. `host drain` orders no reboot and stores no mark, so its cordon is that of the backup. `TestRestoreKeepsTheCordonOfAReleaseWithoutAMark` is expected to fail, as `restore-forgets-unmarked-release`.
 
 **Tests.** `TestHostWithAnOpenHookGetsNoVMAfterARestore` and the others in its file; `TestHostThatALaterWaveReleasedIsCordonedAfterARestore` with real processes.

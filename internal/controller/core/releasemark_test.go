@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
+	"drainless/internal/testing/knownissue"
 )
 
 // requireRebootGuard requires that host-0 is out of service for its reboot, also under the next leader.
@@ -107,4 +109,30 @@ func TestWaveReleasesAHostOnlyAfterItHasStoredTheMark(t *testing.T) {
 	require.Empty(t, c.claimHosts(7))
 	c.restartController(0)
 	c.waitForPhase(hostSafe)
+}
+
+func TestRestoreKeepsTheCordonOfAReleaseWithoutAMark(t *testing.T) {
+	for name, releaseHost := range map[string]func(c *cluster){
+		"drain": func(c *cluster) {
+			c.drainHosts(1, "host-0")
+			c.waitUntil("host-0 is safe", func() bool { return c.getHost("host-0").IsSafeToReboot })
+		},
+		"crash during the hook": func(c *cluster) {
+			c.startHook()
+			c.hosts[0].Reboot(time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, 2, 3)
+			backup := c.takeMarkedBackup()
+			releaseHost(c)
+			c.restoreEtcd(backup)
+			c.sleep(5 * time.Second)
+			var violation error
+			if !c.getHost("host-0").IsCordoned {
+				violation = errors.New("host-0 is in service while its reboot may still come")
+			}
+			knownissue.ExpectFailure(t, "restore-forgets-unmarked-release", violation)
+		})
+	}
 }
