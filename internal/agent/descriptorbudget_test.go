@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,4 +27,23 @@ func TestKickDescriptorsStayReservedForTheLifeOfAnInstance(t *testing.T) {
 	require.ErrorIs(t, budget.addReservation("second", spec), unix.EMFILE)
 	budget.releaseReservation("adopted")
 	require.NoError(t, budget.addReservation("second", spec))
+}
+
+func TestOutgoingMigrationDescriptorsStayReservedForTheLifeOfAnInstance(t *testing.T) {
+	var limit unix.Rlimit
+	require.NoError(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &limit))
+	const instanceCount, freeCount = 100, 600
+	smallSpec := &apiv1.VmSpec{Disks: []*apiv1.DiskSpec{{QueueCount: 1}}}
+	// largeSpec leaves enough for the kicks of all small instances, but not for their migrations.
+	largeSpec := &apiv1.VmSpec{Disks: []*apiv1.DiskSpec{{QueueCount: uint32((limit.Cur - freeCount) / descriptorsPerQueue)}}}
+	require.NoError(t, new(descriptorBudget).addReservation("large", largeSpec))
+	var launched, adopted descriptorBudget
+	for index := range instanceCount {
+		directory := strconv.Itoa(index)
+		_ = launched.addReservation(directory, smallSpec) // A low limit refuses some of them.
+		launched.shrinkReservation(directory)
+		adopted.addAdoptedReservation(directory, smallSpec)
+	}
+	require.ErrorIs(t, launched.addReservation("large", largeSpec), unix.EMFILE)
+	require.ErrorIs(t, adopted.addReservation("large", largeSpec), unix.EMFILE)
 }

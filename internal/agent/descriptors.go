@@ -36,8 +36,10 @@ const (
 	descriptorsPerDisk     = 12
 	descriptorsPerQueue    = 2
 	descriptorsPerNIC      = 3
+	// descriptorsPerOutgoingMigration covers its connection, its stream and the VMM's files that it reads.
+	descriptorsPerOutgoingMigration = 12
 	// spareDescriptorCount stays free for the VMs that the host already has: their
-	// store links, device restarts and outgoing migrations.
+	// store links and device restarts.
 	spareDescriptorCount = 64
 )
 
@@ -45,6 +47,7 @@ const (
 // A front end sends its queues' descriptors when it starts them, which on a
 // destination is after the commit, so they are reserved until the disks are held.
 // A guest can start a queue at any later time, so its kick descriptor stays reserved.
+// So do those of an outgoing migration, because a drain can move all instances at once.
 type descriptorBudget struct {
 	// admissionMutex orders the slow counts, which must not delay releaseReservation.
 	admissionMutex sync.Mutex
@@ -52,13 +55,18 @@ type descriptorBudget struct {
 	reservations sync.Map
 }
 
-type descriptorReservation struct{ totalCount, kickCount int }
+type descriptorReservation struct{ totalCount, retainedCount int }
 
 func countQueues(spec *apiv1.VmSpec) (count int) {
 	for _, disk := range spec.GetDisks() {
 		count += int(disk.QueueCount)
 	}
 	return count
+}
+
+// countRetainedDescriptors returns how many descriptors stay reserved for the life of an instance.
+func countRetainedDescriptors(spec *apiv1.VmSpec) int {
+	return countQueues(spec) + descriptorsPerOutgoingMigration + len(spec.GetDisks()) + descriptorsPerNIC*len(spec.GetNics())
 }
 
 func (b *descriptorBudget) addReservation(directory string, spec *apiv1.VmSpec) error {
@@ -79,21 +87,21 @@ func (b *descriptorBudget) addReservation(directory string, spec *apiv1.VmSpec) 
 		return fmt.Errorf("%w: the VM needs %d file descriptors, and the agent uses %d of its limit of %d and keeps %d spare",
 			unix.EMFILE, neededCount, usedCount, limit.Cur, spareDescriptorCount)
 	}
-	b.reservations.Store(directory, descriptorReservation{totalCount: neededCount, kickCount: queueCount})
+	b.reservations.Store(directory, descriptorReservation{totalCount: neededCount, retainedCount: countRetainedDescriptors(spec)})
 	return nil
 }
 
-// addAdoptedReservation reserves the kick descriptors of an instance that an earlier agent has admitted.
+// addAdoptedReservation reserves the retained descriptors of an instance that an earlier agent has admitted.
 func (b *descriptorBudget) addAdoptedReservation(directory string, spec *apiv1.VmSpec) {
-	queueCount := countQueues(spec)
-	b.reservations.LoadOrStore(directory, descriptorReservation{totalCount: queueCount, kickCount: queueCount})
+	retainedCount := countRetainedDescriptors(spec)
+	b.reservations.LoadOrStore(directory, descriptorReservation{totalCount: retainedCount, retainedCount: retainedCount})
 }
 
-// shrinkReservation keeps only the kick descriptors, whether or not their queues have started.
+// shrinkReservation keeps only the retained descriptors, whether or not they are open.
 func (b *descriptorBudget) shrinkReservation(directory string) {
 	if value, exists := b.reservations.Load(directory); exists {
-		kickCount := value.(descriptorReservation).kickCount
-		b.reservations.CompareAndSwap(directory, value, descriptorReservation{totalCount: kickCount, kickCount: kickCount})
+		retainedCount := value.(descriptorReservation).retainedCount
+		b.reservations.CompareAndSwap(directory, value, descriptorReservation{totalCount: retainedCount, retainedCount: retainedCount})
 	}
 }
 
