@@ -21,7 +21,7 @@ const (
 	exitCheckUnsupported = 63
 )
 
-var errLeakedClusters = errors.New("it has clusters that no table refers to, which a damaged table or a crash of its writer leaves; " +
+var errLeakedClusters = errors.New("it has clusters that no table refers to, which a damaged table, a crash of its writer or 'qemu-img amend' can leave; " +
 	"to import it without them, convert it with 'qemu-img convert -O raw'")
 
 // convertFile writes the raw contents of input, which begins with header, to output. It checks

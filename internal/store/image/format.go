@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"math"
+	"math/bits"
 	"regexp"
 )
 
@@ -25,6 +27,8 @@ type format struct {
 	signature      string
 	offset         int
 	isInLastSector bool
+	// matchHeader, if not nil, must accept the file too, because signature alone would match raw images.
+	matchHeader func(header []byte) bool
 	// checkHeader, if not nil, refuses a file that cannot be converted by itself. It
 	// runs before qemu-img, which opens any file or URL that a header names.
 	checkHeader func(header []byte) error
@@ -51,6 +55,7 @@ var formats = []format{
 	{name: "vmdk", signature: "KDMV", checkHeader: checkVMDKHeader},
 	{name: "vmdk", signature: "# Disk DescriptorFile", checkHeader: refuseWith(errOtherFiles)},
 	{name: "vmdk", signature: "# Disk DescriptorFile", offset: len("\ufeff"), checkHeader: refuseWith(errOtherFiles)},
+	{name: "vmdk", matchHeader: vmdkDescriptorPattern.Match, checkHeader: refuseWith(errOtherFiles)},
 	{name: "vmdk", signature: "COWD", checkHeader: refuseWith(errBackingFile)},
 	{name: "vmdk", signature: "\xbe\xba\xfe\xca\x00\x00\x00\x00", checkHeader: refuseWith(errBackingFile)},
 	{name: "vpc", signature: vhdSignature, checkHeader: checkVHDFooter, checkTables: checkDynamicVHDEnd, openOptions: vhdOpenOptions},
@@ -65,7 +70,7 @@ var formats = []format{
 	{name: "gzip", signature: "\x1f\x8b\x08", checkHeader: refuseWith(errCompressed)},
 	{name: "compress", signature: "\x1f\x9d\x90", checkHeader: refuseWith(errCompressed)},
 	{name: "xz", signature: "\xfd7zXZ\x00", checkHeader: refuseWith(errCompressed)},
-	{name: "lzma", signature: "\x5d\x00\x00\x80\x00", checkHeader: refuseWith(errCompressed)},
+	{name: "lzma", signature: "\x5d", matchHeader: matchLZMAHeader, checkHeader: refuseWith(errCompressed)},
 	{name: "zstd", signature: "\x28\xb5\x2f\xfd", checkHeader: refuseWith(errCompressed)},
 	{name: "zstd", signature: "\x50\x2a\x4d\x18", checkHeader: refuseWith(errCompressed)},
 	{name: "bzip2", signature: "1AY&SY", offset: 4, checkHeader: refuseWith(errCompressed)},
@@ -95,7 +100,7 @@ func detectFormat(header, lastSector []byte) (format, error) {
 		if candidate.isInLastSector {
 			contents = lastSector
 		}
-		if !bytes.HasPrefix(contents[candidate.offset:], []byte(candidate.signature)) {
+		if !bytes.HasPrefix(contents[candidate.offset:], []byte(candidate.signature)) || candidate.matchHeader != nil && !candidate.matchHeader(contents) {
 			continue
 		}
 		if candidate.checkHeader == nil {
@@ -107,6 +112,16 @@ func detectFormat(header, lastSector []byte) (format, error) {
 }
 
 func refuseWith(err error) func([]byte) error { return func([]byte) error { return err } }
+
+// matchLZMAHeader reports whether the fields have values that an encoder writes. The format has no magic number.
+func matchLZMAHeader(header []byte) bool {
+	const minDictionaryBytes, maxSizeBytes, unknownSize = 4 << 10, 1 << 48, math.MaxUint64
+	dictionaryBytes, sizeBytes, firstStreamByte := binary.LittleEndian.Uint32(header[1:]), binary.LittleEndian.Uint64(header[5:]), header[13]
+	// xz rounds dictionaryBytes to 1 or 3 times a power of two, and the LZMA SDK also to whole MiB.
+	isRounded := dictionaryBytes>>bits.TrailingZeros32(dictionaryBytes) <= 3 || dictionaryBytes%(1<<20) == 0
+	return dictionaryBytes >= minDictionaryBytes && isRounded && firstStreamByte == 0 &&
+		(sizeBytes == unknownSize || sizeBytes > 0 && sizeBytes < maxSizeBytes)
+}
 
 func checkQCOWHeader(header []byte) error {
 	const externalDataFeature = 1 << 2
@@ -132,6 +147,9 @@ func checkQEDHeader(header []byte) error {
 	}
 	return nil
 }
+
+// vmdkDescriptorPattern matches a file that has only comments, blank lines and assignments before createType.
+var vmdkDescriptorPattern = regexp.MustCompile(`(?i)\A\x{feff}?(\s*(#|[\w.]+[ \t]*=)[^\x00\n]*\n)*\s*createType\s*=\s*"`)
 
 var singleFileVMDKPattern = regexp.MustCompile(`(?i)createType\s*=\s*"(monolithicSparse|streamOptimized)"`)
 

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"encoding/binary"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -15,6 +16,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"drainless/internal/testing/knownissue"
 )
 
 // createRawImage writes disk.raw in a new working directory, and returns its contents.
@@ -148,6 +151,72 @@ func TestContainersAreRefused(t *testing.T) {
 		writeFile(t, "disk.raw", container)
 		requireRefusal(t, "disk.raw", cause)
 	}
+}
+
+func TestLZMAFilesOfEveryDictionarySizeAreRefused(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for _, dictionaryBytes := range []uint32{4 << 10, 256 << 10, 1 << 20, 3 << 20, 8 << 20, 64 << 20, 3 << 29} {
+		for _, sizeBytes := range []uint64{8 << 20, 1 << 40, 1<<64 - 1} {
+			header := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32([]byte{0x5d}, dictionaryBytes), sizeBytes)
+			writeFile(t, "disk", append(header, "\x00\x00\x6f\xfd"...))
+			requireRefusal(t, "disk", "lzma file cannot be imported: it is compressed")
+		}
+	}
+}
+
+func TestLZMAFileWithCustomPropertiesIsRefused(t *testing.T) {
+	t.Chdir(t.TempDir())
+	// The first byte encodes lc=0, lp=0 and pb=0.
+	writeFile(t, "disk", []byte("\x00\x00\x00\x80\x00\xff\xff\xff\xff\xff\xff\xff\xff\x00\x00\x6f\xfd"))
+	var violation error
+	if _, err := readSource(t, "disk"); err == nil {
+		violation = errors.New("the compressed file counts as a raw image")
+	}
+	knownissue.ExpectFailure(t, "custom-lzma-is-imported-as-raw", violation)
+}
+
+func TestVMDKDescriptorsWithAnotherFirstLineAreRefused(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for _, prefix := range []string{"", "\ufeff", "# Disk Descriptor File\n", "#Disk DescriptorFile\r\n \r\n", "\n# Disk DescriptorFile\n", "encoding=\"UTF-8\"\n"} {
+		writeFile(t, "disk", []byte(prefix+"version=1\nCID=fffffffe\nparentCID=ffffffff\ncreateType=\"monolithicFlat\"\n\nRW 32768 FLAT \"disk-flat.vmdk\" 0\n"))
+		requireRefusal(t, "disk", "several files")
+	}
+}
+
+func TestRawImagesThatResembleOtherFormatsAreImported(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for _, prefix := range []string{
+		"\x5d",
+		"\x5d\x00\x00\x00\x04",
+		"\x5d\x00\x00\x00\x04boot code",
+		"\x5d\x00\x00\x00\x00\x00\x00\x00\x01",
+		"\x00\nversion=1\ncreateType=\"monolithicFlat\"\n",
+		"# comment\x00\ncreateType=\"monolithicFlat\"\n",
+		"# comment\nversion=1\n",
+	} {
+		expected := make([]byte, 1<<20)
+		copy(expected, prefix)
+		writeFile(t, "disk", expected)
+		actual, err := readSource(t, "disk")
+		require.NoError(t, err, "%q", prefix)
+		require.True(t, bytes.Equal(expected, actual), "the contents after %q differ", prefix)
+	}
+}
+
+func TestIntactImageWithALeakedClusterIsImported(t *testing.T) {
+	createRawImage(t)
+	runQEMUImage(t, "convert -f raw -O qcow2 disk.raw disk.qcow2")
+	contents, err := os.ReadFile("disk.qcow2")
+	require.NoError(t, err)
+	// The appended cluster has a 16-bit reference count of 1, and no table entry.
+	const refcountTableOffsetField, clusterBytes = 48, 64 << 10
+	blockOffset := binary.BigEndian.Uint64(contents[binary.BigEndian.Uint64(contents[refcountTableOffsetField:]):])
+	binary.BigEndian.PutUint16(contents[int(blockOffset)+len(contents)/clusterBytes*2:], 1)
+	writeFile(t, "disk.qcow2", append(contents, bytes.Repeat([]byte{1}, clusterBytes)...))
+	if _, err = readSource(t, "disk.qcow2"); err != nil {
+		require.ErrorIs(t, err, errLeakedClusters)
+	}
+	knownissue.ExpectFailure(t, "amended-qcow2-is-refused", err)
 }
 
 func TestTruncatedImagesAreRefused(t *testing.T) {
