@@ -295,10 +295,7 @@ func (c *cluster) waitForNodes() {
 	})
 }
 
-// disconnectedStoresMessage refuses a new disk while the streams of store nodes have timed out, as on a busy machine.
-const disconnectedStoresMessage = "a disk needs connected store nodes"
-
-// createVMs creates VMs concurrently, round robin on the first hostCount hosts. It waits for the store nodes.
+// createVMs creates VMs concurrently, round robin on the first hostCount hosts.
 func (c *cluster) createVMs(vmCount, hostCount int) {
 	c.t.Helper()
 	var group errgroup.Group
@@ -311,13 +308,7 @@ func (c *cluster) createVMs(vmCount, hostCount int) {
 			}},
 		}
 		group.Go(func() error {
-			for {
-				_, err := c.client.CreateVm(c.ctx, &apiv1.CreateVmRequest{Spec: spec, Host: fmt.Sprintf("host-%d", index%hostCount), Wait: true})
-				if err == nil || !strings.Contains(err.Error(), disconnectedStoresMessage) {
-					return err
-				}
-				time.Sleep(100 * time.Millisecond)
-			}
+			return getError(c.client.CreateVm(c.ctx, &apiv1.CreateVmRequest{Spec: spec, Host: fmt.Sprintf("host-%d", index%hostCount), Wait: true}))
 		})
 	}
 	require.NoError(c.t, group.Wait())

@@ -34,7 +34,7 @@ func (c *cluster) createDisk(name string) {
 	c.waitUntil("the store nodes are connected for disk "+name, func() bool {
 		_, err := c.client.CreateDisk(c.ctx, &apiv1.CreateDiskRequest{Name: name, SizeBytes: 4096})
 		if err != nil {
-			require.ErrorContains(c.t, err, disconnectedStoresMessage)
+			require.ErrorContains(c.t, err, "a disk needs connected store nodes")
 		}
 		return err == nil
 	})
