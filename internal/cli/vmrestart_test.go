@@ -13,7 +13,7 @@ import (
 
 type fakeStartService struct{ apiv1.OperatorServiceClient }
 
-func (fakeStartService) StartVm(_ context.Context, request *apiv1.StartVmRequest, _ ...grpc.CallOption) (*apiv1.Vm, error) {
+func (fakeStartService) StartVm(_ context.Context, request *apiv1.StartVmRequest, _ ...grpc.CallOption) (*apiv1.Vm, error) { //nolint:revive // The generated interface has this name.
 	return &apiv1.Vm{Spec: &apiv1.VmSpec{Name: request.Name}, State: apiv1.VmState_VM_STATE_STARTING}, nil
 }
 
