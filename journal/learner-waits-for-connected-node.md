@@ -6,4 +6,6 @@
 
 **Open.** No fix was tried. An automatic abandonment could store as lost a version that was on no quorum, which hides the intact data beneath it. The learner would have to search that node first.
 
+The message told the operator to start the running node. It now names the data directory as the cause, and says what `store abandon` gives up, which `TestLearnerThatWaitsForAConnectedNodeNamesItsDataDirectory` checks.
+
 **Test.** `TestLearnerDoesNotWaitForAConnectedVoterThatWasRolledBack` is expected to fail.

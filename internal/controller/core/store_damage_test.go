@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
@@ -87,4 +88,55 @@ func TestWaitForAFormerReplicaOfAnEarlierReleaseNamesTheUpgrade(t *testing.T) {
 	c.stores[0].Features = feature.ListNames()
 	c.stores[0].Start()
 	c.waitUntil("store-0 is empty", func() bool { return c.stores[0].GetReplicaCount() == 0 })
+}
+
+func TestAbandonedVoterIsAnnouncedToADamagedOneUntilItReturns(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	c.createDisks(1)
+	c.stores[0].DamagedBlockCount = 1
+	c.disconnectStore(c.stores[0])
+	c.stores[2].Kill()
+	c.sleep(time.Second)
+	require.Contains(t, c.getDisk("disk-0").Problem, "store abandon store-2")
+	var abandoned []uint64
+	session := c.term.sessions["store-0"]
+	receiveCommand := c.term.receivers[session]
+	c.term.receivers[session] = func(command proto.Message) {
+		for _, release := range command.(*nodepb.StoreCommand).GetReleaseOwners().GetReleases() {
+			abandoned = release.AbandonedIncarnations
+		}
+		receiveCommand(command)
+	}
+	collectAnnouncement := func() []uint64 {
+		abandoned = nil
+		c.sleep(time.Second)
+		return abandoned
+	}
+	require.Empty(t, collectAnnouncement())
+	mustCall(c, (*core.Core).AbandonStore, &apiv1.AbandonStoreRequest{Name: "store-2"})
+	for range 2 {
+		require.Equal(t, []uint64{c.stores[2].GetIncarnation()}, collectAnnouncement())
+	}
+	require.NotContains(t, c.getDisk("disk-0").Problem, "store abandon")
+	c.stores[2].Start()
+	c.sleep(time.Second)
+	c.stores[2].Kill()
+	require.Empty(t, collectAnnouncement())
+}
+
+func TestLearnerThatWaitsForAConnectedNodeNamesItsDataDirectory(t *testing.T) {
+	c := newCluster(t, 1, 1, 4)
+	c.createDisks(1)
+	c.stores[0].Kill()
+	c.startMove()
+	c.stores[0].Wipe()
+	c.stores[0].Start()
+	c.sleep(100 * time.Millisecond)
+	c.stores[3].SendHeartbeat(&nodepb.SegmentReport{DiskId: c.getDisk("disk-0").Id, ConfigurationVersion: c.getSegment("disk-0").Version, AwaitedVoters: 1})
+	c.sleep(10 * time.Millisecond)
+	require.Contains(t, c.getDisk("disk-0").Problem, "its data directory was rolled back or replaced")
+	require.Contains(t, c.getDisk("disk-0").Problem, "store abandon store-0")
+	require.NotContains(t, c.getDisk("disk-0").Problem, "start that node")
+	mustCall(c, (*core.Core).AbandonStore, &apiv1.AbandonStoreRequest{Name: "store-0"})
+	c.waitUntil("the learner is promoted", func() bool { return c.getSegment("disk-0").Members[0].Store == "store-3" })
 }

@@ -28,6 +28,8 @@ type operation struct {
 	omitted slotSet
 	// dataRequested and dataAnswered track the payload of a read.
 	dataRequested, dataAnswered slotSet
+	// repeated has the members in dataAnswered that a read asks again. Their replies count meanwhile.
+	repeated slotSet
 
 	segment    *segment
 	firstBlock uint64
@@ -84,7 +86,7 @@ func (op *operation) getMemoryBytes() int64 {
 
 // getAwaitedSlots returns the members from which the operation still expects a reply.
 func (op *operation) getAwaitedSlots() slotSet {
-	return op.segment.dataSlots&^(op.answered|op.omitted) | op.dataRequested&^op.dataAnswered
+	return op.segment.dataSlots&^(op.answered|op.omitted) | op.dataRequested&^op.dataAnswered | op.repeated
 }
 
 // operationTable allocates operations and finds them by id.
@@ -136,7 +138,7 @@ func (t *operationTable) freeIfUnqueued(op *operation) {
 	}
 	op.id += 1 << 32
 	op.isActive, op.isFinished, op.isRedundant, op.isLost = false, false, false, false
-	op.answered, op.deferred, op.omitted, op.dataRequested, op.dataAnswered = 0, 0, 0, 0, 0
+	op.answered, op.deferred, op.omitted, op.dataRequested, op.dataAnswered, op.repeated = 0, 0, 0, 0, 0, 0
 	t.free = append(t.free, op)
 }
 

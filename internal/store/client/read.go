@@ -79,7 +79,7 @@ func (s *session) scheduleHedge(op *operation) {
 // restartRead discards the replies, and asks every replica for the payload.
 func restartRead(op *operation) {
 	op.order.unlink()
-	op.answered, op.omitted, op.dataAnswered, op.dataRequested = 0, 0, 0, op.segment.dataSlots
+	op.answered, op.omitted, op.dataAnswered, op.repeated, op.dataRequested = 0, 0, 0, 0, op.segment.dataSlots
 	for slot := range op.copies {
 		op.copies[slot].release()
 	}
@@ -102,6 +102,7 @@ func (s *session) handleReadReply(op *operation, slot int, reply *wire.Message) 
 	}
 
 	data, missingIndex := assembleRead(op)
+	awaitsThirdVoter := data == nil && op.segment.sharedSlots == 0 && op.dataAnswered != op.segment.dataSlots && op.segment.isQuorum(op.dataAnswered)
 	switch {
 	case data != nil:
 		s.finishOperation(op, data, nil)
@@ -113,12 +114,35 @@ func (s *session) handleReadReply(op *operation, slot int, reply *wire.Message) 
 	case op.dataRequested != op.segment.dataSlots && !op.order.isLinked():
 		s.scheduleHedge(op)
 	}
+	if awaitsThirdVoter {
+		s.awaitThirdVoter(op, reply, missingIndex)
+	}
+}
+
+// awaitThirdVoter follows a reply after which two voters have sent their payloads, and neither
+// is a source of the block at missingIndex. The block is lost if the third voter is unreachable and
+// abandoned. Only a voter with a corrupt copy reports an abandonment, so the read keeps asking one.
+func (s *session) awaitThirdVoter(op *operation, reply *wire.Message, missingIndex int) {
+	third := &op.segment.members[(op.segment.dataSlots &^ op.dataAnswered).getFirst()]
+	if third.lane.state != linkUp && reply.Body.HasAbandonedIncarnation(third.incarnation) {
+		s.reportDataLoss(op, missingIndex)
+		return
+	}
+	for other := range op.dataAnswered.iterate {
+		if op.copies[other].blocks.Get(missingIndex).State == wire.BlockCorrupt {
+			op.repeated.add(other)
+			op.deferred.add(other)
+			s.attachment.armDeadline(&s.attachment.retryDeadline, retryDelay)
+			return
+		}
+	}
 }
 
 // storeReadReply takes over the blocks of a reply, unless it adds nothing to an earlier one.
 func storeReadReply(op *operation, slot int, reply *wire.Message) (isStored bool) {
 	if reply.Flags&wire.FlagData != 0 {
 		op.dataAnswered.add(slot)
+		op.repeated &^= 1 << slot
 	} else if op.answered.has(slot) {
 		return false
 	}

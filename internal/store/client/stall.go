@@ -108,7 +108,7 @@ func (a *Attachment) findOldestWait() wait {
 	}
 	for _, op := range s.operations.all {
 		if op.isActive && !op.isFinished {
-			addWait(op.segment, ^op.getAwaitedSlots(), op.startTime)
+			addWait(op.segment, ^op.getAwaitedSlots()|op.repeated, op.startTime)
 		}
 	}
 	return oldest

@@ -15,6 +15,9 @@ const (
 	maxLoggedCorruptCount = 1024
 	// retryDelayPerBlock limits the repeated pulls of damaged blocks to 4 MiB a second.
 	retryDelayPerBlock = time.Millisecond
+	// AbandonmentTimeout is how long a replica tells hosts of an abandonment that the controller
+	// has stopped repeating, as it does when the abandoned voter returns.
+	AbandonmentTimeout = 3 * time.Second
 
 	readErrorReason = "a read of the node's disk has failed"
 )
@@ -28,6 +31,8 @@ type damageSearch struct {
 	formers formerSet
 	// olderVoters has, for a settled version in segment.corrupt, a peer that has only an older one.
 	olderVoters map[blockVersion]*pair
+	// abandonmentDeadline is when replies to reads stop naming missingBlocks.abandonedIncarnations.
+	abandonmentDeadline time.Duration
 }
 
 type voterSearch struct {

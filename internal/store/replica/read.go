@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 
@@ -97,8 +96,8 @@ func (n *Node) GetReadingBytes() int { return int(n.readingBytes.Load()) }
 func (j *ReadJob) finish() heldReply {
 	j.pending.Finish()
 	reply := j.reply
-	searchReason := j.segment.reportCorruptBlocks(j.firstBlock, j.blocks)
-	if reason := cmp.Or(checkReadErrors(&reply.message, j.blocks), searchReason); reason != "" {
+	reply.message.Body = j.segment.reportCorruptBlocks(j.firstBlock, j.blocks)
+	if reason := checkReadErrors(&reply.message, j.blocks); reason != "" {
 		reply.message.Body = &wire.Body{Reason: reason}
 	}
 	reply.message.Blocks = convertBlocks(j.blocks)
@@ -112,10 +111,10 @@ func (j *ReadJob) finish() heldReply {
 }
 
 // reportCorruptBlocks takes the segment's mutex if a block of a finished read is
-// corrupt, and then returns the result of explainPendingSearch.
-func (s *segment) reportCorruptBlocks(firstBlock uint64, blocks []engine.Block) (searchReason string) {
+// corrupt, and then returns the Body of the reply, if a search is pending or a voter is abandoned.
+func (s *segment) reportCorruptBlocks(firstBlock uint64, blocks []engine.Block) *wire.Body {
 	if !slices.ContainsFunc(blocks, func(block engine.Block) bool { return block.State == engine.BlockCorrupt }) {
-		return ""
+		return nil
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -124,7 +123,13 @@ func (s *segment) reportCorruptBlocks(firstBlock uint64, blocks []engine.Block) 
 			s.noteCorrupt(blockVersion{block: firstBlock + uint64(index), version: blocks[index].Version})
 		}
 	}
-	return s.explainPendingSearch()
+	if reason := s.explainPendingSearch(); reason != "" {
+		return &wire.Body{Reason: reason}
+	}
+	if s.node.config.Now() < s.search.abandonmentDeadline {
+		return wire.NewAbandonmentBody(s.missing.abandonedIncarnations)
+	}
+	return nil
 }
 
 // checkReadErrors returns a reason if the read of a block has returned an error. If the

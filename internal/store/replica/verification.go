@@ -132,7 +132,7 @@ func (s *segment) applyVerification(release *nodepb.OwnerRelease) {
 		return
 	}
 	if abandoned := release.GetAbandonedIncarnations(); len(abandoned) > 0 {
-		s.missing.abandonedIncarnations = abandoned
+		s.missing.abandonedIncarnations, s.search.abandonmentDeadline = abandoned, s.node.config.Now()+AbandonmentTimeout
 	}
 	for _, incarnation := range release.GetAbandonedIncarnations() {
 		s.addCheckedIncarnation(incarnation, true)

@@ -230,7 +230,7 @@ func (a *Authority) reconcileSegment(d *Disk, segmentIndex int) {
 		if report.AwaitedGrant != 0 && report.AwaitedGrant <= d.releasedGrantNumber {
 			n.ReleaseOwner(&nodepb.OwnerRelease{DiskId: uint64(d.ID), Index: uint32(segmentIndex), GrantNumber: d.releasedGrantNumber})
 		}
-		if (report.IsUnverified || report.AwaitedVoters != 0) && len(a.abandonedIncarnations) > 0 {
+		if (report.IsUnverified || report.AwaitedVoters != 0 || report.DamagedBlockCount > 0) && len(a.abandonedIncarnations) > 0 {
 			n.ReleaseOwner(&nodepb.OwnerRelease{DiskId: uint64(d.ID), Index: uint32(segmentIndex), AbandonedIncarnations: a.abandonedIncarnations})
 		}
 		isMember := slices.ContainsFunc(config.ListMembers(), func(member vdisk.Member) bool { return member.Node == n.Name })

@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/client"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/replica"
 	"drainless/internal/store/storetest"
@@ -272,26 +274,70 @@ func TestVerificationIsRepeatedAfterAReadError(t *testing.T) {
 	f.waitUntil(func() bool { return !f.getReport(0).IsUnverified })
 }
 
-func TestAbandoningAVoterWithoutASpareNodeFailsTheReadOfADamagedBlock(t *testing.T) {
-	f := newFixture(t)
-	o := f.coldStart("a")
+// loseOnlyIntactVoter crashes node 2, which has the only intact copy of the value 1, and returns its incarnation.
+// With hasPowerLoss the host crashes before it settles that write.
+func (f *fixture) loseOnlyIntactVoter(o *owner, hasPowerLoss bool) uint64 {
 	f.RunFor(quietPeriod)
 	f.Nodes[1].Crash()
-	f.write(o, 0, 1)
+	if f.write(o, 0, 1); hasPowerLoss {
+		o.host.Crash()
+	}
 	f.RunFor(quietPeriod)
 	incarnation := f.Nodes[2].Engine.GetNodeState().Incarnation
 	f.Nodes[2].Crash()
 	f.corruptStored(0, 1)
 	f.Nodes[1].Start()
+	return incarnation
+}
+
+// repeatAbandonment announces incarnation for the duration scriptTimeout, as a controller does.
+func (f *fixture) repeatAbandonment(incarnation uint64) {
+	for delay := time.Duration(0); delay < scriptTimeout; delay += 100 * time.Millisecond {
+		f.Schedule(delay, func() { f.Authority.AbandonIncarnations(incarnation) })
+	}
+}
+
+func TestRecoveryLosesOnlyTheBlockThatAnAbandonedVoterHasIntact(t *testing.T) {
+	f := newFixture(t)
+	f.repeatAbandonment(f.loseOnlyIntactVoter(f.coldStart("a"), true))
+	o := f.coldStart("b")
+	require.Equal(t, []value{0}, f.read(o, 1, 1))
+	read := f.submit(o, newRead(0, 1))
+	f.waitUntil(func() bool { return f.finished[read] })
+	require.ErrorIs(t, read.Err, client.ErrDataLoss)
+	f.write(o, 0, 2)
+	require.Equal(t, []value{2}, f.read(o, 0, 1))
+}
+
+func TestReadOfADamagedBlockWaitsForAVoterThatIsNotAbandoned(t *testing.T) {
+	f := newFixture(t)
+	o := f.coldStart("a")
+	incarnation := f.loseOnlyIntactVoter(o, false)
+	announceAbandonment := func(incarnation uint64) {
+		f.Nodes[0].ReleaseOwner(&nodepb.OwnerRelease{DiskId: uint64(f.disk.ID), AbandonedIncarnations: []uint64{incarnation}})
+	}
+	announceAbandonment(incarnation)
+	f.RunFor(replica.AbandonmentTimeout)
+	read := f.submit(o, newRead(0, 1))
+	f.requirePending(read)
+	announceAbandonment(f.Nodes[1].Engine.GetNodeState().Incarnation)
+	f.requirePending(read)
+	f.Nodes[2].Start()
+	f.waitUntil(func() bool { return f.finished[read] })
+	require.NoError(t, read.Err)
+	require.Equal(t, []value{1}, f.read(o, 0, 1))
+}
+
+func TestAbandoningAVoterWithoutASpareNodeFailsTheReadOfADamagedBlock(t *testing.T) {
+	f := newFixture(t)
+	o := f.coldStart("a")
+	incarnation := f.loseOnlyIntactVoter(o, false)
 	read := f.submit(o, newRead(0, 1))
 	f.requirePending(read)
 	require.Equal(t, []value{0}, f.read(o, 1, 1))
 	f.Authority.AbandonIncarnations(incarnation)
-	var violation error
-	if !f.RunUntil(scriptTimeout, func() bool { return f.finished[read] }) {
-		violation = errors.New("the read is pending although the absent voter is abandoned")
-	}
-	knownissue.ExpectFailure(t, "abandon-without-spare-keeps-waiting", violation)
+	require.True(t, f.RunUntil(scriptTimeout, func() bool { return f.finished[read] }))
+	require.ErrorIs(t, read.Err, client.ErrDataLoss)
 }
 
 func TestLearnerDoesNotWaitForAConnectedVoterThatWasRolledBack(t *testing.T) {

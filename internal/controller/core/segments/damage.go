@@ -9,6 +9,7 @@ import (
 
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/vdisk"
 )
 
 // damageState is what a member has reported of the blocks that it has no intact copy of.
@@ -65,6 +66,7 @@ func (m *Manager) reconcileDamage(g *group) {
 	if g.awaitedFormerStore = ""; !g.hasDamage() {
 		return
 	}
+	m.announceAbandonedVoter(g)
 	set := m.buildFormerSet(g)
 	for index := range g.getMembers() {
 		r := &g.replicas[index]
@@ -89,6 +91,38 @@ func (m *Manager) reconcileDamage(g *group) {
 	}
 }
 
+func (r *replica) isAbandoned() bool {
+	return slices.Contains(r.store.AbandonedIncarnations, r.getMember().Incarnation)
+}
+
+// findUnsearchedVoter returns the only absent voter of a group that has damaged blocks and no learner, or nil.
+func (g *group) findUnsearchedVoter() *replica {
+	if g.Learner != nil || !g.hasDamage() || g.countVoters((*replica).isCurrent) != vdisk.Quorum {
+		return nil
+	}
+	for slot := range g.getVoters() {
+		if r := &g.replicas[slot]; !r.store.isPresent() {
+			return r
+		}
+	}
+	return nil
+}
+
+// announceAbandonedVoter names an abandoned voter to the voters with damaged blocks, which tell the host.
+// It repeats that, because they forget it after replica.AbandonmentTimeout.
+func (m *Manager) announceAbandonedVoter(g *group) {
+	absent := g.findUnsearchedVoter()
+	if absent == nil || !absent.isAbandoned() {
+		return
+	}
+	m.retryGroupLater(g)
+	for slot := range g.getVoters() {
+		if r := &g.replicas[slot]; r.isCurrent() && r.damagedBlockCount > 0 {
+			m.queueOwnerRelease(r, &nodepb.OwnerRelease{AbandonedIncarnations: []uint64{absent.getMember().Incarnation}})
+		}
+	}
+}
+
 // findAwaitedVoter returns the absent voter that the learner waits for, or nil.
 func (g *group) findAwaitedVoter() *replica {
 	for slot := range g.getVoters() {
@@ -101,16 +135,20 @@ func (g *group) findAwaitedVoter() *replica {
 
 // releaseAwaitedVoter tells the learner if an operator has given up the voter that it waits for.
 func (m *Manager) releaseAwaitedVoter(g *group) {
-	if r := g.findAwaitedVoter(); r != nil && slices.Contains(r.store.AbandonedIncarnations, r.getMember().Incarnation) {
+	if r := g.findAwaitedVoter(); r != nil && r.isAbandoned() {
 		m.queueOwnerRelease(&g.replicas[learnerIndex], &nodepb.OwnerRelease{AbandonedIncarnations: []uint64{r.getMember().Incarnation}})
 	}
 }
 
-// describeVoterWait returns "" unless the learner waits for an absent voter.
+// describeVoterWait returns "" unless the learner or damaged blocks wait for an absent voter.
 func (g *group) describeVoterWait() string {
-	r := g.findAwaitedVoter()
-	if r == nil {
+	r := cmp.Or(g.findAwaitedVoter(), g.findUnsearchedVoter())
+	if r == nil || r.isAbandoned() {
 		return ""
+	}
+	if r.store.isPresent() {
+		return fmt.Sprintf("only %s may have some blocks of disk %q intact, but its data directory was rolled back or replaced, so it serves no copy; "+
+			"restart it with its latest directory, or run `store abandon %[1]s`, which gives up the blocks that its current one lacks", r.store.Name, g.disk.Name)
 	}
 	return fmt.Sprintf("only %s may have some blocks of disk %q intact; start that node, or give them up with `store abandon %[1]s`", r.store.Name, g.disk.Name)
 }
