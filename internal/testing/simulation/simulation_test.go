@@ -32,7 +32,7 @@ var requiredBranches = []string{
 	"client.recovery-zero-range", "controller.abandon_move", "controller.adopted_successor", "controller.promote_learner",
 	"engine.commit-lost", "replica.ballot-rejected", "replica.generation-discarded", "replica.owner-awaited", "replica.peer-seal-behind",
 	"replica.copied-settled", "replica.copied-unsettled", "replica.not-voting", "replica.rebuilt", "replica.request-deferred",
-	"client.inconclusive-read", "replica.refused-version",
+	"client.inconclusive-read",
 	"replica.rollback-detected", "replica.seal-missing", "replica.seals-pruned", "replica.stale-configuration", "replica.stale-write",
 }
 
@@ -86,6 +86,17 @@ func TestQuickSeedsKeepThePromisesAndReachTheRareBranches(t *testing.T) {
 	for _, kind := range faultKinds {
 		require.Positive(t, totals[kind.name], kind.name)
 	}
+}
+
+// Too few ordinary seeds reach this branch for the quick ones to include one, so these draw only its fault.
+func TestRefusedWritesKeepThePromisesAndReachAFullUnverifiedVoter(t *testing.T) {
+	const seedCount, branch = 20, "replica.refused-version"
+	scenario := detection{faults: []string{"refused-writes"}, adjustProfile: func(p *profile) { p.hasCorruption, p.maxSealCount = false, 0 }}
+	countBefore := testhook.GetBranchCounts()[branch]
+	for seed := uint64(1); seed <= seedCount; seed++ {
+		require.Nil(t, runWithProfile(seed, nil, scenario.createProfile).Violation, "seed %d", seed)
+	}
+	require.Greater(t, testhook.GetBranchCounts()[branch], countBefore)
 }
 
 func TestSeedReplaysExactlyWithAndWithoutATrace(t *testing.T) {
