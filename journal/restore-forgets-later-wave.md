@@ -10,4 +10,6 @@
 
 **Not covered.** Agents of earlier releases, machines without an agent, and a host that reboots during its hook while no controller runs: the mark ends with the boot. `host drain` orders no reboot and stores no mark, so its cordon is that of the backup. `TestRestoreKeepsTheCordonOfAReleaseWithoutAMark` is expected to fail, as `restore-forgets-unmarked-release`.
 
+Later finds: [restore-forgets-hook-without-mark](restore-forgets-hook-without-mark.md) and [restore-with-absent-agent-releases-second-machine](restore-with-absent-agent-releases-second-machine.md).
+
 **Tests.** `TestHostWithAnOpenHookGetsNoVMAfterARestore` and the others in its file; `TestHostThatALaterWaveReleasedIsCordonedAfterARestore` with real processes.

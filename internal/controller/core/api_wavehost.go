@@ -67,6 +67,7 @@ func (c *Core) ClaimWaveHosts(request *apiv1.ClaimWaveHostsRequest) (*apiv1.Clai
 			h.Maintenance.HookClaimId, h.Maintenance.HookRunner, h.hookReportTime = claimID, truncateReason(request.Runner), c.now
 			member.stored.ClaimId, member.timeoutStart = claimID, c.now
 			c.setPhase(member, hostPatching)
+			c.updateReleaseMark(h)
 			c.endGroup()
 			response.Names = append(response.Names, member.Name)
 		}
@@ -93,6 +94,7 @@ func (c *Core) AcknowledgePatch(request *apiv1.AcknowledgePatchRequest) (*apiv1.
 			c.endGroup()
 			c.updatePendingReboot(h, request)
 			c.applyAcknowledgement(h, request.Failure)
+			c.updateReleaseMark(h)
 		}
 		return 0, nil
 	})

@@ -20,8 +20,9 @@ func (c *Core) requireReleaseMark(member *waveHost) bool {
 // updateReleaseMark clears the mark once no wave may reboot the host, and renews it in a boot that has begun during a patch.
 func (c *Core) updateReleaseMark(h *host) {
 	switch member := h.waveHost; {
-	case member != nil && member.Phase == hostDraining && member.wave.Id == h.releaseMark.GetWaveId():
-		// The mark is from requireReleaseMark.
+	case member != nil && member.Phase == hostDraining && member.wave.Id == h.releaseMark.GetWaveId() &&
+		c.findGuestCause(h) == nil && c.findReleaseCause(h) == "":
+		// The mark is from requireReleaseMark, and the release waits only for its round trip.
 	case h.isRebootPending() || h.awaitsAcknowledgement() || h.hasOpenHook() && h.Maintenance.PendingBootId != 0:
 		c.setReleaseMark(h, h.Maintenance.WaveId)
 	default:
@@ -31,12 +32,17 @@ func (c *Core) updateReleaseMark(h *host) {
 
 // setReleaseMark does nothing while a controller of an earlier release could drop ReleaseMarkSequence.
 func (c *Core) setReleaseMark(h *host, waveID uint64) {
-	if h.releaseMark == nil || h.releaseMark.WaveId == waveID || !c.isFeatureEnabled(feature.SafetyRecords) {
+	mark := &nodepb.ReleaseMark{WaveId: waveID}
+	if waveID != 0 && h.hasOpenHook() {
+		mark.HookClaimId, mark.HookRunner = h.Maintenance.HookClaimId, h.Maintenance.HookRunner
+	}
+	if h.releaseMark == nil || h.releaseMark.WaveId == waveID && h.releaseMark.HookClaimId == mark.HookClaimId || !c.isFeatureEnabled(feature.SafetyRecords) {
 		return
 	}
 	// The clock orders the marks of records that have diverged.
 	h.ReleaseMarkSequence = max(h.ReleaseMarkSequence+1, uint64(c.now.UnixNano()))
-	h.releaseMark, h.isReleaseMarkPending = &nodepb.ReleaseMark{Sequence: h.ReleaseMarkSequence, WaveId: waveID}, true
+	mark.Sequence = h.ReleaseMarkSequence
+	h.releaseMark, h.isReleaseMarkPending = mark, true
 	c.saveHost(h)
 	c.sendToHost(h, &nodepb.HostCommand{Body: &nodepb.HostCommand_SetReleaseMark{SetReleaseMark: h.releaseMark}})
 }
@@ -62,6 +68,9 @@ func (c *Core) applyReleaseMark(h *host, mark *nodepb.ReleaseMark) {
 		maintenance.WaveId = mark.WaveId
 	}
 	maintenance.ReleasedBootId, maintenance.ReleaseUnixNs, maintenance.HookBootId = h.BootId, c.now.UnixNano(), 0
+	if mark.HookClaimId != 0 {
+		maintenance.HookClaimId, maintenance.HookRunner = mark.HookClaimId, truncateReason(mark.HookRunner)
+	}
 	// An operator who resumes a restored wave states that it has ordered no reboot.
 	if member == nil || member.wave.Id != mark.WaveId || member.wave.stored.State != waveHalted {
 		maintenance.MayHaveOrderedReboot = true

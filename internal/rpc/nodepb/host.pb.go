@@ -424,7 +424,10 @@ type ReleaseMark struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Zero if no wave may reboot the host.
-	WaveId        uint64 `protobuf:"fixed64,2,opt,name=wave_id,json=waveId,proto3" json:"wave_id,omitempty"`
+	WaveId uint64 `protobuf:"fixed64,2,opt,name=wave_id,json=waveId,proto3" json:"wave_id,omitempty"`
+	// The claim of the host's open hook, or zero, and the runner that made it.
+	HookClaimId   uint64 `protobuf:"fixed64,3,opt,name=hook_claim_id,json=hookClaimId,proto3" json:"hook_claim_id,omitempty"`
+	HookRunner    string `protobuf:"bytes,4,opt,name=hook_runner,json=hookRunner,proto3" json:"hook_runner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +474,20 @@ func (x *ReleaseMark) GetWaveId() uint64 {
 		return x.WaveId
 	}
 	return 0
+}
+
+func (x *ReleaseMark) GetHookClaimId() uint64 {
+	if x != nil {
+		return x.HookClaimId
+	}
+	return 0
+}
+
+func (x *ReleaseMark) GetHookRunner() string {
+	if x != nil {
+		return x.HookRunner
+	}
+	return ""
 }
 
 // BootCheck is what a host has found of an earlier boot on its machine.
@@ -2211,10 +2228,13 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\frelease_mark\x18< \x01(\v2\x19.drainless.v1.ReleaseMarkR\vreleaseMark\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"B\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x87\x01\n" +
 	"\vReleaseMark\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
-	"\awave_id\x18\x02 \x01(\x06R\x06waveId\"Q\n" +
+	"\awave_id\x18\x02 \x01(\x06R\x06waveId\x12\"\n" +
+	"\rhook_claim_id\x18\x03 \x01(\x06R\vhookClaimId\x12\x1f\n" +
+	"\vhook_runner\x18\x04 \x01(\tR\n" +
+	"hookRunner\"Q\n" +
 	"\tBootCheck\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12+\n" +
 	"\x11remaining_process\x18\x02 \x01(\tR\x10remainingProcess\"\x0f\n" +
