@@ -166,9 +166,8 @@ func (r *run) takeRequests(q *queue, maxCount int) {
 		q.ring.ConsumeHead()
 		r.nextCounter++
 		r.pendingCount++
-		if r.unsubmittedReplayCount > 0 && req.operation == vdisk.OperationWrite {
-			first, end := req.getBlocks()
-			r.writeBytesDuringReplay += (end - first) * vdisk.BlockBytes
+		if r.unsubmittedReplayCount > 0 {
+			r.writeBytesDuringReplay += req.getStoredBytes()
 		}
 		r.admitRequest(req)
 		req.nameRequest(r.nextCounter - 1)

@@ -161,3 +161,31 @@ func TestWritesThatPassAWaitingReplayAreBounded(t *testing.T) {
 		require.True(t, f.getSession().IsReplayEnded())
 	}
 }
+
+func TestPartialZeroesThatPassAWaitingReplayAreBounded(t *testing.T) {
+	const writeBytes, limitBytes = 1 << 20, 64 << 20
+	for _, requestType := range []virtioblk.RequestType{virtioblk.TypeWriteZeroes, virtioblk.TypeDiscard} {
+		f := newStoppedFixture(t, blktest.GuestConfig{QueueCount: 1, QueueSize: 2, MaxDataBytes: writeBytes})
+		f.startDevice()
+		partial := f.submitWrite(0, 0, sectorBytes, 1)
+		f.migrateGuest()
+		completeRequest := func(request *blktest.Request) {
+			for len(f.getOperations()) > 1 {
+				f.storage.Complete(f.getOperations()[1:]...)
+			}
+			f.requireCompleted(request)
+		}
+		for range limitBytes/writeBytes - 1 {
+			completeRequest(f.submitWrite(0, writeBytes, writeBytes, 2))
+		}
+		for range writeBytes / (2 * blockBytes) {
+			// The aligned range stores no data block, and the unaligned one stores two.
+			completeRequest(f.submitRequest(blktest.NewZero(0, requestType, writeBytes, 4*blockBytes, 0)))
+			completeRequest(f.submitRequest(blktest.NewZero(0, requestType, writeBytes+sectorBytes, 4*blockBytes, 0)))
+		}
+		last := f.submitRequest(blktest.NewZero(0, requestType, writeBytes, sectorBytes, 0))
+		require.Equal(t, 1, f.device.GetPendingCount())
+		f.storage.CompleteAll()
+		f.requireCompleted(partial, last)
+	}
+}
