@@ -227,6 +227,21 @@ func TestRemovalIsRefusedIfNoReplicaFitsBelowTheMoveLimit(t *testing.T) {
 	c.waitForRemoval("store-0")
 }
 
+// The peers of store-0 have every segment, so only the added node can take its replicas.
+func TestRemovalIgnoresTheFreeSpaceOfPeers(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	c.setSpace(100, c.stores...)
+	c.createDisks(20)
+	c.stores = append(c.stores, c.world.AddStore("added", ""))
+	c.setSpace(15, c.stores[3])
+	c.sleep(5 * time.Second)
+	requireRefusal(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"}, codes.FailedPrecondition, "exceed the free space")
+	c.setSpace(100, c.stores[3])
+	c.sleep(5 * time.Second)
+	mustCall(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"})
+	c.waitForRemoval("store-0")
+}
+
 // Each node has 15 replicas, and space for 17 below the limit for moves.
 func TestRemovalIsRefusedIfItsReplicasExceedTheTotalSpace(t *testing.T) {
 	c := newCluster(t, 1, 1, 4)

@@ -69,6 +69,8 @@ func (m *Manager) estimateRemovalShortfall(s *Store, targets []*Store) int64 {
 		missingBytes += r.group.estimateLiveBytes()
 	}
 	missingBytes = min(missingBytes, s.getLiveBytes())
+	// A target that may hold no replica of s helps only by taking evictions from those that may.
+	var indirectFreeBytes, evictableBytes int64
 	for _, target := range targets {
 		if target.IsRemoved {
 			continue
@@ -77,9 +79,15 @@ func (m *Manager) estimateRemovalShortfall(s *Store, targets []*Store) int64 {
 		if capacityBytes == 0 || target.outgoingCount > 0 || m.getTimeSince(target.moveEndTime) < freedSpaceTimeout {
 			return 0
 		}
-		missingBytes -= max(0, int64(target.getRemovalShare()*float64(capacityBytes))-target.getLiveBytes())
+		freeBytes := max(0, int64(target.getRemovalShare()*float64(capacityBytes))-target.getLiveBytes())
+		if slices.ContainsFunc(s.replicas, func(r *replica) bool { return r.allowsDomainOf(target) }) {
+			missingBytes -= freeBytes
+			evictableBytes += target.getLiveBytes()
+		} else {
+			indirectFreeBytes += freeBytes
+		}
 	}
-	return max(0, missingBytes)
+	return max(0, missingBytes-min(indirectFreeBytes, evictableBytes))
 }
 
 // canReceiveRemoval reports whether s can take liveBytes of a removed store, now or after its evictions.
