@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -112,8 +113,9 @@ func (c *Core) getControllerQuorum() (names []string, requiredCount int) {
 
 // IsIsolated reports whether another controller could lead, and at most half of the nodes are connected to this one.
 func (c *Core) IsIsolated() bool {
-	names, _ := c.getControllerQuorum()
-	return len(names) > 1 && 2*(c.counts.connectedHosts+c.storage.GetCounts().ConnectedStores) <= c.hostsByName.Len()+c.storage.GetStores().Len()
+	// A restored controller of an external etcd counts, since it cannot link to an isolated leader.
+	controllerCount := cmp.Or(len(c.config.EtcdMembers), c.controllers.Len())
+	return controllerCount > 1 && 2*(c.counts.connectedHosts+c.storage.GetCounts().ConnectedStores) <= c.hostsByName.Len()+c.storage.GetStores().Len()
 }
 
 // hasSpareController is false for a cluster that has no leader while any one controller is down.

@@ -81,3 +81,15 @@ func TestRestoreRetiresAControllerOfAnExternalEtcdUntilItLinks(t *testing.T) {
 	c.term.core.SetEtcdMembers([]string{"a", "retired"})
 	require.Equal(t, []string{"retired"}, c.term.core.ListControllersOnMachine(c.hosts[0].Origin))
 }
+
+func TestFirstLeaderAfterARestoreOfAnExternalEtcdCanBeIsolated(t *testing.T) {
+	c := newCluster(t, 1, 0, 0)
+	for _, name := range []string{"a", "b"} {
+		c.term.core.RegisterController(name, name+":1", &nodepb.Origin{MachineId: name})
+	}
+	c.sleep(time.Second)
+	c.restoreEtcd(c.takeMarkedBackup())
+	c.sleep(time.Second)
+	c.term.core.RegisterController("a", "a:1", &nodepb.Origin{MachineId: "a"})
+	require.True(t, c.term.core.IsIsolated())
+}

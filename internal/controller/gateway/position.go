@@ -29,6 +29,12 @@ func (s *session[Message, Command]) checkPosition(link *leaderLink) error {
 	return status.Error(codes.FailedPrecondition, err.Error())
 }
 
+// hasPosition reports whether the node has followed the records of the leader of link.
+func (s *session[Message, Command]) hasPosition(link *leaderLink) bool {
+	id := s.position.GetPosition().GetRecordsId()
+	return id != 0 && id == link.getLeadership().GetLineage().GetRecordsId()
+}
+
 // advancePosition returns the position for the answer to a heartbeat, or nil. link has passed checkPosition.
 func (s *session[Message, Command]) advancePosition(link *leaderLink) *nodepb.LogPosition {
 	if link == nil || !s.expectsPosition {

@@ -158,6 +158,7 @@ func (s *session[Message, Command]) relayMessage(message *Message) error {
 	if hello != nil {
 		s.helloCount++
 		hello.Session, hello.Node, hello.Stamp, hello.HelloNumber = s.id, s.node, s.stamp, s.helloCount
+		hello.HasPosition = s.hasPosition(link)
 		link.send(hello)
 	}
 	if envelope != nil {

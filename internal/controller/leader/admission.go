@@ -87,7 +87,7 @@ func (l *Leader) applyStoreHello(link *gatewayLink, envelope *relay.Envelope, he
 	candidate := newNode(link, envelope, pki.RoleStore, process{address: hello.Address, origin: hello.Origin})
 	if l.admitNode(candidate, hello.Features) {
 		l.startSession(candidate)
-		l.evidence.noteAdmission(candidate.Name)
+		l.evidence.noteAdmission(candidate.Name, envelope.HasPosition)
 		l.publishEvidence()
 		l.core.ConnectStore(candidate.Name, candidate.session, hello)
 	}

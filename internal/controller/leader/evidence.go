@@ -30,13 +30,15 @@ type recordsEvidence struct {
 	// These three are disjoint sets of store nodes, keyed by name.
 	admittedStores                    map[string]struct{}
 	rollbackRefusals, foreignRefusals map[string]*relay.PositionRefusal
+	// positionedStores are the admitted ones that had followed these records before. Any records admit the others.
+	positionedStores map[string]struct{}
 	// hasRefusal includes hosts.
 	hasRefusal bool
 }
 
 func newRecordsEvidence(records []record.Record, now time.Time) recordsEvidence {
 	evidence := recordsEvidence{
-		startTime: now, admittedStores: map[string]struct{}{},
+		startTime: now, admittedStores: map[string]struct{}{}, positionedStores: map[string]struct{}{},
 		rollbackRefusals: map[string]*relay.PositionRefusal{}, foreignRefusals: map[string]*relay.PositionRefusal{},
 	}
 	for _, value := range records {
@@ -49,9 +51,12 @@ func newRecordsEvidence(records []record.Record, now time.Time) recordsEvidence 
 	return evidence
 }
 
-func (e *recordsEvidence) noteAdmission(name string) {
+func (e *recordsEvidence) noteAdmission(name string, hasPosition bool) {
 	e.deleteStore(name)
 	e.admittedStores[name] = struct{}{}
+	if hasPosition {
+		e.positionedStores[name] = struct{}{}
+	}
 }
 
 func (e *recordsEvidence) noteRefusal(name string, refusal *relay.PositionRefusal) {
@@ -67,6 +72,7 @@ func (e *recordsEvidence) noteRefusal(name string, refusal *relay.PositionRefusa
 
 func (e *recordsEvidence) deleteStore(name string) {
 	delete(e.admittedStores, name)
+	delete(e.positionedStores, name)
 	delete(e.rollbackRefusals, name)
 	delete(e.foreignRefusals, name)
 }
@@ -76,7 +82,7 @@ func (e *recordsEvidence) deleteStore(name string) {
 // writes, so no number of them outweighs two witnesses of a rollback.
 func (e *recordsEvidence) findDisproof() *relay.PositionRefusal {
 	refusedCount, admittedCount := len(e.rollbackRefusals)+len(e.foreignRefusals), len(e.admittedStores)
-	hasMajority := e.hasDisk && e.knownStoreCount >= minStoreCount && admittedCount > e.knownStoreCount/2
+	hasMajority := e.hasDisk && e.knownStoreCount >= minStoreCount && len(e.positionedStores) > e.knownStoreCount/2
 	if admittedCount > 0 && len(e.rollbackRefusals) < 2 && (hasMajority || refusedCount < max(admittedCount, 2)) {
 		return nil
 	}

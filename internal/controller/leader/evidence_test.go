@@ -34,7 +34,7 @@ func TestEvidenceOfMissingRecords(t *testing.T) {
 		for range 2 {
 			for index := range test.admittedCount {
 				evidence.noteRefusal(fmt.Sprint("admitted-", index), &relay.PositionRefusal{IsStore: true})
-				evidence.noteAdmission(fmt.Sprint("admitted-", index))
+				evidence.noteAdmission(fmt.Sprint("admitted-", index), true)
 			}
 			for index := range test.rollbackCount + test.foreignCount {
 				evidence.noteRefusal(fmt.Sprint("refused-", index), &relay.PositionRefusal{IsStore: true, IsRolledBack: index < test.rollbackCount})
@@ -54,9 +54,18 @@ func TestMajorityOutweighsForeignNodesOnlyInRecordsWithADisk(t *testing.T) {
 		}
 		evidence := newRecordsEvidence(records, time.Now())
 		for index := range minStoreCount {
-			evidence.noteAdmission(fmt.Sprint("admitted-", index))
+			evidence.noteAdmission(fmt.Sprint("admitted-", index), true)
 			evidence.noteRefusal(fmt.Sprint("refused-", index), &relay.PositionRefusal{IsStore: true})
 		}
 		require.Equal(t, hasDisk, evidence.findDisproof() == nil)
 	}
+}
+
+func TestNodesWithoutAPositionAreNoMajority(t *testing.T) {
+	evidence := newRecordsEvidence([]record.Record{&record.Store{}, &record.Store{}, &record.Store{}, &record.Disk{}}, time.Now())
+	for index := range minStoreCount {
+		evidence.noteAdmission(fmt.Sprint("admitted-", index), index == 0)
+		evidence.noteRefusal(fmt.Sprint("refused-", index), &relay.PositionRefusal{IsStore: true})
+	}
+	require.NotNil(t, evidence.findDisproof())
 }

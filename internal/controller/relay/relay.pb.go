@@ -121,6 +121,8 @@ type Envelope struct {
 	Stamp int64  `protobuf:"varint,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// With a Hello: counts those that the gateway has sent for the stream, on any link.
 	HelloNumber uint64 `protobuf:"varint,8,opt,name=hello_number,json=helloNumber,proto3" json:"hello_number,omitempty"`
+	// With a Hello: the node has a position in the leader's records.
+	HasPosition bool `protobuf:"varint,12,opt,name=has_position,json=hasPosition,proto3" json:"has_position,omitempty"`
 	// Without a body: the cause for which the leader refuses the node.
 	Refusal string `protobuf:"bytes,15,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// Absent when the stream has ended, or must end.
@@ -195,6 +197,13 @@ func (x *Envelope) GetHelloNumber() uint64 {
 		return x.HelloNumber
 	}
 	return 0
+}
+
+func (x *Envelope) GetHasPosition() bool {
+	if x != nil {
+		return x.HasPosition
+	}
+	return false
 }
 
 func (x *Envelope) GetRefusal() string {
@@ -524,12 +533,13 @@ const file_internal_controller_relay_relay_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x0e \x01(\x06R\tprocessId\x12\x1a\n" +
-	"\bfeatures\x18\x0f \x03(\tR\bfeatures\"\xed\x04\n" +
+	"\bfeatures\x18\x0f \x03(\tR\bfeatures\"\x90\x05\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
 	"\x05stamp\x18\x03 \x01(\x03R\x05stamp\x12!\n" +
-	"\fhello_number\x18\b \x01(\x04R\vhelloNumber\x12\x18\n" +
+	"\fhello_number\x18\b \x01(\x04R\vhelloNumber\x12!\n" +
+	"\fhas_position\x18\f \x01(\bR\vhasPosition\x12\x18\n" +
 	"\arefusal\x18\x0f \x01(\tR\arefusal\x12>\n" +
 	"\fhost_message\x18\x04 \x01(\v2\x19.drainless.v1.HostMessageH\x00R\vhostMessage\x12>\n" +
 	"\fhost_command\x18\x05 \x01(\v2\x19.drainless.v1.HostCommandH\x00R\vhostCommand\x12A\n" +
