@@ -6,6 +6,6 @@
 
 **Fix.** The import accepts as LZMA's header any dictionary size that an encoder writes, and checks the other fields too, so that raw images do not match. A descriptor is a file that has only comments and assignments before `createType`.
 
-LZMA has no magic number. A file with other than the default `lc`, `lp` and `pb`, which no compression level changes, still counts as raw: `custom-lzma-is-imported-as-raw`. Accepting any first byte was not tried, because the other fields alone also match sparse raw data.
+LZMA has no magic number. A file with other than the default `lc`, `lp` and `pb` is recognized if it has no size, as xz writes it, or by the name `.lzma`. With a size, the other fields alone also match sparse raw data.
 
-**Test.** `TestLZMAFilesOfEveryDictionarySizeAreRefused`, `TestVMDKDescriptorsWithAnotherFirstLineAreRefused` and `TestRawImagesThatResembleOtherFormatsAreImported`. `TestLZMAFileWithCustomPropertiesIsRefused` is expected to fail.
+**Test.** `TestLZMAFilesOfEveryDictionarySizeAreRefused`, `TestVMDKDescriptorsWithAnotherFirstLineAreRefused`, `TestRawImagesThatResembleOtherFormatsAreImported` and `TestLZMAFileWithCustomPropertiesIsRefused`.

@@ -70,7 +70,7 @@ var formats = []format{
 	{name: "gzip", signature: "\x1f\x8b\x08", checkHeader: refuseWith(errCompressed)},
 	{name: "compress", signature: "\x1f\x9d\x90", checkHeader: refuseWith(errCompressed)},
 	{name: "xz", signature: "\xfd7zXZ\x00", checkHeader: refuseWith(errCompressed)},
-	{name: "lzma", signature: "\x5d", matchHeader: matchLZMAHeader, checkHeader: refuseWith(errCompressed)},
+	{name: "lzma", matchHeader: matchLZMAHeader, checkHeader: refuseWith(errCompressed)},
 	{name: "zstd", signature: "\x28\xb5\x2f\xfd", checkHeader: refuseWith(errCompressed)},
 	{name: "zstd", signature: "\x50\x2a\x4d\x18", checkHeader: refuseWith(errCompressed)},
 	{name: "bzip2", signature: "1AY&SY", offset: 4, checkHeader: refuseWith(errCompressed)},
@@ -119,8 +119,10 @@ func matchLZMAHeader(header []byte) bool {
 	dictionaryBytes, sizeBytes, firstStreamByte := binary.LittleEndian.Uint32(header[1:]), binary.LittleEndian.Uint64(header[5:]), header[13]
 	// xz rounds dictionaryBytes to 1 or 3 times a power of two, and the LZMA SDK also to whole MiB.
 	isRounded := dictionaryBytes>>bits.TrailingZeros32(dictionaryBytes) <= 3 || dictionaryBytes%(1<<20) == 0
+	// With a known size, the fields also match sparse raw data, so the first byte must have the default lc, lp and pb.
+	const defaultProperties, maxProperties = 0x5d, 224
 	return dictionaryBytes >= minDictionaryBytes && isRounded && firstStreamByte == 0 &&
-		(sizeBytes == unknownSize || sizeBytes > 0 && sizeBytes < maxSizeBytes)
+		(sizeBytes == unknownSize && header[0] <= maxProperties || sizeBytes > 0 && sizeBytes < maxSizeBytes && header[0] == defaultProperties)
 }
 
 func checkQCOWHeader(header []byte) error {

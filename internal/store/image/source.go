@@ -110,10 +110,15 @@ func (s *Source) convertToRaw(ctx context.Context, onConvert func(formatName str
 	return s.inspectFile(ctx)
 }
 
-// checkRawLength refuses a file without a signature that shows signs of a truncation.
+// checkRawLength refuses a file without a signature that shows signs of a truncation or of compression.
 func (s *Source) checkRawLength(header []byte) error {
+	extension := strings.ToLower(filepath.Ext(s.File.Name()))
+	// The format has no magic number, so matchLZMAHeader misses some files.
+	if extension == ".lzma" {
+		return fmt.Errorf("this lzma file %w: %w, or rename it if it is a raw image", ErrUnsuitable, errCompressed)
+	}
 	// The signature of these formats is in the last sector.
-	if extension := strings.ToLower(filepath.Ext(s.File.Name())); slices.Contains([]string{".vhd", ".vpc", ".dmg"}, extension) {
+	if slices.Contains([]string{".vhd", ".vpc", ".dmg"}, extension) {
 		return fmt.Errorf("this file %w: it is truncated, or not a %s file: its last sector has no signature", ErrUnsuitable, extension)
 	}
 	if sectorCount := countPartitionedSectors(header); sectorCount > uint64(s.SizeBytes/sectorBytes) {

@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"compress/gzip"
 	"encoding/binary"
-	"errors"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -168,11 +167,10 @@ func TestLZMAFileWithCustomPropertiesIsRefused(t *testing.T) {
 	t.Chdir(t.TempDir())
 	// The first byte encodes lc=0, lp=0 and pb=0.
 	writeFile(t, "disk", []byte("\x00\x00\x00\x80\x00\xff\xff\xff\xff\xff\xff\xff\xff\x00\x00\x6f\xfd"))
-	var violation error
-	if _, err := readSource(t, "disk"); err == nil {
-		violation = errors.New("the compressed file counts as a raw image")
-	}
-	knownissue.ExpectFailure(t, "custom-lzma-is-imported-as-raw", violation)
+	requireRefusal(t, "disk", "lzma file cannot be imported: it is compressed")
+	// With a known size, only the name tells.
+	writeFile(t, "disk.lzma", []byte("\x00\x00\x00\x80\x00\x00\x00\x80\x00\x00\x00\x00\x00\x00\x00\x6f\xfd"))
+	requireRefusal(t, "disk.lzma", "lzma file cannot be imported: it is compressed")
 }
 
 func TestVMDKDescriptorsWithAnotherFirstLineAreRefused(t *testing.T) {
@@ -189,6 +187,8 @@ func TestRawImagesThatResembleOtherFormatsAreImported(t *testing.T) {
 		"\x5d",
 		"\x5d\x00\x00\x00\x04",
 		"\x5d\x00\x00\x00\x04boot code",
+		"\x00\x00\x00\x80\x00\x00\x00\x80",
+		"\x00\x00\x00\x00\x00\xff\xff\xff\xff\xff\xff\xff\xff",
 		"\x5d\x00\x00\x00\x00\x00\x00\x00\x01",
 		"\x00\nversion=1\ncreateType=\"monolithicFlat\"\n",
 		"# comment\x00\ncreateType=\"monolithicFlat\"\n",
