@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"regexp"
 	"strconv"
@@ -24,6 +25,10 @@ const observationTime = time.Second
 
 func TestHookOutlivesItsCommandAndRunsOnce(t *testing.T) {
 	t.Parallel()
+	// A child inherits an ignored SIGHUP, as under nohup, but not a handler.
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	t.Cleanup(func() { signal.Stop(hangups) })
 	for _, signal := range []syscall.Signal{syscall.SIGHUP, syscall.SIGKILL} {
 		t.Run(signal.String(), func(t *testing.T) {
 			c := startCluster(t, 3)

@@ -3,6 +3,7 @@ package etcdtest
 
 import (
 	"net/url"
+	"os"
 	"strings"
 	"testing"
 
@@ -53,7 +54,10 @@ func StartCluster(t testing.TB, authority *pkitest.Authority, peerAddresses ...s
 
 func newServer(t testing.TB, authority *pkitest.Authority, address string) *Server {
 	credentials, config := authority.Issue(pki.RoleController, "etcd"), embed.NewConfig()
-	config.Dir, config.ZapLoggerBuilder = t.TempDir(), embed.NewZapLoggerBuilder(zap.NewNop())
+	directory, err := os.MkdirTemp("/dev/shm", "drainless-etcd-") //nolint:usetesting // Other tests can stall a disk for longer than etcd's request timeout.
+	require.NoError(t, err)
+	t.Cleanup(func() { os.RemoveAll(directory) })
+	config.Dir, config.ZapLoggerBuilder = directory, embed.NewZapLoggerBuilder(zap.NewNop())
 	config.TickMs, config.ElectionMs, config.EnableGRPCGateway = 20, 100, false
 	config.UnsafeNoFsync = true // The syncs of other tests must not depose a leader.
 	config.SocketOpts.ReuseAddress = true
