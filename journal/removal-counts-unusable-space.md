@@ -7,3 +7,5 @@
 **Fix.** Nodes whose failure domain excludes every replica of the removed node count only up to the data that the other targets could evict to them. The estimate still errs towards accepting: it counts disconnected nodes, and all the space of a node that may take one replica. An accepted removal can therefore still wait, and `store list` names the cause.
 
 **Test.** `TestRemovalIgnoresTheFreeSpaceOfPeers`.
+
+The remainder is `accepted-removal-waits-for-space`, and `TestRemovalIgnoresTheFreeSpaceOfADisconnectedNode` is expected to fail.

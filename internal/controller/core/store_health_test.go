@@ -11,6 +11,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
+	"drainless/internal/testing/knownissue"
 	"drainless/internal/testing/simhost"
 )
 
@@ -252,4 +253,23 @@ func TestRemovalIsRefusedIfItsReplicasExceedTheTotalSpace(t *testing.T) {
 	c.addStores(1)
 	mustCall(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"})
 	c.waitForRemoval("store-0")
+}
+
+func TestRemovalIgnoresTheFreeSpaceOfADisconnectedNode(t *testing.T) {
+	c := newCluster(t, 1, 1, 3)
+	c.setSpace(100, c.stores...)
+	c.createDisks(20)
+	c.stores = append(c.stores, c.world.AddStore("added", ""), c.world.AddStore("absent", ""))
+	c.setSpace(15, c.stores[3:]...)
+	c.sleep(5 * time.Second)
+	c.switchStores(c.stores[4:], nil)
+	c.sleep(5 * time.Second)
+	var violation error
+	if _, err := call(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"}); err == nil {
+		c.sleep(2 * time.Minute)
+		if count := c.getStore("store-0").SegmentCount; count > 0 {
+			violation = fmt.Errorf("the removal was accepted, and %d replicas have not moved", count)
+		}
+	}
+	knownissue.ExpectFailure(t, "accepted-removal-waits-for-space", violation)
 }
