@@ -47,3 +47,16 @@ func TestOutgoingMigrationDescriptorsStayReservedForTheLifeOfAnInstance(t *testi
 	require.ErrorIs(t, launched.addReservation("large", largeSpec), unix.EMFILE)
 	require.ErrorIs(t, adopted.addReservation("large", largeSpec), unix.EMFILE)
 }
+
+func TestAdoptedInstanceCanBootAgainAboveTheMigrationBudget(t *testing.T) {
+	var limit unix.Rlimit
+	require.NoError(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &limit))
+	spec := &apiv1.VmSpec{Nics: make([]*apiv1.NicSpec, 100)}
+	var budget descriptorBudget
+	for index := range int(limit.Cur)/countMigrationDescriptors(spec) + 2 {
+		budget.addAdoptedReservation(strconv.Itoa(index), spec)
+	}
+	budget.releaseReservation("0")
+	require.NoError(t, budget.addReservation("rebooted", spec))
+	require.ErrorIs(t, budget.addReservation("new", spec), unix.EMFILE)
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -53,9 +54,12 @@ type descriptorBudget struct {
 	admissionMutex sync.Mutex
 	// reservations maps an instance's directory to its descriptorReservation.
 	reservations sync.Map
+	// adoptedCount instances are admitted without their migrations' descriptors. An earlier
+	// release reserved none, and each of the VMs that it admitted must be able to boot again.
+	adoptedCount atomic.Int64
 }
 
-type descriptorReservation struct{ totalCount, retainedCount int }
+type descriptorReservation struct{ totalCount, kickCount, migrationCount int }
 
 func countQueues(spec *apiv1.VmSpec) (count int) {
 	for _, disk := range spec.GetDisks() {
@@ -64,9 +68,8 @@ func countQueues(spec *apiv1.VmSpec) (count int) {
 	return count
 }
 
-// countRetainedDescriptors returns how many descriptors stay reserved for the life of an instance.
-func countRetainedDescriptors(spec *apiv1.VmSpec) int {
-	return countQueues(spec) + descriptorsPerOutgoingMigration + len(spec.GetDisks()) + descriptorsPerNIC*len(spec.GetNics())
+func countMigrationDescriptors(spec *apiv1.VmSpec) int {
+	return descriptorsPerOutgoingMigration + len(spec.GetDisks()) + descriptorsPerNIC*len(spec.GetNics())
 }
 
 func (b *descriptorBudget) addReservation(directory string, spec *apiv1.VmSpec) error {
@@ -74,9 +77,15 @@ func (b *descriptorBudget) addReservation(directory string, spec *apiv1.VmSpec) 
 	neededCount := descriptorsPerInstance + descriptorsPerNIC*len(spec.Nics) + descriptorsPerDisk*len(spec.Disks) + descriptorsPerQueue*queueCount
 	b.admissionMutex.Lock()
 	defer b.admissionMutex.Unlock()
-	usedCount := 0
-	for _, reservation := range b.reservations.Range {
-		usedCount += reservation.(descriptorReservation).totalCount
+	var usedCount, migrationCount, instanceCount int
+	for _, value := range b.reservations.Range {
+		reservation := value.(descriptorReservation)
+		usedCount += reservation.totalCount
+		migrationCount += reservation.migrationCount
+		instanceCount++
+	}
+	if int64(instanceCount) >= b.adoptedCount.Load() {
+		usedCount += migrationCount
 	}
 	var limit unix.Rlimit
 	entries, err := os.ReadDir("/proc/self/fd")
@@ -87,21 +96,25 @@ func (b *descriptorBudget) addReservation(directory string, spec *apiv1.VmSpec) 
 		return fmt.Errorf("%w: the VM needs %d file descriptors, and the agent uses %d of its limit of %d and keeps %d spare",
 			unix.EMFILE, neededCount, usedCount, limit.Cur, spareDescriptorCount)
 	}
-	b.reservations.Store(directory, descriptorReservation{totalCount: neededCount, retainedCount: countRetainedDescriptors(spec)})
+	b.reservations.Store(directory, descriptorReservation{totalCount: neededCount, kickCount: queueCount, migrationCount: countMigrationDescriptors(spec)})
 	return nil
 }
 
 // addAdoptedReservation reserves the retained descriptors of an instance that an earlier agent has admitted.
 func (b *descriptorBudget) addAdoptedReservation(directory string, spec *apiv1.VmSpec) {
-	retainedCount := countRetainedDescriptors(spec)
-	b.reservations.LoadOrStore(directory, descriptorReservation{totalCount: retainedCount, retainedCount: retainedCount})
+	queueCount := countQueues(spec)
+	reservation := descriptorReservation{totalCount: queueCount, kickCount: queueCount, migrationCount: countMigrationDescriptors(spec)}
+	if _, exists := b.reservations.LoadOrStore(directory, reservation); !exists {
+		b.adoptedCount.Add(1)
+	}
 }
 
 // shrinkReservation keeps only the retained descriptors, whether or not they are open.
 func (b *descriptorBudget) shrinkReservation(directory string) {
 	if value, exists := b.reservations.Load(directory); exists {
-		retainedCount := value.(descriptorReservation).retainedCount
-		b.reservations.CompareAndSwap(directory, value, descriptorReservation{totalCount: retainedCount, retainedCount: retainedCount})
+		reservation := value.(descriptorReservation)
+		reservation.totalCount = reservation.kickCount
+		b.reservations.CompareAndSwap(directory, value, reservation)
 	}
 }
 
