@@ -140,3 +140,56 @@ func TestLearnerThatWaitsForAConnectedNodeNamesItsDataDirectory(t *testing.T) {
 	mustCall(c, (*core.Core).AbandonStore, &apiv1.AbandonStoreRequest{Name: "store-0"})
 	c.waitUntil("the learner is promoted", func() bool { return c.getSegment("disk-0").Members[0].Store == "store-3" })
 }
+
+func TestEmptyDirectoryOfAFormerReplicaDoesNotCountAsSearched(t *testing.T) {
+	c := newClusterWithLostBlock(t)
+	image := c.stores[0].CopyImage()
+	c.stores[0].Wipe()
+	c.stores[0].Start()
+	c.requireDirectoryWait()
+	c.stores[0].Restore(image)
+	c.stores[0].Start()
+	c.disconnectStore(c.stores[3]) // A simulated member searches only when it receives the set. A real one retries.
+	c.waitUntil("store-0 is empty", func() bool { return c.stores[0].GetReplicaCount() == 0 })
+	require.Equal(t, "store-3 has no intact copy of 1 blocks", c.getDisk("disk-0").Problem)
+}
+
+func TestAbandoningAConnectedStoreEndsTheWaitForItsPreviousDirectory(t *testing.T) {
+	c := newClusterWithLostBlock(t)
+	c.stores[0].Wipe()
+	c.stores[0].Start()
+	c.requireDirectoryWait()
+	mustCall(c, (*core.Core).AbandonStore, &apiv1.AbandonStoreRequest{Name: "store-0"})
+	c.waitForRemoval("store-0")
+	c.restartController(0)
+	c.sleep(time.Second)
+	require.Equal(t, "store-3 has no intact copy of 1 blocks", c.getDisk("disk-0").Problem)
+}
+
+func TestOnlyDamagedBlocksWaitForADirectoryThatWasRebuiltInPlace(t *testing.T) {
+	for damagedBlockCount := range uint64(2) {
+		c := newCluster(t, 1, 1, 3)
+		c.createDisks(1)
+		c.stores[0].Wipe()
+		c.stores[0].DamagedBlockCount = damagedBlockCount
+		c.stores[0].Start()
+		c.waitUntil("the learner is promoted", func() bool { return c.getSegment("disk-0").Members[0].Incarnation == c.stores[0].GetIncarnation() })
+		if damagedBlockCount > 0 {
+			c.requireDirectoryWait()
+			mustCall(c, (*core.Core).AbandonStore, &apiv1.AbandonStoreRequest{Name: "store-0"})
+		}
+		c.sleep(time.Second)
+		require.NotContains(t, c.getDisk("disk-0").Problem, "store abandon")
+		require.Empty(t, c.getSegment("disk-0").ReplacedVoters)
+	}
+}
+
+// requireDirectoryWait checks that disk-0 waits for the previous directory of store-0, before and after a failover.
+func (c *cluster) requireDirectoryWait() {
+	for range 2 {
+		c.sleep(time.Second)
+		require.Contains(c.t, c.getDisk("disk-0").Problem, "restart that node with the previous one, or give them up with `store abandon store-0`")
+		c.restartController(0)
+	}
+	c.sleep(time.Second)
+}

@@ -234,8 +234,11 @@ type Segment struct {
 	RecoveryGrantNumber uint32 `protobuf:"varint,10,opt,name=recovery_grant_number,json=recoveryGrantNumber,proto3" json:"recovery_grant_number,omitempty"`
 	// This joint version was missing from the records, and was taken from a store.
 	IsAdoptedMove bool `protobuf:"varint,11,opt,name=is_adopted_move,json=isAdoptedMove,proto3" json:"is_adopted_move,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The voters that were replaced since all members last voted, also by another incarnation
+	// of the same store, unless an operator has given up their data.
+	ReplacedVoters []*Member `protobuf:"bytes,12,rep,name=replaced_voters,json=replacedVoters,proto3" json:"replaced_voters,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -343,6 +346,13 @@ func (x *Segment) GetIsAdoptedMove() bool {
 		return x.IsAdoptedMove
 	}
 	return false
+}
+
+func (x *Segment) GetReplacedVoters() []*Member {
+	if x != nil {
+		return x.ReplacedVoters
+	}
+	return nil
 }
 
 type Member struct {
@@ -718,7 +728,7 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\x15recorded_grant_number\x18( \x01(\rH\x00R\x13recordedGrantNumber\x88\x01\x01\x12&\n" +
 	"\x0fneeds_stop_mark\x18) \x01(\bR\rneedsStopMark\x12.\n" +
 	"\x13may_lack_recoveries\x18* \x01(\bR\x11mayLackRecoveriesB\x18\n" +
-	"\x16_recorded_grant_number\"\xe4\x03\n" +
+	"\x16_recorded_grant_number\"\xaa\x04\n" +
 	"\aSegment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x125\n" +
 	"\amembers\x18\x02 \x03(\v2\x1b.drainless.record.v1.MemberR\amembers\x12'\n" +
@@ -732,7 +742,8 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"seed_slots\x18\t \x01(\rR\tseedSlots\x122\n" +
 	"\x15recovery_grant_number\x18\n" +
 	" \x01(\rR\x13recoveryGrantNumber\x12&\n" +
-	"\x0fis_adopted_move\x18\v \x01(\bR\risAdoptedMove\"\x81\x01\n" +
+	"\x0fis_adopted_move\x18\v \x01(\bR\risAdoptedMove\x12D\n" +
+	"\x0freplaced_voters\x18\f \x03(\v2\x1b.drainless.record.v1.MemberR\x0ereplacedVoters\"\x81\x01\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -798,17 +809,18 @@ var file_internal_controller_record_storage_proto_depIdxs = []int32{
 	2,  // 2: drainless.record.v1.Segment.members:type_name -> drainless.record.v1.Member
 	2,  // 3: drainless.record.v1.Segment.retired:type_name -> drainless.record.v1.Member
 	2,  // 4: drainless.record.v1.Segment.learner:type_name -> drainless.record.v1.Member
-	6,  // 5: drainless.record.v1.Store.position:type_name -> drainless.v1.StorePosition
-	6,  // 6: drainless.record.v1.Store.recovered_position:type_name -> drainless.v1.StorePosition
-	4,  // 7: drainless.record.v1.Store.former_incarnations:type_name -> drainless.record.v1.FormerIncarnation
-	7,  // 8: drainless.record.v1.Store.origin:type_name -> drainless.v1.Origin
-	6,  // 9: drainless.record.v1.FormerIncarnation.position:type_name -> drainless.v1.StorePosition
-	6,  // 10: drainless.record.v1.FormerIncarnation.recovered_position:type_name -> drainless.v1.StorePosition
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	2,  // 5: drainless.record.v1.Segment.replaced_voters:type_name -> drainless.record.v1.Member
+	6,  // 6: drainless.record.v1.Store.position:type_name -> drainless.v1.StorePosition
+	6,  // 7: drainless.record.v1.Store.recovered_position:type_name -> drainless.v1.StorePosition
+	4,  // 8: drainless.record.v1.Store.former_incarnations:type_name -> drainless.record.v1.FormerIncarnation
+	7,  // 9: drainless.record.v1.Store.origin:type_name -> drainless.v1.Origin
+	6,  // 10: drainless.record.v1.FormerIncarnation.position:type_name -> drainless.v1.StorePosition
+	6,  // 11: drainless.record.v1.FormerIncarnation.recovered_position:type_name -> drainless.v1.StorePosition
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_record_storage_proto_init() }

@@ -1376,7 +1376,9 @@ type FormerReplica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store string                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
 	// Empty while the node cannot be asked.
-	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// Only an answer of this incarnation completes the search. Zero accepts any.
+	Incarnation   uint64 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1423,6 +1425,13 @@ func (x *FormerReplica) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *FormerReplica) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
 }
 
 // InstallSegments carries signed vdisk.SegmentConfig tokens. A configuration
@@ -2055,10 +2064,11 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x123\n" +
 	"\x15configuration_version\x18\x03 \x01(\rR\x14configurationVersion\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\x06R\x02id\x127\n" +
-	"\breplicas\x18\x05 \x03(\v2\x1b.drainless.v1.FormerReplicaR\breplicas\"?\n" +
+	"\breplicas\x18\x05 \x03(\v2\x1b.drainless.v1.FormerReplicaR\breplicas\"a\n" +
 	"\rFormerReplica\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"-\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"-\n" +
 	"\x0fInstallSegments\x12\x1a\n" +
 	"\bsegments\x18\x01 \x03(\fR\bsegments\"(\n" +
 	"\vDeleteDisks\x12\x19\n" +

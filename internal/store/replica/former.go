@@ -41,7 +41,7 @@ func (n *Node) setFormerReplicas(set *nodepb.FormerReplicaSet) {
 	}
 	s.search.formers = formerSet{id: set.GetId(), configVersion: s.config.Version, searchedRounds: map[string]uint64{}}
 	for _, former := range set.GetReplicas() {
-		s.search.formers.replicas = append(s.search.formers.replicas, vdisk.Member{Node: former.GetStore(), Address: former.GetAddress()})
+		s.search.formers.replicas = append(s.search.formers.replicas, vdisk.Member{Node: former.GetStore(), Address: former.GetAddress(), Incarnation: former.GetIncarnation()})
 	}
 	s.markChanged(false)
 }
@@ -122,7 +122,11 @@ func (t *transfer) handleFormerReply(reply *wire.Message) error {
 		reply.Blocks.Len() != len(reply.Body.Extents) || reply.GetPayloadBytes() != reply.Blocks.Len()*vdisk.BlockBytes {
 		return fmt.Errorf("the former replica answered with status %d and flags %#x", reply.Status, reply.Flags)
 	}
-	t.hasReadError = t.hasReadError || reply.Body.Reason != ""
+	// Another directory may have some versions, but the absence of one proves nothing, as after a read error.
+	isOtherDirectory := slices.ContainsFunc(s.search.formers.replicas, func(former vdisk.Member) bool {
+		return former.Node == t.pair.peer.name && former.Incarnation != 0 && former.Incarnation != reply.Position.Incarnation
+	})
+	t.hasReadError = t.hasReadError || reply.Body.Reason != "" || isOtherDirectory
 	for index, extent := range reply.Body.Extents {
 		block := reply.Blocks.Get(index)
 		if found := (blockVersion{block: extent.FirstBlock, version: block.Version}); block.State == wire.BlockData && s.corrupt[found] && s.hasVersion(found) {
@@ -159,6 +163,7 @@ func (h *handler) serveFormerSearch(request *wire.Message) {
 		return
 	}
 	reply := h.addReply(request, wire.StatusOK, &wire.Body{Extents: extents}, 0)
+	reply.Position = wire.Position{Incarnation: h.node.witness.incarnation.Load()}
 	if reply.Flags |= wire.FlagLost; len(extents) == 0 {
 		return
 	}

@@ -43,6 +43,8 @@ type Disk struct {
 	releasedGrantNumber uint32
 	// formerNodes has, for each segment, the voters that were replaced and not dropped or abandoned since.
 	formerNodes map[int][]string
+	// FormerIncarnations has nodepb.FormerReplica.Incarnation by node name.
+	FormerIncarnations map[string]uint64
 }
 
 // GetKey returns the key of a segment in the engines.

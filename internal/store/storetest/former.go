@@ -35,7 +35,7 @@ func (a *Authority) searchFormerNodes(d *Disk, segmentIndex int) (isDone bool) {
 		DiskId: uint64(d.ID), Index: uint32(segmentIndex), ConfigurationVersion: config.Version, Id: xxhash.Sum64String(fmt.Sprint(config.Version, names)) | 1,
 	}
 	for _, name := range names {
-		set.Replicas = append(set.Replicas, &nodepb.FormerReplica{Store: name, Address: name})
+		set.Replicas = append(set.Replicas, &nodepb.FormerReplica{Store: name, Address: name, Incarnation: d.FormerIncarnations[name]})
 	}
 	isDone = true
 	for _, member := range config.ListMembers() {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"drainless/internal/controller/record"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
@@ -35,7 +36,37 @@ func (g *group) hasDamage() bool {
 	return slices.ContainsFunc(g.getMembers(), func(r replica) bool { return r.damagedBlockCount > 0 })
 }
 
-// buildFormerSet returns the stores outside the configuration that may have data of the group.
+func isSameDirectory(a, b *record.Member) bool {
+	return a.GetStore() == b.GetStore() && a.GetIncarnation() == b.GetIncarnation()
+}
+
+// recordReplacedVoter adds a voter of the previous version to g.ReplacedVoters, unless it still votes or is abandoned.
+func (g *group) recordReplacedVoter(s *Store, voter *record.Member) {
+	isVoter := func(member *record.Member) bool { return isSameDirectory(member, voter) }
+	if voter.Incarnation != 0 && !slices.ContainsFunc(g.Members, isVoter) && !slices.ContainsFunc(g.ReplacedVoters, isVoter) &&
+		!slices.Contains(s.AbandonedIncarnations, voter.Incarnation) {
+		g.ReplacedVoters = append(g.ReplacedVoters, voter)
+	}
+}
+
+func (m *Manager) isDirectoryAbsent(member *record.Member) bool {
+	s := m.GetOrAddStore(member.Store)
+	return !s.isPresent() || s.Position.GetIncarnation() != member.Incarnation
+}
+
+// listAbsentDirectories returns the voters that were replaced, or are being rebuilt in place, and whose incarnation is not connected.
+func (m *Manager) listAbsentDirectories(g *group) []*record.Member {
+	voters := slices.DeleteFunc(slices.Clone(g.ReplacedVoters), func(voter *record.Member) bool {
+		return slices.ContainsFunc(g.getMembers(), func(r replica) bool { return isSameDirectory(r.getMember(), voter) })
+	})
+	if leaving := &g.replicas[g.LearnerSlot]; g.Learner != nil && leaving.store == g.replicas[learnerIndex].store &&
+		!isSameDirectory(leaving.getMember(), g.Learner) && !leaving.isAbandoned() {
+		voters = append(voters, leaving.getMember())
+	}
+	return slices.DeleteFunc(voters, func(voter *record.Member) bool { return !m.isDirectoryAbsent(voter) })
+}
+
+// buildFormerSet returns the data directories outside the configuration that may have data of the group.
 func (m *Manager) buildFormerSet(g *group) *nodepb.FormerReplicaSet {
 	names := slices.Clone(g.ReplacedStores)
 	for _, former := range g.formerReplicas {
@@ -43,18 +74,22 @@ func (m *Manager) buildFormerSet(g *group) *nodepb.FormerReplicaSet {
 			names = append(names, former.store.Name)
 		}
 	}
+	absentIncarnations := map[string]uint64{}
+	for _, voter := range m.listAbsentDirectories(g) {
+		names, absentIncarnations[voter.Store] = append(names, voter.Store), voter.Incarnation
+	}
 	slices.Sort(names)
 	set := &nodepb.FormerReplicaSet{DiskId: g.disk.Id, Index: g.index, ConfigurationVersion: g.Version}
 	digest := xxhash.New()
 	fmt.Fprintln(digest, g.Version)
 	for _, name := range slices.Compact(names) {
-		if s := m.GetOrAddStore(name); !g.hasMember(s) {
-			former := &nodepb.FormerReplica{Store: name}
-			if s.isPresent() {
+		if s := m.GetOrAddStore(name); !g.hasMember(s) || absentIncarnations[name] != 0 {
+			former := &nodepb.FormerReplica{Store: name, Incarnation: cmp.Or(absentIncarnations[name], s.Position.GetIncarnation())}
+			if s.isPresent() && !g.hasMember(s) {
 				former.Address = s.Address
 			}
 			set.Replicas = append(set.Replicas, former)
-			fmt.Fprintln(digest, former.Store, former.Address)
+			fmt.Fprintln(digest, former.Store, former.Address, former.Incarnation)
 		}
 	}
 	set.Id = digest.Sum64() | 1
@@ -74,10 +109,12 @@ func (m *Manager) reconcileDamage(g *group) {
 			continue
 		}
 		for _, former := range set.Replicas {
+			s := m.GetOrAddStore(former.Store)
+			isReplaced := s.isPresent() && s.Position.GetIncarnation() != former.Incarnation
 			// The search came with the release of feature.SafetyRecords.
-			isOutdated := former.Address != "" && !slices.Contains(m.GetOrAddStore(former.Store).Features, feature.SafetyRecords.Name)
-			if g.awaitedFormerStore == "" || former.Address == "" || isOutdated {
-				g.awaitedFormerStore, g.isFormerStoreOutdated = former.Store, isOutdated
+			isOutdated := former.Address != "" && !slices.Contains(s.Features, feature.SafetyRecords.Name)
+			if g.awaitedFormerStore == "" || former.Address == "" || isOutdated || isReplaced {
+				g.awaitedFormerStore, g.isFormerStoreOutdated, g.isFormerDirectoryReplaced = former.Store, isOutdated, isReplaced
 			}
 		}
 		if r.isCurrent() && r.reportedVersion == g.Version && r.sentFormerSetID != set.Id {
@@ -159,20 +196,26 @@ func (g *group) describeFormerWait() string {
 		return ""
 	}
 	remedy := "start that node, or"
-	if g.isFormerStoreOutdated {
+	if g.isFormerDirectoryReplaced {
+		remedy = "its data directory was rolled back or replaced, so restart that node with the previous one, or"
+	} else if g.isFormerStoreOutdated {
 		remedy = "its release cannot be searched, so upgrade that node, or stop it and"
 	}
 	return fmt.Sprintf("the former replica on %s may have the damaged blocks intact; %s give them up with `store abandon %[1]s`", g.awaitedFormerStore, remedy)
 }
 
 // listGroupsLeftBy returns the groups that have s in ReplacedStores. It visits every group.
-func (m *Manager) listGroupsLeftBy(s *Store) (groups []*group) {
+func (m *Manager) listGroupsLeftBy(s *Store) []*group {
 	if s.replacedCount == 0 {
 		return nil
 	}
+	return m.listMatchingGroups(func(g *group) bool { return slices.Contains(g.ReplacedStores, s.Name) })
+}
+
+func (m *Manager) listMatchingGroups(matches func(*group) bool) (groups []*group) {
 	for _, d := range m.disks {
 		for _, g := range d.groups {
-			if slices.Contains(g.ReplacedStores, s.Name) {
+			if matches(g) {
 				groups = append(groups, g)
 			}
 		}
@@ -196,12 +239,25 @@ func (m *Manager) describeAwaitedRemoval(s *Store) string {
 
 // AbandonStore gives up the data of s that cannot be read now.
 func (m *Manager) AbandonStore(s *Store) error {
-	wasAwaited := s.AwaitedIncarnation != 0
+	wasAwaited := m.abandonReplacedVoters(s) || s.AwaitedIncarnation != 0
 	m.endWaitForReport(s)
 	if (m.abandonAbsentVoters(s) || wasAwaited) && (s.isPresent() || s.replacedCount == 0) {
 		return nil
 	}
 	return m.abandonFormerReplicas(s)
+}
+
+// abandonReplacedVoters stops waiting for the replaced incarnations of s that are not connected. It reports whether there is any.
+func (m *Manager) abandonReplacedVoters(s *Store) bool {
+	isAbandoned := func(voter *record.Member) bool { return voter.Store == s.Name && m.isDirectoryAbsent(voter) }
+	groups := m.listMatchingGroups(func(g *group) bool { return slices.ContainsFunc(g.ReplacedVoters, isAbandoned) })
+	for _, g := range groups {
+		g.ReplacedVoters = slices.DeleteFunc(g.ReplacedVoters, isAbandoned)
+		m.config.Save(g.disk.Disk)
+		m.config.EndWrite()
+		m.queueGroup(g)
+	}
+	return len(groups) > 0
 }
 
 // abandonFormerReplicas stops waiting for the replaced replicas of s. They are still searched if s returns.

@@ -30,6 +30,8 @@ type group struct {
 	awaitedFormerStore string
 	// isFormerStoreOutdated is true if that store is connected, but its release cannot be searched.
 	isFormerStoreOutdated bool
+	// isFormerDirectoryReplaced is true if that store is connected with another incarnation than the replica's.
+	isFormerDirectoryReplaced bool
 	// liveBytes is the data of a complete replica.
 	liveBytes int64
 	// hasCheckedVoters is true once this term knows of every successor that an earlier one may have had chosen.
@@ -235,7 +237,7 @@ func isSameMember(a, b *record.Member) bool {
 func (m *Manager) setConfiguration(g *group, next *record.Segment) {
 	previous, previousReplicas := g.Segment, slices.Clone(g.getMembers())
 	m.addReplacedCounts(g, -1)
-	next.ReplacedStores = previous.ReplacedStores
+	next.ReplacedStores, next.ReplacedVoters = previous.ReplacedStores, previous.ReplacedVoters
 	g.Segment, g.disk.Segments[g.index], g.election, g.unsignedBallots = next, next, nil, nil
 	g.disk.changeCount += uint64(next.Version - previous.Version)
 	for index := range g.replicas {
@@ -253,6 +255,9 @@ func (m *Manager) setConfiguration(g *group, next *record.Segment) {
 		}
 	}
 	for index, r := range previousReplicas {
+		if index != learnerIndex {
+			g.recordReplacedVoter(r.store, getMember(previous, index))
+		}
 		if g.hasMember(r.store) {
 			continue
 		}
@@ -267,6 +272,7 @@ func (m *Manager) setConfiguration(g *group, next *record.Segment) {
 	if next.RecoveryGrantNumber != 0 {
 		// The operator has given up the data of the absent stores.
 		g.ReplacedStores = slices.DeleteFunc(g.ReplacedStores, func(name string) bool { return !m.GetOrAddStore(name).isPresent() })
+		g.ReplacedVoters = slices.DeleteFunc(g.ReplacedVoters, m.isDirectoryAbsent)
 	}
 	m.addReplacedCounts(g, 1)
 	m.config.Save(g.disk.Disk)
@@ -364,7 +370,7 @@ func (m *Manager) reconcileGroup(g *group) {
 	isDegraded := g.countSlots((*replica).isHealthy) < vdisk.ReplicaCount || g.hasDamage() || g.findDomainPeer(0) != nil || g.findDomainPeer(1) != nil
 	updateFlag(&g.isDegraded, isDegraded, &m.counts.DegradedSegments)
 	updateFlag(&g.isWaiting, g.countSlots((*replica).canWrite) < vdisk.Quorum, &m.counts.WaitingSegments)
-	if len(g.formerReplicas)+len(g.ReplacedStores) > 0 {
+	if len(g.formerReplicas)+len(g.ReplacedStores)+len(g.ReplacedVoters) > 0 {
 		m.reconcileFormerReplicas(g)
 	}
 	m.config.NotifyDisk(g.disk.Id, false)
@@ -382,9 +388,9 @@ func (m *Manager) reconcileFormerReplicas(g *group) {
 	if !g.isComplete() {
 		return
 	}
-	if len(g.ReplacedStores) > 0 {
+	if len(g.ReplacedStores)+len(g.ReplacedVoters) > 0 {
 		m.addReplacedCounts(g, -1)
-		g.ReplacedStores = nil
+		g.ReplacedStores, g.ReplacedVoters = nil, nil
 		m.config.Save(g.disk.Disk)
 	}
 	g.formerReplicas = slices.DeleteFunc(g.formerReplicas, func(former formerReplica) bool {
