@@ -18,8 +18,9 @@ demo: build
 	bin/drainless demo
 
 # The tag enables the mutations, crash points and branch marks that tests use.
+# Each package runs up to one cluster per core, so more packages at once would starve their daemons.
 test:
-	$(GO) test -tags testhooks -count 1 -timeout 60m ./...
+	$(GO) test -tags testhooks -p $$((($$(nproc) + 3) / 4)) -count 1 -timeout 60m ./...
 
 # The simulation runs one goroutine at a time, so the race detector could only slow it.
 test-race:

@@ -58,9 +58,16 @@ func (m *hostMirror) apply(message *nodepb.HostMessage) (*relay.Envelope, error)
 		body.Hello.Copies, body.Hello.Results = nil, nil
 		m.description, m.helloTime = proto.CloneOf(body.Hello), time.Now()
 		body.Hello.Copies, body.Hello.Results = copies, results
+		// The leader sets the mark, so it must not take from the size that the host's settings may have.
+		mark := m.description.ReleaseMark
+		m.description.ReleaseMark = nil
 		if err := validateDescription(m.description, m.description.HandoffAddress); err != nil {
 			return nil, err
 		}
+		if size := proto.Size(mark); size > maxDescriptionBytes {
+			return nil, status.Errorf(codes.InvalidArgument, "the Hello's release mark has %d bytes, expected at most %d", size, maxDescriptionBytes)
+		}
+		m.description.ReleaseMark = mark
 		m.copies, m.results = map[uint64]*nodepb.CopyReport{}, map[uint64]*apiv1.AttemptResult{}
 		for _, report := range copies {
 			m.applyCopy(report)

@@ -103,7 +103,12 @@ func (e *recordsEvidence) areRecordsConfirmed(now time.Time) bool {
 		requiredCount = minStoreCount
 	}
 	hasTimedOut := e.knownStoreCount+admittedCount > 0 && now.Sub(e.startTime) >= confirmationTimeout
-	return e.findDisproof() == nil && (admittedCount >= requiredCount || hasTimedOut)
+	// A node without a position would follow any records, so it confirms only those of a new cluster.
+	witnessCount := admittedCount
+	if e.hasDisk {
+		witnessCount = len(e.positionedStores)
+	}
+	return e.findDisproof() == nil && (witnessCount >= requiredCount || hasTimedOut)
 }
 
 func (l *Leader) applyPositionRefusal(name string, refusal *relay.PositionRefusal) {

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"drainless/internal/controller/record"
 	"drainless/internal/controller/relay"
+	"drainless/internal/testing/knownissue"
 )
 
 func TestEvidenceOfMissingRecords(t *testing.T) {
@@ -68,4 +70,31 @@ func TestNodesWithoutAPositionAreNoMajority(t *testing.T) {
 		evidence.noteRefusal(fmt.Sprint("refused-", index), &relay.PositionRefusal{IsStore: true})
 	}
 	require.NotNil(t, evidence.findDisproof())
+}
+
+func admitStoresWithoutAPosition(now time.Time, admittedCount int) recordsEvidence {
+	evidence := newRecordsEvidence([]record.Record{&record.Store{}, &record.Store{}, &record.Store{}, &record.Disk{}}, now)
+	for index := range admittedCount {
+		evidence.noteAdmission(fmt.Sprint("admitted-", index), false)
+	}
+	return evidence
+}
+
+func TestNodesWithoutAPositionConfirmRecordsOnlyAfterTheTimeout(t *testing.T) {
+	now := time.Now()
+	evidence := admitStoresWithoutAPosition(now, 3)
+	require.False(t, evidence.areRecordsConfirmed(now))
+	require.True(t, evidence.areRecordsConfirmed(now.Add(confirmationTimeout)))
+}
+
+func TestNodesOfAnEarlierReleaseOutweighTwoForeignOnes(t *testing.T) {
+	evidence := admitStoresWithoutAPosition(time.Now(), 2)
+	for index := range 2 {
+		evidence.noteRefusal(fmt.Sprint("foreign-", index), &relay.PositionRefusal{IsStore: true})
+	}
+	var violation error
+	if evidence.findDisproof() != nil {
+		violation = errors.New("intact records count as outdated")
+	}
+	knownissue.ExpectFailure(t, "foreign-stores-stop-the-api-during-upgrade", violation)
 }
