@@ -91,7 +91,7 @@ func TestQuickSeedsKeepThePromisesAndReachTheRareBranches(t *testing.T) {
 // Too few ordinary seeds reach this branch for the quick ones to include one, so these draw only its fault.
 func TestRefusedWritesKeepThePromisesAndReachAFullUnverifiedVoter(t *testing.T) {
 	const seedCount, branch = 20, "replica.refused-version"
-	scenario := detection{faults: []string{"refused-writes"}, adjustProfile: func(p *profile) { p.hasCorruption, p.maxSealCount = false, 0 }}
+	scenario := detection{property: Membership, faults: []string{"refused-writes"}, adjustProfile: func(p *profile) { p.hasCorruption, p.maxSealCount = false, 0 }}
 	countBefore := testhook.GetBranchCounts()[branch]
 	for seed := uint64(1); seed <= seedCount; seed++ {
 		require.Nil(t, runWithProfile(seed, nil, scenario.createProfile).Violation, "seed %d", seed)
