@@ -13,3 +13,5 @@ With 16 x 64 queues, eight reported pauses of 298 to 385 ms were then within the
 **Second fix** (`pause-is-a-lower-bound-after-a-fence`). If the destination was silent, or its resume took over 10 s, the fence still ended the reported pause. So did, without any reason in the result, the Running that a destination sends once it holds all disks. The destination now saves and reports the time from Loaded to the first step. The controller keeps the attempt `finishing` until then and extends the pause, so a wave's pause budget counts it too. A source is therefore unsafe to reboot while the destination's VMM is frozen before that step.
 
 **Tests.** `TestReportedPauseIncludesAStartThatOutlastsTheFence`, `TestStopWithoutASyncStartsAtTheLastWriteBeforeIt`. `TestReportedPauseIncludesAResumeThatTheSourceCannotSee` and `TestDestinationReportsAResumeThatTheSourceCannotSee` cover the second fix.
+
+The README lists this as `many-queues-need-a-longer-pause`.
