@@ -57,7 +57,7 @@ func (m *Manager) isDirectoryAbsent(member *record.Member) bool {
 // listAbsentDirectories returns the voters that were replaced, or are being rebuilt in place, and whose incarnation is not connected.
 func (m *Manager) listAbsentDirectories(g *group) []*record.Member {
 	voters := slices.DeleteFunc(slices.Clone(g.ReplacedVoters), func(voter *record.Member) bool {
-		return slices.ContainsFunc(g.getMembers(), func(r replica) bool { return isSameDirectory(r.getMember(), voter) })
+		return slices.ContainsFunc(g.getVoters(), func(r replica) bool { return isSameDirectory(r.getMember(), voter) })
 	})
 	if leaving := &g.replicas[g.LearnerSlot]; g.Learner != nil && leaving.store == g.replicas[learnerIndex].store &&
 		!isSameDirectory(leaving.getMember(), g.Learner) && !leaving.isAbandoned() {
