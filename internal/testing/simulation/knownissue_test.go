@@ -1,0 +1,22 @@
+//go:build testhooks
+
+package simulation
+
+import (
+	"fmt"
+	"testing"
+
+	"drainless/internal/testing/knownissue"
+)
+
+func TestSeedsOfKnownIssuesKeepThePromises(t *testing.T) {
+	for issue, seed := range map[string]uint64{"restore-discards-rebuilt-voter": 19000054523, "simulation-never-abandons-empty-snapshot": 19000085678} {
+		t.Run(issue, func(t *testing.T) {
+			var violation error
+			if result := Run(seed, nil); result.Violation != nil {
+				violation = fmt.Errorf("%v", result.Violation)
+			}
+			knownissue.ExpectFailure(t, issue, violation)
+		})
+	}
+}
