@@ -3,7 +3,6 @@
 package simulation
 
 import (
-	"fmt"
 	"testing"
 
 	"drainless/internal/testing/knownissue"
@@ -14,7 +13,7 @@ func TestSeedsOfKnownIssuesKeepThePromises(t *testing.T) {
 		t.Run(issue, func(t *testing.T) {
 			var violation error
 			if result := Run(seed, nil); result.Violation != nil {
-				violation = fmt.Errorf("%v", result.Violation)
+				violation = result.Violation
 			}
 			knownissue.ExpectFailure(t, issue, violation)
 		})
