@@ -181,8 +181,7 @@ func TestControllerRolledBackToAReplacedMemberRejoins(t *testing.T) {
 	})
 	// The cluster has a quorum without another member only if the damaged one votes again.
 	c.controllers[1].kill()
-	_, err := c.client.CreateDisk(c.ctx, &apiv1.CreateDiskRequest{Name: "after-rollback", SizeBytes: 4096})
-	require.NoError(t, err)
+	c.createDisk("after-rollback")
 	c.requireAgreement(2)
 }
 

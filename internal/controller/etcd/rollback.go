@@ -33,6 +33,8 @@ const (
 	statePath = "/drainless-state"
 	// NodeReportDelay is longer than a node's wait between two connection attempts.
 	NodeReportDelay = 2500 * time.Millisecond
+	// electionDelay covers two such waits, since a node can spend one attempt on the absent controller.
+	electionDelay = 2 * NodeReportDelay
 	// silentPeerDelay is how much longer nodes can take if a controller is silent, which they may try twice in a row.
 	silentPeerDelay = 2 * nodelink.MaxConnectTimeout
 	// stateLifetime covers the time for which a peer is silent while its etcd starts.
@@ -130,7 +132,7 @@ func waitUntilVoteIsSafe(ctx context.Context, config MemberConfig, peerAddresses
 		}
 		states[ownName] = memberState{LogEnd: logEnd}
 		err := checkVote(ownName, names, states, config.NodePositions.GetPosition())
-		if delay := NodeReportDelay + time.Duration(silentCount)*silentPeerDelay; len(states) < len(names) && time.Since(listenTime) < delay {
+		if delay := electionDelay + time.Duration(silentCount)*silentPeerDelay; len(states) < len(names) && time.Since(listenTime) < delay {
 			if silentCount == 0 {
 				continue
 			}
