@@ -217,10 +217,13 @@ func TestShutdownWaitsForPendingRequests(t *testing.T) {
 	vm.holdStorage()
 	current := vm.bootCopy()
 	current.waitForPending(1024)
-	ctx, cancel := context.WithTimeout(vm.ctx, 50*time.Millisecond)
-	defer cancel()
-	require.ErrorIs(t, current.guest.Shutdown(ctx), context.DeadlineExceeded)
+	ctx, cancel := context.WithCancel(vm.ctx)
+	result := make(chan error)
+	go func() { result <- current.guest.Shutdown(ctx) }()
 	current.waitForPhase(apiv1.GuestPhase_GUEST_PHASE_FINISHING)
+	time.AfterFunc(50*time.Millisecond, cancel)
+	require.ErrorIs(t, <-result, context.Canceled)
+	require.Equal(t, apiv1.GuestPhase_GUEST_PHASE_FINISHING, current.getStatus().Phase)
 	vm.releaseStorage()
 	require.NoError(t, current.guest.Shutdown(vm.ctx))
 	<-current.guest.Exited()
@@ -282,9 +285,15 @@ func TestSparseDiskReadsBackOnlyWrittenRanges(t *testing.T) {
 	vmSpec := newTestSpec()
 	vmSpec.Disks = vmSpec.Disks[:1]
 	vmSpec.Disks[0].SizeBytes = 1<<40 + spec.BlockBytes
+	// A closed loop on held storage, so that the amount to read back does not grow with the elapsed time.
+	vmSpec.Disks[0].QueueDepth, vmSpec.GetStandin().Iops = 32, 0
 	vm := newTestVM(t, vmSpec)
+	vm.holdStorage()
 	current := vm.bootCopy()
-	current.waitForCompletions(100)
+	vm.waitUntil("requests have completed", func() bool {
+		vm.storages[0].Complete(vm.storages[0].GetPending()...)
+		return current.getStatus().CompletedCount >= 100
+	})
 	status := current.migrate().finishWorkload()
 	granuleBlocks := uint64(1) << current.getLayout().Disks[0].GranuleShift
 	require.Greater(t, granuleBlocks, uint64(1))
