@@ -17,14 +17,16 @@ package: build
 demo: build
 	bin/drainless demo
 
+# About one test per core. Many tests run a cluster, and more of them would starve its daemons.
+TEST_CONCURRENCY = -p $$((($$(nproc) + 7) / 8)) -parallel $$(($$(nproc) < 8 ? $$(nproc) : 8))
+
 # The tag enables the mutations, crash points and branch marks that tests use.
-# Each package runs up to one cluster per core, so more packages at once would starve their daemons.
 test:
-	$(GO) test -tags testhooks -p $$((($$(nproc) + 3) / 4)) -count 1 -timeout 60m ./...
+	$(GO) test -tags testhooks $(TEST_CONCURRENCY) -count 1 -timeout 60m ./...
 
 # The simulation runs one goroutine at a time, so the race detector could only slow it.
 test-race:
-	CGO_ENABLED=1 $(GO) test -race -tags testhooks -p 8 -count 1 -timeout 60m $$($(GO) list -tags testhooks ./... | grep -v /simulation)
+	CGO_ENABLED=1 $(GO) test -race -tags testhooks $(TEST_CONCURRENCY) -count 1 -timeout 60m $$($(GO) list -tags testhooks ./... | grep -v /simulation)
 
 # The Linux guest and the QEMU of the benchmark's real guests.
 real-guest:

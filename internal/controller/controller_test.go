@@ -29,7 +29,6 @@ import (
 )
 
 func TestConcurrentCreationAndSynchronizedDrain(t *testing.T) {
-	t.Parallel()
 	const vmCount = 600
 	c := startCluster(t, 1, 20)
 	c.createVMs(vmCount, 10)
@@ -113,7 +112,6 @@ func TestPendingCallSurvivesAFrozenLeaderAndTheLossOfAllControllers(t *testing.T
 }
 
 func TestRestartedControllerGetsAShareOfTheHosts(t *testing.T) {
-	t.Parallel()
 	const hostCount, minShare = 300, 30
 	c := startCluster(t, 3, hostCount)
 	c.createVMs(10, 10)

@@ -52,7 +52,6 @@ func TestFollowersTakeOverAfterTheirEtcdMemberFails(t *testing.T) {
 }
 
 func TestSecondControllerProcessOnAnExternalEtcdIsRefused(t *testing.T) {
-	t.Parallel()
 	c := newCluster(t)
 	c.etcd = etcdtest.Start(t, c.authority, "127.0.0.1:0")
 	c.startNodes(1, 1)

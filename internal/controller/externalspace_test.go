@@ -28,7 +28,6 @@ func (c *cluster) tryListDisks() error {
 }
 
 func TestCallNamesTheRemedyForAFullExternalEtcd(t *testing.T) {
-	t.Parallel()
 	c := startClusterWithExternalEtcd(t, 1)
 	c.etcd.PutKey("/other-program", 1)
 	c.etcd.SetSpaceAlarm(true)
@@ -45,7 +44,6 @@ func TestCallNamesTheRemedyForAFullExternalEtcd(t *testing.T) {
 }
 
 func TestFullExternalEtcdWithAnotherProgramsKeyHasALeader(t *testing.T) {
-	t.Parallel()
 	c := startClusterWithExternalEtcd(t, 1)
 	c.etcd.PutKey("/other-program", 1)
 	c.etcd.SetSpaceAlarm(true)
@@ -54,7 +52,6 @@ func TestFullExternalEtcdWithAnotherProgramsKeyHasALeader(t *testing.T) {
 }
 
 func TestDisksAreListedWithAFullExternalEtcd(t *testing.T) {
-	t.Parallel()
 	c := startClusterWithExternalEtcd(t, 3)
 	for range 8 {
 		c.etcd.PutKey("/history", 1<<20)
@@ -66,7 +63,6 @@ func TestDisksAreListedWithAFullExternalEtcd(t *testing.T) {
 }
 
 func TestFullExternalEtcdKeepsSpaceForADeletion(t *testing.T) {
-	t.Parallel()
 	c := startClusterWithExternalEtcd(t, 1)
 	c.etcd.SetQuota(1 << 20)
 	diskCount := 0

@@ -15,7 +15,6 @@ import (
 )
 
 func TestArchivedAttemptsAreListedAfterAFailover(t *testing.T) {
-	t.Parallel()
 	const vmCount, roundCount = 400, 4
 	c := startCluster(t, 3, 8)
 	c.createVMs(vmCount, 4)
@@ -63,9 +62,7 @@ func TestControllerThatIsBehindEtcdsLogCatchesUpAndLeads(t *testing.T) {
 		result := c.getStatus()
 		return !result.Controllers[index].IsConnected && result.ConnectedStoreCount == storeCount
 	})
-	for diskIndex := range diskCount {
-		c.createDisk(fmt.Sprint("disk-", diskIndex))
-	}
+	c.repeatCall(diskCount, func(diskIndex int) { c.createDisk(fmt.Sprint("disk-", diskIndex)) })
 	lagging.signal(syscall.SIGCONT)
 	for leader := c.findLeader(); leader != lagging; leader = c.findLeader() {
 		leader.kill()

@@ -74,9 +74,7 @@ func TestControllerMovesToAnotherAddress(t *testing.T) {
 				p.restartWithMembers(c.controllers...)
 			}
 			// Each answer is an entry of etcd's log, so the moved member needs a copy of the database.
-			for range 2500 {
-				c.getStatus()
-			}
+			c.repeatCall(2500, func(int) { c.getStatus() })
 			moved.restartWithMembers(c.controllers...)
 			c.requireQuorumWithout(c.controllers[0])
 		})

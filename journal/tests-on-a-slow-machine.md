@@ -1,0 +1,14 @@
+# Tests failed under the race detector on a slow machine
+
+**Found by** CI, in three tests. A rerun on a machine with half of its CPU time stolen, beside other work, failed eight more of `internal/controller`.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestShutdownWaitsForPendingRequests` | Its 50 ms expired before the call, which then sends nothing. A delay of 60 ms gives CI's trace. | The call is cancelled 50 ms after the guest has the command. |
+| `TestSparseDiskReadsBackOnlyWrittenRanges` | Its open loop wrote for as long as the migration took, and each second of that took over 2 s to read back. The timeout itself was not reproduced. | A closed loop on held storage bounds the number of requests. |
+| `TestDisksAreListedWithAFullExternalEtcd` | Its etcd runs in the test process, beside the nodes of other tests. It took 4 s alone, and 20 to 37 s beside those with hundreds of hosts or calls. Garbage collection does not explain that. | The three largest tests, and those with an external etcd, run alone. |
+| `TestControllerMovesToAnotherAddress`, `TestControllerThatIsBehindEtcdsLogCatchesUpAndLeads` | One timeout covered 2,000 or more calls in a row, which asserted a rate. | It restarts after each of those calls. |
+
+`make test` and `make test-race` also ran up to 256 tests at once on 32 cores. They now run about one per core.
+
+The product's timeouts are unchanged, so a machine that starves a daemon for several seconds can still fail a test.
