@@ -179,7 +179,8 @@ func TestControllerRolledBackToAReplacedMemberRejoins(t *testing.T) {
 	})
 	// The cluster has a quorum without another member only if the damaged one votes again.
 	c.controllers[1].kill()
-	c.createDisk("after-rollback")
+	_, err := c.client.CreateDisk(c.ctx, &apiv1.CreateDiskRequest{Name: "after-rollback", SizeBytes: 4096})
+	require.NoError(t, err)
 	c.requireAgreement(2)
 }
 

@@ -42,6 +42,9 @@ func newImmediateQuery[T any](getResult func() T) (Query[T], error) {
 	return Query[T]{Poll: func() (T, bool, error) { return getResult(), true, nil }}, nil
 }
 
+// IsWarm reports whether WaitForWarmup is ready.
+func (c *Core) IsWarm() bool { return c.isWarm }
+
 // WaitForWarmup is ready once the core's view of the nodes is complete enough to refuse a placement.
 func (c *Core) WaitForWarmup() (Query[struct{}], error) {
 	return Query[struct{}]{

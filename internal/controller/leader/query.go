@@ -2,6 +2,7 @@ package leader
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"google.golang.org/grpc/status"
@@ -19,6 +20,29 @@ type callOptions struct {
 	skipsCommit bool
 	// timeout, if positive, ends the wait with the result so far.
 	timeout time.Duration
+}
+
+var errWarmupRestarted = errors.New("a gateway has failed since the warmup ended")
+
+// runQueryAfterWarmup is runQuery. With options.needsWarmup, start only ever sees a warm core.
+func runQueryAfterWarmup[T any](ctx context.Context, l *Leader, options callOptions, start func(*core.Core) (core.Query[T], error)) (result T, err error) {
+	if !options.needsWarmup {
+		return runQuery(ctx, l, options, start)
+	}
+	for {
+		if _, err := runQuery(ctx, l, callOptions{skipsCommit: true}, (*core.Core).WaitForWarmup); err != nil {
+			return result, err
+		}
+		result, err = runQuery(ctx, l, options, func(c *core.Core) (core.Query[T], error) {
+			if !c.IsWarm() {
+				return core.Query[T]{}, errWarmupRestarted
+			}
+			return start(c)
+		})
+		if !errors.Is(err, errWarmupRestarted) {
+			return result, err
+		}
+	}
 }
 
 // runQuery starts a query and answers once it is ready and everything that it saw is committed.

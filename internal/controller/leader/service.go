@@ -35,13 +35,10 @@ func serveQuery[Request, Response any](ctx context.Context, s *Service, request 
 	start func(*core.Core, Request) (core.Query[*Response], error),
 ) (*Response, error) {
 	l, err := s.admitCall(ctx)
-	if err == nil && options.needsWarmup {
-		_, err = runQuery(ctx, l, callOptions{skipsCommit: true}, (*core.Core).WaitForWarmup)
-	}
 	if err != nil {
 		return nil, err
 	}
-	return runQuery(ctx, l, options, func(c *core.Core) (core.Query[*Response], error) { return start(c, request) })
+	return runQueryAfterWarmup(ctx, l, options, func(c *core.Core) (core.Query[*Response], error) { return start(c, request) })
 }
 
 // serveCall answers a call whose result the core has at once.
