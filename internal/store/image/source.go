@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"golang.org/x/sys/unix"
 )
 
 // ErrUnsuitable marks a file whose contents show that its bytes are not those of a
@@ -24,20 +26,29 @@ type Source struct {
 	version   contentsVersion
 	// isPrivate marks the unlinked result of a conversion, which nothing else can write.
 	isPrivate bool
+	// isBlockDevice marks a source whose page cache misses writes to its partitions, and those of other machines.
+	isBlockDevice bool
 }
 
 // OpenRawSource opens a regular file or a block device, whatever it contains.
 func OpenRawSource(ctx context.Context, path string) (*Source, error) {
-	if info, err := os.Stat(path); err != nil {
+	info, err := os.Stat(path)
+	if err != nil {
 		return nil, err
-	} else if !info.Mode().IsRegular() && info.Mode().Type() != fs.ModeDevice {
+	}
+	isBlockDevice := info.Mode().Type() == fs.ModeDevice
+	if !info.Mode().IsRegular() && !isBlockDevice {
 		return nil, fmt.Errorf("%s is neither a regular file nor a block device", path)
 	}
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	source := &Source{File: file}
+	if isBlockDevice {
+		// CheckUnchanged detects any stale page that remains.
+		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+	}
+	source := &Source{File: file, isBlockDevice: isBlockDevice}
 	if err := source.inspectFile(ctx); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
 	}
@@ -99,7 +110,7 @@ func (s *Source) convertToRaw(ctx context.Context, onConvert func(formatName str
 	}
 	original := *s
 	defer original.File.Close()
-	s.File, s.isPrivate = converted, true
+	s.File, s.isPrivate, s.isBlockDevice = converted, true, false
 	if err := os.Remove(converted.Name()); err != nil {
 		return err
 	}

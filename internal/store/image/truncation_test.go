@@ -167,5 +167,22 @@ func TestChangedSourceIsDetected(t *testing.T) {
 		device := strings.TrimSpace(string(output))
 		defer func() { require.NoError(t, exec.CommandContext(t.Context(), "losetup", "--detach", device).Run()) }()
 		check(t, device)
+
+		// Like a write to a partition, one to the backing file leaves the device's page cache stale while the device is open.
+		source, err := OpenSource(t.Context(), device, nil)
+		require.NoError(t, err)
+		defer source.File.Close()
+		backingFile, err := os.OpenFile(path, os.O_WRONLY, 0)
+		require.NoError(t, err)
+		defer backingFile.Close()
+		const offset, expected = 4 << 20, "uncached"
+		_, err = backingFile.WriteAt([]byte(expected), offset)
+		require.NoError(t, err)
+		require.ErrorIs(t, source.CheckUnchanged(t.Context()), errSourceChanged)
+		// The kernel does not drop a page that it is migrating or reclaiming at that moment.
+		require.Eventually(t, func() bool {
+			actual, err := readSource(t, device)
+			return err == nil && bytes.HasPrefix(actual[offset:], []byte(expected))
+		}, time.Minute, 10*time.Millisecond, "a new source still reads stale pages")
 	})
 }

@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"hash/maphash"
 	"io"
 	"os"
 	"slices"
+
+	"golang.org/x/sys/unix"
 )
 
 var (
@@ -40,6 +43,7 @@ func (s *Source) readVersion(ctx context.Context) (version contentsVersion, err 
 func hashContents(ctx context.Context, file *os.File, sizeBytes int64) (uint64, error) {
 	var hash maphash.Hash
 	hash.SetSeed(contentsSeed)
+	// The runtime aligns an allocation of chunkBytes to a page, which suffices for O_DIRECT.
 	chunk, zeros := make([]byte, chunkBytes), make([]byte, blockBytes)
 	for offset := findData(file, 0, sizeBytes, sizeBytes); offset < sizeBytes; offset = findData(file, offset, sizeBytes, sizeBytes) {
 		length, err := file.ReadAt(chunk, offset)
@@ -62,8 +66,18 @@ func hashContents(ctx context.Context, file *os.File, sizeBytes int64) (uint64, 
 }
 
 // CheckUnchanged fails if the source has been written since it was opened.
+// It bypasses the page cache of a block device, so it also fails if earlier reads were stale.
 func (s *Source) CheckUnchanged(ctx context.Context) error {
-	current, err := s.readVersion(ctx)
+	reader := *s
+	if s.isBlockDevice {
+		file, err := os.OpenFile(fmt.Sprint("/proc/self/fd/", s.File.Fd()), os.O_RDONLY|unix.O_DIRECT, 0)
+		if err != nil {
+			return fmt.Errorf("reopen %s with O_DIRECT: %w", s.File.Name(), err)
+		}
+		defer file.Close()
+		reader.File = file
+	}
+	current, err := reader.readVersion(ctx)
 	if err == nil && current != s.version {
 		return errSourceChanged
 	}
