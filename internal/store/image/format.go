@@ -43,6 +43,7 @@ type format struct {
 var (
 	errBackingFile = errors.New("it has a backing file, which an import never opens; merge the two with 'qemu-img convert -O raw'")
 	errOtherFiles  = errors.New("its data is in several files, and an import opens only one; merge them with 'qemu-img convert -O raw'")
+	errDMGSegment  = errors.New("it is one of several segments, and an import opens only one file; merge them with 'hdiutil convert'")
 	errEncrypted   = errors.New("it is encrypted; decrypt it with 'qemu-img convert -O raw'")
 	errCompressed  = errors.New("it is compressed; decompress it first")
 	errArchive     = errors.New("it is an archive; extract the disk image first")
@@ -66,6 +67,8 @@ var formats = []format{
 	{name: "parallels", signature: "WithouFreSpacExt", checkTables: checkParallelsTable},
 	{name: "bochs", signature: "Bochs Virtual HD Image", checkTables: checkBochsTable},
 	{name: "cloop", signature: "#!/bin/sh\n#V2.0 Format\n"},
+	// A DMG begins with its first chunk, which can have any of the signatures below.
+	{name: "dmg", signature: "koly\x00\x00\x00\x04", isInLastSector: true, checkHeader: checkDMGTrailer},
 
 	{name: "gzip", signature: "\x1f\x8b\x08", checkHeader: refuseWith(errCompressed)},
 	{name: "compress", signature: "\x1f\x9d\x90", checkHeader: refuseWith(errCompressed)},
@@ -89,7 +92,6 @@ var formats = []format{
 	{name: "partclone", signature: "partclone-image", checkHeader: refuseWith(errArchive)},
 
 	{name: "vpc", signature: vhdSignature, isInLastSector: true, checkHeader: checkVHDFooter, checkTables: checkFixedVHDSize, openOptions: vhdOpenOptions},
-	{name: "dmg", signature: "koly\x00\x00\x00\x04", isInLastSector: true},
 }
 
 // detectFormat returns a file's format, whose name is empty for a raw image,
@@ -176,6 +178,14 @@ func checkVHDFooter(footer []byte) error {
 	const differencingType = 4
 	if diskType := binary.BigEndian.Uint32(footer[60:]); diskType == differencingType {
 		return errBackingFile
+	}
+	return nil
+}
+
+// checkDMGTrailer refuses a segmented image, for whose other segments qemu-img would return wrong data.
+func checkDMGTrailer(trailer []byte) error {
+	if segmentCount := binary.BigEndian.Uint32(trailer[60:]); segmentCount > 1 {
+		return errDMGSegment
 	}
 	return nil
 }

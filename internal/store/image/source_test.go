@@ -132,6 +132,20 @@ func TestVMDKWithAParentUUIDIsRefused(t *testing.T) {
 	requireRefusal(t, "disk.vmdk", "differencing image of VirtualBox")
 }
 
+func TestDMGTrailerDecidesTheFormat(t *testing.T) {
+	for _, firstChunk := range []string{"uncompressed", "BZh91AY&SY"} {
+		for segmentCount, expectedErr := range []error{nil, nil, errDMGSegment} {
+			header, trailer := make([]byte, headerBytes), make([]byte, sectorBytes)
+			copy(header, firstChunk)
+			copy(trailer, "koly\x00\x00\x00\x04")
+			binary.BigEndian.PutUint32(trailer[60:], uint32(segmentCount))
+			actual, err := detectFormat(header, trailer)
+			require.Equal(t, "dmg", actual.name)
+			require.ErrorIs(t, err, expectedErr, "%d segments", segmentCount)
+		}
+	}
+}
+
 func TestContainersAreRefused(t *testing.T) {
 	contents := createRawImage(t)[:1<<20]
 	var compressed, tarArchive, zipArchive bytes.Buffer
