@@ -87,10 +87,11 @@ func renewDiskGrant(ctx context.Context, client *apiclient.Client, grant *apiv1.
 	}
 }
 
-// requestImportSpace calls request with the amount of data in source. It reads the
+// requestImportSpace calls request with the space that source needs in a disk of diskBytes. It reads the
 // whole image for the exact amount only if there is no space for the estimate.
-func requestImportSpace(ctx context.Context, source *image.Source, request func(dataBytes *uint64) error) error {
-	estimatedBytes := source.EstimateDataBytes()
+func requestImportSpace(ctx context.Context, source *image.Source, diskBytes uint64, request func(dataBytes *uint64) error) error {
+	indexBytes := image.EstimateIndexBytes(diskBytes)
+	estimatedBytes := source.EstimateDataBytes() + indexBytes
 	if err := request(&estimatedBytes); status.Code(err) != codes.ResourceExhausted {
 		return err
 	}
@@ -98,12 +99,12 @@ func requestImportSpace(ctx context.Context, source *image.Source, request func(
 	if err != nil {
 		return err
 	}
-	return request(&dataBytes)
+	return request(new(dataBytes + indexBytes))
 }
 
 // createDiskForImport creates a disk that no VM can use until an import has completed.
 func createDiskForImport(ctx context.Context, client *apiclient.Client, request *apiv1.CreateDiskRequest, source *image.Source) error {
-	return requestImportSpace(ctx, source, func(dataBytes *uint64) error {
+	return requestImportSpace(ctx, source, request.SizeBytes, func(dataBytes *uint64) error {
 		request.ImportDataBytes = dataBytes
 		_, err := client.CreateDisk(ctx, request)
 		return err
@@ -112,7 +113,7 @@ func createDiskForImport(ctx context.Context, client *apiclient.Client, request 
 
 // beginImport must precede the first write.
 func beginImport(ctx context.Context, client *apiclient.Client, grant *apiv1.GrantDiskResponse, source *image.Source) error {
-	return requestImportSpace(ctx, source, func(dataBytes *uint64) error {
+	return requestImportSpace(ctx, source, grant.Disk.SizeBytes, func(dataBytes *uint64) error {
 		_, err := client.RenewDiskGrant(ctx, &apiv1.RenewDiskGrantRequest{DiskId: grant.Disk.Id, GrantNumber: grant.GrantNumber, ImportDataBytes: dataBytes})
 		return err
 	})

@@ -37,7 +37,7 @@ type Progress struct {
 }
 
 // Import replaces the contents of the disk with the first imageBytes of image,
-// followed by zeros. Holes and zero blocks take no space. Every byte is durable
+// followed by zeros. Holes and zero blocks take only index records. Every byte is durable
 // on a quorum when it returns.
 func (d *Disk) Import(image *os.File, imageBytes int64, progress *Progress) error {
 	if imageBytes > d.sizeBytes {

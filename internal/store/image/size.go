@@ -7,6 +7,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// EstimateIndexBytes returns the space that a replica needs for the zero ranges of an import into a disk of diskBytes.
+func EstimateIndexBytes(diskBytes uint64) uint64 {
+	// The engine counts three checkpoints, each with a record of 41 bytes per 4 MiB.
+	const rangeBytes, recordBytes = 4 << 20, 3 * 41
+	return diskBytes / rangeBytes * recordBytes
+}
+
 // EstimateDataBytes returns the size of the image without its holes, which bounds CountDataBytes. It reads no data.
 func (s *Source) EstimateDataBytes() (dataBytes uint64) {
 	for offset := findData(s.File, 0, s.SizeBytes, s.SizeBytes); offset < s.SizeBytes; {

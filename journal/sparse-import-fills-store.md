@@ -1,0 +1,9 @@
+# The zeros of an import filled the store
+
+**Found by** a tester (a model) of the clients. An image of 5,000 bytes with `--size 16384GiB` filled three nodes of 400 MiB to 94%, which stopped another VM's writes.
+
+**Cause.** The engine keeps an index record for each 4 MiB of a zero range, and the import requested space only for its data.
+
+**Fix.** It also requests 31 MiB per TiB of the disk. Like the data, all of that must fit on each node that gets a segment. The zero ranges remain, since they replace whatever the disk had.
+
+**Test.** `TestImportRequestsSpaceForItsZeroRanges`.
