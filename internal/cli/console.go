@@ -36,6 +36,8 @@ type consoleSession struct {
 	endOffset uint64
 	// logID identifies the log to which endOffset refers, or is zero if that is unknown.
 	logID uint64
+	// isInputComplete is true once standard input has ended and the guest has accepted all of it.
+	isInputComplete bool
 }
 
 func newVMConsoleCommand() *cobra.Command {
@@ -55,11 +57,9 @@ func newVMConsoleCommand() *cobra.Command {
 		}
 		session := &consoleSession{client: client, vmName: vm.Spec.Name}
 		if *isInteractive {
-			err = session.attachTerminal(command)
-		} else {
-			err = session.printLog(command, *follow)
+			return session.attachTerminal(command)
 		}
-		if (*follow || *isInteractive) && command.Context().Err() != nil {
+		if err = session.printLog(command, *follow); *follow && command.Context().Err() != nil {
 			return nil
 		}
 		return err
@@ -131,7 +131,7 @@ func (s *consoleSession) attachTerminal(command *cobra.Command) error {
 	ctx, detach := context.WithCancel(command.Context())
 	defer detach()
 	var onDetachKey func()
-	if descriptor := int(os.Stdin.Fd()); term.IsTerminal(descriptor) {
+	if descriptor := int(os.Stdin.Fd()); command.InOrStdin() == os.Stdin && term.IsTerminal(descriptor) {
 		PrintProgress(command, "Attached to the console of %s. Ctrl-] detaches.", s.vmName)
 		previousState, err := term.MakeRaw(descriptor)
 		if err != nil {
@@ -145,8 +145,9 @@ func (s *consoleSession) attachTerminal(command *cobra.Command) error {
 	}
 	// The buffer lets the detach key through while the guest takes no input.
 	inputs := make(chan []byte, 1024)
-	go readConsoleInput(os.Stdin, inputs, onDetachKey)
-	if err := s.relayText(ctx, inputs, command.OutOrStdout()); ctx.Err() == nil {
+	go readConsoleInput(command.InOrStdin(), inputs, onDetachKey)
+	err := s.relayText(ctx, inputs, command.OutOrStdout())
+	if isRedirected := onDetachKey == nil; ctx.Err() == nil || isRedirected && !s.isInputComplete {
 		return err
 	}
 	return nil
@@ -199,7 +200,7 @@ func (s *consoleSession) relayText(ctx context.Context, inputs <-chan []byte, ou
 			return ctx.Err()
 		}
 		if !isOpen {
-			inputs = nil
+			inputs, s.isInputComplete = nil, true
 		}
 	}
 	return nil

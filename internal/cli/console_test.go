@@ -73,3 +73,33 @@ func TestFollowedConsoleKeepsCharactersThatSpanReads(t *testing.T) {
 	require.ErrorIs(t, session.printLog(command, true), io.EOF)
 	require.Equal(t, "é😀?a", output.String())
 }
+
+// inputConsoleService accepts acceptedBytes of each input, and calls onRequest for each request.
+type inputConsoleService struct {
+	apiv1.OperatorServiceClient
+	acceptedBytes uint32
+	onRequest     func(*apiv1.ControlGuestRequest)
+}
+
+func (s *inputConsoleService) ControlGuest(_ context.Context, request *apiv1.ControlGuestRequest, _ ...grpc.CallOption) (*apiv1.GuestStatus, error) {
+	s.onRequest(request)
+	return &apiv1.GuestStatus{AcceptedInputBytes: s.acceptedBytes}, nil
+}
+
+func TestCanceledConsoleFailsOnlyWithUnsentInput(t *testing.T) {
+	for acceptedBytes, expectedErr := range []error{context.Canceled, nil} {
+		ctx, cancel := context.WithCancel(t.Context())
+		service := &inputConsoleService{acceptedBytes: uint32(acceptedBytes)}
+		session := &consoleSession{client: &apiclient.Client{OperatorServiceClient: service}}
+		service.onRequest = func(request *apiv1.ControlGuestRequest) {
+			if session.isInputComplete || acceptedBytes == 0 && len(request.ConsoleInput) > 0 {
+				cancel()
+			}
+		}
+		command := &cobra.Command{}
+		command.SetContext(ctx)
+		command.SetIn(strings.NewReader("ls\n"))
+		require.ErrorIs(t, session.attachTerminal(command), expectedErr)
+		cancel()
+	}
+}
