@@ -193,3 +193,29 @@ func (c *cluster) requireDirectoryWait() {
 	}
 	c.sleep(time.Second)
 }
+
+func TestReplacedVoterIsAwaitedWhileItIsAConnectedLearner(t *testing.T) {
+	c := newCluster(t, 1, 1, 4)
+	c.createDisks(1)
+	c.stores[3].DamagedBlockCount = 1
+	c.stores[0].Kill()
+	c.sleep(2 * storeDeadAfter)
+	require.Equal(t, "store-3", c.getSegment("disk-0").Members[0].Store)
+	c.stores[3].UnreachableStores = []string{"store-0"}
+	c.stores[0].Start()
+	c.sleep(time.Second)
+	mustCall(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-1"})
+	c.waitUntil("store-0 is the learner", func() bool { return c.getSegment("disk-0").Learner.GetStore() == "store-0" })
+	c.sleep(100 * time.Millisecond)
+	require.Contains(t, c.getDisk("disk-0").Problem, "or stop it and give them up with `store abandon store-0`")
+	c.stores[0].Kill()
+	c.sleep(2 * storeDeadAfter)
+	require.Nil(t, c.getSegment("disk-0").Learner)
+	require.Contains(t, c.getDisk("disk-0").Problem, "start that node, or give them up with `store abandon store-0`")
+
+	// The wait does not delay the promotion, which ends it.
+	c.stores[3].UnreachableStores = nil
+	c.stores[0].Start()
+	c.waitForRemoval("store-1")
+	require.Equal(t, "store-3 has no intact copy of 1 blocks", c.getDisk("disk-0").Problem)
+}

@@ -54,7 +54,8 @@ func (s *Store) buildReport(key segmentKey) *nodepb.SegmentReport {
 func (s *Store) searchFormerReplicas(sets []*nodepb.FormerReplicaSet) (reports []*nodepb.SegmentReport) {
 	isUnsearchable := func(former *nodepb.FormerReplica) bool {
 		store := s.world.GetStore(former.Store)
-		return former.Address == "" || former.Incarnation != 0 && former.Incarnation != store.GetIncarnation() || !slices.Contains(store.Features, feature.SafetyRecords.Name)
+		return former.Address == "" || slices.Contains(s.UnreachableStores, former.Store) ||
+			former.Incarnation != 0 && former.Incarnation != store.GetIncarnation() || !slices.Contains(store.Features, feature.SafetyRecords.Name)
 	}
 	for _, set := range sets {
 		if !slices.ContainsFunc(set.Replicas, isUnsearchable) {

@@ -39,7 +39,7 @@ type Store struct {
 	Watermark vdisk.Version
 	// DamagedBlockCount is that of every replica. The node searches the former replicas that have an address.
 	DamagedBlockCount uint64
-	// UnreachableStores are those to which its voters report no link.
+	// UnreachableStores are those to which its voters report no link, and whose former replicas it cannot search.
 	UnreachableStores []string
 	// StoreWithoutHost is one to which its voters report that their owners have no link.
 	StoreWithoutHost string

@@ -55,6 +55,7 @@ func (m *Manager) isDirectoryAbsent(member *record.Member) bool {
 }
 
 // listAbsentDirectories returns the voters that were replaced, or are being rebuilt in place, and whose incarnation is not connected.
+// A replaced voter that is the learner counts as absent, because no member searches it until its move ends.
 func (m *Manager) listAbsentDirectories(g *group) []*record.Member {
 	voters := slices.DeleteFunc(slices.Clone(g.ReplacedVoters), func(voter *record.Member) bool {
 		return slices.ContainsFunc(g.getVoters(), func(r replica) bool { return isSameDirectory(r.getMember(), voter) })
@@ -63,7 +64,9 @@ func (m *Manager) listAbsentDirectories(g *group) []*record.Member {
 		!isSameDirectory(leaving.getMember(), g.Learner) && !leaving.isAbandoned() {
 		voters = append(voters, leaving.getMember())
 	}
-	return slices.DeleteFunc(voters, func(voter *record.Member) bool { return !m.isDirectoryAbsent(voter) })
+	return slices.DeleteFunc(voters, func(voter *record.Member) bool {
+		return !m.isDirectoryAbsent(voter) && !isSameDirectory(voter, g.Learner)
+	})
 }
 
 // buildFormerSet returns the data directories outside the configuration that may have data of the group.
@@ -200,6 +203,8 @@ func (g *group) describeFormerWait() string {
 		remedy = "its data directory was rolled back or replaced, so restart that node with the previous one, or"
 	} else if g.isFormerStoreOutdated {
 		remedy = "its release cannot be searched, so upgrade that node, or stop it and"
+	} else if g.Learner.GetStore() == g.awaitedFormerStore && g.replicas[learnerIndex].isCurrent() {
+		remedy = "it is searched once it votes again, so wait for its copy, or stop it and"
 	}
 	return fmt.Sprintf("the former replica on %s may have the damaged blocks intact; %s give them up with `store abandon %[1]s`", g.awaitedFormerStore, remedy)
 }
