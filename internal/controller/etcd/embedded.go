@@ -118,6 +118,7 @@ func startEtcd(ctx context.Context, config MemberConfig, peerAddresses map[strin
 			return nil, err
 		}
 	}
+	quorumWait := newStartWait(config)
 	etcd, err := startServer(config, etcdConfig, len(peerAddresses) > 1)
 	if err != nil {
 		return nil, fmt.Errorf("start etcd in %s: %w", etcdConfig.Dir, err)
@@ -125,7 +126,7 @@ func startEtcd(ctx context.Context, config MemberConfig, peerAddresses map[strin
 	member := &Member{Client: v3client.New(etcd.Server), etcd: etcd, config: config, peerAddresses: peerAddresses}
 	if len(peerAddresses) == 1 && len(member.ListNames()) > 1 {
 		err = fmt.Errorf("--etcd-cluster lists no other controller, and the data directory has the members %s; list them, or restore a backup into an empty directory", member.describeMembers())
-	} else if err = member.waitUntilReady(ctx); err == nil {
+	} else if err = member.waitUntilReady(ctx, quorumWait); err == nil {
 		return member, nil
 	}
 	member.Client.Close()

@@ -71,7 +71,9 @@ func (m *Member) isRunning(ctx context.Context, member *membership.Member) bool 
 }
 
 // waitUntilReady returns once the member votes in a cluster that has a quorum, and is the one that --etcd-cluster names.
-func (m *Member) waitUntilReady(ctx context.Context) error {
+// It serves the nodes meanwhile: one in its backlog would tell no controller its position.
+func (m *Member) waitUntilReady(ctx context.Context, wait *startWait) error {
+	defer wait.close()
 	server, warning := m.etcd.Server, rate.Sometimes{Interval: commitTimeout}
 	warning.Do(func() {})
 	for ctx.Err() == nil {
@@ -88,6 +90,11 @@ func (m *Member) waitUntilReady(ctx context.Context) error {
 			cause = fmt.Errorf("no quorum of the stored members answers: %s", m.describeMembers())
 		}
 		warning.Do(func() { m.config.Logger.Warn("waiting for the other members of etcd", "cause", cause) })
+		if len(m.peerAddresses) > 1 {
+			if err := wait.serveCause(cause); err != nil {
+				return err
+			}
+		}
 	}
 	return ctx.Err()
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -37,6 +38,8 @@ const (
 	electionDelay = 2 * NodeReportDelay
 	// silentPeerDelay is how much longer nodes can take if a controller is silent, which they may try twice in a row.
 	silentPeerDelay = 2 * nodelink.MaxConnectTimeout
+	// silenceLifetime is how long after a controller's silence a node can take to leave the attempt that began during it, and report.
+	silenceLifetime = nodelink.MaxConnectTimeout + electionDelay
 	// stateLifetime covers the time for which a peer is silent while its etcd starts.
 	stateLifetime = 20 * time.Second
 )
@@ -85,8 +88,9 @@ func fetchState(ctx context.Context, config MemberConfig, name, address string) 
 }
 
 // fetchStates returns the states of the peers that answer, or only that of one with a leader.
-// silentCount is the number of those that neither answer nor refuse the connection.
-func fetchStates(ctx context.Context, config MemberConfig, peerAddresses map[string]string) (states map[string]memberState, silentCount int) {
+// silentCount is the number of those that neither answer nor refuse the connection, or that refuse it
+// within silenceLifetime of a timeout. It keeps each peer's last timeout since its last answer in timeoutTimes.
+func fetchStates(ctx context.Context, config MemberConfig, peerAddresses map[string]string, timeoutTimes map[string]time.Time) (states map[string]memberState, silentCount int) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	states = map[string]memberState{}
@@ -97,12 +101,16 @@ func fetchStates(ctx context.Context, config MemberConfig, peerAddresses map[str
 			state, err := fetchState(ctx, config, name, address)
 			mutex.Lock()
 			defer mutex.Unlock()
+			if os.IsTimeout(err) {
+				timeoutTimes[name] = time.Now()
+			}
 			if err == nil {
+				delete(timeoutTimes, name)
 				config.NodePositions.NotePosition(state.Committed)
 				if states[name] = state; state.HasLeader {
 					cancel()
 				}
-			} else if !errors.Is(err, syscall.ECONNREFUSED) {
+			} else if !errors.Is(err, syscall.ECONNREFUSED) || time.Since(timeoutTimes[name]) < silenceLifetime {
 				silentCount++
 			}
 		})
@@ -115,10 +123,10 @@ func fetchStates(ctx context.Context, config MemberConfig, peerAddresses map[str
 func waitUntilVoteIsSafe(ctx context.Context, config MemberConfig, peerAddresses map[string]string, logEnd *nodepb.LogPosition, wait *startWait) error {
 	var listenTime time.Time
 	ownName, names := config.Credentials.Identity().Name, slices.Sorted(maps.Keys(peerAddresses))
-	states, answerTimes := map[string]memberState{}, map[string]time.Time{}
+	states, answerTimes, timeoutTimes := map[string]memberState{}, map[string]time.Time{}, map[string]time.Time{}
 	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, 4*retryDelay) {
 		maps.DeleteFunc(states, func(name string, _ memberState) bool { return time.Since(answerTimes[name]) > stateLifetime })
-		answers, silentCount := fetchStates(ctx, config, peerAddresses)
+		answers, silentCount := fetchStates(ctx, config, peerAddresses, timeoutTimes)
 		for name, state := range answers {
 			if states[name], answerTimes[name] = state, time.Now(); state.HasLeader {
 				return nil

@@ -31,13 +31,25 @@ func (w *startWait) listenToNodes() (err error) {
 	return err
 }
 
-// reportCause leaves callers in the kernel's backlog during an ordinary start, which spares them a backoff.
+// isOrdinaryStart is true while callers are left in the kernel's backlog, which spares them a backoff.
+func (w *startWait) isOrdinaryStart() bool {
+	return w.stopListening == nil && time.Since(w.startTime) < peerTimeout
+}
+
+// reportCause is serveCause with a warning in the log.
 func (w *startWait) reportCause(cause error) error {
-	if w.stopListening == nil && time.Since(w.startTime) < peerTimeout {
+	if !w.isOrdinaryStart() {
+		w.warning.Do(func() { w.config.Logger.Warn("this controller does not vote yet", "cause", cause) })
+	}
+	return w.serveCause(cause)
+}
+
+// serveCause answers callers with cause, and notes the positions of the nodes among them.
+func (w *startWait) serveCause(cause error) error {
+	if w.isOrdinaryStart() {
 		return nil
 	}
 	w.cause.Store(&cause)
-	w.warning.Do(func() { w.config.Logger.Warn("this controller does not vote yet", "cause", cause) })
 	return w.listenToNodes()
 }
 

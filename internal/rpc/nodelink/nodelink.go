@@ -159,15 +159,15 @@ type linkState struct {
 
 // runConnection reports whether the controller sent anything, and why the stream ended.
 func runConnection[Message, Command any](ctx context.Context, config Config, address string, connectTimeout time.Duration, state *linkState, open Opener[Message, Command], serve func(context.Context, Stream[Message, Command]) error) (bool, error) {
-	options := []grpc.DialOption{grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes)}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	options := []grpc.DialOption{grpc.WithContextDialer(newDialer(cancel)), grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes)}
 	connection, err := config.Transport.NewClient([]string{address}, pki.RoleController, append(options, config.DialOptions...)...)
 	if err != nil {
 		return false, err
 	}
 	defer connection.Close()
 
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
 	watchdog := time.AfterFunc(connectTimeout, func() { cancel(errSilent) })
 	defer watchdog.Stop()
 

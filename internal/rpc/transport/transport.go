@@ -58,13 +58,18 @@ func New(credentials *pki.Credentials, faults LinkFaults) *Transport {
 // while the kernel has over limitBytes that it has not sent. The bytes in flight are not limited.
 func (t *Transport) WithUnsentLimit(limitBytes int) *Transport {
 	limited := *t
-	limited.dialer.Control = func(_, _ string, raw syscall.RawConn) (err error) {
+	limited.dialer.Control = NewTCPOptionSetter(unix.TCP_NOTSENT_LOWAT, limitBytes)
+	return &limited
+}
+
+// NewTCPOptionSetter returns a net.Dialer.Control that sets a socket option of the level IPPROTO_TCP.
+func NewTCPOptionSetter(option, value int) func(network, address string, raw syscall.RawConn) error {
+	return func(_, _ string, raw syscall.RawConn) (err error) {
 		controlErr := raw.Control(func(descriptor uintptr) {
-			err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, limitBytes)
+			err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value)
 		})
 		return cmp.Or(controlErr, os.NewSyscallError("setsockopt", err))
 	}
-	return &limited
 }
 
 // WithProtocols returns a copy of t whose Dial and Listen offer the ALPN names, in order of preference.
