@@ -199,11 +199,12 @@ func (g *group) describeFormerWait() string {
 		return ""
 	}
 	remedy := "start that node, or"
-	if g.isFormerDirectoryReplaced {
+	switch {
+	case g.isFormerDirectoryReplaced:
 		remedy = "its data directory was rolled back or replaced, so restart that node with the previous one, or"
-	} else if g.isFormerStoreOutdated {
+	case g.isFormerStoreOutdated:
 		remedy = "its release cannot be searched, so upgrade that node, or stop it and"
-	} else if g.Learner.GetStore() == g.awaitedFormerStore && g.replicas[learnerIndex].isCurrent() {
+	case g.Learner.GetStore() == g.awaitedFormerStore && g.replicas[learnerIndex].isCurrent():
 		remedy = "it is searched once it votes again, so wait for its copy, or stop it and"
 	}
 	return fmt.Sprintf("the former replica on %s may have the damaged blocks intact; %s give them up with `store abandon %[1]s`", g.awaitedFormerStore, remedy)
