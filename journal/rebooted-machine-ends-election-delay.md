@@ -8,6 +8,6 @@
 
 **Rejected.** The highest count of silent peers would turn one reset connection into a wait of 45 s. A wait for a first node would delay every start without nodes.
 
-**Still open.** A machine can accept a connection, and then reboot without resetting it. If its silence ends before the other controllers start, a node in that attempt can still be up to 20 s late.
+**Still open.** A machine can accept a connection, and then reboot without resetting it. If its silence ends before the other controllers start, a node in that attempt can still be up to 20 s late. After a wrong election without this fix, two runs also created a disk on the outdated records once the intact controller had returned. That was not traced.
 
 **Tests.** `TestWaitForASilentPeerOutlastsItsFirstRefusal` and `TestDialerLimitsSYNRetransmissions`.
