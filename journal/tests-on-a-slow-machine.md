@@ -7,8 +7,10 @@
 | `TestShutdownWaitsForPendingRequests` | Its 50 ms expired before the call, which then sends nothing. A delay of 60 ms gives CI's trace. | The call is cancelled 50 ms after the guest has the command. |
 | `TestSparseDiskReadsBackOnlyWrittenRanges` | Its open loop wrote for as long as the migration took, and each second of that took over 2 s to read back. The timeout itself was not reproduced. | A closed loop on held storage bounds the number of requests. |
 | `TestDisksAreListedWithAFullExternalEtcd` | Its etcd runs in the test process, beside the nodes of other tests. It took 4 s alone, and 20 to 37 s beside those with hundreds of hosts or calls. Garbage collection does not explain that. | The three largest tests, and those with an external etcd, run alone. |
-| `TestControllerMovesToAnotherAddress`, `TestControllerThatIsBehindEtcdsLogCatchesUpAndLeads` | One timeout covered 2,000 or more calls in a row, which asserted a rate. | It restarts after each of those calls. |
+| `TestControllerMovesToAnotherAddress`, `TestControllerThatIsBehindEtcdsLogCatchesUpAndLeads` | Beside those tests, their 2,000 or more calls in a row took over 5 minutes. | They run alone too. A timeout for each call was tried, and judged looser. |
 
 `make test` and `make test-race` also ran up to 256 tests at once on 32 cores. They now run about one per core.
+
+A second reader (a model) found a mutation that each of the first two had stopped catching. They now also check a deadline, and write during pre-copy.
 
 The product's timeouts are unchanged, so a machine that starves a daemon for several seconds can still fail a test.

@@ -118,7 +118,8 @@ func (p *process) kill() {
 // cluster has real controllers, and simulated hosts and store nodes on real sockets.
 //
 // The nodes and the external etcd of all tests share this process, which hundreds of busy goroutines
-// stall for seconds under the race detector. So a test with that many, or with an external etcd, is not parallel.
+// stall for seconds under the race detector. So a test with that many, with thousands of calls in a row,
+// or with an external etcd is not parallel.
 type cluster struct {
 	t           testing.TB
 	ctx         context.Context
@@ -133,22 +134,12 @@ type cluster struct {
 	// etcd is nil if the controllers embed theirs. otherEndpoints are its other members.
 	etcd           *etcdtest.Server
 	otherEndpoints []string
-	// timeoutTimer ends ctx.
-	timeoutTimer *time.Timer
 }
 
 func newCluster(t testing.TB) *cluster {
-	ctx, cancel := context.WithCancel(t.Context())
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
-	return &cluster{t: t, ctx: ctx, authority: pkitest.NewAuthority(t), positionDirectory: t.TempDir(), timeoutTimer: time.AfterFunc(testTimeout, cancel)}
-}
-
-// repeatCall applies testTimeout to each call, since a timeout for all of them would assert a rate.
-func (c *cluster) repeatCall(callCount int, call func(index int)) {
-	for index := range callCount {
-		call(index)
-		c.timeoutTimer.Reset(testTimeout)
-	}
+	return &cluster{t: t, ctx: ctx, authority: pkitest.NewAuthority(t), positionDirectory: t.TempDir()}
 }
 
 // reserveAddress returns a loopback address that stays free across restarts. It

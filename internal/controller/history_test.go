@@ -47,7 +47,6 @@ func TestArchivedAttemptsAreListedAfterAFailover(t *testing.T) {
 }
 
 func TestControllerThatIsBehindEtcdsLogCatchesUpAndLeads(t *testing.T) {
-	t.Parallel()
 	// Each call is one entry of etcd's log, which keeps at most 1,100. Another 512 can be in flight.
 	const diskCount = 2000
 	c := startCluster(t, 3, 1)
@@ -62,7 +61,9 @@ func TestControllerThatIsBehindEtcdsLogCatchesUpAndLeads(t *testing.T) {
 		result := c.getStatus()
 		return !result.Controllers[index].IsConnected && result.ConnectedStoreCount == storeCount
 	})
-	c.repeatCall(diskCount, func(diskIndex int) { c.createDisk(fmt.Sprint("disk-", diskIndex)) })
+	for diskIndex := range diskCount {
+		c.createDisk(fmt.Sprint("disk-", diskIndex))
+	}
 	lagging.signal(syscall.SIGCONT)
 	for leader := c.findLeader(); leader != lagging; leader = c.findLeader() {
 		leader.kill()

@@ -59,7 +59,6 @@ func (c *cluster) requireQuorumWithout(p *process) {
 }
 
 func TestControllerMovesToAnotherAddress(t *testing.T) {
-	t.Parallel()
 	for name, isWiped := range map[string]bool{"replaced": true, "with its data": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -74,7 +73,9 @@ func TestControllerMovesToAnotherAddress(t *testing.T) {
 				p.restartWithMembers(c.controllers...)
 			}
 			// Each answer is an entry of etcd's log, so the moved member needs a copy of the database.
-			c.repeatCall(2500, func(int) { c.getStatus() })
+			for range 2500 {
+				c.getStatus()
+			}
 			moved.restartWithMembers(c.controllers...)
 			c.requireQuorumWithout(c.controllers[0])
 		})

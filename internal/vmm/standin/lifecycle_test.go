@@ -223,6 +223,9 @@ func TestShutdownWaitsForPendingRequests(t *testing.T) {
 	current.waitForPhase(apiv1.GuestPhase_GUEST_PHASE_FINISHING)
 	time.AfterFunc(50*time.Millisecond, cancel)
 	require.ErrorIs(t, <-result, context.Canceled)
+	timeoutCtx, cancelTimeout := context.WithTimeout(vm.ctx, 50*time.Millisecond)
+	defer cancelTimeout()
+	require.ErrorIs(t, current.guest.Shutdown(timeoutCtx), context.DeadlineExceeded)
 	require.Equal(t, apiv1.GuestPhase_GUEST_PHASE_FINISHING, current.getStatus().Phase)
 	vm.releaseStorage()
 	require.NoError(t, current.guest.Shutdown(vm.ctx))
@@ -248,6 +251,9 @@ func TestShutdownThatEndsUnderTheNextAgentIsAPowerOff(t *testing.T) {
 	current.waitForPhase(apiv1.GuestPhase_GUEST_PHASE_FINISHING)
 	cancel()
 	require.ErrorIs(t, <-result, context.Canceled)
+	timeoutCtx, cancelTimeout := context.WithTimeout(vm.ctx, 50*time.Millisecond)
+	defer cancelTimeout()
+	require.ErrorIs(t, current.guest.Shutdown(timeoutCtx), context.DeadlineExceeded)
 	require.NoError(t, current.guest.Close())
 
 	adopted, err := current.monitor.Adopt(vm.ctx, current.config)
@@ -290,11 +296,22 @@ func TestSparseDiskReadsBackOnlyWrittenRanges(t *testing.T) {
 	vm := newTestVM(t, vmSpec)
 	vm.holdStorage()
 	current := vm.bootCopy()
-	vm.waitUntil("requests have completed", func() bool {
-		vm.storages[0].Complete(vm.storages[0].GetPending()...)
-		return current.getStatus().CompletedCount >= 100
-	})
-	status := current.migrate().finishWorkload()
+	completeRequests := func() {
+		expectedCount := current.getStatus().CompletedCount + 100
+		vm.waitUntil("requests have completed", func() bool {
+			vm.storages[0].Complete(vm.storages[0].GetPending()...)
+			return current.getStatus().CompletedCount >= expectedCount
+		})
+	}
+	completeRequests()
+	m := current.startMigration()
+	m.sendRound()
+	completeRequests() // Their successors change pages of the written bitmap that the first round has sent.
+	m.sendRound()
+	m.pauseSource()
+	m.loadState()
+	m.requireEqualMemory()
+	status := m.commit().finishWorkload()
 	granuleBlocks := uint64(1) << current.getLayout().Disks[0].GranuleShift
 	require.Greater(t, granuleBlocks, uint64(1))
 	require.Less(t, vm.requireCleanHistory().ReadBlockCount, status.SubmittedCount*granuleBlocks)
