@@ -4,6 +4,6 @@
 
 **Cause.** The command took every timeout or signal for the normal end of an interactive console.
 
-**Fix.** With redirected input it fails, unless that input has ended and the guest has accepted all of it.
+**Fix.** With redirected input it fails, unless the guest has accepted all that has arrived. A first fix also required the end of the input, so a script that kept its pipe open failed, as a second tester (a model) found.
 
 **Test.** `TestCanceledConsoleFailsOnlyWithUnsentInput`.

@@ -36,8 +36,8 @@ type consoleSession struct {
 	endOffset uint64
 	// logID identifies the log to which endOffset refers, or is zero if that is unknown.
 	logID uint64
-	// isInputComplete is true once standard input has ended and the guest has accepted all of it.
-	isInputComplete bool
+	// isInputAccepted is true if relayText has waited for input, and the guest has accepted all that it received.
+	isInputAccepted bool
 }
 
 func newVMConsoleCommand() *cobra.Command {
@@ -147,7 +147,7 @@ func (s *consoleSession) attachTerminal(command *cobra.Command) error {
 	inputs := make(chan []byte, 1024)
 	go readConsoleInput(command.InOrStdin(), inputs, onDetachKey)
 	err := s.relayText(ctx, inputs, command.OutOrStdout())
-	if isRedirected := onDetachKey == nil; ctx.Err() == nil || isRedirected && !s.isInputComplete {
+	if isRedirected := onDetachKey == nil; ctx.Err() == nil || isRedirected && (!s.isInputAccepted || len(inputs) > 0) {
 		return err
 	}
 	return nil
@@ -162,7 +162,10 @@ func readConsoleInput(source io.Reader, inputs chan<- []byte, onDetachKey func()
 			onDetachKey()
 			return
 		}
-		if inputs <- bytes.Clone(buffer[:count]); err != nil {
+		if count > 0 {
+			inputs <- bytes.Clone(buffer[:count])
+		}
+		if err != nil {
 			return
 		}
 	}
@@ -180,6 +183,7 @@ func (s *consoleSession) relayText(ctx context.Context, inputs <-chan []byte, ou
 			if unsent = unsent[min(int(guest.AcceptedInputBytes), len(unsent)):]; guest.AcceptedInputBytes > 0 {
 				activeTime = time.Now()
 			}
+			s.isInputAccepted = len(unsent) == 0
 		}
 		text, err := s.readText(ctx)
 		if err == nil && len(text) > 0 {
@@ -199,8 +203,8 @@ func (s *consoleSession) relayText(ctx context.Context, inputs <-chan []byte, ou
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if !isOpen {
-			inputs, s.isInputComplete = nil, true
+		if s.isInputAccepted = len(unsent) == 0; !isOpen {
+			inputs = nil
 		}
 	}
 	return nil

@@ -91,14 +91,18 @@ func TestCanceledConsoleFailsOnlyWithUnsentInput(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		service := &inputConsoleService{acceptedBytes: uint32(acceptedBytes)}
 		session := &consoleSession{client: &apiclient.Client{OperatorServiceClient: service}}
+		const input = "ls\n"
+		sentBytes := 0
 		service.onRequest = func(request *apiv1.ControlGuestRequest) {
-			if session.isInputComplete || acceptedBytes == 0 && len(request.ConsoleInput) > 0 {
+			if sentBytes += min(acceptedBytes, len(request.ConsoleInput)); sentBytes == len(input) || acceptedBytes == 0 && len(request.ConsoleInput) > 0 {
 				cancel()
 			}
 		}
 		command := &cobra.Command{}
 		command.SetContext(ctx)
-		command.SetIn(strings.NewReader("ls\n"))
+		openPipe, _ := io.Pipe()
+		t.Cleanup(func() { openPipe.Close() })
+		command.SetIn(io.MultiReader(strings.NewReader(input), openPipe))
 		require.ErrorIs(t, session.attachTerminal(command), expectedErr)
 		cancel()
 	}
