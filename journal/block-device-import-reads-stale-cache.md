@@ -4,6 +4,6 @@
 
 **Cause.** Writes to a partition do not update the page cache of the whole device. The copy and both hashes read only that cache.
 
-**Fix.** The cache is dropped when the device is opened, and the last hash reads with `O_DIRECT`. So a stale page that the kernel could not drop also fails the import. That hash has no readahead.
+**Fix.** A raw device is hashed and copied with `O_DIRECT`, which has no readahead. A conversion drops the cache first, and fails if it then differs from the device. A first fix did that for raw devices too. A second tester (a model) found that it refused a new ext4 that is mounted read-only, whose mount changes a sector only in the cache.
 
 **Test.** `TestChangedSourceIsDetected/block_device`, which writes the backing file of a loop device.

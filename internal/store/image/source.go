@@ -44,12 +44,11 @@ func OpenRawSource(ctx context.Context, path string) (*Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	if isBlockDevice {
-		// CheckUnchanged detects any stale page that remains.
-		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
-	}
 	source := &Source{File: file, isBlockDevice: isBlockDevice}
-	if err := source.inspectFile(ctx); err != nil {
+	if err = source.setDeviceFlags(unix.O_DIRECT); err == nil {
+		err = source.inspectFile(ctx)
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
 	}
 	return source, nil
@@ -62,13 +61,33 @@ func OpenSource(ctx context.Context, path string, onConvert func(formatName stri
 	if err != nil {
 		return nil, err
 	}
-	if err = source.convertToRaw(ctx, onConvert); err == nil {
-		err = source.checkSectorSize()
-	}
-	if err != nil {
+	if err := source.interpretFormat(ctx, onConvert); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), source.File.Close())
 	}
 	return source, nil
+}
+
+// interpretFormat reads a block device through its page cache, because headers and tables are not aligned.
+func (s *Source) interpretFormat(ctx context.Context, onConvert func(formatName string)) error {
+	if s.isBlockDevice {
+		_ = unix.Fadvise(int(s.File.Fd()), 0, 0, unix.FADV_DONTNEED) // A conversion detects any stale page that remains.
+	}
+	if err := s.setDeviceFlags(0); err != nil {
+		return err
+	}
+	if err := s.convertToRaw(ctx, onConvert); err != nil {
+		return err
+	}
+	return cmp.Or(s.checkSectorSize(), s.setDeviceFlags(unix.O_DIRECT))
+}
+
+// setDeviceFlags sets the file status flags of a block device. With O_DIRECT, reads of s.File must be aligned to its sectors.
+func (s *Source) setDeviceFlags(flags int) error {
+	if !s.isBlockDevice {
+		return nil
+	}
+	_, err := unix.FcntlInt(s.File.Fd(), unix.F_SETFL, flags)
+	return os.NewSyscallError("fcntl", err)
 }
 
 // inspectFile sets the version and the size of a file that has just been opened or written.
@@ -104,6 +123,12 @@ func (s *Source) convertToRaw(ctx context.Context, onConvert func(formatName str
 		return s.checkRawLength(header)
 	}
 	onConvert(inputFormat.name)
+	if s.isBlockDevice {
+		// qemu-img reads the page cache, so the device must be compared with that.
+		if err := s.inspectFile(ctx); err != nil {
+			return err
+		}
+	}
 	converted, err := os.CreateTemp(cmp.Or(os.Getenv("TMPDIR"), "/var/tmp"), "drainless-import-")
 	if err != nil {
 		return err

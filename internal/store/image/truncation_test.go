@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"drainless/internal/platform/buffer"
 )
 
 // createPartitionedImage writes a raw image with incompressible, compressible and zero ranges.
@@ -176,13 +178,22 @@ func TestChangedSourceIsDetected(t *testing.T) {
 		require.NoError(t, err)
 		defer backingFile.Close()
 		const offset, expected = 4 << 20, "uncached"
+		// The kernel cannot drop a mapped page.
+		mapping, err := syscall.Mmap(int(source.File.Fd()), offset, blockBytes, syscall.PROT_READ, syscall.MAP_SHARED|syscall.MAP_POPULATE)
+		require.NoError(t, err)
+		defer func() { require.NoError(t, syscall.Munmap(mapping)) }()
 		_, err = backingFile.WriteAt([]byte(expected), offset)
 		require.NoError(t, err)
 		require.ErrorIs(t, source.CheckUnchanged(t.Context()), errSourceChanged)
-		// The kernel does not drop a page that it is migrating or reclaiming at that moment.
-		require.Eventually(t, func() bool {
-			actual, err := readSource(t, device)
-			return err == nil && bytes.HasPrefix(actual[offset:], []byte(expected))
-		}, time.Minute, 10*time.Millisecond, "a new source still reads stale pages")
+
+		reopened, err := OpenSource(t.Context(), device, nil)
+		require.NoError(t, err)
+		defer reopened.File.Close()
+		block := buffer.Get(blockBytes)
+		defer block.Release()
+		_, err = reopened.File.ReadAt(block.Bytes, offset)
+		require.NoError(t, err)
+		require.Equal(t, expected, string(block.Bytes[:len(expected)]))
+		require.NoError(t, reopened.CheckUnchanged(t.Context()))
 	})
 }

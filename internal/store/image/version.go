@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"hash/maphash"
 	"io"
 	"os"
@@ -68,16 +67,10 @@ func hashContents(ctx context.Context, file *os.File, sizeBytes int64) (uint64, 
 // CheckUnchanged fails if the source has been written since it was opened.
 // It bypasses the page cache of a block device, so it also fails if earlier reads were stale.
 func (s *Source) CheckUnchanged(ctx context.Context) error {
-	reader := *s
-	if s.isBlockDevice {
-		file, err := os.OpenFile(fmt.Sprint("/proc/self/fd/", s.File.Fd()), os.O_RDONLY|unix.O_DIRECT, 0)
-		if err != nil {
-			return fmt.Errorf("reopen %s with O_DIRECT: %w", s.File.Name(), err)
-		}
-		defer file.Close()
-		reader.File = file
+	if err := s.setDeviceFlags(unix.O_DIRECT); err != nil {
+		return err
 	}
-	current, err := reader.readVersion(ctx)
+	current, err := s.readVersion(ctx)
 	if err == nil && current != s.version {
 		return errSourceChanged
 	}
