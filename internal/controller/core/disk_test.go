@@ -13,6 +13,8 @@ import (
 	"drainless/internal/controller/core"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/image"
+	"drainless/internal/testing/knownissue"
 )
 
 func newAttachRequest(diskName string) *apiv1.CreateVmRequest {
@@ -63,6 +65,20 @@ func TestConcurrentImportsReserveTheirSpace(t *testing.T) {
 	requireRefusal(c, renew, newImportRenewal(c.grantDisk("disk-1")), codes.ResourceExhausted, "store-0")
 	c.sleep(11 * time.Second)
 	mustCall(c, renew, newImportRenewal(c.grantDisk("disk-1")))
+}
+
+func TestImportIsAcceptedIfEachNodeHasSpaceForItsShareOfTheIndex(t *testing.T) {
+	const sizeBytes = 1 << 40
+	c := newCluster(t, 1, 1, 9)
+	for _, store := range c.stores {
+		store.Health.CapacityBytes = 40 * mebibyte
+	}
+	c.sleep(3 * time.Second)
+	indexBytes := image.EstimateIndexBytes(sizeBytes)
+	_, err := call(c, (*core.Core).CreateDisk, &apiv1.CreateDiskRequest{Name: "image", SizeBytes: sizeBytes, ImportDataBytes: &indexBytes})
+	// Each of the nine nodes gets a third of the segments.
+	mustCall(c, (*core.Core).CreateDisk, &apiv1.CreateDiskRequest{Name: "control", SizeBytes: sizeBytes, ImportDataBytes: new(indexBytes / 3)})
+	knownissue.ExpectFailure(t, "import-that-fits-is-refused", err)
 }
 
 // awaitOwner makes store-0 report that it waits for the holder of grantNumber, and returns a function that gives the answer so far.

@@ -7,11 +7,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// EstimateIndexBytes returns the space that a replica needs for the zero ranges of an import into a disk of diskBytes.
+// The engine counts three checkpoints, each with a record of 41 bytes per zero range of at most 4 MiB.
+const zeroRangeBytes, zeroRecordBytes = 4 << 20, 3 * 41
+
+// EstimateIndexBytes returns the space that a replica needs for the holes of an import into a disk of diskBytes.
 func EstimateIndexBytes(diskBytes uint64) uint64 {
-	// The engine counts three checkpoints, each with a record of 41 bytes per 4 MiB.
-	const rangeBytes, recordBytes = 4 << 20, 3 * 41
-	return diskBytes / rangeBytes * recordBytes
+	return diskBytes / zeroRangeBytes * zeroRecordBytes
 }
 
 // EstimateDataBytes returns the size of the image without its holes, which bounds CountDataBytes. It reads no data.
@@ -27,7 +28,7 @@ func (s *Source) EstimateDataBytes() (dataBytes uint64) {
 	return dataBytes
 }
 
-// CountDataBytes reads the image, and returns the size of its blocks that are not zero.
+// CountDataBytes reads the image, and returns the size of its blocks that are not zero, plus a record for each run of zeros outside its holes.
 func (s *Source) CountDataBytes(ctx context.Context) (dataBytes uint64, err error) {
 	chunk := make([]byte, chunkBytes)
 	for offset := findData(s.File, 0, s.SizeBytes, s.SizeBytes); offset < s.SizeBytes && ctx.Err() == nil; {
@@ -37,7 +38,9 @@ func (s *Source) CountDataBytes(ctx context.Context) (dataBytes uint64, err erro
 		}
 		clear(chunk[length:])
 		for run, isZero := range splitRuns(chunk) {
-			if !isZero {
+			if isZero {
+				dataBytes += zeroRecordBytes
+			} else {
 				dataBytes += uint64(len(run))
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -300,4 +301,15 @@ func TestPartitionTablesForLargerSectorsAreRefused(t *testing.T) {
 			require.NoError(t, err)
 		}
 	}
+}
+
+func TestZerosOutsideHolesAreCountedAsRecords(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "disk.raw")
+	writeFile(t, path, bytes.Repeat(append([]byte{1}, make([]byte, chunkBytes-1)...), 3))
+	source, err := OpenRawSource(t.Context(), path)
+	require.NoError(t, err)
+	defer source.File.Close()
+	dataBytes, err := source.CountDataBytes(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, 3*(blockBytes+zeroRecordBytes), dataBytes)
 }
