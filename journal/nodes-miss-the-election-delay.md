@@ -2,7 +2,7 @@
 
 **Found by** a run of the tests, in which the nodes arrived as the wait of 2.5 s ended.
 
-**Cause.** Inferred from the logs: the wait covered one pause between connection attempts, and a node can spend an attempt on the absent controller.
+**Cause.** Inferred from the logs: the wait covered only one pause between a node's rounds of connection attempts, and the machine was overloaded.
 
 **Fix.** The wait is 5 s.
 

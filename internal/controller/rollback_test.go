@@ -3,6 +3,7 @@ package controller_test
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,7 @@ import (
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
+	"drainless/internal/testing/knownissue"
 )
 
 // connectWitness runs a host that has no VMs. waitForAnswers returns once it has been told the log's current position.
@@ -80,21 +82,54 @@ func (s countingStream) Recv() (*nodepb.HostCommand, error) {
 	return command, err
 }
 
+// startClusterWithOutdatedMajority returns a cluster in which, after restartOutdated, only controller-0 has the disk "second".
+func startClusterWithOutdatedMajority(t *testing.T) (c *cluster, restartOutdated func()) {
+	c = startCluster(t, 3, 1)
+	rolledBack, lagging := c.controllers[1], c.controllers[2]
+	snapshot := rolledBack.dataDirectory + ".snapshot"
+	c.createDisk("first")
+	rolledBack.kill()
+	require.NoError(t, os.CopyFS(snapshot, os.DirFS(rolledBack.dataDirectory)))
+	rolledBack.start()
+	c.waitForNodes()
+	lagging.kill()
+	c.createDisk("second")
+	return c, func() {
+		rolledBack.kill()
+		require.NoError(t, os.RemoveAll(rolledBack.dataDirectory))
+		require.NoError(t, os.Rename(snapshot, rolledBack.dataDirectory))
+		for _, p := range c.controllers[1:] {
+			p.start()
+		}
+	}
+}
+
+func TestOutdatedMajorityWaitsForLateNodes(t *testing.T) {
+	t.Parallel()
+	c, restartOutdated := startClusterWithOutdatedMajority(t)
+	c.controllers[0].kill()
+	c.addresses = nil
+	for _, p := range c.controllers[1:] {
+		p.kill()
+		p.address = reserveAddress(t) // No node knows it.
+		p.setMembers(c.controllers...)
+		c.addresses = append(c.addresses, p.address)
+	}
+	restartOutdated()
+	var violation error
+	if disks, err := c.newClient().ListAllDisks(c.ctx, nil); err == nil && len(disks) < 2 {
+		violation = fmt.Errorf("the leader lists %d of 2 confirmed disks", len(disks))
+	}
+	knownissue.ExpectFailure(t, "late-nodes-hide-controller-rollback", violation)
+}
+
 func TestRolledBackAndLaggingControllersWaitForTheIntactOne(t *testing.T) {
 	t.Parallel()
 	for _, fate := range []string{"returns", "is silent", "is given up"} {
 		t.Run(fate, func(t *testing.T) {
 			t.Parallel()
-			c := startCluster(t, 3, 1)
-			intact, rolledBack, lagging := c.controllers[0], c.controllers[1], c.controllers[2]
-			snapshot := rolledBack.dataDirectory + ".snapshot"
-			c.createDisk("first")
-			rolledBack.kill()
-			require.NoError(t, os.CopyFS(snapshot, os.DirFS(rolledBack.dataDirectory)))
-			rolledBack.start()
-			c.waitForNodes()
-			lagging.kill()
-			c.createDisk("second")
+			c, restartOutdated := startClusterWithOutdatedMajority(t)
+			intact := c.controllers[0]
 			c.connectWitness()()
 
 			if fate == "is silent" {
@@ -102,12 +137,7 @@ func TestRolledBackAndLaggingControllersWaitForTheIntactOne(t *testing.T) {
 			} else {
 				intact.kill()
 			}
-			rolledBack.kill()
-			require.NoError(t, os.RemoveAll(rolledBack.dataDirectory))
-			require.NoError(t, os.Rename(snapshot, rolledBack.dataDirectory))
-			for _, p := range c.controllers[1:] {
-				p.start()
-			}
+			restartOutdated()
 			for _, p := range c.controllers[1:] {
 				c.waitForLog(p, "start controller-0,")
 			}

@@ -34,7 +34,7 @@ const (
 	statePath = "/drainless-state"
 	// NodeReportDelay is longer than a node's wait between two connection attempts.
 	NodeReportDelay = 2500 * time.Millisecond
-	// electionDelay covers two such waits, since a node can spend one attempt on the absent controller.
+	// electionDelay covers two such waits, so that one attempt of a node may fail.
 	electionDelay = 2 * NodeReportDelay
 	// silentPeerDelay is how much longer nodes can take if a controller is silent, which they may try twice in a row.
 	silentPeerDelay = 2 * nodelink.MaxConnectTimeout
