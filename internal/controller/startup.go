@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"context"
 	"net"
 
 	"google.golang.org/grpc"
@@ -28,6 +29,34 @@ func (d *daemon) listenToNodes(listener net.Listener, getCause func() error) (st
 		d.nodePositions.NoteStream(stream.Context())
 		return status.Error(codes.Unavailable, getCause().Error())
 	}))...)
-	go server.Serve(transport.LimitHandshakes(duplicate)) //nolint:errcheck // It ends with Stop.
-	return server.Stop, nil
+	ctx, closeSockets := context.WithCancel(context.Background())
+	go server.Serve(transport.LimitHandshakes(closingListener{duplicate, ctx})) //nolint:errcheck // It ends with Stop.
+	return func() {
+		closeSockets() // Stop waits for unfinished handshakes.
+		server.Stop()
+	}, nil
+}
+
+// closingListener accepts TCP connections that are closed when ctx ends.
+type closingListener struct {
+	net.Listener
+	ctx context.Context
+}
+
+func (l closingListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &closingConn{socket.(*net.TCPConn), context.AfterFunc(l.ctx, func() { socket.Close() })}, nil
+}
+
+type closingConn struct {
+	*net.TCPConn
+	unregister func() bool
+}
+
+func (c *closingConn) Close() error {
+	c.unregister()
+	return c.TCPConn.Close()
 }
