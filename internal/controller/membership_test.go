@@ -94,6 +94,11 @@ func TestSingleControllerGrowsToThree(t *testing.T) {
 	c.waitForLog(first, "start controller-2 with an empty one")
 	third.restartWithMembers(c.controllers...)
 	c.requireQuorumWithout(first)
+	for _, p := range []*process{second, third} {
+		log, err := os.ReadFile(p.log.Name())
+		require.NoError(t, err)
+		require.NotContains(t, string(log), "member count is unequal\nexited")
+	}
 }
 
 func TestControllersAreReducedByARestore(t *testing.T) {

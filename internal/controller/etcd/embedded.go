@@ -120,7 +120,11 @@ func startEtcd(ctx context.Context, config MemberConfig, peerAddresses map[strin
 	}
 	quorumWait := newStartWait(config)
 	etcd, err := startServer(config, etcdConfig, len(peerAddresses) > 1)
-	if err != nil {
+	if err != nil && strings.HasSuffix(err.Error(), "member count is unequal") {
+		// Only a member without data compares its list with the cluster's, and etcd has no value for that error.
+		config.Logger.Warn("the members of etcd changed while this one joined; joining again")
+		return startEtcd(ctx, config, peerAddresses)
+	} else if err != nil {
 		return nil, fmt.Errorf("start etcd in %s: %w", etcdConfig.Dir, err)
 	}
 	member := &Member{Client: v3client.New(etcd.Server), etcd: etcd, config: config, peerAddresses: peerAddresses}
