@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -128,8 +129,8 @@ func printConsoleText(command *cobra.Command, text []byte, endOffset uint64) err
 }
 
 func (s *consoleSession) attachTerminal(command *cobra.Command) error {
-	ctx, detach := context.WithCancel(command.Context())
-	defer detach()
+	ctx, detach := context.WithCancelCause(command.Context())
+	defer detach(nil)
 	var onDetachKey func()
 	if descriptor := int(os.Stdin.Fd()); command.InOrStdin() == os.Stdin && term.IsTerminal(descriptor) {
 		PrintProgress(command, "Attached to the console of %s. Ctrl-] detaches.", s.vmName)
@@ -141,32 +142,41 @@ func (s *consoleSession) attachTerminal(command *cobra.Command) error {
 			_ = term.Restore(descriptor, previousState) // It fails only if the terminal is gone.
 			command.PrintErrln()
 		}()
-		onDetachKey = detach
+		onDetachKey = func() { detach(nil) }
 	}
 	// The buffer lets the detach key through while the guest takes no input.
 	inputs := make(chan []byte, 1024)
-	go readConsoleInput(command.InOrStdin(), inputs, onDetachKey)
+	go func() {
+		defer close(inputs)
+		if err := readConsoleInput(command.InOrStdin(), inputs, onDetachKey); !errors.Is(err, io.EOF) {
+			detach(fmt.Errorf("%w: %w", errReadInput, err))
+		}
+	}()
 	err := s.relayText(ctx, inputs, command.OutOrStdout())
+	if cause := context.Cause(ctx); errors.Is(cause, errReadInput) {
+		return cause
+	}
 	if isRedirected := onDetachKey == nil; ctx.Err() == nil || isRedirected && (!s.isInputAccepted || len(inputs) > 0) {
 		return err
 	}
 	return nil
 }
 
-// readConsoleInput closes inputs at the end of source. Without onDetachKey, that key is ordinary input.
-func readConsoleInput(source io.Reader, inputs chan<- []byte, onDetachKey func()) {
-	defer close(inputs)
+var errReadInput = errors.New("read standard input")
+
+// readConsoleInput returns io.EOF at the end of source or at the detach key. Without onDetachKey, that key is ordinary input.
+func readConsoleInput(source io.Reader, inputs chan<- []byte, onDetachKey func()) error {
 	for buffer := make([]byte, apiv1.MaxConsoleInputBytes); ; {
 		count, err := source.Read(buffer)
 		if onDetachKey != nil && bytes.Contains(buffer[:count], []byte(detachKey)) {
 			onDetachKey()
-			return
+			return io.EOF
 		}
 		if count > 0 {
 			inputs <- bytes.Clone(buffer[:count])
 		}
 		if err != nil {
-			return
+			return err
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
@@ -86,23 +87,40 @@ func (s *inputConsoleService) ControlGuest(_ context.Context, request *apiv1.Con
 	return &apiv1.GuestStatus{AcceptedInputBytes: s.acceptedBytes}, nil
 }
 
+func TestConsoleFailsIfItsInputCannotBeRead(t *testing.T) {
+	service := &inputConsoleService{acceptedBytes: 1, onRequest: func(*apiv1.ControlGuestRequest) {}}
+	session := &consoleSession{client: &apiclient.Client{OperatorServiceClient: service}}
+	command := &cobra.Command{}
+	command.SetContext(t.Context())
+	command.SetIn(io.MultiReader(strings.NewReader("ls"), iotest.ErrReader(io.ErrClosedPipe)))
+	require.ErrorIs(t, session.attachTerminal(command), io.ErrClosedPipe)
+}
+
 func TestCanceledConsoleFailsOnlyWithUnsentInput(t *testing.T) {
+	openPipe, _ := io.Pipe()
+	defer openPipe.Close()
+	checkCanceledConsole(t, openPipe, 0)
+	checkCanceledConsole(t, iotest.ErrReader(io.EOF), 5)
+}
+
+// checkCanceledConsole cancels a console whose input ends with tail, extraRequestCount requests after the last input that the guest takes.
+func checkCanceledConsole(t *testing.T, tail io.Reader, extraRequestCount int) {
 	for acceptedBytes, expectedErr := range []error{context.Canceled, nil} {
 		ctx, cancel := context.WithCancel(t.Context())
 		service := &inputConsoleService{acceptedBytes: uint32(acceptedBytes)}
 		session := &consoleSession{client: &apiclient.Client{OperatorServiceClient: service}}
 		const input = "ls\n"
-		sentBytes := 0
+		sentBytes, remainingCount := 0, extraRequestCount
 		service.onRequest = func(request *apiv1.ControlGuestRequest) {
 			if sentBytes += min(acceptedBytes, len(request.ConsoleInput)); sentBytes == len(input) || acceptedBytes == 0 && len(request.ConsoleInput) > 0 {
-				cancel()
+				if remainingCount--; remainingCount < 0 {
+					cancel()
+				}
 			}
 		}
 		command := &cobra.Command{}
 		command.SetContext(ctx)
-		openPipe, _ := io.Pipe()
-		t.Cleanup(func() { openPipe.Close() })
-		command.SetIn(io.MultiReader(strings.NewReader(input), openPipe))
+		command.SetIn(io.MultiReader(strings.NewReader(input), tail))
 		require.ErrorIs(t, session.attachTerminal(command), expectedErr)
 		cancel()
 	}
