@@ -3,6 +3,7 @@ package image
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -162,12 +163,7 @@ func TestChangedSourceIsDetected(t *testing.T) {
 		require.ErrorIs(t, source.CheckUnchanged(t.Context()), errSourceChanged)
 	})
 	t.Run("block device", func(t *testing.T) {
-		output, err := exec.CommandContext(t.Context(), "losetup", "--find", "--show", path).Output()
-		if err != nil {
-			t.Skipf("no loop device: %v", err)
-		}
-		device := strings.TrimSpace(string(output))
-		defer func() { require.NoError(t, exec.CommandContext(t.Context(), "losetup", "--detach", device).Run()) }()
+		device := attachLoopDevice(t, path)
 		check(t, device)
 
 		// Like a write to a partition, one to the backing file leaves the device's page cache stale while the device is open.
@@ -196,4 +192,43 @@ func TestChangedSourceIsDetected(t *testing.T) {
 		require.Equal(t, expected, string(block.Bytes[:len(expected)]))
 		require.NoError(t, reopened.CheckUnchanged(t.Context()))
 	})
+}
+
+func attachLoopDevice(t *testing.T, path string) string {
+	output, err := exec.CommandContext(t.Context(), "losetup", "--find", "--show", path).Output()
+	if err != nil {
+		t.Skipf("no loop device: %v", err)
+	}
+	device := strings.TrimSpace(string(output))
+	t.Cleanup(func() { require.NoError(t, exec.Command("losetup", "--detach", device).Run()) })
+	return device
+}
+
+func TestConversionOfABlockDeviceUsesNoStalePage(t *testing.T) {
+	t.Chdir(t.TempDir())
+	previous, expected := bytes.Repeat([]byte("previous"), 1<<19), []byte("uncached")
+	writeFile(t, "disk.raw", previous)
+	runQEMUImage(t, "convert -f raw -O qcow2 disk.raw disk.qcow2")
+	device, err := os.Open(attachLoopDevice(t, "disk.qcow2"))
+	require.NoError(t, err)
+	defer device.Close()
+	const offset = 2 << 20
+	mapping, err := syscall.Mmap(int(device.Fd()), offset, blockBytes, syscall.PROT_READ, syscall.MAP_SHARED|syscall.MAP_POPULATE)
+	require.NoError(t, err)
+	backingFile, err := os.OpenFile("disk.qcow2", os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer backingFile.Close()
+	_, err = backingFile.WriteAt(expected, offset)
+	require.NoError(t, err)
+	tryConversion := func() bool {
+		actual, err := readSource(t, device.Name())
+		require.True(t, errors.Is(err, errSourceChanged) || err == nil && bytes.Contains(actual, expected), "error %v", err)
+		return err == nil
+	}
+	tryConversion()
+	require.NoError(t, syscall.Munmap(mapping))
+	// The kernel does not drop a page that it is migrating or reclaiming at that moment.
+	for deadline := time.Now().Add(time.Minute); !tryConversion(); {
+		require.Less(t, time.Now(), deadline, "the stale page is never dropped")
+	}
 }
