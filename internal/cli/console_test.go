@@ -100,7 +100,9 @@ func TestCanceledConsoleFailsOnlyWithUnsentInput(t *testing.T) {
 	openPipe, _ := io.Pipe()
 	defer openPipe.Close()
 	checkCanceledConsole(t, openPipe, 0)
-	checkCanceledConsole(t, iotest.ErrReader(io.EOF), 5)
+	for extraRequestCount := range 6 {
+		checkCanceledConsole(t, iotest.ErrReader(io.EOF), extraRequestCount)
+	}
 }
 
 // checkCanceledConsole cancels a console whose input ends with tail, extraRequestCount requests after the last input that the guest takes.

@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/backup"
+	"drainless/internal/testing/knownissue"
 )
 
 func (p *process) restartWithMembers(members ...*process) {
@@ -84,6 +86,20 @@ func TestControllerMovesToAnotherAddress(t *testing.T) {
 
 func TestSingleControllerGrowsToThree(t *testing.T) {
 	t.Parallel()
+	require.NotContains(t, addTwoControllers(t), "member count is unequal\nexited")
+}
+
+func TestAddedControllerJoinsDespiteAnEmptyPeer(t *testing.T) {
+	t.Parallel()
+	var violation error
+	if strings.Contains(addTwoControllers(t), "cannot fetch cluster info from peer urls") {
+		violation = errors.New("a new controller has exited")
+	}
+	knownissue.ExpectFailure(t, "added-controller-asks-empty-peer", violation)
+}
+
+// addTwoControllers grows a new cluster from one controller to three, and returns the logs of the added ones.
+func addTwoControllers(t *testing.T) string {
 	c := startCluster(t, 1, 1)
 	first := c.controllers[0]
 	c.createDisk("first")
@@ -94,11 +110,13 @@ func TestSingleControllerGrowsToThree(t *testing.T) {
 	c.waitForLog(first, "start controller-2 with an empty one")
 	third.restartWithMembers(c.controllers...)
 	c.requireQuorumWithout(first)
+	var logs strings.Builder
 	for _, p := range []*process{second, third} {
 		log, err := os.ReadFile(p.log.Name())
 		require.NoError(t, err)
-		require.NotContains(t, string(log), "member count is unequal\nexited")
+		logs.Write(log)
 	}
+	return logs.String()
 }
 
 func TestControllersAreReducedByARestore(t *testing.T) {
