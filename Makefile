@@ -33,11 +33,11 @@ real-guest:
 	test/qemu/guest/build.sh bin/qemu-guest
 	test/qemu/install.sh trixie-backports bin/qemu/11.1 qemu-utils qemu-block-extra libblkio1
 
-# Networked guests and PostgreSQL, beside plain QEMU. See docs/real-guests.md for the packages and DATABASE_FLAGS.
+# Networked guests and PostgreSQL, beside plain QEMU. See docs/development/real-guests.md for the packages and DATABASE_FLAGS.
 bench-database: build real-guest
 	$(GO) run ./tools/databasebench $(DATABASE_FLAGS)
 
-# Real Linux guests. docs/qemu.md lists the packages; QEMU_TEST_FLAGS=-short takes minutes.
+# Real Linux guests. docs/vms.md lists the packages; QEMU_TEST_FLAGS=-short takes minutes.
 test-qemu: real-guest
 	test/qemu/install.sh bookworm bin/qemu/7.2
 	test/qemu/install.sh trixie bin/qemu/10.0
@@ -47,7 +47,7 @@ test-qemu: real-guest
 test-systemd:
 	$(GO) test -tags systemd -count 1 -run SystemdUnits ./test/operations
 
-# One million handoffs, a fault in each. See docs/simulation.md for SIMULATE_FLAGS.
+# One million handoffs, a fault in each. See docs/development/simulation.md for SIMULATE_FLAGS.
 simulate:
 	$(GO) run -tags testhooks ./tools/simulate $(SIMULATE_FLAGS)
 
@@ -55,7 +55,7 @@ simulate:
 bench-fleet: build
 	$(GO) run ./tools/fleetbench $(FLEET_FLAGS)
 
-# The pause by queue depth, storage latency and block size. See docs/sweep.md for SWEEP_FLAGS.
+# The pause by queue depth, storage latency and block size. See docs/development/sweep.md for SWEEP_FLAGS.
 bench-sweep: build
 	$(GO) run ./tools/sweep $(SWEEP_FLAGS)
 

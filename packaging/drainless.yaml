@@ -1,6 +1,6 @@
 # Each daemon reads its own section. The keys are the flags of `drainless ROLE run`.
 # Check a change with `drainless ROLE run --config THIS_FILE --dry-run`.
-# The addresses below are loopback; deployment.md shows those of a real cluster.
+# The addresses below are loopback; install.md shows those of a real cluster.
 
 controller:
   pki-directory: /etc/drainless/pki/controller

@@ -6,7 +6,7 @@ import (
 )
 
 // QEMU stops, loads and starts disks and their queues one after the other, whether or not the
-// guest uses them. These costs are fitted to the pauses in docs/qemu.md. They are constants,
+// guest uses them. These costs are fitted to the pauses in docs/vms.md. They are constants,
 // so that the load of a host never decides whether a VM is refused.
 const (
 	pausePerDisk      = 4 * time.Millisecond

@@ -18,7 +18,7 @@ const reservedDescriptorCount = 16384
 // growDescriptorTable makes the kernel allocate the process's descriptor table
 // now. It otherwise doubles the table when it is full, and each doubling blocks
 // every thread that needs a descriptor for an RCU grace period of 10 to 50 ms.
-// See journal/pause-priority.md.
+// See journal/decisions/pause-priority.md.
 func growDescriptorTable(openDescriptor uintptr) error {
 	var limit unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {

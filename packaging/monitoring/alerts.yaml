@@ -1,4 +1,4 @@
-# Example Prometheus rules for one cluster. docs/observability.md describes the metrics.
+# Example Prometheus rules for one cluster. docs/monitoring.md describes the metrics.
 groups:
   - name: drainless
     rules:
@@ -8,144 +8,144 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} VMs are paused by a handoff in doubt."
-          runbook: runbook.md#a-paused-vm
+          runbook: operations.md#a-paused-vm
       - alert: DrainlessCopyPaused
         expr: drainless_host_copies{state="released"} > 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has released a VM and has no answer. This works without a controller."
-          runbook: runbook.md#a-paused-vm
+          runbook: operations.md#a-paused-vm
       - alert: DrainlessVMLost
         expr: max(drainless_vms{state="lost"}) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} VMs have ended without a request."
-          runbook: runbook.md#a-dead-host
+          runbook: operations.md#a-dead-host
       - alert: DrainlessVMCrashed
         expr: max(drainless_vms{state="crashed"}) > 0
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} guests have reported a kernel panic."
-          runbook: runbook.md#a-crashed-or-stalled-vm
+          runbook: operations.md#a-crashed-or-stalled-vm
       - alert: DrainlessVMStalled
         expr: max(drainless_vms{state="stalled"}) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "The disk requests of {{ $value }} VMs wait for the store."
-          runbook: runbook.md#a-crashed-or-stalled-vm
+          runbook: operations.md#a-crashed-or-stalled-vm
       - alert: DrainlessWaveLostVMs
         expr: max(drainless_wave_lost_vms) > min(min_over_time(drainless_wave_lost_vms[1h]))
         for: 0s
         labels: {severity: critical}
         annotations:
           summary: "In the last hour a VM was lost on a host that a wave had touched."
-          runbook: runbook.md#slow-or-failing-migrations
+          runbook: operations.md#slow-or-failing-migrations
       - alert: DrainlessHostDisconnected
         expr: max(drainless_hosts{state="disconnected"}) > 0
         for: 30m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} hosts are disconnected."
-          runbook: runbook.md#a-dead-host
+          runbook: operations.md#a-dead-host
       - alert: DrainlessNoLeader
         expr: absent(drainless_controller_leader == 1)
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "No controller leads. Guests run, but nothing can be started or moved."
-          runbook: runbook.md#lost-controller-state
+          runbook: operations.md#lost-controller-state
       - alert: DrainlessControllerDisconnected
         expr: max(drainless_controllers{state="disconnected"}) > 0
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} controllers have no link to the leader."
-          runbook: runbook.md#a-node-that-does-not-connect
+          runbook: operations.md#a-node-that-does-not-connect
       - alert: DrainlessNodeRefused
         expr: max(drainless_refused_nodes) > 0
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "The leader refuses a process of {{ $value }} nodes. `cluster status` gives the causes."
-          runbook: runbook.md#a-node-that-does-not-connect
+          runbook: operations.md#a-node-that-does-not-connect
       - alert: DrainlessNodeNotReady
         expr: drainless_ready == 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has no contact with a controller."
-          runbook: runbook.md#a-node-that-does-not-connect
+          runbook: operations.md#a-node-that-does-not-connect
       - alert: DrainlessSegmentsWithoutQuorum
         expr: max(drainless_waiting_segments) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "Requests wait for {{ $value }} segments that have no quorum."
-          runbook: runbook.md#a-disk-without-a-quorum
+          runbook: operations.md#a-disk-without-a-quorum
       - alert: DrainlessSegmentsDegraded
         expr: max(drainless_degraded_segments) > 0
         for: 10m
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} segments lack three complete, reachable replicas in three failure domains."
-          runbook: runbook.md#a-lost-store-node
+          runbook: operations.md#a-lost-store-node
       - alert: DrainlessStoreAlmostFull
         expr: drainless_store_used_bytes / drainless_store_capacity_bytes > 0.7
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} uses more than 70% of its capacity."
-          runbook: runbook.md#a-full-or-failing-store-disk
+          runbook: operations.md#a-full-or-failing-store-disk
       - alert: DrainlessStoreFullOrFailing
         expr: drainless_store_full + drainless_store_disk_failing > 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} is full, or its disk hangs or fails."
-          runbook: runbook.md#a-full-or-failing-store-disk
+          runbook: operations.md#a-full-or-failing-store-disk
       - alert: DrainlessCorruptBlocks
         expr: increase(drainless_store_corrupt_blocks_total[1h]) + increase(drainless_store_corrupt_metadata_total[1h]) > 0
         for: 0s
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has read corrupt blocks."
-          runbook: runbook.md#a-full-or-failing-store-disk
+          runbook: operations.md#a-full-or-failing-store-disk
       - alert: DrainlessPauseTooLong
         expr: histogram_quantile(0.99, sum by (le) (rate(drainless_pause_seconds_bucket[15m]))) > 0.1
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "The p99 guest pause is above 100 ms."
-          runbook: runbook.md#slow-or-failing-migrations
+          runbook: operations.md#slow-or-failing-migrations
       - alert: DrainlessMigrationsFailing
         expr: sum(rate(drainless_migrations_total{outcome=~"rolled_back|refused|abandoned"}[15m])) / sum(rate(drainless_migrations_total[15m])) > 0.2
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "More than 20% of the attempts fail."
-          runbook: runbook.md#slow-or-failing-migrations
+          runbook: operations.md#slow-or-failing-migrations
       - alert: DrainlessWaveHalted
         expr: max(drainless_halted_waves) > 0
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "A wave has halted. `wave status` gives the cause."
-          runbook: runbook.md#slow-or-failing-migrations
+          runbook: operations.md#slow-or-failing-migrations
       - alert: DrainlessWaveStalled
         expr: max(drainless_wave_remaining_vms) > 0 and sum(increase(drainless_migrations_total{outcome="completed"}[30m])) == 0
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: "A wave or drain has VMs left, and none has moved for 30 minutes."
-          runbook: runbook.md#slow-or-failing-migrations
+          runbook: operations.md#slow-or-failing-migrations
       - alert: DrainlessCertificateExpiring
         expr: drainless_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         for: 1h
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days."
-          runbook: runbook.md#an-expiring-certificate
+          runbook: operations.md#an-expiring-certificate

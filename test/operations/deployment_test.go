@@ -25,7 +25,7 @@ var (
 	metricsPorts   = map[string]int{"controller": 7409, "store": 7419, "host": 7429}
 )
 
-// deployment is the cluster of docs/deployment.md. Each machine is a directory and
+// deployment is the cluster of docs/install.md. Each machine is a directory and
 // a loopback address, and each daemon runs the command of its systemd unit.
 type deployment struct {
 	*shell
@@ -54,7 +54,7 @@ func newDeployment(t *testing.T) *deployment {
 
 // formatSettings returns the page's settings with the addresses of one machine.
 func (d *deployment) formatSettings(number int) string {
-	settings := listCodeBlocks(readRepositoryFile(d.t, "docs/deployment.md"), "yaml")[0]
+	settings := listCodeBlocks(readRepositoryFile(d.t, "docs/install.md"), "yaml")[0]
 	address := fmt.Sprint(d.subnet, number)
 	// No node may dial a port that another program has.
 	for _, match := range regexp.MustCompile(`listen: [\d.]+(:\d+)`).FindAllStringSubmatch(settings, -1) {
@@ -135,7 +135,7 @@ func (d *deployment) connectOperator() {
 }
 
 func TestDeploymentPage(t *testing.T) {
-	page, d := loadWalkthrough(t, "docs/deployment.md"), newDeployment(t)
+	page, d := loadWalkthrough(t, "docs/install.md"), newDeployment(t)
 	d.runScript(page.takeScript("Create the credentials"))
 	for _, number := range machineNumbers {
 		d.writeSettings(number)

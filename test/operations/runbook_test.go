@@ -12,7 +12,7 @@ import (
 )
 
 func TestRunbookPage(t *testing.T) {
-	page := loadWalkthrough(t, "docs/runbook.md")
+	page := loadWalkthrough(t, "docs/operations.md")
 	cluster, s := startCluster(t, cluster.Config{EnableFaults: true, Size: cluster.Size{HostCount: 2, StoreCount: 5, ControllerCount: 1}})
 	source, destination := cluster.GetNode("host-0"), cluster.GetNode("host-1")
 	s.runScript("drainless vm create database --host host-0 --memory 16MiB --disk-size 512MiB --iops 50")

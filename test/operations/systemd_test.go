@@ -54,10 +54,10 @@ func listRootScripts(t *testing.T, path string, expectedCount int) (scripts []st
 
 // TestSystemdUnits runs the commands of the deployment page and the runbook that need root.
 func TestSystemdUnits(t *testing.T) {
-	d, rootScripts := newDeployment(t), listRootScripts(t, "docs/deployment.md", 4)
+	d, rootScripts := newDeployment(t), listRootScripts(t, "docs/install.md", 4)
 	installPackage, installTarball, setOwners, startUnits := rootScripts[0], rootScripts[1], rootScripts[2], rootScripts[3]
 	d.buildPackage()
-	d.runScript(listCodeBlocks(readRepositoryFile(t, "docs/deployment.md"), "sh")[0])
+	d.runScript(listCodeBlocks(readRepositoryFile(t, "docs/install.md"), "sh")[0])
 	for _, number := range machineNumbers {
 		d.writeFile(fmt.Sprintf("machine-%d/drainless.yaml", number), d.formatSettings(number))
 		d.runScript(fmt.Sprint("cp dist/* machine-", number))
@@ -98,7 +98,7 @@ func TestSystemdUnits(t *testing.T) {
 	d.requirePackagedConfinement(getProcessIDs)
 
 	d.runScript("drainless controller backup controllers.backup; drainless disk create newer; for machine in machine-*; do cp controllers.backup $machine; done")
-	stopController, restoreBackup, _ := strings.Cut(listRootScripts(t, "docs/runbook.md", 1)[0], "\n")
+	stopController, restoreBackup, _ := strings.Cut(listRootScripts(t, "docs/operations.md", 1)[0], "\n")
 	d.runOnAllMachines(stopController)
 	d.runOnAllMachines(restoreBackup)
 	d.waitForNodes()

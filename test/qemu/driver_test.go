@@ -20,7 +20,7 @@ import (
 
 var ringSeed = flag.Int("ring-seed", 1, "seed of the guest that writes random ring contents")
 
-// maxAgentBytes is the bound of docs/queues.md for an agent with one faulty disk.
+// maxAgentBytes is the bound of docs/internals/virtio.md for an agent with one faulty disk.
 const maxAgentBytes = 512 << 20
 
 // createFaultyVM starts guest/faulty.c with one of its defects.

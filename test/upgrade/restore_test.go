@@ -15,7 +15,7 @@ import (
 	"drainless/internal/testing/cluster/clustertest"
 )
 
-// restoreControllers follows "Lost controller state" in docs/runbook.md.
+// restoreControllers follows "Lost controller state" in docs/operations.md.
 func (c *mixedCluster) restoreControllers(backupPath string) {
 	controllers := c.GetNodes(pki.RoleController)
 	for _, node := range controllers {

@@ -1,4 +1,4 @@
-"""Parses the JSON Lines of `drainless check --export` (docs/history.md)."""
+"""Parses the JSON Lines of `drainless check --export` (docs/development/history.md)."""
 
 import json
 from collections.abc import Iterable

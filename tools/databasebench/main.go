@@ -1,5 +1,5 @@
 // Command databasebench runs the scenarios of real guests on drainless and on plain QEMU,
-// and prints their figures side by side. docs/real-guests.md describes it.
+// and prints their figures side by side. docs/development/real-guests.md describes it.
 package main
 
 import (

@@ -32,7 +32,7 @@ import (
 // session, one without a body ends it, and session zero makes every host connect anew.
 const (
 	proxyVariable = "FLEETBENCH_PROXY"
-	// With 10,000, a proxy that is short of CPU falls into a loop of reconnects: see journal/fleet-scale.md.
+	// With 10,000, a proxy that is short of CPU falls into a loop of reconnects: see journal/measurements/fleet-scale.md.
 	maxHostsPerProxy    = 1250
 	envelopeQueueLength = 1 << 18
 	sessionQueueCount   = 256

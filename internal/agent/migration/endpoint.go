@@ -19,7 +19,7 @@ import (
 
 // bulkSlotCount is the number of bulk copies that a host sends at once. Each keeps
 // a CPU busy, and more of them only delay the requests of the host's guests. See
-// journal/pause-priority.md.
+// journal/decisions/pause-priority.md.
 const bulkSlotCount = 2
 
 // VM is the serialized access to the handoff.Machine of one VM.

@@ -19,7 +19,7 @@ const (
 // The last messages of a pause are one TCP segment each, with nothing behind them, so
 // TCP would detect a loss only by its retransmission timeout. A probe and its answer put
 // a later segment behind them in both directions, and its selective acknowledgement
-// triggers the retransmission. See journal/network-pauses.md.
+// triggers the retransmission. See journal/decisions/network-pauses.md.
 // A host with several pauses probes less often, since those are long for lack of CPU time.
 func (s *stream) startLossProbes(ctx context.Context, roundTrip time.Duration, pauseCount int) {
 	interval := max(minProbeInterval*time.Duration(min(max(pauseCount, 1), maxProbeSlowdown)), 2*roundTrip)

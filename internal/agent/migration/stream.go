@@ -47,7 +47,7 @@ const (
 const (
 	maxFrameBytes = 4 * vmm.MaxChunkBytes
 	// maxUnsentBytes is what the kernel still sends of a round that has yielded to a pause.
-	// See journal/network-pauses.md.
+	// See journal/decisions/network-pauses.md.
 	maxUnsentBytes = 256 << 10
 	// peerTimeout is the silence after which a source takes its destination to be
 	// unreachable. It only ever refuses an attempt.

@@ -7,7 +7,7 @@ import (
 
 const (
 	// uncertainFrameCount is how many frames a stopping QEMU can read and not deliver:
-	// it discards one at the stop, and then holds one. See journal/frame-forwarding.md.
+	// it discards one at the stop, and then holds one. See journal/decisions/frame-forwarding.md.
 	uncertainFrameCount = 2
 	// uncertaintyTimeout is the idle time after which the last frames count as delivered.
 	uncertaintyTimeout = time.Second

@@ -4,7 +4,7 @@
 // channel send wakes another thread, which usually finds no work. At low load
 // those wake-ups cost more than the requests. With one processor, a goroutine
 // switch makes no system call. At high load, each further processor moves more
-// buffers between CPU caches. See journal/io-path.md.
+// buffers between CPU caches. See journal/decisions/io-path.md.
 package processors
 
 import (

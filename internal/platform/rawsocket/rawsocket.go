@@ -4,7 +4,7 @@
 // After a process has been idle, its first ordinary system call wakes the Go
 // runtime's monitor thread, which then polls with 20 µs sleeps. For the few
 // short messages of a pause, that costs more than the messages themselves; see
-// journal/guest-pause-path.md. A call on a non-blocking socket needs no monitor.
+// journal/decisions/guest-pause-path.md. A call on a non-blocking socket needs no monitor.
 package rawsocket
 
 import (

@@ -19,7 +19,7 @@ const repeatDelay = 10 * time.Millisecond
 // process is the class of the calling process, a host agent. All of its threads
 // must have the same one: the Go runtime waits for another thread by spinning,
 // and a real-time thread that spins keeps a normal one off its CPU indefinitely.
-// See journal/priority-inversion.md.
+// See journal/decisions/priority-inversion.md.
 var process struct {
 	mutex    sync.Mutex
 	isRaised bool

@@ -1,7 +1,7 @@
 // Package realtime moves processes into the real-time scheduling class for the
 // few milliseconds of a pause. A pause is a chain of about ten wake-ups, and on a
 // busy host each of them otherwise waits for another thread's time slice. Raising
-// needs CAP_SYS_NICE or an RLIMIT_RTPRIO of 2. See journal/pause-priority.md.
+// needs CAP_SYS_NICE or an RLIMIT_RTPRIO of 2. See journal/decisions/pause-priority.md.
 package realtime
 
 import (

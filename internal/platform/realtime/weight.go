@@ -12,7 +12,7 @@ import (
 
 // RaiseWeight gives the calling process the CPU share of a negative niceValue, unless it was
 // started with another value than 0. It needs CAP_SYS_NICE or a sufficient RLIMIT_NICE. Child
-// processes inherit the value, so they must come from package launcher. See journal/fairness.md.
+// processes inherit the value, so they must come from package launcher. See journal/decisions/fairness.md.
 func RaiseWeight(niceValue int) error {
 	if getNiceValue(0) != 0 {
 		return nil

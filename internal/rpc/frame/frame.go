@@ -18,7 +18,7 @@ const (
 	versionBytes     = 4
 	maxPreambleBytes = 64
 	// batchBytes is the most that one Write of the stream is given. A larger batch
-	// leaves the CPU's cache before it is encrypted; see journal/io-path.md.
+	// leaves the CPU's cache before it is encrypted; see journal/decisions/io-path.md.
 	batchBytes = 64 << 10
 	// maxReadBytes bounds the buffer of a Reader, unless a single frame is larger.
 	maxReadBytes = 256 << 10

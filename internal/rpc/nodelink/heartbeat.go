@@ -6,7 +6,7 @@ import (
 )
 
 // HeartbeatTimer fires every HeartbeatInterval, with a random phase. Otherwise the hosts
-// that reconnected together would send one burst each interval: see journal/fleet-scale.md.
+// that reconnected together would send one burst each interval: see journal/measurements/fleet-scale.md.
 type HeartbeatTimer struct {
 	*time.Timer
 	originTime time.Time

@@ -46,7 +46,7 @@ const (
 	MaxConnectTimeout = 20 * time.Second
 
 	// windowBytes is fixed because gRPC sizes a dynamic window with a ping after each
-	// received message, which doubles the packets of a heartbeat. See journal/fleet-scale.md.
+	// received message, which doubles the packets of a heartbeat. See journal/measurements/fleet-scale.md.
 	windowBytes = 1 << 20
 )
 

@@ -25,7 +25,7 @@ const (
 
 // LimitHandshakes returns a listener for NewServer that leaves connections in the kernel's
 // backlog while maxHandshakeCount handshakes are computing. Thousands at once would share the
-// CPU until all had timed out, and starve the established streams: see journal/fleet-scale.md.
+// CPU until all had timed out, and starve the established streams: see journal/measurements/fleet-scale.md.
 // A connection counts from its first record until its handshake waits for the peer. The listener
 // keeps the latest maxPendingCount that have sent no record, and as many unfinished handshakes.
 func LimitHandshakes(listener net.Listener) net.Listener {

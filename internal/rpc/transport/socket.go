@@ -16,7 +16,7 @@ import (
 const (
 	socketReadBytes = 256 << 10
 	// socketWriteBytes holds four full records. Larger writes measured slower:
-	// see journal/transport.md.
+	// see journal/decisions/transport.md.
 	socketWriteBytes = 66 << 10
 )
 

@@ -7,7 +7,7 @@ import (
 )
 
 // A store may be slow from overload, so the reads that ask every replica for the payload
-// are limited in size, and per disk in rate and memory. See journal/slow-reads.md.
+// are limited in size, and per disk in rate and memory. See journal/decisions/slow-reads.md.
 const (
 	maxRedundantReadBlocks   = 16
 	redundantBlocksPerSecond = 8000

@@ -26,7 +26,7 @@ var zeroBlock [vdisk.BlockBytes]byte
 func isZeroBlock(data []byte) bool { return bytes.Equal(data, zeroBlock[:]) }
 
 // startRead asks one replica for the payload and another for its versions. One
-// replica would not do: it may have missed the fence. See journal/read-quorum.md.
+// replica would not do: it may have missed the fence. See journal/decisions/read-quorum.md.
 // In a joint configuration it asks all for their versions. If storage is slow, or
 // its latency unknown, it asks all for the payload too, so the fastest quorum decides.
 func (s *session) startRead(op *operation) {

@@ -12,7 +12,7 @@ import (
 )
 
 // The engine overwrites allocated files, and cannot refuse those writes. On a copy-on-write
-// file system each one needs new space. See journal/btrfs-enospc-crash-loop.md.
+// file system each one needs new space. See journal/bugs/store/btrfs-enospc-crash-loop.md.
 
 const (
 	// The inode flags of linux/fs.h.

@@ -11,7 +11,7 @@
 // All methods are safe for concurrent use, and none holds the index's lock
 // during I/O unless Maintain has fallen behind with creating files.
 //
-// docs/engine.md describes the disk format.
+// docs/internals/engine.md describes the disk format.
 package engine
 
 import (

@@ -12,7 +12,7 @@ import (
 	"drainless/internal/rpc/vdisk"
 )
 
-// The layout of the files is described in docs/engine.md. All integers are
+// The layout of the files is described in docs/internals/engine.md. All integers are
 // little-endian.
 const (
 	// FormatVersion is the version of the log files.

@@ -7,7 +7,7 @@ const spinCount = 20_000
 
 // spinningMutex polls for longer than sync.Mutex does before it sleeps. Most holds
 // of the engine's mutex last about a microsecond, and a waiter that sleeps stalls
-// its connection until a thread has been woken. See journal/io-path.md.
+// its connection until a thread has been woken. See journal/decisions/io-path.md.
 type spinningMutex struct{ sync.Mutex }
 
 func (m *spinningMutex) Lock() {

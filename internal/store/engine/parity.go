@@ -10,12 +10,12 @@ import (
 )
 
 // Every batch ends in a parity page, from which recovery restores any one page of
-// its header and records. See journal/log-damage.md.
+// its header and records. See journal/decisions/log-damage.md.
 //
 // Recovery discards a last commit with damaged data as torn, so Commit must not
 // report a commit as durable while damage could have that effect. Every commit is
 // therefore confirmed in the superblock, which costs a second sync. The parity of a
-// small commit covers its data too. See journal/two-damaged-pages-lose-write.md.
+// small commit covers its data too. See journal/bugs/store/two-damaged-pages-lose-write.md.
 
 const (
 	// maxParityDataPageCount is 1 because damage to several blocks of guest data

@@ -12,7 +12,7 @@ import (
 )
 
 // This file has the part of recovery that continues past damage which no parity
-// page restores. See journal/log-damage.md.
+// page restores. See journal/decisions/log-damage.md.
 
 // maxMissingFileCount bounds how far beyond the last file a missing one can be.
 const maxMissingFileCount = 1 << 16

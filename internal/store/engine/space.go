@@ -10,7 +10,7 @@ import (
 
 // The limits are percentages of Statistics.CapacityBytes that Statistics.UsedBytes
 // may reach. What lies above them is left to overwrites, to a host's recovery and
-// to compaction. See journal/store-space.md.
+// to compaction. See journal/decisions/store-space.md.
 const (
 	// AllocationLimitPercent applies to blocks that a guest adds.
 	AllocationLimitPercent = 90

@@ -3,7 +3,7 @@
 //
 // A flow is the waiting requests of one disk on one connection. A sparse flow, one with
 // little waiting, goes first and may use capacity that bulk flows may not. Bulk flows
-// share the rest by deficit round robin. See journal/fairness.md.
+// share the rest by deficit round robin. See journal/decisions/fairness.md.
 package fairqueue
 
 import (

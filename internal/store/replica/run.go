@@ -9,7 +9,7 @@ const maxRunLength = 64
 // takeRun returns the current request, a read or write that s has admitted, and
 // the valid ones behind it whose admission would have the same result. It removes
 // those from the unhandled requests. A run takes each mutex once, so the index
-// does not move between CPU caches for every request. See journal/io-path.md.
+// does not move between CPU caches for every request. See journal/decisions/io-path.md.
 func (h *handler) takeRun(s *segment) []wire.Message {
 	requests, length := h.unhandled, 1
 	for length < min(len(requests), maxRunLength) && hasSameAdmission(&requests[0], &requests[length]) &&

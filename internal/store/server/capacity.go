@@ -11,7 +11,7 @@ import (
 )
 
 // queueLimits are the sizes, in bytes, from which a first-in, first-out queue behind the
-// schedulers takes no more of each class. See journal/fairness.md for the values.
+// schedulers takes no more of each class. See journal/decisions/fairness.md for the values.
 type queueLimits struct {
 	sparseBytes, bulkBytes int
 	// sharedBulkBytes replaces bulkBytes while sparse flows use the queue too.

@@ -86,7 +86,7 @@ func (d *daemon) runMaintenance(ctx context.Context) {
 
 // paceMaintenance leaves the disk to commits after a step. A busy disk makes steps
 // slower and so delays longer, until the engine's slack is used up. See
-// journal/disk-path.md.
+// journal/decisions/disk-path.md.
 func (d *daemon) paceMaintenance(stepDuration time.Duration) {
 	if stepDuration >= minPacedStep {
 		time.Sleep(time.Duration(float64(min(maxDelayRatio*stepDuration, maxStepDelay)) * d.engine.GetSlack()))

@@ -1,6 +1,6 @@
 // Package wire defines the messages of the store protocol, their binary codec,
 // and the interfaces through which a transport drives the protocol's state
-// machines. docs/store.md describes the protocol.
+// machines. docs/internals/store.md describes the protocol.
 //
 // Every request is self-contained: it names its grant, configuration and seal,
 // so a replica can process the requests of one connection in any order.

@@ -1,5 +1,5 @@
 // Package bench runs a scenario on a real cluster, checks its history and
-// reports its figures. docs/benchmark.md defines the figures and the report.
+// reports its figures. docs/development/benchmark.md defines the figures and the report.
 package bench
 
 import (

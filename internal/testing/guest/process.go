@@ -1,6 +1,6 @@
 // Package guest is the stand-in VM: a small VMM that is a vhost-user front end,
 // and inside it a virtio-blk driver that runs a database-like workload. All
-// state of the workload is in guest memory. docs/guest.md describes the design.
+// state of the workload is in guest memory. docs/development/guest.md describes the design.
 package guest
 
 import (

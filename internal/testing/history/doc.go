@@ -1,5 +1,5 @@
 // Package history writes and reads the records that guests and store replicas
-// keep for the checker. docs/history.md describes the format.
+// keep for the checker. docs/development/history.md describes the format.
 //
 // A writer appends to a shared mapping of its file, so a record survives
 // SIGKILL as soon as the method that wrote it returns, with no flush and no

@@ -1,5 +1,5 @@
 // Package scenario reads and validates the benchmark's scenario files. The
-// format is described in docs/benchmark.md.
+// format is described in docs/development/benchmark.md.
 package scenario
 
 import (

@@ -17,7 +17,7 @@ import (
 	"drainless/internal/virtio/virtioblk"
 )
 
-var shouldComparePolicies = flag.Bool("compare-policies", false, "print the tables of journal/completion-forwarding.md")
+var shouldComparePolicies = flag.Bool("compare-policies", false, "print the tables of journal/decisions/completion-forwarding.md")
 
 const (
 	storageLatency = 140 * time.Millisecond

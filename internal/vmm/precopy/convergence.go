@@ -2,7 +2,7 @@ package precopy
 
 import "time"
 
-// journal/convergence.md compares these rules with others.
+// journal/decisions/convergence.md compares these rules with others.
 const (
 	// negligibleBytes of dirty memory cost less than the rest of the pause.
 	negligibleBytes = 128 << 10

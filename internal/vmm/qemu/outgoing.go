@@ -23,7 +23,7 @@ import (
 const (
 	// QEMU stops the guest by itself once the dirty memory takes less than
 	// downtime-limit to send. With zero it would stop after the first round, and
-	// nothing else holds it back. See journal/qemu-switchover.md.
+	// nothing else holds it back. See journal/decisions/qemu-switchover.md.
 	initialDowntimeLimit = time.Millisecond
 	// maxDowntimeLimit is the highest value that QEMU accepts.
 	maxDowntimeLimit = 2000 * time.Second

@@ -1,6 +1,6 @@
 // Package standin implements vmm.Driver for the stand-in guest. The agent maps
 // the guest's memory and dirty log, so a migration reads and writes pages
-// without the guest's help. docs/guest.md describes the design.
+// without the guest's help. docs/development/guest.md describes the design.
 package standin
 
 import (

@@ -1,5 +1,5 @@
 // Package archive finds old migration attempts. They are packed into archives that stay
-// in etcd, and memory has only an index of each. journal/controller-memory.md has the measurements.
+// in etcd, and memory has only an index of each. journal/measurements/controller-memory.md has the measurements.
 package archive
 
 import (

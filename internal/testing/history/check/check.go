@@ -1,5 +1,5 @@
 // Package check verifies a history against the promises. It imports none of
-// the code that it checks. docs/history.md defines each violation.
+// the code that it checks. docs/development/history.md defines each violation.
 package check
 
 import (

@@ -10,7 +10,7 @@ import (
 // Kind names a violation, as in the keys of Violations.
 type Kind string
 
-// The kinds of violation. docs/history.md defines them.
+// The kinds of violation. docs/development/history.md defines them.
 const (
 	LostWrite           Kind = "lost_write"
 	StaleRead           Kind = "stale_read"

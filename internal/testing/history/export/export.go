@@ -1,5 +1,5 @@
 // Package export prints a history as JSON Lines, for checkers that share no
-// code with this one. docs/history.md describes the lines.
+// code with this one. docs/development/history.md describes the lines.
 package export
 
 import (

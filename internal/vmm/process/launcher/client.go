@@ -3,7 +3,7 @@
 // A Go thread that forks keeps its processor, and cannot be preempted, until the
 // child has called exec. A garbage collection in that time stops all of an agent's
 // disks. The helper is this executable under another name, and exits with its parent.
-// See journal/priority-inversion.md.
+// See journal/decisions/priority-inversion.md.
 package launcher
 
 import (

@@ -3,7 +3,7 @@
 // The launcher starts this executable in new user and pid namespaces. That setup
 // process enters the other namespaces, builds a root file system, drops its
 // capabilities and executes the VMM. The VMM is then process 1 of its namespace, so
-// its descendants end with it. See journal/vmm-confinement.md.
+// its descendants end with it. See journal/decisions/vmm-confinement.md.
 package sandbox
 
 import (
