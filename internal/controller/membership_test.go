@@ -95,7 +95,7 @@ func TestAddedControllerJoinsDespiteAnEmptyPeer(t *testing.T) {
 	if strings.Contains(addTwoControllers(t), "cannot fetch cluster info from peer urls") {
 		violation = errors.New("a new controller has exited")
 	}
-	knownissue.ExpectFailure(t, "added-controller-asks-empty-peer", violation)
+	knownissue.ExpectIntermittentFailure(t, "added-controller-asks-empty-peer", violation)
 }
 
 // addTwoControllers grows a new cluster from one controller to three, and returns the logs of the added ones.

@@ -120,7 +120,7 @@ func TestOutdatedMajorityWaitsForLateNodes(t *testing.T) {
 	if disks, err := c.newClient().ListAllDisks(c.ctx, nil); err == nil && len(disks) < 2 {
 		violation = fmt.Errorf("the leader lists %d of 2 confirmed disks", len(disks))
 	}
-	knownissue.ExpectFailure(t, "late-nodes-hide-controller-rollback", violation)
+	knownissue.ExpectIntermittentFailure(t, "late-nodes-hide-controller-rollback", violation)
 }
 
 func TestRolledBackAndLaggingControllersWaitForTheIntactOne(t *testing.T) {

@@ -44,4 +44,4 @@ A follower whose etcd member was cut off never saw the leader's last writes, so 
 
 ## Random operators
 
-`test/operators` failed 3 of 20 seeds before waves held their hosts until a proven reboot: twice two hooks ran for one host, and once a VM was lost without a power loss. Since then it has passed 50 of 50, with about 3,200 commands, 700 signals, 155 reboots and 206 node faults. Its first version signalled 30% of the commands at a random time and reached 4 of 94, because most commands end within 30 ms.
+`test/randomized` failed 3 of 20 seeds before waves held their hosts until a proven reboot: twice two hooks ran for one host, and once a VM was lost without a power loss. Since then it has passed 50 of 50, with about 3,200 commands, 700 signals, 155 reboots and 206 node faults. Its first version signalled 30% of the commands at a random time and reached 4 of 94, because most commands end within 30 ms.

@@ -14,10 +14,10 @@ import (
 func TestDrainFailsAndNamesALostVM(t *testing.T) {
 	c := startCluster(t, cluster.Config{EnableFaults: true})
 	pid := c.listGuestPIDs()[0]
-	c.runAtPhase(fault.PhasePrecopy, func() {
+	c.OnPhase(fault.PhasePrecopy, func() {
 		assert.NoError(t, syscall.Kill(pid, syscall.SIGKILL))
 	})
 	c.requireFailure("host drain host-0"+longPauseFlag, `1 VM was lost during the drain: db on host-0.*vm start`)
-	require.Equal(t, stateLost, c.getVM("db").State)
-	require.Contains(t, c.runCommand("host drain host-0"), "Safe to reboot")
+	require.Equal(t, stateLost, c.GetVM("db").State)
+	require.Contains(t, c.runLine("host drain host-0"), "Safe to reboot")
 }

@@ -32,31 +32,31 @@ func findFreeAddress(t *testing.T) string {
 
 func (c *testCluster) startExtraProcess(name string, flags ...string) extraProcess {
 	node := c.GetNode(name)
-	arguments := []string{string(node.Role), "run", "--pki-directory", node.CredentialsDirectory, "--machine-id", name, "--listen", findFreeAddress(c.t)}
+	arguments := []string{string(node.Role), "run", "--pki-directory", node.CredentialsDirectory, "--machine-id", name, "--listen", findFreeAddress(c.T)}
 	if node.Role != pki.RoleController {
 		arguments = append(arguments, "--controllers", strings.Join(c.Plan.GetControllerAddresses(), ","))
 	}
-	log, err := os.Create(filepath.Join(c.t.TempDir(), "log"))
-	require.NoError(c.t, err)
+	log, err := os.Create(filepath.Join(c.T.TempDir(), "log"))
+	require.NoError(c.T, err)
 	defer log.Close()
-	command := exec.CommandContext(c.t.Context(), clustertest.Build(c.t), append(arguments, flags...)...)
+	command := exec.CommandContext(c.T.Context(), clustertest.Build(c.T), append(arguments, flags...)...)
 	command.Stderr = log
-	require.NoError(c.t, command.Start())
-	c.t.Cleanup(func() {
-		if err := command.Wait(); c.t.Failed() {
-			c.t.Logf("the extra process of %s (%v):\n%s", name, err, cluster.ReadLogTail(log.Name()))
+	require.NoError(c.T, command.Start())
+	c.T.Cleanup(func() {
+		if err := command.Wait(); c.T.Failed() {
+			c.T.Logf("the extra process of %s (%v):\n%s", name, err, cluster.ReadLogTail(log.Name()))
 		}
 	})
 	return extraProcess{c, log.Name()}
 }
 
 func (c *testCluster) waitForLog(path, pattern string) {
-	c.t.Helper()
-	c.waitUntil("the log matches "+pattern, func() bool { return regexp.MustCompile(pattern).MatchString(c.readFile(path)) })
+	c.T.Helper()
+	c.WaitUntil("the log matches "+pattern, func() bool { return regexp.MustCompile(pattern).MatchString(c.readFile(path)) })
 }
 
 func (p extraProcess) waitForCause(pattern string) {
-	p.t.Helper()
+	p.T.Helper()
 	p.waitForLog(p.logPath, pattern)
 }
 
@@ -67,20 +67,20 @@ func (c *testCluster) getSpareRuntimeDirectory() string {
 
 func (c *testCluster) copyDirectory(source, destination string) {
 	output, err := exec.Command("cp", "-a", source, destination).CombinedOutput()
-	require.NoError(c.t, err, string(output))
+	require.NoError(c.T, err, string(output))
 }
 
 func TestSecondAgentIsRefusedUntilNothingIsLeftOfTheFirst(t *testing.T) {
 	c := startCluster(t, cluster.Config{})
 	first, guests := c.GetNode("host-0"), c.listGuestPIDs()
 	second := c.startExtraProcess("host-0", "--runtime-directory", c.getSpareRuntimeDirectory())
-	c.runCommand("host cordon host-0")
+	c.runLine("host cordon host-0")
 	requireRefusal := func(cause string) {
 		t.Helper()
 		second.waitForCause(cause)
-		require.Regexp(t, "Refused process: .*"+cause, c.runCommand("host show host-0"))
-		require.False(t, c.getHost("host-0").IsSafeToReboot)
-		require.Equal(t, stateRunning, c.getVM("db").State)
+		require.Regexp(t, "Refused process: .*"+cause, c.runLine("host show host-0"))
+		require.False(t, c.GetHost("host-0").IsSafeToReboot)
+		require.Equal(t, stateRunning, c.GetVM("db").State)
 	}
 	requireRefusal("already connected from another process")
 
@@ -94,8 +94,8 @@ func TestSecondAgentIsRefusedUntilNothingIsLeftOfTheFirst(t *testing.T) {
 	c.requireProgress("db")
 	require.Equal(t, guests, c.listGuestPIDs())
 
-	c.runCommand("vm migrate db" + longPauseFlag)
-	c.waitUntil("the source's guest has exited", func() bool { return len(c.listGuestPIDs()) == 1 })
+	c.runLine("vm migrate db" + longPauseFlag)
+	c.WaitUntil("the source's guest has exited", func() bool { return len(c.listGuestPIDs()) == 1 })
 	require.NoError(t, first.Signal(syscall.SIGSTOP))
 	second.waitForCause("its earlier boot still has agent process")
 	require.NoError(t, first.PowerOff())
@@ -112,7 +112,7 @@ func TestAgentIsRefusedWhileGuestsOfItsDeletedRuntimeDirectoryRun(t *testing.T) 
 	require.NoError(t, os.RemoveAll(host.RuntimeDirectory))
 	c.startNode("host-0")
 	c.waitForLog(host.LogPath, "its earlier boot still has guest process")
-	require.Equal(t, stateRunning, c.getVM("db").State)
+	require.Equal(t, stateRunning, c.GetVM("db").State)
 
 	require.NoError(t, guest.Kill())
 	c.waitForState("db", stateLost)
@@ -125,12 +125,12 @@ func TestAgentOnAnotherMachineNeedsAnOperator(t *testing.T) {
 	c.restartController()
 	second := c.startExtraProcess("host-0", "--runtime-directory", c.getSpareRuntimeDirectory(), "--machine-id", "other")
 	second.waitForCause("on machine .*other.* instead of .*host confirm-down host-0")
-	require.Equal(t, stateRunning, c.getVM("db").State)
+	require.Equal(t, stateRunning, c.GetVM("db").State)
 
-	c.runCommand("host confirm-down host-0")
+	c.runLine("host confirm-down host-0")
 	c.waitForConnection("host-0", true)
-	require.Equal(t, "other", c.getHost("host-0").MachineId)
-	c.runCommand("vm start db --host host-0")
+	require.Equal(t, "other", c.GetHost("host-0").MachineId)
+	c.runLine("vm start db --host host-0")
 	c.requireProgress("db")
 }
 
@@ -157,9 +157,9 @@ func TestSecondStoreProcessIsRefused(t *testing.T) {
 	}
 	// Every quorum now needs the first process.
 	c.GetNode("store-1").Kill()
-	c.runCommand("vm migrate db" + longPauseFlag)
+	c.runLine("vm migrate db" + longPauseFlag)
 	c.requireProgress("db")
-	require.Contains(t, c.runCommand("store list --output json"), store.Address)
+	require.Contains(t, c.runLine("store list --output json"), store.Address)
 }
 
 func TestSecondOrRenamedControllerIsRefused(t *testing.T) {
@@ -182,6 +182,6 @@ func TestSecondOrRenamedControllerIsRefused(t *testing.T) {
 	// Every quorum now needs the first process.
 	controllers[1].Kill()
 	startSecond(controllers[1].DataDirectory).waitForCause(`it belongs to node "controller-1"`)
-	c.runCommand("host cordon host-1")
+	c.runLine("host cordon host-1")
 	require.Zero(t, controllers[0].GetCrashCount())
 }

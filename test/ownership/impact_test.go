@@ -19,13 +19,13 @@ import (
 func TestIOStallIsReportedAndHaltsAWave(t *testing.T) {
 	const heldPause = 400 * time.Millisecond
 	c := startCluster(t, cluster.Config{EnableFaults: true})
-	c.runCommand("vm delete db --force")
-	c.runCommand("vm create busy --host host-0" + smallVMFlags + " --iops 0 --queues 2 --queue-depth 16")
+	c.runLine("vm delete db --force")
+	c.runLine("vm create busy --host host-0" + smallVMFlags + " --iops 0 --queues 2 --queue-depth 16")
 	for _, store := range c.GetNodes(pki.RoleStore) {
 		require.NoError(t, store.UpdateFaults(t.Context(), func(settings *fault.Settings) { settings.Storage.Latency = 250 * time.Millisecond }))
 	}
 	c.requireProgress("busy")
-	c.runAtPhase(fault.PhasePaused, func() { time.Sleep(heldPause) })
+	c.OnPhase(fault.PhasePaused, func() { time.Sleep(heldPause) })
 	hostsPath := filepath.Join(t.TempDir(), "hosts")
 	require.NoError(t, os.WriteFile(hostsPath, []byte("host-0\n"), 0o600))
 	c.requireFailure("wave start --io-stall-budget 0 --hosts "+hostsPath+longPauseFlag, "I/O stall budget of 0 is exceeded.*VM busy")
@@ -35,22 +35,22 @@ func TestIOStallIsReportedAndHaltsAWave(t *testing.T) {
 		require.NoError(t, err)
 		return migrations[0]
 	}
-	c.waitUntil("the attempt has ended", func() bool { return getLastMigration().EndUnixNs != 0 })
+	c.WaitUntil("the attempt has ended", func() bool { return getLastMigration().EndUnixNs != 0 })
 	c.restartController()
 	migration := getLastMigration()
 	if carriedCount := migration.Result.Metrics.CarriedRequestCount; carriedCount > 0 {
 		require.GreaterOrEqual(t, migration.DiskImpact.StallNs, int64(heldPause))
 		require.GreaterOrEqual(t, migration.DiskImpact.SlowRequestCount, uint64(carriedCount))
 	}
-	id := regexp.MustCompile(`[0-9a-f]{16}`).FindString(c.runCommand("migration list"))
-	require.Regexp(t, `I/O stall: +\d.*\nRequests over 200 ms: +[1-9].*\nNetwork frames: +0 forwarded`, c.runCommand("migration show "+id))
-	require.Regexp(t, `(?s)Long I/O stalls: +1 above 200ms.*Requests over 200 ms: +[1-9].*I/O stall +1 `, c.runCommand("wave report"))
+	id := regexp.MustCompile(`[0-9a-f]{16}`).FindString(c.runLine("migration list"))
+	require.Regexp(t, `I/O stall: +\d.*\nRequests over 200 ms: +[1-9].*\nNetwork frames: +0 forwarded`, c.runLine("migration show "+id))
+	require.Regexp(t, `(?s)Long I/O stalls: +1 above 200ms.*Requests over 200 ms: +[1-9].*I/O stall +1 `, c.runLine("wave report"))
 
 	t.Log("a rollback is measured on its source")
-	c.runCommand("wave abort")
-	c.runCommand("host uncordon host-0 --force")
+	c.runLine("wave abort")
+	c.runLine("host uncordon host-0 --force")
 	c.waitForConnection("host-0", true)
 	c.requireFailure("vm migrate busy --to host-0 --attempts 1 --max-pause 1us", "pause deadline")
-	c.waitUntil("the impact is reported", func() bool { return getLastMigration().DiskImpact != nil })
+	c.WaitUntil("the impact is reported", func() bool { return getLastMigration().DiskImpact != nil })
 	require.Positive(t, getLastMigration().DiskImpact.SlowRequestCount)
 }

@@ -21,41 +21,41 @@ import (
 func TestCancelledMigrationStaysRunningAcrossAFailover(t *testing.T) {
 	c := startCluster(t, cluster.Config{EnableFaults: true})
 	// The destination cannot hold the disk, so the attempt stays open.
-	c.runAtPhase(fault.PhasePaused, func() { c.partitionNode("host-1", storeNames...) })
-	c.runCommand("host drain host-0 --no-wait" + longPauseFlag)
-	c.waitUntil("the destination runs the VM", func() bool { return c.getVM("db").LastHost == "host-1" })
+	c.OnPhase(fault.PhasePaused, func() { c.PartitionNode("host-1", storeNames...) })
+	c.runLine("host drain host-0 --no-wait" + longPauseFlag)
+	c.WaitUntil("the destination runs the VM", func() bool { return c.GetVM("db").LastHost == "host-1" })
 	c.GetNode("host-1").Kill()
-	_, err := c.Operator.CancelMigration(t.Context(), &apiv1.CancelMigrationRequest{Id: c.getVM("db").MigrationId})
+	_, err := c.Operator.CancelMigration(t.Context(), &apiv1.CancelMigrationRequest{Id: c.GetVM("db").MigrationId})
 	require.NoError(t, err)
 
 	c.restartController()
 	c.waitForConnection("host-0", true)
-	vm := c.getVM("db")
+	vm := c.GetVM("db")
 	require.Equal(t, stateRunning, vm.State, vm.Reason)
 	require.Equal(t, "host-1", vm.Host)
 	c.requireFailure("vm delete db", "is not stopped")
 
-	c.partitionNode("host-1")
+	c.PartitionNode("host-1")
 	c.startNode("host-1")
-	c.waitUntil("the migration has completed", func() bool { return c.getVM("db").MigrationCount == 1 })
+	c.WaitUntil("the migration has completed", func() bool { return c.GetVM("db").MigrationCount == 1 })
 	c.requireProgress("db")
 }
 
 func TestVMWhoseDestinationLostPowerIsNotRunningAfterAFailover(t *testing.T) {
 	c := startCluster(t, cluster.Config{EnableFaults: true})
 	// The source learns of the handoff neither from the destination nor from the replicas.
-	c.runAtPhase(fault.PhaseCommit, func() { c.partitionNode("host-0", append([]string{"host-1"}, storeNames...)...) })
-	c.runCommand("vm migrate db --no-wait" + longPauseFlag)
-	c.waitUntil("the destination runs the VM", func() bool { return c.getVM("db").LastHost == "host-1" })
+	c.OnPhase(fault.PhaseCommit, func() { c.PartitionNode("host-0", append([]string{"host-1"}, storeNames...)...) })
+	c.runLine("vm migrate db --no-wait" + longPauseFlag)
+	c.WaitUntil("the destination runs the VM", func() bool { return c.GetVM("db").LastHost == "host-1" })
 	c.powerOffHost("host-1")
-	c.runCommand("host confirm-down host-1")
+	c.runLine("host confirm-down host-1")
 
 	c.restartController()
 	c.waitForConnection("host-0", true)
-	vm := c.getVM("db")
+	vm := c.GetVM("db")
 	require.Equal(t, apiv1.VmState_VM_STATE_PAUSED, vm.State, vm.Reason)
-	c.runCommand(fmt.Sprintf("migration resolve %016x --restart --no-wait", vm.MigrationId))
-	c.partitionNode("host-0")
+	c.runLine(fmt.Sprintf("migration resolve %016x --restart --no-wait", vm.MigrationId))
+	c.PartitionNode("host-0")
 	c.waitForState("db", stateRunning)
 	c.requireProgress("db")
 }
@@ -73,9 +73,9 @@ func TestStopAfterARestoreWaitsForTheHostsThatHaveNotReported(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, cluster.Config{})
 			controller, backupPath := c.GetNode("controller-0"), filepath.Join(t.TempDir(), "backup")
-			c.runCommand(test.beforeBackup)
-			c.runCommand("controller backup " + backupPath)
-			c.runCommand(test.afterBackup)
+			c.runLine(test.beforeBackup)
+			c.runLine("controller backup " + backupPath)
+			c.runLine(test.afterBackup)
 			if test.isSourceRebooted {
 				c.powerOffHost("host-0")
 				c.startNode("host-0")
@@ -88,8 +88,8 @@ func TestStopAfterARestoreWaitsForTheHostsThatHaveNotReported(t *testing.T) {
 			const reason = "host-1 has not reported since and might run the VM"
 			c.requireFailure("vm delete db", reason)
 			// On a busy machine the timeout can end the command before the leader has answered it.
-			c.waitUntil("the leader answers the stop", func() bool {
-				output, err := c.tryCommand("vm stop db --timeout 5s")
+			c.WaitUntil("the leader answers the stop", func() bool {
+				output, err := c.tryLine("vm stop db --timeout 5s")
 				require.Error(t, err, output)
 				require.Regexp(t, "timeout|within", output)
 				return strings.Contains(output, "the stop stays requested")
@@ -106,13 +106,13 @@ func TestStopAfterARestoreWaitsForTheHostsThatHaveNotReported(t *testing.T) {
 
 func TestMigrationWaitsForTheRestartOfItsOnlyDestination(t *testing.T) {
 	c := startCluster(t, cluster.Config{EnableFaults: true})
-	c.runAtPhase(fault.PhasePrecopy, c.GetNode("host-1").Kill)
-	c.runCommand("vm migrate db --no-wait --attempts 2" + longPauseFlag)
-	c.waitUntil("the move waits", func() bool { return strings.Contains(c.getVM("db").Reason, "waiting for a destination") })
+	c.OnPhase(fault.PhasePrecopy, c.GetNode("host-1").Kill)
+	c.runLine("vm migrate db --no-wait --attempts 2" + longPauseFlag)
+	c.WaitUntil("the move waits", func() bool { return strings.Contains(c.GetVM("db").Reason, "waiting for a destination") })
 	time.Sleep(time.Second) // Longer than the backoff of every retry.
 	c.startNode("host-1")
-	c.waitUntil("the VM has moved", func() bool { return c.getVM("db").MigrationCount == 1 })
-	require.Empty(t, c.getVM("db").Reason)
+	c.WaitUntil("the VM has moved", func() bool { return c.GetVM("db").MigrationCount == 1 })
+	require.Empty(t, c.GetVM("db").Reason)
 }
 
 // The controller reaches itself as the leader through a proxy. Its second link replays every
@@ -125,8 +125,8 @@ func TestAbandonedLinkOfAGatewayChangesNothing(t *testing.T) {
 	proxy.SetTarget(controller.Address)
 	restarted := c.startExtraProcess(controller.Name, "--listen", controller.Address, "--advertise", proxy.Address, "--data-directory", controller.DataDirectory)
 	waitForNodes := func() {
-		c.waitUntil("every node is connected", func() bool {
-			status := c.getStatus()
+		c.WaitUntil("every node is connected", func() bool {
+			status := c.GetStatus()
 			return status.ConnectedHostCount == 2 && status.ConnectedStoreCount == 3
 		})
 	}
@@ -142,7 +142,7 @@ func TestAbandonedLinkOfAGatewayChangesNothing(t *testing.T) {
 	connections := proxy.ListConnections()
 	connections[0].Close()
 	restarted.waitForCause("the link of a gateway has ended")
-	c.waitUntil("the second link is open", func() bool { return c.getStatus().Controllers[0].IsConnected })
+	c.WaitUntil("the second link is open", func() bool { return c.GetStatus().Controllers[0].IsConnected })
 	abandoned := proxy.ListConnections()[len(connections)]
 	release := abandoned.DelayRequests()
 	defer release()
@@ -151,7 +151,7 @@ func TestAbandonedLinkOfAGatewayChangesNothing(t *testing.T) {
 	abandoned.Abandon()
 
 	waitForNodes()
-	c.runCommand("vm migrate db" + longPauseFlag)
+	c.runLine("vm migrate db" + longPauseFlag)
 	release()
 	restarted.waitForCause("(?s)(the link of a gateway has ended.*){2}")
 	waitForNodes()

@@ -18,26 +18,26 @@ const holderReason = "host-1 has a grant of the disk"
 
 func (c *testCluster) restoreController(backupPath string) {
 	controller := c.GetNode("controller-0")
-	require.NoError(c.t, controller.WipeData())
+	require.NoError(c.T, controller.WipeData())
 	c.startExtraProcess(controller.Name, "--listen", controller.Address, "--data-directory", controller.DataDirectory, "--restore-from", backupPath)
 }
 
 // restoreWithoutHolder restores a backup whose inventory lacks host-1, while only the guests of that host run.
 func (c *testCluster) restoreWithoutHolder(afterBackup string) {
-	backupPath := filepath.Join(c.t.TempDir(), "backup")
+	backupPath := filepath.Join(c.T.TempDir(), "backup")
 	c.powerOffHost("host-1")
-	c.runCommand("host confirm-down host-1")
-	c.runCommand("host remove host-1")
-	c.runCommand("controller backup " + backupPath)
+	c.runLine("host confirm-down host-1")
+	c.runLine("host remove host-1")
+	c.runLine("controller backup " + backupPath)
 	c.startNode("host-1")
-	c.waitUntil("host-1 has joined", func() bool { return c.getStatus().ConnectedHostCount == 2 })
-	c.runCommand(afterBackup)
+	c.WaitUntil("host-1 has joined", func() bool { return c.GetStatus().ConnectedHostCount == 2 })
+	c.runLine(afterBackup)
 	c.powerOffHost("host-0")
 	c.startNode("host-0")
 	c.GetNode("host-1").Kill()
 	c.restoreController(backupPath)
-	c.waitUntil("the other nodes have connected", func() bool {
-		status := c.getStatus()
+	c.WaitUntil("the other nodes have connected", func() bool {
+		status := c.GetStatus()
 		return status.ConnectedHostCount == 1 && status.ConnectedStoreCount == 3
 	})
 }
@@ -53,20 +53,20 @@ func TestStopAfterARestoreWaitsForAHostThatOnlyTheReplicasKnow(t *testing.T) {
 	c.startNode("host-1")
 	c.waitForState("db", apiv1.VmState_VM_STATE_STOPPED)
 	require.Empty(t, c.listGuestPIDs())
-	c.runCommand("vm delete db --delete-disks")
+	c.runLine("vm delete db --delete-disks")
 }
 
 func TestDiskOfAVMThatTheBackupLacksIsNotDeleted(t *testing.T) {
 	c := startCluster(t, cluster.Config{})
-	c.runCommand("disk create used --size 8MiB")
-	c.runCommand("disk create unused --size 8MiB")
+	c.runLine("disk create used --size 8MiB")
+	c.runLine("disk create unused --size 8MiB")
 	c.restoreWithoutHolder("vm create web --host host-1 --vmm standin --memory 8MiB --attach used")
 	c.requireFailure("disk delete used", holderReason)
 	c.requireFailure("vm create other --vmm standin --memory 8MiB --attach used", holderReason)
-	c.runCommand("disk delete unused")
+	c.runLine("disk delete unused")
 
 	c.startNode("host-1")
-	c.waitUntil("the VM is adopted", func() bool { return strings.Contains(c.runCommand("vm list"), "web") })
+	c.WaitUntil("the VM is adopted", func() bool { return strings.Contains(c.runLine("vm list"), "web") })
 	c.requireFailure("disk delete used", `attached to VM "web"`)
 	c.requireProgress("web")
 }
@@ -75,43 +75,43 @@ func TestHostThatALaterWaveReleasedIsCordonedAfterARestore(t *testing.T) {
 	c := startCluster(t, cluster.Config{})
 	backupPath, hostsPath := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "hosts")
 	require.NoError(t, os.WriteFile(hostsPath, []byte("host-1\n"), 0o600))
-	c.runCommand("controller backup " + backupPath)
-	c.runCommand("wave start --acknowledge --no-wait --hosts " + hostsPath)
-	c.waitUntil("host-1 is safe", func() bool { return c.getHost("host-1").IsSafeToReboot })
+	c.runLine("controller backup " + backupPath)
+	c.runLine("wave start --acknowledge --no-wait --hosts " + hostsPath)
+	c.WaitUntil("host-1 is safe", func() bool { return c.GetHost("host-1").IsSafeToReboot })
 	c.GetNode("host-1").Kill()
 	c.restoreController(backupPath)
 	c.startNode("host-1")
 	c.waitForConnection("host-1", true)
-	require.True(t, c.getHost("host-1").IsCordoned)
+	require.True(t, c.GetHost("host-1").IsCordoned)
 	c.requireFailure("host uncordon host-1", "may be about to reboot")
 
 	c.powerOffHost("host-1")
 	c.waitForConnection("host-1", false)
 	c.startNode("host-1")
 	c.waitForConnection("host-1", true)
-	c.runCommand("host uncordon host-1")
+	c.runLine("host uncordon host-1")
 }
 
 func TestCopyDoesNotDisplaceAFrozenStoreNode(t *testing.T) {
 	c := startCluster(t, cluster.Config{})
 	store := c.GetNode("store-0")
-	c.runCommand("vm stop db")
+	c.runLine("vm stop db")
 	require.NoError(t, store.Signal(syscall.SIGSTOP))
 	directory := filepath.Join(t.TempDir(), "copy")
 	c.copyDirectory(store.DataDirectory, directory)
 	second := c.startExtraProcess("store-0", "--data-directory", directory)
 	second.waitForCause("store confirm-down store-0")
 	time.Sleep(7 * time.Second) // Several of its attempts to connect.
-	require.EqualValues(t, 2, c.getStatus().ConnectedStoreCount)
-	require.EqualValues(t, 1, c.getStatus().RefusedNodeCount)
+	require.EqualValues(t, 2, c.GetStatus().ConnectedStoreCount)
+	require.EqualValues(t, 1, c.GetStatus().RefusedNodeCount)
 
 	// The copy has left its peers no position that the original lacks.
 	store.Kill()
 	c.startNode("store-0")
-	c.waitUntil("the original has connected", func() bool { return c.getStatus().ConnectedStoreCount == 3 })
+	c.WaitUntil("the original has connected", func() bool { return c.GetStatus().ConnectedStoreCount == 3 })
 	c.requireFailure("store confirm-down store-0", "is connected")
 	c.GetNode("store-1").Kill()
-	c.runCommand("vm start db")
+	c.runLine("vm start db")
 	c.requireProgress("db")
 	require.NotContains(t, c.readFile(store.LogPath), "rolled back")
 }
@@ -123,9 +123,9 @@ func TestStoreDirectoryMovesAfterAConfirmationButKeepsItsName(t *testing.T) {
 	c.startExtraProcess("store-1", "--data-directory", store.DataDirectory).waitForCause(`it belongs to node "store-0"`)
 	moved := c.startExtraProcess("store-0", "--data-directory", store.DataDirectory, "--machine-id", "other")
 	moved.waitForCause("store confirm-down store-0")
-	c.runCommand("store confirm-down store-0")
-	c.waitUntil("the node votes again", func() bool {
-		status := c.getStatus()
+	c.runLine("store confirm-down store-0")
+	c.WaitUntil("the node votes again", func() bool {
+		status := c.GetStatus()
 		return status.ConnectedStoreCount == 3 && status.DegradedSegmentCount == 0
 	})
 	c.GetNode("store-1").Kill()
@@ -140,5 +140,5 @@ func TestRenamedStoreDirectoryNeedsNoConfirmation(t *testing.T) {
 	require.NoError(t, os.Rename(store.DataDirectory, store.DataDirectory+".renamed"))
 	address := findFreeAddress(t)
 	c.startExtraProcess("store-0", "--data-directory", store.DataDirectory+".renamed", "--listen", address)
-	c.waitUntil("the node is admitted", func() bool { return strings.Contains(c.runCommand("store list"), address) })
+	c.WaitUntil("the node is admitted", func() bool { return strings.Contains(c.runLine("store list"), address) })
 }

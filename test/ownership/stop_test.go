@@ -25,8 +25,8 @@ func TestStopFailsAfterItsTimeoutAndOnlyForceKills(t *testing.T) {
 	require.Contains(t, c.waitForState("db", stateRunning).Reason, "the last stop failed")
 	require.Equal(t, guests, c.listGuestPIDs())
 
-	c.runCommand("vm stop db --no-wait --timeout 1h")
-	c.runCommand("vm stop db --force")
+	c.runLine("vm stop db --no-wait --timeout 1h")
+	c.runLine("vm stop db --force")
 	require.Empty(t, c.listGuestPIDs())
 }
 
@@ -52,11 +52,11 @@ func (l *deposedLeader) ConnectHost(stream nodepb.HostService_ConnectHostServer)
 
 func TestHostRefusesTheCommandOfAnEarlierLeader(t *testing.T) {
 	c := startCluster(t, cluster.Config{})
-	earlierTerm := c.getStatus().Term
+	earlierTerm := c.GetStatus().Term
 	c.restartController()
-	c.runCommand("vm migrate db --no-wait --bandwidth 64KiB")
-	c.waitUntil("the destination has a copy", func() bool { return len(c.listGuestPIDs()) == 2 })
-	vm := c.getVM("db")
+	c.runLine("vm migrate db --no-wait --bandwidth 64KiB")
+	c.WaitUntil("the destination has a copy", func() bool { return len(c.listGuestPIDs()) == 2 })
+	vm := c.GetVM("db")
 	deposed := &deposedLeader{command: &nodepb.HostCommand{CommandId: 1, Term: earlierTerm, Body: &nodepb.HostCommand_Stop{
 		Stop: &nodepb.StopCopy{VmId: vm.Spec.Id, GrantNumber: vm.GrantNumber, Force: true},
 	}}}
@@ -71,26 +71,26 @@ func TestHostRefusesTheCommandOfAnEarlierLeader(t *testing.T) {
 	defer server.Stop()
 	nodepb.RegisterHostServiceServer(server, deposed)
 	go server.Serve(listener) //nolint:errcheck // It ends with Stop.
-	c.waitUntil("the host replies", func() bool { return deposed.reply.Load() != nil })
+	c.WaitUntil("the host replies", func() bool { return deposed.reply.Load() != nil })
 	require.Contains(t, deposed.reply.Load().Error, "term")
 
 	server.Stop()
 	c.startNode(controller.Name)
-	c.runCommand(fmt.Sprintf("migration cancel %016x", vm.MigrationId))
+	c.runLine(fmt.Sprintf("migration cancel %016x", vm.MigrationId))
 	c.requireProgress("db")
-	require.Equal(t, vm.GrantNumber, c.getVM("db").GrantNumber)
+	require.Equal(t, vm.GrantNumber, c.GetVM("db").GrantNumber)
 }
 
 func TestStopOutlastsRestartsOfTheAgentAndTheController(t *testing.T) {
 	c := startCluster(t, cluster.Config{EnableFaults: true})
 	guests := c.listGuestPIDs()
 	// The stand-in shuts down only once its pending requests have completed.
-	c.partitionNode("host-0", storeNames...)
+	c.PartitionNode("host-0", storeNames...)
 	require.Regexp(t, "store-", c.waitForState("db", apiv1.VmState_VM_STATE_STALLED).Reason)
-	require.Regexp(t, `State: +stalled\nReason: .*db-0`, c.runCommand("vm show db"))
-	require.EqualValues(t, 1, c.getStatus().StalledVmCount)
+	require.Regexp(t, `State: +stalled\nReason: .*db-0`, c.runLine("vm show db"))
+	require.EqualValues(t, 1, c.GetStatus().StalledVmCount)
 
-	c.runCommand("vm stop db --no-wait --timeout 1h")
+	c.runLine("vm stop db --no-wait --timeout 1h")
 	c.GetNode("host-0").Kill()
 	c.restartController()
 	c.startNode("host-0")
@@ -98,7 +98,7 @@ func TestStopOutlastsRestartsOfTheAgentAndTheController(t *testing.T) {
 	c.requireFailure("vm stop db --timeout 2s", "has not stopped|--timeout 2s has passed")
 	require.Equal(t, guests, c.listGuestPIDs())
 
-	c.partitionNode("host-0")
+	c.PartitionNode("host-0")
 	c.waitForState("db", apiv1.VmState_VM_STATE_STOPPED)
 	require.Empty(t, c.listGuestPIDs())
 }

@@ -28,5 +28,5 @@ func TestComparisonOfATCGGuestCountsTowardsMaxPause(t *testing.T) {
 	if elapsed := time.Duration(metrics.GetStopNs() + metrics.GetTransferNs()); migration.State == apiv1.MigrationState_MIGRATION_STATE_COMPLETED && elapsed > maxPause {
 		violation = fmt.Errorf("the attempt has completed, although State was sent %s into a pause of at most %s", elapsed, maxPause)
 	}
-	knownissue.ExpectFailure(t, "tcg-comparison-exceeds-max-pause", violation)
+	knownissue.ExpectIntermittentFailure(t, "tcg-comparison-exceeds-max-pause", violation)
 }

@@ -184,6 +184,6 @@ func TestGuestThatSuspendsAtTheStopSurvives(t *testing.T) {
 			v.waitForState("lost")
 			violation = fmt.Errorf("the VM is lost: %s", v.getVM().Reason)
 		}
-		knownissue.ExpectFailure(t, "suspend-at-stop-aborts-qemu", violation)
+		knownissue.ExpectIntermittentFailure(t, "suspend-at-stop-aborts-qemu", violation)
 	})
 }

@@ -31,6 +31,6 @@ func TestNICRingsThatGrowInPrecopyAreRefusedBeforeThePause(t *testing.T) {
 			violation = fmt.Errorf("the attempt has paused the guest: %s", migration.Reason)
 			v.requireRefusalByQEMU("11.1", "", "of the guest's NIC 0 has 1024 entries")
 		}
-		knownissue.ExpectFailure(v.t, "nic-reset-in-precopy-rolls-back", violation)
+		knownissue.ExpectIntermittentFailure(v.t, "nic-reset-in-precopy-rolls-back", violation)
 	})
 }

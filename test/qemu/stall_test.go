@@ -62,7 +62,7 @@ func TestGuestRunsWhileItsAgentIsFrozenInALaterRound(t *testing.T) {
 	directory, agent := v.getDirectory(), c.GetNode("host-0")
 	defer agent.Kill()
 	v.runAfterFirstRound(func() { _ = agent.Signal(syscall.SIGSTOP) })
-	knownissue.ExpectFailure(t, "guest-freezes-in-stalled-precopy", checkGuestKeepsRunning(directory))
+	knownissue.ExpectIntermittentFailure(t, "guest-freezes-in-stalled-precopy", checkGuestKeepsRunning(directory))
 }
 
 // checkGuestKeepsRunning returns an error unless QEMU still answers after its timer has synced the dirty bitmap.

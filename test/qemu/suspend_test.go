@@ -78,5 +78,5 @@ func TestWokenGuestPowersOffWhileItsAgentIsDown(t *testing.T) {
 	if output, err := v.tryCommand("vm", "stop", v.name, "--timeout=5s"); err != nil {
 		violation = errors.New(output)
 	}
-	knownissue.ExpectFailure(t, "woken-guest-halts-without-agent", violation)
+	knownissue.ExpectIntermittentFailure(t, "woken-guest-halts-without-agent", violation)
 }

@@ -16,8 +16,8 @@ import (
 func TestImportOfAChangingImageFails(t *testing.T) {
 	c := startCluster(t, clusterOptions{})
 	c.importDisk("data", 1)
-	path, _ := c.createImage(1)
-	renewal := &apiv1.RenewDiskGrantRequest{DiskId: c.getDisk("data").Id, GrantNumber: 2}
+	path, _ := c.CreateImage(1)
+	renewal := &apiv1.RenewDiskGrantRequest{DiskId: c.GetDisk("data").Id, GrantNumber: 2}
 	signalStores := func(signal unix.Signal) {
 		for _, store := range c.stores {
 			require.NoError(t, store.Signal(signal))
@@ -26,10 +26,10 @@ func TestImportOfAChangingImageFails(t *testing.T) {
 	signalStores(unix.SIGSTOP)
 	outputs := make(chan string, 1)
 	go func() {
-		output, _ := c.tryCommand("disk", "import", "data", path, "--overwrite")
+		output, _ := c.TryCommand("disk", "import", "data", path, "--overwrite")
 		outputs <- output
 	}()
-	c.waitUntil("the import has its grant", func() bool {
+	c.WaitUntil("the import has its grant", func() bool {
 		_, err := c.Operator.RenewDiskGrant(t.Context(), renewal)
 		return err == nil
 	})
@@ -37,22 +37,22 @@ func TestImportOfAChangingImageFails(t *testing.T) {
 	require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(time.Hour)))
 	signalStores(unix.SIGCONT)
 	require.Contains(t, <-outputs, "the image has changed")
-	require.True(t, c.getDisk("data").IsIncomplete)
+	require.True(t, c.GetDisk("data").IsIncomplete)
 }
 
 func TestExportOfAnIncompleteDiskReplacesNoFile(t *testing.T) {
 	c := startCluster(t, clusterOptions{})
-	path, expected := c.createImage(1)
+	path, expected := c.CreateImage(1)
 	_, err := c.Operator.CreateDisk(t.Context(), &apiv1.CreateDiskRequest{Name: "data", SizeBytes: 1 << 20, ImportDataBytes: new(uint64(0))})
 	require.NoError(t, err)
-	output, err := c.tryCommand("disk", "export", "data", path, "--overwrite")
+	output, err := c.TryCommand("disk", "export", "data", path, "--overwrite")
 	require.Error(t, err)
 	require.Contains(t, output, "is not replaced")
 	actual, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(expected, actual))
 
-	output, err = c.tryCommand("disk", "export", "data", path+".new")
+	output, err = c.TryCommand("disk", "export", "data", path+".new")
 	require.Error(t, err)
 	require.Contains(t, output, "only a part of its image")
 	require.FileExists(t, path+".new")
@@ -65,7 +65,7 @@ func TestBackupRefusesAnythingButARegularFile(t *testing.T) {
 	require.NoError(t, os.Symlink("target", link))
 	require.NoError(t, unix.Mkfifo(fifo, 0o600))
 	for _, path := range []string{link, fifo} {
-		output, err := c.tryCommand("controller", "backup", path)
+		output, err := c.TryCommand("controller", "backup", path)
 		require.Error(t, err)
 		require.Contains(t, output, "is not a regular file")
 	}

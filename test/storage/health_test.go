@@ -15,14 +15,14 @@ import (
 func TestSegmentIsDegradedWhileFullNodeLacksItsData(t *testing.T) {
 	c := startCluster(t, clusterOptions{capacitiesMiB: []int{64, 64, 8}})
 	c.createVM("vm", "--disk-size=12MiB", "--prefill", "--read-ratio=1")
-	c.waitUntil("the disk is written", func() bool { return c.getStore(c.stores[0]).UsedBytes >= 12<<20 })
-	c.runCommand("vm", "stop", "vm")
+	c.WaitUntil("the disk is written", func() bool { return c.GetStore(c.stores[0]).UsedBytes >= 12<<20 })
+	c.RunCommand("vm", "stop", "vm")
 	c.waitUntilDegraded("vm-0")
 	// The new process has refused no write of the guest.
 	c.killStores(c.stores[2])
 	c.startStores(c.stores[2])
 	for deadline := time.Now().Add(3 * time.Second); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		require.Positive(t, c.getDisk("vm-0").DegradedSegmentCount)
+		require.Positive(t, c.GetDisk("vm-0").DegradedSegmentCount)
 	}
 }
 
@@ -34,18 +34,18 @@ func TestReplicasLeaveSharedFailureDomain(t *testing.T) {
 	c.restartNode(members[0], "--failure-domain="+members[1].Name)
 	c.startStores(members[0])
 	time.Sleep(2 * time.Second)
-	require.Positive(t, c.getDisk("data").DegradedSegmentCount)
+	require.Positive(t, c.GetDisk("data").DegradedSegmentCount)
 	c.startStores(others[0])
 	c.waitForRedundancy()
-	require.Contains(t, c.getDisk("data").Stores, others[0].Name)
+	require.Contains(t, c.GetDisk("data").Stores, others[0].Name)
 	c.killStores(members[:2]...)
-	c.requireContents("data", expected)
+	c.RequireContents("data", expected)
 }
 
 func TestSegmentIsDegradedUntilReturnedNodeHasCaughtUp(t *testing.T) {
 	const sizeMiB = 12
 	c := startCluster(t, clusterOptions{storeFlags: []string{"--repair-rate=4MiB"}})
-	c.runCommand("disk", "create", "data", fmt.Sprint("--size=", sizeMiB, "MiB"))
+	c.RunCommand("disk", "create", "data", fmt.Sprint("--size=", sizeMiB, "MiB"))
 	c.waitForRedundancy()
 	c.killStores(c.stores[2])
 	expected := c.importDisk("data", sizeMiB, "--overwrite")
@@ -63,16 +63,16 @@ func TestMostlyStoppedNodeIsReportedAndReplaced(t *testing.T) {
 	c.waitForRedundancy()
 	members, _ := c.splitStores("data")
 	wasDegraded := false
-	c.waitUntil("the node has no replica", func() bool {
+	c.WaitUntil("the node has no replica", func() bool {
 		require.NoError(t, members[0].Signal(syscall.SIGSTOP))
 		time.Sleep(900 * time.Millisecond)
 		require.NoError(t, members[0].Signal(syscall.SIGCONT))
 		time.Sleep(90 * time.Millisecond)
-		wasDegraded = wasDegraded || c.getDisk("data").DegradedSegmentCount > 0
-		return c.getStore(members[0]).SegmentCount == 0
+		wasDegraded = wasDegraded || c.GetDisk("data").DegradedSegmentCount > 0
+		return c.GetStore(members[0]).SegmentCount == 0
 	})
 	require.True(t, wasDegraded)
-	c.requireContents("data", expected)
+	c.RequireContents("data", expected)
 }
 
 func requireExitCodeOne(t *testing.T, err error) {
@@ -88,23 +88,23 @@ func TestExportWithoutQuorumFails(t *testing.T) {
 	c.killStores(c.stores[:2]...)
 	c.wipeStore(c.stores[0])
 	c.wipeStore(c.stores[1])
-	output, err := c.tryCommand("disk", "export", "data", c.directory+"/export")
+	output, err := c.TryCommand("disk", "export", "data", c.directory+"/export")
 	requireExitCodeOne(t, err)
 	require.Contains(t, output, "quorum")
 }
 
 func TestDeletingDiskEndsItsImport(t *testing.T) {
 	c := startCluster(t, clusterOptions{storageLatency: 2 * time.Second})
-	path, _ := c.createImage(64)
+	path, _ := c.CreateImage(64)
 	var output string
 	result := make(chan error, 1)
 	go func() {
 		var err error
-		output, err = c.tryCommand("disk", "import", "data", path)
+		output, err = c.TryCommand("disk", "import", "data", path)
 		result <- err
 	}()
-	c.waitUntil("the import writes", func() bool { return c.getStore(c.stores[0]).UsedBytes >= 1<<20 })
-	c.runCommand("disk", "delete", "data")
+	c.WaitUntil("the import writes", func() bool { return c.GetStore(c.stores[0]).UsedBytes >= 1<<20 })
+	c.RunCommand("disk", "delete", "data")
 	requireExitCodeOne(t, <-result)
 	require.Regexp(t, "deleted|does not exist|not found", output)
 }
@@ -118,9 +118,9 @@ func TestNodeWithASlowNetworkPathIsReportedUntilItRecovers(t *testing.T) {
 		}))
 	}
 	setDelay(150 * time.Millisecond)
-	c.waitUntil("the node is reported", func() bool { return c.getStore(c.stores[0]).Problem == "is slower than its peers" })
+	c.WaitUntil("the node is reported", func() bool { return c.GetStore(c.stores[0]).Problem == "is slower than its peers" })
 	c.waitUntilDegraded("vm-0")
-	c.runCommand("vm", "stop", "vm")
+	c.RunCommand("vm", "stop", "vm")
 	setDelay(0)
 	c.waitForRedundancy()
 }

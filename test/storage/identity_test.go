@@ -86,7 +86,7 @@ func TestLateHelloIsNotEvidenceOfRollback(t *testing.T) {
 		c.restartNode(node, "--controllers="+follower.Address)
 	}
 	require.NoError(t, c.WaitUntilReady(t.Context()))
-	expected, incarnation := c.importDisk("data", 2), c.getStore(c.stores[0]).Incarnation
+	expected, incarnation := c.importDisk("data", 2), c.GetStore(c.stores[0]).Incarnation
 	c.createVM("vm", "--disk-size=4MiB")
 
 	for range len(connections) {
@@ -104,9 +104,9 @@ func TestLateHelloIsNotEvidenceOfRollback(t *testing.T) {
 
 	require.NoError(t, c.WaitUntilReady(t.Context()))
 	require.Zero(t, c.countLogLines(c.GetNode(status.Leader), "rolled back"))
-	require.Equal(t, incarnation, c.getStore(c.stores[0]).Incarnation)
-	c.waitForRequests("vm", 20)
-	c.requireContents("data", expected)
+	require.Equal(t, incarnation, c.GetStore(c.stores[0]).Incarnation)
+	c.WaitForRequests("vm", 20)
+	c.RequireContents("data", expected)
 }
 
 func TestDataThatReturnsAfterEmptyStartVotesAgain(t *testing.T) {
@@ -125,7 +125,7 @@ func TestDataThatReturnsAfterEmptyStartVotesAgain(t *testing.T) {
 		require.NoError(t, os.Rename(node.DataDirectory+".saved", node.DataDirectory))
 	}
 	c.startStores(affected...)
-	c.requireContents("data", expected)
+	c.RequireContents("data", expected)
 	c.waitForRedundancy()
 }
 
@@ -135,23 +135,23 @@ func TestNothingIsRebuiltUnderMissingMount(t *testing.T) {
 	device := node.DataDirectory + ".device"
 	c.killStores(node)
 	require.NoError(t, os.Rename(node.DataDirectory, device))
-	c.mount(device, node.DataDirectory, unix.MS_BIND, "")
+	mountFileSystem(c.T, device, node.DataDirectory, unix.MS_BIND, "")
 	c.startStores(node)
-	incarnation := c.getStore(node).Incarnation
+	incarnation := c.GetStore(node).Incarnation
 
 	c.killStores(node)
 	require.NoError(t, unix.Unmount(node.DataDirectory, unix.MNT_DETACH))
 	require.NoError(t, node.Start(t.Context()))
 	c.waitForLogLine(c.GetNode("controller-0"), "is not mounted")
-	require.Contains(t, c.runCommand("store", "list"), node.DataDirectory+" is not mounted")
+	require.Contains(t, c.RunCommand("store", "list"), node.DataDirectory+" is not mounted")
 	time.Sleep(2 * time.Second)
-	require.Less(t, c.getStore(node).UsedBytes, uint64(1<<20))
+	require.Less(t, c.GetStore(node).UsedBytes, uint64(1<<20))
 
 	node.Kill()
-	c.mount(device, node.DataDirectory, unix.MS_BIND, "")
+	mountFileSystem(c.T, device, node.DataDirectory, unix.MS_BIND, "")
 	c.startStores(node)
 	c.waitForRedundancy()
-	require.Equal(t, incarnation, c.getStore(node).Incarnation)
+	require.Equal(t, incarnation, c.GetStore(node).Incarnation)
 	c.killStores(c.stores[1])
-	c.requireContents("data", expected)
+	c.RequireContents("data", expected)
 }

@@ -13,11 +13,11 @@ import (
 
 // startRemoval returns the one of candidates that has begun to copy the replica of removed.
 func (c *testCluster) startRemoval(removed *cluster.Node, candidates []*cluster.Node) (successor *cluster.Node) {
-	c.t.Helper()
-	c.runCommand("store", "remove", removed.Name, "--no-wait")
-	c.waitUntil("a successor copies", func() bool {
+	c.T.Helper()
+	c.RunCommand("store", "remove", removed.Name, "--no-wait")
+	c.WaitUntil("a successor copies", func() bool {
 		for _, candidate := range candidates {
-			if c.getStore(candidate).RepairedBlockCount > 0 {
+			if c.GetStore(candidate).RepairedBlockCount > 0 {
 				successor = candidate
 			}
 		}
@@ -37,7 +37,7 @@ func TestDiskLossDuringInterruptedRemovalLosesNothing(t *testing.T) {
 			restoreController := c.backUpController()
 			switch successor := c.startRemoval(members[0], others); interruption {
 			case "removal":
-				c.runCommand("store", "remove", successor.Name, "--no-wait")
+				c.RunCommand("store", "remove", successor.Name, "--no-wait")
 			case "restart":
 				c.restartNode(members[0])
 				time.Sleep(time.Second) // The node compares with its peers, and so has the new configuration.
@@ -47,7 +47,7 @@ func TestDiskLossDuringInterruptedRemovalLosesNothing(t *testing.T) {
 			}
 			c.wipeStore(members[1])
 			c.waitForRedundancy()
-			c.requireContents("data", expected)
+			c.RequireContents("data", expected)
 		})
 	}
 }
@@ -57,11 +57,11 @@ func TestKilledNodeDuringRemovalStopsNoRequest(t *testing.T) {
 	c.importDisk("data", 20)
 	members, others := c.splitStores("data")
 	c.createVM("vm", "--attach=data")
-	c.waitForRequests("vm", 20)
+	c.WaitForRequests("vm", 20)
 	c.startRemoval(members[0], others)
 	c.killStores(members[1])
-	c.waitForRequests("vm", 100)
-	require.Equal(t, apiv1.StoreState_STORE_STATE_REMOVING, c.getStore(members[0]).State)
+	c.WaitForRequests("vm", 100)
+	require.Equal(t, apiv1.StoreState_STORE_STATE_REMOVING, c.GetStore(members[0]).State)
 }
 
 func TestRestoredControllerFindsDiskOnOtherNodes(t *testing.T) {
@@ -70,23 +70,23 @@ func TestRestoredControllerFindsDiskOnOtherNodes(t *testing.T) {
 	restoreController := c.backUpController()
 	members, _ := c.splitStores("data")
 	for _, node := range members {
-		c.runCommand("store", "remove", node.Name)
+		c.RunCommand("store", "remove", node.Name)
 		require.NoError(t, node.WipeData())
 	}
 	restoreController()
 	c.waitForRedundancy()
-	c.requireContents("data", expected)
+	c.RequireContents("data", expected)
 }
 
 func TestDiskThatIsNewerThanBackupCanBeAdopted(t *testing.T) {
 	c := startCluster(t, clusterOptions{})
 	restoreController := c.backUpController()
 	c.createVM("vm", "--disk-size=4MiB")
-	c.waitForRequests("vm", 50)
-	c.runCommand("vm", "stop", "vm")
-	expected, id := c.exportDisk("vm-0"), fmt.Sprintf("%016x", c.getDisk("vm-0").Id)
+	c.WaitForRequests("vm", 50)
+	c.RunCommand("vm", "stop", "vm")
+	expected, id := c.ExportDisk("vm-0"), fmt.Sprintf("%016x", c.GetDisk("vm-0").Id)
 	restoreController()
 	c.startStores(c.stores...)
-	c.runCommand("disk", "adopt", id, "found")
-	c.requireContents("found", expected)
+	c.RunCommand("disk", "adopt", id, "found")
+	c.RequireContents("found", expected)
 }

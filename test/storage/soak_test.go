@@ -37,12 +37,12 @@ func TestRandomStoreFaultsUnderLoad(t *testing.T) {
 		t.Log(time.Now().Format(time.TimeOnly), fault, node.Name, "and restart", restarted.Name)
 		switch fault {
 		case "remove":
-			c.runCommand("store", "remove", node.Name, "--no-wait")
+			c.RunCommand("store", "remove", node.Name, "--no-wait")
 		case "wipe":
 			c.wipeStore(node)
 		case "rollback":
 			require.NoError(t, node.SnapshotData())
-			c.waitForRequests("vm", 1500)
+			c.WaitForRequests("vm", 1500)
 			c.killStores(node)
 			require.NoError(t, os.RemoveAll(node.DataDirectory+"/log"))
 			require.NoError(t, os.CopyFS(node.DataDirectory+"/log", os.DirFS(node.DataDirectory+".snapshot/log")))
@@ -60,17 +60,17 @@ func TestRandomStoreFaultsUnderLoad(t *testing.T) {
 		require.NoError(t, restarted.Start(t.Context()))
 		time.Sleep(time.Second)
 		require.NoError(t, c.WaitUntilReady(t.Context()))
-		c.runCommand("store", "add", node.Name)
-		c.waitForRequests("vm", 500)
+		c.RunCommand("store", "add", node.Name)
+		c.WaitForRequests("vm", 500)
 		c.waitForRedundancy()
 	}
-	c.waitUntil("the guest has read every block back", func() bool {
+	c.WaitUntil("the guest has read every block back", func() bool {
 		status, err := c.Operator.ControlGuest(t.Context(), &apiv1.ControlGuestRequest{Name: "vm", Action: apiv1.GuestAction_GUEST_ACTION_FINISH_WORKLOAD})
 		require.NoError(t, err)
 		require.Zero(t, status.ErrorCount)
 		return status.Phase == apiv1.GuestPhase_GUEST_PHASE_FINISHED
 	})
-	c.requireContents("data", expected)
+	c.RequireContents("data", expected)
 	for _, node := range c.Nodes {
 		require.Zero(t, node.GetCrashCount(), node.Name)
 	}

@@ -2,7 +2,6 @@
 package waves
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,11 +36,8 @@ exit "$(cat "$name.status")"
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
 type testCluster struct {
-	*cluster.Cluster
-	t         *testing.T
+	*clustertest.Fixture
 	directory string
-	// binary, unless empty, replaces the current build in commands.
-	binary string
 	// patchedHosts has the host of each hook that has started.
 	patchedHosts []string
 }
@@ -52,7 +48,7 @@ func startCluster(t *testing.T, hostCount int) *testCluster {
 
 func startConfiguredCluster(t *testing.T, config cluster.Config) *testCluster {
 	t.Parallel()
-	c := &testCluster{Cluster: clustertest.Start(t, config), t: t, directory: t.TempDir()}
+	c := &testCluster{Fixture: clustertest.StartFixture(t, config), directory: t.TempDir()}
 	// Writing an executable in this process would race with the forks of parallel tests.
 	install := exec.Command("install", "/dev/stdin", filepath.Join(c.directory, "hook"))
 	install.Stdin = strings.NewReader(hookScript)
@@ -70,21 +66,20 @@ type command struct {
 
 func (c *testCluster) startCommand(format string, arguments ...any) *command {
 	output, err := os.CreateTemp(c.directory, "output")
-	require.NoError(c.t, err)
+	require.NoError(c.T, err)
 	defer output.Close()
 	exited, markExited := context.WithCancel(context.Background())
-	started := &command{t: c.t, outputPath: output.Name(), exited: exited}
-	started.Cmd = clustertest.NewOperatorCommand(c.t.Context(), c.t, c.Cluster, strings.Fields(fmt.Sprintf(format, arguments...))...)
-	started.Path = cmp.Or(c.binary, started.Path)
+	started := &command{t: c.T, outputPath: output.Name(), exited: exited}
+	started.Cmd = c.NewCommand(c.Context, strings.Fields(fmt.Sprintf(format, arguments...))...)
 	started.Dir, started.Stdout, started.Stderr = c.directory, output, output
-	require.NoError(c.t, started.Start())
+	require.NoError(c.T, started.Start())
 	go func() {
 		_ = started.Wait() // ProcessState has the outcome.
 		markExited()
 	}()
-	c.t.Cleanup(func() {
-		if c.t.Failed() {
-			c.t.Logf("%s:\n%s", started.Args[1:], started.readOutput())
+	c.T.Cleanup(func() {
+		if c.T.Failed() {
+			c.T.Logf("%s:\n%s", started.Args[1:], started.readOutput())
 		}
 	})
 	return started
@@ -112,7 +107,7 @@ func (c *command) waitForExit(expectedCode int) string {
 }
 
 func (c *testCluster) runCommand(expectedCode int, format string, arguments ...any) string {
-	c.t.Helper()
+	c.T.Helper()
 	return c.startCommand(format, arguments...).waitForExit(expectedCode)
 }
 
@@ -127,7 +122,7 @@ func (c *testCluster) writeHostList(hostCount int) string {
 
 func (c *testCluster) writeNames(names ...string) string {
 	fileName := fmt.Sprint(names[0], "-", len(names), ".txt")
-	require.NoError(c.t, os.WriteFile(filepath.Join(c.directory, fileName), []byte(strings.Join(names, "\n")), 0o600))
+	require.NoError(c.T, os.WriteFile(filepath.Join(c.directory, fileName), []byte(strings.Join(names, "\n")), 0o600))
 	return "--hosts " + fileName
 }
 
@@ -138,7 +133,7 @@ func (c *testCluster) startWave(hostCount int, flags string) *command {
 
 // createVM creates a small stand-in guest. flags override its defaults.
 func (c *testCluster) createVM(name, host, flags string) {
-	c.t.Helper()
+	c.T.Helper()
 	c.runCommand(0, "vm create %s --host %s --memory 8MiB --disk-size 8MiB --queues 1 --queue-depth 8 --iops 20 --dirty-rate 0 %s", name, host, flags)
 }
 
@@ -162,18 +157,18 @@ func (h *hook) finish(exitCode int) {
 // takeHook returns a hook that has started since the last call, or nil.
 func (c *testCluster) takeHook() *hook {
 	paths, err := filepath.Glob(filepath.Join(c.directory, "*.started"))
-	if require.NoError(c.t, err); len(paths) == 0 {
+	if require.NoError(c.T, err); len(paths) == 0 {
 		return nil
 	}
-	require.NoError(c.t, os.Remove(paths[0]))
+	require.NoError(c.T, os.Remove(paths[0]))
 	host, _, _ := strings.Cut(filepath.Base(paths[0]), ".")
 	c.patchedHosts = append(c.patchedHosts, host)
-	return &hook{t: c.t, host: host, path: strings.TrimSuffix(paths[0], ".started")}
+	return &hook{t: c.T, host: host, path: strings.TrimSuffix(paths[0], ".started")}
 }
 
 func (c *testCluster) waitForHook() (started *hook) {
-	c.t.Helper()
-	clustertest.WaitUntil(c.t, "a hook starts", func() bool {
+	c.T.Helper()
+	clustertest.WaitUntil(c.T, "a hook starts", func() bool {
 		started = c.takeHook()
 		return started != nil
 	})
@@ -182,8 +177,8 @@ func (c *testCluster) waitForHook() (started *hook) {
 
 // serveHooks calls patch for each hook and lets it succeed, until wave exits. It calls poll, if not nil, in between.
 func (c *testCluster) serveHooks(wave *command, patch func(host string), poll func()) {
-	c.t.Helper()
-	clustertest.WaitUntil(c.t, "the wave's command exits", func() bool {
+	c.T.Helper()
+	clustertest.WaitUntil(c.T, "the wave's command exits", func() bool {
 		if started := c.takeHook(); started != nil {
 			patch(started.host)
 			started.finish(0)
@@ -197,67 +192,55 @@ func (c *testCluster) serveHooks(wave *command, patch func(host string), poll fu
 
 // rebootHost returns once the controller knows the new boot.
 func (c *testCluster) rebootHost(name string) {
-	bootID, node := c.getHost(name).BootId, c.GetNode(name)
-	require.NoError(c.t, errors.Join(node.PowerOff(), node.Start(c.t.Context())))
-	clustertest.WaitUntil(c.t, name+" has rebooted", func() bool { return c.getHost(name).BootId != bootID })
+	bootID, node := c.GetHost(name).BootId, c.GetNode(name)
+	require.NoError(c.T, errors.Join(node.PowerOff(), node.Start(c.T.Context())))
+	clustertest.WaitUntil(c.T, name+" has rebooted", func() bool { return c.GetHost(name).BootId != bootID })
 }
 
 // configureHost restarts a host's agent with settings of the form FLAG=VALUE.
 func (c *testCluster) configureHost(name string, settings ...string) {
-	program := cluster.Program{Binary: clustertest.Build(c.t)}
+	program := cluster.Program{Binary: clustertest.Build(c.T)}
 	for _, setting := range settings {
 		flag, value, _ := strings.Cut(setting, "=")
 		program.UnknownFlags = append(program.UnknownFlags, flag)
 		program.Environment = append(program.Environment, "DRAINLESS_HOST_"+strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))+"="+value)
 	}
 	c.GetNode(name).Kill()
-	clustertest.WaitUntil(c.t, name+" is disconnected", func() bool { return !c.getHost(name).IsConnected })
-	require.NoError(c.t, c.GetNode(name).Restart(c.t.Context(), program))
-	clustertest.WaitUntil(c.t, name+" is connected", func() bool { return c.getHost(name).IsConnected })
-}
-
-func (c *testCluster) getHost(name string) *apiv1.Host {
-	host, err := c.Operator.GetHost(c.t.Context(), &apiv1.GetHostRequest{Name: name})
-	require.NoError(c.t, err)
-	return host
-}
-
-func (c *testCluster) getVM(name string) *apiv1.Vm {
-	vm, err := c.Operator.GetVm(c.t.Context(), &apiv1.GetVmRequest{Name: name})
-	require.NoError(c.t, err)
-	return vm
+	clustertest.WaitUntil(c.T, name+" is disconnected", func() bool { return !c.GetHost(name).IsConnected })
+	require.NoError(c.T, c.GetNode(name).Restart(c.T.Context(), program))
+	clustertest.WaitUntil(c.T, name+" is connected", func() bool { return c.GetHost(name).IsConnected })
 }
 
 func (c *testCluster) listVMs(state apiv1.VmState) []*apiv1.Vm {
-	response, err := c.Operator.ListVms(c.t.Context(), &apiv1.ListVmsRequest{States: []apiv1.VmState{state}})
-	require.NoError(c.t, err)
+	response, err := c.Operator.ListVms(c.T.Context(), &apiv1.ListVmsRequest{States: []apiv1.VmState{state}})
+	require.NoError(c.T, err)
 	return response.Vms
 }
 
 func (c *testCluster) requireRunningCount(expectedCount int) {
-	c.t.Helper()
-	require.Len(c.t, c.listVMs(apiv1.VmState_VM_STATE_RUNNING), expectedCount)
+	c.T.Helper()
+	require.Len(c.T, c.listVMs(apiv1.VmState_VM_STATE_RUNNING), expectedCount)
 }
 
 func (c *testCluster) listMigrations(states ...apiv1.MigrationState) []*apiv1.Migration {
-	migrations, err := c.Operator.ListAllMigrations(c.t.Context(), &apiv1.ListMigrationsRequest{States: states})
-	require.NoError(c.t, err)
+	migrations, err := c.Operator.ListAllMigrations(c.T.Context(), &apiv1.ListMigrationsRequest{States: states})
+	require.NoError(c.T, err)
 	return migrations
 }
 
 func (c *testCluster) getWave() *apiv1.Wave {
-	wave, err := c.Operator.GetWave(c.t.Context(), &apiv1.GetWaveRequest{})
-	require.NoError(c.t, err)
+	wave, err := c.Operator.GetWave(c.T.Context(), &apiv1.GetWaveRequest{})
+	require.NoError(c.T, err)
 	return wave
 }
 
 func (c *testCluster) listWaveHosts(phases ...apiv1.WaveHostPhase) []*apiv1.WaveHost {
-	hosts, err := c.Operator.ListAllWaveHosts(c.t.Context(), &apiv1.ListWaveHostsRequest{Phases: phases})
-	require.NoError(c.t, err)
+	hosts, err := c.Operator.ListAllWaveHosts(c.T.Context(), &apiv1.ListWaveHostsRequest{Phases: phases})
+	require.NoError(c.T, err)
 	return hosts
 }
 
 func (c *testCluster) waitForPhase(phase apiv1.WaveHostPhase) {
-	c.t.Helper()
-	clustertest.WaitUntil(c.t, "a host is in "+phase.String(), func() bool { return len(c.listWaveHosts(phase)) > 0 })
+	c.T.Helper()
+	clustertest.WaitUntil(c.T, "a host is in "+phase.String(), func() bool { return len(c.listWaveHosts(phase)) > 0 })
 }

@@ -24,7 +24,7 @@ func TestDrainedHostHasNoVMMLeft(t *testing.T) {
 	c.fillHosts(1, 4)
 	for _, name := range []string{"host-0", "host-1", "host-0"} {
 		c.runCommand(0, "host drain %s --max-pause 30s", name)
-		require.True(t, c.getHost(name).IsSafeToReboot)
+		require.True(t, c.GetHost(name).IsSafeToReboot)
 		guestPIDs, err := c.ListGuestPIDs()
 		require.NoError(t, err)
 		require.Len(t, guestPIDs, 4)

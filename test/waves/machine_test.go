@@ -69,7 +69,7 @@ func TestDrainReportsOnlyOneMachineOfAQuorumSafe(t *testing.T) {
 	require.Contains(t, c.runCommand(1, "wave start %s", c.writeNames("store-0")), "shares its machine with host-0")
 	c.runCommand(0, "host drain host-0 --max-pause 30s")
 	require.Contains(t, c.runCommand(1, "host drain host-1"), "host-1 is not safe to reboot")
-	require.False(t, c.getHost("host-1").IsSafeToReboot)
+	require.False(t, c.GetHost("host-1").IsSafeToReboot)
 	c.runCommand(0, "host uncordon host-0")
 	require.Contains(t, c.runCommand(0, "host drain host-1"), "Safe to reboot: host-1")
 }
@@ -102,14 +102,14 @@ func TestCordonedMachinesOfAQuorumAreNotSafeTogether(t *testing.T) {
 	c := startSharedMachines(t)
 	c.runCommand(0, "host cordon host-1")
 	clustertest.WaitUntil(t, "host-1 waits only for a release", func() bool {
-		return strings.Contains(c.getHost("host-1").UnsafeReason, "`host drain host-1` releases it")
+		return strings.Contains(c.GetHost("host-1").UnsafeReason, "`host drain host-1` releases it")
 	})
 	c.runCommand(0, "host cordon host-2")
 	for _, name := range []string{"host-1", "host-2"} {
-		require.False(t, c.getHost(name).IsSafeToReboot)
+		require.False(t, c.GetHost(name).IsSafeToReboot)
 	}
 	require.Contains(t, c.runCommand(0, "host drain host-2"), "Safe to reboot: host-2")
-	require.False(t, c.getHost("host-1").IsSafeToReboot)
+	require.False(t, c.GetHost("host-1").IsSafeToReboot)
 	require.Contains(t, c.runCommand(0, "host list"), version.GetKernel())
 	require.Regexp(t, `Agent: +\S+`, c.runCommand(0, "host show host-1"))
 }

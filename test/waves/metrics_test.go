@@ -36,9 +36,9 @@ func waitForSample(t *testing.T, address, sample string) {
 }
 
 func (c *testCluster) enableControllerMetrics() (address string) {
-	address = findFreeAddress(c.t)
-	require.NoError(c.t, c.GetNode("controller-0").Restart(c.t.Context(), cluster.Program{
-		Binary: clustertest.Build(c.t), UnknownFlags: []string{"metrics-listen"}, Environment: []string{"DRAINLESS_CONTROLLER_METRICS_LISTEN=" + address},
+	address = findFreeAddress(c.T)
+	require.NoError(c.T, c.GetNode("controller-0").Restart(c.T.Context(), cluster.Program{
+		Binary: clustertest.Build(c.T), UnknownFlags: []string{"metrics-listen"}, Environment: []string{"DRAINLESS_CONTROLLER_METRICS_LISTEN=" + address},
 	}))
 	return address
 }
@@ -52,7 +52,7 @@ func TestMetricsShowLostAndStalledVMs(t *testing.T) {
 	waitForSample(t, controllerAddress, "drainless_wave_lost_vms 0")
 	waitForSample(t, controllerAddress, `drainless_controllers{state="connected"} 1`)
 	c.serveHooks(c.startWave(2, "--health-period 3s"), c.rebootHost, func() {
-		if host := c.getHost("host-0"); len(c.patchedHosts) > 0 && host.VmCount > host.IncomingCount {
+		if host := c.GetHost("host-0"); len(c.patchedHosts) > 0 && host.VmCount > host.IncomingCount {
 			c.rebootHost("host-0")
 		}
 	})

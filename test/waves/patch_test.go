@@ -34,7 +34,7 @@ func TestPatchThatCrashesHostsReachesOnlyTheFirstStage(t *testing.T) {
 					}
 				}
 				for _, name := range c.patchedHosts {
-					if host := c.getHost(name); host.VmCount > host.IncomingCount {
+					if host := c.GetHost(name); host.VmCount > host.IncomingCount {
 						c.rebootHost(name)
 					}
 				}
@@ -48,7 +48,7 @@ func TestPatchThatCrashesHostsReachesOnlyTheFirstStage(t *testing.T) {
 
 			c.runCommand(0, "vm start-lost --wave %016x", c.getWave().Id)
 			c.requireRunningCount(16)
-			require.Zero(t, c.getHost("host-0").VmCount)
+			require.Zero(t, c.GetHost("host-0").VmCount)
 		})
 	}
 }
@@ -58,7 +58,7 @@ func TestPatchedHostThatStaysDownHaltsTheWave(t *testing.T) {
 	c.fillHosts(3, 1)
 	wave := c.startWave(3, "--health-period 3s --stall-timeout 6s")
 	c.serveHooks(wave, c.rebootHost, func() {
-		if host := c.getHost("host-0"); len(c.patchedHosts) > 0 && host.IsConnected && host.VmCount > host.IncomingCount {
+		if host := c.GetHost("host-0"); len(c.patchedHosts) > 0 && host.IsConnected && host.VmCount > host.IncomingCount {
 			require.NoError(t, c.GetNode("host-0").PowerOff())
 		}
 	})
@@ -113,7 +113,7 @@ func TestPatchThatBreaksTheVMMReachesOnlyTheFirstStage(t *testing.T) {
 			}, nil)
 			require.Regexp(t, "State: +halted\nReason: .*host-0.*"+expected, wave.waitForExit(1))
 			require.Equal(t, []string{"host-0"}, c.patchedHosts)
-			require.True(t, c.getHost("host-0").IsCordoned)
+			require.True(t, c.GetHost("host-0").IsCordoned)
 			require.EqualValues(t, 5, c.getWave().QueuedCount)
 			require.Empty(t, c.listMigrations(apiv1.MigrationState_MIGRATION_STATE_ROLLED_BACK))
 			c.requireRunningCount(6 - firstHost)
@@ -122,7 +122,7 @@ func TestPatchThatBreaksTheVMMReachesOnlyTheFirstStage(t *testing.T) {
 }
 
 func (c *testCluster) partitionFromStores(host string) {
-	require.NoError(c.t, c.GetNode(host).UpdateFaults(c.t.Context(), func(settings *fault.Settings) {
+	require.NoError(c.T, c.GetNode(host).UpdateFaults(c.T.Context(), func(settings *fault.Settings) {
 		for index := range 3 {
 			settings.Links = append(settings.Links, fault.LinkFault{Peer: fmt.Sprint("store-", index), IsPartitioned: true})
 		}
@@ -135,14 +135,14 @@ func TestVMAvoidsADestinationWithoutStorageAndAStallHaltsTheWave(t *testing.T) {
 	c.partitionFromStores("host-1")
 	wave := c.startWave(1, "--attempts 1")
 	started := c.waitForHook()
-	require.Equal(t, "host-2", c.getVM("vm-0").Host)
+	require.Equal(t, "host-2", c.GetVM("vm-0").Host)
 	require.Equal(t, "host-1", c.listMigrations(apiv1.MigrationState_MIGRATION_STATE_REFUSED)[0].Destination)
 
 	c.partitionFromStores("host-2")
 	clustertest.WaitUntil(t, "the wave halts", func() bool { return c.getWave().State == apiv1.WaveState_WAVE_STATE_HALTED })
 	started.finish(0)
 	require.Regexp(t, "(?s)Reason: +VM vm-0 has stalled on host-2.*Suspect hosts: +host-2", wave.waitForExit(1))
-	require.Equal(t, apiv1.VmState_VM_STATE_STALLED, c.getVM("vm-0").State)
+	require.Equal(t, apiv1.VmState_VM_STATE_STALLED, c.GetVM("vm-0").State)
 }
 
 func TestFailureOfAnUntouchedHostDoesNotHaltTheWave(t *testing.T) {
@@ -180,9 +180,9 @@ func TestWaveOfTheReleaseContinuesAfterAnUpgrade(t *testing.T) {
 	c := startConfiguredCluster(t, cluster.Config{Size: cluster.Size{HostCount: 4, StoreCount: 3, ControllerCount: 1}, InitialProgram: clustertest.BuildRelease(t)})
 	c.fillHosts(4, 1)
 	require.Contains(t, c.startWave(4, "").waitForExit(1), "upgrade the controllers first")
-	c.binary = clustertest.BuildRelease(t).Binary
+	c.OperatorBinary = clustertest.BuildRelease(t).Binary
 	wave := c.startCommand("wave start --hook ./hook --health-period 100ms %s %s", tolerantFlags, c.writeHostList(4))
-	c.binary = ""
+	c.OperatorBinary = ""
 	current := cluster.Program{Binary: clustertest.Build(t)}
 	c.serveHooks(wave, func(host string) {
 		switch host {

@@ -136,7 +136,7 @@ func TestHostThatReturnsLateCanBeAcknowledged(t *testing.T) {
 	c.rebootHost("host-0")
 	c.runCommand(0, "wave acknowledge host-0")
 	c.runCommand(0, "wave status --watch")
-	require.False(t, c.getHost("host-0").IsCordoned)
+	require.False(t, c.GetHost("host-0").IsCordoned)
 }
 
 func TestCommandThatCouldMeanTwoWavesRequiresAnID(t *testing.T) {
@@ -148,7 +148,7 @@ func TestCommandThatCouldMeanTwoWavesRequiresAnID(t *testing.T) {
 		require.Regexp(t, "a wave id is required.*"+firstID, c.runCommand(2, "wave %s", name))
 	}
 	c.runCommand(0, "wave abort %s", firstID)
-	clustertest.WaitUntil(t, "the first wave has released its host", func() bool { return c.getHost("host-0").DrainId == 0 })
+	clustertest.WaitUntil(t, "the first wave has released its host", func() bool { return c.GetHost("host-0").DrainId == 0 })
 	require.Regexp(t, "State: +running", c.runCommand(0, "wave status"))
 }
 
@@ -165,7 +165,7 @@ func TestRebootDuringAHookDoesNotCountByDefault(t *testing.T) {
 		require.NoError(t, c.GetNode("controller-0").Start(t.Context()))
 		require.NoError(t, c.WaitUntilReady(t.Context()))
 		time.Sleep(observationTime)
-		require.True(t, c.getHost(started.host).IsCordoned)
+		require.True(t, c.GetHost(started.host).IsCordoned)
 		c.runCommand(1, "host uncordon %s", started.host)
 		release(started.host)
 	}
@@ -196,7 +196,7 @@ func TestHostWithAScheduledShutdownWaitsForIt(t *testing.T) {
 	clustertest.WaitUntil(t, "the host waits for its shutdown", isWaiting)
 	time.Sleep(3 * observationTime) // Three failed probes would fail the host.
 	require.True(t, isWaiting())
-	require.True(t, c.getHost("host-0").IsCordoned)
+	require.True(t, c.GetHost("host-0").IsCordoned)
 	c.GetNode("host-0").Kill()
 	require.NoError(t, os.Remove(schedulePath))
 	c.rebootHost("host-0")
@@ -206,9 +206,9 @@ func TestHostWithAScheduledShutdownWaitsForIt(t *testing.T) {
 func TestDrainFailsIfAnEmptiedHostWasUncordoned(t *testing.T) {
 	c := startCluster(t, 3)
 	c.GetNode("host-1").Kill()
-	clustertest.WaitUntil(t, "host-1 is disconnected", func() bool { return !c.getHost("host-1").IsConnected })
+	clustertest.WaitUntil(t, "host-1 is disconnected", func() bool { return !c.GetHost("host-1").IsConnected })
 	drain := c.startCommand("host drain host-0 host-1")
-	clustertest.WaitUntil(t, "host-0 is safe", func() bool { return c.getHost("host-0").IsSafeToReboot })
+	clustertest.WaitUntil(t, "host-0 is safe", func() bool { return c.GetHost("host-0").IsSafeToReboot })
 	c.runCommand(0, "host uncordon host-0")
 	require.NoError(t, c.GetNode("host-1").Start(t.Context()))
 	output := drain.waitForExit(1)

@@ -28,7 +28,7 @@ func TestHostWhoseVMsHaveNowhereToGoFailsUncordoned(t *testing.T) {
 	c.fillHosts(3, 1)
 	require.Regexp(t, `host-0 +vm-0 +there is no other .* host in pool "alone"`, c.runCommand(1, "wave plan %s", c.writeHostList(3)))
 	wave := c.startWave(3, "--stall-timeout 3s")
-	c.serveHooks(wave, c.rebootHost, func() { require.False(t, c.getHost("host-0").IsCordoned) })
+	c.serveHooks(wave, c.rebootHost, func() { require.False(t, c.GetHost("host-0").IsCordoned) })
 	require.Contains(t, wave.waitForExit(1), "2 of 3 done")
 	require.Contains(t, c.listWaveHosts()[0].Reason, "VM vm-0 has nowhere to go")
 }
@@ -45,7 +45,7 @@ func TestSmallVMsLeaveRoomForALargeOne(t *testing.T) {
 			}
 			c.runCommand(0, "wave plan %s", c.writeHostList(1))
 			c.runCommand(0, "%s --max-pause 30s", command)
-			require.Zero(t, c.getHost("host-0").VmCount)
+			require.Zero(t, c.GetHost("host-0").VmCount)
 		})
 	}
 }
@@ -70,8 +70,8 @@ func TestAbortAndUncordonCancelThrottledMigrations(t *testing.T) {
 			require.Len(t, migrations, 1)
 			require.Equal(t, apiv1.MigrationState_MIGRATION_STATE_CANCELLED, migrations[0].State)
 			require.Positive(t, migrations[0].Result.Metrics.MaxThrottle)
-			require.Equal(t, "host-0", c.getVM("busy").Host)
-			require.False(t, c.getHost("host-0").IsCordoned)
+			require.Equal(t, "host-0", c.GetVM("busy").Host)
+			require.False(t, c.GetHost("host-0").IsCordoned)
 		})
 	}
 }
@@ -89,8 +89,8 @@ func TestGroupWaitsForABusyHostInAnUnusedRack(t *testing.T) {
 	c.serveHooks(wave, c.rebootHost, nil)
 	wave.waitForExit(0)
 	require.Equal(t, "another", c.listMigrations()[0].VmName)
-	require.Equal(t, "host-3", c.getVM("another").Host)
-	require.Equal(t, "host-3", c.getVM("db-0").Host)
+	require.Equal(t, "host-3", c.GetVM("another").Host)
+	require.Equal(t, "host-3", c.GetVM("db-0").Host)
 }
 
 func TestSlowHostLeavesSlotsToTheOthers(t *testing.T) {
@@ -104,8 +104,8 @@ func TestSlowHostLeavesSlotsToTheOthers(t *testing.T) {
 				c.createVM(fmt.Sprint("small-", index), fmt.Sprint("host-", 1+index%2), "")
 			}
 			c.runCommand(0, "%s --concurrency 4 --bandwidth 4MiB --max-pause 30s --no-wait", command)
-			clustertest.WaitUntil(t, "host-1 and host-2 are safe", func() bool { return c.getHost("host-1").IsSafeToReboot && c.getHost("host-2").IsSafeToReboot })
-			require.EqualValues(t, 4, c.getHost("host-0").VmCount)
+			clustertest.WaitUntil(t, "host-1 and host-2 are safe", func() bool { return c.GetHost("host-1").IsSafeToReboot && c.GetHost("host-2").IsSafeToReboot })
+			require.EqualValues(t, 4, c.GetHost("host-0").VmCount)
 		})
 	}
 }

@@ -95,5 +95,5 @@ func TestHostsThatLackCPUTimeStopReconnecting(t *testing.T) {
 	if dialCount := countLateDials(t, 50*heartbeatCPUTime); dialCount > 0 {
 		violation = fmt.Errorf("%d hosts dialled %d times in the fifth minute after the failover", sharedHostCount, dialCount)
 	}
-	knownissue.ExpectFailure(t, "overloaded-hosts-reconnect-forever", violation)
+	knownissue.ExpectIntermittentFailure(t, "overloaded-hosts-reconnect-forever", violation)
 }

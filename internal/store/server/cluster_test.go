@@ -21,6 +21,7 @@ import (
 	"drainless/internal/store/client"
 	"drainless/internal/store/pool"
 	"drainless/internal/testing/fault"
+	"drainless/internal/testing/poll"
 	"drainless/internal/testing/storehooks"
 )
 
@@ -28,7 +29,7 @@ const testTimeout = 60 * time.Second
 
 func waitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
-	require.Eventually(t, condition, testTimeout, 2*time.Millisecond, description)
+	poll.UntilTimeout(t, testTimeout, 2*time.Millisecond, description, condition)
 }
 
 func receiveValue[T any](t testing.TB, values <-chan T) T {

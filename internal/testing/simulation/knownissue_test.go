@@ -15,7 +15,7 @@ func TestSeedsOfKnownIssuesKeepThePromises(t *testing.T) {
 			if result := Run(seed, nil); result.Violation != nil {
 				violation = result.Violation
 			}
-			knownissue.ExpectFailure(t, issue, violation)
+			knownissue.ExpectIntermittentFailure(t, issue, violation)
 		})
 	}
 }

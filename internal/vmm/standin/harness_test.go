@@ -28,6 +28,7 @@ import (
 	"drainless/internal/testing/history"
 	"drainless/internal/testing/history/catalog"
 	"drainless/internal/testing/history/check"
+	"drainless/internal/testing/poll"
 	"drainless/internal/virtio/blk"
 	"drainless/internal/virtio/blk/blktest"
 	"drainless/internal/virtio/vhostuser"
@@ -170,10 +171,7 @@ func (vm *testVM) shuffleCompletions() (stop func()) {
 
 func (vm *testVM) waitUntil(description string, isMet func() bool) {
 	vm.t.Helper()
-	for !isMet() {
-		require.NoError(vm.t, vm.ctx.Err(), "waiting until %s", description)
-		time.Sleep(time.Millisecond)
-	}
+	poll.Until(vm.ctx, vm.t, time.Millisecond, description, isMet)
 }
 
 func (vm *testVM) checkHistory() *check.Report {

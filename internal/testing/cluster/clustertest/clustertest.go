@@ -28,14 +28,18 @@ var (
 )
 
 // Main is the body of TestMain in a package that uses this one. It runs the
-// tests and removes the executables afterwards.
+// tests, fails if they leak a process, and removes the executables.
 func Main(m *testing.M) {
 	var err error
 	if buildRoot, err = os.MkdirTemp("", "drainless-build-"); err != nil {
 		panic(err)
 	}
-	defer os.RemoveAll(buildRoot)
-	m.Run()
+	exitCode := m.Run()
+	if killLeakedProcesses(buildRoot) > 0 {
+		exitCode = 1
+	}
+	_ = os.RemoveAll(buildRoot)
+	os.Exit(exitCode)
 }
 
 // Build returns the path of a drainless executable with the build tags, beside

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"drainless/internal/testing/cluster"
 )
 
@@ -18,4 +20,27 @@ func NewOperatorCommand(ctx context.Context, t testing.TB, c *cluster.Cluster, a
 		"DRAINLESS_CONTROLLERS="+strings.Join(c.Plan.GetControllerAddresses(), ","),
 		"DRAINLESS_PKI_DIRECTORY="+filepath.Join(filepath.Dir(c.Nodes[0].CredentialsDirectory), c.Transport.Identity().Name))
 	return command
+}
+
+// NewCommand returns a command of c.OperatorBinary.
+func (c *Fixture) NewCommand(ctx context.Context, arguments ...string) *exec.Cmd {
+	command := NewOperatorCommand(ctx, c.T, c.Cluster, arguments...)
+	command.Path = c.OperatorBinary
+	return command
+}
+
+// TryCommand returns a command's combined output. It also works in a cleanup function.
+func (c *Fixture) TryCommand(arguments ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(c.Context), c.Timeout)
+	defer cancel()
+	output, err := c.NewCommand(ctx, arguments...).CombinedOutput()
+	return string(output), err
+}
+
+// RunCommand returns the combined output of a command that must succeed.
+func (c *Fixture) RunCommand(arguments ...string) string {
+	c.T.Helper()
+	output, err := c.TryCommand(arguments...)
+	require.NoError(c.T, err, "%s:\n%s", arguments, output)
+	return output
 }

@@ -1,0 +1,79 @@
+package handoff
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/testing/cluster"
+	"drainless/internal/testing/cluster/clustertest"
+	"drainless/internal/testing/fault"
+)
+
+func TestFrozenDestinationCausesRollback(t *testing.T) {
+	c := clustertest.StartLoaded(t, cluster.Config{})
+	destination := c.GetNode("host-1")
+	frozen := c.OnPhase(fault.PhasePaused, func() { assert.NoError(t, destination.Signal(syscall.SIGSTOP)) })
+	id := c.StartMigration("host-1", 2*time.Second)
+	c.WaitForSignal("the destination is frozen", frozen)
+	migration := c.WaitForMigration(id, apiv1.MigrationState_MIGRATION_STATE_ROLLED_BACK)
+	require.Contains(t, migration.Reason, "pause deadline")
+	c.RequireProgress()
+
+	require.NoError(t, destination.Signal(syscall.SIGCONT))
+	c.WaitForGuestCount(1)
+	require.Equal(t, "host-0", c.GetVM(clustertest.VMName).Host)
+	c.FinishAndCheck()
+}
+
+func TestUnreachableDestinationOrQuorumIsRefused(t *testing.T) {
+	c := clustertest.StartLoaded(t, cluster.Config{})
+	requireRefusal := func(expectedReason string) {
+		migration := c.WaitForMigration(c.StartMigration("host-1", clustertest.WaitTimeout), apiv1.MigrationState_MIGRATION_STATE_REFUSED)
+		require.Contains(t, migration.Reason, expectedReason)
+		require.Zero(t, migration.Result.Metrics.PauseNs)
+		c.WaitForGuestCount(1)
+		c.RequireProgress()
+	}
+	c.PartitionNode("host-1", storeNames[:2]...)
+	requireRefusal("quorum is unreachable")
+	c.OnPhase(fault.PhasePrepare, c.GetNode("host-1").Kill)
+	requireRefusal("host-1 is unreachable")
+	c.FinishAndCheck()
+}
+
+func TestRestartedAgentReplaysWithoutAController(t *testing.T) {
+	c := clustertest.StartLoaded(t, cluster.Config{})
+	controller, host := c.GetNodes(pki.RoleController)[0], c.GetNode("host-0")
+	controller.Kill()
+	for range 3 {
+		host.Kill()
+		require.NoError(t, host.Start(c.Context))
+		expectedCount := c.CountCompletions() + 2*clustertest.FullDepth
+		c.WaitUntil("the guest completes requests", func() bool { return c.CountCompletions() > expectedCount })
+	}
+	require.NoError(t, controller.Start(c.Context))
+	require.Empty(t, c.FinishAndCheck().LostGuests)
+}
+
+func TestWronglyConfirmedHostIsFencedAndStopsItsVM(t *testing.T) {
+	c := clustertest.StartLoaded(t, cluster.Config{})
+	c.PartitionNode("host-0", "controller-0")
+	c.PartitionNode("controller-0", "host-0")
+	c.WaitUntil("host-0 is disconnected", func() bool { return !c.GetVM(clustertest.VMName).IsHostConnected })
+	_, err := c.Operator.ConfirmHostDown(c.Context, &apiv1.ConfirmHostDownRequest{Name: "host-0"})
+	require.NoError(t, err)
+	_, err = c.Operator.StartVm(c.Context, &apiv1.StartVmRequest{Name: clustertest.VMName, Host: "host-1", Wait: true})
+	require.NoError(t, err)
+
+	// No controller can reach host-0, so only the replicas' rejection stops its guest.
+	c.WaitForGuestCount(1)
+	c.RequireProgress()
+	require.Equal(t, "host-1", c.GetVM(clustertest.VMName).Host)
+	require.Positive(t, c.FinishAndCheck().RejectedWriteCount)
+}
