@@ -52,7 +52,7 @@ func (v *vm) hasHeldCopy() bool {
 // an operator can tell that nobody needs them.
 func (c *Core) stopHeldCopies(placeholder *vm, wait bool) Query[*apiv1.Vm] {
 	placeholder.stopsHeldCopies = true
-	c.vmQueue.push(placeholder)
+	c.vmQueue.Push(placeholder)
 	sessions := map[*host]Session{}
 	holders := slices.Clone(placeholder.reporters)
 	for _, h := range holders {
@@ -111,7 +111,7 @@ func (c *Core) reconcileUnknownVM(placeholder *vm) {
 			placeholder.Reason = reason
 			c.config.Logger.Warn("a VM that has no record cannot be adopted", "host", h.Name, "vm_id", formatID(vmID), "reason", reason)
 		}
-		c.scheduleReconcile(placeholder, c.now.Add(adoptionRetryDelay))
+		c.scheduleReconcile(placeholder, c.clock.Now().Add(adoptionRetryDelay))
 	}
 	if len(placeholder.reporters) == 0 {
 		placeholder.isDeleted = true
@@ -129,7 +129,7 @@ func (c *Core) indexGrantedDisks(placeholder *vm, h *host, assignment *nodepb.As
 		placeholder.hasShownGrant, c.unknownVMsByDisk[spec.Id] = true, addItem(c.unknownVMsByDisk[spec.Id], report.VmId)
 		if d := c.disks[spec.Id]; d != nil && d.vm != nil && report.GrantNumber > d.getRecordedGrantNumber() {
 			d.vm.unrecordedStopNumber = max(d.vm.unrecordedStopNumber, report.GrantNumber)
-			c.vmQueue.push(d.vm)
+			c.vmQueue.Push(d.vm)
 		}
 	}
 }
@@ -151,9 +151,9 @@ func (c *Core) requireDescription(v *vm, h *host) *nodepb.CommandReply {
 // attempt may take the VM to have none. A host that does not answer delays them by arrivalDelay.
 func (c *Core) isAwaitingDescription(v *vm) bool {
 	for _, k := range v.calls {
-		if k.kind == callDescribe && k.isRequired && k.reply == nil && !c.isDeadlineReached(k.createTime.Add(arrivalDelay)) && !c.isClaimOverdue(v, k.host) {
+		if k.kind == callDescribe && k.isRequired && k.reply == nil && !c.clock.IsDeadlineReached(k.createTime.Add(arrivalDelay)) && !c.isClaimOverdue(v, k.host) {
 			v.waitReason = k.host.Name + " reports a copy of the VM, and has yet to show its grant"
-			c.scheduleReconcile(v, c.now.Add(blockedStartInterval))
+			c.scheduleReconcile(v, c.clock.Now().Add(blockedStartInterval))
 			return true
 		}
 	}
@@ -210,7 +210,7 @@ func (c *Core) adoptVM(placeholder *vm, h *host, assignment *nodepb.Assignment) 
 		spec.Disks[index].Name = c.disks[value.Id].Name
 	}
 	v := c.addVM(&record.Vm{
-		Spec: spec, CreateUnixNs: c.now.UnixNano(), IsActive: true, AutoRestart: assignment.AutoRestart,
+		Spec: spec, CreateUnixNs: c.clock.Now().UnixNano(), IsActive: true, AutoRestart: assignment.AutoRestart,
 		Owner: h.getFacts(placeholder).GetHolder(),
 	})
 	c.attachDisks(v)
@@ -253,7 +253,7 @@ func (c *Core) verifyAssignment(h *host, report *nodepb.CopyReport, assignment *
 		case known != nil && known.LastGrantNumber >= report.GrantNumber:
 			return nil, fmt.Errorf("disk %q has had grant %d, and the copy has %d", known.Name, known.LastGrantNumber, report.GrantNumber)
 		}
-		value := &record.Disk{Id: diskSpec.Id, Name: diskSpec.Name, SizeBytes: diskSpec.SizeBytes, CreateUnixNs: c.now.UnixNano()}
+		value := &record.Disk{Id: diskSpec.Id, Name: diskSpec.Name, SizeBytes: diskSpec.SizeBytes, CreateUnixNs: c.clock.Now().UnixNano()}
 		if err := c.storage.RestoreSegments(value, assignment.Disks[index].Segments); err != nil {
 			return nil, err
 		}

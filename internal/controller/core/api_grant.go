@@ -30,7 +30,7 @@ func (c *Core) GrantDisk(request *apiv1.GrantDiskRequest, operatorName string) (
 		return nil, err
 	}
 	grant := vdisk.Grant{Disk: vdisk.ID(d.Id), Number: c.reserveDiskGrant(d, 0), Host: vdisk.GetOperatorHolder(operatorName), Attempt: c.newID()}
-	d.OperatorGrantNumber, d.renewalTime = grant.Number, c.now
+	d.OperatorGrantNumber, d.renewalTime = grant.Number, c.clock.Now()
 	c.skipUnusedGrant(grant.Number, d.listSiblings())
 	c.endGroup()
 	return &apiv1.GrantDiskResponse{
@@ -112,7 +112,7 @@ func (c *Core) RenewDiskGrant(request *apiv1.RenewDiskGrantRequest) (*apiv1.Rene
 	if err != nil {
 		return nil, err
 	}
-	d.renewalTime = c.now
+	d.renewalTime = c.clock.Now()
 	if request.ImportDataBytes == nil {
 		return &apiv1.RenewDiskGrantResponse{}, nil
 	}
@@ -130,8 +130,8 @@ func (c *Core) RenewDiskGrant(request *apiv1.RenewDiskGrantRequest) (*apiv1.Rene
 
 // expireImport releases the space of an import once it no longer renews its grant.
 func (c *Core) expireImport(d *disk) {
-	if deadline := d.renewalTime.Add(operatorGrantTimeout); deadline.After(c.now) {
-		c.schedule(deadline, func() { c.expireImport(d) })
+	if deadline := d.renewalTime.Add(operatorGrantTimeout); deadline.After(c.clock.Now()) {
+		c.clock.Schedule(deadline, func() { c.expireImport(d) })
 	} else {
 		d.EndImport()
 	}
@@ -176,7 +176,7 @@ func (c *Core) hasGrantEnded(d *disk, grantNumber uint32) bool {
 }
 
 func (c *Core) isOperatorGrantOverdue(d *disk) bool {
-	return c.now.Sub(cmp.Or(d.renewalTime, c.startTime)) >= operatorGrantTimeout
+	return c.clock.Now().Sub(cmp.Or(d.renewalTime, c.startTime)) >= operatorGrantTimeout
 }
 
 // saveStoreState keeps the latest positions that the users of a disk were acknowledged,

@@ -61,7 +61,7 @@ func (c *Core) setCordoned(h *host, isCordoned bool) {
 	}
 	c.saveHost(h)
 	c.updatePlacement(h)
-	c.hostQueue.push(h)
+	c.hostQueue.Push(h)
 }
 
 // CordonHosts implements the operator API.
@@ -124,7 +124,7 @@ func (c *Core) DrainHosts(request *apiv1.DrainHostsRequest) (query Query[*apiv1.
 			c.evictWaves(false)
 			w = c.addWave(&record.Wave{Drain: &apiv1.Drain{
 				Id: waveID, Options: request.Options, Concurrency: cmp.Or(request.Concurrency, defaultConcurrency),
-				Synchronized: request.Synchronized, StartUnixNs: c.now.UnixNano(), HostCount: uint32(hostCount),
+				Synchronized: request.Synchronized, StartUnixNs: c.clock.Now().UnixNano(), HostCount: uint32(hostCount),
 			}})
 		}
 		c.skipWaveHost(h, "an operator drained the host")

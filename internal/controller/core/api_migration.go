@@ -52,7 +52,7 @@ func (c *Core) MigrateVM(request *apiv1.MigrateVmRequest) (Query[*apiv1.MigrateV
 			RequestId: requestID, Destination: request.Destination, Options: request.Options,
 			RemainingAttemptCount: cmp.Or(request.MaxAttemptCount, defaultMaxAttemptCount),
 		}
-		v.FailedAttemptCount, v.Reason, v.retryTime, v.placementDeadline = 0, "", c.now, time.Time{}
+		v.FailedAttemptCount, v.Reason, v.retryTime, v.placementDeadline = 0, "", c.clock.Now(), time.Time{}
 		c.save(v.Vm)
 		return nil
 	})
@@ -180,7 +180,7 @@ func (c *Core) CancelMigration(request *apiv1.CancelMigrationRequest) (query Que
 			v.Move = nil
 			c.save(v.Vm)
 		}
-		c.vmQueue.push(v)
+		c.vmQueue.Push(v)
 		if open := v.attempt; open == a || open != nil && hasRetries {
 			c.requestCancellation(open)
 			return open.Id, nil

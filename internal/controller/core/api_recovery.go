@@ -126,7 +126,7 @@ func (c *Core) adoptDisk(survey *segments.Survey, request *apiv1.AdoptDiskReques
 	if err := c.validateNewDiskName(request.Name); err != nil {
 		return err
 	}
-	value := &record.Disk{Id: request.DiskId, Name: request.Name, CreateUnixNs: c.now.UnixNano(), IsIncomplete: survey.IsIncomplete()}
+	value := &record.Disk{Id: request.DiskId, Name: request.Name, CreateUnixNs: c.clock.Now().UnixNano(), IsIncomplete: survey.IsIncomplete()}
 	if err := survey.RestoreSegments(value); err != nil {
 		return status.Error(codes.NotFound, err.Error())
 	}

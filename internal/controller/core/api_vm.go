@@ -38,7 +38,7 @@ func (c *Core) mutateVM(requestID uint64, name string, mutate func(*vm) error) (
 		if err != nil {
 			return 0, err
 		}
-		c.vmQueue.push(v)
+		c.vmQueue.Push(v)
 		return v.Spec.Id, mutate(v)
 	})
 }
@@ -79,7 +79,7 @@ func (c *Core) CreateVM(request *apiv1.CreateVmRequest) (Query[*apiv1.Vm], error
 		if h := c.hosts[request.Host]; h != nil && spec.Pool == "" {
 			spec.Pool = h.getPool()
 		}
-		value := &record.Vm{Spec: spec, CreateUnixNs: c.now.UnixNano(), AutoRestart: request.AutoRestart}
+		value := &record.Vm{Spec: spec, CreateUnixNs: c.clock.Now().UnixNano(), AutoRestart: request.AutoRestart}
 		if err := c.checkPlacement(&vm{Vm: value, vmSchedule: vmSchedule{group: c.groups[spec.Group]}}, request.Host); err != nil {
 			return 0, err
 		}
@@ -331,7 +331,7 @@ func (c *Core) ControlGuest(request *apiv1.ControlGuestRequest) (query Query[*ap
 	if err := c.checkConsoleInput(v, request); err != nil {
 		return query, err
 	}
-	deadline := c.now.Add(guestCallTimeout)
+	deadline := c.clock.Now().Add(guestCallTimeout)
 	k := &call{vm: v}
 	lastError := "its host has not answered"
 	var consoleLogID uint64
@@ -352,11 +352,11 @@ func (c *Core) ControlGuest(request *apiv1.ControlGuestRequest) (query Query[*ap
 		switch {
 		case v.isDeleted || !v.IsActive && v.attempt == nil && v.Start == nil:
 			return nil, true, newStateError("VM %q is not running: %s", request.Name, cmp.Or(reason, "it is stopped"))
-		case c.isDeadlineReached(deadline):
+		case c.clock.IsDeadlineReached(deadline):
 			return nil, true, newStateError("VM %q has not answered within %s: %s", request.Name, guestCallTimeout, cmp.Or(reason, lastError))
 		case k.reply != nil:
 			lastError = k.reply.Error
-			if retryTime := k.replyTime.Add(guestCallRetryDelay); !c.isDeadlineReached(retryTime) {
+			if retryTime := k.replyTime.Add(guestCallRetryDelay); !c.clock.IsDeadlineReached(retryTime) {
 				c.scheduleReconcile(v, retryTime)
 				return nil, false, nil
 			}

@@ -121,7 +121,7 @@ func (c *Core) StartWave(request *apiv1.StartWaveRequest) (query Query[*apiv1.Wa
 			c.evictWaves(true)
 			policy.Rollout = cmp.Or(policy.Rollout, formatID(waveID))
 			w = c.addWave(&record.Wave{Policy: policy, State: waveRunning, Drain: &apiv1.Drain{
-				Id: waveID, Options: policy.Options, Concurrency: policy.Concurrency, StartUnixNs: c.now.UnixNano(), HostCount: uint32(len(hosts)),
+				Id: waveID, Options: policy.Options, Concurrency: policy.Concurrency, StartUnixNs: c.clock.Now().UnixNano(), HostCount: uint32(len(hosts)),
 			}})
 			provenCount := c.countRolloutProofs(policy.Rollout, hosts)
 			w.stored.InheritedProvenCount = uint32(provenCount)
@@ -139,7 +139,7 @@ func (c *Core) StartWave(request *apiv1.StartWaveRequest) (query Query[*apiv1.Wa
 				c.setWave(h, w)
 			}
 		}
-		c.waveQueue.push(w)
+		c.waveQueue.Push(w)
 		return w.Id, nil
 	})
 	if err != nil {

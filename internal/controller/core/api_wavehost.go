@@ -44,7 +44,7 @@ func (c *Core) ClaimWaveHosts(request *apiv1.ClaimWaveHostsRequest) (*apiv1.Clai
 	}
 	for _, name := range request.RunningNames {
 		if member, _ := w.patch.members.Get(name); member != nil {
-			member.host.hookReportTime = c.now
+			member.host.hookReportTime = c.clock.Now()
 		}
 	}
 	claimID := cmp.Or(request.RequestId, c.newID())
@@ -64,8 +64,8 @@ func (c *Core) ClaimWaveHosts(request *apiv1.ClaimWaveHostsRequest) (*apiv1.Clai
 		if h := member.host; w.isRunning() && len(response.Names) < int(request.MaxCount) && c.findUnsafeCause(h) == nil {
 			// A reboot before the hook does not count.
 			c.releaseMachine(h)
-			h.Maintenance.HookClaimId, h.Maintenance.HookRunner, h.hookReportTime = claimID, truncateReason(request.Runner), c.now
-			member.stored.ClaimId, member.timeoutStart = claimID, c.now
+			h.Maintenance.HookClaimId, h.Maintenance.HookRunner, h.hookReportTime = claimID, truncateReason(request.Runner), c.clock.Now()
+			member.stored.ClaimId, member.timeoutStart = claimID, c.clock.Now()
 			c.setPhase(member, hostPatching)
 			c.updateReleaseMark(h)
 			c.endGroup()
@@ -140,7 +140,7 @@ func (c *Core) applyAcknowledgement(h *host, failure string) {
 	case failure != "":
 		c.failWaveHost(member, "the patch failed: "+failure)
 	case member.Phase == hostFailed:
-		member.Reason, member.EndUnixNs, member.timeoutStart = "", 0, c.now
+		member.Reason, member.EndUnixNs, member.timeoutStart = "", 0, c.clock.Now()
 		c.startHealthCheck(member)
 		c.setWave(h, member.wave)
 		c.updateRollout()

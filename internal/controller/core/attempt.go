@@ -82,7 +82,7 @@ func (c *Core) openAttempt(v *vm, a *attempt) {
 		c.setSlot(a, slotPreparing)
 	}
 	c.updateIndexes(v)
-	c.vmQueue.push(v)
+	c.vmQueue.Push(v)
 }
 
 // startAttempt issues the grant of a handoff to destination. migration names what asked for it.
@@ -96,7 +96,7 @@ func (c *Core) createAttempt(v *vm, migration *apiv1.Migration) *attempt {
 	migration.Sequence = c.lastSequence + 1
 	migration.VmId, migration.VmName, migration.Source = v.Spec.Id, v.Spec.Name, v.Owner.Host
 	migration.AttemptNumber = v.FailedAttemptCount + 1
-	migration.State, migration.StartUnixNs = migrationInProgress, c.now.UnixNano()
+	migration.State, migration.StartUnixNs = migrationInProgress, c.clock.Now().UnixNano()
 	a := c.addAttempt(&record.Attempt{Migration: migration, SourceBootId: v.Owner.BootId})
 	c.save(a.stored)
 	c.evictAttempts()
@@ -138,7 +138,7 @@ func (c *Core) applyResult(h *host, result *apiv1.AttemptResult) {
 			c.noteRefusedGrant(v, a.GrantNumber, result.HighestGrantNumber)
 		}
 		c.noteReportedGrant(v, h, max(result.GrantNumber, result.HighestGrantNumber))
-		c.vmQueue.push(v)
+		c.vmQueue.Push(v)
 	}
 	if a := c.attempts[result.AttemptId]; a != nil && a.Source == h.Name {
 		isNew := a.Result == nil
@@ -236,7 +236,7 @@ func (c *Core) advanceSource(v *vm, a *attempt) bool {
 	}
 	k := c.requireCall(v, callKey{host: source, kind: callMigrate, number: a.Id})
 	if isReported {
-		k.session, k.sendTime = source.session, c.now
+		k.session, k.sendTime = source.session, c.clock.Now()
 	} else if a.destination == nil {
 		return source.isConnected()
 	}
@@ -260,12 +260,12 @@ func (c *Core) advanceSource(v *vm, a *attempt) bool {
 	}
 	deadline := k.sendTime.Add(silentSourceTimeout)
 	c.scheduleReconcile(v, deadline)
-	return c.isDeadlineReached(deadline)
+	return c.clock.IsDeadlineReached(deadline)
 }
 
 // hasTimedOut reports whether an attempt has been open for Config.AttemptTimeout.
 func (c *Core) hasTimedOut(a *attempt) bool {
-	return c.config.AttemptTimeout > 0 && c.isDeadlineReached(c.getAttemptDeadline(a))
+	return c.config.AttemptTimeout > 0 && c.clock.IsDeadlineReached(c.getAttemptDeadline(a))
 }
 
 func (c *Core) getAttemptDeadline(a *attempt) time.Time {
@@ -276,7 +276,7 @@ func (c *Core) getAttemptDeadline(a *attempt) time.Time {
 func (c *Core) requestCancellation(a *attempt) {
 	a.stored.IsCancelRequested = true
 	c.save(a.stored)
-	c.vmQueue.push(c.vms[a.VmId])
+	c.vmQueue.Push(c.vms[a.VmId])
 }
 
 // settleDestination closes an attempt with a settled source once its destination is settled too.
@@ -304,20 +304,21 @@ func (c *Core) settleDestination(v *vm, a *attempt) {
 }
 
 func (c *Core) closeAttempt(v *vm, a *attempt, state apiv1.MigrationState, reason string) {
-	a.State, a.Reason, a.EndUnixNs = state, reason, c.now.UnixNano()
+	a.State, a.Reason, a.EndUnixNs = state, reason, c.clock.Now().UnixNano()
 	a.Phase = apiv1.HandoffPhase_HANDOFF_PHASE_UNSPECIFIED
 	v.attempt = nil
 	c.noteFailedGrant(v, a)
 	c.openAttempts.Delete(a.Sequence)
 	if outgoingID := c.getOwnerReport(v).GetOutgoingAttemptId(); outgoingID != 0 && outgoingID != a.Id {
 		// The owner's unexpected attempt could not be handled while this one was open.
-		c.vmQueue.push(v)
+		c.vmQueue.Push(v)
 	}
 	v.HasUnconfirmedCopy = v.HasUnconfirmedCopy || a.source.IsConfirmedDown || a.destination != nil && a.destination.IsConfirmedDown
 	c.save(a.stored)
 	c.save(v.Vm)
 	if c.config.OnAttemptEnded != nil && !a.isReopened {
-		c.endedAttempts = append(c.endedAttempts, proto.CloneOf(a.Migration))
+		ended := proto.CloneOf(a.Migration)
+		c.writes.RunAfterWrite(func() { c.config.OnAttemptEnded(ended) })
 	}
 	if a.Result != nil {
 		c.acknowledgeResult(a.source, a.Result)

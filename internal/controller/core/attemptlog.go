@@ -112,7 +112,7 @@ func (c *Core) archiveAttempts() {
 func (c *Core) deleteResidentAttempt(sequence uint64) {
 	a, _ := c.residentAttempts.Delete(sequence)
 	delete(c.attempts, a.Id)
-	c.deleteRecord(a.stored)
+	c.writes.Delete(a.stored)
 }
 
 // evictAttempts deletes the oldest final attempts beyond Config.MigrationHistory.
@@ -139,8 +139,8 @@ func (c *Core) evictAttempts() {
 			c.deleteResidentAttempt(oldest.Sequence)
 		case oldestArchive != nil && len(oldestArchive.AttemptIds) <= excessCount:
 			c.archives.Remove(oldestArchive)
-			c.deleteRecord(oldestArchive)
-			c.deleteRecord(&record.ArchiveContent{LastSequence: oldestArchive.LastSequence})
+			c.writes.Delete(oldestArchive)
+			c.writes.Delete(&record.ArchiveContent{LastSequence: oldestArchive.LastSequence})
 		default:
 			return
 		}

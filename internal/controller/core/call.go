@@ -57,7 +57,7 @@ func (c *Core) requireCall(v *vm, key callKey) *call {
 	index := slices.IndexFunc(v.calls, func(k *call) bool { return k.callKey == key })
 	if index < 0 {
 		index = len(v.calls)
-		v.calls = append(v.calls, &call{callKey: key, vm: v, createTime: c.now})
+		v.calls = append(v.calls, &call{callKey: key, vm: v, createTime: c.clock.Now()})
 	}
 	v.calls[index].isRequired = true
 	return v.calls[index]
@@ -78,7 +78,7 @@ func (c *Core) dropUnrequiredCalls(v *vm) {
 // sendOnce sends a command that has no reply, unless this session has had it.
 func (c *Core) sendOnce(k *call, build func() *nodepb.HostCommand) {
 	if k.host.isConnected() && !k.isSent() {
-		k.session, k.sendTime = k.host.session, c.now
+		k.session, k.sendTime = k.host.session, c.clock.Now()
 		c.sendToHost(k.host, build())
 	}
 }
@@ -105,7 +105,7 @@ func (c *Core) sendRequest(k *call, build func() *nodepb.HostCommand) {
 func (c *Core) sendUntilSuccess(k *call, build func() *nodepb.HostCommand) {
 	if k.reply.GetError() != "" {
 		retryTime := k.replyTime.Add(callRetryDelay)
-		if c.scheduleReconcile(k.vm, retryTime); c.isDeadlineReached(retryTime) {
+		if c.scheduleReconcile(k.vm, retryTime); c.clock.IsDeadlineReached(retryTime) {
 			k.reply, k.session = nil, 0
 		}
 	}
@@ -117,7 +117,7 @@ func (c *Core) sendUntilSuccess(k *call, build func() *nodepb.HostCommand) {
 func (c *Core) requireRevocation(v *vm, h *host, grantNumber uint32, discardReleased bool, delay time.Duration) *call {
 	k := c.requireCall(v, callKey{host: h, kind: callRevoke, number: uint64(grantNumber), force: discardReleased})
 	sendTime := k.createTime.Add(delay)
-	if c.scheduleReconcile(v, sendTime); c.isDeadlineReached(sendTime) {
+	if c.scheduleReconcile(v, sendTime); c.clock.IsDeadlineReached(sendTime) {
 		c.sendUntilSuccess(k, func() *nodepb.HostCommand { return newRevokeCommand(v.Spec.Id, grantNumber, discardReleased) })
 	}
 	return k
@@ -128,7 +128,7 @@ func (c *Core) requireStop(v *vm, h *host, grantNumber uint32, request *record.S
 	k := c.requireCall(v, callKey{host: h, kind: callStop, number: uint64(grantNumber), force: request.Force})
 	c.sendUntilSuccess(k, func() *nodepb.HostCommand {
 		stop := newStopCommand(v.Spec.Id, grantNumber, request.Force)
-		stop.GetStop().TimeoutNs = max(0, request.DeadlineUnixNs-c.now.UnixNano())
+		stop.GetStop().TimeoutNs = max(0, request.DeadlineUnixNs-c.clock.Now().UnixNano())
 		return stop
 	})
 	return k
@@ -137,7 +137,7 @@ func (c *Core) requireStop(v *vm, h *host, grantNumber uint32, request *record.S
 func (c *Core) sendToHost(h *host, hostCommand *nodepb.HostCommand) {
 	if h.isConnected() {
 		hostCommand.Term = c.config.Term
-		c.commands = append(c.commands, command{session: h.session, toHost: hostCommand})
+		c.writes.SendToHost(h.session, hostCommand)
 	}
 }
 

@@ -47,14 +47,14 @@ func (c *Core) noteClaim(v *vm, h *host, report *nodepb.CopyReport) {
 		if v.claims == nil {
 			v.claims = map[*host]claim{}
 		}
-		v.claims[h] = claim{session: h.session, reportTime: c.now}
+		v.claims[h] = claim{session: h.session, reportTime: c.clock.Now()}
 	}
 }
 
 // isClaimOverdue reports whether h has had arrivalDelay to prove its copy of v, or to end it.
 func (c *Core) isClaimOverdue(v *vm, h *host) bool {
 	first, exists := v.claims[h]
-	return exists && first.session == h.session && c.isDeadlineReached(first.reportTime.Add(arrivalDelay))
+	return exists && first.session == h.session && c.clock.IsDeadlineReached(first.reportTime.Add(arrivalDelay))
 }
 
 // findClaimant returns a host that reports the right to run v and whose claim is not overdue, or nil.

@@ -41,7 +41,7 @@ func (c *Core) queueStart(v *vm, requestedHost string) {
 	v.Start = &record.StartRequest{RequestedHost: requestedHost}
 	v.retryTime = time.Time{}
 	c.save(v.Vm)
-	c.vmQueue.push(v)
+	c.vmQueue.Push(v)
 }
 
 // advanceStart runs a cold start of a VM that has no active copy and no open attempt:
@@ -67,7 +67,7 @@ func (c *Core) advanceStart(v *vm) {
 	}
 	if err := c.checkImportsComplete(v.disks...); err != nil {
 		if v.waitReason = status.Convert(err).Message(); slices.ContainsFunc(v.disks, c.isBeingCopied) {
-			c.scheduleReconcile(v, c.now.Add(blockedStartInterval))
+			c.scheduleReconcile(v, c.clock.Now().Add(blockedStartInterval))
 		} else {
 			// A pending start would refuse the import that completes the disk.
 			v.Reason, v.waitReason = v.waitReason, ""
@@ -116,7 +116,7 @@ func (c *Core) chooseStartTarget(v *vm) bool {
 		c.parkUnplacedVM(v, "the leader is waiting for the hosts to report")
 		return false
 	}
-	if !c.isDeadlineReached(v.retryTime) {
+	if !c.clock.IsDeadlineReached(v.retryTime) {
 		c.scheduleReconcile(v, v.retryTime)
 		return false
 	}
@@ -124,7 +124,7 @@ func (c *Core) chooseStartTarget(v *vm) bool {
 	if err != nil && !c.isWarm {
 		// A host that can take the VM may not have reported yet.
 		v.waitReason = err.Error()
-		c.scheduleReconcile(v, c.now.Add(blockedStartInterval))
+		c.scheduleReconcile(v, c.clock.Now().Add(blockedStartInterval))
 		return false
 	} else if err != nil {
 		c.failStart(v, err.Error())
@@ -152,7 +152,7 @@ func (c *Core) clearRequiredHosts(v *vm, target *host) bool {
 		v.waitReason = fmt.Sprintf("%s might run the VM and has given no binding answer", name)
 		if !h.isConnected() {
 			// h is not bound to the VM, so its return or confirm-down does not queue it.
-			c.scheduleReconcile(v, c.now.Add(blockedStartInterval))
+			c.scheduleReconcile(v, c.clock.Now().Add(blockedStartInterval))
 		}
 	}
 	return isCleared
@@ -178,7 +178,7 @@ func (c *Core) applyStartReply(v *vm, reply *nodepb.CommandReply) {
 	if len(start.RequiredHosts) > requiredCount {
 		testhook.MarkBranch("controller.uncleared_hosts")
 		c.save(v.Vm)
-		c.vmQueue.push(v)
+		c.vmQueue.Push(v)
 		return
 	}
 	// A success would have followed a report that ended the start.
@@ -197,13 +197,13 @@ func (c *Core) failStart(v *vm, reason string) {
 		start.FailedHost, start.Target = start.Target.Host, nil
 	}
 	v.Reason = reason
-	v.retryTime = c.now.Add(c.getBackoff(start.FailureCount, maxStartBackoff))
+	v.retryTime = c.clock.Now().Add(c.getBackoff(start.FailureCount, maxStartBackoff))
 	if start.FailureCount++; start.FailureCount == maxStartFailureCount {
 		c.config.Logger.Warn("a cold start has failed", "vm", v.Spec.Name, "reason", reason)
 		c.abandonStart(v)
 	}
 	c.save(v.Vm)
-	c.vmQueue.push(v)
+	c.vmQueue.Push(v)
 }
 
 func (c *Core) abandonStart(v *vm) {
@@ -212,7 +212,7 @@ func (c *Core) abandonStart(v *vm) {
 	}
 	v.Start = nil
 	c.save(v.Vm)
-	c.vmQueue.push(v)
+	c.vmQueue.Push(v)
 }
 
 // supersedePresumedDownCopies keeps the copies on v.Start.PresumedDownHosts superseded once

@@ -24,7 +24,7 @@ func (c *Core) getConsoleRecord(request *apiv1.ControlGuestRequest) *record.Requ
 func (c *Core) saveConsoleRequest(v *vm, request *apiv1.ControlGuestRequest) {
 	if id := request.RequestId; request.Action == apiv1.GuestAction_GUEST_ACTION_WRITE_CONSOLE && id != 0 && c.requests.byID[id] == nil {
 		c.requests.add(c, &record.Request{
-			Id: id, ObjectId: v.Spec.Id, CreateUnixNs: c.now.UnixNano(), ConsoleInput: &record.ConsoleInput{StartGrantNumber: v.StartGrantNumber},
+			Id: id, ObjectId: v.Spec.Id, CreateUnixNs: c.clock.Now().UnixNano(), ConsoleInput: &record.ConsoleInput{StartGrantNumber: v.StartGrantNumber},
 		})
 	}
 }

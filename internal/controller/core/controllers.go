@@ -69,7 +69,7 @@ func (c *Core) queueQuorumDependents() {
 func (c *Core) queueOpenWaves() {
 	for _, w := range c.waves.Values() {
 		if w.EndUnixNs == 0 {
-			c.waveQueue.push(w)
+			c.waveQueue.Push(w)
 		}
 	}
 }
@@ -77,7 +77,7 @@ func (c *Core) queueOpenWaves() {
 func (c *Core) queueCordonedHosts() {
 	for _, h := range c.hostsByName.Values() {
 		if h.IsCordoned {
-			c.hostQueue.push(h)
+			c.hostQueue.Push(h)
 		}
 	}
 }

@@ -22,9 +22,11 @@ import (
 	"github.com/tidwall/btree"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/timers"
+	"drainless/internal/controller/core/workqueue"
+	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/feature"
-	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/vdisk"
 )
@@ -46,7 +48,7 @@ const (
 )
 
 // Session identifies one stream of a node. It is never zero and never reused.
-type Session uint64
+type Session = writes.Session
 
 // Topic names the object that a waiting call depends on. One field is set.
 type Topic struct {
@@ -58,12 +60,7 @@ type Topic struct {
 
 // Sink receives the core's effects. It must not call the core.
 type Sink interface {
-	// Write commits changes atomically, after all earlier writes.
-	Write(changes []record.Change)
-	// SendToHost and SendToStore deliver a command once all earlier writes are
-	// committed, or drop it if the session has ended.
-	SendToHost(session Session, command *nodepb.HostCommand)
-	SendToStore(session Session, command *nodepb.StoreCommand)
+	writes.Sink
 	// Notify reports that the result of a Query on topic may have changed.
 	Notify(topic Topic)
 }
@@ -109,8 +106,11 @@ type Config struct {
 type Core struct {
 	config Config
 
-	timerState
-	writeGroup
+	clock  *timers.Clock
+	writes *writes.Group
+	// startTime is when the nodes could first report.
+	startTime time.Time
+
 	attemptLog
 	storageState
 	schedulerState
@@ -132,8 +132,8 @@ type Core struct {
 	tombstones  boundedSet[*record.Tombstone]
 
 	// The queues of Settle, in its order.
-	vmQueue   workQueue[*vm]
-	hostQueue workQueue[*host]
+	vmQueue   workqueue.Queue[*vm]
+	hostQueue workqueue.Queue[*host]
 
 	lastCommandID uint64
 	// isWarm is set once nearly all nodes have reported, or warmupTimeout has passed.
@@ -150,46 +150,14 @@ type counts struct {
 	vmsByState                                        [apiv1.VmState_VM_STATE_UNKNOWN + 1]int
 }
 
-// queueEntry is embedded in every object that Settle reconciles.
-type queueEntry struct{ isQueued bool }
-
-func (e *queueEntry) getQueueEntry() *queueEntry { return e }
-
-// workQueue is a FIFO that holds each object at most once.
-type workQueue[T interface{ getQueueEntry() *queueEntry }] struct {
-	items []T
-	next  int
-}
-
-func (q *workQueue[T]) push(item T) {
-	if entry := item.getQueueEntry(); !entry.isQueued {
-		entry.isQueued = true
-		q.items = append(q.items, item)
-	}
-}
-
-// runNext reconciles the first object, and reports whether there was one.
-func (q *workQueue[T]) runNext(reconcile func(T)) bool {
-	if q.next == len(q.items) {
-		clear(q.items)
-		q.items, q.next = q.items[:0], 0
-		return false
-	}
-	item := q.items[q.next]
-	q.next++
-	item.getQueueEntry().isQueued = false
-	reconcile(item)
-	return true
-}
-
 // Settle reconciles everything that the inputs since the last call have changed.
 func (c *Core) Settle() {
 	c.updateWarmup()
 	c.enableSupportedFeatures()
 	for {
 		c.endGroup()
-		if !c.storage.ReconcileNext() && !c.vmQueue.runNext(c.reconcileVM) && !c.diskQueue.runNext(c.reconcileDisk) &&
-			!c.hostQueue.runNext(c.reconcileHost) && !c.waveQueue.runNext(c.reconcileWave) {
+		if !c.storage.ReconcileNext() && !c.vmQueue.RunNext(c.reconcileVM) && !c.diskQueue.RunNext(c.reconcileDisk) &&
+			!c.hostQueue.RunNext(c.reconcileHost) && !c.waveQueue.RunNext(c.reconcileWave) {
 			return
 		}
 	}
@@ -198,20 +166,20 @@ func (c *Core) Settle() {
 // StartWarmup expects nodes to report soon: at the start of a term, and when a
 // gateway has failed, whose nodes then move to the others.
 func (c *Core) StartWarmup() {
-	deadline := c.now.Add(warmupTimeout)
+	deadline := c.clock.Now().Add(warmupTimeout)
 	c.isWarm, c.warmupDeadline = false, deadline
 	finish := func() {
 		if c.warmupDeadline.Equal(deadline) {
 			c.finishWarmup()
 		}
 	}
-	c.schedule(deadline, func() {
+	c.clock.Schedule(deadline, func() {
 		if c.isWarm || c.healthyControllers.Len() >= c.controllers.Len() {
 			finish()
 			return
 		}
 		c.enableScheduling()
-		c.schedule(deadline.Add(warmupExtension), finish)
+		c.clock.Schedule(deadline.Add(warmupExtension), finish)
 	})
 }
 
@@ -225,7 +193,7 @@ func (c *Core) updateWarmup() {
 		c.enableScheduling()
 	} else if 2*c.counts.connectedHosts > expectedHosts && !c.hasHostMajority {
 		c.hasHostMajority = true
-		c.schedule(c.now.Add(lateHostDelay), c.enableScheduling)
+		c.clock.Schedule(c.clock.Now().Add(lateHostDelay), c.enableScheduling)
 	}
 	if 100*c.counts.connectedHosts < 99*expectedHosts {
 		return

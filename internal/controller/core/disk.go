@@ -8,6 +8,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/segments"
+	"drainless/internal/controller/core/workqueue"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/vdisk"
 )
@@ -22,7 +23,7 @@ type disk struct {
 	renewalTime time.Time
 	grantAccount
 	stopMarkState
-	queueEntry
+	workqueue.Entry
 	// wakeTime is the deadline of the timer that queues it.
 	wakeTime time.Time
 }
@@ -32,7 +33,7 @@ func (c *Core) indexDisk(stored *segments.Disk) *disk {
 	c.disks[d.Id] = d
 	c.disksByName.Load(d.Name, d)
 	if d.NeedsStopMark || d.needsEarlySurvey() {
-		c.diskQueue.push(d)
+		c.diskQueue.Push(d)
 	}
 	return d
 }
@@ -80,7 +81,7 @@ func (c *Core) validateNewDisk(name string, sizeBytes uint64) error {
 
 // placeDisk returns the record of a new disk that has space for dataBytes.
 func (c *Core) placeDisk(name string, sizeBytes, dataBytes uint64) (*record.Disk, error) {
-	value := &record.Disk{Id: c.newID(), Name: name, SizeBytes: sizeBytes, CreateUnixNs: c.now.UnixNano()}
+	value := &record.Disk{Id: c.newID(), Name: name, SizeBytes: sizeBytes, CreateUnixNs: c.clock.Now().UnixNano()}
 	if err := c.storage.PlaceSegments(value, min(dataBytes, sizeBytes)); err != nil {
 		return nil, status.Error(codes.ResourceExhausted, err.Error())
 	}
@@ -99,7 +100,7 @@ func (c *Core) createDisk(name string, sizeBytes uint64) *disk {
 func (c *Core) removeDisk(d *disk) {
 	delete(c.disks, d.Id)
 	c.disksByName.Delete(d.Name)
-	c.deleteRecord(d.Disk.Disk)
+	c.writes.Delete(d.Disk.Disk)
 	c.addTombstone(d.Id)
 	c.storage.RemoveDisk(d.Disk)
 }

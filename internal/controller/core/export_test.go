@@ -6,7 +6,7 @@ import (
 	"drainless/internal/rpc/nodepb"
 )
 
-func (c *Core) GetTimerCount() int { return c.timers.Len() }
+func (c *Core) GetTimerCount() int { return c.clock.GetTimerCount() }
 
 func (c *Core) FindControllerOutageCause(name string, downNames ...string) string {
 	return c.findControllerOutageCause(name, func(other string) bool { return slices.Contains(downNames, other) })

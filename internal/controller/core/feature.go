@@ -95,7 +95,7 @@ func (c *Core) isFeatureBlockedBy(f feature.Feature, node pki.Identity) bool {
 	default:
 		known, _ := c.controllers.Get(node.Name)
 		link := c.controllerLinks[node.Name]
-		isDead := link.openCount == 0 && c.now.Sub(cmp.Or(link.disconnectTime, c.startTime)) > max(c.config.StoreDeadAfter, warmupTimeout)
+		isDead := link.openCount == 0 && c.clock.Now().Sub(cmp.Or(link.disconnectTime, c.startTime)) > max(c.config.StoreDeadAfter, warmupTimeout)
 		return known != nil && !slices.Contains(known.Features, f.Name) && !isDead
 	}
 }
@@ -158,7 +158,7 @@ func (c *Core) ConnectController(name string, features []string) {
 
 // DisconnectController records the end of a link that ConnectController has started.
 func (c *Core) DisconnectController(name string) {
-	c.controllerLinks[name] = controllerLink{openCount: c.controllerLinks[name].openCount - 1, disconnectTime: c.now}
+	c.controllerLinks[name] = controllerLink{openCount: c.controllerLinks[name].openCount - 1, disconnectTime: c.clock.Now()}
 }
 
 func (c *Core) describeFeatures(result *apiv1.ClusterStatus) {

@@ -12,6 +12,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/ownership"
+	"drainless/internal/controller/core/workqueue"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
 )
@@ -21,7 +22,7 @@ const maxReasonBytes = 512
 
 type host struct {
 	*record.Host
-	queueEntry
+	workqueue.Entry
 
 	// session is zero while the host is disconnected.
 	session    Session
@@ -54,7 +55,7 @@ func (h *host) isConnected() bool { return h.session != 0 }
 func (h *host) hasLostBoot(bootID uint64) bool { return ownership.HasLostBoot(h.Host, bootID) }
 
 func (c *Core) isUnreachable(h *host) bool {
-	return !h.isConnected() && !c.now.Before(c.getUnreachableTime(h))
+	return !h.isConnected() && !c.clock.Now().Before(c.getUnreachableTime(h))
 }
 
 // getUnreachableTime returns when a disconnected host starts to count as unreachable.
@@ -84,7 +85,7 @@ func (c *Core) addHost(value *record.Host) *host {
 	}
 	if w := c.getWave(h.WaveId); w != nil {
 		w.hosts.Load(h.Name, h)
-		c.hostQueue.push(h)
+		c.hostQueue.Push(h)
 	}
 	return h
 }
@@ -127,7 +128,7 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 		h.Host = updated
 		c.save(h.Host)
 	}
-	h.session, h.controller, h.connectTime = session, controller, c.now
+	h.session, h.controller, h.connectTime = session, controller, c.clock.Now()
 	h.reports = make(map[uint64]*nodepb.CopyReport, len(hello.Copies))
 	c.noteBoot(h, time.Duration(hello.UptimeNs))
 	c.counts.connectedHosts++
@@ -157,15 +158,15 @@ func (c *Core) DisconnectHost(name string) {
 	for _, vmID := range slices.Sorted(maps.Keys(h.reports)) {
 		if v := cmp.Or(c.vms[vmID], c.unknownVMs[vmID]); v != nil {
 			v.reporters = removeItem(v.reporters, h)
-			c.vmQueue.push(v)
+			c.vmQueue.Push(v)
 		}
 	}
 	for _, commandID := range slices.Sorted(maps.Keys(h.calls)) {
-		c.vmQueue.push(h.calls[commandID].vm)
+		c.vmQueue.Push(h.calls[commandID].vm)
 	}
 	h.session, h.controller, h.reports, h.calls = 0, "", nil, nil
 	h.releaseMark, h.isReleaseMarkPending = nil, false
-	h.disconnectTime = c.now
+	h.disconnectTime = c.clock.Now()
 	c.counts.connectedHosts--
 	c.queueHostAndVMs(h)
 }
@@ -178,9 +179,9 @@ func (c *Core) IsHostIdle(name string) bool {
 
 func (c *Core) queueHostAndVMs(h *host) {
 	c.updatePlacement(h)
-	c.hostQueue.push(h)
+	c.hostQueue.Push(h)
 	for _, v := range h.vms {
-		c.vmQueue.push(v)
+		c.vmQueue.Push(v)
 	}
 }
 
@@ -194,18 +195,18 @@ func (c *Core) HandleHostMessage(name string, message *nodepb.HostMessage) {
 		c.applyResult(h, body.Result)
 	case *nodepb.HostMessage_ReleaseMark:
 		c.applyReleaseMark(h, body.ReleaseMark)
-		c.hostQueue.push(h)
+		c.hostQueue.Push(h)
 	case *nodepb.HostMessage_Reply:
 		if answered := h.calls[body.Reply.CommandId]; answered != nil {
 			delete(h.calls, body.Reply.CommandId)
-			answered.reply, answered.replyTime = body.Reply, c.now
-			c.vmQueue.push(answered.vm)
+			answered.reply, answered.replyTime = body.Reply, c.clock.Now()
+			c.vmQueue.Push(answered.vm)
 		} else {
 			c.onHostReply(h, body.Reply)
 		}
 	}
 	// A later report replaces this one, and must not hide what it proves.
-	for c.vmQueue.runNext(c.reconcileVM) {
+	for c.vmQueue.RunNext(c.reconcileVM) {
 		c.endGroup()
 	}
 }
@@ -217,7 +218,7 @@ func (c *Core) applyCopyReport(h *host, report *nodepb.CopyReport) {
 	} else {
 		delete(h.reports, report.VmId)
 	}
-	c.hostQueue.push(h)
+	c.hostQueue.Push(h)
 
 	v := c.vms[report.VmId]
 	if report.HasEndedHere && (v != nil || c.hasTombstone(report.VmId)) && len(report.StoreStates)+len(report.UefiVariables) > 0 {
@@ -235,7 +236,7 @@ func (c *Core) applyCopyReport(h *host, report *nodepb.CopyReport) {
 		return
 	default:
 		v = c.getOrAddUnknownVM(report.VmId)
-		c.vmQueue.push(v)
+		c.vmQueue.Push(v)
 	}
 	if isRetained {
 		v.reporters = addItem(v.reporters, h)

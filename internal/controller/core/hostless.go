@@ -73,10 +73,10 @@ func (c *Core) refreshHostless(h *host) {
 		return
 	}
 	if h.BootId = bootID; isConnected {
-		h.session, h.connectTime = hostlessSession, c.now
+		h.session, h.connectTime = hostlessSession, c.clock.Now()
 		c.noteBoot(h, 0)
 	} else {
-		h.session, h.disconnectTime = 0, c.now
+		h.session, h.disconnectTime = 0, c.clock.Now()
 	}
 	c.queueHostAndVMs(h)
 }

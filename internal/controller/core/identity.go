@@ -73,9 +73,9 @@ func (c *Core) RecordRefusal(node pki.Identity, cause string) {
 	if c.processRefusals[node].cause != cause {
 		c.config.Logger.Warn("refusing a node's process", "cause", cause)
 	}
-	refusal := processRefusal{cause: cause, expiryTime: c.now.Add(refusalLifetime)}
+	refusal := processRefusal{cause: cause, expiryTime: c.clock.Now().Add(refusalLifetime)}
 	c.processRefusals[node], c.refusals[node.Name] = refusal, cause
-	c.schedule(refusal.expiryTime, func() {
+	c.clock.Schedule(refusal.expiryTime, func() {
 		if c.processRefusals[node] == refusal {
 			delete(c.processRefusals, node)
 			delete(c.refusals, node.Name)

@@ -61,7 +61,7 @@ func (c *Core) watchDiskImpact(a *attempt) {
 		a.DiskImpact != nil || a.stored.IsStallUnreported || !a.Result.GetMetrics().GetIsDiskImpactMeasured() {
 		return
 	}
-	c.schedule(c.now.Add(unreportedStallTimeout), func() {
+	c.clock.Schedule(c.clock.Now().Add(unreportedStallTimeout), func() {
 		v := c.vms[a.VmId]
 		if a.DiskImpact != nil || w.EndUnixNs != 0 || v == nil || !v.IsActive || v.Owner.AttemptId != a.Id {
 			return
@@ -75,5 +75,5 @@ func (c *Core) watchDiskImpact(a *attempt) {
 }
 
 func (c *Core) isAwaitingDiskImpact(a *attempt) bool {
-	return a.DiskImpact == nil && a.Result.GetMetrics().GetIsDiskImpactMeasured() && c.now.Sub(time.Unix(0, a.EndUnixNs)) < diskImpactTimeout
+	return a.DiskImpact == nil && a.Result.GetMetrics().GetIsDiskImpactMeasured() && c.clock.Now().Sub(time.Unix(0, a.EndUnixNs)) < diskImpactTimeout
 }

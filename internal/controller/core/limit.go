@@ -128,19 +128,19 @@ func (c *Core) addOccupiedSlots(a *attempt, delta int) {
 	c.requeueUnplacedVMs()
 	// The first wave takes the slot and then waits last, so the waves take turns.
 	for _, w := range c.fleetLimitedWaves {
-		c.waveQueue.push(w)
+		c.waveQueue.Push(w)
 	}
 	if waves := c.fleetLimitedWaves; len(waves) > 0 {
 		c.fleetLimitedWaves = slices.DeleteFunc(append(waves[1:], waves[0]), func(w *wave) bool { return w.sources.Len() == 0 })
 	}
 	if w := a.source.readyWave; w != nil {
-		c.waveQueue.push(w)
+		c.waveQueue.Push(w)
 	}
 }
 
 func (c *Core) queueLimitedVMs(vms *[]*vm) {
 	for _, v := range *vms {
-		c.vmQueue.push(v)
+		c.vmQueue.Push(v)
 	}
 	*vms = nil
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/tidwall/btree"
 
 	"drainless/internal/controller/core/placement"
+	"drainless/internal/controller/core/timers"
+	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/pki"
 )
@@ -30,7 +32,8 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 	vmRecords, diskRecords := selectRecords[*record.Vm](records), selectRecords[*record.Disk](records)
 	c := &Core{
 		config:          config,
-		timerState:      timerState{now: now, timers: newOrderedSet(isTimerEarlier)},
+		clock:           timers.NewClock(now),
+		writes:          writes.NewGroup(config.Sink),
 		storageState:    newStorageState(len(diskRecords)),
 		schedulerState:  newSchedulerState(),
 		featureState:    newFeatureState(records),
@@ -98,7 +101,8 @@ func (c *Core) loadDisksAndVMs(diskRecords []*record.Disk, vmRecords []*record.V
 // Start must precede every other call. It is separate from New, which takes
 // seconds in a large fleet, so that those do not count against the nodes.
 func (c *Core) Start(now time.Time) {
-	c.now, c.startTime = now, now
+	c.clock.Restart(now)
+	c.startTime = now
 	c.indexHostless()
 	for _, a := range c.residentAttempts.Values() {
 		c.watchDiskImpact(a)
@@ -149,13 +153,13 @@ func (s *boundedSet[T]) add(c *Core, value T) {
 	c.save(value)
 	if len(s.byAge) > s.maxCount {
 		delete(s.byID, s.byAge[0].GetId())
-		c.deleteRecord(s.byAge[0])
+		c.writes.Delete(s.byAge[0])
 		s.byAge = s.byAge[1:]
 	}
 }
 
 func (c *Core) addTombstone(id uint64) {
-	c.tombstones.add(c, &record.Tombstone{Id: id, CreateUnixNs: c.now.UnixNano()})
+	c.tombstones.add(c, &record.Tombstone{Id: id, CreateUnixNs: c.clock.Now().UnixNano()})
 }
 
 func (c *Core) hasTombstone(id uint64) bool { return c.tombstones.byID[id] != nil }

@@ -110,7 +110,7 @@ func (c *Core) hasConnectedNode(h *host) bool {
 func (c *Core) mayHaveRunningNode(h *host) bool {
 	mayReconnect := func(disconnectTime time.Time) bool {
 		disconnectTime = cmp.Or(disconnectTime, c.startTime)
-		return disconnectTime.Sub(h.disconnectTime) > unreachableDelay && c.now.Sub(disconnectTime) < c.config.StoreDeadAfter
+		return disconnectTime.Sub(h.disconnectTime) > unreachableDelay && c.clock.Now().Sub(disconnectTime) < c.config.StoreDeadAfter
 	}
 	stores, controllers := c.listMachineNodes(h)
 	return c.hasConnectedNode(h) || slices.ContainsFunc(stores, func(name string) bool {
@@ -180,7 +180,7 @@ func (c *Core) isMachineUnderMaintenance(machine *nodepb.Origin) bool {
 	if h.waveHost != nil {
 		timeout = time.Duration(h.waveHost.wave.patch.PatchTimeoutNs)
 	}
-	return c.now.Sub(time.Unix(0, h.Maintenance.ReleaseUnixNs)) < timeout
+	return c.clock.Now().Sub(time.Unix(0, h.Maintenance.ReleaseUnixNs)) < timeout
 }
 
 // findMachineCause returns why a reboot of the host would cost a disk or the controllers their quorum, or "".

@@ -85,7 +85,7 @@ func (c *Core) saveGuardedMembers() {
 // releaseMachine records that the host's current boot may end at any time.
 func (c *Core) releaseMachine(h *host) {
 	maintenance := c.editMaintenance(h)
-	maintenance.ReleasedBootId, maintenance.ReleaseUnixNs = h.BootId, c.now.UnixNano()
+	maintenance.ReleasedBootId, maintenance.ReleaseUnixNs = h.BootId, c.clock.Now().UnixNano()
 	if member := h.waveHost; member != nil {
 		maintenance.WaveId, maintenance.IsProven, member.stored.SafeBootId = member.wave.Id, false, h.BootId
 		maintenance.HookBootId, maintenance.MayHaveOrderedReboot, maintenance.HookEndUnixNs = 0, false, 0
@@ -114,7 +114,7 @@ func (h *host) hasOpenHook() bool { return h.Maintenance.GetHookClaimId() != 0 }
 
 // isHookReported reports whether the host's open hook has a runner that still reports it.
 func (c *Core) isHookReported(h *host) bool {
-	return h.hasOpenHook() && h.Maintenance.HookRunner != "" && c.now.Sub(cmp.Or(h.hookReportTime, c.startTime)) < hookReportTimeout
+	return h.hasOpenHook() && h.Maintenance.HookRunner != "" && c.clock.Now().Sub(cmp.Or(h.hookReportTime, c.startTime)) < hookReportTimeout
 }
 
 // isHookAbandoned reports whether only an operator can say that the host's open hook has ended.

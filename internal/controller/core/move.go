@@ -21,7 +21,7 @@ func (c *Core) advanceMove(v *vm) {
 		c.parkUnplacedVM(v, "the leader is waiting for the hosts to report")
 		return
 	}
-	if !c.isDeadlineReached(v.retryTime) {
+	if !c.clock.IsDeadlineReached(v.retryTime) {
 		c.scheduleReconcile(v, v.retryTime)
 		return
 	}
@@ -30,25 +30,25 @@ func (c *Core) advanceMove(v *vm) {
 	if err == nil && c.isAwaitingMigrationGrant(v) {
 		err = errors.New(v.waitReason)
 	}
-	v.placementDeadline = cmp.Or(v.placementDeadline, c.now.Add(placementTimeout))
+	v.placementDeadline = cmp.Or(v.placementDeadline, c.clock.Now().Add(placementTimeout))
 	switch {
 	case err == nil:
 		v.placementDeadline = time.Time{}
 		c.startAttempt(v, destination, &apiv1.Migration{RequestId: move.RequestId, Options: move.Options})
-	case c.isDeadlineReached(v.placementDeadline):
+	case c.clock.IsDeadlineReached(v.placementDeadline):
 		v.Move = nil
-		v.Reason = fmt.Sprintf("a migration was given up at %s, after %s without a destination: %v", c.now.UTC().Format(time.RFC3339), placementTimeout, err)
+		v.Reason = fmt.Sprintf("a migration was given up at %s, after %s without a destination: %v", c.clock.Now().UTC().Format(time.RFC3339), placementTimeout, err)
 		c.save(v.Vm)
-		c.vmQueue.push(v)
+		c.vmQueue.Push(v)
 	default:
 		v.waitReason = fmt.Sprintf("waiting for a destination: %v", err)
-		c.scheduleReconcile(v, c.now.Add(placementRetryInterval))
+		c.scheduleReconcile(v, c.clock.Now().Add(placementRetryInterval))
 	}
 }
 
 func (c *Core) recordMoveFailure(v *vm, failed *attempt) {
 	v.Reason = fmt.Sprintf("the attempt to move to %s failed: %s", failed.Destination, failed.Reason)
-	v.retryTime = c.now.Add(c.getBackoff(v.FailedAttemptCount, maxAttemptBackoff))
+	v.retryTime = c.clock.Now().Add(c.getBackoff(v.FailedAttemptCount, maxAttemptBackoff))
 	v.FailedAttemptCount++
 	if move := v.Move; move != nil {
 		willRepeat := failed.Result.GetIsFailurePermanent() && (move.Destination != "" || failed.Result.FailureSide == apiv1.FailureSide_FAILURE_SIDE_SOURCE)

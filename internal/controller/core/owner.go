@@ -101,7 +101,7 @@ func (c *Core) setOwner(v *vm, h *host, report *nodepb.CopyReport) {
 	v.IsActive, v.IsLost, v.Reason = true, false, ""
 	for _, d := range v.disks {
 		if d.NeedsStopMark {
-			c.diskQueue.push(d) // The mark of the previous boot is obsolete.
+			c.diskQueue.Push(d) // The mark of the previous boot is obsolete.
 		}
 	}
 	if isStopObsolete {

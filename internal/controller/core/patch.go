@@ -174,9 +174,9 @@ func (c *Core) setPhase(member *waveHost, phase apiv1.WaveHostPhase) {
 		}
 	})
 	if !isOutOfService(phase) || phase == hostSafe {
-		w.patch.nextAdmissionTime = c.now
+		w.patch.nextAdmissionTime = c.clock.Now()
 	}
-	c.waveQueue.push(w)
+	c.waveQueue.Push(w)
 }
 
 // endWaveHost gives a host a final phase and removes it from the wave. A host that is done can still fail.
@@ -186,7 +186,7 @@ func (c *Core) endWaveHost(member *waveHost, phase apiv1.WaveHostPhase, reason s
 	if h := member.host; member.awaitsPatch() && !member.wave.patch.SkipsReboot && c.getReleasingMember(h) == member {
 		c.editMaintenance(h).AwaitsAcknowledgement = true
 	}
-	member.Reason, member.EndUnixNs = truncateReason(reason), c.now.UnixNano()
+	member.Reason, member.EndUnixNs = truncateReason(reason), c.clock.Now().UnixNano()
 	c.setPhase(member, phase)
 	if isInWave {
 		c.setWave(member.host, nil)
@@ -201,7 +201,7 @@ func (c *Core) returnToService(member *waveHost) {
 		maintenance.ReleasedBootId, maintenance.ReleaseUnixNs = h.BootId, h.Maintenance.ReleaseUnixNs
 	}
 	h.Rollout, h.Maintenance, h.destinationFailures = member.wave.patch.Rollout, maintenance, destinationFailures{}
-	member.stored.HasReceivedVm, member.timeoutStart, member.proofStart = false, c.now, time.Time{}
+	member.stored.HasReceivedVm, member.timeoutStart, member.proofStart = false, c.clock.Now(), time.Time{}
 	member.stored.FailedArrivalCount, member.stored.FailedArrivalReason = 0, ""
 	c.endWaveHost(member, hostDone, "")
 	c.setCordoned(h, member.staysCordoned())
@@ -250,19 +250,19 @@ func (c *Core) setWaveState(w *wave, state apiv1.WaveState, reason string) {
 		c.config.Logger.Warn("a wave has halted", "wave_id", formatID(w.Id), "reason", reason)
 	}
 	w.stored.IsAlsoPaused = state == waveHalted && w.stored.IsPaused()
-	w.stored.State, w.stored.Reason, w.patch.nextAdmissionTime = state, reason, c.now
+	w.stored.State, w.stored.Reason, w.patch.nextAdmissionTime = state, reason, c.clock.Now()
 	if !w.isRunning() {
 		// The memory may be needed to start lost VMs.
 		w.hasReservations = false
 		for _, h := range w.hosts.Values() {
 			for _, v := range h.vms {
 				c.releaseReservation(v)
-				c.vmQueue.push(v)
+				c.vmQueue.Push(v)
 			}
 		}
 	}
 	c.save(w.stored)
-	c.waveQueue.push(w)
+	c.waveQueue.Push(w)
 	c.config.Sink.Notify(Topic{waveID: w.Id})
 }
 
@@ -271,7 +271,7 @@ func (c *Core) noteHostSafe(member *waveHost) {
 	if member.Phase != hostDraining || member.wave.stored.State == waveAborted || !c.requireReleaseMark(member) {
 		return
 	}
-	member.SafeUnixNs, member.timeoutStart = c.now.UnixNano(), c.now
+	member.SafeUnixNs, member.timeoutStart = c.clock.Now().UnixNano(), c.clock.Now()
 	member.wave.EmptiedHostCount++
 	c.save(member.wave.stored)
 	c.releaseMachine(member.host)
@@ -288,14 +288,14 @@ func (c *Core) reconcilePatch(w *wave) {
 		c.releaseHosts(w)
 		return
 	}
-	if c.isDeadlineReached(patch.nextCheckTime) {
-		patch.nextCheckTime = c.now.Add(patchCheckInterval)
-		c.schedule(patch.nextCheckTime, func() { c.waveQueue.push(w) })
+	if c.clock.IsDeadlineReached(patch.nextCheckTime) {
+		patch.nextCheckTime = c.clock.Now().Add(patchCheckInterval)
+		c.clock.Schedule(patch.nextCheckTime, func() { c.waveQueue.Push(w) })
 		c.checkWave(w)
 	}
-	if c.isDeadlineReached(patch.nextAdmissionTime) && w.isRunning() && c.isWarm {
+	if c.clock.IsDeadlineReached(patch.nextAdmissionTime) && w.isRunning() && c.isWarm {
 		c.admitHosts(w)
-		patch.nextAdmissionTime = c.now.Add(max(patchCheckInterval, admissionDelayPerHost*time.Duration(patch.phases[hostQueued].Len())))
+		patch.nextAdmissionTime = c.clock.Now().Add(max(patchCheckInterval, admissionDelayPerHost*time.Duration(patch.phases[hostQueued].Len())))
 	}
 }
 
@@ -353,9 +353,9 @@ func (c *Core) admitHosts(w *wave) {
 func (c *Core) checkQueueProgress(w *wave) {
 	patch, stallTimeout := w.patch, time.Duration(w.patch.StallTimeoutNs)
 	if patch.idleStart.IsZero() || !w.isRunning() || !c.isWarm || w.getStageRoom() == 0 || patch.countOutOfService()+w.getOpenCount() > 0 {
-		patch.idleStart = c.now
+		patch.idleStart = c.clock.Now()
 	}
-	if c.now.Sub(patch.idleStart) < stallTimeout {
+	if c.clock.Now().Sub(patch.idleStart) < stallTimeout {
 		return
 	}
 	for _, member := range patch.phases[hostQueued].Values() {
@@ -376,7 +376,7 @@ func (c *Core) admitHost(member *waveHost) {
 		}
 	}
 	addSampleVMs(member.stored, h)
-	member.DrainUnixNs, member.timeoutStart = c.now.UnixNano(), c.now
+	member.DrainUnixNs, member.timeoutStart = c.clock.Now().UnixNano(), c.clock.Now()
 	c.setPhase(member, hostDraining)
 	c.setCordoned(h, true)
 	c.queueHostAndVMs(h)
@@ -387,7 +387,7 @@ func (c *Core) admitHost(member *waveHost) {
 func (c *Core) checkWaveHost(member *waveHost) {
 	h, patch := member.host, member.wave.patch
 	if member.timeoutStart.IsZero() || !member.wave.isRunning() {
-		member.timeoutStart = c.now
+		member.timeoutStart = c.clock.Now()
 	}
 	if member.Phase == hostDraining {
 		c.checkDrainProgress(member)
@@ -399,13 +399,13 @@ func (c *Core) checkWaveHost(member *waveHost) {
 	if member.Phase == hostChecking {
 		c.advanceHealthCheck(member)
 	}
-	if patchTimeout := time.Duration(patch.PatchTimeoutNs); isOutOfService(member.Phase) && c.now.Sub(member.timeoutStart) >= patchTimeout {
+	if patchTimeout := time.Duration(patch.PatchTimeoutNs); isOutOfService(member.Phase) && c.clock.Now().Sub(member.timeoutStart) >= patchTimeout {
 		c.failWaveHost(member, fmt.Sprintf("timed out after %s %s", patchTimeout, c.explainWaveHost(member)))
 	}
 }
 
 func (c *Core) startHealthCheck(member *waveHost) {
-	member.checkStart, member.probe = c.now, healthProbe{}
+	member.checkStart, member.probe = c.clock.Now(), healthProbe{}
 	c.setPhase(member, hostChecking)
 }
 
@@ -417,11 +417,11 @@ func (c *Core) checkDrainProgress(member *waveHost) {
 		(patch.countOutOfService() > patch.phases[hostDraining].Len() || patch.silentHost != nil || len(patch.gatingHosts) > 0 || c.isHookReported(h))
 	switch stallTimeout := time.Duration(patch.StallTimeoutNs); {
 	case awaitsOtherHost || slices.ContainsFunc(h.vms, (*vm).isAboutToMove):
-		member.timeoutStart = c.now
+		member.timeoutStart = c.clock.Now()
 	case len(h.vms) > 0 && !slices.ContainsFunc(h.vms, func(v *vm) bool { return v.attempt != nil || !c.hasExhaustedAttempts(v) }):
 		v := h.vms[0]
 		c.failWaveHost(member, fmt.Sprintf("VM %s has failed %d attempts: %s", v.Spec.Name, v.FailedAttemptCount, v.Reason))
-	case c.now.Sub(member.timeoutStart) >= stallTimeout:
+	case c.clock.Now().Sub(member.timeoutStart) >= stallTimeout:
 		c.failWaveHost(member, fmt.Sprintf("no progress for %s: %s", stallTimeout, c.explainWaveHost(member)))
 	}
 }

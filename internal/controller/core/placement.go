@@ -39,7 +39,7 @@ func (c *Core) updatePlacement(h *host) {
 
 func (c *Core) getTier(h *host) placement.Tier {
 	switch patcher := c.getWave(h.Maintenance.GetWaveId()); {
-	case h.penaltyEnd.After(c.now) || patcher != nil && patcher.stored.IsPatchSuspect:
+	case h.penaltyEnd.After(c.clock.Now()) || patcher != nil && patcher.stored.IsPatchSuspect:
 		return placement.TierSuspect
 	case h.waveHost != nil:
 		return placement.TierQueued
@@ -62,7 +62,7 @@ func (c *Core) unbindVM(v *vm, h *host) {
 	if c.fleet.Unbind(&v.placement, &h.load); h.load.IsAvailable() {
 		c.requeueUnplacedVMs()
 	}
-	c.hostQueue.push(h)
+	c.hostQueue.Push(h)
 }
 
 func (c *Core) releaseReservation(v *vm) {
@@ -143,10 +143,10 @@ func (c *Core) requeueUnplacedVMs() {
 		return
 	}
 	c.isUnplacedRetryScheduled = true
-	c.schedule(c.now.Add(unplacedRetryDelay), func() {
+	c.clock.Schedule(c.clock.Now().Add(unplacedRetryDelay), func() {
 		for _, v := range c.unplacedVMs {
 			v.isUnplaced = false
-			c.vmQueue.push(v)
+			c.vmQueue.Push(v)
 		}
 		c.unplacedVMs, c.isUnplacedRetryScheduled = nil, false
 	})

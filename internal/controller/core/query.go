@@ -61,7 +61,7 @@ func (c *Core) applyOnce(requestID uint64, mutate func() (objectID uint64, err e
 	}
 	objectID, err := mutate()
 	if err == nil && requestID != 0 {
-		c.requests.add(c, &record.Request{Id: requestID, ObjectId: objectID, CreateUnixNs: c.now.UnixNano()})
+		c.requests.add(c, &record.Request{Id: requestID, ObjectId: objectID, CreateUnixNs: c.clock.Now().UnixNano()})
 	}
 	c.endGroup()
 	return objectID, err

@@ -40,7 +40,7 @@ func (c *Core) setReleaseMark(h *host, waveID uint64) {
 		return
 	}
 	// The clock orders the marks of records that have diverged.
-	h.ReleaseMarkSequence = max(h.ReleaseMarkSequence+1, uint64(c.now.UnixNano()))
+	h.ReleaseMarkSequence = max(h.ReleaseMarkSequence+1, uint64(c.clock.Now().UnixNano()))
 	mark.Sequence = h.ReleaseMarkSequence
 	h.releaseMark, h.isReleaseMarkPending = mark, true
 	c.saveHost(h)
@@ -67,7 +67,7 @@ func (c *Core) applyReleaseMark(h *host, mark *nodepb.ReleaseMark) {
 	if member == nil || member.Phase < hostSafe {
 		maintenance.WaveId = mark.WaveId
 	}
-	maintenance.ReleasedBootId, maintenance.ReleaseUnixNs, maintenance.HookBootId = h.BootId, c.now.UnixNano(), 0
+	maintenance.ReleasedBootId, maintenance.ReleaseUnixNs, maintenance.HookBootId = h.BootId, c.clock.Now().UnixNano(), 0
 	if mark.HookClaimId != 0 {
 		maintenance.HookClaimId, maintenance.HookRunner = mark.HookClaimId, truncateReason(mark.HookRunner)
 	}

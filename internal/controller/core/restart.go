@@ -30,15 +30,15 @@ func (c *Core) restartIfLost(v *vm) {
 		return
 	}
 	backoff := &v.restarts
-	if !c.isDeadlineReached(backoff.nextTime) {
+	if !c.clock.IsDeadlineReached(backoff.nextTime) {
 		c.scheduleReconcile(v, backoff.nextTime)
 		return
 	}
-	if c.isDeadlineReached(backoff.nextTime.Add(2 * maxRestartInterval)) {
+	if c.clock.IsDeadlineReached(backoff.nextTime.Add(2 * maxRestartInterval)) {
 		backoff.interval = 0
 	}
 	backoff.interval = min(max(2*backoff.interval, minRestartInterval), maxRestartInterval)
-	backoff.nextTime = c.now.Add(backoff.interval)
+	backoff.nextTime = c.clock.Now().Add(backoff.interval)
 	c.config.Logger.Info("restarting a lost VM", "vm", v.Spec.Name)
 	c.queueStart(v, "")
 }

@@ -49,7 +49,7 @@ func (c *Core) advanceUnreportedHost() {
 	if c.unreportedHost == nil {
 		for _, v := range c.staleVMs {
 			if v.isStale() {
-				c.vmQueue.push(v)
+				c.vmQueue.Push(v)
 			}
 		}
 		c.staleVMs = nil
@@ -97,7 +97,7 @@ func (c *Core) updateStaleness(v *vm) {
 		c.allowStart(v)
 		if v.isStale() {
 			// The writes are spread out, since all at once would delay all others.
-			v.stalenessSaveTime = c.now.Add(time.Duration(1+v.Spec.Id%uint64(len(c.vms))) * stalenessSaveInterval)
+			v.stalenessSaveTime = c.clock.Now().Add(time.Duration(1+v.Spec.Id%uint64(len(c.vms))) * stalenessSaveInterval)
 			v.Staleness = record.Staleness_STALENESS_UNSPECIFIED
 			for _, d := range v.disks {
 				d.IsRestored = false
@@ -112,7 +112,7 @@ func (c *Core) updateStaleness(v *vm) {
 		v.Staleness = record.Staleness_STALENESS_UNSPECIFIED
 		c.save(v.Vm)
 	}
-	if !v.stalenessSaveTime.IsZero() && c.isDeadlineReached(v.stalenessSaveTime) {
+	if !v.stalenessSaveTime.IsZero() && c.clock.IsDeadlineReached(v.stalenessSaveTime) {
 		v.stalenessSaveTime = time.Time{}
 		if v.attempt == nil { // An open attempt writes the VM when it closes.
 			c.save(v.Vm)
@@ -133,7 +133,7 @@ func (c *Core) applyUnrecordedStop(v *vm) {
 // haveAllHoldersAnswered reports whether the replicas exclude that a host which the records lack runs v.
 func (c *Core) haveAllHoldersAnswered(v *vm) bool {
 	isAnswered := !c.isAwaitingHolders(v, checkForStop)
-	c.scheduleReconcile(v, c.now.Add(holderSurveyLifetime))
+	c.scheduleReconcile(v, c.clock.Now().Add(holderSurveyLifetime))
 	return isAnswered && slices.ContainsFunc(v.disks, func(d *disk) bool {
 		return d.IsDeleted() || d.GetAvailableCoverage() > segments.NoQuorum && (d.isAccounted() || d.lastSurvey.Coverage > segments.NoQuorum)
 	})
@@ -191,7 +191,7 @@ func (c *Core) withdrawConfirmation(h *host, bootID uint64) {
 // clock, so that is adopted. A deposed leader cannot commit the write, so its commands never get the term.
 func (c *Core) noteNodeTerm(nodeName string, getNode func() record.Record, term uint64) {
 	switch {
-	case term > max(c.config.Term, uint64(c.now.UnixMilli())):
+	case term > max(c.config.Term, uint64(c.clock.Now().UnixMilli())):
 		c.config.Logger.Warn("a node enforces a term from the future; using it for commands", "name", nodeName, "term", term)
 		c.config.Term = term
 		c.save(getNode())
@@ -202,7 +202,7 @@ func (c *Core) noteNodeTerm(nodeName string, getNode func() record.Record, term 
 
 // CheckTerm returns why the term must end. Only a new term compares the records with the nodes again.
 func (c *Core) CheckTerm() error {
-	if c.now.Sub(c.startTime) < minTermDuration {
+	if c.clock.Now().Sub(c.startTime) < minTermDuration {
 		return nil
 	}
 	return c.termError

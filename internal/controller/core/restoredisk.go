@@ -123,7 +123,7 @@ func (c *Core) noteRefusedGrant(v *vm, issuedNumber, highestNumber uint32) {
 func (c *Core) reopenAccounts(disks ...*disk) {
 	for _, d := range disks {
 		d.grantAccount = grantAccount{isReopened: true}
-		c.diskQueue.push(d)
+		c.diskQueue.Push(d)
 	}
 }
 
@@ -188,7 +188,7 @@ func (c *Core) checkDiskGrants(d *disk, check grantCheck) error {
 	if last == nil {
 		return c.startHolderSurvey(d, check, noVM)
 	}
-	isFresh := c.now.Sub(last.endTime) < holderSurveyLifetime && (last.err != nil || last.Coverage >= coverage)
+	isFresh := c.clock.Now().Sub(last.endTime) < holderSurveyLifetime && (last.err != nil || last.Coverage >= coverage)
 	scope, err := noVM, last.err
 	if err == nil {
 		scope, err = c.checkHolders(d, last.Survey)
@@ -241,11 +241,11 @@ func (c *Core) isExpectingQuorum(d *disk) bool {
 	if !c.isWarm || !d.IsChangingConfiguration() {
 		return !c.isWarm
 	}
-	if c.now.Sub(d.changeCheckTime) > holderSurveyLifetime {
-		d.changeDeadline = c.now.Add(configurationTimeout)
+	if c.clock.Now().Sub(d.changeCheckTime) > holderSurveyLifetime {
+		d.changeDeadline = c.clock.Now().Add(configurationTimeout)
 	}
-	d.changeCheckTime = c.now
-	return !c.isDeadlineReached(d.changeDeadline)
+	d.changeCheckTime = c.clock.Now()
+	return !c.clock.IsDeadlineReached(d.changeDeadline)
 }
 
 // startHolderSurvey returns the result of check, which is known at once only if no replica is connected.
@@ -273,7 +273,7 @@ func (c *Core) sendHolderSurvey(d *disk, clearedScope holderScope) {
 			started.clearedScope = noVM
 		}
 		d.lastSurvey, d.openSurvey = started, nil
-		if started.Survey, started.endTime = survey, c.now; err != nil {
+		if started.Survey, started.endTime = survey, c.clock.Now(); err != nil {
 			started.err = newStateError("only its replicas know who uses disk %q: %v", d.Name, err)
 		} else {
 			c.applyImportState(d, survey)
@@ -288,9 +288,9 @@ func (c *Core) sendHolderSurvey(d *disk, clearedScope holderScope) {
 
 func (c *Core) queueDiskAndVM(d *disk) {
 	if d.vm != nil {
-		c.vmQueue.push(d.vm)
+		c.vmQueue.Push(d.vm)
 	}
-	c.diskQueue.push(d)
+	c.diskQueue.Push(d)
 }
 
 // applySurvey corrects what the replicas know better than the records, whoever holds the grants.
@@ -420,7 +420,7 @@ func (c *Core) isAwaitingHolders(v *vm, check grantCheck) bool {
 	err := c.checkGrants(check, v.disks...)
 	if err != nil {
 		v.waitReason = status.Convert(err).Message()
-		c.scheduleReconcile(v, c.now.Add(c.getHolderRetryInterval(v)))
+		c.scheduleReconcile(v, c.clock.Now().Add(c.getHolderRetryInterval(v)))
 	}
 	return err != nil
 }
@@ -432,7 +432,7 @@ func (c *Core) isAwaitingMigrationGrant(v *vm) bool {
 	}
 	if v.isOwnerSuperseded() {
 		v.waitReason = "a later grant has superseded the copy on " + v.Owner.Host
-		c.scheduleReconcile(v, c.now.Add(blockedStartInterval))
+		c.scheduleReconcile(v, c.clock.Now().Add(blockedStartInterval))
 	}
 	return v.isOwnerSuperseded()
 }
@@ -446,7 +446,7 @@ func (d *disk) needsEarlySurvey() bool {
 func (c *Core) queueEarlySurveys(disks ...*disk) {
 	for _, d := range disks {
 		if d.needsEarlySurvey() {
-			c.diskQueue.push(d)
+			c.diskQueue.Push(d)
 		}
 	}
 }
@@ -455,18 +455,18 @@ func (c *Core) reconcileDisk(d *disk) {
 	if c.disks[d.Id] != d {
 		return
 	}
-	if d.hasSurveyForWave(c.now) {
+	if d.hasSurveyForWave(c.clock.Now()) {
 		_ = c.checkGrants(checkForGrant, d) // The VM's turn reports the error.
 	}
 	if d.needsEarlySurvey() {
 		_ = c.checkDiskGrants(d, checkForGrant) // A command that depends on the result reports the error.
 	}
 	if d.vm != nil && d.vm.shownState == apiv1.VmState_VM_STATE_UNKNOWN {
-		c.vmQueue.push(d.vm) // The holder's return or confirmation does not queue it.
+		c.vmQueue.Push(d.vm) // The holder's return or confirmation does not queue it.
 	}
 	c.advanceStopMark(d)
-	if (d.needsEarlySurvey() || d.NeedsStopMark) && c.isDeadlineReached(d.wakeTime) {
-		d.wakeTime = c.now.Add(diskRetryInterval)
-		c.schedule(d.wakeTime, func() { c.diskQueue.push(d) })
+	if (d.needsEarlySurvey() || d.NeedsStopMark) && c.clock.IsDeadlineReached(d.wakeTime) {
+		d.wakeTime = c.clock.Now().Add(diskRetryInterval)
+		c.clock.Schedule(d.wakeTime, func() { c.diskQueue.Push(d) })
 	}
 }

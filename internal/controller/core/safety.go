@@ -18,9 +18,9 @@ func (c *Core) reconcileHost(h *host) {
 	}
 	if c.findGuestCause(h) != nil || c.findReleaseCause(h) != "" {
 		// Store nodes and other hosts queue no host when they change.
-		if c.isDeadlineReached(h.machineCheckTime) {
-			h.machineCheckTime = c.now.Add(machineCheckInterval)
-			c.schedule(h.machineCheckTime, func() { c.hostQueue.push(h) })
+		if c.clock.IsDeadlineReached(h.machineCheckTime) {
+			h.machineCheckTime = c.clock.Now().Add(machineCheckInterval)
+			c.clock.Schedule(h.machineCheckTime, func() { c.hostQueue.Push(h) })
 		}
 		return
 	}

@@ -9,6 +9,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/placement"
+	"drainless/internal/controller/core/workqueue"
 	"drainless/internal/controller/record"
 )
 
@@ -30,7 +31,7 @@ type schedulerState struct {
 	releaseCandidates []*host
 	// fleetLimitedWaves wait for Config.MaxMigrations.
 	fleetLimitedWaves []*wave
-	waveQueue         workQueue[*wave]
+	waveQueue         workqueue.Queue[*wave]
 }
 
 // hostSchedule is the scheduler's part of a host.

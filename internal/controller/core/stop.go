@@ -32,7 +32,7 @@ func (c *Core) StopVM(request *apiv1.StopVmRequest) (Query[*apiv1.Vm], error) {
 		return c.stopHeldCopies(placeholder, request.Wait), nil
 	}
 	timeout := min(cmp.Or(time.Duration(request.TimeoutNs), defaultStopTimeout), maxStopTimeout)
-	deadline := c.now.Add(timeout)
+	deadline := c.clock.Now().Add(timeout)
 	vmID, err := c.mutateVM(request.RequestId, request.Name, func(v *vm) error {
 		if timeout < 0 {
 			return newInvalidError("timeout_ns is %d, expected zero or more", request.TimeoutNs)
@@ -60,7 +60,7 @@ func (c *Core) StopVM(request *apiv1.StopVmRequest) (Query[*apiv1.Vm], error) {
 			return false, status.Errorf(codes.Aborted, "VM %q still runs: %s; `vm stop %s --force` kills it", request.Name, cmp.Or(v.getStopFailure(), "it was started again"), request.Name)
 		case v.Stop == nil && v.StopFailure == stopWithdrawnReason:
 			return false, status.Errorf(codes.Aborted, "the guest of VM %q has ended, but %s", request.Name, stopWithdrawnReason)
-		case v.Stop != nil && c.isDeadlineReached(deadline.Add(stopReplyDelay)):
+		case v.Stop != nil && c.clock.IsDeadlineReached(deadline.Add(stopReplyDelay)):
 			reason, remedy := c.explainVM(v)
 			return false, status.Errorf(codes.Aborted, "VM %q has not stopped within %s, and the stop stays requested: %s; %s",
 				request.Name, timeout.Round(time.Second), cmp.Or(reason, "its host has not answered"), cmp.Or(remedy, "`vm show` follows it"))
@@ -88,7 +88,7 @@ func (c *Core) withdrawStop(v *vm, reason string) {
 }
 
 func (c *Core) describeLatePowerOff(v *vm) string {
-	if remaining := time.Unix(0, v.RebootDeadlineUnixNs).Sub(c.now); remaining > 0 {
+	if remaining := time.Unix(0, v.RebootDeadlineUnixNs).Sub(c.clock.Now()); remaining > 0 {
 		return fmt.Sprintf("if it powers off within %s, it boots again", remaining.Round(time.Second))
 	}
 	return "if it powers off later, it stays stopped"
@@ -96,7 +96,7 @@ func (c *Core) describeLatePowerOff(v *vm) string {
 
 // handlePowerOff follows a power-off of the guest for which no stop is pending.
 func (c *Core) handlePowerOff(v *vm) {
-	if c.now.UnixNano() >= v.RebootDeadlineUnixNs {
+	if c.clock.Now().UnixNano() >= v.RebootDeadlineUnixNs {
 		c.requestStopMark(v)
 		return
 	}
@@ -133,13 +133,13 @@ func (c *Core) requestStop(v *vm) *record.StopRequest {
 func (c *Core) advanceStop(v *vm) {
 	if report := c.getOwnerReport(v); report.GetState() == copyRunning && (v.attempt == nil || v.attempt.stored.HasArrived) {
 		k := c.requireStop(v, c.getOwner(v), v.Owner.GrantNumber, v.Stop)
-		if k.reply.GetError() != "" && !v.Stop.Force && c.isDeadlineReached(time.Unix(0, v.Stop.DeadlineUnixNs).Add(-callRetryDelay)) {
+		if k.reply.GetError() != "" && !v.Stop.Force && c.clock.IsDeadlineReached(time.Unix(0, v.Stop.DeadlineUnixNs).Add(-callRetryDelay)) {
 			if v.Stop.Restart {
 				// The guest has had its power button pressed, and may only be slow.
-				v.RebootDeadlineUnixNs = c.now.Add(latePowerOffTimeout).UnixNano()
+				v.RebootDeadlineUnixNs = c.clock.Now().Add(latePowerOffTimeout).UnixNano()
 			}
 			c.withdrawStop(v, stopFailurePrefix+truncateReason(k.reply.Error))
-			c.vmQueue.push(v)
+			c.vmQueue.Push(v)
 		}
 	}
 	if v.IsActive || v.attempt != nil || v.isStale() || c.isAwaitingHolders(v, selectStopCheck(v.Stop.GetDeleteDisks())) {

@@ -31,7 +31,7 @@ func (c *Core) requestStopMark(v *vm) {
 	for _, d := range v.disks {
 		d.NeedsStopMark, d.hasMarkTimedOut = true, false
 		c.saveDisk(d)
-		c.diskQueue.push(d)
+		c.diskQueue.Push(d)
 	}
 }
 
@@ -64,7 +64,7 @@ func (c *Core) isAwaitingStopMark(v *vm) bool {
 	default:
 		return false
 	}
-	c.scheduleReconcile(v, c.now.Add(blockedStartInterval))
+	c.scheduleReconcile(v, c.clock.Now().Add(blockedStartInterval))
 	return true
 }
 
@@ -81,7 +81,7 @@ func (c *Core) waitForPowerOffMark(v *vm) {
 	if v.waitReason = pendingMarkReason; slices.ContainsFunc(v.disks, c.isMarkAwaitingQuorum) {
 		v.waitReason = unmarkedStopReason
 	}
-	c.scheduleReconcile(v, c.now.Add(blockedStartInterval))
+	c.scheduleReconcile(v, c.clock.Now().Add(blockedStartInterval))
 }
 
 // isMarkAwaitingQuorum is false if another user of d prevents the mark, since its grant proves as much.
@@ -105,7 +105,7 @@ func (c *Core) advanceStopMark(d *disk) (isInProgress bool) {
 		return false
 	case v != nil && v.Start != nil:
 		return false // The start may end without a grant on the replicas.
-	case d.isMarking || !c.isDeadlineReached(d.markRetryTime):
+	case d.isMarking || !c.clock.IsDeadlineReached(d.markRetryTime):
 		return !d.hasMarkTimedOut
 	case v != nil && v.attempt != nil || slices.ContainsFunc(disks, c.isBeingCopied):
 		return false
@@ -154,7 +154,7 @@ func (c *Core) sendStopMark(d *disk) {
 		case survey.HighestGrantNumber > d.getLastGrantNumber() || slices.ContainsFunc(survey.Grants, isRival):
 			c.distrustRecords(d)
 		case survey.Coverage == segments.NoQuorum:
-			d.markRetryTime, d.hasMarkTimedOut = c.now.Add(blockedStartInterval), d.hasMarkTimedOut || err != nil
+			d.markRetryTime, d.hasMarkTimedOut = c.clock.Now().Add(blockedStartInterval), d.hasMarkTimedOut || err != nil
 		case d.vm == nil || d.vm.Owner.GetGrantNumber() < grantNumber:
 			d.NeedsStopMark = false
 			c.saveDisk(d)

@@ -7,6 +7,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"drainless/internal/controller/core/segments"
+	"drainless/internal/controller/core/workqueue"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
@@ -19,7 +20,7 @@ type storageState struct {
 	storage     *segments.Manager
 	disks       map[uint64]*disk
 	disksByName btree.Map[string, *disk]
-	diskQueue   workQueue[*disk]
+	diskQueue   workqueue.Queue[*disk]
 }
 
 func newStorageState(diskCount int) storageState {
@@ -68,23 +69,23 @@ func (c *Core) findStoreOutageCause(name string, isDown func(name string) bool) 
 // storageEnvironment implements segments.Environment.
 type storageEnvironment struct{ c *Core }
 
-func (e storageEnvironment) GetTime() time.Time               { return e.c.now }
+func (e storageEnvironment) GetTime() time.Time               { return e.c.clock.Now() }
 func (e storageEnvironment) Save(value record.Record)         { e.c.save(value) }
 func (e storageEnvironment) EndWrite()                        { e.c.endGroup() }
 func (e storageEnvironment) IsDiskDeleted(diskID uint64) bool { return e.c.hasTombstone(diskID) }
 
 func (e storageEnvironment) Schedule(deadline time.Time, callback func()) {
-	e.c.schedule(deadline, callback)
+	e.c.clock.Schedule(deadline, callback)
 }
 
 func (e storageEnvironment) Send(session uint64, storeCommand *nodepb.StoreCommand) {
 	storeCommand.Term = e.c.config.Term
-	e.c.commands = append(e.c.commands, command{session: Session(session), toStore: storeCommand})
+	e.c.writes.SendToStore(Session(session), storeCommand)
 }
 
 func (e storageEnvironment) NotifyDisk(diskID uint64, hasNewConfiguration bool) {
 	if v := e.c.disks[diskID].vm; v != nil && (hasNewConfiguration || v.Start != nil) {
-		e.c.vmQueue.push(v)
+		e.c.vmQueue.Push(v)
 	}
 }
 

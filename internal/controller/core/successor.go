@@ -48,7 +48,7 @@ func (c *Core) findPatchedPredecessor(h *host, hello *nodepb.HostHello) *host {
 
 // hasBootedAfterPatch reports whether the kernel that has sent hello is known to be newer than the patch of former.
 func (c *Core) hasBootedAfterPatch(former *host, hello *nodepb.HostHello) bool {
-	return hello.UptimeNs > 0 && c.now.Add(-time.Duration(hello.UptimeNs)).UnixNano() >= max(former.Maintenance.ReleaseUnixNs, former.Maintenance.HookEndUnixNs)
+	return hello.UptimeNs > 0 && c.clock.Now().Add(-time.Duration(hello.UptimeNs)).UnixNano() >= max(former.Maintenance.ReleaseUnixNs, former.Maintenance.HookEndUnixNs)
 }
 
 // inheritMaintenance returns the maintenance record of h, the successor of former that has sent hello.

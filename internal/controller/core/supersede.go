@@ -49,7 +49,7 @@ func (c *Core) unindexUnfencedSources(v *vm) {
 	for _, name := range v.UnfencedSources {
 		if h := c.hosts[name]; h != nil {
 			h.unfencedVMs = removeItem(h.unfencedVMs, v)
-			c.hostQueue.push(h)
+			c.hostQueue.Push(h)
 		}
 	}
 }

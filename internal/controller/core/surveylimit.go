@@ -31,7 +31,7 @@ func (c *Core) waitForSurveySlot(w *wave, v *vm) bool {
 func (c *Core) releaseSurveySlots(segmentCount int) {
 	c.surveyedSegmentCount -= segmentCount
 	for _, w := range c.surveyLimitedWaves {
-		c.waveQueue.push(w)
+		c.waveQueue.Push(w)
 	}
 	c.surveyLimitedWaves = nil
 }

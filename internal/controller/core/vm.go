@@ -8,6 +8,8 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/ownership"
+	"drainless/internal/controller/core/timers"
+	"drainless/internal/controller/core/workqueue"
 	"drainless/internal/controller/record"
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
@@ -28,7 +30,7 @@ const (
 
 type vm struct {
 	*record.Vm
-	queueEntry
+	workqueue.Entry
 	disks []*disk
 	// attempt is the open attempt. A VM has at most one, and no cold start proceeds during it.
 	attempt *attempt
@@ -58,9 +60,9 @@ type vm struct {
 	orderedStop, markedStop *record.StopRequest
 	// stopMarkNumber is the grant that this term has reserved for the marks of its last stop, or zero.
 	stopMarkNumber uint32
-	// wakeTime is the deadline of the one timer that queues it, and retryTime the end of its backoff.
-	wakeTime, retryTime time.Time
-	wakeTimerNumber     uint64
+	// alarm queues it, and retryTime is the end of its backoff.
+	alarm     timers.Alarm
+	retryTime time.Time
 	// waitReason says why a start or a move cannot begin now.
 	waitReason string
 	// placementDeadline is zero unless a move is waiting for a destination.
@@ -79,7 +81,7 @@ func (c *Core) attachDisks(v *vm) *apiv1.DiskSpec {
 	}
 	c.queueEarlySurveys(v.disks...)
 	if v.isPowerOffUnmarked() {
-		c.vmQueue.push(v)
+		c.vmQueue.Push(v)
 	}
 	return nil
 }
@@ -97,7 +99,7 @@ func (c *Core) addVM(value *record.Vm) *vm {
 	c.joinGroup(v)
 	c.updateIndexes(v)
 	if v.Start != nil || v.Stop != nil || v.Move != nil || len(v.UnfencedSources) > 0 || v.IsLost && v.AutoRestart || v.IsActive && c.getOwner(v).hasLostBoot(v.Owner.BootId) {
-		c.vmQueue.push(v)
+		c.vmQueue.Push(v)
 	}
 	return v
 }
@@ -106,7 +108,7 @@ func (c *Core) addVM(value *record.Vm) *vm {
 func (c *Core) noteCopyReport(v *vm, h *host, report *nodepb.CopyReport) {
 	c.noteReportedGrant(v, h, report.GrantNumber)
 	c.noteClaim(v, h, report)
-	c.vmQueue.push(v)
+	c.vmQueue.Push(v)
 	c.saveUEFIVariables(v, h, report)
 	c.applyDiskImpact(v, h, report)
 	if hasCopy(report) {
@@ -211,7 +213,7 @@ func (c *Core) removeVM(v *vm, deleteDisks bool) {
 	c.vmsByName.Delete(v.Spec.Name)
 	c.unindexNICs(v)
 	c.unindexUnfencedSources(v)
-	c.deleteRecord(v.Vm)
+	c.writes.Delete(v.Vm)
 	for _, h := range v.reporters {
 		c.applyCopyReport(h, h.reports[v.Spec.Id])
 	}

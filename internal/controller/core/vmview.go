@@ -67,7 +67,7 @@ func (c *Core) explainVM(v *vm) (reason, remedy string) {
 		}
 		return reason, fmt.Sprintf("`vm start %s` starts it from its disks", v.Spec.Name)
 	case state == apiv1.VmState_VM_STATE_LOST && v.AutoRestart && v.waitReason == "":
-		remedy = fmt.Sprintf("it restarts by itself in %s, or at once with `vm start %s`", v.restarts.nextTime.Sub(c.now).Round(time.Second), v.Spec.Name)
+		remedy = fmt.Sprintf("it restarts by itself in %s, or at once with `vm start %s`", v.restarts.nextTime.Sub(c.clock.Now()).Round(time.Second), v.Spec.Name)
 	case state == apiv1.VmState_VM_STATE_LOST:
 		remedy = fmt.Sprintf("`vm start %s` starts it from its disks", v.Spec.Name)
 	}

@@ -10,6 +10,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/admission"
+	"drainless/internal/controller/core/workqueue"
 	"drainless/internal/controller/record"
 )
 
@@ -36,7 +37,7 @@ const (
 type wave struct {
 	*apiv1.Drain
 	stored *record.Wave
-	queueEntry
+	workqueue.Entry
 
 	// hosts are those that remain to be emptied.
 	hosts btree.Map[string, *host]
@@ -69,7 +70,7 @@ func (c *Core) addWave(stored *record.Wave) *wave {
 		w.patch = &patchState{WavePolicy: stored.Policy, queue: admission.NewQueue(c.fleet, getAdmissionLimits(stored.Policy)), stageCounts: map[uint32]int{}}
 	}
 	c.waves.Set(w.Id, w)
-	c.waveQueue.push(w)
+	c.waveQueue.Push(w)
 	return w
 }
 
@@ -96,12 +97,12 @@ func (c *Core) evictWaves(hasPolicy bool) {
 	oldest := slices.MinFunc(ended, func(a, b *wave) int { return cmp.Compare(a.EndUnixNs, b.EndUnixNs) })
 	if hasPolicy {
 		for _, member := range oldest.patch.members.Values() {
-			c.deleteRecord(member.stored)
+			c.writes.Delete(member.stored)
 			c.endGroup()
 		}
 	}
 	c.waves.Delete(oldest.Id)
-	c.deleteRecord(oldest.stored)
+	c.writes.Delete(oldest.stored)
 }
 
 // setWave moves a host out of its wave and into w, which may be nil.
@@ -109,7 +110,7 @@ func (c *Core) setWave(h *host, w *wave) {
 	if previous := c.getWave(h.WaveId); previous != nil {
 		previous.hosts.Delete(h.Name)
 		c.save(previous.stored)
-		c.waveQueue.push(previous)
+		c.waveQueue.Push(previous)
 	}
 	for _, v := range h.vms {
 		c.updateWaveEntry(v, nil)
@@ -165,10 +166,10 @@ func (c *Core) setSlot(a *attempt, slot slotState) {
 	w.slotCounts[a.slot]--
 	w.slotCounts[slot]++
 	a.slot = slot
-	c.waveQueue.push(w)
+	c.waveQueue.Push(w)
 	if slot == slotPrepared {
-		w.barrierDeadline = c.now.Add(barrierTimeout)
-		c.schedule(w.barrierDeadline, func() { c.waveQueue.push(w) })
+		w.barrierDeadline = c.clock.Now().Add(barrierTimeout)
+		c.clock.Schedule(w.barrierDeadline, func() { c.waveQueue.Push(w) })
 	}
 }
 
@@ -194,7 +195,7 @@ func (c *Core) reconcileWave(w *wave) {
 		c.releaseBarrier(w)
 	}
 	if w.hosts.Len() == 0 && w.EndUnixNs == 0 {
-		w.EndUnixNs = c.now.UnixNano()
+		w.EndUnixNs = c.clock.Now().UnixNano()
 		c.updateRollout()
 		c.save(w.stored)
 		c.config.Sink.Notify(Topic{waveID: w.Id})

@@ -24,12 +24,12 @@ func (c *Core) isBarrierComplete(w *wave) bool {
 		return false
 	}
 	isWaitingForRetry := (w.retryingCount > 0 || slices.Contains(c.surveyLimitedWaves, w)) && preparedCount < int(w.Concurrency)
-	return preparedCount == w.getOpenCount() && !isWaitingForRetry || !w.barrierDeadline.After(c.now)
+	return preparedCount == w.getOpenCount() && !isWaitingForRetry || !w.barrierDeadline.After(c.clock.Now())
 }
 
 // releaseBarrier gives all prepared attempts one pause time, in one command per source.
 func (c *Core) releaseBarrier(w *wave) {
-	pauseUnixNs := c.now.Add(barrierBaseLead + barrierLeadPerAttempt*time.Duration(w.slotCounts[slotPrepared])).UnixNano()
+	pauseUnixNs := c.clock.Now().Add(barrierBaseLead + barrierLeadPerAttempt*time.Duration(w.slotCounts[slotPrepared])).UnixNano()
 	var sources []*host
 	attemptIDs := map[*host][]uint64{}
 	for _, a := range w.attempts.Values() {
@@ -56,6 +56,6 @@ func (c *Core) requireBarrierCall(v *vm, a *attempt) *call {
 // newBarrierCommand states the pause time also as a delay, since a host's clock may differ from the leader's.
 func (c *Core) newBarrierCommand(attemptIDs []uint64, pauseUnixNs int64) *nodepb.HostCommand {
 	return &nodepb.HostCommand{Body: &nodepb.HostCommand_ReleaseBarrier{
-		ReleaseBarrier: &nodepb.ReleaseBarrier{AttemptIds: attemptIDs, PauseUnixNs: pauseUnixNs, DelayNs: max(0, pauseUnixNs-c.now.UnixNano())},
+		ReleaseBarrier: &nodepb.ReleaseBarrier{AttemptIds: attemptIDs, PauseUnixNs: pauseUnixNs, DelayNs: max(0, pauseUnixNs-c.clock.Now().UnixNano())},
 	}}
 }

@@ -63,7 +63,7 @@ func (c *Core) hasExhaustedAttempts(v *vm) bool {
 // attributeFailure counts a failed attempt of an active VM against the side that caused it, or against both if that is unknown.
 func (c *Core) attributeFailure(v *vm, a *attempt) {
 	if a.stored.IsCancelRequested {
-		v.retryTime = c.now.Add(maxAttemptBackoff)
+		v.retryTime = c.clock.Now().Add(maxAttemptBackoff)
 		return
 	}
 	side, isPermanent := a.Result.GetFailureSide(), a.Result.GetIsFailurePermanent()
@@ -76,7 +76,7 @@ func (c *Core) attributeFailure(v *vm, a *attempt) {
 			failures := c.editMoveFailures(v)
 			failures.ExcludedDestinations = addItem(failures.ExcludedDestinations, a.Destination)
 		case hasPaused && v.FailedAttemptCount > slowRetryFailureCount:
-			v.retryTime = c.now.Add(min(maxAttemptBackoff<<min(v.FailedAttemptCount-slowRetryFailureCount, 10), maxRollbackBackoff))
+			v.retryTime = c.clock.Now().Add(min(maxAttemptBackoff<<min(v.FailedAttemptCount-slowRetryFailureCount, 10), maxRollbackBackoff))
 		}
 		if a.wave.patch != nil {
 			c.checkSourceStall(v, a)
@@ -102,7 +102,7 @@ func (c *Core) checkSourceStall(v *vm, a *attempt) {
 	if a.Result.GetFailureSide() == apiv1.FailureSide_FAILURE_SIDE_SOURCE && a.Result.GetMetrics().GetSentBytes() == 0 {
 		failures := c.editMoveFailures(v)
 		failures.StallStartUnixNs = cmp.Or(failures.StallStartUnixNs, a.StartUnixNs)
-		failures.IsPermanent = failures.IsPermanent || c.now.UnixNano()-failures.StallStartUnixNs >= a.wave.patch.StallTimeoutNs
+		failures.IsPermanent = failures.IsPermanent || c.clock.Now().UnixNano()-failures.StallStartUnixNs >= a.wave.patch.StallTimeoutNs
 	} else if c.getMoveFailures(v).GetStallStartUnixNs() != 0 {
 		c.editMoveFailures(v).StallStartUnixNs = 0
 	}
@@ -111,13 +111,13 @@ func (c *Core) checkSourceStall(v *vm, a *attempt) {
 func (c *Core) countDestinationFailure(a *attempt) {
 	h := a.destination
 	if h.failureCount++; h.failureCount >= penaltyFailureCount {
-		h.penaltyEnd = c.now.Add(penaltyDuration)
-		c.schedule(h.penaltyEnd, func() { c.updatePlacement(h) })
+		h.penaltyEnd = c.clock.Now().Add(penaltyDuration)
+		c.clock.Schedule(h.penaltyEnd, func() { c.updatePlacement(h) })
 		c.updatePlacement(h)
 	}
 	if a.StartUnixNs >= h.lastFailureUnixNs {
 		h.serialFailureCount++
-		h.lastFailureUnixNs, h.lastFailureReason = c.now.UnixNano(), a.Reason
+		h.lastFailureUnixNs, h.lastFailureReason = c.clock.Now().UnixNano(), a.Reason
 	}
 	// Failures of unknown side may all be those of one source, unless the host has never taken a VM.
 	member := c.getPatchedMember(h)
@@ -142,7 +142,7 @@ func (c *Core) recordArrival(v *vm, a *attempt) {
 	c.updatePlacement(h)
 	member := c.getPatchedMember(h)
 	if a.wave != nil {
-		v.Arrival = &record.WaveArrival{WaveId: a.wave.Id, AttemptId: a.Id, UnixNs: c.now.UnixNano()}
+		v.Arrival = &record.WaveArrival{WaveId: a.wave.Id, AttemptId: a.Id, UnixNs: c.clock.Now().UnixNano()}
 		if h.waveHost != nil && h.waveHost.wave == a.wave {
 			member = h.waveHost
 		}

@@ -21,14 +21,14 @@ func (c *Core) waitForFinalProof(last *waveHost) bool {
 		patch.finalProofStart = time.Time{}
 		return patch.unproven.Len() > 0 || w.stored.IsPatchSuspect
 	}
-	last.timeoutStart, patch.finalProofStart = c.now, cmp.Or(patch.finalProofStart, c.now)
+	last.timeoutStart, patch.finalProofStart = c.clock.Now(), cmp.Or(patch.finalProofStart, c.clock.Now())
 	members := patch.unproven.Values()
 	for _, member := range members {
 		if c.checkProof(member); !member.proofStart.IsZero() || member.host.incomingSlotCount > 0 {
 			return true
 		}
 	}
-	if c.now.Sub(patch.finalProofStart) < time.Duration(patch.StallTimeoutNs) {
+	if c.clock.Now().Sub(patch.finalProofStart) < time.Duration(patch.StallTimeoutNs) {
 		for _, member := range members {
 			if w.attempts.Len() > 0 || c.returnSampleVM(member, member.stored.SampleVmIds) {
 				return true

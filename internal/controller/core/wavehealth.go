@@ -70,7 +70,7 @@ func (c *Core) findHealthCause(member *waveHost) string {
 		return describeSecondReboot(h.Name)
 	case h.isRebootPending():
 		return "waiting for the host to reboot"
-	case c.now.Sub(h.connectTime) < healthPeriod || c.now.Sub(member.checkStart) < healthPeriod:
+	case c.clock.Now().Sub(h.connectTime) < healthPeriod || c.clock.Now().Sub(member.checkStart) < healthPeriod:
 		return "waiting for the host to stay connected for the health period"
 	case !c.isWarm:
 		// The wave must not end as a success before the other hosts could report a loss.
@@ -100,7 +100,7 @@ func (c *Core) advanceHealthCheck(member *waveHost) {
 		reason := "the health check failed: " + probe.failure
 		c.cordonSuspect(member.wave, h, reason)
 		c.failWaveHost(member, reason)
-	case probe.commandID == 0 && c.isDeadlineReached(probe.retryTime):
+	case probe.commandID == 0 && c.clock.IsDeadlineReached(probe.retryTime):
 		c.lastCommandID++
 		probe.commandID = c.lastCommandID
 		c.sendToHost(h, &nodepb.HostCommand{CommandId: probe.commandID, Body: &nodepb.HostCommand_CheckHealth{CheckHealth: c.buildHealthCheck(member)}})
@@ -139,7 +139,7 @@ func (c *Core) onHostReply(h *host, reply *nodepb.CommandReply) {
 	}
 	probe := &member.probe
 	probe.commandID, probe.hasPassed = 0, reply.Error == ""
-	probe.isShutdownScheduled, probe.retryTime = reply.IsShutdownScheduled, c.now.Add(probeRetryDelay)
+	probe.isShutdownScheduled, probe.retryTime = reply.IsShutdownScheduled, c.clock.Now().Add(probeRetryDelay)
 	if !probe.hasPassed && !probe.isShutdownScheduled {
 		probe.failureCount++
 		probe.failure = truncateReason(reply.Error)

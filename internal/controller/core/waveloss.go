@@ -61,10 +61,10 @@ func (c *Core) hasJustMoved(w *wave, v *vm, harmTime time.Time) bool {
 // getEarliestLossTime returns the earliest time at which a VM whose loss is found now can have ended on h.
 // It is zero if that may have been in an earlier term.
 func (c *Core) getEarliestLossTime(v *vm, h *host) time.Time {
-	if h.hasLostBoot(v.Owner.BootId) || h.connectTime.Equal(c.now) {
+	if h.hasLostBoot(v.Owner.BootId) || h.connectTime.Equal(c.clock.Now()) {
 		return h.disconnectTime
 	}
-	return c.now
+	return c.clock.Now()
 }
 
 // updateGuestCrash keeps HasGuestCrashed current. A new owner or a restarted agent reports a crash only after a delay.
@@ -79,14 +79,14 @@ func (c *Core) updateGuestCrash(v *vm) {
 	case v.attempt != nil || c.getOwnerReport(v).GetState() != copyRunning:
 		v.recoveryTime = time.Time{}
 	default:
-		v.recoveryTime = cmp.Or(v.recoveryTime, c.now.Add(crashReportTimeout))
+		v.recoveryTime = cmp.Or(v.recoveryTime, c.clock.Now().Add(crashReportTimeout))
 		c.scheduleReconcile(v, v.recoveryTime)
-		hasCrashed = !c.isDeadlineReached(v.recoveryTime)
+		hasCrashed = !c.clock.IsDeadlineReached(v.recoveryTime)
 	}
 	if hasCrashed != v.HasGuestCrashed && !v.isDeleted {
 		v.HasGuestCrashed = hasCrashed
 		c.save(v.Vm)
-		c.vmQueue.push(v)
+		c.vmQueue.Push(v)
 	}
 }
 
@@ -152,7 +152,7 @@ func (c *Core) countLoss(w *wave, lost *apiv1.LostVm) {
 func (c *Core) onVMStalled(v *vm, reason string) {
 	h := c.getOwner(v)
 	for _, w := range c.listOpenPatchWaves() {
-		if hasJustMoved := c.hasJustMoved(w, v, c.now); hasJustMoved || h.isPatchedBy(w) {
+		if hasJustMoved := c.hasJustMoved(w, v, c.clock.Now()); hasJustMoved || h.isPatchedBy(w) {
 			c.haltForHarm(w, h, hasJustMoved || !h.Maintenance.GetIsProven(), fmt.Sprintf("VM %s has stalled on %s: %s", v.Spec.Name, h.Name, truncateReason(reason)))
 		}
 	}
@@ -214,7 +214,7 @@ func (c *Core) checkPatchedHosts(w *wave) {
 	for _, h := range c.listDisconnectedPatchedHosts(w) {
 		switch {
 		case h.IsCordoned && len(h.vms) == 0:
-		case c.isWarm && !c.storage.MayHaveDeferredHellos() && c.now.Sub(c.getUnreachableTime(h))+unreachableDelay >= limit:
+		case c.isWarm && !c.storage.MayHaveDeferredHellos() && c.clock.Now().Sub(c.getUnreachableTime(h))+unreachableDelay >= limit:
 			reason := fmt.Sprintf("%s has been disconnected for %s since its patch", h.Name, limit)
 			if len(h.vms) == 0 {
 				c.cordonSuspect(w, h, reason)

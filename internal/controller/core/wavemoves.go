@@ -73,7 +73,7 @@ func (c *Core) updateWaveEntry(v *vm, w *wave) {
 	entry, previous := waveEntry{wave: w}, v.waveEntry
 	switch {
 	case w == nil:
-	case c.isDeadlineReached(v.retryTime):
+	case c.clock.IsDeadlineReached(v.retryTime):
 		entry.source = c.getOwner(v)
 	case v.FailedAttemptCount > maxBarrierRetryCount:
 		entry.wave = nil
@@ -85,14 +85,14 @@ func (c *Core) updateWaveEntry(v *vm, w *wave) {
 		source.updateSource(func() { source.readyVMs = removeItem(source.readyVMs, v) })
 	} else if previous.wave != nil {
 		previous.wave.retryingCount--
-		c.waveQueue.push(previous.wave)
+		c.waveQueue.Push(previous.wave)
 	}
 	if source := entry.source; source != nil {
 		index, _ := slices.BinarySearchFunc(source.readyVMs, v, func(a, b *vm) int {
 			return cmp.Or(cmp.Compare(b.Spec.MemoryBytes, a.Spec.MemoryBytes), cmp.Compare(a.Spec.Name, b.Spec.Name))
 		})
 		source.updateSource(func() { source.readyVMs, source.readyWave = slices.Insert(source.readyVMs, index, v), w })
-		c.waveQueue.push(w)
+		c.waveQueue.Push(w)
 	} else if entry.wave != nil {
 		w.retryingCount++
 	}
@@ -202,7 +202,7 @@ func (c *Core) startWaveAttempt(v *vm, source *host, w *wave) {
 	if err := c.checkVMOptions(v, w.attemptOptions); err != nil {
 		v.Reason, c.editMoveFailures(v).IsPermanent = err.Error(), true
 		c.save(v.Vm)
-		c.vmQueue.push(v)
+		c.vmQueue.Push(v)
 		return
 	}
 	if c.isAwaitingMigrationGrant(v) || c.waitForGroupBudget(v, w) {

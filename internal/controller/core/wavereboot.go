@@ -55,7 +55,7 @@ func (c *Core) recordPatchEnd(h *host, mayHaveOrderedReboot, hasFailed bool) {
 		if !h.isRebootPending() {
 			c.requireSecondReboot(h)
 		}
-		maintenance.MayHaveOrderedReboot, maintenance.HookEndUnixNs, maintenance.IsPendingBootConfirmed = true, c.now.UnixNano(), h.isConnected()
+		maintenance.MayHaveOrderedReboot, maintenance.HookEndUnixNs, maintenance.IsPendingBootConfirmed = true, c.clock.Now().UnixNano(), h.isConnected()
 	case !hasFailed:
 		if h.isSecondRebootPending() {
 			c.setPendingBoot(h, maintenance.HookBootId)
@@ -83,7 +83,7 @@ func (c *Core) checkRebootAfterHook(h *host, uptime time.Duration) {
 	maintenance := c.editMaintenance(h)
 	// A kernel that is older than the patch does not date the boot: only the runtime directory is new.
 	beganAfterHook := maintenance.IsPendingBootConfirmed
-	if startUnixNs := c.now.Add(-uptime).UnixNano(); uptime > 0 && startUnixNs >= maintenance.ReleaseUnixNs {
+	if startUnixNs := c.clock.Now().Add(-uptime).UnixNano(); uptime > 0 && startUnixNs >= maintenance.ReleaseUnixNs {
 		beganAfterHook = startUnixNs >= maintenance.HookEndUnixNs
 	}
 	switch {

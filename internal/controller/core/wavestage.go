@@ -85,7 +85,7 @@ func (c *Core) advanceStage(w *wave) {
 		if c.checkProof(member); isActive && (needsProofs || member.gatesStage()) && member.Proof == proofPending && member.proofStart.IsZero() {
 			c.requireCanary(member)
 		} else {
-			member.timeoutStart = c.now
+			member.timeoutStart = c.clock.Now()
 		}
 		c.endGroup()
 	}
@@ -127,9 +127,9 @@ func (c *Core) beginNextStage(w *wave) {
 		c.haltWave(w, fmt.Sprintf("%d of the %d hosts of stage %d have failed, such as %s: %s", len(failed), patch.stageCounts[number], number, failed[0].Name, failed[0].Reason))
 		return
 	}
-	w.stored.StageNumber, w.stored.StageStartUnixNs = number+1, c.now.UnixNano()
+	w.stored.StageNumber, w.stored.StageStartUnixNs = number+1, c.clock.Now().UnixNano()
 	w.stored.StageHostCount = uint32(admission.GetStageSize(int(patch.FirstStageHostCount), w.countProvenHosts(), patch.countOutOfService()))
-	patch.nextAdmissionTime = c.now
+	patch.nextAdmissionTime = c.clock.Now()
 	c.save(w.stored)
 	c.endGroup()
 }
@@ -145,8 +145,8 @@ func (c *Core) checkProof(member *waveHost) {
 	case !hasWorkingVM || slices.ContainsFunc(h.vms, func(v *vm) bool { return v.isStallHandled }):
 		member.proofStart = time.Time{}
 	case member.proofStart.Before(h.connectTime):
-		member.proofStart = c.now
-	case c.now.Sub(member.proofStart) >= time.Duration(member.wave.patch.HealthPeriodNs):
+		member.proofStart = c.clock.Now()
+	case c.clock.Now().Sub(member.proofStart) >= time.Duration(member.wave.patch.HealthPeriodNs):
 		c.editMaintenance(h).IsProven = true
 		c.setProof(member, proofProven)
 	}
@@ -156,10 +156,10 @@ func (c *Core) checkProof(member *waveHost) {
 func (c *Core) requireCanary(member *waveHost) {
 	h, w := member.host, member.wave
 	if member.timeoutStart.IsZero() || h.incomingSlotCount > 0 {
-		member.timeoutStart = c.now
+		member.timeoutStart = c.clock.Now()
 	}
 	stallTimeout := time.Duration(w.patch.StallTimeoutNs)
-	hasTimedOut := c.now.Sub(member.timeoutStart) >= stallTimeout
+	hasTimedOut := c.clock.Now().Sub(member.timeoutStart) >= stallTimeout
 	if h.load.HasIncomingVMs() || slices.ContainsFunc(h.vms, func(v *vm) bool { return v.isStallHandled }) {
 		if hasTimedOut && w.getOpenCount() == 0 {
 			c.haltWave(w, fmt.Sprintf("%s has had no working VM to prove it for %s", h.Name, stallTimeout))
@@ -178,7 +178,7 @@ func (c *Core) requireCanary(member *waveHost) {
 			return c.canBeCanary(v) && (allowsFailures || !slices.ContainsFunc(c.getOwner(v).vms, func(other *vm) bool { return other.FailedAttemptCount > 0 }))
 		})
 		if canary != nil {
-			c.vmQueue.push(c.vms[canary.Spec.Id])
+			c.vmQueue.Push(c.vms[canary.Spec.Id])
 			return
 		}
 	}
@@ -193,7 +193,7 @@ func (c *Core) requireCanary(member *waveHost) {
 
 func (c *Core) canBeCanary(v *vm) bool {
 	return c.getOwnerReport(v).GetState() == copyRunning && v.state == apiv1.VmState_VM_STATE_RUNNING && v.Move == nil &&
-		!v.isStallHandled && !v.HasGuestCrashed && c.isDeadlineReached(v.retryTime) && !c.hasExhaustedAttempts(v)
+		!v.isStallHandled && !v.HasGuestCrashed && c.clock.IsDeadlineReached(v.retryTime) && !c.hasExhaustedAttempts(v)
 }
 
 func (c *Core) buildStageView(w *wave) *apiv1.WaveStage {

@@ -15,17 +15,22 @@ import (
 )
 
 // The leader key carries the lowest version that can read every record. A state of
-// OldestFormatVersion is also one of FormatVersion, and keeps the lower number until its first
-// Feature record, so that controllers of both releases can lead during an upgrade.
+// OldestFormatVersion is also one of FormatVersion, and keeps the lower number until a
+// Feature record raises it, so that controllers of both releases can lead during an upgrade.
 const (
 	OldestFormatVersion = 2
-	FormatVersion       = 3
+	// firstFeatureFormatVersion introduced Feature records.
+	firstFeatureFormatVersion = 3
+	FormatVersion             = 4
 )
 
 // GetFormatVersion returns the lowest version of a state that has key.
 func GetFormatVersion(key string) uint32 {
-	if strings.HasPrefix(key, featurePrefix) {
+	switch {
+	case key == featurePrefix+feature.Records4.Name:
 		return FormatVersion
+	case strings.HasPrefix(key, featurePrefix):
+		return firstFeatureFormatVersion
 	}
 	return OldestFormatVersion
 }

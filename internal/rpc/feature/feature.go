@@ -51,3 +51,6 @@ var Records3 = Define("controller-records-3")
 // SafetyRecords allows the fields that a controller of release 1396873 would ignore or
 // drop: the reboot guards of a wave, and the incarnations that an operator has abandoned.
 var SafetyRecords = Define("safety-records")
+
+// Records4 allows the records and fields of format version 4, which a controller of release e5a5bb6 would refuse, ignore or drop.
+var Records4 = Define("controller-records-4")

@@ -1,0 +1,35 @@
+// Package workqueue has the queues of objects that the controller's core must reconcile.
+package workqueue
+
+// Entry is embedded in every object that can be queued. An object belongs to one queue.
+type Entry struct{ isQueued bool }
+
+func (e *Entry) getEntry() *Entry { return e }
+
+// Queue is a FIFO that holds each object at most once. The zero value is empty.
+type Queue[T interface{ getEntry() *Entry }] struct {
+	items []T
+	next  int
+}
+
+// Push appends item, unless it is queued.
+func (q *Queue[T]) Push(item T) {
+	if entry := item.getEntry(); !entry.isQueued {
+		entry.isQueued = true
+		q.items = append(q.items, item)
+	}
+}
+
+// RunNext reconciles the first object, and reports whether there was one.
+func (q *Queue[T]) RunNext(reconcile func(T)) bool {
+	if q.next == len(q.items) {
+		clear(q.items)
+		q.items, q.next = q.items[:0], 0
+		return false
+	}
+	item := q.items[q.next]
+	q.next++
+	item.getEntry().isQueued = false
+	reconcile(item)
+	return true
+}
